@@ -1,0 +1,115 @@
+// Package cluster describes which nodes exist and which of them hold each shard.
+package cluster
+
+import (
+	"math/bits"
+	"slices"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// MaxSeats is the most replicas that a shard can have.
+const MaxSeats = 5
+
+// A NodeID names a node for the life of a cluster. Zero is no node.
+type NodeID uint16
+
+// A ShardID is an index into Map.Shards, or Control.
+type ShardID uint16
+
+// Control is the shard whose log holds the cluster map. It counts nothing.
+const Control ShardID = 1<<16 - 1
+
+// A Node is one member of the cluster.
+type Node struct {
+	ID   NodeID `json:"id"`
+	Name string `json:"name"`
+	Addr string `json:"addr"` // one port for HTTP, gRPC and the native protocol
+	Zone string `json:"zone,omitempty"`
+}
+
+// A Shard says where one range of keys lives.
+type Shard struct {
+	Seats []NodeID `json:"seats"`
+}
+
+// A Map is one version of the cluster's layout and definitions. It is read-only once shared.
+type Map struct {
+	Cluster     string       `json:"cluster"`
+	Version     uint64       `json:"version"`
+	Fingerprint string       `json:"fingerprint"` // of the hashing secret
+	Nodes       []Node       `json:"nodes"`
+	Shards      []Shard      `json:"shards"`
+	Control     Shard        `json:"control"`
+	Features    *feature.Set `json:"features"`
+}
+
+// Majority returns how many of a shard's seats make a quorum.
+func Majority(seats int) int { return seats/2 + 1 }
+
+// Shard returns a shard's placement, or nil if there is no such shard.
+func (m *Map) Shard(id ShardID) *Shard {
+	switch {
+	case id == Control:
+		return &m.Control
+	case int(id) < len(m.Shards):
+		return &m.Shards[id]
+	}
+	return nil
+}
+
+// Node returns a member, or nil.
+func (m *Map) Node(id NodeID) *Node {
+	if i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {
+		return &m.Nodes[i]
+	}
+	return nil
+}
+
+// ShardOf returns the shard whose range holds a route. The ranges are of equal width.
+func (m *Map) ShardOf(route event.Hash) ShardID {
+	shard, _ := bits.Mul64(route.Hi, uint64(len(m.Shards)))
+	return ShardID(shard)
+}
+
+// A Part is the share of an event or a read that falls to one shard.
+type Part struct {
+	Shard    ShardID
+	Families event.FamilyMask
+	Home     bool
+}
+
+// Split appends the parts of an event. The first is its home, so even an event with no key has one.
+func (m *Map) Split(dst []Part, e *event.Event) []Part {
+	var applying event.FamilyMask
+	for _, f := range m.Features.Families {
+		if e.Version >= f.Since && f.Applies(e) {
+			applying |= 1 << f.Slot
+		}
+	}
+	first := len(dst)
+	if dst = m.SplitFamilies(dst, e, applying); len(dst) == first {
+		dst = append(dst, Part{Shard: m.ShardOf(e.Copy.ID())})
+	}
+	dst[first].Home = true
+	return dst
+}
+
+// SplitFamilies appends a part for each shard that holds e's key in one of the families.
+func (m *Map) SplitFamilies(dst []Part, e *event.Event, families event.FamilyMask) []Part {
+	first := len(dst)
+	for ; families != 0; families &= families - 1 {
+		slot := families.First()
+		shard := m.ShardOf(m.Features.Family(slot).Route(e))
+		i := first
+		for i < len(dst) && dst[i].Shard != shard {
+			i++
+		}
+		if i == len(dst) {
+			dst = append(dst, Part{Shard: shard})
+		}
+		dst[i].Families |= 1 << slot
+	}
+	return dst
+}

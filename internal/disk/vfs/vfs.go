@@ -1,0 +1,47 @@
+// Package vfs is the file system as storage code sees it, so that the simulator can supply one that loses and tears writes.
+package vfs
+
+import (
+	"errors"
+	"io"
+)
+
+var (
+	// ErrDamaged is wrapped by every error about stored bytes that fail a check, or that should exist and don't.
+	ErrDamaged = errors.New("stored data is damaged")
+	// ErrWouldBlock says that a read can't be served from memory.
+	ErrWouldBlock = errors.New("read would wait for the disk")
+)
+
+// An FS is safe for concurrent use. Creating, renaming and removing are durable only after SyncDir.
+type FS interface {
+	// Create makes an empty file, replacing any other.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing. A missing one gives fs.ErrNotExist.
+	Open(path string) (File, error)
+	Remove(path string) error
+	RemoveAll(path string) error
+	Rename(from, to string) error
+	// MkdirAll makes a folder and its parents, durably.
+	MkdirAll(dir string) error
+	// List returns the names in a folder, sorted.
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+	// Free returns the bytes that can still be written under dir.
+	Free(dir string) (int64, error)
+}
+
+// A File is safe for concurrent use, and stays readable after it is removed.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// ReadCachedAt fills p without waiting for the disk, or returns ErrWouldBlock.
+	ReadCachedAt(p []byte, offset int64) error
+	// Sync makes the file's bytes and size durable. After it fails, earlier writes must not be trusted.
+	Sync() error
+	// WriteBack starts writing a range to the disk, so that a later Sync isn't one long burst. It promises nothing.
+	WriteBack(offset, length int64)
+	Truncate(size int64) error
+	Size() (int64, error)
+}

@@ -1,0 +1,33 @@
+// Package host is all that nodes and coordinators know of time, chance and concurrency.
+// A server supplies goroutines and real clocks; the simulator supplies a seeded event queue.
+package host
+
+import "time"
+
+// A Priority says how a job may compete with requests.
+type Priority uint8
+
+const (
+	// Urgent jobs have a request waiting on them: a sync, a cold read, a log entry to apply.
+	Urgent Priority = iota
+	// Stream jobs give way to requests.
+	Stream
+	// Batch jobs are long, run few at a time, and give way to everything else.
+	Batch
+)
+
+// A Host runs code. It never calls a function from inside After or Go, so callers may hold locks.
+type Host interface {
+	// Now is a monotonic clock with an arbitrary, positive origin.
+	Now() time.Duration
+	// Wall is Unix time in milliseconds. It may be wrong, and may jump.
+	Wall() int64
+	// After calls f once d has passed.
+	After(d time.Duration, f func())
+	// Go calls f, which may block on the disk.
+	Go(p Priority, f func())
+	// Pace is called by a Stream or Batch job between steps of about 100 µs, with no lock held. It may pause the job.
+	Pace(p Priority)
+	// Rand returns 64 random bits.
+	Rand() uint64
+}
