@@ -42,6 +42,9 @@ type File interface {
 	Sync() error
 	// WriteBack starts writing a range to the disk, so that a later Sync isn't one long burst. It promises nothing.
 	WriteBack(offset, length int64)
+	// Evict drops the file's clean pages from memory, so that later reads show what the disk holds.
+	// A sync that failed, even in another process, leaves pages that read well but were never stored.
+	Evict()
 	Truncate(size int64) error
 	Size() (int64, error)
 }

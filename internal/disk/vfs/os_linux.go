@@ -1,0 +1,35 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadCachedAt reports every failure as ErrWouldBlock: the blocking read that follows finds any real one.
+func (f *osFile) ReadCachedAt(p []byte, offset int64) error {
+	if n, err := unix.Preadv2(f.fd, [][]byte{p}, offset, unix.RWF_NOWAIT); err != nil || n < len(p) {
+		return ErrWouldBlock
+	}
+	return nil
+}
+
+func (f *osFile) Sync() error {
+	err := unix.Fdatasync(f.fd)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Fdatasync(f.fd)
+	}
+	if err != nil {
+		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
+func (f *osFile) WriteBack(offset, length int64) {
+	_ = unix.SyncFileRange(f.fd, offset, length, unix.SYNC_FILE_RANGE_WRITE) // Sync reports what goes wrong
+}
+
+func (f *osFile) Evict() {
+	_ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) // fails only where there is no cache
+}

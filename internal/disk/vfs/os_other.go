@@ -1,0 +1,9 @@
+//go:build !linux
+
+package vfs
+
+// Other systems are for development, and get no control over the page cache.
+
+func (*osFile) ReadCachedAt([]byte, int64) error { return ErrWouldBlock }
+func (*osFile) WriteBack(int64, int64)           {}
+func (*osFile) Evict()                           {}

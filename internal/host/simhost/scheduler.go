@@ -1,0 +1,94 @@
+// Package simhost runs any number of simulated processes on one thread, a fake clock and a seeded event queue.
+// The same seed and the same calls give the same run. Nothing here is safe for concurrent use.
+package simhost
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// origin is the clock's first reading.
+	origin = time.Second
+	// StartWall is the true Unix time in milliseconds when a scheduler starts: 2026-01-01 00:00 UTC.
+	StartWall int64 = 1_767_225_600_000
+)
+
+// A Scheduler owns the clock and the events of all its hosts.
+type Scheduler struct {
+	now       time.Duration
+	rand      *rand.Rand
+	queue     eventQueue
+	scheduled uint64
+	depth     int // jobs now waiting inside Pace
+}
+
+// New returns a scheduler whose choices follow from seed.
+func New(seed uint64) *Scheduler {
+	return &Scheduler{now: origin, rand: rand.New(rand.NewPCG(seed, 1))}
+}
+
+// Now returns the monotonic time that all hosts share.
+func (s *Scheduler) Now() time.Duration { return s.now }
+
+// Wall returns the true Unix time in milliseconds.
+func (s *Scheduler) Wall() int64 { return StartWall + (s.now - origin).Milliseconds() }
+
+// Rand returns the run's source of randomness.
+func (s *Scheduler) Rand() *rand.Rand { return s.rand }
+
+// After calls f once d has passed, on behalf of no host. Events due at the same time run in the order of their scheduling.
+func (s *Scheduler) After(d time.Duration, f func()) {
+	s.scheduled++
+	heap.Push(&s.queue, event{at: s.now + max(d, 0), order: s.scheduled, run: f})
+}
+
+// Run lets d pass. A job that is under way then runs to its end, which may take the clock further.
+func (s *Scheduler) Run(d time.Duration) { s.RunUntil(func() bool { return false }, d) }
+
+// RunUntil runs events until done returns true or limit has passed, and returns done's last answer.
+func (s *Scheduler) RunUntil(done func() bool, limit time.Duration) bool {
+	deadline := s.now + limit
+	for !done() {
+		if len(s.queue) == 0 || s.queue[0].at > deadline {
+			s.now = max(s.now, deadline)
+			return done()
+		}
+		next := heap.Pop(&s.queue).(event)
+		s.now = max(s.now, next.at)
+		next.run()
+	}
+	return true
+}
+
+// Idle reports whether no event is queued. Those of paused hosts, and held jobs, don't count.
+func (s *Scheduler) Idle() bool { return len(s.queue) == 0 }
+
+func (s *Scheduler) upTo(limit time.Duration) time.Duration {
+	return time.Duration(s.rand.Int64N(int64(limit) + 1))
+}
+
+type event struct {
+	at    time.Duration
+	order uint64
+	run   func()
+}
+
+// An eventQueue is a heap with the earliest event first.
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
+
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
+}
+
+func (q *eventQueue) Pop() any {
+	last := len(*q) - 1
+	e := (*q)[last]
+	(*q)[last], *q = event{}, (*q)[:last]
+	return e
+}
