@@ -1,0 +1,70 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/velocity/internal/request/coordinator"
+	"example.com/velocity/internal/request/intake"
+)
+
+// A Call carries one asynchronous request and its reply. Reusing a Call allocates nothing.
+// It must not be copied, and belongs to the client from a successful start until Done is called.
+type Call struct {
+	// Timeout is when the reply comes at the latest, with whatever isn't ready flagged. Zero means [DefaultTimeout].
+	Timeout time.Duration
+	// Strict has the meaning of [Strict].
+	Strict bool
+	// Done is called once Reply is filled, perhaps before the start returns.
+	// It runs on one of the client's goroutines and must not block. It may start the call again.
+	Done func(*Call)
+	// Reply is valid until the call is started again.
+	Reply Reply
+
+	request intake.Request
+	sent    coordinator.Call
+}
+
+// StartRecord is [Client.Record] without the wait. It has finished with e when it returns.
+// An error is an [*Error]: nothing was sent, and Done won't be called.
+func (c *Client) StartRecord(call *Call, e *Event) error {
+	call.sent.Map = c.cluster.Map()
+	if err := call.request.Record(call.sent.Map.Features, c.cluster.Hasher(), e, time.Now().UnixMilli()); err != nil {
+		return err
+	}
+	c.submit(call, true)
+	return nil
+}
+
+// StartCounts is [Client.Counts] without the wait, in the manner of [Client.StartRecord].
+func (c *Client) StartCounts(call *Call, q *Query) error {
+	call.sent.Map = c.cluster.Map()
+	if err := call.request.Read(call.sent.Map.Features, c.cluster.Hasher(), q); err != nil {
+		return err
+	}
+	c.submit(call, false)
+	return nil
+}
+
+func (c *Client) submit(call *Call, write bool) {
+	sent := &call.sent
+	if sent.Done == nil {
+		sent.Done = call.finish
+	}
+	sent.Event, sent.Families, sent.Write = call.request.Encoded, call.request.Families, write
+	sent.Strict, sent.Timeout = call.Strict, cmp.Or(call.Timeout, DefaultTimeout)
+	c.cluster.Submit(sent)
+}
+
+func (call *Call) finish() {
+	sent, reply := &call.sent, &call.Reply
+	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: reply.Features[:0], Warnings: call.request.Warnings}
+	if sent.Write {
+		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
+	}
+	for f, v := range call.request.Answers(sent.Values) {
+		reply.Features = append(reply.Features,
+			Feature{Name: f.Name, Status: v.Status, Value: v.Value, Empty: v.Empty, Age: v.Age, Reason: v.Reason})
+	}
+	call.Done(call)
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/request/intake"
+)
+
+// An Event is something to count. It has these fields:
+//
+//	ID     string    // 1 to 128 bytes; an id counts at most once on any counter
+//	Type   string    // one of the event types in the feature file
+//	Time   time.Time // kept to the millisecond; the zero time means now
+//	Fields []Field
+type Event = intake.Event
+
+// A Query reads without recording. It has these fields:
+//
+//	Fields   []Field
+//	Features []string // none means all whose key is among the fields
+type Query = intake.Query
+
+// A Field is a named value, made by [Text] or [Int].
+type Field = intake.Field
+
+// Text returns a field of any type. An empty value is absent.
+func Text(name, value string) Field { return intake.Text(name, value) }
+
+// Int returns an integer field, or a key that is the number's decimal digits.
+func Int(name string, value int64) Field { return intake.Int(name, value) }
+
+// An Error is a mistake in a request, which stored nothing. It has a Code, the Field that is wrong, and a Message.
+type Error = intake.Error
+
+// A Warning has the Field whose value was bad and was left out, and a Message.
+type Warning = intake.Warning
+
+// The errors for an event that wasn't acknowledged. Its Reply still holds the features that could be read.
+var (
+	ErrUnknown = errors.New("velocity: the event was not acknowledged and may yet count; send it again with the same id")
+	ErrRefused = errors.New("velocity: the event was refused and nothing was stored")
+)
+
+// An Outcome says what became of an event.
+type Outcome = answer.Outcome
+
+// The outcomes.
+const (
+	Stored  = answer.Stored  // on disk on a majority of the replicas of every key
+	Unknown = answer.Unknown // not acknowledged; in the end it counts on all its keys or on none
+	Refused = answer.Refused // this request stored nothing anywhere
+)
+
+// A Status says how far a feature's value can be trusted.
+type Status = answer.Status
+
+// The statuses.
+const (
+	OK          = answer.OK          // counts every event acknowledged before the request began
+	Stale       = answer.Stale       // counts every event acknowledged more than Age ago
+	Unavailable = answer.Unavailable // there is no value
+)
+
+// A Reason says why a feature isn't OK. Later versions may add more.
+type Reason = answer.Reason
+
+// The reasons.
+const (
+	Timeout      = answer.Timeout      // too few replicas answered in time
+	NoMajority   = answer.NoMajority   // a majority of the key's replicas can't be reached
+	CatchingUp   = answer.CatchingUp   // replicas can't yet prove that they hold every acknowledged event
+	Overloaded   = answer.Overloaded   // a queue or memory bound was reached
+	DiskFailure  = answer.DiskFailure  // disks are full or failing
+	ClockSkew    = answer.ClockSkew    // this machine's clock or a node's is wrong
+	Backfilling  = answer.Backfilling  // the feature is new, and its history isn't complete
+	Overflow     = answer.Overflow     // the sum doesn't fit in 64 bits
+	InvalidField = answer.InvalidField // a field that the feature needs had a bad value
+	MissingField = intake.MissingField // a query named the feature without giving its whole key
+)
+
+// A Feature is one figure in a reply. Check Status before using Value.
+type Feature struct {
+	Name   string
+	Status Status
+	Value  int64         // meaningless when Unavailable or Empty
+	Empty  bool          // a max, first_seen or last_seen feature has no event in its window
+	Age    time.Duration // when Stale, how far behind Value may be; when Unavailable, for how long it has been so
+	Reason Reason        // unless OK
+}
+
+// A Reply answers an event or a query. Outcome, Duplicate and Time are for events only.
+type Reply struct {
+	Outcome   Outcome
+	Duplicate bool      // some key had the id already
+	Time      time.Time // the event's time, as it was sent or stamped
+	AsOf      time.Time // the moment from which windows were measured
+	Features  []Feature // in the order of the feature file
+	Warnings  []Warning
+}
+
+// Feature returns a feature by name, and whether the reply has it.
+func (r *Reply) Feature(name string) (Feature, bool) {
+	for i := range r.Features {
+		if r.Features[i].Name == name {
+			return r.Features[i], true
+		}
+	}
+	return Feature{}, false
+}
+
+// Err returns [ErrUnknown] or [ErrRefused] for an event that wasn't acknowledged, and otherwise nil.
+func (r *Reply) Err() error {
+	switch r.Outcome {
+	case Unknown:
+		return ErrUnknown
+	case Refused:
+		return ErrRefused
+	default:
+		return nil
+	}
+}

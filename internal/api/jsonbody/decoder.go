@@ -1,0 +1,248 @@
+// Package jsonbody reads the JSON bodies of requests, which are also the lines of an import file, and writes replies.
+package jsonbody
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"example.com/velocity/internal/request/intake"
+)
+
+// MaxSize is the most bytes in the body of one event or query.
+const MaxSize = 64 << 10
+
+// ErrTooLarge refuses a body over MaxSize.
+var ErrTooLarge = intake.Errorf(intake.TooLarge, "", "the body is over %d KiB", MaxSize>>10)
+
+var (
+	eventKeys  = []string{"id", "type", "time", "fields"}
+	importKeys = []string{"id", "type", "time", "fields", "hashed"}
+	queryKeys  = []string{"fields", "features"}
+	batchKeys  = []string{"events"}
+
+	// Bad UTF-8 in a field's value must not fail the whole event. Repeated names are found later, and more cheaply.
+	syntax = jsontext.AllowInvalidUTF8(true)
+	names  = jsontext.AllowDuplicateNames(true)
+)
+
+// A Decoder reads one body at a time. The zero value is ready, and a reused one makes one allocation a body.
+// What it returns is valid until its next use. Its errors are *intake.Error, and never repeat a field's value.
+type Decoder struct {
+	tokens jsontext.Decoder
+	input  bytes.Buffer
+	body   string // a copy of the input, which decoded strings are slices of
+
+	event       intake.Event
+	query       intake.Query
+	fingerprint string
+}
+
+// Event reads the body of an event.
+func (d *Decoder) Event(body []byte) (*intake.Event, error) {
+	return &d.event, d.decodeOne(body, eventKeys)
+}
+
+// Import reads an event that may also name, as "hashed", the secret under which its identifiers are already hashed.
+func (d *Decoder) Import(line []byte) (e *intake.Event, fingerprint string, err error) {
+	err = d.decodeOne(line, importKeys)
+	return &d.event, d.fingerprint, err
+}
+
+// Query reads the body of a read.
+func (d *Decoder) Query(body []byte) (*intake.Query, error) {
+	err := d.decodeOne(body, queryKeys)
+	d.query.Fields = d.event.Fields
+	return &d.query, err
+}
+
+// Batch returns the bodies of the events in {"events": [...]}, as slices of body.
+func (d *Decoder) Batch(body []byte, most int) (events [][]byte, err error) {
+	err = d.decode(body, batchKeys, func(key string) error {
+		return d.each('[', key, func() error {
+			if len(events) == most {
+				return intake.Errorf(intake.TooLarge, key, "events has more than %d entries", most)
+			}
+			raw, err := d.value()
+			end := int(d.tokens.InputOffset())
+			events = append(events, body[end-len(raw):end])
+			return err
+		})
+	})
+	return events, err
+}
+
+func (d *Decoder) decodeOne(body []byte, keys []string) error {
+	if len(body) > MaxSize {
+		return ErrTooLarge
+	}
+	d.event, d.query = intake.Event{Fields: d.event.Fields[:0]}, intake.Query{Features: d.query.Features[:0]}
+	d.fingerprint = ""
+	return d.decode(body, keys, d.member)
+}
+
+// decode calls member to read the value of each key of the object that is the whole body.
+func (d *Decoder) decode(body []byte, keys []string, member func(key string) error) error {
+	d.body, d.input = string(body), *bytes.NewBuffer(body)
+	d.tokens.Reset(&d.input, syntax, names)
+	if d.tokens.PeekKind() != '{' {
+		return intake.Errorf(intake.InvalidJSON, "", "the body must be a JSON object")
+	}
+	var seen uint
+	err := d.each('{', "", func() error {
+		key, err := d.text("")
+		switch i := slices.Index(keys, key); {
+		case err != nil:
+			return err
+		case i < 0:
+			return intake.Errorf(intake.InvalidRequest, key, "unknown key %q; the keys are %s", intake.Clip(key), strings.Join(keys, ", "))
+		case seen>>i&1 != 0:
+			return intake.Errorf(intake.InvalidRequest, key, "%s is given twice", key)
+		default:
+			seen |= 1 << i
+			return member(key)
+		}
+	})
+	if err == nil && strings.Trim(d.body[d.tokens.InputOffset():], " \t\r\n") != "" {
+		return intake.Errorf(intake.InvalidJSON, "", "the body goes on after its JSON object, at byte %d", d.tokens.InputOffset())
+	}
+	return err
+}
+
+func (d *Decoder) member(key string) (err error) {
+	switch key {
+	case "id":
+		d.event.ID, err = d.id()
+	case "type":
+		d.event.Type, err = d.text(key)
+	case "time":
+		d.event.Time, err = d.time()
+	case "hashed":
+		d.fingerprint, err = d.text(key)
+	case "fields":
+		err = d.each('{', key, d.field)
+	case "features":
+		err = d.each('[', key, d.featureName)
+	}
+	return err
+}
+
+func (d *Decoder) id() (string, error) {
+	raw, err := d.value()
+	if err != nil {
+		return "", err
+	}
+	// Mending a broken escape would give two different ids the same text.
+	if raw[0] != '"' || strings.Contains(raw, `\`) && !jsontext.Value(raw).IsValid() {
+		return "", intake.ErrID
+	}
+	return unquote(raw), nil
+}
+
+func (d *Decoder) time() (time.Time, error) {
+	switch raw, err := d.value(); {
+	case err != nil || raw == "null":
+		return time.Time{}, err
+	case raw[0] == '"':
+		return intake.ParseTime(unquote(raw))
+	default:
+		return intake.ParseMillis(raw)
+	}
+}
+
+func (d *Decoder) field() error {
+	name, err := d.text("")
+	if err != nil {
+		return err
+	}
+	raw, err := d.value()
+	if err != nil {
+		return err
+	}
+	var field intake.Field
+	switch raw[0] {
+	case '"':
+		field = intake.Text(name, unquote(raw))
+	case 'n':
+		field = intake.Text(name, "")
+	case 't', 'f', '[', '{':
+		field = intake.Unusable(name)
+	default:
+		field = intake.Number(name, raw)
+	}
+	d.event.Fields = append(d.event.Fields, field)
+	return nil
+}
+
+func (d *Decoder) featureName() error {
+	name, err := d.text("features")
+	d.query.Features = append(d.query.Features, name)
+	return err
+}
+
+// each calls item until the object or list that comes next has ended. It takes null for an empty one.
+func (d *Decoder) each(open jsontext.Kind, key string, item func() error) error {
+	end, want := jsontext.Kind('}'), "an object"
+	if open == '[' {
+		end, want = ']', "a list"
+	}
+	switch token, err := d.tokens.ReadToken(); {
+	case err != nil || token.Kind() == 'n':
+		return syntaxError(err)
+	case token.Kind() != open:
+		return intake.Errorf(intake.InvalidRequest, key, "%s must be %s", key, want)
+	}
+	for d.tokens.PeekKind() != end {
+		if err := item(); err != nil {
+			return err
+		}
+	}
+	_, err := d.tokens.ReadToken()
+	return syntaxError(err)
+}
+
+// text reads a string: the value of key, or an object's next name.
+func (d *Decoder) text(key string) (string, error) {
+	raw, err := d.value()
+	if err != nil {
+		return "", err
+	}
+	if raw[0] != '"' {
+		return "", intake.Errorf(intake.InvalidRequest, key, "%s takes a string", key)
+	}
+	return unquote(raw), nil
+}
+
+// value returns the next value as it was written.
+func (d *Decoder) value() (string, error) {
+	raw, err := d.tokens.ReadValue()
+	if err != nil {
+		return "", syntaxError(err)
+	}
+	end := int(d.tokens.InputOffset())
+	return d.body[end-len(raw) : end], nil
+}
+
+func unquote(raw string) string {
+	if !strings.Contains(raw, `\`) {
+		return raw[1 : len(raw)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, raw) // it can only report bad UTF-8, which it has replaced
+	return string(text)
+}
+
+// syntaxError keeps only the position, since the parser's message quotes the input.
+func syntaxError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if at, ok := errors.AsType[*jsontext.SyntacticError](err); ok && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return intake.Errorf(intake.InvalidJSON, "", "the body is not valid JSON, at byte %d", at.ByteOffset)
+	}
+	return intake.Errorf(intake.InvalidJSON, "", "the body is not valid JSON: it ends too soon")
+}

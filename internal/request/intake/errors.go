@@ -1,0 +1,48 @@
+package intake
+
+import "fmt"
+
+// A Code says what kind of mistake a caller made.
+type Code string
+
+// The codes.
+const (
+	InvalidJSON      Code = "invalid_json"
+	InvalidRequest   Code = "invalid_request" // an unknown or repeated key, or one of the wrong type
+	InvalidParameter Code = "invalid_parameter"
+	InvalidID        Code = "invalid_id"
+	InvalidTime      Code = "invalid_time"
+	UnknownType      Code = "unknown_type"
+	UnknownField     Code = "unknown_field"
+	UnknownFeature   Code = "unknown_feature"
+	TooLarge         Code = "too_large"
+)
+
+// An Error is a caller's mistake. The request stored nothing, and sending it again won't help.
+type Error struct {
+	Code    Code
+	Field   string // the part of the request that is wrong, if it is one part
+	Message string // names that part too
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an *Error.
+func Errorf(code Code, field, format string, args ...any) error {
+	return &Error{Code: code, Field: Clip(field), Message: fmt.Sprintf(format, args...)}
+}
+
+// The mistakes that both a decoder and a Request can find.
+var (
+	ErrID         = Errorf(InvalidID, "id", "id must be a string of 1 to %d bytes of UTF-8", MaxID)
+	ErrTimeFormat = Errorf(InvalidTime, "time", "time must be RFC 3339, such as 2027-01-05T10:00:00.123Z, or Unix milliseconds as a number")
+)
+
+// Clip shortens a name that a caller sent, so that an error can repeat it.
+func Clip(name string) string { return fmt.Sprintf("%.64s", name) }
+
+// A Warning names a field whose value was bad, and was left out.
+type Warning struct {
+	Field   string
+	Message string
+}

@@ -1,0 +1,185 @@
+package intake
+
+import (
+	"net/netip"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// A flaw says what is wrong with a value, without repeating it. It follows the field's name in a Warning.
+type flaw string
+
+const (
+	sound      flaw = ""
+	tooLong    flaw = "is over 1,024 bytes"
+	notKey     flaw = "must be a string or an integer"
+	notString  flaw = "must be a string"
+	notUTF8    flaw = "is not valid UTF-8"
+	notInteger flaw = "must be a whole number that fits in 64 bits"
+	notIP      flaw = "is not an IPv4 or IPv6 address"
+)
+
+// setFields gives the builder every sound value, and notes the others.
+func (r *Request) setFields(fields []Field, hashed bool) error {
+	var seen event.FieldMask
+	for i := range fields {
+		f := &fields[i]
+		number, ok := r.defs.FieldNumber(f.name)
+		if !ok {
+			return Errorf(UnknownField, f.name, "field %q is not declared in the feature file", Clip(f.name))
+		}
+		if seen.Has(number) {
+			return Errorf(InvalidRequest, f.name, "field %q is given twice", f.name)
+		}
+		seen |= 1 << number
+		if err := r.setField(number, f, hashed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Request) setField(number uint8, f *Field, hashed bool) error {
+	var problem flaw
+	switch declared := &r.defs.Fields[number]; {
+	case f.form == textForm && f.text == "":
+	case declared.Type == feature.Integer:
+		problem = r.setInteger(number, f)
+	case declared.Type == feature.Label:
+		problem = r.setLabel(number, f)
+	case hashed:
+		return r.setHashed(number, f)
+	case declared.Type == feature.Key:
+		problem = r.setKey(number, f)
+	case declared.Type == feature.Email:
+		problem = r.setEmail(number, f)
+	case declared.Type == feature.IP:
+		problem = r.setIP(number, f)
+	default:
+		return Errorf(InvalidRequest, f.name, "field %q is derived from %q, and can't be sent", f.name, declared.From)
+	}
+	if problem != sound {
+		r.invalid |= 1 << number
+		r.Warnings = append(r.Warnings, Warning{f.name, f.name + " " + string(problem) + ", so it was left out"})
+	}
+	return nil
+}
+
+func (r *Request) setInteger(number uint8, f *Field) flaw {
+	value := f.integer
+	if f.form != integerForm {
+		whole, fraction, _ := strings.Cut(strings.TrimSpace(f.text), ".")
+		var err error
+		if value, err = strconv.ParseInt(whole, 10, 64); err != nil || strings.Trim(fraction, "0") != "" {
+			return notInteger
+		}
+	}
+	r.builder.SetInteger(number, value)
+	return sound
+}
+
+func (r *Request) setLabel(number uint8, f *Field) flaw {
+	switch {
+	case f.form != textForm:
+		return notString
+	case len(f.text) > MaxValue:
+		return tooLong
+	case !utf8.ValidString(f.text):
+		return notUTF8
+	}
+	r.builder.SetLabel(number, f.text)
+	return sound
+}
+
+func (r *Request) setHashed(number uint8, f *Field) error {
+	hash, err := event.ParseHash(f.text)
+	if err != nil {
+		return Errorf(InvalidRequest, f.name, "field %q is marked as hashed, but %v", f.name, err)
+	}
+	r.builder.SetIdentifier(number, hash)
+	return nil
+}
+
+func (r *Request) setKey(number uint8, f *Field) flaw {
+	switch {
+	case f.form == integerForm:
+		r.setIdentifier(number, strconv.AppendInt(r.canonical[:0], f.integer, 10))
+	case f.form == unusableForm, f.form == numberForm && strings.ContainsAny(f.text, ".eE"):
+		return notKey
+	case len(f.text) > MaxValue:
+		return tooLong
+	default:
+		r.setIdentifier(number, append(r.canonical[:0], f.text...))
+	}
+	return sound
+}
+
+func (r *Request) setEmail(number uint8, f *Field) flaw {
+	switch email := strings.TrimSpace(f.text); {
+	case f.form != textForm:
+		return notString
+	case len(email) > MaxValue:
+		return tooLong
+	case email != "":
+		r.setIdentifier(number, appendFolded(r.canonical[:0], email))
+	}
+	return sound
+}
+
+func appendFolded(dst []byte, text string) []byte {
+	for i := range len(text) {
+		c := text[i]
+		if c >= utf8.RuneSelf {
+			return append(dst, cases.Fold().String(text[i:])...)
+		}
+		if 'A' <= c && c <= 'Z' {
+			c += 'a' - 'A'
+		}
+		dst = append(dst, c)
+	}
+	return dst
+}
+
+// setIP also sets, or marks as invalid, each network that is derived from the field.
+func (r *Request) setIP(number uint8, f *Field) flaw {
+	text := strings.TrimSpace(f.text)
+	if f.form == textForm && text == "" {
+		return sound
+	}
+	addr, err := netip.ParseAddr(text)
+	valid := err == nil && len(text) <= MaxValue
+	addr = addr.WithZone("").Unmap() // a zone is free text, which would give one host endless keys
+	for i := range r.defs.Fields {
+		switch network := &r.defs.Fields[i]; {
+		case network.From != f.name:
+		case valid:
+			r.setIdentifier(uint8(i), networkOf(addr, network).AppendTo(r.canonical[:0]))
+		default:
+			r.invalid |= 1 << i
+		}
+	}
+	if !valid {
+		return notIP
+	}
+	r.setIdentifier(number, addr.AppendTo(r.canonical[:0]))
+	return sound
+}
+
+func networkOf(addr netip.Addr, network *feature.Field) netip.Prefix {
+	if addr.Is4() {
+		return netip.PrefixFrom(addr, network.V4Bits).Masked()
+	}
+	return netip.PrefixFrom(addr, network.V6Bits).Masked()
+}
+
+// setIdentifier hashes a value that was built in r.canonical, and keeps that buffer for the next.
+func (r *Request) setIdentifier(number uint8, canonical []byte) {
+	r.builder.SetIdentifier(number, r.hasher.Identifier(canonical))
+	r.canonical = canonical
+}

@@ -1,0 +1,91 @@
+// Package intake checks what a caller sent, puts identifiers in canonical form, hashes them and encodes the event.
+// The Go client, HTTP, gRPC and import all go through it, so they agree on every key.
+//
+// A caller's mistake is an *Error, and nothing is stored. A bad field value, which a fraudster may control, is only a
+// Warning. Neither ever repeats a field's value.
+package intake
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The limits of one request.
+const (
+	MaxID     = 128  // bytes in an event id
+	MaxValue  = 1024 // bytes in an identifier or a label
+	MaxFuture = time.Minute
+)
+
+// An Event is what a caller asks to have recorded.
+type Event struct {
+	ID     string    // 1 to 128 bytes; an id counts at most once on any counter
+	Type   string    // one of the event types in the feature file
+	Time   time.Time // kept to the millisecond; the zero time means now
+	Fields []Field
+}
+
+// A Query is what a caller asks to read.
+type Query struct {
+	Fields   []Field
+	Features []string // none means all whose key is among the fields
+}
+
+// A Field is a named value, as it was sent.
+type Field struct {
+	name    string
+	form    form
+	text    string
+	integer int64
+}
+
+type form uint8
+
+const (
+	textForm form = iota
+	integerForm
+	numberForm
+	unusableForm
+)
+
+// Text returns a field that holds a string. An empty one is absent.
+func Text(name, value string) Field { return Field{name: name, form: textForm, text: value} }
+
+// Int returns a field that holds a whole number.
+func Int(name string, value int64) Field { return Field{name: name, form: integerForm, integer: value} }
+
+// Number returns a field that holds a JSON number, as it was written.
+func Number(name, literal string) Field { return Field{name: name, form: numberForm, text: literal} }
+
+// Unusable returns a field whose value no field type takes, such as a boolean or a list.
+func Unusable(name string) Field { return Field{name: name, form: unusableForm} }
+
+// ParseTime reads an RFC 3339 time with any offset.
+func ParseTime(text string) (time.Time, error) {
+	t, err := time.Parse(time.RFC3339, strings.ToUpper(text))
+	if err != nil {
+		return time.Time{}, ErrTimeFormat
+	}
+	return FromMillis(t.UnixMilli())
+}
+
+// ParseMillis reads a number of Unix milliseconds, and drops its fraction.
+func ParseMillis(literal string) (time.Time, error) {
+	millis, err := strconv.ParseFloat(literal, 64)
+	if err != nil {
+		return time.Time{}, ErrTimeFormat
+	}
+	return FromMillis(int64(min(max(millis, -1), lastMillis+1)))
+}
+
+// lastMillis ends the year 9999, the last that RFC 3339 can write.
+const lastMillis = 253402300799999
+
+// FromMillis converts Unix milliseconds. It never returns the zero time, which would mean that none was sent.
+func FromMillis(millis int64) (time.Time, error) {
+	if millis < 0 || millis > lastMillis {
+		return time.Time{}, Errorf(InvalidTime, "time", "time must be in the years 1970 to 9999; a number is Unix milliseconds")
+	}
+	return time.UnixMilli(millis), nil
+}

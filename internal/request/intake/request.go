@@ -1,0 +1,152 @@
+package intake
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/answer"
+)
+
+// MissingField is the reason given for a feature that a read names without giving its whole key.
+const MissingField answer.Reason = "missing_field"
+
+// A Request is one checked event or read. The zero value is ready, and a reused one doesn't allocate.
+// Record, Import and Read each overwrite all of it.
+type Request struct {
+	Encoded  []byte           // as package event lays it out
+	Time     int64            // an event's, in Unix milliseconds
+	Families event.FamilyMask // the families that a read must ask
+	Warnings []Warning
+
+	defs      *feature.Set
+	hasher    *event.Hasher
+	builder   event.Builder
+	invalid   event.FieldMask
+	canonical []byte
+	answers   []planned
+}
+
+// planned is a feature that belongs in the reply. With a reason, it is unavailable whatever the cluster says.
+type planned struct {
+	feature *feature.Feature
+	reason  answer.Reason
+}
+
+// Record prepares a live event. One without a time is stamped now, in Unix milliseconds.
+func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now int64) error {
+	r.reset(defs, hasher)
+	if r.Time = now; !e.Time.IsZero() {
+		r.Time = e.Time.UnixMilli()
+	}
+	if r.Time < now-defs.IDMemory {
+		return Errorf(InvalidTime, "time", "time is older than the id memory of %v: load history with `velocity import` "+
+			"(a number is Unix milliseconds, not seconds)", time.Duration(defs.IDMemory)*time.Millisecond)
+	}
+	eventType, err := r.encodeEvent(e, now, false)
+	if err != nil {
+		return err
+	}
+	for _, f := range defs.Features {
+		if f.Takes(eventType) && r.keyWasSent(f) {
+			r.plan(f, f.Needs)
+		}
+	}
+	return nil
+}
+
+// Import prepares an event from history, which must have a time and may be of any age.
+// If fingerprint isn't empty, the identifiers are already hashed, under the secret that it names.
+func (r *Request) Import(defs *feature.Set, hasher *event.Hasher, e *Event, fingerprint string, now int64) error {
+	r.reset(defs, hasher)
+	if fingerprint != "" && fingerprint != hasher.Fingerprint() {
+		return Errorf(InvalidRequest, "hashed", "hashed names the secret %q, but this cluster's is %q", Clip(fingerprint), hasher.Fingerprint())
+	}
+	if r.Time = e.Time.UnixMilli(); r.Time < 0 {
+		return Errorf(InvalidTime, "time", "time is required, and must be in 1970 or later")
+	}
+	_, err := r.encodeEvent(e, now, fingerprint != "")
+	return err
+}
+
+// Read prepares a query.
+func (r *Request) Read(defs *feature.Set, hasher *event.Hasher, q *Query) error {
+	r.reset(defs, hasher)
+	for _, name := range q.Features {
+		if defs.Feature(name) == nil {
+			return Errorf(UnknownFeature, name, "feature %q is not declared in the feature file", Clip(name))
+		}
+	}
+	if err := r.setFields(q.Fields, false); err != nil {
+		return err
+	}
+	for _, f := range defs.Features {
+		switch named := slices.Contains(q.Features, f.Name); {
+		case r.keyWasSent(f) && (named || len(q.Features) == 0):
+			r.plan(f, f.Family.ByMask)
+		case named:
+			r.answers = append(r.answers, planned{f, MissingField})
+		}
+	}
+	r.Encoded = r.builder.Append(r.Encoded, hasher, event.Head{Version: defs.Version})
+	return nil
+}
+
+// Answers yields the features of the reply in the order of the definitions, given the cluster's values by Feature.Index.
+func (r *Request) Answers(values []answer.Value) iter.Seq2[*feature.Feature, answer.Value] {
+	return func(yield func(*feature.Feature, answer.Value) bool) {
+		for _, p := range r.answers {
+			value := answer.Value{Status: answer.Unavailable, Reason: p.reason}
+			if p.reason == "" {
+				value = values[p.feature.Index]
+			}
+			if !yield(p.feature, value) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
+	r.defs, r.hasher = defs, hasher
+	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
+	r.Time, r.Families, r.invalid = 0, 0, 0
+	r.builder.Reset()
+}
+
+func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8, err error) {
+	if e.ID == "" || len(e.ID) > MaxID || !utf8.ValidString(e.ID) {
+		return 0, ErrID
+	}
+	if r.Time > now+MaxFuture.Milliseconds() {
+		return 0, Errorf(InvalidTime, "time", "time is more than %.0f s in the future", MaxFuture.Seconds())
+	}
+	eventType, ok := r.defs.TypeNumber(e.Type)
+	if !ok {
+		return 0, Errorf(UnknownType, "type", "type %q is not one of the feature file's event types: %s",
+			Clip(e.Type), strings.Join(r.defs.Types, ", "))
+	}
+	if err := r.setFields(e.Fields, hashed); err != nil {
+		return 0, err
+	}
+	r.Encoded = r.builder.Append(r.Encoded, r.hasher, event.Head{ID: e.ID, Type: eventType, Time: r.Time, Version: r.defs.Version})
+	return eventType, nil
+}
+
+// keyWasSent reports whether every field of the feature's key had a value, sound or not.
+func (r *Request) keyWasSent(f *feature.Feature) bool {
+	return f.Family.ByMask&^(r.builder.Present()|r.invalid) == 0
+}
+
+func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
+	if needs&r.invalid != 0 {
+		r.answers = append(r.answers, planned{f, answer.InvalidField})
+		return
+	}
+	r.answers = append(r.answers, planned{feature: f})
+	r.Families |= 1 << f.Slot
+}
