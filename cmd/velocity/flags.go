@@ -1,0 +1,51 @@
+package main
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+
+	"example.com/velocity/internal/security"
+)
+
+// clusterFlags are embedded in every command that talks to a cluster.
+type clusterFlags struct {
+	Addr      string `help:"Any node's address." default:"127.0.0.1:7400" placeholder:"HOST:PORT" group:"Cluster"`
+	CA        string `help:"Use TLS, and trust this certificate authority." type:"existingfile" placeholder:"FILE" group:"Cluster"`
+	Token     string `help:"The caller's token. Other users can see flags, so prefer the variable or --token-file." group:"Cluster"`
+	TokenFile string `help:"Read the token from a file." type:"existingfile" placeholder:"FILE" group:"Cluster"`
+}
+
+// credentials returns the TLS settings, which are nil without --ca, and the token.
+func (f *clusterFlags) credentials() (config *tls.Config, token string, err error) {
+	token = f.Token
+	if f.TokenFile != "" {
+		text, err := os.ReadFile(f.TokenFile)
+		if err != nil {
+			return nil, "", fmt.Errorf("reading the token: %w", err)
+		}
+		token = strings.TrimSpace(string(text))
+	}
+	if f.CA != "" {
+		config, err = security.CallerTLS(f.CA)
+	}
+	return config, token, err
+}
+
+// reportFlags are embedded in every command that reports.
+type reportFlags struct {
+	JSON bool `help:"Print the report as JSON."`
+}
+
+// print writes a report to standard output: as JSON if asked, and otherwise by calling text.
+func (f reportFlags) print(report any, text func()) error {
+	if !f.JSON {
+		text()
+		return nil
+	}
+	out := json.NewEncoder(os.Stdout)
+	out.SetIndent("", "  ")
+	return out.Encode(report)
+}

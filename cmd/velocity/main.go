@@ -1,0 +1,40 @@
+// Velocity counts events in sliding windows for fraud scoring. This binary runs nodes and operates clusters.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Exit codes other than 0.
+const (
+	exitFailed = 1
+	exitUsage  = 2
+)
+
+func main() { os.Exit(run(os.Args[1:])) }
+
+func run(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := newParser(kong.BindTo(ctx, (*context.Context)(nil))).Parse(args)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "velocity: %v\nRun with --help for usage.\n", err)
+		return exitUsage
+	}
+	if err := command.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "velocity:", err)
+		return exitFailed
+	}
+	return 0
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"runtime/debug"
+
+	"github.com/alecthomas/kong"
+)
+
+// root lists the commands. Each has a file of its own, with a Run method and a Help method that gives examples.
+type root struct {
+	Version kong.VersionFlag `help:"Print the version." env:"-"`
+	Config  kong.ConfigFlag  `help:"Read settings from a YAML file whose keys are flag names." placeholder:"FILE"`
+}
+
+const description = `Velocity stores an event and returns its sliding-window counts in one round trip.
+
+Start with "velocity dev". Every flag can also come from the environment (--data-dir is VELOCITY_DATA_DIR) or from --config.`
+
+func newParser(options ...kong.Option) *kong.Kong {
+	return kong.Must(&root{}, append(options,
+		kong.Name("velocity"),
+		kong.Description(description),
+		kong.DefaultEnvars("VELOCITY"),
+		kong.Configuration(loadSettings),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Vars{"version": "velocity " + buildVersion()},
+	)...)
+}
+
+// version is set by release builds, with -ldflags "-X main.version=...".
+var version string
+
+func buildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return info.Main.Version
+	}
+	return version
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+	"go.yaml.in/yaml/v3"
+)
+
+// settings are the flag values in a --config file. Flags and the environment take precedence.
+type settings map[string]yaml.Node
+
+func loadSettings(file io.Reader) (kong.Resolver, error) {
+	s := settings{}
+	if err := yaml.NewDecoder(file).Decode(&s); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("reading settings: %w", err)
+	}
+	return s, nil
+}
+
+// Validate refuses a key that no command has, so that a typo can't pass for a setting.
+func (s settings) Validate(app *kong.Application) error {
+	unknown := maps.Clone(s)
+	_ = kong.Visit(app, func(node kong.Visitable, next kong.Next) error {
+		if flag, ok := node.(*kong.Flag); ok {
+			delete(unknown, flag.Name)
+		}
+		return next(nil)
+	})
+	if len(unknown) > 0 {
+		return fmt.Errorf("unknown settings: %s", strings.Join(slices.Sorted(maps.Keys(unknown)), ", "))
+	}
+	return nil
+}
+
+// Resolve returns a flag's value as it would be written on the command line, or nil.
+func (s settings) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, err error) {
+	node, listed := s[flag.Name]
+	inEnvironment := slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
+	switch {
+	case !listed || inEnvironment:
+	case node.Kind == yaml.ScalarNode:
+		value = node.Value
+	default:
+		var items []string
+		err = node.Decode(&items)
+		value = strings.Join(items, ",")
+	}
+	return value, err
+}

@@ -1,0 +1,66 @@
+package realhost
+
+import (
+	"sync"
+	"time"
+)
+
+// extraLongJobs is how many more long jobs than new ones may run at once.
+const extraLongJobs = 3
+
+// A jobQueue runs jobs in order, a few at a time. A job that turns out long moves to a slot of
+// another kind while there is one, so that an audit or a compaction doesn't hold up the short jobs behind it.
+type jobQueue struct {
+	slots     int
+	patience  time.Duration
+	longSlots chan struct{}
+
+	mu      sync.Mutex
+	running int // in ordinary slots
+	waiting []func()
+}
+
+func newJobQueue(slots int, patience time.Duration) *jobQueue {
+	return &jobQueue{slots: slots, patience: patience, longSlots: make(chan struct{}, slots+extraLongJobs)}
+}
+
+func (q *jobQueue) add(job func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.running == q.slots {
+		q.waiting = append(q.waiting, job)
+		return
+	}
+	q.running++
+	go q.run(job)
+}
+
+func (q *jobQueue) run(job func()) {
+	finished := make(chan struct{})
+	defer close(finished)
+	turnsLong := time.AfterFunc(q.patience, func() {
+		select {
+		case q.longSlots <- struct{}{}:
+			q.passSlot()
+			<-finished
+			<-q.longSlots
+		case <-finished:
+			q.passSlot()
+		}
+	})
+	job()
+	if turnsLong.Stop() {
+		q.passSlot()
+	}
+}
+
+func (q *jobQueue) passSlot() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == 0 {
+		q.running--
+		return
+	}
+	go q.run(q.waiting[0])
+	q.waiting[0], q.waiting = nil, q.waiting[1:]
+}

@@ -1,0 +1,66 @@
+// Package realhost is the host.Host of a real process: goroutines, real clocks and real chance.
+package realhost
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"example.com/velocity/internal/host"
+)
+
+const (
+	// coresPerJob is how many cores a process needs for each Stream job, and for each Batch job, that runs at once.
+	coresPerJob = 3
+	// longJob is how long a job may keep others of its priority from starting.
+	longJob = time.Second
+)
+
+// A Host runs jobs on goroutines. It needs no closing.
+type Host struct {
+	origin        time.Time
+	stream, batch *jobQueue
+}
+
+var _ host.Host = (*Host)(nil)
+
+// New returns a host sized for the process's cores.
+func New() *Host {
+	slots := max(runtime.GOMAXPROCS(0)/coresPerJob, 1)
+	return &Host{
+		origin: time.Now().Add(-time.Second),
+		stream: newJobQueue(slots, longJob),
+		batch:  newJobQueue(slots, longJob),
+	}
+}
+
+// Now implements host.Host.
+func (h *Host) Now() time.Duration { return time.Since(h.origin) }
+
+// Wall implements host.Host.
+func (*Host) Wall() int64 { return time.Now().UnixMilli() }
+
+// After implements host.Host.
+func (*Host) After(d time.Duration, f func()) { time.AfterFunc(d, f) }
+
+// Rand implements host.Host.
+func (*Host) Rand() uint64 { return rand.Uint64() }
+
+// Go starts an Urgent job at once, and any other in its turn.
+func (h *Host) Go(p host.Priority, f func()) {
+	switch p {
+	case host.Urgent:
+		go f()
+	case host.Stream:
+		h.stream.add(f)
+	case host.Batch:
+		h.batch.add(f)
+	}
+}
+
+// Pace pauses a background job until a core has nothing else to do.
+func (*Host) Pace(p host.Priority) {
+	if p != host.Urgent {
+		giveWay()
+	}
+}

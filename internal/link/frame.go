@@ -1,0 +1,80 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+)
+
+// MaxFrame is the most bytes that a frame can hold.
+const MaxFrame = 16 << 20
+
+const (
+	headerSize    = 4
+	minReadBuffer = 4 << 10
+	// keptBuffer is the largest buffer that outlives the burst that needed it.
+	keptBuffer = 1 << 20
+)
+
+// ErrFrameTooLarge reports a frame over its limit.
+var ErrFrameTooLarge = errors.New("the frame is too large")
+
+func appendFrame(dst, frame []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(frame))), frame...)
+}
+
+// A frameReader cuts a stream into frames, taking many from one read.
+// Its buffer grows only with bytes that have arrived, never with a length that was merely announced.
+type frameReader struct {
+	source     io.Reader
+	buffer     []byte
+	start, end int
+}
+
+// next returns a frame of at most limit bytes, which is valid until the following call.
+func (r *frameReader) next(limit int) ([]byte, error) {
+	if err := r.fill(headerSize); err != nil {
+		return nil, err
+	}
+	size := binary.LittleEndian.Uint32(r.buffer[r.start:])
+	if int64(size) > int64(limit) {
+		return nil, ErrFrameTooLarge
+	}
+	r.start += headerSize
+	return r.take(int(size))
+}
+
+func (r *frameReader) take(n int) ([]byte, error) {
+	if err := r.fill(n); err != nil {
+		return nil, err
+	}
+	r.start += n
+	return r.buffer[r.start-n : r.start : r.start], nil
+}
+
+// fill reads until n bytes are unread.
+func (r *frameReader) fill(n int) error {
+	for r.end-r.start < n {
+		r.makeRoom(n)
+		got, err := r.source.Read(r.buffer[r.end:])
+		r.end += got
+		if err != nil && r.end-r.start < n {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeRoom moves the unread bytes to the front, and doubles a buffer that the last read filled.
+func (r *frameReader) makeRoom(need int) {
+	unread, size := r.buffer[r.start:r.end], len(r.buffer)
+	switch {
+	case r.end == size && size < max(need, keptBuffer):
+		r.buffer = make([]byte, max(2*size, minReadBuffer))
+	case size > keptBuffer && need <= minReadBuffer:
+		r.buffer = make([]byte, keptBuffer)
+	case r.start == 0:
+		return
+	}
+	r.start, r.end = 0, copy(r.buffer, unread)
+}

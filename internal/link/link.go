@@ -1,0 +1,222 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	minRedial = 20 * time.Millisecond
+	maxRedial = time.Second
+	// redialShare is the pause between dials as a share of the outage so far.
+	redialShare = 50
+	// staggerDials is how long a dial may hang before another is started beside it.
+	staggerDials = 500 * time.Millisecond
+	// maxWaiting bounds the bytes kept for a connection that isn't up yet.
+	maxWaiting = 4 << 20
+)
+
+// Config says how a Link connects and whom it tells. Receive and Changed are never called at the same time.
+type Config struct {
+	Dial    func(ctx context.Context) (*Conn, error)
+	Receive func(frame []byte) error
+	// Changed is called with nil when a connection comes up, and with the cause when one is lost or can't be made.
+	Changed func(down error)
+	// IdleAfter, unless zero, is how long a link that nobody uses goes on. The next frame starts it again.
+	// Only a link that is up goes idle, and Changed isn't told.
+	IdleAfter time.Duration
+}
+
+// A Link keeps a connection to one node. It dials at the first frame, and again whenever the connection fails.
+type Link struct {
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	hurry  chan struct{}
+	done   sync.WaitGroup
+
+	mu      sync.Mutex
+	running bool
+	used    bool // since the last check for idleness
+	conn    *Conn
+	waiting [][]byte // sent while there was no connection; dropped when a dial fails
+	bytes   int      // in waiting
+}
+
+// New returns a link that hasn't dialled yet.
+func New(config Config) *Link {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Link{config: config, ctx: ctx, cancel: cancel, hurry: make(chan struct{}, 1)}
+}
+
+// Send copies a frame and starts writing it. It never blocks, and the frame may be lost.
+func (l *Link) Send(frame []byte) {
+	if conn := l.connOrKeep(frame); conn != nil {
+		conn.Send(frame)
+	}
+}
+
+// Queue copies a frame for the next Flush.
+func (l *Link) Queue(frame []byte) {
+	if conn := l.connOrKeep(frame); conn != nil {
+		conn.Queue(frame)
+	}
+}
+
+// Flush starts writing the queued frames.
+func (l *Link) Flush() {
+	l.mu.Lock()
+	conn := l.conn
+	l.mu.Unlock()
+	if conn != nil {
+		conn.Flush()
+	}
+}
+
+// Connect dials before there is anything to send, or cuts short the pause before the next dial.
+func (l *Link) Connect() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.running && l.conn == nil {
+		select {
+		case l.hurry <- struct{}{}:
+		default:
+		}
+	}
+	l.startLocked()
+}
+
+// Close ends the link, and waits for any call of Receive or Changed to return.
+func (l *Link) Close() {
+	l.mu.Lock()
+	l.cancel()
+	l.mu.Unlock()
+	l.done.Wait()
+}
+
+func (l *Link) connOrKeep(frame []byte) *Conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.used = true
+	if l.conn == nil && l.bytes < maxWaiting {
+		l.waiting, l.bytes = append(l.waiting, slices.Clone(frame)), l.bytes+len(frame)
+		l.startLocked()
+	}
+	return l.conn
+}
+
+func (l *Link) startLocked() {
+	if !l.running && l.ctx.Err() == nil {
+		l.running = true
+		l.done.Go(l.run)
+	}
+}
+
+func (l *Link) run() {
+	for lost := time.Now(); ; {
+		conn, err := l.dial()
+		if err == nil {
+			if err = l.serve(conn); err == nil {
+				return
+			}
+			lost = time.Now()
+		}
+		if l.ctx.Err() != nil {
+			return
+		}
+		l.use(nil)
+		l.config.Changed(err)
+		select {
+		case <-time.After(min(max(time.Since(lost)/redialShare, minRedial), maxRedial)):
+		case <-l.hurry:
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+// dial returns the first result of overlapping attempts. A slow handshake thus gets all the time that it needs,
+// and one whose packets were lost doesn't delay the next after the network heals.
+func (l *Link) dial() (*Conn, error) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	type result struct {
+		conn *Conn
+		err  error
+	}
+	first := make(chan result)
+	for {
+		l.done.Go(func() {
+			conn, err := l.config.Dial(ctx)
+			select {
+			case first <- result{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					conn.Close()
+				}
+			}
+		})
+		select {
+		case r := <-first:
+			return r.conn, r.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(staggerDials):
+		}
+	}
+}
+
+// serve uses a connection until it fails, and returns nil if it was given up as idle.
+func (l *Link) serve(conn *Conn) error {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, conn.Close)
+	l.use(conn)
+	l.config.Changed(nil)
+	if l.config.IdleAfter > 0 {
+		l.done.Go(func() { l.closeWhenIdle(ctx, conn) })
+	}
+	err := conn.Receive(l.config.Receive)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == conn {
+		return err
+	}
+	if l.running = false; len(l.waiting) > 0 {
+		l.startLocked()
+	}
+	return nil
+}
+
+// use switches to a connection or to none, and hands over or drops the waiting frames.
+func (l *Link) use(conn *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if conn != nil {
+		for _, frame := range l.waiting {
+			conn.Queue(frame)
+		}
+		conn.Flush()
+	}
+	l.conn, l.waiting, l.bytes = conn, nil, 0
+}
+
+func (l *Link) closeWhenIdle(ctx context.Context, conn *Conn) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(l.config.IdleAfter):
+		}
+		l.mu.Lock()
+		if !l.used && l.conn == conn {
+			l.conn = nil
+			conn.Close()
+		}
+		l.used = false
+		l.mu.Unlock()
+	}
+}

@@ -1,0 +1,48 @@
+package link
+
+import (
+	"net"
+	"sync"
+)
+
+// A Socket is a TCP connection that can carry a link, bare or under TLS.
+// It lets the link collect what TLS writes, so that encrypting never waits for the network.
+type Socket struct {
+	net.Conn
+	direct directWriter
+
+	mu         sync.Mutex
+	collecting bool
+	records    []byte
+}
+
+// NewSocket wraps a connection. Until a link takes it over, it behaves as conn does.
+func NewSocket(conn net.Conn) *Socket { return &Socket{Conn: conn} }
+
+// Write sends b, or keeps it for the link that has taken the socket over.
+func (s *Socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	if !s.collecting {
+		s.mu.Unlock()
+		return s.Conn.Write(b)
+	}
+	s.records = append(s.records, b...)
+	s.mu.Unlock()
+	return len(b), nil
+}
+
+func (s *Socket) takeOver() {
+	s.direct.attach(s.Conn)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.collecting = true
+}
+
+// takeRecords returns what was written since the last call, and goes on collecting into spare.
+func (s *Socket) takeRecords(spare []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	records := s.records
+	s.records = spare[:0]
+	return records
+}

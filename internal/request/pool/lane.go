@@ -1,0 +1,151 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/request/coordinator"
+)
+
+// In a cluster of up to eagerNodes, every link stays open. In a larger one a link is open only while in use.
+const (
+	eagerNodes = 16
+	idleAfter  = 2 * time.Minute
+)
+
+// A lane is one coordinator, its links, and the goroutine that flushes them.
+type lane struct {
+	pool        *Pool
+	coordinator *coordinator.Coordinator
+	known       *cluster.Map // the flusher's: what the coordinator was last given
+	woken       chan struct{}
+	stop        chan struct{}
+	flusher     sync.WaitGroup
+
+	mu     sync.Mutex
+	links  map[cluster.NodeID]*link.Link // nil once closed
+	queued []*link.Link                  // those that have frames to flush
+}
+
+func newLane(p *Pool, h host.Host) *lane {
+	l := &lane{
+		pool: p, known: p.Map(), links: map[cluster.NodeID]*link.Link{},
+		woken: make(chan struct{}, 1), stop: make(chan struct{}),
+	}
+	l.coordinator = coordinator.New(coordinator.Config{Host: h, Map: l.known, Send: l.send, Wake: l.wake, MapChanged: p.adopt})
+	return l
+}
+
+func (l *lane) start() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if nodes := l.known.Nodes; len(nodes) <= eagerNodes {
+		for _, n := range nodes {
+			l.linkLocked(n.ID).Connect()
+		}
+	}
+	l.flusher.Go(l.flush)
+}
+
+func (l *lane) wake() {
+	select {
+	case l.woken <- struct{}{}:
+	default:
+	}
+}
+
+// send only queues, so that no system call is made under the coordinator's lock.
+func (l *lane) send(to cluster.NodeID, frame []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.links == nil {
+		return
+	}
+	target := l.linkLocked(to)
+	target.Queue(frame)
+	if !slices.Contains(l.queued, target) {
+		l.queued = append(l.queued, target)
+	}
+	l.wake()
+}
+
+// flush sends whatever was submitted since its last round, so frames grow with the load.
+func (l *lane) flush() {
+	var ready []*link.Link
+	for {
+		select {
+		case <-l.woken:
+		case <-l.stop:
+			return
+		}
+		if m := l.pool.Map(); m != l.known {
+			l.known = m
+			l.coordinator.SetMap(m)
+		}
+		l.coordinator.Flush()
+		l.mu.Lock()
+		ready, l.queued = l.queued, ready[:0]
+		l.mu.Unlock()
+		for _, target := range ready {
+			target.Flush()
+		}
+	}
+}
+
+func (l *lane) linkLocked(id cluster.NodeID) *link.Link {
+	if existing := l.links[id]; existing != nil {
+		return existing
+	}
+	config := link.Config{
+		Dial:    func(ctx context.Context) (*link.Conn, error) { return l.pool.dial(ctx, id) },
+		Receive: func(frame []byte) error { return l.coordinator.Receive(id, frame) },
+		Changed: func(down error) {
+			if down == nil {
+				l.coordinator.LinkUp(id)
+			} else {
+				l.coordinator.LinkDown(id)
+			}
+		},
+	}
+	if len(l.pool.Map().Nodes) > eagerNodes {
+		config.IdleAfter = idleAfter
+	}
+	l.links[id] = link.New(config)
+	return l.links[id]
+}
+
+func (l *lane) close() {
+	l.coordinator.Close()
+	close(l.stop)
+	l.flusher.Wait()
+	l.mu.Lock()
+	links := l.links
+	l.links = nil
+	l.mu.Unlock()
+	for _, each := range links {
+		each.Close()
+	}
+}
+
+// dial connects to a node at its address in the newest map.
+func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) {
+	m := p.Map()
+	node := m.Node(id)
+	if node == nil {
+		return nil, fmt.Errorf("node %d is not in the cluster", id)
+	}
+	conn, welcome, err := link.Dial(ctx, node.Addr, p.options.TLS, link.Hello{
+		From: p.options.From, To: id, Cluster: m.Cluster, Fingerprint: m.Fingerprint, MapVersion: m.Version, Token: p.options.Token,
+	})
+	if err != nil {
+		return nil, err
+	}
+	p.adopt(welcome.Map)
+	return conn, nil
+}

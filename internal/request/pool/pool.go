@@ -1,0 +1,136 @@
+// Package pool connects coordinators to a cluster.
+//
+// A coordinator has one lock, so a pool runs a few of them side by side, each with links of its own.
+package pool
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host/realhost"
+	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/request/coordinator"
+)
+
+const (
+	// laneRun is how many calls in a row go to one lane, so that frames stay large however many lanes there are.
+	laneRun = 128
+	// coresPerLane and maxLanes set the default number of lanes.
+	coresPerLane = 2
+	maxLanes     = 8
+)
+
+// Options say how to reach a cluster.
+type Options struct {
+	Addrs []string    // of any nodes; one that answers is enough, as the cluster's map names the rest
+	TLS   *tls.Config // nil for plain TCP
+	Token string
+	Lanes int            // zero for a number that suits the cores
+	From  cluster.NodeID // set when a node dials for its own HTTP and gRPC callers
+}
+
+// A Pool runs calls against one cluster. It is safe for concurrent use.
+type Pool struct {
+	options  Options
+	hasher   *event.Hasher
+	mayWrite bool
+	current  atomic.Pointer[cluster.Map]
+	lanes    []*lane
+	calls    atomic.Uint64
+	closing  sync.Once
+}
+
+// Dial learns the cluster's map and hashing secret from the first node to answer. It fails if none does.
+func Dial(ctx context.Context, options Options) (*Pool, error) {
+	welcome, err := introduce(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pool{options: options, hasher: event.NewHasher(welcome.Secret), mayWrite: welcome.MayWrite}
+	if welcome.Map == nil || welcome.Map.Features == nil || welcome.Map.Fingerprint != p.hasher.Fingerprint() {
+		return nil, errors.New("the node's welcome lacks a cluster map that matches its secret")
+	}
+	p.current.Store(welcome.Map)
+	if options.Lanes <= 0 {
+		options.Lanes = min(max(runtime.GOMAXPROCS(0)/coresPerLane, 1), maxLanes)
+	}
+	host := realhost.New()
+	for range options.Lanes {
+		p.lanes = append(p.lanes, newLane(p, host))
+	}
+	for _, l := range p.lanes {
+		l.start()
+	}
+	return p, nil
+}
+
+// introduce asks all addresses at once, so that a hung node delays nothing.
+func introduce(ctx context.Context, options Options) (*link.Welcome, error) {
+	if len(options.Addrs) == 0 {
+		return nil, errors.New("no node address was given")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	welcomes, failures := make(chan *link.Welcome, len(options.Addrs)), make(chan error, len(options.Addrs))
+	for _, addr := range options.Addrs {
+		go func() {
+			conn, welcome, err := link.Dial(ctx, addr, options.TLS, link.Hello{From: options.From, Token: options.Token})
+			if err != nil {
+				failures <- err
+				return
+			}
+			conn.Close()
+			welcomes <- welcome
+		}()
+	}
+	var all error
+	for range options.Addrs {
+		select {
+		case welcome := <-welcomes:
+			return welcome, nil
+		case err := <-failures:
+			all = errors.Join(all, err)
+		}
+	}
+	return nil, all
+}
+
+// Submit starts a call, and returns at once.
+func (p *Pool) Submit(call *coordinator.Call) {
+	p.lanes[p.calls.Add(1)/laneRun%uint64(len(p.lanes))].coordinator.Submit(call)
+}
+
+// Map returns the newest cluster map that the pool has seen.
+func (p *Pool) Map() *cluster.Map { return p.current.Load() }
+
+// Hasher returns the hasher for the cluster's secret.
+func (p *Pool) Hasher() *event.Hasher { return p.hasher }
+
+// MayWrite reports whether the token's role allows recording. Nodes hang up on a caller that writes without it.
+func (p *Pool) MayWrite() bool { return p.mayWrite }
+
+// Close ends the calls in progress and the links. It must not be called from a call's Done.
+func (p *Pool) Close() {
+	p.closing.Do(func() {
+		for _, l := range p.lanes {
+			l.close()
+		}
+	})
+}
+
+// adopt keeps a map if it is newer, and has every lane follow. It may be called under a coordinator's lock.
+func (p *Pool) adopt(m *cluster.Map) {
+	for old := p.Map(); m != nil && m.Version > old.Version; old = p.Map() {
+		if p.current.CompareAndSwap(old, m) {
+			for _, l := range p.lanes {
+				l.wake()
+			}
+		}
+	}
+}
