@@ -1,0 +1,120 @@
+package coldstore
+
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+// maxStripeSets keeps the growth of a stripe, which happens under its lock, to some tens of microseconds.
+const maxStripeSets = 128
+
+// A Cache holds values for all of a node's stores. It takes memory only as values arrive.
+//
+// Writers keep it up to date, so commits and compactions cost it nothing. While it has room it also keeps new keys
+// as they are written. Once full it takes only keys that are read, and those read again stay longest.
+// Readers never wait for it: a busy stripe counts as a miss.
+type Cache struct {
+	stripes    []stripe
+	stripeSets int // the most that a stripe may have
+	owners     atomic.Uint32
+	bytes      atomic.Int64
+}
+
+// A stripe is a lock and a table that doubles up to its share of the budget. It fills one CPU cache line.
+type stripe struct {
+	mu   sync.Mutex
+	sets []set
+	// address and length repeat sets for prefetching, which takes no lock and tolerates a wrong pair.
+	address      atomic.Uintptr
+	length       atomic.Int64
+	hits, misses atomic.Int64
+}
+
+// CacheStats describes a Cache. Only reads of stored keys through Get and GetCached count.
+type CacheStats struct {
+	Bytes        int64 // allocated so far
+	Hits, Misses int64
+}
+
+// NewCache returns a cache whose tables never take more than bytes. Under 2 KiB it holds nothing.
+func NewCache(bytes int64) *Cache {
+	sets := int(bytes / setSize)
+	if sets <= 0 {
+		return &Cache{}
+	}
+	stripes := (sets + maxStripeSets - 1) / maxStripeSets
+	return &Cache{stripes: make([]stripe, stripes), stripeSets: sets / stripes}
+}
+
+// Stats returns the cache's figures.
+func (c *Cache) Stats() CacheStats {
+	stats := CacheStats{Bytes: c.bytes.Load()}
+	for i := range c.stripes {
+		stats.Hits += c.stripes[i].hits.Load()
+		stats.Misses += c.stripes[i].misses.Load()
+	}
+	return stats
+}
+
+func (c *Cache) stripe(d digest) *stripe { return &c.stripes[scale(uint32(d>>32), len(c.stripes))] }
+
+func (s *stripe) set(d digest) *set { return &s.sets[scale(uint32(d), len(s.sets))] }
+
+func (c *Cache) prefetch(d digest) {
+	if c == nil {
+		return
+	}
+	s := c.stripe(d)
+	address := s.address.Load() + uintptr(scale(uint32(d), int(s.length.Load()))*setSize)
+	prefetch(address)
+	prefetch(address + lineSize)
+}
+
+// putLocked replaces a key's record. It evicts others for a key that it didn't have only if mayEvict.
+func (c *Cache) putLocked(s *stripe, e *entry, d digest, owner, commit uint32, mayEvict bool) {
+	if len(s.sets) == 0 {
+		c.growLocked(s)
+	}
+	set, size, uses := s.set(d), recordHeaderSize+len(e.value), uint8(0)
+	if slot, found := set.find(cacheKey{e.key, owner}, d); found {
+		if r := set.record(slot); len(r) == size {
+			r.fill(e, owner, commit)
+			return
+		}
+		uses, mayEvict = set.uses[slot], true
+		set.remove(slot)
+	}
+	if len(e.value) > maxCachedValue {
+		return
+	}
+	for !set.fits(size) {
+		switch {
+		case len(s.sets) < c.stripeSets:
+			c.growLocked(s)
+			set = s.set(d)
+		case mayEvict:
+			set.evict()
+		default:
+			return
+		}
+	}
+	set.add(d, size, uses).fill(e, owner, commit)
+}
+
+func (c *Cache) growLocked(s *stripe) {
+	old := s.sets
+	s.sets = make([]set, min(max(2*len(old), 1), c.stripeSets))
+	s.address.Store(uintptr(unsafe.Pointer(&s.sets[0])))
+	s.length.Store(int64(len(s.sets)))
+	c.bytes.Add(int64(len(s.sets)-len(old)) * setSize)
+	for i := range old {
+		for slot := range int(old[i].count) {
+			r := old[i].record(slot)
+			d := digestOf(r.key().hash)
+			if set := s.set(d); set.fits(len(r)) {
+				copy(set.add(d, len(r), old[i].uses[slot]), r)
+			}
+		}
+	}
+}

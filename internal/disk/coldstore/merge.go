@@ -1,0 +1,80 @@
+package coldstore
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/event"
+)
+
+// Scan visits each key's newest value in ascending order, from the disk and not the cache.
+// The value is valid only during the visit. Scan stops at the first error and returns it.
+func (v *Version) Scan(visit func(key event.Hash, value []byte) error) error {
+	return merge(v.segments, func(e *entry) error { return visit(e.key, e.value) })
+}
+
+// An iterator walks through a segment's entries.
+type iterator struct {
+	entry
+	rest []byte // the entries after entry in its block
+	window
+	section, nextBlock int
+}
+
+// advance moves to the next entry and reports whether there is one.
+func (it *iterator) advance() (ok bool, err error) {
+	if len(it.rest) == 0 {
+		if it.nextBlock == it.seg.sections[it.section].blocks() {
+			if it.section, it.nextBlock = it.section+1, 0; it.section == len(it.seg.sections) {
+				return false, nil
+			}
+		}
+		if it.rest, err = it.block(it.seg.sections[it.section].block(it.nextBlock)); err != nil {
+			return false, err
+		}
+		it.nextBlock++
+	}
+	if it.rest, ok = it.decode(it.rest); !ok {
+		return false, it.seg.damaged(it.lastEnd)
+	}
+	return true, nil
+}
+
+// merge visits each key's entry in the first of the segments that has it, in ascending order.
+func merge(segments []*segment, visit func(*entry) error) error {
+	sources := make([]*iterator, 0, len(segments))
+	for _, seg := range segments {
+		it := &iterator{window: window{seg: seg}}
+		if _, err := it.advance(); err != nil { // no segment is empty
+			return err
+		}
+		sources = append(sources, it)
+	}
+	var last event.Hash
+	for started := false; len(sources) > 0; started = true {
+		at := lowest(sources)
+		it := sources[at]
+		if !started || it.key != last {
+			if err := visit(&it.entry); err != nil {
+				return err
+			}
+			last = it.key
+		}
+		if more, err := it.advance(); err != nil {
+			return err
+		} else if !more {
+			sources = slices.Delete(sources, at, at+1)
+		}
+	}
+	return nil
+}
+
+// lowest returns the first source that is at the lowest key. There are too few for a heap to pay.
+func lowest(sources []*iterator) int {
+	at, key := 0, sources[0].key
+	for i, it := range sources {
+		if it.key.Less(key) {
+			at, key = i, it.key
+		}
+	}
+	return at
+}

@@ -1,0 +1,78 @@
+package coldstore
+
+import (
+	"encoding/binary"
+	"sort"
+)
+
+// fenceSize is the size of a block's record in the index: its last key's top 64 bits, and where it ends.
+const fenceSize = 12
+
+// A section is a run of a segment's blocks with its own filter and fences. Sections bound the memory
+// that building a filter takes, and keep offsets within 32 bits.
+type section struct {
+	filter        filter
+	fences        []byte
+	offset        int64  // of the first block in the file
+	lowest, limit uint64 // the top 64 bits of the first and the last key
+}
+
+// An extent is a range of a file that ends in its checksum.
+type extent struct {
+	offset int64
+	size   int
+}
+
+func (e extent) end() int64 { return e.offset + int64(e.size) }
+
+func appendFence(fences []byte, limit uint64, end int64) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(fences, limit), uint32(end))
+}
+
+func (s *section) blocks() int { return len(s.fences) / fenceSize }
+
+func (s *section) blockLimit(i int) uint64 { return binary.LittleEndian.Uint64(s.fences[i*fenceSize:]) }
+
+// blockStart also takes the number of blocks, for where the last one ends.
+func (s *section) blockStart(i int) int64 {
+	if i == 0 {
+		return s.offset
+	}
+	return s.offset + int64(binary.LittleEndian.Uint32(s.fences[i*fenceSize-4:]))
+}
+
+func (s *section) block(i int) extent {
+	start := s.blockStart(i)
+	return extent{start, int(s.blockStart(i+1) - start)}
+}
+
+// blockFor returns the first block whose limit is at least hi, which must not be above the section's limit.
+// Keys are uniform, so two steps of interpolation land beside it. Other keys only make the search longer.
+func (s *section) blockFor(hi uint64) extent {
+	last := s.blocks() - 1
+	density := float64(last) / (float64(s.limit-s.lowest) + 1)
+	step := func(from int, at uint64) int {
+		return int(min(max(float64(from)+(float64(hi)-float64(at))*density, 0), float64(last)))
+	}
+	guess := step(0, s.lowest)
+	guess = step(guess, s.blockLimit(guess))
+
+	low, high := guess, guess
+	for width := 1; low > 0 && s.blockLimit(low-1) >= hi; width *= 2 {
+		low, high = max(low-width, 0), low-1
+	}
+	for width := 1; high < last && s.blockLimit(high) < hi; width *= 2 {
+		low, high = high+1, min(high+width, last)
+	}
+	return s.block(low + sort.Search(high-low, func(i int) bool { return s.blockLimit(low+i) >= hi }))
+}
+
+// wellFormed reports whether the fences cut exactly the bytes up to end into blocks, in key order.
+func (s *section) wellFormed(end int64) bool {
+	for i := range s.blocks() {
+		if s.block(i).size <= checksumSize || i > 0 && s.blockLimit(i) <= s.blockLimit(i-1) {
+			return false
+		}
+	}
+	return s.blockStart(s.blocks()) == end && s.blockLimit(s.blocks()-1) == s.limit
+}

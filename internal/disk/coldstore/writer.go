@@ -1,0 +1,96 @@
+package coldstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/velocity/internal/event"
+)
+
+// MaxValueSize is the longest value that Put takes.
+const MaxValueSize = 64 << 20
+
+var (
+	errSecondWriter = errors.New("the cold store already has a writer")
+	errWriterEnded  = errors.New("the cold store writer has ended")
+)
+
+// A Writer builds one commit. Its calls block, and it is not safe for concurrent use.
+// After an error, every call returns that error and the store is as if Abort had been called.
+type Writer struct {
+	store   *Store
+	builder *builder // nil once the writer has ended
+	update  cacheUpdate
+	last    event.Hash
+	err     error
+}
+
+// NewWriter starts a commit, which must end in Commit or Abort before the next starts.
+// It calls pace, unless nil, after each small piece of work, so that the caller can yield the CPU and the disk.
+func (s *Store) NewWriter(pace func()) *Writer {
+	if !s.writing.CompareAndSwap(false, true) {
+		return &Writer{err: errSecondWriter}
+	}
+	return &Writer{store: s, builder: newBuilder(s, pace), update: s.current.Load().cache.startUpdate()}
+}
+
+// Put sets a key's value, and copies it. Keys must be strictly ascending.
+// From expiresAt on, in Unix milliseconds, compaction may drop the key; until it does, reads return it.
+func (w *Writer) Put(key event.Hash, value []byte, expiresAt int64) error {
+	switch {
+	case w.err != nil:
+		return w.err
+	case w.builder.seg.entries > 0 && !w.last.Less(key):
+		return w.end(fmt.Errorf("cold store key %v is not above %v, the one before it", key, w.last))
+	case len(value) > MaxValueSize:
+		return w.end(fmt.Errorf("a cold store value of %d bytes is over the limit of %d", len(value), MaxValueSize))
+	}
+	e := entry{key, expiryAt(expiresAt), value}
+	if w.builder.blockEndsBefore(&e) {
+		w.update.apply(w.builder.openBlock(), w.last)
+	}
+	w.update.next.cache.prefetch(digestOf(key))
+	w.last = key
+	if err := w.builder.add(&e); err != nil {
+		return w.end(err)
+	}
+	return nil
+}
+
+// Commit makes the values and meta durable and current in one step.
+// After an error, a reopened store has either all of the commit or none of it.
+func (w *Writer) Commit(meta []byte) error {
+	if w.err != nil {
+		return w.err
+	}
+	w.update.apply(w.builder.openBlock(), w.last)
+	added, err := w.builder.finish()
+	if err == nil {
+		err = w.store.install(added, func(next *Version) {
+			next.segments, next.meta = slices.Concat(added, next.segments), bytes.Clone(meta)
+			next.cache = w.update.finish()
+		})
+	}
+	if err != nil {
+		return w.end(err)
+	}
+	w.store.commitBytes.Add(totalSize(added))
+	w.Abort()
+	return nil
+}
+
+// Abort drops what was put. After Commit it does nothing, so it can be deferred.
+func (w *Writer) Abort() {
+	if w.err == nil {
+		_ = w.end(errWriterEnded)
+	}
+}
+
+func (w *Writer) end(cause error) error {
+	w.builder.discard()
+	w.builder, w.err = nil, cause
+	w.store.writing.Store(false)
+	return cause
+}
