@@ -1,0 +1,115 @@
+package table
+
+import "iter"
+
+const (
+	partBits     = 6
+	smallestPart = 8
+	slotSize     = 8
+)
+
+// An Index maps uniform 64-bit hashes to Refs, with any number of Refs for one hash.
+// It keeps only part of each hash, so callers check what they find. The zero value is empty.
+//
+// The top bits of a hash choose one of 64 open-addressed parts. Each doubles on its own, which keeps pauses short.
+type Index struct {
+	parts *[1 << partBits]part
+	slots int64
+}
+
+type part struct {
+	slots []slot // a power of two, at most three quarters used
+	used  int
+}
+
+type slot struct {
+	tag uint32 // the hash's low bits, which also give the home position
+	ref Ref
+}
+
+func (x *Index) part(hash uint64) *part { return &x.parts[hash>>(64-partBits)] }
+
+// Insert adds ref under hash.
+func (x *Index) Insert(hash uint64, ref Ref) {
+	if x.parts == nil {
+		x.parts = new([1 << partBits]part)
+	}
+	p := x.part(hash)
+	if p.used++; p.used*4 > len(p.slots)*3 {
+		x.slots += int64(p.grow())
+	}
+	p.place(slot{uint32(hash), ref})
+}
+
+func (p *part) grow() (added int) {
+	old := p.slots
+	p.slots = make([]slot, max(smallestPart, 2*len(old)))
+	for _, s := range old {
+		if s.ref != 0 {
+			p.place(s)
+		}
+	}
+	return len(p.slots) - len(old)
+}
+
+func (p *part) place(s slot) {
+	mask := uint32(len(p.slots) - 1)
+	at := s.tag & mask
+	for p.slots[at].ref != 0 {
+		at = (at + 1) & mask
+	}
+	p.slots[at] = s
+}
+
+func (x *Index) slotsOf(hash uint64) []slot {
+	if x.parts == nil {
+		return nil
+	}
+	return x.part(hash).slots
+}
+
+// Candidates yields every Ref that was inserted under hash, and rarely another.
+func (x *Index) Candidates(hash uint64) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		slots := x.slotsOf(hash)
+		if len(slots) == 0 {
+			return
+		}
+		mask := uint32(len(slots) - 1)
+		for at := uint32(hash) & mask; slots[at].ref != 0; at = (at + 1) & mask {
+			if slots[at].tag == uint32(hash) && !yield(slots[at].ref) {
+				return
+			}
+		}
+	}
+}
+
+// Delete removes a ref that was inserted under hash.
+func (x *Index) Delete(hash uint64, ref Ref) {
+	p := x.part(hash)
+	mask := uint32(len(p.slots) - 1)
+	hole := uint32(hash) & mask
+	for p.slots[hole] != (slot{uint32(hash), ref}) {
+		hole = (hole + 1) & mask
+	}
+	// Pull back each later slot of the run that the hole would cut off from its home.
+	for at := (hole + 1) & mask; p.slots[at].ref != 0; at = (at + 1) & mask {
+		if (at-p.slots[at].tag)&mask >= (at-hole)&mask {
+			p.slots[hole], hole = p.slots[at], at
+		}
+	}
+	p.slots[hole] = slot{}
+	p.used--
+}
+
+// Touch loads the slot that a search for hash starts at. The caller keeps the result, so that the load happens.
+func (x *Index) Touch(hash uint64) Ref {
+	slots := x.slotsOf(hash)
+	if len(slots) == 0 {
+		return 0
+	}
+	return slots[uint32(hash)&uint32(len(slots)-1)].ref
+}
+
+// Bytes returns the memory held.
+func (x *Index) Bytes() int64 { return x.slots * slotSize }
