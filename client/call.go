@@ -23,13 +23,18 @@ type Call struct {
 
 	request intake.Request
 	sent    coordinator.Call
+	started time.Time
+	observe Observer
 }
 
 // StartRecord is [Client.Record] without the wait. It has finished with e when it returns.
-// An error is an [*Error]: nothing was sent, and Done won't be called.
+// An error is an [*Error] or [ErrReadOnly]: nothing was sent, and Done won't be called.
 func (c *Client) StartRecord(call *Call, e *Event) error {
-	call.sent.Map = c.cluster.Map()
-	if err := call.request.Record(call.sent.Map.Features, c.cluster.Hasher(), e, time.Now().UnixMilli()); err != nil {
+	if !c.cluster.MayWrite() {
+		return ErrReadOnly
+	}
+	call.sent.Map, call.started = c.cluster.Map(), time.Now()
+	if err := call.request.Record(call.sent.Map.Features, c.cluster.Hasher(), e, call.started.UnixMilli()); err != nil {
 		return err
 	}
 	c.submit(call, true)
@@ -38,7 +43,7 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 
 // StartCounts is [Client.Counts] without the wait, in the manner of [Client.StartRecord].
 func (c *Client) StartCounts(call *Call, q *Query) error {
-	call.sent.Map = c.cluster.Map()
+	call.sent.Map, call.started = c.cluster.Map(), time.Now()
 	if err := call.request.Read(call.sent.Map.Features, c.cluster.Hasher(), q); err != nil {
 		return err
 	}
@@ -48,12 +53,19 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 
 func (c *Client) submit(call *Call, write bool) {
 	sent := &call.sent
+	call.observe = c.observe
 	if sent.Done == nil {
 		sent.Done = call.finish
 	}
 	sent.Event, sent.Families, sent.Write = call.request.Encoded, call.request.Families, write
-	sent.Strict, sent.Timeout = call.Strict, cmp.Or(call.Timeout, DefaultTimeout)
+	sent.Strict, sent.Timeout = call.Strict, clusterTimeout(call.Timeout)
 	c.cluster.Submit(sent)
+}
+
+// clusterTimeout stops waiting for replicas a little early, so that the flagged reply still arrives in time.
+func clusterTimeout(timeout time.Duration) time.Duration {
+	timeout = min(cmp.Or(timeout, DefaultTimeout), MaxTimeout)
+	return timeout - min(timeout/10, 10*time.Millisecond)
 }
 
 func (call *Call) finish() {
@@ -63,8 +75,12 @@ func (call *Call) finish() {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
 	}
 	for f, v := range call.request.Answers(sent.Values) {
+		age := (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 		reply.Features = append(reply.Features,
-			Feature{Name: f.Name, Status: v.Status, Value: v.Value, Empty: v.Empty, Age: v.Age, Reason: v.Reason})
+			Feature{Name: f.Name, Status: v.Status, Value: v.Value, Empty: v.Empty, Age: age, Reason: v.Reason})
+	}
+	if call.observe != nil {
+		call.observe(reply, time.Since(call.started))
 	}
 	call.Done(call)
 }

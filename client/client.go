@@ -11,6 +11,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -19,8 +20,12 @@ import (
 	"example.com/velocity/internal/request/pool"
 )
 
-// DefaultTimeout bounds a request that has no deadline of its own.
-const DefaultTimeout = time.Second
+const (
+	// DefaultTimeout bounds a request that has no deadline of its own.
+	DefaultTimeout = time.Second
+	// MaxTimeout bounds every request, however late its deadline.
+	MaxTimeout = time.Minute
+)
 
 // Options say how to reach a cluster.
 type Options struct {
@@ -32,17 +37,24 @@ type Options struct {
 	Token string
 	// Lanes is the number of connections to each node. Zero picks a default. Raise it if one core limits the rate.
 	Lanes int
+	// Observe may be nil.
+	Observe Observer
 }
 
 // A Client is safe for concurrent use. A process needs only one.
 type Client struct {
 	cluster backend
+	observe Observer
 }
+
+// An Observer sees each reply and how long it took, for metrics. It must not block or keep the reply.
+type Observer func(reply *Reply, took time.Duration)
 
 type backend interface {
 	Submit(*coordinator.Call)
 	Map() *cluster.Map
 	Hasher() *event.Hasher
+	MayWrite() bool
 	Close()
 }
 
@@ -50,13 +62,13 @@ type backend interface {
 func Dial(ctx context.Context, o Options) (*Client, error) {
 	p, err := pool.Dial(ctx, pool.Options{Addrs: o.Addrs, TLS: o.TLS, Token: o.Token, Lanes: o.Lanes})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("velocity: %w", err)
 	}
-	return Over(p), nil
+	return Over(p, o.Observe), nil
 }
 
 // Over is how a Velocity node makes a Client of the connections that it already has. Applications use [Dial].
-func Over(connections backend) *Client { return &Client{connections} }
+func Over(connections backend, observe Observer) *Client { return &Client{connections, observe} }
 
-// Close ends the connections. Requests in flight get their replies, flagged.
+// Close ends the connections. Requests in flight get their replies, flagged. It must not be called from [Call.Done].
 func (c *Client) Close() { c.cluster.Close() }

@@ -37,6 +37,9 @@ type Error = intake.Error
 // A Warning has the Field whose value was bad and was left out, and a Message.
 type Warning = intake.Warning
 
+// ErrReadOnly is returned for an event when the client's token may only read.
+var ErrReadOnly = errors.New("velocity: the token's role doesn't allow recording events")
+
 // The errors for an event that wasn't acknowledged. Its Reply still holds the features that could be read.
 var (
 	ErrUnknown = errors.New("velocity: the event was not acknowledged and may yet count; send it again with the same id")

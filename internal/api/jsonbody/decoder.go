@@ -1,4 +1,4 @@
-// Package jsonbody reads the JSON bodies of requests, which are also the lines of an import file, and writes replies.
+// Package jsonbody reads the JSON bodies of requests, which are also the lines of an import file.
 package jsonbody
 
 import (
@@ -16,9 +16,6 @@ import (
 
 // MaxSize is the most bytes in the body of one event or query.
 const MaxSize = 64 << 10
-
-// ErrTooLarge refuses a body over MaxSize.
-var ErrTooLarge = intake.Errorf(intake.TooLarge, "", "the body is over %d KiB", MaxSize>>10)
 
 var (
 	eventKeys  = []string{"id", "type", "time", "fields"}
@@ -79,7 +76,7 @@ func (d *Decoder) Batch(body []byte, most int) (events [][]byte, err error) {
 
 func (d *Decoder) decodeOne(body []byte, keys []string) error {
 	if len(body) > MaxSize {
-		return ErrTooLarge
+		return intake.Errorf(intake.TooLarge, "", "the event is over %d KiB", MaxSize>>10)
 	}
 	d.event, d.query = intake.Event{Fields: d.event.Fields[:0]}, intake.Query{Features: d.query.Features[:0]}
 	d.fingerprint = ""

@@ -1,0 +1,257 @@
+openapi: 3.1.0
+info:
+  title: Velocity
+  version: "1"
+  description: Records an event and returns its keys' exact counts over sliding windows. Every node serves all of it.
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - {}
+  - token: []
+
+paths:
+  /v1/events:
+    post:
+      operationId: record
+      summary: Record an event and return the features that apply to it
+      parameters:
+        - $ref: "#/components/parameters/strict"
+        - $ref: "#/components/parameters/timeout_ms"
+      requestBody:
+        required: true
+        description: At most 64 KiB.
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Event" }
+      responses:
+        "200":
+          description: The event is stored.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/EventReply" }
+        "503":
+          description: The event was not acknowledged. Features that are ok can still be used.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/EventReply" }
+        4XX: { $ref: "#/components/responses/Mistake" }
+
+  /v1/events/batch:
+    post:
+      operationId: recordBatch
+      summary: Record up to 1,000 events at once, each on its own and in no particular order
+      parameters:
+        - $ref: "#/components/parameters/strict"
+        - $ref: "#/components/parameters/timeout_ms"
+      requestBody:
+        required: true
+        description: At most 1 MiB.
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                events:
+                  type: array
+                  maxItems: 1000
+                  items: { $ref: "#/components/schemas/Event" }
+      responses:
+        "200":
+          description: Every event is stored.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BatchReply" }
+        "207":
+          description: Some event was turned down or not acknowledged. Check each result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BatchReply" }
+        4XX: { $ref: "#/components/responses/Mistake" }
+
+  /v1/counts:
+    post:
+      operationId: counts
+      summary: Read features without recording anything
+      parameters:
+        - $ref: "#/components/parameters/strict"
+        - $ref: "#/components/parameters/timeout_ms"
+      requestBody:
+        required: true
+        description: At most 64 KiB.
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Query" }
+      responses:
+        "200":
+          description: The features, each with its own status.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/QueryReply" }
+        4XX: { $ref: "#/components/responses/Mistake" }
+
+  /healthz:
+    get:
+      operationId: health
+      summary: Say whether the process is alive
+      responses:
+        "200": { description: It is alive. }
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Say whether the node has caught up and serves
+      responses:
+        "200": { description: It serves. }
+        "503": { description: It doesn't serve yet. }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Return the node's metrics
+      responses:
+        "200":
+          description: Prometheus text.
+          content:
+            text/plain:
+              schema: { type: string }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  parameters:
+    strict:
+      name: strict
+      in: query
+      description: Of simultaneous strict attempts on a key, at most L see a count of L or less. Costs about one more round trip.
+      schema: { type: boolean, default: false }
+    timeout_ms:
+      name: timeout_ms
+      in: query
+      description: The reply comes by then, with whatever isn't ready flagged. No request waits more than a minute.
+      schema: { type: integer, minimum: 1, default: 1000 }
+
+  responses:
+    Mistake:
+      description: A mistake in the request, which stored nothing.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+
+  schemas:
+    Event:
+      type: object
+      required: [id, type]
+      additionalProperties: false
+      properties:
+        id:
+          type: string
+          minLength: 1
+          maxLength: 128
+          description: At most 128 bytes. An id counts at most once on any counter, so sending it again is always safe.
+        type:
+          type: string
+          description: One of the event types in the feature file.
+        time:
+          description: RFC 3339 with any offset, or Unix milliseconds. Without it, the cluster stamps the event.
+          oneOf:
+            - { type: string, format: date-time }
+            - { type: number }
+            - { type: "null" }
+        fields: { $ref: "#/components/schemas/Fields" }
+      examples:
+        - { id: auth-7f3a, type: auth, fields: { card: tok_123, ip: 192.0.2.7, amount: 1299 } }
+    Query:
+      type: object
+      additionalProperties: false
+      properties:
+        fields: { $ref: "#/components/schemas/Fields" }
+        features:
+          type: array
+          items: { type: string }
+          description: Without it, all features whose key is among the fields.
+    Fields:
+      type: object
+      description: Fields that the feature file declares. Null or empty is absent. A bad value is left out, with a warning.
+      additionalProperties:
+        type: [string, integer, "null"]
+
+    EventReply:
+      type: object
+      required: [id, outcome, duplicate, time, as_of, features]
+      properties:
+        id: { type: string }
+        outcome:
+          type: string
+          enum: [stored, unknown, refused]
+          description: |
+            stored: on disk on a majority of the replicas of every key.
+            unknown: in the end it counts on all its keys or on none; send it again with the same id.
+            refused: this request stored nothing anywhere.
+        duplicate: { type: boolean, description: Some key had the id already. }
+        time: { type: string, format: date-time }
+        as_of: { type: string, format: date-time }
+        features: { $ref: "#/components/schemas/Features" }
+        warnings: { $ref: "#/components/schemas/Warnings" }
+    QueryReply:
+      type: object
+      required: [as_of, features]
+      properties:
+        as_of: { type: string, format: date-time }
+        features: { $ref: "#/components/schemas/Features" }
+        warnings: { $ref: "#/components/schemas/Warnings" }
+    BatchReply:
+      type: object
+      required: [results]
+      properties:
+        results:
+          type: array
+          description: In the order of the events.
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/EventReply"
+              - $ref: "#/components/schemas/Error"
+    Features:
+      type: object
+      additionalProperties: { $ref: "#/components/schemas/Feature" }
+    Feature:
+      type: object
+      required: [status]
+      properties:
+        status:
+          type: string
+          enum: [ok, stale, unavailable]
+          description: |
+            ok: counts every event acknowledged before the request began.
+            stale: counts at least every event acknowledged more than age_ms ago.
+            unavailable: there is no value.
+        value:
+          type: [integer, "null"]
+          format: int64
+          description: Missing when unavailable. Null when a max, first_seen or last_seen feature has no event in its window.
+        age_ms:
+          type: integer
+          description: When stale, how far behind the value may be. When unavailable, for how long it has been so.
+        reason:
+          type: string
+          description: Why it isn't ok. Later versions may add reasons.
+          examples: [timeout, no_majority, invalid_field]
+    Warnings:
+      type: array
+      description: Fields whose values were bad, and were left out.
+      items:
+        type: object
+        required: [field, message]
+        properties:
+          field: { type: string }
+          message: { type: string }
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: { type: string, examples: [invalid_json, invalid_id, unknown_field] }
+            field: { type: string }
+            message: { type: string }
