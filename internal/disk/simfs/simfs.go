@@ -78,6 +78,9 @@ func (s *FS) Open(path string) (vfs.File, error) {
 	return f, nil
 }
 
+// OpenDirect implements vfs.FS.
+func (s *FS) OpenDirect(path string) (vfs.File, error) { return s.Open(path) }
+
 // Remove implements vfs.FS.
 func (s *FS) Remove(path string) error {
 	return s.change("remove", path, func() error {

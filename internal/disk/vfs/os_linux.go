@@ -7,6 +7,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func (o osFS) OpenDirect(path string) (File, error) {
+	f, err := openFile(path, unix.O_DIRECT|unix.O_DSYNC)
+	if errors.Is(err, unix.EINVAL) { // this file system has no direct I/O
+		return o.Open(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return selfSyncingFile{f}, nil
+}
+
+// A selfSyncingFile was opened with O_DSYNC, so a write is durable when it returns.
+type selfSyncingFile struct{ File }
+
+func (selfSyncingFile) Sync() error { return nil }
+
 // ReadCachedAt reports every failure as ErrWouldBlock: the blocking read that follows finds any real one.
 func (f *osFile) ReadCachedAt(p []byte, offset int64) error {
 	if n, err := unix.Preadv2(f.fd, [][]byte{p}, offset, unix.RWF_NOWAIT); err != nil || n < len(p) {

@@ -4,6 +4,8 @@ package vfs
 
 // Other systems are for development, and get no control over the page cache.
 
+func (o osFS) OpenDirect(path string) (File, error) { return o.Open(path) }
+
 func (*osFile) ReadCachedAt([]byte, int64) error { return ErrWouldBlock }
 func (*osFile) WriteBack(int64, int64)           {}
 func (*osFile) Evict()                           {}

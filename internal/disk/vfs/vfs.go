@@ -19,6 +19,9 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing. A missing one gives fs.ErrNotExist.
 	Open(path string) (File, error)
+	// OpenDirect is Open for a file whose every write is followed by Sync, and may bypass the cache.
+	// Offsets and lengths must be multiples of BlockSize, and memory must come from AlignedBuffer.
+	OpenDirect(path string) (File, error)
 	Remove(path string) error
 	RemoveAll(path string) error
 	Rename(from, to string) error

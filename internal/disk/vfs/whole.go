@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"path/filepath"
+	"slices"
 )
 
 // A whole file is: magic and version (4) | contents | CRC-32C of all before (4).
@@ -58,18 +59,13 @@ func Publish(fs FS, path string, write func(File) error) error {
 }
 
 // ReadChecked reads what WriteAtomic wrote. A missing file gives fs.ErrNotExist, and a bad one ErrDamaged.
-func ReadChecked(fs FS, path string) (data []byte, err error) {
-	f, err := fs.Open(path)
+func ReadChecked(fs FS, path string) ([]byte, error) {
+	var framed []byte
+	err := With(fs, path, func(f File) (err error) {
+		framed, err = ReadAll(f, nil)
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, f.Close()) }()
-	size, err := f.Size()
-	if err != nil {
-		return nil, err
-	}
-	framed := make([]byte, size)
-	if _, err := io.ReadFull(io.NewSectionReader(f, 0, size), framed); err != nil {
 		return nil, err
 	}
 	end := len(framed) - checksumSize
@@ -80,4 +76,37 @@ func ReadChecked(fs FS, path string) (data []byte, err error) {
 		return nil, fmt.Errorf("%s: unknown file format %q", path, framed[:len(wholeMagic)])
 	}
 	return framed[len(wholeMagic):end], nil
+}
+
+// With opens a file for the length of one call.
+func With(fs FS, path string, use func(File) error) error {
+	f, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	if err := use(f); err != nil {
+		_ = f.Close() // the first error is the one that matters, and callers may compare it
+		return err
+	}
+	return f.Close()
+}
+
+// ReadAll returns a file's contents, in buf if they fit.
+func ReadAll(f File, buf []byte) ([]byte, error) {
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	buf = slices.Grow(buf[:0], int(size))[:size]
+	_, err = io.ReadFull(io.NewSectionReader(f, 0, size), buf)
+	return buf, err
+}
+
+// ReadStored is ReadAll for a file that an earlier process may have left unsynced. What it returns is durable.
+func ReadStored(f File, buf []byte) ([]byte, error) {
+	if err := f.Sync(); err != nil {
+		return nil, err
+	}
+	f.Evict()
+	return ReadAll(f, buf)
 }

@@ -1,0 +1,59 @@
+// Package frame is the checksummed unit that the write-ahead log and the shard logs are made of:
+//
+//	CRC-32C of the rest (4) | body length (4) | salt (8) | body
+//
+// The salt belongs to one use of one file, so a frame left over from another never passes for a new one.
+package frame
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/disk/vfs"
+)
+
+const (
+	// HeaderSize is the room that a writer leaves before the body.
+	HeaderSize = 16
+	// MaxBody is the longest body that a writer may finish.
+	MaxBody = 1 << 30
+)
+
+// Finish fills in the header at the start of frame, whose other bytes are the body.
+func Finish(frame []byte, salt uint64) {
+	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-HeaderSize))
+	binary.LittleEndian.PutUint64(frame[8:], salt)
+	binary.LittleEndian.PutUint32(frame, vfs.Checksum(0, frame[4:]))
+}
+
+// Body returns the body of the frame at the start of data, if an intact one with this salt is there.
+func Body(data []byte, salt uint64) (body []byte, ok bool) {
+	if len(data) < HeaderSize || binary.LittleEndian.Uint64(data[8:]) != salt {
+		return nil, false
+	}
+	end := HeaderSize + int64(binary.LittleEndian.Uint32(data[4:]))
+	if end > int64(len(data)) || binary.LittleEndian.Uint32(data) != vfs.Checksum(0, data[4:end]) {
+		return nil, false
+	}
+	return data[HeaderSize:end:end], true
+}
+
+// Padded rounds a size up to whole blocks. Frames that are synced apart share no block, so tearing one spares the other.
+func Padded(size int) int { return (size + vfs.BlockSize - 1) / vfs.BlockSize * vfs.BlockSize }
+
+// Pad appends zeros up to a whole number of blocks.
+func Pad(frame []byte) []byte { return append(frame, make([]byte, Padded(len(frame))-len(frame))...) }
+
+// EachPadded visits every intact frame that starts on a block boundary, also after damage. end includes the padding.
+func EachPadded(data []byte, salt uint64, visit func(start, end int, body []byte) error) error {
+	for start := 0; start < len(data); {
+		body, ok := Body(data[start:], salt)
+		end := start + Padded(HeaderSize+len(body))
+		if ok {
+			if err := visit(start, end, body); err != nil {
+				return err
+			}
+		}
+		start = end
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package shardlog
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"example.com/velocity/internal/disk/frame"
+	"example.com/velocity/internal/disk/vfs"
+)
+
+// Sealable reports whether Seal has a file to work on.
+func (l *Log) Sealable() bool {
+	_, ok := l.nextToSeal(l.view.Load())
+	return ok
+}
+
+// nextToSeal returns the oldest plain file, if it is committed and old enough. Files are sealed in order.
+func (l *Log) nextToSeal(v *view) (i int, ok bool) {
+	i = sort.Search(len(v.full), func(i int) bool { return !v.full[i].sealed })
+	return i, i < len(v.full) && v.end(i) <= v.state.Commit+1 && v.state.Time-v.full[i].time >= l.options.SealAfter.Milliseconds()
+}
+
+// Seal rewrites the oldest sealable file compressed, without its padding, states and overwritten entries.
+// It calls pace between steps, with no lock held, and returns at once if another Seal is running.
+// Unless it failed in storing the manifest, a failure leaves the log as it was, and usable.
+func (l *Log) Seal(pace func()) error {
+	v := l.view.Load()
+	i, ok := l.nextToSeal(v)
+	if !ok || !l.sealing.CompareAndSwap(false, true) {
+		return nil
+	}
+	defer l.sealing.Store(false)
+
+	plain := v.full[i]
+	p := packer{file: plain, pace: pace}
+	p.file.sealed, p.file.size = true, 0
+	err := l.pack(&p, v.end(i))
+	if errors.Is(err, ErrExpired) || errors.Is(err, ErrNotWritten) { // Expire or Reset came first
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return l.replace(plain, p.file)
+}
+
+// pack writes a sealed file under its temporary name.
+func (l *Log) pack(p *packer, end uint64) error {
+	temp := l.path(p.file.name() + vfs.TempSuffix)
+	var createErr error
+	err := l.change(func(view) error { // after Close, the folder may belong to another Log
+		p.handle, createErr = l.fs.Create(temp)
+		return nil
+	})
+	if err := errors.Join(err, createErr); err != nil {
+		return err
+	}
+	p.scratch = scratchPool.Get().(*scratch)
+	defer scratchPool.Put(p.scratch)
+	p.entries, p.marks = p.entries[:0], p.marks[:0]
+	if err = l.Scan(p.file.first, end-1, p.add); err == nil {
+		err = p.finish()
+	}
+	if err = errors.Join(err, p.handle.Close()); err != nil {
+		_ = l.change(func(view) error { return l.fs.RemoveAll(temp) }) // if this fails too, the next Open removes it
+	}
+	return err
+}
+
+// replace puts a sealed file in the place of the plain one, if that is still part of the log.
+func (l *Log) replace(plain, sealed file) error {
+	path := l.path(sealed.name())
+	return l.change(func(v view) error {
+		i := slices.Index(v.full, plain)
+		if i < 0 {
+			return l.fs.RemoveAll(path + vfs.TempSuffix)
+		}
+		if err := l.fs.Rename(path+vfs.TempSuffix, path); err != nil {
+			return err
+		}
+		if err := l.fs.SyncDir(l.dir); err != nil {
+			return err
+		}
+		v.full = slices.Clone(v.full)
+		v.full[i] = sealed
+		return l.commit(v, plain)
+	})
+}
+
+// A packer writes entries to a sealed file, in compressed frames.
+type packer struct {
+	*scratch
+	file   file
+	handle vfs.File
+	pace   func()
+	first  uint64 // of the entries collected for the next frame
+}
+
+func (p *packer) add(e Entry) error {
+	if len(p.entries) == 0 {
+		p.first = e.Index
+	}
+	if p.entries = appendEntry(p.entries, e); len(p.entries) >= blockSize {
+		return p.flush()
+	}
+	return nil
+}
+
+func (p *packer) flush() error {
+	if len(p.entries) == 0 {
+		return nil
+	}
+	p.frames, p.entries = encodeCompressed(p.frames, p.first, p.entries), p.entries[:0]
+	frame.Finish(p.frames, p.file.salt)
+	p.marks = append(p.marks, mark{p.first, p.file.size, int64(len(p.frames))})
+	return p.write(p.frames)
+}
+
+func (p *packer) write(data []byte) error {
+	if _, err := p.handle.WriteAt(data, p.file.size); err != nil {
+		return err
+	}
+	p.handle.WriteBack(p.file.size, int64(len(data)))
+	p.file.size += int64(len(data))
+	p.pace()
+	return nil
+}
+
+func (p *packer) finish() error {
+	if err := p.flush(); err != nil {
+		return err
+	}
+	p.file.indexOffset = p.file.size
+	if err := p.write(encodeIndex(p.marks, p.file.salt)); err != nil {
+		return err
+	}
+	return p.handle.Sync()
+}

@@ -1,0 +1,131 @@
+package shardlog
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+)
+
+// A view is the log at one moment. Once published it never changes: later views may append to its slices,
+// which it doesn't see, and copy them before any other change.
+type view struct {
+	seq    uint64
+	state  State
+	last   uint64
+	terms  []termRun // the first starts at or before first()-1
+	full   []file    // oldest first
+	active file
+	marks  []mark // of the active file
+	opened int64  // the log time of the active file's first frame
+}
+
+// A termRun says that entries have this term, from index first until the next run.
+type termRun struct{ first, term uint64 }
+
+// A file holds the entries from first up to the next file's first. Any later ones in it were overwritten.
+type file struct {
+	number, salt uint64
+	first        uint64
+	time         int64 // the log time of its last frame
+	size         int64
+	indexOffset  int64 // where a full file's marks are stored
+	sealed       bool
+}
+
+// A mark locates a frame that holds the entries from first up to the next mark's first, as for a file.
+type mark struct {
+	first        uint64
+	offset, size int64
+}
+
+const (
+	plainSuffix  = ".log"
+	sealedSuffix = ".sealed"
+)
+
+func (f *file) name() string {
+	if f.sealed {
+		return fmt.Sprintf("%016x%s", f.number, sealedSuffix)
+	}
+	return fmt.Sprintf("%016x%s", f.number, plainSuffix)
+}
+
+// file numbers the full files from 0, with the active one after them.
+func (v *view) file(i int) *file {
+	if i == len(v.full) {
+		return &v.active
+	}
+	return &v.full[i]
+}
+
+func (v *view) first() uint64 { return v.file(0).first }
+
+// end returns the index after the last live entry of file i.
+func (v *view) end(i int) uint64 {
+	if i == len(v.full) {
+		return v.last + 1
+	}
+	return v.file(i + 1).first
+}
+
+// locate returns the file that holds an index of the log.
+func (v *view) locate(index uint64) int {
+	return sort.Search(len(v.full), func(i int) bool { return v.end(i) > index })
+}
+
+// runsBefore counts the term runs that start before an index.
+func (v *view) runsBefore(index uint64) int {
+	return sort.Search(len(v.terms), func(i int) bool { return v.terms[i].first >= index })
+}
+
+func (v *view) term(index uint64) (uint64, bool) {
+	if index < v.first()-1 || index > v.last {
+		return 0, false
+	}
+	return v.terms[v.runsBefore(index+1)-1].term, true
+}
+
+// record notes a batch that is stored at offset in the active file.
+func (v *view) record(b *batch, offset, size int64) {
+	if offset == 0 {
+		v.opened = b.state.Time
+	}
+	v.seq = b.seq
+	v.setState(b.state)
+	v.active.time, v.active.size = b.state.Time, offset+size
+	if len(b.entries) == 0 {
+		return
+	}
+	first := b.entries[0].Index
+	if first <= v.last {
+		v.cut(first)
+	}
+	v.marks = append(v.marks, mark{first, offset, size})
+	for _, e := range b.entries {
+		if v.terms[len(v.terms)-1].term != e.Term {
+			v.terms = append(v.terms, termRun{e.Index, e.Term})
+		}
+		v.last = e.Index
+	}
+}
+
+func (v *view) setState(s State) {
+	if s.Meta == nil {
+		s.Meta = v.state.Meta
+	} else {
+		s.Meta = slices.Clone(s.Meta)
+	}
+	v.state = s
+}
+
+// cut drops the entries from an index on.
+func (v *view) cut(index uint64) {
+	v.terms = slices.Clip(v.terms[:max(1, v.runsBefore(index))])
+	v.marks = slices.Clip(v.marks[:sort.Search(len(v.marks), func(i int) bool { return v.marks[i].first >= index })])
+	if index < v.active.first {
+		v.full = slices.Clone(v.full)
+		for i := len(v.full); i >= 0 && v.file(i).first > index; i-- {
+			v.file(i).first = index
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package witness
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const fileSize = int(unsafe.Sizeof(memory{}))
+
+// folders are kept in memory, and so are empty after a reboot. The first that works is used.
+var folders = []string{"/dev/shm", "/run"}
+
+// ErrUnavailable says that this machine has no usable folder for a witness. InMemory is the safe substitute.
+var ErrUnavailable = errors.New("no place for a witness")
+
+// Open maps the witness of a data folder, making an empty one if there is none.
+func Open(dataDir string) (*Witness, error) {
+	paths, err := Paths(dataDir)
+	if err != nil {
+		return nil, err
+	}
+	failures := []error{ErrUnavailable}
+	for _, path := range paths {
+		f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600) //nolint:gosec // the name is a hash
+		if err != nil {
+			failures = append(failures, err)
+			continue
+		}
+		w, err := mapFile(f)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("witness %s: %w", path, err), f.Close())
+		}
+		return w, nil
+	}
+	return nil, errors.Join(failures...)
+}
+
+// Paths returns the places where a data folder's witness may be, in the order that Open tries them.
+func Paths(dataDir string) ([]string, error) {
+	absolute, err := filepath.Abs(dataDir)
+	if err != nil {
+		return nil, err
+	}
+	sum := sha256.Sum256([]byte(absolute))
+	var paths []string
+	for _, folder := range folders {
+		paths = append(paths, filepath.Join(folder, fmt.Sprintf("velocity-%x.witness", sum[:16])))
+	}
+	return paths, nil
+}
+
+// Remove deletes the witness of a stopped node, as a reboot would.
+func Remove(dataDir string) error {
+	paths, err := Paths(dataDir)
+	for _, path := range paths {
+		if _, statErr := os.Lstat(path); !errors.Is(statErr, fs.ErrNotExist) {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
+
+func mapFile(f *os.File) (*Witness, error) {
+	fd := int(f.Fd())
+	var stat unix.Stat_t
+	if err := unix.Fstat(fd, &stat); err != nil {
+		return nil, err
+	}
+	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o077 != 0 {
+		return nil, errors.New("other users could have written it; remove it")
+	}
+	if stat.Size != int64(fileSize) {
+		// Real zeros, not a hole: a store to a hole in a full folder would kill the process.
+		if _, err := f.WriteAt(make([]byte, fileSize), 0); err != nil {
+			return nil, err
+		}
+		if err := f.Truncate(int64(fileSize)); err != nil {
+			return nil, err
+		}
+	}
+	data, err := unix.Mmap(fd, 0, fileSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	w := &Witness{memory: (*memory)(unsafe.Pointer(&data[0])), file: f} //nolint:gosec // the mapping has memory's size
+	if w.memory.magic.Load() != magic {
+		clear(data)
+		w.memory.magic.Store(magic)
+	}
+	return w, nil
+}
+
+// Close lets go of the file, which stays for the next process. The mapping stays too, so that a late job can't fault.
+func (w *Witness) Close() error {
+	if w.file == nil {
+		return nil
+	}
+	return w.file.Close()
+}

@@ -1,0 +1,75 @@
+// Package witness remembers how far a node's logs were synced, in memory that outlives the process but not the machine.
+//
+// A data folder can't tell that it is an old copy. If the witness is still there and the logs are at or past it, the
+// folder is current. An empty witness proves nothing. docs/formats/witness.md has the layout.
+package witness
+
+import (
+	"os"
+	"sync/atomic"
+)
+
+const (
+	// magic spells "VLWITNS" and the version.
+	magic     = 0x01_53_4e_54_49_57_4c_56
+	maxShards = 1 << 16
+)
+
+// memory is the layout of the mapped file. Each word is stored in one step, so a killed process tears none.
+type memory struct {
+	magic            atomic.Uint64
+	walStart, walEnd atomic.Uint64
+	shardsUsed       atomic.Uint64 // no shard at or past this has a record; spares Clear from touching every page
+	shards           [maxShards]struct{ raftID, seq atomic.Uint64 }
+}
+
+// A Witness is safe for concurrent use, as long as each shard has one writer at a time.
+type Witness struct {
+	memory *memory
+	file   *os.File // nil in memory
+}
+
+// InMemory returns an empty witness that lasts as long as the value does.
+func InMemory() *Witness { return &Witness{memory: new(memory)} }
+
+// WAL returns the positions between which the write-ahead log must be whole. Both are 0 in an empty witness.
+func (w *Witness) WAL() (start, end uint64) { return w.memory.walStart.Load(), w.memory.walEnd.Load() }
+
+// SetWALStart records a position before the records below it are released.
+func (w *Witness) SetWALStart(pos uint64) { w.memory.walStart.Store(pos) }
+
+// SetWALEnd records a position after it is synced, and before anyone is told so.
+func (w *Witness) SetWALEnd(pos uint64) { w.memory.walEnd.Store(pos) }
+
+// Shard returns a replica's Raft id and the count of synced changes to its log, or zeros if it has no record.
+func (w *Witness) Shard(id uint16) (raftID, seq uint64) {
+	record := &w.memory.shards[id]
+	if raftID = record.raftID.Load(); raftID == 0 {
+		return 0, 0
+	}
+	return raftID, record.seq.Load()
+}
+
+// SetShard records a replica's progress. A raftID of 0 clears the record.
+// A process killed half-way leaves the old record, the new one, or none.
+func (w *Witness) SetShard(id uint16, raftID, seq uint64) {
+	m := w.memory
+	for used := m.shardsUsed.Load(); used <= uint64(id); used = m.shardsUsed.Load() {
+		m.shardsUsed.CompareAndSwap(used, uint64(id)+1)
+	}
+	record := &m.shards[id]
+	if record.raftID.Load() != raftID {
+		record.raftID.Store(0)
+	}
+	record.seq.Store(seq)
+	record.raftID.Store(raftID)
+}
+
+// Clear forgets everything. Shards go first, so a process killed half-way leaves none vouched for by an empty WAL range.
+func (w *Witness) Clear() {
+	for id := range min(w.memory.shardsUsed.Load(), maxShards) {
+		w.memory.shards[id].raftID.Store(0)
+	}
+	w.SetWALStart(0)
+	w.SetWALEnd(0)
+}
