@@ -31,6 +31,9 @@ var (
 // A Decoder reads one body at a time. The zero value is ready, and a reused one makes one allocation a body.
 // What it returns is valid until its next use. Its errors are *intake.Error, and never repeat a field's value.
 type Decoder struct {
+	// ParseTime, if set, reads the text or number of a time in place of the usual rules.
+	ParseTime func(text string) (time.Time, error)
+
 	tokens jsontext.Decoder
 	input  bytes.Buffer
 	body   string // a copy of the input, which decoded strings are slices of
@@ -142,14 +145,18 @@ func (d *Decoder) id() (string, error) {
 }
 
 func (d *Decoder) time() (time.Time, error) {
-	switch raw, err := d.value(); {
-	case err != nil || raw == "null":
+	text, err := d.value()
+	if err != nil || text == "null" {
 		return time.Time{}, err
-	case raw[0] == '"':
-		return intake.ParseTime(unquote(raw))
-	default:
-		return intake.ParseMillis(raw)
 	}
+	parse := intake.ParseMillis
+	if text[0] == '"' {
+		text, parse = unquote(text), intake.ParseTime
+	}
+	if d.ParseTime != nil {
+		parse = d.ParseTime
+	}
+	return parse(text)
 }
 
 func (d *Decoder) field() error {

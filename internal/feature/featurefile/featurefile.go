@@ -86,7 +86,8 @@ func decode(data []byte) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, errors.New(strings.TrimPrefix(err.Error(), "yaml: "))
+			return nil, fmt.Errorf("%s (this isn't valid YAML: look for tabs, no-break spaces and unclosed brackets)",
+				strings.TrimPrefix(err.Error(), "yaml: "))
 		case isNull(document.Content[0]):
 		case root != nil:
 			return nil, mistake(&document, "a second YAML document starts here, and a feature file has only one")

@@ -6,6 +6,7 @@
 package intake
 
 import (
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -73,7 +74,7 @@ func ParseTime(text string) (time.Time, error) {
 // ParseMillis reads a number of Unix milliseconds, and drops its fraction.
 func ParseMillis(literal string) (time.Time, error) {
 	millis, err := strconv.ParseFloat(literal, 64)
-	if err != nil {
+	if err != nil || math.IsNaN(millis) {
 		return time.Time{}, ErrTimeFormat
 	}
 	return FromMillis(int64(min(max(millis, -1), lastMillis+1)))
