@@ -37,6 +37,7 @@ type Hello struct {
 	Cluster     string         `json:"cluster,omitempty"`
 	Fingerprint string         `json:"fingerprint,omitempty"`
 	MapVersion  uint64         `json:"map_version,omitempty"`
+	MapDigest   string         `json:"map_digest,omitempty"` // a peer's, to catch two maps under one version
 	Token       string         `json:"token,omitempty"`
 }
 
@@ -129,7 +130,6 @@ func (c *Conn) greet(hello Hello) (*Welcome, error) {
 func Accept(socket *Socket, stream net.Conn, secure bool, admit func(*Hello) (Welcome, error)) (*Conn, error) {
 	c := newConn(socket, stream, secure)
 	if err := c.answer(admit); err != nil {
-		_ = c.writeJSON(nil, Welcome{Refusal: err.Error()})
 		return nil, c.fail(err)
 	}
 	return c, nil
@@ -139,13 +139,21 @@ func (c *Conn) answer(admit func(*Hello) (Welcome, error)) error {
 	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	hello, err := c.readHello()
+	preamble, err := c.reader.take(PreambleSize)
 	if err != nil {
+		return err
+	}
+	from, ok := Sender(preamble)
+	if !ok || binary.LittleEndian.Uint16(preamble[len(Magic):]) != Version {
+		return c.refuse(fmt.Errorf("this node speaks version %d of Velocity's protocol", Version))
+	}
+	hello := &Hello{From: from}
+	if err := c.readJSON(maxHello, hello); err != nil {
 		return err
 	}
 	welcome, err := admit(hello)
 	if err != nil {
-		return err
+		return c.refuse(err)
 	}
 	if err := c.writeJSON(nil, welcome); err != nil {
 		return err
@@ -153,20 +161,9 @@ func (c *Conn) answer(admit func(*Hello) (Welcome, error)) error {
 	return c.start()
 }
 
-func (c *Conn) readHello() (*Hello, error) {
-	preamble, err := c.reader.take(PreambleSize)
-	if err != nil {
-		return nil, err
-	}
-	from, ok := Sender(preamble)
-	if !ok {
-		return nil, errors.New("this isn't Velocity's protocol")
-	}
-	if version := binary.LittleEndian.Uint16(preamble[len(Magic):]); version != Version {
-		return nil, fmt.Errorf("this node speaks protocol version %d, not %d", Version, version)
-	}
-	hello := &Hello{From: from}
-	return hello, c.readJSON(maxHello, hello)
+func (c *Conn) refuse(reason error) error {
+	_ = c.writeJSON(nil, Welcome{Refusal: reason.Error()}) // a dialer who has gone needs no reason
+	return fmt.Errorf("%w: %w", ErrRefused, reason)
 }
 
 func (c *Conn) writeJSON(prefix []byte, message any) error {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -133,10 +134,10 @@ func (l *lane) close() {
 	}
 }
 
-// dial connects to a node at its address in the newest map.
+// dial connects to a node, and takes any newer map that it offers.
 func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) {
-	m := p.Map()
-	node := m.Node(id)
+	m := p.welcomed.Load()
+	node := cmp.Or(m.Node(id), p.Map().Node(id))
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
 	}
@@ -146,6 +147,9 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	p.adopt(welcome.Map)
+	if welcome.Map != nil {
+		p.welcomed.CompareAndSwap(m, welcome.Map)
+		p.adopt(welcome.Map)
+	}
 	return conn, nil
 }

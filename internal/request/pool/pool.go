@@ -39,8 +39,9 @@ type Options struct {
 type Pool struct {
 	options  Options
 	hasher   *event.Hasher
-	mayWrite bool
+	readOnly bool
 	current  atomic.Pointer[cluster.Map]
+	welcomed atomic.Pointer[cluster.Map] // from a node's welcome, whose addresses follow its settings
 	lanes    []*lane
 	calls    atomic.Uint64
 	closing  sync.Once
@@ -48,15 +49,24 @@ type Pool struct {
 
 // Dial learns the cluster's map and hashing secret from the first node to answer. It fails if none does.
 func Dial(ctx context.Context, options Options) (*Pool, error) {
-	welcome, err := introduce(ctx, options)
+	welcome, err := link.Introduce(ctx, options.Addrs, options.TLS, link.Hello{From: options.From, Token: options.Token})
 	if err != nil {
 		return nil, err
 	}
-	p := &Pool{options: options, hasher: event.NewHasher(welcome.Secret), mayWrite: welcome.MayWrite}
-	if welcome.Map == nil || welcome.Map.Features == nil || welcome.Map.Fingerprint != p.hasher.Fingerprint() {
+	hasher := event.NewHasher(welcome.Secret)
+	if welcome.Map == nil || welcome.Map.Features == nil || welcome.Map.Fingerprint != hasher.Fingerprint() {
 		return nil, errors.New("the node's welcome lacks a cluster map that matches its secret")
 	}
-	p.current.Store(welcome.Map)
+	p := New(options, welcome.Map, hasher)
+	p.readOnly = !welcome.MayWrite
+	return p, nil
+}
+
+// New returns a pool for a caller that knows the cluster already, as a node does. It ignores Options.Addrs.
+func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
+	p := &Pool{options: options, hasher: hasher}
+	p.current.Store(m)
+	p.welcomed.Store(m)
 	if options.Lanes <= 0 {
 		options.Lanes = min(max(runtime.GOMAXPROCS(0)/coresPerLane, 1), maxLanes)
 	}
@@ -67,38 +77,7 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 	for _, l := range p.lanes {
 		l.start()
 	}
-	return p, nil
-}
-
-// introduce asks all addresses at once, so that a hung node delays nothing.
-func introduce(ctx context.Context, options Options) (*link.Welcome, error) {
-	if len(options.Addrs) == 0 {
-		return nil, errors.New("no node address was given")
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	welcomes, failures := make(chan *link.Welcome, len(options.Addrs)), make(chan error, len(options.Addrs))
-	for _, addr := range options.Addrs {
-		go func() {
-			conn, welcome, err := link.Dial(ctx, addr, options.TLS, link.Hello{From: options.From, Token: options.Token})
-			if err != nil {
-				failures <- err
-				return
-			}
-			conn.Close()
-			welcomes <- welcome
-		}()
-	}
-	var all error
-	for range options.Addrs {
-		select {
-		case welcome := <-welcomes:
-			return welcome, nil
-		case err := <-failures:
-			all = errors.Join(all, err)
-		}
-	}
-	return nil, all
+	return p
 }
 
 // Submit starts a call, and returns at once.
@@ -113,7 +92,7 @@ func (p *Pool) Map() *cluster.Map { return p.current.Load() }
 func (p *Pool) Hasher() *event.Hasher { return p.hasher }
 
 // MayWrite reports whether the token's role allows recording. Nodes hang up on a caller that writes without it.
-func (p *Pool) MayWrite() bool { return p.mayWrite }
+func (p *Pool) MayWrite() bool { return !p.readOnly }
 
 // Close ends the calls in progress and the links. It must not be called from a call's Done.
 func (p *Pool) Close() {
@@ -126,7 +105,7 @@ func (p *Pool) Close() {
 
 // adopt keeps a map if it is newer, and has every lane follow. It may be called under a coordinator's lock.
 func (p *Pool) adopt(m *cluster.Map) {
-	for old := p.Map(); m != nil && m.Version > old.Version; old = p.Map() {
+	for old := p.Map(); m.Version > old.Version; old = p.Map() {
 		if p.current.CompareAndSwap(old, m) {
 			for _, l := range p.lanes {
 				l.wake()

@@ -1,0 +1,93 @@
+package devcluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+)
+
+const (
+	layoutFile    = "layout.json"
+	layoutVersion = 1
+	defaultNodes  = 3
+	maxPort       = 65535
+	// Free ports are sought below the kernel's range for outgoing connections, which could take a dead node's port.
+	firstFreePort = 10000
+	freePorts     = 10000
+)
+
+// A layout is what a folder remembers of its cluster.
+type layout struct {
+	Version int   `json:"version"`
+	Ports   []int `json:"ports"`
+	Seats   int   `json:"seats,omitempty"`
+	Shards  int   `json:"shards,omitempty"`
+}
+
+// loadLayout returns the remembered layout, or a new one whose ports are zero.
+func loadLayout(path string, o Options) (l layout, isNew bool, err error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if o.Nodes < 0 || o.Nodes > MaxNodes {
+			return l, false, fmt.Errorf("a cluster on one machine has 1 to %d nodes", MaxNodes)
+		}
+		return layout{layoutVersion, make([]int, cmp.Or(o.Nodes, defaultNodes)), o.Seats, o.Shards}, true, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &l)
+	}
+	switch {
+	case err != nil:
+		err = fmt.Errorf("reading %s: %w", path, err)
+	case l.Version != layoutVersion || len(l.Ports) == 0:
+		err = fmt.Errorf("%s isn't a layout of version %d", path, layoutVersion)
+	case o.Nodes != 0 && o.Nodes != len(l.Ports):
+		err = fmt.Errorf("this folder holds a cluster of %d nodes; for %d, use another folder", len(l.Ports), o.Nodes)
+	case o.Seats != 0 && o.Seats != l.Seats, o.Shards != 0 && o.Shards != l.Shards:
+		err = errors.New("this folder's cluster was made with other seats or shards; leave them out, or use another folder")
+	}
+	return l, false, err
+}
+
+// choosePorts gives the first node the port asked for. The others keep theirs if they can, or take the next free ones.
+func (l *layout) choosePorts(first int) error {
+	if first != 0 && first != l.Ports[0] {
+		clear(l.Ports)
+		l.Ports[0] = first
+	}
+	if first != 0 {
+		if err := probe(first); err != nil {
+			return fmt.Errorf("port %d can't be used, so choose another with --port: %w", first, err)
+		}
+	}
+	next := cmp.Or(l.Ports[0], firstFreePort+rand.IntN(freePorts))
+	for i, port := range l.Ports {
+		if port != 0 && probe(port) == nil {
+			continue
+		}
+		for slices.Contains(l.Ports, next) || probe(next) != nil {
+			if next++; next > maxPort {
+				return errors.New("too few free ports follow the first")
+			}
+		}
+		l.Ports[i] = next
+	}
+	return nil
+}
+
+func probe(port int) error {
+	listener, err := net.Listen("tcp", loopback(port))
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -1,0 +1,38 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+)
+
+// Introduce returns the first welcome from any of the addresses. It asks all at once, so a hung node delays nothing.
+func Introduce(ctx context.Context, addrs []string, config *tls.Config, hello Hello) (*Welcome, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("no node address was given")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	welcomes, failures := make(chan *Welcome, len(addrs)), make(chan error, len(addrs))
+	for _, addr := range addrs {
+		go func() {
+			conn, welcome, err := Dial(ctx, addr, config, hello)
+			if err != nil {
+				failures <- err
+				return
+			}
+			conn.Close()
+			welcomes <- welcome
+		}()
+	}
+	var all error
+	for range addrs {
+		select {
+		case welcome := <-welcomes:
+			return welcome, nil
+		case err := <-failures:
+			all = errors.Join(all, err)
+		}
+	}
+	return nil, all
+}

@@ -1,0 +1,66 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Memory returns the bytes that this process may use: the machine's, or its control group's if that is less.
+func Memory() int64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // fails only for a bad pointer
+	least := min(int64(info.Totalram)*int64(info.Unit), readLimit("/sys/fs/cgroup/memory/memory.limit_in_bytes"))
+	membership, _ := os.ReadFile("/proc/self/cgroup")
+	_, group, _ := strings.Cut(string(membership), "0::")
+	for group = path.Clean("/" + strings.TrimSpace(group)); ; group = path.Dir(group) {
+		least = min(least, readLimit(path.Join("/sys/fs/cgroup", group, "memory.max")))
+		if group == "/" {
+			return least
+		}
+	}
+}
+
+func readLimit(file string) int64 {
+	text, _ := os.ReadFile(file)
+	limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return limit
+}
+
+// Pin confines the process to some CPUs.
+func Pin(cpus []int) error {
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	// A new thread takes after its parent, so the second pass catches any that began during the first.
+	for range 2 {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("pinning to CPUs %v: %w", cpus, err)
+			}
+		}
+	}
+	runtime.GOMAXPROCS(set.Count())
+	return nil
+}
+
+// ChildAttributes puts a child in a process group of its own, and ends it if this process dies.
+func ChildAttributes() *unix.SysProcAttr {
+	return &unix.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL}
+}
