@@ -129,11 +129,11 @@ func decodeIndex(dst []mark, body []byte, limit int64) ([]mark, error) {
 	}
 	var first, end uint64
 	for range r.Count() {
-		first += r.Uvarint()
-		gap, size := r.Uvarint(), r.Uvarint()
-		if room := uint64(limit) - end; gap > room || size > room-gap {
+		next, gap, size := first+r.Uvarint(), r.Uvarint(), r.Uvarint()
+		if room := uint64(limit) - end; next <= first || gap > room || size > room-gap {
 			return dst, codec.ErrMalformed
 		}
+		first = next
 		dst = append(dst, mark{first, int64(end + gap), int64(size)})
 		end += gap + size
 	}

@@ -3,7 +3,6 @@ package simfs
 import (
 	"io/fs"
 	"math"
-	"math/rand/v2"
 	"path/filepath"
 )
 
@@ -66,14 +65,6 @@ func (s *FS) SetCacheMisses(rate float64) { s.locked(func() { s.missRate = rate 
 func (s *FS) missesCache() (miss bool) {
 	s.locked(func() { miss = s.missRate > 0 && s.rand.Float64() < s.missRate })
 	return miss
-}
-
-// Clone returns a new, healthy disk that holds what programs see on this one.
-func (s *FS) Clone() (clone *FS) {
-	s.locked(func() {
-		clone = &FS{disk: &disk{rand: rand.New(rand.NewPCG(s.rand.Uint64(), 0)), root: s.root.clone(), faults: noFaults}}
-	})
-	return clone
 }
 
 // NewView returns another handle on the same disk, to give to one process.

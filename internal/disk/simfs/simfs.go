@@ -130,18 +130,23 @@ func (s *FS) Rename(from, to string) error {
 // MkdirAll implements vfs.FS.
 func (s *FS) MkdirAll(dir string) error {
 	return s.change("mkdir", dir, func() error {
-		folder := s.root
-		for _, name := range split(dir) {
-			if folder.children[name] == nil {
-				folder.relink(link{name: name, node: newFolder()})
-				folder.syncFolder()
-			}
-			if folder = folder.children[name]; !folder.isFolder() {
-				return syscall.ENOTDIR
-			}
-		}
-		return nil
+		_, err := s.makeFolders(dir)
+		return err
 	})
+}
+
+func (d *disk) makeFolders(dir string) (*node, error) {
+	folder := d.root
+	for _, name := range split(dir) {
+		if folder.children[name] == nil {
+			folder.relink(link{name: name, node: newFolder()})
+			folder.syncFolder()
+		}
+		if folder = folder.children[name]; !folder.isFolder() {
+			return nil, syscall.ENOTDIR
+		}
+	}
+	return folder, nil
 }
 
 // List implements vfs.FS.

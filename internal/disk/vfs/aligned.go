@@ -8,6 +8,6 @@ const BlockSize = 4096
 // AlignedBuffer returns an empty slice that starts on a BlockSize boundary.
 func AlignedBuffer(capacity int) []byte {
 	buf := make([]byte, capacity+BlockSize)
-	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % BlockSize) //nolint:gosec // only reads the address
+	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % BlockSize)
 	return buf[skip : skip : skip+capacity]
 }

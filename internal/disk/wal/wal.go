@@ -73,6 +73,7 @@ func Open(cfg Config, replay func(record []byte)) (*Log, Recovery, error) {
 
 // Append copies a record into the log, and doesn't block. done, which may be nil, runs in a job once the record is
 // durable or never will be. Callbacks run one at a time, in the order of their records.
+// An empty record is not replayed, so it serves to wait for the records before it.
 func (l *Log) Append(record []byte, done func(error)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -145,10 +146,11 @@ func (l *Log) Close() error {
 	l.mu.Lock()
 	healthy := l.err == nil
 	l.failLocked(ErrClosed)
-	l.end -= uint64(l.filling.bytes)
-	l.filling.bytes = 0
 	last := newGroup()
-	target := l.placeLocked(last, l.end)
+	var target slot
+	if healthy {
+		target = l.placeLocked(last, l.end-uint64(l.filling.bytes))
+	}
 	handles := l.files.takeHandles()
 	l.mu.Unlock()
 

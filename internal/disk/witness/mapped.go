@@ -28,7 +28,7 @@ func Open(dataDir string) (*Witness, error) {
 	}
 	failures := []error{ErrUnavailable}
 	for _, path := range paths {
-		f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600) //nolint:gosec // the name is a hash
+		f, err := openVolatile(path)
 		if err != nil {
 			failures = append(failures, err)
 			continue
@@ -40,6 +40,17 @@ func Open(dataDir string) (*Witness, error) {
 		return w, nil
 	}
 	return nil, errors.Join(failures...)
+}
+
+// openVolatile refuses a folder that is on a disk, as /run is in many containers. A witness that survived a power cut
+// could be out of date, and vouch for an old data folder.
+func openVolatile(path string) (*os.File, error) {
+	const tmpfsMagic = 0x01021994
+	var stat unix.Statfs_t
+	if folder := filepath.Dir(path); unix.Statfs(folder, &stat) != nil || stat.Type != tmpfsMagic {
+		return nil, fmt.Errorf("%s is not a tmpfs", folder)
+	}
+	return os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 }
 
 // Paths returns the places where a data folder's witness may be, in the order that Open tries them.
@@ -89,7 +100,7 @@ func mapFile(f *os.File) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{memory: (*memory)(unsafe.Pointer(&data[0])), file: f} //nolint:gosec // the mapping has memory's size
+	w := &Witness{memory: (*memory)(unsafe.Pointer(&data[0])), file: f}
 	if w.memory.magic.Load() != magic {
 		clear(data)
 		w.memory.magic.Store(magic)

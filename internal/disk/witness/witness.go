@@ -7,23 +7,22 @@ package witness
 import (
 	"os"
 	"sync/atomic"
+
+	"example.com/velocity/internal/cluster"
 )
 
-const (
-	// magic spells "VLWITNS" and the version.
-	magic     = 0x01_53_4e_54_49_57_4c_56
-	maxShards = 1 << 16
-)
+// magic spells "VLWITNS" and the version.
+const magic = 0x01_53_4e_54_49_57_4c_56
 
 // memory is the layout of the mapped file. Each word is stored in one step, so a killed process tears none.
 type memory struct {
 	magic            atomic.Uint64
 	walStart, walEnd atomic.Uint64
-	shardsUsed       atomic.Uint64 // no shard at or past this has a record; spares Clear from touching every page
-	shards           [maxShards]struct{ raftID, seq atomic.Uint64 }
+	shards           [cluster.MaxShards]struct{ raftID, seq atomic.Uint64 }
 }
 
 // A Witness is safe for concurrent use, as long as each shard has one writer at a time.
+// Shard ids are below cluster.MaxShards.
 type Witness struct {
 	memory *memory
 	file   *os.File // nil in memory
@@ -53,11 +52,7 @@ func (w *Witness) Shard(id uint16) (raftID, seq uint64) {
 // SetShard records a replica's progress. A raftID of 0 clears the record.
 // A process killed half-way leaves the old record, the new one, or none.
 func (w *Witness) SetShard(id uint16, raftID, seq uint64) {
-	m := w.memory
-	for used := m.shardsUsed.Load(); used <= uint64(id); used = m.shardsUsed.Load() {
-		m.shardsUsed.CompareAndSwap(used, uint64(id)+1)
-	}
-	record := &m.shards[id]
+	record := &w.memory.shards[id]
 	if record.raftID.Load() != raftID {
 		record.raftID.Store(0)
 	}
@@ -67,7 +62,7 @@ func (w *Witness) SetShard(id uint16, raftID, seq uint64) {
 
 // Clear forgets everything. Shards go first, so a process killed half-way leaves none vouched for by an empty WAL range.
 func (w *Witness) Clear() {
-	for id := range min(w.memory.shardsUsed.Load(), maxShards) {
+	for id := range w.memory.shards {
 		w.memory.shards[id].raftID.Store(0)
 	}
 	w.SetWALStart(0)

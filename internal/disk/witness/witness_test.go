@@ -1,0 +1,89 @@
+package witness
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"example.com/velocity/internal/cluster"
+)
+
+func open(t *testing.T, dataDir string) *Witness {
+	t.Helper()
+	w, err := Open(dataDir)
+	if errors.Is(err, ErrUnavailable) {
+		t.Skip(err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := errors.Join(w.Close(), Remove(dataDir)); err != nil {
+			t.Error(err)
+		}
+	})
+	return w
+}
+
+func fill(w *Witness) {
+	w.SetWALStart(1)
+	w.SetWALEnd(2)
+	w.SetShard(0, 3, 4)
+	w.SetShard(cluster.MaxShards-1, 5, 6)
+}
+
+func contents(w *Witness) (c [6]uint64) {
+	c[0], c[1] = w.WAL()
+	c[2], c[3] = w.Shard(0)
+	c[4], c[5] = w.Shard(cluster.MaxShards - 1)
+	return c
+}
+
+func TestAWitnessBelongsToOneFolderAndOutlivesItsProcess(t *testing.T) {
+	dir := t.TempDir()
+	fill(open(t, dir))
+	t.Chdir(dir)
+	if got := contents(open(t, ".")); got != [6]uint64{1, 2, 3, 4, 5, 6} {
+		t.Errorf("reopened: %v", got)
+	}
+	if got := contents(open(t, t.TempDir())); got != [6]uint64{} {
+		t.Errorf("another folder: %v", got)
+	}
+	if err := Remove(dir); err != nil {
+		t.Fatal(err)
+	}
+	if got := contents(open(t, dir)); got != [6]uint64{} {
+		t.Errorf("removed: %v", got)
+	}
+}
+
+func TestClearing(t *testing.T) {
+	w := InMemory()
+	fill(w)
+	if w.SetShard(0, 0, 9); contents(w) != [6]uint64{1, 2, 0, 0, 5, 6} {
+		t.Errorf("one shard: %v", contents(w))
+	}
+	if w.Clear(); contents(w) != [6]uint64{} {
+		t.Errorf("all: %v", contents(w))
+	}
+}
+
+func TestAnotherVersionReadsAsEmpty(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir)
+	fill(w)
+	w.memory.magic.Add(1)
+	if got := contents(open(t, dir)); got != [6]uint64{} {
+		t.Error(got)
+	}
+}
+
+func TestAFileOpenToOthersIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Chmod(open(t, dir).file.Name(), 0o666); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(dir); err == nil {
+		t.Error("opened it")
+	}
+}
