@@ -104,7 +104,7 @@ type Reply struct {
 }
 
 // Feature returns a feature by name, and whether the reply has it.
-func (r *Reply) Feature(name string) (Feature, bool) {
+func (r Reply) Feature(name string) (Feature, bool) {
 	for i := range r.Features {
 		if r.Features[i].Name == name {
 			return r.Features[i], true
@@ -114,7 +114,7 @@ func (r *Reply) Feature(name string) (Feature, bool) {
 }
 
 // Err returns [ErrUnknown] or [ErrRefused] for an event that wasn't acknowledged, and otherwise nil.
-func (r *Reply) Err() error {
+func (r Reply) Err() error {
 	switch r.Outcome {
 	case Unknown:
 		return ErrUnknown

@@ -1,0 +1,105 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/api/apitest"
+	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/request/coordinator"
+)
+
+var auth = client.Event{ID: "a", Type: "auth", Fields: []client.Field{
+	client.Text("card", "tok_123"), client.Text("device", "d-9"), client.Text("ip", "192.0.2.7"),
+	client.Text("email", "a@example.com"), client.Text("merchant", "m-1"), client.Int("amount", 1299),
+}}
+
+func TestAPassedDeadlineStillGivesTheReply(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) {
+		call.Outcome = client.Unknown
+		context.AfterFunc(ctx, call.Done)
+	}}
+	if reply, err := cluster.Client().Record(ctx, auth); !errors.Is(err, client.ErrUnknown) || len(reply.Features) != 12 {
+		t.Errorf("got %+v, %v", reply, err)
+	}
+}
+
+func TestCancelingEndsTheWait(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cluster := &apitest.Cluster{Answer: func(*coordinator.Call) { cancel() }}
+	if _, err := cluster.Client().Record(ctx, auth); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReadOnlyTokenSendsNoEvent(t *testing.T) {
+	c := (&apitest.Cluster{ReadOnly: true}).Client()
+	_, write := c.Record(t.Context(), auth)
+	if _, read := c.Counts(t.Context(), client.Query{}); !errors.Is(write, client.ErrReadOnly) || read != nil {
+		t.Errorf("got %v and %v", write, read)
+	}
+}
+
+func TestDefinitionsChangeDuringACall(t *testing.T) {
+	next, err := featurefile.Parse("next", []byte("fields: {bin: key}\nfeatures: [{name: bins, events: auth, by: bin, window: 1m}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := new(apitest.Cluster)
+	cluster.Answer = func(call *coordinator.Call) {
+		cluster.Define(next)
+		call.Done()
+	}
+	c := cluster.Client()
+	before, err := c.Record(t.Context(), auth)
+	if err != nil {
+		t.Fatal(err)
+	}
+	after, err := c.Record(t.Context(), client.Event{ID: "b", Type: "auth", Fields: []client.Field{client.Int("bin", 411111)}})
+	if _, found := after.Feature("bins"); err != nil || !found || before.Features[0].Name != "card_auths_1m" {
+		t.Errorf("got %+v, then %+v, %v", before, after, err)
+	}
+}
+
+func TestAReusedCallDoesNotAllocate(t *testing.T) {
+	c, query := new(apitest.Cluster).Client(), &client.Query{Fields: auth.Fields}
+	call := &client.Call{Done: func(*client.Call) {}}
+	allocs := testing.AllocsPerRun(100, func() {
+		if err := errors.Join(c.StartRecord(call, &auth), c.StartCounts(call, query)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if allocs != 0 {
+		t.Errorf("%v allocations", allocs)
+	}
+}
+
+func TestImportsStayLight(t *testing.T) {
+	listing, err := exec.Command("go", "list", "-deps", "-f", "{{with .Module}}{{.Path}}{{end}}").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	allowed := []string{"example.com/velocity", "github.com/dchest/siphash", "golang.org/x/sys", "golang.org/x/text"}
+	for module := range strings.FieldsSeq(string(listing)) {
+		if !slices.Contains(allowed, module) {
+			t.Errorf("every user of the client would link %s", module)
+		}
+	}
+}
+
+func BenchmarkStartRecord(b *testing.B) {
+	c, call := new(apitest.Cluster).Client(), &client.Call{Done: func(*client.Call) {}}
+	for b.Loop() {
+		if err := c.StartRecord(call, &auth); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
