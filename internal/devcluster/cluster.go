@@ -21,7 +21,7 @@ import (
 // MaxNodes is the most nodes that one machine is asked to run.
 const MaxNodes = 300
 
-// ManifestFile, in the cluster's folder, lists the nodes once all are ready.
+// ManifestFile lists the nodes once all are ready.
 const ManifestFile = "cluster.json"
 
 // Options describe a cluster. A zero value means the default. A folder remembers Nodes, Seats, Shards and Features.

@@ -5,14 +5,17 @@ import (
 	"time"
 )
 
-// extraLongJobs is how many more long jobs than new ones may run at once.
-const extraLongJobs = 3
+const (
+	// longJob is how long a job may keep others from starting.
+	longJob = time.Second
+	// extraLongJobs is how many more long jobs than new ones may run at once.
+	extraLongJobs = 3
+)
 
 // A jobQueue runs jobs in order, a few at a time. A job that turns out long moves to a slot of
 // another kind while there is one, so that an audit or a compaction doesn't hold up the short jobs behind it.
 type jobQueue struct {
 	slots     int
-	patience  time.Duration
 	longSlots chan struct{}
 
 	mu      sync.Mutex
@@ -20,8 +23,8 @@ type jobQueue struct {
 	waiting []func()
 }
 
-func newJobQueue(slots int, patience time.Duration) *jobQueue {
-	return &jobQueue{slots: slots, patience: patience, longSlots: make(chan struct{}, slots+extraLongJobs)}
+func newJobQueue(slots int) *jobQueue {
+	return &jobQueue{slots: slots, longSlots: make(chan struct{}, slots+extraLongJobs)}
 }
 
 func (q *jobQueue) add(job func()) {
@@ -38,7 +41,7 @@ func (q *jobQueue) add(job func()) {
 func (q *jobQueue) run(job func()) {
 	finished := make(chan struct{})
 	defer close(finished)
-	turnsLong := time.AfterFunc(q.patience, func() {
+	turnsLong := time.AfterFunc(longJob, func() {
 		select {
 		case q.longSlots <- struct{}{}:
 			q.passSlot()

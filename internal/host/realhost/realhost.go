@@ -9,12 +9,8 @@ import (
 	"example.com/velocity/internal/host"
 )
 
-const (
-	// coresPerJob is how many cores a process needs for each Stream job, and for each Batch job, that runs at once.
-	coresPerJob = 3
-	// longJob is how long a job may keep others of its priority from starting.
-	longJob = time.Second
-)
+// coresPerJob is how many cores a process needs for each Stream job, and for each Batch job, that runs at once.
+const coresPerJob = 3
 
 // A Host runs jobs on goroutines. It needs no closing.
 type Host struct {
@@ -29,8 +25,8 @@ func New() *Host {
 	slots := max(runtime.GOMAXPROCS(0)/coresPerJob, 1)
 	return &Host{
 		origin: time.Now().Add(-time.Second),
-		stream: newJobQueue(slots, longJob),
-		batch:  newJobQueue(slots, longJob),
+		stream: newJobQueue(slots),
+		batch:  newJobQueue(slots),
 	}
 }
 

@@ -1,0 +1,22 @@
+package machine
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestParseCPUs(t *testing.T) {
+	for list, want := range map[string][]int{
+		"3": {3}, "0-2,8": {0, 1, 2, 8}, "": nil, "2-1": nil, "-1": nil, "a": nil, "0-99999999": nil,
+	} {
+		if got, err := ParseCPUs(list); !slices.Equal(got, want) || (err != nil) != (want == nil) {
+			t.Errorf("%q: got %v, %v", list, got, err)
+		}
+	}
+}
+
+func TestMemoryIsPlausible(t *testing.T) {
+	if got := Memory(); got < LeastMemory || got > 1<<50 {
+		t.Errorf("this machine has %d bytes", got)
+	}
+}
