@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/velocity/internal/history/export"
+	"example.com/velocity/internal/history/transfer"
+)
+
+type exportCommand struct {
+	What   string        `arg:"" enum:"events,buckets" help:"events: the event log. buckets: every feature's closed buckets."`
+	Output string        `short:"o" placeholder:"FILE" help:"Write to a file, which appears only once it is complete. The default is standard output."`
+	Format string        `enum:",jsonl,parquet" default:"" placeholder:"jsonl|parquet" help:"The default is parquet for a file named *.parquet, and otherwise jsonl."`
+	Wait   time.Duration `default:"20s" help:"How long to keep asking when no replica of a shard answers."`
+	JSON   bool          `help:"Print the summary on standard error as JSON."`
+	clusterFlags
+}
+
+func (*exportCommand) Help() string {
+	return `Identifiers come out hashed. An export that isn't complete exits with status 1.
+
+Examples:
+
+	velocity export events > events.jsonl
+	velocity export events -o backup.parquet
+	velocity export buckets | grep card_auths_1h`
+}
+
+func (c *exportCommand) Run(ctx context.Context) error {
+	client, err := c.historyClient()
+	if err != nil {
+		return err
+	}
+	options := export.Options{Client: client, Format: export.Format(c.Format), Patience: c.Wait}
+	if c.Format == "" && filepath.Ext(c.Output) == ".parquet" {
+		options.Format = export.Parquet
+	}
+	write := export.Events
+	if c.What == "buckets" {
+		write = export.Buckets
+	}
+	var summary export.Summary
+	err = writeWhole(c.Output, func(out io.Writer) (err error) {
+		summary, err = write(ctx, out, options)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("the export is incomplete: %w", err)
+	}
+	asOf := summary.AsOf.Format(export.TimeLayout)
+	if c.JSON {
+		return json.NewEncoder(os.Stderr).Encode(map[string]any{"rows": summary.Rows, "as_of": asOf})
+	}
+	fmt.Fprintf(os.Stderr, "Exported %d %s as of %s.\n", summary.Rows, c.What, asOf)
+	return nil
+}
+
+// historyClient returns the client through which import and export reach the cluster.
+func (f *clusterFlags) historyClient() (transfer.Client, error) {
+	client, err := f.admin()
+	if err != nil {
+		return transfer.Client{}, err
+	}
+	return transfer.Client{Addr: f.Addr, Call: client.Call}, nil
+}
+
+// writeWhole gives a file its name only if write succeeds, so a failed backup can't replace a good one.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if path == "" || path == "-" {
+		return write(os.Stdout)
+	}
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a plain file; redirect standard output to it instead", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}

@@ -1,0 +1,172 @@
+// Package export writes a cluster's event log or closed buckets, taking each shard from one replica.
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/history/transfer"
+)
+
+// A Format is a kind of output file.
+type Format string
+
+// The formats.
+const (
+	JSONLines Format = "jsonl"
+	Parquet   Format = "parquet"
+)
+
+const retryPause = 500 * time.Millisecond
+
+// Options say where an export comes from and how it is written.
+type Options struct {
+	Client   transfer.Client
+	Format   Format
+	Patience time.Duration // how long to keep asking when no replica of a shard answers
+}
+
+// A Summary describes a complete export.
+type Summary struct {
+	Rows int64
+	AsOf time.Time // the export holds every event that was acknowledged by then
+}
+
+// An encoder writes rows in one format. Its output is complete after close.
+type encoder[Row any] interface {
+	write(Row) error
+	close() error
+}
+
+// Events writes one row for each distinct copy in the event log. After an error, the output is incomplete.
+func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
+	x, err := start(ctx, o)
+	if err != nil {
+		return Summary{}, err
+	}
+	rows := newEventLines(out, x.layout)
+	if o.Format == Parquet {
+		rows = newEventParquet(out, x.layout)
+	}
+	distinct := newDeduper(copiesInMemory, func(e *event.Event) error {
+		if !transfer.Describes(x.layout.Features, e) {
+			return errors.New("the features changed during the export; run it again")
+		}
+		x.summary.Rows++
+		return rows.write(e)
+	})
+	defer distinct.discard()
+	for shard := range x.layout.Shards {
+		err := x.fromOneReplica(ctx, cluster.ShardID(shard), func(from transfer.Replica) error {
+			return o.Client.Events(ctx, from, func(e *event.Event) error { return final(distinct.add(e)) })
+		})
+		// A copy has one home for as long as the definitions stay the same, so only then can shards be deduplicated apart.
+		if err == nil && (x.layout.Features.Version == 1 || shard == len(x.layout.Shards)-1) {
+			err = distinct.finish()
+		}
+		if err != nil {
+			return x.summary, err
+		}
+	}
+	return x.summary, rows.close()
+}
+
+// Buckets recomputes each shard, and writes the buckets that are closed and in their window as of one moment.
+// After an error, the output is incomplete.
+func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
+	x, err := start(ctx, o)
+	if err != nil {
+		return Summary{}, err
+	}
+	rows := newBucketLines(out)
+	if o.Format == Parquet {
+		rows = newBucketParquet(out)
+	}
+	for shard := range x.layout.Shards {
+		rowsBefore := x.summary.Rows
+		err := x.fromOneReplica(ctx, cluster.ShardID(shard), func(from transfer.Replica) error {
+			err := o.Client.Buckets(ctx, from, x.summary.AsOf.UnixMilli(), func(b counts.Bucket) error {
+				x.summary.Rows++
+				return rows.write(bucketRow{b.Feature, joinKey(b.Key), b.Start, b.Value})
+			})
+			if x.summary.Rows > rowsBefore {
+				return final(err) // another replica would repeat what is written already
+			}
+			return err
+		})
+		if err != nil {
+			return x.summary, err
+		}
+	}
+	return x.summary, rows.close()
+}
+
+var keyEscaper = strings.NewReplacer(`\`, `\\`, `|`, `\|`)
+
+// joinKey writes a key of several fields as one text, in which no label can pose as two.
+func joinKey(parts []string) string {
+	if len(parts) > 1 {
+		for i, part := range parts {
+			parts[i] = keyEscaper.Replace(part)
+		}
+	}
+	return strings.Join(parts, "|")
+}
+
+type exporter struct {
+	patience time.Duration
+	layout   *cluster.Map
+	failures map[cluster.NodeID]int
+	summary  Summary
+}
+
+func start(ctx context.Context, o Options) (*exporter, error) {
+	view, err := o.Client.Cluster(ctx)
+	return &exporter{o.Patience, view.Map, map[cluster.NodeID]int{}, Summary{AsOf: time.UnixMilli(view.Now).UTC()}}, err
+}
+
+// A finalError is one that asking another replica can't mend.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+func final(err error) error {
+	if err == nil {
+		return nil
+	}
+	return finalError{err}
+}
+
+// fromOneReplica calls read with the shard's replicas until one succeeds, starting with the nodes that failed least.
+func (x *exporter) fromOneReplica(ctx context.Context, shard cluster.ShardID, read func(transfer.Replica) error) error {
+	seats := slices.Clone(x.layout.Shard(shard).Seats)
+	slices.SortStableFunc(seats, func(a, b cluster.NodeID) int { return cmp.Compare(x.failures[a], x.failures[b]) })
+	for deadline := time.Now().Add(x.patience); ; {
+		var reasons []error
+		for _, node := range seats {
+			err := read(transfer.Replica{Shard: shard, Node: node})
+			if err == nil || ctx.Err() != nil {
+				return err
+			}
+			err = fmt.Errorf("shard %d on %s: %w", shard, x.layout.Node(node).Name, err)
+			if errors.As(err, &finalError{}) {
+				return err
+			}
+			x.failures[node]++
+			reasons = append(reasons, err)
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("no replica of shard %d could be read:\n%w", shard, errors.Join(reasons...))
+		}
+		time.Sleep(retryPause)
+	}
+}

@@ -1,0 +1,117 @@
+package export
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/history/historytest"
+	"example.com/velocity/internal/history/transfer"
+)
+
+const tenOClock = 1799143200000 // on 2027-01-05
+
+func store(t *testing.T, c *historytest.Cluster, ids ...string) {
+	t.Helper()
+	number := func(name string) uint8 {
+		n, _ := c.Map.Features.FieldNumber(name)
+		return n
+	}
+	chunk := transfer.NewChunk(len(ids))
+	for i, id := range ids {
+		var b event.Builder
+		b.SetIdentifier(number("card"), event.Hash{Hi: uint64(i%2) << 63, Lo: 10})
+		b.SetInteger(number("amount"), -5)
+		b.SetLabel(number("country"), "é\n")
+		chunk.Add(b.Append(nil, c.Hasher, event.Head{ID: id, Time: 123, Version: 1}))
+	}
+	if err := c.Client.Import(t.Context(), c.Map.Fingerprint, chunk); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// failAfter makes a node fail once it has done some steps.
+func failAfter(node cluster.NodeID, steps int64) func(cluster.NodeID) error {
+	var done atomic.Int64
+	return func(id cluster.NodeID) error {
+		if id == node && done.Add(1) > steps {
+			return historytest.ErrFault
+		}
+		return nil
+	}
+}
+
+func TestEventLines(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	store(t, c, `a"b`)
+	store(t, c, `a"b`)
+	var out strings.Builder
+	_, err := Events(t.Context(), &out, Options{Client: c.Client})
+	want := `{"id":"a\"b","type":"auth","time":"1970-01-01T00:00:00.123Z",` +
+		`"fields":{"card":"00000000000000000000000a","amount":-5,"country":"é\n"},"hashed":"` + c.Map.Fingerprint + "\"}\n"
+	if err != nil || out.String() != want {
+		t.Fatalf("got %s, %v\nwant %s", out.String(), err, want)
+	}
+}
+
+func TestEventsSurviveNodesFailing(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	var ids []string
+	for i := range 20_000 {
+		ids = append(ids, fmt.Sprint(i))
+	}
+	store(t, c, ids...)
+	c.Fault = failAfter(2, 15_000)
+	c.Servers[2].Close()
+	var out strings.Builder
+	summary, err := Events(t.Context(), &out, Options{Client: c.Client})
+	lines := slices.Sorted(strings.Lines(out.String()))
+	if err != nil || summary.Rows != 20_000 || len(lines) != 20_000 || len(slices.Compact(lines)) != 20_000 {
+		t.Fatalf("got %d lines, %+v, %v", len(lines), summary, err)
+	}
+}
+
+func TestAShardWithoutAReplicaFailsTheExport(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	store(t, c, "a")
+	c.Fault = func(cluster.NodeID) error { return historytest.ErrFault }
+	if _, err := Events(t.Context(), io.Discard, Options{Client: c.Client}); err == nil || !strings.Contains(err.Error(), "shard 0 on n3") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestBucketsInBothFormats(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	c.Buckets = []counts.Bucket{{Feature: "f", Key: []string{"0a", `x|y\`}, Start: tenOClock, Value: 3}}
+	c.Fault = failAfter(2, 0)
+	var text, file bytes.Buffer
+	_, err := Buckets(t.Context(), &text, Options{Client: c.Client})
+	if want := `{"feature":"f","key":"0a|x\\|y\\\\","start":"2027-01-05T10:00:00.000Z","value":3}` + "\n"; err != nil || text.String() != want {
+		t.Errorf("got %s, %v", &text, err)
+	}
+	if _, err := Buckets(t.Context(), &file, Options{Client: c.Client, Format: Parquet}); err != nil {
+		t.Fatal(err)
+	}
+	rows, err := parquet.Read[bucketRow](bytes.NewReader(file.Bytes()), int64(file.Len()))
+	if err != nil || !slices.Equal(rows, []bucketRow{{"f", `0a|x\|y\\`, tenOClock, 3}}) {
+		t.Errorf("got %v, %v", rows, err)
+	}
+}
+
+func TestBucketsThatBreakOffAreNotRepeated(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	c.Buckets = slices.Repeat([]counts.Bucket{{Feature: "f", Key: []string{"key"}}}, 50_000)
+	c.Fault = failAfter(2, 40_000)
+	if summary, err := Buckets(t.Context(), io.Discard, Options{Client: c.Client}); err == nil || summary.Rows > 40_000 {
+		t.Fatalf("got %+v, %v", summary, err)
+	}
+}

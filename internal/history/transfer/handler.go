@@ -1,0 +1,190 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
+)
+
+// Prefix is the path under which a node mounts the handler.
+const Prefix = "/v1/admin/history/"
+
+const (
+	// concurrentImports bounds the memory that chunks take on a node.
+	concurrentImports = 16
+	// importLimit is how long a node tries to store a chunk.
+	importLimit = 30 * time.Second
+	// futureLimit is twice the limit for events, which leaves room for the difference between nodes' clocks.
+	futureLimit = 2 * time.Minute
+)
+
+// A Node is what the handler needs of the node that it runs on.
+type Node interface {
+	Map() *cluster.Map
+	Rows(ctx context.Context, shard cluster.ShardID, visit func(*event.Row) error) error
+	Recompute(ctx context.Context, shard cluster.ShardID) error
+	Buckets(ctx context.Context, shard cluster.ShardID, asOf int64, visit func(counts.Bucket) error) error
+	Import(ctx context.Context, events [][]byte) error
+}
+
+// A Caller makes an authenticated request to the node at addr, and returns the response whatever its status.
+type Caller func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error)
+
+// A Cluster is a node's view of its cluster at one moment.
+type Cluster struct {
+	Map *cluster.Map `json:"map"`
+	Now int64        `json:"now_ms"`
+}
+
+type handler struct {
+	self    cluster.NodeID
+	node    Node
+	peers   Caller
+	imports chan struct{}
+}
+
+// NewHandler serves exports and imports. It limits the size of requests and the duration of writes itself.
+func NewHandler(self cluster.NodeID, node Node, peers Caller) http.Handler {
+	h := &handler{self, node, peers, make(chan struct{}, concurrentImports)}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
+	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
+	mux.HandleFunc("GET "+Prefix+"buckets", h.stream(h.buckets))
+	mux.HandleFunc("POST "+Prefix+"events", h.load)
+	return mux
+}
+
+func (h *handler) describe(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, http.StatusOK, Cluster{h.node.Map(), time.Now().UnixMilli()})
+}
+
+// A producer emits the records of the local replica of a shard.
+type producer func(r *http.Request, shard cluster.ShardID, emit func(record []byte) error) error
+
+// stream serves ?shard=S from the replica on ?node=N, so a caller needs to reach only one node.
+func (h *handler) stream(produce producer) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		m := h.node.Map()
+		shard, shardErr := strconv.ParseUint(r.FormValue("shard"), 10, 16)
+		id, nodeErr := strconv.ParseUint(r.FormValue("node"), 10, 16)
+		holder := m.Node(cluster.NodeID(id))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		switch {
+		case shardErr != nil || nodeErr != nil || int(shard) >= len(m.Shards) || holder == nil:
+			writeError(w, http.StatusBadRequest, "invalid_request", "shard and node must be numbers from the cluster map")
+		case holder.ID == h.self:
+			writeStream(promptWriter{w}, func(emit func([]byte) error) error {
+				return produce(r, cluster.ShardID(shard), emit)
+			})
+		case r.Form.Has("relayed"):
+			writeError(w, http.StatusBadGateway, "wrong_node", "another node answers at the address of "+holder.Name)
+		default:
+			h.relay(w, r, holder)
+		}
+	}
+}
+
+func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node) {
+	response, err := h.peers(r.Context(), to.Addr, http.MethodGet, r.URL.RequestURI()+"&relayed", nil)
+	if err != nil {
+		writeError(w, http.StatusBadGateway, "unreachable", err.Error())
+		return
+	}
+	defer response.Body.Close()
+	w.WriteHeader(response.StatusCode)
+	_, _ = io.Copy(promptWriter{w}, response.Body) // the reader misses the end frame
+}
+
+func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
+	return h.node.Rows(r.Context(), shard, func(row *event.Row) error {
+		if row.Flags&event.Home == 0 {
+			return nil
+		}
+		return emit(row.Event.Bytes())
+	})
+}
+
+func (h *handler) buckets(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
+	asOf, err := strconv.ParseInt(r.FormValue("as_of"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("as_of must be Unix milliseconds: %w", err)
+	}
+	if err := h.node.Recompute(r.Context(), shard); err != nil {
+		return err
+	}
+	var record []byte
+	return h.node.Buckets(r.Context(), shard, asOf, func(b counts.Bucket) error {
+		record = appendBucket(record[:0], b)
+		return emit(record)
+	})
+}
+
+// load stores one chunk. Its reply is a stream without records, which ends once every key has the events.
+func (h *handler) load(w http.ResponseWriter, r *http.Request) {
+	m := h.node.Map()
+	if r.URL.Query().Get("fingerprint") != m.Fingerprint {
+		writeError(w, http.StatusConflict, "wrong_secret", "the events were hashed with another cluster's secret")
+		return
+	}
+	select {
+	case h.imports <- struct{}{}:
+		defer func() { <-h.imports }()
+	case <-time.After(silenceLimit / 2):
+		writeError(w, http.StatusServiceUnavailable, "busy", "the node is busy with other imports")
+		return
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * importLimit)) // where the transport can
+	var records []byte
+	if _, err := readFrame(r.Body, &records); err != nil {
+		writeError(w, http.StatusBadRequest, "invalid_chunk", fmt.Sprintf("a chunk is one frame of at most %d bytes: %v", MaxChunk, err))
+		return
+	}
+	events, err := checkedEvents(m, records)
+	if err != nil {
+		writeError(w, http.StatusConflict, "invalid_event", err.Error())
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), importLimit)
+	defer cancel()
+	writeStream(promptWriter{w}, func(func([]byte) error) error { return h.node.Import(ctx, events) })
+}
+
+func checkedEvents(m *cluster.Map, records []byte) (events [][]byte, err error) {
+	latest := time.Now().Add(futureLimit).UnixMilli()
+	err = eachRecord(records, func(encoded []byte) error {
+		events = append(events, encoded)
+		return checkEvent(m, encoded, latest)
+	})
+	return events, err
+}
+
+// An Error is a node's answer that it didn't do what was asked.
+type Error struct {
+	Status  int    `json:"-"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+type errorBody struct {
+	Error *Error `json:"error"`
+}
+
+func writeError(w http.ResponseWriter, status int, code, message string) {
+	writeJSON(w, status, errorBody{&Error{Code: code, Message: message}})
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // the caller has gone
+}

@@ -1,0 +1,70 @@
+package transfer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// MaxChunk is the most bytes of events that one import request may carry.
+const MaxChunk = maxFrame
+
+// A Chunk is encoded events on their way to a node: one records frame, with an event in each record.
+type Chunk struct{ records []byte }
+
+// NewChunk returns an empty chunk with room for about that many events.
+func NewChunk(events int) *Chunk { return &Chunk{make([]byte, 0, 160*events)} }
+
+// Add appends a copy of an encoded event.
+func (c *Chunk) Add(encoded []byte) { c.records = codec.AppendBytes(c.records, encoded) }
+
+// Size returns the number of bytes, to compare with MaxChunk.
+func (c *Chunk) Size() int { return len(c.records) }
+
+// checkEvent refuses an event that a coordinator with the cluster's definitions could not have made by latest.
+func checkEvent(m *cluster.Map, encoded []byte, latest int64) error {
+	var e event.Event
+	if err := e.Decode(encoded); err != nil {
+		return err
+	}
+	switch {
+	case e.Version != m.Features.Version:
+		return fmt.Errorf("the event is for version %d of the features, and this node has version %d",
+			e.Version, m.Features.Version)
+	case !Describes(m.Features, &e) || len(e.ID()) == 0:
+		return errors.New("an event doesn't match the definitions")
+	case e.Time > latest:
+		return errors.New("an event lies in the future")
+	}
+	return nil
+}
+
+// Describes reports whether the definitions name the event's type and all its fields.
+func Describes(defs *feature.Set, e *event.Event) bool {
+	return int(e.Type) < len(defs.Types) && e.Present()>>len(defs.Fields) == 0
+}
+
+// appendBucket encodes: feature | number of key parts | parts | start (varint) | value (varint).
+func appendBucket(dst []byte, b counts.Bucket) []byte {
+	dst = binary.AppendUvarint(codec.AppendBytes(dst, b.Feature), uint64(len(b.Key)))
+	for _, part := range b.Key {
+		dst = codec.AppendBytes(dst, part)
+	}
+	return binary.AppendVarint(binary.AppendVarint(dst, b.Start), b.Value)
+}
+
+func decodeBucket(record []byte) (counts.Bucket, error) {
+	r := codec.NewReader(record)
+	b := counts.Bucket{Feature: string(r.Bytes()), Key: make([]string, r.Count())}
+	for i := range b.Key {
+		b.Key[i] = string(r.Bytes())
+	}
+	b.Start, b.Value = r.Varint(), r.Varint()
+	return b, r.Err()
+}
