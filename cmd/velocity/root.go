@@ -10,6 +10,9 @@ import (
 type root struct {
 	Version kong.VersionFlag `help:"Print the version." env:"-"`
 	Config  kong.ConfigFlag  `help:"Read settings from a YAML file whose keys are flag names." placeholder:"FILE"`
+
+	Import importCommand `cmd:"" help:"Load history from JSON Lines, CSV or Parquet."`
+	Export exportCommand `cmd:"" help:"Write the event log or the closed buckets."`
 }
 
 const description = `Velocity stores an event and returns its sliding-window counts in one round trip.

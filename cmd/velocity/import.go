@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+	_ "time/tzdata" // --timezone must work in an image without system files
+
+	"example.com/velocity/internal/history/importer"
+	"example.com/velocity/internal/history/source"
+	"example.com/velocity/internal/history/spelling"
+	"example.com/velocity/internal/request/pool"
+)
+
+type importCommand struct {
+	Files   []string      `arg:"" name:"file" help:"JSON Lines, CSV or Parquet. Text may be packed with gzip or zstd, and - is standard input."`
+	DryRun  bool          `help:"Check every row and load nothing."`
+	Resume  bool          `help:"Go on where the same import was interrupted."`
+	Rejects string        `placeholder:"FILE" help:"Where rows with problems go, raw identifiers included. The default is NAME.rejected.csv in this folder, and none in a dry run."`
+	Rate    uint          `placeholder:"N" help:"Load at most this many rows a second, to leave room for live traffic."`
+	Wait    time.Duration `default:"2m" help:"How long to keep trying when no node stores the events."`
+	readingFlags
+	clusterFlags
+	reportFlags
+}
+
+// readingFlags settle what a file leaves open.
+type readingFlags struct {
+	Column    map[string]string `group:"Reading" mapsep:"," placeholder:"NAME=FIELD" help:"Read a column as id, type, time or a field."`
+	Ignore    []string          `group:"Reading" placeholder:"NAME" help:"Leave columns out."`
+	Encoding  string            `group:"Reading" placeholder:"NAME" help:"The encoding of text that isn't UTF-8, such as windows-1252."`
+	Timezone  string            `group:"Reading" placeholder:"ZONE" help:"The zone of times without an offset, such as UTC or Europe/London."`
+	DateOrder string            `group:"Reading" enum:",dmy,mdy" default:"" placeholder:"dmy|mdy" help:"How to read dates such as 01/02/2027."`
+	TimeUnit  string            `group:"Reading" enum:"s,ms,us,ns" default:"ms" help:"The unit of times that are numbers: s, ms, us or ns."`
+	Thousands string            `group:"Reading" placeholder:"MARK" help:"What separates thousands in integers."`
+	Null      []string          `group:"Reading" sep:"none" placeholder:"TEXT" help:"A cell that means no value, such as NULL."`
+	Trim      bool              `group:"Reading" help:"Drop spaces around cells."`
+	Verbatim  bool              `group:"Reading" help:"Take cells such as NULL, 4.1E+15 or ' a' as real values."`
+}
+
+func (*importCommand) Help() string {
+	return `A JSON line is a request body. A CSV or Parquet file has the columns id, type, time and the fields. Rows may be in
+any order, and loading one twice changes nothing. The exit status is 1 if any row was rejected or lost a field.
+
+Examples:
+
+	velocity import --dry-run history.csv
+	velocity import --timezone UTC --column created_at=time --ignore notes history.csv
+	velocity import --resume 2027-*.jsonl.gz
+	velocity import backup.parquet`
+}
+
+func (c *importCommand) Run(ctx context.Context) error {
+	options, err := c.options(ctx)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	options.Progress = func(t importer.Totals, share float64) {
+		line := fmt.Sprintf("%s: %d rows, %d rejected", time.Since(began).Round(time.Second), t.Rows, t.Rejected)
+		if share > 0 {
+			line += fmt.Sprintf(", %.0f%% done", 100*share)
+		}
+		fmt.Fprintln(os.Stderr, line)
+	}
+	report, err := importer.Run(ctx, options)
+	if err != nil && report.Rows == 0 {
+		return err
+	}
+	if report.Resumable {
+		err = fmt.Errorf("%w\nRun the same command with --resume to go on from row %d", err, report.Rows+1)
+	} else if problems := report.Rejected + report.Incomplete; err == nil && problems > 0 {
+		err = fmt.Errorf("%d of %d rows had problems", problems, report.Rows)
+	}
+	return errors.Join(c.printReport(report, options.Rejects, time.Since(began)), err)
+}
+
+func (c *importCommand) options(ctx context.Context) (o importer.Options, err error) {
+	o = importer.Options{Files: c.Files, DryRun: c.DryRun, Resume: c.Resume, Rate: int(c.Rate), Patience: c.Wait, Rejects: c.Rejects}
+	if o.Rejects == "" && !c.DryRun {
+		o.Rejects = filepath.Base(c.Files[0]) + ".rejected.csv"
+		if c.Files[0] == source.Stdin {
+			o.Rejects = "stdin.rejected.csv"
+		}
+	}
+	if cache, err := os.UserCacheDir(); err == nil {
+		o.StateDir = filepath.Join(cache, "velocity")
+	}
+	if o.Reading, err = c.reading(); err != nil {
+		return o, err
+	}
+	if o.Client, err = c.historyClient(); err != nil {
+		return o, err
+	}
+	config, token, err := c.credentials()
+	if err != nil {
+		return o, err
+	}
+	secretHolder, err := pool.Dial(ctx, pool.Options{Addrs: []string{c.Addr}, TLS: config, Token: token, Lanes: 1})
+	if err != nil {
+		return o, err
+	}
+	defer secretHolder.Close()
+	o.Hasher = secretHolder.Hasher()
+	return o, nil
+}
+
+func (f *readingFlags) reading() (r importer.Reading, err error) {
+	r.Source = source.Options{Rename: f.Column, Ignore: f.Ignore, Encoding: f.Encoding}
+	r.Cells = spelling.Cells{Null: f.Null, Trim: f.Trim, Thousands: f.Thousands, Verbatim: f.Verbatim}
+	r.Times = spelling.Times{DateOrder: f.DateOrder, Unit: f.TimeUnit}
+	if f.Timezone != "" {
+		if r.Times.Zone, err = time.LoadLocation(f.Timezone); err != nil {
+			return r, fmt.Errorf("--timezone: %w", err)
+		}
+	}
+	return r, nil
+}
+
+func (c *importCommand) printReport(r importer.Report, rejects string, took time.Duration) error {
+	if r.Rejected+r.Incomplete == 0 {
+		rejects = ""
+	}
+	rate := int64(float64(r.Rows-r.Resumed) / took.Seconds())
+	for _, example := range r.Examples {
+		fmt.Fprintln(os.Stderr, example)
+	}
+	return c.print(struct {
+		importer.Report
+		DryRun      bool   `json:"dry_run"`
+		RowsPerS    int64  `json:"rows_per_s"`
+		RejectsFile string `json:"rejects_file,omitempty"`
+	}{r, c.DryRun, rate, rejects}, func() {
+		verb := "Loaded"
+		if c.DryRun {
+			verb = "Would load"
+		}
+		fmt.Printf("%s %d of %d rows (%s, %d rows/s).\n", verb, r.Loaded, r.Rows, took.Round(time.Millisecond), rate)
+		printCount(r.Resumed, "done before the interruption")
+		printCount(r.Expired, "left out, as too old to affect any window")
+		printCount(r.Incomplete, "loaded without a field whose value was bad")
+		printCount(r.Rejected, "rejected")
+		if rejects != "" {
+			fmt.Printf("The rows and reasons are in %s. It holds raw identifiers, so delete it when you are done.\n", rejects)
+		}
+	})
+}
+
+func printCount(rows int64, what string) {
+	if rows > 0 {
+		fmt.Printf("  %d %s\n", rows, what)
+	}
+}

@@ -1,0 +1,156 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"example.com/velocity/internal/api/jsonbody"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/history/source"
+	"example.com/velocity/internal/history/spelling"
+	"example.com/velocity/internal/history/transfer"
+	"example.com/velocity/internal/request/intake"
+)
+
+var errNotUTF8 = errors.New("the row is not UTF-8; pass the file's --encoding, such as windows-1252")
+
+// A rowEncoder turns rows into encoded events, through the same intake as live requests. Each worker has one.
+type rowEncoder struct {
+	defs   *feature.Set
+	hasher *event.Hasher
+	skew   int64 // the cluster's clock minus ours, in milliseconds
+	times  spelling.TimeParser
+	cells  spelling.Cells
+
+	json    jsonbody.Decoder
+	event   intake.Event
+	request intake.Request
+}
+
+func newRowEncoder(r *run) *rowEncoder {
+	e := &rowEncoder{
+		defs: r.cluster.Map.Features, hasher: r.Hasher, skew: r.skew,
+		times: spelling.TimeParser{Times: r.Reading.Times}, cells: r.Reading.Cells,
+	}
+	e.json.ParseTime = e.times.Parse
+	return e
+}
+
+// encodeBatch sends the job's rows, and notes its totals and problems.
+func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk) error) error {
+	now := time.Now().UnixMilli() + e.skew
+	oldest := now - e.defs.Retention()
+	chunk := transfer.NewChunk(len(j.batch.Rows))
+	for i := range j.batch.Rows {
+		row := &j.batch.Rows[i]
+		parsed, fingerprint, err := e.parse(j.batch.Table, row)
+		if err == nil && fingerprint != "" && fingerprint != e.hasher.Fingerprint() {
+			return fmt.Errorf("%s:%d: this export comes from a cluster with another secret (%s; this cluster's is %s), "+
+				"so its keys would match nothing here", path, row.Number, intake.Clip(fingerprint), e.hasher.Fingerprint())
+		} else if err == nil {
+			err = e.request.Import(e.defs, e.hasher, parsed, fingerprint, now)
+		}
+		switch j.totals.Rows++; {
+		case err != nil:
+			j.totals.Rejected++
+			j.problems = append(j.problems, newProblem(path, row, rejected, err.Error()))
+		case e.request.Time < oldest:
+			j.totals.Expired++
+		default:
+			j.totals.Loaded++
+			chunk.Add(e.request.Encoded)
+			if len(e.request.Warnings) > 0 {
+				j.totals.Incomplete++
+				j.problems = append(j.problems, newProblem(path, row, incomplete, joinWarnings(e.request.Warnings)))
+			}
+		}
+		if chunk.Size() > transfer.MaxChunk/2 {
+			if err := send(chunk); err != nil {
+				return err
+			}
+			chunk = transfer.NewChunk(len(j.batch.Rows) - i)
+		}
+	}
+	return send(chunk)
+}
+
+func joinWarnings(warnings []intake.Warning) string {
+	messages := make([]string, len(warnings))
+	for i, w := range warnings {
+		messages[i] = w.Message
+	}
+	return strings.Join(messages, "; ")
+}
+
+// parse returns the row's event, and the fingerprint under which it is hashed already, if it is.
+func (e *rowEncoder) parse(table *source.Table, row *source.Row) (_ *intake.Event, fingerprint string, err error) {
+	switch {
+	case row.Err != nil:
+		return nil, "", row.Err
+	case table == nil && !utf8.Valid(row.JSON):
+		return nil, "", errNotUTF8
+	case table == nil:
+		return e.json.Import(row.JSON)
+	}
+	cells := e.cells
+	cells.Trim, cells.Verbatim = cells.Trim || table.Padded, cells.Verbatim || table.Typed
+	e.event = intake.Event{Fields: e.event.Fields[:0]}
+	for i, cell := range row.Cells {
+		column := table.Columns[i]
+		if column.Role == source.Ignored {
+			continue
+		} else if !utf8.ValidString(cell) {
+			return nil, "", errNotUTF8
+		}
+		value, err := e.value(&cells, column.Role, cell)
+		if err != nil {
+			return nil, "", fmt.Errorf("column %q: %w", column.Name, err)
+		}
+		if column.Role == source.Hashed {
+			fingerprint = value
+		} else if err := e.set(column.Role, value); err != nil {
+			return nil, "", err
+		}
+	}
+	return &e.event, fingerprint, nil
+}
+
+// value undoes a table's way of writing a cell.
+func (e *rowEncoder) value(cells *spelling.Cells, role source.Role, cell string) (string, error) {
+	value, err := cells.Clean(cell)
+	var kind feature.FieldType
+	if role >= 0 {
+		kind = e.defs.Fields[role].Type
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case kind == feature.Integer:
+		return cells.Integer(value)
+	case kind == feature.Key || kind == feature.Label || role == source.ID:
+		return value, cells.CheckExact(value)
+	default:
+		return strings.TrimSpace(value), nil
+	}
+}
+
+func (e *rowEncoder) set(role source.Role, value string) (err error) {
+	switch {
+	case role == source.ID:
+		e.event.ID = value
+	case role == source.Type:
+		e.event.Type = value
+	case role == source.Time:
+		e.event.Time, err = e.times.Parse(value)
+	case value == "":
+	case role == source.Unnamed:
+		err = errors.New("a column without a name has a value; name it in the header")
+	default:
+		e.event.Fields = append(e.event.Fields, intake.Text(e.defs.Fields[role].Name, value))
+	}
+	return err
+}

@@ -1,0 +1,258 @@
+// Package importer loads files of past events into a cluster.
+//
+// One goroutine reads batches of rows. Workers check, hash, encode and send them, in any order. Results are then
+// taken in the order of the files, so that the totals, the rejects file and the checkpoint always describe the same
+// prefix of the input. Sending an event twice changes nothing, so retrying and resuming need no further care.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/history/source"
+	"example.com/velocity/internal/history/spelling"
+	"example.com/velocity/internal/history/transfer"
+)
+
+const (
+	chunksPerNode = 6 // in flight
+	maxWorkers    = 128
+	reportEvery   = time.Second
+	// hopeless is how many rejected rows stop an import that has accepted none.
+	hopeless = 10_000
+)
+
+// A Reading says how to understand the files.
+type Reading struct {
+	Source source.Options // its Fields come from the cluster
+	Times  spelling.Times
+	Cells  spelling.Cells
+}
+
+// Options describe one import.
+type Options struct {
+	Files   []string
+	Reading Reading
+	Client  transfer.Client
+	Hasher  *event.Hasher
+
+	DryRun   bool          // check everything and send nothing
+	Rate     int           // the most rows a second; zero is no limit
+	Patience time.Duration // how long to retry a chunk that no node stores
+	Rejects  string        // the file for rows with problems; empty for none
+	StateDir string        // the folder for checkpoints; empty for none
+	Resume   bool          // go on from the checkpoint of the same import, if there is one
+
+	Progress func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
+}
+
+// Totals count rows. Each is loaded, expired or rejected.
+type Totals struct {
+	Rows       int64 `json:"rows"`
+	Loaded     int64 `json:"loaded"`
+	Incomplete int64 `json:"incomplete"` // loaded, but without a field whose value was bad
+	Expired    int64 `json:"expired"`    // too old to affect any window
+	Rejected   int64 `json:"rejected"`
+}
+
+// A Report describes an import, or as much of it as was done.
+type Report struct {
+	Totals
+	Resumed   int64    `json:"resumed"`            // rows that earlier runs had dealt with
+	Examples  []string `json:"examples,omitempty"` // the first problems
+	Resumable bool     `json:"-"`                  // it stopped early and left a checkpoint
+}
+
+// A position names a batch of the input.
+type position struct{ File, Batch int }
+
+// A job is one batch on its way through the import.
+type job struct {
+	at        position
+	batch     source.Batch
+	bytesRead int64 // of all files
+
+	done     chan struct{} // closed once the fields below are set
+	totals   Totals
+	problems []problem
+	err      error
+}
+
+type run struct {
+	Options
+	cluster transfer.Cluster
+	skew    int64 // the cluster's clock minus ours, in milliseconds
+	inputs  []input
+	sender  *sender
+}
+
+// Run imports the files. Problems with single rows are in the Report, and are no error.
+func Run(ctx context.Context, o Options) (Report, error) {
+	r, err := prepare(ctx, o)
+	if err != nil {
+		return Report{}, err
+	}
+	book, err := openLedger(r)
+	if err != nil {
+		return Report{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
+	ordered := make(chan *job, 2*workers)
+	go r.read(ctx, book.Next, workers, ordered)
+	return book.close(r.collect(ctx, ordered, book))
+}
+
+// prepare learns the definitions, and checks every file's header before anything is loaded.
+func prepare(ctx context.Context, o Options) (*run, error) {
+	view, err := o.Client.Cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Options: o, cluster: view, skew: view.Now - time.Now().UnixMilli(), sender: newSender(o, view.Map)}
+	r.Reading.Source.Fields = nil
+	for _, field := range view.Map.Features.Fields {
+		r.Reading.Source.Fields = append(r.Reading.Source.Fields, field.Name)
+	}
+	for _, path := range o.Files {
+		in, err := inspect(path, r.Reading.Source)
+		if err != nil {
+			return nil, err
+		}
+		r.inputs = append(r.inputs, in)
+	}
+	return r, nil
+}
+
+// read starts a job for each batch from first on. A file that can't be read ends the sequence with a failed job.
+func (r *run) read(ctx context.Context, first position, workers int, ordered chan<- *job) {
+	defer close(ordered)
+	work := make(chan *job, cap(ordered))
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer close(work)
+	for range workers {
+		wg.Go(func() { r.work(ctx, work) })
+	}
+	began, rows := time.Now(), 0
+	submit := func(j *job) error {
+		if rows += len(j.batch.Rows); r.Rate > 0 {
+			time.Sleep(time.Until(began.Add(time.Duration(float64(rows) / float64(r.Rate) * float64(time.Second)))))
+		}
+		j.done = make(chan struct{})
+		select {
+		case ordered <- j:
+			work <- j
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for at := first; at.File < len(r.inputs); at = (position{File: at.File + 1}) {
+		if err := r.readFile(at, submit); err != nil {
+			_ = submit(&job{err: err}) // it fails only if the import has stopped anyway
+			return
+		}
+	}
+}
+
+func (r *run) readFile(first position, submit func(*job) error) error {
+	path := r.inputs[first.File].path
+	file, err := source.Open(path, r.Reading.Source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	before := totalSize(r.inputs[:first.File])
+	for at := (position{File: first.File}); ; at.Batch++ {
+		batch, err := file.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		if at.Batch < first.Batch {
+			continue
+		}
+		if err := submit(&job{at: at, batch: batch, bytesRead: before + file.BytesRead()}); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) work(ctx context.Context, jobs <-chan *job) {
+	rows := newRowEncoder(r)
+	send := func(chunk *transfer.Chunk) error {
+		if r.DryRun || chunk.Size() == 0 {
+			return nil
+		}
+		return r.sender.send(ctx, chunk)
+	}
+	for j := range jobs {
+		if j.err == nil {
+			j.err = rows.encodeBatch(j, r.inputs[j.at.File].path, send)
+		}
+		j.batch = source.Batch{}
+		close(j.done)
+	}
+}
+
+var errInterrupted = errors.New("the import was interrupted")
+
+// collect enters each job's result in the ledger, in order.
+func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) error {
+	reported := time.Now()
+	for {
+		j := nextFinished(ctx, ordered)
+		switch {
+		case ctx.Err() != nil:
+			return errInterrupted
+		case j == nil:
+			return nil
+		case j.err != nil:
+			return j.err
+		}
+		if err := book.enter(j); err != nil {
+			return err
+		}
+		if book.Totals.Rejected >= hopeless && book.Totals.Rejected == book.Totals.Rows {
+			return fmt.Errorf("the first %d rows were all rejected", book.Totals.Rows)
+		}
+		if time.Since(reported) >= reportEvery {
+			reported = time.Now()
+			book.save()
+			r.report(book.Totals, j.bytesRead)
+		}
+	}
+}
+
+// nextFinished waits for the next job to finish. It returns nil after the last, or once ctx has ended.
+func nextFinished(ctx context.Context, ordered <-chan *job) *job {
+	select {
+	case j := <-ordered:
+		if j != nil {
+			<-j.done
+		}
+		return j
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+func (r *run) report(totals Totals, bytesRead int64) {
+	if r.Progress == nil {
+		return
+	}
+	share := 0.0
+	if allRegular(r.inputs) {
+		share = min(float64(bytesRead)/float64(totalSize(r.inputs)), 1)
+	}
+	r.Progress(totals, share)
+}

@@ -1,0 +1,55 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"example.com/velocity/internal/history/source"
+)
+
+// An input is one of the files to import.
+type input struct {
+	path  string
+	info  fs.FileInfo // nil for a pipe, which can be read only once
+	empty bool
+}
+
+// inspect checks that a file can be opened and has a usable header.
+func inspect(path string, o source.Options) (input, error) {
+	if path == source.Stdin {
+		return input{path: path}, nil
+	}
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return input{}, err
+	case info.IsDir():
+		return input{}, fmt.Errorf("%s is a folder; name the files in it", path)
+	case !info.Mode().IsRegular():
+		return input{path: path}, nil
+	}
+	file, err := source.Open(path, o)
+	if err != nil {
+		return input{}, err
+	}
+	defer file.Close()
+	_, err = file.Next() // any other error comes again in its turn
+	return input{path, info, errors.Is(err, io.EOF)}, nil
+}
+
+func allRegular(inputs []input) bool {
+	return !slices.ContainsFunc(inputs, func(in input) bool { return in.info == nil })
+}
+
+func totalSize(inputs []input) (size int64) {
+	for _, in := range inputs {
+		if in.info != nil {
+			size += in.info.Size()
+		}
+	}
+	return size
+}

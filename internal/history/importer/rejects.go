@@ -1,0 +1,114 @@
+package importer
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"example.com/velocity/internal/history/source"
+)
+
+// What became of a row with a problem.
+const (
+	rejected   = "rejected"
+	incomplete = "incomplete"
+)
+
+// A problem is a row of the rejects file.
+type problem struct {
+	path                 string
+	line                 int64
+	outcome, reason, row string
+}
+
+func newProblem(path string, row *source.Row, outcome, reason string) problem {
+	text := row.JSON
+	if text == nil {
+		text = bytes.TrimSuffix(encodeCSV([][]string{row.Cells}), []byte("\n"))
+	}
+	return problem{path, row.Number, outcome, reason, string(text)}
+}
+
+func encodeCSV(records [][]string) []byte {
+	var out bytes.Buffer
+	_ = csv.NewWriter(&out).WriteAll(records) // a buffer doesn't fail
+	return out.Bytes()
+}
+
+// asText keeps a spreadsheet from running a cell as a formula.
+func asText(cell string) string {
+	if trimmed := strings.TrimSpace(cell); trimmed != "" && strings.ContainsAny(trimmed[:1], "=+-@") {
+		return "'" + cell
+	}
+	return cell
+}
+
+// A rejectsFile is made at the first problem. It holds raw identifiers, so only its owner may read it.
+type rejectsFile struct {
+	path string
+	size int64 // of what belongs to this import; whatever follows in the file is dropped
+	file *os.File
+}
+
+func (f *rejectsFile) checkApartFrom(inputs []input) error {
+	existing, _ := os.Stat(f.path) // a file that isn't there is the same as no other
+	for _, in := range inputs {
+		if os.SameFile(existing, in.info) {
+			return fmt.Errorf("the rejects file %s would overwrite an input; choose another with --rejects", f.path)
+		}
+	}
+	return nil
+}
+
+func (f *rejectsFile) add(problems []problem) error {
+	if f.path == "" || len(problems) == 0 {
+		return nil
+	}
+	if f.file == nil {
+		if err := f.open(); err != nil {
+			return err
+		}
+	}
+	var records [][]string
+	if f.size == 0 {
+		records = append(records, []string{"file", "line", "outcome", "reason", "row"})
+	}
+	for _, p := range problems {
+		records = append(records, []string{asText(p.path), strconv.FormatInt(p.line, 10), p.outcome, asText(p.reason), asText(p.row)})
+	}
+	n, err := f.file.Write(encodeCSV(records))
+	f.size += int64(n)
+	return err
+}
+
+func (f *rejectsFile) open() (err error) {
+	if f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+		return err
+	}
+	info, err := f.file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	if err := f.file.Chmod(0o600); err != nil {
+		return err
+	}
+	f.size = min(f.size, info.Size())
+	return f.file.Truncate(f.size)
+}
+
+// sync flushes the file if it is of a kind that can be flushed.
+func (f *rejectsFile) sync() {
+	if f.file != nil {
+		_ = f.file.Sync()
+	}
+}
+
+func (f *rejectsFile) close() error {
+	if f.file == nil {
+		return nil
+	}
+	return f.file.Close()
+}

@@ -1,0 +1,94 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/devcluster"
+	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/security"
+)
+
+// features has windows far longer than the traffic is old, so that no figure depends on when it is read.
+const features = `
+fields: {card: key, device: key, account: key, merchant: key, ip: ip, email: email, amount: integer}
+features:
+  - {name: card_auths, events: [auth], by: [card], window: 30d}
+  - {name: card_spend, events: [auth], by: [card], window: 30d, sum: amount}
+  - {name: ip_accounts, events: [login], by: [ip], window: 30d, distinct: account}
+  - {name: visits, events: [auth, login], by: [device, merchant], window: 30d}
+`
+
+// counts recomputes, and reads every key that traffic uses.
+func counts(t *testing.T, node *devcluster.Node) map[string]int64 {
+	t.Helper()
+	velocity(t, node, "recompute")
+	values := map[string]int64{}
+	for i := range 25 {
+		fields := map[string]string{
+			"card": fmt.Sprint("card", 1+i%5), "ip": fmt.Sprint("192.0.2.", i%4),
+			"device": fmt.Sprint("device", 1+i%5), "merchant": fmt.Sprint("merchant", 1+i/5),
+		}
+		var reply struct {
+			Features map[string]struct {
+				Status string
+				Value  int64
+			}
+		}
+		if err := post(node, "/v1/counts?timeout_ms=30000", map[string]any{"fields": fields}, &reply); err != nil {
+			t.Fatal(err)
+		}
+		for name, feature := range reply.Features {
+			if feature.Status != "ok" || name != "card_spend" && feature.Value == 0 {
+				t.Fatalf("%s of %v is %+v", name, fields, feature)
+			}
+			values[fmt.Sprint(name, i)] = feature.Value
+		}
+	}
+	return values
+}
+
+func exportedEvents(t *testing.T, node *devcluster.Node) []string {
+	t.Helper()
+	return slices.Sorted(strings.Lines(velocity(t, node, "export", "events").Stdout))
+}
+
+func TestBackupAndRestore(t *testing.T) {
+	dir := t.TempDir()
+	featureFile := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(features))
+	original := devtest.Start(t, devcluster.Options{Nodes: 3, Features: featureFile})
+	from := original.Nodes[0]
+	live, past := traffic(3, 1000, liveAges...), traffic(4, 5000, 20*24*time.Hour)
+	record(t, from, live)
+	velocity(t, from, "import", writeLines(t, past))
+	wantCounts, wantEvents := counts(t, from), exportedEvents(t, from)
+	check := func(when string, node *devcluster.Node) {
+		t.Helper()
+		if got := counts(t, node); !maps.Equal(got, wantCounts) {
+			t.Errorf("%s, the counts are\n%v, not\n%v", when, got, wantCounts)
+		}
+		if got := exportedEvents(t, node); !slices.Equal(got, wantEvents) {
+			t.Errorf("%s, the %d exported events are not the %d from before", when, len(got), len(wantEvents))
+		}
+	}
+	velocity(t, from, "import", writeLines(t, past), writeLines(t, live))
+	check("after loading everything again", from)
+
+	backup := filepath.Join(dir, "backup.parquet")
+	velocity(t, from, "export", "events", "-o", backup)
+	writeFile(t, filepath.Join(dir, "restored", "credentials", security.SecretFile), readFile(t, original.CredentialsFile(security.SecretFile)))
+	restored := devtest.Start(t, devcluster.Options{Nodes: 4, Shards: 7, Features: featureFile, Dir: filepath.Join(dir, "restored")})
+	velocity(t, restored.Nodes[3], "import", backup)
+	check("after the restore", restored.Nodes[0])
+
+	stranger := devtest.Start(t, devcluster.Options{Nodes: 1, Features: featureFile}).Nodes[0]
+	result := devtest.Run(t, "import", backup, "--addr", stranger.Addr)
+	if result.Code != 1 || !strings.Contains(result.Stderr, "another secret") || len(exportedEvents(t, stranger)) != 0 {
+		t.Errorf("a cluster with another secret gave %+v", result)
+	}
+}

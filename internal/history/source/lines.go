@@ -1,0 +1,50 @@
+package source
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+)
+
+const byteOrderMark = "\uFEFF"
+
+// A lineReader splits JSON Lines.
+type lineReader struct {
+	in   *bufio.Reader
+	line int64
+}
+
+func (r *lineReader) next() (Batch, error) {
+	rows := make([]Row, 0, batchRows)
+	text := make([]byte, 0, batchBytes+peekSize)
+	for len(rows) < batchRows && len(text) < batchBytes {
+		start := len(text)
+		var err error
+		if text, err = r.appendLine(text); errors.Is(err, io.EOF) && len(rows) > 0 {
+			break
+		} else if err != nil {
+			return Batch{}, err
+		}
+		// Files that were joined end to end have a byte order mark where each began.
+		if line := bytes.TrimSpace(bytes.TrimPrefix(text[start:], []byte(byteOrderMark))); len(line) > 0 {
+			rows = append(rows, Row{Number: r.line, JSON: line})
+		}
+	}
+	return Batch{Rows: rows}, nil
+}
+
+func (r *lineReader) appendLine(dst []byte) ([]byte, error) {
+	r.line++
+	for start := len(dst); len(dst)-start <= MaxRow; {
+		part, err := r.in.ReadSlice('\n')
+		dst = append(dst, part...)
+		if errors.Is(err, io.EOF) && len(dst) > start {
+			return dst, nil
+		} else if !errors.Is(err, bufio.ErrBufferFull) {
+			return dst, err
+		}
+	}
+	return dst, fmt.Errorf("line %d is longer than %d bytes; write one event on each line", r.line, MaxRow)
+}

@@ -1,0 +1,128 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"strconv"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+const (
+	zonelessLayout = "2006-01-02T15:04:05.000"
+	julianEpoch    = 2440588 // the Julian day of 1970-01-01
+	secondsInDay   = 24 * 60 * 60
+)
+
+var errRounded = errors.New("the number is too large for its floating-point column to hold exactly; export it as text or an integer")
+
+// A renderer appends a Parquet value as the text that a request would carry.
+type renderer func(dst []byte, v parquet.Value) ([]byte, error)
+
+func rendererFor(t parquet.Type) renderer {
+	var logical format.LogicalTypeValue
+	if t.LogicalType() != nil {
+		logical = t.LogicalType().Value
+	}
+	switch logical := logical.(type) {
+	case *format.TimestampType:
+		return timestampRenderer(logical)
+	case *format.DecimalType:
+		return decimalRenderer(int(logical.Scale))
+	case *format.DateType:
+		return renderDate
+	case *format.UUIDType:
+		return renderUUID
+	case *format.IntType:
+		if !logical.IsSigned {
+			return renderUnsigned
+		}
+	}
+	return renderPlain
+}
+
+func renderPlain(dst []byte, v parquet.Value) ([]byte, error) {
+	switch v.Kind() {
+	case parquet.Boolean:
+		return strconv.AppendBool(dst, v.Boolean()), nil
+	case parquet.Int32:
+		return strconv.AppendInt(dst, int64(v.Int32()), 10), nil
+	case parquet.Int64:
+		return strconv.AppendInt(dst, v.Int64(), 10), nil
+	case parquet.Int96: // the old timestamp, whose zone depends on the program that wrote it
+		words := v.Int96()
+		at := time.Unix((int64(words[2])-julianEpoch)*secondsInDay, int64(words[1])<<32|int64(words[0]))
+		return at.UTC().AppendFormat(dst, zonelessLayout), nil
+	case parquet.Float:
+		return appendFloat(dst, float64(v.Float()), 1<<24)
+	case parquet.Double:
+		return appendFloat(dst, v.Double(), 1<<53)
+	default:
+		return append(dst, v.ByteArray()...), nil
+	}
+}
+
+// appendFloat serves data frames, which turn a column of integers into floats as soon as one is missing.
+func appendFloat(dst []byte, f, exactBelow float64) (_ []byte, err error) {
+	if math.IsNaN(f) {
+		return dst, nil
+	} else if math.Abs(f) >= exactBelow {
+		err = errRounded
+	}
+	return strconv.AppendFloat(dst, f, 'f', -1, 64), err
+}
+
+func renderUnsigned(dst []byte, v parquet.Value) ([]byte, error) {
+	if v.Kind() == parquet.Int32 {
+		return strconv.AppendUint(dst, uint64(v.Uint32()), 10), nil
+	}
+	return strconv.AppendUint(dst, v.Uint64(), 10), nil
+}
+
+func renderDate(dst []byte, v parquet.Value) ([]byte, error) {
+	return time.Unix(int64(v.Int32())*secondsInDay, 0).UTC().AppendFormat(dst, time.DateOnly), nil
+}
+
+func renderUUID(dst []byte, v parquet.Value) ([]byte, error) {
+	b := v.ByteArray()
+	return fmt.Appendf(dst, "%x-%x-%x-%x-%x", b[:4], b[4:6], b[6:8], b[8:10], b[10:]), nil
+}
+
+func timestampRenderer(t *format.TimestampType) renderer {
+	unit := t.Unit.Value.Duration()
+	perSecond, layout := int64(time.Second/unit), zonelessLayout
+	if t.IsAdjustedToUTC {
+		layout = time.RFC3339Nano
+	}
+	return func(dst []byte, v parquet.Value) ([]byte, error) {
+		return time.Unix(v.Int64()/perSecond, v.Int64()%perSecond*int64(unit)).UTC().AppendFormat(dst, layout), nil
+	}
+}
+
+func decimalRenderer(scale int) renderer {
+	divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil)
+	return func(dst []byte, v parquet.Value) ([]byte, error) {
+		return append(dst, new(big.Rat).SetFrac(unscaled(v), divisor).FloatString(scale)...), nil
+	}
+}
+
+// unscaled reads a decimal's digits, which are an integer or big-endian two's complement bytes.
+func unscaled(v parquet.Value) *big.Int {
+	switch v.Kind() {
+	case parquet.Int32:
+		return big.NewInt(int64(v.Int32()))
+	case parquet.Int64:
+		return big.NewInt(v.Int64())
+	default:
+		b := v.ByteArray()
+		n := new(big.Int).SetBytes(b)
+		if len(b) > 0 && b[0] >= 0x80 {
+			n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(b))))
+		}
+		return n
+	}
+}

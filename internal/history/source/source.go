@@ -1,0 +1,176 @@
+// Package source reads files of events as batches of rows. It knows the file formats and finds the columns;
+// what the values mean is left to the importer, which works on many batches at once.
+//
+// The same file with the same options always gives the same batches, which is what resuming relies on.
+package source
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Stdin is the path that stands for standard input.
+const Stdin = "-"
+
+const (
+	// MaxRow is the most bytes that a row may have.
+	MaxRow = 1 << 20
+
+	batchRows  = 4096
+	batchBytes = 1 << 20
+	peekSize   = 64 << 10
+)
+
+// Options say how to read files.
+type Options struct {
+	Fields   []string          // the declared fields, by number
+	Rename   map[string]string // from a file's column to id, type, time or a field
+	Ignore   []string          // columns to leave out
+	Encoding string            // of text without a byte order mark; empty means UTF-8
+}
+
+// A Row is a JSON line or a row of a table.
+type Row struct {
+	Number int64 // its line, or in Parquet its position; from 1
+	JSON   []byte
+	Cells  []string
+	Err    error // why the row could not be read
+}
+
+// A Batch is consecutive rows of one file. Empty rows are left out.
+type Batch struct {
+	Table *Table // nil for JSON Lines
+	Rows  []Row
+}
+
+// A rowReader returns the next batch, or io.EOF.
+type rowReader interface {
+	next() (Batch, error)
+}
+
+// A File is an open file of events.
+type File struct {
+	rows    rowReader
+	read    atomic.Int64
+	closers []io.Closer
+}
+
+// Open tells a file's format and compression from its content, and reads its header.
+func Open(path string, o Options) (*File, error) {
+	f, raw := &File{}, os.Stdin
+	var err error
+	if path != Stdin {
+		if raw, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		f.closers = append(f.closers, raw)
+	}
+	if f.rows, err = f.detect(raw, o); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
+}
+
+// Next returns the next batch, which the caller owns, or io.EOF. After any other error the rest can't be trusted.
+func (f *File) Next() (Batch, error) { return f.rows.next() }
+
+// BytesRead says roughly how far into the file reading has got.
+func (f *File) BytesRead() int64 { return f.read.Load() }
+
+// Close releases the file.
+func (f *File) Close() {
+	for _, c := range f.closers {
+		_ = c.Close() // it was only read
+	}
+}
+
+func (f *File) detect(raw *os.File, o Options) (rowReader, error) {
+	in := bufio.NewReader(countingFile{raw, &f.read})
+	magic, _ := in.Peek(4) // an error comes again with the next read
+	switch {
+	case string(magic) == "PAR1":
+		return openParquet(countingFile{raw, &f.read}, o)
+	case string(magic) == "PK\x03\x04":
+		return nil, errors.New("this is a zip archive or a spreadsheet's own format; unpack it, or save it as CSV")
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+		unpacked, err := gzip.NewReader(in)
+		if err != nil {
+			return nil, err
+		}
+		return openText(unpacked, o)
+	case string(magic) == "\x28\xb5\x2f\xfd":
+		unpacked, err := zstd.NewReader(in)
+		if err != nil {
+			return nil, err
+		}
+		f.closers = append(f.closers, unpacked.IOReadCloser())
+		return openText(unpacked, o)
+	}
+	return openText(in, o)
+}
+
+func openText(raw io.Reader, o Options) (rowReader, error) {
+	var decoder transform.Transformer = transform.Nop
+	if o.Encoding != "" {
+		encoding, err := htmlindex.Get(o.Encoding)
+		if err != nil {
+			return nil, fmt.Errorf("--encoding %s: %w", o.Encoding, err)
+		}
+		decoder = encoding.NewDecoder()
+	}
+	in := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(raw, peekSize), unicode.BOMOverride(decoder)), peekSize)
+	head, err := in.Peek(peekSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	switch text := bytes.TrimSpace(head); {
+	case bytes.ContainsRune(text, 0):
+		return nil, errors.New("this is neither Parquet nor UTF-8 text; for UTF-16 without a byte order mark, pass --encoding utf-16le")
+	case bytes.ContainsRune(text, '\r') && !bytes.ContainsRune(text, '\n'):
+		return openText(returnsToNewlines{in}, Options{Fields: o.Fields, Rename: o.Rename, Ignore: o.Ignore})
+	case bytes.HasPrefix(text, []byte("[")):
+		return nil, errors.New("this is a JSON array; write one object on each line, as with jq -c '.[]'")
+	case len(text) == 0 || text[0] == '{':
+		return &lineReader{in: in}, nil
+	}
+	return openCSV(in, head, o)
+}
+
+// returnsToNewlines reads text whose lines end in a lone carriage return, as some spreadsheets on macOS save it.
+type returnsToNewlines struct{ io.Reader }
+
+func (r returnsToNewlines) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	copy(p, bytes.ReplaceAll(p[:n], []byte("\r"), []byte("\n")))
+	return n, err
+}
+
+// A countingFile adds up the bytes that are read from it.
+type countingFile struct {
+	file *os.File
+	read *atomic.Int64
+}
+
+func (c countingFile) Read(p []byte) (int, error) {
+	n, err := c.file.Read(p)
+	c.read.Add(int64(n))
+	return n, err
+}
+
+func (c countingFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := c.file.ReadAt(p, offset)
+	c.read.Add(int64(n))
+	return n, err
+}

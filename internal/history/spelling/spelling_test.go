@@ -1,0 +1,95 @@
+package spelling
+
+import (
+	"strings"
+	"testing"
+	"time"
+	_ "time/tzdata"
+)
+
+func london(t *testing.T) *time.Location {
+	zone, err := time.LoadLocation("Europe/London")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return zone
+}
+
+func TestSpellingsOfOneTime(t *testing.T) {
+	want := time.Date(2026, 7, 5, 13, 4, 5, 0, time.UTC)
+	for times, spellings := range map[Times][]string{
+		{}: {
+			"2026-07-05T13:04:05Z", " 2026-07-05t13:04:05.000z ", "2026-07-05 13:04:05+00", "2026-07-05 13:04:05,000 UTC",
+			"2026-07-05 18:34:05 +0530", "2026-07-05T08:04:05-05:00", "2026-07-05 14:04:05 +0100 BST", "2026/7/5 13:04:05Z",
+			"Sun, 05 Jul 2026 13:04:05 GMT", "July 5, 2026 1:04:05\u202fpm UTC", "20260705T130405Z", "05-JUL-2026 14:04:05 GMT+01",
+			"1783256645000", "1783256645000.0",
+		},
+		{Zone: london(t)}:                  {"2026-07-05 14:04:05", "2026-07-05T13:04:05Z"},
+		{Zone: time.UTC, DateOrder: "dmy"}: {"05/07/2026 13:04:05", "5.7.2026, 13:04:05"},
+		{Zone: time.UTC, DateOrder: "mdy"}: {"7/5/2026 1:04:05 PM", "07-05-2026 13:04:05"},
+		{Unit: "s"}:                        {"1783256645", "1783256645.0004"},
+		{Unit: "us"}:                       {"1783256645000999"},
+		{Unit: "ns"}:                       {"1783256645000000000"},
+	} {
+		parser := TimeParser{Times: times}
+		for _, text := range spellings {
+			if got, err := parser.Parse(text); err != nil || !got.Equal(want) {
+				t.Errorf("%q gave %v, %v", text, got, err)
+			}
+		}
+	}
+}
+
+func TestDoubtfulTimesAreRefused(t *testing.T) {
+	for _, test := range []struct {
+		times      Times
+		text, want string
+	}{
+		{Times{}, "", "required"},
+		{Times{}, "2026-07-05 13:04:05", "--timezone"},
+		{Times{}, "05/07/2026 13:04:05Z", "--date-order"},
+		{Times{}, "1783256645", "--time-unit"},
+		{Times{}, "1783256645000000", "--time-unit"},
+		{Times{}, "46208.54", "--time-unit"},
+		{Times{Unit: "ns"}, "12", "--time-unit"},
+		{Times{Zone: time.UTC}, "2026-07-05", "time of day"},
+		{Times{Zone: time.UTC}, "2026-07-05 13:04:05 CST", "numeric offset"},
+		{Times{Zone: time.UTC}, "2026-07-05 13:04:05+31", "numeric offset"},
+		{Times{Zone: time.UTC, DateOrder: "mdy"}, "25/07/2026 13:04:05", "is not a date"},
+		{Times{Zone: time.UTC, DateOrder: "dmy"}, "05/07/26 13:04:05", "four-digit year"},
+		{Times{Zone: london(t)}, "2026-10-25 01:30:00", "twice or never"},
+		{Times{Zone: london(t)}, "2026-03-29 01:30:00", "twice or never"},
+	} {
+		parser := TimeParser{Times: test.times}
+		if got, err := parser.Parse(test.text); err == nil || !strings.Contains(err.Error(), test.want) {
+			t.Errorf("%q gave %v, %v; want a message with %q", test.text, got, err, test.want)
+		}
+	}
+}
+
+func TestIntegers(t *testing.T) {
+	for _, test := range []struct{ thousands, text, want string }{
+		{"", "1299", "1299"}, {"", "-5.0", "-5"}, {"", "12.99", "12.99"},
+		{",", "-1,234,567", "-1234567"}, {",", "12,99", "12,99"}, {".", "1.000", "1000"},
+		{"", "1.000", ""}, {"", "1,234", ""}, {",", "1.234", ""},
+	} {
+		cells := Cells{Thousands: test.thousands}
+		if got, err := cells.Integer(test.text); got != test.want || (err != nil) != (test.want == "") {
+			t.Errorf("%+v gave %q, %v", test, got, err)
+		}
+	}
+}
+
+func TestAlteredKeysAreRefusedUnlessVerbatim(t *testing.T) {
+	careful, verbatim := Cells{}, Cells{Verbatim: true}
+	for _, key := range []string{"4.11111E+15", "4,1E+15", "12345.0", " tok", `="007"`, "'007"} {
+		if careful.CheckExact(key) == nil || verbatim.CheckExact(key) != nil {
+			t.Errorf("%q should need --verbatim", key)
+		}
+	}
+	for _, key := range []string{"007", "1234e567", "+441632960000", "10.0.0.0", "a b"} {
+		if err := careful.CheckExact(key); err != nil {
+			t.Errorf("%q: %v", key, err)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# Import and export
+
+## Where rows are parsed
+
+The goal is 1,000,000 events/s on nodes whose cores are already spent on counting, and raw identifiers must not reach
+a node's disk. So the command parses, hashes and encodes, and nodes get binary chunks.
+
+The first plan cut CSV into blocks and tokenised them in parallel. Finding a safe cut needs a second quote parser that
+must agree with the first on every malformed file, so we measured `encoding/csv` on one goroutine before building it.
+Dry runs of 4 million rows of 11 columns, on 6 cores of a machine that had other work:
+
+| Input | Rows/s | Limit |
+| --- | --- | --- |
+| JSON Lines | 1.65 million | the workers: 3.2 µs of CPU a row, two thirds of it JSON |
+| Parquet, a goroutine for each column | 1.47 million | not profiled |
+| CSV | 1.2 million | the one tokenising goroutine, 0.75 µs a row |
+| CSV with times such as `2027-01-05 10:00:00+00` | 0.70 million, then 1.29 million | a regular expression for each time; now the last style is tried first |
+
+One tokeniser is past the goal, so it stayed. Several files can be loaded by several commands at once.
+
+Lenient quoting was rejected: a stray opening quote can then merge rows up to the next quoted cell, with the right
+number of cells, and lose them in silence.
+
+## Resuming only when asked
+
+Resuming by itself would need proof that the cluster still has what the checkpoint says. A wiped cluster with the same
+name and secret looks the same, and would silently lack the first part of the file. Starting over only costs time, so
+that is the default.
+
+## Removing repeats from an export
+
+A shard's log repeats copies, and a set of all of them takes at least 16 bytes each: 16 GB for a shard of a billion.
+Sorting outside memory would delay the first row until the last was read. The export keeps a bounded set, streams
+what fits, and splits the rest over temporary files by hash. That also lets it switch replica in the middle of a shard.
+Buckets have no such identity across replicas, so a bucket stream that breaks after its first row fails the export.
+
+## Found by running rewritten sample files
+
+114 variants of one CSV and one JSON Lines sample. Lines that end in a lone carriage return were refused, and are
+now read. An empty file passed without a word, and is now named. Decomposed accents in an email give another key, as they
+do live; that stays, and the manual says so. The other variants gave the same events or a message with the cause.
