@@ -1,0 +1,129 @@
+{{- if and .Values.zoneSpread (gt (int .Values.nodes) 3) (not .Values.zones) }}
+{{- fail "with more than 3 nodes, set zones (or zoneSpread=false): otherwise two replicas of a shard can share a zone" }}
+{{- end }}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- include "velocity.labels" . | nindent 4 }}
+spec:
+  serviceName: {{ .Release.Name }}-nodes
+  replicas: {{ .Values.nodes }}
+  # No node is ready before its peers run, so they must start together. Updates still go one pod at a time.
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  selector:
+    matchLabels: {{- include "velocity.selector" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "velocity.labels" . | nindent 8 }}
+      annotations: {{- toYaml .Values.podAnnotations | nindent 8 }}
+    spec:
+      automountServiceAccountToken: false
+      # Service links would set VELOCITY_* variables, which the binary reads as flags.
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 30
+      imagePullSecrets: {{- toYaml .Values.image.pullSecrets | nindent 8 }}
+      nodeSelector: {{- toYaml .Values.nodeSelector | nindent 8 }}
+      tolerations: {{- toYaml .Values.tolerations | nindent 8 }}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile:
+          type: RuntimeDefault
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "velocity.selector" . | nindent 18 }}
+      {{- if and .Values.zoneSpread (not .Values.zones) }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          minDomains: 3
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {{- include "velocity.selector" . | nindent 14 }}
+      {{- end }}
+      containers:
+        - name: velocity
+          image: {{ required "set image.repository" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+          imagePullPolicy: {{ .Values.image.pullPolicy }}
+          args:
+            - serve
+            - --name=$(POD_NAME)
+            - --cluster={{ .Release.Name }}
+            - --listen=:7400
+            - --peers={{ include "velocity.peers" . }}
+            - --data-dir=/var/lib/velocity/data
+            - --tls-dir=/etc/velocity/credentials
+            {{- if .Values.features }}
+            - --features=/etc/velocity/features/features.yaml
+            {{- end }}
+            - --drain-delay=5s
+            - --log-format=json
+            {{- range .Values.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.name
+          ports:
+            - name: velocity
+              containerPort: 7400
+          # Only /readyz depends on other nodes. A node that waits for them must not be restarted for it.
+          startupProbe:
+            httpGet: { scheme: HTTPS, port: velocity, path: /healthz }
+            periodSeconds: 2
+            failureThreshold: 300
+          livenessProbe:
+            httpGet: { scheme: HTTPS, port: velocity, path: /healthz }
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: { scheme: HTTPS, port: velocity, path: /readyz }
+            periodSeconds: 2
+            failureThreshold: 2
+          resources: {{- toYaml .Values.resources | nindent 12 }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities:
+              drop: [ALL]
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/velocity }
+            - { name: witness, mountPath: /dev/shm }
+            - { name: credentials, mountPath: /etc/velocity/credentials, readOnly: true }
+            {{- if .Values.features }}
+            - { name: features, mountPath: /etc/velocity/features, readOnly: true }
+            {{- end }}
+      volumes:
+        # The witness must outlive the container, and never the machine.
+        - name: witness
+          emptyDir: { medium: Memory, sizeLimit: 16Mi }
+        - name: credentials
+          secret:
+            secretName: {{ include "velocity.credentials" . }}
+            defaultMode: 0440
+        {{- if .Values.features }}
+        - name: features
+          configMap:
+            name: {{ .Release.Name }}-features
+        {{- end }}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storage.storageClass }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests:
+            storage: {{ .Values.storage.size }}

@@ -1,0 +1,41 @@
+image:
+  repository: "" # required; build it from deploy/Dockerfile
+  tag: "" # default: the chart's appVersion
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# The number of nodes. A cluster takes its members from it when it is first installed.
+nodes: 3
+
+# Whether pods must spread evenly over zones. Turn it off on a Kubernetes cluster with fewer than three.
+zoneSpread: true
+
+# With more than three nodes, Velocity must know each node's zone to keep a shard's replicas apart. Node i is put in
+# zone i modulo their number, by giving it a volume from a storage class that provisions only in that zone.
+zones: []
+#  - {name: eu-west-1a, storageClass: ssd-1a}
+#  - {name: eu-west-1b, storageClass: ssd-1b}
+#  - {name: eu-west-1c, storageClass: ssd-1c}
+
+# The Secret with the files that `velocity certs` made (default: RELEASE-credentials).
+credentialsSecret: ""
+
+# A new cluster's feature file, as with --set-file features=features.yaml (default: the reference features).
+features: ""
+
+# Further flags for `velocity serve`.
+extraArgs: []
+
+storage:
+  size: 500Gi
+  storageClass: "" # without zones; default: the cluster's
+
+# A node takes half of the memory limit, which leaves the rest to the page cache.
+# There is no CPU limit, since throttling pauses a process for far longer than a request takes.
+resources:
+  requests: { cpu: "6", memory: 32Gi }
+  limits: { memory: 32Gi }
+
+podAnnotations: {}
+nodeSelector: {}
+tolerations: []
