@@ -11,6 +11,7 @@ type root struct {
 	Version kong.VersionFlag `help:"Print the version." env:"-"`
 	Config  kong.ConfigFlag  `help:"Read settings from a YAML file whose keys are flag names." placeholder:"FILE"`
 
+	Load   loadCommand   `cmd:"" help:"Send made-up traffic, time it and check the answers."`
 	Import importCommand `cmd:"" help:"Load history from JSON Lines, CSV or Parquet."`
 	Export exportCommand `cmd:"" help:"Write the event log or the closed buckets."`
 }

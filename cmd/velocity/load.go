@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"example.com/velocity/internal/load"
+	"example.com/velocity/internal/load/driver"
+	"example.com/velocity/internal/load/traffic"
+)
+
+type loadCommand struct {
+	clusterFlags
+	reportFlags
+
+	Rate      float64       `help:"Requests a second of the everyday mix." default:"1000" group:"Traffic"`
+	Duration  time.Duration `help:"How long to measure." default:"10s" group:"Traffic"`
+	Warmup    time.Duration `help:"How long to send before measuring. These answers are checked too." default:"0s" group:"Traffic"`
+	Seed      *uint64       `help:"Repeat a run's traffic. The default is a fresh seed, which is printed." placeholder:"N" group:"Traffic"`
+	Scenario  []string      `help:"Add to the mix: stuffing, bot, fresh-devices, hot-key or wide-ip, each with an optional =RATE a second; attacks for the first three; triple for three times --rate." placeholder:"NAME" group:"Traffic"`
+	HotField  string        `help:"The field of the hot-key scenario: ${enum}." enum:"card,account,device,ip" default:"card" group:"Traffic"`
+	Retries   float64       `help:"Share of requests that send an event again, some with a new time." default:"0.05" group:"Traffic"`
+	Backdated float64       `help:"Share of events with a time in the past." default:"0.01" group:"Traffic"`
+	Reads     float64       `help:"Share of the everyday mix that reads without recording." default:"0" group:"Traffic"`
+
+	Via         string        `help:"The way in: ${enum}." enum:"go,grpc,http" default:"go" group:"Requests"`
+	Strict      bool          `help:"Ask for strict answers." group:"Requests"`
+	Timeout     time.Duration `help:"Each request's budget. An answer that isn't ok counts as taking at least this long." default:"1s" group:"Requests"`
+	Batch       int           `help:"Send up to this many waiting events together: in one HTTP request, or on a gRPC stream." default:"1" group:"Requests"`
+	Connections int           `help:"Connections to each node; for grpc, calls in flight to each. The default suits --via." placeholder:"N" group:"Requests"`
+	Lanes       int           `help:"Threads that send. The default is one for each 125,000 requests a second." placeholder:"N" group:"Requests"`
+	MaxInFlight int           `help:"Past this many unanswered requests, new ones count as missed without being sent." default:"250000" group:"Requests"`
+
+	CheckEvents int `help:"Check every answer of a run of up to this many requests, and a sample of keys beyond. Each takes about 600 bytes." default:"1000000" group:"Checking"`
+
+	PreloadCards   uint64 `help:"Instead of a run, give this many cards a history, as fast as the cluster takes them." placeholder:"N" group:"History"`
+	PreloadDevices uint64 `help:"Spread the preload over this many devices. The default is a fifth of the cards." placeholder:"N" group:"History"`
+	PreloadedCards uint64 `help:"This many cards were preloaded: send most requests to keys with a history, and check that it is still there." placeholder:"N" group:"History"`
+}
+
+func (*loadCommand) Help() string {
+	return `Sends made-up auths and logins on a fixed schedule, times each from when it was due, and checks the answers
+against its own record. The events stay in the cluster. It exits 1 if any answer was wrong, or none was ok.
+
+Examples:
+
+    velocity load --rate 10000 --duration 10s
+    velocity load --rate 165000 --duration 60s --warmup 5s --scenario attacks,hot-key=50000 --json
+    velocity load --preload-cards 30000000
+    velocity load --rate 165000 --duration 60s --preloaded-cards 30000000`
+}
+
+// Validate refuses values that make no sense, before anything is sent.
+func (c *loadCommand) Validate() error {
+	isShare := func(v float64) bool { return v >= 0 && v <= 1 }
+	switch {
+	case c.Duration <= 0 || c.Warmup < 0:
+		return errors.New("--duration must be positive, and --warmup not negative")
+	case c.Timeout < time.Millisecond || c.Timeout > time.Minute:
+		return errors.New("--timeout must be from 1ms to 1m")
+	case !isShare(c.Retries) || !isShare(c.Backdated) || !isShare(c.Reads):
+		return errors.New("--retries, --backdated and --reads are shares, from 0 to 1")
+	case c.Batch < 1 || c.Batch > driver.MaxBatch || c.Batch > 1 && c.Via == "go":
+		return fmt.Errorf("--batch must be from 1 to %d, and needs --via http or grpc", driver.MaxBatch)
+	case c.Connections < 0 || c.Connections > 4096 || c.Lanes < 0 || c.Lanes > 256:
+		return errors.New("--connections can be at most 4096 and --lanes at most 256, and neither can be negative")
+	case c.MaxInFlight < 1 || c.CheckEvents < 0 || c.CheckEvents > 100e6:
+		return errors.New("--max-in-flight must be positive, and --check-events from 0 to 100000000")
+	case c.PreloadDevices > c.PreloadCards:
+		return errors.New("--preload-devices needs at least as many --preload-cards")
+	}
+	_, err := traffic.NewPlan(c.Rate, c.Scenario)
+	return err
+}
+
+func (c *loadCommand) Run(ctx context.Context) error {
+	tlsConfig, token, err := c.credentials()
+	if err != nil {
+		return err
+	}
+	way, definitions, err := driver.Dial(ctx, driver.Options{
+		Addr: c.Addr, TLS: tlsConfig, Token: token, Via: c.Via,
+		Connections: c.Connections, Batch: c.Batch, Strict: c.Strict, Timeout: c.Timeout,
+	})
+	if err != nil {
+		return err
+	}
+	defer way.Close()
+	schema, err := traffic.NewSchema(definitions)
+	if err != nil {
+		return err
+	}
+	if c.PreloadCards > 0 {
+		return c.preload(ctx, way, schema)
+	}
+	return c.measure(ctx, way, schema)
+}
+
+func (c *loadCommand) preload(ctx context.Context, way driver.Driver, schema *traffic.Schema) error {
+	devices := cmp.Or(c.PreloadDevices, c.PreloadCards/5, 1)
+	result, err := load.Preload(ctx, way, schema, c.PreloadCards, devices, os.Stderr)
+	if err != nil {
+		return err
+	}
+	return c.print(result, func() { fmt.Print(result) })
+}
+
+func (c *loadCommand) measure(ctx context.Context, way driver.Driver, schema *traffic.Schema) error {
+	plan, err := traffic.NewPlan(c.Rate, c.Scenario)
+	if err != nil {
+		return err
+	}
+	hotField, _ := traffic.FieldNamed(c.HotField)
+	seed := *cmp.Or(c.Seed, new(uint64(rand.Uint32())))
+	fmt.Fprintf(os.Stderr, "Sending %.0f requests a second via %s for %v, with --seed %d.\n", plan.Rate(), c.Via, c.Warmup+c.Duration, seed)
+	result := load.Run(ctx, way, schema, load.Config{
+		Plan: plan, Seed: seed, Warmup: c.Warmup, Duration: c.Duration, Timeout: c.Timeout,
+		Retries: c.Retries, Backdated: c.Backdated, Reads: c.Reads, HotField: hotField,
+		Lanes: c.Lanes, MaxInFlight: c.MaxInFlight, CheckEvents: c.CheckEvents, PreloadedCards: c.PreloadedCards,
+		Progress: os.Stderr,
+	})
+	result.Via, result.Strict, result.Scenarios = c.Via, c.Strict, c.Scenario
+	if err := c.print(result, func() { fmt.Print(result) }); err != nil {
+		return err
+	}
+	switch {
+	case result.Wrong > 0:
+		return fmt.Errorf("%d answers were wrong", result.Wrong)
+	case result.Count > 0 && result.OKAnswers.Count == 0:
+		return errors.New("no answer was ok")
+	}
+	return nil
+}

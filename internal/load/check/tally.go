@@ -1,0 +1,72 @@
+package check
+
+import "example.com/velocity/internal/load/traffic"
+
+// A tally is one attempt's view of one counter, while the counter's ledger and the event are locked.
+type tally struct {
+	*rule
+	ledger  *ledger
+	counter uint64
+	request *traffic.Request
+	event   *Event
+}
+
+func (c *Checker) lock(r *rule, a *Attempt) tally {
+	counter := r.counter(a.request)
+	l := &c.ledgers[counter%ledgerCount]
+	l.Lock()
+	return tally{r, l, counter, a.request, a.event}
+}
+
+func (t *tally) memberName() uint64 { return traffic.Scramble(t.counter + t.request.Values[t.of]) }
+
+// scored returns the buckets in which the ledger already holds what the request adds.
+func (t *tally) scored() (held member) {
+	if t.sharesMember(t.request) {
+		return t.ledger.member(t.memberName())
+	}
+	held.sent = t.bucketOf(t.event.latest)
+	if t.event.acked {
+		held.acked = t.bucketOf(t.event.earliest)
+	}
+	return held
+}
+
+// plusScored adds the scored event to a window that doesn't hold it: a reply counts it once, whatever its time.
+func (t *tally) plusScored(sum, heldIn, first int64) int64 {
+	if heldIn == 0 || heldIn < first {
+		return sum + t.weight(t.request)
+	}
+	return sum
+}
+
+func (t *tally) least(now int64) [2]int64 {
+	first, heldIn := t.firstBucket(now), t.scored().acked
+	window, next := t.ledger.sum(t.counter, first, t.firstBucket(now-2*slack))
+	return [2]int64{t.plusScored(window.acked, heldIn, first), t.plusScored(next.acked, heldIn, first+1)}
+}
+
+func (t *tally) most(asOf int64) int64 {
+	first := t.firstBucket(asOf)
+	window, _ := t.ledger.sum(t.counter, first, 0)
+	return t.plusScored(window.sent, t.scored().sent, first)
+}
+
+func (t *tally) recordSent() {
+	weight, to := t.weight(t.request), t.bucketOf(t.request.Time)
+	switch from := t.bucketOf(t.event.latest); {
+	case t.sharesMember(t.request):
+		t.ledger.raise(t.counter, t.memberName(), member{sent: to})
+	case weight != 0 && to > from:
+		t.ledger.move(t.counter, from, to, total{sent: weight})
+	}
+}
+
+func (t *tally) recordAcked() {
+	switch weight, in := t.weight(t.request), t.bucketOf(t.event.earliest); {
+	case t.sharesMember(t.request):
+		t.ledger.raise(t.counter, t.memberName(), member{acked: in})
+	case weight != 0:
+		t.ledger.add(t.counter, in, total{acked: weight})
+	}
+}
