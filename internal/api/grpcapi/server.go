@@ -59,6 +59,7 @@ type Server struct {
 // New returns a server that coordinates requests through cluster.
 func New(cluster *client.Client, o Options) *Server {
 	s := &Server{health: health.NewServer(), ready: o.Ready, rpc: grpc.NewServer(
+		grpc.ForceServerCodecV2(Codec),
 		grpc.MaxRecvMsgSize(maxMessage),
 		grpc.MaxHeaderListSize(maxHeaders),
 		grpc.MaxConcurrentStreams(maxCalls),

@@ -144,3 +144,12 @@ func TestReflectionDescribesTheService(t *testing.T) {
 		t.Errorf("got %v, %v", reply, err)
 	}
 }
+
+func TestBadUTF8SpoilsOnlyItsField(t *testing.T) {
+	service := pb.NewVelocityServiceClient(connect(t, new(apitest.Cluster), grpcapi.Options{}))
+	request := &pb.RecordRequest{Id: "a", Type: "auth", Fields: map[string]string{"card": "\xff", "country": "\xff"}}
+	reply, err := service.Record(t.Context(), request, grpc.ForceCodecV2(grpcapi.Codec))
+	if err != nil || len(reply.GetWarnings()) != 1 || len(reply.GetFeatures()) != 4 {
+		t.Errorf("got %v, %v", reply, err)
+	}
+}
