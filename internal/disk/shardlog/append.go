@@ -91,7 +91,7 @@ func (l *Log) roll(v view) error {
 }
 
 // startFile commits a view with a new, empty active file.
-func (l *Log) startFile(v view, obsolete ...file) error {
+func (l *Log) startFile(v view) error {
 	v.active, v.marks = file{number: v.active.number + 1, salt: v.nextSalt(), first: v.last + 1}, nil
 	handle, err := l.fs.Create(l.path(v.active.name()))
 	if err != nil {
@@ -105,7 +105,7 @@ func (l *Log) startFile(v view, obsolete ...file) error {
 	if err := errors.Join(err, handle.Sync(), l.fs.SyncDir(l.dir)); err != nil {
 		return err
 	}
-	return l.commit(v, obsolete...)
+	return l.commit(v)
 }
 
 // nextSalt depends on the log's history, so that a file of the same name from another log is not taken for this one's.
@@ -113,35 +113,4 @@ func (v *view) nextSalt() uint64 {
 	h := fnv.New64a()
 	_, _ = h.Write(appendState(binary.AppendUvarint(binary.AppendUvarint(nil, v.active.salt), v.seq), v.state)) // never fails
 	return h.Sum64() | 1
-}
-
-// Reset drops all entries and stores a state, in one atomic, durable step. The log goes on after index, of that term.
-func (l *Log) Reset(index, term uint64, s State) error {
-	return l.change(func(v view) error {
-		if err := v.admit(nil, s); err != nil {
-			return err
-		}
-		obsolete := append([]file{v.active}, v.full...)
-		v.seq, v.last, v.terms, v.full = v.seq+1, index, []termRun{{index, term}}, nil
-		v.setState(s)
-		return l.startFile(v, obsolete...)
-	})
-}
-
-// Expire drops the oldest files whose last log time is below before, and whose entries are all committed and
-// below keepFrom. It never drops the active file.
-func (l *Log) Expire(before int64, keepFrom uint64) error {
-	return l.change(func(v view) error {
-		n := 0
-		for n < len(v.full) && v.full[n].time < before && v.end(n) <= min(keepFrom, v.state.Commit+1) {
-			n++
-		}
-		if n == 0 {
-			return nil
-		}
-		obsolete := v.full[:n]
-		v.full = v.full[n:]
-		v.terms = v.terms[v.runsBefore(v.first())-1:]
-		return l.commit(v, obsolete...)
-	})
 }

@@ -127,6 +127,21 @@ func TestChangesDuringASeal(t *testing.T) {
 	}
 }
 
+func TestAScanOutlivesTheFileThatItReads(t *testing.T) {
+	l := mustOpen(t, simfs.New(1), testDir, Options{FileSize: 1 << 20})
+	appendCommitted(t, l, 70, 16000, 0)
+	visited := uint64(0)
+	err := l.Scan(1, 70, func(e Entry) error {
+		if visited++; e.Index != visited || e.Data[0] != byte(visited) {
+			t.Fatalf("visit %d got entry %d", visited, e.Index)
+		}
+		return l.Seal(func() {})
+	})
+	if err != nil || visited != 70 {
+		t.Errorf("visited %d entries; %v", visited, err)
+	}
+}
+
 func TestScansBesideAWriterOnARealDisk(t *testing.T) {
 	l := mustOpen(t, vfs.OS, t.TempDir(), testOptions)
 	done := make(chan struct{})

@@ -19,17 +19,12 @@ var errVersion = errors.New("written in a format that this version doesn't read"
 
 func (l *Log) path(name string) string { return filepath.Join(l.dir, name) }
 
-// commit stores a view in the manifest and publishes it, and then removes the files that it no longer lists.
-func (l *Log) commit(v view, obsolete ...file) error {
+// commit stores a view in the manifest and publishes it.
+func (l *Log) commit(v view) error {
 	if err := vfs.WriteAtomic(l.fs, l.path(manifestName), encodeManifest(&v)); err != nil {
 		return err
 	}
 	l.view.Store(&v)
-	for _, f := range obsolete {
-		if err := l.fs.RemoveAll(l.path(f.name())); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	defaultFileSize = 32 << 20
 	defaultFileSpan = time.Hour
+	// oldestChecked bounds the sealed files whose size Open checks.
+	oldestChecked = 64
 )
 
 // Open returns the log in a folder, or a new one if there is none. It cuts off an interrupted Append, and what it
@@ -105,8 +107,8 @@ func (l *Log) checkFiles(v *view, names []string) (strays []string, err error) {
 			return nil, vfs.Damaged(l.path(f.name()), "missing")
 		}
 		delete(unlisted, f.name())
-		// A backup may have copied a file while it grew. A sealed file is whole from when it gets its name.
-		if i < len(v.full) && !f.sealed {
+		// A backup may have copied a plain file while it grew, or one of the oldest while it was expired.
+		if i < len(v.full) && (!f.sealed || i < oldestChecked) {
 			if err := l.checkSize(f); err != nil {
 				return nil, err
 			}

@@ -95,7 +95,7 @@ func TestEveryFlippedByteIsHarmlessOrReported(t *testing.T) {
 	}
 }
 
-func TestEveryMissingFileIsReportedByOpen(t *testing.T) {
+func TestEveryMissingOrShortFileIsReportedByOpen(t *testing.T) {
 	h := newHarness(t, 1)
 	h.openWhole()
 	h.must(h.work(80))
@@ -105,6 +105,11 @@ func TestEveryMissingFileIsReportedByOpen(t *testing.T) {
 		h.must(h.disk.Remove(path))
 		if err := h.open(); !errors.Is(err, vfs.ErrDamaged) {
 			t.Errorf("without %s: %v", path, err)
+		}
+		h.disk = pristine.Clone()
+		h.must(vfs.With(h.disk, path, func(f vfs.File) error { return f.Truncate(10) }))
+		if err := h.open(); !errors.Is(err, vfs.ErrDamaged) && h.log.Seq() == h.acked { // the active file gives an older log
+			t.Errorf("with %s cut short: %v", path, err)
 		}
 	}
 }

@@ -28,12 +28,17 @@ func (l *Log) Scan(from, to uint64, visit func(Entry) error) error {
 		if to > s.view.last {
 			return fmt.Errorf("%w: %d is after %d", ErrNotWritten, to, s.view.last)
 		}
-		if err := s.scanFile(s.view.locate(s.next), to); err != nil {
+		if err := s.scanFile(s.view.locate(s.next), to); errors.Is(err, errReplaced) {
+			s.view = l.view.Load()
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+// errReplaced sends a scan back to the current view, because its file was sealed or dropped meanwhile.
+var errReplaced = errors.New("file was replaced")
 
 type scanner struct {
 	*scratch
@@ -46,16 +51,12 @@ type scanner struct {
 	handle vfs.File
 }
 
-// scanFile visits what file i holds, up to an index. If the file was just sealed or dropped, it takes a new view instead.
+// scanFile visits what file i holds, up to an index.
 func (s *scanner) scanFile(i int, to uint64) (err error) {
 	s.file = s.view.file(i)
 	s.handle, err = s.log.fs.Open(s.log.path(s.file.name()))
 	if errors.Is(err, fs.ErrNotExist) {
-		stale := s.view
-		if s.view = s.log.view.Load(); s.view == stale {
-			return s.damaged("missing")
-		}
-		return nil
+		return s.damaged("missing")
 	}
 	if err != nil {
 		return err
@@ -156,6 +157,10 @@ func (s *scanner) read(from, to int64) ([]byte, error) {
 	return s.frames, err
 }
 
+// damaged reports a file that is gone or unreadable, which is damage only if the log still lists it.
 func (s *scanner) damaged(format string, args ...any) error {
+	if !s.log.view.Load().lists(s.file) {
+		return errReplaced
+	}
 	return vfs.Damaged(s.log.path(s.file.name()), format, args...)
 }

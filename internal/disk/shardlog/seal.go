@@ -42,7 +42,11 @@ func (l *Log) Seal(pace func()) error {
 	if err != nil {
 		return err
 	}
-	return l.replace(plain, p.file)
+	replaced, err := l.replace(plain, p.file)
+	if err != nil || !replaced {
+		return err
+	}
+	return l.remove(pace, plain)
 }
 
 // pack writes a sealed file under its temporary name.
@@ -69,9 +73,9 @@ func (l *Log) pack(p *packer, end uint64) error {
 }
 
 // replace puts a sealed file in the place of the plain one, if that is still part of the log.
-func (l *Log) replace(plain, sealed file) error {
+func (l *Log) replace(plain, sealed file) (replaced bool, err error) {
 	path := l.path(sealed.name())
-	return l.change(func(v view) error {
+	err = l.change(func(v view) error {
 		i := slices.Index(v.full, plain)
 		if i < 0 {
 			return l.fs.RemoveAll(path + vfs.TempSuffix)
@@ -83,9 +87,10 @@ func (l *Log) replace(plain, sealed file) error {
 			return err
 		}
 		v.full = slices.Clone(v.full)
-		v.full[i] = sealed
-		return l.commit(v, plain)
+		v.full[i], replaced = sealed, true
+		return l.commit(v)
 	})
+	return replaced, err
 }
 
 // A packer writes entries to a sealed file, in compressed frames.

@@ -73,6 +73,12 @@ func (v *view) locate(index uint64) int {
 	return sort.Search(len(v.full), func(i int) bool { return v.end(i) > index })
 }
 
+// lists reports whether a file of an earlier view is still part of the log.
+func (v *view) lists(f *file) bool {
+	listed := v.file(sort.Search(len(v.full), func(i int) bool { return v.full[i].number >= f.number }))
+	return listed.number == f.number && listed.sealed == f.sealed
+}
+
 // runsBefore counts the term runs that start before an index.
 func (v *view) runsBefore(index uint64) int {
 	return sort.Search(len(v.terms), func(i int) bool { return v.terms[i].first >= index })

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -72,6 +73,8 @@ func (osFS) Free(dir string) (int64, error) {
 type osFile struct {
 	*os.File
 	fd int
+	// writeBackErr is kept for Sync, because the kernel reports a failed write only once.
+	writeBackErr atomic.Pointer[error]
 }
 
 func openFile(path string, flags int) (File, error) {

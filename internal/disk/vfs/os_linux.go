@@ -36,6 +36,9 @@ func (f *osFile) Sync() error {
 	for errors.Is(err, unix.EINTR) {
 		err = unix.Fdatasync(f.fd)
 	}
+	if earlier := f.writeBackErr.Load(); earlier != nil {
+		err = *earlier
+	}
 	if err != nil {
 		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
@@ -43,7 +46,10 @@ func (f *osFile) Sync() error {
 }
 
 func (f *osFile) WriteBack(offset, length int64) {
-	_ = unix.SyncFileRange(f.fd, offset, length, unix.SYNC_FILE_RANGE_WRITE) // Sync reports what goes wrong
+	err := unix.SyncFileRange(f.fd, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		f.writeBackErr.Store(&err)
+	}
 }
 
 func (f *osFile) Evict() {

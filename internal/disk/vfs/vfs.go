@@ -43,7 +43,8 @@ type File interface {
 	ReadCachedAt(p []byte, offset int64) error
 	// Sync makes the file's bytes and size durable. After it fails, earlier writes must not be trusted.
 	Sync() error
-	// WriteBack starts writing a range to the disk, so that a later Sync isn't one long burst. It promises nothing.
+	// WriteBack sends a range to the disk and waits, so that bulk writes never queue up ahead of urgent ones.
+	// It makes nothing durable, and leaves its errors to Sync.
 	WriteBack(offset, length int64)
 	// Evict drops the file's clean pages from memory, so that later reads show what the disk holds.
 	// A sync that failed, even in another process, leaves pages that read well but were never stored.

@@ -11,10 +11,7 @@ import (
 	"example.com/velocity/internal/host/simhost"
 )
 
-const (
-	testDir      = "/data/wal"
-	testFileSize = 32 << 10
-)
+const testDir = "/data/wal"
 
 // A harness runs one process after another on the same disk, and knows what each was promised.
 type harness struct {
@@ -25,6 +22,8 @@ type harness struct {
 	rand  *rand.Rand
 	log   *Log
 
+	fileSize int64
+
 	records                 map[uint64][]byte // by position
 	synced, acked, released uint64
 	failures                int
@@ -33,7 +32,7 @@ type harness struct {
 func newHarness(t *testing.T, seed uint64) *harness {
 	return &harness{
 		t: t, disk: simfs.New(seed), sched: simhost.New(seed), rand: rand.New(rand.NewPCG(seed, 2)),
-		records: map[uint64][]byte{},
+		fileSize: 32 << 10, records: map[uint64][]byte{},
 	}
 }
 
@@ -46,7 +45,7 @@ func (h *harness) open() (Recovery, error) {
 	}
 	h.host = h.sched.NewHost()
 	var replayed [][]byte
-	cfg := Config{FS: h.disk, Dir: testDir, Host: h.host, FileSize: testFileSize, Synced: func(pos uint64) { h.synced = pos }}
+	cfg := Config{FS: h.disk, Dir: testDir, Host: h.host, FileSize: h.fileSize, Synced: func(pos uint64) { h.synced = pos }}
 	log, found, err := Open(cfg, func(record []byte) { replayed = append(replayed, record) })
 	if h.log = log; err != nil {
 		return found, err

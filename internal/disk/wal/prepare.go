@@ -60,15 +60,19 @@ func (l *Log) nextChoreLocked() func() error {
 		handle := s.stale[0]
 		s.stale = s.stale[1:]
 		return handle.Close
-	case s.oldestIsFree():
-		oldest := s.full[0]
-		reuse := oldest.size >= s.wantedSize && oldest.size <= 2*s.maxSize && len(s.spare) < maxSpares
-		return func() error { return l.retire(oldest, reuse) }
-	default:
+	case !s.oldestIsFree():
 		size := s.wantedSize
-		return func() error { return l.create(size, func() { l.cfg.Host.Pace(host.Stream) }) }
+		return func() error { return l.create(size, l.pace) }
+	case len(s.spare) >= maxSpares || s.full[0].size > 2*s.maxSize:
+		oldest := s.takeOldest()
+		return func() error { return l.remove(oldest) }
+	default:
+		oldest, size := s.takeOldest(), s.wantedSize
+		return func() error { return l.reuse(oldest, size) }
 	}
 }
+
+func (l *Log) pace() { l.cfg.Host.Pace(host.Stream) }
 
 // changeFolder runs change unless the log has stopped: after Close, the folder may belong to another Log.
 func (l *Log) changeFolder(change func() error) error {
@@ -80,31 +84,43 @@ func (l *Log) changeFolder(change func() error) error {
 	return change()
 }
 
-// retire turns the oldest file into a spare, or removes it.
-func (l *Log) retire(oldest *file, reuse bool) error {
-	return l.changeFolder(func() error {
-		l.mu.Lock()
-		l.files.takeOldest()
-		l.mu.Unlock()
-		if reuse {
-			return l.addSpare(l.path(oldest), oldest.size)
+func (l *Log) remove(free *file) error {
+	return vfs.With(l.cfg.FS, l.path(free), func(f vfs.File) error {
+		if err := l.changeFolder(func() error { return l.cfg.FS.Remove(l.path(free)) }); err != nil {
+			return err
 		}
-		return l.cfg.FS.Remove(l.path(oldest))
+		return vfs.Shrink(f, l.pace)
 	})
 }
 
-// create makes a spare file. Only real writes give it blocks that a later sync needn't record as used.
-func (l *Log) create(size int64, pace func()) error {
+// reuse turns a free file into a spare. It extends a small one, since replacing it would free blocks, which can stall the disk.
+func (l *Log) reuse(free *file, size int64) error {
+	if free.size >= size {
+		return l.changeFolder(func() error { return l.addSpare(l.path(free), free.size) })
+	}
+	return l.build(free.size, size, l.pace, func(temp string) (vfs.File, error) {
+		if err := l.cfg.FS.Rename(l.path(free), temp); err != nil {
+			return nil, err
+		}
+		return l.cfg.FS.Open(temp)
+	})
+}
+
+func (l *Log) create(size int64, pace func()) error { return l.build(0, size, pace, l.cfg.FS.Create) }
+
+// build makes a spare of the file that open puts at a temporary path, by filling it with zeros from one offset to another.
+// Only real writes give it blocks that a later sync needn't record as used.
+func (l *Log) build(from, size int64, pace func(), open func(temp string) (vfs.File, error)) error {
 	temp := filepath.Join(l.cfg.Dir, fmt.Sprintf("%016x%s", l.cfg.Host.Rand(), vfs.TempSuffix))
 	var f vfs.File
 	err := l.changeFolder(func() (err error) {
-		f, err = l.cfg.FS.Create(temp)
+		f, err = open(temp)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(l.fill(f, size, pace), f.Close()); err == nil {
+	if err = errors.Join(l.fill(f, from, size, pace), f.Close()); err == nil {
 		err = l.changeFolder(func() error { return l.addSpare(temp, size) })
 	}
 	if err != nil {
@@ -113,8 +129,8 @@ func (l *Log) create(size int64, pace func()) error {
 	return err
 }
 
-func (l *Log) fill(f vfs.File, size int64, pace func()) error {
-	for offset := int64(0); offset < size; offset += int64(len(zeros)) {
+func (l *Log) fill(f vfs.File, from, size int64, pace func()) error {
+	for offset := from; offset < size; offset += int64(len(zeros)) {
 		piece := zeros[:min(int64(len(zeros)), size-offset)]
 		if _, err := f.WriteAt(piece, offset); err != nil {
 			return err

@@ -12,6 +12,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	for seed := range uint64(4) {
 		for ops, crashed := 0, true; crashed; ops++ {
 			h := newHarness(t, seed)
+			h.disk = simfs.New(seed<<32 + uint64(ops))
 			h.disk.CrashAfter(ops)
 			if _, err := h.open(); err == nil {
 				h.work(40, true)
@@ -23,11 +24,14 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				h.disk.CrashAfter(h.rand.IntN(12))
 				if found, err := h.open(); err == nil {
 					h.acked = max(h.acked, found.End)
+					h.work(2, false)
 				}
 			}
 			h.disk.Crash()
+			h.fileSize *= 2 // so that free files are extended
 			h.openWhole()
-			h.work(10, true)
+			h.disk.CrashAfter(h.rand.IntN(80))
+			h.work(20, true)
 			h.disk.Crash()
 			h.openWhole()
 		}

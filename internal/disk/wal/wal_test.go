@@ -46,6 +46,19 @@ func TestSteadyLoadOnlyReusesFiles(t *testing.T) {
 	h.openWhole()
 }
 
+func TestFilesGrowUnderLoad(t *testing.T) {
+	h := newHarness(t, 1)
+	h.fileSize = 4 * firstFileSize
+	h.openWhole()
+	idle := h.log.Size()
+	h.work(2000, true)
+	h.disk.Crash()
+	h.openWhole()
+	if files := int64(len(h.disk.Files(testDir))); idle != firstFileSize || h.log.Size() < files*h.fileSize {
+		t.Errorf("%d bytes at first, and then %d in %d files", idle, h.log.Size(), files)
+	}
+}
+
 func TestAnIdleLogFreesItsFilesAndGoesQuiet(t *testing.T) {
 	h := newHarness(t, 1)
 	h.openWhole()
