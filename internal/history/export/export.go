@@ -96,7 +96,7 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		err := x.fromOneReplica(ctx, cluster.ShardID(shard), func(from transfer.Replica) error {
 			err := o.Client.Buckets(ctx, from, x.summary.AsOf.UnixMilli(), func(b counts.Bucket) error {
 				x.summary.Rows++
-				return rows.write(bucketRow{b.Feature, joinKey(b.Key), b.Start, b.Value})
+				return rows.write(newBucketRow(b))
 			})
 			if x.summary.Rows > rowsBefore {
 				return final(err) // another replica would repeat what is written already
@@ -108,6 +108,21 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		}
 	}
 	return x.summary, rows.close()
+}
+
+type bucketRow struct {
+	Feature string `parquet:"feature,dict"`
+	Key     string `parquet:"key"`
+	Start   int64  `parquet:"start,timestamp(millisecond)"`
+	Value   *int64 `parquet:"value"` // nil for a sum that overflows
+}
+
+func newBucketRow(b counts.Bucket) bucketRow {
+	row := bucketRow{Feature: b.Feature, Key: joinKey(b.Key), Start: b.Start}
+	if !b.Overflow {
+		row.Value = &b.Value
+	}
+	return row
 }
 
 var keyEscaper = strings.NewReplacer(`\`, `\\`, `|`, `\|`)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -91,18 +92,20 @@ func TestAShardWithoutAReplicaFailsTheExport(t *testing.T) {
 
 func TestBucketsInBothFormats(t *testing.T) {
 	c := historytest.Start(t, "secret")
-	c.Buckets = []counts.Bucket{{Feature: "f", Key: []string{"0a", `x|y\`}, Start: tenOClock, Value: 3}}
+	c.Buckets = []counts.Bucket{{Feature: "f", Key: []string{"0a", `x|y\`}, Start: tenOClock, Value: 3}, {Feature: "g", Key: []string{"|"}, Overflow: true}}
 	c.Fault = failAfter(2, 0)
 	var text, file bytes.Buffer
 	_, err := Buckets(t.Context(), &text, Options{Client: c.Client})
-	if want := `{"feature":"f","key":"0a|x\\|y\\\\","start":"2027-01-05T10:00:00.000Z","value":3}` + "\n"; err != nil || text.String() != want {
+	want := `{"feature":"f","key":"0a|x\\|y\\\\","start":"2027-01-05T10:00:00.000Z","value":3}` + "\n" +
+		`{"feature":"g","key":"|","start":"1970-01-01T00:00:00.000Z","value":null}` + "\n"
+	if err != nil || text.String() != want {
 		t.Errorf("got %s, %v", &text, err)
 	}
 	if _, err := Buckets(t.Context(), &file, Options{Client: c.Client, Format: Parquet}); err != nil {
 		t.Fatal(err)
 	}
 	rows, err := parquet.Read[bucketRow](bytes.NewReader(file.Bytes()), int64(file.Len()))
-	if err != nil || !slices.Equal(rows, []bucketRow{{"f", `0a|x\|y\\`, tenOClock, 3}}) {
+	if err != nil || !reflect.DeepEqual(rows, []bucketRow{{"f", `0a|x\|y\\`, tenOClock, new(int64(3))}, {"g", "|", 0, nil}}) {
 		t.Errorf("got %v, %v", rows, err)
 	}
 }

@@ -54,7 +54,10 @@ func newBucketLines(out io.Writer) encoder[bucketRow] {
 		dst = appendText(append(dst, `{"feature":`...), b.Feature)
 		dst = appendText(append(dst, `,"key":`...), b.Key)
 		dst = appendTime(append(dst, `,"start":`...), b.Start)
-		return append(strconv.AppendInt(append(dst, `,"value":`...), b.Value, 10), '}')
+		if b.Value == nil {
+			return append(dst, `,"value":null}`...)
+		}
+		return append(strconv.AppendInt(append(dst, `,"value":`...), *b.Value, 10), '}')
 	})
 }
 

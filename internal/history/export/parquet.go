@@ -13,13 +13,6 @@ import (
 // A row group is built in memory, so its size bounds the export's.
 var parquetOptions = []parquet.WriterOption{parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(256 << 10)}
 
-type bucketRow struct {
-	Feature string `parquet:"feature,dict"`
-	Key     string `parquet:"key"`
-	Start   int64  `parquet:"start,timestamp(millisecond)"`
-	Value   int64  `parquet:"value"`
-}
-
 type bucketParquet struct {
 	writer *parquet.GenericWriter[bucketRow]
 }
@@ -37,7 +30,7 @@ func (p bucketParquet) close() error { return p.writer.Close() }
 
 // eventParquet writes events in the shape of their JSON: the fields are a group of optional columns.
 type eventParquet struct {
-	writer *parquet.Writer
+	writer *parquet.GenericWriter[any]
 	layout *cluster.Map
 
 	id, eventType, time, hashed int   // column numbers
@@ -54,7 +47,7 @@ func newEventParquet(out io.Writer, m *cluster.Map) encoder[*event.Event] {
 		return leaf.ColumnIndex
 	}
 	p := &eventParquet{
-		writer: parquet.NewWriter(out, append([]parquet.WriterOption{schema}, parquetOptions...)...),
+		writer: parquet.NewGenericWriter[any](out, append([]parquet.WriterOption{schema}, parquetOptions...)...),
 		layout: m, id: column("id"), eventType: column("type"), time: column("time"), hashed: column("hashed"),
 		row: make(parquet.Row, len(schema.Columns())),
 	}

@@ -50,13 +50,13 @@ func Describes(defs *feature.Set, e *event.Event) bool {
 	return int(e.Type) < len(defs.Types) && e.Present()>>len(defs.Fields) == 0
 }
 
-// appendBucket encodes: feature | number of key parts | parts | start (varint) | value (varint).
+// appendBucket encodes: feature | number of key parts | parts | start (varint) | value (varint) | overflow (1).
 func appendBucket(dst []byte, b counts.Bucket) []byte {
 	dst = binary.AppendUvarint(codec.AppendBytes(dst, b.Feature), uint64(len(b.Key)))
 	for _, part := range b.Key {
 		dst = codec.AppendBytes(dst, part)
 	}
-	return binary.AppendVarint(binary.AppendVarint(dst, b.Start), b.Value)
+	return codec.AppendBool(binary.AppendVarint(binary.AppendVarint(dst, b.Start), b.Value), b.Overflow)
 }
 
 func decodeBucket(record []byte) (counts.Bucket, error) {
@@ -65,6 +65,6 @@ func decodeBucket(record []byte) (counts.Bucket, error) {
 	for i := range b.Key {
 		b.Key[i] = string(r.Bytes())
 	}
-	b.Start, b.Value = r.Varint(), r.Varint()
+	b.Start, b.Value, b.Overflow = r.Varint(), r.Varint(), r.Bool()
 	return b, r.Err()
 }
