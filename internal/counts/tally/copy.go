@@ -48,9 +48,9 @@ func (p *Prior) Observe(fact *feature.Fact, copies []Copy, idMemory int64) {
 // Spread reports whether the id's copies lie so far apart that they may be several events.
 func (p *Prior) Spread(idMemory int64) bool { return !Near(p.Oldest, p.Newest, idMemory) }
 
-// Bridges reports whether fact may join two events that were each counted, and make them one.
-func (p *Prior) Bridges(fact *feature.Fact, idMemory int64) bool {
-	return p.Seen&fact.Counts != 0 && p.Spread(idMemory) && p.Oldest < fact.Time && fact.Time < p.Newest
+// Bridges reports whether the fact, with this time and mask, may join two events that were each counted.
+func (p *Prior) Bridges(time int64, counts uint8, idMemory int64) bool {
+	return p.Seen&counts != 0 && p.Spread(idMemory) && p.Oldest < time && time < p.Newest
 }
 
 // Present returns the distinct features whose window holds the fact's member.

@@ -1,0 +1,157 @@
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// The first byte of every value in the cold store.
+const (
+	kindSmall  = 1 + iota // a key's record that holds its copies
+	kindLarge             // a key's record that holds its buckets
+	kindID                // a large key's copies of one id
+	kindMember            // the buckets in which one member of a large key has events
+)
+
+func idEntry(key, id event.Hash) event.Hash { return key.Combine(id) }
+
+func memberEntry(key event.Hash, f *feature.Feature, member event.Hash) event.Hash {
+	return key.Combine(event.Hash{Lo: 1 + uint32(f.Bit)}).Combine(member)
+}
+
+func checked(r *codec.Reader, key event.Hash) error {
+	if r.Err() != nil {
+		return fmt.Errorf("batch view entry %s: %w", key, vfs.ErrDamaged)
+	}
+	return nil
+}
+
+// A head starts a key's record.
+type head struct {
+	kind       byte
+	slot       uint8
+	since      uint32
+	correction correction
+}
+
+// A correction is the last log entry with a copy that sorts before one logged earlier, on a distinct feature.
+// Only such a copy makes the batch view's members differ from those that the live views had.
+type correction struct {
+	index uint64
+	until int64 // the moment from which no window holds a copy that it concerns
+}
+
+func (h *head) append(dst []byte) []byte {
+	dst = codec.AppendUvarints(append(dst, h.kind, h.slot), uint64(h.since), h.correction.index)
+	if h.correction.index != 0 {
+		dst = binary.AppendVarint(dst, h.correction.until)
+	}
+	return dst
+}
+
+func (h *head) read(r *codec.Reader) {
+	*h = head{kind: r.Byte(), slot: r.Byte(), since: uint32(r.Uvarint())}
+	if h.correction.index = r.Uvarint(); h.correction.index != 0 {
+		h.correction.until = r.Varint()
+	}
+	if h.kind != kindSmall && h.kind != kindLarge {
+		r.Fail()
+	}
+}
+
+// A stored is a copy as the batch view keeps it.
+type stored struct {
+	tally.Copy
+	tallied uint8 // Wins, without the distinct features in which it isn't its member's latest; small keys only
+}
+
+// append encodes c after a copy whose time was previous.
+func (c *stored) append(dst []byte, family *feature.Family, previous int64) []byte {
+	return append(tally.AppendFact(dst, family, &c.Fact, previous), c.Wins, c.tallied)
+}
+
+// readCopies decodes copies to the end of the input.
+func readCopies(dst []stored, r *codec.Reader, family *feature.Family) []stored {
+	for previous := int64(0); r.Len() > 0; {
+		dst = slices.Grow(dst, 1)[:len(dst)+1]
+		c := &dst[len(dst)-1]
+		tally.ReadFact(r, family, &c.Fact, previous)
+		c.Wins, c.tallied, previous = r.Byte()&c.Counts, r.Byte()&c.Counts, c.Time
+	}
+	return dst
+}
+
+// A Bucket is one feature's figure for one key and one span of time.
+type Bucket struct {
+	Start int64
+	Total tally.Total
+
+	events int64  // its events, or for a distinct feature its members
+	from   uint64 // extremes: no event of the bucket was logged before this index
+	unsure bool   // extremes: the event that Total came from has lost, so Total is only a bound
+}
+
+// buckets are one feature's, newest first.
+type buckets []Bucket
+
+// at finds or inserts the bucket that starts at start.
+func (bs *buckets) at(start int64) *Bucket {
+	i, found := slices.BinarySearchFunc(*bs, start, func(b Bucket, start int64) int {
+		return int(min(max(start-b.Start, -1), 1))
+	})
+	if !found {
+		*bs = slices.Insert(*bs, i, Bucket{Start: start})
+	}
+	return &(*bs)[i]
+}
+
+// append encodes the buckets that have events. Each starts with its distance from the one before, in buckets.
+func (bs buckets) append(dst []byte, f *feature.Feature) []byte {
+	previous := int64(0)
+	for _, b := range bs {
+		if b.events == 0 {
+			continue
+		}
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, (previous-b.Start)/f.Bucket), uint64(b.events))
+		previous = b.Start
+		if f.Kind != feature.Count && f.Kind != feature.Distinct {
+			dst = b.Total.Append(dst)
+		}
+		if !tally.Additive(f.Kind) {
+			dst = binary.AppendUvarint(dst, b.from)
+		}
+	}
+	return dst
+}
+
+// readNext decodes the bucket after b into b. It reports false at the end, or at a bucket that starts before from.
+func (b *Bucket) readNext(r *codec.Reader, f *feature.Feature, from int64) bool {
+	if r.Len() == 0 {
+		return false
+	}
+	b.Start -= r.Varint() * f.Bucket
+	b.events = int64(r.Uvarint())
+	b.Total = tally.Total{Lo: b.events}
+	if f.Kind != feature.Count && f.Kind != feature.Distinct {
+		b.Total = tally.ReadTotal(r)
+	}
+	if !tally.Additive(f.Kind) {
+		b.from = r.Uvarint()
+	}
+	return b.Start >= from
+}
+
+// readBuckets appends the encoded buckets that start at from or later.
+func readBuckets(dst buckets, r *codec.Reader, f *feature.Feature, from int64) buckets {
+	for b := (Bucket{}); b.readNext(r, f, from); {
+		dst = append(dst, b)
+	}
+	return dst
+}

@@ -1,0 +1,195 @@
+package batch
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// A Job says how far to take the view.
+type Job struct {
+	Log
+	To         uint64 // the last log entry to cover
+	Horizon    int64  // what no read as of this moment or later needs is dropped
+	SmallLimit int    // a key with more copies becomes large
+	MaxCopies  int    // if not zero, stop short of To, at the end of the entry that brings this many
+}
+
+// A Result is a recompute's outcome.
+type Result struct {
+	Version   *Version     // which the caller must release
+	Corrected []event.Hash // the keys whose distinct members may differ from what the live views had
+	Copies    int          // read from the log
+}
+
+var errEnough = errors.New("enough copies for one step")
+
+// A run is the state of one recompute. Its buffers are large, so they are pooled.
+type run struct {
+	Job
+	pacer
+	base    *Version
+	windows tally.Windows
+
+	arrivals []arrival
+	byKey    tagList
+	out      output
+
+	record    Record
+	copies    []candidate // of the key at hand
+	ranking   []*candidate
+	large     *largeKey
+	unsure    []*largeKey
+	corrected []event.Hash
+}
+
+// An arrival is a copy read from the new part of the log.
+type arrival struct {
+	fact  feature.Fact
+	index uint64
+	slot  uint8
+}
+
+var runs = sync.Pool{New: func() any { return new(run) }}
+
+// Recompute reads the log after base, which must be the view's newest version, and commits the next version.
+// It reads and rewrites only the keys that those entries touch.
+func (v *View) Recompute(base *Version, job Job) (Result, error) {
+	r := runs.Get().(*run)
+	defer runs.Put(r)
+	job.Horizon = max(job.Horizon, base.Horizon)
+	r.Job, r.pacer, r.base, r.unsure, r.corrected = job, pacer{pace: job.Pace}, base, nil, nil
+	r.out.reset()
+	if err := r.collect(); err != nil {
+		return Result{}, err
+	}
+	if err := r.rewriteKeys(); err != nil {
+		return Result{}, err
+	}
+	if err := r.rescanExtremes(); err != nil {
+		return Result{}, err
+	}
+	if err := r.out.commit(v, encodeMeta(r.To, r.Horizon), &r.pacer); err != nil {
+		return Result{}, err
+	}
+	version, err := v.Pin()
+	return Result{version, r.corrected, len(r.arrivals)}, err
+}
+
+// collect reads the new entries' copies, and sorts them by key.
+func (r *run) collect() error {
+	r.arrivals, r.byKey.tags = r.arrivals[:0], r.byKey.tags[:0]
+	err := r.eachKey(r.base.Position+1, r.To, func(index uint64, family *feature.Family, e *event.Event) error {
+		if n := len(r.arrivals); r.MaxCopies != 0 && n >= r.MaxCopies && index > r.arrivals[n-1].index {
+			r.To = index - 1
+			return errEnough
+		}
+		r.byKey.tags = append(r.byKey.tags, newTag(family.Key(e), len(r.arrivals)))
+		r.arrivals = append(r.arrivals, arrival{family.Fact(e), index, family.Slot})
+		return nil
+	})
+	if err != nil && !errors.Is(err, errEnough) {
+		return err
+	}
+	r.byKey.sort(&r.pacer)
+	return nil
+}
+
+func (r *run) rewriteKeys() error {
+	records := r.base.NewSortedReader()
+	for tags := r.byKey.tags; len(tags) > 0; {
+		n := leading(tags, func(a, b *tag) bool { return a.hash() == b.hash() })
+		family := r.Defs.Family(r.arrivals[tags[0].item].slot)
+		if err := r.record.Load(records, family, tags[0].hash()); err != nil {
+			return err
+		}
+		r.record.source = r.base // a large key's entries are not in order
+		if err := r.rewriteKey(tags[:n]); err != nil {
+			return err
+		}
+		r.did(n)
+		tags = tags[n:]
+	}
+	return nil
+}
+
+// rewriteKey merges arrivals into the loaded record.
+func (r *run) rewriteKey(arrivals []tag) error {
+	record := &r.record
+	horizon := r.windows.At(record.family, r.Horizon)
+	keepFrom := horizon.Earliest() - r.Defs.IDMemory
+	r.copies = appendKept(r.copies[:0], record.copies, keepFrom)
+	for _, t := range arrivals {
+		if a := &r.arrivals[t.item]; a.fact.Time >= keepFrom {
+			r.copies = append(r.copies, candidate{stored: stored{Copy: tally.Copy{Fact: a.fact}}, index: a.index, order: t.item + 1})
+		}
+	}
+	if len(r.copies) == 0 {
+		return nil
+	}
+	r.copies = sortCopies(r.copies)
+	record.slot, record.since = record.family.Slot, record.family.Since
+	if r.Horizon >= record.correction.until {
+		record.correction = correction{}
+	}
+	before := record.correction
+	var err error
+	if record.large() || len(r.copies) > r.SmallLimit {
+		err = r.rewriteLarge(horizon, keepFrom)
+	} else {
+		r.rewriteSmall(horizon)
+	}
+	if record.correction != before {
+		r.corrected = append(r.corrected, record.key)
+	}
+	return err
+}
+
+func (r *run) rewriteSmall(horizon *tally.Window) {
+	for rest := r.copies; len(rest) > 0; {
+		n := leading(rest, sameID)
+		r.chooseWinners(rest[:n])
+		rest = rest[n:]
+	}
+	for i := range r.copies {
+		c := &r.copies[i]
+		c.tallied = c.Wins & horizon.Holds(c.Time)
+		for m := c.tallied & horizon.Distinct; m != 0; m &= m - 1 {
+			keepLatest(r.copies[:i], c, tally.First(horizon.Family, m))
+		}
+	}
+	r.out.values = r.record.append(r.out.values)
+	r.emitCopies(r.record.key, r.copies)
+}
+
+// keepLatest leaves a member tallied only on the later of c and the one copy in earlier that tallies it.
+func keepLatest(earlier []candidate, c *candidate, f *feature.Feature) {
+	bit := uint8(1) << f.Bit
+	i := slices.IndexFunc(earlier, func(e candidate) bool { return e.tallied&bit != 0 && e.Member(f) == c.Member(f) })
+	if i >= 0 && earlier[i].Time < c.Time {
+		earlier[i].tallied &^= bit
+	} else if i >= 0 {
+		c.tallied &^= bit
+	}
+}
+
+// emitCopies ends a value with a list of copies, and returns the newest one's time.
+func (r *run) emitCopies(key event.Hash, copies []candidate) (newest int64) {
+	previous, newest := int64(0), copies[0].Time
+	for i := range copies {
+		c := &copies[i]
+		r.out.values = c.append(r.out.values, r.record.family, previous)
+		previous, newest = c.Time, max(newest, c.Time)
+	}
+	r.out.end(key, r.forgottenAt(r.record.family, newest))
+	return newest
+}
+
+// forgottenAt returns the horizon from which a copy can neither count nor stop another from counting.
+func (r *run) forgottenAt(family *feature.Family, time int64) int64 {
+	return time + family.Longest + r.Defs.IDMemory
+}

@@ -1,0 +1,108 @@
+package batch
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/feature"
+)
+
+// A candidate is a copy in a recompute. One that the view had already has zero for index and order.
+type candidate struct {
+	stored
+	index uint64 // of its log entry
+	order uint32 // its place among the arrivals
+	won   uint8  // the features whose buckets count it already
+}
+
+func sameID(a, b *candidate) bool { return a.ID == b.ID }
+
+// appendKept appends the copies that haven't expired.
+func appendKept(dst []candidate, copies []stored, keepFrom int64) []candidate {
+	for i := range copies {
+		if copies[i].Time >= keepFrom {
+			dst = append(dst, candidate{stored: copies[i], won: copies[i].Wins})
+		}
+	}
+	return dst
+}
+
+// sortCopies sorts by id and time, and keeps only the first logged of equal facts.
+func sortCopies(copies []candidate) []candidate {
+	if len(copies) == 1 {
+		return copies
+	}
+	slices.SortFunc(copies, func(a, b candidate) int {
+		if a.ID != b.ID {
+			return compareHashes(a.ID, b.ID)
+		}
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Counts, b.Counts),
+			compareHashes(a.Operands[0], b.Operands[0]), compareHashes(a.Operands[1], b.Operands[1]), cmp.Compare(a.order, b.order))
+	})
+	return slices.CompactFunc(copies, func(a, b candidate) bool { return a.Fact == b.Fact })
+}
+
+// chooseWinners sets Wins on one id's copies. On each feature, copies that are each within the id memory of the
+// one before are one event, and the first of them stands for it.
+func (r *run) chooseWinners(copies []candidate) {
+	if len(copies) == 1 {
+		copies[0].Wins = copies[0].Counts
+		return
+	}
+	for i := range copies {
+		copies[i].Wins = 0
+	}
+	for _, f := range r.record.family.Features {
+		ranking := r.rank(copies, f)
+		for i, c := range ranking {
+			if i == 0 || !tally.Near(ranking[i-1].Time, c.Time, r.Defs.IDMemory) {
+				c.Wins |= 1 << f.Bit
+			}
+		}
+		if f.Kind == feature.Distinct {
+			r.noteCorrections(ranking, f)
+		}
+	}
+}
+
+// rank returns the copies that a feature counts, by time, then by least amount or member, then in log order.
+func (r *run) rank(copies []candidate, f *feature.Feature) []*candidate {
+	r.ranking = r.ranking[:0]
+	for i := range copies {
+		if copies[i].Counts>>f.Bit&1 != 0 {
+			r.ranking = append(r.ranking, &copies[i])
+		}
+	}
+	slices.SortStableFunc(r.ranking, func(a, b *candidate) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), compareOperands(f, &a.Fact, &b.Fact), cmp.Compare(a.order, b.order))
+	})
+	return r.ranking
+}
+
+func compareOperands(f *feature.Feature, a, b *feature.Fact) int {
+	switch f.Kind {
+	case feature.Sum, feature.Max:
+		return cmp.Compare(a.Amount(f), b.Amount(f))
+	case feature.Distinct:
+		return compareHashes(a.Member(f), b.Member(f))
+	default:
+		return 0
+	}
+}
+
+// noteCorrections records each copy that ranks before one logged earlier. That depends on the log alone, and not
+// on where recomputes fell, so replicas that have covered the same such copies hold the same correction.
+func (r *run) noteCorrections(ranking []*candidate, f *feature.Feature) {
+	if len(ranking) < 2 {
+		return
+	}
+	last := ranking[len(ranking)-1]
+	noted, firstLogged := &r.record.correction, last.order
+	for _, c := range slices.Backward(ranking) {
+		if c.order > firstLogged {
+			*noted = correction{max(noted.index, c.index), max(noted.until, last.Time+f.Window+f.Bucket)}
+		}
+		firstLogged = min(firstLogged, c.order)
+	}
+}

@@ -1,0 +1,114 @@
+package inline
+
+import (
+	"example.com/velocity/internal/counts/table"
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// A busyKey is what a key gets when walking its copies would make reads slow: its ids and members are indexed,
+// its short windows are kept in buckets, and its totals are remembered until a window moves.
+type busyKey struct {
+	key     KeyRef
+	buckets table.Ref
+	copies  uint32
+
+	remembered uint8 // the features whose totals are right for the windows at starts
+	starts     [feature.FamilySize]int64
+	totals     tally.Totals
+}
+
+// noteCopy keeps a key's indexes up to date with its newest copy, and makes them once they pay.
+func (g *Generation) noteCopy(k KeyRef, c CopyRef) {
+	state := g.key(k)
+	if state.busy != 0 {
+		g.indexID(state, c)
+		return
+	}
+	if int(state.walked) < g.busyAfter {
+		state.walked++
+		return
+	}
+	var busy *busyKey
+	state.busy, busy = g.busy.New()
+	busy.key = k
+	for c := state.first; c != 0; c = g.Next(c) {
+		g.indexID(state, c)
+		if state.resolved(c) {
+			g.tallyBusy(state, c)
+		}
+	}
+}
+
+func (g *Generation) indexID(state *keyState, c CopyRef) {
+	g.busy.At(state.busy).copies++
+	g.busyIDs.Insert(idHash(state, g.node(c).id()), table.Ref(c))
+}
+
+// Hashes of keys, ids and members are uniform and independent, so a sum of them is uniform too.
+func idHash(state *keyState, id event.Hash) uint64 { return state.hi + id.Hi }
+
+func memberHash(state *keyState, f *feature.Feature, member event.Hash) uint64 {
+	const oddMixer = 0x9e3779b97f4a7c15
+	return (state.hi+uint64(f.Bit))*oddMixer + member.Hi
+}
+
+// bucketed returns the features that a busy key keeps in buckets here, and not in the stream.
+func (g *Generation) bucketed(state *keyState) (mask uint8) {
+	for _, f := range g.families[state.family].Features {
+		if f.Short() || state.flags&keyDetached != 0 {
+			mask |= 1 << f.Bit
+		}
+	}
+	return mask
+}
+
+// tallyBusy takes a resolved copy into its busy key's buckets, totals and members.
+func (g *Generation) tallyBusy(state *keyState, c CopyRef) {
+	busy, bucketed := g.busy.At(state.busy), g.bucketed(state)
+	g.increments(c, 0xff, func(f *feature.Feature, time int64, increment tally.Total) {
+		if bucketed>>f.Bit&1 != 0 {
+			g.buckets.Add(&busy.buckets, f, time, increment)
+		}
+		if time >= busy.starts[f.Bit] {
+			busy.totals[f.Bit].Merge(f.Kind, increment)
+		}
+	})
+	n := g.node(c)
+	for m := n.tallied; m != 0; m &= m - 1 {
+		if f := tally.First(g.families[state.family], m); f.Kind == feature.Distinct {
+			hash := memberHash(state, f, n.operand(f.Operand))
+			if earlier := g.busyMember(n.key, f, n.operand(f.Operand)); earlier != 0 {
+				g.busyMembers.Delete(hash, table.Ref(earlier))
+			}
+			g.busyMembers.Insert(hash, table.Ref(c))
+		}
+	}
+}
+
+// busyMember returns the copy that put a member in its latest bucket, or 0.
+// The index may still list copies from before a Detach, so each candidate is checked.
+func (g *Generation) busyMember(k KeyRef, f *feature.Feature, member event.Hash) (latest CopyRef) {
+	state := g.key(k)
+	for r := range g.busyMembers.Candidates(memberHash(state, f, member)) {
+		c := CopyRef(r)
+		if n := g.node(c); n.key == k && state.resolved(c) && n.tallies(f, member) &&
+			(latest == 0 || n.time > g.node(latest).time) {
+			latest = c
+		}
+	}
+	return latest
+}
+
+func (n *node) tallies(f *feature.Feature, member event.Hash) bool {
+	return n.tallied>>f.Bit&1 != 0 && n.operand(f.Operand) == member
+}
+
+// EachBusy visits the keys that have many copies.
+func (g *Generation) EachBusy(visit func(k KeyRef, copies int)) {
+	for r := range g.busy.Last() {
+		busy := g.busy.At(r + 1)
+		visit(busy.key, int(busy.copies))
+	}
+}

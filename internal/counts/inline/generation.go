@@ -1,0 +1,202 @@
+// Package inline is the request path's view of a shard: the copies that are pending, and those that are applied but
+// not yet recomputed. It keeps the short windows, and the long-window increments that the stream hasn't consumed.
+//
+// An applied copy goes through two steps. Add records it, without I/O. Resolve decides what it adds to each
+// feature, which needs to know what the batch view has. A key's copies are resolved in log order.
+//
+// Nothing here is safe for concurrent use.
+package inline
+
+import (
+	"slices"
+	"sort"
+
+	"example.com/velocity/internal/counts/table"
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// A KeyRef numbers a generation's keys, and a CopyRef its copies, in the order that the log brought them. 0 is none.
+type (
+	KeyRef  table.Ref
+	CopyRef table.Ref
+)
+
+// A Generation holds the copies of a run of log entries. It is dropped whole when a recompute has covered them.
+type Generation struct {
+	busyAfter int
+
+	families    []*feature.Family
+	index       table.Index // of keys
+	keys        table.Arena[keyState]
+	copies      table.Arena[node]
+	retractions table.Arena[retraction]
+	entries     []entryEnd // of the log entries that brought copies
+	digest      uint64
+
+	busy        table.Arena[busyKey]
+	busyIDs     table.Index // of busy keys' copies
+	busyMembers table.Index // of the copies that put busy keys' members in their latest buckets
+	buckets     tally.Buckets
+}
+
+type entryEnd struct {
+	index uint64
+	last  CopyRef
+}
+
+type keyState struct {
+	hi          uint64
+	lo          uint32
+	first, last CopyRef
+	unresolved  CopyRef   // the oldest such copy; all later ones are unresolved too
+	busy        table.Ref // set once the key has too many copies to walk
+	family      uint16
+	walked      uint8 // the number of copies, until the key is busy
+	flags       uint8
+}
+
+const (
+	keyBridged  = 1 << iota // a copy may have joined two events, so the key is exact only after a recompute
+	keyDetached             // the stream's buckets for the key are void, and its increments all stay here
+)
+
+func (k *keyState) hash() event.Hash { return event.Hash{Hi: k.hi, Lo: k.lo} }
+
+func (k *keyState) resolved(c CopyRef) bool { return k.unresolved == 0 || c < k.unresolved }
+
+// A node is an applied copy, packed into one cache line.
+type node struct {
+	idHi       uint64
+	time       int64
+	operandsHi [feature.MaxOperands]uint64
+	operandsLo [feature.MaxOperands]uint32
+	idLo       uint32
+
+	key         KeyRef
+	prev, next  CopyRef // on the same key
+	retractions table.Ref
+
+	counts  uint8
+	wins    uint8 // the features on which it is its event's first copy
+	tallied uint8 // wins, without the distinct features in which its member was in that bucket or a later one
+	spread  bool  // see tally.Prior.Spread
+}
+
+func (n *node) id() event.Hash { return event.Hash{Hi: n.idHi, Lo: n.idLo} }
+
+func (n *node) operand(i uint8) event.Hash {
+	return event.Hash{Hi: n.operandsHi[i], Lo: n.operandsLo[i]}
+}
+
+func (n *node) fact() feature.Fact {
+	return feature.Fact{ID: n.id(), Time: n.time, Counts: n.counts, Operands: [...]event.Hash{n.operand(0), n.operand(1)}}
+}
+
+// NewGeneration returns an empty generation. A key with more than busyAfter copies, at most 255, gets indexes.
+func NewGeneration(busyAfter int) *Generation { return &Generation{busyAfter: busyAfter} }
+
+func (g *Generation) key(k KeyRef) *keyState { return g.keys.At(table.Ref(k)) }
+
+func (g *Generation) node(c CopyRef) *node { return g.copies.At(table.Ref(c)) }
+
+// Find returns a key, or 0.
+func (g *Generation) Find(key event.Hash) KeyRef {
+	for r := range g.index.Candidates(key.Hi) {
+		if g.keys.At(r).hash() == key {
+			return KeyRef(r)
+		}
+	}
+	return 0
+}
+
+// Touch warms the CPU cache for a Find. See table.Index.Touch.
+func (g *Generation) Touch(key event.Hash) table.Ref { return g.index.Touch(key.Hi) }
+
+// AddKey adds a key that Find didn't find.
+func (g *Generation) AddKey(family *feature.Family, key event.Hash) KeyRef {
+	number := slices.Index(g.families, family)
+	if number < 0 {
+		number, g.families = len(g.families), append(g.families, family)
+	}
+	r, state := g.keys.New()
+	state.hi, state.lo, state.family = key.Hi, key.Lo, uint16(number)
+	g.index.Insert(key.Hi, r)
+	return KeyRef(r)
+}
+
+// Add appends an unresolved copy.
+func (g *Generation) Add(k KeyRef, fact *feature.Fact) CopyRef {
+	state := g.key(k)
+	r, n := g.copies.New()
+	c := CopyRef(r)
+	n.idHi, n.idLo, n.time, n.counts = fact.ID.Hi, fact.ID.Lo, fact.Time, fact.Counts
+	for i, operand := range fact.Operands {
+		n.operandsHi[i], n.operandsLo[i] = operand.Hi, operand.Lo
+	}
+	n.key, n.prev = k, state.last
+	if state.last == 0 {
+		state.first = c
+	} else {
+		g.node(state.last).next = c
+	}
+	state.last = c
+	if state.unresolved == 0 {
+		state.unresolved = c
+	}
+	g.digest += (state.hi ^ fact.ID.Hi) * uint64(2*r+1)
+	g.noteCopy(k, c)
+	return c
+}
+
+// EndEntry says that the copies added since the last call came from the log entry at index.
+func (g *Generation) EndEntry(index uint64) {
+	if _, last := g.LastEntry(); last != g.Last() {
+		g.entries = append(g.entries, entryEnd{index, g.Last()})
+	}
+}
+
+// LastEntry returns the last ended log entry that brought copies, and its last copy.
+func (g *Generation) LastEntry() (index uint64, last CopyRef) {
+	if len(g.entries) == 0 {
+		return 0, 0
+	}
+	end := g.entries[len(g.entries)-1]
+	return end.index, end.last
+}
+
+// EntryOf returns the index of the ended log entry that brought a copy.
+func (g *Generation) EntryOf(c CopyRef) uint64 {
+	return g.entries[sort.Search(len(g.entries), func(i int) bool { return g.entries[i].last >= c })].index
+}
+
+// Last returns the newest copy, which is also the number of copies.
+func (g *Generation) Last() CopyRef { return CopyRef(g.copies.Last()) }
+
+// Keys returns the number of keys.
+func (g *Generation) Keys() int { return int(g.keys.Last()) }
+
+// Digest identifies the sequence of copies so far, and so what each KeyRef and CopyRef stands for.
+func (g *Generation) Digest() uint64 { return g.digest }
+
+// KeyOf returns a copy's key.
+func (g *Generation) KeyOf(c CopyRef) KeyRef { return g.node(c).key }
+
+// Fact returns a copy's fact.
+func (g *Generation) Fact(c CopyRef) feature.Fact { return g.node(c).fact() }
+
+// Next returns the next copy on the same key, or 0.
+func (g *Generation) Next(c CopyRef) CopyRef { return g.node(c).next }
+
+// Hash returns a key's hash.
+func (g *Generation) Hash(k KeyRef) event.Hash { return g.key(k).hash() }
+
+// Family returns a key's family.
+func (g *Generation) Family(k KeyRef) *feature.Family { return g.families[g.key(k).family] }
+
+// Bytes returns the memory held.
+func (g *Generation) Bytes() int64 {
+	return g.index.Bytes() + g.keys.Bytes() + g.copies.Bytes() + g.retractions.Bytes() +
+		g.busy.Bytes() + g.busyIDs.Bytes() + g.busyMembers.Bytes() + g.buckets.Bytes()
+}

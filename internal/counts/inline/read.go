@@ -1,0 +1,145 @@
+package inline
+
+import (
+	"iter"
+
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// A Consumer has taken over the long-window increments of a generation's oldest copies.
+type Consumer interface {
+	// Consumed returns the last copy that it has taken.
+	Consumed() CopyRef
+	// AddTo merges its share of a key into totals, for the features in mask.
+	AddTo(totals *tally.Totals, k KeyRef, w *tally.Window, mask uint8)
+}
+
+// copiesOf yields a key's copies of an id, in no set order.
+func (g *Generation) copiesOf(k KeyRef, id event.Hash) iter.Seq[CopyRef] {
+	return func(yield func(CopyRef) bool) {
+		state := g.key(k)
+		if state.busy != 0 {
+			for r := range g.busyIDs.Candidates(idHash(state, id)) {
+				if n := g.copies.At(r); n.key == k && n.id() == id && !yield(CopyRef(r)) {
+					return
+				}
+			}
+			return
+		}
+		for c := state.last; c != 0; c = g.node(c).prev {
+			if g.node(c).id() == id && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// Has reports whether a key has a copy with that very fact.
+func (g *Generation) Has(k KeyRef, fact *feature.Fact) bool {
+	for c := range g.copiesOf(k, fact.ID) {
+		if g.Fact(c) == *fact {
+			return true
+		}
+	}
+	return false
+}
+
+// AppendCopies appends a key's resolved copies of an id.
+func (g *Generation) AppendCopies(dst []tally.Copy, k KeyRef, id event.Hash) []tally.Copy {
+	for c := range g.copiesOf(k, id) {
+		if g.key(k).resolved(c) {
+			dst = append(dst, tally.Copy{Fact: g.Fact(c), Wins: g.node(c).wins})
+		}
+	}
+	return dst
+}
+
+// Latest returns a time in the latest bucket that a key's resolved copies put a member in, or tally.Never.
+func (g *Generation) Latest(k KeyRef, f *feature.Feature, member event.Hash) int64 {
+	state, latest := g.key(k), int64(tally.Never)
+	if state.busy != 0 {
+		if c := g.busyMember(k, f, member); c != 0 {
+			latest = g.node(c).time
+		}
+		return latest
+	}
+	for c := state.first; c != state.unresolved; c = g.Next(c) {
+		if n := g.node(c); n.tallies(f, member) {
+			latest = max(latest, n.time)
+		}
+	}
+	return latest
+}
+
+// AddTo merges a key's windows into totals, with the stream's share. All the key's copies must be resolved.
+func (g *Generation) AddTo(totals *tally.Totals, k KeyRef, w *tally.Window, stream Consumer) {
+	state := g.key(k)
+	if state.busy == 0 {
+		g.count(totals, k, w, tally.All(w.Family), stream)
+		return
+	}
+	busy := g.busy.At(state.busy)
+	var moved uint8
+	for i := range w.Family.Features {
+		if busy.remembered>>i&1 == 0 || busy.starts[i] != w.Starts[i] {
+			moved |= 1 << i
+			busy.totals[i] = tally.Total{}
+		}
+	}
+	if moved != 0 {
+		g.count(&busy.totals, k, w, moved, stream)
+		busy.starts, busy.remembered = w.Starts, tally.All(w.Family)
+	}
+	for i, f := range w.Family.Features {
+		totals[i].Merge(f.Kind, busy.totals[i])
+	}
+}
+
+// count gathers the features in mask from where they are: a busy key's buckets, the stream's, and single copies.
+func (g *Generation) count(totals *tally.Totals, k KeyRef, w *tally.Window, mask uint8, stream Consumer) {
+	state := g.key(k)
+	if state.busy != 0 {
+		bucketed := g.bucketed(state)
+		g.buckets.AddTo(totals, g.busy.At(state.busy).buckets, w, mask&bucketed)
+		mask &^= bucketed
+	}
+	streamed, consumed := mask&w.Long, stream.Consumed()
+	if state.flags&keyDetached != 0 || state.first > consumed {
+		streamed = 0
+	}
+	if streamed != 0 {
+		stream.AddTo(totals, k, w, streamed)
+	}
+	for c := state.last; c != 0 && mask != 0; c = g.node(c).prev {
+		if c <= consumed {
+			mask &^= streamed
+		}
+		g.increments(c, mask, func(f *feature.Feature, time int64, increment tally.Total) {
+			if time >= w.Starts[f.Bit] {
+				totals[f.Bit].Merge(f.Kind, increment)
+			}
+		})
+	}
+}
+
+// Recent visits a key's copies that were applied after the log entry at floor, newest first, until visit returns
+// false or it meets one whose id is spread. It returns the floor down to which the visits were complete.
+func (g *Generation) Recent(k KeyRef, floor uint64, visit func(fact feature.Fact, wins uint8) bool) uint64 {
+	// Few entries are above the floor, so a scan from the end beats a search.
+	above := len(g.entries)
+	for above > 0 && g.entries[above-1].index > floor {
+		above--
+	}
+	var stop CopyRef
+	if above > 0 {
+		stop = g.entries[above-1].last
+	}
+	for c := g.key(k).last; c > stop; c = g.node(c).prev {
+		if n := g.node(c); n.spread || !visit(n.fact(), n.wins) {
+			return g.EntryOf(c)
+		}
+	}
+	return floor
+}

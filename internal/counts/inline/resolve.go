@@ -1,0 +1,89 @@
+package inline
+
+import (
+	"example.com/velocity/internal/counts/table"
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/feature"
+)
+
+// A retraction takes a member out of the bucket that was its latest. With the copy that puts the member in a later
+// bucket, it lets distinct features be added up across buckets and views like counts.
+type retraction struct {
+	time int64
+	next table.Ref
+	bit  uint8
+}
+
+// Unresolved returns a key's oldest unresolved copy, or 0.
+func (g *Generation) Unresolved(k KeyRef) CopyRef { return g.key(k).unresolved }
+
+// Resolved reports whether a copy is resolved.
+func (g *Generation) Resolved(c CopyRef) bool { return g.key(g.KeyOf(c)).resolved(c) }
+
+// Resolve decides what a key's oldest unresolved copy adds, given all that came before it in every view.
+// The first copy of an event wins. Nothing is tallied before the horizon, where no window reaches any more.
+func (g *Generation) Resolve(k KeyRef, prior *tally.Prior, horizon *tally.Window, idMemory int64) {
+	state := g.key(k)
+	c := state.unresolved
+	n := g.node(c)
+	n.wins, n.spread, n.retractions = n.counts&^prior.Seen, prior.Spread(idMemory), 0
+	n.tallied = n.wins & horizon.Holds(n.time)
+	for m := n.tallied & horizon.Distinct; m != 0; m &= m - 1 {
+		f := tally.First(horizon.Family, m)
+		switch latest := prior.Latest[f.Bit]; {
+		case latest < horizon.Starts[f.Bit]:
+		case latest >= f.BucketStart(n.time):
+			n.tallied &^= 1 << f.Bit
+		default:
+			r, item := g.retractions.New()
+			*item, n.retractions = retraction{latest, n.retractions, f.Bit}, r
+		}
+	}
+	if prior.Bridges(n.time, n.counts, idMemory) {
+		state.flags |= keyBridged
+	}
+	if state.busy != 0 {
+		g.tallyBusy(state, c)
+	}
+	state.unresolved = n.next
+}
+
+// Bridged reports whether one of a key's copies may have joined two events that both still count.
+func (g *Generation) Bridged(k KeyRef) bool { return g.key(k).flags&keyBridged != 0 }
+
+// Detach makes all of a key's copies unresolved again, and takes them back from the stream.
+// It is for a key whose members a recompute has changed, since its retractions were worked out from the old ones.
+func (g *Generation) Detach(k KeyRef) {
+	state := g.key(k)
+	state.unresolved = state.first
+	state.flags |= keyDetached
+	if state.busy != 0 {
+		busy := g.busy.At(state.busy)
+		busy.buckets, busy.remembered = 0, 0
+	}
+}
+
+// increments visits what a resolved copy adds to the features in mask.
+func (g *Generation) increments(c CopyRef, mask uint8, visit func(f *feature.Feature, time int64, increment tally.Total)) {
+	n := g.node(c)
+	if mask &= n.tallied; mask == 0 {
+		return
+	}
+	family, fact := g.Family(n.key), n.fact()
+	for m := mask; m != 0; m &= m - 1 {
+		f := tally.First(family, m)
+		visit(f, n.time, tally.Of(f, &fact))
+	}
+	for r := n.retractions; r != 0; {
+		item := g.retractions.At(r)
+		if mask>>item.bit&1 != 0 {
+			visit(family.Features[item.bit], item.time, tally.Number(-1))
+		}
+		r = item.next
+	}
+}
+
+// LongIncrements visits what the stream must take over from a resolved copy.
+func (g *Generation) LongIncrements(c CopyRef, visit func(f *feature.Feature, time int64, increment tally.Total)) {
+	g.increments(c, ^g.bucketed(g.key(g.KeyOf(c))), visit)
+}

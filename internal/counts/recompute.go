@@ -1,0 +1,195 @@
+package counts
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/counts/batch"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	retryAfter = 2 * time.Second
+	// expiryStep is how far the horizon moves before a quiet shard records that, so that compaction can free its disk.
+	expiryStep = feature.Hour
+)
+
+// A recomputer is the state of the batch jobs.
+//
+// A recompute first starts a new generation, so that the old one ends at the applied position. Once the log is
+// durable that far, a job takes the batch view there. Then one step publishes it and drops the old generation.
+type recomputer struct {
+	due                            bool // the current generation should be recomputed
+	running, compacting, repairing bool
+	trigger                        float64 // the share of its memory at which the current generation is due
+
+	requested []func(error) // callers who wait for the current generation
+	waiting   []func(error) // callers who wait for the old one
+
+	count, copies int64
+	endedAt       int64
+	took          time.Duration
+}
+
+// drawTrigger varies the trigger, so that a node's shards don't all recompute at once.
+func (r *recomputer) drawTrigger(h host.Host) { r.trigger = 0.3 + 0.3*fraction(h) }
+
+func fraction(h host.Host) float64 { return float64(h.Rand()>>11) / (1 << 53) }
+
+func (r *recomputer) answer(err error) {
+	waiting := r.waiting
+	r.waiting = nil
+	for _, done := range waiting {
+		done(err)
+	}
+}
+
+func (r *recomputer) cancel() {
+	r.waiting, r.requested = append(r.waiting, r.requested...), nil
+	r.answer(ErrClosed)
+}
+
+// Recompute takes the batch view up to the applied position, once that is durable. It calls done under the lock.
+func (s *Store) Recompute(done func(error)) {
+	if s.closed {
+		done(ErrClosed)
+		return
+	}
+	s.recompute.requested = append(s.recompute.requested, done)
+	s.recomputeThrough(s.current())
+}
+
+// recomputeThrough makes sure that a generation is recomputed soon.
+func (s *Store) recomputeThrough(g *generation) {
+	s.recompute.due = s.recompute.due || g == s.current()
+	s.considerRecompute()
+}
+
+// considerRecompute takes whichever step toward a recompute is due and possible.
+func (s *Store) considerRecompute() {
+	r := &s.recompute
+	s.setRecomputeTimer(s.current())
+	if r.running || s.closed {
+		return
+	}
+	if len(s.generations) == 1 {
+		crowded := float64(s.current().bytes()) >= r.trigger*float64(s.cfg.Budget.liveShare())
+		expiring := s.batch.Position > 0 && s.horizon-s.batch.Horizon >= expiryStep
+		if s.midEntry || !r.due && !crowded && !expiring {
+			return
+		}
+		r.due, s.streamer.saved = false, nil
+		r.waiting, r.requested = r.requested, nil
+		s.startGeneration()
+	}
+	if max(s.durable, s.batch.Position) >= s.current().after {
+		r.running = true
+		s.goLocked(host.Batch, s.runRecompute)
+	}
+}
+
+func (s *Store) setRecomputeTimer(g *generation) {
+	if g.timerSet || g.inline.Last() == 0 {
+		return
+	}
+	g.timerSet = true
+	after := g.after // the timer must not keep the generation's memory alive
+	wait := time.Duration(float64(s.cfg.RecomputeEvery) * (0.75 + 0.5*fraction(s.cfg.Host)))
+	s.cfg.Host.After(wait, s.locked(func() {
+		if s.current().after == after {
+			s.recomputeThrough(s.current())
+		}
+	}))
+}
+
+func (s *Store) log() batch.Log {
+	return batch.Log{Defs: s.cfg.Defs, Rows: s.cfg.Rows, Pace: func() { s.cfg.Host.Pace(host.Batch) }}
+}
+
+func (s *Store) job(to uint64) batch.Job {
+	return batch.Job{Log: s.log(), To: to, Horizon: s.horizon, SmallLimit: s.cfg.Tuning.SmallLimit}
+}
+
+func (s *Store) runRecompute() {
+	r, began := &s.recompute, s.cfg.Host.Now()
+	view, base, job := s.view, s.batch.Retain(), s.job(s.current().after)
+	var result batch.Result
+	ok, err := s.unlocked(func() (err error) {
+		defer base.Release()
+		result, err = view.Recompute(base, job)
+		return err
+	})
+	resume := func() {
+		r.running = false
+		s.considerRecompute()
+	}
+	switch {
+	case ok:
+		r.count, r.copies = r.count+1, r.copies+int64(result.Copies)
+		r.endedAt, r.took = s.cfg.Host.Wall(), s.cfg.Host.Now()-began
+		s.publish(result)
+		r.answer(nil)
+		resume()
+		s.progress()
+	case err != nil:
+		r.answer(err)
+		s.cfg.Host.After(retryAfter, s.locked(resume))
+	default: // the store closed, or a repair replaced the view
+		if result.Version != nil {
+			result.Version.Release()
+		}
+		resume()
+	}
+}
+
+// publish switches reads to a new batch version, and drops the generation that it covers.
+func (s *Store) publish(result batch.Result) {
+	s.setBatch(result.Version)
+	s.generations = slices.Delete(s.generations, 0, 1)
+	g := s.current()
+	for _, key := range result.Corrected {
+		if k := g.inline.Find(key); k != 0 {
+			g.inline.Detach(k)
+			g.visited, g.detached = 0, true
+		}
+	}
+	s.wakeStream()
+	s.considerCompaction()
+}
+
+func (s *Store) setBatch(version *batch.Version) {
+	s.batch.Release()
+	s.batch = version
+	s.epoch++
+	s.fetcher.forget()
+}
+
+func (s *Store) considerCompaction() {
+	if s.recompute.compacting || !s.view.NeedsCompaction(s.batch.Horizon) {
+		return
+	}
+	s.recompute.compacting = true
+	s.goLocked(host.Batch, func() {
+		view, horizon, pace := s.view, s.batch.Horizon, s.log().Pace
+		var compacted *batch.Version
+		ok, _ := s.unlocked(func() (err error) {
+			if err = view.Compact(horizon, pace); err == nil {
+				compacted, err = view.Pin()
+			}
+			return err
+		})
+		s.recompute.compacting = false
+		if compacted == nil {
+			return
+		}
+		// Reading from the merged segments lets the old ones go. But only publish may move the position.
+		if ok && compacted.Position == s.batch.Position {
+			s.batch, compacted = compacted, s.batch
+		}
+		compacted.Release()
+		if ok {
+			s.considerCompaction()
+		}
+	})
+}

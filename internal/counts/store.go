@@ -1,0 +1,229 @@
+// Package counts is one shard replica's counters. It joins three views that split the shard log by position,
+// so that each entry is in exactly one of them:
+//
+//	long window  = batch(up to b) + stream(b, s] + inline(s, applied] + pending
+//	short window = batch(up to b) + inline(b, applied] + pending
+//
+// Packages batch, stream and inline are the views. This package reads across them, and runs the jobs that move the
+// boundaries. Unless its comment says otherwise, a Store method is called with Config.Lock held and never blocks.
+// The calls for one log entry, from the first Apply to Applied, must not have a Read between them.
+package counts
+
+import (
+	"errors"
+	"path/filepath"
+	"time"
+
+	"example.com/velocity/internal/counts/batch"
+	"example.com/velocity/internal/counts/inline"
+	"example.com/velocity/internal/counts/stream"
+	"example.com/velocity/internal/counts/table"
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// expirySlack is how far the horizon stays behind the log's time, for slow clocks and requests.
+const expirySlack = 90 * feature.Second
+
+// ErrClosed is the outcome of work that outlives its store.
+var ErrClosed = errors.New("the counters are closed")
+
+// A Store holds the counters of one shard replica.
+type Store struct {
+	cfg    Config
+	closed bool
+
+	applied, durable uint64
+	midEntry         bool
+	horizon          int64         // reads as of an earlier moment have expired
+	horizons         tally.Windows // at the horizon
+	recent           []appliedAt   // the log entries that recent lists cover
+	recentFloor      uint64
+
+	pending     inline.Pending
+	generations []*generation // the current one is last; before it, the one being recomputed
+	view        *batch.View
+	batch       *batch.Version
+	epoch       uint64 // counts changes to what batch says
+
+	reader    reader
+	fetcher   fetcher
+	streamer  streamer
+	recompute recomputer
+	touched   table.Ref // keeps Prefetch's loads from being optimised away
+}
+
+type appliedAt struct {
+	index uint64
+	at    time.Duration
+}
+
+// A generation is the live views of the log entries after some index.
+type generation struct {
+	after  uint64
+	born   time.Duration
+	inline *inline.Generation
+	stream *stream.Generation
+
+	visited  inline.CopyRef // the stream job has resolved and consumed the copies up to here
+	saveAge  time.Duration  // the age at which the stream next saves it
+	detached bool           // some key was detached, so a replay wouldn't give the stream's buckets
+	timerSet bool
+}
+
+func (g *generation) bytes() int64 { return g.inline.Bytes() + g.stream.Bytes() }
+
+// Open opens the store in cfg.Dir, or makes an empty one. It blocks, and doesn't need the lock.
+func Open(cfg Config) (*Store, error) {
+	cfg.setDefaults()
+	view, err := batch.Open(cfg.FS, cfg.Dir, cfg.Budget.cache)
+	if err != nil {
+		return nil, err
+	}
+	version, err := view.Pin()
+	if err != nil {
+		return nil, errors.Join(err, view.Close())
+	}
+	s := &Store{cfg: cfg, view: view, batch: version, epoch: 1, applied: version.Position, horizon: version.Horizon}
+	s.fetcher.store = s
+	s.startGeneration()
+	if err := s.loadStream(); err != nil {
+		version.Release()
+		return nil, errors.Join(err, view.Close())
+	}
+	cfg.Budget.stores.Add(1)
+	return s, nil
+}
+
+func (s *Store) streamPath() string { return filepath.Join(s.cfg.Dir, "stream") }
+
+func (s *Store) startGeneration() {
+	s.generations = append(s.generations, &generation{
+		after: s.applied, born: s.cfg.Host.Now(), saveAge: s.cfg.Tuning.SaveAfter,
+		inline: inline.NewGeneration(s.cfg.Tuning.BusyAfter), stream: new(stream.Generation),
+	})
+	s.recompute.drawTrigger(s.cfg.Host)
+}
+
+func (s *Store) current() *generation { return s.generations[len(s.generations)-1] }
+
+// Position returns the last log entry applied. After Open, the replica applies the log again from the next one.
+func (s *Store) Position() uint64 { return s.applied }
+
+// SetDefinitions takes effect for the entries applied from now on.
+func (s *Store) SetDefinitions(defs *feature.Set) { s.cfg.Defs = defs }
+
+// Prefetch warms the CPU's caches for a key. It pays when done for a batch of keys before they are used.
+func (s *Store) Prefetch(key event.Hash) {
+	for _, g := range s.generations {
+		s.touched += g.inline.Touch(key)
+	}
+	s.batch.Prefetch(key)
+}
+
+// Hold adds a copy to a key's pending set, and returns the set's size. It returns 0 and does nothing if that very
+// copy is pending, or is known without I/O to be applied. An Apply of an equal fact must follow a Hold in the end.
+func (s *Store) Hold(_ *feature.Family, key event.Hash, fact *feature.Fact) int {
+	queue := s.pending.Queue(key)
+	if held, _ := s.pending.Find(queue, fact); held != nil {
+		return 0
+	}
+	for _, g := range s.generations {
+		if k := g.inline.Find(key); k != 0 && g.inline.Has(k, fact) {
+			return 0
+		}
+	}
+	return s.pending.Add(queue, key, fact).Len()
+}
+
+// Apply takes in one key of a row of the log entry being applied, and ends an equal fact's time in the pending set.
+// It is idempotent, and does no I/O.
+func (s *Store) Apply(family *feature.Family, key event.Hash, fact *feature.Fact) {
+	s.midEntry = true
+	queue := s.pending.Queue(key)
+	held, _ := s.pending.Find(queue, fact)
+	if held != nil {
+		s.pending.Remove(queue, held)
+	}
+	live, g := s.findLive(family, key), s.current().inline
+	k := &live.refs[len(s.generations)-1]
+	if *k == 0 {
+		*k = g.AddKey(family, key)
+	} else if held == nil && g.Has(*k, fact) {
+		return
+	}
+	oldest, _ := s.oldestUnresolved(&live)
+	g.Add(*k, fact)
+	// Usually the request's read has probed the batch view for this copy. If not, a later read or the stream will.
+	if held != nil && held.Epoch == s.epoch && oldest < 0 {
+		s.resolve(&live, len(s.generations)-1, fact, &held.Prior)
+	}
+}
+
+// Applied ends a log entry. It is called for every entry, also those without rows.
+func (s *Store) Applied(index uint64) {
+	s.applied, s.midEntry = index, false
+	s.current().inline.EndEntry(index)
+	now := s.cfg.Host.Now()
+	s.recent = append(s.recent, appliedAt{index, now})
+	for len(s.recent) > mostRecentEntries || now-s.recent[0].at > s.cfg.Tuning.RecentFor {
+		s.recentFloor, s.recent = s.recent[0].index, s.recent[1:]
+	}
+	s.adoptSavedStream()
+	s.wakeStream()
+	s.considerRecompute()
+}
+
+// Durable says that Config.Rows can read up to index for good, and gives the agreed time that expiry follows.
+// A recompute waits for it, so it must reach each applied index soon, even if nothing more is logged.
+func (s *Store) Durable(index uint64, logTime int64) {
+	s.durable, s.horizon = max(s.durable, index), max(s.horizon, logTime-expirySlack)
+	s.considerRecompute()
+}
+
+// Full reports whether the live views have outgrown their share of memory. The replica then stops applying until
+// Progress is called, which the recompute that frees them does.
+func (s *Store) Full() bool {
+	if s.liveBytes() < s.cfg.Budget.liveShare() {
+		return false
+	}
+	s.considerRecompute()
+	return true
+}
+
+func (s *Store) liveBytes() (bytes int64) {
+	for _, g := range s.generations {
+		bytes += g.bytes()
+	}
+	return bytes
+}
+
+// Close ends the store. Running jobs fail or stop soon, and no callback but those of Recompute is called again.
+func (s *Store) Close() error {
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	s.cfg.Budget.stores.Add(-1)
+	s.recompute.cancel()
+	s.batch.Release()
+	return s.view.Close()
+}
+
+// unlocked runs slow work of a job that holds the lock. It reports whether the work succeeded and still matters.
+func (s *Store) unlocked(work func() error) (ok bool, err error) {
+	view := s.view
+	func() {
+		s.cfg.Lock.Unlock()
+		defer s.cfg.Lock.Lock()
+		err = work()
+	}()
+	if s.closed || view != s.view {
+		return false, nil
+	}
+	if err != nil {
+		s.cfg.Failed(err)
+	}
+	return err == nil, err
+}

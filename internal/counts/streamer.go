@@ -1,0 +1,121 @@
+package counts
+
+import (
+	"errors"
+
+	"example.com/velocity/internal/counts/inline"
+	"example.com/velocity/internal/counts/stream"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
+)
+
+// streamStep is how many copies the stream consumes in one hold of the lock.
+const streamStep = 512
+
+// A streamer is the state of the stream job.
+type streamer struct {
+	running bool
+	backlog backlog
+
+	// saved is the generation found at Open. It waits until the replay reaches its position.
+	saved   *stream.Generation
+	savedAt stream.Checkpoint
+}
+
+// loadStream reads the saved stream generation, if it starts where the batch view ends.
+// A damaged one is only ignored, since the replay brings all that it held.
+func (s *Store) loadStream() error {
+	saved, at, err := stream.Load(s.cfg.FS, s.streamPath())
+	if err != nil && !errors.Is(err, vfs.ErrDamaged) {
+		return err
+	}
+	if saved != nil && at.After == s.batch.Position {
+		s.streamer.saved, s.streamer.savedAt = saved, at
+		s.horizon = max(s.horizon, at.Horizon)
+	}
+	return nil
+}
+
+// adoptSavedStream lets the stream go on from its saved position, once the inline view has the copies up to there.
+// It drops the saved generation if they aren't the same copies, as after a change of definitions.
+func (s *Store) adoptSavedStream() {
+	t, g := &s.streamer, s.current()
+	if t.saved == nil || s.applied < t.savedAt.Position {
+		return
+	}
+	if g.after == t.savedAt.After && g.inline.Last() == t.saved.Consumed() && g.inline.Digest() == t.savedAt.Digest {
+		g.stream = t.saved
+	}
+	t.saved = nil
+}
+
+// streamWork returns the oldest generation that the stream is behind on, and the last copy of its ended entries.
+func (s *Store) streamWork() (*generation, inline.CopyRef) {
+	for _, g := range s.generations {
+		if _, last := g.inline.LastEntry(); g.visited < last {
+			return g, last
+		}
+	}
+	return nil, 0
+}
+
+func (s *Store) wakeStream() {
+	if g, _ := s.streamWork(); g == nil || s.streamer.running || s.streamer.saved != nil {
+		return
+	}
+	s.streamer.running = true
+	s.goLocked(host.Stream, func() {
+		for s.streamOneStep() {
+		}
+		s.streamer.running = false
+	})
+}
+
+// streamOneStep consumes some copies and then yields. It reports whether the job should go on.
+func (s *Store) streamOneStep() bool {
+	g, last := s.streamWork()
+	if g == nil {
+		return false
+	}
+	end := min(last, g.visited+streamStep)
+	for g.visited < end && g.inline.Resolved(g.visited+1) {
+		g.visited++
+		g.stream.Consume(g.inline, g.visited)
+	}
+	if g.visited == last {
+		return s.saveStream(g)
+	}
+	b := &s.streamer.backlog
+	for c := g.visited + 1; c <= end && len(b.items) < backlogStep; c++ {
+		if !g.inline.Resolved(c) {
+			b.add(g.inline, c)
+		}
+	}
+	return s.resolveBacklog(g, b, host.Stream)
+}
+
+// saveStream saves a generation that is consumed to the end of an entry, if that is due. Most are recomputed before
+// they are old enough. It reports whether the job should go on.
+func (s *Store) saveStream(g *generation) bool {
+	age := s.cfg.Host.Now() - g.born
+	if age < g.saveAge || len(s.generations) > 1 || g.detached || s.midEntry {
+		return true
+	}
+	g.saveAge = 2 * age
+	position, _ := g.inline.LastEntry()
+	at, buckets := stream.Checkpoint{After: g.after, Position: position, Horizon: s.horizon, Digest: g.inline.Digest()}, g.stream
+	ok, _ := s.unlocked(func() error {
+		return buckets.Save(s.cfg.FS, s.streamPath(), at, func() { s.cfg.Host.Pace(host.Stream) })
+	})
+	return ok
+}
+
+// streamPosition returns the last log entry that the stream has wholly consumed.
+func (s *Store) streamPosition() uint64 {
+	for _, g := range s.generations {
+		if _, last := g.inline.LastEntry(); g.stream.Consumed() < last {
+			return g.inline.EntryOf(g.stream.Consumed()+1) - 1
+		}
+	}
+	return s.applied
+}
