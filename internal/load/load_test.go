@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/feature/featurefile"
 	"example.com/velocity/internal/load/driver"
 	"example.com/velocity/internal/load/traffic"
@@ -105,21 +106,30 @@ func TestAnInterruptEndsARunAndAPreload(t *testing.T) {
 	}
 }
 
-// instantLane returns a function that makes, sends, checks and records one event, against a cluster that stores it at once.
+// forgetful answers at once, with stale values that count only the scored event. So the checker does all its work.
+func forgetful(features []*feature.Feature) driverFunc {
+	return func(x *driver.Exchange) {
+		values := x.Reply.Values[:0]
+		for _, f := range features {
+			value := answer.Value{Status: answer.Stale, Value: 1}
+			if f.Kind == feature.Sum {
+				value.Value = int64(x.Request.Values[traffic.Amount])
+			}
+			values = append(values, value)
+		}
+		x.Reply = traffic.Reply{Outcome: answer.Stored, Duplicate: true, AsOf: time.Now().UnixMilli(), Values: values}
+		x.Done()
+	}
+}
+
+// instantLane returns a function that makes, sends, checks and records one event of a run of that many.
 func instantLane(t testing.TB, events float64) func() {
 	schema, config := setUp(t, events, "attacks")
 	config.Duration, config.Retries, config.Backdated, config.Reads = time.Second, 0.05, 0.01, 0
-	values := make([]answer.Value, len(schema.Definitions.Features))
-	for i := range values {
-		values[i] = answer.Value{Status: answer.Unavailable, Reason: answer.Timeout}
-	}
-	r := newRun(driverFunc(func(x *driver.Exchange) {
-		x.Reply = traffic.Reply{Outcome: answer.Stored, Duplicate: true, Values: values}
-		x.Done()
-	}), schema, config)
+	r := newRun(forgetful(schema.Definitions.Features), schema, config)
 	r.clock = clock{time.Now()}
 	l := newLane(r, 0)
-	return func() { l.start(l.take(), 0, r.clock.now()) }
+	return func() { l.start(l.take(), r.clock.now(), r.clock.now()) }
 }
 
 func TestAnEventAllocatesNothing(t *testing.T) {

@@ -1,0 +1,81 @@
+package machine
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// clockTick is the unit of CPU time in /proc, on every Linux.
+const clockTick = 10 * time.Millisecond
+
+// Usage is what some processes have used so far. It leaves out the work of kernel threads.
+type Usage struct {
+	CPU     time.Duration // user and system
+	Memory  int64         // resident bytes, now
+	Written int64         // bytes sent to storage
+}
+
+// Measure adds up the usage of running processes.
+func Measure(pids ...int) (total Usage, err error) {
+	for _, pid := range pids {
+		var files [3]string
+		for i, name := range []string{"stat", "status", "io"} {
+			text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))
+			if err != nil {
+				return Usage{}, err
+			}
+			files[i] = string(text)
+		}
+		stat := strings.Fields(files[0][strings.LastIndexByte(files[0], ')')+1:])
+		total.CPU += time.Duration(number(stat[11])+number(stat[12])) * clockTick
+		total.Memory += number(field(files[1], "VmRSS")) << 10
+		total.Written += number(field(files[2], "write_bytes"))
+	}
+	return total, nil
+}
+
+// field returns the value on the first "name: value" line of a file in /proc.
+func field(text, name string) string {
+	for line := range strings.Lines(text) {
+		if key, value, _ := strings.Cut(line, ":"); strings.TrimSpace(key) == name {
+			return strings.TrimSpace(value)
+		}
+	}
+	return ""
+}
+
+func number(text string) int64 {
+	n, _ := strconv.ParseInt(strings.TrimSuffix(text, " kB"), 10, 64) // a figure that the kernel doesn't keep is 0
+	return n
+}
+
+// FreeDisk returns the bytes that can still be written in a folder.
+func FreeDisk(dir string) (int64, error) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(dir, &stat)
+	return int64(stat.Bavail) * stat.Bsize, err
+}
+
+// WatchDisk returns when ctx ends, or with an error as soon as a folder's disk has less than reserve bytes free.
+func WatchDisk(ctx context.Context, dir string, reserve int64) error {
+	for {
+		free, err := FreeDisk(dir)
+		if err != nil {
+			return err
+		}
+		if free < reserve {
+			return fmt.Errorf("the disk of %s has only %.1f GB free", dir, float64(free)/1e9)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(500 * time.Millisecond):
+		}
+	}
+}

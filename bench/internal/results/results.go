@@ -1,0 +1,133 @@
+// Package results is the record of a benchmark's runs.
+package results
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"example.com/velocity/bench/internal/machine"
+)
+
+// The cases that are drawn.
+const (
+	Ladder = "ladder"
+	Death  = "death"
+)
+
+// Figures are what every system reports. The names are those of `velocity load --json`.
+type Figures struct {
+	Offered         float64 `json:"offered_per_s"`
+	EventsPerSecond float64 `json:"events_per_s"`
+	Seconds         float64 `json:"seconds"`
+	P50             float64 `json:"p50_ms"`
+	P99             float64 `json:"p99_ms"`
+	P999            float64 `json:"p999_ms"`
+	OKShare         float64 `json:"ok_share"`
+	Checked         int64   `json:"checked"`
+	Wrong           int64   `json:"wrong"`
+	Lateness        struct {
+		P99 float64 `json:"p99_ms"`
+	} `json:"generator_lateness"`
+}
+
+// Cost is what all of a system's servers used together.
+type Cost struct {
+	CPUPerEvent     float64 `json:"cpu_us_per_event"`
+	WrittenPerEvent float64 `json:"bytes_written_per_event"`
+	Memory          int64   `json:"resident_bytes"`
+}
+
+// NewCost divides the usage between two moments among the events served between them.
+func NewCost(before, after machine.Usage, events int64) Cost {
+	n := float64(max(events, 1))
+	return Cost{float64((after.CPU - before.CPU).Microseconds()) / n, float64(after.Written-before.Written) / n, after.Memory}
+}
+
+// A Mark is something that happened during a run.
+type Mark struct {
+	Second float64 `json:"second"`
+	What   string  `json:"what"`
+}
+
+// A Run is one measurement.
+type Run struct {
+	System  string           `json:"system"`
+	Case    string           `json:"case"`
+	Version string           `json:"version,omitempty"`
+	Ended   time.Time        `json:"ended"`
+	Machine *machine.Machine `json:"machine"`
+	Figures
+	Cost    Cost            `json:"cost,omitzero"`
+	Marks   []Mark          `json:"marks,omitempty"`
+	Command []string        `json:"command,omitempty"`
+	Report  json.RawMessage `json:"report,omitempty"` // all that the command printed
+}
+
+// A Second is one entry of the series in a run's Report.
+type Second struct {
+	Second int     `json:"second"`
+	OK     int64   `json:"ok"`
+	P50    float64 `json:"p50_ms"`
+	P99    float64 `json:"p99_ms"`
+	Max    float64 `json:"max_ms"`
+}
+
+// Series returns the run second by second.
+func (r *Run) Series() ([]Second, error) {
+	var report struct{ Series []Second }
+	err := json.Unmarshal(r.Report, &report)
+	return report.Series, err
+}
+
+// Heading goes above lines of Run.String.
+const Heading = "system            case              offered/s   stored/s  p50 ms   p99 ms p99.9 ms      ok  wrong  CPU µs  bytes written  memory MB"
+
+func (r *Run) String() string {
+	return fmt.Sprintf("%-17s %-16s %10.0f %10.0f %7.2f %8.2f %8.2f %7.5f %6d %7.1f %14.0f %10d", r.System, r.Case, r.Offered,
+		r.EventsPerSecond, r.P50, r.P99, r.P999, r.OKShare, r.Wrong, r.Cost.CPUPerEvent, r.Cost.WrittenPerEvent, r.Cost.Memory/1e6)
+}
+
+const version = 1
+
+// A File keeps every run that was made into it, the worse ones too.
+type File struct {
+	Version int    `json:"version"`
+	Runs    []*Run `json:"runs"`
+	path    string
+}
+
+// Open reads a file, which need not exist yet.
+func Open(path string) (*File, error) {
+	f := &File{Version: version, path: path}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, f)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", path, err)
+	}
+	if f.Version != version {
+		return nil, fmt.Errorf("%s has version %d, and this program reads version %d", path, f.Version, version)
+	}
+	return f, nil
+}
+
+// Add saves a run at once, so that a later failure doesn't lose it.
+func (f *File) Add(run *Run) error {
+	f.Runs = append(f.Runs, run)
+	text, err := json.MarshalIndent(f, "", " ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(f.path+".new", text, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(f.path+".new", f.path)
+}

@@ -1,0 +1,176 @@
+// Package velocity runs and measures a three-node cluster, with only the commands and files that any user has.
+package velocity
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/velocity/bench/internal/machine"
+)
+
+const (
+	nodeCount    = 3
+	stopPatience = 30 * time.Second
+	pollInterval = 50 * time.Millisecond
+)
+
+// Options describe a cluster.
+type Options struct {
+	Machine *machine.Machine
+	Program string
+	Dir     string // in which the cluster makes a folder
+	Port    int
+	DevArgs []string // further flags for `velocity dev`
+}
+
+// A Node is an entry of cluster.json.
+type Node struct {
+	PID     int      `json:"pid"`
+	HTTP    string   `json:"http"`
+	DataDir string   `json:"data_dir"`
+	Argv    []string `json:"argv"`
+}
+
+// A Cluster is a running `velocity dev`.
+type Cluster struct {
+	Nodes []*Node `json:"nodes"`
+
+	options   Options
+	dir       string
+	processes []*process // `velocity dev`, and the nodes that were brought back
+}
+
+type process struct {
+	interrupt context.CancelFunc
+	ended     chan struct{}
+}
+
+// Start returns an empty cluster that is ready.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	dir, err := os.MkdirTemp(o.Dir, "cluster")
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{options: o, dir: dir}
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	o := c.options
+	var cores []string
+	for i := range nodeCount {
+		cores = append(cores, o.Machine.Servers.Part(i, nodeCount).String())
+	}
+	argv := []string{o.Program, "dev", "--dir", c.dir, "--port", strconv.Itoa(o.Port), "--cpus", strings.Join(cores, "/")}
+	dev, _, err := c.spawn(append(argv, o.DevArgs...))
+	if err != nil {
+		return err
+	}
+	return poll(ctx, dev, func() bool {
+		manifest, err := os.ReadFile(filepath.Join(c.dir, "cluster.json"))
+		return err == nil && json.Unmarshal(manifest, c) == nil
+	})
+}
+
+// spawn starts a program on the servers' cores. It runs until Stop, and its errors go to ours.
+func (c *Cluster) spawn(argv []string) (p *process, pid int, err error) {
+	ctx, interrupt := context.WithCancel(context.Background())
+	cmd := c.options.Machine.Servers.Command(ctx, argv[0], argv[1:]...)
+	cmd.Stderr, cmd.WaitDelay = os.Stderr, stopPatience
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM // so that `velocity dev` stops its nodes
+	if err := cmd.Start(); err != nil {
+		interrupt()
+		return nil, 0, err
+	}
+	p = &process{interrupt, make(chan struct{})}
+	go func() {
+		_ = cmd.Wait() // it has said why on standard error
+		close(p.ended)
+	}()
+	c.processes = append(c.processes, p)
+	return p, cmd.Process.Pid, nil
+}
+
+// poll waits for a process to get somewhere.
+func poll(ctx context.Context, p *process, arrived func() bool) error {
+	for !arrived() {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-p.ended:
+			return errors.New("velocity ended before it was ready")
+		case <-time.After(pollInterval):
+		}
+	}
+	return nil
+}
+
+// Stop ends the cluster and removes its files.
+func (c *Cluster) Stop() error {
+	for _, p := range c.processes {
+		p.interrupt()
+	}
+	for _, p := range c.processes {
+		<-p.ended
+	}
+	return os.RemoveAll(c.dir)
+}
+
+// Signal sends a signal to a node.
+func (n *Node) Signal(signal syscall.Signal) error { return syscall.Kill(n.PID, signal) }
+
+// Wipe empties the disk of a node that was killed.
+func (n *Node) Wipe() error { return errors.Join(os.RemoveAll(n.DataDir), os.Mkdir(n.DataDir, 0o700)) }
+
+// Revive runs a dead node's argv, and waits until it has caught up.
+func (c *Cluster) Revive(ctx context.Context, n *Node) error {
+	p, pid, err := c.spawn(n.Argv)
+	if err != nil {
+		return err
+	}
+	n.PID = pid
+	client := http.Client{Timeout: time.Second}
+	return poll(ctx, p, func() bool {
+		response, err := client.Get("http://" + n.HTTP + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+}
+
+// Usage adds up the nodes' usage.
+func (c *Cluster) Usage() (machine.Usage, error) {
+	var pids []int
+	for _, n := range c.Nodes {
+		pids = append(pids, n.PID)
+	}
+	return machine.Measure(pids...)
+}
+
+// command prepares a command that reports on the cluster, on the generator's cores.
+func (c *Cluster) command(ctx context.Context, args ...string) *exec.Cmd {
+	return c.options.Machine.Generator.Command(ctx, c.options.Program, append(args, "--addr", c.Nodes[0].HTTP, "--json")...)
+}
+
+// Report runs a command to its end, and returns its JSON. Its progress goes to standard error.
+func (c *Cluster) Report(ctx context.Context, args ...string) (json.RawMessage, error) {
+	cmd := c.command(ctx, args...)
+	cmd.Stderr = os.Stderr
+	report, err := cmd.Output()
+	if err != nil {
+		return nil, fmt.Errorf("velocity %s: %w\n%s", args[0], errors.Join(err, context.Cause(ctx)), report)
+	}
+	return report, nil
+}

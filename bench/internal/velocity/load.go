@@ -1,0 +1,112 @@
+package velocity
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/velocity/bench/internal/machine"
+	"example.com/velocity/bench/internal/results"
+)
+
+// An Action is something that is done to a cluster under load. It calls mark to note a moment.
+type Action struct {
+	Second int // after which it starts; from 1
+	Do     func(mark func(what string)) error
+}
+
+// A Load is one run of `velocity load`.
+type Load struct {
+	Args     []string
+	Progress io.Writer
+	// Actions are done in order, each after the one before. Without any, the run measures the servers' cost.
+	Actions []Action
+}
+
+// Load runs the generator to its end. A wrong answer is not an error here: it shows in the run's figures.
+func (c *Cluster) Load(ctx context.Context, l Load) (*results.Run, error) {
+	run := &results.Run{Command: append([]string{"load"}, l.Args...)}
+	cmd := c.command(ctx, run.Command...)
+	var report bytes.Buffer
+	cmd.Stdout = &report
+	progress, err := cmd.StderrPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	w := watcher{cluster: c, run: run, actions: l.Actions, measures: len(l.Actions) == 0}
+	lastLine := w.follow(io.TeeReader(progress, l.Progress))
+	exit := cmd.Wait()
+	if run.Report = report.Bytes(); json.Unmarshal(run.Report, &run.Figures) != nil {
+		return nil, errors.Join(context.Cause(ctx), fmt.Errorf("velocity load: %w: %s", exit, lastLine))
+	}
+	return run, w.finish()
+}
+
+// A watcher acts on the generator's progress, which has a line at the end of each measured second.
+type watcher struct {
+	cluster  *Cluster
+	run      *results.Run
+	actions  []Action
+	measures bool
+
+	started time.Time
+	usage   []machine.Usage // at the end of each second
+	err     error
+}
+
+func (w *watcher) follow(progress io.Reader) (lastLine string) {
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		var second int
+		lastLine = lines.Text()
+		if _, err := fmt.Sscanf(lastLine, "%ds", &second); err == nil && w.err == nil {
+			w.err = w.secondEnded(second)
+		}
+	}
+	return lastLine
+}
+
+func (w *watcher) secondEnded(second int) error {
+	if second == 1 {
+		w.started = time.Now().Add(-time.Second)
+	}
+	if w.measures {
+		usage, err := w.cluster.Usage()
+		w.usage = append(w.usage, usage)
+		return err
+	}
+	for ; len(w.actions) > 0 && w.actions[0].Second <= second; w.actions = w.actions[1:] {
+		if err := w.actions[0].Do(w.mark); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *watcher) mark(what string) {
+	w.run.Marks = append(w.run.Marks, results.Mark{Second: time.Since(w.started).Seconds(), What: what})
+}
+
+// finish divides the usage among the ok answers of the seconds that it covers.
+func (w *watcher) finish() error {
+	series, err := w.run.Series()
+	if err != nil || w.err != nil || len(w.usage) < 2 {
+		return errors.Join(err, w.err)
+	}
+	var answers int64
+	for _, second := range series[1:len(w.usage)] {
+		answers += second.OK
+	}
+	w.run.Cost = results.NewCost(w.usage[0], w.usage[len(w.usage)-1], answers)
+	for _, usage := range w.usage {
+		w.run.Cost.Memory = max(w.run.Cost.Memory, usage.Memory)
+	}
+	return nil
+}

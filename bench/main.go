@@ -1,0 +1,71 @@
+// Bench reruns Velocity's benchmark beside Redis and the floor, and draws the results. README.md has the method.
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"example.com/velocity/bench/internal/floor"
+)
+
+// settings are the command line. Default rates and sizes are for 18 server cores, and shrink with fewer.
+type settings struct {
+	Pieces []string `arg:"" optional:"" enum:"ladder,death,cases,overload,tail,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail."`
+
+	Out         string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
+	Dir         string        `default:"." type:"existingdir" help:"Where the servers keep their files meanwhile. It must be on the disk to be measured."`
+	KeepFreeGB  int64         `name:"keep-free-gb" default:"8" help:"Stop if that disk has less than this free."`
+	ServerCores int           `placeholder:"N" help:"Cores for the servers; the generator gets the rest. The default is 18 of every 32, and at most 18."`
+	Rates       []int         `placeholder:"N" help:"Events a second of each step of the ladder, for all systems. By default each system has its own."`
+	Repeats     int           `default:"1" help:"Runs at each step of a ladder."`
+	PeerTime    time.Duration `default:"8s" help:"Measured length of a run of Redis or the floor."`
+	Verbose     bool          `short:"v" help:"Show the generator's progress."`
+
+	Velocity   string        `group:"Velocity" type:"existingfile" placeholder:"FILE" help:"The binary. By default this repository's is built."`
+	Label      string        `group:"Velocity" default:"velocity" help:"Its name in the results."`
+	Port       int           `group:"Velocity" default:"7500" help:"The first node's port."`
+	DevArg     []string      `group:"Velocity" sep:"none" placeholder:"FLAG" help:"Pass a flag to velocity dev, as in --dev-arg=--memory=2GiB."`
+	LoadArg    []string      `group:"Velocity" sep:"none" placeholder:"FLAG" help:"Pass a flag to every measured velocity load."`
+	Cards      *int          `group:"Velocity" placeholder:"N" help:"Cards to preload, on a fifth as many devices (default 30000000)."`
+	Peak       int           `group:"Velocity" placeholder:"N" help:"Events a second for death, cases, overload and tail (default 165000)."`
+	Saturation int           `group:"Velocity" placeholder:"N" help:"The rate that overload doubles. The default is the highest that a ladder in the results reached."`
+	Duration   time.Duration `group:"Velocity" default:"60s" help:"Measured length of a run. Tail takes ten times as long."`
+	Warmup     time.Duration `group:"Velocity" default:"5s" help:"Unmeasured start of a run."`
+	Cases      []string      `group:"Velocity" placeholder:"NAME" help:"Run only these of the cases."`
+	Audit      bool          `group:"Velocity" default:"true" negatable:"" help:"Audit each cluster before it is removed."`
+
+	Redis       string   `group:"Redis" default:"redis-server" placeholder:"FILE" help:"redis-server or valkey-server. The default is the one on PATH."`
+	RedisSetups []string `group:"Redis" enum:"synced,async,unreplicated" default:"synced,async,unreplicated" help:"Which set-ups to run."`
+
+	FloorNode string `hidden:"" help:"Be one of the floor's nodes, with a journal in this folder."`
+}
+
+// Validate refuses runs that are too short to measure.
+func (s *settings) Validate() error {
+	if s.Duration < 3*time.Second || s.PeerTime < time.Second || s.Repeats < 1 || len(s.Rates) > 0 && slices.Min(s.Rates) < 100 {
+		return errors.New("--duration must be at least 3s, --peer-time 1s, --repeats 1 and --rates 100")
+	}
+	return nil
+}
+
+func main() {
+	var s settings
+	command := kong.Parse(&s, kong.Name("bench"), kong.Description("Reruns Velocity's benchmark beside Redis and the floor."))
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if s.FloorNode != "" {
+		command.FatalIfErrorf(floor.ServeNode(ctx, s.FloorNode))
+		return
+	}
+	if len(s.Pieces) == 0 {
+		s.Pieces = []string{"ladder", "death", "cases", "overload", "floor", "redis"}
+	}
+	command.FatalIfErrorf(run(ctx, &s))
+}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.com/velocity/bench/internal/results"
+	"example.com/velocity/bench/internal/velocity"
+)
+
+const (
+	idleRate        = 100
+	catchUpPatience = 15 * time.Minute
+)
+
+func (s *subject) ladder(ctx context.Context) error {
+	return s.climb(ladderRates, func(rate int) (*results.Run, error) {
+		t := s.newTrial(results.Ladder, rate)
+		if err := s.prepare(ctx, t.events()); err != nil {
+			return nil, err
+		}
+		return s.load(ctx, t)
+	})
+}
+
+// cases measures a hot key, the other ways in and the other kinds of request.
+func (s *subject) cases(ctx context.Context) error {
+	trials := []trial{
+		s.newTrial("peak", s.peak),
+		s.newTrial("hot-key", s.peak, fmt.Sprintf("--scenario=hot-key=%d", s.machine.Scale(50_000)[0])),
+		s.newTrial("reads", s.peak*5/4, "--reads=0.2"),
+		s.newTrial("strict", s.peak, "--strict"),
+		s.newTrial("http", s.peak, "--via=http"),
+		s.newTrial("http-batch", s.peak, "--via=http", "--batch=100"),
+		s.newTrial("grpc", s.peak, "--via=grpc"),
+		s.newTrial("grpc-stream", s.peak, "--via=grpc", "--batch=100"),
+		s.newTrial("fresh-devices", s.peak, fmt.Sprintf("--scenario=fresh-devices=%d", s.machine.Scale(25_000)[0])),
+		s.newTrial("wide-ip", s.peak, fmt.Sprintf("--scenario=wide-ip=%d", s.machine.Scale(17_000)[0])),
+		s.newTrial("idle", idleRate),
+	}
+	for _, name := range s.Cases {
+		if !slices.ContainsFunc(trials, func(t trial) bool { return t.name == name }) {
+			return fmt.Errorf("there is no case %q; README.md lists them", name)
+		}
+	}
+	for _, t := range trials {
+		if len(s.Cases) > 0 && !slices.Contains(s.Cases, t.name) {
+			continue
+		}
+		if err := s.measure(ctx, t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *subject) tail(ctx context.Context) error {
+	t := s.newTrial("tail", s.peak)
+	t.duration *= 10
+	return s.measure(ctx, t)
+}
+
+// death pauses and resumes a node at peak, then kills it and brings it back with an empty disk.
+func (s *subject) death(ctx context.Context) error {
+	node := func() *velocity.Node { return s.cluster.Nodes[1] }
+	signal := func(what string, signal syscall.Signal) func(func(string)) error {
+		return func(mark func(string)) error {
+			mark(what)
+			return node().Signal(signal)
+		}
+	}
+	revive := func(mark func(string)) error {
+		if err := node().Wipe(); err != nil {
+			return err
+		}
+		mark("back, empty")
+		ctx, cancel := context.WithTimeoutCause(ctx, catchUpPatience, errors.New("the emptied node didn't catch up"))
+		defer cancel()
+		defer mark("caught up")
+		return s.cluster.Revive(ctx, node())
+	}
+	t := s.newTrial(results.Death, s.peak)
+	t.duration = max(t.duration, 6*time.Second)
+	step := max(int(t.duration.Seconds())/10, 1)
+	t.actions = []velocity.Action{
+		{Second: step, Do: signal("paused", syscall.SIGSTOP)},
+		{Second: 2 * step, Do: signal("resumed", syscall.SIGCONT)},
+		{Second: 3 * step, Do: signal("killed", syscall.SIGKILL)},
+		{Second: 4 * step, Do: revive},
+	}
+	return s.measure(ctx, t)
+}
+
+// overload holds the peak rate, and for a third of the time has a second generator bring it to twice saturation.
+func (s *subject) overload(ctx context.Context) error {
+	saturation := s.Saturation
+	for _, run := range s.results.Runs {
+		if s.Saturation == 0 && run.System == s.Label && run.Case == results.Ladder {
+			saturation = max(saturation, int(run.EventsPerSecond))
+		}
+	}
+	steady, burst := s.newTrial("overload-steady", s.peak), s.newTrial("overload-burst", 2*saturation-s.peak)
+	if burst.rate <= 0 {
+		return errors.New("it needs a saturation rate above half the peak: run the ladder first, or give --saturation")
+	}
+	burst.warmup, burst.duration = 0, s.Duration/3
+	if err := s.prepare(ctx, steady.events()+burst.events()/2); err != nil {
+		return err
+	}
+	steady.actions = []velocity.Action{{Second: int(burst.duration.Seconds()), Do: func(mark func(string)) error {
+		mark("overload begins")
+		defer mark("overload ends")
+		return s.measurePrepared(ctx, burst)
+	}}}
+	return s.measurePrepared(ctx, steady)
+}
