@@ -2,6 +2,9 @@
 package cluster
 
 import (
+	"encoding/json"
+	"fmt"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -32,6 +35,29 @@ type Node struct {
 // A Shard says where one range of keys lives.
 type Shard struct {
 	Seats []NodeID `json:"seats"`
+	Move  *Move    `json:"move,omitempty"`
+}
+
+// A Move is a seat on its way to another node. The old holder serves until the new one has caught up.
+type Move struct {
+	Seat int    `json:"seat"`
+	To   NodeID `json:"to"`
+}
+
+// Nodes returns every node that may hold one of the shard's seats.
+func (s *Shard) Nodes() []NodeID {
+	if s.Move == nil {
+		return s.Seats
+	}
+	return append(slices.Clip(s.Seats), s.Move.To)
+}
+
+// Wanted returns the node that should hold a seat.
+func (s *Shard) Wanted(seat int) NodeID {
+	if s.Move != nil && s.Move.Seat == seat {
+		return s.Move.To
+	}
+	return s.Seats[seat]
 }
 
 // A Map is one version of the cluster's layout and definitions. It is read-only once shared.
@@ -112,4 +138,38 @@ func (m *Map) SplitFamilies(dst []Part, e *event.Event, families event.FamilyMas
 		dst[i].Families |= 1 << slot
 	}
 	return dst
+}
+
+// AllShards yields every shard, and the control shard last.
+func (m *Map) AllShards() iter.Seq2[ShardID, *Shard] {
+	return func(yield func(ShardID, *Shard) bool) {
+		for id := range m.Shards {
+			if !yield(ShardID(id), &m.Shards[id]) {
+				return
+			}
+		}
+		yield(Control, &m.Control)
+	}
+}
+
+// DecodeMap decodes a map's JSON, and checks what its users index by.
+func DecodeMap(data []byte) (*Map, error) {
+	m := new(Map)
+	if err := json.Unmarshal(data, m); err != nil {
+		return nil, fmt.Errorf("cluster map: %w", err)
+	}
+	valid := m.Features != nil && len(m.Shards) > 0 && len(m.Shards) < MaxShards
+	for _, s := range m.AllShards() {
+		valid = valid && len(s.Seats) > 0 && len(s.Seats) <= MaxSeats && (s.Move == nil || uint(s.Move.Seat) < uint(len(s.Seats)))
+	}
+	if !valid {
+		return nil, fmt.Errorf("cluster map version %d is malformed", m.Version)
+	}
+	return m, nil
+}
+
+// Encode returns the map's JSON.
+func (m *Map) Encode() []byte {
+	data, _ := json.Marshal(m) // a map holds only strings, numbers and lists of them
+	return data
 }

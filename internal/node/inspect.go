@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/shard"
+)
+
+// The methods in this file block, so the simulator uses Replica instead.
+
+// ErrNotHere says that the node has no replica of the shard that can prove itself complete.
+var ErrNotHere = shard.ErrNotServing
+
+const completePatience = 10 * time.Second
+
+// Replica returns the node's replica of a shard, or nil.
+func (n *Node) Replica(id cluster.ShardID) *shard.Replica { return n.layout.Load().replica(id) }
+
+// complete returns a replica once its log holds every event that was acknowledged before the call.
+func (n *Node) complete(ctx context.Context, id cluster.ShardID) (*shard.Replica, error) {
+	r := n.Replica(id)
+	if r == nil {
+		return nil, ErrNotHere
+	}
+	done := make(chan struct{})
+	if err := r.WhenComplete(completePatience, func() { close(done) }); err != nil {
+		return nil, err
+	}
+	select {
+	case <-done:
+		return r, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(completePatience):
+		return nil, fmt.Errorf("shard %d: %w", id, ErrNotHere)
+	}
+}
+
+// Recompute brings the local replica's batch view up to every acknowledged event.
+func (n *Node) Recompute(ctx context.Context, id cluster.ShardID) error {
+	r, err := n.complete(ctx, id)
+	if err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	r.Recompute(func(err error) { done <- err })
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *Node) inspect(id cluster.ShardID, read func(shard.View) error) error {
+	if r := n.Replica(id); r != nil {
+		return r.Inspect(read)
+	}
+	return ErrNotHere
+}
+
+// Audit recounts the buckets that were closed at asOf from the whole log, and compares them with the batch view.
+func (n *Node) Audit(_ context.Context, id cluster.ShardID, asOf int64) (result counts.AuditResult, err error) {
+	err = n.inspect(id, func(v shard.View) error {
+		result, err = v.Counts.Audit(asOf, n.config.CloseAfter.Milliseconds())
+		return err
+	})
+	return result, err
+}
+
+// Buckets visits the batch view's buckets that were closed at asOf.
+func (n *Node) Buckets(_ context.Context, id cluster.ShardID, asOf int64, visit func(counts.Bucket) error) error {
+	return n.inspect(id, func(v shard.View) error { return v.Counts.Buckets(asOf, n.config.CloseAfter.Milliseconds(), visit) })
+}
+
+// Rows visits the local replica's log, which by then holds every acknowledged event.
+func (n *Node) Rows(ctx context.Context, id cluster.ShardID, visit func(*event.Row) error) error {
+	if _, err := n.complete(ctx, id); err != nil {
+		return err
+	}
+	return n.inspect(id, func(v shard.View) error { return v.Rows(visit) })
+}
+
+// AcceptRisk lets the local replica resume a shard without proof that it is complete.
+func (n *Node) AcceptRisk(id cluster.ShardID) error {
+	if r := n.Replica(id); r != nil {
+		return r.AcceptRisk()
+	}
+	return ErrNotHere
+}

@@ -1,0 +1,197 @@
+package node
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/disk/wal"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/shard"
+)
+
+const (
+	walFolder = "wal"
+
+	// Writes are refused while the log is this far behind, or the disk has less than diskReserve free.
+	maxBacklogBytes = 16 << 20
+	maxBacklogAge   = time.Second
+	diskReserve     = 256 << 20
+	checkDiskEvery  = time.Second
+
+	releaseEvery = 250 * time.Millisecond
+	// releasePatience is how long a shard may hold up a release before its pending rows are written again instead.
+	releasePatience = 3 * time.Second
+)
+
+// A journal is the write-ahead log, and the work of letting go of what the shard logs hold.
+type journal struct {
+	current  atomic.Pointer[wal.Log]
+	free     atomic.Int64
+	checking atomic.Bool
+
+	mu        sync.Mutex
+	released  uint64
+	release   *release
+	checkedAt time.Duration
+}
+
+// A release waits for every replica to log the records before a position.
+type release struct {
+	log       *wal.Log
+	position  uint64
+	startedAt time.Duration
+	waiting   []*shard.Replica
+}
+
+func (n *Node) openJournal() error {
+	l := n.layout.Load()
+	var malformed error
+	log, intact, err := n.openWAL(func(record []byte) {
+		malformed = cmp.Or(malformed, eachRecorded(record, func(s recordedShare, e *event.Event) {
+			if r := l.replica(s.shard); r != nil {
+				r.Restore(s.flags, s.families, e, s.applied)
+			}
+		}))
+	})
+	if err = cmp.Or(err, malformed); err != nil {
+		return err
+	}
+	n.journal.free.Store(diskReserve)
+	n.useWAL(log, intact)
+	return nil
+}
+
+// openWAL also reports whether the log holds all that the witness saw acknowledged.
+func (n *Node) openWAL(replay func([]byte)) (log *wal.Log, intact bool, err error) {
+	c := &n.config
+	log, found, err := wal.Open(wal.Config{
+		FS: c.FS, Dir: filepath.Join(c.Dir, walFolder), Host: c.Host, FileSize: c.WALFile, Synced: c.Witness.SetWALEnd,
+	}, replay)
+	if err != nil {
+		return nil, false, err
+	}
+	start, end := c.Witness.WAL()
+	if intact = !found.Damaged && found.Start <= start && found.End >= end; !intact {
+		if end != 0 {
+			c.Log.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
+		}
+		c.Witness.Clear()
+	}
+	c.Witness.SetWALStart(found.Start)
+	c.Witness.SetWALEnd(found.End)
+	return log, intact, nil
+}
+
+func (n *Node) useWAL(log *wal.Log, intact bool) {
+	if !intact {
+		for _, r := range n.replicas() {
+			r.Distrust()
+		}
+	}
+	n.journal.mu.Lock()
+	defer n.journal.mu.Unlock()
+	n.journal.released, n.journal.release = 0, nil
+	n.journal.current.Store(log)
+}
+
+// refusal says why the node can store nothing at the moment.
+func (j *journal) refusal(log *wal.Log) wire.Refusal {
+	switch bytes, age := log.Backlog(); {
+	case log.Err() != nil || age > maxBacklogAge || j.free.Load() < diskReserve:
+		return wire.DiskFailure
+	case bytes > maxBacklogBytes:
+		return wire.Overloaded
+	}
+	return wire.NotRefused
+}
+
+func (n shardHost) DiskHealthy() bool {
+	log := n.journal.current.Load()
+	_, age := log.Backlog()
+	return log.Err() == nil && age < maxBacklogAge
+}
+
+func (n *Node) maintainJournal() {
+	j, now := &n.journal, n.config.Host.Now()
+	j.mu.Lock()
+	if now-j.checkedAt >= checkDiskEvery && j.checking.CompareAndSwap(false, true) {
+		j.checkedAt = now
+		n.config.Host.Go(host.Urgent, n.checkDisk)
+	}
+	log, previous := j.current.Load(), j.release
+	var overdue []*shard.Replica
+	switch {
+	case previous != nil && len(previous.waiting) > 0 && now-previous.startedAt > releasePatience:
+		overdue = slices.Clone(previous.waiting)
+	case previous != nil && (len(previous.waiting) > 0 || now-previous.startedAt < releaseEvery), log.End() == j.released:
+		j.mu.Unlock()
+		return
+	}
+	next := &release{log: log, position: log.End(), startedAt: now, waiting: slices.Clone(n.replicas())}
+	j.release = next
+	worthRewriting := next.position-j.released > uint64(2*cmp.Or(n.config.WALFile, wal.DefaultFileSize))
+	j.mu.Unlock()
+
+	for _, r := range slices.Clone(next.waiting) {
+		logged := func() { n.logged(next, r) }
+		if !worthRewriting || !slices.Contains(overdue, r) || !rewritePending(log, r, logged) {
+			r.WhenLogged(releasePatience, logged)
+		}
+	}
+}
+
+// rewritePending appends a stuck replica's pending rows again, so that it doesn't pin the other shards' records.
+func rewritePending(log *wal.Log, r *shard.Replica, done func()) bool {
+	const recordBytes = 64 << 10
+	var record []byte
+	complete := r.EachPending(func(flags event.RowFlags, families event.FamilyMask, encoded []byte, applied uint64) {
+		if record = appendRecorded(record, []recordedShare{{r.Shard, flags, families, applied}}, encoded); len(record) > recordBytes {
+			log.Append(record, nil)
+			record = record[:0]
+		}
+	})
+	if complete {
+		log.Append(record, func(err error) {
+			if err == nil {
+				done()
+			}
+		})
+	}
+	return complete
+}
+
+func (n *Node) logged(pending *release, r *shard.Replica) {
+	j := &n.journal
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	pending.waiting = slices.DeleteFunc(pending.waiting, func(o *shard.Replica) bool { return o == r })
+	if len(pending.waiting) == 0 && pending.log == j.current.Load() && pending.log.Err() == nil && pending.position > j.released {
+		j.released = pending.position
+		n.config.Witness.SetWALStart(pending.position)
+		pending.log.Release(pending.position)
+	}
+}
+
+// checkDisk notes the free space, and opens the write-ahead log afresh after an error: a failed sync is never tried again.
+func (n *Node) checkDisk() {
+	j, c := &n.journal, &n.config
+	defer j.checking.Store(false)
+	if free, err := c.FS.Free(c.Dir); err == nil && j.free.Swap(free) >= diskReserve && free < diskReserve {
+		c.Log.Error("the disk is nearly full, so this node refuses writes", "free_bytes", free, "reserve_bytes", diskReserve)
+	}
+	failed := j.current.Load()
+	if failed.Err() == nil || n.closed.Load() {
+		return
+	}
+	c.Log.Error("the write-ahead log failed, so this node refuses writes until it opens again", "error", failed.Err())
+	_ = failed.Close() // its error is the one above
+	if log, intact, err := n.openWAL(func([]byte) {}); err == nil {
+		n.useWAL(log, intact)
+	}
+}

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	mapFile = "map"
+	// askForMapEvery is how often a node tells a control seat its map version, in case no peer has the newest.
+	askForMapEvery = time.Second
+	sendMapEvery   = 200 * time.Millisecond
+)
+
+// maps is the state of keeping and spreading the cluster map. Every frame carries its sender's version, and gets a newer map back.
+type maps struct {
+	askedAt time.Duration // the ticker's
+
+	mu     sync.Mutex
+	sentAt map[cluster.NodeID]time.Duration
+	saving bool
+}
+
+func (n *Node) mapPath() string { return filepath.Join(n.config.Dir, mapFile) }
+
+// loadMap returns the newer of the stored and the given map. A damaged one is as good as none, since peers have it too.
+func (n *Node) loadMap() (*cluster.Map, error) {
+	given := n.config.Map
+	if err := n.config.FS.MkdirAll(n.config.Dir); err != nil {
+		return nil, err
+	}
+	data, err := vfs.ReadChecked(n.config.FS, n.mapPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
+		return nil, err
+	}
+	if err == nil {
+		stored, err := cluster.DecodeMap(data)
+		switch {
+		case err != nil:
+			return nil, err
+		case stored.Cluster != given.Cluster || stored.Fingerprint != given.Fingerprint:
+			return nil, fmt.Errorf("%s belongs to another cluster, or was written under another secret", n.config.Dir)
+		case stored.Version >= given.Version:
+			return stored, nil
+		}
+	}
+	return given, vfs.WriteAtomic(n.config.FS, n.mapPath(), given.Encode())
+}
+
+func (n shardHost) MapCommitted(encoded []byte) { n.adoptMap(encoded) }
+
+func (n *Node) adoptMap(encoded []byte) {
+	m, err := cluster.DecodeMap(encoded)
+	if err != nil {
+		n.config.Log.Error("ignoring a cluster map", "error", err)
+		return
+	}
+	n.mu.Lock()
+	old := n.Map()
+	newer := m.Version > old.Version && len(m.Shards) == len(old.Shards)
+	if newer {
+		n.arrangeLocked(m)
+	}
+	n.mu.Unlock()
+	if !newer {
+		return
+	}
+	n.config.Host.Go(host.Urgent, n.saveMap)
+	if n.config.MapChanged != nil {
+		n.config.MapChanged(m)
+	}
+}
+
+// saveMap writes the newest map, unless another job is doing so.
+func (n *Node) saveMap() {
+	n.maps.mu.Lock()
+	defer n.maps.mu.Unlock()
+	if n.maps.saving {
+		return
+	}
+	n.maps.saving = true
+	for saved := (*cluster.Map)(nil); saved != n.Map(); {
+		saved = n.Map()
+		n.maps.mu.Unlock()
+		if err := vfs.WriteAtomic(n.config.FS, n.mapPath(), saved.Encode()); err != nil {
+			n.config.Log.Warn("can't save the cluster map", "error", err)
+		}
+		n.maps.mu.Lock()
+	}
+	n.maps.saving = false
+}
+
+func (n *Node) askForMap() {
+	now, control := n.config.Host.Now(), n.Map().Control.Seats
+	if now-n.maps.askedAt < askForMapEvery {
+		return
+	}
+	n.maps.askedAt = now
+	if to := control[n.config.Host.Rand()%uint64(len(control))]; to != n.config.ID {
+		n.sendItem(to, func(dst []byte) []byte { return append(dst, versionItem) })
+	}
+}
+
+// shareMap sends the map to a peer that has an older one.
+func (n *Node) shareMap(to cluster.NodeID) {
+	now := n.config.Host.Now()
+	n.maps.mu.Lock()
+	due := now-n.maps.sentAt[to] > sendMapEvery
+	if due {
+		if n.maps.sentAt == nil {
+			n.maps.sentAt = map[cluster.NodeID]time.Duration{}
+		}
+		n.maps.sentAt[to] = now
+	}
+	n.maps.mu.Unlock()
+	if due {
+		n.sendItem(to, func(dst []byte) []byte { return append(append(dst, mapItem), n.Map().Encode()...) })
+	}
+}
+
+// ProposeMap tries once to make m the next map. It takes effect only if no other map of its version did first.
+func (n *Node) ProposeMap(m *cluster.Map) error {
+	control := n.layout.Load().replica(cluster.Control)
+	if control == nil {
+		return ErrNotHere
+	}
+	control.ProposeDocument(m.Version, m.Encode())
+	return nil
+}

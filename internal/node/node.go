@@ -1,0 +1,130 @@
+// Package node hosts one machine's shard replicas and the write-ahead log that they share.
+//
+// Like a replica, a Node has no goroutines, sockets or clocks of its own. The server package supplies real ones.
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/shard"
+)
+
+const (
+	defaultMemory         = 1 << 30
+	defaultRecomputeEvery = 30 * time.Second
+)
+
+// Config says who a node is and what it runs on.
+type Config struct {
+	ID      cluster.NodeID
+	Host    host.Host
+	FS      vfs.FS
+	Dir     string
+	Witness *witness.Witness
+	// Map is the first map. A newer one on disk or from a peer replaces it.
+	Map *cluster.Map
+	// Send sends a frame to a peer. It must copy the frame, must not block, and may drop it.
+	Send       func(to cluster.NodeID, frame []byte)
+	MapChanged func(*cluster.Map)
+
+	Memory                     int64 // for the views and their cache
+	CloseAfter, RecomputeEvery time.Duration
+	Log                        *slog.Logger
+
+	// WALFile and Sizes are for tests.
+	WALFile int64
+	Sizes   shard.Sizes
+}
+
+// A Node is safe for concurrent use.
+type Node struct {
+	config Config
+	budget *counts.Budget
+	closed atomic.Bool
+
+	layout  atomic.Pointer[layout]
+	maps    maps
+	journal journal
+	outbox  outbox
+	offers  offers
+
+	mu      sync.Mutex // serialises changes to layout, and guards leaving
+	leaving []*shard.Replica
+}
+
+// Open replays the write-ahead log and starts the replicas, which catch up in the background.
+func Open(config Config) (*Node, error) {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	config.RecomputeEvery = cmp.Or(config.RecomputeEvery, defaultRecomputeEvery)
+	n := &Node{config: config, budget: counts.NewBudget(cmp.Or(config.Memory, defaultMemory))}
+	n.offers.next = config.Host.Rand() >> 1
+	first, err := n.loadMap()
+	if err != nil {
+		return nil, err
+	}
+	if err := n.createReplicas(first); err != nil {
+		return nil, err
+	}
+	if err := n.openJournal(); err != nil {
+		return nil, err
+	}
+	for _, r := range n.replicas() {
+		r.Start()
+	}
+	config.Host.After(shard.TickEvery, n.tick)
+	return n, nil
+}
+
+func (n *Node) tick() {
+	if n.closed.Load() {
+		return
+	}
+	n.corked(func() {
+		for _, r := range n.replicas() {
+			r.Tick()
+		}
+		n.askForMap()
+	})
+	n.maintainJournal()
+	n.expireOffers()
+	n.retireReplicas()
+	n.config.Host.After(shard.TickEvery, n.tick)
+}
+
+// Map returns the newest cluster map that the node has seen.
+func (n *Node) Map() *cluster.Map { return n.layout.Load().Map }
+
+// Ready reports whether every replica that should serve here does.
+func (n *Node) Ready() bool {
+	for _, r := range n.replicas() {
+		if !r.Ready() {
+			return false
+		}
+	}
+	return n.journal.current.Load().Err() == nil
+}
+
+// Close stops the node, and waits for its files to close. Everything that was acknowledged is on disk already.
+func (n *Node) Close() error {
+	const poll, patience = 5 * time.Millisecond, 5 * time.Second
+	n.closed.Store(true)
+	for waited, open := time.Duration(0), true; open && waited < patience; waited += poll {
+		open = false
+		for _, r := range n.replicas() {
+			open = !r.Stop() || open
+		}
+		if open {
+			time.Sleep(poll)
+		}
+	}
+	return n.journal.current.Load().Close()
+}

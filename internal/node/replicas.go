@@ -1,0 +1,126 @@
+package node
+
+import (
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/shard"
+)
+
+const (
+	shardsFolder  = "shards"
+	controlFolder = "control"
+)
+
+// A layout is a map and the replicas that the node has under it. It is replaced whole, so requests read it without a lock.
+type layout struct {
+	*cluster.Map
+	list    []*shard.Replica
+	byShard []*shard.Replica // the control shard's is last
+}
+
+func (l *layout) slot(id cluster.ShardID) int { return min(int(id), len(l.Shards)) }
+
+// replica returns the node's replica of a shard, or nil.
+func (l *layout) replica(id cluster.ShardID) *shard.Replica {
+	if l.Shard(id) == nil {
+		return nil
+	}
+	return l.byShard[l.slot(id)]
+}
+
+func newLayout(m *cluster.Map, replicas []*shard.Replica) *layout {
+	l := &layout{Map: m, list: replicas, byShard: make([]*shard.Replica, len(m.Shards)+1)}
+	for _, r := range replicas {
+		l.byShard[l.slot(r.Shard)] = r
+	}
+	return l
+}
+
+func (n *Node) replicas() []*shard.Replica { return n.layout.Load().list }
+
+func folderOf(id cluster.ShardID) string {
+	if id == cluster.Control {
+		return controlFolder
+	}
+	return strconv.Itoa(int(id))
+}
+
+func (n *Node) newReplica(id cluster.ShardID) *shard.Replica {
+	c := &n.config
+	return shard.New(shard.Config{
+		Shard: id, Self: c.ID, Node: shardHost{n}, Host: c.Host, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
+		Witness: c.Witness, Budget: n.budget, RecomputeEvery: c.RecomputeEvery, Sizes: c.Sizes, Log: c.Log,
+	})
+}
+
+// createReplicas makes one for each shard that the map puts here, and for each that has a folder and so may still be needed.
+func (n *Node) createReplicas(m *cluster.Map) error {
+	dir := filepath.Join(n.config.Dir, shardsFolder)
+	if err := n.config.FS.MkdirAll(dir); err != nil {
+		return err
+	}
+	folders, err := n.config.FS.List(dir)
+	if err != nil {
+		return err
+	}
+	var replicas []*shard.Replica
+	for id, placement := range m.AllShards() {
+		if slices.Contains(placement.Nodes(), n.config.ID) || slices.Contains(folders, folderOf(id)) {
+			replicas = append(replicas, n.newReplica(id))
+		}
+	}
+	n.layout.Store(newLayout(m, replicas))
+	return nil
+}
+
+// arrangeLocked moves to a map, and adds the replicas that it puts here. They start at the next tick.
+func (n *Node) arrangeLocked(m *cluster.Map) {
+	old := n.layout.Load()
+	replicas := slices.Clone(old.list)
+	for id, placement := range m.AllShards() {
+		stillLeaving := slices.ContainsFunc(n.leaving, func(r *shard.Replica) bool { return r.Shard == id })
+		if old.replica(id) == nil && slices.Contains(placement.Nodes(), n.config.ID) && !stillLeaving {
+			replicas = append(replicas, n.newReplica(id))
+		}
+	}
+	n.layout.Store(newLayout(m, replicas))
+}
+
+// retireReplicas deletes the replicas whose seats have moved away for good.
+func (n *Node) retireReplicas() {
+	l := n.layout.Load()
+	for _, r := range l.list {
+		if slices.Contains(l.Shard(r.Shard).Nodes(), n.config.ID) || !r.Released() {
+			continue
+		}
+		n.mu.Lock()
+		current := n.layout.Load()
+		n.layout.Store(newLayout(current.Map, slices.DeleteFunc(slices.Clone(current.list), func(o *shard.Replica) bool { return o == r })))
+		n.leaving = append(n.leaving, r)
+		n.mu.Unlock()
+		n.remove(r)
+	}
+}
+
+func (n *Node) remove(r *shard.Replica) {
+	n.config.Host.Go(host.Stream, func() {
+		if !r.Stop() {
+			n.config.Host.After(shard.TickEvery, func() { n.remove(r) })
+			return
+		}
+		if err := r.Delete(); err != nil {
+			n.config.Log.Warn("can't delete a replica that has moved away", "shard", r.Shard, "error", err)
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.leaving = slices.DeleteFunc(n.leaving, func(o *shard.Replica) bool { return o == r })
+		n.arrangeLocked(n.Map())
+	})
+}
+
+// shardHost is the node as its replicas see it.
+type shardHost struct{ *Node }

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"errors"
+	"sync"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/shard"
+)
+
+var (
+	errReadOnly    = errors.New("this credential may not record events")
+	errNoSuchShard = errors.New("a call names a shard that doesn't exist")
+)
+
+// A Session serves one coordinator's connection. This is the request path: the connection's goroutine calls each
+// replica in turn, appends the frame's events to the write-ahead log, and the reply leaves after the sync.
+type Session struct {
+	node     *Node
+	send     func(frame []byte)
+	mayWrite bool
+
+	receipts   *shard.Receipts
+	mapSent    uint64
+	request    wire.Request
+	batchOf    []int32 // by shard: one more than its position in batches
+	batches    []shard.Batch
+	places     []place // of each part of each call, in turn
+	shares     []recordedShare
+	record     []byte
+	replyBytes int
+}
+
+type place struct{ batch, ask int32 }
+
+// NewSession starts a session. send must copy the frame, and must not block.
+func (n *Node) NewSession(send func(frame []byte), mayWrite bool) *Session {
+	return &Session{node: n, send: send, mayWrite: mayWrite, receipts: new(shard.Receipts), batchOf: make([]int32, len(n.Map().Shards))}
+}
+
+// Handle serves a frame, and keeps it. Calls must not overlap. After an error the connection must be closed.
+func (s *Session) Handle(frame []byte) error {
+	if err := s.request.Decode(frame); err != nil {
+		return err
+	}
+	for _, number := range s.request.Confirmed {
+		s.receipts.Confirm(number)
+	}
+	l := s.node.layout.Load()
+	if s.request.MapVersion < l.Version && s.mapSent < l.Version {
+		s.mapSent = l.Version
+		s.send(append([]byte{wire.MapFrame}, l.Encode()...))
+	}
+	if len(s.request.Calls) == 0 {
+		return nil
+	}
+	if err := s.sortByShard(); err != nil {
+		return err
+	}
+	log, h := s.node.journal.current.Load(), s.node.config.Host
+	x := &exchange{send: s.send}
+	common := shard.Batch{
+		Definitions: s.request.Definitions, Now: h.Now(), Wall: h.Wall(),
+		Receipts: s.receipts, Refusal: s.node.journal.refusal(log), Later: x.reply,
+	}
+	reply := append(make([]byte, 0, s.replyBytes), wire.ReplyFrame)
+	for i := range s.batches {
+		b := &s.batches[i]
+		common.Asks = b.Asks
+		*b = common
+		if r := l.replica(b.Asks[0].Part.Shard); r != nil {
+			reply = r.Serve(reply, b)
+		} else {
+			reply = shard.Refuse(reply, b, wire.NotServing)
+		}
+	}
+	s.replyBytes = max(len(reply)+len(reply)/4, s.replyBytes-s.replyBytes/8)
+	if x.first = reply; s.buildRecord() {
+		log.Append(s.record, x.release)
+	} else {
+		x.release(nil)
+	}
+	return nil
+}
+
+func (s *Session) sortByShard() error {
+	for i := range s.batches {
+		s.batchOf[s.batches[i].Asks[0].Part.Shard] = 0
+	}
+	s.batches, s.places = s.batches[:0], s.places[:0]
+	for i := range s.request.Calls {
+		call := &s.request.Calls[i]
+		for _, part := range call.Parts {
+			if int(part.Shard) >= len(s.batchOf) {
+				return errNoSuchShard
+			}
+			if part.Flags&wire.Store != 0 && !s.mayWrite {
+				return errReadOnly
+			}
+			if s.batchOf[part.Shard] == 0 {
+				s.addBatch()
+				s.batchOf[part.Shard] = int32(len(s.batches))
+			}
+			b := &s.batches[s.batchOf[part.Shard]-1]
+			s.places = append(s.places, place{s.batchOf[part.Shard] - 1, int32(len(b.Asks))})
+			b.Asks = append(b.Asks, shard.Ask{Call: call, Part: part})
+		}
+	}
+	return nil
+}
+
+// addBatch reuses the room of an earlier frame's asks.
+func (s *Session) addBatch() {
+	if len(s.batches) == cap(s.batches) {
+		s.batches = append(s.batches, shard.Batch{})
+		return
+	}
+	s.batches = s.batches[:len(s.batches)+1]
+	last := &s.batches[len(s.batches)-1]
+	last.Asks = last.Asks[:0]
+}
+
+// buildRecord gathers what the replicas stored, duplicates included: their first copies may not be synced yet.
+func (s *Session) buildRecord() (stored bool) {
+	s.record = s.record[:0]
+	places := s.places
+	for i := range s.request.Calls {
+		call := &s.request.Calls[i]
+		s.shares = s.shares[:0]
+		for j, part := range call.Parts {
+			if b := &s.batches[places[j].batch]; b.Asks[places[j].ask].Stored() {
+				var flags event.RowFlags
+				if part.Flags&wire.Home != 0 {
+					flags = event.Home
+				}
+				s.shares = append(s.shares, recordedShare{part.Shard, flags, part.Families, b.Applied})
+			}
+		}
+		if places = places[len(call.Parts):]; len(s.shares) > 0 {
+			s.record = appendRecorded(s.record, s.shares, call.Event.Bytes())
+		}
+	}
+	return len(s.record) > 0
+}
+
+// An exchange holds back every answer to a frame until the frame's events are on disk.
+type exchange struct {
+	send  func(frame []byte)
+	first []byte // the answers that were ready at once
+
+	mu     sync.Mutex
+	synced bool
+	held   []byte
+}
+
+func (x *exchange) reply(section []byte) {
+	x.mu.Lock()
+	synced := x.synced
+	if !synced {
+		x.held = append(x.held, section...)
+	}
+	x.mu.Unlock()
+	if synced {
+		x.send(append([]byte{wire.ReplyFrame}, section...))
+	}
+}
+
+// release says nothing after a failed sync, since the events may or may not be on disk.
+func (x *exchange) release(err error) {
+	if err != nil {
+		return
+	}
+	x.mu.Lock()
+	frame := append(x.first, x.held...)
+	x.synced, x.first, x.held = true, nil, nil
+	x.mu.Unlock()
+	if len(frame) > 1 {
+		x.send(frame)
+	}
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/shard"
+)
+
+// Status describes a node to operators.
+type Status struct {
+	ID         cluster.NodeID     `json:"id"`
+	Ready      bool               `json:"ready"`
+	MapVersion uint64             `json:"map_version"`
+	Shards     []shard.Status     `json:"shards"`
+	Peers      []shard.PeerStatus `json:"peers"`
+
+	WALBytes        int64  `json:"wal_bytes"`
+	WALBacklogBytes int    `json:"wal_backlog_bytes"`
+	WALError        string `json:"wal_error,omitempty"`
+	DiskFreeBytes   int64  `json:"disk_free_bytes"`
+}
+
+// Status describes the node and its replicas, the control shard's among them.
+func (n *Node) Status() Status {
+	log := n.journal.current.Load()
+	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: n.Map().Version, WALBytes: log.Size(), DiskFreeBytes: n.journal.free.Load()}
+	s.WALBacklogBytes, _ = log.Backlog()
+	if err := log.Err(); err != nil {
+		s.WALError = err.Error()
+	}
+	for _, r := range n.replicas() {
+		status := r.Status()
+		s.Shards = append(s.Shards, status)
+		for _, p := range status.Peers {
+			if i := slices.IndexFunc(s.Peers, func(o shard.PeerStatus) bool { return o.Node == p.Node }); i < 0 {
+				s.Peers = append(s.Peers, p)
+			} else if p.Alive {
+				s.Peers[i] = p
+			}
+		}
+	}
+	return s
+}

@@ -1,0 +1,119 @@
+package coordinator
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/request/wire"
+)
+
+// A Call is one event to record and score, or one read. It belongs to the coordinator from Submit until Done, and can then be reused.
+type Call struct {
+	Map   *cluster.Map // whose definitions encoded Event
+	Event []byte
+	// Write records the event. Without it, Families are read with Event's fields as their keys.
+	Write    bool
+	Families event.FamilyMask
+	// Strict takes the answer from the log's order.
+	Strict  bool
+	Timeout time.Duration
+	// Done is called with no lock held, and must not block.
+	Done func()
+
+	Outcome   answer.Outcome
+	Duplicate bool
+	AsOf      int64
+	// Values is indexed by Feature.Index. Features of families that weren't asked have no Status.
+	Values []answer.Value
+
+	progress
+}
+
+type progress struct {
+	number   uint32
+	position int // in Coordinator.active
+	next     *Call
+
+	began, deadline  time.Duration
+	askedAt, retryAt time.Duration // when all silent replicas were last asked, and when to ask again
+	asOfAt           time.Duration
+	pause            time.Duration
+
+	decoded    event.Event
+	parts      []part
+	unresolved int
+	// mayBeStored counts the requests to store a part that haven't been declined.
+	mayBeStored int
+
+	replies   []reply
+	snapshots []byte
+}
+
+// A part is the call's business with one shard.
+type part struct {
+	cluster.Part
+	settling bool // the answer must come from the log
+	stored   bool // a majority has the event on disk
+	resolved bool // its values are in
+	refusal  wire.Refusal
+	asked    [cluster.MaxSeats + 1]askedNode
+}
+
+type askedNode struct {
+	node    cluster.NodeID
+	waiting bool // for an answer
+	wrote   bool // it was asked to store the event
+	firm    bool // it has given all that was asked
+}
+
+// node returns the record of a node. If moves have used up the records, it takes over the last.
+func (p *part) node(id cluster.NodeID) *askedNode {
+	for i := range p.asked {
+		if a := &p.asked[i]; a.node == id || a.node == 0 {
+			a.node = id
+			return a
+		}
+	}
+	p.asked[len(p.asked)-1] = askedNode{node: id}
+	return &p.asked[len(p.asked)-1]
+}
+
+// askAfresh forgets who has answered.
+func (p *part) askAfresh() {
+	for i := range p.asked {
+		p.asked[i].waiting, p.asked[i].firm = false, false
+	}
+}
+
+// A reply is one replica's answer to one part.
+type reply struct {
+	wire.Standing
+	flags      wire.AnswerFlags
+	start, end int // of its snapshots, in the call's buffer
+}
+
+func (c *Call) part(shard cluster.ShardID) *part {
+	for i := range c.parts {
+		if c.parts[i].Shard == shard {
+			return &c.parts[i]
+		}
+	}
+	return nil
+}
+
+// keep stores a reply in place of an earlier one of its kind from the same holder.
+func (c *Call) keep(standing *wire.Standing, a *wire.Answer) *reply {
+	kept := reply{*standing, a.Flags, len(c.snapshots), len(c.snapshots) + len(a.Snapshots)}
+	c.snapshots = append(c.snapshots, a.Snapshots...)
+	const kind = wire.Stored | wire.Snapshots | wire.Settled
+	for i := range c.replies {
+		if r := &c.replies[i]; r.Shard == kept.Shard && r.Incarnation == kept.Incarnation && r.flags&kind == kept.flags&kind {
+			*r = kept
+			return r
+		}
+	}
+	c.replies = append(c.replies, kept)
+	return &c.replies[len(c.replies)-1]
+}

@@ -1,0 +1,187 @@
+// Package coordinator turns an event or a read into one frame for each node involved, and the replicas' replies into an answer.
+//
+// The Go client and every node's HTTP and gRPC servers use it. It has no goroutines, sockets or clocks of its own.
+package coordinator
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/request/snapshot"
+	"example.com/velocity/internal/request/wire"
+)
+
+// MaxInFlight is the most calls that a coordinator works on. It refuses more at once.
+const MaxInFlight = 1 << 13
+
+// Config says what a Coordinator runs on.
+type Config struct {
+	Host host.Host
+	Map  *cluster.Map
+	// Send must copy the frame, must not block, and may drop it. It is called with the coordinator's lock held.
+	Send func(to cluster.NodeID, frame []byte)
+	// Wake asks for a call of Flush. Calls submitted until then share their frames.
+	Wake       func()
+	MapChanged func(*cluster.Map)
+}
+
+// A Coordinator is safe for concurrent use.
+type Coordinator struct {
+	config Config
+
+	mu       sync.Mutex
+	closed   bool
+	layout   *cluster.Map
+	nodes    []*node // by id
+	unsent   []*node
+	shards   []shardView
+	byNumber []*Call
+	number   uint32
+	active   []*Call
+	finished *Call // a list of the calls whose Done is due
+	timerAt  time.Duration
+
+	split    []cluster.Part
+	standing wire.Standing
+	merger   snapshot.Merger
+	scored   feature.Fact
+	touched  []*node
+}
+
+// A shardView is what the coordinator has lately seen of a shard.
+type shardView struct {
+	troubleSince time.Duration // zero while its last call went well
+}
+
+// New returns a coordinator that takes every node to be reachable until it hears otherwise.
+func New(config Config) *Coordinator {
+	return &Coordinator{
+		config: config, layout: config.Map, shards: make([]shardView, len(config.Map.Shards)), byNumber: make([]*Call, 16),
+	}
+}
+
+// unlock releases the lock, and then tells callers of the calls that have finished.
+func (c *Coordinator) unlock() {
+	call := c.finished
+	c.finished = nil
+	c.mu.Unlock()
+	for call != nil {
+		next := call.next
+		call.Done()
+		call = next
+	}
+}
+
+// Submit starts a call.
+func (c *Coordinator) Submit(call *Call) {
+	now := c.config.Host.Now()
+	call.AsOf, call.Duplicate = c.config.Host.Wall(), false
+	call.Values = slices.Grow(call.Values[:0], len(call.Map.Features.Features))[:len(call.Map.Features.Features)]
+	clear(call.Values)
+	call.progress = progress{
+		began: now, deadline: now + call.Timeout, asOfAt: now, askedAt: now, retryAt: now + askSilentAfter, pause: firstPause,
+		position: -1, parts: call.parts[:0], replies: call.replies[:0], snapshots: call.snapshots[:0],
+	}
+	malformed := call.decoded.Decode(call.Event) != nil
+
+	c.mu.Lock()
+	defer c.unlock()
+	switch {
+	case malformed:
+		c.split = c.split[:0]
+	case call.Write:
+		c.split = call.Map.Split(c.split[:0], &call.decoded)
+	default:
+		c.split = call.Map.SplitFamilies(c.split[:0], &call.decoded, call.Families)
+	}
+	refusal := wire.NotRefused
+	if c.closed || len(c.active) >= MaxInFlight {
+		refusal = wire.Overloaded
+	}
+	for _, p := range c.split {
+		call.parts = append(call.parts, part{Part: p, settling: true, refusal: refusal})
+	}
+	if call.unresolved = len(call.parts); call.unresolved == 0 || refusal != wire.NotRefused {
+		c.finish(call, now)
+		return
+	}
+	call.position, c.active = len(c.active), append(c.active, call)
+	c.assignNumber(call)
+	c.ask(call, now)
+	c.setTimer(min(call.deadline, call.retryAt), now)
+}
+
+func (c *Coordinator) slot(number uint32) **Call {
+	return &c.byNumber[number&uint32(len(c.byNumber)-1)]
+}
+
+func (c *Coordinator) assignNumber(call *Call) {
+	if 2*len(c.active) > len(c.byNumber) {
+		old := c.byNumber
+		c.byNumber = make([]*Call, 2*len(old))
+		for _, other := range old {
+			if other != nil {
+				*c.slot(other.number) = other
+			}
+		}
+	}
+	for c.number++; *c.slot(c.number) != nil; {
+		c.number++
+	}
+	call.number, *c.slot(c.number) = c.number, call
+}
+
+// finish flags whatever isn't resolved, and ends the call.
+func (c *Coordinator) finish(call *Call, now time.Duration) {
+	stored := len(call.parts) > 0
+	for i := range call.parts {
+		p := &call.parts[i]
+		if stored = stored && p.stored; !p.resolved {
+			c.salvage(call, p, now)
+		}
+	}
+	switch {
+	case !call.Write:
+		call.Outcome = ""
+	case stored:
+		call.Outcome = answer.Stored
+		c.confirm(call, now)
+	case call.mayBeStored > 0:
+		call.Outcome = answer.Unknown
+	default:
+		call.Outcome = answer.Refused
+	}
+	if call.position >= 0 {
+		last := c.active[len(c.active)-1]
+		last.position, c.active[call.position] = call.position, last
+		c.active[len(c.active)-1], c.active = nil, c.active[:len(c.active)-1]
+		*c.slot(call.number) = nil
+	}
+	call.next, c.finished = c.finished, call
+}
+
+// SetMap moves to a newer map.
+func (c *Coordinator) SetMap(m *cluster.Map) {
+	c.mu.Lock()
+	defer c.unlock()
+	if m.Version > c.layout.Version && len(m.Shards) == len(c.shards) {
+		c.layout = m
+		c.retrySoon()
+	}
+}
+
+// Close ends every call, with what is known of it.
+func (c *Coordinator) Close() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.closed = true
+	for now := c.config.Host.Now(); len(c.active) > 0; {
+		c.finish(c.active[0], now)
+	}
+	c.flushLocked(true)
+}

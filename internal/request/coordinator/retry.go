@@ -1,0 +1,137 @@
+package coordinator
+
+import (
+	"time"
+
+	"example.com/velocity/internal/request/wire"
+)
+
+const (
+	// A replica that refused is asked again after a pause that doubles, and one that is silent after askSilentAfter.
+	firstPause     = 4 * time.Millisecond
+	longestPause   = 128 * time.Millisecond
+	askSilentAfter = 400 * time.Millisecond
+	// No write is sent this close to the deadline: unanswered, it would turn a refusal into an unknown outcome.
+	lastRetryBefore = 20 * time.Millisecond
+
+	// Once a shard has been in trouble for outageAfter, a call waits only outagePatience for it.
+	outageAfter    = 2 * time.Second
+	outagePatience = 150 * time.Millisecond
+	// With more calls than this in flight, none waits for a shard that nobody is answering for.
+	crowded = MaxInFlight / 8
+
+	// renewAfter is when a call takes a new as_of, before replicas refuse it as too old.
+	renewAfter = 3 * time.Second
+	timerGrain = time.Millisecond
+)
+
+// retryLater follows a refusal, or finding that too few nodes are reachable.
+func (c *Coordinator) retryLater(call *Call, p *part, now time.Duration) {
+	retryAt := now + call.pause
+	if !c.awaitsAnswer(p, now) {
+		if view := &c.shards[p.Shard]; view.troubleSince == 0 {
+			view.troubleSince = now
+		}
+		if c.hopeless(call, p, now) {
+			retryAt = now
+		}
+	}
+	call.retryAt = min(call.retryAt, retryAt)
+	c.setTimer(call.retryAt, now)
+}
+
+func (c *Coordinator) awaitsAnswer(p *part, now time.Duration) bool {
+	for _, asked := range p.asked {
+		if asked.waiting && c.node(asked.node).reachable(now) {
+			return true
+		}
+	}
+	return false
+}
+
+// hopeless reports that waiting for a part would only hold the caller up.
+func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
+	since := c.shards[p.Shard].troubleSince
+	return !c.awaitsAnswer(p, now) && (p.refusal == wire.Overloaded || len(c.active) > crowded && p.refusal != wire.NotRefused ||
+		since != 0 && now-since > outageAfter && now-call.began > outagePatience)
+}
+
+func (c *Coordinator) retrySoon() {
+	now := c.config.Host.Now()
+	for _, call := range c.active {
+		call.retryAt = min(call.retryAt, now+timerGrain)
+		c.setTimer(call.retryAt, now)
+	}
+}
+
+func (c *Coordinator) setTimer(at, now time.Duration) {
+	if c.timerAt != 0 && c.timerAt <= at {
+		return
+	}
+	c.timerAt = at
+	c.config.Host.After(at-now, func() {
+		c.mu.Lock()
+		defer c.unlock()
+		if c.timerAt == at {
+			c.checkCalls()
+		}
+	})
+}
+
+// checkCalls ends the calls that are out of time, and repeats what the others still need.
+func (c *Coordinator) checkCalls() {
+	now := c.config.Host.Now()
+	c.timerAt = now // holds back new timers until the earliest is known
+	var earliest time.Duration
+	for i := len(c.active) - 1; i >= 0; i-- {
+		call := c.active[i]
+		if now >= call.deadline || now >= call.retryAt && !c.retry(call, now) {
+			c.finish(call, now)
+		} else if due := min(call.deadline, call.retryAt); earliest == 0 || due < earliest {
+			earliest = due
+		}
+	}
+	c.flushLocked(true)
+	if c.timerAt = 0; earliest != 0 {
+		c.setTimer(max(earliest, now+timerGrain), now)
+	}
+}
+
+// retry reports false if the call should end instead.
+func (c *Coordinator) retry(call *Call, now time.Duration) bool {
+	hope, askSilent := false, now-call.askedAt >= askSilentAfter
+	for i := range call.parts {
+		hope = hope || !call.parts[i].resolved && !c.hopeless(call, &call.parts[i], now)
+	}
+	if !hope {
+		return false
+	}
+	if call.deadline-now < min(lastRetryBefore, call.Timeout/4) {
+		call.retryAt = call.deadline
+		return true
+	}
+	if now-call.asOfAt > renewAfter && call.deadline-now > time.Second {
+		c.renew(call, now)
+	}
+	if askSilent {
+		call.askedAt = now
+		for i := range call.parts {
+			call.parts[i].askAfresh()
+		}
+	}
+	call.retryAt, call.pause = call.askedAt+askSilentAfter, min(2*call.pause, longestPause)
+	c.ask(call, now)
+	return true
+}
+
+// renew starts the call's reads again. The new as_of follows the monotonic clock, so a wall clock that was wrong stays refused.
+func (c *Coordinator) renew(call *Call, now time.Duration) {
+	call.AsOf, call.asOfAt = call.AsOf+(now-call.asOfAt).Milliseconds(), now
+	*c.slot(call.number) = nil
+	c.assignNumber(call)
+	call.replies, call.snapshots, call.unresolved = call.replies[:0], call.snapshots[:0], len(call.parts)
+	for i := range call.parts {
+		call.parts[i].resolved = false
+		call.parts[i].askAfresh()
+	}
+}

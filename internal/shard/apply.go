@@ -1,0 +1,166 @@
+package shard
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/shard/consensus"
+)
+
+// machine is the replica as its Raft group sees it.
+type machine struct{ *Replica }
+
+func (r machine) Apply(entry consensus.Entry) bool {
+	if r.store != nil && r.store.Full() {
+		return false
+	}
+	r.applyRows(entry)
+	if r.group == nil {
+		return true
+	}
+	changesState := entry.Change != nil || len(entry.Data) > 0 && entry.Data[0] != rowsEntry
+	if changesState && entry.Index > r.state.Index {
+		r.changedAt(entry.Index)
+		r.applyToState(entry)
+	}
+	if r.group != nil && entry.Index == r.state.Index {
+		r.updateRole()
+		r.Host.Go(host.Urgent, r.running(r.act))
+	}
+	if r.group != nil {
+		r.passBarriers()
+		r.checkAwaited()
+		r.scheduleOrder(r.Host.Now())
+	}
+	return true
+}
+
+func (r *Replica) changedAt(index uint64) { r.state.Index, r.stateChanged = index, true }
+
+// applyRows counts an entry's rows, unless the counts are past it, and ends their time as pending.
+func (r *Replica) applyRows(entry consensus.Entry) {
+	counting, forward := r.store != nil && entry.Index > r.applied, false
+	var logTime int64
+	var err error
+	r.touches = r.touches[:0]
+	if entry.Change == nil {
+		logTime, err = eachRow(entry.Data, func(row *event.Row) error {
+			r.pending.applied(shareOf(row), entry.Index)
+			forward = forward || row.Flags&event.Forward != 0
+			for m := row.Families; m != 0 && counting && r.defs != nil; m &= m - 1 {
+				r.addTouch(m.First(), &row.Event)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		r.fail(logFault, fmt.Errorf("%w: entry %d: %w", vfs.ErrDamaged, entry.Index, err))
+		return
+	}
+	for i := range r.touches {
+		if t := &r.touches[i]; t.family != nil {
+			r.store.Apply(t.family, t.key, &t.fact)
+		}
+	}
+	if counting {
+		r.store.Applied(entry.Index)
+	}
+	r.applied, r.state.Time = max(r.applied, entry.Index), max(r.state.Time, logTime)
+	if forward && entry.Index > r.state.Index {
+		r.state.Delivery.owe(entry.Index)
+		r.changedAt(entry.Index)
+	}
+}
+
+func (r *Replica) applyToState(entry consensus.Entry) {
+	body := codec.NewReader(entry.Data)
+	if entry.Change != nil {
+		r.applyChange(entry.Index, *entry.Change, &body)
+		return
+	}
+	switch kind := body.Byte(); kind {
+	case seatEntry:
+		r.applySeat(&body)
+	case markerEntry:
+		r.applyMarker(entry.Index, &body)
+	case foundingEntry:
+		r.applyFounding(entry.Index, &body)
+	case documentEntry:
+		r.applyDocument(&body)
+	case deliveredEntry:
+		r.state.Delivery.apply(&body)
+	default:
+		r.fail(passingFault, fmt.Errorf("entry %d is of kind %d, which needs a later version", entry.Index, kind))
+	}
+}
+
+// applyDocument takes only a later version, so of two proposals made from one version the first wins.
+func (r *Replica) applyDocument(body *codec.Reader) {
+	version, document := body.Uvarint(), body.Rest()
+	if version <= r.state.DocumentVersion || !json.Valid(document) {
+		return
+	}
+	r.state.DocumentVersion, r.state.Document = version, document
+	if err := r.adoptDocument(); err != nil {
+		r.fail(passingFault, err)
+	}
+}
+
+func (r *Replica) adoptDocument() (err error) {
+	if r.Shard == cluster.Control {
+		if document := r.state.Document; document != nil {
+			r.later(func() { r.Node.MapCommitted(document) })
+		}
+		return nil
+	}
+	first := r.defs == nil
+	if r.defs, err = r.state.definitions(); r.defs != nil {
+		r.store.SetDefinitions(r.defs)
+	}
+	if first && r.group != nil {
+		r.holdPendingAgain()
+	}
+	return err
+}
+
+// ProposeDocument tries once to replace the shard's document.
+func (r *Replica) ProposeDocument(version uint64, document []byte) {
+	r.running(func() { r.propose(append(encodeEntry(documentEntry, version), document...)) })()
+}
+
+// publishDefinitions makes a leader bring the log up to the map's definitions.
+func (r *Replica) publishDefinitions() {
+	defs := r.Node.Map().Features
+	if r.Shard == cluster.Control || uint64(defs.Version) <= r.state.DocumentVersion || r.seating.awaiting(r) {
+		return
+	}
+	document, _ := json.Marshal(defs) // they were decoded from JSON, or built of the same types
+	r.group.Propose(append(encodeEntry(documentEntry, uint64(defs.Version)), document...))
+	r.seating.proposed(r)
+}
+
+func (r machine) Checkpoint() (logTime int64, encoded []byte) {
+	if r.stateChanged {
+		r.stateChanged, encoded = false, r.state.encode()
+	}
+	return r.state.Time, encoded
+}
+
+func (r machine) Saved(saved shardlog.State) {
+	r.saved, r.savedAt, r.savedID = saved.Commit, r.Host.Now(), saved.RaftID
+	if r.store != nil {
+		r.store.Durable(saved.Commit, saved.Time)
+	}
+	r.updateRole()
+	r.checkAwaited()
+}
+
+func (r machine) SendRaft(to uint64, m consensus.Message) { r.send(nodeOf(to), raftMessage{m}) }
+
+func (r machine) Failed(err error) { r.fail(logFault, err) }

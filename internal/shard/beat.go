@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+)
+
+// logEnd is the last entry of a log. A later term, or the same and a higher index, is the more complete.
+type logEnd struct{ term, index uint64 }
+
+func (a logEnd) before(b logEnd) bool {
+	return a.term < b.term || a.term == b.term && a.index < b.index
+}
+
+// A beat describes a replica to a peer, ten times a second. Liveness, clocks, stale ages, joins and resumes all rest on it.
+type beat struct {
+	id          uint64
+	stamp, echo uint64 // the sender's monotonic time, and the latest that it has from the receiver
+	wall        int64
+	term        uint64
+
+	applied, appliedTerm uint64
+	end                  logEnd
+	seat                 uint8
+	known                [cluster.MaxSeats]uint32
+	proven               proof
+
+	held                   bool // by its log, its node holds the seat, perhaps under an id that it has given up
+	seated, serving, voter bool
+	leading                bool // and able to: its disk works
+	follows                bool // it knows who leads
+	led                    bool // it has seen a working leader lately
+	blank                  bool // it has never taken part in the shard, or has lost its log
+	damaged                bool // it has set a damaged log aside
+	releases               bool // the shard is whole without the receiver
+	prompt                 bool // answer at once
+}
+
+func (b *beat) flags() []*bool {
+	return []*bool{&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt}
+}
+
+func (b *beat) Append(dst []byte) []byte {
+	var flags uint64
+	for i, flag := range b.flags() {
+		if *flag {
+			flags |= 1 << i
+		}
+	}
+	dst = appendMessage(dst, beatKind, flags, b.id, b.stamp, b.echo, uint64(b.wall), b.term, b.applied, b.appliedTerm,
+		b.end.term, b.end.index, uint64(b.seat), b.proven.stamp, b.proven.index)
+	for _, incarnation := range b.known {
+		dst = binary.AppendUvarint(dst, uint64(incarnation))
+	}
+	return dst
+}
+
+func decodeBeat(r *codec.Reader) *beat {
+	flags := r.Uvarint()
+	b := &beat{
+		id: r.Uvarint(), stamp: r.Uvarint(), echo: r.Uvarint(), wall: int64(r.Uvarint()), term: r.Uvarint(),
+		applied: r.Uvarint(), appliedTerm: r.Uvarint(), end: logEnd{r.Uvarint(), r.Uvarint()},
+		seat: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
+	}
+	for i, flag := range b.flags() {
+		*flag = flags>>i&1 != 0
+	}
+	for seat := range b.known {
+		b.known[seat] = uint32(r.Uvarint())
+	}
+	if b.seat >= cluster.MaxSeats {
+		r.Fail()
+	}
+	return b
+}
+
+// describe returns this replica's beat, but for what differs between receivers.
+func (r *Replica) describe() beat {
+	now, position := r.Host.Now(), r.group.Position()
+	seat := r.seat
+	if seat == noSeat {
+		seat = slices.IndexFunc(r.state.Seats, func(s Seat) bool { return nodeOf(s.Holder) == r.Self })
+	}
+	return beat{
+		id: r.id, stamp: r.peers.stampOrigin + uint64(now), wall: r.Host.Wall(), term: position.Term,
+		applied: position.Applied, appliedTerm: position.AppliedTerm, end: logEnd{position.LastTerm, position.Last},
+		seat: uint8(max(seat, 0)), known: r.state.known(), held: seat != noSeat,
+		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
+		leading: position.Leader == r.id && r.healthy(), follows: position.Leader != 0, led: r.led(now),
+		blank: position.Term == 0 || r.setAside, damaged: r.setAside,
+	}
+}
+
+// involved returns the other nodes that the map or the log gives a part in the shard.
+func (r *Replica) involved() []cluster.NodeID {
+	nodes := slices.Clone(r.placement().Nodes())
+	for _, s := range r.state.Seats {
+		if s.Holder != 0 && !slices.Contains(nodes, nodeOf(s.Holder)) {
+			nodes = append(nodes, nodeOf(s.Holder))
+		}
+	}
+	return slices.DeleteFunc(nodes, func(n cluster.NodeID) bool { return n == r.Self })
+}
+
+func (r *Replica) beatIfDue() {
+	if now := r.Host.Now(); now-r.peers.beatAt > beatEvery-TickEvery/2 {
+		r.peers.beatAt = now
+		r.prove()
+		r.announce()
+	}
+	r.updateLiveness()
+}
+
+// announce sends a beat to every peer.
+func (r *Replica) announce() {
+	now, involved := r.Host.Now(), r.involved()
+	r.peers.list = slices.DeleteFunc(r.peers.list, func(p *peer) bool {
+		return now-p.heardAt > forgetAfter && !slices.Contains(involved, p.node)
+	})
+	for _, node := range involved {
+		r.peers.get(node)
+	}
+	own := r.describe()
+	for _, p := range r.peers.list {
+		own.prompt = !p.alive(now)
+		own.releases = r.serving && r.state.allDrained() && !slices.Contains(involved, p.node)
+		r.sendBeat(own, p)
+	}
+}
+
+func (r *Replica) sendBeat(own beat, to *peer) {
+	own.echo, own.proven = to.stamp, to.proof
+	r.send(to.node, &own)
+}
+
+func (b *beat) receive(r *Replica, from cluster.NodeID) {
+	p, now := r.peers.get(from), r.Host.Now()
+	if late := time.Duration(p.stamp - b.stamp); late > 0 && late < time.Minute {
+		return // overtaken by a later beat
+	}
+	news := p.id != b.id || p.serving != b.serving || !p.alive(now)
+	p.beat, p.echoedAt = *b, r.sentAt(b.echo)
+	const year = 365 * 24 * time.Hour
+	p.skew = time.Duration(min(max(b.wall-r.Host.Wall(), -100*year.Milliseconds()), 100*year.Milliseconds())) * time.Millisecond
+	r.updateLiveness() // notices a jump of this node's clock before the beat can confirm it
+	if p.skew.Abs() < clockTolerance {
+		p.agreedAt = p.echoedAt
+		r.updateLiveness()
+	}
+	if r.seat != noSeat && b.known[r.seat] > r.state.Seats[r.seat].Incarnation && !r.ballots.recent(now) {
+		r.abandon("another replica has taken the seat")
+	}
+	r.noteLeader(p)
+	r.updateComplete()
+	if b.prompt {
+		r.sendBeat(r.describe(), p)
+	}
+	if news {
+		r.act()
+	}
+}

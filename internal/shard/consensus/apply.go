@@ -1,0 +1,69 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/velocity/internal/host"
+)
+
+// Resume makes the group act on whatever is due, such as an entry that the machine turned down before.
+func (g *Group) Resume() {
+	if !g.pumping && !g.stopped && (len(g.applyQueue) > 0 || g.raft.HasReady()) {
+		g.pumping = true
+		g.Host.Go(host.Urgent, g.pump)
+	}
+}
+
+// pump applies one entry for each hold of the lock, so that requests get their turn in between.
+func (g *Group) pump() {
+	for more := true; more; {
+		g.Lock.Lock()
+		g.takeReady()
+		more = !g.stopped && (g.applyNext() || g.raft.HasReady())
+		g.pumping = more
+		g.Lock.Unlock()
+	}
+}
+
+// applyNext reports whether it made progress.
+func (g *Group) applyNext() bool {
+	if len(g.applyQueue) == 0 {
+		return false
+	}
+	batch := g.applyQueue[0]
+	next := g.tail.applied + 1 - batch.GetEntries()[0].GetIndex()
+	if next >= uint64(len(batch.GetEntries())) {
+		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
+		g.deliver(batch.GetResponses())
+		if m := g.deferred; m != nil {
+			g.deferred = nil
+			g.Step(Message{m})
+		}
+		return true
+	}
+	stored := batch.GetEntries()[next]
+	entry, err := DecodeEntry(toDisk(stored))
+	if err != nil {
+		g.fail(err)
+		return false
+	}
+	// The machine may restart or save the group as it applies the entry, and both must see the entry as applied.
+	g.tail.markApplied(stored, 1)
+	if !g.Machine.Apply(entry) {
+		g.tail.markApplied(stored, -1)
+		return false
+	}
+	g.tail.trim(g.KeepBytes, g.writer.savedCommit)
+	return true
+}
+
+// deliver passes on the messages that waited for a write or an apply.
+func (g *Group) deliver(responses []*raftpb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == g.id {
+			_ = g.raft.Step(m) // a replica that was removed meanwhile ignores its own acknowledgements
+		} else {
+			g.send(m)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+// Package consensus runs one replica of a shard log on go.etcd.io/raft, and keeps that library's types to itself.
+//
+// A Group has no timers and no randomness: its owner decides when to campaign and when to send heartbeats.
+// Every method must be called with Config.Lock held, and so is every callback.
+package consensus
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	maxMessageBytes  = 512 << 10
+	maxInflightBytes = 4 << 20
+	// maxUnappliedBytes bounds the entries that wait in memory: a leader stops proposing, and a follower stops accepting.
+	maxUnappliedBytes = 8 << 20
+)
+
+// An Entry is a committed log entry. Data is empty in the entry with which a leader opens its term.
+type Entry struct {
+	Index, Term uint64
+	Data        []byte
+	Change      *Change // set if the entry changes the members; Data is then its note
+}
+
+// A Machine is what the log is applied to.
+type Machine interface {
+	// Apply applies the next entry. If it returns false, the entry is offered again after Resume.
+	Apply(Entry) bool
+	// Checkpoint returns the agreed time as of the last applied entry, and the machine's state if that has changed.
+	Checkpoint() (logTime int64, state []byte)
+	// Saved reports a synced write, before anything that depends on it is sent.
+	Saved(shardlog.State)
+	// SendRaft sends a message to a member. It may be lost.
+	SendRaft(to uint64, message Message)
+	// SendRebase tells a member that the log now starts after index, which the member may not have reached.
+	SendRebase(to, index, term uint64)
+	// Failed reports that the group has stopped.
+	Failed(error)
+}
+
+// Config says where a Group runs.
+type Config struct {
+	Host    host.Host
+	Lock    sync.Locker
+	Log     *shardlog.Log
+	Machine Machine
+	// KeepBytes of applied entries stay in memory for members that are slightly behind.
+	KeepBytes int
+}
+
+// A Group is one replica of a Raft group.
+type Group struct {
+	Config
+	id   uint64
+	raft *raft.RawNode
+	tail *tail
+
+	applyQueue []*raftpb.Message // MsgStorageApply, whose first entries may be applied already
+	deferred   *raftpb.Message   // an append that came while too much was unapplied
+	pumping    bool
+	stopped    bool
+
+	writer  writer
+	catchUp map[uint64]time.Duration // when each lagging member was last sent entries from disk
+}
+
+// Open reads the uncommitted end of the log. It blocks, and takes no lock. Call Restart next.
+func Open(cfg Config) (*Group, error) {
+	tail, err := loadTail(cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	return &Group{Config: cfg, tail: tail, writer: writer{savedCommit: tail.applied}}, nil
+}
+
+// Restart forgets all that is volatile, as a crash would, and goes on as the member with the given id.
+func (g *Group) Restart(id uint64, members Members) {
+	if id != g.id && id != g.Log.State().RaftID {
+		g.writer.dirty = true
+	}
+	g.id, g.applyQueue, g.deferred, g.catchUp = id, nil, nil, map[uint64]time.Duration{}
+	g.writer.responses = nil
+	g.tail.members = members
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: id, Storage: g.tail, Applied: g.tail.applied, Logger: quietLogger{},
+		ElectionTick: 10, HeartbeatTick: 1, PreVote: true, StepDownOnRemoval: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxUnappliedBytes,
+		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
+	})
+	if err != nil {
+		g.fail(err)
+		return
+	}
+	g.raft = node
+	g.startWriter()
+}
+
+// Stop makes the group ignore everything from now on.
+func (g *Group) Stop() { g.stopped = true }
+
+func (g *Group) fail(err error) {
+	if !g.stopped {
+		g.stopped = true
+		g.Machine.Failed(err)
+	}
+}
+
+// A Position is where a replica stands in the log.
+type Position struct {
+	Term                 uint64
+	Leader               uint64 // zero if unknown
+	Applied, AppliedTerm uint64
+	Last, LastTerm       uint64
+}
+
+// Position reports the replica's place in the log.
+func (g *Group) Position() Position {
+	g.takeReady()
+	appliedTerm, _ := g.tail.Term(g.tail.applied)
+	lastTerm, _ := g.tail.Term(g.tail.last())
+	return Position{g.tail.term, g.Leader(), g.tail.applied, appliedTerm, g.tail.last(), lastTerm}
+}
+
+// Leader returns the member that this replica follows, itself if it leads, or zero.
+func (g *Group) Leader() uint64 { return g.raft.BasicStatus().Lead }
+
+// Term returns the current term.
+func (g *Group) Term() uint64 { return g.raft.BasicStatus().GetTerm() }
+
+// Leading reports whether this replica believes that it leads.
+func (g *Group) Leading() bool { return g.Leader() == g.id }
+
+// Congested reports that too many entries wait to be applied.
+func (g *Group) Congested() bool { return g.tail.unappliedBytes > maxUnappliedBytes }
+
+// Campaign starts an election.
+func (g *Group) Campaign() {
+	_ = g.raft.Campaign() // a member that can't stand stays a follower
+	g.Resume()
+}
+
+// Heartbeat makes a leader contact its followers, which resends whatever they lack.
+func (g *Group) Heartbeat() {
+	if g.Leading() {
+		g.raft.Tick()
+		g.sendFromDisk()
+		g.Resume()
+	}
+}
+
+// Propose appends entries if this replica leads, and returns the last one's index. They may still be lost.
+func (g *Group) Propose(entries ...[]byte) (index uint64, ok bool) {
+	proposal := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.id)}
+	for _, data := range entries {
+		proposal.Entries = append(proposal.Entries, &raftpb.Entry{Data: data})
+	}
+	if g.stopped || g.raft.Step(proposal) != nil {
+		return 0, false
+	}
+	g.takeReady()
+	return g.tail.last(), true
+}
+
+// Step takes a message from another member.
+func (g *Group) Step(message Message) {
+	m := message.decoded
+	if g.stopped || m.GetTo() != g.id {
+		return
+	}
+	switch {
+	case m.GetType() == raftpb.MsgHeartbeat && m.GetCommit() > g.tail.last() && m.GetTerm() >= g.tail.term:
+		g.fail(fmt.Errorf("%w: entry %d was acknowledged", ErrLogRegressed, m.GetCommit()))
+		return
+	case m.GetType() == raftpb.MsgApp && g.Congested() && len(g.applyQueue) > 0:
+		g.deferred = m
+		return
+	}
+	_ = g.raft.Step(m) // Raft rejects only messages from members that it doesn't know
+	if _, lagging := g.catchUp[m.GetFrom()]; m.GetType() == raftpb.MsgAppResp && (lagging || m.GetReject()) {
+		delete(g.catchUp, m.GetFrom())
+		g.sendFromDisk()
+	}
+	g.takeReady()
+}
+
+func (g *Group) send(m *raftpb.Message) { g.Machine.SendRaft(m.GetTo(), Message{m}) }
+
+// takeReady hands Raft's output to the network, the writer and the applier.
+func (g *Group) takeReady() {
+	if g.stopped || !g.raft.HasReady() {
+		return
+	}
+	for _, m := range g.raft.Ready().Messages {
+		switch m.GetTo() {
+		case raft.LocalAppendThread:
+			g.queueWrite(m)
+		case raft.LocalApplyThread:
+			g.applyQueue = append(g.applyQueue, m)
+		default:
+			g.send(m)
+		}
+	}
+	g.Resume()
+}

@@ -1,0 +1,69 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/disk/vfs"
+)
+
+// Members lists the Raft ids of a group.
+type Members struct{ Voters, Learners []uint64 }
+
+// A ChangeKind is one step in changing the members.
+type ChangeKind = raftpb.ConfChangeType
+
+// The steps. Each changes one member, so any two successive majorities overlap.
+const (
+	AddLearner = raftpb.ConfChangeAddLearnerNode
+	Promote    = raftpb.ConfChangeAddNode
+	Remove     = raftpb.ConfChangeRemoveNode
+)
+
+// A Change adds, promotes or removes one member.
+type Change struct {
+	Kind ChangeKind
+	ID   uint64
+}
+
+func (c Change) toRaft(note []byte) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: c.Kind.Enum(), NodeId: new(c.ID), Context: note}
+}
+
+// ProposeChange proposes a change with a note for the machine. Raft drops it if another is under way.
+func (g *Group) ProposeChange(c Change, note []byte) {
+	_ = g.raft.ProposeConfChange(c.toRaft(note)) // the owner proposes again until it sees the change applied
+	g.takeReady()
+}
+
+// ApplyChange puts a committed change into effect. The machine calls it, unless its members are already newer.
+func (g *Group) ApplyChange(c Change) { g.raft.ApplyConfChange(c.toRaft(nil)) }
+
+// Matched returns how much of a leader's log a member is known to hold.
+func (g *Group) Matched(member uint64) (index uint64) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == member {
+			index = progress.Match
+		}
+	})
+	return index
+}
+
+// DecodeEntry decodes an entry of the log on disk.
+func DecodeEntry(stored shardlog.Entry) (Entry, error) {
+	entry := Entry{Index: stored.Index, Term: stored.Term, Data: stored.Data}
+	if raftpb.EntryType(stored.Type) == raftpb.EntryNormal {
+		return entry, nil
+	}
+	var change raftpb.ConfChange
+	if err := proto.Unmarshal(stored.Data, &change); err != nil {
+		return entry, fmt.Errorf("%w: entry %d: %w", vfs.ErrDamaged, stored.Index, err)
+	}
+	entry.Data, entry.Change = change.GetContext(), &Change{change.GetType(), change.GetNodeId()}
+	return entry, nil
+}

@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/event"
+)
+
+// An entry's first byte is its kind. Varints follow; docs/formats/entries.md lists them.
+const (
+	rowsEntry      byte = iota + 1 // the leader's time, or zero; then rows
+	seatEntry                      // seat, Raft id: a new incarnation
+	markerEntry                    // seat, its incarnation, the writer's seat, its incarnation, whether it was serving
+	foundingEntry                  // how far incarnations jump, then each seat's Raft id or zero
+	documentEntry                  // version, then JSON
+	deliveredEntry                 // index, then pairs of a lagging shard and its index
+)
+
+// maxEntryBytes keeps the time for which one entry holds the lock short.
+const maxEntryBytes = 12 << 10
+
+func encodeEntry(kind byte, values ...uint64) []byte {
+	return codec.AppendUvarints([]byte{kind}, values...)
+}
+
+func beginRowsEntry(logTime int64) []byte {
+	const roomForLastRow = 512
+	return binary.AppendUvarint(append(make([]byte, 0, maxEntryBytes+roomForLastRow), rowsEntry), uint64(logTime))
+}
+
+// eachRow visits an entry's rows, if it has any, and returns its time.
+func eachRow(data []byte, visit func(*event.Row) error) (logTime int64, err error) {
+	if len(data) == 0 || data[0] != rowsEntry {
+		return 0, nil
+	}
+	body := codec.NewReader(data[1:])
+	logTime = int64(body.Uvarint())
+	return logTime, event.EachRow(body.Rest(), visit)
+}
+
+// rowPacker splits rows among entries of about maxEntryBytes.
+type rowPacker struct {
+	logTime int64
+	entries [][]byte
+}
+
+// open returns the entry to append the next row to.
+func (p *rowPacker) open() *[]byte {
+	if len(p.entries) == 0 || len(p.entries[len(p.entries)-1]) >= maxEntryBytes {
+		p.entries = append(p.entries, beginRowsEntry(p.logTime))
+	}
+	return &p.entries[len(p.entries)-1]
+}
+
+func (p *rowPacker) add(row *event.Row) {
+	entry := p.open()
+	*entry = event.AppendRow(*entry, row.Flags, row.Families, row.Event.Bytes())
+}

@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"errors"
+	"time"
+
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
+)
+
+// ErrNotServing says that a replica can't vouch for holding every acknowledged event.
+var ErrNotServing = errors.New("this node has no replica of the shard that has caught up")
+
+// WhenComplete calls done once the saved log holds every event acknowledged before now. It gives up silently after patience.
+func (r *Replica) WhenComplete(patience time.Duration, done func()) error {
+	r.Lock()
+	defer r.Unlock()
+	if !r.serving {
+		return ErrNotServing
+	}
+	now := r.Host.Now()
+	r.await(awaited{func() bool { return r.peers.completeAt >= now }, now + patience, func() {
+		r.whenDrained(true, now+patience, func() { r.later(done) })
+	}})
+	return nil
+}
+
+// Recompute brings the batch view up to the saved log.
+func (r *Replica) Recompute(done func(error)) {
+	r.Lock()
+	defer r.Unlock()
+	if !r.serving || r.store == nil {
+		r.later(func() { done(ErrNotServing) })
+		return
+	}
+	r.store.Recompute(func(err error) { r.later(func() { done(err) }) })
+}
+
+// A View gives blocking access to a serving replica's files.
+type View struct {
+	Counts  *counts.Store
+	files   *storage
+	through uint64
+}
+
+// Rows visits every row of the saved log.
+func (v View) Rows(visit func(*event.Row) error) error {
+	return v.files.rows(1, v.through, func(_ uint64, row *event.Row) error { return visit(row) })
+}
+
+// Inspect calls read without the lock, and keeps the files open until it returns.
+func (r *Replica) Inspect(read func(View) error) error {
+	r.Lock()
+	if !r.serving || r.store == nil {
+		r.Unlock()
+		return ErrNotServing
+	}
+	view := View{r.store, r.storage, r.saved}
+	view.files.jobs.running.Add(1)
+	r.Unlock()
+	defer view.files.jobs.running.Add(-1)
+	return read(view)
+}

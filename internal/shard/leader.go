@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+)
+
+const (
+	// A leader is given up after silence, which is noticed sooner while rows wait, or when its beats say that it can't lead.
+	busySilence   = 200 * time.Millisecond
+	leaderTimeout = time.Second
+	// stuckAfter is how long a row may be pending under a leader that seems well.
+	stuckAfter = 3 * time.Second
+	// slowWrite is how long a write may take before the disk counts as hung.
+	slowWrite = time.Second
+
+	campaignPause = 150 * time.Millisecond
+	maxBackoff    = 4
+)
+
+// elections is the timer that Raft would otherwise keep itself, from an unseeded source.
+type elections struct {
+	ledAt    time.Duration // when a working leader was last seen
+	nextAt   time.Duration // no campaign before this
+	failures int
+
+	leader uint64
+	since  time.Duration // when this replica first followed that leader
+}
+
+func (r *Replica) healthy() bool { return r.group.WriteAge() < slowWrite && r.Node.DiskHealthy() }
+
+func (r *Replica) led(now time.Duration) bool {
+	return r.elections.ledAt != 0 && now-r.elections.ledAt < leaderTimeout
+}
+
+func (r *Replica) isVoter() bool {
+	return r.ballots.foundingAt != 0 || r.seat != noSeat && r.state.Seats[r.seat].Voter == r.id
+}
+
+// liveVoters counts this replica and the peers that say that they vote.
+func (r *Replica) liveVoters(now time.Duration) (voters int) {
+	if r.isVoter() {
+		voters++
+	}
+	for _, p := range r.peers.list {
+		if p.voter && p.alive(now) {
+			voters++
+		}
+	}
+	return voters
+}
+
+func (r *Replica) noteLeader(p *peer) {
+	if now := r.Host.Now(); p.leading && p.led && p.alive(now) && p.term >= r.group.Term() {
+		r.elections.ledAt = now
+	}
+}
+
+func (r *Replica) checkLeader() {
+	e, now := &r.elections, r.Host.Now()
+	if leader := r.group.Leader(); leader != e.leader {
+		e.leader, e.since = leader, now
+	}
+	if e.leader == r.id {
+		if r.liveVoters(now) >= r.majority() {
+			e.ledAt, e.failures = now, 0
+		}
+		if r.followerLags(now) {
+			r.group.Heartbeat()
+		}
+		return
+	}
+	if !r.wantsElection(now) {
+		e.failures, e.nextAt = 0, 0
+		return
+	}
+	if e.nextAt == 0 { // seats take turns to go first, which also spreads the leaders over the nodes
+		e.nextAt = now + time.Duration((r.seat+int(r.Shard))%r.seats())*TickEvery
+	}
+	if now >= e.nextAt {
+		r.campaign()
+	}
+}
+
+func (r *Replica) campaign() {
+	e := &r.elections
+	pause := campaignPause << min(e.failures, maxBackoff)
+	e.nextAt = r.Host.Now() + pause + time.Duration(r.Host.Rand()%uint64(pause))
+	e.failures++
+	r.group.Campaign()
+}
+
+func (r *Replica) wantsElection(now time.Duration) bool {
+	if !r.isVoter() || r.applied < r.state.Index || !r.healthy() {
+		return false
+	}
+	e := &r.elections
+	if e.leader == 0 {
+		return !r.led(now) || e.failures > 0
+	}
+	p := r.peers.get(nodeOf(e.leader))
+	if now-max(e.ledAt, e.since) > leaderTimeout || p.alive(now) && p.id != e.leader && now-e.since > busySilence {
+		return true
+	}
+	if r.pending.span() == 0 {
+		return false
+	}
+	stuck := now-r.pending.at(r.pending.head).arrived > stuckAfter && r.applied >= p.applied && now-e.since > stuckAfter
+	return now-p.heardAt > busySilence || stuck
+}
+
+// followerLags reports whether a heartbeat could tell a live member something new.
+func (r *Replica) followerLags(now time.Duration) bool {
+	position := r.group.Position()
+	for _, p := range r.peers.list {
+		if p.alive(now) && (p.applied < position.Last || p.term != position.Term || !p.follows) {
+			return true
+		}
+	}
+	return false
+}
+
+// Leader returns the node that leads the shard, or zero if this replica has seen none working lately.
+func (r *Replica) Leader() (leader cluster.NodeID) {
+	r.running(func() {
+		if r.led(r.Host.Now()) {
+			leader = nodeOf(r.group.Leader())
+		}
+	})()
+	return leader
+}

@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"time"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	// saveIdleAfter is when an applied index that no other write has carried is saved by itself.
+	saveIdleAfter = 250 * time.Millisecond
+	trimEvery     = 10 * time.Second
+	// stampEvery keeps the log's time moving, and with it expiry, on a shard without events.
+	stampEvery = feature.Hour
+	// expirySlack covers events stamped in the future, and reads whose as_of is in the past.
+	expirySlack = 5 * feature.Minute
+)
+
+type upkeep struct {
+	trimmedAt time.Duration
+	trimming  bool
+}
+
+func (r *Replica) maintain() {
+	now := r.Host.Now()
+	if r.saved < r.applied && now-r.savedAt > saveIdleAfter && r.group.WriteAge() == 0 {
+		r.group.Save()
+	}
+	if r.upkeep.trimming || now-r.upkeep.trimmedAt < trimEvery {
+		return
+	}
+	r.upkeep.trimmedAt = now
+	r.pending.shrink()
+	if agreed := r.agreedTime(); r.group.Leading() && r.state.Time != 0 && agreed-r.state.Time > stampEvery {
+		r.group.Propose(beginRowsEntry(agreed))
+	}
+	if r.defs != nil {
+		r.trimLog()
+	}
+}
+
+// trimLog drops what can no longer affect a figure, and compresses what is old.
+func (r *Replica) trimLog() {
+	files := r.storage
+	before := r.state.Time - r.defs.Retention() - expirySlack
+	keepFrom := min(r.store.Stats().Batch+1, r.state.Delivery.oldest())
+	r.upkeep.trimming = true
+	files.jobs.Go(host.Batch, func() {
+		err := files.log.Expire(before, keepFrom)
+		if err == nil && files.log.Sealable() {
+			err = files.log.Seal(func() { r.Host.Pace(host.Batch) })
+		}
+		if err != nil {
+			r.failFiles(files, logFault, err)
+		}
+		r.Lock()
+		defer r.Unlock()
+		if r.upkeep.trimming = false; err == nil && files.log.Sealable() {
+			r.upkeep.trimmedAt = 0
+		}
+	})
+}
+
+// WhenLogged calls done once the shard log durably holds all that is pending now. It gives up silently after patience.
+func (r *Replica) WhenLogged(patience time.Duration, done func()) {
+	r.running(func() { r.whenDrained(false, r.Host.Now()+patience, func() { r.later(done) }) })()
+}
+
+// EachPending visits the rows that the write-ahead log must keep, with the applied index that precedes them.
+// It reports false, and visits none, while some applied rows aren't yet safe from a restart.
+func (r *Replica) EachPending(visit func(flags event.RowFlags, families event.FamilyMask, encoded []byte, applied uint64)) bool {
+	r.Lock()
+	defer r.Unlock()
+	if r.saved < r.pending.lastApplied {
+		return false
+	}
+	r.pending.each(func(row *pendingRow) { visit(row.flags(), row.families, row.encoded, r.saved) })
+	return true
+}

@@ -1,0 +1,84 @@
+package shard
+
+import (
+	"fmt"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/shard/consensus"
+)
+
+// A Message passes between the replicas of a shard. Any may be lost, so each is repeated until it has its effect.
+type Message interface {
+	// Append appends the message's kind and fields.
+	Append(dst []byte) []byte
+	receive(r *Replica, from cluster.NodeID)
+}
+
+const (
+	raftKind byte = iota + 1
+	beatKind
+	pushKind
+	proposalKind
+	offerKind
+	rebaseKind
+	divergedKind
+	ballotKind
+	grantKind
+)
+
+// DecodeMessage decodes what Append wrote. The message keeps pointing into data.
+func DecodeMessage(data []byte) (Message, error) {
+	r := codec.NewReader(data)
+	var m Message
+	switch kind := r.Byte(); kind {
+	case raftKind:
+		decoded, err := consensus.Decode(r.Rest())
+		return raftMessage{decoded}, err
+	case beatKind:
+		m = decodeBeat(&r)
+	case pushKind:
+		m = push{applied: r.Uvarint(), urgent: r.Bool(), rows: r.Rest()}
+	case proposalKind:
+		m = proposal(r.Rest())
+	case offerKind:
+		m = Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), r.Bool(), r.Rest()}
+	case rebaseKind:
+		m = rebase{r.Uvarint(), r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), r.Rest()}
+	case divergedKind:
+		m = diverged(r.Uvarint())
+	case ballotKind:
+		m = ballot{r.Uvarint(), logEnd{r.Uvarint(), r.Uvarint()}}
+	case grantKind:
+		m = grant{r.Uvarint(), r.Uvarint()}
+	default:
+		return nil, fmt.Errorf("unknown kind of shard message: %d", kind)
+	}
+	return m, r.Err()
+}
+
+func appendMessage(dst []byte, kind byte, values ...uint64) []byte {
+	return codec.AppendUvarints(append(dst, kind), values...)
+}
+
+type raftMessage struct{ consensus.Message }
+
+func (m raftMessage) Append(dst []byte) []byte { return m.Message.Append(append(dst, raftKind)) }
+
+func (m raftMessage) receive(r *Replica, _ cluster.NodeID) { r.group.Step(m.Message) }
+
+// A proposal is an entry that a follower asks the leader to append.
+type proposal []byte
+
+func (m proposal) Append(dst []byte) []byte { return append(append(dst, proposalKind), m...) }
+
+func (m proposal) receive(r *Replica, _ cluster.NodeID) { r.group.Propose(m) }
+
+// propose tries once to get an entry into the log.
+func (r *Replica) propose(entry []byte) {
+	if leader := r.group.Leader(); leader == r.id {
+		r.group.Propose(entry)
+	} else if leader != 0 {
+		r.send(nodeOf(leader), proposal(entry))
+	}
+}

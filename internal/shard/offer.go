@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/event"
+)
+
+const (
+	// maxOfferBytes is about the most that is proposed at once.
+	maxOfferBytes = 1 << 20
+	offerTimeout  = time.Minute
+)
+
+// An Offer asks a shard's leader to log rows that no replica holds as pending: another shard's delivery, or an import.
+type Offer struct {
+	Origin      cluster.NodeID // the node sets Origin and Token
+	Token       uint64
+	Definitions uint32
+	// Whole delays the acknowledgement until the rows marked Forward have reached their other shards too.
+	Whole bool
+	Rows  []byte
+}
+
+// Append implements Message.
+func (m Offer) Append(dst []byte) []byte {
+	dst = appendMessage(dst, offerKind, uint64(m.Origin), m.Token, uint64(m.Definitions))
+	return append(codec.AppendBool(dst, m.Whole), m.Rows...)
+}
+
+func (m Offer) receive(r *Replica, from cluster.NodeID) {
+	if leader := r.group.Leader(); leader != r.id {
+		if leader != 0 && from == m.Origin {
+			r.send(nodeOf(leader), m)
+		}
+		return
+	}
+	if r.defs == nil || m.Definitions > r.defs.Version || r.group.Congested() {
+		return
+	}
+	packer := rowPacker{logTime: r.agreedTime()}
+	if err := event.EachRow(m.Rows, func(row *event.Row) error { packer.add(row); return nil }); err != nil || packer.entries == nil {
+		return
+	}
+	index, ok := r.group.Propose(packer.entries...)
+	if !ok {
+		return
+	}
+	term, id, expires := r.group.Term(), r.id, r.Host.Now()+offerTimeout
+	taken := func() { r.later(func() { r.Node.Taken(m.Origin, m.Token) }) }
+	// An entry applied while its proposer still leads the same term is the one that was proposed.
+	applied := func() bool { return r.applied >= index && r.id == id && r.group.Term() == term }
+	r.await(awaited{applied, expires, func() {
+		if !m.Whole {
+			taken()
+			return
+		}
+		r.deliver()
+		r.await(awaited{func() bool { return r.deliveredThrough(index) }, expires, taken})
+	}})
+}

@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"time"
+
+	"example.com/velocity/internal/event"
+)
+
+const (
+	leastRows = 1 << 10
+	// maxPendingRows is where a replica starts to refuse writes.
+	maxPendingRows = 1 << 17
+)
+
+// A share is what one shard has to log of one copy of an event.
+type share struct {
+	copy     event.CopyID
+	families event.FamilyMask
+	home     bool
+}
+
+func shareOf(row *event.Row) share {
+	return share{row.Event.Copy, row.Families, row.Flags&event.Home != 0}
+}
+
+func (s share) flags() event.RowFlags {
+	if s.home {
+		return event.Home
+	}
+	return 0
+}
+
+func (s share) covers(other share) bool {
+	return s.copy == other.copy && other.families&^s.families == 0 && (s.home || !other.home)
+}
+
+type pendingRow struct {
+	share
+	requested bool   // a request brought it, as opposed to the log alone
+	appliedAt uint64 // zero while pending
+	encoded   []byte // the whole event, while pending
+	receipt   receipt
+	arrived   time.Duration
+	older     uint64 // the position of the previous row in its hash chain
+}
+
+// pendingRows is a ring of rows in order of arrival. Those before head are applied, and stay until they are overwritten,
+// so that a request which the log overtook is recognised. Positions start at 1.
+type pendingRows struct {
+	rows      []pendingRow
+	chains    []uint64 // by hash, the position of the newest row
+	head, end uint64   // the oldest pending row, and one past the newest row
+	// lastApplied is the latest entry that took a row out of pending. A replica that reopens must get that far again.
+	lastApplied uint64
+}
+
+func (p *pendingRows) at(position uint64) *pendingRow { return &p.rows[position&uint64(len(p.rows)-1)] }
+
+// span counts the rows from the oldest pending one on.
+func (p *pendingRows) span() int { return int(p.end - p.head) }
+
+func (p *pendingRows) chain(c event.CopyID) *uint64 {
+	return &p.chains[(c.Hi^uint64(c.Variant))&uint64(len(p.chains)-1)]
+}
+
+func (p *pendingRows) holds(position uint64) bool {
+	return position != 0 && p.end-position <= uint64(len(p.rows))
+}
+
+// find returns the newest row that covers s, or nil.
+func (p *pendingRows) find(s share) *pendingRow {
+	if p.rows == nil {
+		return nil
+	}
+	for position := *p.chain(s.copy); p.holds(position); position = p.at(position).older {
+		if row := p.at(position); row.covers(s) {
+			return row
+		}
+	}
+	return nil
+}
+
+func (p *pendingRows) add(row pendingRow) {
+	if 2*p.span() >= len(p.rows) {
+		p.resize(max(leastRows, 2*len(p.rows)))
+	}
+	p.link(row)
+}
+
+func (p *pendingRows) link(row pendingRow) {
+	chain := p.chain(row.copy)
+	row.older, *chain = *chain, p.end
+	*p.at(p.end) = row
+	p.end++
+}
+
+// resize keeps the rows from head on, at their positions.
+func (p *pendingRows) resize(size int) {
+	old := *p
+	p.head = max(p.head, 1)
+	p.rows, p.chains, p.end = make([]pendingRow, size), make([]uint64, size), p.head
+	for position := old.head; position < old.end; position++ {
+		p.link(*old.at(position))
+	}
+}
+
+// shrink gives back the memory of a past backlog.
+func (p *pendingRows) shrink() {
+	if len(p.rows) > max(leastRows, 16*p.span()) {
+		p.resize(len(p.rows) / 2)
+	}
+}
+
+// applied marks the rows that a logged one covers.
+func (p *pendingRows) applied(s share, index uint64) {
+	if p.rows == nil {
+		p.resize(leastRows)
+	}
+	known := false
+	for position := *p.chain(s.copy); p.holds(position); position = p.at(position).older {
+		if row := p.at(position); s.covers(row.share) {
+			row.appliedAt, row.encoded, row.receipt, known = index, nil, receipt{}, true
+			p.lastApplied = max(p.lastApplied, index)
+		}
+	}
+	if !known && 2*p.span() < len(p.rows) {
+		p.link(pendingRow{share: s, appliedAt: index})
+	}
+	for p.head < p.end && p.at(p.head).appliedAt != 0 {
+		p.head++
+	}
+}
+
+// forgetApplied is for a replica that has lost the log in which they were applied.
+func (p *pendingRows) forgetApplied() {
+	for i := range p.rows {
+		if p.rows[i].appliedAt != 0 {
+			p.rows[i].share = share{}
+		}
+	}
+	p.lastApplied = 0
+}
+
+// each visits the rows that are still pending.
+func (p *pendingRows) each(visit func(*pendingRow)) {
+	for position := p.head; position < p.end; position++ {
+		if row := p.at(position); row.appliedAt == 0 {
+			visit(row)
+		}
+	}
+}
+
+// decode returns a pending row's event, which was checked when it arrived.
+func (row *pendingRow) decode(e *event.Event) *event.Event {
+	_ = e.Decode(row.encoded)
+	return e
+}

@@ -1,0 +1,201 @@
+// Package shard is one replica of one shard: the request path's pending set, the shard log behind it, and the rules
+// by which a replica proves that it may answer.
+//
+// A Replica starts no goroutine and reads no clock but its Host's, so a server and the simulator run the same code.
+// All of it is behind one lock, which is never held over I/O.
+//
+//	serve.go, pending.go          answering requests
+//	order.go, apply.go            from pending to the log, and from the log to the counts
+//	forward.go, offer.go          delivering events to their other shards
+//	peers.go, leader.go           who is alive, whose clock is right, and who leads
+//	seats.go, resume.go           replacing a replica, and restarting a shard that lost its majority
+//	storage.go, repair.go         opening the files, and recovering from their faults
+package shard
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/shard/consensus"
+)
+
+// TickEvery is how often a replica's Tick must be called.
+const TickEvery = 50 * time.Millisecond
+
+// A Node is what a replica needs of the node that hosts it. The replica's lock is held only during Map and DiskHealthy.
+type Node interface {
+	Map() *cluster.Map
+	DiskHealthy() bool
+	// Send sends a message to another node's replica of the same shard. It may be lost.
+	Send(to cluster.NodeID, shard cluster.ShardID, m Message)
+	// Offer hands rows to another shard's log.
+	Offer(to cluster.ShardID, offer Offer, done func(taken bool))
+	// Taken tells the node that made an offer that the log has it.
+	Taken(origin cluster.NodeID, token uint64)
+	// MapCommitted passes on the newest document of the control shard.
+	MapCommitted(encoded []byte)
+}
+
+// Sizes are the thresholds that tests shrink, to reach with little data what takes much in production. Zero selects a default.
+type Sizes struct {
+	LogFile int64
+	LogTail int // bytes of applied entries kept in memory for slow followers
+	Counts  counts.Tuning
+}
+
+// Config says which replica this is and where it runs.
+type Config struct {
+	Shard          cluster.ShardID
+	Self           cluster.NodeID
+	Node           Node
+	Host           host.Host
+	FS             vfs.FS
+	Dir            string
+	Witness        *witness.Witness
+	Budget         *counts.Budget
+	RecomputeEvery time.Duration
+	Sizes          Sizes
+	Log            *slog.Logger
+}
+
+// A Replica is one node's copy of a shard.
+type Replica struct {
+	Config
+	mu          sync.Mutex
+	afterUnlock []func()
+
+	lifecycle
+	*storage                  // nil while closed
+	group    *consensus.Group // nil until the log has been replayed
+
+	state        state
+	stateChanged bool
+	defs         *feature.Set // nil until the log has named them
+	applied      uint64
+	saved        uint64 // the applied index that a restart would return to
+	savedAt      time.Duration
+	savedID      uint64
+
+	id        uint64 // in Raft; see newRaftID
+	seat      int    // noSeat unless the log names this id as a seat's holder
+	serving   bool
+	witnessed bool
+
+	pending  pendingRows
+	ordering ordering
+	barriers []barrier
+	awaited  []awaited
+	parked   []parkedAsks
+	touches  []touch
+
+	peers     peers
+	elections elections
+	seating   seating
+	ballots   ballots
+	courier   courier
+	upkeep    upkeep
+}
+
+const noSeat = -1
+
+// New returns a closed replica. Restore what the write-ahead log holds, then call Start.
+func New(cfg Config) *Replica {
+	r := &Replica{Config: cfg, seat: noSeat}
+	r.Log = cfg.Log.With("shard", cfg.Shard)
+	r.peers.stampOrigin = cfg.Host.Rand() >> 2
+	r.replayFrom = noIndex
+	return r
+}
+
+// Lock takes the replica's lock.
+func (r *Replica) Lock() { r.mu.Lock() }
+
+// Unlock releases the lock, and then does what had to wait for that, such as sending.
+func (r *Replica) Unlock() {
+	due := r.afterUnlock
+	r.afterUnlock = nil
+	r.mu.Unlock()
+	for _, f := range due {
+		f()
+	}
+}
+
+func (r *Replica) later(f func()) { r.afterUnlock = append(r.afterUnlock, f) }
+
+func (r *Replica) send(to cluster.NodeID, m Message) {
+	r.later(func() { r.Node.Send(to, r.Shard, m) })
+}
+
+// running wraps f so that it takes the lock, and does nothing unless the replica takes part in its group.
+func (r *Replica) running(f func()) func() {
+	return func() {
+		r.Lock()
+		defer r.Unlock()
+		if r.group != nil {
+			f()
+		}
+	}
+}
+
+// Tick does whatever is due.
+func (r *Replica) Tick() {
+	r.Lock()
+	defer r.Unlock()
+	if r.group == nil {
+		r.reopenIfDue()
+		return
+	}
+	r.beatIfDue()
+	r.updateComplete()
+	r.checkLeader()
+	r.act()
+	r.movePending()
+	r.deliver()
+	r.expireWaiters()
+	r.maintain()
+}
+
+// act takes the next step toward a full set of serving replicas.
+func (r *Replica) act() {
+	if r.group.Leading() {
+		r.manageSeats()
+		r.publishDefinitions()
+	}
+	r.writeMarkers()
+	r.resumeIfStuck()
+}
+
+// Receive takes a message from a peer.
+func (r *Replica) Receive(from cluster.NodeID, m Message) {
+	r.Lock()
+	defer r.Unlock()
+	if r.group != nil {
+		r.peers.get(from).heardAt = r.Host.Now()
+		m.receive(r, from)
+	}
+}
+
+// placement returns where the newest map puts the shard.
+func (r *Replica) placement() *cluster.Shard { return r.Node.Map().Shard(r.Shard) }
+
+func (r *Replica) seats() int    { return len(r.placement().Seats) }
+func (r *Replica) majority() int { return cluster.Majority(r.seats()) }
+
+const nodeShift = 48
+
+// newRaftID returns an id that no member has had. It names the node, which is how messages find their way.
+func (r *Replica) newRaftID() uint64 {
+	return uint64(r.Self)<<nodeShift | r.Host.Rand()>>(64-nodeShift) | 1
+}
+
+// witnessSlot numbers the control shard 0, and the others from 1.
+func (r *Replica) witnessSlot() uint16 { return uint16(r.Shard) + 1 }
+
+func nodeOf(raftID uint64) cluster.NodeID { return cluster.NodeID(raftID >> nodeShift) }

@@ -1,0 +1,273 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/shard/consensus"
+)
+
+// A shard with too few proven replicas to elect a leader resumes once every seat is present. So does a new shard.
+//
+// The replica with the most complete log sends a ballot. Each of the others grants it if its own log is no more complete,
+// and takes a new Raft id. With all grants, the founder appends a founding entry that seats those ids, and is the only
+// one that may stand for election until that entry is applied. All then drain for each other before any serves.
+
+const (
+	// ballotPause lets one attempt finish before another starts.
+	ballotPause = 2 * time.Second
+	// leaderlessLimit is how long a majority of voters may fail to elect anyone before the shard is founded again.
+	leaderlessLimit = 10 * time.Second
+	// riskJump takes terms and incarnations past any that the absent replicas are likely to know.
+	riskJump = 1000
+	riskFor  = 30 * time.Second
+)
+
+type ballots struct {
+	own     *ownBallot
+	granted grant
+	grantee cluster.NodeID
+	at      time.Duration // of the latest ballot that this replica sent or granted
+	// foundingAt is the founding entry that this replica appended and has yet to apply. Its members are in effect already.
+	foundingAt uint64
+	riskUntil  time.Duration
+}
+
+func (b *ballots) recent(now time.Duration) bool { return b.at != 0 && now-b.at < ballotPause }
+
+type ownBallot struct {
+	ballot
+	risk    bool
+	holders []cluster.NodeID // by seat; zero for an absent one
+	grants  map[cluster.NodeID]uint64
+	waitFor []cluster.NodeID
+}
+
+type ballot struct {
+	term uint64
+	end  logEnd
+}
+
+func (m ballot) Append(dst []byte) []byte {
+	return appendMessage(dst, ballotKind, m.term, m.end.term, m.end.index)
+}
+
+type grant struct{ term, id uint64 }
+
+func (m grant) Append(dst []byte) []byte { return appendMessage(dst, grantKind, m.term, m.id) }
+
+// A rollCall is every replica that a resume needs, this one included.
+type rollCall struct {
+	present []*peer
+	absent  []cluster.NodeID
+}
+
+func (r *Replica) callRoll() (roll rollCall) {
+	now := r.Host.Now()
+	roll.present = []*peer{{beat: r.describe(), node: r.Self}}
+	for _, node := range r.involved() {
+		if p := r.peers.get(node); p.alive(now) {
+			roll.present = append(roll.present, p)
+		} else {
+			roll.absent = append(roll.absent, node)
+		}
+	}
+	return roll
+}
+
+func (roll rollCall) count(matches func(*peer) bool) (n int) {
+	for _, p := range roll.present {
+		if matches(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// founder returns the holder with the most complete log. Ties go to the first seat, whose node differs from shard to shard.
+func (roll rollCall) founder(holders []cluster.NodeID) (best *peer) {
+	for _, node := range holders {
+		for _, p := range roll.present {
+			if p.node == node && (best == nil || best.end.before(p.end)) {
+				best = p
+			}
+		}
+	}
+	return best
+}
+
+// stuck reports whether the shard can't go on by ordinary elections.
+func (r *Replica) stuck(now time.Duration) bool {
+	if r.led(now) || slices.ContainsFunc(r.peers.list, func(p *peer) bool { return p.led && p.alive(now) }) {
+		return false
+	}
+	return r.liveVoters(now) < r.majority() || now-max(r.elections.ledAt, r.openedAt, r.ballots.at) > leaderlessLimit
+}
+
+// obstacle says what keeps a stuck shard from resuming with every acknowledged event, or returns "".
+func (r *Replica) obstacle(roll rollCall) string {
+	if len(roll.absent) > 0 {
+		return r.names(roll.absent) + " to return, or `velocity accept-risk`: the others can't prove that their disks are complete"
+	}
+	brandNew := roll.count(func(p *peer) bool { return p.end.index != 0 || p.damaged }) == 0
+	if !brandNew && roll.count(func(p *peer) bool { return !p.blank }) <= r.seats()-r.majority() {
+		return "`velocity accept-risk`: too many replicas have lost their data to prove that every acknowledged event is here"
+	}
+	return ""
+}
+
+func (r *Replica) resumeIfStuck() {
+	b, now := &r.ballots, r.Host.Now()
+	if b.own != nil && b.recent(now) {
+		r.sendBallot()
+		return
+	}
+	if b.own = nil; b.recent(now) || !r.stuck(now) {
+		return
+	}
+	roll, risk := r.callRoll(), now < b.riskUntil
+	holders := r.assignSeats(roll)
+	if countNonzero(holders) < r.majority() || roll.founder(holders).node != r.Self || r.obstacle(roll) != "" && !risk {
+		return
+	}
+	own := &ownBallot{ballot: ballot{end: roll.present[0].end}, risk: risk, holders: holders, grants: map[cluster.NodeID]uint64{}}
+	for _, p := range roll.present {
+		own.term = max(own.term, p.term+1)
+		if p.node != r.Self && slices.Contains(holders, p.node) {
+			own.waitFor = append(own.waitFor, p.node)
+		}
+	}
+	if risk {
+		own.term += riskJump
+	}
+	b.own, b.at = own, now
+	r.sendBallot()
+}
+
+func countNonzero(nodes []cluster.NodeID) int {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(n cluster.NodeID) bool { return n == 0 }))
+}
+
+// assignSeats gives each seat to the node that held it last, as far as anyone present knows.
+func (r *Replica) assignSeats(roll rollCall) []cluster.NodeID {
+	holders := make([]cluster.NodeID, r.seats())
+	for seat := range holders {
+		var newest uint32
+		for _, p := range roll.present {
+			incarnation := uint32(0)
+			if p.node == r.placement().Seats[seat] {
+				incarnation = 1
+			}
+			if p.held && int(p.seat) == seat {
+				incarnation = 1 + p.known[seat]
+			}
+			if incarnation > newest && !slices.Contains(holders[:seat], p.node) {
+				holders[seat], newest = p.node, incarnation
+			}
+		}
+	}
+	return holders
+}
+
+func (r *Replica) sendBallot() {
+	own := r.ballots.own
+	for _, node := range own.waitFor {
+		r.send(node, own.ballot)
+	}
+	if len(own.waitFor) == 0 {
+		r.found(own)
+	}
+}
+
+func (m ballot) receive(r *Replica, from cluster.NodeID) {
+	b, now, position := &r.ballots, r.Host.Now(), r.group.Position()
+	if b.granted != (grant{m.term, r.id}) || b.grantee != from {
+		if m.term <= position.Term || m.end.before(logEnd{position.LastTerm, position.Last}) || r.led(now) {
+			return
+		}
+		r.group.Promise(m.term, nil)
+		r.abandon("the shard is resuming")
+		b.own, b.granted, b.grantee, b.at = nil, grant{m.term, r.id}, from, now
+	}
+	granted := b.granted
+	r.await(awaited{func() bool { return r.savedID == granted.id }, now + ballotPause, func() { r.send(from, granted) }})
+}
+
+func (m grant) receive(r *Replica, from cluster.NodeID) {
+	own := r.ballots.own
+	if own == nil || own.term != m.term || nodeOf(m.id) != from {
+		return
+	}
+	own.grants[from] = m.id
+	if own.waitFor = slices.DeleteFunc(own.waitFor, func(n cluster.NodeID) bool { return n == from }); len(own.waitFor) == 0 {
+		r.found(own)
+	}
+}
+
+// found appends the founding entry and stands for election.
+func (r *Replica) found(own *ownBallot) {
+	r.ballots.own = nil
+	if position := r.group.Position(); position.Term >= own.term || (logEnd{position.LastTerm, position.Last}).before(own.end) {
+		return
+	}
+	r.abandon("the shard is resuming")
+	own.grants[r.Self] = r.id
+	fields, members := []uint64{0}, consensus.Members{}
+	if own.risk {
+		fields[0] = riskJump
+		r.Log.Warn("resuming without proof that every acknowledged event is here, as an operator asked")
+	}
+	for _, node := range own.holders {
+		if fields = append(fields, own.grants[node]); node != 0 {
+			members.Voters = append(members.Voters, own.grants[node])
+		}
+	}
+	r.group.Promise(own.term, encodeEntry(foundingEntry, fields...))
+	r.restartGroup(members)
+	r.ballots.foundingAt, r.ballots.at, r.ballots.riskUntil = r.group.Position().Last, r.Host.Now(), 0
+	r.campaign()
+}
+
+func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
+	r.state.Incarnations += uint32(body.Uvarint())
+	r.state.Seats = nil
+	for body.Len() > 0 && len(r.state.Seats) < cluster.MaxSeats {
+		id := body.Uvarint()
+		r.state.Incarnations++
+		r.state.Seats = append(r.state.Seats, Seat{Holder: id, Voter: id, Incarnation: r.state.Incarnations, Founder: id != 0})
+	}
+	for seat := range r.state.Seats {
+		r.state.checkDrained(seat, index)
+	}
+	switch {
+	case index == r.ballots.foundingAt:
+		r.ballots.foundingAt = 0
+	case index > r.ballots.foundingAt:
+		r.ballots.foundingAt = 0
+		r.restartGroup(r.state.members())
+	}
+}
+
+// ErrNotStuck says that a shard has no need of an operator's help.
+var ErrNotStuck = errors.New("the shard isn't waiting for proof")
+
+// AcceptRisk lets this replica resume the shard from the replicas that are present, which may lack acknowledged events.
+// It must be called on each of them.
+func (r *Replica) AcceptRisk() error {
+	r.Lock()
+	defer r.Unlock()
+	now := r.Host.Now()
+	if r.group == nil || !r.stuck(now) {
+		return ErrNotStuck
+	}
+	if present := countNonzero(r.assignSeats(r.callRoll())); present < r.majority() {
+		return fmt.Errorf("only %d of shard %d's %d nodes are running: start a majority, with empty data folders if need be",
+			present, r.Shard, r.seats())
+	}
+	r.ballots.riskUntil = now + riskFor
+	return nil
+}

@@ -1,0 +1,59 @@
+package shard
+
+import "slices"
+
+// updateRole works out from the state whether this replica holds a seat and may serve, and keeps the witness current.
+func (r *Replica) updateRole() {
+	seat := slices.IndexFunc(r.state.Seats, func(s Seat) bool { return s.Holder == r.id })
+	if seat == noSeat && r.seat != noSeat {
+		r.abandon("another replica has taken the seat")
+		return
+	}
+	r.seat = seat
+	wasServing := r.serving
+	if seat != noSeat && r.state.Seats[seat].DrainedAt != 0 && r.applied >= max(r.state.Index, r.pending.lastApplied) && !r.serving {
+		// The replica must come back from a restart knowing that it has drained.
+		if r.serving = r.saved >= r.state.Seats[seat].DrainedAt && r.savedID == r.id; !r.serving && r.group.WriteAge() == 0 {
+			r.group.Save()
+		}
+	}
+	if r.witnessed = r.witnessed || r.serving; r.witnessed {
+		r.Witness.SetShard(r.witnessSlot(), r.id, r.log.Seq())
+	}
+	if r.serving && !wasServing {
+		r.Log.Debug("serving", "seat", seat, "incarnation", r.state.Seats[seat].Incarnation)
+		r.discardSetAside()
+		r.updateLiveness()
+		r.announce()
+	}
+}
+
+// abandon gives up the seat and the Raft id. The replica goes on as a joiner, with its log and its pending rows.
+func (r *Replica) abandon(why string) {
+	r.Log.Debug("giving up the seat", "why", why)
+	r.forgetProof()
+	r.leaveSeat()
+	r.id = r.newRaftID()
+	r.restartGroup(r.state.members())
+}
+
+// Distrust makes the replica rejoin as a stranger, because its node's write-ahead log has lost records.
+func (r *Replica) Distrust() {
+	r.Lock()
+	defer r.Unlock()
+	if r.forgetProof(); r.group != nil {
+		r.abandon("the write-ahead log is incomplete")
+	}
+}
+
+func (r *Replica) forgetProof() {
+	r.witnessed = false
+	r.Witness.SetShard(r.witnessSlot(), 0, 0)
+}
+
+func (r *Replica) leaveSeat() {
+	r.seat, r.serving, r.ballots.foundingAt, r.peers.completeAt = noSeat, false, 0, 0
+	for _, p := range r.peers.list {
+		p.proof = proof{}
+	}
+}

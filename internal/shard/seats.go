@@ -1,0 +1,256 @@
+package shard
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/shard/consensus"
+)
+
+// A replica that can't prove its disk current takes a new Raft id, and gets its seat back as a stranger would:
+//
+//  1. The leader adds it as a learner, and it copies the log.
+//  2. A seat entry gives the seat a new incarnation. From then on the others' replies void the old holder's.
+//  3. Each of the others applies all that it has pending, and then writes a marker.
+//  4. With markers from a majority it holds every acknowledged event, serves, and is made a voter.
+
+const (
+	// nearlyCaughtUp is how many entries a learner may lack when the old holder is stopped for it.
+	nearlyCaughtUp = 1024
+	markAgainAfter = time.Second
+	drainTimeout   = 30 * time.Second
+)
+
+type seating struct {
+	term, index uint64 // of this leader's latest proposal about the state
+
+	markingFor [cluster.MaxSeats]uint32 // the incarnations that the latest markers answer
+	vouching   bool
+	markingAt  time.Duration
+}
+
+// awaiting reports that the state may yet change by something that this leader proposed.
+func (s *seating) awaiting(r *Replica) bool {
+	position := r.group.Position()
+	return position.AppliedTerm != position.Term || s.term == position.Term && s.index > position.Applied
+}
+
+func (s *seating) proposed(r *Replica) {
+	position := r.group.Position()
+	s.term, s.index = position.Term, position.Last
+}
+
+// manageSeats makes a leader take one step toward having each seat held by the node that the map names.
+func (r *Replica) manageSeats() {
+	if r.Node.Map().Version < r.state.MapVersion || r.seating.awaiting(r) {
+		return
+	}
+	for i := range r.state.Seats {
+		if r.promoteHolder(i) || r.admitClaimant(i) {
+			r.seating.proposed(r)
+			return
+		}
+	}
+}
+
+// livePeer returns the peer with a Raft id, or nil.
+func (r *Replica) livePeer(id uint64) *peer {
+	if id != 0 && nodeOf(id) != r.Self {
+		if p := r.peers.get(nodeOf(id)); p.id == id && p.alive(r.Host.Now()) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (r *Replica) proposeChange(kind consensus.ChangeKind, id uint64, seat int) {
+	r.group.ProposeChange(consensus.Change{Kind: kind, ID: id}, codec.AppendUvarints(nil, uint64(seat), r.Node.Map().Version))
+}
+
+// makeLearner proposes the next step toward id being a seat's learner, and reports whether it had to.
+func (r *Replica) makeLearner(id uint64, seat int) bool {
+	switch learner := r.state.Seats[seat].Learner; {
+	case learner == id:
+		return false
+	case learner != 0:
+		r.proposeChange(consensus.Remove, learner, seat)
+	case slices.ContainsFunc(r.state.Seats, func(s Seat) bool { return s.Learner == id || s.Voter == id }):
+		return false
+	default:
+		r.proposeChange(consensus.AddLearner, id, seat)
+	}
+	return true
+}
+
+func (r *Replica) promoteHolder(seat int) bool {
+	s := &r.state.Seats[seat]
+	switch {
+	case s.Holder == s.Voter || r.livePeer(s.Holder) == nil:
+		return false
+	case r.makeLearner(s.Holder, seat):
+	case s.DrainedAt == 0 || s.Learner != s.Holder:
+		return false
+	case s.Voter == 0:
+		r.proposeChange(consensus.Promote, s.Holder, seat)
+	case len(r.state.members().Voters) == len(r.state.Seats): // one vacancy at a time keeps a quorum a majority of the seats
+		r.proposeChange(consensus.Remove, s.Voter, seat)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Replica) admitClaimant(seat int) bool {
+	s, wanted := &r.state.Seats[seat], r.placement().Wanted(seat)
+	if s.Holder != s.Voter && r.livePeer(s.Holder) != nil {
+		return false
+	}
+	var claimant *peer
+	if wanted != r.Self {
+		claimant = r.livePeer(r.peers.get(wanted).id)
+	}
+	switch {
+	case claimant == nil || claimant.seated || claimant.id == s.Holder:
+		if s.Learner == 0 || nodeOf(s.Learner) == wanted {
+			return false
+		}
+		r.proposeChange(consensus.Remove, s.Learner, seat)
+	case !r.sharesHistory(claimant):
+		return false
+	case r.makeLearner(claimant.id, seat):
+	case r.group.Matched(claimant.id) == 0 || claimant.applied+nearlyCaughtUp < r.applied || !r.othersCanMark(seat):
+		return false
+	default:
+		r.group.Propose(encodeEntry(seatEntry, uint64(seat), claimant.id))
+	}
+	return true
+}
+
+// othersCanMark reports whether the other seats make a majority without this one's holder.
+func (r *Replica) othersCanMark(seat int) bool {
+	live := 0
+	for i, s := range r.state.Seats {
+		if i != seat && (s.DrainedAt != 0 || s.Founder) && (s.Holder == r.id || r.livePeer(s.Holder) != nil) {
+			live++
+		}
+	}
+	return live >= r.majority()
+}
+
+// sharesHistory checks that what a joiner has applied is a prefix of this log. It isn't after an operator resumed the
+// shard without it, and then the joiner must start afresh.
+func (r *Replica) sharesHistory(p *peer) bool {
+	term, known := r.log.Term(p.applied)
+	if p.applied > r.applied {
+		if p.appliedTerm >= r.group.Term() {
+			return false // this leader has yet to apply as far
+		}
+	} else if !known || term == p.appliedTerm {
+		return true
+	}
+	r.send(p.node, diverged(p.id))
+	return false
+}
+
+// diverged tells the joiner with this Raft id that its log isn't the shard's.
+type diverged uint64
+
+func (m diverged) Append(dst []byte) []byte { return appendMessage(dst, divergedKind, uint64(m)) }
+
+func (m diverged) receive(r *Replica, _ cluster.NodeID) {
+	if uint64(m) == r.id && r.seat == noSeat {
+		r.fail(logFault, errDiverged)
+	}
+}
+
+func (r *Replica) applyChange(index uint64, change consensus.Change, note *codec.Reader) {
+	seat, mapVersion := note.Uvarint(), note.Uvarint()
+	if seat >= uint64(len(r.state.Seats)) {
+		return
+	}
+	r.state.MapVersion = max(r.state.MapVersion, mapVersion)
+	switch s := &r.state.Seats[seat]; {
+	case change.Kind == consensus.AddLearner:
+		s.Learner = change.ID
+	case change.Kind == consensus.Promote:
+		s.Learner, s.Voter = 0, change.ID
+	case s.Learner == change.ID:
+		s.Learner = 0
+	default:
+		s.Voter = 0
+	}
+	if index > r.ballots.foundingAt {
+		r.group.ApplyChange(change)
+	}
+}
+
+func (r *Replica) applySeat(body *codec.Reader) {
+	seat, id := body.Uvarint(), body.Uvarint()
+	if seat >= uint64(len(r.state.Seats)) {
+		return
+	}
+	if s := &r.state.Seats[seat]; s.Learner == id && s.Holder != id {
+		r.state.Incarnations++
+		*s = Seat{Learner: id, Holder: id, Voter: s.Voter, Incarnation: r.state.Incarnations}
+	}
+}
+
+// writeMarkers drains this replica for the holders that wait for it.
+func (r *Replica) writeMarkers() {
+	if r.seat == noSeat || r.applied < r.state.Index {
+		return
+	}
+	var markers [][]byte
+	own, vouched := uint8(1)<<r.seat, uint64(0)
+	if r.serving {
+		vouched = 1
+	}
+	for i, s := range r.state.Seats {
+		if i != r.seat && s.Holder != 0 && s.DrainedAt == 0 && (s.Founder && s.Marked&own == 0 || r.serving && s.Vouched&own == 0) {
+			markers = append(markers, encodeEntry(markerEntry,
+				uint64(i), uint64(s.Incarnation), uint64(r.seat), uint64(r.state.Seats[r.seat].Incarnation), vouched))
+		}
+	}
+	m, now := &r.seating, r.Host.Now()
+	if markers == nil || m.markingFor == r.state.known() && m.vouching == r.serving && now-m.markingAt < markAgainAfter {
+		return
+	}
+	m.markingFor, m.vouching, m.markingAt = r.state.known(), r.serving, now
+	r.whenDrained(true, now+drainTimeout, func() {
+		for _, marker := range markers {
+			r.propose(marker)
+		}
+	})
+}
+
+func (r *Replica) applyMarker(index uint64, body *codec.Reader) {
+	seat, incarnation, writer, writerIncarnation, vouched := body.Uvarint(), body.Uvarint(), body.Uvarint(), body.Uvarint(), body.Bool()
+	seats := r.state.Seats
+	if max(seat, writer) >= uint64(len(seats)) ||
+		uint64(seats[seat].Incarnation) != incarnation || uint64(seats[writer].Incarnation) != writerIncarnation {
+		return
+	}
+	seats[seat].Marked |= 1 << writer
+	if vouched {
+		seats[seat].Vouched |= 1 << writer
+	}
+	r.state.checkDrained(int(seat), index)
+}
+
+// checkDrained lets a holder serve once a serving majority has drained for it or, for a founder, every other holder has.
+func (s *state) checkDrained(seat int, index uint64) {
+	var others uint8
+	for i, other := range s.Seats {
+		if i != seat && other.Holder != 0 {
+			others |= 1 << i
+		}
+	}
+	own := &s.Seats[seat]
+	if own.Holder != 0 && own.DrainedAt == 0 &&
+		(bits.OnesCount8(own.Vouched) >= cluster.Majority(len(s.Seats)) || own.Founder && others&^own.Marked == 0) {
+		own.DrainedAt = index
+	}
+}

@@ -1,0 +1,298 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/wire"
+)
+
+// How far a request's as_of may be from a replica's clock. The past allows for requests that waited.
+const (
+	MaxAhead  = time.Second
+	MaxBehind = 5 * time.Second
+)
+
+// An Ask is one call's part on this shard.
+type Ask struct {
+	Call *wire.Call
+	Part wire.Part
+
+	flags   wire.AnswerFlags
+	refusal wire.Refusal
+}
+
+// Stored reports, after Serve, that the event must reach the write-ahead log before the reply is sent.
+func (a *Ask) Stored() bool { return a.flags&wire.Stored != 0 }
+
+// A Batch is all that one frame asks of a shard.
+type Batch struct {
+	Asks        []Ask
+	Definitions uint32
+	Now         time.Duration
+	Wall        int64
+	Receipts    *Receipts
+	// Refusal is why the node stores nothing at the moment, if it doesn't.
+	Refusal wire.Refusal
+	// Later takes the sections that had to wait. It must hold them until the frame's events are synced.
+	Later func(section []byte)
+	// Applied is set by Serve: no entry up to this one holds the events that it stored, unless by another call.
+	Applied uint64
+}
+
+// A touch is one key of an ask.
+type touch struct {
+	family *feature.Family // nil if the family is gone
+	key    event.Hash
+	fact   feature.Fact
+}
+
+// Serve stores the batch's events as pending, and appends a section with the answers that are ready.
+func (r *Replica) Serve(dst []byte, b *Batch) []byte {
+	r.Lock()
+	defer r.Unlock()
+	if refusal := r.cannotAnswer(b); refusal != wire.NotRefused {
+		return Refuse(dst, b, refusal)
+	}
+	b.Applied = r.applied
+	r.findTouches(b.Asks)
+	writeRefusal, touches := r.cannotStore(b), r.touches
+	var unsettled []Ask
+	for i := range b.Asks {
+		ask := &b.Asks[i]
+		r.admit(ask, touches[:ask.Part.Families.Count()], b, writeRefusal)
+		touches = touches[ask.Part.Families.Count():]
+		if ask.flags&wire.Settled != 0 {
+			unsettled = append(unsettled, ask.detach())
+		}
+	}
+	dst = r.answer(dst, b.Asks, false, b.Now, b.Later)
+	if unsettled != nil {
+		reply := b.Later
+		r.whenApplied(barrier{urgent: true, expires: b.Now + MaxBehind, then: func() { r.answerLater(unsettled, reply) }})
+	}
+	r.scheduleOrder(b.Now)
+	return dst
+}
+
+// Refuse appends a section that declines every ask of a batch.
+func Refuse(dst []byte, b *Batch, refusal wire.Refusal) []byte {
+	dst, section := wire.BeginSection(dst, &wire.Standing{Shard: b.Asks[0].Part.Shard})
+	for i := range b.Asks {
+		ask := &b.Asks[i]
+		ask.refuse(refusal)
+		dst, _ = wire.BeginAnswer(dst, ask.Call.Number, ask.flags, refusal)
+	}
+	section.End(dst)
+	return dst
+}
+
+func (a *Ask) refuse(refusal wire.Refusal) {
+	a.refusal = refusal
+	if a.Part.Flags&wire.Store != 0 {
+		a.flags |= wire.Declined
+	}
+}
+
+// detach copies an ask out of its frame's decoder.
+func (a *Ask) detach() Ask {
+	detached, call := *a, *a.Call
+	detached.Call, call.Parts = &call, nil
+	return detached
+}
+
+func (r *Replica) cannotAnswer(b *Batch) wire.Refusal {
+	switch {
+	case !r.serving:
+		return wire.NotServing
+	case r.defs == nil || b.Definitions > r.defs.Version:
+		return wire.UnknownDefinitions
+	case !r.peers.clockTrusted(b.Now, b.Wall):
+		return wire.ClockSkew
+	case len(r.barriers)+len(r.parked) > maxWaiters:
+		return wire.Overloaded
+	}
+	return wire.NotRefused
+}
+
+func (r *Replica) cannotStore(b *Batch) wire.Refusal {
+	switch {
+	case !r.peers.inMajority(b.Now):
+		return wire.NoMajority
+	case r.pending.span() >= maxPendingRows:
+		return wire.Overloaded
+	}
+	return b.Refusal
+}
+
+// findTouches fills r.touches with each ask's keys in turn, and starts loading them into the CPU's cache.
+func (r *Replica) findTouches(asks []Ask) {
+	r.touches = r.touches[:0]
+	for i := range asks {
+		e := &asks[i].Call.Event
+		for m := asks[i].Part.Families; m != 0; m &= m - 1 {
+			r.addTouch(m.First(), e)
+		}
+	}
+}
+
+func (r *Replica) addTouch(slot uint8, e *event.Event) {
+	t := touch{family: r.defs.CountedOn(slot, e)}
+	if t.family != nil {
+		t.key, t.fact = t.family.Key(e), t.family.Fact(e)
+		r.store.Prefetch(t.key)
+	}
+	r.touches = append(r.touches, t)
+}
+
+// admit decides how an ask is answered, and stores its event.
+func (r *Replica) admit(ask *Ask, touches []touch, b *Batch, writeRefusal wire.Refusal) {
+	if skew := ask.Call.AsOf - b.Wall; skew > MaxAhead.Milliseconds() || skew < -MaxBehind.Milliseconds() {
+		ask.refuse(wire.ClockSkew)
+		return
+	}
+	ask.flags = wire.Snapshots
+	// A minority can't settle, so it gives what it has, for a stale value.
+	if ask.Part.Flags&wire.Settle != 0 && writeRefusal != wire.NoMajority {
+		ask.flags |= wire.Settled
+	}
+	switch {
+	case ask.Part.Flags&wire.Store != 0 && writeRefusal == wire.NotRefused:
+		r.hold(ask, touches, b)
+	case ask.Part.Flags&wire.Store != 0 || writeRefusal == wire.NoMajority:
+		ask.refuse(writeRefusal)
+	}
+}
+
+func (r *Replica) hold(ask *Ask, touches []touch, b *Batch) {
+	e := &ask.Call.Event
+	s := share{e.Copy, ask.Part.Families, ask.Part.Flags&wire.Home != 0}
+	repeat := false
+	if row := r.pending.find(s); row != nil {
+		repeat, row.requested = row.requested, true
+	} else {
+		r.pending.add(pendingRow{
+			share: s, requested: true, encoded: e.Bytes(), receipt: receipt{b.Receipts, ask.Call.Number}, arrived: b.Now,
+		})
+		repeat = r.holdTouches(touches)
+	}
+	ask.flags |= wire.Stored
+	if repeat && ask.Part.Flags&wire.Again == 0 {
+		ask.flags |= wire.Repeat
+	}
+}
+
+// holdTouches adds facts to their keys' pending sets, and reports whether any key had its fact already.
+func (r *Replica) holdTouches(touches []touch) (repeat bool) {
+	for i := range touches {
+		if t := &touches[i]; t.family != nil {
+			pendingOnKey := r.store.Hold(t.family, t.key, &t.fact)
+			repeat = repeat || pendingOnKey == 0 && t.fact.Counts != 0
+			r.ordering.hot = r.ordering.hot || pendingOnKey >= hotKeyRows
+		}
+	}
+	return repeat
+}
+
+// parkedAsks wait for keys to be read from the disk.
+type parkedAsks struct {
+	asks  []Ask
+	reply func(section []byte)
+}
+
+// answer appends a section for the asks that r.touches describes, but for those that have yet to settle.
+func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Duration, later func([]byte)) []byte {
+	standing := r.standing(now)
+	start := len(dst)
+	dst, section := wire.BeginSection(dst, &standing)
+	var cold []Ask
+	touches := r.touches
+	for i := range asks {
+		ask := &asks[i]
+		own := touches[:ask.Part.Families.Count()]
+		touches = touches[len(own):]
+		if ask.flags&wire.Settled != 0 && !haveSettled {
+			continue
+		}
+		var ready bool
+		if dst, ready = r.appendAnswer(dst, ask, own); !ready {
+			cold = append(cold, ask.detach())
+		}
+	}
+	if cold != nil {
+		r.parked = append(r.parked, parkedAsks{cold, later})
+	}
+	if len(dst) == int(section) {
+		return dst[:start]
+	}
+	section.End(dst)
+	return dst
+}
+
+func (r *Replica) appendAnswer(dst []byte, ask *Ask, touches []touch) (_ []byte, ready bool) {
+	start := len(dst)
+	dst, answer := wire.BeginAnswer(dst, ask.Call.Number, ask.flags, ask.refusal)
+	for i := 0; i < len(touches) && ask.flags&wire.Snapshots != 0; i++ {
+		var status counts.ReadStatus
+		switch dst, status = r.appendSnapshot(dst, ask, &touches[i]); status {
+		case counts.Fetching:
+			return dst[:start], false
+		case counts.TooHot:
+			dst, _ = wire.BeginAnswer(dst[:start], ask.Call.Number, ask.flags&^wire.Snapshots, wire.TooHot)
+			return dst, true
+		case counts.Expired:
+			dst, _ = wire.BeginAnswer(dst[:start], ask.Call.Number, ask.flags&^wire.Snapshots, wire.ClockSkew)
+			return dst, true
+		case counts.Ready:
+		}
+	}
+	answer.End(dst)
+	return dst, true
+}
+
+// appendSnapshot leaves the snapshot of a family that is gone empty.
+func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts.ReadStatus) {
+	dst, snapshot := wire.Begin(dst)
+	status := counts.Ready
+	if t.family != nil {
+		query := counts.Query{
+			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Since: ask.Part.Since, Settled: ask.flags&wire.Settled != 0,
+		}
+		if ask.Part.Flags&wire.Scored != 0 {
+			query.Scored = &t.fact
+		}
+		dst, status = r.store.Read(dst, &query)
+	}
+	snapshot.End(dst)
+	return dst, status
+}
+
+func (r *Replica) answerLater(asks []Ask, reply func([]byte)) {
+	if !r.serving {
+		return
+	}
+	r.findTouches(asks)
+	if section := r.answer(nil, asks, true, r.Host.Now(), reply); len(section) > 0 {
+		r.later(func() { reply(section) })
+	}
+}
+
+func (r *Replica) answerParked() {
+	parked := slices.Clone(r.parked)
+	r.parked = r.parked[:0]
+	for _, p := range parked {
+		r.answerLater(p.asks, p.reply)
+	}
+}
+
+func (r *Replica) standing(now time.Duration) wire.Standing {
+	s := wire.Standing{Shard: r.Shard, Seats: uint8(len(r.state.Seats)), Known: r.state.known(), Applied: r.applied}
+	s.Seat, s.Incarnation = uint8(r.seat), r.state.Seats[r.seat].Incarnation
+	if r.peers.completeAt != 0 {
+		s.Age = max(now-r.peers.completeAt, 1)
+	}
+	return s
+}

@@ -1,0 +1,268 @@
+package shard
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/shard/consensus"
+)
+
+// The folders of a replica.
+const (
+	logFolder      = "log"
+	viewsFolder    = "views"
+	setAsideFolder = "log.set-aside"
+)
+
+const (
+	noIndex        = math.MaxUint64
+	defaultLogTail = 1 << 20
+	sealAfter      = 5 * time.Minute
+)
+
+// storage is a replica's open files.
+type storage struct {
+	jobs  *countedHost
+	log   *shardlog.Log
+	store *counts.Store // nil on the control shard
+	// logFailed reports an error in reading the log. It takes the replica's lock.
+	logFailed func(error)
+}
+
+// countedHost counts the jobs that may be using a replica's files, which are closed only when there are none.
+type countedHost struct {
+	host.Host
+	running atomic.Int64
+}
+
+func (h *countedHost) Go(p host.Priority, f func()) {
+	h.running.Add(1)
+	h.Host.Go(p, func() {
+		defer h.running.Add(-1)
+		f()
+	})
+}
+
+// rows visits the rows of the committed entries in a range, as far as they haven't expired. It blocks.
+func (s *storage) rows(from, to uint64, visit func(index uint64, row *event.Row) error) error {
+	var visitErr error
+	for from = max(from, s.log.First()); from <= to; from = max(from, s.log.First()) {
+		err := s.log.Scan(from, to, func(stored shardlog.Entry) error {
+			entry, err := consensus.DecodeEntry(stored)
+			if err == nil && entry.Change == nil {
+				_, err = eachRow(entry.Data, func(row *event.Row) error {
+					visitErr = visit(entry.Index, row)
+					return visitErr
+				})
+			}
+			from = stored.Index + 1
+			return err
+		})
+		if errors.Is(err, shardlog.ErrExpired) {
+			continue
+		}
+		if err != nil && visitErr == nil {
+			s.logFailed(err)
+		}
+		return err
+	}
+	return nil
+}
+
+// Restore makes a row from the write-ahead log pending again. No entry up to applied holds it. It must precede Start.
+func (r *Replica) Restore(flags event.RowFlags, families event.FamilyMask, e *event.Event, applied uint64) {
+	if s := (share{e.Copy, families, flags&event.Home != 0}); r.pending.find(s) == nil {
+		r.pending.add(pendingRow{share: s, requested: true, encoded: e.Bytes(), arrived: r.Host.Now()})
+		r.replayFrom = min(r.replayFrom, applied+1)
+	}
+}
+
+// Start opens the replica's files in the background.
+func (r *Replica) Start() {
+	r.Lock()
+	defer r.Unlock()
+	r.reopenIfDue()
+}
+
+// open runs as a job, after the previous files have gone quiet.
+func (r *Replica) open(jobs *countedHost, previous *storage, repair repair) {
+	if previous != nil {
+		_ = previous.log.Close() // nothing in it is unsynced that anyone was told of
+	}
+	files := &storage{jobs: jobs}
+	files.logFailed = func(err error) { r.failFiles(files, logFault, err) }
+	opened, kind, err := r.openFiles(files, repair)
+
+	r.Lock()
+	defer r.Unlock()
+	if r.opening = false; files.log != nil {
+		r.storage = files
+	}
+	if err == nil && !r.stopped {
+		r.setAside, r.state, r.stateChanged, r.opened = opened.setAside, opened.state, false, opened.group
+		err, kind = r.adoptDocument(), passingFault
+	}
+	if err != nil || r.stopped {
+		r.fail(kind, err)
+		return
+	}
+	r.saved, r.savedID, r.applied = files.log.State().Commit, files.log.State().RaftID, files.log.State().Commit
+	if files.store != nil {
+		r.applied = max(files.store.Position(), files.log.First()-1)
+	}
+	r.replayFrom = max(min(r.replayFrom, r.applied+1), files.log.First())
+	r.resumeReplay()
+}
+
+type openedFiles struct {
+	state    state
+	group    *consensus.Group
+	setAside bool
+}
+
+func (r *Replica) openFiles(files *storage, repair repair) (opened openedFiles, _ fault, err error) {
+	if err := cmp.Or(r.FS.MkdirAll(r.Dir), r.repairFolders(repair)); err != nil {
+		return opened, passingFault, err
+	}
+	names, err := r.FS.List(r.Dir)
+	if err != nil {
+		return opened, passingFault, err
+	}
+	opened.setAside = slices.Contains(names, setAsideFolder)
+	if files.log, err = shardlog.Open(r.FS, r.path(logFolder), shardlog.Options{FileSize: r.Sizes.LogFile, SealAfter: sealAfter}); err != nil {
+		return opened, logFault, err
+	}
+	if repair.rebase != nil {
+		if err := repair.rebase.reset(files.log); err != nil {
+			return opened, logFault, err
+		}
+	}
+	saved := files.log.State()
+	if opened.state, err = decodeState(saved.Meta, saved.Time); err != nil {
+		return opened, logFault, err
+	}
+	opened.group, err = consensus.Open(consensus.Config{
+		Host: files.jobs, Lock: r, Log: files.log, Machine: machine{r}, KeepBytes: cmp.Or(r.Sizes.LogTail, defaultLogTail),
+	})
+	if err != nil || r.Shard == cluster.Control {
+		return opened, logFault, err
+	}
+	return opened, viewsFault, r.openViews(files, &opened.state)
+}
+
+func (r *Replica) openViews(files *storage, s *state) (err error) {
+	defs, err := s.definitions()
+	if err != nil {
+		return err
+	}
+	files.store, err = counts.Open(counts.Config{
+		FS: r.FS, Dir: r.path(viewsFolder), Host: files.jobs, Lock: r, Budget: r.Budget, Tuning: r.Sizes.Counts,
+		Defs: cmp.Or(defs, r.Node.Map().Features), Rows: files.rows, RecomputeEvery: r.RecomputeEvery,
+		Progress: r.countsProgressed, Failed: func(err error) { r.fail(viewsFault, err) },
+	})
+	if err == nil && files.store.Position() > files.log.State().Commit {
+		return errViewsAhead
+	}
+	return err
+}
+
+func (r *Replica) path(folder string) string { return filepath.Join(r.Dir, folder) }
+
+func (r *Replica) countsProgressed() {
+	if r.group != nil {
+		r.group.Resume()
+		r.answerParked()
+	} else if r.opened != nil {
+		r.resumeReplay()
+	}
+}
+
+var errReplayPaused = errors.New("replay waits for memory")
+
+// resumeReplay applies the saved part of the log again, from where the views and the restored rows need it.
+func (r *Replica) resumeReplay() {
+	if r.replaying {
+		return
+	}
+	r.replaying = true
+	files, group, from, through := r.storage, r.opened, r.replayFrom, r.saved
+	files.jobs.Go(host.Urgent, func() {
+		var err error
+		if from <= through {
+			err = files.log.Scan(from, through, func(stored shardlog.Entry) error { return r.replayEntry(group, stored) })
+		}
+		r.Lock()
+		defer r.Unlock()
+		switch r.replaying = false; {
+		case r.opened != group:
+		case err == nil:
+			r.join()
+		case !errors.Is(err, errReplayPaused):
+			r.fail(logFault, err)
+		case !r.store.Full():
+			r.resumeReplay()
+		}
+	})
+}
+
+func (r *Replica) replayEntry(group *consensus.Group, stored shardlog.Entry) error {
+	entry, err := consensus.DecodeEntry(stored)
+	if err != nil {
+		return err
+	}
+	r.Lock()
+	defer r.Unlock()
+	if r.opened != group || r.store != nil && r.store.Full() {
+		return errReplayPaused
+	}
+	r.applyRows(entry)
+	if r.replayFrom = entry.Index + 1; r.opened == group && r.store != nil {
+		r.store.Durable(r.applied, r.state.Time)
+	}
+	return nil
+}
+
+// join starts taking part in the shard: as before if the witness proves the disk current, and otherwise as a stranger.
+func (r *Replica) join() {
+	r.group, r.opened, r.openedAt, r.replayFrom, r.problem = r.opened, nil, r.Host.Now(), noIndex, nil
+	r.holdPendingAgain()
+	id, seq := r.Witness.Shard(r.witnessSlot())
+	if r.witnessed = id != 0 && id == r.savedID && seq <= r.log.Seq(); !r.witnessed {
+		r.forgetProof()
+		id = r.newRaftID()
+	}
+	r.id = id
+	r.restartGroup(r.state.members())
+	r.updateRole()
+	if r.witnessed && r.seat == noSeat {
+		r.abandon("another replica has taken the seat")
+	}
+	r.announce()
+}
+
+func (r *Replica) restartGroup(members consensus.Members) {
+	r.group.Restart(r.id, members)
+	r.ordering.term, r.elections.failures, r.elections.nextAt = 0, 0, 0
+}
+
+// holdPendingAgain gives newly opened views the rows that are still pending.
+func (r *Replica) holdPendingAgain() {
+	var e event.Event
+	r.pending.each(func(row *pendingRow) {
+		r.touches = r.touches[:0]
+		for m := row.families; m != 0 && r.defs != nil; m &= m - 1 {
+			r.addTouch(m.First(), row.decode(&e))
+		}
+		r.holdTouches(r.touches)
+	})
+}
