@@ -4,9 +4,12 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
-	"strings"
 
+	"github.com/dustin/go-humanize"
+
+	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/security"
 )
 
@@ -22,16 +25,20 @@ type clusterFlags struct {
 func (f *clusterFlags) credentials() (config *tls.Config, token string, err error) {
 	token = f.Token
 	if f.TokenFile != "" {
-		text, err := os.ReadFile(f.TokenFile)
-		if err != nil {
-			return nil, "", fmt.Errorf("reading the token: %w", err)
+		if token, err = security.ReadToken(f.TokenFile); err != nil {
+			return nil, "", err
 		}
-		token = strings.TrimSpace(string(text))
 	}
 	if f.CA != "" {
 		config, err = security.CallerTLS(f.CA)
 	}
 	return config, token, err
+}
+
+// admin returns a client for the admin API at --addr.
+func (f *clusterFlags) admin() (*admin.Client, error) {
+	config, token, err := f.credentials()
+	return admin.NewClient(f.Addr, config, token), err
 }
 
 // reportFlags are embedded in every command that reports.
@@ -49,3 +56,17 @@ func (f reportFlags) print(report any, text func()) error {
 	out.SetIndent("", "  ")
 	return out.Encode(report)
 }
+
+// A byteSize is a flag such as 512MiB or 8GB.
+type byteSize int64
+
+func (s *byteSize) UnmarshalText(text []byte) error {
+	bytes, err := humanize.ParseBytes(string(text))
+	if err != nil || bytes > math.MaxInt64 {
+		return fmt.Errorf("%q isn't a size such as 512MiB or 8GB", text)
+	}
+	*s = byteSize(bytes)
+	return nil
+}
+
+func (s byteSize) String() string { return humanize.IBytes(uint64(s)) }

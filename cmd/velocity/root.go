@@ -11,9 +11,16 @@ type root struct {
 	Version kong.VersionFlag `help:"Print the version." env:"-"`
 	Config  kong.ConfigFlag  `help:"Read settings from a YAML file whose keys are flag names." placeholder:"FILE"`
 
-	Load   loadCommand   `cmd:"" help:"Send made-up traffic, time it and check the answers."`
-	Import importCommand `cmd:"" help:"Load history from JSON Lines, CSV or Parquet."`
-	Export exportCommand `cmd:"" help:"Write the event log or the closed buckets."`
+	Dev        devCommand        `cmd:"" help:"Run a cluster on this machine, to try things out."`
+	Serve      serveCommand      `cmd:"" help:"Run one node."`
+	Certs      certsCommand      `cmd:"" help:"Make a cluster's certificates, hashing secret and tokens."`
+	Status     statusCommand     `cmd:"" help:"Show nodes, shards, stream lag and the last recompute."`
+	Recompute  recomputeCommand  `cmd:"" help:"Recompute closed buckets now, and wait for it."`
+	Audit      auditCommand      `cmd:"" help:"Recount closed buckets from the log on every replica, and compare."`
+	AcceptRisk acceptRiskCommand `cmd:"" help:"Resume shards that can't prove that they lost nothing."`
+	Load       loadCommand       `cmd:"" help:"Send made-up traffic, time it and check the answers."`
+	Import     importCommand     `cmd:"" help:"Load history from JSON Lines, CSV or Parquet."`
+	Export     exportCommand     `cmd:"" help:"Write the event log or the closed buckets."`
 }
 
 const description = `Velocity stores an event and returns its sliding-window counts in one round trip.

@@ -57,7 +57,16 @@ func (c *Client) Call(ctx context.Context, addr, method, path string, body io.Re
 
 // Ready returns nil if the node at addr has caught up and serves.
 func (c *Client) Ready(ctx context.Context, addr string) error {
-	return c.decode(ctx, addr, http.MethodGet, "/readyz", new(json.RawMessage))
+	return c.decode(ctx, addr, http.MethodGet, "/readyz", &done{})
+}
+
+// fetch asks the client's own node for a report.
+func fetch[T any](ctx context.Context, c *Client, method, path string) (*T, error) {
+	report := new(T)
+	if err := c.decode(ctx, c.addr, method, path, report); err != nil {
+		return nil, err
+	}
+	return report, nil
 }
 
 // decode makes a request without a body, and reads the JSON reply or the node's complaint.

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
+
+	"example.com/velocity/internal/admin"
+)
+
+type acceptRiskCommand struct {
+	clusterFlags
+	reportFlags
+	Shards []string `arg:"" name:"shard" help:"The shards' numbers, \"control\", or \"all\"."`
+	Yes    bool     `help:"Confirm that acknowledged events may be lost." env:"-"`
+}
+
+func (*acceptRiskCommand) Help() string {
+	return `A shard that can't prove that it holds every acknowledged event waits, and "velocity status" says for what. Bring the missing nodes back if you can. If they are gone for good, this makes the shard go on with what it has: counts may then be too low, and are no longer flagged. Shards that aren't waiting are left alone.
+
+Examples:
+
+	velocity accept-risk 3 17 --yes
+	velocity accept-risk all --yes`
+}
+
+func (c *acceptRiskCommand) Run(ctx context.Context) error {
+	if !c.Yes {
+		return errors.New("acknowledged events may be lost for good; add --yes if you accept that")
+	}
+	client, err := c.admin()
+	if err != nil {
+		return err
+	}
+	report, err := client.AcceptRisk(ctx, c.Shards)
+	if err != nil {
+		return err
+	}
+	err = c.print(report, func() { printAccepted(report) })
+	if err == nil && len(report.Shards) == 0 {
+		err = errors.New("no shard was resumed")
+	}
+	return err
+}
+
+func printAccepted(report *admin.AcceptRisk) {
+	fmt.Printf("Accepted the risk for %s that waited. \"velocity status\" shows when they serve.\n", english.Plural(len(report.Shards), "shard", ""))
+	printFailures("Not accepted", report.Failures)
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/admin"
+)
+
+type auditCommand struct {
+	clusterFlags
+	reportFlags
+}
+
+func (*auditCommand) Help() string {
+	return `Every replica recomputes, recounts its closed buckets from its whole log, and compares the two. It changes no count, and requests go on. Exits 1 on any difference, or if a replica couldn't be compared.
+
+Examples:
+
+	velocity audit
+	velocity audit --json`
+}
+
+func (c *auditCommand) Run(ctx context.Context) error {
+	report, err := ask(ctx, &c.clusterFlags, (*admin.Client).Audit)
+	if err != nil {
+		return err
+	}
+	switch err := c.print(report, func() { printAudit(report) }); {
+	case err != nil || report.OK:
+		return err
+	case report.Differences > 0 || len(report.Divergences) > 0:
+		return errors.New("the audit found differences")
+	}
+	return fmt.Errorf("%d replicas couldn't be compared", len(report.Failures))
+}
+
+func printAudit(report *admin.Audit) {
+	fmt.Printf("Audited %d replicas of %d shards in %v.\n", report.Replicas, report.Shards, milliseconds(report.TookMS))
+	rows, total := [][]any{{"FEATURE", "CLOSED BUCKETS COMPARED"}}, int64(0)
+	for _, feature := range slices.Sorted(maps.Keys(report.Compared)) {
+		rows, total = append(rows, []any{feature, report.Compared[feature]}), total+report.Compared[feature]
+	}
+	printTable(rows)
+	fmt.Printf("\n%d buckets compared over all replicas, %d differences.\n", total, report.Differences)
+
+	var samples []string
+	for _, d := range report.Samples {
+		samples = append(samples, fmt.Sprintf("Shard %d on %s: %s of key %s at %s is %d, and the log gives %d",
+			d.Shard, d.Node, d.Feature, d.Key, time.UnixMilli(d.Start).UTC().Format(time.RFC3339), d.Stored, d.Recounted))
+	}
+	printSome(samples)
+	printFailures("Replicas disagree", report.Divergences)
+	printFailures("Not compared", report.Failures)
+}

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/machine"
+	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/server"
+)
+
+type serveCommand struct {
+	Name      string `help:"This node's name." required:""`
+	DataDir   string `help:"The folder for this node's data." required:"" type:"path" placeholder:"DIR"`
+	Listen    string `help:"The one address for HTTP, gRPC and other nodes." default:"127.0.0.1:7400"`
+	Advertise string `help:"Where others reach this node, if --peers doesn't list it (default: --listen)." placeholder:"HOST:PORT[@ZONE]"`
+
+	Peers    []string `group:"The same on every node" help:"The cluster's nodes (default: this one alone)." placeholder:"NAME=HOST:PORT[@ZONE]"`
+	Cluster  string   `group:"The same on every node" help:"The cluster's name." default:"velocity"`
+	Features string   `group:"The same on every node" help:"A new cluster's feature file (default: the reference features)." type:"existingfile" placeholder:"FILE"`
+	Seats    int      `group:"The same on every node" help:"Replicas of each shard in a new cluster (default 3)." placeholder:"N"`
+	Shards   int      `group:"The same on every node" help:"Shards of a new cluster (default 32, or two for each node)." placeholder:"N"`
+
+	TLSDir       string   `group:"Security" help:"The folder that \"velocity certs\" made. Turns on TLS and tokens." type:"existingdir" placeholder:"DIR"`
+	SecretFile   string   `group:"Security" help:"The cluster's hashing secret (default: the one in --tls-dir)." type:"existingfile" placeholder:"FILE"`
+	Insecure     bool     `group:"Security" help:"Listen beyond loopback without TLS. Whoever can connect is an admin."`
+	AllowedHosts []string `group:"Security" help:"Further host names that HTTP callers may use without TLS." placeholder:"NAME"`
+
+	Memory         byteSize      `group:"Tuning" help:"The bound on this process's memory (default: half of what it may use)." placeholder:"SIZE"`
+	Cores          int           `group:"Tuning" help:"How many cores to use at once (default: all)." placeholder:"N"`
+	CPUs           string        `group:"Tuning" name:"cpus" help:"Pin the process to these CPUs, as in 0-5,8." placeholder:"SET"`
+	CloseAfter     time.Duration `group:"Tuning" help:"How long past its end a bucket closes." default:"1m"`
+	RecomputeEvery time.Duration `group:"Tuning" help:"How often closed buckets are recomputed." default:"30s"`
+	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails." default:"0s"`
+
+	LogLevel  slog.Level `group:"Logging" help:"debug, info, warn or error." default:"info"`
+	LogFormat string     `group:"Logging" help:"text or json." enum:"text,json" default:"text"`
+}
+
+func (*serveCommand) Help() string {
+	return `Restart a node with the same arguments whatever became of its data folder: it recovers from the others. SIGTERM drains it.
+
+Examples:
+
+	velocity certs --dir creds --peers n1=10.0.0.1:7400,n2=10.0.0.2:7400,n3=10.0.0.3:7400
+	velocity serve --name n1 --listen :7400 --data-dir /var/lib/velocity --tls-dir creds \
+	    --features features.yaml --peers n1=10.0.0.1:7400,n2=10.0.0.2:7400,n3=10.0.0.3:7400
+	velocity serve --config /etc/velocity/node.yaml`
+}
+
+func (c *serveCommand) Run(ctx context.Context) (err error) {
+	if c.CloseAfter < 0 || c.RecomputeEvery <= 0 {
+		return errors.New("--close-after can't be negative, and --recompute-every must be positive")
+	}
+	config := server.Config{
+		Name: c.Name, Listen: c.Listen, DataDir: c.DataDir, Insecure: c.Insecure, AllowedHosts: c.AllowedHosts,
+		CloseAfter: c.CloseAfter, RecomputeEvery: c.RecomputeEvery, DrainDelay: c.DrainDelay,
+		FeaturesFile: c.Features, Version: buildVersion(), Log: c.logger(),
+	}
+	if config.Secret, config.Credentials, err = c.loadCredentials(); err != nil {
+		return err
+	}
+	if config.Map, err = c.firstMap(event.NewHasher(config.Secret).Fingerprint()); err != nil {
+		return err
+	}
+	if config.Memory, err = c.limitResources(); err != nil {
+		return err
+	}
+	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // credentials reload by themselves, and a lost log ends nothing
+	return server.Run(ctx, config)
+}
+
+func (c *serveCommand) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return slog.New(handler).With("node", c.Name)
+}
+
+func (c *serveCommand) loadCredentials() (secret []byte, credentials *security.Credentials, err error) {
+	secretFile := c.SecretFile
+	if c.TLSDir != "" {
+		secretFile = cmp.Or(secretFile, filepath.Join(c.TLSDir, security.SecretFile))
+		if credentials, err = security.Load(c.TLSDir, c.Name); err != nil {
+			return nil, nil, err
+		}
+	}
+	if secretFile == "" {
+		return nil, nil, errors.New(`give --tls-dir or --secret-file; "velocity certs" makes both`)
+	}
+	secret, err = security.ReadSecret(secretFile)
+	return secret, credentials, err
+}
+
+// firstMap returns the map that the cluster has if it is new.
+func (c *serveCommand) firstMap(fingerprint string) (*cluster.Map, error) {
+	entries := c.Peers
+	listed := slices.ContainsFunc(entries, func(entry string) bool { return strings.HasPrefix(strings.TrimSpace(entry), c.Name+"=") })
+	if !listed {
+		if len(entries) > 0 && c.Advertise == "" {
+			return nil, fmt.Errorf("--peers doesn't list %s; add it, or give --advertise", c.Name)
+		}
+		entries = append(entries, c.Name+"="+cmp.Or(c.Advertise, c.Listen))
+	}
+	nodes, err := parsePeers(entries)
+	if err != nil {
+		return nil, fmt.Errorf("--peers or --advertise: %w", err)
+	}
+	defs, err := c.definitions()
+	if err != nil {
+		return nil, err
+	}
+	return cluster.NewMap(c.Cluster, fingerprint, nodes, c.Seats, c.Shards, defs)
+}
+
+func (c *serveCommand) definitions() (*feature.Set, error) {
+	if c.Features == "" {
+		return featurefile.Reference(), nil
+	}
+	text, err := os.ReadFile(c.Features)
+	if err != nil {
+		return nil, err
+	}
+	return featurefile.Parse(c.Features, text)
+}
+
+// limitResources holds the process to its cores and memory, and returns the latter.
+func (c *serveCommand) limitResources() (int64, error) {
+	if c.CPUs != "" {
+		cpus, err := machine.ParseCPUs(c.CPUs)
+		if err == nil {
+			err = machine.Pin(cpus)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	if c.Cores > 0 {
+		runtime.GOMAXPROCS(c.Cores)
+	}
+	memory := cmp.Or(int64(c.Memory), machine.Memory()/2)
+	if memory < machine.LeastMemory {
+		return 0, fmt.Errorf("--memory is %v, and a node needs at least %v", byteSize(memory), byteSize(machine.LeastMemory))
+	}
+	machine.LimitMemory(memory)
+	return memory, nil
+}

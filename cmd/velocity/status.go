@@ -1,0 +1,117 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/shard"
+)
+
+const statusTimeout = 10 * time.Second
+
+type statusCommand struct {
+	clusterFlags
+	reportFlags
+	Shards bool `help:"List every shard, not only those that need attention." env:"-"`
+}
+
+func (*statusCommand) Help() string {
+	return `Exits 0 whenever the node at --addr answers. Scripts can read "healthy" in the JSON.
+
+Examples:
+
+	velocity status
+	velocity status --addr 10.0.0.1:7400 --ca creds/ca.pem --token-file creds/admin.token --json`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := ask(ctx, &c.clusterFlags, (*admin.Client).Status)
+	if err != nil {
+		return err
+	}
+	return c.print(status, func() {
+		printSummary(status)
+		printNodes(status.Nodes)
+		printShards(slices.DeleteFunc(status.AllShards(), func(s admin.ShardStatus) bool { return !c.Shards && s.State == admin.Whole }))
+	})
+}
+
+func printSummary(s *admin.Status) {
+	up, states := 0, map[admin.ShardState]int{}
+	for _, n := range s.Nodes {
+		if n.Up {
+			up++
+		}
+	}
+	for _, each := range s.Shards {
+		states[each.State]++
+	}
+	fmt.Printf("Cluster %s, %s, map version %d\n", s.Cluster, english.Plural(s.Features, "feature", ""), s.MapVersion)
+	fmt.Printf("Nodes:  %d of %d up\n", up, len(s.Nodes))
+	fmt.Printf("Shards: %d ok, %d degraded, %d unavailable\n", states[admin.Whole], states[admin.Degraded], states[admin.Unavailable])
+}
+
+func printNodes(nodes []admin.NodeStatus) {
+	var problems []string
+	rows := [][]any{{"NODE", "ADDRESS", "STATE", "SERVING", "STREAM LAG", "LAST RECOMPUTE", "COUNTERS", "DISK"}}
+	for _, n := range nodes {
+		if problem := cmp.Or(n.Error, n.DiskError); problem != "" {
+			problems = append(problems, n.Name+": "+problem)
+		}
+		if !n.Up {
+			rows = append(rows, []any{n.Name, n.Addr, "down", "-", "-", "-", "-", "-"})
+			continue
+		}
+		state, recomputed := "not ready", "none yet"
+		if n.Ready {
+			state = "ready"
+		}
+		if n.LastRecomputeMS != 0 {
+			recomputed = humanize.Time(time.UnixMilli(n.LastRecomputeMS))
+		}
+		rows = append(rows, []any{
+			n.Name, n.Addr, state, fmt.Sprintf("%d/%d", n.Serving, n.Replicas),
+			milliseconds(n.StreamLagMS), recomputed, byteSize(n.MemoryBytes), byteSize(n.DiskBytes),
+		})
+	}
+	printTable(rows)
+	printSome(problems)
+}
+
+func printShards(shards []admin.ShardStatus) {
+	if len(shards) == 0 {
+		return
+	}
+	rows := [][]any{{"SHARD", "STATE", "SEATS", "SERVING", "LEADER", "NOTES"}}
+	for _, s := range shards {
+		rows = append(rows, []any{admin.ShardName(s.ID), s.State, strings.Join(s.Seats, ","), s.Serving, cmp.Or(s.Leader, "-"), shardNotes(s)})
+	}
+	printTable(rows)
+}
+
+func shardNotes(s admin.ShardStatus) string {
+	var notes []string
+	for _, seat := range s.Seats {
+		if !slices.ContainsFunc(s.Replicas, func(r admin.ReplicaStatus) bool { return r.Node == seat }) {
+			notes = append(notes, seat+" is down")
+		}
+	}
+	for _, r := range s.Replicas {
+		if r.WaitingFor != "" {
+			notes = append(notes, r.Node+" waits for "+r.WaitingFor)
+		} else if r.Phase != shard.Serving {
+			notes = append(notes, r.Node+" is "+string(r.Phase))
+		}
+	}
+	return strings.Join(notes, "; ")
+}

@@ -1,0 +1,85 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/shard"
+)
+
+// A Node is what is watched.
+type Node interface {
+	Map() *cluster.Map
+	Status() node.Status
+}
+
+// WatchNode reports the node's status at each scrape, and the bound on its memory.
+func (r *Registry) WatchNode(n Node, memoryBound int64) {
+	r.gauge("velocity_memory_bound_bytes", "The bound on this process's memory.", func() float64 { return float64(memoryBound) })
+	r.registry.MustRegister(nodeCollector{n})
+}
+
+type nodeCollector struct{ node Node }
+
+func (c nodeCollector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
+
+func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
+	status := c.node.Status()
+	t, g := admin.Total(status), gauges(out)
+	g.set("ready", "1 if every replica on this node serves.", boolean(t.Ready))
+	g.set("map_version", "The version of this node's cluster map.", float64(status.MapVersion))
+	g.set("pending_rows", "Stored rows that their shard's log has yet to order.", float64(t.PendingRows))
+	g.set("stream_lag_seconds", "Age of the oldest copy that the streaming path has yet to consume.", seconds(t.StreamLagMS))
+	g.set("recompute_lag_seconds", "Age of the oldest copy that no recompute covers.", seconds(t.RecomputeLagMS))
+	g.set("last_recompute_timestamp_seconds", "When the last recompute ended; 0 if none has since the start.", seconds(t.LastRecomputeMS))
+	g.set("live_keys", "Keys counted since their last recompute.", float64(t.LiveKeys))
+	g.set("counters_memory_bytes", "Memory of the counters, without the cache.", float64(t.MemoryBytes))
+	g.set("disk_used_bytes", "Size of the logs and the batch views.", float64(t.DiskBytes))
+	g.set("disk_free_bytes", "Space left for the data folder.", float64(t.DiskFreeBytes))
+	g.set("wal_backlog_bytes", "Bytes that wait for a sync of the write-ahead log.", float64(status.WALBacklogBytes))
+	g.set("wal_failed", "1 while the write-ahead log can't be written.", boolean(t.DiskError != ""))
+	g.set("clock_skew_seconds", "The most by which a live peer's clock differs from this node's.", seconds(t.ClockSkewMS))
+	g.setShards(c.node.Map(), status.Shards)
+
+	silent := 0.0
+	for _, peer := range status.Peers {
+		silent += boolean(!peer.Alive)
+	}
+	g.set("peers_silent", "Nodes that share a shard with this one, and aren't heard from.", silent)
+}
+
+type gauges chan<- prometheus.Metric
+
+func (g gauges) set(name, help string, value float64) {
+	g <- prometheus.MustNewConstMetric(prometheus.NewDesc("velocity_"+name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+func (g gauges) setShards(m *cluster.Map, replicas []shard.Status) {
+	var held, notServing, noSpare, noMajority float64
+	for _, replica := range replicas {
+		placement := m.Shard(replica.Shard)
+		if placement == nil || replica.Shard == cluster.Control {
+			continue
+		}
+		majority := cluster.Majority(len(placement.Seats))
+		held++
+		notServing += boolean(replica.Phase != shard.Serving)
+		noSpare += boolean(replica.LiveSeats <= majority)
+		noMajority += boolean(replica.LiveSeats < majority)
+	}
+	g.set("replicas", "Replicas on this node.", held)
+	g.set("replicas_not_serving", "Replicas on this node that are opening, catching up or cut off.", notServing)
+	g.set("shards_without_spare", "This node's shards that can't lose another serving replica.", noSpare)
+	g.set("shards_without_majority", "This node's shards of which it sees no serving majority.", noMajority)
+}
+
+func seconds(milliseconds int64) float64 { return float64(milliseconds) / 1000 }
+
+func boolean(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,64 @@
+package metrics
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/velocity/client"
+)
+
+// requests has the usual cases looked up beforehand, as they are on the request path.
+type requests struct {
+	latency    map[client.Outcome]prometheus.Observer // a read has no outcome
+	exact      prometheus.Counter
+	flagged    *prometheus.CounterVec
+	duplicates prometheus.Counter
+	invalid    *prometheus.CounterVec
+}
+
+func newRequests(factory promauto.Factory) requests {
+	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "velocity_request_duration_seconds", Buckets: latencyBuckets,
+		Help: "Time to answer HTTP and gRPC requests, by the event's outcome, or read.",
+	}, []string{"outcome"})
+	values := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "velocity_values_total", Help: "Feature values given to HTTP and gRPC callers.",
+	}, []string{"status", "reason"})
+	r := requests{
+		latency: map[client.Outcome]prometheus.Observer{"": latency.WithLabelValues("read")},
+		exact:   values.WithLabelValues(string(client.OK), ""),
+		flagged: values,
+		duplicates: factory.NewCounter(prometheus.CounterOpts{
+			Name: "velocity_duplicates_total", Help: "Events from HTTP and gRPC callers whose id some key had already.",
+		}),
+		invalid: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "velocity_invalid_fields_total", Help: "Bad values of declared fields, from HTTP and gRPC callers.",
+		}, []string{"field"}),
+	}
+	for _, outcome := range []client.Outcome{client.Stored, client.Unknown, client.Refused} {
+		r.latency[outcome] = latency.WithLabelValues(string(outcome))
+	}
+	return r
+}
+
+// ObserveReply records one answered request.
+func (r *Registry) ObserveReply(reply *client.Reply, took time.Duration) {
+	r.requests.latency[reply.Outcome].Observe(took.Seconds())
+	exact := 0
+	for i := range reply.Features {
+		if f := &reply.Features[i]; f.Status == client.OK {
+			exact++
+		} else {
+			r.requests.flagged.WithLabelValues(string(f.Status), string(f.Reason)).Inc()
+		}
+	}
+	r.requests.exact.Add(float64(exact))
+	if reply.Duplicate {
+		r.requests.duplicates.Inc()
+	}
+	for _, warning := range reply.Warnings {
+		r.requests.invalid.WithLabelValues(warning.Field).Inc()
+	}
+}

@@ -1,0 +1,137 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/api/grpcapi"
+	"example.com/velocity/internal/api/httpapi"
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/security"
+)
+
+const reloadEvery = 2 * time.Second
+
+var (
+	errNeedsTLS        = errors.New("this node speaks only TLS: use https, or give the command --ca")
+	errUnauthenticated = errors.New("the token is missing, unknown or revoked")
+)
+
+// identify says who is calling. Without TLS, whoever can connect is an admin; with it, so is every node of the cluster.
+func (s *server) identify(c *connection, token string) security.Caller {
+	switch {
+	case s.Credentials == nil:
+		return security.Caller{Name: "anonymous", Role: security.Admin}
+	case c.nodeName != "" && nodeNamed(s.view.Load().Map, c.nodeName) != nil:
+		return security.Caller{Name: c.nodeName, Role: security.Admin}
+	}
+	return s.Credentials.Caller(token)
+}
+
+func (s *server) reloadCredentials(ctx context.Context) {
+	for tick := time.Tick(reloadEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		before := s.Credentials.Expiry()
+		if err := s.Credentials.Reload(); err != nil {
+			s.quiet.warn("the credentials can't be reloaded, so the last good ones stay", "error", err)
+		} else if after := s.Credentials.Expiry(); !after.Equal(before) {
+			s.Log.Info("loaded a new certificate", "expires", after)
+		}
+	}
+}
+
+func (s *server) grpcAuthorizer() func(token string, write bool) error {
+	if s.Credentials == nil {
+		return nil
+	}
+	return func(token string, write bool) error {
+		switch role := s.Credentials.Caller(token).Role; {
+		case role == security.Nobody:
+			return errUnauthenticated
+		case write && role < security.Record:
+			return grpcapi.ErrForbidden
+		}
+		return nil
+	}
+}
+
+type connectionKey struct{}
+
+func withConnection(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+func connectionOf(r *http.Request) *connection {
+	return r.Context().Value(connectionKey{}).(*connection)
+}
+
+func (s *server) callerOf(r *http.Request) security.Caller {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		token = ""
+	}
+	return s.identify(connectionOf(r), token)
+}
+
+// require lets through callers who have a role, unless a web page of another site has sent them.
+func (s *server) require(role security.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		refuse := func(status int, code, message string) {
+			s.quiet.warn("refused a request", "from", r.RemoteAddr, "code", code)
+			httpapi.WriteError(w, status, code, message)
+		}
+		switch caller := s.callerOf(r); {
+		case s.Credentials != nil && !connectionOf(r).secure:
+			refuse(http.StatusBadRequest, "tls_required", errNeedsTLS.Error())
+		case role == security.Nobody:
+			next.ServeHTTP(w, r)
+		case isFromAnotherSite(r):
+			refuse(http.StatusForbidden, "cross_origin", "a web page from another origin may not call this node")
+		case s.Credentials == nil && !s.isOwnHost(r.Host):
+			refuse(http.StatusForbidden, "unknown_host", "this node doesn't go by that host name; add it to --allowed-hosts")
+		case caller.Role == security.Nobody:
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			refuse(http.StatusUnauthorized, "unauthenticated", errUnauthenticated.Error())
+		case caller.Role < role:
+			refuse(http.StatusForbidden, "forbidden", fmt.Sprintf("this needs the role %s, and the token has %s", role, caller.Role))
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// isFromAnotherSite reads the headers that browsers add and pages can't change. Unlike the usual check
+// against forged requests it covers GET too, since an export or a profile is work even when its reply goes unread.
+func isFromAnotherSite(r *http.Request) bool {
+	if site := r.Header.Get("Sec-Fetch-Site"); site != "" {
+		return site != "same-origin" && site != "none"
+	}
+	origin := r.Header.Get("Origin")
+	if origin == "" {
+		return false
+	}
+	parsed, err := url.Parse(origin)
+	return err != nil || parsed.Host != r.Host
+}
+
+// isOwnHost defeats DNS rebinding, in which a page's own domain is made to resolve to this node.
+// Nobody can register an address or a name without a dot. Under TLS the certificate does this job.
+func (s *server) isOwnHost(hostPort string) bool {
+	host := hostOf(hostPort)
+	is := func(name string) bool { return strings.EqualFold(name, host) }
+	return !strings.Contains(host, ".") || net.ParseIP(host) != nil || slices.ContainsFunc(s.AllowedHosts, is) ||
+		slices.ContainsFunc(s.view.Load().Nodes, func(n cluster.Node) bool { return is(hostOf(n.Addr)) })
+}
+
+func hostOf(hostPort string) string { return (&url.URL{Host: hostPort}).Hostname() }

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/link"
+)
+
+const (
+	identityFile = "identity"
+	// A starting node asks up to askedPeers for the cluster's map, and waits askTimeout for one that hangs.
+	askedPeers = 5
+	askTimeout = 300 * time.Millisecond
+)
+
+// join finds the map to start from, and this node in it. A running peer's map is better than the one made from
+// this node's settings, which may have been edited since the cluster began.
+func (s *server) join(ctx context.Context) (*cluster.Map, error) {
+	if err := s.claimFolder(); err != nil {
+		return nil, err
+	}
+	first := s.Map
+	if theirs := s.askPeers(ctx); theirs != nil {
+		if theirs.Cluster != first.Cluster || theirs.Fingerprint != first.Fingerprint {
+			s.Log.Error("a peer belongs to another cluster or has another hashing secret", "its_cluster", theirs.Cluster)
+		} else {
+			first = theirs
+		}
+	}
+	self := nodeNamed(first, s.Name)
+	if self == nil {
+		return nil, fmt.Errorf("the running cluster has no node named %s", s.Name)
+	}
+	s.id = self.ID
+	return first, nil
+}
+
+// claimFolder keeps a node from starting on another's data, or under a secret that would make every key read zero.
+func (s *server) claimFolder() error {
+	path := filepath.Join(s.DataDir, identityFile)
+	identity := fmt.Sprintf("node %s of cluster %s with hashing secret %s", s.Name, s.Map.Cluster, s.Map.Fingerprint)
+	stored, err := vfs.ReadChecked(vfs.OS, path)
+	if err != nil {
+		return vfs.WriteAtomic(vfs.OS, path, []byte(identity))
+	}
+	if string(stored) != identity {
+		return fmt.Errorf("%s belongs to %s, but this is %s", s.DataDir, stored, identity)
+	}
+	return nil
+}
+
+func (s *server) askPeers(ctx context.Context) *cluster.Map {
+	var addrs []string
+	for _, i := range rand.Perm(len(s.Map.Nodes)) {
+		if n := s.Map.Nodes[i]; n.Name != s.Name && len(addrs) < askedPeers {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	welcome, err := link.Introduce(ctx, addrs, s.peerTLS, link.Hello{From: nodeNamed(s.Map, s.Name).ID})
+	if err != nil {
+		return nil
+	}
+	return welcome.Map
+}
+
+func (s *server) warnOfIgnoredSettings() {
+	given, actual := s.Map, s.node.Map()
+	if s.FeaturesFile != "" && digest(given.Features.Fields, given.Features.Features, given.Features.IDMemory) !=
+		digest(actual.Features.Fields, actual.Features.Features, actual.Features.IDMemory) {
+		s.Log.Warn("the feature file differs from the cluster's features, which stay as they are", "file", s.FeaturesFile)
+	}
+	for _, n := range given.Nodes {
+		if nodeNamed(actual, n.Name) == nil {
+			s.Log.Warn("--peers names a node that isn't in the cluster, whose nodes stay as they are", "peer", n.Name)
+		}
+	}
+}
+
+// A view is the node's map as other processes are shown it: with the addresses from this node's settings.
+type view struct {
+	*cluster.Map
+	digest string // of all but the addresses
+}
+
+// mapChanged must not call into the node, which may hold locks.
+func (s *server) mapChanged(m *cluster.Map) {
+	shown := *m
+	shown.Nodes = slices.Clone(m.Nodes)
+	var names []string
+	for i, n := range m.Nodes {
+		if given := nodeNamed(s.Map, n.Name); given != nil {
+			shown.Nodes[i].Addr = given.Addr
+		}
+		names = append(names, n.Name)
+	}
+	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features)}
+	for old := s.view.Load(); old == nil || old.Version <= m.Version; old = s.view.Load() {
+		if s.view.CompareAndSwap(old, next) {
+			s.peers.keepOnly(m)
+			return
+		}
+	}
+}
+
+func digest(parts ...any) string {
+	hash := sha256.New()
+	_ = json.NewEncoder(hash).Encode(parts) // a map's parts always encode
+	return hex.EncodeToString(hash.Sum(nil)[:8])
+}
+
+func nodeNamed(m *cluster.Map, name string) *cluster.Node {
+	if i := slices.IndexFunc(m.Nodes, func(n cluster.Node) bool { return n.Name == name }); i >= 0 {
+		return &m.Nodes[i]
+	}
+	return nil
+}

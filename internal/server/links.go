@@ -1,0 +1,90 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/security"
+)
+
+// serveLink runs an incoming link, from another node or from a coordinator, until it ends.
+func (s *server) serveLink(c *connection) {
+	var hello *link.Hello
+	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (link.Welcome, error) {
+		hello = h
+		return s.admit(c, h)
+	})
+	if errors.Is(err, link.ErrRefused) {
+		s.quiet.warn("refused a link", "from", c.RemoteAddr().String(), "error", err)
+	}
+	if err != nil {
+		return
+	}
+	if hello.Peer {
+		s.peers.heardFrom(hello.From)
+		err = conn.Receive(func(frame []byte) error {
+			s.node.Receive(hello.From, bytes.Clone(frame))
+			return nil
+		})
+	} else {
+		err = s.serveCoordinator(conn, func() security.Role { return s.identify(c, hello.Token).Role })
+	}
+	s.Log.Debug("an incoming link ended", "from", c.RemoteAddr().String(), "error", err)
+}
+
+func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
+	v := s.view.Load()
+	role := s.identify(c, h.Token).Role
+	switch {
+	case s.Credentials != nil && !c.secure:
+		return link.Welcome{}, errNeedsTLS
+	case role == security.Nobody:
+		return link.Welcome{}, errUnauthenticated
+	}
+	if err := h.Check(v.Map, s.id); err != nil {
+		return link.Welcome{}, err
+	}
+	if h.Peer {
+		return link.Welcome{}, s.admitPeer(c, h, v)
+	}
+	if c.nodeName == "" && !c.countAsCaller() {
+		return link.Welcome{}, errTooManyConnections
+	}
+	welcome := link.Welcome{MayWrite: role >= security.Record}
+	if h.MapVersion < v.Version {
+		welcome.Map = v.Map
+	}
+	if h.Introductory() {
+		welcome.Secret = s.Secret
+	}
+	return welcome, nil
+}
+
+func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
+	switch peer := v.Node(h.From); {
+	case peer == nil:
+		return fmt.Errorf("node %d is not in this node's map", h.From)
+	case s.Credentials != nil && c.nodeName != peer.Name:
+		return fmt.Errorf("only the certificate of %s can act as that node", peer.Name)
+	case h.MapVersion == v.Version && h.MapDigest != v.digest:
+		return fmt.Errorf("%s and %s were first started with different --peers, --features, --seats or --shards", peer.Name, s.Name)
+	}
+	return nil
+}
+
+// serveCoordinator passes requests to the node, for as long as the caller keeps the role that it came with.
+func (s *server) serveCoordinator(conn *link.Conn, role func() security.Role) error {
+	granted, checked := role(), time.Now()
+	session := s.node.NewSession(conn.Send, granted >= security.Record)
+	return conn.Receive(func(frame []byte) error {
+		if s.Credentials != nil && time.Since(checked) > reloadEvery {
+			if checked = time.Now(); role() < granted {
+				return errUnauthenticated
+			}
+		}
+		return session.Handle(bytes.Clone(frame))
+	})
+}

@@ -1,0 +1,158 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/security"
+)
+
+// The limits on connections. Other nodes' links don't count as callers, so a crowd of callers can't keep them out.
+const (
+	maxCallers      = 16384
+	maxGreeting     = 4096 // connections that have yet to show their protocol
+	greetingTimeout = 10 * time.Second
+	acceptPause     = 50 * time.Millisecond
+)
+
+// The first bytes of each protocol. Anything else is taken for HTTP/1.
+const (
+	sniffSize    = len(link.Magic)
+	http2Preface = "PRI "
+	tlsHandshake = 0x16
+)
+
+var errTooManyConnections = errors.New("this node has as many connections as it allows; reuse connections, or try another node")
+
+// A port shares one listener between HTTP, gRPC and links, with or without TLS.
+type port struct {
+	listener    net.Listener
+	credentials *security.Credentials
+	serveLink   func(*connection)
+	quiet       *quietLog
+	http, grpc  *handoff
+
+	maxCallers        int64
+	callers, greeting atomic.Int64
+	handlers          sync.WaitGroup
+
+	mu          sync.Mutex
+	connections map[*connection]struct{} // nil once closed
+}
+
+func newPort(listener net.Listener, credentials *security.Credentials, serveLink func(*connection), quiet *quietLog) *port {
+	return &port{
+		listener: listener, credentials: credentials, serveLink: serveLink, quiet: quiet, maxCallers: maxCallers,
+		http: newHandoff(listener.Addr()), grpc: newHandoff(listener.Addr()), connections: map[*connection]struct{}{},
+	}
+}
+
+// run accepts until close, and then waits for the links to end.
+func (p *port) run() {
+	defer p.handlers.Wait()
+	for {
+		tcp, err := p.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			p.quiet.warn("can't accept a connection", "error", err)
+			time.Sleep(acceptPause)
+		case p.greeting.Load() >= maxGreeting:
+			p.quiet.warn("too many connections have yet to say anything", "limit", maxGreeting)
+			_ = tcp.Close()
+		default:
+			p.greeting.Add(1)
+			p.handlers.Go(func() { p.route(tcp) })
+		}
+	}
+}
+
+func (p *port) route(tcp net.Conn) {
+	c, err := p.greet(tcp)
+	p.greeting.Add(-1)
+	switch protocol := string(c.unread); {
+	case err != nil:
+	case protocol == link.Magic:
+		p.serveLink(c)
+	case !c.countAsCaller():
+		p.quiet.warn("refused a connection", "error", errTooManyConnections, "limit", p.maxCallers)
+		_, _ = io.WriteString(c, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"+errTooManyConnections.Error()+"\n")
+	case protocol != http2Preface:
+		p.http.give(c)
+		return
+	case c.secure || p.credentials == nil:
+		p.grpc.give(c)
+		return
+	}
+	_ = c.Close()
+}
+
+// greet reads far enough to tell the protocol, inside TLS if the dialer starts with that.
+func (p *port) greet(tcp net.Conn) (*connection, error) {
+	socket := link.NewSocket(tcp)
+	c := &connection{replay: &replay{Conn: socket}, socket: socket, port: p}
+	if err := errors.Join(p.track(c), tcp.SetDeadline(time.Now().Add(greetingTimeout)), c.sniff()); err != nil {
+		return c, err
+	}
+	if c.unread[0] == tlsHandshake {
+		if err := p.secure(c); err != nil {
+			return c, err
+		}
+	}
+	return c, tcp.SetDeadline(time.Time{})
+}
+
+func (p *port) secure(c *connection) error {
+	if p.credentials == nil {
+		_, _ = io.WriteString(c, "HTTP/1.1 400 Bad Request\r\n\r\n") // which TLS clients report as plain HTTP
+		return errors.New("this node doesn't use TLS")
+	}
+	secured := tls.Server(c.replay, p.credentials.ServerTLS())
+	if err := secured.Handshake(); err != nil {
+		p.quiet.warn("a TLS handshake failed", "from", c.RemoteAddr().String(), "error", err)
+		return err
+	}
+	c.replay, c.secure, c.nodeName = &replay{Conn: secured}, true, security.NodeName(secured.ConnectionState())
+	return c.sniff()
+}
+
+func (p *port) track(c *connection) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.connections == nil {
+		return errors.Join(net.ErrClosed, c.socket.Close())
+	}
+	p.connections[c] = struct{}{}
+	return nil
+}
+
+func (p *port) forget(c *connection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.connections, c)
+}
+
+// open returns the number of connections.
+func (p *port) open() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.connections)
+}
+
+// close stops accepting, and cuts every connection.
+func (p *port) close() {
+	_ = p.listener.Close()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for c := range p.connections {
+		_ = c.socket.Close()
+	}
+	p.connections = nil
+}

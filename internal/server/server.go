@@ -1,0 +1,181 @@
+// Package server runs one node in a real process: its port, its links to other nodes, and its HTTP and gRPC services.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/api/grpcapi"
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/dirlock"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host/realhost"
+	"example.com/velocity/internal/metrics"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/request/pool"
+	"example.com/velocity/internal/security"
+)
+
+const (
+	// drainTimeout is how long requests in progress may take to finish at shutdown.
+	drainTimeout = 5 * time.Second
+	// nodeMemoryPercent of the bound goes to the node's tables and caches, and the rest to buffers and garbage.
+	nodeMemoryPercent = 60
+)
+
+// Config is all that a node is told.
+type Config struct {
+	Name         string
+	Listen       string
+	DataDir      string
+	Map          *cluster.Map // the cluster's if it is new; in any case it has the addresses of the nodes that it names
+	FeaturesFile string       // where Map's features came from, if the operator gave a file
+
+	Secret       []byte
+	Credentials  *security.Credentials // nil for no TLS and no tokens
+	Insecure     bool                  // allows listening beyond loopback without Credentials
+	AllowedHosts []string
+
+	Memory         int64
+	CloseAfter     time.Duration
+	RecomputeEvery time.Duration
+	DrainDelay     time.Duration
+
+	Version string
+	Log     *slog.Logger
+}
+
+type server struct {
+	Config
+	id       cluster.NodeID
+	peerTLS  *tls.Config
+	view     atomic.Pointer[view]
+	draining atomic.Bool
+	metrics  *metrics.Registry
+	peers    *peers
+	node     *node.Node
+	quiet    *quietLog
+}
+
+// Run serves until ctx ends, and then drains.
+func Run(ctx context.Context, config Config) error {
+	s := &server{Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log}}
+	if s.Credentials != nil {
+		s.peerTLS = s.Credentials.PeerTLS()
+		s.metrics.WatchCertificate(s.Credentials.Expiry)
+		go s.reloadCredentials(ctx)
+	}
+	lock, err := dirlock.Acquire(s.DataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	first, err := s.join(ctx)
+	if err != nil {
+		return err
+	}
+	listener, err := s.listen()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	s.peers = newPeers(s.dialPeer, s.Log)
+	defer s.peers.close()
+	if err := s.openNode(first); err != nil {
+		return err
+	}
+	s.serve(ctx, listener)
+	return s.node.Close()
+}
+
+func (s *server) listen() (net.Listener, error) {
+	addr, err := net.ResolveTCPAddr("tcp", s.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if !addr.IP.IsLoopback() && s.Credentials == nil {
+		if !s.Insecure {
+			return nil, errors.New(`listening beyond loopback needs TLS: run "velocity certs" and give --tls-dir, or accept the risk with --insecure`)
+		}
+		s.Log.Warn("listening beyond loopback without TLS: whoever can connect is an admin")
+	}
+	return net.ListenTCP("tcp", addr)
+}
+
+func (s *server) openNode(first *cluster.Map) error {
+	evidence, err := witness.Open(s.DataDir)
+	if err != nil {
+		s.Log.Warn("there is no witness, so a shard that loses its majority resumes only with all its replicas", "error", err)
+		evidence = witness.InMemory()
+	}
+	s.mapChanged(first)
+	s.node, err = node.Open(node.Config{
+		ID: s.id, Host: realhost.New(), FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: evidence,
+		Map: first, Send: s.peers.send, MapChanged: s.mapChanged, Memory: s.Memory / 100 * nodeMemoryPercent,
+		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, Log: s.Log,
+	})
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", s.DataDir, err)
+	}
+	s.mapChanged(s.node.Map())
+	s.warnOfIgnoredSettings()
+	s.metrics.WatchNode(s.node, s.Memory)
+	return nil
+}
+
+func (s *server) ready() bool { return !s.draining.Load() && s.node.Ready() }
+
+// serve answers callers and other nodes until ctx ends and the requests in progress have finished.
+func (s *server) serve(ctx context.Context, listener net.Listener) {
+	// Requests go through the cluster, like any caller's, so they don't depend on this node's replicas.
+	coordinators := pool.New(pool.Options{TLS: s.peerTLS, From: s.id}, s.view.Load().Map, event.NewHasher(s.Secret))
+	requests := client.Over(coordinators, s.metrics.ObserveReply)
+	others := admin.NewClient("", s.peerTLS, "")
+	web := s.newHTTPServer(requests, others)
+	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready})
+
+	port := newPort(listener, s.Credentials, s.serveLink, s.quiet)
+	s.metrics.WatchConnections(port.open)
+	var serving sync.WaitGroup
+	serving.Go(port.run)
+	serving.Go(func() { _ = web.Serve(port.http) }) // these two fail only by being shut down
+	serving.Go(func() { _ = rpc.Serve(port.grpc) })
+	s.Log.Info("serving", "listen", listener.Addr().String(), "version", s.Version, "tls", s.Credentials != nil)
+
+	<-ctx.Done()
+	s.drain(web, rpc)
+	requests.Close()
+	others.Close()
+	port.close()
+	serving.Wait()
+}
+
+// drain gives load balancers time to notice, and then lets the requests in progress finish.
+func (s *server) drain(web *http.Server, rpc *grpcapi.Server) {
+	s.Log.Info("draining")
+	s.draining.Store(true)
+	web.SetKeepAlivesEnabled(false)
+	time.Sleep(s.DrainDelay)
+
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	var stopping sync.WaitGroup
+	stopping.Go(func() { rpc.Shutdown(ctx) })
+	if web.Shutdown(ctx) != nil {
+		_ = web.Close() // cuts off those who are left
+	}
+	stopping.Wait()
+}
