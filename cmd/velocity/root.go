@@ -19,6 +19,7 @@ type root struct {
 	Audit      auditCommand      `cmd:"" help:"Recount closed buckets from the log on every replica, and compare."`
 	AcceptRisk acceptRiskCommand `cmd:"" help:"Resume shards that can't prove that they lost nothing."`
 	Load       loadCommand       `cmd:"" help:"Send made-up traffic, time it and check the answers."`
+	FaultTest  faultTestCommand  `cmd:"" help:"Inject faults under load, and check every promise."`
 	Import     importCommand     `cmd:"" help:"Load history from JSON Lines, CSV or Parquet."`
 	Export     exportCommand     `cmd:"" help:"Write the event log or the closed buckets."`
 }

@@ -9,8 +9,6 @@ import (
 	"example.com/velocity/internal/faulttest/rules"
 )
 
-const never = time.Duration(math.MaxInt64)
-
 // A claim is what is known of one copy of an event.
 type claim struct {
 	sent, acknowledged time.Duration

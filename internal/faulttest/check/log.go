@@ -128,7 +128,7 @@ func eventsAreWhole(e *evidence, r *Result) {
 	for _, row := range e.rows {
 		c := claim{earliest: row.Time, latest: row.Time}
 		if slices.ContainsFunc(row.sources, func(op *record.Op) bool { return !maps.Equal(op.Fields, row.sources[0].Fields) }) {
-			c.acknowledged = never // the hashes don't tell which of these copies it is
+			c.acknowledged = record.Never // the hashes don't tell which of these copies it is
 		}
 		for _, op := range row.sources {
 			logged.add(e.rules, &op.Event, c)

@@ -6,8 +6,12 @@ package record
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
+
+// Never is later than any moment.
+const Never = time.Duration(math.MaxInt64)
 
 // A Record is all the evidence of one run.
 type Record struct {

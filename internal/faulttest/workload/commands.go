@@ -1,0 +1,111 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/faulttest/record"
+)
+
+// Command runs a velocity command against a node, and returns its output.
+func (t *Target) Command(ctx context.Context, node Node, args ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, t.Binary, args...)
+	command.Args = append(command.Args, "--addr", node.Addr)
+	if t.CAFile != "" {
+		command.Args = append(command.Args, "--ca", t.CAFile)
+	}
+	command.Env = append(os.Environ(), "VELOCITY_TOKEN="+t.Token)
+	var output, complaints bytes.Buffer
+	command.Stdout, command.Stderr = &output, &complaints
+	if err := command.Run(); err != nil {
+		return nil, fmt.Errorf("velocity %s: %w: %.1000s %.1000s", strings.Join(args, " "), err, bytes.TrimSpace(complaints.Bytes()), &output)
+	}
+	return output.Bytes(), nil
+}
+
+// recomputeOften keeps recomputes running, so that faults interrupt some. Their failures are therefore expected.
+func (w *Workload) recomputeOften(ctx context.Context) {
+	const longestGap, longestRun = 3 * time.Second, 10 * time.Second
+	for record.Sleep(ctx, rand.N(longestGap)) == nil {
+		limited, cancel := context.WithTimeout(ctx, longestRun)
+		_, _ = w.target.Command(limited, w.target.Nodes[rand.N(len(w.target.Nodes))], "recompute")
+		cancel()
+	}
+}
+
+// Audit runs the audit, and fails unless it is clean.
+func (w *Workload) Audit(ctx context.Context) error {
+	_, err := w.target.Command(ctx, w.target.Nodes[0], "audit")
+	return err
+}
+
+// export runs an export command, and visits each of its rows.
+func export[Row any](ctx context.Context, t *Target, what string, visit func(Row)) error {
+	output, err := t.Command(ctx, t.Nodes[0], "export", what)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(output))
+	decoder.UseNumber()
+	for {
+		var row Row
+		if err := decoder.Decode(&row); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("reading export %s: %w", what, err)
+		}
+		visit(row)
+	}
+}
+
+// exportEvents returns this run's part of the log.
+func (w *Workload) exportEvents(ctx context.Context) (events []record.Event, err error) {
+	type row struct {
+		ID, Type string
+		Time     time.Time
+		Fields   map[string]any
+	}
+	prefix := w.generator.prefix()
+	err = export(ctx, &w.target, "events", func(r row) {
+		if !w.target.Exclusive && !strings.HasPrefix(r.ID, prefix) {
+			return
+		}
+		e := record.Event{ID: r.ID, Type: r.Type, Time: r.Time.UnixMilli(), Fields: map[string]string{}}
+		for name, value := range r.Fields {
+			e.Fields[name] = fmt.Sprint(value)
+		}
+		events = append(events, e)
+	})
+	return events, err
+}
+
+// exportBuckets returns the buckets of the keys that events touch.
+func (w *Workload) exportBuckets(ctx context.Context, events []record.Event) (buckets []record.Bucket, err error) {
+	ours := map[string]bool{}
+	for _, e := range events {
+		for _, f := range w.rules.Features {
+			key, _ := f.Key(e.Fields)
+			ours[key] = true
+		}
+	}
+	type row struct {
+		Feature, Key string
+		Start        time.Time
+		Value        int64
+	}
+	err = export(ctx, &w.target, "buckets", func(r row) {
+		if w.target.Exclusive || ours[r.Key] {
+			buckets = append(buckets, record.Bucket{Feature: r.Feature, Key: r.Key, Start: r.Start.UnixMilli(), Value: r.Value})
+		}
+	})
+	return buckets, err
+}
