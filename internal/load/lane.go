@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +32,6 @@ var (
 type lane struct {
 	*run
 	generator  *traffic.Generator
-	random     *rand.Rand
 	recorder   *report.Recorder
 	candidates [retryCandidates]*slot
 	unmade     int // slots that may still be made
@@ -59,7 +57,6 @@ func newLane(r *run, index int) *lane {
 	l := &lane{
 		run:       r,
 		generator: traffic.NewGenerator(&r.mix, index),
-		random:    rand.New(rand.NewPCG(^r.mix.Seed, uint64(index))),
 		recorder:  r.collector.NewRecorder(),
 		unmade:    max(r.config.MaxInFlight/r.mix.Lanes, 1) + retryCandidates,
 	}
@@ -71,7 +68,6 @@ func newLane(r *run, index int) *lane {
 
 // pace sends until the run's end or an interrupt, and then waits for the replies.
 func (l *lane) pace(ctx context.Context) {
-	ownThread()
 	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
 		now := l.clock.now()
 		if due > now {
@@ -103,7 +99,7 @@ func (l *lane) start(s *slot, due, now time.Duration) {
 	if s.first = l.pickRetry(stamp); s.first != nil {
 		s.first.users.Add(1)
 		s.Request = s.first.Request
-		if l.random.Float64() < restampedShare {
+		if l.generator.Random().Float64() < restampedShare {
 			s.Request.Time = stamp
 		}
 	} else {
@@ -119,10 +115,10 @@ func (l *lane) start(s *slot, due, now time.Duration) {
 
 // pickRetry returns the event to send again, or nil for a new one.
 func (l *lane) pickRetry(stamp int64) *slot {
-	if l.random.Float64() >= l.config.Retries {
+	if l.generator.Random().Float64() >= l.config.Retries {
 		return nil
 	}
-	if s := l.candidates[l.random.IntN(retryCandidates)]; s != nil && l.mix.Schema.MayRetry(s.Request.Time, stamp) {
+	if s := l.candidates[l.generator.Random().IntN(retryCandidates)]; s != nil && l.mix.Schema.MayRetry(s.Request.Time, stamp) {
 		return s
 	}
 	return nil
@@ -130,8 +126,8 @@ func (l *lane) pickRetry(stamp int64) *slot {
 
 // offerForRetry makes candidates about as often as they are picked, so that few events are retried many times.
 func (l *lane) offerForRetry(s *slot) {
-	place := &l.candidates[l.random.IntN(retryCandidates)]
-	if s.Request.Class == traffic.Read || *place != nil && l.random.Float64() >= 2*l.config.Retries {
+	place := &l.candidates[l.generator.Random().IntN(retryCandidates)]
+	if s.Request.Class == traffic.Read || *place != nil && l.generator.Random().Float64() >= 2*l.config.Retries {
 		return
 	}
 	if *place != nil {

@@ -32,7 +32,7 @@ type Config struct {
 	Warmup, Duration, Timeout time.Duration
 	Retries, Backdated, Reads float64
 	HotField                  traffic.Field
-	Lanes                     int // pacing threads; zero for a number that suits the rate
+	Lanes                     int // senders; zero for a number that suits the rate
 	MaxInFlight               int
 	CheckEvents               int    // a longer run is checked on a sample of keys that has about this many events
 	PreloadedCards            uint64 // the cards that Preload has given a history

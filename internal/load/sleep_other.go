@@ -4,7 +4,5 @@ package load
 
 import "time"
 
-// ownThread does nothing here: only Linux gets precise pacing. The report shows how late the generator was.
-func ownThread() {}
-
+// sleep is precise only on Linux. The report shows how late the generator was.
 func sleep(d time.Duration) { time.Sleep(d) }

@@ -6,6 +6,11 @@ import "sync"
 // An event is sent in the bucket of its latest copy and acknowledged in that of its earliest, since either may win.
 type total struct{ sent, acked int64 }
 
+func (t *total) add(other total) {
+	t.sent += other.sent
+	t.acked += other.acked
+}
+
 // A bucket is a link in a counter's list, which runs from the newest to the oldest.
 type bucket struct {
 	total
@@ -16,12 +21,31 @@ type bucket struct {
 // A member is the latest buckets in which a distinct member was sent and acknowledged; 0 for never.
 type member struct{ sent, acked int64 }
 
+// sums are a counter's totals from the bucket first on, and from the one after it on.
+type sums struct {
+	first        int64
+	window, next total
+}
+
+func (s *sums) add(number int64, change total) {
+	if number >= s.first {
+		s.window.add(change)
+	}
+	if number > s.first {
+		s.next.add(change)
+	}
+}
+
+// longList is the number of buckets from which a counter's sums are kept, so that a hot key's list isn't walked each time.
+const longList = 6
+
 // A ledger is the record of some counters. Its tables hold no pointers, so the garbage collector doesn't scan them.
 type ledger struct {
 	sync.Mutex
 	heads   map[uint64]int32
 	buckets []bucket // the first is unused
 	free    int32
+	kept    map[uint64]sums // the latest sums of long lists
 
 	// A member that isn't touched for two turns has left every window, and goes with its generation.
 	members, oldMembers map[uint64]member
@@ -29,8 +53,9 @@ type ledger struct {
 }
 
 func (l *ledger) init(counters int) {
-	l.heads = make(map[uint64]int32, counters)
+	l.heads, l.kept = make(map[uint64]int32, counters), map[uint64]sums{}
 	l.buckets = make([]bucket, 1, 1+counters)
+	clear(l.buckets[:cap(l.buckets)]) // takes the page faults before the run
 	l.members, l.oldMembers = make(map[uint64]member, counters/8), map[uint64]member{}
 }
 
@@ -49,8 +74,11 @@ func (l *ledger) add(counter uint64, number int64, change total) {
 			l.buckets[before].next = at
 		}
 	}
-	l.buckets[at].sent += change.sent
-	l.buckets[at].acked += change.acked
+	l.buckets[at].add(change)
+	if s, kept := l.kept[counter]; kept {
+		s.add(number, change)
+		l.kept[counter] = s
+	}
 }
 
 func (l *ledger) newBucket(b bucket) int32 {
@@ -63,23 +91,25 @@ func (l *ledger) newBucket(b bucket) int32 {
 	return at
 }
 
-// sum returns a counter's totals from the bucket first on, and from the one after it on.
-// On the way it frees a bucket that is older than keep.
-func (l *ledger) sum(counter uint64, first, keep int64) (window, next total) {
+// sum adds up a counter from the bucket first on. On the way it frees buckets that are older than keep.
+func (l *ledger) sum(counter uint64, first, keep int64) sums {
+	s, kept := l.kept[counter]
+	if kept && s.first == first {
+		return s
+	}
+	s, length := sums{first: first}, 0
 	for at := l.heads[counter]; at != 0; at = l.buckets[at].next {
 		b := &l.buckets[at]
-		if b.number >= first {
-			window.sent += b.sent
-			window.acked += b.acked
-		}
-		if b.number > first {
-			next = window
-		}
-		if old := b.next; old != 0 && l.buckets[old].number < keep {
+		s.add(b.number, b.total)
+		length++
+		for old := b.next; old != 0 && l.buckets[old].number < keep; old = b.next {
 			b.next, l.buckets[old].next, l.free = l.buckets[old].next, l.free, old
 		}
 	}
-	return window, next
+	if kept || length >= longList {
+		l.kept[counter] = s
+	}
+	return s
 }
 
 func (l *ledger) member(name uint64) member {

@@ -9,7 +9,7 @@ func TestALedgerReusesWhatHasLeftEveryWindow(t *testing.T) {
 	for now := int64(1); now <= 100*window; now++ {
 		l.turn(now, window+1)
 		l.raise(1, uint64(now), member{sent: now})
-		if held, _ := l.sum(1, now-window, now-window); held.sent != min(now, window+1) {
+		if held := l.sum(1, now-window, now-window).window; held.sent != min(now, window+1) {
 			t.Fatalf("at %d the window holds %d members", now, held.sent)
 		}
 	}

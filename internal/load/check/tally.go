@@ -40,16 +40,20 @@ func (t *tally) plusScored(sum, heldIn, first int64) int64 {
 	return sum
 }
 
+// sum keeps the buckets that an overdue reply, or one from a slow clock, may still be judged by.
+func (t *tally) sum(first int64) sums {
+	return t.ledger.sum(t.counter, first, first-1-3*slack/t.bucket)
+}
+
 func (t *tally) least(now int64) [2]int64 {
 	first, heldIn := t.firstBucket(now), t.scored().acked
-	window, next := t.ledger.sum(t.counter, first, t.firstBucket(now-2*slack))
-	return [2]int64{t.plusScored(window.acked, heldIn, first), t.plusScored(next.acked, heldIn, first+1)}
+	s := t.sum(first)
+	return [2]int64{t.plusScored(s.window.acked, heldIn, first), t.plusScored(s.next.acked, heldIn, first+1)}
 }
 
 func (t *tally) most(asOf int64) int64 {
 	first := t.firstBucket(asOf)
-	window, _ := t.ledger.sum(t.counter, first, 0)
-	return t.plusScored(window.sent, t.scored().sent, first)
+	return t.plusScored(t.sum(first).window.sent, t.scored().sent, first)
 }
 
 func (t *tally) recordSent() {

@@ -45,6 +45,7 @@ type Mix struct {
 // A Generator makes one lane's share of a mix.
 type Generator struct {
 	mix    *Mix
+	state  rand.PCG // held here, since lanes' states that were allocated alone would share a cache line
 	random *rand.Rand
 	rate   float64
 	lastID uint64
@@ -54,15 +55,20 @@ type Generator struct {
 
 // NewGenerator returns the generator of one of the mix's lanes.
 func NewGenerator(mix *Mix, lane int) *Generator {
-	return &Generator{
+	g := &Generator{
 		mix:    mix,
-		random: rand.New(rand.NewPCG(mix.Seed, Scramble(uint64(lane)))),
+		state:  *rand.NewPCG(mix.Seed, Scramble(uint64(lane))),
 		rate:   mix.Plan.Rate(),
 		lastID: uint64(lane+1) << laneShift,
 		card:   newZipf(cards), account: newZipf(accounts), device: newZipf(devices),
 		address: newZipf(addresses), merchant: newZipf(merchants),
 	}
+	g.random = rand.New(&g.state)
+	return g
 }
+
+// Random returns the lane's random numbers, for its other choices.
+func (g *Generator) Random() *rand.Rand { return g.random }
 
 // Gap draws the time to the lane's next arrival.
 func (g *Generator) Gap() time.Duration {
