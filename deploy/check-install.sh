@@ -63,9 +63,8 @@ cp clone/deploy/testdata/scorer/main.go clone/go.sum scorer/
 (
 	cd scorer
 	go mod init example.org/scorer 2>/dev/null
-	go mod edit -replace example.com/velocity=../clone
-	go get example.com/velocity/client
-	go build -o scorer .
+	go mod edit -require example.com/velocity@v0.0.0 -replace example.com/velocity=../clone
+	go build -mod=mod -o scorer .
 )
 rm -rf clone # nothing installed may need the source
 
