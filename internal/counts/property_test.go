@@ -85,7 +85,9 @@ func (w *world) send() {
 
 func (w *world) ask(device int, scored *auth, quorum []*replica) {
 	q := question{device: device, scored: scored, since: rapid.Uint64Range(0, uint64(len(w.log))).Draw(w.rapid, "since")}
-	q.settled = rapid.IntRange(0, 7).Draw(w.rapid, "mode") == 7
+	// A settled read comes after its own event is applied.
+	q.settled = rapid.IntRange(0, 3).Draw(w.rapid, "mode") == 3 &&
+		(scored == nil || slices.Contains(slices.Concat(w.log[:quorum[0].Position()]...), *scored))
 	for _, q.family = range w.defs.Families {
 		var replies []snapshot.Reply
 		var pending []auth

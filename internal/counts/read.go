@@ -62,6 +62,7 @@ func (s *Store) Read(dst []byte, q *Query) ([]byte, ReadStatus) {
 	if q.AsOf < s.horizon {
 		return dst, Expired
 	}
+	s.warm(forRequests)
 	switch err := s.read(q); {
 	case err == nil:
 		return s.reader.snapshot.Append(dst, q.Family), Ready
@@ -183,8 +184,10 @@ func (s *Store) listPending(q *Query, queue *inline.Queue, scored *inline.Held) 
 		if held.Prior.Spread(s.cfg.Defs.IDMemory) {
 			return errSettle
 		}
+		// A restamped copy is listed even if it adds nothing: it may link to a far copy that another replica has applied.
 		fact := held.Fact
-		if fact.Counts &= r.window.Holds(fact.Time) &^ held.Prior.Seen; fact.Counts != 0 {
+		fact.Counts &= r.window.Holds(fact.Time) &^ held.Prior.Seen
+		if fact.Counts != 0 || held.Prior.Oldest != held.Prior.Newest {
 			out.Pending = snapshot.AppendEntry(out.Pending, q.Family, q.AsOf, &fact, held.Prior.Present(r.window))
 		}
 	}

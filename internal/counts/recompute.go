@@ -114,6 +114,7 @@ func (s *Store) job(to uint64) batch.Job {
 func (s *Store) runRecompute() {
 	r, began := &s.recompute, s.cfg.Host.Now()
 	view, base, job := s.view, s.batch.Retain(), s.job(s.current().after)
+	job.Copies = int(s.generations[0].inline.Last())
 	var result batch.Result
 	ok, err := s.unlocked(func() (err error) {
 		defer base.Release()

@@ -17,6 +17,9 @@ type Stats struct {
 	Batch        uint64 `json:"batch"`
 	StreamBehind int64  `json:"stream_behind"` // applied copies that the stream hasn't consumed
 
+	StreamLag    time.Duration `json:"stream_lag_ns"`    // the age of the oldest such copy; 0 if there is none
+	RecomputeLag time.Duration `json:"recompute_lag_ns"` // the age of the oldest applied copy that no recompute covers
+
 	Recomputes        int64         `json:"recomputes"`        // since Open
 	RecomputedCopies  int64         `json:"recomputed_copies"` // since Open
 	LastRecompute     int64         `json:"last_recompute_ms"` // when it ended, in Unix milliseconds; 0 if none since Open
@@ -34,12 +37,19 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	r, cold := &s.recompute, s.view.Stats()
 	stats := Stats{
-		Applied: s.applied, Stream: s.streamPosition(), Batch: s.batch.Position,
+		Applied: s.applied, Stream: s.applied, Batch: s.batch.Position,
 		Recomputes: r.count, RecomputedCopies: r.copies, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
 		Pending: int64(s.pending.Len()), ColdKeys: cold.Keys, DiskBytes: cold.DiskBytes, Segments: cold.Segments,
 		MemoryBytes: s.liveBytes() + s.pending.Bytes() + cold.MemoryBytes,
 	}
+	now := s.cfg.Host.Now()
 	for _, g := range s.generations {
+		if entry, found := g.inline.EntryOf(g.stream.Consumed() + 1); found {
+			stats.Stream, stats.StreamLag = min(stats.Stream, entry.Index-1), max(stats.StreamLag, now-entry.At)
+		}
+		if entry, found := g.inline.EntryOf(1); found {
+			stats.RecomputeLag = max(stats.RecomputeLag, now-entry.At)
+		}
 		stats.LiveKeys += int64(g.inline.Keys())
 		stats.StreamBehind += int64(g.inline.Last() - g.stream.Consumed())
 	}

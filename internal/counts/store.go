@@ -17,7 +17,6 @@ import (
 	"example.com/velocity/internal/counts/batch"
 	"example.com/velocity/internal/counts/inline"
 	"example.com/velocity/internal/counts/stream"
-	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
@@ -51,7 +50,7 @@ type Store struct {
 	fetcher   fetcher
 	streamer  streamer
 	recompute recomputer
-	touched   table.Ref // keeps Prefetch's loads from being optimised away
+	warmer    warmer
 }
 
 type appliedAt struct {
@@ -114,17 +113,10 @@ func (s *Store) Position() uint64 { return s.applied }
 // SetDefinitions takes effect for the entries applied from now on.
 func (s *Store) SetDefinitions(defs *feature.Set) { s.cfg.Defs = defs }
 
-// Prefetch warms the CPU's caches for a key. It pays when done for a batch of keys before they are used.
-func (s *Store) Prefetch(key event.Hash) {
-	for _, g := range s.generations {
-		s.touched += g.inline.Touch(key)
-	}
-	s.batch.Prefetch(key)
-}
-
 // Hold adds a copy to a key's pending set, and returns the set's size. It returns 0 and does nothing if that very
 // copy is pending, or is known without I/O to be applied. An Apply of an equal fact must follow a Hold in the end.
 func (s *Store) Hold(_ *feature.Family, key event.Hash, fact *feature.Fact) int {
+	s.warm(forRequests)
 	queue := s.pending.Queue(key)
 	if held, _ := s.pending.Find(queue, fact); held != nil {
 		return 0
@@ -140,6 +132,7 @@ func (s *Store) Hold(_ *feature.Family, key event.Hash, fact *feature.Fact) int 
 // Apply takes in one key of a row of the log entry being applied, and ends an equal fact's time in the pending set.
 // It is idempotent, and does no I/O.
 func (s *Store) Apply(family *feature.Family, key event.Hash, fact *feature.Fact) {
+	s.warm(forApplying)
 	s.midEntry = true
 	queue := s.pending.Queue(key)
 	held, _ := s.pending.Find(queue, fact)
@@ -164,8 +157,8 @@ func (s *Store) Apply(family *feature.Family, key event.Hash, fact *feature.Fact
 // Applied ends a log entry. It is called for every entry, also those without rows.
 func (s *Store) Applied(index uint64) {
 	s.applied, s.midEntry = index, false
-	s.current().inline.EndEntry(index)
 	now := s.cfg.Host.Now()
+	s.current().inline.EndEntry(index, now)
 	s.recent = append(s.recent, appliedAt{index, now})
 	for len(s.recent) > mostRecentEntries || now-s.recent[0].at > s.cfg.Tuning.RecentFor {
 		s.recentFloor, s.recent = s.recent[0].index, s.recent[1:]

@@ -52,7 +52,7 @@ func (s *Store) adoptSavedStream() {
 // streamWork returns the oldest generation that the stream is behind on, and the last copy of its ended entries.
 func (s *Store) streamWork() (*generation, inline.CopyRef) {
 	for _, g := range s.generations {
-		if _, last := g.inline.LastEntry(); g.visited < last {
+		if last := g.inline.LastEntry().Last; g.visited < last {
 			return g, last
 		}
 	}
@@ -102,20 +102,10 @@ func (s *Store) saveStream(g *generation) bool {
 		return true
 	}
 	g.saveAge = 2 * age
-	position, _ := g.inline.LastEntry()
+	position := g.inline.LastEntry().Index
 	at, buckets := stream.Checkpoint{After: g.after, Position: position, Horizon: s.horizon, Digest: g.inline.Digest()}, g.stream
 	ok, _ := s.unlocked(func() error {
 		return buckets.Save(s.cfg.FS, s.streamPath(), at, func() { s.cfg.Host.Pace(host.Stream) })
 	})
 	return ok
-}
-
-// streamPosition returns the last log entry that the stream has wholly consumed.
-func (s *Store) streamPosition() uint64 {
-	for _, g := range s.generations {
-		if _, last := g.inline.LastEntry(); g.stream.Consumed() < last {
-			return g.inline.EntryOf(g.stream.Consumed()+1) - 1
-		}
-	}
-	return s.applied
 }

@@ -111,7 +111,7 @@ func (r *run) rewriteID(k *largeKey, copies []candidate, horizon *tally.Window, 
 			k.add(tally.First(k.family, m), c)
 		}
 	}
-	r.out.values = append(r.out.values, kindID)
+	r.out.value = append(r.out.value, kindID)
 	k.newest = max(k.newest, r.emitCopies(idEntry(k.key, copies[0].ID), copies))
 	return nil
 }
@@ -181,16 +181,16 @@ func (r *run) rewriteMember(k *largeKey, moves []memberMove, horizon *tally.Wind
 	if i := slices.IndexFunc(k.member, func(b Bucket) bool { return b.events > 0 }); i >= 0 {
 		k.features[f.Bit].at(k.member[i].Start).events++
 	}
-	r.out.values = k.member.append(append(r.out.values, kindMember), f)
+	r.out.value = k.member.append(append(r.out.value, kindMember), f)
 	r.out.end(entry, k.member[0].Start+f.Window+f.Bucket)
 	return nil
 }
 
 func (r *run) emitLarge(k *largeKey) {
-	r.out.values = binary.AppendVarint(k.append(r.out.values), k.newest)
+	r.out.value = binary.AppendVarint(k.append(r.out.value), k.newest)
 	for i, f := range k.family.Features {
 		k.list = k.features[i].append(k.list[:0], f)
-		r.out.values = codec.AppendBytes(r.out.values, k.list)
+		r.out.value = codec.AppendBytes(r.out.value, k.list)
 	}
 	r.out.end(k.key, r.forgottenAt(k.family, k.newest))
 }

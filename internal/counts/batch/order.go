@@ -49,6 +49,9 @@ type tagList struct {
 	ends        []int
 }
 
+// reset empties the list, and makes room for about so many tags.
+func (l *tagList) reset(tags int) { l.tags = slices.Grow(l.tags[:0], tags) }
+
 // sort orders the tags by hash and then by item. It deals them into bins by their top bits, and sorts each bin.
 func (l *tagList) sort(p *pacer) {
 	binBits := min(bits.Len(uint(len(l.tags))), mostBinBits)

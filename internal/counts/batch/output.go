@@ -8,32 +8,45 @@ import (
 
 // An output collects a recompute's values. The cold store takes them in order, and a large key's entries fall anywhere.
 type output struct {
-	values  []byte // encoders append here, and then call end
+	value   []byte // encoders append here, and then call end
+	chunks  [][]byte
+	used    int // chunks
 	entries []outputEntry
 	order   tagList
 }
 
+// chunkSize is the unit in which an output grows, so that growing copies nothing.
+const chunkSize = 64 << 10
+
 type outputEntry struct {
-	end       int
-	expiresAt int64
+	chunk, start, end uint32
+	expiresAt         int64
 }
 
-func (o *output) reset() {
-	o.values, o.entries, o.order.tags = o.values[:0], o.entries[:0], o.order.tags[:0]
+// reset empties the output, and makes room for about so many values.
+func (o *output) reset(values int) {
+	o.value, o.used, o.entries = o.value[:0], 0, slices.Grow(o.entries[:0], values)
+	o.order.reset(values)
 }
 
-// end makes all that was appended since the last call the value of key.
+// end stores o.value under key, and empties it.
 func (o *output) end(key event.Hash, expiresAt int64) {
+	if o.used == 0 || len(o.chunks[o.used-1])+len(o.value) > chunkSize {
+		if o.used == len(o.chunks) {
+			o.chunks = append(o.chunks, make([]byte, 0, chunkSize))
+		}
+		o.chunks[o.used] = o.chunks[o.used][:0]
+		o.used++
+	}
+	chunk := &o.chunks[o.used-1]
 	o.order.tags = append(o.order.tags, newTag(key, len(o.entries)))
-	o.entries = append(o.entries, outputEntry{len(o.values), expiresAt})
+	o.entries = append(o.entries, outputEntry{uint32(o.used - 1), uint32(len(*chunk)), uint32(len(*chunk) + len(o.value)), expiresAt})
+	*chunk, o.value = append(*chunk, o.value...), o.value[:0]
 }
 
-func (o *output) value(t tag) []byte {
-	start := 0
-	if t.item > 0 {
-		start = o.entries[t.item-1].end
-	}
-	return o.values[start:o.entries[t.item].end]
+func (o *output) valueOf(t tag) []byte {
+	e := &o.entries[t.item]
+	return o.chunks[e.chunk][e.start:e.end]
 }
 
 // commit writes the values and meta to the view in one atomic step.
@@ -42,7 +55,7 @@ func (o *output) commit(v *View, meta []byte, p *pacer) error {
 	w := v.NewWriter(p.pace)
 	defer w.Abort()
 	for _, t := range o.order.tags {
-		if err := w.Put(t.hash(), o.value(t), o.entries[t.item].expiresAt); err != nil {
+		if err := w.Put(t.hash(), o.valueOf(t), o.entries[t.item].expiresAt); err != nil {
 			return err
 		}
 	}
@@ -60,7 +73,7 @@ func (s overlay) Get(key event.Hash, buf []byte) (value []byte, found bool, err 
 	if i, found := slices.BinarySearchFunc(tags, key, func(t tag, key event.Hash) int {
 		return compareHashes(t.hash(), key)
 	}); found {
-		return append(buf[:0], s.top.value(tags[i])...), true, nil
+		return append(buf[:0], s.top.valueOf(tags[i])...), true, nil
 	}
 	return s.base.Get(key, buf)
 }

@@ -16,6 +16,7 @@ type Job struct {
 	To         uint64 // the last log entry to cover
 	Horizon    int64  // what no read as of this moment or later needs is dropped
 	SmallLimit int    // a key with more copies becomes large
+	Copies     int    // about how many the new entries have, to size buffers
 	MaxCopies  int    // if not zero, stop short of To, at the end of the entry that brings this many
 }
 
@@ -38,6 +39,7 @@ type run struct {
 	arrivals []arrival
 	byKey    tagList
 	out      output
+	warmth   uint64 // keeps loads from being optimised away
 
 	record    Record
 	copies    []candidate // of the key at hand
@@ -63,7 +65,7 @@ func (v *View) Recompute(base *Version, job Job) (Result, error) {
 	defer runs.Put(r)
 	job.Horizon = max(job.Horizon, base.Horizon)
 	r.Job, r.pacer, r.base, r.unsure, r.corrected = job, pacer{pace: job.Pace}, base, nil, nil
-	r.out.reset()
+	r.out.reset(job.Copies)
 	if err := r.collect(); err != nil {
 		return Result{}, err
 	}
@@ -82,7 +84,8 @@ func (v *View) Recompute(base *Version, job Job) (Result, error) {
 
 // collect reads the new entries' copies, and sorts them by key.
 func (r *run) collect() error {
-	r.arrivals, r.byKey.tags = r.arrivals[:0], r.byKey.tags[:0]
+	r.arrivals = slices.Grow(r.arrivals[:0], r.Copies+r.Copies/8)
+	r.byKey.reset(r.Copies + r.Copies/8)
 	err := r.eachKey(r.base.Position+1, r.To, func(index uint64, family *feature.Family, e *event.Event) error {
 		if n := len(r.arrivals); r.MaxCopies != 0 && n >= r.MaxCopies && index > r.arrivals[n-1].index {
 			r.To = index - 1
@@ -101,7 +104,10 @@ func (r *run) collect() error {
 
 func (r *run) rewriteKeys() error {
 	records := r.base.NewSortedReader()
-	for tags := r.byKey.tags; len(tags) > 0; {
+	for tags, warmed := r.byKey.tags, 0; len(tags) > 0; {
+		if warmed <= 0 {
+			warmed = r.warmArrivals(tags)
+		}
 		n := leading(tags, func(a, b *tag) bool { return a.hash() == b.hash() })
 		family := r.Defs.Family(r.arrivals[tags[0].item].slot)
 		if err := r.record.Load(records, family, tags[0].hash()); err != nil {
@@ -112,9 +118,22 @@ func (r *run) rewriteKeys() error {
 			return err
 		}
 		r.did(n)
-		tags = tags[n:]
+		tags, warmed = tags[n:], warmed-n
 	}
 	return nil
+}
+
+// warmArrivals loads the next arrivals into the CPU's cache, side by side, and returns how many.
+func (r *run) warmArrivals(tags []tag) int {
+	const step = 64
+	tags = tags[:min(len(tags), step)]
+	var sum uint64
+	for _, t := range tags {
+		a := &r.arrivals[t.item]
+		sum += a.fact.ID.Hi + a.index
+	}
+	r.warmth += sum
+	return len(tags)
 }
 
 // rewriteKey merges arrivals into the loaded record.
@@ -162,7 +181,7 @@ func (r *run) rewriteSmall(horizon *tally.Window) {
 			keepLatest(r.copies[:i], c, tally.First(horizon.Family, m))
 		}
 	}
-	r.out.values = r.record.append(r.out.values)
+	r.out.value = r.record.append(r.out.value)
 	r.emitCopies(r.record.key, r.copies)
 }
 
@@ -182,7 +201,7 @@ func (r *run) emitCopies(key event.Hash, copies []candidate) (newest int64) {
 	previous, newest := int64(0), copies[0].Time
 	for i := range copies {
 		c := &copies[i]
-		r.out.values = c.append(r.out.values, r.record.family, previous)
+		r.out.value = c.append(r.out.value, r.record.family, previous)
 		previous, newest = c.Time, max(newest, c.Time)
 	}
 	r.out.end(key, r.forgottenAt(r.record.family, newest))

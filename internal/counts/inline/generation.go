@@ -10,6 +10,7 @@ package inline
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
@@ -32,7 +33,7 @@ type Generation struct {
 	keys        table.Arena[keyState]
 	copies      table.Arena[node]
 	retractions table.Arena[retraction]
-	entries     []entryEnd // of the log entries that brought copies
+	entries     []Entry
 	digest      uint64
 
 	busy        table.Arena[busyKey]
@@ -41,9 +42,11 @@ type Generation struct {
 	buckets     tally.Buckets
 }
 
-type entryEnd struct {
-	index uint64
-	last  CopyRef
+// An Entry is a log entry that brought copies.
+type Entry struct {
+	Index uint64
+	At    time.Duration // when it was applied
+	Last  CopyRef
 }
 
 type keyState struct {
@@ -111,9 +114,6 @@ func (g *Generation) Find(key event.Hash) KeyRef {
 	return 0
 }
 
-// Touch warms the CPU cache for a Find. See table.Index.Touch.
-func (g *Generation) Touch(key event.Hash) table.Ref { return g.index.Touch(key.Hi) }
-
 // AddKey adds a key that Find didn't find.
 func (g *Generation) AddKey(family *feature.Family, key event.Hash) KeyRef {
 	number := slices.Index(g.families, family)
@@ -151,24 +151,27 @@ func (g *Generation) Add(k KeyRef, fact *feature.Fact) CopyRef {
 }
 
 // EndEntry says that the copies added since the last call came from the log entry at index.
-func (g *Generation) EndEntry(index uint64) {
-	if _, last := g.LastEntry(); last != g.Last() {
-		g.entries = append(g.entries, entryEnd{index, g.Last()})
+func (g *Generation) EndEntry(index uint64, now time.Duration) {
+	if g.LastEntry().Last != g.Last() {
+		g.entries = append(g.entries, Entry{index, now, g.Last()})
 	}
 }
 
-// LastEntry returns the last ended log entry that brought copies, and its last copy.
-func (g *Generation) LastEntry() (index uint64, last CopyRef) {
+// LastEntry returns the last ended log entry that brought copies, or zero.
+func (g *Generation) LastEntry() Entry {
 	if len(g.entries) == 0 {
-		return 0, 0
+		return Entry{}
 	}
-	end := g.entries[len(g.entries)-1]
-	return end.index, end.last
+	return g.entries[len(g.entries)-1]
 }
 
-// EntryOf returns the index of the ended log entry that brought a copy.
-func (g *Generation) EntryOf(c CopyRef) uint64 {
-	return g.entries[sort.Search(len(g.entries), func(i int) bool { return g.entries[i].last >= c })].index
+// EntryOf returns the ended log entry that brought a copy.
+func (g *Generation) EntryOf(c CopyRef) (_ Entry, found bool) {
+	i := sort.Search(len(g.entries), func(i int) bool { return g.entries[i].Last >= c })
+	if i == len(g.entries) {
+		return Entry{}, false
+	}
+	return g.entries[i], true
 }
 
 // Last returns the newest copy, which is also the number of copies.

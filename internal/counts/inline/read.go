@@ -129,16 +129,17 @@ func (g *Generation) count(totals *tally.Totals, k KeyRef, w *tally.Window, mask
 func (g *Generation) Recent(k KeyRef, floor uint64, visit func(fact feature.Fact, wins uint8) bool) uint64 {
 	// Few entries are above the floor, so a scan from the end beats a search.
 	above := len(g.entries)
-	for above > 0 && g.entries[above-1].index > floor {
+	for above > 0 && g.entries[above-1].Index > floor {
 		above--
 	}
 	var stop CopyRef
 	if above > 0 {
-		stop = g.entries[above-1].last
+		stop = g.entries[above-1].Last
 	}
 	for c := g.key(k).last; c > stop; c = g.node(c).prev {
 		if n := g.node(c); n.spread || !visit(n.fact(), n.wins) {
-			return g.EntryOf(c)
+			entry, _ := g.EntryOf(c)
+			return entry.Index
 		}
 	}
 	return floor

@@ -44,5 +44,14 @@ func (g *Generation) AddTo(totals *tally.Totals, k inline.KeyRef, w *tally.Windo
 	}
 }
 
+// Warm loads the first buckets of some keys, given as inline.KeyRefs.
+func (g *Generation) Warm(w *table.Warmer, keys []table.Ref) {
+	last := g.heads.Last()
+	if last == 0 {
+		return
+	}
+	g.buckets.Warm(w, w.Follow(keys, func(k table.Ref) table.Ref { return *g.heads.At(min(k, last)) }))
+}
+
 // Bytes returns the memory held.
 func (g *Generation) Bytes() int64 { return g.heads.Bytes() + g.buckets.Bytes() }

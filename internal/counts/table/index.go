@@ -61,17 +61,13 @@ func (p *part) place(s slot) {
 	p.slots[at] = s
 }
 
-func (x *Index) slotsOf(hash uint64) []slot {
-	if x.parts == nil {
-		return nil
-	}
-	return x.part(hash).slots
-}
-
 // Candidates yields every Ref that was inserted under hash, and rarely another.
 func (x *Index) Candidates(hash uint64) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
-		slots := x.slotsOf(hash)
+		if x.parts == nil {
+			return
+		}
+		slots := x.part(hash).slots
 		if len(slots) == 0 {
 			return
 		}
@@ -100,15 +96,6 @@ func (x *Index) Delete(hash uint64, ref Ref) {
 	}
 	p.slots[hole] = slot{}
 	p.used--
-}
-
-// Touch loads the slot that a search for hash starts at. The caller keeps the result, so that the load happens.
-func (x *Index) Touch(hash uint64) Ref {
-	slots := x.slotsOf(hash)
-	if len(slots) == 0 {
-		return 0
-	}
-	return slots[uint32(hash)&uint32(len(slots)-1)].ref
 }
 
 // Bytes returns the memory held.

@@ -66,5 +66,10 @@ func (b *Buckets) ReadList(r *codec.Reader, base int64) (head table.Ref) {
 	return head
 }
 
+// Warm loads the first buckets of some lists.
+func (b *Buckets) Warm(w *table.Warmer, heads []table.Ref) {
+	w.Follow(heads, func(r table.Ref) table.Ref { return b.cells.At(r).next })
+}
+
 // Bytes returns the memory held.
 func (b *Buckets) Bytes() int64 { return b.cells.Bytes() }
