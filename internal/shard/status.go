@@ -36,6 +36,7 @@ type Status struct {
 	Definitions uint64       `json:"definitions"`
 	Applied     uint64       `json:"applied"`
 	PendingRows int          `json:"pending_rows"`
+	Forwarding  bool         `json:"forwarding"` // it has events that other shards may lack
 	LogBytes    int64        `json:"log_bytes"`
 	Counts      counts.Stats `json:"counts"`
 	Peers       []PeerStatus `json:"-"`
@@ -59,6 +60,7 @@ func (r *Replica) Status() Status {
 	}
 	now := r.Host.Now()
 	s.Leader, s.LogBytes, s.Settled = nodeOf(r.group.Leader()), r.log.Size(), r.state.allDrained()
+	s.Forwarding = !r.state.Delivery.done()
 	for _, seat := range r.state.Seats {
 		s.Settled = s.Settled && seat.Voter == seat.Holder
 		if seat.DrainedAt == 0 {

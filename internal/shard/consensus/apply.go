@@ -35,6 +35,7 @@ func (g *Group) applyNext() bool {
 	if next >= uint64(len(batch.GetEntries())) {
 		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
 		g.deliver(batch.GetResponses())
+		g.tail.trim(g.KeepBytes, g.writer.savedCommit) // only now does Raft know that it won't read them again
 		if m := g.deferred; m != nil {
 			g.deferred = nil
 			g.Step(Message{m})
@@ -53,7 +54,6 @@ func (g *Group) applyNext() bool {
 		g.tail.markApplied(stored, -1)
 		return false
 	}
-	g.tail.trim(g.KeepBytes, g.writer.savedCommit)
 	return true
 }
 

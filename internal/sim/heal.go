@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/shard"
+)
+
+const recoverWithin = 45 * time.Second
+
+// await lets time pass until a condition holds, which it checks now and then.
+func (w *world) await(condition func() bool) bool {
+	for limit := w.Now() + recoverWithin; !condition(); w.Run(50 * time.Millisecond) {
+		if w.Now() > limit {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) everyMachine(holds func(*machine) bool) bool {
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !holds(m) })
+}
+
+func (w *world) awaitHealth(when string) bool {
+	if w.await(func() bool { return w.everyMachine(func(m *machine) bool { m.start(); return m.whole() }) }) {
+		return true
+	}
+	w.broke("the cluster didn't recover %s", when)
+	w.noteStatus()
+	return false
+}
+
+func (w *world) noteStatus() {
+	for _, m := range w.machines {
+		if !m.up() {
+			continue
+		}
+		for _, s := range m.node.Status().Shards {
+			s.Counts = counts.Stats{}
+			w.note("n%d: %+v", m.id, s)
+		}
+	}
+}
+
+// heal requires progress, equal replicas, buckets equal to a recount, and every event on all its keys or on none.
+func (w *world) heal() {
+	if len(w.report.Broken) > 0 {
+		return
+	}
+	w.Run(7 * time.Second) // the longest request ends
+	w.gentle = false
+	for attempt := 0; w.awaitHealth("after the faults") && w.awaitQuiet(); attempt++ {
+		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.
+		if problem := w.audit(); problem == nil {
+			w.gentle = true
+			w.checkFinalCounts()
+			return
+		} else if attempt > 2*len(w.layout.Shards) || !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.flipped }) {
+			w.broke("audit: %v", problem)
+			return
+		}
+	}
+}
+
+// awaitQuiet waits until nothing is pending or owed to another shard, and each shard's replicas have applied the same.
+func (w *world) awaitQuiet() bool {
+	quiet := w.await(func() bool {
+		applied := map[cluster.ShardID]uint64{}
+		return w.everyMachine(func(m *machine) bool {
+			return !slices.ContainsFunc(m.node.Status().Shards, func(s shard.Status) bool {
+				if _, seen := applied[s.Shard]; !seen {
+					applied[s.Shard] = s.Applied
+				}
+				return s.PendingRows > 0 || s.Forwarding || s.Applied != applied[s.Shard] || s.Phase != shard.Serving
+			})
+		})
+	})
+	if !quiet {
+		w.broke("the shard logs didn't take in all that was pending")
+		w.noteStatus()
+	}
+	return quiet
+}
+
+func (w *world) checkFinalCounts() {
+	waiting := 0
+	counted := make([][keyFields]int64, len(w.ledger.groups))
+	for _, g := range w.ledger.groups {
+		for key := range keysPerField {
+			waiting++
+			w.read(pick(w, w.callers...), g, [keyFields]int{key, key}, func(r *request) {
+				waiting--
+				for field := range keyFields {
+					counted[g.number][field] |= r.Values[field*featuresPerKey+spend].Value
+				}
+			})
+		}
+	}
+	w.await(func() bool { return waiting == 0 })
+	for number, sets := range counted {
+		if sets[0] != sets[1] {
+			w.broke("events of group %d count on only some of their keys: %#x and %#x", number, sets[0], sets[1])
+		}
+	}
+	stored := w.report.Stored
+	w.write(pick(w, w.callers...))
+	if !w.await(func() bool { return w.report.Stored > stored }) {
+		w.broke("a write to the healed cluster wasn't %s", answer.Stored)
+	}
+}

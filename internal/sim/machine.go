@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/simfs"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/shard"
+)
+
+const dataDir = "/data"
+
+// A machine has a disk and a witness, and runs one node process at a time.
+type machine struct {
+	w           *world
+	id          cluster.NodeID
+	disk        *simfs.FS
+	witness     *witness.Witness
+	clockOffset time.Duration
+	backups     []*simfs.FS
+	// spoiled says that the disk has lost acknowledged data, and that the node hasn't caught up since.
+	spoiled bool
+	// flipped says that the disk may have damage that nobody has read yet, so it stays spoiled.
+	flipped bool
+
+	host *simhost.Host // nil while no process runs
+	view *simfs.FS
+	node *node.Node
+}
+
+func newMachine(w *world, id cluster.NodeID) *machine {
+	return &machine{w: w, id: id, disk: simfs.New(w.rng.Uint64()), witness: witness.InMemory()}
+}
+
+func (m *machine) up() bool { return m.host != nil }
+
+func (m *machine) start() {
+	if m.up() {
+		return
+	}
+	w := m.w
+	w.note("n%d starts", m.id)
+	h := w.NewHost()
+	m.host, m.view = h, m.disk.NewView()
+	h.SetClockOffset(m.clockOffset)
+	m.disk.SetCacheMisses(pick(w, 0, 0.3))
+	opened, err := node.Open(node.Config{
+		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: w.logger(m.id),
+		Send:   func(to cluster.NodeID, frame []byte) { w.network.sendToPeer(m, h, to, frame) },
+		Memory: 16 << 20, RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
+		Sizes: shard.Sizes{LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20), Counts: pick(w, counts.Tuning{}, counts.Tuning{
+			BusyAfter: 2, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
+			RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,
+		})},
+	})
+	if m.node = opened; err != nil {
+		w.note("n%d can't start: %v", m.id, err)
+		m.kill()
+	}
+}
+
+// kill ends the process. What it wrote stays in the page cache, and its connections close.
+func (m *machine) kill() {
+	if m.up() {
+		m.w.note("n%d is killed", m.id)
+		m.host.Kill()
+		m.view.Revoke()
+		m.disk.Restart()
+		m.host, m.node = nil, nil
+	}
+}
+
+// cutPower also loses or tears unsynced writes, and the witness.
+func (m *machine) cutPower() {
+	m.kill()
+	m.w.note("n%d loses power", m.id)
+	m.disk.Crash()
+	m.witness = witness.InMemory()
+}
+
+// whole reports that the node serves, and that each of its shards has all its seats filled by voters.
+func (m *machine) whole() bool {
+	if !m.up() || !m.node.Ready() {
+		return false
+	}
+	for _, s := range m.node.Status().Shards {
+		if !s.Settled || s.LiveSeats < m.w.Seats || s.Leader == 0 {
+			return false
+		}
+	}
+	return true
+}

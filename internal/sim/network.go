@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/request/coordinator"
+)
+
+// A network loses, delays and reorders frames between nodes. Callers' connections keep their order, or break.
+type network struct {
+	w        *world
+	cut      map[[2]cluster.NodeID]bool // from, to
+	loss     float64
+	slowness time.Duration // the longest delay of one frame in ten
+}
+
+func newNetwork(w *world) network { return network{w: w, cut: map[[2]cluster.NodeID]bool{}} }
+
+func (n *network) delay() time.Duration {
+	delay := 50*time.Microsecond + n.w.upTo(400*time.Microsecond)
+	if n.slowness > 0 && n.w.chance(0.1) {
+		delay += n.w.upTo(n.slowness)
+	}
+	return delay
+}
+
+func (n *network) sendToPeer(from *machine, process *simhost.Host, to cluster.NodeID, frame []byte) {
+	if process.Killed() || n.cut[[2]cluster.NodeID{from.id, to}] || n.w.chance(n.loss) {
+		return
+	}
+	frame = bytes.Clone(frame)
+	n.w.After(n.delay(), func() {
+		if target := n.w.machines[to-1]; target.up() {
+			receiver := target.node
+			target.host.After(0, func() { receiver.Receive(from.id, frame) })
+		}
+	})
+}
+
+// A caller is a process with a coordinator. It sits beside one node, and shares that node's partitions.
+type caller struct {
+	w           *world
+	beside      cluster.NodeID // zero for one that reaches every node
+	host        *simhost.Host
+	coordinator *coordinator.Coordinator
+	connections []*connection // by machine; nil while down
+}
+
+type connection struct {
+	process          *simhost.Host
+	session          *node.Session
+	sentAt, returnAt time.Duration // when the latest frame each way arrives
+	jammed           bool          // a frame was lost, so none behind it can arrive
+}
+
+const checkLinksEvery = 20 * time.Millisecond
+
+func newCaller(w *world) *caller {
+	c := &caller{w: w, host: w.NewHost(), connections: make([]*connection, len(w.machines))}
+	if !w.gentle {
+		c.beside = cluster.NodeID(w.rng.IntN(len(w.machines) + 1))
+	}
+	c.coordinator = coordinator.New(coordinator.Config{
+		Host: c.host, Map: w.layout, Send: c.send, Wake: func() { c.host.After(w.upTo(100*time.Microsecond), c.coordinator.Flush) },
+	})
+	c.checkLinks()
+	return c
+}
+
+func (c *caller) cutFrom(id cluster.NodeID) (outward, inward bool) {
+	cut := c.w.network.cut
+	return cut[[2]cluster.NodeID{c.beside, id}], cut[[2]cluster.NodeID{id, c.beside}]
+}
+
+// checkLinks stands in for keep-alives and redialling. It is slow to notice a jammed connection, as they are.
+func (c *caller) checkLinks() {
+	for i, m := range c.w.machines {
+		conn := c.connections[i]
+		outward, inward := c.cutFrom(m.id)
+		switch {
+		case conn != nil && (conn.process.Killed() || conn.jammed && c.w.chance(0.03)), conn == nil && (!m.up() || outward || inward):
+			c.connections[i] = nil
+			c.coordinator.LinkDown(m.id)
+		case conn == nil && !m.host.Paused():
+			c.connections[i] = c.connect(i)
+			c.coordinator.LinkUp(m.id)
+		}
+	}
+	c.host.After(checkLinksEvery, c.checkLinks)
+}
+
+func (c *caller) connect(i int) *connection {
+	w, m := c.w, c.w.machines[i]
+	conn := &connection{process: m.host}
+	conn.session = m.node.NewSession(func(frame []byte) {
+		if _, inward := c.cutFrom(m.id); inward || conn.jammed || conn.process.Killed() {
+			conn.jammed = true
+			return
+		}
+		frame, conn.returnAt = bytes.Clone(frame), max(conn.returnAt, w.Now()+w.network.delay())
+		c.host.After(conn.returnAt-w.Now(), func() {
+			if c.connections[i] != conn {
+				return
+			}
+			if err := c.coordinator.Receive(m.id, frame); err != nil {
+				w.broke("a reply of n%d: %v", m.id, err)
+			}
+		})
+	}, true)
+	return conn
+}
+
+func (c *caller) send(to cluster.NodeID, frame []byte) {
+	w, conn := c.w, c.connections[to-1]
+	if conn == nil {
+		return
+	}
+	if outward, _ := c.cutFrom(to); outward || conn.jammed || w.chance(w.network.loss/10) {
+		conn.jammed = true
+		return
+	}
+	frame, conn.sentAt = bytes.Clone(frame), max(conn.sentAt, w.Now()+w.network.delay())
+	conn.process.After(conn.sentAt-w.Now(), func() {
+		if err := conn.session.Handle(frame); err != nil {
+			w.broke("a request to n%d: %v", to, err)
+		}
+	})
+}

@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/coordinator"
+)
+
+// The fields of an event. It has a value for each of the key fields.
+const (
+	keyFields = 2
+
+	memberField uint8 = iota + 1
+	amountField
+	outcomeField
+)
+
+// The features of each key field, in order.
+const (
+	spend = iota // the sum of the amounts, each a different power of two, so it tells which events were counted
+	attempts
+	declines
+	members
+	featuresPerKey
+)
+
+func features(window, idMemory int64) *feature.Set {
+	fields := []feature.Field{
+		{Name: "card", Type: feature.Key}, {Name: "device", Type: feature.Key}, {Name: "member", Type: feature.Key},
+		{Name: "amount", Type: feature.Integer}, {Name: "outcome", Type: feature.Label},
+	}
+	var all []*feature.Feature
+	for _, key := range fields[:keyFields] {
+		short := min(window, 10*feature.Minute)
+		for i, f := range []feature.Feature{
+			spend:    {Window: window, Kind: feature.Sum, Of: "amount"},
+			attempts: {Window: short},
+			declines: {Window: window, Where: []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}},
+			members:  {Window: short, Kind: feature.Distinct, Of: "member"},
+		} {
+			f.Name, f.Events, f.By, f.Bucket = fmt.Sprint(key.Name, i), []string{"auth"}, []string{key.Name}, feature.DefaultBucket(f.Window)
+			all = append(all, &f)
+		}
+	}
+	defs, err := feature.New(fields, all, idMemory)
+	if err != nil {
+		panic(err)
+	}
+	return defs
+}
+
+// A request is one call.
+type request struct {
+	coordinator.Call
+	group    *group
+	keys     [keyFields]int
+	attempt  *attempt // nil for a read
+	declined bool
+	began    time.Duration
+}
+
+// sendTraffic keeps requests coming, in bursts, until a time.
+func (w *world) sendTraffic(until time.Duration) {
+	if w.Now() >= until {
+		return
+	}
+	for range pick(w, 1, 1, 1, 2, 6) {
+		if w.chance(0.35) {
+			w.read(pick(w, w.callers...), w.ledger.someGroup(w), [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)}, nil)
+		} else {
+			w.write(pick(w, w.callers...))
+		}
+	}
+	w.After(w.upTo(pick(w, 5*time.Millisecond, 150*time.Millisecond)), func() { w.sendTraffic(until) })
+}
+
+// write sends a new event, or another copy of an earlier one: the same, stamped again, or with its outcome.
+func (w *world) write(c *caller) {
+	g := w.ledger.someGroup(w)
+	var a *attempt
+	if len(g.attempts) > 0 && w.chance(0.25) {
+		a = pick(w, g.attempts...)
+	} else {
+		g, a = w.ledger.newAttempt(w)
+	}
+	r := &request{group: g, keys: a.keys, attempt: a, declined: w.chance(0.3)}
+	r.Write, r.Strict = true, g.strict || w.chance(0.05)
+	stamp := a.time
+	if w.chance(0.3) {
+		stamp = w.Wall() - w.rng.Int64N(2000)
+	}
+	var b event.Builder
+	b.SetIdentifier(memberField, w.hash("member", a.member))
+	b.SetInteger(amountField, 1<<a.bit)
+	if r.declined {
+		b.SetLabel(outcomeField, "declined")
+	}
+	w.submit(c, r, &b, event.Head{ID: fmt.Sprint(g.number, "-", a.bit), Time: stamp}, nil)
+}
+
+func (w *world) read(c *caller, g *group, keys [keyFields]int, then func(*request)) {
+	r := &request{group: g, keys: keys}
+	r.Families, r.Strict = 1<<keyFields-1, w.chance(0.2)
+	w.submit(c, r, new(event.Builder), event.Head{}, then)
+}
+
+// afterAcknowledgement reads the event's keys, and springs a waiting fault, at the moment when either is likeliest to find a flaw.
+func (w *world) afterAcknowledgement(r *request) {
+	if fault := w.ambush; fault != nil {
+		w.ambush = nil
+		w.After(0, fault)
+	}
+	if w.chance(0.5) {
+		w.After(w.upTo(2*time.Millisecond), func() { w.read(pick(w, w.callers...), r.group, r.keys, nil) })
+	}
+}
+
+func (w *world) hash(parts ...any) event.Hash { return w.hasher.Identifier(fmt.Append(nil, parts...)) }
+
+func (w *world) submit(c *caller, r *request, b *event.Builder, head event.Head, then func(*request)) {
+	for field, key := range r.keys {
+		b.SetIdentifier(uint8(field), w.hash(field, r.group.number, key))
+	}
+	head.Version = w.layout.Features.Version
+	r.Map, r.Event, r.began = w.layout, b.Append(nil, w.hasher, head), w.Now()
+	r.Timeout = pick(w, 3*time.Millisecond, 100*time.Millisecond, time.Second, time.Second, 6*time.Second)
+	if w.gentle || then != nil {
+		r.Timeout = 6 * time.Second
+	}
+	r.Done = func() {
+		w.check(r)
+		if then != nil {
+			then(r)
+		}
+		if r.Write && r.attempt.acknowledgedAt == w.Now() {
+			w.afterAcknowledgement(r)
+		}
+	}
+	r.sent()
+	c.coordinator.Submit(&r.Call)
+}

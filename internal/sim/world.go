@@ -1,0 +1,132 @@
+// Package sim runs a whole cluster of production nodes and coordinators on one thread, with a fake clock, network and disks.
+//
+// A run sends traffic while faults strike, checks every answer, then heals the cluster and checks what it holds.
+// A seed replays a run exactly.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host/simhost"
+)
+
+// Options say what a run is. The seed chooses the rest.
+type Options struct {
+	Seed  uint64
+	Seats int
+	// Story, if set, receives the faults, the nodes' logs and the answers.
+	Story io.Writer
+}
+
+// A Report says what a run saw. Broken is empty if every promise held.
+type Report struct {
+	Broken                []string
+	OK, Stale, Flagged    int
+	Stored, Refused, Lost int // Lost counts unknown outcomes
+	Faults                int
+	// Trace is a hash of every answer and its time, which is equal when a run replays.
+	Trace uint64
+}
+
+type world struct {
+	Options
+	*simhost.Scheduler
+	rng      *rand.Rand
+	hasher   *event.Hasher
+	layout   *cluster.Map
+	machines []*machine
+	callers  []*caller
+	network  network
+	ledger   ledger
+	report   Report
+
+	// gentle runs have one faulty node at a time, and then no answer may be flagged.
+	gentle bool
+	ambush func() // a fault that waits for the next acknowledgement
+}
+
+// Run runs one seed.
+func Run(options Options) (report Report) {
+	w := newWorld(options, features(feature.Hour, feature.DefaultIDMemory))
+	defer func() {
+		if failure := recover(); failure != nil {
+			w.broke("panic: %v\n%s", failure, debug.Stack())
+		}
+		report = w.report
+	}()
+	if w.awaitHealth("starting") {
+		w.runFaults()
+		w.heal()
+	}
+	return w.report
+}
+
+func newWorld(options Options, defs *feature.Set) *world {
+	scheduler := simhost.New(options.Seed)
+	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
+	w.gentle = w.chance(0.25)
+	var nodes []cluster.Node
+	for i := range options.Seats + pick(w, 0, 0, 1) {
+		nodes = append(nodes, cluster.Node{ID: cluster.NodeID(i + 1), Name: fmt.Sprint("n", i+1)})
+	}
+	layout, err := cluster.NewMap("sim", w.hasher.Fingerprint(), nodes, options.Seats, pick(w, 1, 2, 2, 3), defs)
+	if err != nil {
+		panic(err)
+	}
+	w.layout, w.network = layout, newNetwork(w)
+	for _, n := range nodes {
+		w.machines = append(w.machines, newMachine(w, n.ID))
+	}
+	for _, m := range w.machines {
+		m.start()
+	}
+	for range 3 {
+		w.callers = append(w.callers, newCaller(w))
+	}
+	return w
+}
+
+func (w *world) chance(p float64) bool { return w.rng.Float64() < p }
+
+func pick[T any](w *world, choices ...T) T { return choices[w.rng.IntN(len(choices))] }
+
+// upTo returns a duration below limit, short ones more often than long ones.
+func (w *world) upTo(limit time.Duration) time.Duration {
+	x := w.rng.Float64()
+	return time.Duration(x * x * float64(limit))
+}
+
+func (w *world) note(format string, args ...any) {
+	if w.Story != nil {
+		_, _ = fmt.Fprintf(w.Story, "%9.4f %s\n", w.Now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) broke(format string, args ...any) {
+	const most = 5
+	w.note("BROKEN: "+format, args...)
+	if len(w.report.Broken) < most {
+		w.report.Broken = append(w.report.Broken, fmt.Sprintf("at %v: ", w.Now())+fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) logger(id cluster.NodeID) *slog.Logger {
+	if w.Story == nil {
+		return nil
+	}
+	simulatedTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			a.Value = slog.DurationValue(w.Now())
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(w.Story, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: simulatedTime})).With("node", id)
+}
