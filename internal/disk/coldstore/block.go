@@ -2,9 +2,9 @@ package coldstore
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"math"
 
+	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
 )
 
@@ -13,11 +13,9 @@ const (
 	entryHeaderSize = event.HashSize + 4 // key and expiry; the value's length follows
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // checksum covers the bytes and where they belong, so that a block in the wrong place or file fails too.
 func checksum(data []byte, segmentID uint64, offset int64) uint32 {
-	return crc32.Update(uint32(segmentID*0x9e3779b1)^uint32(offset), castagnoli, data)
+	return vfs.Checksum(uint32(segmentID*0x9e3779b1)^uint32(offset), data)
 }
 
 // An expiry is a time in whole Unix seconds.
@@ -66,6 +64,13 @@ func (e *entry) decode(block []byte) (rest []byte, ok bool) {
 
 // seek skips the entries below key and returns the block from there on. If that isn't empty, e is its first entry.
 func (e *entry) seek(block []byte, key event.Hash) (from []byte, ok bool) {
+	for len(block) > entryHeaderSize && binary.BigEndian.Uint64(block) < key.Hi {
+		size := int(block[entryHeaderSize])
+		if size >= 0x80 || entryHeaderSize+size >= len(block) {
+			break // only short values take this fast path
+		}
+		block = block[entryHeaderSize+1+size:]
+	}
 	for len(block) > 0 {
 		rest, ok := e.decode(block)
 		if !ok || !e.key.Less(key) {

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// A block ends once it has both blockBytes and blockEntries, which keeps fences under a byte a key,
+	// A block ends once it has both blockBytes and blockEntries, which keeps fences to 0.6 bytes a key,
 	// or before an entry that would take it past largeBlockBytes.
-	blockBytes      = 1 << 10
-	blockEntries    = 16
+	blockBytes      = 1280
+	blockEntries    = 20
 	largeBlockBytes = 16 << 10
 
 	sectionEntries = 1 << 19
@@ -39,10 +39,14 @@ type builder struct {
 	sampleGap int64 // a power of two
 }
 
-func newBuilder(store *Store, pace func()) *builder {
+func orNothing(pace func()) func() {
 	if pace == nil {
-		pace = func() {}
+		return func() {}
 	}
+	return pace
+}
+
+func newBuilder(store *Store, pace func()) *builder {
 	id := store.lastSegmentID.Add(1)
 	return &builder{store: store, pace: pace, seg: &segment{id: id, path: segmentPath(store.dir, id)}, sampleGap: 1}
 }
@@ -81,14 +85,13 @@ func (b *builder) add(e *entry) error {
 
 // addSample keeps the sample evenly spaced without knowing the total: when it is full, every other key goes.
 func (b *builder) addSample(e *entry) {
-	sample := b.seg.sample
-	if len(sample) == maxSample {
+	if sample := b.seg.sample; len(sample) == maxSample {
 		for i := range maxSample / 2 {
 			sample[i] = sample[2*i]
 		}
-		sample, b.sampleGap = sample[:maxSample/2], b.sampleGap*2
+		b.seg.sample, b.sampleGap = sample[:maxSample/2], b.sampleGap*2
 	}
-	b.seg.sample = append(sample, sampledKey{e.key, e.expires})
+	b.seg.sample = append(b.seg.sample, sampledKey{e.key, e.expires})
 }
 
 // seal ends the bytes from blockAt on with their checksum.
@@ -119,7 +122,7 @@ func (b *builder) endSection() {
 		}
 		b.pace()
 	}
-	b.seg.addSection(sec)
+	b.seg.sections = append(b.seg.sections, &sec)
 	b.pending = append(b.pending, index...)
 	b.seal()
 	b.section.fences, b.digests = b.section.fences[:0], b.digests[:0]

@@ -16,19 +16,18 @@ const maxStripeSets = 128
 // Readers never wait for it: a busy stripe counts as a miss.
 type Cache struct {
 	stripes    []stripe
-	stripeSets int // the most that a stripe may have
+	tables     []atomic.Uint64 // each stripe's address<<8 | number of sets, so that prefetching takes no lock
+	stripeSets int             // the most that a stripe may have
 	owners     atomic.Uint32
 	bytes      atomic.Int64
 }
 
-// A stripe is a lock and a table that doubles up to its share of the budget. It fills one CPU cache line.
+// A stripe is a lock and a table that grows up to its share of the budget. It fills one CPU cache line.
 type stripe struct {
-	mu   sync.Mutex
-	sets []set
-	// address and length repeat sets for prefetching, which takes no lock and tolerates a wrong pair.
-	address      atomic.Uintptr
-	length       atomic.Int64
-	hits, misses atomic.Int64
+	mu           sync.Mutex
+	sets         []set
+	hits, misses int64
+	_            [16]byte
 }
 
 // CacheStats describes a Cache. Only reads of stored keys through Get and GetCached count.
@@ -37,44 +36,49 @@ type CacheStats struct {
 	Hits, Misses int64
 }
 
-// NewCache returns a cache whose tables never take more than bytes. Under 2 KiB it holds nothing.
+// NewCache returns a cache whose tables never take more than bytes. A few KiB are the least that holds anything.
 func NewCache(bytes int64) *Cache {
 	sets := int(bytes / setSize)
 	if sets <= 0 {
 		return &Cache{}
 	}
 	stripes := (sets + maxStripeSets - 1) / maxStripeSets
-	return &Cache{stripes: make([]stripe, stripes), stripeSets: sets / stripes}
+	return &Cache{stripes: make([]stripe, stripes), tables: make([]atomic.Uint64, stripes), stripeSets: sets / stripes}
 }
 
 // Stats returns the cache's figures.
 func (c *Cache) Stats() CacheStats {
 	stats := CacheStats{Bytes: c.bytes.Load()}
 	for i := range c.stripes {
-		stats.Hits += c.stripes[i].hits.Load()
-		stats.Misses += c.stripes[i].misses.Load()
+		s := &c.stripes[i]
+		s.mu.Lock()
+		stats.Hits, stats.Misses = stats.Hits+s.hits, stats.Misses+s.misses
+		s.mu.Unlock()
 	}
 	return stats
 }
 
-func (c *Cache) stripe(d digest) *stripe { return &c.stripes[scale(uint32(d>>32), len(c.stripes))] }
+func (c *Cache) stripeIndex(d digest) int { return scale(uint32(d>>32), len(c.stripes)) }
+
+func (c *Cache) stripe(d digest) *stripe { return &c.stripes[c.stripeIndex(d)] }
 
 func (s *stripe) set(d digest) *set { return &s.sets[scale(uint32(d), len(s.sets))] }
 
-func (c *Cache) prefetch(d digest) {
+// appendAddresses appends those of a key's lock and of its set's header.
+func (c *Cache) appendAddresses(dst []uintptr, d digest) []uintptr {
 	if c == nil {
-		return
+		return dst
 	}
-	s := c.stripe(d)
-	address := s.address.Load() + uintptr(scale(uint32(d), int(s.length.Load()))*setSize)
-	prefetch(address)
-	prefetch(address + lineSize)
+	i := c.stripeIndex(d)
+	table := c.tables[i].Load()
+	set := uintptr(table>>8) + uintptr(scale(uint32(d), int(uint8(table)))*setSize)
+	return append(dst, uintptr(unsafe.Pointer(&c.stripes[i])), set, set+lineSize)
 }
 
 // putLocked replaces a key's record. It evicts others for a key that it didn't have only if mayEvict.
 func (c *Cache) putLocked(s *stripe, e *entry, d digest, owner, commit uint32, mayEvict bool) {
 	if len(s.sets) == 0 {
-		c.growLocked(s)
+		c.growLocked(s, &c.tables[c.stripeIndex(d)])
 	}
 	set, size, uses := s.set(d), recordHeaderSize+len(e.value), uint8(0)
 	if slot, found := set.find(cacheKey{e.key, owner}, d); found {
@@ -91,7 +95,7 @@ func (c *Cache) putLocked(s *stripe, e *entry, d digest, owner, commit uint32, m
 	for !set.fits(size) {
 		switch {
 		case len(s.sets) < c.stripeSets:
-			c.growLocked(s)
+			c.growLocked(s, &c.tables[c.stripeIndex(d)])
 			set = s.set(d)
 		case mayEvict:
 			set.evict()
@@ -102,11 +106,11 @@ func (c *Cache) putLocked(s *stripe, e *entry, d digest, owner, commit uint32, m
 	set.add(d, size, uses).fill(e, owner, commit)
 }
 
-func (c *Cache) growLocked(s *stripe) {
+// growLocked quadruples a table. Doubling would move and leave as garbage three times as much.
+func (c *Cache) growLocked(s *stripe, table *atomic.Uint64) {
 	old := s.sets
-	s.sets = make([]set, min(max(2*len(old), 1), c.stripeSets))
-	s.address.Store(uintptr(unsafe.Pointer(&s.sets[0])))
-	s.length.Store(int64(len(s.sets)))
+	s.sets = make([]set, min(max(4*len(old), 2), c.stripeSets))
+	table.Store(uint64(uintptr(unsafe.Pointer(&s.sets[0])))<<8 | uint64(len(s.sets)))
 	c.bytes.Add(int64(len(s.sets)-len(old)) * setSize)
 	for i := range old {
 		for slot := range int(old[i].count) {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	setSize  = 2048
+	setSize  = 33 * lineSize // an odd number of lines spreads the headers over the CPU's cache
 	setSlots = 31
 	setBytes = setSize - 2*lineSize
 

@@ -10,7 +10,7 @@ import (
 // A cacheView is the Cache as one commit of one store sees it. The zero value caches nothing.
 //
 // A record always holds the newest value that its owner has written, and a commit from which on that holds.
-// So it is right for every view of that commit or a later one, without a look at any filter. Two rules keep that true:
+// So it is right for every view of that commit or a later one, whatever compaction does. Two rules keep that true:
 // a writer replaces the record of every key it puts, and a reader adds no record for a key that a writer has passed.
 type cacheView struct {
 	cache         *Cache
@@ -37,10 +37,13 @@ func (v *cacheView) get(key event.Hash, d digest, horizon expiry, buf []byte, is
 		return nil, false
 	}
 	s := v.cache.stripe(d)
-	if s.length.Load() == 0 || !s.mu.TryLock() {
+	if !s.mu.TryLock() {
 		return nil, false
 	}
 	defer s.mu.Unlock()
+	if len(s.sets) == 0 {
+		return nil, false
+	}
 	set := s.set(d)
 	slot, found := set.find(cacheKey{key, v.owner}, d)
 	if !found {
@@ -52,7 +55,7 @@ func (v *cacheView) get(key event.Hash, d digest, horizon expiry, buf []byte, is
 	}
 	if isUse {
 		set.uses[slot] = min(set.uses[slot]+1, maxUses)
-		s.hits.Add(1)
+		s.hits++
 	}
 	return append(buf[:0], r.value()...), true
 }
@@ -63,11 +66,11 @@ func (v *cacheView) offer(e *entry, d digest) {
 		return
 	}
 	s := v.cache.stripe(d)
-	s.misses.Add(1)
 	if !s.mu.TryLock() {
 		return
 	}
 	defer s.mu.Unlock()
+	s.misses++
 	// Under the lock, either this sees the writer's progress, or the writer will see this record.
 	if e.key.Hi > v.next.passed.Load() {
 		v.cache.putLocked(s, e, d, v.owner, v.commit, true)
@@ -99,6 +102,11 @@ func (u *cacheUpdate) apply(block []byte, last event.Hash) {
 	}
 	u.progress.passed.Store(last.Hi)
 	var e entry
+	addresses := make([]uintptr, 0, 128)
+	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
+		addresses = c.appendAddresses(addresses, digestOf(e.key))
+	}
+	prefetch(addresses)
 	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
 		d := digestOf(e.key)
 		s := c.stripe(d)

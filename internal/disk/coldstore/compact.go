@@ -1,6 +1,10 @@
 package coldstore
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/velocity/internal/disk/vfs"
+)
 
 // dropsPerPace keeps a compaction paced while it drops entries and so writes nothing.
 const dropsPerPace = 4096
@@ -22,9 +26,9 @@ func (s *Store) Compact(now int64, pace func()) error {
 		return nil
 	}
 	defer s.compacting.Store(false)
-	s.mu.Lock()
-	s.closeUnusedLocked()
-	s.mu.Unlock()
+	pace = orNothing(pace)
+	s.freeUnused(pace)
+	defer s.freeUnused(pace)
 
 	// Only compaction retires segments, so these stay open without holding the version.
 	v, horizon := s.current.Load(), horizonAt(now)
@@ -32,27 +36,49 @@ func (s *Store) Compact(now int64, pace func()) error {
 	if from == to {
 		return nil
 	}
-	inputs, older := v.segments[from:to], v.segments[to:]
-	merged, err := s.rewrite(inputs, older, horizon, pace)
+	merged, err := s.rewrite(v, from, to, horizon, pace)
 	if err != nil {
 		return err
 	}
 	s.compactionBytes.Add(totalSize(merged))
 	return s.install(merged, func(next *Version) {
-		at := slices.Index(next.segments, inputs[0]) // commits may have added segments in front
-		next.segments = slices.Concat(next.segments[:at], merged, older)
+		at := slices.Index(next.segments, v.segments[from]) // commits may have added segments in front
+		next.segments = slices.Concat(next.segments[:at], merged, v.segments[to:])
 		next.horizon = max(next.horizon, horizon)
 	})
 }
 
-func (s *Store) rewrite(inputs, older []*segment, horizon expiry, pace func()) ([]*segment, error) {
+func unused(seg *segment) bool { return seg.versions.Load() == 0 }
+
+// freeUnused frees the space of removed files that nobody reads. That takes time, so Version.Release leaves it to this.
+func (s *Store) freeUnused(pace func()) {
+	var kept, freed []*segment
+	s.mu.Lock()
+	for _, seg := range *s.retired.Load() {
+		if unused(seg) {
+			freed = append(freed, seg)
+		} else {
+			kept = append(kept, seg)
+		}
+	}
+	s.retired.Store(&kept)
+	s.mu.Unlock()
+	for _, seg := range freed { // nothing can be lost with a removed file, so errors don't matter
+		_ = vfs.Shrink(seg.file, pace)
+		_ = seg.file.Close()
+	}
+}
+
+func (s *Store) rewrite(v *Version, from, to int, horizon expiry, pace func()) ([]*segment, error) {
 	b := newBuilder(s, pace)
 	defer b.discard()
 	drops := 0
-	err := merge(inputs, func(e *entry) error {
-		// An expired value stays while dropping it could uncover an older one.
-		if e.expires >= horizon || mayHold(older, e.key) {
+	err := merge(v.segments[from:to], func(e *entry) error {
+		if e.expires >= horizon {
 			return b.add(e)
+		}
+		if _, older := v.router.next(e.key, digestOf(e.key), to); older != nil {
+			return b.add(e) // dropping it could uncover an older value
 		}
 		if drops++; drops%dropsPerPace == 0 {
 			b.pace()

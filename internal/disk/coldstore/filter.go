@@ -24,26 +24,40 @@ func digestOf(key event.Hash) digest {
 // scale maps x evenly to 0..n-1.
 func scale(x uint32, n int) int { return int(uint64(x) * uint64(n) >> 32) }
 
-// A filter is a blocked Bloom filter: a key sets one bit in each of the eight words of one line.
+// A filter is a blocked Bloom filter: all of a key's bits are in one line.
 type filter []byte
 
 func filterSize(keys int) int { return (keys + keysPerLine - 1) / keysPerLine * lineSize }
 
-func (f filter) line(d digest) *[lineSize]byte {
-	return (*[lineSize]byte)(f[scale(uint32(d>>32), len(f)/lineSize)*lineSize:])
+// A line is eight words, of which a key sets one bit each.
+type line [lineSize]byte
+
+func (f filter) line(d digest) *line {
+	at := scale(uint32(d>>32), len(f)/lineSize) * lineSize
+	return (*line)(f[at : at+lineSize])
 }
 
+func (l *line) word(i int) uint64 { return binary.LittleEndian.Uint64(l[i*8 : i*8+8]) }
+
+func (d digest) bit(word int) uint64 { return 1 << (d >> (word * 6) & 63) }
+
 func (f filter) add(d digest) {
-	line := f.line(d)
-	for at := 0; at <= lineSize-8; at, d = at+8, d>>6 {
-		word := line[at : at+8]
-		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|1<<(d&63))
+	l := f.line(d)
+	for i := range 8 {
+		binary.LittleEndian.PutUint64(l[i*8:i*8+8], l.word(i)|d.bit(i))
 	}
 }
 
-// mayHold has no branch on the line's bits, so that the cache misses of several filters overlap.
-func (f filter) mayHold(d digest) bool {
-	line := f.line(d)
-	bit := func(word int) uint64 { return binary.LittleEndian.Uint64(line[word*8:]) >> (d >> (word * 6) & 63) }
-	return bit(0)&bit(1)&bit(2)&bit(3)&bit(4)&bit(5)&bit(6)&bit(7)&1 != 0
+// firstMatch returns the first filter that may hold a key, or their number.
+// Half of a line rules out 97% of absent keys, so the branch on it is seldom mispredicted.
+func firstMatch(filters []filter, d digest) int {
+	b0, b1, b2, b3 := d.bit(0), d.bit(1), d.bit(2), d.bit(3)
+	for i, f := range filters {
+		l := f.line(d)
+		if b0&^l.word(0)|b1&^l.word(1)|b2&^l.word(2)|b3&^l.word(3) == 0 &&
+			d.bit(4)&^l.word(4)|d.bit(5)&^l.word(5)|d.bit(6)&^l.word(6)|d.bit(7)&^l.word(7) == 0 {
+			return i
+		}
+	}
+	return len(filters)
 }

@@ -24,6 +24,13 @@ func check(tb testing.TB, err error) {
 	}
 }
 
+// skipIfShort marks a test that has one goroutine and much data, which the race detector would only slow down.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes a large store")
+	}
+}
+
 func openStore(tb testing.TB, files vfs.FS, cache *Cache) *Store {
 	tb.Helper()
 	s, err := Open(Config{FS: files, Dir: testDir, Cache: cache})
@@ -56,6 +63,22 @@ func keyRange(from, to int) []event.Hash {
 	}
 	slices.SortFunc(keys, compareKeys)
 	return keys
+}
+
+// zipf draws from 0..n-1 with exponent 0.8.
+func zipf(r *rand.Rand, n int) int { return int(math.Pow(r.Float64(), 5) * float64(n)) }
+
+func drawKeys(n int, pick func() int) []event.Hash {
+	keys := make([]event.Hash, n)
+	for i := range keys {
+		keys[i] = keyOf(pick())
+	}
+	return keys
+}
+
+func sortedSet(keys []event.Hash) []event.Hash {
+	slices.SortFunc(keys, compareKeys)
+	return slices.Compact(keys)
 }
 
 // valueOf returns a value that only this key has.
@@ -99,7 +122,7 @@ func newRand(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 // A meteredFS counts what is done to its files.
 type meteredFS struct {
 	vfs.FS
-	openFiles, reads, cachedReads, readBytes, writtenBytes, writtenBackBytes atomic.Int64
+	openFiles, reads, readBytes, writtenBytes, writtenBackBytes atomic.Int64
 }
 
 type meteredFile struct {
@@ -127,11 +150,6 @@ func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.fs.reads.Add(1)
 	f.fs.readBytes.Add(int64(len(p)))
 	return f.File.ReadAt(p, offset)
-}
-
-func (f meteredFile) ReadCachedAt(p []byte, offset int64) error {
-	f.fs.cachedReads.Add(1)
-	return f.File.ReadCachedAt(p, offset)
 }
 
 func (f meteredFile) WriteAt(p []byte, offset int64) (int, error) {

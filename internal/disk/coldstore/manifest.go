@@ -27,7 +27,7 @@ func segmentPath(dir string, id uint64) string {
 func checkFormat(r *codec.Reader, magic, path string) error {
 	name, version := magic[:len(magic)-1], magic[len(magic)-1]
 	if string(r.Take(len(name))) != name {
-		return fmt.Errorf("%s is another kind of file: %w", path, vfs.ErrDamaged)
+		return vfs.Damaged(path, "another kind of file")
 	}
 	if got := r.Byte(); got != version {
 		return fmt.Errorf("%s has format version %d, and this build reads version %d", path, got, version)
@@ -65,7 +65,7 @@ func decodeManifest(data []byte, dir string) (manifest, error) {
 		m.segments = append(m.segments, &segment{id: id, path: segmentPath(dir, id), footer: extent{int64(offset), int(size)}})
 	}
 	if r.Err() != nil {
-		return manifest{}, fmt.Errorf("%s: %w", path, vfs.ErrDamaged)
+		return manifest{}, vfs.Damaged(path, "malformed")
 	}
 	return m, nil
 }

@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"math/bits"
 	"slices"
 
 	"example.com/velocity/internal/event"
@@ -68,13 +69,17 @@ func merge(segments []*segment, visit func(*entry) error) error {
 	return nil
 }
 
-// lowest returns the first source that is at the lowest key. There are too few for a heap to pay.
-func lowest(sources []*iterator) int {
-	at, key := 0, sources[0].key
-	for i, it := range sources {
-		if it.key.Less(key) {
-			at, key = i, it.key
-		}
+// lowest returns the first source that is at the lowest key. There are too few for a heap to pay,
+// and any branch on uniform keys would be mispredicted, so it selects with masks.
+func lowest(sources []*iterator) (at int) {
+	hi, lo := sources[0].key.Hi, uint64(sources[0].key.Lo)
+	for i := 1; i < len(sources); i++ {
+		key := sources[i].key
+		_, less := bits.Sub64(uint64(key.Lo), lo, 0)
+		_, less = bits.Sub64(key.Hi, hi, less)
+		hi ^= (hi ^ key.Hi) & -less
+		lo ^= (lo ^ uint64(key.Lo)) & -less
+		at ^= (at ^ i) & -int(less)
 	}
 	return at
 }

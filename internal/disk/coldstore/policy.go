@@ -2,9 +2,9 @@ package coldstore
 
 const (
 	// maxSegments is how many filters a read may probe before compaction is due.
-	maxSegments = 8
+	maxSegments = 10
 	// maxDeadPercent bounds shadowed and expired entries, and with them the RAM and disk that a live key costs.
-	maxDeadPercent = 35
+	maxDeadPercent = 30
 )
 
 // A census estimates how many entries of a version are alive, from each segment's sample.
@@ -14,12 +14,12 @@ type census []struct {
 	expiries []expiry // of the sampled keys that no newer segment shadows
 }
 
-func takeCensus(segments []*segment) census {
-	c := make(census, len(segments))
-	for i, seg := range segments {
+func (v *Version) takeCensus() census {
+	c := make(census, len(v.segments))
+	for i, seg := range v.segments {
 		c[i].entries, c[i].sampled = seg.entries, len(seg.sample)
 		for _, k := range seg.sample {
-			if !mayHold(segments[:i], k.key) {
+			if newest, _ := v.router.next(k.key, digestOf(k.key), 0); newest == i {
 				c[i].expiries = append(c[i].expiries, k.expires)
 			}
 		}

@@ -3,4 +3,4 @@
 package coldstore
 
 // prefetch is only a hint, so other CPUs do without it.
-func prefetch(uintptr) {}
+func prefetch([]uintptr) {}

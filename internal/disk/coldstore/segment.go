@@ -3,7 +3,6 @@ package coldstore
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"sync/atomic"
@@ -15,8 +14,7 @@ import (
 
 // A segment is one immutable file and its index in RAM.
 type segment struct {
-	limits   []uint64 // each section's limit, apart so that searching them touches little memory
-	sections []section
+	sections []*section
 	file     vfs.File
 	id       uint64
 	path     string
@@ -38,47 +36,14 @@ func (s *segment) size() int64 { return s.footer.end() }
 
 func (s *segment) memory() int64 {
 	total := len(s.sample) * sampledKeySize
-	for i := range s.sections {
-		total += len(s.sections[i].filter) + len(s.sections[i].fences)
+	for _, sec := range s.sections {
+		total += len(sec.filter) + len(sec.fences)
 	}
 	return int64(total)
 }
 
-func (s *segment) addSection(sec section) {
-	s.sections, s.limits = append(s.sections, sec), append(s.limits, sec.limit)
-}
-
-// sectionFor returns the only section that can hold key.
-func (s *segment) sectionFor(key event.Hash) *section {
-	at := 0
-	for n := len(s.limits); n > 1; n -= n / 2 {
-		if s.limits[at+n/2-1] < key.Hi {
-			at += n / 2
-		}
-	}
-	return &s.sections[at]
-}
-
-// candidate returns the section that probably holds key, or nil if the segment surely doesn't.
-func (s *segment) candidate(key event.Hash, d digest) *section {
-	if sec := s.sectionFor(key); sec.filter.mayHold(d) && key.Hi <= sec.limit {
-		return sec
-	}
-	return nil
-}
-
-func mayHold(segments []*segment, key event.Hash) bool {
-	d := digestOf(key)
-	for _, s := range segments {
-		if s.candidate(key, d) != nil {
-			return true
-		}
-	}
-	return false
-}
-
 func (s *segment) damaged(offset int64) error {
-	return fmt.Errorf("%s at byte %d: %w", s.path, offset, vfs.ErrDamaged)
+	return vfs.Damaged(s.path, "at byte %d", offset)
 }
 
 func (s *segment) readAt(p []byte, offset int64) error {
@@ -112,7 +77,7 @@ func (s *segment) load(at extent) ([]byte, error) {
 // open reads the footer, filters and fences of the segment that id, path and footer name. It reads no block.
 func (s *segment) open(files vfs.FS) (err error) {
 	if s.file, err = files.Open(s.path); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is missing: %w", s.path, vfs.ErrDamaged)
+		return vfs.Damaged(s.path, "missing")
 	} else if err != nil {
 		return err
 	}
@@ -127,8 +92,7 @@ func (s *segment) appendFooter(dst []byte) []byte {
 	for _, k := range s.sample {
 		dst = binary.LittleEndian.AppendUint32(k.key.Append(dst), uint32(k.expires))
 	}
-	for i := range s.sections {
-		sec := &s.sections[i]
+	for _, sec := range s.sections {
 		blockBytes := sec.blockStart(sec.blocks()) - sec.offset
 		dst = codec.AppendUvarints(dst, sec.lowest, sec.limit, uint64(blockBytes), uint64(len(sec.filter)/lineSize), uint64(sec.blocks()))
 	}
@@ -185,6 +149,6 @@ func (s *segment) loadSection(footer *codec.Reader, offset int64) (int64, error)
 	if !sec.wellFormed(at.offset) {
 		return 0, s.damaged(at.offset)
 	}
-	s.addSection(sec)
+	s.sections = append(s.sections, &sec)
 	return at.end(), nil
 }

@@ -65,14 +65,16 @@ func (v *Version) NewSortedReader() *SortedReader {
 // Get returns key's value, copied to the start of buf or to a larger slice.
 func (r *SortedReader) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
 	v, d := r.version, digestOf(key)
+	i, sec := v.router.next(key, d, 0)
+	if sec == nil {
+		return buf[:0], false, nil
+	}
 	if value, found := v.cache.get(key, d, v.horizon, buf, false); found {
 		return value, true, nil
 	}
-	for i, seg := range v.segments {
-		if sec := seg.candidate(key, d); sec != nil {
-			if value, found, err := r.cursors[i].find(key, sec.blockFor(key.Hi)); found || err != nil {
-				return append(buf[:0], value...), found, err
-			}
+	for ; sec != nil; i, sec = v.router.next(key, d, i+1) {
+		if value, found, err := r.cursors[i].find(key, sec.blockFor(key.Hi)); found || err != nil {
+			return append(buf[:0], value...), found, err
 		}
 	}
 	return buf[:0], false, nil

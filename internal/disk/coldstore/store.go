@@ -2,7 +2,6 @@ package coldstore
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -105,7 +104,7 @@ func (s *Store) removeLeftovers(names []string) error {
 			continue
 		}
 		if !s.hasManifest {
-			return fmt.Errorf("%s is missing: %w", s.manifestPath(), vfs.ErrDamaged)
+			return vfs.Damaged(s.manifestPath(), "missing")
 		}
 		if err := s.fs.Remove(path); err != nil {
 			return err
@@ -161,7 +160,6 @@ func (s *Store) install(added []*segment, edit func(next *Version)) error {
 		}
 	}
 	s.retired.Store(&retired)
-	s.closeUnusedLocked()
 	return nil
 }
 
@@ -169,24 +167,10 @@ func (s *Store) publish(v *Version) {
 	for _, seg := range v.segments {
 		seg.versions.Add(1)
 	}
-	v.census = takeCensus(v.segments)
+	v.router = newRouter(v.segments)
+	v.census = v.takeCensus()
 	v.holders.Store(1)
 	s.current.Store(v)
-}
-
-func unused(seg *segment) bool { return seg.versions.Load() == 0 }
-
-// closeUnusedLocked frees the space of removed files. That can block, so Version.Release leaves it to this.
-func (s *Store) closeUnusedLocked() {
-	var kept []*segment
-	for _, seg := range *s.retired.Load() {
-		if unused(seg) {
-			_ = seg.file.Close() // nothing can be lost with a removed file
-		} else {
-			kept = append(kept, seg)
-		}
-	}
-	s.retired.Store(&kept)
 }
 
 // Current returns the newest version. The caller must release it.

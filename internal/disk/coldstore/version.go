@@ -12,6 +12,7 @@ import (
 // A Version is the store as of one commit. It never changes, and is safe for concurrent use.
 type Version struct {
 	manifest
+	router  router
 	cache   cacheView
 	horizon expiry // compaction may have dropped the values that expire before this
 	census  census
@@ -30,13 +31,14 @@ func (v *Version) Release() {
 // Meta returns what the last commit was given, or nil if there was none. The caller must not change it.
 func (v *Version) Meta() []byte { return v.meta }
 
-// Prefetch starts loading the memory that a Get of key will touch first. It pays when done for a batch of keys.
+// Prefetch starts loading the memory that a Get of key will touch first. It pays when done some keys ahead.
 func (v *Version) Prefetch(key event.Hash) {
 	d := digestOf(key)
-	v.cache.cache.prefetch(d)
-	for _, seg := range v.segments {
-		prefetch(uintptr(unsafe.Pointer(seg.sectionFor(key).filter.line(d))))
+	addresses := v.cache.cache.appendAddresses(make([]uintptr, 0, 16), d)
+	for _, f := range v.router.filtersFor(key) {
+		addresses = append(addresses, uintptr(unsafe.Pointer(f.line(d))))
 	}
+	prefetch(addresses)
 }
 
 // Get returns key's value, copied to the start of buf or to a larger slice. It may wait for the disk.
@@ -55,15 +57,15 @@ var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (v *Version) get(key event.Hash, buf []byte, read readFunc) ([]byte, bool, error) {
 	d := digestOf(key)
+	i, sec := v.router.next(key, d, 0)
+	if sec == nil {
+		return buf[:0], false, nil
+	}
 	if value, found := v.cache.get(key, d, v.horizon, buf, true); found {
 		return value, true, nil
 	}
-	for _, seg := range v.segments {
-		sec := seg.candidate(key, d)
-		if sec == nil {
-			continue
-		}
-		e, found, err := seg.fetch(key, sec.blockFor(key.Hi), buf, read)
+	for ; sec != nil; i, sec = v.router.next(key, d, i+1) {
+		e, found, err := v.segments[i].fetch(key, sec.blockFor(key.Hi), buf, read)
 		if found {
 			v.cache.offer(&e, d)
 		}

@@ -33,7 +33,7 @@ func (s *Store) NewWriter(pace func()) *Writer {
 	if !s.writing.CompareAndSwap(false, true) {
 		return &Writer{err: errSecondWriter}
 	}
-	return &Writer{store: s, builder: newBuilder(s, pace), update: s.current.Load().cache.startUpdate()}
+	return &Writer{store: s, builder: newBuilder(s, orNothing(pace)), update: s.current.Load().cache.startUpdate()}
 }
 
 // Put sets a key's value, and copies it. Keys must be strictly ascending.
@@ -51,7 +51,6 @@ func (w *Writer) Put(key event.Hash, value []byte, expiresAt int64) error {
 	if w.builder.blockEndsBefore(&e) {
 		w.update.apply(w.builder.openBlock(), w.last)
 	}
-	w.update.next.cache.prefetch(digestOf(key))
 	w.last = key
 	if err := w.builder.add(&e); err != nil {
 		return w.end(err)

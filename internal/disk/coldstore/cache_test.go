@@ -1,0 +1,121 @@
+package coldstore
+
+import (
+	"testing"
+	"unsafe"
+
+	"example.com/velocity/internal/disk/simfs"
+	"example.com/velocity/internal/event"
+)
+
+func TestCacheLayoutMatchesItsAccounting(t *testing.T) {
+	if size := unsafe.Sizeof(set{}); size != setSize {
+		t.Errorf("a set has %d bytes", size)
+	}
+	if size := unsafe.Sizeof(stripe{}); size != lineSize {
+		t.Errorf("a stripe has %d bytes", size)
+	}
+}
+
+func TestCacheGrowsWithItsContentsUpToItsBudget(t *testing.T) {
+	const budget = 3 << 20
+	cache := NewCache(budget)
+	s := openStore(t, simfs.New(1), cache)
+	commit(t, s, keyRange(0, 3), 40, forever)
+	if size := cache.Stats().Bytes; size == 0 || size > 16<<10 {
+		t.Errorf("%d bytes for three keys", size)
+	}
+	keys := keyRange(0, 200_000)
+	commit(t, s, keys, 40, forever)
+	expectValues(t, s, keys, 40)
+	if size := cache.Stats().Bytes; size > budget || size < budget*9/10 {
+		t.Errorf("%d bytes of a budget of %d", size, budget)
+	}
+}
+
+func TestStoresThatShareACacheKeepTheirOwnValues(t *testing.T) {
+	cache, keys := NewCache(1<<20), keyRange(0, 100)
+	a, b := openStore(t, simfs.New(1), cache), openStore(t, simfs.New(2), cache)
+	commit(t, a, keys, 10, forever)
+	commit(t, b, keys, 20, forever)
+	expectValues(t, a, keys, 10)
+	expectValues(t, b, keys, 20)
+	if stats := cache.Stats(); stats.Hits != 200 || stats.Misses != 0 {
+		t.Errorf("%+v", stats)
+	}
+}
+
+// cacheBench is a store whose cache, of room for about 15,000 values, is full of keys that nobody reads.
+type cacheBench struct {
+	*testing.T
+	store *Store
+	cache *Cache
+}
+
+func newCacheBench(t *testing.T) cacheBench {
+	cache := NewCache(1 << 20)
+	b := cacheBench{t, openStore(t, simfs.New(1), cache), cache}
+	commit(t, b.store, keyRange(-30_000, 0), 40, forever)
+	return b
+}
+
+// hitPercent reads keys and returns how many of them the cache had.
+func (b cacheBench) hitPercent(keys []event.Hash, size int) int {
+	before := b.cache.Stats().Hits
+	expectValues(b, b.store, keys, size)
+	return int(b.cache.Stats().Hits-before) * 100 / len(keys)
+}
+
+func TestRegularKeysOutliveFloodsCommitsAndCompactions(t *testing.T) {
+	skipIfShort(t)
+	const flood = 45_000
+	b, regular := newCacheBench(t), keyRange(0, 5000)
+	commit(t, b.store, regular, 40, forever)
+	b.hitPercent(regular, 40)
+	b.hitPercent(regular, 40)
+	for round := 1; round <= 8; round++ {
+		once := keyRange(round*flood, (round+1)*flood)
+		commit(t, b.store, once, 40, forever)
+		b.hitPercent(once, 40)
+		commit(t, b.store, regular, 40+round, forever)
+		compactFully(t, b.store, 0)
+		if percent := b.hitPercent(regular, 40+round); percent < 99 {
+			t.Fatalf("%d%% of regular keys are cached after round %d", percent, round)
+		}
+	}
+	if b.store.Stats().CompactionBytes == 0 {
+		t.Error("no compaction ran")
+	}
+}
+
+func TestCacheFollowsAChangeOfRegularKeys(t *testing.T) {
+	skipIfShort(t)
+	b := newCacheBench(t)
+	for _, regular := range [][]event.Hash{keyRange(0, 12_000), keyRange(12_000, 24_000), keyRange(24_000, 36_000)} {
+		commit(t, b.store, regular, 40, forever)
+		for range 25 {
+			b.hitPercent(regular, 40)
+		}
+		if percent := b.hitPercent(regular, 40); percent < 80 {
+			t.Errorf("%d%% of the new regular keys are cached", percent)
+		}
+	}
+}
+
+func TestReadBehindAWriterDoesNotCacheTheOldValue(t *testing.T) {
+	files, keys := simfs.New(1), keyRange(0, 200)
+	commit(t, openStore(t, files, nil), keys, 10, forever)
+	s := openStore(t, files, NewCache(1<<20))
+	old, w := s.Current(), s.NewWriter(nil)
+	for _, key := range keys {
+		check(t, w.Put(key, valueOf(key, 100), forever))
+		expectValues(t, s, keys, 10)
+	}
+	check(t, w.Commit(nil))
+	for _, key := range keys {
+		if value, _, err := old.Get(key, nil); err != nil || len(value) != 10 {
+			t.Fatalf("the old version gives %d bytes, %v", len(value), err)
+		}
+	}
+	expectValues(t, s, keys, 100)
+}
