@@ -168,3 +168,18 @@ func TestAnExportLoadsAsTheSameEvents(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageLosesNoRowInSilence(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	for _, sample := range []string{sampleJSON, sampleCSV, sampleParquet(t, 41)} {
+		for i := 0; i < len(sample); i += 1 + len(sample)/150 {
+			damaged := []byte(sample)
+			damaged[i] ^= 0x55
+			o := optionsFor(t, c, string(damaged))
+			o.DryRun = true
+			if report, err := Run(t.Context(), o); err == nil && report.Rows < 2 && len(report.Examples) == 0 {
+				t.Errorf("a change at byte %d of %.4q lost rows in silence: %+v", i, sample, report)
+			}
+		}
+	}
+}
