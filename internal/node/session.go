@@ -175,7 +175,5 @@ func (x *exchange) release(err error) {
 	frame := append(x.first, x.held...)
 	x.synced, x.first, x.held = true, nil, nil
 	x.mu.Unlock()
-	if len(frame) > 1 {
-		x.send(frame)
-	}
+	x.send(frame) // even without answers, since silence would make the coordinator give the node up
 }

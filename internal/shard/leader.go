@@ -13,7 +13,7 @@ const (
 	// stuckAfter is how long a row may be pending under a leader that seems well.
 	stuckAfter = 3 * time.Second
 	// slowWrite is how long a write may take before the disk counts as hung.
-	slowWrite = time.Second
+	slowWrite = 500 * time.Millisecond
 
 	campaignPause = 150 * time.Millisecond
 	maxBackoff    = 4
@@ -101,7 +101,7 @@ func (r *Replica) wantsElection(now time.Duration) bool {
 		return !r.led(now) || e.failures > 0
 	}
 	p := r.peers.get(nodeOf(e.leader))
-	if now-max(e.ledAt, e.since) > leaderTimeout || p.alive(now) && p.id != e.leader && now-e.since > busySilence {
+	if now-max(e.ledAt, e.since) > leaderTimeout || p.alive(now) && (p.id != e.leader || !p.leading) && now-e.since > 2*beatEvery+TickEvery {
 		return true
 	}
 	if r.pending.span() == 0 {

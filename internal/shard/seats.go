@@ -20,7 +20,7 @@ import (
 const (
 	// nearlyCaughtUp is how many entries a learner may lack when the old holder is stopped for it.
 	nearlyCaughtUp = 1024
-	markAgainAfter = time.Second
+	markAgainAfter = 300 * time.Millisecond
 	drainTimeout   = 30 * time.Second
 )
 
@@ -29,6 +29,7 @@ type seating struct {
 
 	markingFor [cluster.MaxSeats]uint32 // the incarnations that the latest markers answer
 	vouching   bool
+	leader     uint64 // whom they were sent to
 	markingAt  time.Duration
 }
 
@@ -215,10 +216,11 @@ func (r *Replica) writeMarkers() {
 		}
 	}
 	m, now := &r.seating, r.Host.Now()
-	if markers == nil || m.markingFor == r.state.known() && m.vouching == r.serving && now-m.markingAt < markAgainAfter {
+	if markers == nil || m.markingFor == r.state.known() && m.vouching == r.serving && m.leader == r.group.Leader() &&
+		now-m.markingAt < markAgainAfter {
 		return
 	}
-	m.markingFor, m.vouching, m.markingAt = r.state.known(), r.serving, now
+	m.markingFor, m.vouching, m.leader, m.markingAt = r.state.known(), r.serving, r.group.Leader(), now
 	r.whenDrained(true, now+drainTimeout, func() {
 		for _, marker := range markers {
 			r.propose(marker)
