@@ -69,7 +69,7 @@ func maxFirstAndLastSeen(s *session) {
 }
 
 func canonicalIdentifiers(s *session) {
-	network := freshNetwork()
+	v4, network := freshAddresses()
 	s.send(s.auth(fields{"email": s.card + "@example.com", "ip": network + "::a"}))
 	s.expect(s.send(s.auth(fields{"email": " " + strings.ToLower(s.card) + "@EXAMPLE.com\t", "ip": strings.ToUpper(network) + ":0:0:0:000A "})),
 		want{"email_events_1h": 2, "ip_events_1h": 2})
@@ -77,6 +77,6 @@ func canonicalIdentifiers(s *session) {
 	s.expect(s.send(s.auth(fields{"card": s.card + " "})), want{"auths_1h": 1})
 	s.expect(s.send(s.auth(fields{"card": strings.ToLower(s.card)})), want{"auths_1h": 1})
 
-	plain, _ := s.send(s.auth(fields{"ip": "192.0.2.1"})).Feature("ip_events_1h")
-	s.expect(s.send(s.auth(fields{"ip": "::ffff:192.0.2.1"})), want{"ip_events_1h": plain.Value + 1})
+	s.send(s.auth(fields{"ip": v4}))
+	s.expect(s.send(s.auth(fields{"ip": "::ffff:" + v4})), want{"ip_events_1h": 2})
 }

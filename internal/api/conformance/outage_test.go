@@ -12,6 +12,7 @@ import (
 // An outage follows one interface's card while nodes fail and return.
 type outage struct {
 	*session
+	acknowledged   []time.Time
 	unacknowledged request
 }
 
@@ -30,14 +31,20 @@ func TestOutages(t *testing.T) {
 			})
 		}
 	}
-	step("all nodes", func(o *outage) { o.expect(o.send(o.auth(nil)), want{"auths_1h": 1}) })
+	step("all nodes", (*outage).anAttemptIsCounted)
 	cluster.Nodes[2].Kill()
-	step("one node down", func(o *outage) { o.expect(o.send(o.auth(nil)), want{"auths_10m": 2, "auths_1h": 2}) })
+	step("one node down", (*outage).anAttemptIsCounted)
 	cluster.Nodes[1].Pause()
 	step("no majority", (*outage).nothingIsAcknowledgedOrOK)
 	cluster.Nodes[1].Resume()
 	devtest.Restart(t, cluster.Nodes[2])
 	step("recovered", (*outage).theRetryCountsOnce)
+}
+
+func (o *outage) anAttemptIsCounted() {
+	reply := o.send(o.auth(nil))
+	o.acknowledged = append(o.acknowledged, time.Now())
+	o.expect(reply, want{"auths_10m": len(o.acknowledged), "auths_1h": len(o.acknowledged)})
 }
 
 func (o *outage) nothingIsAcknowledgedOrOK() {
@@ -46,7 +53,13 @@ func (o *outage) nothingIsAcknowledgedOrOK() {
 	if outcome := o.flagged(o.unacknowledged).Outcome; outcome != client.Unknown && outcome != client.Refused {
 		o.Errorf("the outcome is %s", outcome)
 	}
-	o.flagged(request{fields: fields{"card": o.card}, timeout: o.unacknowledged.timeout})
+	began := time.Now()
+	f, _ := o.flagged(request{fields: fields{"card": o.card}, timeout: o.unacknowledged.timeout}).Feature("auths_1h")
+	for i, at := range o.acknowledged {
+		if f.Status == client.Stale && began.Sub(at) > f.Age && f.Value <= int64(i) {
+			o.Errorf("%+v lacks attempt %d, acknowledged %v before", f, i+1, began.Sub(at))
+		}
+	}
 
 	devtest.Eventually(o, func() error { // the survivor notices that it is alone
 		e := o.auth(fields{"card": o.card + time.Now().String()})

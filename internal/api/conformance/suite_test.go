@@ -5,9 +5,10 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
-	"net/netip"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,34 +23,38 @@ func startCluster(t *testing.T) *devcluster.Cluster {
 	return devtest.Start(t, devcluster.Options{Features: "testdata/features.yaml", CloseAfter: time.Second})
 }
 
+var checks = map[string]func(*session){
+	"attempt n reads n":              attemptNReadsN,
+	"which features apply":           whichFeaturesApply,
+	"sum, distinct and filter":       sumDistinctAndFilter,
+	"a sum never wraps":              aSumNeverWraps,
+	"max, first and last seen":       maxFirstAndLastSeen,
+	"canonical identifiers":          canonicalIdentifiers,
+	"window edges":                   windowEdges,
+	"a reply includes its event":     aReplyIncludesItsEvent,
+	"event time":                     eventTime,
+	"an id counts once":              anIDCountsOnce,
+	"a long gap starts a new event":  aLongGapStartsANewEvent,
+	"an outcome is added later":      anOutcomeIsAddedLater,
+	"the earliest copy is exact":     theEarliestCopyIsExact,
+	"simultaneous attempts":          simultaneousAttempts,
+	"mistakes store nothing":         mistakesStoreNothing,
+	"a bad value escapes no counter": aBadValueEscapesNoCounter,
+}
+
 func TestEveryInterface(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
+	var running sync.WaitGroup // the checks mostly wait, so more run at once than t.Parallel would allow
 	for i, way := range interfaces {
-		t.Run(way.name, func(t *testing.T) {
-			call := way.connect(t, cluster.Nodes[i%len(cluster.Nodes)].Addr)
-			for name, check := range map[string]func(*session){
-				"attempt n reads n":              attemptNReadsN,
-				"which features apply":           whichFeaturesApply,
-				"sum, distinct and filter":       sumDistinctAndFilter,
-				"a sum never wraps":              aSumNeverWraps,
-				"max, first and last seen":       maxFirstAndLastSeen,
-				"canonical identifiers":          canonicalIdentifiers,
-				"window edges":                   windowEdges,
-				"a reply includes its event":     aReplyIncludesItsEvent,
-				"event time":                     eventTime,
-				"an id counts once":              anIDCountsOnce,
-				"a long gap starts a new event":  aLongGapStartsANewEvent,
-				"an outcome is added later":      anOutcomeIsAddedLater,
-				"the earliest copy is exact":     theEarliestCopyIsExact,
-				"simultaneous attempts":          simultaneousAttempts,
-				"mistakes store nothing":         mistakesStoreNothing,
-				"a bad value escapes no counter": aBadValueEscapesNoCounter,
-			} {
-				t.Run(name, func(t *testing.T) { check(newSession(t, cluster, call)) })
+		call := way.connect(t, cluster.Nodes[i%len(cluster.Nodes)].Addr)
+		running.Go(func() {
+			for name, check := range checks {
+				t.Run(way.name+"/"+name, func(t *testing.T) { check(newSession(t, cluster, call)) })
 			}
 		})
 	}
+	running.Wait()
 	t.Run("interfaces and nodes agree", func(t *testing.T) { interfacesAndNodesAgree(t, cluster) })
 	t.Run("JSON values", func(t *testing.T) { jsonValues(newSession(t, cluster, overHTTP(t, cluster.Nodes[0].Addr))) })
 }
@@ -86,12 +91,13 @@ func (r request) with(name, value string) request {
 
 func ago(d time.Duration) time.Time { return time.Now().Add(-d).Truncate(time.Millisecond) }
 
-// freshNetwork returns the start of an IPv6 address in a /64 that no other check uses.
-func freshNetwork() string {
-	address := [16]byte{0: 0xfd}
-	rand.Read(address[1:8])
-	return netip.AddrFrom16(address).StringExpanded()[:len("fd00:0000:0000:0000")]
+// freshAddresses returns an IPv4 address, and the first half of an IPv6 one, that no other check uses.
+func freshAddresses() (v4, v6Network string) {
+	n := addressesUsed.Add(1)
+	return fmt.Sprintf("10.0.%d.%d", n/256, n%256), fmt.Sprintf("2001:db8:abc:%x", n)
 }
+
+var addressesUsed atomic.Int32
 
 func (s *session) try(r request) (client.Reply, error) {
 	r.timeout = cmp.Or(r.timeout, 30*time.Second)
