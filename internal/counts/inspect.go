@@ -7,11 +7,11 @@ import (
 	"example.com/velocity/internal/feature"
 )
 
-// An AuditResult says how the batch view compares with a recount of the log, and a Difference is one bad bucket.
-type (
-	AuditResult = batch.AuditResult
-	Difference  = batch.Difference
-)
+// An AuditResult says how the batch view compares with a recount of the log.
+type AuditResult = batch.AuditResult
+
+// A Difference is a bucket that an audit found wrong.
+type Difference = batch.Difference
 
 // A Bucket is one closed bucket of one feature and key.
 type Bucket struct {
@@ -43,6 +43,7 @@ func (s *Store) inspect(asOf, closeAfter int64, job func(*batch.Version, batch.S
 	}); err != nil {
 		return err
 	}
+	defer s.locked(s.considerCompaction)() // only that frees the files which the version kept
 	defer version.Release()
 	return job(version, scope)
 }

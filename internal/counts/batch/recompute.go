@@ -123,14 +123,17 @@ func (r *run) rewriteKeys() error {
 	return nil
 }
 
-// warmArrivals loads the next arrivals into the CPU's cache, side by side, and returns how many.
+// warmArrivals loads the next arrivals, and what their keys' look-ups touch, into the CPU's cache, side by side, and returns how many.
 func (r *run) warmArrivals(tags []tag) int {
-	const step = 64
+	const step = 32
 	tags = tags[:min(len(tags), step)]
 	var sum uint64
 	for _, t := range tags {
 		a := &r.arrivals[t.item]
 		sum += a.fact.ID.Hi + a.index
+	}
+	for _, t := range tags {
+		r.base.Prefetch(t.hash())
 	}
 	r.warmth += sum
 	return len(tags)

@@ -18,11 +18,11 @@ import (
 	"example.com/velocity/internal/feature"
 )
 
-// A KeyRef numbers a generation's keys, and a CopyRef its copies, in the order that the log brought them. 0 is none.
-type (
-	KeyRef  table.Ref
-	CopyRef table.Ref
-)
+// A KeyRef numbers a generation's keys in the order that the log brought them. 0 is none.
+type KeyRef table.Ref
+
+// A CopyRef numbers a generation's copies likewise.
+type CopyRef table.Ref
 
 // A Generation holds the copies of a run of log entries. It is dropped whole when a recompute has covered them.
 type Generation struct {

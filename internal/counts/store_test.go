@@ -1,0 +1,252 @@
+package counts_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counts/batch"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+)
+
+// history returns n new events of the last days, spread over some devices.
+func (sh *shard) history(n, devices int) (auths []auth) {
+	for i := range n {
+		id := len(sh.log)*1_000_000 + i
+		auths = append(auths, auth{id: id, device: i % devices, card: 1 + i%5, time: sh.now - int64(i%50)*feature.Hour, amount: int64(i % 7)})
+	}
+	return auths
+}
+
+func TestAuditFindsDamagedBucketsAndRepairOverwritesThem(t *testing.T) {
+	forSmallAndLargeKeys(t, func(t *testing.T, r *replica) {
+		const when = start - 3*feature.Day // in the windows of a count, a distinct count and a last_seen
+		r.record(append(r.history(30, 2), auth{id: 98, device: 2, time: when}, auth{id: 99, time: when})...)
+		r.misread = func(a auth) auth {
+			if a.id >= 98 {
+				a.device++ // so that a bucket is missing, one is extra, a key is missing and one is extra
+			}
+			return a
+		}
+		r.recompute()
+		r.misread = nil
+		found := map[string]int64{}
+		for _, d := range r.audit().Samples {
+			if d.Feature == r.long().Features[countBit].Name && d.Start == when {
+				found[d.Key] = d.Stored - d.Recounted
+			}
+		}
+		for device, want := range []int64{-1, 1, -1, 1} {
+			if got := found[r.long().Key(auth{device: device}.event()).String()]; got != want {
+				t.Errorf("the audit found device %d off by %d, want %d", device, got, want)
+			}
+		}
+		must(t, r.Repair())
+		r.checkExact(4)
+		r.crash()
+		r.checkExact(4)
+	})
+}
+
+func TestAPowerCutAtAnyStepOfTheJobsLosesNothing(t *testing.T) {
+	t.Parallel()
+	for steps, crashed := 0, true; crashed; steps++ {
+		r := newShard(t, uint64(steps)).newReplica(tiny, roomy)
+		r.mayFail = true
+		r.record(r.history(12, 2)...)
+		r.recompute()
+		r.disk.CrashAfter(steps)
+		r.record(r.history(6, 3)...)
+		r.sim.Run(time.Second)
+		r.Recompute(func(error) {})
+		r.sim.Run(time.Second)
+		if err := r.Repair(); err != nil && !r.disk.Crashed() {
+			t.Fatal(err)
+		}
+		crashed = r.disk.Crashed()
+		r.crash()
+		r.mayFail = false
+		r.catchUp()
+		r.checkKeys(3)
+		r.checkExact(3)
+	}
+}
+
+func TestTheStreamResumesFromItsSavedPosition(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		r := newShard(t, 1).newReplica(tiny, roomy)
+		r.record(r.history(20, 2)...)
+		r.record(r.history(20, 2)...)
+		r.sim.Run(time.Second)
+		r.host.Hold(host.Stream)
+		r.record(r.history(20, 2)...)
+		want := uint64(2)
+		if damaged {
+			must(t, r.disk.FlipByte("/views/stream", 30))
+			want = 0
+		}
+		r.crash()
+		r.host.Hold(host.Stream)
+		r.catchUp()
+		if got := r.Stats().Stream; got != want {
+			t.Fatalf("the stream is at %d, want %d", got, want)
+		}
+		r.checkKeys(2)
+		r.host.Release(host.Stream)
+		r.await("the stream", func() bool { return r.Stats().Stream == 3 })
+		r.now += feature.Hour
+		r.checkKeys(2)
+	}
+}
+
+func TestAFloodOfFreshKeysStaysWithinTheBudget(t *testing.T) {
+	t.Parallel()
+	const budget, perEntry = 2 << 20, 200
+	r := newShard(t, 1).newReplica(counts.Tuning{}, budget)
+	r.host.Delay(host.Batch, time.Second)
+	for entry := range 100 {
+		r.await("room", func() bool { return !r.Full() })
+		auths := r.history(perEntry, 1)
+		for i := range auths[1:] {
+			auths[1+i].device = entry*perEntry + 1 + i
+		}
+		r.record(auths...)
+		if memory := r.Stats().MemoryBytes; memory > budget*3/4 {
+			t.Fatalf("the views take %d bytes", memory)
+		}
+	}
+	r.checkKeys(2)
+}
+
+func TestARecomputeReadsOnlyWhatIsNewAndRunsOnSchedule(t *testing.T) {
+	t.Parallel()
+	const members = 20_000
+	r := newShard(t, 1).newReplica(counts.Tuning{}, 1<<30)
+	var attack []auth
+	for n := range members {
+		attack = append(attack, auth{id: n, card: 1 + n, time: start})
+	}
+	r.record(attack...)
+	r.expect(question{family: r.long(), settled: true}, distinctBit, members)
+	if hot := r.HotKeys(1); len(hot) != 1 || hot[0].Copies != members {
+		t.Fatalf("hot keys: %+v", hot)
+	}
+	r.recompute()
+	before := r.Stats()
+	r.record(attack[7], auth{id: -1, card: 9, time: start}, auth{id: -2, card: -1, time: start})
+	r.sim.Run(2 * time.Hour)
+	after := r.Stats()
+	if after.Batch != 2 || after.RecomputedCopies-before.RecomputedCopies != 6 || after.DiskBytes-before.DiskBytes > 4096 {
+		t.Fatalf("before %+v, after %+v", before, after)
+	}
+	if !r.sim.Idle() {
+		t.Fatal("an idle store has a timer or a job")
+	}
+	r.expect(question{family: r.long()}, countBit, members+2)
+	r.expect(question{family: r.long()}, distinctBit, members+1)
+}
+
+func TestARecomputeOnAFullDiskFailsAndIsTriedAgain(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	r.mayFail = true
+	r.record(r.history(10, 2)...)
+	r.disk.SetFull(true)
+	var outcome error
+	r.Recompute(func(err error) { outcome = err })
+	r.sim.Run(time.Second)
+	if !errors.Is(outcome, syscall.ENOSPC) || len(r.failures) != 1 {
+		t.Fatalf("the recompute gave %v, and the failures are %v", outcome, r.failures)
+	}
+	r.checkKeys(2)
+	r.disk.SetFull(false)
+	r.await("the second try", func() bool { return r.Stats().Batch == 1 })
+	r.checkExact(2)
+}
+
+func TestADamagedSegmentIsReportedAndNeverRead(t *testing.T) {
+	for _, misses := range []float64{0, 1} {
+		r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+		r.record(r.history(10, 1)...)
+		r.recompute()
+		r.crash()
+		for _, path := range r.disk.Files("/views") {
+			must(t, r.disk.FlipByte(path, 20))
+		}
+		r.mayFail = true
+		r.disk.SetCacheMisses(misses)
+		_, status := r.tryRead(question{family: r.long()})
+		r.sim.Run(time.Second)
+		if status == counts.Ready || len(r.failures) == 0 || !errors.Is(r.failures[0], vfs.ErrDamaged) {
+			t.Fatalf("status %d, failures %v", status, r.failures)
+		}
+	}
+}
+
+func TestLongListsSettleOrRaiseTheFloor(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{MaxList: 4}, roomy)
+	laggard := r.newReplica(counts.Tuning{}, roomy)
+	auths := r.history(5, 1)
+	for _, a := range auths {
+		r.hold(a)
+	}
+	q := question{family: r.long()}
+	if _, status := r.read(q); status != counts.TooHot {
+		t.Fatalf("five pending copies gave status %d", status)
+	}
+	laggard.hold(auths[0])
+	r.record(auths...)
+	a, status := r.read(q)
+	b, _ := laggard.read(q)
+	if _, fits := r.merge(q, a, b); status != counts.Ready || fits {
+		t.Fatalf("five recent copies gave status %d, and fits is %v", status, fits)
+	}
+}
+
+func TestWorkAfterCloseOrBeforeTheHorizonIsRefused(t *testing.T) {
+	r := newShard(t, 1).newReplica(tiny, roomy)
+	r.record(r.history(10, 2)...)
+	r.recompute()
+	if _, err := r.Audit(r.now-feature.Hour, closeAfter); !errors.Is(err, batch.ErrExpired) {
+		t.Errorf("an audit of an hour ago gave %v", err)
+	}
+	var outcomes []error
+	note := func(err error) { outcomes = append(outcomes, err) }
+	r.Recompute(note)
+	must(t, r.Close())
+	r.Recompute(note)
+	note(r.Repair())
+	r.sim.Run(time.Second)
+	if len(outcomes) != 3 {
+		t.Fatalf("outcomes: %v", outcomes)
+	}
+	for _, err := range outcomes {
+		if !errors.Is(err, counts.ErrClosed) {
+			t.Errorf("work on a closed store gave %v", err)
+		}
+	}
+}
+
+func TestHoldAndReadDoNotAllocate(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	for range 2 {
+		r.recompute()
+		r.record(r.history(40, 1)...)
+	}
+	r.eachKey(auth{id: -1, card: 3, time: start}, func(family *feature.Family, key event.Hash, fact *feature.Fact) {
+		buf, q := make([]byte, 0, 4096), counts.Query{Family: family, Key: key, AsOf: start, Scored: fact}
+		if allocations := testing.AllocsPerRun(100, func() {
+			r.Prefetch(key)
+			r.Hold(family, key, fact)
+			if _, status := r.Read(buf, &q); status != counts.Ready {
+				t.Fatalf("status %d", status)
+			}
+		}); allocations != 0 {
+			t.Errorf("%v allocations", allocations)
+		}
+	})
+}

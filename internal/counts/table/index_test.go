@@ -1,0 +1,36 @@
+package table
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestIndexAgreesWithAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var index Index
+		var pool Pool[uint64]
+		model := map[uint64][]Ref{}
+		// Few parts and few positions, so that runs collide and wrap around.
+		hashes := rapid.Map(rapid.Uint64Range(0, 63), func(n uint64) uint64 { return n&1<<63 | n>>1*5 })
+		for range 300 {
+			hash := hashes.Draw(t, "hash")
+			if refs := model[hash]; len(refs) > 0 && rapid.Bool().Draw(t, "delete") {
+				index.Delete(hash, refs[0])
+				pool.Give(refs[0])
+				model[hash] = refs[1:]
+				continue
+			}
+			r, item := pool.Take()
+			*item, model[hash] = hash, append(model[hash], r)
+			index.Insert(hash, r)
+		}
+		for hash, want := range model {
+			got := slices.Sorted(index.Candidates(hash))
+			if slices.Sort(want); !slices.Equal(got, want) || slices.ContainsFunc(got, func(r Ref) bool { return *pool.At(r) != hash }) {
+				t.Fatalf("hash %x has %v, want %v", hash, got, want)
+			}
+		}
+	})
+}
