@@ -143,7 +143,7 @@ func (b *beat) receive(r *Replica, from cluster.NodeID) {
 		return // overtaken by a later beat
 	}
 	news := p.id != b.id || p.serving != b.serving || !p.alive(now)
-	p.beat, p.echoedAt = *b, r.sentAt(b.echo)
+	p.beat, p.heardAt, p.echoedAt = *b, now, r.sentAt(b.echo)
 	const year = 365 * 24 * time.Hour
 	p.skew = time.Duration(min(max(b.wall-r.Host.Wall(), -100*year.Milliseconds()), 100*year.Milliseconds())) * time.Millisecond
 	r.updateLiveness() // notices a jump of this node's clock before the beat can confirm it

@@ -49,11 +49,19 @@ type peers struct {
 	completeAt time.Duration
 }
 
-func (p *peers) get(node cluster.NodeID) *peer {
+func (p *peers) find(node cluster.NodeID) *peer {
 	for _, known := range p.list {
 		if known.node == node {
 			return known
 		}
+	}
+	return nil
+}
+
+// get is find for a node that should be sent beats from now on.
+func (p *peers) get(node cluster.NodeID) *peer {
+	if known := p.find(node); known != nil {
+		return known
 	}
 	p.list = append(p.list, &peer{node: node})
 	return p.list[len(p.list)-1]

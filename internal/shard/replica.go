@@ -177,7 +177,9 @@ func (r *Replica) Receive(from cluster.NodeID, m Message) {
 	r.Lock()
 	defer r.Unlock()
 	if r.group != nil {
-		r.peers.get(from).heardAt = r.Host.Now()
+		if p := r.peers.find(from); p != nil {
+			p.heardAt = r.Host.Now()
+		}
 		m.receive(r, from)
 	}
 }

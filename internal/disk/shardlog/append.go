@@ -86,6 +86,7 @@ func (l *Log) roll(v view) error {
 	}
 	full := v.active
 	full.indexOffset, full.size = full.size, full.size+int64(len(index))
+	full.time = undated
 	v.full = append(v.full, full)
 	return l.startFile(v)
 }

@@ -25,7 +25,7 @@ func (l *Log) Reset(index, term uint64, s State) error {
 	return l.remove(func() {}, obsolete...)
 }
 
-// Expire drops the oldest files whose last log time is below before, and whose entries are all committed and
+// Expire drops the oldest files that are known to be older than a log time, and whose entries are all committed and
 // below keepFrom. It never drops the active file.
 func (l *Log) Expire(before int64, keepFrom uint64) error {
 	var obsolete []file

@@ -85,7 +85,7 @@ func TestAQuietLogExpires(t *testing.T) {
 	for _, c := range []struct {
 		before          int64
 		keepFrom, first uint64
-	}{{0, 9, 1}, {1000, 9, 2}, {9000, 3, 3}, {9000, 9, 4}} {
+	}{{1000, 9, 1}, {2000, 9, 2}, {9000, 3, 3}, {9000, 9, 4}} {
 		if err := l.Expire(c.before, c.keepFrom); err != nil || l.First() != c.first {
 			t.Errorf("%+v: starts at %d; %v", c, l.First(), err)
 		}
@@ -98,13 +98,26 @@ func TestAQuietLogExpires(t *testing.T) {
 	}
 }
 
+func TestEntriesWrittenUnderAnOldTimeDontExpireWithIt(t *testing.T) {
+	const now = 1 << 40
+	l := mustOpen(t, simfs.New(1), testDir, Options{FileSize: 1})
+	appendCommitted(t, l, 3, 10, 0)
+	appendCommitted(t, l, 3, 10, now)
+	if err := l.Expire(now, 9); err != nil || l.First() != 1 {
+		t.Errorf("starts at %d; %v", l.First(), err)
+	}
+	if err := l.Expire(now+1, 9); err != nil || l.First() != 4 {
+		t.Errorf("starts at %d; %v", l.First(), err)
+	}
+}
+
 func TestSealingWaitsAndThenFreesSpace(t *testing.T) {
 	l := mustOpen(t, simfs.New(1), testDir, Options{FileSize: 1 << 20, SealAfter: time.Minute})
 	appendCommitted(t, l, 65, 16000, 0)
-	if l.Sealable() {
+	if appendCommitted(t, l, 1, 10, 1); l.Sealable() {
 		t.Error("a fresh file is sealable")
 	}
-	appendCommitted(t, l, 1, 10, 60_000)
+	appendCommitted(t, l, 1, 10, 60_001)
 	if err := l.Seal(func() {}); err != nil || l.Sealable() || l.Size() > 64<<10 {
 		t.Errorf("%d bytes after sealing; %v", l.Size(), err)
 	}

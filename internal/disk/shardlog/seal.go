@@ -18,7 +18,7 @@ func (l *Log) Sealable() bool {
 // nextToSeal returns the oldest plain file, if it is committed and old enough. Files are sealed in order.
 func (l *Log) nextToSeal(v *view) (i int, ok bool) {
 	i = sort.Search(len(v.full), func(i int) bool { return !v.full[i].sealed })
-	return i, i < len(v.full) && v.end(i) <= v.state.Commit+1 && v.state.Time-v.full[i].time >= l.options.SealAfter.Milliseconds()
+	return i, i < len(v.full) && v.end(i) <= v.state.Commit+1 && v.full[i].time <= v.state.Time-l.options.SealAfter.Milliseconds()
 }
 
 // Seal rewrites the oldest sealable file compressed, without its padding, states and overwritten entries.

@@ -2,6 +2,7 @@ package shardlog
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 )
@@ -26,7 +27,7 @@ type termRun struct{ first, term uint64 }
 type file struct {
 	number, salt uint64
 	first        uint64
-	time         int64 // the log time of its last frame
+	time         int64 // a log time that follows all its entries, or undated
 	size         int64
 	indexOffset  int64 // where a full file's marks are stored
 	sealed       bool
@@ -96,9 +97,11 @@ func (v *view) record(b *batch, offset, size int64) {
 	if offset == 0 {
 		v.opened = b.state.Time
 	}
-	v.seq = b.seq
+	if b.state.Time > v.state.Time {
+		v.date(b.state.Time)
+	}
+	v.seq, v.active.size = b.seq, offset+size
 	v.setState(b.state)
-	v.active.time, v.active.size = b.state.Time, offset+size
 	if len(b.entries) == 0 {
 		return
 	}
@@ -112,6 +115,20 @@ func (v *view) record(b *batch, offset, size int64) {
 			v.terms = append(v.terms, termRun{e.Index, e.Term})
 		}
 		v.last = e.Index
+	}
+}
+
+// undated is the time of a full file that no later entry has dated yet.
+const undated = math.MaxInt64
+
+// date gives a new log time to the files whose entries were all committed before it. An entry need not carry a time,
+// so the log time at which it was written can be far older than it is.
+func (v *view) date(logTime int64) {
+	for i := len(v.full) - 1; i >= 0 && v.full[i].time == undated; i-- {
+		if v.end(i) <= v.state.Commit+1 {
+			v.full = slices.Clone(v.full)
+			v.full[i].time = logTime
+		}
 	}
 }
 
