@@ -55,6 +55,7 @@ type progress struct {
 type part struct {
 	cluster.Part
 	settling bool // the answer must come from the log
+	misfit   bool // a majority has answered, but not so that their answers can be merged
 	stored   bool // a majority has the event on disk
 	resolved bool // its values are in
 	refusal  wire.Refusal

@@ -53,11 +53,6 @@ type Coordinator struct {
 	touched  []*node
 }
 
-// A shardView is what the coordinator has lately seen of a shard.
-type shardView struct {
-	troubleSince time.Duration // zero while its last call went well
-}
-
 // New returns a coordinator that takes every node to be reachable until it hears otherwise.
 func New(config Config) *Coordinator {
 	return &Coordinator{
@@ -104,7 +99,7 @@ func (c *Coordinator) Submit(call *Call) {
 		refusal = wire.Overloaded
 	}
 	for _, p := range c.split {
-		call.parts = append(call.parts, part{Part: p, settling: true, refusal: refusal})
+		call.parts = append(call.parts, part{Part: p, settling: call.Strict, refusal: refusal})
 	}
 	if call.unresolved = len(call.parts); call.unresolved == 0 || refusal != wire.NotRefused {
 		c.finish(call, now)

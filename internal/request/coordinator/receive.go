@@ -32,6 +32,9 @@ func (c *Coordinator) receiveReplies(from cluster.NodeID, sections []byte) error
 	defer c.unlock()
 	c.node(from).waitingSince = 0
 	return wire.EachAnswer(sections, &c.standing, func(a wire.Answer) {
+		if int(c.standing.Shard) < len(c.shards) {
+			c.shards[c.standing.Shard].observe(&c.standing)
+		}
 		if call := *c.slot(a.Number); call != nil && call.number == a.Number {
 			if p := call.part(c.standing.Shard); p != nil {
 				c.receiveAnswer(call, p, from, &a, now)
@@ -64,29 +67,44 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		p.stored = p.stored || a.Flags&wire.Stored != 0 && c.storedOnMajority(call, newest)
 	}
 	asked := p.node(from)
-	if a.Flags&needed == needed && a.Flags&wire.Settled != 0 {
+	complete := a.Flags&needed == needed
+	switch {
+	case complete && p.settling && a.Flags&wire.Settled == 0 && !call.Strict:
+		// This answers the first round, and the replica still owes one for the second.
+	case complete && (a.Flags&wire.Settled != 0) == p.settling, a.Refusal == wire.TooHot && !p.settling:
 		asked.waiting, asked.firm = false, true
-		c.askAgainIfMisfit(call, p, now)
-		return
+		c.checkFit(call, p, now)
+	default:
+		if asked.waiting = false; a.Refusal != wire.NotRefused && p.refusal != wire.Overloaded {
+			p.refusal = a.Refusal
+		}
+		c.checkFit(call, p, now)
+		c.retryLater(call, p, now)
 	}
-	if asked.waiting = false; a.Refusal != wire.NotRefused && p.refusal != wire.Overloaded {
-		p.refusal = a.Refusal
-	}
-	c.retryLater(call, p, now)
 }
 
-// askAgainIfMisfit starts over when a majority has answered, but their answers don't fit together.
-func (c *Coordinator) askAgainIfMisfit(call *Call, p *part, now time.Duration) {
+// checkFit falls back to settling when a majority has answered an unresolved part, though only after a moment if another may.
+func (c *Coordinator) checkFit(call *Call, p *part, now time.Duration) {
 	firm := 0
 	for _, asked := range p.asked {
 		if asked.firm {
 			firm++
 		}
 	}
-	if firm >= cluster.Majority(int(c.standing.Seats)) {
-		p.askAfresh()
-		c.retryLater(call, p, now)
-	} else if p.refusal != wire.NotRefused {
+	switch p.misfit = firm >= cluster.Majority(len(c.layout.Shard(p.Shard).Seats)); {
+	case p.misfit && !p.settling && c.awaitsAnswer(p, now):
+		call.retryAt = min(call.retryAt, now+timerGrain)
+		c.setTimer(call.retryAt, now)
+	case p.misfit && !p.settling:
+		p.fallBack()
+		c.ask(call, now)
+	case p.misfit || p.refusal != wire.NotRefused:
 		c.retryLater(call, p, now)
 	}
+}
+
+// fallBack asks again for answers that wait for the log. Any majority of those fit together.
+func (p *part) fallBack() {
+	p.settling, p.misfit = true, false
+	p.askAfresh()
 }

@@ -52,7 +52,7 @@ func (c *Coordinator) awaitsAnswer(p *part, now time.Duration) bool {
 // hopeless reports that waiting for a part would only hold the caller up.
 func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
 	since := c.shards[p.Shard].troubleSince
-	return !c.awaitsAnswer(p, now) && (p.refusal == wire.Overloaded || len(c.active) > crowded && p.refusal != wire.NotRefused ||
+	return !c.awaitsAnswer(p, now) && (!p.misfit || p.settling) && (p.refusal == wire.Overloaded || len(c.active) > crowded && p.refusal != wire.NotRefused ||
 		since != 0 && now-since > outageAfter && now-call.began > outagePatience)
 }
 
@@ -117,6 +117,11 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 		call.askedAt = now
 		for i := range call.parts {
 			call.parts[i].askAfresh()
+		}
+	}
+	for i := range call.parts {
+		if p := &call.parts[i]; p.misfit {
+			p.fallBack()
 		}
 	}
 	call.retryAt, call.pause = call.askedAt+askSilentAfter, min(2*call.pause, longestPause)

@@ -68,7 +68,7 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 
 func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	placement := c.layout.Shard(p.Shard)
-	request := wire.Part{Shard: p.Shard, Families: p.Families}
+	request := wire.Part{Shard: p.Shard, Families: p.Families, Since: c.shards[p.Shard].since}
 	if p.settling {
 		request.Flags |= wire.Settle
 	}

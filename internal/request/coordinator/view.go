@@ -1,0 +1,37 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/request/wire"
+)
+
+// laggardAfter is how many entries behind a replica may be before the others stop listing what it lacks.
+const laggardAfter = 32
+
+// A shardView is what the coordinator has lately seen of a shard.
+type shardView struct {
+	applied [cluster.MaxSeats]uint64
+	// since is an index that all but a lagging replica have applied, so their lists of recent entries can start after it.
+	since        uint64
+	troubleSince time.Duration // zero while its last call went well
+}
+
+func (v *shardView) observe(s *wire.Standing) {
+	if s.Seats == 0 || v.applied[s.Seat] == s.Applied {
+		return
+	}
+	v.applied[s.Seat] = s.Applied
+	sorted := v.applied
+	slices.Sort(sorted[:s.Seats])
+	// What a majority has applied is the most that can be asked of a quorum.
+	v.since = sorted[max(int(s.Seats)-cluster.Majority(int(s.Seats)), 0)]
+	for _, applied := range sorted[:s.Seats] {
+		if applied+laggardAfter >= v.since {
+			v.since = min(v.since, applied)
+			return
+		}
+	}
+}
