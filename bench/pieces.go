@@ -92,7 +92,11 @@ func (s *subject) death(ctx context.Context) error {
 		{Second: 3 * step, Do: signal("killed", syscall.SIGKILL)},
 		{Second: 4 * step, Do: revive},
 	}
-	return s.measure(ctx, t)
+	rebuilt := s.stored / 3 // the lost folder stays on the disk
+	if err := s.prepare(ctx, t.events()+rebuilt); err != nil {
+		return err
+	}
+	return s.measurePrepared(ctx, t)
 }
 
 // overload holds the peak rate, and for a third of the time has a second generator bring it to twice saturation.

@@ -29,6 +29,7 @@ type subject struct {
 	program, version string
 	cards, peak      int
 	cluster          *velocity.Cluster
+	stored           float64 // about how many events the cluster holds
 }
 
 func (b *bench) measureVelocity(ctx context.Context) (err error) {
@@ -51,21 +52,28 @@ func (b *bench) measureVelocity(ctx context.Context) (err error) {
 // prepare provides a preloaded cluster with room for that many more events.
 func (s *subject) prepare(ctx context.Context, events float64) error {
 	free, err := machine.FreeDisk(s.scratch)
-	if err != nil || s.cluster != nil && float64(free-s.KeepFreeGB*1e9) > events*diskPerEvent {
+	if err != nil {
 		return err
 	}
+	if s.cluster == nil || float64(free-s.KeepFreeGB*1e9) < events*diskPerEvent {
+		if err := s.replaceCluster(ctx); err != nil {
+			return err
+		}
+	}
+	_, err = s.cluster.Report(ctx, "recompute") // so that a run doesn't pay for what came before it
+	return err
+}
+
+func (s *subject) replaceCluster(ctx context.Context) (err error) {
 	if err := errors.Join(s.audit(ctx), s.removeCluster(), s.build(ctx)); err != nil {
 		return err
 	}
+	s.stored = float64(s.cards)
 	s.cluster, err = velocity.Start(ctx, velocity.Options{Machine: s.machine, Program: s.program, Dir: s.scratch, Port: s.Port, DevArgs: s.DevArg})
 	if err != nil || s.cards == 0 {
 		return err
 	}
-	if err := s.report(ctx, "preload", "load", "--preload-cards", strconv.Itoa(s.cards), "--timeout", "10s"); err != nil {
-		return err
-	}
-	_, err = s.cluster.Report(ctx, "recompute") // so that the first run doesn't pay for the preload
-	return err
+	return s.report(ctx, "preload", "load", "--preload-cards", strconv.Itoa(s.cards), "--timeout", "10s")
 }
 
 // build makes the binary unless there is one, and notes its version.
@@ -100,15 +108,12 @@ func (s *subject) removeCluster() error {
 
 // report records a command that isn't timed request by request.
 func (s *subject) report(ctx context.Context, name string, args ...string) error {
-	report, err := s.cluster.Report(ctx, args...)
-	if err != nil {
-		return err
-	}
+	report, failure := s.cluster.Report(ctx, args...)
 	run := &results.Run{System: s.Label, Version: s.version, Case: name, Command: args, Report: report}
 	if err := json.Unmarshal(report, &run.Figures); err != nil {
-		return err
+		return cmp.Or(failure, err)
 	}
-	return s.record(run)
+	return errors.Join(failure, s.record(run))
 }
 
 // A trial is one run of the everyday mix with attacks.
@@ -143,6 +148,7 @@ func (s *subject) load(ctx context.Context, t trial) (*results.Run, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.stored += t.events()
 	run.System, run.Version, run.Case = s.Label, s.version, t.name
 	return run, nil
 }

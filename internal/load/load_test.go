@@ -31,7 +31,7 @@ func setUp(t testing.TB, rate float64, scenarios ...string) (*traffic.Schema, Co
 
 func TestARightClusterPassesAgainAndAgain(t *testing.T) {
 	schema, config := setUp(t, 1000, "stuffing=200", "bot=200", "fresh-devices=200", "hot-key=200", "wide-ip=200")
-	cluster := newModel(schema.Definitions, "")
+	cluster := newModel(schema.Definitions)
 	for _, checkEvents := range []int{1e6, 1e6, 100, 100} {
 		config.CheckEvents = checkEvents
 		r := Run(t.Context(), cluster, schema, config)
@@ -47,7 +47,7 @@ func TestEveryFlawIsCaughtOnAClusterWithHistory(t *testing.T) {
 			t.Parallel()
 			schema, config := setUp(t, 1000, "hot-key=2000")
 			config.HotField, config.CheckEvents = traffic.Account, 100
-			cluster := newModel(schema.Definitions, "")
+			cluster := newModel(schema.Definitions)
 			Run(t.Context(), cluster, schema, config)
 			cluster.flaw = flaw
 			if r := Run(t.Context(), cluster, schema, config); r.Wrong == 0 {
@@ -60,8 +60,8 @@ func TestEveryFlawIsCaughtOnAClusterWithHistory(t *testing.T) {
 func TestPreloadedCardsAreReachedAndMustKeepTheirHistory(t *testing.T) {
 	schema, config := setUp(t, 4000)
 	config.PreloadedCards = 5000
-	cluster := newModel(schema.Definitions, "")
-	if r := Run(t.Context(), newModel(schema.Definitions, ""), schema, config); r.Wrong == 0 {
+	cluster := newModel(schema.Definitions)
+	if r := Run(t.Context(), newModel(schema.Definitions), schema, config); r.Wrong == 0 {
 		t.Errorf("a cluster without the preload passed:\n%s", r)
 	}
 	loaded, err := Preload(t.Context(), cluster, schema, config.PreloadedCards, 1000, io.Discard)
@@ -82,7 +82,7 @@ func (d driverFunc) Close()                         {}
 func TestAStalledClusterDoesNotSlowTheSchedule(t *testing.T) {
 	schema, config := setUp(t, 2000)
 	config.MaxInFlight = 10
-	cluster := newModel(schema.Definitions, "")
+	cluster := newModel(schema.Definitions)
 	stalled := driverFunc(func(x *driver.Exchange) { time.AfterFunc(time.Second, cluster.Bind(x)) })
 	if r := Run(t.Context(), stalled, schema, config); r.Count < 900 || r.Flagged["no_answer"] == 0 || r.P50 < 1000 {
 		t.Errorf("want about 1,000 requests, most of them missed:\n%s", r)
@@ -93,7 +93,7 @@ func TestAnInterruptEndsARunAndAPreload(t *testing.T) {
 	schema, config := setUp(t, 1000)
 	config.Duration = time.Hour
 	ctx, interrupt := context.WithCancel(t.Context())
-	cluster := newModel(schema.Definitions, "")
+	cluster := newModel(schema.Definitions)
 	interrupting := driverFunc(func(x *driver.Exchange) {
 		interrupt()
 		cluster.Bind(x)()

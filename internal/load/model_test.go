@@ -38,8 +38,8 @@ type modelEvent struct {
 	member       string
 }
 
-func newModel(definitions *feature.Set, flaw flaw) *model {
-	return &model{definitions: definitions, flaw: flaw, counters: map[string]map[string]modelEvent{}}
+func newModel(definitions *feature.Set) *model {
+	return &model{definitions: definitions, counters: map[string]map[string]modelEvent{}}
 }
 
 func (m *model) Close() {}

@@ -106,7 +106,7 @@ func newPlot(title, xLabel string) *plot.Plot {
 	plotter.DefaultFont = plot.DefaultFont
 	p := plot.New()
 	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, xLabel, "milliseconds"
-	p.Legend.Top, p.Legend.XOffs = true, -8
+	p.Legend.XOffs, p.Legend.YOffs = -8, 4
 	var ticks plot.ConstantTicks
 	for _, ms := range []float64{fastest, 0.2, 0.5, 1, target, 5, 10, 20, 50, 100, 200, 500, slowest} {
 		ticks = append(ticks, plot.Tick{Value: ms, Label: fmt.Sprint(ms)})
@@ -127,6 +127,6 @@ func addLine(p *plot.Plot, name string, ink color.Color, points plotter.XYs) {
 }
 
 func save(p *plot.Plot, path string) error {
-	p.X.Min, p.X.Max, p.Y.Min, p.Y.Max = 0, p.X.Max*1.05, fastest, slowest
+	p.X.Min, p.X.Max, p.Y.Min, p.Y.Max = 0, p.X.Max*1.15, fastest, slowest
 	return p.Save(9*vg.Inch, 4.5*vg.Inch, path)
 }

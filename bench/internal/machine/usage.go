@@ -2,8 +2,10 @@ package machine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -60,6 +62,15 @@ func FreeDisk(dir string) (int64, error) {
 	var stat unix.Statfs_t
 	err := unix.Statfs(dir, &stat)
 	return int64(stat.Bavail) * stat.Bsize, err
+}
+
+// Remove deletes a folder, and waits until the disk has freed its space. That would stall the next run's syncs.
+func Remove(dir string) error {
+	parent, err := os.Open(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(dir), unix.Syncfs(int(parent.Fd())), parent.Close())
 }
 
 // WatchDisk returns when ctx ends, or with an error as soon as a folder's disk has less than reserve bytes free.

@@ -151,7 +151,7 @@ func (f *fleet) stop() error {
 		}
 		_, _ = s.process.Process.Kill(), s.process.Wait() // both only say that it has ended
 	}
-	return os.RemoveAll(f.dir)
+	return machine.Remove(f.dir)
 }
 
 func (s *server) dial() (valkey.Client, error) {

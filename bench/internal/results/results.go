@@ -87,6 +87,9 @@ func (r *Run) Series() ([]Second, error) {
 const Heading = "system            case              offered/s   stored/s  p50 ms   p99 ms p99.9 ms      ok  wrong  CPU µs  bytes written  memory MB"
 
 func (r *Run) String() string {
+	if r.Offered == 0 { // not a timed load
+		return fmt.Sprintf("%-17s %s", r.System, r.Case)
+	}
 	return fmt.Sprintf("%-17s %-16s %10.0f %10.0f %7.2f %8.2f %8.2f %7.5f %6d %7.1f %14.0f %10d", r.System, r.Case, r.Offered,
 		r.EventsPerSecond, r.P50, r.P99, r.P999, r.OKShare, r.Wrong, r.Cost.CPUPerEvent, r.Cost.WrittenPerEvent, r.Cost.Memory/1e6)
 }

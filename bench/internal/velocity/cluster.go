@@ -3,6 +3,7 @@ package velocity
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ const (
 	nodeCount    = 3
 	stopPatience = 30 * time.Second
 	pollInterval = 50 * time.Millisecond
+	witnessPath  = "/dev/shm/velocity-%x.witness" // see docs/formats/witness.md
 )
 
 // Options describe a cluster.
@@ -74,7 +76,10 @@ func (c *Cluster) start(ctx context.Context) error {
 	for i := range nodeCount {
 		cores = append(cores, o.Machine.Servers.Part(i, nodeCount).String())
 	}
-	argv := []string{o.Program, "dev", "--dir", c.dir, "--port", strconv.Itoa(o.Port), "--cpus", strings.Join(cores, "/")}
+	argv := []string{
+		o.Program, "dev", "--dir", c.dir, "--port", strconv.Itoa(o.Port), "--cpus", strings.Join(cores, "/"),
+		"--close-after", "10s", // so that an audit finds closed buckets in the one-minute windows too
+	}
 	dev, _, err := c.spawn(append(argv, o.DevArgs...))
 	if err != nil {
 		return err
@@ -127,14 +132,22 @@ func (c *Cluster) Stop() error {
 	for _, p := range c.processes {
 		<-p.ended
 	}
-	return os.RemoveAll(c.dir)
+	for _, n := range c.Nodes {
+		sum := sha256.Sum256([]byte(n.DataDir))
+		_ = os.Remove(fmt.Sprintf(witnessPath, sum[:16])) // it is tiny, and may be elsewhere
+	}
+	return machine.Remove(c.dir)
 }
 
 // Signal sends a signal to a node.
 func (n *Node) Signal(signal syscall.Signal) error { return syscall.Kill(n.PID, signal) }
 
-// Wipe empties the disk of a node that was killed.
-func (n *Node) Wipe() error { return errors.Join(os.RemoveAll(n.DataDir), os.Mkdir(n.DataDir, 0o700)) }
+// Wipe gives a node that was killed an empty folder. It moves the old one aside, since deleting it would stall the
+// other nodes' syncs, as a lost disk on another machine wouldn't.
+func (n *Node) Wipe() error {
+	aside := fmt.Sprintf("%s-lost-%d", n.DataDir, n.PID)
+	return errors.Join(os.Rename(n.DataDir, aside), os.Mkdir(n.DataDir, 0o700))
+}
 
 // Revive runs a dead node's argv, and waits until it has caught up.
 func (c *Cluster) Revive(ctx context.Context, n *Node) error {
@@ -164,13 +177,13 @@ func (c *Cluster) command(ctx context.Context, args ...string) *exec.Cmd {
 	return c.options.Machine.Generator.Command(ctx, c.options.Program, append(args, "--addr", c.Nodes[0].HTTP, "--json")...)
 }
 
-// Report runs a command to its end, and returns its JSON. Its progress goes to standard error.
+// Report runs a command to its end, and returns what JSON it printed, also if it failed. Its progress goes to standard error.
 func (c *Cluster) Report(ctx context.Context, args ...string) (json.RawMessage, error) {
 	cmd := c.command(ctx, args...)
 	cmd.Stderr = os.Stderr
 	report, err := cmd.Output()
 	if err != nil {
-		return nil, fmt.Errorf("velocity %s: %w\n%s", args[0], errors.Join(err, context.Cause(ctx)), report)
+		err = fmt.Errorf("velocity %s: %w", args[0], errors.Join(err, context.Cause(ctx)))
 	}
-	return report, nil
+	return report, err
 }

@@ -13,12 +13,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	velocityv1 "example.com/velocity/api/velocity/v1"
+	"example.com/velocity/internal/api/grpcapi"
 	"example.com/velocity/internal/load/traffic"
 	"example.com/velocity/internal/request/answer"
 )
 
-// channelsPerNode spreads the workers' calls, since one goroutine writes all of a channel's frames.
-const channelsPerNode = 4
+const (
+	channelsPerNode = 4       // one goroutine writes all of a channel's frames
+	flowWindow      = 1 << 20 // a fixed window spares the pings that would size it
+)
 
 var (
 	grpcOutcomes = map[velocityv1.Outcome]answer.Outcome{
@@ -33,7 +36,7 @@ var (
 	}
 )
 
-// A grpcTransport uses the generated client as any caller would: unary calls, and a stream for a batch.
+// A grpcTransport uses the generated client: unary calls, and a stream for a batch.
 type grpcTransport struct {
 	options *Options
 	names   names
@@ -60,7 +63,9 @@ func newGRPCDriver(o Options, addrs []string, names names) (Driver, error) {
 	}
 	var clients [channelsPerNode][]velocityv1.VelocityServiceClient
 	for i := range channelsPerNode * len(addrs) {
-		channel, err := grpc.NewClient("passthrough:///"+addrs[i%len(addrs)], grpc.WithTransportCredentials(security))
+		channel, err := grpc.NewClient("passthrough:///"+addrs[i%len(addrs)], grpc.WithTransportCredentials(security),
+			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpcapi.Codec)),
+			grpc.WithStaticStreamWindowSize(flowWindow), grpc.WithStaticConnWindowSize(flowWindow))
 		if err != nil {
 			closeAll()
 			return nil, err

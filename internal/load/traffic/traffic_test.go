@@ -17,9 +17,9 @@ const (
 	draws = 200_000
 )
 
-func newMix(t *testing.T, rate float64, scenarios ...string) *traffic.Mix {
+func newMix(t *testing.T, scenarios ...string) *traffic.Mix {
 	t.Helper()
-	plan, err := traffic.NewPlan(rate, scenarios)
+	plan, err := traffic.NewPlan(1000, scenarios)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +52,7 @@ func wantShare(t *testing.T, what string, requests []traffic.Request, want float
 }
 
 func TestTheEverydayMix(t *testing.T) {
-	mix := newMix(t, 1000)
+	mix := newMix(t)
 	mix.Reads = 0.2
 	requests := draw(mix)
 	wantShare(t, "auths", requests, 0.27, func(r *traffic.Request) bool { return r.Type == traffic.Auth })
@@ -67,7 +67,7 @@ func TestTheEverydayMix(t *testing.T) {
 }
 
 func TestScenariosAddToTheMix(t *testing.T) {
-	mix := newMix(t, 1000, "triple", "hot-key=4000", "wide-ip=2000", "fresh-devices=1000")
+	mix := newMix(t, "triple", "hot-key=4000", "wide-ip=2000", "fresh-devices=1000")
 	requests := draw(mix)
 	wantShare(t, "the hot key", requests, 0.4, func(r *traffic.Request) bool { return r.Class == traffic.HotWrite && r.Tracked.Has(traffic.Card) })
 	wantShare(t, "new accounts", requests, 0.2, func(r *traffic.Request) bool { return r.Unique.Has(traffic.Account) && r.Tracked.Has(traffic.IP) })
@@ -82,7 +82,7 @@ func TestScenariosAddToTheMix(t *testing.T) {
 }
 
 func TestASeedRepeatsItsTrafficOnKeysOfItsOwn(t *testing.T) {
-	first, second := newMix(t, 1000, "attacks"), newMix(t, 1000, "attacks")
+	first, second := newMix(t, "attacks"), newMix(t, "attacks")
 	second.Namespace++
 	again := draw(second)
 	for i, r := range draw(first) {
@@ -102,7 +102,7 @@ func TestASeedRepeatsItsTrafficOnKeysOfItsOwn(t *testing.T) {
 }
 
 func TestBackdatedEventsReachAPastBucketOfEveryFeature(t *testing.T) {
-	mix := newMix(t, 1000)
+	mix := newMix(t)
 	mix.Backdated = 0.01
 	definitions, reached := mix.Schema.Definitions, map[string]bool{}
 	for _, r := range draw(mix) {

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"testing"
+
+	"example.com/velocity/bench/internal/results"
+)
+
+func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
+	if runtime.NumCPU() < 2 {
+		t.Skip("needs two cores")
+	}
+	data, out := t.TempDir(), t.TempDir()
+	bench := exec.CommandContext(t.Context(), "go", "run", ".", "ladder", "death", "floor", "--dir", data, "--out", out,
+		"--port=0", "--keep-free-gb=0", "--server-cores=1", "--dev-arg=--shards=4", "--dev-arg=--memory=256MiB", "--cards=2000",
+		"--rates=500", "--peak=500", "--duration=3s", "--warmup=0s", "--peer-time=1s", "--load-arg=--timeout=20s")
+	if text, err := bench.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, text)
+	}
+	file, err := results.Open(filepath.Join(out, "results.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var cases []string
+	for _, run := range file.Runs {
+		cases = append(cases, run.System+" "+run.Case)
+		if run.Case == results.Ladder && (run.OKShare == 0 || run.Cost.Memory == 0) || run.Case == results.Death && len(run.Marks) != 5 {
+			t.Errorf("incomplete: %s, with the marks %v", run, run.Marks)
+		}
+	}
+	if want := []string{"velocity preload", "velocity ladder", "velocity death", "velocity audit", "floor ladder"}; !slices.Equal(cases, want) {
+		t.Errorf("ran %q, want %q", cases, want)
+	}
+	if plots, _ := filepath.Glob(filepath.Join(out, "*.svg")); len(plots) != 2 {
+		t.Errorf("drew %q", plots)
+	}
+	if left, err := os.ReadDir(data); len(left) > 0 || err != nil {
+		t.Errorf("left %v, %v", left, err)
+	}
+}
