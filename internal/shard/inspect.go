@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
 )
 
@@ -59,5 +60,9 @@ func (r *Replica) Inspect(read func(View) error) error {
 	view.files.jobs.running.Add(1)
 	r.Unlock()
 	defer view.files.jobs.running.Add(-1)
-	return read(view)
+	err := read(view)
+	if errors.Is(err, vfs.ErrDamaged) { // damage in the log has closed these files already
+		r.failFiles(view.files, viewsFault, err)
+	}
+	return err
 }

@@ -115,7 +115,7 @@ func (r *Replica) wantsElection(now time.Duration) bool {
 func (r *Replica) followerLags(now time.Duration) bool {
 	position := r.group.Position()
 	for _, p := range r.peers.list {
-		if p.alive(now) && (p.applied < position.Last || p.term != position.Term || !p.follows) {
+		if p.alive(now) && (min(p.applied, r.group.Matched(p.id)) < position.Last || p.term != position.Term || !p.follows) {
 			return true
 		}
 	}

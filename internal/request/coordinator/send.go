@@ -45,9 +45,10 @@ func (c *Coordinator) node(id cluster.NodeID) *node {
 // ask sends each unresolved part to the replicas that neither have answered it nor are about to.
 func (c *Coordinator) ask(call *Call, now time.Duration) {
 	c.touched = c.touched[:0]
+	again := call.mayBeStored > 0
 	for i := range call.parts {
 		if p := &call.parts[i]; !p.resolved {
-			c.askPart(call, p, now)
+			c.askPart(call, p, again, now)
 		}
 	}
 	for _, n := range c.touched {
@@ -66,7 +67,7 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 	}
 }
 
-func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
+func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration) {
 	placement := c.layout.Shard(p.Shard)
 	request := wire.Part{Shard: p.Shard, Families: p.Families, Since: c.shards[p.Shard].since}
 	if p.settling {
@@ -84,6 +85,9 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 		if reachable {
 			request.Flags |= wire.Store
 		}
+		if again {
+			request.Flags |= wire.Again
+		}
 	}
 	for _, id := range placement.Nodes() {
 		n, asked := c.node(id), p.node(id)
@@ -95,9 +99,6 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 		}
 		n.parts, asked.waiting = append(n.parts, request), true
 		if request.Flags&wire.Store != 0 {
-			if asked.wrote {
-				n.parts[len(n.parts)-1].Flags |= wire.Again
-			}
 			asked.wrote = true
 			call.mayBeStored++
 		}

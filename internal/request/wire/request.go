@@ -30,7 +30,7 @@ const (
 	Home
 	// Settle asks for an answer from the log alone, once all that is pending has been applied.
 	Settle
-	// Again says that this call has asked the replica to store the event before.
+	// Again says that this call may have stored the event already, so finding it doesn't make the call a duplicate.
 	Again
 )
 
