@@ -2,20 +2,19 @@ package main
 
 import (
 	"fmt"
-	"maps"
 	"net"
-	"slices"
+	"strings"
 	"time"
 
 	"example.com/velocity/internal/security"
 )
 
 type certsCommand struct {
-	Dir      string                   `help:"The folder to fill." required:"" type:"path"`
-	Peers    []string                 `help:"The nodes that get a new certificate." placeholder:"NAME=HOST:PORT"`
-	Hosts    []string                 `help:"Further names by which callers reach any node, such as a load balancer's." placeholder:"NAME"`
-	Caller   map[string]security.Role `help:"Add a token whose role is read, record or admin." placeholder:"NAME=ROLE"`
-	Lifetime time.Duration            `help:"How long the nodes' certificates last." default:"8760h"`
+	Dir      string        `help:"The folder to fill." required:"" type:"path"`
+	Peers    []string      `help:"The nodes that get a new certificate." placeholder:"NAME=HOST:PORT"`
+	Hosts    []string      `help:"Further names by which callers reach any node, such as a load balancer's." placeholder:"NAME"`
+	Caller   []string      `help:"Add a token whose role is read, record or admin." placeholder:"NAME=ROLE"`
+	Lifetime time.Duration `help:"How long the nodes' certificates last." default:"8760h"`
 }
 
 func (*certsCommand) Help() string {
@@ -37,8 +36,13 @@ func (c *certsCommand) Run() error {
 		host, _, _ := net.SplitHostPort(n.Addr) // parsePeers has checked it
 		order.Nodes[n.Name] = append([]string{host}, c.Hosts...)
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.Caller)) {
-		order.Callers = append(order.Callers, security.Caller{Name: name, Role: c.Caller[name]})
+	for _, entry := range c.Caller {
+		name, roleName, _ := strings.Cut(entry, "=")
+		role, err := security.ParseRole(roleName)
+		if err != nil {
+			return fmt.Errorf("--caller %s: %w", entry, err)
+		}
+		order.Callers = append(order.Callers, security.Caller{Name: name, Role: role})
 	}
 	if err := security.Issue(c.Dir, order); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/cluster"
 )
 
 // longList is how many lines of a list a person is shown. The JSON has them all.
@@ -43,12 +44,34 @@ func printSome(lines []string) {
 	}
 }
 
+// printFailures gives one line to all the shards that failed on a node for one reason.
 func printFailures(what string, failures []admin.Failure) {
 	var lines []string
-	for _, f := range failures {
-		lines = append(lines, fmt.Sprintf("%s: shard %s on %s: %s", what, admin.ShardName(f.Shard), f.Node, f.Error))
+	for _, alike := range groupBy(failures, func(f admin.Failure) string { return f.Node + f.Error }) {
+		first := alike[0]
+		lines = append(lines, fmt.Sprintf("%s on %s, shard %s: %s", what, first.Node, shardAndOthers(first.Shard, len(alike)), first.Error))
 	}
 	printSome(lines)
+}
+
+// groupBy gathers the items that have the same key, in the order of their first appearance.
+func groupBy[T any](items []T, key func(T) string) (groups [][]T) {
+	positions := map[string]int{}
+	for _, item := range items {
+		position, seen := positions[key(item)]
+		if !seen {
+			position, positions[key(item)], groups = len(groups), len(groups), append(groups, nil)
+		}
+		groups[position] = append(groups[position], item)
+	}
+	return groups
+}
+
+func shardAndOthers(first cluster.ShardID, total int) string {
+	if total == 1 {
+		return admin.ShardName(first)
+	}
+	return fmt.Sprintf("%s and %d more", admin.ShardName(first), total-1)
 }
 
 func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }

@@ -42,7 +42,11 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return c.print(status, func() {
 		printSummary(status)
 		printNodes(status.Nodes)
-		printShards(slices.DeleteFunc(status.AllShards(), func(s admin.ShardStatus) bool { return !c.Shards && s.State == admin.Whole }))
+		if c.Shards {
+			printEveryShard(status.AllShards())
+		} else {
+			printTroubledShards(status.AllShards())
+		}
 	})
 }
 
@@ -88,10 +92,17 @@ func printNodes(nodes []admin.NodeStatus) {
 	printSome(problems)
 }
 
-func printShards(shards []admin.ShardStatus) {
-	if len(shards) == 0 {
-		return
+func printTroubledShards(shards []admin.ShardStatus) {
+	shards = slices.DeleteFunc(shards, func(s admin.ShardStatus) bool { return s.State == admin.Whole })
+	trouble := func(s admin.ShardStatus) string { return fmt.Sprintf("%s (%s)", s.State, shardNotes(s)) }
+	var lines []string
+	for _, alike := range groupBy(shards, trouble) {
+		lines = append(lines, fmt.Sprintf("Shard %s: %s", shardAndOthers(alike[0].ID, len(alike)), trouble(alike[0])))
 	}
+	printSome(lines)
+}
+
+func printEveryShard(shards []admin.ShardStatus) {
 	rows := [][]any{{"SHARD", "STATE", "SEATS", "SERVING", "LEADER", "NOTES"}}
 	for _, s := range shards {
 		rows = append(rows, []any{admin.ShardName(s.ID), s.State, strings.Join(s.Seats, ","), s.Serving, cmp.Or(s.Leader, "-"), shardNotes(s)})

@@ -50,6 +50,8 @@ func (t *Totals) add(replica shard.Status) {
 	c := replica.Counts
 	t.PendingRows += replica.PendingRows
 	t.StreamBehind += c.StreamBehind
+	t.StreamLagMS = max(t.StreamLagMS, c.StreamLag.Milliseconds())
+	t.RecomputeLagMS = max(t.RecomputeLagMS, c.RecomputeLag.Milliseconds())
 	t.LastRecomputeMS = max(t.LastRecomputeMS, c.LastRecompute)
 	t.RecomputedCopies += c.RecomputedCopies
 	t.LiveKeys += c.LiveKeys

@@ -33,6 +33,7 @@ var ErrRefused = errors.New("refused")
 type Hello struct {
 	From        cluster.NodeID `json:"-"`              // the node whose process dials, or zero
 	Peer        bool           `json:"peer,omitempty"` // replicas' traffic, as opposed to requests
+	Name        string         `json:"name,omitempty"` // a peer's
 	To          cluster.NodeID `json:"to,omitempty"`
 	Cluster     string         `json:"cluster,omitempty"`
 	Fingerprint string         `json:"fingerprint,omitempty"`

@@ -23,14 +23,13 @@ var roleNames = []string{"none", "read", "record", "admin"}
 
 func (r Role) String() string { return roleNames[r] }
 
-// UnmarshalText parses the name of a role that a token can have.
-func (r *Role) UnmarshalText(text []byte) error {
-	i := slices.Index(roleNames, string(text))
+// ParseRole reads the name of a role that a token can have.
+func ParseRole(name string) (Role, error) {
+	i := slices.Index(roleNames, name)
 	if i <= int(Nobody) {
-		return fmt.Errorf("the role %q isn't read, record or admin", text)
+		return Nobody, fmt.Errorf("the role %q isn't read, record or admin", name)
 	}
-	*r = Role(i)
-	return nil
+	return Role(i), nil
 }
 
 // A Caller is whoever a credential stands for. The zero value is a stranger.
@@ -65,11 +64,11 @@ func parseTokens(text string) (tokenTable, error) {
 		if len(words) != 3 || err != nil || len(digest) != sha256.Size {
 			return nil, fmt.Errorf("%s, line %d: expected a name, a role and a SHA-256 in hexadecimal", TokensFile, i+1)
 		}
-		caller := Caller{Name: words[0]}
-		if err := caller.Role.UnmarshalText([]byte(words[1])); err != nil {
+		role, err := ParseRole(words[1])
+		if err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", TokensFile, i+1, err)
 		}
-		table[[sha256.Size]byte(digest)] = caller
+		table[[sha256.Size]byte(digest)] = Caller{words[0], role}
 	}
 	return table, nil
 }

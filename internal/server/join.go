@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -26,9 +28,6 @@ const (
 // join finds the map to start from, and this node in it. A running peer's map is better than the one made from
 // this node's settings, which may have been edited since the cluster began.
 func (s *server) join(ctx context.Context) (*cluster.Map, error) {
-	if err := s.claimFolder(); err != nil {
-		return nil, err
-	}
 	first := s.Map
 	if theirs := s.askPeers(ctx); theirs != nil {
 		if theirs.Cluster != first.Cluster || theirs.Fingerprint != first.Fingerprint {
@@ -41,22 +40,40 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	if self == nil {
 		return nil, fmt.Errorf("the running cluster has no node named %s", s.Name)
 	}
-	s.id = self.ID
-	return first, nil
+	var err error
+	s.id, err = claimFolder(s.DataDir, identity{self.ID, s.Name, first.Cluster, first.Fingerprint})
+	return first, err
+}
+
+// An identity says whose data a folder holds.
+type identity struct {
+	ID          cluster.NodeID `json:"id"`
+	Name        string         `json:"name"`
+	Cluster     string         `json:"cluster"`
+	Fingerprint string         `json:"fingerprint"`
+}
+
+func (i identity) String() string {
+	return fmt.Sprintf("node %s of cluster %s with hashing secret %s", i.Name, i.Cluster, i.Fingerprint)
 }
 
 // claimFolder keeps a node from starting on another's data, or under a secret that would make every key read zero.
-func (s *server) claimFolder() error {
-	path := filepath.Join(s.DataDir, identityFile)
-	identity := fmt.Sprintf("node %s of cluster %s with hashing secret %s", s.Name, s.Map.Cluster, s.Map.Fingerprint)
-	stored, err := vfs.ReadChecked(vfs.OS, path)
-	if err != nil {
-		return vfs.WriteAtomic(vfs.OS, path, []byte(identity))
+// It returns the id that the folder was first used with, which an edited list of peers must not change.
+func claimFolder(dir string, self identity) (cluster.NodeID, error) {
+	path := filepath.Join(dir, identityFile)
+	text, err := vfs.ReadChecked(vfs.OS, path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
+		text, _ = json.Marshal(self) // strings and a number always encode
+		err = vfs.WriteAtomic(vfs.OS, path, text)
 	}
-	if string(stored) != identity {
-		return fmt.Errorf("%s belongs to %s, but this is %s", s.DataDir, stored, identity)
+	var owner identity
+	if err == nil {
+		err = json.Unmarshal(text, &owner)
 	}
-	return nil
+	if self.ID = owner.ID; err == nil && owner != self {
+		err = fmt.Errorf("%s belongs to %v, but this is %v", dir, owner, self)
+	}
+	return owner.ID, err
 }
 
 func (s *server) askPeers(ctx context.Context) *cluster.Map {

@@ -65,8 +65,8 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
 	switch peer := v.Node(h.From); {
-	case peer == nil:
-		return fmt.Errorf("node %d is not in this node's map", h.From)
+	case peer == nil || peer.Name != h.Name:
+		return fmt.Errorf("%q is not node %d in the map of %s", h.Name, h.From, s.Name)
 	case s.Credentials != nil && c.nodeName != peer.Name:
 		return fmt.Errorf("only the certificate of %s can act as that node", peer.Name)
 	case h.MapVersion == v.Version && h.MapDigest != v.digest:

@@ -121,7 +121,8 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID) (*link.Conn, e
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
 	}
 	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, link.Hello{
-		From: s.id, Peer: true, To: id, Cluster: v.Cluster, Fingerprint: v.Fingerprint, MapVersion: v.Version, MapDigest: v.digest,
+		From: s.id, Peer: true, Name: s.Name, To: id,
+		Cluster: v.Cluster, Fingerprint: v.Fingerprint, MapVersion: v.Version, MapDigest: v.digest,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)

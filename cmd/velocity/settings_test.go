@@ -1,0 +1,71 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"example.com/velocity/internal/cluster"
+)
+
+func parseServe(t *testing.T, settings string, args ...string) (*serveCommand, error) {
+	file := filepath.Join(t.TempDir(), "node.yaml")
+	noError(t, os.WriteFile(file, []byte(settings), 0o600))
+	parsed, err := newParser().Parse(append([]string{"serve", "--config", file}, args...))
+	if err != nil {
+		return nil, err
+	}
+	return parsed.Selected().Target.Addr().Interface().(*serveCommand), nil
+}
+
+func TestFlagsBeatTheEnvironmentWhichBeatsTheFile(t *testing.T) {
+	t.Setenv("VELOCITY_NAME", "environment")
+	t.Setenv("VELOCITY_CLUSTER", "environment")
+	c, err := parseServe(t, `
+name: file
+cluster: file
+data-dir: /data
+peers: [a=a:1, b=b:1]
+memory: 1GiB
+close-after: 5s
+seats: 5
+insecure: true
+`, "--name=flag")
+	noError(t, err)
+	if c.Name != "flag" || c.Cluster != "environment" || c.DataDir != "/data" || !slices.Equal(c.Peers, []string{"a=a:1", "b=b:1"}) ||
+		c.Memory != 1<<30 || c.CloseAfter != 5*time.Second || c.Seats != 5 || !c.Insecure {
+		t.Errorf("got %+v", c)
+	}
+}
+
+func TestATypoInTheSettingsIsRefused(t *testing.T) {
+	if _, err := parseServe(t, "name: a\ndata-dir: /data\nmemroy: 1GiB\n"); err == nil || !strings.Contains(err.Error(), "memroy") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestEveryCommandsHelpHasExamples(t *testing.T) {
+	for _, command := range newParser().Model.Children {
+		if command.Type == kong.CommandNode && !strings.Contains(command.Detail, "velocity "+command.Name) {
+			t.Errorf("%s has no example", command.Name)
+		}
+	}
+}
+
+func TestPeersGetTheSameIDsInAnyOrder(t *testing.T) {
+	want := []cluster.Node{{ID: 1, Name: "n2", Addr: "[::1]:1", Zone: "z"}, {ID: 2, Name: "n10", Addr: "h:1"}}
+	if got, err := parsePeers([]string{"n10=h:1", " n2=[::1]:1@z"}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	for _, bad := range []string{"h:1", "a=h", "a=:1", "a=0.0.0.0:1", "a/b=h:1", "a=h:1,a=h:2", "a=h:1,b=h:1"} {
+		if _, err := parsePeers(strings.Split(bad, ",")); err == nil {
+			t.Errorf("%q passed", bad)
+		}
+	}
+}

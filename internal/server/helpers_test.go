@@ -1,0 +1,87 @@
+package server
+
+import (
+	"crypto/tls"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/devcluster"
+	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/security"
+)
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+const (
+	eventsPath = "/v1/events?timeout_ms=30000"
+	countsPath = "/v1/counts?timeout_ms=30000"
+	anEvent    = `{"id": "e1", "type": "auth", "fields": {"card": "tok_1"}}`
+	aQuery     = `{"fields": {"card": "tok_1"}}`
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A web is an HTTP caller of one node.
+type web struct {
+	addr    string
+	tls     *tls.Config
+	headers map[string]string
+}
+
+func adminOf(c *devcluster.Cluster, node int) web { return bearer(c, node, c.Token) }
+
+func bearer(c *devcluster.Cluster, node int, token string) web {
+	return web{c.Nodes[node].Addr, c.TLS, map[string]string{"Authorization": "Bearer " + token}}
+}
+
+// call posts the body, or gets the path if there is none.
+func (w web) call(t *testing.T, path, body string) (status int, reply string) {
+	t.Helper()
+	method, scheme := http.MethodPost, "https://"
+	if body == "" {
+		method = http.MethodGet
+	}
+	if w.tls == nil {
+		scheme = "http://"
+	}
+	request, err := http.NewRequestWithContext(devtest.Context(t), method, scheme+w.addr+path, strings.NewReader(body))
+	check(t, err)
+	for name, value := range w.headers {
+		request.Header.Set(name, value)
+	}
+	if host := w.headers["Host"]; host != "" {
+		request.Host = host
+	}
+	response, err := (&http.Transport{TLSClientConfig: w.tls, DisableKeepAlives: true}).RoundTrip(request)
+	check(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	check(t, err)
+	return response.StatusCode, string(text)
+}
+
+func (w web) expect(t *testing.T, path, body string, want int) string {
+	t.Helper()
+	status, reply := w.call(t, path, body)
+	if status != want {
+		t.Errorf("%s with %v gave %d, want %d: %.200s", path, w.headers, status, want, reply)
+	}
+	return reply
+}
+
+func tokenOf(t *testing.T, c *devcluster.Cluster, role security.Role) string {
+	t.Helper()
+	if role == security.Nobody {
+		return "not-a-token"
+	}
+	token, err := security.ReadToken(c.CredentialsFile(role.String() + security.TokenSuffix))
+	check(t, err)
+	return token
+}

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/devcluster"
+	"example.com/velocity/internal/devcluster/devtest"
+)
+
+// expectMetric waits until the series that start with prefix add up to a value that is wanted.
+func (w web) expectMetric(t *testing.T, prefix string, wanted func(float64) bool) {
+	t.Helper()
+	devtest.Eventually(t, func() error {
+		var sum float64
+		var series []string
+		for line := range strings.Lines(w.expect(t, "/metrics", "", http.StatusOK)) {
+			if strings.HasPrefix(line, "velocity_"+prefix) {
+				value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndex(line, " "):]), 64)
+				check(t, err)
+				sum, series = sum+value, append(series, line)
+			}
+		}
+		if len(series) == 0 || !wanted(sum) {
+			return fmt.Errorf("%s is %q", prefix, series)
+		}
+		return nil
+	})
+}
+
+func is(want float64) func(float64) bool { return func(got float64) bool { return got == want } }
+
+func positive(got float64) bool { return got > 0 }
+
+func TestFaultsMoveTheMetrics(t *testing.T) {
+	const shards = 4
+	c := devtest.Start(t, devcluster.Options{Shards: shards, TLS: true, Args: []string{"--recompute-every=1h"}})
+	n1 := adminOf(c, 0)
+	n1.expectMetric(t, "shards_without_spare", is(0))
+
+	n1.expect(t, eventsPath, anEvent, http.StatusOK)
+	n1.expect(t, eventsPath, anEvent, http.StatusOK)
+	n1.expect(t, eventsPath, `{"id": "e2", "type": "auth", "fields": {"card": "tok_1", "ip": "nonsense"}}`, http.StatusOK)
+	n1.expectMetric(t, `request_duration_seconds_count{outcome="stored"}`, is(3))
+	n1.expectMetric(t, "duplicates_total", positive)
+	n1.expectMetric(t, `invalid_fields_total{field="ip"}`, is(1))
+	n1.expectMetric(t, "sync_duration_seconds_count", positive)
+
+	n1.expectMetric(t, "recompute_lag_seconds", positive)
+	n1.expect(t, "/v1/admin/audit", "{}", http.StatusOK)
+	n1.expectMetric(t, "recompute_lag_seconds", is(0))
+	n1.expectMetric(t, "last_recompute_timestamp_seconds", positive)
+	n1.expectMetric(t, "audit_differences", is(0))
+
+	c.Nodes[2].Pause()
+	n1.expectMetric(t, "peers_silent", is(1))
+	n1.expectMetric(t, "shards_without_spare", is(shards))
+	n1.expectMetric(t, "shards_without_majority", is(0))
+
+	c.Nodes[1].Kill()
+	n1.expectMetric(t, "shards_without_majority", is(shards))
+	n1.expectMetric(t, "ready", is(0))
+	n1.expect(t, "/readyz", "", http.StatusServiceUnavailable)
+	n1.expect(t, "/v1/events", anEvent, http.StatusServiceUnavailable)
+	n1.expectMetric(t, `values_total{reason="no_majority"`, positive)
+
+	c.Nodes[2].Resume()
+	devtest.Restart(t, c.Nodes[1])
+	n1.expectMetric(t, "shards_without_spare", is(0))
+	expectAlertsUseKnownMetrics(t, n1.expect(t, "/metrics", "", http.StatusOK))
+}
+
+func expectAlertsUseKnownMetrics(t *testing.T, metrics string) {
+	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yaml")
+	check(t, err)
+	for _, name := range regexp.MustCompile(`\b(velocity|process)_[a-z_]+`).FindAllString(string(rules), -1) {
+		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
+			t.Errorf("an alert uses %s, which nodes don't report", name)
+		}
+	}
+}

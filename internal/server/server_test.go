@@ -1,0 +1,160 @@
+package server
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/devcluster"
+	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/link"
+)
+
+func expectLog(t *testing.T, n *devcluster.Node, want string) {
+	t.Helper()
+	devtest.Eventually(t, func() error {
+		if log := n.LogTail(); !strings.Contains(log, want) {
+			return fmt.Errorf("the log of %s lacks %q:\n%s", n.Name, want, log)
+		}
+		return nil
+	})
+}
+
+func connect(t *testing.T, addr, first string) net.Conn {
+	t.Helper()
+	conn, err := net.Dial("tcp", addr)
+	check(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	check(t, conn.SetDeadline(time.Now().Add(devtest.Patience)))
+	_, err = io.WriteString(conn, first)
+	check(t, err)
+	return conn
+}
+
+func readStatus(t *testing.T, replies *bufio.Reader) int {
+	t.Helper()
+	response, err := http.ReadResponse(replies, nil)
+	check(t, err)
+	check(t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestSIGTERMLetsARequestInProgressFinish(t *testing.T) {
+	n := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0]
+	conn := connect(t, n.Addr, fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", eventsPath, len(anEvent)))
+	replies := bufio.NewReader(conn)
+	if status := readStatus(t, replies); status != http.StatusContinue {
+		t.Fatal(status)
+	}
+	n.Signal(syscall.SIGTERM)
+	expectLog(t, n, "draining")
+	_, err := io.WriteString(conn, anEvent)
+	check(t, err)
+	if status := readStatus(t, replies); status != http.StatusOK {
+		t.Errorf("the request got %d", status)
+	}
+	<-n.Exited()
+	if log := n.LogTail(); strings.Count(log, "\n") != 1 {
+		t.Errorf("a node's whole life should take two lines of log:\n%s", log)
+	}
+}
+
+func TestADrainingNodeFailsReadinessAndStillServes(t *testing.T) {
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, Args: []string{"--drain-delay=1h"}})
+	c.Nodes[0].Signal(syscall.SIGTERM)
+	expectLog(t, c.Nodes[0], "draining")
+	adminOf(c, 0).expect(t, "/readyz", "", http.StatusServiceUnavailable)
+	adminOf(c, 0).expect(t, eventsPath, anEvent, http.StatusOK)
+}
+
+func TestAnEditedFeatureFileChangesNothingEvenOnAnEmptiedNode(t *testing.T) {
+	const features = "fields: {card: key}\nfeatures:\n  - {name: auths, events: [auth], by: [card], window: %s}\n"
+	file := filepath.Join(t.TempDir(), "features.yaml")
+	check(t, os.WriteFile(file, fmt.Appendf(nil, features, "1h"), 0o600))
+	c := devtest.Start(t, devcluster.Options{Features: file})
+	adminOf(c, 0).expect(t, eventsPath, anEvent, http.StatusOK)
+
+	check(t, os.WriteFile(filepath.Join(c.Dir, "features.yaml"), fmt.Appendf(nil, features, "1s"), 0o600))
+	emptied := c.Nodes[2]
+	emptied.Kill()
+	check(t, os.RemoveAll(emptied.DataDir))
+	devtest.Restart(t, emptied)
+	expectLog(t, emptied, "the feature file differs")
+	if reply := adminOf(c, 2).expect(t, "/v1/admin/map", "", http.StatusOK); !strings.Contains(reply, `"window_ms":3600000`) {
+		t.Errorf("the emptied node has other features: %s", reply)
+	}
+	c.Nodes[0].Kill()
+	if reply := adminOf(c, 2).expect(t, countsPath, aQuery, http.StatusOK); !strings.Contains(reply, `"auths":{"status":"ok","value":1}`) {
+		t.Error(reply)
+	}
+}
+
+func TestAFolderKeepsItsNodeIDAndRefusesAnotherSecret(t *testing.T) {
+	dir := t.TempDir()
+	for _, id := range []cluster.NodeID{2, 3} {
+		if got, err := claimFolder(dir, identity{id, "n2", "c", "secret"}); got != 2 || err != nil {
+			t.Errorf("as node %d: got id %d, %v", id, got, err)
+		}
+	}
+	if _, err := claimFolder(dir, identity{2, "n2", "c", "another"}); err == nil {
+		t.Error("the folder was opened under another secret")
+	}
+}
+
+func TestAClientStartsWithANodeDownAndUsesItWhenItIsBack(t *testing.T) {
+	c := devtest.Start(t, devcluster.Options{})
+	c.Nodes[0].Kill()
+	caller, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs()[:2]})
+	check(t, err)
+	defer caller.Close()
+	record := func(id string, want int64) {
+		reply, err := caller.Record(devtest.Context(t), client.Event{ID: id, Type: "auth", Fields: []client.Field{client.Text("card", "c")}})
+		if f, _ := reply.Feature("card_auths_1h"); err != nil || f.Status != client.OK || f.Value != want {
+			t.Fatalf("event %s: %+v, %v", id, f, err)
+		}
+	}
+	record("a", 1)
+	devtest.Restart(t, c.Nodes[0])
+	c.Nodes[1].Kill()
+	record("b", 2) // needs n1, which was down at the dial, and n3, which only the map named
+}
+
+func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	greet := func(c *connection) { _, _ = io.WriteString(c, "a link") }
+	p := newPort(listener, nil, greet, &quietLog{log: slog.New(slog.DiscardHandler)})
+	p.maxCallers = 1
+	go p.run()
+	defer p.close()
+	addr := listener.Addr().String()
+
+	connect(t, addr, http2Preface)
+	first, err := p.grpc.Accept()
+	check(t, err)
+	if status := readStatus(t, bufio.NewReader(connect(t, addr, "GET "))); status != http.StatusServiceUnavailable {
+		t.Errorf("a second caller got %d", status)
+	}
+	if reply, _ := io.ReadAll(connect(t, addr, link.Magic)); string(reply) != "a link" {
+		t.Errorf("a link got %q", reply)
+	}
+
+	check(t, first.Close())
+	connect(t, addr, "GET /")
+	next, err := p.http.Accept()
+	check(t, err)
+	if start, _ := io.ReadAll(io.LimitReader(next, 5)); string(start) != "GET /" {
+		t.Errorf("the next caller's request starts with %q", start)
+	}
+}
