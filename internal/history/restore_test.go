@@ -95,13 +95,13 @@ func TestBackupAndRestore(t *testing.T) {
 
 func TestAnImportSurvivesLosingANode(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{Nodes: 3})
-	const events = 40_000
+	const events = 50_000
 	bodies := traffic(5, events, historyAges...)[:events]
 	for i := range bodies {
 		bodies[i].ID, bodies[i].Fields = fmt.Sprint(i), map[string]any{"card": i, "device": i / 3}
 	}
 	defer time.AfterFunc(time.Second, c.Nodes[1].Kill).Stop()
-	velocity(t, c.Nodes[0], "import", "--rate", "20000", writeLines(t, bodies))
+	velocity(t, c.Nodes[0], "import", "--rate", "25000", writeLines(t, bodies))
 	velocity(t, c.Nodes[0], "recompute")
 	if exported := len(exportedEvents(t, c.Nodes[2])); exported != events {
 		t.Errorf("%d of %d events were exported", exported, events)

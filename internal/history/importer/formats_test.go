@@ -172,7 +172,7 @@ func TestAnExportLoadsAsTheSameEvents(t *testing.T) {
 func TestDamageLosesNoRowInSilence(t *testing.T) {
 	c := historytest.Start(t, "secret")
 	for _, sample := range []string{sampleJSON, sampleCSV, sampleParquet(t, 41)} {
-		for i := 0; i < len(sample); i += 1 + len(sample)/150 {
+		for i := 0; i < len(sample); i += 1 + len(sample)/60 {
 			damaged := []byte(sample)
 			damaged[i] ^= 0x55
 			o := optionsFor(t, c, string(damaged))

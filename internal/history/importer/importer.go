@@ -22,7 +22,7 @@ import (
 
 const (
 	chunksPerNode = 6 // in flight
-	maxWorkers    = 128
+	maxWorkers    = 64
 	reportEvery   = time.Second
 	// hopeless is how many rejected rows stop an import that has accepted none.
 	hopeless = 10_000
@@ -134,7 +134,7 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 // read starts a job for each batch from first on. A file that can't be read ends the sequence with a failed job.
 func (r *run) read(ctx context.Context, first position, workers int, ordered chan<- *job) {
 	defer close(ordered)
-	work := make(chan *job, cap(ordered))
+	work := make(chan *job)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer close(work)

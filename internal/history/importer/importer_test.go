@@ -114,12 +114,12 @@ func TestResumingGoesOnWhereTheImportStopped(t *testing.T) {
 	o := optionsFor(t, c, sampleCSV+badRow, manyRows(20_000)+badRow)
 	var chunks atomic.Int64
 	c.Fault = func(cluster.NodeID) error {
-		if chunks.Add(1) > 3 {
+		if chunks.Add(1) > 2 {
 			return historytest.ErrFault
 		}
 		return nil
 	}
-	o.Rate = 50_000 // so that the first chunks come first
+	o.Rate = 100_000 // so that the first chunks come first
 	first, err := Run(t.Context(), o)
 	if err == nil || !first.Resumable {
 		t.Fatalf("got %+v, %v", first, err)

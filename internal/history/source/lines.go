@@ -17,6 +17,9 @@ type lineReader struct {
 }
 
 func (r *lineReader) next() (Batch, error) {
+	if _, err := r.in.Peek(1); err != nil {
+		return Batch{}, err
+	}
 	rows := make([]Row, 0, batchRows)
 	text := make([]byte, 0, batchBytes+peekSize)
 	for len(rows) < batchRows && len(text) < batchBytes {

@@ -27,8 +27,9 @@ const (
 	// MaxRow is the most bytes that a row may have.
 	MaxRow = 1 << 20
 
-	batchRows  = 4096
-	batchBytes = 1 << 20
+	// A batch is spread over all shards, and each share costs a sync, so small batches load slowly.
+	batchRows  = 16384
+	batchBytes = 4 << 20
 	peekSize   = 64 << 10
 )
 

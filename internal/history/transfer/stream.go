@@ -31,7 +31,7 @@ const (
 const (
 	frameHeaderSize = 9
 	frameTarget     = 128 << 10
-	maxFrame        = 4 << 20
+	maxFrame        = 8 << 20
 
 	heartbeatEvery = time.Second
 	// slowReaderLimit is how long a node waits for a reader to take one frame. A stream pins files until it ends.
