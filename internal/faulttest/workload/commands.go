@@ -27,7 +27,9 @@ func (t *Target) Command(ctx context.Context, node Node, args ...string) ([]byte
 	var output, complaints bytes.Buffer
 	command.Stdout, command.Stderr = &output, &complaints
 	if err := command.Run(); err != nil {
-		return nil, fmt.Errorf("velocity %s: %w: %.1000s %.1000s", strings.Join(args, " "), err, bytes.TrimSpace(complaints.Bytes()), &output)
+		const shown = 600
+		end := output.Bytes()[max(0, output.Len()-shown):]
+		return nil, fmt.Errorf("velocity %s: %w: %.*s\n%s", strings.Join(args, " "), err, shown, bytes.TrimSpace(complaints.Bytes()), end)
 	}
 	return output.Bytes(), nil
 }

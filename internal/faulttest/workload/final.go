@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"example.com/velocity/internal/faulttest/check"
 	"example.com/velocity/internal/faulttest/record"
 )
 
-const finalReaders = 16
+const (
+	finalReaders = 16
+	settling     = 30 * time.Second // for an unacknowledged event to reach the rest of its keys
+)
 
 var errUnsettled = errors.New("reads disagree with the log")
 
@@ -24,11 +28,15 @@ func (w *Workload) Finish(ctx context.Context) error {
 	if err := w.AwaitReady(ctx, w.target.Names()); err != nil {
 		return err
 	}
-	final := new(record.Final)
+	healed, final := w.recorder.Now(), new(record.Final)
 	err := w.recorder.Await(ctx, "every event to be on all its keys or on none", func(ctx context.Context) error {
-		return w.readSettled(ctx, final)
+		err := w.readSettled(ctx, final)
+		if errors.Is(err, errUnsettled) && w.recorder.Now() > healed+settling {
+			return nil // the checks will say what is wrong
+		}
+		return err
 	})
-	if err != nil && !errors.Is(err, errUnsettled) { // which the checks will explain
+	if err != nil {
 		return err
 	}
 	if err := record.Sleep(ctx, closed-w.recorder.Now()); err != nil {
