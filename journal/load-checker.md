@@ -27,6 +27,12 @@ Keeping the sums of long lists brought it to 15%. Generating, checking and recor
 The pacer first had a thread of its own. Lateness at p99 with and without that was lost in the noise of a busy machine (0.9 to 37 ms
 against 0.5 to 9 ms), so the simpler form stayed.
 
+## HTTP
+
+The driver writes HTTP/1.1 by hand, one request at a time on each connection, and allocates nothing. Against a canned responder on a busy
+machine, 165,000 requests/s took 7.6 cores, 41% of that in system calls. A table of reply words for each of the 768 connections was
+always out of cache; without it the figure was about 6.5 cores.
+
 ## Found on the way
 
 - The audit after a first load differed, and preloaded cards read 1 instead of 2 once a node had been rebuilt: a new cluster's

@@ -15,14 +15,9 @@ import (
 // A replyDecoder reads HTTP replies without allocating. After the first error, its steps do nothing.
 type replyDecoder struct {
 	names  names
-	words  map[string]string // the outcomes, statuses, reasons and feature names seen, so that each is copied once
 	source bytes.Buffer
 	json   jsontext.Decoder
 	err    error
-}
-
-func newReplyDecoder(names names) *replyDecoder {
-	return &replyDecoder{names: names, words: map[string]string{}}
 }
 
 var trusting = jsontext.AllowDuplicateNames(true) // looking for them would double the time
@@ -56,7 +51,7 @@ func (d *replyDecoder) reply(reply *traffic.Reply) {
 	for d.expect('{'); d.more(); {
 		switch string(d.text()) {
 		case "outcome":
-			reply.Outcome = answer.Outcome(d.word())
+			reply.Outcome = word(d.text(), answer.Stored, answer.Unknown, answer.Refused)
 		case "duplicate":
 			reply.Duplicate = string(d.value()) == "true"
 		case "as_of":
@@ -65,7 +60,10 @@ func (d *replyDecoder) reply(reply *traffic.Reply) {
 			reply.AsOf = asOf.UnixMilli()
 		case "features":
 			for d.expect('{'); d.more(); {
-				d.names.set(reply, d.word(), d.feature())
+				i, known := d.names[string(d.text())]
+				if value := d.feature(); known {
+					reply.Values[i] = value
+				}
 			}
 		case "error":
 			reply.Err = fmt.Errorf("HTTP error %s", d.value())
@@ -79,9 +77,9 @@ func (d *replyDecoder) feature() (value answer.Value) {
 	for d.expect('{'); d.more(); {
 		switch string(d.text()) {
 		case "status":
-			value.Status = answer.Status(d.word())
+			value.Status = word(d.text(), answer.OK, answer.Stale, answer.Unavailable)
 		case "reason":
-			value.Reason = answer.Reason(d.word())
+			value.Reason = word(d.text(), answer.Timeout, answer.Overloaded, answer.NoMajority)
 		case "value":
 			if literal := d.value(); string(literal) != "null" {
 				var err error
@@ -132,12 +130,12 @@ func (d *replyDecoder) text() []byte {
 	return nil
 }
 
-func (d *replyDecoder) word() string {
-	text := d.text()
-	word, seen := d.words[string(text)]
-	if !seen {
-		word = string(text)
-		d.words[word] = word
+// word converts text, without allocating if it is one of the common ones.
+func word[T ~string](text []byte, common ...T) T {
+	for _, w := range common {
+		if string(text) == string(w) {
+			return w
+		}
 	}
-	return word
+	return T(text)
 }
