@@ -85,7 +85,10 @@ func (s *Store) read(q *Query) error {
 	if err := r.record.Load(&s.fetcher, q.Family, q.Key); err != nil {
 		return err
 	}
-	if err := s.resolveForRead(q); err != nil {
+	if q.Scored != nil {
+		r.record.Prefetch(s.batch, q.Scored)
+	}
+	if err := s.addUp(q); err != nil {
 		return err
 	}
 	var scored *inline.Held
@@ -95,19 +98,26 @@ func (s *Store) read(q *Query) error {
 			return err
 		}
 	}
-	if !q.Settled {
-		if err := s.listPending(q, queue, scored); err != nil {
-			return err
-		}
-		s.listRecent(q)
-		out.Correction = r.record.Correction(q.AsOf)
+	if q.Settled {
+		return nil
 	}
-	for i, k := range r.live.refs {
-		if k != 0 {
-			s.generations[i].inline.AddTo(&out.Base, k, r.window, s.generations[i].stream)
+	s.listRecent(q)
+	out.Correction = r.record.Correction(q.AsOf)
+	return s.listPending(q, queue, scored)
+}
+
+// addUp sets the snapshot's base from the three views.
+func (s *Store) addUp(q *Query) error {
+	r := &s.reader
+	if err := s.resolveForRead(q); err != nil {
+		return err
+	}
+	for i, g := range s.generations {
+		if k := r.live.refs[i]; k != 0 {
+			g.inline.AddTo(&r.snapshot.Base, k, r.window, g.stream)
 		}
 	}
-	return r.record.AddTo(&out.Base, r.window)
+	return r.record.AddTo(&r.snapshot.Base, r.window)
 }
 
 // resolveForRead resolves the key's applied copies, and waits for a recompute if only that can make the key exact.

@@ -33,7 +33,7 @@ type recomputer struct {
 }
 
 // drawTrigger varies the trigger, so that a node's shards don't all recompute at once.
-func (r *recomputer) drawTrigger(h host.Host) { r.trigger = 0.3 + 0.3*fraction(h) }
+func (r *recomputer) drawTrigger(h host.Host) { r.trigger = 0.45 + 0.4*fraction(h) }
 
 func fraction(h host.Host) float64 { return float64(h.Rand()>>11) / (1 << 53) }
 

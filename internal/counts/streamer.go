@@ -10,7 +10,7 @@ import (
 )
 
 // streamStep is how many copies the stream consumes in one hold of the lock.
-const streamStep = 512
+const streamStep = 256
 
 // A streamer is the state of the stream job.
 type streamer struct {
@@ -78,6 +78,7 @@ func (s *Store) streamOneStep() bool {
 		return false
 	}
 	end := min(last, g.visited+streamStep)
+	g.stream.WarmCopies(&s.warmer.scratch, g.inline, g.visited+1, end)
 	for g.visited < end && g.inline.Resolved(g.visited+1) {
 		g.visited++
 		g.stream.Consume(g.inline, g.visited)

@@ -26,9 +26,11 @@ func memberEntry(key event.Hash, f *feature.Feature, member event.Hash) event.Ha
 	return key.Combine(event.Hash{Lo: 1 + uint32(f.Bit)}).Combine(member)
 }
 
+func damaged(key event.Hash) error { return fmt.Errorf("batch view entry %s: %w", key, vfs.ErrDamaged) }
+
 func checked(r *codec.Reader, key event.Hash) error {
 	if r.Err() != nil {
-		return fmt.Errorf("batch view entry %s: %w", key, vfs.ErrDamaged)
+		return damaged(key)
 	}
 	return nil
 }
@@ -112,6 +114,9 @@ func (bs *buckets) at(start int64) *Bucket {
 	return &(*bs)[i]
 }
 
+// hasTotal reports whether a feature's buckets need a total besides their number of events.
+func hasTotal(f *feature.Feature) bool { return f.Kind != feature.Count && f.Kind != feature.Distinct }
+
 // append encodes the buckets that have events. Each starts with its distance from the one before, in buckets.
 func (bs buckets) append(dst []byte, f *feature.Feature) []byte {
 	previous := int64(0)
@@ -121,7 +126,7 @@ func (bs buckets) append(dst []byte, f *feature.Feature) []byte {
 		}
 		dst = binary.AppendUvarint(binary.AppendVarint(dst, (previous-b.Start)/f.Bucket), uint64(b.events))
 		previous = b.Start
-		if f.Kind != feature.Count && f.Kind != feature.Distinct {
+		if hasTotal(f) {
 			dst = b.Total.Append(dst)
 		}
 		if !tally.Additive(f.Kind) {
@@ -139,13 +144,34 @@ func (b *Bucket) readNext(r *codec.Reader, f *feature.Feature, from int64) bool 
 	b.Start -= r.Varint() * f.Bucket
 	b.events = int64(r.Uvarint())
 	b.Total = tally.Total{Lo: b.events}
-	if f.Kind != feature.Count && f.Kind != feature.Distinct {
+	if hasTotal(f) {
 		b.Total = tally.ReadTotal(r)
 	}
 	if !tally.Additive(f.Kind) {
 		b.from = r.Uvarint()
 	}
 	return b.Start >= from
+}
+
+// totalFrom merges the encoded buckets that start at from or later. It reports false if they are malformed.
+func totalFrom(list []byte, f *feature.Feature, from int64) (total tally.Total, ok bool) {
+	r := codec.NewReader(list)
+	for b := (Bucket{}); b.readNext(&r, f, from); {
+		total.Merge(f.Kind, b.Total)
+		if hasTotal(f) {
+			continue
+		}
+		// Fast path: most buckets of a count are two one-byte varints, the first a positive distance.
+		rest, events := list[len(list)-r.Len():], int64(0)
+		for ; len(rest) >= 2 && rest[0]&0x81|rest[1]&0x80 == 0 && b.Start >= from; rest = rest[2:] {
+			if b.Start -= int64(rest[0]>>1) * f.Bucket; b.Start >= from {
+				events += int64(rest[1])
+			}
+		}
+		total.Merge(f.Kind, tally.Number(events))
+		r.Take(r.Len() - len(rest))
+	}
+	return total, r.Err() == nil
 }
 
 // readBuckets appends the encoded buckets that start at from or later.

@@ -11,6 +11,9 @@ import (
 	"example.com/velocity/internal/feature"
 )
 
+// warmAhead is how many ids before its turn an entry is prefetched.
+const warmAhead = 8
+
 // A largeKey is a large key's record while it is being rewritten.
 type largeKey struct {
 	head
@@ -40,13 +43,16 @@ func (r *run) rewriteLarge(horizon *tally.Window, keepFrom int64) error {
 	if err != nil {
 		return err
 	}
-	for rest := r.copies; len(rest) > 0; {
+	for rest, warmed := r.copies, 0; len(rest) > 0; {
+		for ; !k.promoted && warmed < min(len(rest), warmAhead); warmed++ {
+			r.base.Prefetch(idEntry(k.key, rest[warmed].ID))
+		}
 		n := leading(rest, sameID)
 		if err := r.rewriteID(k, rest[:n], horizon, keepFrom); err != nil {
 			return err
 		}
 		r.did(n)
-		rest = rest[n:]
+		rest, warmed = rest[n:], max(warmed-n, 0)
 	}
 	if err := r.rewriteMembers(k, horizon); err != nil {
 		return err

@@ -143,7 +143,7 @@ func (r *run) warmArrivals(tags []tag) int {
 func (r *run) rewriteKey(arrivals []tag) error {
 	record := &r.record
 	horizon := r.windows.At(record.family, r.Horizon)
-	keepFrom := horizon.Earliest() - r.Defs.IDMemory
+	keepFrom := horizon.Earliest(tally.All(record.family)) - r.Defs.IDMemory
 	r.copies = appendKept(r.copies[:0], record.copies, keepFrom)
 	for _, t := range arrivals {
 		if a := &r.arrivals[t.item]; a.fact.Time >= keepFrom {

@@ -74,13 +74,11 @@ func (r *Record) AddTo(totals *tally.Totals, w *tally.Window) error {
 		return nil
 	}
 	for i, f := range r.family.Features {
-		in := codec.NewReader(r.lists[i])
-		for b := (Bucket{}); b.readNext(&in, f, w.Starts[i]); {
-			totals[i].Merge(f.Kind, b.Total)
+		total, ok := totalFrom(r.lists[i], f, w.Starts[i])
+		if !ok {
+			return damaged(r.key)
 		}
-		if err := checked(&in, r.key); err != nil {
-			return err
-		}
+		totals[i].Merge(f.Kind, total)
 	}
 	return nil
 }
@@ -156,6 +154,19 @@ func (r *Record) Latest(f *feature.Feature, member event.Hash) (int64, error) {
 		return b.Start, checked(&in, r.key)
 	}
 	return tally.Never, err
+}
+
+// Prefetch starts loading what a Probe of a fact will look up in the version.
+func (r *Record) Prefetch(v *Version, fact *feature.Fact) {
+	if !r.large() {
+		return
+	}
+	v.Prefetch(idEntry(r.key, fact.ID))
+	for m := fact.Counts; m != 0; m &= m - 1 {
+		if f := tally.First(r.family, m); f.Kind == feature.Distinct {
+			v.Prefetch(memberEntry(r.key, f, fact.Member(f)))
+		}
+	}
 }
 
 // Probe sets prior to what the batch view means for a fact on the key. It appends the id's copies to dst.

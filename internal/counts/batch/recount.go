@@ -70,7 +70,7 @@ func (r *recount) pass() error {
 		if at.compare(r.from) < 0 || end != nil && at.compare(*end) >= 0 {
 			return nil
 		}
-		if fact := family.Fact(e); fact.Counts != 0 && e.Time >= r.windows.At(family, r.AsOf).Earliest()-r.Defs.IDMemory {
+		if fact := family.Fact(e); e.Time >= r.windows.At(family, r.AsOf).Earliest(fact.Counts)-r.Defs.IDMemory {
 			held = append(held, counted{at.key, fact, family.Slot})
 		}
 		if len(held) < limit {

@@ -1,6 +1,8 @@
 package inline
 
 import (
+	"math"
+
 	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
@@ -8,15 +10,31 @@ import (
 )
 
 // A busyKey is what a key gets when walking its copies would make reads slow: its ids and members are indexed,
-// its short windows are kept in buckets, and its totals are remembered until a window moves.
+// its short windows are kept in buckets, and its totals are remembered until an increment leaves a window.
 type busyKey struct {
-	key     KeyRef
-	buckets table.Ref
-	copies  uint32
+	key      KeyRef
+	copies   uint32
+	features [feature.FamilySize]busyFeature
+}
 
-	remembered uint8 // the features whose totals are right for the windows at starts
-	starts     [feature.FamilySize]int64
-	totals     tally.Totals
+type busyFeature struct {
+	total    tally.Total // of the increments at or after start
+	start    int64
+	earliest int64 // of any increment
+	buckets  table.Ref
+}
+
+func (b *busyKey) forgetTallies() {
+	for i := range b.features {
+		b.features[i] = busyFeature{start: math.MinInt64, earliest: math.MaxInt64}
+	}
+}
+
+// moveTo moves the window's start, and reports whether the total still holds.
+func (f *busyFeature) moveTo(start int64) bool {
+	holds := start == f.start || max(start, f.start) <= f.earliest
+	f.start = start
+	return holds
 }
 
 // noteCopy keeps a key's indexes up to date with its newest copy, and makes them once they pay.
@@ -33,6 +51,7 @@ func (g *Generation) noteCopy(k KeyRef, c CopyRef) {
 	var busy *busyKey
 	state.busy, busy = g.busy.New()
 	busy.key = k
+	busy.forgetTallies()
 	for c := state.first; c != 0; c = g.Next(c) {
 		g.indexID(state, c)
 		if state.resolved(c) {
@@ -68,11 +87,12 @@ func (g *Generation) bucketed(state *keyState) (mask uint8) {
 func (g *Generation) tallyBusy(state *keyState, c CopyRef) {
 	busy, bucketed := g.busy.At(state.busy), g.bucketed(state)
 	g.increments(c, 0xff, func(f *feature.Feature, time int64, increment tally.Total) {
+		kept := &busy.features[f.Bit]
 		if bucketed>>f.Bit&1 != 0 {
-			g.buckets.Add(&busy.buckets, f, time, increment)
+			g.buckets.Add(&kept.buckets, f, time, increment)
 		}
-		if time >= busy.starts[f.Bit] {
-			busy.totals[f.Bit].Merge(f.Kind, increment)
+		if kept.earliest = min(kept.earliest, time); time >= kept.start {
+			kept.total.Merge(f.Kind, increment)
 		}
 	})
 	n := g.node(c)

@@ -40,6 +40,7 @@ type Generation struct {
 	busyIDs     table.Index // of busy keys' copies
 	busyMembers table.Index // of the copies that put busy keys' members in their latest buckets
 	buckets     tally.Buckets
+	scratch     tally.Totals
 }
 
 // An Entry is a log entry that brought copies.

@@ -81,30 +81,30 @@ func (g *Generation) AddTo(totals *tally.Totals, k KeyRef, w *tally.Window, stre
 		return
 	}
 	busy := g.busy.At(state.busy)
-	var moved uint8
-	for i := range w.Family.Features {
-		if busy.remembered>>i&1 == 0 || busy.starts[i] != w.Starts[i] {
-			moved |= 1 << i
-			busy.totals[i] = tally.Total{}
-		}
-	}
-	if moved != 0 {
-		g.count(&busy.totals, k, w, moved, stream)
-		busy.starts, busy.remembered = w.Starts, tally.All(w.Family)
-	}
 	for i, f := range w.Family.Features {
-		totals[i].Merge(f.Kind, busy.totals[i])
+		kept := &busy.features[i]
+		if !kept.moveTo(w.Starts[i]) {
+			kept.total = g.recount(k, f, w, stream)
+		}
+		totals[i].Merge(f.Kind, kept.total)
 	}
 }
 
-// count gathers the features in mask from where they are: a busy key's buckets, the stream's, and single copies.
+// recount works out one total of a busy key.
+func (g *Generation) recount(k KeyRef, f *feature.Feature, w *tally.Window, stream Consumer) tally.Total {
+	state, bit := g.key(k), uint8(1)<<f.Bit
+	g.scratch = tally.Totals{}
+	if g.bucketed(state)&bit != 0 {
+		g.buckets.AddTo(&g.scratch, g.busy.At(state.busy).features[f.Bit].buckets, w, bit)
+	} else {
+		g.count(&g.scratch, k, w, bit, stream)
+	}
+	return g.scratch[f.Bit]
+}
+
+// count gathers the features in mask from the stream's buckets, and from the single copies that aren't in those.
 func (g *Generation) count(totals *tally.Totals, k KeyRef, w *tally.Window, mask uint8, stream Consumer) {
 	state := g.key(k)
-	if state.busy != 0 {
-		bucketed := g.bucketed(state)
-		g.buckets.AddTo(totals, g.busy.At(state.busy).buckets, w, mask&bucketed)
-		mask &^= bucketed
-	}
 	streamed, consumed := mask&w.Long, stream.Consumed()
 	if state.flags&keyDetached != 0 || state.first > consumed {
 		streamed = 0

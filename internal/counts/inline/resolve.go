@@ -58,8 +58,7 @@ func (g *Generation) Detach(k KeyRef) {
 	state.unresolved = state.first
 	state.flags |= keyDetached
 	if state.busy != 0 {
-		busy := g.busy.At(state.busy)
-		busy.buckets, busy.remembered = 0, 0
+		g.busy.At(state.busy).forgetTallies()
 	}
 }
 

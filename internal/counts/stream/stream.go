@@ -16,6 +16,7 @@ type Generation struct {
 	consumed inline.CopyRef
 	heads    table.Arena[table.Ref] // each key's list of buckets, by inline.KeyRef
 	buckets  tally.Buckets
+	keys     []table.Ref // scratch
 }
 
 // Consumed implements inline.Consumer.
@@ -51,6 +52,16 @@ func (g *Generation) Warm(w *table.Warmer, keys []table.Ref) {
 		return
 	}
 	g.buckets.Warm(w, w.Follow(keys, func(k table.Ref) table.Ref { return *g.heads.At(min(k, last)) }))
+}
+
+// WarmCopies loads what consuming a range of copies will touch.
+func (g *Generation) WarmCopies(w *table.Warmer, source *inline.Generation, from, to inline.CopyRef) {
+	g.keys = g.keys[:0]
+	for c := from; c <= to; c++ {
+		g.keys = append(g.keys, table.Ref(source.KeyOf(c)))
+	}
+	w.Follow(g.keys, func(k table.Ref) table.Ref { return table.Ref(source.Unresolved(inline.KeyRef(k))) })
+	g.Warm(w, g.keys)
 }
 
 // Bytes returns the memory held.

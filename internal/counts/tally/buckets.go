@@ -8,7 +8,7 @@ import (
 	"example.com/velocity/internal/feature"
 )
 
-// Buckets holds many keys' buckets in memory. Each key has one list, newest first, known by its head.
+// Buckets holds many keys' buckets in memory. They form lists, each sorted newest first and known by its head.
 type Buckets struct{ cells table.Arena[cell] }
 
 type cell struct {
@@ -18,29 +18,38 @@ type cell struct {
 	bit   uint8
 }
 
-// Add merges an increment into the bucket that holds time.
-func (b *Buckets) Add(head *table.Ref, f *feature.Feature, time int64, increment Total) {
-	for r := *head; r != 0; {
-		c := b.cells.At(r)
-		if c.bit == f.Bit && uint64(time-c.start) < uint64(f.Bucket) {
+// Add merges an increment into the bucket that holds time, in the list that starts at link.
+func (b *Buckets) Add(link *table.Ref, f *feature.Feature, time int64, increment Total) {
+	start := f.BucketStart(time)
+	for *link != 0 {
+		c := b.cells.At(*link)
+		if c.start < start {
+			break
+		}
+		if c.bit == f.Bit && c.start == start {
 			c.total.Merge(f.Kind, increment)
 			return
 		}
-		r = c.next
+		link = &c.next
 	}
-	b.push(head, cell{start: f.BucketStart(time), total: increment, bit: f.Bit})
+	b.insert(link, cell{start: start, total: increment, bit: f.Bit})
 }
 
-func (b *Buckets) push(head *table.Ref, c cell) {
+// insert puts a bucket in at link, and returns the link after it.
+func (b *Buckets) insert(link *table.Ref, c cell) *table.Ref {
 	r, stored := b.cells.New()
-	c.next, *head = *head, r
+	c.next, *link = *link, r
 	*stored = c
+	return &stored.next
 }
 
 // AddTo merges a list's buckets that are in the window into totals, for the features in mask.
 func (b *Buckets) AddTo(totals *Totals, head table.Ref, w *Window, mask uint8) {
-	for r := head; r != 0; {
+	for r, earliest := head, w.Earliest(mask); r != 0; {
 		c := b.cells.At(r)
+		if c.start < earliest {
+			return
+		}
 		if mask>>c.bit&1 != 0 && c.start >= w.Starts[c.bit] {
 			totals[c.bit].Merge(w.Family.Features[c.bit].Kind, c.total)
 		}
@@ -60,15 +69,17 @@ func (b *Buckets) AppendList(dst []byte, head table.Ref, base int64) []byte {
 
 // ReadList decodes what AppendList wrote into a new list.
 func (b *Buckets) ReadList(r *codec.Reader, base int64) (head table.Ref) {
+	link := &head
 	for tag := r.Byte(); tag != 0; tag = r.Byte() {
-		b.push(&head, cell{bit: (tag - 1) % feature.FamilySize, start: base + r.Varint(), total: ReadTotal(r)})
+		link = b.insert(link, cell{bit: (tag - 1) % feature.FamilySize, start: base + r.Varint(), total: ReadTotal(r)})
 	}
 	return head
 }
 
-// Warm loads the first buckets of some lists.
+// Warm loads the first two buckets of some lists.
 func (b *Buckets) Warm(w *table.Warmer, heads []table.Ref) {
-	w.Follow(heads, func(r table.Ref) table.Ref { return b.cells.At(r).next })
+	next := func(r table.Ref) table.Ref { return b.cells.At(r).next }
+	w.Follow(w.Follow(heads, next), next)
 }
 
 // Bytes returns the memory held.

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"math"
+	"math/bits"
 
 	"example.com/velocity/internal/feature"
 )
@@ -42,11 +43,11 @@ func (w *Window) Holds(time int64) (mask uint8) {
 	return mask
 }
 
-// Earliest returns the start of the longest window.
-func (w *Window) Earliest() int64 {
-	earliest := w.Starts[0]
-	for _, start := range w.Starts[:len(w.Family.Features)] {
-		earliest = min(earliest, start)
+// Earliest returns the start of the longest window among the features in mask.
+func (w *Window) Earliest(mask uint8) int64 {
+	earliest := int64(math.MaxInt64)
+	for ; mask != 0; mask &= mask - 1 {
+		earliest = min(earliest, w.Starts[bits.TrailingZeros8(mask)])
 	}
 	return earliest
 }

@@ -81,7 +81,7 @@ func (m *Merger) decode(replies []Reply) (fits bool, err error) {
 	}
 	m.behind = m.behind[:0]
 	for i, reply := range replies {
-		if i == lead {
+		if i == lead || bytes.Equal(reply.Data, replies[lead].Data) {
 			continue
 		}
 		if err := m.other.Decode(reply.Data, m.family); err != nil {
