@@ -3,10 +3,8 @@ package counts
 import (
 	"cmp"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"example.com/velocity/internal/disk/coldstore"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
@@ -56,26 +54,3 @@ func (c *Config) setDefaults() {
 	t.RecentFor = cmp.Or(t.RecentFor, 250*time.Millisecond)
 	t.SaveAfter = cmp.Or(t.SaveAfter, 30*time.Second)
 }
-
-// A Budget divides a node's memory among its stores: half for their live views in equal shares, three eighths for
-// one cache of cold keys, and an eighth for a job that reads a whole log. It is safe for concurrent use.
-type Budget struct {
-	bytes  int64
-	cache  *coldstore.Cache
-	stores atomic.Int64
-}
-
-// NewBudget returns a budget of so many bytes. It takes memory only as it is needed.
-func NewBudget(bytes int64) *Budget {
-	return &Budget{bytes: bytes, cache: coldstore.NewCache(bytes / 8 * 3)}
-}
-
-// Bytes returns the budget's size.
-func (b *Budget) Bytes() int64 { return b.bytes }
-
-// CacheStats describes the cache of cold keys.
-func (b *Budget) CacheStats() coldstore.CacheStats { return b.cache.Stats() }
-
-func (b *Budget) liveShare() int64 { return max(b.bytes/2/max(b.stores.Load(), 1), 1) }
-
-func (b *Budget) jobShare() int64 { return b.bytes / 8 }

@@ -85,22 +85,3 @@ func (f *fetcher) resolveLater(family *feature.Family, key event.Hash) {
 		f.store.progress()
 	})
 }
-
-// goLocked runs a job with the lock held, unless the store closes first.
-func (s *Store) goLocked(priority host.Priority, job func()) { s.cfg.Host.Go(priority, s.locked(job)) }
-
-func (s *Store) locked(f func()) func() {
-	return func() {
-		s.cfg.Lock.Lock()
-		defer s.cfg.Lock.Unlock()
-		if !s.closed {
-			f()
-		}
-	}
-}
-
-func (s *Store) progress() {
-	if !s.closed {
-		s.cfg.Progress()
-	}
-}

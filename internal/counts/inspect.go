@@ -24,16 +24,6 @@ type Bucket struct {
 
 var errRepairing = errors.New("a repair is running already")
 
-// withLock runs f under the lock, for a caller that doesn't hold it.
-func (s *Store) withLock(f func()) error {
-	err := ErrClosed
-	s.locked(func() {
-		err = nil
-		f()
-	})()
-	return err
-}
-
 // inspect runs a long job on the batch view as it is now.
 func (s *Store) inspect(asOf, closeAfter int64, job func(*batch.Version, batch.Scope) error) error {
 	var version *batch.Version

@@ -116,7 +116,7 @@ func (s *Store) runRecompute() {
 	view, base, job := s.view, s.batch.Retain(), s.job(s.current().after)
 	job.Copies = int(s.generations[0].inline.Last())
 	var result batch.Result
-	ok, err := s.unlocked(func() (err error) {
+	ok, err := s.attempt(func() (err error) {
 		defer base.Release()
 		result, err = view.Recompute(base, job)
 		return err
@@ -129,10 +129,13 @@ func (s *Store) runRecompute() {
 	case ok:
 		r.count, r.copies = r.count+1, r.copies+int64(result.Copies)
 		r.endedAt, r.took = s.cfg.Host.Wall(), s.cfg.Host.Now()-began
-		s.publish(result)
+		dropped := s.publish(result)
 		r.answer(nil)
 		resume()
 		s.progress()
+		if !dropped.saving {
+			s.withoutLock(func() { s.cfg.Budget.recycle(dropped.liveViews) })
+		}
 	case err != nil:
 		r.answer(err)
 		s.cfg.Host.After(retryAfter, s.locked(resume))
@@ -145,8 +148,9 @@ func (s *Store) runRecompute() {
 }
 
 // publish switches reads to a new batch version, and drops the generation that it covers.
-func (s *Store) publish(result batch.Result) {
+func (s *Store) publish(result batch.Result) (dropped *generation) {
 	s.setBatch(result.Version)
+	dropped = s.generations[0]
 	s.generations = slices.Delete(s.generations, 0, 1)
 	g := s.current()
 	for _, key := range result.Corrected {
@@ -157,6 +161,7 @@ func (s *Store) publish(result batch.Result) {
 	}
 	s.wakeStream()
 	s.considerCompaction()
+	return dropped
 }
 
 func (s *Store) setBatch(version *batch.Version) {
@@ -174,7 +179,7 @@ func (s *Store) considerCompaction() {
 	s.goLocked(host.Batch, func() {
 		view, horizon, pace := s.view, s.batch.Horizon, s.log().Pace
 		var compacted *batch.Version
-		ok, _ := s.unlocked(func() (err error) {
+		ok, _ := s.attempt(func() (err error) {
 			if err = view.Compact(horizon, pace); err == nil {
 				compacted, err = view.Pin()
 			}

@@ -107,7 +107,7 @@ func (b *backlog) probe(version *batch.Version, idMemory int64) (err error) {
 func (s *Store) resolveBacklog(g *generation, b *backlog, priority host.Priority) bool {
 	defer func() { b.items = b.items[:0] }()
 	version, epoch, idMemory := s.batch.Retain(), s.epoch, s.cfg.Defs.IDMemory
-	_, err := s.unlocked(func() error {
+	_, err := s.attempt(func() error {
 		defer version.Release()
 		if priority != host.Urgent {
 			s.cfg.Host.Pace(priority)

@@ -16,7 +16,6 @@ import (
 
 	"example.com/velocity/internal/counts/batch"
 	"example.com/velocity/internal/counts/inline"
-	"example.com/velocity/internal/counts/stream"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
@@ -60,14 +59,14 @@ type appliedAt struct {
 
 // A generation is the live views of the log entries after some index.
 type generation struct {
-	after  uint64
-	born   time.Duration
-	inline *inline.Generation
-	stream *stream.Generation
+	liveViews
+	after uint64
+	born  time.Duration
 
 	visited  inline.CopyRef // the stream job has resolved and consumed the copies up to here
 	saveAge  time.Duration  // the age at which the stream next saves it
 	detached bool           // some key was detached, so a replay wouldn't give the stream's buckets
+	saving   bool           // the stream job is reading it without the lock
 	timerSet bool
 }
 
@@ -98,10 +97,9 @@ func Open(cfg Config) (*Store, error) {
 func (s *Store) streamPath() string { return filepath.Join(s.cfg.Dir, "stream") }
 
 func (s *Store) startGeneration() {
-	s.generations = append(s.generations, &generation{
-		after: s.applied, born: s.cfg.Host.Now(), saveAge: s.cfg.Tuning.SaveAfter,
-		inline: inline.NewGeneration(s.cfg.Tuning.BusyAfter), stream: new(stream.Generation),
-	})
+	g := &generation{liveViews: s.cfg.Budget.takeViews(), after: s.applied, born: s.cfg.Host.Now(), saveAge: s.cfg.Tuning.SaveAfter}
+	g.inline.BusyAfter = s.cfg.Tuning.BusyAfter
+	s.generations = append(s.generations, g)
 	s.recompute.drawTrigger(s.cfg.Host)
 }
 
@@ -202,21 +200,4 @@ func (s *Store) Close() error {
 	s.recompute.cancel()
 	s.batch.Release()
 	return s.view.Close()
-}
-
-// unlocked runs slow work of a job that holds the lock. It reports whether the work succeeded and still matters.
-func (s *Store) unlocked(work func() error) (ok bool, err error) {
-	view := s.view
-	func() {
-		s.cfg.Lock.Unlock()
-		defer s.cfg.Lock.Lock()
-		err = work()
-	}()
-	if s.closed || view != s.view {
-		return false, nil
-	}
-	if err != nil {
-		s.cfg.Failed(err)
-	}
-	return err == nil, err
 }

@@ -102,10 +102,11 @@ func (s *Store) saveStream(g *generation) bool {
 	if age < g.saveAge || len(s.generations) > 1 || g.detached || s.midEntry {
 		return true
 	}
-	g.saveAge = 2 * age
+	g.saveAge, g.saving = 2*age, true
+	defer func() { g.saving = false }()
 	position := g.inline.LastEntry().Index
 	at, buckets := stream.Checkpoint{After: g.after, Position: position, Horizon: s.horizon, Digest: g.inline.Digest()}, g.stream
-	ok, _ := s.unlocked(func() error {
+	ok, _ := s.attempt(func() error {
 		return buckets.Save(s.cfg.FS, s.streamPath(), at, func() { s.cfg.Host.Pace(host.Stream) })
 	})
 	return ok

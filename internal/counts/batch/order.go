@@ -50,7 +50,7 @@ type tagList struct {
 }
 
 // reset empties the list, and makes room for about so many tags.
-func (l *tagList) reset(tags int) { l.tags = slices.Grow(l.tags[:0], tags) }
+func (l *tagList) reset(tags int) { l.tags = emptied(l.tags, tags) }
 
 // sort orders the tags by hash and then by item. It deals them into bins by their top bits, and sorts each bin.
 func (l *tagList) sort(p *pacer) {
@@ -64,7 +64,7 @@ func (l *tagList) sort(p *pacer) {
 	for bin, size := range l.ends {
 		l.ends[bin], start = start, start+size
 	}
-	sorted := slices.Grow(l.spare[:0], len(l.tags))[:len(l.tags)]
+	sorted := emptied(l.spare, len(l.tags))[:len(l.tags)]
 	for chunk := range slices.Chunk(l.tags, 16*stepSize) {
 		for _, t := range chunk {
 			sorted[l.ends[t.hi>>shift]] = t
@@ -86,6 +86,15 @@ func (l *tagList) sort(p *pacer) {
 		start = end
 	}
 	l.tags, l.spare = sorted, l.tags
+}
+
+// emptied returns an empty list with room for n items. Unlike slices.Grow, make clears a large block in steps
+// that let the garbage collector stop the world, so requests don't wait for it.
+func emptied[T any](list []T, n int) []T {
+	if n <= cap(list) {
+		return list[:0]
+	}
+	return make([]T, 0, n+n/4)
 }
 
 // leading returns how many items at the start of a non-empty list belong with the first.

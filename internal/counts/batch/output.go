@@ -25,7 +25,7 @@ type outputEntry struct {
 
 // reset empties the output, and makes room for about so many values.
 func (o *output) reset(values int) {
-	o.value, o.used, o.entries = o.value[:0], 0, slices.Grow(o.entries[:0], values)
+	o.value, o.used, o.entries = o.value[:0], 0, emptied(o.entries, values)
 	o.order.reset(values)
 }
 

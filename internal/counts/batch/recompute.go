@@ -65,7 +65,7 @@ func (v *View) Recompute(base *Version, job Job) (Result, error) {
 	defer runs.Put(r)
 	job.Horizon = max(job.Horizon, base.Horizon)
 	r.Job, r.pacer, r.base, r.unsure, r.corrected = job, pacer{pace: job.Pace}, base, nil, nil
-	r.out.reset(job.Copies)
+	r.out.reset(job.Copies + job.Copies/4)
 	if err := r.collect(); err != nil {
 		return Result{}, err
 	}
@@ -84,8 +84,8 @@ func (v *View) Recompute(base *Version, job Job) (Result, error) {
 
 // collect reads the new entries' copies, and sorts them by key.
 func (r *run) collect() error {
-	r.arrivals = slices.Grow(r.arrivals[:0], r.Copies+r.Copies/8)
-	r.byKey.reset(r.Copies + r.Copies/8)
+	r.arrivals = emptied(r.arrivals, r.Copies)
+	r.byKey.reset(r.Copies)
 	err := r.eachKey(r.base.Position+1, r.To, func(index uint64, family *feature.Family, e *event.Event) error {
 		if n := len(r.arrivals); r.MaxCopies != 0 && n >= r.MaxCopies && index > r.arrivals[n-1].index {
 			r.To = index - 1

@@ -44,7 +44,7 @@ func (g *Generation) noteCopy(k KeyRef, c CopyRef) {
 		g.indexID(state, c)
 		return
 	}
-	if int(state.walked) < g.busyAfter {
+	if int(state.walked) < g.BusyAfter {
 		state.walked++
 		return
 	}

@@ -26,7 +26,7 @@ type CopyRef table.Ref
 
 // A Generation holds the copies of a run of log entries. It is dropped whole when a recompute has covered them.
 type Generation struct {
-	busyAfter int
+	BusyAfter int // a key with more copies gets indexes; at most 255
 
 	families    []*feature.Family
 	index       table.Index // of keys
@@ -97,9 +97,6 @@ func (n *node) operand(i uint8) event.Hash {
 func (n *node) fact() feature.Fact {
 	return feature.Fact{ID: n.id(), Time: n.time, Counts: n.counts, Operands: [...]event.Hash{n.operand(0), n.operand(1)}}
 }
-
-// NewGeneration returns an empty generation. A key with more than busyAfter copies, at most 255, gets indexes.
-func NewGeneration(busyAfter int) *Generation { return &Generation{busyAfter: busyAfter} }
 
 func (g *Generation) key(k KeyRef) *keyState { return g.keys.At(table.Ref(k)) }
 
@@ -199,8 +196,27 @@ func (g *Generation) Hash(k KeyRef) event.Hash { return g.key(k).hash() }
 // Family returns a key's family.
 func (g *Generation) Family(k KeyRef) *feature.Family { return g.families[g.key(k).family] }
 
-// Bytes returns the memory held.
-func (g *Generation) Bytes() int64 {
-	return g.index.Bytes() + g.keys.Bytes() + g.copies.Bytes() + g.retractions.Bytes() +
-		g.busy.Bytes() + g.busyIDs.Bytes() + g.busyMembers.Bytes() + g.buckets.Bytes()
+// Reset empties the generation, and keeps its memory.
+func (g *Generation) Reset() {
+	g.families, g.entries, g.digest = nil, g.entries[:0], 0
+	for _, part := range g.parts() {
+		part.Reset()
+	}
+}
+
+type part interface {
+	Reset()
+	Bytes() int64
+}
+
+func (g *Generation) parts() [8]part {
+	return [...]part{&g.index, &g.keys, &g.copies, &g.retractions, &g.busy, &g.busyIDs, &g.busyMembers, &g.buckets}
+}
+
+// Bytes returns the memory in use.
+func (g *Generation) Bytes() (bytes int64) {
+	for _, part := range g.parts() {
+		bytes += part.Bytes()
+	}
+	return bytes
 }

@@ -150,7 +150,7 @@ func (p *Pending) Find(q *Queue, fact *feature.Fact) (same *Held, other bool) {
 // Len returns the number of copies on all keys.
 func (p *Pending) Len() int { return p.held.InUse() }
 
-// Bytes returns the memory held.
+// Bytes returns the memory in use.
 func (p *Pending) Bytes() int64 {
 	return p.byKey.Bytes() + p.byID.Bytes() + p.queues.Bytes() + p.held.Bytes()
 }

@@ -9,7 +9,7 @@ import (
 func (g *Generation) Warm(w *table.Warmer, keys []event.Hash) []table.Ref {
 	found := w.Search(&g.index, keys)
 	copies := w.Follow(found, func(k table.Ref) table.Ref { return table.Ref(g.keys.At(k).last) })
-	for depth := 0; len(copies) > 0 && depth < min(g.busyAfter, mostWarmedCopies); depth++ {
+	for depth := 0; len(copies) > 0 && depth < min(g.BusyAfter, mostWarmedCopies); depth++ {
 		copies = w.Follow(copies, func(c table.Ref) table.Ref { return table.Ref(g.copies.At(c).prev) })
 	}
 	return found

@@ -64,5 +64,12 @@ func (g *Generation) WarmCopies(w *table.Warmer, source *inline.Generation, from
 	g.Warm(w, g.keys)
 }
 
-// Bytes returns the memory held.
+// Reset empties the generation, and keeps its memory.
+func (g *Generation) Reset() {
+	g.consumed = 0
+	g.heads.Reset()
+	g.buckets.Reset()
+}
+
+// Bytes returns the memory in use.
 func (g *Generation) Bytes() int64 { return g.heads.Bytes() + g.buckets.Bytes() }

@@ -2,7 +2,10 @@
 // so the garbage collector has nothing to scan, and neither moves much at once when it grows.
 package table
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 const chunkSize = 256
 
@@ -21,8 +24,18 @@ func (a *Arena[T]) New() (Ref, *T) {
 	if int(a.last/chunkSize) == len(a.chunks) {
 		a.chunks = append(a.chunks, new([chunkSize]T))
 	}
-	return a.last, a.At(a.last)
+	var zero T
+	item := a.At(a.last)
+	*item = zero
+	return a.last, item
 }
+
+// Reset empties the arena, and keeps the memory that it was using for the next items.
+func (a *Arena[T]) Reset() {
+	a.chunks, a.last = slices.Delete(a.chunks, a.chunksInUse(), len(a.chunks)), 0
+}
+
+func (a *Arena[T]) chunksInUse() int { return int(a.last/chunkSize + min(a.last, 1)) }
 
 // At returns an item that exists.
 func (a *Arena[T]) At(r Ref) *T { return &a.chunks[r/chunkSize][r%chunkSize] }
@@ -30,10 +43,10 @@ func (a *Arena[T]) At(r Ref) *T { return &a.chunks[r/chunkSize][r%chunkSize] }
 // Last returns the newest item's Ref, which is also the number of items.
 func (a *Arena[T]) Last() Ref { return a.last }
 
-// Bytes returns the memory held.
+// Bytes returns the memory in use.
 func (a *Arena[T]) Bytes() int64 {
 	var item T
-	return int64(len(a.chunks)) * chunkSize * int64(unsafe.Sizeof(item))
+	return int64(a.chunksInUse()) * chunkSize * int64(unsafe.Sizeof(item))
 }
 
 // A Pool is an Arena whose items can be given back.

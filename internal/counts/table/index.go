@@ -5,7 +5,7 @@ import "iter"
 const (
 	partBits     = 6
 	smallestPart = 8
-	slotSize     = 8
+	bytesPerRef  = 16 // a slot has 8, and a part is about half full
 )
 
 // An Index maps uniform 64-bit hashes to Refs, with any number of Refs for one hash.
@@ -14,7 +14,7 @@ const (
 // The top bits of a hash choose one of 64 open-addressed parts. Each doubles on its own, which keeps pauses short.
 type Index struct {
 	parts *[1 << partBits]part
-	slots int64
+	used  int64
 }
 
 type part struct {
@@ -35,13 +35,14 @@ func (x *Index) Insert(hash uint64, ref Ref) {
 		x.parts = new([1 << partBits]part)
 	}
 	p := x.part(hash)
+	x.used++
 	if p.used++; p.used*4 > len(p.slots)*3 {
-		x.slots += int64(p.grow())
+		p.grow()
 	}
 	p.place(slot{uint32(hash), ref})
 }
 
-func (p *part) grow() (added int) {
+func (p *part) grow() {
 	old := p.slots
 	p.slots = make([]slot, max(smallestPart, 2*len(old)))
 	for _, s := range old {
@@ -49,7 +50,6 @@ func (p *part) grow() (added int) {
 			p.place(s)
 		}
 	}
-	return len(p.slots) - len(old)
 }
 
 func (p *part) place(s slot) {
@@ -96,7 +96,25 @@ func (x *Index) Delete(hash uint64, ref Ref) {
 	}
 	p.slots[hole] = slot{}
 	p.used--
+	x.used--
 }
 
-// Bytes returns the memory held.
-func (x *Index) Bytes() int64 { return x.slots * slotSize }
+// Reset empties the index. It keeps the parts that were well used, so that as many Refs again move nothing.
+func (x *Index) Reset() {
+	if x.used == 0 {
+		x.parts = nil
+		return
+	}
+	x.used = 0
+	for i := range x.parts {
+		p := &x.parts[i]
+		if p.used*4 < len(p.slots) {
+			p.slots = nil
+		}
+		clear(p.slots)
+		p.used = 0
+	}
+}
+
+// Bytes returns about how much memory its Refs need.
+func (x *Index) Bytes() int64 { return x.used * bytesPerRef }

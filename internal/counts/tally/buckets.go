@@ -82,5 +82,8 @@ func (b *Buckets) Warm(w *table.Warmer, heads []table.Ref) {
 	w.Follow(w.Follow(heads, next), next)
 }
 
-// Bytes returns the memory held.
+// Reset drops every list, and keeps the memory.
+func (b *Buckets) Reset() { b.cells.Reset() }
+
+// Bytes returns the memory in use.
 func (b *Buckets) Bytes() int64 { return b.cells.Bytes() }
