@@ -242,6 +242,7 @@ type question struct {
 	device  int
 	scored  *auth
 	settled bool
+	again   bool
 	since   uint64
 }
 
@@ -256,7 +257,7 @@ func (q question) scoredFact() *feature.Fact {
 func (r *replica) tryRead(q question) (snapshot.Reply, counts.ReadStatus) {
 	data, status := r.Read(nil, &counts.Query{
 		Family: q.family, Key: q.family.Key(auth{device: q.device}.event()), AsOf: r.now,
-		Scored: q.scoredFact(), Settled: q.settled, Since: q.since,
+		Scored: q.scoredFact(), Settled: q.settled, Since: q.since, Again: q.again,
 	})
 	return snapshot.Reply{Applied: r.Position(), Data: data}, status
 }

@@ -24,6 +24,7 @@ type Query struct {
 	AsOf    int64
 	Scored  *feature.Fact // the event that the values must include once; nil for a plain read
 	Since   uint64        // the recent list needs only the log entries after this one
+	Again   bool          // the request is a resend, so any copy equal to Scored may be its own
 	Settled bool          // no lists are wanted
 }
 
@@ -164,7 +165,7 @@ func (s *Store) placeScored(q *Query, held *inline.Held) (err error) {
 	if !q.Settled && prior.Spread(idMemory) {
 		return errSettle
 	}
-	out.Duplicate = out.Duplicate || isDuplicate(q.Scored, held != nil, r.copies[:recomputed], r.copies[recomputed:], idMemory)
+	out.Duplicate = out.Duplicate || isDuplicate(q, held != nil, r.copies[:recomputed], r.copies[recomputed:], idMemory)
 	out.Included = tally.Included(r.window, q.Scored, r.copies, idMemory)
 	out.Present = prior.Present(r.window)
 	return nil
@@ -172,11 +173,11 @@ func (s *Store) placeScored(q *Query, held *inline.Held) (err error) {
 
 // isDuplicate reports whether the applied copies of the scored id show that it was sent before. An equal copy may be
 // this request's own, unless the batch view has it, where Hold can't look, and it has come again since.
-func isDuplicate(scored *feature.Fact, pending bool, recomputed, live []tally.Copy, idMemory int64) bool {
-	equal := func(c tally.Copy) bool { return c.Fact == *scored }
-	other := func(c tally.Copy) bool { return !equal(c) && tally.Near(c.Time, scored.Time, idMemory) }
+func isDuplicate(q *Query, pending bool, recomputed, live []tally.Copy, idMemory int64) bool {
+	equal := func(c tally.Copy) bool { return c.Fact == *q.Scored }
+	other := func(c tally.Copy) bool { return !equal(c) && tally.Near(c.Time, q.Scored.Time, idMemory) }
 	return slices.ContainsFunc(recomputed, other) || slices.ContainsFunc(live, other) ||
-		slices.ContainsFunc(recomputed, equal) && (pending || slices.ContainsFunc(live, equal))
+		!q.Again && slices.ContainsFunc(recomputed, equal) && (pending || slices.ContainsFunc(live, equal))
 }
 
 // listPending lists the pending copies that would add to a window.

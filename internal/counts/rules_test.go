@@ -170,6 +170,9 @@ func TestDuplicateMeansThatTheKeyHadTheID(t *testing.T) {
 		expect("its own recomputed copy", first, false)
 		r.hold(first)
 		expect("a retry of a recomputed copy", first, true)
+		if r.answer(question{family: r.long(), scored: &first, again: true}).Duplicate {
+			t.Fatal("a resend took its own copy for a duplicate")
+		}
 	})
 }
 

@@ -262,7 +262,7 @@ func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts
 			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Since: ask.Part.Since, Settled: ask.flags&wire.Settled != 0,
 		}
 		if ask.Part.Flags&wire.Scored != 0 {
-			query.Scored = &t.fact
+			query.Scored, query.Again = &t.fact, ask.Part.Flags&wire.Again != 0
 		}
 		dst, status = r.store.Read(dst, &query)
 	}
