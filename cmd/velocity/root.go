@@ -15,6 +15,7 @@ type root struct {
 	Serve      serveCommand      `cmd:"" help:"Run one node."`
 	Certs      certsCommand      `cmd:"" help:"Make a cluster's certificates, hashing secret and tokens."`
 	Status     statusCommand     `cmd:"" help:"Show nodes, shards, stream lag and the last recompute."`
+	Node       nodeCommand       `cmd:"" help:"Drain, remove or replace a node."`
 	Recompute  recomputeCommand  `cmd:"" help:"Recompute closed buckets now, and wait for it."`
 	Audit      auditCommand      `cmd:"" help:"Recount closed buckets from the log on every replica, and compare."`
 	AcceptRisk acceptRiskCommand `cmd:"" help:"Resume shards that can't prove that they lost nothing."`

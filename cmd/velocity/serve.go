@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/feature/featurefile"
@@ -29,12 +30,16 @@ type serveCommand struct {
 	DataDir   string `help:"The folder for this node's data." required:"" type:"path" placeholder:"DIR"`
 	Listen    string `help:"The one address for HTTP, gRPC and other nodes." default:"127.0.0.1:7400"`
 	Advertise string `help:"Where others reach this node, if --peers doesn't list it (default: --listen)." placeholder:"HOST:PORT[@ZONE]"`
+	Zone      string `help:"This node's zone, if --peers doesn't list it."`
 
-	Peers    []string `group:"The same on every node" help:"The cluster's nodes (default: this one alone)." placeholder:"NAME=HOST:PORT[@ZONE]"`
+	Join          []string `group:"Joining" help:"Join the running cluster that has a node at one of these addresses, instead of giving --peers." placeholder:"HOST:PORT" xor:"cluster"`
+	JoinTokenFile string   `group:"Joining" help:"An admin token, which a first join needs under TLS." type:"existingfile" placeholder:"FILE"`
+
+	Peers    []string `group:"The same on every node" help:"The cluster's nodes (default: this one alone)." placeholder:"NAME=HOST:PORT[@ZONE]" xor:"cluster"`
 	Cluster  string   `group:"The same on every node" help:"The cluster's name." default:"velocity"`
 	Features string   `group:"The same on every node" help:"A new cluster's feature file (default: the reference features)." type:"existingfile" placeholder:"FILE"`
 	Seats    int      `group:"The same on every node" help:"Replicas of each shard in a new cluster (default 3)." placeholder:"N"`
-	Shards   int      `group:"The same on every node" help:"Shards of a new cluster (default 32, or two for each node)." placeholder:"N"`
+	Shards   int      `group:"The same on every node" help:"Shards of a new cluster (default 36, or two for each node)." placeholder:"N"`
 
 	TLSDir       string   `group:"Security" help:"The folder that \"velocity certs\" made. Turns on TLS and tokens." type:"existingdir" placeholder:"DIR"`
 	SecretFile   string   `group:"Security" help:"The cluster's hashing secret (default: the one in --tls-dir)." type:"existingfile" placeholder:"FILE"`
@@ -46,6 +51,7 @@ type serveCommand struct {
 	CPUs           string        `group:"Tuning" name:"cpus" help:"Pin the process to these CPUs, as in 0-5,8." placeholder:"SET"`
 	CloseAfter     time.Duration `group:"Tuning" help:"How long past its end a bucket closes." default:"1m"`
 	RecomputeEvery time.Duration `group:"Tuning" help:"How often closed buckets are recomputed." default:"30s"`
+	ReplaceAfter   time.Duration `group:"Tuning" help:"How long a node may be silent before its seats are rebuilt on others; at least 5s." default:"10m"`
 	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails." default:"0s"`
 
 	LogLevel  slog.Level `group:"Logging" help:"debug, info, warn or error." default:"info"`
@@ -60,6 +66,8 @@ Examples:
 	velocity certs --dir creds --peers n1=10.0.0.1:7400,n2=10.0.0.2:7400,n3=10.0.0.3:7400
 	velocity serve --name n1 --listen :7400 --data-dir /var/lib/velocity --tls-dir creds \
 	    --features features.yaml --peers n1=10.0.0.1:7400,n2=10.0.0.2:7400,n3=10.0.0.3:7400
+	velocity serve --name n4 --listen 10.0.0.4:7400 --data-dir /var/lib/velocity --tls-dir creds \
+	    --join 10.0.0.1:7400 --zone a --join-token-file creds/admin.token
 	velocity serve --config /etc/velocity/node.yaml`
 }
 
@@ -67,13 +75,21 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	if c.CloseAfter < 0 || c.RecomputeEvery <= 0 {
 		return errors.New("--close-after can't be negative, and --recompute-every must be positive")
 	}
+	if c.ReplaceAfter < control.LeastReplaceAfter {
+		return fmt.Errorf("--replace-after must be at least %v", control.LeastReplaceAfter)
+	}
 	config := server.Config{
 		Name: c.Name, Listen: c.Listen, DataDir: c.DataDir, Insecure: c.Insecure, AllowedHosts: c.AllowedHosts,
-		CloseAfter: c.CloseAfter, RecomputeEvery: c.RecomputeEvery, DrainDelay: c.DrainDelay,
+		CloseAfter: c.CloseAfter, RecomputeEvery: c.RecomputeEvery, DrainDelay: c.DrainDelay, ReplaceAfter: c.ReplaceAfter, Join: c.Join,
 		FeaturesFile: c.Features, Version: buildVersion(), Log: c.logger(),
 	}
 	if config.Secret, config.Credentials, err = c.loadCredentials(); err != nil {
 		return err
+	}
+	if c.JoinTokenFile != "" {
+		if config.JoinToken, err = security.ReadToken(c.JoinTokenFile); err != nil {
+			return err
+		}
 	}
 	if config.Map, err = c.firstMap(event.NewHasher(config.Secret).Fingerprint()); err != nil {
 		return err
@@ -123,11 +139,24 @@ func (c *serveCommand) firstMap(fingerprint string) (*cluster.Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--peers or --advertise: %w", err)
 	}
+	if err := c.placeInZone(nodes, listed); err != nil {
+		return nil, err
+	}
 	defs, err := c.definitions()
 	if err != nil {
 		return nil, err
 	}
 	return cluster.NewMap(c.Cluster, fingerprint, nodes, c.Seats, c.Shards, defs)
+}
+
+// placeInZone applies --zone. For a node that --peers lists it can only confirm, as every node must make the same first map.
+func (c *serveCommand) placeInZone(nodes []cluster.Node, listed bool) error {
+	self := &nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return n.Name == c.Name })]
+	if c.Zone != "" && c.Zone != self.Zone && (listed || self.Zone != "") {
+		return fmt.Errorf("--zone is %q, but --peers or --advertise gives %s the zone %q", c.Zone, c.Name, self.Zone)
+	}
+	self.Zone = cmp.Or(self.Zone, c.Zone)
+	return nil
 }
 
 func (c *serveCommand) definitions() (*feature.Set, error) {

@@ -42,6 +42,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return c.print(status, func() {
 		printSummary(status)
 		printNodes(status.Nodes)
+		printPlacement(status.Placement)
 		if c.Shards {
 			printEveryShard(status.AllShards())
 		} else {
@@ -80,6 +81,7 @@ func printNodes(nodes []admin.NodeStatus) {
 		if n.Ready {
 			state = "ready"
 		}
+		state = cmp.Or(string(n.Leaving), state)
 		if n.LastRecomputeMS != 0 {
 			recomputed = humanize.Time(time.UnixMilli(n.LastRecomputeMS))
 		}

@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"example.com/velocity/internal/cluster/control"
 )
 
 const (
@@ -83,6 +85,9 @@ func (c *Client) decode(ctx context.Context, addr, method, path string, reply an
 	var complaint struct{ Error struct{ Message string } }
 	if json.Unmarshal(text, &complaint) != nil || complaint.Error.Message == "" {
 		return fmt.Errorf("%s answered %s: %s", addr, response.Status, strings.TrimSpace(string(text)))
+	}
+	if reason, refused := strings.CutPrefix(complaint.Error.Message, control.ErrRefused.Error()); refused {
+		return fmt.Errorf("%w%s", control.ErrRefused, reason)
 	}
 	return errors.New(complaint.Error.Message)
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/node"
 )
@@ -55,6 +56,8 @@ type Config struct {
 	Version string
 	Node    Node
 	Others  *Client
+	// ChangeMap is node.Node's.
+	ChangeMap func(context.Context, func(*cluster.Map) (*cluster.Map, error)) error
 	// Audited is told how many buckets differed, after each audit of one of this node's replicas.
 	Audited func(shard cluster.ShardID, differences int64)
 }
@@ -70,8 +73,10 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+recomputePath, reply(func(r *http.Request) (*Recompute, error) { return h.recompute(r.Context()), nil }))
 	mux.Handle("POST "+auditPath, reply(func(r *http.Request) (*Audit, error) { return h.audit(r.Context()), nil }))
 	mux.Handle("POST "+acceptRiskPath, reply(h.acceptRisk))
+	mux.Handle("POST "+nodesPath+"{action}", reply(h.changeNode))
 
 	mux.Handle("GET "+localStatusPath, reply(h.localStatus))
+	mux.Handle("POST "+localNodesPath+"{action}", reply(h.localChangeNode))
 	mux.Handle("POST "+localRecomputePath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (done, error) {
 		return done{}, h.Node.Recompute(r.Context(), shard)
 	}))
@@ -93,6 +98,8 @@ func reply[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
 		switch result, err := answer(r); {
 		case errors.Is(err, errInvalid):
 			httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", err.Error())
+		case errors.Is(err, control.ErrRefused):
+			httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
 		case err != nil:
 			httpapi.WriteError(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		default:

@@ -25,6 +25,7 @@ type Status struct {
 	Nodes      []NodeStatus  `json:"nodes"`
 	Shards     []ShardStatus `json:"shards"`
 	Control    ShardStatus   `json:"control"` // holds the cluster map, and is never on the request path
+	Placement
 }
 
 // NodeStatus adds up one node's replicas.
@@ -121,6 +122,7 @@ func summarize(m *cluster.Map, locals []localStatus, errs []error) *Status {
 		s.Shards = append(s.Shards, describeShard(m, id, replicas[id]))
 	}
 	s.Control = describeShard(m, cluster.Control, replicas[cluster.Control])
+	s.Placement = describePlacement(m, s)
 	s.Healthy = s.Healthy && !slices.ContainsFunc(s.AllShards(), func(each ShardStatus) bool { return each.State != Whole })
 	return s
 }

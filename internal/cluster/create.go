@@ -3,54 +3,51 @@ package cluster
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
+	"example.com/velocity/internal/cluster/placement"
 	"example.com/velocity/internal/feature"
 )
 
 const (
 	defaultSeats = 3
-	// leastShards lets a small cluster grow to 30 nodes with three replicas each.
-	leastShards = 32
+	// leastShards lets a small cluster grow to 30 nodes, with the busiest 11% above the mean.
+	leastShards = 36
+	// shardsPerNode lets a large cluster double.
+	shardsPerNode = 2
 	// MaxShards is the most shards that a cluster can have, the control shard included.
 	MaxShards = 4096
+	// largeCluster is the size from which the control shard has five seats.
+	largeCluster = 9
 )
 
 // NewMap lays out a new cluster. Every node computes the same map from the same settings.
 // Zero seats or shards select the defaults.
 func NewMap(name, fingerprint string, nodes []Node, seats, shards int, defs *feature.Set) (*Map, error) {
-	if seats == 0 {
-		seats = defaultSeats
-	}
-	seats = min(seats, len(nodes))
-	if shards == 0 {
-		shards = max(leastShards, 2*len(nodes))
-	}
+	seats = min(cmp.Or(seats, defaultSeats), len(nodes))
+	shards = cmp.Or(shards, min(max(leastShards, shardsPerNode*len(nodes)), MaxShards-1))
 	if seats < 1 || seats > MaxSeats || shards < 1 || shards >= MaxShards {
 		return nil, fmt.Errorf("a cluster needs 1 to %d seats and 1 to %d shards", MaxSeats, MaxShards-1)
 	}
-	ring := alternateZones(nodes)
-	place := func(first int) (s Shard) {
-		for seat := range seats {
-			s.Seats = append(s.Seats, ring[(first+seat)%len(ring)].ID)
-		}
-		return s
+	controlSeats := min(defaultSeats, len(nodes))
+	if seats == MaxSeats || len(nodes) >= largeCluster {
+		controlSeats = MaxSeats
 	}
-	m := &Map{Cluster: name, Version: 1, Fingerprint: fingerprint, Nodes: nodes, Control: place(0), Features: defs}
-	for shard := range shards {
-		m.Shards = append(m.Shards, place(shard*seats))
-	}
-	return m, nil
+	return &Map{
+		Cluster: name, Version: 1, Fingerprint: fingerprint, Nodes: nodes, LastNode: nodes[len(nodes)-1].ID,
+		Shards: layOut(nodes, shards, seats), Control: layOut(nodes, 1, controlSeats)[0], Features: defs,
+	}, nil
 }
 
-// alternateZones orders nodes so that neighbours are in different zones.
-func alternateZones(nodes []Node) []Node {
-	rank, seen := map[NodeID]int{}, map[string]int{}
-	for _, n := range nodes {
-		rank[n.ID] = seen[n.Zone]
-		seen[n.Zone]++
+func layOut(nodes []Node, count, seats int) []Shard {
+	candidates := make([]placement.Node, len(nodes))
+	for i, n := range nodes {
+		candidates[i].Zone = n.Zone
 	}
-	return slices.SortedStableFunc(slices.Values(nodes), func(a, b Node) int {
-		return cmp.Or(cmp.Compare(rank[a.ID], rank[b.ID]), cmp.Compare(a.Zone, b.Zone))
-	})
+	shards := make([]Shard, count)
+	for shard, holders := range placement.Fresh(candidates, count, seats) {
+		for _, holder := range holders {
+			shards[shard].Seats = append(shards[shard].Seats, nodes[holder].ID)
+		}
+	}
+	return shards
 }

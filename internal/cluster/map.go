@@ -30,7 +30,20 @@ type Node struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"` // one port for HTTP, gRPC and the native protocol
 	Zone string `json:"zone,omitempty"`
+
+	Leaving Departure `json:"leaving,omitempty"`
+	Heir    NodeID    `json:"heir,omitempty"` // is offered a leaving node's seats first
 }
+
+// A Departure says why a node gives up its seats.
+type Departure string
+
+// The departures.
+const (
+	Staying  Departure = ""
+	Draining Departure = "draining" // it stays a member
+	Removing Departure = "removing" // it is dropped from the map once it holds nothing
+)
 
 // A Shard says where one range of keys lives.
 type Shard struct {
@@ -60,12 +73,22 @@ func (s *Shard) Wanted(seat int) NodeID {
 	return s.Seats[seat]
 }
 
+// WantedSeats returns the seats as they will be after the move, if there is one.
+func (s *Shard) WantedSeats() []NodeID {
+	seats := slices.Clone(s.Seats)
+	if s.Move != nil {
+		seats[s.Move.Seat] = s.Move.To
+	}
+	return seats
+}
+
 // A Map is one version of the cluster's layout and definitions. It is read-only once shared.
 type Map struct {
 	Cluster     string       `json:"cluster"`
 	Version     uint64       `json:"version"`
 	Fingerprint string       `json:"fingerprint"` // of the hashing secret
 	Nodes       []Node       `json:"nodes"`
+	LastNode    NodeID       `json:"last_node"` // ids aren't used twice
 	Shards      []Shard      `json:"shards"`
 	Control     Shard        `json:"control"`
 	Features    *feature.Set `json:"features"`
@@ -91,6 +114,21 @@ func (m *Map) Node(id NodeID) *Node {
 		return &m.Nodes[i]
 	}
 	return nil
+}
+
+// NodeNamed returns a member, or nil.
+func (m *Map) NodeNamed(name string) *Node {
+	if i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return &m.Nodes[i]
+	}
+	return nil
+}
+
+// Next returns a copy with the next version. Its nodes and shards may be edited, but a shard's seats only replaced.
+func (m *Map) Next() *Map {
+	next := *m
+	next.Version, next.Nodes, next.Shards = m.Version+1, slices.Clone(m.Nodes), slices.Clone(m.Shards)
+	return &next
 }
 
 // ShardOf returns the shard whose range holds a route. The ranges are of equal width.

@@ -14,16 +14,12 @@ import (
 )
 
 const (
-	mapFile = "map"
-	// askForMapEvery is how often a node tells a control seat its map version, in case no peer has the newest.
-	askForMapEvery = time.Second
-	sendMapEvery   = 200 * time.Millisecond
+	mapFile      = "map"
+	sendMapEvery = 200 * time.Millisecond
 )
 
 // maps is the state of keeping and spreading the cluster map. Every frame carries its sender's version, and gets a newer map back.
 type maps struct {
-	askedAt time.Duration // the ticker's
-
 	mu     sync.Mutex
 	sentAt map[cluster.NodeID]time.Duration
 	saving bool
@@ -31,26 +27,32 @@ type maps struct {
 
 func (n *Node) mapPath() string { return filepath.Join(n.config.Dir, mapFile) }
 
-// loadMap returns the newer of the stored and the given map. A damaged one is as good as none, since peers have it too.
+// StoredMap returns the map in a node's folder, or nil. A damaged one is as good as none, since peers have it too.
+func StoredMap(files vfs.FS, dir string) (*cluster.Map, error) {
+	switch data, err := vfs.ReadChecked(files, filepath.Join(dir, mapFile)); {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	default:
+		return cluster.DecodeMap(data)
+	}
+}
+
+// loadMap returns the newer of the stored and the given map.
 func (n *Node) loadMap() (*cluster.Map, error) {
 	given := n.config.Map
 	if err := n.config.FS.MkdirAll(n.config.Dir); err != nil {
 		return nil, err
 	}
-	data, err := vfs.ReadChecked(n.config.FS, n.mapPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged) {
+	switch stored, err := StoredMap(n.config.FS, n.config.Dir); {
+	case err != nil:
 		return nil, err
-	}
-	if err == nil {
-		stored, err := cluster.DecodeMap(data)
-		switch {
-		case err != nil:
-			return nil, err
-		case stored.Cluster != given.Cluster || stored.Fingerprint != given.Fingerprint:
-			return nil, fmt.Errorf("%s belongs to another cluster, or was written under another secret", n.config.Dir)
-		case stored.Version >= given.Version:
-			return stored, nil
-		}
+	case stored == nil:
+	case stored.Cluster != given.Cluster || stored.Fingerprint != given.Fingerprint:
+		return nil, fmt.Errorf("%s belongs to another cluster, or was written under another secret", n.config.Dir)
+	case stored.Version >= given.Version:
+		return stored, nil
 	}
 	return given, vfs.WriteAtomic(n.config.FS, n.mapPath(), given.Encode())
 }
@@ -96,17 +98,6 @@ func (n *Node) saveMap() {
 		n.maps.mu.Lock()
 	}
 	n.maps.saving = false
-}
-
-func (n *Node) askForMap() {
-	now, control := n.config.Host.Now(), n.Map().Control.Seats
-	if now-n.maps.askedAt < askForMapEvery {
-		return
-	}
-	n.maps.askedAt = now
-	if to := control[n.config.Host.Rand()%uint64(len(control))]; to != n.config.ID {
-		n.sendItem(to, func(dst []byte) []byte { return append(dst, versionItem) })
-	}
 }
 
 // shareMap sends the map to a peer that has an older one.

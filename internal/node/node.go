@@ -38,6 +38,7 @@ type Config struct {
 
 	Memory                     int64 // for the views and their cache
 	CloseAfter, RecomputeEvery time.Duration
+	ReplaceAfter               time.Duration // how long a node may be silent before its seats go to others
 	Log                        *slog.Logger
 
 	// WALFile and Sizes are for tests.
@@ -51,11 +52,12 @@ type Node struct {
 	budget *counts.Budget
 	closed atomic.Bool
 
-	layout  atomic.Pointer[layout]
-	maps    maps
-	journal journal
-	outbox  outbox
-	offers  offers
+	layout   atomic.Pointer[layout]
+	maps     maps
+	journal  journal
+	outbox   outbox
+	offers   offers
+	steering steering
 
 	mu      sync.Mutex // serialises changes to layout, and guards leaving
 	leaving []*shard.Replica
@@ -92,7 +94,7 @@ func (n *Node) tick() {
 		for _, r := range n.replicas() {
 			r.Tick()
 		}
-		n.askForMap()
+		n.steer()
 	})
 	n.maintainJournal()
 	n.expireOffers()

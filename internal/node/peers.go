@@ -17,7 +17,8 @@ const (
 	shardItem   byte = iota + 1 // a shard, and a message for its replica
 	takenItem                   // the token of an offer
 	mapItem                     // a cluster map
-	versionItem                 // nothing; the frame is sent for its map version
+	reportItem                  // a node's report to the control shard's leader
+	relayedItem                 // nothing; a report was passed on
 )
 
 // smallItem is the size up to which items wait for each other during a tick.
@@ -112,7 +113,10 @@ func (n *Node) receiveItem(from cluster.NodeID, item codec.Reader) error {
 		n.offerTaken(from, item.Uvarint())
 	case mapItem:
 		n.adoptMap(item.Rest())
-	case versionItem:
+	case reportItem:
+		return n.receiveReport(from, item.Rest())
+	case relayedItem:
+		n.reportRelayed()
 	default:
 		item.Fail()
 	}

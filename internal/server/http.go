@@ -55,7 +55,9 @@ func (s *server) routes(requests *client.Client, others *admin.Client) http.Hand
 	mount(httpapi.EventsPath, security.Record, api)
 	mount(httpapi.BatchPath, security.Record, api)
 
-	operations := admin.NewHandler(admin.Config{Self: s.id, Version: s.Version, Node: local, Others: others, Audited: s.metrics.ObserveAudit})
+	operations := admin.NewHandler(admin.Config{
+		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: s.node.ChangeMap, Audited: s.metrics.ObserveAudit,
+	})
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))
 	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, others.Call)))
 	mount("/debug/pprof/", security.Admin, s.adminAction(http.HandlerFunc(pprof.Index)))

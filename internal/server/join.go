@@ -29,18 +29,22 @@ const (
 // this node's settings, which may have been edited since the cluster began.
 func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	first := s.Map
-	if theirs := s.askPeers(ctx); theirs != nil {
+	var err error
+	if len(s.Join) > 0 {
+		if first, err = s.enroll(ctx); err != nil {
+			return nil, err
+		}
+	} else if theirs := s.askPeers(ctx); theirs != nil {
 		if theirs.Cluster != first.Cluster || theirs.Fingerprint != first.Fingerprint {
 			s.Log.Error("a peer belongs to another cluster or has another hashing secret", "its_cluster", theirs.Cluster)
 		} else {
 			first = theirs
 		}
 	}
-	self := nodeNamed(first, s.Name)
+	self := first.NodeNamed(s.Name)
 	if self == nil {
-		return nil, fmt.Errorf("the running cluster has no node named %s", s.Name)
+		return nil, fmt.Errorf("the running cluster has no node named %s; a new node needs --join", s.Name)
 	}
-	var err error
 	s.id, err = claimFolder(s.DataDir, identity{self.ID, s.Name, first.Cluster, first.Fingerprint})
 	return first, err
 }
@@ -85,7 +89,7 @@ func (s *server) askPeers(ctx context.Context) *cluster.Map {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	welcome, err := link.Introduce(ctx, addrs, s.peerTLS, link.Hello{From: nodeNamed(s.Map, s.Name).ID})
+	welcome, err := link.Introduce(ctx, addrs, s.peerTLS, link.Hello{From: s.Map.NodeNamed(s.Name).ID})
 	if err != nil {
 		return nil
 	}
@@ -99,7 +103,7 @@ func (s *server) warnOfIgnoredSettings() {
 		s.Log.Warn("the feature file differs from the cluster's features, which stay as they are", "file", s.FeaturesFile)
 	}
 	for _, n := range given.Nodes {
-		if nodeNamed(actual, n.Name) == nil {
+		if actual.NodeNamed(n.Name) == nil {
 			s.Log.Warn("--peers names a node that isn't in the cluster, whose nodes stay as they are", "peer", n.Name)
 		}
 	}
@@ -117,7 +121,7 @@ func (s *server) mapChanged(m *cluster.Map) {
 	shown.Nodes = slices.Clone(m.Nodes)
 	var names []string
 	for i, n := range m.Nodes {
-		if given := nodeNamed(s.Map, n.Name); given != nil {
+		if given := s.Map.NodeNamed(n.Name); given != nil {
 			shown.Nodes[i].Addr = given.Addr
 		}
 		names = append(names, n.Name)
@@ -135,11 +139,4 @@ func digest(parts ...any) string {
 	hash := sha256.New()
 	_ = json.NewEncoder(hash).Encode(parts) // a map's parts always encode
 	return hex.EncodeToString(hash.Sum(nil)[:8])
-}
-
-func nodeNamed(m *cluster.Map, name string) *cluster.Node {
-	if i := slices.IndexFunc(m.Nodes, func(n cluster.Node) bool { return n.Name == name }); i >= 0 {
-		return &m.Nodes[i]
-	}
-	return nil
 }

@@ -42,6 +42,8 @@ type Config struct {
 	DataDir      string
 	Map          *cluster.Map // the cluster's if it is new; in any case it has the addresses of the nodes that it names
 	FeaturesFile string       // where Map's features came from, if the operator gave a file
+	Join         []string     // addresses in a running cluster; with these, Map only describes this node
+	JoinToken    string       // an admin's, for a node that the cluster doesn't know yet
 
 	Secret       []byte
 	Credentials  *security.Credentials // nil for no TLS and no tokens
@@ -51,6 +53,7 @@ type Config struct {
 	Memory         int64
 	CloseAfter     time.Duration
 	RecomputeEvery time.Duration
+	ReplaceAfter   time.Duration
 	DrainDelay     time.Duration
 
 	Version string
@@ -125,7 +128,7 @@ func (s *server) openNode(first *cluster.Map) error {
 	s.node, err = node.Open(node.Config{
 		ID: s.id, Host: realhost.New(), FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: evidence,
 		Map: first, Send: s.peers.send, MapChanged: s.mapChanged, Memory: s.Memory / 100 * nodeMemoryPercent,
-		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, Log: s.Log,
+		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
 	})
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", s.DataDir, err)

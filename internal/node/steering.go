@@ -1,0 +1,184 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/cluster/control"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/shard"
+)
+
+// Each node reports to one control seat, its relay, which acknowledges that and passes it to the control shard's leader.
+// So a node has one link for this however large the cluster, and the control seats share the links. The exchange also
+// brings a node the newest map. The leader plans from the reports.
+
+const (
+	reportMovesEvery = 200 * time.Millisecond
+	relayPatience    = control.ReportEvery * 3 / 2
+
+	// Every map goes to every node and client, so a larger cluster gathers more changes in each.
+	planEvery        = 200 * time.Millisecond
+	planEveryPerNode = 3 * time.Millisecond
+
+	proposeAgainAfter = 100 * time.Millisecond
+)
+
+type steering struct {
+	reportedAt, plannedAt time.Duration // the ticker's
+
+	mu         sync.Mutex
+	relay      int // how many relays the node has given up on
+	answeredAt time.Duration
+	inbox      []control.Report
+	controller *control.Controller // nil unless this node leads; a planning job has it to itself
+	planning   bool
+}
+
+func (n *Node) steer() {
+	s, now, m := &n.steering, n.config.Host.Now(), n.Map()
+	if waited := now - s.reportedAt; waited >= control.ReportEvery || waited >= reportMovesEvery && n.hasMove() {
+		s.reportedAt = now
+		n.report(m, now)
+	}
+	if now-s.plannedAt >= planEvery+time.Duration(len(m.Nodes))*planEveryPerNode {
+		s.plannedAt = now
+		n.startPlanning()
+	}
+}
+
+func (n *Node) hasMove() bool {
+	l := n.layout.Load()
+	return slices.ContainsFunc(l.list, func(r *shard.Replica) bool { return l.Shard(r.Shard).Move != nil })
+}
+
+// report says nothing while the disk can't take writes, so that such a node gets no seats and in time loses its own.
+func (n *Node) report(m *cluster.Map, now time.Duration) {
+	if n.journal.refusal(n.journal.current.Load()) == wire.DiskFailure {
+		return
+	}
+	report := control.Report{Node: n.config.ID}
+	for _, r := range n.replicas() {
+		if status := r.Status(); status.Phase == shard.Serving {
+			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard, Condition: ConditionOf(status)})
+		}
+	}
+	s := &n.steering
+	s.mu.Lock()
+	if s.answeredAt = cmp.Or(s.answeredAt, now); now-s.answeredAt > relayPatience {
+		s.relay, s.answeredAt = s.relay+1, now
+	}
+	relay := m.Control.Seats[(int(n.config.ID)+s.relay)%len(m.Control.Seats)]
+	s.mu.Unlock()
+	n.sendReport(relay, &report)
+}
+
+// ConditionOf sums up a replica's status for planning.
+func ConditionOf(s shard.Status) control.Condition {
+	switch {
+	case s.Phase != shard.Serving:
+		return control.Absent
+	case s.Settled:
+		return control.Settled
+	}
+	return control.Serving
+}
+
+func (n *Node) sendReport(to cluster.NodeID, report *control.Report) {
+	n.sendItem(to, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
+}
+
+// controlLeader returns zero unless this node has a control replica that has seen a working leader lately.
+func (n *Node) controlLeader() cluster.NodeID {
+	if r := n.Replica(cluster.Control); r != nil {
+		return r.Leader()
+	}
+	return 0
+}
+
+func (n *Node) receiveReport(from cluster.NodeID, data []byte) error {
+	report, err := control.DecodeReport(data)
+	leader, firstHand := n.controlLeader(), from == report.Node
+	if err != nil || leader == 0 {
+		return err
+	}
+	if firstHand {
+		n.sendItem(from, func(dst []byte) []byte { return append(dst, relayedItem) })
+	}
+	if s := &n.steering; leader == n.config.ID {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if len(s.inbox) < 4*control.MaxNodes { // more means that planning is held up
+			s.inbox = append(s.inbox, report)
+		}
+	} else if firstHand {
+		n.sendReport(leader, &report)
+	}
+	return nil
+}
+
+func (n *Node) reportRelayed() {
+	n.steering.mu.Lock()
+	defer n.steering.mu.Unlock()
+	n.steering.answeredAt = n.config.Host.Now()
+}
+
+func (n *Node) startPlanning() {
+	s, leading := &n.steering, n.controlLeader() == n.config.ID
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case !leading:
+		s.controller, s.inbox = nil, nil
+	case !s.planning:
+		if s.controller == nil {
+			s.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
+		}
+		controller := s.controller
+		s.planning = true
+		n.config.Host.Go(host.Stream, func() { n.plan(controller) })
+	}
+}
+
+func (n *Node) plan(controller *control.Controller) {
+	s, now := &n.steering, n.config.Host.Now()
+	s.mu.Lock()
+	reports := s.inbox
+	s.inbox = nil
+	s.mu.Unlock()
+	for _, report := range reports {
+		controller.Observe(now, report)
+	}
+	if next := controller.Next(now, n.Map()); next != nil {
+		_ = n.ProposeMap(next) // a lost proposal is planned again
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.planning = false
+}
+
+var errUncommitted = errors.New("the control shard hasn't committed the change, though it still may; it needs a majority")
+
+// ChangeMap proposes what change makes of the newest map, until change returns nil or an error. It blocks.
+func (n *Node) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
+	for {
+		next, err := change(n.Map())
+		if next == nil || err != nil {
+			return err
+		}
+		if err := n.ProposeMap(next); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return errUncommitted
+		case <-time.After(proposeAgainAfter):
+		}
+	}
+}

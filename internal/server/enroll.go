@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/cluster/control"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/node"
+)
+
+const (
+	introduceTimeout = 2 * time.Second
+	enrollAgainAfter = time.Second
+)
+
+// enroll returns a map of the running cluster that has this node, and adds the node if need be. It never founds a cluster.
+func (s *server) enroll(ctx context.Context) (*cluster.Map, error) {
+	stored, err := node.StoredMap(vfs.OS, s.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	if stored != nil {
+		return s.rejoin(ctx, stored)
+	}
+	listener, err := s.listen() // a node that can't serve mustn't become a member
+	if err != nil {
+		return nil, err
+	}
+	_ = listener.Close() // it has accepted nothing
+	for attempt := 0; ; attempt++ {
+		m, err := s.askToJoin(ctx, s.Join[attempt%len(s.Join)])
+		if err == nil || errors.Is(err, control.ErrRefused) || errors.Is(err, link.ErrRefused) {
+			return m, err
+		}
+		s.quiet.warn("can't join the cluster yet", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(enrollAgainAfter):
+		}
+	}
+}
+
+// rejoin needs nobody to answer, since the folder says who this node is.
+func (s *server) rejoin(ctx context.Context, stored *cluster.Map) (*cluster.Map, error) {
+	newest := stored
+	if theirs, err := s.introduce(ctx, s.Join); err == nil && theirs.Version > stored.Version {
+		newest = theirs
+	}
+	if was := stored.NodeNamed(s.Name); was == nil || newest.Node(was.ID) == nil {
+		return nil, fmt.Errorf("%s isn't the folder of a member named %s; a node that was removed can join again with an empty one", s.DataDir, s.Name)
+	}
+	return newest, nil
+}
+
+func (s *server) askToJoin(ctx context.Context, addr string) (*cluster.Map, error) {
+	m, err := s.introduce(ctx, []string{addr})
+	if err != nil {
+		return nil, err
+	}
+	self := s.Map.NodeNamed(s.Name)
+	if next, err := control.Join(m, self.Name, self.Addr, self.Zone); next == nil {
+		return m, err // a member that lost its folder needs no new map, and so no control majority
+	}
+	client := admin.NewClient(addr, s.peerTLS, s.JoinToken)
+	defer client.Close()
+	return client.ChangeNode(ctx, admin.NodeChange{Action: admin.Join, Name: self.Name, Addr: self.Addr, Zone: self.Zone})
+}
+
+// introduce returns the map of the first node to answer, if that is of this node's cluster.
+func (s *server) introduce(ctx context.Context, addrs []string) (*cluster.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, introduceTimeout)
+	defer cancel()
+	switch welcome, err := link.Introduce(ctx, addrs, s.peerTLS, link.Hello{Token: s.JoinToken}); {
+	case err != nil:
+		return nil, err
+	case welcome.Map == nil:
+		return nil, errors.New("the node sent no cluster map")
+	case welcome.Map.Cluster != s.Map.Cluster:
+		return nil, fmt.Errorf("%w: --join leads to cluster %q, and --cluster is %q", control.ErrRefused, welcome.Map.Cluster, s.Map.Cluster)
+	case welcome.Map.Fingerprint != s.Map.Fingerprint:
+		return nil, fmt.Errorf("%w: --join leads to a cluster with another hashing secret", control.ErrRefused)
+	default:
+		return welcome.Map, nil
+	}
+}
