@@ -19,3 +19,8 @@ blame its peers; and only time spent inside a read counts, so a busy handler isn
 
 **Redialling.** One dial with a short timeout heals a black hole quickly but may never finish on an overloaded machine; one with a long
 timeout waits out TCP's 1, 2 and 4 s between SYNs. So attempts overlap: each may take 5 s, and a new one starts every 500 ms.
+With every packet dropped (`tc qdisc add dev lo root pfifo limit 0`, three nodes in a network namespace), the first event was stored
+20, 471, 329 and 689 ms after holes of 0.5, 3, 7.3 and 15 s. One run each.
+
+**Retransmission.** `TCP_RTO_MIN_US` is set after the handshake, on links only, because HTTP callers' delayed acknowledgements would cause needless
+resends. I expected it to act at once, but `ss -ti` showed 204 ms on new links: the estimate only decays with each round trip. After 5 s, 17 of 18 links were at 12 to 24 ms.
