@@ -38,7 +38,6 @@ func BenchmarkRead(b *testing.B) {
 	absent := drawKeys(1<<21, func() int { return -1 - r.Int() })
 
 	b.Run("never seen", func(b *testing.B) { benchmarkGets(b, cached, absent, false) })
-	b.Run("never seen without a cache", func(b *testing.B) { benchmarkGets(b, uncached, absent, false) })
 	b.Run("in the cache", func(b *testing.B) { benchmarkGets(b, cached, stored, true) })
 	b.Run("in the page cache", func(b *testing.B) { benchmarkGets(b, uncached, stored, true) })
 	sparse, dense := sortedSet(slices.Clone(stored[:20_000])), sortedSet(slices.Clone(stored[:600_000]))

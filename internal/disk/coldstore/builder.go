@@ -76,6 +76,9 @@ func (b *builder) add(e *entry) error {
 		b.addSample(e)
 	}
 	b.pending = e.append(b.pending)
+	if len(b.digests) == cap(b.digests) {
+		b.digests = slices.Grow(b.digests, len(b.digests)) // append's smaller steps would copy five times as much
+	}
 	b.digests = append(b.digests, digestOf(e.key))
 	b.section.limit = e.key.Hi
 	b.inBlock++

@@ -66,9 +66,6 @@ func (s *stripe) set(d digest) *set { return &s.sets[scale(uint32(d), len(s.sets
 
 // appendAddresses appends those of a key's lock and of its set's header.
 func (c *Cache) appendAddresses(dst []uintptr, d digest) []uintptr {
-	if c == nil {
-		return dst
-	}
 	i := c.stripeIndex(d)
 	table := c.tables[i].Load()
 	set := uintptr(table>>8) + uintptr(scale(uint32(d), int(uint8(table)))*setSize)

@@ -1,4 +1,4 @@
-// Package coldstore keeps a map from 96-bit hashes to byte strings on disk, for about 2.5 bytes of RAM a key.
+// Package coldstore keeps a map from 96-bit hashes to byte strings on disk, for 2.5 to 4 bytes of RAM a key.
 //
 // A store is a short list of immutable segments, each sorted by key. A [Writer] adds one, together with the
 // caller's meta, in one atomic step, and [Store.Compact] merges them. Reads go through a [Version], which never

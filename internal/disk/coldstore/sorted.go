@@ -23,7 +23,7 @@ func (w *window) block(at extent) ([]byte, error) {
 		w.readAhead = 0
 	}
 	w.lastEnd = at.end()
-	if at.offset < w.offset || at.end() > w.offset+int64(len(w.data)) {
+	if !w.holds(at) {
 		size := min(int64(at.size+w.readAhead), w.seg.size()-at.offset)
 		w.readAhead = min(max(2*w.readAhead, nearBytes), maxReadAhead)
 		w.data, w.offset = resize(w.data, int(size)), at.offset
@@ -33,6 +33,10 @@ func (w *window) block(at extent) ([]byte, error) {
 		}
 	}
 	return w.seg.verify(w.data[at.offset-w.offset:at.end()-w.offset], at.offset)
+}
+
+func (w *window) holds(at extent) bool {
+	return at.offset >= w.offset && at.end() <= w.offset+int64(len(w.data))
 }
 
 // reach is the longest gap that doesn't end reading ahead. A long dense run forgives a longer one.
@@ -65,15 +69,14 @@ func (v *Version) NewSortedReader() *SortedReader {
 // Get returns key's value, copied to the start of buf or to a larger slice.
 func (r *SortedReader) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
 	v, d := r.version, digestOf(key)
-	i, sec := v.router.next(key, d, 0)
-	if sec == nil {
-		return buf[:0], false, nil
-	}
-	if value, found := v.cache.get(key, d, v.horizon, buf, false); found {
-		return value, true, nil
-	}
-	for ; sec != nil; i, sec = v.router.next(key, d, i+1) {
-		if value, found, err := r.cursors[i].find(key, sec.blockFor(key.Hi)); found || err != nil {
+	for i, sec := v.router.next(key, d, 0); sec != nil; i, sec = v.router.next(key, d, i+1) {
+		c, at := &r.cursors[i], sec.blockFor(key.Hi)
+		if !c.holds(at) { // a block that is read already is cheaper than the cache
+			if value, found := v.cache.get(key, d, v.horizon, buf, false); found {
+				return value, true, nil
+			}
+		}
+		if value, found, err := c.find(key, at); found || err != nil {
 			return append(buf[:0], value...), found, err
 		}
 	}

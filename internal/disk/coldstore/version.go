@@ -32,9 +32,13 @@ func (v *Version) Release() {
 func (v *Version) Meta() []byte { return v.meta }
 
 // Prefetch starts loading the memory that a Get of key will touch first. It pays when done some keys ahead.
+// It leaves out the cache's table, whose load would cost an absent key more than it saves a stored one.
 func (v *Version) Prefetch(key event.Hash) {
 	d := digestOf(key)
-	addresses := v.cache.cache.appendAddresses(make([]uintptr, 0, 16), d)
+	addresses := make([]uintptr, 0, 16)
+	if c := v.cache.cache; c != nil {
+		addresses = append(addresses, uintptr(unsafe.Pointer(c.stripe(d))))
+	}
 	for _, f := range v.router.filtersFor(key) {
 		addresses = append(addresses, uintptr(unsafe.Pointer(f.line(d))))
 	}
