@@ -21,6 +21,26 @@ One tokeniser is past the goal, so it stayed. Several files can be loaded by sev
 Lenient quoting was rejected: a stray opening quote can then merge rows up to the next quoted cell, with the right
 number of cells, and lose them in silence.
 
+## The size of a chunk
+
+A chunk is split over all shards, and each home shard then forwards to the others, so a small chunk becomes many tiny
+log entries with a sync each. On three nodes of 2 cores with 32 shards, 2 million rows, one run each on a busy machine:
+
+| Rows in a chunk | Events/s | A node's CPU for an event |
+| --- | --- | --- |
+| 4,096 | 44,000 | 24 µs |
+| 16,384 | 72,000 and 77,000 | 17 µs |
+| 16,384, with 6 shards | 103,000 | 14 µs |
+
+We had guessed that parsing would be the limit. In the last run's profile it is applying (31%), the recompute (29%)
+and the stream (27%), so further gains lie in the counters.
+
+## Bug: a new cluster lost its first events
+
+An export after importing 2,000,000 rows had 1,984,933, and all the missing ones came from the first chunks. A log's
+first file was dated by an agreed time that was still zero, so it expired within seconds. A file is now dated by the first
+time that follows its entries. The short end-to-end tests had passed; comparing the totals of a long run found it.
+
 ## Resuming only when asked
 
 Resuming by itself would need proof that the cluster still has what the checkpoint says. A wiped cluster with the same
