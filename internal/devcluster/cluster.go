@@ -34,6 +34,7 @@ type Options struct {
 	Seats    int
 	Shards   int
 	TLS      bool
+	Zones    int // spreads the nodes over this many zones, named z1 and up
 
 	CloseAfter     time.Duration
 	RecomputeEvery time.Duration
@@ -57,7 +58,9 @@ type Cluster struct {
 	// Admin talks to the first node.
 	Admin *admin.Client
 
-	lock io.Closer
+	lock    io.Closer
+	options Options
+	layout  layout
 }
 
 // New locks a folder and prepares a cluster in it, or resumes the one that is there. It starts no node.

@@ -57,7 +57,7 @@ func loadLayout(path string, o Options) (l layout, isNew bool, err error) {
 }
 
 // choosePorts gives the first node the port asked for. The others keep theirs if they can, or take the next free ones.
-func (l *layout) choosePorts(first int) error {
+func (l *layout) choosePorts(first int) (err error) {
 	if first != 0 && first != l.Ports[0] {
 		clear(l.Ports)
 		l.Ports[0] = first
@@ -72,14 +72,21 @@ func (l *layout) choosePorts(first int) error {
 		if port != 0 && probe(port) == nil {
 			continue
 		}
-		for slices.Contains(l.Ports, next) || probe(next) != nil {
-			if next++; next > maxPort {
-				return errors.New("too few free ports follow the first")
-			}
+		if next, err = l.freePort(next); err != nil {
+			return err
 		}
 		l.Ports[i] = next
 	}
 	return nil
+}
+
+func (l *layout) freePort(from int) (int, error) {
+	for port := from; port <= maxPort; port++ {
+		if !slices.Contains(l.Ports, port) && probe(port) == nil {
+			return port, nil
+		}
+	}
+	return 0, errors.New("too few free ports follow the first")
 }
 
 func probe(port int) error {

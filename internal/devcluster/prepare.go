@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -44,10 +45,11 @@ func (c *Cluster) prepare(o Options) error {
 	if err := c.keepFeatures(o.Features, isNew); err != nil {
 		return err
 	}
+	c.options, c.layout = o, l
 	if err := c.makeCredentials(o.TLS); err != nil {
 		return err
 	}
-	if err := c.assignArguments(o, l); err != nil {
+	if err := c.assignArguments(); err != nil {
 		return err
 	}
 	c.Admin = admin.NewClient(c.Nodes[0].Addr, c.TLS, c.Token)
@@ -57,12 +59,16 @@ func (c *Cluster) prepare(o Options) error {
 	return writeJSON(path, l)
 }
 
+func (c *Cluster) newNode(i int) *Node {
+	name := "n" + strconv.Itoa(i+1)
+	return &Node{Name: name, DataDir: filepath.Join(c.Dir, name), LogFile: filepath.Join(c.Dir, name+".log"), cluster: c}
+}
+
 func (c *Cluster) addNodes(count int, isNew bool) error {
 	for i := range count {
-		name := "n" + strconv.Itoa(i+1)
-		n := &Node{Name: name, DataDir: filepath.Join(c.Dir, name), LogFile: filepath.Join(c.Dir, name+".log"), cluster: c}
+		n := c.newNode(i)
 		if !n.waitUnlocked(time.Second) {
-			return fmt.Errorf("%s is still running, as process %d; stop it first", name, dirlock.Holder(n.DataDir))
+			return fmt.Errorf("%s is still running, as process %d; stop it first", n.Name, dirlock.Holder(n.DataDir))
 		}
 		if isNew { // a witness may be left from a cluster whose folder was deleted
 			if err := n.ForgetWitness(); err != nil {
@@ -97,15 +103,10 @@ func (c *Cluster) keepFeatures(source string, isNew bool) error {
 }
 
 func (c *Cluster) makeCredentials(withTLS bool) (err error) {
-	dir := c.CredentialsFile("")
 	if !withTLS {
-		return errors.Join(os.MkdirAll(dir, 0o700), security.EnsureSecret(c.CredentialsFile(security.SecretFile)))
+		return errors.Join(os.MkdirAll(c.CredentialsFile(""), 0o700), security.EnsureSecret(c.CredentialsFile(security.SecretFile)))
 	}
-	order := security.Order{Nodes: map[string][]string{}, Lifetime: certificateLifetime}
-	for _, n := range c.Nodes {
-		order.Nodes[n.Name] = nil
-	}
-	if err := security.Issue(dir, order); err != nil {
+	if err := c.issueCertificates(c.Nodes...); err != nil {
 		return err
 	}
 	if c.TLS, err = security.CallerTLS(c.CredentialsFile(security.AuthorityFile)); err != nil {
@@ -115,33 +116,54 @@ func (c *Cluster) makeCredentials(withTLS bool) (err error) {
 	return err
 }
 
+func (c *Cluster) issueCertificates(nodes ...*Node) error {
+	if !c.options.TLS {
+		return nil
+	}
+	order := security.Order{Nodes: map[string][]string{}, Lifetime: certificateLifetime}
+	for _, n := range nodes {
+		order.Nodes[n.Name] = nil
+	}
+	return security.Issue(c.CredentialsFile(""), order)
+}
+
 // assignArguments puts every setting in each node's Argv, so that anyone can restart it with that alone.
-func (c *Cluster) assignArguments(o Options, l layout) (err error) {
+func (c *Cluster) assignArguments() (err error) {
+	o := &c.options
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {
 			return err
 		}
 	}
-	var peers []string
+	peers := make([]string, len(c.Nodes))
 	for i, n := range c.Nodes {
-		n.Addr = loopback(l.Ports[i])
-		advertised := n.Addr
-		if o.Advertise != nil {
-			advertised = o.Advertise(i, n.Addr)
+		n.Addr = loopback(c.layout.Ports[i])
+		if peers[i] = n.Name + "=" + c.advertise(n, i); o.Zones > 0 {
+			peers[i] += "@z" + strconv.Itoa(i%o.Zones+1)
 		}
-		peers = append(peers, n.Name+"="+advertised)
 	}
-	shared := append(c.sharedArguments(o, l), "--peers", strings.Join(peers, ","))
 	for i, n := range c.Nodes {
-		n.Argv = []string{o.Binary, "serve", "--name", n.Name, "--listen", n.Addr, "--data-dir", n.DataDir}
-		if len(o.CPUs) > 0 {
-			n.Argv = append(n.Argv, "--cpus", o.CPUs[i])
-		} else {
-			n.Argv = append(n.Argv, "--cores", strconv.Itoa(max(runtime.GOMAXPROCS(0)/len(c.Nodes), leastCores)))
-		}
-		n.Argv = append(append(n.Argv, shared...), o.Args...)
+		n.Argv = append(c.ownArguments(n, i), "--peers", strings.Join(peers, ","))
 	}
 	return nil
+}
+
+func (c *Cluster) advertise(n *Node, i int) string {
+	if c.options.Advertise == nil {
+		return n.Addr
+	}
+	return c.options.Advertise(i, n.Addr)
+}
+
+// ownArguments returns a node's Argv but for how it finds the others.
+func (c *Cluster) ownArguments(n *Node, i int) []string {
+	o := c.options
+	cores := []string{"--cores", strconv.Itoa(max(runtime.GOMAXPROCS(0)/len(c.Nodes), leastCores))}
+	if i < len(o.CPUs) {
+		cores = []string{"--cpus", o.CPUs[i]}
+	}
+	serve := []string{o.Binary, "serve", "--name", n.Name, "--listen", n.Addr, "--data-dir", n.DataDir}
+	return slices.Concat(serve, cores, c.sharedArguments(o, c.layout), o.Args)
 }
 
 func (c *Cluster) sharedArguments(o Options, l layout) []string {
