@@ -149,6 +149,8 @@ func (s *Store) Apply(family *feature.Family, key event.Hash, fact *feature.Fact
 	// Usually the request's read has probed the batch view for this copy. If not, a later read or the stream will.
 	if held != nil && held.Epoch == s.epoch && oldest < 0 {
 		s.resolve(&live, len(s.generations)-1, fact, &held.Prior)
+	} else {
+		s.streamer.unread++
 	}
 }
 
@@ -162,6 +164,7 @@ func (s *Store) Applied(index uint64) {
 		s.recentFloor, s.recent = s.recent[0].index, s.recent[1:]
 	}
 	s.adoptSavedStream()
+	s.noteEntry(now)
 	s.wakeStream()
 	s.considerRecompute()
 }

@@ -250,3 +250,33 @@ func TestHoldAndReadDoNotAllocate(t *testing.T) {
 		}
 	})
 }
+
+func TestLongListsDrawOnAnAllowance(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	for _, a := range r.history(400, 1) {
+		r.hold(a)
+	}
+	q, served := question{family: r.long()}, 0
+	for _, status := r.tryRead(q); status == counts.Ready && served < 1000; _, status = r.tryRead(q) {
+		served++
+	}
+	if served == 0 || served == 1000 {
+		t.Fatalf("%d reads in one instant got their lists", served)
+	}
+	r.sim.Run(time.Millisecond)
+	r.expect(q, countBit, 400)
+}
+
+func TestTheStreamSitsOutABulkLoadAndThenCatchesUp(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	for range 10 {
+		r.record(r.history(200, 50)...)
+		r.sim.Run(200 * time.Millisecond)
+	}
+	if at := r.Stats().Stream; at != 0 {
+		t.Fatalf("the stream went on to %d", at)
+	}
+	r.checkKeys(1)
+	r.await("the stream", func() bool { return r.Stats().Stream == 10 })
+	r.checkKeys(2)
+}

@@ -2,6 +2,7 @@ package counts
 
 import (
 	"errors"
+	"time"
 
 	"example.com/velocity/internal/counts/inline"
 	"example.com/velocity/internal/counts/stream"
@@ -9,13 +10,20 @@ import (
 	"example.com/velocity/internal/host"
 )
 
-// streamStep is how many copies the stream consumes in one hold of the lock.
-const streamStep = 256
+const (
+	streamStep = 256 // copies consumed in one hold of the lock
+	bulkCopies = 256 // unread copies that make an entry bulk
+	bulkPause  = 500 * time.Millisecond
+)
 
 // A streamer is the state of the stream job.
 type streamer struct {
 	running bool
 	backlog backlog
+
+	unread int // copies of the entry being applied that couldn't be resolved at once
+	paused bool
+	bulkAt time.Duration
 
 	// saved is the generation found at Open. It waits until the replay reaches its position.
 	saved   *stream.Generation
@@ -49,18 +57,38 @@ func (s *Store) adoptSavedStream() {
 	t.saved = nil
 }
 
-// streamWork returns the oldest generation that the stream is behind on, and the last copy of its ended entries.
-func (s *Store) streamWork() (*generation, inline.CopyRef) {
-	for _, g := range s.generations {
-		if last := g.inline.LastEntry().Last; g.visited < last {
-			return g, last
+// streamWork returns the last copy of the current generation's ended entries, if the stream should consume some now.
+// It sits out a recompute, which is about to drop the older generation.
+func (s *Store) streamWork() (last inline.CopyRef, due bool) {
+	last = s.current().inline.LastEntry().Last
+	return last, s.current().visited < last && len(s.generations) == 1 && s.streamer.saved == nil && !s.streamer.paused
+}
+
+// noteEntry pauses the stream while entries come in bulk with copies that no request has read, as in an import.
+// Each such copy would cost it a look-up in the batch view, and a recompute is likely to drop them first.
+func (s *Store) noteEntry(now time.Duration) {
+	t := &s.streamer
+	if t.unread >= bulkCopies {
+		t.bulkAt = now
+		if !t.paused {
+			t.paused = true
+			s.cfg.Host.After(bulkPause, s.locked(s.endPause))
 		}
 	}
-	return nil, 0
+	t.unread = 0
+}
+
+func (s *Store) endPause() {
+	if left := s.streamer.bulkAt + bulkPause - s.cfg.Host.Now(); left > 0 {
+		s.cfg.Host.After(left, s.locked(s.endPause))
+		return
+	}
+	s.streamer.paused = false
+	s.wakeStream()
 }
 
 func (s *Store) wakeStream() {
-	if g, _ := s.streamWork(); g == nil || s.streamer.running || s.streamer.saved != nil {
+	if _, due := s.streamWork(); !due || s.streamer.running {
 		return
 	}
 	s.streamer.running = true
@@ -73,10 +101,11 @@ func (s *Store) wakeStream() {
 
 // streamOneStep consumes some copies and then yields. It reports whether the job should go on.
 func (s *Store) streamOneStep() bool {
-	g, last := s.streamWork()
-	if g == nil {
+	last, due := s.streamWork()
+	if !due {
 		return false
 	}
+	g := s.current()
 	end := min(last, g.visited+streamStep)
 	g.stream.WarmCopies(&s.warmer.scratch, g.inline, g.visited+1, end)
 	for g.visited < end && g.inline.Resolved(g.visited+1) {
@@ -99,7 +128,7 @@ func (s *Store) streamOneStep() bool {
 // they are old enough. It reports whether the job should go on.
 func (s *Store) saveStream(g *generation) bool {
 	age := s.cfg.Host.Now() - g.born
-	if age < g.saveAge || len(s.generations) > 1 || g.detached || s.midEntry {
+	if age < g.saveAge || g.detached || s.midEntry {
 		return true
 	}
 	g.saveAge, g.saving = 2*age, true

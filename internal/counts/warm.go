@@ -48,6 +48,9 @@ func (s *Store) warmGathered(p purpose) {
 				s.batch.Prefetch(key)
 			}
 		}
+		if len(keys) == 1 {
+			break // there is nothing to load beside it
+		}
 		s.pending.Warm(w, keys)
 		for _, g := range s.generations {
 			found := g.inline.Warm(w, keys)

@@ -5,16 +5,18 @@ import "iter"
 const (
 	partBits     = 6
 	smallestPart = 8
-	bytesPerRef  = 16 // a slot has 8, and a part is about half full
+	splitAt      = 2048 // Refs
+	bytesPerRef  = 16   // a slot has 8, and a part is about half full
 )
 
-// An Index maps uniform 64-bit hashes to Refs, with any number of Refs for one hash.
-// It keeps only part of each hash, so callers check what they find. The zero value is empty.
+// An Index maps uniform hashes to Refs, with any number of Refs for one hash.
+// It keeps only the low 32 bits of each hash, so callers check what they find. The zero value is empty.
 //
-// The top bits of a hash choose one of 64 open-addressed parts. Each doubles on its own, which keeps pauses short.
+// A small index is one open-addressed table. A large one is 64, each doubling on its own, which keeps pauses short.
 type Index struct {
-	parts *[1 << partBits]part
-	used  int64
+	whole part
+	parts *[1 << partBits]part // nil until it is split
+	used  int
 }
 
 type part struct {
@@ -23,23 +25,40 @@ type part struct {
 }
 
 type slot struct {
-	tag uint32 // the hash's low bits, which also give the home position
+	tag uint32 // its top bits choose the part, and its low bits the home position
 	ref Ref
 }
 
-func (x *Index) part(hash uint64) *part { return &x.parts[hash>>(64-partBits)] }
+func (x *Index) part(tag uint32) *part {
+	if x.parts == nil {
+		return &x.whole
+	}
+	return &x.parts[tag>>(32-partBits)]
+}
 
 // Insert adds ref under hash.
 func (x *Index) Insert(hash uint64, ref Ref) {
-	if x.parts == nil {
-		x.parts = new([1 << partBits]part)
+	if x.used++; x.used > splitAt && x.parts == nil {
+		x.split()
 	}
-	p := x.part(hash)
-	x.used++
+	x.part(uint32(hash)).insert(slot{uint32(hash), ref})
+}
+
+func (x *Index) split() {
+	x.parts = new([1 << partBits]part)
+	for _, s := range x.whole.slots {
+		if s.ref != 0 {
+			x.part(s.tag).insert(s)
+		}
+	}
+	x.whole = part{}
+}
+
+func (p *part) insert(s slot) {
 	if p.used++; p.used*4 > len(p.slots)*3 {
 		p.grow()
 	}
-	p.place(slot{uint32(hash), ref})
+	p.place(s)
 }
 
 func (p *part) grow() {
@@ -64,14 +83,11 @@ func (p *part) place(s slot) {
 // Candidates yields every Ref that was inserted under hash, and rarely another.
 func (x *Index) Candidates(hash uint64) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
-		if x.parts == nil {
+		p := x.part(uint32(hash))
+		if p.used == 0 {
 			return
 		}
-		slots := x.part(hash).slots
-		if len(slots) == 0 {
-			return
-		}
-		mask := uint32(len(slots) - 1)
+		slots, mask := p.slots, uint32(len(p.slots)-1)
 		for at := uint32(hash) & mask; slots[at].ref != 0; at = (at + 1) & mask {
 			if slots[at].tag == uint32(hash) && !yield(slots[at].ref) {
 				return
@@ -82,7 +98,7 @@ func (x *Index) Candidates(hash uint64) iter.Seq[Ref] {
 
 // Delete removes a ref that was inserted under hash.
 func (x *Index) Delete(hash uint64, ref Ref) {
-	p := x.part(hash)
+	p := x.part(uint32(hash))
 	mask := uint32(len(p.slots) - 1)
 	hole := uint32(hash) & mask
 	for p.slots[hole] != (slot{uint32(hash), ref}) {
@@ -99,10 +115,10 @@ func (x *Index) Delete(hash uint64, ref Ref) {
 	x.used--
 }
 
-// Reset empties the index. It keeps the parts that were well used, so that as many Refs again move nothing.
+// Reset empties the index. A large one keeps the parts that were well used, so that as many Refs again move nothing.
 func (x *Index) Reset() {
-	if x.used == 0 {
-		x.parts = nil
+	if x.used <= splitAt {
+		*x = Index{}
 		return
 	}
 	x.used = 0
@@ -117,4 +133,4 @@ func (x *Index) Reset() {
 }
 
 // Bytes returns about how much memory its Refs need.
-func (x *Index) Bytes() int64 { return x.used * bytesPerRef }
+func (x *Index) Bytes() int64 { return int64(x.used) * bytesPerRef }

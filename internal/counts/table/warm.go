@@ -13,12 +13,12 @@ type Warmer struct {
 // The result is valid until the next Search.
 func (w *Warmer) Search(x *Index, hashes []event.Hash) []Ref {
 	w.found = w.found[:0]
-	if x.parts == nil {
+	if x.used == 0 {
 		return nil
 	}
 	var sum Ref
 	for _, hash := range hashes {
-		if slots := x.part(hash.Hi).slots; len(slots) > 0 {
+		if slots := x.part(uint32(hash.Hi)).slots; len(slots) > 0 {
 			sum += slots[uint32(hash.Hi)&uint32(len(slots)-1)].ref
 		}
 	}
