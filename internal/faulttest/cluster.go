@@ -1,16 +1,13 @@
 package faulttest
 
 import (
-	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/faulttest/proxy"
@@ -119,10 +116,6 @@ func (c *localCluster) close() (err error) {
 
 func (c *localCluster) Nodes() []string { return c.target.Names() }
 
-func (c *localCluster) Placement(ctx context.Context) ([][]string, error) {
-	return placement(ctx, &c.target)
-}
-
 func (c *localCluster) Start(node string) error {
 	m := c.members[node]
 	if err := m.Start(); err != nil {
@@ -163,25 +156,3 @@ func (c *localCluster) Stop(node string) error {
 func (c *localCluster) Reboot(node string) error { return c.members[node].ForgetWitness() }
 
 func (c *localCluster) DataDir(node string) string { return c.members[node].DataDir }
-
-// placement asks a cluster which nodes hold each shard.
-func placement(ctx context.Context, target *workload.Target) (shards [][]string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	output, err := target.Command(ctx, target.Nodes[0], "status", "--json")
-	if err != nil {
-		return nil, err
-	}
-	type shard struct{ Seats []string }
-	var status struct {
-		Shards  []shard
-		Control shard
-	}
-	if err := json.Unmarshal(output, &status); err != nil || len(status.Shards) == 0 {
-		return nil, errors.Join(errors.New("velocity status listed no shards"), err)
-	}
-	for _, s := range append(status.Shards, status.Control) {
-		shards = append(shards, s.Seats)
-	}
-	return shards, nil
-}

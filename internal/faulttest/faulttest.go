@@ -93,7 +93,7 @@ func Run(ctx context.Context, o Options) (rec *record.Record, err error) {
 	}
 	err = drive(ctx, cluster.target, recorder, o.Rate, func(load *workload.Workload) error {
 		return schedule.Run(ctx, schedule.Config{
-			Cluster: cluster, Network: cluster.network, Workload: load, Recorder: recorder,
+			Cluster: cluster, Target: &cluster.target, Network: cluster.network, Workload: load, Recorder: recorder,
 			Seed: o.Seed, Hold: o.Hold, Progress: o.Progress,
 		}, o.Faults, o.Duration)
 	})
@@ -114,12 +114,12 @@ func Watch(ctx context.Context, w Watching) (*record.Record, error) {
 	if err := w.validate(); err != nil {
 		return nil, err
 	}
-	shards, err := placement(ctx, &w.Target)
+	shards, err := w.Target.Status(ctx, w.Target.Nodes[0].Name)
 	if err != nil {
 		return nil, err
 	}
 	recorder := record.NewRecorder(record.Header{
-		Seed: w.Seed, Features: string(w.Features), Seats: len(shards[0]), CloseAfter: w.CloseAfter, FaultsKnown: len(w.Faulty) > 0,
+		Seed: w.Seed, Features: string(w.Features), Seats: len(shards[0].Seats), CloseAfter: w.CloseAfter, FaultsKnown: len(w.Faulty) > 0,
 	})
 	if len(w.Faulty) > 0 {
 		recorder.AddFault(&record.Fault{Kind: "external", Nodes: w.Faulty, End: record.Never})

@@ -74,11 +74,12 @@ func (s *story) set(op, feature string, value int64) { *s.op[op].Features[featur
 
 func newStory() *story {
 	s := &story{op: map[string]*record.Op{}, Record: &record.Record{
-		Header: record.Header{Began: time.UnixMilli(epoch).UTC(), Features: testFeatures, Seats: 3, CloseAfter: time.Second, FaultsKnown: true},
-		Faults: []*record.Fault{{Kind: "isolate", Nodes: []string{"n3"}, Start: at(10), End: at(20), Stranded: true, Behind: true}},
-		Probes: []*record.Probe{{Node: "n3", Start: at(15), End: at(15.1)}, {Node: "n3", Start: at(21), End: at(21.1), Ready: true}},
-		Waits:  []*record.Wait{{For: "the nodes to be ready", Start: at(20), End: at(21.1)}},
-		Final:  &record.Final{ReadsFrom: at(70), BucketsFrom: at(80), BucketsTo: at(81)},
+		Header:  record.Header{Began: time.UnixMilli(epoch).UTC(), Features: testFeatures, Seats: 3, CloseAfter: time.Second, FaultsKnown: true},
+		Faults:  []*record.Fault{{Kind: "isolate", Nodes: []string{"n3"}, Start: at(10), End: at(20), Stranded: true, Behind: true}},
+		Probes:  []*record.Probe{{Node: "n3", Start: at(15), End: at(15.1)}, {Node: "n3", Start: at(21), End: at(21.1), Ready: true}},
+		Returns: []*record.Return{{Node: "n3", At: at(22), Needed: 7, Applied: 7}},
+		Waits:   []*record.Wait{{For: "the nodes to be ready", Start: at(20), End: at(21.1)}},
+		Final:   &record.Final{ReadsFrom: at(70), BucketsFrom: at(80), BucketsTo: at(81)},
 	}}
 	const ok, stored = record.OK, record.Stored
 	s.write("first", "n1", 1, "a", "100", stored, values(ok, 1, 100, 1))
@@ -179,6 +180,7 @@ var twists = []twist{
 	{"the minority acknowledges", "minority", func(s *story) { s.op["refund"].Caller = "n3" }},
 	{"the minority never refuses", "minority", func(s *story) { s.op["refused"].Outcome = record.Unknown }},
 	{"a node is ready while cut off", "ready", func(s *story) { s.Probes[0].Ready = true }},
+	{"a node is ready with entries to apply", "ready", func(s *story) { s.Returns[0].Applied = 6 }},
 	{"a node never returns", "recovers", func(s *story) { s.Waits[0].Error = "n3 is not ready" }},
 	{"the run is cut short", "recovers", func(s *story) { s.Final = nil }},
 }

@@ -68,6 +68,12 @@ func minorityRefuses(e *evidence, r *Result) {
 }
 
 func notReadyWhileBehind(e *evidence, r *Result) {
+	for _, ret := range e.Returns {
+		r.require(ret.Applied >= ret.Needed, func() string {
+			return fmt.Sprintf("%s was ready by %.3fs with shard %d applied to %d, but others had reached %d before it started",
+				ret.Node, ret.At.Seconds(), ret.Shard, ret.Applied, ret.Needed)
+		})
+	}
 	for _, f := range e.Faults {
 		for _, p := range e.Probes {
 			if f.Behind && covers(f, p.Start, p.End) && slices.Contains(f.Nodes, p.Node) {

@@ -18,6 +18,7 @@ type line struct {
 	Fault  *Fault  `json:"fault,omitempty"`
 	Wait   *Wait   `json:"wait,omitempty"`
 	Probe  *Probe  `json:"probe,omitempty"`
+	Return *Return `json:"return,omitempty"`
 	Final  *Final  `json:"final,omitempty"`
 }
 
@@ -49,6 +50,9 @@ func (r *Record) lines() []line {
 	}
 	for _, p := range r.Probes {
 		lines = append(lines, line{Probe: p})
+	}
+	for _, ret := range r.Returns {
+		lines = append(lines, line{Return: ret})
 	}
 	for _, op := range r.Ops {
 		lines = append(lines, line{Op: op})
@@ -93,6 +97,8 @@ func (r *Record) add(l line) {
 		r.Waits = append(r.Waits, l.Wait)
 	case l.Probe != nil:
 		r.Probes = append(r.Probes, l.Probe)
+	case l.Return != nil:
+		r.Returns = append(r.Returns, l.Return)
 	case l.Final != nil:
 		r.Final = l.Final
 	}

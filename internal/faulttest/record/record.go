@@ -15,12 +15,13 @@ const Never = time.Duration(math.MaxInt64)
 
 // A Record is all the evidence of one run.
 type Record struct {
-	Header Header
-	Ops    []*Op
-	Faults []*Fault
-	Waits  []*Wait
-	Probes []*Probe
-	Final  *Final // nil if the run was cut short
+	Header  Header
+	Ops     []*Op
+	Faults  []*Fault
+	Waits   []*Wait
+	Probes  []*Probe
+	Returns []*Return
+	Final   *Final // nil if the run was cut short
 }
 
 // A Header describes the cluster and the run.
@@ -153,6 +154,15 @@ type Probe struct {
 	Start time.Duration `json:"start"`
 	End   time.Duration `json:"end"`
 	Ready bool          `json:"ready"`
+}
+
+// A Return compares positions in a shard's log around the restart of one of its nodes.
+type Return struct {
+	Node    string        `json:"node"`
+	Shard   int           `json:"shard"`
+	At      time.Duration `json:"at"`
+	Needed  uint64        `json:"needed"`  // what another replica had applied before the node started
+	Applied uint64        `json:"applied"` // what the node had applied just after it was ready
 }
 
 // Final is the state of the healed cluster after the last write.

@@ -39,6 +39,9 @@ func (r *Recorder) AddWait(w *Wait) { r.add(line{Wait: w}) }
 // AddProbe records an answer from /readyz.
 func (r *Recorder) AddProbe(p *Probe) { r.add(line{Probe: p}) }
 
+// AddReturn records how far a restarted replica had caught up.
+func (r *Recorder) AddReturn(ret *Return) { r.add(line{Return: ret}) }
+
 // SetFinal records the healed cluster's state.
 func (r *Recorder) SetFinal(f *Final) { r.add(line{Final: f}) }
 

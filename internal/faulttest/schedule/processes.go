@@ -3,6 +3,9 @@ package schedule
 import (
 	"context"
 	"slices"
+
+	"example.com/velocity/internal/faulttest/record"
+	"example.com/velocity/internal/faulttest/workload"
 )
 
 // crash freezes all the nodes first, so that none outlives another by much.
@@ -10,9 +13,40 @@ func (s *Schedule) crash(nodes []string) step {
 	return inOrder(each(nodes, s.Cluster.Pause), each(nodes, s.Cluster.Kill))
 }
 
-// restart starts nodes and waits until they are ready.
-func (s *Schedule) restart(nodes []string) step {
+// start starts nodes and waits until they are ready.
+func (s *Schedule) start(nodes []string) step {
 	return inOrder(each(nodes, s.Cluster.Start), s.ready(nodes))
+}
+
+// restart starts nodes of a cluster that is otherwise up, and records how far they have caught up once ready.
+func (s *Schedule) restart(nodes []string) step {
+	return func(ctx context.Context) error {
+		other := s.others(nodes)[0]
+		before, err := s.Target.Status(ctx, other)
+		if err != nil {
+			return err
+		}
+		if err := s.start(nodes)(ctx); err != nil {
+			return err
+		}
+		after, err := s.Target.Status(ctx, other)
+		for i := range after {
+			s.recordReturns(nodes, before[i], after[i])
+		}
+		return err
+	}
+}
+
+func (s *Schedule) recordReturns(nodes []string, before, after workload.Shard) {
+	var needed uint64
+	for _, replica := range before.Replicas {
+		needed = max(needed, replica.Applied)
+	}
+	for _, replica := range after.Replicas {
+		if slices.Contains(nodes, replica.Node) {
+			s.Recorder.AddReturn(&record.Return{Node: replica.Node, Shard: after.ID, At: s.Recorder.Now(), Needed: needed, Applied: replica.Applied})
+		}
+	}
 }
 
 // killOnly kills nodes that the cluster can do without, and restarts them.
@@ -53,7 +87,7 @@ func (s *Schedule) killMajority(ctx context.Context) error {
 		down = s.stranded(s.others(victims), s.hold)
 	}
 	return s.fault(ctx, rest,
-		s.outage(s.crash(victims), down, s.restart(first), s.serving(s.callersExcept(rest))),
+		s.outage(s.crash(victims), down, s.start(first), s.serving(s.callersExcept(rest))),
 		s.endure(rest), s.restart(rest))
 }
 
@@ -73,5 +107,5 @@ func (s *Schedule) rebootAll(ctx context.Context) error {
 
 func (s *Schedule) blackout(ctx context.Context, victims []string, whileDown ...step) error {
 	return s.fault(ctx, victims, s.outage(
-		s.crash(victims), inOrder(whileDown...), s.hold, s.restart(shuffled(s.random, victims)), s.serving(s.callersExcept(nil))))
+		s.crash(victims), inOrder(whileDown...), s.hold, s.start(shuffled(s.random, victims)), s.serving(s.callersExcept(nil))))
 }

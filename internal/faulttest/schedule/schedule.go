@@ -22,8 +22,6 @@ import (
 type Cluster interface {
 	// Nodes lists the nodes in the order of their numbers.
 	Nodes() []string
-	// Placement lists the nodes that hold each shard.
-	Placement(ctx context.Context) ([][]string, error)
 	Start(node string) error
 	Pause(node string) error
 	Resume(node string) error
@@ -38,6 +36,7 @@ type Cluster interface {
 // Config holds what a schedule acts on.
 type Config struct {
 	Cluster  Cluster
+	Target   *workload.Target
 	Network  *proxy.Network
 	Workload *workload.Workload
 	Recorder *record.Recorder
@@ -50,7 +49,7 @@ type Config struct {
 type Schedule struct {
 	Config
 	random *rand.Rand
-	shards [][]string // as of the start of the present fault
+	shards [][]string // the nodes that held each shard when the present fault began
 	kind   string
 }
 
@@ -127,13 +126,17 @@ func Run(ctx context.Context, config Config, names []string, duration time.Durat
 	}
 }
 
-func (s *Schedule) inject(ctx context.Context, k kind) (err error) {
+func (s *Schedule) inject(ctx context.Context, k kind) error {
 	if err := record.Sleep(ctx, s.Hold/2); err != nil {
 		return err
 	}
-	s.kind = k.name
-	if s.shards, err = s.Cluster.Placement(ctx); err != nil {
+	shards, err := s.Target.Status(ctx, s.Cluster.Nodes()[0])
+	if err != nil {
 		return err
+	}
+	s.kind, s.shards = k.name, nil
+	for _, shard := range shards {
+		s.shards = append(s.shards, shard.Seats)
 	}
 	return k.inject(s, ctx)
 }

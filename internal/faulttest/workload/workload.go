@@ -117,8 +117,7 @@ func (w *Workload) node(name string) *httpCaller {
 	if w.target.TLS != nil {
 		scheme = "https://"
 	}
-	i := slices.IndexFunc(w.target.Nodes, func(n Node) bool { return n.Name == name })
-	return &httpCaller{client: w.http, url: scheme + w.target.Nodes[i].Addr, token: w.target.Token}
+	return &httpCaller{client: w.http, url: scheme + w.target.node(name).Addr, token: w.target.Token}
 }
 
 // anyCaller is the Go client for a third of the requests.
