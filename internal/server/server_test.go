@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/client"
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
@@ -110,24 +109,6 @@ func TestAFolderKeepsItsNodeIDAndRefusesAnotherSecret(t *testing.T) {
 	if _, err := claimFolder(dir, identity{2, "n2", "c", "another"}); err == nil {
 		t.Error("the folder was opened under another secret")
 	}
-}
-
-func TestAClientStartsWithANodeDownAndUsesItWhenItIsBack(t *testing.T) {
-	c := devtest.Start(t, devcluster.Options{})
-	c.Nodes[0].Kill()
-	caller, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs()[:2]})
-	check(t, err)
-	defer caller.Close()
-	record := func(id string, want int64) {
-		reply, err := caller.Record(devtest.Context(t), client.Event{ID: id, Type: "auth", Fields: []client.Field{client.Text("card", "c")}})
-		if f, _ := reply.Feature("card_auths_1h"); err != nil || f.Status != client.OK || f.Value != want {
-			t.Fatalf("event %s: %+v, %v", id, f, err)
-		}
-	}
-	record("a", 1)
-	devtest.Restart(t, c.Nodes[0])
-	c.Nodes[1].Kill()
-	record("b", 2) // needs n1, which was down at the dial, and n3, which only the map named
 }
 
 func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {

@@ -20,18 +20,25 @@ const (
 	idleAfter  = 2 * time.Minute
 )
 
+// flushGap is the most that a call waits for others to share its frames, each of which costs a node system calls and a sync.
+const flushGap = 200 * time.Microsecond
+
 // A lane is one coordinator, its links, and the goroutine that flushes them.
 type lane struct {
 	pool        *Pool
 	coordinator *coordinator.Coordinator
-	known       *cluster.Map // the flusher's: what the coordinator was last given
 	woken       chan struct{}
 	stop        chan struct{}
 	flusher     sync.WaitGroup
 
-	mu     sync.Mutex
-	links  map[cluster.NodeID]*link.Link // nil once closed
-	queued []*link.Link                  // those that have frames to flush
+	// These are the flusher's own.
+	known *cluster.Map // what the coordinator was last given
+	ready []*link.Link
+
+	mu       sync.Mutex
+	links    map[cluster.NodeID]*link.Link // nil once closed
+	queued   []*link.Link                  // those that have frames to flush
+	flushing bool                          // the flusher is about to take queued
 }
 
 func newLane(p *Pool, h host.Host) *lane {
@@ -51,7 +58,7 @@ func (l *lane) start() {
 			l.linkLocked(n.ID).Connect()
 		}
 	}
-	l.flusher.Go(l.flush)
+	l.flusher.Go(l.run)
 }
 
 func (l *lane) wake() {
@@ -73,29 +80,46 @@ func (l *lane) send(to cluster.NodeID, frame []byte) {
 	if !slices.Contains(l.queued, target) {
 		l.queued = append(l.queued, target)
 	}
-	l.wake()
+	if !l.flushing {
+		l.wake()
+	}
 }
 
-// flush sends whatever was submitted since its last round, so frames grow with the load.
-func (l *lane) flush() {
-	var ready []*link.Link
-	for {
+// run flushes when woken, but at most once a flushGap, so frames grow with the load and a lone call doesn't wait.
+func (l *lane) run() {
+	timer := newShortTimer()
+	defer timer.close()
+	for flushed := (time.Time{}); ; {
 		select {
 		case <-l.woken:
 		case <-l.stop:
 			return
 		}
-		if m := l.pool.Map(); m != l.known {
-			l.known = m
-			l.coordinator.SetMap(m)
-		}
-		l.coordinator.Flush()
-		l.mu.Lock()
-		ready, l.queued = l.queued, ready[:0]
-		l.mu.Unlock()
-		for _, target := range ready {
-			target.Flush()
-		}
+		timer.sleep(flushGap - time.Since(flushed))
+		flushed = time.Now()
+		l.flush()
+	}
+}
+
+func (l *lane) flush() {
+	l.mu.Lock()
+	l.flushing = true
+	l.mu.Unlock()
+	select {
+	case <-l.woken: // by something that this flush covers
+	default:
+	}
+	if m := l.pool.Map(); m != l.known {
+		l.known = m
+		l.coordinator.SetMap(m)
+	}
+	l.coordinator.Flush()
+
+	l.mu.Lock()
+	l.ready, l.queued, l.flushing = l.queued, l.ready[:0], false
+	l.mu.Unlock()
+	for _, target := range l.ready {
+		target.Flush()
 	}
 }
 
