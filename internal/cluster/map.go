@@ -92,6 +92,8 @@ type Map struct {
 	Shards      []Shard      `json:"shards"`
 	Control     Shard        `json:"control"`
 	Features    *feature.Set `json:"features"`
+	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
+	Upcoming *feature.Set `json:"upcoming,omitempty"`
 }
 
 // Majority returns how many of a shard's seats make a quorum.

@@ -73,10 +73,15 @@ type Feature struct {
 	Kind   Kind     `json:"kind,omitempty"`
 	Of     string   `json:"of,omitempty"` // the field of a Sum, Distinct or Max
 	Slot   uint8    `json:"slot"`         // its family's
+	Bit    uint8    `json:"bit"`          // position in Family.Features
+
+	// WholeFrom is the earliest event time from which none is missing. It is zero if the feature has all of history.
+	WholeFrom int64 `json:"whole_from_ms,omitempty"`
+	// Hidden marks a dropped feature whose family lives on. It is still counted, and never shown.
+	Hidden bool `json:"hidden,omitempty"`
 
 	Family  *Family         `json:"-"`
-	Index   int             `json:"-"` // position in Set.Features
-	Bit     uint8           `json:"-"` // position in Family.Features
+	Index   int             `json:"-"` // position in Set.Features, unless Hidden
 	Operand uint8           `json:"-"` // position of Of in Fact.Operands
 	Needs   event.FieldMask `json:"-"` // every field that it reads
 

@@ -20,6 +20,12 @@ type Set struct {
 	Features []*Feature `json:"features"`
 	Families []*Family  `json:"families"`
 
+	Dropped   []*Feature `json:"dropped,omitempty"` // the Hidden features
+	Additions []Addition `json:"additions,omitempty"`
+	// Backfilling says that shards have yet to stop taking events under earlier versions, and to replay their logs for new families.
+	Backfilling bool  `json:"backfilling,omitempty"`
+	Progress    uint8 `json:"progress,omitempty"` // percent of that; it changes within a version
+
 	bySlot [MaxFamilies]*Family
 }
 
@@ -66,7 +72,7 @@ func (s *Set) hasRoom(family *Family, f *Feature) bool {
 // link resolves a feature's names and adds it to its family.
 func (s *Set) link(f *Feature) (err error) {
 	family := s.Family(f.Slot)
-	if family == nil || !s.hasRoom(family, f) || len(f.By) == 0 || f.Bucket <= 0 {
+	if family == nil || !s.hasRoom(family, f) || len(f.By) == 0 || f.Bucket <= 0 || f.Kind > LastSeen {
 		return fmt.Errorf("feature %s is malformed", f.Name)
 	}
 	if len(s.Fields) > event.MaxFields || len(s.Types) > MaxTypes {
@@ -114,7 +120,7 @@ func (s *Set) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, (*stored)(s)); err != nil {
 		return err
 	}
-	if slices.Contains(s.Families, nil) || slices.Contains(s.Features, nil) {
+	if slices.Contains(s.Families, nil) || slices.Contains(s.Features, nil) || slices.Contains(s.Dropped, nil) {
 		return fmt.Errorf("definitions version %d are malformed", s.Version)
 	}
 	for _, family := range s.Families {
@@ -122,6 +128,8 @@ func (s *Set) UnmarshalJSON(data []byte) error {
 	}
 	for i, f := range s.Features {
 		f.Index = i
+	}
+	for _, f := range s.everyFeature() {
 		if err := s.link(f); err != nil {
 			return err
 		}

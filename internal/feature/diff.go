@@ -1,0 +1,112 @@
+package feature
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// An Action is what a change does to a name.
+type Action string
+
+// The actions.
+const (
+	Add    Action = "add"
+	Change Action = "change"
+	Drop   Action = "drop"
+)
+
+// A Difference is one thing that differs between two definitions.
+type Difference struct {
+	Action Action `json:"action"`
+	What   string `json:"what"` // "field", "event type" or "feature"
+	Name   string `json:"name"`
+	Before string `json:"before,omitempty"`
+	After  string `json:"after,omitempty"`
+}
+
+// Diff lists what evolving s into wanted would change. Order in a file means nothing, and fields and event types are never dropped.
+func (s *Set) Diff(wanted *Set) (diff []Difference) {
+	for _, field := range wanted.Fields {
+		if number, known := s.FieldNumber(field.Name); !known {
+			diff = append(diff, Difference{Add, "field", field.Name, "", field.Kind()})
+		} else if s.Fields[number] != field {
+			diff = append(diff, Difference{Change, "field", field.Name, s.Fields[number].Kind(), field.Kind()})
+		}
+	}
+	for _, name := range wanted.Types {
+		if !slices.Contains(s.Types, name) {
+			diff = append(diff, Difference{Action: Add, What: "event type", Name: name})
+		}
+	}
+	for _, f := range wanted.Features {
+		if old := s.Feature(f.Name); old == nil {
+			diff = append(diff, Difference{Add, "feature", f.Name, "", f.Rule()})
+		} else if !old.same(f) {
+			diff = append(diff, Difference{Change, "feature", f.Name, old.Rule(), f.Rule()})
+		}
+	}
+	for _, f := range s.Features {
+		if wanted.Feature(f.Name) == nil {
+			diff = append(diff, Difference{Drop, "feature", f.Name, f.Rule(), ""})
+		}
+	}
+	return diff
+}
+
+// Matches reports whether evolving s into wanted would change nothing.
+func (s *Set) Matches(wanted *Set) bool {
+	return s.IDMemory == wanted.IDMemory && len(s.Diff(wanted)) == 0
+}
+
+// Kind spells the field's type as a feature file does.
+func (f Field) Kind() string {
+	if f.Type == Network {
+		return fmt.Sprintf("{network: %s, v4_bits: %d, v6_bits: %d}", f.From, f.V4Bits, f.V6Bits)
+	}
+	return string(f.Type)
+}
+
+var kindNames = [...]string{Sum: "sum", Distinct: "distinct", Max: "max", FirstSeen: "first_seen", LastSeen: "last_seen"}
+
+// Rule spells all but the feature's name as a feature file does. Features that count the same have the same Rule.
+func (f *Feature) Rule() string {
+	rule := fmt.Sprintf("events: %s, by: [%s], window: %s", sortedList(f.Events), strings.Join(f.By, ", "), FormatDuration(f.Window))
+	if f.Bucket != DefaultBucket(f.Window) {
+		rule += ", bucket: " + FormatDuration(f.Bucket)
+	}
+	if f.Of != "" {
+		rule += ", " + kindNames[f.Kind] + ": " + f.Of
+	} else if f.Kind != Count {
+		rule += ", " + kindNames[f.Kind] + ": true"
+	}
+	var filters []string
+	for _, filter := range f.Where {
+		var quoted []string
+		for _, value := range filter.Values {
+			quoted = append(quoted, fmt.Sprintf("%q", value))
+		}
+		filters = append(filters, filter.Field+": "+sortedList(quoted))
+	}
+	if slices.Sort(filters); filters != nil {
+		rule += ", where: {" + strings.Join(filters, ", ") + "}"
+	}
+	return rule
+}
+
+func sortedList(items []string) string {
+	return "[" + strings.Join(slices.Sorted(slices.Values(items)), ", ") + "]"
+}
+
+// FormatDuration spells whole seconds, given in milliseconds, as a feature file does.
+func FormatDuration(ms int64) string {
+	switch {
+	case ms%Day == 0 && ms > Day:
+		return fmt.Sprint(ms/Day, "d")
+	case ms%Hour == 0:
+		return fmt.Sprint(ms/Hour, "h")
+	case ms%Minute == 0:
+		return fmt.Sprint(ms/Minute, "m")
+	}
+	return fmt.Sprint(ms/Second, "s")
+}
