@@ -235,6 +235,9 @@ components:
           type: string
           description: Why it isn't ok. Later versions may add reasons.
           examples: [timeout, no_majority, invalid_field]
+        progress:
+          type: integer
+          description: With the reason backfilling, the percentage of the backfill that is done, and after that of the window that is covered.
     Warnings:
       type: array
       description: Fields whose values were bad, and were left out.

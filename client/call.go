@@ -55,7 +55,7 @@ func (c *Client) submit(call *Call, write bool) {
 	sent := &call.sent
 	call.observe = c.observe
 	if sent.Done == nil {
-		sent.Done = call.finish
+		sent.Done, sent.Upgrade = call.finish, call.upgrade
 	}
 	sent.Event, sent.Families, sent.Write = call.request.Encoded, call.request.Families, write
 	sent.Strict, sent.Timeout = call.Strict, clusterTimeout(call.Timeout)
@@ -68,6 +68,11 @@ func clusterTimeout(timeout time.Duration) time.Duration {
 	return timeout - min(timeout/10, 10*time.Millisecond)
 }
 
+func (call *Call) upgrade() {
+	call.request.Upgrade(call.sent.Map.Features)
+	call.sent.Event, call.sent.Families = call.request.Encoded, call.request.Families
+}
+
 func (call *Call) finish() {
 	sent, reply := &call.sent, &call.Reply
 	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: reply.Features[:0], Warnings: call.request.Warnings}
@@ -77,7 +82,7 @@ func (call *Call) finish() {
 	for f, v := range call.request.Answers(sent.Values) {
 		age := (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 		reply.Features = append(reply.Features,
-			Feature{Name: f.Name, Status: v.Status, Value: v.Value, Empty: v.Empty, Age: age, Reason: v.Reason})
+			Feature{Name: f.Name, Status: v.Status, Value: v.Value, Empty: v.Empty, Age: age, Reason: v.Reason, Progress: v.Progress})
 	}
 	if call.observe != nil {
 		call.observe(reply, time.Since(call.started))

@@ -108,8 +108,9 @@ func (s *Store) current() *generation { return s.generations[len(s.generations)-
 // Position returns the last log entry applied. After Open, the replica applies the log again from the next one.
 func (s *Store) Position() uint64 { return s.applied }
 
-// SetDefinitions takes effect for the entries applied from now on.
-func (s *Store) SetDefinitions(defs *feature.Set) { s.cfg.Defs = defs }
+// SetDefinitions takes effect for the entries applied from now on. It empties the pending set, since no Apply will come
+// for a family that is gone, so the caller must Hold the rest again.
+func (s *Store) SetDefinitions(defs *feature.Set) { s.cfg.Defs, s.pending = defs, inline.Pending{} }
 
 // Hold adds a copy to a key's pending set, and returns the set's size. It returns 0 and does nothing if that very
 // copy is pending, or is known without I/O to be applied. An Apply of an equal fact must follow a Hold in the end.

@@ -98,9 +98,8 @@ func (s *server) askPeers(ctx context.Context) *cluster.Map {
 
 func (s *server) warnOfIgnoredSettings() {
 	given, actual := s.Map, s.node.Map()
-	if s.FeaturesFile != "" && digest(given.Features.Fields, given.Features.Features, given.Features.IDMemory) !=
-		digest(actual.Features.Fields, actual.Features.Features, actual.Features.IDMemory) {
-		s.Log.Warn("the feature file differs from the cluster's features, which stay as they are", "file", s.FeaturesFile)
+	if s.FeaturesFile != "" && !actual.Features.Matches(given.Features) {
+		s.Log.Warn("the feature file differs from the cluster's features, which only `velocity features apply` changes", "file", s.FeaturesFile)
 	}
 	for _, n := range given.Nodes {
 		if actual.NodeNamed(n.Name) == nil {

@@ -95,6 +95,8 @@ func (r *Replica) applyToState(entry consensus.Entry) {
 		r.applyDocument(&body)
 	case deliveredEntry:
 		r.state.Delivery.apply(&body)
+	case backfillEntry:
+		r.applyBackfill(entry.Index, &body)
 	default:
 		r.fail(passingFault, fmt.Errorf("entry %d is of kind %d, which needs a later version", entry.Index, kind))
 	}
@@ -107,6 +109,7 @@ func (r *Replica) applyDocument(body *codec.Reader) {
 		return
 	}
 	r.state.DocumentVersion, r.state.Document = version, document
+	r.restartBackfill()
 	if err := r.adoptDocument(); err != nil {
 		r.fail(passingFault, err)
 	}
@@ -119,11 +122,10 @@ func (r *Replica) adoptDocument() (err error) {
 		}
 		return nil
 	}
-	first := r.defs == nil
 	if r.defs, err = r.state.definitions(); r.defs != nil {
 		r.store.SetDefinitions(r.defs)
 	}
-	if first && r.group != nil {
+	if r.group != nil {
 		r.holdPendingAgain()
 	}
 	return err
@@ -136,7 +138,7 @@ func (r *Replica) ProposeDocument(version uint64, document []byte) {
 
 // publishDefinitions makes a leader bring the log up to the map's definitions.
 func (r *Replica) publishDefinitions() {
-	defs := r.Node.Map().Features
+	defs := latestDefinitions(r.Node.Map())
 	if r.Shard == cluster.Control || uint64(defs.Version) <= r.state.DocumentVersion || r.seating.awaiting(r) {
 		return
 	}

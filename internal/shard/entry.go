@@ -15,6 +15,7 @@ const (
 	foundingEntry                  // how far incarnations jump, then each seat's Raft id or zero
 	documentEntry                  // version, then JSON
 	deliveredEntry                 // index, then pairs of a lagging shard and its index
+	backfillEntry                  // definitions version, a step, then the step's fields
 )
 
 // maxEntryBytes keeps the time for which one entry holds the lock short.

@@ -181,7 +181,7 @@ func (d *round) gather(files *storage, self cluster.ShardID) error {
 		confirmed[row.copy] = row.receipt.confirmed()
 	}
 	var parts []cluster.Part
-	var slim []byte
+	var encoded []byte
 	size, current := 0, uint64(0)
 	err := files.rows(d.after+1, d.through, func(index uint64, row *event.Row) error {
 		if index != current && size > maxOfferBytes {
@@ -192,16 +192,20 @@ func (d *round) gather(files *storage, self cluster.ShardID) error {
 			return nil
 		}
 		size += len(row.Event.Bytes())
-		parts = d.layout.Split(parts[:0], &row.Event)
+		// An event under earlier definitions goes to the new families too, which may be on this very shard.
+		e, outdated := row.Event, row.Event.Version < d.layout.Features.Version
+		e.Version = max(e.Version, d.layout.Features.Version)
+		parts = d.layout.Split(parts[:0], &e)
 		for _, part := range parts {
 			rows, wanted := d.rows[part.Shard]
 			switch {
-			case !wanted || part.Shard == self:
+			case !wanted || part.Shard == self && !outdated:
 			case part.Home:
-				d.rows[part.Shard] = event.AppendRow(rows, event.Home, part.Families, row.Event.Bytes())
+				encoded = e.AppendWhole(encoded[:0])
+				d.rows[part.Shard] = event.AppendRow(rows, event.Home, part.Families, encoded)
 			default:
-				slim = row.Event.AppendSlim(slim[:0], d.layout.Features.Needs(part.Families))
-				d.rows[part.Shard] = event.AppendRow(rows, 0, part.Families, slim)
+				encoded = e.AppendSlim(encoded[:0], d.layout.Features.Needs(part.Families))
+				d.rows[part.Shard] = event.AppendRow(rows, 0, part.Families, encoded)
 			}
 		}
 		return nil

@@ -45,7 +45,7 @@ func (r *Replica) maintain() {
 func (r *Replica) trimLog() {
 	files := r.storage
 	before := r.state.Time - r.defs.Retention() - expirySlack
-	keepFrom := min(r.store.Stats().Batch+1, r.state.Delivery.oldest())
+	keepFrom := min(r.store.Stats().Batch+1, r.state.Delivery.oldest(), r.backfillNeeds())
 	r.upkeep.trimming = true
 	files.jobs.Go(host.Batch, func() {
 		err := files.log.Expire(before, keepFrom)

@@ -25,6 +25,7 @@ const (
 	divergedKind
 	ballotKind
 	grantKind
+	rolloutKind
 )
 
 // DecodeMessage decodes what Append wrote. The message keeps pointing into data.
@@ -51,6 +52,8 @@ func DecodeMessage(data []byte) (Message, error) {
 		m = ballot{r.Uvarint(), logEnd{r.Uvarint(), r.Uvarint()}}
 	case grantKind:
 		m = grant{r.Uvarint(), r.Uvarint()}
+	case rolloutKind:
+		m = decodeRolloutReport(&r)
 	default:
 		return nil, fmt.Errorf("unknown kind of shard message: %d", kind)
 	}

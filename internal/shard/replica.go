@@ -7,6 +7,7 @@
 //	serve.go, pending.go          answering requests
 //	order.go, apply.go            from pending to the log, and from the log to the counts
 //	forward.go, offer.go          delivering events to their other shards
+//	rollout.go, fence.go          changing the feature definitions, with backfill.go
 //	peers.go, leader.go           who is alive, whose clock is right, and who leads
 //	seats.go, resume.go           replacing a replica, and restarting a shard that lost its majority
 //	storage.go, repair.go         opening the files, and recovering from their faults
@@ -45,9 +46,10 @@ type Node interface {
 
 // Sizes are the thresholds that tests shrink, to reach with little data what takes much in production. Zero selects a default.
 type Sizes struct {
-	LogFile int64
-	LogTail int // bytes of applied entries kept in memory for slow followers
-	Counts  counts.Tuning
+	LogFile  int64
+	LogTail  int // bytes of applied entries kept in memory for slow followers
+	PassRows int // rows that one pass of a backfill offers
+	Counts   counts.Tuning
 }
 
 // Config says which replica this is and where it runs.
@@ -101,6 +103,9 @@ type Replica struct {
 	ballots   ballots
 	courier   courier
 	upkeep    upkeep
+	fencing   fencing
+	replayer  *replayer
+	rollout   rollout
 }
 
 const noSeat = -1
@@ -158,6 +163,7 @@ func (r *Replica) Tick() {
 	r.act()
 	r.movePending()
 	r.deliver()
+	r.changeDefinitions()
 	r.expireWaiters()
 	r.maintain()
 }

@@ -110,6 +110,8 @@ func (r *Replica) cannotAnswer(b *Batch) wire.Refusal {
 		return wire.NotServing
 	case r.defs == nil || b.Definitions > r.defs.Version:
 		return wire.UnknownDefinitions
+	case b.Definitions < r.state.Backfill.Fence:
+		return wire.OutdatedDefinitions
 	case !r.peers.clockTrusted(b.Now, b.Wall):
 		return wire.ClockSkew
 	case len(r.barriers)+len(r.parked) > maxWaiters:

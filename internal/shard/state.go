@@ -29,6 +29,7 @@ type state struct {
 	DocumentVersion uint64          `json:"document_version"`
 
 	Delivery delivery `json:"delivery"`
+	Backfill backfill `json:"backfill,omitzero"`
 }
 
 // A Seat passes from one replica to the next in four steps: learner, holder, drained, voter.

@@ -72,6 +72,9 @@ func appendFeature(dst []byte, f *client.Feature) []byte {
 	if f.Status != client.OK {
 		dst = strconv.AppendInt(append(dst, `,"age_ms":`...), f.Age.Milliseconds(), 10)
 		dst = appendString(append(dst, `,"reason":`...), string(f.Reason))
+		if f.Reason == client.Backfilling {
+			dst = strconv.AppendInt(append(dst, `,"progress":`...), int64(f.Progress), 10)
+		}
 	}
 	return append(dst, '}')
 }

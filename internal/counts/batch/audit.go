@@ -25,7 +25,7 @@ type Scope struct {
 }
 
 func (s *Scope) covers(f *feature.Feature, start int64) bool {
-	return start+f.Bucket+s.CloseAfter <= s.AsOf && start >= f.WindowStart(s.AsOf)
+	return !f.Hidden && !f.AwaitsBackfill() && start+f.Bucket+s.CloseAfter <= s.AsOf && start >= f.WindowStart(s.AsOf)
 }
 
 // An AuditResult says how a version compares with a recount of the log.

@@ -34,7 +34,7 @@ func checkEvent(m *cluster.Map, encoded []byte, latest int64) error {
 		return err
 	}
 	switch {
-	case e.Version != m.Features.Version:
+	case !m.Features.Upgradable(e.Version):
 		return fmt.Errorf("the event is for version %d of the features, and this node has version %d",
 			e.Version, m.Features.Version)
 	case !Describes(m.Features, &e) || len(e.ID()) == 0:

@@ -41,9 +41,10 @@ const (
 
 // A Value is one feature's figure.
 type Value struct {
-	Status Status
-	Value  int64 // zero when Unavailable or Empty
-	Empty  bool  // a max, first_seen or last_seen feature has no event in its window
-	Age    time.Duration
-	Reason Reason
+	Status   Status
+	Value    int64 // zero when Unavailable or Empty
+	Empty    bool  // a max, first_seen or last_seen feature has no event in its window
+	Progress uint8 // percent, when Backfilling
+	Age      time.Duration
+	Reason   Reason
 }

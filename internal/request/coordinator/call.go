@@ -21,6 +21,8 @@ type Call struct {
 	Timeout time.Duration
 	// Done is called with no lock held, and must not block.
 	Done func()
+	// Upgrade, if set, must make Event and Families fit Map, which has later definitions now. It is called with the lock held.
+	Upgrade func()
 
 	Outcome   answer.Outcome
 	Duplicate bool

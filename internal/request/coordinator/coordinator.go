@@ -34,17 +34,18 @@ type Config struct {
 type Coordinator struct {
 	config Config
 
-	mu       sync.Mutex
-	closed   bool
-	layout   *cluster.Map
-	nodes    []*node // by id
-	unsent   []*node
-	shards   []shardView
-	byNumber []*Call
-	number   uint32
-	active   []*Call
-	finished *Call // a list of the calls whose Done is due
-	timerAt  time.Duration
+	mu        sync.Mutex
+	closed    bool
+	layout    *cluster.Map
+	nodes     []*node // by id
+	unsent    []*node
+	informant *node // whom AskForMap asks
+	shards    []shardView
+	byNumber  []*Call
+	number    uint32
+	active    []*Call
+	finished  *Call // a list of the calls whose Done is due
+	timerAt   time.Duration
 
 	split    []cluster.Part
 	standing wire.Standing
@@ -76,16 +77,37 @@ func (c *Coordinator) unlock() {
 func (c *Coordinator) Submit(call *Call) {
 	now := c.config.Host.Now()
 	call.AsOf, call.Duplicate = c.config.Host.Wall(), false
-	call.Values = slices.Grow(call.Values[:0], len(call.Map.Features.Features))[:len(call.Map.Features.Features)]
-	clear(call.Values)
 	call.progress = progress{
 		began: now, deadline: now + call.Timeout, asOfAt: now, askedAt: now, retryAt: now + askSilentAfter, pause: firstPause,
 		position: -1, parts: call.parts[:0], replies: call.replies[:0], snapshots: call.snapshots[:0],
 	}
-	malformed := call.decoded.Decode(call.Event) != nil
+	malformed := call.prepare()
 
 	c.mu.Lock()
 	defer c.unlock()
+	refusal := wire.NotRefused
+	if c.closed || len(c.active) >= MaxInFlight {
+		refusal = wire.Overloaded
+	}
+	if c.divide(call, malformed, refusal); call.unresolved == 0 || refusal != wire.NotRefused {
+		c.finish(call, now)
+		return
+	}
+	call.position, c.active = len(c.active), append(c.active, call)
+	c.assignNumber(call)
+	c.ask(call, now)
+	c.setTimer(min(call.deadline, call.retryAt), now)
+}
+
+// prepare empties the call's values and decodes its event.
+func (c *Call) prepare() (malformed bool) {
+	c.Values = slices.Grow(c.Values[:0], len(c.Map.Features.Features))[:len(c.Map.Features.Features)]
+	clear(c.Values)
+	return c.decoded.Decode(c.Event) != nil
+}
+
+// divide gives the call a part for each of its shards.
+func (c *Coordinator) divide(call *Call, malformed bool, refusal wire.Refusal) {
 	switch {
 	case malformed:
 		c.split = c.split[:0]
@@ -94,21 +116,11 @@ func (c *Coordinator) Submit(call *Call) {
 	default:
 		c.split = call.Map.SplitFamilies(c.split[:0], &call.decoded, call.Families)
 	}
-	refusal := wire.NotRefused
-	if c.closed || len(c.active) >= MaxInFlight {
-		refusal = wire.Overloaded
-	}
+	call.parts = call.parts[:0]
 	for _, p := range c.split {
 		call.parts = append(call.parts, part{Part: p, settling: call.Strict, refusal: refusal})
 	}
-	if call.unresolved = len(call.parts); call.unresolved == 0 || refusal != wire.NotRefused {
-		c.finish(call, now)
-		return
-	}
-	call.position, c.active = len(c.active), append(c.active, call)
-	c.assignNumber(call)
-	c.ask(call, now)
-	c.setTimer(min(call.deadline, call.retryAt), now)
+	call.unresolved = len(call.parts)
 }
 
 func (c *Coordinator) slot(number uint32) **Call {

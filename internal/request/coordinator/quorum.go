@@ -105,10 +105,15 @@ func (c *Coordinator) merge(call *Call, p *part, q *quorum, like answer.Value) b
 func (c *Call) record(family *feature.Family, result *snapshot.Result, like answer.Value) {
 	c.Duplicate = c.Duplicate || result.Duplicate
 	for bit, f := range family.Features {
+		if f.Hidden {
+			continue
+		}
 		value := &c.Values[f.Index]
 		*value = like
 		value.Value, value.Empty = result.Values[bit], result.Empty>>bit&1 != 0
-		if result.Overflow>>bit&1 != 0 {
+		if !f.Whole(c.AsOf) {
+			*value = c.backfilling(f)
+		} else if result.Overflow>>bit&1 != 0 {
 			*value = answer.Value{Status: answer.Unavailable, Reason: answer.Overflow}
 		}
 	}
@@ -116,7 +121,9 @@ func (c *Call) record(family *feature.Family, result *snapshot.Result, like answ
 
 func (c *Call) flag(family *feature.Family, value answer.Value) {
 	for _, f := range family.Features {
-		c.Values[f.Index] = value
+		if !f.Hidden {
+			c.Values[f.Index] = value
+		}
 	}
 }
 

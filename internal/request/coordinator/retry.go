@@ -99,6 +99,7 @@ func (c *Coordinator) checkCalls() {
 
 // retry reports false if the call should end instead.
 func (c *Coordinator) retry(call *Call, now time.Duration) bool {
+	c.upgradeIfOutdated(call)
 	hope, askSilent := false, now-call.askedAt >= askSilentAfter
 	for i := range call.parts {
 		hope = hope || !call.parts[i].resolved && !c.hopeless(call, &call.parts[i], now)

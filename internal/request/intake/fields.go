@@ -154,16 +154,11 @@ func (r *Request) setIP(number uint8, f *Field) flaw {
 	}
 	addr, err := netip.ParseAddr(text)
 	valid := err == nil && len(text) <= MaxValue
-	addr = addr.WithZone("").Unmap() // a zone is free text, which would give one host endless keys
-	for i := range r.defs.Fields {
-		switch network := &r.defs.Fields[i]; {
-		case network.From != f.name:
-		case valid:
-			r.setIdentifier(uint8(i), networkOf(addr, network).AppendTo(r.canonical[:0]))
-		default:
-			r.invalid |= 1 << i
-		}
+	if addr = addr.WithZone("").Unmap(); !valid { // a zone is free text, which would give one host endless keys
+		addr = netip.Addr{}
 	}
+	r.addresses = append(r.addresses, address{number, addr})
+	r.deriveNetworks(address{number, addr})
 	if !valid {
 		return notIP
 	}

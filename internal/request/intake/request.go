@@ -28,6 +28,7 @@ type Request struct {
 	builder   event.Builder
 	invalid   event.FieldMask
 	canonical []byte
+	addresses []address
 	answers   []planned
 }
 
@@ -51,12 +52,16 @@ func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now 
 	if err != nil {
 		return err
 	}
-	for _, f := range defs.Features {
+	r.planEvent(eventType)
+	return nil
+}
+
+func (r *Request) planEvent(eventType uint8) {
+	for _, f := range r.defs.Features {
 		if f.Takes(eventType) && r.keyWasSent(f) {
 			r.plan(f, f.Needs)
 		}
 	}
-	return nil
 }
 
 // Import prepares an event from history, which must have a time and may be of any age.
@@ -84,16 +89,20 @@ func (r *Request) Read(defs *feature.Set, hasher *event.Hasher, q *Query) error 
 	if err := r.setFields(q.Fields, false); err != nil {
 		return err
 	}
-	for _, f := range defs.Features {
-		switch named := slices.Contains(q.Features, f.Name); {
-		case r.keyWasSent(f) && (named || len(q.Features) == 0):
+	r.planRead(q.Features)
+	r.Encoded = r.builder.Append(r.Encoded, hasher, event.Head{Version: defs.Version})
+	return nil
+}
+
+func (r *Request) planRead(names []string) {
+	for _, f := range r.defs.Features {
+		switch named := slices.Contains(names, f.Name); {
+		case r.keyWasSent(f) && (named || len(names) == 0):
 			r.plan(f, f.Family.ByMask)
 		case named:
 			r.answers = append(r.answers, planned{f, MissingField})
 		}
 	}
-	r.Encoded = r.builder.Append(r.Encoded, hasher, event.Head{Version: defs.Version})
-	return nil
 }
 
 // Answers yields the features of the reply in the order of the definitions, given the cluster's values by Feature.Index.
@@ -115,6 +124,7 @@ func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
 	r.defs, r.hasher = defs, hasher
 	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
 	r.Time, r.Families, r.invalid = 0, 0, 0
+	r.addresses = r.addresses[:0]
 	r.builder.Reset()
 }
 

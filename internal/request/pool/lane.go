@@ -61,6 +61,20 @@ func (l *lane) start() {
 	l.flusher.Go(l.run)
 }
 
+// watchMap keeps the map of an idle pool current.
+func (l *lane) watchMap() {
+	ticker := time.NewTicker(coordinator.AskForMapEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			l.coordinator.AskForMap()
+		case <-l.stop:
+			return
+		}
+	}
+}
+
 func (l *lane) wake() {
 	select {
 	case l.woken <- struct{}{}:

@@ -77,6 +77,7 @@ func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	for _, l := range p.lanes {
 		l.start()
 	}
+	p.lanes[0].flusher.Go(p.lanes[0].watchMap)
 	return p
 }
 

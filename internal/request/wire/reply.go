@@ -31,14 +31,15 @@ const (
 	Overloaded
 	DiskFailure
 	ClockSkew
-	UnknownDefinitions // the shard's log hasn't reached the call's definitions
-	TooHot             // the key's lists are past their cap, so ask again to settle
+	UnknownDefinitions  // the shard's log hasn't reached the call's definitions
+	TooHot              // the key's lists are past their cap, so ask again to settle
+	OutdatedDefinitions // the shard no longer takes calls under the call's definitions
 )
 
 // Reason returns what a caller is told.
 func (r Refusal) Reason() answer.Reason {
 	switch r {
-	case NotServing, UnknownDefinitions:
+	case NotServing, UnknownDefinitions, OutdatedDefinitions:
 		return answer.CatchingUp
 	case NoMajority:
 		return answer.NoMajority

@@ -1,0 +1,45 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/request/wire"
+)
+
+// upgradeIfOutdated starts a call again under the newest definitions if a replica refused its own. Its id, time and deadline stay.
+func (c *Coordinator) upgradeIfOutdated(call *Call) {
+	outdated := slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal == wire.OutdatedDefinitions })
+	if !outdated || call.Upgrade == nil || c.layout.Features.Version <= call.Map.Features.Version {
+		return
+	}
+	call.Map = c.layout
+	call.Upgrade()
+	call.replies, call.snapshots = call.replies[:0], call.snapshots[:0]
+	c.divide(call, call.prepare(), wire.NotRefused)
+	*c.slot(call.number) = nil
+	c.assignNumber(call)
+}
+
+// backfilling is the value of a feature that lacks part of its window.
+func (c *Call) backfilling(f *feature.Feature) answer.Value {
+	return answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)}
+}
+
+// AskForMapEvery is how often AskForMap should be called, so that a caller who has sent nothing lately still knows new names.
+const AskForMapEvery = 250 * time.Millisecond
+
+// AskForMap sends one node a frame, which it answers with its map if that is newer. It keeps to a node while that is reachable.
+func (c *Coordinator) AskForMap() {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.closed {
+		return
+	}
+	if c.informant == nil || !c.informant.reachable(c.config.Host.Now()) || c.layout.Node(c.informant.id) == nil {
+		c.informant = c.node(c.layout.Nodes[c.config.Host.Rand()%uint64(len(c.layout.Nodes))].ID)
+	}
+	c.send(c.informant)
+}
