@@ -93,12 +93,12 @@ Record an event and get its counts (change the id to count another):
 
   %s %s/v1/events -d %s
 
-Look at the cluster:
+Watch the cluster in a browser at %s/, or ask it:
 
   velocity status %s
 
 Ctrl-C stops all nodes.
-`, url, filepath.Join(cluster.Dir, devcluster.ManifestFile), curl, url, shellWord(exampleEvent(m.Features)), flags)
+`, url, filepath.Join(cluster.Dir, devcluster.ManifestFile), curl, url, shellWord(exampleEvent(m.Features)), url, flags)
 	return nil
 }
 

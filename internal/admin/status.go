@@ -77,35 +77,45 @@ func (c *Client) Map(ctx context.Context) (*cluster.Map, error) {
 	return fetch[cluster.Map](ctx, c, http.MethodGet, mapPath)
 }
 
-type localStatus struct {
+// LocalStatus is what a node says of itself.
+type LocalStatus struct {
 	Version string      `json:"version"`
 	Status  node.Status `json:"status"`
 }
 
-func (h *handler) localStatus(r *http.Request) (localStatus, error) {
-	return localStatus{h.Version, h.Node.Status()}, h.checkAddressee(r)
+func (h *handler) ownStatus() LocalStatus { return LocalStatus{h.Version, h.Node.Status()} }
+
+func (h *handler) localStatus(r *http.Request) (LocalStatus, error) {
+	return h.ownStatus(), h.checkAddressee(r)
 }
 
 func (h *handler) status(ctx context.Context) *Status {
+	m := h.Node.Map()
+	locals, errs := AskAll(ctx, h.Others, m, h.Self, localStatusPath, h.ownStatus)
+	return Summarize(m, locals, errs)
+}
+
+// AskAll gets a path from all the other nodes at once, and returns a reply or an error for each of the map's nodes.
+func AskAll[T any](ctx context.Context, c *Client, m *cluster.Map, self cluster.NodeID, path string, own func() T) ([]T, []error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	m := h.Node.Map()
-	locals, errs := make([]localStatus, len(m.Nodes)), make([]error, len(m.Nodes))
+	replies, errs := make([]T, len(m.Nodes)), make([]error, len(m.Nodes))
 	var asking sync.WaitGroup
 	for i, n := range m.Nodes {
-		if n.ID == h.Self {
-			locals[i] = localStatus{h.Version, h.Node.Status()}
+		if n.ID == self {
+			replies[i] = own()
 			continue
 		}
 		asking.Go(func() {
-			errs[i] = h.Others.decode(ctx, n.Addr, http.MethodGet, fmt.Sprintf("%s?node=%d", localStatusPath, n.ID), &locals[i])
+			errs[i] = c.decode(ctx, n.Addr, http.MethodGet, fmt.Sprintf("%s?node=%d", path, n.ID), &replies[i])
 		})
 	}
 	asking.Wait()
-	return summarize(m, locals, errs)
+	return replies, errs
 }
 
-func summarize(m *cluster.Map, locals []localStatus, errs []error) *Status {
+// Summarize describes the cluster from what AskAll returned.
+func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 	s := &Status{Cluster: m.Cluster, MapVersion: m.Version, Features: len(m.Features.Features), Healthy: true}
 	replicas := map[cluster.ShardID][]ReplicaStatus{}
 	for i, n := range m.Nodes {

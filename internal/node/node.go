@@ -58,6 +58,7 @@ type Node struct {
 	outbox   outbox
 	offers   offers
 	steering steering
+	meter    meter
 
 	mu      sync.Mutex // serialises changes to layout, and guards leaving
 	leaving []*shard.Replica

@@ -64,6 +64,7 @@ func (s *Session) Handle(frame []byte) error {
 		Definitions: s.request.Definitions, Now: h.Now(), Wall: h.Wall(),
 		Receipts: s.receipts, Refusal: s.node.journal.refusal(log), Later: x.reply,
 	}
+	x.timing = s.node.startTiming(s.request.Calls, common.Now)
 	reply := append(make([]byte, 0, s.replyBytes), wire.ReplyFrame)
 	for i := range s.batches {
 		b := &s.batches[i]
@@ -146,8 +147,9 @@ func (s *Session) buildRecord() (stored bool) {
 
 // An exchange holds back every answer to a frame until the frame's events are on disk.
 type exchange struct {
-	send  func(frame []byte)
-	first []byte // the answers that were ready at once
+	send   func(frame []byte)
+	first  []byte // the answers that were ready at once
+	timing timing
 
 	mu     sync.Mutex
 	synced bool
@@ -176,4 +178,5 @@ func (x *exchange) release(err error) {
 	x.synced, x.first, x.held = true, nil, nil
 	x.mu.Unlock()
 	x.send(frame) // even without answers, since silence would make the coordinator give the node up
+	x.timing.stop()
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/history/transfer"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/statuspage"
 )
 
 // The limits on slow and idle HTTP callers.
@@ -54,6 +55,12 @@ func (s *server) routes(requests *client.Client, others *admin.Client) http.Hand
 
 	mount(httpapi.EventsPath, security.Record, api)
 	mount(httpapi.BatchPath, security.Record, api)
+
+	page := statuspage.New(statuspage.Config{Self: s.id, Version: s.Version, Node: local, Others: others})
+	mount(statuspage.IndexPattern, security.Nobody, statuspage.Files())
+	mount(statuspage.AssetPattern, security.Nobody, statuspage.Files())
+	mount(statuspage.OverviewPath, security.Read, http.HandlerFunc(page.ServeOverview))
+	mount(statuspage.SamplePath, security.Admin, http.HandlerFunc(page.ServeSample))
 
 	operations := admin.NewHandler(admin.Config{
 		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: s.node.ChangeMap, Audited: s.metrics.ObserveAudit,

@@ -136,6 +136,7 @@ func (s *server) openNode(first *cluster.Map) error {
 	s.mapChanged(s.node.Map())
 	s.warnOfIgnoredSettings()
 	s.metrics.WatchNode(s.node, s.Memory)
+	s.metrics.WatchTraffic(s.node.Traffic)
 	return nil
 }
 

@@ -1,0 +1,42 @@
+package metrics
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/velocity/internal/node"
+)
+
+// Reply times are exported in one bucket for each doubling, between these.
+const shortestBound, longestBound = 100 * time.Microsecond, 5 * time.Second
+
+var (
+	homeEvents = prometheus.NewDesc("velocity_replica_home_events_total",
+		"Events, from all callers, whose home shard has a replica here. Each counts on every replica of that shard.", nil, nil)
+	replyDuration = prometheus.NewDesc("velocity_replica_reply_duration_seconds",
+		"For each call to this node's replicas, the time from starting on its frame to the reply, with the sync and without the network.", nil, nil)
+)
+
+// WatchTraffic reports what reaches the node's replicas, which includes the traffic of Go clients.
+func (r *Registry) WatchTraffic(read func() node.Traffic) {
+	r.registry.MustRegister(trafficCollector(read))
+}
+
+type trafficCollector func() node.Traffic
+
+func (read trafficCollector) Describe(out chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(read, out)
+}
+
+func (read trafficCollector) Collect(out chan<- prometheus.Metric) {
+	traffic, buckets, calls := read(), map[float64]uint64{}, uint64(0)
+	for bucket, n := range traffic.Latencies {
+		calls += n
+		if bound := node.LatencyBound(bucket); (bucket+1)%node.BucketsPerDoubling == 0 && bound >= shortestBound && bound <= longestBound {
+			buckets[bound.Seconds()] = calls
+		}
+	}
+	out <- prometheus.MustNewConstMetric(homeEvents, prometheus.CounterValue, float64(traffic.HomeEvents))
+	out <- prometheus.MustNewConstHistogram(replyDuration, calls, traffic.Waited.Seconds(), buckets)
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/request/wire"
+)
+
+// Reply times are kept in microseconds, in four buckets to each doubling. The last bucket has all past 7.3 s.
+const (
+	BucketsPerDoubling = 4
+	latencyBuckets     = 22 * BucketsPerDoubling
+)
+
+// Latencies counts calls by the time from the start of work on their frame to its reply, which includes the sync.
+// That leaves out the network, and the few answers that follow later: strict ones, and those that read the disk.
+type Latencies [latencyBuckets]uint64
+
+// LatencyBound returns the time below which a bucket's calls were answered.
+func LatencyBound(bucket int) time.Duration {
+	shift := max(bucket/BucketsPerDoubling-1, 0)
+	return time.Duration(bucket-shift*BucketsPerDoubling+1) << shift * time.Microsecond
+}
+
+func latencyBucket(took time.Duration) int {
+	micros := uint64(took.Microseconds())
+	shift := max(bits.Len64(micros)-bits.Len(BucketsPerDoubling), 0)
+	return min(shift*BucketsPerDoubling+int(micros>>shift), latencyBuckets-1)
+}
+
+// Calls returns the number of calls in all buckets.
+func (l *Latencies) Calls() (calls uint64) {
+	for _, n := range l {
+		calls += n
+	}
+	return calls
+}
+
+// Quantile returns a time below which that share of the calls were answered, or 0 if there were none.
+func (l *Latencies) Quantile(share float64) time.Duration {
+	wanted, seen := share*float64(l.Calls()), uint64(0)
+	for bucket, n := range l {
+		if seen += n; n > 0 && float64(seen) >= wanted {
+			return LatencyBound(bucket)
+		}
+	}
+	return 0
+}
+
+// Traffic is what coordinators, in Go clients and in nodes, have asked of a node since it started.
+type Traffic struct {
+	// HomeEvents leaves out resends. An event has one home shard, so it counts on each replica of that shard alone.
+	HomeEvents uint64        `json:"home_events"`
+	Latencies  Latencies     `json:"latencies"`
+	Waited     time.Duration `json:"waited_ns"` // by all calls together
+}
+
+// A meter costs three atomic additions for each frame.
+type meter struct {
+	homeEvents atomic.Uint64
+	latencies  [latencyBuckets]atomic.Uint64
+	waited     atomic.Int64
+}
+
+// A timing follows one frame to its reply.
+type timing struct {
+	node  *Node
+	began time.Duration
+	calls int
+}
+
+func (n *Node) startTiming(calls []wire.Call, now time.Duration) timing {
+	var events uint64
+	for i := range calls {
+		if parts := calls[i].Parts; len(parts) > 0 && parts[0].Flags&(wire.Home|wire.Again) == wire.Home {
+			events++
+		}
+	}
+	n.meter.homeEvents.Add(events)
+	return timing{n, now, len(calls)}
+}
+
+func (t timing) stop() {
+	took := t.node.config.Host.Now() - t.began
+	t.node.meter.latencies[latencyBucket(took)].Add(uint64(t.calls))
+	t.node.meter.waited.Add(int64(took) * int64(t.calls))
+}
+
+// Traffic returns the totals so far.
+func (n *Node) Traffic() Traffic {
+	t := Traffic{HomeEvents: n.meter.homeEvents.Load(), Waited: time.Duration(n.meter.waited.Load())}
+	for bucket := range t.Latencies {
+		t.Latencies[bucket] = n.meter.latencies[bucket].Load()
+	}
+	return t
+}

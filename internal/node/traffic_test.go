@@ -1,0 +1,31 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+func TestEachLatencyBucketEndsWhereTheNextBegins(t *testing.T) {
+	for bucket := range latencyBuckets - 1 {
+		bound := LatencyBound(bucket)
+		if below, at := latencyBucket(bound-1), latencyBucket(bound); below != bucket || at != bucket+1 {
+			t.Errorf("bucket %d ends at %v, but times around that are in %d and %d", bucket, bound, below, at)
+		}
+	}
+	if got := latencyBucket(time.Hour); got != latencyBuckets-1 {
+		t.Errorf("an hour is in bucket %d", got)
+	}
+}
+
+func TestAQuantileIsRoundedUpByAtMostAQuarter(t *testing.T) {
+	var l Latencies
+	if got := l.Quantile(0.99); got != 0 {
+		t.Errorf("no calls gave %v", got)
+	}
+	l[latencyBucket(time.Millisecond)], l[latencyBucket(time.Second)] = 99, 1
+	for share, want := range map[float64]time.Duration{0.5: time.Millisecond, 0.99: time.Millisecond, 0.999: time.Second} {
+		if got := l.Quantile(share); got < want || got > want*5/4 {
+			t.Errorf("quantile %v is %v, want about %v", share, got, want)
+		}
+	}
+}
