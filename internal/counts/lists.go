@@ -13,27 +13,40 @@ import (
 const mostRecentEntries = 256
 
 // A key's lists grow with its rate, so their total cost grows with its square, and the slower a replica gets the
-// longer they are. To break that circle, long lists draw on an allowance of a million entries a second.
+// longer they are. To break that circle, what a list has beyond a few entries draws on an allowance of a
+// million entries a second.
 const (
 	freeList      = 32
 	listEntryCost = time.Microsecond
 	listCredit    = 50 * time.Millisecond
 )
 
-// mayList reports whether a pending list is short enough, and charges a long one to the allowance.
+// mayList reports whether a pending list is short enough, or else affordable.
 func (s *Store) mayList(entries int) bool {
-	if entries > s.cfg.Tuning.MaxList {
+	if entries > s.cfg.Tuning.MaxList || entries > freeList && s.inDebt() {
 		return false
 	}
-	if entries <= freeList {
-		return true
-	}
-	r, now := &s.reader, s.cfg.Host.Now()
-	if r.listsPaidAt > now+listCredit {
-		return false
-	}
-	r.listsPaidAt = max(r.listsPaidAt, now) + time.Duration(entries)*listEntryCost
+	s.chargeList(entries - freeList)
 	return true
+}
+
+// inDebt reports whether the allowance is used up. It reads the clock only while some lists are unpaid.
+func (s *Store) inDebt() bool {
+	r := &s.reader
+	if r.listsPaidAt == 0 {
+		return false
+	}
+	owed := r.listsPaidAt - s.cfg.Host.Now()
+	if owed <= 0 {
+		r.listsPaidAt = 0
+	}
+	return owed > listCredit
+}
+
+func (s *Store) chargeList(entries int) {
+	if entries > 0 {
+		s.reader.listsPaidAt = max(s.reader.listsPaidAt, s.cfg.Host.Now()) + time.Duration(entries)*listEntryCost
+	}
 }
 
 // listPending lists the pending copies that would add to a window.
@@ -79,19 +92,24 @@ func (s *Store) refresh(held *inline.Held) (err error) {
 // listRecent lists the copies applied after a floor, which it raises where a list can't go further back.
 func (s *Store) listRecent(q *Query) {
 	r, out := &s.reader, &s.reader.snapshot
-	floor := min(max(q.Since, s.recentFloor, s.batch.Position), s.applied)
-	room := s.cfg.Tuning.MaxList
-	for i := len(s.generations) - 1; i >= 0 && floor < s.applied; i-- {
+	// A laggard is seldom more than an entry or two behind, so a hot key's list needn't cover all of RecentFor.
+	reach := inline.Reach{
+		Floor: min(max(q.Since, s.recentFloor, s.batch.Position), s.applied), Enough: freeList, Most: s.cfg.Tuning.MaxList,
+	}
+	if s.inDebt() {
+		reach.Most = min(reach.Most, freeList)
+	}
+	for i := len(s.generations) - 1; i >= 0 && reach.Floor < s.applied; i-- {
 		if r.live.refs[i] == 0 {
 			continue
 		}
-		floor = s.generations[i].inline.Recent(r.live.refs[i], floor, func(fact feature.Fact, wins uint8) bool {
-			if room--; room >= 0 && fact.Counts != 0 {
+		s.generations[i].inline.Recent(r.live.refs[i], &reach, func(fact feature.Fact, wins uint8) {
+			if fact.Counts != 0 {
 				present := wins & r.window.Distinct & r.window.Holds(fact.Time)
 				out.Recent = snapshot.AppendEntry(out.Recent, q.Family, q.AsOf, &fact, present)
 			}
-			return room >= 0
 		})
 	}
-	out.Depth = s.applied - floor
+	out.Depth = s.applied - reach.Floor
+	s.chargeList(reach.Listed - freeList)
 }

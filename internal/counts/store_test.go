@@ -280,3 +280,21 @@ func TestTheStreamSitsOutABulkLoadAndThenCatchesUp(t *testing.T) {
 	r.await("the stream", func() bool { return r.Stats().Stream == 10 })
 	r.checkKeys(2)
 }
+
+func TestAHotKeysRecentListCoversOnlyItsLastEntries(t *testing.T) {
+	lead := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	laggard := lead.newReplica(counts.Tuning{}, roomy)
+	for range 5 {
+		lead.record(lead.history(20, 1)...)
+	}
+	laggard.hold(lead.log[4][0])
+	q := question{family: lead.long()}
+	for behind := 5; behind > 0; behind-- {
+		a, _ := lead.read(q)
+		b, _ := laggard.read(q)
+		if result, fits := lead.merge(q, a, b); fits != (behind <= 2) || fits && result.Values[countBit] != 100 {
+			t.Fatalf("%d entries behind, fits is %v with %+v", behind, fits, result)
+		}
+		laggard.apply()
+	}
+}

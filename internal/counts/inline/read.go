@@ -124,23 +124,30 @@ func (g *Generation) count(totals *tally.Totals, k KeyRef, w *tally.Window, mask
 	}
 }
 
-// Recent visits a key's copies that were applied after the log entry at floor, newest first, until visit returns
-// false or it meets one whose id is spread. It returns the floor down to which the visits were complete.
-func (g *Generation) Recent(k KeyRef, floor uint64, visit func(fact feature.Fact, wins uint8) bool) uint64 {
-	// Few entries are above the floor, so a scan from the end beats a search.
-	above := len(g.entries)
-	for above > 0 && g.entries[above-1].Index > floor {
-		above--
-	}
-	var stop CopyRef
-	if above > 0 {
-		stop = g.entries[above-1].Last
-	}
-	for c := g.key(k).last; c > stop; c = g.node(c).prev {
-		if n := g.node(c); n.spread || !visit(n.fact(), n.wins) {
-			entry, _ := g.EntryOf(c)
-			return entry.Index
+// A Reach limits a recent list. Recent updates it, so that it can go on into an older generation.
+type Reach struct {
+	Floor        uint64 // only log entries after this one are listed; raised to where the list is complete
+	Enough, Most int    // copies: the list ends with the entry that brings Enough, or in the one that passes Most
+	Listed       int
+}
+
+// Recent visits a key's latest copies, newest first. It also stops at a copy whose id is spread.
+func (g *Generation) Recent(k KeyRef, reach *Reach, visit func(fact feature.Fact, wins uint8)) {
+	i := len(g.entries) - 1
+	for c := g.key(k).last; c != 0; c = g.node(c).prev {
+		newer := i
+		for i > 0 && g.entries[i-1].Last >= c && g.entries[i].Index > reach.Floor {
+			i--
 		}
+		index, n := g.entries[i].Index, g.node(c)
+		if index <= reach.Floor {
+			return
+		}
+		if n.spread || reach.Listed == reach.Most || reach.Listed >= reach.Enough && i != newer {
+			reach.Floor = index
+			return
+		}
+		reach.Listed++
+		visit(n.fact(), n.wins)
 	}
-	return floor
 }
