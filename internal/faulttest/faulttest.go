@@ -114,12 +114,12 @@ func Watch(ctx context.Context, w Watching) (*record.Record, error) {
 	if err := w.validate(); err != nil {
 		return nil, err
 	}
-	shards, err := w.Target.Status(ctx, w.Target.Nodes[0].Name)
+	status, err := w.Target.Status(ctx, w.Target.Nodes[0].Name)
 	if err != nil {
 		return nil, err
 	}
 	recorder := record.NewRecorder(record.Header{
-		Seed: w.Seed, Features: string(w.Features), Seats: len(shards[0].Seats), CloseAfter: w.CloseAfter, FaultsKnown: len(w.Faulty) > 0,
+		Seed: w.Seed, Features: string(w.Features), Seats: len(status.Shards[0].Seats), CloseAfter: w.CloseAfter, FaultsKnown: len(w.Faulty) > 0,
 	})
 	if len(w.Faulty) > 0 {
 		recorder.AddFault(&record.Fault{Kind: "external", Nodes: w.Faulty, End: record.Never})

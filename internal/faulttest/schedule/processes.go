@@ -30,10 +30,13 @@ func (s *Schedule) restart(nodes []string) step {
 			return err
 		}
 		after, err := s.Target.Status(ctx, other)
-		for i := range after {
-			s.recordReturns(nodes, before[i], after[i])
+		if err != nil {
+			return err
 		}
-		return err
+		for i := range after.Shards {
+			s.recordReturns(nodes, before.Shards[i], after.Shards[i])
+		}
+		return nil
 	}
 }
 
@@ -43,7 +46,7 @@ func (s *Schedule) recordReturns(nodes []string, before, after workload.Shard) {
 		needed = max(needed, replica.Applied)
 	}
 	for _, replica := range after.Replicas {
-		if slices.Contains(nodes, replica.Node) {
+		if slices.Contains(nodes, replica.Node) && slices.Contains(before.Seats, replica.Node) {
 			s.Recorder.AddReturn(&record.Return{Node: replica.Node, Shard: after.ID, At: s.Recorder.Now(), Needed: needed, Applied: replica.Applied})
 		}
 	}

@@ -78,6 +78,7 @@ var kinds = []kind{
 	{"cut-some", (*Schedule).cutSome},
 	{"split", (*Schedule).split},
 	{"return-cut-off", (*Schedule).returnCutOff},
+	{"drain", (*Schedule).drain},
 }
 
 // Kinds returns the names of all faults.
@@ -130,12 +131,12 @@ func (s *Schedule) inject(ctx context.Context, k kind) error {
 	if err := record.Sleep(ctx, s.Hold/2); err != nil {
 		return err
 	}
-	shards, err := s.Target.Status(ctx, s.Cluster.Nodes()[0])
+	status, err := s.Target.Status(ctx, s.Cluster.Nodes()[0])
 	if err != nil {
 		return err
 	}
 	s.kind, s.shards = k.name, nil
-	for _, shard := range shards {
+	for _, shard := range status.Shards {
 		s.shards = append(s.shards, shard.Seats)
 	}
 	return k.inject(s, ctx)
@@ -195,7 +196,11 @@ func (s *Schedule) period(f record.Fault, steps ...step) step {
 
 // hold lets the load run for a while.
 func (s *Schedule) hold(ctx context.Context) error {
-	return record.Sleep(ctx, time.Duration(s.random.Int64N(int64(2*s.Hold)+1)))
+	return record.Sleep(ctx, s.anyTime(s.Hold))
+}
+
+func (s *Schedule) anyTime(mean time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(2*mean) + 1))
 }
 
 // endure holds, and then makes the other callers' requests finish without the faulty nodes.

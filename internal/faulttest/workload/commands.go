@@ -17,9 +17,9 @@ import (
 )
 
 // Command runs a velocity command against a node, and returns its output.
-func (t *Target) Command(ctx context.Context, node Node, args ...string) ([]byte, error) {
+func (t *Target) Command(ctx context.Context, node string, args ...string) ([]byte, error) {
 	command := exec.CommandContext(ctx, t.Binary, args...)
-	command.Args = append(command.Args, "--addr", node.Addr)
+	command.Args = append(command.Args, "--addr", t.node(node).Addr)
 	if t.CAFile != "" {
 		command.Args = append(command.Args, "--ca", t.CAFile)
 	}
@@ -39,20 +39,20 @@ func (w *Workload) recomputeOften(ctx context.Context) {
 	const longestGap, longestRun = 3 * time.Second, 10 * time.Second
 	for record.Sleep(ctx, rand.N(longestGap)) == nil {
 		limited, cancel := context.WithTimeout(ctx, longestRun)
-		_, _ = w.target.Command(limited, w.target.Nodes[rand.N(len(w.target.Nodes))], "recompute")
+		_, _ = w.target.Command(limited, w.target.Nodes[rand.N(len(w.target.Nodes))].Name, "recompute")
 		cancel()
 	}
 }
 
 // Audit runs the audit, and fails unless it is clean.
 func (w *Workload) Audit(ctx context.Context) error {
-	_, err := w.target.Command(ctx, w.target.Nodes[0], "audit")
+	_, err := w.target.Command(ctx, w.target.Nodes[0].Name, "audit")
 	return err
 }
 
 // export runs an export command, and visits each of its rows.
 func export[Row any](ctx context.Context, t *Target, what string, visit func(Row)) error {
-	output, err := t.Command(ctx, t.Nodes[0], "export", what)
+	output, err := t.Command(ctx, t.Nodes[0].Name, "export", what)
 	if err != nil {
 		return err
 	}

@@ -81,7 +81,7 @@ func (w *Workload) readSettled(ctx context.Context, final *record.Final) error {
 }
 
 func (w *Workload) readRecomputed(ctx context.Context, final *record.Final) (err error) {
-	if _, err := w.target.Command(ctx, w.target.Nodes[0], "recompute"); err != nil {
+	if _, err := w.target.Command(ctx, w.target.Nodes[0].Name, "recompute"); err != nil {
 		return err
 	}
 	final.BucketsFrom = w.recorder.Now()

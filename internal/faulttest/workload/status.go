@@ -8,7 +8,14 @@ import (
 	"time"
 )
 
-// A Shard is what the test needs of a shard's entry in `velocity status`.
+// Status is what the test needs of `velocity status`.
+type Status struct {
+	MapVersion uint64 `json:"map_version"`
+	Moves      []json.RawMessage
+	Shards     []Shard // the last holds the cluster map
+}
+
+// A Shard is one shard's entry in a Status.
 type Shard struct {
 	ID       int
 	Seats    []string
@@ -18,22 +25,23 @@ type Shard struct {
 	}
 }
 
-// Status asks a node about every shard, the one that holds the cluster map included.
-func (t *Target) Status(ctx context.Context, node string) ([]Shard, error) {
+// Status asks a node about the whole cluster.
+func (t *Target) Status(ctx context.Context, node string) (*Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	output, err := t.Command(ctx, t.node(node), "status", "--json")
+	output, err := t.Command(ctx, node, "status", "--json")
 	if err != nil {
 		return nil, err
 	}
 	var status struct {
-		Shards  []Shard
+		Status
 		Control Shard
 	}
 	if err := json.Unmarshal(output, &status); err != nil || len(status.Shards) == 0 {
 		return nil, errors.Join(errors.New("velocity status listed no shards"), err)
 	}
-	return append(status.Shards, status.Control), nil
+	status.Shards = append(status.Shards, status.Control)
+	return &status.Status, nil
 }
 
 func (t *Target) node(name string) Node {
