@@ -109,11 +109,11 @@ func (f *nodeFlags) change(ctx context.Context, action admin.NodeAction, with st
 }
 
 // awaitNewerMap asks the nodes in turn, since the one at --addr may be the one that leaves.
-func (f *nodeFlags) awaitNewerMap(ctx context.Context, m *cluster.Map) (*cluster.Map, error) {
-	for turn, flags := 0, f.clusterFlags; ; turn++ {
+func (f *clusterFlags) awaitNewerMap(ctx context.Context, m *cluster.Map) (*cluster.Map, error) {
+	for turn, flags := 0, *f; ; turn++ {
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("stopped waiting, and the seats go on moving: %w", ctx.Err())
+			return nil, fmt.Errorf("stopped waiting, and the change goes on: %w", ctx.Err())
 		case <-time.After(departurePoll):
 		}
 		attempt, cancel := context.WithTimeout(ctx, statusTimeout)

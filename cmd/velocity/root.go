@@ -16,6 +16,7 @@ type root struct {
 	Certs      certsCommand      `cmd:"" help:"Make a cluster's certificates, hashing secret and tokens."`
 	Status     statusCommand     `cmd:"" help:"Show nodes, shards, stream lag and the last recompute."`
 	Node       nodeCommand       `cmd:"" help:"Drain, remove or replace a node."`
+	Features   featuresCommand   `cmd:"" help:"Compare or change the features of a running cluster."`
 	Recompute  recomputeCommand  `cmd:"" help:"Recompute closed buckets now, and wait for it."`
 	Audit      auditCommand      `cmd:"" help:"Recount closed buckets from the log on every replica, and compare."`
 	AcceptRisk acceptRiskCommand `cmd:"" help:"Resume shards that can't prove that they lost nothing."`

@@ -43,6 +43,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		printSummary(status)
 		printNodes(status.Nodes)
 		printPlacement(status.Placement)
+		printRollout(status.Rollout)
 		if c.Shards {
 			printEveryShard(status.AllShards())
 		} else {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -71,9 +72,14 @@ func fetch[T any](ctx context.Context, c *Client, method, path string) (*T, erro
 	return report, nil
 }
 
-// decode makes a request without a body, and reads the JSON reply or the node's complaint.
+// decode is exchange without a body.
 func (c *Client) decode(ctx context.Context, addr, method, path string, reply any) error {
-	response, err := c.Call(ctx, addr, method, path, nil)
+	return c.exchange(ctx, addr, method, path, nil, reply)
+}
+
+// exchange makes a request, and reads the JSON reply or the node's complaint.
+func (c *Client) exchange(ctx context.Context, addr, method, path string, body []byte, reply any) error {
+	response, err := c.Call(ctx, addr, method, path, bytes.NewReader(body))
 	if err != nil {
 		return fmt.Errorf("no answer from %s: %w", addr, withoutURL(err))
 	}

@@ -74,9 +74,11 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+auditPath, reply(func(r *http.Request) (*Audit, error) { return h.audit(r.Context()), nil }))
 	mux.Handle("POST "+acceptRiskPath, reply(h.acceptRisk))
 	mux.Handle("POST "+nodesPath+"{action}", reply(h.changeNode))
+	mux.Handle("POST "+featuresPath, reply(h.applyFeatures))
 
 	mux.Handle("GET "+localStatusPath, reply(h.localStatus))
 	mux.Handle("POST "+localNodesPath+"{action}", reply(h.localChangeNode))
+	mux.Handle("POST "+localFeaturesPath, reply(h.localApplyFeatures))
 	mux.Handle("POST "+localRecomputePath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (done, error) {
 		return done{}, h.Node.Recompute(r.Context(), shard)
 	}))

@@ -76,16 +76,20 @@ func (c *Client) ChangeNode(ctx context.Context, change NodeChange) (*cluster.Ma
 	return fetch[cluster.Map](ctx, c, http.MethodPost, change.path(nodesPath))
 }
 
-// changeNode asks the control seats in turn, since only they can propose a map.
 func (h *handler) changeNode(r *http.Request) (*cluster.Map, error) {
 	change, err := parseNodeChange(r)
 	if err != nil {
 		return nil, err
 	}
+	return h.askControlSeats(r.Context(), change.path(localNodesPath), nil)
+}
+
+// askControlSeats posts a change to the control seats in turn, since only they can propose a map.
+func (h *handler) askControlSeats(ctx context.Context, path string, body []byte) (_ *cluster.Map, err error) {
 	m, changed := h.Node.Map(), new(cluster.Map)
 	for _, id := range m.Control.Nodes() {
-		ctx, cancel := context.WithTimeout(r.Context(), statusTimeout+2*commitTimeout)
-		err = h.Others.decode(ctx, m.Node(id).Addr, http.MethodPost, change.path(localNodesPath), changed)
+		attempt, cancel := context.WithTimeout(ctx, statusTimeout+2*commitTimeout)
+		err = h.Others.exchange(attempt, m.Node(id).Addr, http.MethodPost, path, body, changed)
 		if cancel(); err == nil || errors.Is(err, control.ErrRefused) {
 			break
 		}

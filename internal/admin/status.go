@@ -25,6 +25,7 @@ type Status struct {
 	Nodes      []NodeStatus  `json:"nodes"`
 	Shards     []ShardStatus `json:"shards"`
 	Control    ShardStatus   `json:"control"` // holds the cluster map, and is never on the request path
+	Rollout    Rollout       `json:"rollout"`
 	Placement
 }
 
@@ -132,7 +133,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 		s.Shards = append(s.Shards, describeShard(m, id, replicas[id]))
 	}
 	s.Control = describeShard(m, cluster.Control, replicas[cluster.Control])
-	s.Placement = describePlacement(m, s)
+	s.Placement, s.Rollout = describePlacement(m, s), DescribeRollout(m, time.Now())
 	s.Healthy = s.Healthy && !slices.ContainsFunc(s.AllShards(), func(each ShardStatus) bool { return each.State != Whole })
 	return s
 }

@@ -2,6 +2,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"iter"
@@ -95,6 +96,9 @@ type Map struct {
 	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
 }
+
+// LatestFeatures returns the definitions that shards should have.
+func (m *Map) LatestFeatures() *feature.Set { return cmp.Or(m.Upcoming, m.Features) }
 
 // Majority returns how many of a shard's seats make a quorum.
 func Majority(seats int) int { return seats/2 + 1 }

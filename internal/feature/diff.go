@@ -59,6 +59,22 @@ func (s *Set) Matches(wanted *Set) bool {
 	return s.IDMemory == wanted.IDMemory && len(s.Diff(wanted)) == 0
 }
 
+// Caveats names the new features of next, which Evolve made of s, whose windows the log can't or may not cover.
+func (s *Set) Caveats(next *Set) (caveats []string) {
+	for _, f := range next.Features {
+		switch kept := s.Retention() - s.IDMemory; {
+		case !f.AwaitsBackfill():
+		case next.declaredAt(f) == notYet:
+			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable for its first %s.",
+				f.Name, FormatDuration(f.Window)))
+		case f.Window+f.Bucket > kept:
+			caveats = append(caveats, fmt.Sprintf("%s looks back further than the %s that the log keeps. If events have expired, it will be "+
+				"unavailable until the log covers its window.", f.Name, FormatDuration(kept)))
+		}
+	}
+	return caveats
+}
+
 // Kind spells the field's type as a feature file does.
 func (f Field) Kind() string {
 	if f.Type == Network {

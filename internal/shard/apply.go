@@ -138,7 +138,7 @@ func (r *Replica) ProposeDocument(version uint64, document []byte) {
 
 // publishDefinitions makes a leader bring the log up to the map's definitions.
 func (r *Replica) publishDefinitions() {
-	defs := latestDefinitions(r.Node.Map())
+	defs := r.Node.Map().LatestFeatures()
 	if r.Shard == cluster.Control || uint64(defs.Version) <= r.state.DocumentVersion || r.seating.awaiting(r) {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/feature"
 )
 
 // A change of definitions takes four maps. The control shard's leader makes each of the last three once every shard's leader
@@ -23,14 +22,6 @@ const (
 	// progressEvery is the least time between maps that only tell of progress.
 	progressEvery = 2 * time.Second
 )
-
-// latestDefinitions returns the definitions that shards should have.
-func latestDefinitions(m *cluster.Map) *feature.Set {
-	if m.Upcoming != nil {
-		return m.Upcoming
-	}
-	return m.Features
-}
 
 // A rolloutReport goes from a shard's leader to the control shard.
 type rolloutReport struct {
@@ -97,7 +88,7 @@ func (r *Replica) advanceRollout(m *cluster.Map) {
 	}
 	var total, wholeFrom uint64
 	for _, report := range r.rollout.reports {
-		if report.version != uint64(latestDefinitions(m).Version) {
+		if report.version != uint64(m.LatestFeatures().Version) {
 			return
 		}
 		total, wholeFrom = total+report.percent, max(wholeFrom, report.wholeFrom)

@@ -655,7 +655,9 @@ type Feature struct {
 	// When stale, how far behind the value may be. When unavailable, for how long it has been so.
 	AgeMs int64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Why it isn't ok, such as "timeout" or "invalid_field". Later versions may add reasons.
-	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With the reason "backfilling": the percentage of the backfill that is done, and after that of the window that is covered.
+	Progress      uint32 `protobuf:"varint,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +725,13 @@ func (x *Feature) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Feature) GetProgress() uint32 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
 }
 
 // A field whose value was bad, and was left out.
@@ -890,13 +899,14 @@ const file_velocity_v1_velocity_proto_rawDesc = "" +
 	"\x06counts\x18\x03 \x01(\v2\x1b.velocity.v1.CountsResponseH\x00R\x06counts\x12*\n" +
 	"\x05error\x18\x04 \x01(\v2\x12.velocity.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\x9e\x01\n" +
+	"\bresponse\"\xba\x01\n" +
 	"\aFeature\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x13.velocity.v1.StatusR\x06status\x12\x19\n" +
 	"\x05value\x18\x03 \x01(\x03H\x00R\x05value\x88\x01\x01\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reasonB\b\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1a\n" +
+	"\bprogress\x18\x06 \x01(\rR\bprogressB\b\n" +
 	"\x06_value\"9\n" +
 	"\aWarning\x12\x14\n" +
 	"\x05field\x18\x01 \x01(\tR\x05field\x12\x18\n" +

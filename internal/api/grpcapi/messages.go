@@ -27,6 +27,7 @@ func featureMessages(features []client.Feature) []*pb.Feature {
 	for i := range features {
 		f, m := &features[i], &storage[i].message
 		m.Name, m.Status, m.AgeMs, m.Reason = f.Name, statusOf(f.Status), f.Age.Milliseconds(), string(f.Reason)
+		m.Progress = uint32(f.Progress)
 		if f.Status != client.Unavailable && !f.Empty {
 			storage[i].value = f.Value
 			m.Value = &storage[i].value

@@ -1,0 +1,176 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/cluster/control"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/request/coordinator"
+)
+
+type featuresCommand struct {
+	Diff  featuresDiffCommand  `cmd:"" help:"Check a feature file, and show how it differs from the cluster's."`
+	Apply featuresApplyCommand `cmd:"" help:"Change the cluster's features to a file's, and backfill the new ones."`
+}
+
+func (*featuresCommand) Help() string {
+	return `The file lists every feature that the cluster should have. A new or changed one is backfilled from the event log, and reads "unavailable" until it has its whole window. Once accepted, a change goes on even if the command is interrupted.
+
+Examples:
+
+	velocity features diff features.yaml
+	velocity features apply features.yaml
+	velocity features apply features.yaml --no-wait --json`
+}
+
+type featuresFlags struct {
+	clusterFlags
+	reportFlags
+	File string `arg:"" help:"The feature file." type:"existingfile"`
+}
+
+type (
+	featuresDiffCommand  struct{ featuresFlags }
+	featuresApplyCommand struct {
+		featuresFlags
+		NoWait bool `help:"Return once the change is accepted, without waiting for the backfill." env:"-"`
+	}
+)
+
+// A featuresPlan is what applying a file would do.
+type featuresPlan struct {
+	Changes []feature.Difference `json:"changes"`
+	Notes   []string             `json:"notes"`
+
+	file   []byte
+	wanted *feature.Set
+}
+
+func (f *featuresFlags) plan(ctx context.Context) (plan *featuresPlan, err error) {
+	plan = &featuresPlan{Changes: []feature.Difference{}, Notes: []string{}}
+	if plan.file, err = readAtMost(f.File, featurefile.MaxFileSize+1); err != nil {
+		return nil, err
+	}
+	if plan.wanted, err = featurefile.Parse(f.File, plan.file); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	m, err := ask(ctx, &f.clusterFlags, (*admin.Client).Map)
+	if err != nil {
+		return nil, err
+	}
+	current := *m
+	current.Features, current.Upcoming = m.LatestFeatures(), nil
+	next, err := control.ChangeFeatures(&current, plan.wanted)
+	if next != nil {
+		plan.Changes = current.Features.Diff(plan.wanted)
+		plan.Notes = append(plan.Notes, current.Features.Caveats(next.Upcoming)...)
+	}
+	return plan, err
+}
+
+func readAtMost(path string, size int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, size))
+}
+
+var changeSigns = map[feature.Action]string{feature.Add: "+", feature.Change: "~", feature.Drop: "-"}
+
+func (p *featuresPlan) printText() {
+	if len(p.Changes) == 0 {
+		fmt.Println("The cluster has these features already.")
+	}
+	for _, d := range p.Changes {
+		fmt.Println(changeSigns[d.Action], d.What, d.Name)
+		if d.Before != "" {
+			fmt.Println("    was", d.Before)
+		}
+		if d.After != "" {
+			fmt.Println("    now", d.After)
+		}
+	}
+	printSome(p.Notes)
+}
+
+func (c *featuresDiffCommand) Run(ctx context.Context) error {
+	plan, err := c.plan(ctx)
+	if err != nil {
+		return err
+	}
+	return c.print(plan, plan.printText)
+}
+
+func (c *featuresApplyCommand) Run(ctx context.Context) error {
+	plan, err := c.plan(ctx)
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		plan.printText()
+	}
+	m, err := ask(ctx, &c.clusterFlags, func(client *admin.Client, ctx context.Context) (*cluster.Map, error) {
+		return client.ApplyFeatures(ctx, plan.file)
+	})
+	if err == nil && !c.NoWait {
+		m, err = c.awaitRollout(ctx, m, plan.wanted)
+	}
+	if err != nil {
+		return err
+	}
+	report := struct {
+		*featuresPlan
+		admin.Rollout
+	}{plan, admin.DescribeRollout(m, time.Now())}
+	return c.print(report, func() {
+		if !report.UnderWay && len(plan.Changes) > 0 {
+			fmt.Println("\nApplied.")
+		}
+		printRollout(report.Rollout)
+	})
+}
+
+func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map, wanted *feature.Set) (_ *cluster.Map, err error) {
+	var shown uint8
+	for rollout := admin.DescribeRollout(m, time.Now()); rollout.UnderWay; rollout = admin.DescribeRollout(m, time.Now()) {
+		if rollout.Percent != shown && len(rollout.Backfilling) > 0 && !c.JSON {
+			fmt.Printf("Backfilling: %d%%\n", rollout.Percent)
+		}
+		shown = rollout.Percent
+		if m, err = c.awaitNewerMap(ctx, m); err != nil {
+			return nil, err
+		}
+		if !m.LatestFeatures().Matches(wanted) {
+			return nil, errors.New("another feature file was applied before this one's backfill had ended")
+		}
+	}
+	time.Sleep(2 * coordinator.AskForMapEvery) // by when idle nodes and clients have the map too
+	return m, nil
+}
+
+func printRollout(r admin.Rollout) {
+	var lines []string
+	if len(r.Backfilling) > 0 {
+		lines = append(lines, fmt.Sprintf("Backfilling, %d%% done: %s", r.Percent, strings.Join(r.Backfilling, ", ")))
+	} else if r.UnderWay {
+		lines = append(lines, "The shards are taking in a change of features.")
+	}
+	for _, u := range r.Uncovered {
+		lines = append(lines, fmt.Sprintf("%s is unavailable until %s: the log has its events only from %s on.",
+			u.Feature, u.OKAt.Format(time.RFC3339), u.From.Format(time.RFC3339)))
+	}
+	printSome(lines)
+}
