@@ -15,11 +15,11 @@ const (
 	// hotKeyRows pending on one key start a batch at once.
 	hotKeyRows = 24
 	// A row waits this long for its coordinator's confirmation, which saves logging it whole and forwarding it.
-	confirmPatience    = 25 * time.Millisecond
-	hotConfirmPatience = 3 * time.Millisecond
+	// Forwarding is more work, so with less patience a slow cluster would make itself slower still.
+	confirmPatience = 250 * time.Millisecond
 
 	// A follower pushes only the rows that the leader, who normally got them too, has had time to order.
-	pushPatience       = 3 * orderEvery
+	pushPatience       = confirmPatience + 2*orderEvery
 	urgentPushPatience = 3 * time.Millisecond
 	pushAgainAfter     = 500 * time.Millisecond
 	maxPushBytes       = 256 << 10
@@ -28,6 +28,7 @@ const (
 // ordering tracks how far the pending rows have been handed to the current leader's log.
 type ordering struct {
 	term, leader  uint64
+	round         uint32 // goes up when those change, after which every row must be handed over again
 	handed        uint64 // the rows before this position
 	handedAt      time.Duration
 	urgentThrough uint64 // somebody waits for the rows before this position
@@ -78,6 +79,7 @@ func (r *Replica) movePending() {
 	o := &r.ordering
 	if term, leader := r.group.Term(), r.group.Leader(); term != o.term || leader != o.leader {
 		o.term, o.leader, o.handed, o.proposed = term, leader, 0, 0
+		o.round++
 	}
 	switch {
 	case r.pending.span() == 0 || r.defs == nil || o.leader == 0:
@@ -91,12 +93,8 @@ func (r *Replica) movePending() {
 // order proposes the rows that are ready. It releases the lock between entries.
 func (r *Replica) order() {
 	o, group := &r.ordering, r.group
-	term, id, end, now := o.term, r.id, r.pending.end, r.Host.Now()
-	patience := confirmPatience
-	if o.hot {
-		patience = hotConfirmPatience
-	}
-	position := o.handed
+	term, id, round, end, now := o.term, r.id, o.round, r.pending.end, r.Host.Now()
+	position, firstSkipped := o.handed, end
 	var entries [][]byte
 	var unconfirmed []unconfirmedRow
 	o.building = true
@@ -104,10 +102,18 @@ func (r *Replica) order() {
 		entry := beginRowsEntry(r.agreedTime())
 		head := len(entry)
 		for position = max(position, r.pending.head); len(entry) < maxEntryBytes; position++ {
-			if more = position < end && r.ripe(position, now-patience); !more {
+			if more = position < end; !more {
 				break
 			}
 			row := r.pending.at(position)
+			if row.appliedAt != 0 || row.orderedIn == round {
+				continue
+			}
+			if position >= o.urgentThrough && now-row.arrived < confirmPatience && !row.receipt.confirmed() {
+				firstSkipped = min(firstSkipped, position)
+				continue
+			}
+			row.orderedIn = round
 			var forward bool
 			if entry, forward = r.appendRow(entry, row); forward {
 				unconfirmed = append(unconfirmed, unconfirmedRow{copy: row.copy, receipt: row.receipt})
@@ -129,19 +135,14 @@ func (r *Replica) order() {
 	if len(entries) > 0 {
 		index, ok := group.Propose(entries...)
 		if !ok {
+			o.term = 0
 			return
 		}
 		o.proposed = index
 		r.courier.expectConfirmations(unconfirmed, index)
 	}
-	o.handed = position
+	o.handed = min(position, firstSkipped)
 	r.scheduleOrder(r.Host.Now())
-}
-
-// ripe reports whether a row has nothing to gain from waiting for the next batch.
-func (r *Replica) ripe(position uint64, arrivedBy time.Duration) bool {
-	row := r.pending.at(position)
-	return position < r.ordering.urgentThrough || row.appliedAt != 0 || row.arrived <= arrivedBy || row.receipt.confirmed()
 }
 
 // appendRow appends a row as the log holds it, unless it is applied. An event that its other shards may lack stays whole.

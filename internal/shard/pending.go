@@ -37,6 +37,7 @@ func (s share) covers(other share) bool {
 type pendingRow struct {
 	share
 	requested bool   // a request brought it, as opposed to the log alone
+	orderedIn uint32 // the round in which this replica proposed it
 	appliedAt uint64 // zero while pending
 	encoded   []byte // the whole event, while pending
 	receipt   receipt

@@ -16,8 +16,14 @@ import (
 	"example.com/velocity/internal/request/wire"
 )
 
-// MaxInFlight is the most calls that a coordinator works on. It refuses more at once.
-const MaxInFlight = 1 << 13
+const (
+	// MaxInFlight is the most calls that a coordinator works on. It refuses more at once.
+	MaxInFlight = 1 << 13
+	// A burst may fill MaxInFlight, but a queue of more than crowded calls that stands for burstFor is overload.
+	// The coordinator then refuses what would lengthen it, so that the rest are served in time.
+	crowded  = 1 << 9
+	burstFor = 250 * time.Millisecond
+)
 
 // Config says what a Coordinator runs on.
 type Config struct {
@@ -34,18 +40,19 @@ type Config struct {
 type Coordinator struct {
 	config Config
 
-	mu        sync.Mutex
-	closed    bool
-	layout    *cluster.Map
-	nodes     []*node // by id
-	unsent    []*node
-	informant *node // whom AskForMap asks
-	shards    []shardView
-	byNumber  []*Call
-	number    uint32
-	active    []*Call
-	finished  *Call // a list of the calls whose Done is due
-	timerAt   time.Duration
+	mu           sync.Mutex
+	closed       bool
+	layout       *cluster.Map
+	nodes        []*node // by id
+	unsent       []*node
+	informant    *node // whom AskForMap asks
+	shards       []shardView
+	byNumber     []*Call
+	number       uint32
+	active       []*Call
+	finished     *Call // a list of the calls whose Done is due
+	timerAt      time.Duration
+	crowdedSince time.Duration // zero unless the queue is standing
 
 	split    []cluster.Part
 	standing wire.Standing
@@ -86,7 +93,7 @@ func (c *Coordinator) Submit(call *Call) {
 	c.mu.Lock()
 	defer c.unlock()
 	refusal := wire.NotRefused
-	if c.closed || len(c.active) >= MaxInFlight {
+	if c.closed || c.overloaded(now) {
 		refusal = wire.Overloaded
 	}
 	if c.divide(call, malformed, refusal); call.unresolved == 0 || refusal != wire.NotRefused {
@@ -121,6 +128,16 @@ func (c *Coordinator) divide(call *Call, malformed bool, refusal wire.Refusal) {
 		call.parts = append(call.parts, part{Part: p, settling: call.Strict, refusal: refusal})
 	}
 	call.unresolved = len(call.parts)
+}
+
+func (c *Coordinator) overloaded(now time.Duration) bool {
+	switch {
+	case len(c.active) < crowded/4:
+		c.crowdedSince = 0
+	case len(c.active) >= crowded && c.crowdedSince == 0:
+		c.crowdedSince = now
+	}
+	return len(c.active) >= MaxInFlight || len(c.active) >= crowded && now-c.crowdedSince > burstFor
 }
 
 func (c *Coordinator) slot(number uint32) **Call {

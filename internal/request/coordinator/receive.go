@@ -30,7 +30,8 @@ func (c *Coordinator) receiveReplies(from cluster.NodeID, sections []byte) error
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
-	c.node(from).waitingSince = 0
+	n := c.node(from)
+	n.waitingSince, n.heardAt = 0, now
 	return wire.EachAnswer(sections, &c.standing, func(a wire.Answer) {
 		if int(c.standing.Shard) < len(c.shards) {
 			c.shards[c.standing.Shard].observe(&c.standing)
@@ -39,6 +40,8 @@ func (c *Coordinator) receiveReplies(from cluster.NodeID, sections []byte) error
 			if p := call.part(c.standing.Shard); p != nil {
 				c.receiveAnswer(call, p, from, &a, now)
 			}
+		} else if n.unneeded > 0 {
+			n.unneeded--
 		}
 	})
 }
@@ -47,7 +50,9 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 	if a.Flags&wire.Declined != 0 {
 		call.mayBeStored--
 	}
+	asked := p.node(from)
 	if p.resolved {
+		asked.waiting = false
 		return
 	}
 	call.Duplicate = call.Duplicate || a.Flags&wire.Repeat != 0
@@ -58,7 +63,7 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
 		newest := call.keep(&c.standing, a)
 		if a.Flags&needed == needed && (a.Flags&wire.Settled != 0 || !call.Strict) && c.resolve(call, p, newest, needed) {
-			p.stored, p.resolved, c.shards[p.Shard].troubleSince = true, true, 0
+			p.stored, p.resolved, asked.waiting, c.shards[p.Shard].troubleSince = true, true, false, 0
 			if call.unresolved--; call.unresolved == 0 {
 				c.finish(call, now)
 			}
@@ -66,7 +71,6 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		}
 		p.stored = p.stored || a.Flags&wire.Stored != 0 && c.storedOnMajority(call, newest)
 	}
-	asked := p.node(from)
 	complete := a.Flags&needed == needed
 	switch {
 	case complete && p.settling && a.Flags&wire.Settled == 0 && !call.Strict:

@@ -17,8 +17,6 @@ const (
 	// Once a shard has been in trouble for outageAfter, a call waits only outagePatience for it.
 	outageAfter    = 2 * time.Second
 	outagePatience = 150 * time.Millisecond
-	// With more calls than this in flight, none waits for a shard that nobody is answering for.
-	crowded = MaxInFlight / 8
 
 	// renewAfter is when a call takes a new as_of, before replicas refuse it as too old.
 	renewAfter = 3 * time.Second
@@ -49,10 +47,10 @@ func (c *Coordinator) awaitsAnswer(p *part, now time.Duration) bool {
 	return false
 }
 
-// hopeless reports that waiting for a part would only hold the caller up.
+// hopeless reports that waiting for a part would only hold up its caller, or crowd out calls to other shards.
 func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
 	since := c.shards[p.Shard].troubleSince
-	return !c.awaitsAnswer(p, now) && (!p.misfit || p.settling) && (p.refusal == wire.Overloaded || len(c.active) > crowded && p.refusal != wire.NotRefused ||
+	return !c.awaitsAnswer(p, now) && (!p.misfit || p.settling) && (p.refusal == wire.Overloaded || len(c.active) > crowded/2 && p.refusal != wire.NotRefused ||
 		since != 0 && now-since > outageAfter && now-call.began > outagePatience)
 }
 

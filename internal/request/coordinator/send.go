@@ -12,6 +12,9 @@ const (
 	maxFrameBytes = 24 << 10
 	// silentAfter is how long a node may leave everything unanswered before it counts as unreachable.
 	silentAfter = 750 * time.Millisecond
+	// A node that owes answers for mostUnneeded parts of finished calls is left to learn of new events from the log.
+	mostUnneeded = 1 << 14
+	forgiveAfter = 2 * time.Second
 	// confirmWithin is how long confirmations wait for a frame to ride on.
 	confirmWithin = 5 * time.Millisecond
 )
@@ -21,6 +24,8 @@ type node struct {
 	id           cluster.NodeID
 	down         bool
 	waitingSince time.Duration // since when it has owed an answer and sent nothing; zero if it hasn't
+	unneeded     int           // answers that it still owes for finished calls
+	heardAt      time.Duration
 
 	request     wire.RequestBuilder
 	definitions uint32 // of the calls in request
@@ -30,6 +35,14 @@ type node struct {
 
 func (n *node) reachable(now time.Duration) bool {
 	return !n.down && (n.waitingSince == 0 || now-n.waitingSince < silentAfter)
+}
+
+// lagging reports a node that more requests would only set further back. Its answers may be lost, so it is forgiven in time.
+func (n *node) lagging(now time.Duration) bool {
+	if n.unneeded >= mostUnneeded && now-n.heardAt > forgiveAfter {
+		n.unneeded, n.heardAt = 0, now
+	}
+	return n.unneeded >= mostUnneeded
 }
 
 func (c *Coordinator) node(id cluster.NodeID) *node {
@@ -76,7 +89,7 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	if p.Home {
 		request.Flags |= wire.Home
 	}
-	reachable := c.canReachMajority(placement, now)
+	reachable, spare := c.canReachMajority(placement, now)
 	if !reachable {
 		p.refusal = wire.NoMajority
 	}
@@ -91,7 +104,7 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	}
 	for _, id := range placement.Nodes() {
 		n, asked := c.node(id), p.node(id)
-		if n.down || asked.waiting || asked.firm {
+		if n.down || asked.waiting || asked.firm || spare && call.pause == firstPause && n.lagging(now) {
 			continue
 		}
 		if len(n.parts) == 0 {
@@ -108,14 +121,18 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	}
 }
 
-func (c *Coordinator) canReachMajority(placement *cluster.Shard, now time.Duration) bool {
-	reachable := 0
+// canReachMajority also reports whether it can do so without the nodes that lag.
+func (c *Coordinator) canReachMajority(placement *cluster.Shard, now time.Duration) (can, withoutLaggards bool) {
+	reachable, prompt := 0, 0
 	for seat, id := range placement.Seats {
-		if c.node(id).reachable(now) || c.node(placement.Wanted(seat)).reachable(now) {
-			reachable++
+		if n := c.node(id); n.reachable(now) || c.node(placement.Wanted(seat)).reachable(now) {
+			if reachable++; n.unneeded < mostUnneeded {
+				prompt++
+			}
 		}
 	}
-	return reachable >= cluster.Majority(len(placement.Seats))
+	majority := cluster.Majority(len(placement.Seats))
+	return reachable >= majority, prompt >= majority
 }
 
 func (c *Coordinator) list(n *node) {
@@ -131,7 +148,11 @@ func (c *Coordinator) confirm(call *Call, now time.Duration) {
 			if asked.node == 0 {
 				break
 			}
-			if n := c.node(asked.node); asked.wrote && !n.down {
+			n := c.node(asked.node)
+			if asked.waiting {
+				n.unneeded++
+			}
+			if asked.wrote && !n.down {
 				n.request.Confirm(call.number)
 				c.list(n)
 			}
@@ -177,7 +198,7 @@ func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {
 	if n.down == down {
 		return
 	}
-	n.down, n.waitingSince = down, 0
+	n.down, n.waitingSince, n.unneeded = down, 0, 0
 	for _, call := range c.active {
 		for i := range call.parts {
 			for j := range call.parts[i].asked {
