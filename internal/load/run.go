@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -21,7 +22,9 @@ import (
 )
 
 const (
-	ratePerLane      = 125_000
+	ratePerLane = 60_000
+	// trackedRate is about how many events a second the checker can follow without making the generator late.
+	trackedRate      = 10_000
 	countersPerEvent = 8 // about how many new counters an event of the everyday mix makes
 )
 
@@ -83,7 +86,7 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 func newRun(d driver.Driver, schema *traffic.Schema, config Config) *run {
 	rate := config.Plan.Rate()
 	events := rate * (config.Warmup + config.Duration).Seconds()
-	tracked := min(1, float64(config.CheckEvents)/events)
+	tracked := min(1, float64(config.CheckEvents)/events, trackedRate/rate)
 	if config.PreloadedCards > 0 {
 		tracked = min(tracked, preloadedTrackedShare)
 	}
@@ -92,7 +95,7 @@ func newRun(d driver.Driver, schema *traffic.Schema, config Config) *run {
 		mix: traffic.Mix{
 			Schema: schema, Plan: config.Plan, Seed: config.Seed,
 			Namespace: 1 + rand.Uint64N(1<<traffic.NamespaceBits-1), // not from the seed: a seed can be run twice
-			Lanes:     cmp.Or(config.Lanes, int(math.Ceil(rate/ratePerLane))),
+			Lanes:     cmp.Or(config.Lanes, min(int(math.Ceil(rate/ratePerLane)), (runtime.GOMAXPROCS(0)+1)/2)),
 			HotField:  config.HotField, Tracked: tracked, Reads: config.Reads, Backdated: config.Backdated,
 		},
 		driver:    d,
