@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -49,6 +51,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Stop()
+	signal.Ignore(syscall.SIGPIPE) // the cluster outlives whoever reads this output
 	for _, note := range cluster.Notes {
 		fmt.Fprintln(os.Stderr, "Warning:", note)
 	}

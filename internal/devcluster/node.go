@@ -125,9 +125,11 @@ func (n *Node) Stop() {
 	case <-time.After(stopTimeout):
 		n.Kill()
 	}
-	if restartedByHand := dirlock.Holder(n.DataDir); restartedByHand != 0 {
-		_ = syscall.Kill(restartedByHand, syscall.SIGTERM) // it may have ended since
-		n.waitUnlocked(stopTimeout)
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		if restartedByHand := dirlock.Holder(n.DataDir); restartedByHand != 0 {
+			_ = syscall.Kill(restartedByHand, signal) // it may have ended since
+			n.waitUnlocked(stopTimeout)
+		}
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	featuresFile        = "features.yaml"
+	featuresFile        = "first-features.yaml"
 	certificateLifetime = 365 * 24 * time.Hour
 	leastCores          = 2
 )

@@ -4,7 +4,9 @@ package machine
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"strconv"
 	"strings"
 )
@@ -13,6 +15,9 @@ const (
 	maxCPU = 1023
 	// gcPercent lets the heap triple between collections while memory allows.
 	gcPercent = 200
+	// The limit is never under roomPercent of the live heap, and runtimeOverhead for stacks and the collector's own data.
+	roomPercent     = 125
+	runtimeOverhead = 16 << 20
 	// The ballast is a share of the bound, up to maxBallast.
 	ballastShare = 32
 	maxBallast   = 128 << 20
@@ -28,11 +33,20 @@ var ballast []byte
 func LimitMemory(bytes int64) {
 	ballast = make([]byte, min(bytes/ballastShare, maxBallast))
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(bytes/10*9 + int64(len(ballast))) // the rest is for the program's code, and for bursts
+		holdLimit(bytes/10*9 + int64(len(ballast))) // the rest is for the program's code, and for bursts
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+}
+
+// holdLimit sets the collector's limit, now and after each collection. While live data comes near the limit it leaves room
+// above that data: collecting all the time wouldn't keep the bound, and would slow the work that frees memory.
+func holdLimit(limit int64) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())/100*roomPercent+runtimeOverhead))
+	runtime.AddCleanup(new(*byte), holdLimit, limit)
 }
 
 // ParseCPUs expands a list such as "0-5,8".

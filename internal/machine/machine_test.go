@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 )
@@ -19,4 +21,21 @@ func TestMemoryIsPlausible(t *testing.T) {
 	if got := Memory(); got < LeastMemory || got > 1<<50 {
 		t.Errorf("this machine has %d bytes", got)
 	}
+}
+
+func TestTheLimitMakesRoomForLiveDataAndComesBack(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "")
+	LimitMemory(LeastMemory)
+	collectUntil := func(wanted func(limit int64) bool) {
+		for range 10_000 {
+			if runtime.GC(); wanted(debug.SetMemoryLimit(-1)) {
+				return
+			}
+		}
+		t.Fatalf("the limit stays at %d", debug.SetMemoryLimit(-1))
+	}
+	live := make([]byte, 2*LeastMemory)
+	collectUntil(func(limit int64) bool { return limit > 2*LeastMemory })
+	runtime.KeepAlive(live)
+	collectUntil(func(limit int64) bool { return limit < LeastMemory })
 }

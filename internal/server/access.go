@@ -29,7 +29,7 @@ func (s *server) identify(c *connection, token string) security.Caller {
 	switch {
 	case s.Credentials == nil:
 		return security.Caller{Name: "anonymous", Role: security.Admin}
-	case c.nodeName != "" && s.view.Load().Map.NodeNamed(c.nodeName) != nil:
+	case c.nodeName != "" && s.view.Load().NodeNamed(c.nodeName) != nil:
 		return security.Caller{Name: c.nodeName, Role: security.Admin}
 	}
 	return s.Credentials.Caller(token)

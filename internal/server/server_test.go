@@ -84,7 +84,7 @@ func TestAnEditedFeatureFileChangesNothingEvenOnAnEmptiedNode(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{Features: file})
 	adminOf(c, 0).expect(t, eventsPath, anEvent, http.StatusOK)
 
-	check(t, os.WriteFile(filepath.Join(c.Dir, "features.yaml"), fmt.Appendf(nil, features, "1s"), 0o600))
+	check(t, os.WriteFile(filepath.Join(c.Dir, "first-features.yaml"), fmt.Appendf(nil, features, "1s"), 0o600))
 	emptied := c.Nodes[2]
 	emptied.Kill()
 	check(t, os.RemoveAll(emptied.DataDir))

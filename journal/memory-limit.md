@@ -1,0 +1,11 @@
+# The garbage collector and the memory bound
+
+`--memory` sets Go's soft limit to 90% of the bound, with `GOGC=200` and a small untouched ballast so that a small heap isn't collected many times a second.
+Those figures were chosen, not tuned.
+
+**A fixed limit collapsed.** With `--memory 128MiB` at 15,000 events/s on three nodes, live data passed the limit, the collector ran 1,057 times in about 45 s, replicas
+fell behind and so held more in flight, and the cluster never recovered: 17% of answers were `ok`, and nodes peaked at 500 to 560 MiB.
+
+**Now the limit follows the live heap**: after each collection it is at least 125% of it. The same load for 30 s gave 100% `ok`, 257 collections and a peak of 187 MiB. That is still
+over the bound, because Raft's recent entries (35 MB here) aren't sized by it. Under 512 MiB the peak was 464 MiB. These were single runs on a busy machine, which was
+busier during the first.
