@@ -108,3 +108,8 @@ func (s *state) allDrained() bool {
 	}
 	return len(s.Seats) > 0
 }
+
+// servedBy reports whether a node holds a seat, and has drained.
+func (s *state) servedBy(seat int, node cluster.NodeID) bool {
+	return seat < len(s.Seats) && nodeOf(s.Seats[seat].Holder) == node && s.Seats[seat].DrainedAt != 0
+}

@@ -113,7 +113,7 @@ func (r *Replica) Ready() bool {
 	phase, _ := r.phase()
 	placement := r.placement()
 	return phase == Serving || !slices.Contains(placement.Seats, r.Self) ||
-		placement.Move != nil && placement.Seats[placement.Move.Seat] == r.Self && r.seat == noSeat
+		placement.Move != nil && placement.Seats[placement.Move.Seat] == r.Self && r.state.servedBy(placement.Move.Seat, placement.Move.To)
 }
 
 // Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.

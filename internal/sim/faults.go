@@ -129,7 +129,7 @@ func cutOneLink(m *machine) func() {
 func spoilDisk(m *machine) func() {
 	w, spoiled := m.w, 0
 	for _, other := range w.machines {
-		if other.spoiled = other.spoiled && (other.flipped || !other.up() || !other.node.Ready()); other.spoiled && other != m {
+		if other.spoiled = other.spoiled && (other.flipped || !other.up() || !other.node.Ready() || !other.inPlace()); other.spoiled && other != m {
 			spoiled++
 		}
 	}
@@ -180,7 +180,7 @@ func (w *world) runFaults() {
 }
 
 func (w *world) strikeGently() {
-	undo := pick(w, machineFaults...)(pick(w, w.machines...))
+	undo := w.someFault()(pick(w, w.machines...))
 	w.Run(w.upTo(4 * time.Second))
 	undo()
 	w.awaitHealth("after one fault")
@@ -204,7 +204,7 @@ func (w *world) strike() (undo func()) {
 		case w.chance(0.08):
 			undos = append(undos, cutOneLink(victim))
 		default:
-			undos = append(undos, pick(w, machineFaults...)(victim))
+			undos = append(undos, w.someFault()(victim))
 		}
 	}
 	if w.chance(0.5) {

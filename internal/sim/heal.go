@@ -27,7 +27,8 @@ func (w *world) everyMachine(holds func(*machine) bool) bool {
 }
 
 func (w *world) awaitHealth(when string) bool {
-	if w.await(func() bool { return w.everyMachine(func(m *machine) bool { m.start(); return m.whole() }) }) {
+	started := func(m *machine) bool { m.start(); return true }
+	if w.await(func() bool { return w.everyMachine(started) && w.everyMachine((*machine).whole) && w.atRest() }) {
 		return true
 	}
 	w.broke("the cluster didn't recover %s", when)
@@ -40,6 +41,9 @@ func (w *world) noteStatus() {
 		if !m.up() {
 			continue
 		}
+		layout := *m.node.Map()
+		layout.Features = nil
+		w.note("n%d: %s", m.id, layout.Encode())
 		for _, s := range m.node.Status().Shards {
 			s.Counts = counts.Stats{}
 			w.note("n%d: %+v", m.id, s)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/witness"
@@ -12,7 +13,10 @@ import (
 	"example.com/velocity/internal/shard"
 )
 
-const dataDir = "/data"
+const (
+	dataDir      = "/data"
+	replaceAfter = control.LeastReplaceAfter
+)
 
 // A machine has a disk and a witness, and runs one node process at a time.
 type machine struct {
@@ -52,6 +56,7 @@ func (m *machine) start() {
 		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: w.logger(m.id),
 		Send:   func(to cluster.NodeID, frame []byte) { w.network.sendToPeer(m, h, to, frame) },
 		Memory: 16 << 20, RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
+		ReplaceAfter: replaceAfter,
 		Sizes: shard.Sizes{LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20), Counts: pick(w, counts.Tuning{}, counts.Tuning{
 			BusyAfter: 2, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
 			RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,
@@ -84,7 +89,7 @@ func (m *machine) cutPower() {
 
 // whole reports that the node serves, and that each of its shards has all its seats filled by voters.
 func (m *machine) whole() bool {
-	if !m.up() || !m.node.Ready() {
+	if !m.up() || !m.node.Ready() || !m.inPlace() {
 		return false
 	}
 	for _, s := range m.node.Status().Shards {

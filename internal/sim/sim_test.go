@@ -2,7 +2,6 @@ package sim
 
 import (
 	"flag"
-	"fmt"
 	"os"
 	"runtime"
 	"strings"
@@ -18,8 +17,10 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
-	for _, seats := range []int{3, 5} {
-		t.Run(fmt.Sprint(seats, "seats"), func(t *testing.T) {
+	for name, options := range map[string]Options{
+		"3seats": {Seats: 3}, "5seats": {Seats: 5}, "moving3": {Seats: 3, Moves: true}, "moving5": {Seats: 5, Moves: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			var next, failures atomic.Uint64
 			var total Report
 			var mu sync.Mutex
@@ -27,7 +28,7 @@ func TestSeeds(t *testing.T) {
 			for range runtime.GOMAXPROCS(0) {
 				workers.Go(func() {
 					for n := next.Add(1) - 1; n < *seeds && failures.Load() < 10; n = next.Add(1) - 1 {
-						report := runSeed(t, *first+n, seats)
+						report := runSeed(t, *first+n, options)
 						failures.Add(uint64(min(len(report.Broken), 1)))
 						mu.Lock()
 						total.add(report)
@@ -40,6 +41,9 @@ func TestSeeds(t *testing.T) {
 			if *seeds >= 100 && min(total.OK, total.Stale, total.Flagged, total.Stored, total.Refused, total.Lost) == 0 {
 				t.Error("some kind of answer never came up, so the faults are too mild")
 			}
+			if options.Moves && *seeds >= 100 && total.Maps < int(*seeds) {
+				t.Error("the map seldom changed")
+			}
 		})
 	}
 }
@@ -47,25 +51,31 @@ func TestSeeds(t *testing.T) {
 func (r *Report) add(other Report) {
 	r.OK, r.Stale, r.Flagged = r.OK+other.OK, r.Stale+other.Stale, r.Flagged+other.Flagged
 	r.Stored, r.Refused, r.Lost = r.Stored+other.Stored, r.Refused+other.Refused, r.Lost+other.Lost
-	r.Faults += other.Faults
+	r.Faults, r.Maps = r.Faults+other.Faults, r.Maps+other.Maps
 }
 
-func runSeed(t *testing.T, seed uint64, seats int) Report {
-	t.Helper()
-	options := Options{Seed: seed, Seats: seats}
+// told has a run tell its story, if the flag asks for that.
+func told(options Options) Options {
 	if *story {
 		options.Story = os.Stdout
 	}
-	report := Run(options)
+	return options
+}
+
+func runSeed(t *testing.T, seed uint64, options Options) Report {
+	t.Helper()
+	options.Seed = seed
+	report := Run(told(options))
 	if len(report.Broken) > 0 {
-		t.Errorf("replay with: go test ./internal/sim -run Seeds/%dseats -first %d -seeds 1 -story\n%s", seats, seed, strings.Join(report.Broken, "\n"))
+		t.Errorf("replay with: go test ./internal/sim -run %s -first %d -seeds 1 -story\n%s", t.Name(), seed, strings.Join(report.Broken, "\n"))
 	}
 	return report
 }
 
 func TestSeedReplays(t *testing.T) {
 	for seed := range uint64(8) {
-		if a, b := Run(Options{Seed: seed, Seats: 3}), Run(Options{Seed: seed, Seats: 3}); a.Trace != b.Trace || a.Trace == 0 {
+		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0}
+		if a, b := Run(options), Run(options); a.Trace != b.Trace || a.Trace == 0 {
 			t.Errorf("seed %d gave traces %x and %x", seed, a.Trace, b.Trace)
 		}
 	}

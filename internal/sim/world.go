@@ -5,6 +5,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
@@ -22,6 +23,10 @@ import (
 type Options struct {
 	Seed  uint64
 	Seats int
+	// Moves adds spare nodes, and faults that move seats.
+	Moves bool
+	// Nodes and Shards, unless zero, fix the cluster's size.
+	Nodes, Shards int
 	// Story, if set, receives the faults, the nodes' logs and the answers.
 	Story io.Writer
 }
@@ -32,6 +37,7 @@ type Report struct {
 	OK, Stale, Flagged    int
 	Stored, Refused, Lost int // Lost counts unknown outcomes
 	Faults                int
+	Maps                  int // that followed the first
 	// Trace is a hash of every answer and its time, which is equal when a run replays.
 	Trace uint64
 }
@@ -60,6 +66,7 @@ func Run(options Options) (report Report) {
 		if failure := recover(); failure != nil {
 			w.broke("panic: %v\n%s", failure, debug.Stack())
 		}
+		w.report.Maps = int(w.newestMap().Version - 1)
 		report = w.report
 	}()
 	if w.awaitHealth("starting") {
@@ -74,10 +81,14 @@ func newWorld(options Options, defs *feature.Set) *world {
 	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
 	w.gentle = w.chance(0.25)
 	var nodes []cluster.Node
-	for i := range options.Seats + pick(w, 0, 0, 1) {
+	spares := pick(w, 0, 0, 1)
+	if options.Moves {
+		spares++
+	}
+	for i := range cmp.Or(options.Nodes, options.Seats+spares) {
 		nodes = append(nodes, cluster.Node{ID: cluster.NodeID(i + 1), Name: fmt.Sprint("n", i+1)})
 	}
-	layout, err := cluster.NewMap("sim", w.hasher.Fingerprint(), nodes, options.Seats, pick(w, 1, 2, 2, 3), defs)
+	layout, err := cluster.NewMap("sim", w.hasher.Fingerprint(), nodes, options.Seats, cmp.Or(options.Shards, pick(w, 1, 2, 2, 3)), defs)
 	if err != nil {
 		panic(err)
 	}

@@ -83,9 +83,14 @@ func checkDeparture(before, after *cluster.Map, health Health, n *cluster.Node) 
 		}
 	}
 	for id, s := range after.AllShards() {
-		if seat := slices.Index(s.Seats, n.ID); seat >= 0 && !canSpare(health, id, s.Seats, seat) {
+		changingHands := s.Move != nil && health.Presence(s.Move.To) == Up && allUp(health, s.Seats)
+		if seat := slices.Index(s.Seats, n.ID); seat >= 0 && !changingHands && !canSpare(health, id, s.Seats, seat) {
 			return refuse("without %s, a shard would have no serving majority; \"velocity status\" shows which", n.Name)
 		}
 	}
 	return nil
+}
+
+func allUp(health Health, nodes []cluster.NodeID) bool {
+	return !slices.ContainsFunc(nodes, func(id cluster.NodeID) bool { return health.Presence(id) != Up })
 }
