@@ -91,10 +91,11 @@ type httpReply struct {
 	client.Reply
 	AsOf     time.Time `json:"as_of"`
 	Features map[string]struct {
-		Status client.Status
-		Value  json.RawMessage
-		AgeMs  int64 `json:"age_ms"`
-		Reason client.Reason
+		Status   client.Status
+		Value    json.RawMessage
+		AgeMs    int64 `json:"age_ms"`
+		Reason   client.Reason
+		Progress uint8
 	}
 	Error *client.Error
 }
@@ -130,6 +131,7 @@ func (h *httpReply) convert() (reply client.Reply, err error) {
 	for name, f := range h.Features {
 		figure := client.Feature{
 			Name: name, Status: f.Status, Empty: string(f.Value) == "null", Age: time.Duration(f.AgeMs) * time.Millisecond, Reason: f.Reason,
+			Progress: f.Progress,
 		}
 		if f.Status != client.Unavailable {
 			err = errors.Join(err, json.Unmarshal(f.Value, &figure.Value))
@@ -215,7 +217,7 @@ func fromFigures(response figures) client.Reply {
 		reply.Features = append(reply.Features, client.Feature{
 			Name: f.GetName(), Status: client.Status(enumWord(f.GetStatus())), Value: f.GetValue(),
 			Empty: f.Value == nil && f.GetStatus() != pb.Status_STATUS_UNAVAILABLE,
-			Age:   time.Duration(f.GetAgeMs()) * time.Millisecond, Reason: client.Reason(f.GetReason()),
+			Age:   time.Duration(f.GetAgeMs()) * time.Millisecond, Reason: client.Reason(f.GetReason()), Progress: uint8(f.GetProgress()),
 		})
 	}
 	for _, w := range response.GetWarnings() {
