@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -79,6 +80,22 @@ func TestADeadNodeIsReplacedAfterTheDelay(t *testing.T) {
 	for id, s := range w.newestMap().AllShards() {
 		if slices.Contains(s.Nodes(), 2) {
 			t.Errorf("shard %d is still on the dead node: %+v", id, s)
+		}
+	}
+}
+
+// A shard can't spare a second node between the old holder's stop and the new one's start, so that must be a matter of round trips.
+func TestABystanderMayDieDuringAMove(t *testing.T) {
+	for seat := range 3 {
+		for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 140 * time.Millisecond {
+			t.Run(fmt.Sprint("seat", seat, "after", delay), func(t *testing.T) {
+				w := calmWorld(t, 4, 1)
+				w.sendTraffic(w.Now() + 3*time.Second)
+				w.moveSeat(0, seat, 4)
+				w.Run(delay)
+				w.machines[(seat+1)%3].kill()
+				w.Run(10 * time.Second)
+			})
 		}
 	}
 }
