@@ -1,0 +1,89 @@
+// The node's replies, and the token that asking for them may take.
+
+/**
+ * @typedef {object} Overview
+ * @property {string} cluster
+ * @property {string} served_by
+ * @property {number} time_ms
+ * @property {number} every_ms
+ * @property {?number} events_per_second
+ * @property {?number} p50_ms
+ * @property {?number} p99_ms
+ * @property {number} stream_lag_ms
+ * @property {NodeRow[]} nodes
+ * @property {Shard[]} shards
+ * @property {ShardState} control
+ * @property {HotKey[]} hot_keys
+ * @property {string[][]} keys
+ */
+
+/**
+ * @typedef {object} NodeRow
+ * @property {string} name
+ * @property {string} addr
+ * @property {string} [zone]
+ * @property {string} [version]
+ * @property {string} [leaving]
+ * @property {boolean} up
+ * @property {boolean} ready
+ * @property {string} [error]
+ * @property {string} [disk_error]
+ * @property {number} replicas
+ * @property {number} serving
+ * @property {?number} calls_per_second
+ * @property {?number} p99_ms
+ * @property {number} stream_lag_ms
+ * @property {number} memory_bytes
+ * @property {number} disk_bytes
+ */
+
+/** @typedef {"ok" | "degraded" | "unavailable"} ShardState */
+/** @typedef {{state: ShardState, seats: string[], serving: number, leader: string}} Shard */
+/** @typedef {{kind: string, hash: string, events: number, over_ms: number, per_second: number}} HotKey */
+/** @typedef {{status: "ok" | "stale" | "unavailable", value?: number | bigint | null, reason?: string}} Count */
+/** @typedef {{features: Record<string, Count>, warnings?: {message: string}[]}} Counts */
+
+const tokenKey = "velocity-token";
+const patienceMillis = 5000;
+
+/** The node wants a token, or a different one. */
+export class Unauthenticated extends Error {}
+
+export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
+
+/** @param {string} token */
+export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
+
+/** @returns {Promise<Overview>} */
+export const fetchOverview = () => call("status/overview", {});
+
+/**
+ * @param {Record<string, string>} fields
+ * @returns {Promise<Counts>}
+ */
+export const fetchCounts = (fields) => call("v1/counts", { method: "POST", body: JSON.stringify({ fields }) });
+
+/**
+ * @param {string} path
+ * @param {RequestInit} request
+ */
+async function call(path, request) {
+  /** @type {HeadersInit} */
+  const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` } : {};
+  const response = await fetch(path, { ...request, headers, signal: AbortSignal.timeout(patienceMillis) });
+  const body = JSON.parse(await response.text(), keepAllDigits);
+  if (!response.ok) {
+    throw response.status === 401 ? new Unauthenticated(body.error.message) : new Error(body.error.message);
+  }
+  return body;
+}
+
+/**
+ * A sum has 64 bits, and a JavaScript number only 53.
+ * @param {string} key
+ * @param {unknown} value
+ * @param {{source?: string}} [context]
+ */
+function keepAllDigits(key, value, context) {
+  return key === "value" && typeof value === "number" && context?.source ? BigInt(context.source) : value;
+}
