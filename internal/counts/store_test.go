@@ -298,3 +298,40 @@ func TestAHotKeysRecentListCoversOnlyItsLastEntries(t *testing.T) {
 		laggard.apply()
 	}
 }
+
+func TestAnIDSentOverAndOverStaysCheap(t *testing.T) {
+	t.Parallel()
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	for n := range 2000 {
+		r.now++
+		again := auth{id: 1, card: 1, time: r.now}
+		r.hold(again)
+		r.expect(question{family: r.long(), scored: &again}, countBit, 1)
+		r.expect(question{family: r.short(), scored: &again}, distinctBit, 1)
+		if n%20 == 19 {
+			r.record(r.pending...)
+		}
+	}
+	r.recompute()
+	if bytes := r.Stats().DiskBytes; bytes > 4096 {
+		t.Fatalf("one event takes %d bytes", bytes)
+	}
+	r.checkExact(1)
+}
+
+func TestAnExportThatOutlastsTheHorizonKeepsItsClosingTime(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	r.record(auth{id: 1, time: start - 3*feature.Day}, auth{id: 2, time: start})
+	r.now += 2 * feature.Day
+	r.checkExact(1)
+	var starts []int64
+	must(t, r.Buckets(start, closeAfter, func(b counts.Bucket) error {
+		if b.Feature == r.long().Features[countBit].Name {
+			starts = append(starts, b.Start)
+		}
+		return nil
+	}))
+	if len(starts) != 1 || starts[0] != start-3*feature.Day {
+		t.Fatalf("exported the buckets at %v", starts)
+	}
+}

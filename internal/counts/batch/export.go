@@ -24,6 +24,10 @@ func CopiesIn(bytes int64) int { return int(max(bytes/copySize, 1)) }
 //
 // Records hold only a key's hash, so it gathers as many as fit in memory, finds their texts in the log, and repeats.
 func (v *Version) Export(s Scope, visit func(f *feature.Feature, key []string, b Bucket) error) error {
+	// A long export outlasts the horizon. It then lacks the buckets that have left their windows since it began.
+	if late := v.Horizon - s.AsOf; late > 0 {
+		s.AsOf, s.CloseAfter = s.AsOf+late, s.CloseAfter+late
+	}
 	gathered, size := map[event.Hash][]byte{}, 0
 	err := v.eachRecord(&s, func(record *Record, value []byte) error {
 		if err := record.eachBucket(&s, func(*feature.Feature, Bucket) error { return errEnough }); !errors.Is(err, errEnough) {

@@ -117,6 +117,9 @@ func (r *run) rewriteID(k *largeKey, copies []candidate, horizon *tally.Window, 
 			k.add(tally.First(k.family, m), c)
 		}
 	}
+	if len(copies) > r.SmallLimit {
+		copies = thin(copies, r.Defs.IDMemory)
+	}
 	r.out.value = append(r.out.value, kindID)
 	k.newest = max(k.newest, r.emitCopies(idEntry(k.key, copies[0].ID), copies))
 	return nil

@@ -71,12 +71,12 @@ func (r *recount) pass() error {
 			return nil
 		}
 		if fact := family.Fact(e); e.Time >= r.windows.At(family, r.AsOf).Earliest(fact.Counts)-r.Defs.IDMemory {
-			held = append(held, counted{at.key, fact, family.Slot})
+			held = append(r.withRoom(held, limit), counted{at.key, fact, family.Slot})
 		}
 		if len(held) < limit {
 			return nil
 		}
-		sortCounted(held)
+		r.sort(held)
 		if cut := held[len(held)*2/3].place(); cut == held[0].place() {
 			limit *= 2 // one id fills the pass, and its copies must stay together
 		} else {
@@ -85,7 +85,7 @@ func (r *recount) pass() error {
 		}
 		return nil
 	})
-	sortCounted(held)
+	r.sort(held)
 	r.held, r.buffer, r.allRead = held, held, end == nil
 	if end != nil {
 		r.from = *end
@@ -93,8 +93,26 @@ func (r *recount) pass() error {
 	return err
 }
 
-func sortCounted(copies []counted) {
+// withRoom grows a full list in small steps. One long copy would hold up the garbage collector, and so requests.
+func (r *recount) withRoom(copies []counted, limit int) []counted {
+	if len(copies) < cap(copies) {
+		return copies
+	}
+	grown := make([]counted, 0, min(2*len(copies)+1, limit))
+	for chunk := range slices.Chunk(copies, stepSize) {
+		grown = append(grown, chunk...)
+		r.Pace()
+	}
+	return grown
+}
+
+func (r *recount) sort(copies []counted) {
+	const comparisonsPerStep = 16 * stepSize
+	comparisons := 0
 	slices.SortFunc(copies, func(a, b counted) int {
+		if comparisons++; comparisons%comparisonsPerStep == 0 {
+			r.Pace()
+		}
 		if a.key.Hi != b.key.Hi {
 			return cmp.Compare(a.key.Hi, b.key.Hi)
 		}

@@ -66,6 +66,17 @@ func (r *run) chooseWinners(copies []candidate) {
 	}
 }
 
+// thin drops the redundant ones among an id's sorted copies.
+func thin(copies []candidate, idMemory int64) []candidate {
+	kept := copies[:1]
+	for i := 1; i < len(copies); i++ {
+		if i+1 == len(copies) || !copies[i].Redundant(&kept[len(kept)-1].Fact, &copies[i+1].Fact, idMemory) {
+			kept = append(kept, copies[i])
+		}
+	}
+	return kept
+}
+
 // rank returns the copies that a feature counts, by time, then by least amount or member, then in log order.
 func (r *run) rank(copies []candidate, f *feature.Feature) []*candidate {
 	r.ranking = r.ranking[:0]

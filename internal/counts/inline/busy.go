@@ -1,7 +1,9 @@
 package inline
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
@@ -123,6 +125,30 @@ func (g *Generation) busyMember(k KeyRef, f *feature.Feature, member event.Hash)
 
 func (n *node) tallies(f *feature.Feature, member event.Hash) bool {
 	return n.tallied>>f.Bit&1 != 0 && n.operand(f.Operand) == member
+}
+
+// thin takes an id's redundant copies out of a busy key's index, once it has many.
+func (g *Generation) thin(k KeyRef, id event.Hash, idMemory int64) {
+	state := g.key(k)
+	g.sameID = g.sameID[:0]
+	for c := range g.copiesOf(k, id) {
+		if state.resolved(c) {
+			g.sameID = append(g.sameID, c)
+		}
+	}
+	if len(g.sameID) <= g.BusyAfter {
+		return
+	}
+	slices.SortFunc(g.sameID, func(a, b CopyRef) int { return cmp.Or(cmp.Compare(g.node(a).time, g.node(b).time), cmp.Compare(a, b)) })
+	kept := g.Fact(g.sameID[0])
+	for i := 1; i+1 < len(g.sameID); i++ {
+		c, later := g.sameID[i], g.Fact(g.sameID[i+1])
+		if this := g.copy(c); this.Redundant(&kept, &later, idMemory) {
+			g.busyIDs.Delete(idHash(state, id), table.Ref(c))
+		} else {
+			kept = this.Fact
+		}
+	}
 }
 
 // EachBusy visits the keys that have many copies.

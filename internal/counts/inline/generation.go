@@ -40,6 +40,7 @@ type Generation struct {
 	busyIDs     table.Index // of busy keys' copies
 	busyMembers table.Index // of the copies that put busy keys' members in their latest buckets
 	buckets     tally.Buckets
+	sameID      []CopyRef // scratch
 	scratch     tally.Totals
 }
 
@@ -85,8 +86,13 @@ type node struct {
 	counts  uint8
 	wins    uint8 // the features on which it is its event's first copy
 	tallied uint8 // wins, without the distinct features in which its member was in that bucket or a later one
-	spread  bool  // see tally.Prior.Spread
+	flags   uint8
 }
+
+const (
+	copyDecided = 1 << iota // wins is set, for good
+	copySpread              // see tally.Prior.Spread
+)
 
 func (n *node) id() event.Hash { return event.Hash{Hi: n.idHi, Lo: n.idLo} }
 

@@ -36,7 +36,7 @@ func (g *Generation) copiesOf(k KeyRef, id event.Hash) iter.Seq[CopyRef] {
 	}
 }
 
-// Has reports whether a key has a copy with that very fact.
+// Has reports whether a key has a copy with that very fact. It may miss a redundant one.
 func (g *Generation) Has(k KeyRef, fact *feature.Fact) bool {
 	for c := range g.copiesOf(k, fact.ID) {
 		if g.Fact(c) == *fact {
@@ -46,11 +46,15 @@ func (g *Generation) Has(k KeyRef, fact *feature.Fact) bool {
 	return false
 }
 
-// AppendCopies appends a key's resolved copies of an id.
+func (g *Generation) copy(c CopyRef) tally.Copy {
+	return tally.Copy{Fact: g.Fact(c), Wins: g.node(c).wins}
+}
+
+// AppendCopies appends a key's resolved copies of an id, except perhaps redundant ones.
 func (g *Generation) AppendCopies(dst []tally.Copy, k KeyRef, id event.Hash) []tally.Copy {
 	for c := range g.copiesOf(k, id) {
 		if g.key(k).resolved(c) {
-			dst = append(dst, tally.Copy{Fact: g.Fact(c), Wins: g.node(c).wins})
+			dst = append(dst, g.copy(c))
 		}
 	}
 	return dst
@@ -143,7 +147,7 @@ func (g *Generation) Recent(k KeyRef, reach *Reach, visit func(fact feature.Fact
 		if index <= reach.Floor {
 			return
 		}
-		if n.spread || reach.Listed == reach.Most || reach.Listed >= reach.Enough && i != newer {
+		if n.flags&copySpread != 0 || reach.Listed == reach.Most || reach.Listed >= reach.Enough && i != newer {
 			reach.Floor = index
 			return
 		}

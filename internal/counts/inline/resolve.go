@@ -26,8 +26,10 @@ func (g *Generation) Resolve(k KeyRef, prior *tally.Prior, horizon *tally.Window
 	state := g.key(k)
 	c := state.unresolved
 	n := g.node(c)
-	n.wins, n.spread, n.retractions = n.counts&^prior.Seen, prior.Spread(idMemory), 0
-	n.tallied = n.wins & horizon.Holds(n.time)
+	if n.flags&copyDecided == 0 {
+		state.decide(n, prior, idMemory)
+	}
+	n.tallied, n.retractions = n.wins&horizon.Holds(n.time), 0
 	for m := n.tallied & horizon.Distinct; m != 0; m &= m - 1 {
 		f := tally.First(horizon.Family, m)
 		switch latest := prior.Latest[f.Bit]; {
@@ -39,13 +41,24 @@ func (g *Generation) Resolve(k KeyRef, prior *tally.Prior, horizon *tally.Window
 			*item, n.retractions = retraction{latest, n.retractions, f.Bit}, r
 		}
 	}
-	if prior.Bridges(n.time, n.counts, idMemory) {
-		state.flags |= keyBridged
-	}
 	if state.busy != 0 {
 		g.tallyBusy(state, c)
 	}
 	state.unresolved = n.next
+	if state.busy != 0 && prior.Oldest != prior.Newest {
+		g.thin(k, n.id(), idMemory)
+	}
+}
+
+// decide settles what follows from the log alone, and so outlasts a Detach.
+func (k *keyState) decide(n *node, prior *tally.Prior, idMemory int64) {
+	n.wins, n.flags = n.counts&^prior.Seen, copyDecided
+	if prior.Spread(idMemory) {
+		n.flags |= copySpread
+	}
+	if prior.Bridges(n.time, n.counts, idMemory) {
+		k.flags |= keyBridged
+	}
 }
 
 // Bridged reports whether one of a key's copies may have joined two events that both still count.

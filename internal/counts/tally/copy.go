@@ -18,6 +18,13 @@ type Copy struct {
 // Near reports whether copies of an id at these two times are one event.
 func Near(a, b, idMemory int64) bool { return max(a, b)-min(a, b) <= idMemory }
 
+// Redundant reports whether forgetting c can change no figure, now or after any further copy, as long as two other
+// copies of its id are kept. Without that, an id sent again and again with a new time would make its key ever slower.
+func (c *Copy) Redundant(earlier, later *feature.Fact, idMemory int64) bool {
+	return c.Wins == 0 && c.Counts&^(earlier.Counts&later.Counts) == 0 &&
+		earlier.Time < c.Time && c.Time < later.Time && Near(earlier.Time, later.Time, idMemory)
+}
+
 // A Prior is what the log so far means for one more fact.
 type Prior struct {
 	// Latest has, for each distinct feature that counts the fact, a time in the latest bucket of its member.
