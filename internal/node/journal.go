@@ -52,7 +52,7 @@ type release struct {
 func (n *Node) openJournal() error {
 	l := n.layout.Load()
 	var malformed error
-	log, intact, err := n.openWAL(func(record []byte) {
+	log, err := n.openWAL(func(record []byte) {
 		malformed = cmp.Or(malformed, eachRecorded(record, func(s recordedShare, e *event.Event) {
 			if r := l.replica(s.shard); r != nil {
 				r.Restore(s.flags, s.families, e, s.applied)
@@ -63,37 +63,35 @@ func (n *Node) openJournal() error {
 		return err
 	}
 	n.journal.free.Store(diskReserve)
-	n.useWAL(log, intact)
+	n.useWAL(log)
 	return nil
 }
 
-// openWAL also reports whether the log holds all that the witness saw acknowledged.
-func (n *Node) openWAL(replay func([]byte)) (log *wal.Log, intact bool, err error) {
+// openWAL takes away the replicas' proofs unless the log holds all that the witness saw acknowledged.
+func (n *Node) openWAL(replay func([]byte)) (*wal.Log, error) {
 	c := &n.config
 	log, found, err := wal.Open(wal.Config{
 		FS: c.FS, Dir: filepath.Join(c.Dir, walFolder), Host: c.Host, FileSize: c.WALFile, Synced: c.Witness.SetWALEnd,
 	}, replay)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	start, end := c.Witness.WAL()
-	if intact = !found.Damaged && found.Start <= start && found.End >= end; !intact {
+	if found.Damaged || found.Start > start || found.End < end {
 		if end != 0 {
 			c.Log.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
+		}
+		for _, r := range n.replicas() {
+			r.Distrust() // first, or a running one could write its proof again
 		}
 		c.Witness.Clear()
 	}
 	c.Witness.SetWALStart(found.Start)
 	c.Witness.SetWALEnd(found.End)
-	return log, intact, nil
+	return log, nil
 }
 
-func (n *Node) useWAL(log *wal.Log, intact bool) {
-	if !intact {
-		for _, r := range n.replicas() {
-			r.Distrust()
-		}
-	}
+func (n *Node) useWAL(log *wal.Log) {
 	n.journal.mu.Lock()
 	defer n.journal.mu.Unlock()
 	n.journal.released, n.journal.release = 0, nil
@@ -191,7 +189,7 @@ func (n *Node) checkDisk() {
 	}
 	c.Log.Error("the write-ahead log failed, so this node refuses writes until it opens again", "error", failed.Err())
 	_ = failed.Close() // its error is the one above
-	if log, intact, err := n.openWAL(func([]byte) {}); err == nil {
-		n.useWAL(log, intact)
+	if log, err := n.openWAL(func([]byte) {}); err == nil {
+		n.useWAL(log)
 	}
 }

@@ -24,14 +24,16 @@ type beat struct {
 	term        uint64
 
 	applied, appliedTerm uint64
+	saved                uint64
 	end                  logEnd
 	seat                 uint8
+	reach                uint8 // how many of the shard's other nodes answer it
 	known                [cluster.MaxSeats]uint32
 	proven               proof
 
 	held                   bool // by its log, its node holds the seat, perhaps under an id that it has given up
 	seated, serving, voter bool
-	leading                bool // and able to: its disk works
+	leading                bool // and able to: its disk works, and its seat isn't about to move
 	follows                bool // it knows who leads
 	led                    bool // it has seen a working leader lately
 	blank                  bool // it has never taken part in the shard, or has lost its log
@@ -52,7 +54,7 @@ func (b *beat) Append(dst []byte) []byte {
 		}
 	}
 	dst = appendMessage(dst, beatKind, flags, b.id, b.stamp, b.echo, uint64(b.wall), b.term, b.applied, b.appliedTerm,
-		b.end.term, b.end.index, uint64(b.seat), b.proven.stamp, b.proven.index)
+		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), b.proven.stamp, b.proven.index)
 	for _, incarnation := range b.known {
 		dst = binary.AppendUvarint(dst, uint64(incarnation))
 	}
@@ -63,8 +65,8 @@ func decodeBeat(r *codec.Reader) *beat {
 	flags := r.Uvarint()
 	b := &beat{
 		id: r.Uvarint(), stamp: r.Uvarint(), echo: r.Uvarint(), wall: int64(r.Uvarint()), term: r.Uvarint(),
-		applied: r.Uvarint(), appliedTerm: r.Uvarint(), end: logEnd{r.Uvarint(), r.Uvarint()},
-		seat: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
+		applied: r.Uvarint(), appliedTerm: r.Uvarint(), saved: r.Uvarint(), end: logEnd{r.Uvarint(), r.Uvarint()},
+		seat: uint8(r.Uvarint()), reach: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
 	}
 	for i, flag := range b.flags() {
 		*flag = flags>>i&1 != 0
@@ -87,10 +89,11 @@ func (r *Replica) describe() beat {
 	}
 	return beat{
 		id: r.id, stamp: r.peers.stampOrigin + uint64(now), wall: r.Host.Wall(), term: position.Term,
-		applied: position.Applied, appliedTerm: position.AppliedTerm, end: logEnd{position.LastTerm, position.Last},
-		seat: uint8(max(seat, 0)), known: r.state.known(), held: seat != noSeat,
+		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: r.saved, end: logEnd{position.LastTerm, position.Last},
+		seat: uint8(max(seat, 0)), reach: r.reach(now), known: r.state.known(), held: seat != noSeat,
 		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
-		leading: position.Leader == r.id && r.healthy(), follows: position.Leader != 0, led: r.led(now),
+		leading: position.Leader == r.id && r.healthy() && now >= r.seating.yieldUntil,
+		follows: position.Leader != 0, led: r.led(now),
 		blank: position.Term == 0 || r.setAside, damaged: r.setAside,
 	}
 }
@@ -126,10 +129,14 @@ func (r *Replica) announce() {
 	}
 	own := r.describe()
 	for _, p := range r.peers.list {
-		own.prompt = !p.alive(now)
+		own.prompt = r.awaitsAnswer(p, now)
 		own.releases = r.serving && r.state.allDrained() && !slices.Contains(involved, p.node)
 		r.sendBeat(own, p)
 	}
+}
+
+func (r *Replica) awaitsAnswer(p *peer, now time.Duration) bool {
+	return !p.alive(now) || p.echoedAt < r.seating.polledAt
 }
 
 func (r *Replica) sendBeat(own beat, to *peer) {
@@ -142,7 +149,7 @@ func (b *beat) receive(r *Replica, from cluster.NodeID) {
 	if late := time.Duration(p.stamp - b.stamp); late > 0 && late < time.Minute {
 		return // overtaken by a later beat
 	}
-	news := p.id != b.id || p.serving != b.serving || !p.alive(now)
+	news := p.id != b.id || p.serving != b.serving || r.awaitsAnswer(p, now)
 	p.beat, p.heardAt, p.echoedAt = *b, now, r.sentAt(b.echo)
 	const year = 365 * 24 * time.Hour
 	p.skew = time.Duration(min(max(b.wall-r.Host.Wall(), -100*year.Milliseconds()), 100*year.Milliseconds())) * time.Millisecond

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -12,6 +13,8 @@ const (
 	leaderTimeout = time.Second
 	// stuckAfter is how long a row may be pending under a leader that seems well.
 	stuckAfter = 3 * time.Second
+	// outreachFor is how long a follower must reach more of the shard than its leader does before it takes over.
+	outreachFor = 200 * time.Millisecond
 	// slowWrite is how long a write may take before the disk counts as hung.
 	slowWrite = 500 * time.Millisecond
 
@@ -27,6 +30,8 @@ type elections struct {
 
 	leader uint64
 	since  time.Duration // when this replica first followed that leader
+	// matchedAt is when that leader last reached as many nodes as this replica did.
+	matchedAt time.Duration
 }
 
 func (r *Replica) healthy() bool { return r.group.WriteAge() < slowWrite && r.Node.DiskHealthy() }
@@ -52,6 +57,16 @@ func (r *Replica) liveVoters(now time.Duration) (voters int) {
 	return voters
 }
 
+// reach counts the shard's other nodes that answer this replica.
+func (r *Replica) reach(now time.Duration) (nodes uint8) {
+	for _, p := range r.peers.list {
+		if p.alive(now) && slices.Contains(r.placement().Nodes(), p.node) {
+			nodes++
+		}
+	}
+	return nodes
+}
+
 func (r *Replica) noteLeader(p *peer) {
 	if now := r.Host.Now(); p.leading && p.led && p.alive(now) && p.term >= r.group.Term() {
 		r.elections.ledAt = now
@@ -61,7 +76,10 @@ func (r *Replica) noteLeader(p *peer) {
 func (r *Replica) checkLeader() {
 	e, now := &r.elections, r.Host.Now()
 	if leader := r.group.Leader(); leader != e.leader {
-		e.leader, e.since = leader, now
+		e.leader, e.since, e.matchedAt = leader, now, now
+	}
+	if p := r.peers.find(nodeOf(e.leader)); p == nil || p.reach >= r.reach(now) {
+		e.matchedAt = now
 	}
 	if e.leader == r.id {
 		if r.liveVoters(now) >= r.majority() {
@@ -103,6 +121,9 @@ func (r *Replica) wantsElection(now time.Duration) bool {
 	p := r.peers.get(nodeOf(e.leader))
 	if now-max(e.ledAt, e.since) > leaderTimeout || p.alive(now) && (p.id != e.leader || !p.leading) && now-e.since > 2*beatEvery+TickEvery {
 		return true
+	}
+	if now-e.matchedAt > outreachFor {
+		return true // a replica that the leader can't reach applies nothing, and so can't settle
 	}
 	if r.pending.span() == 0 {
 		return false

@@ -49,7 +49,12 @@ func (m Offer) receive(r *Replica, from cluster.NodeID) {
 		return
 	}
 	term, id, expires := r.group.Term(), r.id, r.Host.Now()+offerTimeout
-	taken := func() { r.later(func() { r.Node.Taken(m.Origin, m.Token) }) }
+	// No replica holds these rows as pending, so a read is sure to count them only once a majority has applied them.
+	taken := func() {
+		r.await(awaited{func() bool { return r.savedByMajority(index) }, expires, func() {
+			r.later(func() { r.Node.Taken(m.Origin, m.Token) })
+		}})
+	}
 	// An entry applied while its proposer still leads the same term is the one that was proposed.
 	applied := func() bool { return r.applied >= index && r.id == id && r.group.Term() == term }
 	r.await(awaited{applied, expires, func() {

@@ -19,6 +19,9 @@ const (
 	clockTolerance = time.Second
 	// disagreeFor is how long a majority may fail to confirm a clock, since a delayed beat looks like skew.
 	disagreeFor = 3 * time.Second
+
+	// caughtUpWithin is how far behind a replica that has come back may still be when it first reports ready.
+	caughtUpWithin = time.Second
 )
 
 // A peer is another node's replica, as its last beat described it.
@@ -47,6 +50,7 @@ type peers struct {
 	disputed      bool
 	// completeAt is a time before which this replica holds every acknowledged event. Zero is unknown.
 	completeAt time.Duration
+	caughtUp   bool // completeAt has been recent since the replica began to serve
 }
 
 func (p *peers) find(node cluster.NodeID) *peer {
@@ -166,8 +170,19 @@ func (r *Replica) updateComplete() {
 			known[seat] = max(known[seat], incarnation)
 		}
 	}
-	complete := r.majorityTime(r.Host.Now(), func(p *peer) time.Duration {
+	if known[r.seat] > r.state.Seats[r.seat].Incarnation {
+		return
+	}
+	now := r.Host.Now()
+	complete := r.majorityTime(now, func(p *peer) time.Duration {
 		return onlyIf(p.serving && p.known[p.seat] == known[p.seat] && p.proven.index <= r.applied, r.sentAt(p.proven.stamp))
 	})
 	r.peers.completeAt = max(r.peers.completeAt, complete)
+	r.peers.caughtUp = r.peers.caughtUp || complete != 0 && now-complete < caughtUpWithin
+}
+
+// savedByMajority reports whether a majority has applied an entry for good, so that every quorum of replies counts it.
+func (r *Replica) savedByMajority(index uint64) bool {
+	now := r.Host.Now()
+	return r.saved >= index && r.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.saved >= index, now) }) != 0
 }

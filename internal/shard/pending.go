@@ -142,6 +142,13 @@ func (p *pendingRows) forgetApplied() {
 	p.lastApplied = 0
 }
 
+// assumeRequested is for a replica that begins to serve: the requests for what it has applied came before its time.
+func (p *pendingRows) assumeRequested() {
+	for i := range p.rows {
+		p.rows[i].requested = true
+	}
+}
+
 // each visits the rows that are still pending.
 func (p *pendingRows) each(visit func(*pendingRow)) {
 	for position := p.head; position < p.end; position++ {

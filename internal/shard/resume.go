@@ -134,6 +134,9 @@ func (r *Replica) resumeIfStuck() {
 	if countNonzero(holders) < r.majority() || roll.founder(holders).node != r.Self || r.obstacle(roll) != "" && !risk {
 		return
 	}
+	if r.group.WriteAge() != 0 || r.turnAwayDiverged(roll) {
+		return
+	}
 	own := &ownBallot{ballot: ballot{end: roll.present[0].end}, risk: risk, holders: holders, grants: map[cluster.NodeID]uint64{}}
 	for _, p := range roll.present {
 		own.term = max(own.term, p.term+1)
@@ -146,6 +149,20 @@ func (r *Replica) resumeIfStuck() {
 	}
 	b.own, b.at = own, now
 	r.sendBallot()
+}
+
+// turnAwayDiverged makes replicas start afresh if they have applied entries that aren't in this, the most complete, log.
+// It reports whether there were any. They were absent when an operator resumed the shard.
+func (r *Replica) turnAwayDiverged(roll rollCall) (found bool) {
+	own := roll.present[0]
+	for _, p := range roll.present[1:] {
+		term, known := r.log.Term(p.applied)
+		if p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
+			r.send(p.node, diverged(p.id))
+			found = true
+		}
+	}
+	return found
 }
 
 func countNonzero(nodes []cluster.NodeID) int {

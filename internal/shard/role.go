@@ -23,6 +23,7 @@ func (r *Replica) updateRole() {
 	if r.serving && !wasServing {
 		r.Log.Debug("serving", "seat", seat, "incarnation", r.state.Seats[seat].Incarnation)
 		r.discardSetAside()
+		r.pending.assumeRequested()
 		r.updateLiveness()
 		r.announce()
 	}
@@ -52,7 +53,8 @@ func (r *Replica) forgetProof() {
 }
 
 func (r *Replica) leaveSeat() {
-	r.seat, r.serving, r.ballots.foundingAt, r.peers.completeAt = noSeat, false, 0, 0
+	r.seat, r.serving, r.ballots.foundingAt = noSeat, false, 0
+	r.peers.completeAt, r.peers.caughtUp = 0, false
 	for _, p := range r.peers.list {
 		p.proof = proof{}
 	}

@@ -31,6 +31,9 @@ type seating struct {
 	vouching   bool
 	leader     uint64 // whom they were sent to
 	markingAt  time.Duration
+
+	polledAt   time.Duration // when this leader asked its peers to answer at once, before it stops a holder
+	yieldUntil time.Duration // it wants another to lead, since its own seat is next
 }
 
 // awaiting reports that the state may yet change by something that this leader proposed.
@@ -104,6 +107,12 @@ func (r *Replica) promoteHolder(seat int) bool {
 	return true
 }
 
+// awaitsVote reports that a holder is about to be made a voter. Until then the shard can't spare another replica.
+func (r *Replica) awaitsVote() bool {
+	voter := r.state.Seats[r.seat].Voter
+	return voter != r.id && (voter == 0 || len(r.state.members().Voters) == len(r.state.Seats))
+}
+
 func (r *Replica) admitClaimant(seat int) bool {
 	s, wanted := &r.state.Seats[seat], r.placement().Wanted(seat)
 	if s.Holder != s.Voter && r.livePeer(s.Holder) != nil {
@@ -122,19 +131,41 @@ func (r *Replica) admitClaimant(seat int) bool {
 	case !r.sharesHistory(claimant):
 		return false
 	case r.makeLearner(claimant.id, seat):
-	case r.group.Matched(claimant.id) == 0 || claimant.applied+nearlyCaughtUp < r.applied || !r.othersCanMark(seat):
+	case r.group.Matched(claimant.id) == 0 || claimant.applied+nearlyCaughtUp < r.applied:
 		return false
 	default:
-		r.group.Propose(encodeEntry(seatEntry, uint64(seat), claimant.id))
+		return r.handOver(seat, claimant)
 	}
 	return true
 }
 
-// othersCanMark reports whether the other seats make a majority without this one's holder.
-func (r *Replica) othersCanMark(seat int) bool {
-	live := 0
+// handOver proposes the seat entry, and reports whether it did. The seat is then out of service until the others have
+// drained, so they must have answered just now, and none of that may wait for an election.
+func (r *Replica) handOver(seat int, claimant *peer) bool {
+	m, now := &r.seating, r.Host.Now()
+	switch {
+	case !r.othersCanMark(seat, claimant, 0):
+	case seat == r.seat:
+		m.yieldUntil = now + leaderTimeout
+	case m.polledAt == 0 || now-m.polledAt > aliveFor:
+		m.polledAt = now
+		r.announce()
+	case r.othersCanMark(seat, claimant, m.polledAt):
+		m.polledAt = 0
+		r.group.Propose(encodeEntry(seatEntry, uint64(seat), claimant.id))
+		return true
+	}
+	return false
+}
+
+// othersCanMark reports whether the other seats' holders make a majority, and have answered a beat sent since a time.
+// Founders that have yet to drain need what is on this seat's disk, so they count only if the seat stays on its node.
+func (r *Replica) othersCanMark(seat int, claimant *peer, since time.Duration) bool {
+	live, stays := 0, nodeOf(r.state.Seats[seat].Holder) == claimant.node
 	for i, s := range r.state.Seats {
-		if i != seat && (s.DrainedAt != 0 || s.Founder) && (s.Holder == r.id || r.livePeer(s.Holder) != nil) {
+		p := r.livePeer(s.Holder)
+		answered := s.Holder == r.id || p != nil && p.seated && p.echoedAt >= since
+		if i != seat && answered && (s.DrainedAt != 0 || s.Founder && stays) {
 			live++
 		}
 	}

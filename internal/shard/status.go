@@ -94,6 +94,8 @@ func (r *Replica) phase() (phase Phase, waitingFor string) {
 		return Minority, "a majority to agree with this node's clock"
 	case r.serving && r.peers.inMajority(now) && r.defs == nil && r.Shard != cluster.Control:
 		return Draining, "the feature definitions"
+	case r.serving && r.peers.inMajority(now) && !r.peers.caughtUp:
+		return Joining, "the entries that it has missed"
 	case r.serving && r.peers.inMajority(now):
 		return Serving, ""
 	case r.serving:
@@ -112,7 +114,7 @@ func (r *Replica) Ready() bool {
 	defer r.Unlock()
 	phase, _ := r.phase()
 	placement := r.placement()
-	return phase == Serving || !slices.Contains(placement.Seats, r.Self) ||
+	return phase == Serving && !r.awaitsVote() || !slices.Contains(placement.Seats, r.Self) ||
 		placement.Move != nil && placement.Seats[placement.Move.Seat] == r.Self && r.state.servedBy(placement.Move.Seat, placement.Move.To)
 }
 

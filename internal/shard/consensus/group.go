@@ -102,6 +102,7 @@ func (g *Group) Restart(id uint64, members Members) {
 	}
 	g.raft = node
 	g.startWriter()
+	g.Resume()
 }
 
 // Stop makes the group ignore everything from now on.

@@ -87,10 +87,23 @@ func (t *tail) trim(keepBytes int, savedCommit uint64) {
 	}
 }
 
+// knownCommitted returns the last entry that is applied, or that changes the members and is followed by another such.
+// A leader proposes a change only once the one before is committed. The saved commit index can be older than that, and
+// Raft is safe only if no replica stands for election with members that are two changes behind its own log.
+func (t *tail) knownCommitted() uint64 {
+	committed, latest := t.applied, t.applied
+	for _, e := range t.entries[t.applied-t.before:] {
+		if e.GetType() != raftpb.EntryNormal {
+			committed, latest = latest, e.GetIndex()
+		}
+	}
+	return committed
+}
+
 // The methods below implement raft.Storage.
 
 func (t *tail) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(t.term), Vote: new(t.vote), Commit: new(t.applied)},
+	return &raftpb.HardState{Term: new(t.term), Vote: new(t.vote), Commit: new(t.knownCommitted())},
 		&raftpb.ConfState{Voters: t.members.Voters, Learners: t.members.Learners, AutoLeave: new(false)}, nil
 }
 
