@@ -43,7 +43,7 @@ func DecodeMessage(data []byte) (Message, error) {
 	case proposalKind:
 		m = proposal(r.Rest())
 	case offerKind:
-		m = Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), r.Bool(), r.Rest()}
+		m = Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), r.Bool(), r.Bool(), r.Rest()}
 	case rebaseKind:
 		m = rebase{r.Uvarint(), r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), r.Rest()}
 	case divergedKind:

@@ -12,6 +12,7 @@ const (
 	// maxOfferBytes is about the most that is proposed at once.
 	maxOfferBytes = 1 << 20
 	offerTimeout  = time.Minute
+	offerPatience = 75 * time.Millisecond
 )
 
 // An Offer asks a shard's leader to log rows that no replica holds as pending: another shard's delivery, or an import.
@@ -21,13 +22,15 @@ type Offer struct {
 	Definitions uint32
 	// Whole delays the acknowledgement until the rows marked Forward have reached their other shards too.
 	Whole bool
-	Rows  []byte
+	// Patient lets the rows wait for others, so that they share a write to the log.
+	Patient bool
+	Rows    []byte
 }
 
 // Append implements Message.
 func (m Offer) Append(dst []byte) []byte {
 	dst = appendMessage(dst, offerKind, uint64(m.Origin), m.Token, uint64(m.Definitions))
-	return append(codec.AppendBool(dst, m.Whole), m.Rows...)
+	return append(codec.AppendBool(codec.AppendBool(dst, m.Whole), m.Patient), m.Rows...)
 }
 
 func (m Offer) receive(r *Replica, from cluster.NodeID) {
@@ -35,6 +38,10 @@ func (m Offer) receive(r *Replica, from cluster.NodeID) {
 		if leader != 0 && from == m.Origin {
 			r.send(nodeOf(leader), m)
 		}
+		return
+	}
+	if m.Patient {
+		r.patientOffers.add(m, r.Host.Now())
 		return
 	}
 	if r.defs == nil || m.Definitions > r.defs.Version || r.group.Congested() {
@@ -65,4 +72,27 @@ func (m Offer) receive(r *Replica, from cluster.NodeID) {
 		r.deliver()
 		r.await(awaited{func() bool { return r.deliveredThrough(index) }, expires, taken})
 	}})
+}
+
+// patientOffers wait at a leader.
+type patientOffers struct {
+	list  []Offer
+	since time.Duration
+}
+
+func (p *patientOffers) add(m Offer, now time.Duration) {
+	if p.list == nil {
+		p.since = now
+	}
+	p.list = append(p.list, m)
+}
+
+func (r *Replica) takePatientOffers() {
+	if p := r.patientOffers; p.list != nil && r.Host.Now()-p.since >= offerPatience {
+		r.patientOffers = patientOffers{}
+		for _, m := range p.list {
+			m.Patient = false
+			m.receive(r, m.Origin)
+		}
+	}
 }

@@ -106,6 +106,8 @@ type Replica struct {
 	fencing   fencing
 	replayer  *replayer
 	rollout   rollout
+
+	patientOffers patientOffers
 }
 
 const noSeat = -1
@@ -164,6 +166,7 @@ func (r *Replica) Tick() {
 	r.movePending()
 	r.deliver()
 	r.changeDefinitions()
+	r.takePatientOffers()
 	r.expireWaiters()
 	r.maintain()
 }
