@@ -21,6 +21,10 @@ import (
 const (
 	defaultMemory         = 1 << 30
 	defaultRecomputeEvery = 30 * time.Second
+
+	// Each replica's buffers are a share of the node's memory.
+	memoryPerTailByte, mostLogTail                         = 1 << 10, 2 << 20
+	memoryPerPendingRow, leastPendingRows, mostPendingRows = 1 << 15, 1 << 12, 1 << 17
 )
 
 // Config says who a node is and what it runs on.
@@ -68,7 +72,10 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	config.RecomputeEvery = cmp.Or(config.RecomputeEvery, defaultRecomputeEvery)
-	n := &Node{config: config, budget: counts.NewBudget(cmp.Or(config.Memory, defaultMemory))}
+	config.Memory = cmp.Or(config.Memory, defaultMemory)
+	config.Sizes.LogTail = cmp.Or(config.Sizes.LogTail, int(min(config.Memory/memoryPerTailByte, mostLogTail)))
+	config.Sizes.PendingRows = cmp.Or(config.Sizes.PendingRows, int(min(max(config.Memory/memoryPerPendingRow, leastPendingRows), mostPendingRows)))
+	n := &Node{config: config, budget: counts.NewBudget(config.Memory)}
 	n.offers.next = config.Host.Rand() >> 1
 	first, err := n.loadMap()
 	if err != nil {

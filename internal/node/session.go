@@ -26,6 +26,7 @@ type Session struct {
 	request    wire.Request
 	batchOf    []int32 // by shard: one more than its position in batches
 	batches    []shard.Batch
+	busy       []*shard.Batch
 	places     []place // of each part of each call, in turn
 	shares     []recordedShare
 	record     []byte
@@ -70,12 +71,8 @@ func (s *Session) Handle(frame []byte) error {
 		b := &s.batches[i]
 		common.Asks = b.Asks
 		*b = common
-		if r := l.replica(b.Asks[0].Part.Shard); r != nil {
-			reply = r.Serve(reply, b)
-		} else {
-			reply = shard.Refuse(reply, b, wire.NotServing)
-		}
 	}
+	reply = s.serve(reply, l)
 	s.replyBytes = max(len(reply)+len(reply)/4, s.replyBytes-s.replyBytes/8)
 	if x.first = reply; s.buildRecord() {
 		log.Append(s.record, x.release)
@@ -83,6 +80,23 @@ func (s *Session) Handle(frame []byte) error {
 		x.release(nil)
 	}
 	return nil
+}
+
+// serve puts the replicas that are busy last, by when they seldom still are.
+func (s *Session) serve(reply []byte, l *layout) []byte {
+	s.busy = s.busy[:0]
+	for i := range s.batches {
+		b, served := &s.batches[i], true
+		if r := l.replica(b.Asks[0].Part.Shard); r == nil {
+			reply = shard.Refuse(reply, b, wire.NotServing)
+		} else if reply, served = r.TryServe(reply, b); !served {
+			s.busy = append(s.busy, b)
+		}
+	}
+	for _, b := range s.busy {
+		reply = l.replica(b.Asks[0].Part.Shard).Serve(reply, b)
+	}
+	return reply
 }
 
 func (s *Session) sortByShard() error {

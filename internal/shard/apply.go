@@ -48,10 +48,11 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 	counting, forward := r.store != nil && entry.Index > r.applied, false
 	var logTime int64
 	var err error
-	r.touches = r.touches[:0]
+	r.touches, r.shares = r.touches[:0], r.shares[:0]
 	if entry.Change == nil {
 		logTime, err = eachRow(entry.Data, func(row *event.Row) error {
-			r.pending.applied(shareOf(row), entry.Index)
+			r.pending.warm(row.Event.Copy)
+			r.shares = append(r.shares, shareOf(row))
 			forward = forward || row.Flags&event.Forward != 0
 			for m := row.Families; m != 0 && counting && r.defs != nil; m &= m - 1 {
 				r.addTouch(m.First(), &row.Event)
@@ -62,6 +63,9 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 	if err != nil {
 		r.fail(logFault, fmt.Errorf("%w: entry %d: %w", vfs.ErrDamaged, entry.Index, err))
 		return
+	}
+	for _, s := range r.shares {
+		r.pending.applied(s, entry.Index)
 	}
 	for i := range r.touches {
 		if t := &r.touches[i]; t.family != nil {

@@ -19,14 +19,14 @@ const (
 )
 
 // maxEntryBytes keeps the time for which one entry holds the lock short.
-const maxEntryBytes = 12 << 10
+const maxEntryBytes = 2 << 10
 
 func encodeEntry(kind byte, values ...uint64) []byte {
 	return codec.AppendUvarints([]byte{kind}, values...)
 }
 
 func beginRowsEntry(logTime int64) []byte {
-	const roomForLastRow = 512
+	const roomForLastRow = 240
 	return binary.AppendUvarint(append(make([]byte, 0, maxEntryBytes+roomForLastRow), rowsEntry), uint64(logTime))
 }
 

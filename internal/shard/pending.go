@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	leastRows = 1 << 10
-	// maxPendingRows is where a replica starts to refuse writes.
-	maxPendingRows = 1 << 17
+	leastRows    = 1 << 10
+	chainsPerRow = 8
 )
 
 // A share is what one shard has to log of one copy of an event.
@@ -49,10 +48,11 @@ type pendingRow struct {
 // so that a request which the log overtook is recognised. Positions start at 1.
 type pendingRows struct {
 	rows      []pendingRow
-	chains    []uint64 // by hash, the position of the newest row
+	chains    []uint32 // by hash, the low bits of the newest row's position. Most are stale, so most searches read no row
 	head, end uint64   // the oldest pending row, and one past the newest row
 	// lastApplied is the latest entry that took a row out of pending. A replica that reopens must get that far again.
 	lastApplied uint64
+	warmed      uint32 // only keeps the loads of warm from being optimised away
 }
 
 func (p *pendingRows) at(position uint64) *pendingRow { return &p.rows[position&uint64(len(p.rows)-1)] }
@@ -60,12 +60,21 @@ func (p *pendingRows) at(position uint64) *pendingRow { return &p.rows[position&
 // span counts the rows from the oldest pending one on.
 func (p *pendingRows) span() int { return int(p.end - p.head) }
 
-func (p *pendingRows) chain(c event.CopyID) *uint64 {
+func (p *pendingRows) chain(c event.CopyID) *uint32 {
 	return &p.chains[(c.Hi^uint64(c.Variant))&uint64(len(p.chains)-1)]
 }
 
+func (p *pendingRows) newest(c event.CopyID) uint64 { return p.end - uint64(uint32(p.end)-*p.chain(c)) }
+
+// warm starts loading a copy's chain into the CPU's cache.
+func (p *pendingRows) warm(c event.CopyID) {
+	if p.rows != nil {
+		p.warmed += *p.chain(c)
+	}
+}
+
 func (p *pendingRows) holds(position uint64) bool {
-	return position != 0 && p.end-position <= uint64(len(p.rows))
+	return position != 0 && p.end-position-1 < uint64(len(p.rows))
 }
 
 // find returns the newest row that covers s, or nil.
@@ -73,7 +82,7 @@ func (p *pendingRows) find(s share) *pendingRow {
 	if p.rows == nil {
 		return nil
 	}
-	for position := *p.chain(s.copy); p.holds(position); position = p.at(position).older {
+	for position := p.newest(s.copy); p.holds(position); position = p.at(position).older {
 		if row := p.at(position); row.covers(s) {
 			return row
 		}
@@ -89,8 +98,10 @@ func (p *pendingRows) add(row pendingRow) {
 }
 
 func (p *pendingRows) link(row pendingRow) {
-	chain := p.chain(row.copy)
-	row.older, *chain = *chain, p.end
+	if row.older = p.newest(row.copy); row.older == p.end {
+		row.older = 0
+	}
+	*p.chain(row.copy) = uint32(p.end)
 	*p.at(p.end) = row
 	p.end++
 }
@@ -99,7 +110,7 @@ func (p *pendingRows) link(row pendingRow) {
 func (p *pendingRows) resize(size int) {
 	old := *p
 	p.head = max(p.head, 1)
-	p.rows, p.chains, p.end = make([]pendingRow, size), make([]uint64, size), p.head
+	p.rows, p.chains, p.end = make([]pendingRow, size), make([]uint32, chainsPerRow*size), p.head
 	for position := old.head; position < old.end; position++ {
 		p.link(*old.at(position))
 	}
@@ -118,7 +129,7 @@ func (p *pendingRows) applied(s share, index uint64) {
 		p.resize(leastRows)
 	}
 	known := false
-	for position := *p.chain(s.copy); p.holds(position); position = p.at(position).older {
+	for position := p.newest(s.copy); p.holds(position); position = p.at(position).older {
 		if row := p.at(position); s.covers(row.share) {
 			row.appliedAt, row.encoded, row.receipt, known = index, nil, receipt{}, true
 			p.lastApplied = max(p.lastApplied, index)

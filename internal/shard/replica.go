@@ -15,7 +15,6 @@ package shard
 
 import (
 	"log/slog"
-	"sync"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -25,6 +24,7 @@ import (
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/shard/consensus"
+	"example.com/velocity/internal/spin"
 )
 
 // TickEvery is how often a replica's Tick must be called.
@@ -44,12 +44,13 @@ type Node interface {
 	MapCommitted(encoded []byte)
 }
 
-// Sizes are the thresholds that tests shrink, to reach with little data what takes much in production. Zero selects a default.
+// Sizes are the thresholds that shrink with a node's memory, or in tests.
 type Sizes struct {
-	LogFile  int64
-	LogTail  int // bytes of applied entries kept in memory for slow followers
-	PassRows int // rows that one pass of a backfill offers
-	Counts   counts.Tuning
+	LogFile     int64
+	LogTail     int // bytes of applied entries kept in memory for slow followers
+	PendingRows int // where the replica starts to refuse writes
+	PassRows    int // rows that one pass of a backfill offers
+	Counts      counts.Tuning
 }
 
 // Config says which replica this is and where it runs.
@@ -70,7 +71,7 @@ type Config struct {
 // A Replica is one node's copy of a shard.
 type Replica struct {
 	Config
-	mu          sync.Mutex
+	mu          spin.Mutex
 	afterUnlock []func()
 
 	lifecycle
@@ -96,6 +97,7 @@ type Replica struct {
 	awaited  []awaited
 	parked   []parkedAsks
 	touches  []touch
+	shares   []share
 
 	peers     peers
 	elections elections
@@ -121,8 +123,8 @@ func New(cfg Config) *Replica {
 	return r
 }
 
-// Lock takes the replica's lock.
-func (r *Replica) Lock() { r.mu.Lock() }
+// Lock takes the replica's lock, after the requests that wait for it.
+func (r *Replica) Lock() { r.mu.LockBehind() }
 
 // Unlock releases the lock, and then does what had to wait for that, such as sending.
 func (r *Replica) Unlock() {

@@ -52,8 +52,21 @@ type touch struct {
 
 // Serve stores the batch's events as pending, and appends a section with the answers that are ready.
 func (r *Replica) Serve(dst []byte, b *Batch) []byte {
-	r.Lock()
+	r.mu.Lock()
 	defer r.Unlock()
+	return r.serve(dst, b)
+}
+
+// TryServe is Serve, unless the replica is busy.
+func (r *Replica) TryServe(dst []byte, b *Batch) (_ []byte, served bool) {
+	if !r.mu.TryLock() {
+		return dst, false
+	}
+	defer r.Unlock()
+	return r.serve(dst, b), true
+}
+
+func (r *Replica) serve(dst []byte, b *Batch) []byte {
 	if refusal := r.cannotAnswer(b); refusal != wire.NotRefused {
 		return Refuse(dst, b, refusal)
 	}
@@ -124,7 +137,7 @@ func (r *Replica) cannotStore(b *Batch) wire.Refusal {
 	switch {
 	case !r.peers.inMajority(b.Now):
 		return wire.NoMajority
-	case r.pending.span() >= maxPendingRows:
+	case r.pending.span() >= r.Sizes.PendingRows:
 		return wire.Overloaded
 	}
 	return b.Refusal
@@ -135,6 +148,7 @@ func (r *Replica) findTouches(asks []Ask) {
 	r.touches = r.touches[:0]
 	for i := range asks {
 		e := &asks[i].Call.Event
+		r.pending.warm(e.Copy)
 		for m := asks[i].Part.Families; m != 0; m &= m - 1 {
 			r.addTouch(m.First(), e)
 		}

@@ -5,7 +5,6 @@ package coordinator
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -14,6 +13,7 @@ import (
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/snapshot"
 	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/spin"
 )
 
 const (
@@ -40,7 +40,7 @@ type Config struct {
 type Coordinator struct {
 	config Config
 
-	mu           sync.Mutex
+	mu           spin.Mutex
 	closed       bool
 	layout       *cluster.Map
 	nodes        []*node // by id

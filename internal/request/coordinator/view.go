@@ -9,7 +9,7 @@ import (
 )
 
 // laggardAfter is how many entries behind a replica may be before the others stop listing what it lacks.
-const laggardAfter = 32
+const laggardAfter = 256
 
 // A shardView is what the coordinator has lately seen of a shard.
 type shardView struct {

@@ -21,11 +21,12 @@ const (
 )
 
 // flushGap is the most that a call waits for others to share its frames, each of which costs a node system calls and a sync.
-const flushGap = 200 * time.Microsecond
+const flushGap = 120 * time.Microsecond
 
 // A lane is one coordinator, its links, and the goroutine that flushes them.
 type lane struct {
 	pool        *Pool
+	next        *lane
 	coordinator *coordinator.Coordinator
 	woken       chan struct{}
 	stop        chan struct{}
@@ -100,17 +101,21 @@ func (l *lane) send(to cluster.NodeID, frame []byte) {
 }
 
 // run flushes when woken, but at most once a flushGap, so frames grow with the load and a lone call doesn't wait.
+// Lanes take turns frame by frame, so that a node can serve one frame while it is still on the one before.
 func (l *lane) run() {
 	timer := newShortTimer()
 	defer timer.close()
-	for flushed := (time.Time{}); ; {
+	for {
 		select {
 		case <-l.woken:
 		case <-l.stop:
 			return
 		}
-		timer.sleep(flushGap - time.Since(flushed))
-		flushed = time.Now()
+		if p := l.pool; p.filling.Load() == l {
+			timer.sleep(time.Duration(p.flushedAt.Load()) + flushGap - p.host.Now())
+			p.flushedAt.Store(int64(p.host.Now()))
+			p.filling.Store(l.next)
+		}
 		l.flush()
 	}
 }

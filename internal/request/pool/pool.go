@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// laneRun is how many calls in a row go to one lane, so that frames stay large however many lanes there are.
-	laneRun = 128
 	// coresPerLane and maxLanes set the default number of lanes.
 	coresPerLane = 2
 	maxLanes     = 8
@@ -37,14 +35,16 @@ type Options struct {
 
 // A Pool runs calls against one cluster. It is safe for concurrent use.
 type Pool struct {
-	options  Options
-	hasher   *event.Hasher
-	readOnly bool
-	current  atomic.Pointer[cluster.Map]
-	welcomed atomic.Pointer[cluster.Map] // from a node's welcome, whose addresses follow its settings
-	lanes    []*lane
-	calls    atomic.Uint64
-	closing  sync.Once
+	options   Options
+	hasher    *event.Hasher
+	readOnly  bool
+	current   atomic.Pointer[cluster.Map]
+	welcomed  atomic.Pointer[cluster.Map] // from a node's welcome, whose addresses follow its settings
+	lanes     []*lane
+	filling   atomic.Pointer[lane] // takes new calls
+	flushedAt atomic.Int64
+	host      *realhost.Host
+	closing   sync.Once
 }
 
 // Dial learns the cluster's map and hashing secret from the first node to answer. It fails if none does.
@@ -64,17 +64,18 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 
 // New returns a pool for a caller that knows the cluster already, as a node does. It ignores Options.Addrs.
 func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
-	p := &Pool{options: options, hasher: hasher}
+	p := &Pool{options: options, hasher: hasher, host: realhost.New()}
 	p.current.Store(m)
 	p.welcomed.Store(m)
 	if options.Lanes <= 0 {
 		options.Lanes = min(max(runtime.GOMAXPROCS(0)/coresPerLane, 1), maxLanes)
 	}
-	host := realhost.New()
 	for range options.Lanes {
-		p.lanes = append(p.lanes, newLane(p, host))
+		p.lanes = append(p.lanes, newLane(p, p.host))
 	}
-	for _, l := range p.lanes {
+	p.filling.Store(p.lanes[0])
+	for i, l := range p.lanes {
+		l.next = p.lanes[(i+1)%len(p.lanes)]
 		l.start()
 	}
 	p.lanes[0].flusher.Go(p.lanes[0].watchMap)
@@ -83,7 +84,7 @@ func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 
 // Submit starts a call, and returns at once.
 func (p *Pool) Submit(call *coordinator.Call) {
-	p.lanes[p.calls.Add(1)/laneRun%uint64(len(p.lanes))].coordinator.Submit(call)
+	p.filling.Load().coordinator.Submit(call)
 }
 
 // Map returns the newest cluster map that the pool has seen.
