@@ -38,6 +38,11 @@ func extend(run int, goesOn bool) int {
 	return 0
 }
 
+// untilNextCheck puts the checks of all connections on one grid, so that an idle process wakes once for them all.
+func untilNextCheck() time.Duration {
+	return time.Until(time.Now().Add(keepAliveEvery).Round(keepAliveEvery))
+}
+
 // check closes a connection that makes no progress, and keeps a quiet one alive.
 func (c *Conn) check() {
 	c.mu.Lock()
@@ -46,7 +51,7 @@ func (c *Conn) check() {
 		c.failLocked(err)
 	}
 	if c.err == nil {
-		c.watch.timer.Reset(keepAliveEvery)
+		c.watch.timer.Reset(untilNextCheck())
 	}
 	c.mu.Unlock()
 	if idle {

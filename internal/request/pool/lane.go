@@ -14,7 +14,7 @@ import (
 	"example.com/velocity/internal/request/coordinator"
 )
 
-// In a cluster of up to eagerNodes, every link stays open. In a larger one a link is open only while in use.
+// A client of up to eagerNodes keeps every link open. Any other link, and any of a node's own, is open only while in use.
 const (
 	eagerNodes = 16
 	idleAfter  = 2 * time.Minute
@@ -22,6 +22,8 @@ const (
 
 // flushGap is the most that a call waits for others to share its frames, each of which costs a node system calls and a sync.
 const flushGap = 120 * time.Microsecond
+
+func (p *Pool) eager() bool { return p.options.From == 0 && len(p.Map().Nodes) <= eagerNodes }
 
 // A lane is one coordinator, its links, and the goroutine that flushes them.
 type lane struct {
@@ -54,8 +56,8 @@ func newLane(p *Pool, h host.Host) *lane {
 func (l *lane) start() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if nodes := l.known.Nodes; len(nodes) <= eagerNodes {
-		for _, n := range nodes {
+	if l.pool.eager() {
+		for _, n := range l.known.Nodes {
 			l.linkLocked(n.ID).Connect()
 		}
 	}
@@ -157,7 +159,7 @@ func (l *lane) linkLocked(id cluster.NodeID) *link.Link {
 			}
 		},
 	}
-	if len(l.pool.Map().Nodes) > eagerNodes {
+	if !l.pool.eager() {
 		config.IdleAfter = idleAfter
 	}
 	l.links[id] = link.New(config)
