@@ -14,8 +14,10 @@ const shortestBound, longestBound = 100 * time.Microsecond, 5 * time.Second
 var (
 	homeEvents = prometheus.NewDesc("velocity_replica_home_events_total",
 		"Events, from all callers, whose home shard has a replica here. Each counts on every replica of that shard.", nil, nil)
+	lateCalls = prometheus.NewDesc("velocity_replica_late_calls_total",
+		"Calls that this node read over 0.5 s after they were made: it is overloaded, or the caller's clock is behind.", nil, nil)
 	replyDuration = prometheus.NewDesc("velocity_replica_reply_duration_seconds",
-		"For each call to this node's replicas, the time from starting on its frame to the reply, with the sync and without the network.", nil, nil)
+		"For each call to this node's replicas, the time from starting on its frame to the reply, with the sync and without the network or queues.", nil, nil)
 )
 
 // WatchTraffic reports what reaches the node's replicas, which includes the traffic of Go clients.
@@ -38,5 +40,6 @@ func (read trafficCollector) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	out <- prometheus.MustNewConstMetric(homeEvents, prometheus.CounterValue, float64(traffic.HomeEvents))
+	out <- prometheus.MustNewConstMetric(lateCalls, prometheus.CounterValue, float64(traffic.LateCalls))
 	out <- prometheus.MustNewConstHistogram(replyDuration, calls, traffic.Waited.Seconds(), buckets)
 }

@@ -15,7 +15,7 @@ const (
 )
 
 // Latencies counts calls by the time from the start of work on their frame to its reply, which includes the sync.
-// That leaves out the network, and the few answers that follow later: strict ones, and those that read the disk.
+// That leaves out the network, waiting to be read, and the few answers that follow later: strict ones, and those that read the disk.
 type Latencies [latencyBuckets]uint64
 
 // LatencyBound returns the time below which a bucket's calls were answered.
@@ -55,11 +55,16 @@ type Traffic struct {
 	HomeEvents uint64        `json:"home_events"`
 	Latencies  Latencies     `json:"latencies"`
 	Waited     time.Duration `json:"waited_ns"` // by all calls together
+	// LateCalls were read over lateAfter after they were made, by their caller's clock. Overload shows here first.
+	LateCalls uint64 `json:"late_calls"`
 }
 
-// A meter costs three atomic additions for each frame.
+const lateAfter = 500 * time.Millisecond
+
+// A meter costs two clock readings and four atomic additions for each frame.
 type meter struct {
 	homeEvents atomic.Uint64
+	lateCalls  atomic.Uint64
 	latencies  [latencyBuckets]atomic.Uint64
 	waited     atomic.Int64
 }
@@ -72,13 +77,18 @@ type timing struct {
 }
 
 func (n *Node) startTiming(calls []wire.Call, now time.Duration) timing {
-	var events uint64
+	var events, late uint64
+	lateBefore := n.config.Host.Wall() - lateAfter.Milliseconds()
 	for i := range calls {
+		if calls[i].AsOf < lateBefore {
+			late++
+		}
 		if parts := calls[i].Parts; len(parts) > 0 && parts[0].Flags&(wire.Home|wire.Again) == wire.Home {
 			events++
 		}
 	}
 	n.meter.homeEvents.Add(events)
+	n.meter.lateCalls.Add(late)
 	return timing{n, now, len(calls)}
 }
 
@@ -90,7 +100,7 @@ func (t timing) stop() {
 
 // Traffic returns the totals so far.
 func (n *Node) Traffic() Traffic {
-	t := Traffic{HomeEvents: n.meter.homeEvents.Load(), Waited: time.Duration(n.meter.waited.Load())}
+	t := Traffic{HomeEvents: n.meter.homeEvents.Load(), LateCalls: n.meter.lateCalls.Load(), Waited: time.Duration(n.meter.waited.Load())}
 	for bucket := range t.Latencies {
 		t.Latencies[bucket] = n.meter.latencies[bucket].Load()
 	}

@@ -3,6 +3,9 @@ package node
 import (
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/request/wire"
 )
 
 func TestEachLatencyBucketEndsWhereTheNextBegins(t *testing.T) {
@@ -27,5 +30,19 @@ func TestAQuantileIsRoundedUpByAtMostAQuarter(t *testing.T) {
 		if got := l.Quantile(share); got < want || got > want*5/4 {
 			t.Errorf("quantile %v is %v, want about %v", share, got, want)
 		}
+	}
+}
+
+func TestTheMeterCountsNewEventsAtHomeAndLateCalls(t *testing.T) {
+	h := simhost.New(1).NewHost()
+	n, now := &Node{config: Config{Host: h}}, h.Wall()
+	n.startTiming([]wire.Call{
+		{AsOf: now, Parts: []wire.Part{{Flags: wire.Home | wire.Store}, {Flags: wire.Store}}},
+		{AsOf: now, Parts: []wire.Part{{Flags: wire.Store}}},
+		{AsOf: now - 2*lateAfter.Milliseconds(), Parts: []wire.Part{{Flags: wire.Home | wire.Store | wire.Again}}},
+		{AsOf: now},
+	}, h.Now()).stop()
+	if got := n.Traffic(); got.HomeEvents != 1 || got.LateCalls != 1 || got.Latencies.Calls() != 4 {
+		t.Errorf("got %+v, want 1 event, 1 late call and 4 calls", got)
 	}
 }

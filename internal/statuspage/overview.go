@@ -32,6 +32,7 @@ type nodeRow struct {
 	admin.NodeStatus
 	CallsPerSecond *float64 `json:"calls_per_second"`
 	P99MS          *float64 `json:"p99_ms"`
+	Behind         bool     `json:"behind"`
 }
 
 type shardCell struct {
@@ -59,6 +60,7 @@ func describeCluster(m *cluster.Map, samples []sample, errs []error, measured in
 		row := nodeRow{NodeStatus: n}
 		if i := measured[n.ID]; i != nil {
 			row.CallsPerSecond, row.P99MS = new(i.perSecond(i.latencies.Calls())), quantileMillis(&i.latencies, 0.99)
+			row.Behind = i.fallingBehind()
 		}
 		o.Nodes, o.StreamLagMS = append(o.Nodes, row), max(o.StreamLagMS, n.StreamLagMS)
 	}

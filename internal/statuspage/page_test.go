@@ -74,7 +74,7 @@ func TestAnAttackShowsAndKillingANodeChangesNoAnswer(t *testing.T) {
 	page.expect("#latency", `s p99 .*s median`)
 
 	c.Nodes[2].Kill()
-	page.expect("#verdict", "n3 is down.*answers stay exact")
+	page.expect("#verdict", "n3 down.*answers stay exact")
 	page.expect("#nodes", `^n3 \S+ down .* n1 \S+ up 4 of 4`)
 	page.expect("#shards .degraded", "0 1 2 3")
 	page.expect("#rate-plot", "n3 down")
@@ -84,15 +84,15 @@ func TestAnAttackShowsAndKillingANodeChangesNoAnswer(t *testing.T) {
 	page.expect("#counts", counts)
 
 	c.Nodes[1].Kill()
-	page.expect("#verdict", "2 nodes are down. No majority in 4 shards")
+	page.expect("#verdict", "2 nodes down. No majority in 4 shards")
 	page.expect("#counts", "card_auths_30d (2 stale|– unavailable)")
 
 	devtest.Restart(t, c.Nodes[1:]...)
 	page.expect("#verdict", "All nodes and replicas serve")
 	c.Nodes[0].Kill()
-	page.expect("#verdict", "No news from n1")
+	page.expect("#verdict", "No answer from n1")
 	page.do(chromedp.Click("#lost a"))
-	page.expect("#verdict", "n1 is down")
+	page.expect("#verdict", "n1 down")
 }
 
 func TestUnderTLSThePageTakesAReadToken(t *testing.T) {
@@ -135,7 +135,7 @@ func TestOnlyThePagesFilesAreOpenToAllAndNoIdentifierShows(t *testing.T) {
 		return nil
 	})
 	metrics := expectStatus(t, reader, addr, "/metrics", "", http.StatusOK)
-	for _, line := range []string{`home_events_total 20\n`, `reply_duration_seconds_bucket{le="4.194304"} [1-9]`} {
+	for _, line := range []string{`home_events_total 20\n`, `late_calls_total \d`, `reply_duration_seconds_bucket{le="4.194304"} [1-9]`} {
 		if !regexp.MustCompile(`\nvelocity_replica_` + line).MatchString(metrics) {
 			t.Errorf("the metrics lack %s", line)
 		}

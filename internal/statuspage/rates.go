@@ -14,10 +14,14 @@ const longestGap = 5 * time.Second
 type interval struct {
 	length     time.Duration
 	homeEvents uint64
+	lateCalls  uint64
 	latencies  node.Latencies
 }
 
 func (i *interval) perSecond(count uint64) float64 { return float64(count) / i.length.Seconds() }
+
+// fallingBehind reports whether over a tenth of the calls were late. Reply times can look good meanwhile.
+func (i *interval) fallingBehind() bool { return i.lateCalls*10 > i.latencies.Calls() }
 
 // intervals holds the nodes that answered twice in a row, with no restart between.
 type intervals map[cluster.NodeID]*interval
@@ -30,6 +34,7 @@ func measure(earlier, later map[cluster.NodeID]*sample, every time.Duration) int
 			continue
 		}
 		i := &interval{length: to.Uptime - from.Uptime, homeEvents: to.Traffic.HomeEvents - from.Traffic.HomeEvents}
+		i.lateCalls = to.Traffic.LateCalls - from.Traffic.LateCalls
 		for bucket := range i.latencies {
 			i.latencies[bucket] = to.Traffic.Latencies[bucket] - from.Traffic.Latencies[bucket]
 		}

@@ -129,3 +129,14 @@ func TestHotKeysShowOnceAndLeaveRoomForOtherKinds(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestANodeIsBehindOnlyWhileManyOfItsCallsAreLate(t *testing.T) {
+	before := &sample{Traffic: node.Traffic{LateCalls: 5000}}
+	for late, want := range map[uint64]bool{0: false, 5: false, 50: true} {
+		after := &sample{Uptime: time.Second, Traffic: node.Traffic{LateCalls: 5000 + late, Latencies: node.Latencies{100}}}
+		measured := measure(map[cluster.NodeID]*sample{1: before}, map[cluster.NodeID]*sample{1: after}, time.Second)
+		if got := measured[1].fallingBehind(); got != want {
+			t.Errorf("with %d of 100 calls late, behind is %v", late, got)
+		}
+	}
+}

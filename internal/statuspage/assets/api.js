@@ -26,6 +26,7 @@
  * @property {string} [leaving]
  * @property {boolean} up
  * @property {boolean} ready
+ * @property {boolean} behind
  * @property {string} [error]
  * @property {string} [disk_error]
  * @property {number} replicas

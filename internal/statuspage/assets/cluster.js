@@ -1,7 +1,7 @@
 // Shows the latest round: the verdict, the hottest keys, the nodes and the shards.
 
 import { badge, byId, cell, html, numberCell, show } from "./dom.js";
-import { bytes, elapsed, millis, plural, whole } from "./format.js";
+import { bytes, elapsed, millis, nameOrCount, plural, whole } from "./format.js";
 
 /** @typedef {import("./api.js").Overview} Overview */
 /** @typedef {import("./api.js").NodeRow} NodeRow */
@@ -30,11 +30,13 @@ const countShards = (o, state) => o.shards.filter((s) => s.state === state).leng
 
 /** @type {(o: Overview) => [Tone, string]} */
 function verdict(o) {
-  const down = o.nodes.filter((n) => !n.up);
-  const cause = down.length === 0 ? "" : down.length === 1 ? `${down[0].name} is down. ` : `${down.length} nodes are down. `;
+  const down = o.nodes.filter((n) => !n.up).map((n) => n.name);
+  const behind = o.nodes.filter((n) => n.behind).map((n) => n.name);
+  const cause = down.length > 0 ? `${nameOrCount(down)} down. ` : "";
   const unavailable = countShards(o, "unavailable");
   if (unavailable > 0) return ["bad", `${cause}No majority in ${plural(unavailable, "shard")}: answers there are flagged`];
   if (o.nodes.some((n) => n.disk_error)) return ["bad", `${cause}A disk is failing`];
+  if (behind.length > 0) return ["bad", `${cause}Calls reach ${nameOrCount(behind)} late: overload, or a caller's slow clock`];
   if (o.control === "unavailable") return ["warn", `${cause}Answers stay exact, but the cluster map can't change`];
   if (cause || countShards(o, "degraded") > 0) return ["warn", `${cause}Every shard has a majority, so answers stay exact`];
   return ["good", "All nodes and replicas serve"];
@@ -46,7 +48,7 @@ function showHotKeys(keys) {
     const bar = html("span", { class: "bar" });
     bar.style.width = `${(100 * k.per_second) / keys[0].per_second}%`;
     return html("tr", {},
-      cell(k.kind), cell(html("code", { class: "muted" }, k.hash)), cell(bar),
+      cell(k.kind), cell(html("code", { class: "hash muted" }, k.hash)), cell(bar),
       numberCell(html("b", {}, k.per_second.toFixed(k.per_second < 100 ? 1 : 0))),
       numberCell(whole(k.events), html("span", { class: "muted" }, ` in ${elapsed(k.over_ms)}`)));
   });
@@ -60,6 +62,7 @@ function nodeState(n) {
   if (!n.up) return ["bad", "down"];
   if (n.disk_error) return ["bad", "disk failing"];
   if (!n.ready) return ["warn", "not ready"];
+  if (n.behind) return ["warn", "behind"];
   return n.leaving ? ["warn", n.leaving] : ["good", "up"];
 }
 

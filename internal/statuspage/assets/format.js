@@ -32,3 +32,6 @@ export function bytes(n) {
 
 /** @type {(n: number, noun: string) => string} */
 export const plural = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+/** @param {string[]} nodes */
+export const nameOrCount = (nodes) => (nodes.length === 1 ? nodes[0] : `${nodes.length} nodes`);

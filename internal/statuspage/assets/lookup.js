@@ -31,7 +31,9 @@ byId("lookup").addEventListener("submit", (event) => {
 
 /** @param {string[][]} keys */
 export function offerKeys(keys) {
-  show(kind, keys.map((fields) => new Option(fields.join(separator))));
+  const wanted = keys.map((fields) => fields.join(separator));
+  if (wanted.join() === [...kind.options].map((option) => option.value).join()) return; // keeps what is being typed
+  show(kind, wanted.map((name) => new Option(name)));
   showInputs();
 }
 

@@ -60,9 +60,9 @@ function askForToken(refusal) {
 function showLost(error) {
   const name = latest?.served_by ?? "this node";
   const others = (latest?.nodes ?? []).filter((n) => n.up && n.name !== name).slice(0, othersOffered);
-  showVerdict("bad", `No news from ${name}`);
+  showVerdict("bad", `No answer from ${name}`);
   show(byId("lost"), [
-    `This page can't get news from ${name} (${error.message}), and keeps trying.`,
+    `This page can't reach ${name} (${error.message}), and keeps trying.`,
     ...(others.length > 0 ? [" The cluster may be fine. Every node serves the same page:"] : []),
     ...others.map((n) => html("a", { href: `${location.protocol}//${n.addr}/` }, n.name)),
   ]);

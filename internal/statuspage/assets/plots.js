@@ -1,7 +1,7 @@
 // Keeps the rounds that this tab has seen, and plots them.
 
 import { byId, html, show, svg } from "./dom.js";
-import { compact, elapsed, millis, whole } from "./format.js";
+import { compact, elapsed, millis, nameOrCount, whole } from "./format.js";
 
 /** @typedef {import("./api.js").Overview} Overview */
 /** @typedef {{time: number, rate: ?number, p50: ?number, p99: ?number, lag: number, down: string[]}} Point */
@@ -122,7 +122,7 @@ function outages({ x, y }) {
     const right = x(last.time);
     const shade = svg("rect", { class: "outage", x: left, width: right - left, y: margin.top, height: y(0) - margin.top });
     if (i < all.length - 1) return [shade];
-    const who = last.down.length === 1 ? last.down[0] : `${last.down.length} nodes`;
-    return [shade, svg("text", { class: "outage-label", x: right - 4, y: margin.top - 4, "text-anchor": "end" }, `${who} down`)];
+    const label = `${nameOrCount(last.down)} down`;
+    return [shade, svg("text", { class: "outage-label", x: right - 4, y: margin.top - 4, "text-anchor": "end" }, label)];
   });
 }
