@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"example.com/velocity/internal/devcluster"
@@ -21,6 +22,7 @@ type localCluster struct {
 	network *proxy.Network
 	target  workload.Target
 	members map[string]*member
+	rejoins int
 	died    func(error) // told of a process that ended without being asked to
 }
 
@@ -154,5 +156,13 @@ func (c *localCluster) Stop(node string) error {
 }
 
 func (c *localCluster) Reboot(node string) error { return c.members[node].ForgetWitness() }
+
+func (c *localCluster) Enroll(node string) error {
+	i := slices.Index(c.Nodes(), node)
+	c.rejoins++
+	c.network.Alias(len(c.members)+c.rejoins, i+1)
+	c.dev.JoinAtStart(i, "")
+	return nil
+}
 
 func (c *localCluster) DataDir(node string) string { return c.members[node].DataDir }

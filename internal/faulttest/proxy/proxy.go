@@ -2,6 +2,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -32,9 +33,10 @@ type Network struct {
 	running sync.WaitGroup
 	tls     *TLS
 
-	mu    sync.RWMutex
-	cuts  map[route]bool
-	phase *phase
+	mu      sync.RWMutex
+	cuts    map[route]bool
+	phase   *phase
+	aliases map[int]int // the node behind each id that isn't a node's number
 }
 
 // A phase lasts until the next Heal.
@@ -46,7 +48,7 @@ type phase struct {
 // New returns a network with no proxies yet. Pass nil for a cluster without TLS.
 func New(secure *TLS) *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, cancel: cancel, tls: secure, cuts: map[route]bool{}, phase: &phase{over: make(chan struct{})}}
+	return &Network{ctx: ctx, cancel: cancel, tls: secure, cuts: map[route]bool{}, aliases: map[int]int{}, phase: &phase{over: make(chan struct{})}}
 }
 
 // Serve forwards the listener's connections to a node at addr, until Close.
@@ -72,6 +74,19 @@ func (n *Network) Cut(senders, receivers []int) {
 			n.cuts[route{from, to}] = true
 		}
 	}
+}
+
+// Alias says that a node has joined again under a new id.
+func (n *Network) Alias(id, node int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.aliases[id] = node
+}
+
+func (n *Network) nodeOf(id int) int {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return cmp.Or(n.aliases[id], id)
 }
 
 // Heal ends every cut. What was held back arrives late if deliver is set, and is otherwise lost with its connection.
@@ -120,7 +135,7 @@ func (n *Network) forward(socket net.Conn, node int, addr string) {
 	}
 	sender := bystander
 	if id, isLink := link.Sender(preamble); isLink {
-		sender = int(id)
+		sender = n.nodeOf(int(id))
 	}
 	if !n.pass(ctx, route{sender, node}) {
 		return

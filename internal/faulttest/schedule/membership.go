@@ -31,6 +31,18 @@ func (s *Schedule) drain(ctx context.Context) error {
 	return nil
 }
 
+// rejoin removes a node while it is frozen, and wakes it to believe in seats that are gone. It then joins as a new node.
+func (s *Schedule) rejoin(ctx context.Context) error {
+	nodes := s.Cluster.Nodes()
+	if len(nodes) == len(s.shards[0]) {
+		return nil // the seats have nowhere to go
+	}
+	victim := shuffled(s.random, nodes[1:])[:1] // commands go to the first
+	return s.fault(ctx, victim,
+		each(victim, s.Cluster.Pause), s.operate("node", "remove", victim[0]), each(victim, s.Cluster.Resume), s.endure(victim),
+		s.crash(victim), each(victim, s.emptyFolder), each(victim, s.Cluster.Enroll), s.start(victim), s.placed, s.ready(nodes))
+}
+
 // operate runs a command until it succeeds.
 func (s *Schedule) operate(args ...string) step {
 	return func(ctx context.Context) error {

@@ -115,7 +115,7 @@ func (s *Schedule) returnCutOff(ctx context.Context) error {
 	behind := s.period(record.Fault{Kind: "behind", Nodes: victims, Behind: true},
 		each(victims, s.Cluster.Start), s.probe(victims), s.endure(victims), s.probe(victims))
 	return s.fault(ctx, victims,
-		s.crash(victims), each(wiped, s.emptyFolder), s.serving(s.others(victims)[:1]), s.cutBothWays(victims, s.others(victims)),
+		s.crash(victims), each(wiped, s.emptyFolder), s.serving([]string{record.GoClient}), s.cutBothWays(victims, s.others(victims)),
 		behind, s.heal, s.ready(victims))
 }
 

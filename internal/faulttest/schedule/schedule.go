@@ -30,6 +30,8 @@ type Cluster interface {
 	Stop(node string) error
 	// Reboot takes from a stopped node all that a machine loses when it restarts.
 	Reboot(node string) error
+	// Enroll makes a stopped node that was removed join as a new one when it starts.
+	Enroll(node string) error
 	DataDir(node string) string
 }
 
@@ -79,6 +81,7 @@ var kinds = []kind{
 	{"split", (*Schedule).split},
 	{"return-cut-off", (*Schedule).returnCutOff},
 	{"drain", (*Schedule).drain},
+	{"rejoin", (*Schedule).rejoin},
 }
 
 // Kinds returns the names of all faults.
@@ -175,6 +178,7 @@ func (s *Schedule) sometimes(nodes []string) []string {
 // fault takes steps during which some nodes count as faulty, and every other caller must be served.
 func (s *Schedule) fault(ctx context.Context, nodes []string, steps ...step) error {
 	s.Workload.Drain() // so that this fault excuses no earlier request
+	s.Workload.Focus(nodes)
 	return s.period(record.Fault{Kind: s.kind, Nodes: nodes}, steps...)(ctx)
 }
 
@@ -217,8 +221,12 @@ func (s *Schedule) ready(nodes []string) step {
 }
 
 // serving waits for callers that were running all along, and so have yet to notice that the fault is over.
+// It leaves out nodes that get no requests.
 func (s *Schedule) serving(callers []string) step {
-	return func(ctx context.Context) error { return s.Workload.AwaitServing(ctx, callers) }
+	return func(ctx context.Context) error {
+		idle := without(callers, s.Workload.Callers())
+		return s.Workload.AwaitServing(ctx, without(callers, idle))
+	}
 }
 
 func each(nodes []string, act func(node string) error) step {

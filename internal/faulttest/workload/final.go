@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -114,7 +113,7 @@ func (w *Workload) readEveryKey(ctx context.Context) error {
 func (w *Workload) coveringReads() (reads []*record.Op) {
 	type counter struct{ feature, key string }
 	covered := map[counter]bool{}
-	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	callers := w.Callers()
 	for _, op := range w.recorder.Record().Ops {
 		if !op.IsWrite() {
 			continue
@@ -126,7 +125,7 @@ func (w *Workload) coveringReads() (reads []*record.Op) {
 			}
 		}
 		if len(covered) > before {
-			reads = append(reads, &record.Op{Event: record.Event{Fields: op.Fields}, Caller: w.anyCaller(random)})
+			reads = append(reads, &record.Op{Event: record.Event{Fields: op.Fields}, Caller: callers[len(reads)%len(callers)]})
 		}
 	}
 	return reads

@@ -23,6 +23,9 @@ const (
 	hurriedTimeout = 100 * time.Millisecond
 	// maxWaiting bounds each lane, so that a stuck node holds up no other and a slow machine gets less load.
 	maxWaiting = 48
+	// A node that takes HTTP requests links to every other, which hundreds can't all do on one machine.
+	// So only this many take them throughout, and a few more while they are of interest.
+	steadyEntries, focusedEntries = 12, 4
 )
 
 // A Node is a node's name and its HTTP address.
@@ -67,6 +70,7 @@ type Workload struct {
 
 	mu        sync.Mutex
 	generator *generator
+	entries   []string                     // the nodes that get HTTP requests
 	inFlight  map[*record.Op]chan struct{} // closed once the op is recorded
 	waiting   map[lane]int
 }
@@ -84,6 +88,7 @@ func Dial(ctx context.Context, target Target, recorder *record.Recorder) (*Workl
 		target: target, rules: set, recorder: recorder, http: &http.Client{Transport: transport},
 		generator: newGenerator(set, header.Seed), inFlight: map[*record.Op]chan struct{}{}, waiting: map[lane]int{},
 	}
+	w.Focus(nil)
 	if err := w.AwaitReady(ctx, target.Names()); err != nil {
 		return nil, err
 	}
@@ -120,12 +125,32 @@ func (w *Workload) node(name string) *httpCaller {
 	return &httpCaller{client: w.http, url: scheme + w.target.node(name).Addr, token: w.target.Token}
 }
 
-// anyCaller is the Go client for a third of the requests.
-func (w *Workload) anyCaller(random *rand.Rand) string {
-	if random.IntN(3) == 0 {
+// Focus makes sure that some of the nodes get HTTP requests, until the next Focus. In a small cluster all do.
+func (w *Workload) Focus(nodes []string) {
+	all := w.target.Names()
+	entries := slices.Clone(nodes[:min(len(nodes), focusedEntries)])
+	for i := range steadyEntries {
+		entries = append(entries, all[i*len(all)/steadyEntries])
+	}
+	slices.Sort(entries)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.entries = slices.Compact(entries)
+}
+
+// Callers returns the Go client and the nodes that get HTTP requests.
+func (w *Workload) Callers() []string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return append(slices.Clone(w.entries), record.GoClient)
+}
+
+// anyCallerLocked is the Go client for a third of the requests.
+func (w *Workload) anyCallerLocked() string {
+	if w.generator.percent(33) {
 		return record.GoClient
 	}
-	return pick(random, w.target.Nodes).Name
+	return pick(w.generator.random, w.entries)
 }
 
 // Start sends about rate requests a second, and asks for recomputes, in the background. The returned
@@ -157,7 +182,7 @@ func (w *Workload) admitNext() (admitted []*record.Op) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, op := range w.generator.next(time.Now()) {
-		if op.Caller = w.anyCaller(w.generator.random); w.waiting[lane{op.Caller, op.Hurried}] < maxWaiting {
+		if op.Caller = w.anyCallerLocked(); w.waiting[lane{op.Caller, op.Hurried}] < maxWaiting {
 			admitted = append(admitted, op)
 		}
 	}
