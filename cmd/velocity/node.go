@@ -12,7 +12,10 @@ import (
 	"example.com/velocity/internal/cluster/control"
 )
 
-const departurePoll = 250 * time.Millisecond
+const (
+	departurePoll = 250 * time.Millisecond
+	mapTimeout    = 2 * time.Second
+)
 
 type nodeCommand struct {
 	Drain   drainCommand   `cmd:"" help:"Move a node's seats to the others. It stays a member."`
@@ -116,7 +119,7 @@ func (f *clusterFlags) awaitNewerMap(ctx context.Context, m *cluster.Map) (*clus
 			return nil, fmt.Errorf("stopped waiting, and the change goes on: %w", ctx.Err())
 		case <-time.After(departurePoll):
 		}
-		attempt, cancel := context.WithTimeout(ctx, statusTimeout)
+		attempt, cancel := context.WithTimeout(ctx, mapTimeout)
 		newer, err := ask(attempt, &flags, (*admin.Client).Map)
 		if cancel(); err == nil && newer.Version > m.Version {
 			return newer, nil

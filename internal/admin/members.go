@@ -143,7 +143,7 @@ type Placement struct {
 	Moves []MoveStatus `json:"moves"`
 	// Outage says that too many nodes are down for any to be replaced.
 	Outage bool `json:"outage"`
-	// LimitedByShards says that there are too few shards to load the nodes within 15% of each other.
+	// LimitedByShards says that there are too few shards to keep the busiest node within 15% of the mean.
 	LimitedByShards bool `json:"limited_by_shards"`
 }
 

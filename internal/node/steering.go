@@ -172,13 +172,12 @@ func (n *Node) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluste
 		if next == nil || err != nil {
 			return err
 		}
+		if ctx.Err() != nil {
+			return errUncommitted
+		}
 		if err := n.ProposeMap(next); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return errUncommitted
-		case <-time.After(proposeAgainAfter):
-		}
+		time.Sleep(proposeAgainAfter)
 	}
 }
