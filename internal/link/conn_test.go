@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 func bareAndSecure(t *testing.T, test func(t *testing.T, dialled, accepted *Conn)) {
@@ -69,7 +70,8 @@ func TestKeepAlivesAreSentAndTheirAbsenceIsNoticed(t *testing.T) {
 			t.Fatalf("an idle connection carried %q, error %v", frame, err)
 		}
 		dialled.mu.Lock()
-		dialled.writing = true // nothing leaves any more, as in a paused process
+		dialled.watch.timer.Stop()
+		dialled.watch.timer = time.NewTimer(patience) // no more keep-alives, as from a paused process
 		dialled.mu.Unlock()
 		if _, ended := collect(accepted); !errors.Is(receive(t, ended), ErrSilent) {
 			t.Error("the connection ended for another reason")
