@@ -13,9 +13,6 @@ type FamilyMask uint64
 // First returns the lowest slot. Iterate with: for m := mask; m != 0; m &= m - 1 { m.First() }.
 func (m FamilyMask) First() uint8 { return uint8(bits.TrailingZeros64(uint64(m))) }
 
-// Count returns the number of families.
-func (m FamilyMask) Count() int { return bits.OnesCount64(uint64(m)) }
-
 // RowFlags say what a shard owes a row besides counting it.
 type RowFlags uint8
 

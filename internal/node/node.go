@@ -56,13 +56,14 @@ type Node struct {
 	budget *counts.Budget
 	closed atomic.Bool
 
-	layout   atomic.Pointer[layout]
-	maps     maps
-	journal  journal
-	outbox   outbox
-	offers   offers
-	steering steering
-	meter    meter
+	layout      atomic.Pointer[layout]
+	definitions atomic.Pointer[definitions]
+	maps        maps
+	journal     journal
+	outbox      outbox
+	offers      offers
+	steering    steering
+	meter       meter
 
 	mu      sync.Mutex // serialises changes to layout, and guards leaving
 	leaving []*shard.Replica

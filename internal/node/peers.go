@@ -86,7 +86,7 @@ func (n *Node) corked(f func()) {
 	}
 }
 
-// Receive takes a peer's frame, and keeps it.
+// Receive takes a peer's frame, and has finished with it on return.
 func (n *Node) Receive(from cluster.NodeID, frame []byte) {
 	r := codec.NewReader(frame)
 	if r.Uvarint() < n.Map().Version {

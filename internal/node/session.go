@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"example.com/velocity/internal/event"
@@ -21,16 +22,16 @@ type Session struct {
 	send     func(frame []byte)
 	mayWrite bool
 
-	receipts   *shard.Receipts
-	mapSent    uint64
-	request    wire.Request
-	batchOf    []int32 // by shard: one more than its position in batches
-	batches    []shard.Batch
-	busy       []*shard.Batch
-	places     []place // of each part of each call, in turn
-	shares     []recordedShare
-	record     []byte
-	replyBytes int
+	receipts *shard.Receipts
+	mapSent  uint64
+	request  wire.Request
+	batchOf  []int32 // by shard: one more than its position in batches
+	batches  []shard.Batch
+	busy     []*shard.Batch
+	places   []place // of each part of each call, in turn
+	shares   []recordedShare
+	record   []byte
+	frame    shard.Frame
 }
 
 type place struct{ batch, ask int32 }
@@ -61,20 +62,14 @@ func (s *Session) Handle(frame []byte) error {
 	}
 	log, h := s.node.journal.current.Load(), s.node.config.Host
 	x := &exchange{send: s.send}
-	common := shard.Batch{
+	s.frame = shard.Frame{
 		Definitions: s.request.Definitions, Now: h.Now(), Wall: h.Wall(),
 		Receipts: s.receipts, Refusal: s.node.journal.refusal(log), Later: x.reply,
 	}
-	x.timing = s.node.startTiming(s.request.Calls, common.Now)
-	reply := append(make([]byte, 0, s.replyBytes), wire.ReplyFrame)
-	for i := range s.batches {
-		b := &s.batches[i]
-		common.Asks = b.Asks
-		*b = common
-	}
-	reply = s.serve(reply, l)
-	s.replyBytes = max(len(reply)+len(reply)/4, s.replyBytes-s.replyBytes/8)
-	if x.first = reply; s.buildRecord() {
+	x.timing = s.node.startTiming(s.request.Calls, s.frame.Now)
+	x.first, _ = frameBuffers.Get().(*[]byte)
+	*x.first = s.serve(append((*x.first)[:0], wire.ReplyFrame), l)
+	if s.buildRecord() {
 		log.Append(s.record, x.release)
 	} else {
 		x.release(nil)
@@ -84,9 +79,15 @@ func (s *Session) Handle(frame []byte) error {
 
 // serve puts the replicas that are busy last, by when they seldom still are.
 func (s *Session) serve(reply []byte, l *layout) []byte {
+	if shared := s.node.definitions.Load(); shared != nil {
+		for i := range s.batches {
+			s.batches[i].Prepare(shared.set)
+		}
+	}
 	s.busy = s.busy[:0]
 	for i := range s.batches {
-		b, served := &s.batches[i], true
+		b := &s.batches[i]
+		var served bool
 		if r := l.replica(b.Asks[0].Part.Shard); r == nil {
 			reply = shard.Refuse(reply, b, wire.NotServing)
 		} else if reply, served = r.TryServe(reply, b); !served {
@@ -127,13 +128,9 @@ func (s *Session) sortByShard() error {
 
 // addBatch reuses the room of an earlier frame's asks.
 func (s *Session) addBatch() {
-	if len(s.batches) == cap(s.batches) {
-		s.batches = append(s.batches, shard.Batch{})
-		return
-	}
-	s.batches = s.batches[:len(s.batches)+1]
+	s.batches = slices.Grow(s.batches, 1)[:len(s.batches)+1]
 	last := &s.batches[len(s.batches)-1]
-	last.Asks = last.Asks[:0]
+	last.Reset(&s.frame)
 }
 
 // buildRecord gathers what the replicas stored, duplicates included: their first copies may not be synced yet.
@@ -162,7 +159,7 @@ func (s *Session) buildRecord() (stored bool) {
 // An exchange holds back every answer to a frame until the frame's events are on disk.
 type exchange struct {
 	send   func(frame []byte)
-	first  []byte // the answers that were ready at once
+	first  *[]byte // the answers that were ready at once
 	timing timing
 
 	mu     sync.Mutex
@@ -188,9 +185,11 @@ func (x *exchange) release(err error) {
 		return
 	}
 	x.mu.Lock()
-	frame := append(x.first, x.held...)
+	frame := x.first
+	*frame = append(*frame, x.held...)
 	x.synced, x.first, x.held = true, nil, nil
 	x.mu.Unlock()
-	x.send(frame) // even without answers, since silence would make the coordinator give the node up
+	x.send(*frame) // even without answers, since silence would make the coordinator give the node up
+	frameBuffers.Put(frame)
 	x.timing.stop()
 }

@@ -26,7 +26,7 @@ func (s *server) serveLink(c *connection) {
 	if hello.Peer {
 		s.peers.heardFrom(hello.From)
 		err = conn.Receive(func(frame []byte) error {
-			s.node.Receive(hello.From, bytes.Clone(frame))
+			s.node.Receive(hello.From, frame)
 			return nil
 		})
 	} else {

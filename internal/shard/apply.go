@@ -54,8 +54,8 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 			r.pending.warm(row.Event.Copy)
 			r.shares = append(r.shares, shareOf(row))
 			forward = forward || row.Flags&event.Forward != 0
-			for m := row.Families; m != 0 && counting && r.defs != nil; m &= m - 1 {
-				r.addTouch(m.First(), &row.Event)
+			if counting && r.defs != nil {
+				r.touches = appendTouches(r.touches, r.defs, row.Families, &row.Event)
 			}
 			return nil
 		})
@@ -64,6 +64,7 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 		r.fail(logFault, fmt.Errorf("%w: entry %d: %w", vfs.ErrDamaged, entry.Index, err))
 		return
 	}
+	r.warm(r.touches)
 	for _, s := range r.shares {
 		r.pending.applied(s, entry.Index)
 	}
@@ -126,7 +127,7 @@ func (r *Replica) adoptDocument() (err error) {
 		}
 		return nil
 	}
-	if r.defs, err = r.state.definitions(); r.defs != nil {
+	if r.defs, err = r.Node.Definitions(r.state.Document); r.defs != nil {
 		r.store.SetDefinitions(r.defs)
 	}
 	if r.group != nil {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 
 	"example.com/velocity/internal/cluster"
@@ -28,7 +29,7 @@ const (
 	rolloutKind
 )
 
-// DecodeMessage decodes what Append wrote. The message keeps pointing into data.
+// DecodeMessage decodes what Append wrote. The message doesn't point into data.
 func DecodeMessage(data []byte) (Message, error) {
 	r := codec.NewReader(data)
 	var m Message
@@ -39,13 +40,13 @@ func DecodeMessage(data []byte) (Message, error) {
 	case beatKind:
 		m = decodeBeat(&r)
 	case pushKind:
-		m = push{applied: r.Uvarint(), urgent: r.Bool(), rows: r.Rest()}
+		m = push{applied: r.Uvarint(), urgent: r.Bool(), rows: bytes.Clone(r.Rest())}
 	case proposalKind:
-		m = proposal(r.Rest())
+		m = proposal(bytes.Clone(r.Rest()))
 	case offerKind:
-		m = Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), r.Bool(), r.Bool(), r.Rest()}
+		m = Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), r.Bool(), r.Bool(), bytes.Clone(r.Rest())}
 	case rebaseKind:
-		m = rebase{r.Uvarint(), r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), r.Rest()}
+		m = rebase{r.Uvarint(), r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), bytes.Clone(r.Rest())}
 	case divergedKind:
 		m = diverged(r.Uvarint())
 	case ballotKind:

@@ -50,6 +50,7 @@ type pendingRows struct {
 	rows      []pendingRow
 	chains    []uint32 // by hash, the low bits of the newest row's position. Most are stale, so most searches read no row
 	head, end uint64   // the oldest pending row, and one past the newest row
+	widest    int      // the greatest span since the last shrink
 	// lastApplied is the latest entry that took a row out of pending. A replica that reopens must get that far again.
 	lastApplied uint64
 	warmed      uint32 // only keeps the loads of warm from being optimised away
@@ -95,6 +96,7 @@ func (p *pendingRows) add(row pendingRow) {
 		p.resize(max(leastRows, 2*len(p.rows)))
 	}
 	p.link(row)
+	p.widest = max(p.widest, p.span())
 }
 
 func (p *pendingRows) link(row pendingRow) {
@@ -118,9 +120,10 @@ func (p *pendingRows) resize(size int) {
 
 // shrink gives back the memory of a past backlog.
 func (p *pendingRows) shrink() {
-	if len(p.rows) > max(leastRows, 16*p.span()) {
+	if len(p.rows) > max(leastRows, 8*p.widest) {
 		p.resize(len(p.rows) / 2)
 	}
+	p.widest = p.span()
 }
 
 // applied marks the rows that a logged one covers.

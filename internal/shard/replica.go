@@ -30,10 +30,12 @@ import (
 // TickEvery is how often a replica's Tick must be called.
 const TickEvery = 50 * time.Millisecond
 
-// A Node is what a replica needs of the node that hosts it. The replica's lock is held only during Map and DiskHealthy.
+// A Node is what a replica needs of the node that hosts it. The replica's lock is held only during the first three.
 type Node interface {
 	Map() *cluster.Map
 	DiskHealthy() bool
+	// Definitions decodes a data shard's document, or returns nil if there is none yet.
+	Definitions(document []byte) (*feature.Set, error)
 	// Send sends a message to another node's replica of the same shard. It may be lost.
 	Send(to cluster.NodeID, shard cluster.ShardID, m Message)
 	// Offer hands rows to another shard's log.

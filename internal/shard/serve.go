@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counts"
-	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/request/wire"
 )
@@ -23,14 +22,14 @@ type Ask struct {
 
 	flags   wire.AnswerFlags
 	refusal wire.Refusal
+	touches []touch
 }
 
 // Stored reports, after Serve, that the event must reach the write-ahead log before the reply is sent.
 func (a *Ask) Stored() bool { return a.flags&wire.Stored != 0 }
 
-// A Batch is all that one frame asks of a shard.
-type Batch struct {
-	Asks        []Ask
+// A Frame is what the batches of one request frame have in common.
+type Frame struct {
 	Definitions uint32
 	Now         time.Duration
 	Wall        int64
@@ -39,15 +38,17 @@ type Batch struct {
 	Refusal wire.Refusal
 	// Later takes the sections that had to wait. It must hold them until the frame's events are synced.
 	Later func(section []byte)
-	// Applied is set by Serve: no entry up to this one holds the events that it stored, unless by another call.
-	Applied uint64
 }
 
-// A touch is one key of an ask.
-type touch struct {
-	family *feature.Family // nil if the family is gone
-	key    event.Hash
-	fact   feature.Fact
+// A Batch is all that one frame asks of a shard.
+type Batch struct {
+	*Frame
+	Asks []Ask
+	// Applied is set by Serve: no entry up to this one holds the events that it stored, unless by another call.
+	Applied uint64
+
+	prepared *feature.Set
+	touches  []touch
 }
 
 // Serve stores the batch's events as pending, and appends a section with the answers that are ready.
@@ -71,13 +72,18 @@ func (r *Replica) serve(dst []byte, b *Batch) []byte {
 		return Refuse(dst, b, refusal)
 	}
 	b.Applied = r.applied
-	r.findTouches(b.Asks)
-	writeRefusal, touches := r.cannotStore(b), r.touches
+	if b.prepared != r.defs {
+		b.Prepare(r.defs)
+	}
+	for i := range b.Asks {
+		r.pending.warm(b.Asks[i].Call.Event.Copy)
+	}
+	r.warm(b.touches)
+	writeRefusal := r.cannotStore(b)
 	var unsettled []Ask
 	for i := range b.Asks {
 		ask := &b.Asks[i]
-		r.admit(ask, touches[:ask.Part.Families.Count()], b, writeRefusal)
-		touches = touches[ask.Part.Families.Count():]
+		r.admit(ask, b, writeRefusal)
 		if ask.flags&wire.Settled != 0 {
 			unsettled = append(unsettled, ask.detach())
 		}
@@ -113,7 +119,7 @@ func (a *Ask) refuse(refusal wire.Refusal) {
 // detach copies an ask out of its frame's decoder.
 func (a *Ask) detach() Ask {
 	detached, call := *a, *a.Call
-	detached.Call, call.Parts = &call, nil
+	detached.Call, detached.touches, call.Parts = &call, nil, nil
 	return detached
 }
 
@@ -143,29 +149,8 @@ func (r *Replica) cannotStore(b *Batch) wire.Refusal {
 	return b.Refusal
 }
 
-// findTouches fills r.touches with each ask's keys in turn, and starts loading them into the CPU's cache.
-func (r *Replica) findTouches(asks []Ask) {
-	r.touches = r.touches[:0]
-	for i := range asks {
-		e := &asks[i].Call.Event
-		r.pending.warm(e.Copy)
-		for m := asks[i].Part.Families; m != 0; m &= m - 1 {
-			r.addTouch(m.First(), e)
-		}
-	}
-}
-
-func (r *Replica) addTouch(slot uint8, e *event.Event) {
-	t := touch{family: r.defs.CountedOn(slot, e)}
-	if t.family != nil {
-		t.key, t.fact = t.family.Key(e), t.family.Fact(e)
-		r.store.Prefetch(t.key)
-	}
-	r.touches = append(r.touches, t)
-}
-
 // admit decides how an ask is answered, and stores its event.
-func (r *Replica) admit(ask *Ask, touches []touch, b *Batch, writeRefusal wire.Refusal) {
+func (r *Replica) admit(ask *Ask, b *Batch, writeRefusal wire.Refusal) {
 	if skew := ask.Call.AsOf - b.Wall; skew > MaxAhead.Milliseconds() || skew < -MaxBehind.Milliseconds() {
 		ask.refuse(wire.ClockSkew)
 		return
@@ -177,23 +162,23 @@ func (r *Replica) admit(ask *Ask, touches []touch, b *Batch, writeRefusal wire.R
 	}
 	switch {
 	case ask.Part.Flags&wire.Store != 0 && writeRefusal == wire.NotRefused:
-		r.hold(ask, touches, b)
+		r.hold(ask, b)
 	case ask.Part.Flags&wire.Store != 0 || writeRefusal == wire.NoMajority:
 		ask.refuse(writeRefusal)
 	}
 }
 
-func (r *Replica) hold(ask *Ask, touches []touch, b *Batch) {
+func (r *Replica) hold(ask *Ask, b *Batch) {
 	e := &ask.Call.Event
 	s := share{e.Copy, ask.Part.Families, ask.Part.Flags&wire.Home != 0}
-	repeat := false
+	var repeat bool
 	if row := r.pending.find(s); row != nil {
 		repeat, row.requested = row.requested, true
 	} else {
 		r.pending.add(pendingRow{
 			share: s, requested: true, encoded: e.Bytes(), receipt: receipt{b.Receipts, ask.Call.Number}, arrived: b.Now,
 		})
-		repeat = r.holdTouches(touches)
+		repeat = r.holdTouches(ask.touches)
 	}
 	ask.flags |= wire.Stored
 	if repeat && ask.Part.Flags&wire.Again == 0 {
@@ -207,7 +192,9 @@ func (r *Replica) holdTouches(touches []touch) (repeat bool) {
 		if t := &touches[i]; t.family != nil {
 			pendingOnKey := r.store.Hold(t.family, t.key, &t.fact)
 			repeat = repeat || pendingOnKey == 0 && t.fact.Counts != 0
-			r.ordering.hot = r.ordering.hot || pendingOnKey >= hotKeyRows
+			if pendingOnKey >= hotKeyRows {
+				r.ordering.hot = true
+			}
 		}
 	}
 	return repeat
@@ -219,22 +206,19 @@ type parkedAsks struct {
 	reply func(section []byte)
 }
 
-// answer appends a section for the asks that r.touches describes, but for those that have yet to settle.
+// answer appends a section for the asks, but for those that have yet to settle.
 func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Duration, later func([]byte)) []byte {
 	standing := r.standing(now)
 	start := len(dst)
 	dst, section := wire.BeginSection(dst, &standing)
 	var cold []Ask
-	touches := r.touches
 	for i := range asks {
 		ask := &asks[i]
-		own := touches[:ask.Part.Families.Count()]
-		touches = touches[len(own):]
 		if ask.flags&wire.Settled != 0 && !haveSettled {
 			continue
 		}
 		var ready bool
-		if dst, ready = r.appendAnswer(dst, ask, own); !ready {
+		if dst, ready = r.appendAnswer(dst, ask); !ready {
 			cold = append(cold, ask.detach())
 		}
 	}
@@ -248,12 +232,12 @@ func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Dura
 	return dst
 }
 
-func (r *Replica) appendAnswer(dst []byte, ask *Ask, touches []touch) (_ []byte, ready bool) {
+func (r *Replica) appendAnswer(dst []byte, ask *Ask) (_ []byte, ready bool) {
 	start := len(dst)
 	dst, answer := wire.BeginAnswer(dst, ask.Call.Number, ask.flags, ask.refusal)
-	for i := 0; i < len(touches) && ask.flags&wire.Snapshots != 0; i++ {
+	for i := 0; i < len(ask.touches) && ask.flags&wire.Snapshots != 0; i++ {
 		var status counts.ReadStatus
-		switch dst, status = r.appendSnapshot(dst, ask, &touches[i]); status {
+		switch dst, status = r.appendSnapshot(dst, ask, &ask.touches[i]); status {
 		case counts.Fetching:
 			return dst[:start], false
 		case counts.TooHot:
@@ -290,7 +274,9 @@ func (r *Replica) answerLater(asks []Ask, reply func([]byte)) {
 	if !r.serving {
 		return
 	}
-	r.findTouches(asks)
+	b := Batch{Asks: asks}
+	b.Prepare(r.defs)
+	r.warm(b.touches)
 	if section := r.answer(nil, asks, true, r.Host.Now(), reply); len(section) > 0 {
 		r.later(func() { reply(section) })
 	}

@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/shard/consensus"
 )
 
@@ -66,18 +65,6 @@ func decodeState(encoded []byte, logTime int64) (state, error) {
 		return s, fmt.Errorf("the shard's state has format %d, and this version reads %d", s.Format, stateFormat)
 	}
 	return s, nil
-}
-
-// definitions decodes a data shard's document. It returns nil if there is none yet.
-func (s *state) definitions() (*feature.Set, error) {
-	if s.Document == nil {
-		return nil, nil
-	}
-	defs := new(feature.Set)
-	if err := json.Unmarshal(s.Document, defs); err != nil {
-		return nil, fmt.Errorf("the shard's feature definitions: %w", err)
-	}
-	return defs, nil
 }
 
 func (s *state) members() (m consensus.Members) {

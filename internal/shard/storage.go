@@ -161,7 +161,7 @@ func (r *Replica) openFiles(files *storage, repair repair) (opened openedFiles, 
 }
 
 func (r *Replica) openViews(files *storage, s *state) (err error) {
-	defs, err := s.definitions()
+	defs, err := r.Node.Definitions(s.Document)
 	if err != nil {
 		return err
 	}
@@ -259,10 +259,9 @@ func (r *Replica) restartGroup(members consensus.Members) {
 func (r *Replica) holdPendingAgain() {
 	var e event.Event
 	r.pending.each(func(row *pendingRow) {
-		r.touches = r.touches[:0]
-		for m := row.families; m != 0 && r.defs != nil; m &= m - 1 {
-			r.addTouch(m.First(), row.decode(&e))
+		if r.defs != nil {
+			r.touches = appendTouches(r.touches[:0], r.defs, row.families, row.decode(&e))
+			r.holdTouches(r.touches)
 		}
-		r.holdTouches(r.touches)
 	})
 }

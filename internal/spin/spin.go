@@ -10,13 +10,13 @@ import (
 	"sync/atomic"
 )
 
-// tries is about 100 µs of polling. With few cores the holder may need this one, so waiters park at once.
+// tries is about 50 µs of polling. With few cores the holder may need this one, so waiters park at once.
 var tries = func() int {
 	const leastCores = 4
 	if runtime.NumCPU() < leastCores {
 		return 0
 	}
-	return 100_000
+	return 40_000
 }()
 
 // A Mutex must not be copied. The zero value is unlocked.
@@ -39,7 +39,10 @@ func (m *Mutex) Lock() {
 
 // LockBehind gives those who wait in Lock a moment to go first.
 func (m *Mutex) LockBehind() {
-	for i := 0; i < tries && m.waiting.Load() > 0; i++ {
+	for range tries {
+		if m.waiting.Load() == 0 {
+			break
+		}
 	}
 	m.poll()
 }

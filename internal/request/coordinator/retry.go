@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/request/wire"
@@ -81,8 +82,7 @@ func (c *Coordinator) checkCalls() {
 	now := c.config.Host.Now()
 	c.timerAt = now // holds back new timers until the earliest is known
 	var earliest time.Duration
-	for i := len(c.active) - 1; i >= 0; i-- {
-		call := c.active[i]
+	for _, call := range slices.Backward(c.active) { // finishing a call moves the last one into its place
 		if now >= call.deadline || now >= call.retryAt && !c.retry(call, now) {
 			c.finish(call, now)
 		} else if due := min(call.deadline, call.retryAt); earliest == 0 || due < earliest {

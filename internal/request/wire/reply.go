@@ -114,8 +114,8 @@ func BeginSection(dst []byte, s *Standing) ([]byte, Mark) {
 	for _, known := range s.Known[:s.Seats] {
 		dst = binary.AppendUvarint(dst, uint64(known))
 	}
-	ageMillis := (s.Age + time.Millisecond - 1) / time.Millisecond
-	return Begin(binary.AppendUvarint(binary.AppendUvarint(dst, s.Applied), uint64(ageMillis)))
+	age := (s.Age + time.Millisecond - 1).Milliseconds() // rounded up
+	return Begin(binary.AppendUvarint(binary.AppendUvarint(dst, s.Applied), uint64(age)))
 }
 
 // BeginAnswer appends an answer's head. Snapshots follow, each between Begin and End.
