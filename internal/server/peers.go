@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -15,7 +16,8 @@ import (
 const (
 	// quietOutage is how long a peer may be away before that is logged, so that starts and restarts are quiet.
 	quietOutage = 5 * time.Second
-	peerIdle    = 2 * time.Minute
+	// sweepEvery closes unused links. Forwarding an event can link any two nodes, and every link costs keep-alives or redials.
+	sweepEvery = 3 * time.Second
 )
 
 // peers are this node's outgoing links. Other nodes answer on links of their own.
@@ -24,11 +26,18 @@ type peers struct {
 	log  *slog.Logger
 
 	mu    sync.RWMutex
-	links map[cluster.NodeID]*link.Link // nil once closed
+	links map[cluster.NodeID]*peerLink // nil once closed
+}
+
+type peerLink struct {
+	*link.Link
+	used atomic.Bool // since the last sweep
 }
 
 func newPeers(dial func(context.Context, cluster.NodeID) (*link.Conn, error), log *slog.Logger) *peers {
-	return &peers{dial: dial, log: log, links: map[cluster.NodeID]*link.Link{}}
+	p := &peers{dial: dial, log: log, links: map[cluster.NodeID]*peerLink{}}
+	time.AfterFunc(sweepEvery, p.sweep)
+	return p
 }
 
 func (p *peers) send(to cluster.NodeID, frame []byte) {
@@ -37,6 +46,7 @@ func (p *peers) send(to cluster.NodeID, frame []byte) {
 		target = p.add(to)
 	}
 	if target != nil {
+		target.used.Store(true)
 		target.Send(frame)
 	}
 }
@@ -48,35 +58,47 @@ func (p *peers) heardFrom(id cluster.NodeID) {
 	}
 }
 
-func (p *peers) existing(id cluster.NodeID) *link.Link {
+func (p *peers) existing(id cluster.NodeID) *peerLink {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	return p.links[id]
 }
 
-func (p *peers) add(id cluster.NodeID) *link.Link {
+func (p *peers) add(id cluster.NodeID) *peerLink {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.links != nil && p.links[id] == nil {
-		p.links[id] = link.New(link.Config{
-			Dial:      func(ctx context.Context) (*link.Conn, error) { return p.dial(ctx, id) },
-			Receive:   func([]byte) error { return errors.New("a frame came the wrong way") },
-			Changed:   (&outage{log: p.log.With("peer_id", id)}).changed,
-			IdleAfter: peerIdle,
-		})
+		p.links[id] = &peerLink{Link: link.New(link.Config{
+			Dial:    func(ctx context.Context) (*link.Conn, error) { return p.dial(ctx, id) },
+			Receive: func([]byte) error { return errors.New("a frame came the wrong way") },
+			Changed: (&outage{log: p.log.With("peer_id", id)}).changed,
+		})}
+		p.links[id].used.Store(true)
 	}
 	return p.links[id]
 }
 
 func (p *peers) keepOnly(m *cluster.Map) {
+	p.drop(func(id cluster.NodeID, _ *peerLink) bool { return m.Node(id) == nil })
+}
+
+func (p *peers) sweep() {
+	if open := p.drop(func(_ cluster.NodeID, each *peerLink) bool { return !each.used.Swap(false) }); open {
+		time.AfterFunc(sweepEvery, p.sweep)
+	}
+}
+
+// drop closes the matching links, and reports whether others can still be made.
+func (p *peers) drop(matches func(cluster.NodeID, *peerLink) bool) (open bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for id, each := range p.links {
-		if m.Node(id) == nil {
+		if matches(id, each) {
 			delete(p.links, id)
 			go each.Close()
 		}
 	}
+	return p.links != nil
 }
 
 func (p *peers) close() {

@@ -51,7 +51,7 @@ func (s *Schedule) outside(nodes []string) []string {
 
 // stranded is a part of a fault in which running nodes can reach no majority.
 func (s *Schedule) stranded(nodes []string, then step) step {
-	refusing := func(ctx context.Context) error { return s.Workload.AwaitRefusing(ctx, nodes) }
+	refusing := func(ctx context.Context) error { return s.Workload.AwaitRefusing(ctx, s.calling(nodes)) }
 	return s.period(record.Fault{Kind: "stranded", Nodes: nodes, Stranded: true}, refusing, then)
 }
 

@@ -221,12 +221,13 @@ func (s *Schedule) ready(nodes []string) step {
 }
 
 // serving waits for callers that were running all along, and so have yet to notice that the fault is over.
-// It leaves out nodes that get no requests.
 func (s *Schedule) serving(callers []string) step {
-	return func(ctx context.Context) error {
-		idle := without(callers, s.Workload.Callers())
-		return s.Workload.AwaitServing(ctx, without(callers, idle))
-	}
+	return func(ctx context.Context) error { return s.Workload.AwaitServing(ctx, s.calling(callers)) }
+}
+
+// calling leaves out the nodes that get no requests.
+func (s *Schedule) calling(callers []string) []string {
+	return without(callers, without(callers, s.Workload.Callers()))
 }
 
 func each(nodes []string, act func(node string) error) step {
