@@ -98,7 +98,7 @@ func skewClock(m *machine) func() {
 			m.clockOffset = offset
 		}
 		if m.up() {
-			m.host.SetClockOffset(m.clockOffset)
+			m.host.SetClockOffset(m.w.leapt + m.clockOffset)
 		}
 	})
 }
@@ -145,35 +145,58 @@ func spoilDisk(m *machine) func() {
 		w.note("n%d has a byte flipped in %s", m.id, m.disk.FlipRandomByte(dataDir))
 		m.flipped = true
 	default:
-		w.note("n%d is wiped", m.id)
-		m.disk = simfs.New(w.rng.Uint64())
+		m.wipe()
 	}
 	return m.start
+}
+
+func (m *machine) wipe() {
+	m.w.note("n%d is wiped", m.id)
+	m.disk = simfs.New(m.w.rng.Uint64())
+}
+
+// backUp keeps a snapshot of the disk, or a copy made file by file while the node writes.
+func (m *machine) backUp() {
+	if m.w.chance(0.7) {
+		m.backups = append(m.backups, m.disk.Clone())
+	} else {
+		m.backups = append(m.backups, m.disk.SlowCopy(dataDir, func() { m.w.Run(m.w.upTo(20 * time.Millisecond)) }))
+	}
 }
 
 // runFaults sends traffic while faults come and go.
 func (w *world) runFaults() {
 	end := w.Now() + faultsFor
+	if w.Leaps {
+		end += faultsFor * 3 / 2 // logs are trimmed only every ten seconds
+	}
 	w.sendTraffic(end)
+	if w.Features {
+		w.changeFeatures(end)
+	}
 	if !w.gentle {
 		w.network.loss, w.network.slowness = pick(w, 0, 0, 0.02, 0.1), pick(w, 0, 20*time.Millisecond, 400*time.Millisecond)
+		w.network.skip = pick(w, 0, 0.05, 0.25)
 	}
 	var undos []func()
 	for w.Now() < end && len(w.report.Broken) == 0 {
 		if m := pick(w, w.machines...); w.chance(0.5) {
-			m.backups = append(m.backups, m.disk.Clone())
+			m.backUp()
 		}
 		w.report.Faults++
 		if w.gentle {
 			w.strikeGently()
 			continue
 		}
+		if w.Leaps && w.chance(0.2) {
+			w.leap(pick(w, 12*time.Minute, 70*time.Minute, 26*time.Hour, 26*time.Hour))
+		}
 		undo := w.strike()
 		undos = append(undos, undo)
 		w.After(w.upTo(pick(w, 20*time.Millisecond, 3*time.Second)), undo)
 		w.Run(w.upTo(2 * time.Second))
 	}
-	w.ambush, w.network.loss, w.network.slowness = nil, 0, 0
+	w.ambush, w.network.loss, w.network.slowness, w.network.skip = nil, 0, 0, 0
 	for _, undo := range undos {
 		undo()
 	}
@@ -201,8 +224,8 @@ func (w *world) strike() (undo func()) {
 			}
 		case w.chance(0.08):
 			w.killCaller()
-		case w.chance(0.08):
-			undos = append(undos, cutOneLink(victim))
+		case w.chance(0.35):
+			undos = append(undos, pick(w, trapFaults...)(victim))
 		default:
 			undos = append(undos, w.someFault()(victim))
 		}

@@ -58,7 +58,7 @@ func (w *world) heal() {
 	}
 	w.Run(7 * time.Second) // the longest request ends
 	w.gentle = false
-	for attempt := 0; w.awaitHealth("after the faults") && w.awaitQuiet(); attempt++ {
+	for attempt := 0; w.awaitHealth("after the faults") && w.awaitRollout() && w.awaitQuiet(); attempt++ {
 		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.
 		if problem := w.audit(); problem == nil {
 			w.gentle = true
@@ -76,7 +76,7 @@ func (w *world) awaitQuiet() bool {
 	quiet := w.await(func() bool {
 		applied := map[cluster.ShardID]uint64{}
 		return w.everyMachine(func(m *machine) bool {
-			return !slices.ContainsFunc(m.node.Status().Shards, func(s shard.Status) bool {
+			return m.imports == 0 && !slices.ContainsFunc(m.node.Status().Shards, func(s shard.Status) bool {
 				if _, seen := applied[s.Shard]; !seen {
 					applied[s.Shard] = s.Applied
 				}

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/request/wire"
 )
 
 const (
@@ -15,12 +17,17 @@ const (
 )
 
 // A ledger is what callers sent and were told. It shares no code with the counting.
-type ledger struct{ groups []*group }
+type ledger struct {
+	groups   []*group
+	resentAt map[event.CopyID]time.Duration
+	frame    wire.Request
+}
 
 // A group is up to groupSize attempts on a few keys of their own, so that a set of them fits in one number.
 type group struct {
 	number   int
 	strict   bool
+	closed   bool // the clocks have leapt since it began, so it takes no more copies
 	attempts []*attempt
 	// sawAtMost[field][key][n] is the set of attempts that saw a count of n or less.
 	sawAtMost [keyFields][keysPerField][groupSize + 1]uint64
@@ -32,10 +39,16 @@ type attempt struct {
 	keys   [keyFields]int
 	member int
 	time   int64
+	// The times of the copies that may have been stored.
+	earliest, latest int64
 
 	acknowledgedAt, declineAcknowledgedAt time.Duration
 	// The requests that may have stored a copy, and a declined copy: all but the refused.
 	copies, declinedCopies int
+	requests               int
+	// When a request, as opposed to an import, first stored it under the latest definitions that any did.
+	recordedAt    time.Duration
+	recordedUnder uint32
 }
 
 func (l *ledger) someGroup(w *world) *group {
@@ -50,7 +63,7 @@ func (l *ledger) someGroup(w *world) *group {
 
 func (l *ledger) newAttempt(w *world) (*group, *attempt) {
 	g := l.groups[len(l.groups)-1]
-	if len(g.attempts) == groupSize {
+	if len(g.attempts) == groupSize || g.closed {
 		g = &group{number: len(l.groups), strict: w.chance(0.2)}
 		l.groups = append(l.groups, g)
 	}
@@ -58,14 +71,27 @@ func (l *ledger) newAttempt(w *world) (*group, *attempt) {
 		bit: len(g.attempts), keys: [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)}, member: w.rng.IntN(groupSize / 3),
 		time: w.Wall() - pick(w, 0, 0, w.rng.Int64N(w.layout.Features.Features[attempts].Window/5)), acknowledgedAt: never, declineAcknowledgedAt: never,
 	}
+	a.earliest, a.latest = a.time, a.time
 	g.attempts = append(g.attempts, a)
 	return g, a
 }
 
-func (r *request) sent() { r.countCopy(1) }
+func (r *request) sent(stamp int64) {
+	if a := r.attempt; r.Write && !r.misdated {
+		a.earliest, a.latest, a.requests = min(a.earliest, stamp), max(a.latest, stamp), a.requests+1
+	}
+	r.countCopy(1)
+}
+
+func (r *request) acknowledged(now time.Duration) {
+	r.attempt.acknowledgedAt = min(r.attempt.acknowledgedAt, now)
+	if r.declined {
+		r.attempt.declineAcknowledgedAt = min(r.attempt.declineAcknowledgedAt, now)
+	}
+}
 
 func (r *request) countCopy(n int) {
-	if r.Write {
+	if r.Write && !r.misdated {
 		if r.attempt.copies += n; r.declined {
 			r.attempt.declinedCopies += n
 		}
@@ -105,10 +131,8 @@ func (w *world) check(r *request) {
 	switch r.Outcome {
 	case answer.Stored:
 		w.report.Stored++
-		r.attempt.acknowledgedAt = min(r.attempt.acknowledgedAt, w.Now())
-		if r.declined {
-			r.attempt.declineAcknowledgedAt = min(r.attempt.declineAcknowledgedAt, w.Now())
-		}
+		w.checkDuplicate(r)
+		r.acknowledged(w.Now())
 		w.checkLimits(r)
 	case answer.Refused:
 		w.report.Refused++
@@ -119,7 +143,7 @@ func (w *world) check(r *request) {
 }
 
 func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
-	if v.Status != answer.OK && w.gentle {
+	if v.Status != answer.OK && !w.flaggedByChange(r, field*featuresPerKey+kind, v) && w.gentle {
 		w.broke("an answer was flagged while only one node was faulty: %+v", v)
 	}
 	cutoff := r.began
@@ -135,13 +159,50 @@ func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
 		}
 		return
 	}
-	low := r.figures(field, func(a *attempt) bool { return a.acknowledgedAt < cutoff }, func(a *attempt) bool { return a.declineAcknowledgedAt < cutoff })[kind]
-	high := r.figures(field, func(a *attempt) bool { return a.copies > 0 }, func(a *attempt) bool { return a.declinedCopies > 0 })[kind]
+	f := w.layout.Features.Features[kind]
+	start := (r.AsOf - f.Window) / f.Bucket * f.Bucket
+	low := r.figures(field,
+		func(a *attempt) bool { return a.earliest >= start && a.acknowledgedAt < cutoff },
+		func(a *attempt) bool { return a.earliest >= start && a.declineAcknowledgedAt < cutoff })[kind]
+	high := r.figures(field,
+		func(a *attempt) bool { return a.latest >= start && a.copies > 0 },
+		func(a *attempt) bool { return a.latest >= start && a.declinedCopies > 0 })[kind]
 	switch {
+	case r.misdated:
+		w.broke("a caller whose clock is hours off got a value: %+v", v)
 	case v.Value < low || kind == spend && low&^v.Value != 0:
 		w.broke("%s value too low: feature %d of field %d is %#x, and must be at least %#x", v.Status, kind, field, v.Value, low)
 	case v.Value > high || kind == spend && v.Value&^high != 0:
 		w.broke("%s value too high: feature %d of field %d is %#x, and must be at most %#x", v.Status, kind, field, v.Value, high)
+	}
+}
+
+// noteResends remembers which copies a coordinator has had to send again.
+func (l *ledger) noteResends(frame []byte, now time.Duration) {
+	if l.resentAt == nil {
+		l.resentAt = map[event.CopyID]time.Duration{}
+	}
+	_ = l.frame.Decode(frame) // the node that gets it reports a bad one
+	for _, call := range l.frame.Calls {
+		if call.Parts[0].Flags&wire.Again != 0 {
+			l.resentAt[call.Event.Copy] = now
+		}
+	}
+}
+
+// checkDuplicate leaves out the cases in which replicas can't tell whether an equal copy is the request's own:
+// it was sent again, or the log brought the copy while it waited.
+func (w *world) checkDuplicate(r *request) {
+	const heldUpAfter = 20 * time.Millisecond
+	a, version := r.attempt, r.Map.Features.Version
+	if a.recordedUnder < version {
+		a.recordedAt, a.recordedUnder = w.Now(), version
+	}
+	switch resent := w.ledger.resentAt[event.ReadCopyID(r.Event)] >= r.began; {
+	case r.Duplicate && a.requests == 1 && !r.Strict && (w.gentle || w.Now()-r.began < heldUpAfter):
+		w.broke("an id that was sent once was called a duplicate")
+	case !r.Duplicate && a.recordedAt < r.began && a.recordedUnder == version && !resent && r.Values[spend].Status == answer.OK:
+		w.broke("an id that had been acknowledged wasn't called a duplicate")
 	}
 }
 

@@ -30,10 +30,12 @@ type machine struct {
 	spoiled bool
 	// flipped says that the disk may have damage that nobody has read yet, so it stays spoiled.
 	flipped bool
+	debts   debts
 
-	host *simhost.Host // nil while no process runs
-	view *simfs.FS
-	node *node.Node
+	host    *simhost.Host // nil while no process runs
+	view    *simfs.FS
+	node    *node.Node
+	imports int // under way
 }
 
 func newMachine(w *world, id cluster.NodeID) *machine {
@@ -50,14 +52,18 @@ func (m *machine) start() {
 	w.note("n%d starts", m.id)
 	h := w.NewHost()
 	m.host, m.view = h, m.disk.NewView()
-	h.SetClockOffset(m.clockOffset)
+	h.SetClockOffset(w.leapt + m.clockOffset)
+	if len(m.disk.Files(dataDir)) == 0 {
+		m.incurDebts()
+	}
+	m.watchDebts()
 	m.disk.SetCacheMisses(pick(w, 0, 0.3))
 	opened, err := node.Open(node.Config{
 		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: w.logger(m.id),
 		Send:   func(to cluster.NodeID, frame []byte) { w.network.sendToPeer(m, h, to, frame) },
 		Memory: 16 << 20, RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter,
-		Sizes: shard.Sizes{LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20), Counts: pick(w, counts.Tuning{}, counts.Tuning{
+		Sizes: shard.Sizes{PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20), Counts: pick(w, counts.Tuning{}, counts.Tuning{
 			BusyAfter: 2, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
 			RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,
 		})},
@@ -75,7 +81,7 @@ func (m *machine) kill() {
 		m.host.Kill()
 		m.view.Revoke()
 		m.disk.Restart()
-		m.host, m.node = nil, nil
+		m.host, m.node, m.imports = nil, nil, 0
 	}
 }
 
@@ -85,6 +91,7 @@ func (m *machine) cutPower() {
 	m.w.note("n%d loses power", m.id)
 	m.disk.Crash()
 	m.witness = witness.InMemory()
+	m.incurDebts()
 }
 
 // whole reports that the node serves, and that each of its shards has all its seats filled by voters.

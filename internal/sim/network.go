@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/host/simhost"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/request/coordinator"
+	"example.com/velocity/internal/request/wire"
 )
 
 // A network loses, delays and reorders frames between nodes. Callers' connections keep their order, or break.
@@ -16,6 +17,8 @@ type network struct {
 	cut      map[[2]cluster.NodeID]bool // from, to
 	loss     float64
 	slowness time.Duration // the longest delay of one frame in ten
+	skip     float64       // the share of callers' frames that never arrive, as when a connection breaks and is dialled again
+	hindered []hindrance
 }
 
 func newNetwork(w *world) network { return network{w: w, cut: map[[2]cluster.NodeID]bool{}} }
@@ -29,11 +32,18 @@ func (n *network) delay() time.Duration {
 }
 
 func (n *network) sendToPeer(from *machine, process *simhost.Host, to cluster.NodeID, frame []byte) {
-	if process.Killed() || n.cut[[2]cluster.NodeID{from.id, to}] || n.w.chance(n.loss) {
+	if process.Killed() {
 		return
 	}
+	from.checkVotes(frame)
+	if !n.cut[[2]cluster.NodeID{from.id, to}] && !n.w.chance(n.loss) {
+		n.deliver(from, to, n.hinder(from, to, frame), n.delay())
+	}
+}
+
+func (n *network) deliver(from *machine, to cluster.NodeID, frame []byte, delay time.Duration) {
 	frame = bytes.Clone(frame)
-	n.w.After(n.delay(), func() {
+	n.w.After(delay, func() {
 		if target := n.w.machines[to-1]; target.up() {
 			receiver := target.node
 			target.host.After(0, func() { receiver.Receive(from.id, frame) })
@@ -46,8 +56,11 @@ type caller struct {
 	w           *world
 	beside      cluster.NodeID // zero for one that reaches every node
 	host        *simhost.Host
+	layout      *cluster.Map // the newest that it has heard of
+	forgetful   bool         // it encodes each request under the first definitions
 	coordinator *coordinator.Coordinator
 	connections []*connection // by machine; nil while down
+	avoids      uint64        // a bit for each node that its frames don't reach
 }
 
 type connection struct {
@@ -60,12 +73,14 @@ type connection struct {
 const checkLinksEvery = 20 * time.Millisecond
 
 func newCaller(w *world) *caller {
-	c := &caller{w: w, host: w.NewHost(), connections: make([]*connection, len(w.machines))}
+	c := &caller{w: w, layout: w.layout, host: w.NewHost(), connections: make([]*connection, len(w.machines))}
+	c.forgetful = w.Features && w.chance(0.4)
 	if !w.gentle {
 		c.beside = cluster.NodeID(w.rng.IntN(len(w.machines) + 1))
 	}
 	c.coordinator = coordinator.New(coordinator.Config{
 		Host: c.host, Map: w.layout, Send: c.send, Wake: func() { c.host.After(w.upTo(100*time.Microsecond), c.coordinator.Flush) },
+		MapChanged: c.mapChanged,
 	})
 	c.checkLinks()
 	return c
@@ -82,7 +97,7 @@ func (c *caller) checkLinks() {
 		conn := c.connections[i]
 		outward, inward := c.cutFrom(m.id)
 		switch {
-		case conn != nil && (conn.process.Killed() || conn.jammed && c.w.chance(0.03)), conn == nil && (!m.up() || outward || inward):
+		case conn != nil && (conn.process.Killed() && conn.returnAt < c.w.Now() || conn.jammed && c.w.chance(0.03)), conn == nil && (!m.up() || outward || inward):
 			c.connections[i] = nil
 			c.coordinator.LinkDown(m.id)
 		case conn == nil && !m.host.Paused():
@@ -103,7 +118,7 @@ func (c *caller) connect(i int) *connection {
 		}
 		frame, conn.returnAt = bytes.Clone(frame), max(conn.returnAt, w.Now()+w.network.delay())
 		c.host.After(conn.returnAt-w.Now(), func() {
-			if c.connections[i] != conn {
+			if c.connections[i] != conn || c == w.reader && !w.gentle && frame[0] == wire.MapFrame {
 				return
 			}
 			if err := c.coordinator.Receive(m.id, frame); err != nil {
@@ -116,7 +131,8 @@ func (c *caller) connect(i int) *connection {
 
 func (c *caller) send(to cluster.NodeID, frame []byte) {
 	w, conn := c.w, c.connections[to-1]
-	if conn == nil {
+	w.ledger.noteResends(frame, w.Now())
+	if conn == nil || c.avoids>>to&1 != 0 || c != w.reader && w.chance(w.network.skip) {
 		return
 	}
 	if outward, _ := c.cutFrom(to); outward || conn.jammed || w.chance(w.network.loss/10) {

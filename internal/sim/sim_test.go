@@ -19,6 +19,8 @@ var (
 func TestSeeds(t *testing.T) {
 	for name, options := range map[string]Options{
 		"3seats": {Seats: 3}, "5seats": {Seats: 5}, "moving3": {Seats: 3, Moves: true}, "moving5": {Seats: 5, Moves: true},
+		"aging3": {Seats: 3, Leaps: true}, "aging5": {Seats: 5, Leaps: true},
+		"features3": {Seats: 3, Features: true}, "features5": {Seats: 5, Features: true, Moves: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var next, failures atomic.Uint64
@@ -51,7 +53,7 @@ func TestSeeds(t *testing.T) {
 func (r *Report) add(other Report) {
 	r.OK, r.Stale, r.Flagged = r.OK+other.OK, r.Stale+other.Stale, r.Flagged+other.Flagged
 	r.Stored, r.Refused, r.Lost = r.Stored+other.Stored, r.Refused+other.Refused, r.Lost+other.Lost
-	r.Faults, r.Maps = r.Faults+other.Faults, r.Maps+other.Maps
+	r.Faults, r.Maps, r.Backfilling = r.Faults+other.Faults, r.Maps+other.Maps, r.Backfilling+other.Backfilling
 }
 
 // told has a run tell its story, if the flag asks for that.
@@ -74,7 +76,7 @@ func runSeed(t *testing.T, seed uint64, options Options) Report {
 
 func TestSeedReplays(t *testing.T) {
 	for seed := range uint64(8) {
-		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0}
+		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0, Features: seed%3 == 0}
 		if a, b := Run(options), Run(options); a.Trace != b.Trace || a.Trace == 0 {
 			t.Errorf("seed %d gave traces %x and %x", seed, a.Trace, b.Trace)
 		}

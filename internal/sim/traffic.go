@@ -60,6 +60,7 @@ type request struct {
 	attempt  *attempt // nil for a read
 	declined bool
 	began    time.Duration
+	misdated bool // its caller's clock is hours off, so it must have no effect
 }
 
 // sendTraffic keeps requests coming, in bursts, until a time.
@@ -68,20 +69,56 @@ func (w *world) sendTraffic(until time.Duration) {
 		return
 	}
 	for range pick(w, 1, 1, 1, 2, 6) {
-		if w.chance(0.35) {
+		switch {
+		case w.chance(0.35):
 			w.read(pick(w, w.callers...), w.ledger.someGroup(w), [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)}, nil)
-		} else {
+		case w.chance(0.02):
+			w.importEvents(pick(w, w.machines...))
+		default:
 			w.write(pick(w, w.callers...))
 		}
 	}
 	w.After(w.upTo(pick(w, 5*time.Millisecond, 150*time.Millisecond)), func() { w.sendTraffic(until) })
 }
 
-// write sends a new event, or another copy of an earlier one: the same, stamped again, or with its outcome.
 func (w *world) write(c *caller) {
+	r, b, head := w.compose(c.setClock())
+	w.submit(c, r, b, head, nil)
+}
+
+// importEvents hands a few events to a node, which logs them without their ever being pending.
+func (w *world) importEvents(m *machine) {
+	if !m.up() {
+		return
+	}
+	var requests []*request
+	var events [][]byte
+	for range pick(w, 1, 4) {
+		r, b, head := w.compose(w.Wall())
+		w.setKeys(r, b)
+		head.Version = m.node.Map().Features.Version
+		r.sent(head.Time)
+		requests, events = append(requests, r), append(events, b.Append(nil, w.hasher, head))
+	}
+	importer := m.node
+	m.imports++
+	m.host.After(0, func() {
+		importer.StartImport(events, func(err error) {
+			m.imports--
+			w.note("an import through n%d ends: %v", m.id, err)
+			for i := 0; i < len(requests) && err == nil; i++ {
+				requests[i].acknowledged(w.Now())
+				w.afterAcknowledgement(requests[i])
+			}
+		})
+	})
+}
+
+// compose makes a new event, or another copy of an earlier one: the same, stamped again, or with its outcome.
+func (w *world) compose(wall int64) (*request, *event.Builder, event.Head) {
 	g := w.ledger.someGroup(w)
 	var a *attempt
-	if len(g.attempts) > 0 && w.chance(0.25) {
+	if len(g.attempts) > 0 && !g.closed && w.chance(0.25) {
 		a = pick(w, g.attempts...)
 	} else {
 		g, a = w.ledger.newAttempt(w)
@@ -90,20 +127,25 @@ func (w *world) write(c *caller) {
 	r.Write, r.Strict = true, g.strict || w.chance(0.05)
 	stamp := a.time
 	if w.chance(0.3) {
-		stamp = w.Wall() - w.rng.Int64N(2000)
+		stamp = wall - w.rng.Int64N(2000)
 	}
-	var b event.Builder
+	b, head := w.describe(r, stamp)
+	return r, b, head
+}
+
+func (w *world) describe(r *request, stamp int64) (*event.Builder, event.Head) {
+	b, a := new(event.Builder), r.attempt
 	b.SetIdentifier(memberField, w.hash("member", a.member))
 	b.SetInteger(amountField, 1<<a.bit)
 	if r.declined {
 		b.SetLabel(outcomeField, "declined")
 	}
-	w.submit(c, r, &b, event.Head{ID: fmt.Sprint(g.number, "-", a.bit), Time: stamp}, nil)
+	return b, event.Head{ID: fmt.Sprint(r.group.number, "-", a.bit), Time: stamp}
 }
 
 func (w *world) read(c *caller, g *group, keys [keyFields]int, then func(*request)) {
 	r := &request{group: g, keys: keys}
-	r.Families, r.Strict = 1<<keyFields-1, w.chance(0.2)
+	r.Strict = w.chance(0.2)
 	w.submit(c, r, new(event.Builder), event.Head{}, then)
 }
 
@@ -114,18 +156,32 @@ func (w *world) afterAcknowledgement(r *request) {
 		w.After(0, fault)
 	}
 	if w.chance(0.5) {
-		w.After(w.upTo(2*time.Millisecond), func() { w.read(pick(w, w.callers...), r.group, r.keys, nil) })
+		w.After(w.upTo(pick(w, 2*time.Millisecond, 2*time.Millisecond, time.Second)), func() { w.readFromSome(r.group, r.keys) })
+	}
+}
+
+// readFromSome leaves a minority of the nodes out of a read, since the ones that reply first seldom lack anything.
+func (w *world) readFromSome(g *group, keys [keyFields]int) {
+	w.reader.avoids = 0
+	for i := 0; i < w.Seats/2 && !w.gentle; i++ {
+		w.reader.avoids |= 1 << pick(w, w.machines...).id
+	}
+	w.read(w.reader, g, keys, nil)
+}
+
+func (w *world) setKeys(r *request, b *event.Builder) {
+	for field, key := range r.keys {
+		b.SetIdentifier(uint8(field), w.hash(field, r.group.number, key))
 	}
 }
 
 func (w *world) hash(parts ...any) event.Hash { return w.hasher.Identifier(fmt.Append(nil, parts...)) }
 
 func (w *world) submit(c *caller, r *request, b *event.Builder, head event.Head, then func(*request)) {
-	for field, key := range r.keys {
-		b.SetIdentifier(uint8(field), w.hash(field, r.group.number, key))
-	}
-	head.Version = w.layout.Features.Version
-	r.Map, r.Event, r.began = w.layout, b.Append(nil, w.hasher, head), w.Now()
+	w.setKeys(r, b)
+	r.misdated = c.setClock() != w.Wall()
+	r.Map, r.began, r.Upgrade = c.layout, w.Now(), func() { w.encode(r, b, head) }
+	w.encode(r, b, head)
 	r.Timeout = pick(w, 3*time.Millisecond, 100*time.Millisecond, time.Second, time.Second, 6*time.Second)
 	if w.gentle || then != nil {
 		r.Timeout = 6 * time.Second
@@ -139,6 +195,6 @@ func (w *world) submit(c *caller, r *request, b *event.Builder, head event.Head,
 			w.afterAcknowledgement(r)
 		}
 	}
-	r.sent()
+	r.sent(head.Time)
 	c.coordinator.Submit(&r.Call)
 }

@@ -25,6 +25,10 @@ type Options struct {
 	Seats int
 	// Moves adds spare nodes, and faults that move seats.
 	Moves bool
+	// Features changes the features during the faults.
+	Features bool
+	// Leaps moves every clock forward by hours at a time, so that windows pass and logs expire.
+	Leaps bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
 	// Story, if set, receives the faults, the nodes' logs and the answers.
@@ -37,6 +41,7 @@ type Report struct {
 	OK, Stale, Flagged    int
 	Stored, Refused, Lost int // Lost counts unknown outcomes
 	Faults                int
+	Backfilling           int // flagged values of new features
 	Maps                  int // that followed the first
 	// Trace is a hash of every answer and its time, which is equal when a run replays.
 	Trace uint64
@@ -50,6 +55,8 @@ type world struct {
 	layout   *cluster.Map
 	machines []*machine
 	callers  []*caller
+	reader   *caller // reads just after acknowledgements, from any majority and by the first map
+	leapt    time.Duration
 	network  network
 	ledger   ledger
 	report   Report
@@ -102,6 +109,8 @@ func newWorld(options Options, defs *feature.Set) *world {
 	for range 3 {
 		w.callers = append(w.callers, newCaller(w))
 	}
+	w.reader = newCaller(w)
+	w.reader.beside = 0
 	return w
 }
 

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/answer"
+)
+
+// A history is a cluster without faults, whose clocks all jump so that days pass quickly. Its events are all on one card.
+type history struct {
+	*world
+	t       *testing.T
+	skipped time.Duration
+}
+
+func newHistory(t *testing.T, window int64) *history {
+	h := &history{world: newWorld(told(Options{Seed: 1, Seats: 3, Shards: 3}), features(window, feature.Minute)), t: t}
+	h.awaitHealth("starting")
+	t.Cleanup(func() {
+		if len(h.report.Broken) > 0 {
+			t.Error(h.report.Broken)
+		}
+	})
+	return h
+}
+
+func (h *history) skip(d time.Duration) {
+	h.skipped += d
+	for _, m := range h.machines {
+		m.host.SetClockOffset(h.skipped)
+	}
+	h.callers[0].host.SetClockOffset(h.skipped)
+	h.Run(90 * time.Second) // the logs are recomputed and trimmed
+}
+
+func (h *history) card() *event.Builder {
+	b := new(event.Builder)
+	b.SetIdentifier(0, h.hash("card"))
+	b.SetIdentifier(1, h.hash("device"))
+	return b
+}
+
+// spend imports an event, encoded under the first definitions.
+func (h *history) spend(amount int64) {
+	b, imported := h.card(), false
+	b.SetInteger(amountField, amount)
+	encoded := b.Append(nil, h.hasher, event.Head{ID: fmt.Sprint(amount), Time: h.callers[0].host.Wall(), Version: 1})
+	h.machines[0].node.StartImport([][]byte{encoded}, func(err error) { imported = err == nil })
+	if !h.await(func() bool { return imported }) {
+		h.t.Fatalf("the import of %d failed", amount)
+	}
+}
+
+// sumOver gives the card's sum a new key and window.
+func (h *history) sumOver(window int64) {
+	h.applyFeatures(h.edited(func(f *feature.Feature) {
+		if f.Name == "card0" {
+			f.By, f.Window, f.Bucket = []string{"device", "card"}, window, feature.Minute
+		}
+	}))
+	h.Run(time.Second)
+	h.awaitRollout()
+}
+
+func (h *history) expectSum(want answer.Value) {
+	h.t.Helper()
+	r, done := new(request), false
+	r.Map, r.Timeout, r.Done = h.newestMap(), 5*time.Second, func() { done = true }
+	h.encode(r, h.card(), event.Head{})
+	h.callers[0].coordinator.Submit(&r.Call)
+	if h.await(func() bool { return done }); r.Values[spend] != want {
+		h.t.Errorf("the sum is %+v, want %+v", r.Values[spend], want)
+	}
+}
+
+func (h *history) spendEveryThreeHours(amounts ...int64) {
+	for _, amount := range amounts {
+		h.skip(3 * time.Hour)
+		h.spend(amount)
+	}
+}
+
+func TestABackfillTakesWhatItsWindowNeedsAndLateImportsFollow(t *testing.T) {
+	h := newHistory(t, feature.Day)
+	h.spendEveryThreeHours(1, 2, 4, 8)
+	h.sumOver(4 * feature.Hour)
+	h.expectSum(answer.Value{Status: answer.OK, Value: 4 + 8})
+	h.spend(16)
+	h.expectSum(answer.Value{Status: answer.OK, Value: 4 + 8 + 16})
+	h.sumOver(7 * feature.Day) // longer than the log is kept, but nothing has expired
+	h.expectSum(answer.Value{Status: answer.OK, Value: 31})
+}
+
+func TestAWindowThatTheLogHasLostIsNotOKUntilItIsCovered(t *testing.T) {
+	h := newHistory(t, feature.Hour)
+	h.spendEveryThreeHours(1, 2, 4, 8)
+	h.Run(90 * time.Second)
+	h.sumOver(feature.Hour)
+	h.expectSum(answer.Value{Status: answer.OK, Value: 8})
+	h.sumOver(10 * feature.Hour)
+	h.expectSum(answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: 10})
+	h.spendEveryThreeHours(16, 32)
+	h.expectSum(answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: 70})
+	h.spendEveryThreeHours(64)
+	h.expectSum(answer.Value{Status: answer.OK, Value: 8 + 16 + 32 + 64})
+}
