@@ -95,6 +95,8 @@ type Map struct {
 	Features    *feature.Set `json:"features"`
 	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
+	// Tombstones are those of all erased identifiers. Every shard copies them to its log.
+	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
 }
 
 // LatestFeatures returns the definitions that shards should have.

@@ -52,6 +52,9 @@ type Event struct {
 
 	Identifiers, Integers, Labels FieldMask
 
+	// Erasures, which a replica sets and Decode leaves alone, are those that the event's keys follow.
+	Erasures *Erasures
+
 	raw                                       []byte
 	identifiersAt, integersAt, labelsAt, idAt int
 }

@@ -66,6 +66,7 @@ func (k sipKey) hash(b []byte) Hash {
 // A Hasher turns identifiers and event ids into hashes under a cluster's secret.
 type Hasher struct {
 	identifiers, ids, copies sipKey
+	marker                   Marker
 	fingerprint              string
 }
 
@@ -79,7 +80,7 @@ func NewHasher(secret []byte) *Hasher {
 		b := derive(use)
 		return sipKey{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])}
 	}
-	return &Hasher{key("identifier"), key("id"), key("copy"), hex.EncodeToString(derive("fingerprint")[:8])}
+	return &Hasher{key("identifier"), key("id"), key("copy"), Marker{key("tombstone")}, hex.EncodeToString(derive("fingerprint")[:8])}
 }
 
 // Identifier hashes a field's value, which must be in canonical form.
@@ -87,6 +88,9 @@ func (h *Hasher) Identifier(value []byte) Hash { return h.identifiers.hash(value
 
 // ID hashes an event id.
 func (h *Hasher) ID(id []byte) Hash { return h.ids.hash(id) }
+
+// Marker returns what makes tombstones under the secret.
+func (h *Hasher) Marker() Marker { return h.marker }
 
 // Fingerprint names the secret without revealing it.
 func (h *Hasher) Fingerprint() string { return h.fingerprint }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -64,9 +65,20 @@ func (n *Node) inspect(id cluster.ShardID, read func(shard.View) error) error {
 	return ErrNotHere
 }
 
+// inspectViews first waits for erasures to be swept.
+func (n *Node) inspectViews(ctx context.Context, id cluster.ShardID, read func(shard.View) error) error {
+	for r := n.Replica(id); r != nil; r = n.Replica(id) {
+		if err := r.InspectViews(read); !errors.Is(err, shard.ErrErasing) || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(shard.TickEvery)
+	}
+	return ErrNotHere
+}
+
 // Audit recounts the buckets that were closed at asOf from the whole log, and compares them with the batch view.
-func (n *Node) Audit(_ context.Context, id cluster.ShardID, asOf int64) (result counts.AuditResult, err error) {
-	err = n.inspect(id, func(v shard.View) error {
+func (n *Node) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (result counts.AuditResult, err error) {
+	err = n.inspectViews(ctx, id, func(v shard.View) error {
 		result, err = v.Counts.Audit(asOf, n.config.CloseAfter.Milliseconds())
 		return err
 	})
@@ -74,8 +86,8 @@ func (n *Node) Audit(_ context.Context, id cluster.ShardID, asOf int64) (result 
 }
 
 // Buckets visits the batch view's buckets that were closed at asOf.
-func (n *Node) Buckets(_ context.Context, id cluster.ShardID, asOf int64, visit func(counts.Bucket) error) error {
-	return n.inspect(id, func(v shard.View) error { return v.Counts.Buckets(asOf, n.config.CloseAfter.Milliseconds(), visit) })
+func (n *Node) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, visit func(counts.Bucket) error) error {
+	return n.inspectViews(ctx, id, func(v shard.View) error { return v.Counts.Buckets(asOf, n.config.CloseAfter.Milliseconds(), visit) })
 }
 
 // Rows visits the local replica's log, which by then holds every acknowledged event.

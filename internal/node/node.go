@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/shard"
 )
@@ -39,6 +40,8 @@ type Config struct {
 	// Send sends a frame to a peer. It must copy the frame, must not block, and may drop it.
 	Send       func(to cluster.NodeID, frame []byte)
 	MapChanged func(*cluster.Map)
+	// Marker is the cluster's, and recognises erased identifiers.
+	Marker event.Marker
 
 	Memory                     int64 // for the views and their cache
 	CloseAfter, RecomputeEvery time.Duration
@@ -64,6 +67,8 @@ type Node struct {
 	offers      offers
 	steering    steering
 	meter       meter
+	purge       purge
+	longJob     atomic.Bool
 
 	mu      sync.Mutex // serialises changes to layout, and guards leaving
 	leaving []*shard.Replica
@@ -106,6 +111,7 @@ func (n *Node) tick() {
 		n.steer()
 	})
 	n.maintainJournal()
+	n.purgeJournal()
 	n.expireOffers()
 	n.retireReplicas()
 	n.config.Host.After(shard.TickEvery, n.tick)

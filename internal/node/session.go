@@ -140,8 +140,12 @@ func (s *Session) buildRecord() (stored bool) {
 	for i := range s.request.Calls {
 		call := &s.request.Calls[i]
 		s.shares = s.shares[:0]
+		encoded := call.Event.Bytes()
 		for j, part := range call.Parts {
 			if b := &s.batches[places[j].batch]; b.Asks[places[j].ask].Stored() {
+				if scrubbed := b.Asks[places[j].ask].Scrubbed; scrubbed != nil && len(scrubbed) < len(encoded) {
+					encoded = scrubbed
+				}
 				var flags event.RowFlags
 				if part.Flags&wire.Home != 0 {
 					flags = event.Home
@@ -150,7 +154,7 @@ func (s *Session) buildRecord() (stored bool) {
 			}
 		}
 		if places = places[len(call.Parts):]; len(s.shares) > 0 {
-			s.record = appendRecorded(s.record, s.shares, call.Event.Bytes())
+			s.record = appendRecorded(s.record, s.shares, encoded)
 		}
 	}
 	return len(s.record) > 0

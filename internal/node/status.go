@@ -19,6 +19,7 @@ type Status struct {
 	WALBacklogBytes int    `json:"wal_backlog_bytes"`
 	WALError        string `json:"wal_error,omitempty"`
 	DiskFreeBytes   int64  `json:"disk_free_bytes"`
+	WALErasures     int    `json:"wal_erasures"` // the tombstones whose identifiers have left the write-ahead log
 }
 
 // Status describes the node and its replicas, the control shard's among them.
@@ -26,6 +27,7 @@ func (n *Node) Status() Status {
 	log := n.journal.current.Load()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: n.Map().Version, WALBytes: log.Size(), DiskFreeBytes: n.journal.free.Load()}
 	s.WALBacklogBytes, _ = log.Backlog()
+	s.WALErasures = int(n.purge.done.Load())
 	if err := log.Err(); err != nil {
 		s.WALError = err.Error()
 	}

@@ -129,6 +129,7 @@ func (s *server) openNode(first *cluster.Map) error {
 		ID: s.id, Host: realhost.New(), FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: evidence,
 		Map: first, Send: s.peers.send, MapChanged: s.mapChanged, Memory: s.Memory / 100 * nodeMemoryPercent,
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
+		Marker: event.NewHasher(s.Secret).Marker(),
 	})
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", s.DataDir, err)

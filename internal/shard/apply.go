@@ -53,9 +53,14 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 		logTime, err = eachRow(entry.Data, func(row *event.Row) error {
 			r.pending.warm(row.Event.Copy)
 			r.shares = append(r.shares, shareOf(row))
+			if r.erasures.Fields(&row.Event) != 0 {
+				r.sweep.stainedAt = entry.Index
+			}
 			forward = forward || row.Flags&event.Forward != 0
 			if counting && r.defs != nil {
+				first := len(r.touches)
 				r.touches = appendTouches(r.touches, r.defs, row.Families, &row.Event)
+				r.followErasures(r.touches[first:], &row.Event)
 			}
 			return nil
 		})
@@ -69,7 +74,7 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 		r.pending.applied(s, entry.Index)
 	}
 	for i := range r.touches {
-		if t := &r.touches[i]; t.family != nil {
+		if t := &r.touches[i]; t.counted() {
 			r.store.Apply(t.family, t.key, &t.fact)
 		}
 	}
@@ -102,6 +107,10 @@ func (r *Replica) applyToState(entry consensus.Entry) {
 		r.state.Delivery.apply(&body)
 	case backfillEntry:
 		r.applyBackfill(entry.Index, &body)
+	case tombstonesEntry:
+		r.applyTombstones(entry.Index, &body)
+	case comparisonEntry:
+		r.applyComparison(entry.Index, &body)
 	default:
 		r.fail(passingFault, fmt.Errorf("entry %d is of kind %d, which needs a later version", entry.Index, kind))
 	}

@@ -9,13 +9,15 @@ import (
 
 // An entry's first byte is its kind. Varints follow; docs/formats/entries.md lists them.
 const (
-	rowsEntry      byte = iota + 1 // the leader's time, or zero; then rows
-	seatEntry                      // seat, Raft id: a new incarnation
-	markerEntry                    // seat, its incarnation, the writer's seat, its incarnation, whether it was serving
-	foundingEntry                  // how far incarnations jump, then each seat's Raft id or zero
-	documentEntry                  // version, then JSON
-	deliveredEntry                 // index, then pairs of a lagging shard and its index
-	backfillEntry                  // definitions version, a step, then the step's fields
+	rowsEntry       byte = iota + 1 // the leader's time, or zero; then rows
+	seatEntry                       // seat, Raft id: a new incarnation
+	markerEntry                     // seat, its incarnation, the writer's seat, its incarnation, whether it was serving
+	foundingEntry                   // how far incarnations jump, then each seat's Raft id or zero
+	documentEntry                   // version, then JSON
+	deliveredEntry                  // index, then pairs of a lagging shard and its index
+	backfillEntry                   // definitions version, a step, then the step's fields
+	tombstonesEntry                 // how many come before these, then an event.TombstoneList
+	comparisonEntry                 // the time as of which replicas digest their buckets
 )
 
 // maxEntryBytes keeps the time for which one entry holds the lock short.
@@ -42,8 +44,9 @@ func eachRow(data []byte, visit func(*event.Row) error) (logTime int64, err erro
 
 // rowPacker splits rows among entries of about maxEntryBytes.
 type rowPacker struct {
-	logTime int64
-	entries [][]byte
+	logTime  int64
+	erasures *event.Erasures
+	entries  [][]byte
 }
 
 // open returns the entry to append the next row to.
@@ -55,6 +58,7 @@ func (p *rowPacker) open() *[]byte {
 }
 
 func (p *rowPacker) add(row *event.Row) {
+	p.erasures.Scrub(&row.Event)
 	entry := p.open()
 	*entry = event.AppendRow(*entry, row.Flags, row.Families, row.Event.Bytes())
 }

@@ -12,6 +12,9 @@ import (
 // ErrNotServing says that a replica can't vouch for holding every acknowledged event.
 var ErrNotServing = errors.New("this node has no replica of the shard that has caught up")
 
+// ErrErasing says that the views can't be compared with the log until an erasure has been swept from both.
+var ErrErasing = errors.New("an erasure is under way on this replica; try again when it has ended")
+
 // WhenComplete calls done once the saved log holds every event acknowledged before now. It gives up silently after patience.
 func (r *Replica) WhenComplete(patience time.Duration, done func()) error {
 	r.Lock()
@@ -48,6 +51,22 @@ type View struct {
 func (v View) Rows(visit func(*event.Row) error) error {
 	return v.files.rows(1, v.through, func(_ uint64, row *event.Row) error { return visit(row) })
 }
+
+// InspectViews is Inspect for a reader that expects the views to match the log.
+func (r *Replica) InspectViews(read func(View) error) error {
+	return r.Inspect(func(v View) error {
+		before := r.Erasures()
+		if before.Swept < r.Node.Map().Tombstones.Len() {
+			return ErrErasing
+		}
+		if err := read(v); r.Node.Map().Tombstones.Len() == before.Swept && r.Erasures() == before {
+			return err
+		}
+		return errErasedMeanwhile
+	})
+}
+
+var errErasedMeanwhile = errors.New("an erasure began meanwhile; try again")
 
 // Inspect calls read without the lock, and keeps the files open until it returns.
 func (r *Replica) Inspect(read func(View) error) error {

@@ -27,6 +27,7 @@ const (
 	ballotKind
 	grantKind
 	rolloutKind
+	digestKind
 )
 
 // DecodeMessage decodes what Append wrote. The message doesn't point into data.
@@ -55,6 +56,8 @@ func DecodeMessage(data []byte) (Message, error) {
 		m = grant{r.Uvarint(), r.Uvarint()}
 	case rolloutKind:
 		m = decodeRolloutReport(&r)
+	case digestKind:
+		m = digestReport{r.Uvarint(), r.Uvarint()}
 	default:
 		return nil, fmt.Errorf("unknown kind of shard message: %d", kind)
 	}

@@ -47,7 +47,7 @@ func (m Offer) receive(r *Replica, from cluster.NodeID) {
 	if r.defs == nil || m.Definitions > r.defs.Version || r.group.Congested() {
 		return
 	}
-	packer := rowPacker{logTime: r.agreedTime()}
+	packer := rowPacker{logTime: r.agreedTime(), erasures: r.erasures}
 	if err := event.EachRow(m.Rows, func(row *event.Row) error { packer.add(row); return nil }); err != nil || packer.entries == nil {
 		return
 	}

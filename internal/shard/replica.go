@@ -8,6 +8,8 @@
 //	order.go, apply.go            from pending to the log, and from the log to the counts
 //	forward.go, offer.go          delivering events to their other shards
 //	rollout.go, fence.go          changing the feature definitions, with backfill.go
+//	erase.go, sweep.go            erasing identifiers
+//	compare.go, explain.go        checking the views against the other replicas, and explaining a figure
 //	peers.go, leader.go           who is alive, whose clock is right, and who leads
 //	seats.go, resume.go           replacing a replica, and restarting a shard that lost its majority
 //	storage.go, repair.go         opening the files, and recovering from their faults
@@ -15,12 +17,14 @@ package shard
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/shard/consensus"
@@ -65,6 +69,8 @@ type Config struct {
 	Dir            string
 	Witness        *witness.Witness
 	Budget         *counts.Budget
+	LongJob        *atomic.Bool // set while one of the node's replicas sweeps or repairs
+	Marker         event.Marker
 	RecomputeEvery time.Duration
 	Sizes          Sizes
 	Log            *slog.Logger
@@ -82,7 +88,8 @@ type Replica struct {
 
 	state        state
 	stateChanged bool
-	defs         *feature.Set // nil until the log has named them
+	defs         *feature.Set    // nil until the log has named them
+	erasures     *event.Erasures // nil while it has no tombstones
 	applied      uint64
 	saved        uint64 // the applied index that a restart would return to
 	savedAt      time.Duration
@@ -110,6 +117,8 @@ type Replica struct {
 	fencing   fencing
 	replayer  *replayer
 	rollout   rollout
+	sweep     *sweeper // a new one for each opening of the files
+	comparing comparing
 
 	patientOffers patientOffers
 }
@@ -118,7 +127,7 @@ const noSeat = -1
 
 // New returns a closed replica. Restore what the write-ahead log holds, then call Start.
 func New(cfg Config) *Replica {
-	r := &Replica{Config: cfg, seat: noSeat}
+	r := &Replica{Config: cfg, seat: noSeat, sweep: new(sweeper)}
 	r.Log = cfg.Log.With("shard", cfg.Shard)
 	r.peers.stampOrigin = cfg.Host.Rand() >> 2
 	r.replayFrom = noIndex
@@ -170,6 +179,9 @@ func (r *Replica) Tick() {
 	r.movePending()
 	r.deliver()
 	r.changeDefinitions()
+	r.publishTombstones()
+	r.sweepIfDue()
+	r.compareIfDue()
 	r.takePatientOffers()
 	r.expireWaiters()
 	r.maintain()

@@ -23,6 +23,8 @@ type Ask struct {
 	flags   wire.AnswerFlags
 	refusal wire.Refusal
 	touches []touch
+	// Scrubbed is set by Serve if the event has erased identifiers. It is what may reach a disk.
+	Scrubbed []byte
 }
 
 // Stored reports, after Serve, that the event must reach the write-ahead log before the reply is sent.
@@ -78,6 +80,7 @@ func (r *Replica) serve(dst []byte, b *Batch) []byte {
 	for i := range b.Asks {
 		r.pending.warm(b.Asks[i].Call.Event.Copy)
 	}
+	r.followErasuresIn(b)
 	r.warm(b.touches)
 	writeRefusal := r.cannotStore(b)
 	var unsettled []Ask
@@ -171,12 +174,15 @@ func (r *Replica) admit(ask *Ask, b *Batch, writeRefusal wire.Refusal) {
 func (r *Replica) hold(ask *Ask, b *Batch) {
 	e := &ask.Call.Event
 	s := share{e.Copy, ask.Part.Families, ask.Part.Flags&wire.Home != 0}
-	var repeat bool
+	encoded, repeat := e.Bytes(), false
+	if ask.Scrubbed = r.erasures.Scrubbed(e); ask.Scrubbed != nil {
+		encoded = ask.Scrubbed
+	}
 	if row := r.pending.find(s); row != nil {
 		repeat, row.requested = row.requested, true
 	} else {
 		r.pending.add(pendingRow{
-			share: s, requested: true, encoded: e.Bytes(), receipt: receipt{b.Receipts, ask.Call.Number}, arrived: b.Now,
+			share: s, requested: true, encoded: encoded, receipt: receipt{b.Receipts, ask.Call.Number}, arrived: b.Now,
 		})
 		repeat = r.holdTouches(ask.touches)
 	}
@@ -189,7 +195,7 @@ func (r *Replica) hold(ask *Ask, b *Batch) {
 // holdTouches adds facts to their keys' pending sets, and reports whether any key had its fact already.
 func (r *Replica) holdTouches(touches []touch) (repeat bool) {
 	for i := range touches {
-		if t := &touches[i]; t.family != nil {
+		if t := &touches[i]; t.counted() {
 			pendingOnKey := r.store.Hold(t.family, t.key, &t.fact)
 			repeat = repeat || pendingOnKey == 0 && t.fact.Counts != 0
 			if pendingOnKey >= hotKeyRows {
@@ -276,6 +282,7 @@ func (r *Replica) answerLater(asks []Ask, reply func([]byte)) {
 	}
 	b := Batch{Asks: asks}
 	b.Prepare(r.defs)
+	r.followErasuresIn(&b)
 	r.warm(b.touches)
 	if section := r.answer(nil, asks, true, r.Host.Now(), reply); len(section) > 0 {
 		r.later(func() { reply(section) })

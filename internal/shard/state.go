@@ -29,6 +29,8 @@ type state struct {
 
 	Delivery delivery `json:"delivery"`
 	Backfill backfill `json:"backfill,omitzero"`
+
+	Tombstones tombstones `json:"tombstones,omitzero"`
 }
 
 // A Seat passes from one replica to the next in four steps: learner, holder, drained, voter.

@@ -31,15 +31,17 @@ type Status struct {
 	// Holders are the nodes that hold the seats by this replica's log, and zero where one hasn't drained.
 	Holders []cluster.NodeID `json:"holders,omitempty"`
 	// Settled says that every holder has drained and votes.
-	Settled     bool         `json:"settled"`
-	LiveSeats   int          `json:"live_seats"` // serving replicas that it can reach, itself included
-	Definitions uint64       `json:"definitions"`
-	Applied     uint64       `json:"applied"`
-	PendingRows int          `json:"pending_rows"`
-	Forwarding  bool         `json:"forwarding"` // it has events that other shards may lack
-	LogBytes    int64        `json:"log_bytes"`
-	Counts      counts.Stats `json:"counts"`
-	Peers       []PeerStatus `json:"-"`
+	Settled     bool          `json:"settled"`
+	LiveSeats   int           `json:"live_seats"` // serving replicas that it can reach, itself included
+	Definitions uint64        `json:"definitions"`
+	Applied     uint64        `json:"applied"`
+	PendingRows int           `json:"pending_rows"`
+	Forwarding  bool          `json:"forwarding"` // it has events that other shards may lack
+	LogBytes    int64         `json:"log_bytes"`
+	Counts      counts.Stats  `json:"counts"`
+	Erasures    ErasureStatus `json:"erasures"`
+	Comparisons Comparisons   `json:"comparisons"`
+	Peers       []PeerStatus  `json:"-"`
 }
 
 // PeerStatus is what a replica knows of another node.
@@ -55,6 +57,7 @@ func (r *Replica) Status() Status {
 	defer r.Unlock()
 	s := Status{Shard: r.Shard, Applied: r.applied, PendingRows: r.pending.span(), Definitions: r.state.DocumentVersion}
 	s.Phase, s.WaitingFor = r.phase()
+	s.Erasures, s.Comparisons = r.erasureStatus(), r.comparing.Comparisons
 	if r.group == nil {
 		return s
 	}

@@ -32,9 +32,10 @@ const (
 
 // storage is a replica's open files.
 type storage struct {
-	jobs  *countedHost
-	log   *shardlog.Log
-	store *counts.Store // nil on the control shard
+	jobs     *countedHost
+	log      *shardlog.Log
+	store    *counts.Store                  // nil on the control shard
+	erasures atomic.Pointer[event.Erasures] // the replica's, for jobs
 	// logFailed reports an error in reading the log. It takes the replica's lock.
 	logFailed func(error)
 }
@@ -59,8 +60,11 @@ func (s *storage) rows(from, to uint64, visit func(index uint64, row *event.Row)
 	for from = max(from, s.log.First()); from <= to; from = max(from, s.log.First()) {
 		err := s.log.Scan(from, to, func(stored shardlog.Entry) error {
 			entry, err := consensus.DecodeEntry(stored)
-			if err == nil && entry.Change == nil {
+			if erasures := s.erasures.Load(); err == nil && entry.Change == nil {
 				_, err = eachRow(entry.Data, func(row *event.Row) error {
+					if erasures != nil {
+						erasures.Scrub(&row.Event)
+					}
 					visitErr = visit(entry.Index, row)
 					return visitErr
 				})
@@ -110,6 +114,8 @@ func (r *Replica) open(jobs *countedHost, previous *storage, repair repair) {
 	}
 	if err == nil && !r.stopped {
 		r.setAside, r.state, r.stateChanged, r.opened = opened.setAside, opened.state, false, opened.group
+		r.sweep = &sweeper{done: opened.swept}
+		r.adoptTombstones()
 		err, kind = r.adoptDocument(), passingFault
 	}
 	if err != nil || r.stopped {
@@ -128,6 +134,7 @@ type openedFiles struct {
 	state    state
 	group    *consensus.Group
 	setAside bool
+	swept    swept
 }
 
 func (r *Replica) openFiles(files *storage, repair repair) (opened openedFiles, _ fault, err error) {
@@ -156,6 +163,9 @@ func (r *Replica) openFiles(files *storage, repair repair) (opened openedFiles, 
 	})
 	if err != nil || r.Shard == cluster.Control {
 		return opened, logFault, err
+	}
+	if opened.swept, err = r.loadSwept(&opened.state); err != nil {
+		return opened, viewsFault, err
 	}
 	return opened, viewsFault, r.openViews(files, &opened.state)
 }
@@ -261,6 +271,7 @@ func (r *Replica) holdPendingAgain() {
 	r.pending.each(func(row *pendingRow) {
 		if r.defs != nil {
 			r.touches = appendTouches(r.touches[:0], r.defs, row.families, row.decode(&e))
+			r.followErasures(r.touches, &e)
 			r.holdTouches(r.touches)
 		}
 	})

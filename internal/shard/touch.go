@@ -10,7 +10,10 @@ type touch struct {
 	family *feature.Family // nil if the family is gone
 	key    event.Hash
 	fact   feature.Fact
+	erased bool // the event is from before the key's erasure
 }
+
+func (t *touch) counted() bool { return t.family != nil && !t.erased }
 
 // appendTouches appends one touch for each of the families.
 func appendTouches(dst []touch, defs *feature.Set, families event.FamilyMask, e *event.Event) []touch {

@@ -137,8 +137,7 @@ func (a *audit) compare(record *Record) error {
 		total, found := recounted[id]
 		delete(recounted, id)
 		a.note(f, record.key, b, total, found && total == b.Total)
-		a.result.Digest += record.key.Combine(event.Hash{Hi: uint64(b.Start), Lo: uint32(f.Bit)}).
-			Combine(event.Hash{Hi: uint64(b.Total.Lo), Lo: uint32(b.Total.Hi)}).Combine(event.Hash{}).Hi
+		a.result.Digest += bucketDigest(record.key, f, b)
 		return nil
 	})
 	if len(recounted) == 0 {

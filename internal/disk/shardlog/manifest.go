@@ -39,7 +39,7 @@ func encodeManifest(v *view) []byte {
 		f := v.file(i)
 		buf = binary.LittleEndian.AppendUint64(buf, f.salt)
 		buf = codec.AppendUvarints(buf, f.number, f.first, uint64(f.size), uint64(f.indexOffset))
-		buf = codec.AppendBool(binary.AppendVarint(buf, f.time), f.sealed)
+		buf = binary.AppendUvarint(binary.AppendVarint(buf, f.time), f.packings())
 	}
 	return buf
 }
@@ -65,10 +65,22 @@ func decodeManifest(data []byte) (view, error) {
 }
 
 func readFile(r *codec.Reader) file {
-	return file{
+	f := file{
 		salt: r.Uint64(), number: r.Uvarint(), first: r.Uvarint(), size: int64(r.Uvarint()), indexOffset: int64(r.Uvarint()),
-		time: r.Varint(), sealed: r.Bool(),
+		time: r.Varint(),
 	}
+	if packings := r.Uvarint(); packings > 0 {
+		f.sealed, f.revision = true, packings-1
+	}
+	return f
+}
+
+// packings counts the times that a file was sealed or rewritten.
+func (f *file) packings() uint64 {
+	if !f.sealed {
+		return 0
+	}
+	return f.revision + 1
 }
 
 // consistent checks what the searches over a view rely on.

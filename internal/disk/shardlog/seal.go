@@ -31,23 +31,28 @@ func (l *Log) Seal(pace func()) error {
 		return nil
 	}
 	defer l.sealing.Store(false)
-
-	plain := v.full[i]
-	p := packer{file: plain, pace: pace}
-	p.file.sealed, p.file.size = true, 0
-	err := l.pack(&p, v.end(i))
-	if errors.Is(err, ErrExpired) || errors.Is(err, ErrNotWritten) { // Expire or Reset came first
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	replaced, err := l.replace(plain, p.file)
-	if err != nil || !replaced {
-		return err
-	}
-	return l.remove(pace, plain)
+	_, err := l.repack(v, i, func(Entry) []byte { return nil }, pace)
+	return err
 }
+
+// repack puts a sealed file of file i's entries in its place, unless the log has dropped or dated it meanwhile.
+func (l *Log) repack(v *view, i int, edit Edit, pace func()) (replaced bool, err error) {
+	old := v.full[i]
+	p := packer{file: old, edit: edit, pace: pace}
+	p.file.sealed, p.file.revision, p.file.size = true, old.packings(), 0
+	if err = l.pack(&p, v.end(i)); overtaken(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if replaced, err = l.replace(old, p.file); err != nil || !replaced {
+		return false, err
+	}
+	return true, l.remove(pace, old)
+}
+
+// overtaken reports whether a scan failed because Expire or Reset came first.
+func overtaken(err error) bool { return errors.Is(err, ErrExpired) || errors.Is(err, ErrNotWritten) }
 
 // pack writes a sealed file under its temporary name.
 func (l *Log) pack(p *packer, end uint64) error {
@@ -72,11 +77,11 @@ func (l *Log) pack(p *packer, end uint64) error {
 	return err
 }
 
-// replace puts a sealed file in the place of the plain one, if that is still part of the log.
-func (l *Log) replace(plain, sealed file) (replaced bool, err error) {
+// replace puts a sealed file in the place of an older one, if that is still part of the log.
+func (l *Log) replace(old, sealed file) (replaced bool, err error) {
 	path := l.path(sealed.name())
 	err = l.change(func(v view) error {
-		i := slices.Index(v.full, plain)
+		i := slices.Index(v.full, old)
 		if i < 0 {
 			return l.fs.RemoveAll(path + vfs.TempSuffix)
 		}
@@ -98,11 +103,15 @@ type packer struct {
 	*scratch
 	file   file
 	handle vfs.File
+	edit   Edit
 	pace   func()
 	first  uint64 // of the entries collected for the next frame
 }
 
 func (p *packer) add(e Entry) error {
+	if edited := p.edit(e); edited != nil {
+		e.Data = edited
+	}
 	if len(p.entries) == 0 {
 		p.first = e.Index
 	}

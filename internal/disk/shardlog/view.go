@@ -31,6 +31,7 @@ type file struct {
 	size         int64
 	indexOffset  int64 // where a full file's marks are stored
 	sealed       bool
+	revision     uint64 // how often a sealed file has been rewritten
 }
 
 // A mark locates a frame that holds the entries from first up to the next mark's first, as for a file.
@@ -45,6 +46,9 @@ const (
 )
 
 func (f *file) name() string {
+	if f.revision > 0 {
+		return fmt.Sprintf("%016x-%d%s", f.number, f.revision, sealedSuffix)
+	}
 	if f.sealed {
 		return fmt.Sprintf("%016x%s", f.number, sealedSuffix)
 	}
@@ -77,7 +81,7 @@ func (v *view) locate(index uint64) int {
 // lists reports whether a file of an earlier view is still part of the log.
 func (v *view) lists(f *file) bool {
 	listed := v.file(sort.Search(len(v.full), func(i int) bool { return v.full[i].number >= f.number }))
-	return listed.number == f.number && listed.sealed == f.sealed
+	return listed.number == f.number && listed.sealed == f.sealed && listed.revision == f.revision
 }
 
 // runsBefore counts the term runs that start before an index.

@@ -47,12 +47,14 @@ type fileSet struct {
 
 	lastNumber          uint64
 	wantedSize, maxSize int64
+
+	purgeThrough, removedThrough uint64 // file numbers
 }
 
 // reserve finds room for a group. With no spare file it lets the active one grow, which is slower but never waits.
 func (s *fileSet) reserve(size int64, now time.Duration) slot {
-	if s.offset > 0 && s.offset+size > s.active.size && len(s.spare) > 0 {
-		if now-s.activeFrom < quickFill {
+	if s.offset > 0 && (s.offset+size > s.active.size || s.purging(s.active)) && len(s.spare) > 0 {
+		if now-s.activeFrom < quickFill && !s.purging(s.active) {
 			s.wantedSize = min(max(s.wantedSize, s.active.size*growthFactor), s.maxSize)
 		}
 		s.stale = append(s.stale, s.active.handle)

@@ -63,6 +63,9 @@ func (l *Log) nextChoreLocked() func() error {
 	case !s.oldestIsFree():
 		size := s.wantedSize
 		return func() error { return l.create(size, l.pace) }
+	case s.purging(s.full[0]):
+		oldest := s.takeOldest()
+		return func() error { return l.discard(oldest) }
 	case len(s.spare) >= maxSpares || s.full[0].size > 2*s.maxSize:
 		oldest := s.takeOldest()
 		return func() error { return l.remove(oldest) }

@@ -1,0 +1,30 @@
+package control
+
+import (
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+)
+
+// MaxTombstones keeps the map, and a shard's state, within their limit.
+const MaxTombstones = 8000
+
+// Erase returns the map that adds some tombstones, or nil if m has them already.
+func Erase(m *cluster.Map, added event.TombstoneList) (*cluster.Map, error) {
+	has := map[event.Tombstone]bool{}
+	for i := range m.Tombstones.Len() {
+		has[m.Tombstones.Get(i)] = true
+	}
+	next := m.Next()
+	for i := range added.Len() {
+		if t := added.Get(i); !has[t] {
+			has[t], next.Tombstones = true, next.Tombstones.With(t)
+		}
+	}
+	switch total := next.Tombstones.Len(); {
+	case total == m.Tombstones.Len():
+		return nil, nil
+	case total > MaxTombstones:
+		return nil, refuse("a cluster keeps at most %d tombstones, and this one has %d", MaxTombstones, m.Tombstones.Len())
+	}
+	return next, nil
+}
