@@ -11,6 +11,7 @@ import (
 // Traps set up the coincidences that the protocol's rules are there for, and that chance alone seldom brings about.
 var trapFaults = []fault{
 	cutOneLink, stallCallers, hinderMessages, hinderMessages, starveLog, outliveAcknowledger, outliveAcknowledger, supplant, supplant, rollBackInOutage,
+	dieBeforeSync,
 }
 
 // A hindrance delays or loses one kind of message.
@@ -124,6 +125,25 @@ func outliveAcknowledger(m *machine) func() {
 	})
 	w.After(until-w.Now()+10*time.Millisecond, func() { c.avoids = 0 })
 	return func() {}
+}
+
+// dieBeforeSync sends one copy twice to a bare majority, of which one node is killed before its disk has taken it.
+func dieBeforeSync(m *machine) func() {
+	w, c := m.w, pick(m.w, m.w.callers...)
+	hangDisk(m)
+	for range w.Seats / 2 {
+		c.avoids |= 1 << pick(w, w.machines...).id
+	}
+	r, b, head := w.compose(c.setClock())
+	again := *r
+	w.submit(c, r, b, head, nil)
+	w.submit(c, &again, b, head, nil)
+	w.After(2*time.Millisecond, func() {
+		c.avoids = 0
+		kill(m)()
+		w.readAllSoon()
+	})
+	return w.hinderKind(hindrance{kind: pick(w, pushMessage, raftMessage)})
 }
 
 // supplant moves a node's seats at the moment when it stops hearing from its peers. Callers still reach it.
