@@ -59,7 +59,8 @@ func (s *Set) Matches(wanted *Set) bool {
 	return s.IDMemory == wanted.IDMemory && len(s.Diff(wanted)) == 0
 }
 
-// Caveats names the new features of next, which Evolve made of s, whose windows the log can't or may not cover.
+// Caveats names the new features of next, which Evolve made of s, whose windows the log can't or may not cover,
+// and says if the log will keep less.
 func (s *Set) Caveats(next *Set) (caveats []string) {
 	for _, f := range next.Features {
 		switch kept := s.Retention() - s.IDMemory; {
@@ -71,6 +72,10 @@ func (s *Set) Caveats(next *Set) (caveats []string) {
 			caveats = append(caveats, fmt.Sprintf("%s looks back further than the %s that the log keeps. If events have expired, it will be "+
 				"unavailable until the log covers its window.", f.Name, FormatDuration(kept)))
 		}
+	}
+	if next.Retention() < s.Retention() {
+		caveats = append(caveats, fmt.Sprintf("The log will keep %s of events instead of %s. Older ones expire for good.",
+			FormatDuration(next.Retention()-s.IDMemory), FormatDuration(s.Retention()-s.IDMemory)))
 	}
 	return caveats
 }

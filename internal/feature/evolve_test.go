@@ -51,7 +51,7 @@ func evolve(t *testing.T, old, wanted *feature.Set) *feature.Set {
 
 // storage is all that decides how a feature's stored data is read.
 func storage(f *feature.Feature) string {
-	return fmt.Sprint(f.Slot, f.Family.Since, f.Bit, f.Operand, f.Family.By, f.Family.Operands, len(f.Family.Features), f.Needs)
+	return fmt.Sprint(f.Slot, f.Family.Since, f.Bit, f.Operand, f.Family.ByMask, f.Family.Operands, len(f.Family.Features), f.Needs)
 }
 
 func TestUnchangedFeaturesKeepTheirStorage(t *testing.T) {
@@ -80,6 +80,9 @@ func TestANameUsedAgainCarriesNothingOver(t *testing.T) {
 	dropped := evolve(t, first, file(t, "card: key", count)).Backfilled(0, now)
 	if len(dropped.Families) != 1 || len(dropped.Fields) != len(first.Fields) {
 		t.Errorf("want one family and all fields, got %d and %v", len(dropped.Families), dropped.Fields)
+	}
+	if caveats := first.Caveats(evolve(t, first, file(t, fields, byIP))); len(caveats) != 1 || !strings.Contains(caveats[0], "61m of events instead of 25h") {
+		t.Errorf("dropping the longest window gave the caveats %q", caveats)
 	}
 	again := evolve(t, dropped, first)
 	for _, name := range []string{"spend", "by_ip"} {

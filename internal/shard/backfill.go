@@ -97,7 +97,7 @@ var errFound = errors.New("found")
 
 // skipOldEntries bisects the log for the entries that are too old to matter. After an error it has merely skipped fewer.
 func (p *pass) skipOldEntries(log *shardlog.Log) {
-	for low, high := max(p.after, log.First()-1), p.through; high-low > 1 && low < high; {
+	for low, high := max(p.after, log.First()-1), p.through; low+1 < high; {
 		middle, logTime := low+(high-low)/2, int64(0)
 		_ = log.Scan(middle, high, func(stored shardlog.Entry) error {
 			if entry, err := consensus.DecodeEntry(stored); err == nil && entry.Change == nil {
