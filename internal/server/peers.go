@@ -17,7 +17,7 @@ const (
 	// quietOutage is how long a peer may be away before that is logged, so that starts and restarts are quiet.
 	quietOutage = 5 * time.Second
 	// sweepEvery closes unused links. Forwarding an event can link any two nodes, and every link costs keep-alives or redials.
-	sweepEvery = 3 * time.Second
+	sweepEvery = 2 * time.Second
 )
 
 // peers are this node's outgoing links. Other nodes answer on links of their own.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"example.com/velocity/internal/link"
 )
@@ -17,6 +18,8 @@ const Callers = 0
 
 // bystander is the sender on connections that aren't links, such as an operator's. They are never cut.
 const bystander = -1
+
+const acceptAgainAfter = 10 * time.Millisecond
 
 type route struct{ from, to int }
 
@@ -55,10 +58,11 @@ func New(secure *TLS) *Network {
 func (n *Network) Serve(listener net.Listener, node int, addr string) {
 	context.AfterFunc(n.ctx, func() { listener.Close() })
 	n.running.Go(func() {
-		for {
+		for n.ctx.Err() == nil {
 			conn, err := listener.Accept()
-			if err != nil {
-				return
+			if err != nil { // such as too many open files, which passes
+				time.Sleep(acceptAgainAfter)
+				continue
 			}
 			n.running.Go(func() { n.forward(conn, node, addr) })
 		}

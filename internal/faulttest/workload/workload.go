@@ -24,8 +24,8 @@ const (
 	// maxWaiting bounds each lane, so that a stuck node holds up no other and a slow machine gets less load.
 	maxWaiting = 48
 	// A node that takes HTTP requests links to every other, which hundreds can't all do on one machine.
-	// So only this many take them throughout, and a few more while they are of interest.
-	steadyEntries, focusedEntries = 12, 4
+	// So only as many take them throughout as entryLinks allows, and a third as many while they are of interest.
+	maxEntries, entryLinks = 12, 900
 )
 
 // A Node is a node's name and its HTTP address.
@@ -128,9 +128,10 @@ func (w *Workload) node(name string) *httpCaller {
 // Focus makes sure that some of the nodes get HTTP requests, until the next Focus. In a small cluster all do.
 func (w *Workload) Focus(nodes []string) {
 	all := w.target.Names()
-	entries := slices.Clone(nodes[:min(len(nodes), focusedEntries)])
-	for i := range steadyEntries {
-		entries = append(entries, all[i*len(all)/steadyEntries])
+	steady := min(maxEntries, max(entryLinks/len(all), 3))
+	entries := slices.Clone(nodes[:min(len(nodes), steady/3)])
+	for i := range steady {
+		entries = append(entries, all[i*len(all)/steady])
 	}
 	slices.Sort(entries)
 	w.mu.Lock()
