@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/snapshot"
 )
 
@@ -85,8 +86,10 @@ func (s *Store) read(q *Query) error {
 	if err := r.record.Load(&s.fetcher, q.Family, q.Key); err != nil {
 		return err
 	}
-	if q.Scored != nil {
-		r.record.Prefetch(s.batch, q.Scored)
+	if q.Scored != nil && r.record.Large() {
+		var lines prefetch.List
+		s.batch.PrefetchProbe(&lines, q.Family, q.Key, q.Scored)
+		lines.Issue()
 	}
 	if err := s.addUp(q); err != nil {
 		return err

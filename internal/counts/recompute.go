@@ -79,7 +79,8 @@ func (s *Store) considerRecompute() {
 		if s.midEntry || !r.due && !crowded && !expiring {
 			return
 		}
-		r.due, s.streamer.saved = false, nil
+		r.due = false
+		s.streamer.dropSaved()
 		r.waiting, r.requested = r.requested, nil
 		s.startGeneration()
 	}
@@ -133,8 +134,8 @@ func (s *Store) runRecompute() {
 		r.answer(nil)
 		resume()
 		s.progress()
-		if !dropped.saving {
-			s.withoutLock(func() { s.cfg.Budget.recycle(dropped.liveViews) })
+		if dropped.drop() {
+			s.withoutLock(dropped.free)
 		}
 	case err != nil:
 		r.answer(err)
@@ -168,6 +169,7 @@ func (s *Store) setBatch(version *batch.Version) {
 	s.batch.Release()
 	s.batch = version
 	s.epoch++
+	s.chargeFilters(s.view.Stats().MemoryBytes)
 	s.fetcher.forget()
 }
 
@@ -192,6 +194,7 @@ func (s *Store) considerCompaction() {
 		// Reading from the merged segments lets the old ones go. But only publish may move the position.
 		if ok && compacted.Position == s.batch.Position {
 			s.batch, compacted = compacted, s.batch
+			s.chargeFilters(view.Stats().MemoryBytes)
 		}
 		compacted.Release()
 		if ok {

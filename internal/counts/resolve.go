@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // backlogStep is how many unresolved copies a job takes on between two holds of the lock.
@@ -85,9 +86,11 @@ func (b *backlog) add(g *inline.Generation, c inline.CopyRef) {
 }
 
 func (b *backlog) probe(version *batch.Version, idMemory int64) (err error) {
+	var lines prefetch.List
 	for i := range b.items {
-		version.Prefetch(b.items[i].key)
+		version.Prefetch(&lines, b.items[i].key)
 	}
+	lines.Issue()
 	for i := range b.items {
 		item := &b.items[i]
 		if i == 0 || item.key != b.items[i-1].key {

@@ -16,6 +16,7 @@ import (
 
 	"example.com/velocity/internal/counts/batch"
 	"example.com/velocity/internal/counts/inline"
+	"example.com/velocity/internal/counts/stream"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
@@ -44,6 +45,7 @@ type Store struct {
 	view        *batch.View
 	batch       *batch.Version
 	epoch       uint64 // counts changes to what batch says
+	filterBytes int64  // as the budget knows them
 
 	reader    reader
 	fetcher   fetcher
@@ -59,18 +61,31 @@ type appliedAt struct {
 
 // A generation is the live views of the log entries after some index.
 type generation struct {
-	liveViews
-	after uint64
-	born  time.Duration
+	inline *inline.Generation
+	stream *stream.Generation
+	after  uint64
+	born   time.Duration
 
 	visited  inline.CopyRef // the stream job has resolved and consumed the copies up to here
 	saveAge  time.Duration  // the age at which the stream next saves it
 	detached bool           // some key was detached, so a replay wouldn't give the stream's buckets
 	saving   bool           // the stream job is reading it without the lock
+	dropped  bool
 	timerSet bool
 }
 
 func (g *generation) bytes() int64 { return g.inline.Bytes() + g.stream.Bytes() }
+
+// drop ends a generation's use, and reports whether the caller must free it. If not, the job that saves it will.
+func (g *generation) drop() (free bool) {
+	g.dropped = true
+	return !g.saving
+}
+
+func (g *generation) free() {
+	g.inline.Free()
+	g.stream.Free()
+}
 
 // Open opens the store in cfg.Dir, or makes an empty one. It blocks, and doesn't need the lock.
 func Open(cfg Config) (*Store, error) {
@@ -91,14 +106,22 @@ func Open(cfg Config) (*Store, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	cfg.Budget.stores.Add(1)
+	s.chargeFilters(view.Stats().MemoryBytes)
 	return s, nil
+}
+
+func (s *Store) chargeFilters(bytes int64) {
+	s.cfg.Budget.filters.Add(bytes - s.filterBytes)
+	s.filterBytes = bytes
 }
 
 func (s *Store) streamPath() string { return filepath.Join(s.cfg.Dir, "stream") }
 
 func (s *Store) startGeneration() {
-	g := &generation{liveViews: s.cfg.Budget.takeViews(), after: s.applied, born: s.cfg.Host.Now(), saveAge: s.cfg.Tuning.SaveAfter}
-	g.inline.BusyAfter = s.cfg.Tuning.BusyAfter
+	g := &generation{
+		inline: &inline.Generation{BusyAfter: s.cfg.Tuning.BusyAfter}, stream: new(stream.Generation),
+		after: s.applied, born: s.cfg.Host.Now(), saveAge: s.cfg.Tuning.SaveAfter,
+	}
 	s.generations = append(s.generations, g)
 	s.recompute.drawTrigger(s.cfg.Host)
 }
@@ -110,7 +133,10 @@ func (s *Store) Position() uint64 { return s.applied }
 
 // SetDefinitions takes effect for the entries applied from now on. It empties the pending set, since no Apply will come
 // for a family that is gone, so the caller must Hold the rest again.
-func (s *Store) SetDefinitions(defs *feature.Set) { s.cfg.Defs, s.pending = defs, inline.Pending{} }
+func (s *Store) SetDefinitions(defs *feature.Set) {
+	s.cfg.Defs = defs
+	s.pending.Free()
+}
 
 // Hold adds a copy to a key's pending set, and returns the set's size. It returns 0 and does nothing if that very
 // copy is pending, or is known without I/O to be applied. An Apply of an equal fact must follow a Hold in the end.
@@ -201,7 +227,15 @@ func (s *Store) Close() error {
 	}
 	s.closed = true
 	s.cfg.Budget.stores.Add(-1)
+	s.chargeFilters(0)
 	s.recompute.cancel()
+	s.pending.Free()
+	s.streamer.dropSaved()
+	for _, g := range s.generations {
+		if g.drop() {
+			g.free()
+		}
+	}
 	s.batch.Release()
 	return s.view.Close()
 }

@@ -37,11 +37,20 @@ func (s *Store) loadStream() error {
 	if err != nil && !errors.Is(err, vfs.ErrDamaged) {
 		return err
 	}
+	s.streamer.saved, s.streamer.savedAt = saved, at
 	if saved != nil && at.After == s.batch.Position {
-		s.streamer.saved, s.streamer.savedAt = saved, at
 		s.horizon = max(s.horizon, at.Horizon)
+	} else {
+		s.streamer.dropSaved()
 	}
 	return nil
+}
+
+func (t *streamer) dropSaved() {
+	if t.saved != nil {
+		t.saved.Free()
+		t.saved = nil
+	}
 }
 
 // adoptSavedStream lets the stream go on from its saved position, once the inline view has the copies up to there.
@@ -52,9 +61,9 @@ func (s *Store) adoptSavedStream() {
 		return
 	}
 	if g.after == t.savedAt.After && g.inline.Last() == t.saved.Consumed() && g.inline.Digest() == t.savedAt.Digest {
-		g.stream = t.saved
+		g.stream, t.saved = t.saved, g.stream
 	}
-	t.saved = nil
+	t.dropSaved()
 }
 
 // streamWork returns the last copy of the current generation's ended entries, if the stream should consume some now.
@@ -132,11 +141,13 @@ func (s *Store) saveStream(g *generation) bool {
 		return true
 	}
 	g.saveAge, g.saving = 2*age, true
-	defer func() { g.saving = false }()
 	position := g.inline.LastEntry().Index
 	at, buckets := stream.Checkpoint{After: g.after, Position: position, Horizon: s.horizon, Digest: g.inline.Digest()}, g.stream
 	ok, _ := s.attempt(func() error {
 		return buckets.Save(s.cfg.FS, s.streamPath(), at, func() { s.cfg.Host.Pace(host.Stream) })
 	})
-	return ok
+	if g.saving = false; g.dropped {
+		s.withoutLock(g.free)
+	}
+	return ok && !s.closed
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // mostWarmed bounds the keys that wait to be warmed, and warmStep is how many are loaded side by side.
@@ -44,9 +45,11 @@ func (s *Store) warmGathered(p purpose) {
 	w := &s.warmer.scratch
 	for keys := range slices.Chunk(s.warmer.keys, warmStep) {
 		if p == forRequests {
+			var lines prefetch.List
 			for _, key := range keys {
-				s.batch.Prefetch(key)
+				s.batch.Prefetch(&lines, key)
 			}
+			lines.Issue()
 		}
 		if len(keys) == 1 {
 			break // there is nothing to load beside it

@@ -9,6 +9,8 @@ import (
 	"runtime/metrics"
 	"strconv"
 	"strings"
+
+	"example.com/velocity/internal/machine/offheap"
 )
 
 const (
@@ -29,8 +31,10 @@ const LeastMemory = 64 << 20
 // ballast is never touched, so it takes no memory. It keeps a small heap from being collected many times a second.
 var ballast []byte
 
-// LimitMemory has the garbage collector keep the process under a bound. GOMEMLIMIT and GOGC take precedence.
+// LimitMemory keeps the process under a bound: tables get a region off the heap, and the garbage collector keeps the
+// heap to what they leave. GOMEMLIMIT and GOGC take precedence.
 func LimitMemory(bytes int64) {
+	offheap.Start(bytes)
 	ballast = make([]byte, min(bytes/ballastShare, maxBallast))
 	if os.Getenv("GOMEMLIMIT") == "" {
 		holdLimit(bytes/10*9 + int64(len(ballast))) // the rest is for the program's code, and for bursts
@@ -45,7 +49,7 @@ func LimitMemory(bytes int64) {
 func holdLimit(limit int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetMemoryLimit(max(limit, int64(live[0].Value.Uint64())/100*roomPercent+runtimeOverhead))
+	debug.SetMemoryLimit(max(limit-offheap.Resident(), int64(live[0].Value.Uint64())/100*roomPercent+runtimeOverhead))
 	runtime.AddCleanup(new(*byte), holdLimit, limit)
 }
 

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // warmAhead is how many ids before its turn an entry is prefetched.
@@ -43,10 +44,12 @@ func (r *run) rewriteLarge(horizon *tally.Window, keepFrom int64) error {
 	if err != nil {
 		return err
 	}
+	var lines prefetch.List
 	for rest, warmed := r.copies, 0; len(rest) > 0; {
 		for ; !k.promoted && warmed < min(len(rest), warmAhead); warmed++ {
-			r.base.Prefetch(idEntry(k.key, rest[warmed].ID))
+			r.base.Prefetch(&lines, idEntry(k.key, rest[warmed].ID))
 		}
+		lines.Issue()
 		n := leading(rest, sameID)
 		if err := r.rewriteID(k, rest[:n], horizon, keepFrom); err != nil {
 			return err
@@ -72,7 +75,7 @@ func (r *run) loadLarge(horizon *tally.Window) (k *largeKey, err error) {
 		r.large = new(largeKey)
 	}
 	k, record := r.large, &r.record
-	k.family, k.key, k.promoted, k.moves = record.family, record.key, !record.large(), k.moves[:0]
+	k.family, k.key, k.promoted, k.moves = record.family, record.key, !record.Large(), k.moves[:0]
 	for i := range k.features {
 		k.features[i] = k.features[i][:0]
 	}

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A Job says how far to take the view.
@@ -39,7 +41,6 @@ type run struct {
 	arrivals []arrival
 	byKey    tagList
 	out      output
-	warmth   uint64 // keeps loads from being optimised away
 
 	record    Record
 	copies    []candidate // of the key at hand
@@ -127,15 +128,12 @@ func (r *run) rewriteKeys() error {
 func (r *run) warmArrivals(tags []tag) int {
 	const step = 32
 	tags = tags[:min(len(tags), step)]
-	var sum uint64
+	var lines prefetch.List
 	for _, t := range tags {
-		a := &r.arrivals[t.item]
-		sum += a.fact.ID.Hi + a.index
+		lines.ReadAll(prefetch.Address(&r.arrivals[t.item]), unsafe.Sizeof(arrival{}))
+		r.base.Prefetch(&lines, t.hash())
 	}
-	for _, t := range tags {
-		r.base.Prefetch(t.hash())
-	}
-	r.warmth += sum
+	lines.Issue()
 	return len(tags)
 }
 
@@ -160,7 +158,7 @@ func (r *run) rewriteKey(arrivals []tag) error {
 	}
 	before := record.correction
 	var err error
-	if record.large() || len(r.copies) > r.SmallLimit {
+	if record.Large() || len(r.copies) > r.SmallLimit {
 		err = r.rewriteLarge(horizon, keepFrom)
 	} else {
 		r.rewriteSmall(horizon)

@@ -5,6 +5,7 @@ import (
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A Source reads values of one Version. It copies a value to the start of buf, or to a larger slice.
@@ -43,7 +44,7 @@ func (r *Record) decode(value []byte) error {
 	in := codec.NewReader(value)
 	r.read(&in)
 	r.copies = r.copies[:0]
-	if !r.large() {
+	if !r.Large() {
 		r.copies = readCopies(r.copies, &in, r.family)
 		return checked(&in, r.key)
 	}
@@ -53,8 +54,6 @@ func (r *Record) decode(value []byte) error {
 	}
 	return checked(&in, r.key)
 }
-
-func (r *Record) large() bool { return r.kind == kindLarge }
 
 // Correction returns the key's snapshot.Snapshot.Correction as of a moment.
 func (r *Record) Correction(asOf int64) uint64 {
@@ -66,7 +65,7 @@ func (r *Record) Correction(asOf int64) uint64 {
 
 // AddTo merges the key's windows into totals.
 func (r *Record) AddTo(totals *tally.Totals, w *tally.Window) error {
-	if !r.large() {
+	if !r.Large() {
 		for i := range r.copies {
 			c := &r.copies[i]
 			totals.Add(r.family, c.tallied&w.Holds(c.Time), &c.Fact)
@@ -85,7 +84,7 @@ func (r *Record) AddTo(totals *tally.Totals, w *tally.Window) error {
 
 // buckets appends a feature's buckets that start at from or later.
 func (r *Record) buckets(dst buckets, f *feature.Feature, from int64) (buckets, error) {
-	if r.large() {
+	if r.Large() {
 		in := codec.NewReader(r.lists[f.Bit])
 		dst = readBuckets(dst, &in, f, from)
 		return dst, checked(&in, r.key)
@@ -101,7 +100,7 @@ func (r *Record) buckets(dst buckets, f *feature.Feature, from int64) (buckets, 
 // AppendCopies appends the key's copies of an id.
 func (r *Record) AppendCopies(dst []tally.Copy, id event.Hash) ([]tally.Copy, error) {
 	copies := r.copies
-	if r.large() {
+	if r.Large() {
 		var err error
 		if copies, err = r.idCopies(id); err != nil {
 			return dst, err
@@ -141,7 +140,7 @@ func (r *Record) open(key event.Hash, kind byte) (codec.Reader, error) {
 
 // Latest returns a time in the latest bucket of a distinct feature's member, or tally.Never.
 func (r *Record) Latest(f *feature.Feature, member event.Hash) (int64, error) {
-	if !r.large() {
+	if !r.Large() {
 		for i := range r.copies {
 			if c := &r.copies[i]; c.tallied>>f.Bit&1 != 0 && c.Member(f) == member {
 				return c.Time, nil
@@ -156,15 +155,15 @@ func (r *Record) Latest(f *feature.Feature, member event.Hash) (int64, error) {
 	return tally.Never, err
 }
 
-// Prefetch starts loading what a Probe of a fact will look up in the version.
-func (r *Record) Prefetch(v *Version, fact *feature.Fact) {
-	if !r.large() {
-		return
-	}
-	v.Prefetch(idEntry(r.key, fact.ID))
+// Large reports whether the key's ids and members have entries of their own, which a Probe looks up.
+func (r *Record) Large() bool { return r.kind == kindLarge }
+
+// PrefetchProbe lists the filter lines that a Probe of a fact touches if the key is large.
+func (v *Version) PrefetchProbe(lines *prefetch.List, family *feature.Family, key event.Hash, fact *feature.Fact) {
+	v.Prefetch(lines, idEntry(key, fact.ID))
 	for m := fact.Counts; m != 0; m &= m - 1 {
-		if f := tally.First(r.family, m); f.Kind == feature.Distinct {
-			v.Prefetch(memberEntry(r.key, f, fact.Member(f)))
+		if f := tally.First(family, m); f.Kind == feature.Distinct {
+			v.Prefetch(lines, memberEntry(key, f, fact.Member(f)))
 		}
 	}
 }
@@ -172,7 +171,7 @@ func (r *Record) Prefetch(v *Version, fact *feature.Fact) {
 // Probe sets prior to what the batch view means for a fact on the key. It appends the id's copies to dst.
 func (r *Record) Probe(dst []tally.Copy, fact *feature.Fact, prior *tally.Prior, idMemory int64) ([]tally.Copy, error) {
 	prior.Reset(fact)
-	if !r.large() && len(r.copies) == 0 {
+	if !r.Large() && len(r.copies) == 0 {
 		return dst, nil
 	}
 	dst, err := r.AppendCopies(dst, fact.ID)

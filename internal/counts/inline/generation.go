@@ -202,27 +202,18 @@ func (g *Generation) Hash(k KeyRef) event.Hash { return g.key(k).hash() }
 // Family returns a key's family.
 func (g *Generation) Family(k KeyRef) *feature.Family { return g.families[g.key(k).family] }
 
-// Reset empties the generation, and keeps its memory.
-func (g *Generation) Reset() {
-	g.families, g.entries, g.digest = nil, g.entries[:0], 0
-	for _, part := range g.parts() {
-		part.Reset()
+// Free empties the generation, and gives its memory back.
+func (g *Generation) Free() {
+	g.entries = nil
+	for _, part := range [...]interface{ Free() }{
+		&g.index, &g.keys, &g.copies, &g.retractions, &g.busy, &g.busyIDs, &g.busyMembers, &g.buckets,
+	} {
+		part.Free()
 	}
-}
-
-type part interface {
-	Reset()
-	Bytes() int64
-}
-
-func (g *Generation) parts() [8]part {
-	return [...]part{&g.index, &g.keys, &g.copies, &g.retractions, &g.busy, &g.busyIDs, &g.busyMembers, &g.buckets}
 }
 
 // Bytes returns the memory in use.
-func (g *Generation) Bytes() (bytes int64) {
-	for _, part := range g.parts() {
-		bytes += part.Bytes()
-	}
-	return bytes
+func (g *Generation) Bytes() int64 {
+	return g.index.Bytes() + g.keys.Bytes() + g.copies.Bytes() + g.retractions.Bytes() +
+		g.busy.Bytes() + g.busyIDs.Bytes() + g.busyMembers.Bytes() + g.buckets.Bytes()
 }

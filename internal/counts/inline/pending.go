@@ -154,3 +154,11 @@ func (p *Pending) Len() int { return p.held.InUse() }
 func (p *Pending) Bytes() int64 {
 	return p.byKey.Bytes() + p.byID.Bytes() + p.queues.Bytes() + p.held.Bytes()
 }
+
+// Free empties the set, and gives its memory back.
+func (p *Pending) Free() {
+	p.byKey.Free()
+	p.byID.Free()
+	p.queues.Free()
+	p.held.Free()
+}

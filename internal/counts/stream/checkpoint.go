@@ -58,6 +58,7 @@ func Load(disk vfs.FS, path string) (*Generation, Checkpoint, error) {
 		*head = g.buckets.ReadList(&r, at.Horizon)
 	}
 	if r.Err() != nil {
+		g.Free()
 		return nil, Checkpoint{}, vfs.Damaged(path, "%v", r.Err())
 	}
 	return g, at, nil

@@ -64,11 +64,11 @@ func (g *Generation) WarmCopies(w *table.Warmer, source *inline.Generation, from
 	g.Warm(w, g.keys)
 }
 
-// Reset empties the generation, and keeps its memory.
-func (g *Generation) Reset() {
+// Free empties the generation, and gives its memory back.
+func (g *Generation) Free() {
 	g.consumed = 0
-	g.heads.Reset()
-	g.buckets.Reset()
+	g.heads.Free()
+	g.buckets.Free()
 }
 
 // Bytes returns the memory in use.

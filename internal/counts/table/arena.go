@@ -1,28 +1,41 @@
-// Package table has the two containers that the live views are made of. Neither holds a pointer for each item,
-// so the garbage collector has nothing to scan, and neither moves much at once when it grows.
+// Package table has the two containers that the live views are made of. Neither moves much at once when it grows.
+// Their items hold no pointers and may lie off the Go heap, so a container that is no longer needed must be freed.
 package table
 
 import (
-	"slices"
 	"unsafe"
+
+	"example.com/velocity/internal/machine/offheap"
 )
 
-const chunkSize = 256
+// An arena's first items come in small chunks, so that a quiet shard takes little memory. The rest come in large
+// ones, so that the list of chunks stays in the CPU's cache.
+const (
+	smallChunk = 128
+	largeChunk = 4096
+)
 
 // A Ref numbers an item of an Arena. The first is 1, and 0 means none.
 type Ref uint32
 
 // An Arena is a growing list whose items never move. The zero value is empty.
 type Arena[T any] struct {
-	chunks []*[chunkSize]T
-	last   Ref
+	chunks     []*T
+	last, room Ref
+}
+
+func chunkSizeAt(r Ref) Ref {
+	if r < largeChunk {
+		return smallChunk
+	}
+	return largeChunk
 }
 
 // New appends a zero item.
 func (a *Arena[T]) New() (Ref, *T) {
-	a.last++
-	if int(a.last/chunkSize) == len(a.chunks) {
-		a.chunks = append(a.chunks, new([chunkSize]T))
+	if a.last++; a.last >= a.room {
+		chunk := offheap.Make[T](int(chunkSizeAt(a.room)))
+		a.chunks, a.room = append(a.chunks, &chunk[0]), a.room+Ref(len(chunk))
 	}
 	var zero T
 	item := a.At(a.last)
@@ -30,15 +43,15 @@ func (a *Arena[T]) New() (Ref, *T) {
 	return a.last, item
 }
 
-// Reset empties the arena, and keeps the memory that it was using for the next items.
-func (a *Arena[T]) Reset() {
-	a.chunks, a.last = slices.Delete(a.chunks, a.chunksInUse(), len(a.chunks)), 0
-}
-
-func (a *Arena[T]) chunksInUse() int { return int(a.last/chunkSize + min(a.last, 1)) }
-
 // At returns an item that exists.
-func (a *Arena[T]) At(r Ref) *T { return &a.chunks[r/chunkSize][r%chunkSize] }
+func (a *Arena[T]) At(r Ref) *T {
+	chunk, at := r/largeChunk+largeChunk/smallChunk-1, r%largeChunk
+	if r < largeChunk {
+		chunk, at = r/smallChunk, r%smallChunk
+	}
+	first := a.chunks[chunk]
+	return (*T)(unsafe.Add(unsafe.Pointer(first), uintptr(at)*unsafe.Sizeof(*first)))
+}
 
 // Last returns the newest item's Ref, which is also the number of items.
 func (a *Arena[T]) Last() Ref { return a.last }
@@ -46,7 +59,17 @@ func (a *Arena[T]) Last() Ref { return a.last }
 // Bytes returns the memory in use.
 func (a *Arena[T]) Bytes() int64 {
 	var item T
-	return int64(a.chunksInUse()) * chunkSize * int64(unsafe.Sizeof(item))
+	return int64(a.room) * int64(unsafe.Sizeof(item))
+}
+
+// Free empties the arena, and gives its memory back.
+func (a *Arena[T]) Free() {
+	var start Ref
+	for _, first := range a.chunks {
+		offheap.Free(unsafe.Slice(first, chunkSizeAt(start)))
+		start += chunkSizeAt(start)
+	}
+	*a = Arena[T]{}
 }
 
 // A Pool is an Arena whose items can be given back.
@@ -67,6 +90,12 @@ func (p *Pool[T]) Take() (Ref, *T) {
 
 // Give returns an item to the pool.
 func (p *Pool[T]) Give(r Ref) { p.free = append(p.free, r) }
+
+// Free empties the pool, and gives its memory back.
+func (p *Pool[T]) Free() {
+	p.Arena.Free()
+	p.free = nil
+}
 
 // InUse returns the number of items taken and not given back.
 func (p *Pool[T]) InUse() int { return int(p.last) - len(p.free) }

@@ -1,27 +1,31 @@
 package table
 
-import "iter"
+import (
+	"iter"
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/machine/prefetch"
+)
 
 const (
-	partBits     = 6
-	smallestPart = 8
-	splitAt      = 2048 // Refs
+	partBits     = 8
+	smallestPart = prefetch.LineSize / int(unsafe.Sizeof(slot{}))
+	splitAt      = 1536 // Refs
 	bytesPerRef  = 16   // a slot has 8, and a part is about half full
 )
 
 // An Index maps uniform hashes to Refs, with any number of Refs for one hash.
 // It keeps only the low 32 bits of each hash, so callers check what they find. The zero value is empty.
 //
-// A small index is one open-addressed table. A large one is 64, each doubling on its own, which keeps pauses short.
+// A small index is one open-addressed table. A large one is 256, each doubling on its own, which keeps pauses short.
 type Index struct {
-	whole part
-	parts *[1 << partBits]part // nil until it is split
+	parts [1 << partBits]part // until it is split, all are the one table
+	fill  [1 << partBits]uint32
 	used  int
-}
-
-type part struct {
-	slots []slot // a power of two, at most three quarters used
-	used  int
+	split bool
 }
 
 type slot struct {
@@ -29,65 +33,106 @@ type slot struct {
 	ref Ref
 }
 
-func (x *Index) part(tag uint32) *part {
-	if x.parts == nil {
-		return &x.whole
+// A part is a power of two of slots, at most three quarters used. It takes one word, which look-ups only read, so
+// every core can keep all of them cached: the slots start on a cache line, and it points log2(slots) bytes into that.
+type part struct{ word atomic.Pointer[byte] }
+
+func (p *part) slots() []slot {
+	word := unsafe.Pointer(p.word.Load())
+	if word == nil {
+		return nil
 	}
-	return &x.parts[tag>>(32-partBits)]
+	log := int(uintptr(word) % prefetch.LineSize)
+	return unsafe.Slice((*slot)(unsafe.Add(word, -log)), 1<<log)
+}
+
+func (p *part) set(slots []slot) {
+	p.word.Store((*byte)(unsafe.Add(unsafe.Pointer(&slots[0]), bits.TrailingZeros(uint(len(slots))))))
+}
+
+func partOf(tag uint32) uint32 { return tag >> (32 - partBits) }
+
+// Home returns the address at which a search for hash starts. Unlike the other methods, it may run beside any of them.
+func (x *Index) Home(hash uint64) uintptr {
+	word := prefetch.Address(x.parts[partOf(uint32(hash))].word.Load())
+	log := word % prefetch.LineSize
+	return word - log + uintptr(hash)&(1<<log-1)*unsafe.Sizeof(slot{})
+}
+
+// PrefetchInsert lists the lines that an Insert under hash will change.
+func (x *Index) PrefetchInsert(lines *prefetch.List, hash uint64) {
+	lines.Write(x.Home(hash))
+	lines.Write(prefetch.Address(&x.fill[partOf(uint32(hash))]))
 }
 
 // Insert adds ref under hash.
 func (x *Index) Insert(hash uint64, ref Ref) {
-	if x.used++; x.used > splitAt && x.parts == nil {
-		x.split()
+	if x.used++; x.used > splitAt && !x.split {
+		x.splitUp()
 	}
-	x.part(uint32(hash)).insert(slot{uint32(hash), ref})
+	x.insert(slot{uint32(hash), ref})
 }
 
-func (x *Index) split() {
-	x.parts = new([1 << partBits]part)
-	for _, s := range x.whole.slots {
-		if s.ref != 0 {
-			x.part(s.tag).insert(s)
+func (x *Index) insert(s slot) {
+	number := partOf(s.tag)
+	x.fill[number]++
+	sharing, fill := x.parts[:], x.used
+	if x.split {
+		sharing, fill = x.parts[number:number+1], int(x.fill[number])
+	}
+	slots := x.parts[number].slots()
+	if fill*4 > len(slots)*3 {
+		slots = doubled(slots)
+		for i := range sharing {
+			sharing[i].set(slots)
 		}
 	}
-	x.whole = part{}
+	place(slots, s)
 }
 
-func (p *part) insert(s slot) {
-	if p.used++; p.used*4 > len(p.slots)*3 {
-		p.grow()
+func (x *Index) splitUp() {
+	const partSize = 4 * smallestPart
+	whole := x.parts[0].slots()
+	for i := range x.parts {
+		x.parts[i].set(make([]slot, partSize))
 	}
-	p.place(s)
+	x.split, x.fill = true, [len(x.fill)]uint32{}
+	for _, s := range whole {
+		if s.ref != 0 {
+			x.insert(s)
+		}
+	}
+	offheap.Free(whole)
 }
 
-func (p *part) grow() {
-	old := p.slots
-	p.slots = make([]slot, max(smallestPart, 2*len(old)))
+func doubled(old []slot) []slot {
+	slots := offheap.Zeroed[slot](max(smallestPart, 2*len(old)))
 	for _, s := range old {
 		if s.ref != 0 {
-			p.place(s)
+			place(slots, s)
 		}
 	}
+	offheap.Free(old)
+	return slots
 }
 
-func (p *part) place(s slot) {
-	mask := uint32(len(p.slots) - 1)
+func place(slots []slot, s slot) {
+	mask := uint32(len(slots) - 1)
 	at := s.tag & mask
-	for p.slots[at].ref != 0 {
+	for slots[at].ref != 0 {
 		at = (at + 1) & mask
 	}
-	p.slots[at] = s
+	slots[at] = s
 }
 
 // Candidates yields every Ref that was inserted under hash, and rarely another.
 func (x *Index) Candidates(hash uint64) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
-		p := x.part(uint32(hash))
-		if p.used == 0 {
+		slots := x.parts[partOf(uint32(hash))].slots()
+		if slots == nil {
 			return
 		}
-		slots, mask := p.slots, uint32(len(p.slots)-1)
+		mask := uint32(len(slots) - 1)
 		for at := uint32(hash) & mask; slots[at].ref != 0; at = (at + 1) & mask {
 			if slots[at].tag == uint32(hash) && !yield(slots[at].ref) {
 				return
@@ -96,40 +141,43 @@ func (x *Index) Candidates(hash uint64) iter.Seq[Ref] {
 	}
 }
 
+// Likely returns the first of Candidates, or 0.
+func (x *Index) Likely(hash uint64) Ref {
+	for r := range x.Candidates(hash) {
+		return r
+	}
+	return 0
+}
+
 // Delete removes a ref that was inserted under hash.
 func (x *Index) Delete(hash uint64, ref Ref) {
-	p := x.part(uint32(hash))
-	mask := uint32(len(p.slots) - 1)
+	number := partOf(uint32(hash))
+	slots := x.parts[number].slots()
+	mask := uint32(len(slots) - 1)
 	hole := uint32(hash) & mask
-	for p.slots[hole] != (slot{uint32(hash), ref}) {
+	for slots[hole] != (slot{uint32(hash), ref}) {
 		hole = (hole + 1) & mask
 	}
 	// Pull back each later slot of the run that the hole would cut off from its home.
-	for at := (hole + 1) & mask; p.slots[at].ref != 0; at = (at + 1) & mask {
-		if (at-p.slots[at].tag)&mask >= (at-hole)&mask {
-			p.slots[hole], hole = p.slots[at], at
+	for at := (hole + 1) & mask; slots[at].ref != 0; at = (at + 1) & mask {
+		if (at-slots[at].tag)&mask >= (at-hole)&mask {
+			slots[hole], hole = slots[at], at
 		}
 	}
-	p.slots[hole] = slot{}
-	p.used--
+	slots[hole] = slot{}
+	x.fill[number]--
 	x.used--
 }
 
-// Reset empties the index. A large one keeps the parts that were well used, so that as many Refs again move nothing.
-func (x *Index) Reset() {
-	if x.used <= splitAt {
-		*x = Index{}
-		return
-	}
-	x.used = 0
+// Free empties the index, and gives its memory back.
+func (x *Index) Free() {
 	for i := range x.parts {
-		p := &x.parts[i]
-		if p.used*4 < len(p.slots) {
-			p.slots = nil
+		if x.split || i == 0 {
+			offheap.Free(x.parts[i].slots())
 		}
-		clear(p.slots)
-		p.used = 0
+		x.parts[i].word.Store(nil)
 	}
+	x.fill, x.used, x.split = [len(x.fill)]uint32{}, 0, false
 }
 
 // Bytes returns about how much memory its Refs need.

@@ -31,8 +31,8 @@ func TestIndexAgreesWithAMap(t *testing.T) {
 			index.Insert(hash, r)
 		}
 		defer func() {
-			if index.Reset(); len(slices.Collect(index.Candidates(0))) != 0 || index.Bytes() != 0 {
-				t.Fatal("a reset index isn't empty")
+			if index.Free(); len(slices.Collect(index.Candidates(0))) != 0 || index.Bytes() != 0 {
+				t.Fatal("a freed index isn't empty")
 			}
 		}()
 		for hash, want := range model {

@@ -18,7 +18,7 @@ func (w *Warmer) Search(x *Index, hashes []event.Hash) []Ref {
 	}
 	var sum Ref
 	for _, hash := range hashes {
-		if slots := x.part(uint32(hash.Hi)).slots; len(slots) > 0 {
+		if slots := x.parts[partOf(uint32(hash.Hi))].slots(); len(slots) > 0 {
 			sum += slots[uint32(hash.Hi)&uint32(len(slots)-1)].ref
 		}
 	}

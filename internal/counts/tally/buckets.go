@@ -82,8 +82,8 @@ func (b *Buckets) Warm(w *table.Warmer, heads []table.Ref) {
 	w.Follow(w.Follow(heads, next), next)
 }
 
-// Reset drops every list, and keeps the memory.
-func (b *Buckets) Reset() { b.cells.Reset() }
+// Free drops every list, and gives the memory back.
+func (b *Buckets) Free() { b.cells.Free() }
 
 // Bytes returns the memory in use.
 func (b *Buckets) Bytes() int64 { return b.cells.Bytes() }

@@ -70,9 +70,7 @@ func benchmarkGets(b *testing.B, s *Store, keys []event.Hash, stored bool) {
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i = (i + 1) % len(keys) {
 		if i%benchBatch == 0 {
-			for _, key := range keys[i : i+benchBatch] {
-				v.Prefetch(key)
-			}
+			prefetchAll(v, keys[i:i+benchBatch]...)
 		}
 		_, found, err := v.GetCached(keys[i], buf)
 		if errors.Is(err, vfs.ErrWouldBlock) {
@@ -90,7 +88,9 @@ func benchmarkSorted(b *testing.B, s *Store, keys []event.Hash) {
 	for b.Loop() {
 		r := v.NewSortedReader()
 		for i, key := range keys {
-			v.Prefetch(keys[min(i+benchBatch, len(keys)-1)])
+			if i%benchBatch == 0 {
+				prefetchAll(v, keys[i:min(i+benchBatch, len(keys))]...)
+			}
 			if _, found, err := r.Get(key, buf); err != nil || !found {
 				b.Fatal(found, err)
 			}

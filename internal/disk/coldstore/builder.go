@@ -115,10 +115,9 @@ func (b *builder) endBlock(last bool) error {
 }
 
 func (b *builder) endSection() {
-	sec, size := b.section, filterSize(len(b.digests))
-	index := make([]byte, size+len(sec.fences)) // the filter comes first, so that its lines are aligned
-	copy(index[size:], sec.fences)
-	sec.filter, sec.fences = index[:size], index[size:]
+	sec := b.section
+	sec.fences = slices.Clone(sec.fences)
+	sec.makeFilter(filterSize(len(b.digests)))
 	for digests := range slices.Chunk(b.digests, pieceBytes/8) {
 		for _, d := range digests {
 			sec.filter.add(d)
@@ -126,7 +125,7 @@ func (b *builder) endSection() {
 		b.pace()
 	}
 	b.seg.sections = append(b.seg.sections, &sec)
-	b.pending = append(b.pending, index...)
+	b.pending = append(append(b.pending, sec.filter...), sec.fences...)
 	b.seal()
 	b.section.fences, b.digests = b.section.fences[:0], b.digests[:0]
 }

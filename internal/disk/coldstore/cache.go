@@ -1,13 +1,18 @@
 package coldstore
 
 import (
+	"bytes"
+	"math/bits"
 	"sync"
 	"sync/atomic"
-	"unsafe"
+
+	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // maxStripeSets keeps the growth of a stripe, which happens under its lock, to some tens of microseconds.
-const maxStripeSets = 128
+// So many sets fill 256 KiB.
+const maxStripeSets = 124
 
 // A Cache holds values for all of a node's stores. It takes memory only as values arrive.
 //
@@ -36,9 +41,9 @@ type CacheStats struct {
 	Hits, Misses int64
 }
 
-// NewCache returns a cache whose tables never take more than bytes. A few KiB are the least that holds anything.
-func NewCache(bytes int64) *Cache {
-	sets := int(bytes / setSize)
+// NewCache returns a cache whose tables never take more than limit bytes. A few KiB are the least that holds anything.
+func NewCache(limit int64) *Cache {
+	sets := int(limit / setSize)
 	if sets <= 0 {
 		return &Cache{}
 	}
@@ -64,12 +69,31 @@ func (c *Cache) stripe(d digest) *stripe { return &c.stripes[c.stripeIndex(d)] }
 
 func (s *stripe) set(d digest) *set { return &s.sets[scale(uint32(d), len(s.sets))] }
 
-// appendAddresses appends those of a key's lock and of its set's header.
-func (c *Cache) appendAddresses(dst []uintptr, d digest) []uintptr {
+// prefetchSet lists a key's lock and its set's header.
+func (c *Cache) prefetchSet(lines *prefetch.List, d digest) {
 	i := c.stripeIndex(d)
 	table := c.tables[i].Load()
 	set := uintptr(table>>8) + uintptr(scale(uint32(d), int(uint8(table)))*setSize)
-	return append(dst, uintptr(unsafe.Pointer(&c.stripes[i])), set, set+lineSize)
+	lines.Write(prefetch.Address(&c.stripes[i]))
+	lines.Write(set)
+	lines.Read(set + lineSize)
+}
+
+// prefetchRecord lists the record that is probably a key's.
+func (c *Cache) prefetchRecord(lines *prefetch.List, d digest) {
+	s := c.stripe(d)
+	if !s.mu.TryLock() {
+		return
+	}
+	defer s.mu.Unlock()
+	if len(s.sets) == 0 {
+		return
+	}
+	set := s.set(d)
+	if slot := bytes.IndexByte(set.tags[:set.count], uint8(d)); slot >= 0 {
+		r := set.record(slot)
+		lines.ReadAll(prefetch.Address(&r[0]), uintptr(len(r)))
+	}
 }
 
 // putLocked replaces a key's record. It evicts others for a key that it didn't have only if mayEvict.
@@ -103,11 +127,15 @@ func (c *Cache) putLocked(s *stripe, e *entry, d digest, owner, commit uint32, m
 	set.add(d, size, uses).fill(e, owner, commit)
 }
 
-// growLocked quadruples a table. Doubling would move and leave as garbage three times as much.
+// growLocked about doubles a table, to the most sets that a power of two of bytes holds.
 func (c *Cache) growLocked(s *stripe, table *atomic.Uint64) {
 	old := s.sets
-	s.sets = make([]set, min(max(4*len(old), 2), c.stripeSets))
-	table.Store(uint64(uintptr(unsafe.Pointer(&s.sets[0])))<<8 | uint64(len(s.sets)))
+	defer offheap.Free(old)
+	s.sets = offheap.Make[set](min(2<<bits.Len(uint(max(len(old)*setSize, setSize/2)))/setSize, c.stripeSets))
+	for i := range s.sets {
+		s.sets[i].empty()
+	}
+	table.Store(uint64(prefetch.Address(&s.sets[0]))<<8 | uint64(len(s.sets)))
 	c.bytes.Add(int64(len(s.sets)-len(old)) * setSize)
 	for i := range old {
 		for slot := range int(old[i].count) {

@@ -56,6 +56,8 @@ type set struct {
 	data      [setBytes]byte
 }
 
+func (s *set) empty() { s.count, s.evictions, s.starts[0] = 0, 0, 0 }
+
 func (s *set) record(slot int) record { return s.data[s.starts[slot]:s.starts[slot+1]] }
 
 func (s *set) find(key cacheKey, d digest) (slot int, found bool) {

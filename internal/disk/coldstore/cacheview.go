@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A cacheView is the Cache as one commit of one store sees it. The zero value caches nothing.
@@ -102,11 +103,11 @@ func (u *cacheUpdate) apply(block []byte, last event.Hash) {
 	}
 	u.progress.passed.Store(last.Hi)
 	var e entry
-	addresses := make([]uintptr, 0, 128)
+	var lines prefetch.List
 	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
-		addresses = c.appendAddresses(addresses, digestOf(e.key))
+		c.prefetchSet(&lines, digestOf(e.key))
 	}
-	prefetch(addresses)
+	lines.Issue()
 	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
 		d := digestOf(e.key)
 		s := c.stripe(d)

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	lineSize    = 64 // a CPU cache line
+	lineSize    = 64 // a CPU cache line, and part of the format
 	keysPerLine = 32 // 16 bits a key, which lets about 0.09% of absent keys through
 )
 

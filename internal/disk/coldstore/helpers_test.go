@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 const (
@@ -167,4 +168,22 @@ func during(counter *atomic.Int64, work func()) int64 {
 	before := counter.Load()
 	work()
 	return counter.Load() - before
+}
+
+// prefetchAll takes some keys through each step of prefetching, side by side.
+func prefetchAll(v *Version, keys ...event.Hash) {
+	var lines prefetch.List
+	for _, key := range keys {
+		v.Prefetch(&lines, key)
+	}
+	lines.Issue()
+	stored := false
+	for _, key := range keys {
+		stored = v.PrefetchSlot(&lines, key) || stored
+	}
+	lines.Issue()
+	for i := 0; stored && i < len(keys); i++ {
+		v.PrefetchValue(&lines, keys[i])
+	}
+	lines.Issue()
 }

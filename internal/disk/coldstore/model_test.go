@@ -229,7 +229,7 @@ func (h *history) verify(v *Version, want model) {
 		if found && (!put || !bytes.Equal(value, wanted.data)) || !found && put && wanted.expiresAt > h.now {
 			h.Fatalf("Scan gives %v %d bytes (found: %v), want %d (put: %v)", key, len(value), found, len(wanted.data), put)
 		}
-		v.Prefetch(key)
+		prefetchAll(v, key)
 		way := h.rand.IntN(len(readers))
 		got, gotFound, err := readers[way](key, nil)
 		if way == 1 && errors.Is(err, vfs.ErrWouldBlock) {

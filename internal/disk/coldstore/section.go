@@ -2,7 +2,10 @@ package coldstore
 
 import (
 	"encoding/binary"
+	"runtime"
 	"sort"
+
+	"example.com/velocity/internal/machine/offheap"
 )
 
 // fenceSize is the size of a block's record in the index: its last key's top 64 bits, and where it ends.
@@ -15,6 +18,12 @@ type section struct {
 	fences        []byte
 	offset        int64  // of the first block in the file
 	lowest, limit uint64 // the top 64 bits of the first and the last key
+}
+
+// makeFilter gives the section an empty filter, whose memory goes back when nothing refers to the section.
+func (s *section) makeFilter(size int) {
+	s.filter = offheap.Zeroed[byte](size)
+	runtime.AddCleanup(s, offheap.Free[byte], []byte(s.filter))
 }
 
 // An extent is a range of a file that ends in its checksum.

@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -145,7 +146,8 @@ func (s *segment) loadSection(footer *codec.Reader, offset int64) (int64, error)
 	if err != nil {
 		return 0, err
 	}
-	sec.filter, sec.fences = index[:lines*lineSize], index[lines*lineSize:]
+	sec.makeFilter(int(lines * lineSize))
+	sec.fences = bytes.Clone(index[copy(sec.filter, index):])
 	if !sec.wellFormed(at.offset) {
 		return 0, s.damaged(at.offset)
 	}

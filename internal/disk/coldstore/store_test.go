@@ -63,7 +63,7 @@ func TestReadsDoNotAllocate(t *testing.T) {
 		v := openStore(t, files, cache).Current()
 		allocations := testing.AllocsPerRun(100, func() {
 			for _, key := range []event.Hash{keys[50], keyOf(-1)} {
-				v.Prefetch(key)
+				prefetchAll(v, key)
 				_, _, err := v.GetCached(key, buf)
 				check(t, err)
 			}
@@ -212,7 +212,7 @@ func TestReadersRaceWithCommitsAndCompactions(t *testing.T) {
 			v := s.Current()
 			defer v.Release()
 			key := keys[r.IntN(len(keys))]
-			v.Prefetch(key)
+			prefetchAll(v, key)
 			value, _, err := v.Get(key, nil)
 			if err == nil && !bytes.Equal(value, v.Meta()) {
 				t.Errorf("commit %x has the value of commit %x", v.Meta(), value)

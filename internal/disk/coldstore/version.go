@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A Version is the store as of one commit. It never changes, and is safe for concurrent use.
@@ -31,18 +31,30 @@ func (v *Version) Release() {
 // Meta returns what the last commit was given, or nil if there was none. The caller must not change it.
 func (v *Version) Meta() []byte { return v.meta }
 
-// Prefetch starts loading the memory that a Get of key will touch first. It pays when done some keys ahead.
-// It leaves out the cache's table, whose load would cost an absent key more than it saves a stored one.
-func (v *Version) Prefetch(key event.Hash) {
+// Prefetch lists the filter lines that a Get of key will touch, which is all that an absent key costs.
+// It may be called on a released version.
+func (v *Version) Prefetch(lines *prefetch.List, key event.Hash) {
 	d := digestOf(key)
-	addresses := make([]uintptr, 0, 16)
-	if c := v.cache.cache; c != nil {
-		addresses = append(addresses, uintptr(unsafe.Pointer(c.stripe(d))))
-	}
 	for _, f := range v.router.filtersFor(key) {
-		addresses = append(addresses, uintptr(unsafe.Pointer(f.line(d))))
+		lines.Read(prefetch.Address(f.line(d)))
 	}
-	prefetch(addresses)
+}
+
+// PrefetchSlot follows Prefetch. It reports whether key is probably stored, and if so lists its place in the cache.
+func (v *Version) PrefetchSlot(lines *prefetch.List, key event.Hash) (stored bool) {
+	d := digestOf(key)
+	_, sec := v.router.next(key, d, 0)
+	if sec != nil && v.cache.cache != nil {
+		v.cache.cache.prefetchSet(lines, d)
+	}
+	return sec != nil
+}
+
+// PrefetchValue follows PrefetchSlot, and lists the lines of key's value in the cache.
+func (v *Version) PrefetchValue(lines *prefetch.List, key event.Hash) {
+	if v.cache.cache != nil {
+		v.cache.cache.prefetchRecord(lines, digestOf(key))
+	}
 }
 
 // Get returns key's value, copied to the start of buf or to a larger slice. It may wait for the disk.

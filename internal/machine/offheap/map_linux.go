@@ -1,0 +1,19 @@
+package offheap
+
+import "syscall"
+
+const madvisePopulateWrite = 23
+
+// reserve returns addresses that take no memory until they are touched, or nil.
+func reserve(bytes int) []byte {
+	memory, err := syscall.Mmap(-1, 0, bytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON|syscall.MAP_NORESERVE)
+	if err != nil {
+		return nil
+	}
+	_ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) // small pages are only slower
+	return memory
+}
+
+// populate faults pages in without changing them. As a system call it holds up neither the scheduler nor the
+// garbage collector. Kernels before 5.14 refuse it, and the pages then fault when they are used.
+func populate(memory []byte) { _ = syscall.Madvise(memory, madvisePopulateWrite) }

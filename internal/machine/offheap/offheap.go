@@ -1,0 +1,61 @@
+// Package offheap is where large tables without pointers get their memory.
+//
+// On the Go heap such tables cost three ways: each new page faults while a request waits, small pages make every
+// random access miss the TLB, and dropped tables let the heap grow to several times what is in use. After Start they
+// come from one region of huge pages, which is touched ahead of need and reused at once. Before Start, while the
+// process is small, and once the region is full, they come from the Go heap.
+package offheap
+
+import (
+	"sync/atomic"
+	"unsafe"
+)
+
+// MaxBytes is the size of the largest table that the region serves.
+const MaxBytes = hugePage
+
+var process atomic.Pointer[region]
+
+// Start reserves addresses for up to limit bytes of tables. If the system refuses, tables stay on the Go heap.
+func Start(limit int64) {
+	if r := newRegion(int(limit)); r != nil && process.CompareAndSwap(nil, r) {
+		go r.touchAhead()
+	}
+}
+
+// Resident returns the memory that the region has taken from the system. It never gives any back.
+func Resident() int64 {
+	if r := process.Load(); r != nil {
+		return r.resident.Load()
+	}
+	return 0
+}
+
+// Make returns n items, which may hold old contents. T must have no pointers.
+func Make[T any](n int) []T {
+	if r := process.Load(); r != nil {
+		if p := r.take(sizeOf[T](n)); p != nil {
+			return unsafe.Slice((*T)(p), n)
+		}
+	}
+	return make([]T, n)
+}
+
+// Zeroed returns n zero items. T must have no pointers.
+func Zeroed[T any](n int) []T {
+	items := Make[T](n)
+	clear(items)
+	return items
+}
+
+// Free takes back what Make or Zeroed returned, with the capacity that it had. Nothing may use it afterwards.
+func Free[T any](items []T) {
+	if r := process.Load(); r != nil {
+		r.give(unsafe.Pointer(unsafe.SliceData(items)), sizeOf[T](cap(items)))
+	}
+}
+
+func sizeOf[T any](n int) int {
+	var item T
+	return n * int(unsafe.Sizeof(item))
+}

@@ -1,0 +1,100 @@
+package offheap
+
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	pageSize = 4 << 10
+	hugePage = pageSize << topOrder
+
+	// heapFirst is how much a process takes from the Go heap before it uses the region, so an idle one has no huge page.
+	heapFirst = 8 << 20
+	// The memory touched ahead is a share of what is in use, up to mostAhead.
+	aheadShare = 4
+	mostAhead  = 128 << 20
+)
+
+// A region hands out runs of pages from a range of addresses. It is safe for concurrent use.
+type region struct {
+	memory   []byte
+	resident atomic.Int64
+	grew     chan struct{}
+
+	mu       sync.Mutex
+	fromHeap int
+	end      int // of the huge pages that have ever been handed out
+	free     buddies
+}
+
+func newRegion(limit int) *region {
+	memory := reserve(limit + hugePage)
+	if memory == nil {
+		return nil
+	}
+	aligned := memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePage:]
+	return &region{memory: aligned[:limit/hugePage*hugePage], grew: make(chan struct{}, 1)}
+}
+
+func pagesIn(bytes int) int { return (bytes + pageSize - 1) / pageSize }
+
+// take returns nil for what the Go heap should serve.
+func (r *region) take(bytes int) unsafe.Pointer {
+	if bytes < pageSize || bytes > hugePage {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.fromHeap < heapFirst {
+		r.fromHeap += bytes
+		return nil
+	}
+	for {
+		if first, found := r.free.take(pagesIn(bytes)); found {
+			return unsafe.Pointer(&r.memory[first*pageSize])
+		}
+		if !r.extendLocked() {
+			return nil
+		}
+	}
+}
+
+func (r *region) extendLocked() bool {
+	if r.end == len(r.memory) {
+		return false
+	}
+	r.free.give(r.end/pageSize, hugePage/pageSize)
+	r.end += hugePage
+	select {
+	case r.grew <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// give ignores memory of the Go heap.
+func (r *region) give(p unsafe.Pointer, bytes int) {
+	offset := uintptr(p) - uintptr(unsafe.Pointer(unsafe.SliceData(r.memory)))
+	if offset >= uintptr(len(r.memory)) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.free.give(int(offset/pageSize), pagesIn(bytes))
+}
+
+// touchAhead takes the page faults, which can last milliseconds each, so that no request does.
+func (r *region) touchAhead() {
+	touched := 0
+	for range r.grew {
+		r.mu.Lock()
+		wanted := min(r.end+min(r.end/aheadShare, mostAhead), len(r.memory))
+		r.mu.Unlock()
+		for ; touched < wanted; touched += hugePage {
+			r.resident.Add(hugePage)
+			populate(r.memory[touched : touched+hugePage])
+		}
+	}
+}
