@@ -57,23 +57,33 @@ func (h *history) spend(amount int64) {
 
 // sumOver gives the card's sum a new key and window.
 func (h *history) sumOver(window int64) {
+	h.beginSumOver(window)
+	h.awaitRollout()
+}
+
+// beginSumOver returns once the shards have logged the new definitions, and before they backfill.
+func (h *history) beginSumOver(window int64) {
 	h.applyFeatures(h.edited(func(f *feature.Feature) {
 		if f.Name == "card0" {
 			f.By, f.Window, f.Bucket = []string{"device", "card"}, window, feature.Minute
 		}
 	}))
-	h.Run(time.Second)
-	h.awaitRollout()
+	h.await(func() bool { return h.newestMap().Features.Backfilling })
 }
 
-func (h *history) expectSum(want answer.Value) {
-	h.t.Helper()
+func (h *history) sum() answer.Value {
 	r, done := new(request), false
 	r.Map, r.Timeout, r.Done = h.newestMap(), 5*time.Second, func() { done = true }
 	h.encode(r, h.card(), event.Head{})
 	h.callers[0].coordinator.Submit(&r.Call)
-	if h.await(func() bool { return done }); r.Values[spend] != want {
-		h.t.Errorf("the sum is %+v, want %+v", r.Values[spend], want)
+	h.await(func() bool { return done })
+	return r.Values[spend]
+}
+
+func (h *history) expectSum(want answer.Value) {
+	h.t.Helper()
+	if got := h.sum(); got != want {
+		h.t.Errorf("the sum is %+v, want %+v", got, want)
 	}
 }
 
@@ -107,4 +117,19 @@ func TestAWindowThatTheLogHasLostIsNotOKUntilItIsCovered(t *testing.T) {
 	h.expectSum(answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: 70})
 	h.spendEveryThreeHours(64)
 	h.expectSum(answer.Value{Status: answer.OK, Value: 8 + 16 + 32 + 64})
+}
+
+func TestAReplicaThatMissedTheBackfillGivesNoStaleValue(t *testing.T) {
+	h := newHistory(t, feature.Hour)
+	h.spend(1)
+	h.beginSumOver(feature.Hour)
+	rejoin := isolate(h.machines[2])
+	h.callers[0].beside = h.machines[2].id
+	h.awaitRollout()
+	if got := h.sum(); got.Status != answer.Unavailable {
+		t.Errorf("the replica that was cut off gave %+v", got)
+	}
+	rejoin()
+	h.awaitHealth("after the partition")
+	h.expectSum(answer.Value{Status: answer.OK, Value: 1})
 }
