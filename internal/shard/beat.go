@@ -64,7 +64,7 @@ func (b *beat) Append(dst []byte) []byte {
 func decodeBeat(r *codec.Reader) *beat {
 	flags := r.Uvarint()
 	b := &beat{
-		id: r.Uvarint(), stamp: r.Uvarint(), echo: r.Uvarint(), wall: int64(r.Uvarint()), term: r.Uvarint(),
+		id: r.Uvarint(), stamp: r.Uvarint(), echo: r.Uvarint(), wall: int64(r.Uvarint()), term: readTerm(r),
 		applied: r.Uvarint(), appliedTerm: r.Uvarint(), saved: r.Uvarint(), end: logEnd{r.Uvarint(), r.Uvarint()},
 		seat: uint8(r.Uvarint()), reach: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
 	}

@@ -47,11 +47,11 @@ func DecodeMessage(data []byte) (Message, error) {
 	case offerKind:
 		m = Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), r.Bool(), r.Bool(), bytes.Clone(r.Rest())}
 	case rebaseKind:
-		m = rebase{r.Uvarint(), r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), bytes.Clone(r.Rest())}
+		m = rebase{readTerm(&r), r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), bytes.Clone(r.Rest())}
 	case divergedKind:
 		m = diverged(r.Uvarint())
 	case ballotKind:
-		m = ballot{r.Uvarint(), logEnd{r.Uvarint(), r.Uvarint()}}
+		m = ballot{readTerm(&r), logEnd{r.Uvarint(), r.Uvarint()}}
 	case grantKind:
 		m = grant{r.Uvarint(), r.Uvarint()}
 	case rolloutKind:
@@ -62,6 +62,14 @@ func DecodeMessage(data []byte) (Message, error) {
 		return nil, fmt.Errorf("unknown kind of shard message: %d", kind)
 	}
 	return m, r.Err()
+}
+
+func readTerm(r *codec.Reader) uint64 {
+	term := r.Uvarint()
+	if term > consensus.MaxTerm {
+		r.Fail()
+	}
+	return term
 }
 
 func appendMessage(dst []byte, kind byte, values ...uint64) []byte {

@@ -178,7 +178,9 @@ func (r *Replica) openViews(files *storage, s *state) (err error) {
 	files.store, err = counts.Open(counts.Config{
 		FS: r.FS, Dir: r.path(viewsFolder), Host: files.jobs, Lock: r, Budget: r.Budget, Tuning: r.Sizes.Counts,
 		Defs: cmp.Or(defs, r.Node.Map().Features), Rows: files.rows, RecomputeEvery: r.RecomputeEvery,
-		Progress: r.countsProgressed, Failed: func(err error) { r.fail(viewsFault, err) },
+		Progress: r.countsProgressed,
+		// A read can fail in the middle of a batch, whose other keys still need the files.
+		Failed: func(err error) { r.later(func() { r.failFiles(files, viewsFault, err) }) },
 	})
 	if err == nil && files.store.Position() > files.log.State().Commit {
 		return errViewsAhead

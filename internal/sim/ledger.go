@@ -193,7 +193,7 @@ func (l *ledger) noteResends(frame []byte, now time.Duration) {
 // checkDuplicate leaves out the cases in which replicas can't tell whether an equal copy is the request's own:
 // it was sent again, or the log brought the copy while it waited.
 func (w *world) checkDuplicate(r *request) {
-	const heldUpAfter = 20 * time.Millisecond
+	const heldUpAfter = 2 * time.Millisecond // a round trip and a sync take less, and the log takes more
 	a, version := r.attempt, r.Map.Features.Version
 	if a.recordedUnder < version {
 		a.recordedAt, a.recordedUnder = w.Now(), version

@@ -185,12 +185,26 @@ func (g *Group) Step(message Message) {
 		g.deferred = m
 		return
 	}
-	_ = g.raft.Step(m) // Raft rejects only messages from members that it doesn't know
+	if err := g.stepRaft(m); err != nil {
+		g.fail(err)
+		return
+	}
 	if _, lagging := g.catchUp[m.GetFrom()]; m.GetType() == raftpb.MsgAppResp && (lagging || m.GetReject()) {
 		delete(g.catchUp, m.GetFrom())
 		g.sendFromDisk()
 	}
 	g.takeReady()
+}
+
+// stepRaft turns Raft's panic at a message that contradicts the log into the failure of this one replica.
+func (g *Group) stepRaft(m *raftpb.Message) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("a peer's %s contradicts the shard log: %v", m.GetType(), cause)
+		}
+	}()
+	_ = g.raft.Step(m) // Raft rejects only messages from members that it doesn't know
+	return nil
 }
 
 func (g *Group) send(m *raftpb.Message) { g.Machine.SendRaft(m.GetTo(), Message{m}) }

@@ -7,6 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// MaxTerm is the highest term that a message may carry, so that no term ever wraps round.
+const MaxTerm = 1 << 62
+
 // A Message passes between members. It is encoded and decoded without the lock.
 type Message struct{ decoded *raftpb.Message }
 
@@ -21,6 +24,14 @@ func Decode(data []byte) (Message, error) {
 	m := new(raftpb.Message)
 	if err := proto.Unmarshal(data, m); err != nil {
 		return Message{}, err
+	}
+	if m.GetTerm() > MaxTerm {
+		return Message{}, fmt.Errorf("term %d is out of range", m.GetTerm())
+	}
+	for i, e := range m.GetEntries() {
+		if e.GetIndex() != m.GetIndex()+1+uint64(i) {
+			return Message{}, fmt.Errorf("entry %d is out of place after entry %d", e.GetIndex(), m.GetIndex())
+		}
 	}
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,

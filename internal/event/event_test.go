@@ -1,0 +1,75 @@
+package event
+
+import (
+	"bytes"
+	"testing"
+)
+
+func sample(head Head, amount int64) []byte {
+	hasher := NewHasher([]byte("secret"))
+	var b Builder
+	b.SetLabel(9, "GB")
+	b.SetIdentifier(63, hasher.Identifier([]byte("card")))
+	b.SetInteger(2, amount)
+	b.SetIdentifier(0, hasher.Identifier([]byte("device")))
+	return b.Append(nil, hasher, head)
+}
+
+func decode(t *testing.T, raw []byte) *Event {
+	t.Helper()
+	e := new(Event)
+	if err := e.Decode(raw); err != nil {
+		t.Fatal(err)
+	}
+	return e
+}
+
+func TestAnEventDecodesToWhatWasBuilt(t *testing.T) {
+	e := decode(t, sample(Head{ID: "auth-1", Type: 3, Time: -5, Version: 300}, -1299))
+	card := NewHasher([]byte("secret")).Identifier([]byte("card"))
+	if string(e.ID()) != "auth-1" || e.Type != 3 || e.Time != -5 || e.Version != 300 ||
+		e.Identifier(63) != card || e.Integer(2) != -1299 || string(e.Label(9)) != "GB" {
+		t.Errorf("%+v", e)
+	}
+}
+
+func TestCopiesOfAnIDDifferByTheirContentAlone(t *testing.T) {
+	original := ReadCopyID(sample(Head{ID: "a", Time: 1, Version: 1}, 5))
+	if other := ReadCopyID(sample(Head{ID: "a", Time: 1, Version: 2}, 5)); other != original {
+		t.Error("the definitions' version made another copy")
+	}
+	for _, raw := range [][]byte{sample(Head{ID: "a", Time: 2}, 5), sample(Head{ID: "a", Time: 1}, 6), sample(Head{ID: "a", Time: 1, Type: 1}, 5)} {
+		if other := ReadCopyID(raw); other == original || other.ID() != original.ID() {
+			t.Errorf("copies %v and %v", original, other)
+		}
+	}
+}
+
+func TestEveryCutOfAnEventIsRefused(t *testing.T) {
+	raw := sample(Head{ID: "a"}, 1)
+	for size := range raw {
+		if new(Event).Decode(raw[:size]) == nil {
+			t.Errorf("%d of %d bytes decoded", size, len(raw))
+		}
+	}
+}
+
+func FuzzRows(f *testing.F) {
+	row := AppendRow(nil, Home|Forward, 0b101, sample(Head{ID: "a"}, 1))
+	f.Add(bytes.Repeat(row, 2), uint64(1<<63|1<<9))
+	f.Fuzz(func(t *testing.T, data []byte, keep uint64) {
+		_ = EachRow(data, func(row *Row) error {
+			e := &row.Event
+			slim := decode(t, e.AppendSlim(nil, FieldMask(keep)))
+			if slim.Copy != e.Copy || slim.Time != e.Time || slim.Present() != e.Present()&FieldMask(keep) || len(slim.ID()) != 0 {
+				t.Fatalf("%+v became %+v", e, slim)
+			}
+			for m := slim.Present(); m != 0; m &= m - 1 {
+				if slim.Digest(m.first()) != e.Digest(m.first()) {
+					t.Fatalf("field %d changed", m.first())
+				}
+			}
+			return nil
+		})
+	})
+}
