@@ -90,6 +90,33 @@ paths:
               schema: { $ref: "#/components/schemas/QueryReply" }
         4XX: { $ref: "#/components/responses/Mistake" }
 
+  /v1/explain:
+    post:
+      operationId: explain
+      summary: List the buckets and events behind one feature of one key
+      description: Reads the key's shard's log for the length of the window, so it is for people, not for scoring.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [feature, fields]
+              properties:
+                feature: { type: string }
+                fields: { $ref: "#/components/schemas/Fields" }
+                limit: { type: integer, minimum: 1, maximum: 500, default: 50 }
+                cursor: { type: string, description: The `next` of an earlier page. }
+      responses:
+        "200":
+          description: All the buckets, and one page of events. Both are newest first.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Explanation" }
+        4XX: { $ref: "#/components/responses/Mistake" }
+        "503": { $ref: "#/components/responses/Mistake" }
+
   /healthz:
     get:
       operationId: health
@@ -238,6 +265,56 @@ components:
         progress:
           type: integer
           description: With the reason backfilling, the percentage of the backfill that is done, and after that of the window that is covered.
+    Explanation:
+      type: object
+      required: [feature, as_of, window_start, bucket_ms, value, recounted, matches, node, shard, positions, buckets, total_events, events]
+      properties:
+        feature: { type: string }
+        as_of: { type: string, format: date-time }
+        window_start: { type: string, format: date-time, description: The window has no upper end. }
+        bucket_ms: { type: integer, format: int64 }
+        value: { type: [integer, "null"], format: int64, description: What the replica serves. }
+        recounted: { type: [integer, "null"], format: int64, description: What the buckets come to. }
+        matches: { type: boolean }
+        node: { type: string }
+        shard: { type: integer }
+        positions:
+          type: object
+          description: The last log entry that each path has reached.
+          properties:
+            batch: { type: integer, format: int64 }
+            stream: { type: integer, format: int64 }
+            applied: { type: integer, format: int64 }
+        buckets:
+          type: array
+          items:
+            type: object
+            required: [start, end, events, value, paths]
+            properties:
+              start: { type: string, format: date-time }
+              end: { type: string, format: date-time }
+              events: { type: integer }
+              value: { type: [integer, "null"], format: int64 }
+              paths:
+                type: object
+                description: What the events of each of batch, stream and inline come to.
+                additionalProperties: { type: [integer, "null"], format: int64 }
+        total_events: { type: integer }
+        events:
+          type: array
+          items:
+            type: object
+            required: [id, id_hash, time, path, value, log_index]
+            properties:
+              id: { type: [string, "null"], description: Null if the search for its text ended without it. }
+              id_hash: { type: string }
+              time: { type: string, format: date-time }
+              path: { type: string, enum: [batch, stream, inline] }
+              value: { type: integer, format: int64, description: A distinct member is 1 on its newest event and 0 on others. }
+              member: { type: string, description: The hash of a distinct member. }
+              log_index: { type: integer, format: int64 }
+              logged_at: { type: string, format: date-time }
+        next: { type: string, description: Absent on the last page. }
     Warnings:
       type: array
       description: Fields whose values were bad, and were left out.

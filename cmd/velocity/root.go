@@ -17,6 +17,8 @@ type root struct {
 	Status     statusCommand     `cmd:"" help:"Show nodes, shards, stream lag and the last recompute."`
 	Node       nodeCommand       `cmd:"" help:"Drain, remove or replace a node."`
 	Features   featuresCommand   `cmd:"" help:"Compare or change the features of a running cluster."`
+	Explain    explainCommand    `cmd:"" help:"List the buckets and events behind a value."`
+	Erase      eraseCommand      `cmd:"" help:"Erase an identifier from the counts and the disks."`
 	Recompute  recomputeCommand  `cmd:"" help:"Recompute closed buckets now, and wait for it."`
 	Audit      auditCommand      `cmd:"" help:"Recount closed buckets from the log on every replica, and compare."`
 	AcceptRisk acceptRiskCommand `cmd:"" help:"Resume shards that can't prove that they lost nothing."`

@@ -50,6 +50,22 @@ groups:
           action: >-
             Keep the output of `velocity audit --json` and a copy of the node's data folder, and report it as a bug. If only this
             node differs, stop it, empty its data folder and start it: it rebuilds from the others. Then audit again.
+      - alert: VelocityReplicaDiffered
+        expr: increase(velocity_digest_differences_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A replica on {{ $labels.instance }} held other buckets than its peers"
+          action: >-
+            It may have given wrong counts. It recounts its log and repairs itself, which velocity_digest_repairs_total and its
+            log show. Check the machine's memory and disk, and report it as a bug. If it goes on differing, empty its data folder.
+      - alert: VelocityErasureUnfinished
+        expr: velocity_erasures_on_disk > 0
+        for: 24h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has had erased identifiers on its disk for a day"
+          action: >-
+            Run `velocity erase` and `velocity status`. A replica cleans its files only while it serves, and gives way to requests.
 
   - name: velocity-redundancy
     rules:

@@ -83,6 +83,11 @@ func askReplicas[T any](ctx context.Context, f *fanout, shard cluster.ShardID, n
 }
 
 func (f *fanout) post(ctx context.Context, to *cluster.Node, path string, reply any) error {
+	return f.unlessSilent(ctx, to, func(ctx context.Context) error { return f.client.decode(ctx, to.Addr, http.MethodPost, path, reply) })
+}
+
+// unlessSilent makes a call that ends if the node stops answering health checks.
+func (f *fanout) unlessSilent(ctx context.Context, to *cluster.Node, call func(context.Context) error) error {
 	f.mu.Lock()
 	err := f.silent[to.ID]
 	f.mu.Unlock()
@@ -92,7 +97,7 @@ func (f *fanout) post(ctx context.Context, to *cluster.Node, path string, reply 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(f.waitForSilence(ctx, to)) }()
-	return f.client.decode(ctx, to.Addr, http.MethodPost, path, reply)
+	return call(ctx)
 }
 
 // waitForSilence returns once ctx has ended, or the node has stopped answering.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strconv"
 
@@ -12,6 +13,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/node"
 )
 
@@ -38,7 +40,8 @@ const (
 
 // IsRoutine reports whether a path only looks, or is a step of an action that another node was asked for.
 func IsRoutine(path string) bool {
-	return path == mapPath || path == statusPath || path == localStatusPath || path == localRecomputePath || path == localAuditPath
+	return path == mapPath || path == statusPath || path == localStatusPath || path == localRecomputePath || path == localAuditPath ||
+		path == erasuresPath || path == localExplainPath || path == localIDsPath
 }
 
 // A Node is what the handler needs of the node that it runs on.
@@ -52,21 +55,27 @@ type Node interface {
 
 // Config connects a handler to its node.
 type Config struct {
-	Self    cluster.NodeID
-	Version string
-	Node    Node
-	Others  *Client
+	Self      cluster.NodeID
+	Version   string
+	Node      Node
+	Explainer Explainer
+	Others    *Client
+	Hasher    *event.Hasher
+	Log       *slog.Logger
 	// ChangeMap is node.Node's.
 	ChangeMap func(context.Context, func(*cluster.Map) (*cluster.Map, error)) error
 	// Audited is told how many buckets differed, after each audit of one of this node's replicas.
 	Audited func(shard cluster.ShardID, differences int64)
 }
 
-type handler struct{ Config }
+type handler struct {
+	Config
+	explaining chan struct{}
+}
 
-// NewHandler serves the paths under Prefix. Authentication is the server's job.
+// NewHandler serves the paths under Prefix, and ExplainPath. Authentication is the server's job.
 func NewHandler(config Config) http.Handler {
-	h := &handler{config}
+	h := &handler{config, make(chan struct{}, explainsAtOnce)}
 	mux := http.NewServeMux()
 	mux.Handle("GET "+mapPath, reply(func(*http.Request) (*cluster.Map, error) { return h.Node.Map(), nil }))
 	mux.Handle("GET "+statusPath, reply(func(r *http.Request) (*Status, error) { return h.status(r.Context()), nil }))
@@ -75,10 +84,16 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+acceptRiskPath, reply(h.acceptRisk))
 	mux.Handle("POST "+nodesPath+"{action}", reply(h.changeNode))
 	mux.Handle("POST "+featuresPath, reply(h.applyFeatures))
+	mux.Handle("POST "+erasePath, reply(h.erase))
+	mux.Handle("GET "+erasuresPath, reply(h.erasures))
+	mux.Handle("POST "+ExplainPath, reply(h.explain))
 
 	mux.Handle("GET "+localStatusPath, reply(h.localStatus))
 	mux.Handle("POST "+localNodesPath+"{action}", reply(h.localChangeNode))
 	mux.Handle("POST "+localFeaturesPath, reply(h.localApplyFeatures))
+	mux.Handle("POST "+localErasePath, reply(h.localErase))
+	mux.Handle("POST "+localExplainPath, onReplica(h, h.localExplain))
+	mux.Handle("POST "+localIDsPath, onReplica(h, h.localIDs))
 	mux.Handle("POST "+localRecomputePath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (done, error) {
 		return done{}, h.Node.Recompute(r.Context(), shard)
 	}))

@@ -42,6 +42,8 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	g.set("wal_failed", "1 while the write-ahead log can't be written.", boolean(t.DiskError != ""))
 	g.set("clock_skew_seconds", "The most by which a live peer's clock differs from this node's.", seconds(t.ClockSkewMS))
 	g.setShards(c.node.Map(), status.Shards)
+	g.setComparisons(status.Shards)
+	g.set("erasures_on_disk", "Erased identifiers that may still be in this node's files.", float64(max(c.node.Map().Tombstones.Len()-status.ErasuresOffDisk(), 0)))
 
 	silent := 0.0
 	for _, peer := range status.Peers {
@@ -54,6 +56,21 @@ type gauges chan<- prometheus.Metric
 
 func (g gauges) set(name, help string, value float64) {
 	g <- prometheus.MustNewConstMetric(prometheus.NewDesc("velocity_"+name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+func (g gauges) count(name, help string, value int64) {
+	g <- prometheus.MustNewConstMetric(prometheus.NewDesc("velocity_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+}
+
+func (g gauges) setComparisons(replicas []shard.Status) {
+	var rounds, differences, repairs int64
+	for _, replica := range replicas {
+		c := replica.Comparisons
+		rounds, differences, repairs = rounds+c.Rounds, differences+c.Differences, repairs+c.Repairs
+	}
+	g.count("digest_comparisons_total", "Times that a replica on this node compared its buckets with another's.", rounds)
+	g.count("digest_differences_total", "Comparisons in which a replica on this node differed, with no majority on its side.", differences)
+	g.count("digest_repairs_total", "Replicas on this node whose buckets differed from their log, and were rebuilt.", repairs)
 }
 
 func (g gauges) setShards(m *cluster.Map, replicas []shard.Status) {

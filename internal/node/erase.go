@@ -35,3 +35,14 @@ func (n *Node) purgeJournal() {
 		p.done.Store(int64(p.target))
 	}
 }
+
+// ErasuresOffDisk counts the tombstones, from the oldest, whose identifiers are in none of the node's files.
+func (s *Status) ErasuresOffDisk() int {
+	clean := s.WALErasures
+	for _, replica := range s.Shards {
+		if replica.Shard != cluster.Control {
+			clean = min(clean, replica.Erasures.Swept)
+		}
+	}
+	return clean
+}

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/history/transfer"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/security"
@@ -64,7 +65,9 @@ func (s *server) routes(requests *client.Client, others *admin.Client) http.Hand
 
 	operations := admin.NewHandler(admin.Config{
 		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: s.node.ChangeMap, Audited: s.metrics.ObserveAudit,
+		Explainer: s.node, Hasher: event.NewHasher(s.Secret), Log: s.Log,
 	})
+	mount(admin.ExplainPath, security.Read, s.adminAction(operations))
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))
 	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, others.Call)))
 	mount("/debug/pprof/", security.Admin, s.adminAction(http.HandlerFunc(pprof.Index)))

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/shard/consensus"
 )
 
 // A leader backfills in passes, one at a time. Each reads a stretch of the log, and offers each shard a slim row for the new
@@ -78,7 +76,7 @@ func (r *Replica) startPass(p *replayer) {
 	files, first := r.storage, !p.begun
 	files.jobs.Go(host.Stream, func() {
 		if first {
-			next.skipOldEntries(files.log)
+			next.after = files.lastBefore(next.oldest-expirySlack, next.after, next.through-1) // earlier entries are too old to matter
 		}
 		err := next.gather(files, func() { r.Host.Pace(host.Stream) })
 		r.Lock()
@@ -91,29 +89,6 @@ func (r *Replica) startPass(p *replayer) {
 		}
 		r.offerPass(p, next)
 	})
-}
-
-var errFound = errors.New("found")
-
-// skipOldEntries bisects the log for the entries that are too old to matter. After an error it has merely skipped fewer.
-func (p *pass) skipOldEntries(log *shardlog.Log) {
-	for low, high := max(p.after, log.First()-1), p.through; low+1 < high; {
-		middle, logTime := low+(high-low)/2, int64(0)
-		_ = log.Scan(middle, high, func(stored shardlog.Entry) error {
-			if entry, err := consensus.DecodeEntry(stored); err == nil && entry.Change == nil {
-				logTime, _ = eachRow(entry.Data, func(*event.Row) error { return errFound })
-			}
-			if logTime != 0 {
-				return errFound
-			}
-			return nil
-		})
-		if logTime != 0 && logTime < p.oldest-expirySlack {
-			low, p.after = middle, middle
-		} else {
-			high = middle
-		}
-	}
 }
 
 // gather reads the pass's rows, and lowers through if there are too many for one.

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/admin"
+)
+
+const (
+	erasurePoll = 200 * time.Millisecond
+	// erasureNoteEvery is how often a long wait says what it waits for.
+	erasureNoteEvery = 10 * time.Second
+)
+
+type eraseCommand struct {
+	clusterFlags
+	reportFlags
+	Identifiers []string `arg:"" optional:"" name:"field=value" sep:"none" help:"The identifiers to erase. With none, say how far earlier erasures have come."`
+	Yes         bool     `help:"Confirm that this can't be undone." env:"-"`
+	Wait        bool     `help:"Wait until the hashes have left every node's disk too." env:"-"`
+}
+
+func (*eraseCommand) Help() string {
+	return `Removes an identifier from every event up to now, in whichever field it appears. Its keys read 0 once the command returns, and it no longer counts as a distinct member. Other keys keep those events. The nodes then rewrite their files in the background. Backups and exports are not touched.
+
+Examples:
+
+	velocity erase card=tok_4242 --yes
+	velocity erase account=a-17 email=ann@example.com --yes --wait
+	velocity erase`
+}
+
+// An eraseReport has no Erasure if nothing was named.
+type eraseReport struct {
+	*admin.Erasure
+	*admin.Erasures
+}
+
+func (c *eraseCommand) Run(ctx context.Context) (err error) {
+	client, err := c.admin()
+	if err != nil {
+		return err
+	}
+	var report eraseReport
+	number := 0
+	if len(c.Identifiers) > 0 {
+		if report.Erasure, err = c.erase(ctx, client); err != nil {
+			return err
+		}
+		number = report.Number
+	}
+	if report.Erasures, err = c.await(ctx, client, number); err != nil {
+		return err
+	}
+	return c.print(report, func() { printErasures(report) })
+}
+
+func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.Erasure, error) {
+	fields, err := parseFields(c.Identifiers)
+	if err != nil {
+		return nil, err
+	}
+	if !c.Yes {
+		return nil, errors.New("an erasure can't be undone; add --yes if you mean it")
+	}
+	return client.Erase(ctx, fields)
+}
+
+// await returns once so many erasures are in effect, and with --wait once they and all that it first finds are off the disks.
+func (c *eraseCommand) await(ctx context.Context, client *admin.Client, number int) (*admin.Erasures, error) {
+	for noted, first := time.Now(), true; ; first = false {
+		progress, err := client.Erasures(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("%w; erasures that are stored go on by themselves", err)
+		}
+		if first && c.Wait {
+			number = max(number, progress.Stored)
+		}
+		if progress.InEffect >= number && (!c.Wait || progress.OffDisk >= number) {
+			return progress, nil
+		}
+		if time.Since(noted) >= erasureNoteEvery {
+			noted = time.Now()
+			fmt.Fprintf(os.Stderr, "Waiting for %s. The erasure goes on if you stop this command.\n", strings.Join(progress.WaitingFor, ", "))
+		}
+		time.Sleep(erasurePoll)
+	}
+}
+
+func printErasures(r eraseReport) {
+	if r.Erasure != nil {
+		fmt.Printf("Erased from every event up to %s. Tombstone: %s.\n", timeText(r.At), strings.Join(r.Marks, ", "))
+	}
+	fmt.Printf("Erasures: %d stored, %d in effect, %d gone from every disk.\n", r.Stored, r.InEffect, r.OffDisk)
+	if len(r.WaitingFor) > 0 {
+		fmt.Printf("Files are still to be cleaned on %s; \"velocity erase --wait\" waits for that.\n", strings.Join(r.WaitingFor, ", "))
+	}
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/explain"
+)
+
+type explainCommand struct {
+	clusterFlags
+	reportFlags
+	Feature string   `arg:"" help:"The feature's name."`
+	Key     []string `arg:"" name:"field=value" sep:"none" help:"The fields of its key."`
+	Limit   int      `help:"How many events to list, up to 500." default:"50" env:"-"`
+	Cursor  string   `help:"Go on from where an earlier page ended." env:"-"`
+}
+
+func (*explainCommand) Help() string {
+	return `Lists a feature's window, its buckets, the path that holds each, and the events behind them, newest first. It reads the key's shard's log for the length of the window, so a long window on a large cluster takes a while. Needs the role "read". Exits 1 if the events don't add up to the value.
+
+Examples:
+
+	velocity explain card_spend_24h card=tok_4242
+	velocity explain device_merchant_auths_7d device=d-17 merchant=m-3 --limit 200 --json`
+}
+
+func (c *explainCommand) Run(ctx context.Context) error {
+	fields, err := parseFields(c.Key)
+	if err != nil {
+		return err
+	}
+	request := admin.ExplainRequest{Feature: c.Feature, Fields: fields, Page: explain.Page{Cursor: c.Cursor, Limit: c.Limit}}
+	report, err := ask(ctx, &c.clusterFlags, func(client *admin.Client, ctx context.Context) (*explain.Report, error) {
+		return client.Explain(ctx, request)
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.print(report, func() { printExplanation(report) }); err != nil || report.Matches {
+		return err
+	}
+	return fmt.Errorf(`the events come to %s; unless an erasure is under way, run "velocity audit"`, figureText(report.Recounted))
+}
+
+// parseFields reads arguments of the form field=value.
+func parseFields(arguments []string) (admin.Fields, error) {
+	fields := admin.Fields{}
+	for _, argument := range arguments {
+		name, value, found := strings.Cut(argument, "=")
+		if !found {
+			return nil, errors.New("give each field as NAME=VALUE, such as card=tok_4242")
+		}
+		if fields[name] != nil {
+			return nil, fmt.Errorf("field %q is given twice", name)
+		}
+		fields[name] = value
+	}
+	return fields, nil
+}
+
+func printExplanation(r *explain.Report) {
+	fmt.Printf("%s is %s as of %s, on %s (shard %d).\n", r.Feature, figureText(r.Value), timeText(r.AsOf), r.Node, r.Shard)
+	fmt.Printf("Its window holds %s from %s on, in buckets of %v.\n", english.Plural(r.TotalEvents, "event", ""), timeText(r.WindowStart), milliseconds(r.BucketMS))
+	if len(r.Events) == 0 {
+		return
+	}
+	buckets := [][]any{{"BUCKET", "EVENTS", "VALUE", "BATCH", "STREAM", "INLINE"}}
+	for _, b := range r.Buckets {
+		buckets = append(buckets, []any{
+			timeText(b.Start), b.Events, figureText(b.Value),
+			figureText(b.Paths[explain.Batch]), figureText(b.Paths[explain.Stream]), figureText(b.Paths[explain.Inline]),
+		})
+	}
+	printTable(buckets)
+	events := [][]any{{"TIME", "VALUE", "PATH", "ID"}}
+	for _, e := range r.Events {
+		id := "not found; its hash is " + e.IDHash
+		if e.ID != nil {
+			id = strconv.Quote(*e.ID) // a caller chose it, and it may hold control characters
+		}
+		events = append(events, []any{timeText(e.Time), e.Value, e.Path, id})
+	}
+	if printTable(events); r.Next != "" {
+		fmt.Printf("\nFor older events, add --cursor %s\n", r.Next)
+	}
+}
+
+func figureText(value *int64) string {
+	if value == nil {
+		return "none"
+	}
+	return strconv.FormatInt(*value, 10)
+}
+
+func timeText(t time.Time) string { return t.Format("2006-01-02T15:04:05.000Z07:00") }

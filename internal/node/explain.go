@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/explain"
+	"example.com/velocity/internal/shard"
+)
+
+// Explain lists what makes up a feature's value on the local replica, which by then holds every acknowledged event.
+// query has the fields of the key. It blocks.
+func (n *Node) Explain(ctx context.Context, id cluster.ShardID, name string, query event.Event, page explain.Page) (report *explain.Report, err error) {
+	r, err := n.complete(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var figure *shard.Figure
+	done := make(chan error, 1)
+	r.ReadFigure(name, query, completePatience, func(read *shard.Figure, err error) {
+		figure = read
+		done <- err
+	})
+	select {
+	case err = <-done:
+	case <-time.After(completePatience):
+		err = ErrNotHere
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = r.Inspect(func(v shard.View) error {
+		report, err = v.Explain(ctx, figure, page)
+		return err
+	})
+	return report, err
+}
+
+// FindIDs searches the local replica's log for the texts of some event ids. It blocks.
+func (n *Node) FindIDs(ctx context.Context, id cluster.ShardID, search explain.Search) (texts map[string]string, err error) {
+	if _, err := n.complete(ctx, id); err != nil {
+		return nil, err
+	}
+	err = n.inspect(id, func(v shard.View) error {
+		texts, err = v.FindIDs(ctx, search)
+		return err
+	})
+	return texts, err
+}

@@ -1,0 +1,167 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/explain"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/request/snapshot"
+)
+
+const (
+	// maxExplained bounds the memory of an explanation, at about 200 bytes a copy.
+	maxExplained = 500_000
+	// maxSearchedRows bounds the work of one search for ids.
+	maxSearchedRows = 4 << 20
+)
+
+var (
+	// ErrTooManyEvents refuses to explain a very busy key.
+	ErrTooManyEvents = fmt.Errorf("the key has over %d events to explain; ask about a shorter window, or export the events", maxExplained)
+
+	errNotCounted = errors.New("this replica doesn't count that feature at the moment")
+)
+
+// A Figure is one feature of one key, as the views gave it.
+type Figure struct {
+	explain.Figure
+	key event.Hash
+}
+
+// ReadFigure reads a feature's value over the applied log, and calls done once the log on disk reaches that far.
+// query has the fields of the key. It gives up silently after patience.
+func (r *Replica) ReadFigure(name string, query event.Event, patience time.Duration, done func(*Figure, error)) {
+	r.Lock()
+	defer r.Unlock()
+	var figure *Figure
+	var err error
+	r.await(awaited{func() bool {
+		if figure == nil {
+			figure, err = r.readFigure(name, query)
+		}
+		return err != nil || figure != nil && r.saved >= figure.Positions.Applied
+	}, r.Host.Now() + patience, func() { r.later(func() { done(figure, err) }) }})
+}
+
+// readFigure returns nil and no error while the key is being fetched.
+func (r *Replica) readFigure(name string, query event.Event) (*Figure, error) {
+	if !r.serving || r.defs == nil {
+		return nil, ErrNotServing
+	}
+	f, asOf := r.defs.Feature(name), r.Host.Wall()
+	if f == nil || !f.Whole(asOf) || r.defs.CountedOn(f.Slot, &query) == nil {
+		return nil, errNotCounted
+	}
+	query.Erasures = r.erasures
+	key := f.Family.Key(&query)
+	data, status := r.store.Read(nil, &counts.Query{Family: f.Family, Key: key, AsOf: asOf, Settled: true})
+	if status == counts.Fetching {
+		return nil, nil
+	} else if status != counts.Ready {
+		return nil, ErrNotServing // its clock is far behind the log's
+	}
+	var result snapshot.Result
+	if _, err := new(snapshot.Merger).Merge(f.Family, asOf, nil, r.defs.IDMemory, []snapshot.Reply{{Data: data}}, &result); err != nil {
+		return nil, err
+	}
+	stats := r.store.Stats()
+	figure := &Figure{key: key, Figure: explain.Figure{
+		Feature: f, IDMemory: r.defs.IDMemory, AsOf: asOf,
+		Positions: explain.Positions{Batch: stats.Batch, Stream: stats.Stream, Applied: stats.Applied},
+	}}
+	if (result.Empty|result.Overflow)>>f.Bit&1 == 0 {
+		figure.Value = &result.Values[f.Bit]
+	}
+	return figure, nil
+}
+
+// Explain finds a figure's events in the log. It reads what was logged since the window began, and goes back
+// by the id memory too only if that doesn't add up, as when an event in the window repeats an older one.
+func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (report *explain.Report, _ error) {
+	applied := figure.Positions.Applied
+	for _, lookBack := range []int64{0, figure.IDMemory, 2 * figure.IDMemory} {
+		copies, err := v.copiesSince(ctx, figure, figure.Feature.WindowStart(figure.AsOf)-lookBack)
+		if err != nil {
+			return nil, err
+		}
+		if report = figure.Explain(copies, page); report.Matches {
+			break
+		}
+	}
+	for i := range report.Events {
+		if logged := v.files.timeAt(report.Events[i].Index, applied); logged != 0 {
+			report.Events[i].LoggedAt = time.UnixMilli(logged).UTC()
+		}
+	}
+	return report, nil
+}
+
+func (v View) copiesSince(ctx context.Context, figure *Figure, since int64) (copies []explain.Copy, err error) {
+	f, applied, step := figure.Feature, figure.Positions.Applied, v.pacer(ctx)
+	err = v.files.rows(v.files.lastBefore(since-expirySlack, 0, applied)+1, applied, func(index uint64, row *event.Row) error {
+		if e := &row.Event; isOnKey(row, f.Family, figure.key) && e.Time >= since {
+			if fact := f.Family.Fact(e); fact.Counts>>f.Bit&1 != 0 {
+				copies = append(copies, explain.Copy{Fact: fact, Index: index, Row: len(copies), Text: string(e.ID())})
+			}
+		}
+		if len(copies) > maxExplained {
+			return ErrTooManyEvents
+		}
+		return step()
+	})
+	return copies, err
+}
+
+func isOnKey(row *event.Row, family *feature.Family, key event.Hash) bool {
+	e := &row.Event
+	return row.Families>>family.Slot&1 != 0 && e.Version >= family.Since && family.HasKey(e) && family.Key(e) == key
+}
+
+// pacer returns a function to call for each row, which now and then gives way to requests and notices a caller who has gone.
+func (v View) pacer(ctx context.Context) func() error {
+	rows := 0
+	return func() error {
+		if rows++; rows%paceRows != 0 {
+			return nil
+		}
+		v.files.jobs.Pace(host.Stream)
+		return ctx.Err()
+	}
+}
+
+// FindIDs returns the texts of those ids that the shard keeps whole in some stretches of its log, by their hashes.
+func (v View) FindIDs(ctx context.Context, search explain.Search) (map[string]string, error) {
+	wanted, texts := map[event.Hash]bool{}, map[string]string{}
+	for _, text := range search.IDHashes {
+		id, err := event.ParseHash(text)
+		if err != nil {
+			return nil, err
+		}
+		wanted[id] = true
+	}
+	step, rows, after := v.pacer(ctx), 0, uint64(0)
+	for _, span := range search.Spans {
+		after = v.files.lastBefore(span.From, after, v.through)
+		err := v.files.rows(after+1, v.files.lastBefore(span.To, after, v.through), func(_ uint64, row *event.Row) error {
+			if e := &row.Event; row.Flags != 0 && wanted[e.Copy.ID()] {
+				texts[e.Copy.ID().String()] = string(e.ID())
+			}
+			if rows++; rows == maxSearchedRows || len(texts) == len(wanted) {
+				return errFound
+			}
+			return step()
+		})
+		if errors.Is(err, errFound) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return texts, nil
+}
