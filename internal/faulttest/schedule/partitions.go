@@ -49,10 +49,14 @@ func (s *Schedule) outside(nodes []string) []string {
 	return s.others(nodes)
 }
 
-// stranded is a part of a fault in which running nodes can reach no majority.
+// stranded is a part of a fault in which running nodes can reach no majority. It is recorded for those
+// that get requests, since each of them must be seen to refuse.
 func (s *Schedule) stranded(nodes []string, then step) step {
-	refusing := func(ctx context.Context) error { return s.Workload.AwaitRefusing(ctx, s.calling(nodes)) }
-	return s.period(record.Fault{Kind: "stranded", Nodes: nodes, Stranded: true}, refusing, then)
+	return func(ctx context.Context) error {
+		asked := s.calling(nodes)
+		refusing := func(ctx context.Context) error { return s.Workload.AwaitRefusing(ctx, asked) }
+		return s.period(record.Fault{Kind: "stranded", Nodes: asked, Stranded: true}, refusing, then)(ctx)
+	}
 }
 
 func (s *Schedule) partition(ctx context.Context, victims []string, cut, hold step) error {
