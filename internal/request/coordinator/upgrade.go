@@ -9,11 +9,17 @@ import (
 	"example.com/velocity/internal/request/wire"
 )
 
-// upgradeIfOutdated starts a call again under the newest definitions if a replica refused its own. Its id, time and deadline stay.
+// upgradeIfOutdated starts a refused call again under later definitions, if there are any. Its id, time and deadline stay.
+// Any refusal will do, since a part remembers only the last, which may come from a replica that knows nothing of them.
 func (c *Coordinator) upgradeIfOutdated(call *Call) {
-	outdated := slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal == wire.OutdatedDefinitions })
-	if !outdated || call.Upgrade == nil || c.layout.Features.Version <= call.Map.Features.Version {
+	if call.Upgrade == nil || c.layout.Features.Version <= call.Map.Features.Version ||
+		!slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) {
 		return
+	}
+	for _, p := range call.parts {
+		if p.refusal == wire.OutdatedDefinitions {
+			c.shards[p.Shard].troubleSince = 0 // the trouble was the call's
+		}
 	}
 	call.Map = c.layout
 	call.Upgrade()
