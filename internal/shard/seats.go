@@ -95,7 +95,7 @@ func (r *Replica) promoteHolder(seat int) bool {
 	case s.Holder == s.Voter || r.livePeer(s.Holder) == nil:
 		return false
 	case r.makeLearner(s.Holder, seat):
-	case s.DrainedAt == 0 || s.Learner != s.Holder:
+	case !r.livePeer(s.Holder).serving || s.DrainedAt == 0 || s.Learner != s.Holder:
 		return false
 	case s.Voter == 0:
 		r.proposeChange(consensus.Promote, s.Holder, seat)

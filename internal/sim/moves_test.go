@@ -13,7 +13,12 @@ import (
 // calmWorld returns a healthy cluster in which no answer may be flagged.
 func calmWorld(t *testing.T, nodes, shards int) *world {
 	t.Helper()
-	w := newWorld(told(Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: shards}), features(feature.Hour, feature.DefaultIDMemory))
+	return calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: shards})
+}
+
+func calmWorldOf(t *testing.T, options Options) *world {
+	t.Helper()
+	w := newWorld(told(options), features(feature.Hour, feature.DefaultIDMemory))
 	w.gentle = true
 	for i := range w.callers {
 		w.callers[i] = newCaller(w)

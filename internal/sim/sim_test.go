@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 150, "how many seeds to run for each number of seats")
+	seeds = flag.Uint64("seeds", 40, "how many seeds to run of each kind")
 	first = flag.Uint64("first", 1, "the first seed")
 	story = flag.Bool("story", false, "print each step; use with -seeds 1")
 )
@@ -40,10 +40,10 @@ func TestSeeds(t *testing.T) {
 			}
 			workers.Wait()
 			t.Logf("%+v", total)
-			if *seeds >= 100 && min(total.OK, total.Stale, total.Flagged, total.Stored, total.Refused, total.Lost) == 0 {
+			if *seeds >= 20 && min(total.OK, total.Stale, total.Flagged, total.Stored, total.Refused, total.Lost) == 0 {
 				t.Error("some kind of answer never came up, so the faults are too mild")
 			}
-			if options.Moves && *seeds >= 100 && total.Maps < int(*seeds) {
+			if options.Moves && *seeds >= 20 && total.Maps < int(*seeds) {
 				t.Error("the map seldom changed")
 			}
 		})

@@ -16,9 +16,9 @@ var trapFaults = []fault{
 
 // A hindrance delays or loses one kind of message.
 type hindrance struct {
-	from  *machine // nil for all
-	kind  byte
-	delay time.Duration // zero loses it
+	from, to *machine // nil for all
+	kind     byte
+	delay    time.Duration // zero loses it
 }
 
 // hinder takes the hindered items out of a frame.
@@ -29,7 +29,10 @@ func (n *network) hinder(from *machine, to cluster.NodeID, frame []byte) (rest [
 	head, items := splitFrame(frame)
 	rest = head
 	for item := range items {
-		switch i := slices.IndexFunc(n.hindered, func(h hindrance) bool { return h.kind == item.kind && (h.from == nil || h.from == from) }); {
+		applies := func(h hindrance) bool {
+			return h.kind == item.kind && (h.from == nil || h.from == from) && (h.to == nil || h.to.id == to)
+		}
+		switch i := slices.IndexFunc(n.hindered, applies); {
 		case i < 0:
 			rest = append(rest, item.encoded...)
 		case n.hindered[i].delay > 0:
@@ -50,7 +53,7 @@ func (w *world) hinderKind(h hindrance) (undo func()) {
 func hinderMessages(m *machine) func() {
 	w := m.w
 	kind := pick(w, raftMessage, raftMessage, beatMessage, pushMessage, proposalMessage, proposalMessage, offerMessage, ballotMessage, grantMessage)
-	return w.hinderKind(hindrance{pick(w, m, nil), kind, pick(w, 0, w.upTo(4*time.Second))})
+	return w.hinderKind(hindrance{pick(w, m, nil), pick(w, nil, nil, pick(w, w.machines...)), kind, pick(w, 0, w.upTo(4*time.Second))})
 }
 
 // starveLog keeps the events that a leader lacks pending on its followers, while a node loses its disk, perhaps twice.
@@ -58,7 +61,7 @@ func starveLog(m *machine) func() {
 	w := m.w
 	undos := []func(){w.hinderKind(hindrance{kind: pushMessage})}
 	if w.chance(0.5) {
-		undos = append(undos, w.hinderKind(hindrance{pick(w, w.machines...), proposalMessage, w.upTo(2 * time.Second)}))
+		undos = append(undos, w.hinderKind(hindrance{pick(w, w.machines...), nil, proposalMessage, w.upTo(2 * time.Second)}))
 	}
 	over := false
 	for range pick(w, 1, 2, 2) {
@@ -137,6 +140,7 @@ func dieBeforeSync(m *machine) func() {
 	r, b, head := w.compose(c.setClock())
 	again := *r
 	w.submit(c, r, b, head, nil)
+	c.coordinator.Flush()
 	w.submit(c, &again, b, head, nil)
 	w.After(2*time.Millisecond, func() {
 		c.avoids = 0

@@ -185,8 +185,8 @@ func (g *Group) Step(message Message) {
 		g.deferred = m
 		return
 	}
-	if err := g.stepRaft(m); err != nil {
-		g.fail(err)
+	// Raft rejects only messages from members that it doesn't know.
+	if g.contain(func() { _ = g.raft.Step(m) }); g.stopped {
 		return
 	}
 	if _, lagging := g.catchUp[m.GetFrom()]; m.GetType() == raftpb.MsgAppResp && (lagging || m.GetReject()) {
@@ -196,15 +196,14 @@ func (g *Group) Step(message Message) {
 	g.takeReady()
 }
 
-// stepRaft turns Raft's panic at a message that contradicts the log into the failure of this one replica.
-func (g *Group) stepRaft(m *raftpb.Message) (err error) {
+// contain turns Raft's panic at a message or a change that contradicts the log into the failure of this one replica.
+func (g *Group) contain(call func()) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("a peer's %s contradicts the shard log: %v", m.GetType(), cause)
+			g.fail(fmt.Errorf("the shard's replicas contradict each other: %v", cause))
 		}
 	}()
-	_ = g.raft.Step(m) // Raft rejects only messages from members that it doesn't know
-	return nil
+	call()
 }
 
 func (g *Group) send(m *raftpb.Message) { g.Machine.SendRaft(m.GetTo(), Message{m}) }

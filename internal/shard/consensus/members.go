@@ -42,7 +42,9 @@ func (g *Group) ProposeChange(c Change, note []byte) {
 }
 
 // ApplyChange puts a committed change into effect. The machine calls it, unless its members are already newer.
-func (g *Group) ApplyChange(c Change) { g.raft.ApplyConfChange(c.toRaft(nil)) }
+func (g *Group) ApplyChange(c Change) {
+	g.contain(func() { g.raft.ApplyConfChange(c.toRaft(nil)) })
+}
 
 // Matched returns how much of a leader's log a member is known to hold.
 func (g *Group) Matched(member uint64) (index uint64) {
