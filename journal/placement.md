@@ -1,0 +1,82 @@
+# Placing and moving shards
+
+The problem: spread a fixed set of shards over 3 to 300 nodes, evenly and across zones, while keeping what each node pays for the
+cluster's size flat. Two costs were known at the start: a replica syncs its log about 25 times a second under load, and beats to each
+of its peers ten times a second. Replicas on the same nodes share frames; replicas on different nodes don't.
+
+## Where the seats go
+
+| Option | Result |
+| --- | --- |
+| A ring, each shard on three neighbours (the first version) | Even, but with three nodes every shard had the same first seat, so one node led them all. It had no rule for growth |
+| Hashing (rendezvous or random), not built | With 6 replicas a node, up to 12 neighbours and 600 distinct sets at 300 nodes, and loads far outside 15% |
+| Fixed groups of three, not built | The fewest sets, but a cluster could grow only three nodes at a time, and a dead node would need an idle spare |
+| **Greedy: least load, then most shards already shared** (chosen) | Gives the fixed groups when the count divides, and degrades gently when it doesn't |
+
+From `go test -v ./internal/cluster/control`, three seats and three zones unless noted:
+
+| Cluster | Seats a node | Distinct sets | Most neighbours | Moves (least possible) |
+| --- | --- | --- | --- | --- |
+| new, 30 | 6 | 10 | 2 | |
+| new, 100, no zones | 6 | 100 | 4 | |
+| new, 300 | 6 | 100 | 2 | |
+| new, 1,000, five zones | 6 | 1,000 | 4 | |
+| 3 doubled to 6 | 18 | 5 | 4 | 54 (54) |
+| 3 grown to 30, in threes | 3 to 4 | 27 | 7; 8 on the way | 204 |
+| 150 doubled to 300 | 3 | 206 | 6 | 450 (450) |
+| 501 doubled to 1,002 | 3 | 696 | 6 | 1,503 (1,503) |
+
+Growth mixes the groups more than hoped: 5 sets where 2 would do. The likely cause is that the plan is made afresh each round, with
+moving shards held still. Regrouping would cost copies that buy no balance, and neighbours can't exceed twice the replicas, so it was left.
+
+## How many shards
+
+With 32, the first default, the busiest of 30 nodes holds 4 seats against a mean of 3.2, which is 25% over. With 30 it is even at 30
+nodes but 17% and 20% over at 21 and 27. With 36 only 21 nodes miss 15%, among multiples of three. 40 never does, but costs a
+three-node cluster a quarter more log syncs than 32, against an eighth. So 36, and two a node from 18 nodes on.
+
+## Who is dead
+
+Nodes report to one control seat, which passes that to the leader. Reporting to all five would give each node five links, and
+reporting to the leader would give it 300. The controller keeps nothing but the map, so a new leader times every silence afresh, which can
+delay a replacement but never hasten one. The clock also restarts when an outage ends; otherwise the last node of a returning zone would be replaced at once.
+
+## Idle cost
+
+Percent of one core, median node, on a busy 32-core machine. Figures in one row were taken side by side.
+
+| Change | 3 nodes | 30 nodes |
+| --- | --- | --- |
+| Keep-alive checks of all links on one 200 ms grid | 4.3 to 3.2 | 2.6 to 1.8 |
+| A node's own coordinators dial on demand | 3.5 to 2.8 | unchanged by design |
+| Ticks on a grid of the wall clock too. Dropped: it would put the simulator's nodes in lockstep | 3.2 to 3.0 | 1.8 to 1.5 |
+
+At 300 nodes the first change took the median from 2.5 to 1.65, and the control seats from 10-12 to 4-6. The cost is wake-ups more
+than work. A profile of the three-node cluster is flat: a third scheduler, and the rest ticks and beats of 37 replicas.
+
+## Bugs found
+
+- **One death during a move stalled the shard.** The old holder was stopped if the other two had answered within 750 ms. Killing one of them at
+  66 moments around a move flagged answers in 21; with a fresh round trip first, in none. A window of a few round trips remains.
+- **A seat's holder deleted its replica.** A move was called off just after the seat changed hands, and a follower that hadn't applied
+  that yet released the new holder. After one more fault the shard waited for it for good. Now only a leader releases.
+- **A restarted node was ready too soon** if its seat was moving away, although nobody served that seat yet. Found by reading.
+- **Forwarding built a full mesh.** An unconfirmed event is forwarded between any two shards. Under faults at 300 nodes, 43,000 links
+  were logged as down, and a link that was down redialled for ever. Unused links between nodes now close within 4 s.
+- **An export took 120 ms a shard**, 72 s for 600, waiting for two beats to prove each replica complete. It now asks for the proof.
+
+## What would break first at 1,000 nodes
+
+On paper, but for the map's size and the planning time.
+
+1. **Frames stop coalescing.** A coordinator with 200 µs of events at 100,000 a second has 20 events, or 300 parts, for 1,000 nodes. Nearly
+   every part is then its own write, read and wake-up: 15 of each an event. Fewer, busier coordinators help, up to a point.
+2. **Links of coordinators.** Each lane links to every node, and a quiet link costs five keep-alives a second each way. If all nodes take
+   HTTP requests, each has 2,000 sockets and 10,000 keep-alives a second for each lane. Keep-alives should stop on links that owe nothing.
+3. **Forwarding under overload.** Late confirmations turn one event into up to 20 offers between arbitrary nodes, each perhaps on a new link.
+4. **Whole maps.** A map is 28 KB at 300 nodes and 94 KB at 1,000, before features. Each version goes whole to every node and down every
+   coordinator's link: 94 MB for each lane. Maps are made at most every 3 s there, but differences would be needed. The control
+   shard's log also keeps every version.
+5. **Fan-out from one node.** `status` and each departure ask all nodes within 2 s.
+
+Planning is not among them: an idle round takes 1.1 ms at 300 nodes and 3.9 ms at 1,000. Nor is the limit of 4,095 shards, until 2,000 nodes.
