@@ -1,0 +1,144 @@
+package main
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/devcluster"
+	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/explain"
+)
+
+// pay sends an auth from one device, and returns the reply.
+func pay(t *testing.T, c *devcluster.Cluster, id, card string, amount int) string {
+	t.Helper()
+	body := fmt.Sprintf(`{"id": %q, "type": "auth", "fields": {"card": %q, "device": "d1", "amount": %d}}`, id, card, amount)
+	return call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", body)
+}
+
+func call(t *testing.T, c *devcluster.Cluster, n *devcluster.Node, method, path, body string) string {
+	t.Helper()
+	response, err := c.Admin.Call(devtest.Context(t), n.Addr, method, path, strings.NewReader(body))
+	noError(t, err)
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	if noError(t, err); response.StatusCode != http.StatusOK {
+		t.Fatalf("%s answered %s: %s", path, response.Status, reply)
+	}
+	return string(reply)
+}
+
+func explanation(t *testing.T, c *devcluster.Cluster, arguments string) (report explain.Report) {
+	t.Helper()
+	noError(t, json.Unmarshal([]byte(expectOutput(t, c, "explain --json "+arguments, 0)), &report))
+	return report
+}
+
+// filesWith lists the nodes' files that hold a hash, as bytes or as text.
+func filesWith(t *testing.T, c *devcluster.Cluster, hash string) (paths []string) {
+	t.Helper()
+	raw, err := hex.DecodeString(hash)
+	noError(t, err)
+	noError(t, filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		if data, _ := os.ReadFile(path); bytes.Contains(data, raw) || bytes.Contains(data, []byte(hash)) {
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	return paths
+}
+
+func TestExplainPagesThroughEventsAndRefusesMistakes(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 3})
+	for i := range 5 {
+		if pay(t, c, fmt.Sprint("order-", i), fmt.Sprint("c", i%4), 100); i == 2 {
+			expectOutput(t, c, "recompute", 0)
+		}
+	}
+	c.Nodes[2].Kill()
+	expectOutput(t, c, "explain card_spend_24h card=c0", 0, "card_spend_24h is 200", `"order-0"`, `"order-4"`, "batch")
+	expectOutput(t, c, "explain card_spend_24h card=unseen", 0, "is 0", "0 events")
+
+	ids := map[string]bool{}
+	for cursor, more := "", true; more; more = cursor != "" {
+		report := explanation(t, c, "device_cards_10m device=d1 --limit 2 --cursor="+cursor)
+		if cursor = report.Next; *report.Value != 4 || len(report.Events) > 2 {
+			t.Fatalf("got %+v", report)
+		}
+		for _, e := range report.Events {
+			ids[*e.ID] = true
+		}
+	}
+	if len(ids) != 5 {
+		t.Errorf("the pages list %v", ids)
+	}
+
+	for command, complaint := range map[string]string{
+		"explain nope card=c0":                       `"nope" is not declared`,
+		"explain card_auths_1m c0":                   "NAME=VALUE",
+		"explain device_merchant_auths_7d device=d1": "device and merchant",
+		"explain ip_events_1m ip=here":               "not an IPv4",
+		"explain card_auths_1m card=c0 --cursor x":   "cursor must be",
+		"explain card_auths_1m card=c0 --limit 501":  "from 1 to 500",
+		"erase card=c0":                              "--yes",
+		"erase country=NL --yes":                     "must have a value, and be of the type",
+		"erase card= --yes":                          "must have a value",
+	} {
+		expectOutput(t, c, command, 1, complaint)
+	}
+}
+
+func TestAnErasedCardStaysGone(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 3})
+	pay(t, c, "other", "bystander", 1)
+	for i := range 30 {
+		if pay(t, c, fmt.Sprint("order-", i), "erased", 100); i == 25 {
+			expectOutput(t, c, "recompute", 0)
+		}
+	}
+	hash := explanation(t, c, "device_cards_10m device=d1").Events[0].Member
+	backup := filepath.Join(t.TempDir(), "events.jsonl")
+	if expectOutput(t, c, "export events -o "+backup, 0); filesWith(t, c, hash) == nil {
+		t.Fatal("the search doesn't find a hash that is there")
+	}
+
+	c.Nodes[2].Kill()
+	expectOutput(t, c, "erase card=erased --yes", 0, "1 in effect, 0 gone", "n3")
+	expectOutput(t, c, "explain card_auths_30d card=erased", 0, "is 0")
+	devtest.Restart(t, c.Nodes[2])
+	expectGone := func() {
+		t.Helper()
+		expectOutput(t, c, "erase --wait", 0, "1 gone from every disk")
+		if paths := filesWith(t, c, hash); paths != nil || strings.Contains(expectOutput(t, c, "export events", 0, "order-7"), hash) {
+			t.Fatalf("the hash is in the export, or in %v", paths)
+		}
+		expectOutput(t, c, "explain card_auths_30d card=erased", 0, "is 0")
+		expectOutput(t, c, "explain device_cards_10m device=d1", 0, "is 1")
+		expectOutput(t, c, "explain device_events_24h device=d1", 0, "is 31")
+		expectOutput(t, c, "audit", 0)
+	}
+	expectGone()
+
+	expectOutput(t, c, "import "+backup, 0)
+	c.Nodes[1].Kill()
+	noError(t, os.RemoveAll(c.Nodes[1].DataDir))
+	devtest.Restart(t, c.Nodes...)
+	expectGone()
+
+	pay(t, c, "new", "erased", 7)
+	expectOutput(t, c, "explain card_auths_30d card=erased", 0, "is 1", `"new"`)
+	if log, _ := os.ReadFile(c.Nodes[0].LogFile); !bytes.Contains(log, []byte("/v1/admin/erase")) || !bytes.Contains(log, []byte("erasing identifiers")) {
+		t.Errorf("the erasure wasn't logged:\n%s", log)
+	}
+}

@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/answer"
+)
+
+// exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
+func (w *world) exchange(b *event.Builder, head event.Head) []answer.Value {
+	r, done, c := new(request), false, w.reader
+	c.avoids = 0
+	r.Map, r.Write, r.Timeout, r.Done = w.newestMap(), head.ID != "", 5*time.Second, func() { done = true }
+	w.encode(r, b, head)
+	c.coordinator.Submit(&r.Call)
+	if w.RunUntil(func() bool { return done }, recoverWithin); r.Write && r.Outcome != answer.Stored {
+		w.broke("event %s was %s", head.ID, r.Outcome)
+	}
+	return r.Values
+}
+
+// eachSeed runs a test on a share of the seeds, and reports what its world found broken.
+func eachSeed(t *testing.T, share uint64, defs func() *feature.Set, test func(*world)) {
+	for seed := *first; seed < *first+max(*seeds/share, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(told(Options{Seed: seed, Seats: 3, Moves: seed%3 == 0}), defs())
+			if w.awaitHealth("starting") {
+				test(w)
+			}
+			if len(w.report.Broken) > 0 {
+				t.Error(w.report.Broken)
+			}
+		})
+	}
+}
+
+func usualFeatures() *feature.Set { return features(feature.Hour, feature.DefaultIDMemory) }
+
+// An erasure is a card that is also a distinct member of its device, which a bystander uses too.
+type erasure struct {
+	*world
+	card, bystander event.Hash
+	began           int64
+	tombstone       event.Tombstone
+}
+
+func (x *erasure) payment(card event.Hash, amount int64) (*event.Builder, event.Head) {
+	b := new(event.Builder)
+	b.SetIdentifier(0, card)
+	b.SetIdentifier(1, x.hash("shared device"))
+	b.SetIdentifier(memberField, card)
+	b.SetInteger(amountField, amount)
+	return b, event.Head{ID: fmt.Sprint("payment ", amount), Time: x.began, Version: 1}
+}
+
+func (x *erasure) expect(when string, cardSpend, deviceSpend, deviceMembers int64) {
+	b, _ := x.payment(x.card, 0)
+	v := x.exchange(b, event.Head{})
+	got := []answer.Value{v[spend], v[featuresPerKey+spend], v[featuresPerKey+members]}
+	for i, want := range []int64{cardSpend, deviceSpend, deviceMembers} {
+		if want >= 0 && got[i] != (answer.Value{Status: answer.OK, Value: want}) {
+			x.broke("%s, figure %d is %+v, want %d", when, i, got[i], want)
+		}
+	}
+}
+
+// erase proposes the tombstone until the map has it.
+func (x *erasure) erase() {
+	if x.newestMap().Tombstones.Len() > 0 {
+		return
+	}
+	x.changeMap(func(next *cluster.Map) { next.Tombstones = event.TombstoneList{}.With(x.tombstone) })
+	x.After(200*time.Millisecond, x.erase)
+}
+
+func (x *erasure) awaitOffDisk() {
+	swept := func(m *machine) bool {
+		if m.start(); !m.up() {
+			return false
+		}
+		status := m.node.Status()
+		return status.ErasuresOffDisk() == 1
+	}
+	if !x.await(func() bool { return x.everyMachine(swept) }) {
+		x.broke("the erasure never ended")
+		x.noteStatus()
+	}
+}
+
+// holders lists the files, and the logs as they read once uncompressed, that have an identifier's hash.
+func (w *world) holders(identifier event.Hash) (paths []string) {
+	for _, m := range w.machines {
+		disk := m.disk.Clone()
+		for _, path := range disk.Files(dataDir) {
+			data := readAll(disk, path)
+			if filepath.Base(path) == "MANIFEST" && filepath.Base(filepath.Dir(path)) == "log" {
+				data = readLog(disk.Clone(), filepath.Dir(path))
+			}
+			if bytes.Contains(data, identifier.Append(nil)) {
+				paths = append(paths, fmt.Sprint("n", m.id, path))
+			}
+		}
+	}
+	return paths
+}
+
+func readAll(disk vfs.FS, path string) (data []byte) {
+	_ = vfs.With(disk, path, func(f vfs.File) error {
+		size, _ := f.Size()
+		data = make([]byte, size)
+		_, err := f.ReadAt(data, 0)
+		return err
+	})
+	return data
+}
+
+// readLog returns what it can of a log that may have a flipped byte.
+func readLog(disk vfs.FS, dir string) (data []byte) {
+	if log, err := shardlog.Open(disk, dir, shardlog.Options{}); err == nil {
+		_ = log.Scan(log.First(), log.Last(), func(e shardlog.Entry) error { data = append(data, e.Data...); return nil })
+	}
+	return data
+}
+
+func (x *erasure) expectGone(when string) {
+	if paths := x.holders(x.card); paths != nil {
+		x.broke("%s, the hash is in %v", when, paths)
+	}
+}
+
+func newErasure(w *world) *erasure {
+	x := &erasure{world: w, card: w.hash("erased card"), bystander: w.hash("bystander"), began: w.Wall()}
+	x.tombstone = event.Tombstone{Mark: event.Marker{}.Mark(x.card), At: x.began + 1}
+	for amount := int64(1); amount <= 16; amount *= 2 {
+		x.exchange(x.payment(x.card, amount))
+		x.Run(x.upTo(time.Second))
+	}
+	x.exchange(x.payment(x.bystander, 32))
+	if x.expect("before the erasure", 31, 63, 2); x.holders(x.card) == nil {
+		x.broke("the search doesn't find a hash that is there")
+	}
+	return x
+}
+
+func TestAnErasureOutlastsFaultsAndReplays(t *testing.T) {
+	eachSeed(t, 3, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		w.After(w.upTo(faultsFor), x.erase)
+		w.runFaults()
+		w.awaitHealth("after the faults")
+		x.awaitOffDisk()
+		w.heal()
+		x.awaitOffDisk() // the audit may have found a flipped byte
+		x.expect("after the erasure", 0, 63, 1)
+		x.expectGone("after the erasure")
+
+		x.exchange(x.payment(x.card, 1))
+		x.exchange(x.payment(x.card, 64))
+		b, head := x.payment(x.card, 128)
+		imported := false
+		w.machines[0].node.StartImport([][]byte{b.Append(nil, w.hasher, head)}, func(err error) { imported = err == nil })
+		w.await(func() bool { return imported })
+		x.expect("after a replay", 0, 255, 1)
+		x.expectGone("after a replay")
+
+		b, head = x.payment(x.card, 256)
+		head.Time = w.Wall()
+		if v := x.exchange(b, head); v[attempts].Value != 1 {
+			w.broke("a new event counts %+v", v[attempts])
+		}
+		w.heal()
+		x.expect("after a new event", 256, 511, 2)
+	})
+}
+
+func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
+	eachSeed(t, 15, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		for _, m := range w.machines {
+			for _, s := range m.node.Status().Shards {
+				m.node.Replica(s.Shard).LongJob.Store(true) // holds up the sweeps
+			}
+		}
+		x.erase()
+		w.Run(3 * time.Second)
+		x.expect("before the sweep", 0, 63, -1)
+		b, head := x.payment(x.card, 64)
+		head.Time = w.Wall()
+		x.exchange(b, head)
+		x.expect("after a new event", 64, 127, -1)
+		for _, m := range w.machines {
+			m.cutPower()
+		}
+		w.awaitHealth("after a power cut")
+		x.expect("after a power cut", 64, 127, -1)
+		x.awaitOffDisk()
+		x.expect("after the sweep", 64, 127, 2)
+		w.heal()
+	})
+}
