@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	shortestSleep = 20 * time.Microsecond // so that a busy lane sends in small bursts
+	shortestSleep = 60 * time.Microsecond // so that a busy lane sends in small bursts
 	longestSleep  = 50 * time.Millisecond // so that an idle lane notices an interrupt
 
 	// A retry copies one of these recent events, so some come while the first copy is still in flight.

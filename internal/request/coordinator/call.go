@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/wire"
 )
@@ -51,6 +53,37 @@ type progress struct {
 
 	replies   []reply
 	snapshots []byte
+}
+
+// Begin does the part of Submit that needs no coordinator, and returns the time.
+func (c *Call) Begin(h host.Host) time.Duration {
+	now := h.Now()
+	c.AsOf, c.Duplicate = h.Wall(), false
+	c.progress = progress{
+		began: now, deadline: now + c.Timeout, asOfAt: now, askedAt: now, retryAt: now + askSilentAfter, pause: firstPause,
+		position: -1, parts: c.parts, replies: c.replies[:0], snapshots: c.snapshots[:0],
+	}
+	c.divide()
+	return now
+}
+
+// divide empties the call's values, and gives it a part for each of its shards. A malformed event has none.
+func (c *Call) divide() {
+	c.Values = slices.Grow(c.Values[:0], len(c.Map.Features.Features))[:len(c.Map.Features.Features)]
+	clear(c.Values)
+	var room [8]cluster.Part
+	var split []cluster.Part
+	switch {
+	case c.decoded.Decode(c.Event) != nil:
+	case c.Write:
+		split = c.Map.Split(room[:0], &c.decoded)
+	default:
+		split = c.Map.SplitFamilies(room[:0], &c.decoded, c.Families)
+	}
+	c.parts, c.unresolved = c.parts[:0], len(split)
+	for _, p := range split {
+		c.parts = append(c.parts, part{Part: p, settling: c.Strict})
+	}
 }
 
 // A part is the call's business with one shard.

@@ -4,7 +4,7 @@
 package coordinator
 
 import (
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -38,7 +38,8 @@ type Config struct {
 
 // A Coordinator is safe for concurrent use.
 type Coordinator struct {
-	config Config
+	config    Config
+	hasUnsent atomic.Bool
 
 	mu           spin.Mutex
 	closed       bool
@@ -54,7 +55,6 @@ type Coordinator struct {
 	timerAt      time.Duration
 	crowdedSince time.Duration // zero unless the queue is standing
 
-	split    []cluster.Part
 	standing wire.Standing
 	merger   snapshot.Merger
 	scored   feature.Fact
@@ -82,52 +82,28 @@ func (c *Coordinator) unlock() {
 
 // Submit starts a call.
 func (c *Coordinator) Submit(call *Call) {
-	now := c.config.Host.Now()
-	call.AsOf, call.Duplicate = c.config.Host.Wall(), false
-	call.progress = progress{
-		began: now, deadline: now + call.Timeout, asOfAt: now, askedAt: now, retryAt: now + askSilentAfter, pause: firstPause,
-		position: -1, parts: call.parts[:0], replies: call.replies[:0], snapshots: call.snapshots[:0],
-	}
-	malformed := call.prepare()
+	call.Begin(c.config.Host)
+	c.Start(call)
+}
 
+// Start starts calls that have begun on this coordinator's Host.
+func (c *Coordinator) Start(calls ...*Call) {
+	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
-	refusal := wire.NotRefused
-	if c.closed || c.overloaded(now) {
-		refusal = wire.Overloaded
+	for _, call := range calls {
+		if refused := c.closed || c.overloaded(now); refused || call.unresolved == 0 {
+			for i := range call.parts {
+				call.parts[i].refusal = wire.Overloaded
+			}
+			c.finish(call, now)
+			continue
+		}
+		call.position, c.active = len(c.active), append(c.active, call)
+		c.assignNumber(call)
+		c.ask(call, now)
+		c.setTimer(min(call.deadline, call.retryAt), now)
 	}
-	if c.divide(call, malformed, refusal); call.unresolved == 0 || refusal != wire.NotRefused {
-		c.finish(call, now)
-		return
-	}
-	call.position, c.active = len(c.active), append(c.active, call)
-	c.assignNumber(call)
-	c.ask(call, now)
-	c.setTimer(min(call.deadline, call.retryAt), now)
-}
-
-// prepare empties the call's values and decodes its event.
-func (c *Call) prepare() (malformed bool) {
-	c.Values = slices.Grow(c.Values[:0], len(c.Map.Features.Features))[:len(c.Map.Features.Features)]
-	clear(c.Values)
-	return c.decoded.Decode(c.Event) != nil
-}
-
-// divide gives the call a part for each of its shards.
-func (c *Coordinator) divide(call *Call, malformed bool, refusal wire.Refusal) {
-	switch {
-	case malformed:
-		c.split = c.split[:0]
-	case call.Write:
-		c.split = call.Map.Split(c.split[:0], &call.decoded)
-	default:
-		c.split = call.Map.SplitFamilies(c.split[:0], &call.decoded, call.Families)
-	}
-	call.parts = call.parts[:0]
-	for _, p := range c.split {
-		call.parts = append(call.parts, part{Part: p, settling: call.Strict, refusal: refusal})
-	}
-	call.unresolved = len(call.parts)
 }
 
 func (c *Coordinator) overloaded(now time.Duration) bool {

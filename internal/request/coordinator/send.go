@@ -16,7 +16,7 @@ const (
 	mostUnneeded = 1 << 14
 	forgiveAfter = 2 * time.Second
 	// confirmWithin is how long confirmations wait for a frame to ride on.
-	confirmWithin = 5 * time.Millisecond
+	confirmWithin = 15 * time.Millisecond
 )
 
 // A node is the coordinator's side of one link.
@@ -75,6 +75,7 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 			n.waitingSince = now
 		}
 		if c.list(n); first {
+			c.hasUnsent.Store(true)
 			c.config.Wake()
 		}
 	}
@@ -168,7 +169,11 @@ func (c *Coordinator) Flush() {
 	c.flushLocked(false)
 }
 
+// HasUnsent reports whether any call waits for Flush.
+func (c *Coordinator) HasUnsent() bool { return c.hasUnsent.Load() }
+
 func (c *Coordinator) flushLocked(confirmationsToo bool) {
+	c.hasUnsent.Store(false)
 	kept := c.unsent[:0]
 	for _, n := range c.unsent {
 		if n.request.CallBytes() > 0 || confirmationsToo && n.request.HasConfirmations() {

@@ -24,7 +24,7 @@ func (c *Coordinator) upgradeIfOutdated(call *Call) {
 	call.Map = c.layout
 	call.Upgrade()
 	call.replies, call.snapshots = call.replies[:0], call.snapshots[:0]
-	c.divide(call, call.prepare(), wire.NotRefused)
+	call.divide()
 	*c.slot(call.number) = nil
 	c.assignNumber(call)
 }

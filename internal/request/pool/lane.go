@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -20,36 +21,29 @@ const (
 	idleAfter  = 2 * time.Minute
 )
 
-// flushGap is the most that a call waits for others to share its frames, each of which costs a node system calls and a sync.
-const flushGap = 120 * time.Microsecond
-
 func (p *Pool) eager() bool { return p.options.From == 0 && len(p.Map().Nodes) <= eagerNodes }
 
-// A lane is one coordinator, its links, and the goroutine that flushes them.
+// A lane is one coordinator, its links, and a goroutine for what no caller sends.
 type lane struct {
 	pool        *Pool
-	next        *lane
 	coordinator *coordinator.Coordinator
 	woken       chan struct{}
 	stop        chan struct{}
 	flusher     sync.WaitGroup
+	known       atomic.Pointer[cluster.Map] // what the coordinator was last given
+	flushing    atomic.Int32                // goroutines that are about to write the queued links
 
-	// These are the flusher's own.
-	known *cluster.Map // what the coordinator was last given
-	ready []*link.Link
-
-	mu       sync.Mutex
-	links    map[cluster.NodeID]*link.Link // nil once closed
-	queued   []*link.Link                  // those that have frames to flush
-	flushing bool                          // the flusher is about to take queued
+	mu     sync.Mutex
+	links  map[cluster.NodeID]*link.Link // nil once closed
+	queued []*link.Link                  // those that have frames to flush
 }
 
 func newLane(p *Pool, h host.Host) *lane {
 	l := &lane{
-		pool: p, known: p.Map(), links: map[cluster.NodeID]*link.Link{},
+		pool: p, links: map[cluster.NodeID]*link.Link{},
 		woken: make(chan struct{}, 1), stop: make(chan struct{}),
 	}
-	l.coordinator = coordinator.New(coordinator.Config{Host: h, Map: l.known, Send: l.send, Wake: l.wake, MapChanged: p.adopt})
+	l.coordinator = coordinator.New(coordinator.Config{Host: h, Map: p.Map(), Send: l.send, Wake: l.wake, MapChanged: p.adopt})
 	return l
 }
 
@@ -57,7 +51,7 @@ func (l *lane) start() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pool.eager() {
-		for _, n := range l.known.Nodes {
+		for _, n := range l.pool.Map().Nodes {
 			l.linkLocked(n.ID).Connect()
 		}
 	}
@@ -79,6 +73,9 @@ func (l *lane) watchMap() {
 }
 
 func (l *lane) wake() {
+	if l.flushing.Load() > 0 {
+		return
+	}
 	select {
 	case l.woken <- struct{}{}:
 	default:
@@ -97,49 +94,41 @@ func (l *lane) send(to cluster.NodeID, frame []byte) {
 	if !slices.Contains(l.queued, target) {
 		l.queued = append(l.queued, target)
 	}
-	if !l.flushing {
-		l.wake()
-	}
+	l.wake()
 }
 
-// run flushes when woken, but at most once a flushGap, so frames grow with the load and a lone call doesn't wait.
-// Lanes take turns frame by frame, so that a node can serve one frame while it is still on the one before.
+// run sends what the coordinator makes by itself: second rounds, confirmations and questions about the map.
 func (l *lane) run() {
-	timer := newShortTimer()
-	defer timer.close()
 	for {
 		select {
 		case <-l.woken:
+			l.flush(nil)
 		case <-l.stop:
 			return
 		}
-		if p := l.pool; p.filling.Load() == l {
-			timer.sleep(time.Duration(p.flushedAt.Load()) + flushGap - p.host.Now())
-			p.flushedAt.Store(int64(p.host.Now()))
-			p.filling.Store(l.next)
-		}
-		l.flush()
 	}
 }
 
-func (l *lane) flush() {
-	l.mu.Lock()
-	l.flushing = true
-	l.mu.Unlock()
-	select {
-	case <-l.woken: // by something that this flush covers
-	default:
-	}
-	if m := l.pool.Map(); m != l.known {
-		l.known = m
+// flush starts calls, and writes all that the lane has to send.
+func (l *lane) flush(calls []*coordinator.Call) {
+	l.flushing.Add(1)
+	if m := l.pool.Map(); m != l.known.Load() {
+		l.known.Store(m)
 		l.coordinator.SetMap(m)
 	}
+	l.coordinator.Start(calls...)
 	l.coordinator.Flush()
+	l.flushing.Add(-1)
+	if l.coordinator.HasUnsent() { // it came just now, while wake was muted
+		l.wake()
+	}
 
+	var room [8]*link.Link
 	l.mu.Lock()
-	l.ready, l.queued, l.flushing = l.queued, l.ready[:0], false
+	ready := append(room[:0], l.queued...)
+	l.queued = l.queued[:0]
 	l.mu.Unlock()
-	for _, target := range l.ready {
+	for _, target := range ready {
 		target.Flush()
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host/realhost"
 	"example.com/velocity/internal/link"
-	"example.com/velocity/internal/request/coordinator"
 )
 
 const (
@@ -35,16 +34,15 @@ type Options struct {
 
 // A Pool runs calls against one cluster. It is safe for concurrent use.
 type Pool struct {
-	options   Options
-	hasher    *event.Hasher
-	readOnly  bool
-	current   atomic.Pointer[cluster.Map]
-	welcomed  atomic.Pointer[cluster.Map] // from a node's welcome, whose addresses follow its settings
-	lanes     []*lane
-	filling   atomic.Pointer[lane] // takes new calls
-	flushedAt atomic.Int64
-	host      *realhost.Host
-	closing   sync.Once
+	options  Options
+	hasher   *event.Hasher
+	readOnly bool
+	current  atomic.Pointer[cluster.Map]
+	welcomed atomic.Pointer[cluster.Map] // from a node's welcome, whose addresses follow its settings
+	lanes    []*lane
+	queue    queue
+	host     *realhost.Host
+	closing  sync.Once
 }
 
 // Dial learns the cluster's map and hashing secret from the first node to answer. It fails if none does.
@@ -73,18 +71,13 @@ func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	for range options.Lanes {
 		p.lanes = append(p.lanes, newLane(p, p.host))
 	}
-	p.filling.Store(p.lanes[0])
-	for i, l := range p.lanes {
-		l.next = p.lanes[(i+1)%len(p.lanes)]
+	p.queue.timer = newShortTimer()
+	go p.sendOverdue()
+	for _, l := range p.lanes {
 		l.start()
 	}
 	p.lanes[0].flusher.Go(p.lanes[0].watchMap)
 	return p
-}
-
-// Submit starts a call, and returns at once.
-func (p *Pool) Submit(call *coordinator.Call) {
-	p.filling.Load().coordinator.Submit(call)
 }
 
 // Map returns the newest cluster map that the pool has seen.
@@ -102,6 +95,7 @@ func (p *Pool) Close() {
 		for _, l := range p.lanes {
 			l.close()
 		}
+		p.closeQueue()
 	})
 }
 

@@ -2,13 +2,6 @@
 
 package pool
 
-import "time"
+type shortTimer = plainTimer
 
-// A shortTimer doesn't sleep here, since Go's own timers could take a millisecond.
-type shortTimer struct{}
-
-func newShortTimer() *shortTimer { return &shortTimer{} }
-
-func (*shortTimer) sleep(time.Duration) {}
-
-func (*shortTimer) close() {}
+func newShortTimer() *shortTimer { return newPlainTimer() }
