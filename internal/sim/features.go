@@ -71,6 +71,9 @@ func (w *world) awaitRollout() bool {
 		c.coordinator.SetMap(w.newestMap())
 		c.mapChanged(w.newestMap())
 	}
+	if w.Features {
+		w.reader.coordinator.SetMap(w.newestMap()) // it ignores maps, so its last reads would never be upgraded
+	}
 	return true
 }
 
