@@ -130,13 +130,28 @@ func (r *Replica) announce() {
 	own := r.describe()
 	for _, p := range r.peers.list {
 		own.prompt = r.awaitsAnswer(p, now)
-		own.releases = r.serving && r.state.allDrained() && !slices.Contains(involved, p.node)
+		own.releases = !slices.Contains(involved, p.node) && r.canRelease(p.node)
 		r.sendBeat(own, p)
 	}
 }
 
 func (r *Replica) awaitsAnswer(p *peer, now time.Duration) bool {
 	return !p.alive(now) || p.echoedAt < r.seating.polledAt
+}
+
+// askForProofs saves waiting for the next two beats, which adds up for an export of many shards.
+func (r *Replica) askForProofs() {
+	own := r.describe()
+	own.prompt = true
+	for _, p := range r.peers.list {
+		r.sendBeat(own, p)
+	}
+}
+
+// canRelease reports that the log gives a node no part in the shard. Only a leader can know that no entry is about to.
+func (r *Replica) canRelease(node cluster.NodeID) bool {
+	return r.serving && r.group.Leading() && !r.seating.awaiting(r) && r.state.allDrained() &&
+		!slices.ContainsFunc(r.state.Seats, func(s Seat) bool { return nodeOf(s.Learner) == node })
 }
 
 func (r *Replica) sendBeat(own beat, to *peer) {
@@ -163,7 +178,9 @@ func (b *beat) receive(r *Replica, from cluster.NodeID) {
 	}
 	r.noteLeader(p)
 	r.updateComplete()
+	r.checkAwaited()
 	if b.prompt {
+		r.prove()
 		r.sendBeat(r.describe(), p)
 	}
 	if news {

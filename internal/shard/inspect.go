@@ -23,6 +23,7 @@ func (r *Replica) WhenComplete(patience time.Duration, done func()) error {
 		return ErrNotServing
 	}
 	now := r.Host.Now()
+	r.askForProofs()
 	r.await(awaited{func() bool { return r.peers.completeAt >= now }, now + patience, func() {
 		r.whenDrained(true, now+patience, func() { r.later(done) })
 	}})

@@ -36,7 +36,7 @@ func (r *Replica) passBarriers() {
 	}
 }
 
-// An awaited is a rare wait, for any condition. It is checked after each entry, each write and each tick.
+// An awaited is a rare wait, for any condition. It is checked after each entry, write, beat and tick.
 type awaited struct {
 	ready   func() bool
 	expires time.Duration // zero for never
