@@ -54,3 +54,5 @@ in turn, with three seats:
 
 At first, 200 seeds caught the courier's upgrade once, and neither rule about markers. Callers learned the new map too quickly,
 so now some never do.
+
+With every rule in place, 400 seeds with three seats and 400 with five seats and moves pass.
