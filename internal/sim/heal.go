@@ -62,6 +62,7 @@ func (w *world) heal() {
 		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.
 		if problem := w.audit(); problem == nil {
 			w.gentle = true
+			w.reader = newCaller(w) // the first was kept from hearing of maps
 			w.checkFinalCounts()
 			return
 		} else if attempt > 2*len(w.layout.Shards) || !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.flipped }) {

@@ -1,0 +1,62 @@
+# Recovery: seats, resuming and beats
+
+## The problem
+
+A replica can't tell from its own disk whether that disk is old. Raft assumes that it never is, and the request path acknowledges
+events that Raft hasn't seen yet. Restarts, empty disks, older copies, moves and power cuts all had to keep both safe.
+The choices below were made on paper and then tested in the simulator; none was measured against a built alternative.
+
+## A replica without proof is a stranger
+
+It takes a new Raft id, joins as a learner, gets a new incarnation of its seat, and serves once a majority of the others have drained.
+
+The other option was fixed Raft ids, fenced by incarnation. It needs no changes of members, but a replaced process that still runs
+can vote under the same id as its successor, and so elect a second leader in one term. It was rejected on paper.
+
+## Resuming is a forced founding entry under fresh ids
+
+The first plan had replicas keep their ids after a power cut, and vote only for the most complete log. That breaks when a disk is
+rolled back past a change of members: its id, and its idea of the voters, are then ones that the others have removed. An empty disk
+has no id at all.
+
+So the replica with the most complete log collects a promise and a new id from every seat, and appends an entry that replaces all
+members. One mechanism then covers empty disks, stale ids, a new cluster's first start and `accept-risk`, which differs only in not
+waiting for the absent, and in jumping terms and incarnations by 1,000 to get past what they may know.
+
+## Beats for each shard
+
+Each replica sends its peers a beat ten times a second. They stand in for a failure detector for each node, and for letting idle
+shards sleep: liveness, clock agreement, stale ages, joins and resumes all read the same message. A node packs a tick's beats into one
+frame for each peer. The price is that an idle shard is never silent.
+
+## The log is the archive
+
+A replica is rebuilt by replaying the log, so no view is ever shipped, there is no Raft snapshot, and damaged views are simply deleted.
+A replica whose place in the log has expired is told where the log now starts. The price is that a rebuild reads all that is retained.
+
+## Holes found by reading the code against the rules
+
+| hole | fix | test |
+| --- | --- | --- |
+| The saved commit index is the applied one, so a restarted voter could be two changes of members behind its own log, and be elected by a replaced holder while the others elected someone else | all changes in the log but the last count as committed at a restart | `consensus/tail_test.go`; no seed hit it |
+| An import ended when leaders had applied it. Its rows are pending nowhere, so two followers could answer without them | an offer is taken once a majority has saved it | `TestAnImportIsCounted...` |
+| A replica that had diverged through `accept-risk` could take part in a later founding, and claim to match the log | the founder turns it away first | `TestADivergedReplica...DuringAPowerCut` |
+| A seat could move to an empty node before the founders had drained, and that node's marker would count for the old disk | until then a seat stays on its node | none |
+| `/readyz` passed before a replica had its vote, or while it was far behind, so a rolling reboot could stop a shard | it waits for both | `TestNodesCanBeRebooted...` |
+| A reopened write-ahead log cleared the witness before it stopped the replicas from writing it | the other order | none |
+
+## Found by the fault test on real processes
+
+- **A leader cut from one follower stayed leader**, so that follower could never settle. Beats now say how many peers their sender
+  reaches, and a follower that reaches more than its leader takes over. Only strictly more, so leadership can't swing back and forth.
+- **A kill during a move stopped the shard.** A peer counts as alive for 750 ms, so the old holder was stopped although a dead node
+  would have to drain. The leader now asks for fresh answers first, and hands on the lead before its own seat moves. Letting the old
+  holder vouch for its successor would close the last few milliseconds, but it would have to keep voting meanwhile, with four voters.
+- **`duplicate` was false after a restart**, since replayed rows looked like rows that had overtaken their request. The flag is still
+  inexact when a coordinator resends, or the log overtakes a request: an equal copy may then be the request's own. An exact flag needs
+  each row to name the call that brought it.
+
+## Known limits
+
+- A second `accept-risk`, from empty disks alone, may not jump past what an absent node knows from the first.
+- If a founder dies for good before it has drained, the shard waits until its node is started, with an empty folder if need be.
