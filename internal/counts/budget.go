@@ -3,6 +3,7 @@ package counts
 import (
 	"sync/atomic"
 
+	"example.com/velocity/internal/counts/inline"
 	"example.com/velocity/internal/disk/coldstore"
 )
 
@@ -30,5 +31,8 @@ func (b *Budget) CacheStats() coldstore.CacheStats { return b.cache.Stats() }
 func (b *Budget) liveShare() int64 {
 	return max(max(b.bytes/2-b.filters.Load(), b.bytes/8)/max(b.stores.Load(), 1), 1)
 }
+
+// pendingCells gives the pending cells of a few dozen stores about a fiftieth of a small budget.
+func (b *Budget) pendingCells() int { return int(min(b.bytes>>17, inline.MostCells)) }
 
 func (b *Budget) jobShare() int64 { return b.bytes / 8 }

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/snapshot"
 )
 
@@ -199,14 +200,32 @@ func (r *replica) eachKey(a auth, visit func(*feature.Family, event.Hash, *featu
 
 func (r *replica) hold(a auth) {
 	r.pending = append(r.pending, a)
-	r.eachKey(a, func(family *feature.Family, key event.Hash, fact *feature.Fact) { r.Hold(family, key, fact) })
+	r.eachKey(a, func(family *feature.Family, key event.Hash, fact *feature.Fact) {
+		r.warm(family, key, fact, false)
+		r.Hold(family, key, fact)
+	})
+}
+
+// warm prefetches a key, which must be harmless in every state.
+func (r *replica) warm(family *feature.Family, key event.Hash, fact *feature.Fact, applying bool) {
+	var lines prefetch.List
+	r.PrefetchHead(&lines)
+	r.Prefetch(&lines, key)
+	r.PrefetchApply(&lines, key)
+	lines.Issue()
+	w := counts.Warmer{Store: r.Store, Applying: applying}
+	w.Add(family, key, fact)
+	w.Finish()
 }
 
 // apply applies the next log entry.
 func (r *replica) apply() {
 	index := r.Position() + 1
 	for _, a := range r.log[index-1] {
-		r.eachKey(a, r.Apply)
+		r.eachKey(a, func(family *feature.Family, key event.Hash, fact *feature.Fact) {
+			r.warm(family, key, fact, true)
+			r.Apply(family, key, fact)
+		})
 		r.pending = without(r.pending, a)
 	}
 	r.Applied(index)

@@ -10,7 +10,7 @@ import (
 )
 
 // mostRecentEntries bounds the log entries that recent lists cover, whatever their age.
-const mostRecentEntries = 256
+const mostRecentEntries = 4096
 
 // A key's lists grow with its rate, so their total cost grows with its square, and the slower a replica gets the
 // longer they are. To break that circle, what a list has beyond a few entries draws on an allowance of a
@@ -32,36 +32,35 @@ func (s *Store) mayList(entries int) bool {
 
 // inDebt reports whether the allowance is used up. It reads the clock only while some lists are unpaid.
 func (s *Store) inDebt() bool {
-	r := &s.reader
-	if r.listsPaidAt == 0 {
+	if s.listsPaidAt == 0 {
 		return false
 	}
-	owed := r.listsPaidAt - s.cfg.Host.Now()
+	owed := s.listsPaidAt - s.cfg.Host.Now()
 	if owed <= 0 {
-		r.listsPaidAt = 0
+		s.listsPaidAt = 0
 	}
 	return owed > listCredit
 }
 
 func (s *Store) chargeList(entries int) {
 	if entries > 0 {
-		s.reader.listsPaidAt = max(s.reader.listsPaidAt, s.cfg.Host.Now()) + time.Duration(entries)*listEntryCost
+		s.listsPaidAt = max(s.listsPaidAt, s.cfg.Host.Now()) + time.Duration(entries)*listEntryCost
 	}
 }
 
 // listPending lists the pending copies that would add to a window.
-func (s *Store) listPending(q *Query, queue *inline.Queue, scored *inline.Held) (err error) {
-	r, out := &s.reader, &s.reader.snapshot
-	for held := range s.pending.All(queue) {
+func (r *reader) listPending(q *Query, queue *inline.Queue, scored *inline.Held) (err error) {
+	out := &r.snapshot
+	for held := range r.pending.All(queue) {
 		if held == scored {
 			continue
 		}
 		// Going on after a miss starts all the fetches at once.
-		if missed := s.refresh(held); missed != nil {
+		if missed := r.refresh(held); missed != nil {
 			err = cmp.Or(err, missed)
 			continue
 		}
-		if held.Prior.Spread(s.cfg.Defs.IDMemory) {
+		if held.Prior.Spread(r.cfg.Defs.IDMemory) {
 			return errSettle
 		}
 		// A restamped copy is listed even if it adds nothing: it may link to a far copy that another replica has applied.
@@ -75,41 +74,40 @@ func (s *Store) listPending(q *Query, queue *inline.Queue, scored *inline.Held) 
 }
 
 // refresh brings a pending copy's prior up to date.
-func (s *Store) refresh(held *inline.Held) (err error) {
-	r := &s.reader
-	if held.Epoch != s.epoch {
-		if r.copies, err = r.record.Probe(r.copies[:0], &held.Fact, &held.Prior, s.cfg.Defs.IDMemory); err != nil {
+func (r *reader) refresh(held *inline.Held) (err error) {
+	if held.Epoch != r.epoch {
+		if r.sameID, err = r.record.Probe(r.sameID[:0], &held.Fact, &held.Prior, r.cfg.Defs.IDMemory); err != nil {
 			return err
 		}
-	} else if held.Applied == s.applied {
+	} else if held.Applied == r.applied {
 		return nil
 	}
-	r.copies = s.observeLive(r.copies[:0], &r.live, &held.Fact, &held.Prior)
-	held.Epoch, held.Applied = s.epoch, s.applied
+	r.sameID = r.observeLive(r.sameID[:0], &r.live, &held.Fact, &held.Prior)
+	held.Epoch, held.Applied = r.epoch, r.applied
 	return nil
 }
 
 // listRecent lists the copies applied after a floor, which it raises where a list can't go further back.
-func (s *Store) listRecent(q *Query) {
-	r, out := &s.reader, &s.reader.snapshot
+func (r *reader) listRecent(q *Query) {
+	out := &r.snapshot
 	// A laggard is seldom more than an entry or two behind, so a hot key's list needn't cover all of RecentFor.
 	reach := inline.Reach{
-		Floor: min(max(q.Since, s.recentFloor, s.batch.Position), s.applied), Enough: freeList, Most: s.cfg.Tuning.MaxList,
+		Floor: min(max(q.Since, r.recentFloor, r.batch.Position), r.applied), Enough: freeList, Most: r.cfg.Tuning.MaxList,
 	}
-	if s.inDebt() {
+	if r.inDebt() {
 		reach.Most = min(reach.Most, freeList)
 	}
-	for i := len(s.generations) - 1; i >= 0 && reach.Floor < s.applied; i-- {
+	for i := len(r.generations) - 1; i >= 0 && reach.Floor < r.applied; i-- {
 		if r.live.refs[i] == 0 {
 			continue
 		}
-		s.generations[i].inline.Recent(r.live.refs[i], &reach, func(fact feature.Fact, wins uint8) {
+		r.generations[i].inline.Recent(r.live.refs[i], &reach, func(fact feature.Fact, wins uint8) {
 			if fact.Counts != 0 {
 				present := wins & r.window.Distinct & r.window.Holds(fact.Time)
 				out.Recent = snapshot.AppendEntry(out.Recent, q.Family, q.AsOf, &fact, present)
 			}
 		})
 	}
-	out.Depth = s.applied - reach.Floor
-	s.chargeList(reach.Listed - freeList)
+	out.Depth = r.applied - reach.Floor
+	r.chargeList(reach.Listed - freeList)
 }

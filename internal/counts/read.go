@@ -3,7 +3,7 @@ package counts
 import (
 	"errors"
 	"slices"
-	"time"
+	"sync"
 
 	"example.com/velocity/internal/counts/batch"
 	"example.com/velocity/internal/counts/inline"
@@ -46,27 +46,30 @@ var (
 	errSettle = errors.New("the key must settle")
 )
 
-// A reader is the scratch space of reads.
+// A reader makes one read. Readers are pooled, because a store's own scratch space would be in another core's cache.
 type reader struct {
+	*Store
 	windows  tally.Windows
 	window   *tally.Window
 	live     liveKey
 	record   batch.Record
-	copies   []tally.Copy
+	sameID   []tally.Copy
 	snapshot snapshot.Snapshot
-
-	listsPaidAt time.Duration // when the long lists made so far will have been paid for
 }
+
+var readers = sync.Pool{New: func() any { return new(reader) }}
 
 // Read appends a key's snapshot at the applied position.
 func (s *Store) Read(dst []byte, q *Query) ([]byte, ReadStatus) {
 	if q.AsOf < s.horizon {
 		return dst, Expired
 	}
-	s.warm(forRequests)
-	switch err := s.read(q); {
+	r := readers.Get().(*reader)
+	defer readers.Put(r)
+	r.Store = s
+	switch err := r.read(q); {
 	case err == nil:
-		return s.reader.snapshot.Append(dst, q.Family), Ready
+		return r.snapshot.Append(dst, q.Family), Ready
 	case errors.Is(err, errSettle):
 		return dst, TooHot
 	case !errors.Is(err, errWait) && !errors.Is(err, vfs.ErrWouldBlock):
@@ -75,47 +78,61 @@ func (s *Store) Read(dst []byte, q *Query) ([]byte, ReadStatus) {
 	return dst, Fetching
 }
 
-func (s *Store) read(q *Query) error {
-	r, out := &s.reader, &s.reader.snapshot
-	r.window, r.live = r.windows.At(q.Family, q.AsOf), s.findLive(q.Family, q.Key)
-	*out = snapshot.Snapshot{Settled: q.Settled, Pending: out.Pending[:0], Recent: out.Recent[:0]}
-	queue := s.pending.Queue(q.Key)
-	if !q.Settled && !s.mayList(queue.Len()) {
+func (r *reader) read(q *Query) error {
+	out := &r.snapshot
+	r.window, r.live = r.windows.At(q.Family, q.AsOf), r.findLive(q.Family, q.Key)
+	out.Reset(q.Settled)
+	own, queue := r.findPending(q)
+	if !q.Settled && !r.mayList(queue.Len()) {
 		return errSettle
 	}
-	if err := r.record.Load(&s.fetcher, q.Family, q.Key); err != nil {
+	if err := r.record.Load(&r.fetcher, q.Family, q.Key); err != nil {
 		return err
 	}
-	if q.Scored != nil && r.record.Large() {
+	if q.Scored != nil && r.record.Large() && !r.busy(&r.live) { // a Warmer does it for a busy key
 		var lines prefetch.List
-		s.batch.PrefetchProbe(&lines, q.Family, q.Key, q.Scored)
+		r.batch.PrefetchProbe(&lines, q.Family, q.Key, q.Scored)
 		lines.Issue()
 	}
-	if err := s.addUp(q); err != nil {
+	if err := r.addUp(q); err != nil {
 		return err
 	}
-	var scored *inline.Held
 	if q.Scored != nil {
-		scored, out.Duplicate = s.pending.Find(queue, q.Scored)
-		if err := s.placeScored(q, scored); err != nil {
+		if err := r.placeScored(q, own); err != nil {
 			return err
 		}
 	}
 	if q.Settled {
 		return nil
 	}
-	s.listRecent(q)
+	r.listRecent(q)
 	out.Correction = r.record.Correction(q.AsOf)
-	return s.listPending(q, queue, scored)
+	return r.listPending(q, queue, own.queued)
+}
+
+// An ownCopy is where the scored event is pending, if it is.
+type ownCopy struct {
+	lone   *inline.Epoch
+	queued *inline.Held
+}
+
+func (r *reader) findPending(q *Query) (own ownCopy, queue *inline.Queue) {
+	if q.Scored == nil {
+		return own, r.pending.Queue(q.Key)
+	}
+	if own.lone = r.pending.Lone(q.Key, q.Scored); own.lone == nil {
+		queue = r.pending.Queue(q.Key)
+		own.queued, r.snapshot.Duplicate = r.pending.Find(queue, q.Scored)
+	}
+	return own, queue
 }
 
 // addUp sets the snapshot's base from the three views.
-func (s *Store) addUp(q *Query) error {
-	r := &s.reader
-	if err := s.resolveForRead(q); err != nil {
+func (r *reader) addUp(q *Query) error {
+	if err := r.resolveForRead(q); err != nil {
 		return err
 	}
-	for i, g := range s.generations {
+	for i, g := range r.generations {
 		if k := r.live.refs[i]; k != 0 {
 			g.inline.AddTo(&r.snapshot.Base, k, r.window, g.stream)
 		}
@@ -124,51 +141,54 @@ func (s *Store) addUp(q *Query) error {
 }
 
 // resolveForRead resolves the key's applied copies, and waits for a recompute if only that can make the key exact.
-func (s *Store) resolveForRead(q *Query) (err error) {
-	r := &s.reader
+func (r *reader) resolveForRead(q *Query) (err error) {
 	for done := 0; ; done++ {
-		number, c := s.oldestUnresolved(&r.live)
+		number, c := r.oldestUnresolved(&r.live)
 		if number < 0 {
 			break
 		}
-		if done == s.cfg.Tuning.ResolveInRead {
-			s.fetcher.resolveLater(q.Family, q.Key)
+		if done == r.cfg.Tuning.ResolveInRead {
+			r.fetcher.resolveLater(q.Family, q.Key)
 			return errWait
 		}
 		var prior tally.Prior
-		fact := s.generations[number].inline.Fact(c)
-		if r.copies, err = r.record.Probe(r.copies[:0], &fact, &prior, s.cfg.Defs.IDMemory); err != nil {
-			s.fetcher.resolveLater(q.Family, q.Key)
+		fact := r.generations[number].inline.Fact(c)
+		if r.sameID, err = r.record.Probe(r.sameID[:0], &fact, &prior, r.cfg.Defs.IDMemory); err != nil {
+			r.fetcher.resolveLater(q.Family, q.Key)
 			return err
 		}
-		s.resolve(&r.live, number, &fact, &prior)
+		r.sameID = r.resolve(r.sameID, &r.live, number, &fact, &prior)
 	}
-	for i, g := range s.generations {
+	for i, g := range r.generations {
 		if k := r.live.refs[i]; k != 0 && g.inline.Bridged(k) {
-			s.recomputeThrough(g)
+			r.recomputeThrough(g)
 			return errWait
 		}
 	}
 	return nil
 }
 
-// placeScored finds out what the applied log has of the scored event. held is its pending copy, or nil.
-func (s *Store) placeScored(q *Query, held *inline.Held) (err error) {
-	r, out, idMemory := &s.reader, &s.reader.snapshot, s.cfg.Defs.IDMemory
+// placeScored finds out what the applied log has of the scored event, and leaves that with its pending copy.
+func (r *reader) placeScored(q *Query, own ownCopy) (err error) {
+	out, idMemory := &r.snapshot, r.cfg.Defs.IDMemory
 	var prior tally.Prior
-	if r.copies, err = r.record.Probe(r.copies[:0], q.Scored, &prior, idMemory); err != nil {
+	if r.sameID, err = r.record.Probe(r.sameID[:0], q.Scored, &prior, idMemory); err != nil {
 		return err
 	}
-	recomputed := len(r.copies)
-	r.copies = s.observeLive(r.copies, &r.live, q.Scored, &prior)
-	if held != nil {
-		held.Prior, held.Epoch, held.Applied = prior, s.epoch, s.applied
+	recomputed := len(r.sameID)
+	// Most keys are never read again, and a quiet, small one is no dearer to resolve when it is.
+	if own.lone != nil && (r.record.Large() || r.busy(&r.live)) && recomputed == 0 && prior.NoMembers() {
+		*own.lone = r.epoch
+	}
+	r.sameID = r.observeLive(r.sameID, &r.live, q.Scored, &prior)
+	if held := own.queued; held != nil {
+		held.Prior, held.Epoch, held.Applied = prior, r.epoch, r.applied
 	}
 	if !q.Settled && prior.Spread(idMemory) {
 		return errSettle
 	}
-	out.Duplicate = out.Duplicate || isDuplicate(q, held != nil, r.copies[:recomputed], r.copies[recomputed:], idMemory)
-	out.Included = tally.Included(r.window, q.Scored, r.copies, idMemory)
+	out.Duplicate = out.Duplicate || isDuplicate(q, own != ownCopy{}, r.sameID[:recomputed], r.sameID[recomputed:], idMemory)
+	out.Included = tally.Included(r.window, q.Scored, r.sameID, idMemory)
 	out.Present = prior.Present(r.window)
 	return nil
 }

@@ -153,6 +153,7 @@ func (s *Store) publish(result batch.Result) (dropped *generation) {
 	s.setBatch(result.Version)
 	dropped = s.generations[0]
 	s.generations = slices.Delete(s.generations, 0, 1)
+	s.publishTargets()
 	g := s.current()
 	for _, key := range result.Corrected {
 		if k := g.inline.Find(key); k != 0 {
@@ -166,11 +167,16 @@ func (s *Store) publish(result batch.Result) (dropped *generation) {
 }
 
 func (s *Store) setBatch(version *batch.Version) {
-	s.batch.Release()
-	s.batch = version
+	s.swapBatch(version).Release()
 	s.epoch++
-	s.chargeFilters(s.view.Stats().MemoryBytes)
 	s.fetcher.forget()
+}
+
+func (s *Store) swapBatch(version *batch.Version) (old *batch.Version) {
+	old, s.batch = s.batch, version
+	s.chargeFilters(s.view.Stats().MemoryBytes)
+	s.publishTargets()
+	return old
 }
 
 func (s *Store) considerCompaction() {
@@ -193,8 +199,7 @@ func (s *Store) considerCompaction() {
 		}
 		// Reading from the merged segments lets the old ones go. But only publish may move the position.
 		if ok && compacted.Position == s.batch.Position {
-			s.batch, compacted = compacted, s.batch
-			s.chargeFilters(view.Stats().MemoryBytes)
+			compacted = s.swapBatch(compacted)
 		}
 		compacted.Release()
 		if ok {

@@ -11,7 +11,7 @@ import (
 )
 
 // backlogStep is how many unresolved copies a job takes on between two holds of the lock.
-const backlogStep = 128
+const backlogStep = 32
 
 // A liveKey is where a key is in each generation, if it is. It is valid while the lock is held.
 type liveKey struct {
@@ -25,6 +25,15 @@ func (s *Store) findLive(family *feature.Family, key event.Hash) liveKey {
 		live.refs[i] = g.inline.Find(key)
 	}
 	return live
+}
+
+func (s *Store) busy(live *liveKey) bool {
+	for i, k := range live.refs {
+		if k != 0 && s.generations[i].inline.Busy(k) != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // oldestUnresolved returns a key's next copy to resolve and the number of its generation, or -1.
@@ -58,11 +67,12 @@ func (s *Store) observeLive(dst []tally.Copy, live *liveKey, fact *feature.Fact,
 	return dst
 }
 
-// resolve resolves a key's oldest unresolved copy, given a prior that covers the batch view.
-func (s *Store) resolve(live *liveKey, generation int, fact *feature.Fact, prior *tally.Prior) {
-	s.reader.copies = s.observeLive(s.reader.copies[:0], live, fact, prior)
+// resolve resolves a key's oldest unresolved copy, given a prior that covers the batch view. It returns scratch.
+func (s *Store) resolve(scratch []tally.Copy, live *liveKey, generation int, fact *feature.Fact, prior *tally.Prior) []tally.Copy {
+	scratch = s.observeLive(scratch[:0], live, fact, prior)
 	horizon := s.horizons.At(live.family, s.horizon)
 	s.generations[generation].inline.Resolve(live.refs[generation], prior, horizon, s.cfg.Defs.IDMemory)
+	return scratch
 }
 
 // A backlog is some unresolved copies of one generation, in log order, that a job probes the batch view for.
@@ -127,7 +137,7 @@ func (s *Store) resolveBacklog(g *generation, b *backlog, priority host.Priority
 		item := &b.items[i]
 		live := s.findLive(item.family, item.key)
 		if number, c := s.oldestUnresolved(&live); c == item.copy && s.generations[number] == g {
-			s.resolve(&live, number, &item.fact, &item.prior)
+			b.copies = s.resolve(b.copies, &live, number, &item.fact, &item.prior)
 		}
 	}
 	return true

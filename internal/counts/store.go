@@ -12,6 +12,7 @@ package counts
 import (
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/counts/batch"
@@ -30,28 +31,29 @@ var ErrClosed = errors.New("the counters are closed")
 
 // A Store holds the counters of one shard replica.
 type Store struct {
-	cfg    Config
-	closed bool
-
+	// Each log entry changes the fields before generations, so they lie together.
 	applied, durable uint64
-	midEntry         bool
-	horizon          int64         // reads as of an earlier moment have expired
-	horizons         tally.Windows // at the horizon
-	recent           []appliedAt   // the log entries that recent lists cover
+	recent           []appliedAt // the log entries that recent lists cover
 	recentFloor      uint64
+	horizon          int64         // reads as of an earlier moment have expired
+	listsPaidAt      time.Duration // when the long lists made so far will have been paid for
+	midEntry         bool
+	streamer         streamer
+	copies           []tally.Copy // scratch
 
-	pending     inline.Pending
 	generations []*generation // the current one is last; before it, the one being recomputed
 	view        *batch.View
 	batch       *batch.Version
-	epoch       uint64 // counts changes to what batch says
-	filterBytes int64  // as the budget knows them
+	epoch       inline.Epoch // counts changes to what batch says
+	filterBytes int64        // as the budget knows them
+	closed      bool
+	cfg         Config
+	targets     atomic.Pointer[targets]
 
-	reader    reader
 	fetcher   fetcher
-	streamer  streamer
 	recompute recomputer
-	warmer    warmer
+	horizons  tally.Windows // at the horizon
+	pending   inline.Pending
 }
 
 type appliedAt struct {
@@ -99,7 +101,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, errors.Join(err, view.Close())
 	}
 	s := &Store{cfg: cfg, view: view, batch: version, epoch: 1, applied: version.Position, horizon: version.Horizon}
-	s.fetcher.store = s
+	s.fetcher.store, s.pending.Cells = s, cfg.Budget.pendingCells()
 	s.startGeneration()
 	if err := s.loadStream(); err != nil {
 		version.Release()
@@ -123,6 +125,7 @@ func (s *Store) startGeneration() {
 		after: s.applied, born: s.cfg.Host.Now(), saveAge: s.cfg.Tuning.SaveAfter,
 	}
 	s.generations = append(s.generations, g)
+	s.publishTargets()
 	s.recompute.drawTrigger(s.cfg.Host)
 }
 
@@ -141,43 +144,36 @@ func (s *Store) SetDefinitions(defs *feature.Set) {
 // Hold adds a copy to a key's pending set, and returns the set's size. It returns 0 and does nothing if that very
 // copy is pending, or is known without I/O to be applied. An Apply of an equal fact must follow a Hold in the end.
 func (s *Store) Hold(_ *feature.Family, key event.Hash, fact *feature.Fact) int {
-	s.warm(forRequests)
-	queue := s.pending.Queue(key)
-	if held, _ := s.pending.Find(queue, fact); held != nil {
-		return 0
-	}
 	for _, g := range s.generations {
 		if k := g.inline.Find(key); k != 0 && g.inline.Has(k, fact) {
 			return 0
 		}
 	}
-	return s.pending.Add(queue, key, fact).Len()
+	return s.pending.Add(key, fact)
 }
 
 // Apply takes in one key of a row of the log entry being applied, and ends an equal fact's time in the pending set.
 // It is idempotent, and does no I/O.
 func (s *Store) Apply(family *feature.Family, key event.Hash, fact *feature.Fact) {
-	s.warm(forApplying)
 	s.midEntry = true
-	queue := s.pending.Queue(key)
-	held, _ := s.pending.Find(queue, fact)
-	if held != nil {
-		s.pending.Remove(queue, held)
-	}
+	var prior tally.Prior
+	held, known := s.pending.Remove(key, fact, &prior)
 	live, g := s.findLive(family, key), s.current().inline
 	k := &live.refs[len(s.generations)-1]
 	if *k == 0 {
 		*k = g.AddKey(family, key)
-	} else if held == nil && g.Has(*k, fact) {
+	} else if !held && g.Has(*k, fact) {
 		return
 	}
-	oldest, _ := s.oldestUnresolved(&live)
-	g.Add(*k, fact)
-	// Usually the request's read has probed the batch view for this copy. If not, a later read or the stream will.
-	if held != nil && held.Epoch == s.epoch && oldest < 0 {
-		s.resolve(&live, len(s.generations)-1, fact, &held.Prior)
-	} else {
+	c := g.Add(*k, fact)
+	if !held {
 		s.streamer.unread++
+	}
+	// The request's read may have left its probe of the batch view. If not, a later read or the stream will make one.
+	if known == s.epoch {
+		if number, oldest := s.oldestUnresolved(&live); number == len(s.generations)-1 && oldest == c {
+			s.copies = s.resolve(s.copies, &live, number, fact, &prior)
+		}
 	}
 }
 

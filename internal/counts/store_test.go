@@ -240,7 +240,7 @@ func TestHoldAndReadDoNotAllocate(t *testing.T) {
 	r.eachKey(auth{id: -1, card: 3, time: start}, func(family *feature.Family, key event.Hash, fact *feature.Fact) {
 		buf, q := make([]byte, 0, 4096), counts.Query{Family: family, Key: key, AsOf: start, Scored: fact}
 		if allocations := testing.AllocsPerRun(100, func() {
-			r.Prefetch(key)
+			r.warm(family, key, fact, false)
 			r.Hold(family, key, fact)
 			if _, status := r.Read(buf, &q); status != counts.Ready {
 				t.Fatalf("status %d", status)

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	streamStep = 256 // copies consumed in one hold of the lock
-	bulkCopies = 256 // unread copies that make an entry bulk
-	bulkPause  = 500 * time.Millisecond
+	streamStep  = 256                   // copies consumed in one hold of the lock
+	streamEvery = 50 * time.Millisecond // a job for each log entry would cost more than its copies do
+	bulkCopies  = 256                   // unread copies that make an entry bulk
+	bulkPause   = 500 * time.Millisecond
 )
 
 // A streamer is the state of the stream job.
@@ -21,7 +22,7 @@ type streamer struct {
 	running bool
 	backlog backlog
 
-	unread int // copies of the entry being applied that couldn't be resolved at once
+	unread int // copies of the entry being applied that no request brought
 	paused bool
 	bulkAt time.Duration
 
@@ -101,10 +102,12 @@ func (s *Store) wakeStream() {
 		return
 	}
 	s.streamer.running = true
-	s.goLocked(host.Stream, func() {
-		for s.streamOneStep() {
-		}
-		s.streamer.running = false
+	s.cfg.Host.After(streamEvery, func() {
+		s.goLocked(host.Stream, func() {
+			for s.streamOneStep() {
+			}
+			s.streamer.running = false
+		})
 	})
 }
 
@@ -116,8 +119,8 @@ func (s *Store) streamOneStep() bool {
 	}
 	g := s.current()
 	end := min(last, g.visited+streamStep)
-	g.stream.WarmCopies(&s.warmer.scratch, g.inline, g.visited+1, end)
-	for g.visited < end && g.inline.Resolved(g.visited+1) {
+	g.stream.Warm(g.inline, g.visited+1, end)
+	for g.visited < end && !g.waitsFor(g.visited+1) {
 		g.visited++
 		g.stream.Consume(g.inline, g.visited)
 	}
@@ -126,11 +129,21 @@ func (s *Store) streamOneStep() bool {
 	}
 	b := &s.streamer.backlog
 	for c := g.visited + 1; c <= end && len(b.items) < backlogStep; c++ {
-		if !g.inline.Resolved(c) {
-			b.add(g.inline, c)
+		if !g.waitsFor(c) {
+			continue
+		}
+		for c := range g.inline.StreamedWith(c) {
+			if !g.inline.Resolved(c) {
+				b.add(g.inline, c)
+			}
 		}
 	}
 	return s.resolveBacklog(g, b, host.Stream)
+}
+
+// waitsFor reports whether the stream must resolve a copy before it can consume it.
+func (g *generation) waitsFor(c inline.CopyRef) bool {
+	return g.inline.Streamed(c) && !g.inline.Resolved(c)
 }
 
 // saveStream saves a generation that is consumed to the end of an entry, if that is due. Most are recomputed before

@@ -1,66 +1,132 @@
 package counts
 
 import (
-	"slices"
+	"unsafe"
 
-	"example.com/velocity/internal/counts/table"
+	"example.com/velocity/internal/counts/batch"
+	"example.com/velocity/internal/counts/inline"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/machine/prefetch"
 )
 
-// mostWarmed bounds the keys that wait to be warmed, and warmStep is how many are loaded side by side.
-const (
-	mostWarmed = 4096
-	warmStep   = 32
-)
+// Nothing of a key is in the CPU's cache when it is needed, so its cost is mostly a chain of misses. Following many
+// chains side by side costs little more than following one. Nothing in this file changes a count.
 
-// A warmer gathers the keys that are about to be used. Reading a key follows a chain of cache misses; following
-// many chains side by side costs little more than following one.
-type warmer struct {
-	keys    []event.Hash
-	scratch table.Warmer
+// targets are the views as those who don't hold the lock see them. They may be out of date, or even freed.
+type targets struct {
+	older, current *inline.Generation
+	batch          *batch.Version
 }
 
-// Prefetch says that a key will be used soon. It pays when done for a batch of keys before the first is used.
-func (s *Store) Prefetch(key event.Hash) {
-	if len(s.warmer.keys) < mostWarmed {
-		s.warmer.keys = append(s.warmer.keys, key)
+func (s *Store) publishTargets() {
+	t := &targets{current: s.current().inline, batch: s.batch}
+	if len(s.generations) > 1 {
+		t.older = s.generations[0].inline
+	}
+	s.targets.Store(t)
+}
+
+// PrefetchHead lists the store's own fields that requests read and log entries change. It needs no lock.
+func (s *Store) PrefetchHead(lines *prefetch.List) {
+	lines.ReadAll(prefetch.Address(s), unsafe.Offsetof(s.generations))
+	s.targets.Load().current.PrefetchHead(lines)
+}
+
+// Prefetch lists the first line of each chain that a request for a key follows, which for a new key is all of them.
+// It needs no lock, so it can be done for the keys of many shards at once.
+func (s *Store) Prefetch(lines *prefetch.List, key event.Hash) {
+	t := s.targets.Load()
+	lines.Write(s.pending.Home(key))
+	lines.Read(t.current.Home(key))
+	if t.older != nil {
+		lines.Read(t.older.Home(key))
+	}
+	t.batch.Prefetch(lines, key)
+}
+
+// PrefetchApply is Prefetch for a key that will be applied.
+func (s *Store) PrefetchApply(lines *prefetch.List, key event.Hash) {
+	lines.Write(s.pending.Home(key))
+	s.current().inline.PrefetchAddKey(lines, key)
+	if len(s.generations) > 1 {
+		lines.Read(s.generations[0].inline.Home(key))
 	}
 }
 
-type purpose bool
+// A Warmer follows the chains of prefetched keys further, under the lock. Add the keys, and then call Finish.
+type Warmer struct {
+	Store    *Store
+	Applying bool // as opposed to holding and reading
 
-const (
-	forRequests purpose = true
-	forApplying purpose = false
-)
+	lines prefetch.List
+	count int
+	keys  [16]warmedKey // those whose chains go on
+}
 
-func (s *Store) warm(p purpose) {
-	if len(s.warmer.keys) > 0 {
-		s.warmGathered(p)
+type warmedKey struct {
+	liveKey
+	key            event.Hash
+	fact           *feature.Fact
+	queued, stored bool
+}
+
+// Add takes a key one step along.
+func (w *Warmer) Add(family *feature.Family, key event.Hash, fact *feature.Fact) {
+	s, k := w.Store, &w.keys[w.count]
+	k.refs = [len(k.refs)]inline.KeyRef{}
+	for i, g := range s.generations {
+		k.refs[i] = g.inline.PrefetchKey(&w.lines, key)
+	}
+	k.queued, k.stored = s.pending.PrefetchQueue(&w.lines, key), !w.Applying && s.batch.PrefetchSlot(&w.lines, key)
+	if k.refs[0]|k.refs[1] == 0 && !k.queued && !k.stored {
+		return
+	}
+	k.family, k.key, k.fact = family, key, fact
+	if w.count++; w.count == len(w.keys) {
+		w.Finish()
 	}
 }
 
-func (s *Store) warmGathered(p purpose) {
-	w := &s.warmer.scratch
-	for keys := range slices.Chunk(s.warmer.keys, warmStep) {
-		if p == forRequests {
-			var lines prefetch.List
-			for _, key := range keys {
-				s.batch.Prefetch(&lines, key)
-			}
-			lines.Issue()
-		}
-		if len(keys) == 1 {
-			break // there is nothing to load beside it
-		}
-		s.pending.Warm(w, keys)
-		for _, g := range s.generations {
-			found := g.inline.Warm(w, keys)
-			if p == forRequests {
-				g.stream.Warm(w, found)
-			}
+// Finish takes the keys along the rest of the way.
+func (w *Warmer) Finish() {
+	if w.count == 0 {
+		return
+	}
+	keys := w.keys[:w.count]
+	w.count = 0
+	w.lines.Issue()
+	for i := range keys {
+		w.secondStep(&keys[i])
+	}
+	w.lines.Issue()
+	for i := range keys {
+		w.thirdStep(&keys[i])
+	}
+	w.lines.Issue()
+}
+
+func (w *Warmer) secondStep(k *warmedKey) {
+	s := w.Store
+	for i, g := range s.generations {
+		if k.refs[i] != 0 {
+			g.inline.PrefetchCopies(&w.lines, k.refs[i], k.fact)
 		}
 	}
-	s.warmer.keys = s.warmer.keys[:0]
+	if k.stored {
+		s.batch.PrefetchValue(&w.lines, k.key)
+		if s.busy(&k.liveKey) { // and so probably large
+			s.batch.PrefetchProbe(&w.lines, k.family, k.key, k.fact)
+		}
+	}
+}
+
+func (w *Warmer) thirdStep(k *warmedKey) {
+	s := w.Store
+	if k.queued {
+		s.pending.PrefetchHeld(&w.lines, k.key)
+	}
+	if ref := k.refs[len(s.generations)-1]; ref != 0 && w.Applying {
+		s.current().inline.PrefetchBuckets(&w.lines, ref, k.fact)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/wire"
 	"example.com/velocity/internal/shard"
 )
@@ -77,13 +78,26 @@ func (s *Session) Handle(frame []byte) error {
 	return nil
 }
 
-// serve puts the replicas that are busy last, by when they seldom still are.
-func (s *Session) serve(reply []byte, l *layout) []byte {
-	if shared := s.node.definitions.Load(); shared != nil {
-		for i := range s.batches {
-			s.batches[i].Prepare(shared.set)
+// prepare works out the frame's keys and starts loading them into the CPU's cache, all before any lock is taken.
+func (s *Session) prepare(l *layout) {
+	shared := s.node.definitions.Load()
+	if shared == nil {
+		return
+	}
+	var lines prefetch.List
+	for i := range s.batches {
+		b := &s.batches[i]
+		b.Prepare(shared.set)
+		if r := l.replica(b.Asks[0].Part.Shard); r != nil {
+			r.Prefetch(&lines, b)
 		}
 	}
+	lines.Issue()
+}
+
+// serve puts the replicas that are busy last, by when they seldom still are.
+func (s *Session) serve(reply []byte, l *layout) []byte {
+	s.prepare(l)
 	s.busy = s.busy[:0]
 	for i := range s.batches {
 		b := &s.batches[i]

@@ -51,7 +51,6 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 	r.touches, r.shares = r.touches[:0], r.shares[:0]
 	if entry.Change == nil {
 		logTime, err = eachRow(entry.Data, func(row *event.Row) error {
-			r.pending.warm(row.Event.Copy)
 			r.shares = append(r.shares, shareOf(row))
 			if r.erasures.Fields(&row.Event) != 0 {
 				r.sweep.stainedAt = entry.Index
@@ -69,7 +68,8 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 		r.fail(logFault, fmt.Errorf("%w: entry %d: %w", vfs.ErrDamaged, entry.Index, err))
 		return
 	}
-	r.warm(r.touches)
+	r.prefetchEntry()
+	r.warm(r.touches, true)
 	for _, s := range r.shares {
 		r.pending.applied(s, entry.Index)
 	}

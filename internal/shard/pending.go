@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 const (
@@ -53,7 +56,12 @@ type pendingRows struct {
 	widest    int      // the greatest span since the last shrink
 	// lastApplied is the latest entry that took a row out of pending. A replica that reopens must get that far again.
 	lastApplied uint64
-	warmed      uint32 // only keeps the loads of warm from being optimised away
+
+	// These are read without the lock, so they keep away from the fields that change.
+	_         [prefetch.LineSize]byte
+	chainsAt  atomic.Uintptr
+	chainMask atomic.Uint64
+	_         [prefetch.LineSize]byte
 }
 
 func (p *pendingRows) at(position uint64) *pendingRow { return &p.rows[position&uint64(len(p.rows)-1)] }
@@ -67,11 +75,9 @@ func (p *pendingRows) chain(c event.CopyID) *uint32 {
 
 func (p *pendingRows) newest(c event.CopyID) uint64 { return p.end - uint64(uint32(p.end)-*p.chain(c)) }
 
-// warm starts loading a copy's chain into the CPU's cache.
-func (p *pendingRows) warm(c event.CopyID) {
-	if p.rows != nil {
-		p.warmed += *p.chain(c)
-	}
+// chainAddress returns where a copy's chain probably is. It needs no lock.
+func (p *pendingRows) chainAddress(c event.CopyID) uintptr {
+	return p.chainsAt.Load() + uintptr((c.Hi^uint64(c.Variant))&p.chainMask.Load())*unsafe.Sizeof(p.chains[0])
 }
 
 func (p *pendingRows) holds(position uint64) bool {
@@ -110,9 +116,11 @@ func (p *pendingRows) link(row pendingRow) {
 
 // resize keeps the rows from head on, at their positions.
 func (p *pendingRows) resize(size int) {
-	old := *p
+	old := pendingRows{rows: p.rows, head: p.head, end: p.end}
 	p.head = max(p.head, 1)
 	p.rows, p.chains, p.end = make([]pendingRow, size), make([]uint32, chainsPerRow*size), p.head
+	p.chainsAt.Store(prefetch.Address(&p.chains[0]))
+	p.chainMask.Store(uint64(len(p.chains) - 1))
 	for position := old.head; position < old.end; position++ {
 		p.link(*old.at(position))
 	}

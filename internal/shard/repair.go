@@ -96,6 +96,7 @@ func (r *Replica) close() {
 		r.closed = r.storage
 	}
 	r.storage, r.group, r.opened, r.parked, r.courier, r.ballots = nil, nil, nil, nil, courier{}, ballots{}
+	r.prefetchable.Store(nil)
 	r.ordering.dueAt = 0 // its timer does nothing while the replica is closed
 	r.leaveSeat()
 }

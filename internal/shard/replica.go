@@ -78,6 +78,8 @@ type Config struct {
 
 // A Replica is one node's copy of a shard.
 type Replica struct {
+	prefetchable atomic.Pointer[counts.Store] // the store, for those without the lock; nil while closed
+
 	Config
 	mu          spin.Mutex
 	afterUnlock []func()

@@ -77,11 +77,8 @@ func (r *Replica) serve(dst []byte, b *Batch) []byte {
 	if b.prepared != r.defs {
 		b.Prepare(r.defs)
 	}
-	for i := range b.Asks {
-		r.pending.warm(b.Asks[i].Call.Event.Copy)
-	}
 	r.followErasuresIn(b)
-	r.warm(b.touches)
+	r.warm(b.touches, false)
 	writeRefusal := r.cannotStore(b)
 	var unsettled []Ask
 	for i := range b.Asks {
@@ -283,7 +280,7 @@ func (r *Replica) answerLater(asks []Ask, reply func([]byte)) {
 	b := Batch{Asks: asks}
 	b.Prepare(r.defs)
 	r.followErasuresIn(&b)
-	r.warm(b.touches)
+	r.warm(b.touches, false)
 	if section := r.answer(nil, asks, true, r.Host.Now(), reply); len(section) > 0 {
 		r.later(func() { reply(section) })
 	}

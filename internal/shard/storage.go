@@ -111,6 +111,7 @@ func (r *Replica) open(jobs *countedHost, previous *storage, repair repair) {
 	defer r.Unlock()
 	if r.opening = false; files.log != nil {
 		r.storage = files
+		r.prefetchable.Store(files.store)
 	}
 	if err == nil && !r.stopped {
 		r.setAside, r.state, r.stateChanged, r.opened = opened.setAside, opened.state, false, opened.group

@@ -1,8 +1,12 @@
 package shard
 
 import (
+	"unsafe"
+
+	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A touch is what an event means to one of its keys.
@@ -39,11 +43,41 @@ func (b *Batch) Prepare(defs *feature.Set) {
 	}
 }
 
-// warm starts loading keys into the CPU's cache.
-func (r *Replica) warm(touches []touch) {
+// Prefetch lists the first cache lines that serving a prepared batch will miss. It takes no lock.
+func (r *Replica) Prefetch(lines *prefetch.List, b *Batch) {
+	store := r.prefetchable.Load()
+	if store == nil {
+		return
+	}
+	lines.ReadAll(prefetch.Address(&r.mu), unsafe.Offsetof(r.elections)-unsafe.Offsetof(r.mu))
+	store.PrefetchHead(lines)
+	for i := range b.Asks {
+		lines.Write(r.pending.chainAddress(b.Asks[i].Call.Event.Copy))
+	}
+	for i := range b.touches {
+		store.Prefetch(lines, b.touches[i].key)
+	}
+}
+
+// prefetchEntry starts loading what applying r.shares and r.touches will miss first.
+func (r *Replica) prefetchEntry() {
+	var lines prefetch.List
+	for i := range r.shares {
+		lines.Write(r.pending.chainAddress(r.shares[i].copy))
+	}
+	for i := range r.touches {
+		r.store.PrefetchApply(&lines, r.touches[i].key)
+	}
+	lines.Issue()
+}
+
+// warm loads the rest of what some prefetched keys need into the CPU's cache.
+func (r *Replica) warm(touches []touch, applying bool) {
+	w := counts.Warmer{Store: r.store, Applying: applying}
 	for i := range touches {
-		if touches[i].family != nil {
-			r.store.Prefetch(touches[i].key)
+		if t := &touches[i]; t.family != nil {
+			w.Add(t.family, t.key, &t.fact)
 		}
 	}
+	w.Finish()
 }

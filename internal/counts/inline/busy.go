@@ -12,10 +12,12 @@ import (
 )
 
 // A busyKey is what a key gets when walking its copies would make reads slow: its ids and members are indexed,
-// its short windows are kept in buckets, and its totals are remembered until an increment leaves a window.
+// its windows are kept in buckets, the long ones by the stream, and its totals are remembered
+// until an increment leaves a window.
 type busyKey struct {
 	key      KeyRef
 	copies   uint32
+	since    CopyRef // the copy that made it busy
 	features [feature.FamilySize]busyFeature
 }
 
@@ -43,16 +45,19 @@ func (f *busyFeature) moveTo(start int64) bool {
 func (g *Generation) noteCopy(k KeyRef, c CopyRef) {
 	state := g.key(k)
 	if state.busy != 0 {
+		g.node(c).flags |= copyOfBusy
 		g.indexID(state, c)
 		return
 	}
 	if int(state.walked) < g.BusyAfter {
+		state.early[int(state.walked)%len(state.early)] = c
 		state.walked++
 		return
 	}
 	var busy *busyKey
 	state.busy, busy = g.busy.New()
-	busy.key = k
+	busy.key, busy.since = k, c
+	g.node(c).flags |= copyOfBusy | copyMadeBusy
 	busy.forgetTallies()
 	for c := state.first; c != 0; c = g.Next(c) {
 		g.indexID(state, c)
@@ -150,6 +155,9 @@ func (g *Generation) thin(k KeyRef, id event.Hash, idMemory int64) {
 		}
 	}
 }
+
+// Busy returns a key's number among the busy ones, or 0 if it is quiet.
+func (g *Generation) Busy(k KeyRef) BusyRef { return BusyRef(g.key(k).busy) }
 
 // EachBusy visits the keys that have many copies.
 func (g *Generation) EachBusy(visit func(k KeyRef, copies int)) {

@@ -24,24 +24,29 @@ type KeyRef table.Ref
 // A CopyRef numbers a generation's copies likewise.
 type CopyRef table.Ref
 
+// A BusyRef numbers a generation's busy keys in the order that they became so.
+type BusyRef table.Ref
+
 // A Generation holds the copies of a run of log entries. It is dropped whole when a recompute has covered them.
 type Generation struct {
-	BusyAfter int // a key with more copies gets indexes; at most 255
-
-	families    []*feature.Family
-	index       table.Index // of keys
+	// Each log entry changes the fields before index, so they lie together.
 	keys        table.Arena[keyState]
 	copies      table.Arena[node]
+	entries     table.Arena[Entry]
 	retractions table.Arena[retraction]
-	entries     []Entry
+	busy        table.Arena[busyKey]
+	buckets     tally.Buckets
+	lastEntry   Entry
 	digest      uint64
 
-	busy        table.Arena[busyKey]
+	index       table.Index // of keys
 	busyIDs     table.Index // of busy keys' copies
 	busyMembers table.Index // of the copies that put busy keys' members in their latest buckets
-	buckets     tally.Buckets
-	sameID      []CopyRef // scratch
+	sameID      []CopyRef   // scratch
 	scratch     tally.Totals
+
+	BusyAfter int // a key with more copies gets indexes and buckets; at most 255
+	families  []*feature.Family
 }
 
 // An Entry is a log entry that brought copies.
@@ -51,6 +56,7 @@ type Entry struct {
 	Last  CopyRef
 }
 
+// A keyState fills one cache line.
 type keyState struct {
 	hi          uint64
 	lo          uint32
@@ -60,6 +66,7 @@ type keyState struct {
 	family      uint16
 	walked      uint8 // the number of copies, until the key is busy
 	flags       uint8
+	early       [8]CopyRef // its first copies, so that they can be prefetched side by side
 }
 
 const (
@@ -90,8 +97,10 @@ type node struct {
 }
 
 const (
-	copyDecided = 1 << iota // wins is set, for good
-	copySpread              // see tally.Prior.Spread
+	copyDecided  = 1 << iota // wins is set, for good
+	copySpread               // see tally.Prior.Spread
+	copyOfBusy               // its key was busy when it came, or became so
+	copyMadeBusy             // the latter
 )
 
 func (n *node) id() event.Hash { return event.Hash{Hi: n.idHi, Lo: n.idLo} }
@@ -156,26 +165,22 @@ func (g *Generation) Add(k KeyRef, fact *feature.Fact) CopyRef {
 
 // EndEntry says that the copies added since the last call came from the log entry at index.
 func (g *Generation) EndEntry(index uint64, now time.Duration) {
-	if g.LastEntry().Last != g.Last() {
-		g.entries = append(g.entries, Entry{index, now, g.Last()})
+	if g.lastEntry.Last != g.Last() {
+		_, entry := g.entries.New()
+		*entry, g.lastEntry = Entry{index, now, g.Last()}, Entry{index, now, g.Last()}
 	}
 }
 
 // LastEntry returns the last ended log entry that brought copies, or zero.
-func (g *Generation) LastEntry() Entry {
-	if len(g.entries) == 0 {
-		return Entry{}
-	}
-	return g.entries[len(g.entries)-1]
-}
+func (g *Generation) LastEntry() Entry { return g.lastEntry }
 
 // EntryOf returns the ended log entry that brought a copy.
 func (g *Generation) EntryOf(c CopyRef) (_ Entry, found bool) {
-	i := sort.Search(len(g.entries), func(i int) bool { return g.entries[i].Last >= c })
-	if i == len(g.entries) {
+	if c > g.lastEntry.Last {
 		return Entry{}, false
 	}
-	return g.entries[i], true
+	before := sort.Search(int(g.entries.Last()), func(i int) bool { return g.entries.At(table.Ref(i+1)).Last >= c })
+	return *g.entries.At(table.Ref(before + 1)), true
 }
 
 // Last returns the newest copy, which is also the number of copies.
@@ -184,8 +189,8 @@ func (g *Generation) Last() CopyRef { return CopyRef(g.copies.Last()) }
 // Keys returns the number of keys.
 func (g *Generation) Keys() int { return int(g.keys.Last()) }
 
-// Digest identifies the sequence of copies so far, and so what each KeyRef and CopyRef stands for.
-func (g *Generation) Digest() uint64 { return g.digest }
+// Digest identifies the sequence of copies so far, and so what each BusyRef and CopyRef stands for.
+func (g *Generation) Digest() uint64 { return g.digest + uint64(g.BusyAfter) }
 
 // KeyOf returns a copy's key.
 func (g *Generation) KeyOf(c CopyRef) KeyRef { return g.node(c).key }
@@ -204,9 +209,9 @@ func (g *Generation) Family(k KeyRef) *feature.Family { return g.families[g.key(
 
 // Free empties the generation, and gives its memory back.
 func (g *Generation) Free() {
-	g.entries = nil
+	g.lastEntry = Entry{}
 	for _, part := range [...]interface{ Free() }{
-		&g.index, &g.keys, &g.copies, &g.retractions, &g.busy, &g.busyIDs, &g.busyMembers, &g.buckets,
+		&g.index, &g.keys, &g.copies, &g.entries, &g.retractions, &g.busy, &g.busyIDs, &g.busyMembers, &g.buckets,
 	} {
 		part.Free()
 	}
@@ -214,6 +219,6 @@ func (g *Generation) Free() {
 
 // Bytes returns the memory in use.
 func (g *Generation) Bytes() int64 {
-	return g.index.Bytes() + g.keys.Bytes() + g.copies.Bytes() + g.retractions.Bytes() +
+	return g.index.Bytes() + g.keys.Bytes() + g.copies.Bytes() + g.entries.Bytes() + g.retractions.Bytes() +
 		g.busy.Bytes() + g.busyIDs.Bytes() + g.busyMembers.Bytes() + g.buckets.Bytes()
 }

@@ -1,164 +1,185 @@
 package inline
 
 import (
-	"iter"
+	"math"
+	"math/bits"
+	"sync/atomic"
 
-	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
-// walkedPending is how many of a key's oldest pending copies are found by walking. Later ones are indexed.
-const walkedPending = 8
+// MostCells is enough cells that few keys find theirs taken, even at a million events a second.
+const MostCells = 2048
 
 // Pending holds the copies that a replica has stored and its log hasn't brought yet. The zero value is empty.
+//
+// Nearly always a copy is the only one pending on its key. It then lies in the cell that the key's hash picks, which is
+// all the memory that it touches. A key with several copies, or whose cell is taken, has a Queue instead.
 type Pending struct {
-	byKey  table.Index
-	byID   table.Index
-	queues table.Pool[Queue]
-	held   table.Pool[Held]
+	Cells int // how many to make for the first copy; rounded down to a power of two
+
+	cells  []cell
+	place  atomic.Uintptr          // their address, plus log2 of their number
+	_      [prefetch.LineSize]byte // what follows changes often
+	queues queues
 }
 
-// A Queue is one key's pending copies, in order of arrival.
-type Queue struct {
-	key               event.Hash
-	self, first, last table.Ref
-	length            int32
+// A cell fills one cache line.
+type cell struct {
+	keyHi, idHi uint64
+	time        int64
+	operandsHi  [feature.MaxOperands]uint64
+	operandsLo  [feature.MaxOperands]uint32
+	keyLo, idLo uint32
+	newIn       Epoch  // if not 0, that batch view has neither the copy's id nor its members
+	queues      uint16 // of the keys that pick this cell; once at its greatest, it stays there
+	counts      uint8
+	taken       bool
 }
 
-// Len returns the number of copies. A nil Queue has none.
-func (q *Queue) Len() int {
-	if q == nil {
+// An Epoch numbers the states of the batch view. 0 is none.
+type Epoch uint32
+
+func (c *cell) has(key event.Hash) bool { return c.keyHi == key.Hi && c.keyLo == key.Lo && c.taken }
+
+func (c *cell) put(key event.Hash, fact *feature.Fact) {
+	c.keyHi, c.keyLo, c.idHi, c.idLo, c.time, c.counts = key.Hi, key.Lo, fact.ID.Hi, fact.ID.Lo, fact.Time, fact.Counts
+	for i, operand := range fact.Operands {
+		c.operandsHi[i], c.operandsLo[i] = operand.Hi, operand.Lo
+	}
+	c.newIn, c.taken = 0, true
+}
+
+func (c *cell) fact() feature.Fact {
+	return feature.Fact{ID: event.Hash{Hi: c.idHi, Lo: c.idLo}, Time: c.time, Counts: c.counts, Operands: [...]event.Hash{
+		{Hi: c.operandsHi[0], Lo: c.operandsLo[0]}, {Hi: c.operandsHi[1], Lo: c.operandsLo[1]},
+	}}
+}
+
+func (c *cell) is(fact *feature.Fact) bool {
+	return c.idHi == fact.ID.Hi && c.idLo == fact.ID.Lo && c.time == fact.Time && c.counts == fact.Counts &&
+		c.operandsHi[0] == fact.Operands[0].Hi && c.operandsLo[0] == fact.Operands[0].Lo &&
+		c.operandsHi[1] == fact.Operands[1].Hi && c.operandsLo[1] == fact.Operands[1].Lo
+}
+
+// noCell stands in until there are cells. Nothing writes to it.
+var noCell cell
+
+func (p *Pending) cell(key event.Hash) *cell {
+	if p.cells == nil {
+		return &noCell
+	}
+	return &p.cells[key.Lo&uint32(len(p.cells)-1)]
+}
+
+// Home returns the address of a key's cell. Unlike the other methods, it may run beside any of them.
+func (p *Pending) Home(key event.Hash) uintptr {
+	place := p.place.Load()
+	log := place % prefetch.LineSize
+	return place - log + uintptr(key.Lo)&(1<<log-1)*prefetch.LineSize
+}
+
+func (p *Pending) queueIn(c *cell, key event.Hash) *Queue {
+	if c.queues == 0 {
+		return nil
+	}
+	return p.queues.of(key)
+}
+
+// Queue returns a key's copies as a queue, or nil if it has none. It is valid until the key's last copy is removed.
+func (p *Pending) Queue(key event.Hash) *Queue {
+	c := p.cell(key)
+	if !c.has(key) {
+		return p.queueIn(c, key)
+	}
+	c.taken = false
+	fact := c.fact()
+	return p.startQueue(c, key, &fact)
+}
+
+func (p *Pending) startQueue(c *cell, key event.Hash, fact *feature.Fact) *Queue {
+	if c.queues < math.MaxUint16 {
+		c.queues++
+	}
+	return p.queues.add(nil, key, fact)
+}
+
+// Add adds a copy and returns how many its key then has, or 0 if that very copy was there already.
+func (p *Pending) Add(key event.Hash, fact *feature.Fact) int {
+	if p.cells == nil {
+		log := bits.Len(uint(p.Cells|1)) - 1
+		p.cells = offheap.Zeroed[cell](1 << log)
+		p.place.Store(prefetch.Address(&p.cells[0]) + uintptr(log))
+	}
+	if p.Lone(key, fact) != nil {
 		return 0
 	}
-	return int(q.length)
-}
-
-// A Held is a pending copy, with what was last found out about it.
-type Held struct {
-	Fact feature.Fact
-
-	self, queue, prev, next table.Ref
-	indexed                 bool
-
-	// Prior covers the batch view of that epoch, and the live views up to that log index. Epoch 0 is none.
-	Epoch, Applied uint64
-	Prior          tally.Prior
-}
-
-// Queue returns a key's queue, or nil. It is valid until the key's last copy is removed.
-func (p *Pending) Queue(key event.Hash) *Queue {
-	for r := range p.byKey.Candidates(key.Hi) {
-		if q := p.queues.At(r); q.key == key {
-			return q
+	switch c, q := p.cell(key), p.Queue(key); {
+	case q != nil:
+		if same, _ := p.Find(q, fact); same != nil {
+			return 0
 		}
+		return p.queues.add(q, key, fact).Len()
+	case c.taken:
+		p.startQueue(c, key, fact)
+	default:
+		c.put(key, fact)
+	}
+	return 1
+}
+
+// Lone returns nil unless a copy lies in its key's cell. Set the result to the epoch of a batch view that has neither
+// the copy's id nor its members, and Remove will know that.
+func (p *Pending) Lone(key event.Hash, fact *feature.Fact) (newIn *Epoch) {
+	if c := p.cell(key); c.has(key) && c.is(fact) {
+		return &c.newIn
 	}
 	return nil
 }
 
-// Add appends a copy to q, which is nil or the key's queue, and returns the queue.
-func (p *Pending) Add(q *Queue, key event.Hash, fact *feature.Fact) *Queue {
-	if q == nil {
-		var r table.Ref
-		r, q = p.queues.Take()
-		*q = Queue{key: key, self: r}
-		p.byKey.Insert(key.Hi, r)
+// Remove takes a copy out, if it is there. If its prior in the batch view of some epoch is known, it sets that.
+func (p *Pending) Remove(key event.Hash, fact *feature.Fact, prior *tally.Prior) (held bool, known Epoch) {
+	c := p.cell(key)
+	if c.has(key) && c.is(fact) {
+		if c.taken = false; c.newIn != 0 {
+			prior.Reset(fact)
+		}
+		return true, c.newIn
 	}
-	r, h := p.held.Take()
-	h.Fact, h.Epoch = *fact, 0
-	h.self, h.queue, h.prev, h.next, h.indexed = r, q.self, q.last, 0, q.length >= walkedPending
-	if h.indexed {
-		p.byID.Insert(key.Hi+fact.ID.Hi, r)
+	q := p.queueIn(c, key)
+	same, _ := p.Find(q, fact)
+	if same == nil {
+		return false, 0
 	}
-	if q.last == 0 {
-		q.first = r
-	} else {
-		p.held.At(q.last).next = r
+	*prior, known = same.Prior, same.Epoch
+	if p.queues.remove(q, same); q.length == 0 && c.queues < math.MaxUint16 {
+		c.queues--
 	}
-	q.last = r
-	q.length++
-	return q
+	return true, known
 }
 
-// Remove takes a copy out of its queue. The copy stays readable until the next Add.
-func (p *Pending) Remove(q *Queue, h *Held) {
-	if h.prev == 0 {
-		q.first = h.next
-	} else {
-		p.held.At(h.prev).next = h.next
+// Len counts the copies on all keys.
+func (p *Pending) Len() int {
+	copies := p.queues.held.InUse()
+	for i := range p.cells {
+		if p.cells[i].taken {
+			copies++
+		}
 	}
-	if h.next == 0 {
-		q.last = h.prev
-	} else {
-		p.held.At(h.next).prev = h.prev
-	}
-	if h.indexed {
-		p.byID.Delete(q.key.Hi+h.Fact.ID.Hi, h.self)
-	}
-	p.held.Give(h.self)
-	if q.length--; q.length == 0 {
-		p.byKey.Delete(q.key.Hi, q.self)
-		p.queues.Give(q.self)
-	}
+	return copies
 }
-
-// All yields the copies of a queue, which may be nil.
-func (p *Pending) All(q *Queue) iter.Seq[*Held] {
-	return func(yield func(*Held) bool) {
-		if q == nil {
-			return
-		}
-		for r := q.first; r != 0 && yield(p.held.At(r)); {
-			r = p.held.At(r).next
-		}
-	}
-}
-
-// Find returns the copy with that very fact, or nil, and whether the queue has another copy of its id.
-func (p *Pending) Find(q *Queue, fact *feature.Fact) (same *Held, other bool) {
-	if q == nil {
-		return nil, false
-	}
-	check := func(h *Held) {
-		if h.Fact.ID != fact.ID {
-			return
-		}
-		if h.Fact == *fact {
-			same = h
-		} else {
-			other = true
-		}
-	}
-	// A copy that isn't indexed arrived among the first few, and has only moved forward since.
-	r := q.first
-	for range min(q.length, walkedPending) {
-		h := p.held.At(r)
-		check(h)
-		r = h.next
-	}
-	if r != 0 {
-		for r := range p.byID.Candidates(q.key.Hi + fact.ID.Hi) {
-			if h := p.held.At(r); h.queue == q.self {
-				check(h)
-			}
-		}
-	}
-	return same, other
-}
-
-// Len returns the number of copies on all keys.
-func (p *Pending) Len() int { return p.held.InUse() }
 
 // Bytes returns the memory in use.
-func (p *Pending) Bytes() int64 {
-	return p.byKey.Bytes() + p.byID.Bytes() + p.queues.Bytes() + p.held.Bytes()
-}
+func (p *Pending) Bytes() int64 { return int64(len(p.cells))*prefetch.LineSize + p.queues.bytes() }
 
 // Free empties the set, and gives its memory back.
 func (p *Pending) Free() {
-	p.byKey.Free()
-	p.byID.Free()
-	p.queues.Free()
-	p.held.Free()
+	offheap.Free(p.cells)
+	p.cells = nil
+	p.place.Store(0)
+	p.queues.free()
 }

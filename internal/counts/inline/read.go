@@ -3,17 +3,18 @@ package inline
 import (
 	"iter"
 
+	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 )
 
-// A Consumer has taken over the long-window increments of a generation's oldest copies.
+// A Consumer has taken over the long-window increments of busy keys, up to some copy.
 type Consumer interface {
 	// Consumed returns the last copy that it has taken.
 	Consumed() CopyRef
 	// AddTo merges its share of a key into totals, for the features in mask.
-	AddTo(totals *tally.Totals, k KeyRef, w *tally.Window, mask uint8)
+	AddTo(totals *tally.Totals, k BusyRef, w *tally.Window, mask uint8)
 }
 
 // copiesOf yields a key's copies of an id, in no set order.
@@ -81,7 +82,7 @@ func (g *Generation) Latest(k KeyRef, f *feature.Feature, member event.Hash) int
 func (g *Generation) AddTo(totals *tally.Totals, k KeyRef, w *tally.Window, stream Consumer) {
 	state := g.key(k)
 	if state.busy == 0 {
-		g.count(totals, k, w, tally.All(w.Family), stream)
+		g.addCopies(totals, state, w, tally.All(w.Family), 0)
 		return
 	}
 	busy := g.busy.At(state.busy)
@@ -96,30 +97,23 @@ func (g *Generation) AddTo(totals *tally.Totals, k KeyRef, w *tally.Window, stre
 
 // recount works out one total of a busy key.
 func (g *Generation) recount(k KeyRef, f *feature.Feature, w *tally.Window, stream Consumer) tally.Total {
-	state, bit := g.key(k), uint8(1)<<f.Bit
-	g.scratch = tally.Totals{}
-	if g.bucketed(state)&bit != 0 {
-		g.buckets.AddTo(&g.scratch, g.busy.At(state.busy).features[f.Bit].buckets, w, bit)
-	} else {
-		g.count(&g.scratch, k, w, bit, stream)
+	state, bit, totals := g.key(k), uint8(1)<<f.Bit, &g.scratch
+	*totals = tally.Totals{}
+	switch busy, consumed := g.busy.At(state.busy), stream.Consumed(); {
+	case g.bucketed(state)&bit != 0:
+		g.buckets.AddTo(totals, busy.features[f.Bit].buckets, w, bit)
+	case busy.since <= consumed:
+		stream.AddTo(totals, BusyRef(state.busy), w, bit)
+		g.addCopies(totals, state, w, bit, consumed)
+	default:
+		g.addCopies(totals, state, w, bit, 0)
 	}
-	return g.scratch[f.Bit]
+	return totals[f.Bit]
 }
 
-// count gathers the features in mask from the stream's buckets, and from the single copies that aren't in those.
-func (g *Generation) count(totals *tally.Totals, k KeyRef, w *tally.Window, mask uint8, stream Consumer) {
-	state := g.key(k)
-	streamed, consumed := mask&w.Long, stream.Consumed()
-	if state.flags&keyDetached != 0 || state.first > consumed {
-		streamed = 0
-	}
-	if streamed != 0 {
-		stream.AddTo(totals, k, w, streamed)
-	}
-	for c := state.last; c != 0 && mask != 0; c = g.node(c).prev {
-		if c <= consumed {
-			mask &^= streamed
-		}
+// addCopies merges a key's copies after some copy into totals, for the features in mask.
+func (g *Generation) addCopies(totals *tally.Totals, state *keyState, w *tally.Window, mask uint8, after CopyRef) {
+	for c := state.last; c > after; c = g.node(c).prev {
 		g.increments(c, mask, func(f *feature.Feature, time int64, increment tally.Total) {
 			if time >= w.Starts[f.Bit] {
 				totals[f.Bit].Merge(f.Kind, increment)
@@ -137,13 +131,13 @@ type Reach struct {
 
 // Recent visits a key's latest copies, newest first. It also stops at a copy whose id is spread.
 func (g *Generation) Recent(k KeyRef, reach *Reach, visit func(fact feature.Fact, wins uint8)) {
-	i := len(g.entries) - 1
-	for c := g.key(k).last; c != 0; c = g.node(c).prev {
+	i := g.entries.Last()
+	for c, covered := g.key(k).last, g.coveredBy(reach.Floor); c > covered; c = g.node(c).prev {
 		newer := i
-		for i > 0 && g.entries[i-1].Last >= c && g.entries[i].Index > reach.Floor {
+		for i > 1 && g.entries.At(i-1).Last >= c && g.entries.At(i).Index > reach.Floor {
 			i--
 		}
-		index, n := g.entries[i].Index, g.node(c)
+		index, n := g.entries.At(i).Index, g.node(c)
 		if index <= reach.Floor {
 			return
 		}
@@ -154,4 +148,15 @@ func (g *Generation) Recent(k KeyRef, reach *Reach, visit func(fact feature.Fact
 		reach.Listed++
 		visit(n.fact(), n.wins)
 	}
+}
+
+// coveredBy returns a copy up to which all came by a log index. It is the last one if each entry since brought copies.
+func (g *Generation) coveredBy(index uint64) CopyRef {
+	if index >= g.lastEntry.Index {
+		return g.lastEntry.Last
+	}
+	if back := g.lastEntry.Index - index; back < uint64(g.entries.Last()) {
+		return g.entries.At(g.entries.Last() - table.Ref(back)).Last
+	}
+	return 0
 }

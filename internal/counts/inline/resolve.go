@@ -1,6 +1,8 @@
 package inline
 
 import (
+	"iter"
+
 	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/feature"
@@ -52,7 +54,7 @@ func (g *Generation) Resolve(k KeyRef, prior *tally.Prior, horizon *tally.Window
 
 // decide settles what follows from the log alone, and so outlasts a Detach.
 func (k *keyState) decide(n *node, prior *tally.Prior, idMemory int64) {
-	n.wins, n.flags = n.counts&^prior.Seen, copyDecided
+	n.wins, n.flags = n.counts&^prior.Seen, n.flags|copyDecided
 	if prior.Spread(idMemory) {
 		n.flags |= copySpread
 	}
@@ -92,6 +94,22 @@ func (g *Generation) increments(c CopyRef, mask uint8, visit func(f *feature.Fea
 			visit(family.Features[item.bit], item.time, tally.Number(-1))
 		}
 		r = item.next
+	}
+}
+
+// Streamed reports whether a copy brings the stream any work. Those of a quiet key don't, as a read walks them anyway.
+func (g *Generation) Streamed(c CopyRef) bool { return g.node(c).flags&copyOfBusy != 0 }
+
+// StreamedWith yields what the stream takes over at a Streamed copy: itself, and if it made its key busy, those before it.
+func (g *Generation) StreamedWith(last CopyRef) iter.Seq[CopyRef] {
+	return func(yield func(CopyRef) bool) {
+		c := last
+		if n := g.node(last); n.flags&copyMadeBusy != 0 {
+			c = g.key(n.key).first
+		}
+		for yield(c) && c != last {
+			c = g.Next(c)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	keysPerStep   = 2048
 )
 

@@ -6,6 +6,7 @@ import (
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // Buckets holds many keys' buckets in memory. They form lists, each sorted newest first and known by its head.
@@ -76,10 +77,14 @@ func (b *Buckets) ReadList(r *codec.Reader, base int64) (head table.Ref) {
 	return head
 }
 
-// Warm loads the first two buckets of some lists.
-func (b *Buckets) Warm(w *table.Warmer, heads []table.Ref) {
-	next := func(r table.Ref) table.Ref { return b.cells.At(r).next }
-	w.Follow(w.Follow(heads, next), next)
+// Prefetch lists the bucket at a depth in a list, counting from 1. It reads those before it.
+func (b *Buckets) Prefetch(lines *prefetch.List, head table.Ref, depth int) {
+	for ; head != 0 && depth > 1; depth-- {
+		head = b.cells.At(head).next
+	}
+	if head != 0 {
+		lines.Write(prefetch.Address(b.cells.At(head)))
+	}
 }
 
 // Free drops every list, and gives the memory back.

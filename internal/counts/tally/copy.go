@@ -35,9 +35,14 @@ type Prior struct {
 	Seen uint8
 }
 
+var noMembers = [...]int64{Never, Never, Never, Never, Never, Never, Never, Never}
+
+// NoMembers reports whether none of the fact's members has an event.
+func (p *Prior) NoMembers() bool { return p.Latest == noMembers }
+
 // Reset makes p the prior of fact in an empty log.
 func (p *Prior) Reset(fact *feature.Fact) {
-	p.Latest = [...]int64{Never, Never, Never, Never, Never, Never, Never, Never}
+	p.Latest = noMembers
 	p.Oldest, p.Newest, p.Seen = fact.Time, fact.Time, 0
 }
 

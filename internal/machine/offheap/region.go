@@ -11,7 +11,7 @@ const (
 	hugePage = pageSize << topOrder
 
 	// heapFirst is how much a process takes from the Go heap before it uses the region, so an idle one has no huge page.
-	heapFirst = 8 << 20
+	heapFirst = 2 << 20
 	// The memory touched ahead is a share of what is in use, up to mostAhead.
 	aheadShare = 4
 	mostAhead  = 128 << 20

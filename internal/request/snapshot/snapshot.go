@@ -46,6 +46,12 @@ type Snapshot struct {
 	Depth  uint64
 }
 
+// Reset empties the snapshot, and keeps the memory of its lists.
+func (s *Snapshot) Reset(settled bool) {
+	s.Settled, s.Duplicate, s.Base, s.Included, s.Present = settled, false, tally.Totals{}, 0, 0
+	s.Correction, s.Pending, s.Recent, s.Depth = 0, s.Pending[:0], s.Recent[:0], 0
+}
+
 // AppendEntry adds a copy to a Pending or Recent list. present has the distinct features whose Base holds its member.
 func AppendEntry(list []byte, family *feature.Family, asOf int64, fact *feature.Fact, present uint8) []byte {
 	return append(tally.AppendFact(list, family, fact, asOf), present)
