@@ -64,6 +64,8 @@ than work. A profile of the three-node cluster is flat: a third scheduler, and t
 - **Forwarding built a full mesh.** An unconfirmed event is forwarded between any two shards. Under faults at 300 nodes, 43,000 links
   were logged as down, and a link that was down redialled for ever. Unused links between nodes now close within 4 s.
 - **An export took 120 ms a shard**, 72 s for 600, waiting for two beats to prove each replica complete. It now asks for the proof.
+- **The fault test ran out of its 20,000 open files** at 300 nodes. Forwarding was blamed, wrongly: a fifth of the rate changed little.
+  Each `recompute` went to a random node, which then kept a connection to every replica. Sending them to one node was enough.
 
 ## What would break first at 1,000 nodes
 

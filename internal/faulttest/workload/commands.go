@@ -39,7 +39,7 @@ func (w *Workload) recomputeOften(ctx context.Context) {
 	const longestGap, longestRun = 3 * time.Second, 10 * time.Second
 	for record.Sleep(ctx, rand.N(longestGap)) == nil {
 		limited, cancel := context.WithTimeout(ctx, longestRun)
-		_, _ = w.target.Command(limited, w.target.Nodes[rand.N(len(w.target.Nodes))].Name, "recompute")
+		_, _ = w.target.Command(limited, w.target.anyOperator(), "recompute")
 		cancel()
 	}
 }
@@ -110,4 +110,12 @@ func (w *Workload) exportBuckets(ctx context.Context, events []record.Event) (bu
 		}
 	})
 	return buckets, err
+}
+
+// anyOperator picks a node for a command. In a large cluster that is always the first, as it connects to every replica.
+func (t *Target) anyOperator() string {
+	if len(t.Nodes) > maxEntries {
+		return t.Nodes[0].Name
+	}
+	return t.Nodes[rand.N(len(t.Nodes))].Name
 }
