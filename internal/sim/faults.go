@@ -215,16 +215,16 @@ func (w *world) strike() (undo func()) {
 	var undos []func()
 	over := false
 	begin := func() {
-		switch victim := pick(w, w.machines...); {
+		switch victim, roll := pick(w, w.machines...), w.rng.Float64(); {
 		case over:
-		case w.chance(0.08):
+		case roll < 0.08:
 			all := pick(w, kill, cutPower)
 			for _, m := range w.machines {
 				undos = append(undos, all(m))
 			}
-		case w.chance(0.08):
+		case roll < 0.15:
 			w.killCaller()
-		case w.chance(0.35):
+		case roll < 0.45:
 			undos = append(undos, pick(w, trapFaults...)(victim))
 		default:
 			undos = append(undos, w.someFault()(victim))

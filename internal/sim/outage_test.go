@@ -11,6 +11,27 @@ import (
 	"example.com/velocity/internal/shard"
 )
 
+func TestOneFaultyNodeCausesNoPause(t *testing.T) {
+	w := calmWorld(t, 3, 2)
+	for _, strike := range []fault{kill, pause, isolate, isolateOneWay, hangDisk, fillDisk, failSyncs, skewClock} {
+		for _, m := range w.machines {
+			undo := strike(m)
+			for range 15 {
+				w.ledger.groups = append(w.ledger.groups, &group{number: len(w.ledger.groups)}) // fresh keys never have to settle
+				r, b, head := w.compose(w.Wall())
+				r.Strict = false
+				if w.call(w.callers[0], r, b, head); w.Now()-r.began > 2*time.Millisecond {
+					t.Fatalf("at %v an event took %v of simulated time", w.Now(), w.Now()-r.began)
+				}
+				w.Run(100 * time.Millisecond)
+			}
+			undo()
+			w.awaitHealth("after one fault")
+			w.Run(time.Second)
+		}
+	}
+}
+
 func TestTheMinoritySideRefusesWritesAndDatesItsAnswers(t *testing.T) {
 	w := busyWorld(t, 3, 2)
 	c := w.callers[0]

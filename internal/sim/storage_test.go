@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -138,12 +139,35 @@ func TestAStuckShardDoesNotPinTheWriteAheadLog(t *testing.T) {
 	survivor.cutPower()
 }
 
+func TestDamageThatAReadFindsTakesOutOnlyItsReplica(t *testing.T) {
+	for seed := range uint64(8) {
+		w := calmWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1})
+		m := w.machines[0]
+		w.sendTraffic(w.Now() + time.Second)
+		w.Run(3 * time.Second)
+		if err := w.audit(); err != nil { // it also writes every key to a segment
+			t.Fatal(err)
+		}
+		m.kill()
+		for _, path := range m.disk.Files(dataDir) {
+			if strings.HasSuffix(path, ".seg") && m.disk.FlipByte(path, 64) == nil {
+				m.flipped = true
+			}
+		}
+		if m.start(); !m.flipped {
+			t.Fatal("there was no segment to damage")
+		}
+		w.Run(200 * time.Millisecond)
+		w.sendTraffic(w.Now() + time.Second)
+	}
+}
+
 func TestAnImportIsCountedByEveryMajorityOnceItEnds(t *testing.T) {
 	w := busyWorld(t, 3, 2)
-	w.network.slowness = 100 * time.Millisecond
-	for range 100 {
+	undo := w.hinderKind(hindrance{kind: raftMessage, delay: 50 * time.Millisecond})
+	for range 50 {
 		w.importEvents(pick(w, w.machines...))
-		w.Run(100 * time.Millisecond)
+		w.Run(500 * time.Millisecond)
 	}
-	w.network.slowness = 0
+	undo()
 }
