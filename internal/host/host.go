@@ -27,6 +27,7 @@ type Host interface {
 	// Go calls f, which may block on the disk.
 	Go(p Priority, f func())
 	// Pace is called by a Stream or Batch job between steps of about 100 µs, with no lock held. It may pause the job.
+	// An Urgent job is never paused; its call only marks where the simulator may let other things happen.
 	Pace(p Priority)
 	// Rand returns 64 random bits.
 	Rand() uint64

@@ -82,7 +82,6 @@ func (g *Group) startWriter() {
 
 func (g *Group) write() {
 	g.Lock.Lock()
-	defer g.Lock.Unlock()
 	for w := &g.writer; w.running; {
 		responses, node := w.responses, g.raft
 		w.responses = nil
@@ -91,7 +90,7 @@ func (g *Group) write() {
 		}
 		if g.stopped {
 			w.running = false
-			return
+			break
 		}
 		if node == g.raft {
 			g.deliver(responses)
@@ -99,6 +98,7 @@ func (g *Group) write() {
 		g.takeReady()
 		w.running = w.dirty || len(w.responses) > 0
 	}
+	g.Lock.Unlock() // not deferred: a simulated process can end while the lock is released
 }
 
 // writeUnlocked releases the lock for the length of one synced append.
@@ -110,7 +110,9 @@ func (g *Group) writeUnlocked() {
 	w.entries, w.dirty, w.startedAt = nil, false, g.Host.Now()
 
 	g.Lock.Unlock()
+	g.Host.Pace(host.Urgent)
 	err := g.Log.Append(entries, state)
+	g.Host.Pace(host.Urgent)
 	g.Lock.Lock()
 
 	if err != nil {
