@@ -1,0 +1,42 @@
+# The simulator
+
+## Choices
+
+- **Whole nodes, not a model.** Nodes and coordinators take their clock, jobs and files from interfaces, so the simulator runs them
+  unchanged. A run has few shards and about a thousand events, to keep a seed cheap.
+- **Clocks leap to age the data.** Expiry needs a day to pass, and beats make simulated time cost CPU. Short windows would still have
+  left the fixed five minutes of slack. Moving every wall clock at once costs nothing, and exercises the checks for clock jumps too.
+- **Reads that avoid a minority.** The replicas that answer first seldom lack anything, so one caller's reads leave out random nodes,
+  and it never hears of new maps.
+- **Staged schedules as well as seeds.** Random faults alone were weak on the rules for replacing replicas. With up to 200 seeds or
+  12 s for each of the 15 planted flaws, even with traps that lose pushes and hold replies, they caught 10. They missed the duplicate
+  before its sync, the unnamed marker, the joiner's marker, and the unchecked settle and proof. Each of those needs three or four
+  things within a second. `rules_test.go` stages them, and now all 15 are caught on every run. Staged schedules also outlive changes to
+  the code, which shift every seed.
+- **One flaw is planted in a cruder form.** Replicas keep no notes of each other's progress, so "resume if no note shows a disk to be
+  old" became "resume if no disk is empty".
+
+## Bugs
+
+Seeds are those of the commit of the time.
+
+| bug | found by |
+| --- | --- |
+| A lagging replica that campaigned read past the in-memory tail, and panicked | real load |
+| Log files were dated by a lagging log time, so a new cluster's first entries expired | the simulator, an import and the fault test at once |
+| A replica took itself for a peer after a local offer, and never resumed | seed 13 |
+| A learner's lost acknowledgement was never asked for again on an idle shard | seed 121 |
+| Damage that an audit found wasn't repaired | seed 94 |
+| An order timer went stale when a replica reopened, so its rows were never ordered | seed 556 |
+| Replicas that were settling looked silent to coordinators | seed 2 |
+| A read that found a damaged segment closed the files under the rest of its batch, and the process panicked | five seats, seed 294; `TestDamageThatAReadFinds...` |
+| A new holder was made a voter once the leader had applied its markers, and could vote before it had itself | seed 46 of a run with a flaw planted, by the check on votes |
+| A peer's append with entries out of place, or a term near 2^64, made Raft panic. Such messages are now dropped, and a panic in Raft over a message takes out one replica | `FuzzMutatedFrames` |
+
+[Recovery](recovery.md) has the holes that were found by reading.
+
+## Wrong alarms
+
+- Replicas seemed to differ after healing, because an import was still being retried during the audit. Healing now waits for imports.
+- A wiped disk that was replaced by a current copy before the node started was taken for unproven.
+- The check of `duplicate` was first written as exact. The flag isn't, so the check leaves out the cases that the API's page lists.
