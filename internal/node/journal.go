@@ -136,6 +136,9 @@ func (n *Node) maintainJournal() {
 	worthRewriting := next.position-j.released > uint64(2*cmp.Or(n.config.WALFile, wal.DefaultFileSize))
 	j.mu.Unlock()
 
+	if len(next.waiting) == 0 { // every seat has moved away
+		n.logged(next, nil)
+	}
 	for _, r := range slices.Clone(next.waiting) {
 		logged := func() { n.logged(next, r) }
 		if !worthRewriting || !slices.Contains(overdue, r) || !rewritePending(log, r, logged) {

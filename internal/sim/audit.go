@@ -30,6 +30,8 @@ func (w *world) audit() error {
 			switch {
 			case err != nil:
 				return fmt.Errorf("shard %d on n%d: %w", id, m.id, err)
+			case replica.Status().Comparisons.Differences > 0:
+				w.broke("shard %d on n%d differed from another replica in the background", id, m.id)
 			case result.Differences > 0 || result.Digest != first.Digest:
 				w.broke("shard %d on n%d differs from its log or from another replica: %+v, %+v", id, m.id, result, *first)
 			}

@@ -33,7 +33,7 @@ func eachSeed(t *testing.T, share uint64, defs func() *feature.Set, test func(*w
 	for seed := *first; seed < *first+max(*seeds/share, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(told(Options{Seed: seed, Seats: 3, Moves: seed%3 == 0}), defs())
+			w := newWorld(told(Options{Seed: seed, Seats: 3, Moves: seed%3 == 0, Features: seed%4 == 0}), defs())
 			if w.awaitHealth("starting") {
 				test(w)
 			}
@@ -158,8 +158,10 @@ func TestAnErasureOutlastsFaultsAndReplays(t *testing.T) {
 		w.After(w.upTo(faultsFor), x.erase)
 		w.runFaults()
 		w.awaitHealth("after the faults")
+		w.awaitRollout()
 		x.awaitOffDisk()
 		w.heal()
+		w.gentle = false // a late import's read may still be avoiding nodes
 		x.awaitOffDisk() // the audit may have found a flipped byte
 		x.expect("after the erasure", 0, 63, 1)
 		x.expectGone("after the erasure")
