@@ -58,5 +58,7 @@ A replica whose place in the log has expired is told where the log now starts. T
 
 ## Known limits
 
+- A replica that dies in the few milliseconds in which another seat changes hands leaves the shard `stale` until it returns. A run of
+  the simulator that was meant to have one fault at a time hit that, because a move began just as the next fault struck.
 - A second `accept-risk`, from empty disks alone, may not jump past what an absent node knows from the first.
 - If a founder dies for good before it has drained, the shard waits until its node is started, with an empty folder if need be.

@@ -208,6 +208,9 @@ func (w *world) strikeGently() {
 	undo()
 	w.awaitHealth("after one fault")
 	w.Run(time.Second)
+	if w.Moves { // the undo's map may only now have started moves, and a seat that changes hands is a fault too
+		w.awaitHealth("after the moves")
+	}
 }
 
 // strike starts a fault, now or at the next acknowledgement, and returns an undo that may be called twice.

@@ -51,9 +51,14 @@ type attempt struct {
 	recordedUnder uint32
 }
 
+func (l *ledger) addGroup() *group {
+	l.groups = append(l.groups, &group{number: len(l.groups)})
+	return l.groups[len(l.groups)-1]
+}
+
 func (l *ledger) someGroup(w *world) *group {
 	if len(l.groups) == 0 {
-		l.groups = append(l.groups, &group{})
+		l.addGroup()
 	}
 	if w.chance(0.1) {
 		return pick(w, l.groups...)
@@ -64,8 +69,8 @@ func (l *ledger) someGroup(w *world) *group {
 func (l *ledger) newAttempt(w *world) (*group, *attempt) {
 	g := l.groups[len(l.groups)-1]
 	if len(g.attempts) == groupSize || g.closed {
-		g = &group{number: len(l.groups), strict: w.chance(0.2)}
-		l.groups = append(l.groups, g)
+		g = l.addGroup()
+		g.strict = w.chance(0.2)
 	}
 	a := &attempt{
 		bit: len(g.attempts), keys: [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)}, member: w.rng.IntN(groupSize / 3),

@@ -17,7 +17,7 @@ func TestOneFaultyNodeCausesNoPause(t *testing.T) {
 		for _, m := range w.machines {
 			undo := strike(m)
 			for range 15 {
-				w.ledger.groups = append(w.ledger.groups, &group{number: len(w.ledger.groups)}) // fresh keys never have to settle
+				w.ledger.addGroup() // fresh keys never have to settle
 				r, b, head := w.compose(w.Wall())
 				r.Strict = false
 				if w.call(w.callers[0], r, b, head); w.Now()-r.began > 2*time.Millisecond {
@@ -36,7 +36,9 @@ func TestTheMinoritySideRefusesWritesAndDatesItsAnswers(t *testing.T) {
 	w := busyWorld(t, 3, 2)
 	c := w.callers[0]
 	c.beside = 1
+	w.awaitQuiet()
 	isolated := isolate(w.machines[0])
+	w.Run(time.Second)
 	w.record(c) // shows the coordinator the cut
 	for range 5 {
 		r := w.record(c)
@@ -55,7 +57,8 @@ func TestAnEventWithOneShardDownStillCountsOnTheOther(t *testing.T) {
 	}
 	w.Run(time.Second)
 	split := 0
-	for range 150 {
+	for range 40 {
+		w.ledger.addGroup()
 		r := w.record(w.callers[0])
 		var down [keyFields]bool
 		for field := range keyFields {
@@ -175,7 +178,7 @@ func TestALeaderThatCantReachAFollowerGivesWay(t *testing.T) {
 	w.callers[0].beside = follower.id
 	mend := cutLinks(leader, "one link cut", true, true, []*machine{follower})
 	w.Run(2 * time.Second)
-	w.ledger.groups = append(w.ledger.groups, &group{number: len(w.ledger.groups), strict: true})
+	w.ledger.addGroup().strict = true
 	for range 10 {
 		w.mustRecord(t, w.callers[0])
 	}

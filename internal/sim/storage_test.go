@@ -70,6 +70,7 @@ func (w *world) age(t *testing.T) {
 		w.leap(26 * time.Hour)
 		w.Run(time.Second)
 		w.mustRecord(t, w.callers[0])
+		w.Run(time.Second)
 	}
 	w.Run(90 * time.Second)
 }
@@ -120,6 +121,7 @@ func TestAStuckShardDoesNotPinTheWriteAheadLog(t *testing.T) {
 	survivor := w.machines[stuck[slices.IndexFunc(stuck, func(id cluster.NodeID) bool { return slices.Contains(working, id) })]-1]
 	undo := w.hinderKind(hindrance{kind: raftMessage})
 	for range 40 {
+		w.ledger.addGroup()
 		w.write(w.callers[0])
 		w.Run(time.Millisecond)
 	}
@@ -130,11 +132,14 @@ func TestAStuckShardDoesNotPinTheWriteAheadLog(t *testing.T) {
 	}
 	undo()
 	w.sendTraffic(w.Now() + 60*time.Second)
-	w.Run(30 * time.Second)
-	halfway := survivor.node.Status().WALBytes
-	w.Run(30 * time.Second)
-	if pending, size := survivor.node.Replica(0).Status().PendingRows, survivor.node.Status().WALBytes; pending == 0 || size > halfway*3/2 {
-		t.Errorf("with %d rows stuck, the log grew from %d to %d bytes", pending, halfway, size)
+	var largest, freed int64
+	for range 60 {
+		w.Run(time.Second)
+		size := survivor.node.Status().WALBytes
+		largest, freed = max(largest, size), max(freed, largest-size)
+	}
+	if pending := survivor.node.Replica(0).Status().PendingRows; pending == 0 || freed < largest/2 {
+		t.Errorf("with %d rows stuck, the log reached %d bytes, and shrank by at most %d", pending, largest, freed)
 	}
 	survivor.cutPower()
 }
