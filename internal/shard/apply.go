@@ -20,7 +20,10 @@ func (r machine) Apply(entry consensus.Entry) bool {
 	if r.store != nil && r.store.Full() {
 		return false
 	}
-	r.applyRows(entry)
+	now, oldest := r.Host.Now(), r.pending.head
+	if r.applyRows(entry); r.pending.head != oldest {
+		r.ordering.movedAt = now
+	}
 	if r.group == nil {
 		return true
 	}
@@ -29,14 +32,15 @@ func (r machine) Apply(entry consensus.Entry) bool {
 		r.changedAt(entry.Index)
 		r.applyToState(entry)
 	}
-	if r.group != nil && entry.Index == r.state.Index {
+	// After a rebase, the entry that catches up with the state may be of any kind.
+	if r.group != nil && entry.Index == r.state.Index && (changesState || !r.serving) {
 		r.updateRole()
 		r.Host.Go(host.Urgent, r.running(r.act))
 	}
 	if r.group != nil {
 		r.passBarriers()
 		r.checkAwaited()
-		r.scheduleOrder(r.Host.Now())
+		r.scheduleOrder(now)
 	}
 	return true
 }

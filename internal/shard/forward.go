@@ -80,6 +80,10 @@ type courier struct {
 	busy        []bool
 	unconfirmed []unconfirmedRow
 	recordedAt  time.Duration
+
+	// Rounds go as far as ripe, which trails the log while rows may yet be confirmed.
+	ripe, ripening uint64
+	ripeningSince  time.Duration
 }
 
 func (c *courier) expectConfirmations(rows []unconfirmedRow, by uint64) {
@@ -110,12 +114,21 @@ func (r *Replica) deliver() {
 	for shard := range c.cursors {
 		c.cursors[shard] = max(c.cursors[shard], logged.cursor(cluster.ShardID(shard)))
 	}
+	c.ripen(logged.Owed, r.Host.Now())
 	for shard, cursor := range c.cursors {
-		if !c.busy[shard] && cursor < logged.Owed {
+		if !c.busy[shard] && cursor < c.ripe {
 			r.startRound(cursor)
 		}
 	}
 	r.recordDelivery()
+}
+
+func (c *courier) ripen(owed uint64, now time.Duration) {
+	if len(c.unconfirmed) == 0 {
+		c.ripe = owed
+	} else if now-c.ripeningSince >= confirmPatience {
+		c.ripe, c.ripening, c.ripeningSince = max(c.ripe, c.ripening), owed, now
+	}
 }
 
 func (r *Replica) recordDelivery() {
@@ -149,7 +162,7 @@ type round struct {
 
 func (r *Replica) startRound(after uint64) {
 	c := &r.courier
-	next := &round{term: c.term, after: after, through: r.state.Delivery.Owed, layout: *r.Node.Map(), rows: map[cluster.ShardID][]byte{}}
+	next := &round{term: c.term, after: after, through: c.ripe, layout: *r.Node.Map(), rows: map[cluster.ShardID][]byte{}}
 	next.layout.Features = r.defs
 	for shard, cursor := range c.cursors {
 		if cursor == after && !c.busy[shard] {
@@ -245,7 +258,5 @@ func (r *Replica) roundAnswered(d *round, shard cluster.ShardID, taken bool) {
 		c.busy[each] = false
 	}
 	r.checkAwaited()
-	if len(c.unconfirmed) == 0 { // otherwise wait for the next tick, by when most will be confirmed
-		r.deliver()
-	}
+	r.deliver()
 }

@@ -19,8 +19,8 @@ const (
 	confirmPatience = 250 * time.Millisecond
 
 	// A follower pushes only the rows that the leader, who normally got them too, has had time to order.
-	pushPatience       = confirmPatience + 2*orderEvery
-	urgentPushPatience = 3 * time.Millisecond
+	pushPatience       = 2 * orderEvery
+	urgentPushPatience = 20 * time.Millisecond
 	pushAgainAfter     = 500 * time.Millisecond
 	maxPushBytes       = 256 << 10
 )
@@ -31,7 +31,8 @@ type ordering struct {
 	round         uint32 // goes up when those change, after which every row must be handed over again
 	handed        uint64 // the rows before this position
 	handedAt      time.Duration
-	urgentThrough uint64 // somebody waits for the rows before this position
+	movedAt       time.Duration // when the oldest pending row was last applied
+	urgentThrough uint64        // somebody waits for the rows before this position
 	hot           bool
 	proposed      uint64 // the last entry of the latest batch
 
@@ -187,19 +188,28 @@ func (r *Replica) push() {
 		o.handedAt = now
 	}
 	for ; position < r.pending.end && len(m.rows) < maxPushBytes; position++ {
-		row, patience := r.pending.at(position), pushPatience
-		if position < o.urgentThrough {
-			m.urgent, patience = true, urgentPushPatience
-		}
-		if now-row.arrived < patience {
+		row, urgent := r.pending.at(position), position < o.urgentThrough
+		if row.appliedAt == 0 && !r.missed(row, urgent, now) {
 			break
 		}
+		m.urgent = m.urgent || urgent
 		m.rows, _ = r.appendRow(m.rows, row)
 	}
 	if o.handed = position; len(m.rows) > 0 {
 		r.send(nodeOf(o.leader), m)
 	}
 	r.scheduleOrder(now)
+}
+
+// missed reports that the log has gone past a row, or stands still without it. A log that is only behind does neither.
+func (r *Replica) missed(row *pendingRow, urgent bool, now time.Duration) bool {
+	patience := pushPatience
+	if urgent {
+		patience = urgentPushPatience
+	} else if !row.receipt.confirmed() {
+		patience += confirmPatience
+	}
+	return r.pending.appliedArrival-row.arrived > patience || now-max(row.arrived, r.ordering.movedAt) >= patience
 }
 
 // receive proposes the rows that the follower won't otherwise see applied.

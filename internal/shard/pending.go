@@ -55,7 +55,8 @@ type pendingRows struct {
 	head, end uint64   // the oldest pending row, and one past the newest row
 	widest    int      // the greatest span since the last shrink
 	// lastApplied is the latest entry that took a row out of pending. A replica that reopens must get that far again.
-	lastApplied uint64
+	lastApplied    uint64
+	appliedArrival time.Duration // when the newest row that is applied had arrived
 
 	// These are read without the lock, so they keep away from the fields that change.
 	_         [prefetch.LineSize]byte
@@ -143,7 +144,7 @@ func (p *pendingRows) applied(s share, index uint64) {
 	for position := p.newest(s.copy); p.holds(position); position = p.at(position).older {
 		if row := p.at(position); s.covers(row.share) {
 			row.appliedAt, row.encoded, row.receipt, known = index, nil, receipt{}, true
-			p.lastApplied = max(p.lastApplied, index)
+			p.lastApplied, p.appliedArrival = max(p.lastApplied, index), max(p.appliedArrival, row.arrived)
 		}
 	}
 	if !known && 2*p.span() < len(p.rows) {

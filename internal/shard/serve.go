@@ -15,6 +15,13 @@ const (
 	MaxBehind = 5 * time.Second
 )
 
+// Requests go ahead of the log, but one that is helpAfter behind makes every answer longer. Requests then apply it
+// themselves, which slows them down until coordinators shed the excess.
+const (
+	helpAfter   = 3 * orderEvery
+	asksPerHelp = 16
+)
+
 // An Ask is one call's part on this shard.
 type Ask struct {
 	Call *wire.Call
@@ -70,6 +77,9 @@ func (r *Replica) TryServe(dst []byte, b *Batch) (_ []byte, served bool) {
 }
 
 func (r *Replica) serve(dst []byte, b *Batch) []byte {
+	if r.serving && b.Now-r.pending.appliedArrival > helpAfter && r.pending.span() > 0 {
+		r.group.Help(1 + len(b.Asks)/asksPerHelp)
+	}
 	if refusal := r.cannotAnswer(b); refusal != wire.NotRefused {
 		return Refuse(dst, b, refusal)
 	}
@@ -171,7 +181,8 @@ func (r *Replica) admit(ask *Ask, b *Batch, writeRefusal wire.Refusal) {
 func (r *Replica) hold(ask *Ask, b *Batch) {
 	e := &ask.Call.Event
 	s := share{e.Copy, ask.Part.Families, ask.Part.Flags&wire.Home != 0}
-	encoded, repeat := e.Bytes(), false
+	var repeat bool
+	encoded := e.Bytes()
 	if ask.Scrubbed = r.erasures.Scrubbed(e); ask.Scrubbed != nil {
 		encoded = ask.Scrubbed
 	}

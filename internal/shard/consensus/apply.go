@@ -25,6 +25,13 @@ func (g *Group) pump() {
 	}
 }
 
+// Help applies up to n entries that are waiting, in the caller's time.
+func (g *Group) Help(n int) {
+	for n > 0 && !g.stopped && g.applyNext() {
+		n--
+	}
+}
+
 // applyNext reports whether it made progress.
 func (g *Group) applyNext() bool {
 	if len(g.applyQueue) == 0 {
