@@ -38,5 +38,6 @@ Seeds are those of the commit of the time.
 ## Wrong alarms
 
 - Replicas seemed to differ after healing, because an import was still being retried during the audit. Healing now waits for imports.
+- A read that began before the cluster had healed was held to the rule for a healthy one.
 - A wiped disk that was replaced by a current copy before the node started was taken for unproven.
 - The check of `duplicate` was first written as exact. The flag isn't, so the check leaves out the cases that the API's page lists.

@@ -148,7 +148,7 @@ func (w *world) check(r *request) {
 }
 
 func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
-	if v.Status != answer.OK && !w.flaggedByChange(r, field*featuresPerKey+kind, v) && w.gentle {
+	if v.Status != answer.OK && !w.flaggedByChange(r, field*featuresPerKey+kind, v) && w.gentle && r.gentle {
 		w.broke("an answer was flagged while only one node was faulty: %+v", v)
 	}
 	cutoff := r.began
@@ -204,7 +204,7 @@ func (w *world) checkDuplicate(r *request) {
 		a.recordedAt, a.recordedUnder = w.Now(), version
 	}
 	switch resent := w.ledger.resentAt[event.ReadCopyID(r.Event)] >= r.began; {
-	case r.Duplicate && a.requests == 1 && !r.Strict && (w.gentle || w.Now()-r.began < heldUpAfter):
+	case r.Duplicate && a.requests == 1 && !r.Strict && (r.gentle && w.gentle || w.Now()-r.began < heldUpAfter):
 		w.broke("an id that was sent once was called a duplicate")
 	case !r.Duplicate && a.recordedAt < r.began && a.recordedUnder == version && !resent && r.Values[spend].Status == answer.OK:
 		w.broke("an id that had been acknowledged wasn't called a duplicate")

@@ -60,6 +60,7 @@ type request struct {
 	attempt  *attempt // nil for a read
 	declined bool
 	began    time.Duration
+	gentle   bool // it began while at most one node was faulty
 	misdated bool // its caller's clock is hours off, so it must have no effect
 }
 
@@ -179,7 +180,7 @@ func (w *world) hash(parts ...any) event.Hash { return w.hasher.Identifier(fmt.A
 
 func (w *world) submit(c *caller, r *request, b *event.Builder, head event.Head, then func(*request)) {
 	w.setKeys(r, b)
-	r.misdated = c.setClock() != w.Wall()
+	r.gentle, r.misdated = w.gentle, c.setClock() != w.Wall()
 	r.Map, r.began, r.Upgrade = c.layout, w.Now(), func() { w.encode(r, b, head) }
 	w.encode(r, b, head)
 	r.Timeout = pick(w, 3*time.Millisecond, 100*time.Millisecond, time.Second, time.Second, 6*time.Second)
