@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	preloadInFlight = 8192
+	preloadInFlight = 1024
 	preloadBackoff  = 50 * time.Millisecond
 	preloadPatience = time.Minute // how long the cluster may store nothing
 )

@@ -40,10 +40,10 @@ type progress struct {
 	position int // in Coordinator.active
 	next     *Call
 
-	began, deadline  time.Duration
-	askedAt, retryAt time.Duration // when all silent replicas were last asked, and when to ask again
-	asOfAt           time.Duration
-	pause            time.Duration
+	began, deadline   time.Duration
+	askedAt, retryAt  time.Duration // when all silent replicas were last asked, and when to ask again
+	startedAt, asOfAt time.Duration
+	pause             time.Duration
 
 	decoded    event.Event
 	parts      []part
@@ -65,6 +65,17 @@ func (c *Call) Begin(h host.Host) time.Duration {
 	}
 	c.divide()
 	return now
+}
+
+// Refuse ends a call that has begun and will never start, because too many are waiting.
+func (c *Call) Refuse() {
+	if c.Outcome = ""; c.Write {
+		c.Outcome = answer.Refused
+	}
+	for i := range c.parts {
+		c.flagPart(&c.parts[i], answer.Value{Status: answer.Unavailable, Reason: answer.Overloaded})
+	}
+	c.Done()
 }
 
 // divide empties the call's values, and gives it a part for each of its shards. A malformed event has none.

@@ -16,15 +16,6 @@ import (
 	"example.com/velocity/internal/spin"
 )
 
-const (
-	// MaxInFlight is the most calls that a coordinator works on. It refuses more at once.
-	MaxInFlight = 1 << 13
-	// A burst may fill MaxInFlight, but a queue of more than crowded calls that stands for burstFor is overload.
-	// The coordinator then refuses what would lengthen it, so that the rest are served in time.
-	crowded  = 1 << 9
-	burstFor = 250 * time.Millisecond
-)
-
 // Config says what a Coordinator runs on.
 type Config struct {
 	Host host.Host
@@ -38,22 +29,23 @@ type Config struct {
 
 // A Coordinator is safe for concurrent use.
 type Coordinator struct {
-	config    Config
-	hasUnsent atomic.Bool
+	config          Config
+	hasUnsent       atomic.Bool
+	ended, quickest atomic.Int64
 
-	mu           spin.Mutex
-	closed       bool
-	layout       *cluster.Map
-	nodes        []*node // by id
-	unsent       []*node
-	informant    *node // whom AskForMap asks
-	shards       []shardView
-	byNumber     []*Call
-	number       uint32
-	active       []*Call
-	finished     *Call // a list of the calls whose Done is due
-	timerAt      time.Duration
-	crowdedSince time.Duration // zero unless the queue is standing
+	mu         spin.Mutex
+	closed     bool
+	layout     *cluster.Map
+	nodes      []*node // by id
+	unsent     []*node
+	informant  *node // whom AskForMap asks
+	shards     []shardView
+	byNumber   []*Call
+	number     uint32
+	active     []*Call
+	finished   *Call // a list of the calls whose Done is due
+	endedCalls int64
+	timerAt    time.Duration
 
 	standing wire.Standing
 	merger   snapshot.Merger
@@ -71,7 +63,9 @@ func New(config Config) *Coordinator {
 // unlock releases the lock, and then tells callers of the calls that have finished.
 func (c *Coordinator) unlock() {
 	call := c.finished
-	c.finished = nil
+	if c.finished = nil; call != nil {
+		c.ended.Store(c.endedCalls)
+	}
 	c.mu.Unlock()
 	for call != nil {
 		next := call.next
@@ -92,29 +86,25 @@ func (c *Coordinator) Start(calls ...*Call) {
 	c.mu.Lock()
 	defer c.unlock()
 	for _, call := range calls {
-		if refused := c.closed || c.overloaded(now); refused || call.unresolved == 0 {
+		if c.closed || call.unresolved == 0 {
 			for i := range call.parts {
 				call.parts[i].refusal = wire.Overloaded
 			}
 			c.finish(call, now)
 			continue
 		}
-		call.position, c.active = len(c.active), append(c.active, call)
+		call.position, call.startedAt, c.active = len(c.active), now, append(c.active, call)
 		c.assignNumber(call)
 		c.ask(call, now)
 		c.setTimer(min(call.deadline, call.retryAt), now)
 	}
 }
 
-func (c *Coordinator) overloaded(now time.Duration) bool {
-	switch {
-	case len(c.active) < crowded/4:
-		c.crowdedSince = 0
-	case len(c.active) >= crowded && c.crowdedSince == 0:
-		c.crowdedSince = now
-	}
-	return len(c.active) >= MaxInFlight || len(c.active) >= crowded && now-c.crowdedSince > burstFor
-}
+// Finished counts the started calls that have ended.
+func (c *Coordinator) Finished() int64 { return c.ended.Load() }
+
+// TakeQuickest returns the shortest round trip of a call since it was last called, or zero.
+func (c *Coordinator) TakeQuickest() time.Duration { return time.Duration(c.quickest.Swap(0)) }
 
 func (c *Coordinator) slot(number uint32) **Call {
 	return &c.byNumber[number&uint32(len(c.byNumber)-1)]
@@ -162,7 +152,11 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 		c.active[len(c.active)-1], c.active = nil, c.active[:len(c.active)-1]
 		*c.slot(call.number) = nil
 	}
+	if took, quickest := int64(now-call.startedAt), c.quickest.Load(); call.position >= 0 && call.unresolved == 0 && (quickest == 0 || took < quickest) {
+		c.quickest.Store(took)
+	}
 	call.next, c.finished = c.finished, call
+	c.endedCalls++
 }
 
 // SetMap moves to a newer map.

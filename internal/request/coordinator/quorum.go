@@ -158,7 +158,11 @@ func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
 	if view.troubleSince != 0 {
 		value.Age = now - view.troubleSince
 	}
+	call.flagPart(p, value)
+}
+
+func (c *Call) flagPart(p *part, value answer.Value) {
 	for m := p.Families; m != 0; m &= m - 1 {
-		call.flag(call.Map.Features.Family(m.First()), value)
+		c.flag(c.Map.Features.Family(m.First()), value)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// Once a shard has been in trouble for outageAfter, a call waits only outagePatience for it.
 	outageAfter    = 2 * time.Second
 	outagePatience = 150 * time.Millisecond
+	// With more calls than this in flight, none waits for a shard that has been in trouble for outagePatience.
+	crowded = 96
 
 	// renewAfter is when a call takes a new as_of, before replicas refuse it as too old.
 	renewAfter = 3 * time.Second
@@ -50,9 +52,15 @@ func (c *Coordinator) awaitsAnswer(p *part, now time.Duration) bool {
 
 // hopeless reports that waiting for a part would only hold up its caller, or crowd out calls to other shards.
 func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
-	since := c.shards[p.Shard].troubleSince
-	return !c.awaitsAnswer(p, now) && (!p.misfit || p.settling) && (p.refusal == wire.Overloaded || len(c.active) > crowded/2 && p.refusal != wire.NotRefused ||
-		since != 0 && now-since > outageAfter && now-call.began > outagePatience)
+	if c.awaitsAnswer(p, now) || p.misfit && !p.settling {
+		return false
+	}
+	var trouble time.Duration
+	if since := c.shards[p.Shard].troubleSince; since != 0 {
+		trouble = now - since
+	}
+	return p.refusal == wire.Overloaded || len(c.active) > crowded && trouble > outagePatience ||
+		trouble > outageAfter && now-call.began > outagePatience
 }
 
 func (c *Coordinator) retrySoon() {

@@ -1,14 +1,26 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/request/coordinator"
 	"example.com/velocity/internal/spin"
 )
 
-// flushGap is how long calls gather to share their frames, each of which costs both ends system calls. A lone call doesn't wait.
-const flushGap = 150 * time.Microsecond
+const (
+	// flushGap is how long calls gather to share their frames, each of which costs both ends system calls. A lone call doesn't wait.
+	flushGap        = 150 * time.Microsecond
+	mostCallsAtOnce = 256
+
+	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
+	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
+	burstFor     = 500 * time.Millisecond
+	sheddingWait = 5 * time.Millisecond
+	calmAfter    = 100 * time.Millisecond
+	mostWaiting  = 1 << 17
+	sweepEvery   = time.Millisecond
+)
 
 // A queue holds the calls of the next frame. The caller who finds it due sends it, which saves waking a goroutine.
 // A timer does so if no caller comes.
@@ -16,20 +28,31 @@ type queue struct {
 	timer *shortTimer
 
 	mu        spin.Mutex
-	calls     []*coordinator.Call
+	waiting   []waitingCall // from head on
+	head      int
 	spare     [][]*coordinator.Call
 	flushedAt time.Duration
 	turn      int // lanes take turns, so that a node can serve one frame while it is still on the one before
 	sending   int // bounds how deep calls that are started from Done can nest
 	closed    bool
+
+	window                   window
+	started                  int64
+	fullSince, fullAt, swept time.Duration
+}
+
+type waitingCall struct {
+	call            *coordinator.Call
+	since, deadline time.Duration
 }
 
 // Submit starts a call. It may write to a socket, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
 	now, q := call.Begin(p.host), &p.queue
 	q.mu.Lock()
-	q.calls = append(q.calls, call)
-	wait, first := q.flushedAt+flushGap-now, len(q.calls) == 1
+	first := len(q.waiting) == q.head
+	q.waiting = append(q.waiting, waitingCall{call, now, now + call.Timeout})
+	wait := q.flushedAt + flushGap - now
 	if wait <= 0 && q.sending < len(p.lanes) || q.closed {
 		p.sendUnlocking(now)
 		return
@@ -49,21 +72,27 @@ func (p *Pool) sendOverdue() {
 
 func (p *Pool) sendUnlocking(now time.Duration) {
 	q := &p.queue
-	calls := q.calls
-	if len(calls) == 0 {
+	if len(q.waiting) == q.head {
 		q.mu.Unlock()
 		return
 	}
-	if q.calls = nil; len(q.spare) > 0 {
-		q.calls, q.spare = q.spare[len(q.spare)-1], q.spare[:len(q.spare)-1]
-	}
+	refused := q.shed(now)
+	calls := q.take(p.room(now), now)
 	q.flushedAt, q.turn = now, (q.turn+1)%len(p.lanes)
 	q.sending++
-	l := p.lanes[q.turn]
+	l, more := p.lanes[q.turn], len(q.waiting) > q.head
 	q.mu.Unlock()
 
-	l.flush(calls)
-	clear(calls)
+	if more {
+		q.timer.set(flushGap)
+	}
+	if len(calls) > 0 {
+		l.flush(calls)
+		clear(calls)
+	}
+	for _, call := range refused {
+		call.Refuse()
+	}
 
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -71,7 +100,64 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 	q.spare = append(q.spare, calls[:0])
 }
 
-// closeQueue follows the closing of the lanes, which refuse what is left.
+// room returns how many more calls fit in the window.
+func (p *Pool) room(now time.Duration) int {
+	q := &p.queue
+	var finished int64
+	for _, l := range p.lanes {
+		finished += l.coordinator.Finished()
+	}
+	if now-q.window.resizedAt >= resizeEvery {
+		var quickest time.Duration
+		for _, l := range p.lanes {
+			if took := l.coordinator.TakeQuickest(); took != 0 && (quickest == 0 || took < quickest) {
+				quickest = took
+			}
+		}
+		q.window.resize(now, finished, quickest)
+	}
+	return q.window.size - int(q.started-finished)
+}
+
+func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
+	if last := len(q.spare) - 1; last >= 0 {
+		calls, q.spare = q.spare[last], q.spare[:last]
+	}
+	if len(q.waiting)-q.head > room {
+		if now-q.fullAt > calmAfter {
+			q.fullSince = now
+		}
+		q.fullAt = now
+	}
+	for ; q.head < len(q.waiting) && len(calls) < min(room, mostCallsAtOnce); q.head++ {
+		calls = append(calls, q.waiting[q.head].call)
+	}
+	if q.started += int64(len(calls)); q.head > len(q.waiting)/2 {
+		q.waiting, q.head = slices.Delete(q.waiting, 0, q.head), 0
+	}
+	return calls
+}
+
+// shed removes the calls that won't be sent.
+func (q *queue) shed(now time.Duration) (refused []*coordinator.Call) {
+	backlog := now-q.fullAt <= calmAfter
+	if !q.closed && (!backlog || now-q.swept < sweepEvery) {
+		return nil
+	}
+	q.swept = now
+	overloaded := now-q.fullSince > burstFor || len(q.waiting)-q.head > mostWaiting
+	kept := slices.DeleteFunc(q.waiting[q.head:], func(w waitingCall) bool {
+		drop := q.closed || w.deadline <= now+sweepEvery || overloaded && now-w.since > sheddingWait
+		if drop {
+			refused = append(refused, w.call)
+		}
+		return drop
+	})
+	q.waiting = q.waiting[:q.head+len(kept)]
+	return refused
+}
+
+// closeQueue refuses what is left, and whatever comes later.
 func (p *Pool) closeQueue() {
 	p.queue.timer.close()
 	p.queue.mu.Lock()

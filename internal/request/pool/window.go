@@ -1,0 +1,29 @@
+package pool
+
+import "time"
+
+const (
+	// leastWindow calls keep a nearby cluster busy. More would only wait in its sockets, and starve its logs of time.
+	leastWindow = 1 << 10
+	// headroom is how many round trips' worth of calls the window allows.
+	headroom    = 3
+	resizeEvery = 100 * time.Millisecond
+)
+
+// A window is how many calls may be with the cluster at once. It grows with the distance to the cluster, but not with its queues.
+type window struct {
+	size      int
+	roundTrip time.Duration // the shortest seen, which creeps up so that a longer path is learned in the end
+	resizedAt time.Duration
+	finished  int64
+}
+
+// resize takes the calls finished so far, and the quickest since it was last called, or zero.
+func (w *window) resize(now time.Duration, finished int64, quickest time.Duration) {
+	const creep = 256
+	if w.roundTrip += w.roundTrip / creep; quickest != 0 && (w.roundTrip == 0 || quickest < w.roundTrip) {
+		w.roundTrip = quickest
+	}
+	perRoundTrip := (finished - w.finished) * int64(w.roundTrip) / int64(now-w.resizedAt)
+	w.size, w.resizedAt, w.finished = max(leastWindow, headroom*int(perRoundTrip)), now, finished
+}
