@@ -10,8 +10,8 @@ import (
 
 const (
 	defaultSeats = 3
-	// leastShards lets a small cluster grow to 30 nodes, with the busiest 11% above the mean.
-	leastShards = 36
+	// leastShards lets a small cluster grow to 30 nodes of two seats each. More would cost it syncs and cache misses.
+	leastShards = 20
 	// shardsPerNode lets a large cluster double.
 	shardsPerNode = 2
 	// MaxShards is the most shards that a cluster can have, the control shard included.

@@ -34,11 +34,11 @@ func TestADefaultClusterGrowsToThirtyNodes(t *testing.T) {
 		c.checkPlacement()
 		t.Logf("%d nodes: %+v after %d moves", len(c.m.Nodes), c.spread(), c.started)
 	}
-	if s := c.spread(); s.most != 4 || s.least != 3 || LimitedByShards(c.m) {
+	if s := c.spread(); s.most != 2 || s.least != 2 || LimitedByShards(c.m) {
 		t.Errorf("%+v; limited: %v", s, LimitedByShards(c.m))
 	}
-	if c.join(3); !LimitedByShards(c.m) {
-		t.Error("33 nodes aren't limited by 36 shards")
+	if c.join(6); !LimitedByShards(c.m) {
+		t.Error("36 nodes aren't limited by 20 shards")
 	}
 }
 
