@@ -84,6 +84,7 @@ type benchShard struct {
 	log            [][]byte
 	entry          []byte
 	frame, pending []touch
+	lists          counts.SharedLists
 }
 
 // A bench is a node's stores under the reference features. Its steps take turns on several threads, so that what one
@@ -216,6 +217,12 @@ func (n *bench) read() {
 		sh := &n.shards[i]
 		sh.PrefetchHead(&lines)
 		for j := range sh.frame {
+			sh.Locate(&lines, sh.frame[j].key)
+		}
+	}
+	for i := range n.shards {
+		sh := &n.shards[i]
+		for j := range sh.frame {
 			sh.Prefetch(&lines, sh.frame[j].key)
 		}
 	}
@@ -223,19 +230,21 @@ func (n *bench) read() {
 	n.replies, n.ends = n.replies[:0], append(n.ends[:0], 0)
 	for i := range n.shards {
 		sh := &n.shards[i]
+		sh.lists.Reset()
 		sh.warm(sh.frame, false)
 		for j := range sh.frame {
 			sh.Hold(sh.frame[j].family, sh.frame[j].key, &sh.frame[j].fact)
 		}
 		for j := range sh.frame {
 			t := &sh.frame[j]
-			q := counts.Query{Family: t.family, Key: t.key, AsOf: t.fact.Time, Scored: &t.fact, Since: max(sh.Position(), 1) - 1}
+			q := counts.Query{Family: t.family, Key: t.key, AsOf: t.fact.Time, Scored: &t.fact, Since: max(sh.Position(), 1) - 1, Shared: &sh.lists}
 			for status := counts.Fetching; status != counts.Ready; n.host.run(host.Urgent) {
 				n.replies, status = sh.Read(n.replies, &q)
 				q.Settled = status == counts.TooHot
 			}
 			n.ends = append(n.ends, len(n.replies))
 		}
+		n.bytes += len(sh.lists.Bytes())
 	}
 	n.bytes += len(n.replies)
 }
@@ -246,7 +255,7 @@ func (n *bench) merge(merger *snapshot.Merger) {
 	for i := range n.shards {
 		sh := &n.shards[i]
 		for j := range sh.frame {
-			t, reply := &sh.frame[j], snapshot.Reply{Data: n.replies[ends[0]:ends[1]]}
+			t, reply := &sh.frame[j], snapshot.Reply{Data: n.replies[ends[0]:ends[1]], Shared: sh.lists.Bytes()}
 			if fits, err := merger.Merge(t.family, t.fact.Time, &t.fact, n.defs.IDMemory, []snapshot.Reply{reply, reply}, &result); !fits {
 				n.b.Error("equal replies don't fit", err)
 			}
@@ -263,6 +272,11 @@ func (n *bench) apply() {
 			continue
 		}
 		var lines prefetch.List
+		for j := range sh.pending {
+			sh.Locate(&lines, sh.pending[j].key)
+		}
+		sh.PrefetchEntry(&lines, len(sh.pending))
+		lines.Issue()
 		for j := range sh.pending {
 			sh.PrefetchApply(&lines, sh.pending[j].key)
 		}

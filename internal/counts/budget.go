@@ -1,6 +1,7 @@
 package counts
 
 import (
+	"math"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counts/inline"
@@ -10,10 +11,11 @@ import (
 // A Budget divides a node's memory among its stores: three eighths for one cache of cold keys, an eighth for a job that
 // reads a whole log, and half for their filters and, in equal shares, their live views. It is safe for concurrent use.
 type Budget struct {
-	bytes   int64
-	cache   *coldstore.Cache
-	stores  atomic.Int64
-	filters atomic.Int64 // bytes, in all the stores
+	bytes    int64
+	cache    *coldstore.Cache
+	stores   atomic.Int64
+	admitted atomic.Int64
+	filters  atomic.Int64 // bytes, in all the stores
 }
 
 // NewBudget returns a budget of so many bytes. It takes memory only as it is needed.
@@ -26,6 +28,13 @@ func (b *Budget) Bytes() int64 { return b.bytes }
 
 // CacheStats describes the cache of cold keys.
 func (b *Budget) CacheStats() coldstore.CacheStats { return b.cache.Stats() }
+
+// admit counts a new store, and gives it a fraction. However many there are, their fractions are spread evenly.
+func (b *Budget) admit() float64 {
+	b.stores.Add(1)
+	_, fraction := math.Modf(float64(b.admitted.Add(1)-1) * math.Phi)
+	return fraction
+}
 
 // liveShare never leaves the live views less than an eighth, however large the filters are.
 func (b *Budget) liveShare() int64 {

@@ -49,7 +49,7 @@ func (c *Config) setDefaults() {
 	c.RecomputeEvery = cmp.Or(c.RecomputeEvery, time.Minute)
 	t.BusyAfter = min(cmp.Or(t.BusyAfter, 8), 255)
 	t.SmallLimit = cmp.Or(t.SmallLimit, 24)
-	t.MaxList = cmp.Or(t.MaxList, 512)
+	t.MaxList = cmp.Or(t.MaxList, 1024)
 	t.ResolveInRead = cmp.Or(t.ResolveInRead, 64)
 	t.RecentFor = cmp.Or(t.RecentFor, 250*time.Millisecond)
 	t.SaveAfter = cmp.Or(t.SaveAfter, 30*time.Second)

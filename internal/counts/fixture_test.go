@@ -104,6 +104,8 @@ type shard struct {
 	defs *feature.Set
 	log  [][]auth // entry i has index i+1
 	now  int64
+
+	merger snapshot.Merger
 }
 
 func newShard(t tester, seed uint64) *shard {
@@ -210,6 +212,8 @@ func (r *replica) hold(a auth) {
 func (r *replica) warm(family *feature.Family, key event.Hash, fact *feature.Fact, applying bool) {
 	var lines prefetch.List
 	r.PrefetchHead(&lines)
+	r.PrefetchEntry(&lines, 1)
+	r.Locate(&lines, key)
 	r.Prefetch(&lines, key)
 	r.PrefetchApply(&lines, key)
 	lines.Issue()
@@ -263,6 +267,7 @@ type question struct {
 	settled bool
 	again   bool
 	since   uint64
+	shared  bool // long lists are, and an earlier read has made them
 }
 
 func (q question) scoredFact() *feature.Fact {
@@ -274,11 +279,19 @@ func (q question) scoredFact() *feature.Fact {
 }
 
 func (r *replica) tryRead(q question) (snapshot.Reply, counts.ReadStatus) {
-	data, status := r.Read(nil, &counts.Query{
+	query := counts.Query{
 		Family: q.family, Key: q.family.Key(auth{device: q.device}.event()), AsOf: r.now,
 		Scored: q.scoredFact(), Settled: q.settled, Since: q.since, Again: q.again,
-	})
-	return snapshot.Reply{Applied: r.Position(), Data: data}, status
+	}
+	var lists counts.SharedLists
+	if q.shared {
+		query.Shared = &lists
+		earlier := query
+		earlier.Scored = nil
+		r.Read(nil, &earlier)
+	}
+	data, status := r.Read(nil, &query)
+	return snapshot.Reply{Applied: r.Position(), Data: data, Shared: lists.Bytes()}, status
 }
 
 func (r *replica) read(q question) (reply snapshot.Reply, status counts.ReadStatus) {
@@ -292,7 +305,7 @@ func (r *replica) read(q question) (reply snapshot.Reply, status counts.ReadStat
 
 func (sh *shard) merge(q question, replies ...snapshot.Reply) (result snapshot.Result, fits bool) {
 	sh.t.Helper()
-	fits, err := new(snapshot.Merger).Merge(q.family, sh.now, q.scoredFact(), sh.defs.IDMemory, replies, &result)
+	fits, err := sh.merger.Merge(q.family, sh.now, q.scoredFact(), sh.defs.IDMemory, replies, &result)
 	must(sh.t, err)
 	return result, fits
 }

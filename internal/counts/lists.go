@@ -13,11 +13,11 @@ import (
 const mostRecentEntries = 4096
 
 // A key's lists grow with its rate, so their total cost grows with its square, and the slower a replica gets the
-// longer they are. To break that circle, what a list has beyond a few entries draws on an allowance of a
+// longer they are. To break that circle, what a list has beyond a few entries draws on an allowance of four
 // million entries a second.
 const (
 	freeList      = 32
-	listEntryCost = time.Microsecond
+	listEntryCost = 250 * time.Nanosecond
 	listCredit    = 50 * time.Millisecond
 )
 
@@ -46,6 +46,22 @@ func (s *Store) chargeList(entries int) {
 	if entries > 0 {
 		s.listsPaidAt = max(s.listsPaidAt, s.cfg.Host.Now()) + time.Duration(entries)*listEntryCost
 	}
+}
+
+// list makes a key's lists, and shares them if either is long.
+func (r *reader) list(q *Query, queue *inline.Queue, scored *inline.Held) error {
+	if q.Shared == nil || queue.Len() <= r.cfg.Tuning.BusyAfter {
+		if listed := r.listRecent(q, freeList); q.Shared == nil || listed < freeList {
+			return r.listPending(q, queue, scored)
+		}
+	}
+	// Paid once for many requests, a recent list can reach further, so that more replies fit together.
+	r.listRecent(q, r.cfg.Tuning.MaxList/2)
+	if err := r.listPending(q, r.pending.Queue(q.Key), nil); err != nil {
+		return err
+	}
+	q.Shared.add(q, r.window, &r.snapshot)
+	return nil
 }
 
 // listPending lists the pending copies that would add to a window.
@@ -88,11 +104,12 @@ func (r *reader) refresh(held *inline.Held) (err error) {
 }
 
 // listRecent lists the copies applied after a floor, which it raises where a list can't go further back.
-func (r *reader) listRecent(q *Query) {
+// A laggard is seldom more than a few entries behind, so a hot key's list ends once it has enough copies.
+func (r *reader) listRecent(q *Query, enough int) (listed int) {
 	out := &r.snapshot
-	// A laggard is seldom more than an entry or two behind, so a hot key's list needn't cover all of RecentFor.
+	out.Recent = out.Recent[:0]
 	reach := inline.Reach{
-		Floor: min(max(q.Since, r.recentFloor, r.batch.Position), r.applied), Enough: freeList, Most: r.cfg.Tuning.MaxList,
+		Floor: min(max(q.Since, r.recentFloor, r.batch.Position), r.applied), Enough: enough, Most: r.cfg.Tuning.MaxList,
 	}
 	if r.inDebt() {
 		reach.Most = min(reach.Most, freeList)
@@ -110,4 +127,5 @@ func (r *reader) listRecent(q *Query) {
 	}
 	out.Depth = r.applied - reach.Floor
 	r.chargeList(reach.Listed - freeList)
+	return reach.Listed
 }

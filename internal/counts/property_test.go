@@ -93,6 +93,7 @@ func (w *world) ask(device int, scored *auth, quorum []*replica) {
 		var pending []auth
 		lead := quorum[0]
 		for _, r := range quorum {
+			q.shared = rapid.Bool().Draw(w.rapid, "shared")
 			if reply, status := r.tryRead(q); status == counts.Ready {
 				replies = append(replies, reply)
 			}

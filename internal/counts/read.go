@@ -24,6 +24,7 @@ type Query struct {
 	Since   uint64        // the recent list needs only the log entries after this one
 	Again   bool          // the request is a resend, so any copy equal to Scored may be its own
 	Settled bool          // no lists are wanted
+	Shared  *SharedLists  // where long lists go, to be sent once for many snapshots; may be nil
 }
 
 // A ReadStatus says whether Read appended a snapshot.
@@ -83,7 +84,8 @@ func (r *reader) read(q *Query) error {
 	r.window, r.live = r.windows.At(q.Family, q.AsOf), r.findLive(q.Family, q.Key)
 	out.Reset(q.Settled)
 	own, queue := r.findPending(q)
-	if !q.Settled && !r.mayList(queue.Len()) {
+	shared := q.Shared.find(q, r.window)
+	if !q.Settled && shared == nil && !r.mayList(queue.Len()) {
 		return errSettle
 	}
 	if err := r.record.Load(&r.fetcher, q.Family, q.Key); err != nil {
@@ -105,9 +107,12 @@ func (r *reader) read(q *Query) error {
 	if q.Settled {
 		return nil
 	}
-	r.listRecent(q)
 	out.Correction = r.record.Correction(q.AsOf)
-	return r.listPending(q, queue, own.queued)
+	if shared != nil {
+		out.SharedAt, out.Depth = shared.at, shared.depth
+		return nil
+	}
+	return r.list(q, queue, own.queued)
 }
 
 // An ownCopy is where the scored event is pending, if it is.

@@ -22,7 +22,8 @@ const (
 type recomputer struct {
 	due                            bool // the current generation should be recomputed
 	running, compacting, repairing bool
-	trigger                        float64 // the share of its memory at which the current generation is due
+	trigger                        float64       // the share of its memory at which the current generation is due
+	turn                           time.Duration // a past moment; timed recomputes come whole intervals after it
 
 	requested []func(error) // callers who wait for the current generation
 	waiting   []func(error) // callers who wait for the old one
@@ -96,12 +97,21 @@ func (s *Store) setRecomputeTimer(g *generation) {
 	}
 	g.timerSet = true
 	after := g.after // the timer must not keep the generation's memory alive
-	wait := time.Duration(float64(s.cfg.RecomputeEvery) * (0.75 + 0.5*fraction(s.cfg.Host)))
-	s.cfg.Host.After(wait, s.locked(func() {
+	s.cfg.Host.After(s.untilTurn(), s.locked(func() {
 		if s.current().after == after {
 			s.recomputeThrough(s.current())
 		}
 	}))
+}
+
+// untilTurn returns the time to the store's next turn in the recompute interval, unless that is under a quarter of it.
+func (s *Store) untilTurn() time.Duration {
+	every := s.cfg.RecomputeEvery
+	wait := every - (s.cfg.Host.Now()-s.recompute.turn)%every
+	if wait < every/4 {
+		wait += every
+	}
+	return wait
 }
 
 func (s *Store) log() batch.Log {

@@ -107,7 +107,7 @@ func Open(cfg Config) (*Store, error) {
 		version.Release()
 		return nil, errors.Join(err, view.Close())
 	}
-	cfg.Budget.stores.Add(1)
+	s.recompute.turn = cfg.Host.Now() - time.Duration(cfg.Budget.admit()*float64(cfg.RecomputeEvery))
 	s.chargeFilters(view.Stats().MemoryBytes)
 	return s, nil
 }

@@ -29,15 +29,24 @@ func (s *Store) publishTargets() {
 
 // PrefetchHead lists the store's own fields that requests read and log entries change. It needs no lock.
 func (s *Store) PrefetchHead(lines *prefetch.List) {
-	lines.ReadAll(prefetch.Address(s), unsafe.Offsetof(s.generations))
+	lines.ReadAll(prefetch.Address(s), unsafe.Offsetof(s.closed))
 	s.targets.Load().current.PrefetchHead(lines)
 }
 
-// Prefetch lists the first line of each chain that a request for a key follows, which for a new key is all of them.
+// Locate lists a key's pending cell, and the lines that Prefetch and PrefetchApply read. It needs no lock.
+func (s *Store) Locate(lines *prefetch.List, key event.Hash) {
+	t := s.targets.Load()
+	lines.Write(s.pending.Home(key))
+	t.current.PrefetchPart(lines, key)
+	if t.older != nil {
+		t.older.PrefetchPart(lines, key)
+	}
+}
+
+// Prefetch follows Locate, and lists the first line of each view, which is all that a request for a new key touches.
 // It needs no lock, so it can be done for the keys of many shards at once.
 func (s *Store) Prefetch(lines *prefetch.List, key event.Hash) {
 	t := s.targets.Load()
-	lines.Write(s.pending.Home(key))
 	lines.Read(t.current.Home(key))
 	if t.older != nil {
 		lines.Read(t.older.Home(key))
@@ -45,9 +54,13 @@ func (s *Store) Prefetch(lines *prefetch.List, key event.Hash) {
 	t.batch.Prefetch(lines, key)
 }
 
+// PrefetchEntry lists where a log entry with so many keys will go.
+func (s *Store) PrefetchEntry(lines *prefetch.List, keys int) {
+	s.current().inline.PrefetchTail(lines, keys)
+}
+
 // PrefetchApply is Prefetch for a key that will be applied.
 func (s *Store) PrefetchApply(lines *prefetch.List, key event.Hash) {
-	lines.Write(s.pending.Home(key))
 	s.current().inline.PrefetchAddKey(lines, key)
 	if len(s.generations) > 1 {
 		lines.Read(s.generations[0].inline.Home(key))

@@ -89,8 +89,11 @@ func (s *Session) prepare(l *layout) {
 		b := &s.batches[i]
 		b.Prepare(shared.set)
 		if r := l.replica(b.Asks[0].Part.Shard); r != nil {
-			r.Prefetch(&lines, b)
+			r.Locate(&lines, b)
 		}
+	}
+	for i := range s.batches {
+		s.batches[i].Prefetch(&lines)
 	}
 	lines.Issue()
 }

@@ -73,10 +73,10 @@ func (r *Replica) applyRows(entry consensus.Entry) {
 		return
 	}
 	r.prefetchEntry()
-	r.warm(r.touches, true)
 	for _, s := range r.shares {
 		r.pending.applied(s, entry.Index)
 	}
+	r.warm(r.touches, true)
 	for i := range r.touches {
 		if t := &r.touches[i]; t.counted() {
 			r.store.Apply(t.family, t.key, &t.fact)

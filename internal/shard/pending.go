@@ -81,6 +81,15 @@ func (p *pendingRows) chainAddress(c event.CopyID) uintptr {
 	return p.chainsAt.Load() + uintptr((c.Hi^uint64(c.Variant))&p.chainMask.Load())*unsafe.Sizeof(p.chains[0])
 }
 
+// prefetchOldest lists the rows that the next log entry probably covers.
+func (p *pendingRows) prefetchOldest(lines *prefetch.List, rows int) {
+	for position := p.head; position < min(p.head+uint64(rows), p.end); position++ {
+		row := p.at(position)
+		lines.Write(prefetch.Address(row))
+		lines.Write(prefetch.Address(&row.older))
+	}
+}
+
 func (p *pendingRows) holds(position uint64) bool {
 	return position != 0 && p.end-position-1 < uint64(len(p.rows))
 }

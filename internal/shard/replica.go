@@ -110,6 +110,8 @@ type Replica struct {
 	touches  []touch
 	shares   []share
 
+	sharedLists counts.SharedLists
+
 	peers     peers
 	elections elections
 	seating   seating

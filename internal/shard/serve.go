@@ -57,6 +57,7 @@ type Batch struct {
 	Applied uint64
 
 	prepared *feature.Set
+	store    *counts.Store // only for prefetching
 	touches  []touch
 }
 
@@ -226,6 +227,7 @@ func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Dura
 	start := len(dst)
 	dst, section := wire.BeginSection(dst, &standing)
 	var cold []Ask
+	defer r.sharedLists.Reset()
 	for i := range asks {
 		ask := &asks[i]
 		if ask.flags&wire.Settled != 0 && !haveSettled {
@@ -242,6 +244,7 @@ func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Dura
 	if len(dst) == int(section) {
 		return dst[:start]
 	}
+	dst = wire.InsertShared(dst, section, r.sharedLists.Bytes())
 	section.End(dst)
 	return dst
 }
@@ -274,6 +277,7 @@ func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts
 	if t.family != nil {
 		query := counts.Query{
 			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Since: ask.Part.Since, Settled: ask.flags&wire.Settled != 0,
+			Shared: &r.sharedLists,
 		}
 		if ask.Part.Flags&wire.Scored != 0 {
 			query.Scored, query.Again = &t.fact, ask.Part.Flags&wire.Again != 0

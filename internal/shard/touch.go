@@ -31,7 +31,7 @@ func appendTouches(dst []touch, defs *feature.Set, families event.FamilyMask, e 
 }
 
 // Reset empties the batch for another frame, and keeps its memory.
-func (b *Batch) Reset(f *Frame) { b.Frame, b.Asks, b.prepared = f, b.Asks[:0], nil }
+func (b *Batch) Reset(f *Frame) { b.Frame, b.Asks, b.prepared, b.store = f, b.Asks[:0], nil, nil }
 
 // Prepare works out the batch's keys, which needs no lock. Serve does it again if the replica has other definitions.
 func (b *Batch) Prepare(defs *feature.Set) {
@@ -43,28 +43,42 @@ func (b *Batch) Prepare(defs *feature.Set) {
 	}
 }
 
-// Prefetch lists the first cache lines that serving a prepared batch will miss. It takes no lock.
-func (r *Replica) Prefetch(lines *prefetch.List, b *Batch) {
-	store := r.prefetchable.Load()
-	if store == nil {
+// Locate lists the first cache lines that serving a prepared batch will miss. It takes no lock.
+func (r *Replica) Locate(lines *prefetch.List, b *Batch) {
+	if b.store = r.prefetchable.Load(); b.store == nil {
 		return
 	}
 	lines.ReadAll(prefetch.Address(&r.mu), unsafe.Offsetof(r.elections)-unsafe.Offsetof(r.mu))
-	store.PrefetchHead(lines)
+	b.store.PrefetchHead(lines)
 	for i := range b.Asks {
 		lines.Write(r.pending.chainAddress(b.Asks[i].Call.Event.Copy))
 	}
 	for i := range b.touches {
-		store.Prefetch(lines, b.touches[i].key)
+		b.store.Locate(lines, b.touches[i].key)
+	}
+}
+
+// Prefetch lists the lines that come after those of Locate.
+func (b *Batch) Prefetch(lines *prefetch.List) {
+	for i := 0; b.store != nil && i < len(b.touches); i++ {
+		b.store.Prefetch(lines, b.touches[i].key)
 	}
 }
 
 // prefetchEntry starts loading what applying r.shares and r.touches will miss first.
 func (r *Replica) prefetchEntry() {
 	var lines prefetch.List
+	for i := range r.touches {
+		r.store.Locate(&lines, r.touches[i].key)
+	}
 	for i := range r.shares {
 		lines.Write(r.pending.chainAddress(r.shares[i].copy))
 	}
+	r.pending.prefetchOldest(&lines, len(r.shares))
+	if len(r.touches) > 0 {
+		r.store.PrefetchEntry(&lines, len(r.touches))
+	}
+	lines.Issue()
 	for i := range r.touches {
 		r.store.PrefetchApply(&lines, r.touches[i].key)
 	}

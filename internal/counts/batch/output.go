@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // An output collects a recompute's values. The cold store takes them in order, and a large key's entries fall anywhere.
@@ -17,6 +18,9 @@ type output struct {
 
 // chunkSize is the unit in which an output grows, so that growing copies nothing.
 const chunkSize = 64 << 10
+
+// valuesWarmed is how many values are prefetched at a time.
+const valuesWarmed = 16
 
 type outputEntry struct {
 	chunk, start, end uint32
@@ -54,12 +58,28 @@ func (o *output) commit(v *View, meta []byte, p *pacer) error {
 	o.order.sort(p)
 	w := v.NewWriter(p.pace)
 	defer w.Abort()
-	for _, t := range o.order.tags {
+	for i, t := range o.order.tags {
+		if i%valuesWarmed == 0 {
+			o.warm(o.order.tags[i:])
+		}
 		if err := w.Put(t.hash(), o.valueOf(t), o.entries[t.item].expiresAt); err != nil {
 			return err
 		}
 	}
 	return w.Commit(meta)
+}
+
+// warm prefetches the values of the next step, and the entries of the one after it.
+func (o *output) warm(tags []tag) {
+	var lines prefetch.List
+	for i := valuesWarmed; i < min(3*valuesWarmed, len(tags)); i++ {
+		if e := &o.entries[tags[i].item]; i < 2*valuesWarmed {
+			lines.Read(prefetch.Address(&o.chunks[e.chunk][e.start]))
+		} else {
+			lines.Read(prefetch.Address(e))
+		}
+	}
+	lines.Issue()
 }
 
 // An overlay is a Source that reads a sorted output on top of the version that it was made from.

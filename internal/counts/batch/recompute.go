@@ -29,6 +29,9 @@ type Result struct {
 	Copies    int          // read from the log
 }
 
+// arrivalsWarmed is how many arrivals are prefetched at a time, and how far ahead at least.
+const arrivalsWarmed = 16
+
 var errEnough = errors.New("enough copies for one step")
 
 // A run is the state of one recompute. Its buffers are large, so they are pooled.
@@ -106,8 +109,8 @@ func (r *run) collect() error {
 func (r *run) rewriteKeys() error {
 	records := r.base.NewSortedReader()
 	for tags, warmed := r.byKey.tags, 0; len(tags) > 0; {
-		if warmed <= 0 {
-			warmed = r.warmArrivals(tags)
+		if warmed < arrivalsWarmed {
+			warmed += r.warmArrivals(tags[warmed:])
 		}
 		n := leading(tags, func(a, b *tag) bool { return a.hash() == b.hash() })
 		family := r.Defs.Family(r.arrivals[tags[0].item].slot)
@@ -119,15 +122,14 @@ func (r *run) rewriteKeys() error {
 			return err
 		}
 		r.did(n)
-		tags, warmed = tags[n:], warmed-n
+		tags, warmed = tags[n:], max(warmed-n, 0)
 	}
 	return nil
 }
 
 // warmArrivals loads the next arrivals, and what their keys' look-ups touch, into the CPU's cache, side by side, and returns how many.
 func (r *run) warmArrivals(tags []tag) int {
-	const step = 32
-	tags = tags[:min(len(tags), step)]
+	tags = tags[:min(len(tags), arrivalsWarmed)]
 	var lines prefetch.List
 	for _, t := range tags {
 		lines.ReadAll(prefetch.Address(&r.arrivals[t.item]), unsafe.Sizeof(arrival{}))

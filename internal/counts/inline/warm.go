@@ -16,9 +16,21 @@ import (
 // Home returns the address at which Find starts. Unlike the other methods, it may run beside any of them.
 func (g *Generation) Home(key event.Hash) uintptr { return g.index.Home(key.Hi) }
 
+// PrefetchPart lists the line that Home reads. Like Home, it may run beside any method.
+func (g *Generation) PrefetchPart(lines *prefetch.List, key event.Hash) {
+	g.index.PrefetchPart(lines, key.Hi)
+}
+
 // PrefetchHead lists the fields that every log entry changes. Like Home, it may run beside any method.
 func (g *Generation) PrefetchHead(lines *prefetch.List) {
 	lines.ReadAll(prefetch.Address(g), unsafe.Offsetof(g.index))
+}
+
+// PrefetchTail lists where a log entry with so many copies will go.
+func (g *Generation) PrefetchTail(lines *prefetch.List, copies int) {
+	g.keys.PrefetchNext(lines, copies)
+	g.copies.PrefetchNext(lines, copies)
+	g.entries.PrefetchNext(lines, 1)
 }
 
 // PrefetchAddKey lists what Find reads and AddKey changes.

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // An arena's first items come in small chunks, so that a quiet shard takes little memory. The rest come in large
@@ -51,6 +52,14 @@ func (a *Arena[T]) At(r Ref) *T {
 	}
 	first := a.chunks[chunk]
 	return (*T)(unsafe.Add(unsafe.Pointer(first), uintptr(at)*unsafe.Sizeof(*first)))
+}
+
+// PrefetchNext lists the lines of the next few items, as far as they exist.
+func (a *Arena[T]) PrefetchNext(lines *prefetch.List, items int) {
+	const most = 64
+	for r := a.last + 1; r < min(a.last+1+Ref(min(items, most)), a.room); r++ {
+		lines.Write(prefetch.Address(a.At(r)))
+	}
 }
 
 // Last returns the newest item's Ref, which is also the number of items.

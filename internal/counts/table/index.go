@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	partBits     = 8
-	smallestPart = prefetch.LineSize / int(unsafe.Sizeof(slot{}))
-	splitAt      = 1536 // Refs
-	bytesPerRef  = 16   // a slot has 8, and a part is about half full
+	partBits    = 8
+	lineSlots   = prefetch.LineSize / int(unsafe.Sizeof(slot{}))
+	splitAt     = 1280 // Refs
+	bytesPerRef = 18   // a slot has 8, and a part is under half full on average
 )
 
 // An Index maps uniform hashes to Refs, with any number of Refs for one hash.
@@ -33,7 +33,7 @@ type slot struct {
 	ref Ref
 }
 
-// A part is a power of two of slots, at most three quarters used. It takes one word, which look-ups only read, so
+// A part is a power of two of slots, at most five eighths used. It takes one word, which look-ups only read, so
 // every core can keep all of them cached: the slots start on a cache line, and it points log2(slots) bytes into that.
 type part struct{ word atomic.Pointer[byte] }
 
@@ -52,11 +52,19 @@ func (p *part) set(slots []slot) {
 
 func partOf(tag uint32) uint32 { return tag >> (32 - partBits) }
 
+// home is the first slot of a cache line, so that few searches touch a second one.
+func home(tag, mask uint32) uint32 { return tag & mask &^ uint32(lineSlots-1) }
+
+// PrefetchPart lists the line that Home reads. Like Home, it may run beside any method.
+func (x *Index) PrefetchPart(lines *prefetch.List, hash uint64) {
+	lines.Read(prefetch.Address(&x.parts[partOf(uint32(hash))]))
+}
+
 // Home returns the address at which a search for hash starts. Unlike the other methods, it may run beside any of them.
 func (x *Index) Home(hash uint64) uintptr {
 	word := prefetch.Address(x.parts[partOf(uint32(hash))].word.Load())
 	log := word % prefetch.LineSize
-	return word - log + uintptr(hash)&(1<<log-1)*unsafe.Sizeof(slot{})
+	return word - log + uintptr(home(uint32(hash), 1<<log-1))*unsafe.Sizeof(slot{})
 }
 
 // PrefetchInsert lists the lines that an Insert under hash will change.
@@ -81,7 +89,7 @@ func (x *Index) insert(s slot) {
 		sharing, fill = x.parts[number:number+1], int(x.fill[number])
 	}
 	slots := x.parts[number].slots()
-	if fill*4 > len(slots)*3 {
+	if fill*8 > len(slots)*5 {
 		slots = doubled(slots)
 		for i := range sharing {
 			sharing[i].set(slots)
@@ -91,7 +99,7 @@ func (x *Index) insert(s slot) {
 }
 
 func (x *Index) splitUp() {
-	const partSize = 4 * smallestPart
+	const partSize = 4 * lineSlots
 	whole := x.parts[0].slots()
 	for i := range x.parts {
 		x.parts[i].set(make([]slot, partSize))
@@ -106,7 +114,7 @@ func (x *Index) splitUp() {
 }
 
 func doubled(old []slot) []slot {
-	slots := offheap.Zeroed[slot](max(smallestPart, 2*len(old)))
+	slots := offheap.Zeroed[slot](max(lineSlots, 2*len(old)))
 	for _, s := range old {
 		if s.ref != 0 {
 			place(slots, s)
@@ -118,7 +126,7 @@ func doubled(old []slot) []slot {
 
 func place(slots []slot, s slot) {
 	mask := uint32(len(slots) - 1)
-	at := s.tag & mask
+	at := home(s.tag, mask)
 	for slots[at].ref != 0 {
 		at = (at + 1) & mask
 	}
@@ -133,7 +141,7 @@ func (x *Index) Candidates(hash uint64) iter.Seq[Ref] {
 			return
 		}
 		mask := uint32(len(slots) - 1)
-		for at := uint32(hash) & mask; slots[at].ref != 0; at = (at + 1) & mask {
+		for at := home(uint32(hash), mask); slots[at].ref != 0; at = (at + 1) & mask {
 			if slots[at].tag == uint32(hash) && !yield(slots[at].ref) {
 				return
 			}
@@ -154,13 +162,13 @@ func (x *Index) Delete(hash uint64, ref Ref) {
 	number := partOf(uint32(hash))
 	slots := x.parts[number].slots()
 	mask := uint32(len(slots) - 1)
-	hole := uint32(hash) & mask
+	hole := home(uint32(hash), mask)
 	for slots[hole] != (slot{uint32(hash), ref}) {
 		hole = (hole + 1) & mask
 	}
 	// Pull back each later slot of the run that the hole would cut off from its home.
 	for at := (hole + 1) & mask; slots[at].ref != 0; at = (at + 1) & mask {
-		if (at-slots[at].tag)&mask >= (at-hole)&mask {
+		if (at-home(slots[at].tag, mask))&mask >= (at-hole)&mask {
 			slots[hole], hole = slots[at], at
 		}
 	}

@@ -79,8 +79,8 @@ func (c *Cache) prefetchSet(lines *prefetch.List, d digest) {
 	lines.Read(set + lineSize)
 }
 
-// prefetchRecord lists the record that is probably a key's.
-func (c *Cache) prefetchRecord(lines *prefetch.List, d digest) {
+// prefetchRecord lists the record that is probably a key's, and the room for a new one of so many bytes.
+func (c *Cache) prefetchRecord(lines *prefetch.List, d digest, room int) {
 	s := c.stripe(d)
 	if !s.mu.TryLock() {
 		return
@@ -93,6 +93,9 @@ func (c *Cache) prefetchRecord(lines *prefetch.List, d digest) {
 	if slot := bytes.IndexByte(set.tags[:set.count], uint8(d)); slot >= 0 {
 		r := set.record(slot)
 		lines.ReadAll(prefetch.Address(&r[0]), uintptr(len(r)))
+	}
+	if room > 0 && set.fits(room) {
+		lines.ReadAll(prefetch.Address(&set.data[set.starts[set.count]]), uintptr(room))
 	}
 }
 

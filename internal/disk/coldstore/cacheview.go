@@ -109,6 +109,10 @@ func (u *cacheUpdate) apply(block []byte, last event.Hash) {
 	}
 	lines.Issue()
 	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
+		c.prefetchRecord(&lines, digestOf(e.key), recordHeaderSize+len(e.value))
+	}
+	lines.Issue()
+	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
 		d := digestOf(e.key)
 		s := c.stripe(d)
 		s.mu.Lock()

@@ -53,7 +53,7 @@ func (v *Version) PrefetchSlot(lines *prefetch.List, key event.Hash) (stored boo
 // PrefetchValue follows PrefetchSlot, and lists the lines of key's value in the cache.
 func (v *Version) PrefetchValue(lines *prefetch.List, key event.Hash) {
 	if v.cache.cache != nil {
-		v.cache.cache.prefetchRecord(lines, digestOf(key))
+		v.cache.cache.prefetchRecord(lines, digestOf(key), 0)
 	}
 }
 

@@ -139,6 +139,7 @@ type reply struct {
 	wire.Standing
 	flags      wire.AnswerFlags
 	start, end int // of its snapshots, in the call's buffer
+	shared     []byte
 }
 
 func (c *Call) part(shard cluster.ShardID) *part {
@@ -152,7 +153,7 @@ func (c *Call) part(shard cluster.ShardID) *part {
 
 // keep stores a reply in place of an earlier one of its kind from the same holder.
 func (c *Call) keep(standing *wire.Standing, a *wire.Answer) *reply {
-	kept := reply{*standing, a.Flags, len(c.snapshots), len(c.snapshots) + len(a.Snapshots)}
+	kept := reply{*standing, a.Flags, len(c.snapshots), len(c.snapshots) + len(a.Snapshots), a.Shared}
 	c.snapshots = append(c.snapshots, a.Snapshots...)
 	const kind = wire.Stored | wire.Snapshots | wire.Settled
 	for i := range c.replies {

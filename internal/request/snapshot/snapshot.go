@@ -5,10 +5,12 @@
 //	version and flags (1) | depth (uvarint) | included (1) | present (1) | a total for each feature
 //	[correction (uvarint)] | [pending (length and entries)] | [recent entries, to the end]
 //
-// An entry is a fact with its time relative to as_of, and then its Present mask.
+// An entry is a fact with its time relative to ListBase, and then its Present mask. A hot key's lists are sent once for
+// all the snapshots of a section, each of which then ends in the lists' offset (uvarint) among those that are shared.
 package snapshot
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"example.com/velocity/internal/codec"
@@ -21,8 +23,9 @@ const (
 	flagDuplicate
 	flagCorrection
 	flagPending
+	flagShared
 
-	version     = 1 << 5
+	version     = 2 << 5
 	versionMask = 7 << 5
 )
 
@@ -44,34 +47,48 @@ type Snapshot struct {
 	// Recent lists the copies in the last Depth applied log entries.
 	Recent []byte
 	Depth  uint64
+	// SharedAt is 0, or one more than the offset of shared lists. Their Pending has the scored copy too.
+	SharedAt int
 }
 
 // Reset empties the snapshot, and keeps the memory of its lists.
 func (s *Snapshot) Reset(settled bool) {
 	s.Settled, s.Duplicate, s.Base, s.Included, s.Present = settled, false, tally.Totals{}, 0, 0
-	s.Correction, s.Pending, s.Recent, s.Depth = 0, s.Pending[:0], s.Recent[:0], 0
+	s.Correction, s.Pending, s.Recent, s.Depth, s.SharedAt = 0, s.Pending[:0], s.Recent[:0], 0, 0
+}
+
+// ListBase returns what the times in lists are relative to. It is the same for requests that come close together.
+func ListBase(asOf int64) int64 { return asOf &^ 1023 }
+
+// Share appends the snapshot's lists to those of its section, and makes it refer to them.
+func (s *Snapshot) Share(shared []byte) []byte {
+	s.SharedAt = len(shared) + 1
+	return codec.AppendBytes(codec.AppendBytes(shared, s.Pending), s.Recent)
 }
 
 // AppendEntry adds a copy to a Pending or Recent list. present has the distinct features whose Base holds its member.
 func AppendEntry(list []byte, family *feature.Family, asOf int64, fact *feature.Fact, present uint8) []byte {
-	return append(tally.AppendFact(list, family, fact, asOf), present)
+	return append(tally.AppendFact(list, family, fact, ListBase(asOf)), present)
 }
 
-func readEntry(r *codec.Reader, family *feature.Family, asOf int64, fact *feature.Fact) (present uint8) {
-	tally.ReadFact(r, family, fact, asOf)
+func readEntry(r *codec.Reader, family *feature.Family, base int64, fact *feature.Fact) (present uint8) {
+	tally.ReadFact(r, family, fact, base)
 	return r.Byte() & fact.Counts
 }
 
 // Append encodes the snapshot.
 func (s *Snapshot) Append(dst []byte, family *feature.Family) []byte {
 	flags := version | flag(s.Settled, flagSettled) | flag(s.Duplicate, flagDuplicate) |
-		flag(s.Correction != 0, flagCorrection) | flag(len(s.Pending) > 0, flagPending)
+		flag(s.Correction != 0, flagCorrection) | flag(len(s.Pending) > 0 && s.SharedAt == 0, flagPending) | flag(s.SharedAt != 0, flagShared)
 	dst = append(binary.AppendUvarint(append(dst, flags), s.Depth), s.Included, s.Present)
 	for i := range family.Features {
 		dst = s.Base[i].Append(dst)
 	}
 	if s.Correction != 0 {
 		dst = binary.AppendUvarint(dst, s.Correction)
+	}
+	if s.SharedAt != 0 {
+		return binary.AppendUvarint(dst, uint64(s.SharedAt-1))
 	}
 	if len(s.Pending) > 0 {
 		dst = codec.AppendBytes(dst, s.Pending)
@@ -86,9 +103,9 @@ func flag(set bool, bit byte) byte {
 	return 0
 }
 
-// Decode points s at data, which it doesn't copy.
-func (s *Snapshot) Decode(data []byte, family *feature.Family) error {
-	r := codec.NewReader(data)
+// Decode points s at a reply's bytes, which it doesn't copy.
+func (s *Snapshot) Decode(reply *Reply, family *feature.Family) error {
+	r := codec.NewReader(reply.Data)
 	flags := r.Byte()
 	if flags&versionMask != version {
 		r.Fail()
@@ -98,9 +115,15 @@ func (s *Snapshot) Decode(data []byte, family *feature.Family) error {
 	for i := range family.Features {
 		s.Base[i] = tally.ReadTotal(&r)
 	}
-	s.Correction, s.Pending = 0, nil
+	s.Correction, s.Pending, s.SharedAt = 0, nil, 0
 	if flags&flagCorrection != 0 {
 		s.Correction = r.Uvarint()
+	}
+	if flags&flagShared != 0 {
+		offset := min(r.Uvarint(), uint64(len(reply.Shared)))
+		lists := codec.NewReader(reply.Shared[offset:])
+		s.SharedAt, s.Pending, s.Recent = int(offset)+1, lists.Bytes(), lists.Bytes()
+		return cmp.Or(r.Err(), lists.Err())
 	}
 	if flags&flagPending != 0 {
 		s.Pending = r.Bytes()

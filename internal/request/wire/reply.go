@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -84,6 +85,8 @@ const (
 	Settled
 	// Repeat says that an earlier call brought this very copy.
 	Repeat
+	// sharedLists marks what is no answer, but the lists that the snapshots of the answers after it refer to.
+	sharedLists
 )
 
 // An Answer is a replica's reply to one part.
@@ -92,6 +95,7 @@ type Answer struct {
 	Flags     AnswerFlags
 	Refusal   Refusal
 	Snapshots []byte
+	Shared    []byte // the lists that its section's snapshots share; a copy, which may be kept
 }
 
 const sizeBytes = 4
@@ -123,6 +127,19 @@ func BeginAnswer(dst []byte, number uint32, flags AnswerFlags, refusal Refusal) 
 	return Begin(append(binary.LittleEndian.AppendUint32(dst, number), byte(flags), byte(refusal)))
 }
 
+// InsertShared puts the lists that a section's snapshots share, if any, before its answers. The section must be open.
+func InsertShared(dst []byte, section Mark, lists []byte) []byte {
+	if len(lists) == 0 {
+		return dst
+	}
+	answers := len(dst)
+	dst, mark := BeginAnswer(dst, 0, sharedLists, NotRefused)
+	dst = append(dst, lists...)
+	mark.End(dst)
+	dst = append(dst, dst[section:answers]...)
+	return append(dst[:section], dst[answers:]...)
+}
+
 // ReadSized reads what was appended between Begin and End.
 func ReadSized(r *codec.Reader) []byte { return r.Take(int(r.Uint32())) }
 
@@ -138,12 +155,17 @@ func EachAnswer(sections []byte, standing *Standing, visit func(Answer)) error {
 			standing.Known[seat] = uint32(r.Uvarint())
 		}
 		standing.Applied, standing.Age = r.Uvarint(), time.Duration(r.Uvarint())*time.Millisecond
+		var shared []byte
 		for answers := codec.NewReader(ReadSized(&r)); answers.Len() > 0; {
-			a := Answer{answers.Uint32(), AnswerFlags(answers.Byte()), Refusal(answers.Byte()), ReadSized(&answers)}
+			a := Answer{answers.Uint32(), AnswerFlags(answers.Byte()), Refusal(answers.Byte()), ReadSized(&answers), shared}
 			if err := answers.Err(); err != nil {
 				return err
 			}
-			visit(a)
+			if a.Flags == sharedLists {
+				shared = bytes.Clone(a.Snapshots)
+			} else {
+				visit(a)
+			}
 		}
 	}
 	return r.Err()
