@@ -18,11 +18,11 @@ import (
 	"example.com/velocity/internal/explain"
 )
 
-// pay sends an auth from one device, and returns the reply.
-func pay(t *testing.T, c *devcluster.Cluster, id, card string, amount int) string {
+// pay sends an auth from one device.
+func pay(t *testing.T, c *devcluster.Cluster, id, card string, amount int) {
 	t.Helper()
 	body := fmt.Sprintf(`{"id": %q, "type": "auth", "fields": {"card": %q, "device": "d1", "amount": %d}}`, id, card, amount)
-	return call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", body)
+	call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", body)
 }
 
 func call(t *testing.T, c *devcluster.Cluster, n *devcluster.Node, method, path, body string) string {

@@ -56,15 +56,22 @@ func (v View) Rows(visit func(*event.Row) error) error {
 // InspectViews is Inspect for a reader that expects the views to match the log.
 func (r *Replica) InspectViews(read func(View) error) error {
 	return r.Inspect(func(v View) error {
-		before := r.Erasures()
-		if before.Swept < r.Node.Map().Tombstones.Len() {
+		before, swept := r.sweptErasures()
+		if !swept {
 			return ErrErasing
 		}
-		if err := read(v); r.Node.Map().Tombstones.Len() == before.Swept && r.Erasures() == before {
-			return err
+		err := read(v)
+		if after, swept := r.sweptErasures(); after != before || !swept {
+			return errErasedMeanwhile
 		}
-		return errErasedMeanwhile
+		return err
 	})
+}
+
+func (r *Replica) sweptErasures() (_ *event.Erasures, swept bool) {
+	r.Lock()
+	defer r.Unlock()
+	return r.erasures, !r.unswept() && r.state.Tombstones.List.Len() >= r.Node.Map().Tombstones.Len()
 }
 
 var errErasedMeanwhile = errors.New("an erasure began meanwhile; try again")

@@ -1,0 +1,67 @@
+package shardlog
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+)
+
+const secretEntries = 60
+
+func secretData(index uint64) []byte {
+	return fmt.Appendf(bytes.Repeat([]byte{'.'}, 900), "secret %d", index)
+}
+
+func redact(e Entry) []byte {
+	if !bytes.Contains(e.Data, []byte("secret")) {
+		return nil
+	}
+	return bytes.ReplaceAll(e.Data, []byte("secret"), nil)
+}
+
+// logWithSecrets has a sealed file, plain ones and an active one, and an uncommitted last entry.
+func logWithSecrets(t *testing.T, seed uint64) *harness {
+	h := newHarness(t, seed)
+	h.must(h.open())
+	for index := uint64(1); index <= secretEntries; index++ {
+		h.must(h.log.Append([]Entry{{Index: index, Term: 1, Data: secretData(index)}}, State{Term: 1, Commit: index - 1, Time: int64(index)}))
+	}
+	h.must(h.log.Seal(func() {}))
+	return h
+}
+
+func (h *harness) rewriteAll() (done bool, err error) {
+	before, err := h.log.Roll()
+	if err != nil {
+		return false, err
+	}
+	return h.log.Rewrite(before, redact, func() {})
+}
+
+func TestARewriteWaitsForTheCommitAndSurvivesACrashAtAnyStep(t *testing.T) {
+	for step, finished := 1, false; !finished; step++ {
+		h := logWithSecrets(t, uint64(step))
+		if done, err := h.rewriteAll(); done || err != nil {
+			t.Fatalf("with an uncommitted entry, a rewrite gave %v, %v", done, err)
+		}
+		h.must(h.log.Append(nil, State{Term: 1, Commit: secretEntries, Time: secretEntries}))
+		h.disk.CrashAfter(step)
+		finished, _ = h.rewriteAll()
+		h.disk.Crash()
+
+		h.must(h.open())
+		if !finished {
+			_, err := h.rewriteAll()
+			h.must(err)
+		}
+		h.must(h.log.Scan(1, secretEntries, func(e Entry) error {
+			if want := redact(Entry{Data: secretData(e.Index)}); !bytes.Equal(e.Data, want) {
+				return fmt.Errorf("after a crash at step %d, entry %d ends in %q", step, e.Index, e.Data[900:])
+			}
+			return nil
+		}))
+		if files, listed := h.disk.Files(testDir), len(h.log.view.Load().full); len(files) != listed+2 {
+			t.Fatalf("after a crash at step %d, the log lists %d full files, and the folder has %v", step, listed, files)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+# Erasure
+
+**Problem.** An identifier's hash is in the write-ahead log, in the log of every shard that one of its events touched (as a key, as a
+distinct member, or in the whole event on its home shard), and in those shards' views. No shard knows which others have it.
+
+**What other keys keep.** Three options were weighed, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| Delete the events | A fraudster's erasure would lower the device's and the IP's counts. Slim rows don't name the card, so other shards couldn't find them |
+| Put a stand-in in the hash's place | Distinct counts would stay, but the history stays linked, and the tombstone would have to lead to the stand-in |
+| Drop the field | Chosen. Every figure is again a plain recount of the log, so audit, export and the SQL recount need no special case |
+
+**Reading zero at once.** Removing one key from three views would have meant a delete in each, in a store built on never deleting. The
+key's hash instead includes the time of its last erasure, so the old record is orphaned the moment that the tombstone is applied, and new events
+start a new one. The existing repair then rebuilds the batch view without the orphan.
+
+**Always rebuilding.** Skipping shards whose log lacks the hash would spare most of them. But a view can hold an expired key until compaction
+reaches it, after its log rows have gone, so a clean log proves nothing. The price is a sweep as long as an audit, whatever was erased:
+3 s with 10,000 events a node, and 10 s with 3 million. Beside 5,000 events/s it took 15 s, and p99 was 8.3 ms against 8.8 ms without, on a machine too busy to show a small change.
+
+**Where tombstones live.** In the cluster map, which already reaches every node reliably, and in each shard's state, which a rebuilt replica
+already gets. Both are limited to 1 MiB and are written whole, hence the limit of 8,000. More needs a file of their own, and a way to ship it.
+
+**Bug found.** The simulator's erasure never ended in 13 of 800 seeds. A node whose last seat had moved away never released its write-ahead
+log, because a release was completed only by a replica's callback, and it had none.
