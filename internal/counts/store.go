@@ -117,7 +117,7 @@ func (s *Store) chargeFilters(bytes int64) {
 	s.filterBytes = bytes
 }
 
-func (s *Store) streamPath() string { return filepath.Join(s.cfg.Dir, "stream") }
+func (s *Store) streamPath() string { return filepath.Join(s.cfg.Dir, streamFile) }
 
 func (s *Store) startGeneration() {
 	g := &generation{
