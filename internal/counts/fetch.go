@@ -1,6 +1,7 @@
 package counts
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -29,14 +30,12 @@ type fetch struct {
 
 // Get implements batch.Source.
 func (f *fetcher) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
-	kept := f.fresh[key]
+	if value, found, err = f.store.batch.GetCached(key, buf); err == nil || !errors.Is(err, vfs.ErrWouldBlock) {
+		return value, found, err
+	}
+	kept := cmp.Or(f.fresh[key], f.earlier[key])
 	if kept == nil {
-		if value, found, err = f.store.batch.GetCached(key, buf); !errors.Is(err, vfs.ErrWouldBlock) {
-			return value, found, err
-		}
-		if kept = f.earlier[key]; kept == nil {
-			kept = f.start(key)
-		}
+		kept = f.start(key)
 	}
 	if !kept.done {
 		return nil, false, vfs.ErrWouldBlock

@@ -103,14 +103,17 @@ func (r *reader) refresh(held *inline.Held) (err error) {
 	return nil
 }
 
+// floorFor returns the last log entry that a recent list needn't cover.
+func (s *Store) floorFor(q *Query) uint64 {
+	return min(max(q.Since, s.recentFloor, s.batch.Position), s.applied)
+}
+
 // listRecent lists the copies applied after a floor, which it raises where a list can't go further back.
 // A laggard is seldom more than a few entries behind, so a hot key's list ends once it has enough copies.
 func (r *reader) listRecent(q *Query, enough int) (listed int) {
 	out := &r.snapshot
 	out.Recent = out.Recent[:0]
-	reach := inline.Reach{
-		Floor: min(max(q.Since, r.recentFloor, r.batch.Position), r.applied), Enough: enough, Most: r.cfg.Tuning.MaxList,
-	}
+	reach := inline.Reach{Floor: r.floorFor(q), Enough: enough, Most: r.cfg.Tuning.MaxList}
 	if r.inDebt() {
 		reach.Most = min(reach.Most, freeList)
 	}

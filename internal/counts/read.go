@@ -81,15 +81,22 @@ func (s *Store) Read(dst []byte, q *Query) ([]byte, ReadStatus) {
 
 func (r *reader) read(q *Query) error {
 	out := &r.snapshot
-	r.window, r.live = r.windows.At(q.Family, q.AsOf), r.findLive(q.Family, q.Key)
 	out.Reset(q.Settled)
+	r.live = r.findLive(q.Family, q.Key)
 	own, queue := r.findPending(q)
+	if err := r.record.Load(&r.fetcher, q.Family, q.Key); err != nil {
+		return err
+	}
+	if r.live.absent() && r.record.Empty() && queue == nil { // as most keys are
+		if !q.Settled {
+			out.Depth = r.applied - r.floorFor(q)
+		}
+		return nil
+	}
+	r.window = r.windows.At(q.Family, q.AsOf)
 	shared := q.Shared.find(q, r.window)
 	if !q.Settled && shared == nil && !r.mayList(queue.Len()) {
 		return errSettle
-	}
-	if err := r.record.Load(&r.fetcher, q.Family, q.Key); err != nil {
-		return err
 	}
 	if q.Scored != nil && r.record.Large() && !r.busy(&r.live) { // a Warmer does it for a busy key
 		var lines prefetch.List

@@ -19,6 +19,8 @@ type liveKey struct {
 	refs   [2]inline.KeyRef
 }
 
+func (k *liveKey) absent() bool { return k.refs[0]|k.refs[1] == 0 }
+
 func (s *Store) findLive(family *feature.Family, key event.Hash) liveKey {
 	live := liveKey{family: family}
 	for i, g := range s.generations {

@@ -39,7 +39,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		Applied: s.applied, Stream: s.applied, Batch: s.batch.Position,
 		Recomputes: r.count, RecomputedCopies: r.copies, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
-		Pending: int64(s.pending.Len()), ColdKeys: cold.Keys, DiskBytes: cold.DiskBytes, Segments: cold.Segments,
+		Pending: int64(s.held), ColdKeys: cold.Keys, DiskBytes: cold.DiskBytes, Segments: cold.Segments,
 		MemoryBytes: s.liveBytes() + s.pending.Bytes() + cold.MemoryBytes,
 	}
 	now := s.cfg.Host.Now()

@@ -37,6 +37,7 @@ type Store struct {
 	recentFloor      uint64
 	horizon          int64         // reads as of an earlier moment have expired
 	listsPaidAt      time.Duration // when the long lists made so far will have been paid for
+	held             int           // copies in pending
 	midEntry         bool
 	streamer         streamer
 	copies           []tally.Copy // scratch
@@ -139,6 +140,7 @@ func (s *Store) Position() uint64 { return s.applied }
 func (s *Store) SetDefinitions(defs *feature.Set) {
 	s.cfg.Defs = defs
 	s.pending.Free()
+	s.held = 0
 }
 
 // Hold adds a copy to a key's pending set, and returns the set's size. It returns 0 and does nothing if that very
@@ -149,7 +151,9 @@ func (s *Store) Hold(_ *feature.Family, key event.Hash, fact *feature.Fact) int 
 			return 0
 		}
 	}
-	return s.pending.Add(key, fact)
+	onKey := s.pending.Add(key, fact)
+	s.held += min(onKey, 1)
+	return onKey
 }
 
 // Apply takes in one key of a row of the log entry being applied, and ends an equal fact's time in the pending set.
@@ -158,6 +162,9 @@ func (s *Store) Apply(family *feature.Family, key event.Hash, fact *feature.Fact
 	s.midEntry = true
 	var prior tally.Prior
 	held, known := s.pending.Remove(key, fact, &prior)
+	if held {
+		s.held--
+	}
 	live, g := s.findLive(family, key), s.current().inline
 	k := &live.refs[len(s.generations)-1]
 	if *k == 0 {

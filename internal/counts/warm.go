@@ -29,6 +29,7 @@ func (s *Store) publishTargets() {
 
 // PrefetchHead lists the store's own fields that requests read and log entries change. It needs no lock.
 func (s *Store) PrefetchHead(lines *prefetch.List) {
+	lines.Write(prefetch.Address(&s.held))
 	lines.ReadAll(prefetch.Address(s), unsafe.Offsetof(s.closed))
 	s.targets.Load().current.PrefetchHead(lines)
 }
@@ -92,7 +93,7 @@ func (w *Warmer) Add(family *feature.Family, key event.Hash, fact *feature.Fact)
 		k.refs[i] = g.inline.PrefetchKey(&w.lines, key)
 	}
 	k.queued, k.stored = s.pending.PrefetchQueue(&w.lines, key), !w.Applying && s.batch.PrefetchSlot(&w.lines, key)
-	if k.refs[0]|k.refs[1] == 0 && !k.queued && !k.stored {
+	if k.absent() && !k.queued && !k.stored {
 		return
 	}
 	k.family, k.key, k.fact = family, key, fact

@@ -155,6 +155,9 @@ func (r *Record) Latest(f *feature.Feature, member event.Hash) (int64, error) {
 	return tally.Never, err
 }
 
+// Empty reports whether the view has nothing on the key.
+func (r *Record) Empty() bool { return !r.Large() && len(r.copies) == 0 }
+
 // Large reports whether the key's ids and members have entries of their own, which a Probe looks up.
 func (r *Record) Large() bool { return r.kind == kindLarge }
 
@@ -171,7 +174,7 @@ func (v *Version) PrefetchProbe(lines *prefetch.List, family *feature.Family, ke
 // Probe sets prior to what the batch view means for a fact on the key. It appends the id's copies to dst.
 func (r *Record) Probe(dst []tally.Copy, fact *feature.Fact, prior *tally.Prior, idMemory int64) ([]tally.Copy, error) {
 	prior.Reset(fact)
-	if !r.Large() && len(r.copies) == 0 {
+	if r.Empty() {
 		return dst, nil
 	}
 	dst, err := r.AppendCopies(dst, fact.ID)

@@ -12,8 +12,8 @@ import (
 	"example.com/velocity/internal/machine/prefetch"
 )
 
-// MostCells is enough cells that few keys find theirs taken, even at a million events a second.
-const MostCells = 2048
+// MostCells is enough that few keys find theirs taken. A shard at peak has about a thousand copies pending.
+const MostCells = 16 << 10
 
 // Pending holds the copies that a replica has stored and its log hasn't brought yet. The zero value is empty.
 //
@@ -160,17 +160,6 @@ func (p *Pending) Remove(key event.Hash, fact *feature.Fact, prior *tally.Prior)
 		c.queues--
 	}
 	return true, known
-}
-
-// Len counts the copies on all keys.
-func (p *Pending) Len() int {
-	copies := p.queues.held.InUse()
-	for i := range p.cells {
-		if p.cells[i].taken {
-			copies++
-		}
-	}
-	return copies
 }
 
 // Bytes returns the memory in use.

@@ -105,6 +105,3 @@ func (p *Pool[T]) Free() {
 	p.Arena.Free()
 	p.free = nil
 }
-
-// InUse returns the number of items taken and not given back.
-func (p *Pool[T]) InUse() int { return int(p.last) - len(p.free) }

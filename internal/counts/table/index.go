@@ -100,9 +100,9 @@ func (x *Index) insert(s slot) {
 
 func (x *Index) splitUp() {
 	const partSize = 4 * lineSlots
-	whole := x.parts[0].slots()
+	whole, first := x.parts[0].slots(), make([]slot, len(x.parts)*partSize)
 	for i := range x.parts {
-		x.parts[i].set(make([]slot, partSize))
+		x.parts[i].set(first[i*partSize:][:partSize])
 	}
 	x.split, x.fill = true, [len(x.fill)]uint32{}
 	for _, s := range whole {
