@@ -33,7 +33,7 @@ type loadCommand struct {
 	Timeout     time.Duration `help:"Each request's budget. An answer that isn't ok counts as taking at least this long." default:"1s" group:"Requests"`
 	Batch       int           `help:"Send up to this many waiting events together: in one HTTP request, or on a gRPC stream." default:"1" group:"Requests"`
 	Connections int           `help:"Connections to each node; for grpc, calls in flight to each. The default suits --via." placeholder:"N" group:"Requests"`
-	Lanes       int           `help:"Goroutines that send, each on its own schedule. The default is one for each 30,000 requests a second." placeholder:"N" group:"Requests"`
+	Lanes       int           `help:"Goroutines that send, each on its own schedule. The default is one for each 15,000 requests a second." placeholder:"N" group:"Requests"`
 	MaxInFlight int           `help:"Past this many unanswered requests, new ones count as missed without being sent." default:"250000" group:"Requests"`
 
 	CheckEvents int `help:"Check every answer of a run of up to this many requests, and a sample of keys beyond. Each takes about 600 bytes." default:"1000000" group:"Checking"`

@@ -13,7 +13,7 @@ const (
 	headerSize    = 4
 	minReadBuffer = 4 << 10
 	// keptBuffer is the largest buffer that outlives the burst that needed it.
-	keptBuffer = 1 << 20
+	keptBuffer = 4 << 20
 )
 
 // ErrFrameTooLarge reports a frame over its limit.

@@ -24,7 +24,7 @@ const (
 	defaultRecomputeEvery = 30 * time.Second
 
 	// Each replica's buffers are a share of the node's memory.
-	memoryPerTailByte, mostLogTail                         = 1 << 10, 2 << 20
+	memoryPerTailByte, mostLogTail                         = 1 << 10, 4 << 20
 	memoryPerPendingRow, leastPendingRows, mostPendingRows = 1 << 15, 1 << 12, 1 << 17
 )
 

@@ -8,8 +8,8 @@ import (
 const (
 	// longJob is how long a job may keep others from starting.
 	longJob = time.Second
-	// extraLongJobs is how many more long jobs than new ones may run at once.
-	extraLongJobs = 3
+	// longJobs is how many jobs may run beside the ordinary ones. More would take the cores that requests need.
+	longJobs = 1
 )
 
 // A jobQueue runs jobs in order, a few at a time. A job that turns out long moves to a slot of
@@ -24,7 +24,7 @@ type jobQueue struct {
 }
 
 func newJobQueue(slots int) *jobQueue {
-	return &jobQueue{slots: slots, longSlots: make(chan struct{}, slots+extraLongJobs)}
+	return &jobQueue{slots: slots, longSlots: make(chan struct{}, longJobs)}
 }
 
 func (q *jobQueue) add(job func()) {

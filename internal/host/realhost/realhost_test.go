@@ -43,7 +43,7 @@ func TestLongJobsMakeRoomUpToABound(t *testing.T) {
 				<-release
 			})
 		}
-		if time.Sleep(time.Hour); started.Load() != 2*slots+extraLongJobs {
+		if time.Sleep(time.Hour); started.Load() != slots+longJobs {
 			t.Errorf("%d endless jobs are running", started.Load())
 		}
 		close(release)
