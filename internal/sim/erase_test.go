@@ -17,8 +17,7 @@ import (
 
 // exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
 func (w *world) exchange(b *event.Builder, head event.Head) []answer.Value {
-	r, done, c := new(request), false, w.reader
-	c.avoids = 0
+	r, done, c := new(request), false, newCaller(w)
 	r.Map, r.Write, r.Timeout, r.Done = w.newestMap(), head.ID != "", 5*time.Second, func() { done = true }
 	w.encode(r, b, head)
 	c.coordinator.Submit(&r.Call)
