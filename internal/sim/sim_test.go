@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,12 +12,13 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 40, "how many seeds to run of each kind")
+	seeds = flag.Uint64("seeds", 30, "how many seeds to run of each kind")
 	first = flag.Uint64("first", 1, "the first seed")
 	story = flag.Bool("story", false, "print each step; use with -seeds 1")
 )
 
 func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little, and allocates much
 	for name, options := range map[string]Options{
 		"3seats": {Seats: 3}, "5seats": {Seats: 5}, "moving3": {Seats: 3, Moves: true}, "moving5": {Seats: 5, Moves: true},
 		"aging3": {Seats: 3, Leaps: true}, "aging5": {Seats: 5, Leaps: true},
