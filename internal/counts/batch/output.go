@@ -3,7 +3,9 @@ package batch
 import (
 	"slices"
 
+	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/offheap"
 	"example.com/velocity/internal/machine/prefetch"
 )
 
@@ -11,8 +13,7 @@ import (
 type output struct {
 	value   []byte // encoders append here, and then call end
 	chunks  [][]byte
-	used    int // chunks
-	entries []outputEntry
+	entries table.Arena[outputEntry]
 	order   tagList
 }
 
@@ -27,29 +28,37 @@ type outputEntry struct {
 	expiresAt         int64
 }
 
-// reset empties the output, and makes room for about so many values.
+// reset makes room in an empty output for about so many values.
 func (o *output) reset(values int) {
-	o.value, o.used, o.entries = o.value[:0], 0, emptied(o.entries, values)
+	o.value = o.value[:0]
 	o.order.reset(values)
+}
+
+// free empties the output, and gives back the memory of its values.
+func (o *output) free() {
+	for _, chunk := range o.chunks {
+		offheap.Free(chunk)
+	}
+	o.chunks = nil
+	o.entries.Free()
 }
 
 // end stores o.value under key, and empties it.
 func (o *output) end(key event.Hash, expiresAt int64) {
-	if o.used == 0 || len(o.chunks[o.used-1])+len(o.value) > chunkSize {
-		if o.used == len(o.chunks) {
-			o.chunks = append(o.chunks, make([]byte, 0, chunkSize))
-		}
-		o.chunks[o.used] = o.chunks[o.used][:0]
-		o.used++
+	if len(o.chunks) == 0 || len(o.chunks[len(o.chunks)-1])+len(o.value) > chunkSize {
+		o.chunks = append(o.chunks, offheap.Make[byte](max(chunkSize, len(o.value)))[:0])
 	}
-	chunk := &o.chunks[o.used-1]
-	o.order.tags = append(o.order.tags, newTag(key, len(o.entries)))
-	o.entries = append(o.entries, outputEntry{uint32(o.used - 1), uint32(len(*chunk)), uint32(len(*chunk) + len(o.value)), expiresAt})
+	chunk := &o.chunks[len(o.chunks)-1]
+	n, entry := o.entries.New()
+	*entry = outputEntry{uint32(len(o.chunks) - 1), uint32(len(*chunk)), uint32(len(*chunk) + len(o.value)), expiresAt}
+	o.order.tags = append(o.order.tags, newTag(key, int(n)))
 	*chunk, o.value = append(*chunk, o.value...), o.value[:0]
 }
 
+func (o *output) entry(t tag) *outputEntry { return o.entries.At(table.Ref(t.item)) }
+
 func (o *output) valueOf(t tag) []byte {
-	e := &o.entries[t.item]
+	e := o.entry(t)
 	return o.chunks[e.chunk][e.start:e.end]
 }
 
@@ -62,7 +71,7 @@ func (o *output) commit(v *View, meta []byte, p *pacer) error {
 		if i%valuesWarmed == 0 {
 			o.warm(o.order.tags[i:])
 		}
-		if err := w.Put(t.hash(), o.valueOf(t), o.entries[t.item].expiresAt); err != nil {
+		if err := w.Put(t.hash(), o.valueOf(t), o.entry(t).expiresAt); err != nil {
 			return err
 		}
 	}
@@ -73,7 +82,7 @@ func (o *output) commit(v *View, meta []byte, p *pacer) error {
 func (o *output) warm(tags []tag) {
 	var lines prefetch.List
 	for i := valuesWarmed; i < min(3*valuesWarmed, len(tags)); i++ {
-		if e := &o.entries[tags[i].item]; i < 2*valuesWarmed {
+		if e := o.entry(tags[i]); i < 2*valuesWarmed {
 			lines.Read(prefetch.Address(&o.chunks[e.chunk][e.start]))
 		} else {
 			lines.Read(prefetch.Address(e))

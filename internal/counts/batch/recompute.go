@@ -6,6 +6,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
@@ -34,14 +35,14 @@ const arrivalsWarmed = 16
 
 var errEnough = errors.New("enough copies for one step")
 
-// A run is the state of one recompute. Its buffers are large, so they are pooled.
+// A run is the state of one recompute. Its buffers are large, so they are pooled or off the heap.
 type run struct {
 	Job
 	pacer
 	base    *Version
 	windows tally.Windows
 
-	arrivals []arrival
+	arrivals table.Arena[arrival]
 	byKey    tagList
 	out      output
 
@@ -66,7 +67,7 @@ var runs = sync.Pool{New: func() any { return new(run) }}
 // It reads and rewrites only the keys that those entries touch.
 func (v *View) Recompute(base *Version, job Job) (Result, error) {
 	r := runs.Get().(*run)
-	defer runs.Put(r)
+	defer r.release()
 	job.Horizon = max(job.Horizon, base.Horizon)
 	r.Job, r.pacer, r.base, r.unsure, r.corrected = job, pacer{pace: job.Pace}, base, nil, nil
 	r.out.reset(job.Copies + job.Copies/4)
@@ -83,20 +84,27 @@ func (v *View) Recompute(base *Version, job Job) (Result, error) {
 		return Result{}, err
 	}
 	version, err := v.Pin()
-	return Result{version, r.corrected, len(r.arrivals)}, err
+	return Result{version, r.corrected, int(r.arrivals.Last())}, err
 }
+
+func (r *run) release() {
+	r.arrivals.Free()
+	r.out.free()
+	runs.Put(r)
+}
+
+func (r *run) arrival(t tag) *arrival { return r.arrivals.At(table.Ref(t.item)) }
 
 // collect reads the new entries' copies, and sorts them by key.
 func (r *run) collect() error {
-	r.arrivals = emptied(r.arrivals, r.Copies)
 	r.byKey.reset(r.Copies)
 	err := r.eachKey(r.base.Position+1, r.To, func(index uint64, family *feature.Family, e *event.Event) error {
-		if n := len(r.arrivals); r.MaxCopies != 0 && n >= r.MaxCopies && index > r.arrivals[n-1].index {
+		if n := r.arrivals.Last(); r.MaxCopies != 0 && int(n) >= r.MaxCopies && index > r.arrivals.At(n).index {
 			r.To = index - 1
 			return errEnough
 		}
-		r.byKey.tags = append(r.byKey.tags, newTag(family.Key(e), len(r.arrivals)))
-		r.arrivals = append(r.arrivals, arrival{family.Fact(e), index, family.Slot})
+		n, a := r.arrivals.New()
+		*a, r.byKey.tags = arrival{family.Fact(e), index, family.Slot}, append(r.byKey.tags, newTag(family.Key(e), int(n)))
 		return nil
 	})
 	if err != nil && !errors.Is(err, errEnough) {
@@ -111,9 +119,10 @@ func (r *run) rewriteKeys() error {
 	for tags, warmed := r.byKey.tags, 0; len(tags) > 0; {
 		if warmed < arrivalsWarmed {
 			warmed += r.warmArrivals(tags[warmed:])
+			r.warmRecords(tags[:min(warmed, arrivalsWarmed)])
 		}
 		n := leading(tags, func(a, b *tag) bool { return a.hash() == b.hash() })
-		family := r.Defs.Family(r.arrivals[tags[0].item].slot)
+		family := r.Defs.Family(r.arrival(tags[0]).slot)
 		if err := r.record.Load(records, family, tags[0].hash()); err != nil {
 			return err
 		}
@@ -132,11 +141,27 @@ func (r *run) warmArrivals(tags []tag) int {
 	tags = tags[:min(len(tags), arrivalsWarmed)]
 	var lines prefetch.List
 	for _, t := range tags {
-		lines.ReadAll(prefetch.Address(&r.arrivals[t.item]), unsafe.Sizeof(arrival{}))
+		lines.ReadAll(prefetch.Address(r.arrival(t)), unsafe.Sizeof(arrival{}))
 		r.base.Prefetch(&lines, t.hash())
 	}
 	lines.Issue()
 	return len(tags)
+}
+
+// warmRecords goes on from warmArrivals to the keys' records in the cache.
+func (r *run) warmRecords(tags []tag) {
+	var lines prefetch.List
+	var stored [arrivalsWarmed]bool
+	for i, t := range tags {
+		stored[i] = r.base.PrefetchSlot(&lines, t.hash())
+	}
+	lines.Issue()
+	for i, t := range tags {
+		if stored[i] {
+			r.base.PrefetchValue(&lines, t.hash())
+		}
+	}
+	lines.Issue()
 }
 
 // rewriteKey merges arrivals into the loaded record.
@@ -146,8 +171,8 @@ func (r *run) rewriteKey(arrivals []tag) error {
 	keepFrom := horizon.Earliest(tally.All(record.family)) - r.Defs.IDMemory
 	r.copies = appendKept(r.copies[:0], record.copies, keepFrom)
 	for _, t := range arrivals {
-		if a := &r.arrivals[t.item]; a.fact.Time >= keepFrom {
-			r.copies = append(r.copies, candidate{stored: stored{Copy: tally.Copy{Fact: a.fact}}, index: a.index, order: t.item + 1})
+		if a := r.arrival(t); a.fact.Time >= keepFrom {
+			r.copies = append(r.copies, candidate{stored: stored{Copy: tally.Copy{Fact: a.fact}}, index: a.index, order: t.item})
 		}
 	}
 	if len(r.copies) == 0 {

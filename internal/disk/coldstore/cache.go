@@ -118,7 +118,7 @@ func (c *Cache) putLocked(s *stripe, e *entry, d digest, owner, commit uint32, m
 	}
 	for !set.fits(size) {
 		switch {
-		case len(s.sets) < c.stripeSets:
+		case len(s.sets) < c.stripeSets && offheap.Ample():
 			c.growLocked(s, &c.tables[c.stripeIndex(d)])
 			set = s.set(d)
 		case mayEvict:

@@ -3,16 +3,13 @@
 // On the Go heap such tables cost three ways: each new page faults while a request waits, small pages make every
 // random access miss the TLB, and dropped tables let the heap grow to several times what is in use. After Start they
 // come from one region of huge pages, which is touched ahead of need and reused at once. Before Start, while the
-// process is small, and once the region is full, they come from the Go heap.
+// process is small, once the region is full, and if they are over 2 MiB, they come from the Go heap.
 package offheap
 
 import (
 	"sync/atomic"
 	"unsafe"
 )
-
-// MaxBytes is the size of the largest table that the region serves.
-const MaxBytes = hugePage
 
 var process atomic.Pointer[region]
 
@@ -26,9 +23,16 @@ func Start(limit int64) {
 // Resident returns the memory that the region has taken from the system. It never gives any back.
 func Resident() int64 {
 	if r := process.Load(); r != nil {
-		return r.resident.Load()
+		return max(r.touched.Load(), r.end.Load())
 	}
 	return 0
+}
+
+// Ample reports whether enough memory is touched ahead. While it isn't, growth that can wait should, so that none
+// of the growth that can't has to take a page fault.
+func Ample() bool {
+	r := process.Load()
+	return r == nil || r.touched.Load() >= r.ahead(2)
 }
 
 // Make returns n items, which may hold old contents. T must have no pointers.

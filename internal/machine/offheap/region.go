@@ -13,19 +13,19 @@ const (
 	// heapFirst is how much a process takes from the Go heap before it uses the region, so an idle one has no huge page.
 	heapFirst = 2 << 20
 	// The memory touched ahead is a share of what is in use, up to mostAhead.
-	aheadShare = 4
-	mostAhead  = 128 << 20
+	aheadShare = 8
+	mostAhead  = 192 << 20
 )
 
 // A region hands out runs of pages from a range of addresses. It is safe for concurrent use.
 type region struct {
-	memory   []byte
-	resident atomic.Int64
-	grew     chan struct{}
+	memory  []byte
+	end     atomic.Int64 // of the huge pages that have ever been handed out
+	touched atomic.Int64
+	grew    chan struct{}
 
 	mu       sync.Mutex
 	fromHeap int
-	end      int // of the huge pages that have ever been handed out
 	free     buddies
 }
 
@@ -62,11 +62,12 @@ func (r *region) take(bytes int) unsafe.Pointer {
 }
 
 func (r *region) extendLocked() bool {
-	if r.end == len(r.memory) {
+	end := int(r.end.Load())
+	if end == len(r.memory) {
 		return false
 	}
-	r.free.give(r.end/pageSize, hugePage/pageSize)
-	r.end += hugePage
+	r.free.give(end/pageSize, hugePage/pageSize)
+	r.end.Add(hugePage)
 	select {
 	case r.grew <- struct{}{}:
 	default:
@@ -87,14 +88,15 @@ func (r *region) give(p unsafe.Pointer, bytes int) {
 
 // touchAhead takes the page faults, which can last milliseconds each, so that no request does.
 func (r *region) touchAhead() {
-	touched := 0
 	for range r.grew {
-		r.mu.Lock()
-		wanted := min(r.end+min(r.end/aheadShare, mostAhead), len(r.memory))
-		r.mu.Unlock()
-		for ; touched < wanted; touched += hugePage {
-			r.resident.Add(hugePage)
-			populate(r.memory[touched : touched+hugePage])
+		for at := r.touched.Load(); at < r.ahead(1); at = r.touched.Add(hugePage) {
+			populate(r.memory[at : at+hugePage])
 		}
 	}
+}
+
+// ahead returns how far the region is touched when it has a fraction of the lead that it wants.
+func (r *region) ahead(divisor int64) int64 {
+	end := r.end.Load()
+	return min(end+min(end/aheadShare, mostAhead)/divisor, int64(len(r.memory)))
 }

@@ -35,8 +35,8 @@ func TestTablesNeverOverlapAndFreedPagesJoinAgain(t *testing.T) {
 		for len(tables) > 0 {
 			free(0)
 		}
-		if whole := len(r.free.firsts[topOrder]); whole != r.end/hugePage || whole != len(r.free.places) {
-			t.Fatalf("%d of %d huge pages are whole again, among %d runs", whole, r.end/hugePage, len(r.free.places))
+		if whole := len(r.free.firsts[topOrder]); whole != int(r.end.Load())/hugePage || whole != len(r.free.places) {
+			t.Fatalf("%d of %d huge pages are whole again, among %d runs", whole, r.end.Load()/hugePage, len(r.free.places))
 		}
 	})
 }
