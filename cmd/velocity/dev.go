@@ -68,7 +68,8 @@ func (c *devCommand) Run(ctx context.Context) error {
 }
 
 func reportExit(ctx context.Context, n *devcluster.Node) {
-	if <-n.Exited(); ctx.Err() == nil {
+	<-n.Exited()
+	if ctx.Err() == nil {
 		fmt.Printf("%s has exited, and its argv in %s brings it back. Its log is %s\n", n.Name, devcluster.ManifestFile, n.LogFile)
 	}
 }

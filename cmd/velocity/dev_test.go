@@ -60,7 +60,8 @@ func startDev(t *testing.T, dir string, args ...string) *devRun {
 	run := &devRun{Cmd: command}
 	devtest.Eventually(t, func() error {
 		output, _ := os.ReadFile(outputFile)
-		if run.curl = regexp.MustCompile(`curl .*\n`).FindString(string(output)); run.curl == "" {
+		run.curl = regexp.MustCompile(`curl .*\n`).FindString(string(output))
+		if run.curl == "" {
 			return fmt.Errorf("no curl command in:\n%s", output)
 		}
 		return nil

@@ -31,7 +31,8 @@ func call(t *testing.T, c *devcluster.Cluster, n *devcluster.Node, method, path,
 	noError(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
-	if noError(t, err); response.StatusCode != http.StatusOK {
+	noError(t, err)
+	if response.StatusCode != http.StatusOK {
 		t.Fatalf("%s answered %s: %s", path, response.Status, reply)
 	}
 	return string(reply)
@@ -61,7 +62,8 @@ func TestExplainPagesThroughEventsAndRefusesMistakes(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Nodes: 3})
 	for i := range 5 {
-		if pay(t, c, fmt.Sprint("order-", i), fmt.Sprint("c", i%4), 100); i == 2 {
+		pay(t, c, fmt.Sprint("order-", i), fmt.Sprint("c", i%4), 100)
+		if i == 2 {
 			expectOutput(t, c, "recompute", 0)
 		}
 	}
@@ -72,7 +74,8 @@ func TestExplainPagesThroughEventsAndRefusesMistakes(t *testing.T) {
 	ids := map[string]bool{}
 	for cursor, more := "", true; more; more = cursor != "" {
 		report := explanation(t, c, "device_cards_10m device=d1 --limit 2 --cursor="+cursor)
-		if cursor = report.Next; *report.Value != 4 || len(report.Events) > 2 {
+		cursor = report.Next
+		if *report.Value != 4 || len(report.Events) > 2 {
 			t.Fatalf("got %+v", report)
 		}
 		for _, e := range report.Events {
@@ -103,13 +106,15 @@ func TestAnErasedCardStaysGone(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{Nodes: 3})
 	pay(t, c, "other", "bystander", 1)
 	for i := range 30 {
-		if pay(t, c, fmt.Sprint("order-", i), "erased", 100); i == 25 {
+		pay(t, c, fmt.Sprint("order-", i), "erased", 100)
+		if i == 25 {
 			expectOutput(t, c, "recompute", 0)
 		}
 	}
 	hash := explanation(t, c, "device_cards_10m device=d1").Events[0].Member
 	backup := filepath.Join(t.TempDir(), "events.jsonl")
-	if expectOutput(t, c, "export events -o "+backup, 0); filesWith(t, c, hash) == nil {
+	expectOutput(t, c, "export events -o "+backup, 0)
+	if filesWith(t, c, hash) == nil {
 		t.Fatal("the search doesn't find a hash that is there")
 	}
 

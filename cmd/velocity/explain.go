@@ -88,7 +88,8 @@ func printExplanation(r *explain.Report) {
 		}
 		events = append(events, []any{timeText(e.Time), e.Value, e.Path, id})
 	}
-	if printTable(events); r.Next != "" {
+	printTable(events)
+	if r.Next != "" {
 		fmt.Printf("\nFor older events, add --cursor %s\n", r.Next)
 	}
 }

@@ -116,7 +116,8 @@ func TestANewKeyIsBackfilledUnderLoadWhileANodeRestarts(t *testing.T) {
 	devtest.Restart(t, c.Nodes[1])
 	expectOutput(t, c, "features apply --json "+file, 0, `"under_way": false`, `"changes": []`)
 	applied()
-	if running.Wait(); load.Code != 0 {
+	running.Wait()
+	if load.Code != 0 {
 		t.Errorf("the load found wrong answers: %+v", load)
 	}
 

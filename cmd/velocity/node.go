@@ -121,10 +121,12 @@ func (f *clusterFlags) awaitNewerMap(ctx context.Context, m *cluster.Map) (*clus
 		}
 		attempt, cancel := context.WithTimeout(ctx, mapTimeout)
 		newer, err := ask(attempt, &flags, (*admin.Client).Map)
-		if cancel(); err == nil && newer.Version > m.Version {
+		cancel()
+		if err == nil && newer.Version > m.Version {
 			return newer, nil
 		}
-		if flags.Addr = f.Addr; turn%2 == 0 {
+		flags.Addr = f.Addr
+		if turn%2 == 0 {
 			flags.Addr = m.Nodes[turn/2%len(m.Nodes)].Addr
 		}
 	}

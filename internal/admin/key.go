@@ -23,7 +23,8 @@ type Fields map[string]any
 func decodeBody(r *http.Request, form string, into any) error {
 	decoder := json.NewDecoder(io.LimitReader(r.Body, jsonbody.MaxSize))
 	decoder.DisallowUnknownFields()
-	if decoder.UseNumber(); decoder.Decode(into) != nil {
+	decoder.UseNumber()
+	if decoder.Decode(into) != nil {
 		return fmt.Errorf("%w: the body must be at most %d KiB of JSON, in the form %s", errInvalid, jsonbody.MaxSize>>10, form)
 	}
 	return nil

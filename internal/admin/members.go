@@ -90,7 +90,8 @@ func (h *handler) askControlSeats(ctx context.Context, path string, body []byte)
 	for _, id := range m.Control.Nodes() {
 		attempt, cancel := context.WithTimeout(ctx, statusTimeout+2*commitTimeout)
 		err = h.Others.exchange(attempt, m.Node(id).Addr, http.MethodPost, path, body, changed)
-		if cancel(); err == nil || errors.Is(err, control.ErrRefused) {
+		cancel()
+		if err == nil || errors.Is(err, control.ErrRefused) {
 			break
 		}
 	}

@@ -38,7 +38,8 @@ func (h *handler) acceptRisk(r *http.Request) (*AcceptRisk, error) {
 			present = append(present, replica.NodeID)
 		}
 		accepted, failures := askReplicas[done](r.Context(), f, s.ID, present, localAcceptRiskPath, "")
-		if report.Failures = append(report.Failures, failures...); len(accepted) > 0 {
+		report.Failures = append(report.Failures, failures...)
+		if len(accepted) > 0 {
 			report.Shards = append(report.Shards, s.ID)
 		}
 	}

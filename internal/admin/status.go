@@ -147,7 +147,8 @@ func describeShard(m *cluster.Map, id cluster.ShardID, replicas []ReplicaStatus)
 		if replica.Phase != shard.Serving {
 			continue
 		}
-		if s.Serving++; replica.Leader == replica.NodeID {
+		s.Serving++
+		if replica.Leader == replica.NodeID {
 			s.Leader = replica.Node
 		}
 	}

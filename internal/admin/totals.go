@@ -44,7 +44,8 @@ func Total(s node.Status) Totals {
 }
 
 func (t *Totals) add(replica shard.Status) {
-	if t.Replicas++; replica.Phase == shard.Serving {
+	t.Replicas++
+	if replica.Phase == shard.Serving {
 		t.Serving++
 	}
 	c := replica.Counts

@@ -161,7 +161,8 @@ func (m *Map) Split(dst []Part, e *event.Event) []Part {
 		}
 	}
 	first := len(dst)
-	if dst = m.SplitFamilies(dst, e, applying); len(dst) == first {
+	dst = m.SplitFamilies(dst, e, applying)
+	if len(dst) == first {
 		dst = append(dst, Part{Shard: m.ShardOf(e.Copy.ID())})
 	}
 	dst[first].Home = true

@@ -138,7 +138,8 @@ func (c *Cluster) assignArguments() (err error) {
 	peers := make([]string, len(c.Nodes))
 	for i, n := range c.Nodes {
 		n.Addr = loopback(c.layout.Ports[i])
-		if peers[i] = n.Name + "=" + c.advertise(n, i); o.Zones > 0 {
+		peers[i] = n.Name + "=" + c.advertise(n, i)
+		if o.Zones > 0 {
 			peers[i] += "@z" + strconv.Itoa(i%o.Zones+1)
 		}
 	}

@@ -79,7 +79,8 @@ func (e *Event) Decode(raw []byte) error {
 		r.Bytes()
 	}
 	e.idAt = len(raw) - r.Len()
-	if r.Bytes(); r.Len() != 0 {
+	r.Bytes()
+	if r.Len() != 0 {
 		r.Fail()
 	}
 	return r.Err()

@@ -41,7 +41,8 @@ func (r *Report) FindIDs(search func(Search) map[string]string) {
 				s.Spans = append(s.Spans, guess(e.Time.UnixMilli(), cmp.Or(e.LoggedAt, e.Time).UnixMilli()))
 			}
 		}
-		if s.Spans = merge(s.Spans); len(s.Spans) == 0 {
+		s.Spans = merge(s.Spans)
+		if len(s.Spans) == 0 {
 			return
 		}
 		texts := search(s)

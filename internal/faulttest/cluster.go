@@ -126,7 +126,8 @@ func (c *localCluster) Start(node string) error {
 	ending, exited := new(atomic.Bool), m.Exited()
 	m.ending = ending
 	go func() {
-		if <-exited; !ending.Load() {
+		<-exited
+		if !ending.Load() {
 			c.died(fmt.Errorf("%s exited by itself. From %s:\n%s", node, m.LogFile, m.LogTail()))
 		}
 	}()

@@ -109,7 +109,8 @@ func (f *Feature) Rule() string {
 		}
 		filters = append(filters, filter.Field+": "+sortedList(quoted))
 	}
-	if slices.Sort(filters); filters != nil {
+	slices.Sort(filters)
+	if filters != nil {
 		rule += ", where: {" + strings.Join(filters, ", ") + "}"
 	}
 	return rule

@@ -45,7 +45,8 @@ func traffic(seed uint64, copies int, ages ...time.Duration) (bodies []body) {
 				b.Fields[field] = fmt.Sprint(field, n)
 			}
 		}
-		if bodies = append(bodies, b); random.IntN(5) == 0 {
+		bodies = append(bodies, b)
+		if random.IntN(5) == 0 {
 			bodies = append(bodies, b)
 		}
 	}

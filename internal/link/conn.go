@@ -114,7 +114,8 @@ func (c *Conn) nextBatch(written []byte) []byte {
 	if cap(written) <= keptBuffer {
 		c.spare = written
 	}
-	if c.writing = len(c.queue) > 0; !c.writing {
+	c.writing = len(c.queue) > 0
+	if !c.writing {
 		return nil
 	}
 	return c.takeQueueLocked()
@@ -143,7 +144,8 @@ func (c *Conn) drain(batch []byte, written int) {
 			written += n
 			c.writes.Add(1)
 		}
-		if batch = c.nextBatch(batch); batch == nil {
+		batch = c.nextBatch(batch)
+		if batch == nil {
 			return
 		}
 		batch, written = c.seal(batch), 0

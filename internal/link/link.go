@@ -185,7 +185,8 @@ func (l *Link) serve(conn *Conn) error {
 	if l.conn == conn {
 		return err
 	}
-	if l.running = false; len(l.waiting) > 0 {
+	l.running = false
+	if len(l.waiting) > 0 {
 		l.startLocked()
 	}
 	return nil

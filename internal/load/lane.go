@@ -96,7 +96,8 @@ func (l *lane) skip(due, now time.Duration, why error) {
 func (l *lane) start(s *slot, due, now time.Duration) {
 	stamp := l.clock.unixMilli(due)
 	s.users.Store(1)
-	if s.first = l.pickRetry(stamp); s.first != nil {
+	s.first = l.pickRetry(stamp)
+	if s.first != nil {
 		s.first.users.Add(1)
 		s.Request = s.first.Request
 		if l.generator.Random().Float64() < restampedShare {

@@ -78,7 +78,8 @@ func (p *preload) send(ctx context.Context, window int) {
 	for range window {
 		s := &preloadSlot{}
 		s.Done = func() { finished <- s }
-		if s.send = p.driver.Bind(&s.Exchange); p.sendNext(s) {
+		s.send = p.driver.Bind(&s.Exchange)
+		if p.sendNext(s) {
 			inFlight++
 		}
 	}

@@ -152,7 +152,8 @@ func rewritePending(log *wal.Log, r *shard.Replica, done func()) bool {
 	const recordBytes = 64 << 10
 	var record []byte
 	complete := r.EachPending(func(flags event.RowFlags, families event.FamilyMask, encoded []byte, applied uint64) {
-		if record = appendRecorded(record, []recordedShare{{r.Shard, flags, families, applied}}, encoded); len(record) > recordBytes {
+		record = appendRecorded(record, []recordedShare{{r.Shard, flags, families, applied}}, encoded)
+		if len(record) > recordBytes {
 			log.Append(record, nil)
 			record = record[:0]
 		}

@@ -49,7 +49,8 @@ func (n *Node) sendItem(to cluster.NodeID, appendItem func([]byte) []byte) {
 	frame, size := wire.Begin(head)
 	frame = appendItem(frame)
 	size.End(frame)
-	if *buffer = frame; to == n.config.ID {
+	*buffer = frame
+	if to == n.config.ID {
 		own := slices.Clone(frame)
 		n.config.Host.Go(host.Urgent, func() { n.Receive(to, own) })
 	} else if len(frame) > smallItem || !n.outbox.hold(to, frame, len(head)) {

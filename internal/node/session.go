@@ -170,7 +170,8 @@ func (s *Session) buildRecord() (stored bool) {
 				s.shares = append(s.shares, recordedShare{part.Shard, flags, part.Families, b.Applied})
 			}
 		}
-		if places = places[len(call.Parts):]; len(s.shares) > 0 {
+		places = places[len(call.Parts):]
+		if len(s.shares) > 0 {
 			s.record = appendRecorded(s.record, s.shares, encoded)
 		}
 	}

@@ -71,7 +71,8 @@ func (n *Node) report(m *cluster.Map, now time.Duration) {
 	}
 	s := &n.steering
 	s.mu.Lock()
-	if s.answeredAt = cmp.Or(s.answeredAt, now); now-s.answeredAt > relayPatience {
+	s.answeredAt = cmp.Or(s.answeredAt, now)
+	if now-s.answeredAt > relayPatience {
 		s.relay, s.answeredAt = s.relay+1, now
 	}
 	relay := m.Control.Seats[(int(n.config.ID)+s.relay)%len(m.Control.Seats)]

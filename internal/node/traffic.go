@@ -42,7 +42,8 @@ func (l *Latencies) Calls() (calls uint64) {
 func (l *Latencies) Quantile(share float64) time.Duration {
 	wanted, seen := share*float64(l.Calls()), uint64(0)
 	for bucket, n := range l {
-		if seen += n; n > 0 && float64(seen) >= wanted {
+		seen += n
+		if n > 0 && float64(seen) >= wanted {
 			return LatencyBound(bucket)
 		}
 	}

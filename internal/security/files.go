@@ -43,7 +43,8 @@ func ReadSecret(path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the hashing secret: %w", err)
 	}
-	if text = bytes.TrimSpace(text); len(text) < minSecretSize {
+	text = bytes.TrimSpace(text)
+	if len(text) < minSecretSize {
 		return nil, fmt.Errorf("the hashing secret in %s has fewer than %d characters", path, minSecretSize)
 	}
 	return text, nil

@@ -74,7 +74,8 @@ func claimFolder(dir string, self identity) (cluster.NodeID, error) {
 	if err == nil {
 		err = json.Unmarshal(text, &owner)
 	}
-	if self.ID = owner.ID; err == nil && owner != self {
+	self.ID = owner.ID
+	if err == nil && owner != self {
 		err = fmt.Errorf("%s belongs to %v, but this is %v", dir, owner, self)
 	}
 	return owner.ID, err

@@ -81,7 +81,8 @@ func (s *server) serveCoordinator(conn *link.Conn, role func() security.Role) er
 	session := s.node.NewSession(conn.Send, granted >= security.Record)
 	return conn.Receive(func(frame []byte) error {
 		if s.Credentials != nil && time.Since(checked) > reloadEvery {
-			if checked = time.Now(); role() < granted {
+			checked = time.Now()
+			if role() < granted {
 				return errUnauthenticated
 			}
 		}

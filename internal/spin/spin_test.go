@@ -25,7 +25,8 @@ func TestEveryWayOfLockingExcludesTheOthers(t *testing.T) {
 			}
 		})
 	}
-	if group.Wait(); count != rounds*len(locks) {
+	group.Wait()
+	if count != rounds*len(locks) {
 		t.Errorf("counted %d", count)
 	}
 }

@@ -108,7 +108,8 @@ func (p tab) expect(selector, pattern string) (groups []string) {
 	script := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter((e) => e.checkVisibility()).map((e) => e.innerText ?? e.textContent).join(" ")`, selector)
 	devtest.Eventually(p.t, func() error {
 		text := strings.Join(strings.Fields(p.evaluate(script)), " ")
-		if groups = regexp.MustCompile(pattern).FindStringSubmatch(text); groups == nil {
+		groups = regexp.MustCompile(pattern).FindStringSubmatch(text)
+		if groups == nil {
 			return fmt.Errorf("%s shows %q, want %s", selector, text, pattern)
 		}
 		return nil

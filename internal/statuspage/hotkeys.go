@@ -42,7 +42,8 @@ func hottest(keys []hotKey) []hotKey {
 	slices.SortStableFunc(keys, func(a, b hotKey) int { return cmp.Compare(b.PerSecond, a.PerSecond) })
 	shown, ofKind := []hotKey{}, map[string]int{}
 	for _, k := range keys {
-		if ofKind[k.Kind]++; ofKind[k.Kind] <= hotKeysOfAKind && len(shown) < hotKeysShown {
+		ofKind[k.Kind]++
+		if ofKind[k.Kind] <= hotKeysOfAKind && len(shown) < hotKeysShown {
 			shown = append(shown, k)
 		}
 	}

@@ -47,7 +47,8 @@ func describeCluster(m *cluster.Map, samples []sample, errs []error, measured in
 	var locals []admin.LocalStatus
 	var hotKeys []hotKey
 	for i := range samples {
-		if locals = append(locals, samples[i].LocalStatus); errs[i] == nil {
+		locals = append(locals, samples[i].LocalStatus)
+		if errs[i] == nil {
 			hotKeys = append(hotKeys, samples[i].HotKeys...)
 		}
 	}

@@ -63,7 +63,8 @@ func (s *Schedule) Run(ctx context.Context, servers []int, tick time.Duration, s
 	time.Sleep(warmup)
 	before, err := machine.Measure(servers...)
 	answeredBefore := s.answered.Load()
-	if <-paced; err != nil {
+	<-paced
+	if err != nil {
 		return nil, err
 	}
 	after, err := machine.Measure(servers...)
@@ -100,7 +101,8 @@ func (s *Schedule) figures(first int) results.Figures {
 	waits, late := make([]time.Duration, len(s.Due)-first), s.late[first:]
 	missed := 0
 	for i := range waits {
-		if waits[i] = time.Duration(s.waits[first+i].Load()); waits[i] == 0 {
+		waits[i] = time.Duration(s.waits[first+i].Load())
+		if waits[i] == 0 {
 			waits[i] = patience
 			missed++
 		}

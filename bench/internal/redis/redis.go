@@ -197,7 +197,8 @@ func (t *trial) spotCheck(ctx context.Context, run *results.Run) error {
 		if err != nil {
 			return err
 		}
-		if run.Checked++; reply != e.recount(pick.slot, now, histories[e.key(pick.slot)]) {
+		run.Checked++
+		if reply != e.recount(pick.slot, now, histories[e.key(pick.slot)]) {
 			run.Wrong++
 		}
 	}

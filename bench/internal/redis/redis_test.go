@@ -28,7 +28,8 @@ func TestTheFunctionsAgreeWithARecount(t *testing.T) {
 	now, histories := unixNow(), map[uint64][]*event{}
 	var sent []*event
 	for id := range uint64(8000) {
-		if now += random.Uint32N(3); random.IntN(100) == 0 {
+		now += random.Uint32N(3)
+		if random.IntN(100) == 0 {
 			now += random.Uint32N([]uint32{100, 1000, 10000, 3 * day}[random.IntN(4)])
 		}
 		e := &event{

@@ -44,7 +44,8 @@ func (c *Cluster) Load(ctx context.Context, l Load) (*results.Run, error) {
 	w := watcher{cluster: c, run: run, actions: l.Actions, measures: len(l.Actions) == 0}
 	lastLine := w.follow(io.TeeReader(progress, l.Progress))
 	exit := cmd.Wait()
-	if run.Report = report.Bytes(); json.Unmarshal(run.Report, &run.Figures) != nil {
+	run.Report = report.Bytes()
+	if json.Unmarshal(run.Report, &run.Figures) != nil {
 		return nil, errors.Join(context.Cause(ctx), fmt.Errorf("velocity load: %w: %s", exit, lastLine))
 	}
 	return run, w.finish()

@@ -14,7 +14,8 @@ import (
 func (s *session) sendAgain(r request, features want) {
 	s.Helper()
 	reply := s.send(r)
-	if s.expect(reply, features); !reply.Duplicate {
+	s.expect(reply, features)
+	if !reply.Duplicate {
 		s.Errorf("%+v is not marked as a duplicate", r)
 	}
 }
@@ -77,7 +78,8 @@ func simultaneousAttempts(s *session) {
 				e.strict = strict
 				reply, err := s.try(e)
 				f, _ := reply.Feature("auths_1h")
-				if seen[i] = f.Value; err != nil || f.Status != client.OK {
+				seen[i] = f.Value
+				if err != nil || f.Status != client.OK {
 					s.Errorf("got %+v, %v", reply, err)
 				}
 			})

@@ -57,7 +57,8 @@ func TestACardNumberIsKeptNowhere(t *testing.T) {
 	}
 	for _, command := range [][]string{{"status", "--json"}, {"export", "events"}, {"export", "buckets"}} {
 		result := devtest.Run(t, append(command, "--addr", cluster.Nodes[0].Addr)...)
-		if expectNoCardNumber(t, fmt.Sprint(command), []byte(result.Stdout+result.Stderr)); result.Code != 0 {
+		expectNoCardNumber(t, fmt.Sprint(command), []byte(result.Stdout+result.Stderr))
+		if result.Code != 0 {
 			t.Errorf("%v: %+v", command, result)
 		}
 	}

@@ -113,7 +113,8 @@ func (x *exchange) startRecord(cluster *client.Client, body []byte) error {
 // finishRecord waits for the event's reply and appends it.
 func (x *exchange) finishRecord(dst []byte) (body []byte, status int) {
 	x.pending.Wait()
-	if status = http.StatusOK; x.call.Reply.Outcome != client.Stored {
+	status = http.StatusOK
+	if x.call.Reply.Outcome != client.Stored {
 		status = http.StatusServiceUnavailable
 	}
 	return appendEventReply(dst, x.id, &x.call.Reply), status

@@ -74,7 +74,8 @@ func appendMistake(dst []byte, err error) (body []byte, status int) {
 	if !ok {
 		return appendError(dst, "internal", "", err.Error()), http.StatusInternalServerError
 	}
-	if status = http.StatusBadRequest; mistake.Code == intake.TooLarge {
+	status = http.StatusBadRequest
+	if mistake.Code == intake.TooLarge {
 		status = http.StatusRequestEntityTooLarge
 	}
 	return appendError(dst, string(mistake.Code), mistake.Field, mistake.Message), status

@@ -37,7 +37,8 @@ func TestADefaultClusterGrowsToThirtyNodes(t *testing.T) {
 	if s := c.spread(); s.most != 2 || s.least != 2 || LimitedByShards(c.m) {
 		t.Errorf("%+v; limited: %v", s, LimitedByShards(c.m))
 	}
-	if c.join(6); !LimitedByShards(c.m) {
+	c.join(6)
+	if !LimitedByShards(c.m) {
 		t.Error("36 nodes aren't limited by 20 shards")
 	}
 }
@@ -89,7 +90,8 @@ func TestAnyChurnEndsInAGoodPlacement(t *testing.T) {
 func TestPlansAreDeterministic(t *testing.T) {
 	a, b := newModel(t, 7, 12, 3, 3), newModel(t, 7, 12, 3, 3)
 	churn(a, 20)
-	if churn(b, 20); !reflect.DeepEqual(a.m, b.m) {
+	churn(b, 20)
+	if !reflect.DeepEqual(a.m, b.m) {
 		t.Errorf("one history gave\n%s\nand\n%s", a.m.Encode(), b.m.Encode())
 	}
 }
@@ -107,7 +109,8 @@ func TestDeadNodesAreReplacedAfterTheDelay(t *testing.T) {
 	for id := cluster.NodeID(1); id <= 300; id += 10 {
 		c.down[id] = true
 	}
-	if c.run(testReplaceAfter); c.started > 0 {
+	c.run(testReplaceAfter)
+	if c.started > 0 {
 		t.Fatalf("%d moves before the delay was over", c.started)
 	}
 	c.settle()
@@ -132,7 +135,8 @@ func TestOutagesSetOffNoCopying(t *testing.T) {
 		}
 		c.run(3 * testReplaceAfter)
 		c.down = map[cluster.NodeID]bool{straggler: true}
-		if c.run(testReplaceAfter - time.Second); c.started > 0 {
+		c.run(testReplaceAfter - time.Second)
+		if c.started > 0 {
 			t.Errorf("%s: %d moves", name, c.started)
 		}
 		c.run(time.Minute)
@@ -145,7 +149,8 @@ func TestAMoveToADeadNodeIsAbandoned(t *testing.T) {
 	c.join(1)
 	c.step()
 	c.down[4] = true
-	if c.run(goneAfter + time.Second); c.started != maxIncoming || SeatsHeld(c.m)[4] != 0 {
+	c.run(goneAfter + time.Second)
+	if c.started != maxIncoming || SeatsHeld(c.m)[4] != 0 {
 		t.Errorf("%d moves started, and the dead node holds or awaits %d seats", c.started, SeatsHeld(c.m)[4])
 	}
 }
@@ -188,7 +193,8 @@ func TestIDsAreNeverReused(t *testing.T) {
 	c := newModel(t, 1, 4, 0, 3)
 	c.adopt(Depart(c.m, c, "n4", cluster.Removing, ""))
 	c.settle()
-	if c.adopt(Join(c.m, "n4", "host:1", "")); c.m.NodeNamed("n4").ID != 5 {
+	c.adopt(Join(c.m, "n4", "host:1", ""))
+	if c.m.NodeNamed("n4").ID != 5 {
 		t.Errorf("the nodes are %+v", c.m.Nodes)
 	}
 }

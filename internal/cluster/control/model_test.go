@@ -67,7 +67,8 @@ func (c *model) step() (busy bool) {
 	now, holdings := c.now+time.Second, map[cluster.NodeID][]Holding{}
 	for id, s := range c.m.AllShards() {
 		holders := s.Seats
-		if busy = busy || s.Move != nil; s.Move != nil && c.rng.IntN(2) == 0 {
+		busy = busy || s.Move != nil
+		if s.Move != nil && c.rng.IntN(2) == 0 {
 			holders = s.WantedSeats()
 		}
 		for _, node := range holders {
@@ -112,11 +113,13 @@ func (c *model) checkStep(next *cluster.Map) {
 		if s.Move == nil {
 			continue
 		}
-		if incoming[s.Move.To]++; incoming[s.Move.To] > maxIncoming {
+		incoming[s.Move.To]++
+		if incoming[s.Move.To] > maxIncoming {
 			c.tb.Fatalf("node %d copies too many shards", s.Move.To)
 		}
 		if s.Move != c.m.Shard(id).Move {
-			if c.started++; c.Presence(s.Move.To) != Up || !canSpare(c, id, s.Seats, s.Move.Seat) {
+			c.started++
+			if c.Presence(s.Move.To) != Up || !canSpare(c, id, s.Seats, s.Move.Seat) {
 				c.tb.Fatalf("shard %d can't make the move %+v", id, s.Move)
 			}
 		}
@@ -134,7 +137,8 @@ type spread struct {
 func (c *model) spread() (s spread) {
 	zones, loads := map[cluster.NodeID]string{}, map[cluster.NodeID]int{}
 	for _, n := range c.m.Nodes {
-		if zones[n.ID] = n.Zone; n.Leaving == cluster.Staying && !c.down[n.ID] {
+		zones[n.ID] = n.Zone
+		if n.Leaving == cluster.Staying && !c.down[n.ID] {
 			loads[n.ID] = 0
 		}
 	}
@@ -162,7 +166,8 @@ func (c *model) checkPlacement() {
 		inZone := map[string]int{}
 		for _, node := range s.Seats {
 			n := c.m.Node(node)
-			if inZone[n.Zone]++; c.zones >= 3 && inZone[n.Zone] >= cluster.Majority(len(s.Seats)) {
+			inZone[n.Zone]++
+			if c.zones >= 3 && inZone[n.Zone] >= cluster.Majority(len(s.Seats)) {
 				c.tb.Fatalf("zone %s has a majority of shard %d", n.Zone, id)
 			}
 			if n.Leaving != cluster.Staying || c.down[node] {

@@ -100,7 +100,8 @@ func canSpare(health Health, id cluster.ShardID, seats []cluster.NodeID, spared 
 func Outage(m *cluster.Map, health Health) bool {
 	held, size, silentIn, silent := SeatsHeld(m), map[string]int{}, map[string]int{}, 0
 	for _, n := range m.Nodes {
-		if size[n.Zone]++; health.Presence(n.ID) != Up && held[n.ID] > 0 {
+		size[n.Zone]++
+		if health.Presence(n.ID) != Up && held[n.ID] > 0 {
 			silentIn[n.Zone]++
 			silent++
 		}

@@ -57,7 +57,8 @@ func ZoneLimit(nodes []Node, seats int) int {
 		}
 	}
 	unzoned := sizes[""]
-	if delete(sizes, ""); len(sizes) < leastZones {
+	delete(sizes, "")
+	if len(sizes) < leastZones {
 		return seats
 	}
 	for limit := max(seats/2, 1); limit < seats; limit++ {

@@ -162,7 +162,8 @@ func (h *harness) store(m model, change func(State) error) error {
 	m.seq++
 	m.state.Time++
 	s := m.state
-	if s.Meta = nil; h.rand.IntN(8) == 0 {
+	s.Meta = nil
+	if h.rand.IntN(8) == 0 {
 		s.Meta = fmt.Append(nil, "meta ", m.seq)
 		m.state.Meta = s.Meta
 	}

@@ -72,7 +72,8 @@ func TestRefusalsChangeNothing(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if appendCommitted(t, l, 1, 10, 0); l.Seq() != 4 {
+	appendCommitted(t, l, 1, 10, 0)
+	if l.Seq() != 4 {
 		t.Errorf("seq is %d", l.Seq())
 	}
 }
@@ -114,7 +115,8 @@ func TestEntriesWrittenUnderAnOldTimeDontExpireWithIt(t *testing.T) {
 func TestSealingWaitsAndThenFreesSpace(t *testing.T) {
 	l := mustOpen(t, simfs.New(1), testDir, Options{FileSize: 1 << 20, SealAfter: time.Minute})
 	appendCommitted(t, l, 65, 16000, 0)
-	if appendCommitted(t, l, 1, 10, 1); l.Sealable() {
+	appendCommitted(t, l, 1, 10, 1)
+	if l.Sealable() {
 		t.Error("a fresh file is sealable")
 	}
 	appendCommitted(t, l, 1, 10, 60_001)
@@ -145,7 +147,8 @@ func TestAScanOutlivesTheFileThatItReads(t *testing.T) {
 	appendCommitted(t, l, 70, 16000, 0)
 	visited := uint64(0)
 	err := l.Scan(1, 70, func(e Entry) error {
-		if visited++; e.Index != visited || e.Data[0] != byte(visited) {
+		visited++
+		if e.Index != visited || e.Data[0] != byte(visited) {
 			t.Fatalf("visit %d got entry %d", visited, e.Index)
 		}
 		return l.Seal(func() {})

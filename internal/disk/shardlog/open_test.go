@@ -20,7 +20,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			if err == nil {
 				err = h.work(50)
 			}
-			if crashed = h.disk.Crashed(); !crashed {
+			crashed = h.disk.Crashed()
+			if !crashed {
 				h.must(err)
 			}
 			if (ops+int(seed))%2 == 0 { // only the process dies, and the power fails during or after its recovery

@@ -58,7 +58,8 @@ func (l *Log) rewriteFile(v *view, i int, edit Edit, pace func()) (clean bool, e
 	}
 	unpaced := 0
 	switch err := l.Scan(v.full[i].first, v.end(i)-1, func(e Entry) error {
-		if unpaced += len(e.Data); unpaced >= blockSize {
+		unpaced += len(e.Data)
+		if unpaced >= blockSize {
 			unpaced = 0
 			pace()
 		}

@@ -115,7 +115,8 @@ func (p *packer) add(e Entry) error {
 	if len(p.entries) == 0 {
 		p.first = e.Index
 	}
-	if p.entries = appendEntry(p.entries, e); len(p.entries) >= blockSize {
+	p.entries = appendEntry(p.entries, e)
+	if len(p.entries) >= blockSize {
 		return p.flush()
 	}
 	return nil

@@ -56,7 +56,8 @@ func (f *file) ReadCachedAt(p []byte, offset int64) error {
 
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.fs.change("write", f.path, f.whileOpen(func() error {
-		if n = len(p); f.fs.full {
+		n = len(p)
+		if f.fs.full {
 			n = min(n, max(0, len(f.node.data)-int(offset)))
 		}
 		if n > 0 {

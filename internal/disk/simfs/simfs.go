@@ -67,7 +67,8 @@ func (s *FS) Create(path string) (vfs.File, error) {
 func (s *FS) Open(path string) (vfs.File, error) {
 	f := &file{fs: s, path: path}
 	err := s.inspect("open", path, func() error {
-		if f.node, f.boot = s.find(path), s.boots; f.node == nil {
+		f.node, f.boot = s.find(path), s.boots
+		if f.node == nil {
 			return fs.ErrNotExist
 		}
 		return nil
@@ -142,7 +143,8 @@ func (d *disk) makeFolders(dir string) (*node, error) {
 			folder.relink(link{name: name, node: newFolder()})
 			folder.syncFolder()
 		}
-		if folder = folder.children[name]; !folder.isFolder() {
+		folder = folder.children[name]
+		if !folder.isFolder() {
 			return nil, syscall.ENOTDIR
 		}
 	}
@@ -205,7 +207,8 @@ func (s *FS) inspect(op, path string, run func() error) error {
 // change runs an operation that counts towards CrashAfter.
 func (s *FS) change(op, path string, run func() error) error {
 	return s.inspect(op, path, func() error {
-		if s.ops++; s.ops > s.lastOp {
+		s.ops++
+		if s.ops > s.lastOp {
 			return ErrCrashed
 		}
 		return run()
@@ -220,7 +223,8 @@ func split(path string) []string {
 func (d *disk) find(path string) *node {
 	n := d.root
 	for _, name := range split(path) {
-		if n = n.children[name]; n == nil {
+		n = n.children[name]
+		if n == nil {
 			return nil
 		}
 	}
@@ -229,7 +233,8 @@ func (d *disk) find(path string) *node {
 
 // parent returns the folder that would hold path, or nil.
 func (d *disk) parent(path string) (folder *node, name string) {
-	if folder = d.find(filepath.Dir(filepath.Clean(path))); !folder.isFolder() {
+	folder = d.find(filepath.Dir(filepath.Clean(path)))
+	if !folder.isFolder() {
 		return nil, ""
 	}
 	return folder, filepath.Base(path)

@@ -47,7 +47,8 @@ func (h *harness) open() (Recovery, error) {
 	var replayed [][]byte
 	cfg := Config{FS: h.disk, Dir: testDir, Host: h.host, FileSize: h.fileSize, Synced: func(pos uint64) { h.synced = pos }}
 	log, found, err := Open(cfg, func(record []byte) { replayed = append(replayed, record) })
-	if h.log = log; err != nil {
+	h.log = log
+	if err != nil {
 		return found, err
 	}
 	next := found.Start

@@ -86,7 +86,8 @@ func TestEveryMissingFileIsHarmlessOrReportedUntilReleased(t *testing.T) {
 		h.acked = found.End
 		h.work(20, false)
 		h.close()
-		if found = h.mustOpen(); !found.Damaged || found.End < h.acked {
+		found = h.mustOpen()
+		if !found.Damaged || found.End < h.acked {
 			t.Fatalf("loss of %s was forgotten: %+v", path, found)
 		}
 		h.acked = found.End

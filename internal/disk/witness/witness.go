@@ -43,7 +43,8 @@ func (w *Witness) SetWALEnd(pos uint64) { w.memory.walEnd.Store(pos) }
 // Shard returns a replica's Raft id and the count of synced changes to its log, or zeros if it has no record.
 func (w *Witness) Shard(id uint16) (raftID, seq uint64) {
 	record := &w.memory.shards[id]
-	if raftID = record.raftID.Load(); raftID == 0 {
+	raftID = record.raftID.Load()
+	if raftID == 0 {
 		return 0, 0
 	}
 	return raftID, record.seq.Load()

@@ -60,10 +60,12 @@ func TestAWitnessBelongsToOneFolderAndOutlivesItsProcess(t *testing.T) {
 func TestClearing(t *testing.T) {
 	w := InMemory()
 	fill(w)
-	if w.SetShard(0, 0, 9); contents(w) != [6]uint64{1, 2, 0, 0, 5, 6} {
+	w.SetShard(0, 0, 9)
+	if contents(w) != [6]uint64{1, 2, 0, 0, 5, 6} {
 		t.Errorf("one shard: %v", contents(w))
 	}
-	if w.Clear(); contents(w) != [6]uint64{} {
+	w.Clear()
+	if contents(w) != [6]uint64{} {
 		t.Errorf("all: %v", contents(w))
 	}
 }

@@ -62,7 +62,8 @@ func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (l
 			continue
 		}
 		var certain bool
-		if visible, certain = inWindow(visible[:0], copies, cutoff, op.End, windowStart); len(visible) > 0 {
+		visible, certain = inWindow(visible[:0], copies, cutoff, op.End, windowStart)
+		if len(visible) > 0 {
 			t.add(visible, certain)
 		}
 	}

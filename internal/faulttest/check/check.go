@@ -27,7 +27,8 @@ func (r *Result) require(kept bool, describe func() string) {
 	if kept {
 		return
 	}
-	if r.Violations++; len(r.Examples) < maxExamples {
+	r.Violations++
+	if len(r.Examples) < maxExamples {
 		r.Examples = append(r.Examples, describe())
 	}
 }

@@ -214,7 +214,8 @@ func TestRecordSurvivesItsFile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if s.Header.Version = loaded.Header.Version; !reflect.DeepEqual(loaded, s.Record) {
+	s.Header.Version = loaded.Header.Version
+	if !reflect.DeepEqual(loaded, s.Record) {
 		t.Errorf("loaded %+v, want %+v", loaded, s.Record)
 	}
 }

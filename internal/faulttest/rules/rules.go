@@ -133,7 +133,8 @@ func (s *Set) IsIdentifier(field string) bool {
 func (f *Feature) Key(fields map[string]string) (string, bool) {
 	parts := make([]string, len(f.By))
 	for i, name := range f.By {
-		if parts[i] = fields[name]; parts[i] == "" {
+		parts[i] = fields[name]
+		if parts[i] == "" {
 			return "", false
 		}
 	}

@@ -104,7 +104,8 @@ func (s *Schedule) anyFile(dir string) (path string, content []byte, err error) 
 		return "", nil, err
 	}
 	for _, entry := range shuffled(s.random, entries) {
-		if path = filepath.Join(dir, entry.Name()); entry.IsDir() {
+		path = filepath.Join(dir, entry.Name())
+		if entry.IsDir() {
 			path, content, err = s.anyFile(path)
 		} else {
 			content, err = os.ReadFile(path)

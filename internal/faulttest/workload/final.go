@@ -73,7 +73,8 @@ func (w *Workload) readSettled(ctx context.Context, final *record.Final) error {
 	}
 	final.Events, final.ReadsFrom = after, readsFrom
 	trial := w.recorder.Record()
-	if trial.Final = final; !check.Settled(trial) {
+	trial.Final = final
+	if !check.Settled(trial) {
 		return errUnsettled
 	}
 	return nil
@@ -99,7 +100,8 @@ func (w *Workload) readEveryKey(ctx context.Context) error {
 	for reader := range finalReaders {
 		readers.Go(func() {
 			for i := reader; i < len(reads) && troubles[reader] == nil; i += finalReaders {
-				if w.perform(ctx, reads[i]); reads[i].Trouble() != "" {
+				w.perform(ctx, reads[i])
+				if reads[i].Trouble() != "" {
 					troubles[reader] = fmt.Errorf("%v: %s", reads[i], reads[i].Trouble())
 				}
 			}

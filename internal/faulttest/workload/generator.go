@@ -124,7 +124,8 @@ func (g *generator) burst(now time.Time) []*record.Op {
 	g.bursts++
 	fields := map[string]string{}
 	for _, field := range g.fields {
-		if fields[field] = g.value(field); g.rules.IsIdentifier(field) {
+		fields[field] = g.value(field)
+		if g.rules.IsIdentifier(field) {
 			fields[field] = g.freshIdentifier(field)
 		}
 	}

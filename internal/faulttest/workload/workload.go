@@ -183,7 +183,8 @@ func (w *Workload) admitNext() (admitted []*record.Op) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, op := range w.generator.next(time.Now()) {
-		if op.Caller = w.anyCallerLocked(); w.waiting[lane{op.Caller, op.Hurried}] < maxWaiting {
+		op.Caller = w.anyCallerLocked()
+		if w.waiting[lane{op.Caller, op.Hurried}] < maxWaiting {
 			admitted = append(admitted, op)
 		}
 	}

@@ -92,7 +92,8 @@ func readWindow(m *mapping) (window, bucket int64, err error) {
 	if err != nil || bucketNode == nil {
 		return window, feature.DefaultBucket(window), err
 	}
-	switch bucket, err = readDuration(bucketNode, "bucket", maxWindow); {
+	bucket, err = readDuration(bucketNode, "bucket", maxWindow)
+	switch {
 	case err != nil:
 	case bucket > window:
 		err = mistake(bucketNode, "bucket %s is longer than the window of %s", bucketNode.Value, windowNode.Value)
@@ -142,7 +143,8 @@ func readKind(m *mapping, fields declared) (kind feature.Kind, of string, err er
 		return feature.Count, "", nil
 	}
 	key := chosen.key.Value
-	switch kind = kinds[key]; kind {
+	kind = kinds[key]
+	switch kind {
 	case feature.Sum, feature.Max:
 		of, err = fields.use(chosen.value, key, feature.Integer)
 	case feature.Distinct:

@@ -36,7 +36,8 @@ type entry struct{ key, value *yaml.Node }
 
 // readMapping accepts only the allowed keys, or any if none is given.
 func readMapping(node *yaml.Node, what string, allowed ...string) (*mapping, error) {
-	if node = resolve(node); node.Kind != yaml.MappingNode {
+	node = resolve(node)
+	if node.Kind != yaml.MappingNode {
 		return nil, mistake(node, "%s must be a mapping, written as key: value", what)
 	}
 	m := &mapping{node: node, what: what}

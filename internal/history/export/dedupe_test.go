@@ -13,7 +13,8 @@ func TestDeduperPassesEachCopyOnceWithinItsLimit(t *testing.T) {
 	hasher, emitted := event.NewHasher(nil), map[event.CopyID]int{}
 	var d *deduper
 	d = newDeduper(limit, func(e *event.Event) error {
-		if emitted[e.Copy]++; len(d.seen) > limit {
+		emitted[e.Copy]++
+		if len(d.seen) > limit {
 			t.Fatalf("%d copies are in memory", len(d.seen))
 		}
 		return nil

@@ -54,7 +54,8 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 		} else if err == nil {
 			err = e.request.Import(e.defs, e.hasher, parsed, fingerprint, now)
 		}
-		switch j.totals.Rows++; {
+		j.totals.Rows++
+		switch {
 		case err != nil:
 			j.totals.Rejected++
 			j.problems = append(j.problems, newProblem(path, row, rejected, err.Error()))

@@ -143,7 +143,8 @@ func (r *run) read(ctx context.Context, first position, workers int, ordered cha
 	}
 	began, rows := time.Now(), 0
 	submit := func(j *job) error {
-		if rows += len(j.batch.Rows); r.Rate > 0 {
+		rows += len(j.batch.Rows)
+		if r.Rate > 0 {
 			time.Sleep(time.Until(began.Add(time.Duration(float64(rows) / float64(r.Rate) * float64(time.Second)))))
 		}
 		j.done = make(chan struct{})

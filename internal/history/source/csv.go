@@ -71,7 +71,8 @@ func findHeader(head []byte, o Options) (best header) {
 				best, mostKnown = at, known
 			}
 		}
-		if at.linesAbove, at.offset = at.linesAbove+1, at.offset+len(line); at.linesAbove > maxTitleLines {
+		at.linesAbove, at.offset = at.linesAbove+1, at.offset+len(line)
+		if at.linesAbove > maxTitleLines {
 			break
 		}
 	}

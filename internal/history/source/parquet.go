@@ -43,7 +43,8 @@ func openParquet(raw countingFile, o Options) (_ rowReader, err error) {
 	paths := file.Schema().Columns()
 	names := make([]string, len(paths))
 	for i, path := range paths {
-		if names[i] = path[0]; fold(path[0]) == "fields" {
+		names[i] = path[0]
+		if fold(path[0]) == "fields" {
 			names[i] = strings.Join(path, ".")
 		}
 	}

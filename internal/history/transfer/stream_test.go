@@ -34,7 +34,8 @@ func TestOnlyAWholeStreamReadsWithoutError(t *testing.T) {
 		}
 		for bit := range 8 {
 			damaged := slices.Clone(whole)
-			if damaged[i] ^= 1 << bit; readStream(bytes.NewReader(damaged), skip) == nil {
+			damaged[i] ^= 1 << bit
+			if readStream(bytes.NewReader(damaged), skip) == nil {
 				t.Errorf("a stream with bit %d of byte %d flipped passed", bit, i)
 			}
 		}

@@ -26,7 +26,8 @@ func TestJobsStartInOrderAndFewAtATime(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 			})
 		}
-		if jobs.Wait(); !slices.Equal(started, []time.Duration{0, 0, 100, 100, 200}) {
+		jobs.Wait()
+		if !slices.Equal(started, []time.Duration{0, 0, 100, 100, 200}) {
 			t.Errorf("the jobs started after %d ms", started)
 		}
 	})
@@ -43,11 +44,13 @@ func TestLongJobsMakeRoomUpToABound(t *testing.T) {
 				<-release
 			})
 		}
-		if time.Sleep(time.Hour); started.Load() != slots+longJobs {
+		time.Sleep(time.Hour)
+		if started.Load() != slots+longJobs {
 			t.Errorf("%d endless jobs are running", started.Load())
 		}
 		close(release)
-		if synctest.Wait(); started.Load() != jobs || q.running != 0 || len(q.longSlots) != 0 {
+		synctest.Wait()
+		if started.Load() != jobs || q.running != 0 || len(q.longSlots) != 0 {
 			t.Errorf("%d jobs ran, and %d and %d slots are still taken", started.Load(), q.running, len(q.longSlots))
 		}
 	})
@@ -84,7 +87,8 @@ func TestPaceLetsRequestsIn(t *testing.T) {
 	for i := range steps {
 		steps[i] = stepsBeforeRead(t, func() { h.Pace(host.Batch) })
 	}
-	if slices.Sort(steps); steps[len(steps)/2] > 2 {
+	slices.Sort(steps)
+	if steps[len(steps)/2] > 2 {
 		t.Errorf("requests waited for %v steps", steps)
 	}
 }

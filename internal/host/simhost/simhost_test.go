@@ -35,7 +35,8 @@ func TestJobsWaitUntilLetGo(t *testing.T) {
 		h.Go(host.Stream, func() { ran = true })
 		early := s.RunUntil(func() bool { return ran }, time.Minute)
 		c.start(h)
-		if s.Run(time.Minute); early || !ran {
+		s.Run(time.Minute)
+		if early || !ran {
 			t.Errorf("%s: ran early: %v; ran: %v", name, early, ran)
 		}
 	}
@@ -52,7 +53,8 @@ func TestAKillEndsAJobInsidePace(t *testing.T) {
 	})
 	h.After(time.Second, func() { t.Error("a dead host's timer ran") })
 	s.After(5*time.Millisecond, h.Kill)
-	if s.Run(time.Minute); !unwound || steps == 0 || steps == 1000 {
+	s.Run(time.Minute)
+	if !unwound || steps == 0 || steps == 1000 {
 		t.Errorf("%d steps; unwound: %v", steps, unwound)
 	}
 }

@@ -141,7 +141,8 @@ func (t *grpcTransport) streamed(node velocityv1.VelocityServiceClient, batch []
 			return fmt.Errorf("a reply has the tag %d, which no request had", response.Tag)
 		}
 		reply := &batch[response.Tag].Reply
-		if t.decode(reply, response.GetRecord()); response.GetError() != nil {
+		t.decode(reply, response.GetRecord())
+		if response.GetError() != nil {
 			reply.Err = RejectedError{response.GetError().Message}
 		}
 	}

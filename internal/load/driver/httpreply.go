@@ -35,7 +35,8 @@ func (d *replyDecoder) single(body []byte, reply *traffic.Reply) error {
 
 func (d *replyDecoder) batch(body []byte, batch []*Exchange) error {
 	d.start(body)
-	if d.expect('{'); string(d.text()) != "results" {
+	d.expect('{')
+	if string(d.text()) != "results" {
 		return fmt.Errorf("a batch got no results: %.200s", body)
 	}
 	d.expect('[')
@@ -101,7 +102,8 @@ func (d *replyDecoder) fail(err error) {
 
 func (d *replyDecoder) expect(kind jsontext.Kind) {
 	token, err := d.json.ReadToken()
-	if d.fail(err); token.Kind() != kind {
+	d.fail(err)
+	if token.Kind() != kind {
 		d.fail(fmt.Errorf("expected %v", kind))
 	}
 }

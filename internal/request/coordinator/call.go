@@ -69,7 +69,8 @@ func (c *Call) Begin(h host.Host) time.Duration {
 
 // Refuse ends a call that has begun and will never start, because too many are waiting.
 func (c *Call) Refuse() {
-	if c.Outcome = ""; c.Write {
+	c.Outcome = ""
+	if c.Write {
 		c.Outcome = answer.Refused
 	}
 	for i := range c.parts {

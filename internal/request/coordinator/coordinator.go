@@ -63,7 +63,8 @@ func New(config Config) *Coordinator {
 // unlock releases the lock, and then tells callers of the calls that have finished.
 func (c *Coordinator) unlock() {
 	call := c.finished
-	if c.finished = nil; call != nil {
+	c.finished = nil
+	if call != nil {
 		c.ended.Store(c.endedCalls)
 	}
 	c.mu.Unlock()
@@ -131,7 +132,8 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	stored := len(call.parts) > 0
 	for i := range call.parts {
 		p := &call.parts[i]
-		if stored = stored && p.stored; !p.resolved {
+		stored = stored && p.stored
+		if !p.resolved {
 			c.salvage(call, p, now)
 		}
 	}

@@ -46,7 +46,8 @@ func (s *search) find(from int, accept func(quorum) bool) bool {
 			s.replies[s.size] = r
 			s.size++
 			found := s.find(i+1, accept)
-			if s.size--; found {
+			s.size--
+			if found {
 				return true
 			}
 		}

@@ -18,7 +18,8 @@ func (c *Coordinator) Receive(from cluster.NodeID, frame []byte) error {
 		if err != nil {
 			return err
 		}
-		if c.SetMap(m); c.config.MapChanged != nil {
+		c.SetMap(m)
+		if c.config.MapChanged != nil {
 			c.config.MapChanged(m)
 		}
 		return nil
@@ -64,7 +65,8 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		newest := call.keep(&c.standing, a)
 		if a.Flags&needed == needed && (a.Flags&wire.Settled != 0 || !call.Strict) && c.resolve(call, p, newest, needed) {
 			p.stored, p.resolved, asked.waiting, c.shards[p.Shard].troubleSince = true, true, false, 0
-			if call.unresolved--; call.unresolved == 0 {
+			call.unresolved--
+			if call.unresolved == 0 {
 				c.finish(call, now)
 			}
 			return
@@ -79,7 +81,8 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		asked.waiting, asked.firm = false, true
 		c.checkFit(call, p, now)
 	default:
-		if asked.waiting = false; a.Refusal != wire.NotRefused && p.refusal != wire.Overloaded {
+		asked.waiting = false
+		if a.Refusal != wire.NotRefused && p.refusal != wire.Overloaded {
 			p.refusal = a.Refusal
 		}
 		c.checkFit(call, p, now)
@@ -95,7 +98,8 @@ func (c *Coordinator) checkFit(call *Call, p *part, now time.Duration) {
 			firm++
 		}
 	}
-	switch p.misfit = firm >= cluster.Majority(len(c.layout.Shard(p.Shard).Seats)); {
+	p.misfit = firm >= cluster.Majority(len(c.layout.Shard(p.Shard).Seats))
+	switch {
 	case p.misfit && !p.settling && c.awaitsAnswer(p, now):
 		call.retryAt = min(call.retryAt, now+timerGrain)
 		c.setTimer(call.retryAt, now)

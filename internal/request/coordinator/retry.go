@@ -98,7 +98,8 @@ func (c *Coordinator) checkCalls() {
 		}
 	}
 	c.flushLocked(true)
-	if c.timerAt = 0; earliest != 0 {
+	c.timerAt = 0
+	if earliest != 0 {
 		c.setTimer(max(earliest, now+timerGrain), now)
 	}
 }

@@ -74,7 +74,8 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 		if n.waitingSince == 0 {
 			n.waitingSince = now
 		}
-		if c.list(n); first {
+		c.list(n)
+		if first {
 			c.hasUnsent.Store(true)
 			c.config.Wake()
 		}
@@ -127,7 +128,8 @@ func (c *Coordinator) canReachMajority(placement *cluster.Shard, now time.Durati
 	reachable, prompt := 0, 0
 	for seat, id := range placement.Seats {
 		if n := c.node(id); n.reachable(now) || c.node(placement.Wanted(seat)).reachable(now) {
-			if reachable++; n.unneeded < mostUnneeded {
+			reachable++
+			if n.unneeded < mostUnneeded {
 				prompt++
 			}
 		}
@@ -179,7 +181,8 @@ func (c *Coordinator) flushLocked(confirmationsToo bool) {
 		if n.request.CallBytes() > 0 || confirmationsToo && n.request.HasConfirmations() {
 			c.send(n)
 		}
-		if n.listed = n.request.HasConfirmations(); n.listed {
+		n.listed = n.request.HasConfirmations()
+		if n.listed {
 			kept = append(kept, n)
 		}
 	}

@@ -154,7 +154,8 @@ func (r *Request) setIP(number uint8, f *Field) flaw {
 	}
 	addr, err := netip.ParseAddr(text)
 	valid := err == nil && len(text) <= MaxValue
-	if addr = addr.WithZone("").Unmap(); !valid { // a zone is free text, which would give one host endless keys
+	addr = addr.WithZone("").Unmap()
+	if !valid { // a zone is free text, which would give one host endless keys
 		addr = netip.Addr{}
 	}
 	r.addresses = append(r.addresses, address{number, addr})

@@ -41,7 +41,8 @@ type planned struct {
 // Record prepares a live event. One without a time is stamped now, in Unix milliseconds.
 func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now int64) error {
 	r.reset(defs, hasher)
-	if r.Time = now; !e.Time.IsZero() {
+	r.Time = now
+	if !e.Time.IsZero() {
 		r.Time = e.Time.UnixMilli()
 	}
 	if r.Time < now-defs.IDMemory {
@@ -71,7 +72,8 @@ func (r *Request) Import(defs *feature.Set, hasher *event.Hasher, e *Event, fing
 	if fingerprint != "" && fingerprint != hasher.Fingerprint() {
 		return Errorf(InvalidRequest, "hashed", "hashed names the secret %q, but this cluster's is %q", Clip(fingerprint), hasher.Fingerprint())
 	}
-	if r.Time = e.Time.UnixMilli(); r.Time < 0 {
+	r.Time = e.Time.UnixMilli()
+	if r.Time < 0 {
 		return Errorf(InvalidTime, "time", "time is required, and must be in 1970 or later")
 	}
 	_, err := r.encodeEvent(e, now, fingerprint != "")

@@ -132,7 +132,8 @@ func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
 	for ; q.head < len(q.waiting) && len(calls) < min(room, mostCallsAtOnce); q.head++ {
 		calls = append(calls, q.waiting[q.head].call)
 	}
-	if q.started += int64(len(calls)); q.head > len(q.waiting)/2 {
+	q.started += int64(len(calls))
+	if q.head > len(q.waiting)/2 {
 		q.waiting, q.head = slices.Delete(q.waiting, 0, q.head), 0
 	}
 	return calls

@@ -21,7 +21,8 @@ type window struct {
 // resize takes the calls finished so far, and the quickest since it was last called, or zero.
 func (w *window) resize(now time.Duration, finished int64, quickest time.Duration) {
 	const creep = 256
-	if w.roundTrip += w.roundTrip / creep; quickest != 0 && (w.roundTrip == 0 || quickest < w.roundTrip) {
+	w.roundTrip += w.roundTrip / creep
+	if quickest != 0 && (w.roundTrip == 0 || quickest < w.roundTrip) {
 		w.roundTrip = quickest
 	}
 	perRoundTrip := (finished - w.finished) * int64(w.roundTrip) / int64(now-w.resizedAt)

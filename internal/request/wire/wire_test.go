@@ -63,7 +63,8 @@ func TestAnAgeIsRoundedUp(t *testing.T) {
 	var got Standing
 	sent := Standing{Shard: 5, Seat: 1, Seats: 3, Incarnation: 4, Known: [5]uint32{1, 4, 3}, Applied: 99, Age: time.Microsecond}
 	err := EachAnswer(sampleSection(&sent), &got, func(Answer) {})
-	if sent.Age = time.Millisecond; err != nil || got != sent {
+	sent.Age = time.Millisecond
+	if err != nil || got != sent {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
@@ -83,7 +84,8 @@ func FuzzReply(f *testing.F) {
 		var s Standing
 		size := 0
 		_ = EachAnswer(frame, &s, func(a Answer) {
-			if size += 1 + len(a.Snapshots); size > len(frame) || s.Agrees(&s) {
+			size += 1 + len(a.Snapshots)
+			if size > len(frame) || s.Agrees(&s) {
 				t.Fatalf("%+v, %+v", s, a)
 			}
 		})
