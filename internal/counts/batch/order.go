@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	partBits    = 8
 	mostBinBits = 16
 	stepSize    = 512 // items of work between calls to pace
 )
@@ -46,46 +47,69 @@ func compareHashes(a, b event.Hash) int {
 // A tagList sorts uniform hashes in about linear time.
 type tagList struct {
 	tags, spare []tag
-	ends        []int
+	binEnds     []int32
 }
 
 // reset empties the list, and makes room for about so many tags.
 func (l *tagList) reset(tags int) { l.tags = emptied(l.tags, tags) }
 
-// sort orders the tags by hash and then by item. It deals them into bins by their top bits, and sorts each bin.
+// sort orders the tags by hash and then by item. It deals them into parts by their top bits, and each part, which fits
+// in the CPU's cache, into bins of about one tag.
 func (l *tagList) sort(p *pacer) {
-	binBits := min(bits.Len(uint(len(l.tags))), mostBinBits)
-	shift := 64 - binBits
-	l.ends = append(l.ends[:0], make([]int, 1<<binBits)...)
-	for _, t := range l.tags {
-		l.ends[t.hi>>shift]++
-	}
-	start := 0
-	for bin, size := range l.ends {
-		l.ends[bin], start = start, start+size
-	}
-	sorted := emptied(l.spare, len(l.tags))[:len(l.tags)]
-	for chunk := range slices.Chunk(l.tags, 16*stepSize) {
-		for _, t := range chunk {
-			sorted[l.ends[t.hi>>shift]] = t
-			l.ends[t.hi>>shift]++
-		}
-		p.did(len(chunk) / 16)
-	}
-	start = 0
-	for _, end := range l.ends {
-		if end-start > 1 {
-			slices.SortFunc(sorted[start:end], func(a, b tag) int {
-				if a.hi != b.hi {
-					return cmp.Compare(a.hi, b.hi)
-				}
-				return cmp.Or(cmp.Compare(a.lo, b.lo), cmp.Compare(a.item, b.item))
-			})
-			p.did((end - start) / 2)
+	var partEnds [1 << partBits]int32
+	l.spare = emptied(l.spare, len(l.tags))[:len(l.tags)]
+	deal(l.spare, l.tags, partEnds[:], 0, p)
+	var start int32
+	for _, end := range partEnds {
+		if part := l.tags[start:end]; len(part) > 0 {
+			bins := 1 << min(bits.Len(uint(len(part)-1)), mostBinBits)
+			l.binEnds = append(l.binEnds[:0], make([]int32, bins)...)
+			deal(part, l.spare[start:end], l.binEnds, partBits, p)
+			sortBins(part, l.binEnds)
 		}
 		start = end
 	}
-	l.tags, l.spare = sorted, l.tags
+}
+
+// deal copies tags into a power of two of bins, by the bits that follow those skipped. ends must be all zero.
+func deal(dst, tags []tag, ends []int32, skipped uint, p *pacer) {
+	shift := uint(64 - bits.TrailingZeros(uint(len(ends))))
+	for _, t := range tags {
+		ends[t.hi<<skipped>>shift]++
+	}
+	var start int32
+	for bin, size := range ends {
+		ends[bin], start = start, start+size
+	}
+	for chunk := range slices.Chunk(tags, 16*stepSize) {
+		for _, t := range chunk {
+			end := &ends[t.hi<<skipped>>shift]
+			dst[*end] = t
+			*end++
+		}
+		p.did(len(chunk) / 16)
+	}
+}
+
+func sortBins(tags []tag, ends []int32) {
+	var start int32
+	for _, end := range ends {
+		if bin := tags[start:end]; len(bin) == 2 && bin[0].hi != bin[1].hi {
+			if bin[0].hi > bin[1].hi {
+				bin[0], bin[1] = bin[1], bin[0]
+			}
+		} else if len(bin) > 1 {
+			slices.SortFunc(bin, compareTags)
+		}
+		start = end
+	}
+}
+
+func compareTags(a, b tag) int {
+	if a.hi != b.hi {
+		return cmp.Compare(a.hi, b.hi)
+	}
+	return cmp.Or(cmp.Compare(a.lo, b.lo), cmp.Compare(a.item, b.item))
 }
 
 // emptied returns an empty list with room for n items. Unlike slices.Grow, make clears a large block in steps
@@ -94,7 +118,7 @@ func emptied[T any](list []T, n int) []T {
 	if n <= cap(list) {
 		return list[:0]
 	}
-	return make([]T, 0, n+n/4)
+	return make([]T, 0, 2*n)
 }
 
 // leading returns how many items at the start of a non-empty list belong with the first.

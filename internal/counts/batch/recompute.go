@@ -3,7 +3,6 @@ package batch
 import (
 	"errors"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"example.com/velocity/internal/counts/table"
@@ -35,7 +34,7 @@ const arrivalsWarmed = 16
 
 var errEnough = errors.New("enough copies for one step")
 
-// A run is the state of one recompute. Its buffers are large, so they are pooled or off the heap.
+// A run is the state of one recompute. Its buffers are large, so they are kept for the next, or off the heap.
 type run struct {
 	Job
 	pacer
@@ -61,12 +60,23 @@ type arrival struct {
 	slot  uint8
 }
 
-var runs = sync.Pool{New: func() any { return new(run) }}
+// spareRuns keeps the buffers of as many runs as overlap. A sync.Pool would lose them between recomputes, and
+// touching fresh memory costs more than filling it.
+var spareRuns = make(chan *run, 3)
+
+func takeRun() *run {
+	select {
+	case r := <-spareRuns:
+		return r
+	default:
+		return new(run)
+	}
+}
 
 // Recompute reads the log after base, which must be the view's newest version, and commits the next version.
 // It reads and rewrites only the keys that those entries touch.
 func (v *View) Recompute(base *Version, job Job) (Result, error) {
-	r := runs.Get().(*run)
+	r := takeRun()
 	defer r.release()
 	job.Horizon = max(job.Horizon, base.Horizon)
 	r.Job, r.pacer, r.base, r.unsure, r.corrected = job, pacer{pace: job.Pace}, base, nil, nil
@@ -90,7 +100,11 @@ func (v *View) Recompute(base *Version, job Job) (Result, error) {
 func (r *run) release() {
 	r.arrivals.Free()
 	r.out.free()
-	runs.Put(r)
+	r.Job, r.pacer, r.base, r.record.source = Job{}, pacer{}, nil, nil
+	select {
+	case spareRuns <- r:
+	default:
+	}
 }
 
 func (r *run) arrival(t tag) *arrival { return r.arrivals.At(table.Ref(t.item)) }

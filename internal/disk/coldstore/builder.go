@@ -3,6 +3,8 @@ package coldstore
 import (
 	"encoding/binary"
 	"slices"
+
+	"example.com/velocity/internal/machine/offheap"
 )
 
 const (
@@ -18,7 +20,8 @@ const (
 	// pieceBytes is how much is written between two calls of pace: the most that a log's sync should queue behind.
 	pieceBytes = 128 << 10
 
-	maxSample = 256
+	maxSample   = 256
+	digestChunk = 4096
 )
 
 // A builder writes one segment from entries in ascending order. It creates the file with its first piece.
@@ -33,8 +36,9 @@ type builder struct {
 	blockAt int // where the open block starts in pending
 	inBlock int // its number of entries
 
-	section section  // the open section, without its filter
-	digests []digest // its keys
+	section section    // the open section, without its filter
+	keys    int        // in it
+	digests [][]digest // theirs, in chunks that are kept for the next section
 
 	sampleGap int64 // a power of two
 }
@@ -69,17 +73,18 @@ func (b *builder) add(e *entry) error {
 			return err
 		}
 	}
-	if len(b.digests) == 0 {
+	if b.keys == 0 {
 		b.section.offset, b.section.lowest = b.offset(), e.key.Hi
 	}
 	if b.seg.entries&(b.sampleGap-1) == 0 {
 		b.addSample(e)
 	}
 	b.pending = e.append(b.pending)
-	if len(b.digests) == cap(b.digests) {
-		b.digests = slices.Grow(b.digests, len(b.digests)) // append's smaller steps would copy five times as much
+	if b.keys == len(b.digests)*digestChunk {
+		b.digests = append(b.digests, offheap.Make[digest](digestChunk))
 	}
-	b.digests = append(b.digests, digestOf(e.key))
+	b.digests[b.keys/digestChunk][b.keys%digestChunk] = digestOf(e.key)
+	b.keys++
 	b.section.limit = e.key.Hi
 	b.inBlock++
 	b.seg.entries++
@@ -108,7 +113,7 @@ func (b *builder) seal() extent {
 func (b *builder) endBlock(last bool) error {
 	sectionSize := b.seal().end() - b.section.offset
 	b.section.fences = appendFence(b.section.fences, b.section.limit, sectionSize)
-	if last || len(b.digests) >= sectionEntries || sectionSize >= sectionBytes {
+	if last || b.keys >= sectionEntries || sectionSize >= sectionBytes {
 		b.endSection()
 	}
 	return b.writePieces()
@@ -117,9 +122,9 @@ func (b *builder) endBlock(last bool) error {
 func (b *builder) endSection() {
 	sec := b.section
 	sec.fences = slices.Clone(sec.fences)
-	sec.makeFilter(filterSize(len(b.digests)))
-	for digests := range slices.Chunk(b.digests, pieceBytes/8) {
-		for _, d := range digests {
+	sec.makeFilter(filterSize(b.keys))
+	for first := 0; first < b.keys; first += digestChunk {
+		for _, d := range b.digests[first/digestChunk][:min(b.keys-first, digestChunk)] {
 			sec.filter.add(d)
 		}
 		b.pace()
@@ -127,7 +132,7 @@ func (b *builder) endSection() {
 	b.seg.sections = append(b.seg.sections, &sec)
 	b.pending = append(append(b.pending, sec.filter...), sec.fences...)
 	b.seal()
-	b.section.fences, b.digests = b.section.fences[:0], b.digests[:0]
+	b.section.fences, b.keys = b.section.fences[:0], 0
 }
 
 // writePieces writes only whole pieces, so that no page of the file goes to the disk twice. No block may be open.
@@ -186,8 +191,12 @@ func (b *builder) finish() ([]*segment, error) {
 	return []*segment{finished}, nil
 }
 
-// discard removes the file, unless finish returned it. What it fails to remove, the next Open does.
+// discard ends the builder, and removes the file unless finish returned it. What it fails to remove, the next Open does.
 func (b *builder) discard() {
+	for _, chunk := range b.digests {
+		offheap.Free(chunk)
+	}
+	b.digests = nil
 	if b.seg == nil || b.seg.file == nil {
 		return
 	}
