@@ -7,6 +7,8 @@ package frame
 
 import (
 	"encoding/binary"
+	"io"
+	"slices"
 
 	"example.com/velocity/internal/disk/vfs"
 )
@@ -44,9 +46,14 @@ func Padded(size int) int { return (size + vfs.BlockSize - 1) / vfs.BlockSize * 
 func Pad(frame []byte) []byte { return append(frame, make([]byte, Padded(len(frame))-len(frame))...) }
 
 // EachPadded visits every intact frame that starts on a block boundary, also after damage. end includes the padding.
-func EachPadded(data []byte, salt uint64, visit func(start, end int, body []byte) error) error {
-	for start := 0; start < len(data); {
-		body, ok := Body(data[start:], salt)
+// It holds one frame at a time, so a body is valid only during its visit.
+func EachPadded(file *io.SectionReader, salt uint64, visit func(start, end int, body []byte) error) (err error) {
+	var data []byte
+	for start := 0; start < int(file.Size()); {
+		if data, err = readAt(file, start, salt, data); err != nil {
+			return err
+		}
+		body, ok := Body(data, salt)
 		end := start + Padded(HeaderSize+len(body))
 		if ok {
 			if err := visit(start, end, body); err != nil {
@@ -56,4 +63,21 @@ func EachPadded(data []byte, salt uint64, visit func(start, end int, body []byte
 		start = end
 	}
 	return nil
+}
+
+// readAt reads the block at start into buf, and the rest of the frame if the block seems to begin one.
+func readAt(file *io.SectionReader, start int, salt uint64, buf []byte) ([]byte, error) {
+	left := int(file.Size()) - start
+	block := min(vfs.BlockSize, left)
+	buf = slices.Grow(buf[:0], block)[:block]
+	if _, err := file.ReadAt(buf, int64(start)); err != nil || block < HeaderSize {
+		return buf, err
+	}
+	size := HeaderSize + int(binary.LittleEndian.Uint32(buf[4:]))
+	if binary.LittleEndian.Uint64(buf[8:]) != salt || size <= block || size > left {
+		return buf, nil
+	}
+	buf = slices.Grow(buf, size-block)[:size]
+	_, err := file.ReadAt(buf[block:], int64(start+block))
+	return buf, err
 }

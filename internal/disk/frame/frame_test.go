@@ -2,7 +2,11 @@ package frame
 
 import (
 	"bytes"
+	"io"
+	"slices"
 	"testing"
+
+	"example.com/velocity/internal/disk/vfs"
 )
 
 func FuzzBody(f *testing.F) {
@@ -26,4 +30,26 @@ func FuzzBody(f *testing.F) {
 			t.Error("accepted a flipped bit")
 		}
 	})
+}
+
+func TestEachPaddedSkipsDamageAndATornEnd(t *testing.T) {
+	const salt, long = 7, 3 * vfs.BlockSize
+	var file []byte
+	var starts []int
+	for _, size := range []int{1, long, long, 0, long, long} {
+		framed := make([]byte, HeaderSize+size)
+		Finish(framed, salt)
+		starts, file = append(starts, len(file)), append(file, Pad(framed)...)
+	}
+	file[starts[1]+5] ^= 0x40 // its length now covers the next frame
+	file = file[:starts[5]+long]
+
+	var found []int
+	err := EachPadded(io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), salt, func(start, _ int, _ []byte) error {
+		found = append(found, start)
+		return nil
+	})
+	if want := []int{0, starts[2], starts[3], starts[4]}; err != nil || !slices.Equal(found, want) {
+		t.Errorf("found frames at %v, %v; want %v", found, err, want)
+	}
 }

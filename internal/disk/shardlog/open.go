@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"strings"
 	"time"
@@ -135,17 +136,14 @@ func (l *Log) checkSize(f *file) error {
 // replayActive applies the active file's batches to the manifest's view, and cuts off what follows them.
 // The manifest may already include some: applying them again, in order, ends in the same view.
 func (l *Log) replayActive(v *view) error {
-	buffers := scratchPool.Get().(*scratch)
-	defer scratchPool.Put(buffers)
-	data, err := vfs.ReadStored(l.active, buffers.frames)
+	stored, err := vfs.Stored(l.active)
 	if err != nil {
 		return err
 	}
-	buffers.frames = data
-	if err := v.replay(data); err != nil {
-		return vfs.Damaged(l.path(v.active.name()), "%v", err)
+	if err := v.replay(stored, l.path(v.active.name())); err != nil {
+		return err
 	}
-	if v.active.size == int64(len(data)) {
+	if v.active.size == stored.Size() {
 		return nil
 	}
 	if err := l.active.Truncate(v.active.size); err != nil {
@@ -156,28 +154,28 @@ func (l *Log) replayActive(v *view) error {
 
 // replay applies the contents of the active file. Frames are synced one at a time, so only the last can be torn:
 // a hole before an intact frame is damage.
-func (v *view) replay(data []byte) error {
+func (v *view) replay(file *io.SectionReader, path string) error {
 	listedSize := v.active.size
 	v.active.size = 0
 	var b batch
-	err := frame.EachPadded(data, v.active.salt, func(start, end int, body []byte) error {
+	err := frame.EachPadded(file, v.active.salt, func(start, end int, body []byte) error {
 		if int64(start) != v.active.size {
-			return fmt.Errorf("bad frame at offset %d", v.active.size)
+			return vfs.Damaged(path, "bad frame at offset %d", v.active.size)
 		}
 		if len(body) > 0 && body[0] == kindIndex { // left by an interrupted roll
 			return nil
 		}
 		if err := b.decode(body); err != nil {
-			return err
+			return vfs.Damaged(path, "%v", err)
 		}
 		if int64(start) >= listedSize && (b.seq != v.seq+1 || !v.continuedBy(b.entries)) {
-			return fmt.Errorf("frame at offset %d is out of order", start)
+			return vfs.Damaged(path, "frame at offset %d is out of order", start)
 		}
 		v.record(&b, int64(start), int64(end-start))
 		return nil
 	})
 	if err == nil && (v.active.size < listedSize || !v.consistent()) {
-		return errors.New("has less than the manifest lists")
+		return vfs.Damaged(path, "has less than the manifest lists")
 	}
 	return err
 }

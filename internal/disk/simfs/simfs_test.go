@@ -25,7 +25,7 @@ func create(t *testing.T, disk *FS) vfs.File {
 
 func read(disk *FS) (data []byte, err error) {
 	err = vfs.With(disk, "/f", func(f vfs.File) (err error) {
-		data, err = vfs.ReadAll(f, nil)
+		data, err = vfs.ReadAll(f)
 		return err
 	})
 	return data, err

@@ -57,7 +57,9 @@ func checkDirectWrite(t *testing.T, fsys vfs.FS, path string) {
 		if err := f.ReadCachedAt(make([]byte, 2), vfs.BlockSize-1); !errors.Is(err, vfs.ErrWouldBlock) {
 			t.Errorf("cached read past the end: %v", err)
 		}
-		data, err := vfs.ReadStored(f, nil)
+		stored, err := vfs.Stored(f)
+		must(t, err)
+		data, err := io.ReadAll(stored)
 		if !bytes.Equal(data, block) {
 			t.Error("read other bytes")
 		}

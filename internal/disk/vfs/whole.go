@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"path/filepath"
-	"slices"
 )
 
 // A whole file is: magic and version (4) | contents | CRC-32C of all before (4).
@@ -62,7 +61,7 @@ func Publish(fs FS, path string, write func(File) error) error {
 func ReadChecked(fs FS, path string) ([]byte, error) {
 	var framed []byte
 	err := With(fs, path, func(f File) (err error) {
-		framed, err = ReadAll(f, nil)
+		framed, err = ReadAll(f)
 		return err
 	})
 	if err != nil {
@@ -91,22 +90,23 @@ func With(fs FS, path string, use func(File) error) error {
 	return f.Close()
 }
 
-// ReadAll returns a file's contents, in buf if they fit.
-func ReadAll(f File, buf []byte) ([]byte, error) {
+// ReadAll returns a file's contents.
+func ReadAll(f File) ([]byte, error) {
 	size, err := f.Size()
 	if err != nil {
 		return nil, err
 	}
-	buf = slices.Grow(buf[:0], int(size))[:size]
-	_, err = io.ReadFull(io.NewSectionReader(f, 0, size), buf)
-	return buf, err
+	data := make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(f, 0, size), data)
+	return data, err
 }
 
-// ReadStored is ReadAll for a file that an earlier process may have left unsynced. What it returns is durable.
-func ReadStored(f File, buf []byte) ([]byte, error) {
+// Stored reads a file that an earlier process may have left unsynced. What it gives is durable.
+func Stored(f File) (*io.SectionReader, error) {
 	if err := f.Sync(); err != nil {
 		return nil, err
 	}
 	f.Evict()
-	return ReadAll(f, buf)
+	size, err := f.Size()
+	return io.NewSectionReader(f, 0, size), err
 }

@@ -83,31 +83,32 @@ func (l *Log) listFiles() (files []*file, err error) {
 }
 
 func (l *Log) survey(files []*file) (s survey, err error) {
-	var data []byte
 	for i, f := range files {
-		err := vfs.With(l.cfg.FS, l.path(f), func(handle vfs.File) (err error) {
-			defer handle.Evict() // cached pages would slow the direct writes down
-			data, err = vfs.ReadStored(handle, data)
-			return err
+		err := l.eachGroup(f, func(_ []byte, group span, end int) {
+			s.spans, s.active, s.offset, f.end = append(s.spans, group), i, int64(end), group.end
 		})
 		if err != nil {
 			return s, err
 		}
-		f.size = int64(len(data))
-		eachGroup(f, data, func(_ []byte, group span, end int) {
-			s.spans, s.active, s.offset, f.end = append(s.spans, group), i, int64(end), group.end
-		})
 	}
 	return s, nil
 }
 
-// eachGroup visits a file's intact groups, each with the offset after it.
-func eachGroup(f *file, data []byte, visit func(body []byte, group span, end int)) {
-	_ = frame.EachPadded(data, f.salt, func(_, end int, body []byte) error { // this visitor has no errors
-		if group, err := decodeGroup(body, func([]byte, uint64) {}); err == nil {
-			visit(body, group, end)
+// eachGroup notes a file's size, and visits its intact groups, each with the offset after it.
+func (l *Log) eachGroup(f *file, visit func(body []byte, group span, end int)) error {
+	return vfs.With(l.cfg.FS, l.path(f), func(handle vfs.File) error {
+		defer handle.Evict() // cached pages would slow the direct writes down
+		stored, err := vfs.Stored(handle)
+		if err != nil {
+			return err
 		}
-		return nil
+		f.size = stored.Size()
+		return frame.EachPadded(stored, f.salt, func(_, end int, body []byte) error {
+			if group, err := decodeGroup(body, func([]byte, uint64) {}); err == nil {
+				visit(body, group, end)
+			}
+			return nil
+		})
 	})
 }
 
@@ -139,26 +140,19 @@ func (s *survey) lostNewerFile(files []*file) bool {
 }
 
 func (l *Log) replayFile(f *file, start uint64, replay func([]byte)) error {
-	return vfs.With(l.cfg.FS, l.path(f), func(handle vfs.File) error {
-		defer handle.Evict()
-		data, err := vfs.ReadAll(handle, nil)
-		if err != nil {
-			return err
-		}
-		var reached uint64
-		eachGroup(f, data, func(body []byte, group span, _ int) {
-			reached = group.end
-			_, _ = decodeGroup(body, func(record []byte, end uint64) { // eachGroup has decoded it once
-				if end > start && len(record) > 0 {
-					replay(slices.Clone(record))
-				}
-			})
+	var reached uint64
+	err := l.eachGroup(f, func(body []byte, group span, _ int) {
+		reached = group.end
+		_, _ = decodeGroup(body, func(record []byte, end uint64) { // eachGroup has decoded it once
+			if end > start && len(record) > 0 {
+				replay(slices.Clone(record))
+			}
 		})
-		if reached != f.end {
-			return vfs.Damaged(l.path(f), "changed between two reads")
-		}
-		return nil
 	})
+	if err == nil && reached != f.end {
+		return vfs.Damaged(l.path(f), "changed between two reads")
+	}
+	return err
 }
 
 // resume sets the files up so that the next group follows the last intact one.
