@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/coldstore"
 	"example.com/velocity/internal/shard"
 )
 
@@ -20,6 +21,8 @@ type Status struct {
 	WALError        string `json:"wal_error,omitempty"`
 	DiskFreeBytes   int64  `json:"disk_free_bytes"`
 	WALErasures     int    `json:"wal_erasures"` // the tombstones whose identifiers have left the write-ahead log
+
+	Cache coldstore.CacheStats `json:"cache"`
 }
 
 // Status describes the node and its replicas, the control shard's among them.
@@ -27,6 +30,7 @@ func (n *Node) Status() Status {
 	log := n.journal.current.Load()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: n.Map().Version, WALBytes: log.Size(), DiskFreeBytes: n.journal.free.Load()}
 	s.WALBacklogBytes, _ = log.Backlog()
+	s.Cache = n.budget.CacheStats()
 	s.WALErasures = int(n.purge.done.Load())
 	if err := log.Err(); err != nil {
 		s.WALError = err.Error()
