@@ -21,7 +21,8 @@ func (r machine) Apply(entry consensus.Entry) bool {
 		return false
 	}
 	now, oldest := r.Host.Now(), r.pending.head
-	if r.applyRows(entry); r.pending.head != oldest {
+	r.applyRows(entry)
+	if r.pending.head != oldest {
 		r.ordering.movedAt = now
 	}
 	if r.group == nil {
@@ -140,7 +141,8 @@ func (r *Replica) adoptDocument() (err error) {
 		}
 		return nil
 	}
-	if r.defs, err = r.Node.Definitions(r.state.Document); r.defs != nil {
+	r.defs, err = r.Node.Definitions(r.state.Document)
+	if r.defs != nil {
 		r.store.SetDefinitions(r.defs)
 	}
 	if r.group != nil {

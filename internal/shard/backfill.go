@@ -45,7 +45,8 @@ func (r *Replica) replayForBackfill() {
 	p.through = max(p.through, logged.Through)
 	if p.through > logged.Through && now-p.loggedAt >= recordEvery {
 		var gap uint64
-		if p.loggedAt = now; p.gap {
+		p.loggedAt = now
+		if p.gap {
 			gap = 1
 		}
 		r.group.Propose(r.backfillEntry(replayedStep, p.through, gap))
@@ -81,7 +82,8 @@ func (r *Replica) startPass(p *replayer) {
 		err := next.gather(files, func() { r.Host.Pace(host.Stream) })
 		r.Lock()
 		defer r.Unlock()
-		if p.busy = err == nil && r.storage == files && r.group != nil; !p.busy {
+		p.busy = err == nil && r.storage == files && r.group != nil
+		if !p.busy {
 			return
 		}
 		if first {
@@ -104,7 +106,8 @@ func (p *pass) gather(files *storage, pace func()) error {
 			p.through = index - 1
 			return errRoundFull
 		}
-		if current, read = index, read+1; read%paceRows == 0 {
+		current, read = index, read+1
+		if read%paceRows == 0 {
 			pace()
 		}
 		e := row.Event
@@ -116,7 +119,8 @@ func (p *pass) gather(files *storage, pace func()) error {
 		offered += len(parts)
 		return nil
 	})
-	if p.gap = files.log.First() > p.after+1; errors.Is(err, errRoundFull) {
+	p.gap = files.log.First() > p.after+1
+	if errors.Is(err, errRoundFull) {
 		return nil
 	}
 	return err
@@ -138,7 +142,8 @@ func (p *pass) missed(row *event.Row) (missed event.FamilyMask) {
 
 func (r *Replica) offerPass(p *replayer, next *pass) {
 	answered := func() {
-		if next.unanswered--; next.unanswered == 0 {
+		next.unanswered--
+		if next.unanswered == 0 {
 			p.busy, p.through, p.gap = false, max(p.through, next.through), p.gap || next.gap
 		}
 	}

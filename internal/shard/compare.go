@@ -86,7 +86,8 @@ func (r *Replica) applyComparison(index uint64, body *codec.Reader) {
 	c.digesting = true
 	files, defs, erasures := r.storage, r.defs, r.erasures
 	r.store.Recompute(func(err error) {
-		if c.digesting = err == nil && files.store.Stats().Batch == index && r.defs == defs; !c.digesting {
+		c.digesting = err == nil && files.store.Stats().Batch == index && r.defs == defs
+		if !c.digesting {
 			return
 		}
 		digest := files.store.PinDigest(asOf)
@@ -95,7 +96,8 @@ func (r *Replica) applyComparison(index uint64, body *codec.Reader) {
 			sum, err := digest()
 			r.Lock()
 			defer r.Unlock()
-			switch c.digesting, c.took = false, r.Host.Now()-began; {
+			c.digesting, c.took = false, r.Host.Now()-began
+			switch {
 			case r.storage != files || r.erasures != erasures || errors.Is(err, counts.ErrExpired):
 			case err != nil:
 				r.fail(viewsFault, err)

@@ -47,7 +47,8 @@ func (r *Replica) applyTombstones(index uint64, body *codec.Reader) {
 
 // adoptTombstones makes the state's tombstones take effect, on the pending rows too.
 func (r *Replica) adoptTombstones() {
-	if r.erasures = event.NewErasures(r.Marker, r.state.Tombstones.List); r.erasures == nil {
+	r.erasures = event.NewErasures(r.Marker, r.state.Tombstones.List)
+	if r.erasures == nil {
 		return
 	}
 	r.storage.erasures.Store(r.erasures)
@@ -83,7 +84,8 @@ func correctTouches(touches []touch, erasures *event.Erasures, e event.Event) {
 		if e.LastErasure(t.family.ByMask) != 0 {
 			t.key = t.family.Key(&e)
 		}
-		if t.erased = erased&t.family.ByMask != 0; !t.erased && erased&t.family.Needs != 0 {
+		t.erased = erased&t.family.ByMask != 0
+		if !t.erased && erased&t.family.Needs != 0 {
 			scrubbed := e
 			erasures.Scrub(&scrubbed)
 			t.fact = t.family.Fact(&scrubbed)
@@ -132,7 +134,8 @@ func (r *Replica) erasureStatus() ErasureStatus {
 		r.sweep.logged = r.state.Tombstones.List.Len()
 	}
 	s := ErasureStatus{Logged: min(r.sweep.logged, r.state.Tombstones.List.Len())}
-	if s.Swept = min(r.sweep.done.tombstones, s.Logged); r.unswept() {
+	s.Swept = min(r.sweep.done.tombstones, s.Logged)
+	if r.unswept() {
 		s.Swept = max(min(s.Swept, r.state.Tombstones.List.Len()-1), 0)
 	}
 	return s

@@ -90,7 +90,8 @@ func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (r
 		if err != nil {
 			return nil, err
 		}
-		if report = figure.Explain(copies, page); report.Matches {
+		report = figure.Explain(copies, page)
+		if report.Matches {
 			break
 		}
 	}
@@ -127,7 +128,8 @@ func isOnKey(row *event.Row, family *feature.Family, key event.Hash) bool {
 func (v View) pacer(ctx context.Context) func() error {
 	rows := 0
 	return func() error {
-		if rows++; rows%paceRows != 0 {
+		rows++
+		if rows%paceRows != 0 {
 			return nil
 		}
 		v.files.jobs.Pace(host.Stream)
@@ -152,7 +154,8 @@ func (v View) FindIDs(ctx context.Context, search explain.Search) (map[string]st
 			if e := &row.Event; row.Flags != 0 && wanted[e.Copy.ID()] {
 				texts[e.Copy.ID().String()] = string(e.ID())
 			}
-			if rows++; rows == maxSearchedRows || len(texts) == len(wanted) {
+			rows++
+			if rows == maxSearchedRows || len(texts) == len(wanted) {
 				return errFound
 			}
 			return step()

@@ -201,7 +201,8 @@ func (d *round) gather(files *storage, self cluster.ShardID) error {
 			d.through = index - 1
 			return errRoundFull
 		}
-		if current = index; row.Flags&event.Forward == 0 || confirmed[row.Event.Copy] {
+		current = index
+		if row.Flags&event.Forward == 0 || confirmed[row.Event.Copy] {
 			return nil
 		}
 		size += len(row.Event.Bytes())
@@ -251,7 +252,8 @@ func (r *Replica) roundAnswered(d *round, shard cluster.ShardID, taken bool) {
 	if taken {
 		c.cursors[shard] = max(c.cursors[shard], d.through)
 	}
-	if d.unanswered--; d.unanswered > 0 {
+	d.unanswered--
+	if d.unanswered > 0 {
 		return
 	}
 	for _, each := range d.shards {

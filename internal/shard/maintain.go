@@ -57,7 +57,8 @@ func (r *Replica) trimLog() {
 		}
 		r.Lock()
 		defer r.Unlock()
-		if r.upkeep.trimming = false; err == nil && files.log.Sealable() {
+		r.upkeep.trimming = false
+		if err == nil && files.log.Sealable() {
 			r.upkeep.trimmedAt = 0
 		}
 	})

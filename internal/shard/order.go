@@ -103,7 +103,8 @@ func (r *Replica) order() {
 		entry := beginRowsEntry(r.agreedTime())
 		head := len(entry)
 		for position = max(position, r.pending.head); len(entry) < maxEntryBytes; position++ {
-			if more = position < end; !more {
+			more = position < end
+			if !more {
 				break
 			}
 			row := r.pending.at(position)
@@ -116,7 +117,8 @@ func (r *Replica) order() {
 			}
 			row.orderedIn = round
 			var forward bool
-			if entry, forward = r.appendRow(entry, row); forward {
+			entry, forward = r.appendRow(entry, row)
+			if forward {
 				unconfirmed = append(unconfirmed, unconfirmedRow{copy: row.copy, receipt: row.receipt})
 			}
 		}
@@ -195,7 +197,8 @@ func (r *Replica) push() {
 		m.urgent = m.urgent || urgent
 		m.rows, _ = r.appendRow(m.rows, row)
 	}
-	if o.handed = position; len(m.rows) > 0 {
+	o.handed = position
+	if len(m.rows) > 0 {
 		r.send(nodeOf(o.leader), m)
 	}
 	r.scheduleOrder(now)

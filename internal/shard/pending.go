@@ -116,7 +116,8 @@ func (p *pendingRows) add(row pendingRow) {
 }
 
 func (p *pendingRows) link(row pendingRow) {
-	if row.older = p.newest(row.copy); row.older == p.end {
+	row.older = p.newest(row.copy)
+	if row.older == p.end {
 		row.older = 0
 	}
 	*p.chain(row.copy) = uint32(p.end)

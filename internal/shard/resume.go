@@ -126,7 +126,8 @@ func (r *Replica) resumeIfStuck() {
 		r.sendBallot()
 		return
 	}
-	if b.own = nil; b.recent(now) || !r.stuck(now) {
+	b.own = nil
+	if b.recent(now) || !r.stuck(now) {
 		return
 	}
 	roll, risk := r.callRoll(), now < b.riskUntil
@@ -220,7 +221,8 @@ func (m grant) receive(r *Replica, from cluster.NodeID) {
 		return
 	}
 	own.grants[from] = m.id
-	if own.waitFor = slices.DeleteFunc(own.waitFor, func(n cluster.NodeID) bool { return n == from }); len(own.waitFor) == 0 {
+	own.waitFor = slices.DeleteFunc(own.waitFor, func(n cluster.NodeID) bool { return n == from })
+	if len(own.waitFor) == 0 {
 		r.found(own)
 	}
 }
@@ -239,7 +241,8 @@ func (r *Replica) found(own *ownBallot) {
 		r.Log.Warn("resuming without proof that every acknowledged event is here, as an operator asked")
 	}
 	for _, node := range own.holders {
-		if fields = append(fields, own.grants[node]); node != 0 {
+		fields = append(fields, own.grants[node])
+		if node != 0 {
 			members.Voters = append(members.Voters, own.grants[node])
 		}
 	}

@@ -13,11 +13,13 @@ func (r *Replica) updateRole() {
 	wasServing := r.serving
 	if seat != noSeat && r.state.Seats[seat].DrainedAt != 0 && r.applied >= max(r.state.Index, r.pending.lastApplied) && !r.serving {
 		// The replica must come back from a restart knowing that it has drained.
-		if r.serving = r.saved >= r.state.Seats[seat].DrainedAt && r.savedID == r.id; !r.serving && r.group.WriteAge() == 0 {
+		r.serving = r.saved >= r.state.Seats[seat].DrainedAt && r.savedID == r.id
+		if !r.serving && r.group.WriteAge() == 0 {
 			r.group.Save()
 		}
 	}
-	if r.witnessed = r.witnessed || r.serving; r.witnessed {
+	r.witnessed = r.witnessed || r.serving
+	if r.witnessed {
 		r.Witness.SetShard(r.witnessSlot(), r.id, r.log.Seq())
 	}
 	if r.serving && !wasServing {
@@ -42,7 +44,8 @@ func (r *Replica) abandon(why string) {
 func (r *Replica) Distrust() {
 	r.Lock()
 	defer r.Unlock()
-	if r.forgetProof(); r.group != nil {
+	r.forgetProof()
+	if r.group != nil {
 		r.abandon("the write-ahead log is incomplete")
 	}
 }

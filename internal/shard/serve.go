@@ -184,7 +184,8 @@ func (r *Replica) hold(ask *Ask, b *Batch) {
 	s := share{e.Copy, ask.Part.Families, ask.Part.Flags&wire.Home != 0}
 	var repeat bool
 	encoded := e.Bytes()
-	if ask.Scrubbed = r.erasures.Scrubbed(e); ask.Scrubbed != nil {
+	ask.Scrubbed = r.erasures.Scrubbed(e)
+	if ask.Scrubbed != nil {
 		encoded = ask.Scrubbed
 	}
 	if row := r.pending.find(s); row != nil {
@@ -234,7 +235,8 @@ func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Dura
 			continue
 		}
 		var ready bool
-		if dst, ready = r.appendAnswer(dst, ask); !ready {
+		dst, ready = r.appendAnswer(dst, ask)
+		if !ready {
 			cold = append(cold, ask.detach())
 		}
 	}
@@ -254,7 +256,8 @@ func (r *Replica) appendAnswer(dst []byte, ask *Ask) (_ []byte, ready bool) {
 	dst, answer := wire.BeginAnswer(dst, ask.Call.Number, ask.flags, ask.refusal)
 	for i := 0; i < len(ask.touches) && ask.flags&wire.Snapshots != 0; i++ {
 		var status counts.ReadStatus
-		switch dst, status = r.appendSnapshot(dst, ask, &ask.touches[i]); status {
+		dst, status = r.appendSnapshot(dst, ask, &ask.touches[i])
+		switch status {
 		case counts.Fetching:
 			return dst[:start], false
 		case counts.TooHot:

@@ -109,7 +109,8 @@ func (r *Replica) open(jobs *countedHost, previous *storage, repair repair) {
 
 	r.Lock()
 	defer r.Unlock()
-	if r.opening = false; files.log != nil {
+	r.opening = false
+	if files.log != nil {
 		r.storage = files
 		r.prefetchable.Store(files.store)
 	}
@@ -216,7 +217,8 @@ func (r *Replica) resumeReplay() {
 		}
 		r.Lock()
 		defer r.Unlock()
-		switch r.replaying = false; {
+		r.replaying = false
+		switch {
 		case r.opened != group:
 		case err == nil:
 			r.join()
@@ -239,7 +241,8 @@ func (r *Replica) replayEntry(group *consensus.Group, stored shardlog.Entry) err
 		return errReplayPaused
 	}
 	r.applyRows(entry)
-	if r.replayFrom = entry.Index + 1; r.opened == group && r.store != nil {
+	r.replayFrom = entry.Index + 1
+	if r.opened == group && r.store != nil {
 		r.store.Durable(r.applied, r.state.Time)
 	}
 	return nil
@@ -250,7 +253,8 @@ func (r *Replica) join() {
 	r.group, r.opened, r.openedAt, r.replayFrom, r.problem = r.opened, nil, r.Host.Now(), noIndex, nil
 	r.holdPendingAgain()
 	id, seq := r.Witness.Shard(r.witnessSlot())
-	if r.witnessed = id != 0 && id == r.savedID && seq <= r.log.Seq(); !r.witnessed {
+	r.witnessed = id != 0 && id == r.savedID && seq <= r.log.Seq()
+	if !r.witnessed {
 		r.forgetProof()
 		id = r.newRaftID()
 	}

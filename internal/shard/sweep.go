@@ -62,7 +62,8 @@ func (r *Replica) loadSwept(s *state) (done swept, _ error) {
 		return done, err
 	}
 	fields := codec.NewReader(data)
-	if done = (swept{int(fields.Uvarint()), fields.Uvarint()}); done.through >= s.Tombstones.Index {
+	done = (swept{int(fields.Uvarint()), fields.Uvarint()})
+	if done.through >= s.Tombstones.Index {
 		return done, nil
 	}
 	return done, counts.RemoveSavedStream(r.FS, r.path(viewsFolder))
@@ -92,12 +93,14 @@ func (r *Replica) sweepIfDue() {
 		rewritten := false
 		s.busy = r.startLongJob(logFault, func() (err error) {
 			edit := func(e shardlog.Entry) []byte { return scrubEntry(erasures, e) }
-			if rewritten, err = files.log.Rewrite(s.logFile, edit, r.paceBatch); !rewritten {
+			rewritten, err = files.log.Rewrite(s.logFile, edit, r.paceBatch)
+			if !rewritten {
 				return err
 			}
 			return r.recordSweep(s.target)
 		}, func(ok bool) {
-			if s.busy = false; ok && rewritten {
+			s.busy = false
+			if ok && rewritten {
 				s.done, s.step = s.target, flushLiveViews
 				r.Log.Debug("swept the erased identifiers from a replica", "erasures", s.done.tombstones)
 			}
@@ -106,7 +109,8 @@ func (r *Replica) sweepIfDue() {
 }
 
 func (s *sweeper) endStep(ok bool) {
-	if s.busy = false; ok {
+	s.busy = false
+	if ok {
 		s.step++
 	}
 }

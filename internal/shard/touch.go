@@ -45,7 +45,8 @@ func (b *Batch) Prepare(defs *feature.Set) {
 
 // Locate lists the first cache lines that serving a prepared batch will miss. It takes no lock.
 func (r *Replica) Locate(lines *prefetch.List, b *Batch) {
-	if b.store = r.prefetchable.Load(); b.store == nil {
+	b.store = r.prefetchable.Load()
+	if b.store == nil {
 		return
 	}
 	lines.ReadAll(prefetch.Address(&r.mu), unsafe.Offsetof(r.elections)-unsafe.Offsetof(r.mu))

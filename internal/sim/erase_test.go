@@ -21,7 +21,8 @@ func (w *world) exchange(b *event.Builder, head event.Head) []answer.Value {
 	r.Map, r.Write, r.Timeout, r.Done = w.newestMap(), head.ID != "", 5*time.Second, func() { done = true }
 	w.encode(r, b, head)
 	c.coordinator.Submit(&r.Call)
-	if w.RunUntil(func() bool { return done }, recoverWithin); r.Write && r.Outcome != answer.Stored {
+	w.RunUntil(func() bool { return done }, recoverWithin)
+	if r.Write && r.Outcome != answer.Stored {
 		w.broke("event %s was %s", head.ID, r.Outcome)
 	}
 	return r.Values
@@ -84,7 +85,8 @@ func (x *erasure) erase() {
 
 func (x *erasure) awaitOffDisk() {
 	swept := func(m *machine) bool {
-		if m.start(); !m.up() {
+		m.start()
+		if !m.up() {
 			return false
 		}
 		status := m.node.Status()
@@ -145,7 +147,8 @@ func newErasure(w *world) *erasure {
 		x.Run(x.upTo(time.Second))
 	}
 	x.exchange(x.payment(x.bystander, 32))
-	if x.expect("before the erasure", 31, 63, 2); x.holders(x.card) == nil {
+	x.expect("before the erasure", 31, 63, 2)
+	if x.holders(x.card) == nil {
 		x.broke("the search doesn't find a hash that is there")
 	}
 	return x

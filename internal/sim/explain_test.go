@@ -51,7 +51,8 @@ func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.
 	for page := (explain.Page{Limit: 7}); whole == nil || page.Cursor != ""; {
 		w.inspect(replica, func(v shard.View) error {
 			report, err := v.Explain(context.Background(), figure, page)
-			if page.Cursor = report.Next; whole != nil {
+			page.Cursor = report.Next
+			if whole != nil {
 				report.Events = append(whole.Events, report.Events...)
 			}
 			whole = report
@@ -102,7 +103,8 @@ func (w *world) checkExplanation(f *feature.Feature, r *explain.Report) {
 		}
 	}
 	for _, e := range r.Events {
-		if byEvents = append(byEvents, e.Value); e.ID == nil || w.hasher.ID([]byte(*e.ID)).String() != e.IDHash || e.Time.Before(r.WindowStart) {
+		byEvents = append(byEvents, e.Value)
+		if e.ID == nil || w.hasher.ID([]byte(*e.ID)).String() != e.IDHash || e.Time.Before(r.WindowStart) {
 			w.broke("%s lists %+v", f.Name, e)
 		}
 	}

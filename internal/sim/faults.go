@@ -94,7 +94,8 @@ func skewClock(m *machine) func() {
 	}
 	offset := pick(m.w, year, -year, 3*time.Hour, -3*time.Hour, 8*time.Second, -8*time.Second)
 	return toggle(m, "clock off by "+offset.String(), func(on bool) {
-		if m.clockOffset = 0; on {
+		m.clockOffset = 0
+		if on {
 			m.clockOffset = offset
 		}
 		if m.up() {
@@ -129,7 +130,8 @@ func cutOneLink(m *machine) func() {
 func spoilDisk(m *machine) func() {
 	w, spoiled := m.w, 0
 	for _, other := range w.machines {
-		if other.spoiled = other.spoiled && (other.flipped || !other.up() || !other.node.Ready() || !other.inPlace()); other.spoiled && other != m {
+		other.spoiled = other.spoiled && (other.flipped || !other.up() || !other.node.Ready() || !other.inPlace())
+		if other.spoiled && other != m {
 			spoiled++
 		}
 	}
@@ -137,7 +139,8 @@ func spoilDisk(m *machine) func() {
 		return kill(m)
 	}
 	pick(w, m.kill, m.cutPower)()
-	switch m.spoiled = true; {
+	m.spoiled = true
+	switch {
 	case len(m.backups) > 0 && w.chance(0.5):
 		w.note("n%d is rolled back", m.id)
 		m.disk = pick(w, m.backups...).Clone()

@@ -97,7 +97,8 @@ func (r *request) acknowledged(now time.Duration) {
 
 func (r *request) countCopy(n int) {
 	if r.Write && !r.misdated {
-		if r.attempt.copies += n; r.declined {
+		r.attempt.copies += n
+		if r.declined {
 			r.attempt.declinedCopies += n
 		}
 	}
@@ -159,7 +160,8 @@ func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
 		w.report.Stale++
 		cutoff = w.Now() - v.Age
 	default:
-		if w.report.Flagged++; v.Status != answer.Unavailable || v.Value != 0 || v.Reason == "" {
+		w.report.Flagged++
+		if v.Status != answer.Unavailable || v.Value != 0 || v.Reason == "" {
 			w.broke("a malformed value: %+v", v)
 		}
 		return

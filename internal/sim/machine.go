@@ -68,7 +68,8 @@ func (m *machine) start() {
 			RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,
 		})},
 	})
-	if m.node = opened; err != nil {
+	m.node = opened
+	if err != nil {
 		w.note("n%d can't start: %v", m.id, err)
 		m.kill()
 	}

@@ -35,7 +35,8 @@ func (w *world) changeMap(edit func(next *cluster.Map)) {
 func drain(m *machine) func() {
 	return toggle(m, "draining", func(on bool) {
 		m.w.changeMap(func(next *cluster.Map) {
-			if next.Node(m.id).Leaving = cluster.Staying; on {
+			next.Node(m.id).Leaving = cluster.Staying
+			if on {
 				next.Node(m.id).Leaving = cluster.Draining
 			}
 		})

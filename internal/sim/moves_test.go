@@ -25,7 +25,8 @@ func calmWorldOf(t *testing.T, options Options) *world {
 	}
 	w.awaitHealth("starting")
 	t.Cleanup(func() {
-		if w.heal(); len(w.report.Broken) > 0 {
+		w.heal()
+		if len(w.report.Broken) > 0 {
 			t.Error(w.report.Broken)
 		}
 	})
@@ -78,7 +79,8 @@ func TestADeadNodeIsReplacedAfterTheDelay(t *testing.T) {
 	w.sendTraffic(w.Now() + 2*time.Second)
 	w.Run(time.Second)
 	w.machines[1].kill()
-	if w.Run(replaceAfter - 2*time.Second); w.newestMap().Version != 1 {
+	w.Run(replaceAfter - 2*time.Second)
+	if w.newestMap().Version != 1 {
 		t.Error("the map changed before the delay was over")
 	}
 	w.Run(10 * time.Second)

@@ -20,7 +20,8 @@ func TestOneFaultyNodeCausesNoPause(t *testing.T) {
 				w.ledger.addGroup() // fresh keys never have to settle
 				r, b, head := w.compose(w.Wall())
 				r.Strict = false
-				if w.call(w.callers[0], r, b, head); w.Now()-r.began > 2*time.Millisecond {
+				w.call(w.callers[0], r, b, head)
+				if w.Now()-r.began > 2*time.Millisecond {
 					t.Fatalf("at %v an event took %v of simulated time", w.Now(), w.Now()-r.began)
 				}
 				w.Run(100 * time.Millisecond)
@@ -68,7 +69,8 @@ func TestAnEventWithOneShardDownStillCountsOnTheOther(t *testing.T) {
 			}
 		}
 		if down[0] != down[1] {
-			if split++; r.Outcome != answer.Unknown {
+			split++
+			if r.Outcome != answer.Unknown {
 				t.Fatalf("an event with one shard down was %s", r.Outcome)
 			}
 		}

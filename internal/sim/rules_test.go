@@ -162,7 +162,8 @@ func TestRuleAReplacedHolderCountsForNothing(t *testing.T) {
 	for _, unaware := range []bool{true, false} {
 		s := newStage(t, 3)
 		zombie := s.followers[0]
-		if s.moveToSpare(zombie); unaware {
+		s.moveToSpare(zombie)
+		if unaware {
 			isolate(zombie)
 		}
 		s.awaitServing(t, s.spare)

@@ -159,7 +159,8 @@ func TestDamageThatAReadFindsTakesOutOnlyItsReplica(t *testing.T) {
 				m.flipped = true
 			}
 		}
-		if m.start(); !m.flipped {
+		m.start()
+		if !m.flipped {
 			t.Fatal("there was no segment to damage")
 		}
 		w.Run(200 * time.Millisecond)

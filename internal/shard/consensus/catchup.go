@@ -42,7 +42,8 @@ func (g *Group) readAndSend(m *raftpb.Message, next, through uint64) {
 	if size := 0; from <= through {
 		err = g.Log.Scan(from, through, func(e shardlog.Entry) error {
 			m.Entries = append(m.Entries, fromDisk(e))
-			if size += len(e.Data); size >= maxMessageBytes {
+			size += len(e.Data)
+			if size >= maxMessageBytes {
 				return errMessageFull
 			}
 			return nil

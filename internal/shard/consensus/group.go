@@ -186,7 +186,8 @@ func (g *Group) Step(message Message) {
 		return
 	}
 	// Raft rejects only messages from members that it doesn't know.
-	if g.contain(func() { _ = g.raft.Step(m) }); g.stopped {
+	g.contain(func() { _ = g.raft.Step(m) })
+	if g.stopped {
 		return
 	}
 	if _, lagging := g.catchUp[m.GetFrom()]; m.GetType() == raftpb.MsgAppResp && (lagging || m.GetReject()) {

@@ -117,7 +117,8 @@ func (t *tail) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	entries := t.entries[lo-t.before-1 : hi-t.before-1]
 	var size uint64
 	for i, e := range entries {
-		if size += uint64(proto.Size(e)); size > maxSize && i > 0 {
+		size += uint64(proto.Size(e))
+		if size > maxSize && i > 0 {
 			return slices.Clone(entries[:i]), nil
 		}
 	}
