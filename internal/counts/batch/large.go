@@ -97,12 +97,13 @@ func (r *run) loadLarge(horizon *tally.Window) (k *largeKey, err error) {
 
 // rewriteID chooses an id's winners again, and moves the buckets from the old winners to the new.
 func (r *run) rewriteID(k *largeKey, copies []candidate, horizon *tally.Window, keepFrom int64) error {
+	isNew := false
 	if !k.promoted {
 		had, err := r.record.idCopies(copies[0].ID)
 		if err != nil {
 			return err
 		}
-		if len(had) > 0 {
+		if isNew = len(had) == 0; !isNew {
 			k.id = append(appendKept(k.id[:0], had, keepFrom), copies...)
 			copies = sortCopies(k.id)
 		}
@@ -124,7 +125,7 @@ func (r *run) rewriteID(k *largeKey, copies []candidate, horizon *tally.Window, 
 		copies = thin(copies, r.Defs.IDMemory)
 	}
 	r.out.value = append(r.out.value, kindID)
-	k.newest = max(k.newest, r.emitCopies(idEntry(k.key, copies[0].ID), copies))
+	k.newest = max(k.newest, r.emitCopies(idEntry(k.key, copies[0].ID), copies, isNew))
 	return nil
 }
 
@@ -178,8 +179,10 @@ func (r *run) rewriteMember(k *largeKey, moves []memberMove, horizon *tally.Wind
 	f := k.family.Features[moves[0].bit]
 	entry := memberEntry(k.key, f, moves[0].member)
 	k.member = k.member[:0]
+	isNew := false
 	if !k.promoted {
-		in, err := r.record.open(entry, kindMember)
+		in, found, err := r.record.open(entry, kindMember)
+		isNew = !found
 		if k.member = readBuckets(k.member, &in, f, horizon.Starts[f.Bit]); err != nil || in.Err() != nil {
 			return cmp.Or(err, checked(&in, entry))
 		}
@@ -194,7 +197,7 @@ func (r *run) rewriteMember(k *largeKey, moves []memberMove, horizon *tally.Wind
 		k.features[f.Bit].at(k.member[i].Start).events++
 	}
 	r.out.value = k.member.append(append(r.out.value, kindMember), f)
-	r.out.end(entry, k.member[0].Start+f.Window+f.Bucket)
+	r.out.end(entry, k.member[0].Start+f.Window+f.Bucket, isNew && len(moves) == 1)
 	return nil
 }
 
@@ -204,5 +207,5 @@ func (r *run) emitLarge(k *largeKey) {
 		k.list = k.features[i].append(k.list[:0], f)
 		r.out.value = codec.AppendBytes(r.out.value, k.list)
 	}
-	r.out.end(k.key, r.forgottenAt(k.family, k.newest))
+	r.out.end(k.key, r.forgottenAt(k.family, k.newest), false)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counts/table"
+	"example.com/velocity/internal/disk/coldstore"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/machine/offheap"
 	"example.com/velocity/internal/machine/prefetch"
@@ -25,6 +26,7 @@ const valuesWarmed = 16
 
 type outputEntry struct {
 	chunk, start, end uint32
+	rare              bool
 	expiresAt         int64
 }
 
@@ -43,14 +45,14 @@ func (o *output) free() {
 	o.entries.Free()
 }
 
-// end stores o.value under key, and empties it.
-func (o *output) end(key event.Hash, expiresAt int64) {
+// end stores o.value under key, and empties it. A rare key is new to the view, and has had one copy.
+func (o *output) end(key event.Hash, expiresAt int64, rare bool) {
 	if len(o.chunks) == 0 || len(o.chunks[len(o.chunks)-1])+len(o.value) > chunkSize {
 		o.chunks = append(o.chunks, offheap.Make[byte](max(chunkSize, len(o.value)))[:0])
 	}
 	chunk := &o.chunks[len(o.chunks)-1]
 	n, entry := o.entries.New()
-	*entry = outputEntry{uint32(len(o.chunks) - 1), uint32(len(*chunk)), uint32(len(*chunk) + len(o.value)), expiresAt}
+	*entry = outputEntry{uint32(len(o.chunks) - 1), uint32(len(*chunk)), uint32(len(*chunk) + len(o.value)), rare, expiresAt}
 	o.order.tags = append(o.order.tags, newTag(key, int(n)))
 	*chunk, o.value = append(*chunk, o.value...), o.value[:0]
 }
@@ -71,7 +73,11 @@ func (o *output) commit(v *View, meta []byte, p *pacer) error {
 		if i%valuesWarmed == 0 {
 			o.warm(o.order.tags[i:])
 		}
-		if err := w.Put(t.hash(), o.valueOf(t), o.entry(t).expiresAt); err != nil {
+		put := (*coldstore.Writer).Put
+		if o.entry(t).rare {
+			put = (*coldstore.Writer).PutRare
+		}
+		if err := put(w, t.hash(), o.valueOf(t), o.entry(t).expiresAt); err != nil {
 			return err
 		}
 	}

@@ -224,7 +224,7 @@ func (r *run) rewriteSmall(horizon *tally.Window) {
 		}
 	}
 	r.out.value = r.record.append(r.out.value)
-	r.emitCopies(r.record.key, r.copies)
+	r.emitCopies(r.record.key, r.copies, r.record.Empty())
 }
 
 // keepLatest leaves a member tallied only on the later of c and the one copy in earlier that tallies it.
@@ -239,14 +239,14 @@ func keepLatest(earlier []candidate, c *candidate, f *feature.Feature) {
 }
 
 // emitCopies ends a value with a list of copies, and returns the newest one's time.
-func (r *run) emitCopies(key event.Hash, copies []candidate) (newest int64) {
+func (r *run) emitCopies(key event.Hash, copies []candidate, isNew bool) (newest int64) {
 	previous, newest := int64(0), copies[0].Time
 	for i := range copies {
 		c := &copies[i]
 		r.out.value = c.append(r.out.value, r.record.family, previous)
 		previous, newest = c.Time, max(newest, c.Time)
 	}
-	r.out.end(key, r.forgottenAt(r.record.family, newest))
+	r.out.end(key, r.forgottenAt(r.record.family, newest), isNew && len(copies) == 1)
 	return newest
 }
 

@@ -116,7 +116,7 @@ func (r *Record) AppendCopies(dst []tally.Copy, id event.Hash) ([]tally.Copy, er
 
 // idCopies returns a large key's copies of an id, which are valid until the next call.
 func (r *Record) idCopies(id event.Hash) ([]stored, error) {
-	in, err := r.open(idEntry(r.key, id), kindID)
+	in, _, err := r.open(idEntry(r.key, id), kindID)
 	if err != nil {
 		return nil, err
 	}
@@ -125,17 +125,17 @@ func (r *Record) idCopies(id event.Hash) ([]stored, error) {
 }
 
 // open reads one of a large key's entries, up to its body. That of a missing entry is empty.
-func (r *Record) open(key event.Hash, kind byte) (codec.Reader, error) {
+func (r *Record) open(key event.Hash, kind byte) (_ codec.Reader, found bool, err error) {
 	value, found, err := r.source.Get(key, r.entry)
 	if !found {
-		return codec.Reader{}, err
+		return codec.Reader{}, false, err
 	}
 	r.entry = value
 	in := codec.NewReader(value)
 	if in.Byte() != kind {
 		in.Fail()
 	}
-	return in, checked(&in, key)
+	return in, true, checked(&in, key)
 }
 
 // Latest returns a time in the latest bucket of a distinct feature's member, or tally.Never.
@@ -148,7 +148,7 @@ func (r *Record) Latest(f *feature.Feature, member event.Hash) (int64, error) {
 		}
 		return tally.Never, nil
 	}
-	in, err := r.open(memberEntry(r.key, f, member), kindMember)
+	in, _, err := r.open(memberEntry(r.key, f, member), kindMember)
 	if b := (Bucket{}); b.readNext(&in, f, tally.Never) {
 		return b.Start, checked(&in, r.key)
 	}

@@ -25,6 +25,7 @@ type Cache struct {
 	stripeSets int             // the most that a stripe may have
 	owners     atomic.Uint32
 	bytes      atomic.Int64
+	crowded    atomic.Bool // a set that can't grow has been full
 }
 
 // A stripe is a lock and a table that grows up to its share of the budget. It fills one CPU cache line.
@@ -99,6 +100,9 @@ func (c *Cache) prefetchRecord(lines *prefetch.List, d digest, room int) {
 	}
 }
 
+// takesRare reports whether it is worth keeping values that will probably never be read.
+func (c *Cache) takesRare() bool { return !c.crowded.Load() && offheap.Cheap() }
+
 // putLocked replaces a key's record. It evicts others for a key that it didn't have only if mayEvict.
 func (c *Cache) putLocked(s *stripe, e *entry, d digest, owner, commit uint32, mayEvict bool) {
 	if len(s.sets) == 0 {
@@ -117,6 +121,9 @@ func (c *Cache) putLocked(s *stripe, e *entry, d digest, owner, commit uint32, m
 		return
 	}
 	for !set.fits(size) {
+		if len(s.sets) == c.stripeSets && !c.crowded.Load() {
+			c.crowded.Store(true)
+		}
 		switch {
 		case len(s.sets) < c.stripeSets && offheap.Ample():
 			c.growLocked(s, &c.tables[c.stripeIndex(d)])

@@ -66,6 +66,18 @@ func (b cacheBench) hitPercent(keys []event.Hash, size int) int {
 	return int(b.cache.Stats().Hits-before) * 100 / len(keys)
 }
 
+func TestAFullCachePassesOverRareKeysAndStillReadsThem(t *testing.T) {
+	b, keys := newCacheBench(t), keyRange(0, 2000)
+	w := b.store.NewWriter(nil)
+	for _, key := range keys {
+		check(t, w.PutRare(key, valueOf(key, 1), forever))
+	}
+	check(t, w.Commit(nil))
+	if first, second := b.hitPercent(keys, 1), b.hitPercent(keys, 1); first != 0 || second < 90 {
+		t.Errorf("%d%% were cached at the first read, and %d%% at the second", first, second)
+	}
+}
+
 func TestRegularKeysOutliveFloodsCommitsAndCompactions(t *testing.T) {
 	skipIfShort(t)
 	const flood = 45_000

@@ -12,7 +12,7 @@ import (
 //
 // A record always holds the newest value that its owner has written, and a commit from which on that holds.
 // So it is right for every view of that commit or a later one, whatever compaction does. Two rules keep that true:
-// a writer replaces the record of every key it puts, and a reader adds no record for a key that a writer has passed.
+// a writer replaces any record of a key that it puts, and a reader adds no record for a key that a writer has passed.
 type cacheView struct {
 	cache         *Cache
 	owner, commit uint32
@@ -82,6 +82,13 @@ func (v *cacheView) offer(e *entry, d digest) {
 type cacheUpdate struct {
 	progress *successor
 	next     cacheView
+	rare     []bool       // of each entry in the open block; see Writer.PutRare
+	entries  []cacheWrite // scratch
+}
+
+type cacheWrite struct {
+	entry
+	digest digest
 }
 
 func (v cacheView) startUpdate() cacheUpdate {
@@ -90,33 +97,38 @@ func (v cacheView) startUpdate() cacheUpdate {
 	}
 	if v.next.started.Swap(true) {
 		// An aborted writer left values that were never committed. A new owner can't see them.
-		return cacheUpdate{new(successor), v.cache.newView()}
+		return cacheUpdate{progress: new(successor), next: v.cache.newView()}
 	}
-	return cacheUpdate{v.next, cacheView{v.cache, v.owner, v.commit + 1, new(successor)}}
+	return cacheUpdate{progress: v.next, next: cacheView{v.cache, v.owner, v.commit + 1, new(successor)}}
 }
 
 // apply writes through a block's entries, which end with the key last.
 func (u *cacheUpdate) apply(block []byte, last event.Hash) {
-	c := u.next.cache
-	if c == nil {
+	c, rare := u.next.cache, u.rare
+	if u.rare = u.rare[:0]; c == nil {
 		return
 	}
 	u.progress.passed.Store(last.Hi)
-	var e entry
 	var lines prefetch.List
-	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
-		c.prefetchSet(&lines, digestOf(e.key))
+	var e entry
+	u.entries = u.entries[:0]
+	for i, takesRare := 0, c.takesRare(); i < len(rare); i++ {
+		if block, _ = e.decode(block); takesRare || !rare[i] {
+			d := digestOf(e.key)
+			u.entries = append(u.entries, cacheWrite{e, d})
+			c.prefetchSet(&lines, d)
+		}
 	}
 	lines.Issue()
-	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
-		c.prefetchRecord(&lines, digestOf(e.key), recordHeaderSize+len(e.value))
+	for i := range u.entries {
+		c.prefetchRecord(&lines, u.entries[i].digest, recordHeaderSize+len(u.entries[i].value))
 	}
 	lines.Issue()
-	for rest, ok := e.decode(block); ok; rest, ok = e.decode(rest) {
-		d := digestOf(e.key)
-		s := c.stripe(d)
+	for i := range u.entries {
+		w := &u.entries[i]
+		s := c.stripe(w.digest)
 		s.mu.Lock()
-		c.putLocked(s, &e, d, u.next.owner, u.next.commit, false)
+		c.putLocked(s, &w.entry, w.digest, u.next.owner, u.next.commit, false)
 		s.mu.Unlock()
 	}
 }

@@ -39,6 +39,16 @@ func (s *Store) NewWriter(pace func()) *Writer {
 // Put sets a key's value, and copies it. Keys must be strictly ascending.
 // From expiresAt on, in Unix milliseconds, compaction may drop the key; until it does, reads return it.
 func (w *Writer) Put(key event.Hash, value []byte, expiresAt int64) error {
+	return w.put(key, value, expiresAt, false)
+}
+
+// PutRare is Put for a key that will probably never be read, which the cache may then pass over.
+// The store must not have the key: a value of it that is cached would stay.
+func (w *Writer) PutRare(key event.Hash, value []byte, expiresAt int64) error {
+	return w.put(key, value, expiresAt, true)
+}
+
+func (w *Writer) put(key event.Hash, value []byte, expiresAt int64, rare bool) error {
 	switch {
 	case w.err != nil:
 		return w.err
@@ -51,7 +61,7 @@ func (w *Writer) Put(key event.Hash, value []byte, expiresAt int64) error {
 	if w.builder.blockEndsBefore(&e) {
 		w.update.apply(w.builder.openBlock(), w.last)
 	}
-	w.last = key
+	w.last, w.update.rare = key, append(w.update.rare, rare)
 	if err := w.builder.add(&e); err != nil {
 		return w.end(err)
 	}
