@@ -119,7 +119,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} can't write to its disk"
-          action: It acknowledges nothing meanwhile. Free space or replace the disk, and restart the node; an empty folder will do.
+          action: It acknowledges nothing meanwhile. Free space, or replace the disk and restart the node; an empty folder will do.
       - alert: VelocityDiskFilling
         expr: velocity_disk_free_bytes < 0.2 * velocity_disk_used_bytes
         for: 15m

@@ -21,7 +21,7 @@ type Status struct {
 	Cluster    string        `json:"cluster"`
 	MapVersion uint64        `json:"map_version"`
 	Features   int           `json:"features"`
-	Healthy    bool          `json:"healthy"` // every node is up, and every seat is served
+	Healthy    bool          `json:"healthy"` // every node is up and can write, and every seat is served
 	Nodes      []NodeStatus  `json:"nodes"`
 	Shards     []ShardStatus `json:"shards"`
 	Control    ShardStatus   `json:"control"` // holds the cluster map, and is never on the request path
@@ -125,6 +125,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 			continue
 		}
 		s.Nodes = append(s.Nodes, NodeStatus{Node: n, Up: true, Version: locals[i].Version, Totals: Total(locals[i].Status)})
+		s.Healthy = s.Healthy && locals[i].Status.WALError == ""
 		for _, replica := range locals[i].Status.Shards {
 			replicas[replica.Shard] = append(replicas[replica.Shard], ReplicaStatus{n.Name, n.ID, replica})
 		}

@@ -32,6 +32,10 @@ func (n *Node) Import(ctx context.Context, events [][]byte) error {
 // StartImport is Import without the wait. Each event goes to its home shard's log alone, which forwards it to the rest,
 // so an interrupted import leaves every event on all its keys or on none.
 func (n *Node) StartImport(events [][]byte, done func(error)) {
+	if n.journal.nearlyFull() {
+		done(errNearlyFull)
+		return
+	}
 	m := n.Map()
 	rows := make([][]byte, len(m.Shards))
 	var e event.Event

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -28,6 +29,8 @@ const (
 	// releasePatience is how long a shard may hold up a release before its pending rows are written again instead.
 	releasePatience = 3 * time.Second
 )
+
+var errNearlyFull = errors.New("the disk is nearly full, so this node refuses writes")
 
 // A journal is the write-ahead log, and the work of letting go of what the shard logs hold.
 type journal struct {
@@ -98,10 +101,12 @@ func (n *Node) useWAL(log *wal.Log) {
 	n.journal.current.Store(log)
 }
 
+func (j *journal) nearlyFull() bool { return j.free.Load() < diskReserve }
+
 // refusal says why the node can store nothing at the moment.
 func (j *journal) refusal(log *wal.Log) wire.Refusal {
 	switch bytes, age := log.Backlog(); {
-	case log.Err() != nil || age > maxBacklogAge || j.free.Load() < diskReserve:
+	case log.Err() != nil || age > maxBacklogAge || j.nearlyFull():
 		return wire.DiskFailure
 	case bytes > maxBacklogBytes:
 		return wire.Overloaded
@@ -185,7 +190,7 @@ func (n *Node) checkDisk() {
 	j, c := &n.journal, &n.config
 	defer j.checking.Store(false)
 	if free, err := c.FS.Free(c.Dir); err == nil && j.free.Swap(free) >= diskReserve && free < diskReserve {
-		c.Log.Error("the disk is nearly full, so this node refuses writes", "free_bytes", free, "reserve_bytes", diskReserve)
+		c.Log.Error(errNearlyFull.Error(), "free_bytes", free, "reserve_bytes", diskReserve)
 	}
 	failed := j.current.Load()
 	if failed.Err() == nil || n.closed.Load() {

@@ -34,6 +34,8 @@ func (n *Node) Status() Status {
 	s.WALErasures = int(n.purge.done.Load())
 	if err := log.Err(); err != nil {
 		s.WALError = err.Error()
+	} else if n.journal.nearlyFull() {
+		s.WALError = errNearlyFull.Error()
 	}
 	for _, r := range n.replicas() {
 		status := r.Status()

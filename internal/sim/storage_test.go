@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/coordinator"
@@ -113,6 +114,25 @@ func TestAClockAYearAheadDeletesNothing(t *testing.T) {
 			t.Errorf("n%d's log had %d rows, and has %d", m.id, before, after)
 		}
 	}
+}
+
+func TestFullDisksRefuseImportsAndSayWhy(t *testing.T) {
+	h := newHistory(t, feature.Hour)
+	for _, m := range h.machines {
+		m.disk.SetFull(true)
+	}
+	h.Run(2 * time.Second)
+	var refusal error
+	h.machines[0].node.StartImport(nil, func(err error) { refusal = err })
+	if shown := h.machines[0].node.Status().WALError; refusal == nil || shown != refusal.Error() {
+		t.Errorf("an import gave %v, and the status shows %q", refusal, shown)
+	}
+	for _, m := range h.machines {
+		m.disk.SetFull(false)
+	}
+	h.Run(2 * time.Second)
+	h.awaitHealth("after space returned")
+	h.spend(1)
 }
 
 func TestAStuckShardDoesNotPinTheWriteAheadLog(t *testing.T) {
