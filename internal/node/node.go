@@ -25,7 +25,7 @@ const (
 
 	// Each replica's buffers are a share of the node's memory.
 	memoryPerTailByte, mostLogTail                         = 1 << 10, 4 << 20
-	memoryPerPendingRow, leastPendingRows, mostPendingRows = 1 << 15, 1 << 12, 1 << 17
+	memoryPerPendingRow, leastPendingRows, mostPendingRows = 1 << 16, 3 << 10, 1 << 17
 )
 
 // Config says who a node is and what it runs on.

@@ -31,9 +31,12 @@ import (
 const (
 	// drainTimeout is how long requests in progress may take to finish at shutdown.
 	drainTimeout = 5 * time.Second
-	// nodeMemoryPercent of the bound goes to the node's tables and caches, and the rest to buffers and garbage.
-	nodeMemoryPercent = 60
+	// fixedMemory is what a busy process takes whatever its bound: its code, and connections' and Raft's buffers.
+	fixedMemory = 128 << 20
 )
+
+// nodeMemory is the share of a bound for the node's tables and caches. The rest is for pending rows and garbage.
+func nodeMemory(bound int64) int64 { return max((bound-fixedMemory)/5*3, bound/4) }
 
 // Config is all that a node is told.
 type Config struct {
@@ -127,7 +130,7 @@ func (s *server) openNode(first *cluster.Map) error {
 	s.mapChanged(first)
 	s.node, err = node.Open(node.Config{
 		ID: s.id, Host: realhost.New(), FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: evidence,
-		Map: first, Send: s.peers.send, MapChanged: s.mapChanged, Memory: s.Memory / 100 * nodeMemoryPercent,
+		Map: first, Send: s.peers.send, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
 		Marker: event.NewHasher(s.Secret).Marker(),
 	})
