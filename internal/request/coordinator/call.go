@@ -35,15 +35,17 @@ type Call struct {
 	progress
 }
 
+// progress is the coordinator's state of a call. Its times are by the Host's monotonic clock.
 type progress struct {
 	number   uint32
-	position int // in Coordinator.active
-	next     *Call
+	position int   // in Coordinator.active, or -1 until it has started
+	next     *Call // in Coordinator.finished
 
-	began, deadline   time.Duration
-	askedAt, retryAt  time.Duration // when all silent replicas were last asked, and when to ask again
-	startedAt, asOfAt time.Duration
-	pause             time.Duration
+	began, deadline  time.Duration
+	startedAt        time.Duration // later than began if it waited in the caller
+	asOfAt           time.Duration // when AsOf was taken
+	askedAt, retryAt time.Duration // when all silent replicas were last asked, and when to ask again
+	pause            time.Duration // before the next retry
 
 	decoded    event.Event
 	parts      []part
@@ -67,6 +69,16 @@ func (c *Call) Begin(h host.Host) time.Duration {
 	return now
 }
 
+func (c *Call) started() bool { return c.position >= 0 }
+
+// needed returns what an answer must say to count towards resolving a part.
+func (c *Call) needed() wire.AnswerFlags {
+	if c.Write {
+		return wire.Snapshots | wire.Stored
+	}
+	return wire.Snapshots
+}
+
 // Refuse ends a call that has begun and will never start, because too many are waiting.
 func (c *Call) Refuse() {
 	c.Outcome = ""
@@ -81,7 +93,8 @@ func (c *Call) Refuse() {
 
 // divide empties the call's values, and gives it a part for each of its shards. A malformed event has none.
 func (c *Call) divide() {
-	c.Values = slices.Grow(c.Values[:0], len(c.Map.Features.Features))[:len(c.Map.Features.Features)]
+	features := len(c.Map.Features.Features)
+	c.Values = slices.Grow(c.Values[:0], features)[:features]
 	clear(c.Values)
 	var room [8]cluster.Part
 	var split []cluster.Part
@@ -95,43 +108,6 @@ func (c *Call) divide() {
 	c.parts, c.unresolved = c.parts[:0], len(split)
 	for _, p := range split {
 		c.parts = append(c.parts, part{Part: p, settling: c.Strict})
-	}
-}
-
-// A part is the call's business with one shard.
-type part struct {
-	cluster.Part
-	settling bool // the answer must come from the log
-	misfit   bool // a majority has answered, but not so that their answers can be merged
-	stored   bool // a majority has the event on disk
-	resolved bool // its values are in
-	refusal  wire.Refusal
-	asked    [cluster.MaxSeats + 1]askedNode
-}
-
-type askedNode struct {
-	node    cluster.NodeID
-	waiting bool // for an answer
-	wrote   bool // it was asked to store the event
-	firm    bool // it has given all that was asked
-}
-
-// node returns the record of a node. If moves have used up the records, it takes over the last.
-func (p *part) node(id cluster.NodeID) *askedNode {
-	for i := range p.asked {
-		if a := &p.asked[i]; a.node == id || a.node == 0 {
-			a.node = id
-			return a
-		}
-	}
-	p.asked[len(p.asked)-1] = askedNode{node: id}
-	return &p.asked[len(p.asked)-1]
-}
-
-// askAfresh forgets who has answered.
-func (p *part) askAfresh() {
-	for i := range p.asked {
-		p.asked[i].waiting, p.asked[i].firm = false, false
 	}
 }
 
@@ -154,11 +130,13 @@ func (c *Call) part(shard cluster.ShardID) *part {
 
 // keep stores a reply in place of an earlier one of its kind from the same holder.
 func (c *Call) keep(standing *wire.Standing, a *wire.Answer) *reply {
-	kept := reply{*standing, a.Flags, len(c.snapshots), len(c.snapshots) + len(a.Snapshots), a.Shared}
+	start := len(c.snapshots)
 	c.snapshots = append(c.snapshots, a.Snapshots...)
+	kept := reply{Standing: *standing, flags: a.Flags, start: start, end: len(c.snapshots), shared: a.Shared}
 	const kind = wire.Stored | wire.Snapshots | wire.Settled
 	for i := range c.replies {
-		if r := &c.replies[i]; r.Shard == kept.Shard && r.Incarnation == kept.Incarnation && r.flags&kind == kept.flags&kind {
+		r := &c.replies[i]
+		if r.Shard == kept.Shard && r.Incarnation == kept.Incarnation && r.flags&kind == kept.flags&kind {
 			*r = kept
 			return r
 		}

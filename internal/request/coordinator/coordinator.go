@@ -29,9 +29,12 @@ type Config struct {
 
 // A Coordinator is safe for concurrent use.
 type Coordinator struct {
-	config          Config
-	hasUnsent       atomic.Bool
-	ended, quickest atomic.Int64
+	config Config
+
+	// These are read without the lock.
+	hasUnsent atomic.Bool
+	ended     atomic.Int64 // endedCalls, as of the last unlock
+	quickest  atomic.Int64 // a time.Duration
 
 	mu         spin.Mutex
 	closed     bool
@@ -40,13 +43,14 @@ type Coordinator struct {
 	unsent     []*node
 	informant  *node // whom AskForMap asks
 	shards     []shardView
-	byNumber   []*Call
-	number     uint32
+	byNumber   []*Call // the active calls, by the low bits of their numbers; at most half full
+	number     uint32  // the last one given out
 	active     []*Call
 	finished   *Call // a list of the calls whose Done is due
 	endedCalls int64
-	timerAt    time.Duration
+	timerAt    time.Duration // of the one timer that counts, or zero
 
+	// Scratch space.
 	standing wire.Standing
 	merger   snapshot.Merger
 	scored   feature.Fact
@@ -94,7 +98,8 @@ func (c *Coordinator) Start(calls ...*Call) {
 			c.finish(call, now)
 			continue
 		}
-		call.position, call.startedAt, c.active = len(c.active), now, append(c.active, call)
+		call.position, call.startedAt = len(c.active), now
+		c.active = append(c.active, call)
 		c.assignNumber(call)
 		c.ask(call, now)
 		c.setTimer(min(call.deadline, call.retryAt), now)
@@ -121,10 +126,18 @@ func (c *Coordinator) assignNumber(call *Call) {
 			}
 		}
 	}
-	for c.number++; *c.slot(c.number) != nil; {
+	c.number++
+	for *c.slot(c.number) != nil {
 		c.number++
 	}
-	call.number, *c.slot(c.number) = c.number, call
+	call.number = c.number
+	*c.slot(c.number) = call
+}
+
+// renumber makes the answers that are on their way to a call miss it.
+func (c *Coordinator) renumber(call *Call) {
+	*c.slot(call.number) = nil
+	c.assignNumber(call)
 }
 
 // finish flags whatever isn't resolved, and ends the call.
@@ -148,17 +161,31 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	default:
 		call.Outcome = answer.Refused
 	}
-	if call.position >= 0 {
-		last := c.active[len(c.active)-1]
-		last.position, c.active[call.position] = call.position, last
-		c.active[len(c.active)-1], c.active = nil, c.active[:len(c.active)-1]
-		*c.slot(call.number) = nil
-	}
-	if took, quickest := int64(now-call.startedAt), c.quickest.Load(); call.position >= 0 && call.unresolved == 0 && (quickest == 0 || took < quickest) {
-		c.quickest.Store(took)
+	if call.started() {
+		c.deactivate(call)
+		if call.unresolved == 0 {
+			c.noteRoundTrip(now - call.startedAt)
+		}
 	}
 	call.next, c.finished = c.finished, call
 	c.endedCalls++
+}
+
+// deactivate moves the last active call into the place of this one.
+func (c *Coordinator) deactivate(call *Call) {
+	end := len(c.active) - 1
+	last := c.active[end]
+	last.position = call.position
+	c.active[call.position] = last
+	c.active[end] = nil
+	c.active = c.active[:end]
+	*c.slot(call.number) = nil
+}
+
+func (c *Coordinator) noteRoundTrip(took time.Duration) {
+	if quickest := c.quickest.Load(); quickest == 0 || int64(took) < quickest {
+		c.quickest.Store(int64(took))
+	}
 }
 
 // SetMap moves to a newer map.
@@ -176,7 +203,8 @@ func (c *Coordinator) Close() {
 	c.mu.Lock()
 	defer c.unlock()
 	c.closed = true
-	for now := c.config.Host.Now(); len(c.active) > 0; {
+	now := c.config.Host.Now()
+	for len(c.active) > 0 {
 		c.finish(c.active[0], now)
 	}
 	c.flushLocked(true)

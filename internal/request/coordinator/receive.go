@@ -57,62 +57,54 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		return
 	}
 	call.Duplicate = call.Duplicate || a.Flags&wire.Repeat != 0
-	needed := wire.Snapshots
-	if call.Write {
-		needed |= wire.Stored
-	}
+	needed := call.needed()
+	complete, settled := a.Flags&needed == needed, a.Flags&wire.Settled != 0
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
 		newest := call.keep(&c.standing, a)
-		if a.Flags&needed == needed && (a.Flags&wire.Settled != 0 || !call.Strict) && c.resolve(call, p, newest, needed) {
-			p.stored, p.resolved, asked.waiting, c.shards[p.Shard].troubleSince = true, true, false, 0
-			call.unresolved--
-			if call.unresolved == 0 {
-				c.finish(call, now)
-			}
+		if complete && (settled || !call.Strict) && c.resolve(call, p, newest, needed) {
+			asked.waiting = false
+			c.endPart(call, p, now)
 			return
 		}
-		p.stored = p.stored || a.Flags&wire.Stored != 0 && c.storedOnMajority(call, newest)
+		if !p.stored && a.Flags&wire.Stored != 0 {
+			p.stored = storedOnMajority(call, newest)
+		}
 	}
-	complete := a.Flags&needed == needed
 	switch {
-	case complete && p.settling && a.Flags&wire.Settled == 0 && !call.Strict:
+	case complete && p.settling && !settled && !call.Strict:
 		// This answers the first round, and the replica still owes one for the second.
-	case complete && (a.Flags&wire.Settled != 0) == p.settling, a.Refusal == wire.TooHot && !p.settling:
+	case complete && settled == p.settling, a.Refusal == wire.TooHot && !p.settling:
 		asked.waiting, asked.firm = false, true
 		c.checkFit(call, p, now)
 	default:
 		asked.waiting = false
-		if a.Refusal != wire.NotRefused && p.refusal != wire.Overloaded {
-			p.refusal = a.Refusal
-		}
+		p.noteRefusal(a.Refusal)
 		c.checkFit(call, p, now)
 		c.retryLater(call, p, now)
 	}
 }
 
-// checkFit falls back to settling when a majority has answered an unresolved part, though only after a moment if another may.
-func (c *Coordinator) checkFit(call *Call, p *part, now time.Duration) {
-	firm := 0
-	for _, asked := range p.asked {
-		if asked.firm {
-			firm++
-		}
+// endPart follows a merge of complete answers, which for a write also say that it is stored.
+func (c *Coordinator) endPart(call *Call, p *part, now time.Duration) {
+	p.stored, p.resolved = true, true
+	c.shards[p.Shard].troubleSince = 0
+	call.unresolved--
+	if call.unresolved == 0 {
+		c.finish(call, now)
 	}
-	p.misfit = firm >= cluster.Majority(len(c.layout.Shard(p.Shard).Seats))
+}
+
+// checkFit falls back to settling when a majority has answered an unresolved part.
+// If another replica may yet give an answer that fits, it waits a moment for that.
+func (c *Coordinator) checkFit(call *Call, p *part, now time.Duration) {
+	p.misfit = p.firmAnswers() >= cluster.Majority(len(c.layout.Shard(p.Shard).Seats))
 	switch {
 	case p.misfit && !p.settling && c.awaitsAnswer(p, now):
-		call.retryAt = min(call.retryAt, now+timerGrain)
-		c.setTimer(call.retryAt, now)
+		c.retryBy(call, now+timerGrain, now)
 	case p.misfit && !p.settling:
 		p.fallBack()
 		c.ask(call, now)
 	case p.misfit || p.refusal != wire.NotRefused:
 		c.retryLater(call, p, now)
 	}
-}
-
-// fallBack asks again for answers that wait for the log. Any majority of those fit together.
-func (p *part) fallBack() {
-	p.settling, p.misfit = true, false
-	p.askAfresh()
 }

@@ -37,7 +37,11 @@ func (c *Coordinator) retryLater(call *Call, p *part, now time.Duration) {
 			retryAt = now
 		}
 	}
-	call.retryAt = min(call.retryAt, retryAt)
+	c.retryBy(call, retryAt, now)
+}
+
+func (c *Coordinator) retryBy(call *Call, at, now time.Duration) {
+	call.retryAt = min(call.retryAt, at)
 	c.setTimer(call.retryAt, now)
 }
 
@@ -55,19 +59,16 @@ func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
 	if c.awaitsAnswer(p, now) || p.misfit && !p.settling {
 		return false
 	}
-	var trouble time.Duration
-	if since := c.shards[p.Shard].troubleSince; since != 0 {
-		trouble = now - since
-	}
-	return p.refusal == wire.Overloaded || len(c.active) > crowded && trouble > outagePatience ||
-		trouble > outageAfter && now-call.began > outagePatience
+	trouble := c.shards[p.Shard].troubleFor(now)
+	crowdsOut := len(c.active) > crowded && trouble > outagePatience
+	outage := trouble > outageAfter && now-call.began > outagePatience
+	return p.refusal == wire.Overloaded || crowdsOut || outage
 }
 
 func (c *Coordinator) retrySoon() {
 	now := c.config.Host.Now()
 	for _, call := range c.active {
-		call.retryAt = min(call.retryAt, now+timerGrain)
-		c.setTimer(call.retryAt, now)
+		c.retryBy(call, now+timerGrain, now)
 	}
 }
 
@@ -91,7 +92,11 @@ func (c *Coordinator) checkCalls() {
 	c.timerAt = now // holds back new timers until the earliest is known
 	var earliest time.Duration
 	for _, call := range slices.Backward(c.active) { // finishing a call moves the last one into its place
-		if now >= call.deadline || now >= call.retryAt && !c.retry(call, now) {
+		goesOn := now < call.deadline
+		if goesOn && now >= call.retryAt {
+			goesOn = c.retry(call, now)
+		}
+		if !goesOn {
 			c.finish(call, now)
 		} else if due := min(call.deadline, call.retryAt); earliest == 0 || due < earliest {
 			earliest = due
@@ -104,14 +109,19 @@ func (c *Coordinator) checkCalls() {
 	}
 }
 
+func (c *Coordinator) worthWaiting(call *Call, now time.Duration) bool {
+	for i := range call.parts {
+		if p := &call.parts[i]; !p.resolved && !c.hopeless(call, p, now) {
+			return true
+		}
+	}
+	return false
+}
+
 // retry reports false if the call should end instead.
 func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 	c.upgradeIfOutdated(call)
-	hope, askSilent := false, now-call.askedAt >= askSilentAfter
-	for i := range call.parts {
-		hope = hope || !call.parts[i].resolved && !c.hopeless(call, &call.parts[i], now)
-	}
-	if !hope {
+	if !c.worthWaiting(call, now) {
 		return false
 	}
 	if call.deadline-now < min(lastRetryBefore, call.Timeout/4) {
@@ -121,7 +131,7 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 	if now-call.asOfAt > renewAfter && call.deadline-now > time.Second {
 		c.renew(call, now)
 	}
-	if askSilent {
+	if now-call.askedAt >= askSilentAfter {
 		call.askedAt = now
 		for i := range call.parts {
 			call.parts[i].askAfresh()
@@ -137,11 +147,12 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 	return true
 }
 
-// renew starts the call's reads again. The new as_of follows the monotonic clock, so a wall clock that was wrong stays refused.
+// renew starts the call's reads again.
+// The new as_of follows the monotonic clock, so a wall clock that was wrong stays refused.
 func (c *Coordinator) renew(call *Call, now time.Duration) {
-	call.AsOf, call.asOfAt = call.AsOf+(now-call.asOfAt).Milliseconds(), now
-	*c.slot(call.number) = nil
-	c.assignNumber(call)
+	call.AsOf += (now - call.asOfAt).Milliseconds()
+	call.asOfAt = now
+	c.renumber(call)
 	call.replies, call.snapshots, call.unresolved = call.replies[:0], call.snapshots[:0], len(call.parts)
 	for i := range call.parts {
 		call.parts[i].resolved = false

@@ -3,57 +3,15 @@ package coordinator
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/request/wire"
 )
 
 const (
 	// maxFrameBytes keeps a burst from becoming one long wait for all its calls.
 	maxFrameBytes = 24 << 10
-	// silentAfter is how long a node may leave everything unanswered before it counts as unreachable.
-	silentAfter = 750 * time.Millisecond
-	// A node that owes answers for mostUnneeded parts of finished calls is left to learn of new events from the log.
-	mostUnneeded = 1 << 14
-	forgiveAfter = 2 * time.Second
 	// confirmWithin is how long confirmations wait for a frame to ride on.
 	confirmWithin = 15 * time.Millisecond
 )
-
-// A node is the coordinator's side of one link.
-type node struct {
-	id           cluster.NodeID
-	down         bool
-	waitingSince time.Duration // since when it has owed an answer and sent nothing; zero if it hasn't
-	unneeded     int           // answers that it still owes for finished calls
-	heardAt      time.Duration
-
-	request     wire.RequestBuilder
-	definitions uint32 // of the calls in request
-	listed      bool   // in Coordinator.unsent
-	parts       []wire.Part
-}
-
-func (n *node) reachable(now time.Duration) bool {
-	return !n.down && (n.waitingSince == 0 || now-n.waitingSince < silentAfter)
-}
-
-// lagging reports a node that more requests would only set further back. Its answers may be lost, so it is forgiven in time.
-func (n *node) lagging(now time.Duration) bool {
-	if n.unneeded >= mostUnneeded && now-n.heardAt > forgiveAfter {
-		n.unneeded, n.heardAt = 0, now
-	}
-	return n.unneeded >= mostUnneeded
-}
-
-func (c *Coordinator) node(id cluster.NodeID) *node {
-	for int(id) >= len(c.nodes) {
-		c.nodes = append(c.nodes, nil)
-	}
-	if c.nodes[id] == nil {
-		c.nodes[id] = &node{id: id}
-	}
-	return c.nodes[id]
-}
 
 // ask sends each unresolved part to the replicas that neither have answered it nor are about to.
 func (c *Coordinator) ask(call *Call, now time.Duration) {
@@ -65,7 +23,7 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 		}
 	}
 	for _, n := range c.touched {
-		if n.request.CallBytes() > 0 && (n.definitions != call.decoded.Version || n.request.CallBytes() > maxFrameBytes) {
+		if size := n.request.CallBytes(); size > maxFrameBytes || size > 0 && n.definitions != call.decoded.Version {
 			c.send(n)
 		}
 		first := n.request.CallBytes() == 0
@@ -91,7 +49,7 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	if p.Home {
 		request.Flags |= wire.Home
 	}
-	reachable, spare := c.canReachMajority(placement, now)
+	reachable, withoutLaggards := c.canReachMajority(placement, now)
 	if !reachable {
 		p.refusal = wire.NoMajority
 	}
@@ -104,15 +62,17 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 			request.Flags |= wire.Again
 		}
 	}
+	skipLaggards := withoutLaggards && call.pause == firstPause // a retry asks everyone
 	for _, id := range placement.Nodes() {
 		n, asked := c.node(id), p.node(id)
-		if n.down || asked.waiting || asked.firm || spare && call.pause == firstPause && n.lagging(now) {
+		if n.down || asked.waiting || asked.firm || skipLaggards && n.lagging(now) {
 			continue
 		}
 		if len(n.parts) == 0 {
 			c.touched = append(c.touched, n)
 		}
-		n.parts, asked.waiting = append(n.parts, request), true
+		n.parts = append(n.parts, request)
+		asked.waiting = true
 		if request.Flags&wire.Store != 0 {
 			asked.wrote = true
 			call.mayBeStored++
@@ -123,24 +83,10 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	}
 }
 
-// canReachMajority also reports whether it can do so without the nodes that lag.
-func (c *Coordinator) canReachMajority(placement *cluster.Shard, now time.Duration) (can, withoutLaggards bool) {
-	reachable, prompt := 0, 0
-	for seat, id := range placement.Seats {
-		if n := c.node(id); n.reachable(now) || c.node(placement.Wanted(seat)).reachable(now) {
-			reachable++
-			if n.unneeded < mostUnneeded {
-				prompt++
-			}
-		}
-	}
-	majority := cluster.Majority(len(placement.Seats))
-	return reachable >= majority, prompt >= majority
-}
-
 func (c *Coordinator) list(n *node) {
 	if !n.listed {
-		n.listed, c.unsent = true, append(c.unsent, n)
+		n.listed = true
+		c.unsent = append(c.unsent, n)
 	}
 }
 
@@ -191,30 +137,4 @@ func (c *Coordinator) flushLocked(confirmationsToo bool) {
 
 func (c *Coordinator) send(n *node) {
 	c.config.Send(n.id, n.request.Finish(c.layout.Version, n.definitions))
-}
-
-// LinkDown says that frames to a node are lost, and that none can be sent for now.
-func (c *Coordinator) LinkDown(id cluster.NodeID) { c.linkChanged(id, true) }
-
-// LinkUp says that a node can be reached.
-func (c *Coordinator) LinkUp(id cluster.NodeID) { c.linkChanged(id, false) }
-
-func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {
-	c.mu.Lock()
-	defer c.unlock()
-	n := c.node(id)
-	if n.down == down {
-		return
-	}
-	n.down, n.waitingSince, n.unneeded = down, 0, 0
-	for _, call := range c.active {
-		for i := range call.parts {
-			for j := range call.parts[i].asked {
-				if asked := &call.parts[i].asked[j]; asked.node == id {
-					asked.waiting = false
-				}
-			}
-		}
-	}
-	c.retrySoon()
 }

@@ -4,16 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/wire"
 )
 
 // upgradeIfOutdated starts a refused call again under later definitions, if there are any. Its id, time and deadline stay.
 // Any refusal will do, since a part remembers only the last, which may come from a replica that knows nothing of them.
 func (c *Coordinator) upgradeIfOutdated(call *Call) {
-	if call.Upgrade == nil || c.layout.Features.Version <= call.Map.Features.Version ||
-		!slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) {
+	outdated := call.Upgrade != nil && c.layout.Features.Version > call.Map.Features.Version
+	if !outdated || !slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) {
 		return
 	}
 	for _, p := range call.parts {
@@ -25,13 +23,7 @@ func (c *Coordinator) upgradeIfOutdated(call *Call) {
 	call.Upgrade()
 	call.replies, call.snapshots = call.replies[:0], call.snapshots[:0]
 	call.divide()
-	*c.slot(call.number) = nil
-	c.assignNumber(call)
-}
-
-// backfilling is the value of a feature that lacks part of its window.
-func (c *Call) backfilling(f *feature.Feature) answer.Value {
-	return answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)}
+	c.renumber(call)
 }
 
 // AskForMapEvery is how often AskForMap should be called, so that a caller who has sent nothing lately still knows new names.

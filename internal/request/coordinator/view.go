@@ -35,3 +35,11 @@ func (v *shardView) observe(s *wire.Standing) {
 		}
 	}
 }
+
+// troubleFor returns how long the shard's calls have gone badly, or zero.
+func (v *shardView) troubleFor(now time.Duration) time.Duration {
+	if v.troubleSince == 0 {
+		return 0
+	}
+	return now - v.troubleSince
+}

@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/request/snapshot"
+	"example.com/velocity/internal/request/wire"
+)
+
+// merge writes the part's values, each a copy of like with its figure. On failure it leaves some behind.
+func (c *Coordinator) merge(call *Call, p *part, q *quorum, like answer.Value) bool {
+	var readers [cluster.MaxSeats]codec.Reader
+	for i, r := range q.replies[:q.size] {
+		readers[i] = codec.NewReader(call.snapshots[r.start:r.end])
+	}
+	defs := call.Map.Features
+	for m := p.Families; m != 0; m &= m - 1 {
+		family, dropped := defs.Family(m.First()), false
+		var replies [cluster.MaxSeats]snapshot.Reply
+		for i, r := range q.replies[:q.size] {
+			replies[i] = snapshot.Reply{Applied: r.Applied, Data: wire.ReadSized(&readers[i]), Shared: r.shared}
+			dropped = dropped || len(replies[i].Data) == 0
+		}
+		if dropped {
+			call.flag(family, answer.Value{Status: answer.Unavailable, Reason: answer.CatchingUp})
+			continue
+		}
+		var scored *feature.Fact
+		if call.Write {
+			c.scored = family.Fact(&call.decoded)
+			scored = &c.scored
+		}
+		var result snapshot.Result
+		fits, err := c.merger.Merge(family, call.AsOf, scored, defs.IDMemory, replies[:q.size], &result)
+		if !fits || err != nil {
+			return false
+		}
+		call.record(family, &result, like)
+	}
+	return true
+}
+
+func (c *Call) record(family *feature.Family, result *snapshot.Result, like answer.Value) {
+	c.Duplicate = c.Duplicate || result.Duplicate
+	for bit, f := range family.Features {
+		if f.Hidden {
+			continue
+		}
+		value := &c.Values[f.Index]
+		*value = like
+		value.Value, value.Empty = result.Values[bit], result.Empty>>bit&1 != 0
+		if !f.Whole(c.AsOf) {
+			*value = c.backfilling(f)
+		} else if result.Overflow>>bit&1 != 0 {
+			*value = answer.Value{Status: answer.Unavailable, Reason: answer.Overflow}
+		}
+	}
+}
+
+func (c *Call) flag(family *feature.Family, value answer.Value) {
+	for _, f := range family.Features {
+		if !f.Hidden {
+			c.Values[f.Index] = value
+		}
+	}
+}
+
+// salvage gives an unresolved part the best values that its replies allow.
+func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
+	// A majority gives exact values even if it didn't store the event, though not in the order that strict promises.
+	anyMajorityWillDo := !p.stored && (!call.Strict || !call.Write)
+	var freshest *reply
+	for i := range call.replies {
+		r := &call.replies[i]
+		if r.Shard != p.Shard || r.flags&wire.Snapshots == 0 {
+			continue
+		}
+		if anyMajorityWillDo && c.resolve(call, p, r, wire.Snapshots) {
+			return
+		}
+		if r.flags&wire.Settled == 0 && r.Age != 0 && (freshest == nil || r.Age < freshest.Age) {
+			freshest = r
+		}
+	}
+	reason := p.refusal.Reason()
+	if freshest != nil {
+		q := alone(freshest)
+		stale := answer.Value{Status: answer.Stale, Age: freshest.Age + now - call.began, Reason: reason}
+		if c.merge(call, p, &q, stale) {
+			return
+		}
+	}
+	view := &c.shards[p.Shard]
+	if view.troubleSince == 0 && call.started() {
+		view.troubleSince = call.began
+	}
+	call.flagPart(p, answer.Value{Status: answer.Unavailable, Age: view.troubleFor(now), Reason: reason})
+}
+
+func (c *Call) flagPart(p *part, value answer.Value) {
+	for m := p.Families; m != 0; m &= m - 1 {
+		c.flag(c.Map.Features.Family(m.First()), value)
+	}
+}
+
+// backfilling is the value of a feature that lacks part of its window.
+func (c *Call) backfilling(f *feature.Feature) answer.Value {
+	return answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)}
+}
