@@ -36,9 +36,10 @@ type queue struct {
 	sending   int // bounds how deep calls that are started from Done can nest
 	closed    bool
 
-	window                   window
-	started                  int64
-	fullSince, fullAt, swept time.Duration
+	window            window
+	started           int64         // calls given to the lanes
+	fullSince, fullAt time.Duration // the start of the latest backlog, and when the window last held a call back
+	sweptAt           time.Duration
 }
 
 type waitingCall struct {
@@ -46,11 +47,13 @@ type waitingCall struct {
 	since, deadline time.Duration
 }
 
+func (q *queue) length() int { return len(q.waiting) - q.head }
+
 // Submit starts a call. It may write to a socket, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
 	now, q := call.Begin(p.host), &p.queue
 	q.mu.Lock()
-	first := len(q.waiting) == q.head
+	first := q.length() == 0
 	q.waiting = append(q.waiting, waitingCall{call, now, now + call.Timeout})
 	wait := q.flushedAt + flushGap - now
 	if wait <= 0 && q.sending < len(p.lanes) || q.closed {
@@ -70,9 +73,10 @@ func (p *Pool) sendOverdue() {
 	}
 }
 
+// sendUnlocking takes what is due under the queue's lock, which the caller holds, and releases it to send.
 func (p *Pool) sendUnlocking(now time.Duration) {
 	q := &p.queue
-	if len(q.waiting) == q.head {
+	if q.length() == 0 {
 		q.mu.Unlock()
 		return
 	}
@@ -80,7 +84,7 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 	calls := q.take(p.room(now), now)
 	q.flushedAt, q.turn = now, (q.turn+1)%len(p.lanes)
 	q.sending++
-	l, more := p.lanes[q.turn], len(q.waiting) > q.head
+	l, more := p.lanes[q.turn], q.length() > 0
 	q.mu.Unlock()
 
 	if more {
@@ -119,11 +123,12 @@ func (p *Pool) room(now time.Duration) int {
 	return q.window.size - int(q.started-finished)
 }
 
+// take removes the oldest calls, as many as there is room for, and notes whether that leaves a backlog.
 func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
 	if last := len(q.spare) - 1; last >= 0 {
 		calls, q.spare = q.spare[last], q.spare[:last]
 	}
-	if len(q.waiting)-q.head > room {
+	if q.length() > room {
 		if now-q.fullAt > calmAfter {
 			q.fullSince = now
 		}
@@ -142,11 +147,11 @@ func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
 // shed removes the calls that won't be sent.
 func (q *queue) shed(now time.Duration) (refused []*coordinator.Call) {
 	backlog := now-q.fullAt <= calmAfter
-	if !q.closed && (!backlog || now-q.swept < sweepEvery) {
+	if !q.closed && (!backlog || now-q.sweptAt < sweepEvery) {
 		return nil
 	}
-	q.swept = now
-	overloaded := now-q.fullSince > burstFor || len(q.waiting)-q.head > mostWaiting
+	q.sweptAt = now
+	overloaded := now-q.fullSince > burstFor || q.length() > mostWaiting
 	kept := slices.DeleteFunc(q.waiting[q.head:], func(w waitingCall) bool {
 		drop := q.closed || w.deadline <= now+sweepEvery || overloaded && now-w.since > sheddingWait
 		if drop {

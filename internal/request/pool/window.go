@@ -26,5 +26,6 @@ func (w *window) resize(now time.Duration, finished int64, quickest time.Duratio
 		w.roundTrip = quickest
 	}
 	perRoundTrip := (finished - w.finished) * int64(w.roundTrip) / int64(now-w.resizedAt)
-	w.size, w.resizedAt, w.finished = max(leastWindow, headroom*int(perRoundTrip)), now, finished
+	w.size = max(leastWindow, headroom*int(perRoundTrip))
+	w.resizedAt, w.finished = now, finished
 }

@@ -1,0 +1,110 @@
+package pool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/request/coordinator"
+)
+
+// A testQueue is a queue on a clock that moves a millisecond a step.
+type testQueue struct {
+	queue
+	now           time.Duration
+	sent, refused []*coordinator.Call
+}
+
+func newTestQueue() *testQueue { return &testQueue{now: time.Second} }
+
+func (q *testQueue) add(count int, timeout time.Duration) (calls []*coordinator.Call) {
+	for range count {
+		call := new(coordinator.Call)
+		calls = append(calls, call)
+		q.waiting = append(q.waiting, waitingCall{call, q.now, q.now + timeout})
+	}
+	return calls
+}
+
+// run has some calls arrive in each step, and gives room to some.
+func (q *testQueue) run(span time.Duration, arriving, room int) {
+	for range span / time.Millisecond {
+		q.now += time.Millisecond
+		q.add(arriving, time.Minute)
+		q.refused = append(q.refused, q.shed(q.now)...)
+		q.sent = append(q.sent, q.take(room, q.now)...)
+	}
+}
+
+func TestCallsLeaveInOrderAsTheWindowAllows(t *testing.T) {
+	q := newTestQueue()
+	calls := q.add(1000, time.Minute)
+	for _, step := range []struct{ room, sent int }{{-5, 0}, {0, 0}, {10, 10}, {5000, 10 + mostCallsAtOnce}} {
+		q.run(time.Millisecond, 0, step.room)
+		if len(q.sent) != step.sent {
+			t.Fatalf("after room for %d, %d calls have left, want %d", step.room, len(q.sent), step.sent)
+		}
+	}
+	q.run(100*time.Millisecond, 0, 10)
+	if !slices.Equal(q.sent, calls) || q.started != 1000 || q.length() != 0 {
+		t.Errorf("%d calls left, or not in order; %d count as started and %d wait", len(q.sent), q.started, q.length())
+	}
+}
+
+func TestBurstsThatPassAreNotShed(t *testing.T) {
+	q := newTestQueue()
+	for range 3 {
+		q.run(burstFor-50*time.Millisecond, 10, 0)
+		q.run(50*time.Millisecond+2*calmAfter, 10, 1000)
+	}
+	if len(q.refused) != 0 || q.length() != 0 {
+		t.Errorf("%d calls were refused, and %d wait", len(q.refused), q.length())
+	}
+}
+
+func TestLastingOverloadShedsTheExcessAndKeepsTheWaitShort(t *testing.T) {
+	q := newTestQueue()
+	q.run(2*time.Second, 20, 10)
+	if len(q.sent) != 20_000 || len(q.sent)+len(q.refused)+q.length() != 40_000 {
+		t.Errorf("%d calls were sent, %d refused, and %d wait", len(q.sent), len(q.refused), q.length())
+	}
+	if waited := q.now - q.waiting[q.head].since; waited > sheddingWait {
+		t.Errorf("the oldest call has waited %v", waited)
+	}
+
+	q.run(2*calmAfter, 5, 1000)
+	q.refused = nil
+	q.run(burstFor/2, 20, 10)
+	if len(q.refused) != 0 {
+		t.Errorf("after a calm, a burst lost %d calls", len(q.refused))
+	}
+}
+
+func TestAWaitingCallIsRefusedByItsDeadline(t *testing.T) {
+	q := newTestQueue()
+	q.add(1, time.Minute)
+	hurried := q.add(1, 20*time.Millisecond)
+	q.run(20*time.Millisecond, 0, 0)
+	if !slices.Equal(q.refused, hurried) || q.length() != 1 {
+		t.Errorf("%d calls were refused, and %d wait", len(q.refused), q.length())
+	}
+}
+
+func TestAHugeBurstIsShedAtOnce(t *testing.T) {
+	q := newTestQueue()
+	q.add(mostWaiting+1, time.Minute)
+	q.run(sheddingWait+time.Millisecond, 0, 0)
+	if q.length() != 0 {
+		t.Errorf("%d calls wait", q.length())
+	}
+}
+
+func TestAClosedQueueRefusesEverything(t *testing.T) {
+	q := newTestQueue()
+	calls := q.add(3, time.Minute)
+	q.closed = true
+	q.run(time.Millisecond, 0, 10)
+	if !slices.Equal(q.refused, calls) || len(q.sent) != 0 {
+		t.Errorf("%d calls were refused, and %d sent", len(q.refused), len(q.sent))
+	}
+}

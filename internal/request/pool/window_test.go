@@ -1,0 +1,50 @@
+package pool
+
+import (
+	"testing"
+	"time"
+)
+
+// run resizes a window for a while, at a steady rate of calls a second and a steady quickest round trip.
+func (w *window) run(span time.Duration, rate int64, quickest time.Duration) {
+	for range span / resizeEvery {
+		w.resize(w.resizedAt+resizeEvery, w.finished+rate/int64(time.Second/resizeEvery), quickest)
+	}
+}
+
+func TestTheWindowIsThreeRoundTripsOfCalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		rate      int64
+		roundTrip time.Duration
+		size      int
+	}{
+		"idle":              {0, 0, leastWindow},
+		"near":              {100_000, time.Millisecond, leastWindow},
+		"near and fast":     {1_000_000, time.Millisecond, 3_000},
+		"far":               {100_000, 60 * time.Millisecond, 18_000},
+		"far and unhurried": {100, 60 * time.Millisecond, leastWindow},
+	} {
+		var w window
+		w.run(time.Second, c.rate, c.roundTrip)
+		if w.size != c.size {
+			t.Errorf("%s: the window is %d, want %d", name, w.size, c.size)
+		}
+	}
+}
+
+func TestQueuesInTheClusterDoNotOpenTheWindowButALongerPathDoesInTheEnd(t *testing.T) {
+	var w window
+	w.run(time.Second, 100_000, time.Millisecond)
+	w.run(10*time.Second, 100_000, 50*time.Millisecond)
+	if w.size != leastWindow {
+		t.Errorf("after ten slow seconds the window is %d", w.size)
+	}
+	w.run(2*time.Minute, 100_000, 50*time.Millisecond)
+	if w.size != 15_000 {
+		t.Errorf("after two slow minutes the window is %d", w.size)
+	}
+	w.run(resizeEvery, 100_000, time.Millisecond)
+	if w.size != leastWindow {
+		t.Errorf("after one quick call the window is %d", w.size)
+	}
+}
