@@ -19,14 +19,7 @@ var (
 
 // Import logs encoded events of any age, and returns once every one of their keys has them.
 func (n *Node) Import(ctx context.Context, events [][]byte) error {
-	done := make(chan error, 1)
-	n.StartImport(events, func(err error) { done <- err })
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return await(ctx, func(done func(error)) { n.StartImport(events, done) })
 }
 
 // StartImport is Import without the wait. Each event goes to its home shard's log alone, which forwards it to the rest,
@@ -70,7 +63,8 @@ func (n *Node) StartImport(events [][]byte, done func(error)) {
 	for id := range rows {
 		if len(rows[id]) > 0 {
 			waiting.Add(1)
-			n.offerWhole(cluster.ShardID(id), shard.Offer{Definitions: m.Features.Version, Whole: true, Rows: rows[id]}, importAttempts, finish)
+			offer := shard.Offer{Definitions: m.Features.Version, Whole: true, Rows: rows[id]}
+			n.offerWhole(cluster.ShardID(id), offer, importAttempts, finish)
 		}
 	}
 	finish(true)

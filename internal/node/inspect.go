@@ -48,8 +48,13 @@ func (n *Node) Recompute(ctx context.Context, id cluster.ShardID) error {
 	if err != nil {
 		return err
 	}
+	return await(ctx, r.Recompute)
+}
+
+// await starts something that reports its end, and blocks until then or until ctx ends.
+func await(ctx context.Context, start func(done func(error))) error {
 	done := make(chan error, 1)
-	r.Recompute(func(err error) { done <- err })
+	start(func(err error) { done <- err })
 	select {
 	case err := <-done:
 		return err
@@ -87,7 +92,9 @@ func (n *Node) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (resul
 
 // Buckets visits the batch view's buckets that were closed at asOf.
 func (n *Node) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, visit func(counts.Bucket) error) error {
-	return n.inspectViews(ctx, id, func(v shard.View) error { return v.Counts.Buckets(asOf, n.config.CloseAfter.Milliseconds(), visit) })
+	return n.inspectViews(ctx, id, func(v shard.View) error {
+		return v.Counts.Buckets(asOf, n.config.CloseAfter.Milliseconds(), visit)
+	})
 }
 
 // Rows visits the local replica's log, which by then holds every acknowledged event.

@@ -2,9 +2,7 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/request/wire"
-	"example.com/velocity/internal/shard"
 )
 
 const (
@@ -24,13 +21,7 @@ const (
 	maxBacklogAge   = time.Second
 	diskReserve     = 256 << 20
 	checkDiskEvery  = time.Second
-
-	releaseEvery = 250 * time.Millisecond
-	// releasePatience is how long a shard may hold up a release before its pending rows are written again instead.
-	releasePatience = 3 * time.Second
 )
-
-var errNearlyFull = errors.New("the disk is nearly full, so this node refuses writes")
 
 // A journal is the write-ahead log, and the work of letting go of what the shard logs hold.
 type journal struct {
@@ -42,14 +33,6 @@ type journal struct {
 	released  uint64
 	release   *release
 	checkedAt time.Duration
-}
-
-// A release waits for every replica to log the records before a position.
-type release struct {
-	log       *wal.Log
-	position  uint64
-	startedAt time.Duration
-	waiting   []*shard.Replica
 }
 
 func (n *Node) openJournal() error {
@@ -120,68 +103,13 @@ func (n shardHost) DiskHealthy() bool {
 	return log.Err() == nil && age < maxBacklogAge
 }
 
-func (n *Node) maintainJournal() {
+func (n *Node) checkDiskIfDue() {
 	j, now := &n.journal, n.config.Host.Now()
 	j.mu.Lock()
+	defer j.mu.Unlock()
 	if now-j.checkedAt >= checkDiskEvery && j.checking.CompareAndSwap(false, true) {
 		j.checkedAt = now
 		n.config.Host.Go(host.Urgent, n.checkDisk)
-	}
-	log, previous := j.current.Load(), j.release
-	var overdue []*shard.Replica
-	switch {
-	case previous != nil && len(previous.waiting) > 0 && now-previous.startedAt > releasePatience:
-		overdue = slices.Clone(previous.waiting)
-	case previous != nil && (len(previous.waiting) > 0 || now-previous.startedAt < releaseEvery), log.End() == j.released:
-		j.mu.Unlock()
-		return
-	}
-	next := &release{log: log, position: log.End(), startedAt: now, waiting: slices.Clone(n.replicas())}
-	j.release = next
-	worthRewriting := next.position-j.released > uint64(2*cmp.Or(n.config.WALFile, wal.DefaultFileSize))
-	j.mu.Unlock()
-
-	if len(next.waiting) == 0 { // every seat has moved away
-		n.logged(next, nil)
-	}
-	for _, r := range slices.Clone(next.waiting) {
-		logged := func() { n.logged(next, r) }
-		if !worthRewriting || !slices.Contains(overdue, r) || !rewritePending(log, r, logged) {
-			r.WhenLogged(releasePatience, logged)
-		}
-	}
-}
-
-// rewritePending appends a stuck replica's pending rows again, so that it doesn't pin the other shards' records.
-func rewritePending(log *wal.Log, r *shard.Replica, done func()) bool {
-	const recordBytes = 64 << 10
-	var record []byte
-	complete := r.EachPending(func(flags event.RowFlags, families event.FamilyMask, encoded []byte, applied uint64) {
-		record = appendRecorded(record, []recordedShare{{r.Shard, flags, families, applied}}, encoded)
-		if len(record) > recordBytes {
-			log.Append(record, nil)
-			record = record[:0]
-		}
-	})
-	if complete {
-		log.Append(record, func(err error) {
-			if err == nil {
-				done()
-			}
-		})
-	}
-	return complete
-}
-
-func (n *Node) logged(pending *release, r *shard.Replica) {
-	j := &n.journal
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	pending.waiting = slices.DeleteFunc(pending.waiting, func(o *shard.Replica) bool { return o == r })
-	if len(pending.waiting) == 0 && pending.log == j.current.Load() && pending.log.Err() == nil && pending.position > j.released {
-		j.released = pending.position
-		n.config.Witness.SetWALStart(pending.position)
-		pending.log.Release(pending.position)
 	}
 }
 

@@ -53,6 +53,16 @@ type Config struct {
 	Sizes   shard.Sizes
 }
 
+func (c *Config) fillDefaults() {
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	c.RecomputeEvery = cmp.Or(c.RecomputeEvery, defaultRecomputeEvery)
+	c.Memory = cmp.Or(c.Memory, defaultMemory)
+	logTail := min(c.Memory/memoryPerTailByte, mostLogTail)
+	pendingRows := min(max(c.Memory/memoryPerPendingRow, leastPendingRows), mostPendingRows)
+	c.Sizes.LogTail = cmp.Or(c.Sizes.LogTail, int(logTail))
+	c.Sizes.PendingRows = cmp.Or(c.Sizes.PendingRows, int(pendingRows))
+}
+
 // A Node is safe for concurrent use.
 type Node struct {
 	config Config
@@ -76,11 +86,7 @@ type Node struct {
 
 // Open replays the write-ahead log and starts the replicas, which catch up in the background.
 func Open(config Config) (*Node, error) {
-	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	config.RecomputeEvery = cmp.Or(config.RecomputeEvery, defaultRecomputeEvery)
-	config.Memory = cmp.Or(config.Memory, defaultMemory)
-	config.Sizes.LogTail = cmp.Or(config.Sizes.LogTail, int(min(config.Memory/memoryPerTailByte, mostLogTail)))
-	config.Sizes.PendingRows = cmp.Or(config.Sizes.PendingRows, int(min(max(config.Memory/memoryPerPendingRow, leastPendingRows), mostPendingRows)))
+	config.fillDefaults()
 	n := &Node{config: config, budget: counts.NewBudget(config.Memory)}
 	n.offers.next = config.Host.Rand() >> 1
 	first, err := n.loadMap()
@@ -110,7 +116,8 @@ func (n *Node) tick() {
 		}
 		n.steer()
 	})
-	n.maintainJournal()
+	n.checkDiskIfDue()
+	n.releaseJournal()
 	n.purgeJournal()
 	n.expireOffers()
 	n.retireReplicas()
@@ -134,14 +141,16 @@ func (n *Node) Ready() bool {
 func (n *Node) Close() error {
 	const poll, patience = 5 * time.Millisecond, 5 * time.Second
 	n.closed.Store(true)
-	for waited, open := time.Duration(0), true; open && waited < patience; waited += poll {
-		open = false
-		for _, r := range n.replicas() {
-			open = !r.Stop() || open
-		}
-		if open {
-			time.Sleep(poll)
-		}
+	for waited := time.Duration(0); waited < patience && !n.stopReplicas(); waited += poll {
+		time.Sleep(poll)
 	}
 	return n.journal.current.Load().Close()
+}
+
+func (n *Node) stopReplicas() (allClosed bool) {
+	allClosed = true
+	for _, r := range n.replicas() {
+		allClosed = r.Stop() && allClosed
+	}
+	return allClosed
 }

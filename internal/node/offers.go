@@ -78,7 +78,8 @@ func (n *Node) endOffers(leader cluster.NodeID, matches func(openOffer) bool) {
 		if o.leaders == nil {
 			o.leaders = map[cluster.ShardID]cluster.NodeID{}
 		}
-		ended, o.leaders[offer.shard] = append(ended, offer), leader
+		o.leaders[offer.shard] = leader
+		ended = append(ended, offer)
 		return true
 	})
 	o.mu.Unlock()

@@ -42,6 +42,11 @@ func newLayout(m *cluster.Map, replicas []*shard.Replica) *layout {
 
 func (n *Node) replicas() []*shard.Replica { return n.layout.Load().list }
 
+// without returns a copy of the list that lacks r.
+func without(list []*shard.Replica, r *shard.Replica) []*shard.Replica {
+	return slices.DeleteFunc(slices.Clone(list), func(other *shard.Replica) bool { return other == r })
+}
+
 func folderOf(id cluster.ShardID) string {
 	if id == cluster.Control {
 		return controlFolder
@@ -100,7 +105,7 @@ func (n *Node) retireReplicas() {
 		}
 		n.mu.Lock()
 		current := n.layout.Load()
-		n.layout.Store(newLayout(current.Map, slices.DeleteFunc(slices.Clone(current.list), func(o *shard.Replica) bool { return o == r })))
+		n.layout.Store(newLayout(current.Map, without(current.list, r)))
 		n.leaving = append(n.leaving, r)
 		n.mu.Unlock()
 		n.remove(r)
@@ -118,7 +123,7 @@ func (n *Node) remove(r *shard.Replica) {
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.leaving = slices.DeleteFunc(n.leaving, func(o *shard.Replica) bool { return o == r })
+		n.leaving = without(n.leaving, r)
 		n.arrangeLocked(n.Map())
 	})
 }

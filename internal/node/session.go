@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"slices"
-	"sync"
 
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/machine/prefetch"
@@ -39,7 +38,9 @@ type place struct{ batch, ask int32 }
 
 // NewSession starts a session. send must copy the frame, and must not block.
 func (n *Node) NewSession(send func(frame []byte), mayWrite bool) *Session {
-	return &Session{node: n, send: send, mayWrite: mayWrite, receipts: new(shard.Receipts), batchOf: make([]int32, len(n.Map().Shards))}
+	return &Session{
+		node: n, send: send, mayWrite: mayWrite, receipts: new(shard.Receipts), batchOf: make([]int32, len(n.Map().Shards)),
+	}
 }
 
 // Handle serves a frame, and keeps it. Calls must not overlap. After an error the connection must be closed.
@@ -135,8 +136,9 @@ func (s *Session) sortByShard() error {
 				s.addBatch()
 				s.batchOf[part.Shard] = int32(len(s.batches))
 			}
-			b := &s.batches[s.batchOf[part.Shard]-1]
-			s.places = append(s.places, place{s.batchOf[part.Shard] - 1, int32(len(b.Asks))})
+			position := s.batchOf[part.Shard] - 1
+			b := &s.batches[position]
+			s.places = append(s.places, place{position, int32(len(b.Asks))})
 			b.Asks = append(b.Asks, shard.Ask{Call: call, Part: part})
 		}
 	}
@@ -159,16 +161,19 @@ func (s *Session) buildRecord() (stored bool) {
 		s.shares = s.shares[:0]
 		encoded := call.Event.Bytes()
 		for j, part := range call.Parts {
-			if b := &s.batches[places[j].batch]; b.Asks[places[j].ask].Stored() {
-				if scrubbed := b.Asks[places[j].ask].Scrubbed; scrubbed != nil && len(scrubbed) < len(encoded) {
-					encoded = scrubbed
-				}
-				var flags event.RowFlags
-				if part.Flags&wire.Home != 0 {
-					flags = event.Home
-				}
-				s.shares = append(s.shares, recordedShare{part.Shard, flags, part.Families, b.Applied})
+			b := &s.batches[places[j].batch]
+			ask := &b.Asks[places[j].ask]
+			if !ask.Stored() {
+				continue
 			}
+			if ask.Scrubbed != nil && len(ask.Scrubbed) < len(encoded) {
+				encoded = ask.Scrubbed
+			}
+			var flags event.RowFlags
+			if part.Flags&wire.Home != 0 {
+				flags = event.Home
+			}
+			s.shares = append(s.shares, recordedShare{part.Shard, flags, part.Families, b.Applied})
 		}
 		places = places[len(call.Parts):]
 		if len(s.shares) > 0 {
@@ -176,42 +181,4 @@ func (s *Session) buildRecord() (stored bool) {
 		}
 	}
 	return len(s.record) > 0
-}
-
-// An exchange holds back every answer to a frame until the frame's events are on disk.
-type exchange struct {
-	send   func(frame []byte)
-	first  *[]byte // the answers that were ready at once
-	timing timing
-
-	mu     sync.Mutex
-	synced bool
-	held   []byte
-}
-
-func (x *exchange) reply(section []byte) {
-	x.mu.Lock()
-	synced := x.synced
-	if !synced {
-		x.held = append(x.held, section...)
-	}
-	x.mu.Unlock()
-	if synced {
-		x.send(append([]byte{wire.ReplyFrame}, section...))
-	}
-}
-
-// release says nothing after a failed sync, since the events may or may not be on disk.
-func (x *exchange) release(err error) {
-	if err != nil {
-		return
-	}
-	x.mu.Lock()
-	frame := x.first
-	*frame = append(*frame, x.held...)
-	x.synced, x.first, x.held = true, nil, nil
-	x.mu.Unlock()
-	x.send(*frame) // even without answers, since silence would make the coordinator give the node up
-	frameBuffers.Put(frame)
-	x.timing.stop()
 }

@@ -44,15 +44,11 @@ func (r *Replica) replayForBackfill() {
 	p, logged, now := r.replayer, &r.state.Backfill, r.Host.Now()
 	p.through = max(p.through, logged.Through)
 	if p.through > logged.Through && now-p.loggedAt >= recordEvery {
-		var gap uint64
 		p.loggedAt = now
-		if p.gap {
-			gap = 1
-		}
-		r.group.Propose(r.backfillEntry(replayedStep, p.through, gap))
+		r.group.Propose(r.backfillEntry(replayedStep, p.through, field(p.gap)))
 	}
 	if !p.busy && p.through < logged.End && now >= p.dueAt && r.saved >= logged.End {
-		p.busy, p.dueAt = true, now+passEvery/2+time.Duration(r.Host.Rand()%uint64(passEvery))
+		p.busy, p.dueAt = true, now+passEvery/2+r.jitter(passEvery)
 		r.startPass(p)
 	}
 }
@@ -70,14 +66,17 @@ type pass struct {
 }
 
 func (r *Replica) startPass(p *replayer) {
-	next := &pass{after: p.through, through: r.state.Backfill.End, layout: *r.Node.Map(), maxRows: cmp.Or(r.Sizes.PassRows, passRows)}
-	next.layout.Features, next.rows = r.defs, make([][]byte, len(next.layout.Shards))
+	layout := r.layoutWithOwnDefinitions()
 	families, retention := r.defs.Unfilled()
-	next.families, next.oldest = families, r.state.Time-retention-expirySlack
+	next := &pass{
+		after: p.through, through: r.state.Backfill.End, layout: layout, families: families,
+		oldest: r.state.Time - retention - expirySlack, maxRows: cmp.Or(r.Sizes.PassRows, passRows),
+		rows: make([][]byte, len(layout.Shards)),
+	}
 	files, first := r.storage, !p.begun
 	files.jobs.Go(host.Stream, func() {
-		if first {
-			next.after = files.lastBefore(next.oldest-expirySlack, next.after, next.through-1) // earlier entries are too old to matter
+		if first { // skip the entries that are too old to matter
+			next.after = files.lastBefore(next.oldest-expirySlack, next.after, next.through-1)
 		}
 		err := next.gather(files, func() { r.Host.Pace(host.Stream) })
 		r.Lock()
@@ -111,7 +110,8 @@ func (p *pass) gather(files *storage, pace func()) error {
 			pace()
 		}
 		e := row.Event
-		parts, e.Version = p.layout.SplitFamilies(parts[:0], &e, p.missed(row)), p.layout.Features.Version
+		parts = p.layout.SplitFamilies(parts[:0], &e, p.missed(row))
+		e.Version = p.layout.Features.Version
 		for _, part := range parts {
 			slim = e.AppendSlim(slim[:0], p.layout.Features.Needs(part.Families))
 			p.rows[part.Shard] = event.AppendRow(p.rows[part.Shard], 0, part.Families, slim)

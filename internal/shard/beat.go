@@ -7,10 +7,14 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/shard/consensus"
 )
 
 // logEnd is the last entry of a log. A later term, or the same and a higher index, is the more complete.
 type logEnd struct{ term, index uint64 }
+
+func endOf(p consensus.Position) logEnd { return logEnd{p.LastTerm, p.Last} }
 
 func (a logEnd) before(b logEnd) bool {
 	return a.term < b.term || a.term == b.term && a.index < b.index
@@ -43,7 +47,9 @@ type beat struct {
 }
 
 func (b *beat) flags() []*bool {
-	return []*bool{&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt}
+	return []*bool{
+		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
+	}
 }
 
 func (b *beat) Append(dst []byte) []byte {
@@ -89,7 +95,7 @@ func (r *Replica) describe() beat {
 	}
 	return beat{
 		id: r.id, stamp: r.peers.stampOrigin + uint64(now), wall: r.Host.Wall(), term: position.Term,
-		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: r.saved, end: logEnd{position.LastTerm, position.Last},
+		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: r.saved, end: endOf(position),
 		seat: uint8(max(seat, 0)), reach: r.reach(now), known: r.state.known(), held: seat != noSeat,
 		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
 		leading: position.Leader == r.id && r.healthy() && now >= r.seating.yieldUntil,
@@ -139,15 +145,6 @@ func (r *Replica) awaitsAnswer(p *peer, now time.Duration) bool {
 	return !p.alive(now) || p.echoedAt < r.seating.polledAt
 }
 
-// askForProofs saves waiting for the next two beats, which adds up for an export of many shards.
-func (r *Replica) askForProofs() {
-	own := r.describe()
-	own.prompt = true
-	for _, p := range r.peers.list {
-		r.sendBeat(own, p)
-	}
-}
-
 // canRelease reports that the log gives a node no part in the shard. Only a leader can know that no entry is about to.
 func (r *Replica) canRelease(node cluster.NodeID) bool {
 	return r.serving && r.group.Leading() && !r.seating.awaiting(r) && r.state.allDrained() &&
@@ -166,8 +163,8 @@ func (b *beat) receive(r *Replica, from cluster.NodeID) {
 	}
 	news := p.id != b.id || p.serving != b.serving || r.awaitsAnswer(p, now)
 	p.beat, p.heardAt, p.echoedAt = *b, now, r.sentAt(b.echo)
-	const year = 365 * 24 * time.Hour
-	p.skew = time.Duration(min(max(b.wall-r.Host.Wall(), -100*year.Milliseconds()), 100*year.Milliseconds())) * time.Millisecond
+	const century = 100 * 365 * feature.Day // keeps the skew within a Duration
+	p.skew = time.Duration(min(max(b.wall-r.Host.Wall(), -century), century)) * time.Millisecond
 	r.updateLiveness() // notices a jump of this node's clock before the beat can confirm it
 	if p.skew.Abs() < clockTolerance {
 		p.agreedAt = p.echoedAt

@@ -68,7 +68,7 @@ func (r *Replica) compareIfDue() {
 			r.group.Propose(encodeEntry(comparisonEntry, uint64(agreed)))
 		}
 		period := r.comparisonPeriod()
-		c.dueAt = now + period/2 + time.Duration(r.Host.Rand()%uint64(period))
+		c.dueAt = now + period/2 + r.jitter(period)
 	}
 	if c.own.index != 0 {
 		r.judgeDigests(now)
@@ -134,7 +134,8 @@ func (r *Replica) judgeDigests(now time.Duration) {
 	}
 	if differing > 0 && agreeing < r.majority() {
 		r.Log.Error("a replica's buckets differ from another's, so it will recount its log", "position", c.own.index)
-		c.Differences, c.suspect = c.Differences+1, true
+		c.Differences++
+		c.suspect = true
 	}
 	c.own = digestReport{}
 }
@@ -154,7 +155,8 @@ func (r *Replica) startCheckup() (started bool) {
 	}, func(ok bool) {
 		if ok && audit.Differences > 0 {
 			r.comparing.Repairs++
-			r.Log.Error("a replica's buckets differed from its log, and were rebuilt from it", "buckets", audit.Differences, "samples", audit.Samples)
+			r.Log.Error("a replica's buckets differed from its log, and were rebuilt from it",
+				"buckets", audit.Differences, "samples", audit.Samples)
 		}
 	})
 }

@@ -27,6 +27,14 @@ func encodeEntry(kind byte, values ...uint64) []byte {
 	return codec.AppendUvarints([]byte{kind}, values...)
 }
 
+// field encodes a flag among an entry's varints.
+func field(flag bool) uint64 {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
 func beginRowsEntry(logTime int64) []byte {
 	const roomForLastRow = 240
 	return binary.AppendUvarint(append(make([]byte, 0, maxEntryBytes+roomForLastRow), rowsEntry), uint64(logTime))

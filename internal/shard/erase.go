@@ -23,7 +23,10 @@ type tombstones struct {
 // publishTombstones makes a leader bring the log up to the map's tombstones.
 func (r *Replica) publishTombstones() {
 	wanted, logged := r.Node.Map().Tombstones, r.state.Tombstones.List.Len()
-	if now := r.Host.Now(); wanted.Len() > logged && r.Shard != cluster.Control && r.group.Leading() && now-r.sweep.publishedAt >= markAgainAfter {
+	if wanted.Len() <= logged || r.Shard == cluster.Control || !r.group.Leading() {
+		return
+	}
+	if now := r.Host.Now(); now-r.sweep.publishedAt >= markAgainAfter {
 		r.sweep.publishedAt = now
 		r.group.Propose(append(encodeEntry(tombstonesEntry, uint64(logged)), wanted.From(logged)...))
 	}
@@ -68,7 +71,10 @@ func (r *Replica) followErasures(touches []touch, sent *event.Event) {
 }
 
 func (r *Replica) followErasuresIn(b *Batch) {
-	for i := 0; r.erasures != nil && i < len(b.Asks); i++ {
+	if r.erasures == nil {
+		return
+	}
+	for i := range b.Asks {
 		correctTouches(b.Asks[i].touches, r.erasures, b.Asks[i].Call.Event)
 	}
 }

@@ -80,14 +80,15 @@ func (r *Replica) applyBackfill(index uint64, body *codec.Reader) {
 		b.Fence = uint32(r.state.DocumentVersion)
 	case drainedStep:
 		seat, incarnation := body.Uvarint(), body.Uvarint()
-		if seat < uint64(len(r.state.Seats)) && incarnation == uint64(r.state.Seats[seat].Incarnation) {
+		if r.state.isCurrent(seat, incarnation) {
 			b.Marked |= 1 << seat
 		}
 		if b.End == 0 && bits.OnesCount8(b.Marked) >= cluster.Majority(len(r.state.Seats)) {
 			b.End = index
 		}
 	case replayedStep:
-		b.Through, b.Gap = max(b.Through, body.Uvarint()), body.Uvarint() != 0 || b.Gap
+		through, gap := body.Uvarint(), body.Uvarint() != 0
+		b.Through, b.Gap = max(b.Through, through), b.Gap || gap
 	}
 }
 

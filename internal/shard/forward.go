@@ -1,14 +1,12 @@
 package shard
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
 )
 
 // An event that reached one shard's log must reach all its shards. Rows marked Forward may not have, so the leader reads
@@ -148,117 +146,4 @@ func (r *Replica) recordDelivery() {
 		c.recordedAt = now
 		r.group.Propose(encodeEntry(deliveredEntry, fields...))
 	}
-}
-
-// A round delivers one stretch of the log to some shards.
-type round struct {
-	term, after, through uint64
-	layout               cluster.Map
-	unconfirmed          []unconfirmedRow
-	rows                 map[cluster.ShardID][]byte // has a key for each shard of the round
-	shards               []cluster.ShardID
-	unanswered           int
-}
-
-func (r *Replica) startRound(after uint64) {
-	c := &r.courier
-	next := &round{term: c.term, after: after, through: c.ripe, layout: *r.Node.Map(), rows: map[cluster.ShardID][]byte{}}
-	next.layout.Features = r.defs
-	for shard, cursor := range c.cursors {
-		if cursor == after && !c.busy[shard] {
-			c.busy[shard], next.rows[cluster.ShardID(shard)] = true, nil
-			next.shards = append(next.shards, cluster.ShardID(shard))
-		}
-	}
-	for len(c.unconfirmed) > 0 && c.unconfirmed[0].by <= after {
-		c.unconfirmed = c.unconfirmed[1:]
-	}
-	next.unconfirmed = c.unconfirmed
-	files := r.storage
-	files.jobs.Go(host.Stream, func() {
-		err := next.gather(files, r.Shard)
-		r.running(func() {
-			if r.storage == files && err == nil {
-				r.offerRound(next)
-			}
-		})()
-	})
-}
-
-var errRoundFull = errors.New("the round is full")
-
-// gather reads the round's rows, and lowers through if there are too many for one.
-func (d *round) gather(files *storage, self cluster.ShardID) error {
-	confirmed := map[event.CopyID]bool{}
-	for _, row := range d.unconfirmed {
-		confirmed[row.copy] = row.receipt.confirmed()
-	}
-	var parts []cluster.Part
-	var encoded []byte
-	size, current := 0, uint64(0)
-	err := files.rows(d.after+1, d.through, func(index uint64, row *event.Row) error {
-		if index != current && size > maxOfferBytes {
-			d.through = index - 1
-			return errRoundFull
-		}
-		current = index
-		if row.Flags&event.Forward == 0 || confirmed[row.Event.Copy] {
-			return nil
-		}
-		size += len(row.Event.Bytes())
-		// An event under earlier definitions goes to the new families too, which may be on this very shard.
-		e, outdated := row.Event, row.Event.Version < d.layout.Features.Version
-		e.Version = max(e.Version, d.layout.Features.Version)
-		parts = d.layout.Split(parts[:0], &e)
-		for _, part := range parts {
-			rows, wanted := d.rows[part.Shard]
-			switch {
-			case !wanted || part.Shard == self && !outdated:
-			case part.Home:
-				encoded = e.AppendWhole(encoded[:0])
-				d.rows[part.Shard] = event.AppendRow(rows, event.Home, part.Families, encoded)
-			default:
-				encoded = e.AppendSlim(encoded[:0], d.layout.Features.Needs(part.Families))
-				d.rows[part.Shard] = event.AppendRow(rows, 0, part.Families, encoded)
-			}
-		}
-		return nil
-	})
-	if errors.Is(err, errRoundFull) {
-		return nil
-	}
-	return err
-}
-
-func (r *Replica) offerRound(d *round) {
-	d.unanswered = len(d.shards)
-	for _, shard := range d.shards {
-		if len(d.rows[shard]) == 0 {
-			r.roundAnswered(d, shard, true)
-			continue
-		}
-		offer := Offer{Definitions: d.layout.Features.Version, Rows: d.rows[shard]}
-		r.later(func() {
-			r.Node.Offer(shard, offer, func(taken bool) { r.running(func() { r.roundAnswered(d, shard, taken) })() })
-		})
-	}
-}
-
-func (r *Replica) roundAnswered(d *round, shard cluster.ShardID, taken bool) {
-	c := &r.courier
-	if c.term != d.term {
-		return
-	}
-	if taken {
-		c.cursors[shard] = max(c.cursors[shard], d.through)
-	}
-	d.unanswered--
-	if d.unanswered > 0 {
-		return
-	}
-	for _, each := range d.shards {
-		c.busy[each] = false
-	}
-	r.checkAwaited()
-	r.deliver()
 }

@@ -105,7 +105,7 @@ func (r *Replica) checkLeader() {
 func (r *Replica) campaign() {
 	e := &r.elections
 	pause := campaignPause << min(e.failures, maxBackoff)
-	e.nextAt = r.Host.Now() + pause + time.Duration(r.Host.Rand()%uint64(pause))
+	e.nextAt = r.Host.Now() + pause + r.jitter(pause)
 	e.failures++
 	r.group.Campaign()
 }
@@ -119,24 +119,30 @@ func (r *Replica) wantsElection(now time.Duration) bool {
 		return !r.led(now) || e.failures > 0
 	}
 	p := r.peers.get(nodeOf(e.leader))
-	if now-max(e.ledAt, e.since) > leaderTimeout || p.alive(now) && (p.id != e.leader || !p.leading) && now-e.since > 2*beatEvery+TickEvery {
+	followedFor := now - e.since
+	switch {
+	case now-max(e.ledAt, e.since) > leaderTimeout:
 		return true
-	}
-	if now-e.matchedAt > outreachFor {
+	case p.alive(now) && followedFor > 2*beatEvery+TickEvery && (p.id != e.leader || !p.leading):
+		return true // its own beats, which are newer than its election, say that it doesn't lead
+	case now-e.matchedAt > outreachFor:
 		return true // a replica that the leader can't reach applies nothing, and so can't settle
-	}
-	if r.pending.span() == 0 {
+	case r.pending.span() == 0:
 		return false
 	}
-	stuck := now-r.pending.at(r.pending.head).arrived > stuckAfter && r.applied >= p.applied && now-e.since > stuckAfter
-	return now-p.heardAt > busySilence || stuck
+	oldestWait := now - r.pending.at(r.pending.head).arrived
+	stuck := oldestWait > stuckAfter && followedFor > stuckAfter && r.applied >= p.applied
+	return stuck || now-p.heardAt > busySilence
 }
 
 // followerLags reports whether a heartbeat could tell a live member something new.
 func (r *Replica) followerLags(now time.Duration) bool {
 	position := r.group.Position()
 	for _, p := range r.peers.list {
-		if p.alive(now) && (min(p.applied, r.group.Matched(p.id)) < position.Last || p.term != position.Term || !p.follows) {
+		if !p.alive(now) {
+			continue
+		}
+		if min(p.applied, r.group.Matched(p.id)) < position.Last || p.term != position.Term || !p.follows {
 			return true
 		}
 	}

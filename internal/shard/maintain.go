@@ -71,7 +71,7 @@ func (r *Replica) WhenLogged(patience time.Duration, done func()) {
 
 // EachPending visits the rows that the write-ahead log must keep, with the applied index that precedes them.
 // It reports false, and visits none, while some applied rows aren't yet safe from a restart.
-func (r *Replica) EachPending(visit func(flags event.RowFlags, families event.FamilyMask, encoded []byte, applied uint64)) bool {
+func (r *Replica) EachPending(visit func(_ event.RowFlags, _ event.FamilyMask, encoded []byte, applied uint64)) bool {
 	r.Lock()
 	defer r.Unlock()
 	if r.saved < r.pending.lastApplied {

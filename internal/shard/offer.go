@@ -48,13 +48,20 @@ func (m Offer) receive(r *Replica, from cluster.NodeID) {
 		return
 	}
 	packer := rowPacker{logTime: r.agreedTime(), erasures: r.erasures}
-	if err := event.EachRow(m.Rows, func(row *event.Row) error { packer.add(row); return nil }); err != nil || packer.entries == nil {
+	err := event.EachRow(m.Rows, func(row *event.Row) error {
+		packer.add(row)
+		return nil
+	})
+	if err != nil || packer.entries == nil {
 		return
 	}
-	index, ok := r.group.Propose(packer.entries...)
-	if !ok {
-		return
+	if index, ok := r.group.Propose(packer.entries...); ok {
+		m.acknowledgeAfter(r, index)
 	}
+}
+
+// acknowledgeAfter tells the offer's origin once the entries that were proposed up to index count on every read.
+func (m Offer) acknowledgeAfter(r *Replica, index uint64) {
 	term, id, expires := r.group.Term(), r.id, r.Host.Now()+offerTimeout
 	// No replica holds these rows as pending, so a read is sure to count them only once a majority has applied them.
 	taken := func() {

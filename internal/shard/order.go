@@ -3,8 +3,6 @@ package shard
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 )
@@ -17,12 +15,6 @@ const (
 	// A row waits this long for its coordinator's confirmation, which saves logging it whole and forwarding it.
 	// Forwarding is more work, so with less patience a slow cluster would make itself slower still.
 	confirmPatience = 250 * time.Millisecond
-
-	// A follower pushes only the rows that the leader, who normally got them too, has had time to order.
-	pushPatience       = 2 * orderEvery
-	urgentPushPatience = 20 * time.Millisecond
-	pushAgainAfter     = 500 * time.Millisecond
-	maxPushBytes       = 256 << 10
 )
 
 // ordering tracks how far the pending rows have been handed to the current leader's log.
@@ -91,61 +83,69 @@ func (r *Replica) movePending() {
 	}
 }
 
+// A packing is the progress of one call of order through the pending rows.
+type packing struct {
+	round         uint32
+	now           time.Duration
+	position, end uint64
+	firstSkipped  uint64 // the first row that was left to wait for its confirmation, or end
+	entries       [][]byte
+	unconfirmed   []unconfirmedRow
+}
+
 // order proposes the rows that are ready. It releases the lock between entries.
 func (r *Replica) order() {
 	o, group := &r.ordering, r.group
-	term, id, round, end, now := o.term, r.id, o.round, r.pending.end, r.Host.Now()
-	position, firstSkipped := o.handed, end
-	var entries [][]byte
-	var unconfirmed []unconfirmedRow
+	term, id, end := o.term, r.id, r.pending.end
+	p := packing{round: o.round, now: r.Host.Now(), position: o.handed, end: end, firstSkipped: end}
 	o.building = true
-	for more := true; more && len(entries)*maxEntryBytes < maxOfferBytes; {
-		entry := beginRowsEntry(r.agreedTime())
-		head := len(entry)
-		for position = max(position, r.pending.head); len(entry) < maxEntryBytes; position++ {
-			more = position < end
-			if !more {
-				break
-			}
-			row := r.pending.at(position)
-			if row.appliedAt != 0 || row.orderedIn == round {
-				continue
-			}
-			if position >= o.urgentThrough && now-row.arrived < confirmPatience && !row.receipt.confirmed() {
-				firstSkipped = min(firstSkipped, position)
-				continue
-			}
-			row.orderedIn = round
-			var forward bool
-			entry, forward = r.appendRow(entry, row)
-			if forward {
-				unconfirmed = append(unconfirmed, unconfirmedRow{copy: row.copy, receipt: row.receipt})
-			}
-		}
-		if len(entry) > head {
-			entries = append(entries, entry)
-		}
-		if more {
-			r.Unlock()
-			r.Lock()
-			more = r.group == group
-		}
+	for r.group == group && len(p.entries)*maxEntryBytes < maxOfferBytes && r.packEntry(&p) {
+		r.Unlock()
+		r.Lock()
 	}
 	o.building, o.hot = false, false
 	if r.group != group || r.id != id || group.Term() != term {
 		return
 	}
-	if len(entries) > 0 {
-		index, ok := group.Propose(entries...)
+	if len(p.entries) > 0 {
+		index, ok := group.Propose(p.entries...)
 		if !ok {
 			o.term = 0
 			return
 		}
 		o.proposed = index
-		r.courier.expectConfirmations(unconfirmed, index)
+		r.courier.expectConfirmations(p.unconfirmed, index)
 	}
-	o.handed = min(position, firstSkipped)
+	o.handed = min(p.position, p.firstSkipped)
 	r.scheduleOrder(r.Host.Now())
+}
+
+// packEntry adds an entry if any rows are ready, and reports whether it is full.
+func (r *Replica) packEntry(p *packing) (full bool) {
+	entry := beginRowsEntry(r.agreedTime())
+	head := len(entry)
+	p.position = max(p.position, r.pending.head)
+	for ; p.position < p.end && len(entry) < maxEntryBytes; p.position++ {
+		row := r.pending.at(p.position)
+		if row.appliedAt != 0 || row.orderedIn == p.round {
+			continue
+		}
+		urgent := p.position < r.ordering.urgentThrough
+		if !urgent && p.now-row.arrived < confirmPatience && !row.receipt.confirmed() {
+			p.firstSkipped = min(p.firstSkipped, p.position)
+			continue
+		}
+		row.orderedIn = p.round
+		var forward bool
+		entry, forward = r.appendRow(entry, row)
+		if forward {
+			p.unconfirmed = append(p.unconfirmed, unconfirmedRow{copy: row.copy, receipt: row.receipt})
+		}
+	}
+	if len(entry) > head {
+		p.entries = append(p.entries, entry)
+	}
+	return len(entry) >= maxEntryBytes
 }
 
 // appendRow appends a row as the log holds it, unless it is applied. An event that its other shards may lack stays whole.
@@ -162,76 +162,6 @@ func (r *Replica) appendRow(dst []byte, row *pendingRow) (_ []byte, forward bool
 	}
 	var e event.Event
 	var buffer [128]byte
-	return event.AppendRow(dst, 0, row.families, row.decode(&e).AppendSlim(buffer[:0], r.defs.Needs(row.families))), false
-}
-
-// A push is a follower's overdue rows.
-type push struct {
-	applied uint64 // the follower's
-	urgent  bool
-	rows    []byte
-}
-
-func (m push) Append(dst []byte) []byte {
-	return append(codec.AppendBool(appendMessage(dst, pushKind, m.applied), m.urgent), m.rows...)
-}
-
-func (r *Replica) push() {
-	o, now := &r.ordering, r.Host.Now()
-	if r.applied < r.peers.get(nodeOf(o.leader)).applied {
-		return // what is pending here may be in the entries to come
-	}
-	if o.handed > r.pending.head && now-o.handedAt > pushAgainAfter {
-		o.handed = 0
-	}
-	m := push{applied: r.applied}
-	position := max(o.handed, r.pending.head)
-	if position == r.pending.head {
-		o.handedAt = now
-	}
-	for ; position < r.pending.end && len(m.rows) < maxPushBytes; position++ {
-		row, urgent := r.pending.at(position), position < o.urgentThrough
-		if row.appliedAt == 0 && !r.missed(row, urgent, now) {
-			break
-		}
-		m.urgent = m.urgent || urgent
-		m.rows, _ = r.appendRow(m.rows, row)
-	}
-	o.handed = position
-	if len(m.rows) > 0 {
-		r.send(nodeOf(o.leader), m)
-	}
-	r.scheduleOrder(now)
-}
-
-// missed reports that the log has gone past a row, or stands still without it. A log that is only behind does neither.
-func (r *Replica) missed(row *pendingRow, urgent bool, now time.Duration) bool {
-	patience := pushPatience
-	if urgent {
-		patience = urgentPushPatience
-	} else if !row.receipt.confirmed() {
-		patience += confirmPatience
-	}
-	return r.pending.appliedArrival-row.arrived > patience || now-max(row.arrived, r.ordering.movedAt) >= patience
-}
-
-// receive proposes the rows that the follower won't otherwise see applied.
-func (m push) receive(r *Replica, _ cluster.NodeID) {
-	if !r.group.Leading() || r.group.Congested() {
-		return
-	}
-	packer := rowPacker{logTime: r.agreedTime(), erasures: r.erasures}
-	err := event.EachRow(m.rows, func(row *event.Row) error {
-		if own := r.pending.find(shareOf(row)); own == nil || own.appliedAt != 0 && own.appliedAt <= m.applied {
-			packer.add(row)
-		}
-		return nil
-	})
-	if err == nil && len(packer.entries) > 0 {
-		r.group.Propose(packer.entries...)
-	}
-	if m.urgent {
-		r.ordering.urgentThrough = r.pending.end
-		r.scheduleOrder(r.Host.Now())
-	}
+	slim := row.decode(&e).AppendSlim(buffer[:0], r.defs.Needs(row.families))
+	return event.AppendRow(dst, 0, row.families, slim), false
 }

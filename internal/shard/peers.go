@@ -19,9 +19,6 @@ const (
 	clockTolerance = time.Second
 	// disagreeFor is how long a majority may fail to confirm a clock, since a delayed beat looks like skew.
 	disagreeFor = 3 * time.Second
-
-	// caughtUpWithin is how far behind a replica that has come back may still be when it first reports ready.
-	caughtUpWithin = time.Second
 )
 
 // A peer is another node's replica, as its last beat described it.
@@ -75,8 +72,12 @@ func (p *peers) inMajority(now time.Duration) bool { return now < p.majorityUnti
 
 // clockTrusted reports that a majority confirmed the wall clock, and that it has neither jumped nor been disputed since.
 func (p *peers) clockTrusted(now time.Duration, wall int64) bool {
-	jump := wall - now.Milliseconds() - p.clockOffset
-	return p.confirmedAt != 0 && !p.disputed && max(jump, -jump) < clockTolerance.Milliseconds()
+	return p.confirmedAt != 0 && !p.disputed && !p.clockJumped(wall-now.Milliseconds())
+}
+
+func (p *peers) clockJumped(offset int64) bool {
+	jump := offset - p.clockOffset
+	return max(jump, -jump) >= clockTolerance.Milliseconds()
 }
 
 // agreedTime returns the wall clock if a majority has just confirmed it, and otherwise zero.
@@ -117,7 +118,7 @@ func (r *Replica) updateLiveness() {
 		p.majorityUntil = heard + aliveFor
 	}
 	offset := r.Host.Wall() - now.Milliseconds()
-	if jump := offset - p.clockOffset; max(jump, -jump) >= clockTolerance.Milliseconds() {
+	if p.clockJumped(offset) {
 		p.clockOffset, p.confirmedAt = offset, 0
 		for _, each := range p.list {
 			each.agreedAt = 0
@@ -135,50 +136,6 @@ func onlyIf(condition bool, t time.Duration) time.Duration {
 		return t
 	}
 	return 0
-}
-
-// A proof says that all its sender held when it heard a stamp is in the log by an index.
-type proof struct{ stamp, index uint64 }
-
-// prove starts the next proof for each peer. Proofs date the peers' stale answers.
-func (r *Replica) prove() {
-	if !r.serving || r.peers.proving {
-		return
-	}
-	id, list := r.id, slices.Clone(r.peers.list)
-	stamps := make([]uint64, len(list))
-	for i, p := range list {
-		stamps[i] = p.stamp
-	}
-	r.peers.proving = true
-	r.whenApplied(barrier{then: func() {
-		r.peers.proving = false
-		for i := 0; i < len(list) && r.id == id; i++ {
-			list[i].proof = proof{stamps[i], r.applied}
-		}
-	}})
-}
-
-// updateComplete uses the proofs that this replica has caught up with, from holders that nobody knows to be replaced.
-func (r *Replica) updateComplete() {
-	if !r.serving {
-		return
-	}
-	known := r.state.known()
-	for _, p := range r.peers.list {
-		for seat, incarnation := range p.known {
-			known[seat] = max(known[seat], incarnation)
-		}
-	}
-	if known[r.seat] > r.state.Seats[r.seat].Incarnation {
-		return
-	}
-	now := r.Host.Now()
-	complete := r.majorityTime(now, func(p *peer) time.Duration {
-		return onlyIf(p.serving && p.known[p.seat] == known[p.seat] && p.proven.index <= r.applied, r.sentAt(p.proven.stamp))
-	})
-	r.peers.completeAt = max(r.peers.completeAt, complete)
-	r.peers.caughtUp = r.peers.caughtUp || complete != 0 && now-complete < caughtUpWithin
 }
 
 // savedByMajority reports whether a majority has applied an entry for good, so that every quorum of replies counts it.

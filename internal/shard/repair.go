@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/shard/consensus"
@@ -73,7 +71,8 @@ func (r *Replica) fail(kind fault, err error) {
 	if now-r.reopenAt > 2*maxReopenPause {
 		r.reopenPause = 0
 	}
-	r.reopenAt, r.reopenPause = now+r.reopenPause, min(2*r.reopenPause+TickEvery, maxReopenPause)
+	r.reopenAt = now + r.reopenPause
+	r.reopenPause = min(2*r.reopenPause+TickEvery, maxReopenPause)
 }
 
 // failFiles is fail for a job, whose files may have been closed meanwhile.
@@ -95,7 +94,8 @@ func (r *Replica) close() {
 		}
 		r.closed = r.storage
 	}
-	r.storage, r.group, r.opened, r.parked, r.courier, r.ballots = nil, nil, nil, nil, courier{}, ballots{}
+	r.storage, r.group, r.opened, r.parked = nil, nil, nil, nil
+	r.courier, r.ballots = courier{}, ballots{}
 	r.prefetchable.Store(nil)
 	r.ordering.dueAt = 0 // its timer does nothing while the replica is closed
 	r.leaveSeat()
@@ -110,7 +110,8 @@ func (r *Replica) reopenIfDue() {
 		r.pending.forgetApplied()
 	}
 	jobs := &countedHost{Host: r.Host}
-	r.opening, r.latestJobs, r.closed, r.repair = true, jobs, nil, repair{}
+	r.opening, r.latestJobs = true, jobs
+	r.closed, r.repair = nil, repair{}
 	jobs.Go(host.Urgent, func() { r.open(jobs, previous, due) })
 }
 
@@ -161,37 +162,6 @@ func (r *Replica) Stop() (closed bool) {
 		r.closed = nil
 	}
 	return true
-}
-
-// A rebase tells a replica that the leader's log starts after an index, because the entries up to it have expired.
-type rebase struct {
-	leaderTerm, index, term uint64
-	logTime                 int64
-	state                   []byte // the leader's, which is newer than index
-}
-
-func (m rebase) Append(dst []byte) []byte {
-	return append(appendMessage(dst, rebaseKind, m.leaderTerm, m.index, m.term, uint64(m.logTime)), m.state...)
-}
-
-func (r machine) SendRebase(to, index, term uint64) {
-	r.send(nodeOf(to), rebase{r.group.Term(), index, term, r.state.Time, r.state.encode()})
-}
-
-func (m rebase) receive(r *Replica, _ cluster.NodeID) {
-	if term, known := r.log.Term(m.index); m.leaderTerm >= r.group.Term() && m.index > r.applied && (!known || term != m.term) {
-		r.repair.rebase = &m
-		r.close()
-	}
-}
-
-func (m rebase) reset(log *shardlog.Log) error {
-	s := log.State()
-	if m.leaderTerm > s.Term {
-		s.Term, s.Vote = m.leaderTerm, 0
-	}
-	s.Commit, s.Time, s.Meta = m.index, m.logTime, m.state
-	return log.Reset(m.index, m.term, s)
 }
 
 // Delete removes the files of a replica that Stop has closed. It blocks.

@@ -4,15 +4,19 @@
 // A Replica starts no goroutine and reads no clock but its Host's, so a server and the simulator run the same code.
 // All of it is behind one lock, which is never held over I/O.
 //
-//	serve.go, pending.go          answering requests
-//	order.go, apply.go            from pending to the log, and from the log to the counts
-//	forward.go, offer.go          delivering events to their other shards
-//	rollout.go, fence.go          changing the feature definitions, with backfill.go
-//	erase.go, sweep.go            erasing identifiers
-//	compare.go, explain.go        checking the views against the other replicas, and explaining a figure
-//	peers.go, leader.go           who is alive, whose clock is right, and who leads
-//	seats.go, resume.go           replacing a replica, and restarting a shard that lost its majority
-//	storage.go, repair.go         opening the files, and recovering from their faults
+//	serve.go, answer.go     admitting requests and answering them, with touch.go and pending.go
+//	order.go, push.go       from pending to the log, on a leader and on a follower
+//	apply.go, state.go      from the log to the counts, and to all else that it says
+//	forward.go, round.go    delivering events to their other shards, with offer.go
+//	rollout.go, fence.go    changing the feature definitions, with backfill.go
+//	erase.go, sweep.go      erasing identifiers
+//	compare.go, explain.go  checking the views against the other replicas, and explaining a figure
+//	beat.go, peers.go       who is alive, and whose clock is right
+//	leader.go, proof.go     who leads, and how old a stale answer is
+//	seats.go, markers.go    replacing a replica
+//	resume.go, rollcall.go  restarting a shard that lost its majority
+//	storage.go, replay.go   opening the files, and catching up with them
+//	repair.go, rebase.go    recovering from their faults, and from a log that has expired
 package shard
 
 import (
@@ -218,6 +222,11 @@ func (r *Replica) placement() *cluster.Shard { return r.Node.Map().Shard(r.Shard
 
 func (r *Replica) seats() int    { return len(r.placement().Seats) }
 func (r *Replica) majority() int { return cluster.Majority(r.seats()) }
+
+// jitter returns a random duration below limit.
+func (r *Replica) jitter(limit time.Duration) time.Duration {
+	return time.Duration(r.Host.Rand() % uint64(limit))
+}
 
 const nodeShift = 48
 

@@ -60,64 +60,12 @@ type grant struct{ term, id uint64 }
 
 func (m grant) Append(dst []byte) []byte { return appendMessage(dst, grantKind, m.term, m.id) }
 
-// A rollCall is every replica that a resume needs, this one included.
-type rollCall struct {
-	present []*peer
-	absent  []cluster.NodeID
-}
-
-func (r *Replica) callRoll() (roll rollCall) {
-	now := r.Host.Now()
-	roll.present = []*peer{{beat: r.describe(), node: r.Self}}
-	for _, node := range r.involved() {
-		if p := r.peers.get(node); p.alive(now) {
-			roll.present = append(roll.present, p)
-		} else {
-			roll.absent = append(roll.absent, node)
-		}
-	}
-	return roll
-}
-
-func (roll rollCall) count(matches func(*peer) bool) (n int) {
-	for _, p := range roll.present {
-		if matches(p) {
-			n++
-		}
-	}
-	return n
-}
-
-// founder returns the holder with the most complete log. Ties go to the first seat, whose node differs from shard to shard.
-func (roll rollCall) founder(holders []cluster.NodeID) (best *peer) {
-	for _, node := range holders {
-		for _, p := range roll.present {
-			if p.node == node && (best == nil || best.end.before(p.end)) {
-				best = p
-			}
-		}
-	}
-	return best
-}
-
 // stuck reports whether the shard can't go on by ordinary elections.
 func (r *Replica) stuck(now time.Duration) bool {
 	if r.led(now) || slices.ContainsFunc(r.peers.list, func(p *peer) bool { return p.led && p.alive(now) }) {
 		return false
 	}
 	return r.liveVoters(now) < r.majority() || now-max(r.elections.ledAt, r.openedAt, r.ballots.at) > leaderlessLimit
-}
-
-// obstacle says what keeps a stuck shard from resuming with every acknowledged event, or returns "".
-func (r *Replica) obstacle(roll rollCall) string {
-	if len(roll.absent) > 0 {
-		return r.names(roll.absent) + " to return, or `velocity accept-risk`: the others can't prove that their disks are complete"
-	}
-	brandNew := roll.count(func(p *peer) bool { return p.end.index != 0 || p.damaged }) == 0
-	if !brandNew && roll.count(func(p *peer) bool { return !p.blank }) <= r.seats()-r.majority() {
-		return "`velocity accept-risk`: too many replicas have lost their data to prove that every acknowledged event is here"
-	}
-	return ""
 }
 
 func (r *Replica) resumeIfStuck() {
@@ -132,63 +80,30 @@ func (r *Replica) resumeIfStuck() {
 	}
 	roll, risk := r.callRoll(), now < b.riskUntil
 	holders := r.assignSeats(roll)
-	if countNonzero(holders) < r.majority() || roll.founder(holders).node != r.Self || r.obstacle(roll) != "" && !risk {
-		return
+	switch {
+	case countNonzero(holders) < r.majority() || roll.founder(holders).node != r.Self:
+	case r.obstacle(roll) != "" && !risk:
+	case r.group.WriteAge() != 0 || r.turnAwayDiverged(roll):
+	default:
+		b.own, b.at = newBallot(roll, holders, risk), now
+		r.sendBallot()
 	}
-	if r.group.WriteAge() != 0 || r.turnAwayDiverged(roll) {
-		return
-	}
-	own := &ownBallot{ballot: ballot{end: roll.present[0].end}, risk: risk, holders: holders, grants: map[cluster.NodeID]uint64{}}
+}
+
+// newBallot takes a term past that of everyone present.
+func newBallot(roll rollCall, holders []cluster.NodeID, risk bool) *ownBallot {
+	self := roll.present[0]
+	own := &ownBallot{ballot: ballot{end: self.end}, risk: risk, holders: holders, grants: map[cluster.NodeID]uint64{}}
 	for _, p := range roll.present {
 		own.term = max(own.term, p.term+1)
-		if p.node != r.Self && slices.Contains(holders, p.node) {
+		if p.node != self.node && slices.Contains(holders, p.node) {
 			own.waitFor = append(own.waitFor, p.node)
 		}
 	}
 	if risk {
 		own.term += riskJump
 	}
-	b.own, b.at = own, now
-	r.sendBallot()
-}
-
-// turnAwayDiverged makes replicas start afresh if they have applied entries that aren't in this, the most complete, log.
-// It reports whether there were any. They were absent when an operator resumed the shard.
-func (r *Replica) turnAwayDiverged(roll rollCall) (found bool) {
-	own := roll.present[0]
-	for _, p := range roll.present[1:] {
-		term, known := r.log.Term(p.applied)
-		if p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
-			r.send(p.node, diverged(p.id))
-			found = true
-		}
-	}
-	return found
-}
-
-func countNonzero(nodes []cluster.NodeID) int {
-	return len(slices.DeleteFunc(slices.Clone(nodes), func(n cluster.NodeID) bool { return n == 0 }))
-}
-
-// assignSeats gives each seat to the node that held it last, as far as anyone present knows.
-func (r *Replica) assignSeats(roll rollCall) []cluster.NodeID {
-	holders := make([]cluster.NodeID, r.seats())
-	for seat := range holders {
-		var newest uint32
-		for _, p := range roll.present {
-			incarnation := uint32(0)
-			if p.node == r.placement().Seats[seat] {
-				incarnation = 1
-			}
-			if p.held && int(p.seat) == seat {
-				incarnation = 1 + p.known[seat]
-			}
-			if incarnation > newest && !slices.Contains(holders[:seat], p.node) {
-				holders[seat], newest = p.node, incarnation
-			}
-		}
-	}
-	return holders
+	return own
 }
 
 func (r *Replica) sendBallot() {
@@ -204,7 +119,7 @@ func (r *Replica) sendBallot() {
 func (m ballot) receive(r *Replica, from cluster.NodeID) {
 	b, now, position := &r.ballots, r.Host.Now(), r.group.Position()
 	if b.granted != (grant{m.term, r.id}) || b.grantee != from {
-		if m.term <= position.Term || m.end.before(logEnd{position.LastTerm, position.Last}) || r.led(now) {
+		if m.term <= position.Term || m.end.before(endOf(position)) || r.led(now) {
 			return
 		}
 		r.group.Promise(m.term, nil)
@@ -230,7 +145,7 @@ func (m grant) receive(r *Replica, from cluster.NodeID) {
 // found appends the founding entry and stands for election.
 func (r *Replica) found(own *ownBallot) {
 	r.ballots.own = nil
-	if position := r.group.Position(); position.Term >= own.term || (logEnd{position.LastTerm, position.Last}).before(own.end) {
+	if position := r.group.Position(); position.Term >= own.term || endOf(position).before(own.end) {
 		return
 	}
 	r.abandon("the shard is resuming")

@@ -11,7 +11,8 @@ func (r *Replica) updateRole() {
 	}
 	r.seat = seat
 	wasServing := r.serving
-	if seat != noSeat && r.state.Seats[seat].DrainedAt != 0 && r.applied >= max(r.state.Index, r.pending.lastApplied) && !r.serving {
+	drained := seat != noSeat && r.state.Seats[seat].DrainedAt != 0
+	if !r.serving && drained && r.applied >= max(r.state.Index, r.pending.lastApplied) {
 		// The replica must come back from a restart knowing that it has drained.
 		r.serving = r.saved >= r.state.Seats[seat].DrainedAt && r.savedID == r.id
 		if !r.serving && r.group.WriteAge() == 0 {

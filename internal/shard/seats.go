@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -17,20 +16,14 @@ import (
 //  3. Each of the others applies all that it has pending, and then writes a marker.
 //  4. With markers from a majority it holds every acknowledged event, serves, and is made a voter.
 
-const (
-	// nearlyCaughtUp is how many entries a learner may lack when the old holder is stopped for it.
-	nearlyCaughtUp = 1024
-	markAgainAfter = 300 * time.Millisecond
-	drainTimeout   = 30 * time.Second
-)
+// nearlyCaughtUp is how many entries a learner may lack when the old holder is stopped for it.
+const nearlyCaughtUp = 1024
 
 type seating struct {
 	term, index uint64 // of this leader's latest proposal about the state
 
-	markingFor [cluster.MaxSeats]uint32 // the incarnations that the latest markers answer
-	vouching   bool
-	leader     uint64 // whom they were sent to
-	markingAt  time.Duration
+	marking   marking // of the latest markers
+	markingAt time.Duration
 
 	polledAt   time.Duration // when this leader asked its peers to answer at once, before it stops a holder
 	yieldUntil time.Duration // it wants another to lead, since its own seat is next
@@ -71,7 +64,8 @@ func (r *Replica) livePeer(id uint64) *peer {
 }
 
 func (r *Replica) proposeChange(kind consensus.ChangeKind, id uint64, seat int) {
-	r.group.ProposeChange(consensus.Change{Kind: kind, ID: id}, codec.AppendUvarints(nil, uint64(seat), r.Node.Map().Version))
+	note := codec.AppendUvarints(nil, uint64(seat), r.Node.Map().Version)
+	r.group.ProposeChange(consensus.Change{Kind: kind, ID: id}, note)
 }
 
 // makeLearner proposes the next step toward id being a seat's learner, and reports whether it had to.
@@ -89,6 +83,7 @@ func (r *Replica) makeLearner(id uint64, seat int) bool {
 	return true
 }
 
+// promoteHolder proposes the next step toward a seat's holder being its voter, and reports whether it did.
 func (r *Replica) promoteHolder(seat int) bool {
 	s := &r.state.Seats[seat]
 	switch {
@@ -99,7 +94,7 @@ func (r *Replica) promoteHolder(seat int) bool {
 		return false
 	case s.Voter == 0:
 		r.proposeChange(consensus.Promote, s.Holder, seat)
-	case len(r.state.members().Voters) == len(r.state.Seats): // one vacancy at a time keeps a quorum a majority of the seats
+	case r.state.noVacancy(): // one vacancy at a time keeps a quorum a majority of the seats
 		r.proposeChange(consensus.Remove, s.Voter, seat)
 	default:
 		return false
@@ -110,9 +105,10 @@ func (r *Replica) promoteHolder(seat int) bool {
 // awaitsVote reports that a holder is about to be made a voter. Until then the shard can't spare another replica.
 func (r *Replica) awaitsVote() bool {
 	voter := r.state.Seats[r.seat].Voter
-	return voter != r.id && (voter == 0 || len(r.state.members().Voters) == len(r.state.Seats))
+	return voter != r.id && (voter == 0 || r.state.noVacancy())
 }
 
+// admitClaimant proposes the next step toward a seat being held by the node that should, and reports whether it did.
 func (r *Replica) admitClaimant(seat int) bool {
 	s, wanted := &r.state.Seats[seat], r.placement().Wanted(seat)
 	if s.Holder != s.Voter && r.livePeer(s.Holder) != nil {
@@ -227,63 +223,5 @@ func (r *Replica) applySeat(body *codec.Reader) {
 	if s := &r.state.Seats[seat]; s.Learner == id && s.Holder != id {
 		r.state.Incarnations++
 		*s = Seat{Learner: id, Holder: id, Voter: s.Voter, Incarnation: r.state.Incarnations}
-	}
-}
-
-// writeMarkers drains this replica for the holders that wait for it.
-func (r *Replica) writeMarkers() {
-	if r.seat == noSeat || r.applied < r.state.Index {
-		return
-	}
-	var markers [][]byte
-	own, vouched := uint8(1)<<r.seat, uint64(0)
-	if r.serving {
-		vouched = 1
-	}
-	for i, s := range r.state.Seats {
-		if i != r.seat && s.Holder != 0 && s.DrainedAt == 0 && (s.Founder && s.Marked&own == 0 || r.serving && s.Vouched&own == 0) {
-			markers = append(markers, encodeEntry(markerEntry,
-				uint64(i), uint64(s.Incarnation), uint64(r.seat), uint64(r.state.Seats[r.seat].Incarnation), vouched))
-		}
-	}
-	m, now := &r.seating, r.Host.Now()
-	if markers == nil || m.markingFor == r.state.known() && m.vouching == r.serving && m.leader == r.group.Leader() &&
-		now-m.markingAt < markAgainAfter {
-		return
-	}
-	m.markingFor, m.vouching, m.leader, m.markingAt = r.state.known(), r.serving, r.group.Leader(), now
-	r.whenDrained(true, now+drainTimeout, func() {
-		for _, marker := range markers {
-			r.propose(marker)
-		}
-	})
-}
-
-func (r *Replica) applyMarker(index uint64, body *codec.Reader) {
-	seat, incarnation, writer, writerIncarnation, vouched := body.Uvarint(), body.Uvarint(), body.Uvarint(), body.Uvarint(), body.Bool()
-	seats := r.state.Seats
-	if max(seat, writer) >= uint64(len(seats)) ||
-		uint64(seats[seat].Incarnation) != incarnation || uint64(seats[writer].Incarnation) != writerIncarnation {
-		return
-	}
-	seats[seat].Marked |= 1 << writer
-	if vouched {
-		seats[seat].Vouched |= 1 << writer
-	}
-	r.state.checkDrained(int(seat), index)
-}
-
-// checkDrained lets a holder serve once a serving majority has drained for it or, for a founder, every other holder has.
-func (s *state) checkDrained(seat int, index uint64) {
-	var others uint8
-	for i, other := range s.Seats {
-		if i != seat && other.Holder != 0 {
-			others |= 1 << i
-		}
-	}
-	own := &s.Seats[seat]
-	if own.Holder != 0 && own.DrainedAt == 0 &&
-		(bits.OnesCount8(own.Vouched) >= cluster.Majority(len(s.Seats)) || own.Founder && others&^own.Marked == 0) {
-		own.DrainedAt = index
 	}
 }

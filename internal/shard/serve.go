@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"example.com/velocity/internal/counts"
@@ -214,109 +213,4 @@ func (r *Replica) holdTouches(touches []touch) (repeat bool) {
 		}
 	}
 	return repeat
-}
-
-// parkedAsks wait for keys to be read from the disk.
-type parkedAsks struct {
-	asks  []Ask
-	reply func(section []byte)
-}
-
-// answer appends a section for the asks, but for those that have yet to settle.
-func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Duration, later func([]byte)) []byte {
-	standing := r.standing(now)
-	start := len(dst)
-	dst, section := wire.BeginSection(dst, &standing)
-	var cold []Ask
-	defer r.sharedLists.Reset()
-	for i := range asks {
-		ask := &asks[i]
-		if ask.flags&wire.Settled != 0 && !haveSettled {
-			continue
-		}
-		var ready bool
-		dst, ready = r.appendAnswer(dst, ask)
-		if !ready {
-			cold = append(cold, ask.detach())
-		}
-	}
-	if cold != nil {
-		r.parked = append(r.parked, parkedAsks{cold, later})
-	}
-	if len(dst) == int(section) {
-		return dst[:start]
-	}
-	dst = wire.InsertShared(dst, section, r.sharedLists.Bytes())
-	section.End(dst)
-	return dst
-}
-
-func (r *Replica) appendAnswer(dst []byte, ask *Ask) (_ []byte, ready bool) {
-	start := len(dst)
-	dst, answer := wire.BeginAnswer(dst, ask.Call.Number, ask.flags, ask.refusal)
-	for i := 0; i < len(ask.touches) && ask.flags&wire.Snapshots != 0; i++ {
-		var status counts.ReadStatus
-		dst, status = r.appendSnapshot(dst, ask, &ask.touches[i])
-		switch status {
-		case counts.Fetching:
-			return dst[:start], false
-		case counts.TooHot:
-			dst, _ = wire.BeginAnswer(dst[:start], ask.Call.Number, ask.flags&^wire.Snapshots, wire.TooHot)
-			return dst, true
-		case counts.Expired:
-			dst, _ = wire.BeginAnswer(dst[:start], ask.Call.Number, ask.flags&^wire.Snapshots, wire.ClockSkew)
-			return dst, true
-		case counts.Ready:
-		}
-	}
-	answer.End(dst)
-	return dst, true
-}
-
-// appendSnapshot leaves the snapshot of a family that is gone empty.
-func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts.ReadStatus) {
-	dst, snapshot := wire.Begin(dst)
-	status := counts.Ready
-	if t.family != nil {
-		query := counts.Query{
-			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Since: ask.Part.Since, Settled: ask.flags&wire.Settled != 0,
-			Shared: &r.sharedLists,
-		}
-		if ask.Part.Flags&wire.Scored != 0 {
-			query.Scored, query.Again = &t.fact, ask.Part.Flags&wire.Again != 0
-		}
-		dst, status = r.store.Read(dst, &query)
-	}
-	snapshot.End(dst)
-	return dst, status
-}
-
-func (r *Replica) answerLater(asks []Ask, reply func([]byte)) {
-	if !r.serving {
-		return
-	}
-	b := Batch{Asks: asks}
-	b.Prepare(r.defs)
-	r.followErasuresIn(&b)
-	r.warm(b.touches, false)
-	if section := r.answer(nil, asks, true, r.Host.Now(), reply); len(section) > 0 {
-		r.later(func() { reply(section) })
-	}
-}
-
-func (r *Replica) answerParked() {
-	parked := slices.Clone(r.parked)
-	r.parked = r.parked[:0]
-	for _, p := range parked {
-		r.answerLater(p.asks, p.reply)
-	}
-}
-
-func (r *Replica) standing(now time.Duration) wire.Standing {
-	s := wire.Standing{Shard: r.Shard, Seats: uint8(len(r.state.Seats)), Known: r.state.known(), Applied: r.applied}
-	s.Seat, s.Incarnation = uint8(r.seat), r.state.Seats[r.seat].Incarnation
-	if r.peers.completeAt != 0 {
-		s.Age = max(now-r.peers.completeAt, 1)
-	}
-	return s
 }

@@ -81,12 +81,19 @@ func (s *state) members() (m consensus.Members) {
 	return m
 }
 
+func (s *state) noVacancy() bool { return len(s.members().Voters) == len(s.Seats) }
+
 // known returns each seat's newest incarnation.
 func (s *state) known() (known [cluster.MaxSeats]uint32) {
 	for i, seat := range s.Seats {
 		known[i] = seat.Incarnation
 	}
 	return known
+}
+
+// isCurrent reports whether a seat that an entry names exists, and is still in that incarnation.
+func (s *state) isCurrent(seat, incarnation uint64) bool {
+	return seat < uint64(len(s.Seats)) && uint64(s.Seats[seat].Incarnation) == incarnation
 }
 
 func (s *state) allDrained() bool {

@@ -88,18 +88,19 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) phase() (phase Phase, waitingFor string) {
 	now := r.Host.Now()
+	inMajority := r.serving && r.peers.inMajority(now)
 	switch {
 	case r.group == nil && r.problem != nil:
 		return Opening, "its files to open after an error: " + r.problem.Error()
 	case r.group == nil:
 		return Opening, ""
-	case r.serving && r.peers.inMajority(now) && !r.peers.clockTrusted(now, r.Host.Wall()):
+	case inMajority && !r.peers.clockTrusted(now, r.Host.Wall()):
 		return Minority, "a majority to agree with this node's clock"
-	case r.serving && r.peers.inMajority(now) && r.defs == nil && r.Shard != cluster.Control:
+	case inMajority && r.defs == nil && r.Shard != cluster.Control:
 		return Draining, "the feature definitions"
-	case r.serving && r.peers.inMajority(now) && !r.peers.caughtUp:
+	case inMajority && !r.peers.caughtUp:
 		return Joining, "the entries that it has missed"
-	case r.serving && r.peers.inMajority(now):
+	case inMajority:
 		return Serving, ""
 	case r.serving:
 		return Minority, "a majority of the shard's replicas"
@@ -115,10 +116,13 @@ func (r *Replica) phase() (phase Phase, waitingFor string) {
 func (r *Replica) Ready() bool {
 	r.Lock()
 	defer r.Unlock()
-	phase, _ := r.phase()
+	if phase, _ := r.phase(); phase == Serving && !r.awaitsVote() {
+		return true
+	}
 	placement := r.placement()
-	return phase == Serving && !r.awaitsVote() || !slices.Contains(placement.Seats, r.Self) ||
-		placement.Move != nil && placement.Seats[placement.Move.Seat] == r.Self && r.state.servedBy(placement.Move.Seat, placement.Move.To)
+	move := placement.Move
+	handedOver := move != nil && placement.Seats[move.Seat] == r.Self && r.state.servedBy(move.Seat, move.To)
+	return handedOver || !slices.Contains(placement.Seats, r.Self)
 }
 
 // Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.

@@ -62,7 +62,7 @@ func (r *Replica) loadSwept(s *state) (done swept, _ error) {
 		return done, err
 	}
 	fields := codec.NewReader(data)
-	done = (swept{int(fields.Uvarint()), fields.Uvarint()})
+	done = swept{int(fields.Uvarint()), fields.Uvarint()}
 	if done.through >= s.Tombstones.Index {
 		return done, nil
 	}

@@ -61,7 +61,10 @@ func (r *Replica) Locate(lines *prefetch.List, b *Batch) {
 
 // Prefetch lists the lines that come after those of Locate.
 func (b *Batch) Prefetch(lines *prefetch.List) {
-	for i := 0; b.store != nil && i < len(b.touches); i++ {
+	if b.store == nil {
+		return
+	}
+	for i := range b.touches {
 		b.store.Prefetch(lines, b.touches[i].key)
 	}
 }

@@ -63,16 +63,24 @@ func (m *machine) start() {
 		Send:   func(to cluster.NodeID, frame []byte) { w.network.sendToPeer(m, h, to, frame) },
 		Memory: 16 << 20, RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter,
-		Sizes: shard.Sizes{PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20), Counts: pick(w, counts.Tuning{}, counts.Tuning{
-			BusyAfter: 2, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
-			RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,
-		})},
+		Sizes:        w.someSizes(),
 	})
 	m.node = opened
 	if err != nil {
 		w.note("n%d can't start: %v", m.id, err)
 		m.kill()
 	}
+}
+
+// someSizes are often tiny, so that a short run takes the paths that only a large one would.
+func (w *world) someSizes() shard.Sizes {
+	sizes := shard.Sizes{PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20)}
+	tiny := counts.Tuning{
+		BusyAfter: 2, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
+		RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,
+	}
+	sizes.Counts = pick(w, counts.Tuning{}, tiny)
+	return sizes
 }
 
 // kill ends the process. What it wrote stays in the page cache, and its connections close.

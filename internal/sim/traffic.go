@@ -41,7 +41,8 @@ func features(window, idMemory int64) *feature.Set {
 			declines: {Window: window, Where: []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}},
 			members:  {Window: short, Kind: feature.Distinct, Of: "member"},
 		} {
-			f.Name, f.Events, f.By, f.Bucket = fmt.Sprint(key.Name, i), []string{"auth"}, []string{key.Name}, feature.DefaultBucket(f.Window)
+			f.Name, f.Bucket = fmt.Sprint(key.Name, i), feature.DefaultBucket(f.Window)
+			f.Events, f.By = []string{"auth"}, []string{key.Name}
 			all = append(all, &f)
 		}
 	}
@@ -72,7 +73,8 @@ func (w *world) sendTraffic(until time.Duration) {
 	for range pick(w, 1, 1, 1, 2, 6) {
 		switch {
 		case w.chance(0.35):
-			w.read(pick(w, w.callers...), w.ledger.someGroup(w), [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)}, nil)
+			c, g := pick(w, w.callers...), w.ledger.someGroup(w)
+			w.read(c, g, [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)}, nil)
 		case w.chance(0.02):
 			w.importEvents(pick(w, w.machines...))
 		default:

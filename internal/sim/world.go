@@ -95,7 +95,8 @@ func newWorld(options Options, defs *feature.Set) *world {
 	for i := range cmp.Or(options.Nodes, options.Seats+spares) {
 		nodes = append(nodes, cluster.Node{ID: cluster.NodeID(i + 1), Name: fmt.Sprint("n", i+1)})
 	}
-	layout, err := cluster.NewMap("sim", w.hasher.Fingerprint(), nodes, options.Seats, cmp.Or(options.Shards, pick(w, 1, 2, 2, 3)), defs)
+	shards := cmp.Or(options.Shards, pick(w, 1, 2, 2, 3))
+	layout, err := cluster.NewMap("sim", w.hasher.Fingerprint(), nodes, options.Seats, shards, defs)
 	if err != nil {
 		panic(err)
 	}
@@ -148,5 +149,6 @@ func (w *world) logger(id cluster.NodeID) *slog.Logger {
 		}
 		return a
 	}
-	return slog.New(slog.NewTextHandler(w.Story, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: simulatedTime})).With("node", id)
+	handler := slog.NewTextHandler(w.Story, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: simulatedTime})
+	return slog.New(handler).With("node", id)
 }

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/disk/wal"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/shard"
+)
+
+const (
+	releaseEvery = 250 * time.Millisecond
+	// releasePatience is how long a shard may hold up a release before its pending rows are written again instead.
+	releasePatience = 3 * time.Second
+)
+
+var errNearlyFull = errors.New("the disk is nearly full, so this node refuses writes")
+
+// A release waits for every replica to log the records before a position.
+type release struct {
+	log       *wal.Log
+	position  uint64
+	startedAt time.Duration
+	waiting   []*shard.Replica
+}
+
+// overdue returns the replicas that have held the release up for too long.
+func (r *release) overdue(now time.Duration) []*shard.Replica {
+	if r == nil || now-r.startedAt <= releasePatience {
+		return nil
+	}
+	return slices.Clone(r.waiting)
+}
+
+// holdsBack reports that the next release should wait: this one is under way, or began only just now.
+func (r *release) holdsBack(now time.Duration) bool {
+	return r != nil && (len(r.waiting) > 0 || now-r.startedAt < releaseEvery)
+}
+
+// releaseJournal starts the next release, if one is due.
+func (n *Node) releaseJournal() {
+	j, now := &n.journal, n.config.Host.Now()
+	j.mu.Lock()
+	log, overdue := j.current.Load(), j.release.overdue(now)
+	if len(overdue) == 0 && (j.release.holdsBack(now) || log.End() == j.released) {
+		j.mu.Unlock()
+		return
+	}
+	next := &release{log: log, position: log.End(), startedAt: now, waiting: slices.Clone(n.replicas())}
+	j.release = next
+	worthRewriting := next.position-j.released > uint64(2*cmp.Or(n.config.WALFile, wal.DefaultFileSize))
+	j.mu.Unlock()
+
+	if len(next.waiting) == 0 { // every seat has moved away
+		n.logged(next, nil)
+	}
+	for _, r := range slices.Clone(next.waiting) {
+		logged := func() { n.logged(next, r) }
+		if worthRewriting && slices.Contains(overdue, r) && rewritePending(log, r, logged) {
+			continue
+		}
+		r.WhenLogged(releasePatience, logged)
+	}
+}
+
+// rewritePending appends a stuck replica's pending rows again, so that it doesn't pin the other shards' records.
+func rewritePending(log *wal.Log, r *shard.Replica, done func()) bool {
+	const recordBytes = 64 << 10
+	var record []byte
+	complete := r.EachPending(func(flags event.RowFlags, families event.FamilyMask, encoded []byte, applied uint64) {
+		record = appendRecorded(record, []recordedShare{{r.Shard, flags, families, applied}}, encoded)
+		if len(record) > recordBytes {
+			log.Append(record, nil)
+			record = record[:0]
+		}
+	})
+	if complete {
+		log.Append(record, func(err error) {
+			if err == nil {
+				done()
+			}
+		})
+	}
+	return complete
+}
+
+func (n *Node) logged(pending *release, r *shard.Replica) {
+	j := &n.journal
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	pending.waiting = without(pending.waiting, r)
+	logInUse := pending.log == j.current.Load() && pending.log.Err() == nil
+	if len(pending.waiting) == 0 && logInUse && pending.position > j.released {
+		j.released = pending.position
+		n.config.Witness.SetWALStart(pending.position)
+		pending.log.Release(pending.position)
+	}
+}

@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/cluster"
+)
+
+// A rollCall is every replica that a resume needs, this one included.
+type rollCall struct {
+	present []*peer // this replica first
+	absent  []cluster.NodeID
+}
+
+func (r *Replica) callRoll() (roll rollCall) {
+	now := r.Host.Now()
+	roll.present = []*peer{{beat: r.describe(), node: r.Self}}
+	for _, node := range r.involved() {
+		if p := r.peers.get(node); p.alive(now) {
+			roll.present = append(roll.present, p)
+		} else {
+			roll.absent = append(roll.absent, node)
+		}
+	}
+	return roll
+}
+
+func (roll rollCall) count(matches func(*peer) bool) (n int) {
+	for _, p := range roll.present {
+		if matches(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// founder returns the holder with the most complete log. Ties go to the first seat, whose node differs from shard to shard.
+func (roll rollCall) founder(holders []cluster.NodeID) (best *peer) {
+	for _, node := range holders {
+		for _, p := range roll.present {
+			if p.node == node && (best == nil || best.end.before(p.end)) {
+				best = p
+			}
+		}
+	}
+	return best
+}
+
+// obstacle says what keeps a stuck shard from resuming with every acknowledged event, or returns "".
+func (r *Replica) obstacle(roll rollCall) string {
+	if len(roll.absent) > 0 {
+		return r.names(roll.absent) + " to return, or `velocity accept-risk`: the others can't prove that their disks are complete"
+	}
+	brandNew := roll.count(func(p *peer) bool { return p.end.index != 0 || p.damaged }) == 0
+	if !brandNew && roll.count(func(p *peer) bool { return !p.blank }) <= r.seats()-r.majority() {
+		return "`velocity accept-risk`: too many replicas have lost their data to prove that every acknowledged event is here"
+	}
+	return ""
+}
+
+// turnAwayDiverged makes replicas start afresh if they have applied entries that aren't in this, the most complete, log.
+// It reports whether there were any. They were absent when an operator resumed the shard.
+func (r *Replica) turnAwayDiverged(roll rollCall) (found bool) {
+	own := roll.present[0]
+	for _, p := range roll.present[1:] {
+		term, known := r.log.Term(p.applied)
+		if p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
+			r.send(p.node, diverged(p.id))
+			found = true
+		}
+	}
+	return found
+}
+
+func countNonzero(nodes []cluster.NodeID) (count int) {
+	for _, node := range nodes {
+		if node != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// assignSeats gives each seat to the node that held it last, as far as anyone present knows.
+func (r *Replica) assignSeats(roll rollCall) []cluster.NodeID {
+	holders := make([]cluster.NodeID, r.seats())
+	for seat := range holders {
+		var newest uint32
+		for _, p := range roll.present {
+			incarnation := uint32(0)
+			if p.node == r.placement().Seats[seat] {
+				incarnation = 1
+			}
+			if p.held && int(p.seat) == seat {
+				incarnation = 1 + p.known[seat]
+			}
+			if incarnation > newest && !slices.Contains(holders[:seat], p.node) {
+				holders[seat], newest = p.node, incarnation
+			}
+		}
+	}
+	return holders
+}
