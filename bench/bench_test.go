@@ -29,11 +29,13 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 	var cases []string
 	for _, run := range file.Runs {
 		cases = append(cases, run.System+" "+run.Case)
-		if run.Case == results.Ladder && (run.OKShare == 0 || run.Cost.Memory == 0) || run.Case == results.Death && len(run.Marks) != 5 {
+		if run.Case == results.Ladder && (run.OKShare == 0 || run.Cost.Memory == 0) ||
+			run.Case == results.Death && len(run.Marks) != 5 {
 			t.Errorf("incomplete: %s, with the marks %v", run, run.Marks)
 		}
 	}
-	if want := []string{"velocity preload", "velocity ladder", "velocity death", "velocity audit", "floor ladder"}; !slices.Equal(cases, want) {
+	want := []string{"velocity preload", "velocity ladder", "velocity death", "velocity audit", "floor ladder"}
+	if !slices.Equal(cases, want) {
 		t.Errorf("ran %q, want %q", cases, want)
 	}
 	if plots, _ := filepath.Glob(filepath.Join(out, "*.svg")); len(plots) != 2 {

@@ -107,7 +107,8 @@ func (s *subject) overload(ctx context.Context) error {
 			saturation = max(saturation, int(run.EventsPerSecond))
 		}
 	}
-	steady, burst := s.newTrial("overload-steady", s.peak), s.newTrial("overload-burst", 2*saturation-s.peak, "--check-events=100000")
+	steady, burst := s.newTrial("overload-steady", s.peak), s.newTrial("overload-burst", 2*saturation-s.peak,
+		"--check-events=100000")
 	if burst.rate <= 0 {
 		return errors.New("it needs a saturation rate above half the peak: run the ladder first, or give --saturation")
 	}

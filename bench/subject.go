@@ -69,7 +69,9 @@ func (s *subject) replaceCluster(ctx context.Context) (err error) {
 		return err
 	}
 	s.stored = float64(s.cards)
-	s.cluster, err = velocity.Start(ctx, velocity.Options{Machine: s.machine, Program: s.program, Dir: s.scratch, Port: s.Port, DevArgs: s.DevArg})
+	s.cluster, err = velocity.Start(ctx, velocity.Options{
+		Machine: s.machine, Program: s.program, Dir: s.scratch, Port: s.Port, DevArgs: s.DevArg,
+	})
 	if err != nil || s.cards == 0 {
 		return err
 	}
@@ -144,7 +146,9 @@ func (s *subject) load(ctx context.Context, t trial) (*results.Run, error) {
 	if s.Verbose {
 		progress = os.Stderr
 	}
-	run, err := s.cluster.Load(ctx, velocity.Load{Args: slices.Concat(args, t.args, s.LoadArg), Progress: progress, Actions: t.actions})
+	run, err := s.cluster.Load(ctx, velocity.Load{
+		Args: slices.Concat(args, t.args, s.LoadArg), Progress: progress, Actions: t.actions,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -82,7 +82,9 @@ func (call *Call) finish() {
 	for f, v := range call.request.Answers(sent.Values) {
 		age := (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 		reply.Features = append(reply.Features,
-			Feature{Name: f.Name, Status: v.Status, Value: v.Value, Empty: v.Empty, Age: age, Reason: v.Reason, Progress: v.Progress})
+			Feature{
+				Name: f.Name, Status: v.Status, Value: v.Value, Empty: v.Empty, Age: age, Reason: v.Reason, Progress: v.Progress,
+			})
 	}
 	if call.observe != nil {
 		call.observe(reply, time.Since(call.started))

@@ -49,7 +49,8 @@ func TestAReadOnlyTokenSendsNoEvent(t *testing.T) {
 }
 
 func TestDefinitionsChangeDuringACall(t *testing.T) {
-	next, err := featurefile.Parse("next", []byte("fields: {bin: key}\nfeatures: [{name: bins, events: auth, by: bin, window: 1m}]"))
+	next, err := featurefile.Parse("next",
+		[]byte("fields: {bin: key}\nfeatures: [{name: bins, events: auth, by: bin, window: 1m}]"))
 	if err != nil {
 		t.Fatal(err)
 	}

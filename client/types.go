@@ -91,7 +91,8 @@ type Feature struct {
 	Empty  bool          // a max, first_seen or last_seen feature has no event in its window
 	Age    time.Duration // when Stale, how far behind Value may be; when Unavailable, for how long it has been so
 	Reason Reason        // unless OK
-	// Progress is for the reason Backfilling: the percentage of the backfill that is done, and after that of the window that is covered.
+	// Progress is for the reason Backfilling: the percentage of the backfill that is done,
+	// and after that of the window that is covered.
 	Progress uint8
 }
 

@@ -46,6 +46,7 @@ func (c *acceptRiskCommand) Run(ctx context.Context) error {
 }
 
 func printAccepted(report *admin.AcceptRisk) {
-	fmt.Printf("Accepted the risk for %s that waited. \"velocity status\" shows when they serve.\n", english.Plural(len(report.Shards), "shard", ""))
+	fmt.Printf("Accepted the risk for %s that waited. \"velocity status\" shows when they serve.\n",
+		english.Plural(len(report.Shards), "shard", ""))
 	printFailures("Not accepted", report.Failures)
 }

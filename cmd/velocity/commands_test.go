@@ -37,8 +37,10 @@ func expectEventually(t *testing.T, output string, args ...string) {
 func TestOperatingAClusterThatLosesNodes(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{})
 	addr := "--addr=" + c.Nodes[0].Addr
-	event := fmt.Sprintf(`{"id": "e", "type": "auth", "time": %d, "fields": {"card": "c"}}`, time.Now().Add(-10*time.Minute).UnixMilli())
-	response, err := c.Admin.Call(devtest.Context(t), c.Nodes[0].Addr, http.MethodPost, "/v1/events?timeout_ms=30000", strings.NewReader(event))
+	event := fmt.Sprintf(`{"id": "e", "type": "auth", "time": %d, "fields": {"card": "c"}}`,
+		time.Now().Add(-10*time.Minute).UnixMilli())
+	response, err := c.Admin.Call(devtest.Context(t), c.Nodes[0].Addr, http.MethodPost, "/v1/events?timeout_ms=30000",
+		strings.NewReader(event))
 	noError(t, err)
 	noError(t, response.Body.Close())
 
@@ -76,7 +78,9 @@ func TestMistakesAreExplained(t *testing.T) {
 	expect(t, 0, "The credentials are in", "certs", "--dir", creds, "--peers=a=127.0.0.1:1", "--caller=scorer=record")
 	noError(t, os.WriteFile(badFeatures, []byte("fields:\n  card: kye\n"), 0o600))
 	serve := func(args ...string) []string {
-		return append([]string{"serve", "--name=a", "--data-dir", filepath.Join(dir, "data"), "--secret-file", filepath.Join(creds, "secret")}, args...)
+		return append([]string{
+			"serve", "--name=a", "--data-dir", filepath.Join(dir, "data"), "--secret-file", filepath.Join(creds, "secret"),
+		}, args...)
 	}
 	expect(t, exitFailed, "needs TLS", serve("--listen=:0", "--advertise=127.0.0.1:1")...)
 	expect(t, exitFailed, "belongs to node a", serve("--name=b", "--listen=127.0.0.1:0")...)

@@ -56,7 +56,9 @@ func background(t *testing.T, argv ...string) (command *exec.Cmd, outputFile str
 
 func startDev(t *testing.T, dir string, args ...string) *devRun {
 	t.Helper()
-	command, outputFile := background(t, append([]string{devtest.Binary(t), "dev", "--dir", dir, "--shards=4", "--memory=512MiB"}, args...)...)
+	command, outputFile := background(t, append([]string{
+		devtest.Binary(t), "dev", "--dir", dir, "--shards=4", "--memory=512MiB",
+	}, args...)...)
 	run := &devRun{Cmd: command}
 	devtest.Eventually(t, func() error {
 		output, _ := os.ReadFile(outputFile)
@@ -113,7 +115,8 @@ func TestDevKeepsItsDataThroughKillsAndRestarts(t *testing.T) {
 	dir := devFolder(t)
 	run := startDev(t, dir, "--port=0")
 	run.expectCount(t, "a", 1)
-	if second := devtest.Run(t, "dev", "--dir", dir, "--port=0"); second.Code != exitFailed || !strings.Contains(second.Stderr, "is in use by process") {
+	second := devtest.Run(t, "dev", "--dir", dir, "--port=0")
+	if second.Code != exitFailed || !strings.Contains(second.Stderr, "is in use by process") {
 		t.Errorf("a second dev on the folder gave %+v", second)
 	}
 

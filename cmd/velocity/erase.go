@@ -86,7 +86,8 @@ func (c *eraseCommand) await(ctx context.Context, client *admin.Client, number i
 		}
 		if time.Since(noted) >= erasureNoteEvery {
 			noted = time.Now()
-			fmt.Fprintf(os.Stderr, "Waiting for %s. The erasure goes on if you stop this command.\n", strings.Join(progress.WaitingFor, ", "))
+			fmt.Fprintf(os.Stderr, "Waiting for %s. The erasure goes on if you stop this command.\n",
+				strings.Join(progress.WaitingFor, ", "))
 		}
 		time.Sleep(erasurePoll)
 	}
@@ -98,6 +99,7 @@ func printErasures(r eraseReport) {
 	}
 	fmt.Printf("Erasures: %d stored, %d in effect, %d gone from every disk.\n", r.Stored, r.InEffect, r.OffDisk)
 	if len(r.WaitingFor) > 0 {
-		fmt.Printf("Files are still to be cleaned on %s; \"velocity erase --wait\" waits for that.\n", strings.Join(r.WaitingFor, ", "))
+		fmt.Printf("Files are still to be cleaned on %s; \"velocity erase --wait\" waits for that.\n",
+			strings.Join(r.WaitingFor, ", "))
 	}
 }

@@ -125,7 +125,8 @@ func TestAnErasedCardStaysGone(t *testing.T) {
 	expectGone := func() {
 		t.Helper()
 		expectOutput(t, c, "erase --wait", 0, "1 gone from every disk")
-		if paths := filesWith(t, c, hash); paths != nil || strings.Contains(expectOutput(t, c, "export events", 0, "order-7"), hash) {
+		paths := filesWith(t, c, hash)
+		if paths != nil || strings.Contains(expectOutput(t, c, "export events", 0, "order-7"), hash) {
 			t.Fatalf("the hash is in the export, or in %v", paths)
 		}
 		expectOutput(t, c, "explain card_auths_30d card=erased", 0, "is 0")
@@ -143,7 +144,8 @@ func TestAnErasedCardStaysGone(t *testing.T) {
 
 	pay(t, c, "new", "erased", 7)
 	expectOutput(t, c, "explain card_auths_30d card=erased", 0, "is 1", `"new"`)
-	if log, _ := os.ReadFile(c.Nodes[0].LogFile); !bytes.Contains(log, []byte("/v1/admin/erase")) || !bytes.Contains(log, []byte("erasing identifiers")) {
+	log, _ := os.ReadFile(c.Nodes[0].LogFile)
+	if !bytes.Contains(log, []byte("/v1/admin/erase")) || !bytes.Contains(log, []byte("erasing identifiers")) {
 		t.Errorf("the erasure wasn't logged:\n%s", log)
 	}
 }

@@ -68,7 +68,8 @@ func parseFields(arguments []string) (admin.Fields, error) {
 
 func printExplanation(r *explain.Report) {
 	fmt.Printf("%s is %s as of %s, on %s (shard %d).\n", r.Feature, figureText(r.Value), timeText(r.AsOf), r.Node, r.Shard)
-	fmt.Printf("Its window holds %s from %s on, in buckets of %v.\n", english.Plural(r.TotalEvents, "event", ""), timeText(r.WindowStart), milliseconds(r.BucketMS))
+	fmt.Printf("Its window holds %s from %s on, in buckets of %v.\n",
+		english.Plural(r.TotalEvents, "event", ""), timeText(r.WindowStart), milliseconds(r.BucketMS))
 	if len(r.Events) == 0 {
 		return
 	}

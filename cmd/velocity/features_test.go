@@ -142,7 +142,8 @@ func TestDiffsRefusalsAndWindowsThatTheLogLacks(t *testing.T) {
 	expectOutput(t, c, "export buckets", 0, "card_spend_24h")
 	expectOutput(t, c, "features diff "+editedFeatures(t), 0, "has these features already")
 	expectOutput(t, c, "features diff "+editedFeatures(t, "sum: amount", "sum: card"), 1, "features.yaml: line 17")
-	expectOutput(t, c, "features apply "+editedFeatures(t, "email: email", "email: key"), 1, "field email can't change from email to key")
+	expectOutput(t, c, "features apply "+editedFeatures(t, "email: email", "email: key"), 1,
+		"field email can't change from email to key")
 	expectOutput(t, c, "features apply "+editedFeatures(t, "fields:", "id_memory: 1h\nfields:"), 1, "id_memory can't change")
 
 	network := editedFeatures(t, "fields:\n", "fields:\n  net: { network: ip }\n",
@@ -155,9 +156,12 @@ func TestDiffsRefusalsAndWindowsThatTheLogLacks(t *testing.T) {
 		t.Errorf("a dropped feature was exported:\n%s", buckets)
 	}
 
-	expectOutput(t, c, "features apply "+editedFeatures(t, "sum: amount", "max: amount"), 0, "+ feature card_spend_24h", "- feature net_auths_1h")
+	expectOutput(t, c, "features apply "+editedFeatures(t, "sum: amount", "max: amount"), 0,
+		"+ feature card_spend_24h", "- feature net_auths_1h")
 	devtest.Eventually(t, func() error {
-		reply, err := s.Counts(t.Context(), client.Query{Fields: []client.Field{client.Text("card", s.card)}, Features: []string{"card_spend_24h"}})
+		reply, err := s.Counts(t.Context(), client.Query{
+			Fields: []client.Field{client.Text("card", s.card)}, Features: []string{"card_spend_24h"},
+		})
 		if f, _ := reply.Feature("card_spend_24h"); f.Status != client.OK {
 			return fmt.Errorf("got %+v, %w", reply, err)
 		} else if f.Value != 1 {

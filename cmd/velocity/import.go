@@ -79,7 +79,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 }
 
 func (c *importCommand) options(ctx context.Context) (o importer.Options, err error) {
-	o = importer.Options{Files: c.Files, DryRun: c.DryRun, Resume: c.Resume, Rate: int(c.Rate), Patience: c.Wait, Rejects: c.Rejects}
+	o = importer.Options{
+		Files: c.Files, DryRun: c.DryRun, Resume: c.Resume, Rate: int(c.Rate), Patience: c.Wait, Rejects: c.Rejects,
+	}
 	if o.Rejects == "" && !c.DryRun {
 		o.Rejects = filepath.Base(c.Files[0]) + ".rejected.csv"
 		if c.Files[0] == source.Stdin {

@@ -117,7 +117,8 @@ func (c *loadCommand) measure(ctx context.Context, way driver.Driver, schema *tr
 	}
 	hotField, _ := traffic.FieldNamed(c.HotField)
 	seed := *cmp.Or(c.Seed, new(uint64(rand.Uint32())))
-	fmt.Fprintf(os.Stderr, "Sending %.0f requests a second via %s for %v, with --seed %d.\n", plan.Rate(), c.Via, c.Warmup+c.Duration, seed)
+	fmt.Fprintf(os.Stderr, "Sending %.0f requests a second via %s for %v, with --seed %d.\n",
+		plan.Rate(), c.Via, c.Warmup+c.Duration, seed)
 	result := load.Run(ctx, way, schema, load.Config{
 		Plan: plan, Seed: seed, Warmup: c.Warmup, Duration: c.Duration, Timeout: c.Timeout,
 		Retries: c.Retries, Backdated: c.Backdated, Reads: c.Reads, HotField: hotField,

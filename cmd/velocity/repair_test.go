@@ -54,7 +54,8 @@ func TestADamagedBucketIsFoundAndRepaired(t *testing.T) {
 	devtest.Restart(t, damaged)
 
 	devtest.Eventually(t, func() error {
-		if metrics := call(t, c, damaged, http.MethodGet, "/metrics", ""); !strings.Contains(metrics, "velocity_digest_repairs_total 1") {
+		metrics := call(t, c, damaged, http.MethodGet, "/metrics", "")
+		if !strings.Contains(metrics, "velocity_digest_repairs_total 1") {
 			return errors.New("the replica was never repaired")
 		} else if strings.Contains(metrics, "velocity_digest_differences_total 0") {
 			t.Error("the difference raised no metric")

@@ -49,7 +49,8 @@ func printFailures(what string, failures []admin.Failure) {
 	var lines []string
 	for _, alike := range groupBy(failures, func(f admin.Failure) string { return f.Node + f.Error }) {
 		first := alike[0]
-		lines = append(lines, fmt.Sprintf("%s on %s, shard %s: %s", what, first.Node, shardAndOthers(first.Shard, len(alike)), first.Error))
+		lines = append(lines, fmt.Sprintf("%s on %s, shard %s: %s",
+			what, first.Node, shardAndOthers(first.Shard, len(alike)), first.Error))
 	}
 	printSome(lines)
 }

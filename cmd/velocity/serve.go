@@ -80,7 +80,8 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	}
 	config := server.Config{
 		Name: c.Name, Listen: c.Listen, DataDir: c.DataDir, Insecure: c.Insecure, AllowedHosts: c.AllowedHosts,
-		CloseAfter: c.CloseAfter, RecomputeEvery: c.RecomputeEvery, DrainDelay: c.DrainDelay, ReplaceAfter: c.ReplaceAfter, Join: c.Join,
+		CloseAfter: c.CloseAfter, RecomputeEvery: c.RecomputeEvery, DrainDelay: c.DrainDelay,
+		ReplaceAfter: c.ReplaceAfter, Join: c.Join,
 		FeaturesFile: c.Features, Version: buildVersion(), Log: c.logger(),
 	}
 	if config.Secret, config.Credentials, err = c.loadCredentials(); err != nil {
@@ -128,7 +129,9 @@ func (c *serveCommand) loadCredentials() (secret []byte, credentials *security.C
 // firstMap returns the map that the cluster has if it is new.
 func (c *serveCommand) firstMap(fingerprint string) (*cluster.Map, error) {
 	entries := c.Peers
-	listed := slices.ContainsFunc(entries, func(entry string) bool { return strings.HasPrefix(strings.TrimSpace(entry), c.Name+"=") })
+	listed := slices.ContainsFunc(entries, func(entry string) bool {
+		return strings.HasPrefix(strings.TrimSpace(entry), c.Name+"=")
+	})
 	if !listed {
 		if len(entries) > 0 && c.Advertise == "" {
 			return nil, fmt.Errorf("--peers doesn't list %s; add it, or give --advertise", c.Name)

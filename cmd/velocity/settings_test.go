@@ -38,7 +38,8 @@ seats: 5
 insecure: true
 `, "--name=flag")
 	noError(t, err)
-	if c.Name != "flag" || c.Cluster != "environment" || c.DataDir != "/data" || !slices.Equal(c.Peers, []string{"a=a:1", "b=b:1"}) ||
+	if c.Name != "flag" || c.Cluster != "environment" || c.DataDir != "/data" ||
+		!slices.Equal(c.Peers, []string{"a=a:1", "b=b:1"}) ||
 		c.Memory != 1<<30 || c.CloseAfter != 5*time.Second || c.Seats != 5 || !c.Insecure {
 		t.Errorf("got %+v", c)
 	}

@@ -64,7 +64,8 @@ func printSummary(s *admin.Status) {
 	}
 	fmt.Printf("Cluster %s, %s, map version %d\n", s.Cluster, english.Plural(s.Features, "feature", ""), s.MapVersion)
 	fmt.Printf("Nodes:  %d of %d up\n", up, len(s.Nodes))
-	fmt.Printf("Shards: %d ok, %d degraded, %d unavailable\n", states[admin.Whole], states[admin.Degraded], states[admin.Unavailable])
+	fmt.Printf("Shards: %d ok, %d degraded, %d unavailable\n",
+		states[admin.Whole], states[admin.Degraded], states[admin.Unavailable])
 }
 
 func printNodes(nodes []admin.NodeStatus) {
@@ -108,7 +109,9 @@ func printTroubledShards(shards []admin.ShardStatus) {
 func printEveryShard(shards []admin.ShardStatus) {
 	rows := [][]any{{"SHARD", "STATE", "SEATS", "SERVING", "LEADER", "NOTES"}}
 	for _, s := range shards {
-		rows = append(rows, []any{admin.ShardName(s.ID), s.State, strings.Join(s.Seats, ","), s.Serving, cmp.Or(s.Leader, "-"), shardNotes(s)})
+		rows = append(rows, []any{
+			admin.ShardName(s.ID), s.State, strings.Join(s.Seats, ","), s.Serving, cmp.Or(s.Leader, "-"), shardNotes(s),
+		})
 	}
 	printTable(rows)
 }

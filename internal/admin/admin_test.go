@@ -54,7 +54,9 @@ func startFakes(t *testing.T) (*Client, []*fakeNode) {
 	fakes, members := make([]*fakeNode, 3), make([]cluster.Node, 3)
 	others := NewClient("", nil, "")
 	for i := range fakes {
-		n := &fakeNode{phase: shard.Serving, result: counts.AuditResult{Position: 9, Compared: map[string]int64{"card_auths_1m": 5}}}
+		n := &fakeNode{
+			phase: shard.Serving, result: counts.AuditResult{Position: 9, Compared: map[string]int64{"card_auths_1m": 5}},
+		}
 		id := cluster.NodeID(i + 1)
 		audited := func(_ cluster.ShardID, differences int64) { n.reported = differences }
 		n.server = httptest.NewServer(NewHandler(Config{Self: id, Node: n, Others: others, Audited: audited}))
@@ -78,7 +80,8 @@ func must[T any](value T, err error) T {
 func TestAnAuditRecomputesFirstAndGivesReplicasOneAsOf(t *testing.T) {
 	client, fakes := startFakes(t)
 	report := must(client.Audit(t.Context()))
-	if _, listed := report.Compared["ip_events_1h"]; !report.OK || report.Replicas != 3 || report.Compared["card_auths_1m"] != 15 || !listed {
+	_, listed := report.Compared["ip_events_1h"]
+	if !report.OK || report.Replicas != 3 || report.Compared["card_auths_1m"] != 15 || !listed {
 		t.Errorf("got %+v", report)
 	}
 	for _, n := range fakes {
@@ -135,7 +138,8 @@ func TestStatusAndRecomputeAsNodesGoDown(t *testing.T) {
 			fakes[down].server.Close()
 		}
 		status, recompute := must(client.Status(t.Context())), must(client.Recompute(t.Context()))
-		if s := status.Shards[0]; s.State != want || s.Serving != 3-down || status.Healthy != (down == 0) || status.Nodes[down].Up != (down == 0) {
+		s := status.Shards[0]
+		if s.State != want || s.Serving != 3-down || status.Healthy != (down == 0) || status.Nodes[down].Up != (down == 0) {
 			t.Errorf("with %d down, got %+v", down, status)
 		}
 		if recompute.OK != (want != Unavailable) || len(recompute.Failures) != down {

@@ -85,7 +85,9 @@ func (a *Audit) add(shard cluster.ShardID, result shardAudit) {
 		if peer, seen := firstAt[replica.reply.Position]; !seen {
 			firstAt[replica.reply.Position] = replica
 		} else if peer.reply.Digest != replica.reply.Digest {
-			a.Divergences = append(a.Divergences, Failure{shard, replica.node.Name, "its buckets aren't those of " + peer.node.Name})
+			a.Divergences = append(a.Divergences, Failure{
+				shard, replica.node.Name, "its buckets aren't those of " + peer.node.Name,
+			})
 		}
 	}
 }

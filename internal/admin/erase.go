@@ -90,7 +90,8 @@ func (h *handler) readIdentifiers(r *http.Request) (identifiers []event.Hash, _ 
 	for _, name := range slices.Sorted(maps.Keys(request.Fields)) {
 		number, _ := defs.FieldNumber(name)
 		if !key.Identifiers.Has(number) {
-			return nil, fmt.Errorf("%w: %s must have a value, and be of the type %s, %s or %s", errInvalid, name, feature.Key, feature.Email, feature.IP)
+			return nil, fmt.Errorf("%w: %s must have a value, and be of the type %s, %s or %s",
+				errInvalid, name, feature.Key, feature.Email, feature.IP)
 		}
 		identifiers = append(identifiers, key.Identifier(number))
 	}

@@ -63,7 +63,9 @@ type answer[T any] struct {
 }
 
 // askReplicas posts to some nodes' replicas of a shard, all at once. The query may be empty, or start with "&".
-func askReplicas[T any](ctx context.Context, f *fanout, shard cluster.ShardID, nodes []cluster.NodeID, path, query string) (answers []answer[T], failures []Failure) {
+func askReplicas[T any](
+	ctx context.Context, f *fanout, shard cluster.ShardID, nodes []cluster.NodeID, path, query string,
+) (answers []answer[T], failures []Failure) {
 	replies, errs := make([]T, len(nodes)), make([]error, len(nodes))
 	var asking sync.WaitGroup
 	for i, id := range nodes {
@@ -83,7 +85,9 @@ func askReplicas[T any](ctx context.Context, f *fanout, shard cluster.ShardID, n
 }
 
 func (f *fanout) post(ctx context.Context, to *cluster.Node, path string, reply any) error {
-	return f.unlessSilent(ctx, to, func(ctx context.Context) error { return f.client.decode(ctx, to.Addr, http.MethodPost, path, reply) })
+	return f.unlessSilent(ctx, to, func(ctx context.Context) error {
+		return f.client.decode(ctx, to.Addr, http.MethodPost, path, reply)
+	})
 }
 
 // unlessSilent makes a call that ends if the node stops answering health checks.

@@ -40,7 +40,8 @@ const (
 
 // IsRoutine reports whether a path only looks, or is a step of an action that another node was asked for.
 func IsRoutine(path string) bool {
-	return path == mapPath || path == statusPath || path == localStatusPath || path == localRecomputePath || path == localAuditPath ||
+	return path == mapPath || path == statusPath || path == localStatusPath || path == localRecomputePath ||
+		path == localAuditPath ||
 		path == erasuresPath || path == localExplainPath || path == localIDsPath
 }
 

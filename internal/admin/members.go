@@ -50,7 +50,9 @@ type NodeChange struct {
 }
 
 func (c NodeChange) path(prefix string) string {
-	return prefix + string(c.Action) + "?" + url.Values{"name": {c.Name}, "addr": {c.Addr}, "zone": {c.Zone}, "with": {c.With}}.Encode()
+	return prefix + string(c.Action) + "?" + url.Values{
+		"name": {c.Name}, "addr": {c.Addr}, "zone": {c.Zone}, "with": {c.With},
+	}.Encode()
 }
 
 func parseNodeChange(r *http.Request) (NodeChange, error) {

@@ -97,7 +97,8 @@ func (c *Cluster) keepFeatures(source string, isNew bool) error {
 		return security.WritePrivate(kept, text)
 	}
 	if old, _ := os.ReadFile(kept); !bytes.Equal(old, text) {
-		c.Notes = append(c.Notes, source+" isn't the file that this cluster was made with. Only `velocity features apply` changes its features.")
+		c.Notes = append(c.Notes,
+			source+" isn't the file that this cluster was made with. Only `velocity features apply` changes its features.")
 	}
 	return nil
 }

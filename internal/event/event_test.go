@@ -38,7 +38,9 @@ func TestCopiesOfAnIDDifferByTheirContentAlone(t *testing.T) {
 	if other := ReadCopyID(sample(Head{ID: "a", Time: 1, Version: 2}, 5)); other != original {
 		t.Error("the definitions' version made another copy")
 	}
-	for _, raw := range [][]byte{sample(Head{ID: "a", Time: 2}, 5), sample(Head{ID: "a", Time: 1}, 6), sample(Head{ID: "a", Time: 1, Type: 1}, 5)} {
+	for _, raw := range [][]byte{
+		sample(Head{ID: "a", Time: 2}, 5), sample(Head{ID: "a", Time: 1}, 6), sample(Head{ID: "a", Time: 1, Type: 1}, 5),
+	} {
 		if other := ReadCopyID(raw); other == original || other.ID() != original.ID() {
 			t.Errorf("copies %v and %v", original, other)
 		}

@@ -80,7 +80,9 @@ func NewHasher(secret []byte) *Hasher {
 		b := derive(use)
 		return sipKey{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])}
 	}
-	return &Hasher{key("identifier"), key("id"), key("copy"), Marker{key("tombstone")}, hex.EncodeToString(derive("fingerprint")[:8])}
+	return &Hasher{
+		key("identifier"), key("id"), key("copy"), Marker{key("tombstone")}, hex.EncodeToString(derive("fingerprint")[:8]),
+	}
 }
 
 // Identifier hashes a field's value, which must be in canonical form.

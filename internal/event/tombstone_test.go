@@ -28,7 +28,8 @@ func TestAnErasureTakesOnlyItsIdentifierFromOnlyOlderEvents(t *testing.T) {
 			t.Error("a tombstone works under another secret")
 		}
 		NewErasures(hasher.Marker(), list).Scrub(&e)
-		if e.Present() != kept || e.Copy != copyID || string(e.ID()) != "order" || e.Identifier(1) != device || e.Integer(2) != -5 || string(e.Label(4)) != "NL" {
+		if e.Present() != kept || e.Copy != copyID || string(e.ID()) != "order" || e.Identifier(1) != device ||
+			e.Integer(2) != -5 || string(e.Label(4)) != "NL" {
 			t.Errorf("at %d the event became %+v", time, e)
 		}
 		if e.LastErasure(0b10) != 0 || kept.Has(0) && e.LastErasure(0b11) != 200 {

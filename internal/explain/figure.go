@@ -131,7 +131,8 @@ func (g *Figure) buckets(events []counted) []Bucket {
 		start := f.BucketStart(same[0].Time)
 		b := Bucket{moment(start), moment(start + f.Bucket), len(same), g.valueOf(same), map[Path]*int64{}}
 		for _, path := range []Path{Batch, Stream, Inline} {
-			if held := slices.DeleteFunc(slices.Clone(same), func(c counted) bool { return g.path(c.Copy) != path }); len(held) > 0 {
+			held := slices.DeleteFunc(slices.Clone(same), func(c counted) bool { return g.path(c.Copy) != path })
+			if len(held) > 0 {
 				b.Paths[path] = g.valueOf(held)
 			}
 		}

@@ -119,7 +119,9 @@ func (p Page) Check() (err error) {
 // cut returns the page's part of events that are sorted newest first, and the next page's cursor.
 func (p Page) cut(events []counted) (_ []counted, next string) {
 	if after, err := parseCursor(p.Cursor); err == nil {
-		i, found := slices.BinarySearchFunc(events, after, func(c counted, after place) int { return newestFirst(c.place(), after) })
+		i, found := slices.BinarySearchFunc(events, after, func(c counted, after place) int {
+			return newestFirst(c.place(), after)
+		})
 		if found {
 			i++
 		}

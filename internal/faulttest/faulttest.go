@@ -119,7 +119,8 @@ func Watch(ctx context.Context, w Watching) (*record.Record, error) {
 		return nil, err
 	}
 	recorder := record.NewRecorder(record.Header{
-		Seed: w.Seed, Features: string(w.Features), Seats: len(status.Shards[0].Seats), CloseAfter: w.CloseAfter, FaultsKnown: len(w.Faulty) > 0,
+		Seed: w.Seed, Features: string(w.Features), Seats: len(status.Shards[0].Seats),
+		CloseAfter: w.CloseAfter, FaultsKnown: len(w.Faulty) > 0,
 	})
 	if len(w.Faulty) > 0 {
 		recorder.AddFault(&record.Fault{Kind: "external", Nodes: w.Faulty, End: record.Never})
@@ -129,7 +130,9 @@ func Watch(ctx context.Context, w Watching) (*record.Record, error) {
 }
 
 // drive keeps a cluster under load while faults runs, and then records its final state.
-func drive(ctx context.Context, target workload.Target, recorder *record.Recorder, rate int, faults func(*workload.Workload) error) error {
+func drive(
+	ctx context.Context, target workload.Target, recorder *record.Recorder, rate int, faults func(*workload.Workload) error,
+) error {
 	load, err := workload.Dial(ctx, target, recorder)
 	if err != nil {
 		return err

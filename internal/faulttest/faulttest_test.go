@@ -45,7 +45,8 @@ func TestRecordThenCheck(t *testing.T) {
 	if recording.Code != 0 {
 		t.Fatal(recording.Stderr)
 	}
-	requirePass(t, devtest.Run(t, "fault-test", "check", file, "--json"), append(chancy, "refused", "available", "minority", "ready")...)
+	requirePass(t, devtest.Run(t, "fault-test", "check", file, "--json"),
+		append(chancy, "refused", "available", "minority", "ready")...)
 }
 
 func TestRefusesBadOptions(t *testing.T) {

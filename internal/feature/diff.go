@@ -92,7 +92,8 @@ var kindNames = [...]string{Sum: "sum", Distinct: "distinct", Max: "max", FirstS
 
 // Rule spells all but the feature's name as a feature file does. Features that count the same have the same Rule.
 func (f *Feature) Rule() string {
-	rule := fmt.Sprintf("events: %s, by: [%s], window: %s", sortedList(f.Events), strings.Join(f.By, ", "), FormatDuration(f.Window))
+	rule := fmt.Sprintf("events: %s, by: [%s], window: %s",
+		sortedList(f.Events), strings.Join(f.By, ", "), FormatDuration(f.Window))
 	if f.Bucket != DefaultBucket(f.Window) {
 		rule += ", bucket: " + FormatDuration(f.Bucket)
 	}

@@ -23,7 +23,8 @@ const (
 
 func file(t *testing.T, fields string, features ...string) *feature.Set {
 	t.Helper()
-	set, err := featurefile.Parse("test", fmt.Appendf(nil, "fields: {%s}\nfeatures: [{%s}]", fields, strings.Join(features, "}, {")))
+	set, err := featurefile.Parse("test", fmt.Appendf(nil, "fields: {%s}\nfeatures: [{%s}]",
+		fields, strings.Join(features, "}, {")))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,7 +82,8 @@ func TestANameUsedAgainCarriesNothingOver(t *testing.T) {
 	if len(dropped.Families) != 1 || len(dropped.Fields) != len(first.Fields) {
 		t.Errorf("want one family and all fields, got %d and %v", len(dropped.Families), dropped.Fields)
 	}
-	if caveats := first.Caveats(evolve(t, first, file(t, fields, byIP))); len(caveats) != 1 || !strings.Contains(caveats[0], "61m of events instead of 25h") {
+	caveats := first.Caveats(evolve(t, first, file(t, fields, byIP)))
+	if len(caveats) != 1 || !strings.Contains(caveats[0], "61m of events instead of 25h") {
 		t.Errorf("dropping the longest window gave the caveats %q", caveats)
 	}
 	again := evolve(t, dropped, first)
@@ -112,11 +114,15 @@ func TestWhenABackfilledFeatureIsWhole(t *testing.T) {
 	}{
 		"the log is whole":          {fields, "name: f, events: [auth], by: [card, ip], window: 30d", 0, 0},
 		"the log covers the window": {fields, "name: f, events: [auth], by: [ip], window: 1h", now - feature.Day, 0},
-		"the log has expired":       {fields, "name: f, events: [auth], by: [ip], window: 30d", now - feature.Day, 29 * feature.Day},
-		"another field is new":      {fields + ", shop: key", "name: f, events: [auth], by: [ip], window: 1h", 0, 0},
-		"its field is new":          {fields + ", shop: key", "name: f, events: [auth], by: [ip], window: 1h, distinct: shop", 0, feature.Hour},
-		"its type is new":           {fields, "name: f, events: [auth, refund], by: [ip], window: 1h", 0, feature.Hour},
-		"its network is new":        {fields + ", net: {network: ip}", network, 0, 62 * feature.Minute},
+		"the log has expired": {
+			fields, "name: f, events: [auth], by: [ip], window: 30d", now - feature.Day, 29 * feature.Day,
+		},
+		"another field is new": {fields + ", shop: key", "name: f, events: [auth], by: [ip], window: 1h", 0, 0},
+		"its field is new": {
+			fields + ", shop: key", "name: f, events: [auth], by: [ip], window: 1h, distinct: shop", 0, feature.Hour,
+		},
+		"its type is new":    {fields, "name: f, events: [auth, refund], by: [ip], window: 1h", 0, feature.Hour},
+		"its network is new": {fields + ", net: {network: ip}", network, 0, 62 * feature.Minute},
 	} {
 		old := file(t, fields, count)
 		filling := evolve(t, old, file(t, c.fields, count, c.feature))
@@ -125,7 +131,8 @@ func TestWhenABackfilledFeatureIsWhole(t *testing.T) {
 		if filling.Feature("f").Whole(okAt) || !f.Whole(okAt) || !filled.Feature("count").Whole(now) {
 			t.Errorf("%s: %+v should be whole after the backfill and %d ms", name, f, c.want)
 		}
-		if c.want > 0 && (f.Whole(okAt-1) || f.WholeAt() != okAt || filled.Percent(f, okAt-1) != 99 || len(old.Caveats(filling)) != 1) {
+		if c.want > 0 && (f.Whole(okAt-1) || f.WholeAt() != okAt || filled.Percent(f, okAt-1) != 99 ||
+			len(old.Caveats(filling)) != 1) {
 			t.Errorf("%s: %+v is whole at %d, want %d; caveats: %q", name, f, f.WholeAt(), okAt, old.Caveats(filling))
 		}
 		if filled.Upgradable(1) == (c.feature == network) || !filled.Upgradable(2) || filled.Upgradable(4) {

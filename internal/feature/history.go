@@ -73,7 +73,9 @@ func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
 
 // Upgradable reports whether an event that was encoded under a version would have the same fields under s.
 func (s *Set) Upgradable(version uint32) bool {
-	return version <= s.Version && !slices.ContainsFunc(s.Additions, func(a Addition) bool { return a.Derives && a.Version > version })
+	return version <= s.Version && !slices.ContainsFunc(s.Additions, func(a Addition) bool {
+		return a.Derives && a.Version > version
+	})
 }
 
 // AwaitsBackfill reports whether the log has yet to be replayed for the feature.
@@ -87,7 +89,8 @@ func (f *Feature) Whole(asOf int64) bool {
 // WholeAt returns the first as_of at which a feature that no longer awaits its backfill is Whole.
 func (f *Feature) WholeAt() int64 { return f.BucketStart(f.WholeFrom+f.Bucket-1) + f.Window }
 
-// Percent says how far a feature that isn't Whole has come, from 0 to 99: through the backfill, and after that in covering its window.
+// Percent says how far a feature that isn't Whole has come, from 0 to 99:
+// through the backfill, and after that in covering its window.
 func (s *Set) Percent(f *Feature, asOf int64) uint8 {
 	if f.AwaitsBackfill() {
 		return s.Progress

@@ -22,7 +22,8 @@ type Set struct {
 
 	Dropped   []*Feature `json:"dropped,omitempty"` // the Hidden features
 	Additions []Addition `json:"additions,omitempty"`
-	// Backfilling says that shards have yet to stop taking events under earlier versions, and to replay their logs for new families.
+	// Backfilling says that shards have yet to stop taking events under earlier versions,
+	// and to replay their logs for new families.
 	Backfilling bool  `json:"backfilling,omitempty"`
 	Progress    uint8 `json:"progress,omitempty"` // percent of that; it changes within a version
 

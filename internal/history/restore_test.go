@@ -81,8 +81,11 @@ func TestBackupAndRestore(t *testing.T) {
 
 	backup := filepath.Join(dir, "backup.parquet")
 	velocity(t, from, "export", "events", "-o", backup)
-	writeFile(t, filepath.Join(dir, "restored", "credentials", security.SecretFile), readFile(t, original.CredentialsFile(security.SecretFile)))
-	restored := devtest.Start(t, devcluster.Options{Nodes: 4, Shards: 7, Features: featureFile, Dir: filepath.Join(dir, "restored")})
+	writeFile(t, filepath.Join(dir, "restored", "credentials", security.SecretFile),
+		readFile(t, original.CredentialsFile(security.SecretFile)))
+	restored := devtest.Start(t, devcluster.Options{
+		Nodes: 4, Shards: 7, Features: featureFile, Dir: filepath.Join(dir, "restored"),
+	})
 	velocity(t, restored.Nodes[3], "import", backup)
 	check("after the restore", restored.Nodes[0])
 

@@ -67,7 +67,8 @@ func record(t *testing.T, node *devcluster.Node, bodies []body) {
 	for sender := range senders {
 		wg.Go(func() {
 			for i := sender; i < len(bodies); i += senders {
-				for err := post(node, "/v1/events", bodies[i], new(any)); err != nil; err = post(node, "/v1/events", bodies[i], new(any)) {
+				for err := post(node, "/v1/events", bodies[i], new(any)); err != nil; err = post(node, "/v1/events",
+					bodies[i], new(any)) {
 					if ctx.Err() != nil {
 						t.Error(err)
 						return

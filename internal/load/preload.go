@@ -46,7 +46,9 @@ type preload struct {
 
 // Preload stores one auth on each of the most frequent cards, spread over the most frequent devices, as fast as the
 // cluster takes them. It sends each until it is acknowledged.
-func Preload(ctx context.Context, d driver.Driver, schema *traffic.Schema, cards, devices uint64, progress io.Writer) (*PreloadReport, error) {
+func Preload(
+	ctx context.Context, d driver.Driver, schema *traffic.Schema, cards, devices uint64, progress io.Writer,
+) (*PreloadReport, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	p := &preload{driver: d, schema: schema, cards: cards, devices: devices, stop: stop}

@@ -61,7 +61,8 @@ func (r *Registry) WatchCertificate(expiry func() time.Time) {
 
 // WatchConnections reports the number of incoming connections.
 func (r *Registry) WatchConnections(open func() int) {
-	r.gauge("velocity_connections", "Incoming connections, from callers and other nodes.", func() float64 { return float64(open()) })
+	r.gauge("velocity_connections", "Incoming connections, from callers and other nodes.",
+		func() float64 { return float64(open()) })
 }
 
 func (r *Registry) gauge(name, help string, value func() float64) {

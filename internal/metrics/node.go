@@ -33,7 +33,8 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	g.set("pending_rows", "Stored rows that their shard's log has yet to order.", float64(t.PendingRows))
 	g.set("stream_lag_seconds", "Age of the oldest copy that the streaming path has yet to consume.", seconds(t.StreamLagMS))
 	g.set("recompute_lag_seconds", "Age of the oldest copy that no recompute covers.", seconds(t.RecomputeLagMS))
-	g.set("last_recompute_timestamp_seconds", "When the last recompute ended; 0 if none has since the start.", seconds(t.LastRecomputeMS))
+	g.set("last_recompute_timestamp_seconds", "When the last recompute ended; 0 if none has since the start.",
+		seconds(t.LastRecomputeMS))
 	g.set("live_keys", "Keys counted since their last recompute.", float64(t.LiveKeys))
 	g.set("counters_memory_bytes", "Memory of the counters, without the cache.", float64(t.MemoryBytes))
 	g.set("cache_bytes", "Memory of the cache of cold keys.", float64(status.Cache.Bytes))
@@ -46,7 +47,8 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	g.set("clock_skew_seconds", "The most by which a live peer's clock differs from this node's.", seconds(t.ClockSkewMS))
 	g.setShards(c.node.Map(), status.Shards)
 	g.setComparisons(status.Shards)
-	g.set("erasures_on_disk", "Erased identifiers that may still be in this node's files.", float64(max(c.node.Map().Tombstones.Len()-status.ErasuresOffDisk(), 0)))
+	g.set("erasures_on_disk", "Erased identifiers that may still be in this node's files.",
+		float64(max(c.node.Map().Tombstones.Len()-status.ErasuresOffDisk(), 0)))
 
 	silent := 0.0
 	for _, peer := range status.Peers {
@@ -62,7 +64,8 @@ func (g gauges) set(name, help string, value float64) {
 }
 
 func (g gauges) count(name, help string, value int64) {
-	g <- prometheus.MustNewConstMetric(prometheus.NewDesc("velocity_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
+	g <- prometheus.MustNewConstMetric(prometheus.NewDesc("velocity_"+name, help, nil, nil), prometheus.CounterValue,
+		float64(value))
 }
 
 func (g gauges) setComparisons(replicas []shard.Status) {
@@ -72,7 +75,8 @@ func (g gauges) setComparisons(replicas []shard.Status) {
 		rounds, differences, repairs = rounds+c.Rounds, differences+c.Differences, repairs+c.Repairs
 	}
 	g.count("digest_comparisons_total", "Times that a replica on this node compared its buckets with another's.", rounds)
-	g.count("digest_differences_total", "Comparisons in which a replica on this node differed, with no majority on its side.", differences)
+	g.count("digest_differences_total",
+		"Comparisons in which a replica on this node differed, with no majority on its side.", differences)
 	g.count("digest_repairs_total", "Replicas on this node whose buckets differed from their log, and were rebuilt.", repairs)
 }
 

@@ -35,7 +35,8 @@ func (read trafficCollector) Collect(out chan<- prometheus.Metric) {
 	traffic, buckets, calls := read(), map[float64]uint64{}, uint64(0)
 	for bucket, n := range traffic.Latencies {
 		calls += n
-		if bound := node.LatencyBound(bucket); (bucket+1)%node.BucketsPerDoubling == 0 && bound >= shortestBound && bound <= longestBound {
+		bound := node.LatencyBound(bucket)
+		if (bucket+1)%node.BucketsPerDoubling == 0 && bound >= shortestBound && bound <= longestBound {
 			buckets[bound.Seconds()] = calls
 		}
 	}

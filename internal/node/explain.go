@@ -12,7 +12,9 @@ import (
 
 // Explain lists what makes up a feature's value on the local replica, which by then holds every acknowledged event.
 // query has the fields of the key. It blocks.
-func (n *Node) Explain(ctx context.Context, id cluster.ShardID, name string, query event.Event, page explain.Page) (report *explain.Report, err error) {
+func (n *Node) Explain(
+	ctx context.Context, id cluster.ShardID, name string, query event.Event, page explain.Page,
+) (report *explain.Report, err error) {
 	r, err := n.complete(ctx, id)
 	if err != nil {
 		return nil, err

@@ -24,7 +24,8 @@ func FuzzRecord(f *testing.F) {
 		_ = eachRecorded(record, func(s recordedShare, e *event.Event) {
 			shares++
 			var again recordedShare
-			err := eachRecorded(appendRecorded(nil, []recordedShare{s}, e.Bytes()), func(s recordedShare, _ *event.Event) { again = s })
+			err := eachRecorded(appendRecorded(nil, []recordedShare{s}, e.Bytes()),
+				func(s recordedShare, _ *event.Event) { again = s })
 			if err != nil || again != s || shares > len(record) {
 				t.Fatalf("share %d, %+v, became %+v, %v", shares, s, again, err)
 			}
@@ -108,7 +109,9 @@ func (c *garbledCluster) record(events int) answer.Outcome {
 			b.SetIdentifier(field, hasher.Identifier(fmt.Append(nil, c.Rand().IntN(3))))
 		}
 		encoded := b.Append(nil, hasher, event.Head{ID: fmt.Sprint(c.Now()), Time: c.Wall(), Version: c.layout.Features.Version})
-		call = &coordinator.Call{Map: c.layout, Event: encoded, Write: true, Strict: c.Rand().IntN(4) == 0, Timeout: time.Second, Done: func() {}}
+		call = &coordinator.Call{
+			Map: c.layout, Event: encoded, Write: true, Strict: c.Rand().IntN(4) == 0, Timeout: time.Second, Done: func() {},
+		}
 		c.coordinator.Submit(call)
 		c.coordinator.Flush()
 		c.Run(10 * time.Millisecond)

@@ -24,8 +24,11 @@ const (
 	defaultRecomputeEvery = 30 * time.Second
 
 	// Each replica's buffers are a share of the node's memory.
-	memoryPerTailByte, mostLogTail                         = 1 << 10, 4 << 20
-	memoryPerPendingRow, leastPendingRows, mostPendingRows = 1 << 16, 3 << 10, 1 << 17
+	memoryPerTailByte   = 1 << 10
+	mostLogTail         = 4 << 20
+	memoryPerPendingRow = 1 << 16
+	leastPendingRows    = 3 << 10
+	mostPendingRows     = 1 << 17
 )
 
 // Config says who a node is and what it runs on.

@@ -28,7 +28,9 @@ type Status struct {
 // Status describes the node and its replicas, the control shard's among them.
 func (n *Node) Status() Status {
 	log := n.journal.current.Load()
-	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: n.Map().Version, WALBytes: log.Size(), DiskFreeBytes: n.journal.free.Load()}
+	s := Status{
+		ID: n.config.ID, Ready: n.Ready(), MapVersion: n.Map().Version, WALBytes: log.Size(), DiskFreeBytes: n.journal.free.Load(),
+	}
 	s.WALBacklogBytes, _ = log.Backlog()
 	s.Cache = n.budget.CacheStats()
 	s.WALErasures = int(n.purge.done.Load())

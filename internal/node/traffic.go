@@ -15,7 +15,8 @@ const (
 )
 
 // Latencies counts calls by the time from the start of work on their frame to its reply, which includes the sync.
-// That leaves out the network, waiting to be read, and the few answers that follow later: strict ones, and those that read the disk.
+// That leaves out the network, waiting to be read, and the few answers that follow later:
+// strict ones, and those that read the disk.
 type Latencies [latencyBuckets]uint64
 
 // LatencyBound returns the time below which a bucket's calls were answered.
@@ -101,7 +102,9 @@ func (t timing) stop() {
 
 // Traffic returns the totals so far.
 func (n *Node) Traffic() Traffic {
-	t := Traffic{HomeEvents: n.meter.homeEvents.Load(), LateCalls: n.meter.lateCalls.Load(), Waited: time.Duration(n.meter.waited.Load())}
+	t := Traffic{
+		HomeEvents: n.meter.homeEvents.Load(), LateCalls: n.meter.lateCalls.Load(), Waited: time.Duration(n.meter.waited.Load()),
+	}
 	for bucket := range t.Latencies {
 		t.Latencies[bucket] = n.meter.latencies[bucket].Load()
 	}

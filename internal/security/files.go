@@ -32,7 +32,8 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 // CheckName returns an error for a node's or caller's name that can't be part of a file name.
 func CheckName(name string) error {
 	if !validName.MatchString(name) || name == authorityName {
-		return fmt.Errorf("the name %q must be 1 to 63 letters, digits, dots, dashes or underscores, and not %q", name, authorityName)
+		return fmt.Errorf("the name %q must be 1 to 63 letters, digits, dots, dashes or underscores, and not %q",
+			name, authorityName)
 	}
 	return nil
 }

@@ -104,7 +104,8 @@ func (s *server) require(role security.Role, next http.Handler) http.Handler {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			refuse(http.StatusUnauthorized, "unauthenticated", errUnauthenticated.Error())
 		case caller.Role < role:
-			refuse(http.StatusForbidden, "forbidden", fmt.Sprintf("this needs the role %s, and the token has %s", role, caller.Role))
+			refuse(http.StatusForbidden, "forbidden", fmt.Sprintf("this needs the role %s, and the token has %s",
+				role, caller.Role))
 		default:
 			next.ServeHTTP(w, r)
 		}

@@ -54,7 +54,8 @@ func (s *server) rejoin(ctx context.Context, stored *cluster.Map) (*cluster.Map,
 		newest = theirs
 	}
 	if was := stored.NodeNamed(s.Name); was == nil || newest.Node(was.ID) == nil {
-		return nil, fmt.Errorf("%s isn't the folder of a member named %s; a node that was removed can join again with an empty one", s.DataDir, s.Name)
+		return nil, fmt.Errorf("%s isn't the folder of a member named %s; a node that was removed can join again with an empty one",
+			s.DataDir, s.Name)
 	}
 	return newest, nil
 }
@@ -83,7 +84,8 @@ func (s *server) introduce(ctx context.Context, addrs []string) (*cluster.Map, e
 	case welcome.Map == nil:
 		return nil, errors.New("the node sent no cluster map")
 	case welcome.Map.Cluster != s.Map.Cluster:
-		return nil, fmt.Errorf("%w: --join leads to cluster %q, and --cluster is %q", control.ErrRefused, welcome.Map.Cluster, s.Map.Cluster)
+		return nil, fmt.Errorf("%w: --join leads to cluster %q, and --cluster is %q",
+			control.ErrRefused, welcome.Map.Cluster, s.Map.Cluster)
 	case welcome.Map.Fingerprint != s.Map.Fingerprint:
 		return nil, fmt.Errorf("%w: --join leads to a cluster with another hashing secret", control.ErrRefused)
 	default:

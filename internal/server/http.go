@@ -109,7 +109,8 @@ func (s *server) reportReady(w http.ResponseWriter, _ *http.Request) {
 	case s.draining.Load():
 		httpapi.WriteError(w, http.StatusServiceUnavailable, "draining", "this node is shutting down")
 	case !s.node.Ready():
-		httpapi.WriteError(w, http.StatusServiceUnavailable, "not_ready", `some of this node's replicas aren't serving; "velocity status" says why`)
+		httpapi.WriteError(w, http.StatusServiceUnavailable, "not_ready",
+			`some of this node's replicas aren't serving; "velocity status" says why`)
 	default:
 		writeState(w, "ready")
 	}

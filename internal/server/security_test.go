@@ -93,7 +93,9 @@ func testGRPCRoles(t *testing.T, c *devcluster.Cluster) {
 }
 
 func dial(t *testing.T, c *devcluster.Cluster, role security.Role) (*client.Client, error) {
-	caller, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs(), TLS: c.TLS, Token: tokenOf(t, c, role), Lanes: 1})
+	caller, err := client.Dial(devtest.Context(t), client.Options{
+		Addrs: c.Addrs(), TLS: c.TLS, Token: tokenOf(t, c, role), Lanes: 1,
+	})
 	if err == nil {
 		t.Cleanup(caller.Close)
 	}
@@ -134,7 +136,8 @@ func testPlainText(t *testing.T, c *devcluster.Cluster) {
 	if reply := plain.expect(t, countsPath, aQuery, http.StatusBadRequest); !strings.Contains(reply, "tls_required") {
 		t.Error(reply)
 	}
-	if _, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs(), Token: c.Token}); !strings.Contains(fmt.Sprint(err), "only TLS") {
+	_, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs(), Token: c.Token})
+	if !strings.Contains(fmt.Sprint(err), "only TLS") {
 		t.Errorf("the Go client got %v", err)
 	}
 }
@@ -164,7 +167,8 @@ func testAdminLog(t *testing.T, c *devcluster.Cluster) {
 	check(t, err)
 	log, err := os.ReadFile(c.Nodes[0].LogFile)
 	check(t, err)
-	if !bytes.Contains(log, []byte(`level=INFO msg="admin action" node=n1 caller=admin`)) || !bytes.Contains(log, []byte("url=/v1/admin/recompute")) {
+	if !bytes.Contains(log, []byte(`level=INFO msg="admin action" node=n1 caller=admin`)) ||
+		!bytes.Contains(log, []byte("url=/v1/admin/recompute")) {
 		t.Errorf("the log has no such action:\n%s", log)
 	}
 	if bytes.Contains(log, []byte(c.Token)) {
@@ -179,7 +183,8 @@ func testCardNumber(t *testing.T, c *devcluster.Cluster) {
 		fields := `{"card": $, "device": $, "account": $, "merchant": $, "ip": $, "email": $}`
 		fields = strings.ReplaceAll(fields, "$", strings.ReplaceAll(value, "#", number))
 		for _, kind := range []string{"auth", "login", "undeclared"} {
-			_, outputs[fmt.Sprint(kind, i)] = caller.call(t, eventsPath, fmt.Sprintf(`{"id": "%s%d", "type": %[1]q, "fields": %[3]s}`, kind, i, fields))
+			_, outputs[fmt.Sprint(kind, i)] = caller.call(t, eventsPath,
+				fmt.Sprintf(`{"id": "%s%d", "type": %[1]q, "fields": %[3]s}`, kind, i, fields))
 		}
 		_, outputs[fmt.Sprint("read", i)] = caller.call(t, countsPath, `{"fields": `+fields+`}`)
 	}
@@ -210,7 +215,8 @@ func testReload(t *testing.T, c *devcluster.Cluster) {
 	check(t, security.Issue(c.CredentialsFile(""), security.Order{Nodes: map[string][]string{"n1": nil}, Lifetime: time.Hour}))
 	tokens, err := os.ReadFile(c.CredentialsFile(security.TokensFile))
 	check(t, err)
-	check(t, security.WritePrivate(c.CredentialsFile(security.TokensFile), bytes.Replace(tokens, []byte("\nread "), []byte("\n# "), 1)))
+	check(t, security.WritePrivate(c.CredentialsFile(security.TokensFile),
+		bytes.Replace(tokens, []byte("\nread "), []byte("\n# "), 1)))
 
 	devtest.Eventually(t, func() error {
 		if code, _ := reader.call(t, countsPath, aQuery); code != http.StatusUnauthorized {

@@ -51,7 +51,9 @@ func readStatus(t *testing.T, replies *bufio.Reader) int {
 
 func TestSIGTERMLetsARequestInProgressFinish(t *testing.T) {
 	n := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0]
-	conn := connect(t, n.Addr, fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", eventsPath, len(anEvent)))
+	conn := connect(t, n.Addr,
+		fmt.Sprintf("POST %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n",
+			eventsPath, len(anEvent)))
 	replies := bufio.NewReader(conn)
 	if status := readStatus(t, replies); status != http.StatusContinue {
 		t.Fatal(status)
@@ -94,7 +96,8 @@ func TestAnEditedFeatureFileChangesNothingEvenOnAnEmptiedNode(t *testing.T) {
 		t.Errorf("the emptied node has other features: %s", reply)
 	}
 	c.Nodes[0].Kill()
-	if reply := adminOf(c, 2).expect(t, countsPath, aQuery, http.StatusOK); !strings.Contains(reply, `"auths":{"status":"ok","value":1}`) {
+	if reply := adminOf(c, 2).expect(t, countsPath, aQuery, http.StatusOK); !strings.Contains(reply,
+		`"auths":{"status":"ok","value":1}`) {
 		t.Error(reply)
 	}
 }

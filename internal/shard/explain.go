@@ -23,7 +23,8 @@ const (
 
 var (
 	// ErrTooManyEvents refuses to explain a very busy key.
-	ErrTooManyEvents = fmt.Errorf("the key has over %d events to explain; ask about a shorter window, or export the events", maxExplained)
+	ErrTooManyEvents = fmt.Errorf("the key has over %d events to explain; ask about a shorter window, or export the events",
+		maxExplained)
 
 	errNotCounted = errors.New("this replica doesn't count that feature at the moment")
 )
@@ -67,7 +68,8 @@ func (r *Replica) readFigure(name string, query event.Event) (*Figure, error) {
 		return nil, ErrNotServing // its clock is far behind the log's
 	}
 	var result snapshot.Result
-	if _, err := new(snapshot.Merger).Merge(f.Family, asOf, nil, r.defs.IDMemory, []snapshot.Reply{{Data: data}}, &result); err != nil {
+	_, err := new(snapshot.Merger).Merge(f.Family, asOf, nil, r.defs.IDMemory, []snapshot.Reply{{Data: data}}, &result)
+	if err != nil {
 		return nil, err
 	}
 	stats := r.store.Stats()

@@ -57,7 +57,9 @@ func FuzzEntry(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = eachRow(data, func(*event.Row) error { return nil })
 		r := &Replica{state: state{Incarnations: 4, Seats: []Seat{{Holder: 7, Learner: 9, Incarnation: 4}, {Incarnation: 2}, {}}}}
-		for _, apply := range []func(*codec.Reader){r.applySeat, r.state.Delivery.apply, func(b *codec.Reader) { r.applyMarker(1, b) }} {
+		for _, apply := range []func(*codec.Reader){
+			r.applySeat, r.state.Delivery.apply, func(b *codec.Reader) { r.applyMarker(1, b) },
+		} {
 			body := codec.NewReader(data)
 			body.Byte()
 			apply(&body)

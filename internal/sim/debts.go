@@ -80,5 +80,6 @@ func (m *machine) checkVotes(frame []byte) {
 
 func isVote(encoded []byte) bool {
 	var m raftpb.Message
-	return proto.Unmarshal(encoded, &m) == nil && (m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgVoteResp && !m.GetReject())
+	return proto.Unmarshal(encoded, &m) == nil && (m.GetType() == raftpb.MsgVote ||
+		m.GetType() == raftpb.MsgVoteResp && !m.GetReject())
 }

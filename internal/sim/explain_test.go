@@ -21,7 +21,9 @@ func everyKind() *feature.Set {
 	all := []*feature.Feature{{Name: "home", By: []string{"card"}, Window: feature.Minute}}
 	for kind, of := range []string{feature.Sum: "amount", feature.Distinct: "member", feature.Max: "amount", feature.LastSeen: ""} {
 		for _, window := range []int64{2 * feature.Minute, 11 * feature.Minute} {
-			all = append(all, &feature.Feature{Name: fmt.Sprint(kind, "-", window), By: []string{"device"}, Window: window, Kind: feature.Kind(kind), Of: of})
+			all = append(all, &feature.Feature{
+				Name: fmt.Sprint(kind, "-", window), By: []string{"device"}, Window: window, Kind: feature.Kind(kind), Of: of,
+			})
 		}
 	}
 	all[1].Where = []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}

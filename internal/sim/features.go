@@ -29,7 +29,8 @@ func (w *world) edited(edit func(*feature.Feature)) *feature.Set {
 	var all []*feature.Feature
 	for _, f := range latest.Features {
 		all = append(all, &feature.Feature{
-			Name: f.Name, Events: f.Events, By: f.By, Window: f.Window, Bucket: f.Bucket, Where: slices.Clone(f.Where), Kind: f.Kind, Of: f.Of,
+			Name: f.Name, Events: f.Events, By: f.By, Window: f.Window, Bucket: f.Bucket,
+			Where: slices.Clone(f.Where), Kind: f.Kind, Of: f.Of,
 		})
 		edit(all[len(all)-1])
 	}
@@ -99,5 +100,6 @@ func (w *world) flaggedByChange(r *request, index int, v answer.Value) bool {
 		w.report.Backfilling++
 		return f.AwaitsBackfill()
 	}
-	return v.Reason == answer.CatchingUp && v.Age == 0 && w.newestMap().LatestFeatures().Features[index].Family.Since != f.Family.Since
+	return v.Reason == answer.CatchingUp && v.Age == 0 &&
+		w.newestMap().LatestFeatures().Features[index].Family.Since != f.Family.Since
 }

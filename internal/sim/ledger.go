@@ -73,8 +73,10 @@ func (l *ledger) newAttempt(w *world) (*group, *attempt) {
 		g.strict = w.chance(0.2)
 	}
 	a := &attempt{
-		bit: len(g.attempts), keys: [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)}, member: w.rng.IntN(groupSize / 3),
-		time: w.Wall() - pick(w, 0, 0, w.rng.Int64N(w.layout.Features.Features[attempts].Window/5)), acknowledgedAt: never, declineAcknowledgedAt: never,
+		bit: len(g.attempts), keys: [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)},
+		member:         w.rng.IntN(groupSize / 3),
+		time:           w.Wall() - pick(w, 0, 0, w.rng.Int64N(w.layout.Features.Features[attempts].Window/5)),
+		acknowledgedAt: never, declineAcknowledgedAt: never,
 	}
 	a.earliest, a.latest = a.time, a.time
 	g.attempts = append(g.attempts, a)
@@ -126,7 +128,8 @@ func (r *request) figures(field int, counts, countsDecline func(*attempt) bool) 
 
 // check holds an answer to the promises, and records its outcome.
 func (w *world) check(r *request) {
-	w.note("answer for group %d keys %v, %+v, begun %v, strict %v: %s %v", r.group.number, r.keys, r.attempt, r.began, r.Strict, r.Outcome, r.Values)
+	w.note("answer for group %d keys %v, %+v, begun %v, strict %v: %s %v",
+		r.group.number, r.keys, r.attempt, r.began, r.Strict, r.Outcome, r.Values)
 	if w.Now()-r.began > r.Timeout+50*time.Millisecond {
 		w.broke("an answer took %v, past its timeout of %v", w.Now()-r.began, r.Timeout)
 	}

@@ -97,7 +97,8 @@ func (c *caller) checkLinks() {
 		conn := c.connections[i]
 		outward, inward := c.cutFrom(m.id)
 		switch {
-		case conn != nil && (conn.process.Killed() && conn.returnAt < c.w.Now() || conn.jammed && c.w.chance(0.03)), conn == nil && (!m.up() || outward || inward):
+		case conn != nil && (conn.process.Killed() && conn.returnAt < c.w.Now() ||
+			conn.jammed && c.w.chance(0.03)), conn == nil && (!m.up() || outward || inward):
 			c.connections[i] = nil
 			c.coordinator.LinkDown(m.id)
 		case conn == nil && !m.host.Paused():

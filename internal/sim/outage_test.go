@@ -43,7 +43,8 @@ func TestTheMinoritySideRefusesWritesAndDatesItsAnswers(t *testing.T) {
 	w.record(c) // shows the coordinator the cut
 	for range 5 {
 		r := w.record(c)
-		if v := r.Values[spend]; r.Outcome != answer.Refused || v.Status != answer.Stale || v.Age < time.Second || v.Reason != answer.NoMajority {
+		v := r.Values[spend]
+		if r.Outcome != answer.Refused || v.Status != answer.Stale || v.Age < time.Second || v.Reason != answer.NoMajority {
 			t.Errorf("the minority side answered %s, %+v", r.Outcome, v)
 		}
 		w.mustRecord(t, w.callers[1])

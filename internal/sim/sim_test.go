@@ -71,7 +71,8 @@ func runSeed(t *testing.T, seed uint64, options Options) Report {
 	options.Seed = seed
 	report := Run(told(options))
 	if len(report.Broken) > 0 {
-		t.Errorf("replay with: go test ./internal/sim -run %s -first %d -seeds 1 -story\n%s", t.Name(), seed, strings.Join(report.Broken, "\n"))
+		t.Errorf("replay with: go test ./internal/sim -run %s -first %d -seeds 1 -story\n%s",
+			t.Name(), seed, strings.Join(report.Broken, "\n"))
 	}
 	return report
 }

@@ -10,7 +10,8 @@ import (
 
 // Traps set up the coincidences that the protocol's rules are there for, and that chance alone seldom brings about.
 var trapFaults = []fault{
-	cutOneLink, stallCallers, hinderMessages, hinderMessages, starveLog, outliveAcknowledger, outliveAcknowledger, supplant, supplant, rollBackInOutage,
+	cutOneLink, stallCallers, hinderMessages, hinderMessages, starveLog, outliveAcknowledger,
+	outliveAcknowledger, supplant, supplant, rollBackInOutage,
 	dieBeforeSync,
 }
 
@@ -52,8 +53,11 @@ func (w *world) hinderKind(h hindrance) (undo func()) {
 
 func hinderMessages(m *machine) func() {
 	w := m.w
-	kind := pick(w, raftMessage, raftMessage, beatMessage, pushMessage, proposalMessage, proposalMessage, offerMessage, ballotMessage, grantMessage)
-	return w.hinderKind(hindrance{pick(w, m, nil), pick(w, nil, nil, pick(w, w.machines...)), kind, pick(w, 0, w.upTo(4*time.Second))})
+	kind := pick(w, raftMessage, raftMessage, beatMessage, pushMessage, proposalMessage, proposalMessage,
+		offerMessage, ballotMessage, grantMessage)
+	return w.hinderKind(hindrance{
+		pick(w, m, nil), pick(w, nil, nil, pick(w, w.machines...)), kind, pick(w, 0, w.upTo(4*time.Second)),
+	})
 }
 
 // starveLog keeps the events that a leader lacks pending on its followers, while a node loses its disk, perhaps twice.

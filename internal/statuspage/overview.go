@@ -55,7 +55,8 @@ func describeCluster(m *cluster.Map, samples []sample, errs []error, measured in
 	status, latencies := admin.Summarize(m, locals, errs), measured.latencies()
 	o := &overview{
 		Cluster: m.Cluster, Control: status.Control.State, HotKeys: hottest(hotKeys), Keys: lookupKeys(m.Features),
-		EventsPerSecond: measured.eventsPerSecond(m), MedianMS: quantileMillis(latencies, 0.5), P99MS: quantileMillis(latencies, 0.99),
+		EventsPerSecond: measured.eventsPerSecond(m), MedianMS: quantileMillis(latencies, 0.5),
+		P99MS: quantileMillis(latencies, 0.99),
 	}
 	for _, n := range status.Nodes {
 		row := nodeRow{NodeStatus: n}

@@ -135,7 +135,9 @@ func TestOnlyThePagesFilesAreOpenToAllAndNoIdentifierShows(t *testing.T) {
 		return nil
 	})
 	metrics := expectStatus(t, reader, addr, "/metrics", "", http.StatusOK)
-	for _, line := range []string{`home_events_total 20\n`, `late_calls_total \d`, `reply_duration_seconds_bucket{le="4.194304"} [1-9]`} {
+	for _, line := range []string{
+		`home_events_total 20\n`, `late_calls_total \d`, `reply_duration_seconds_bucket{le="4.194304"} [1-9]`,
+	} {
 		if !regexp.MustCompile(`\nvelocity_replica_` + line).MatchString(metrics) {
 			t.Errorf("the metrics lack %s", line)
 		}
@@ -144,7 +146,9 @@ func TestOnlyThePagesFilesAreOpenToAllAndNoIdentifierShows(t *testing.T) {
 
 func TestAnotherSitesPageCannotReadTheOverview(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{Nodes: 1})
-	for path, want := range map[string]int{"/": http.StatusOK, OverviewPath: http.StatusForbidden, SamplePath: http.StatusForbidden} {
+	for path, want := range map[string]int{
+		"/": http.StatusOK, OverviewPath: http.StatusForbidden, SamplePath: http.StatusForbidden,
+	} {
 		request, err := http.NewRequestWithContext(devtest.Context(t), http.MethodGet, "http://"+c.Nodes[0].Addr+path, nil)
 		check(t, err)
 		request.Header.Set("Sec-Fetch-Site", "same-site")

@@ -93,7 +93,9 @@ func Timeline(run *results.Run, path string) error {
 }
 
 func addMark(p *plot.Plot, mark results.Mark, height float64) error {
-	label, err := plotter.NewLabels(plotter.XYLabels{XYs: plotter.XYs{point(mark.Second, height)}, Labels: []string{" " + mark.What}})
+	label, err := plotter.NewLabels(plotter.XYLabels{
+		XYs: plotter.XYs{point(mark.Second, height)}, Labels: []string{" " + mark.What},
+	})
 	if err != nil {
 		return err
 	}

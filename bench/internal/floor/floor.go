@@ -28,7 +28,9 @@ const (
 
 // Measure starts three nodes that keep their journals in dir, and offers them events.
 // The nodes are this program, run with nodeArgs and a folder, which must lead it to ServeNode.
-func Measure(ctx context.Context, m *machine.Machine, nodeArgs []string, dir string, rate int, duration time.Duration) (*results.Run, error) {
+func Measure(
+	ctx context.Context, m *machine.Machine, nodeArgs []string, dir string, rate int, duration time.Duration,
+) (*results.Run, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err

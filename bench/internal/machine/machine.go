@@ -68,7 +68,8 @@ func Claim(ctx context.Context, serverCores int) (*Machine, error) {
 	}
 	info, _ := os.ReadFile("/proc/cpuinfo") // the model is only a note
 	m.Model = field(string(info), "model name")
-	move := exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", m.Generator.String(), strconv.Itoa(os.Getpid()))
+	move := exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", m.Generator.String(),
+		strconv.Itoa(os.Getpid()))
 	if out, err := move.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("taskset: %w: %s", err, out)
 	}

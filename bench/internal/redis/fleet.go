@@ -83,7 +83,9 @@ func (f *fleet) spawn(ctx context.Context, cores machine.Cores, extra []string) 
 	if err != nil {
 		return err
 	}
-	s := &server{port: port, process: cores.Command(ctx, f.Program, slices.Concat([]string{"--port", port, "--dir", dir}, tuning, extra)...)}
+	s := &server{
+		port: port, process: cores.Command(ctx, f.Program, slices.Concat([]string{"--port", port, "--dir", dir}, tuning, extra)...),
+	}
 	s.process.Env, s.process.Stderr = append(os.Environ(), "JE_MALLOC_CONF="+allocator, "MALLOC_CONF="+allocator), os.Stderr
 	if err := s.process.Start(); err != nil {
 		return err

@@ -59,7 +59,8 @@ var kinds = [...][]feature{{
 
 // functionNames has a name for each kind of key and event type. They are short, since every call sends one.
 var functionNames = [len(kinds)][login + 1]string{
-	{auth: "ca"}, {login: "al"}, {auth: "da", login: "dl"}, {auth: "ia", login: "il"}, {auth: "ea", login: "el"}, {auth: "ma", login: "ml"},
+	{auth: "ca"}, {login: "al"}, {auth: "da", login: "dl"}, {auth: "ia", login: "il"},
+	{auth: "ea", login: "el"}, {auth: "ma", login: "ml"},
 }
 
 //go:embed library.lua.tmpl

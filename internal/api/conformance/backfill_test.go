@@ -31,7 +31,8 @@ func TestBackfilling(t *testing.T) {
 		t.Fatal(err)
 	}
 	file := filepath.Join(t.TempDir(), "features.yaml")
-	if err := os.WriteFile(file, []byte(strings.Replace(string(text), "fields:", "fields:\n  till: key", 1)+laterFeatures), 0o600); err != nil {
+	if err := os.WriteFile(file,
+		[]byte(strings.Replace(string(text), "fields:", "fields:\n  till: key", 1)+laterFeatures), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if result := devtest.Run(t, "features", "apply", file, "--addr", cluster.Nodes[0].Addr); result.Code != 0 {

@@ -83,7 +83,8 @@ func overHTTP(_ *testing.T, addr string) caller {
 		if err != nil {
 			return client.Reply{}, err
 		}
-		return post(ctx, fmt.Sprintf("http://%s/v1/%s?strict=%t&timeout_ms=%d", addr, path, r.strict, r.timeout.Milliseconds()), text)
+		return post(ctx, fmt.Sprintf("http://%s/v1/%s?strict=%t&timeout_ms=%d",
+			addr, path, r.strict, r.timeout.Milliseconds()), text)
 	}
 }
 
@@ -130,7 +131,8 @@ func (h *httpReply) convert() (reply client.Reply, err error) {
 	reply.AsOf = h.AsOf
 	for name, f := range h.Features {
 		figure := client.Feature{
-			Name: name, Status: f.Status, Empty: string(f.Value) == "null", Age: time.Duration(f.AgeMs) * time.Millisecond, Reason: f.Reason,
+			Name: name, Status: f.Status, Empty: string(f.Value) == "null",
+			Age: time.Duration(f.AgeMs) * time.Millisecond, Reason: f.Reason,
 			Progress: f.Progress,
 		}
 		if f.Status != client.Unavailable {
@@ -216,8 +218,9 @@ func fromFigures(response figures) client.Reply {
 	for _, f := range response.GetFeatures() {
 		reply.Features = append(reply.Features, client.Feature{
 			Name: f.GetName(), Status: client.Status(enumWord(f.GetStatus())), Value: f.GetValue(),
-			Empty: f.Value == nil && f.GetStatus() != pb.Status_STATUS_UNAVAILABLE,
-			Age:   time.Duration(f.GetAgeMs()) * time.Millisecond, Reason: client.Reason(f.GetReason()), Progress: uint8(f.GetProgress()),
+			Empty:  f.Value == nil && f.GetStatus() != pb.Status_STATUS_UNAVAILABLE,
+			Age:    time.Duration(f.GetAgeMs()) * time.Millisecond,
+			Reason: client.Reason(f.GetReason()), Progress: uint8(f.GetProgress()),
 		})
 	}
 	for _, w := range response.GetWarnings() {

@@ -64,14 +64,17 @@ func maxFirstAndLastSeen(s *session) {
 	s.send(s.auth(fields{"outcome": "declined"}).at(ago(2 * time.Hour)))
 	reply := s.send(s.auth(fields{"amount": "8"}))
 	s.expect(reply, want{
-		"largest_24h": 70, "first_seen_24h": reply.AsOf.Sub(first).Milliseconds(), "last_decline_24h": reply.AsOf.Sub(declined).Milliseconds(),
+		"largest_24h": 70, "first_seen_24h": reply.AsOf.Sub(first).Milliseconds(),
+		"last_decline_24h": reply.AsOf.Sub(declined).Milliseconds(),
 	})
 }
 
 func canonicalIdentifiers(s *session) {
 	v4, network := freshAddresses()
 	s.send(s.auth(fields{"email": s.card + "@example.com", "ip": network + "::a"}))
-	s.expect(s.send(s.auth(fields{"email": " " + strings.ToLower(s.card) + "@EXAMPLE.com\t", "ip": strings.ToUpper(network) + ":0:0:0:000A "})),
+	s.expect(s.send(s.auth(fields{
+		"email": " " + strings.ToLower(s.card) + "@EXAMPLE.com\t", "ip": strings.ToUpper(network) + ":0:0:0:000A ",
+	})),
 		want{"email_events_1h": 2, "ip_events_1h": 2})
 	s.expect(s.send(s.auth(fields{"ip": network + "::b"})), want{"ip_events_1h": 1, "network_events_1h": 3})
 	s.expect(s.send(s.auth(fields{"card": s.card + " "})), want{"auths_1h": 1})

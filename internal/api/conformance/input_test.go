@@ -31,7 +31,8 @@ func mistakesStoreNothing(s *session) {
 		{request{fields: fields{"card": "c"}, features: []string{"auths_1y"}}, "unknown_feature", "auths_1y"},
 	} {
 		_, err := s.try(c.sent)
-		if mistake, ok := errors.AsType[*client.Error](err); !ok || string(mistake.Code) != c.code || !strings.Contains(mistake.Message, c.names) {
+		mistake, ok := errors.AsType[*client.Error](err)
+		if !ok || string(mistake.Code) != c.code || !strings.Contains(mistake.Message, c.names) {
 			s.Errorf("%+v got %v, want %s about %s", c.sent, err, c.code, c.names)
 		}
 	}

@@ -41,12 +41,16 @@ func TestACardNumberIsKeptNowhere(t *testing.T) {
 	for _, way := range interfaces {
 		s.call = way.connect(t, cluster.Nodes[0].Addr)
 		s.send(sent)
-		for _, r := range []request{sent, {fields: sent.fields}, sent.with("card", strings.Repeat(digits, 99)), sent.with("crad", digits)} {
+		for _, r := range []request{
+			sent, {fields: sent.fields}, sent.with("card", strings.Repeat(digits, 99)), sent.with("crad", digits),
+		} {
 			reply, err := s.try(r)
 			expectNoCardNumber(t, "a reply over "+way.name, fmt.Appendf(nil, "%+v %v", reply, err))
 		}
 	}
-	for _, body := range []string{`{"id": "n", "type": "auth", "fields": {"card": N, "email": N, "ip": N}}`, `{"fields": {"card": N,}}`, `card=N`} {
+	for _, body := range []string{
+		`{"id": "n", "type": "auth", "fields": {"card": N, "email": N, "ip": N}}`, `{"fields": {"card": N,}}`, `card=N`,
+	} {
 		reply, err := post(t.Context(), "http://"+cluster.Nodes[0].Addr+"/v1/events", []byte(strings.ReplaceAll(body, "N", digits)))
 		expectNoCardNumber(t, "the reply to "+body, fmt.Appendf(nil, "%+v %v", reply, err))
 	}

@@ -14,7 +14,8 @@ func (w window) start(asOf time.Time) time.Time {
 func windowEdges(s *session) {
 	windows := map[string]window{
 		"auths_1m": {time.Minute, time.Second}, "auths_10m": {10 * time.Minute, 10 * time.Second},
-		"auths_1h": {time.Hour, time.Minute}, "auths_2h": {2 * time.Hour, time.Hour}, "auths_30d": {720 * time.Hour, 24 * time.Hour},
+		"auths_1h": {time.Hour, time.Minute}, "auths_2h": {2 * time.Hour, time.Hour},
+		"auths_30d": {720 * time.Hour, 24 * time.Hour},
 	}
 	times := []time.Time{ago(-50 * time.Second)} // a window has no upper end
 	for _, w := range windows {
@@ -58,7 +59,8 @@ func aReplyIncludesItsEvent(s *session) {
 func eventTime(s *session) {
 	before := ago(0)
 	stamped := s.send(s.auth(nil))
-	if after := time.Now(); stamped.Time.Before(before) || stamped.AsOf.Before(before) || stamped.Time.After(after) || stamped.AsOf.After(after) {
+	after := time.Now()
+	if stamped.Time.Before(before) || stamped.AsOf.Before(before) || stamped.Time.After(after) || stamped.AsOf.After(after) {
 		s.Errorf("between %v and %v, time was %v and as_of %v", before, after, stamped.Time, stamped.AsOf)
 	}
 	sent := ago(23 * time.Hour).In(time.FixedZone("", -(5*60+30)*60))

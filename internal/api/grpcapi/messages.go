@@ -15,7 +15,9 @@ func recordResponse(id string, r *client.Reply) *pb.RecordResponse {
 }
 
 func countsResponse(r *client.Reply) *pb.CountsResponse {
-	return &pb.CountsResponse{AsOfMs: r.AsOf.UnixMilli(), Features: featureMessages(r.Features), Warnings: warningMessages(r.Warnings)}
+	return &pb.CountsResponse{
+		AsOfMs: r.AsOf.UnixMilli(), Features: featureMessages(r.Features), Warnings: warningMessages(r.Warnings),
+	}
 }
 
 func featureMessages(features []client.Feature) []*pb.Feature {

@@ -119,7 +119,8 @@ func TestASlowRequestHoldsUpNoOtherOnItsStream(t *testing.T) {
 
 func TestALargeMessageIsRefused(t *testing.T) {
 	service := pb.NewVelocityServiceClient(connect(t, new(apitest.Cluster), grpcapi.Options{}))
-	if _, err := service.Record(t.Context(), &pb.RecordRequest{Id: string(make([]byte, 64<<10))}); status.Code(err) != codes.ResourceExhausted {
+	_, err := service.Record(t.Context(), &pb.RecordRequest{Id: string(make([]byte, 64<<10))})
+	if status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("got %v", err)
 	}
 }
@@ -130,7 +131,8 @@ func TestHealthFollowsReadiness(t *testing.T) {
 	watch := must(healthpb.NewHealthClient(conn).Watch(t.Context(), &healthpb.HealthCheckRequest{}))
 	before := must(watch.Recv()).GetStatus()
 	ready.Store(true)
-	if after := must(watch.Recv()).GetStatus(); before != healthpb.HealthCheckResponse_NOT_SERVING || after != healthpb.HealthCheckResponse_SERVING {
+	after := must(watch.Recv()).GetStatus()
+	if before != healthpb.HealthCheckResponse_NOT_SERVING || after != healthpb.HealthCheckResponse_SERVING {
 		t.Errorf("went from %v to %v", before, after)
 	}
 }

@@ -87,7 +87,8 @@ func (x *exchange) setParameters(query string) error {
 			}
 			x.call.Timeout = time.Duration(millis) * time.Millisecond
 		default:
-			return intake.Errorf(intake.InvalidParameter, name, "unknown parameter %q; the parameters are strict and timeout_ms", intake.Clip(name))
+			return intake.Errorf(intake.InvalidParameter, name, "unknown parameter %q; the parameters are strict and timeout_ms",
+				intake.Clip(name))
 		}
 	}
 	return nil

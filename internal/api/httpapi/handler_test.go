@@ -106,7 +106,8 @@ func TestMistakesReachNoCoordinator(t *testing.T) {
 }
 
 func TestABodyAtTheLimitIsTaken(t *testing.T) {
-	if w := serve(new(apitest.Cluster), http.MethodPost, "/v1/events", auth+strings.Repeat(" ", 64<<10-len(auth))); w.Code != http.StatusOK {
+	w := serve(new(apitest.Cluster), http.MethodPost, "/v1/events", auth+strings.Repeat(" ", 64<<10-len(auth)))
+	if w.Code != http.StatusOK {
 		t.Errorf("got %d %s", w.Code, w.Body)
 	}
 }
@@ -142,7 +143,8 @@ func TestBatchAnswersEachEventOnItsOwn(t *testing.T) {
 
 func TestOpenAPIDescribesEveryCall(t *testing.T) {
 	var description struct{ Paths map[string]map[string]any }
-	if err := yaml.Unmarshal(serve(new(apitest.Cluster), http.MethodGet, httpapi.OpenAPIPath, "").Body.Bytes(), &description); err != nil {
+	err := yaml.Unmarshal(serve(new(apitest.Cluster), http.MethodGet, httpapi.OpenAPIPath, "").Body.Bytes(), &description)
+	if err != nil {
 		t.Fatal(err)
 	}
 	for _, path := range []string{httpapi.EventsPath, httpapi.BatchPath, httpapi.CountsPath} {

@@ -100,7 +100,8 @@ func (d *Decoder) decode(body []byte, keys []string, member func(key string) err
 		case err != nil:
 			return err
 		case i < 0:
-			return intake.Errorf(intake.InvalidRequest, key, "unknown key %q; the keys are %s", intake.Clip(key), strings.Join(keys, ", "))
+			return intake.Errorf(intake.InvalidRequest, key, "unknown key %q; the keys are %s",
+				intake.Clip(key), strings.Join(keys, ", "))
 		case seen>>i&1 != 0:
 			return intake.Errorf(intake.InvalidRequest, key, "%s is given twice", key)
 		default:

@@ -49,7 +49,8 @@ func TestMistakes(t *testing.T) {
 		"{}" + strings.Repeat(" ", jsonbody.MaxSize-1): intake.TooLarge,
 	} {
 		_, err := d.Event([]byte(body))
-		if mistake, ok := errors.AsType[*intake.Error](err); !ok || mistake.Code != want || strings.Contains(mistake.Message, "4111") {
+		mistake, ok := errors.AsType[*intake.Error](err)
+		if !ok || mistake.Code != want || strings.Contains(mistake.Message, "4111") {
 			t.Errorf("%.40s: got %v, want code %s", body, err, want)
 		}
 	}
@@ -58,7 +59,8 @@ func TestMistakes(t *testing.T) {
 func TestQueryAndImport(t *testing.T) {
 	var d jsonbody.Decoder
 	q, err := d.Query([]byte(`{"features": ["a", "b"], "fields": {"card": "c"}}`))
-	if want := (&intake.Query{Fields: []intake.Field{intake.Text("card", "c")}, Features: []string{"a", "b"}}); err != nil || !reflect.DeepEqual(q, want) {
+	want := (&intake.Query{Fields: []intake.Field{intake.Text("card", "c")}, Features: []string{"a", "b"}})
+	if err != nil || !reflect.DeepEqual(q, want) {
 		t.Errorf("got %+v, %v", q, err)
 	}
 	for _, c := range [][2]string{{`{"hashed": "ab"}`, "ab"}, {`{}`, ""}} {

@@ -30,7 +30,8 @@ func Join(m *cluster.Map, name, addr, zone string) (*cluster.Map, error) {
 	case known != nil && known.Addr == addr && known.Zone == zone:
 		return nil, nil
 	case known != nil:
-		return nil, refuse("%s is already a node, at %s in zone %q; join under a new name, and replace the old one", name, known.Addr, known.Zone)
+		return nil, refuse("%s is already a node, at %s in zone %q; join under a new name, and replace the old one",
+			name, known.Addr, known.Zone)
 	case slices.ContainsFunc(m.Nodes, func(n cluster.Node) bool { return n.Addr == addr }):
 		return nil, refuse("another node has the address %s", addr)
 	case seats < leastSeatsToMove:
@@ -79,7 +80,8 @@ func checkDeparture(before, after *cluster.Map, health Health, n *cluster.Node) 
 			return refuse("without %s, %d nodes would be left for %d seats; join another first", n.Name, staying(after), seats)
 		}
 		if placement.ZoneLimit(nodesAfter, seats) > placement.ZoneLimit(nodesBefore, seats) {
-			return refuse("without %s, one zone would hold a majority of a shard; join another node in zone %q first", n.Name, n.Zone)
+			return refuse("without %s, one zone would hold a majority of a shard; join another node in zone %q first",
+				n.Name, n.Zone)
 		}
 	}
 	for id, s := range after.AllShards() {

@@ -14,13 +14,15 @@ import (
 
 func TestNewClustersAreEvenAndInFewSets(t *testing.T) {
 	for _, size := range []struct{ nodes, zones, seats int }{
-		{3, 0, 3}, {3, 3, 3}, {6, 2, 3}, {12, 4, 3}, {30, 3, 3}, {100, 0, 3}, {300, 3, 3}, {999, 3, 3}, {1000, 5, 3}, {5, 3, 5}, {30, 3, 5}, {1000, 5, 5},
+		{3, 0, 3}, {3, 3, 3}, {6, 2, 3}, {12, 4, 3}, {30, 3, 3}, {100, 0, 3}, {300, 3, 3}, {999, 3, 3},
+		{1000, 5, 3}, {5, 3, 5}, {30, 3, 5}, {1000, 5, 5},
 	} {
 		c := newModel(t, 1, size.nodes, size.zones, size.seats)
 		c.checkPlacement()
 		s := c.spread()
 		t.Logf("%+v: %+v", size, s)
-		if c.started > 0 || s.most-s.least > 1 || s.peers > 3*size.seats || size.nodes%size.seats == 0 && s.sets != size.nodes/size.seats {
+		if c.started > 0 || s.most-s.least > 1 || s.peers > 3*size.seats ||
+			size.nodes%size.seats == 0 && s.sets != size.nodes/size.seats {
 			t.Errorf("%+v: %+v, and %d moves at once", size, s, c.started)
 		}
 	}

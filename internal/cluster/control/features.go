@@ -25,7 +25,8 @@ func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
 		return nil, refuse("%v", err)
 	}
 	if encoded, _ := json.Marshal(evolved); len(encoded) > maxDefinitionsBytes { // definitions always encode
-		return nil, refuse("the definitions would take %d KiB, and the limit is %d; shorten the where lists", len(encoded)>>10, maxDefinitionsBytes>>10)
+		return nil, refuse("the definitions would take %d KiB, and the limit is %d; shorten the where lists",
+			len(encoded)>>10, maxDefinitionsBytes>>10)
 	}
 	if m.Upcoming != nil {
 		return nil, ErrRollingOut

@@ -25,7 +25,9 @@ type planner struct {
 }
 
 func startMoves(m *cluster.Map, health Health) (changed bool) {
-	p := &planner{m: m, health: health, outage: Outage(m, health), incoming: map[cluster.NodeID]int{}, outgoing: map[cluster.NodeID]int{}}
+	p := &planner{
+		m: m, health: health, outage: Outage(m, health), incoming: map[cluster.NodeID]int{}, outgoing: map[cluster.NodeID]int{},
+	}
 	p.nodes, p.position = candidates(m, health)
 	var counting []cluster.ShardID
 	for id, s := range m.AllShards() {

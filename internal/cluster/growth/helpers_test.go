@@ -99,8 +99,10 @@ func awaitReplicas(t *testing.T, c *devcluster.Cluster, want map[string]int) {
 				held[n.Name], served[n.Name] = n.Replicas, n.Serving
 			}
 		}
-		if len(status.Moves) > 0 || !maps.Equal(held, want) || !maps.Equal(served, want) || status.Control.Serving != len(status.Control.Seats) {
-			return fmt.Errorf("nodes hold %v and serve %v, want %v; moves %v; control %+v", held, served, want, status.Moves, status.Control)
+		if len(status.Moves) > 0 || !maps.Equal(held, want) || !maps.Equal(served, want) ||
+			status.Control.Serving != len(status.Control.Seats) {
+			return fmt.Errorf("nodes hold %v and serve %v, want %v; moves %v; control %+v",
+				held, served, want, status.Moves, status.Control)
 		}
 		return nil
 	})

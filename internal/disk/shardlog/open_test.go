@@ -170,7 +170,8 @@ func FuzzDecoders(f *testing.F) {
 		}
 		framed := append(make([]byte, frame.HeaderSize), body...)
 		frame.Finish(framed, empty.active.salt)
-		if v := empty; v.replay(io.NewSectionReader(bytes.NewReader(framed), 0, int64(len(framed))), "") == nil && v.last > uint64(len(body)) {
+		if v := empty; v.replay(io.NewSectionReader(bytes.NewReader(framed), 0, int64(len(framed))), "") == nil &&
+			v.last > uint64(len(body)) {
 			t.Errorf("replayed to %d", v.last)
 		}
 	})

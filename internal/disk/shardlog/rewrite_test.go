@@ -24,7 +24,8 @@ func logWithSecrets(t *testing.T, seed uint64) *harness {
 	h := newHarness(t, seed)
 	h.must(h.open())
 	for index := uint64(1); index <= secretEntries; index++ {
-		h.must(h.log.Append([]Entry{{Index: index, Term: 1, Data: secretData(index)}}, State{Term: 1, Commit: index - 1, Time: int64(index)}))
+		h.must(h.log.Append([]Entry{{Index: index, Term: 1, Data: secretData(index)}},
+			State{Term: 1, Commit: index - 1, Time: int64(index)}))
 	}
 	h.must(h.log.Seal(func() {}))
 	return h

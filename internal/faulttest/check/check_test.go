@@ -74,9 +74,15 @@ func (s *story) set(op, feature string, value int64) { *s.op[op].Features[featur
 
 func newStory() *story {
 	s := &story{op: map[string]*record.Op{}, Record: &record.Record{
-		Header:  record.Header{Began: time.UnixMilli(epoch).UTC(), Features: testFeatures, Seats: 3, CloseAfter: time.Second, FaultsKnown: true},
-		Faults:  []*record.Fault{{Kind: "isolate", Nodes: []string{"n3"}, Start: at(10), End: at(20), Stranded: true, Behind: true}},
-		Probes:  []*record.Probe{{Node: "n3", Start: at(15), End: at(15.1)}, {Node: "n3", Start: at(21), End: at(21.1), Ready: true}},
+		Header: record.Header{
+			Began: time.UnixMilli(epoch).UTC(), Features: testFeatures, Seats: 3, CloseAfter: time.Second, FaultsKnown: true,
+		},
+		Faults: []*record.Fault{{
+			Kind: "isolate", Nodes: []string{"n3"}, Start: at(10), End: at(20), Stranded: true, Behind: true,
+		}},
+		Probes: []*record.Probe{
+			{Node: "n3", Start: at(15), End: at(15.1)}, {Node: "n3", Start: at(21), End: at(21.1), Ready: true},
+		},
 		Returns: []*record.Return{{Node: "n3", At: at(22), Needed: 7, Applied: 7}},
 		Waits:   []*record.Wait{{For: "the nodes to be ready", Start: at(20), End: at(21.1)}},
 		Final:   &record.Final{ReadsFrom: at(70), BucketsFrom: at(80), BucketsTo: at(81)},
@@ -144,7 +150,9 @@ var twists = []twist{
 	{"a stale value is older than it says", "stale", func(s *story) { *s.op["stale"].Features["auths"].AgeMS = 100 }},
 	{"a stale value is too high", "stale", func(s *story) { s.set("stale", "auths", 3) }},
 	{"unavailable comes with a zero", "flagged", func(s *story) {
-		s.op["lost"].Features["auths"] = record.Value{Status: record.Unavailable, Value: new(int64), AgeMS: new(int64), Reason: "timeout"}
+		s.op["lost"].Features["auths"] = record.Value{
+			Status: record.Unavailable, Value: new(int64), AgeMS: new(int64), Reason: "timeout",
+		}
 	}},
 	{"stale comes without an age", "flagged", func(s *story) {
 		s.op["stale"].Features["cards"] = record.Value{Status: record.Stale, Value: new(int64(1)), Reason: "timeout"}

@@ -77,7 +77,9 @@ func notReadyWhileBehind(e *evidence, r *Result) {
 	for _, f := range e.Faults {
 		for _, p := range e.Probes {
 			if f.Behind && covers(f, p.Start, p.End) && slices.Contains(f.Nodes, p.Node) {
-				r.require(!p.Ready, func() string { return fmt.Sprintf("%s was ready at %.3fs, during %s", p.Node, p.End.Seconds(), f.Kind) })
+				r.require(!p.Ready, func() string {
+					return fmt.Sprintf("%s was ready at %.3fs, during %s", p.Node, p.End.Seconds(), f.Kind)
+				})
 			}
 		}
 	}
@@ -85,7 +87,9 @@ func notReadyWhileBehind(e *evidence, r *Result) {
 
 func clusterRecovers(e *evidence, r *Result) {
 	for _, w := range e.Waits {
-		r.require(w.Error == "", func() string { return fmt.Sprintf("at %.3fs, expected %s: %s", w.Start.Seconds(), w.For, w.Error) })
+		r.require(w.Error == "", func() string {
+			return fmt.Sprintf("at %.3fs, expected %s: %s", w.Start.Seconds(), w.For, w.Error)
+		})
 	}
 	r.require(e.Final != nil, func() string { return "the run ended before the healed cluster could be read" })
 }

@@ -87,7 +87,8 @@ func (e *evidence) replyFlaw(op *record.Op) string {
 		case present && !expected:
 			return f.Name + " doesn't apply"
 		case present && !wellFormed(v):
-			return fmt.Sprintf("%s is %q, with value: %t, age: %t, reason: %q", f.Name, v.Status, v.Value != nil, v.AgeMS != nil, v.Reason)
+			return fmt.Sprintf("%s is %q, with value: %t, age: %t, reason: %q",
+				f.Name, v.Status, v.Value != nil, v.AgeMS != nil, v.Reason)
 		}
 	}
 	return ""

@@ -51,7 +51,10 @@ type phase struct {
 // New returns a network with no proxies yet. Pass nil for a cluster without TLS.
 func New(secure *TLS) *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, cancel: cancel, tls: secure, cuts: map[route]bool{}, aliases: map[int]int{}, phase: &phase{over: make(chan struct{})}}
+	return &Network{
+		ctx: ctx, cancel: cancel, tls: secure, cuts: map[route]bool{}, aliases: map[int]int{},
+		phase: &phase{over: make(chan struct{})},
+	}
 }
 
 // Serve forwards the listener's connections to a node at addr, until Close.

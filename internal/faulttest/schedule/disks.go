@@ -30,7 +30,8 @@ func (s *Schedule) rollback(ctx context.Context) error {
 	older := func(node string) string { return s.Cluster.DataDir(node) + ".older" }
 	keep := func(node string) error { return os.CopyFS(older(node), os.DirFS(s.Cluster.DataDir(node))) }
 	err := s.fault(ctx, victims,
-		each(victims, s.Cluster.Pause), wait(freezing), each(victims, keep), each(victims, s.Cluster.Resume), s.serving(victims), s.hold)
+		each(victims, s.Cluster.Pause), wait(freezing), each(victims, keep), each(victims, s.Cluster.Resume),
+		s.serving(victims), s.hold)
 	if err != nil {
 		return err
 	}

@@ -109,7 +109,8 @@ func (s *Schedule) killCoordinator(ctx context.Context) error {
 		s.Network.Heal(false)
 		return nil
 	}
-	return s.fault(ctx, victims, s.cut(victims, unreached), wait(halfSent), s.crash(victims), lose, s.endure(victims), s.restart(victims))
+	return s.fault(ctx, victims, s.cut(victims, unreached), wait(halfSent), s.crash(victims), lose, s.endure(victims),
+		s.restart(victims))
 }
 
 // returnCutOff restarts nodes where they can't catch up, and watches their readiness.
@@ -119,7 +120,8 @@ func (s *Schedule) returnCutOff(ctx context.Context) error {
 	behind := s.period(record.Fault{Kind: "behind", Nodes: victims, Behind: true},
 		each(victims, s.Cluster.Start), s.probe(victims), s.endure(victims), s.probe(victims))
 	return s.fault(ctx, victims,
-		s.crash(victims), each(wiped, s.emptyFolder), s.serving([]string{record.GoClient}), s.cutBothWays(victims, s.others(victims)),
+		s.crash(victims), each(wiped, s.emptyFolder), s.serving([]string{record.GoClient}),
+		s.cutBothWays(victims, s.others(victims)),
 		behind, s.heal, s.ready(victims))
 }
 

@@ -47,7 +47,9 @@ func (s *Schedule) recordReturns(nodes []string, before, after workload.Shard) {
 	}
 	for _, replica := range after.Replicas {
 		if slices.Contains(nodes, replica.Node) && slices.Contains(before.Seats, replica.Node) {
-			s.Recorder.AddReturn(&record.Return{Node: replica.Node, Shard: after.ID, At: s.Recorder.Now(), Needed: needed, Applied: replica.Applied})
+			s.Recorder.AddReturn(&record.Return{
+				Node: replica.Node, Shard: after.ID, At: s.Recorder.Now(), Needed: needed, Applied: replica.Applied,
+			})
 		}
 	}
 }

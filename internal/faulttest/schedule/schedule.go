@@ -94,7 +94,9 @@ func Kinds() (names []string) {
 
 // ShortKinds returns the faults of a run that has to be quick.
 func ShortKinds() []string {
-	return []string{"pause", "kill-majority", "reboot-all", "kill-coordinator", "wipe", "rollback", "flip", "isolate", "return-cut-off"}
+	return []string{
+		"pause", "kill-majority", "reboot-all", "kill-coordinator", "wipe", "rollback", "flip", "isolate", "return-cut-off",
+	}
 }
 
 // Validate returns an error if a name isn't a fault's.
@@ -146,7 +148,8 @@ func (s *Schedule) inject(ctx context.Context, k kind) error {
 }
 
 func (s *Schedule) say(format string, args ...any) {
-	fmt.Fprintf(s.Progress, "%s %8.3fs  %s\n", time.Now().Format("15:04:05.000"), s.Recorder.Now().Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(s.Progress, "%s %8.3fs  %s\n",
+		time.Now().Format("15:04:05.000"), s.Recorder.Now().Seconds(), fmt.Sprintf(format, args...))
 }
 
 // A step is one action of a fault.

@@ -29,7 +29,8 @@ func (t *Target) Command(ctx context.Context, node string, args ...string) ([]by
 	if err := command.Run(); err != nil {
 		const shown = 600
 		end := output.Bytes()[max(0, output.Len()-shown):]
-		return nil, fmt.Errorf("velocity %s: %w: %.*s\n%s", strings.Join(args, " "), err, shown, bytes.TrimSpace(complaints.Bytes()), end)
+		return nil, fmt.Errorf("velocity %s: %w: %.*s\n%s",
+			strings.Join(args, " "), err, shown, bytes.TrimSpace(complaints.Bytes()), end)
 	}
 	return output.Bytes(), nil
 }

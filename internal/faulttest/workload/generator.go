@@ -205,7 +205,8 @@ func (g *generator) freshIdentifier(field string) string {
 func (g *generator) identifier(field string, valueRange byte, number int) string {
 	switch g.rules.Fields[field] {
 	case "ip":
-		return netip.MustParseAddr(fmt.Sprintf("fd00:%x:%x:%x::%x:%x", g.run>>16, g.run&0xffff, valueRange, number>>16, number&0xffff)).String()
+		return netip.MustParseAddr(fmt.Sprintf("fd00:%x:%x:%x::%x:%x",
+			g.run>>16, g.run&0xffff, valueRange, number>>16, number&0xffff)).String()
 	case "email":
 		return fmt.Sprintf("%s%d-%d@example.com", g.prefix(), valueRange, number)
 	}

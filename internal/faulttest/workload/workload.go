@@ -83,7 +83,9 @@ func Dial(ctx context.Context, target Target, recorder *record.Recorder) (*Workl
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{TLSClientConfig: target.TLS.Clone(), MaxIdleConnsPerHost: maxWaiting, IdleConnTimeout: 5 * time.Second}
+	transport := &http.Transport{
+		TLSClientConfig: target.TLS.Clone(), MaxIdleConnsPerHost: maxWaiting, IdleConnTimeout: 5 * time.Second,
+	}
 	w := &Workload{
 		target: target, rules: set, recorder: recorder, http: &http.Client{Transport: transport},
 		generator: newGenerator(set, header.Seed), inFlight: map[*record.Op]chan struct{}{}, waiting: map[lane]int{},

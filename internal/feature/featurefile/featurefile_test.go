@@ -137,10 +137,19 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		{header + "  - {name: f, events: [auth], window: 1m}", "line 7: feature f has no by"},
 		{header + "  - {name: f, events: [], by: card, window: 1m}", "line 7: events must list 1 to 64 values"},
 		{header + "  - {name: f, events: a, by: [card, card], window: 1m}", `line 7: by lists "card" twice`},
-		{header + "  - name: f\n    events: a\n    by: [crad]\n    window: 1m", `line 9: by names the field "crad", which is not declared`},
+		{
+			header + "  - name: f\n    events: a\n    by: [crad]\n    window: 1m",
+			`line 9: by names the field "crad", which is not declared`,
+		},
 		{header + "  - {name: f, events: a, by: amount, window: 1m}", "line 7: by can't use the integer field amount"},
-		{header + numbered("  - {name: f%[1]d, events: e%[1]d, by: card, window: 1m}", 70), "line 71: there can be at most 64 fields and 64 event types"},
-		{withFeature("window: 1m") + "  - {name: f, events: a, by: ip, window: 1h}", "line 8: duplicate feature name f; the first is on line 7"},
+		{
+			header + numbered("  - {name: f%[1]d, events: e%[1]d, by: card, window: 1m}", 70),
+			"line 71: there can be at most 64 fields and 64 event types",
+		},
+		{
+			withFeature("window: 1m") + "  - {name: f, events: a, by: ip, window: 1h}",
+			"line 8: duplicate feature name f; the first is on line 7",
+		},
 		{withFeature("window: 1m") + "---\nfields: {}", "line 8: a second YAML document"},
 		{withFeature("windw: 1m"), `line 7: unknown key "windw"`},
 		{withFeature("window: 60"), `line 7: window "60" is not a duration`},

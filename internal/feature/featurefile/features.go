@@ -135,7 +135,8 @@ func readKind(m *mapping, fields declared) (kind feature.Kind, of string, err er
 			continue
 		}
 		if chosen != nil {
-			return 0, "", mistake(e.key, "%s has both %s and %s; give each a feature of its own", m.what, chosen.key.Value, e.key.Value)
+			return 0, "", mistake(e.key, "%s has both %s and %s; give each a feature of its own",
+				m.what, chosen.key.Value, e.key.Value)
 		}
 		chosen = &e
 	}

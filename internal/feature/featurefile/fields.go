@@ -36,7 +36,8 @@ func readFields(node *yaml.Node) (declared, error) {
 	}
 	for i, e := range section.entries {
 		if fields[i].Type == feature.Network && fields.typeOf(fields[i].From) != feature.IP {
-			return nil, mistake(e.value, "network field %s is from %q, which is not a declared ip field", fields[i].Name, fields[i].From)
+			return nil, mistake(e.value, "network field %s is from %q, which is not a declared ip field",
+				fields[i].Name, fields[i].From)
 		}
 	}
 	return fields, nil

@@ -85,14 +85,17 @@ func TestAShardWithoutAReplicaFailsTheExport(t *testing.T) {
 	c := historytest.Start(t, "secret")
 	store(t, c, "a")
 	c.Fault = func(cluster.NodeID) error { return historytest.ErrFault }
-	if _, err := Events(t.Context(), io.Discard, Options{Client: c.Client}); err == nil || !strings.Contains(err.Error(), "shard 0 on n3") {
+	_, err := Events(t.Context(), io.Discard, Options{Client: c.Client})
+	if err == nil || !strings.Contains(err.Error(), "shard 0 on n3") {
 		t.Fatalf("got %v", err)
 	}
 }
 
 func TestBucketsInBothFormats(t *testing.T) {
 	c := historytest.Start(t, "secret")
-	c.Buckets = []counts.Bucket{{Feature: "f", Key: []string{"0a", `x|y\`}, Start: tenOClock, Value: 3}, {Feature: "g", Key: []string{"|"}, Overflow: true}}
+	c.Buckets = []counts.Bucket{
+		{Feature: "f", Key: []string{"0a", `x|y\`}, Start: tenOClock, Value: 3}, {Feature: "g", Key: []string{"|"}, Overflow: true},
+	}
 	c.Fault = failAfter(2, 0)
 	var text, file bytes.Buffer
 	_, err := Buckets(t.Context(), &text, Options{Client: c.Client})

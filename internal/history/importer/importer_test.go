@@ -48,7 +48,8 @@ func TestEveryRowIsAccountedFor(t *testing.T) {
 		"=1+1,refund,"+stamp+",\n"+
 		"bad-ip,auth,"+stamp+",secret-text\n")
 	report, err := Run(t.Context(), o)
-	if want := (Totals{Rows: 4, Loaded: 2, Incomplete: 1, Expired: 1, Rejected: 1}); err != nil || report.Totals != want || len(c.Log()) != 2 {
+	if want := (Totals{Rows: 4, Loaded: 2, Incomplete: 1, Expired: 1, Rejected: 1}); err != nil ||
+		report.Totals != want || len(c.Log()) != 2 {
 		t.Fatalf("got %+v, %v", report, err)
 	}
 	if strings.Contains(fmt.Sprint(report.Examples), "secret-text") {
@@ -127,7 +128,8 @@ func TestResumingGoesOnWhereTheImportStopped(t *testing.T) {
 	chunks.Store(-1000)
 	o.Resume = true
 	second, err := Run(t.Context(), o)
-	if want := (Totals{Rows: 20_004, Loaded: 20_002, Rejected: 2}); err != nil || second.Totals != want || second.Resumed != first.Rows {
+	want := (Totals{Rows: 20_004, Loaded: 20_002, Rejected: 2})
+	if err != nil || second.Totals != want || second.Resumed != first.Rows {
 		t.Fatalf("got %+v, %v", second, err)
 	}
 	if stored, rejects := len(c.Distinct()), len(readRejects(t, o.Rejects)); stored != 20_002 || rejects != 2 {

@@ -77,7 +77,9 @@ func (f *rejectsFile) add(problems []problem) error {
 		records = append(records, []string{"file", "line", "outcome", "reason", "row"})
 	}
 	for _, p := range problems {
-		records = append(records, []string{asText(p.path), strconv.FormatInt(p.line, 10), p.outcome, asText(p.reason), asText(p.row)})
+		records = append(records, []string{
+			asText(p.path), strconv.FormatInt(p.line, 10), p.outcome, asText(p.reason), asText(p.row),
+		})
 	}
 	n, err := f.file.Write(encodeCSV(records))
 	f.size += int64(n)

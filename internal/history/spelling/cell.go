@@ -27,7 +27,8 @@ func (c *Cells) Clean(cell string) (string, error) {
 	switch trimmed {
 	case `\N`, "NULL", "null", "(null)", "None", "NaN", "nan", "N/A", "n/a", "#N/A", "<NA>":
 		if !c.Verbatim {
-			return "", fmt.Errorf("%s may mean that there is no value; pass --null '%s' if so, or else --verbatim", trimmed, trimmed)
+			return "", fmt.Errorf("%s may mean that there is no value; pass --null '%s' if so, or else --verbatim",
+				trimmed, trimmed)
 		}
 	}
 	if c.Trim {
@@ -63,7 +64,8 @@ func (c *Cells) Integer(value string) (string, error) {
 	}
 	for _, separator := range []string{",", ".", " ", "'", "\u00a0", "\u202f"} {
 		if isGrouped(value, separator) {
-			return "", fmt.Errorf("%.40q is not a plain whole number; if %q separates thousands, pass it as --thousands", value, separator)
+			return "", fmt.Errorf("%.40q is not a plain whole number; if %q separates thousands, pass it as --thousands",
+				value, separator)
 		}
 	}
 	return value, nil

@@ -144,7 +144,8 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * importLimit)) // where the transport can
 	var records []byte
 	if _, err := readFrame(r.Body, &records); err != nil {
-		writeError(w, http.StatusBadRequest, "invalid_chunk", fmt.Sprintf("a chunk is one frame of at most %d bytes: %v", MaxChunk, err))
+		writeError(w, http.StatusBadRequest, "invalid_chunk", fmt.Sprintf("a chunk is one frame of at most %d bytes: %v",
+			MaxChunk, err))
 		return
 	}
 	events, err := checkedEvents(m, records)

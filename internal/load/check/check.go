@@ -147,10 +147,14 @@ func (c *Checker) judge(a *Attempt, reply *traffic.Reply, now int64) (verdict Ve
 			verdict.Values++
 		}
 		if value.Value < least {
-			return Verdict{verdict.Values, a.wrong("%s is %d as of %d, and must be at least %d", r.name, value.Value, reply.AsOf, least)}
+			return Verdict{
+				verdict.Values, a.wrong("%s is %d as of %d, and must be at least %d", r.name, value.Value, reply.AsOf, least),
+			}
 		}
 		if value.Value > most {
-			return Verdict{verdict.Values, a.wrong("%s is %d as of %d, and must be at most %d", r.name, value.Value, reply.AsOf, most)}
+			return Verdict{
+				verdict.Values, a.wrong("%s is %d as of %d, and must be at most %d", r.name, value.Value, reply.AsOf, most),
+			}
 		}
 	}
 	return verdict

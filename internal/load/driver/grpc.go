@@ -110,7 +110,9 @@ func (t *grpcTransport) unary(node velocityv1.VelocityServiceClient, x *Exchange
 		t.decode(&x.Reply, response)
 		return err
 	}
-	response, err := node.Counts(ctx, &velocityv1.CountsRequest{Fields: event.Fields, Strict: event.Strict, TimeoutMs: event.TimeoutMs})
+	response, err := node.Counts(ctx, &velocityv1.CountsRequest{
+		Fields: event.Fields, Strict: event.Strict, TimeoutMs: event.TimeoutMs,
+	})
 	t.decode(&x.Reply, &velocityv1.RecordResponse{AsOfMs: response.GetAsOfMs(), Features: response.GetFeatures()})
 	return err
 }
@@ -167,6 +169,8 @@ func (t *grpcTransport) decode(reply *traffic.Reply, from *velocityv1.RecordResp
 	t.names.reset(reply)
 	reply.Outcome, reply.Duplicate, reply.AsOf = grpcOutcomes[from.GetOutcome()], from.GetDuplicate(), from.GetAsOfMs()
 	for _, f := range from.GetFeatures() {
-		t.names.set(reply, f.Name, answer.Value{Status: grpcStatuses[f.Status], Value: f.GetValue(), Reason: answer.Reason(f.Reason)})
+		t.names.set(reply, f.Name, answer.Value{
+			Status: grpcStatuses[f.Status], Value: f.GetValue(), Reason: answer.Reason(f.Reason),
+		})
 	}
 }

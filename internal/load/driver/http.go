@@ -34,7 +34,9 @@ type httpTransport struct {
 func newHTTPDriver(o Options, addrs []string, names names) Driver {
 	query := fmt.Sprintf("?timeout_ms=%d&strict=%t", o.Timeout.Milliseconds(), o.Strict)
 	return startWorkers(o, len(addrs), func(int) transport {
-		return &httpTransport{options: &o, addrs: addrs, query: query, decoder: &replyDecoder{names: names}, in: bufio.NewReader(nil)}
+		return &httpTransport{
+			options: &o, addrs: addrs, query: query, decoder: &replyDecoder{names: names}, in: bufio.NewReader(nil),
+		}
 	}, func() {})
 }
 

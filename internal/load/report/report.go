@@ -103,7 +103,8 @@ func (r *Report) String() string {
 	for _, example := range r.ErrorExamples {
 		row("  error", "%s", example)
 	}
-	row("Checked", "%d answers, %d values, on the hottest keys and %.3g%% of the others", r.Checked, r.CheckedValues, 100*r.TrackedShare)
+	row("Checked", "%d answers, %d values, on the hottest keys and %.3g%% of the others",
+		r.Checked, r.CheckedValues, 100*r.TrackedShare)
 	if len(r.SkippedFeatures) > 0 {
 		row("  not checked", "%s", strings.Join(r.SkippedFeatures, ", "))
 	}

@@ -57,7 +57,9 @@ func TestTheEverydayMix(t *testing.T) {
 	requests := draw(mix)
 	wantShare(t, "auths", requests, 0.27, func(r *traffic.Request) bool { return r.Type == traffic.Auth })
 	wantShare(t, "reads", requests, 0.2, func(r *traffic.Request) bool { return r.Class == traffic.Read })
-	wantShare(t, "the top tenth of devices", requests, 0.62, func(r *traffic.Request) bool { return r.Values[traffic.Device] <= 6e6 })
+	wantShare(t, "the top tenth of devices", requests, 0.62, func(r *traffic.Request) bool {
+		return r.Values[traffic.Device] <= 6e6
+	})
 	wantShare(t, "the hottest devices, untracked", requests, 0, func(r *traffic.Request) bool {
 		return r.Values[traffic.Device] <= traffic.HottestKeys && !r.Tracked.Has(traffic.Device)
 	})
@@ -69,8 +71,12 @@ func TestTheEverydayMix(t *testing.T) {
 func TestScenariosAddToTheMix(t *testing.T) {
 	mix := newMix(t, "triple", "hot-key=4000", "wide-ip=2000", "fresh-devices=1000")
 	requests := draw(mix)
-	wantShare(t, "the hot key", requests, 0.4, func(r *traffic.Request) bool { return r.Class == traffic.HotWrite && r.Tracked.Has(traffic.Card) })
-	wantShare(t, "new accounts", requests, 0.2, func(r *traffic.Request) bool { return r.Unique.Has(traffic.Account) && r.Tracked.Has(traffic.IP) })
+	wantShare(t, "the hot key", requests, 0.4, func(r *traffic.Request) bool {
+		return r.Class == traffic.HotWrite && r.Tracked.Has(traffic.Card)
+	})
+	wantShare(t, "new accounts", requests, 0.2, func(r *traffic.Request) bool {
+		return r.Unique.Has(traffic.Account) && r.Tracked.Has(traffic.IP)
+	})
 	wantShare(t, "new devices", requests, 0.1, func(r *traffic.Request) bool { return r.Unique.Has(traffic.Device) })
 	var elapsed time.Duration
 	for g, i := traffic.NewGenerator(mix, 0), 0; i < draws; i++ {

@@ -11,7 +11,8 @@ import (
 	"example.com/velocity/internal/request/wire"
 )
 
-// A Call is one event to record and score, or one read. It belongs to the coordinator from Submit until Done, and can then be reused.
+// A Call is one event to record and score, or one read.
+// It belongs to the coordinator from Submit until Done, and can then be reused.
 type Call struct {
 	Map   *cluster.Map // whose definitions encoded Event
 	Event []byte

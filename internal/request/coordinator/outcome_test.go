@@ -47,7 +47,9 @@ func TestWithoutAMajorityInReachNothingIsStored(t *testing.T) {
 		t.Error("the lone replica was asked to store the event")
 	}
 	f.clock.Run(timeout)
-	f.want(call, answer.Refused, answer.Value{Status: answer.Stale, Value: 5, Age: time.Second + timeout, Reason: answer.NoMajority})
+	f.want(call, answer.Refused, answer.Value{
+		Status: answer.Stale, Value: 5, Age: time.Second + timeout, Reason: answer.NoMajority,
+	})
 }
 
 func TestAMajorityThatCannotStoreStillGivesExactValues(t *testing.T) {

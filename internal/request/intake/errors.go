@@ -35,7 +35,8 @@ func Errorf(code Code, field, format string, args ...any) error {
 // The mistakes that both a decoder and a Request can find.
 var (
 	ErrID         = Errorf(InvalidID, "id", "id must be a string of 1 to %d bytes of UTF-8", MaxID)
-	ErrTimeFormat = Errorf(InvalidTime, "time", "time must be RFC 3339, such as 2027-01-05T10:00:00.123Z, or Unix milliseconds as a number")
+	ErrTimeFormat = Errorf(InvalidTime, "time",
+		"time must be RFC 3339, such as 2027-01-05T10:00:00.123Z, or Unix milliseconds as a number")
 )
 
 // Clip shortens a name that a caller sent, so that an error can repeat it.

@@ -102,15 +102,24 @@ func TestEmptyIsAbsent(t *testing.T) {
 func TestBadValuesAreLeftOutAndNotRepeated(t *testing.T) {
 	long := strings.Repeat("4111", intake.MaxValue/4) + "1"
 	for name, values := range map[string][]intake.Field{
-		"card":    {text("card", long), number("card", long), number("card", "4111.0"), number("card", "4111e2"), intake.Unusable("card")},
-		"email":   {text("email", long), number("email", "4111"), integer("email", 4111)},
-		"ip":      {text("ip", "4111"), text("ip", "192.0.2.01"), text("ip", "192.0.2.0/24"), text("ip", "::1%"+long), integer("ip", 4111), intake.Unusable("ip")},
-		"amount":  {number("amount", "4111.5"), number("amount", "1.0e3"), text("amount", "9223372036854775808"), text("amount", "x"), intake.Unusable("amount")},
+		"card": {
+			text("card", long), number("card", long), number("card", "4111.0"), number("card", "4111e2"), intake.Unusable("card"),
+		},
+		"email": {text("email", long), number("email", "4111"), integer("email", 4111)},
+		"ip": {
+			text("ip", "4111"), text("ip", "192.0.2.01"), text("ip", "192.0.2.0/24"),
+			text("ip", "::1%"+long), integer("ip", 4111), intake.Unusable("ip"),
+		},
+		"amount": {
+			number("amount", "4111.5"), number("amount", "1.0e3"),
+			text("amount", "9223372036854775808"), text("amount", "x"), intake.Unusable("amount"),
+		},
 		"country": {text("country", long), text("country", "\xff"), number("country", "4111")},
 	} {
 		for _, sent := range values {
 			r, e := record(t, sent)
-			if e.Present() != 0 || len(r.Warnings) != 1 || r.Warnings[0].Field != name || strings.Contains(r.Warnings[0].Message, "4111") {
+			if e.Present() != 0 || len(r.Warnings) != 1 || r.Warnings[0].Field != name ||
+				strings.Contains(r.Warnings[0].Message, "4111") {
 				t.Errorf("%.40v: fields %b, warnings %v", sent, e.Present(), r.Warnings)
 			}
 		}
@@ -139,7 +148,10 @@ func TestFeaturesOfAnEvent(t *testing.T) {
 		{[]intake.Field{card, intake.Unusable("country")}, map[string]answer.Reason{"auths": "", "spend": "", "british": invalid}},
 		{[]intake.Field{badIP}, map[string]answer.Reason{"net_cards": invalid}},
 		{[]intake.Field{badIP, text("email", "a")}, map[string]answer.Reason{"net_cards": invalid, "pairs": invalid}},
-		{[]intake.Field{ip, intake.Unusable("card")}, map[string]answer.Reason{"auths": invalid, "spend": invalid, "british": invalid, "net_cards": invalid}},
+		{
+			[]intake.Field{ip, intake.Unusable("card")},
+			map[string]answer.Reason{"auths": invalid, "spend": invalid, "british": invalid, "net_cards": invalid},
+		},
 	} {
 		if r, _ := record(t, c.fields...); !maps.Equal(reasons(r), c.want) {
 			t.Errorf("%v: got %v, want %v", c.fields, reasons(r), c.want)
@@ -155,8 +167,14 @@ func TestFeaturesOfARead(t *testing.T) {
 		families event.FamilyMask
 	}{
 		{intake.Query{Fields: ip}, map[string]answer.Reason{"net_cards": "", "logins": ""}, 0b1010},
-		{intake.Query{Fields: ip, Features: []string{"logins", "auths"}}, map[string]answer.Reason{"logins": "", "auths": intake.MissingField}, 0b1000},
-		{intake.Query{Fields: []intake.Field{text("ip", "?")}}, map[string]answer.Reason{"net_cards": invalid, "logins": invalid}, 0},
+		{
+			intake.Query{Fields: ip, Features: []string{"logins", "auths"}},
+			map[string]answer.Reason{"logins": "", "auths": intake.MissingField}, 0b1000,
+		},
+		{
+			intake.Query{Fields: []intake.Field{text("ip", "?")}},
+			map[string]answer.Reason{"net_cards": invalid, "logins": invalid}, 0,
+		},
 	} {
 		var r intake.Request
 		if err := r.Read(defs, hasher, &c.query); err != nil || !maps.Equal(reasons(&r), c.want) || r.Families != c.families {
@@ -217,10 +235,13 @@ func TestTimes(t *testing.T) {
 func TestImport(t *testing.T) {
 	var plain, hashed intake.Request
 	old := func(card string) *intake.Event {
-		return &intake.Event{ID: "e", Type: "auth", Time: time.UnixMilli(0), Fields: []intake.Field{text("card", card), text("country", "GB")}}
+		return &intake.Event{
+			ID: "e", Type: "auth", Time: time.UnixMilli(0), Fields: []intake.Field{text("card", card), text("country", "GB")},
+		}
 	}
 	hash := hasher.Identifier([]byte("c")).String()
-	err := errors.Join(plain.Import(defs, hasher, old("c"), "", now), hashed.Import(defs, hasher, old(hash), hasher.Fingerprint(), now))
+	err := errors.Join(plain.Import(defs, hasher, old("c"), "", now),
+		hashed.Import(defs, hasher, old(hash), hasher.Fingerprint(), now))
 	if err != nil || !bytes.Equal(plain.Encoded, hashed.Encoded) {
 		t.Errorf("an exported event is not the copy that it came from; error %v", err)
 	}
@@ -235,7 +256,8 @@ func TestImport(t *testing.T) {
 	}
 }
 
-var typical = auth(text("card", "tok_123"), text("email", "A@example.com"), text("ip", "2001:db8::7"), number("amount", "1299"), text("country", "GB"))
+var typical = auth(text("card", "tok_123"), text("email", "A@example.com"), text("ip", "2001:db8::7"),
+	number("amount", "1299"), text("country", "GB"))
 
 func TestRecordDoesNotAllocate(t *testing.T) {
 	var r intake.Request

@@ -70,7 +70,8 @@ func (r *Request) planEvent(eventType uint8) {
 func (r *Request) Import(defs *feature.Set, hasher *event.Hasher, e *Event, fingerprint string, now int64) error {
 	r.reset(defs, hasher)
 	if fingerprint != "" && fingerprint != hasher.Fingerprint() {
-		return Errorf(InvalidRequest, "hashed", "hashed names the secret %q, but this cluster's is %q", Clip(fingerprint), hasher.Fingerprint())
+		return Errorf(InvalidRequest, "hashed", "hashed names the secret %q, but this cluster's is %q",
+			Clip(fingerprint), hasher.Fingerprint())
 	}
 	r.Time = e.Time.UnixMilli()
 	if r.Time < 0 {

@@ -31,7 +31,9 @@ func (r *Request) Upgrade(defs *feature.Set) {
 	for _, a := range r.addresses {
 		r.deriveNetworks(a)
 	}
-	r.Encoded = r.builder.Append(r.Encoded[:0], r.hasher, event.Head{ID: string(e.ID()), Type: e.Type, Time: e.Time, Version: defs.Version})
+	r.Encoded = r.builder.Append(r.Encoded[:0], r.hasher, event.Head{
+		ID: string(e.ID()), Type: e.Type, Time: e.Time, Version: defs.Version,
+	})
 	if len(e.ID()) > 0 {
 		r.planEvent(e.Type)
 	} else {

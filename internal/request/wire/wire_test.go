@@ -13,7 +13,9 @@ func sampleRequest() []byte {
 	encoded := new(event.Builder).Append(nil, event.NewHasher([]byte("secret")), event.Head{ID: "a"})
 	var b RequestBuilder
 	b.Confirm(7)
-	b.Add(8, 1000, []Part{{Shard: 300, Flags: Scored | Store | Home, Families: 0b11, Since: 9}, {Shard: 1, Families: 1 << 40}}, encoded)
+	b.Add(8, 1000, []Part{
+		{Shard: 300, Flags: Scored | Store | Home, Families: 0b11, Since: 9}, {Shard: 1, Families: 1 << 40},
+	}, encoded)
 	b.Add(9, 998, []Part{{Flags: Settle, Families: 1}}, encoded)
 	return b.Finish(2, 3)
 }
