@@ -62,6 +62,7 @@ func (m Offer) receive(r *Replica, from cluster.NodeID) {
 
 // acknowledgeAfter tells the offer's origin once the entries that were proposed up to index count on every read.
 func (m Offer) acknowledgeAfter(r *Replica, index uint64) {
+	m.Rows = nil // the wait below must not keep them in memory
 	term, id, expires := r.group.Term(), r.id, r.Host.Now()+offerTimeout
 	// No replica holds these rows as pending, so a read is sure to count them only once a majority has applied them.
 	taken := func() {

@@ -19,8 +19,10 @@ import (
 const (
 	maxMessageBytes  = 512 << 10
 	maxInflightBytes = 4 << 20
-	// maxUnappliedBytes bounds the entries that wait in memory: a leader stops proposing, and a follower stops accepting.
-	maxUnappliedBytes = 8 << 20
+
+	unappliedPerKeptByte = 4
+	leastUnappliedBytes  = 2 * maxMessageBytes
+	mostUnappliedBytes   = 8 << 20
 )
 
 // An Entry is a committed log entry. Data is empty in the entry with which a leader opens its term.
@@ -54,6 +56,11 @@ type Config struct {
 	Machine Machine
 	// KeepBytes of applied entries stay in memory for members that are slightly behind.
 	KeepBytes int
+}
+
+// maxUnappliedBytes bounds the entries that wait in memory: a leader stops proposing, and a follower stops accepting.
+func (c *Config) maxUnappliedBytes() int {
+	return min(max(unappliedPerKeptByte*c.KeepBytes, leastUnappliedBytes), mostUnappliedBytes)
 }
 
 // A Group is one replica of a Raft group.
@@ -93,7 +100,7 @@ func (g *Group) Restart(id uint64, members Members) {
 		ID: id, Storage: g.tail, Applied: g.tail.applied, Logger: quietLogger{},
 		ElectionTick: 10, HeartbeatTick: 1, PreVote: true, StepDownOnRemoval: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxUnappliedBytes,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: uint64(g.maxUnappliedBytes()),
 		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
 	})
 	if err != nil {
@@ -141,7 +148,7 @@ func (g *Group) Term() uint64 { return g.raft.BasicStatus().GetTerm() }
 func (g *Group) Leading() bool { return g.Leader() == g.id }
 
 // Congested reports that too many entries wait to be applied.
-func (g *Group) Congested() bool { return g.tail.unappliedBytes > maxUnappliedBytes }
+func (g *Group) Congested() bool { return g.tail.unappliedBytes > g.maxUnappliedBytes() }
 
 // Campaign starts an election.
 func (g *Group) Campaign() {
