@@ -10,7 +10,7 @@ cd "$copy"
 
 status=0
 for name in ${*:-$(basename -s .patch "$flaws"/*.patch)}; do
-	patch -s -p1 <"$flaws/$name.patch"
+	patch -s -F0 -p1 <"$flaws/$name.patch"
 	go test -c -trimpath -o sim.test ./internal/sim
 	if ./sim.test -test.run Rule >log && ./sim.test -test.run Seeds/3seats -seeds 30 >log; then
 		echo "$name: NOT CAUGHT"
@@ -18,6 +18,6 @@ for name in ${*:-$(basename -s .patch "$flaws"/*.patch)}; do
 	else
 		echo "$name: $(grep -m1 -o 'Test[A-Za-z]*' log), $(grep -m1 -o 'at [0-9.m]*s: [^:]*' log | sed -n 1p)"
 	fi
-	patch -s -R -p1 <"$flaws/$name.patch"
+	patch -s -F0 -R -p1 <"$flaws/$name.patch"
 done
 exit $status
