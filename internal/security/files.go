@@ -14,13 +14,12 @@ import (
 
 // The files of a credentials folder. A node's are its name with CertSuffix and KeySuffix, a caller's with TokenSuffix.
 const (
-	AuthorityFile    = authorityName + CertSuffix
-	AuthorityKeyFile = authorityName + KeySuffix
-	SecretFile       = "secret"
-	TokensFile       = "tokens"
-	CertSuffix       = ".pem"
-	KeySuffix        = ".key"
-	TokenSuffix      = ".token"
+	AuthorityFile = authorityName + CertSuffix
+	SecretFile    = "secret"
+	TokensFile    = "tokens"
+	CertSuffix    = ".pem"
+	KeySuffix     = ".key"
+	TokenSuffix   = ".token"
 
 	authorityName = "ca"
 )
