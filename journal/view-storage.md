@@ -23,7 +23,7 @@ entries. Their times differed by less than the machine's noise.
 
 ## What it costs
 
-`go test ./internal/counts -run xxx -bench Key/zipf -benchtime 1500x`, in nanoseconds a key. Other work kept the machine's
+These are the first figures; [counting-speed.md](counting-speed.md) has what followed. They are from a benchmark of one store on one thread, in nanoseconds a key. Other work kept the machine's
 32 cores busy throughout, so only the last two rows, which ran side by side, compare well.
 
 | version | hold and read | apply | stream | recompute and compaction | merge |
@@ -49,7 +49,7 @@ time in reads went to recent lists, most likely at their cap of 512. So a recent
 that brings 32 copies, and longer lists draw on an allowance, past which the key settles. That run collapsed both before and
 after the change, on an overloaded machine, so the target of 50,000 events a second on one key is not shown here.
 
-Not tried: encoding a key's lists once a frame, or sending each connection only what it hasn't had.
+Lists have since gone once a frame. Not tried: sending each connection only what it hasn't had.
 
 ## Imports
 

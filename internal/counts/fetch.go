@@ -19,6 +19,7 @@ const keepFetchedFor = time.Second
 type fetcher struct {
 	store          *Store
 	fresh, earlier map[event.Hash]*fetch
+	running        int // jobs
 	freshSince     time.Duration
 	resolving      map[event.Hash]struct{} // the keys that have a resolveKey job
 }
@@ -30,6 +31,11 @@ type fetch struct {
 
 // Get implements batch.Source.
 func (f *fetcher) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
+	if f.running > 0 { // spares the reads that wait from asking the disk again at each Progress
+		if kept := f.fresh[key]; kept != nil && !kept.done {
+			return nil, false, vfs.ErrWouldBlock
+		}
+	}
 	if value, found, err = f.store.batch.GetCached(key, buf); err == nil || !errors.Is(err, vfs.ErrWouldBlock) {
 		return value, found, err
 	}
@@ -49,6 +55,7 @@ func (f *fetcher) start(key event.Hash) *fetch {
 		f.earlier, f.fresh, f.freshSince = f.fresh, map[event.Hash]*fetch{}, now
 	}
 	f.fresh[key] = kept
+	f.running++
 	version := s.batch.Retain()
 	s.cfg.Host.Go(host.Urgent, func() {
 		value, found, err := version.Get(key, nil)
@@ -56,6 +63,7 @@ func (f *fetcher) start(key event.Hash) *fetch {
 		s.cfg.Lock.Lock()
 		defer s.cfg.Lock.Unlock()
 		*kept = fetch{true, found, value}
+		f.running--
 		if err != nil && !s.closed && (f.fresh[key] == kept || f.earlier[key] == kept) {
 			f.forget()
 			s.cfg.Failed(err)
