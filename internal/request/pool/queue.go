@@ -36,10 +36,10 @@ type queue struct {
 	sending   int // bounds how deep calls that are started from Done can nest
 	closed    bool
 
-	window            window
-	started           int64         // calls given to the lanes
-	fullSince, fullAt time.Duration // the start of the latest backlog, and when the window last held a call back
-	sweptAt           time.Duration
+	window          window
+	started         int64         // calls given to the lanes
+	fullSince       time.Duration // zero unless the window has held calls back ever since
+	sweptAt, shedAt time.Duration
 }
 
 type waitingCall struct {
@@ -128,11 +128,10 @@ func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
 	if last := len(q.spare) - 1; last >= 0 {
 		calls, q.spare = q.spare[last], q.spare[:last]
 	}
-	if q.length() > room {
-		if now-q.fullAt > calmAfter {
-			q.fullSince = now
-		}
-		q.fullAt = now
+	if q.length() <= room {
+		q.fullSince = 0
+	} else if q.fullSince == 0 {
+		q.fullSince = now
 	}
 	for ; q.head < len(q.waiting) && len(calls) < min(room, mostCallsAtOnce); q.head++ {
 		calls = append(calls, q.waiting[q.head].call)
@@ -146,12 +145,11 @@ func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
 
 // shed removes the calls that won't be sent.
 func (q *queue) shed(now time.Duration) (refused []*coordinator.Call) {
-	backlog := now-q.fullAt <= calmAfter
-	if !q.closed && (!backlog || now-q.sweptAt < sweepEvery) {
+	if !q.closed && (q.fullSince == 0 || now-q.sweptAt < sweepEvery) {
 		return nil
 	}
 	q.sweptAt = now
-	overloaded := now-q.fullSince > burstFor || q.length() > mostWaiting
+	overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || q.length() > mostWaiting
 	kept := slices.DeleteFunc(q.waiting[q.head:], func(w waitingCall) bool {
 		drop := q.closed || w.deadline <= now+sweepEvery || overloaded && now-w.since > sheddingWait
 		if drop {
@@ -160,6 +158,9 @@ func (q *queue) shed(now time.Duration) (refused []*coordinator.Call) {
 		return drop
 	})
 	q.waiting = q.waiting[:q.head+len(kept)]
+	if overloaded && refused != nil {
+		q.shedAt = now
+	}
 	return refused
 }
 

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// leastWindow calls keep a nearby cluster busy. More would only wait in its sockets, and starve its logs of time.
-	leastWindow = 1 << 10
+	leastWindow = 1 << 11
 	// headroom is how many round trips' worth of calls the window allows.
 	headroom    = 3
 	resizeEvery = 100 * time.Millisecond
