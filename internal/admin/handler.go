@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -40,9 +39,11 @@ const (
 
 // IsRoutine reports whether a path only looks, or is a step of an action that another node was asked for.
 func IsRoutine(path string) bool {
-	return path == mapPath || path == statusPath || path == localStatusPath || path == localRecomputePath ||
-		path == localAuditPath ||
-		path == erasuresPath || path == localExplainPath || path == localIDsPath
+	switch path {
+	case mapPath, statusPath, erasuresPath, localStatusPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath:
+		return true
+	}
+	return false
 }
 
 // A Node is what the handler needs of the node that it runs on.
@@ -121,8 +122,7 @@ func reply[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
 		case err != nil:
 			httpapi.WriteError(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		default:
-			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(result) // a caller who has gone needs no answer
+			httpapi.WriteValue(w, result)
 		}
 	}
 }

@@ -76,6 +76,7 @@ type auth struct {
 	id, device, card int
 	time, amount     int64
 	declined         bool
+	sender           event.Sender
 }
 
 func identifier(n int) event.Hash { return hasher.Identifier(fmt.Append(nil, n)) }
@@ -91,7 +92,9 @@ func (a auth) event() *event.Event {
 		b.SetLabel(outcomeField, "declined")
 	}
 	var e event.Event
-	if err := e.Decode(b.Append(nil, hasher, event.Head{ID: fmt.Sprint(a.id), Time: a.time, Version: 1})); err != nil {
+	encoded := b.Append(nil, hasher, event.Head{ID: fmt.Sprint(a.id), Time: a.time, Version: 1})
+	a.sender.Mark(encoded)
+	if err := e.Decode(encoded); err != nil {
 		panic(err)
 	}
 	return &e
@@ -265,7 +268,6 @@ type question struct {
 	device  int
 	scored  *auth
 	settled bool
-	again   bool
 	since   uint64
 	shared  bool // long lists are, and an earlier read has made them
 }
@@ -281,7 +283,7 @@ func (q question) scoredFact() *feature.Fact {
 func (r *replica) tryRead(q question) (snapshot.Reply, counts.ReadStatus) {
 	query := counts.Query{
 		Family: q.family, Key: q.family.Key(auth{device: q.device}.event()), AsOf: r.now,
-		Scored: q.scoredFact(), Settled: q.settled, Since: q.since, Again: q.again,
+		Scored: q.scoredFact(), Settled: q.settled, Since: q.since,
 	}
 	var lists counts.SharedLists
 	if q.shared {

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/request/snapshot"
@@ -35,6 +36,7 @@ func drawAuth(t *rapid.T, now int64, sent []auth, ageKinds int) auth {
 	earlier := sent[len(sent)-1-rapid.IntRange(0, len(sent)-1).Draw(t, "earlier")]
 	switch rapid.SampledFrom([]string{"new", "differs", "new", "retry", "restamped", "same time"}).Draw(t, "copy") {
 	case "retry":
+		earlier.sender = event.Sender(rapid.IntRange(0, 3).Draw(t, "sender"))
 		return earlier
 	case "restamped":
 		earlier.time = a.time

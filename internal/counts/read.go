@@ -22,7 +22,6 @@ type Query struct {
 	AsOf    int64
 	Scored  *feature.Fact // the event that the values must include once; nil for a plain read
 	Since   uint64        // the recent list needs only the log entries after this one
-	Again   bool          // the request is a resend, so any copy equal to Scored may be its own
 	Settled bool          // no lists are wanted
 	Shared  *SharedLists  // where long lists go, to be sent once for many snapshots; may be nil
 }
@@ -199,17 +198,10 @@ func (r *reader) placeScored(q *Query, own ownCopy) (err error) {
 	if !q.Settled && prior.Spread(idMemory) {
 		return errSettle
 	}
-	out.Duplicate = out.Duplicate || isDuplicate(q, own != ownCopy{}, r.sameID[:recomputed], r.sameID[recomputed:], idMemory)
+	out.Duplicate = out.Duplicate || slices.ContainsFunc(r.sameID, func(c tally.Copy) bool {
+		return c.Fact != *q.Scored && tally.Near(c.Time, q.Scored.Time, idMemory)
+	})
 	out.Included = tally.Included(r.window, q.Scored, r.sameID, idMemory)
 	out.Present = prior.Present(r.window)
 	return nil
-}
-
-// isDuplicate reports whether the applied copies of the scored id show that it was sent before. An equal copy may be
-// this request's own, unless the batch view has it, where Hold can't look, and it has come again since.
-func isDuplicate(q *Query, pending bool, recomputed, live []tally.Copy, idMemory int64) bool {
-	equal := func(c tally.Copy) bool { return c.Fact == *q.Scored }
-	other := func(c tally.Copy) bool { return !equal(c) && tally.Near(c.Time, q.Scored.Time, idMemory) }
-	return slices.ContainsFunc(recomputed, other) || slices.ContainsFunc(live, other) ||
-		!q.Again && slices.ContainsFunc(recomputed, equal) && (pending || slices.ContainsFunc(live, equal))
 }

@@ -178,7 +178,7 @@ func (s *Store) publish(result batch.Result) (dropped *generation) {
 
 func (s *Store) setBatch(version *batch.Version) {
 	s.swapBatch(version).Release()
-	s.epoch++
+	s.epoch = s.epoch.Next()
 	s.fetcher.forget()
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 )
@@ -169,9 +170,15 @@ func TestDuplicateMeansThatTheKeyHadTheID(t *testing.T) {
 		r.recompute()
 		expect("its own recomputed copy", first, false)
 		r.hold(first)
-		expect("a retry of a recomputed copy", first, true)
-		if r.answer(question{family: r.long(), scored: &first, again: true}).Duplicate {
-			t.Fatal("a resend took its own copy for a duplicate")
+		expect("a resend of its own recomputed copy", first, false)
+		for sender := range event.Sender(5) {
+			retry := auth{id: 1, time: start, sender: 1 + sender}
+			r.hold(retry)
+			expect("an equal retry", retry, true)
+			r.record(retry)
+			r.recompute()
+			expect("an equal retry that is recomputed itself", retry, true)
+			r.expect(question{family: r.long(), scored: &retry}, countBit, 2)
 		}
 	})
 }

@@ -50,7 +50,7 @@ type Head struct {
 // Append appends the encoded event.
 func (b *Builder) Append(dst []byte, hasher *Hasher, head Head) []byte {
 	start := len(dst)
-	dst = append(dst, make([]byte, copyIDSize)...)
+	dst = append(dst, make([]byte, prefixSize)...)
 	dst = binary.AppendUvarint(dst, uint64(head.Version))
 	content := len(dst)
 	dst = appendHead(dst, head.Time, head.Type, b.identifiers, b.integers, b.labels)

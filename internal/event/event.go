@@ -2,7 +2,7 @@
 //
 // An event is laid out as:
 //
-//	id hash (12) | variant (4) | definitions version (uvarint) | time (8) | type (1)
+//	id hash (12) | variant (4) | sender (4) | definitions version (uvarint) | time (8) | type (1)
 //	three uvarint field masks: identifiers, integers, labels
 //	identifiers (12 each) | integers (varint each) | labels (length and bytes each) | id (length and bytes)
 //
@@ -19,7 +19,10 @@ import (
 // MaxFields is the number of field numbers.
 const MaxFields = 64
 
-const copyIDSize = HashSize + 4
+const (
+	senderAt   = HashSize + 4
+	prefixSize = senderAt + 4
+)
 
 // A FieldMask has one bit for each field number.
 type FieldMask uint64
@@ -43,9 +46,21 @@ type CopyID struct {
 // ID returns the hash of the event id.
 func (c CopyID) ID() Hash { return Hash{c.Hi, c.Lo} }
 
+// A Sender is a random number below 1<<31 that marks one call's copy, so that a call which is sent again can tell that
+// copy from an equal one of an earlier call. It is zero in an import.
+type Sender uint32
+
+// Mark writes the sender into an encoded event, if that is long enough to be one.
+func (s Sender) Mark(raw []byte) {
+	if len(raw) >= prefixSize {
+		binary.LittleEndian.PutUint32(raw[senderAt:], uint32(s))
+	}
+}
+
 // An Event is a decoded view of encoded bytes, which it doesn't copy.
 type Event struct {
 	Copy    CopyID
+	Sender  Sender
 	Time    int64  // Unix milliseconds
 	Version uint32 // of the definitions that the coordinator used
 	Type    uint8  // index into the definitions' event types
@@ -61,11 +76,11 @@ type Event struct {
 
 // Decode points e at raw, which must be exactly one event.
 func (e *Event) Decode(raw []byte) error {
-	if len(raw) < copyIDSize {
+	if len(raw) < prefixSize {
 		return codec.ErrMalformed
 	}
-	e.raw, e.Copy = raw, ReadCopyID(raw)
-	r := codec.NewReader(raw[copyIDSize:])
+	e.raw, e.Copy, e.Sender = raw, ReadCopyID(raw), Sender(binary.LittleEndian.Uint32(raw[senderAt:]))
+	r := codec.NewReader(raw[prefixSize:])
 	e.Version, e.Time, e.Type = uint32(r.Uvarint()), int64(r.Uint64()), r.Byte()
 	e.Identifiers, e.Integers, e.Labels = FieldMask(r.Uvarint()), FieldMask(r.Uvarint()), FieldMask(r.Uvarint())
 	e.identifiersAt = len(raw) - r.Len()
@@ -141,7 +156,7 @@ func (e *Event) Digest(field uint8) Hash {
 
 // AppendSlim appends the event with only the fields in keep. Its CopyID stays the same.
 func (e *Event) AppendSlim(dst []byte, keep FieldMask) []byte {
-	dst = append(dst, e.raw[:copyIDSize]...)
+	dst = append(dst, e.raw[:prefixSize]...)
 	dst = binary.AppendUvarint(dst, uint64(e.Version))
 	dst = appendHead(dst, e.Time, e.Type, e.Identifiers&keep, e.Integers&keep, e.Labels&keep)
 	for m := e.Identifiers & keep; m != 0; m &= m - 1 {

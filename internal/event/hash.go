@@ -1,6 +1,7 @@
 package event
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -39,6 +40,14 @@ func (h Hash) Append(dst []byte) []byte {
 
 // Less orders hashes as their text sorts.
 func (h Hash) Less(other Hash) bool { return h.Hi < other.Hi || h.Hi == other.Hi && h.Lo < other.Lo }
+
+// Compare is Less for sorting.
+func (h Hash) Compare(other Hash) int {
+	if h.Hi != other.Hi {
+		return cmp.Compare(h.Hi, other.Hi)
+	}
+	return cmp.Compare(h.Lo, other.Lo)
+}
 
 func (h Hash) String() string { return hex.EncodeToString(h.Append(nil)) }
 

@@ -35,12 +35,8 @@ type counted struct {
 
 func (c counted) place() place { return place{c.Time, c.ID} }
 
-func compareHashes(a, b event.Hash) int {
-	return cmp.Or(cmp.Compare(a.Hi, b.Hi), cmp.Compare(a.Lo, b.Lo))
-}
-
 func newestFirst(a, b place) int {
-	return cmp.Or(cmp.Compare(b.time, a.time), compareHashes(a.id, b.id))
+	return cmp.Or(cmp.Compare(b.time, a.time), a.id.Compare(b.id))
 }
 
 // Explain recounts the figure from the key's copies, which it reorders.
@@ -62,7 +58,7 @@ func (g *Figure) Explain(copies []Copy, page Page) *Report {
 // events returns the window's events, newest first. A distinct member counts on its newest.
 func (g *Figure) events(copies []Copy) (events []counted) {
 	f := g.Feature
-	slices.SortStableFunc(copies, func(a, b Copy) int { return compareHashes(a.ID, b.ID) })
+	slices.SortStableFunc(copies, func(a, b Copy) int { return a.ID.Compare(b.ID) })
 	for same := range runs(copies, func(a, b *Copy) bool { return a.ID == b.ID }) {
 		for _, c := range g.winners(same) {
 			if c.Time >= f.WindowStart(g.AsOf) {
@@ -109,7 +105,7 @@ func (g *Figure) earliestFirst(a, b *Copy) int {
 	case a.Time != b.Time || f.Of == "":
 		return cmp.Compare(a.Time, b.Time)
 	case f.Kind == feature.Distinct:
-		return compareHashes(a.Member(f), b.Member(f))
+		return a.Member(f).Compare(b.Member(f))
 	default:
 		return cmp.Compare(a.Amount(f), b.Amount(f))
 	}

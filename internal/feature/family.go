@@ -36,7 +36,14 @@ type Fact struct {
 	ID       event.Hash
 	Time     int64
 	Operands [MaxOperands]event.Hash // a member, or an amount in Hi; zero unless a feature in Counts reads it
-	Counts   uint8                   // bit i: the family's feature i counts this copy
+	Sender   event.Sender
+	Counts   uint8 // bit i: the family's feature i counts this copy
+}
+
+// Twin reports whether two facts are equal but for their senders. Two twins are worth keeping, and no more:
+// whichever call asks, one of them is then another's.
+func (f *Fact) Twin(other *Fact) bool {
+	return f.ID == other.ID && f.Time == other.Time && f.Counts == other.Counts && f.Operands == other.Operands
 }
 
 // Amount returns the value that a Sum or Max feature takes from the fact.
@@ -67,7 +74,7 @@ func (f *Family) Key(e *event.Event) event.Hash {
 
 // Fact works out which features count e, which must have the family's key.
 func (f *Family) Fact(e *event.Event) Fact {
-	fact := Fact{ID: e.Copy.ID(), Time: e.Time}
+	fact := Fact{ID: e.Copy.ID(), Time: e.Time, Sender: e.Sender}
 	for _, feature := range f.Features {
 		if !feature.counts(e) {
 			continue

@@ -75,7 +75,7 @@ func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts
 			Shared: &r.sharedLists,
 		}
 		if ask.Part.Flags&wire.Scored != 0 {
-			query.Scored, query.Again = &t.fact, ask.Part.Flags&wire.Again != 0
+			query.Scored = &t.fact
 		}
 		dst, status = r.store.Read(dst, &query)
 	}

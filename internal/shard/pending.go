@@ -17,12 +17,13 @@ const (
 // A share is what one shard has to log of one copy of an event.
 type share struct {
 	copy     event.CopyID
+	sender   event.Sender
 	families event.FamilyMask
 	home     bool
 }
 
 func shareOf(row *event.Row) share {
-	return share{row.Event.Copy, row.Families, row.Flags&event.Home != 0}
+	return share{row.Event.Copy, row.Event.Sender, row.Families, row.Flags&event.Home != 0}
 }
 
 func (s share) flags() event.RowFlags {
@@ -32,13 +33,14 @@ func (s share) flags() event.RowFlags {
 	return 0
 }
 
+func (s share) hash() uint64 { return s.copy.Hi ^ uint64(s.copy.Variant^uint32(s.sender)) }
+
 func (s share) covers(other share) bool {
-	return s.copy == other.copy && other.families&^s.families == 0 && (s.home || !other.home)
+	return s.copy == other.copy && s.sender == other.sender && other.families&^s.families == 0 && (s.home || !other.home)
 }
 
 type pendingRow struct {
 	share
-	requested bool   // a request brought it, as opposed to the log alone
 	orderedIn uint32 // the round in which this replica proposed it
 	appliedAt uint64 // zero while pending
 	encoded   []byte // the whole event, while pending
@@ -70,15 +72,15 @@ func (p *pendingRows) at(position uint64) *pendingRow { return &p.rows[position&
 // span counts the rows from the oldest pending one on.
 func (p *pendingRows) span() int { return int(p.end - p.head) }
 
-func (p *pendingRows) chain(c event.CopyID) *uint32 {
-	return &p.chains[(c.Hi^uint64(c.Variant))&uint64(len(p.chains)-1)]
+func (p *pendingRows) chain(s *share) *uint32 {
+	return &p.chains[s.hash()&uint64(len(p.chains)-1)]
 }
 
-func (p *pendingRows) newest(c event.CopyID) uint64 { return p.end - uint64(uint32(p.end)-*p.chain(c)) }
+func (p *pendingRows) newest(s *share) uint64 { return p.end - uint64(uint32(p.end)-*p.chain(s)) }
 
 // chainAddress returns where a copy's chain probably is. It needs no lock.
-func (p *pendingRows) chainAddress(c event.CopyID) uintptr {
-	return p.chainsAt.Load() + uintptr((c.Hi^uint64(c.Variant))&p.chainMask.Load())*unsafe.Sizeof(p.chains[0])
+func (p *pendingRows) chainAddress(s *share) uintptr {
+	return p.chainsAt.Load() + uintptr(s.hash()&p.chainMask.Load())*unsafe.Sizeof(p.chains[0])
 }
 
 // prefetchOldest lists the rows that the next log entry probably covers.
@@ -99,7 +101,7 @@ func (p *pendingRows) find(s share) *pendingRow {
 	if p.rows == nil {
 		return nil
 	}
-	for position := p.newest(s.copy); p.holds(position); position = p.at(position).older {
+	for position := p.newest(&s); p.holds(position); position = p.at(position).older {
 		if row := p.at(position); row.covers(s) {
 			return row
 		}
@@ -116,11 +118,11 @@ func (p *pendingRows) add(row pendingRow) {
 }
 
 func (p *pendingRows) link(row pendingRow) {
-	row.older = p.newest(row.copy)
+	row.older = p.newest(&row.share)
 	if row.older == p.end {
 		row.older = 0
 	}
-	*p.chain(row.copy) = uint32(p.end)
+	*p.chain(&row.share) = uint32(p.end)
 	*p.at(p.end) = row
 	p.end++
 }
@@ -151,7 +153,7 @@ func (p *pendingRows) applied(s share, index uint64) {
 		p.resize(leastRows)
 	}
 	known := false
-	for position := p.newest(s.copy); p.holds(position); position = p.at(position).older {
+	for position := p.newest(&s); p.holds(position); position = p.at(position).older {
 		if row := p.at(position); s.covers(row.share) {
 			row.appliedAt, row.encoded, row.receipt, known = index, nil, receipt{}, true
 			p.lastApplied, p.appliedArrival = max(p.lastApplied, index), max(p.appliedArrival, row.arrived)
@@ -173,13 +175,6 @@ func (p *pendingRows) forgetApplied() {
 		}
 	}
 	p.lastApplied = 0
-}
-
-// assumeRequested is for a replica that begins to serve: the requests for what it has applied came before its time.
-func (p *pendingRows) assumeRequested() {
-	for i := range p.rows {
-		p.rows[i].requested = true
-	}
 }
 
 // each visits the rows that are still pending.

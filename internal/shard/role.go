@@ -26,7 +26,6 @@ func (r *Replica) updateRole() {
 	if r.serving && !wasServing {
 		r.Log.Debug("serving", "seat", seat, "incarnation", r.state.Seats[seat].Incarnation)
 		r.discardSetAside()
-		r.pending.assumeRequested()
 		r.updateLiveness()
 		r.announce()
 	}

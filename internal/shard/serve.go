@@ -180,37 +180,24 @@ func (r *Replica) admit(ask *Ask, b *Batch, writeRefusal wire.Refusal) {
 
 func (r *Replica) hold(ask *Ask, b *Batch) {
 	e := &ask.Call.Event
-	s := share{e.Copy, ask.Part.Families, ask.Part.Flags&wire.Home != 0}
-	var repeat bool
+	s := share{e.Copy, e.Sender, ask.Part.Families, ask.Part.Flags&wire.Home != 0}
 	encoded := e.Bytes()
 	ask.Scrubbed = r.erasures.Scrubbed(e)
 	if ask.Scrubbed != nil {
 		encoded = ask.Scrubbed
 	}
-	if row := r.pending.find(s); row != nil {
-		repeat, row.requested = row.requested, true
-	} else {
-		r.pending.add(pendingRow{
-			share: s, requested: true, encoded: encoded, receipt: receipt{b.Receipts, ask.Call.Number}, arrived: b.Now,
-		})
-		repeat = r.holdTouches(ask.touches)
+	if r.pending.find(s) == nil {
+		r.pending.add(pendingRow{share: s, encoded: encoded, receipt: receipt{b.Receipts, ask.Call.Number}, arrived: b.Now})
+		r.holdTouches(ask.touches)
 	}
 	ask.flags |= wire.Stored
-	if repeat && ask.Part.Flags&wire.Again == 0 {
-		ask.flags |= wire.Repeat
-	}
 }
 
-// holdTouches adds facts to their keys' pending sets, and reports whether any key had its fact already.
-func (r *Replica) holdTouches(touches []touch) (repeat bool) {
+// holdTouches adds facts to their keys' pending sets.
+func (r *Replica) holdTouches(touches []touch) {
 	for i := range touches {
-		if t := &touches[i]; t.counted() {
-			pendingOnKey := r.store.Hold(t.family, t.key, &t.fact)
-			repeat = repeat || pendingOnKey == 0 && t.fact.Counts != 0
-			if pendingOnKey >= hotKeyRows {
-				r.ordering.hot = true
-			}
+		if t := &touches[i]; t.counted() && r.store.Hold(t.family, t.key, &t.fact) >= hotKeyRows {
+			r.ordering.hot = true
 		}
 	}
-	return repeat
 }

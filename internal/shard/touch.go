@@ -52,7 +52,8 @@ func (r *Replica) Locate(lines *prefetch.List, b *Batch) {
 	lines.ReadAll(prefetch.Address(&r.mu), unsafe.Offsetof(r.elections)-unsafe.Offsetof(r.mu))
 	b.store.PrefetchHead(lines)
 	for i := range b.Asks {
-		lines.Write(r.pending.chainAddress(b.Asks[i].Call.Event.Copy))
+		e := &b.Asks[i].Call.Event
+		lines.Write(r.pending.chainAddress(&share{copy: e.Copy, sender: e.Sender}))
 	}
 	for i := range b.touches {
 		b.store.Locate(lines, b.touches[i].key)
@@ -76,7 +77,7 @@ func (r *Replica) prefetchEntry() {
 		r.store.Locate(&lines, r.touches[i].key)
 	}
 	for i := range r.shares {
-		lines.Write(r.pending.chainAddress(r.shares[i].copy))
+		lines.Write(r.pending.chainAddress(&r.shares[i]))
 	}
 	r.pending.prefetchOldest(&lines, len(r.shares))
 	if len(r.touches) > 0 {

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/request/answer"
-	"example.com/velocity/internal/request/wire"
 )
 
 const (
@@ -18,9 +16,7 @@ const (
 
 // A ledger is what callers sent and were told. It shares no code with the counting.
 type ledger struct {
-	groups   []*group
-	resentAt map[event.CopyID]time.Duration
-	frame    wire.Request
+	groups []*group
 }
 
 // A group is up to groupSize attempts on a few keys of their own, so that a set of them fits in one number.
@@ -187,31 +183,16 @@ func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
 	}
 }
 
-// noteResends remembers which copies a coordinator has had to send again.
-func (l *ledger) noteResends(frame []byte, now time.Duration) {
-	if l.resentAt == nil {
-		l.resentAt = map[event.CopyID]time.Duration{}
-	}
-	_ = l.frame.Decode(frame) // the node that gets it reports a bad one
-	for _, call := range l.frame.Calls {
-		if call.Parts[0].Flags&wire.Again != 0 {
-			l.resentAt[call.Event.Copy] = now
-		}
-	}
-}
-
-// checkDuplicate leaves out the cases in which replicas can't tell whether an equal copy is the request's own:
-// it was sent again, or the log brought the copy while it waited.
+// checkDuplicate holds the flag to the two clear cases.
 func (w *world) checkDuplicate(r *request) {
-	const heldUpAfter = 2 * time.Millisecond // a round trip and a sync take less, and the log takes more
 	a, version := r.attempt, r.Map.Features.Version
 	if a.recordedUnder < version {
 		a.recordedAt, a.recordedUnder = w.Now(), version
 	}
-	switch resent := w.ledger.resentAt[event.ReadCopyID(r.Event)] >= r.began; {
-	case r.Duplicate && a.requests == 1 && !r.Strict && (r.gentle && w.gentle || w.Now()-r.began < heldUpAfter):
+	switch {
+	case r.Duplicate && a.requests == 1:
 		w.broke("an id that was sent once was called a duplicate")
-	case !r.Duplicate && a.recordedAt < r.began && a.recordedUnder == version && !resent && r.Values[spend].Status == answer.OK:
+	case !r.Duplicate && a.recordedAt < r.began && a.recordedUnder == version && r.Values[spend].Status == answer.OK:
 		w.broke("an id that had been acknowledged wasn't called a duplicate")
 	}
 }

@@ -132,7 +132,6 @@ func (c *caller) connect(i int) *connection {
 
 func (c *caller) send(to cluster.NodeID, frame []byte) {
 	w, conn := c.w, c.connections[to-1]
-	w.ledger.noteResends(frame, w.Now())
 	if conn == nil || c.avoids>>to&1 != 0 || c != w.reader && w.chance(w.network.skip) {
 		return
 	}

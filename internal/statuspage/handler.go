@@ -6,10 +6,10 @@ package statuspage
 
 import (
 	"embed"
-	"encoding/json"
 	"net/http"
 
 	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/node"
@@ -67,7 +67,6 @@ func (p *Page) ServeOverview(w http.ResponseWriter, r *http.Request) {
 func (p *Page) ServeSample(w http.ResponseWriter, _ *http.Request) { writeJSON(w, p.sample()) }
 
 func writeJSON(w http.ResponseWriter, body any) {
-	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	_ = json.NewEncoder(w).Encode(body) // a caller who has gone needs no answer
+	httpapi.WriteValue(w, body)
 }

@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"strconv"
@@ -66,6 +67,12 @@ func (h handler) post(w http.ResponseWriter, r *http.Request, limit int64, serve
 // WriteError answers in the form of every other error.
 func WriteError(w http.ResponseWriter, status int, code, message string) {
 	writeJSON(w, status, append(appendError(nil, code, "", message), '\n'))
+}
+
+// WriteValue answers with any value as JSON. It is for the paths that aren't hot.
+func WriteValue(w http.ResponseWriter, value any) {
+	w.Header()["Content-Type"] = jsonType
+	_ = json.NewEncoder(w).Encode(value) // a caller who has gone needs no answer
 }
 
 // appendMistake appends the body for a request that was turned down, and returns its status.

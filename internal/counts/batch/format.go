@@ -76,7 +76,8 @@ type stored struct {
 
 // append encodes c after a copy whose time was previous.
 func (c *stored) append(dst []byte, family *feature.Family, previous int64) []byte {
-	return append(tally.AppendFact(dst, family, &c.Fact, previous), c.Wins, c.tallied)
+	dst = binary.LittleEndian.AppendUint32(tally.AppendFact(dst, family, &c.Fact, previous), uint32(c.Sender))
+	return append(dst, c.Wins, c.tallied)
 }
 
 // readCopies decodes copies to the end of the input.
@@ -85,6 +86,7 @@ func readCopies(dst []stored, r *codec.Reader, family *feature.Family) []stored 
 		dst = slices.Grow(dst, 1)[:len(dst)+1]
 		c := &dst[len(dst)-1]
 		tally.ReadFact(r, family, &c.Fact, previous)
+		c.Sender = event.Sender(r.Uint32())
 		c.Wins, c.tallied, previous = r.Byte()&c.Counts, r.Byte()&c.Counts, c.Time
 	}
 	return dst

@@ -28,9 +28,9 @@ func appendKept(dst []candidate, copies []stored, keepFrom int64) []candidate {
 	return dst
 }
 
-// sortCopies sorts by id and time, and keeps only the first logged of equal facts.
+// sortCopies sorts by id and time, and keeps only the first logged of equal facts, and the first two of twins.
 func sortCopies(copies []candidate) []candidate {
-	if len(copies) == 1 {
+	if len(copies) <= 1 {
 		return copies
 	}
 	slices.SortFunc(copies, func(a, b candidate) int {
@@ -40,7 +40,14 @@ func sortCopies(copies []candidate) []candidate {
 		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Counts, b.Counts),
 			compareHashes(a.Operands[0], b.Operands[0]), compareHashes(a.Operands[1], b.Operands[1]), cmp.Compare(a.order, b.order))
 	})
-	return slices.CompactFunc(copies, func(a, b candidate) bool { return a.Fact == b.Fact })
+	kept := copies[:1]
+	for _, c := range copies[1:] {
+		last := len(kept) - 1
+		if c.Fact != kept[last].Fact && (last == 0 || !c.Twin(&kept[last-1].Fact)) {
+			kept = append(kept, c)
+		}
+	}
+	return kept
 }
 
 // chooseWinners sets Wins on one id's copies. On each feature, copies that are each within the id memory of the

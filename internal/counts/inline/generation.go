@@ -85,6 +85,7 @@ type node struct {
 	operandsHi [feature.MaxOperands]uint64
 	operandsLo [feature.MaxOperands]uint32
 	idLo       uint32
+	sender     event.Sender
 
 	key         KeyRef
 	prev, next  CopyRef // on the same key
@@ -110,7 +111,9 @@ func (n *node) operand(i uint8) event.Hash {
 }
 
 func (n *node) fact() feature.Fact {
-	return feature.Fact{ID: n.id(), Time: n.time, Counts: n.counts, Operands: [...]event.Hash{n.operand(0), n.operand(1)}}
+	return feature.Fact{
+		ID: n.id(), Time: n.time, Sender: n.sender, Counts: n.counts, Operands: [...]event.Hash{n.operand(0), n.operand(1)},
+	}
 }
 
 func (g *Generation) key(k KeyRef) *keyState { return g.keys.At(table.Ref(k)) }
@@ -148,7 +151,7 @@ func (g *Generation) Add(k KeyRef, fact *feature.Fact) CopyRef {
 	for i, operand := range fact.Operands {
 		n.operandsHi[i], n.operandsLo[i] = operand.Hi, operand.Lo
 	}
-	n.key, n.prev = k, state.last
+	n.key, n.prev, n.sender = k, state.last, fact.Sender
 	if state.last == 0 {
 		state.first = c
 	} else {

@@ -35,33 +35,42 @@ type cell struct {
 	operandsHi  [feature.MaxOperands]uint64
 	operandsLo  [feature.MaxOperands]uint32
 	keyLo, idLo uint32
-	newIn       Epoch  // if not 0, that batch view has neither the copy's id nor its members
-	queues      uint16 // of the keys that pick this cell; once at its greatest, it stays there
+	sender      event.Sender // with the bit taken; 0 in a free cell
+	newIn       Epoch        // if not 0, that batch view has neither the copy's id nor its members
+	queues      uint8        // of the keys that pick this cell; once at its greatest, it stays there
 	counts      uint8
-	taken       bool
 }
 
-// An Epoch numbers the states of the batch view. 0 is none.
-type Epoch uint32
+const taken event.Sender = 1 << 31
 
-func (c *cell) has(key event.Hash) bool { return c.keyHi == key.Hi && c.keyLo == key.Lo && c.taken }
+// An Epoch numbers the states of the batch view. 0 is none.
+type Epoch uint16
+
+// Next returns the following epoch. Nothing is pending for long enough to see one come round again.
+func (e Epoch) Next() Epoch { return max(e+1, 1) }
+
+func (c *cell) has(key event.Hash) bool {
+	return c.keyHi == key.Hi && c.keyLo == key.Lo && c.sender != 0
+}
 
 func (c *cell) put(key event.Hash, fact *feature.Fact) {
 	c.keyHi, c.keyLo, c.idHi, c.idLo, c.time, c.counts = key.Hi, key.Lo, fact.ID.Hi, fact.ID.Lo, fact.Time, fact.Counts
 	for i, operand := range fact.Operands {
 		c.operandsHi[i], c.operandsLo[i] = operand.Hi, operand.Lo
 	}
-	c.newIn, c.taken = 0, true
+	c.newIn, c.sender = 0, fact.Sender|taken
 }
 
 func (c *cell) fact() feature.Fact {
-	return feature.Fact{ID: event.Hash{Hi: c.idHi, Lo: c.idLo}, Time: c.time, Counts: c.counts, Operands: [...]event.Hash{
-		{Hi: c.operandsHi[0], Lo: c.operandsLo[0]}, {Hi: c.operandsHi[1], Lo: c.operandsLo[1]},
-	}}
+	return feature.Fact{
+		ID: event.Hash{Hi: c.idHi, Lo: c.idLo}, Time: c.time, Sender: c.sender &^ taken, Counts: c.counts,
+		Operands: [...]event.Hash{{Hi: c.operandsHi[0], Lo: c.operandsLo[0]}, {Hi: c.operandsHi[1], Lo: c.operandsLo[1]}},
+	}
 }
 
 func (c *cell) is(fact *feature.Fact) bool {
 	return c.idHi == fact.ID.Hi && c.idLo == fact.ID.Lo && c.time == fact.Time && c.counts == fact.Counts &&
+		c.sender == fact.Sender|taken &&
 		c.operandsHi[0] == fact.Operands[0].Hi && c.operandsLo[0] == fact.Operands[0].Lo &&
 		c.operandsHi[1] == fact.Operands[1].Hi && c.operandsLo[1] == fact.Operands[1].Lo
 }
@@ -96,13 +105,13 @@ func (p *Pending) Queue(key event.Hash) *Queue {
 	if !c.has(key) {
 		return p.queueIn(c, key)
 	}
-	c.taken = false
 	fact := c.fact()
+	c.sender = 0
 	return p.startQueue(c, key, &fact)
 }
 
 func (p *Pending) startQueue(c *cell, key event.Hash, fact *feature.Fact) *Queue {
-	if c.queues < math.MaxUint16 {
+	if c.queues < math.MaxUint8 {
 		c.queues++
 	}
 	return p.queues.add(nil, key, fact)
@@ -124,7 +133,7 @@ func (p *Pending) Add(key event.Hash, fact *feature.Fact) int {
 			return 0
 		}
 		return p.queues.add(q, key, fact).Len()
-	case c.taken:
+	case c.sender != 0:
 		p.startQueue(c, key, fact)
 	default:
 		c.put(key, fact)
@@ -145,7 +154,7 @@ func (p *Pending) Lone(key event.Hash, fact *feature.Fact) (newIn *Epoch) {
 func (p *Pending) Remove(key event.Hash, fact *feature.Fact, prior *tally.Prior) (held bool, known Epoch) {
 	c := p.cell(key)
 	if c.has(key) && c.is(fact) {
-		if c.taken = false; c.newIn != 0 {
+		if c.sender = 0; c.newIn != 0 {
 			prior.Reset(fact)
 		}
 		return true, c.newIn
@@ -156,7 +165,7 @@ func (p *Pending) Remove(key event.Hash, fact *feature.Fact, prior *tally.Prior)
 		return false, 0
 	}
 	*prior, known = same.Prior, same.Epoch
-	if p.queues.remove(q, same); q.length == 0 && c.queues < math.MaxUint16 {
+	if p.queues.remove(q, same); q.length == 0 && c.queues < math.MaxUint8 {
 		c.queues--
 	}
 	return true, known

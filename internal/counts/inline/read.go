@@ -37,11 +37,15 @@ func (g *Generation) copiesOf(k KeyRef, id event.Hash) iter.Seq[CopyRef] {
 	}
 }
 
-// Has reports whether a key has a copy with that very fact. It may miss a redundant one.
+// Has reports whether a key has that very fact, or enough twins of it. It may miss a redundant one.
 func (g *Generation) Has(k KeyRef, fact *feature.Fact) bool {
+	twinSeen := false
 	for c := range g.copiesOf(k, fact.ID) {
-		if g.Fact(c) == *fact {
-			return true
+		if had := g.Fact(c); had.Twin(fact) {
+			if twinSeen || had.Sender == fact.Sender {
+				return true
+			}
+			twinSeen = true
 		}
 	}
 	return false

@@ -122,3 +122,16 @@ func (r watchedReader) Read(p []byte) (int, error) {
 	defer r.watchdog.Stop()
 	return r.Reader.Read(p)
 }
+
+// An Error is a node's answer that it didn't do what was asked.
+type Error struct {
+	Status  int    `json:"-"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+type errorBody struct {
+	Error *Error `json:"error"`
+}

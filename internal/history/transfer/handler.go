@@ -2,13 +2,13 @@ package transfer
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
 
+	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/event"
@@ -63,7 +63,7 @@ func NewHandler(self cluster.NodeID, node Node, peers Caller) http.Handler {
 }
 
 func (h *handler) describe(w http.ResponseWriter, _ *http.Request) {
-	writeJSON(w, http.StatusOK, Cluster{h.node.Map(), time.Now().UnixMilli()})
+	httpapi.WriteValue(w, Cluster{h.node.Map(), time.Now().UnixMilli()})
 }
 
 // A producer emits the records of the local replica of a shard.
@@ -79,13 +79,13 @@ func (h *handler) stream(produce producer) http.HandlerFunc {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		switch {
 		case shardErr != nil || nodeErr != nil || int(shard) >= len(m.Shards) || holder == nil:
-			writeError(w, http.StatusBadRequest, "invalid_request", "shard and node must be numbers from the cluster map")
+			httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", "shard and node must be numbers from the cluster map")
 		case holder.ID == h.self:
 			writeStream(promptWriter{w}, func(emit func([]byte) error) error {
 				return produce(r, cluster.ShardID(shard), emit)
 			})
 		case r.Form.Has("relayed"):
-			writeError(w, http.StatusBadGateway, "wrong_node", "another node answers at the address of "+holder.Name)
+			httpapi.WriteError(w, http.StatusBadGateway, "wrong_node", "another node answers at the address of "+holder.Name)
 		default:
 			h.relay(w, r, holder)
 		}
@@ -95,7 +95,7 @@ func (h *handler) stream(produce producer) http.HandlerFunc {
 func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node) {
 	response, err := h.peers(r.Context(), to.Addr, http.MethodGet, r.URL.RequestURI()+"&relayed", nil)
 	if err != nil {
-		writeError(w, http.StatusBadGateway, "unreachable", err.Error())
+		httpapi.WriteError(w, http.StatusBadGateway, "unreachable", err.Error())
 		return
 	}
 	defer response.Body.Close()
@@ -131,26 +131,26 @@ func (h *handler) buckets(r *http.Request, shard cluster.ShardID, emit func([]by
 func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	m := h.node.Map()
 	if r.URL.Query().Get("fingerprint") != m.Fingerprint {
-		writeError(w, http.StatusConflict, "wrong_secret", "the events were hashed with another cluster's secret")
+		httpapi.WriteError(w, http.StatusConflict, "wrong_secret", "the events were hashed with another cluster's secret")
 		return
 	}
 	select {
 	case h.imports <- struct{}{}:
 		defer func() { <-h.imports }()
 	case <-time.After(silenceLimit / 2):
-		writeError(w, http.StatusServiceUnavailable, "busy", "the node is busy with other imports")
+		httpapi.WriteError(w, http.StatusServiceUnavailable, "busy", "the node is busy with other imports")
 		return
 	}
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * importLimit)) // where the transport can
 	var records []byte
 	if _, err := readFrame(r.Body, &records); err != nil {
-		writeError(w, http.StatusBadRequest, "invalid_chunk", fmt.Sprintf("a chunk is one frame of at most %d bytes: %v",
+		httpapi.WriteError(w, http.StatusBadRequest, "invalid_chunk", fmt.Sprintf("a chunk is one frame of at most %d bytes: %v",
 			MaxChunk, err))
 		return
 	}
 	events, err := checkedEvents(m, records)
 	if err != nil {
-		writeError(w, http.StatusConflict, "invalid_event", err.Error())
+		httpapi.WriteError(w, http.StatusConflict, "invalid_event", err.Error())
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), importLimit)
@@ -165,27 +165,4 @@ func checkedEvents(m *cluster.Map, records []byte) (events [][]byte, err error) 
 		return checkEvent(m, encoded, latest)
 	})
 	return events, err
-}
-
-// An Error is a node's answer that it didn't do what was asked.
-type Error struct {
-	Status  int    `json:"-"`
-	Code    string `json:"code"`
-	Message string `json:"message"`
-}
-
-func (e *Error) Error() string { return e.Message }
-
-type errorBody struct {
-	Error *Error `json:"error"`
-}
-
-func writeError(w http.ResponseWriter, status int, code, message string) {
-	writeJSON(w, status, errorBody{&Error{Code: code, Message: message}})
-}
-
-func writeJSON(w http.ResponseWriter, status int, body any) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body) // the caller has gone
 }

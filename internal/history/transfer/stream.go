@@ -12,7 +12,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"slices"
@@ -20,6 +19,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/disk/vfs"
 )
 
 const (
@@ -38,10 +38,8 @@ const (
 	slowReaderLimit = 10 * time.Minute
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 func checksum(kind byte, payload []byte) uint32 {
-	return crc32.Update(crc32.Checksum([]byte{kind}, castagnoli), castagnoli, payload)
+	return vfs.Checksum(vfs.Checksum(0, []byte{kind}), payload)
 }
 
 // A streamWriter batches records into frames.

@@ -15,7 +15,7 @@ import (
 // It belongs to the coordinator from Submit until Done, and can then be reused.
 type Call struct {
 	Map   *cluster.Map // whose definitions encoded Event
-	Event []byte
+	Event []byte       // the coordinator writes the call's event.Sender into it
 	// Write records the event. Without it, Families are read with Event's fields as their keys.
 	Write    bool
 	Families event.FamilyMask
@@ -48,6 +48,7 @@ type progress struct {
 	askedAt, retryAt time.Duration // when all silent replicas were last asked, and when to ask again
 	pause            time.Duration // before the next retry
 
+	sender     event.Sender
 	decoded    event.Event
 	parts      []part
 	unresolved int
@@ -66,6 +67,7 @@ func (c *Call) Begin(h host.Host) time.Duration {
 		began: now, deadline: now + c.Timeout, asOfAt: now, askedAt: now, retryAt: now + askSilentAfter, pause: firstPause,
 		position: -1, parts: c.parts, replies: c.replies[:0], snapshots: c.snapshots[:0],
 	}
+	c.sender = max(event.Sender(h.Rand()>>33), 1)
 	c.divide()
 	return now
 }
@@ -97,6 +99,7 @@ func (c *Call) divide() {
 	features := len(c.Map.Features.Features)
 	c.Values = slices.Grow(c.Values[:0], features)[:features]
 	clear(c.Values)
+	c.sender.Mark(c.Event)
 	var room [8]cluster.Part
 	var split []cluster.Part
 	switch {

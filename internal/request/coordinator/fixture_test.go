@@ -96,7 +96,6 @@ type replica struct {
 	pending        []uint64 // event ids
 	age            time.Duration
 	replaced       cluster.NodeID // a node whose seat it knows to have a later holder
-	repeat         bool
 	// refusal declines a write. The replica still gives a snapshot unless it is NotServing, Overloaded or TooHot.
 	refusal wire.Refusal
 }
@@ -138,9 +137,6 @@ func (r replica) flags(asked wire.PartFlags) (flags wire.AnswerFlags) {
 		flags |= wire.Stored
 	default:
 		flags |= wire.Declined
-	}
-	if r.repeat {
-		flags |= wire.Repeat
 	}
 	if r.refusal == wire.NotServing || r.refusal == wire.Overloaded || r.refusal == wire.TooHot {
 		return flags

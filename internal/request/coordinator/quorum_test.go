@@ -118,16 +118,3 @@ func TestALoneReplyOfUnknownAgeGivesNoValue(t *testing.T) {
 	f.clock.Run(timeout)
 	f.want(call, "", answer.Value{Status: answer.Unavailable, Age: timeout, Reason: answer.Timeout})
 }
-
-func TestARepeatOnAnyReplicaOfTheQuorumIsADuplicate(t *testing.T) {
-	for _, repeat := range []bool{false, true} {
-		f := newFixture(t, 3)
-		call := f.write()
-		f.answer(1, replica{repeat: repeat})
-		f.answer(2, replica{})
-		f.want(call, answer.Stored, exactly(1))
-		if call.Duplicate != repeat {
-			t.Errorf("Duplicate is %v, want %v", call.Duplicate, repeat)
-		}
-	}
-}

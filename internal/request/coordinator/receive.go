@@ -56,7 +56,6 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		asked.waiting = false
 		return
 	}
-	call.Duplicate = call.Duplicate || a.Flags&wire.Repeat != 0
 	needed := call.needed()
 	complete, settled := a.Flags&needed == needed, a.Flags&wire.Settled != 0
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {

@@ -83,8 +83,6 @@ const (
 	Snapshots
 	// Settled says that the snapshots are of the log alone.
 	Settled
-	// Repeat says that an earlier call brought this very copy.
-	Repeat
 	// sharedLists marks what is no answer, but the lists that the snapshots of the answers after it refer to.
 	sharedLists
 )

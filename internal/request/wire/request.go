@@ -30,7 +30,7 @@ const (
 	Home
 	// Settle asks for an answer from the log alone, once all that is pending has been applied.
 	Settle
-	// Again says that this call may have stored the event already, so finding it doesn't make the call a duplicate.
+	// Again says that this call was sent before, so that the node's meters count its event once.
 	Again
 )
 
