@@ -57,6 +57,9 @@ func load(t *testing.T, content string, reading Reading) (events [][]byte, messa
 
 func edit(oldAndNew ...string) string { return strings.NewReplacer(oldAndNew...).Replace(sampleCSV) }
 
+// withCard matches the commas too, since the sample's time may hold the card's digits.
+func withCard(cell string) string { return edit(",41,", ","+cell+",") }
+
 func gzipped(text string) string {
 	var out bytes.Buffer
 	w := gzip.NewWriter(&out)
@@ -99,8 +102,9 @@ func TestEveryFormOfAFileGivesTheSameEvents(t *testing.T) {
 		"gzip":                 {content: gzipped(sampleJSON)},
 		"JSON from Windows":    {content: "\uFEFF\r\n" + strings.ReplaceAll(sampleJSON, "\n", "\r\n\r\n")},
 		"JSON from a database": {content: strings.Replace(sampleJSON, stamp, anHourAgo.Format("2006-01-02 15:04:05-07"), 1)},
-		"a spreadsheet's CSV": {content: "\uFEFFsep=;\r\nReport\r\n\r\n" + edit(",", ";", "\n", ";\r\n;;;\r\n", "id",
-			"ID", "card", "Card")},
+		"a spreadsheet's CSV": {
+			content: "\uFEFFsep=;\r\nReport\r\n\r\n" + edit(",", ";", "\n", ";\r\n;;;\r\n", "id", "ID", "card", "Card"),
+		},
 		"UTF-16 with tabs":   {content: utf16},
 		"carriage returns":   {content: edit("\n", "\r")},
 		"padded":             {content: edit(",", ", ")},
@@ -131,18 +135,18 @@ func TestAFileThatCannotBeReadSaysWhy(t *testing.T) {
 		`no column "time"`:            edit("time", "when"),
 		`no column "id"`:              "just some text",
 		"hold the same thing":         edit("email", "CARD"),
-		"has 5 cells":                 edit("41,", ""),
-		"line 2: a quote is not":      edit("41", `"41`),
-		"a quote stands inside":       edit("41", `4"1`),
+		"has 5 cells":                 edit(",41,", ","),
+		"line 2: a quote is not":      withCard(`"41`),
+		"a quote stands inside":       withCard(`4"1`),
 		"--encoding":                  edit("é", "\xe9"),
 		"--null 'NULL'":               edit(",,", ",NULL,"),
 		"--thousands":                 edit("1299", "1.000"),
 		"must be a whole number":      edit("1299", "12.99"),
-		"may have lost digits":        edit("41", "4.1E+15"),
+		"may have lost digits":        withCard("4.1E+15"),
 		"--timezone":                  edit("Z", ""),
 		"has no rows":                 "",
 		"a column without a name":     edit("card", ""),
-		"the row is longer than":      edit("41", strings.Repeat("4", 2*source.MaxRow)),
+		"the row is longer than":      withCard(strings.Repeat("4", 2*source.MaxRow)),
 		"line 1 is longer than":       "{" + strings.Repeat(" ", 2*source.MaxRow),
 		"JSON array":                  "[" + sampleJSON + "]",
 		"time is required":            `{"id":"a","type":"auth"}`,
