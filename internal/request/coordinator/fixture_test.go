@@ -96,6 +96,7 @@ type replica struct {
 	pending        []uint64 // event ids
 	age            time.Duration
 	replaced       cluster.NodeID // a node whose seat it knows to have a later holder
+	duplicate      bool           // it has another copy of the event
 	// refusal declines a write. The replica still gives a snapshot unless it is NotServing, Overloaded or TooHot.
 	refusal wire.Refusal
 }
@@ -148,7 +149,7 @@ func (r replica) flags(asked wire.PartFlags) (flags wire.AnswerFlags) {
 }
 
 func (r replica) appendSnapshot(dst []byte, family *feature.Family, asOf int64, settled bool) []byte {
-	s := snapshot.Snapshot{Settled: settled, Base: tally.Totals{tally.Number(r.base)}, Depth: r.depth}
+	s := snapshot.Snapshot{Settled: settled, Duplicate: r.duplicate, Base: tally.Totals{tally.Number(r.base)}, Depth: r.depth}
 	for _, id := range r.pending {
 		s.Pending = snapshot.AppendEntry(s.Pending, family, asOf, &feature.Fact{ID: event.Hash{Hi: id}, Time: asOf, Counts: 1}, 0)
 	}

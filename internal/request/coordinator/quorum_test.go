@@ -118,3 +118,16 @@ func TestALoneReplyOfUnknownAgeGivesNoValue(t *testing.T) {
 	f.clock.Run(timeout)
 	f.want(call, "", answer.Value{Status: answer.Unavailable, Age: timeout, Reason: answer.Timeout})
 }
+
+func TestAnotherCopyOnAnyReplicaOfTheQuorumMakesADuplicate(t *testing.T) {
+	for _, duplicate := range []bool{false, true} {
+		f := newFixture(t, 3)
+		call := f.write()
+		f.answer(1, replica{duplicate: duplicate})
+		f.answer(2, replica{applied: 1})
+		f.want(call, answer.Stored, exactly(1))
+		if call.Duplicate != duplicate {
+			t.Errorf("Duplicate is %v, want %v", call.Duplicate, duplicate)
+		}
+	}
+}
