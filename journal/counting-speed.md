@@ -64,6 +64,11 @@ It costs 0.5 µs a copy in a first generation, and 1.0 to 1.4 later. The aim was
 
 - Compaction is unchanged. With a recompute every 6 s it took 0.8 µs a key while every shard passed ten segments, most of it in the kernel's writes.
 
+## Imports
+
+Three million rows took a node 53 to 56 s of CPU before these changes, and 28 to 30 s after. The rate stayed at about 90,000 rows a second
+with three quarters of the nodes' cores unused, on a contended machine, so the limit is now elsewhere. I didn't find where.
+
 ## Holds of the lock
 
 Steps are sized for about 30 µs: 256 copies for the stream, 32 for a job that resolves, and a 256th of an index when it grows. That last grows with the
