@@ -9,7 +9,7 @@ import (
 
 const (
 	minRedial = 20 * time.Millisecond
-	maxRedial = time.Second
+	maxRedial = 100 * time.Millisecond
 	// redialShare is the pause between dials as a share of the outage so far.
 	redialShare = 50
 	// staggerDials is how long a dial may hang before another is started beside it.

@@ -40,7 +40,7 @@ type beat struct {
 	leading                bool // and able to: its disk works, and its seat isn't about to move
 	follows                bool // it knows who leads
 	led                    bool // it has seen a working leader lately
-	blank                  bool // it has never taken part in the shard, or has lost its log
+	blank                  bool // it has never taken part in the shard, or knows that it has lost data
 	damaged                bool // it has set a damaged log aside
 	releases               bool // the shard is whole without the receiver
 	prompt                 bool // answer at once
@@ -100,7 +100,7 @@ func (r *Replica) describe() beat {
 		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
 		leading: position.Leader == r.id && r.healthy() && now >= r.seating.yieldUntil,
 		follows: position.Leader != 0, led: r.led(now),
-		blank: position.Term == 0 || r.setAside, damaged: r.setAside,
+		blank: position.Term == 0 || r.setAside || r.knownOld, damaged: r.setAside,
 	}
 }
 

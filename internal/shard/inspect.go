@@ -19,10 +19,10 @@ var ErrErasing = errors.New("an erasure is under way on this replica; try again 
 func (r *Replica) WhenComplete(patience time.Duration, done func()) error {
 	r.Lock()
 	defer r.Unlock()
-	if !r.serving {
+	now := r.Host.Now()
+	if !r.serving || !r.peers.inMajority(now-aliveFor) && now-r.openedAt > aliveFor {
 		return ErrNotServing
 	}
-	now := r.Host.Now()
 	r.askForProofs()
 	r.await(awaited{func() bool { return r.peers.completeAt >= now }, now + patience, func() {
 		r.whenDrained(true, now+patience, func() { r.later(done) })

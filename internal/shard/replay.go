@@ -71,6 +71,7 @@ func (r *Replica) join() {
 	id, seq := r.Witness.Shard(r.witnessSlot())
 	r.witnessed = id != 0 && id == r.savedID && seq <= r.log.Seq()
 	if !r.witnessed {
+		r.knownOld = r.knownOld || id != 0
 		r.forgetProof()
 		id = r.newRaftID()
 	}

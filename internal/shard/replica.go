@@ -105,6 +105,7 @@ type Replica struct {
 	seat      int    // noSeat unless the log names this id as a seat's holder
 	serving   bool
 	witnessed bool
+	knownOld  bool // the witness has shown that the disk lost acknowledged data, and the replica hasn't served since
 
 	pending  pendingRows
 	ordering ordering

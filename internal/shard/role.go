@@ -19,7 +19,7 @@ func (r *Replica) updateRole() {
 			r.group.Save()
 		}
 	}
-	r.witnessed = r.witnessed || r.serving
+	r.witnessed, r.knownOld = r.witnessed || r.serving, r.knownOld && !r.serving
 	if r.witnessed {
 		r.Witness.SetShard(r.witnessSlot(), r.id, r.log.Seq())
 	}
@@ -44,15 +44,25 @@ func (r *Replica) abandon(why string) {
 func (r *Replica) Distrust() {
 	r.Lock()
 	defer r.Unlock()
+	if id, _ := r.Witness.Shard(r.witnessSlot()); id != 0 && r.openedAt == 0 { // one that has run still holds its rows
+		r.knownOld = true
+	}
 	r.forgetProof()
 	if r.group != nil {
 		r.abandon("the write-ahead log is incomplete")
 	}
 }
 
+// noSuchID in the witness makes a later process, too, find the disk older than it was.
+const noSuchID = 2
+
 func (r *Replica) forgetProof() {
+	var id uint64
+	if r.knownOld {
+		id = noSuchID
+	}
 	r.witnessed = false
-	r.Witness.SetShard(r.witnessSlot(), 0, 0)
+	r.Witness.SetShard(r.witnessSlot(), id, 0)
 }
 
 func (r *Replica) leaveSeat() {

@@ -141,6 +141,8 @@ func (r *Replica) cannotAnswer(b *Batch) wire.Refusal {
 		return wire.UnknownDefinitions
 	case b.Definitions < r.state.Backfill.Fence:
 		return wire.OutdatedDefinitions
+	case !r.peers.clockTrusted(b.Now, b.Wall) && !r.peers.inMajority(b.Now):
+		return wire.NoMajority // to confirm the clock
 	case !r.peers.clockTrusted(b.Now, b.Wall):
 		return wire.ClockSkew
 	case len(r.barriers)+len(r.parked) > maxWaiters:

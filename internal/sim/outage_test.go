@@ -112,6 +112,35 @@ func TestAfterAPowerCutAShardWaitsForEveryNodeAndSaysSo(t *testing.T) {
 	}
 }
 
+func TestTwoDisksKnownToBeOlderWaitForAnOperator(t *testing.T) {
+	w := busyWorld(t, 3, 1)
+	w.Run(7 * time.Second)
+	older := w.machines[:2]
+	for _, m := range older {
+		m.backups = append(m.backups, m.disk.Clone())
+	}
+	w.machines[2].kill()
+	w.mustRecord(t, w.callers[0])
+	for _, m := range older {
+		m.kill()
+		m.disk = m.backups[0]
+	}
+	for range 2 { // a second restart must not make them forget it
+		for _, m := range older {
+			m.kill()
+			m.start()
+		}
+		w.Run(time.Second)
+	}
+	w.machines[2].start()
+	w.Run(20 * time.Second)
+	for _, m := range w.machines {
+		if s := m.node.Replica(0).Status(); s.Phase == shard.Serving {
+			t.Errorf("n%d serves without an acknowledged event", m.id)
+		}
+	}
+}
+
 // divergedWorld has resumed without n3, from disks that lack what n3 last logged.
 func divergedWorld(t *testing.T, away fault) (w *world, bringBack func()) {
 	t.Helper()

@@ -91,7 +91,7 @@ func (c *Coordinator) Start(calls ...*Call) {
 	c.mu.Lock()
 	defer c.unlock()
 	for _, call := range calls {
-		if c.closed || call.unresolved == 0 {
+		if c.closed || call.unresolved == 0 || c.wouldOverload(call, now) {
 			for i := range call.parts {
 				call.parts[i].refusal = wire.Overloaded
 			}
@@ -148,6 +148,9 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 		stored = stored && p.stored
 		if !p.resolved {
 			c.salvage(call, p, now)
+		}
+		if !p.resolved && p.refusal == wire.Overloaded && call.started() {
+			c.shards[p.Shard].overloadedUntil = now + overloadPause
 		}
 	}
 	switch {

@@ -17,7 +17,7 @@ const (
 
 	// Once a shard has been in trouble for outageAfter, a call waits only outagePatience for it.
 	outageAfter    = 2 * time.Second
-	outagePatience = 150 * time.Millisecond
+	outagePatience = 250 * time.Millisecond
 	// With more calls than this in flight, none waits for a shard that has been in trouble for outagePatience.
 	crowded = 96
 

@@ -15,8 +15,22 @@ const laggardAfter = 256
 type shardView struct {
 	applied [cluster.MaxSeats]uint64
 	// since is an index that all but a lagging replica have applied, so their lists of recent entries can start after it.
-	since        uint64
-	troubleSince time.Duration // zero while its last call went well
+	since uint64
+	// Until overloadedUntil, events that touch the shard are refused whole. Their other shards would only forward them to it.
+	overloadedUntil time.Duration
+	troubleSince    time.Duration // zero while its last call went well
+}
+
+// overloadPause is how long a shard that refused an event as overloaded is spared.
+const overloadPause = 20 * time.Millisecond
+
+func (c *Coordinator) wouldOverload(call *Call, now time.Duration) bool {
+	for i := 0; call.Write && i < len(call.parts); i++ {
+		if now < c.shards[call.parts[i].Shard].overloadedUntil {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *shardView) observe(s *wire.Standing) {
