@@ -123,7 +123,7 @@ func TestTwoDisksKnownToBeOlderWaitForAnOperator(t *testing.T) {
 	w.mustRecord(t, w.callers[0])
 	for _, m := range older {
 		m.kill()
-		m.disk = m.backups[0]
+		m.disk, m.backups[0] = m.backups[0], m.disk
 	}
 	for range 2 { // a second restart must not make them forget it
 		for _, m := range older {
@@ -138,6 +138,10 @@ func TestTwoDisksKnownToBeOlderWaitForAnOperator(t *testing.T) {
 		if s := m.node.Replica(0).Status(); s.Phase == shard.Serving {
 			t.Errorf("n%d serves without an acknowledged event", m.id)
 		}
+	}
+	for _, m := range older { // the operator finds the right disks, and reboots
+		m.cutPower()
+		m.disk = m.backups[0]
 	}
 }
 
