@@ -23,7 +23,7 @@ Each is one run, with other work on the same cores, and the same binary varied b
 flat: the largest line is the prefetch instruction itself, which waits once the core's miss queue is full.
 
 - **Off the heap.** The cache's growth alone was 24% of a node's CPU, nearly all page faults: it quadrupled when one set overflowed. It now doubles.
-  A buddy allocator lets the cache's small tables join again for other uses. `MADV_POPULATE_WRITE` touches pages from a system call,
+  Freed pages join again for other uses ([sizing](sizing.md) has the allocator). `MADV_POPULATE_WRITE` touches pages from a system call,
   where a plain store would hold a scheduler slot and the collector for milliseconds.
 - **A lone pending copy lies in one cell** that its key's hash picks, in place of an index slot, a queue and a three-line record.
   My first guess of 2,048 cells was too few: the log orders every 40 ms, so a shard has about a thousand copies pending.

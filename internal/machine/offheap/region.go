@@ -9,7 +9,7 @@ import (
 
 const (
 	pageSize = 4 << 10
-	hugePage = pageSize << topOrder
+	hugePage = 2 << 20
 
 	// heapFirst is how much a process takes from the Go heap before it uses the region, so an idle one has no huge page.
 	heapFirst = 2 << 20
@@ -32,7 +32,7 @@ type region struct {
 
 	mu       sync.Mutex
 	fromHeap int
-	free     buddies
+	free     gaps
 }
 
 func newRegion(limit int) *region {

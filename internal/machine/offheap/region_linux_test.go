@@ -2,6 +2,7 @@ package offheap
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"unsafe"
@@ -35,10 +36,31 @@ func TestTablesNeverOverlapAndFreedPagesJoinAgain(t *testing.T) {
 		for len(tables) > 0 {
 			free(0)
 		}
-		if whole := len(r.free.firsts[topOrder]); whole != int(r.end.Load())/hugePage || whole != len(r.free.places) {
-			t.Fatalf("%d of %d huge pages are whole again, among %d runs", whole, r.end.Load()/hugePage, len(r.free.places))
+		if whole := (gaps{{0, pagesIn(int(r.end.Load()))}}); !slices.Equal(r.free, whole) {
+			t.Fatalf("the free runs are %v, not %v", r.free, whole)
 		}
 	})
+}
+
+func TestLastingTablesDoNotScatterAmongPassingOnes(t *testing.T) {
+	const passingPages, passingTables = 72, 500
+	r, random := newRegion(1<<30), rand.New(rand.NewPCG(1, 1))
+	r.fromHeap = heapFirst
+	passing := make([]unsafe.Pointer, passingTables)
+	inUse := passingTables * passingPages * pageSize
+	for step := range 20_000 {
+		table := &passing[random.IntN(passingTables)]
+		r.give(*table, passingPages*pageSize)
+		if step%4 == 0 {
+			lasting := (1 + random.IntN(16)) * pageSize
+			r.take(lasting)
+			inUse += lasting
+		}
+		*table = r.take(passingPages * pageSize)
+	}
+	if taken := int(r.end.Load()); taken > inUse/10*11 {
+		t.Errorf("%d bytes of tables are spread over %d", inUse, taken)
+	}
 }
 
 func TestTheHeapServesASmallProcessAndAFullRegion(t *testing.T) {
