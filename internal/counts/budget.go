@@ -8,6 +8,9 @@ import (
 	"example.com/velocity/internal/disk/coldstore"
 )
 
+// mostHurried is how many of a node's recomputes may jump the queue at once. Each takes buffers and a core.
+const mostHurried = 2
+
 // A Budget divides a node's memory among its stores: three eighths for one cache of cold keys, an eighth for a job that
 // reads a whole log, and half for their filters and, in equal shares, their live views. It is safe for concurrent use.
 type Budget struct {
@@ -16,6 +19,7 @@ type Budget struct {
 	stores   atomic.Int64
 	admitted atomic.Int64
 	filters  atomic.Int64 // bytes, in all the stores
+	hurried  atomic.Int64
 }
 
 // NewBudget returns a budget of so many bytes. It takes memory only as it is needed.
@@ -45,3 +49,13 @@ func (b *Budget) liveShare() int64 {
 func (b *Budget) pendingCells() int { return int(min(b.bytes>>17, inline.MostCells)) }
 
 func (b *Budget) jobShare() int64 { return b.bytes / 8 }
+
+func (b *Budget) beginHurry() bool {
+	if b.hurried.Add(1) > mostHurried {
+		b.endHurry()
+		return false
+	}
+	return true
+}
+
+func (b *Budget) endHurry() { b.hurried.Add(-1) }

@@ -2,6 +2,7 @@ package counts
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/counts/batch"
@@ -24,6 +25,9 @@ type recomputer struct {
 	running, compacting, repairing bool
 	trigger                        float64       // the share of its memory at which the current generation is due
 	turn                           time.Duration // a past moment; timed recomputes come whole intervals after it
+
+	queued  bool        // a running recompute's job has yet to start
+	hurried atomic.Bool // the shard is waiting for it
 
 	requested []func(error) // callers who wait for the current generation
 	waiting   []func(error) // callers who wait for the old one
@@ -86,8 +90,32 @@ func (s *Store) considerRecompute() {
 		s.startGeneration()
 	}
 	if max(s.durable, s.batch.Position) >= s.current().after {
-		r.running = true
+		r.running, r.queued = true, true
 		s.goLocked(host.Batch, s.runRecompute)
+	}
+}
+
+// hurryRecompute stops a recompute from giving way to requests, once they are waiting for the memory that it frees.
+func (s *Store) hurryRecompute() {
+	r := &s.recompute
+	if !r.running || r.hurried.Load() || !s.cfg.Budget.beginHurry() {
+		return
+	}
+	r.hurried.Store(true)
+	if r.queued {
+		s.goLocked(host.Urgent, s.runRecompute)
+	}
+}
+
+func (s *Store) endHurry() {
+	if s.recompute.hurried.Swap(false) {
+		s.cfg.Budget.endHurry()
+	}
+}
+
+func (s *Store) paceRecompute() {
+	if !s.recompute.hurried.Load() {
+		s.cfg.Host.Pace(host.Batch)
 	}
 }
 
@@ -124,8 +152,12 @@ func (s *Store) job(to uint64) batch.Job {
 
 func (s *Store) runRecompute() {
 	r, began := &s.recompute, s.cfg.Host.Now()
+	if !r.queued { // a hurried job came first
+		return
+	}
+	r.queued = false
 	view, base, job := s.view, s.batch.Retain(), s.job(s.current().after)
-	job.Copies = int(s.generations[0].inline.Last())
+	job.Copies, job.Pace = int(s.generations[0].inline.Last()), s.paceRecompute
 	var result batch.Result
 	ok, err := s.attempt(func() (err error) {
 		defer base.Release()
@@ -134,6 +166,7 @@ func (s *Store) runRecompute() {
 	})
 	resume := func() {
 		r.running = false
+		s.endHurry()
 		s.considerRecompute()
 	}
 	switch {

@@ -213,6 +213,7 @@ func (s *Store) Full() bool {
 		return false
 	}
 	s.considerRecompute()
+	s.hurryRecompute()
 	return true
 }
 
@@ -232,6 +233,7 @@ func (s *Store) Close() error {
 	s.cfg.Budget.stores.Add(-1)
 	s.chargeFilters(0)
 	s.recompute.cancel()
+	s.endHurry()
 	s.pending.Free()
 	s.streamer.dropSaved()
 	for _, g := range s.generations {

@@ -125,6 +125,16 @@ func TestAFloodOfFreshKeysStaysWithinTheBudget(t *testing.T) {
 	r.checkKeys(2)
 }
 
+func TestAFullShardDoesNotWaitBehindOtherBatchJobs(t *testing.T) {
+	t.Parallel()
+	r := newShard(t, 1).newReplica(counts.Tuning{}, 2<<20)
+	r.host.Hold(host.Batch)
+	for id := 0; r.Stats().Recomputes < 2; id++ {
+		r.await("room", func() bool { return !r.Full() })
+		r.record(auth{id: id, card: id, device: id, time: start})
+	}
+}
+
 func TestARecomputeReadsOnlyWhatIsNewAndRunsOnSchedule(t *testing.T) {
 	t.Parallel()
 	const members = 20_000
