@@ -1,0 +1,64 @@
+# Chasing the number
+
+Three nodes of six cores on one 32-vCPU virtual machine and its one disk. The floor's p99 there is 1.25 to 1.4 ms. Unless it says otherwise, each figure is one run of
+3 to 10 s on an empty cluster, before any recompute, and such runs vary by a third or more. Current figures are in docs/performance.md, and the work inside the views is in
+[counting-speed.md](counting-speed.md).
+
+## The first run collapsed
+
+At 50,000 events/s the first leaderless build served 17,000, and at 165,000 nothing. We suspected the pending lists. Counters of rows, forwards, pushes and fallbacks showed otherwise:
+
+1. **The generator.** Checking every answer cost about 20 µs an event, in the goroutines that read replies. It managed 28,000 events/s. It now tracks about 10,000 a second and the hottest keys.
+2. **Feedback.** Late replies meant late confirmations, so rows were logged whole and forwarded, and followers pushed rows that the leader already had. A node logged up to 2.4 rows an event instead of 1.6, most of them whole.
+
+## What a key costs
+
+Then a node spent 4 to 5 µs on a key, against a budget of 1.5, and the profile was flat. A pointer chase through 1 GiB took **344 ns a miss, or 198 ns with huge pages**, and the first touch of
+1 GiB took 0.7 to 4.2 s. Even `Feature.Takes`, one shift, showed in the profile, because each replica had its own copy of the definitions.
+
+| attempt | before | after | kept |
+| --- | --- | --- | --- |
+| Touch the heap beforehand (80,000/s, files in RAM) | 159 µs an event, 96% ok | 108 µs; 102 with huge pages | as tables off the heap |
+| 6 shards instead of 36 | 102 µs | 75 µs | as 20, which still grows to 30 nodes |
+| Entries of 2 KiB instead of 12, requests first at the lock, lanes taking turns by frame | p50 3.1 ms | p50 0.86 ms | yes |
+| Keys worked out before the lock, shared definitions, a whole frame prefetched (165,000/s) | 83 µs, p99 7.1 ms (12 shards) | 63 µs, p99 2.8 ms (20 shards) | yes |
+| Callers queue their calls, and whoever finds a frame due sends it | the generator managed 107,000/s without spinning | 165,000/s | yes |
+
+The third row was the surprise. A mutex for each shard looks uncontended, but every frame touches most shards and some shard is always applying, so *every* frame waited out a 0.5 ms entry.
+
+## Attempts that gained nothing
+
+| attempt | p99 without | p99 with |
+| --- | --- | --- |
+| One shard-log write at a time on a node (50,000/s) | 8.4 ms | 7.7 ms |
+| Shard logs in RAM, only the write-ahead log on disk (30,000/s) | 3.4 | 3.0 |
+| Ordering every 15 ms, or every 120 ms, instead of 40 (50,000/s) | 4.3 to 8.4 | 8.2, and 4.7 |
+| 12 scheduler threads on 6 cores | 4.3 to 8.4 | 5.3 |
+| A scheduler slice of 100 µs | 2.50 | 2.53 |
+| Frames every 350 µs instead of 150 (30,000/s, four set-ups) | 2.8 to 3.4 | 3.4 to 4.0 |
+| No spinning at the locks (50,000/s, files in RAM) | 2.3 | 2.0 |
+
+We expected the shard logs' syncs to set the tail, and they don't: the write-ahead log's sync has a p99 of 1.0 ms with or without them. A request waits for the rest of one sync and all of the next, as
+the floor's does. On top of that come the frame's gathering (up to 0.2 ms), serving it (p99 0.6 to 1.0 ms) and several thread wake-ups, whose tail on these machines is 0.3 to 0.5 ms each.
+
+One large effect was no part of the product. With the generator allowed on the core that takes the disk's interrupts, it ran up to 29 ms late at p99; without that core, 0.5 ms.
+
+## Overload
+
+| design | at 400,000 to 500,000 offered |
+| --- | --- |
+| Up to 8,192 calls in flight on each of 7 lanes, refusing after 250 ms of crowding | 90,000 to 141,000 served, and in one run no recovery afterwards |
+| **A window for the whole caller; the rest wait there, and are shed after 0.5 s** | 132,000 to 152,000 served, and all ok in the next run |
+
+Queues in the nodes' sockets keep every core on requests, which starves the logs, which lengthens every list. The first version of the window took a queue that filled now and then for
+overload, and refused 1.4% of calls at a median of 2 ms.
+
+## Where it stands, and what to try next
+
+With recomputes running, an event costs about 94 µs over three nodes at 100,000 events/s, and 165,000 is at saturation. About a third of that is the recompute and the colder reads after it.
+
+- **Give each shard a core.** Any core serves any shard, so each visit drags dozens of cache lines across cores. A worker for each group of shards would keep them in its cache, at the cost of a hand-off for each frame. We chose
+  locks to avoid that hand-off, before we knew what a miss costs, and didn't build the other.
+- **Let the third replica only store.** Its snapshot is nearly always thrown away.
+- **Drop log pages from the cache** once they are recomputed. Fresh pages made `pwrite` 9% of a node's CPU.
+- Profile-guided builds weren't tried: the profile is misses, not instructions.
