@@ -32,6 +32,9 @@ Seeds are those of the commit of the time.
 | A read that found a damaged segment closed the files under the rest of its batch, and the process panicked | five seats, seed 294; `TestDamageThatAReadFinds...` |
 | A new holder was made a voter once the leader had applied its markers, and could vote before it had itself | seed 46 of a run with a flaw planted, by the check on votes |
 | A peer's append with entries out of place, or a term near 2^64, made Raft panic. Such messages are now dropped, and a panic in Raft over a message takes out one replica | `FuzzMutatedFrames` |
+| **A low `ok` value.** A request that the log had overtaken was acknowledged, the disk filled, and the replica reopened and served from before that entry | three seats, seed 20871 at `07c8512`, after about 9,000 clean ones; `TestARowThatOvertook...` |
+| **A low `ok` value.** A leader set its damaged log aside while an import waited, and its empty state said that nothing was owed, so the import was acknowledged before its other shard had it | five seats, seed 37381 at `07c8512`; `TestAReplicaThatLostItsLog...` |
+| Two rolled-back disks resumed with a low value, although their witnesses knew | the independent check; `TestTwoDisksKnownToBeOlder...` |
 
 [Recovery](recovery.md) has the holes that were found by reading.
 

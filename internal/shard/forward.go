@@ -93,6 +93,9 @@ func (c *courier) expectConfirmations(rows []unconfirmedRow, by uint64) {
 
 // deliveredThrough reports whether every other shard has the rows up to an entry.
 func (r *Replica) deliveredThrough(index uint64) bool {
+	if r.applied < index { // a replica that has lost its log owes nothing, but knows nothing either
+		return false
+	}
 	return r.state.Delivery.done() || r.courier.term == r.group.Term() && slices.Min(r.courier.cursors) >= index
 }
 

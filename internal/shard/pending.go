@@ -56,7 +56,7 @@ type pendingRows struct {
 	chains    []uint32 // by hash, the low bits of the newest row's position. Most are stale, so most searches read no row
 	head, end uint64   // the oldest pending row, and one past the newest row
 	widest    int      // the greatest span since the last shrink
-	// lastApplied is the latest entry that took a row out of pending. A replica that reopens must get that far again.
+	// lastApplied is the latest entry with a row. A replica that reopens must get that far again.
 	lastApplied    uint64
 	appliedArrival time.Duration // when the newest row that is applied had arrived
 
@@ -152,11 +152,12 @@ func (p *pendingRows) applied(s share, index uint64) {
 	if p.rows == nil {
 		p.resize(leastRows)
 	}
+	p.lastApplied = max(p.lastApplied, index) // a request that comes after the row is acknowledged on its strength
 	known := false
 	for position := p.newest(&s); p.holds(position); position = p.at(position).older {
 		if row := p.at(position); s.covers(row.share) {
 			row.appliedAt, row.encoded, row.receipt, known = index, nil, receipt{}, true
-			p.lastApplied, p.appliedArrival = max(p.lastApplied, index), max(p.appliedArrival, row.arrived)
+			p.appliedArrival = max(p.appliedArrival, row.arrived)
 		}
 	}
 	if !known && 2*p.span() < len(p.rows) {

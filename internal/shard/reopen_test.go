@@ -1,0 +1,23 @@
+package shard
+
+import (
+	"testing"
+
+	"example.com/velocity/internal/event"
+)
+
+// A request that the log overtook is acknowledged without being pending, so a reopened replica must reach that entry again.
+func TestARowThatOvertookItsRequestMustBeAppliedAgain(t *testing.T) {
+	var p pendingRows
+	s := share{copy: event.CopyID{Hi: 1}, families: 1}
+	p.applied(s, 7)
+	if p.find(s) == nil || p.span() != 0 || p.lastApplied != 7 {
+		t.Errorf("found %v, with %d pending and entry %d to reach", p.find(s), p.span(), p.lastApplied)
+	}
+}
+
+func TestAReplicaThatLostItsLogHasDeliveredNothing(t *testing.T) {
+	if r := new(Replica); r.deliveredThrough(7) {
+		t.Error("an empty state counts as having delivered entry 7")
+	}
+}
