@@ -115,7 +115,9 @@ func (c *testCluster) checkCounts(when string) {
 		intake.Text("card", "quiet"): {
 			"auths_10m": 7, "spend_24h": quietSpend, "largest_24h": 700, "devices_7d": 7, "declines_1h": 0,
 		},
-		intake.Text("card", "erased"):           {"auths_10m": 0, "spend_24h": 0, "largest_24h": 0, "devices_7d": 0, "declines_1h": 0},
+		intake.Text("card", "erased"): {
+			"auths_10m": 0, "spend_24h": 0, "largest_24h": 0, "devices_7d": 0, "declines_1h": 0,
+		},
 		intake.Text("email", "ada@example.com"): {"email_auths_1h": 700},
 		intake.Text("ip", "192.0.2.255"):        {"net_cards_1h": 2},
 	} {

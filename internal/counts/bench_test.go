@@ -159,7 +159,8 @@ func (n *bench) nextEvent(hotCard bool) *event.Event {
 		amount, _ := n.defs.FieldNumber("amount")
 		b.SetInteger(amount, n.random.Int64N(10_000))
 		kind, _ = n.defs.TypeNumber("auth")
-		if ownerField, owner = "card", n.zipf(300e6); hotCard {
+		ownerField, owner = "card", n.zipf(300e6)
+		if hotCard {
 			owner = identifier(0)
 		}
 	}
@@ -233,11 +234,14 @@ func (n *bench) read() {
 		sh.lists.Reset()
 		sh.warm(sh.frame, false)
 		for j := range sh.frame {
-			sh.Hold(sh.frame[j].family, sh.frame[j].key, &sh.frame[j].fact)
+			sh.Hold(sh.frame[j].key, &sh.frame[j].fact)
 		}
 		for j := range sh.frame {
 			t := &sh.frame[j]
-			q := counts.Query{Family: t.family, Key: t.key, AsOf: t.fact.Time, Scored: &t.fact, Since: max(sh.Position(), 1) - 1, Shared: &sh.lists}
+			q := counts.Query{
+				Family: t.family, Key: t.key, AsOf: t.fact.Time, Scored: &t.fact,
+				Since: max(sh.Position(), 1) - 1, Shared: &sh.lists,
+			}
 			for status := counts.Fetching; status != counts.Ready; n.host.run(host.Urgent) {
 				n.replies, status = sh.Read(n.replies, &q)
 				q.Settled = status == counts.TooHot
@@ -256,7 +260,8 @@ func (n *bench) merge(merger *snapshot.Merger) {
 		sh := &n.shards[i]
 		for j := range sh.frame {
 			t, reply := &sh.frame[j], snapshot.Reply{Data: n.replies[ends[0]:ends[1]], Shared: sh.lists.Bytes()}
-			if fits, err := merger.Merge(t.family, t.fact.Time, &t.fact, n.defs.IDMemory, []snapshot.Reply{reply, reply}, &result); !fits {
+			fits, err := merger.Merge(t.family, t.fact.Time, &t.fact, n.defs.IDMemory, []snapshot.Reply{reply, reply}, &result)
+			if !fits {
 				n.b.Error("equal replies don't fit", err)
 			}
 			ends = ends[1:]

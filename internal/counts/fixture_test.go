@@ -45,7 +45,10 @@ func testDefs(t tester) *feature.Set {
 	}
 	var features []*feature.Feature
 	for _, windows := range [][8]int64{
-		{feature.Minute, 10 * feature.Minute, 10 * feature.Minute, feature.Minute, feature.Minute, 10 * feature.Minute, feature.Hour, feature.Minute},
+		{
+			feature.Minute, 10 * feature.Minute, 10 * feature.Minute, feature.Minute, feature.Minute,
+			10 * feature.Minute, feature.Hour, feature.Minute,
+		},
 		{30 * feature.Day, feature.Day, 7 * feature.Day, feature.Day, feature.Hour, 7 * feature.Day, feature.Minute, feature.Hour},
 	} {
 		for i, f := range []feature.Feature{
@@ -159,7 +162,8 @@ func (r *replica) open() {
 			return r.rows(from, to, visit)
 		},
 		Failed: func(err error) {
-			if r.failures = append(r.failures, err); !r.mayFail {
+			r.failures = append(r.failures, err)
+			if !r.mayFail {
 				r.t.Fatalf("the store failed: %v", err)
 			}
 		},
@@ -207,7 +211,7 @@ func (r *replica) hold(a auth) {
 	r.pending = append(r.pending, a)
 	r.eachKey(a, func(family *feature.Family, key event.Hash, fact *feature.Fact) {
 		r.warm(family, key, fact, false)
-		r.Hold(family, key, fact)
+		r.Hold(key, fact)
 	})
 }
 

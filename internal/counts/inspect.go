@@ -95,8 +95,9 @@ func (s *Store) rebuild(view *batch.View) error {
 	for err == nil {
 		var job batch.Job
 		level := false
-		if err = s.withLock(func() {
-			if level = version.Position == s.batch.Position; level {
+		err = s.withLock(func() {
+			level = version.Position == s.batch.Position
+			if level {
 				s.view = view
 				s.setBatch(version)
 				s.recomputeThrough(s.current()) // the live views were deduplicated against the old one
@@ -104,7 +105,8 @@ func (s *Store) rebuild(view *batch.View) error {
 			}
 			job = s.job(s.batch.Position)
 			job.MaxCopies = batch.CopiesIn(s.cfg.Budget.jobShare() / 2)
-		}); level {
+		})
+		if level {
 			return nil
 		}
 		var result batch.Result
@@ -112,7 +114,8 @@ func (s *Store) rebuild(view *batch.View) error {
 			result, err = view.Recompute(version, job)
 		}
 		version.Release()
-		if version = result.Version; err == nil {
+		version = result.Version
+		if err == nil {
 			err = view.Compact(job.Horizon, job.Pace)
 		}
 	}

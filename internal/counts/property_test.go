@@ -170,7 +170,8 @@ func TestAnyQuorumAgreesWithARecountWhateverTheViewsAreDoing(t *testing.T) {
 		steps := 40 * rapid.IntRange(1, 8).Draw(t, "steps")
 		var next func()
 		next = func() {
-			if w.step(); steps > 0 {
+			w.step()
+			if steps > 0 {
 				steps--
 				w.sim.After(time.Duration(w.sim.Rand().IntN(200))*time.Microsecond, next)
 			}

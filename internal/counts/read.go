@@ -131,7 +131,8 @@ func (r *reader) findPending(q *Query) (own ownCopy, queue *inline.Queue) {
 	if q.Scored == nil {
 		return own, r.pending.Queue(q.Key)
 	}
-	if own.lone = r.pending.Lone(q.Key, q.Scored); own.lone == nil {
+	own.lone = r.pending.Lone(q.Key, q.Scored)
+	if own.lone == nil {
 		queue = r.pending.Queue(q.Key)
 		own.queued, r.snapshot.Duplicate = r.pending.Find(queue, q.Scored)
 	}

@@ -145,7 +145,7 @@ func (s *Store) SetDefinitions(defs *feature.Set) {
 
 // Hold adds a copy to a key's pending set, and returns the set's size. It returns 0 and does nothing if that very
 // copy is pending, or is known without I/O to be applied. An Apply of an equal fact must follow a Hold in the end.
-func (s *Store) Hold(_ *feature.Family, key event.Hash, fact *feature.Fact) int {
+func (s *Store) Hold(key event.Hash, fact *feature.Fact) int {
 	for _, g := range s.generations {
 		if k := g.inline.Find(key); k != 0 && g.inline.Has(k, fact) {
 			return 0

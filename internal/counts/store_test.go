@@ -20,7 +20,9 @@ import (
 func (sh *shard) history(n, devices int) (auths []auth) {
 	for i := range n {
 		id := len(sh.log)*1_000_000 + i
-		auths = append(auths, auth{id: id, device: i % devices, card: 1 + i%5, time: sh.now - int64(i%50)*feature.Hour, amount: int64(i % 7)})
+		auths = append(auths, auth{
+			id: id, device: i % devices, card: 1 + i%5, time: sh.now - int64(i%50)*feature.Hour, amount: int64(i % 7),
+		})
 	}
 	return auths
 }
@@ -253,7 +255,7 @@ func TestHoldAndReadDoNotAllocate(t *testing.T) {
 		buf, q := make([]byte, 0, 4096), counts.Query{Family: family, Key: key, AsOf: start, Scored: fact}
 		request := func() {
 			r.warm(family, key, fact, false)
-			r.Hold(family, key, fact)
+			r.Hold(key, fact)
 			if _, status := r.Read(buf, &q); status != counts.Ready {
 				t.Fatalf("status %d", status)
 			}
@@ -326,7 +328,9 @@ func TestAFrameOnAHotKeyGetsItsListsOnce(t *testing.T) {
 	var first int
 	for i, a := range frame {
 		q := question{family: family, scored: &a}
-		data, status := r.Read(nil, &counts.Query{Family: family, Key: family.Key(a.event()), AsOf: r.now, Scored: q.scoredFact(), Shared: &lists})
+		data, status := r.Read(nil, &counts.Query{
+			Family: family, Key: family.Key(a.event()), AsOf: r.now, Scored: q.scoredFact(), Shared: &lists,
+		})
 		if i == 0 {
 			first = len(lists.Bytes())
 		}

@@ -159,7 +159,8 @@ func (s *Store) saveStream(g *generation) bool {
 	ok, _ := s.attempt(func() error {
 		return buckets.Save(s.cfg.FS, s.streamPath(), at, func() { s.cfg.Host.Pace(host.Stream) })
 	})
-	if g.saving = false; g.dropped {
+	g.saving = false
+	if g.dropped {
 		s.withoutLock(g.free)
 	}
 	return ok && !s.closed

@@ -97,7 +97,8 @@ func (w *Warmer) Add(family *feature.Family, key event.Hash, fact *feature.Fact)
 		return
 	}
 	k.family, k.key, k.fact = family, key, fact
-	if w.count++; w.count == len(w.keys) {
+	w.count++
+	if w.count == len(w.keys) {
 		w.Finish()
 	}
 }

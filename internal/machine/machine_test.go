@@ -28,7 +28,8 @@ func TestTheLimitMakesRoomForLiveDataAndComesBack(t *testing.T) {
 	LimitMemory(LeastMemory)
 	collectUntil := func(wanted func(limit int64) bool) {
 		for range 10_000 {
-			if runtime.GC(); wanted(debug.SetMemoryLimit(-1)) {
+			runtime.GC()
+			if wanted(debug.SetMemoryLimit(-1)) {
 				return
 			}
 		}

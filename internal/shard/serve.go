@@ -198,7 +198,7 @@ func (r *Replica) hold(ask *Ask, b *Batch) {
 // holdTouches adds facts to their keys' pending sets.
 func (r *Replica) holdTouches(touches []touch) {
 	for i := range touches {
-		if t := &touches[i]; t.counted() && r.store.Hold(t.family, t.key, &t.fact) >= hotKeyRows {
+		if t := &touches[i]; t.counted() && r.store.Hold(t.key, &t.fact) >= hotKeyRows {
 			r.ordering.hot = true
 		}
 	}

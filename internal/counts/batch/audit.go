@@ -156,7 +156,8 @@ func (a *audit) note(f *feature.Feature, key event.Hash, stored Bucket, recounte
 	if equal {
 		return
 	}
-	if a.result.Differences++; len(a.result.Samples) < mostSamples {
+	a.result.Differences++
+	if len(a.result.Samples) < mostSamples {
 		a.result.Samples = append(a.result.Samples, Difference{f.Name, key.String(), stored.Start, stored.Total.Lo, recounted.Lo})
 	}
 }

@@ -34,7 +34,8 @@ func (v *Version) Export(s Scope, visit func(f *feature.Feature, key []string, b
 			return err
 		}
 		gathered[record.key] = slices.Clone(value)
-		if size += len(value) + keySize; size < s.MaxCopies*copySize {
+		size += len(value) + keySize
+		if size < s.MaxCopies*copySize {
 			return nil
 		}
 		size = 0
@@ -47,7 +48,9 @@ func (v *Version) Export(s Scope, visit func(f *feature.Feature, key []string, b
 }
 
 // exportGathered visits the buckets of some records, and leaves the map empty.
-func (v *Version) exportGathered(s *Scope, records map[event.Hash][]byte, visit func(*feature.Feature, []string, Bucket) error) error {
+func (v *Version) exportGathered(
+	s *Scope, records map[event.Hash][]byte, visit func(*feature.Feature, []string, Bucket) error,
+) error {
 	var record Record
 	err := s.eachKey(1, v.Position, func(_ uint64, family *feature.Family, e *event.Event) error {
 		record.family, record.key = family, family.Key(e)

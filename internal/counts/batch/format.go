@@ -60,7 +60,8 @@ func (h *head) append(dst []byte) []byte {
 
 func (h *head) read(r *codec.Reader) {
 	*h = head{kind: r.Byte(), slot: r.Byte(), since: uint32(r.Uvarint())}
-	if h.correction.index = r.Uvarint(); h.correction.index != 0 {
+	h.correction.index = r.Uvarint()
+	if h.correction.index != 0 {
 		h.correction.until = r.Varint()
 	}
 	if h.kind != kindSmall && h.kind != kindLarge {
@@ -166,7 +167,8 @@ func totalFrom(list []byte, f *feature.Feature, from int64) (total tally.Total, 
 		// Fast path: most buckets of a count are two one-byte varints, the first a positive distance.
 		rest, events := list[len(list)-r.Len():], int64(0)
 		for ; len(rest) >= 2 && rest[0]&0x81|rest[1]&0x80 == 0 && b.Start >= from; rest = rest[2:] {
-			if b.Start -= int64(rest[0]>>1) * f.Bucket; b.Start >= from {
+			b.Start -= int64(rest[0]>>1) * f.Bucket
+			if b.Start >= from {
 				events += int64(rest[1])
 			}
 		}

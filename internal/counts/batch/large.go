@@ -103,7 +103,8 @@ func (r *run) rewriteID(k *largeKey, copies []candidate, horizon *tally.Window, 
 		if err != nil {
 			return err
 		}
-		if isNew = len(had) == 0; !isNew {
+		isNew = len(had) == 0
+		if !isNew {
 			k.id = append(appendKept(k.id[:0], had, keepFrom), copies...)
 			copies = sortCopies(k.id)
 		}
@@ -160,7 +161,7 @@ func (k *largeKey) remove(f *feature.Feature, c *candidate) {
 
 func (r *run) rewriteMembers(k *largeKey, horizon *tally.Window) error {
 	slices.SortFunc(k.moves, func(a, b memberMove) int {
-		return cmp.Or(cmp.Compare(a.bit, b.bit), compareHashes(a.member, b.member))
+		return cmp.Or(cmp.Compare(a.bit, b.bit), a.member.Compare(b.member))
 	})
 	for rest := k.moves; len(rest) > 0; {
 		n := leading(rest, func(a, b *memberMove) bool { return a.bit == b.bit && a.member == b.member })
@@ -183,7 +184,8 @@ func (r *run) rewriteMember(k *largeKey, moves []memberMove, horizon *tally.Wind
 	if !k.promoted {
 		in, found, err := r.record.open(entry, kindMember)
 		isNew = !found
-		if k.member = readBuckets(k.member, &in, f, horizon.Starts[f.Bit]); err != nil || in.Err() != nil {
+		k.member = readBuckets(k.member, &in, f, horizon.Starts[f.Bit])
+		if err != nil || in.Err() != nil {
 			return cmp.Or(err, checked(&in, entry))
 		}
 	}

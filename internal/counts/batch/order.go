@@ -21,7 +21,8 @@ type pacer struct {
 }
 
 func (p *pacer) did(items int) {
-	if p.work += items; p.work >= stepSize {
+	p.work += items
+	if p.work >= stepSize {
 		p.work = 0
 		p.pace()
 	}
@@ -36,13 +37,6 @@ type tag struct {
 func newTag(hash event.Hash, item int) tag { return tag{hash.Hi, hash.Lo, uint32(item)} }
 
 func (t tag) hash() event.Hash { return event.Hash{Hi: t.hi, Lo: t.lo} }
-
-func compareHashes(a, b event.Hash) int {
-	if a.Hi != b.Hi {
-		return cmp.Compare(a.Hi, b.Hi)
-	}
-	return cmp.Compare(a.Lo, b.Lo)
-}
 
 // A tagList sorts uniform hashes in about linear time.
 type tagList struct {

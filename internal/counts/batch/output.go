@@ -106,7 +106,7 @@ type overlay struct {
 func (s overlay) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
 	tags := s.top.order.tags
 	if i, found := slices.BinarySearchFunc(tags, key, func(t tag, key event.Hash) int {
-		return compareHashes(t.hash(), key)
+		return t.hash().Compare(key)
 	}); found {
 		return append(buf[:0], s.top.valueOf(tags[i])...), true, nil
 	}

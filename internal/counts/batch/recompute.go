@@ -150,7 +150,8 @@ func (r *run) rewriteKeys() error {
 	return nil
 }
 
-// warmArrivals loads the next arrivals, and what their keys' look-ups touch, into the CPU's cache, side by side, and returns how many.
+// warmArrivals loads the next arrivals, and what their keys' look-ups touch, into the CPU's cache, side by side,
+// and returns how many.
 func (r *run) warmArrivals(tags []tag) int {
 	tags = tags[:min(len(tags), arrivalsWarmed)]
 	var lines prefetch.List

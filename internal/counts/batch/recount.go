@@ -29,9 +29,9 @@ type place struct{ key, id event.Hash }
 
 func (p place) compare(other place) int {
 	if p.key != other.key {
-		return compareHashes(p.key, other.key)
+		return p.key.Compare(other.key)
 	}
-	return compareHashes(p.id, other.id)
+	return p.id.Compare(other.id)
 }
 
 type counted struct {
@@ -110,7 +110,8 @@ func (r *recount) sort(copies []counted) {
 	const comparisonsPerStep = 16 * stepSize
 	comparisons := 0
 	slices.SortFunc(copies, func(a, b counted) int {
-		if comparisons++; comparisons%comparisonsPerStep == 0 {
+		comparisons++
+		if comparisons%comparisonsPerStep == 0 {
 			r.Pace()
 		}
 		if a.key.Hi != b.key.Hi {

@@ -107,7 +107,8 @@ func (v *View) Pin() (*Version, error) {
 	if meta := pinned.Meta(); meta != nil {
 		r := codec.NewReader(meta)
 		version := r.Uvarint()
-		if pinned.Position, pinned.Horizon = r.Uvarint(), r.Varint(); version != formatVersion || r.Err() != nil {
+		pinned.Position, pinned.Horizon = r.Uvarint(), r.Varint()
+		if version != formatVersion || r.Err() != nil {
 			pinned.Version.Release()
 			return nil, vfs.Damaged(v.folder(), "unknown batch view format %d", version)
 		}

@@ -35,10 +35,10 @@ func sortCopies(copies []candidate) []candidate {
 	}
 	slices.SortFunc(copies, func(a, b candidate) int {
 		if a.ID != b.ID {
-			return compareHashes(a.ID, b.ID)
+			return a.ID.Compare(b.ID)
 		}
 		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Counts, b.Counts),
-			compareHashes(a.Operands[0], b.Operands[0]), compareHashes(a.Operands[1], b.Operands[1]), cmp.Compare(a.order, b.order))
+			a.Operands[0].Compare(b.Operands[0]), a.Operands[1].Compare(b.Operands[1]), cmp.Compare(a.order, b.order))
 	})
 	kept := copies[:1]
 	for _, c := range copies[1:] {
@@ -103,7 +103,7 @@ func compareOperands(f *feature.Feature, a, b *feature.Fact) int {
 	case feature.Sum, feature.Max:
 		return cmp.Compare(a.Amount(f), b.Amount(f))
 	case feature.Distinct:
-		return compareHashes(a.Member(f), b.Member(f))
+		return a.Member(f).Compare(b.Member(f))
 	default:
 		return 0
 	}

@@ -98,7 +98,8 @@ func (g *Generation) tallyBusy(state *keyState, c CopyRef) {
 		if bucketed>>f.Bit&1 != 0 {
 			g.buckets.Add(&kept.buckets, f, time, increment)
 		}
-		if kept.earliest = min(kept.earliest, time); time >= kept.start {
+		kept.earliest = min(kept.earliest, time)
+		if time >= kept.start {
 			kept.total.Merge(f.Kind, increment)
 		}
 	})
@@ -144,7 +145,9 @@ func (g *Generation) thin(k KeyRef, id event.Hash, idMemory int64) {
 	if len(g.sameID) <= g.BusyAfter {
 		return
 	}
-	slices.SortFunc(g.sameID, func(a, b CopyRef) int { return cmp.Or(cmp.Compare(g.node(a).time, g.node(b).time), cmp.Compare(a, b)) })
+	slices.SortFunc(g.sameID, func(a, b CopyRef) int {
+		return cmp.Or(cmp.Compare(g.node(a).time, g.node(b).time), cmp.Compare(a, b))
+	})
 	kept := g.Fact(g.sameID[0])
 	for i := 1; i+1 < len(g.sameID); i++ {
 		c, later := g.sameID[i], g.Fact(g.sameID[i+1])

@@ -154,7 +154,8 @@ func (p *Pending) Lone(key event.Hash, fact *feature.Fact) (newIn *Epoch) {
 func (p *Pending) Remove(key event.Hash, fact *feature.Fact, prior *tally.Prior) (held bool, known Epoch) {
 	c := p.cell(key)
 	if c.has(key) && c.is(fact) {
-		if c.sender = 0; c.newIn != 0 {
+		c.sender = 0
+		if c.newIn != 0 {
 			prior.Reset(fact)
 		}
 		return true, c.newIn
@@ -165,7 +166,8 @@ func (p *Pending) Remove(key event.Hash, fact *feature.Fact, prior *tally.Prior)
 		return false, 0
 	}
 	*prior, known = same.Prior, same.Epoch
-	if p.queues.remove(q, same); q.length == 0 && c.queues < math.MaxUint8 {
+	p.queues.remove(q, same)
+	if q.length == 0 && c.queues < math.MaxUint8 {
 		c.queues--
 	}
 	return true, known

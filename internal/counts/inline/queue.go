@@ -98,7 +98,8 @@ func (p *queues) remove(q *Queue, h *Held) {
 		p.byID.Delete(q.key.Hi+h.Fact.ID.Hi, h.self)
 	}
 	p.held.Give(h.self)
-	if q.length--; q.length == 0 {
+	q.length--
+	if q.length == 0 {
 		p.byKey.Delete(q.key.Hi, q.self)
 		p.heads.Give(q.self)
 	}

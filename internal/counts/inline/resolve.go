@@ -80,7 +80,8 @@ func (g *Generation) Detach(k KeyRef) {
 // increments visits what a resolved copy adds to the features in mask.
 func (g *Generation) increments(c CopyRef, mask uint8, visit func(f *feature.Feature, time int64, increment tally.Total)) {
 	n := g.node(c)
-	if mask &= n.tallied; mask == 0 {
+	mask &= n.tallied
+	if mask == 0 {
 		return
 	}
 	family, fact := g.Family(n.key), n.fact()

@@ -89,7 +89,8 @@ func (g *Generation) PrefetchBuckets(lines *prefetch.List, k KeyRef, fact *featu
 // PrefetchQueue lists the index slot of a key's queue, if it may have one.
 func (p *Pending) PrefetchQueue(lines *prefetch.List, key event.Hash) (may bool) {
 	c := p.cell(key)
-	if may = c.queues != 0; may {
+	may = c.queues != 0
+	if may {
 		lines.Write(p.queues.byKey.Home(key.Hi))
 	}
 	return may

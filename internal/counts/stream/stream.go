@@ -29,7 +29,8 @@ func (g *Generation) Consume(source *inline.Generation, c inline.CopyRef) {
 	if c <= g.consumed {
 		return
 	}
-	if g.consumed = c; !source.Streamed(c) {
+	g.consumed = c
+	if !source.Streamed(c) {
 		return
 	}
 	k := table.Ref(source.Busy(source.KeyOf(c)))

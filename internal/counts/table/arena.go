@@ -34,7 +34,8 @@ func chunkSizeAt(r Ref) Ref {
 
 // New appends a zero item.
 func (a *Arena[T]) New() (Ref, *T) {
-	if a.last++; a.last >= a.room {
+	a.last++
+	if a.last >= a.room {
 		chunk := offheap.Make[T](int(chunkSizeAt(a.room)))
 		a.chunks, a.room = append(a.chunks, &chunk[0]), a.room+Ref(len(chunk))
 	}

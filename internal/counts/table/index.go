@@ -75,7 +75,8 @@ func (x *Index) PrefetchInsert(lines *prefetch.List, hash uint64) {
 
 // Insert adds ref under hash.
 func (x *Index) Insert(hash uint64, ref Ref) {
-	if x.used++; x.used > splitAt && !x.split {
+	x.used++
+	if x.used > splitAt && !x.split {
 		x.splitUp()
 	}
 	x.insert(slot{uint32(hash), ref})

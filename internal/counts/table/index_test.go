@@ -31,13 +31,16 @@ func TestIndexAgreesWithAMap(t *testing.T) {
 			index.Insert(hash, r)
 		}
 		defer func() {
-			if index.Free(); len(slices.Collect(index.Candidates(0))) != 0 || index.Bytes() != 0 {
+			index.Free()
+			if len(slices.Collect(index.Candidates(0))) != 0 || index.Bytes() != 0 {
 				t.Fatal("a freed index isn't empty")
 			}
 		}()
 		for hash, want := range model {
 			got := slices.Sorted(index.Candidates(hash))
-			if slices.Sort(want); !slices.Equal(got, want) || slices.ContainsFunc(got, func(r Ref) bool { return *pool.At(r) != hash }) {
+			slices.Sort(want)
+			if !slices.Equal(got, want) ||
+				slices.ContainsFunc(got, func(r Ref) bool { return *pool.At(r) != hash }) {
 				t.Fatalf("hash %x has %v, want %v", hash, got, want)
 			}
 		}

@@ -105,7 +105,8 @@ func BenchmarkWrite(b *testing.B) {
 	batches := make([][]event.Hash, benchCommits)
 	for i := range batches {
 		end := (i + 1) * benchCommitKeys
-		batches[i] = sortedSet(append(keyRange(end-benchCommitKeys, end), drawKeys(benchCommitKeys, func() int { return zipf(r, end) })...))
+		batches[i] = sortedSet(append(keyRange(end-benchCommitKeys, end),
+			drawKeys(benchCommitKeys, func() int { return zipf(r, end) })...))
 		puts += len(batches[i])
 	}
 	for _, cache := range []struct {

@@ -66,7 +66,8 @@ func (s *set) find(key cacheKey, d digest) (slot int, found bool) {
 		if skip < 0 {
 			return 0, false
 		}
-		if slot += skip; s.record(slot).key() == key {
+		slot += skip
+		if s.record(slot).key() == key {
 			return slot, true
 		}
 	}
@@ -98,7 +99,8 @@ func (s *set) evict() {
 	uses := s.uses[:s.count]
 	least := slices.Min(uses)
 	victim := bytes.IndexByte(uses, least)
-	if s.evictions++; least > 0 || s.evictions%agingPeriod == 0 {
+	s.evictions++
+	if least > 0 || s.evictions%agingPeriod == 0 {
 		for i, n := range uses {
 			uses[i] = max(n, 1) - 1
 		}

@@ -105,7 +105,8 @@ func (v cacheView) startUpdate() cacheUpdate {
 // apply writes through a block's entries, which end with the key last.
 func (u *cacheUpdate) apply(block []byte, last event.Hash) {
 	c, rare := u.next.cache, u.rare
-	if u.rare = u.rare[:0]; c == nil {
+	u.rare = u.rare[:0]
+	if c == nil {
 		return
 	}
 	u.progress.passed.Store(last.Hi)
@@ -113,7 +114,8 @@ func (u *cacheUpdate) apply(block []byte, last event.Hash) {
 	var e entry
 	u.entries = u.entries[:0]
 	for i, takesRare := 0, c.takesRare(); i < len(rare); i++ {
-		if block, _ = e.decode(block); takesRare || !rare[i] {
+		block, _ = e.decode(block)
+		if takesRare || !rare[i] {
 			d := digestOf(e.key)
 			u.entries = append(u.entries, cacheWrite{e, d})
 			c.prefetchSet(&lines, d)

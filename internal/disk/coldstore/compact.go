@@ -80,7 +80,8 @@ func (s *Store) rewrite(v *Version, from, to int, horizon expiry, pace func()) (
 		if _, older := v.router.next(e.key, digestOf(e.key), to); older != nil {
 			return b.add(e) // dropping it could uncover an older value
 		}
-		if drops++; drops%dropsPerPace == 0 {
+		drops++
+		if drops%dropsPerPace == 0 {
 			b.pace()
 		}
 		return nil

@@ -25,7 +25,8 @@ type iterator struct {
 func (it *iterator) advance() (ok bool, err error) {
 	if len(it.rest) == 0 {
 		if it.nextBlock == it.seg.sections[it.section].blocks() {
-			if it.section, it.nextBlock = it.section+1, 0; it.section == len(it.seg.sections) {
+			it.section, it.nextBlock = it.section+1, 0
+			if it.section == len(it.seg.sections) {
 				return false, nil
 			}
 		}

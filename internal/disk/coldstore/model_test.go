@@ -236,7 +236,8 @@ func (h *history) verify(v *Version, want model) {
 			continue
 		}
 		if err != nil || gotFound != found || !bytes.Equal(got, value) {
-			h.Fatalf("reader %d gives %v %d bytes, %v, %v; Scan gave %d bytes, %v", way, key, len(got), gotFound, err, len(value), found)
+			h.Fatalf("reader %d gives %v %d bytes, %v, %v; Scan gave %d bytes, %v",
+				way, key, len(got), gotFound, err, len(value), found)
 		}
 	}
 }

@@ -53,7 +53,8 @@ func (r *router) filtersFor(key event.Hash) []filter { return r.filters[r.row(ke
 func (r *router) next(key event.Hash, d digest, from int) (int, *section) {
 	row := r.row(key)
 	for {
-		if from += firstMatch(r.filters[row+from:row+r.columns], d); from == r.columns {
+		from += firstMatch(r.filters[row+from:row+r.columns], d)
+		if from == r.columns {
 			return from, nil
 		}
 		if sec := r.sections[row+from]; key.Hi <= sec.limit {

@@ -95,7 +95,8 @@ func (s *segment) appendFooter(dst []byte) []byte {
 	}
 	for _, sec := range s.sections {
 		blockBytes := sec.blockStart(sec.blocks()) - sec.offset
-		dst = codec.AppendUvarints(dst, sec.lowest, sec.limit, uint64(blockBytes), uint64(len(sec.filter)/lineSize), uint64(sec.blocks()))
+		dst = codec.AppendUvarints(dst, sec.lowest, sec.limit, uint64(blockBytes), uint64(len(sec.filter)/lineSize),
+			uint64(sec.blocks()))
 	}
 	return dst
 }

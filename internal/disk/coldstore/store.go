@@ -100,7 +100,9 @@ func (s *Store) removeLeftovers(names []string) error {
 	segments := s.current.Load().segments
 	for _, name := range names {
 		path := filepath.Join(s.dir, name)
-		if !strings.HasSuffix(name, segmentSuffix) || slices.ContainsFunc(segments, func(seg *segment) bool { return seg.path == path }) {
+		if !strings.HasSuffix(name, segmentSuffix) || slices.ContainsFunc(segments, func(seg *segment) bool {
+			return seg.path == path
+		}) {
 			continue
 		}
 		if !s.hasManifest {

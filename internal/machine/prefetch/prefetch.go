@@ -32,7 +32,8 @@ func (l *List) ReadAll(address, bytes uintptr) {
 
 func (l *List) add(address uintptr) {
 	l.addresses[l.count%uint(len(l.addresses))] = address
-	if l.count++; l.count == uint(len(l.addresses)) {
+	l.count++
+	if l.count == uint(len(l.addresses)) {
 		l.Issue()
 	}
 }

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// flushGap is how long calls gather to share their frames, each of which costs both ends system calls. A lone call doesn't wait.
+	// flushGap is how long calls gather to share their frames, each of which costs both ends system calls.
+	// A lone call doesn't wait.
 	flushGap        = 150 * time.Microsecond
 	mostCallsAtOnce = 256
 

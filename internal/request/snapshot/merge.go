@@ -42,7 +42,8 @@ func (m *Merger) Merge(family *feature.Family, asOf int64, scored *feature.Fact,
 	replies []Reply, out *Result,
 ) (fits bool, err error) {
 	m.lists.family, m.lists.base, m.lists.idMemory = family, ListBase(asOf), idMemory
-	if fits, err = m.decode(replies); !fits {
+	fits, err = m.decode(replies)
+	if !fits {
 		return false, err
 	}
 	m.totals = m.lead.Base
@@ -67,7 +68,8 @@ func (m *Merger) Merge(family *feature.Family, asOf int64, scored *feature.Fact,
 // unite returns the union of the lists, or nil if they don't fit, and the features on which it counts the scored event.
 func (m *Merger) unite(scored *feature.Fact) (u *union, added uint8, err error) {
 	if m.shared {
-		if u = m.memos.unionOf(&m.lists); u != nil && scored == nil {
+		u = m.memos.unionOf(&m.lists)
+		if u != nil && scored == nil {
 			return u, 0, nil
 		} else if u != nil {
 			if added, sure := u.shareOf(scored, m.lead.Included, m.lead.Present); sure {

@@ -14,9 +14,14 @@ const asOf = 1_000_000
 
 // testFamily has a count, and a distinct count.
 func testFamily(t testing.TB) *feature.Family {
-	defs, err := feature.New([]feature.Field{{Name: "ip", Type: feature.IP}, {Name: "account", Type: feature.Key}}, []*feature.Feature{
+	defs, err := feature.New([]feature.Field{
+		{Name: "ip", Type: feature.IP}, {Name: "account", Type: feature.Key},
+	}, []*feature.Feature{
 		{Name: "logins", By: []string{"ip"}, Window: feature.Minute, Bucket: feature.Second},
-		{Name: "accounts", By: []string{"ip"}, Window: feature.Minute, Bucket: feature.Second, Kind: feature.Distinct, Of: "account"},
+		{
+			Name: "accounts", By: []string{"ip"}, Window: feature.Minute, Bucket: feature.Second,
+			Kind: feature.Distinct, Of: "account",
+		},
 	}, feature.Day)
 	if err != nil {
 		t.Fatal(err)
@@ -67,7 +72,9 @@ func TestSharingListsChangesNoResult(t *testing.T) {
 			scored := facts.Draw(t, "scored")
 			lead.Included, lead.Present = ^masks.Draw(t, "excluded")&3, ^masks.Draw(t, "absent")&2
 			merge := func(m *Merger, shared bool) (result Result, fits bool) {
-				fits, err := m.Merge(family, asOf, scored, feature.Day, []Reply{reply(family, 3, laggard, shared), reply(family, 5, lead, shared)}, &result)
+				fits, err := m.Merge(family, asOf, scored, feature.Day, []Reply{
+					reply(family, 3, laggard, shared), reply(family, 5, lead, shared),
+				}, &result)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -109,12 +116,15 @@ func TestMerge(t *testing.T) {
 			laggard: Snapshot{Pending: list(family, 0, login(1, 7), login(2, 1))}, want: [2]int64{11, 4},
 		},
 		"the scored event is also pending as another copy": {
-			lead: Snapshot{Base: base, Pending: list(family, 0, login(1, 2), login(3, 1))}, scored: login(1, 1), want: [2]int64{12, 5},
+			lead:   Snapshot{Base: base, Pending: list(family, 0, login(1, 2), login(3, 1))},
+			scored: login(1, 1), want: [2]int64{12, 5},
 		},
 		"the scored event is applied": {lead: Snapshot{Base: base, Included: 3}, scored: login(1, 1), want: [2]int64{10, 4}},
 		"the scored member is known":  {lead: Snapshot{Base: base, Present: known}, scored: login(1, 1), want: [2]int64{11, 4}},
-		"both settled":                {lead: Snapshot{Base: base, Settled: true}, laggard: Snapshot{Settled: true}, want: [2]int64{10, 4}},
-		"one settled":                 {lead: Snapshot{Base: base, Settled: true}},
+		"both settled": {
+			lead: Snapshot{Base: base, Settled: true}, laggard: Snapshot{Settled: true}, want: [2]int64{10, 4},
+		},
+		"one settled": {lead: Snapshot{Base: base, Settled: true}},
 		"the recent list is too short": {
 			lead: Snapshot{Base: base, Depth: 1}, laggard: Snapshot{Pending: list(family, 0, login(1, 1))},
 		},

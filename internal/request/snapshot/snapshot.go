@@ -79,7 +79,8 @@ func readEntry(r *codec.Reader, family *feature.Family, base int64, fact *featur
 // Append encodes the snapshot.
 func (s *Snapshot) Append(dst []byte, family *feature.Family) []byte {
 	flags := version | flag(s.Settled, flagSettled) | flag(s.Duplicate, flagDuplicate) |
-		flag(s.Correction != 0, flagCorrection) | flag(len(s.Pending) > 0 && s.SharedAt == 0, flagPending) | flag(s.SharedAt != 0, flagShared)
+		flag(s.Correction != 0, flagCorrection) | flag(len(s.Pending) > 0 &&
+		s.SharedAt == 0, flagPending) | flag(s.SharedAt != 0, flagShared)
 	dst = append(binary.AppendUvarint(append(dst, flags), s.Depth), s.Included, s.Present)
 	for i := range family.Features {
 		dst = s.Base[i].Append(dst)

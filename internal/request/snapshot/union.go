@@ -48,14 +48,17 @@ func (u *union) add(l *lists, scored *feature.Fact, included uint8) (fits bool, 
 		u.claimID(scored)
 		u.claimMembers(scored, scored.Counts&^included, false)
 	}
-	if fits, err = u.addList(pendingList{l.pending, true}); !fits || len(l.behind) == 0 {
+	fits, err = u.addList(pendingList{l.pending, true})
+	if !fits || len(l.behind) == 0 {
 		return fits, err
 	}
-	if fits, err = u.claimRecent(); !fits {
+	fits, err = u.claimRecent()
+	if !fits {
 		return false, err
 	}
 	for _, list := range l.behind {
-		if fits, err = u.addList(list); !fits {
+		fits, err = u.addList(list)
+		if !fits {
 			return false, err
 		}
 	}
@@ -84,7 +87,8 @@ func (u *union) addList(list pendingList) (fits bool, err error) {
 		if id == nil || fresh != 0 && !list.agrees {
 			return false, r.Err()
 		}
-		if fresh &^= present; fresh != 0 {
+		fresh &^= present
+		if fresh != 0 {
 			id.added |= fresh
 			u.totals.Add(u.family, fresh&^u.claimMembers(&fact, fresh, true), &fact)
 		}
@@ -101,7 +105,8 @@ func (u *union) claimID(fact *feature.Fact) (id *setItem, fresh uint8) {
 	}
 	fresh, id.mixed = fact.Counts&^id.mask, id.mixed || id.operands != fact.Operands
 	id.mask |= fact.Counts
-	if id.oldest, id.newest = min(id.oldest, fact.Time), max(id.newest, fact.Time); !tally.Near(id.oldest, id.newest, u.idMemory) {
+	id.oldest, id.newest = min(id.oldest, fact.Time), max(id.newest, fact.Time)
+	if !tally.Near(id.oldest, id.newest, u.idMemory) {
 		return nil, 0
 	}
 	return id, fresh
@@ -127,7 +132,8 @@ func (u *union) claimMembers(fact *feature.Fact, mask uint8, adding bool) (had u
 func (u *union) shareOf(scored *feature.Fact, included, present uint8) (added uint8, sure bool) {
 	wanted := scored.Counts &^ included
 	if id := u.ids.find(scored.ID); id != nil {
-		if id.mixed || id.operands != scored.Operands || id.oldest != scored.Time || id.newest != scored.Time || id.added&^wanted != 0 {
+		if id.mixed || id.operands != scored.Operands || id.oldest != scored.Time || id.newest != scored.Time ||
+			id.added&^wanted != 0 {
 			return 0, false
 		}
 		added = id.added
