@@ -153,6 +153,10 @@ func TestRuleADuplicateWaitsForTheSync(t *testing.T) {
 	s.send(nil, s.followers...)
 	s.send(nil, s.followers...)
 	s.Run(3 * time.Millisecond)
+	// A retry is a row of its own. Only a resend finds its very copy pending, and a new link causes one.
+	s.callers[0].coordinator.LinkDown(hung.id)
+	s.callers[0].coordinator.LinkUp(hung.id)
+	s.Run(5 * time.Millisecond)
 	s.callers[0].reachOnly()
 	kill(hung)()
 	s.readFrom(time.Second, s.leader, hung)
