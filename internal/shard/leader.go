@@ -57,6 +57,20 @@ func (r *Replica) liveVoters(now time.Duration) (voters int) {
 	return voters
 }
 
+// canCommit reports whether a leader's own voters are alive. A peer may know of a later change, and then has to lead.
+func (r *Replica) canCommit(now time.Duration) bool {
+	if r.ballots.foundingAt != 0 {
+		return r.liveVoters(now) >= r.majority()
+	}
+	voters, live := r.state.members().Voters, 0
+	for _, id := range voters {
+		if id == r.id || r.livePeer(id) != nil {
+			live++
+		}
+	}
+	return live >= cluster.Majority(len(voters))
+}
+
 // reach counts the shard's other nodes that answer this replica.
 func (r *Replica) reach(now time.Duration) (nodes uint8) {
 	for _, p := range r.peers.list {
@@ -82,7 +96,7 @@ func (r *Replica) checkLeader() {
 		e.matchedAt = now
 	}
 	if e.leader == r.id {
-		if r.liveVoters(now) >= r.majority() {
+		if r.canCommit(now) {
 			e.ledAt, e.failures = now, 0
 		}
 		if r.followerLags(now) {
@@ -97,17 +111,26 @@ func (r *Replica) checkLeader() {
 	if e.nextAt == 0 { // seats take turns to go first, which also spreads the leaders over the nodes
 		e.nextAt = now + time.Duration((r.seat+int(r.Shard))%r.seats())*TickEvery
 	}
-	if now >= e.nextAt {
+	switch {
+	case now < e.nextAt:
+	case now-e.matchedAt > outreachFor:
+		r.pauseCampaigns()
+		r.group.TakeOver()
+	default:
 		r.campaign()
 	}
 }
 
 func (r *Replica) campaign() {
+	r.pauseCampaigns()
+	r.group.Campaign()
+}
+
+func (r *Replica) pauseCampaigns() {
 	e := &r.elections
 	pause := campaignPause << min(e.failures, maxBackoff)
 	e.nextAt = r.Host.Now() + pause + r.jitter(pause)
 	e.failures++
-	r.group.Campaign()
 }
 
 func (r *Replica) wantsElection(now time.Duration) bool {

@@ -156,6 +156,12 @@ func (g *Group) Campaign() {
 	g.Resume()
 }
 
+// TakeOver starts an election without the trial round, which a busy leader's next append would cut short.
+func (g *Group) TakeOver() {
+	_ = g.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()}) // as for Campaign
+	g.Resume()
+}
+
 // Heartbeat makes a leader contact its followers, which resends whatever they lack.
 func (g *Group) Heartbeat() {
 	if g.Leading() {
