@@ -35,6 +35,7 @@ Seeds are those of the commit of the time.
 | **A low `ok` value.** A request that the log had overtaken was acknowledged, the disk filled, and the replica reopened and served from before that entry | three seats, seed 20871 at `07c8512`, after about 9,000 clean ones; `TestARowThatOvertook...` |
 | **A low `ok` value.** A leader set its damaged log aside while an import waited, and its empty state said that nothing was owed, so the import was acknowledged before its other shard had it | five seats, seed 37381 at `07c8512`; `TestAReplicaThatLostItsLog...` |
 | A restarted leader counted a peer as a voter that its own membership didn't yet, so it looked well and never committed | three seats, seed 59174 at `c17dc02` |
+| A hole in the write-ahead log that had been recovered from counted as a second lost disk, so the shard waited for an operator | three seats, seed 77979 at `c17dc02` |
 | With one link cut under load, the follower that reached both others never took over: each append from the leader ended its pre-vote. Settling calls hung until the cut healed | the independent check, `--faults cut-some --rate 2000` on 2 cores |
 | Two rolled-back disks resumed with a low value, although their witnesses knew | the independent check; `TestTwoDisksKnownToBeOlder...` |
 

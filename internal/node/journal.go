@@ -63,14 +63,19 @@ func (n *Node) openWAL(replay func([]byte)) (*wal.Log, error) {
 		return nil, err
 	}
 	start, end := c.Witness.WAL()
-	if found.Damaged || found.Start > start || found.End < end {
-		if end != 0 {
+	// A hole is reported until it is released. One from before the witness's start has been recovered from already.
+	lost := found.Start > start || found.End < end || found.Damaged && found.Start == start
+	if lost || found.Damaged {
+		if lost && end != 0 {
 			c.Log.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
 		}
 		for _, r := range n.replicas() {
-			r.Distrust() // first, or a running one could write its proof again
+			r.Distrust(lost) // first, or a running one could write its proof again
 		}
 		c.Witness.Clear()
+	}
+	if found.Damaged {
+		found.Start = found.End
 	}
 	c.Witness.SetWALStart(found.Start)
 	c.Witness.SetWALEnd(found.End)

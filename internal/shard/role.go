@@ -40,11 +40,12 @@ func (r *Replica) abandon(why string) {
 	r.restartGroup(r.state.members())
 }
 
-// Distrust makes the replica rejoin as a stranger, because its node's write-ahead log has lost records.
-func (r *Replica) Distrust() {
+// Distrust makes the replica rejoin as a stranger, because its node's write-ahead log is incomplete.
+// If records were lost since the witness last saw it, the disk no longer counts toward a resume.
+func (r *Replica) Distrust(lost bool) {
 	r.Lock()
 	defer r.Unlock()
-	if id, _ := r.Witness.Shard(r.witnessSlot()); id != 0 && r.openedAt == 0 { // one that has run still holds its rows
+	if id, _ := r.Witness.Shard(r.witnessSlot()); id == noSuchID || lost && id != 0 && r.openedAt == 0 { // one that has run still holds its rows
 		r.knownOld = true
 	}
 	r.forgetProof()
