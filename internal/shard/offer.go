@@ -40,7 +40,7 @@ func (m Offer) receive(r *Replica, from cluster.NodeID) {
 		}
 		return
 	}
-	if m.Patient {
+	if m.Patient || m.Whole && r.group.Congested() { // a dropped import is offered again only after many seconds
 		r.patientOffers.add(m, r.Host.Now())
 		return
 	}
