@@ -1,0 +1,48 @@
+# Faults and scale on separate machines
+
+Killing a process loses no unsynced write, so only a power cut tests a sync. These runs used separate virtual machines of 2 cores,
+about 2 ms apart, where a power cut drops what wasn't synced.
+
+## Faults
+
+Three clusters of three nodes, with TLS, took the same faults at the same moments. Each had its own client machine, which ran
+`fault-test record` at 600 requests a second and `load` at 1,000.
+
+- **Plain** kept its witness through power cuts. The other two lost it, as in a real reboot.
+- **Moving** had a fourth node, drained and undrained throughout.
+- **Backfilling** kept changing three features. Each change added a label that is never sent to a `where` list, so the product
+  counts afresh while the checker's rules stay true, and backfilled values are judged like any others.
+
+| round | commit | faults | writes stored | result |
+| --- | --- | --- | --- | --- |
+| 150 s | `75101ae` | partitions (one node, one way, three sides), 5% loss everywhere, a pause, a power cut of one node, a wiped node, a full disk, a clock a year ahead and behind, three power cuts of all nodes | 177,835 | all 13 exercised checks pass in each |
+| 85 s | `ebb5d28` | the kinds that harm one node, always the same node, with 20% loss. Plain and moving had `--faulty` | 113,729 | the 13 pass. `available` passes in plain, and **fails in moving** |
+| 30 s | `ebb5d28` | two power cuts of all nodes | 34,568 | the 13 pass |
+
+All nine audits were clean, and `load` found no wrong answer. `minority` and `ready` can't be exercised this way. With a clock a year
+off, TLS also rejects certificates on new links, so only links that were already open met the clock checks.
+
+## Found, and not fixed
+
+- **A reboot during a drain flagged answers.** 125 of 65,049 requests that had to succeed were `unknown` or `stale`. The five that the
+  checker printed ended together, about 4 s after the node restarted, having waited up to 1.7 s. It may be the known window in which a moving
+  seat is out of service, met while the rebooted replica had yet to rejoin. That wasn't confirmed.
+- **Catching up can collapse a loaded cluster.** At `75101ae`, three nodes at 9,800 requests a second with attacks served nearly everything in
+  the last seconds that one was dead. Once it was back, ok answers fell to 1%, mostly `overloaded`, until the load stopped 13 s later.
+- **Overload lowers throughput**, to a third of the best at 30 nodes, and left backlogs on three of 28 groups at 84 nodes.
+
+## Scale
+
+The figures are in [scaling](../docs/scaling.md). Only 118 machines could be had for nodes, briefly, so the three sizes ran side by side
+and each point is one short run. The first ladder was a wrong guess: it began at 1,000 events/s a node, already twice what 84
+nodes could take, and its backlog probably spoiled the runs just after it.
+
+[Placement](placement.md#what-would-break-first-at-1000-nodes) predicted that frames would stop coalescing first. That fits: system calls
+were 42% of a node's profile at 30 nodes, and at 84 a node's machine was about as busy at 245 events/s as at 1,000. But the floor also slowed
+greatly, so much of the cost belongs to this tunnelled network, and a real one may behave quite differently.
+
+None of these was tried:
+
+1. Lengthen a lane's gap between flushes with its number of links, and the gap between a node's replies likewise.
+2. Shed load in the caller on `overloaded`, before an event is stored on some shards and has to be forwarded to the rest.
+3. Pace a replica's catch-up behind its peers' requests.
