@@ -29,6 +29,7 @@ off, TLS also rejects certificates on new links, so only links that were already
   seat is out of service, met while the rebooted replica had yet to rejoin. That wasn't confirmed.
 - **Catching up can collapse a loaded cluster.** At `75101ae`, three nodes at 9,800 requests a second with attacks served nearly everything in
   the last seconds that one was dead. Once it was back, ok answers fell to 1%, mostly `overloaded`, until the load stopped 13 s later.
+  On loopback, three nodes of 2 cores at 18,800 a second stayed all ok through the return of an emptied node, so the cause is unknown.
 - **Overload lowers throughput**, to a third of the best at 30 nodes, and left backlogs on three of 28 groups at 84 nodes.
 
 ## Scale
