@@ -114,10 +114,19 @@ func newPlot(title, xLabel string) *plot.Plot {
 		ticks = append(ticks, plot.Tick{Value: ms, Label: fmt.Sprint(ms)})
 	}
 	p.Y.Scale, p.Y.Tick.Marker = plot.LogScale{}, ticks
+	p.X.Tick.Marker = plot.TickerFunc(labelEveryTick)
 	grid := plotter.NewGrid()
 	grid.Horizontal.Color, grid.Vertical.Color = color.Gray{Y: 210}, color.Gray{Y: 210}
 	p.Add(grid, &plotter.Function{F: func(float64) float64 { return target }, Samples: 2, LineStyle: guide})
 	return p
+}
+
+func labelEveryTick(low, high float64) []plot.Tick {
+	ticks := plot.DefaultTicks{}.Ticks(low, high)
+	for i := range ticks {
+		ticks[i].Label = fmt.Sprintf("%.4g", ticks[i].Value)
+	}
+	return ticks
 }
 
 func point(x, ms float64) plotter.XY { return plotter.XY{X: x, Y: min(max(ms, fastest), slowest)} }
