@@ -52,9 +52,8 @@ A replica whose place in the log has expired is told where the log now starts. T
 - **A kill during a move stopped the shard.** A peer counts as alive for 750 ms, so the old holder was stopped although a dead node
   would have to drain. The leader now asks for fresh answers first, and hands on the lead before its own seat moves. Letting the old
   holder vouch for its successor would close the last few milliseconds, but it would have to keep voting meanwhile, with four voters.
-- **`duplicate` was false after a restart**, since replayed rows looked like rows that had overtaken their request. The flag is still
-  inexact when a coordinator resends, or the log overtakes a request: an equal copy may then be the request's own. An exact flag needs
-  each row to name the call that brought it.
+- **`duplicate` was false after a restart**, since replayed rows looked like rows that had overtaken their request. The flag stayed
+  inexact when a coordinator resent, or the log overtook a request, until [each row named the call that brought it](request-path.md#the-duplicate-flag).
 
 ## Known limits
 

@@ -46,4 +46,4 @@ Seeds are those of the commit of the time.
 - Replicas seemed to differ after healing, because an import was still being retried during the audit. Healing now waits for imports.
 - A read that began before the cluster had healed was held to the rule for a healthy one.
 - A wiped disk that was replaced by a current copy before the node started was taken for unproven.
-- The check of `duplicate` was first written as exact. The flag isn't, so the check leaves out the cases that the API's page lists.
+- The check of `duplicate` was first written as exact, and then excused resends. That alarm was right after all: [the flag was fixed](request-path.md#the-duplicate-flag), and the excuse removed.

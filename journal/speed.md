@@ -56,6 +56,7 @@ overload, and refused 1.4% of calls at a median of 2 ms.
 ## Where it stands, and what to try next
 
 With recomputes running, an event costs about 94 µs over three nodes at 100,000 events/s, and 165,000 is at saturation. About a third of that is the recompute and the colder reads after it.
+The full benchmark was worse than these short runs led us to expect: with attacks and 30 million cards, refusals began near 135,000, and over a minute at 169,000 the rate served fell after 10 s.
 
 - **Give each shard a core.** Any core serves any shard, so each visit drags dozens of cache lines across cores. A worker for each group of shards would keep them in its cache, at the cost of a hand-off for each frame. We chose
   locks to avoid that hand-off, before we knew what a miss costs, and didn't build the other.
