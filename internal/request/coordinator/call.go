@@ -19,7 +19,7 @@ type Call struct {
 	// Write records the event. Without it, Families are read with Event's fields as their keys.
 	Write    bool
 	Families event.FamilyMask
-	// Strict takes the answer from the log's order.
+	// Strict reads a write's values only once it is stored. A strict read counts only what the log has ordered.
 	Strict  bool
 	Timeout time.Duration
 	// Done is called with no lock held, and must not block.
@@ -76,7 +76,7 @@ func (c *Call) started() bool { return c.position >= 0 }
 
 // needed returns what an answer must say to count towards resolving a part.
 func (c *Call) needed() wire.AnswerFlags {
-	if c.Write {
+	if c.Write && !c.Strict {
 		return wire.Snapshots | wire.Stored
 	}
 	return wire.Snapshots
@@ -111,7 +111,7 @@ func (c *Call) divide() {
 	}
 	c.parts, c.unresolved = c.parts[:0], len(split)
 	for _, p := range split {
-		c.parts = append(c.parts, part{Part: p, settling: c.Strict})
+		c.parts = append(c.parts, part{Part: p, settling: c.Strict && !c.Write, storing: c.twoRounds()})
 	}
 }
 

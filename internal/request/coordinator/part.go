@@ -9,6 +9,7 @@ import (
 type part struct {
 	cluster.Part
 	settling bool // the answer must come from the log
+	storing  bool // a strict write is in its first round
 	misfit   bool // a majority has answered, but not so that their answers can be merged
 	stored   bool // a majority has the event on disk
 	resolved bool // its values are in

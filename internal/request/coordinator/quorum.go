@@ -64,6 +64,10 @@ func storedOnMajority(call *Call, newest *reply) bool {
 
 // resolve fills in a part's values from a majority that includes one reply, if they fit together.
 func (c *Coordinator) resolve(call *Call, p *part, member *reply, needed wire.AnswerFlags) bool {
-	s := searchWith(call, member, needed|wire.Settled)
+	mask := needed | wire.Settled
+	if call.Strict {
+		mask |= firstRoundFlags
+	}
+	s := searchWith(call, member, mask)
 	return s.find(0, func(q quorum) bool { return c.merge(call, p, &q, answer.Value{Status: answer.OK}) })
 }

@@ -92,14 +92,28 @@ func TestASettledReplyIsNotMergedWithAnUnsettledOne(t *testing.T) {
 	f.want(call, "", exactly(21))
 }
 
-func TestStrictSettlesFromTheStart(t *testing.T) {
+func TestAStrictWriteIsReadOnlyAfterAMajorityHasStoredIt(t *testing.T) {
 	f := newFixture(t, 3)
 	call := f.submit(Call{Write: true, Strict: true})
+	f.answer(1, replica{base: 1})
+	f.answer(2, replica{base: 1})
+	if asked := f.answer(1, replica{base: 1, pending: []uint64{7}}); asked.Flags&(wire.Store|wire.Settle) != 0 {
+		t.Errorf("the second round has the flags %05b", asked.Flags)
+	}
+	f.answer(3, replica{base: 1}) // still the first round
+	f.wantWaiting(call)
+	f.answer(3, replica{base: 1, pending: []uint64{8}})
+	f.want(call, answer.Stored, exactly(4))
+}
+
+func TestAStrictReadSettlesFromTheStart(t *testing.T) {
+	f := newFixture(t, 3)
+	call := f.submit(Call{Strict: true, Families: 1})
 	if asked := f.answer(1, replica{applied: 2, base: 4}); asked.Flags&wire.Settle == 0 {
 		t.Errorf("the first round has the flags %05b", asked.Flags)
 	}
 	f.answer(2, replica{applied: 1, base: 3})
-	f.want(call, answer.Stored, exactly(5))
+	f.want(call, "", exactly(4))
 }
 
 func TestALoneReplyIsStaleByItsAgeAndTheWait(t *testing.T) {

@@ -56,11 +56,18 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		asked.waiting = false
 		return
 	}
+	if p.storing {
+		c.receiveFirstRound(call, p, asked, a, now)
+		return
+	}
+	if call.Strict && a.Flags&firstRoundFlags != 0 {
+		return // it comes too late for the first round, and may be too early for the second
+	}
 	needed := call.needed()
 	complete, settled := a.Flags&needed == needed, a.Flags&wire.Settled != 0
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
 		newest := call.keep(&c.standing, a)
-		if complete && (settled || !call.Strict) && c.resolve(call, p, newest, needed) {
+		if complete && (settled || !call.Strict || !p.settling) && c.resolve(call, p, newest, needed) {
 			asked.waiting = false
 			c.endPart(call, p, now)
 			return

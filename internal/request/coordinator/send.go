@@ -43,7 +43,7 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration) {
 	placement := c.layout.Shard(p.Shard)
 	request := wire.Part{Shard: p.Shard, Families: p.Families, Since: c.shards[p.Shard].since}
-	if p.settling {
+	if p.settling && !p.storing {
 		request.Flags |= wire.Settle
 	}
 	if p.Home {
@@ -52,10 +52,11 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	reachable, withoutLaggards := c.canReachMajority(placement, now)
 	if !reachable {
 		p.refusal = wire.NoMajority
+		p.settling = p.settling || p.storing // or late answers to this mere read could pass for the second round's
 	}
 	if call.Write {
 		request.Flags |= wire.Scored
-		if reachable {
+		if reachable && (p.storing || !call.Strict) {
 			request.Flags |= wire.Store
 		}
 		if again {

@@ -72,7 +72,7 @@ func (c *Call) flag(family *feature.Family, value answer.Value) {
 // salvage gives an unresolved part the best values that its replies allow.
 func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
 	// A majority gives exact values even if it didn't store the event, though not in the order that strict promises.
-	anyMajorityWillDo := !p.stored && (!call.Strict || !call.Write)
+	anyMajorityWillDo := !p.stored && !call.twoRounds()
 	var freshest *reply
 	for i := range call.replies {
 		r := &call.replies[i]

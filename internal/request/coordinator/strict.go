@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/request/wire"
+)
+
+// A strict write takes two rounds: it is stored on a majority, and only then read from one. The L+1st write to finish
+// its first round therefore sees the L before it, whichever replicas answer.
+
+// firstRoundFlags are those of which every answer to a request to store has one.
+const firstRoundFlags = wire.Stored | wire.Declined
+
+func (c *Call) twoRounds() bool { return c.Strict && c.Write }
+
+// receiveFirstRound takes an answer to a part that is still storing.
+func (c *Coordinator) receiveFirstRound(call *Call, p *part, asked *askedNode, a *wire.Answer, now time.Duration) {
+	asked.waiting, asked.firm = false, a.Flags&wire.Stored != 0
+	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
+		if newest := call.keep(&c.standing, a); asked.firm && storedOnMajority(call, newest) {
+			c.beginSecondRound(call, p, now)
+			return
+		}
+	}
+	if !asked.firm {
+		p.noteRefusal(a.Refusal)
+		c.retryLater(call, p, now)
+	}
+	c.checkFit(call, p, now)
+}
+
+// beginSecondRound waits a moment for the call's other parts, so that they share a request.
+func (c *Coordinator) beginSecondRound(call *Call, p *part, now time.Duration) {
+	p.storing, p.stored, p.misfit = false, true, false
+	p.askAfresh()
+	if slices.ContainsFunc(call.parts, func(other part) bool { return other.storing }) {
+		c.retryBy(call, now+firstPause, now)
+	} else {
+		c.ask(call, now)
+	}
+}
