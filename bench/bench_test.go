@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"example.com/velocity/bench/internal/results"
@@ -16,9 +17,10 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 		t.Skip("needs two cores")
 	}
 	data, out := t.TempDir(), t.TempDir()
-	bench := exec.CommandContext(t.Context(), "go", "run", ".", "ladder", "death", "floor", "--dir", data, "--out", out,
+	bench := exec.CommandContext(t.Context(), "go", "run", ".", "ladder", "death", "import", "floor", "--dir", data, "--out", out,
 		"--port=0", "--keep-free-gb=0", "--server-cores=1", "--dev-arg=--shards=4", "--dev-arg=--memory=256MiB", "--cards=2000",
-		"--rates=500", "--peak=500", "--duration=3s", "--warmup=0s", "--peer-time=1s", "--load-arg=--timeout=20s")
+		"--rates=500", "--peak=500", "--duration=3s", "--warmup=0s", "--peer-time=1s", "--load-arg=--timeout=20s",
+		"--imports=import-jsonl,import-csv,import-parquet", "--import-events=1001")
 	if text, err := bench.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
@@ -29,12 +31,17 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 	var cases []string
 	for _, run := range file.Runs {
 		cases = append(cases, run.System+" "+run.Case)
-		if run.Case == results.Ladder && (run.OKShare == 0 || run.Cost.Memory == 0) ||
+		if strings.HasPrefix(run.Case, "import") && run.OKShare != 1 ||
+			run.Case == results.Ladder && (run.OKShare == 0 || run.Cost.Memory == 0) ||
 			run.Case == results.Death && len(run.Marks) != 5 {
 			t.Errorf("incomplete: %s, with the marks %v", run, run.Marks)
 		}
 	}
-	want := []string{"velocity preload", "velocity ladder", "velocity death", "velocity audit", "floor ladder"}
+	want := []string{
+		"velocity preload", "velocity ladder", "velocity death", "velocity audit",
+		"velocity import-jsonl", "velocity audit", "velocity import-csv", "velocity audit", "velocity import-parquet", "velocity audit",
+		"floor ladder",
+	}
 	if !slices.Equal(cases, want) {
 		t.Errorf("ran %q, want %q", cases, want)
 	}
