@@ -51,6 +51,10 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 	return nil
 }
 
+// Together runs start, and sends the calls that it starts at once, in shared frames. Without it the first leaves alone,
+// and the others wait for company. They are not a transaction, and start must not wait for their replies.
+func (c *Client) Together(start func()) { c.cluster.Together(start) }
+
 func (c *Client) submit(call *Call, write bool) {
 	sent := &call.sent
 	call.observe = c.observe

@@ -52,6 +52,7 @@ type Observer func(reply *Reply, took time.Duration)
 
 type backend interface {
 	Submit(*coordinator.Call)
+	Together(submit func())
 	Map() *cluster.Map
 	Hasher() *event.Hasher
 	MayWrite() bool

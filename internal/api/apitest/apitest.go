@@ -51,6 +51,9 @@ func (c *Cluster) Submit(call *coordinator.Call) {
 	c.Answer(call)
 }
 
+// Together holds nothing back.
+func (c *Cluster) Together(submit func()) { submit() }
+
 // Map returns a map that has only features.
 func (c *Cluster) Map() *cluster.Map { return c.current.Load() }
 

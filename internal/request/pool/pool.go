@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host/realhost"
 	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/machine/shorttimer"
 )
 
 const (
@@ -71,7 +72,7 @@ func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	for range options.Lanes {
 		p.lanes = append(p.lanes, newLane(p, p.host))
 	}
-	p.queue.timer = newShortTimer()
+	p.queue.timer = shorttimer.New()
 	go p.sendOverdue()
 	for _, l := range p.lanes {
 		l.start()

@@ -46,6 +46,28 @@ func TestAPoolStartsWithANodeDownAndUsesItWhenItIsBack(t *testing.T) {
 	}
 }
 
+func TestCallsStartedTogetherAreAllSent(t *testing.T) {
+	caller := dial(t, devtest.Start(t, devcluster.Options{Nodes: 1}).Addrs())
+	for _, count := range []int{0, 1, 300} {
+		var pending sync.WaitGroup
+		calls := make([]client.Call, count)
+		pending.Add(count)
+		caller.Together(func() {
+			for i := range calls {
+				calls[i].Timeout, calls[i].Done = client.MaxTimeout, func(*client.Call) { pending.Done() }
+				e := client.Event{ID: fmt.Sprint(count, "-", i), Type: "auth", Fields: []client.Field{client.Text("card", "c")}}
+				if err := caller.StartRecord(&calls[i], &e); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+		pending.Wait()
+	}
+	if count := record(devtest.Context(t), t, caller, "last", "c"); count != 302 {
+		t.Errorf("the count is %d", count)
+	}
+}
+
 func TestCallsAcrossLanesOfAClusterThatIsDialledLazily(t *testing.T) {
 	const nodes, cards, attempts = 17, 40, 20
 	c := devtest.Start(t, devcluster.Options{Nodes: nodes, Shards: nodes})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/machine/shorttimer"
 	"example.com/velocity/internal/request/coordinator"
 	"example.com/velocity/internal/spin"
 )
@@ -13,6 +14,7 @@ const (
 	// A lone call doesn't wait.
 	flushGap        = 150 * time.Microsecond
 	mostCallsAtOnce = 256
+	mostHeld        = 64 // so that a long Together doesn't hold up other callers
 
 	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
 	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
@@ -26,7 +28,7 @@ const (
 // A queue holds the calls of the next frame. The caller who finds it due sends it, which saves waking a goroutine.
 // A timer does so if no caller comes.
 type queue struct {
-	timer *shortTimer
+	timer *shorttimer.Timer
 
 	mu        spin.Mutex
 	waiting   []waitingCall // from head on
@@ -35,6 +37,7 @@ type queue struct {
 	flushedAt time.Duration
 	turn      int // lanes take turns, so that a node can serve one frame while it is still on the one before
 	sending   int // bounds how deep calls that are started from Done can nest
+	holding   int // calls of Together in progress
 	closed    bool
 
 	window          window
@@ -56,6 +59,10 @@ func (p *Pool) Submit(call *coordinator.Call) {
 	q.mu.Lock()
 	first := q.length() == 0
 	q.waiting = append(q.waiting, waitingCall{call, now, now + call.Timeout})
+	if q.holding > 0 && q.length() < mostHeld {
+		q.mu.Unlock()
+		return
+	}
 	wait := q.flushedAt + flushGap - now
 	if wait <= 0 && q.sending < len(p.lanes) || q.closed {
 		p.sendUnlocking(now)
@@ -63,12 +70,31 @@ func (p *Pool) Submit(call *coordinator.Call) {
 	}
 	q.mu.Unlock()
 	if first {
-		q.timer.set(max(wait, 0) + flushGap/2)
+		q.timer.Set(max(wait, 0) + flushGap/2)
 	}
 }
 
+// Together runs submit, and lets all the calls that it submits share their frames. It must not wait for any of them.
+func (p *Pool) Together(submit func()) {
+	q := &p.queue
+	q.mu.Lock()
+	q.holding++
+	q.mu.Unlock()
+	submit()
+	now := p.host.Now()
+	q.mu.Lock()
+	q.holding--
+	wait := q.flushedAt + flushGap/2 - now // these calls have gathered already
+	if wait <= 0 && q.sending < len(p.lanes) || q.closed || q.length() == 0 {
+		p.sendUnlocking(now)
+		return
+	}
+	q.mu.Unlock()
+	q.timer.Set(max(wait, 0) + flushGap/2)
+}
+
 func (p *Pool) sendOverdue() {
-	for p.queue.timer.wait() {
+	for p.queue.timer.Wait() {
 		p.queue.mu.Lock()
 		p.sendUnlocking(p.host.Now())
 	}
@@ -89,7 +115,7 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 	q.mu.Unlock()
 
 	if more {
-		q.timer.set(flushGap)
+		q.timer.Set(flushGap)
 	}
 	if len(calls) > 0 {
 		l.flush(calls)
@@ -167,7 +193,7 @@ func (q *queue) shed(now time.Duration) (refused []*coordinator.Call) {
 
 // closeQueue refuses what is left, and whatever comes later.
 func (p *Pool) closeQueue() {
-	p.queue.timer.close()
+	p.queue.timer.Close()
 	p.queue.mu.Lock()
 	p.queue.closed = true
 	p.sendUnlocking(p.host.Now())

@@ -1,4 +1,5 @@
-package pool
+// Package shorttimer has a timer for waits of less than a millisecond.
+package shorttimer
 
 import "time"
 
@@ -10,11 +11,11 @@ type plainTimer struct {
 
 func newPlainTimer() *plainTimer { return &plainTimer{time.NewTimer(0), make(chan struct{})} }
 
-// set replaces any earlier setting.
-func (t *plainTimer) set(d time.Duration) { t.timer.Reset(d) }
+// Set replaces any earlier setting.
+func (t *plainTimer) Set(d time.Duration) { t.timer.Reset(d) }
 
-// wait reports false once the timer is closed.
-func (t *plainTimer) wait() bool {
+// Wait reports false once the timer is closed.
+func (t *plainTimer) Wait() bool {
 	select {
 	case <-t.timer.C:
 		return true
@@ -23,4 +24,4 @@ func (t *plainTimer) wait() bool {
 	}
 }
 
-func (t *plainTimer) close() { close(t.closed) }
+func (t *plainTimer) Close() { close(t.closed) }

@@ -1,4 +1,4 @@
-package pool
+package shorttimer
 
 import (
 	"os"
@@ -8,26 +8,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A shortTimer counts microseconds without holding a thread. In an idle process, Go's own timers round up to a millisecond.
-type shortTimer struct {
+// A Timer counts microseconds without holding a thread. In an idle process, Go's own timers round up to a millisecond.
+type Timer struct {
 	file  *os.File
 	raw   syscall.RawConn
 	plain *plainTimer // in their place, if the kernel had no timer to give
 }
 
-func newShortTimer() *shortTimer {
+// New returns a timer that must be closed.
+func New() *Timer {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
-		return &shortTimer{plain: newPlainTimer()}
+		return &Timer{plain: newPlainTimer()}
 	}
-	t := &shortTimer{file: os.NewFile(uintptr(fd), "timer")}
+	t := &Timer{file: os.NewFile(uintptr(fd), "timer")}
 	t.raw, _ = t.file.SyscallConn() // fails only for a nil file
 	return t
 }
 
-func (t *shortTimer) set(d time.Duration) {
+// Set replaces any earlier setting.
+func (t *Timer) Set(d time.Duration) {
 	if t.plain != nil {
-		t.plain.set(d)
+		t.plain.Set(d)
 		return
 	}
 	_ = t.raw.Control(func(fd uintptr) { // fails only once the timer is closed
@@ -35,18 +37,20 @@ func (t *shortTimer) set(d time.Duration) {
 	})
 }
 
-func (t *shortTimer) wait() bool {
+// Wait reports false once the timer is closed.
+func (t *Timer) Wait() bool {
 	if t.plain != nil {
-		return t.plain.wait()
+		return t.plain.Wait()
 	}
 	var expirations [8]byte
 	_, err := t.file.Read(expirations[:])
 	return err == nil
 }
 
-func (t *shortTimer) close() {
+// Close ends any Wait.
+func (t *Timer) Close() {
 	if t.plain != nil {
-		t.plain.close()
+		t.plain.Close()
 		return
 	}
 	_ = t.file.Close()
