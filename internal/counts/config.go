@@ -19,6 +19,7 @@ type Config struct {
 	Lock   sync.Locker // the replica's mutex, which jobs take to touch the store
 	Budget *Budget
 	Defs   *feature.Set
+	Marker event.Marker
 
 	// Rows visits the rows of committed log entries on disk, from one index to another, inclusive. It may block,
 	// is safe for concurrent use, and starts at the log's first entry if from is before that.

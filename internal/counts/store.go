@@ -52,6 +52,7 @@ type Store struct {
 	targets     atomic.Pointer[targets]
 
 	fetcher   fetcher
+	doubts    doubts
 	recompute recomputer
 	horizons  tally.Windows // at the horizon
 	pending   inline.Pending

@@ -47,7 +47,8 @@ func (l TombstoneList) With(t Tombstone) TombstoneList {
 // Erasures finds erased identifiers in events. It never changes, and nil stands for none.
 type Erasures struct {
 	marker Marker
-	latest map[Hash]int64 // by mark
+	times  map[Hash][]int64 // by mark, in ascending order
+	marks  []Hash
 	newest int64
 	filter [1 << 10]uint64 // a bit for each mark's low 16 bits, which spares most look-ups the map
 }
@@ -57,22 +58,42 @@ func NewErasures(marker Marker, list TombstoneList) *Erasures {
 	if list.Len() == 0 {
 		return nil
 	}
-	x := &Erasures{marker: marker, latest: make(map[Hash]int64, list.Len())}
+	x := &Erasures{marker: marker, times: make(map[Hash][]int64, list.Len())}
 	for i := range list.Len() {
 		t := list.Get(i)
-		x.latest[t.Mark], x.newest = max(x.latest[t.Mark], t.At), max(x.newest, t.At)
+		x.times[t.Mark], x.marks, x.newest = append(x.times[t.Mark], t.At), append(x.marks, t.Mark), max(x.newest, t.At)
+		slices.Sort(x.times[t.Mark])
 		x.filter[uint16(t.Mark.Lo)/64] |= 1 << (t.Mark.Lo % 64)
 	}
 	return x
 }
 
-// erasedAt returns when an identifier was last erased, or zero.
-func (x *Erasures) erasedAt(identifier Hash) int64 {
+// Marks returns the tombstones' hashes.
+func (x *Erasures) Marks() []Hash { return x.marks }
+
+// Times returns when an identifier was erased, in ascending order.
+func (x *Erasures) Times(identifier Hash) []int64 {
 	mark := x.marker.Mark(identifier)
 	if x.filter[uint16(mark.Lo)/64]>>(mark.Lo%64)&1 == 0 {
-		return 0
+		return nil
 	}
-	return x.latest[mark]
+	return x.times[mark]
+}
+
+// TimesIn returns when any of some identifiers of an event was erased.
+func (x *Erasures) TimesIn(e *Event, fields FieldMask) (times []int64) {
+	for m := fields & e.Identifiers; m != 0; m &= m - 1 {
+		times = append(times, x.Times(e.Identifier(m.first()))...)
+	}
+	return times
+}
+
+// erasedAt returns when an identifier was last erased, or zero.
+func (x *Erasures) erasedAt(identifier Hash) int64 {
+	if times := x.Times(identifier); times != nil {
+		return times[len(times)-1]
+	}
+	return 0
 }
 
 // Fields returns the fields that e must lose: the identifiers that were erased at or after its time.

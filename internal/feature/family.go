@@ -68,8 +68,11 @@ func (f *Family) Route(e *event.Event) event.Hash {
 }
 
 // Key returns the hash under which e's key is stored. It is uniform within a shard, and differs between families.
-func (f *Family) Key(e *event.Event) event.Hash {
-	return event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(f.Route(e)).Combine(event.Hash{Hi: uint64(e.LastErasure(f.ByMask))})
+func (f *Family) Key(e *event.Event) event.Hash { return f.KeyAfter(e, e.LastErasure(f.ByMask)) }
+
+// KeyAfter is Key as it was while one erasure of the key, or with zero none, was the last.
+func (f *Family) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
+	return event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(f.Route(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
 }
 
 // Fact works out which features count e, which must have the family's key.

@@ -71,13 +71,13 @@ func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts
 	status := counts.Ready
 	if t.family != nil {
 		query := counts.Query{
-			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Since: ask.Part.Since, Settled: ask.flags&wire.Settled != 0,
-			Shared: &r.sharedLists,
+			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Settled: ask.flags&wire.Settled != 0, Shared: &r.sharedLists,
+			Since: max(ask.Part.Since, r.state.Tombstones.Index), // lists from before a tombstone fit none from after it
 		}
 		if ask.Part.Flags&wire.Scored != 0 {
 			query.Scored = &t.fact
 		}
-		dst, status = r.store.Read(dst, &query)
+		dst, status = r.read(dst, &query, &ask.Call.Event)
 	}
 	snapshot.End(dst)
 	return dst, status

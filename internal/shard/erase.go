@@ -55,6 +55,7 @@ func (r *Replica) adoptTombstones() {
 		return
 	}
 	r.storage.erasures.Store(r.erasures)
+	r.updateDoubts()
 	var e event.Event
 	r.pending.each(func(row *pendingRow) {
 		if scrubbed := r.erasures.Scrubbed(row.decode(&e)); scrubbed != nil {
@@ -67,6 +68,7 @@ func (r *Replica) adoptTombstones() {
 func (r *Replica) followErasures(touches []touch, sent *event.Event) {
 	if r.erasures != nil {
 		correctTouches(touches, r.erasures, *sent)
+		r.watchErasedKeys(touches, sent)
 	}
 }
 

@@ -61,7 +61,7 @@ func (r *Replica) readFigure(name string, query event.Event) (*Figure, error) {
 	}
 	query.Erasures = r.erasures
 	key := f.Family.Key(&query)
-	data, status := r.store.Read(nil, &counts.Query{Family: f.Family, Key: key, AsOf: asOf, Settled: true})
+	data, status := r.read(nil, &counts.Query{Family: f.Family, Key: key, AsOf: asOf, Settled: true}, &query)
 	if status == counts.Fetching {
 		return nil, nil
 	} else if status != counts.Ready {
@@ -77,7 +77,7 @@ func (r *Replica) readFigure(name string, query event.Event) (*Figure, error) {
 		Feature: f, IDMemory: r.defs.IDMemory, AsOf: asOf,
 		Positions: explain.Positions{Batch: stats.Batch, Stream: stats.Stream, Applied: stats.Applied},
 	}}
-	if (result.Empty|result.Overflow)>>f.Bit&1 == 0 {
+	if (result.Empty|result.Overflow|result.Doubtful)>>f.Bit&1 == 0 {
 		figure.Value = &result.Values[f.Bit]
 	}
 	return figure, nil

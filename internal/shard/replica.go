@@ -9,7 +9,7 @@
 //	apply.go, state.go      from the log to the counts, and to all else that it says
 //	forward.go, round.go    delivering events to their other shards, with offer.go
 //	rollout.go, fence.go    changing the feature definitions, with backfill.go
-//	erase.go, sweep.go      erasing identifiers
+//	erase.go, sweep.go      erasing identifiers, with doubts.go
 //	compare.go, explain.go  checking the views against the other replicas, and explaining a figure
 //	beat.go, peers.go       who is alive, and whose clock is right
 //	leader.go, proof.go     who leads, and how old a stale answer is

@@ -172,7 +172,7 @@ func (r *Replica) openViews(files *storage, s *state) (err error) {
 		return err
 	}
 	files.store, err = counts.Open(counts.Config{
-		FS: r.FS, Dir: r.path(viewsFolder), Host: files.jobs, Lock: r, Budget: r.Budget, Tuning: r.Sizes.Counts,
+		FS: r.FS, Dir: r.path(viewsFolder), Host: files.jobs, Lock: r, Budget: r.Budget, Tuning: r.Sizes.Counts, Marker: r.Marker,
 		Defs: cmp.Or(defs, r.Node.Map().Features), Rows: files.rows, RecomputeEvery: r.RecomputeEvery,
 		Progress: r.countsProgressed,
 		// A read can fail in the middle of a batch, whose other keys still need the files.

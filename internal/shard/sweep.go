@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 )
 
@@ -40,6 +41,8 @@ type sweeper struct {
 	stainedAt   uint64 // the last entry that held an erased identifier when it was applied
 
 	done, target swept
+	recounted    int             // the tombstones that the views have been rebuilt for, unless done has more
+	doubted      *event.Erasures // the others, or nil
 	step         sweepStep
 	busy         bool
 	logFile      uint64 // the files before this one hold the target's entries
@@ -90,6 +93,10 @@ func (r *Replica) sweepIfDue() {
 			return files.store.Repair()
 		}, s.endStep)
 	case rewriteLogAndEnd:
+		if s.recounted != s.target.tombstones {
+			s.recounted = s.target.tombstones
+			r.updateDoubts()
+		}
 		rewritten := false
 		s.busy = r.startLongJob(logFault, func() (err error) {
 			edit := func(e shardlog.Entry) []byte { return scrubEntry(erasures, e) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/shard"
 )
 
 // exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
@@ -63,12 +65,42 @@ func (x *erasure) payment(card event.Hash, amount int64) (*event.Builder, event.
 	return b, event.Head{ID: fmt.Sprint("payment ", amount), Time: x.began, Version: 1}
 }
 
-func (x *erasure) expect(when string, cardSpend, deviceSpend, deviceMembers int64) {
+// erasing stands for a value that must be flagged.
+const erasing = -1
+
+var flaggedErasing = answer.Value{Status: answer.Unavailable, Reason: answer.Erasing}
+
+// figures returns the card's spend, the device's spend and the device's members.
+func (x *erasure) figures() []answer.Value {
 	b, _ := x.payment(x.card, 0)
 	v := x.exchange(b, event.Head{})
-	got := []answer.Value{v[spend], v[featuresPerKey+spend], v[featuresPerKey+members]}
+	return []answer.Value{v[spend], v[featuresPerKey+spend], v[featuresPerKey+members]}
+}
+
+func (x *erasure) expectRightOrFlagged(when string, wanted ...int64) {
+	for i, got := range x.figures() {
+		if got != flaggedErasing && got != (answer.Value{Status: answer.OK, Value: wanted[i]}) {
+			x.broke("%s, figure %d is %+v, want %d", when, i, got, wanted[i])
+		}
+	}
+}
+
+func (w *world) holdSweeps(held bool) {
+	for _, m := range w.machines {
+		for _, s := range m.node.Status().Shards {
+			m.node.Replica(s.Shard).LongJob.Store(held)
+		}
+	}
+}
+
+func (x *erasure) expect(when string, cardSpend, deviceSpend, deviceMembers int64) {
+	got := x.figures()
 	for i, want := range []int64{cardSpend, deviceSpend, deviceMembers} {
-		if want >= 0 && got[i] != (answer.Value{Status: answer.OK, Value: want}) {
+		wanted := answer.Value{Status: answer.OK, Value: want}
+		if want == erasing {
+			wanted = flaggedErasing
+		}
+		if got[i] != wanted {
 			x.broke("%s, figure %d is %+v, want %d", when, i, got[i], want)
 		}
 	}
@@ -190,25 +222,90 @@ func TestAnErasureOutlastsFaultsAndReplays(t *testing.T) {
 func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
 	eachSeed(t, 15, usualFeatures, func(w *world) {
 		x := newErasure(w)
-		for _, m := range w.machines {
-			for _, s := range m.node.Status().Shards {
-				m.node.Replica(s.Shard).LongJob.Store(true) // holds up the sweeps
-			}
-		}
+		w.holdSweeps(true)
 		x.erase()
 		w.Run(3 * time.Second)
-		x.expect("before the sweep", 0, 63, -1)
+		x.expectRightOrFlagged("before the sweep", 0, 63, 1)
 		b, head := x.payment(x.card, 64)
 		head.Time = w.Wall()
 		x.exchange(b, head)
-		x.expect("after a new event", 64, 127, -1)
+		x.expect("after a new event", 64, 127, erasing)
 		for _, m := range w.machines {
 			m.cutPower()
 		}
 		w.awaitHealth("after a power cut")
-		x.expect("after a power cut", 64, 127, -1)
+		x.expectRightOrFlagged("after a power cut", 64, 127, 2)
 		x.awaitOffDisk()
 		x.expect("after the sweep", 64, 127, 2)
 		w.heal()
 	})
+}
+
+// recomputeAll moves what the live views have to the batch views.
+func (w *world) recomputeAll() {
+	w.Run(time.Second)
+	if err := w.audit(); err != nil {
+		w.broke("audit: %v", err)
+	}
+}
+
+func TestEveryOKValueIsRightThroughoutASweep(t *testing.T) {
+	eachSeed(t, 2, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		early, head := x.payment(x.card, 64)
+		head.Time = w.Wall() + 50*feature.Second
+		x.exchange(early, head)
+		if w.chance(0.5) {
+			w.recomputeAll()
+		}
+		x.erase()
+		w.await(x.inEffect)
+		for range 100 {
+			if w.chance(0.2) {
+				x.exchange(early, head)
+			}
+			x.expectRightOrFlagged("during the sweep", 64, 127, 2)
+			w.Run(w.upTo(60 * time.Millisecond))
+		}
+		x.awaitOffDisk()
+		x.expect("after the sweep", 64, 127, 2)
+		if v := x.exchange(x.payment(x.card, 1)); v[featuresPerKey+members].Value != 2 {
+			w.broke("an old event's reply counts the member twice: %+v", v[featuresPerKey+members])
+		}
+	})
+}
+
+func (x *erasure) inEffect() bool {
+	return x.everyMachine(func(m *machine) bool {
+		return !slices.ContainsFunc(m.node.Status().Shards, func(s shard.Status) bool {
+			return s.Shard != cluster.Control && s.Erasures.Logged == 0
+		})
+	})
+}
+
+func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
+	for _, events := range []int64{2} {
+		eachSeed(t, 10, usualFeatures, func(w *world) {
+			x := newErasure(w)
+			onOtherDevice := func(amount int64) (*event.Builder, event.Head) {
+				b, head := x.payment(x.bystander, amount)
+				b.SetIdentifier(1, w.hash("other device"))
+				return b, head
+			}
+			for i := range events {
+				x.exchange(onOtherDevice(1000 + i))
+			}
+			w.recomputeAll()
+			w.holdSweeps(true)
+			x.erase()
+			w.await(x.inEffect)
+			x.expect("before the sweep", 0, 63, erasing)
+			if v := x.exchange(onOtherDevice(999))[featuresPerKey+members]; v != (answer.Value{Status: answer.OK, Value: 1}) {
+				w.broke("a device that never saw the card has the members %+v", v)
+			}
+			w.holdSweeps(false)
+			x.awaitOffDisk()
+			x.expect("after the sweep", 0, 63, 1)
+		})
+	}
 }

@@ -35,6 +35,7 @@ const (
 	DiskFailure  Reason = "disk"          // disks are full or failing
 	ClockSkew    Reason = "clock_skew"    // the caller's or the node's clock is outside the tolerance
 	Backfilling  Reason = "backfilling"   // the feature's history isn't complete
+	Erasing      Reason = "erasing"       // an erasure changes the value, which has yet to be recounted
 	Overflow     Reason = "overflow"      // the sum doesn't fit in 64 bits
 	InvalidField Reason = "invalid_field" // a field that the feature needs had a bad value
 )

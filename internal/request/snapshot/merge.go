@@ -19,6 +19,7 @@ type Result struct {
 	Values    [feature.FamilySize]int64 // first_seen and last_seen are milliseconds before as_of
 	Empty     uint8                     // max, first_seen and last_seen features with no event in their window
 	Overflow  uint8                     // sums that need more than 64 bits
+	Doubtful  uint8                     // features that an erasure has made inexact on some replica
 	Duplicate bool                      // some replica has another copy of the scored event
 }
 
@@ -30,6 +31,8 @@ type Merger struct {
 	totals      tally.Totals
 	union       union
 	memos       memos
+	note        Note
+	scrubbed    feature.Fact
 }
 
 // Merge combines replies about one key. With A the one that has applied most, each value is
@@ -42,6 +45,7 @@ func (m *Merger) Merge(family *feature.Family, asOf int64, scored *feature.Fact,
 	replies []Reply, out *Result,
 ) (fits bool, err error) {
 	m.lists.family, m.lists.base, m.lists.idMemory = family, ListBase(asOf), idMemory
+	scored = m.takeNotes(replies, scored)
 	fits, err = m.decode(replies)
 	if !fits {
 		return false, err
@@ -124,7 +128,7 @@ func (m *Merger) decode(replies []Reply) (fits bool, err error) {
 }
 
 func (m *Merger) finish(asOf int64, out *Result) {
-	*out = Result{Duplicate: m.lead.Duplicate}
+	*out = Result{Duplicate: m.lead.Duplicate, Doubtful: m.note.Doubtful}
 	for i, f := range m.lists.family.Features {
 		switch total := m.totals[i]; {
 		case total.Overflows(f.Kind):

@@ -1,0 +1,152 @@
+package counts
+
+import (
+	"errors"
+
+	"example.com/velocity/internal/counts/inline"
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// mostVerdicts bounds the keys whose doubtful features are remembered.
+const mostVerdicts = 1 << 16
+
+// doubts is what a store knows of the erasures that its views have yet to be rebuilt for.
+type doubts struct {
+	erasures *event.Erasures
+	verdicts map[event.Hash]verdict // of the keys that are slow to examine
+	// split has the erased keys that had events under a former hash. A recompute can join the two without
+	// deduplicating the live copies again, so a key stays here until the views have been rebuilt.
+	split map[event.Hash]struct{}
+}
+
+type verdict struct {
+	epoch    inline.Epoch
+	features uint8
+}
+
+// Doubt names the erasures that the views may not reflect. With nil there are none.
+func (s *Store) Doubt(erasures *event.Erasures) {
+	d := &s.doubts
+	d.erasures, d.verdicts = erasures, map[event.Hash]verdict{}
+	if erasures == nil || d.split == nil {
+		d.split = map[event.Hash]struct{}{}
+	}
+}
+
+// An ErasedKey is a key that an erasure has moved to a new hash.
+type ErasedKey struct {
+	Family *feature.Family
+	Key    event.Hash
+	At     int64        // its last erasure
+	Former []event.Hash // its hashes before that
+}
+
+// Split reports whether events from after a key's erasure were counted under a former hash.
+// It returns Fetching if it can't tell yet, and Distrust settles the matter without waiting.
+func (s *Store) Split(key *ErasedKey) (bool, ReadStatus) {
+	if _, known := s.doubts.split[key.Key]; known {
+		return true, Ready
+	}
+	r := s.newReader()
+	defer readers.Put(r)
+	for _, former := range key.Former {
+		if err := r.load(key.Family, former); err != nil {
+			return false, s.statusAfter(err)
+		}
+		if r.newest() > key.At {
+			s.Distrust(key)
+			return true, Ready
+		}
+	}
+	return false, Ready
+}
+
+// Distrust makes an erased key count as split.
+func (s *Store) Distrust(key *ErasedKey) { s.doubts.split[key.Key] = struct{}{} }
+
+func (r *reader) load(family *feature.Family, key event.Hash) error {
+	r.live = r.findLive(family, key)
+	return r.record.Load(&r.fetcher, family, key)
+}
+
+func (r *reader) newest() int64 {
+	newest := r.record.Newest()
+	for i, g := range r.generations {
+		for c := range g.inline.Copies(r.live.refs[i]) {
+			newest = max(newest, c.Time)
+		}
+	}
+	return newest
+}
+
+// DoubtfulMembers returns the distinct features that an erased member may have made wrong, on a key that was just Read.
+func (s *Store) DoubtfulMembers(q *Query) (features uint8, _ ReadStatus) {
+	d := &s.doubts
+	if known, found := d.verdicts[q.Key]; found && known.epoch == s.epoch {
+		return known.features, Ready
+	}
+	r := s.newReader()
+	defer readers.Put(r)
+	distinct := r.windows.At(q.Family, q.AsOf).Distinct
+	if distinct == 0 {
+		return 0, Ready
+	}
+	err := r.load(q.Family, q.Key)
+	if err == nil {
+		features, err = r.doubtfulMembers(distinct)
+	}
+	if err == nil && (r.record.Large() || r.busy(&r.live)) {
+		if len(d.verdicts) == mostVerdicts {
+			clear(d.verdicts)
+		}
+		d.verdicts[q.Key] = verdict{s.epoch, features}
+	}
+	return features, s.statusAfter(err)
+}
+
+func (r *reader) doubtfulMembers(distinct uint8) (features uint8, err error) {
+	features, err = r.record.Erased(distinct, r.doubts.erasures)
+	for i, g := range r.generations {
+		for c := range g.inline.Copies(r.live.refs[i]) {
+			features |= tally.ErasedMembers(r.live.family, distinct, &c.Fact, r.doubts.erasures)
+			// A copy that lost to one with an erased member should have won.
+			for lost := c.Counts &^ c.Wins & distinct &^ features; lost != 0 && err == nil; lost &= lost - 1 {
+				features, err = r.doubtIfUnbeaten(features, tally.First(r.live.family, lost), &c.Fact)
+			}
+		}
+	}
+	return features, err
+}
+
+// doubtIfUnbeaten adds a feature to features unless some copy of a fact's event wins on it.
+func (r *reader) doubtIfUnbeaten(features uint8, f *feature.Feature, fact *feature.Fact) (_ uint8, err error) {
+	var prior tally.Prior
+	r.sameID, err = r.record.Probe(r.sameID[:0], fact, &prior, r.cfg.Defs.IDMemory)
+	r.sameID = r.observeLive(r.sameID, &r.live, fact, &prior)
+	for _, c := range r.sameID {
+		if c.Wins>>f.Bit&1 != 0 {
+			return features, err
+		}
+	}
+	return features | 1<<f.Bit, err
+}
+
+func (s *Store) newReader() *reader {
+	r := readers.Get().(*reader)
+	r.Store = s
+	return r
+}
+
+// statusAfter reports an error other than that a job must finish first.
+func (s *Store) statusAfter(err error) ReadStatus {
+	if err == nil {
+		return Ready
+	}
+	if !errors.Is(err, vfs.ErrWouldBlock) {
+		s.cfg.Failed(err)
+	}
+	return Fetching
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/snapshot"
+)
+
+// Until a sweep has rebuilt the views, they are wrong in two ways: a distinct feature still has the erased member, and
+// an event dated after the erasure but logged before its tombstone is under its key's former hash. A replica finds out
+// for each key that is read whether either applies, and has the coordinator flag only those values.
+
+// updateDoubts tells the views which tombstones they haven't been rebuilt for.
+func (r *Replica) updateDoubts() {
+	s := r.sweep
+	s.doubted = event.NewErasures(r.Marker, r.state.Tombstones.List.From(max(s.recounted, s.done.tombstones)))
+	if r.store != nil {
+		r.store.Doubt(s.doubted)
+	}
+}
+
+// read appends the snapshot of one of an event's keys, with a note of what erasures mean for it.
+func (r *Replica) read(dst []byte, q *counts.Query, sent *event.Event) ([]byte, counts.ReadStatus) {
+	start := len(dst)
+	dst, status := r.store.Read(dst, q)
+	if r.erasures == nil || status != counts.Ready {
+		return dst, status
+	}
+	var note snapshot.Note
+	if q.Scored != nil && r.erasures.Fields(sent) != 0 {
+		note.Scrubbed = q.Family.Fact(sent).Counts &^ q.Scored.Counts
+	}
+	if r.sweep.doubted != nil {
+		note.Doubtful, status = r.doubtful(q, sent)
+	}
+	return note.Insert(dst, start), status
+}
+
+func (r *Replica) doubtful(q *counts.Query, sent *event.Event) (features uint8, _ counts.ReadStatus) {
+	if key := r.erasedKey(q.Family, q.Key, sent); key != nil {
+		if split, status := r.store.Split(key); split || status != counts.Ready {
+			return tally.All(q.Family), status
+		}
+	}
+	return r.store.DoubtfulMembers(q)
+}
+
+// watchErasedKeys notices split keys before they take more copies, while a recompute has yet to hide the evidence.
+func (r *Replica) watchErasedKeys(touches []touch, sent *event.Event) {
+	for i := 0; i < len(touches) && r.sweep.doubted != nil; i++ {
+		if t := &touches[i]; t.counted() {
+			if key := r.erasedKey(t.family, t.key, sent); key != nil {
+				if _, status := r.store.Split(key); status != counts.Ready {
+					r.store.Distrust(key)
+				}
+			}
+		}
+	}
+}
+
+// erasedKey returns nil unless the key was erased since the views were last rebuilt.
+func (r *Replica) erasedKey(family *feature.Family, key event.Hash, sent *event.Event) *counts.ErasedKey {
+	if r.sweep.doubted.TimesIn(sent, family.ByMask) == nil {
+		return nil
+	}
+	times := append(r.erasures.TimesIn(sent, family.ByMask), 0)
+	erased := &counts.ErasedKey{Family: family, Key: key, At: slices.Max(times)}
+	for _, at := range times {
+		if at != erased.At {
+			erased.Former = append(erased.Former, family.KeyAfter(sent, at))
+		}
+	}
+	return erased
+}
