@@ -71,6 +71,19 @@ func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
 	return families, retention
 }
 
+// Affected returns the families in which an event, or another copy that it hides, may count in a read as of horizon or later.
+func (s *Set) Affected(e *event.Event, horizon int64) (families event.FamilyMask) {
+	for _, family := range s.Families {
+		for _, f := range family.Features {
+			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-s.IDMemory {
+				families |= 1 << family.Slot
+				break
+			}
+		}
+	}
+	return families
+}
+
 // Upgradable reports whether an event that was encoded under a version would have the same fields under s.
 func (s *Set) Upgradable(version uint32) bool {
 	return version <= s.Version && !slices.ContainsFunc(s.Additions, func(a Addition) bool {

@@ -5,8 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/shard"
 )
 
@@ -22,60 +21,73 @@ func (n *Node) Import(ctx context.Context, events [][]byte) error {
 	return await(ctx, func(done func(error)) { n.StartImport(events, done) })
 }
 
-// StartImport is Import without the wait. Each event goes to its home shard's log alone, which forwards it to the rest,
-// so an interrupted import leaves every event on all its keys or on none.
+// StartImport is Import without the wait. Events go to their other shards only once their home shards' logs have them,
+// and those take over if this node stops, so an interrupted import leaves every event on all its keys or on none.
 func (n *Node) StartImport(events [][]byte, done func(error)) {
 	if n.journal.nearlyFull() {
 		done(errNearlyFull)
 		return
 	}
-	m := n.Map()
-	rows := make([][]byte, len(m.Shards))
-	var e event.Event
-	var parts []cluster.Part
-	for _, encoded := range events {
-		if err := e.Decode(encoded); err != nil {
+	n.config.Host.Go(host.Stream, func() {
+		split := newImportSplit(n.Map(), n.agreedTime(), events)
+		if err := split.addAll(events, func() { n.config.Host.Pace(host.Stream) }); err != nil {
 			done(err)
 			return
 		}
-		if e.Version > m.Features.Version {
-			done(errNewerDefinitions)
-			return
-		}
-		parts = m.Split(parts[:0], &e)
-		rows[parts[0].Shard] = event.AppendRow(rows[parts[0].Shard], event.Home|event.Forward, parts[0].Families, encoded)
-	}
-	var waiting atomic.Int64
-	var failed atomic.Bool
-	finish := func(taken bool) {
-		if !taken {
-			failed.Store(true)
-		}
-		switch {
-		case waiting.Add(-1) > 0:
-		case failed.Load():
-			done(errImportTimedOut)
-		default:
-			done(nil)
-		}
-	}
-	waiting.Store(1)
-	for id := range rows {
-		if len(rows[id]) > 0 {
-			waiting.Add(1)
-			offer := shard.Offer{Definitions: m.Features.Version, Whole: true, Rows: rows[id]}
-			n.offerWhole(cluster.ShardID(id), offer, importAttempts, finish)
-		}
-	}
-	finish(true)
+		rest := split.offers(shard.ImportRest)
+		n.offerAll(split.offers(shard.ImportHome), done, func(homes []takenOffer) {
+			n.offerAll(rest, done, func([]takenOffer) {
+				for _, home := range homes {
+					shardHost{n}.Send(home.leader, home.shard, shard.Escorted{Origin: n.config.ID, Token: home.token})
+				}
+				done(nil)
+			})
+		})
+	})
 }
 
-func (n *Node) offerWhole(id cluster.ShardID, offer shard.Offer, attempts int, done func(taken bool)) {
-	shardHost{n}.Offer(id, offer, func(taken bool) {
-		if taken || attempts == 1 {
-			done(taken)
+// agreedTime returns the time if a majority of some shard has just confirmed this node's clock, and otherwise zero.
+func (n *Node) agreedTime() int64 {
+	for _, r := range n.replicas() {
+		if agreed := r.AgreedTime(); agreed != 0 {
+			return agreed
+		}
+	}
+	return 0
+}
+
+// offerAll makes offers side by side, and ends in one call, of failed or of then.
+func (n *Node) offerAll(offers []addressedOffer, failed func(error), then func([]takenOffer)) {
+	taken := make([]takenOffer, len(offers))
+	var waiting atomic.Int64
+	var untaken atomic.Bool
+	finish := func() {
+		switch {
+		case waiting.Add(-1) > 0:
+		case untaken.Load():
+			failed(errImportTimedOut)
+		default:
+			then(taken)
+		}
+	}
+	waiting.Store(int64(len(offers)) + 1)
+	for i, offer := range offers {
+		n.offerRepeatedly(offer, importAttempts, func(outcome takenOffer) {
+			if taken[i] = outcome; outcome.leader == 0 {
+				untaken.Store(true)
+			}
+			finish()
+		})
+	}
+	finish()
+}
+
+func (n *Node) offerRepeatedly(offer addressedOffer, attempts int, done func(takenOffer)) {
+	n.offer(offer, func(outcome takenOffer) {
+		if outcome.leader != 0 || attempts == 1 {
+			done(outcome)
 		} else {
-			n.offerWhole(id, offer, attempts-1, done)
+			n.offerRepeatedly(offer, attempts-1, done)
 		}
 	})
 }

@@ -10,11 +10,6 @@ import (
 	"example.com/velocity/internal/shard"
 )
 
-const (
-	offerTimeout      = time.Second
-	wholeOfferTimeout = 10 * time.Second
-)
-
 // offers are the rows that this node has handed to other shards' leaders, and hasn't heard back about.
 type offers struct {
 	mu      sync.Mutex
@@ -23,23 +18,35 @@ type offers struct {
 	leaders map[cluster.ShardID]cluster.NodeID // who took the last offer; any other replica passes it on
 }
 
+type addressedOffer struct {
+	shard.Offer
+	to cluster.ShardID
+}
+
 type openOffer struct {
 	token   uint64
 	shard   cluster.ShardID
 	expires time.Duration
-	done    func(taken bool)
+	done    func(takenOffer)
+}
+
+// A takenOffer is how an offer ended.
+type takenOffer struct {
+	shard  cluster.ShardID
+	leader cluster.NodeID // zero if none took it
+	token  uint64
 }
 
 func (n shardHost) Offer(id cluster.ShardID, offer shard.Offer, done func(taken bool)) {
-	timeout := offerTimeout
-	if offer.Whole {
-		timeout = wholeOfferTimeout
-	}
-	o := &n.offers
+	n.offer(addressedOffer{offer, id}, func(outcome takenOffer) { done(outcome.leader != 0) })
+}
+
+func (n *Node) offer(offer addressedOffer, done func(takenOffer)) {
+	o, id := &n.offers, offer.to
 	o.mu.Lock()
 	o.next++
 	offer.Origin, offer.Token = n.config.ID, o.next
-	o.open = append(o.open, openOffer{offer.Token, id, n.config.Host.Now() + timeout, done})
+	o.open = append(o.open, openOffer{offer.Token, id, n.config.Host.Now() + offer.Kind.Timeout(), done})
 	to, nodes := o.leaders[id], n.Map().Shard(id).Nodes()
 	o.mu.Unlock()
 	if local := n.layout.Load().replica(id); local != nil {
@@ -50,7 +57,7 @@ func (n shardHost) Offer(id cluster.ShardID, offer shard.Offer, done func(taken 
 	if !slices.Contains(nodes, to) {
 		to = nodes[n.config.Host.Rand()%uint64(len(nodes))]
 	}
-	n.Send(to, id, offer)
+	shardHost{n}.Send(to, id, offer.Offer)
 }
 
 func (n shardHost) Taken(origin cluster.NodeID, token uint64) {
@@ -84,6 +91,6 @@ func (n *Node) endOffers(leader cluster.NodeID, matches func(openOffer) bool) {
 	})
 	o.mu.Unlock()
 	for _, offer := range ended {
-		offer.done(leader != 0)
+		offer.done(takenOffer{offer.shard, leader, offer.token})
 	}
 }

@@ -42,9 +42,12 @@ func (r machine) Apply(entry consensus.Entry) bool {
 		r.passBarriers()
 		r.checkAwaited()
 		r.scheduleOrder(now)
+		r.takeOffersIfDue()
 	}
 	return true
 }
+
+func (r machine) Bulk() bool { return len(r.shares) > 0 && r.shares[0].imported() }
 
 func (r *Replica) changedAt(index uint64) { r.state.Index, r.stateChanged = index, true }
 

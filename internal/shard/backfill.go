@@ -151,7 +151,7 @@ func (r *Replica) offerPass(p *replayer, next *pass) {
 	for shard, rows := range next.rows {
 		if len(rows) > 0 {
 			next.unanswered++
-			r.offerUntilTaken(p, cluster.ShardID(shard), Offer{Definitions: p.version, Patient: true, Rows: rows}, answered)
+			r.offerUntilTaken(p, cluster.ShardID(shard), Offer{Definitions: p.version, Kind: Backfill, Rows: rows}, answered)
 		}
 	}
 	answered()

@@ -44,11 +44,13 @@ type beat struct {
 	damaged                bool // it has set a damaged log aside
 	releases               bool // the shard is whole without the receiver
 	prompt                 bool // answer at once
+	crowded                bool // its live views have no room for an import
 }
 
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
+		&b.crowded,
 	}
 }
 
@@ -100,7 +102,7 @@ func (r *Replica) describe() beat {
 		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
 		leading: position.Leader == r.id && r.healthy() && now >= r.seating.yieldUntil,
 		follows: position.Leader != 0, led: r.led(now),
-		blank: position.Term == 0 || r.setAside || r.knownOld, damaged: r.setAside,
+		blank: position.Term == 0 || r.setAside || r.knownOld, damaged: r.setAside, crowded: r.crowded(),
 	}
 }
 

@@ -57,16 +57,15 @@ type rowPacker struct {
 	entries  [][]byte
 }
 
-// open returns the entry to append the next row to.
-func (p *rowPacker) open() *[]byte {
-	if len(p.entries) == 0 || len(p.entries[len(p.entries)-1]) >= maxEntryBytes {
-		p.entries = append(p.entries, beginRowsEntry(p.logTime))
-	}
-	return &p.entries[len(p.entries)-1]
-}
+func (p *rowPacker) begin() { p.entries = append(p.entries, beginRowsEntry(p.logTime)) }
 
-func (p *rowPacker) add(row *event.Row) {
+// add never fails, and has the shape that event.EachRow visits with.
+func (p *rowPacker) add(row *event.Row) error {
+	if len(p.entries) == 0 || len(p.entries[len(p.entries)-1]) >= maxEntryBytes {
+		p.begin()
+	}
 	p.erasures.Scrub(&row.Event)
-	entry := p.open()
+	entry := &p.entries[len(p.entries)-1]
 	*entry = event.AppendRow(*entry, row.Flags, row.Families, row.Event.Bytes())
+	return nil
 }

@@ -77,6 +77,7 @@ type courier struct {
 	cursors     []uint64 // by shard
 	busy        []bool
 	unconfirmed []unconfirmedRow
+	escorts     []*escort // in log order
 	recordedAt  time.Duration
 
 	// Rounds go as far as ripe, which trails the log while rows may yet be confirmed.
@@ -116,9 +117,10 @@ func (r *Replica) deliver() {
 		c.cursors[shard] = max(c.cursors[shard], logged.cursor(cluster.ShardID(shard)))
 	}
 	c.ripen(logged.Owed, r.Host.Now())
+	through := min(c.ripe, c.beforeEscorts(r.Host.Now()))
 	for shard, cursor := range c.cursors {
-		if !c.busy[shard] && cursor < c.ripe {
-			r.startRound(cursor)
+		if !c.busy[shard] && cursor < through {
+			r.startRound(cursor, through)
 		}
 	}
 	r.recordDelivery()

@@ -41,10 +41,19 @@ func (r *Replica) maintain() {
 	}
 }
 
+// Horizon returns a moment before the as_of of any read that is still served at an agreed time.
+func Horizon(agreed int64) int64 { return agreed - expirySlack }
+
+// AgreedTime returns the wall clock if a majority has just confirmed it, and otherwise zero.
+func (r *Replica) AgreedTime() (agreed int64) {
+	r.running(func() { agreed = r.agreedTime() })()
+	return agreed
+}
+
 // trimLog drops what can no longer affect a figure, and compresses what is old.
 func (r *Replica) trimLog() {
 	files := r.storage
-	before := r.state.Time - r.defs.Retention() - expirySlack
+	before := Horizon(r.state.Time) - r.defs.Retention()
 	keepFrom := min(r.store.Stats().Batch+1, r.state.Delivery.oldest(), r.backfillNeeds())
 	r.upkeep.trimming = true
 	files.jobs.Go(host.Batch, func() {

@@ -28,6 +28,7 @@ const (
 	grantKind
 	rolloutKind
 	digestKind
+	escortedKind
 )
 
 // DecodeMessage decodes what Append wrote. The message doesn't point into data.
@@ -45,7 +46,9 @@ func DecodeMessage(data []byte) (Message, error) {
 	case proposalKind:
 		m = proposal(bytes.Clone(r.Rest()))
 	case offerKind:
-		m = Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), r.Bool(), r.Bool(), bytes.Clone(r.Rest())}
+		m = Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), OfferKind(r.Uvarint()), bytes.Clone(r.Rest())}
+	case escortedKind:
+		m = Escorted{cluster.NodeID(r.Uvarint()), r.Uvarint()}
 	case rebaseKind:
 		m = rebase{readTerm(&r), r.Uvarint(), r.Uvarint(), int64(r.Uvarint()), bytes.Clone(r.Rest())}
 	case divergedKind:

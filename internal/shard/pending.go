@@ -33,6 +33,8 @@ func (s share) flags() event.RowFlags {
 	return 0
 }
 
+func (s share) imported() bool { return s.sender == 0 }
+
 func (s share) hash() uint64 { return s.copy.Hi ^ uint64(s.copy.Variant^uint32(s.sender)) }
 
 func (s share) covers(other share) bool {
@@ -160,7 +162,7 @@ func (p *pendingRows) applied(s share, index uint64) {
 			p.appliedArrival = max(p.appliedArrival, row.arrived)
 		}
 	}
-	if !known && 2*p.span() < len(p.rows) {
+	if !known && !s.imported() && 2*p.span() < len(p.rows) {
 		p.link(pendingRow{share: s, appliedAt: index})
 	}
 	for p.head < p.end && p.at(p.head).appliedAt != 0 {

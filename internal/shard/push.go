@@ -74,7 +74,7 @@ func (m push) receive(r *Replica, _ cluster.NodeID) {
 	packer := rowPacker{logTime: r.agreedTime(), erasures: r.erasures}
 	err := event.EachRow(m.rows, func(row *event.Row) error {
 		if own := r.pending.find(shareOf(row)); own == nil || own.appliedAt != 0 && own.appliedAt <= m.applied {
-			packer.add(row)
+			return packer.add(row)
 		}
 		return nil
 	})

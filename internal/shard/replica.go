@@ -7,7 +7,7 @@
 //	serve.go, answer.go     admitting requests and answering them, with touch.go and pending.go
 //	order.go, push.go       from pending to the log, on a leader and on a follower
 //	apply.go, state.go      from the log to the counts, and to all else that it says
-//	forward.go, round.go    delivering events to their other shards, with offer.go
+//	forward.go, round.go    delivering events to their other shards, with offer.go and escort.go
 //	rollout.go, fence.go    changing the feature definitions, with backfill.go
 //	erase.go, sweep.go      erasing identifiers, with doubts.go
 //	compare.go, explain.go  checking the views against the other replicas, and explaining a figure
@@ -129,7 +129,7 @@ type Replica struct {
 	sweep     *sweeper // a new one for each opening of the files
 	comparing comparing
 
-	patientOffers patientOffers
+	offers offers
 }
 
 const noSeat = -1
@@ -191,7 +191,7 @@ func (r *Replica) Tick() {
 	r.publishTombstones()
 	r.sweepIfDue()
 	r.compareIfDue()
-	r.takePatientOffers()
+	r.reviewOffers()
 	r.expireWaiters()
 	r.maintain()
 }

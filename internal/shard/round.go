@@ -10,12 +10,13 @@ import (
 
 // A round delivers one stretch of the log to some shards.
 type round struct {
-	term, after, through uint64
-	layout               cluster.Map
-	unconfirmed          []unconfirmedRow
-	rows                 map[cluster.ShardID][]byte // has a key for each shard of the round
-	shards               []cluster.ShardID
-	unanswered           int
+	term, through uint64
+	unread        []stretch
+	layout        cluster.Map
+	unconfirmed   []unconfirmedRow
+	rows          map[cluster.ShardID][]byte // has a key for each shard of the round
+	shards        []cluster.ShardID
+	unanswered    int
 }
 
 // layoutWithOwnDefinitions returns a map that splits events as this replica's log has them defined.
@@ -25,10 +26,11 @@ func (r *Replica) layoutWithOwnDefinitions() cluster.Map {
 	return layout
 }
 
-func (r *Replica) startRound(after uint64) {
+func (r *Replica) startRound(after, through uint64) {
 	c := &r.courier
 	next := &round{
-		term: c.term, after: after, through: c.ripe, layout: r.layoutWithOwnDefinitions(), rows: map[cluster.ShardID][]byte{},
+		term: c.term, through: through, unread: c.unescorted(stretch{after + 1, through}), layout: r.layoutWithOwnDefinitions(),
+		rows: map[cluster.ShardID][]byte{},
 	}
 	for shard, cursor := range c.cursors {
 		if cursor == after && !c.busy[shard] {
@@ -62,7 +64,7 @@ func (d *round) gather(files *storage, self cluster.ShardID) error {
 	var parts []cluster.Part
 	var encoded []byte
 	size, current := 0, uint64(0)
-	err := files.rows(d.after+1, d.through, func(index uint64, row *event.Row) error {
+	visit := func(index uint64, row *event.Row) error {
 		if index != current && size > maxOfferBytes {
 			d.through = index - 1
 			return errRoundFull
@@ -89,11 +91,15 @@ func (d *round) gather(files *storage, self cluster.ShardID) error {
 			}
 		}
 		return nil
-	})
-	if errors.Is(err, errRoundFull) {
-		return nil
 	}
-	return err
+	for _, s := range d.unread {
+		if err := files.rows(s.from, s.to, visit); errors.Is(err, errRoundFull) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Replica) offerRound(d *round) {

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	chunksPerNode = 6 // in flight
+	chunksPerNode = 12 // in flight
 	maxWorkers    = 64
 	reportEvery   = time.Second
 	// hopeless is how many rejected rows stop an import that has accepted none.

@@ -14,13 +14,23 @@ func (g *Group) Resume() {
 	}
 }
 
+// bulkStep is how many bulk entries are applied between pauses.
+const bulkStep = 8
+
 // pump applies one entry for each hold of the lock, so that requests get their turn in between.
 func (g *Group) pump() {
-	for more := true; more; {
+	for more, bulk := true, 0; more; {
+		if bulk == bulkStep {
+			bulk = 0
+			g.Host.Pace(host.Stream)
+		}
 		g.Lock.Lock()
 		g.takeReady()
 		more = !g.stopped && (g.applyNext() || g.raft.HasReady())
 		g.pumping = more
+		if g.Machine.Bulk() {
+			bulk++
+		}
 		g.Lock.Unlock()
 	}
 }

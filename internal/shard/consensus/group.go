@@ -36,6 +36,8 @@ type Entry struct {
 type Machine interface {
 	// Apply applies the next entry. If it returns false, the entry is offered again after Resume.
 	Apply(Entry) bool
+	// Bulk reports that no request brought the last entry applied, so that more of its kind should give way to requests.
+	Bulk() bool
 	// Checkpoint returns the agreed time as of the last applied entry, and the machine's state if that has changed.
 	Checkpoint() (logTime int64, state []byte)
 	// Saved reports a synced write, before anything that depends on it is sent.
@@ -146,6 +148,9 @@ func (g *Group) Term() uint64 { return g.raft.BasicStatus().GetTerm() }
 
 // Leading reports whether this replica believes that it leads.
 func (g *Group) Leading() bool { return g.Leader() == g.id }
+
+// Unapplied returns the bytes of the entries that wait to be applied.
+func (g *Group) Unapplied() int { return g.tail.unappliedBytes }
 
 // Congested reports that too many entries wait to be applied.
 func (g *Group) Congested() bool { return g.tail.unappliedBytes > g.maxUnappliedBytes() }

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/shard"
+)
+
+// splitStep is how many events are split between pauses.
+const splitStep = 256
+
+// An importSplit turns events into rows for their shards. Most of a long history is too old for most of its keys'
+// windows, and gets no row there. The home shard keeps the whole event in any case.
+type importSplit struct {
+	layout     *cluster.Map
+	horizon    int64
+	home, rest []rowLists // by shard
+	listBytes  int        // a guess at a home list's size
+
+	event   event.Event
+	parts   []cluster.Part
+	encoded []byte
+}
+
+// rowLists are rows in lists of about shard.ImportStep bytes.
+type rowLists [][]byte
+
+func (l *rowLists) add(flags event.RowFlags, families event.FamilyMask, encoded []byte, room int) {
+	if len(*l) == 0 || len((*l)[len(*l)-1]) >= shard.ImportStep {
+		*l = append(*l, make([]byte, 0, room))
+	}
+	last := &(*l)[len(*l)-1]
+	*last = event.AppendRow(*last, flags, families, encoded)
+}
+
+// newImportSplit takes the agreed time, or zero, with which nothing is too old.
+func newImportSplit(m *cluster.Map, agreed int64, events [][]byte) *importSplit {
+	s := &importSplit{
+		layout: m, horizon: shard.Horizon(agreed), home: make([]rowLists, len(m.Shards)), rest: make([]rowLists, len(m.Shards)),
+	}
+	if len(events) > 0 {
+		s.listBytes = min(len(events)*len(events[0])/len(m.Shards), shard.ImportStep) / 4 * 5
+	}
+	return s
+}
+
+func (s *importSplit) addAll(events [][]byte, pace func()) error {
+	for i, encoded := range events {
+		if err := s.add(encoded); err != nil {
+			return err
+		}
+		if i%splitStep == splitStep-1 {
+			pace()
+		}
+	}
+	return nil
+}
+
+func (s *importSplit) add(encoded []byte) error {
+	e, defs := &s.event, s.layout.Features
+	if err := e.Decode(encoded); err != nil {
+		return err
+	}
+	if e.Version > defs.Version {
+		return errNewerDefinitions
+	}
+	e.Version = defs.Version
+	affected := defs.Affected(e, s.horizon)
+	s.parts = s.layout.Split(s.parts[:0], e)
+	for _, part := range s.parts {
+		families := part.Families & affected
+		if part.Home {
+			s.encoded = e.AppendWhole(s.encoded[:0])
+			s.home[part.Shard].add(event.Home|event.Forward, families, s.encoded, s.listBytes)
+		} else if families != 0 {
+			s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(families))
+			s.rest[part.Shard].add(0, families, s.encoded, s.listBytes/4)
+		}
+	}
+	return nil
+}
+
+// offers returns those of one kind. Every home shard gets an ImportRest, whose acknowledgement says that reads count both.
+func (s *importSplit) offers(kind shard.OfferKind) (offers []addressedOffer) {
+	for id, lists := range s.home {
+		if kind == shard.ImportRest && (lists == nil || s.rest[id] != nil) {
+			lists = s.rest[id]
+		} else if kind == shard.ImportRest {
+			lists = rowLists{nil}
+		}
+		for _, rows := range lists {
+			offer := shard.Offer{Definitions: s.layout.Features.Version, Kind: kind, Rows: rows}
+			offers = append(offers, addressedOffer{offer, cluster.ShardID(id)})
+		}
+	}
+	return offers
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"math/bits"
+	"slices"
+	"testing"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/shard"
+)
+
+func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
+	const now = 1_800_000_000_000
+	layout, err := cluster.NewMap("test", "", []cluster.Node{{ID: 1}}, 1, 20, featurefile.Reference())
+	if err != nil {
+		t.Fatal(err)
+	}
+	hasher, b := event.NewHasher(nil), new(event.Builder)
+	for _, name := range []string{"card", "device", "ip", "email", "merchant"} {
+		field, _ := layout.Features.FieldNumber(name)
+		b.SetIdentifier(field, hasher.Identifier([]byte(name)))
+	}
+	auth, _ := layout.Features.TypeNumber("auth")
+	for _, c := range []struct {
+		age, agreed int64
+		keys        int
+	}{
+		{25 * feature.Hour, now, 5}, // it hides a copy in the address's last hour
+		{26 * feature.Hour, now, 4},
+		{3 * feature.Day, now, 2},
+		{9 * feature.Day, now, 1},
+		{9 * feature.Day, 0, 5},
+	} {
+		events := [][]byte{b.Append(nil, hasher, event.Head{ID: "a", Type: auth, Time: now - c.age, Version: 1})}
+		split := newImportSplit(layout, c.agreed, events)
+		if err := split.addAll(events, nil); err != nil {
+			t.Fatal(err)
+		}
+		keys, whole := 0, 0
+		for _, offer := range slices.Concat(split.offers(shard.ImportHome), split.offers(shard.ImportRest)) {
+			_ = event.EachRow(offer.Rows, func(row *event.Row) error {
+				keys, whole = keys+bits.OnesCount64(uint64(row.Families)), whole+len(row.Event.ID())
+				return nil
+			})
+		}
+		if keys != c.keys || whole != 1 {
+			t.Errorf("%+v: %d keys, and %d whole rows", c, keys, whole)
+		}
+	}
+}
