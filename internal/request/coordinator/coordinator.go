@@ -32,9 +32,9 @@ type Coordinator struct {
 	config Config
 
 	// These are read without the lock.
-	hasUnsent atomic.Bool
-	ended     atomic.Int64 // endedCalls, as of the last unlock
-	quickest  atomic.Int64 // a time.Duration
+	hasUnsent  atomic.Bool
+	ended      atomic.Int64 // endedCalls, as of the last unlock
+	RoundTrips RoundTrips
 
 	mu         spin.Mutex
 	closed     bool
@@ -109,9 +109,6 @@ func (c *Coordinator) Start(calls ...*Call) {
 // Finished counts the started calls that have ended.
 func (c *Coordinator) Finished() int64 { return c.ended.Load() }
 
-// TakeQuickest returns the shortest round trip of a call since it was last called, or zero.
-func (c *Coordinator) TakeQuickest() time.Duration { return time.Duration(c.quickest.Swap(0)) }
-
 func (c *Coordinator) slot(number uint32) **Call {
 	return &c.byNumber[number&uint32(len(c.byNumber)-1)]
 }
@@ -167,7 +164,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	if call.started() {
 		c.deactivate(call)
 		if call.unresolved == 0 {
-			c.noteRoundTrip(now - call.startedAt)
+			c.RoundTrips.note(now - call.startedAt)
 		}
 	}
 	call.next, c.finished = c.finished, call
@@ -183,12 +180,6 @@ func (c *Coordinator) deactivate(call *Call) {
 	c.active[end] = nil
 	c.active = c.active[:end]
 	*c.slot(call.number) = nil
-}
-
-func (c *Coordinator) noteRoundTrip(took time.Duration) {
-	if quickest := c.quickest.Load(); quickest == 0 || int64(took) < quickest {
-		c.quickest.Store(int64(took))
-	}
 }
 
 // SetMap moves to a newer map.
@@ -210,5 +201,5 @@ func (c *Coordinator) Close() {
 	for len(c.active) > 0 {
 		c.finish(c.active[0], now)
 	}
-	c.flushLocked(true)
+	c.flushLocked(now + confirmWithin)
 }

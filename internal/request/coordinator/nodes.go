@@ -24,8 +24,9 @@ type node struct {
 	heardAt      time.Duration
 
 	request     wire.RequestBuilder
-	definitions uint32 // of the calls in request
-	listed      bool   // in Coordinator.unsent
+	definitions uint32        // of the calls in request
+	confirmBy   time.Duration // when its confirmations leave without waiting for a call
+	listed      bool          // in Coordinator.unsent
 	parts       []wire.Part
 }
 

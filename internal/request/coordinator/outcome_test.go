@@ -123,3 +123,18 @@ func TestCloseEndsCallsWithWhatIsKnown(t *testing.T) {
 	f.wantFlagged(sent, answer.Unknown, answer.Timeout)
 	f.wantFlagged(f.write(), answer.Refused, answer.Overloaded)
 }
+
+func TestAConfirmationWaitsForAFrameToRideOn(t *testing.T) {
+	f := newFixture(t, 3)
+	stored := f.write()
+	f.answer(1, replica{})
+	f.answer(2, replica{})
+	f.clock.Run(confirmWithin / 3)
+	if len(f.confirmed[1]) != 0 {
+		t.Fatal("the confirmation left in a frame of its own")
+	}
+	f.write()
+	if !slices.Equal(f.confirmed[1], []uint32{stored.number}) {
+		t.Errorf("the next frame confirmed %v", f.confirmed[1])
+	}
+}

@@ -102,8 +102,11 @@ func (c *Coordinator) checkCalls() {
 			earliest = due
 		}
 	}
-	c.flushLocked(true)
+	c.flushLocked(now + confirmWithin/2)
 	c.timerAt = 0
+	for _, n := range c.unsent {
+		c.setTimer(n.confirmBy, now)
+	}
 	if earliest != 0 {
 		c.setTimer(max(earliest, now+timerGrain), now)
 	}

@@ -9,8 +9,8 @@ import (
 const (
 	// maxFrameBytes keeps a burst from becoming one long wait for all its calls.
 	maxFrameBytes = 24 << 10
-	// confirmWithin is how long confirmations wait for a frame to ride on.
-	confirmWithin = 15 * time.Millisecond
+	// confirmWithin is how long confirmations wait for a frame to ride on. It is well short of a replica's patience.
+	confirmWithin = 60 * time.Millisecond
 )
 
 // ask sends each unresolved part to the replicas that neither have answered it nor are about to.
@@ -103,6 +103,9 @@ func (c *Coordinator) confirm(call *Call, now time.Duration) {
 				n.unneeded++
 			}
 			if asked.wrote && !n.down {
+				if !n.request.HasConfirmations() {
+					n.confirmBy = now + confirmWithin
+				}
 				n.request.Confirm(call.number)
 				c.list(n)
 			}
@@ -115,17 +118,18 @@ func (c *Coordinator) confirm(call *Call, now time.Duration) {
 func (c *Coordinator) Flush() {
 	c.mu.Lock()
 	defer c.unlock()
-	c.flushLocked(false)
+	c.flushLocked(0)
 }
 
 // HasUnsent reports whether any call waits for Flush.
 func (c *Coordinator) HasUnsent() bool { return c.hasUnsent.Load() }
 
-func (c *Coordinator) flushLocked(confirmationsToo bool) {
+// flushLocked sends every call, and the confirmations that can't wait past the given time.
+func (c *Coordinator) flushLocked(confirmationsDueBy time.Duration) {
 	c.hasUnsent.Store(false)
 	kept := c.unsent[:0]
 	for _, n := range c.unsent {
-		if n.request.CallBytes() > 0 || confirmationsToo && n.request.HasConfirmations() {
+		if n.request.CallBytes() > 0 || n.confirmBy <= confirmationsDueBy && n.request.HasConfirmations() {
 			c.send(n)
 		}
 		n.listed = n.request.HasConfirmations()

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,40 +11,43 @@ import (
 )
 
 const (
-	// flushGap is how long calls gather to share their frames, each of which costs both ends system calls.
-	// A lone call doesn't wait.
-	flushGap        = 150 * time.Microsecond
-	mostCallsAtOnce = 256
-	mostHeld        = 64 // so that a long Together doesn't hold up other callers
+	// timerGrace lets a caller find a flush due before the timer has to wake a goroutine for it.
+	timerGrace = 30 * time.Microsecond
+	// A call gathers for no more than this share of its timeout.
+	timeoutShare = 4
+	mostHeld     = 64 // so that a long Together doesn't hold up other callers
 
 	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
 	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
 	burstFor     = 500 * time.Millisecond
 	sheddingWait = 5 * time.Millisecond
-	calmAfter    = 100 * time.Millisecond
+	calmAfter    = 200 * time.Millisecond
 	mostWaiting  = 1 << 17
 	sweepEvery   = time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
 )
 
-// A queue holds the calls of the next frame. The caller who finds it due sends it, which saves waking a goroutine.
+// A queue holds the calls of the next flush. The caller who finds it due sends it, which saves waking a goroutine.
 // A timer does so if no caller comes.
 type queue struct {
 	timer *shorttimer.Timer
 
-	mu        spin.Mutex
-	waiting   []waitingCall // from head on
-	head      int
-	spare     [][]*coordinator.Call
-	flushedAt time.Duration
-	turn      int // lanes take turns, so that a node can serve one frame while it is still on the one before
-	sending   int // bounds how deep calls that are started from Done can nest
-	holding   int // calls of Together in progress
-	closed    bool
+	mu      spin.Mutex
+	waiting []waitingCall // from head on
+	head    int
+	spare   [][]*coordinator.Call
+	dueAt   time.Duration // of the next flush
+	turn    int
+	sending int // bounds how deep calls that are started from Done can nest
+	holding int // calls of Together in progress
+	closed  bool
 
-	window          window
-	started         int64         // calls given to the lanes
-	fullSince       time.Duration // zero unless the window has held calls back ever since
-	sweptAt, shedAt time.Duration
+	window    window
+	started   int64         // calls given to the lanes
+	fullSince time.Duration // zero unless the window has held calls back ever since
+	expiresAt time.Duration // no waiting call's deadline is earlier
+	shedAt    time.Duration
 }
 
 type waitingCall struct {
@@ -53,25 +57,17 @@ type waitingCall struct {
 
 func (q *queue) length() int { return len(q.waiting) - q.head }
 
-// Submit starts a call. It may write to a socket, but never waits.
+// Submit starts a call. It may write to sockets, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
 	now, q := call.Begin(p.host), &p.queue
 	q.mu.Lock()
-	first := q.length() == 0
-	q.waiting = append(q.waiting, waitingCall{call, now, now + call.Timeout})
+	first, dueAt := q.length() == 0, q.dueAt
+	q.add(call, now)
 	if q.holding > 0 && q.length() < mostHeld {
 		q.mu.Unlock()
 		return
 	}
-	wait := q.flushedAt + flushGap - now
-	if wait <= 0 && q.sending < len(p.lanes) || q.closed {
-		p.sendUnlocking(now)
-		return
-	}
-	q.mu.Unlock()
-	if first {
-		q.timer.Set(max(wait, 0) + flushGap/2)
-	}
+	p.sendIfDueUnlocking(now, first || q.dueAt < dueAt)
 }
 
 // Together runs submit, and lets all the calls that it submits share their frames. It must not wait for any of them.
@@ -84,18 +80,33 @@ func (p *Pool) Together(submit func()) {
 	now := p.host.Now()
 	q.mu.Lock()
 	q.holding--
-	wait := q.flushedAt + flushGap/2 - now // these calls have gathered already
-	if wait <= 0 && q.sending < len(p.lanes) || q.closed || q.length() == 0 {
+	if q.dueAt-now < shortestGap/2 { // these calls have gathered already
+		q.dueAt = now
+	}
+	p.sendIfDueUnlocking(now, q.length() > 0)
+}
+
+func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
+	q := &p.queue
+	wait, full := q.dueAt-now, q.fullSince == 0 && q.length() >= p.fullBatch()
+	if (wait <= 0 || full) && q.sending < len(p.lanes) || q.closed {
 		p.sendUnlocking(now)
 		return
 	}
+	if setTimer { // under the lock, or a later setting could replace an earlier one
+		q.timer.Set(max(wait, 0) + timerGrace)
+	}
 	q.mu.Unlock()
-	q.timer.Set(max(wait, 0) + flushGap/2)
+}
+
+func (q *queue) add(call *coordinator.Call, now time.Duration) {
+	q.waiting = append(q.waiting, waitingCall{call, now, now + call.Timeout})
+	q.dueAt, q.expiresAt = min(q.dueAt, now+call.Timeout/timeoutShare), min(q.expiresAt, now+call.Timeout)
 }
 
 func (p *Pool) sendOverdue() {
-	for p.queue.timer.Wait() {
-		p.queue.mu.Lock()
+	for q := &p.queue; q.timer.Wait(); {
+		q.mu.Lock()
 		p.sendUnlocking(p.host.Now())
 	}
 }
@@ -107,16 +118,15 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 		q.mu.Unlock()
 		return
 	}
-	refused := q.shed(now)
-	calls := q.take(p.room(now), now)
-	q.flushedAt, q.turn = now, (q.turn+1)%len(p.lanes)
+	refused := q.expire(now)
+	calls := q.take(p.room(now), p.fullBatch(), now)
+	refused = q.shed(refused, now)
 	q.sending++
-	l, more := p.lanes[q.turn], q.length() > 0
+	l := p.nextLane()
+	frames := min(framesPerCall*len(calls), len(p.Map().Nodes))
+	q.schedule(gapAfter(frames, l.coordinator.RoundTrips.Median()), now)
 	q.mu.Unlock()
 
-	if more {
-		q.timer.Set(flushGap)
-	}
 	if len(calls) > 0 {
 		l.flush(calls)
 		clear(calls)
@@ -131,6 +141,19 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 	q.spare = append(q.spare, calls[:0])
 }
 
+// schedule sets the time of the next flush.
+func (q *queue) schedule(gap, now time.Duration) {
+	q.dueAt = now + gap
+	if q.length() == 0 {
+		return
+	}
+	if q.fullSince == 0 { // only the size of a batch held these back
+		q.dueAt = now
+	}
+	q.dueAt = min(q.dueAt, max(q.expiresAt-sweepEvery, now+shortestGap))
+	q.timer.Set(q.dueAt - now + timerGrace)
+}
+
 // room returns how many more calls fit in the window.
 func (p *Pool) room(now time.Duration) int {
 	q := &p.queue
@@ -141,7 +164,7 @@ func (p *Pool) room(now time.Duration) int {
 	if now-q.window.resizedAt >= resizeEvery {
 		var quickest time.Duration
 		for _, l := range p.lanes {
-			if took := l.coordinator.TakeQuickest(); took != 0 && (quickest == 0 || took < quickest) {
+			if took := l.coordinator.RoundTrips.TakeQuickest(); took != 0 && (quickest == 0 || took < quickest) {
 				quickest = took
 			}
 		}
@@ -151,7 +174,7 @@ func (p *Pool) room(now time.Duration) int {
 }
 
 // take removes the oldest calls, as many as there is room for, and notes whether that leaves a backlog.
-func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
+func (q *queue) take(room, batch int, now time.Duration) (calls []*coordinator.Call) {
 	if last := len(q.spare) - 1; last >= 0 {
 		calls, q.spare = q.spare[last], q.spare[:last]
 	}
@@ -160,7 +183,7 @@ func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
 	} else if q.fullSince == 0 {
 		q.fullSince = now
 	}
-	for ; q.head < len(q.waiting) && len(calls) < min(room, mostCallsAtOnce); q.head++ {
+	for ; q.head < len(q.waiting) && len(calls) < min(room, batch); q.head++ {
 		calls = append(calls, q.waiting[q.head].call)
 	}
 	q.started += int64(len(calls))
@@ -170,23 +193,29 @@ func (q *queue) take(room int, now time.Duration) (calls []*coordinator.Call) {
 	return calls
 }
 
-// shed removes the calls that won't be sent.
-func (q *queue) shed(now time.Duration) (refused []*coordinator.Call) {
-	if !q.closed && (q.fullSince == 0 || now-q.sweptAt < sweepEvery) {
+// expire removes the calls that the window has held back until their deadline, or all once the queue is closed.
+func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
+	if !q.closed && (q.fullSince == 0 || now+sweepEvery < q.expiresAt) {
 		return nil
 	}
-	q.sweptAt = now
-	overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || q.length() > mostWaiting
+	q.expiresAt = never
 	kept := slices.DeleteFunc(q.waiting[q.head:], func(w waitingCall) bool {
-		drop := q.closed || w.deadline <= now+sweepEvery || overloaded && now-w.since > sheddingWait
-		if drop {
+		if q.closed || w.deadline <= now+2*sweepEvery {
 			refused = append(refused, w.call)
+			return true
 		}
-		return drop
+		q.expiresAt = min(q.expiresAt, w.deadline)
+		return false
 	})
 	q.waiting = q.waiting[:q.head+len(kept)]
-	if overloaded && refused != nil {
-		q.shedAt = now
+	return refused
+}
+
+// shed moves the excess to refused, if the backlog is more than a burst.
+func (q *queue) shed(refused []*coordinator.Call, now time.Duration) []*coordinator.Call {
+	overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || q.length() > mostWaiting
+	for ; q.fullSince != 0 && overloaded && q.length() > 0 && now-q.waiting[q.head].since > sheddingWait; q.head++ {
+		refused, q.shedAt = append(refused, q.waiting[q.head].call), now
 	}
 	return refused
 }

@@ -19,9 +19,9 @@ func newTestQueue() *testQueue { return &testQueue{now: time.Second} }
 
 func (q *testQueue) add(count int, timeout time.Duration) (calls []*coordinator.Call) {
 	for range count {
-		call := new(coordinator.Call)
+		call := &coordinator.Call{Timeout: timeout}
 		calls = append(calls, call)
-		q.waiting = append(q.waiting, waitingCall{call, q.now, q.now + timeout})
+		q.queue.add(call, q.now)
 	}
 	return calls
 }
@@ -31,15 +31,16 @@ func (q *testQueue) run(span time.Duration, arriving, room int) {
 	for range span / time.Millisecond {
 		q.now += time.Millisecond
 		q.add(arriving, time.Minute)
-		q.refused = append(q.refused, q.shed(q.now)...)
-		q.sent = append(q.sent, q.take(room, q.now)...)
+		q.refused = append(q.refused, q.expire(q.now)...)
+		q.sent = append(q.sent, q.take(room, leastBatch, q.now)...)
+		q.refused = q.shed(q.refused, q.now)
 	}
 }
 
 func TestCallsLeaveInOrderAsTheWindowAllows(t *testing.T) {
 	q := newTestQueue()
 	calls := q.add(1000, time.Minute)
-	for _, step := range []struct{ room, sent int }{{-5, 0}, {0, 0}, {10, 10}, {5000, 10 + mostCallsAtOnce}} {
+	for _, step := range []struct{ room, sent int }{{-5, 0}, {0, 0}, {10, 10}, {5000, 10 + leastBatch}} {
 		q.run(time.Millisecond, 0, step.room)
 		if len(q.sent) != step.sent {
 			t.Fatalf("after room for %d, %d calls have left, want %d", step.room, len(q.sent), step.sent)
@@ -106,5 +107,26 @@ func TestAClosedQueueRefusesEverything(t *testing.T) {
 	q.run(time.Millisecond, 0, 10)
 	if !slices.Equal(q.refused, calls) || len(q.sent) != 0 {
 		t.Errorf("%d calls were refused, and %d sent", len(q.refused), len(q.sent))
+	}
+}
+
+func TestOverloadSparesTheCallsThatOnlyWaitedForTheGap(t *testing.T) {
+	q := newTestQueue()
+	q.run(2*burstFor, 20, 10)
+	q.sent = nil
+	q.add(100, time.Minute)
+	q.now += longestGap
+	q.run(time.Millisecond, 0, 60)
+	if len(q.sent) != 60 || q.length() != 0 {
+		t.Errorf("with room for 60, %d calls were sent and %d wait", len(q.sent), q.length())
+	}
+}
+
+func TestAShortTimeoutBringsTheFlushForward(t *testing.T) {
+	q := newTestQueue()
+	q.dueAt = q.now + longestGap
+	q.add(1, 20*time.Millisecond)
+	if wait := q.dueAt - q.now; wait != 5*time.Millisecond {
+		t.Errorf("a call with 20 ms to live gathers for %v", wait)
 	}
 }

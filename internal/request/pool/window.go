@@ -16,6 +16,7 @@ type window struct {
 	roundTrip time.Duration // the shortest seen, which creeps up so that a longer path is learned in the end
 	resizedAt time.Duration
 	finished  int64
+	rate      int // calls finished a second
 }
 
 // resize takes the calls finished so far, and the quickest since it was last called, or zero.
@@ -25,7 +26,7 @@ func (w *window) resize(now time.Duration, finished int64, quickest time.Duratio
 	if quickest != 0 && (w.roundTrip == 0 || quickest < w.roundTrip) {
 		w.roundTrip = quickest
 	}
-	perRoundTrip := (finished - w.finished) * int64(w.roundTrip) / int64(now-w.resizedAt)
-	w.size = max(leastWindow, headroom*int(perRoundTrip))
+	w.rate = int(time.Duration(finished-w.finished) * time.Second / (now - w.resizedAt))
+	w.size = max(leastWindow, headroom*int(time.Duration(w.rate)*w.roundTrip/time.Second))
 	w.resizedAt, w.finished = now, finished
 }
