@@ -6,38 +6,42 @@ import (
 	"example.com/velocity/internal/request/wire"
 )
 
-// An exchange holds back every answer to a frame until the frame's events are on disk.
+// An exchange holds back every answer to a frame until the frame is served and its events are on disk.
 type exchange struct {
 	send   func(frame []byte)
 	first  *[]byte // the answers that were ready at once
 	timing timing
 
-	mu     sync.Mutex
-	synced bool
-	held   []byte
+	mu      sync.Mutex
+	awaited int // of those two
+	held    []byte
 }
 
 func (x *exchange) reply(section []byte) {
 	x.mu.Lock()
-	synced := x.synced
-	if !synced {
+	released := x.awaited == 0
+	if !released {
 		x.held = append(x.held, section...)
 	}
 	x.mu.Unlock()
-	if synced {
+	if released {
 		x.send(append([]byte{wire.ReplyFrame}, section...))
 	}
 }
 
-// release says nothing after a failed sync, since the events may or may not be on disk.
-func (x *exchange) release(err error) {
+// done ends one of the waits. The exchange says nothing after a failed sync, since the events may or may not be on disk.
+func (x *exchange) done(err error) {
 	if err != nil {
 		return
 	}
 	x.mu.Lock()
+	if x.awaited--; x.awaited > 0 {
+		x.mu.Unlock()
+		return
+	}
 	frame := x.first
 	*frame = append(*frame, x.held...)
-	x.synced, x.first, x.held = true, nil, nil
+	x.first, x.held = nil, nil
 	x.mu.Unlock()
 	x.send(*frame) // even without answers, since silence would make the coordinator give the node up
 	frameBuffers.Put(frame)

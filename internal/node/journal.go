@@ -32,6 +32,7 @@ type journal struct {
 	mu        sync.Mutex
 	released  uint64
 	release   *release
+	pinned    []uint64 // positions after which some rows are logged but not yet pending
 	checkedAt time.Duration
 }
 

@@ -40,16 +40,41 @@ func (r *release) holdsBack(now time.Duration) bool {
 	return r != nil && (len(r.waiting) > 0 || now-r.startedAt < releaseEvery)
 }
 
+// pin keeps what is appended from now on out of releases, since the replicas don't know of it yet.
+func (j *journal) pin(log *wal.Log) (position uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	position = log.End()
+	j.pinned = append(j.pinned, position)
+	return position
+}
+
+func (j *journal) unpin(position uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	i := slices.Index(j.pinned, position)
+	j.pinned = slices.Delete(j.pinned, i, i+1)
+}
+
+// servedThrough returns the position before which the replicas have been given every row.
+func (j *journal) servedThrough(log *wal.Log) uint64 {
+	if len(j.pinned) > 0 {
+		return min(j.pinned[0], log.End())
+	}
+	return log.End()
+}
+
 // releaseJournal starts the next release, if one is due.
 func (n *Node) releaseJournal() {
 	j, now := &n.journal, n.config.Host.Now()
 	j.mu.Lock()
 	log, overdue := j.current.Load(), j.release.overdue(now)
-	if len(overdue) == 0 && (j.release.holdsBack(now) || log.End() == j.released) {
+	position := j.servedThrough(log)
+	if len(overdue) == 0 && (j.release.holdsBack(now) || position == j.released) {
 		j.mu.Unlock()
 		return
 	}
-	next := &release{log: log, position: log.End(), startedAt: now, waiting: slices.Clone(n.replicas())}
+	next := &release{log: log, position: position, startedAt: now, waiting: slices.Clone(n.replicas())}
 	j.release = next
 	worthRewriting := next.position-j.released > uint64(2*cmp.Or(n.config.WALFile, wal.DefaultFileSize))
 	j.mu.Unlock()

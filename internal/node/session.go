@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/velocity/internal/disk/wal"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/wire"
@@ -15,8 +16,8 @@ var (
 	errNoSuchShard = errors.New("a call names a shard that doesn't exist")
 )
 
-// A Session serves one coordinator's connection. This is the request path: the connection's goroutine calls each
-// replica in turn, appends the frame's events to the write-ahead log, and the reply leaves after the sync.
+// A Session serves one coordinator's connection. This is the request path: the connection's goroutine appends
+// the frame's events to the write-ahead log, calls each replica in turn meanwhile, and the reply leaves once both are done.
 type Session struct {
 	node     *Node
 	send     func(frame []byte)
@@ -62,21 +63,48 @@ func (s *Session) Handle(frame []byte) error {
 	if err := s.sortByShard(); err != nil {
 		return err
 	}
-	log, h := s.node.journal.current.Load(), s.node.config.Host
-	x := &exchange{send: s.send}
+	s.exchange(l)
+	return nil
+}
+
+// exchange logs and serves the frame. If a replica may refuse, it serves first, and logs only what was stored.
+func (s *Session) exchange(l *layout) {
+	j, h := &s.node.journal, s.node.config.Host
+	log, x := j.current.Load(), &exchange{send: s.send, awaited: 2}
 	s.frame = shard.Frame{
 		Definitions: s.request.Definitions, Now: h.Now(), Wall: h.Wall(),
-		Receipts: s.receipts, Refusal: s.node.journal.refusal(log), Later: x.reply,
+		Receipts: s.receipts, Refusal: j.refusal(log), Later: x.reply,
 	}
 	x.timing = s.node.startTiming(s.request.Calls, s.frame.Now)
 	x.first, _ = frameBuffers.Get().(*[]byte)
-	*x.first = s.serve(append((*x.first)[:0], wire.ReplyFrame), l)
-	if s.buildRecord() {
-		log.Append(s.record, x.release)
-	} else {
-		x.release(nil)
+	s.frame.LoggedAhead = s.frame.Refusal == wire.NotRefused && s.permitted(l)
+	if s.frame.LoggedAhead {
+		defer j.unpin(j.pin(log))
+		s.logEvents(log, x)
 	}
-	return nil
+	*x.first = s.serve(append((*x.first)[:0], wire.ReplyFrame), l)
+	if !s.frame.LoggedAhead {
+		s.logEvents(log, x)
+	}
+	x.done(nil)
+}
+
+func (s *Session) permitted(l *layout) bool {
+	for i := range s.batches {
+		b := &s.batches[i]
+		if r := l.replica(b.Asks[0].Part.Shard); r == nil || !r.Permits(b) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Session) logEvents(log *wal.Log, x *exchange) {
+	if s.buildRecord() {
+		log.Append(s.record, x.done)
+	} else {
+		x.done(nil)
+	}
 }
 
 // prepare works out the frame's keys and starts loading them into the CPU's cache, all before any lock is taken.
@@ -152,7 +180,7 @@ func (s *Session) addBatch() {
 	last.Reset(&s.frame)
 }
 
-// buildRecord gathers what the replicas stored, duplicates included: their first copies may not be synced yet.
+// buildRecord gathers what the replicas store, duplicates included: their first copies may not be synced yet.
 func (s *Session) buildRecord() (stored bool) {
 	s.record = s.record[:0]
 	places := s.places
@@ -163,7 +191,7 @@ func (s *Session) buildRecord() (stored bool) {
 		for j, part := range call.Parts {
 			b := &s.batches[places[j].batch]
 			ask := &b.Asks[places[j].ask]
-			if !ask.Stored() {
+			if !ask.Stored() && (!s.frame.LoggedAhead || part.Flags&wire.Store == 0) {
 				continue
 			}
 			if ask.Scrubbed != nil && len(ask.Scrubbed) < len(encoded) {

@@ -51,6 +51,7 @@ func (r *Replica) applyTombstones(index uint64, body *codec.Reader) {
 // adoptTombstones makes the state's tombstones take effect, on the pending rows too.
 func (r *Replica) adoptTombstones() {
 	r.erasures = event.NewErasures(r.Marker, r.state.Tombstones.List)
+	r.permit.Store(nil)
 	if r.erasures == nil {
 		return
 	}

@@ -4,7 +4,7 @@
 // A Replica starts no goroutine and reads no clock but its Host's, so a server and the simulator run the same code.
 // All of it is behind one lock, which is never held over I/O.
 //
-//	serve.go, answer.go     admitting requests and answering them, with touch.go and pending.go
+//	serve.go, answer.go     admitting requests and answering them, with permit.go, touch.go and pending.go
 //	order.go, push.go       from pending to the log, on a leader and on a follower
 //	apply.go, state.go      from the log to the counts, and to all else that it says
 //	forward.go, round.go    delivering events to their other shards, with offer.go and escort.go
@@ -83,6 +83,7 @@ type Config struct {
 // A Replica is one node's copy of a shard.
 type Replica struct {
 	prefetchable atomic.Pointer[counts.Store] // the store, for those without the lock; nil while closed
+	permit       atomic.Pointer[permit]
 
 	Config
 	mu          spin.Mutex

@@ -29,7 +29,7 @@ type Ask struct {
 	flags   wire.AnswerFlags
 	refusal wire.Refusal
 	touches []touch
-	// Scrubbed is set by Serve if the event has erased identifiers. It is what may reach a disk.
+	// Scrubbed is set by Permits and Serve if the event has erased identifiers. It is what may reach a disk.
 	Scrubbed []byte
 }
 
@@ -44,6 +44,8 @@ type Frame struct {
 	Receipts    *Receipts
 	// Refusal is why the node stores nothing at the moment, if it doesn't.
 	Refusal wire.Refusal
+	// LoggedAhead says that the events are in the write-ahead log already, so a restart may yet store one that is refused.
+	LoggedAhead bool
 	// Later takes the sections that had to wait. It must hold them until the frame's events are synced.
 	Later func(section []byte)
 }
@@ -52,7 +54,7 @@ type Frame struct {
 type Batch struct {
 	*Frame
 	Asks []Ask
-	// Applied is set by Serve: no entry up to this one holds the events that it stored, unless by another call.
+	// Applied is set by Permits and Serve: no entry up to this one holds the events that it stored, unless by another call.
 	Applied uint64
 
 	prepared *feature.Set
@@ -81,6 +83,7 @@ func (r *Replica) serve(dst []byte, b *Batch) []byte {
 		r.group.Help(1 + len(b.Asks)/asksPerHelp)
 	}
 	if refusal := r.cannotAnswer(b); refusal != wire.NotRefused {
+		r.updatePermit(b, refusal)
 		return Refuse(dst, b, refusal)
 	}
 	b.Applied = r.applied
@@ -90,6 +93,7 @@ func (r *Replica) serve(dst []byte, b *Batch) []byte {
 	r.followErasuresIn(b)
 	r.warm(b.touches, false)
 	writeRefusal := r.cannotStore(b)
+	r.updatePermit(b, writeRefusal)
 	var unsettled []Ask
 	for i := range b.Asks {
 		ask := &b.Asks[i]
@@ -112,18 +116,23 @@ func Refuse(dst []byte, b *Batch, refusal wire.Refusal) []byte {
 	dst, section := wire.BeginSection(dst, &wire.Standing{Shard: b.Asks[0].Part.Shard})
 	for i := range b.Asks {
 		ask := &b.Asks[i]
-		ask.refuse(refusal)
+		ask.refuse(b.Frame, refusal)
 		dst, _ = wire.BeginAnswer(dst, ask.Call.Number, ask.flags, refusal)
 	}
 	section.End(dst)
 	return dst
 }
 
-func (a *Ask) refuse(refusal wire.Refusal) {
+func (a *Ask) refuse(f *Frame, refusal wire.Refusal) {
 	a.refusal = refusal
-	if a.Part.Flags&wire.Store != 0 {
+	if a.Part.Flags&wire.Store != 0 && !f.LoggedAhead {
 		a.flags |= wire.Declined
 	}
+}
+
+func (a *Ask) skewed(wall int64) bool {
+	skew := a.Call.AsOf - wall
+	return skew > MaxAhead.Milliseconds() || skew < -MaxBehind.Milliseconds()
 }
 
 // detach copies an ask out of its frame's decoder.
@@ -163,8 +172,8 @@ func (r *Replica) cannotStore(b *Batch) wire.Refusal {
 
 // admit decides how an ask is answered, and stores its event.
 func (r *Replica) admit(ask *Ask, b *Batch, writeRefusal wire.Refusal) {
-	if skew := ask.Call.AsOf - b.Wall; skew > MaxAhead.Milliseconds() || skew < -MaxBehind.Milliseconds() {
-		ask.refuse(wire.ClockSkew)
+	if ask.skewed(b.Wall) {
+		ask.refuse(b.Frame, wire.ClockSkew)
 		return
 	}
 	ask.flags = wire.Snapshots
@@ -176,7 +185,7 @@ func (r *Replica) admit(ask *Ask, b *Batch, writeRefusal wire.Refusal) {
 	case ask.Part.Flags&wire.Store != 0 && writeRefusal == wire.NotRefused:
 		r.hold(ask, b)
 	case ask.Part.Flags&wire.Store != 0 || writeRefusal == wire.NoMajority:
-		ask.refuse(writeRefusal)
+		ask.refuse(b.Frame, writeRefusal)
 	}
 }
 
