@@ -30,7 +30,7 @@ func TestArchivedFolders(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			checkArchive(t, packed)
+			checkArchive(t, packed, false)
 		})
 	}
 }
@@ -52,7 +52,7 @@ func TestFreshFolders(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	checkArchive(t, packed)
+	checkArchive(t, packed, true)
 }
 
 // Without this, the archives might say nothing of the write-ahead log's format.
@@ -79,7 +79,8 @@ func hasFile(disk *simfs.FS, pattern string) bool {
 	})
 }
 
-func checkArchive(t *testing.T, packed []byte) {
+// checkArchive starts a cluster from its folders. Views in an earlier format are rebuilt from the logs.
+func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
 	disk, err := unpack(packed)
 	if err != nil {
 		t.Fatal(err)
@@ -90,7 +91,7 @@ func checkArchive(t *testing.T, packed []byte) {
 	}
 	c := start(t, disk, m, historyTakes)
 	c.eachReplica(func(r *shard.Replica, _ host.Host) {
-		if views := r.Status().Counts; views.Batch == 0 || views.Recomputes != 0 {
+		if views := r.Status().Counts; keepsViews && (views.Batch == 0 || views.Recomputes != 0) {
 			t.Errorf("shard %d didn't keep its batch view: %+v", r.Shard, views)
 		}
 	})

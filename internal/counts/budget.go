@@ -11,8 +11,9 @@ import (
 // mostHurried is how many of a node's recomputes may jump the queue at once. Each takes buffers and a core.
 const mostHurried = 2
 
-// A Budget divides a node's memory among its stores: three eighths for one cache of cold keys, an eighth for a job that
-// reads a whole log, and half for their filters and, in equal shares, their live views. It is safe for concurrent use.
+// A Budget divides a node's memory among its stores. An eighth is for a job that reads a whole log, and their filters
+// take what they need. Of the rest, the cache of cold keys gets three sevenths and the live views four, both in equal
+// shares. It is safe for concurrent use.
 type Budget struct {
 	bytes    int64
 	cache    *coldstore.Cache
@@ -24,7 +25,9 @@ type Budget struct {
 
 // NewBudget returns a budget of so many bytes. It takes memory only as it is needed.
 func NewBudget(bytes int64) *Budget {
-	return &Budget{bytes: bytes, cache: coldstore.NewCache(bytes / 8 * 3)}
+	b := &Budget{bytes: bytes}
+	b.cache = coldstore.NewCache(b.cacheBytes())
+	return b
 }
 
 // Bytes returns the budget's size.
@@ -40,9 +43,16 @@ func (b *Budget) admit() float64 {
 	return fraction
 }
 
-// liveShare never leaves the live views less than an eighth, however large the filters are.
-func (b *Budget) liveShare() int64 {
-	return max(max(b.bytes/2-b.filters.Load(), b.bytes/8)/max(b.stores.Load(), 1), 1)
+// spare is never less than a quarter, however large the filters are.
+func (b *Budget) spare() int64 { return max(b.bytes-b.jobShare()-b.filters.Load(), b.bytes/4) }
+
+func (b *Budget) cacheBytes() int64 { return b.spare() / 7 * 3 }
+
+func (b *Budget) liveShare() int64 { return max(b.spare()/7*4/max(b.stores.Load(), 1), 1) }
+
+func (b *Budget) chargeFilters(moreBytes int64) {
+	b.filters.Add(moreBytes)
+	b.cache.SetLimit(b.cacheBytes())
 }
 
 // pendingCells gives the pending cells of a few dozen stores about a fiftieth of a small budget.

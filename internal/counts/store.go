@@ -111,11 +111,12 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.recompute.turn = cfg.Host.Now() - time.Duration(cfg.Budget.admit()*float64(cfg.RecomputeEvery))
 	s.chargeFilters(view.Stats().MemoryBytes)
+	s.considerCompaction() // which loads the view's filters
 	return s, nil
 }
 
 func (s *Store) chargeFilters(bytes int64) {
-	s.cfg.Budget.filters.Add(bytes - s.filterBytes)
+	s.cfg.Budget.chargeFilters(bytes - s.filterBytes)
 	s.filterBytes = bytes
 }
 

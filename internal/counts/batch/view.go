@@ -68,7 +68,10 @@ func Open(disk vfs.FS, dir string, cache *coldstore.Cache) (*View, error) {
 func (v *View) folder() string { return filepath.Join(v.dir, fmt.Sprint(folderPrefix, v.number)) }
 
 func (v *View) open() (_ *View, err error) {
-	if v.Store, err = coldstore.Open(coldstore.Config{FS: v.disk, Dir: v.folder(), Cache: v.cache}); err != nil {
+	v.Store, err = coldstore.Open(coldstore.Config{FS: v.disk, Dir: v.folder(), Cache: v.cache})
+	if errors.Is(err, coldstore.ErrOutdated) { // the replica applies its log again, into an empty view
+		return v.replace()
+	} else if err != nil {
 		return nil, err
 	}
 	return v, nil
@@ -81,6 +84,19 @@ func (v *View) Successor() (*View, error) {
 		return nil, err
 	}
 	return next.open()
+}
+
+// replace switches to an empty successor, and removes v's files.
+func (v *View) replace() (*View, error) {
+	next, err := v.Successor()
+	if err != nil {
+		return nil, err
+	}
+	if err := next.Activate(); err != nil {
+		return nil, errors.Join(err, next.Close())
+	}
+	_ = v.disk.RemoveAll(v.folder()) // if this fails, the next Open removes it
+	return next, nil
 }
 
 // Activate makes v the view that Open finds.

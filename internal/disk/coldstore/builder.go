@@ -12,16 +12,21 @@ const (
 	// or before an entry that would take it past largeBlockBytes.
 	blockBytes      = 1280
 	blockEntries    = 20
-	largeBlockBytes = 16 << 10
+	largeBlockBytes = 4 << 10
 
-	sectionEntries = 1 << 19
+	mostBlockEntries = largeBlockBytes / entryHeaderSize
+
+	sectionEntries = 1 << 17
 	sectionBytes   = 1 << 30
 
 	// pieceBytes is how much is written between two calls of pace: the most that a log's sync should queue behind.
 	pieceBytes = 128 << 10
 
-	maxSample   = 256
-	digestChunk = 4096
+	// pendingBytes is enough for a piece, and the index and marks of a section of small values.
+	pendingBytes = pieceBytes + 7*sectionEntries
+
+	maxSample      = 256
+	digestsPerPace = 8192
 )
 
 // A builder writes one segment from entries in ascending order. It creates the file with its first piece.
@@ -36,9 +41,12 @@ type builder struct {
 	blockAt int // where the open block starts in pending
 	inBlock int // its number of entries
 
-	section section    // the open section, without its filter
-	keys    int        // in it
-	digests [][]digest // theirs, in chunks that are kept for the next section
+	section *section // the open one, with fences that are still growing
+	digests []digest // of its keys
+	buffers struct { // as they were taken, since appending may move the slices above
+		pending []byte
+		digests []digest
+	}
 
 	sampleGap int64 // a power of two
 }
@@ -52,7 +60,11 @@ func orNothing(pace func()) func() {
 
 func newBuilder(store *Store, pace func()) *builder {
 	id := store.lastSegmentID.Add(1)
-	return &builder{store: store, pace: pace, seg: &segment{id: id, path: segmentPath(store.dir, id)}, sampleGap: 1}
+	b := &builder{store: store, pace: pace, seg: &segment{id: id, path: segmentPath(store.dir, id)}, sampleGap: 1}
+	b.section = new(section)
+	b.buffers.pending, b.buffers.digests = offheap.Reserve[byte](pendingBytes), offheap.Reserve[digest](sectionEntries)
+	b.pending, b.digests = b.buffers.pending, b.buffers.digests
+	return b
 }
 
 func (b *builder) offset() int64 { return b.written + int64(len(b.pending)) }
@@ -73,18 +85,14 @@ func (b *builder) add(e *entry) error {
 			return err
 		}
 	}
-	if b.keys == 0 {
+	if len(b.digests) == 0 {
 		b.section.offset, b.section.lowest = b.offset(), e.key.Hi
 	}
 	if b.seg.entries&(b.sampleGap-1) == 0 {
 		b.addSample(e)
 	}
 	b.pending = e.append(b.pending)
-	if b.keys == len(b.digests)*digestChunk {
-		b.digests = append(b.digests, offheap.Make[digest](digestChunk))
-	}
-	b.digests[b.keys/digestChunk][b.keys%digestChunk] = digestOf(e.key)
-	b.keys++
+	b.digests = append(b.digests, digestOf(e.key))
 	b.section.limit = e.key.Hi
 	b.inBlock++
 	b.seg.entries++
@@ -113,26 +121,34 @@ func (b *builder) seal() extent {
 func (b *builder) endBlock(last bool) error {
 	sectionSize := b.seal().end() - b.section.offset
 	b.section.fences = appendFence(b.section.fences, b.section.limit, sectionSize)
-	if last || b.keys >= sectionEntries || sectionSize >= sectionBytes {
-		b.endSection()
+	if last || len(b.digests) > sectionEntries-mostBlockEntries || sectionSize >= sectionBytes {
+		return b.endSection()
 	}
 	return b.writePieces()
 }
 
-func (b *builder) endSection() {
-	sec := b.section
-	sec.fences = slices.Clone(sec.fences)
-	sec.makeFilter(filterSize(b.keys))
-	for first := 0; first < b.keys; first += digestChunk {
-		for _, d := range b.digests[first/digestChunk][:min(b.keys-first, digestChunk)] {
+// endSection writes the open section's index and marks.
+func (b *builder) endSection() error {
+	sec, fences := b.section, b.section.fences
+	index := sec.makeIndex(filterLines(len(b.digests)), sec.blocks())
+	clear(sec.filter)
+	copy(sec.fences, fences)
+	for digests := range slices.Chunk(b.digests, digestsPerPace) {
+		for _, d := range digests {
 			sec.filter.add(d)
 		}
 		b.pace()
 	}
-	b.seg.sections = append(b.seg.sections, &sec)
-	b.pending = append(append(b.pending, sec.filter...), sec.fences...)
-	b.seal()
-	b.section.fences, b.keys = b.section.fences[:0], 0
+	sec.loaded.Store(true)
+	b.pending = append(b.pending, index...)
+	sec.index = b.seal()
+	for _, d := range b.digests {
+		b.pending = binary.LittleEndian.AppendUint32(b.pending, uint32(d.mark()))
+	}
+	sec.marks = b.seal()
+	b.seg.sections = append(b.seg.sections, sec)
+	b.section, b.digests = &section{fences: fences[:0]}, b.digests[:0]
+	return b.writePieces()
 }
 
 // writePieces writes only whole pieces, so that no page of the file goes to the disk twice. No block may be open.
@@ -193,10 +209,8 @@ func (b *builder) finish() ([]*segment, error) {
 
 // discard ends the builder, and removes the file unless finish returned it. What it fails to remove, the next Open does.
 func (b *builder) discard() {
-	for _, chunk := range b.digests {
-		offheap.Free(chunk)
-	}
-	b.digests = nil
+	offheap.Free(b.buffers.pending)
+	offheap.Free(b.buffers.digests)
 	if b.seg == nil || b.seg.file == nil {
 		return
 	}

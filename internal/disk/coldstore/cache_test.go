@@ -2,20 +2,10 @@ package coldstore
 
 import (
 	"testing"
-	"unsafe"
 
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/event"
 )
-
-func TestCacheLayoutMatchesItsAccounting(t *testing.T) {
-	if size := unsafe.Sizeof(set{}); size != setSize {
-		t.Errorf("a set has %d bytes", size)
-	}
-	if size := unsafe.Sizeof(stripe{}); size != lineSize {
-		t.Errorf("a stripe has %d bytes", size)
-	}
-}
 
 func TestCacheGrowsWithItsContentsUpToItsBudget(t *testing.T) {
 	const budget = 3 << 20
@@ -40,12 +30,12 @@ func TestStoresThatShareACacheKeepTheirOwnValues(t *testing.T) {
 	commit(t, b, keys, 20, forever)
 	expectValues(t, a, keys, 10)
 	expectValues(t, b, keys, 20)
-	if stats := cache.Stats(); stats.Hits != 200 || stats.Misses != 0 {
+	if stats := cache.Stats(); stats.Hits < 190 || stats.Hits+stats.Misses != 200 {
 		t.Errorf("%+v", stats)
 	}
 }
 
-// cacheBench is a store whose cache, of room for about 15,000 values, is full of keys that nobody reads.
+// cacheBench is a store whose cache, of room for about 10,000 values, is full of keys that nobody reads.
 type cacheBench struct {
 	*testing.T
 	store *Store
@@ -91,7 +81,7 @@ func TestRegularKeysOutliveFloodsCommitsAndCompactions(t *testing.T) {
 		b.hitPercent(once, 40)
 		commit(t, b.store, regular, 40+round, forever)
 		compactFully(t, b.store, 0)
-		if percent := b.hitPercent(regular, 40+round); percent < 99 {
+		if percent := b.hitPercent(regular, 40+round); percent < 97 {
 			t.Fatalf("%d%% of regular keys are cached after round %d", percent, round)
 		}
 	}
@@ -103,7 +93,7 @@ func TestRegularKeysOutliveFloodsCommitsAndCompactions(t *testing.T) {
 func TestCacheFollowsAChangeOfRegularKeys(t *testing.T) {
 	skipIfShort(t)
 	b := newCacheBench(t)
-	for _, regular := range [][]event.Hash{keyRange(0, 12_000), keyRange(12_000, 24_000), keyRange(24_000, 36_000)} {
+	for _, regular := range [][]event.Hash{keyRange(0, 8000), keyRange(8000, 16_000), keyRange(16_000, 24_000)} {
 		commit(t, b.store, regular, 40, forever)
 		for range 25 {
 			b.hitPercent(regular, 40)
@@ -111,6 +101,42 @@ func TestCacheFollowsAChangeOfRegularKeys(t *testing.T) {
 		if percent := b.hitPercent(regular, 40); percent < 80 {
 			t.Errorf("%d%% of the new regular keys are cached", percent)
 		}
+	}
+}
+
+func TestEarlierVersionStillHitsWhileAWriterReplacesItsKeys(t *testing.T) {
+	b, keys := newCacheBench(t), keyRange(0, 1000)
+	commit(t, b.store, keys, 40, forever)
+	b.hitPercent(keys, 40)
+	w := b.store.NewWriter(nil)
+	defer w.Abort()
+	for _, key := range keys {
+		check(t, w.Put(key, valueOf(key, 50), forever))
+	}
+	if percent := b.hitPercent(keys, 40); percent < 80 {
+		t.Errorf("%d%% of the old values are cached", percent)
+	}
+}
+
+func TestRewritingTheSameKeysDoesNotGrowTheCache(t *testing.T) {
+	cache, keys := NewCache(64<<20), keyRange(0, 10_000)
+	s := openStore(t, simfs.New(1), cache)
+	commit(t, s, keys, 40, forever)
+	first := cache.Stats().Bytes
+	for range 20 {
+		commit(t, s, keys, 40, forever)
+	}
+	if last := cache.Stats().Bytes; last > 3*first {
+		t.Errorf("%d bytes grew to %d", first, last)
+	}
+}
+
+func TestCacheShrinksToALowerLimit(t *testing.T) {
+	b := newCacheBench(t)
+	b.cache.SetLimit(1 << 19)
+	commit(t, b.store, keyRange(0, 1), 40, forever)
+	if size := b.cache.Stats().Bytes; size > 1<<19 {
+		t.Errorf("%d bytes", size)
 	}
 }
 

@@ -14,12 +14,14 @@ func (s *Store) NeedsCompaction(now int64) bool {
 	if s.compacting.Load() || s.closed.Load() {
 		return false
 	}
-	from, to := s.current.Load().plan(horizonAt(now))
-	return from < to || slices.ContainsFunc(*s.retired.Load(), unused)
+	v := s.current.Load()
+	return !v.loaded || v.needsMerge(horizonAt(now)) || !v.presence.suits(v.keys) ||
+		slices.ContainsFunc(*s.retired.Load(), unused)
 }
 
-// Compact merges some segments, if that is due, without their shadowed values and those that have expired by now.
-// It also frees the space of earlier compactions' inputs, once the versions that read them are released.
+// Compact takes one step of upkeep, if one is due: it loads the filters that Open left on disk, merges some segments without their
+// shadowed values and those that have expired by now, or fits the presence filter to the keys. It also frees the
+// space of earlier compactions' inputs, once the versions that read them are released.
 // It may run beside a Writer, returns at once if it is running already, and calls pace as a Writer does.
 func (s *Store) Compact(now int64, pace func()) error {
 	if !s.compacting.CompareAndSwap(false, true) {
@@ -30,12 +32,50 @@ func (s *Store) Compact(now int64, pace func()) error {
 	s.freeUnused(pace)
 	defer s.freeUnused(pace)
 
-	// Only compaction retires segments, so these stay open without holding the version.
-	v, horizon := s.current.Load(), horizonAt(now)
-	from, to := v.plan(horizon)
-	if from == to {
-		return nil
+	// Only compaction retires segments, so the steps needn't hold the versions that they read.
+	switch v, horizon := s.current.Load(), horizonAt(now); {
+	case !v.loaded:
+		return s.loadIndexes(v, pace)
+	case !v.presence.suits(v.keys):
+		return s.rebuildPresence(v, pace)
+	case v.needsMerge(horizon):
+		return s.mergeSome(v, horizon, pace)
 	}
+	return nil
+}
+
+func (s *Store) loadIndexes(v *Version, pace func()) error {
+	for _, seg := range v.segments {
+		for _, sec := range seg.sections {
+			if err := seg.loadIndex(sec); err != nil {
+				return err
+			}
+			pace()
+		}
+	}
+	s.revise(func(next *Version) { next.loaded = true }) // later commits' segments were never unloaded
+	return nil
+}
+
+func (s *Store) rebuildPresence(v *Version, pace func()) error {
+	p := newPresence(v.keys)
+	err := p.add(v.segments, pace)
+	p.keys.Store(v.keys) // were the estimate far too low, the count would call for this same filter again
+	for done := false; err == nil && !done; {
+		var committed []*segment // meanwhile
+		s.revise(func(next *Version) {
+			committed = next.segments[:len(next.segments)-len(v.segments)]
+			if done, v = len(committed) == 0, next; done {
+				next.presence = p
+			}
+		})
+		err = p.add(committed, pace)
+	}
+	return err
+}
+
+func (s *Store) mergeSome(v *Version, horizon expiry, pace func()) error {
+	from, to := v.plan(horizon)
 	merged, err := s.rewrite(v, from, to, horizon, pace)
 	if err != nil {
 		return err
@@ -74,11 +114,8 @@ func (s *Store) rewrite(v *Version, from, to int, horizon expiry, pace func()) (
 	defer b.discard()
 	drops := 0
 	err := merge(v.segments[from:to], func(e *entry) error {
-		if e.expires >= horizon {
+		if e.expires >= horizon || v.heldFrom(to, e.key) {
 			return b.add(e)
-		}
-		if _, older := v.router.next(e.key, digestOf(e.key), to); older != nil {
-			return b.add(e) // dropping it could uncover an older value
 		}
 		drops++
 		if drops%dropsPerPace == 0 {

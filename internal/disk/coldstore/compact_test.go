@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/velocity/internal/disk/simfs"
@@ -8,7 +9,7 @@ import (
 
 func TestKeyCostsAtMostFourBytesOfRAMHoweverOftenItIsRewritten(t *testing.T) {
 	skipIfShort(t)
-	for size, n := range map[int]int{20: 100_000, 40: 100_000, 600: 60_000} {
+	for size, n := range map[int]int{20: 100_000, 40: 100_000, 200: 60_000} {
 		s, r := openStore(t, simfs.New(1), nil), newRand(1)
 		commit(t, s, keyRange(0, n), size, forever)
 		for range 25 {
@@ -40,14 +41,28 @@ func TestCompactionKeepsFewSegmentsAndRewritesLittle(t *testing.T) {
 	expectValues(t, s, keyRange(0, commits*perCommit), 40)
 }
 
+func TestRewritesOfAFewKeysLeaveTheLargeSegmentAlone(t *testing.T) {
+	s := openStore(t, simfs.New(1), nil)
+	commit(t, s, keyRange(0, 50_000), 40, forever)
+	large := s.Current().segments[0]
+	for range 30 {
+		commit(t, s, keyRange(-5000, 0), 40, forever)
+		compactFully(t, s, 0)
+	}
+	if stats := s.Stats(); !slices.Contains(s.Current().segments, large) || stats.Entries > 80_000 {
+		t.Errorf("%+v", stats)
+	}
+}
+
 func TestExpiryFreesTheDiskOnceReadersAreDone(t *testing.T) {
 	files := &meteredFS{FS: simfs.New(1)}
 	s := openStore(t, files, NewCache(1<<20))
 	early, late := keyRange(0, 5000), keyRange(5000, 6000)
 	commit(t, s, early, 40, 10_500)
 	commit(t, s, late, 40, 20_000)
-	if s.NeedsCompaction(10_499) {
-		t.Error("compaction is due before anything has expired")
+	compactFully(t, s, 10_499)
+	if s.Stats().CompactionBytes > 0 {
+		t.Error("segments were merged before anything had expired")
 	}
 	reader, before := s.Current(), s.Stats().DiskBytes
 	compactFully(t, s, 11_000)

@@ -46,7 +46,7 @@ func writeFile(tb testing.TB, files vfs.FS, path string, data []byte) {
 
 // readEverything reads a smallStore in every way, shows visit each result that isn't an error, and returns the errors.
 func readEverything(files vfs.FS, visit func(key event.Hash, value []byte)) error {
-	s, err := Open(Config{FS: files, Dir: testDir, Cache: NewCache(setSize)})
+	s, err := Open(Config{FS: files, Dir: testDir, Cache: NewCache(leastChunkSize)})
 	if err != nil {
 		return err
 	}
@@ -64,8 +64,13 @@ func readEverything(files vfs.FS, visit func(key event.Hash, value []byte)) erro
 		visit(key, value)
 		return nil
 	}))
-	_, rewriteErr := s.rewrite(v, 0, len(v.segments), 0, func() {})
-	return errors.Join(err, rewriteErr, s.Close())
+	for range 3 { // loads the filters, builds the presence filter, and merges
+		err = errors.Join(err, s.Compact(0, nil))
+	}
+	if err == nil {
+		_, err = s.rewrite(s.Current(), 0, s.Stats().Segments, 0, func() {})
+	}
+	return errors.Join(err, s.Close())
 }
 
 func expectDamaged(t *testing.T, files vfs.FS, what ...any) {
@@ -121,9 +126,17 @@ func TestSegmentCutWhileOpenIsReported(t *testing.T) {
 
 func TestLaterFormatIsRefusedWithoutCallingItDamage(t *testing.T) {
 	files := smallStore(t)
-	check(t, vfs.WriteAtomic(files, filepath.Join(testDir, manifestName), []byte("VCMF\x02")))
+	check(t, vfs.WriteAtomic(files, filepath.Join(testDir, manifestName), []byte("VCMF\x03")))
 	_, err := Open(Config{FS: files, Dir: testDir})
-	if err == nil || errors.Is(err, vfs.ErrDamaged) || !strings.Contains(err.Error(), "format version 2") {
+	if err == nil || errors.Is(err, vfs.ErrDamaged) || !strings.Contains(err.Error(), "format version 3") {
+		t.Errorf("Open gives %v", err)
+	}
+}
+
+func TestEarlierFormatIsOutdated(t *testing.T) {
+	files := smallStore(t)
+	check(t, vfs.WriteAtomic(files, filepath.Join(testDir, manifestName), []byte("VCMF\x01")))
+	if _, err := Open(Config{FS: files, Dir: testDir}); !errors.Is(err, ErrOutdated) {
 		t.Errorf("Open gives %v", err)
 	}
 }
@@ -132,7 +145,7 @@ func TestLaterFormatIsRefusedWithoutCallingItDamage(t *testing.T) {
 func expectSafeDecoding(t *testing.T, files vfs.FS) {
 	var err error
 	allocated := allocatedBy(func() { err = readEverything(files, func(event.Hash, []byte) {}) })
-	if err != nil && !errors.Is(err, vfs.ErrDamaged) && !strings.Contains(err.Error(), "format version") {
+	if err != nil && !errors.Is(err, vfs.ErrDamaged) && !errors.Is(err, ErrOutdated) && !strings.Contains(err.Error(), "format version") {
 		t.Errorf("unexpected error: %v", err)
 	}
 	if allocated > 16<<20 {
@@ -166,8 +179,8 @@ func FuzzSegment(f *testing.F) {
 	intact := smallStore(f)
 	seg := openStore(f, intact, nil).Current().segments[0]
 	sec := seg.sections[0]
-	indexAt := sec.blockStart(sec.blocks())
-	extents := []extent{seg.footer, {indexAt, int(seg.footer.offset - indexAt)}}
+	check(f, seg.loadIndex(sec))
+	extents := []extent{seg.footer, sec.index, sec.marks}
 	for i := range sec.blocks() {
 		extents = append(extents, sec.block(i))
 	}

@@ -8,7 +8,9 @@ import (
 
 const (
 	lineSize    = 64 // a CPU cache line, and part of the format
-	keysPerLine = 32 // 16 bits a key, which lets about 0.09% of absent keys through
+	keysPerLine = 46 // 11 bits a key
+	// falseMatchRate is the share of absent keys that a filter lets through.
+	falseMatchRate = 0.006
 )
 
 // A digest is a key mixed into 64 bits. A store's keys share their top bits, because shards are ranges of the hash.
@@ -27,7 +29,7 @@ func scale(x uint32, n int) int { return int(uint64(x) * uint64(n) >> 32) }
 // A filter is a blocked Bloom filter: all of a key's bits are in one line.
 type filter []byte
 
-func filterSize(keys int) int { return (keys + keysPerLine - 1) / keysPerLine * lineSize }
+func filterLines(keys int) int { return (keys + keysPerLine - 1) / keysPerLine }
 
 // A line is eight words, of which a key sets one bit each.
 type line [lineSize]byte
@@ -43,13 +45,13 @@ func (d digest) bit(word int) uint64 { return 1 << (d >> (word * 6) & 63) }
 
 func (f filter) add(d digest) {
 	l := f.line(d)
-	for i := range 8 {
-		binary.LittleEndian.PutUint64(l[i*8:i*8+8], l.word(i)|d.bit(i))
+	for i := 0; i < lineSize; i, d = i+8, d>>6 {
+		l[i+int(d>>3&7)] |= 1 << (d & 7)
 	}
 }
 
 // firstMatch returns the first filter that may hold a key, or their number.
-// Half of a line rules out 97% of absent keys, so the branch on it is seldom mispredicted.
+// Half of a line rules out 93% of absent keys, so the branch on it is seldom mispredicted.
 func firstMatch(filters []filter, d digest) int {
 	b0, b1, b2, b3 := d.bit(0), d.bit(1), d.bit(2), d.bit(3)
 	for i, f := range filters {

@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -13,11 +14,14 @@ const (
 	segmentSuffix = ".seg"
 
 	// The last byte of a magic is the version of the format.
-	manifestMagic = "VCMF\x01"
-	segmentMagic  = "VCSG\x01"
+	manifestMagic = "VCMF\x02"
+	segmentMagic  = "VCSG\x02"
 
 	maxFileSize = 1 << 50
 )
+
+// ErrOutdated says that a store is in an earlier format, which this build doesn't read.
+var ErrOutdated = errors.New("the cold store has an earlier format")
 
 func segmentPath(dir string, id uint64) string {
 	return filepath.Join(dir, fmt.Sprintf("%012d%s", id, segmentSuffix))
@@ -29,7 +33,9 @@ func checkFormat(r *codec.Reader, magic, path string) error {
 	if string(r.Take(len(name))) != name {
 		return vfs.Damaged(path, "another kind of file")
 	}
-	if got := r.Byte(); got != version {
+	if got := r.Byte(); got < version {
+		return fmt.Errorf("%s: %w", path, ErrOutdated)
+	} else if got > version {
 		return fmt.Errorf("%s has format version %d, and this build reads version %d", path, got, version)
 	}
 	return nil

@@ -30,15 +30,25 @@ func (it *iterator) advance() (ok bool, err error) {
 				return false, nil
 			}
 		}
-		if it.rest, err = it.block(it.seg.sections[it.section].block(it.nextBlock)); err != nil {
+		if it.rest, err = it.nextEntries(); err != nil {
 			return false, err
 		}
-		it.nextBlock++
 	}
 	if it.rest, ok = it.decode(it.rest); !ok {
 		return false, it.seg.damaged(it.lastEnd)
 	}
 	return true, nil
+}
+
+func (it *iterator) nextEntries() ([]byte, error) {
+	sec := it.seg.sections[it.section]
+	if it.nextBlock == 0 {
+		if err := it.seg.loadIndex(sec); err != nil {
+			return nil, err
+		}
+	}
+	it.nextBlock++
+	return it.block(sec.block(it.nextBlock - 1))
 }
 
 // merge visits each key's entry in the first of the segments that has it, in ascending order.

@@ -66,7 +66,7 @@ func TestStoreMatchesAMap(t *testing.T) {
 
 func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{T: t, rand: newRand(seed), files: simfs.New(seed), model: model{values: map[event.Hash]modelValue{}}}
-	h.cache = []*Cache{nil, NewCache(setSize), NewCache(5 * setSize), NewCache(1 << 20)}[seed%4]
+	h.cache = []*Cache{nil, NewCache(leastChunkSize), NewCache(32 * leastChunkSize), NewCache(1 << 20)}[seed%4]
 	h.keys = append(keyRange(0, 20+h.rand.IntN(400)), event.Hash{}, event.Hash{Hi: math.MaxUint64, Lo: math.MaxUint32})
 	for i := range h.rand.Uint32N(60) { // keys that aren't uniform must work too
 		h.keys = append(h.keys, event.Hash{Hi: 5, Lo: i}, event.Hash{Hi: 100 + uint64(i)})
@@ -131,6 +131,7 @@ func (h *history) restart() {
 	} else {
 		h.files.Crash()
 	}
+	_ = h.store.Close() // only to leave the cache: its files are dead
 	h.store, h.pinned = openStore(h, h.files, h.cache), nil
 	v := h.store.Current()
 	defer v.Release()

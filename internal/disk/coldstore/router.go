@@ -27,11 +27,8 @@ func newRouter(segments []*segment) router {
 	slices.Sort(r.limits)
 	for _, limit := range r.limits {
 		for _, seg := range segments {
-			at := slices.IndexFunc(seg.sections, func(sec *section) bool { return sec.limit >= limit })
-			if at < 0 {
-				at = len(seg.sections) - 1
-			}
-			r.filters, r.sections = append(r.filters, seg.sections[at].filter), append(r.sections, seg.sections[at])
+			sec := seg.sectionFor(limit)
+			r.filters, r.sections = append(r.filters, sec.filter), append(r.sections, sec)
 		}
 	}
 	return r
@@ -48,6 +45,8 @@ func (r *router) row(key event.Hash) int {
 }
 
 func (r *router) filtersFor(key event.Hash) []filter { return r.filters[r.row(key):][:r.columns] }
+
+func (r *router) sectionsFor(key event.Hash) []*section { return r.sections[r.row(key):][:r.columns] }
 
 // next returns the first segment, not before from, that probably holds key, and its section. It returns nil if none does.
 func (r *router) next(key event.Hash, d digest, from int) (int, *section) {

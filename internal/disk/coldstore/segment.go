@@ -1,11 +1,11 @@
 package coldstore
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
+	"sort"
 	"sync/atomic"
 
 	"example.com/velocity/internal/codec"
@@ -67,21 +67,23 @@ func (s *segment) verify(data []byte, offset int64) ([]byte, error) {
 	return data[:body], nil
 }
 
-func (s *segment) load(at extent) ([]byte, error) {
-	data := make([]byte, at.size)
+// load reads and checks an extent, in buf if that has the capacity.
+func (s *segment) load(at extent, buf []byte) ([]byte, error) {
+	data := resize(buf, at.size)
 	if err := s.readAt(data, at.offset); err != nil {
 		return nil, err
 	}
 	return s.verify(data, at.offset)
 }
 
-// open reads the footer, filters and fences of the segment that id, path and footer name. It reads no block.
+// open reads the footer of the segment that id, path and footer name, and nothing else.
 func (s *segment) open(files vfs.FS) (err error) {
 	if s.file, err = files.Open(s.path); errors.Is(err, fs.ErrNotExist) {
 		return vfs.Damaged(s.path, "missing")
 	} else if err != nil {
 		return err
 	}
+	s.file.ExpectRandomReads()
 	if err := s.loadFooter(); err != nil {
 		return errors.Join(err, s.file.Close())
 	}
@@ -94,9 +96,8 @@ func (s *segment) appendFooter(dst []byte) []byte {
 		dst = binary.LittleEndian.AppendUint32(k.key.Append(dst), uint32(k.expires))
 	}
 	for _, sec := range s.sections {
-		blockBytes := sec.blockStart(sec.blocks()) - sec.offset
-		dst = codec.AppendUvarints(dst, sec.lowest, sec.limit, uint64(blockBytes), uint64(len(sec.filter)/lineSize),
-			uint64(sec.blocks()))
+		dst = codec.AppendUvarints(dst, sec.lowest, sec.limit, uint64(sec.index.offset-sec.offset),
+			uint64((sec.marks.size-checksumSize)/markSize), uint64(sec.blocks()))
 	}
 	return dst
 }
@@ -107,7 +108,7 @@ func (s *segment) loadFooter() error {
 	} else if size != s.size() {
 		return s.damaged(min(size, s.size()))
 	}
-	footer, err := s.load(s.footer)
+	footer, err := s.load(s.footer, nil)
 	if err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (s *segment) loadFooter() error {
 	}
 	var offset int64
 	for r.Len() > 0 {
-		if offset, err = s.loadSection(&r, offset); err != nil {
+		if offset, err = s.addSection(&r, offset); err != nil {
 			return err
 		}
 	}
@@ -133,25 +134,43 @@ func (s *segment) loadFooter() error {
 	return nil
 }
 
-// loadSection reads the index of the section at offset, as the footer describes it, and returns where the next starts.
-func (s *segment) loadSection(footer *codec.Reader, offset int64) (int64, error) {
-	sec := section{offset: offset, lowest: footer.Uvarint(), limit: footer.Uvarint()}
-	blockBytes, lines, blocks := footer.Uvarint(), footer.Uvarint(), footer.Uvarint()
+// addSection adds the section at offset, as the footer describes it, and returns where the next starts.
+func (s *segment) addSection(footer *codec.Reader, offset int64) (int64, error) {
+	sec := &section{offset: offset, lowest: footer.Uvarint(), limit: footer.Uvarint()}
+	blockBytes, keys, blocks := footer.Uvarint(), footer.Uvarint(), footer.Uvarint()
 	room := uint64(s.footer.offset - offset)
-	indexSize := lines*lineSize + blocks*fenceSize + checksumSize
-	if min(lines, blocks) == 0 || max(blockBytes, lines, blocks) > room || blockBytes+indexSize > room {
+	if min(keys, blocks) == 0 || max(blockBytes, keys, blocks) > room || sec.lowest > sec.limit {
 		return 0, s.damaged(s.footer.offset)
 	}
-	at := extent{offset + int64(blockBytes), int(indexSize)}
-	index, err := s.load(at)
-	if err != nil {
-		return 0, err
+	lines := filterLines(int(keys))
+	sec.index = extent{offset + int64(blockBytes), lines*lineSize + int(blocks)*fenceSize + checksumSize}
+	sec.marks = extent{sec.index.end(), int(keys)*markSize + checksumSize}
+	if sec.marks.end() > s.footer.offset {
+		return 0, s.damaged(s.footer.offset)
 	}
-	sec.makeFilter(int(lines * lineSize))
-	sec.fences = bytes.Clone(index[copy(sec.filter, index):])
-	if !sec.wellFormed(at.offset) {
-		return 0, s.damaged(at.offset)
+	sec.makeIndex(lines, int(blocks))
+	s.sections = append(s.sections, sec)
+	return sec.marks.end(), nil
+}
+
+// loadIndex reads a section's filter and fences, unless they are in RAM.
+func (s *segment) loadIndex(sec *section) error {
+	sec.loading.Lock()
+	defer sec.loading.Unlock()
+	if sec.loaded.Load() {
+		return nil
 	}
-	s.sections = append(s.sections, &sec)
-	return at.end(), nil
+	if _, err := s.load(sec.index, sec.filter); err != nil { // the fences and the checksum follow the filter
+		return err
+	}
+	if !sec.wellFormed() {
+		return s.damaged(sec.index.offset)
+	}
+	sec.loaded.Store(true)
+	return nil
+}
+
+// sectionFor returns the first section that ends at or after hi, or else the last.
+func (s *segment) sectionFor(hi uint64) *section {
+	return s.sections[sort.Search(len(s.sections)-1, func(i int) bool { return s.sections[i].limit >= hi })]
 }

@@ -69,14 +69,17 @@ func (v *Version) NewSortedReader() *SortedReader {
 // Get returns key's value, copied to the start of buf or to a larger slice.
 func (r *SortedReader) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
 	v, d := r.version, digestOf(key)
+	if !v.mayHold(d) {
+		return buf[:0], false, nil
+	}
+	if value, found := v.cache.get(v, key, d, buf, false); found {
+		return value, true, nil
+	}
+	if err := v.loadIndexesFor(key, true); err != nil {
+		return buf[:0], false, err
+	}
 	for i, sec := v.router.next(key, d, 0); sec != nil; i, sec = v.router.next(key, d, i+1) {
-		c, at := &r.cursors[i], sec.blockFor(key.Hi)
-		if !c.holds(at) { // a block that is read already is cheaper than the cache
-			if value, found := v.cache.get(key, d, v.horizon, buf, false); found {
-				return value, true, nil
-			}
-		}
-		if value, found, err := c.find(key, at); found || err != nil {
+		if value, found, err := r.cursors[i].find(key, sec.blockFor(key.Hi)); found || err != nil {
 			return append(buf[:0], value...), found, err
 		}
 	}

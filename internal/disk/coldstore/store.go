@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -23,8 +24,9 @@ type Config struct {
 
 // A Store is safe for concurrent use. Current, NeedsCompaction and Stats never wait; the other calls may.
 type Store struct {
-	fs  vfs.FS
-	dir string
+	fs    vfs.FS
+	dir   string
+	cache *storeCache
 
 	current                      atomic.Pointer[Version]
 	retired                      atomic.Pointer[[]*segment] // removed files that are still open
@@ -40,14 +42,15 @@ type Store struct {
 type Stats struct {
 	Segments        int
 	Entries         int64 // in all segments, shadowed and expired ones too
-	Keys            int64 // an estimate of the distinct keys among them
+	Keys            int64 // an estimate of the distinct keys among them; all of them until their filters are loaded
 	DiskBytes       int64
 	MemoryBytes     int64 // filters and indexes; the Cache reports its own
 	CommitBytes     int64
 	CompactionBytes int64
 }
 
-// Open opens the store in cfg.Dir, or makes an empty one. It reads filters and indexes, but no values.
+// Open opens the store in cfg.Dir, or makes an empty one. It reads only the manifest and the segments' footers.
+// Reads load the filters that they need, and Compact loads the rest.
 func Open(cfg Config) (*Store, error) {
 	if err := cfg.FS.MkdirAll(cfg.Dir); err != nil {
 		return nil, err
@@ -58,12 +61,14 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s := &Store{fs: cfg.FS, dir: cfg.Dir, hasManifest: slices.Contains(names, manifestName)}
 	s.retired.Store(new([]*segment))
-	first := &Version{cache: cfg.Cache.newView()}
+	first := new(Version)
 	if s.hasManifest {
 		if first.manifest, err = s.load(); err != nil {
 			return nil, err
 		}
 	}
+	s.cache = cmp.Or(cfg.Cache, NewCache(0)).join()
+	first.loaded = len(first.segments) == 0
 	s.publish(first)
 	if err := s.removeLeftovers(names); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -127,7 +132,11 @@ func (s *Store) createFile(path string) (vfs.File, error) {
 			return nil, err
 		}
 	}
-	return s.fs.Create(path)
+	f, err := s.fs.Create(path)
+	if err == nil {
+		f.ExpectRandomReads()
+	}
+	return f, err
 }
 
 func (s *Store) saveLocked(m manifest) error {
@@ -146,7 +155,7 @@ func (s *Store) install(added []*segment, edit func(next *Version)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	old := s.current.Load()
-	next := &Version{manifest: old.manifest, cache: old.cache, horizon: old.horizon}
+	next := old.successor()
 	edit(next)
 	if err := s.saveLocked(next.manifest); err != nil {
 		return errors.Join(err, closeAll(added)) // the files stay: the new manifest may have reached the disk
@@ -165,12 +174,32 @@ func (s *Store) install(added []*segment, edit func(next *Version)) error {
 	return nil
 }
 
+// successor returns an unpublished copy.
+func (v *Version) successor() *Version {
+	return &Version{manifest: v.manifest, presence: v.presence, commit: v.commit, horizon: v.horizon, loaded: v.loaded}
+}
+
+// revise is install for an edit that changes nothing on disk.
+func (s *Store) revise(edit func(next *Version)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.current.Load()
+	next := old.successor()
+	edit(next)
+	s.publish(next)
+	old.Release()
+}
+
 func (s *Store) publish(v *Version) {
 	for _, seg := range v.segments {
 		seg.versions.Add(1)
 	}
-	v.router = newRouter(v.segments)
-	v.census = v.takeCensus()
+	v.cache, v.router = s.cache, newRouter(v.segments)
+	v.keys = int64(v.entries(0, len(v.segments)))
+	if v.loaded {
+		v.census = v.takeCensus()
+		v.keys = int64(v.survivors(0, len(v.segments), 0))
+	}
 	v.holders.Store(1)
 	s.current.Store(v)
 }
@@ -190,7 +219,8 @@ func (s *Store) Stats() Stats {
 	v := s.current.Load()
 	stats := Stats{
 		Segments:        len(v.segments),
-		Keys:            v.census.alive(0),
+		Keys:            v.keys,
+		MemoryBytes:     v.presence.bytes(),
 		DiskBytes:       totalSize(v.segments),
 		CommitBytes:     s.commitBytes.Load(),
 		CompactionBytes: s.compactionBytes.Load(),
@@ -209,6 +239,7 @@ func (s *Store) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
+	s.cache.shared.leave(s.cache)
 	return errors.Join(closeAll(s.current.Load().segments), closeAll(*s.retired.Swap(new([]*segment))))
 }
 

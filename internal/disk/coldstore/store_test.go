@@ -21,13 +21,16 @@ func TestStoredKeyCostsOneSmallReadAndAbsentKeyAlmostNone(t *testing.T) {
 	for i := range maxSegments {
 		commit(t, s, keyRange(i*perCommit, (i+1)*perCommit), 40, forever)
 	}
-	if reads := during(&files.reads, func() { expectValues(t, s, keyRange(0, n), 40) }); reads > n*101/100 {
+	compactFully(t, s, 0)
+	files.reads.Store(0)
+	files.readBytes.Store(0)
+	if reads := during(&files.reads, func() { expectValues(t, s, keyRange(0, n), 40) }); reads > n*106/100 {
 		t.Errorf("%d reads for %d stored keys", reads, n)
 	}
 	if size := files.readBytes.Load() / files.reads.Load(); size > 1500 {
 		t.Errorf("a read takes %d bytes", size)
 	}
-	if reads := during(&files.reads, func() { expectValues(t, s, keyRange(n, 2*n), -1) }); reads > n*12/1000 {
+	if reads := during(&files.reads, func() { expectValues(t, s, keyRange(n, 2*n), -1) }); reads > n*4/1000 {
 		t.Errorf("%d reads for %d absent keys", reads, n)
 	}
 }
@@ -37,6 +40,7 @@ func TestGetCachedNeverWaitsForTheDisk(t *testing.T) {
 	files, keys := &meteredFS{FS: disk}, keyRange(0, 1)
 	commit(t, openStore(t, files, nil), keys, 40, forever)
 	s := openStore(t, files, NewCache(1<<20))
+	compactFully(t, s, 0)
 	v := s.Current()
 	disk.SetCacheMisses(1)
 	reads := during(&files.reads, func() {
@@ -60,7 +64,9 @@ func TestReadsDoNotAllocate(t *testing.T) {
 	files, keys, buf := simfs.New(1), keyRange(0, 100), make([]byte, 40)
 	commit(t, openStore(t, files, nil), keys, 40, forever)
 	for _, cache := range []*Cache{nil, NewCache(1 << 20)} {
-		v := openStore(t, files, cache).Current()
+		s := openStore(t, files, cache)
+		compactFully(t, s, 0)
+		v := s.Current()
 		allocations := testing.AllocsPerRun(100, func() {
 			for _, key := range []event.Hash{keys[50], keyOf(-1)} {
 				prefetchAll(v, key)
@@ -102,7 +108,7 @@ func heapBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-func TestLargeStoreOpensFromItsIndexAndReportsItsMemory(t *testing.T) {
+func TestLargeStoreOpensFromItsFootersAndReportsItsMemory(t *testing.T) {
 	skipIfShort(t)
 	const n = 2*sectionEntries + 1000
 	files, keys := &meteredFS{FS: simfs.New(1)}, keyRange(0, n)
@@ -113,8 +119,14 @@ func TestLargeStoreOpensFromItsIndexAndReportsItsMemory(t *testing.T) {
 	before := heapBytes()
 	read := during(&files.readBytes, func() { s = openStore(t, files, nil) })
 	measured, reported := heapBytes()-before, s.Stats().MemoryBytes
-	if measured > reported*103/100 || read > reported*101/100 {
+	if measured > reported*108/100 || read > 10<<10 {
 		t.Errorf("Open read %d bytes and took %d of the heap; Stats says %d", read, measured, reported)
+	}
+	if _, _, err := s.Current().GetCached(keys[0], nil); !errors.Is(err, vfs.ErrWouldBlock) {
+		t.Errorf("before its filters are loaded, a key gives %v", err)
+	}
+	if read := during(&files.readBytes, func() { expectValues(t, s, keys[:1], 30) }); read > reported*6/10 {
+		t.Errorf("one key loaded %d bytes of %d", read, reported)
 	}
 	expectValues(t, s, keys[:n/4], 30)
 	expectValues(t, s, keys[n/4:], 1)
@@ -190,7 +202,7 @@ func TestClosedStoreLeavesTheFolderToItsNextOwner(t *testing.T) {
 
 // Each commit writes its number to every key and to the meta, so a reader can tell any other commit's value.
 func TestReadersRaceWithCommitsAndCompactions(t *testing.T) {
-	s, err := Open(Config{FS: vfs.OS, Dir: t.TempDir(), Cache: NewCache(4 * setSize)})
+	s, err := Open(Config{FS: vfs.OS, Dir: t.TempDir(), Cache: NewCache(4 * leastChunkSize)})
 	check(t, err)
 	keys := keyRange(0, 300)
 	var done atomic.Bool

@@ -5,17 +5,22 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A Version is the store as of one commit. It never changes, and is safe for concurrent use.
 type Version struct {
+	presence presence
+	cache    *storeCache
+	commit   uint32 // counted from Open
+	horizon  expiry // compaction may have dropped the values that expire before this
+	loaded   bool   // every section's index is in RAM
 	manifest
 	router  router
-	cache   cacheView
-	horizon expiry // compaction may have dropped the values that expire before this
-	census  census
+	census  census // only if loaded
+	keys    int64  // an estimate of the distinct ones
 	holders atomic.Int32
 }
 
@@ -31,59 +36,74 @@ func (v *Version) Release() {
 // Meta returns what the last commit was given, or nil if there was none. The caller must not change it.
 func (v *Version) Meta() []byte { return v.meta }
 
-// Prefetch lists the filter lines that a Get of key will touch, which is all that an absent key costs.
-// It may be called on a released version.
+func (v *Version) mayHold(d digest) bool { return len(v.segments) > 0 && v.presence.mayHold(d) }
+
+// Prefetch lists a key's word of the presence filter and its line of the cache's index, which is all that an absent
+// key costs. Like the steps that follow it, it never waits, and may be called on a released version.
 func (v *Version) Prefetch(lines *prefetch.List, key event.Hash) {
+	if len(v.segments) == 0 {
+		return
+	}
 	d := digestOf(key)
+	if v.presence.words != nil {
+		lines.Read(prefetch.Address(v.presence.word(d.mark())))
+	}
+	lines.Read(prefetch.Address(v.cache.line(d)))
+}
+
+// PrefetchSlot follows Prefetch, and reports whether key is probably stored.
+// If so it lists the value in the cache, or else the segments' filters.
+func (v *Version) PrefetchSlot(lines *prefetch.List, key event.Hash) (stored bool) {
+	d := digestOf(key)
+	if !v.mayHold(d) {
+		return false
+	}
+	if s, cached := v.cache.peek(d); cached {
+		v.cache.records.prefetch(lines, s)
+		return true
+	}
 	for _, f := range v.router.filtersFor(key) {
 		lines.Read(prefetch.Address(f.line(d)))
 	}
+	return true
 }
 
-// PrefetchSlot follows Prefetch. It reports whether key is probably stored, and if so lists its place in the cache.
-func (v *Version) PrefetchSlot(lines *prefetch.List, key event.Hash) (stored bool) {
-	d := digestOf(key)
-	_, sec := v.router.next(key, d, 0)
-	if sec != nil && v.cache.cache != nil {
-		v.cache.cache.prefetchSet(lines, d)
-	}
-	return sec != nil
-}
-
-// PrefetchValue follows PrefetchSlot, and lists the lines of key's value in the cache.
+// PrefetchValue follows PrefetchSlot. For a key that isn't cached, it lists the fences that lead to its block.
 func (v *Version) PrefetchValue(lines *prefetch.List, key event.Hash) {
-	if v.cache.cache != nil {
-		v.cache.cache.prefetchRecord(lines, digestOf(key), 0)
+	d := digestOf(key)
+	if _, cached := v.cache.peek(d); cached || !v.loaded {
+		return
+	}
+	if _, sec := v.router.next(key, d, 0); sec != nil {
+		sec.prefetchFences(lines, key.Hi)
 	}
 }
 
 // Get returns key's value, copied to the start of buf or to a larger slice. It may wait for the disk.
 func (v *Version) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
-	return v.get(key, buf, (*segment).readAt)
+	return v.get(key, buf, true)
 }
 
 // GetCached is Get, but returns vfs.ErrWouldBlock instead of waiting for the disk.
 func (v *Version) GetCached(key event.Hash, buf []byte) (value []byte, found bool, err error) {
-	return v.get(key, buf, func(s *segment, p []byte, offset int64) error { return s.file.ReadCachedAt(p, offset) })
+	return v.get(key, buf, false)
 }
 
-type readFunc func(s *segment, p []byte, offset int64) error
-
-var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func (v *Version) get(key event.Hash, buf []byte, read readFunc) ([]byte, bool, error) {
+func (v *Version) get(key event.Hash, buf []byte, wait bool) ([]byte, bool, error) {
 	d := digestOf(key)
-	i, sec := v.router.next(key, d, 0)
-	if sec == nil {
+	if !v.mayHold(d) {
 		return buf[:0], false, nil
 	}
-	if value, found := v.cache.get(key, d, v.horizon, buf, true); found {
+	if value, found := v.cache.get(v, key, d, buf, true); found {
 		return value, true, nil
 	}
-	for ; sec != nil; i, sec = v.router.next(key, d, i+1) {
-		e, found, err := v.segments[i].fetch(key, sec.blockFor(key.Hi), buf, read)
+	if err := v.loadIndexesFor(key, wait); err != nil {
+		return buf[:0], false, err
+	}
+	for i, sec := v.router.next(key, d, 0); sec != nil; i, sec = v.router.next(key, d, i+1) {
+		e, found, err := v.segments[i].fetch(key, sec.blockFor(key.Hi), buf, wait)
 		if found {
-			v.cache.offer(&e, d)
+			v.cache.offer(v, &e, d)
 		}
 		if found || err != nil {
 			return e.value, found, err
@@ -92,13 +112,34 @@ func (v *Version) get(key event.Hash, buf []byte, read readFunc) ([]byte, bool, 
 	return buf[:0], false, nil
 }
 
+// loadIndexesFor reads the filters and fences that a search for key needs, if Compact hasn't yet since Open.
+func (v *Version) loadIndexesFor(key event.Hash, wait bool) error {
+	if v.loaded {
+		return nil
+	}
+	for i, sec := range v.router.sectionsFor(key) {
+		if sec.loaded.Load() {
+			continue
+		}
+		if !wait {
+			return vfs.ErrWouldBlock
+		}
+		if err := v.segments[i].loadIndex(sec); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // fetch looks for key in one block, and copies its value to buf.
-func (s *segment) fetch(key event.Hash, at extent, buf []byte, read readFunc) (entry, bool, error) {
+func (s *segment) fetch(key event.Hash, at extent, buf []byte, wait bool) (entry, bool, error) {
 	scratch := blockBuffers.Get().(*[]byte)
 	defer blockBuffers.Put(scratch)
 	*scratch = resize(*scratch, at.size)
 	none := entry{value: buf[:0]}
-	if err := read(s, *scratch, at.offset); err != nil {
+	if err := s.readBlock(*scratch, at.offset, wait); err != nil {
 		return none, false, err
 	}
 	block, err := s.verify(*scratch, at.offset)
@@ -114,6 +155,13 @@ func (s *segment) fetch(key event.Hash, at extent, buf []byte, read readFunc) (e
 		return none, false, nil
 	}
 	return entry{key, e.expires, append(buf[:0], e.value...)}, true, nil
+}
+
+func (s *segment) readBlock(p []byte, offset int64, wait bool) error {
+	if wait {
+		return s.readAt(p, offset)
+	}
+	return s.file.ReadCachedAt(p, offset)
 }
 
 func resize(buf []byte, size int) []byte { return slices.Grow(buf[:0], size)[:size] }

@@ -7,24 +7,31 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/offheap"
 )
 
 // MaxValueSize is the longest value that Put takes.
 const MaxValueSize = 64 << 20
 
+// maxRareValue is the longest rare value that is worth the memory to cache it.
+const maxRareValue = 128
+
 var (
 	errSecondWriter = errors.New("the cold store already has a writer")
-	errWriterEnded  = errors.New("the cold store writer has ended")
+	errAborted      = errors.New("the cold store writer was aborted")
+	errCommitted    = errors.New("the cold store writer has committed")
 )
 
 // A Writer builds one commit. Its calls block, and it is not safe for concurrent use.
 // After an error, every call returns that error and the store is as if Abort had been called.
 type Writer struct {
-	store   *Store
-	builder *builder // nil once the writer has ended
-	update  cacheUpdate
-	last    event.Hash
-	err     error
+	store     *Store
+	builder   *builder // nil once the writer has ended
+	commit    uint32
+	writes    []cacheWrite // of the open block
+	keepsRare bool
+	last      event.Hash
+	err       error
 }
 
 // NewWriter starts a commit, which must end in Commit or Abort before the next starts.
@@ -33,7 +40,9 @@ func (s *Store) NewWriter(pace func()) *Writer {
 	if !s.writing.CompareAndSwap(false, true) {
 		return &Writer{err: errSecondWriter}
 	}
-	return &Writer{store: s, builder: newBuilder(s, orNothing(pace)), update: s.current.Load().cache.startUpdate()}
+	pace = orNothing(pace)
+	s.cache.tidy(pace)
+	return &Writer{store: s, builder: newBuilder(s, pace), commit: s.cache.beginCommit(), keepsRare: offheap.Cheap()}
 }
 
 // Put sets a key's value, and copies it. Keys must be strictly ascending.
@@ -59,13 +68,24 @@ func (w *Writer) put(key event.Hash, value []byte, expiresAt int64, rare bool) e
 	}
 	e := entry{key, expiryAt(expiresAt), value}
 	if w.builder.blockEndsBefore(&e) {
-		w.update.apply(w.builder.openBlock(), w.last)
+		w.writeThrough()
 	}
-	w.last, w.update.rare = key, append(w.update.rare, rare)
 	if err := w.builder.add(&e); err != nil {
 		return w.end(err)
 	}
+	w.last = key
+	if !rare || w.keepsRare && len(value) <= maxRareValue {
+		b := w.builder
+		e.value = b.pending[len(b.pending)-len(value):]
+		w.writes = append(w.writes, cacheWrite{e, b.digests[len(b.digests)-1]})
+	}
 	return nil
+}
+
+// writeThrough updates the cache with the open block.
+func (w *Writer) writeThrough() {
+	w.store.cache.writeThrough(w.writes, w.commit, w.last)
+	w.writes, w.keepsRare = w.writes[:0], offheap.Cheap()
 }
 
 // Commit makes the values and meta durable and current in one step.
@@ -74,32 +94,39 @@ func (w *Writer) Commit(meta []byte) error {
 	if w.err != nil {
 		return w.err
 	}
-	w.update.apply(w.builder.openBlock(), w.last)
+	w.writeThrough()
 	added, err := w.builder.finish()
+	presence := w.store.current.Load().presence
+	if err == nil {
+		err = presence.add(added, w.builder.pace)
+	}
 	if err == nil {
 		err = w.store.install(added, func(next *Version) {
 			next.segments, next.meta = slices.Concat(added, next.segments), bytes.Clone(meta)
-			next.cache = w.update.finish()
+			next.commit, next.presence = w.commit, presence // one that was built meanwhile lacks these keys
 		})
+	} else {
+		err = errors.Join(err, closeAll(added))
 	}
 	if err != nil {
 		return w.end(err)
 	}
 	w.store.commitBytes.Add(totalSize(added))
-	w.Abort()
+	_ = w.end(errCommitted)
 	return nil
 }
 
 // Abort drops what was put. After Commit it does nothing, so it can be deferred.
 func (w *Writer) Abort() {
 	if w.err == nil {
-		_ = w.end(errWriterEnded)
+		_ = w.end(errAborted)
 	}
 }
 
 func (w *Writer) end(cause error) error {
 	w.builder.discard()
 	w.builder, w.err = nil, cause
+	w.store.cache.endCommit(errors.Is(cause, errCommitted))
 	w.store.writing.Store(false)
 	return cause
 }

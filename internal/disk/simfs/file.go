@@ -111,4 +111,5 @@ func (f *file) Evict() {
 	}))
 }
 
+func (*file) ExpectRandomReads()     {}
 func (*file) WriteBack(int64, int64) {}

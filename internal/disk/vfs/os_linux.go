@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,11 +25,22 @@ type selfSyncingFile struct{ File }
 func (selfSyncingFile) Sync() error { return nil }
 
 // ReadCachedAt reports every failure as ErrWouldBlock: the blocking read that follows finds any real one.
+// The call never sleeps, so it is made without telling the scheduler.
 func (f *osFile) ReadCachedAt(p []byte, offset int64) error {
-	if n, err := unix.Preadv2(f.fd, [][]byte{p}, offset, unix.RWF_NOWAIT); err != nil || n < len(p) {
+	vector := unix.Iovec{Base: unsafe.SliceData(p)}
+	vector.SetLen(len(p))
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.fd), uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT) // a 64-bit kernel ignores the second half of the offset
+	if errno != 0 || int(n) < len(p) {
 		return ErrWouldBlock
 	}
 	return nil
+}
+
+// ExpectRandomReads also spares each read the check of the file's access time. Both are only advice.
+func (f *osFile) ExpectRandomReads() {
+	_ = unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM)
+	_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, unix.O_NOATIME)
 }
 
 func (f *osFile) Sync() error {

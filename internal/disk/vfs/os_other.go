@@ -8,4 +8,5 @@ func (o osFS) OpenDirect(path string) (File, error) { return o.Open(path) }
 
 func (*osFile) ReadCachedAt([]byte, int64) error { return ErrWouldBlock }
 func (*osFile) WriteBack(int64, int64)           {}
+func (*osFile) ExpectRandomReads()               {}
 func (*osFile) Evict()                           {}

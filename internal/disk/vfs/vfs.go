@@ -41,6 +41,8 @@ type File interface {
 	io.Closer
 	// ReadCachedAt fills p without waiting for the disk, or returns ErrWouldBlock.
 	ReadCachedAt(p []byte, offset int64) error
+	// ExpectRandomReads stops the system from reading more of the disk than each read asks for.
+	ExpectRandomReads()
 	// Sync makes the file's bytes and size durable. After it fails, earlier writes must not be trusted.
 	Sync() error
 	// WriteBack sends a range to the disk and waits, so that bulk writes never queue up ahead of urgent ones.

@@ -3,7 +3,7 @@
 // On the Go heap such tables cost three ways: each new page faults while a request waits, small pages make every
 // random access miss the TLB, and dropped tables let the heap grow to several times what is in use. After Start they
 // come from one region of huge pages, which is touched ahead of need and reused at once. Before Start, while the
-// process is small, once the region is full, and if they are over 2 MiB, they come from the Go heap.
+// process is small, and once the region is full, they come from the Go heap.
 package offheap
 
 import (
@@ -44,12 +44,20 @@ func Cheap() bool {
 
 // Make returns n items, which may hold old contents. T must have no pointers.
 func Make[T any](n int) []T {
-	if r := process.Load(); r != nil {
-		if p := r.take(sizeOf[T](n)); p != nil {
-			return unsafe.Slice((*T)(p), n)
-		}
+	if items := Reserve[T](n); items != nil {
+		return items[:n]
 	}
 	return make([]T, n)
+}
+
+// Reserve returns an empty slice, with room for n items if the region has that. Otherwise appending grows it.
+func Reserve[T any](n int) []T {
+	if r := process.Load(); r != nil {
+		if p := r.take(sizeOf[T](n)); p != nil {
+			return unsafe.Slice((*T)(p), n)[:0]
+		}
+	}
+	return nil
 }
 
 // Zeroed returns n zero items. T must have no pointers.
@@ -59,7 +67,7 @@ func Zeroed[T any](n int) []T {
 	return items
 }
 
-// Free takes back what Make or Zeroed returned, with the capacity that it had. Nothing may use it afterwards.
+// Free takes back what Make, Reserve or Zeroed returned, with the capacity that it had. Nothing may use it afterwards.
 func Free[T any](items []T) {
 	if r := process.Load(); r != nil {
 		r.give(unsafe.Pointer(unsafe.SliceData(items)), sizeOf[T](cap(items)))

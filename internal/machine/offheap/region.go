@@ -48,7 +48,7 @@ func pagesIn(bytes int) int { return (bytes + pageSize - 1) / pageSize }
 
 // take returns nil for what the Go heap should serve.
 func (r *region) take(bytes int) unsafe.Pointer {
-	if bytes < pageSize || bytes > hugePage {
+	if bytes < pageSize {
 		return nil
 	}
 	r.mu.Lock()
@@ -61,24 +61,20 @@ func (r *region) take(bytes int) unsafe.Pointer {
 		if first, found := r.free.take(pagesIn(bytes)); found {
 			return unsafe.Pointer(&r.memory[first*pageSize])
 		}
-		if !r.extendLocked() {
+		if int(r.end.Load())+bytes > len(r.memory) {
 			return nil
 		}
+		r.extendLocked()
 	}
 }
 
-func (r *region) extendLocked() bool {
-	end := int(r.end.Load())
-	if end == len(r.memory) {
-		return false
-	}
-	r.free.give(end/pageSize, hugePage/pageSize)
+func (r *region) extendLocked() {
+	r.free.give(int(r.end.Load())/pageSize, hugePage/pageSize)
 	r.end.Add(hugePage)
 	select {
 	case r.grew <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 // give ignores memory of the Go heap.
