@@ -22,7 +22,7 @@ import (
 // shiftRecords gives each key of a stopped node's batch view the record of the next. Every checksum stays valid.
 func shiftRecords(t *testing.T, n *devcluster.Node) {
 	t.Helper()
-	view, err := batch.Open(vfs.OS, filepath.Join(n.DataDir, "shards", "0", "views"), coldstore.NewCache(1<<20))
+	view, err := batch.Open(vfs.OS, filepath.Join(n.DataDir, "shards", "0", "views"), coldstore.NewCache(1<<20), event.Marker{})
 	noError(t, err)
 	var keys []event.Hash
 	var records [][]byte

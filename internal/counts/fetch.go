@@ -49,6 +49,9 @@ func (f *fetcher) Get(key event.Hash, buf []byte) (value []byte, found bool, err
 	return append(buf[:0], kept.value...), kept.found, nil
 }
 
+// Marker implements batch.Source.
+func (f *fetcher) Marker() event.Marker { return f.store.cfg.Marker }
+
 func (f *fetcher) start(key event.Hash) *fetch {
 	s, kept := f.store, new(fetch)
 	if now := s.cfg.Host.Now(); f.fresh == nil || now-f.freshSince > keepFetchedFor {

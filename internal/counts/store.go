@@ -94,7 +94,7 @@ func (g *generation) free() {
 // Open opens the store in cfg.Dir, or makes an empty one. It blocks, and doesn't need the lock.
 func Open(cfg Config) (*Store, error) {
 	cfg.setDefaults()
-	view, err := batch.Open(cfg.FS, cfg.Dir, cfg.Budget.cache)
+	view, err := batch.Open(cfg.FS, cfg.Dir, cfg.Budget.cache, cfg.Marker)
 	if err != nil {
 		return nil, err
 	}

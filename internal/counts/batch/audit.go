@@ -55,7 +55,7 @@ func (v *Version) eachRecord(s *Scope, visit func(record *Record, value []byte) 
 	p := pacer{pace: s.Pace}
 	return v.Scan(func(key event.Hash, value []byte) error {
 		p.did(1)
-		if len(value) > 0 && (value[0] == kindID || value[0] == kindMember) {
+		if len(value) > 0 && (value[0] == kindPage || value[0] == kindMember || value[0] == kindIndex) {
 			return nil
 		}
 		in := codec.NewReader(value)

@@ -11,8 +11,8 @@ func (r *Record) Newest() int64 {
 		return r.newest
 	}
 	newest := int64(tally.Never)
-	for i := range r.copies {
-		newest = max(newest, r.copies[i].Time)
+	for c := r.copies; len(c) > 0; c = c.rest() {
+		newest = max(newest, c.time())
 	}
 	return newest
 }
@@ -22,8 +22,10 @@ func (r *Record) Erased(distinct uint8, erasures *event.Erasures) (features uint
 	if r.Large() {
 		return distinct, nil
 	}
-	for i := range r.copies {
-		features |= tally.ErasedMembers(r.family, distinct, &r.copies[i].Fact, erasures)
+	var one tally.Copy
+	for c := r.copies; len(c) > 0; c = c.rest() {
+		c.decode(&one)
+		features |= tally.ErasedMembers(r.family, distinct, &one.Fact, erasures)
 	}
 	return features, nil
 }

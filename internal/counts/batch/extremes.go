@@ -35,8 +35,8 @@ func (r *run) rescanExtremes() error {
 		keys[k.key] = k
 		k.unsureBuckets(func(_ *feature.Feature, b *Bucket) { from, b.Total = min(from, b.from), tally.Total{} })
 	}
-	r.out.order.sort(&r.pacer)
-	r.record.source = overlay{&r.out, r.base}
+	r.out.order.sort(0, &r.pacer)
+	r.record.source = overlay{r.base, &r.out}
 	err := r.eachKey(max(from, 1), r.To, func(_ uint64, family *feature.Family, e *event.Event) error {
 		if k := keys[family.Key(e)]; k != nil {
 			return r.offerExtremes(k, family.Fact(e))
@@ -44,23 +44,26 @@ func (r *run) rescanExtremes() error {
 		return nil
 	})
 	for _, k := range r.unsure {
-		r.emitLarge(k)
+		r.out.value = k.append(r.out.value)
+		r.out.end(k.key, r.forgottenAt(k.family, k.newest), false)
 	}
 	return err
 }
 
 // offerExtremes merges a logged copy into the unsure buckets that it falls in, where it is a winner.
 func (r *run) offerExtremes(k *largeKey, fact feature.Fact) (err error) {
-	r.record.family, r.record.key = k.family, k.key
+	record := &r.record
+	record.family, record.key, record.head, record.copies, record.shelf = k.family, k.key, k.head, k.copies, k.shelf
+	record.index.loaded = false
 	k.unsureBuckets(func(f *feature.Feature, b *Bucket) {
 		merged := b.Total
 		merged.Merge(f.Kind, tally.Of(f, &fact))
 		if err != nil || fact.Counts>>f.Bit&1 == 0 || f.BucketStart(fact.Time) != b.Start || merged == b.Total {
 			return
 		}
-		var copies []stored
-		copies, err = r.record.idCopies(fact.ID)
-		if slices.ContainsFunc(copies, func(c stored) bool { return c.Fact == fact && c.Wins>>f.Bit&1 != 0 }) {
+		var copies []tally.Copy
+		copies, err = record.AppendCopies(nil, fact.ID)
+		if slices.ContainsFunc(copies, func(c tally.Copy) bool { return c.Fact == fact && c.Wins>>f.Bit&1 != 0 }) {
 			b.Total = merged
 		}
 	})

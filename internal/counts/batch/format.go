@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counts/tally"
@@ -16,14 +17,14 @@ import (
 const (
 	kindSmall  = 1 + iota // a key's record that holds its copies
 	kindLarge             // a key's record that holds its buckets
-	kindID                // a large key's copies of one id
+	kindPage              // some of a large key's copies
 	kindMember            // the buckets in which one member of a large key has events
+	kindIndex             // the pages that some of a large key's ids are in
 )
 
-func idEntry(key, id event.Hash) event.Hash { return key.Combine(id) }
-
-func memberEntry(key event.Hash, f *feature.Feature, member event.Hash) event.Hash {
-	return key.Combine(event.Hash{Lo: 1 + uint32(f.Bit)}).Combine(member)
+// memberEntry takes a member's mark, so that a tombstone is enough to find the entry.
+func memberEntry(key event.Hash, f *feature.Feature, mark event.Hash) event.Hash {
+	return key.Combine(event.Hash{Lo: 1 + uint32(f.Bit)}).Combine(mark)
 }
 
 func damaged(key event.Hash) error { return fmt.Errorf("batch view entry %s: %w", key, vfs.ErrDamaged) }
@@ -50,7 +51,7 @@ type correction struct {
 	until int64 // the moment from which no window holds a copy that it concerns
 }
 
-func (h *head) append(dst []byte) []byte {
+func (h *head) appendHead(dst []byte) []byte {
 	dst = codec.AppendUvarints(append(dst, h.kind, h.slot), uint64(h.since), h.correction.index)
 	if h.correction.index != 0 {
 		dst = binary.AppendVarint(dst, h.correction.until)
@@ -69,30 +70,6 @@ func (h *head) read(r *codec.Reader) {
 	}
 }
 
-// A stored is a copy as the batch view keeps it.
-type stored struct {
-	tally.Copy
-	tallied uint8 // Wins, without the distinct features in which it isn't its member's latest; small keys only
-}
-
-// append encodes c after a copy whose time was previous.
-func (c *stored) append(dst []byte, family *feature.Family, previous int64) []byte {
-	dst = binary.LittleEndian.AppendUint32(tally.AppendFact(dst, family, &c.Fact, previous), uint32(c.Sender))
-	return append(dst, c.Wins, c.tallied)
-}
-
-// readCopies decodes copies to the end of the input.
-func readCopies(dst []stored, r *codec.Reader, family *feature.Family) []stored {
-	for previous := int64(0); r.Len() > 0; {
-		dst = slices.Grow(dst, 1)[:len(dst)+1]
-		c := &dst[len(dst)-1]
-		tally.ReadFact(r, family, &c.Fact, previous)
-		c.Sender = event.Sender(r.Uint32())
-		c.Wins, c.tallied, previous = r.Byte()&c.Counts, r.Byte()&c.Counts, c.Time
-	}
-	return dst
-}
-
 // A Bucket is one feature's figure for one key and one span of time.
 type Bucket struct {
 	Start int64
@@ -108,11 +85,12 @@ type buckets []Bucket
 
 // at finds or inserts the bucket that starts at start.
 func (bs *buckets) at(start int64) *Bucket {
-	i, found := slices.BinarySearchFunc(*bs, start, func(b Bucket, start int64) int {
-		return int(min(max(start-b.Start, -1), 1))
-	})
-	if !found {
-		*bs = slices.Insert(*bs, i, Bucket{Start: start})
+	list, i := *bs, 0
+	if len(list) > 0 && list[0].Start > start { // most events are in the newest
+		i = sort.Search(len(list), func(i int) bool { return list[i].Start <= start })
+	}
+	if i == len(list) || list[i].Start != start {
+		*bs = slices.Insert(list, i, Bucket{Start: start})
 	}
 	return &(*bs)[i]
 }

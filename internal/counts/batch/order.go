@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -9,21 +8,25 @@ import (
 )
 
 const (
-	partBits    = 8
-	mostBinBits = 16
-	stepSize    = 512 // items of work between calls to pace
+	shortBin    = 12
+	mostBinBits = 13
+
+	stepSize     = 256 // items of work between calls to pace, which make about 100 µs
+	skimsPerItem = 32  // how many tags can be counted or moved in the time of one item
 )
 
 // A pacer calls pace after every stepSize items of work.
 type pacer struct {
-	pace func()
-	work int
+	pace  func()
+	skims int
 }
 
-func (p *pacer) did(items int) {
-	p.work += items
-	if p.work >= stepSize {
-		p.work = 0
+func (p *pacer) did(items int) { p.skimmed(items * skimsPerItem) }
+
+func (p *pacer) skimmed(tags int) {
+	p.skims += tags
+	if p.skims >= stepSize*skimsPerItem {
+		p.skims = 0
 		p.pace()
 	}
 }
@@ -34,76 +37,87 @@ type tag struct {
 	lo, item uint32
 }
 
-func newTag(hash event.Hash, item int) tag { return tag{hash.Hi, hash.Lo, uint32(item)} }
-
 func (t tag) hash() event.Hash { return event.Hash{Hi: t.hi, Lo: t.lo} }
 
-// A tagList sorts uniform hashes in about linear time.
+func sameHash(a, b *tag) bool { return a.hi == b.hi && a.lo == b.lo }
+
+// A tagList sorts uniform hashes in about linear time. Equal ones keep their order.
 type tagList struct {
 	tags, spare []tag
-	binEnds     []int32
+	binEnds     []int32 // a stack, with the bins of each level of the sort
 }
 
 // reset empties the list, and makes room for about so many tags.
 func (l *tagList) reset(tags int) { l.tags = emptied(l.tags, tags) }
 
-// sort orders the tags by hash and then by item. It deals them into parts by their top bits, and each part, which fits
-// in the CPU's cache, into bins of about one tag.
-func (l *tagList) sort(p *pacer) {
-	var partEnds [1 << partBits]int32
-	l.spare = emptied(l.spare, len(l.tags))[:len(l.tags)]
-	deal(l.spare, l.tags, partEnds[:], 0, p)
+func (l *tagList) add(hash event.Hash, item uint32) {
+	l.tags = append(l.tags, tag{hash.Hi, hash.Lo, item})
+}
+
+// sort orders the tags, whose first so many bits must all be the same.
+func (l *tagList) sort(skipped uint, p *pacer) {
+	l.spare = emptied(l.spare, len(l.tags))
+	l.sortBin(l.tags, skipped, p)
+}
+
+// sortBin deals tags into smaller bins by the bits that follow those skipped, and sorts each of those.
+func (l *tagList) sortBin(tags []tag, skipped uint, p *pacer) {
+	if len(tags) <= shortBin || skipped >= 64 {
+		insertionSort(tags)
+		return
+	}
+	if leading(tags, sameHash) == len(tags) { // a busy key
+		return
+	}
+	binBits, level := min(uint(bits.Len(uint(len(tags)))), mostBinBits), len(l.binEnds)
+	l.binEnds = append(l.binEnds, make([]int32, 1<<binBits)...)
+	ends := l.binEnds[level:]
+	deal(tags, l.spare[:len(tags)], ends, skipped, p)
 	var start int32
-	for _, end := range partEnds {
-		if part := l.tags[start:end]; len(part) > 0 {
-			bins := 1 << min(bits.Len(uint(len(part)-1)), mostBinBits)
-			l.binEnds = append(l.binEnds[:0], make([]int32, bins)...)
-			deal(part, l.spare[start:end], l.binEnds, partBits, p)
-			sortBins(part, l.binEnds)
+	for _, end := range ends {
+		if end-start > 1 {
+			l.sortBin(tags[start:end], skipped+binBits, p)
+			p.skimmed(int(end - start))
 		}
 		start = end
 	}
+	l.binEnds = l.binEnds[:level]
 }
 
-// deal copies tags into a power of two of bins, by the bits that follow those skipped. ends must be all zero.
-func deal(dst, tags []tag, ends []int32, skipped uint, p *pacer) {
-	shift := uint(64 - bits.TrailingZeros(uint(len(ends))))
-	for _, t := range tags {
-		ends[t.hi<<skipped>>shift]++
+// deal groups tags into a power of two of bins, by the bits that follow those skipped. ends must be all zero.
+func deal(tags, spare []tag, ends []int32, skipped uint, p *pacer) {
+	const chunkTags = stepSize * skimsPerItem
+	shift := uint(64-bits.TrailingZeros(uint(len(ends)))) % 64
+	skipped %= 64
+	for at := 0; at < len(tags); at += chunkTags {
+		chunk := tags[at:min(at+chunkTags, len(tags))]
+		for _, t := range chunk {
+			ends[t.hi<<skipped>>shift]++
+		}
+		p.skimmed(copy(spare[at:], chunk))
 	}
 	var start int32
 	for bin, size := range ends {
 		ends[bin], start = start, start+size
 	}
-	for chunk := range slices.Chunk(tags, 16*stepSize) {
+	for chunk := range slices.Chunk(spare, chunkTags) {
 		for _, t := range chunk {
 			end := &ends[t.hi<<skipped>>shift]
-			dst[*end] = t
+			tags[*end] = t
 			*end++
 		}
-		p.did(len(chunk) / 16)
+		p.skimmed(len(chunk))
 	}
 }
 
-func sortBins(tags []tag, ends []int32) {
-	var start int32
-	for _, end := range ends {
-		if bin := tags[start:end]; len(bin) == 2 && bin[0].hi != bin[1].hi {
-			if bin[0].hi > bin[1].hi {
-				bin[0], bin[1] = bin[1], bin[0]
-			}
-		} else if len(bin) > 1 {
-			slices.SortFunc(bin, compareTags)
+func insertionSort(tags []tag) {
+	for i := 1; i < len(tags); i++ {
+		t, at := tags[i], i
+		for ; at > 0 && t.hash().Less(tags[at-1].hash()); at-- {
+			tags[at] = tags[at-1]
 		}
-		start = end
+		tags[at] = t
 	}
-}
-
-func compareTags(a, b tag) int {
-	if a.hi != b.hi {
-		return cmp.Compare(a.hi, b.hi)
-	}
-	return cmp.Or(cmp.Compare(a.lo, b.lo), cmp.Compare(a.item, b.item))
 }
 
 // emptied returns an empty list with room for n items. Unlike slices.Grow, make clears a large block in steps

@@ -1,106 +1,109 @@
 package batch
 
 import (
+	"encoding/binary"
 	"slices"
 
-	"example.com/velocity/internal/counts/table"
+	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/disk/coldstore"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
 	"example.com/velocity/internal/machine/prefetch"
 )
 
-// An output collects a recompute's values. The cold store takes them in order, and a large key's entries fall anywhere.
+// An output collects a recompute's values for the cold store, which takes them in order. Records come in that order,
+// but a large key's entries fall anywhere.
 type output struct {
-	value   []byte // encoders append here, and then call end
-	chunks  [][]byte
-	entries table.Arena[outputEntry]
-	order   tagList
+	value              []byte // encoders append here, and then call end or endInOrder
+	inOrder, scattered spool
+	order              tagList // of the scattered
 }
 
-// chunkSize is the unit in which an output grows, so that growing copies nothing.
-const chunkSize = 64 << 10
-
-// valuesWarmed is how many values are prefetched at a time.
+// valuesWarmed is how many scattered values are prefetched at a time.
 const valuesWarmed = 16
 
-type outputEntry struct {
-	chunk, start, end uint32
-	rare              bool
-	expiresAt         int64
-}
+// A put is an item of an output: key (12) | when it expires (8) | whether it is rare (1) | value.
+type put []byte
 
-// reset makes room in an empty output for about so many values.
-func (o *output) reset(values int) {
-	o.value = o.value[:0]
-	o.order.reset(values)
+const (
+	rareAt  = event.HashSize + 8
+	valueAt = rareAt + 1
+)
+
+func (p put) writeTo(w *coldstore.Writer, pacer *pacer) error {
+	pacer.skimmed(skimsPerItem / 2)
+	key, expiresAt := event.ReadHash(p), int64(binary.LittleEndian.Uint64(p[event.HashSize:]))
+	if p[rareAt] != 0 {
+		return w.PutRare(key, p[valueAt:], expiresAt)
+	}
+	return w.Put(key, p[valueAt:], expiresAt)
 }
 
 // free empties the output, and gives back the memory of its values.
 func (o *output) free() {
-	for _, chunk := range o.chunks {
-		offheap.Free(chunk)
-	}
-	o.chunks = nil
-	o.entries.Free()
+	o.inOrder.free()
+	o.scattered.free()
+	o.order.reset(0)
+	o.value = o.value[:0]
 }
 
-// end stores o.value under key, and empties it. A rare key is new to the view, and has had one copy.
+// end stores o.value under key, and empties it. A rare key is new to the view, and will probably never be read.
 func (o *output) end(key event.Hash, expiresAt int64, rare bool) {
-	if len(o.chunks) == 0 || len(o.chunks[len(o.chunks)-1])+len(o.value) > chunkSize {
-		o.chunks = append(o.chunks, offheap.Make[byte](max(chunkSize, len(o.value)))[:0])
-	}
-	chunk := &o.chunks[len(o.chunks)-1]
-	n, entry := o.entries.New()
-	*entry = outputEntry{uint32(len(o.chunks) - 1), uint32(len(*chunk)), uint32(len(*chunk) + len(o.value)), rare, expiresAt}
-	o.order.tags = append(o.order.tags, newTag(key, int(n)))
-	*chunk, o.value = append(*chunk, o.value...), o.value[:0]
+	o.order.add(key, o.endIn(&o.scattered, key, expiresAt, rare))
 }
 
-func (o *output) entry(t tag) *outputEntry { return o.entries.At(table.Ref(t.item)) }
+// endInOrder is end for a key above those that it has had.
+func (o *output) endInOrder(key event.Hash, expiresAt int64, rare bool) {
+	o.endIn(&o.inOrder, key, expiresAt, rare)
+}
 
-func (o *output) valueOf(t tag) []byte {
-	e := o.entry(t)
-	return o.chunks[e.chunk][e.start:e.end]
+func (o *output) endIn(s *spool, key event.Hash, expiresAt int64, rare bool) (place uint32) {
+	place, item := s.add(valueAt + len(o.value))
+	codec.AppendBool(binary.LittleEndian.AppendUint64(key.Append(item[:0]), uint64(expiresAt)), rare)
+	copy(item[valueAt:], o.value)
+	o.value = o.value[:0]
+	return place
 }
 
 // commit writes the values and meta to the view in one atomic step.
 func (o *output) commit(v *View, meta []byte, p *pacer) error {
-	o.order.sort(p)
+	o.order.sort(0, p)
 	w := v.NewWriter(p.pace)
 	defer w.Abort()
-	for i, t := range o.order.tags {
-		if i%valuesWarmed == 0 {
-			o.warm(o.order.tags[i:])
+	scattered := o.order.tags
+	for _, item := range o.inOrder.all() {
+		for ; len(scattered) > 0 && scattered[0].hash().Less(event.ReadHash(item)); scattered = scattered[1:] {
+			if err := o.first(scattered).writeTo(w, p); err != nil {
+				return err
+			}
 		}
-		put := (*coldstore.Writer).Put
-		if o.entry(t).rare {
-			put = (*coldstore.Writer).PutRare
+		if err := put(item).writeTo(w, p); err != nil {
+			return err
 		}
-		if err := put(w, t.hash(), o.valueOf(t), o.entry(t).expiresAt); err != nil {
+	}
+	for ; len(scattered) > 0; scattered = scattered[1:] {
+		if err := o.first(scattered).writeTo(w, p); err != nil {
 			return err
 		}
 	}
 	return w.Commit(meta)
 }
 
-// warm prefetches the values of the next step, and the entries of the one after it.
-func (o *output) warm(tags []tag) {
-	var lines prefetch.List
-	for i := valuesWarmed; i < min(3*valuesWarmed, len(tags)); i++ {
-		if e := o.entry(tags[i]); i < 2*valuesWarmed {
-			lines.Read(prefetch.Address(&o.chunks[e.chunk][e.start]))
-		} else {
-			lines.Read(prefetch.Address(e))
+// first returns the first of some scattered values, and now and then prefetches later ones.
+func (o *output) first(tags []tag) put {
+	if len(tags)%valuesWarmed == 0 && len(tags) > valuesWarmed {
+		var lines prefetch.List
+		for _, t := range tags[valuesWarmed : 2*valuesWarmed] {
+			lines.ReadAll(prefetch.Address(&o.scattered.from(t.item)[0]), prefetch.LineSize)
 		}
+		lines.Issue()
 	}
-	lines.Issue()
+	return o.scattered.at(tags[0].item)
 }
 
-// An overlay is a Source that reads a sorted output on top of the version that it was made from.
+// An overlay is a Source that reads an output's scattered values, once sorted, on top of the version that it was made from.
 type overlay struct {
-	top  *output
-	base Source
+	Source
+	top *output
 }
 
 func (s overlay) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
@@ -108,7 +111,7 @@ func (s overlay) Get(key event.Hash, buf []byte) (value []byte, found bool, err 
 	if i, found := slices.BinarySearchFunc(tags, key, func(t tag, key event.Hash) int {
 		return t.hash().Compare(key)
 	}); found {
-		return append(buf[:0], s.top.valueOf(tags[i])...), true, nil
+		return append(buf[:0], s.top.scattered.at(tags[i].item)[valueAt:]...), true, nil
 	}
-	return s.base.Get(key, buf)
+	return s.Source.Get(key, buf)
 }

@@ -11,6 +11,7 @@ import (
 // A Source reads values of one Version. It copies a value to the start of buf, or to a larger slice.
 type Source interface {
 	Get(key event.Hash, buf []byte) (value []byte, found bool, err error)
+	Marker() event.Marker
 }
 
 // A Record is what the batch view has on one key. It keeps its buffers from one Load to the next.
@@ -20,37 +21,48 @@ type Record struct {
 	key    event.Hash
 
 	head
-	copies []stored                   // of a small key, sorted by id and time
+	copies stored                     // all of a small key's, or those of a large key that are in no page yet
 	newest int64                      // of a large key: its latest event time
 	lists  [feature.FamilySize][]byte // of a large key: each feature's encoded buckets
+	shelf  shelf                      // of a large key
 
 	value, entry []byte
-	entryCopies  []stored
+	index        loadedIndex
+	likelyPages  []uint32
 }
 
 // Load reads a key's record. A key that the view doesn't have gives an empty one.
 func (r *Record) Load(source Source, family *feature.Family, key event.Hash) error {
-	r.source, r.family, r.key = source, family, key
-	value, found, err := source.Get(key, r.value)
+	r.reset(source, family, key)
+	return r.take(source.Get(key, r.value))
+}
+
+// take decodes the outcome of a Get into r.value.
+func (r *Record) take(value []byte, found bool, err error) error {
 	if !found {
-		r.head, r.copies = head{kind: kindSmall}, r.copies[:0]
 		return err
 	}
 	r.value = value
 	return r.decode(value)
 }
 
+func (r *Record) reset(source Source, family *feature.Family, key event.Hash) {
+	r.source, r.family, r.key, r.head, r.copies = source, family, key, head{kind: kindSmall}, nil
+}
+
 func (r *Record) decode(value []byte) error {
 	in := codec.NewReader(value)
 	r.read(&in)
-	r.copies = r.copies[:0]
-	if !r.Large() {
-		r.copies = readCopies(r.copies, &in, r.family)
-		return checked(&in, r.key)
+	if r.Large() {
+		r.newest = in.Varint()
+		for i := range r.family.Features {
+			r.lists[i] = in.Bytes()
+		}
+		r.shelf.read(&in)
+		r.index.loaded = false
 	}
-	r.newest = in.Varint()
-	for i := range r.family.Features {
-		r.lists[i] = in.Bytes()
+	if r.copies = in.Rest(); !r.copies.wellFormed(r.family) {
+		in.Fail()
 	}
 	return checked(&in, r.key)
 }
@@ -66,9 +78,12 @@ func (r *Record) Correction(asOf int64) uint64 {
 // AddTo merges the key's windows into totals.
 func (r *Record) AddTo(totals *tally.Totals, w *tally.Window) error {
 	if !r.Large() {
-		for i := range r.copies {
-			c := &r.copies[i]
-			totals.Add(r.family, c.tallied&w.Holds(c.Time), &c.Fact)
+		var one tally.Copy
+		for c := r.copies; len(c) > 0; c = c.rest() {
+			if mask := c[talliedAt] & w.Holds(c.time()); mask != 0 {
+				c.decode(&one)
+				totals.Add(r.family, mask, &one.Fact)
+			}
 		}
 		return nil
 	}
@@ -89,9 +104,11 @@ func (r *Record) buckets(dst buckets, f *feature.Feature, from int64) (buckets, 
 		dst = readBuckets(dst, &in, f, from)
 		return dst, checked(&in, r.key)
 	}
-	for i := range r.copies {
-		if c := &r.copies[i]; c.tallied>>f.Bit&1 != 0 && c.Time >= from {
-			dst.at(f.BucketStart(c.Time)).Total.Merge(f.Kind, tally.Of(f, &c.Fact))
+	var one tally.Copy
+	for c := r.copies; len(c) > 0; c = c.rest() {
+		if c[talliedAt]>>f.Bit&1 != 0 && c.time() >= from {
+			c.decode(&one)
+			dst.at(f.BucketStart(one.Time)).Total.Merge(f.Kind, tally.Of(f, &one.Fact))
 		}
 	}
 	return dst, nil
@@ -99,38 +116,29 @@ func (r *Record) buckets(dst buckets, f *feature.Feature, from int64) (buckets, 
 
 // AppendCopies appends the key's copies of an id.
 func (r *Record) AppendCopies(dst []tally.Copy, id event.Hash) ([]tally.Copy, error) {
-	copies := r.copies
-	if r.Large() {
-		var err error
-		if copies, err = r.idCopies(id); err != nil {
-			return dst, err
-		}
+	copies, _, err := r.idCopies(id)
+	for c := copies; len(c) > 0; c = c.rest() {
+		dst = append(dst, tally.Copy{})
+		c.decode(&dst[len(dst)-1])
 	}
-	for i := range copies {
-		if copies[i].ID == id {
-			dst = append(dst, copies[i].Copy)
-		}
-	}
-	return dst, nil
+	return dst, err
 }
 
-// idCopies returns a large key's copies of an id, which are valid until the next call.
-func (r *Record) idCopies(id event.Hash) ([]stored, error) {
-	in, _, err := r.open(idEntry(r.key, id), kindID)
-	if err != nil {
-		return nil, err
+// idCopies returns the key's copies of an id, which are valid until the next call, and their page or inRecord.
+func (r *Record) idCopies(id event.Hash) (_ stored, page uint32, err error) {
+	if from, to := r.copies.find(id); from < to || !r.Large() {
+		return r.copies[from:to], inRecord, nil
 	}
-	r.entryCopies = readCopies(r.entryCopies[:0], &in, r.family)
-	return r.entryCopies, checked(&in, r.key)
+	return r.shelved(id)
 }
 
-// open reads one of a large key's entries, up to its body. That of a missing entry is empty.
-func (r *Record) open(key event.Hash, kind byte) (_ codec.Reader, found bool, err error) {
-	value, found, err := r.source.Get(key, r.entry)
+// open reads one of a large key's entries into buf, up to its body. That of a missing entry is empty.
+func (r *Record) open(key event.Hash, kind byte, buf *[]byte) (_ codec.Reader, found bool, err error) {
+	value, found, err := r.source.Get(key, *buf)
 	if !found {
 		return codec.Reader{}, false, err
 	}
-	r.entry = value
+	*buf = value
 	in := codec.NewReader(value)
 	if in.Byte() != kind {
 		in.Fail()
@@ -141,14 +149,17 @@ func (r *Record) open(key event.Hash, kind byte) (_ codec.Reader, found bool, er
 // Latest returns a time in the latest bucket of a distinct feature's member, or tally.Never.
 func (r *Record) Latest(f *feature.Feature, member event.Hash) (int64, error) {
 	if !r.Large() {
-		for i := range r.copies {
-			if c := &r.copies[i]; c.tallied>>f.Bit&1 != 0 && c.Member(f) == member {
-				return c.Time, nil
-			}
+		if c := r.copies.tallying(f, member); len(c) > 0 {
+			return c.time(), nil
 		}
 		return tally.Never, nil
 	}
-	in, _, err := r.open(memberEntry(r.key, f, member), kindMember)
+	return r.latestMarked(f, r.source.Marker().Mark(member))
+}
+
+// latestMarked is Latest for a large key, given the member's mark.
+func (r *Record) latestMarked(f *feature.Feature, mark event.Hash) (int64, error) {
+	in, _, err := r.open(memberEntry(r.key, f, mark), kindMember, &r.entry)
 	if b := (Bucket{}); b.readNext(&in, f, tally.Never) {
 		return b.Start, checked(&in, r.key)
 	}
@@ -158,15 +169,14 @@ func (r *Record) Latest(f *feature.Feature, member event.Hash) (int64, error) {
 // Empty reports whether the view has nothing on the key.
 func (r *Record) Empty() bool { return !r.Large() && len(r.copies) == 0 }
 
-// Large reports whether the key's ids and members have entries of their own, which a Probe looks up.
+// Large reports whether the key has pages and members' entries, which a Probe looks up.
 func (r *Record) Large() bool { return r.kind == kindLarge }
 
-// PrefetchProbe lists the filter lines that a Probe of a fact touches if the key is large.
+// PrefetchProbe lists the filter lines that a Probe touches for a fact's members, if the key is large.
 func (v *Version) PrefetchProbe(lines *prefetch.List, family *feature.Family, key event.Hash, fact *feature.Fact) {
-	v.Prefetch(lines, idEntry(key, fact.ID))
 	for m := fact.Counts; m != 0; m &= m - 1 {
 		if f := tally.First(family, m); f.Kind == feature.Distinct {
-			v.Prefetch(lines, memberEntry(key, f, fact.Member(f)))
+			v.Prefetch(lines, memberEntry(key, f, v.marker.Mark(fact.Member(f))))
 		}
 	}
 }

@@ -21,11 +21,17 @@ func (s twoValues) Get(key event.Hash, buf []byte) ([]byte, bool, error) {
 	return append(buf[:0], s.entry...), true, nil
 }
 
+func (twoValues) Marker() event.Marker { return event.Marker{} }
+
 func FuzzRecord(f *testing.F) {
 	families := featurefile.Reference().Families
-	one := stored{Copy: tally.Copy{Fact: feature.Fact{Time: 5, Counts: 3}, Wins: 3}, tallied: 3}
-	f.Add(one.append((&head{kind: kindSmall}).append(nil), families[0], 0), []byte{})
-	f.Add(append((&head{kind: kindLarge}).append(nil), 0, 2, 0, 1, 0, 0, 0), one.append([]byte{kindID}, families[0], 0))
+	one := &feature.Fact{Time: 5, Counts: 3}
+	f.Add([]byte(appendCopy((&head{kind: kindSmall}).appendHead(nil), one, 3)), []byte{})
+	for _, parts := range []uint32{0, 3} {
+		large := largeKey{head: head{kind: kindLarge}, family: families[0]}
+		large.features[0], large.shelf = buckets{{events: 1}}, shelf{indexParts: parts, index: appendIndex(nil, []slot{{}})}
+		f.Add(large.append(nil), []byte(appendCopy([]byte{kindPage}, one, 3)))
+	}
 	f.Fuzz(func(t *testing.T, value, entry []byte) {
 		for _, family := range families {
 			var record Record

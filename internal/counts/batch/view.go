@@ -1,8 +1,8 @@
 // Package batch is the batch path: exact figures for a prefix of the shard log, worked out from the log on disk with
 // their own deduplication, and stored as absolute values in a cold store.
 //
-// A small key's record is its copies. A large key's record is its buckets, and each of its ids and distinct members
-// has an entry of its own, so neither a read nor a recompute touches more of it than it needs.
+// A small key's record is its copies. A large key's record is its buckets. Its copies are in pages, and each of its
+// distinct members has an entry, so neither a read nor a recompute touches more of it than it needs.
 // docs/formats/views.md has the layouts.
 package batch
 
@@ -19,10 +19,11 @@ import (
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/disk/coldstore"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	pointerFile   = "batch"
 	folderPrefix  = "batch-"
 
@@ -37,15 +38,17 @@ type View struct {
 	disk   vfs.FS
 	dir    string
 	cache  *coldstore.Cache
+	marker event.Marker
 	number uint64
 }
 
-// Open opens the current view in dir, or makes an empty one, and removes what an unfinished rebuild left.
-func Open(disk vfs.FS, dir string, cache *coldstore.Cache) (*View, error) {
+// Open opens the current view in dir, and removes what an unfinished rebuild left. If there is none in today's
+// format, it makes an empty one.
+func Open(disk vfs.FS, dir string, cache *coldstore.Cache, marker event.Marker) (*View, error) {
 	if err := disk.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	v := &View{disk: disk, dir: dir, cache: cache}
+	v := &View{disk: disk, dir: dir, cache: cache, marker: marker}
 	pointer, err := vfs.ReadChecked(disk, filepath.Join(dir, pointerFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -79,7 +82,7 @@ func (v *View) open() (_ *View, err error) {
 
 // Successor makes an empty view beside v. Open ignores it until Activate.
 func (v *View) Successor() (*View, error) {
-	next := &View{disk: v.disk, dir: v.dir, cache: v.cache, number: v.number + 1}
+	next := &View{disk: v.disk, dir: v.dir, cache: v.cache, marker: v.marker, number: v.number + 1}
 	if err := v.disk.RemoveAll(next.folder()); err != nil {
 		return nil, err
 	}
@@ -114,12 +117,13 @@ type Version struct {
 	Position uint64 // the last log entry that it covers
 	Horizon  int64  // it is exact for reads as of this moment or later
 
-	users atomic.Int32
+	marker event.Marker
+	users  atomic.Int32
 }
 
 // Pin returns the newest version, which the caller must release.
 func (v *View) Pin() (*Version, error) {
-	pinned := &Version{Version: v.Current(), Horizon: noHorizon}
+	pinned := &Version{Version: v.Current(), Horizon: noHorizon, marker: v.marker}
 	if meta := pinned.Meta(); meta != nil {
 		r := codec.NewReader(meta)
 		version := r.Uvarint()
@@ -135,6 +139,9 @@ func (v *View) Pin() (*Version, error) {
 func encodeMeta(position uint64, horizon int64) []byte {
 	return binary.AppendVarint(codec.AppendUvarints(nil, formatVersion, position), horizon)
 }
+
+// Marker implements Source.
+func (v *Version) Marker() event.Marker { return v.marker }
 
 // Retain starts another use of a version that is still in use.
 func (v *Version) Retain() *Version {

@@ -10,33 +10,26 @@ import (
 
 // A candidate is a copy in a recompute. One that the view had already has zero for index and order.
 type candidate struct {
-	stored
+	tally.Copy
 	index uint64 // of its log entry
 	order uint32 // its place among the arrivals
 	won   uint8  // the features whose buckets count it already
 }
 
-func sameID(a, b *candidate) bool { return a.ID == b.ID }
-
-// appendKept appends the copies that haven't expired.
-func appendKept(dst []candidate, copies []stored, keepFrom int64) []candidate {
-	for i := range copies {
-		if copies[i].Time >= keepFrom {
-			dst = append(dst, candidate{stored: copies[i], won: copies[i].Wins})
+// appendCandidates appends the copies that the view had, and that haven't expired.
+func appendCandidates(dst []candidate, had stored, keepFrom int64) []candidate {
+	for ; len(had) > 0; had = had.rest() {
+		if had.time() >= keepFrom {
+			dst = append(dst, candidate{won: had[winsAt]})
+			had.decode(&dst[len(dst)-1].Copy)
 		}
 	}
 	return dst
 }
 
-// sortCopies sorts by id and time, and keeps only the first logged of equal facts, and the first two of twins.
+// sortCopies sorts one id's copies by time, and keeps only the first logged of equal facts, and the first two of twins.
 func sortCopies(copies []candidate) []candidate {
-	if len(copies) <= 1 {
-		return copies
-	}
 	slices.SortFunc(copies, func(a, b candidate) int {
-		if a.ID != b.ID {
-			return a.ID.Compare(b.ID)
-		}
 		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Counts, b.Counts),
 			a.Operands[0].Compare(b.Operands[0]), a.Operands[1].Compare(b.Operands[1]), cmp.Compare(a.order, b.order))
 	})
@@ -53,10 +46,6 @@ func sortCopies(copies []candidate) []candidate {
 // chooseWinners sets Wins on one id's copies. On each feature, copies that are each within the id memory of the
 // one before are one event, and the first of them stands for it.
 func (r *run) chooseWinners(copies []candidate) {
-	if len(copies) == 1 {
-		copies[0].Wins = copies[0].Counts
-		return
-	}
 	for i := range copies {
 		copies[i].Wins = 0
 	}
