@@ -38,6 +38,14 @@ type Caller struct {
 	Role Role
 }
 
+// BearerToken returns the token in the value of an Authorization header, if there is one.
+func BearerToken(authorization string) string {
+	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	return ""
+}
+
 // A tokenTable holds digests, so neither a node's files nor the time of a look-up gives a token away.
 type tokenTable map[[sha256.Size]byte]Caller
 

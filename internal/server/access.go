@@ -76,39 +76,47 @@ func connectionOf(r *http.Request) *connection {
 	return r.Context().Value(connectionKey{}).(*connection)
 }
 
-func (s *server) callerOf(r *http.Request) security.Caller {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		token = ""
-	}
-	return s.identify(connectionOf(r), token)
+// claims are what an HTTP request's headers say of who sent it.
+type claims struct {
+	host, authorization string
+	fromAnotherSite     bool
 }
 
-// require lets through callers who have a role, unless a web page of another site has sent them.
+type refusal struct {
+	status        int
+	code, message string
+}
+
+// judge returns nil for a caller who has a role, unless a web page of another site has sent it.
+func (s *server) judge(c *connection, role security.Role, claimed claims) *refusal {
+	switch caller := s.identify(c, security.BearerToken(claimed.authorization)); {
+	case s.Credentials != nil && !c.secure:
+		return &refusal{http.StatusBadRequest, "tls_required", errNeedsTLS.Error()}
+	case role == security.Nobody:
+	case claimed.fromAnotherSite:
+		return &refusal{http.StatusForbidden, "cross_origin", "a web page from another origin may not call this node"}
+	case s.Credentials == nil && !s.isOwnHost(claimed.host):
+		return &refusal{http.StatusForbidden, "unknown_host", "this node doesn't go by that host name; add it to --allowed-hosts"}
+	case caller.Role == security.Nobody:
+		return &refusal{http.StatusUnauthorized, "unauthenticated", errUnauthenticated.Error()}
+	case caller.Role < role:
+		return &refusal{http.StatusForbidden, "forbidden", fmt.Sprintf("this needs the role %s, and the token has %s", role, caller.Role)}
+	}
+	return nil
+}
+
 func (s *server) require(role security.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		refuse := func(status int, code, message string) {
-			s.quiet.warn("refused a request", "from", r.RemoteAddr, "code", code)
-			httpapi.WriteError(w, status, code, message)
-		}
-		switch caller := s.callerOf(r); {
-		case s.Credentials != nil && !connectionOf(r).secure:
-			refuse(http.StatusBadRequest, "tls_required", errNeedsTLS.Error())
-		case role == security.Nobody:
+		refused := s.judge(connectionOf(r), role, claims{r.Host, r.Header.Get("Authorization"), isFromAnotherSite(r)})
+		if refused == nil {
 			next.ServeHTTP(w, r)
-		case isFromAnotherSite(r):
-			refuse(http.StatusForbidden, "cross_origin", "a web page from another origin may not call this node")
-		case s.Credentials == nil && !s.isOwnHost(r.Host):
-			refuse(http.StatusForbidden, "unknown_host", "this node doesn't go by that host name; add it to --allowed-hosts")
-		case caller.Role == security.Nobody:
+			return
+		}
+		s.quiet.warn("refused a request", "from", r.RemoteAddr, "code", refused.code)
+		if refused.status == http.StatusUnauthorized {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			refuse(http.StatusUnauthorized, "unauthenticated", errUnauthenticated.Error())
-		case caller.Role < role:
-			refuse(http.StatusForbidden, "forbidden", fmt.Sprintf("this needs the role %s, and the token has %s",
-				role, caller.Role))
-		default:
-			next.ServeHTTP(w, r)
 		}
+		httpapi.WriteError(w, refused.status, refused.code, refused.message)
 	})
 }
 

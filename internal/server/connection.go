@@ -7,12 +7,14 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/machine/poller"
 )
 
 // A connection is the plain text of one accepted socket, from its first byte.
 type connection struct {
 	*replay
 	socket   *link.Socket
+	polled   *poller.Socket // socket, as HTTP uses it
 	port     *port
 	secure   bool
 	nodeName string // in the dialer's certificate, if it has one

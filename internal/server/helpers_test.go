@@ -33,12 +33,24 @@ type web struct {
 	addr    string
 	tls     *tls.Config
 	headers map[string]string
+	kept    *http.Transport // nil for a new connection each time
 }
 
 func adminOf(c *devcluster.Cluster, node int) web { return bearer(c, node, c.Token) }
 
 func bearer(c *devcluster.Cluster, node int, token string) web {
-	return web{c.Nodes[node].Addr, c.TLS, map[string]string{"Authorization": "Bearer " + token}}
+	return web{addr: c.Nodes[node].Addr, tls: c.TLS, headers: map[string]string{"Authorization": "Bearer " + token}}
+}
+
+// after returns the caller on a connection that another has used for some events, as through a proxy.
+func (w web) after(t *testing.T, other web) web {
+	w.kept = &http.Transport{TLSClientConfig: w.tls, MaxConnsPerHost: 1}
+	t.Cleanup(w.kept.CloseIdleConnections)
+	other.kept = w.kept
+	for range 2 {
+		other.expect(t, eventsPath, anEvent, http.StatusOK)
+	}
+	return w
 }
 
 // call posts the body, or gets the path if there is none.
@@ -59,7 +71,11 @@ func (w web) call(t *testing.T, path, body string) (status int, reply string) {
 	if host := w.headers["Host"]; host != "" {
 		request.Host = host
 	}
-	response, err := (&http.Transport{TLSClientConfig: w.tls, DisableKeepAlives: true}).RoundTrip(request)
+	transport := w.kept
+	if transport == nil {
+		transport = &http.Transport{TLSClientConfig: w.tls, DisableKeepAlives: true}
+	}
+	response, err := transport.RoundTrip(request)
 	check(t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -14,6 +17,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/history/transfer"
+	"example.com/velocity/internal/machine/poller"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/security"
 	"example.com/velocity/internal/statuspage"
@@ -27,21 +31,72 @@ const (
 	idleTimeout    = 2 * time.Minute
 )
 
-func (s *server) newHTTPServer(requests *client.Client, others *admin.Client) *http.Server {
-	return &http.Server{
-		Handler:        s.routes(requests, others),
+// A webServer is net/http, and where the system allows it, the cheaper server of plain requests.
+type webServer struct {
+	*http.Server
+	express *httpapi.Express
+}
+
+func (s *server) newWebServer(requests *client.Client, others *admin.Client) webServer {
+	express, err := httpapi.NewExpress(requests, httpapi.ExpressOptions{
+		Caller:      func(c net.Conn) httpapi.Caller { return expressCaller{c.(*connection), s} },
+		ReadTimeout: readTimeout, IdleTimeout: idleTimeout,
+	})
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		s.Log.Warn("HTTP requests will cost more than they should", "error", err)
+	}
+	return webServer{express: express, Server: &http.Server{
+		Handler:        s.routes(httpapi.New(requests, express), others),
 		ConnContext:    withConnection,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+	}}
+}
+
+// drain closes each connection once it is idle.
+func (w webServer) drain() {
+	if w.express != nil {
+		w.express.Drain()
+	}
+	w.SetKeepAlivesEnabled(false)
+}
+
+// shutdown lets the requests in progress finish until ctx ends, and then cuts them off.
+func (w webServer) shutdown(ctx context.Context) {
+	if w.express != nil {
+		w.express.Shutdown(ctx) // first, as it may hand requests to net/http
+	}
+	if w.Shutdown(ctx) != nil {
+		_ = w.Close()
 	}
 }
 
+type expressCaller struct {
+	conn   *connection
+	server *server
+}
+
+func (c expressCaller) Socket() *poller.Socket { return c.conn.polled }
+
+func (c expressCaller) May(host, authorization string, write bool) bool {
+	role := security.Read
+	if write {
+		role = security.Record
+	}
+	return c.server.judge(c.conn, role, claims{host: host, authorization: authorization}) == nil
+}
+
+func (c expressCaller) Return(unread []byte) {
+	c.conn.unread = append(unread, c.conn.unread...)
+	c.conn.port.http.give(c.conn)
+}
+
 // routes says who may call what.
-func (s *server) routes(requests *client.Client, others *admin.Client) http.Handler {
-	api, local := httpapi.New(requests), shownNode{s.node, s}
+func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
+	local := shownNode{s.node, s}
 	mux := http.NewServeMux()
 	mount := func(pattern string, role security.Role, handler http.Handler) {
 		mux.Handle(pattern, s.require(role, handler))
@@ -87,7 +142,7 @@ func (n shownNode) Map() *cluster.Map { return n.server.view.Load().Map }
 // adminAction logs who asked for what, and lets it take as long as it needs.
 func (s *server) adminAction(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller := s.callerOf(r).Name
+		caller := s.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization"))).Name
 		about := []any{"caller", caller, "from", r.RemoteAddr, "method", r.Method, "url", r.URL.RequestURI()}
 		switch {
 		case connectionOf(r).nodeName != "" || admin.IsRoutine(r.URL.Path): // a step is logged where its action began

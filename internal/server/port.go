@@ -7,9 +7,11 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/machine/poller"
 	"example.com/velocity/internal/security"
 )
 
@@ -97,7 +99,8 @@ func (p *port) route(tcp net.Conn) {
 // greet reads far enough to tell the protocol, inside TLS if the dialer starts with that.
 func (p *port) greet(tcp net.Conn) (*connection, error) {
 	socket := link.NewSocket(tcp)
-	c := &connection{replay: &replay{Conn: socket}, socket: socket, port: p}
+	polled := poller.NewSocket(socket, tcp.(syscall.Conn))
+	c := &connection{replay: &replay{Conn: polled}, socket: socket, polled: polled, port: p}
 	if err := errors.Join(p.track(c), tcp.SetDeadline(time.Now().Add(greetingTimeout)), c.sniff()); err != nil {
 		return c, err
 	}
@@ -127,7 +130,7 @@ func (p *port) track(c *connection) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.connections == nil {
-		return errors.Join(net.ErrClosed, c.socket.Close())
+		return errors.Join(net.ErrClosed, c.polled.Close())
 	}
 	p.connections[c] = struct{}{}
 	return nil
@@ -152,7 +155,7 @@ func (p *port) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for c := range p.connections {
-		_ = c.socket.Close()
+		_ = c.polled.Close()
 	}
 	p.connections = nil
 }

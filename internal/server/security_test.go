@@ -70,7 +70,9 @@ func testHTTPRoles(t *testing.T, c *devcluster.Cluster) {
 	} {
 		for _, role := range everyRole {
 			want := byRole(role, route.needs, http.StatusOK, http.StatusUnauthorized, http.StatusForbidden)
-			bearer(c, 0, tokenOf(t, c, role)).expect(t, route.path, route.body, want)
+			caller := bearer(c, 0, tokenOf(t, c, role))
+			caller.expect(t, route.path, route.body, want)
+			caller.after(t, adminOf(c, 0)).expect(t, route.path, route.body, want)
 		}
 	}
 }
@@ -209,7 +211,7 @@ func testCardNumber(t *testing.T, c *devcluster.Cluster) {
 }
 
 func testReload(t *testing.T, c *devcluster.Cluster) {
-	reader := bearer(c, 0, tokenOf(t, c, security.Read))
+	reader := bearer(c, 0, tokenOf(t, c, security.Read)).after(t, adminOf(c, 0))
 	connected, err := dial(t, c, security.Read)
 	check(t, err)
 	check(t, security.Issue(c.CredentialsFile(""), security.Order{Nodes: map[string][]string{"n1": nil}, Lifetime: time.Hour}))
@@ -259,6 +261,7 @@ func TestAWebPageCannotDriveALoopbackCluster(t *testing.T) {
 	} {
 		for _, headers := range callers {
 			web{addr: addr, headers: headers}.expect(t, eventsPath, anEvent, want)
+			web{addr: addr, headers: headers}.after(t, web{addr: addr}).expect(t, eventsPath, anEvent, want)
 			web{addr: addr, headers: headers}.expect(t, "/v1/admin/status", "", want)
 		}
 	}

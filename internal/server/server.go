@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -152,7 +151,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	coordinators := pool.New(pool.Options{TLS: s.peerTLS, From: s.id}, s.view.Load().Map, event.NewHasher(s.Secret))
 	requests := client.Over(coordinators, s.metrics.ObserveReply)
 	others := admin.NewClient("", s.peerTLS, "")
-	web := s.newHTTPServer(requests, others)
+	web := s.newWebServer(requests, others)
 	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready})
 
 	port := newPort(listener, s.Credentials, s.serveLink, s.quiet)
@@ -172,18 +171,16 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 }
 
 // drain gives load balancers time to notice, and then lets the requests in progress finish.
-func (s *server) drain(web *http.Server, rpc *grpcapi.Server) {
+func (s *server) drain(web webServer, rpc *grpcapi.Server) {
 	s.Log.Info("draining")
 	s.draining.Store(true)
-	web.SetKeepAlivesEnabled(false)
+	web.drain()
 	time.Sleep(s.DrainDelay)
 
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	var stopping sync.WaitGroup
 	stopping.Go(func() { rpc.Shutdown(ctx) })
-	if web.Shutdown(ctx) != nil {
-		_ = web.Close() // cuts off those who are left
-	}
+	web.shutdown(ctx)
 	stopping.Wait()
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,6 +18,7 @@ import (
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/client"
+	"example.com/velocity/internal/security"
 )
 
 // The limits of a connection.
@@ -121,9 +121,7 @@ func (check authorizer) authorize(ctx context.Context, write bool) error {
 	}
 	var token string
 	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
-		if scheme, rest, _ := strings.Cut(values[0], " "); strings.EqualFold(scheme, "Bearer") {
-			token = rest
-		}
+		token = security.BearerToken(values[0])
 	}
 	switch err := check(token, write); {
 	case err == nil:

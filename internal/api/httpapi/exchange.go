@@ -2,144 +2,174 @@ package httpapi
 
 import (
 	"bytes"
-	"errors"
 	"net/http"
-	"net/url"
-	"strconv"
-	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/api/jsonbody"
-	"example.com/velocity/internal/request/intake"
 )
 
-const maxBody = jsonbody.MaxSize
+const (
+	maxBatchEvents = 1000
+	maxBatchBody   = 1 << 20
+	keptBuffers    = 256 << 10 // an exchange with more than this isn't reused
+)
 
-// An exchange holds all that one request needs, and is reused for the next.
+// A route is one of the calls that go to the cluster.
+type route uint8
+
+const (
+	noRoute route = iota
+	eventRoute
+	batchRoute
+	countsRoute
+)
+
+func routeOf[T string | []byte](path T) route {
+	switch string(path) {
+	case EventsPath:
+		return eventRoute
+	case BatchPath:
+		return batchRoute
+	case CountsPath:
+		return countsRoute
+	}
+	return noRoute
+}
+
+func (r route) maxBody() int64 {
+	if r == batchRoute {
+		return maxBatchBody
+	}
+	return jsonbody.MaxSize
+}
+
+// An exchange turns the body of one request into that of its reply, and is reused for the next.
 type exchange struct {
-	body    bytes.Buffer
-	decoder jsonbody.Decoder
-	reply   []byte
-	call    client.Call
-	id      string
-	pending sync.WaitGroup
+	route    route
+	items    []*item
+	mistake  error // in a batch as a whole
+	pending  atomic.Int32
+	answered func()
+
+	body        bytes.Buffer // for a caller that has no buffer of its own
+	reply, sent []byte
 }
 
-var exchanges = sync.Pool{New: func() any {
-	x := new(exchange)
-	x.call.Done = func(*client.Call) { x.pending.Done() }
-	return x
-}}
-
-func newExchange() *exchange {
-	x := exchanges.Get().(*exchange)
-	x.body.Reset()
-	x.reply, x.call.Strict, x.call.Timeout = x.reply[:0], false, 0
-	return x
+// An item is one event or read.
+type item struct {
+	exchange *exchange
+	id       string
+	mistake  error
+	call     client.Call
 }
 
-// release keeps the exchange for reuse, unless a large batch has grown its buffers.
+var (
+	exchanges = sync.Pool{New: func() any { return new(exchange) }}
+	decoders  = sync.Pool{New: func() any { return new(jsonbody.Decoder) }}
+	items     = sync.Pool{New: func() any {
+		it := new(item)
+		it.call.Done = func(*client.Call) { it.exchange.endOne() }
+		return it
+	}}
+)
+
+func newExchange() *exchange { return exchanges.Get().(*exchange) }
+
 func (x *exchange) release() {
-	if x.body.Cap()+cap(x.reply) <= 4*maxBody {
+	for _, it := range x.items {
+		it.exchange, it.id = nil, ""
+		items.Put(it)
+	}
+	clear(x.items)
+	x.items, x.mistake, x.answered = x.items[:0], nil, nil
+	if x.body.Cap()+cap(x.reply)+cap(x.sent) <= keptBuffers {
 		exchanges.Put(x)
 	}
 }
 
-func (x *exchange) receive(w http.ResponseWriter, r *http.Request, limit int64) error {
-	if err := x.setParameters(r.URL.RawQuery); err != nil {
-		return err
-	}
-	if r.ContentLength > limit {
-		return tooLarge(limit)
-	}
-	if _, err := x.body.ReadFrom(http.MaxBytesReader(w, r.Body, limit)); err != nil {
-		if over, ok := errors.AsType[*http.MaxBytesError](err); ok {
-			return tooLarge(over.Limit)
-		}
-		return intake.Errorf(intake.InvalidJSON, "", "the body was cut short, or came too slowly")
-	}
-	return nil
-}
-
-func tooLarge(limit int64) error {
-	return intake.Errorf(intake.TooLarge, "", "the body is over %d KiB", limit>>10)
-}
-
-// setParameters refuses a name that it doesn't know, since a mistyped "strict" would silently weaken the answer.
-func (x *exchange) setParameters(query string) error {
-	for parameter := range strings.SplitSeq(query, "&") {
-		name, escaped, _ := strings.Cut(parameter, "=")
-		value, _ := url.QueryUnescape(escaped) // a bad escape gives "", which no parameter takes
-		switch name {
-		case "":
-		case "strict":
-			strict, err := strconv.ParseBool(value)
-			if err != nil {
-				return intake.Errorf(intake.InvalidParameter, name, "strict must be true or false")
-			}
-			x.call.Strict = strict
-		case "timeout_ms":
-			millis, err := strconv.ParseUint(value, 10, 32)
-			if err != nil || millis == 0 {
-				return intake.Errorf(intake.InvalidParameter, name, "timeout_ms must be a whole number of milliseconds, 1 or more")
-			}
-			x.call.Timeout = time.Duration(millis) * time.Millisecond
-		default:
-			return intake.Errorf(intake.InvalidParameter, name, "unknown parameter %q; the parameters are strict and timeout_ms",
-				intake.Clip(name))
+// start calls answered, perhaps before it returns, once finish may be called. The body must not change until then.
+func (x *exchange) start(cluster *client.Client, route route, p parameters, body []byte, answered func()) {
+	decoder := decoders.Get().(*jsonbody.Decoder)
+	x.route, x.answered = route, answered
+	x.pending.Store(1)
+	bodies := [][]byte{body}
+	if route == batchRoute {
+		if bodies, x.mistake = decoder.Batch(body, maxBatchEvents); x.mistake != nil {
+			bodies = nil
 		}
 	}
-	return nil
-}
-
-func (x *exchange) record(cluster *client.Client) (status int, err error) {
-	if err := x.startRecord(cluster, x.body.Bytes()); err != nil {
-		return 0, err
+	for _, body := range bodies {
+		it := items.Get().(*item)
+		it.exchange, it.call.Strict, it.call.Timeout = x, p.strict, p.timeout
+		x.items = append(x.items, it)
+		x.pending.Add(1)
+		if it.mistake = it.start(cluster, decoder, body); it.mistake != nil {
+			x.endOne()
+		}
 	}
-	x.reply, status = x.finishRecord(x.reply)
-	return status, nil
+	decoders.Put(decoder)
+	x.endOne()
 }
 
-func (x *exchange) startRecord(cluster *client.Client, body []byte) error {
-	e, err := x.decoder.Event(body)
+func (x *exchange) endOne() {
+	if x.pending.Add(-1) == 0 {
+		x.answered()
+	}
+}
+
+// finish returns the reply, which is valid until release.
+func (x *exchange) finish() (status int, body []byte) {
+	switch {
+	case x.mistake != nil:
+		x.reply, status = appendMistake(x.reply[:0], x.mistake)
+	case x.route == batchRoute:
+		x.reply, status = x.appendResults(x.reply[:0])
+	default:
+		x.reply, status = x.items[0].appendReply(x.reply[:0])
+	}
+	x.reply = append(x.reply, '\n')
+	return status, x.reply
+}
+
+// appendResults answers a batch, whose events are each stored or turned down on their own.
+func (x *exchange) appendResults(dst []byte) (body []byte, status int) {
+	dst, status = append(dst, `{"results":[`...), http.StatusOK
+	for _, it := range x.items {
+		var own int
+		if dst, own = it.appendReply(appendComma(dst)); own != http.StatusOK {
+			status = http.StatusMultiStatus
+		}
+	}
+	return append(dst, "]}"...), status
+}
+
+func (it *item) start(cluster *client.Client, decoder *jsonbody.Decoder, body []byte) error {
+	if it.exchange.route == countsRoute {
+		q, err := decoder.Query(body)
+		if err != nil {
+			return err
+		}
+		return cluster.StartCounts(&it.call, q)
+	}
+	e, err := decoder.Event(body)
 	if err != nil {
 		return err
 	}
-	x.id = e.ID
-	return x.start(func() error { return cluster.StartRecord(&x.call, e) })
+	it.id = e.ID
+	return cluster.StartRecord(&it.call, e)
 }
 
-// finishRecord waits for the event's reply and appends it.
-func (x *exchange) finishRecord(dst []byte) (body []byte, status int) {
-	x.pending.Wait()
-	status = http.StatusOK
-	if x.call.Reply.Outcome != client.Stored {
-		status = http.StatusServiceUnavailable
+func (it *item) appendReply(dst []byte) (body []byte, status int) {
+	switch reply := &it.call.Reply; {
+	case it.mistake != nil:
+		return appendMistake(dst, it.mistake)
+	case it.exchange.route == countsRoute:
+		return appendQueryReply(dst, reply), http.StatusOK
+	case reply.Outcome != client.Stored:
+		return appendEventReply(dst, it.id, reply), http.StatusServiceUnavailable
+	default:
+		return appendEventReply(dst, it.id, reply), http.StatusOK
 	}
-	return appendEventReply(dst, x.id, &x.call.Reply), status
-}
-
-func (x *exchange) read(cluster *client.Client) (status int, err error) {
-	q, err := x.decoder.Query(x.body.Bytes())
-	if err != nil {
-		return 0, err
-	}
-	if err := x.start(func() error { return cluster.StartCounts(&x.call, q) }); err != nil {
-		return 0, err
-	}
-	x.pending.Wait()
-	x.reply = appendQueryReply(x.reply, &x.call.Reply)
-	return http.StatusOK, nil
-}
-
-// start counts the call as pending, unless it is turned down.
-func (x *exchange) start(submit func() error) error {
-	x.pending.Add(1)
-	err := submit()
-	if err != nil {
-		x.pending.Done()
-	}
-	return err
 }

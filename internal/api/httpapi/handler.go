@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -20,48 +21,69 @@ const (
 	OpenAPIPath = "/v1/openapi.yaml"
 )
 
-type handler struct {
+// A Handler coordinates requests through a cluster.
+type Handler struct {
 	cluster *client.Client
+	express *Express
 }
 
-// New returns a handler that coordinates requests through cluster.
-func New(cluster *client.Client) http.Handler { return handler{cluster} }
+// New returns a handler. Unless express is nil, it takes over each connection that has made a plain request.
+func New(cluster *client.Client, express *Express) Handler { return Handler{cluster, express} }
 
-func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch r.URL.Path {
-	case EventsPath:
-		h.post(w, r, maxBody, (*exchange).record)
-	case CountsPath:
-		h.post(w, r, maxBody, (*exchange).read)
-	case BatchPath:
-		h.post(w, r, maxBatchBody, (*exchange).recordBatch)
-	case OpenAPIPath:
+func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch route := routeOf(r.URL.Path); {
+	case r.URL.Path == OpenAPIPath:
 		w.Header().Set("Content-Type", "application/yaml")
 		_, _ = w.Write(api.OpenAPI) // a caller who has gone needs no answer
-	default:
+	case route == noRoute:
 		WriteError(w, http.StatusNotFound, "not_found", "no such path; see "+OpenAPIPath)
+	case r.Method != http.MethodPost:
+		w.Header().Set("Allow", http.MethodPost)
+		WriteError(w, http.StatusMethodNotAllowed, "method_not_allowed", r.URL.Path+" takes POST")
+	default:
+		h.post(w, r, route)
 	}
 }
 
 // post takes any content type, since curl labels JSON as a form unless told otherwise.
-func (h handler) post(w http.ResponseWriter, r *http.Request, limit int64, serve func(*exchange, *client.Client) (int, error)) {
-	if r.Method != http.MethodPost {
-		w.Header().Set("Allow", http.MethodPost)
-		WriteError(w, http.StatusMethodNotAllowed, "method_not_allowed", r.URL.Path+" takes POST")
-		return
-	}
+func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 	x := newExchange()
 	defer x.release()
-	var status int
-	err := x.receive(w, r, limit)
+	parameters, err := parseParameters(r.URL.RawQuery)
 	if err == nil {
-		status, err = serve(x, h.cluster)
+		err = readBody(&x.body, w, r, route.maxBody())
 	}
 	if err != nil {
-		x.reply, status = appendMistake(x.reply, err)
+		body, status := appendMistake(nil, err)
+		writeJSON(w, status, append(body, '\n'))
+		return
 	}
-	x.reply = append(x.reply, '\n')
-	writeJSON(w, status, x.reply)
+	answered := make(chan struct{})
+	h.cluster.Together(func() { x.start(h.cluster, route, parameters, x.body.Bytes(), func() { close(answered) }) })
+	<-answered
+	status, body := x.finish()
+	writeJSON(w, status, body)
+	if h.express != nil && isPlain(r) {
+		h.express.takeOver(w)
+	}
+}
+
+func readBody(body *bytes.Buffer, w http.ResponseWriter, r *http.Request, limit int64) error {
+	if r.ContentLength > limit {
+		return tooLarge(limit)
+	}
+	body.Reset()
+	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, limit)); err != nil {
+		if over, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return tooLarge(over.Limit)
+		}
+		return intake.Errorf(intake.InvalidJSON, "", "the body was cut short, or came too slowly")
+	}
+	return nil
+}
+
+func tooLarge(limit int64) error {
+	return intake.Errorf(intake.TooLarge, "", "the body is over %d KiB", limit>>10)
 }
 
 // WriteError answers in the form of every other error.

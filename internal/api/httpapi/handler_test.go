@@ -23,7 +23,7 @@ const auth = `{"id": "a", "type": "auth", "fields": {"card": "c"}}`
 // serve hides the body's length, as a chunked request does.
 func serve(cluster *apitest.Cluster, method, target, body string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
-	httpapi.New(cluster.Client()).ServeHTTP(w, httptest.NewRequest(method, target, io.MultiReader(strings.NewReader(body))))
+	httpapi.New(cluster.Client(), nil).ServeHTTP(w, httptest.NewRequest(method, target, io.MultiReader(strings.NewReader(body))))
 	return w
 }
 

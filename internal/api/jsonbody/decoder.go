@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -28,15 +29,16 @@ var (
 	names  = jsontext.AllowDuplicateNames(true)
 )
 
-// A Decoder reads one body at a time. The zero value is ready, and a reused one makes one allocation a body.
-// What it returns is valid until its next use. Its errors are *intake.Error, and never repeat a field's value.
+// A Decoder reads one body at a time. The zero value is ready, and a reused one doesn't allocate.
+// What it returns is valid until its next use, and the strings in that for as long as the body is unchanged.
+// Its errors are *intake.Error, and never repeat a field's value.
 type Decoder struct {
 	// ParseTime, if set, reads the text or number of a time in place of the usual rules.
 	ParseTime func(text string) (time.Time, error)
 
 	tokens jsontext.Decoder
 	input  bytes.Buffer
-	body   string // a copy of the input, which decoded strings are slices of
+	body   string // the input, which decoded strings are slices of
 
 	event       intake.Event
 	query       intake.Query
@@ -88,7 +90,7 @@ func (d *Decoder) decodeOne(body []byte, keys []string) error {
 
 // decode calls member to read the value of each key of the object that is the whole body.
 func (d *Decoder) decode(body []byte, keys []string, member func(key string) error) error {
-	d.body, d.input = string(body), *bytes.NewBuffer(body)
+	d.body, d.input = unsafe.String(unsafe.SliceData(body), len(body)), *bytes.NewBuffer(body)
 	d.tokens.Reset(&d.input, syntax, names)
 	if d.tokens.PeekKind() != '{' {
 		return intake.Errorf(intake.InvalidJSON, "", "the body must be a JSON object")

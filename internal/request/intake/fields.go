@@ -65,8 +65,9 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 		return Errorf(InvalidRequest, f.name, "field %q is derived from %q, and can't be sent", f.name, declared.From)
 	}
 	if problem != sound {
+		name := r.defs.Fields[number].Name // not f.name, which may be part of a buffer
 		r.invalid |= 1 << number
-		r.Warnings = append(r.Warnings, Warning{f.name, f.name + " " + string(problem) + ", so it was left out"})
+		r.Warnings = append(r.Warnings, Warning{name, name + " " + string(problem) + ", so it was left out"})
 	}
 	return nil
 }
