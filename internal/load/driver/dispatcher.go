@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 
 	"example.com/velocity/internal/load/traffic"
@@ -12,94 +13,131 @@ const (
 	// MaxBatch is the most events that a cluster takes in one request.
 	MaxBatch = 1000
 
-	singleWorkers = 768 // enough for 165,000 requests a second that each take 4 ms
-	batchWorkers  = 24
-	queueLength   = 1 << 14
+	singleCarriers = 768 // enough for 165,000 requests a second that each take 4 ms
+	batchCarriers  = 24
+	mostWaiting    = 1 << 14
+	// The carrier that finished last is used next, as in most connection pools. One request in rotateEvery takes
+	// the one that has waited longest instead, so that all are connected when a burst comes.
+	rotateEvery = 16
 )
 
 var errQueueFull = errors.New("not sent: every connection was busy and the queue was full")
 
-// A transport makes one blocking request at a time, to one of the cluster's nodes.
+// A transport makes one request at a time, to one of the cluster's nodes.
 type transport interface {
-	// exchange fills the replies to one request or to several events. After an error it connects anew.
-	exchange(node int, batch []*Exchange) error
+	// start sends one request or several events. Once their replies are filled, it calls the function that the
+	// transport was made with, on another goroutine. After an error it connects anew.
+	start(node int, batch []*Exchange)
 	close()
 }
 
-// workers is the Driver of HTTP and gRPC: a queue, served by transports that are spread over the nodes.
-type workers struct {
-	queue        chan *Exchange
-	nodes, batch int
-	running      sync.WaitGroup
-	closed       func()
+// A dispatcher is the Driver of HTTP and gRPC. It gives each request to an idle carrier, taking the nodes in turn,
+// or else to the first that finishes.
+type dispatcher struct {
+	batch    int
+	carriers []*carrier
+	closed   func()
+
+	mu      sync.Mutex
+	idle    [][]*carrier // by the node that each began with
+	turn    int
+	waiting []*Exchange
 }
 
-func startWorkers(o Options, nodes int, newTransport func(worker int) transport, closed func()) *workers {
-	w := &workers{queue: make(chan *Exchange, queueLength), nodes: nodes, batch: max(o.Batch, 1), closed: closed}
-	count := singleWorkers
-	if w.batch > 1 {
-		count = batchWorkers
+// A carrier is a transport and the requests that it has.
+type carrier struct {
+	transport
+	dispatcher *dispatcher
+	home, node int
+	batch      []*Exchange
+	retried    bool
+}
+
+func newDispatcher(o Options, nodes int, newTransport func(index int, finished func(error)) transport, closed func()) *dispatcher {
+	d := &dispatcher{batch: max(o.Batch, 1), closed: closed, idle: make([][]*carrier, nodes)}
+	count := singleCarriers
+	if d.batch > 1 {
+		count = batchCarriers
 	}
 	for i := range cmp.Or(o.Connections*nodes, max(count, 4*nodes)) {
-		w.running.Go(func() { w.serve(newTransport(i), i%nodes) })
+		c := &carrier{dispatcher: d, home: i % nodes, node: i % nodes}
+		c.transport = newTransport(i, c.finish)
+		d.carriers, d.idle[c.home] = append(d.carriers, c), append(d.idle[c.home], c)
 	}
-	return w
+	return d
 }
 
-func (w *workers) Bind(x *Exchange) func() {
-	return func() {
-		select {
-		case w.queue <- x:
-		default:
-			x.fail(errQueueFull)
+func (d *dispatcher) Bind(x *Exchange) func() { return func() { d.send(x) } }
+
+func (d *dispatcher) Close() {
+	for _, c := range d.carriers {
+		c.close()
+	}
+	d.closed()
+}
+
+func (d *dispatcher) send(x *Exchange) {
+	d.mu.Lock()
+	c, full := d.takeIdleLocked(), len(d.waiting) >= mostWaiting
+	if c == nil && !full {
+		d.waiting = append(d.waiting, x)
+	}
+	d.mu.Unlock()
+	if c != nil {
+		c.batch = append(c.batch, x)
+		c.start(c.node, c.batch)
+	} else if full {
+		x.fail(errQueueFull)
+	}
+}
+
+func (d *dispatcher) takeIdleLocked() *carrier {
+	for range d.idle {
+		d.turn++
+		idle := &d.idle[d.turn%len(d.idle)]
+		at := len(*idle) - 1
+		if at < 0 {
+			continue
 		}
-	}
-}
-
-func (w *workers) Close() {
-	close(w.queue)
-	w.running.Wait()
-	w.closed()
-}
-
-func (w *workers) serve(t transport, node int) {
-	defer t.close()
-	var batch []*Exchange
-	for first := range w.queue {
-		batch = w.gather(append(batch[:0], first))
-		if last := len(batch) - 1; last > 0 && batch[last].Request.Class == traffic.Read {
-			node = w.deliver(t, w.deliver(t, node, batch[:last]), batch[last:])
-		} else {
-			node = w.deliver(t, node, batch)
+		if d.turn/len(d.idle)%rotateEvery == 0 {
+			at = 0
 		}
+		c := (*idle)[at]
+		*idle = slices.Delete(*idle, at, at+1)
+		return c
 	}
+	return nil
 }
 
-// gather adds requests that are already waiting. It stops after a read, since a batch takes only events.
-func (w *workers) gather(batch []*Exchange) []*Exchange {
-	for len(batch) < w.batch && batch[len(batch)-1].Request.Class != traffic.Read {
-		select {
-		case x := <-w.queue: // closed only when no request is in flight
-			batch = append(batch, x)
-		default:
-			return batch
-		}
+// reload gives a carrier the oldest waiting requests: one read, or a batch of events. Without any, it becomes idle.
+func (d *dispatcher) reload(c *carrier) (loaded bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	next := d.waiting[:min(len(d.waiting), d.batch)]
+	if read := slices.IndexFunc(next, func(x *Exchange) bool { return x.Request.Class == traffic.Read }); read >= 0 {
+		next = next[:max(read, 1)]
 	}
-	return batch
+	c.batch, c.retried, d.waiting = append(c.batch[:0], next...), false, d.waiting[len(next):]
+	if len(next) == 0 {
+		d.idle[c.home] = append(d.idle[c.home], c)
+	}
+	return len(next) > 0
 }
 
-// deliver finishes a batch, and returns the node to use next. Like a real caller, it tries one other node.
-func (w *workers) deliver(t transport, node int, batch []*Exchange) int {
-	err := t.exchange(node, batch)
-	if _, rejected := errors.AsType[RejectedError](err); err != nil && !rejected {
-		node = (node + 1) % w.nodes
-		err = t.exchange(node, batch)
+// finish ends a batch. Like a real caller, it first tries one other node.
+func (c *carrier) finish(err error) {
+	if _, rejected := errors.AsType[RejectedError](err); err != nil && !rejected && !c.retried {
+		c.node, c.retried = (c.node+1)%len(c.dispatcher.idle), true
+		c.start(c.node, c.batch)
+		return
 	}
-	for _, x := range batch {
+	for _, x := range c.batch {
 		if err != nil {
 			x.Reply.Err = err
 		}
 		x.Done()
 	}
-	return node
+	if c.dispatcher.reload(c) {
+		c.start(c.node, c.batch)
+	}
 }

@@ -42,9 +42,15 @@ type grpcTransport struct {
 	names   names
 	nodes   []velocityv1.VelocityServiceClient
 	ctx     context.Context
+	jobs    chan grpcJob
 
 	stream    velocityv1.VelocityService_StreamClient
 	endStream context.CancelFunc
+}
+
+type grpcJob struct {
+	node  int
+	batch []*Exchange
 }
 
 func newGRPCDriver(o Options, addrs []string, names names) (Driver, error) {
@@ -74,12 +80,27 @@ func newGRPCDriver(o Options, addrs []string, names names) (Driver, error) {
 		channels = append(channels, channel)
 		clients[i/len(addrs)] = append(clients[i/len(addrs)], velocityv1.NewVelocityServiceClient(channel))
 	}
-	return startWorkers(o, len(addrs), func(worker int) transport {
-		return &grpcTransport{options: &o, names: names, nodes: clients[worker/len(addrs)%channelsPerNode], ctx: ctx}
+	return newDispatcher(o, len(addrs), func(index int, finished func(error)) transport {
+		t := &grpcTransport{
+			options: &o, names: names, nodes: clients[index/len(addrs)%channelsPerNode], ctx: ctx, jobs: make(chan grpcJob, 1),
+		}
+		go t.run(finished)
+		return t
 	}, closeAll), nil
 }
 
-func (t *grpcTransport) close() {
+func (t *grpcTransport) start(node int, batch []*Exchange) { t.jobs <- grpcJob{node, batch} }
+
+func (t *grpcTransport) close() { close(t.jobs) }
+
+func (t *grpcTransport) run(finished func(error)) {
+	defer t.dropStream()
+	for job := range t.jobs {
+		finished(t.exchange(job.node, job.batch))
+	}
+}
+
+func (t *grpcTransport) dropStream() {
 	if t.endStream != nil {
 		t.endStream()
 	}
@@ -93,7 +114,7 @@ func (t *grpcTransport) exchange(node int, batch []*Exchange) (err error) {
 		err = t.unary(t.nodes[node], batch[0])
 	}
 	if err != nil {
-		t.close()
+		t.dropStream()
 	}
 	if code := status.Code(err); code == codes.InvalidArgument || code == codes.Unauthenticated || code == codes.PermissionDenied {
 		return RejectedError{err.Error()}

@@ -1,186 +1,195 @@
 package driver
 
 import (
-	"bufio"
-	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
-	"net/http/httputil"
+	"os"
+	"runtime"
 	"slices"
-	"strconv"
+	"sync"
+	"syscall"
 	"time"
 
-	"example.com/velocity/internal/load/traffic"
+	"example.com/velocity/internal/machine/poller"
 )
 
-const maxReplySize = 64 << 20
+const (
+	coresPerPoller = 4
+	pollGap        = 50 * time.Microsecond // a reply may wait this long to be read, which counts as latency
+	leastRead      = 1 << 10
+)
 
 // An httpTransport speaks HTTP/1.1 on one connection. It doesn't use net/http's client, whose two extra goroutines and
 // dozens of allocations for each request would show in the latency that is being measured.
+//
+// With a poller, only a connection's first request has a goroutine that waits for it.
 type httpTransport struct {
-	options *Options
-	addrs   []string
-	query   string
-	decoder *replyDecoder
+	options  *Options
+	addrs    []string
+	query    string
+	poller   *poller.Poller // may be nil
+	finished func(error)
 
-	conn          net.Conn
-	in            *bufio.Reader
-	request, body []byte
+	mu                   sync.Mutex
+	batch                []*Exchange // nil between requests
+	conn                 net.Conn
+	socket               *poller.Socket // under conn
+	watched              bool
+	deadline             time.Time
+	timer                *time.Timer
+	decoder              replyDecoder
+	request, body, input []byte
 }
 
 func newHTTPDriver(o Options, addrs []string, names names) Driver {
-	query := fmt.Sprintf("?timeout_ms=%d&strict=%t", o.Timeout.Milliseconds(), o.Strict)
-	return startWorkers(o, len(addrs), func(int) transport {
-		return &httpTransport{
-			options: &o, addrs: addrs, query: query, decoder: &replyDecoder{names: names}, in: bufio.NewReader(nil),
+	query, pollers := fmt.Sprintf("?timeout_ms=%d&strict=%t", o.Timeout.Milliseconds(), o.Strict), startPollers(o)
+	return newDispatcher(o, len(addrs), func(index int, finished func(error)) transport {
+		t := &httpTransport{options: &o, addrs: addrs, query: query, finished: finished, decoder: replyDecoder{names: names}}
+		if len(pollers) > 0 {
+			t.poller, t.timer = pollers[index/len(addrs)%len(pollers)], time.AfterFunc(time.Hour, t.poll)
 		}
-	}, func() {})
+		return t
+	}, func() {
+		for _, p := range pollers {
+			p.Close()
+		}
+	})
+}
+
+// startPollers starts none for batches, which are few, and may not fit in a socket at once.
+func startPollers(o Options) (pollers []*poller.Poller) {
+	for o.Batch <= 1 && len(pollers) < max(runtime.GOMAXPROCS(0)/coresPerPoller, 1) {
+		p, err := poller.New(poller.Config{Gap: pollGap})
+		if err != nil {
+			break
+		}
+		pollers = append(pollers, p)
+	}
+	return pollers
 }
 
 func (t *httpTransport) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.disconnectLocked()
+}
+
+func (t *httpTransport) disconnectLocked() {
 	if t.conn != nil {
 		_ = t.conn.Close() // nothing is waiting to be written
-		t.conn = nil
 	}
+	t.conn, t.watched = nil, false
 }
 
-func (t *httpTransport) exchange(node int, batch []*Exchange) error {
+func (t *httpTransport) start(node int, batch []*Exchange) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.batch, t.input, t.deadline = batch, t.input[:0], time.Now().Add(t.options.Timeout+grace)
 	t.encode(t.addrs[node], batch)
-	status, err := t.roundTrip(t.addrs[node])
-	if err != nil {
-		t.close()
-		return err
+	if t.watched {
+		t.timer.Reset(t.options.Timeout + grace)
+		if _, err := t.conn.Write(t.request); err == nil {
+			return
+		}
+		t.disconnectLocked()
 	}
-	switch {
-	case status >= 400 && status < 500 && status != http.StatusTooManyRequests:
-		return RejectedError{fmt.Sprintf("HTTP %d: %s", status, bytes.TrimSpace(t.body))}
-	case len(batch) > 1:
-		return t.decoder.batch(t.body, batch)
-	}
-	return t.decoder.single(t.body, &batch[0].Reply)
+	go func() {
+		t.mu.Lock()
+		t.finishUnlocking(t.exchangeLocked(t.addrs[node]))
+	}()
 }
 
-func (t *httpTransport) encode(host string, batch []*Exchange) {
-	path := "/v1/events"
-	switch first := &batch[0].Request; {
-	case len(batch) > 1:
-		path, t.body = "/v1/events/batch", appendBatch(t.body[:0], batch)
-	case first.Class == traffic.Read:
-		path, t.body = "/v1/counts", appendFields(append(t.body[:0], '{'), first)
-	default:
-		t.body = appendEvent(t.body[:0], first)
-	}
-	b := appendAll(t.request[:0], "POST ", path, t.query, " HTTP/1.1\r\nHost: ", host, "\r\nContent-Type: application/json\r\n")
-	if t.options.Token != "" {
-		b = appendAll(b, "Authorization: Bearer ", t.options.Token, "\r\n")
-	}
-	b = strconv.AppendInt(append(b, "Content-Length: "...), int64(len(t.body)), 10)
-	t.request = append(append(b, "\r\n\r\n"...), t.body...)
-}
-
-// roundTrip sends t.request, and leaves the reply's body in t.body.
-func (t *httpTransport) roundTrip(addr string) (status int, err error) {
+// exchangeLocked sends the request and waits for the reply.
+func (t *httpTransport) exchangeLocked(addr string) error {
 	if t.conn == nil {
-		if err := t.connect(addr); err != nil {
-			return 0, err
+		if err := t.connectLocked(addr); err != nil {
+			return err
 		}
 	}
-	if err := t.conn.SetDeadline(time.Now().Add(t.options.Timeout + grace)); err != nil {
-		return 0, err
+	if err := t.conn.SetDeadline(t.deadline); err != nil {
+		return err
 	}
 	if _, err := t.conn.Write(t.request); err != nil {
-		return 0, err
-	}
-	status, length, err := t.readHead()
-	if err != nil {
-		return 0, err
-	}
-	if length < 0 {
-		return status, t.readChunks()
-	}
-	t.body = slices.Grow(t.body[:0], length)[:length]
-	_, err = io.ReadFull(t.in, t.body)
-	return status, err
-}
-
-func (t *httpTransport) connect(addr string) (err error) {
-	dialer := &net.Dialer{Timeout: t.options.Timeout + grace}
-	var conn net.Conn
-	if t.options.TLS != nil {
-		conn, err = tls.DialWithDialer(dialer, "tcp", addr, t.options.TLS)
-	} else {
-		conn, err = dialer.Dial("tcp", addr)
-	}
-	if err == nil {
-		t.conn = conn
-		t.in.Reset(conn)
-	}
-	return err
-}
-
-// readHead reads up to the body, whose length is -1 if none is given.
-func (t *httpTransport) readHead() (status, length int, err error) {
-	const statusAt, lengthName = len("HTTP/1.1 "), "Content-Length:"
-	line, err := t.in.ReadSlice('\n')
-	if err != nil {
-		return 0, 0, err
-	}
-	if len(line) < statusAt+3 {
-		return 0, 0, fmt.Errorf("%q is not an HTTP status line", line)
-	}
-	status, err = strconv.Atoi(string(line[statusAt : statusAt+3]))
-	for length = -1; err == nil && len(line) > len("\r\n"); {
-		line, err = t.in.ReadSlice('\n')
-		if len(line) > len(lengthName) && bytes.EqualFold(line[:len(lengthName)], []byte(lengthName)) {
-			length, err = strconv.Atoi(string(bytes.TrimSpace(line[len(lengthName):])))
-		}
-	}
-	if length > maxReplySize {
-		return 0, 0, fmt.Errorf("a reply of %d bytes is too long", length)
-	}
-	return status, length, err
-}
-
-func (t *httpTransport) readChunks() (err error) {
-	if t.body, err = io.ReadAll(io.LimitReader(httputil.NewChunkedReader(t.in), maxReplySize)); err != nil {
 		return err
 	}
-	_, err = t.in.ReadSlice('\n') // the empty line after the last chunk
+	err := t.receiveLocked()
+	t.watched = err == nil && t.poller != nil && t.socket.Watch(t.poller, t.arrive) == nil
 	return err
 }
 
-func appendBatch(dst []byte, batch []*Exchange) []byte {
-	dst = append(dst, `{"events":[`...)
-	for _, x := range batch {
-		dst = append(appendEvent(dst, &x.Request), ',')
+func (t *httpTransport) connectLocked(addr string) error {
+	tcp, err := (&net.Dialer{Deadline: t.deadline}).Dial("tcp", addr)
+	if err != nil {
+		return err
 	}
-	return append(dst[:len(dst)-1], "]}"...)
+	t.socket = poller.NewSocket(tcp, tcp.(syscall.Conn))
+	t.conn = t.socket
+	if t.options.TLS != nil {
+		config := t.options.TLS.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(addr) // it was dialled
+		}
+		t.conn = tls.Client(t.socket, config)
+	}
+	return nil
 }
 
-func appendEvent(dst []byte, q *traffic.Request) []byte {
-	dst = appendAll(q.AppendID(append(dst, `{"id":"`...)), `","type":"`, q.Type.String(), `","time":`)
-	return appendFields(append(strconv.AppendInt(dst, q.Time, 10), ','), q)
+// arrive doesn't wait for the lock, which a goroutine may hold while it connects.
+func (t *httpTransport) arrive() {
+	if t.mu.TryLock() {
+		t.pollUnlocking()
+	} else {
+		go t.poll()
+	}
 }
 
-// appendFields ends a request's body.
-func appendFields(dst []byte, q *traffic.Request) []byte {
-	dst = append(dst, `"fields":{`...)
-	separator := `"`
-	for f := range traffic.FieldCount {
-		if q.Present.Has(f) {
-			dst = append(q.AppendValue(appendAll(dst, separator, f.String(), `":"`), f), '"')
-			separator = `,"`
+func (t *httpTransport) poll() {
+	t.mu.Lock()
+	t.pollUnlocking()
+}
+
+func (t *httpTransport) pollUnlocking() {
+	if !t.watched {
+		t.mu.Unlock()
+		return
+	}
+	switch err := t.receiveLocked(); {
+	case !errors.Is(err, poller.ErrDrained):
+		t.finishUnlocking(err)
+	case t.batch != nil && !time.Now().Before(t.deadline):
+		t.finishUnlocking(os.ErrDeadlineExceeded)
+	default:
+		t.mu.Unlock()
+	}
+}
+
+// receiveLocked reads until it has the whole reply, and decodes it.
+func (t *httpTransport) receiveLocked() error {
+	for {
+		t.input = slices.Grow(t.input, leastRead)
+		n, err := t.conn.Read(t.input[len(t.input):cap(t.input)])
+		if t.input = t.input[:len(t.input)+n]; n == 0 {
+			return err
+		}
+		if t.batch == nil {
+			return errors.New("a reply came without a request")
+		}
+		if err := t.decoder.response(t.input, t.batch); !errors.Is(err, errUnfinished) {
+			return err
 		}
 	}
-	return append(dst, "}}"...)
 }
 
-func appendAll(dst []byte, texts ...string) []byte {
-	for _, text := range texts {
-		dst = append(dst, text...)
+func (t *httpTransport) finishUnlocking(err error) {
+	if err != nil {
+		t.disconnectLocked()
 	}
-	return dst
+	awaited := t.batch != nil
+	t.batch = nil
+	t.mu.Unlock()
+	if awaited {
+		t.finished(err)
+	}
 }

@@ -102,7 +102,7 @@ func TestBadRepliesAreErrors(t *testing.T) {
 }
 
 func TestHTTPAllocatesNothingToEncodeOrDecode(t *testing.T) {
-	transport := httpTransport{options: &Options{}, decoder: &replyDecoder{names: testNames}}
+	transport := httpTransport{options: &Options{}, decoder: replyDecoder{names: testNames}}
 	batch, body := []*Exchange{{Request: traffic.Request{Present: 0xff}}}, []byte(storedReply)
 	allocations := testing.AllocsPerRun(100, func() {
 		transport.encode("host", batch)
