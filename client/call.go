@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/coordinator"
 	"example.com/velocity/internal/request/intake"
 )
@@ -21,10 +22,10 @@ type Call struct {
 	// Reply is valid until the call is started again.
 	Reply Reply
 
-	request intake.Request
-	sent    coordinator.Call
 	started time.Time
 	observe Observer
+	sent    coordinator.Call
+	request intake.Request
 }
 
 // StartRecord is [Client.Record] without the wait. It has finished with e when it returns.
@@ -33,7 +34,7 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 	if !c.cluster.MayWrite() {
 		return ErrReadOnly
 	}
-	call.sent.Map, call.started = c.cluster.Map(), time.Now()
+	c.begin(call)
 	if err := call.request.Record(call.sent.Map.Features, c.cluster.Hasher(), e, call.started.UnixMilli()); err != nil {
 		return err
 	}
@@ -43,7 +44,7 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 
 // StartCounts is [Client.Counts] without the wait, in the manner of [Client.StartRecord].
 func (c *Client) StartCounts(call *Call, q *Query) error {
-	call.sent.Map, call.started = c.cluster.Map(), time.Now()
+	c.begin(call)
 	if err := call.request.Read(call.sent.Map.Features, c.cluster.Hasher(), q); err != nil {
 		return err
 	}
@@ -54,6 +55,16 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 // Together runs start, and sends the calls that it starts at once, in shared frames. Without it the first leaves alone,
 // and the others wait for company. They are not a transaction, and start must not wait for their replies.
 func (c *Client) Together(start func()) { c.cluster.Together(start) }
+
+// begin has the call's memory, which another core used last, fetched while the request is checked and hashed.
+func (c *Client) begin(call *Call) {
+	var lines prefetch.List
+	call.sent.Warm(&lines)
+	call.request.Warm(&lines)
+	lines.WriteSpan(prefetch.Elements(call.request.Encoded))
+	lines.Issue()
+	call.sent.Map, call.started = c.cluster.Map(), time.Now()
+}
 
 func (c *Client) submit(call *Call, write bool) {
 	sent := &call.sent
@@ -79,16 +90,19 @@ func (call *Call) upgrade() {
 
 func (call *Call) finish() {
 	sent, reply := &call.sent, &call.Reply
+	var lines prefetch.List
+	call.request.Warm(&lines)
+	lines.WriteSpan(prefetch.Elements(reply.Features))
+	lines.Issue()
 	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: reply.Features[:0], Warnings: call.request.Warnings}
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
 	}
 	for f, v := range call.request.Answers(sent.Values) {
-		age := (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
-		reply.Features = append(reply.Features,
-			Feature{
-				Name: f.Name, Status: v.Status, Value: v.Value, Empty: v.Empty, Age: age, Reason: v.Reason, Progress: v.Progress,
-			})
+		reply.Features = append(reply.Features, Feature{})
+		to := &reply.Features[len(reply.Features)-1]
+		to.Name, to.Status, to.Value, to.Empty, to.Reason, to.Progress = f.Name, v.Status, v.Value, v.Empty, v.Reason, v.Progress
+		to.Age = (v.Age + time.Millisecond - 1) / time.Millisecond * time.Millisecond // rounding down would promise too much
 	}
 	if call.observe != nil {
 		call.observe(reply, time.Since(call.started))

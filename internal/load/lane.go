@@ -3,19 +3,21 @@ package load
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"example.com/velocity/internal/load/check"
 	"example.com/velocity/internal/load/driver"
 	"example.com/velocity/internal/load/report"
 	"example.com/velocity/internal/load/traffic"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 const (
 	shortestSleep = 60 * time.Microsecond // so that a busy lane sends in small bursts
-	longestSleep  = 50 * time.Millisecond // so that an idle lane notices an interrupt
+	longestSleep  = 2 * time.Millisecond  // so that an idle lane counts its answers, and notices an interrupt
 
 	// A retry copies one of these recent events, so some come while the first copy is still in flight.
 	retryCandidates = 16
@@ -35,10 +37,13 @@ type lane struct {
 	recorder   *report.Recorder
 	candidates [retryCandidates]*slot
 	unmade     int // slots that may still be made
-	inFlight   sync.WaitGroup
+	inFlight   int
+	free       []*slot
 
-	mu   sync.Mutex
-	free []*slot
+	// answered is a list of the slots that are done. It is all that replies change of a lane, so it has its own cache line.
+	_        cpu.CacheLinePad
+	answered atomic.Pointer[slot]
+	_        cpu.CacheLinePad
 }
 
 // A slot carries one request. It is used again once that is done and no retry needs its event.
@@ -50,7 +55,8 @@ type slot struct {
 	attempt check.Attempt
 	event   check.Event
 	first   *slot // the slot of the event's first copy, which may be this one
-	users   atomic.Int32
+	users   int
+	next    *slot // in lane.answered
 }
 
 func newLane(r *run, index int) *lane {
@@ -71,7 +77,9 @@ func (l *lane) pace(ctx context.Context) {
 	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
 		now := l.clock.now()
 		if due > now {
-			sleep(min(max(due-now, shortestSleep), longestSleep))
+			if !l.collect() {
+				sleep(min(max(due-now, shortestSleep), longestSleep))
+			}
 			continue
 		}
 		if now-due > l.config.Timeout {
@@ -83,22 +91,40 @@ func (l *lane) pace(ctx context.Context) {
 		}
 		due += l.generator.Gap()
 	}
-	l.inFlight.Wait()
+	for l.collect(); l.inFlight > 0; l.collect() {
+		sleep(longestSleep)
+	}
+}
+
+// collect counts the answered requests and frees their slots, and reports whether there were any.
+func (l *lane) collect() bool {
+	first := l.answered.Swap(nil)
+	for s := first; s != nil; s = s.next {
+		l.recorder.Record(&s.sample)
+		if s.first != s {
+			l.release(s.first)
+		}
+		l.release(s)
+		l.inFlight--
+	}
+	return first != nil
 }
 
 // skip counts a request that can't be sent as a missed deadline.
 func (l *lane) skip(due, now time.Duration, why error) {
 	var request traffic.Request
 	l.generator.Next(&request, l.clock.unixMilli(due))
-	l.recorder.Record(&report.Sample{Due: due, Sent: now, Done: now, Class: request.Class, Reply: &traffic.Reply{Err: why}})
+	sample := report.Sample{Due: due, Sent: now, Done: now, Class: request.Class}
+	l.recorder.Answered(&sample, &traffic.Reply{Err: why})
+	l.recorder.Record(&sample)
 }
 
 func (l *lane) start(s *slot, due, now time.Duration) {
 	stamp := l.clock.unixMilli(due)
-	s.users.Store(1)
+	s.users = 1
 	s.first = l.pickRetry(stamp)
 	if s.first != nil {
-		s.first.users.Add(1)
+		s.first.users++
 		s.Request = s.first.Request
 		if l.generator.Random().Float64() < restampedShare {
 			s.Request.Time = stamp
@@ -108,9 +134,9 @@ func (l *lane) start(s *slot, due, now time.Duration) {
 		l.generator.Next(&s.Request, stamp)
 		l.offerForRetry(s)
 	}
-	s.sample = report.Sample{Due: due, Sent: now, Class: s.Request.Class, Retry: s.first != s, Reply: &s.Reply}
+	s.sample = report.Sample{Due: due, Sent: now, Class: s.Request.Class, Retry: s.first != s}
 	l.checker.Begin(&s.attempt, &s.Request, &s.first.event, l.clock.unixMilli(now))
-	l.inFlight.Add(1)
+	l.inFlight++
 	s.send()
 }
 
@@ -132,18 +158,22 @@ func (l *lane) offerForRetry(s *slot) {
 		return
 	}
 	if *place != nil {
-		(*place).release()
+		l.release(*place)
 	}
-	s.users.Add(1)
+	s.users++
 	*place = s
 }
 
 func (l *lane) take() *slot {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	if len(l.free) == 0 {
+		l.collect()
+	}
 	if last := len(l.free) - 1; last >= 0 {
 		s := l.free[last]
 		l.free = l.free[:last]
+		if last > 0 {
+			l.free[last-1].warm()
+		}
 		return s
 	}
 	if l.unmade > 0 {
@@ -160,22 +190,27 @@ func (l *lane) newSlot() *slot {
 	return s
 }
 
+// warm fetches the slot's cache lines side by side, which pass between its lane's core and that of its reply.
+func (s *slot) warm() {
+	var lines prefetch.List
+	lines.WriteSpan(prefetch.Value(s))
+	lines.Issue()
+}
+
 func (s *slot) done() {
+	s.warm()
 	l := s.lane
 	s.sample.Done = l.clock.now()
 	s.sample.Verdict = l.checker.End(&s.attempt, &s.Reply, l.clock.unixMilli(s.sample.Done))
-	l.recorder.Record(&s.sample)
-	if s.first != s {
-		s.first.release()
+	l.recorder.Answered(&s.sample, &s.Reply)
+	for s.next = l.answered.Load(); !l.answered.CompareAndSwap(s.next, s); {
+		s.next = l.answered.Load()
 	}
-	s.release()
-	l.inFlight.Done()
 }
 
-func (s *slot) release() {
-	if s.users.Add(-1) == 0 {
-		s.lane.mu.Lock()
-		defer s.lane.mu.Unlock()
-		s.lane.free = append(s.lane.free, s)
+func (l *lane) release(s *slot) {
+	s.users--
+	if s.users == 0 {
+		l.free = append(l.free, s)
 	}
 }

@@ -6,8 +6,8 @@
 package check
 
 import (
-	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"example.com/velocity/internal/feature"
@@ -26,7 +26,8 @@ type Checker struct {
 	// Skipped names the features whose values it can't work out.
 	Skipped []string
 
-	rules          []rule
+	groups         []group
+	features       int
 	preloadedCards uint64
 	memberLife     int64
 	ledgers        [ledgerCount]ledger
@@ -35,14 +36,14 @@ type Checker struct {
 // New returns a checker with room for about that many counters, for a cluster on which the first preloadedCards cards
 // were preloaded.
 func New(schema *traffic.Schema, counters int, preloadedCards uint64) *Checker {
-	c := &Checker{preloadedCards: preloadedCards}
+	c := &Checker{preloadedCards: preloadedCards, features: len(schema.Definitions.Features)}
 	for i, f := range schema.Definitions.Features {
 		r, known := newRule(i, f, schema.Fields)
 		if !known {
 			c.Skipped = append(c.Skipped, f.Name)
 			continue
 		}
-		c.rules = append(c.rules, r)
+		c.addRule(r)
 		if r.kind == feature.Distinct {
 			c.memberLife = max(c.memberLife, r.window+r.bucket+2*slack)
 		}
@@ -51,6 +52,14 @@ func New(schema *traffic.Schema, counters int, preloadedCards uint64) *Checker {
 		c.ledgers[i].init(counters / ledgerCount)
 	}
 	return c
+}
+
+func (c *Checker) addRule(r rule) {
+	i := slices.IndexFunc(c.groups, func(g group) bool { return g.by == r.by })
+	if i < 0 {
+		i, c.groups = len(c.groups), append(c.groups, group{by: r.by})
+	}
+	c.groups[i].rules = append(c.groups[i].rules, r)
 }
 
 // An Event is what the copies of one event share. Its first copy must be its earliest. The zero value is a new event.
@@ -65,8 +74,9 @@ type Attempt struct {
 	request *traffic.Request
 	event   *Event
 	began   int64
-	repeat  bool // the event had been acknowledged
-	// least has, for each rule, the lowest right value for the window at began and for the window one bucket later.
+	repeat  bool    // the event had been acknowledged
+	places  []place // by group
+	// least has, for each feature, the lowest right value for the window at began and for the window one bucket later.
 	// Which of them holds isn't known until the reply gives its as_of.
 	least [][2]int64
 }
@@ -80,24 +90,35 @@ type Verdict struct {
 // Begin records a request that is about to be sent at now, in Unix milliseconds.
 func (c *Checker) Begin(a *Attempt, q *traffic.Request, e *Event, now int64) {
 	if a.least == nil {
-		a.least = make([][2]int64, len(c.rules))
+		a.places, a.least = make([]place, len(c.groups)), make([][2]int64, c.features)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	a.request, a.event, a.began, a.repeat = q, e, now, e.acked
-	for i := range c.rules {
-		if r := &c.rules[i]; r.tracks(q) && r.applies(q) {
-			t := c.lock(r, a)
-			t.ledger.turn(now, c.memberLife)
-			a.least[i] = t.least(now)
-			t.recordSent()
-			t.ledger.Unlock()
+	for i := range c.groups {
+		if g := &c.groups[i]; g.tracks(q) {
+			a.places[i] = c.beginTracked(a, g)
 		}
 	}
 	if e.earliest == 0 {
 		e.earliest = q.Time
 	}
 	e.latest = max(e.latest, q.Time)
+}
+
+func (c *Checker) beginTracked(a *Attempt, g *group) place {
+	key := g.key(a.request)
+	l := c.lock(key)
+	defer l.Unlock()
+	l.turn(a.began, c.memberLife)
+	at := place{key, l.place(key, len(g.rules))}
+	for i := range g.rules {
+		if t := a.tally(l, at, g, i); t.applies(a.request) {
+			a.least[t.index] = t.least(a.began)
+			t.recordSent()
+		}
+	}
+	return at
 }
 
 // End judges the reply that came at now, and records an acknowledgement.
@@ -107,83 +128,49 @@ func (c *Checker) End(a *Attempt, reply *traffic.Reply, now int64) Verdict {
 	}
 	a.event.mu.Lock()
 	defer a.event.mu.Unlock()
-	verdict := c.judge(a, reply, now)
-	if reply.Outcome == answer.Stored && !a.event.acked {
-		a.event.acked = true
-		for i := range c.rules {
-			if r := &c.rules[i]; r.tracks(a.request) && r.applies(a.request) {
-				t := c.lock(r, a)
-				t.recordAcked()
-				t.ledger.Unlock()
-			}
+	stored := reply.Outcome == answer.Stored
+	j := judgement{Attempt: a, reply: reply, now: now, firstAck: stored && !a.event.acked}
+	if a.repeat && stored && !reply.Duplicate {
+		j.fail("a copy of an acknowledged event isn't marked as a duplicate")
+	}
+	for i := range c.groups {
+		if g := &c.groups[i]; g.tracks(a.request) {
+			c.endTracked(&j, g, a.places[i])
+		} else {
+			c.endUntracked(&j, g)
 		}
 	}
-	return verdict
+	a.event.acked = a.event.acked || stored
+	return j.Verdict
 }
 
-func (c *Checker) judge(a *Attempt, reply *traffic.Reply, now int64) (verdict Verdict) {
-	if a.repeat && reply.Outcome == answer.Stored && !reply.Duplicate {
-		return Verdict{Wrong: a.wrong("a copy of an acknowledged event isn't marked as a duplicate")}
-	}
-	for i := range c.rules {
-		r := &c.rules[i]
-		if !r.applies(a.request) {
+func (c *Checker) endTracked(j *judgement, g *group, at place) {
+	l := c.lock(at.key)
+	defer l.Unlock()
+	for i := range g.rules {
+		t := j.tally(l, at, g, i)
+		if !t.applies(j.request) {
 			continue
 		}
-		value := &reply.Values[r.index]
-		switch {
-		case value.Status == answer.Unavailable:
+		if j.hasValue(t.rule) {
+			j.boundTracked(&t)
+		}
+		if j.firstAck {
+			t.recordAcked()
+		}
+	}
+}
+
+func (c *Checker) endUntracked(j *judgement, g *group) {
+	for i := range g.rules {
+		r, q := &g.rules[i], j.request
+		if !r.applies(q) || !j.hasValue(r) {
 			continue
-		case value.Status != answer.OK && value.Status != answer.Stale:
-			return Verdict{Wrong: a.wrong("%s is missing", r.name)}
-		case reply.AsOf < a.began-slack || reply.AsOf > now+slack:
-			return Verdict{Wrong: a.wrong("as_of is %d, but the request began at %d", reply.AsOf, a.began)}
 		}
-		least, most := c.least(a, i, value.Status, reply.AsOf), int64(math.MaxInt64)
-		if r.tracks(a.request) && now-reply.AsOf <= slack {
-			t := c.lock(r, a)
-			most = t.most(reply.AsOf)
-			t.ledger.Unlock()
-			verdict.Values++
+		least := r.weight(q)
+		if r.holdsPreload && q.Values[traffic.Card] <= c.preloadedCards && j.reply.Values[r.index].Status == answer.OK {
+			least++
 		}
-		if value.Value < least {
-			return Verdict{
-				verdict.Values, a.wrong("%s is %d as of %d, and must be at least %d", r.name, value.Value, reply.AsOf, least),
-			}
-		}
-		if value.Value > most {
-			return Verdict{
-				verdict.Values, a.wrong("%s is %d as of %d, and must be at most %d", r.name, value.Value, reply.AsOf, most),
-			}
-		}
+		j.bound(r, least, math.MaxInt64)
 	}
-	return verdict
-}
-
-// least returns the lowest right value of the i-th rule.
-func (c *Checker) least(a *Attempt, i int, status answer.Status, asOf int64) int64 {
-	r, q := &c.rules[i], a.request
-	switch {
-	case status != answer.OK:
-	case r.tracks(q):
-		if later := r.firstBucket(asOf) - r.firstBucket(a.began); later <= 1 {
-			return a.least[i][max(later, 0)]
-		}
-	case r.holdsPreload && q.Values[traffic.Card] <= c.preloadedCards:
-		return r.weight(q) + 1
-	}
-	return r.weight(q)
-}
-
-func (a *Attempt) wrong(format string, args ...any) error {
-	what := a.request.AppendID(nil)
-	if a.request.Class == traffic.Read {
-		what = []byte("a read")
-	}
-	for f := range traffic.FieldCount {
-		if a.request.Present.Has(f) {
-			what = a.request.AppendValue(fmt.Appendf(what, " %s=", f), f)
-		}
-	}
-	return fmt.Errorf("%s (%s)", fmt.Sprintf(format, args...), what)
 }

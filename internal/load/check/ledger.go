@@ -1,6 +1,10 @@
 package check
 
-import "sync"
+import (
+	"slices"
+
+	"example.com/velocity/internal/spin"
+)
 
 // A total is what a bucket or a window holds of the events that were sent, and of those that were acknowledged.
 // An event is sent in the bucket of its latest copy and acknowledged in that of its earliest, since either may win.
@@ -36,16 +40,19 @@ func (s *sums) add(number int64, change total) {
 	}
 }
 
-// longList is the number of buckets from which a counter's sums are kept, so that a hot key's list isn't walked each time.
-const longList = 6
+// A counter is one feature of one key. Its latest sums are kept, so that a hot key's list isn't walked each time.
+type counter struct {
+	sums
+	newest int32 // its first bucket
+}
 
-// A ledger is the record of some counters. Its tables hold no pointers, so the garbage collector doesn't scan them.
+// A ledger is the record of some keys. Its tables hold no pointers, so the garbage collector doesn't scan them.
 type ledger struct {
-	sync.Mutex
-	heads   map[uint64]int32
-	buckets []bucket // the first is unused
-	free    int32
-	kept    map[uint64]sums // the latest sums of long lists
+	spin.Mutex
+	keys     map[uint64]int32 // the position of each one's first counter
+	counters []counter
+	buckets  []bucket // the first is unused
+	free     int32
 
 	// A member that isn't touched for two turns has left every window, and goes with its generation.
 	members, oldMembers map[uint64]member
@@ -53,32 +60,56 @@ type ledger struct {
 }
 
 func (l *ledger) init(counters int) {
-	l.heads, l.kept = make(map[uint64]int32, counters), map[uint64]sums{}
-	l.buckets = make([]bucket, 1, 1+counters)
-	clear(l.buckets[:cap(l.buckets)]) // takes the page faults before the run
-	l.members, l.oldMembers = make(map[uint64]member, counters/8), map[uint64]member{}
+	l.keys = touchedMap[int32](counters / 2)
+	l.counters, l.buckets = touched[counter](0, counters), touched[bucket](1, 1+counters)
+	l.members, l.oldMembers = touchedMap[member](counters/8), map[uint64]member{}
+}
+
+// touched makes a slice whose page faults are taken before the run.
+func touched[T any](length, capacity int) []T {
+	s := make([]T, capacity)
+	clear(s)
+	return s[:length]
+}
+
+// touchedMap is likewise a map with room for so many entries.
+func touchedMap[V any](room int) map[uint64]V {
+	m := make(map[uint64]V, room)
+	var zero V
+	for key := range uint64(room / 8) {
+		m[key] = zero
+	}
+	clear(m)
+	return m
+}
+
+// place finds a key's counters, or makes so many.
+func (l *ledger) place(key uint64, counters int) int32 {
+	first, found := l.keys[key]
+	if !found {
+		first = int32(len(l.counters))
+		l.keys[key], l.counters = first, slices.Grow(l.counters, counters)[:len(l.counters)+counters]
+	}
+	return first
 }
 
 // add changes one bucket of a counter.
-func (l *ledger) add(counter uint64, number int64, change total) {
+func (l *ledger) add(c *counter, number int64, change total) {
 	var before int32
-	at := l.heads[counter]
+	at := c.newest
 	for at != 0 && l.buckets[at].number > number {
 		before, at = at, l.buckets[at].next
 	}
 	if at == 0 || l.buckets[at].number != number {
 		at = l.newBucket(bucket{number: number, next: at})
 		if before == 0 {
-			l.heads[counter] = at
+			c.newest = at
 		} else {
 			l.buckets[before].next = at
 		}
 	}
 	l.buckets[at].add(change)
-	if s, kept := l.kept[counter]; kept {
-		s.add(number, change)
-		l.kept[counter] = s
-	}
+	c.add(number, change)
 }
 
 func (l *ledger) newBucket(b bucket) int32 {
@@ -92,24 +123,19 @@ func (l *ledger) newBucket(b bucket) int32 {
 }
 
 // sum adds up a counter from the bucket first on. On the way it frees buckets that are older than keep.
-func (l *ledger) sum(counter uint64, first, keep int64) sums {
-	s, kept := l.kept[counter]
-	if kept && s.first == first {
-		return s
+func (l *ledger) sum(c *counter, first, keep int64) *sums {
+	if c.first == first {
+		return &c.sums
 	}
-	s, length := sums{first: first}, 0
-	for at := l.heads[counter]; at != 0; at = l.buckets[at].next {
+	c.sums = sums{first: first}
+	for at := c.newest; at != 0; at = l.buckets[at].next {
 		b := &l.buckets[at]
-		s.add(b.number, b.total)
-		length++
+		c.add(b.number, b.total)
 		for old := b.next; old != 0 && l.buckets[old].number < keep; old = b.next {
 			b.next, l.buckets[old].next, l.free = l.buckets[old].next, l.free, old
 		}
 	}
-	if kept || length >= longList {
-		l.kept[counter] = s
-	}
-	return s
+	return &c.sums
 }
 
 func (l *ledger) member(name uint64) member {
@@ -120,23 +146,23 @@ func (l *ledger) member(name uint64) member {
 }
 
 // raise moves a member of a counter up to the given buckets, where they are later than its own.
-func (l *ledger) raise(counter, name uint64, to member) {
+func (l *ledger) raise(c *counter, name uint64, to member) {
 	m := l.member(name)
 	if to.sent > m.sent {
-		l.move(counter, m.sent, to.sent, total{sent: 1})
+		l.move(c, m.sent, to.sent, total{sent: 1})
 	}
 	if to.acked > m.acked {
-		l.move(counter, m.acked, to.acked, total{acked: 1})
+		l.move(c, m.acked, to.acked, total{acked: 1})
 	}
 	l.members[name] = member{max(m.sent, to.sent), max(m.acked, to.acked)}
 }
 
 // move takes an amount out of one bucket, unless that is 0, and puts it in another.
-func (l *ledger) move(counter uint64, from, to int64, amount total) {
+func (l *ledger) move(c *counter, from, to int64, amount total) {
 	if from != 0 {
-		l.add(counter, from, total{-amount.sent, -amount.acked})
+		l.add(c, from, total{-amount.sent, -amount.acked})
 	}
-	l.add(counter, to, amount)
+	l.add(c, to, amount)
 }
 
 // turn starts a new generation of members once in each period.

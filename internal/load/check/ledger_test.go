@@ -6,10 +6,11 @@ func TestALedgerReusesWhatHasLeftEveryWindow(t *testing.T) {
 	const window = 60
 	var l ledger
 	l.init(0)
+	var c counter
 	for now := int64(1); now <= 100*window; now++ {
 		l.turn(now, window+1)
-		l.raise(1, uint64(now), member{sent: now})
-		if held := l.sum(1, now-window, now-window).window; held.sent != min(now, window+1) {
+		l.raise(&c, uint64(now), member{sent: now})
+		if held := l.sum(&c, now-window, now-window).window; held.sent != min(now, window+1) {
 			t.Fatalf("at %d the window holds %d members", now, held.sent)
 		}
 	}

@@ -59,9 +59,6 @@ func (r *rule) applies(q *traffic.Request) bool {
 	return q.Present&r.by == r.by && (q.Class == traffic.Read || r.types[q.Type])
 }
 
-// tracks reports whether every event on the request's key is on record.
-func (r *rule) tracks(q *traffic.Request) bool { return q.Tracked&r.by != 0 }
-
 // weight returns what the request adds to the feature: 0 if it isn't counted.
 func (r *rule) weight(q *traffic.Request) int64 {
 	switch {
@@ -79,19 +76,28 @@ func (r *rule) sharesMember(q *traffic.Request) bool {
 	return r.kind == feature.Distinct && !q.Unique.Has(r.of) && r.weight(q) != 0
 }
 
-// counter names the feature and the request's key for it.
-func (r *rule) counter(q *traffic.Request) uint64 {
-	name := uint64(r.index + 1)
-	for f := range traffic.FieldCount {
-		if r.by.Has(f) {
-			name = traffic.Scramble(name) + q.Values[f]
-		}
-	}
-	return traffic.Scramble(name)
-}
-
 // bucketOf numbers the bucket of a time.
 func (r *rule) bucketOf(time int64) int64 { return time / r.bucket }
 
 // firstBucket numbers the oldest bucket that a read at asOf counts.
 func (r *rule) firstBucket(asOf int64) int64 { return r.bucketOf(max(asOf-r.window, 0)) }
+
+// A group is the rules that share a key, whose counters lie side by side.
+type group struct {
+	by    traffic.FieldSet
+	rules []rule
+}
+
+// tracks reports whether the request has the group's key, and every event on that is on record.
+func (g *group) tracks(q *traffic.Request) bool { return q.Tracked&g.by != 0 && q.Present&g.by == g.by }
+
+// key names the group and the request's key for it.
+func (g *group) key(q *traffic.Request) uint64 {
+	name := uint64(g.by)
+	for f := range traffic.FieldCount {
+		if g.by.Has(f) {
+			name = traffic.Scramble(name) + q.Values[f]
+		}
+	}
+	return traffic.Scramble(name)
+}

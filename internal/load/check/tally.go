@@ -2,23 +2,36 @@ package check
 
 import "example.com/velocity/internal/load/traffic"
 
+// A place is where a tracked key's counters are.
+type place struct {
+	key   uint64
+	first int32
+}
+
+func (c *Checker) lock(key uint64) *ledger {
+	l := &c.ledgers[key%ledgerCount]
+	l.Lock()
+	return l
+}
+
 // A tally is one attempt's view of one counter, while the counter's ledger and the event are locked.
 type tally struct {
 	*rule
 	ledger  *ledger
-	counter uint64
+	key     uint64
+	counter *counter
 	request *traffic.Request
 	event   *Event
 }
 
-func (c *Checker) lock(r *rule, a *Attempt) tally {
-	counter := r.counter(a.request)
-	l := &c.ledgers[counter%ledgerCount]
-	l.Lock()
-	return tally{r, l, counter, a.request, a.event}
+// tally returns the view of a group's i-th counter.
+func (a *Attempt) tally(l *ledger, at place, g *group, i int) tally {
+	return tally{&g.rules[i], l, at.key, &l.counters[int(at.first)+i], a.request, a.event}
 }
 
-func (t *tally) memberName() uint64 { return traffic.Scramble(t.counter + t.request.Values[t.of]) }
+func (t *tally) memberName() uint64 {
+	return traffic.Scramble(traffic.Scramble(t.key+uint64(t.index)) + t.request.Values[t.of])
+}
 
 // scored returns the buckets in which the ledger already holds what the request adds.
 func (t *tally) scored() (held member) {
@@ -41,7 +54,7 @@ func (t *tally) plusScored(sum, heldIn, first int64) int64 {
 }
 
 // sum keeps the buckets that an overdue reply, or one from a slow clock, may still be judged by.
-func (t *tally) sum(first int64) sums {
+func (t *tally) sum(first int64) *sums {
 	return t.ledger.sum(t.counter, first, first-1-3*slack/t.bucket)
 }
 

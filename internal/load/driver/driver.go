@@ -33,8 +33,8 @@ type Options struct {
 // An Exchange holds one request at a time, and its reply.
 type Exchange struct {
 	Request traffic.Request
-	Reply   traffic.Reply
-	Done    func() // called once for each send, when Reply is filled; it must not block
+	Reply   traffic.Reply // its Values are valid only during Done
+	Done    func()        // called once for each send, when Reply is filled; it must not block
 }
 
 // A Driver is one way in. It is safe for concurrent use.
@@ -58,7 +58,7 @@ func Dial(ctx context.Context, o Options) (Driver, *feature.Set, error) {
 	layout := connections.Map()
 	names := newNames(layout.Features)
 	if o.Via == "go" {
-		return &goDriver{client.Over(connections, nil), o, names}, layout.Features, nil
+		return newGoDriver(client.Over(connections, nil), o, names), layout.Features, nil
 	}
 	connections.Close()
 	if o.Via == "http" {

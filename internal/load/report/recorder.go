@@ -25,8 +25,10 @@ type Sample struct {
 	Due, Sent, Done time.Duration
 	Class           traffic.Class
 	Retry           bool
-	Reply           *traffic.Reply
 	Verdict         check.Verdict
+
+	outcome, flag string
+	err           error
 }
 
 // A histogram holds microseconds to two significant digits.
@@ -140,9 +142,16 @@ type Recorder struct {
 	tally *tally
 }
 
-// Record counts a request. Of one that was due during the warm-up, only a wrong answer counts.
+// Answered gives a sample that is done what it needs of the reply. It takes no lock.
+func (r *Recorder) Answered(s *Sample, reply *traffic.Reply) {
+	s.outcome, s.flag, s.err = outcomeOf(s.Class, reply), flagOf(s.Class, reply), reply.Err
+	if s.flag == "" && s.Due >= 0 {
+		r.gaps.answered(s.Done)
+	}
+}
+
+// Record counts a request that was Answered. Of one that was due during the warm-up, only a wrong answer counts.
 func (r *Recorder) Record(s *Sample) {
-	flag := flagOf(s)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	t := r.tally
@@ -154,11 +163,10 @@ func (r *Recorder) Record(s *Sample) {
 		return
 	}
 	wait := s.Done - s.Due
-	if flag == "" {
-		r.gaps.answered(s.Done)
+	if s.flag == "" {
 		t.histograms[okAnswers].record(wait)
 	} else {
-		t.flagged[flag]++
+		t.flagged[s.flag]++
 		t.histograms[flaggedAnswers].record(wait)
 		wait = max(wait, r.timeout) // a missed deadline, however quickly it was admitted
 	}
@@ -169,16 +177,9 @@ func (r *Recorder) Record(s *Sample) {
 
 func (t *tally) count(s *Sample) {
 	t.lastDone = max(t.lastDone, s.Done)
-	switch {
-	case s.Reply.Err != nil:
-		t.outcomes[noAnswer]++
-		if len(t.errorExamples) < maxExamples {
-			t.errorExamples = addExamples(t.errorExamples, s.Reply.Err.Error())
-		}
-	case s.Class == traffic.Read:
-		t.outcomes["read"]++
-	default:
-		t.outcomes[string(s.Reply.Outcome)]++
+	t.outcomes[s.outcome]++
+	if s.err != nil && len(t.errorExamples) < maxExamples {
+		t.errorExamples = addExamples(t.errorExamples, s.err.Error())
 	}
 	if s.Retry {
 		t.retries++
@@ -191,17 +192,27 @@ func (t *tally) count(s *Sample) {
 
 const noAnswer = "no_answer"
 
+func outcomeOf(class traffic.Class, reply *traffic.Reply) string {
+	switch {
+	case reply.Err != nil:
+		return noAnswer
+	case class == traffic.Read:
+		return "read"
+	}
+	return string(reply.Outcome)
+}
+
 // flagOf says why an answer isn't wholly ok, or returns "" if it is.
-func flagOf(s *Sample) string {
-	if s.Reply.Err != nil {
+func flagOf(class traffic.Class, reply *traffic.Reply) string {
+	if reply.Err != nil {
 		return noAnswer
 	}
-	for i := range s.Reply.Values {
-		if v := &s.Reply.Values[i]; v.Status != "" && v.Status != answer.OK {
+	for i := range reply.Values {
+		if v := &reply.Values[i]; v.Status != "" && v.Status != answer.OK {
 			return cmp.Or(string(v.Reason), string(v.Status))
 		}
 	}
-	if s.Class != traffic.Read && s.Reply.Outcome != answer.Stored {
+	if class != traffic.Read && reply.Outcome != answer.Stored {
 		return "not_stored"
 	}
 	return ""

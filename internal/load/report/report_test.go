@@ -24,13 +24,14 @@ func twoSeconds() *report.Report {
 		}
 		due := time.Duration(i) * time.Millisecond
 		s := report.Sample{Due: due, Sent: due, Done: due + time.Millisecond, Verdict: check.Verdict{Values: 12}}
-		s.Reply = &traffic.Reply{Outcome: answer.Stored, Values: []answer.Value{{Status: answer.OK}, {}}}
+		reply := &traffic.Reply{Outcome: answer.Stored, Values: []answer.Value{{Status: answer.OK}, {}}}
 		if i == -5 {
 			s.Verdict.Wrong = errors.New("too low in the warm-up")
 		}
 		if i >= 1500 && i < 1530 {
-			s.Reply.Values[1] = answer.Value{Status: answer.Stale, Reason: answer.NoMajority}
+			reply.Values[1] = answer.Value{Status: answer.Stale, Reason: answer.NoMajority}
 		}
+		lanes[i&1].Answered(&s, reply)
 		lanes[i&1].Record(&s)
 	}
 	return collector.Finish(report.Run{}, 2*time.Second)

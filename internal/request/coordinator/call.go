@@ -34,7 +34,17 @@ type Call struct {
 	Values []answer.Value
 
 	progress
+	room room
 }
+
+// room is where a usual call keeps its lists, so that all of it can be prefetched at once.
+type room struct {
+	parts     [usualParts]part
+	snapshots [128]byte
+	replies   [usualParts]reply
+}
+
+const usualParts = 5
 
 // progress is the coordinator's state of a call. Its times are by the Host's monotonic clock.
 type progress struct {
@@ -52,6 +62,7 @@ type progress struct {
 	decoded    event.Event
 	parts      []part
 	unresolved int
+	valued     bool // Values no longer has those of the call before
 	// mayBeStored counts the requests to store a part that haven't been declined.
 	mayBeStored int
 
@@ -62,6 +73,9 @@ type progress struct {
 // Begin does the part of Submit that needs no coordinator, and returns the time.
 func (c *Call) Begin(h host.Host) time.Duration {
 	now := h.Now()
+	if c.parts == nil {
+		c.parts, c.replies, c.snapshots = c.room.parts[:], c.room.replies[:], c.room.snapshots[:]
+	}
 	c.AsOf, c.Duplicate = h.Wall(), false
 	c.progress = progress{
 		began: now, deadline: now + c.Timeout, asOfAt: now, askedAt: now, retryAt: now + askSilentAfter, pause: firstPause,
@@ -91,14 +105,20 @@ func (c *Call) Refuse() {
 	for i := range c.parts {
 		c.flagPart(&c.parts[i], answer.Value{Status: answer.Unavailable, Reason: answer.Overloaded})
 	}
+	c.end()
+}
+
+// end hands the call back.
+func (c *Call) end() {
+	c.values()
 	c.Done()
 }
 
-// divide empties the call's values, and gives it a part for each of its shards. A malformed event has none.
+// divide gives the call room for its values, and a part for each of its shards. A malformed event has none.
 func (c *Call) divide() {
 	features := len(c.Map.Features.Features)
 	c.Values = slices.Grow(c.Values[:0], features)[:features]
-	clear(c.Values)
+	c.valued = false
 	c.sender.Mark(c.Event)
 	var room [8]cluster.Part
 	var split []cluster.Part
@@ -118,9 +138,9 @@ func (c *Call) divide() {
 // A reply is one replica's answer to one part.
 type reply struct {
 	wire.Standing
-	flags      wire.AnswerFlags
-	start, end int // of its snapshots, in the call's buffer
-	shared     []byte
+	flags     wire.AnswerFlags
+	snapshots []byte
+	shared    []byte
 }
 
 func (c *Call) part(shard cluster.ShardID) *part {
@@ -133,18 +153,29 @@ func (c *Call) part(shard cluster.ShardID) *part {
 }
 
 // keep stores a reply in place of an earlier one of its kind from the same holder.
-func (c *Call) keep(standing *wire.Standing, a *wire.Answer) *reply {
-	start := len(c.snapshots)
-	c.snapshots = append(c.snapshots, a.Snapshots...)
-	kept := reply{Standing: *standing, flags: a.Flags, start: start, end: len(c.snapshots), shared: a.Shared}
+func (c *Call) keep(p *part, newest *reply) {
 	const kind = wire.Stored | wire.Snapshots | wire.Settled
-	for i := range c.replies {
-		r := &c.replies[i]
-		if r.Shard == kept.Shard && r.Incarnation == kept.Incarnation && r.flags&kind == kept.flags&kind {
-			*r = kept
-			return r
-		}
+	at := -1
+	if p.replies > 0 {
+		at = slices.IndexFunc(c.replies, func(r reply) bool {
+			return r.Shard == newest.Shard && r.Incarnation == newest.Incarnation && r.flags&kind == newest.flags&kind
+		})
 	}
-	c.replies = append(c.replies, kept)
-	return &c.replies[len(c.replies)-1]
+	if at < 0 {
+		at, c.replies = len(c.replies), slices.Grow(c.replies, 1)[:len(c.replies)+1]
+		p.replies++
+	}
+	start := len(c.snapshots)
+	c.snapshots = append(c.snapshots, newest.snapshots...)
+	c.replies[at] = *newest
+	c.replies[at].snapshots = c.snapshots[start:]
+}
+
+// values returns Values, which it empties when first asked: by then they are on the core that will read them.
+func (c *Call) values() []answer.Value {
+	if !c.valued {
+		c.valued = true
+		clear(c.Values)
+	}
+	return c.Values
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/snapshot"
 	"example.com/velocity/internal/request/wire"
@@ -52,6 +53,8 @@ type Coordinator struct {
 
 	// Scratch space.
 	standing wire.Standing
+	newest   reply
+	warmed   []*Call
 	merger   snapshot.Merger
 	scored   feature.Fact
 	touched  []*node
@@ -74,7 +77,7 @@ func (c *Coordinator) unlock() {
 	c.mu.Unlock()
 	for call != nil {
 		next := call.next
-		call.Done()
+		call.end()
 		call = next
 	}
 }
@@ -87,6 +90,11 @@ func (c *Coordinator) Submit(call *Call) {
 
 // Start starts calls that have begun on this coordinator's Host.
 func (c *Coordinator) Start(calls ...*Call) {
+	var lines prefetch.List
+	for _, call := range calls {
+		call.Warm(&lines)
+	}
+	lines.Issue()
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"sync"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -27,24 +28,41 @@ func (c *Coordinator) Receive(from cluster.NodeID, frame []byte) error {
 	return codec.ErrMalformed
 }
 
+var decoders = sync.Pool{New: func() any { return new(wire.Reply) }}
+
 func (c *Coordinator) receiveReplies(from cluster.NodeID, sections []byte) error {
+	decoded := decoders.Get().(*wire.Reply)
+	defer decoders.Put(decoded)
+	if err := decoded.Decode(sections); err != nil {
+		return err
+	}
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
 	n := c.node(from)
 	n.waitingSince, n.heardAt = 0, now
-	return wire.EachAnswer(sections, &c.standing, func(a wire.Answer) {
-		if int(c.standing.Shard) < len(c.shards) {
-			c.shards[c.standing.Shard].observe(&c.standing)
-		}
+	c.warmAnswered(decoded.Answers)
+	for i := range decoded.Sections {
+		c.receiveSection(n, &decoded.Sections[i], now)
+	}
+	return nil
+}
+
+func (c *Coordinator) receiveSection(from *node, s *wire.Section, now time.Duration) {
+	c.standing = s.Standing
+	if int(s.Shard) < len(c.shards) {
+		c.shards[s.Shard].observe(&s.Standing)
+	}
+	for i := range s.Answers {
+		a := &s.Answers[i]
 		if call := *c.slot(a.Number); call != nil && call.number == a.Number {
-			if p := call.part(c.standing.Shard); p != nil {
-				c.receiveAnswer(call, p, from, &a, now)
+			if p := call.part(s.Shard); p != nil {
+				c.receiveAnswer(call, p, from.id, a, now)
 			}
-		} else if n.unneeded > 0 {
-			n.unneeded--
+		} else if from.unneeded > 0 {
+			from.unneeded--
 		}
-	})
+	}
 }
 
 func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a *wire.Answer, now time.Duration) {
@@ -66,15 +84,17 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 	needed := call.needed()
 	complete, settled := a.Flags&needed == needed, a.Flags&wire.Settled != 0
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
-		newest := call.keep(&c.standing, a)
-		if complete && (settled || !call.Strict || !p.settling) && c.resolve(call, p, newest, needed) {
+		newest := c.take(a)
+		enough := p.replies+1 >= cluster.Majority(int(newest.Seats))
+		if enough && complete && (settled || !call.Strict || !p.settling) && c.resolve(call, p, newest, needed) {
 			asked.waiting = false
 			c.endPart(call, p, now)
 			return
 		}
-		if !p.stored && a.Flags&wire.Stored != 0 {
+		if enough && !p.stored && a.Flags&wire.Stored != 0 {
 			p.stored = storedOnMajority(call, newest)
 		}
+		call.keep(p, newest)
 	}
 	switch {
 	case complete && p.settling && !settled && !call.Strict:
@@ -88,6 +108,13 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		c.checkFit(call, p, now)
 		c.retryLater(call, p, now)
 	}
+}
+
+// take returns an answer of the section in hand as a reply. It points into the frame, and is valid until the next.
+func (c *Coordinator) take(a *wire.Answer) *reply {
+	r := &c.newest
+	r.Standing, r.flags, r.snapshots, r.shared = c.standing, a.Flags, a.Snapshots, a.Shared
+	return r
 }
 
 // endPart follows a merge of complete answers, which for a write also say that it is stored.

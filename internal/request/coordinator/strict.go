@@ -19,7 +19,9 @@ func (c *Call) twoRounds() bool { return c.Strict && c.Write }
 func (c *Coordinator) receiveFirstRound(call *Call, p *part, asked *askedNode, a *wire.Answer, now time.Duration) {
 	asked.waiting, asked.firm = false, a.Flags&wire.Stored != 0
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
-		if newest := call.keep(&c.standing, a); asked.firm && storedOnMajority(call, newest) {
+		newest := c.take(a)
+		call.keep(p, newest)
+		if asked.firm && storedOnMajority(call, newest) {
 			c.beginSecondRound(call, p, now)
 			return
 		}

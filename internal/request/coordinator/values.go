@@ -15,7 +15,7 @@ import (
 func (c *Coordinator) merge(call *Call, p *part, q *quorum, like answer.Value) bool {
 	var readers [cluster.MaxSeats]codec.Reader
 	for i, r := range q.replies[:q.size] {
-		readers[i] = codec.NewReader(call.snapshots[r.start:r.end])
+		readers[i] = codec.NewReader(r.snapshots)
 	}
 	defs := call.Map.Features
 	for m := p.Families; m != 0; m &= m - 1 {
@@ -46,11 +46,12 @@ func (c *Coordinator) merge(call *Call, p *part, q *quorum, like answer.Value) b
 
 func (c *Call) record(family *feature.Family, result *snapshot.Result, like answer.Value) {
 	c.Duplicate = c.Duplicate || result.Duplicate
+	values := c.values()
 	for bit, f := range family.Features {
 		if f.Hidden {
 			continue
 		}
-		value := &c.Values[f.Index]
+		value := &values[f.Index]
 		*value = like
 		value.Value, value.Empty = result.Values[bit], result.Empty>>bit&1 != 0
 		if !f.Whole(c.AsOf) {
@@ -66,7 +67,7 @@ func (c *Call) record(family *feature.Family, result *snapshot.Result, like answ
 func (c *Call) flag(family *feature.Family, value answer.Value) {
 	for _, f := range family.Features {
 		if !f.Hidden {
-			c.Values[f.Index] = value
+			c.values()[f.Index] = value
 		}
 	}
 }

@@ -141,30 +141,64 @@ func InsertShared(dst []byte, section Mark, lists []byte) []byte {
 // ReadSized reads what was appended between Begin and End.
 func ReadSized(r *codec.Reader) []byte { return r.Take(int(r.Uint32())) }
 
-// EachAnswer decodes a reply frame after its kind. It reuses the Standing that it passes to visit.
-func EachAnswer(sections []byte, standing *Standing, visit func(Answer)) error {
+// A Section is one replica's answers.
+type Section struct {
+	Standing
+	Answers []Answer
+}
+
+// A Reply is a decoded reply frame. Decode reuses its slices, and its snapshots point into the frame.
+type Reply struct {
+	Sections []Section
+	Answers  []Answer // of all sections
+}
+
+// Decode decodes a reply frame after its kind.
+func (p *Reply) Decode(sections []byte) error {
+	p.Sections, p.Answers = p.Sections[:0], p.Answers[:0]
 	r := codec.NewReader(sections)
 	for r.Len() > 0 {
-		*standing = Standing{Shard: cluster.ShardID(r.Uvarint()), Seat: r.Byte(), Seats: r.Byte(), Incarnation: uint32(r.Uvarint())}
-		if standing.Seat >= cluster.MaxSeats || standing.Seats > cluster.MaxSeats {
-			return codec.ErrMalformed
+		p.Sections = append(p.Sections, Section{})
+		s, first := &p.Sections[len(p.Sections)-1], len(p.Answers)
+		s.read(&r)
+		if !p.readAnswers(ReadSized(&r)) {
+			r.Fail()
 		}
-		for seat := range standing.Seats {
-			standing.Known[seat] = uint32(r.Uvarint())
-		}
-		standing.Applied, standing.Age = r.Uvarint(), time.Duration(r.Uvarint())*time.Millisecond
-		var shared []byte
-		for answers := codec.NewReader(ReadSized(&r)); answers.Len() > 0; {
-			a := Answer{answers.Uint32(), AnswerFlags(answers.Byte()), Refusal(answers.Byte()), ReadSized(&answers), shared}
-			if err := answers.Err(); err != nil {
-				return err
-			}
-			if a.Flags == sharedLists {
-				shared = bytes.Clone(a.Snapshots)
-			} else {
-				visit(a)
-			}
-		}
+		s.Answers = p.Answers[first:]
 	}
 	return r.Err()
+}
+
+func (s *Standing) read(r *codec.Reader) {
+	s.Shard, s.Seat, s.Seats, s.Incarnation = cluster.ShardID(r.Uvarint()), r.Byte(), r.Byte(), uint32(r.Uvarint())
+	if s.Seat >= cluster.MaxSeats || s.Seats > cluster.MaxSeats {
+		r.Fail()
+		return
+	}
+	for seat := range s.Seats {
+		s.Known[seat] = uint32(r.Uvarint())
+	}
+	s.Applied, s.Age = r.Uvarint(), time.Duration(r.Uvarint())*time.Millisecond
+}
+
+func (p *Reply) readAnswers(data []byte) (sound bool) {
+	const head = 6 + sizeBytes
+	var shared []byte
+	for len(data) >= head {
+		size := binary.LittleEndian.Uint32(data[head-sizeBytes:])
+		if uint64(size) > uint64(len(data)-head) {
+			return false
+		}
+		end := head + int(size)
+		if AnswerFlags(data[4]) == sharedLists {
+			shared = bytes.Clone(data[head:end])
+		} else {
+			p.Answers = append(p.Answers, Answer{})
+			a := &p.Answers[len(p.Answers)-1]
+			a.Number, a.Flags, a.Refusal = binary.LittleEndian.Uint32(data), AnswerFlags(data[4]), Refusal(data[5])
+			a.Snapshots, a.Shared = data[head:end:end], shared
+		}
+		data = data[end:]
+	}
+	return len(data) == 0
 }

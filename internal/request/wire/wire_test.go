@@ -62,11 +62,11 @@ func sampleSection(s *Standing) []byte {
 }
 
 func TestAnAgeIsRoundedUp(t *testing.T) {
-	var got Standing
+	var got Reply
 	sent := Standing{Shard: 5, Seat: 1, Seats: 3, Incarnation: 4, Known: [5]uint32{1, 4, 3}, Applied: 99, Age: time.Microsecond}
-	err := EachAnswer(sampleSection(&sent), &got, func(Answer) {})
+	err := got.Decode(sampleSection(&sent))
 	sent.Age = time.Millisecond
-	if err != nil || got != sent {
+	if err != nil || got.Sections[0].Standing != sent {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
@@ -83,13 +83,18 @@ func TestAReplacedHolderAgreesWithNobodyWhoKnows(t *testing.T) {
 func FuzzReply(f *testing.F) {
 	f.Add(sampleSection(&Standing{Seat: 1, Seats: 3}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		var s Standing
+		var reply Reply
+		if reply.Decode(frame) != nil {
+			return
+		}
 		size := 0
-		_ = EachAnswer(frame, &s, func(a Answer) {
-			size += 1 + len(a.Snapshots)
-			if size > len(frame) || s.Agrees(&s) {
-				t.Fatalf("%+v, %+v", s, a)
+		for _, s := range reply.Sections {
+			for _, a := range s.Answers {
+				size += 1 + len(a.Snapshots)
 			}
-		})
+			if size > len(frame) || s.Agrees(&s.Standing) {
+				t.Fatalf("%+v", s)
+			}
+		}
 	})
 }
