@@ -106,6 +106,19 @@ func TestAStrictWriteIsReadOnlyAfterAMajorityHasStoredIt(t *testing.T) {
 	f.want(call, answer.Stored, exactly(4))
 }
 
+func TestALateRefusalDoesNotAnswerAStrictWritesSecondRound(t *testing.T) {
+	f := newFixture(t, 3)
+	call := f.submit(Call{Write: true, Strict: true})
+	f.answer(1, replica{})
+	f.answer(2, replica{})
+	f.answer(1, replica{})
+	f.asked[3][0].Parts[0].Flags &^= wire.Store // so that it says neither stored nor declined
+	f.answer(3, replica{refusal: wire.DiskFailure})
+	f.wantWaiting(call)
+	f.answer(2, replica{base: 2})
+	f.want(call, answer.Stored, exactly(3))
+}
+
 func TestAStrictReadSettlesFromTheStart(t *testing.T) {
 	f := newFixture(t, 3)
 	call := f.submit(Call{Strict: true, Families: 1})

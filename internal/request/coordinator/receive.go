@@ -74,19 +74,20 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		asked.waiting = false
 		return
 	}
+	call.markRefused(a)
 	if p.storing {
 		c.receiveFirstRound(call, p, asked, a, now)
 		return
 	}
-	if call.Strict && a.Flags&firstRoundFlags != 0 {
+	if call.Strict && a.Flags&wire.Stored != 0 {
 		return // it comes too late for the first round, and may be too early for the second
 	}
 	needed := call.needed()
-	complete, settled := a.Flags&needed == needed, a.Flags&wire.Settled != 0
+	complete, settled := a.Flags&(needed|wire.Declined) == needed, a.Flags&wire.Settled != 0
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
 		newest := c.take(a)
 		enough := p.replies+1 >= cluster.Majority(int(newest.Seats))
-		if enough && complete && (settled || !call.Strict || !p.settling) && c.resolve(call, p, newest, needed) {
+		if enough && complete && call.mayResolve(p, a) && c.resolve(call, p, newest, needed) {
 			asked.waiting = false
 			c.endPart(call, p, now)
 			return

@@ -10,10 +10,21 @@ import (
 // A strict write takes two rounds: it is stored on a majority, and only then read from one. The L+1st write to finish
 // its first round therefore sees the L before it, whichever replicas answer.
 
-// firstRoundFlags are those of which every answer to a request to store has one.
+// firstRoundFlags are those of which every kept answer to a first round has one.
 const firstRoundFlags = wire.Stored | wire.Declined
 
 func (c *Call) twoRounds() bool { return c.Strict && c.Write }
+
+// markRefused keeps a refusal out of a second round. It may answer the first, from a replica that can't promise Declined.
+func (c *Call) markRefused(a *wire.Answer) {
+	if c.twoRounds() && a.Flags&wire.Stored == 0 && a.Refusal != wire.NotRefused {
+		a.Flags |= wire.Declined
+	}
+}
+
+func (c *Call) mayResolve(p *part, a *wire.Answer) bool {
+	return !c.Strict || !p.settling || a.Flags&wire.Settled != 0
+}
 
 // receiveFirstRound takes an answer to a part that is still storing.
 func (c *Coordinator) receiveFirstRound(call *Call, p *part, asked *askedNode, a *wire.Answer, now time.Duration) {
