@@ -175,9 +175,7 @@ func (s *Store) Apply(family *feature.Family, key event.Hash, fact *feature.Fact
 		return
 	}
 	c := g.Add(*k, fact)
-	if !held {
-		s.streamer.unread++
-	}
+	s.streamer.noteCopy(held)
 	// The request's read may have left its probe of the batch view. If not, a later read or the stream will make one.
 	if known == s.epoch {
 		if number, oldest := s.oldestUnresolved(&live); number == len(s.generations)-1 && oldest == c {

@@ -13,7 +13,7 @@ import (
 const (
 	streamStep  = 256                   // copies consumed in one hold of the lock
 	streamEvery = 50 * time.Millisecond // a job for each log entry would cost more than its copies do
-	bulkCopies  = 256                   // unread copies that make an entry bulk
+	bulkCopies  = 256                   // unread copies in a row that make the log's entries bulk
 	bulkPause   = 500 * time.Millisecond
 )
 
@@ -22,7 +22,7 @@ type streamer struct {
 	running bool
 	backlog backlog
 
-	unread int // copies of the entry being applied that no request brought
+	unread int // copies applied since the last that a request brought
 	paused bool
 	bulkAt time.Duration
 
@@ -79,13 +79,19 @@ func (s *Store) streamWork() (last inline.CopyRef, due bool) {
 func (s *Store) noteEntry(now time.Duration) {
 	t := &s.streamer
 	if t.unread >= bulkCopies {
-		t.bulkAt = now
+		t.bulkAt, t.unread = now, 0
 		if !t.paused {
 			t.paused = true
 			s.cfg.Host.After(bulkPause, s.locked(s.endPause))
 		}
 	}
-	t.unread = 0
+}
+
+func (t *streamer) noteCopy(held bool) {
+	t.unread++
+	if held {
+		t.unread = 0
+	}
 }
 
 func (s *Store) endPause() {

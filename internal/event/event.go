@@ -22,6 +22,8 @@ const MaxFields = 64
 const (
 	senderAt   = HashSize + 4
 	prefixSize = senderAt + 4
+
+	timeAndTypeSize = 9
 )
 
 // A FieldMask has one bit for each field number.
@@ -76,29 +78,51 @@ type Event struct {
 
 // Decode points e at raw, which must be exactly one event.
 func (e *Event) Decode(raw []byte) error {
-	if len(raw) < prefixSize {
+	version, at := uvarintAt(raw, prefixSize)
+	if len(raw) < prefixSize || at+timeAndTypeSize > len(raw) {
 		return codec.ErrMalformed
 	}
 	e.raw, e.Copy, e.Sender = raw, ReadCopyID(raw), Sender(binary.LittleEndian.Uint32(raw[senderAt:]))
-	r := codec.NewReader(raw[prefixSize:])
-	e.Version, e.Time, e.Type = uint32(r.Uvarint()), int64(r.Uint64()), r.Byte()
-	e.Identifiers, e.Integers, e.Labels = FieldMask(r.Uvarint()), FieldMask(r.Uvarint()), FieldMask(r.Uvarint())
-	e.identifiersAt = len(raw) - r.Len()
-	r.Take(HashSize * e.Identifiers.count())
-	e.integersAt = len(raw) - r.Len()
-	for range e.Integers.count() {
-		r.Uvarint()
+	e.Version, e.Time, e.Type = uint32(version), int64(binary.LittleEndian.Uint64(raw[at:])), raw[at+timeAndTypeSize-1]
+	identifiers, at := uvarintAt(raw, at+timeAndTypeSize)
+	integers, at := uvarintAt(raw, at)
+	labels, at := uvarintAt(raw, at)
+	e.Identifiers, e.Integers, e.Labels = FieldMask(identifiers), FieldMask(integers), FieldMask(labels)
+	e.identifiersAt = at
+	at += HashSize * e.Identifiers.count()
+	e.integersAt = at
+	for ; integers != 0; integers &= integers - 1 {
+		_, at = uvarintAt(raw, at)
 	}
-	e.labelsAt = len(raw) - r.Len()
-	for range e.Labels.count() {
-		r.Bytes()
+	e.labelsAt = at
+	for ; labels != 0; labels &= labels - 1 {
+		at = skipBytes(raw, at)
 	}
-	e.idAt = len(raw) - r.Len()
-	r.Bytes()
-	if r.Len() != 0 {
-		r.Fail()
+	e.idAt = at
+	if skipBytes(raw, at) != len(raw) {
+		return codec.ErrMalformed
 	}
-	return r.Err()
+	return nil
+}
+
+// uvarintAt returns a varint and where it ends, which is past the end of data if it is malformed.
+// Every event is decoded a dozen times, and unlike a codec.Reader this keeps the position in a register.
+func uvarintAt(data []byte, at int) (v uint64, end int) {
+	for shift := uint(0); uint(at) < uint(len(data)) && shift < 64; shift += 7 {
+		b := data[at]
+		at++
+		v |= uint64(b&0x7f) << shift
+		if b < 0x80 {
+			return v, at
+		}
+	}
+	return 0, len(data) + 1
+}
+
+// skipBytes returns where a length and that many bytes end, likewise.
+func skipBytes(data []byte, at int) (end int) {
+	size, at := uvarintAt(data, at)
+	return at + int(min(size, uint64(len(data))))
 }
 
 // ReadCopyID returns the CopyID of an encoded event that is known to be well formed.
@@ -160,7 +184,7 @@ func (e *Event) AppendSlim(dst []byte, keep FieldMask) []byte {
 	dst = binary.AppendUvarint(dst, uint64(e.Version))
 	dst = appendHead(dst, e.Time, e.Type, e.Identifiers&keep, e.Integers&keep, e.Labels&keep)
 	for m := e.Identifiers & keep; m != 0; m &= m - 1 {
-		dst = e.Identifier(m.first()).Append(dst)
+		dst = append(dst, e.raw[e.identifiersAt+HashSize*e.Identifiers.rank(m.first()):][:HashSize]...)
 	}
 	for m := e.Integers & keep; m != 0; m &= m - 1 {
 		dst = binary.AppendVarint(dst, e.Integer(m.first()))

@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 )
 
@@ -52,6 +53,19 @@ func TestEveryCutOfAnEventIsRefused(t *testing.T) {
 	for size := range raw {
 		if new(Event).Decode(raw[:size]) == nil {
 			t.Errorf("%d of %d bytes decoded", size, len(raw))
+		}
+	}
+}
+
+func TestASlimRowOfAnyLengthHoldsTheSlimEvent(t *testing.T) {
+	for size := range 200 {
+		var b Builder
+		b.SetLabel(1, strings.Repeat("x", size))
+		b.SetInteger(2, 5)
+		e := decode(t, b.Append(nil, NewHasher(nil), Head{ID: "a"}))
+		got, want := AppendSlimRow([]byte("rows"), 1<<9, e, 1<<1), AppendRow([]byte("rows"), 0, 1<<9, e.AppendSlim(nil, 1<<1))
+		if !bytes.Equal(got, want) {
+			t.Fatalf("got %x, want %x", got, want)
 		}
 	}
 }

@@ -55,8 +55,11 @@ func (h Hash) String() string { return hex.EncodeToString(h.Append(nil)) }
 func (h Hash) Combine(next Hash) Hash {
 	hi := scramble(h.Hi ^ scramble(uint64(h.Lo)+0x9e3779b97f4a7c15))
 	lo := h.Lo ^ uint32(scramble(hi)>>32)
-	return Hash{hi + next.Hi, lo + next.Lo}
+	return Hash{hi, lo}.Plus(next)
 }
+
+// Plus is the last step of Combine, so h.Combine(next) is h.Combine(Hash{}).Plus(next).
+func (h Hash) Plus(next Hash) Hash { return Hash{h.Hi + next.Hi, h.Lo + next.Lo} }
 
 // scramble is a bijection on 64 bits in which every input bit affects every output bit.
 func scramble(x uint64) uint64 {

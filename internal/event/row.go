@@ -3,6 +3,7 @@ package event
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"example.com/velocity/internal/codec"
 )
@@ -35,14 +36,34 @@ func AppendRow(dst []byte, flags RowFlags, families FamilyMask, encoded []byte) 
 	return codec.AppendBytes(binary.AppendUvarint(append(dst, byte(flags)), uint64(families)), encoded)
 }
 
+// AppendSlimRow appends a row without flags that holds some of an event's fields.
+func AppendSlimRow(dst []byte, families FamilyMask, e *Event, keep FieldMask) []byte {
+	start := len(dst)
+	dst = append(binary.AppendUvarint(append(dst, 0), uint64(families)), 0)
+	body := len(dst)
+	dst = e.AppendSlim(dst, keep)
+	if size := len(dst) - body; size < 0x80 {
+		dst[body-1] = byte(size)
+		return dst
+	}
+	return AppendRow(dst[:start], 0, families, slices.Clone(dst[body:]))
+}
+
 // EachRow decodes a sequence of rows. It reuses the Row that it passes to visit.
 func EachRow(data []byte, visit func(*Row) error) error {
 	var row Row
-	for r := codec.NewReader(data); r.Len() > 0; {
-		row.Flags, row.Families = RowFlags(r.Byte()), FamilyMask(r.Uvarint())
-		if err := row.Event.Decode(r.Bytes()); err != nil {
+	for len(data) > 0 {
+		families, at := uvarintAt(data, 1)
+		size, at := uvarintAt(data, at)
+		if at > len(data) || size > uint64(len(data)-at) {
+			return codec.ErrMalformed
+		}
+		end := at + int(size)
+		row.Flags, row.Families = RowFlags(data[0]), FamilyMask(families)
+		if err := row.Event.Decode(data[at:end:end]); err != nil {
 			return err
 		}
+		data = data[end:]
 		if err := visit(&row); err != nil {
 			return err
 		}

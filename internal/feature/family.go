@@ -23,6 +23,29 @@ type Family struct {
 	Longest  int64           `json:"-"` // the greatest window plus bucket
 
 	types uint64
+	// What follows is worked out in advance, for Key and Fact.
+	seed   event.Hash
+	plain  [MaxTypes]uint8 // by event type, the features that count every such event and read no value
+	choosy []*Feature      // the rest
+}
+
+// join adds a feature whose names are resolved.
+func (f *Family) join(feature *Feature) {
+	feature.Family, feature.Bit = f, uint8(len(f.Features))
+	f.Features = append(f.Features, feature)
+	f.types |= feature.types
+	f.Needs |= feature.Needs
+	f.Longest = max(f.Longest, feature.Window+feature.Bucket)
+	f.seed = event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(event.Hash{})
+	if feature.of != 0 || len(feature.Where) > 0 {
+		f.choosy = append(f.choosy, feature)
+		return
+	}
+	for eventType := range uint8(MaxTypes) {
+		if feature.Takes(eventType) {
+			f.plain[eventType] |= 1 << feature.Bit
+		}
+	}
 }
 
 // An Operand is a field that features sum or count distinct values of.
@@ -72,13 +95,16 @@ func (f *Family) Key(e *event.Event) event.Hash { return f.KeyAfter(e, e.LastEra
 
 // KeyAfter is Key as it was while one erasure of the key, or with zero none, was the last.
 func (f *Family) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
-	return event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(f.Route(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
+	return f.seed.Plus(f.Route(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
 }
 
 // Fact works out which features count e, which must have the family's key.
 func (f *Family) Fact(e *event.Event) Fact {
 	fact := Fact{ID: e.Copy.ID(), Time: e.Time, Sender: e.Sender}
-	for _, feature := range f.Features {
+	if e.Type < MaxTypes {
+		fact.Counts = f.plain[e.Type]
+	}
+	for _, feature := range f.choosy {
 		if !feature.counts(e) {
 			continue
 		}

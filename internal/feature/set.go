@@ -107,11 +107,7 @@ func (s *Set) link(f *Feature) (err error) {
 			f.types |= 1 << number
 		}
 	}
-	f.Family, f.Bit = family, uint8(len(family.Features))
-	family.Features = append(family.Features, f)
-	family.types |= f.types
-	family.Needs |= f.Needs
-	family.Longest = max(family.Longest, f.Window+f.Bucket)
+	family.join(f)
 	return err
 }
 

@@ -8,20 +8,46 @@ import (
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/shard/consensus"
 )
 
-// machine is the replica as its Raft group sees it.
-type machine struct{ *Replica }
+// importedPerPause is how many entries of an import are applied before requests get the core.
+const importedPerPause = 4
 
-func (r machine) Apply(entry consensus.Entry) bool {
+// machine is the replica as its Raft group sees it.
+type machine struct {
+	*Replica
+	next     decodedEntry
+	prepared bool // next is complete, and nobody is changing it
+	imported int
+}
+
+func (r *machine) Prepare(entry consensus.Entry) {
+	as, store := r.readingOf(entry.Index), r.store
+	r.prepared = false
+	r.Unlock()
+	if r.next.imported() {
+		if r.imported++; r.imported%importedPerPause == 0 {
+			r.Host.Pace(host.Stream)
+		}
+	}
+	r.next.decode(entry, as)
+	r.next.locate(&r.pending, store)
+	r.Lock()
+	r.prepared = true
+}
+
+func (r *machine) Apply(entry consensus.Entry) bool {
 	if r.store != nil && r.store.Full() {
 		return false
 	}
 	now, oldest := r.Host.Now(), r.pending.head
-	r.applyRows(entry)
+	if r.prepared && r.next.reading == r.readingOf(entry.Index) {
+		r.applyDecoded(&r.next)
+	} else {
+		r.applyRows(entry)
+	}
 	if r.pending.head != oldest {
 		r.ordering.movedAt = now
 	}
@@ -47,52 +73,40 @@ func (r machine) Apply(entry consensus.Entry) bool {
 	return true
 }
 
-func (r machine) Bulk() bool { return len(r.shares) > 0 && r.shares[0].imported() }
-
 func (r *Replica) changedAt(index uint64) { r.state.Index, r.stateChanged = index, true }
 
-// applyRows counts an entry's rows, unless the counts are past it, and ends their time as pending.
 func (r *Replica) applyRows(entry consensus.Entry) {
-	counting, forward := r.store != nil && entry.Index > r.applied, false
-	var logTime int64
-	var err error
-	r.touches, r.shares = r.touches[:0], r.shares[:0]
-	if entry.Change == nil {
-		logTime, err = eachRow(entry.Data, func(row *event.Row) error {
-			r.shares = append(r.shares, shareOf(row))
-			if r.erasures.Fields(&row.Event) != 0 {
-				r.sweep.stainedAt = entry.Index
-			}
-			forward = forward || row.Flags&event.Forward != 0
-			if counting && r.defs != nil {
-				first := len(r.touches)
-				r.touches = appendTouches(r.touches, r.defs, row.Families, &row.Event)
-				r.followErasures(r.touches[first:], &row.Event)
-			}
-			return nil
-		})
-	}
-	if err != nil {
-		r.fail(logFault, fmt.Errorf("%w: entry %d: %w", vfs.ErrDamaged, entry.Index, err))
+	r.decoded.decode(entry, r.readingOf(entry.Index))
+	r.decoded.locate(&r.pending, r.store)
+	r.applyDecoded(&r.decoded)
+}
+
+// applyDecoded counts an entry's rows, unless the counts are past it, and ends their time as pending.
+func (r *Replica) applyDecoded(d *decodedEntry) {
+	if d.err != nil {
+		r.fail(logFault, fmt.Errorf("%w: entry %d: %w", vfs.ErrDamaged, d.index, d.err))
 		return
 	}
-	r.prefetchEntry()
-	for _, s := range r.shares {
-		r.pending.applied(s, entry.Index)
+	if d.stained {
+		r.sweep.stainedAt = d.index
 	}
-	r.warm(r.touches, true)
-	for i := range r.touches {
-		if t := &r.touches[i]; t.counted() {
+	d.prefetch(&r.pending, r.store)
+	for i := range d.shares {
+		r.pending.applied(d.shares[i], d.index)
+	}
+	r.warm(d.touches, true)
+	for i := range d.touches {
+		if t := &d.touches[i]; t.counted() {
 			r.store.Apply(t.family, t.key, &t.fact)
 		}
 	}
-	if counting {
-		r.store.Applied(entry.Index)
+	if r.store != nil && d.index > r.applied {
+		r.store.Applied(d.index)
 	}
-	r.applied, r.state.Time = max(r.applied, entry.Index), max(r.state.Time, logTime)
-	if forward && entry.Index > r.state.Index {
-		r.state.Delivery.owe(entry.Index)
-		r.changedAt(entry.Index)
+	r.applied, r.state.Time = max(r.applied, d.index), max(r.state.Time, d.logTime)
+	if d.forward && d.index > r.state.Index {
+		r.state.Delivery.owe(d.index)
+		r.changedAt(d.index)
 	}
 }
 
@@ -170,14 +184,14 @@ func (r *Replica) publishDefinitions() {
 	r.seating.proposed(r)
 }
 
-func (r machine) Checkpoint() (logTime int64, encoded []byte) {
+func (r *machine) Checkpoint() (logTime int64, encoded []byte) {
 	if r.stateChanged {
 		r.stateChanged, encoded = false, r.state.encode()
 	}
 	return r.state.Time, encoded
 }
 
-func (r machine) Saved(saved shardlog.State) {
+func (r *machine) Saved(saved shardlog.State) {
 	r.saved, r.savedAt, r.savedID = saved.Commit, r.Host.Now(), saved.RaftID
 	if r.store != nil {
 		r.store.Durable(saved.Commit, saved.Time)
@@ -186,6 +200,6 @@ func (r machine) Saved(saved shardlog.State) {
 	r.checkAwaited()
 }
 
-func (r machine) SendRaft(to uint64, m consensus.Message) { r.send(nodeOf(to), raftMessage{m}) }
+func (r *machine) SendRaft(to uint64, m consensus.Message) { r.send(nodeOf(to), raftMessage{m}) }
 
-func (r machine) Failed(err error) { r.fail(logFault, err) }
+func (r *machine) Failed(err error) { r.fail(logFault, err) }

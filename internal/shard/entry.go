@@ -20,8 +20,12 @@ const (
 	comparisonEntry                 // the time as of which replicas digest their buckets
 )
 
-// maxEntryBytes keeps the time for which one entry holds the lock short.
-const maxEntryBytes = 2 << 10
+const (
+	// entryRoom holds about 55 rows, which keeps the time for which one entry holds the lock short.
+	entryRoom = 4 << 10
+	// maxEntryBytes is where an entry is closed. One more row seldom outgrows the room.
+	maxEntryBytes = entryRoom - 240
+)
 
 func encodeEntry(kind byte, values ...uint64) []byte {
 	return codec.AppendUvarints([]byte{kind}, values...)
@@ -36,8 +40,7 @@ func field(flag bool) uint64 {
 }
 
 func beginRowsEntry(logTime int64) []byte {
-	const roomForLastRow = 240
-	return binary.AppendUvarint(append(make([]byte, 0, maxEntryBytes+roomForLastRow), rowsEntry), uint64(logTime))
+	return binary.AppendUvarint(append(make([]byte, 0, entryRoom), rowsEntry), uint64(logTime))
 }
 
 // eachRow visits an entry's rows, if it has any, and returns its time.

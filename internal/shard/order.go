@@ -12,6 +12,8 @@ const (
 	orderEvery = 40 * time.Millisecond
 	// hotKeyRows pending on one key start a batch at once.
 	hotKeyRows = 24
+	// rowsPrefetched is how many rows' events are loaded side by side for packing.
+	rowsPrefetched = 16
 	// A row waits this long for its coordinator's confirmation, which saves logging it whole and forwarding it.
 	// Forwarding is more work, so with less patience a slow cluster would make itself slower still.
 	confirmPatience = 250 * time.Millisecond
@@ -125,7 +127,11 @@ func (r *Replica) packEntry(p *packing) (full bool) {
 	entry := beginRowsEntry(r.agreedTime())
 	head := len(entry)
 	p.position = max(p.position, r.pending.head)
-	for ; p.position < p.end && len(entry) < maxEntryBytes; p.position++ {
+	for prefetched := p.position; p.position < p.end && len(entry) < maxEntryBytes; p.position++ {
+		if p.position == prefetched {
+			r.pending.prefetchEvents(prefetched, rowsPrefetched)
+			prefetched += rowsPrefetched
+		}
 		row := r.pending.at(p.position)
 		if row.appliedAt != 0 || row.orderedIn == p.round {
 			continue
@@ -161,7 +167,5 @@ func (r *Replica) appendRow(dst []byte, row *pendingRow) (_ []byte, forward bool
 		return event.AppendRow(dst, flags, row.families, row.encoded), flags&event.Forward != 0
 	}
 	var e event.Event
-	var buffer [128]byte
-	slim := row.decode(&e).AppendSlim(buffer[:0], r.defs.Needs(row.families))
-	return event.AppendRow(dst, 0, row.families, slim), false
+	return event.AppendSlimRow(dst, row.families, row.decode(&e), r.defs.Needs(row.families)), false
 }

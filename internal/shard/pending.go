@@ -85,13 +85,26 @@ func (p *pendingRows) chainAddress(s *share) uintptr {
 	return p.chainsAt.Load() + uintptr(s.hash()&p.chainMask.Load())*unsafe.Sizeof(p.chains[0])
 }
 
-// prefetchOldest lists the rows that the next log entry probably covers.
-func (p *pendingRows) prefetchOldest(lines *prefetch.List, rows int) {
-	for position := p.head; position < min(p.head+uint64(rows), p.end); position++ {
+// prefetchRow lists the newest row of a copy's chain.
+func (p *pendingRows) prefetchRow(lines *prefetch.List, s *share) {
+	if p.rows == nil {
+		return
+	}
+	if position := p.newest(s); p.holds(position) {
 		row := p.at(position)
 		lines.Write(prefetch.Address(row))
 		lines.Write(prefetch.Address(&row.older))
 	}
+}
+
+// prefetchEvents starts loading the events of some rows, and as many rows after those.
+func (p *pendingRows) prefetchEvents(from, rows uint64) {
+	var lines prefetch.List
+	for position := from; position < min(from+rows, p.end); position++ {
+		lines.ReadBytes(p.at(position).encoded)
+		lines.ReadAll(prefetch.Address(p.at(position+rows)), unsafe.Sizeof(pendingRow{}))
+	}
+	lines.Issue()
 }
 
 func (p *pendingRows) holds(position uint64) bool {

@@ -16,7 +16,7 @@ func (m rebase) Append(dst []byte) []byte {
 	return append(appendMessage(dst, rebaseKind, m.leaderTerm, m.index, m.term, uint64(m.logTime)), m.state...)
 }
 
-func (r machine) SendRebase(to, index, term uint64) {
+func (r *machine) SendRebase(to, index, term uint64) {
 	r.send(nodeOf(to), rebase{r.group.Term(), index, term, r.state.Time, r.state.encode()})
 }
 

@@ -92,11 +92,12 @@ func (r *Replica) restartGroup(members consensus.Members) {
 // holdPendingAgain gives newly opened views the rows that are still pending.
 func (r *Replica) holdPendingAgain() {
 	var e event.Event
+	var touches []touch
 	r.pending.each(func(row *pendingRow) {
 		if r.defs != nil {
-			r.touches = appendTouches(r.touches[:0], r.defs, row.families, row.decode(&e))
-			r.followErasures(r.touches, &e)
-			r.holdTouches(r.touches)
+			touches = appendTouches(touches[:0], r.defs, row.families, row.decode(&e))
+			r.followErasures(touches, &e)
+			r.holdTouches(touches)
 		}
 	})
 }

@@ -6,7 +6,7 @@
 //
 //	serve.go, answer.go     admitting requests and answering them, with permit.go, touch.go and pending.go
 //	order.go, push.go       from pending to the log, on a leader and on a follower
-//	apply.go, state.go      from the log to the counts, and to all else that it says
+//	apply.go, state.go      from the log to the counts, with decoded.go, and to all else that it says
 //	forward.go, round.go    delivering events to their other shards, with offer.go and escort.go
 //	rollout.go, fence.go    changing the feature definitions, with backfill.go
 //	erase.go, sweep.go      erasing identifiers, with doubts.go
@@ -113,8 +113,7 @@ type Replica struct {
 	barriers []barrier
 	awaited  []awaited
 	parked   []parkedAsks
-	touches  []touch
-	shares   []share
+	decoded  decodedEntry // scratch
 
 	sharedLists counts.SharedLists
 

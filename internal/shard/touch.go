@@ -70,26 +70,6 @@ func (b *Batch) Prefetch(lines *prefetch.List) {
 	}
 }
 
-// prefetchEntry starts loading what applying r.shares and r.touches will miss first.
-func (r *Replica) prefetchEntry() {
-	var lines prefetch.List
-	for i := range r.touches {
-		r.store.Locate(&lines, r.touches[i].key)
-	}
-	for i := range r.shares {
-		lines.Write(r.pending.chainAddress(&r.shares[i]))
-	}
-	r.pending.prefetchOldest(&lines, len(r.shares))
-	if len(r.touches) > 0 {
-		r.store.PrefetchEntry(&lines, len(r.touches))
-	}
-	lines.Issue()
-	for i := range r.touches {
-		r.store.PrefetchApply(&lines, r.touches[i].key)
-	}
-	lines.Issue()
-}
-
 // warm loads the rest of what some prefetched keys need into the CPU's cache.
 func (r *Replica) warm(touches []touch, applying bool) {
 	w := counts.Warmer{Store: r.store, Applying: applying}

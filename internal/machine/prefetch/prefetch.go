@@ -30,6 +30,9 @@ func (l *List) ReadAll(address, bytes uintptr) {
 	}
 }
 
+// ReadBytes adds the lines of a slice.
+func (l *List) ReadBytes(b []byte) { l.ReadAll(Address(unsafe.SliceData(b)), uintptr(len(b))) }
+
 func (l *List) add(address uintptr) {
 	l.addresses[l.count%uint(len(l.addresses))] = address
 	l.count++

@@ -14,25 +14,38 @@ func (g *Group) Resume() {
 	}
 }
 
-// bulkStep is how many bulk entries are applied between pauses.
-const bulkStep = 8
-
 // pump applies one entry for each hold of the lock, so that requests get their turn in between.
 func (g *Group) pump() {
-	for more, bulk := true, 0; more; {
-		if bulk == bulkStep {
-			bulk = 0
-			g.Host.Pace(host.Stream)
-		}
-		g.Lock.Lock()
+	g.Lock.Lock()
+	for g.pumping {
 		g.takeReady()
-		more = !g.stopped && (g.applyNext() || g.raft.HasReady())
-		g.pumping = more
-		if g.Machine.Bulk() {
-			bulk++
+		if entry, waiting := g.nextEntry(); waiting && !g.stopped {
+			g.Machine.Prepare(entry)
 		}
-		g.Lock.Unlock()
+		g.pumping = !g.stopped && (g.applyNext() || g.raft.HasReady())
 	}
+	g.Lock.Unlock() // not deferred: a simulated process can end while the lock is released
+}
+
+// nextStored returns the next entry of the oldest batch, or nil.
+func (g *Group) nextStored() *raftpb.Entry {
+	if len(g.applyQueue) == 0 {
+		return nil
+	}
+	entries := g.applyQueue[0].GetEntries()
+	if next := g.tail.applied + 1 - entries[0].GetIndex(); next < uint64(len(entries)) {
+		return entries[next]
+	}
+	return nil
+}
+
+func (g *Group) nextEntry() (_ Entry, waiting bool) {
+	stored := g.nextStored()
+	if stored == nil {
+		return Entry{}, false
+	}
+	entry, err := DecodeEntry(toDisk(stored))
+	return entry, err == nil
 }
 
 // Help applies up to n entries that are waiting, in the caller's time.
@@ -47,9 +60,9 @@ func (g *Group) applyNext() bool {
 	if len(g.applyQueue) == 0 {
 		return false
 	}
-	batch := g.applyQueue[0]
-	next := g.tail.applied + 1 - batch.GetEntries()[0].GetIndex()
-	if next >= uint64(len(batch.GetEntries())) {
+	stored := g.nextStored()
+	if stored == nil {
+		batch := g.applyQueue[0]
 		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
 		g.deliver(batch.GetResponses())
 		g.tail.trim(g.KeepBytes, g.writer.savedCommit) // only now does Raft know that it won't read them again
@@ -59,7 +72,6 @@ func (g *Group) applyNext() bool {
 		}
 		return true
 	}
-	stored := batch.GetEntries()[next]
 	entry, err := DecodeEntry(toDisk(stored))
 	if err != nil {
 		g.fail(err)

@@ -34,10 +34,11 @@ type Entry struct {
 
 // A Machine is what the log is applied to.
 type Machine interface {
+	// Prepare releases the lock for a while, to work ahead on the entry that Apply will probably get next.
+	// Its calls never overlap.
+	Prepare(Entry)
 	// Apply applies the next entry. If it returns false, the entry is offered again after Resume.
 	Apply(Entry) bool
-	// Bulk reports that no request brought the last entry applied, so that more of its kind should give way to requests.
-	Bulk() bool
 	// Checkpoint returns the agreed time as of the last applied entry, and the machine's state if that has changed.
 	Checkpoint() (logTime int64, state []byte)
 	// Saved reports a synced write, before anything that depends on it is sent.
