@@ -124,6 +124,9 @@ func (b *bench) record(run *results.Run) error {
 	run.Machine, run.Ended = b.machine, time.Now().UTC().Truncate(time.Second)
 	b.wrong += run.Wrong
 	fmt.Println(run)
+	if run.State != nil {
+		fmt.Println("   ", run.State)
+	}
 	return b.results.Add(run)
 }
 

@@ -17,7 +17,7 @@ import (
 
 // settings are the command line. Default rates and sizes are for 18 server cores, and shrink with fewer.
 type settings struct {
-	Pieces []string `arg:"" optional:"" enum:"ladder,death,cases,overload,tail,import,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail."`
+	Pieces []string `arg:"" optional:"" enum:"ladder,death,cases,overload,tail,import,state,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail."`
 
 	Out         string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
 	Dir         string        `default:"." type:"existingdir" help:"Where the servers keep their files meanwhile. It must be on the disk to be measured."`
@@ -44,6 +44,9 @@ type settings struct {
 	Imports      []string `group:"Import" enum:"import-jsonl,import-csv,import-parquet,import-last-day,import-live" placeholder:"NAME" help:"Run only these of the imports: ${enum}."`
 	ImportEvents int      `group:"Import" default:"30000000" help:"Events in each import."`
 
+	StateMiB    int64   `group:"State" name:"state-mib" default:"1024" help:"Each node's memory bound."`
+	StateCached float64 `group:"State" default:"0.2" help:"The share of the views that is left in the page cache when it is limited."`
+
 	Redis       string   `group:"Redis" default:"redis-server" placeholder:"FILE" help:"redis-server or valkey-server. The default is the one on PATH."`
 	RedisSetups []string `group:"Redis" enum:"synced,async,unreplicated" default:"synced,async,unreplicated" help:"Which set-ups to run."`
 
@@ -68,7 +71,7 @@ func main() {
 		return
 	}
 	if len(s.Pieces) == 0 {
-		s.Pieces = []string{"ladder", "death", "cases", "overload", "import", "floor", "redis"}
+		s.Pieces = []string{"ladder", "death", "cases", "overload", "import", "state", "floor", "redis"}
 	}
 	command.FatalIfErrorf(run(ctx, &s))
 }

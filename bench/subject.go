@@ -37,6 +37,7 @@ func (b *bench) measureVelocity(ctx context.Context) (err error) {
 	s.cards = *cmp.Or(b.Cards, &b.machine.Scale(30_000_000)[0])
 	pieces := map[string]func(context.Context) error{
 		"ladder": s.ladder, "death": s.death, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
+		"state": s.state,
 	}
 	defer func() { err = errors.Join(err, s.removeCluster()) }()
 	for _, name := range b.Pieces {
@@ -75,6 +76,10 @@ func (s *subject) replaceCluster(ctx context.Context) (err error) {
 	if err != nil || s.cards == 0 {
 		return err
 	}
+	return s.preload(ctx)
+}
+
+func (s *subject) preload(ctx context.Context) error {
 	return s.report(ctx, "preload", "load", "--preload-cards", strconv.Itoa(s.cards), "--timeout", "10s")
 }
 

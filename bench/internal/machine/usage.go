@@ -18,9 +18,10 @@ const clockTick = 10 * time.Millisecond
 
 // Usage is what some processes have used so far. It leaves out the work of kernel threads.
 type Usage struct {
-	CPU     time.Duration // user and system
-	Memory  int64         // resident bytes, now
-	Written int64         // bytes sent to storage
+	CPU        time.Duration // user and system
+	Memory     int64         // resident bytes, now
+	PeakMemory int64         // resident bytes, at their most
+	Written    int64         // bytes sent to storage
 }
 
 // Measure adds up the usage of running processes.
@@ -37,6 +38,7 @@ func Measure(pids ...int) (total Usage, err error) {
 		stat := strings.Fields(files[0][strings.LastIndexByte(files[0], ')')+1:])
 		total.CPU += time.Duration(number(stat[11])+number(stat[12])) * clockTick
 		total.Memory += number(field(files[1], "VmRSS")) << 10
+		total.PeakMemory += number(field(files[1], "VmHWM")) << 10
 		total.Written += number(field(files[2], "write_bytes"))
 	}
 	return total, nil

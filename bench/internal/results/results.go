@@ -47,6 +47,25 @@ func NewCost(before, after machine.Usage, events int64) Cost {
 	return Cost{float64((after.CPU - before.CPU).Microseconds()) / n, float64(after.Written-before.Written) / n, after.Memory}
 }
 
+// A State is what a node has stored at the end of a run, beside its memory.
+type State struct {
+	Bound          int64             `json:"memory_bound_bytes"`
+	PeakMemory     int64             `json:"peak_resident_bytes"` // of any node, since it started
+	All            machine.Footprint `json:"logs_and_views"`
+	Views          machine.Footprint `json:"views"`
+	RestartSeconds float64           `json:"restart_s,omitempty"`
+}
+
+func (s *State) String() string {
+	text := fmt.Sprintf("a node has %d MB, %.1f times its bound, %.0f%% in the page cache; views %d MB, %.0f%%; peak memory %d of %d MiB",
+		s.All.Bytes/1e6, float64(s.All.Bytes)/float64(s.Bound), s.All.CachedPercent(), s.Views.Bytes/1e6, s.Views.CachedPercent(),
+		s.PeakMemory>>20, s.Bound>>20)
+	if s.RestartSeconds > 0 {
+		text += fmt.Sprintf("; restart %.1f s", s.RestartSeconds)
+	}
+	return text
+}
+
 // A Mark is something that happened during a run.
 type Mark struct {
 	Second float64 `json:"second"`
@@ -62,6 +81,7 @@ type Run struct {
 	Machine *machine.Machine `json:"machine"`
 	Figures
 	Cost    Cost            `json:"cost,omitzero"`
+	State   *State          `json:"state,omitempty"`
 	Marks   []Mark          `json:"marks,omitempty"`
 	Command []string        `json:"command,omitempty"`
 	Report  json.RawMessage `json:"report,omitempty"` // all that the command printed

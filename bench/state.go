@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/velocity/bench/internal/machine"
+	"example.com/velocity/bench/internal/results"
+)
+
+// viewSuffix ends the names of the only files that requests read; see docs/formats/segments.md.
+const viewSuffix = ".seg"
+
+// state measures nodes whose data is many times their memory bound.
+func (s *subject) state(ctx context.Context) error {
+	cards, devArgs := s.cards, s.DevArg
+	defer func() { s.cards, s.DevArg = cards, devArgs }()
+	s.DevArg = append(slices.Clone(devArgs), fmt.Sprintf("--memory=%dMiB", s.StateMiB))
+	if err := s.fill(ctx, "state-tenth", cards/10); err != nil {
+		return err
+	}
+	if err := s.fill(ctx, "state-whole", cards); err != nil {
+		return err
+	}
+	if err := s.measureState(ctx, "state-cached"); err != nil {
+		return err
+	}
+	if err := s.whileEvicting(ctx, func() error { return s.measureState(ctx, "state-evicted") }); err != nil {
+		return err
+	}
+	return errors.Join(s.audit(ctx), s.removeCluster())
+}
+
+// fill preloads an empty cluster, and records the cost up to the end of a recompute. Then it times a restart.
+func (s *subject) fill(ctx context.Context, name string, cards int) error {
+	s.cards = 0
+	if err := s.replaceCluster(ctx); err != nil {
+		return err
+	}
+	s.cards = cards
+	began := time.Now()
+	if err := s.preload(ctx); err != nil {
+		return err
+	}
+	if _, err := s.cluster.Report(ctx, "recompute"); err != nil {
+		return err
+	}
+	usage, err := s.cluster.Usage()
+	if err != nil {
+		return err
+	}
+	run := &results.Run{System: s.Label, Version: s.version, Case: name, Cost: results.NewCost(machine.Usage{}, usage, int64(cards))}
+	run.Seconds, run.OKShare = time.Since(began).Seconds(), 1
+	run.Offered, run.EventsPerSecond = float64(cards)/run.Seconds, float64(cards)/run.Seconds
+	if run.State, err = s.describeState(); err != nil {
+		return err
+	}
+	if run.State.RestartSeconds, err = s.timeRestart(ctx); err != nil {
+		return err
+	}
+	return s.record(run)
+}
+
+// timeRestart kills a node, and times it to readiness with none of its files in the page cache. Then it reads its views back.
+func (s *subject) timeRestart(ctx context.Context) (seconds float64, err error) {
+	node := s.cluster.Nodes[1]
+	if err := node.Signal(syscall.SIGKILL); err != nil {
+		return 0, err
+	}
+	time.Sleep(time.Second) // for the system to close its port and files
+	if err := machine.EvictFiles(node.DataDir, "", 0); err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	if err := s.cluster.Revive(ctx, node); err != nil {
+		return 0, err
+	}
+	return time.Since(began).Seconds(), machine.CacheFiles(node.DataDir, viewSuffix)
+}
+
+func (s *subject) measureState(ctx context.Context, name string) error {
+	run, err := s.load(ctx, s.newTrial(name, s.peak))
+	if err != nil {
+		return err
+	}
+	if run.State, err = s.describeState(); err != nil {
+		return err
+	}
+	return s.record(run)
+}
+
+// describeState describes the first node's files, and the most memory that any node has had.
+func (s *subject) describeState() (*results.State, error) {
+	state, shards := &results.State{Bound: s.StateMiB << 20}, filepath.Join(s.cluster.Nodes[0].DataDir, "shards")
+	for _, node := range s.cluster.Nodes {
+		usage, err := machine.Measure(node.PID)
+		if err != nil {
+			return nil, err
+		}
+		state.PeakMemory = max(state.PeakMemory, usage.PeakMemory)
+	}
+	var allErr, viewsErr error
+	state.All, allErr = machine.MeasureFiles(shards, "")
+	state.Views, viewsErr = machine.MeasureFiles(shards, viewSuffix)
+	return state, errors.Join(allErr, viewsErr)
+}
+
+// whileEvicting limits the page cache without privileges: it drops most of the views from it, first and then twice a second.
+func (s *subject) whileEvicting(ctx context.Context, work func() error) error {
+	evict := func() error { return machine.EvictFiles(s.scratch, viewSuffix, s.StateCached) }
+	if err := evict(); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var evicting errgroup.Group
+	evicting.Go(func() (err error) {
+		for ticks := time.Tick(time.Second / 2); err == nil; err = evict() {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-ticks:
+			}
+		}
+		return err
+	})
+	err := work()
+	stop()
+	return errors.Join(err, evicting.Wait())
+}
