@@ -9,10 +9,8 @@ import (
 	"example.com/velocity/internal/machine/prefetch"
 )
 
-const (
-	copiesPerPart = 4096 // few enough to stay in the CPU's cache
-	mostPartBits  = 7
-)
+// copiesPerPart is few enough to stay in the CPU's cache.
+const copiesPerPart = 2048
 
 // An arrival is a copy from the new part of the log: key (12) | family slot (1) | log index (7) | the stored copy.
 type arrival []byte
@@ -26,14 +24,14 @@ func (a arrival) copy() stored    { return stored(a[arrivalHead:]) }
 
 // An inbox holds a recompute's arrivals, in parts by the top bits of their keys, and within those in log order.
 type inbox struct {
-	parts    [1 << mostPartBits]spool
+	parts    [1 << sharedBits]spool
 	partBits uint
 	lines    prefetch.List
 }
 
 // reset readies an empty inbox for about so many copies.
 func (b *inbox) reset(copies int) {
-	b.partBits = uint(min(bits.Len(uint(copies/copiesPerPart)), mostPartBits))
+	b.partBits = uint(min(bits.Len(uint(copies/copiesPerPart)), sharedBits))
 }
 
 func (b *inbox) add(key event.Hash, slot uint8, index uint64, fact *feature.Fact) {

@@ -22,9 +22,18 @@ const (
 	kindIndex             // the pages that some of a large key's ids are in
 )
 
+// sharedBits is how many top bits a large key's entries have in common with the key. A recompute can then write
+// one range of keys after another, each while it is in the CPU's cache.
+const sharedBits = 7
+
+func beside(key, entry event.Hash) event.Hash {
+	const own = 1<<(64-sharedBits) - 1
+	return event.Hash{Hi: key.Hi&^own | entry.Hi&own, Lo: entry.Lo}
+}
+
 // memberEntry takes a member's mark, so that a tombstone is enough to find the entry.
 func memberEntry(key event.Hash, f *feature.Feature, mark event.Hash) event.Hash {
-	return key.Combine(event.Hash{Lo: 1 + uint32(f.Bit)}).Combine(mark)
+	return beside(key, key.Combine(event.Hash{Lo: 1 + uint32(f.Bit)}).Combine(mark))
 }
 
 func damaged(key event.Hash) error { return fmt.Errorf("batch view entry %s: %w", key, vfs.ErrDamaged) }

@@ -18,6 +18,10 @@ type draft struct {
 
 // rewriteKey merges a key's arrivals into its record.
 func (r *run) rewriteKey(key arrivedKey) error {
+	if !key.mayExist && len(key.arrivals) == 1 {
+		r.writeLone(r.arrival(key.arrivals[0]))
+		return nil
+	}
 	if err := r.openKey(key); err != nil {
 		return err
 	}
@@ -30,6 +34,7 @@ func (r *run) rewriteKey(key arrivedKey) error {
 	}
 	for rest := r.sortByID(key.arrivals); len(rest) > 0; {
 		n := leading(rest, sameHash)
+		r.part.warmAhead(rest)
 		if err := r.mergeID(rest[:n]); err != nil {
 			return err
 		}
@@ -39,7 +44,16 @@ func (r *run) rewriteKey(key arrivedKey) error {
 	if record.correction != before {
 		r.corrected = append(r.corrected, record.key)
 	}
-	return r.closeKey(key)
+	return r.closeKey()
+}
+
+// writeLone is the fast path for the commonest key, which is new and has one copy.
+func (r *run) writeLone(a arrival) {
+	family, c := r.families[a.slot()].Family, a.copy()
+	c[talliedAt] = c[winsAt]
+	r.out.value = append((&head{kind: kindSmall, slot: family.Slot, since: family.Since}).appendHead(r.out.value), c...)
+	r.out.endInOrder(a.key(), r.forgottenAt(family, c.time()), true)
+	r.skimmed(skimsPerItem / 2)
 }
 
 // openKey loads a key's record, and drops what has expired from it.
@@ -67,9 +81,10 @@ func (r *run) sortByID(arrivals []tag) []tag {
 		return arrivals
 	}
 	r.byID.reset(len(arrivals))
-	for _, t := range arrivals {
+	for i, t := range arrivals {
+		r.part.warmAhead(arrivals[i:])
 		r.byID.add(r.arrival(t).copy().id(), t.item)
-		r.skimmed(1)
+		r.skimmed(4)
 	}
 	r.byID.sort(0, &r.pacer)
 	return r.byID.tags
@@ -140,7 +155,7 @@ func (r *run) forget(had stored, page uint32) {
 	r.record.copies, r.reranked = slices.Delete(r.record.copies, from, to), true
 }
 
-func (r *run) closeKey(key arrivedKey) error {
+func (r *run) closeKey() error {
 	record := &r.record
 	if !r.changed {
 		return nil
@@ -160,6 +175,6 @@ func (r *run) closeKey(key arrivedKey) error {
 	}
 	r.out.value = append(append(r.out.value, record.copies...), r.added...)
 	stored(r.out.value[copiesAt:]).tally(tallied, &r.horizon.Window)
-	r.out.endInOrder(record.key, r.forgottenAt(record.family, r.newest), !key.mayExist && r.unshelved == 1)
+	r.out.endInOrder(record.key, r.forgottenAt(record.family, r.newest), false)
 	return nil
 }

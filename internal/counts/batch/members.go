@@ -37,7 +37,7 @@ func (m *memberMoves) add(entry event.Hash, move memberMove) {
 
 func (r *run) rewriteMembers() error {
 	k := r.large
-	k.members.byEntry.sort(0, &r.pacer)
+	k.members.byEntry.sort(sharedBits, &r.pacer)
 	var lines prefetch.List
 	for rest, warmed := k.members.byEntry.tags, 0; len(rest) > 0; {
 		if !k.promoted && warmed < membersWarmed {

@@ -11,7 +11,7 @@ const (
 	shortBin    = 12
 	mostBinBits = 13
 
-	stepSize     = 256 // items of work between calls to pace, which make about 100 µs
+	stepSize     = 512 // items of work between calls to pace, which make about 100 µs
 	skimsPerItem = 32  // how many tags can be counted or moved in the time of one item
 )
 

@@ -7,19 +7,15 @@ import (
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/disk/coldstore"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/prefetch"
 )
 
-// An output collects a recompute's values for the cold store, which takes them in order. Records come in that order,
-// but a large key's entries fall anywhere.
+// An output collects values for the cold store, which takes them in order. Records come in that order,
+// but a large key's entries fall among them.
 type output struct {
 	value              []byte // encoders append here, and then call end or endInOrder
 	inOrder, scattered spool
 	order              tagList // of the scattered
 }
-
-// valuesWarmed is how many scattered values are prefetched at a time.
-const valuesWarmed = 16
 
 // A put is an item of an output: key (12) | when it expires (8) | whether it is rare (1) | value.
 type put []byte
@@ -30,7 +26,7 @@ const (
 )
 
 func (p put) writeTo(w *coldstore.Writer, pacer *pacer) error {
-	pacer.skimmed(skimsPerItem / 2)
+	pacer.did(1)
 	key, expiresAt := event.ReadHash(p), int64(binary.LittleEndian.Uint64(p[event.HashSize:]))
 	if p[rareAt] != 0 {
 		return w.PutRare(key, p[valueAt:], expiresAt)
@@ -64,11 +60,10 @@ func (o *output) endIn(s *spool, key event.Hash, expiresAt int64, rare bool) (pl
 	return place
 }
 
-// commit writes the values and meta to the view in one atomic step.
-func (o *output) commit(v *View, meta []byte, p *pacer) error {
-	o.order.sort(0, p)
-	w := v.NewWriter(p.pace)
-	defer w.Abort()
+// flush writes the values, whose keys must all start with the same so many bits, and empties the output.
+func (o *output) flush(w *coldstore.Writer, sameBits uint, p *pacer) error {
+	defer o.free()
+	o.order.sort(sameBits, p)
 	scattered := o.order.tags
 	for _, item := range o.inOrder.all() {
 		for ; len(scattered) > 0 && scattered[0].hash().Less(event.ReadHash(item)); scattered = scattered[1:] {
@@ -85,19 +80,13 @@ func (o *output) commit(v *View, meta []byte, p *pacer) error {
 			return err
 		}
 	}
-	return w.Commit(meta)
+	return nil
 }
 
-// first returns the first of some scattered values, and now and then prefetches later ones.
-func (o *output) first(tags []tag) put {
-	if len(tags)%valuesWarmed == 0 && len(tags) > valuesWarmed {
-		var lines prefetch.List
-		for _, t := range tags[valuesWarmed : 2*valuesWarmed] {
-			lines.ReadAll(prefetch.Address(&o.scattered.from(t.item)[0]), prefetch.LineSize)
-		}
-		lines.Issue()
-	}
-	return o.scattered.at(tags[0].item)
+// first returns the first of the scattered values that are left.
+func (o *output) first(rest []tag) put {
+	o.scattered.warmAhead(rest)
+	return o.scattered.at(rest[0].item)
 }
 
 // An overlay is a Source that reads an output's scattered values, once sorted, on top of the version that it was made from.

@@ -83,15 +83,12 @@ func (v *View) Recompute(base *Version, job Job) (Result, error) {
 	if err := r.collect(); err != nil {
 		return Result{}, err
 	}
-	for i := range r.inbox.parts {
-		if err := r.rewritePart(&r.inbox.parts[i]); err != nil {
-			return Result{}, err
-		}
-	}
-	if err := r.rescanExtremes(); err != nil {
+	w := v.NewWriter(job.Pace)
+	defer w.Abort()
+	if err := r.rewrite(w); err != nil {
 		return Result{}, err
 	}
-	if err := r.out.commit(v, encodeMeta(r.To, r.Horizon), &r.pacer); err != nil {
+	if err := w.Commit(encodeMeta(r.To, r.Horizon)); err != nil {
 		return Result{}, err
 	}
 	version, err := v.Pin()
@@ -140,6 +137,25 @@ func (r *run) collect() error {
 	return err
 }
 
+// rewrite writes the new values of one part of the inbox after another.
+func (r *run) rewrite(w *coldstore.Writer) error {
+	for i := range 1 << r.inbox.partBits {
+		if err := r.rewritePart(&r.inbox.parts[i]); err != nil {
+			return err
+		}
+		if len(r.unsure) > 0 { // a record is missing, so the rest must wait with it
+			continue
+		}
+		if err := r.out.flush(w, r.inbox.partBits, &r.pacer); err != nil {
+			return err
+		}
+	}
+	if err := r.rescanExtremes(); err != nil {
+		return err
+	}
+	return r.out.flush(w, 0, &r.pacer)
+}
+
 func (r *run) arrival(t tag) arrival { return r.part.at(t.item) }
 
 // rewritePart rewrites the keys of one part of the inbox, in order, and frees it.
@@ -177,11 +193,12 @@ type arrivedKey struct {
 
 func (k *arrivedKey) hash() event.Hash { return k.arrivals[0].hash() }
 
-// warmRecords sets mayExist, and loads the keys' records into the CPU's cache, side by side.
+// warmRecords sets mayExist, and loads the keys' arrivals and records into the CPU's cache, side by side.
 func (r *run) warmRecords(keys []arrivedKey) {
 	var lines prefetch.List
 	for i := range keys {
 		r.base.Prefetch(&lines, keys[i].hash())
+		r.part.prefetch(&lines, keys[i].arrivals[:min(len(keys[i].arrivals), itemsWarmed)])
 	}
 	lines.Issue()
 	for i := range keys {

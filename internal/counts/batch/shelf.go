@@ -46,7 +46,7 @@ func (s *shelf) read(r *codec.Reader) {
 
 // entry names a page by its number, or a part of the index by its first fingerprint.
 func (s *shelf) entry(key event.Hash, kind byte, number uint32) event.Hash {
-	return key.Combine(event.Hash{Hi: s.begun, Lo: uint32(kind) << 8}).Combine(event.Hash{Lo: number}).Combine(event.Hash{})
+	return beside(key, key.Combine(event.Hash{Hi: s.begun<<8 | uint64(kind), Lo: number}).Combine(event.Hash{}))
 }
 
 func fingerprint(id event.Hash) uint32 { return uint32(id.Hi >> (64 - fingerprintBits)) }

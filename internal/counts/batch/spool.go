@@ -5,12 +5,15 @@ import (
 	"iter"
 
 	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 const (
 	chunkSize     = 16 << 10
 	wordSize      = 4
 	wordsPerChunk = chunkSize / wordSize
+
+	itemsWarmed = 16
 )
 
 // A spool is a list of byte strings, in chunks off the heap, so that growing copies nothing. The zero value is empty.
@@ -48,6 +51,22 @@ func (s *spool) settle() {
 func (s *spool) from(place uint32) []byte {
 	chunk := s.chunks[place/wordsPerChunk]
 	return chunk[place%wordsPerChunk*wordSize : cap(chunk)]
+}
+
+// prefetch lists the first lines of some items.
+func (s *spool) prefetch(lines *prefetch.List, tags []tag) {
+	for _, t := range tags {
+		lines.ReadAll(prefetch.Address(&s.from(t.item)[0]), prefetch.LineSize)
+	}
+}
+
+// warmAhead is called with what is left of a list, for each of its items. Now and then it prefetches later ones.
+func (s *spool) warmAhead(rest []tag) {
+	if len(rest)%itemsWarmed == 0 && len(rest) > itemsWarmed {
+		var lines prefetch.List
+		s.prefetch(&lines, rest[itemsWarmed:2*itemsWarmed])
+		lines.Issue()
+	}
 }
 
 func itemOf(data []byte) []byte { return data[wordSize:][:binary.LittleEndian.Uint32(data)] }
