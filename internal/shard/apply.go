@@ -121,6 +121,8 @@ func (r *Replica) applyToState(entry consensus.Entry) {
 		r.applySeat(&body)
 	case markerEntry:
 		r.applyMarker(entry.Index, &body)
+	case handoverEntry:
+		r.applyHandover(entry.Index, &body)
 	case foundingEntry:
 		r.applyFounding(entry.Index, &body)
 	case documentEntry:

@@ -37,7 +37,7 @@ type beat struct {
 
 	held                   bool // by its log, its node holds the seat, perhaps under an id that it has given up
 	seated, serving, voter bool
-	leading                bool // and able to: its disk works, and its seat isn't about to move
+	leading                bool // and able to: its disk works
 	follows                bool // it knows who leads
 	led                    bool // it has seen a working leader lately
 	blank                  bool // it has never taken part in the shard, or knows that it has lost data
@@ -100,7 +100,7 @@ func (r *Replica) describe() beat {
 		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: r.saved, end: endOf(position),
 		seat: uint8(max(seat, 0)), reach: r.reach(now), known: r.state.known(), held: seat != noSeat,
 		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
-		leading: position.Leader == r.id && r.healthy() && now >= r.seating.yieldUntil,
+		leading: position.Leader == r.id && r.healthy(),
 		follows: position.Leader != 0, led: r.led(now),
 		blank: position.Term == 0 || r.setAside || r.knownOld, damaged: r.setAside, crowded: r.crowded(),
 	}
@@ -150,7 +150,7 @@ func (r *Replica) awaitsAnswer(p *peer, now time.Duration) bool {
 // canRelease reports that the log gives a node no part in the shard. Only a leader can know that no entry is about to.
 func (r *Replica) canRelease(node cluster.NodeID) bool {
 	return r.serving && r.group.Leading() && !r.seating.awaiting(r) && r.state.allDrained() &&
-		!slices.ContainsFunc(r.state.Seats, func(s Seat) bool { return nodeOf(s.Learner) == node })
+		!slices.ContainsFunc(r.state.Seats, func(s Seat) bool { return s.involves(node) })
 }
 
 func (r *Replica) sendBeat(own beat, to *peer) {
@@ -172,9 +172,7 @@ func (b *beat) receive(r *Replica, from cluster.NodeID) {
 		p.agreedAt = p.echoedAt
 		r.updateLiveness()
 	}
-	if r.seat != noSeat && b.known[r.seat] > r.state.Seats[r.seat].Incarnation && !r.ballots.recent(now) {
-		r.abandon("another replica has taken the seat")
-	}
+	r.noteSuccessor(b, now)
 	r.noteLeader(p)
 	r.updateComplete()
 	r.checkAwaited()

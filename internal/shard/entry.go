@@ -18,6 +18,7 @@ const (
 	backfillEntry                   // definitions version, a step, then the step's fields
 	tombstonesEntry                 // how many come before these, then an event.TombstoneList
 	comparisonEntry                 // the time as of which replicas digest their buckets
+	handoverEntry                   // seat, its incarnation
 )
 
 const (

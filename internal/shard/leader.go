@@ -41,7 +41,7 @@ func (r *Replica) led(now time.Duration) bool {
 }
 
 func (r *Replica) isVoter() bool {
-	return r.ballots.foundingAt != 0 || r.seat != noSeat && r.state.Seats[r.seat].Voter == r.id
+	return r.ballots.foundingAt != 0 || r.state.votes(r.id)
 }
 
 // liveVoters counts this replica and the peers that say that they vote.
@@ -99,7 +99,7 @@ func (r *Replica) checkLeader() {
 		if r.canCommit(now) {
 			e.ledAt, e.failures = now, 0
 		}
-		if r.followerLags(now) {
+		if r.followerLags(now) || now < r.seating.yieldUntil {
 			r.group.Heartbeat()
 		}
 		return

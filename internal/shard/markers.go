@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -22,7 +23,7 @@ type marking struct {
 
 // writeMarkers drains this replica for the holders that wait for it.
 func (r *Replica) writeMarkers() {
-	if r.seat == noSeat || r.applied < r.state.Index {
+	if r.applied < r.state.Index {
 		return
 	}
 	markers := r.markersOwed()
@@ -42,6 +43,9 @@ func (r *Replica) writeMarkers() {
 }
 
 func (r *Replica) markersOwed() (markers [][]byte) {
+	if r.seat == noSeat {
+		return r.handoversOwed()
+	}
 	bit, ownIncarnation := uint8(1)<<r.seat, r.state.Seats[r.seat].Incarnation
 	for i, s := range r.state.Seats {
 		draining := i != r.seat && s.Holder != 0 && s.DrainedAt == 0
@@ -52,6 +56,24 @@ func (r *Replica) markersOwed() (markers [][]byte) {
 		}
 	}
 	return markers
+}
+
+// handoversOwed returns the markers of a replica that has stopped serving. All that it ever stored is in the log before
+// them, so its successor is then as complete as it was.
+func (r *Replica) handoversOwed() (markers [][]byte) {
+	for i, s := range r.state.Seats {
+		if s.Former == r.id && s.DrainedAt == 0 {
+			markers = append(markers, encodeEntry(handoverEntry, uint64(i), uint64(s.Incarnation)))
+		}
+	}
+	return markers
+}
+
+func (r *Replica) applyHandover(index uint64, body *codec.Reader) {
+	if seat, incarnation := body.Uvarint(), body.Uvarint(); r.state.isCurrent(seat, incarnation) {
+		s := &r.state.Seats[seat]
+		s.DrainedAt = cmp.Or(s.DrainedAt, index)
+	}
 }
 
 func (r *Replica) applyMarker(index uint64, body *codec.Reader) {

@@ -1,12 +1,20 @@
 package shard
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// successorGrace is how long a holder that hears of a successor waits for the log to say so. Once it has given up its
+// Raft id, it can neither vouch for the successor nor vote.
+const successorGrace = time.Second
 
 // updateRole works out from the state whether this replica holds a seat and may serve, and keeps the witness current.
 func (r *Replica) updateRole() {
 	seat := slices.IndexFunc(r.state.Seats, func(s Seat) bool { return s.Holder == r.id })
 	if seat == noSeat && r.seat != noSeat {
-		r.abandon("another replica has taken the seat")
+		r.retire()
 		return
 	}
 	r.seat = seat
@@ -28,6 +36,28 @@ func (r *Replica) updateRole() {
 		r.discardSetAside()
 		r.updateLiveness()
 		r.announce()
+	}
+}
+
+// retire stops serving. A voter keeps its Raft id, so that the shard can lose another replica while the seat changes hands.
+func (r *Replica) retire() {
+	if !r.state.votes(r.id) {
+		r.abandon("another replica has taken the seat")
+		return
+	}
+	r.Log.Debug("handing over the seat")
+	r.leaveSeat()
+	r.updateRole()
+}
+
+// noteSuccessor stops a holder that a peer knows to be replaced, and that the log no longer reaches.
+func (r *Replica) noteSuccessor(b *beat, now time.Duration) {
+	if r.seat == noSeat || b.known[r.seat] <= r.state.Seats[r.seat].Incarnation || r.ballots.recent(now) {
+		return
+	}
+	r.seating.succeededAt = cmp.Or(r.seating.succeededAt, now)
+	if now-r.seating.succeededAt > successorGrace {
+		r.abandon("another replica has taken the seat")
 	}
 }
 
@@ -68,7 +98,7 @@ func (r *Replica) forgetProof() {
 
 func (r *Replica) leaveSeat() {
 	r.seat, r.serving, r.ballots.foundingAt = noSeat, false, 0
-	r.peers.completeAt, r.peers.caughtUp = 0, false
+	r.peers.completeAt, r.peers.caughtUp, r.seating.succeededAt = 0, false, 0
 	for _, p := range r.peers.list {
 		p.proof = proof{}
 	}

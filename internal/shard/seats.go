@@ -15,6 +15,9 @@ import (
 //  2. A seat entry gives the seat a new incarnation. From then on the others' replies void the old holder's.
 //  3. Each of the others applies all that it has pending, and then writes a marker.
 //  4. With markers from a majority it holds every acknowledged event, serves, and is made a voter.
+//
+// A seat that moves takes the same steps, but its old holder is running. That one writes a marker too, which is enough by
+// itself, and votes until its successor does. So the shard outlasts the loss of any one of them at every step.
 
 // nearlyCaughtUp is how many entries a learner may lack when the old holder is stopped for it.
 const nearlyCaughtUp = 1024
@@ -25,8 +28,10 @@ type seating struct {
 	marking   marking // of the latest markers
 	markingAt time.Duration
 
-	polledAt   time.Duration // when this leader asked its peers to answer at once, before it stops a holder
-	yieldUntil time.Duration // it wants another to lead, since its own seat is next
+	polledAt    time.Duration // when this leader asked its peers to answer at once, before it stops a holder
+	polledIndex uint64        // what it had applied by then
+	succeededAt time.Duration // when this holder first heard that it has been replaced
+	yieldUntil  time.Duration // it is passing the lead on, since its own seat is next
 }
 
 // awaiting reports that the state may yet change by something that this leader proposed.
@@ -45,12 +50,26 @@ func (r *Replica) manageSeats() {
 	if r.Node.Map().Version < r.state.MapVersion || r.seating.awaiting(r) {
 		return
 	}
-	for i := range r.state.Seats {
-		if r.promoteHolder(i) || r.admitClaimant(i) {
-			r.seating.proposed(r)
-			return
+	for _, step := range [...]func(seat int) bool{r.removeRetiring, r.promoteHolder, r.admitClaimant} {
+		for seat := range r.state.Seats {
+			if step(seat) {
+				r.seating.proposed(r)
+				return
+			}
 		}
 	}
+}
+
+// live reports whether a Raft id is this replica's, or that of a peer that answers.
+func (r *Replica) live(id uint64) bool { return id == r.id || r.livePeer(id) != nil }
+
+// removeRetiring comes before any other change, so that a quorum is always a majority of the seats.
+func (r *Replica) removeRetiring(seat int) bool {
+	retiring := r.state.Seats[seat].Retiring
+	if retiring != 0 {
+		r.proposeChange(consensus.Remove, retiring, seat)
+	}
+	return retiring != 0
 }
 
 // livePeer returns the peer with a Raft id, or nil.
@@ -75,7 +94,7 @@ func (r *Replica) makeLearner(id uint64, seat int) bool {
 		return false
 	case learner != 0:
 		r.proposeChange(consensus.Remove, learner, seat)
-	case slices.ContainsFunc(r.state.Seats, func(s Seat) bool { return s.Learner == id || s.Voter == id }):
+	case slices.ContainsFunc(r.state.Seats, func(s Seat) bool { return s.Learner == id }) || r.state.votes(id):
 		return false
 	default:
 		r.proposeChange(consensus.AddLearner, id, seat)
@@ -92,7 +111,7 @@ func (r *Replica) promoteHolder(seat int) bool {
 	case r.makeLearner(s.Holder, seat):
 	case !r.livePeer(s.Holder).serving || s.DrainedAt == 0 || s.Learner != s.Holder:
 		return false
-	case s.Voter == 0:
+	case s.Voter == 0, r.live(s.Voter) && r.state.noVacancy():
 		r.proposeChange(consensus.Promote, s.Holder, seat)
 	case r.state.noVacancy(): // one vacancy at a time keeps a quorum a majority of the seats
 		r.proposeChange(consensus.Remove, s.Voter, seat)
@@ -117,6 +136,8 @@ func (r *Replica) admitClaimant(seat int) bool {
 	var claimant *peer
 	if wanted != r.Self {
 		claimant = r.livePeer(r.peers.get(wanted).id)
+	} else if r.seat == noSeat {
+		r.yieldLead()
 	}
 	switch {
 	case claimant == nil || claimant.seated || claimant.id == s.Holder:
@@ -127,6 +148,8 @@ func (r *Replica) admitClaimant(seat int) bool {
 	case !r.sharesHistory(claimant):
 		return false
 	case r.makeLearner(claimant.id, seat):
+	case s.Learner != claimant.id && s.Voter != claimant.id: // it has yet to leave another seat
+		return false
 	case r.group.Matched(claimant.id) == 0 || claimant.applied+nearlyCaughtUp < r.applied:
 		return false
 	default:
@@ -135,17 +158,18 @@ func (r *Replica) admitClaimant(seat int) bool {
 	return true
 }
 
-// handOver proposes the seat entry, and reports whether it did. The seat is then out of service until the others have
-// drained, so they must have answered just now, and none of that may wait for an election.
+// handOver proposes the seat entry, and reports whether it did. The seat is then out of service until it has drained.
+// So the others must have answered just now, a running holder's successor must be level, and nothing may wait for an election.
 func (r *Replica) handOver(seat int, claimant *peer) bool {
 	m, now := &r.seating, r.Host.Now()
 	switch {
 	case !r.othersCanMark(seat, claimant, 0):
 	case seat == r.seat:
-		m.yieldUntil = now + leaderTimeout
+		r.yieldLead()
 	case m.polledAt == 0 || now-m.polledAt > aliveFor:
-		m.polledAt = now
+		m.polledAt, m.polledIndex = now, r.applied
 		r.announce()
+	case r.live(r.state.Seats[seat].Holder) && claimant.applied < m.polledIndex:
 	case r.othersCanMark(seat, claimant, m.polledAt):
 		m.polledAt = 0
 		r.group.Propose(encodeEntry(seatEntry, uint64(seat), claimant.id))
@@ -154,14 +178,34 @@ func (r *Replica) handOver(seat int, claimant *peer) bool {
 	return false
 }
 
+// yieldLead passes the lead to the serving voter that has most of the log.
+func (r *Replica) yieldLead() {
+	now, heir := r.Host.Now(), uint64(0)
+	for _, s := range r.state.Seats {
+		if p := r.livePeer(s.Voter); p != nil && p.serving && r.group.Matched(s.Voter) > r.group.Matched(heir) {
+			heir = s.Voter
+		}
+	}
+	if heir != 0 && now >= r.seating.yieldUntil {
+		r.seating.yieldUntil = now + leaderTimeout
+		r.group.TransferLead(heir)
+	}
+}
+
 // othersCanMark reports whether the other seats' holders make a majority, and have answered a beat sent since a time.
 // Founders that have yet to drain need what is on this seat's disk, so they count only if the seat stays on its node.
+// A holder that is running is stopped only for others that serve and vote.
 func (r *Replica) othersCanMark(seat int, claimant *peer, since time.Duration) bool {
 	live, stays := 0, nodeOf(r.state.Seats[seat].Holder) == claimant.node
+	running := r.live(r.state.Seats[seat].Holder)
 	for i, s := range r.state.Seats {
 		p := r.livePeer(s.Holder)
 		answered := s.Holder == r.id || p != nil && p.seated && p.echoedAt >= since
-		if i != seat && answered && (s.DrainedAt != 0 || s.Founder && stays) {
+		fit := s.DrainedAt != 0 || s.Founder && stays
+		if running {
+			fit = s.settled() && (p == nil && r.serving || p != nil && p.serving)
+		}
+		if i != seat && answered && fit {
 			live++
 		}
 	}
@@ -204,9 +248,11 @@ func (r *Replica) applyChange(index uint64, change consensus.Change, note *codec
 	case change.Kind == consensus.AddLearner:
 		s.Learner = change.ID
 	case change.Kind == consensus.Promote:
-		s.Learner, s.Voter = 0, change.ID
+		s.Learner, s.Voter, s.Retiring = 0, change.ID, s.Voter
 	case s.Learner == change.ID:
 		s.Learner = 0
+	case s.Retiring == change.ID:
+		s.Retiring = 0
 	default:
 		s.Voter = 0
 	}
@@ -220,8 +266,13 @@ func (r *Replica) applySeat(body *codec.Reader) {
 	if seat >= uint64(len(r.state.Seats)) {
 		return
 	}
-	if s := &r.state.Seats[seat]; s.Learner == id && s.Holder != id {
-		r.state.Incarnations++
-		*s = Seat{Learner: id, Holder: id, Voter: s.Voter, Incarnation: r.state.Incarnations}
+	s := &r.state.Seats[seat]
+	if s.Learner != id && s.Voter != id || s.Holder == id {
+		return
 	}
+	if s.DrainedAt != 0 {
+		s.Former = s.Holder
+	}
+	r.state.Incarnations++
+	*s = Seat{Learner: s.Learner, Holder: id, Voter: s.Voter, Former: s.Former, Retiring: s.Retiring, Incarnation: r.state.Incarnations}
 }

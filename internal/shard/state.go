@@ -3,13 +3,15 @@ package shard
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/shard/consensus"
 )
 
-const stateFormat = 1
+// stateFormat 2 only added fields, so 1 is read as well.
+const stateFormat = 2
 
 // state is what the log says besides events. It is a function of the applied entries, and is saved with the log.
 type state struct {
@@ -38,6 +40,10 @@ type Seat struct {
 	Learner uint64 `json:"learner,omitempty"`
 	Holder  uint64 `json:"holder,omitempty"`
 	Voter   uint64 `json:"voter,omitempty"`
+	// Former is the last holder that drained before this one. Its marker alone drains the seat.
+	Former uint64 `json:"former,omitempty"`
+	// Retiring is a voter whose successor has been made one, and which is removed next.
+	Retiring uint64 `json:"retiring,omitempty"`
 
 	Incarnation uint32 `json:"incarnation"`
 	// Founder says that the holder came with a founding entry, so that markers from all other holders drain it.
@@ -63,8 +69,8 @@ func decodeState(encoded []byte, logTime int64) (state, error) {
 	if err := json.Unmarshal(encoded, &s); err != nil || len(s.Seats) > cluster.MaxSeats {
 		return s, fmt.Errorf("%w: the shard's state doesn't decode", vfs.ErrDamaged)
 	}
-	if s.Format != stateFormat {
-		return s, fmt.Errorf("the shard's state has format %d, and this version reads %d", s.Format, stateFormat)
+	if s.Format > stateFormat {
+		return s, fmt.Errorf("the shard's state has format %d, and this version reads up to %d", s.Format, stateFormat)
 	}
 	return s, nil
 }
@@ -74,6 +80,9 @@ func (s *state) members() (m consensus.Members) {
 		if seat.Voter != 0 {
 			m.Voters = append(m.Voters, seat.Voter)
 		}
+		if seat.Retiring != 0 {
+			m.Voters = append(m.Voters, seat.Retiring)
+		}
 		if seat.Learner != 0 {
 			m.Learners = append(m.Learners, seat.Learner)
 		}
@@ -81,7 +90,21 @@ func (s *state) members() (m consensus.Members) {
 	return m
 }
 
-func (s *state) noVacancy() bool { return len(s.members().Voters) == len(s.Seats) }
+func (s *state) votes(id uint64) bool {
+	return slices.ContainsFunc(s.Seats, func(seat Seat) bool { return seat.Voter == id || seat.Retiring == id })
+}
+
+func (s *state) noVacancy() bool {
+	return !slices.ContainsFunc(s.Seats, func(seat Seat) bool { return seat.Voter == 0 })
+}
+
+// settled reports that a seat's holder has drained, and is its only voter.
+func (s *Seat) settled() bool { return s.DrainedAt != 0 && s.Voter == s.Holder && s.Retiring == 0 }
+
+// involves reports whether a node has a replica that Raft knows for the seat.
+func (s *Seat) involves(node cluster.NodeID) bool {
+	return nodeOf(s.Learner) == node || nodeOf(s.Voter) == node || nodeOf(s.Retiring) == node
+}
 
 // known returns each seat's newest incarnation.
 func (s *state) known() (known [cluster.MaxSeats]uint32) {

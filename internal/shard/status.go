@@ -65,7 +65,7 @@ func (r *Replica) Status() Status {
 	s.Leader, s.LogBytes, s.Settled = nodeOf(r.group.Leader()), r.log.Size(), r.state.allDrained()
 	s.Forwarding = !r.state.Delivery.done()
 	for _, seat := range r.state.Seats {
-		s.Settled = s.Settled && seat.Voter == seat.Holder
+		s.Settled = s.Settled && seat.settled()
 		if seat.DrainedAt == 0 {
 			seat.Holder = 0
 		}

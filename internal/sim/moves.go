@@ -2,10 +2,12 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/shard"
 )
 
 var mapFaults = []fault{drain, drain, makeZombie, forceMove, forceMove, callOffMoves}
@@ -69,6 +71,18 @@ func (w *world) moveSeat(id cluster.ShardID, seat int, to cluster.NodeID) {
 	})
 }
 
+// beginHandover starts a move, and returns at some moment around the one when its seat changes hands.
+func (w *world) beginHandover() {
+	forceMove(pick(w, w.machines...))
+	steady := func(m *machine) bool {
+		return !slices.ContainsFunc(m.node.Status().Shards, func(s shard.Status) bool { return s.Applied > 0 && !s.Settled })
+	}
+	for limit := w.Now() + w.upTo(5*time.Second); w.Now() < limit && w.everyMachine(steady); {
+		w.Run(time.Millisecond)
+	}
+	w.Run(w.upTo(pick(w, time.Millisecond, 100*time.Millisecond)))
+}
+
 // callOffMoves abandons moves at any stage, even once the seat has changed hands.
 func callOffMoves(m *machine) func() {
 	m.w.note("all moves are called off")
@@ -115,9 +129,9 @@ func (w *world) Presence(id cluster.NodeID) control.Presence {
 }
 
 // Condition implements control.Health.
-func (w *world) Condition(id cluster.NodeID, shard cluster.ShardID) control.Condition {
-	if m := w.machines[id-1]; m.up() && m.node.Replica(shard) != nil {
-		return node.ConditionOf(m.node.Replica(shard).Status())
+func (w *world) Condition(id cluster.NodeID, of cluster.ShardID) control.Condition {
+	if m := w.machines[id-1]; m.up() && m.node.Replica(of) != nil {
+		return node.ConditionOf(m.node.Replica(of).Status())
 	}
 	return control.Absent
 }

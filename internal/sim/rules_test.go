@@ -176,6 +176,13 @@ func TestRuleAReplacedHolderCountsForNothing(t *testing.T) {
 	}
 }
 
+func TestRuleAnOldHolderDrainsBeforeItVouches(t *testing.T) {
+	s := newStage(t, 3)
+	s.storeOn(t, s.followers...)
+	s.moveToSpare(s.followers[0])
+	s.readFrom(2*time.Second, s.leader, s.spare)
+}
+
 func TestRuleAReplacedHolderProvesNoAge(t *testing.T) {
 	s := newStage(t, 5)
 	zombie, lagging := s.followers[0], s.followers[1]

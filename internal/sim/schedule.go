@@ -46,14 +46,14 @@ func (w *world) runFaults() {
 }
 
 func (w *world) strikeGently() {
+	if w.Moves && w.chance(0.6) {
+		w.beginHandover()
+	}
 	undo := w.someFault()(pick(w, w.machines...))
 	w.Run(w.upTo(4 * time.Second))
 	undo()
 	w.awaitHealth("after one fault")
 	w.Run(time.Second)
-	if w.Moves { // the undo's map may only now have started moves, and a seat that changes hands is a fault too
-		w.awaitHealth("after the moves")
-	}
 }
 
 // strike starts a fault, now or at the next acknowledgement, and returns an undo that may be called twice.

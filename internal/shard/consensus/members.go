@@ -46,6 +46,12 @@ func (g *Group) ApplyChange(c Change) {
 	g.contain(func() { g.raft.ApplyConfChange(c.toRaft(nil)) })
 }
 
+// TransferLead has a member elected as soon as it is level. The leader takes no proposals until then, or for ten Heartbeats.
+func (g *Group) TransferLead(to uint64) {
+	g.raft.TransferLeader(to)
+	g.takeReady()
+}
+
 // Matched returns how much of a leader's log a member is known to hold.
 func (g *Group) Matched(member uint64) (index uint64) {
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
