@@ -229,7 +229,7 @@ func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
 		b, head := x.payment(x.card, 64)
 		head.Time = w.Wall()
 		x.exchange(b, head)
-		x.expect("after a new event", 64, 127, erasing)
+		x.expectRightOrFlagged("after a new event", 64, 127, 2)
 		for _, m := range w.machines {
 			m.cutPower()
 		}
@@ -284,7 +284,7 @@ func (x *erasure) inEffect() bool {
 }
 
 func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
-	for _, events := range []int64{2} {
+	for _, events := range []int64{2, 40} {
 		eachSeed(t, 10, usualFeatures, func(w *world) {
 			x := newErasure(w)
 			onOtherDevice := func(amount int64) (*event.Builder, event.Head) {
@@ -294,6 +294,9 @@ func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
 			}
 			for i := range events {
 				x.exchange(onOtherDevice(1000 + i))
+				b, head := x.payment(x.bystander, 0) // the card's device grows as large
+				head.ID = fmt.Sprint("free ", i)
+				x.exchange(b, head)
 			}
 			w.recomputeAll()
 			w.holdSweeps(true)

@@ -148,7 +148,7 @@ func (w *world) check(r *request) {
 }
 
 func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
-	if v.Status != answer.OK && v.Reason != answer.Erasing && !w.flaggedByChange(r, field*featuresPerKey+kind, v) && w.gentle && r.gentle {
+	if v.Status != answer.OK && !w.flaggedByChange(r, field*featuresPerKey+kind, v) && w.gentle && r.gentle {
 		w.broke("an answer was flagged while only one node was faulty: %+v", v)
 	}
 	cutoff := r.began

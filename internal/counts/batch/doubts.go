@@ -1,6 +1,8 @@
 package batch
 
 import (
+	"cmp"
+
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 )
@@ -20,7 +22,7 @@ func (r *Record) Newest() int64 {
 // Erased returns those of some distinct features in which the key has an erased member.
 func (r *Record) Erased(distinct uint8, erasures *event.Erasures) (features uint8, err error) {
 	if r.Large() {
-		return distinct, nil
+		return r.erasedEntries(distinct, erasures.Marks())
 	}
 	var one tally.Copy
 	for c := r.copies; len(c) > 0; c = c.rest() {
@@ -28,4 +30,19 @@ func (r *Record) Erased(distinct uint8, erasures *event.Erasures) (features uint
 		features |= tally.ErasedMembers(r.family, distinct, &one.Fact, erasures)
 	}
 	return features, nil
+}
+
+// erasedEntries goes on after a miss, which starts all the fetches at once.
+func (r *Record) erasedEntries(distinct uint8, marks []event.Hash) (features uint8, err error) {
+	for ; distinct != 0; distinct &= distinct - 1 {
+		f := tally.First(r.family, distinct)
+		for _, mark := range marks {
+			latest, missed := r.latestMarked(f, mark)
+			err = cmp.Or(err, missed)
+			if latest != tally.Never {
+				features |= 1 << f.Bit
+			}
+		}
+	}
+	return features, err
 }

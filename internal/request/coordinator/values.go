@@ -54,11 +54,12 @@ func (c *Call) record(family *feature.Family, result *snapshot.Result, like answ
 		value := &values[f.Index]
 		*value = like
 		value.Value, value.Empty = result.Values[bit], result.Empty>>bit&1 != 0
-		if !f.Whole(c.AsOf) {
+		switch {
+		case !f.Whole(c.AsOf):
 			*value = c.backfilling(f)
-		} else if result.Doubtful>>bit&1 != 0 {
+		case result.Doubtful>>bit&1 != 0:
 			*value = answer.Value{Status: answer.Unavailable, Reason: answer.Erasing}
-		} else if result.Overflow>>bit&1 != 0 {
+		case result.Overflow>>bit&1 != 0:
 			*value = answer.Value{Status: answer.Unavailable, Reason: answer.Overflow}
 		}
 	}
