@@ -8,7 +8,9 @@ connection to `net/http`, to gRPC's own HTTP/2 transport or to a link, so nothin
 credential can pass for a node's, revoking is deleting a line, and every HTTP and gRPC library can send one. Nodes store only digests.
 
 **The secret goes to callers.** The Go client must hash to route, so the handshake gives it the hashing secret. Having operators distribute it instead would
-expose it just the same, and add a way to read zeros with the wrong one. `docs/security.md` states the consequence.
+expose it just the same, and add a way to read zeros with the wrong one. At first any valid token got it, even the one that Prometheus holds.
+Now only the roles `client`, `client-read` and `admin` may open a link. Roles had been a ladder, with which one new rung above `record` would have
+ended the read-only Go client, so a role is now a set of permissions.
 
 **Browsers.** Go's `http.CrossOriginProtection` lets GET through. An export or a CPU profile is a GET that does work even if the page can't read the reply,
 so the same header check is applied to every method.

@@ -128,7 +128,9 @@ func addCallers(dir string, callers []Caller) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		text = []byte("# Name, role and the SHA-256 of the token. Delete a line to revoke its token.")
 		if len(callers) == 0 {
-			callers = []Caller{{Read.String(), Read}, {Record.String(), Record}, {Admin.String(), Admin}}
+			for _, role := range TokenRoles {
+				callers = append(callers, Caller{role.String(), role})
+			}
 		}
 	} else if err != nil {
 		return err

@@ -8,28 +8,45 @@ import (
 	"strings"
 )
 
-// A Role says what a caller may do. Each includes those before it.
+// A Role is a set of things that a caller may do.
 type Role uint8
+
+const (
+	reading Role = 1 << iota
+	recording
+	hashing // being given the hashing secret, and asking replicas directly
+	operating
+)
 
 // The roles.
 const (
-	Nobody Role = iota // health checks only
-	Read               // counts and metrics
-	Record             // events, whose replies carry counts
-	Admin              // everything
+	Nobody     = Role(0)            // health checks only
+	Read       = reading            // counts and metrics
+	Record     = Read | recording   // events, whose replies carry counts
+	ClientRead = Read | hashing     // Read, also through the Go client
+	Client     = Record | hashing   // Record, also through the Go client
+	Admin      = Client | operating // everything
 )
 
-var roleNames = []string{"none", "read", "record", "admin"}
+var roleNames = map[Role]string{
+	Nobody: "none", Read: "read", Record: "record", ClientRead: "client-read", Client: "client", Admin: "admin",
+}
+
+// TokenRoles are the roles that a token can have.
+var TokenRoles = []Role{Read, Record, ClientRead, Client, Admin}
 
 func (r Role) String() string { return roleNames[r] }
 
-// ParseRole reads the name of a role that a token can have.
+// Includes reports whether r may do all that other may.
+func (r Role) Includes(other Role) bool { return r&other == other }
+
+// ParseRole reads the name of one of TokenRoles.
 func ParseRole(name string) (Role, error) {
-	i := slices.Index(roleNames, name)
-	if i <= int(Nobody) {
-		return Nobody, fmt.Errorf("the role %q isn't read, record or admin", name)
+	i := slices.IndexFunc(TokenRoles, func(r Role) bool { return r.String() == name })
+	if i < 0 {
+		return Nobody, fmt.Errorf("the role %q isn't one of %v", name, TokenRoles)
 	}
-	return Role(i), nil
+	return TokenRoles[i], nil
 }
 
 // A Caller is whoever a credential stands for. The zero value is a stranger.

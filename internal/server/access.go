@@ -59,7 +59,7 @@ func (s *server) grpcAuthorizer() func(token string, write bool) error {
 		switch role := s.Credentials.Caller(token).Role; {
 		case role == security.Nobody:
 			return errUnauthenticated
-		case write && role < security.Record:
+		case write && !role.Includes(security.Record):
 			return grpcapi.ErrForbidden
 		}
 		return nil
@@ -99,7 +99,7 @@ func (s *server) judge(c *connection, role security.Role, claimed claims) *refus
 		return &refusal{http.StatusForbidden, "unknown_host", "this node doesn't go by that host name; add it to --allowed-hosts"}
 	case caller.Role == security.Nobody:
 		return &refusal{http.StatusUnauthorized, "unauthenticated", errUnauthenticated.Error()}
-	case caller.Role < role:
+	case !caller.Role.Includes(role):
 		return &refusal{http.StatusForbidden, "forbidden", fmt.Sprintf("this needs the role %s, and the token has %s", role, caller.Role)}
 	}
 	return nil

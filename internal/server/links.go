@@ -43,6 +43,9 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 		return link.Welcome{}, errNeedsTLS
 	case role == security.Nobody:
 		return link.Welcome{}, errUnauthenticated
+	case !role.Includes(security.ClientRead):
+		return link.Welcome{}, fmt.Errorf("the Go client is given the hashing secret, so its token needs the role %s or %s, not %s",
+			security.Client, security.ClientRead, role)
 	}
 	if err := h.Check(v.Map, s.id); err != nil {
 		return link.Welcome{}, err
@@ -53,7 +56,7 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	if c.nodeName == "" && !c.countAsCaller() {
 		return link.Welcome{}, errTooManyConnections
 	}
-	welcome := link.Welcome{MayWrite: role >= security.Record}
+	welcome := link.Welcome{MayWrite: role.Includes(security.Record)}
 	if h.MapVersion < v.Version {
 		welcome.Map = v.Map
 	}
@@ -78,11 +81,11 @@ func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
 // serveCoordinator passes requests to the node, for as long as the caller keeps the role that it came with.
 func (s *server) serveCoordinator(conn *link.Conn, role func() security.Role) error {
 	granted, checked := role(), time.Now()
-	session := s.node.NewSession(conn.Send, granted >= security.Record)
+	session := s.node.NewSession(conn.Send, granted.Includes(security.Record))
 	return conn.Receive(func(frame []byte) error {
 		if s.Credentials != nil && time.Since(checked) > reloadEvery {
 			checked = time.Now()
-			if role() < granted {
+			if !role().Includes(granted) {
 				return errUnauthenticated
 			}
 		}

@@ -28,7 +28,7 @@ import (
 	"example.com/velocity/internal/security"
 )
 
-var everyRole = []security.Role{security.Nobody, security.Read, security.Record, security.Admin}
+var everyRole = append([]security.Role{security.Nobody}, security.TokenRoles...)
 
 func TestASecuredCluster(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{TLS: true, Args: []string{"--log-level=debug"}})
@@ -45,7 +45,7 @@ func TestASecuredCluster(t *testing.T) {
 // byRole picks the result that a role should get when another is needed.
 func byRole[T any](has, needs security.Role, allowed, stranger, forbidden T) T {
 	switch {
-	case has >= needs:
+	case has.Includes(needs):
 		return allowed
 	case has == security.Nobody:
 		return stranger
@@ -106,18 +106,21 @@ func dial(t *testing.T, c *devcluster.Cluster, role security.Role) (*client.Clie
 
 func testClientRoles(t *testing.T, c *devcluster.Cluster) {
 	event := client.Event{ID: "c1", Type: "auth", Fields: []client.Field{client.Text("card", "tok_1")}}
-	for _, role := range everyRole {
+	for role, want := range map[security.Role]error{
+		security.Nobody: link.ErrRefused, security.Read: link.ErrRefused, security.Record: link.ErrRefused,
+		security.ClientRead: client.ErrReadOnly, security.Client: nil, security.Admin: nil,
+	} {
 		caller, err := dial(t, c, role)
 		if err == nil {
 			_, err = caller.Record(devtest.Context(t), event)
 		}
-		if want := byRole(role, security.Record, nil, link.ErrRefused, client.ErrReadOnly); !errors.Is(err, want) {
+		if !errors.Is(err, want) {
 			t.Errorf("%v: got %v, want %v", role, err, want)
 		}
 	}
 
 	// The nodes enforce the role too, for a client that doesn't check it.
-	options := pool.Options{Addrs: c.Addrs(), TLS: c.TLS, Token: tokenOf(t, c, security.Read), Lanes: 1}
+	options := pool.Options{Addrs: c.Addrs(), TLS: c.TLS, Token: tokenOf(t, c, security.ClientRead), Lanes: 1}
 	checked, err := pool.Dial(devtest.Context(t), options)
 	check(t, err)
 	checked.Close()
@@ -211,14 +214,14 @@ func testCardNumber(t *testing.T, c *devcluster.Cluster) {
 }
 
 func testReload(t *testing.T, c *devcluster.Cluster) {
-	reader := bearer(c, 0, tokenOf(t, c, security.Read)).after(t, adminOf(c, 0))
-	connected, err := dial(t, c, security.Read)
+	reader := bearer(c, 0, tokenOf(t, c, security.ClientRead)).after(t, adminOf(c, 0))
+	connected, err := dial(t, c, security.ClientRead)
 	check(t, err)
 	check(t, security.Issue(c.CredentialsFile(""), security.Order{Nodes: map[string][]string{"n1": nil}, Lifetime: time.Hour}))
 	tokens, err := os.ReadFile(c.CredentialsFile(security.TokensFile))
 	check(t, err)
 	check(t, security.WritePrivate(c.CredentialsFile(security.TokensFile),
-		bytes.Replace(tokens, []byte("\nread "), []byte("\n# "), 1)))
+		bytes.Replace(tokens, []byte("\nclient-read "), []byte("\n# "), 1)))
 
 	devtest.Eventually(t, func() error {
 		if code, _ := reader.call(t, countsPath, aQuery); code != http.StatusUnauthorized {

@@ -41,7 +41,7 @@ func TestTokensOverTLS(t *testing.T) {
 	for role, want := range map[security.Role]struct {
 		code codes.Code
 		err  error
-	}{security.Read: {codes.PermissionDenied, client.ErrReadOnly}, security.Record: {codes.OK, nil}} {
+	}{security.ClientRead: {codes.PermissionDenied, client.ErrReadOnly}, security.Client: {codes.OK, nil}} {
 		token, err := security.ReadToken(cluster.CredentialsFile(role.String() + security.TokenSuffix))
 		if err != nil {
 			t.Fatal(err)
