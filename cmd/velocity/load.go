@@ -22,7 +22,7 @@ type loadCommand struct {
 	Duration  time.Duration `help:"How long to measure." default:"10s" group:"Traffic"`
 	Warmup    time.Duration `help:"How long to send before measuring. These answers are checked too." default:"0s" group:"Traffic"`
 	Seed      *uint64       `help:"Repeat a run's traffic. The default is a fresh seed, which is printed." placeholder:"N" group:"Traffic"`
-	Scenario  []string      `help:"Add to the mix: stuffing, bot, fresh-devices, hot-key or wide-ip, each with an optional =RATE a second; attacks for the first three; triple for three times --rate." placeholder:"NAME" group:"Traffic"`
+	Scenario  []string      `help:"Add to the mix: stuffing, bot, fresh-devices, hot-key, wide-ip or cold-reads, each with an optional =RATE a second; attacks for the first three; triple for three times --rate." placeholder:"NAME" group:"Traffic"`
 	HotField  string        `help:"The field of the hot-key scenario: ${enum}." enum:"card,account,device,ip" default:"card" group:"Traffic"`
 	Retries   float64       `help:"Share of requests that send an event again, some with a new time." default:"0.05" group:"Traffic"`
 	Backdated float64       `help:"Share of events with a time in the past." default:"0.01" group:"Traffic"`

@@ -23,7 +23,7 @@ func TestTheCommandChecksEveryWayInOnOneCluster(t *testing.T) {
 		return result, r
 	}
 	for _, way := range []string{"go", "go --strict", "http", "http --batch 10", "grpc", "grpc --batch 10"} {
-		result, r := load("--scenario stuffing=100,bot,fresh-devices=100,hot-key=100,wide-ip=100 --connections 2 --via " + way)
+		result, r := load("--scenario stuffing=100,bot,fresh-devices=100,hot-key=100,wide-ip=100,cold-reads=100 --connections 2 --via " + way)
 		if result.Code != 0 || r.OKShare != 1 || r.Checked != r.Count {
 			t.Errorf("--via %s exited %d:\n%s", way, result.Code, r)
 		}

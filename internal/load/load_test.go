@@ -30,7 +30,7 @@ func setUp(t testing.TB, rate float64, scenarios ...string) (*traffic.Schema, Co
 }
 
 func TestARightClusterPassesAgainAndAgain(t *testing.T) {
-	schema, config := setUp(t, 1000, "stuffing=200", "bot=200", "fresh-devices=200", "hot-key=200", "wide-ip=200")
+	schema, config := setUp(t, 1000, "stuffing=200", "bot=200", "fresh-devices=200", "hot-key=200", "wide-ip=200", "cold-reads=200")
 	cluster := newModel(schema.Definitions)
 	for _, checkEvents := range []int{1e6, 1e6, 100, 100} {
 		config.CheckEvents = checkEvents

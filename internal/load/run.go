@@ -97,6 +97,7 @@ func newRun(d driver.Driver, schema *traffic.Schema, config Config) *run {
 			Namespace: 1 + rand.Uint64N(1<<traffic.NamespaceBits-1), // not from the seed: a seed can be run twice
 			Lanes:     cmp.Or(config.Lanes, min(int(math.Ceil(rate/ratePerLane)), (runtime.GOMAXPROCS(0)+1)/2)),
 			HotField:  config.HotField, Tracked: tracked, Reads: config.Reads, Backdated: config.Backdated,
+			PreloadedCards: config.PreloadedCards,
 		},
 		driver:    d,
 		checker:   check.New(schema, int(events*tracked*countersPerEvent), config.PreloadedCards),

@@ -36,6 +36,8 @@ type Mix struct {
 	Namespace uint64 // new for each run, so that no two runs share an id or a tracked key
 	Lanes     int    // generators that share the rate
 
+	PreloadedCards uint64
+
 	HotField  Field
 	Tracked   float64 // the share of keys that are tracked, besides the hottest and the attackers'
 	Reads     float64 // the share of the everyday mix that only reads

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -32,6 +33,7 @@ var scenarios = map[string]source{
 	"bot":           {2000.0 / 60, (*Generator).bot},
 	"fresh-devices": {10e6 / 3600, (*Generator).freshDevice},
 	"hot-key":       {50_000, (*Generator).hotKey},
+	"cold-reads":    {10_000, (*Generator).coldRead},
 	"wide-ip":       {2000, (*Generator).wideIP},
 }
 
@@ -130,4 +132,10 @@ func (g *Generator) wideIP(r *Request) {
 	g.customer(r, Login)
 	g.setUniqueKey(r, Account)
 	g.setKey(r, IP, wideIP)
+}
+
+// coldRead reads one card, drawn evenly from the preloaded ones. Few of them have had an event since.
+func (g *Generator) coldRead(r *Request) {
+	r.Type, r.Class = Auth, Read
+	g.setKey(r, Card, 1+g.random.Uint64N(cmp.Or(g.mix.PreloadedCards, cards)))
 }

@@ -152,3 +152,12 @@ func TestDefinitionsThatCannotTakeTheTrafficAreExplained(t *testing.T) {
 		}
 	}
 }
+
+func TestColdReadsAreSpreadEvenlyOverThePreloadedCards(t *testing.T) {
+	mix := newMix(t, "cold-reads=1000")
+	mix.PreloadedCards = 1e6
+	wantShare(t, "reads of the rarer half", draw(mix), 0.25, func(r *traffic.Request) bool {
+		card := r.Values[traffic.Card]
+		return r.Class == traffic.Read && card > 5e5 && card <= 1e6
+	})
+}
