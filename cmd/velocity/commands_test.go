@@ -89,6 +89,6 @@ func TestMistakesAreExplained(t *testing.T) {
 	expect(t, exitFailed, "bad.yaml", serve("--features", badFeatures)...)
 	expect(t, exitFailed, "--secret-file", "serve", "--name=a", "--data-dir", dir)
 	expect(t, exitFailed, "1 to 300 nodes", "dev", "--nodes=301", "--dir", dir)
-	expect(t, exitFailed, "isn't read, record or admin", "certs", "--dir", creds, "--caller=x=root")
+	expect(t, exitFailed, "isn't one of [read record client-read client admin]", "certs", "--dir", creds, "--caller=x=root")
 	expect(t, exitUsage, "did you mean", "stauts")
 }
