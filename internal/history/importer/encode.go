@@ -44,10 +44,12 @@ func newRowEncoder(r *run) *rowEncoder {
 func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk) error) error {
 	now := time.Now().UnixMilli() + e.skew
 	oldest := now - e.defs.Retention()
-	chunk := transfer.NewChunk(len(j.batch.Rows))
-	for i := range j.batch.Rows {
-		row := &j.batch.Rows[i]
-		parsed, fingerprint, err := e.parse(j.batch.Table, row)
+	table, rows := j.batch.Table, j.batch.Rows()
+	j.batch = source.Batch{} // it is larger than the chunk, which may wait long
+	chunk := transfer.NewChunk(len(rows))
+	for i := range rows {
+		row := &rows[i]
+		parsed, fingerprint, err := e.parse(table, row)
 		if err == nil && fingerprint != "" && fingerprint != e.hasher.Fingerprint() {
 			return fmt.Errorf("%s:%d: this export comes from a cluster with another secret (%s; this cluster's is %s), "+
 				"so its keys would match nothing here", path, row.Number, intake.Clip(fingerprint), e.hasher.Fingerprint())
@@ -73,7 +75,7 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 			if err := send(chunk); err != nil {
 				return err
 			}
-			chunk = transfer.NewChunk(len(j.batch.Rows) - i)
+			chunk = transfer.NewChunk(len(rows) - i)
 		}
 	}
 	return send(chunk)

@@ -143,7 +143,7 @@ func (r *run) read(ctx context.Context, first position, workers int, ordered cha
 	}
 	began, rows := time.Now(), 0
 	submit := func(j *job) error {
-		rows += len(j.batch.Rows)
+		rows += j.batch.Size
 		if r.Rate > 0 {
 			time.Sleep(time.Until(began.Add(time.Duration(float64(rows) / float64(r.Rate) * float64(time.Second)))))
 		}
@@ -200,7 +200,6 @@ func (r *run) work(ctx context.Context, jobs <-chan *job) {
 		if j.err == nil {
 			j.err = rows.encodeBatch(j, r.inputs[j.at.File].path, send)
 		}
-		j.batch = source.Batch{}
 		close(j.done)
 	}
 }

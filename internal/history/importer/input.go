@@ -37,7 +37,10 @@ func inspect(path string, o source.Options) (input, error) {
 		return input{}, err
 	}
 	defer file.Close()
-	_, err = file.Next() // any other error comes again in its turn
+	batch, err := file.Next() // any other error comes again in its turn
+	for err == nil && len(batch.Rows()) == 0 {
+		batch, err = file.Next()
+	}
 	return input{path, info, errors.Is(err, io.EOF)}, nil
 }
 

@@ -14,7 +14,7 @@ import (
 
 const (
 	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches differently.
-	checkpointVersion = 1
+	checkpointVersion = 2
 	maxExamples       = 5
 )
 

@@ -20,9 +20,14 @@ const (
 // A csvReader reads delimited text. It is strict about quotes: a lenient reader lets one swallow the following rows.
 type csvReader struct {
 	limit   *io.LimitedReader
+	in      *bufio.Reader // records shares it, and never reads past the end of a row
 	records *csv.Reader
 	header  header
 	table   *Table
+
+	recordLines int // read by records
+	otherLines  int
+	otherBytes  int64
 }
 
 // A header is a line of a file, read as column names.
@@ -43,14 +48,15 @@ func openCSV(in *bufio.Reader, head []byte, o Options) (rowReader, error) {
 	}
 	padded := slices.ContainsFunc(h.names[1:], func(name string) bool { return strings.HasPrefix(name, " ") })
 	r := &csvReader{limit: &io.LimitedReader{R: in}, header: h, table: &Table{Columns: columns, Padded: padded}}
-	r.records = newRecordReader(r.limit, h.separator)
+	r.in, r.otherLines = bufio.NewReaderSize(r.limit, peekSize), h.linesAbove
+	r.records = newRecordReader(r.in, h.separator)
 	r.records.TrimLeadingSpace = padded && h.separator != '\t'
 	return r, nil
 }
 
 func newRecordReader(in io.Reader, separator rune) *csv.Reader {
 	r := csv.NewReader(in)
-	r.Comma, r.FieldsPerRecord, r.ReuseRecord = separator, -1, true
+	r.Comma, r.FieldsPerRecord = separator, -1
 	return r
 }
 
@@ -89,32 +95,75 @@ func splitNames(line []byte, separator rune) []string {
 	return names
 }
 
+// A csvRow is a Row, or else a line without quotes that has yet to be split.
+type csvRow struct {
+	Row
+	start, end int // of that line, in the batch's text
+}
+
+// next leaves most lines whole, since one goroutine reads the whole file.
 func (r *csvReader) next() (Batch, error) {
-	rows := make([]Row, 0, batchRows)
-	cells := make([]string, 0, batchRows*len(r.table.Columns))
-	for end := r.records.InputOffset() + batchBytes; len(rows) < batchRows && r.records.InputOffset() < end; {
-		row, err := r.read()
+	rows := make([]csvRow, 0, batchRows)
+	var text strings.Builder
+	for end := r.offset() + batchBytes; len(rows) < batchRows && r.offset() < end; {
+		if line, found := r.plainLine(); found {
+			if text.Cap() == 0 {
+				text.Grow(min(len(line)*batchRows/4*5, batchBytes))
+			}
+			rows = append(rows, csvRow{Row{Number: int64(r.recordLines + r.otherLines)}, text.Len(), text.Len() + len(line)})
+			text.Write(line)
+			continue
+		}
+		row, err := r.readRecord()
 		if errors.Is(err, io.EOF) && len(rows) > 0 {
 			break
 		} else if err != nil {
 			return Batch{}, err
 		}
-		if row.Err != nil || !r.isFiller(row.Cells) {
-			cells = append(cells, row.Cells...)
-			row.Cells = cells[len(cells)-len(row.Cells):]
-			rows = append(rows, r.checkWidth(row))
-		}
+		rows = append(rows, csvRow{Row: row})
 	}
-	return Batch{r.table, rows}, nil
+	return Batch{r.table, len(rows), func() []Row { return r.split(rows, text.String()) }}, nil
 }
 
-// read returns a row whose Cells are valid until the next call.
-func (r *csvReader) read() (Row, error) {
+func (r *csvReader) offset() int64 { return r.records.InputOffset() + r.otherBytes }
+
+// plainLine takes the next line if it is at hand and has no quotes. The line is valid until the next read.
+func (r *csvReader) plainLine() (_ []byte, found bool) {
+	buffered, _ := r.in.Peek(r.in.Buffered())
+	line, _, whole := bytes.Cut(buffered, []byte("\n"))
+	if !whole || r.records.TrimLeadingSpace || bytes.IndexByte(line, '"') >= 0 {
+		return nil, false
+	}
+	_, _ = r.in.Discard(len(line) + 1) // it is buffered
+	r.otherLines, r.otherBytes = r.otherLines+1, r.otherBytes+int64(len(line))+1
+	return bytes.TrimSuffix(line, []byte("\r")), true
+}
+
+// split may run beside any method.
+func (r *csvReader) split(read []csvRow, text string) []Row {
+	rows := make([]Row, 0, len(read))
+	cells := make([]string, 0, len(read)*len(r.table.Columns))
+	separator := string(r.header.separator)
+	for _, row := range read {
+		if row.end > row.start {
+			first := len(cells)
+			cells = slices.AppendSeq(cells, strings.SplitSeq(text[row.start:row.end], separator))
+			row.Cells = cells[first:]
+		}
+		if row.Err != nil || !r.isFiller(row.Cells) {
+			rows = append(rows, r.checkWidth(row.Row))
+		}
+	}
+	return rows
+}
+
+func (r *csvReader) readRecord() (Row, error) {
 	r.limit.N = MaxRow
 	record, err := r.records.Read()
 	var line int
 	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-		line = malformed.StartLine + r.header.linesAbove
+		line = malformed.StartLine + r.otherLines
+		r.recordLines = malformed.Line
 		if malformed.Line > malformed.StartLine {
 			return Row{}, fmt.Errorf("line %d: a quote is not closed properly, so the rows after it can't be told apart", line)
 		}
@@ -123,7 +172,10 @@ func (r *csvReader) read() (Row, error) {
 		return Row{}, err
 	} else {
 		line, _ = r.records.FieldPos(0)
-		line += r.header.linesAbove
+		line += r.otherLines
+		last := len(record) - 1
+		r.recordLines, _ = r.records.FieldPos(last)
+		r.recordLines += strings.Count(record[last], "\n")
 	}
 	if r.limit.N == 0 {
 		return Row{}, fmt.Errorf("line %d: the row is longer than %d bytes", line, MaxRow)

@@ -35,7 +35,7 @@ func (r *lineReader) next() (Batch, error) {
 			rows = append(rows, Row{Number: r.line, JSON: line})
 		}
 	}
-	return Batch{Rows: rows}, nil
+	return Batch{Size: len(rows), Rows: func() []Row { return rows }}, nil
 }
 
 func (r *lineReader) appendLine(dst []byte) ([]byte, error) {

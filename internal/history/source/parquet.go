@@ -26,7 +26,6 @@ type columnReader struct {
 	render renderer
 	values parquet.ColumnChunkValueReader
 	buffer []parquet.Value
-	bad    map[int]error // by row of the batch
 }
 
 func openParquet(raw countingFile, o Options) (_ rowReader, err error) {
@@ -75,30 +74,43 @@ func (r *parquetReader) next() (Batch, error) {
 		r.begin(r.groups[0])
 		r.groups = r.groups[1:]
 	}
-	rows, width := make([]Row, min(r.left, batchRows)), len(r.columns)
-	texts, errs := make([][]string, width), make([]error, width)
+	size, width := int(min(r.left, batchRows)), len(r.columns)
+	columns, errs := make([]columnText, width), make([]error, width)
 	var wg sync.WaitGroup
 	for i, column := range r.columns {
-		wg.Go(func() { texts[i], errs[i] = column.read(len(rows)) })
+		wg.Go(func() { columns[i], errs[i] = column.read(size) })
 	}
 	wg.Wait()
 	if err := errors.Join(errs...); err != nil {
 		return Batch{}, fmt.Errorf("after row %d: %w", r.read, err)
 	}
-	cells := make([]string, 0, len(rows)*width)
+	first := r.read + 1
+	r.read, r.left = r.read+int64(size), r.left-int64(size)
+	return Batch{r.table, size, func() []Row { return transpose(columns, first, size) }}, nil
+}
+
+// A columnText is one column of a batch. A null is empty.
+type columnText struct {
+	text string
+	ends []int         // of each cell, after a zero
+	bad  map[int]error // by row of the batch
+}
+
+func transpose(columns []columnText, first int64, size int) []Row {
+	rows, width := make([]Row, size), len(columns)
+	cells := make([]string, size*width)
 	for i := range rows {
-		for _, text := range texts {
-			cells = append(cells, text[i])
+		rows[i] = Row{Number: first + int64(i), Cells: cells[i*width:][:width]}
+		for c := range columns {
+			rows[i].Cells[c] = columns[c].text[columns[c].ends[i]:columns[c].ends[i+1]]
 		}
-		rows[i] = Row{Number: r.read + int64(i) + 1, Cells: cells[i*width:]}
 	}
-	for _, column := range r.columns {
+	for _, column := range columns {
 		for i, err := range column.bad {
-			rows[i].Err = fmt.Errorf("%s: %w", column.name, err)
+			rows[i].Err = err
 		}
 	}
-	r.read, r.left = r.read+int64(len(rows)), r.left-int64(len(rows))
-	return Batch{r.table, slices.DeleteFunc(rows, func(row Row) bool { return !slices.ContainsFunc(row.Cells, hasText) })}, nil
+	return slices.DeleteFunc(rows, func(row Row) bool { return !slices.ContainsFunc(row.Cells, hasText) })
 }
 
 func (r *parquetReader) begin(group parquet.RowGroup) {
@@ -111,31 +123,26 @@ func (r *parquetReader) begin(group parquet.RowGroup) {
 	}
 }
 
-// read returns the next values as text. A null is empty.
-func (c *columnReader) read(rows int) (cells []string, err error) {
+// read returns the next values as text.
+func (c *columnReader) read(rows int) (_ columnText, err error) {
 	defer recoverDamage(&err)
-	c.buffer, c.bad = slices.Grow(c.buffer[:0], rows), map[int]error{}
-	text, ends := make([]byte, 0, 24*rows), make([]int, 0, rows)
-	for len(ends) < rows {
-		n, err := c.values.ReadValues(c.buffer[:rows-len(ends)])
+	c.buffer = slices.Grow(c.buffer[:0], rows)
+	text, ends, bad := make([]byte, 0, 24*rows), make([]int, 1, rows+1), map[int]error{}
+	for row := 0; row < rows; {
+		n, err := c.values.ReadValues(c.buffer[:rows-row])
 		if n == 0 && err != nil {
-			return nil, fmt.Errorf("the column %q is damaged: %v", c.name, err) //nolint:errorlint // an early io.EOF must not pass for the end
+			return columnText{}, fmt.Errorf("the column %q is damaged: %v", c.name, err) //nolint:errorlint // an early io.EOF must not pass for the end
 		}
 		for _, value := range c.buffer[:n] {
 			if !value.IsNull() {
 				if text, err = c.render(text, value); err != nil {
-					c.bad[len(ends)] = err
+					bad[row] = fmt.Errorf("%s: %w", c.name, err)
 				}
 			}
-			ends = append(ends, len(text))
+			ends, row = append(ends, len(text)), row+1
 		}
 	}
-	all, start := string(text), 0
-	cells = make([]string, rows)
-	for i, end := range ends {
-		cells[i], start = all[start:end], end
-	}
-	return cells, nil
+	return columnText{string(text), ends, bad}, nil
 }
 
 // recoverDamage turns into an error the panic with which the Parquet library meets some damaged files.

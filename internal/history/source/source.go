@@ -49,10 +49,12 @@ type Row struct {
 	Err    error // why the row could not be read
 }
 
-// A Batch is consecutive rows of one file. Empty rows are left out.
+// A Batch is consecutive rows of one file.
 type Batch struct {
 	Table *Table // nil for JSON Lines
-	Rows  []Row
+	Size  int    // at least the number of rows
+	// Rows returns the rows that aren't empty. It does the part of reading that batches can do side by side. Call it once.
+	Rows func() []Row
 }
 
 // A rowReader returns the next batch, or io.EOF.

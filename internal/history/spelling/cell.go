@@ -59,7 +59,7 @@ func (c *Cells) Integer(value string) (string, error) {
 		return strings.ReplaceAll(value, c.Thousands, ""), nil
 	}
 	value = strings.TrimSuffix(value, ".0")
-	if isDigits(value) {
+	if value == "" || isDigits(value) {
 		return value, nil
 	}
 	for _, separator := range []string{",", ".", " ", "'", "\u00a0", "\u202f"} {

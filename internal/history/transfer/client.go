@@ -69,11 +69,8 @@ func (c Client) Buckets(ctx context.Context, from Replica, asOf int64, visit fun
 
 // Import returns once every key has the chunk's events. After an error some may have them, and it is safe to repeat.
 func (c Client) Import(ctx context.Context, fingerprint string, chunk *Chunk) error {
-	var body bytes.Buffer
-	if err := writeFrame(&body, recordsFrame, chunk.records); err != nil {
-		return err
-	}
-	return c.exchange(ctx, http.MethodPost, "events?fingerprint="+fingerprint, &body, func(reply io.Reader) error {
+	body := bytes.NewReader(chunk.finish())
+	return c.exchange(ctx, http.MethodPost, "events?fingerprint="+fingerprint, body, func(reply io.Reader) error {
 		return readStream(reply, func([]byte) error { return nil })
 	})
 }

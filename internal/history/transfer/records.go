@@ -16,16 +16,26 @@ import (
 const MaxChunk = maxFrame
 
 // A Chunk is encoded events on their way to a node: one records frame, with an event in each record.
-type Chunk struct{ records []byte }
+type Chunk struct{ frame []byte }
 
 // NewChunk returns an empty chunk with room for about that many events.
-func NewChunk(events int) *Chunk { return &Chunk{make([]byte, 0, 160*events)} }
+func NewChunk(events int) *Chunk {
+	return &Chunk{make([]byte, frameHeaderSize, frameHeaderSize+160*events)}
+}
 
 // Add appends a copy of an encoded event.
-func (c *Chunk) Add(encoded []byte) { c.records = codec.AppendBytes(c.records, encoded) }
+func (c *Chunk) Add(encoded []byte) { c.frame = codec.AppendBytes(c.frame, encoded) }
 
 // Size returns the number of bytes, to compare with MaxChunk.
-func (c *Chunk) Size() int { return len(c.records) }
+func (c *Chunk) Size() int { return len(c.frame) - frameHeaderSize }
+
+// finish returns the frame. It writes the header only once, since an abandoned request may still be reading it.
+func (c *Chunk) finish() []byte {
+	if c.frame[0] == 0 {
+		appendHeader(c.frame[:0], recordsFrame, c.frame[frameHeaderSize:])
+	}
+	return c.frame
+}
 
 // checkEvent refuses an event that a coordinator with the cluster's definitions could not have made by latest.
 func checkEvent(m *cluster.Map, encoded []byte, latest int64) error {

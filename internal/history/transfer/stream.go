@@ -95,10 +95,13 @@ func (s *streamWriter) flush() error {
 	return nil
 }
 
+func appendHeader(dst []byte, kind byte, payload []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(append(dst, kind), uint32(len(payload)))
+	return binary.LittleEndian.AppendUint32(dst, checksum(kind, payload))
+}
+
 func writeFrame(out io.Writer, kind byte, payload []byte) error {
-	frame := append(make([]byte, 0, frameHeaderSize+len(payload)), kind)
-	frame = binary.LittleEndian.AppendUint32(frame, uint32(len(payload)))
-	frame = binary.LittleEndian.AppendUint32(frame, checksum(kind, payload))
+	frame := appendHeader(make([]byte, 0, frameHeaderSize+len(payload)), kind, payload)
 	_, err := out.Write(append(frame, payload...))
 	return err
 }
