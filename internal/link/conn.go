@@ -34,8 +34,10 @@ type Conn struct {
 	secure bool
 	reader frameReader
 
-	reads  atomic.Uint64 // goes up before and after each read, so it is odd while one waits
-	writes atomic.Uint64 // goes up with each write
+	reads    atomic.Uint64 // goes up before and after each read, so it is odd while one waits
+	writes   atomic.Uint64 // goes up with each write
+	awaiting atomic.Bool   // it has sent a frame, and heard nothing since
+	owing    atomic.Bool   // it has been sent one, or part of one, and has written nothing since
 
 	mu      sync.Mutex
 	queue   []byte
@@ -56,7 +58,7 @@ func (c *Conn) start() error {
 	c.socket.takeOver()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.watch.timer = time.AfterFunc(keepAliveEvery, c.check)
+	c.watch.timer = time.AfterFunc(checkEvery, c.check)
 	return c.socket.SetDeadline(time.Time{})
 }
 
@@ -78,6 +80,9 @@ func (c *Conn) Queue(frame []byte) {
 		c.failLocked(ErrBacklog)
 	default:
 		c.queue = appendFrame(c.queue, frame)
+		if len(frame) > 0 {
+			c.awaiting.Store(true)
+		}
 	}
 }
 
@@ -102,6 +107,7 @@ func (c *Conn) Flush() {
 }
 
 func (c *Conn) takeQueueLocked() []byte {
+	c.owing.Store(false)
 	batch := c.queue
 	c.queue, c.spare, c.writing = c.spare[:0], nil, true
 	return batch
@@ -158,6 +164,7 @@ func (c *Conn) Receive(handle func(frame []byte) error) error {
 	for {
 		frame, err := c.reader.next(MaxFrame)
 		if len(frame) > 0 {
+			c.owing.Store(true)
 			err = handle(frame)
 		}
 		if err != nil {
@@ -194,5 +201,10 @@ type countedReads struct{ conn *Conn }
 func (r countedReads) Read(b []byte) (int, error) {
 	r.conn.reads.Add(1)
 	defer r.conn.reads.Add(1)
-	return r.conn.stream.Read(b)
+	n, err := r.conn.stream.Read(b)
+	r.conn.awaiting.Store(false)
+	if n > headerSize {
+		r.conn.owing.Store(true)
+	}
+	return n, err
 }

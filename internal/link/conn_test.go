@@ -64,15 +64,19 @@ func TestSendingToANonReaderClosesTheConnectionWithoutBlocking(t *testing.T) {
 	})
 }
 
-func TestKeepAlivesAreSentAndTheirAbsenceIsNoticed(t *testing.T) {
+func TestAFrameIsAnsweredByAKeepAliveAndItsAbsenceIsNoticed(t *testing.T) {
 	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
+		frames, _ := collect(dialled)
+		accepted.Send([]byte("first"))
+		receive(t, frames)
 		if frame, err := accepted.reader.next(MaxFrame); err != nil || len(frame) != 0 {
-			t.Fatalf("an idle connection carried %q, error %v", frame, err)
+			t.Fatalf("the answer was %q, error %v", frame, err)
 		}
 		dialled.mu.Lock()
 		dialled.watch.timer.Stop()
 		dialled.watch.timer = time.NewTimer(patience) // no more keep-alives, as from a paused process
 		dialled.mu.Unlock()
+		accepted.Send([]byte("second"))
 		if _, ended := collect(accepted); !errors.Is(receive(t, ended), ErrSilent) {
 			t.Error("the connection ended for another reason")
 		}
@@ -81,22 +85,47 @@ func TestKeepAlivesAreSentAndTheirAbsenceIsNoticed(t *testing.T) {
 
 func TestWhatTheWatchGivesUpOn(t *testing.T) {
 	for name, c := range map[string]struct {
-		reads, writes func(check uint64) uint64
-		writing       bool
-		want          error
+		reads, writes     func(check uint64) uint64
+		writing, awaiting bool
+		want              error
+		after             uint64
 	}{
-		"a read that never returns":    {constant(1), growing, false, ErrSilent},
-		"a handler that is busy":       {constant(2), growing, false, nil},
-		"a write that never returns":   {growing, constant(1), true, ErrStalled},
-		"a slow reader who gets along": {growing, growing, true, nil},
+		"a frame without an answer":    {constant(1), growing, false, true, ErrSilent, unansweredChecks},
+		"a quiet link that has died":   {constant(1), growing, false, false, ErrSilent, silentChecks},
+		"a handler that is busy":       {constant(2), growing, false, true, nil, 0},
+		"a write that never returns":   {growing, constant(1), true, true, ErrStalled, stalledChecks},
+		"a slow reader who gets along": {growing, growing, true, true, nil, 0},
 	} {
 		var w watch
 		var err error
-		for i := uint64(0); i < 2*stalledChecks && err == nil; i++ {
-			_, err = w.observe(c.reads(i), c.writes(i), c.writing)
+		var after uint64
+		for i := uint64(0); i < 2*silentChecks && err == nil; i++ {
+			if _, err = w.observe(activity{reads: c.reads(i), writes: c.writes(i), writing: c.writing, awaiting: c.awaiting}); err != nil {
+				after = i
+			}
 		}
-		if !errors.Is(err, c.want) {
-			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		if !errors.Is(err, c.want) || after != c.after {
+			t.Errorf("%s: got %v after %d checks, want %v after %d", name, err, after, c.want, c.after)
+		}
+	}
+}
+
+func TestWhenAKeepAliveIsDue(t *testing.T) {
+	for name, c := range map[string]struct {
+		activity
+		checks int
+	}{
+		"it owes an answer":   {activity{reads: 1, owing: true}, 1},
+		"its handler is busy": {activity{reads: 2}, 1},
+		"nothing happens":     {activity{reads: 1}, quietChecks},
+	} {
+		var w watch
+		checks := 0
+		for due := false; !due; checks++ {
+			due, _ = w.observe(c.activity)
+		}
+		if checks != c.checks {
+			t.Errorf("%s: due after %d checks, want %d", name, checks, c.checks)
 		}
 	}
 }
@@ -111,7 +140,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 		b.Run(mode, func(b *testing.B) {
 			dialled, accepted := connect(b, mode == "tls")
 			if mode == "handoff" {
-				dialled.socket.direct, accepted.socket.direct = directWriter{}, directWriter{}
+				dialled.socket.direct, accepted.socket.direct = direct{}, direct{}
 			}
 			go func() {
 				_ = accepted.Receive(func(frame []byte) error {

@@ -9,7 +9,7 @@ import (
 // It lets the link collect what TLS writes, so that encrypting never waits for the network.
 type Socket struct {
 	net.Conn
-	direct directWriter
+	direct direct
 
 	mu         sync.Mutex
 	collecting bool
@@ -18,6 +18,8 @@ type Socket struct {
 
 // NewSocket wraps a connection. Until a link takes it over, it behaves as conn does.
 func NewSocket(conn net.Conn) *Socket { return &Socket{Conn: conn} }
+
+func (s *Socket) Read(b []byte) (int, error) { return s.direct.read(s.Conn, b) }
 
 // Write sends b, or keeps it for the link that has taken the socket over.
 func (s *Socket) Write(b []byte) (int, error) {

@@ -1,22 +1,41 @@
 package link
 
 import (
+	"io"
 	"net"
+	"os"
 	"syscall"
+	"unsafe"
 )
 
 // tcpMinRetransmit is the socket option TCP_RTO_MIN_US of Linux 6.15.
 const tcpMinRetransmit = 45
 
-// A directWriter writes what the kernel takes at once, and never waits. One goroutine uses it at a time.
-type directWriter struct {
-	raw     syscall.RawConn
-	attempt func(fd uintptr) bool // made once, so that a write allocates nothing
-	data    []byte
-	written int
+// A direct reads and writes a socket without telling Go's scheduler, which is safe as neither call blocks. Telling it
+// wakes its monitor thread, which costs a quiet process more than the call does.
+// One goroutine may read and one may write at a time.
+type direct struct {
+	raw              syscall.RawConn
+	reading, writing transfer
 }
 
-func (w *directWriter) attach(conn net.Conn) {
+// A transfer is the arguments and results of one system call.
+type transfer struct {
+	attempt func(fd uintptr) (done bool) // made once, so that a call allocates nothing
+	data    []byte
+	count   int
+	errno   syscall.Errno
+}
+
+func (t *transfer) call(trap, fd uintptr) {
+	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
+		var count uintptr
+		count, _, t.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
+		t.count = max(int(count), 0)
+	}
+}
+
+func (d *direct) attach(conn net.Conn) {
 	tcp, ok := conn.(syscall.Conn)
 	if !ok {
 		return
@@ -26,22 +45,47 @@ func (w *directWriter) attach(conn net.Conn) {
 		return
 	}
 	_ = raw.Control(retransmitSooner)
-	w.raw = raw
-	w.attempt = func(fd uintptr) bool {
-		w.written, _ = syscall.Write(int(fd), w.data)
+	d.raw = raw
+	d.reading.attempt = func(fd uintptr) bool {
+		d.reading.call(syscall.SYS_READ, fd)
+		return d.reading.errno != syscall.EAGAIN
+	}
+	d.writing.attempt = func(fd uintptr) bool {
+		d.writing.call(syscall.SYS_WRITE, fd)
 		return true
 	}
 }
 
-// write returns how many bytes it wrote. The blocking write of the rest meets any error again.
-func (w *directWriter) write(data []byte) int {
-	if w.raw == nil {
+// read is conn.Read.
+func (d *direct) read(conn net.Conn, data []byte) (int, error) {
+	if d.raw == nil || len(data) == 0 {
+		return conn.Read(data)
+	}
+	t := &d.reading
+	t.data = data
+	err := d.raw.Read(t.attempt)
+	t.data = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case t.errno != 0:
+		return 0, os.NewSyscallError("read", t.errno)
+	case t.count == 0:
+		return 0, io.EOF
+	}
+	return t.count, nil
+}
+
+// write returns how many bytes the kernel took at once. The blocking write of the rest meets any error again.
+func (d *direct) write(data []byte) int {
+	if d.raw == nil {
 		return 0
 	}
-	w.data, w.written = data, 0
-	_ = w.raw.Write(w.attempt)
-	w.data = nil
-	return max(w.written, 0)
+	t := &d.writing
+	t.data, t.count = data, 0
+	_ = d.raw.Write(t.attempt)
+	t.data = nil
+	return t.count
 }
 
 // retransmitSooner keeps one lost packet from holding a link for 200 ms.

@@ -4,9 +4,11 @@ package link
 
 import "net"
 
-// A directWriter writes nothing here, which leaves all of it to the link's blocking writer.
-type directWriter struct{}
+// A direct takes no short cuts here. It writes nothing, which leaves all of that to the link's blocking writer.
+type direct struct{}
 
-func (*directWriter) attach(net.Conn) {}
+func (*direct) attach(net.Conn) {}
 
-func (*directWriter) write([]byte) int { return 0 }
+func (*direct) read(conn net.Conn, data []byte) (int, error) { return conn.Read(data) }
+
+func (*direct) write([]byte) int { return 0 }

@@ -2,33 +2,48 @@ package link
 
 import "time"
 
+// An end that is sent a frame answers with something, if only a keep-alive, so a link in use finds out quickly that it is
+// dead. One that carries nothing costs next to nothing.
+//
 // Patience is counted in checks, not by the clock, so that a process that was paused doesn't blame the other end.
 const (
-	keepAliveEvery = 200 * time.Millisecond
-	silentChecks   = 5
-	stalledChecks  = 25
+	checkEvery       = 200 * time.Millisecond
+	unansweredChecks = 6
+	stalledChecks    = 25
+	quietChecks      = 25 // between the keep-alives of a link that carries nothing
+	silentChecks     = 3 * quietChecks
 )
+
+// An activity is what a check sees of a connection.
+type activity struct {
+	reads, writes   uint64
+	writing         bool
+	awaiting, owing bool
+}
 
 // A watch remembers a connection's counters from one check to the next.
 type watch struct {
-	timer           *time.Timer
-	reads, writes   uint64
-	silent, stalled int // checks in a row
+	timer                              *time.Timer
+	reads, writes                      uint64
+	silent, unanswered, quiet, stalled int // checks in a row
 }
 
-// observe returns whether nothing was written since the last check, and any reason to give up.
-func (w *watch) observe(reads, writes uint64, writing bool) (idle bool, err error) {
-	idle = writes == w.writes
-	w.silent = extend(w.silent, reads == w.reads && reads%2 == 1)
-	w.stalled = extend(w.stalled, idle && writing)
-	w.reads, w.writes = reads, writes
+// observe returns whether a keep-alive is due, and any reason to give up.
+func (w *watch) observe(a activity) (keepAlive bool, err error) {
+	listening, idle := a.reads%2 == 1, a.writes == w.writes
+	w.silent = extend(w.silent, listening && a.reads == w.reads)
+	w.unanswered = extend(w.unanswered, w.silent > 0 && a.awaiting)
+	w.quiet = extend(w.quiet, idle)
+	w.stalled = extend(w.stalled, idle && a.writing)
+	w.reads, w.writes = a.reads, a.writes
 	switch {
-	case w.silent >= silentChecks:
+	case w.unanswered >= unansweredChecks || w.silent >= silentChecks:
 		err = ErrSilent
 	case w.stalled >= stalledChecks:
 		err = ErrStalled
 	}
-	return idle, err
+	// An end that is busy with one frame can't know that it owes nothing for the next.
+	return idle && (a.owing || !listening || w.quiet >= quietChecks), err
 }
 
 func extend(run int, goesOn bool) int {
@@ -40,13 +55,13 @@ func extend(run int, goesOn bool) int {
 
 // untilNextCheck puts the checks of all connections on one grid, so that an idle process wakes once for them all.
 func untilNextCheck() time.Duration {
-	return time.Until(time.Now().Add(keepAliveEvery).Round(keepAliveEvery))
+	return time.Until(time.Now().Add(checkEvery).Round(checkEvery))
 }
 
 // check closes a connection that makes no progress, and keeps a quiet one alive.
 func (c *Conn) check() {
 	c.mu.Lock()
-	idle, err := c.watch.observe(c.reads.Load(), c.writes.Load(), c.writing)
+	keepAlive, err := c.watch.observe(activity{c.reads.Load(), c.writes.Load(), c.writing, c.awaiting.Load(), c.owing.Load()})
 	if err != nil {
 		c.failLocked(err)
 	}
@@ -54,7 +69,7 @@ func (c *Conn) check() {
 		c.watch.timer.Reset(untilNextCheck())
 	}
 	c.mu.Unlock()
-	if idle {
+	if keepAlive {
 		c.Send(nil)
 	}
 }

@@ -113,9 +113,10 @@ func (n *Node) tick() {
 	if n.closed.Load() {
 		return
 	}
+	next := shard.RestingTickEvery
 	n.corked(func() {
 		for _, r := range n.replicas() {
-			r.Tick()
+			next = min(next, r.Tick())
 		}
 		n.steer()
 	})
@@ -124,7 +125,7 @@ func (n *Node) tick() {
 	n.purgeJournal()
 	n.expireOffers()
 	n.retireReplicas()
-	n.config.Host.After(shard.TickEvery, n.tick)
+	n.config.Host.After(next, n.tick)
 }
 
 // Map returns the newest cluster map that the node has seen.

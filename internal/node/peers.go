@@ -24,7 +24,7 @@ const (
 // smallItem is the size up to which items wait for each other during a tick.
 const smallItem = 256
 
-// An outbox gathers the beats of a tick into one frame for each peer.
+// An outbox gathers the beats of a tick, and the items that can wait for it, into one frame for each peer.
 type outbox struct {
 	mu     sync.Mutex
 	corked bool
@@ -43,6 +43,15 @@ func (n shardHost) Send(to cluster.NodeID, id cluster.ShardID, m shard.Message) 
 }
 
 func (n *Node) sendItem(to cluster.NodeID, appendItem func([]byte) []byte) {
+	n.post(to, false, appendItem)
+}
+
+// sendWithTick is sendItem for an item that can wait for the next tick.
+func (n *Node) sendWithTick(to cluster.NodeID, appendItem func([]byte) []byte) {
+	n.post(to, true, appendItem)
+}
+
+func (n *Node) post(to cluster.NodeID, canWait bool, appendItem func([]byte) []byte) {
 	buffer, _ := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(buffer)
 	head := binary.AppendUvarint((*buffer)[:0], n.Map().Version)
@@ -53,15 +62,15 @@ func (n *Node) sendItem(to cluster.NodeID, appendItem func([]byte) []byte) {
 	if to == n.config.ID {
 		own := slices.Clone(frame)
 		n.config.Host.Go(host.Urgent, func() { n.Receive(to, own) })
-	} else if len(frame) > smallItem || !n.outbox.hold(to, frame, len(head)) {
+	} else if len(frame) > smallItem || !n.outbox.hold(to, frame, len(head), canWait) {
 		n.config.Send(to, frame)
 	}
 }
 
-func (o *outbox) hold(to cluster.NodeID, frame []byte, headSize int) bool {
+func (o *outbox) hold(to cluster.NodeID, frame []byte, headSize int, canWait bool) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.corked {
+	if !o.corked && !canWait {
 		return false
 	}
 	if i := slices.IndexFunc(o.held, func(h heldFrame) bool { return h.to == to }); i >= 0 {

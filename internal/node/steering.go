@@ -92,7 +92,7 @@ func ConditionOf(s shard.Status) control.Condition {
 }
 
 func (n *Node) sendReport(to cluster.NodeID, report *control.Report) {
-	n.sendItem(to, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
+	n.sendWithTick(to, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
 }
 
 // controlLeader returns zero unless this node has a control replica that has seen a working leader lately.
@@ -110,7 +110,7 @@ func (n *Node) receiveReport(from cluster.NodeID, data []byte) error {
 		return err
 	}
 	if firstHand {
-		n.sendItem(from, func(dst []byte) []byte { return append(dst, relayedItem) })
+		n.sendWithTick(from, func(dst []byte) []byte { return append(dst, relayedItem) })
 	}
 	if s := &n.steering; leader == n.config.ID {
 		s.mu.Lock()

@@ -130,6 +130,9 @@ func (s *server) mapChanged(m *cluster.Map) {
 	for old := s.view.Load(); old == nil || old.Version <= m.Version; old = s.view.Load() {
 		if s.view.CompareAndSwap(old, next) {
 			s.peers.keepOnly(m)
+			if coordinators := s.pool.Load(); coordinators != nil {
+				coordinators.Adopt(s.view.Load().Map)
+			}
 			return
 		}
 	}

@@ -71,6 +71,7 @@ type server struct {
 	metrics  *metrics.Registry
 	peers    *peers
 	node     *node.Node
+	pool     atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
 	quiet    *quietLog
 }
 
@@ -149,6 +150,8 @@ func (s *server) ready() bool { return !s.draining.Load() && s.node.Ready() }
 func (s *server) serve(ctx context.Context, listener net.Listener) {
 	// Requests go through the cluster, like any caller's, so they don't depend on this node's replicas.
 	coordinators := pool.New(pool.Options{TLS: s.peerTLS, From: s.id}, s.view.Load().Map, event.NewHasher(s.Secret))
+	s.pool.Store(coordinators)
+	coordinators.Adopt(s.view.Load().Map) // one may have come just now
 	requests := client.Over(coordinators, s.metrics.ObserveReply)
 	others := admin.NewClient("", s.peerTLS, "")
 	web := s.newWebServer(requests, others)

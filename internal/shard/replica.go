@@ -35,8 +35,12 @@ import (
 	"example.com/velocity/internal/spin"
 )
 
-// TickEvery is how often a replica's Tick must be called.
-const TickEvery = 50 * time.Millisecond
+// How often a replica's Tick must be called. One that has had nothing to log for restAfter only beats.
+const (
+	TickEvery        = 50 * time.Millisecond
+	RestingTickEvery = beatEvery
+	restAfter        = time.Second
+)
 
 // A Node is what a replica needs of the node that hosts it. The replica's lock is held only during the first three.
 type Node interface {
@@ -173,13 +177,13 @@ func (r *Replica) running(f func()) func() {
 	}
 }
 
-// Tick does whatever is due.
-func (r *Replica) Tick() {
+// Tick does whatever is due, and returns how soon it must be called again.
+func (r *Replica) Tick() time.Duration {
 	r.Lock()
 	defer r.Unlock()
 	if r.group == nil {
 		r.reopenIfDue()
-		return
+		return TickEvery
 	}
 	r.beatIfDue()
 	r.updateComplete()
@@ -194,6 +198,15 @@ func (r *Replica) Tick() {
 	r.reviewOffers()
 	r.expireWaiters()
 	r.maintain()
+	if r.resting() {
+		return RestingTickEvery
+	}
+	return TickEvery
+}
+
+func (r *Replica) resting() bool {
+	now := r.Host.Now()
+	return r.serving && r.led(now) && r.pending.span() == 0 && now-r.savedAt > restAfter
 }
 
 // act takes the next step toward a full set of serving replicas.

@@ -43,7 +43,7 @@ func newLane(p *Pool, h host.Host) *lane {
 		pool: p, links: map[cluster.NodeID]*link.Link{},
 		woken: make(chan struct{}, 1), stop: make(chan struct{}),
 	}
-	l.coordinator = coordinator.New(coordinator.Config{Host: h, Map: p.Map(), Send: l.send, Wake: l.wake, MapChanged: p.adopt})
+	l.coordinator = coordinator.New(coordinator.Config{Host: h, Map: p.Map(), Send: l.send, Wake: l.wake, MapChanged: p.Adopt})
 	return l
 }
 
@@ -183,7 +183,7 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) 
 	}
 	if welcome.Map != nil {
 		p.welcomed.CompareAndSwap(m, welcome.Map)
-		p.adopt(welcome.Map)
+		p.Adopt(welcome.Map)
 	}
 	return conn, nil
 }

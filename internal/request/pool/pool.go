@@ -62,6 +62,7 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 }
 
 // New returns a pool for a caller that knows the cluster already, as a node does. It ignores Options.Addrs.
+// A node must pass its later maps to Adopt; any other caller's pool asks for them.
 func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	p := &Pool{options: options, hasher: hasher, host: realhost.New()}
 	p.current.Store(m)
@@ -77,7 +78,9 @@ func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	for _, l := range p.lanes {
 		l.start()
 	}
-	p.lanes[0].flusher.Go(p.lanes[0].watchMap)
+	if options.From == 0 {
+		p.lanes[0].flusher.Go(p.lanes[0].watchMap)
+	}
 	return p
 }
 
@@ -100,8 +103,8 @@ func (p *Pool) Close() {
 	})
 }
 
-// adopt keeps a map if it is newer, and has every lane follow. It may be called under a coordinator's lock.
-func (p *Pool) adopt(m *cluster.Map) {
+// Adopt keeps a map if it is newer, and has every lane follow. It may be called under a coordinator's lock.
+func (p *Pool) Adopt(m *cluster.Map) {
 	for old := p.Map(); m.Version > old.Version; old = p.Map() {
 		if p.current.CompareAndSwap(old, m) {
 			for _, l := range p.lanes {
