@@ -12,6 +12,7 @@ import (
 
 	"example.com/velocity/bench/internal/chart"
 	"example.com/velocity/bench/internal/floor"
+	"example.com/velocity/bench/internal/loopback"
 	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/redis"
 	"example.com/velocity/bench/internal/results"
@@ -34,6 +35,11 @@ func run(ctx context.Context, s *settings) (err error) {
 	if slices.Contains(s.Pieces, "redis") {
 		if _, err := exec.LookPath(s.Redis); err != nil {
 			return fmt.Errorf("%w; install Redis, name it with --redis, or list the other pieces", err)
+		}
+	}
+	if slices.Contains(s.Pieces, "network") {
+		if err := loopback.Claim(ctx); err != nil {
+			return err
 		}
 	}
 	if b.machine, err = machine.Claim(ctx, s.ServerCores); err != nil {
@@ -127,6 +133,12 @@ func (b *bench) record(run *results.Run) error {
 	if run.State != nil {
 		fmt.Println("   ", run.State)
 	}
+	if phases := run.Phases(); phases != nil {
+		for _, phase := range phases {
+			fmt.Println("   ", phase)
+		}
+		fmt.Printf("    the longest gap between answers was %.1f ms\n", run.LongestGap)
+	}
 	return b.results.Add(run)
 }
 
@@ -138,8 +150,8 @@ func (b *bench) draw() error {
 		switch run.Case {
 		case results.Ladder:
 			ladders = append(ladders, run)
-		case results.Death:
-			deaths[fmt.Sprintf("death-%s-%.0fk", run.System, run.Offered/1000)] = run
+		case results.Death, results.Network:
+			deaths[fmt.Sprintf("%s-%s-%.0fk", run.Case, run.System, run.Offered/1000)] = run
 		}
 	}
 	var failures []error

@@ -17,7 +17,7 @@ import (
 
 // settings are the command line. Default rates and sizes are for 18 server cores, and shrink with fewer.
 type settings struct {
-	Pieces []string `arg:"" optional:"" enum:"ladder,death,cases,overload,tail,import,state,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail."`
+	Pieces []string `arg:"" optional:"" enum:"ladder,death,network,cases,overload,tail,import,state,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail and network."`
 
 	Out         string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
 	Dir         string        `default:"." type:"existingdir" help:"Where the servers keep their files meanwhile. It must be on the disk to be measured."`

@@ -5,17 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
-	"time"
 
 	"example.com/velocity/bench/internal/results"
 	"example.com/velocity/bench/internal/velocity"
 )
 
-const (
-	idleRate        = 100
-	catchUpPatience = 15 * time.Minute
-)
+const idleRate = 100
 
 func (s *subject) ladder(ctx context.Context) error {
 	return s.climb(ladderRates, func(rate int) (*results.Run, error) {
@@ -62,41 +57,6 @@ func (s *subject) tail(ctx context.Context) error {
 	t := s.newTrial("tail", s.peak)
 	t.duration *= 10
 	return s.measure(ctx, t)
-}
-
-// death pauses and resumes a node at peak, then kills it and brings it back with an empty disk.
-func (s *subject) death(ctx context.Context) error {
-	node := func() *velocity.Node { return s.cluster.Nodes[1] }
-	signal := func(what string, signal syscall.Signal) func(func(string)) error {
-		return func(mark func(string)) error {
-			mark(what)
-			return node().Signal(signal)
-		}
-	}
-	revive := func(mark func(string)) error {
-		if err := node().Wipe(); err != nil {
-			return err
-		}
-		mark("back, empty")
-		ctx, cancel := context.WithTimeoutCause(ctx, catchUpPatience, errors.New("the emptied node didn't catch up"))
-		defer cancel()
-		defer mark("caught up")
-		return s.cluster.Revive(ctx, node())
-	}
-	t := s.newTrial(results.Death, s.peak)
-	t.duration = max(t.duration, 6*time.Second)
-	step := max(int(t.duration.Seconds())/10, 1)
-	t.actions = []velocity.Action{
-		{Second: step, Do: signal("paused", syscall.SIGSTOP)},
-		{Second: 2 * step, Do: signal("resumed", syscall.SIGCONT)},
-		{Second: 3 * step, Do: signal("killed", syscall.SIGKILL)},
-		{Second: 4 * step, Do: revive},
-	}
-	rebuilt := s.stored / 3 // the lost folder stays on the disk
-	if err := s.prepare(ctx, t.events()+rebuilt); err != nil {
-		return err
-	}
-	return s.measurePrepared(ctx, t)
 }
 
 // overload holds the peak rate, and for a third of the time has a second generator bring it to twice saturation.

@@ -36,7 +36,7 @@ func (b *bench) measureVelocity(ctx context.Context) (err error) {
 	s := &subject{bench: b, program: b.Velocity, peak: cmp.Or(b.Peak, b.machine.Scale(165_000)[0])}
 	s.cards = *cmp.Or(b.Cards, &b.machine.Scale(30_000_000)[0])
 	pieces := map[string]func(context.Context) error{
-		"ladder": s.ladder, "death": s.death, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
+		"ladder": s.ladder, "death": s.death, "network": s.network, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
 		"state": s.state,
 	}
 	defer func() { err = errors.Join(err, s.removeCluster()) }()

@@ -14,8 +14,9 @@ import (
 
 // The cases that are drawn.
 const (
-	Ladder = "ladder"
-	Death  = "death"
+	Ladder  = "ladder"
+	Death   = "death"
+	Network = "network"
 )
 
 // Figures are what every system reports. The names are those of `velocity load --json`.
@@ -26,6 +27,7 @@ type Figures struct {
 	P50             float64 `json:"p50_ms"`
 	P99             float64 `json:"p99_ms"`
 	P999            float64 `json:"p999_ms"`
+	LongestGap      float64 `json:"longest_gap_ms,omitempty"`
 	OKShare         float64 `json:"ok_share"`
 	Checked         int64   `json:"checked"`
 	Wrong           int64   `json:"wrong"`

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"example.com/velocity/bench/internal/loopback"
+	"example.com/velocity/bench/internal/results"
+	"example.com/velocity/bench/internal/velocity"
+)
+
+const (
+	victimID        = 2
+	catchUpPatience = 15 * time.Minute
+)
+
+// A fault is something that is done to the cluster at a tenth of a run.
+type fault struct {
+	tenth int
+	what  string
+	do    func(context.Context) error
+	ended string // unless empty, marks when do returned
+}
+
+// death pauses and resumes a node at peak, then kills it and brings it back with an empty disk.
+func (s *subject) death(ctx context.Context) error {
+	return s.withFaults(ctx, results.Death,
+		fault{tenth: 1, what: "paused", do: s.signal(syscall.SIGSTOP)},
+		fault{tenth: 2, what: "resumed", do: s.signal(syscall.SIGCONT)},
+		fault{tenth: 3, what: "killed", do: s.signal(syscall.SIGKILL)},
+		fault{tenth: 4, what: "back, empty", do: s.reviveEmpty, ended: "caught up"},
+	)
+}
+
+// network cuts a node off at peak, and later loses packets while it is dead.
+func (s *subject) network(ctx context.Context) error {
+	cutOff := func(ctx context.Context) error { return loopback.CutOff(ctx, s.victim().PID, victimID) }
+	return s.withFaults(ctx, results.Network,
+		fault{tenth: 1, what: "cut off", do: cutOff},
+		fault{tenth: 2, what: "reconnected", do: loopback.Mend},
+		fault{tenth: 4, what: "killed", do: s.signal(syscall.SIGKILL)},
+		fault{tenth: 5, what: "0.1% loss", do: loopback.Lose},
+		fault{tenth: 7, what: "no loss", do: loopback.Mend},
+		fault{tenth: 8, what: "restarted", do: s.revive, ended: "caught up"},
+	)
+}
+
+func (s *subject) withFaults(ctx context.Context, name string, faults ...fault) error {
+	t := s.newTrial(name, s.peak)
+	t.duration = max(t.duration, time.Duration(faults[len(faults)-1].tenth+2)*time.Second)
+	step := max(int(t.duration.Seconds())/10, 1)
+	for _, f := range faults {
+		t.actions = append(t.actions, velocity.Action{Second: f.tenth * step, Do: func(mark func(string)) error {
+			mark(f.what)
+			if f.ended != "" {
+				defer mark(f.ended)
+			}
+			return f.do(ctx)
+		}})
+	}
+	rebuilt := s.stored / 3 // a lost folder stays on the disk
+	if err := s.prepare(ctx, t.events()+rebuilt); err != nil {
+		return err
+	}
+	return s.measurePrepared(ctx, t)
+}
+
+func (s *subject) victim() *velocity.Node { return s.cluster.Nodes[victimID-1] }
+
+func (s *subject) signal(signal syscall.Signal) func(context.Context) error {
+	return func(context.Context) error { return s.victim().Signal(signal) }
+}
+
+func (s *subject) reviveEmpty(ctx context.Context) error {
+	if err := s.victim().Wipe(); err != nil {
+		return err
+	}
+	return s.revive(ctx)
+}
+
+func (s *subject) revive(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, catchUpPatience, errors.New("the node didn't catch up"))
+	defer cancel()
+	return s.cluster.Revive(ctx, s.victim())
+}
