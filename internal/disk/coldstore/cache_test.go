@@ -73,8 +73,9 @@ func TestRegularKeysOutliveFloodsCommitsAndCompactions(t *testing.T) {
 	const flood = 45_000
 	b, regular := newCacheBench(t), keyRange(0, 5000)
 	commit(t, b.store, regular, 40, forever)
-	b.hitPercent(regular, 40)
-	b.hitPercent(regular, 40)
+	for range maxUses {
+		b.hitPercent(regular, 40)
+	}
 	for round := 1; round <= 8; round++ {
 		once := keyRange(round*flood, (round+1)*flood)
 		commit(t, b.store, once, 40, forever)
@@ -93,9 +94,9 @@ func TestRegularKeysOutliveFloodsCommitsAndCompactions(t *testing.T) {
 func TestCacheFollowsAChangeOfRegularKeys(t *testing.T) {
 	skipIfShort(t)
 	b := newCacheBench(t)
-	for _, regular := range [][]event.Hash{keyRange(0, 8000), keyRange(8000, 16_000), keyRange(16_000, 24_000)} {
+	for _, regular := range [][]event.Hash{keyRange(0, 6000), keyRange(6000, 12_000), keyRange(12_000, 18_000)} {
 		commit(t, b.store, regular, 40, forever)
-		for range 25 {
+		for range 60 {
 			b.hitPercent(regular, 40)
 		}
 		if percent := b.hitPercent(regular, 40); percent < 80 {

@@ -18,7 +18,7 @@ const (
 )
 
 // A slot is 32 bits of a key's digest | uses (2) | size class (2) | the place of its record (28).
-// Without a place it is a ghost: it remembers that the key was evicted.
+// Without a place it is a ghost: it remembers the uses of a key that was evicted.
 type slot uint64
 
 const (
@@ -34,22 +34,21 @@ func newSlot(d digest, uses, size int, at place) slot {
 	for class < len(classSpans)-1 && size > classSpans[class] {
 		class++
 	}
-	return ghostOf(d) | slot(uses)*oneUse | slot(class)<<placeBits | slot(at)
+	return slot(d)<<32 | slot(uses)*oneUse | slot(class)<<placeBits | slot(at)
 }
 
-func ghostOf(d digest) slot { return slot(d) << 32 }
-
+func (s slot) ghost() slot  { return s &^ (oneUse - 1) }
 func (s slot) hash() uint32 { return uint32(s >> 32) }
 func (s slot) uses() int    { return int(s / oneUse & maxUses) }
 func (s slot) span() int    { return classSpans[s>>placeBits&3] }
 func (s slot) place() place { return place(s & (1<<placeBits - 1)) }
 
-// worth orders slots for replacement: empty ones, then ghosts, then records by their uses.
+// worth orders slots for replacement: empty ones, then ghosts, then records, and those by their uses.
 func (s slot) worth() int {
 	if s.place() == nowhere {
-		return int(min(s, 1))
+		return int(min(s, 1)) + s.uses()
 	}
-	return 2 + s.uses()
+	return 2 + maxUses + s.uses()
 }
 
 // An indexLine holds the slots of the keys that hash to it. Keys with the same 32 bits take each other's slot.
@@ -109,10 +108,10 @@ func (x *cacheIndex) line(d digest) *indexLine {
 
 func (x *cacheIndex) bytes() int64 { return int64(len(x.lines)+len(x.doubled)) * lineSize }
 
-// grown takes one step of growth, if one is due and the table may have so many bytes, and returns the index to use.
-func (x *cacheIndex) grown(records int, mostBytes int64) *cacheIndex {
+// grown takes one step of growth, if it has begun or is due, and returns the index to use.
+func (x *cacheIndex) grown(due bool) *cacheIndex {
 	if x.doubled == nil {
-		if records < fullAt*len(x.lines) || 2*x.bytes() > mostBytes || !offheap.Ample() {
+		if !due || !offheap.Ample() {
 			return x
 		}
 		next := newLines(2 * len(x.lines))

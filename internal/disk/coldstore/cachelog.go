@@ -59,7 +59,7 @@ func (r record) fill(e *entry, commit uint32, replaced place) {
 type tier uint8
 
 const (
-	probation tier = iota // records that haven't been read since they came
+	probation tier = iota // where records start
 	regular
 )
 

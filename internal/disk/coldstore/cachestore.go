@@ -26,9 +26,12 @@ type storeCache struct {
 	commit       uint32 // the store's latest
 	passed       uint64 // keys with their top 64 bits up to this may have values newer than that
 	closed       bool
-	indexed      int   // records
-	live, logged int64 // the spans of those records, and of all in the log
-	owed         int   // bytes to sweep
+	indexed      int      // records
+	live         [2]int64 // their spans, by tier
+	logged       int64    // the spans of all in the log
+	evicted      bool     // the store's share has been full
+	hand, aging  int      // the line that aged last, and the progress towards the next
+	owed         int      // bytes to sweep
 	_            [lineSize]byte
 
 	records recordLog
@@ -85,24 +88,28 @@ func (c *storeCache) offer(v *Version, e *entry, d digest) {
 	}
 	defer c.mu.Unlock()
 	c.misses++
+	c.ageLocked()
 	if v.commit == c.commit && e.key.Hi > c.passed {
-		c.putLocked(e, d, c.commit, true)
+		c.putLocked(e, d, c.commit, true, 1)
 		c.sweepOwedLocked()
 	}
 }
 
 // putLocked replaces a key's record. It gives the key one that it didn't have only if admit is set.
-func (c *storeCache) putLocked(e *entry, d digest, commit uint32, admit bool) {
+func (c *storeCache) putLocked(e *entry, d digest, commit uint32, admit bool, moreUses int) {
 	line := c.line(d)
 	at, old := line.find(d)
 	cached := old.place() != nowhere
 	if !cached && !admit || c.closed {
 		return
 	}
-	t, size := c.tierAfter(old), recordSize(len(e.value))
+	t, size := probation, recordSize(len(e.value))
+	if cached {
+		t = c.records.chunkOf(old.place()).tier
+	}
 	if !c.records.holds(e.value) || !c.makeRoomLocked(t, size) {
 		if cached {
-			c.setLocked(line, at, ghostOf(d))
+			c.setLocked(line, at, old.ghost())
 		}
 		return
 	}
@@ -111,26 +118,21 @@ func (c *storeCache) putLocked(e *entry, d digest, commit uint32, admit bool) {
 	}
 	r, where := c.records.add(t, size)
 	r.fill(e, commit, old.place())
-	c.setLocked(line, at, newSlot(d, old.uses(), size, where))
+	c.setLocked(line, at, newSlot(d, min(old.uses()+moreUses, maxUses), size, where))
 	c.growIndexLocked()
 }
 
-// setLocked changes a slot to a ghost, or to a record that was just added.
+// setLocked empties a slot, or changes it to a ghost or to a record that was just added.
 func (c *storeCache) setLocked(line *indexLine, at int, s slot) {
 	if old := line.load(at); old.place() != nowhere {
-		c.indexed, c.live = c.indexed-1, c.live-int64(old.span())
+		c.indexed--
+		c.live[c.records.chunkOf(old.place()).tier] -= int64(old.span())
 	}
 	if s.place() != nowhere {
-		c.indexed, c.live, c.logged = c.indexed+1, c.live+int64(s.span()), c.logged+int64(s.span())
+		c.indexed, c.logged = c.indexed+1, c.logged+int64(s.span())
+		c.live[c.records.chunkOf(s.place()).tier] += int64(s.span())
 	}
 	line.store(at, s)
-}
-
-func (c *storeCache) growIndexLocked() {
-	index := c.index.Load()
-	if next := index.grown(c.indexed, c.shared.share.Load()/indexShare); next != index {
-		c.index.Store(next)
-	}
 }
 
 // beginCommit returns the number of the commit that a writer starts.
@@ -156,7 +158,7 @@ func (c *storeCache) endCommit(committed bool) {
 func (c *storeCache) clear() {
 	c.index.Store(newCacheIndex())
 	c.records.clear()
-	c.indexed, c.live, c.logged, c.owed = 0, 0, 0, 0
+	c.indexed, c.live, c.logged, c.owed, c.evicted = 0, [2]int64{}, 0, 0, false
 }
 
 func (c *storeCache) close() {
@@ -185,7 +187,8 @@ type cacheWrite struct {
 }
 
 // writeThrough takes in a few entries of a commit, after which it has passed the keys up to last.
-func (c *storeCache) writeThrough(writes []cacheWrite, commit uint32, last event.Hash) {
+// It reports whether there is room for keys that nobody has read.
+func (c *storeCache) writeThrough(writes []cacheWrite, commit uint32, last event.Hash) (roomy bool) {
 	var lines prefetch.List
 	for i := range writes {
 		lines.Write(prefetch.Address(c.line(writes[i].digest)))
@@ -197,10 +200,11 @@ func (c *storeCache) writeThrough(writes []cacheWrite, commit uint32, last event
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.passed = last.Hi
-	roomy := c.roomyLocked()
+	roomy = c.roomyLocked()
 	for i := range writes {
 		w := &writes[i]
-		c.putLocked(&w.entry, w.digest, commit, roomy)
+		c.putLocked(&w.entry, w.digest, commit, roomy, 0)
 	}
 	c.sweepOwedLocked()
+	return roomy
 }

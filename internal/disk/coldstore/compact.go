@@ -58,9 +58,7 @@ func (s *Store) loadIndexes(v *Version, pace func()) error {
 }
 
 func (s *Store) rebuildPresence(v *Version, pace func()) error {
-	p := newPresence(v.keys)
-	err := p.add(v.segments, pace)
-	p.keys.Store(v.keys) // were the estimate far too low, the count would call for this same filter again
+	p, err := buildPresence(v.segments, v.keys, pace)
 	for done := false; err == nil && !done; {
 		var committed []*segment // meanwhile
 		s.revise(func(next *Version) {

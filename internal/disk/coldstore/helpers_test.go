@@ -177,13 +177,15 @@ func prefetchAll(v *Version, keys ...event.Hash) {
 		v.Prefetch(&lines, key)
 	}
 	lines.Issue()
-	stored := false
+	stored := make([]event.Hash, 0, benchBatch)
 	for _, key := range keys {
-		stored = v.PrefetchSlot(&lines, key) || stored
+		if v.PrefetchSlot(&lines, key) {
+			stored = append(stored, key)
+		}
 	}
 	lines.Issue()
-	for i := 0; stored && i < len(keys); i++ {
-		v.PrefetchValue(&lines, keys[i])
+	for _, key := range stored {
+		v.PrefetchValue(&lines, key)
 	}
 	lines.Issue()
 }

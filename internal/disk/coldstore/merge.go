@@ -1,6 +1,7 @@
 package coldstore
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -53,18 +54,18 @@ func (it *iterator) nextEntries() ([]byte, error) {
 
 // merge visits each key's entry in the first of the segments that has it, in ascending order.
 func merge(segments []*segment, visit func(*entry) error) error {
-	sources := make([]*iterator, 0, len(segments))
-	for _, seg := range segments {
-		it := &iterator{window: window{seg: seg}}
-		if _, err := it.advance(); err != nil { // no segment is empty
+	sources, heads := make([]iterator, len(segments)), newTournament(len(segments))
+	for i, seg := range segments {
+		sources[i].seg = seg
+		if _, err := sources[i].advance(); err != nil { // no segment is empty
 			return err
 		}
-		sources = append(sources, it)
+		heads.set(i, headOf(sources[i].key, i))
 	}
 	var last event.Hash
-	for started := false; len(sources) > 0; started = true {
-		at := lowest(sources)
-		it := sources[at]
+	for started := false; heads.winner() != ended; started = true {
+		at := heads.winner().source()
+		it := &sources[at]
 		if !started || it.key != last {
 			if err := visit(&it.entry); err != nil {
 				return err
@@ -73,24 +74,43 @@ func merge(segments []*segment, visit func(*entry) error) error {
 		}
 		if more, err := it.advance(); err != nil {
 			return err
-		} else if !more {
-			sources = slices.Delete(sources, at, at+1)
+		} else if more {
+			heads.set(at, headOf(it.key, at))
+		} else {
+			heads.set(at, ended)
 		}
 	}
 	return nil
 }
 
-// lowest returns the first source that is at the lowest key. There are too few for a heap to pay,
-// and any branch on uniform keys would be mispredicted, so it selects with masks.
-func lowest(sources []*iterator) (at int) {
-	hi, lo := sources[0].key.Hi, uint64(sources[0].key.Lo)
-	for i := 1; i < len(sources); i++ {
-		key := sources[i].key
-		_, less := bits.Sub64(uint64(key.Lo), lo, 0)
-		_, less = bits.Sub64(key.Hi, hi, less)
-		hi ^= (hi ^ key.Hi) & -less
-		lo ^= (lo ^ uint64(key.Lo)) & -less
-		at ^= (at ^ i) & -int(less)
+// A head is a source's next key followed by the source's number, as one number of 128 bits.
+type head struct{ hi, lo uint64 }
+
+var ended = head{math.MaxUint64, math.MaxUint64}
+
+func headOf(key event.Hash, source int) head {
+	return head{key.Hi, uint64(key.Lo)<<32 | uint64(source)}
+}
+
+func (h head) source() int { return int(uint32(h.lo)) }
+
+// A tournament is a binary tree whose leaves are the sources' heads, and whose other nodes are the lower of their children.
+type tournament []head
+
+func newTournament(sources int) tournament {
+	return slices.Repeat(tournament{ended}, 2*max(sources, 1))
+}
+
+func (t tournament) winner() head { return t[1] }
+
+// set selects with masks, because any branch on uniform keys would be mispredicted.
+func (t tournament) set(source int, h head) {
+	at := len(t)/2 + source
+	for t[at] = h; at > 1; at /= 2 {
+		rival := t[at^1]
+		_, less := bits.Sub64(rival.lo, h.lo, 0)
+		_, less = bits.Sub64(rival.hi, h.hi, less)
+		h = head{h.hi ^ (h.hi^rival.hi)&-less, h.lo ^ (h.lo^rival.lo)&-less}
+		t[at/2] = h
 	}
-	return at
 }

@@ -3,6 +3,7 @@ package coldstore
 import (
 	"encoding/binary"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"example.com/velocity/internal/machine/offheap"
@@ -43,12 +44,6 @@ type keyCount struct {
 	_ *byte // the runtime may never clean up a small object without pointers
 }
 
-func newPresence(keys int64) presence {
-	p := presence{offheap.Zeroed[uint64](max(int(float64(keys)/keysPerWord), leastPresenceWords)), new(keyCount)}
-	runtime.AddCleanup(p.keys, offheap.Free[uint64], p.words)
-	return p
-}
-
 func (p *presence) word(m mark) *uint64 { return &p.words[scale(uint32(m), len(p.words))] }
 
 func (p *presence) mayHold(d digest) bool {
@@ -67,29 +62,28 @@ func (p *presence) suits(keys int64) bool {
 		(float64(keys) >= fewestKeysPerWord*words || words == leastPresenceWords)
 }
 
-// add takes in the keys of some segments.
+// buildPresence returns a filter for the keys of some segments, of which there are about so many.
+func buildPresence(segments []*segment, keys int64, pace func()) (presence, error) {
+	p := presence{offheap.Zeroed[uint64](max(int(float64(keys)/keysPerWord), leastPresenceWords)), new(keyCount)}
+	runtime.AddCleanup(p.keys, offheap.Free[uint64], p.words)
+	p.keys.Store(keys)
+	return p, eachMarks(segments, pace, func(marks []byte) {
+		for ; len(marks) >= markSize; marks = marks[markSize:] {
+			m := mark(binary.LittleEndian.Uint32(marks))
+			*p.word(m) |= m.bits()
+		}
+	})
+}
+
+// add takes in the keys of more segments, while others read the filter.
 func (p *presence) add(segments []*segment, pace func()) error {
 	if p.words == nil || len(segments) == 0 {
 		return nil
 	}
-	buf := offheap.Reserve[byte](sectionEntries*markSize + checksumSize)
-	defer offheap.Free(buf)
-	for _, seg := range segments {
-		for _, sec := range seg.sections {
-			marks, err := seg.load(sec.marks, buf)
-			if err != nil {
-				return err
-			}
-			for ; len(marks) > 0; marks = marks[min(len(marks), marksPerPace*markSize):] {
-				p.addMarks(marks[:min(len(marks), marksPerPace*markSize)])
-				pace()
-			}
-		}
-	}
-	return nil
+	return eachMarks(segments, pace, p.addMarks)
 }
 
-// addMarks looks for the new marks first, because a store waits for every load before it, and loads alone overlap.
+// addMarks looks for the new marks first: loads overlap with each other, but not with atomic changes.
 func (p *presence) addMarks(marks []byte) {
 	var fresh [256]mark
 	for len(marks) > 0 {
@@ -104,4 +98,23 @@ func (p *presence) addMarks(marks []byte) {
 		}
 		p.keys.Add(int64(n))
 	}
+}
+
+// eachMarks visits the encoded marks of some segments, a few thousand at a time.
+func eachMarks(segments []*segment, pace func(), visit func(marks []byte)) error {
+	buf := offheap.Reserve[byte](sectionEntries*markSize + checksumSize)
+	defer offheap.Free(buf)
+	for _, seg := range segments {
+		for _, sec := range seg.sections {
+			marks, err := seg.load(sec.marks, buf)
+			if err != nil {
+				return err
+			}
+			for some := range slices.Chunk(marks, marksPerPace*markSize) {
+				visit(some)
+				pace()
+			}
+		}
+	}
+	return nil
 }

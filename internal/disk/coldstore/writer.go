@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
 )
 
 // MaxValueSize is the longest value that Put takes.
@@ -25,13 +24,13 @@ var (
 // A Writer builds one commit. Its calls block, and it is not safe for concurrent use.
 // After an error, every call returns that error and the store is as if Abort had been called.
 type Writer struct {
-	store     *Store
-	builder   *builder // nil once the writer has ended
-	commit    uint32
-	writes    []cacheWrite // of the open block
-	keepsRare bool
-	last      event.Hash
-	err       error
+	store   *Store
+	builder *builder // nil once the writer has ended
+	commit  uint32
+	writes  []cacheWrite // of the open block
+	full    bool         // the cache has no room for new keys
+	last    event.Hash
+	err     error
 }
 
 // NewWriter starts a commit, which must end in Commit or Abort before the next starts.
@@ -42,7 +41,7 @@ func (s *Store) NewWriter(pace func()) *Writer {
 	}
 	pace = orNothing(pace)
 	s.cache.tidy(pace)
-	return &Writer{store: s, builder: newBuilder(s, pace), commit: s.cache.beginCommit(), keepsRare: offheap.Cheap()}
+	return &Writer{store: s, builder: newBuilder(s, pace), commit: s.cache.beginCommit()}
 }
 
 // Put sets a key's value, and copies it. Keys must be strictly ascending.
@@ -74,7 +73,7 @@ func (w *Writer) put(key event.Hash, value []byte, expiresAt int64, rare bool) e
 		return w.end(err)
 	}
 	w.last = key
-	if !rare || w.keepsRare && len(value) <= maxRareValue {
+	if !rare || !w.full && len(value) <= maxRareValue {
 		b := w.builder
 		e.value = b.pending[len(b.pending)-len(value):]
 		w.writes = append(w.writes, cacheWrite{e, b.digests[len(b.digests)-1]})
@@ -84,8 +83,8 @@ func (w *Writer) put(key event.Hash, value []byte, expiresAt int64, rare bool) e
 
 // writeThrough updates the cache with the open block.
 func (w *Writer) writeThrough() {
-	w.store.cache.writeThrough(w.writes, w.commit, w.last)
-	w.writes, w.keepsRare = w.writes[:0], offheap.Cheap()
+	w.full = !w.store.cache.writeThrough(w.writes, w.commit, w.last)
+	w.writes = w.writes[:0]
 }
 
 // Commit makes the values and meta durable and current in one step.

@@ -35,13 +35,6 @@ func Ample() bool {
 	return r == nil || r.touched.Load() >= r.ahead(2)
 }
 
-// Cheap reports whether touching memory has lately taken little CPU. On a virtual machine a gigabyte can take seconds,
-// so growth that may never pay should wait for this.
-func Cheap() bool {
-	r := process.Load()
-	return r == nil || r.rested()
-}
-
 // Make returns n items, which may hold old contents. T must have no pointers.
 func Make[T any](n int) []T {
 	if items := Reserve[T](n); items != nil {

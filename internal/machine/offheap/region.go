@@ -3,7 +3,6 @@ package offheap
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 )
 
@@ -16,19 +15,14 @@ const (
 	// The memory touched ahead is a share of what is in use, up to mostAhead.
 	aheadShare = 8
 	mostAhead  = 192 << 20
-
-	restFactor = 16
-	restCredit = time.Second
 )
 
 // A region hands out runs of pages from a range of addresses. It is safe for concurrent use.
 type region struct {
-	memory    []byte
-	end       atomic.Int64 // of the huge pages that have ever been handed out
-	touched   atomic.Int64
-	restUntil atomic.Int64 // after began; see rest
-	began     time.Time
-	grew      chan struct{}
+	memory  []byte
+	end     atomic.Int64 // of the huge pages that have ever been handed out
+	touched atomic.Int64
+	grew    chan struct{}
 
 	mu       sync.Mutex
 	fromHeap int
@@ -41,7 +35,7 @@ func newRegion(limit int) *region {
 		return nil
 	}
 	aligned := memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePage:]
-	return &region{memory: aligned[:limit/hugePage*hugePage], began: time.Now(), grew: make(chan struct{}, 1)}
+	return &region{memory: aligned[:limit/hugePage*hugePage], grew: make(chan struct{}, 1)}
 }
 
 func pagesIn(bytes int) int { return (bytes + pageSize - 1) / pageSize }
@@ -92,21 +86,9 @@ func (r *region) give(p unsafe.Pointer, bytes int) {
 func (r *region) touchAhead() {
 	for range r.grew {
 		for at := r.touched.Load(); at < r.ahead(1); at = r.touched.Add(hugePage) {
-			start := time.Since(r.began)
 			populate(r.memory[at : at+hugePage])
-			r.rest(start, time.Since(r.began))
 		}
 	}
-}
-
-// rest notes a page's cost. Growth is cheap while touching has taken under a sixteenth of the last seconds.
-func (r *region) rest(start, end time.Duration) {
-	until := max(time.Duration(r.restUntil.Load()), start) + restFactor*(end-start)
-	r.restUntil.Store(int64(min(until, end+3*restCredit)))
-}
-
-func (r *region) rested() bool {
-	return time.Duration(r.restUntil.Load()) < time.Since(r.began)+restCredit
 }
 
 // ahead returns how far the region is touched when it has a fraction of the lead that it wants.
