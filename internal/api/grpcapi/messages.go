@@ -7,36 +7,47 @@ import (
 	"example.com/velocity/client"
 )
 
-func recordResponse(id string, r *client.Reply) *pb.RecordResponse {
-	return &pb.RecordResponse{
-		Id: id, Outcome: outcomeOf(r.Outcome), Duplicate: r.Duplicate, TimeMs: r.Time.UnixMilli(),
-		AsOfMs: r.AsOf.UnixMilli(), Features: featureMessages(r.Features), Warnings: warningMessages(r.Warnings),
-	}
+// A responder holds one response at a time. A reused one doesn't allocate for an event.
+type responder struct {
+	record   pb.RecordResponse
+	features []*pb.Feature
+	storage  []featureStorage
 }
 
-func countsResponse(r *client.Reply) *pb.CountsResponse {
+type featureStorage struct {
+	message pb.Feature
+	value   int64
+}
+
+func (r *responder) recordResponse(id string, reply *client.Reply) *pb.RecordResponse {
+	r.record = pb.RecordResponse{
+		Id: id, Outcome: outcomeOf(reply.Outcome), Duplicate: reply.Duplicate, TimeMs: reply.Time.UnixMilli(),
+		AsOfMs: reply.AsOf.UnixMilli(), Features: r.featureMessages(reply.Features), Warnings: warningMessages(reply.Warnings),
+	}
+	return &r.record
+}
+
+func (r *responder) countsResponse(reply *client.Reply) *pb.CountsResponse {
 	return &pb.CountsResponse{
-		AsOfMs: r.AsOf.UnixMilli(), Features: featureMessages(r.Features), Warnings: warningMessages(r.Warnings),
+		AsOfMs: reply.AsOf.UnixMilli(), Features: r.featureMessages(reply.Features), Warnings: warningMessages(reply.Warnings),
 	}
 }
 
-func featureMessages(features []client.Feature) []*pb.Feature {
-	messages := make([]*pb.Feature, len(features))
-	storage := make([]struct { // one allocation for all of them
-		message pb.Feature
-		value   int64
-	}, len(features))
-	for i := range features {
-		f, m := &features[i], &storage[i].message
-		m.Name, m.Status, m.AgeMs, m.Reason = f.Name, statusOf(f.Status), f.Age.Milliseconds(), string(f.Reason)
-		m.Progress = uint32(f.Progress)
-		if f.Status != client.Unavailable && !f.Empty {
-			storage[i].value = f.Value
-			m.Value = &storage[i].value
-		}
-		messages[i] = m
+func (r *responder) featureMessages(features []client.Feature) []*pb.Feature {
+	if len(r.storage) < len(features) {
+		r.features, r.storage = make([]*pb.Feature, len(features)), make([]featureStorage, len(features))
 	}
-	return messages
+	for i := range features {
+		f, stored := &features[i], &r.storage[i]
+		stored.message = pb.Feature{
+			Name: f.Name, Status: statusOf(f.Status), AgeMs: f.Age.Milliseconds(), Reason: string(f.Reason), Progress: uint32(f.Progress),
+		}
+		if f.Status != client.Unavailable && !f.Empty {
+			stored.value, stored.message.Value = f.Value, &stored.value
+		}
+		r.features[i] = &stored.message
+	}
+	return r.features[:len(features)]
 }
 
 func warningMessages(warnings []client.Warning) (messages []*pb.Warning) {

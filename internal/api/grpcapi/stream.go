@@ -75,15 +75,16 @@ func (s *stream) receive() error {
 }
 
 func (s *stream) reply() {
+	var r responder // Send has encoded a response by the time it returns
 	for x := range s.answered {
 		response := &pb.StreamResponse{Tag: x.tag}
 		switch reply := &x.call.Reply; {
 		case x.mistake != nil:
 			response.Response = &pb.StreamResponse_Error{Error: errorMessage(x.mistake)}
 		case reply.Outcome != "":
-			response.Response = &pb.StreamResponse_Record{Record: recordResponse(x.id, reply)}
+			response.Response = &pb.StreamResponse_Record{Record: r.recordResponse(x.id, reply)}
 		default:
-			response.Response = &pb.StreamResponse_Counts{Counts: countsResponse(reply)}
+			response.Response = &pb.StreamResponse_Counts{Counts: r.countsResponse(reply)}
 		}
 		x.release()
 		_ = s.rpc.Send(response) // a broken stream fails Recv too, which reports it

@@ -26,7 +26,7 @@ func (s *service) Record(ctx context.Context, request *pb.RecordRequest) (*pb.Re
 		return nil, invalidArgument(err)
 	}
 	<-x.answered
-	return recordResponse(x.id, &x.call.Reply), nil
+	return new(responder).recordResponse(x.id, &x.call.Reply), nil
 }
 
 func (s *service) Counts(ctx context.Context, request *pb.CountsRequest) (*pb.CountsResponse, error) {
@@ -39,7 +39,7 @@ func (s *service) Counts(ctx context.Context, request *pb.CountsRequest) (*pb.Co
 		return nil, invalidArgument(err)
 	}
 	<-x.answered
-	return countsResponse(&x.call.Reply), nil
+	return new(responder).countsResponse(&x.call.Reply), nil
 }
 
 func invalidArgument(mistake error) error {
