@@ -37,10 +37,10 @@ type webServer struct {
 	express *httpapi.Express
 }
 
-func (s *server) newWebServer(requests *client.Client, others *admin.Client) webServer {
+func (s *server) newWebServer(requests *client.Client, frameGap func() time.Duration, others *admin.Client) webServer {
 	express, err := httpapi.NewExpress(requests, httpapi.ExpressOptions{
 		Caller:      func(c net.Conn) httpapi.Caller { return expressCaller{c.(*connection), s} },
-		ReadTimeout: readTimeout, IdleTimeout: idleTimeout,
+		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, FrameGap: frameGap,
 	})
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		s.Log.Warn("HTTP requests will cost more than they should", "error", err)

@@ -154,7 +154,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	coordinators.Adopt(s.view.Load().Map) // one may have come just now
 	requests := client.Over(coordinators, s.metrics.ObserveReply)
 	others := admin.NewClient("", s.peerTLS, "")
-	web := s.newWebServer(requests, others)
+	web := s.newWebServer(requests, coordinators.Gap, others)
 	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready})
 
 	port := newPort(listener, s.Credentials, s.serveLink, s.quiet)

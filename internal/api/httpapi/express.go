@@ -14,8 +14,8 @@ import (
 	"example.com/velocity/internal/machine/poller"
 )
 
-// roundGap is how long requests gather in their sockets. They would wait as long for their frame anyway.
-const roundGap = 150 * time.Microsecond
+// longestGap bounds how long requests gather in their sockets, where nothing knows of their timeouts.
+const longestGap = 500 * time.Microsecond
 
 // A Caller is the server's side of one connection.
 type Caller interface {
@@ -31,6 +31,8 @@ type Caller interface {
 type ExpressOptions struct {
 	Caller                   func(net.Conn) Caller
 	ReadTimeout, IdleTimeout time.Duration
+	// FrameGap returns how long the client gathers calls for a frame. Requests wait that long in their sockets instead.
+	FrameGap func() time.Duration
 }
 
 // Express serves kept-alive connections for as long as their requests are plain, at about half of net/http's cost.
@@ -57,7 +59,8 @@ type second struct {
 
 // NewExpress fails where package poller does.
 func NewExpress(cluster *client.Client, o ExpressOptions) (*Express, error) {
-	rounds, err := poller.New(poller.Config{Gap: roundGap, Around: cluster.Together})
+	gap := func() time.Duration { return min(o.FrameGap(), longestGap) }
+	rounds, err := poller.New(poller.Config{Gap: gap, Around: cluster.Together})
 	if err != nil {
 		return nil, err
 	}

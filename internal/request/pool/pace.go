@@ -31,6 +31,9 @@ func gapAfter(frames int, roundTrip time.Duration) time.Duration {
 	return min(max(shortestGap, time.Duration(frames)*gapPerFrame, share), longestGap)
 }
 
+// Gap returns how long calls gather at present.
+func (p *Pool) Gap() time.Duration { return time.Duration(p.queue.gap.Load()) }
+
 func (p *Pool) fullBatch() int { return max(leastBatch, batchPerNode*len(p.Map().Nodes)) }
 
 // nextLane has lanes take turns, so that a node can serve one frame while it is still on the one before.

@@ -3,6 +3,7 @@ package pool
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/machine/shorttimer"
@@ -32,6 +33,7 @@ const (
 // A timer does so if no caller comes.
 type queue struct {
 	timer *shorttimer.Timer
+	gap   atomic.Int64 // the latest
 
 	mu      spin.Mutex
 	waiting []waitingCall // from head on
@@ -144,6 +146,7 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 // schedule sets the time of the next flush.
 func (q *queue) schedule(gap, now time.Duration) {
 	q.dueAt = now + gap
+	q.gap.Store(int64(gap))
 	if q.length() == 0 {
 		return
 	}
