@@ -40,6 +40,7 @@ func (h *manualHost) After(d time.Duration, f func()) {
 }
 func (h *manualHost) Go(p host.Priority, f func()) { h.jobs[p] = append(h.jobs[p], f) }
 func (h *manualHost) Pace(host.Priority)           {}
+func (h *manualHost) Busy() bool                   { return false }
 func (h *manualHost) Rand() uint64                 { return rand.Uint64() }
 
 func (h *manualHost) fireTimers() {

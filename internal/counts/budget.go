@@ -21,6 +21,7 @@ type Budget struct {
 	admitted atomic.Int64
 	filters  atomic.Int64 // bytes, in all the stores
 	hurried  atomic.Int64
+	longJobs atomic.Int64
 }
 
 // NewBudget returns a budget of so many bytes. It takes memory only as it is needed.
@@ -59,6 +60,15 @@ func (b *Budget) chargeFilters(moreBytes int64) {
 func (b *Budget) pendingCells() int { return int(min(b.bytes>>17, inline.MostCells)) }
 
 func (b *Budget) jobShare() int64 { return b.bytes / 8 }
+
+// beginLongJob counts a job that reads a whole log, until it ends.
+func (b *Budget) beginLongJob() (end func()) {
+	b.longJobs.Add(1)
+	return func() { b.longJobs.Add(-1) }
+}
+
+// longJobShare is what each of those that are running may take. It leaves a quarter of the jobs' share to recomputes.
+func (b *Budget) longJobShare() int64 { return b.jobShare() / 4 * 3 / max(b.longJobs.Load(), 1) }
 
 func (b *Budget) beginHurry() bool {
 	if b.hurried.Add(1) > mostHurried {

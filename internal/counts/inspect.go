@@ -27,12 +27,11 @@ var errRepairing = errors.New("a repair is running already")
 // inspect runs a long job on the batch view as it is now.
 func (s *Store) inspect(asOf, closeAfter int64, job func(*batch.Version, batch.Scope) error) error {
 	var version *batch.Version
-	scope := batch.Scope{AsOf: asOf, CloseAfter: closeAfter}
-	if err := s.withLock(func() {
-		version, scope.Log, scope.MaxCopies = s.batch.Retain(), s.log(), batch.CopiesIn(s.cfg.Budget.jobShare())
-	}); err != nil {
+	scope := batch.Scope{AsOf: asOf, CloseAfter: closeAfter, Memory: s.cfg.Budget.longJobShare}
+	if err := s.withLock(func() { version, scope.Log = s.batch.Retain(), s.log() }); err != nil {
 		return err
 	}
+	defer s.cfg.Budget.beginLongJob()()
 	defer s.locked(s.considerCompaction)() // only that frees the files which the version kept
 	defer version.Release()
 	return job(version, scope)
@@ -91,6 +90,7 @@ func (s *Store) Repair() error {
 
 // rebuild recomputes an empty view in steps that fit in memory. When it is level with the serving one, it takes its place.
 func (s *Store) rebuild(view *batch.View) error {
+	defer s.cfg.Budget.beginLongJob()()
 	version, err := view.Pin()
 	for err == nil {
 		var job batch.Job
@@ -104,7 +104,7 @@ func (s *Store) rebuild(view *batch.View) error {
 				s.progress()
 			}
 			job = s.job(s.batch.Position)
-			job.MaxCopies = batch.CopiesIn(s.cfg.Budget.jobShare() / 2)
+			job.MaxCopies = batch.CopiesIn(s.cfg.Budget.longJobShare())
 		})
 		if level {
 			return nil

@@ -14,6 +14,8 @@ const (
 	retryAfter = 2 * time.Second
 	// expiryStep is how far the horizon moves before a quiet shard records that, so that compaction can free its disk.
 	expiryStep = feature.Hour
+	// mostTurnsSkipped bounds what a restart of a saturated node must replay.
+	mostTurnsSkipped = 3
 )
 
 // A recomputer is the state of the batch jobs.
@@ -127,9 +129,19 @@ func (s *Store) setRecomputeTimer(g *generation) {
 	after := g.after // the timer must not keep the generation's memory alive
 	s.cfg.Host.After(s.untilTurn(), s.locked(func() {
 		if s.current().after == after {
-			s.recomputeThrough(s.current())
+			s.takeTurn(s.current())
 		}
 	}))
+}
+
+// takeTurn starts a timed recompute, unless requests need the cores more. Memory still starts one when it must.
+func (s *Store) takeTurn(g *generation) {
+	if s.cfg.Host.Busy() && g.turnsSkipped < mostTurnsSkipped {
+		g.turnsSkipped, g.timerSet = g.turnsSkipped+1, false
+		s.setRecomputeTimer(g)
+		return
+	}
+	s.recomputeThrough(g)
 }
 
 // untilTurn returns the time to the store's next turn in the recompute interval, unless that is under a quarter of it.

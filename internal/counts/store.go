@@ -75,7 +75,9 @@ type generation struct {
 	detached bool           // some key was detached, so a replay wouldn't give the stream's buckets
 	saving   bool           // the stream job is reading it without the lock
 	dropped  bool
-	timerSet bool
+
+	timerSet     bool // for its recompute
+	turnsSkipped int
 }
 
 func (g *generation) bytes() int64 { return g.inline.Bytes() + g.stream.Bytes() }

@@ -380,3 +380,19 @@ func TestAnExportThatOutlastsTheHorizonKeepsItsClosingTime(t *testing.T) {
 		t.Fatalf("exported the buckets at %v", starts)
 	}
 }
+
+func TestABusyNodePutsOffTimedRecomputesForAFewTurns(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	r.host.SetBusy(true)
+	for entry := range 2 {
+		r.record(r.history(10, 2)...)
+		r.sim.Run(4*time.Hour - time.Minute)
+		if at := r.Stats().Batch; at != uint64(entry) {
+			t.Fatalf("the batch view went on to %d", at)
+		}
+		r.sim.Run(time.Minute + time.Second)
+		if at := r.Stats().Batch; at != uint64(entry+1) {
+			t.Fatalf("the batch view is still at %d", at)
+		}
+	}
+}

@@ -29,6 +29,8 @@ type Host interface {
 	// Pace is called by a Stream or Batch job between steps of about 100 µs, with no lock held. It may pause the job.
 	// An Urgent job is never paused; its call only marks where the simulator may let other things happen.
 	Pace(p Priority)
+	// Busy reports whether the process has lately left its cores little spare time, so that work which can wait should.
+	Busy() bool
 	// Rand returns 64 random bits.
 	Rand() uint64
 }

@@ -21,7 +21,7 @@ var ErrExpired = errors.New("the windows at that time have expired")
 type Scope struct {
 	Log
 	AsOf, CloseAfter int64
-	MaxCopies        int // about how many copies' worth of memory to use
+	Memory           func() int64 // about how many bytes to use just now
 }
 
 func (s *Scope) covers(f *feature.Feature, start int64) bool {
@@ -92,7 +92,8 @@ func (r *Record) eachBucket(s *Scope, visit func(f *feature.Feature, b Bucket) e
 
 // Audit recounts the log up to the version's position, and compares every bucket in scope. It repairs nothing.
 func (v *Version) Audit(s Scope) (AuditResult, error) {
-	a := audit{recount: recount{Scope: s, position: v.Position}}
+	a := audit{recount: recount{Scope: s, pacer: pacer{pace: s.Pace}, position: v.Position}}
+	defer a.held.Free()
 	a.result = AuditResult{Position: v.Position, Compared: map[string]int64{}}
 	for _, f := range s.Defs.Features {
 		a.result.Compared[f.Name] = 0

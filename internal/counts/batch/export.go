@@ -11,14 +11,8 @@ import (
 	"example.com/velocity/internal/feature"
 )
 
-// copySize is about what one copy takes in an audit's memory, and keySize what a key takes in an export's.
-const (
-	copySize = 96
-	keySize  = 64
-)
-
-// CopiesIn returns how many copies a job may hold in some bytes of memory.
-func CopiesIn(bytes int64) int { return int(max(bytes/copySize, 1)) }
+// keySize is about what a key takes in an export's memory, besides its record.
+const keySize = 96
 
 // Export visits the stored buckets that are in scope. key has the text of each field of the feature's key.
 //
@@ -35,7 +29,7 @@ func (v *Version) Export(s Scope, visit func(f *feature.Feature, key []string, b
 		}
 		gathered[record.key] = slices.Clone(value)
 		size += len(value) + keySize
-		if size < s.MaxCopies*copySize {
+		if int64(size) < s.Memory() {
 			return nil
 		}
 		size = 0

@@ -126,7 +126,7 @@ func emptied[T any](list []T, n int) []T {
 	if n <= cap(list) {
 		return list[:0]
 	}
-	return make([]T, 0, 2*n)
+	return make([]T, 0, n+n/4)
 }
 
 // leading returns how many items at the start of a non-empty list belong with the first.

@@ -20,6 +20,9 @@ type Job struct {
 	MaxCopies  int    // if not zero, stop short of To, at the end of the entry that brings this many
 }
 
+// CopiesIn returns a MaxCopies that keeps a job within some bytes of memory.
+func CopiesIn(bytes int64) int { return int(max(bytes/copySize, 1)) }
+
 // A Result is a recompute's outcome.
 type Result struct {
 	Version   *Version     // which the caller must release

@@ -61,7 +61,8 @@ func (r *Record) decode(value []byte) error {
 		r.shelf.read(&in)
 		r.index.loaded = false
 	}
-	if r.copies = in.Rest(); !r.copies.wellFormed(r.family) {
+	r.copies = in.Rest()
+	if !r.copies.wellFormed(r.family) {
 		in.Fail()
 	}
 	return checked(&in, r.key)

@@ -3,10 +3,17 @@ package batch
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
+	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+)
+
+const (
+	copySize   = int64(unsafe.Sizeof(counted{}) + 2*unsafe.Sizeof(tag{}))
+	sampleSize = 256
 )
 
 // A recount works out every key's buckets from the whole log, in order of key. It is the audit's second opinion,
@@ -15,11 +22,14 @@ import (
 // It holds a bounded number of copies. Each pass over the log takes the next range of (key, id) that fits.
 type recount struct {
 	Scope
+	pacer
 	position uint64
 	windows  tally.Windows
 
-	held    []counted // the rest of this pass, sorted
-	buffer  []counted
+	held    table.Arena[counted] // which the caller must free
+	count   table.Ref            // of those, in this pass
+	order   tagList
+	rest    []tag // of this pass
 	from    place // where the next pass starts
 	allRead bool
 	ranked  []*feature.Fact
@@ -48,77 +58,102 @@ type bucketID struct {
 	start int64
 }
 
+func (r *recount) at(t tag) *counted { return r.held.At(table.Ref(t.item)) }
+
 // peek returns the next copy, or nil after the last.
 func (r *recount) peek() (*counted, error) {
-	for len(r.held) == 0 && !r.allRead {
+	for len(r.rest) == 0 && !r.allRead {
 		if err := r.pass(); err != nil {
 			return nil, err
 		}
 	}
-	if len(r.held) == 0 {
+	if len(r.rest) == 0 {
 		return nil, nil
 	}
-	return &r.held[0], nil
+	return r.at(r.rest[0]), nil
 }
 
 // pass reads the log. Whenever it holds too much, it lowers the end of its range and drops what lies beyond.
 func (r *recount) pass() error {
-	held, limit := r.buffer[:0], max(r.MaxCopies, 2)
 	var end *place
+	r.count = 0
+	least := table.Ref(2)
 	err := r.eachKey(1, r.position, func(_ uint64, family *feature.Family, e *event.Event) error {
 		at := place{family.Key(e), e.Copy.ID()}
 		if at.compare(r.from) < 0 || end != nil && at.compare(*end) >= 0 {
 			return nil
 		}
 		if fact := family.Fact(e); e.Time >= r.windows.At(family, r.AsOf).Earliest(fact.Counts)-r.Defs.IDMemory {
-			held = append(r.withRoom(held, limit), counted{at.key, fact, family.Slot})
+			r.hold(counted{at.key, fact, family.Slot})
 		}
-		if len(held) < limit {
+		if r.count < least || int64(r.count)*copySize < r.Memory() {
 			return nil
 		}
-		r.sort(held)
-		if cut := held[len(held)*2/3].place(); cut == held[0].place() {
-			limit *= 2 // one id fills the pass, and its copies must stay together
-		} else {
+		if cut, found := r.chooseCut(); found {
 			end = &cut
-			held = held[:slices.IndexFunc(held, func(c counted) bool { return c.place() == cut })]
+			r.dropFrom(cut)
+		} else {
+			least = 2 * r.count // one id fills the pass, and its copies must stay together
 		}
 		return nil
 	})
-	r.sort(held)
-	r.held, r.buffer, r.allRead = held, held, end == nil
+	r.sort()
+	r.allRead = end == nil
 	if end != nil {
 		r.from = *end
 	}
 	return err
 }
 
-// withRoom grows a full list in small steps. One long copy would hold up the garbage collector, and so requests.
-func (r *recount) withRoom(copies []counted, limit int) []counted {
-	if len(copies) < cap(copies) {
-		return copies
+func (r *recount) hold(c counted) {
+	r.count++
+	if r.count > r.held.Last() {
+		r.held.New()
 	}
-	grown := make([]counted, 0, min(2*len(copies)+1, limit))
-	for chunk := range slices.Chunk(copies, stepSize) {
-		grown = append(grown, chunk...)
-		r.Pace()
-	}
-	return grown
+	*r.held.At(r.count) = c
 }
 
-func (r *recount) sort(copies []counted) {
-	const comparisonsPerStep = 16 * stepSize
-	comparisons := 0
-	slices.SortFunc(copies, func(a, b counted) int {
-		comparisons++
-		if comparisons%comparisonsPerStep == 0 {
-			r.Pace()
+// chooseCut returns a place that has most of the held copies before it, going by a sample.
+func (r *recount) chooseCut() (cut place, found bool) {
+	var sample []place
+	for i := table.Ref(1); i <= r.count; i += 1 + r.count/sampleSize {
+		sample = append(sample, r.held.At(i).place())
+	}
+	slices.SortFunc(sample, place.compare)
+	cut = sample[len(sample)*3/4]
+	return cut, cut != sample[0]
+}
+
+func (r *recount) dropFrom(cut place) {
+	had := r.count
+	r.count = 0
+	for i := table.Ref(1); i <= had; i++ {
+		if c := r.held.At(i); c.place().compare(cut) < 0 {
+			r.hold(*c)
 		}
-		if a.key.Hi != b.key.Hi {
-			return cmp.Compare(a.key.Hi, b.key.Hi)
+		r.skimmed(4)
+	}
+}
+
+// sort sets rest to the held copies. They are in order of key, and then of id, which is their tags' hash.
+func (r *recount) sort() {
+	r.order.reset(int(r.count))
+	for i := table.Ref(1); i <= r.count; i++ {
+		r.order.add(r.held.At(i).key, uint32(i))
+		r.skimmed(4)
+	}
+	r.order.sort(0, &r.pacer)
+	r.rest = r.order.tags
+	for rest := r.rest; len(rest) > 0; {
+		key := rest[:leading(rest, sameHash)]
+		for i := range key {
+			id := r.at(key[i]).fact.ID
+			key[i].hi, key[i].lo = id.Hi, id.Lo
+			r.did(1)
 		}
-		return a.place().compare(b.place())
-	})
+		r.order.sortBin(key, 0, &r.pacer)
+		rest = rest[len(key):]
+	}
 }
 
 // countKey consumes the copies of one key, and returns its buckets in scope.
@@ -137,9 +172,9 @@ func (r *recount) countKey(family *feature.Family, key event.Hash) (map[bucketID
 	}
 	next, err := r.peek()
 	for ; next != nil && next.key == key; next, err = r.peek() {
-		n := leading(r.held, func(a, b *counted) bool { return a.place() == b.place() })
+		n := leading(r.rest, func(a, b *tag) bool { return sameHash(a, b) && r.at(*b).key == key })
 		for _, f := range family.Features {
-			r.eachEvent(r.held[:n], f, func(fact *feature.Fact) {
+			r.eachEvent(r.rest[:n], f, func(fact *feature.Fact) {
 				if f.Kind != feature.Distinct {
 					add(f, fact.Time, tally.Of(f, fact))
 				} else if time, known := latest[memberID{f.Bit, fact.Member(f)}]; !known || fact.Time > time {
@@ -147,20 +182,22 @@ func (r *recount) countKey(family *feature.Family, key event.Hash) (map[bucketID
 				}
 			})
 		}
-		r.held = r.held[n:]
+		r.rest = r.rest[n:]
+		r.did(n)
 	}
 	for id, time := range latest {
 		add(family.Features[id.bit], time, tally.Number(1))
+		r.skimmed(4)
 	}
 	return totals, err
 }
 
 // eachEvent visits the earliest copy of each event that one id's copies make on a feature, if it is in the window.
-func (r *recount) eachEvent(copies []counted, f *feature.Feature, visit func(*feature.Fact)) {
+func (r *recount) eachEvent(copies []tag, f *feature.Feature, visit func(*feature.Fact)) {
 	r.ranked = r.ranked[:0]
-	for i := range copies {
-		if copies[i].fact.Counts>>f.Bit&1 != 0 {
-			r.ranked = append(r.ranked, &copies[i].fact)
+	for _, t := range copies {
+		if fact := &r.at(t).fact; fact.Counts>>f.Bit&1 != 0 {
+			r.ranked = append(r.ranked, fact)
 		}
 	}
 	slices.SortFunc(r.ranked, func(a, b *feature.Fact) int {

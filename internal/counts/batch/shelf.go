@@ -115,7 +115,8 @@ func (r *Record) shelved(id event.Hash) (_ stored, page uint32, err error) {
 	wanted := fingerprint(id)
 	x, err := r.indexFor(wanted)
 	var word [wordSize]byte
-	if binary.LittleEndian.PutUint32(word[:], wanted); err != nil || !bytes.Contains(x, word[:]) {
+	binary.LittleEndian.PutUint32(word[:], wanted)
+	if err != nil || !bytes.Contains(x, word[:]) {
 		return nil, 0, err
 	}
 	r.likelyPages = r.likelyPages[:0]

@@ -111,7 +111,8 @@ func (c *card) probe(a auth) (copies []tally.Copy, values int) {
 
 func (c *card) audit() {
 	c.t.Helper()
-	result, err := c.version.Audit(batch.Scope{Log: c.batchLog(), AsOf: c.now, CloseAfter: -feature.Day, MaxCopies: 1 << 16})
+	memory := func() int64 { return 64 << 10 } // which takes several passes
+	result, err := c.version.Audit(batch.Scope{Log: c.batchLog(), AsOf: c.now, CloseAfter: -feature.Day, Memory: memory})
 	if err != nil || result.Differences != 0 {
 		c.t.Fatalf("the audit gave %+v and %v", result, err)
 	}

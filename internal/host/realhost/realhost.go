@@ -16,6 +16,7 @@ const coresPerJob = 3
 type Host struct {
 	origin        time.Time
 	stream, batch *jobQueue
+	load          loadMeter
 }
 
 var _ host.Host = (*Host)(nil)
@@ -38,6 +39,11 @@ func (*Host) Wall() int64 { return time.Now().UnixMilli() }
 
 // After implements host.Host.
 func (*Host) After(d time.Duration, f func()) { time.AfterFunc(d, f) }
+
+// Busy implements host.Host.
+func (h *Host) Busy() bool {
+	return h.load.busy(h.Now(), cpuTime()/time.Duration(runtime.GOMAXPROCS(0)))
+}
 
 // Rand implements host.Host.
 func (*Host) Rand() uint64 { return rand.Uint64() }

@@ -17,6 +17,7 @@ type Host struct {
 	scheduler   *Scheduler
 	clockOffset time.Duration
 	killed      bool
+	busy        bool
 	paused      gate
 	priorities  [host.Batch + 1]struct {
 		delay time.Duration
@@ -41,6 +42,12 @@ func (h *Host) Now() time.Duration { return h.scheduler.now }
 
 // Wall implements host.Host.
 func (h *Host) Wall() int64 { return h.scheduler.Wall() + h.clockOffset.Milliseconds() }
+
+// Busy implements host.Host.
+func (h *Host) Busy() bool { return h.busy }
+
+// SetBusy sets what Busy reports.
+func (h *Host) SetBusy(busy bool) { h.busy = busy }
 
 // Rand implements host.Host.
 func (h *Host) Rand() uint64 { return h.scheduler.rand.Uint64() }
