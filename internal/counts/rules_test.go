@@ -243,3 +243,20 @@ func TestAPendingBridgeOnALaggardDoesNotFit(t *testing.T) {
 		t.Fatalf("the replies fit, with %+v", result)
 	}
 }
+
+func TestAnEarlierRetryOfTheSameMemberAndBucketIsNoCorrection(t *testing.T) {
+	forSmallAndLargeKeys(t, func(t *testing.T, r *replica) {
+		laggard := r.newReplica(counts.Tuning{}, roomy)
+		r.record(auth{id: 1, card: 1, time: start + 2})
+		r.record(auth{id: 1, card: 1, time: start + 1})
+		laggard.catchUp()
+		r.recompute()
+		laggard.hold(auth{id: 2, card: 1, time: start})
+		q := question{family: r.long()}
+		a, _ := r.read(q)
+		b, _ := laggard.read(q)
+		if result, fits := r.merge(q, a, b); !fits || result.Values[distinctBit] != 1 {
+			t.Fatalf("fits is %v with %+v", fits, result)
+		}
+	})
+}

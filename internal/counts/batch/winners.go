@@ -2,6 +2,7 @@ package batch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"example.com/velocity/internal/counts/tally"
@@ -104,12 +105,25 @@ func (r *run) noteCorrections(ranking []*candidate, f *feature.Feature) {
 	if len(ranking) < 2 {
 		return
 	}
-	last := ranking[len(ranking)-1]
+	last, mattersFrom := ranking[len(ranking)-1], firstUnlike(ranking, f)
 	noted, firstLogged := &r.record.correction, last.order
 	for _, c := range slices.Backward(ranking) {
-		if c.order > firstLogged {
+		if c.order > firstLogged && c.order >= mattersFrom {
 			*noted = correction{max(noted.index, c.index), max(noted.until, last.Time+f.Window+f.Bucket)}
 		}
 		firstLogged = min(firstLogged, c.order)
 	}
+}
+
+// firstUnlike returns the order of the first copy that brings a second member or bucket. Until then it makes no
+// difference which copy wins, as with most retries.
+func firstUnlike(copies []*candidate, f *feature.Feature) uint32 {
+	first := slices.MinFunc(copies, func(a, b *candidate) int { return cmp.Compare(a.order, b.order) })
+	order := uint32(math.MaxUint32)
+	for _, c := range copies {
+		if c.Member(f) != first.Member(f) || f.BucketStart(c.Time) != f.BucketStart(first.Time) {
+			order = min(order, c.order)
+		}
+	}
+	return order
 }
