@@ -175,6 +175,7 @@ func (b *beat) receive(r *Replica, from cluster.NodeID) {
 	r.noteSuccessor(b, now)
 	r.noteLeader(p)
 	r.updateComplete()
+	r.updateLag()
 	r.checkAwaited()
 	if b.prompt {
 		r.prove()

@@ -11,7 +11,7 @@
 //	rollout.go, fence.go    changing the feature definitions, with backfill.go
 //	erase.go, sweep.go      erasing identifiers, with doubts.go
 //	compare.go, explain.go  checking the views against the other replicas, and explaining a figure
-//	beat.go, peers.go       who is alive, and whose clock is right
+//	beat.go, peers.go       who is alive, and whose clock is right, with lag.go
 //	leader.go, proof.go     who leads, and how old a stale answer is
 //	seats.go, markers.go    replacing a replica
 //	resume.go, rollcall.go  restarting a shard that lost its majority
@@ -122,6 +122,7 @@ type Replica struct {
 	sharedLists counts.SharedLists
 
 	peers     peers
+	lag       lag
 	elections elections
 	seating   seating
 	ballots   ballots
@@ -187,6 +188,7 @@ func (r *Replica) Tick() time.Duration {
 	}
 	r.beatIfDue()
 	r.updateComplete()
+	r.updateLag()
 	r.checkLeader()
 	r.act()
 	r.movePending()

@@ -79,7 +79,7 @@ func (r *Replica) TryServe(dst []byte, b *Batch) (_ []byte, served bool) {
 }
 
 func (r *Replica) serve(dst []byte, b *Batch) []byte {
-	if r.serving && b.Now-r.pending.appliedArrival > helpAfter && r.pending.span() > 0 {
+	if r.answering() && b.Now-r.pending.appliedArrival > helpAfter && r.pending.span() > 0 {
 		r.group.Help(1 + len(b.Asks)/asksPerHelp)
 	}
 	if refusal := r.cannotAnswer(b); refusal != wire.NotRefused {
@@ -144,7 +144,7 @@ func (a *Ask) detach() Ask {
 
 func (r *Replica) cannotAnswer(b *Batch) wire.Refusal {
 	switch {
-	case !r.serving:
+	case !r.answering():
 		return wire.NotServing
 	case r.defs == nil || b.Definitions > r.defs.Version:
 		return wire.UnknownDefinitions

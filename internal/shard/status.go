@@ -98,7 +98,7 @@ func (r *Replica) phase() (phase Phase, waitingFor string) {
 		return Minority, "a majority to agree with this node's clock"
 	case inMajority && r.defs == nil && r.Shard != cluster.Control:
 		return Draining, "the feature definitions"
-	case inMajority && !r.peers.caughtUp:
+	case inMajority && (!r.peers.caughtUp || r.lag.aside):
 		return Joining, "the entries that it has missed"
 	case inMajority:
 		return Serving, ""

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/shard"
 )
@@ -243,5 +244,25 @@ func TestASeatStaysWithItsHolderIfAnotherHasJustDied(t *testing.T) {
 		w.machines[seats[(seat+1)%3]-1].kill()
 		w.moveSeat(cluster.ShardID(0), seat, 4)
 		w.Run(4 * time.Second)
+	}
+}
+
+func TestAReplicaThatIsFarBehindAnswersOnlyWhenItIsNeeded(t *testing.T) {
+	s := newStage(t, 3)
+	behind := s.followers[0]
+	readWith := func(other *machine) answer.Status {
+		s.reader.reachOnly(behind, other)
+		return s.call(s.reader, &request{group: s.event.group, keys: s.event.keys}, new(event.Builder), event.Head{}).Values[0].Status
+	}
+	s.hinderKind(hindrance{to: behind, kind: raftMessage})
+	s.storeOn(t, s.leader, s.followers[1])
+	s.Run(time.Second)
+	if readWith(s.leader) == answer.OK || behind.node.Ready() {
+		t.Error("it takes requests although the others can answer them")
+	}
+	s.followers[1].kill()
+	s.Run(400 * time.Millisecond)
+	if status := readWith(s.leader); status != answer.OK {
+		t.Errorf("once it is needed, the value is %v", status)
 	}
 }

@@ -1,9 +1,18 @@
 package consensus
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/velocity/internal/host"
+)
+
+// An election leaves many shards a backlog at the same moment. Requests go first while that is worked off: a pump keeps
+// its core for pumpTurn, and nobody has to help until the backlog has lasted for backlogGrace.
+const (
+	pumpTurn     = 500 * time.Microsecond
+	backlogGrace = 120 * time.Millisecond
 )
 
 // Resume makes the group act on whatever is due, such as an entry that the machine turned down before.
@@ -17,7 +26,13 @@ func (g *Group) Resume() {
 // pump applies one entry for each hold of the lock, so that requests get their turn in between.
 func (g *Group) pump() {
 	g.Lock.Lock()
-	for g.pumping {
+	for turnEnds := g.Host.Now() + pumpTurn; g.pumping; {
+		if g.Host.Now() > turnEnds {
+			g.Lock.Unlock()
+			g.Host.Pace(host.Stream)
+			g.Lock.Lock()
+			turnEnds = g.Host.Now() + pumpTurn
+		}
 		g.takeReady()
 		if entry, waiting := g.nextEntry(); waiting && !g.stopped {
 			g.Machine.Prepare(entry)
@@ -48,8 +63,11 @@ func (g *Group) nextEntry() (_ Entry, waiting bool) {
 	return entry, err == nil
 }
 
-// Help applies up to n entries that are waiting, in the caller's time.
+// Help applies up to n entries that are waiting, in the caller's time, if the pump can't keep up.
 func (g *Group) Help(n int) {
+	if g.Host.Now()-g.backlogSince < backlogGrace {
+		return
+	}
 	for n > 0 && !g.stopped && g.applyNext() {
 		n--
 	}

@@ -73,10 +73,11 @@ type Group struct {
 	raft *raft.RawNode
 	tail *tail
 
-	applyQueue []*raftpb.Message // MsgStorageApply, whose first entries may be applied already
-	deferred   *raftpb.Message   // an append that came while too much was unapplied
-	pumping    bool
-	stopped    bool
+	applyQueue   []*raftpb.Message // MsgStorageApply, whose first entries may be applied already
+	backlogSince time.Duration     // when applyQueue was last empty
+	deferred     *raftpb.Message   // an append that came while too much was unapplied
+	pumping      bool
+	stopped      bool
 
 	writer  writer
 	catchUp map[uint64]time.Duration // when each lagging member was last sent entries from disk
@@ -238,6 +239,9 @@ func (g *Group) takeReady() {
 		case raft.LocalAppendThread:
 			g.queueWrite(m)
 		case raft.LocalApplyThread:
+			if len(g.applyQueue) == 0 {
+				g.backlogSince = g.Host.Now()
+			}
 			g.applyQueue = append(g.applyQueue, m)
 		default:
 			g.send(m)
