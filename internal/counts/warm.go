@@ -29,7 +29,7 @@ func (s *Store) publishTargets() {
 
 // PrefetchHead lists the store's own fields that requests read and log entries change. It needs no lock.
 func (s *Store) PrefetchHead(lines *prefetch.List) {
-	lines.Write(prefetch.Address(&s.held))
+	lines.Write(prefetch.Address(s) + unsafe.Offsetof(s.held))
 	lines.ReadAll(prefetch.Address(s), unsafe.Offsetof(s.closed))
 	s.targets.Load().current.PrefetchHead(lines)
 }

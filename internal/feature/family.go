@@ -99,8 +99,15 @@ func (f *Family) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
 }
 
 // Fact works out which features count e, which must have the family's key.
-func (f *Family) Fact(e *event.Event) Fact {
-	fact := Fact{ID: e.Copy.ID(), Time: e.Time, Sender: e.Sender}
+func (f *Family) Fact(e *event.Event) (fact Fact) {
+	fact.Set(f, e)
+	return fact
+}
+
+// Set is Family.Fact in place, which spares a hot path the copy.
+func (fact *Fact) Set(f *Family, e *event.Event) {
+	*fact = Fact{}
+	fact.ID, fact.Time, fact.Sender = e.Copy.ID(), e.Time, e.Sender
 	if e.Type < MaxTypes {
 		fact.Counts = f.plain[e.Type]
 	}
@@ -118,5 +125,4 @@ func (f *Family) Fact(e *event.Event) Fact {
 			fact.Operands[feature.Operand].Hi = uint64(e.Integer(operand.Field))
 		}
 	}
-	return fact
 }

@@ -17,6 +17,11 @@ type exchange struct {
 	held    []byte
 }
 
+func (x *exchange) setFirst(frame []byte) {
+	x.first, _ = frameBuffers.Get().(*[]byte)
+	*x.first = append((*x.first)[:0], frame...)
+}
+
 func (x *exchange) reply(section []byte) {
 	x.mu.Lock()
 	released := x.awaited == 0

@@ -92,7 +92,7 @@ func (r *Replica) applyDecoded(d *decodedEntry) {
 	}
 	d.prefetch(&r.pending, r.store)
 	for i := range d.shares {
-		r.pending.applied(d.shares[i], d.index)
+		r.pending.applied(&d.shares[i], d.index)
 	}
 	r.warm(d.touches, true)
 	for i := range d.touches {

@@ -26,18 +26,18 @@ func shareOf(row *event.Row) share {
 	return share{row.Event.Copy, row.Event.Sender, row.Families, row.Flags&event.Home != 0}
 }
 
-func (s share) flags() event.RowFlags {
+func (s *share) flags() event.RowFlags {
 	if s.home {
 		return event.Home
 	}
 	return 0
 }
 
-func (s share) imported() bool { return s.sender == 0 }
+func (s *share) imported() bool { return s.sender == 0 }
 
-func (s share) hash() uint64 { return s.copy.Hi ^ uint64(s.copy.Variant^uint32(s.sender)) }
+func (s *share) hash() uint64 { return s.copy.Hi ^ uint64(s.copy.Variant^uint32(s.sender)) }
 
-func (s share) covers(other share) bool {
+func (s *share) covers(other *share) bool {
 	return s.copy == other.copy && s.sender == other.sender && other.families&^s.families == 0 && (s.home || !other.home)
 }
 
@@ -91,9 +91,14 @@ func (p *pendingRows) prefetchRow(lines *prefetch.List, s *share) {
 		return
 	}
 	if position := p.newest(s); p.holds(position) {
-		row := p.at(position)
-		lines.Write(prefetch.Address(row))
-		lines.Write(prefetch.Address(&row.older))
+		prefetch.WriteItem(lines, p.at(position))
+	}
+}
+
+// prefetchNext lists where the next rows will go.
+func (p *pendingRows) prefetchNext(lines *prefetch.List, rows int) {
+	for i := range min(rows, len(p.rows)) {
+		prefetch.WriteItem(lines, p.at(p.end+uint64(i)))
 	}
 }
 
@@ -112,11 +117,11 @@ func (p *pendingRows) holds(position uint64) bool {
 }
 
 // find returns the newest row that covers s, or nil.
-func (p *pendingRows) find(s share) *pendingRow {
+func (p *pendingRows) find(s *share) *pendingRow {
 	if p.rows == nil {
 		return nil
 	}
-	for position := p.newest(&s); p.holds(position); position = p.at(position).older {
+	for position := p.newest(s); p.holds(position); position = p.at(position).older {
 		if row := p.at(position); row.covers(s) {
 			return row
 		}
@@ -124,22 +129,27 @@ func (p *pendingRows) find(s share) *pendingRow {
 	return nil
 }
 
-func (p *pendingRows) add(row pendingRow) {
+// add returns a new row, which is valid until the next.
+func (p *pendingRows) add(s *share, encoded []byte, arrived time.Duration) *pendingRow {
 	if 2*p.span() >= len(p.rows) {
 		p.resize(max(leastRows, 2*len(p.rows)))
 	}
-	p.link(row)
+	row := p.link(s)
+	row.encoded, row.arrived = encoded, arrived
 	p.widest = max(p.widest, p.span())
+	return row
 }
 
-func (p *pendingRows) link(row pendingRow) {
-	row.older = p.newest(&row.share)
-	if row.older == p.end {
-		row.older = 0
+func (p *pendingRows) link(s *share) *pendingRow {
+	row := p.at(p.end)
+	*row = pendingRow{}
+	row.share = *s
+	if older := p.newest(s); older != p.end {
+		row.older = older
 	}
-	*p.chain(&row.share) = uint32(p.end)
-	*p.at(p.end) = row
+	*p.chain(s) = uint32(p.end)
 	p.end++
+	return row
 }
 
 // resize keeps the rows from head on, at their positions.
@@ -150,7 +160,10 @@ func (p *pendingRows) resize(size int) {
 	p.chainsAt.Store(prefetch.Address(&p.chains[0]))
 	p.chainMask.Store(uint64(len(p.chains) - 1))
 	for position := old.head; position < old.end; position++ {
-		p.link(*old.at(position))
+		from := old.at(position)
+		row := p.link(&from.share)
+		from.older = row.older
+		*row = *from
 	}
 }
 
@@ -163,20 +176,20 @@ func (p *pendingRows) shrink() {
 }
 
 // applied marks the rows that a logged one covers.
-func (p *pendingRows) applied(s share, index uint64) {
+func (p *pendingRows) applied(s *share, index uint64) {
 	if p.rows == nil {
 		p.resize(leastRows)
 	}
 	p.lastApplied = max(p.lastApplied, index) // a request that comes after the row is acknowledged on its strength
 	known := false
-	for position := p.newest(&s); p.holds(position); position = p.at(position).older {
-		if row := p.at(position); s.covers(row.share) {
+	for position := p.newest(s); p.holds(position); position = p.at(position).older {
+		if row := p.at(position); s.covers(&row.share) {
 			row.appliedAt, row.encoded, row.receipt, known = index, nil, receipt{}, true
 			p.appliedArrival = max(p.appliedArrival, row.arrived)
 		}
 	}
 	if !known && !s.imported() && 2*p.span() < len(p.rows) {
-		p.link(pendingRow{share: s, appliedAt: index})
+		p.link(s).appliedAt = index
 	}
 	for p.head < p.end && p.at(p.head).appliedAt != 0 {
 		p.head++

@@ -73,7 +73,8 @@ func (m push) receive(r *Replica, _ cluster.NodeID) {
 	}
 	packer := rowPacker{logTime: r.agreedTime(), erasures: r.erasures}
 	err := event.EachRow(m.rows, func(row *event.Row) error {
-		if own := r.pending.find(shareOf(row)); own == nil || own.appliedAt != 0 && own.appliedAt <= m.applied {
+		pushed := shareOf(row)
+		if own := r.pending.find(&pushed); own == nil || own.appliedAt != 0 && own.appliedAt <= m.applied {
 			return packer.add(row)
 		}
 		return nil

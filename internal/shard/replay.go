@@ -11,8 +11,8 @@ import (
 
 // Restore makes a row from the write-ahead log pending again. No entry up to applied holds it. It must precede Start.
 func (r *Replica) Restore(flags event.RowFlags, families event.FamilyMask, e *event.Event, applied uint64) {
-	if s := (share{e.Copy, e.Sender, families, flags&event.Home != 0}); r.pending.find(s) == nil {
-		r.pending.add(pendingRow{share: s, encoded: e.Bytes(), arrived: r.Host.Now()})
+	if s := (&share{e.Copy, e.Sender, families, flags&event.Home != 0}); r.pending.find(s) == nil {
+		r.pending.add(s, e.Bytes(), r.Host.Now())
 		r.replayFrom = min(r.replayFrom, applied+1)
 	}
 }

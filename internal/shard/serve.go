@@ -28,6 +28,7 @@ type Ask struct {
 
 	flags   wire.AnswerFlags
 	refusal wire.Refusal
+	share   share
 	touches []touch
 	// Scrubbed is set by Permits and Serve if the event has erased identifiers. It is what may reach a disk.
 	Scrubbed []byte
@@ -91,6 +92,7 @@ func (r *Replica) serve(dst []byte, b *Batch) []byte {
 		b.Prepare(r.defs)
 	}
 	r.followErasuresIn(b)
+	r.prefetchRows(b)
 	r.warm(b.touches, false)
 	writeRefusal := r.cannotStore(b)
 	r.updatePermit(b, writeRefusal)
@@ -191,14 +193,13 @@ func (r *Replica) admit(ask *Ask, b *Batch, writeRefusal wire.Refusal) {
 
 func (r *Replica) hold(ask *Ask, b *Batch) {
 	e := &ask.Call.Event
-	s := share{e.Copy, e.Sender, ask.Part.Families, ask.Part.Flags&wire.Home != 0}
 	encoded := e.Bytes()
 	ask.Scrubbed = r.erasures.Scrubbed(e)
 	if ask.Scrubbed != nil {
 		encoded = ask.Scrubbed
 	}
-	if r.pending.find(s) == nil {
-		r.pending.add(pendingRow{share: s, encoded: encoded, receipt: receipt{b.Receipts, ask.Call.Number}, arrived: b.Now})
+	if r.pending.find(&ask.share) == nil {
+		r.pending.add(&ask.share, encoded, b.Now).receipt = receipt{b.Receipts, ask.Call.Number}
 		r.holdTouches(ask.touches)
 	}
 	ask.flags |= wire.Stored

@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"slices"
 	"unsafe"
 
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/request/wire"
 )
 
 // A touch is what an event means to one of its keys.
@@ -22,24 +24,40 @@ func (t *touch) counted() bool { return t.family != nil && !t.erased }
 // appendTouches appends one touch for each of the families.
 func appendTouches(dst []touch, defs *feature.Set, families event.FamilyMask, e *event.Event) []touch {
 	for ; families != 0; families &= families - 1 {
-		dst = append(dst, touch{family: defs.CountedOn(families.First(), e)})
-		if t := &dst[len(dst)-1]; t.family != nil {
-			t.key, t.fact = t.family.Key(e), t.family.Fact(e)
+		dst = append(dst, touch{})
+		t := &dst[len(dst)-1]
+		if t.family = defs.CountedOn(families.First(), e); t.family != nil {
+			t.key = t.family.Key(e)
+			t.fact.Set(t.family, e)
 		}
 	}
 	return dst
 }
 
-// Reset empties the batch for another frame, and keeps its memory.
-func (b *Batch) Reset(f *Frame) { b.Frame, b.Asks, b.prepared, b.store = f, b.Asks[:0], nil, nil }
+// Reset empties the batch for so many asks of another frame, and keeps its memory.
+func (b *Batch) Reset(f *Frame, asks int) {
+	b.Frame, b.Asks, b.prepared, b.store = f, slices.Grow(b.Asks[:0], asks), nil, nil
+}
+
+// Add adds one of those asks.
+func (b *Batch) Add(call *wire.Call, part *wire.Part) *Ask {
+	b.Asks = b.Asks[:len(b.Asks)+1]
+	ask := &b.Asks[len(b.Asks)-1]
+	*ask = Ask{}
+	ask.Call, ask.Part = call, *part
+	return ask
+}
 
 // Prepare works out the batch's keys, which needs no lock. Serve does it again if the replica has other definitions.
 func (b *Batch) Prepare(defs *feature.Set) {
 	b.prepared, b.touches = defs, b.touches[:0]
 	for i := range b.Asks {
 		ask, first := &b.Asks[i], len(b.touches)
-		b.touches = appendTouches(b.touches, defs, ask.Part.Families, &ask.Call.Event)
+		e := &ask.Call.Event
+		b.touches = appendTouches(b.touches, defs, ask.Part.Families, e)
 		ask.touches = b.touches[first:]
+		s := &ask.share
+		s.copy, s.sender, s.families, s.home = e.Copy, e.Sender, ask.Part.Families, ask.Part.Flags&wire.Home != 0
 	}
 }
 
@@ -52,8 +70,7 @@ func (r *Replica) Locate(lines *prefetch.List, b *Batch) {
 	lines.ReadAll(prefetch.Address(&r.mu), unsafe.Offsetof(r.elections)-unsafe.Offsetof(r.mu))
 	b.store.PrefetchHead(lines)
 	for i := range b.Asks {
-		e := &b.Asks[i].Call.Event
-		lines.Write(r.pending.chainAddress(&share{copy: e.Copy, sender: e.Sender}))
+		lines.Write(r.pending.chainAddress(&b.Asks[i].share))
 	}
 	for i := range b.touches {
 		b.store.Locate(lines, b.touches[i].key)
@@ -68,6 +85,16 @@ func (b *Batch) Prefetch(lines *prefetch.List) {
 	for i := range b.touches {
 		b.store.Prefetch(lines, b.touches[i].key)
 	}
+}
+
+// prefetchRows starts loading the pending rows that a batch will read and write.
+func (r *Replica) prefetchRows(b *Batch) {
+	var lines prefetch.List
+	for i := range b.Asks {
+		r.pending.prefetchRow(&lines, &b.Asks[i].share)
+	}
+	r.pending.prefetchNext(&lines, len(b.Asks))
+	lines.Issue()
 }
 
 // warm loads the rest of what some prefetched keys need into the CPU's cache.

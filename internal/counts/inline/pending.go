@@ -12,8 +12,8 @@ import (
 	"example.com/velocity/internal/machine/prefetch"
 )
 
-// MostCells is enough that few keys find theirs taken. A shard at peak has about a thousand copies pending.
-const MostCells = 16 << 10
+// MostCells is enough that few keys find theirs taken. A shard at peak has a few thousand copies pending.
+const MostCells = 32 << 10
 
 // Pending holds the copies that a replica has stored and its log hasn't brought yet. The zero value is empty.
 //
