@@ -108,6 +108,7 @@ func (c *Coordinator) Start(calls ...*Call) {
 		}
 		call.position, call.startedAt = len(c.active), now
 		c.active = append(c.active, call)
+		c.countInFlight(call, 1)
 		c.assignNumber(call)
 		c.ask(call, now)
 		c.setTimer(min(call.deadline, call.retryAt), now)
@@ -187,6 +188,7 @@ func (c *Coordinator) deactivate(call *Call) {
 	c.active[call.position] = last
 	c.active[end] = nil
 	c.active = c.active[:end]
+	c.countInFlight(call, -1)
 	*c.slot(call.number) = nil
 }
 

@@ -121,7 +121,11 @@ func (c *Coordinator) take(a *wire.Answer) *reply {
 // endPart follows a merge of complete answers, which for a write also say that it is stored.
 func (c *Coordinator) endPart(call *Call, p *part, now time.Duration) {
 	p.stored, p.resolved = true, true
-	c.shards[p.Shard].troubleSince = 0
+	view := &c.shards[p.Shard]
+	view.troubleSince = 0
+	if p.refusal == wire.NotRefused && !p.settling { // or it waited for something other than a queue
+		view.limit.answered(now-call.startedAt, c.RoundTrips.shortest+queueAllowance, now)
+	}
 	call.unresolved--
 	if call.unresolved == 0 {
 		c.finish(call, now)

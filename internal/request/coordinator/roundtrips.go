@@ -9,7 +9,10 @@ import (
 const medianStep = 64
 
 // RoundTrips sums up how long the calls that got all their answers took. Any goroutine may read it.
-type RoundTrips struct{ quickest, median atomic.Int64 }
+type RoundTrips struct {
+	quickest, median atomic.Int64
+	shortest         time.Duration // of all; under the coordinator's lock
+}
 
 // TakeQuickest returns the shortest since it was last called, or zero.
 func (r *RoundTrips) TakeQuickest() time.Duration { return time.Duration(r.quickest.Swap(0)) }
@@ -20,6 +23,9 @@ func (r *RoundTrips) Median() time.Duration { return time.Duration(r.median.Load
 func (r *RoundTrips) note(took time.Duration) {
 	if quickest := r.quickest.Load(); quickest == 0 || int64(took) < quickest {
 		r.quickest.Store(int64(took))
+	}
+	if r.shortest == 0 || took < r.shortest {
+		r.shortest = took
 	}
 	// Starting low keeps a first call, which had to dial, from counting for more than any other.
 	median := max(r.Median(), 100*time.Microsecond)

@@ -22,7 +22,9 @@ func (c *Coordinator) upgradeIfOutdated(call *Call) {
 	call.Map = c.layout
 	call.Upgrade()
 	call.replies, call.snapshots = call.replies[:0], call.snapshots[:0]
+	c.countInFlight(call, -1)
 	call.divide()
+	c.countInFlight(call, 1)
 	c.renumber(call)
 }
 

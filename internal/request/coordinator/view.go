@@ -19,14 +19,15 @@ type shardView struct {
 	// Until overloadedUntil, events that touch the shard are refused whole. Their other shards would only forward them to it.
 	overloadedUntil time.Duration
 	troubleSince    time.Duration // zero while its last call went well
+	limit           limit
 }
 
 // overloadPause is how long a shard that refused an event as overloaded is spared.
 const overloadPause = 20 * time.Millisecond
 
 func (c *Coordinator) wouldOverload(call *Call, now time.Duration) bool {
-	for i := 0; call.Write && i < len(call.parts); i++ {
-		if now < c.shards[call.parts[i].Shard].overloadedUntil {
+	for i := range call.parts {
+		if view := &c.shards[call.parts[i].Shard]; view.limit.reached(now) || call.Write && now < view.overloadedUntil {
 			return true
 		}
 	}
@@ -56,4 +57,11 @@ func (v *shardView) troubleFor(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - v.troubleSince
+}
+
+// countInFlight adds a call to its shards' counts, or takes it away.
+func (c *Coordinator) countInFlight(call *Call, change int) {
+	for i := range call.parts {
+		c.shards[call.parts[i].Shard].limit.inFlight += change
+	}
 }

@@ -1,0 +1,55 @@
+package coordinator
+
+import "time"
+
+const (
+	// An answer is slow if it takes this much longer than the quickest call has. Confirmations then come late enough
+	// for replicas to start forwarding events, which is more work for a cluster that has too much.
+	queueAllowance = 60 * time.Millisecond
+	// A shard whose every answer has been slow for slowFor is overloaded, until limitFor after the last sign of it.
+	slowFor  = 250 * time.Millisecond
+	limitFor = time.Second
+	// leastLimit calls are let through even so, since a shard can be slow for other reasons.
+	leastLimit = 16
+	// growthPerAnswer raises a limit by an eighth in each round trip.
+	growthPerAnswer = 0.125
+)
+
+// A limit bounds the calls in flight on an overloaded shard, so that its queues stay short however many callers it has.
+// It goes only by answers: a shard that is silent is in trouble of another kind, and events must reach their other shards.
+type limit struct {
+	inFlight  int
+	calls     float64
+	until     time.Duration
+	slowSince time.Duration // zero after a prompt answer
+	cutAt     time.Duration
+}
+
+func (l *limit) reached(now time.Duration) bool { return now < l.until && l.inFlight >= int(l.calls) }
+
+// answered takes the time that a part took, and the longest that counts as prompt.
+func (l *limit) answered(took, prompt, now time.Duration) {
+	inForce := now < l.until
+	switch {
+	case took <= prompt:
+		l.slowSince = 0
+		if inForce && l.inFlight >= int(l.calls)/2 {
+			l.calls, l.until = l.calls+growthPerAnswer, now+limitFor
+		}
+	case inForce:
+		l.cut(took, prompt, now)
+	case l.slowSince == 0:
+		l.slowSince = now
+	case now-l.slowSince >= slowFor:
+		l.calls, l.slowSince, l.cutAt = float64(l.inFlight), 0, 0
+		l.cut(took, prompt, now)
+	}
+}
+
+// cut ignores the calls that started before the last cut, which can't show its effect.
+func (l *limit) cut(took, prompt, now time.Duration) {
+	l.until = now + limitFor
+	if now-took >= l.cutAt {
+		l.calls, l.cutAt = max(l.calls*float64(prompt)/float64(took), leastLimit), now
+	}
+}

@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/request/answer"
+)
+
+// offer makes some writes each millisecond, of which two replicas answer some. It returns the calls in order.
+func (f *fixture) offer(span time.Duration, offered, answered int) (calls []*testCall) {
+	for range span / time.Millisecond {
+		for range offered {
+			calls = append(calls, f.submit(Call{Write: true, Timeout: time.Second}))
+		}
+		f.clock.Run(time.Millisecond)
+		for range min(answered, len(f.asked[1])) {
+			f.answer(1, replica{})
+			f.answer(2, replica{})
+		}
+	}
+	return calls
+}
+
+func outcomes(calls []*testCall) map[answer.Outcome]int {
+	counts := map[answer.Outcome]int{}
+	for _, call := range calls {
+		if call.done {
+			counts[call.Outcome]++
+		}
+	}
+	return counts
+}
+
+func TestAnOverloadedShardIsKeptBusyAndTheExcessIsRefusedUnsent(t *testing.T) {
+	f := newFixture(t, 3)
+	f.offer(2*time.Second, 4, 2)
+	got := outcomes(f.offer(3*time.Second, 4, 2))
+	if got[answer.Stored] < 5500 || got[answer.Refused] < 5500 || got[answer.Unknown] != 0 {
+		t.Errorf("of 12,000 writes, with room for 6,000: %v", got)
+	}
+	if queued := len(f.asked[1]); queued > 2*2*int(queueAllowance/time.Millisecond) {
+		t.Errorf("%d calls are queued at a replica", queued)
+	}
+
+	f.offer(limitFor+2*queueAllowance, 1, 2)
+	if got := outcomes(f.offer(time.Millisecond, 1000, 1000)); got[answer.Stored] != 1000 {
+		t.Errorf("of a burst after the overload: %v", got)
+	}
+}
+
+func TestAPauseSetsNoLimit(t *testing.T) {
+	f := newFixture(t, 3)
+	calls := f.offer(10*time.Millisecond, 4, 4)
+	calls = append(calls, f.offer(300*time.Millisecond, 4, 0)...)
+	calls = append(calls, f.offer(time.Second, 4, 16)...)
+	if got := outcomes(calls); got[answer.Stored] != len(calls) {
+		t.Errorf("of %d writes: %v", len(calls), got)
+	}
+}
