@@ -20,6 +20,7 @@ type Budget struct {
 	stores   atomic.Int64
 	admitted atomic.Int64
 	filters  atomic.Int64 // bytes, in all the stores
+	live     atomic.Int64 // the same
 	hurried  atomic.Int64
 	longJobs atomic.Int64
 }
@@ -49,7 +50,15 @@ func (b *Budget) spare() int64 { return max(b.bytes-b.jobShare()-b.filters.Load(
 
 func (b *Budget) cacheBytes() int64 { return b.spare() / 7 * 3 }
 
-func (b *Budget) liveShare() int64 { return max(b.spare()/7*4/max(b.stores.Load(), 1), 1) }
+func (b *Budget) liveBytes() int64 { return b.spare() / 7 * 4 }
+
+func (b *Budget) liveShare() int64 { return max(b.liveBytes()/max(b.stores.Load(), 1), 1) }
+
+// exhausted reports whether a store whose live views take so many bytes should stop. Stores fill and empty in turns,
+// so one whose recompute is late may borrow from the others.
+func (b *Budget) exhausted(own int64) bool {
+	return own >= b.liveShare()/2*3 || b.live.Load() >= b.liveBytes()/10*9
+}
 
 func (b *Budget) chargeFilters(moreBytes int64) {
 	b.filters.Add(moreBytes)

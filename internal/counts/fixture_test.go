@@ -134,7 +134,7 @@ type replica struct {
 	process *simfs.FS
 	host    *simhost.Host
 	tuning  counts.Tuning
-	memory  int64
+	budget  func() *counts.Budget // for each Open
 
 	pending  []auth
 	misread  func(auth) auth // changes what the store reads from the log on disk
@@ -146,7 +146,8 @@ type replica struct {
 var tiny = counts.Tuning{BusyAfter: 2, SmallLimit: 3, ResolveInRead: 2, SaveAfter: time.Microsecond}
 
 func (sh *shard) newReplica(tuning counts.Tuning, memory int64) *replica {
-	r := &replica{shard: sh, disk: simfs.New(sh.sim.Rand().Uint64()), tuning: tuning, memory: memory}
+	r := &replica{shard: sh, disk: simfs.New(sh.sim.Rand().Uint64()), tuning: tuning}
+	r.budget = func() *counts.Budget { return counts.NewBudget(memory) }
 	r.open()
 	return r
 }
@@ -155,7 +156,7 @@ func (r *replica) open() {
 	r.host, r.process = r.sim.NewHost(), r.disk.NewView()
 	h := r.host
 	store, err := counts.Open(counts.Config{
-		FS: r.process, Dir: "/views", Host: h, Lock: &r.mu, Budget: counts.NewBudget(r.memory), Defs: r.defs,
+		FS: r.process, Dir: "/views", Host: h, Lock: &r.mu, Budget: r.budget(), Defs: r.defs,
 		Tuning: r.tuning, RecomputeEvery: time.Hour, Progress: func() {},
 		Rows: func(from, to uint64, visit func(uint64, *event.Row) error) error {
 			h.Pace(host.Batch) // lets the test act in the middle of a job

@@ -209,6 +209,7 @@ func (s *Store) publish(result batch.Result) (dropped *generation) {
 	dropped = s.generations[0]
 	s.generations = slices.Delete(s.generations, 0, 1)
 	s.publishTargets()
+	s.chargeLive()
 	g := s.current()
 	for _, key := range result.Corrected {
 		if k := g.inline.Find(key); k != 0 {

@@ -47,6 +47,7 @@ type Store struct {
 	batch       *batch.Version
 	epoch       inline.Epoch // counts changes to what batch says
 	filterBytes int64        // as the budget knows them
+	liveCharged int64        // the same
 	closed      bool
 	cfg         Config
 	targets     atomic.Pointer[targets]
@@ -208,15 +209,27 @@ func (s *Store) Durable(index uint64, logTime int64) {
 	s.considerRecompute()
 }
 
-// Full reports whether the live views have outgrown their share of memory. The replica then stops applying until
+// Full reports whether the live views have run out of memory. The replica then stops applying until
 // Progress is called, which the recompute that frees them does.
 func (s *Store) Full() bool {
-	if s.liveBytes() < s.cfg.Budget.liveShare() {
+	if !s.cfg.Budget.exhausted(s.chargeLive()) {
 		return false
 	}
 	s.considerRecompute()
+	if len(s.generations) == 1 { // it has too little to recompute, and the stores that have more will stop
+		return false
+	}
 	s.hurryRecompute()
 	return true
+}
+
+// chargeLive tells the budget what the live views take, and returns that.
+func (s *Store) chargeLive() int64 {
+	if bytes := s.liveBytes(); bytes != s.liveCharged {
+		s.cfg.Budget.live.Add(bytes - s.liveCharged)
+		s.liveCharged = bytes
+	}
+	return s.liveCharged
 }
 
 func (s *Store) liveBytes() (bytes int64) {
@@ -233,6 +246,7 @@ func (s *Store) Close() error {
 	}
 	s.closed = true
 	s.cfg.Budget.stores.Add(-1)
+	s.cfg.Budget.live.Add(-s.liveCharged)
 	s.chargeFilters(0)
 	s.recompute.cancel()
 	s.endHurry()

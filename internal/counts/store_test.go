@@ -396,3 +396,28 @@ func TestABusyNodePutsOffTimedRecomputesForAFewTurns(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardBorrowsMemoryOnlyWhileTheNodeHasSome(t *testing.T) {
+	t.Parallel()
+	sh, budget := newShard(t, 1), counts.NewBudget(16<<20)
+	var replicas [4]*replica
+	for i := range replicas {
+		r := sh.newReplica(counts.Tuning{}, roomy)
+		r.budget = func() *counts.Budget { return budget }
+		r.crash()
+		replicas[i] = r
+	}
+	for range 500 {
+		sh.log = append(sh.log, sh.history(100, 100))
+	}
+	var reached [len(replicas)]uint64
+	for i, r := range replicas { // no recompute can start, since nothing is durable
+		for !r.Full() {
+			r.apply()
+		}
+		reached[i] = r.Position()
+	}
+	if reached[1] != reached[0] || reached[3] > reached[0]*2/3 {
+		t.Fatalf("the shards stopped at %v", reached)
+	}
+}
