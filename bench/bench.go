@@ -51,13 +51,18 @@ func run(ctx context.Context, s *settings) (err error) {
 	if b.results, err = results.Open(filepath.Join(s.Out, "results.json")); err != nil {
 		return err
 	}
+	for _, path := range s.Merge {
+		if err := b.results.Merge(path); err != nil {
+			return err
+		}
+	}
 	if b.scratch, err = os.MkdirTemp(s.Dir, "bench-data-"); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	go func() { stop(machine.WatchDisk(ctx, s.Dir, s.KeepFreeGB*1e9)) }()
 	defer stop(nil)
-	fmt.Printf("Servers on cores %s, the generator on %s.\n\n%s\n", b.machine.Servers, b.machine.Generator, results.Heading)
+	fmt.Printf("Servers on cores %s, the generator on %s.\n\n%s\n", b.machine.Servers, b.machine.Generator, results.Heading())
 	if err = b.runPieces(ctx); err == nil && b.wrong > 0 {
 		err = fmt.Errorf("%d answers were wrong", b.wrong)
 	}
@@ -130,15 +135,6 @@ func (b *bench) record(run *results.Run) error {
 	run.Machine, run.Ended = b.machine, time.Now().UTC().Truncate(time.Second)
 	b.wrong += run.Wrong
 	fmt.Println(run)
-	if run.State != nil {
-		fmt.Println("   ", run.State)
-	}
-	if phases := run.Phases(); phases != nil {
-		for _, phase := range phases {
-			fmt.Println("   ", phase)
-		}
-		fmt.Printf("    the longest gap between answers was %.1f ms\n", run.LongestGap)
-	}
 	return b.results.Add(run)
 }
 
@@ -147,10 +143,10 @@ func (b *bench) draw() error {
 	var ladders []*results.Run
 	deaths := map[string]*results.Run{}
 	for _, run := range b.results.Runs {
-		switch run.Case {
-		case results.Ladder:
+		switch {
+		case run.Case == results.Ladder:
 			ladders = append(ladders, run)
-		case results.Death, results.Network:
+		case run.HasTimeline():
 			deaths[fmt.Sprintf("%s-%s-%.0fk", run.Case, run.System, run.Offered/1000)] = run
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,9 +18,10 @@ import (
 
 // settings are the command line. Default rates and sizes are for 18 server cores, and shrink with fewer.
 type settings struct {
-	Pieces []string `arg:"" optional:"" enum:"ladder,death,network,cases,overload,tail,import,state,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail and network."`
+	Pieces []string `arg:"" optional:"" enum:"ladder,death,network,cases,overload,priorities,tail,import,state,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail and network."`
 
 	Out         string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
+	Merge       []string      `type:"existingfile" placeholder:"FILE" help:"Add the runs of another machine: its results.json, or a copy of what it printed. Alone, this only draws."`
 	Dir         string        `default:"." type:"existingdir" help:"Where the servers keep their files meanwhile. It must be on the disk to be measured."`
 	KeepFreeGB  int64         `name:"keep-free-gb" default:"8" help:"Stop if that disk has less than this free."`
 	ServerCores int           `placeholder:"N" help:"Cores for the servers; the generator gets the rest. The default is 18 of every 32, and at most 18."`
@@ -58,6 +60,9 @@ func (s *settings) Validate() error {
 	if s.Duration < 3*time.Second || s.PeerTime < time.Second || s.Repeats < 1 || len(s.Rates) > 0 && slices.Min(s.Rates) < 100 {
 		return errors.New("--duration must be at least 3s, --peer-time 1s, --repeats 1 and --rates 100")
 	}
+	if len(strings.Fields(s.Label)) != 1 {
+		return errors.New("--label must be one word")
+	}
 	return nil
 }
 
@@ -70,8 +75,8 @@ func main() {
 		command.FatalIfErrorf(floor.ServeNode(ctx, s.FloorNode))
 		return
 	}
-	if len(s.Pieces) == 0 {
-		s.Pieces = []string{"ladder", "death", "cases", "overload", "import", "state", "floor", "redis"}
+	if len(s.Pieces) == 0 && len(s.Merge) == 0 {
+		s.Pieces = []string{"ladder", "death", "cases", "overload", "priorities", "import", "state", "floor", "redis"}
 	}
 	command.FatalIfErrorf(run(ctx, &s))
 }

@@ -2,12 +2,10 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"example.com/velocity/bench/internal/results"
-	"example.com/velocity/bench/internal/velocity"
 )
 
 const idleRate = 100
@@ -28,6 +26,7 @@ func (s *subject) cases(ctx context.Context) error {
 		s.newTrial("peak", s.peak),
 		s.newTrial("hot-key", s.peak, fmt.Sprintf("--scenario=hot-key=%d", s.machine.Scale(50_000)[0])),
 		s.newTrial("reads", s.peak*5/4, "--reads=0.2"),
+		s.newTrial("cold-reads", s.peak, fmt.Sprintf("--scenario=cold-reads=%d", s.machine.Scale(20_000)[0])),
 		s.newTrial("strict", s.peak, "--strict"),
 		s.newTrial("http", s.peak, "--via=http"),
 		s.newTrial("http-batch", s.peak, "--via=http", "--batch=100"),
@@ -57,29 +56,4 @@ func (s *subject) tail(ctx context.Context) error {
 	t := s.newTrial("tail", s.peak)
 	t.duration *= 10
 	return s.measure(ctx, t)
-}
-
-// overload holds the peak rate, and for a third of the time has a second generator bring it to twice saturation.
-func (s *subject) overload(ctx context.Context) error {
-	saturation := s.Saturation
-	for _, run := range s.results.Runs {
-		if s.Saturation == 0 && run.System == s.Label && run.Case == results.Ladder {
-			saturation = max(saturation, int(run.EventsPerSecond))
-		}
-	}
-	steady, burst := s.newTrial("overload-steady", s.peak), s.newTrial("overload-burst", 2*saturation-s.peak,
-		"--check-events=100000")
-	if burst.rate <= 0 {
-		return errors.New("it needs a saturation rate above half the peak: run the ladder first, or give --saturation")
-	}
-	burst.warmup, burst.duration = 0, s.Duration/3
-	if err := s.prepare(ctx, steady.events()+burst.events()/2); err != nil {
-		return err
-	}
-	steady.actions = []velocity.Action{{Second: int(burst.duration.Seconds()), Do: func(mark func(string)) error {
-		mark("overload begins")
-		defer mark("overload ends")
-		return s.measurePrepared(ctx, burst)
-	}}}
-	return s.measurePrepared(ctx, steady)
 }

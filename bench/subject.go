@@ -37,7 +37,7 @@ func (b *bench) measureVelocity(ctx context.Context) (err error) {
 	s.cards = *cmp.Or(b.Cards, &b.machine.Scale(30_000_000)[0])
 	pieces := map[string]func(context.Context) error{
 		"ladder": s.ladder, "death": s.death, "network": s.network, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
-		"state": s.state,
+		"state": s.state, "priorities": s.priorities,
 	}
 	defer func() { err = errors.Join(err, s.removeCluster()) }()
 	for _, name := range b.Pieces {
@@ -130,6 +130,7 @@ type trial struct {
 	warmup, duration time.Duration
 	args             []string
 	actions          []velocity.Action
+	sampleLags       bool
 }
 
 func (s *subject) newTrial(name string, rate int, args ...string) trial {
@@ -152,7 +153,7 @@ func (s *subject) load(ctx context.Context, t trial) (*results.Run, error) {
 		progress = os.Stderr
 	}
 	run, err := s.cluster.Load(ctx, velocity.Load{
-		Args: slices.Concat(args, t.args, s.LoadArg), Progress: progress, Actions: t.actions,
+		Args: slices.Concat(args, t.args, s.LoadArg), Progress: progress, Actions: t.actions, SampleLags: t.sampleLags,
 	})
 	if err != nil {
 		return nil, err

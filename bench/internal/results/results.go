@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"example.com/velocity/bench/internal/machine"
@@ -27,6 +29,7 @@ type Figures struct {
 	P50             float64 `json:"p50_ms"`
 	P99             float64 `json:"p99_ms"`
 	P999            float64 `json:"p999_ms"`
+	WorstSecond     float64 `json:"worst_second_p99_ms,omitempty"`
 	LongestGap      float64 `json:"longest_gap_ms,omitempty"`
 	OKShare         float64 `json:"ok_share"`
 	Checked         int64   `json:"checked"`
@@ -34,6 +37,14 @@ type Figures struct {
 	Lateness        struct {
 		P99 float64 `json:"p99_ms"`
 	} `json:"generator_lateness"`
+	Classes map[string]Latency `json:"classes,omitempty"`
+}
+
+// A Latency is that of one class of requests.
+type Latency struct {
+	P50  float64 `json:"p50_ms"`
+	P99  float64 `json:"p99_ms"`
+	P999 float64 `json:"p999_ms"`
 }
 
 // Cost is what all of a system's servers used together.
@@ -74,17 +85,26 @@ type Mark struct {
 	What   string  `json:"what"`
 }
 
+// A Lag is how many seconds the stream and the recompute were behind, on the worst node, at one moment of a run.
+type Lag struct {
+	Second    float64 `json:"second"`
+	Stream    float64 `json:"stream_s"`
+	Recompute float64 `json:"recompute_s"`
+}
+
 // A Run is one measurement.
 type Run struct {
-	System  string           `json:"system"`
-	Case    string           `json:"case"`
-	Version string           `json:"version,omitempty"`
-	Ended   time.Time        `json:"ended"`
-	Machine *machine.Machine `json:"machine"`
+	System     string           `json:"system"`
+	Case       string           `json:"case"`
+	Version    string           `json:"version,omitempty"`
+	Ended      time.Time        `json:"ended"`
+	Machine    *machine.Machine `json:"machine"`
+	MergedFrom string           `json:"merged_from,omitempty"`
 	Figures
 	Cost    Cost            `json:"cost,omitzero"`
 	State   *State          `json:"state,omitempty"`
 	Marks   []Mark          `json:"marks,omitempty"`
+	Lags    []Lag           `json:"lags,omitempty"`
 	Command []string        `json:"command,omitempty"`
 	Report  json.RawMessage `json:"report,omitempty"` // all that the command printed
 }
@@ -105,16 +125,8 @@ func (r *Run) Series() ([]Second, error) {
 	return report.Series, err
 }
 
-// Heading goes above lines of Run.String.
-const Heading = "system            case              offered/s   stored/s  p50 ms   p99 ms p99.9 ms      ok  wrong  CPU µs  bytes written  memory MB"
-
-func (r *Run) String() string {
-	if r.Offered == 0 { // not a timed load
-		return fmt.Sprintf("%-17s %s", r.System, r.Case)
-	}
-	return fmt.Sprintf("%-17s %-16s %10.0f %10.0f %7.2f %8.2f %8.2f %7.5f %6d %7.1f %14.0f %10d", r.System, r.Case, r.Offered,
-		r.EventsPerSecond, r.P50, r.P99, r.P999, r.OKShare, r.Wrong, r.Cost.CPUPerEvent, r.Cost.WrittenPerEvent, r.Cost.Memory/1e6)
-}
+// HasTimeline reports whether the run is drawn second by second.
+func (r *Run) HasTimeline() bool { return r.Case == Death || r.Case == Network }
 
 const version = 1
 
@@ -147,6 +159,43 @@ func Open(path string) (*File, error) {
 // Add saves a run at once, so that a later failure doesn't lose it.
 func (f *File) Add(run *Run) error {
 	f.Runs = append(f.Runs, run)
+	return f.save()
+}
+
+// Merge adds the runs that are new in another results file, or in a copy of what a benchmark printed.
+func (f *File) Merge(path string) error {
+	runs, err := readRuns(path)
+	if err != nil {
+		return err
+	}
+	if len(runs) == 0 {
+		return fmt.Errorf("%s has no runs", path)
+	}
+	for _, run := range runs {
+		isSame := func(known *Run) bool {
+			return known.row() == run.row() && (run.Offered > 0 || known.Ended.Equal(run.Ended))
+		}
+		if !slices.ContainsFunc(f.Runs, isSame) {
+			run.MergedFrom = filepath.Base(path)
+			f.Runs = append(f.Runs, run)
+		}
+	}
+	return f.save()
+}
+
+func readRuns(path string) ([]*Run, error) {
+	if filepath.Ext(path) != ".json" {
+		text, err := os.ReadFile(path)
+		return parseTable(string(text)), err
+	}
+	other, err := Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return other.Runs, nil
+}
+
+func (f *File) save() error {
 	text, err := json.MarshalIndent(f, "", " ")
 	if err != nil {
 		return err

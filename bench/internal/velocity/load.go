@@ -10,6 +10,8 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/results"
 )
@@ -25,7 +27,8 @@ type Load struct {
 	Args     []string
 	Progress io.Writer
 	// Actions are done in order, each after the one before. Without any, the run measures the servers' cost.
-	Actions []Action
+	Actions    []Action
+	SampleLags bool
 }
 
 // Load runs the generator to its end. A wrong answer is not an error here: it shows in the run's figures.
@@ -42,7 +45,21 @@ func (c *Cluster) Load(ctx context.Context, l Load) (*results.Run, error) {
 		return nil, err
 	}
 	w := watcher{cluster: c, run: run, actions: l.Actions, measures: len(l.Actions) == 0}
+	sampling, stopSampling := context.WithCancel(ctx)
+	var sampler errgroup.Group
+	began := time.Now()
+	if l.SampleLags {
+		sampler.Go(func() (err error) {
+			run.Lags, err = c.sampleLags(sampling, began)
+			return err
+		})
+	}
 	lastLine := w.follow(io.TeeReader(progress, l.Progress))
+	stopSampling()
+	w.err = errors.Join(w.err, sampler.Wait())
+	for i := range run.Lags {
+		run.Lags[i].Second -= w.started.Sub(began).Seconds()
+	}
 	exit := cmd.Wait()
 	run.Report = report.Bytes()
 	if json.Unmarshal(run.Report, &run.Figures) != nil {

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/velocity/bench/internal/results"
+	"example.com/velocity/bench/internal/velocity"
+)
+
+// recoveryTime is how long latency may take to be normal again once the load has fallen.
+const recoveryTime = 2 * time.Second
+
+// overload holds the peak rate, and for a third of the time has a second generator bring it to twice saturation.
+func (s *subject) overload(ctx context.Context) error {
+	steady, err := s.prepareOverload(ctx, "overload")
+	if err != nil {
+		return err
+	}
+	return s.measurePrepared(ctx, steady)
+}
+
+// priorities is overload with a recompute always running, so that requests, the stream and the recompute all want the cores.
+// The lags of each phase show which gave way.
+func (s *subject) priorities(ctx context.Context) error {
+	steady, err := s.prepareOverload(ctx, "priorities")
+	if err != nil {
+		return err
+	}
+	running, stop := context.WithCancel(ctx)
+	failure := make(chan error)
+	go func() {
+		var err error
+		for err == nil {
+			_, err = s.cluster.Report(running, "recompute")
+		}
+		failure <- err
+	}()
+	err = s.measurePrepared(ctx, steady)
+	stop()
+	if failed := <-failure; !errors.Is(failed, context.Canceled) {
+		return errors.Join(err, failed)
+	}
+	return err
+}
+
+// prepareOverload returns a trial at the peak rate, which runs and records the second generator too.
+func (s *subject) prepareOverload(ctx context.Context, name string) (trial, error) {
+	steady, burst := s.newTrial(name, s.peak), s.newTrial(name+"-burst", 2*s.saturation()-s.peak, "--check-events=100000")
+	if burst.rate <= 0 {
+		return steady, errors.New("it needs a saturation rate above half the peak: run the ladder first, or give --saturation")
+	}
+	burst.warmup, burst.duration = 0, s.Duration/3
+	steady.sampleLags = true
+	steady.actions = []velocity.Action{{Second: int(burst.duration.Seconds()), Do: func(mark func(string)) error {
+		mark("overload")
+		run, err := s.load(ctx, burst)
+		if err != nil {
+			return err
+		}
+		mark("load falls")
+		time.Sleep(recoveryTime)
+		mark("afterwards")
+		return s.record(run)
+	}}}
+	return steady, s.prepare(ctx, steady.events()+burst.events()/2)
+}
+
+func (s *subject) saturation() int {
+	saturation := s.Saturation
+	for _, run := range s.results.Runs {
+		if s.Saturation == 0 && run.System == s.Label && run.Case == results.Ladder {
+			saturation = max(saturation, int(run.EventsPerSecond))
+		}
+	}
+	return saturation
+}
