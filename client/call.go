@@ -102,7 +102,7 @@ func (call *Call) finish() {
 		reply.Features = append(reply.Features, Feature{})
 		to := &reply.Features[len(reply.Features)-1]
 		to.Name, to.Status, to.Value, to.Empty, to.Reason, to.Progress = f.Name, v.Status, v.Value, v.Empty, v.Reason, v.Progress
-		to.Age = (v.Age + time.Millisecond - 1) / time.Millisecond * time.Millisecond // rounding down would promise too much
+		to.Age = (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 	}
 	if call.observe != nil {
 		call.observe(reply, time.Since(call.started))

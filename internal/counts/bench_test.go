@@ -85,7 +85,6 @@ type benchShard struct {
 	log            [][]byte
 	entry          []byte
 	frame, pending []touch
-	lists          counts.SharedLists
 }
 
 // A bench is a node's stores under the reference features. Its steps take turns on several threads, so that what one
@@ -232,7 +231,6 @@ func (n *bench) read() {
 	n.replies, n.ends = n.replies[:0], append(n.ends[:0], 0)
 	for i := range n.shards {
 		sh := &n.shards[i]
-		sh.lists.Reset()
 		sh.warm(sh.frame, false)
 		for j := range sh.frame {
 			sh.Hold(sh.frame[j].key, &sh.frame[j].fact)
@@ -241,7 +239,7 @@ func (n *bench) read() {
 			t := &sh.frame[j]
 			q := counts.Query{
 				Family: t.family, Key: t.key, AsOf: t.fact.Time, Scored: &t.fact,
-				Since: max(sh.Position(), 1) - 1, Shared: &sh.lists,
+				Since: max(sh.Position(), 1) - 1,
 			}
 			for status := counts.Fetching; status != counts.Ready; n.host.run(host.Urgent) {
 				n.replies, status = sh.Read(n.replies, &q)
@@ -249,7 +247,6 @@ func (n *bench) read() {
 			}
 			n.ends = append(n.ends, len(n.replies))
 		}
-		n.bytes += len(sh.lists.Bytes())
 	}
 	n.bytes += len(n.replies)
 }
@@ -260,7 +257,7 @@ func (n *bench) merge(merger *snapshot.Merger) {
 	for i := range n.shards {
 		sh := &n.shards[i]
 		for j := range sh.frame {
-			t, reply := &sh.frame[j], snapshot.Reply{Data: n.replies[ends[0]:ends[1]], Shared: sh.lists.Bytes()}
+			t, reply := &sh.frame[j], snapshot.Reply{Data: n.replies[ends[0]:ends[1]]}
 			fits, err := merger.Merge(t.family, t.fact.Time, &t.fact, n.defs.IDMemory, []snapshot.Reply{reply, reply}, &result)
 			if !fits {
 				n.b.Error("equal replies don't fit", err)

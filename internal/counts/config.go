@@ -40,6 +40,7 @@ type Tuning struct {
 	BusyAfter     int           // a key with more copies in one generation gets indexes; at most 255
 	SmallLimit    int           // a key with more copies in the batch view is stored as buckets
 	MaxList       int           // the most entries in a snapshot's pending list, and in its recent list
+	TapeAfter     int           // coordinators are asked to follow a key with more pending copies
 	ResolveInRead int           // the most copies that a read resolves itself, before it leaves them to a job
 	RecentFor     time.Duration // how long applied copies stay in recent lists
 	SaveAfter     time.Duration // a stream generation's age when it is first saved; then at each doubling of that
@@ -51,6 +52,7 @@ func (c *Config) setDefaults() {
 	t.BusyAfter = min(cmp.Or(t.BusyAfter, 8), 255)
 	t.SmallLimit = cmp.Or(t.SmallLimit, 24)
 	t.MaxList = cmp.Or(t.MaxList, 1024)
+	t.TapeAfter = cmp.Or(t.TapeAfter, 24)
 	t.ResolveInRead = cmp.Or(t.ResolveInRead, 64)
 	t.RecentFor = cmp.Or(t.RecentFor, 250*time.Millisecond)
 	t.SaveAfter = cmp.Or(t.SaveAfter, 30*time.Second)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/event"
@@ -136,10 +137,11 @@ type replica struct {
 	tuning  counts.Tuning
 	budget  func() *counts.Budget // for each Open
 
-	pending  []auth
-	misread  func(auth) auth // changes what the store reads from the log on disk
-	failures []error
-	mayFail  bool
+	pending   []auth
+	misread   func(auth) auth // changes what the store reads from the log on disk
+	failures  []error
+	mayFail   bool
+	newsBytes int
 }
 
 // tiny reaches the paths of busy and large keys with a few events.
@@ -269,12 +271,12 @@ func (r *replica) recompute() {
 
 // A question is a read of one device's key in one family.
 type question struct {
-	family  *feature.Family
-	device  int
-	scored  *auth
-	settled bool
-	since   uint64
-	shared  bool // long lists are, and an earlier read has made them
+	family   *feature.Family
+	device   int
+	scored   *auth
+	settled  bool
+	since    uint64
+	follower *snapshot.Follower // if set, it is given the news, and says which keys to tape
 }
 
 func (q question) scoredFact() *feature.Fact {
@@ -290,16 +292,20 @@ func (r *replica) tryRead(q question) (snapshot.Reply, counts.ReadStatus) {
 		Family: q.family, Key: q.family.Key(auth{device: q.device}.event()), AsOf: r.now,
 		Scored: q.scoredFact(), Settled: q.settled, Since: q.since,
 	}
-	var lists counts.SharedLists
-	if q.shared {
-		query.Shared = &lists
-		earlier := query
-		earlier.Scored = nil
-		r.Read(nil, &earlier)
+	if q.follower == nil {
+		data, status := r.Read(nil, &query)
+		return snapshot.Reply{Applied: r.Position(), Data: data}, status
 	}
+	query.News, query.Following = new(counts.News), q.follower.AppendFollowing(nil, 1, oneNode)
 	data, status := r.Read(nil, &query)
-	return snapshot.Reply{Applied: r.Position(), Data: data, Shared: lists.Bytes()}, status
+	pieces := query.News.Drain(nil)
+	r.newsBytes += len(pieces)
+	must(r.t, q.follower.Take(1, 0, pieces, 0))
+	return snapshot.Reply{Applied: r.Position(), Data: data}, status
 }
+
+// oneNode has all the replicas, as far as a follower knows.
+var oneNode = &cluster.Map{Shards: []cluster.Shard{{Seats: []cluster.NodeID{1}}}}
 
 func (r *replica) read(q question) (reply snapshot.Reply, status counts.ReadStatus) {
 	r.t.Helper()

@@ -5,16 +5,14 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counts/inline"
-	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/request/snapshot"
 )
 
 // mostRecentEntries bounds the log entries that recent lists cover, whatever their age.
 const mostRecentEntries = 4096
 
-// A key's lists grow with its rate, so their total cost grows with its square, and the slower a replica gets the
-// longer they are. To break that circle, what a list has beyond a few entries draws on an allowance of four
-// million entries a second.
+// Until a coordinator follows a hot key, the total cost of its lists grows with the square of its rate. So what a list has
+// beyond a few entries draws on an allowance of four million entries a second.
 const (
 	freeList      = 32
 	listEntryCost = 250 * time.Nanosecond
@@ -48,20 +46,13 @@ func (s *Store) chargeList(entries int) {
 	}
 }
 
-// list makes a key's lists, and shares them if either is long.
 func (r *reader) list(q *Query, queue *inline.Queue, scored *inline.Held) error {
-	if q.Shared == nil || queue.Len() <= r.cfg.Tuning.BusyAfter {
-		if listed := r.listRecent(q, freeList); q.Shared == nil || listed < freeList {
-			return r.listPending(q, queue, scored)
-		}
+	most := r.cfg.Tuning.MaxList
+	if r.inDebt() {
+		most = min(most, freeList)
 	}
-	// Paid once for many requests, a recent list can reach further, so that more replies fit together.
-	r.listRecent(q, r.cfg.Tuning.MaxList/2)
-	if err := r.listPending(q, r.pending.Queue(q.Key), nil); err != nil {
-		return err
-	}
-	q.Shared.add(q, r.window, &r.snapshot)
-	return nil
+	r.chargeList(r.listRecent(q, freeList, most) - freeList)
+	return r.listPending(q, queue, scored)
 }
 
 // listPending lists the pending copies that would add to a window.
@@ -79,14 +70,20 @@ func (r *reader) listPending(q *Query, queue *inline.Queue, scored *inline.Held)
 		if held.Prior.Spread(r.cfg.Defs.IDMemory) {
 			return errSettle
 		}
-		// A restamped copy is listed even if it adds nothing: it may link to a far copy that another replica has applied.
-		fact := held.Fact
-		fact.Counts &= r.window.Holds(fact.Time) &^ held.Prior.Seen
-		if fact.Counts != 0 || held.Prior.Oldest != held.Prior.Newest {
-			out.Pending = snapshot.AppendEntry(out.Pending, q.Family, q.AsOf, &fact, held.Prior.Present(r.window))
-		}
+		out.Pending = r.appendPending(out.Pending, q, held)
 	}
 	return err
+}
+
+// appendPending appends a refreshed copy, if it matters.
+func (r *reader) appendPending(list []byte, q *Query, held *inline.Held) []byte {
+	fact := held.Fact
+	fact.Counts &= r.window.Holds(fact.Time) &^ held.Prior.Seen
+	// A restamped copy is listed even if it adds nothing: it may link to a far copy that another replica has applied.
+	if fact.Counts == 0 && held.Prior.Oldest == held.Prior.Newest {
+		return list
+	}
+	return snapshot.AppendEntry(list, q.Family, q.AsOf, &fact, held.Prior.Present(r.window))
 }
 
 // refresh brings a pending copy's prior up to date.
@@ -105,30 +102,28 @@ func (r *reader) refresh(held *inline.Held) (err error) {
 
 // floorFor returns the last log entry that a recent list needn't cover.
 func (s *Store) floorFor(q *Query) uint64 {
-	return min(max(q.Since, s.recentFloor, s.batch.Position), s.applied)
+	return min(max(q.Since, q.Fence, s.recentFloor, s.batch.Position), s.applied)
 }
 
 // listRecent lists the copies applied after a floor, which it raises where a list can't go further back.
 // A laggard is seldom more than a few entries behind, so a hot key's list ends once it has enough copies.
-func (r *reader) listRecent(q *Query, enough int) (listed int) {
+func (r *reader) listRecent(q *Query, enough, most int) (listed int) {
 	out := &r.snapshot
-	out.Recent = out.Recent[:0]
-	reach := inline.Reach{Floor: r.floorFor(q), Enough: enough, Most: r.cfg.Tuning.MaxList}
-	if r.inDebt() {
-		reach.Most = min(reach.Most, freeList)
-	}
-	for i := len(r.generations) - 1; i >= 0 && reach.Floor < r.applied; i-- {
-		if r.live.refs[i] == 0 {
-			continue
+	reach := inline.Reach{Floor: r.floorFor(q), Enough: enough, Most: most}
+	r.eachRecent(&reach, func(g *inline.Generation, c inline.CopyRef) {
+		if fact := g.Fact(c); fact.Counts != 0 {
+			counted, _ := g.Adds(c, r.window)
+			out.Recent = snapshot.AppendEntry(out.Recent, q.Family, q.AsOf, &fact, counted)
 		}
-		r.generations[i].inline.Recent(r.live.refs[i], &reach, func(fact feature.Fact, wins uint8) {
-			if fact.Counts != 0 {
-				present := wins & r.window.Distinct & r.window.Holds(fact.Time)
-				out.Recent = snapshot.AppendEntry(out.Recent, q.Family, q.AsOf, &fact, present)
-			}
-		})
-	}
+	})
 	out.Depth = r.applied - reach.Floor
-	r.chargeList(reach.Listed - freeList)
 	return reach.Listed
+}
+
+func (r *reader) eachRecent(reach *inline.Reach, visit func(*inline.Generation, inline.CopyRef)) {
+	for i := len(r.generations) - 1; i >= 0 && reach.Floor < r.applied; i-- {
+		if g, k := r.generations[i].inline, r.live.refs[i]; k != 0 {
+			g.Recent(k, reach, func(c inline.CopyRef) { visit(g, c) })
+		}
+	}
 }

@@ -86,8 +86,9 @@ func (sh *shard) valueOf(f *feature.Feature, state int64) int64 {
 
 // allowed returns every value that the rules allow. An event whose copies are all among exact takes the earliest;
 // any other may take any one. The scored event counts once, even from before the window.
-func (sh *shard) allowed(f *feature.Feature, q question, exact, others []auth) (values []int64) {
-	all := slices.Concat(exact, others)
+// An event whose copies are all optional may be left out.
+func (sh *shard) allowed(f *feature.Feature, q question, exact, others, optional []auth) (values []int64) {
+	all := slices.Concat(exact, others, optional)
 	if q.scored != nil {
 		all = append(all, *q.scored)
 	}
@@ -98,6 +99,9 @@ func (sh *shard) allowed(f *feature.Feature, q question, exact, others []auth) (
 			copies = copies[:1]
 		}
 		next := map[int64]bool{}
+		if !isScored && !slices.ContainsFunc(copies, func(a auth) bool { return slices.Contains(exact, a) || slices.Contains(others, a) }) {
+			next = maps.Clone(states)
+		}
 		for state := range states {
 			for _, a := range copies {
 				switch {
@@ -119,7 +123,7 @@ func (sh *shard) allowed(f *feature.Feature, q question, exact, others []auth) (
 }
 
 // check fails unless every value is allowed, for a reader whose batch view and applied position are as given.
-func (sh *shard) check(q question, result snapshot.Result, at counts.Stats, pending []auth) {
+func (sh *shard) check(q question, result snapshot.Result, at counts.Stats, pending []auth, optional ...auth) {
 	sh.t.Helper()
 	exact, others := slices.Concat(sh.log[:at.Batch]...), append(slices.Concat(sh.log[at.Batch:at.Applied]...), pending...)
 	for i, f := range q.family.Features {
@@ -127,7 +131,7 @@ func (sh *shard) check(q question, result snapshot.Result, at counts.Stats, pend
 		if result.Empty>>i&1 != 0 {
 			got = noValue
 		}
-		if allowed := sh.allowed(f, q, exact, others); !slices.Contains(allowed, got) {
+		if allowed := sh.allowed(f, q, exact, others, optional); !slices.Contains(allowed, got) {
 			sh.t.Fatalf("%s (kind %d) of device %d at %d is %d, want one of %d\nscored %+v\nrecomputed %+v\nothers %+v",
 				f.Name, f.Kind, q.device, sh.now, got, allowed, q.scored, exact, others)
 		}

@@ -90,12 +90,12 @@ func (w *world) ask(device int, scored *auth, quorum []*replica) {
 	// A settled read comes after its own event is applied.
 	q.settled = rapid.IntRange(0, 3).Draw(w.rapid, "mode") == 3 &&
 		(scored == nil || slices.Contains(slices.Concat(w.log[:quorum[0].Position()]...), *scored))
+	lasting := w.pickFollower(&q)
 	for _, q.family = range w.defs.Families {
 		var replies []snapshot.Reply
 		var pending []auth
 		lead := quorum[0]
 		for _, r := range quorum {
-			q.shared = rapid.Bool().Draw(w.rapid, "shared")
 			if reply, status := r.tryRead(q); status == counts.Ready {
 				replies = append(replies, reply)
 			}
@@ -110,10 +110,35 @@ func (w *world) ask(device int, scored *auth, quorum []*replica) {
 			continue
 		}
 		if result, fits := w.merge(q, replies...); fits {
-			w.check(q, result, lead.Stats(), pending)
+			at, optional := lead.Stats(), []auth(nil)
+			if q.follower != nil {
+				at.Batch = 0 // a tape may be older than the recompute
+			}
+			if lasting {
+				optional = w.sent // it has heard from the other replica too
+			}
+			w.check(q, result, at, pending, optional...)
 			w.merges++
 		}
 	}
+}
+
+// pickFollower may have a question use tapes: through the follower of earlier questions, or through one that has no tape
+// yet. The first needs a world in which each id is one event.
+func (w *world) pickFollower(q *question) (lasting bool) {
+	if q.settled || rapid.Bool().Draw(w.rapid, "lists") {
+		return false
+	}
+	lasting = w.ageKinds <= 9 && rapid.IntRange(0, 5).Draw(w.rapid, "follower") > 0
+	if !lasting {
+		w.merger.Follower = snapshot.Follower{}
+	}
+	q.follower = &w.merger.Follower
+	for _, family := range w.defs.Families {
+		hot := snapshot.Piece{Key: family.Key(auth{device: q.device}.event()).Hi, Hot: true}
+		must(w.t, q.follower.Take(1, 0, hot.Append(nil), 0))
+	}
+	return lasting
 }
 
 // order logs some of a replica's pending copies, in any order. They may be in the log already.

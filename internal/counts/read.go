@@ -23,7 +23,10 @@ type Query struct {
 	Scored  *feature.Fact // the event that the values must include once; nil for a plain read
 	Since   uint64        // the recent list needs only the log entries after this one
 	Settled bool          // no lists are wanted
-	Shared  *SharedLists  // where long lists go, to be sent once for many snapshots; may be nil
+	Fence   uint64        // a log index; lists from before it fit none from after it
+
+	News      *News // where the news of hot keys goes; may be nil
+	Following snapshot.Following
 }
 
 // A ReadStatus says whether Read appended a snapshot.
@@ -93,8 +96,15 @@ func (r *reader) read(q *Query) error {
 		return nil
 	}
 	r.window = r.windows.At(q.Family, q.AsOf)
-	shared := q.Shared.find(q, r.window)
-	if !q.Settled && shared == nil && !r.mayList(queue.Len()) {
+	if q.News != nil && !q.Settled {
+		if queue.Len() > r.cfg.Tuning.TapeAfter {
+			q.News.addHot(q)
+		}
+		if q.Following.Has(q.Key.Hi) {
+			return r.readTaped(q, own)
+		}
+	}
+	if !q.Settled && !r.mayList(queue.Len()) {
 		return errSettle
 	}
 	if q.Scored != nil && r.record.Large() && !r.busy(&r.live) { // a Warmer does it for a busy key
@@ -114,10 +124,6 @@ func (r *reader) read(q *Query) error {
 		return nil
 	}
 	out.Correction = r.record.Correction(q.AsOf)
-	if shared != nil {
-		out.SharedAt, out.Depth = shared.at, shared.depth
-		return nil
-	}
 	return r.list(q, queue, own.queued)
 }
 

@@ -52,6 +52,7 @@ type Store struct {
 	cfg         Config
 	targets     atomic.Pointer[targets]
 
+	tapes     []*tape
 	fetcher   fetcher
 	doubts    doubts
 	recompute recomputer
@@ -196,6 +197,7 @@ func (s *Store) Applied(index uint64) {
 	for len(s.recent) > mostRecentEntries || now-s.recent[0].at > s.cfg.Tuning.RecentFor {
 		s.recentFloor, s.recent = s.recent[0].index, s.recent[1:]
 	}
+	s.dropOldTapes(now)
 	s.adoptSavedStream()
 	s.noteEntry(now)
 	s.wakeStream()

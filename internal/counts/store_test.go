@@ -13,7 +13,6 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/request/snapshot"
 )
 
 // history returns n new events of the last days, spread over some devices.
@@ -315,32 +314,6 @@ func TestAHotKeysRecentListCoversOnlyItsLastEntries(t *testing.T) {
 			t.Fatalf("%d entries behind, fits is %v with %+v", behind, fits, result)
 		}
 		laggard.apply()
-	}
-}
-
-func TestAFrameOnAHotKeyGetsItsListsOnce(t *testing.T) {
-	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
-	frame, family := r.history(200, 1), r.long()
-	for _, a := range frame {
-		r.hold(a)
-	}
-	var lists counts.SharedLists
-	var first int
-	for i, a := range frame {
-		q := question{family: family, scored: &a}
-		data, status := r.Read(nil, &counts.Query{
-			Family: family, Key: family.Key(a.event()), AsOf: r.now, Scored: q.scoredFact(), Shared: &lists,
-		})
-		if i == 0 {
-			first = len(lists.Bytes())
-		}
-		if status != counts.Ready || len(data) > 32 || len(lists.Bytes()) != first {
-			t.Fatalf("read %d: status %d, %d bytes and %d shared", i, status, len(data), len(lists.Bytes()))
-		}
-		if got, _ := r.merge(q, snapshot.Reply{Data: data, Shared: lists.Bytes()}); got != r.answer(q) {
-			t.Fatalf("read %d gives %+v with shared lists, and %+v without", i, got, r.answer(q))
-		}
-		r.sim.Run(time.Millisecond)
 	}
 }
 

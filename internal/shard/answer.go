@@ -20,7 +20,6 @@ func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Dura
 	start := len(dst)
 	dst, section := wire.BeginSection(dst, &standing)
 	var cold []Ask
-	defer r.sharedLists.Reset()
 	for i := range asks {
 		ask := &asks[i]
 		if ask.flags&wire.Settled != 0 && !haveSettled {
@@ -35,10 +34,15 @@ func (r *Replica) answer(dst []byte, asks []Ask, haveSettled bool, now time.Dura
 	if cold != nil {
 		r.parked = append(r.parked, parkedAsks{cold, later})
 	}
+	if !r.news.Empty() {
+		var pieces wire.Mark
+		dst, pieces = wire.BeginPieces(dst)
+		dst = r.news.Drain(dst)
+		pieces.End(dst)
+	}
 	if len(dst) == int(section) {
 		return dst[:start]
 	}
-	dst = wire.InsertShared(dst, section, r.sharedLists.Bytes())
 	section.End(dst)
 	return dst
 }
@@ -71,8 +75,8 @@ func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts
 	status := counts.Ready
 	if t.family != nil {
 		query := counts.Query{
-			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Settled: ask.flags&wire.Settled != 0, Shared: &r.sharedLists,
-			Since: max(ask.Part.Since, r.state.Tombstones.Index), // lists from before a tombstone fit none from after it
+			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Settled: ask.flags&wire.Settled != 0,
+			Since: ask.Part.Since, Fence: r.state.Tombstones.Index, News: &r.news, Following: ask.Call.Following,
 		}
 		if ask.Part.Flags&wire.Scored != 0 {
 			query.Scored = &t.fact

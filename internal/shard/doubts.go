@@ -26,6 +26,9 @@ func (r *Replica) updateDoubts() {
 // read appends the snapshot of one of an event's keys, with a note of what erasures mean for it.
 func (r *Replica) read(dst []byte, q *counts.Query, sent *event.Event) ([]byte, counts.ReadStatus) {
 	start := len(dst)
+	if r.sweep.doubted != nil && q.Following.Has(q.Key.Hi) && !r.trusted(dst, *q, sent) {
+		q.Following = nil
+	}
 	dst, status := r.store.Read(dst, q)
 	if r.erasures == nil || status != counts.Ready {
 		return dst, status
@@ -38,6 +41,16 @@ func (r *Replica) read(dst []byte, q *counts.Query, sent *event.Event) ([]byte, 
 		note.Doubtful, status = r.doubtful(q, sent)
 	}
 	return note.Insert(dst, start), status
+}
+
+// trusted reports whether a key may have a tape, which other replicas' answers would rest on without seeing its note.
+func (r *Replica) trusted(scratch []byte, q counts.Query, sent *event.Event) bool {
+	q.Settled = true
+	if _, status := r.store.Read(scratch, &q); status != counts.Ready {
+		return false
+	}
+	features, status := r.doubtful(&q, sent)
+	return features == 0 && status == counts.Ready
 }
 
 func (r *Replica) doubtful(q *counts.Query, sent *event.Event) (features uint8, _ counts.ReadStatus) {

@@ -119,7 +119,7 @@ type Replica struct {
 	parked   []parkedAsks
 	decoded  decodedEntry // scratch
 
-	sharedLists counts.SharedLists
+	news counts.News
 
 	peers     peers
 	lag       lag

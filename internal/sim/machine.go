@@ -76,7 +76,7 @@ func (m *machine) start() {
 func (w *world) someSizes() shard.Sizes {
 	sizes := shard.Sizes{PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20)}
 	tiny := counts.Tuning{
-		BusyAfter: 2, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
+		BusyAfter: 2, TapeAfter: 1, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
 		RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,
 	}
 	sizes.Counts = pick(w, counts.Tuning{}, tiny)

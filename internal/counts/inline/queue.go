@@ -117,6 +117,22 @@ func (p *Pending) All(q *Queue) iter.Seq[*Held] {
 	}
 }
 
+// After yields the copies of a queue that came after the newest one that matches, or all if none does.
+func (p *Pending) After(q *Queue, matches func(*Held) bool) iter.Seq[*Held] {
+	return func(yield func(*Held) bool) {
+		if q == nil {
+			return
+		}
+		var first table.Ref
+		for r := q.last; r != 0 && !matches(p.queues.held.At(r)); r = p.queues.held.At(r).prev {
+			first = r
+		}
+		for r := first; r != 0 && yield(p.queues.held.At(r)); {
+			r = p.queues.held.At(r).next
+		}
+	}
+}
+
 // Find returns the copy with that very fact, or nil, and whether the queue has another copy of its id.
 func (p *Pending) Find(q *Queue, fact *feature.Fact) (same *Held, other bool) {
 	if q == nil {

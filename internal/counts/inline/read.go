@@ -134,7 +134,7 @@ type Reach struct {
 }
 
 // Recent visits a key's latest copies, newest first. It also stops at a copy whose id is spread.
-func (g *Generation) Recent(k KeyRef, reach *Reach, visit func(fact feature.Fact, wins uint8)) {
+func (g *Generation) Recent(k KeyRef, reach *Reach, visit func(CopyRef)) {
 	i := g.entries.Last()
 	for c, covered := g.key(k).last, g.coveredBy(reach.Floor); c > covered; c = g.node(c).prev {
 		newer := i
@@ -150,7 +150,7 @@ func (g *Generation) Recent(k KeyRef, reach *Reach, visit func(fact feature.Fact
 			return
 		}
 		reach.Listed++
-		visit(n.fact(), n.wins)
+		visit(c)
 	}
 }
 

@@ -98,6 +98,19 @@ func (g *Generation) increments(c CopyRef, mask uint8, visit func(f *feature.Fea
 	}
 }
 
+// Adds returns the features whose window counts a resolved copy, and the distinct ones among them that had its member before.
+func (g *Generation) Adds(c CopyRef, w *tally.Window) (counts, present uint8) {
+	n := g.node(c)
+	counts = n.wins & w.Holds(n.time)
+	present = w.Distinct &^ n.tallied
+	for r := n.retractions; r != 0; r = g.retractions.At(r).next {
+		if item := g.retractions.At(r); item.time >= w.Starts[item.bit] {
+			present |= 1 << item.bit
+		}
+	}
+	return counts, present & counts
+}
+
 // Streamed reports whether a copy brings the stream any work. Those of a quiet key don't, as a read walks them anyway.
 func (g *Generation) Streamed(c CopyRef) bool { return g.node(c).flags&copyOfBusy != 0 }
 

@@ -140,7 +140,6 @@ type reply struct {
 	wire.Standing
 	flags     wire.AnswerFlags
 	snapshots []byte
-	shared    []byte
 }
 
 func (c *Call) part(shard cluster.ShardID) *part {

@@ -41,9 +41,14 @@ func (c *Coordinator) receiveReplies(from cluster.NodeID, sections []byte) error
 	defer c.unlock()
 	n := c.node(from)
 	n.waitingSince, n.heardAt = 0, now
+	c.merger.Follower.Forget(now)
 	c.warmAnswered(decoded.Answers)
 	for i := range decoded.Sections {
-		c.receiveSection(n, &decoded.Sections[i], now)
+		s := &decoded.Sections[i]
+		if err := c.merger.Follower.Take(from, s.Shard, s.Pieces, now); err != nil {
+			return err
+		}
+		c.receiveSection(n, s, now)
 	}
 	return nil
 }
@@ -114,7 +119,7 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 // take returns an answer of the section in hand as a reply. It points into the frame, and is valid until the next.
 func (c *Coordinator) take(a *wire.Answer) *reply {
 	r := &c.newest
-	r.Standing, r.flags, r.snapshots, r.shared = c.standing, a.Flags, a.Snapshots, a.Shared
+	r.Standing, r.flags, r.snapshots = c.standing, a.Flags, a.Snapshots
 	return r
 }
 

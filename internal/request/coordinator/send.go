@@ -141,5 +141,6 @@ func (c *Coordinator) flushLocked(confirmationsDueBy time.Duration) {
 }
 
 func (c *Coordinator) send(n *node) {
+	n.request.Following = c.merger.Follower.AppendFollowing(n.request.Following[:0], n.id, c.layout)
 	c.config.Send(n.id, n.request.Finish(c.layout.Version, n.definitions))
 }

@@ -22,7 +22,7 @@ func (c *Coordinator) merge(call *Call, p *part, q *quorum, like answer.Value) b
 		family, dropped := defs.Family(m.First()), false
 		var replies [cluster.MaxSeats]snapshot.Reply
 		for i, r := range q.replies[:q.size] {
-			replies[i] = snapshot.Reply{Applied: r.Applied, Data: wire.ReadSized(&readers[i]), Shared: r.shared}
+			replies[i] = snapshot.Reply{Applied: r.Applied, Data: wire.ReadSized(&readers[i])}
 			dropped = dropped || len(replies[i].Data) == 0
 		}
 		if dropped {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/feature"
 )
@@ -11,7 +12,6 @@ import (
 type Reply struct {
 	Applied uint64
 	Data    []byte
-	Shared  []byte // the lists that the snapshots of its section share
 }
 
 // A Result has the values of a family's features, by Feature.Bit.
@@ -23,14 +23,17 @@ type Result struct {
 	Duplicate bool                      // some replica has another copy of the scored event
 }
 
-// A Merger holds the scratch space of Merge. The zero value is ready, for one goroutine at a time.
+// A Merger holds the state of Merge. The zero value is ready, for one goroutine at a time.
 type Merger struct {
+	// Follower must be given the pieces of a section before its snapshots are merged.
+	Follower Follower
+
+	keyed
 	lead, other Snapshot
-	lists       lists
-	shared      bool // some of the lists are
+	behind      []pendingList // the other replicas' lists that differ from the lead's
+	quorum      [cluster.MaxSeats]*mirror
 	totals      tally.Totals
 	union       union
-	memos       memos
 	note        Note
 	scrubbed    feature.Fact
 }
@@ -44,23 +47,19 @@ type Merger struct {
 func (m *Merger) Merge(family *feature.Family, asOf int64, scored *feature.Fact, idMemory int64,
 	replies []Reply, out *Result,
 ) (fits bool, err error) {
-	m.lists.family, m.lists.base, m.lists.idMemory = family, ListBase(asOf), idMemory
+	if len(replies) == 0 {
+		return false, nil
+	}
+	m.keyed = keyed{family, ListBase(asOf), idMemory}
 	scored = m.takeNotes(replies, scored)
-	fits, err = m.decode(replies)
+	var counted uint8
+	if isTaped(replies[0].Data) {
+		counted, fits, err = m.mergeTaped(replies, scored)
+	} else {
+		counted, fits, err = m.mergeListed(replies, scored)
+	}
 	if !fits {
 		return false, err
-	}
-	m.totals = m.lead.Base
-	counted := m.lead.Included | m.lead.Present
-	if len(m.lists.pending) > 0 || len(m.lists.behind) > 0 {
-		u, added, err := m.unite(scored)
-		if u == nil {
-			return false, err
-		}
-		counted |= added
-		for i, f := range family.Features {
-			m.totals[i].Merge(f.Kind, u.totals[i])
-		}
 	}
 	if scored != nil {
 		m.totals.Add(family, scored.Counts&^counted, scored)
@@ -69,49 +68,38 @@ func (m *Merger) Merge(family *feature.Family, asOf int64, scored *feature.Fact,
 	return true, nil
 }
 
-// unite returns the union of the lists, or nil if they don't fit, and the features on which it counts the scored event.
-func (m *Merger) unite(scored *feature.Fact) (u *union, added uint8, err error) {
-	if m.shared {
-		u = m.memos.unionOf(&m.lists)
-		if u != nil && scored == nil {
-			return u, 0, nil
-		} else if u != nil {
-			if added, sure := u.shareOf(scored, m.lead.Included, m.lead.Present); sure {
-				return u, added, nil
-			}
-		}
+// mergeListed adds up all but the scored event, and returns the features that count it already.
+func (m *Merger) mergeListed(replies []Reply, scored *feature.Fact) (counted uint8, fits bool, err error) {
+	fits, err = m.decode(replies)
+	m.totals = m.lead.Base
+	if fits && (len(m.lead.Pending) > 0 || len(m.behind) > 0) {
+		fits, err = m.union.add(m.keyed, &m.lead, m.behind, scored)
+		m.union.addTo(&m.totals)
 	}
-	if fits, err := m.union.add(&m.lists, scored, m.lead.Included); !fits {
-		return nil, 0, err
-	}
-	return &m.union, 0, nil
+	return m.lead.Included | m.lead.Present, fits, err
 }
 
 // decode picks the lead, and checks that its recent list reaches back to every other reply that adds something.
 func (m *Merger) decode(replies []Reply) (fits bool, err error) {
-	if len(replies) == 0 {
-		return false, nil
-	}
 	lead := 0
 	for i := range replies {
 		if replies[i].Applied > replies[lead].Applied {
 			lead = i
 		}
 	}
-	l := &m.lists
-	if err := m.lead.Decode(&replies[lead], l.family); err != nil {
+	if err := m.lead.Decode(replies[lead].Data, m.family); err != nil {
 		return false, err
 	}
-	l.pending, l.recent, l.behind, m.shared = m.lead.Pending, m.lead.Recent, l.behind[:0], m.lead.SharedAt != 0
+	m.behind = m.behind[:0]
 	for i := range replies {
 		reply := &replies[i]
-		if i == lead || m.lead.SharedAt == 0 && bytes.Equal(reply.Data, replies[lead].Data) {
+		if i == lead || bytes.Equal(reply.Data, replies[lead].Data) {
 			continue
 		}
-		if err := m.other.Decode(reply, l.family); err != nil {
+		if err := m.other.Decode(reply.Data, m.family); err != nil {
 			return false, err
 		}
-		if m.other.Settled != m.lead.Settled {
+		if m.other.Settled != m.lead.Settled || m.other.Tape != m.lead.Tape {
 			return false, nil
 		}
 		m.lead.Duplicate = m.lead.Duplicate || m.other.Duplicate
@@ -121,15 +109,14 @@ func (m *Merger) decode(replies []Reply) (fits bool, err error) {
 		if replies[lead].Applied-reply.Applied > m.lead.Depth {
 			return false, nil
 		}
-		l.behind = append(l.behind, pendingList{m.other.Pending, m.other.Correction == m.lead.Correction})
-		m.shared = m.shared || m.other.SharedAt != 0
+		m.behind = append(m.behind, pendingList{m.other.Pending, m.other.Correction == m.lead.Correction})
 	}
 	return true, nil
 }
 
 func (m *Merger) finish(asOf int64, out *Result) {
 	*out = Result{Duplicate: m.lead.Duplicate, Doubtful: m.note.Doubtful}
-	for i, f := range m.lists.family.Features {
+	for i, f := range m.family.Features {
 		switch total := m.totals[i]; {
 		case total.Overflows(f.Kind):
 			out.Overflow |= 1 << i

@@ -3,8 +3,6 @@ package snapshot
 import (
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
@@ -40,52 +38,8 @@ func list(family *feature.Family, present uint8, facts ...*feature.Fact) (entrie
 	return entries
 }
 
-func reply(family *feature.Family, applied uint64, s Snapshot, shared bool) Reply {
-	r := Reply{Applied: applied}
-	if shared {
-		r.Shared = s.Share([]byte("another key's"))
-	}
-	r.Data = s.Append(nil, family)
-	return r
-}
-
-func TestSharingListsChangesNoResult(t *testing.T) {
-	family := testFamily(t)
-	masks := rapid.SampledFrom([]uint8{3, 3, 0, 1, 2})
-	facts := rapid.Custom(func(t *rapid.T) *feature.Fact {
-		fact := login(rapid.Uint64Range(1, 6).Draw(t, "id"), rapid.Uint64Range(1, 3).Draw(t, "account"))
-		fact.Time += rapid.SampledFrom([]int64{0, 0, 0, 0, 1, feature.Day + 1}).Draw(t, "later")
-		fact.Counts = masks.Draw(t, "counts")
-		return fact
-	})
-	entries := func(t *rapid.T) (entries []byte) {
-		for _, fact := range rapid.SliceOfN(facts, 0, 4).Draw(t, "list") {
-			entries = append(entries, list(family, ^masks.Draw(t, "absent")&2, fact)...)
-		}
-		return entries
-	}
-	var reused Merger
-	rapid.Check(t, func(t *rapid.T) {
-		lead := Snapshot{Depth: 2, Pending: entries(t), Recent: entries(t)}
-		laggard := Snapshot{Pending: entries(t), Correction: rapid.SampledFrom([]uint64{0, 0, 0, 7}).Draw(t, "correction")}
-		for range 30 {
-			scored := facts.Draw(t, "scored")
-			lead.Included, lead.Present = ^masks.Draw(t, "excluded")&3, ^masks.Draw(t, "absent")&2
-			merge := func(m *Merger, shared bool) (result Result, fits bool) {
-				fits, err := m.Merge(family, asOf, scored, feature.Day, []Reply{
-					reply(family, 3, laggard, shared), reply(family, 5, lead, shared),
-				}, &result)
-				if err != nil {
-					t.Fatal(err)
-				}
-				return result, fits
-			}
-			want, wantFits := merge(new(Merger), false)
-			if got, fits := merge(&reused, true); got != want || fits != wantFits {
-				t.Fatalf("fits is %v with %+v, want %v with %+v", fits, got, wantFits, want)
-			}
-		}
-	})
+func reply(family *feature.Family, applied uint64, s Snapshot) Reply {
+	return Reply{Applied: applied, Data: s.Append(nil, family)}
 }
 
 func TestMerge(t *testing.T) {
@@ -130,7 +84,7 @@ func TestMerge(t *testing.T) {
 		},
 		"an id may be two events": {lead: Snapshot{Base: base, Pending: list(family, 0, login(1, 1), dayLater)}},
 	} {
-		replies := []Reply{reply(family, 3, c.laggard, false), reply(family, 5, c.lead, false)}
+		replies := []Reply{reply(family, 3, c.laggard), reply(family, 5, c.lead)}
 		var got Result
 		fits, err := new(Merger).Merge(family, asOf, c.scored, feature.Day, replies, &got)
 		if err != nil || fits != (c.want != [2]int64{}) || [2]int64(got.Values[:2]) != c.want {
@@ -143,13 +97,11 @@ func FuzzMerge(f *testing.F) {
 	family := testFamily(f)
 	a := Snapshot{Depth: 9, Correction: 4, Pending: list(family, 0, login(1, 1)), Recent: list(family, 2, login(2, 2))}
 	b := Snapshot{Correction: 4, Pending: list(family, 0, login(2, 2), login(3, 3))}
-	shared := reply(family, 5, a, true)
-	f.Add(a.Append(nil, family), b.Append(nil, family), []byte{})
-	f.Add(shared.Data, b.Append(nil, family), shared.Shared)
+	f.Add(a.Append(nil, family), b.Append(nil, family))
 	var reused Merger
-	f.Fuzz(func(t *testing.T, lead, laggard, shared []byte) {
+	f.Fuzz(func(t *testing.T, lead, laggard []byte) {
 		var got, again Result
-		replies := []Reply{{5, lead, shared}, {3, laggard, shared}}
+		replies := []Reply{{5, lead}, {3, laggard}}
 		fits, err := new(Merger).Merge(family, asOf, login(1, 1), feature.Day, replies, &got)
 		replies[0], replies[1] = replies[1], replies[0]
 		fitsAgain, _ := reused.Merge(family, asOf, login(1, 1), feature.Day, replies, &again)

@@ -18,16 +18,23 @@ type hashSet struct {
 type setItem struct {
 	hash           event.Hash
 	oldest, newest int64
-	operands       [feature.MaxOperands]event.Hash // of an id's first copy
-	mixed          bool                            // another copy has other operands
-	mask, added    uint8                           // the features on which it is accounted for, and on which that added to the totals
+	members        [feature.MaxOperands]uint64 // of an id's copies, in part
+	mask, counted  uint8                       // the features on which it is accounted for, and on which an id is in the figure
 }
 
-// reset empties the set, which must then be given no more than so many items.
-func (s *hashSet) reset(most int) {
-	size := 2 << bits.Len(uint(most))
-	s.slots, s.items = slices.Grow(s.slots[:0], size)[:size], s.items[:0]
+// reset empties the set, and makes room for so many items.
+func (s *hashSet) reset(room int) {
+	s.items = s.items[:0]
+	s.index(room)
+}
+
+func (s *hashSet) index(room int) {
+	size := 2 << bits.Len(uint(room))
+	s.slots = slices.Grow(s.slots[:0], size)[:size]
 	clear(s.slots)
+	for i := range s.items {
+		*s.slot(s.items[i].hash) = uint32(i + 1)
+	}
 }
 
 func (s *hashSet) slot(hash event.Hash) *uint32 {
@@ -40,6 +47,9 @@ func (s *hashSet) slot(hash event.Hash) *uint32 {
 
 // get finds or adds an item. The pointer is valid until the next call.
 func (s *hashSet) get(hash event.Hash) *setItem {
+	if 2*len(s.items) >= len(s.slots) {
+		s.index(len(s.items))
+	}
 	slot := s.slot(hash)
 	if *slot == 0 {
 		s.items = append(s.items, setItem{hash: hash, oldest: math.MaxInt64, newest: math.MinInt64})

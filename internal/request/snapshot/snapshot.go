@@ -2,15 +2,15 @@
 //
 // A snapshot is laid out as below. A part in brackets is there only when its flag is set.
 //
-//	version and flags (1) | depth (uvarint) | included (1) | present (1) | a total for each feature
+//	version and flags (1) | depth (uvarint) | [included (1) | present (1) | a total for each feature]
 //	[correction (uvarint)] | [pending (length and entries)] | [recent entries, to the end]
 //
-// An entry is a fact with its time relative to ListBase, and then its Present mask. A hot key's lists are sent once for
-// all the snapshots of a section, each of which then ends in the lists' offset (uvarint) among those that are shared.
+// An entry is a fact with its time relative to ListBase, and then a mask. A hot key's snapshot has only a place on a tape:
+//
+//	version and flags (1) | included (1) | present (1) | tape (8) | length (uvarint)
 package snapshot
 
 import (
-	"cmp"
 	"encoding/binary"
 
 	"example.com/velocity/internal/codec"
@@ -23,10 +23,11 @@ const (
 	flagDuplicate
 	flagCorrection
 	flagPending
-	flagShared
+	flagTaped
+	flagBase
 
-	version     = 2 << 5
-	versionMask = 7 << 5
+	version     = 3 << 6
+	versionMask = 3 << 6
 )
 
 // A Snapshot describes a key at the replica's applied log index.
@@ -47,26 +48,23 @@ type Snapshot struct {
 	// Recent lists the copies in the last Depth applied log entries.
 	Recent []byte
 	Depth  uint64
-	// SharedAt is 0, or one more than the offset of shared lists. Their Pending has the scored copy too.
-	SharedAt int
+
+	// Tape, unless it is zero, stands for Base and the lists. Its first TapeLength bytes have all that the replica holds.
+	Tape       TapeID
+	TapeLength int
 }
 
 // Reset empties the snapshot, and keeps the memory of its lists.
 func (s *Snapshot) Reset(settled bool) {
 	s.Settled, s.Duplicate, s.Base, s.Included, s.Present = settled, false, tally.Totals{}, 0, 0
-	s.Correction, s.Pending, s.Recent, s.Depth, s.SharedAt = 0, s.Pending[:0], s.Recent[:0], 0, 0
+	s.Correction, s.Pending, s.Recent, s.Depth, s.Tape = 0, s.Pending[:0], s.Recent[:0], 0, 0
 }
 
-// ListBase returns what the times in lists are relative to. It is the same for requests that come close together.
-func ListBase(asOf int64) int64 { return asOf &^ 1023 }
+// ListBase returns what the times in lists are relative to: the start of the period that one tape serves.
+func ListBase(asOf int64) int64 { return asOf - asOf%TapePeriod.Milliseconds() }
 
-// Share appends the snapshot's lists to those of its section, and makes it refer to them.
-func (s *Snapshot) Share(shared []byte) []byte {
-	s.SharedAt = len(shared) + 1
-	return codec.AppendBytes(codec.AppendBytes(shared, s.Pending), s.Recent)
-}
-
-// AppendEntry adds a copy to a Pending or Recent list. present has the distinct features whose Base holds its member.
+// AppendEntry adds a copy to a list. For a pending copy, present has the distinct features whose Base holds its member.
+// For a recent one, it has the features whose Base counts it.
 func AppendEntry(list []byte, family *feature.Family, asOf int64, fact *feature.Fact, present uint8) []byte {
 	return append(tally.AppendFact(list, family, fact, ListBase(asOf)), present)
 }
@@ -78,23 +76,34 @@ func readEntry(r *codec.Reader, family *feature.Family, base int64, fact *featur
 
 // Append encodes the snapshot.
 func (s *Snapshot) Append(dst []byte, family *feature.Family) []byte {
-	flags := version | flag(s.Settled, flagSettled) | flag(s.Duplicate, flagDuplicate) |
-		flag(s.Correction != 0, flagCorrection) | flag(len(s.Pending) > 0 &&
-		s.SharedAt == 0, flagPending) | flag(s.SharedAt != 0, flagShared)
-	dst = append(binary.AppendUvarint(append(dst, flags), s.Depth), s.Included, s.Present)
-	for i := range family.Features {
-		dst = s.Base[i].Append(dst)
+	flags := version | flag(s.Settled, flagSettled) | flag(s.Duplicate, flagDuplicate)
+	if s.Tape != 0 {
+		dst = binary.LittleEndian.AppendUint64(append(dst, flags|flagTaped, s.Included, s.Present), uint64(s.Tape))
+		return binary.AppendUvarint(dst, uint64(s.TapeLength))
+	}
+	flags |= flag(s.hasBase(family), flagBase) | flag(s.Correction != 0, flagCorrection) | flag(len(s.Pending) > 0, flagPending)
+	dst = binary.AppendUvarint(append(dst, flags), s.Depth)
+	if flags&flagBase != 0 {
+		dst = append(dst, s.Included, s.Present)
+		for i := range family.Features {
+			dst = s.Base[i].Append(dst)
+		}
 	}
 	if s.Correction != 0 {
 		dst = binary.AppendUvarint(dst, s.Correction)
-	}
-	if s.SharedAt != 0 {
-		return binary.AppendUvarint(dst, uint64(s.SharedAt-1))
 	}
 	if len(s.Pending) > 0 {
 		dst = codec.AppendBytes(dst, s.Pending)
 	}
 	return append(dst, s.Recent...)
+}
+
+func (s *Snapshot) hasBase(family *feature.Family) bool {
+	bits := int64(s.Included | s.Present)
+	for _, total := range s.Base[:len(family.Features)] {
+		bits |= total.Lo | total.Hi
+	}
+	return bits != 0
 }
 
 func flag(set bool, bit byte) byte {
@@ -104,27 +113,28 @@ func flag(set bool, bit byte) byte {
 	return 0
 }
 
-// Decode points s at a reply's bytes, which it doesn't copy.
-func (s *Snapshot) Decode(reply *Reply, family *feature.Family) error {
-	r := codec.NewReader(reply.Data)
+// Decode points s at some bytes, which it doesn't copy.
+func (s *Snapshot) Decode(data []byte, family *feature.Family) error {
+	r := codec.NewReader(data)
 	flags := r.Byte()
 	if flags&versionMask != version {
 		r.Fail()
 	}
+	*s = Snapshot{}
 	s.Settled, s.Duplicate = flags&flagSettled != 0, flags&flagDuplicate != 0
-	s.Depth, s.Included, s.Present = r.Uvarint(), r.Byte(), r.Byte()
-	for i := range family.Features {
-		s.Base[i] = tally.ReadTotal(&r)
+	if flags&flagTaped != 0 {
+		s.Included, s.Present, s.Tape, s.TapeLength = r.Byte(), r.Byte(), TapeID(r.Uint64()), int(r.Uvarint())
+		return r.Err()
 	}
-	s.Correction, s.Pending, s.SharedAt = 0, nil, 0
+	s.Depth = r.Uvarint()
+	if flags&flagBase != 0 {
+		s.Included, s.Present = r.Byte(), r.Byte()
+		for i := range family.Features {
+			s.Base[i] = tally.ReadTotal(&r)
+		}
+	}
 	if flags&flagCorrection != 0 {
 		s.Correction = r.Uvarint()
-	}
-	if flags&flagShared != 0 {
-		offset := min(r.Uvarint(), uint64(len(reply.Shared)))
-		lists := codec.NewReader(reply.Shared[offset:])
-		s.SharedAt, s.Pending, s.Recent = int(offset)+1, lists.Bytes(), lists.Bytes()
-		return cmp.Or(r.Err(), lists.Err())
 	}
 	if flags&flagPending != 0 {
 		s.Pending = r.Bytes()
@@ -132,3 +142,5 @@ func (s *Snapshot) Decode(reply *Reply, family *feature.Family) error {
 	s.Recent = r.Rest()
 	return r.Err()
 }
+
+func isTaped(data []byte) bool { return len(data) > 0 && data[0]&flagTaped != 0 }

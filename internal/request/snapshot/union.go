@@ -7,13 +7,10 @@ import (
 	"example.com/velocity/internal/feature"
 )
 
-// lists are all that the replies to one request list.
-type lists struct {
+// keyed is what it takes to read one key's entries.
+type keyed struct {
 	family         *feature.Family
 	base, idMemory int64
-	pending        []byte        // the lead's
-	recent         []byte        // likewise
-	behind         []pendingList // the other replicas' lists that differ from the lead's
 }
 
 type pendingList struct {
@@ -21,59 +18,59 @@ type pendingList struct {
 	agrees  bool // with the lead on who is a member; see Snapshot.Correction
 }
 
-// mostEntries bounds their entries, even if each list ends in a broken one.
-func (l *lists) mostEntries() int {
-	entries := len(l.pending)/event.HashSize + len(l.recent)/event.HashSize + 2
-	for _, list := range l.behind {
-		entries += len(list.entries)/event.HashSize + 1
-	}
-	return entries
-}
+const smallestEntry = event.HashSize + 3
 
 // A union adds up each pending event once, unless the lead has applied it.
 type union struct {
-	*lists
-	totals  tally.Totals
-	ids     hashSet // the features on which each id is accounted for
-	members hashSet // the distinct features in which each member is accounted for
+	keyed
+	totals       tally.Totals
+	ids          hashSet // the features on which each id is accounted for
+	members      hashSet // the distinct features in which each member is accounted for
+	rivalMembers bool    // two copies of some id name different members
+}
+
+// reset empties the union, for about so many copies.
+func (u *union) reset(k keyed, copies int) {
+	u.keyed, u.totals, u.rivalMembers = k, tally.Totals{}, false
+	u.ids.reset(copies)
+	u.members.reset(copies)
 }
 
 // add works out the totals, without those of the scored event, if any. It reports false if the lists don't fit together.
-func (u *union) add(l *lists, scored *feature.Fact, included uint8) (fits bool, err error) {
-	u.lists, u.totals = l, tally.Totals{}
-	copies := l.mostEntries() + 1
-	u.ids.reset(copies)
-	u.members.reset(copies * feature.MaxOperands)
+func (u *union) add(k keyed, lead *Snapshot, behind []pendingList, scored *feature.Fact) (fits bool, err error) {
+	u.reset(k, (len(lead.Pending)+len(lead.Recent))/smallestEntry+2*len(behind)+1)
 	if scored != nil {
 		u.claimID(scored)
-		u.claimMembers(scored, scored.Counts&^included, false)
+		u.claimMembers(scored, scored.Counts&^lead.Included)
 	}
-	fits, err = u.addList(pendingList{l.pending, true})
-	if !fits || len(l.behind) == 0 {
+	fits, err = u.addList(pendingList{lead.Pending, true})
+	if !fits || len(behind) == 0 {
 		return fits, err
 	}
-	fits, err = u.claimRecent()
-	if !fits {
-		return false, err
+	fits, err = u.claimRecent(lead.Recent)
+	for i := 0; fits && i < len(behind); i++ {
+		fits, err = u.addList(behind[i])
 	}
-	for _, list := range l.behind {
-		fits, err = u.addList(list)
-		if !fits {
-			return false, err
-		}
-	}
-	return true, nil
+	return fits, err
 }
 
-func (u *union) claimRecent() (fits bool, err error) {
+func (u *union) addTo(totals *tally.Totals) {
+	for i, f := range u.family.Features {
+		totals[i].Merge(f.Kind, u.totals[i])
+	}
+}
+
+func (u *union) claimRecent(recent []byte) (fits bool, err error) {
 	var fact feature.Fact
-	r := codec.NewReader(u.recent)
+	r := codec.NewReader(recent)
 	for r.Len() > 0 {
 		present := readEntry(&r, u.family, u.base, &fact)
-		if id, _ := u.claimID(&fact); id == nil {
+		id, _ := u.claimID(&fact)
+		if id == nil {
 			return false, r.Err()
 		}
-		u.claimMembers(&fact, present, false)
+		id.counted |= present
+		u.claimMembers(&fact, present)
 	}
 	return r.Err() == nil, r.Err()
 }
@@ -89,8 +86,8 @@ func (u *union) addList(list pendingList) (fits bool, err error) {
 		}
 		fresh &^= present
 		if fresh != 0 {
-			id.added |= fresh
-			u.totals.Add(u.family, fresh&^u.claimMembers(&fact, fresh, true), &fact)
+			id.counted |= fresh
+			u.totals.Add(u.family, fresh&^u.claimMembers(&fact, fresh), &fact)
 		}
 	}
 	return r.Err() == nil, r.Err()
@@ -100,10 +97,8 @@ func (u *union) addList(list pendingList) (fits bool, err error) {
 // apart to be sure that they are one event, only the ordered log can tell, and it returns nil.
 func (u *union) claimID(fact *feature.Fact) (id *setItem, fresh uint8) {
 	id = u.ids.get(fact.ID)
-	if id.oldest > id.newest {
-		id.operands = fact.Operands
-	}
-	fresh, id.mixed = fact.Counts&^id.mask, id.mixed || id.operands != fact.Operands
+	u.noteMembers(id, fact)
+	fresh = fact.Counts &^ id.mask
 	id.mask |= fact.Counts
 	id.oldest, id.newest = min(id.oldest, fact.Time), max(id.newest, fact.Time)
 	if !tally.Near(id.oldest, id.newest, u.idMemory) {
@@ -112,14 +107,21 @@ func (u *union) claimID(fact *feature.Fact) (id *setItem, fresh uint8) {
 	return id, fresh
 }
 
+// noteMembers compares a copy's members with those of its id's other copies.
+func (u *union) noteMembers(id *setItem, fact *feature.Fact) {
+	for i, operand := range u.family.Operands {
+		if member := fact.Operands[i].Hi; operand.Member && member != 0 {
+			u.rivalMembers = u.rivalMembers || id.members[i] != 0 && id.members[i] != member
+			id.members[i] = member
+		}
+	}
+}
+
 // claimMembers accounts for a copy's members in the distinct features of mask, and returns those that had them.
-func (u *union) claimMembers(fact *feature.Fact, mask uint8, adding bool) (had uint8) {
+func (u *union) claimMembers(fact *feature.Fact, mask uint8) (had uint8) {
 	for ; mask != 0; mask &= mask - 1 {
 		if f := tally.First(u.family, mask); f.Kind == feature.Distinct {
 			member, bit := u.members.get(fact.Member(f)), uint8(1)<<f.Bit
-			if adding {
-				member.added |= bit &^ member.mask
-			}
 			had |= member.mask & bit
 			member.mask |= bit
 		}
@@ -127,24 +129,21 @@ func (u *union) claimMembers(fact *feature.Fact, mask uint8, adding bool) (had u
 	return had
 }
 
-// shareOf is for a union that was made without a scored event. It returns the features on which its totals count that
-// event or its member already. If the union would have come out differently with the event first, sure is false.
-func (u *union) shareOf(scored *feature.Fact, included, present uint8) (added uint8, sure bool) {
-	wanted := scored.Counts &^ included
+// shareOf is for a union that was made without a scored event. It returns the features on which the lead's recent copies
+// or the totals count that event or its member. If the id's copies may be several events, sure is false.
+func (u *union) shareOf(scored *feature.Fact) (counted uint8, sure bool) {
 	if id := u.ids.find(scored.ID); id != nil {
-		if id.mixed || id.operands != scored.Operands || id.oldest != scored.Time || id.newest != scored.Time ||
-			id.added&^wanted != 0 {
+		if !tally.Near(min(id.oldest, scored.Time), max(id.newest, scored.Time), u.idMemory) {
 			return 0, false
 		}
-		added = id.added
+		counted = id.counted
 	}
-	for m := wanted; m != 0; m &= m - 1 {
+	for m := scored.Counts &^ counted; m != 0; m &= m - 1 {
 		if f := tally.First(u.family, m); f.Kind == feature.Distinct {
-			added &^= 1 << f.Bit
 			if member := u.members.find(scored.Member(f)); member != nil {
-				added |= member.added & (1 << f.Bit)
+				counted |= member.mask & (1 << f.Bit)
 			}
 		}
 	}
-	return added, added&present == 0
+	return counted, true
 }

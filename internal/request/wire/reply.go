@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -83,8 +82,8 @@ const (
 	Snapshots
 	// Settled says that the snapshots are of the log alone.
 	Settled
-	// sharedLists marks what is no answer, but the lists that the snapshots of the answers after it refer to.
-	sharedLists
+	// pieces marks what is no answer, but the section's news of hot keys.
+	pieces
 )
 
 // An Answer is a replica's reply to one part.
@@ -93,7 +92,6 @@ type Answer struct {
 	Flags     AnswerFlags
 	Refusal   Refusal
 	Snapshots []byte
-	Shared    []byte // the lists that its section's snapshots share; a copy, which may be kept
 }
 
 const sizeBytes = 4
@@ -125,18 +123,8 @@ func BeginAnswer(dst []byte, number uint32, flags AnswerFlags, refusal Refusal) 
 	return Begin(append(binary.LittleEndian.AppendUint32(dst, number), byte(flags), byte(refusal)))
 }
 
-// InsertShared puts the lists that a section's snapshots share, if any, before its answers. The section must be open.
-func InsertShared(dst []byte, section Mark, lists []byte) []byte {
-	if len(lists) == 0 {
-		return dst
-	}
-	answers := len(dst)
-	dst, mark := BeginAnswer(dst, 0, sharedLists, NotRefused)
-	dst = append(dst, lists...)
-	mark.End(dst)
-	dst = append(dst, dst[section:answers]...)
-	return append(dst[:section], dst[answers:]...)
-}
+// BeginPieces appends the head of a section's news of hot keys, which follows its answers.
+func BeginPieces(dst []byte) ([]byte, Mark) { return BeginAnswer(dst, 0, pieces, NotRefused) }
 
 // ReadSized reads what was appended between Begin and End.
 func ReadSized(r *codec.Reader) []byte { return r.Take(int(r.Uint32())) }
@@ -145,6 +133,7 @@ func ReadSized(r *codec.Reader) []byte { return r.Take(int(r.Uint32())) }
 type Section struct {
 	Standing
 	Answers []Answer
+	Pieces  []byte // see snapshot.Piece
 }
 
 // A Reply is a decoded reply frame. Decode reuses its slices, and its snapshots point into the frame.
@@ -161,7 +150,7 @@ func (p *Reply) Decode(sections []byte) error {
 		p.Sections = append(p.Sections, Section{})
 		s, first := &p.Sections[len(p.Sections)-1], len(p.Answers)
 		s.read(&r)
-		if !p.readAnswers(ReadSized(&r)) {
+		if !p.readAnswers(s, ReadSized(&r)) {
 			r.Fail()
 		}
 		s.Answers = p.Answers[first:]
@@ -181,22 +170,21 @@ func (s *Standing) read(r *codec.Reader) {
 	s.Applied, s.Age = r.Uvarint(), time.Duration(r.Uvarint())*time.Millisecond
 }
 
-func (p *Reply) readAnswers(data []byte) (sound bool) {
+func (p *Reply) readAnswers(s *Section, data []byte) (sound bool) {
 	const head = 6 + sizeBytes
-	var shared []byte
 	for len(data) >= head {
 		size := binary.LittleEndian.Uint32(data[head-sizeBytes:])
 		if uint64(size) > uint64(len(data)-head) {
 			return false
 		}
 		end := head + int(size)
-		if AnswerFlags(data[4]) == sharedLists {
-			shared = bytes.Clone(data[head:end])
+		if AnswerFlags(data[4]) == pieces {
+			s.Pieces = data[head:end:end]
 		} else {
 			p.Answers = append(p.Answers, Answer{})
 			a := &p.Answers[len(p.Answers)-1]
 			a.Number, a.Flags, a.Refusal = binary.LittleEndian.Uint32(data), AnswerFlags(data[4]), Refusal(data[5])
-			a.Snapshots, a.Shared = data[head:end:end], shared
+			a.Snapshots = data[head:end:end]
 		}
 		data = data[end:]
 	}

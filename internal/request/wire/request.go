@@ -2,7 +2,7 @@
 //
 // A request frame is:
 //
-//	map version | definitions version | count, then the numbers of calls that are now stored everywhere | calls
+//	map version | definitions version | hot keys (length and bytes) | count, then the numbers of calls now stored everywhere | calls
 //	call: number | as_of, as a difference from the call before | count, then parts | event (length and bytes)
 //	part: shard | flags (1) | families | since
 //
@@ -48,10 +48,14 @@ type Call struct {
 	AsOf   int64
 	Parts  []Part
 	Event  event.Event
+	// Following is the frame's snapshot.Following.
+	Following []byte
 }
 
 // A RequestBuilder collects the calls for one node. The zero value is empty.
 type RequestBuilder struct {
+	Following []byte // for the next Finish
+
 	confirmed, calls, frame []byte
 	confirmations           uint64
 	asOf                    int64
@@ -85,7 +89,8 @@ func (b *RequestBuilder) HasConfirmations() bool { return b.confirmations > 0 }
 
 // Finish returns the frame, which is valid until the next Finish, and empties the builder.
 func (b *RequestBuilder) Finish(mapVersion uint64, definitions uint32) []byte {
-	b.frame = codec.AppendUvarints(b.frame[:0], mapVersion, uint64(definitions), b.confirmations)
+	b.frame = codec.AppendUvarints(b.frame[:0], mapVersion, uint64(definitions))
+	b.frame = binary.AppendUvarint(codec.AppendBytes(b.frame, b.Following), b.confirmations)
 	b.frame = append(append(b.frame, b.confirmed...), b.calls...)
 	b.confirmed, b.calls, b.confirmations, b.asOf = b.confirmed[:0], b.calls[:0], 0, 0
 	return b.frame
@@ -108,12 +113,13 @@ type Request struct {
 func (q *Request) Decode(frame []byte) error {
 	r := codec.NewReader(frame)
 	q.MapVersion, q.Definitions = r.Uvarint(), uint32(r.Uvarint())
+	following := r.Bytes()
 	q.Confirmed, q.Calls, q.parts = q.Confirmed[:0], q.Calls[:0], q.parts[:0]
 	for range r.Count() {
 		q.Confirmed = append(q.Confirmed, r.Uint32())
 	}
 	for asOf := int64(0); r.Len() > 0; {
-		q.Calls = append(q.Calls, Call{Number: r.Uint32()})
+		q.Calls = append(q.Calls, Call{Number: r.Uint32(), Following: following})
 		asOf += r.Varint()
 		first, count := len(q.parts), int(r.Byte())
 		if count > feature.MaxFamilies || len(q.Calls) > maxCalls {

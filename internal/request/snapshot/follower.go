@@ -1,0 +1,152 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+)
+
+const (
+	// mostFollowed bounds what a request frame says about hot keys. Keys that turn hot later go on getting lists.
+	mostFollowed = 64
+	// followFor is how long a key is followed after a replica last called it hot.
+	followFor = time.Second
+	// keepFor is how long a tape is kept after its last piece. It outlasts the wait between a call's retries.
+	keepFor = 2 * TapePeriod
+)
+
+// A Follower is a coordinator's record of hot keys, and its copies of their tapes. The zero value is empty.
+type Follower struct {
+	keys    []followedKey
+	mirrors []*mirror
+	byID    map[TapeID]*mirror
+	spare   []*series
+	sweptAt time.Duration
+}
+
+type followedKey struct {
+	key   uint64
+	shard cluster.ShardID
+	hotAt time.Duration
+}
+
+// A mirror is what has come of one tape.
+type mirror struct {
+	id             TapeID
+	node           cluster.NodeID
+	series         *series
+	began, through uint64
+	length         int
+	unread         []byte // its end, which the series has yet to add up
+	joined         bool   // the series' totals take it in
+}
+
+// Take takes in the pieces that a node sent for a shard.
+func (f *Follower) Take(from cluster.NodeID, shard cluster.ShardID, pieces []byte, now time.Duration) error {
+	r := codec.NewReader(pieces)
+	for r.Len() > 0 {
+		p := readPiece(&r)
+		if r.Err() != nil {
+			break
+		}
+		if p.Hot {
+			f.follow(p.Key, shard, now)
+		}
+		m := f.byID[p.Tape]
+		if m == nil && p.Tape != 0 && p.Offset == 0 {
+			m = f.addMirror(from, &p)
+		}
+		if m != nil {
+			m.extend(&p, now)
+		}
+	}
+	return r.Err()
+}
+
+func (f *Follower) follow(key uint64, shard cluster.ShardID, now time.Duration) {
+	if i := slices.IndexFunc(f.keys, func(k followedKey) bool { return k.key == key }); i >= 0 {
+		f.keys[i].hotAt = now
+	} else if len(f.keys) < mostFollowed {
+		f.keys = append(f.keys, followedKey{key, shard, now})
+	}
+}
+
+func (f *Follower) addMirror(from cluster.NodeID, p *Piece) *mirror {
+	if f.byID == nil {
+		f.byID = map[TapeID]*mirror{}
+	}
+	m := f.seriesOf(p.Series).addMirror()
+	m.id, m.node, m.began = p.Tape, from, p.Began
+	f.mirrors, f.byID[m.id] = append(f.mirrors, m), m
+	return m
+}
+
+func (f *Follower) seriesOf(id uint64) *series {
+	for _, m := range f.mirrors {
+		if m.series.id == id {
+			return m.series
+		}
+	}
+	s := new(series)
+	if last := len(f.spare) - 1; last >= 0 {
+		s, f.spare = f.spare[last], f.spare[:last]
+	}
+	s.reset(id)
+	return s
+}
+
+// extend ignores a piece that would leave a gap, which follows a copy of the tape that has been dropped.
+func (m *mirror) extend(p *Piece, now time.Duration) {
+	if p.Offset < 0 || p.Offset > m.length {
+		return
+	}
+	news := p.Data[min(m.length-p.Offset, len(p.Data)):]
+	m.unread, m.length, m.through = append(m.unread, news...), m.length+len(news), max(m.through, p.Through)
+	m.series.fedAt = now
+}
+
+// Forget drops the keys that have cooled, and the tapes that have ended.
+func (f *Follower) Forget(now time.Duration) {
+	if now-f.sweptAt < TapePeriod/4 {
+		return
+	}
+	f.sweptAt = now
+	f.keys = slices.DeleteFunc(f.keys, func(k followedKey) bool { return now-k.hotAt > followFor })
+	f.mirrors = slices.DeleteFunc(f.mirrors, func(m *mirror) bool {
+		ended := now-m.series.fedAt > keepFor
+		if ended {
+			delete(f.byID, m.id)
+		}
+		if ended && m == m.series.mirrors[0] {
+			f.spare = append(f.spare, m.series)
+		}
+		return ended
+	})
+	if len(f.keys) == 0 {
+		f.spare = nil
+	}
+}
+
+// AppendFollowing appends the Following for a node.
+func (f *Follower) AppendFollowing(dst []byte, to cluster.NodeID, layout *cluster.Map) []byte {
+	count := len(dst)
+	dst = append(dst, 0)
+	for _, k := range f.keys {
+		if placement := layout.Shard(k.shard); placement != nil && slices.Contains(placement.Nodes(), to) {
+			dst = binary.LittleEndian.AppendUint64(dst, k.key)
+			dst[count]++
+		}
+	}
+	if dst[count] == 0 {
+		return dst[:count]
+	}
+	for _, m := range f.mirrors {
+		if m.node == to && f.sweptAt-m.series.fedAt < TapePeriod {
+			dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(dst, uint64(m.id)), uint32(m.length))
+		}
+	}
+	return dst
+}
