@@ -11,7 +11,7 @@ const (
 	// orderEvery is the leader's batch interval while nobody waits. Longer means fewer syncs, and longer pending lists.
 	orderEvery = 40 * time.Millisecond
 	// hotKeyRows pending on one key start a batch at once.
-	hotKeyRows = 24
+	hotKeyRows = 512
 	// rowsPrefetched is how many rows' events are loaded side by side for packing.
 	rowsPrefetched = 16
 	// A row waits this long for its coordinator's confirmation, which saves logging it whole and forwarding it.
