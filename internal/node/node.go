@@ -106,6 +106,7 @@ func Open(config Config) (*Node, error) {
 		r.Start()
 	}
 	config.Host.After(shard.TickEvery, n.tick)
+	config.Host.After(shard.TickEvery, n.reportOnTheSecond)
 	return n, nil
 }
 

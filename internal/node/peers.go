@@ -46,11 +46,7 @@ func (n *Node) sendItem(to cluster.NodeID, appendItem func([]byte) []byte) {
 	n.post(to, false, appendItem)
 }
 
-// sendWithTick is sendItem for an item that can wait for the next tick.
-func (n *Node) sendWithTick(to cluster.NodeID, appendItem func([]byte) []byte) {
-	n.post(to, true, appendItem)
-}
-
+// post sends an item at once, or with the next tick if it can wait.
 func (n *Node) post(to cluster.NodeID, canWait bool, appendItem func([]byte) []byte) {
 	buffer, _ := frameBuffers.Get().(*[]byte)
 	defer frameBuffers.Put(buffer)

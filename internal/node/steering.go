@@ -43,7 +43,7 @@ type steering struct {
 
 func (n *Node) steer() {
 	s, now, m := &n.steering, n.config.Host.Now(), n.Map()
-	if waited := now - s.reportedAt; waited >= control.ReportEvery || waited >= reportMovesEvery && n.hasMove() {
+	if now-s.reportedAt >= reportMovesEvery && n.hasMove() {
 		s.reportedAt = now
 		n.report(m, now)
 	}
@@ -51,6 +51,17 @@ func (n *Node) steer() {
 		s.plannedAt = now
 		n.startPlanning()
 	}
+}
+
+// reportOnTheSecond has all nodes report together, as far as their clocks agree, so that a relay wakes once for many.
+func (n *Node) reportOnTheSecond() {
+	if n.closed.Load() {
+		return
+	}
+	h := n.config.Host
+	n.report(n.Map(), h.Now())
+	now := time.UnixMilli(h.Wall())
+	h.After(now.Add(control.ReportEvery).Round(control.ReportEvery).Sub(now), n.reportOnTheSecond)
 }
 
 func (n *Node) hasMove() bool {
@@ -91,8 +102,9 @@ func ConditionOf(s shard.Status) control.Condition {
 	return control.Serving
 }
 
+// sendReport lets the reports that it relays wait for each other.
 func (n *Node) sendReport(to cluster.NodeID, report *control.Report) {
-	n.sendWithTick(to, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
+	n.post(to, report.Node != n.config.ID, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
 }
 
 // controlLeader returns zero unless this node has a control replica that has seen a working leader lately.
@@ -110,7 +122,7 @@ func (n *Node) receiveReport(from cluster.NodeID, data []byte) error {
 		return err
 	}
 	if firstHand {
-		n.sendWithTick(from, func(dst []byte) []byte { return append(dst, relayedItem) })
+		n.post(from, true, func(dst []byte) []byte { return append(dst, relayedItem) })
 	}
 	if s := &n.steering; leader == n.config.ID {
 		s.mu.Lock()

@@ -22,7 +22,7 @@ const (
 	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
 	burstFor     = 500 * time.Millisecond
 	sheddingWait = 5 * time.Millisecond
-	calmAfter    = 200 * time.Millisecond
+	calmAfter    = time.Second
 	mostWaiting  = 1 << 17
 	sweepEvery   = time.Millisecond
 
