@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 const (
 	maxBatchEvents = 1000
 	maxBatchBody   = 1 << 20
-	keptBuffers    = 256 << 10 // an exchange with more than this isn't reused
 )
 
 // A route is one of the calls that go to the cluster.
@@ -52,9 +50,6 @@ type exchange struct {
 	mistake  error // in a batch as a whole
 	pending  atomic.Int32
 	answered func()
-
-	body        bytes.Buffer // for a caller that has no buffer of its own
-	reply, sent []byte
 }
 
 // An item is one event or read.
@@ -84,9 +79,7 @@ func (x *exchange) release() {
 	}
 	clear(x.items)
 	x.items, x.mistake, x.answered = x.items[:0], nil, nil
-	if x.body.Cap()+cap(x.reply)+cap(x.sent) <= keptBuffers {
-		exchanges.Put(x)
-	}
+	exchanges.Put(x)
 }
 
 // start calls answered, perhaps before it returns, once finish may be called. The body must not change until then.
@@ -119,18 +112,18 @@ func (x *exchange) endOne() {
 	}
 }
 
-// finish returns the reply, which is valid until release.
-func (x *exchange) finish() (status int, body []byte) {
+// finish appends the reply, and ends the exchange.
+func (x *exchange) finish(dst []byte) (body []byte, status int) {
+	defer x.release()
 	switch {
 	case x.mistake != nil:
-		x.reply, status = appendMistake(x.reply[:0], x.mistake)
+		dst, status = appendMistake(dst, x.mistake)
 	case x.route == batchRoute:
-		x.reply, status = x.appendResults(x.reply[:0])
+		dst, status = x.appendResults(dst)
 	default:
-		x.reply, status = x.items[0].appendReply(x.reply[:0])
+		dst, status = x.items[0].appendReply(dst)
 	}
-	x.reply = append(x.reply, '\n')
-	return status, x.reply
+	return append(dst, '\n'), status
 }
 
 // appendResults answers a batch, whose events are each stored or turned down on their own.

@@ -47,22 +47,23 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // post takes any content type, since curl labels JSON as a form unless told otherwise.
 func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
-	x := newExchange()
-	defer x.release()
+	scratch := newScratch()
+	defer scratch.release()
 	parameters, err := parseParameters(r.URL.RawQuery)
 	if err == nil {
-		err = readBody(&x.body, w, r, route.maxBody())
+		err = readBody(&scratch.request, w, r, route.maxBody())
 	}
 	if err != nil {
 		body, status := appendMistake(nil, err)
 		writeJSON(w, status, append(body, '\n'))
 		return
 	}
-	answered := make(chan struct{})
-	h.cluster.Together(func() { x.start(h.cluster, route, parameters, x.body.Bytes(), func() { close(answered) }) })
+	x, answered := newExchange(), make(chan struct{})
+	h.cluster.Together(func() { x.start(h.cluster, route, parameters, scratch.request.Bytes(), func() { close(answered) }) })
 	<-answered
-	status, body := x.finish()
-	writeJSON(w, status, body)
+	var status int
+	scratch.body, status = x.finish(scratch.body[:0])
+	writeJSON(w, status, scratch.body)
 	if h.express != nil && isPlain(r) {
 		h.express.takeOver(w)
 	}

@@ -117,12 +117,9 @@ func (s *session) admit(h *head) bool {
 
 // reply runs on a goroutine of the cluster's client, so it leaves anything more than one write to another.
 func (s *session) reply() {
-	x, last := s.exchange, s.express.draining.Load()
-	status, body := x.finish()
-	x.sent = appendResponse(x.sent[:0], status, s.express.clock.Load().date, last, body)
-	_, err := s.conn.Write(x.sent)
-	x.release()
-	s.input, s.exchange = slices.Delete(s.input, 0, s.served), nil
+	last := s.express.draining.Load()
+	err := s.write(last)
+	s.input, s.exchange = append(s.input[:0], s.input[s.served:]...), nil
 	s.awaitRequest()
 	switch {
 	case err != nil:
@@ -134,6 +131,16 @@ func (s *session) reply() {
 	case len(s.input) > 0 || s.ended || !s.letGo():
 		go s.serve()
 	}
+}
+
+func (s *session) write(last bool) error {
+	scratch := newScratch()
+	defer scratch.release()
+	var status int
+	scratch.body, status = s.exchange.finish(scratch.body[:0])
+	scratch.response = appendResponse(scratch.response[:0], status, s.express.clock.Load().date, last, scratch.body)
+	_, err := s.conn.Write(scratch.response)
+	return err
 }
 
 func appendResponse(dst []byte, status int, date string, last bool, body []byte) []byte {

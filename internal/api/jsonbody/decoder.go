@@ -43,6 +43,7 @@ type Decoder struct {
 	event       intake.Event
 	query       intake.Query
 	fingerprint string
+	batch       [][]byte
 }
 
 // Event reads the body of an event.
@@ -64,19 +65,20 @@ func (d *Decoder) Query(body []byte) (*intake.Query, error) {
 }
 
 // Batch returns the bodies of the events in {"events": [...]}, as slices of body.
-func (d *Decoder) Batch(body []byte, most int) (events [][]byte, err error) {
-	err = d.decode(body, batchKeys, func(key string) error {
+func (d *Decoder) Batch(body []byte, most int) ([][]byte, error) {
+	d.batch = d.batch[:0]
+	err := d.decode(body, batchKeys, func(key string) error {
 		return d.each('[', key, func() error {
-			if len(events) == most {
+			if len(d.batch) == most {
 				return intake.Errorf(intake.TooLarge, key, "events has more than %d entries", most)
 			}
 			raw, err := d.value()
 			end := int(d.tokens.InputOffset())
-			events = append(events, body[end-len(raw):end])
+			d.batch = append(d.batch, body[end-len(raw):end])
 			return err
 		})
 	})
-	return events, err
+	return d.batch, err
 }
 
 func (d *Decoder) decodeOne(body []byte, keys []string) error {

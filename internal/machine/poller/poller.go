@@ -55,6 +55,7 @@ func (p *Poller) Close() {
 
 func (p *Poller) run() {
 	var round, own []arrival
+	var helpers sync.WaitGroup
 	notifyOwn := func() { notify(own) }
 	for open := true; open; {
 		began := time.Now()
@@ -62,7 +63,6 @@ func (p *Poller) run() {
 			open = p.set.awaitArrival()
 			continue
 		}
-		var helpers sync.WaitGroup
 		own = round[:min(len(round), socketsPerGoroutine)]
 		for others := range slices.Chunk(round[len(own):], socketsPerGoroutine) {
 			helpers.Go(func() { p.config.Around(func() { notify(others) }) })

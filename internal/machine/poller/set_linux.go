@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -100,11 +101,20 @@ func duplicate(conn syscall.Conn) (descriptor, error) {
 	return descriptor(fd), errors.Join(err, failure)
 }
 
-func (fd descriptor) read(b []byte) (int, error) { return unix.Read(int(fd), b) }
+func (fd descriptor) read(b []byte) (int, error) { return fd.transfer(unix.SYS_READ, b) }
+
+// transfer doesn't tell the scheduler of a call that can't block, which would wake its monitor and risk the core.
+func (fd descriptor) transfer(trap uintptr, b []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
 
 // write returns how much the kernel took.
 func (fd descriptor) write(b []byte) (int, error) {
-	n, err := unix.Write(int(fd), b)
+	n, err := fd.transfer(unix.SYS_WRITE, b)
 	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
 	}

@@ -116,7 +116,7 @@ func (s *Socket) Read(b []byte) (int, error) {
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
-	return max(n, 0), err
+	return n, err
 }
 
 func (s *Socket) Write(b []byte) (int, error) {
