@@ -100,12 +100,12 @@ func (f *Family) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
 
 // Fact works out which features count e, which must have the family's key.
 func (f *Family) Fact(e *event.Event) (fact Fact) {
-	fact.Set(f, e)
+	f.PutFact(&fact, e)
 	return fact
 }
 
-// Set is Family.Fact in place, which spares a hot path the copy.
-func (fact *Fact) Set(f *Family, e *event.Event) {
+// PutFact is Fact in place, which spares a hot path the copy.
+func (f *Family) PutFact(fact *Fact, e *event.Event) {
 	*fact = Fact{}
 	fact.ID, fact.Time, fact.Sender = e.Copy.ID(), e.Time, e.Sender
 	if e.Type < MaxTypes {

@@ -28,7 +28,7 @@ func appendTouches(dst []touch, defs *feature.Set, families event.FamilyMask, e 
 		t := &dst[len(dst)-1]
 		if t.family = defs.CountedOn(families.First(), e); t.family != nil {
 			t.key = t.family.Key(e)
-			t.fact.Set(t.family, e)
+			t.family.PutFact(&t.fact, e)
 		}
 	}
 	return dst
