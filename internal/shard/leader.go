@@ -134,12 +134,12 @@ func (r *Replica) pauseCampaigns() {
 }
 
 func (r *Replica) wantsElection(now time.Duration) bool {
-	if !r.isVoter() || r.applied < r.state.Index || !r.healthy() {
+	if !r.isVoter() || r.applied < r.state.Index || !r.healthy() || r.lag.aside {
 		return false
 	}
 	e := &r.elections
 	if e.leader == 0 {
-		return !r.led(now) || e.failures > 0
+		return !r.led(now) || e.failures > 0 || r.pending.span() > 0 && now-e.ledAt > busySilence+TickEvery
 	}
 	p := r.peers.get(nodeOf(e.leader))
 	followedFor := now - e.since
