@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/shard/consensus"
 )
 
 const (
@@ -82,6 +83,7 @@ type Node struct {
 	meter       meter
 	purge       purge
 	longJob     atomic.Bool
+	pacer       consensus.Pacer
 
 	mu      sync.Mutex // serialises changes to layout, and guards leaving
 	leaving []*shard.Replica
@@ -90,7 +92,7 @@ type Node struct {
 // Open replays the write-ahead log and starts the replicas, which catch up in the background.
 func Open(config Config) (*Node, error) {
 	config.fillDefaults()
-	n := &Node{config: config, budget: counts.NewBudget(config.Memory)}
+	n := &Node{config: config, budget: counts.NewBudget(config.Memory), pacer: consensus.Pacer{Host: config.Host}}
 	n.offers.next = config.Host.Rand() >> 1
 	first, err := n.loadMap()
 	if err != nil {

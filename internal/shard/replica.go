@@ -78,6 +78,7 @@ type Config struct {
 	Witness        *witness.Witness
 	Budget         *counts.Budget
 	LongJob        *atomic.Bool // set while one of the node's replicas sweeps or repairs
+	Pacer          *consensus.Pacer
 	Marker         event.Marker
 	RecomputeEvery time.Duration
 	Sizes          Sizes

@@ -155,7 +155,7 @@ func (r *Replica) openFiles(files *storage, repair repair) (opened openedFiles, 
 		return opened, logFault, err
 	}
 	opened.group, err = consensus.Open(consensus.Config{
-		Host: files.jobs, Lock: r, Log: files.log, Machine: &machine{Replica: r},
+		Pacer: r.Pacer, Host: files.jobs, Lock: r, Log: files.log, Machine: &machine{Replica: r},
 		KeepBytes: cmp.Or(r.Sizes.LogTail, defaultLogTail),
 	})
 	if err != nil || r.Shard == cluster.Control {

@@ -83,7 +83,7 @@ func (g *Group) applyNext() bool {
 		batch := g.applyQueue[0]
 		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
 		g.deliver(batch.GetResponses())
-		g.tail.trim(g.KeepBytes, g.writer.savedCommit) // only now does Raft know that it won't read them again
+		g.tail.trim(min(g.KeepBytes, mostKeptBytes), g.writer.savedCommit) // only now does Raft know that it won't read them again
 		if m := g.deferred; m != nil {
 			g.deferred = nil
 			g.Step(Message{m})

@@ -12,44 +12,102 @@ import (
 	"example.com/velocity/internal/host"
 )
 
-const catchUpRetry = 500 * time.Millisecond
+const (
+	catchUpRetry = 500 * time.Millisecond
+	// A message also has half as much again as the log has grown since the one before, so a member gains however slow the pace.
+	leastCatchUpBytes = 256 << 10
+	mostCatchUpBytes  = leastUnappliedBytes
+	catchUpStepBytes  = 64 << 10
+)
+
+// receiptContext marks the heartbeat that follows old entries. Its response says that they have arrived, without
+// waiting for the member's disk.
+const receiptContext = "receipt"
 
 var errMessageFull = errors.New("message is full")
 
-// sendFromDisk sends each member that needs entries older than the tail the append that Raft itself would have sent,
-// had it been able to wait for the disk. One append is in flight for each member, which paces a rebuild.
-func (g *Group) sendFromDisk() {
-	if !g.Leading() {
-		return
-	}
-	now, term := g.Host.Now(), g.Term()
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		sentAt, inFlight := g.catchUp[id]
-		if progress.Next > g.tail.before || inFlight && now-sentAt < catchUpRetry {
-			return
-		}
-		g.catchUp[id] = now
-		m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(id), Term: new(term)}
-		through := g.tail.before
-		g.Host.Go(host.Stream, func() { g.readAndSend(m, progress.Next, through) })
-	})
+// A laggard is a member that needs entries older than the tail. The leader sends it the appends that Raft itself would
+// have sent, had it been able to wait for the disk, one at a time.
+type laggard struct {
+	heardAt, sentAt time.Duration
+	queued          bool
+	turn            *turn
+	logBytes        int // tail.totalBytes at the last append
 }
 
-func (g *Group) readAndSend(m *raftpb.Message, next, through uint64) {
+func (l *laggard) endTurn() {
+	if l != nil && l.turn != nil {
+		l.turn.end()
+	}
+}
+
+// noteReceipt ends a turn, and reports whether the message was a receipt, which Raft must not see.
+func (g *Group) noteReceipt(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgHeartbeatResp || string(m.GetContext()) != receiptContext {
+		return false
+	}
+	g.laggards[m.GetFrom()].endTurn()
+	return true
+}
+
+// noteResponse queues the next append if a member lags. So one that is silent is sent nothing.
+func (g *Group) noteResponse(m *raftpb.Message) {
+	member, answersAppend := m.GetFrom(), m.GetType() == raftpb.MsgAppResp
+	l := g.laggards[member]
+	if mayLag := m.GetType() == raftpb.MsgHeartbeatResp || answersAppend && (l != nil || m.GetReject()); !mayLag {
+		return
+	}
+	if g.neededFromDisk(member) == 0 {
+		l.endTurn()
+		delete(g.laggards, member)
+		return
+	}
+	if l == nil {
+		l = &laggard{logBytes: g.tail.totalBytes}
+		g.laggards[member] = l
+	}
+	l.heardAt = g.Host.Now()
+	if !l.queued && (answersAppend || l.sentAt == 0 || l.heardAt-l.sentAt > catchUpRetry) {
+		l.queued = true
+		g.Pacer.take(func(t *turn) { g.startTurn(member, l, t) })
+	}
+}
+
+// neededFromDisk returns the next entry that a leader owes a member if that is older than the tail, and otherwise zero.
+func (g *Group) neededFromDisk(member uint64) (next uint64) {
+	if g.stopped || !g.Leading() {
+		return 0
+	}
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == member && progress.Next <= g.tail.before {
+			next = progress.Next
+		}
+	})
+	return next
+}
+
+func (g *Group) startTurn(member uint64, l *laggard, t *turn) {
+	g.Lock.Lock()
+	defer g.Lock.Unlock()
+	next, now := g.neededFromDisk(member), g.Host.Now()
+	l.queued, l.sentAt, l.turn = false, now, t
+	if next == 0 || g.laggards[member] != l || now-l.heardAt > catchUpRetry {
+		t.end()
+		return
+	}
+	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(member), Term: new(g.Term())}
+	size := min(leastCatchUpBytes+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes)
+	l.logBytes = g.tail.totalBytes
+	m.Commit = new(g.tail.before)
+	g.Host.Go(host.Stream, func() { g.readAndSend(m, next, size) })
+}
+
+// readAndSend fills an append with about size bytes of the entries from next up to its commit index.
+func (g *Group) readAndSend(m *raftpb.Message, next uint64, size int) {
 	from := max(next, g.Log.First())
 	previousTerm, _ := g.Log.Term(from - 1)
-	var err error
-	if size := 0; from <= through {
-		err = g.Log.Scan(from, through, func(e shardlog.Entry) error {
-			m.Entries = append(m.Entries, fromDisk(e))
-			size += len(e.Data)
-			if size >= maxMessageBytes {
-				return errMessageFull
-			}
-			return nil
-		})
-	}
-	m.Index, m.LogTerm, m.Commit = new(from-1), new(previousTerm), new(through)
+	m.Index, m.LogTerm = new(from-1), new(previousTerm)
+	err := g.readEntries(m, size)
 
 	g.Lock.Lock()
 	defer g.Lock.Unlock()
@@ -62,5 +120,25 @@ func (g *Group) readAndSend(m *raftpb.Message, next, through uint64) {
 			g.Machine.SendRebase(m.GetTo(), from-1, previousTerm)
 		}
 		g.send(m)
+		g.send(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term, Context: []byte(receiptContext)})
 	}
+}
+
+func (g *Group) readEntries(m *raftpb.Message, size int) error {
+	if m.GetIndex() >= m.GetCommit() {
+		return nil
+	}
+	read := 0
+	return g.Log.Scan(m.GetIndex()+1, m.GetCommit(), func(e shardlog.Entry) error {
+		m.Entries = append(m.Entries, fromDisk(e))
+		before := read
+		read += len(e.Data)
+		if read >= size {
+			return errMessageFull
+		}
+		if read/catchUpStepBytes != before/catchUpStepBytes {
+			g.Host.Pace(host.Stream)
+		}
+		return nil
+	})
 }

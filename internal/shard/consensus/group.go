@@ -23,6 +23,8 @@ const (
 	unappliedPerKeptByte = 4
 	leastUnappliedBytes  = 2 * maxMessageBytes
 	mostUnappliedBytes   = 8 << 20
+	// mostKeptBytes is small because Raft sends a member what it lacks of the tail at once, past the Pacer.
+	mostKeptBytes = 256 << 10
 )
 
 // An Entry is a committed log entry. Data is empty in the entry with which a leader opens its term.
@@ -57,7 +59,8 @@ type Config struct {
 	Lock    sync.Locker
 	Log     *shardlog.Log
 	Machine Machine
-	// KeepBytes of applied entries stay in memory for members that are slightly behind.
+	Pacer   *Pacer // the node's
+	// KeepBytes of applied entries, up to mostKeptBytes, stay in memory for members that are slightly behind.
 	KeepBytes int
 }
 
@@ -79,8 +82,8 @@ type Group struct {
 	pumping      bool
 	stopped      bool
 
-	writer  writer
-	catchUp map[uint64]time.Duration // when each lagging member was last sent entries from disk
+	writer   writer
+	laggards map[uint64]*laggard
 }
 
 // Open reads the uncommitted end of the log. It blocks, and takes no lock. Call Restart next.
@@ -97,7 +100,7 @@ func (g *Group) Restart(id uint64, members Members) {
 	if id != g.id && id != g.Log.State().RaftID {
 		g.writer.dirty = true
 	}
-	g.id, g.applyQueue, g.deferred, g.catchUp = id, nil, nil, map[uint64]time.Duration{}
+	g.id, g.applyQueue, g.deferred, g.laggards = id, nil, nil, map[uint64]*laggard{}
 	g.writer.responses = nil
 	g.tail.members = members
 	node, err := raft.NewRawNode(&raft.Config{
@@ -173,7 +176,6 @@ func (g *Group) TakeOver() {
 func (g *Group) Heartbeat() {
 	if g.Leading() {
 		g.raft.Tick()
-		g.sendFromDisk()
 		g.Resume()
 	}
 }
@@ -194,7 +196,7 @@ func (g *Group) Propose(entries ...[]byte) (index uint64, ok bool) {
 // Step takes a message from another member.
 func (g *Group) Step(message Message) {
 	m := message.decoded
-	if g.stopped || m.GetTo() != g.id {
+	if g.stopped || m.GetTo() != g.id || g.noteReceipt(m) {
 		return
 	}
 	switch {
@@ -210,10 +212,7 @@ func (g *Group) Step(message Message) {
 	if g.stopped {
 		return
 	}
-	if _, lagging := g.catchUp[m.GetFrom()]; m.GetType() == raftpb.MsgAppResp && (lagging || m.GetReject()) {
-		delete(g.catchUp, m.GetFrom())
-		g.sendFromDisk()
-	}
+	g.noteResponse(m)
 	g.takeReady()
 }
 

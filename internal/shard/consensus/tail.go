@@ -24,6 +24,7 @@ type tail struct {
 	members            Members
 
 	appliedBytes, unappliedBytes int
+	totalBytes                   int // of the data of all that was ever appended
 }
 
 func loadTail(log *shardlog.Log) (*tail, error) {
@@ -67,6 +68,7 @@ func (t *tail) append(entries []*raftpb.Entry) {
 	}
 	for _, e := range entries {
 		t.unappliedBytes += weight(e)
+		t.totalBytes += len(e.GetData())
 	}
 	t.entries = append(t.entries, entries...)
 }
@@ -140,7 +142,7 @@ func (t *tail) Term(index uint64) (uint64, error) {
 func (t *tail) LastIndex() (uint64, error)  { return t.last(), nil }
 func (t *tail) FirstIndex() (uint64, error) { return t.before + 1, nil }
 
-// Snapshot never has one to give: sendFromDisk serves the members that need older entries.
+// Snapshot never has one to give: catchup.go serves the members that need older entries.
 func (t *tail) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
