@@ -15,6 +15,9 @@ const (
 	streamEvery = 50 * time.Millisecond // a job for each log entry would cost more than its copies do
 	bulkCopies  = 256                   // unread copies in a row that make the log's entries bulk
 	bulkPause   = 500 * time.Millisecond
+	// A bulk load is recomputed as it goes, so many copies at a time, and so is a rest that would take the stream long.
+	bulkGeneration = 1 << 18
+	bulkRest       = 1 << 15
 )
 
 // A streamer is the state of the stream job.
@@ -84,6 +87,7 @@ func (s *Store) noteEntry(now time.Duration) {
 			t.paused = true
 			s.cfg.Host.After(bulkPause, s.locked(s.endPause))
 		}
+		s.recompute.due = s.recompute.due || s.current().inline.Last() >= bulkGeneration
 	}
 }
 
@@ -100,6 +104,9 @@ func (s *Store) endPause() {
 		return
 	}
 	s.streamer.paused = false
+	if g := s.current(); g.inline.Last()-g.visited >= bulkRest {
+		s.recomputeThrough(g)
+	}
 	s.wakeStream()
 }
 

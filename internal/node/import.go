@@ -83,11 +83,12 @@ func (n *Node) offerAll(offers []addressedOffer, failed func(error), then func([
 }
 
 func (n *Node) offerRepeatedly(offer addressedOffer, attempts int, done func(takenOffer)) {
-	n.offer(offer, func(outcome takenOffer) {
+	ended := func(outcome takenOffer) {
 		if outcome.leader != 0 || attempts == 1 {
 			done(outcome)
 		} else {
 			n.offerRepeatedly(offer, attempts-1, done)
 		}
-	})
+	}
+	n.paceOffer(offer.Offer, func() { n.offer(offer, ended) })
 }

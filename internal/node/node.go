@@ -79,6 +79,7 @@ type Node struct {
 	journal     journal
 	outbox      outbox
 	offers      offers
+	importPace  importPace
 	steering    steering
 	meter       meter
 	purge       purge
@@ -127,6 +128,7 @@ func (n *Node) tick() {
 	n.releaseJournal()
 	n.purgeJournal()
 	n.expireOffers()
+	n.reviewImportRate()
 	n.retireReplicas()
 	n.config.Host.After(next, n.tick)
 }

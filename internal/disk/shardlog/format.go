@@ -20,7 +20,7 @@ const (
 	// maxEntrySize is the longest Entry.Data.
 	maxEntrySize = 16 << 20
 	// A compressed frame is closed once its entries reach blockSize, so they never exceed maxBlockSize.
-	blockSize    = 256 << 10
+	blockSize    = 128 << 10
 	maxBlockSize = blockSize + maxEntrySize + 32
 )
 

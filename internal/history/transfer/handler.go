@@ -20,8 +20,9 @@ const Prefix = "/v1/admin/history/"
 const (
 	// concurrentImports bounds the memory that chunks take on a node.
 	concurrentImports = 16
-	// importLimit is how long a node tries to store a chunk.
-	importLimit = 30 * time.Second
+	// importLimit is how long a node tries to store a chunk. Beside many requests, chunks wait long for their turn.
+	importLimit = 2 * time.Minute
+	readLimit   = time.Minute
 	// futureLimit is twice the limit for events, which leaves room for the difference between nodes' clocks.
 	futureLimit = 2 * time.Minute
 )
@@ -141,7 +142,7 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, http.StatusServiceUnavailable, "busy", "the node is busy with other imports")
 		return
 	}
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(2 * importLimit)) // where the transport can
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readLimit)) // where the transport can
 	var records []byte
 	if _, err := readFrame(r.Body, &records); err != nil {
 		httpapi.WriteError(w, http.StatusBadRequest, "invalid_chunk", fmt.Sprintf("a chunk is one frame of at most %d bytes: %v",
