@@ -107,9 +107,12 @@ func (r *reader) read(q *Query) error {
 	if !q.Settled && !r.mayList(queue.Len()) {
 		return errSettle
 	}
-	if q.Scored != nil && r.record.Large() && !r.busy(&r.live) { // a Warmer does it for a busy key
+	if q.Scored != nil && r.record.Large() {
 		var lines prefetch.List
-		r.batch.PrefetchProbe(&lines, q.Family, q.Key, q.Scored)
+		r.batch.PrefetchID(&lines, &r.record, q.Scored.ID)
+		if !r.busy(&r.live) { // a Warmer does it for a busy key
+			r.batch.PrefetchProbe(&lines, q.Family, q.Key, q.Scored)
+		}
 		lines.Issue()
 	}
 	if err := r.addUp(q); err != nil {

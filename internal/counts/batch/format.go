@@ -61,11 +61,11 @@ type correction struct {
 }
 
 func (h *head) appendHead(dst []byte) []byte {
-	dst = codec.AppendUvarints(append(dst, h.kind, h.slot), uint64(h.since), h.correction.index)
-	if h.correction.index != 0 {
-		dst = binary.AppendVarint(dst, h.correction.until)
+	dst = binary.AppendUvarint(append(dst, h.kind, h.slot), uint64(h.since))
+	if h.correction.index == 0 {
+		return append(dst, 0)
 	}
-	return dst
+	return binary.AppendVarint(binary.AppendUvarint(dst, h.correction.index), h.correction.until)
 }
 
 func (h *head) read(r *codec.Reader) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counts/tally"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A draft is the state of the key that a recompute is rewriting, besides its record.
@@ -32,14 +34,8 @@ func (r *run) rewriteKey(key arrivedKey) error {
 			return err
 		}
 	}
-	for rest := r.sortByID(key.arrivals); len(rest) > 0; {
-		n := leading(rest, sameHash)
-		r.part.warmAhead(rest)
-		if err := r.mergeID(rest[:n]); err != nil {
-			return err
-		}
-		r.did(n)
-		rest = rest[n:]
+	if err := r.mergeIDs(r.sortByID(key.arrivals)); err != nil {
+		return err
 	}
 	if record.correction != before {
 		r.corrected = append(r.corrected, record.key)
@@ -75,19 +71,50 @@ func (r *run) openKey(key arrivedKey) error {
 	return nil
 }
 
-// sortByID returns one key's arrivals with those of each id together, and tagged alike.
+// sortByID tags one key's arrivals with their ids instead, and sorts them by those.
 func (r *run) sortByID(arrivals []tag) []tag {
-	if len(arrivals) == 1 {
-		return arrivals
-	}
-	r.byID.reset(len(arrivals))
-	for i, t := range arrivals {
+	for i := range arrivals {
 		r.part.warmAhead(arrivals[i:])
-		r.byID.add(r.arrival(t).copy().id(), t.item)
+		arrivals[i].rehash(r.arrival(arrivals[i]).copy().id())
 		r.skimmed(4)
 	}
-	r.byID.sort(0, &r.pacer)
-	return r.byID.tags
+	r.order.sortBin(arrivals, 0, &r.pacer)
+	return arrivals
+}
+
+func (r *run) mergeIDs(arrivals []tag) error {
+	for warmed := 0; len(arrivals) > 0; {
+		if warmed <= 0 && r.record.Large() {
+			warmed = min(len(arrivals), itemsWarmed)
+			r.warmIDs(arrivals[:warmed])
+		}
+		n := leading(arrivals, sameHash)
+		if err := r.mergeID(arrivals[:n]); err != nil {
+			return err
+		}
+		r.did(n)
+		arrivals, warmed = arrivals[n:], warmed-n
+	}
+	return nil
+}
+
+// warmIDs loads some arrivals of a large key, and their parts of its index, into the CPU's cache, side by side.
+func (r *run) warmIDs(arrivals []tag) {
+	var lines prefetch.List
+	var room [itemsWarmed]event.Hash
+	parts := room[:0]
+	r.part.prefetch(&lines, arrivals)
+	for _, t := range arrivals {
+		if part, found := r.record.partFor(t.hash()); found && (len(parts) == 0 || part != parts[len(parts)-1]) {
+			parts = append(parts, part)
+			r.base.Prefetch(&lines, part)
+		}
+	}
+	lines.Issue()
+	for _, part := range parts {
+		r.base.PrefetchSlot(&lines, part)
+	}
+	lines.Issue()
 }
 
 // mergeID adds the arrivals of one id to the key.

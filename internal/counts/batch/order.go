@@ -39,6 +39,8 @@ type tag struct {
 
 func (t tag) hash() event.Hash { return event.Hash{Hi: t.hi, Lo: t.lo} }
 
+func (t *tag) rehash(hash event.Hash) { t.hi, t.lo = hash.Hi, hash.Lo }
+
 func sameHash(a, b *tag) bool { return a.hi == b.hi && a.lo == b.lo }
 
 // A tagList sorts uniform hashes in about linear time. Equal ones keep their order.

@@ -43,11 +43,11 @@ type run struct {
 	records  *coldstore.SortedReader
 	families [feature.MaxFamilies]horizon
 
-	inbox       inbox
-	copiesRead  int
-	part        *spool // of the inbox, being rewritten
-	byKey, byID tagList
-	out         output
+	inbox      inbox
+	copiesRead int
+	part       *spool  // of the inbox, being rewritten
+	order      tagList // of the part
+	out        output
 
 	draft      // of the key at hand
 	record     Record
@@ -165,14 +165,14 @@ func (r *run) arrival(t tag) arrival { return r.part.at(t.item) }
 func (r *run) rewritePart(part *spool) error {
 	defer part.free()
 	r.part = part
-	r.byKey.reset(part.items)
+	r.order.reset(part.items)
 	for place, item := range part.all() {
-		r.byKey.add(arrival(item).key(), place)
+		r.order.add(arrival(item).key(), place)
 		r.skimmed(1)
 	}
-	r.byKey.sort(r.inbox.partBits, &r.pacer)
+	r.order.sort(r.inbox.partBits, &r.pacer)
 	var group [keysWarmed]arrivedKey
-	for tags := r.byKey.tags; len(tags) > 0; {
+	for tags := r.order.tags; len(tags) > 0; {
 		keys := group[:0]
 		for len(tags) > 0 && len(keys) < keysWarmed {
 			n := leading(tags, sameHash)
@@ -206,12 +206,6 @@ func (r *run) warmRecords(keys []arrivedKey) {
 	lines.Issue()
 	for i := range keys {
 		keys[i].mayExist = r.base.PrefetchSlot(&lines, keys[i].hash())
-	}
-	lines.Issue()
-	for i := range keys {
-		if keys[i].mayExist {
-			r.base.PrefetchValue(&lines, keys[i].hash())
-		}
 	}
 	lines.Issue()
 }

@@ -147,8 +147,7 @@ func (r *recount) sort() {
 	for rest := r.rest; len(rest) > 0; {
 		key := rest[:leading(rest, sameHash)]
 		for i := range key {
-			id := r.at(key[i]).fact.ID
-			key[i].hi, key[i].lo = id.Hi, id.Lo
+			key[i].rehash(r.at(key[i]).fact.ID)
 			r.did(1)
 		}
 		r.order.sortBin(key, 0, &r.pacer)

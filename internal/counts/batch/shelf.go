@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A shelf is where a large key keeps its copies: in numbered pages, which are written once, and read only for an id
@@ -39,7 +40,7 @@ func (s *shelf) append(dst []byte) []byte {
 
 func (s *shelf) read(r *codec.Reader) {
 	*s = shelf{r.Uvarint(), uint32(r.Uvarint()), uint32(r.Uvarint()), r.Bytes(), r.Bytes()}
-	if s.indexParts >= pageWord {
+	if s.indexParts > mostParts {
 		r.Fail()
 	}
 }
@@ -55,11 +56,11 @@ func fingerprint(id event.Hash) uint32 { return uint32(id.Hi >> (64 - fingerprin
 // Numbered as in a heap, its leaves are those from the number of parts to twice that.
 func (s *shelf) partOf(fingerprint uint32) (first, width uint32) {
 	parts := max(s.indexParts, 1)
-	width = pageWord >> bits.Len32(parts)
-	if (pageWord|fingerprint)/width >= 2*parts {
-		width *= 2
+	widthBits := fingerprintBits - bits.Len32(parts)
+	if node := (pageWord | fingerprint) >> widthBits; node >= 2*parts {
+		widthBits++
 	}
-	return fingerprint &^ (width - 1), width
+	return fingerprint >> widthBits << widthBits, 1 << widthBits
 }
 
 // An index is a list of 32-bit words. One with pageWord set names the page of the fingerprints that follow it.
@@ -94,6 +95,22 @@ type loadedIndex struct {
 	first  uint32
 	index  index
 	buffer []byte
+}
+
+// partFor returns the entry of the index's part that would have an id, if the key has such entries.
+func (r *Record) partFor(id event.Hash) (entry event.Hash, found bool) {
+	if !r.Large() || r.shelf.indexParts == 0 {
+		return event.Hash{}, false
+	}
+	first, _ := r.shelf.partOf(fingerprint(id))
+	return r.shelf.entry(r.key, kindIndex, first), true
+}
+
+// PrefetchID lists the first lines that a Probe of a record touches for an id.
+func (v *Version) PrefetchID(lines *prefetch.List, r *Record, id event.Hash) {
+	if part, found := r.partFor(id); found {
+		v.Prefetch(lines, part)
+	}
 }
 
 // indexFor returns the part of a large key's index that would have a fingerprint. An expired part is empty.

@@ -17,6 +17,9 @@ const (
 	partSlots   = 1 // the mean ids of a part of a longer one
 )
 
+// mostParts keeps a part wider than one fingerprint.
+const mostParts = pageWord/2 - 1
+
 // agesPerLifetime is how many steps a key's pages expire in, for its index.
 const agesPerLifetime = 8
 
@@ -107,7 +110,7 @@ func (r *run) closeShelf() error {
 	s.recordBuf = append(s.recordBuf[:0], s.index...)
 	s.ages, s.index = s.agesBuf, s.recordBuf
 	if s.indexParts > 0 || ids > uint64(recordSlots*r.SmallLimit) {
-		s.growIndex(uint32(min(ids/uint64(partSlots*r.SmallLimit), pageWord-1)))
+		s.growIndex(uint32(min(ids/uint64(partSlots*r.SmallLimit), mostParts)))
 	}
 	s.edits.sort(0, &r.pacer)
 	for edits := s.edits.tags; len(edits) > 0; {
