@@ -17,7 +17,7 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 		t.Skip("needs two cores")
 	}
 	data, out := t.TempDir(), t.TempDir()
-	bench := exec.CommandContext(t.Context(), "go", "run", ".", "ladder", "death", "priorities", "import", "state", "floor", "--dir", data, "--out", out,
+	bench := exec.CommandContext(t.Context(), "go", "run", ".", "ladder", "hot-key", "death", "priorities", "import", "state", "floor", "--dir", data, "--out", out,
 		"--port=0", "--keep-free-gb=0", "--server-cores=1", "--dev-arg=--shards=4", "--dev-arg=--memory=256MiB", "--cards=2000",
 		"--rates=500", "--saturation=500", "--peak=500", "--duration=3s", "--warmup=0s", "--peer-time=1s", "--load-arg=--timeout=20s",
 		"--imports=import-jsonl,import-csv,import-parquet", "--import-events=1001")
@@ -35,12 +35,15 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 			run.Case == results.Ladder && (run.OKShare == 0 || run.Cost.Memory == 0) ||
 			strings.HasPrefix(run.Case, "state") && run.State.Views.Bytes == 0 ||
 			run.Case == "priorities" && (len(run.Lags) == 0 || len(run.Phases()) != 4) ||
+			run.Case == "hot-leader" && len(run.Marks) != 1 ||
 			run.Case == results.Death && len(run.Marks) != 5 {
 			t.Errorf("incomplete: %s, with the marks %v", run, run.Marks)
 		}
 	}
 	want := []string{
-		"velocity preload", "velocity ladder", "velocity death", "velocity priorities-burst", "velocity priorities", "velocity audit",
+		"velocity preload", "velocity ladder",
+		"velocity hot-card", "velocity hot-account", "velocity hot-device", "velocity hot-ip", "velocity hot-leader",
+		"velocity death", "velocity priorities-burst", "velocity priorities", "velocity audit",
 		"velocity import-jsonl", "velocity audit", "velocity import-csv", "velocity audit", "velocity import-parquet", "velocity audit",
 		"velocity preload", "velocity state-tenth", "velocity audit",
 		"velocity preload", "velocity state-whole", "velocity state-cached", "velocity state-evicted", "velocity audit",

@@ -18,7 +18,7 @@ import (
 
 // settings are the command line. Default rates and sizes are for 18 server cores, and shrink with fewer.
 type settings struct {
-	Pieces []string `arg:"" optional:"" enum:"ladder,death,network,cases,overload,priorities,tail,import,state,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail and network."`
+	Pieces []string `arg:"" optional:"" enum:"ladder,death,network,cases,hot-key,overload,priorities,tail,import,state,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail and network."`
 
 	Out         string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
 	Merge       []string      `type:"existingfile" placeholder:"FILE" help:"Add the runs of another machine: its results.json, or a copy of what it printed. Alone, this only draws."`

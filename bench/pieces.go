@@ -20,11 +20,10 @@ func (s *subject) ladder(ctx context.Context) error {
 	})
 }
 
-// cases measures a hot key, the other ways in and the other kinds of request.
+// cases measures the other ways in and the other kinds of request.
 func (s *subject) cases(ctx context.Context) error {
 	trials := []trial{
 		s.newTrial("peak", s.peak),
-		s.newTrial("hot-key", s.peak, fmt.Sprintf("--scenario=hot-key=%d", s.machine.Scale(50_000)[0])),
 		s.newTrial("reads", s.peak*5/4, "--reads=0.2"),
 		s.newTrial("cold-reads", s.peak, fmt.Sprintf("--scenario=cold-reads=%d", s.machine.Scale(20_000)[0])),
 		s.newTrial("strict", s.peak, "--strict"),

@@ -37,7 +37,7 @@ func (b *bench) measureVelocity(ctx context.Context) (err error) {
 	s.cards = *cmp.Or(b.Cards, &b.machine.Scale(30_000_000)[0])
 	pieces := map[string]func(context.Context) error{
 		"ladder": s.ladder, "death": s.death, "network": s.network, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
-		"state": s.state, "priorities": s.priorities,
+		"hot-key": s.hotKey, "state": s.state, "priorities": s.priorities,
 	}
 	defer func() { err = errors.Join(err, s.removeCluster()) }()
 	for _, name := range b.Pieces {

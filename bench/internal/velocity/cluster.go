@@ -37,6 +37,7 @@ type Options struct {
 
 // A Node is an entry of cluster.json.
 type Node struct {
+	Name    string   `json:"name"`
 	PID     int      `json:"pid"`
 	HTTP    string   `json:"http"`
 	DataDir string   `json:"data_dir"`
