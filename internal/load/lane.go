@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	shortestSleep = 60 * time.Microsecond // so that a busy lane sends in small bursts
-	longestSleep  = 2 * time.Millisecond  // so that an idle lane counts its answers, and notices an interrupt
+	// A core that has been idle for long wakes late, so a lane takes only naps once a request is nearly due.
+	nap          = 25 * time.Microsecond
+	napWithin    = 500 * time.Microsecond
+	longestSleep = 2 * time.Millisecond // so that an idle lane counts its answers, and notices an interrupt
 
 	// A retry copies one of these recent events, so some come while the first copy is still in flight.
 	retryCandidates = 16
@@ -74,11 +77,13 @@ func newLane(r *run, index int) *lane {
 
 // pace sends until the run's end or an interrupt, and then waits for the replies.
 func (l *lane) pace(ctx context.Context) {
+	runtime.LockOSThread() // which ends with the goroutine
+	sharpenSleeps()
 	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
 		now := l.clock.now()
 		if due > now {
 			if !l.collect() {
-				sleep(min(max(due-now, shortestSleep), longestSleep))
+				sleep(min(max(due-now-napWithin, nap), longestSleep))
 			}
 			continue
 		}

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	ratePerLane = 15_000
+	ratePerLane = 25_000
 	// trackedRate is about how many events a second the checker can follow without making the generator late.
 	trackedRate      = 10_000
 	countersPerEvent = 8 // about how many new counters an event of the everyday mix makes
