@@ -156,7 +156,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 			c.salvage(call, p, now)
 		}
 		if !p.resolved && p.refusal == wire.Overloaded && call.started() {
-			c.shards[p.Shard].overloadedUntil = now + overloadPause
+			c.shards[p.Shard].limit.refused(now)
 		}
 	}
 	switch {

@@ -11,6 +11,8 @@ const (
 	limitFor = time.Second
 	// leastLimit calls are let through even so, since a shard can be slow for other reasons.
 	leastLimit = 16
+	// overloadPause is how long a shard that refused an event as overloaded is sent no other.
+	overloadPause = 20 * time.Millisecond
 	// growthPerAnswer raises a limit by an eighth in each round trip.
 	growthPerAnswer = 0.125
 )
@@ -18,14 +20,22 @@ const (
 // A limit bounds the calls in flight on an overloaded shard, so that its queues stay short however many callers it has.
 // It goes only by answers: a shard that is silent is in trouble of another kind, and events must reach their other shards.
 type limit struct {
-	inFlight  int
-	calls     float64
-	until     time.Duration
-	slowSince time.Duration // zero after a prompt answer
-	cutAt     time.Duration
+	inFlight    int
+	calls       float64
+	until       time.Duration
+	slowSince   time.Duration // zero after a prompt answer
+	cutAt       time.Duration
+	pausedUntil time.Duration
 }
 
-func (l *limit) reached(now time.Duration) bool { return now < l.until && l.inFlight >= int(l.calls) }
+func (l *limit) reached(write bool, now time.Duration) bool {
+	return write && now < l.pausedUntil || now < l.until && l.inFlight >= int(l.calls)
+}
+
+// refused starts again from the least, since the other shards have to forward every event that this one refuses.
+func (l *limit) refused(now time.Duration) {
+	l.calls, l.until, l.pausedUntil = leastLimit, now+limitFor, now+overloadPause
+}
 
 // answered takes the time that a part took, and the longest that counts as prompt.
 func (l *limit) answered(took, prompt, now time.Duration) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/request/answer"
+	"example.com/velocity/internal/request/wire"
 )
 
 // offer makes some writes each millisecond, of which two replicas answer some. It returns the calls in order.
@@ -56,5 +57,18 @@ func TestAPauseSetsNoLimit(t *testing.T) {
 	calls = append(calls, f.offer(time.Second, 4, 16)...)
 	if got := outcomes(calls); got[answer.Stored] != len(calls) {
 		t.Errorf("of %d writes: %v", len(calls), got)
+	}
+}
+
+func TestAShardThatRefusedIsTriedWithFewCalls(t *testing.T) {
+	f := newFixture(t, 3)
+	f.refuseUntilDone(f.write(), wire.Overloaded, 1, 2, 3)
+	f.clock.Run(overloadPause)
+	if got := outcomes(f.offer(time.Millisecond, 100, 100)); got[answer.Stored] != leastLimit {
+		t.Errorf("of the first 100 writes after the pause: %v", got)
+	}
+	f.offer(30*time.Millisecond, 100, 100)
+	if got := outcomes(f.offer(time.Millisecond, 100, 100)); got[answer.Stored] != 100 {
+		t.Errorf("of 100 writes once it keeps up: %v", got)
 	}
 }

@@ -15,19 +15,14 @@ const laggardAfter = 256
 type shardView struct {
 	applied [cluster.MaxSeats]uint64
 	// since is an index that all but a lagging replica have applied, so their lists of recent entries can start after it.
-	since uint64
-	// Until overloadedUntil, events that touch the shard are refused whole. Their other shards would only forward them to it.
-	overloadedUntil time.Duration
-	troubleSince    time.Duration // zero while its last call went well
-	limit           limit
+	since        uint64
+	troubleSince time.Duration // zero while its last call went well
+	limit        limit
 }
-
-// overloadPause is how long a shard that refused an event as overloaded is spared.
-const overloadPause = 20 * time.Millisecond
 
 func (c *Coordinator) wouldOverload(call *Call, now time.Duration) bool {
 	for i := range call.parts {
-		if view := &c.shards[call.parts[i].Shard]; view.limit.reached(now) || call.Write && now < view.overloadedUntil {
+		if c.shards[call.parts[i].Shard].limit.reached(call.Write, now) {
 			return true
 		}
 	}
