@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"time"
+	"unsafe"
 
 	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/coordinator"
@@ -24,9 +25,12 @@ type Call struct {
 
 	started time.Time
 	observe Observer
-	sent    coordinator.Call
 	request intake.Request
+	sent    coordinator.Call
 }
+
+// ownBytes is how much of a Call comes before what the coordinator keeps.
+const ownBytes = unsafe.Offsetof(Call{}.sent)
 
 // StartRecord is [Client.Record] without the wait. It has finished with e when it returns.
 // An error is an [*Error] or [ErrReadOnly]: nothing was sent, and Done won't be called.
@@ -59,9 +63,7 @@ func (c *Client) Together(start func()) { c.cluster.Together(start) }
 // begin has the call's memory, which another core used last, fetched while the request is checked and hashed.
 func (c *Client) begin(call *Call) {
 	var lines prefetch.List
-	call.sent.Warm(&lines)
-	call.request.Warm(&lines)
-	lines.WriteSpan(prefetch.Elements(call.request.Encoded))
+	lines.WriteSpan(prefetch.Head(call, ownBytes+coordinator.SendingBytes))
 	lines.Issue()
 	call.sent.Map, call.started = c.cluster.Map(), time.Now()
 }
@@ -74,6 +76,7 @@ func (c *Client) submit(call *Call, write bool) {
 	}
 	sent.Event, sent.Families, sent.Write = call.request.Encoded, call.request.Families, write
 	sent.Strict, sent.Timeout = call.Strict, clusterTimeout(call.Timeout)
+	sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
 	c.cluster.Submit(sent)
 }
 
@@ -90,15 +93,11 @@ func (call *Call) upgrade() {
 
 func (call *Call) finish() {
 	sent, reply := &call.sent, &call.Reply
-	var lines prefetch.List
-	call.request.Warm(&lines)
-	lines.WriteSpan(prefetch.Elements(reply.Features))
-	lines.Issue()
 	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: reply.Features[:0], Warnings: call.request.Warnings}
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
 	}
-	for f, v := range call.request.Answers(sent.Values) {
+	for f, v := range call.request.Answers(&sent.Values) {
 		reply.Features = append(reply.Features, Feature{})
 		to := &reply.Features[len(reply.Features)-1]
 		to.Name, to.Status, to.Value, to.Empty, to.Reason, to.Progress = f.Name, v.Status, v.Value, v.Empty, v.Reason, v.Progress

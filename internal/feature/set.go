@@ -165,8 +165,12 @@ func (s *Set) Retention() (longest int64) {
 
 // FieldNumber finds a declared field.
 func (s *Set) FieldNumber(name string) (uint8, bool) {
-	i := slices.IndexFunc(s.Fields, func(f Field) bool { return f.Name == name })
-	return uint8(max(i, 0)), i >= 0
+	for i := range s.Fields {
+		if s.Fields[i].Name == name {
+			return uint8(i), true
+		}
+	}
+	return 0, false
 }
 
 // TypeNumber finds an event type.

@@ -27,7 +27,7 @@ func (w *world) exchange(b *event.Builder, head event.Head) []answer.Value {
 	if r.Write && r.Outcome != answer.Stored {
 		w.broke("event %s was %s", head.ID, r.Outcome)
 	}
-	return r.Values
+	return r.Values.All()
 }
 
 // eachSeed runs a test on a share of the seeds, and reports what its world found broken.

@@ -77,7 +77,7 @@ func (h *history) sum() answer.Value {
 	h.encode(r, h.card(), event.Head{})
 	h.callers[0].coordinator.Submit(&r.Call)
 	h.await(func() bool { return done })
-	return r.Values[spend]
+	return r.Values.At(spend)
 }
 
 func (h *history) expectSum(want answer.Value) {

@@ -101,7 +101,7 @@ func (w *world) checkFinalCounts() {
 			w.read(pick(w, w.callers...), g, [keyFields]int{key, key}, func(r *request) {
 				waiting--
 				for field := range keyFields {
-					counted[g.number][field] |= r.Values[field*featuresPerKey+spend].Value
+					counted[g.number][field] |= r.Values.At(field*featuresPerKey + spend).Value
 				}
 			})
 		}

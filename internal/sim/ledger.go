@@ -125,11 +125,11 @@ func (r *request) figures(field int, counts, countsDecline func(*attempt) bool) 
 // check holds an answer to the promises, and records its outcome.
 func (w *world) check(r *request) {
 	w.note("answer for group %d keys %v, %+v, begun %v, strict %v: %s %v",
-		r.group.number, r.keys, r.attempt, r.began, r.Strict, r.Outcome, r.Values)
+		r.group.number, r.keys, r.attempt, r.began, r.Strict, r.Outcome, r.Values.All())
 	if w.Now()-r.began > r.Timeout+50*time.Millisecond {
 		w.broke("an answer took %v, past its timeout of %v", w.Now()-r.began, r.Timeout)
 	}
-	for i, v := range r.Values {
+	for i, v := range r.Values.All() {
 		w.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
 		w.report.Trace = w.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(w.Now())
 	}
@@ -192,7 +192,7 @@ func (w *world) checkDuplicate(r *request) {
 	switch {
 	case r.Duplicate && a.requests == 1:
 		w.broke("an id that was sent once was called a duplicate")
-	case !r.Duplicate && a.recordedAt < r.began && a.recordedUnder == version && r.Values[spend].Status == answer.OK:
+	case !r.Duplicate && a.recordedAt < r.began && a.recordedUnder == version && r.Values.At(spend).Status == answer.OK:
 		w.broke("an id that had been acknowledged wasn't called a duplicate")
 	}
 }
@@ -200,7 +200,7 @@ func (w *world) checkDuplicate(r *request) {
 // checkLimits bounds how many attempts can see a count of L or less: L if all are strict, and otherwise L × seats / majority.
 func (w *world) checkLimits(r *request) {
 	for field, key := range r.keys {
-		v := r.Values[field*featuresPerKey+attempts]
+		v := r.Values.At(field*featuresPerKey + attempts)
 		for limit := int(v.Value); v.Status == answer.OK && limit <= groupSize; limit++ {
 			saw := &r.group.sawAtMost[field][key][limit]
 			*saw |= 1 << r.attempt.bit

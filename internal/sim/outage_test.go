@@ -44,7 +44,7 @@ func TestTheMinoritySideRefusesWritesAndDatesItsAnswers(t *testing.T) {
 	w.record(c) // shows the coordinator the cut
 	for range 5 {
 		r := w.record(c)
-		v := r.Values[spend]
+		v := r.Values.At(spend)
 		if r.Outcome != answer.Refused || v.Status != answer.Stale || v.Age < time.Second || v.Reason != answer.NoMajority {
 			t.Errorf("the minority side answered %s, %+v", r.Outcome, v)
 		}
@@ -66,8 +66,8 @@ func TestAnEventWithOneShardDownStillCountsOnTheOther(t *testing.T) {
 		var down [keyFields]bool
 		for field := range keyFields {
 			down[field] = w.shardOf(r, field) == 0
-			if ok := r.Values[field*featuresPerKey].Status == answer.OK; ok == down[field] {
-				t.Fatalf("shard 0 is down, and a key on shard %d reads %+v", w.shardOf(r, field), r.Values[field*featuresPerKey])
+			if ok := r.Values.At(field*featuresPerKey).Status == answer.OK; ok == down[field] {
+				t.Fatalf("shard 0 is down, and a key on shard %d reads %+v", w.shardOf(r, field), r.Values.At(field*featuresPerKey))
 			}
 		}
 		if down[0] != down[1] {
@@ -108,8 +108,8 @@ func TestAfterAPowerCutAShardWaitsForEveryNodeAndSaysSo(t *testing.T) {
 	if s := w.machines[0].node.Replica(0).Status(); s.Phase != shard.Waiting || !strings.Contains(s.WaitingFor, "n3") {
 		t.Errorf("the replica is %s, and waits for %q", s.Phase, s.WaitingFor)
 	}
-	if r := w.record(w.callers[0]); r.Values[spend].Status != answer.Unavailable {
-		t.Errorf("unproven replicas answered %+v", r.Values[spend])
+	if r := w.record(w.callers[0]); r.Values.At(spend).Status != answer.Unavailable {
+		t.Errorf("unproven replicas answered %+v", r.Values.At(spend))
 	}
 }
 
@@ -252,7 +252,7 @@ func TestAReplicaThatIsFarBehindAnswersOnlyWhenItIsNeeded(t *testing.T) {
 	behind := s.followers[0]
 	readWith := func(other *machine) answer.Status {
 		s.reader.reachOnly(behind, other)
-		return s.call(s.reader, &request{group: s.event.group, keys: s.event.keys}, new(event.Builder), event.Head{}).Values[0].Status
+		return s.call(s.reader, &request{group: s.event.group, keys: s.event.keys}, new(event.Builder), event.Head{}).Values.All()[0].Status
 	}
 	s.hinderKind(hindrance{to: behind, kind: raftMessage})
 	s.storeOn(t, s.leader, s.followers[1])

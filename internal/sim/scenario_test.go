@@ -37,7 +37,7 @@ func (w *world) record(c *caller) *request {
 func (w *world) mustRecord(t *testing.T, c *caller) {
 	t.Helper()
 	r := w.record(c)
-	for _, v := range r.Values {
+	for _, v := range r.Values.All() {
 		if r.Outcome != answer.Stored || v.Status != answer.OK {
 			t.Fatalf("at %v an event was %s, with %+v", w.Now(), r.Outcome, v)
 		}

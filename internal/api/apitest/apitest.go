@@ -2,7 +2,6 @@
 package apitest
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"example.com/velocity/client"
@@ -40,9 +39,10 @@ func (c *Cluster) Define(features *feature.Set) { c.current.Store(&cluster.Map{F
 // Submit answers a call.
 func (c *Cluster) Submit(call *coordinator.Call) {
 	count := len(call.Map.Features.Features)
-	call.Outcome, call.AsOf, call.Values = answer.Stored, AsOf, slices.Grow(call.Values[:0], count)[:count]
-	for i := range call.Values {
-		call.Values[i] = answer.Value{Status: answer.OK, Value: 1}
+	call.Outcome, call.AsOf = answer.Stored, AsOf
+	call.Values.Reset(count)
+	for i := range count {
+		call.Values.SetOK(i, 1)
 	}
 	if c.Answer == nil {
 		call.Done()

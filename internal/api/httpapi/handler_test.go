@@ -30,9 +30,9 @@ func serve(cluster *apitest.Cluster, method, target, body string) *httptest.Resp
 func TestEveryShapeOfReply(t *testing.T) {
 	cluster := &apitest.Cluster{Answer: func(call *coordinator.Call) {
 		call.Outcome, call.Duplicate = answer.Unknown, true
-		call.Values[0] = answer.Value{Status: answer.OK, Empty: true}
-		call.Values[1] = answer.Value{Status: answer.Stale, Value: -7, Age: 1001 * time.Microsecond, Reason: answer.NoMajority}
-		call.Values[2] = answer.Value{Status: answer.Unavailable, Age: time.Second, Reason: answer.Timeout}
+		call.Values.Set(0, answer.Value{Status: answer.OK, Empty: true})
+		call.Values.Set(1, answer.Value{Status: answer.Stale, Value: -7, Age: 1001 * time.Microsecond, Reason: answer.NoMajority})
+		call.Values.Set(2, answer.Value{Status: answer.Unavailable, Age: time.Second, Reason: answer.Timeout})
 		call.Done()
 	}}
 	w := serve(cluster, http.MethodPost, "/v1/events", `{"id": "\"é\n", "type": "auth", "fields": {"card": "c", "amount": true}}`)

@@ -49,13 +49,16 @@ var (
 func (d *goDriver) Bind(x *Exchange) func() {
 	c := &goCall{goDriver: d, exchange: x}
 	c.call.Timeout, c.call.Strict, c.call.Done = d.options.Timeout, d.options.Strict, c.done
-	return c.send
+	return func() { c.send(&x.Request) }
 }
 
 func (d *goDriver) Close() { d.client.Close() }
 
-func (c *goCall) send() {
-	q, s := &c.exchange.Request, spellings.Get().(*spelling)
+func (c *goCall) send(q *traffic.Request) {
+	var lines prefetch.List
+	lines.WriteSpan(prefetch.Head(c, 4*prefetch.LineSize)) // which the client reads first
+	lines.Issue()
+	s := spellings.Get().(*spelling)
 	s.text, s.fields = s.text[:0], s.fields[:0]
 	for f := range traffic.FieldCount {
 		if q.Present.Has(f) {

@@ -14,8 +14,8 @@ func Elements[T any](s []T) Span {
 	return Span{first.address, uintptr(len(s)) * first.bytes}
 }
 
-// ReadSpan adds lines that will be read.
-func (l *List) ReadSpan(s Span) { l.ReadAll(s.address, s.bytes) }
+// Head returns where the first bytes of something lie. Taking a field's address instead would wait for a nil check's load.
+func Head[T any](p *T, bytes uintptr) Span { return Span{Address(p), bytes} }
 
 // WriteSpan adds lines that will be changed.
 func (l *List) WriteSpan(s Span) {

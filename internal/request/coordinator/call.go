@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/wire"
 )
@@ -24,6 +25,8 @@ type Call struct {
 	Timeout time.Duration
 	// Done is called with no lock held, and must not block.
 	Done func()
+	// DoneChanges names memory that is worth prefetching for Done.
+	DoneChanges [2]prefetch.Span
 	// Upgrade, if set, must make Event and Families fit Map, which has later definitions now. It is called with the lock held.
 	Upgrade func()
 
@@ -31,7 +34,7 @@ type Call struct {
 	Duplicate bool
 	AsOf      int64
 	// Values is indexed by Feature.Index. Features of families that weren't asked have no Status.
-	Values []answer.Value
+	Values answer.Values
 
 	progress
 	room room
@@ -40,7 +43,8 @@ type Call struct {
 // room is where a usual call keeps its lists, so that all of it can be prefetched at once.
 type room struct {
 	parts     [usualParts]part
-	snapshots [128]byte
+	values    [24]uint64
+	snapshots [64]byte
 	replies   [usualParts]reply
 }
 
@@ -62,7 +66,6 @@ type progress struct {
 	decoded    event.Event
 	parts      []part
 	unresolved int
-	valued     bool // Values no longer has those of the call before
 	// mayBeStored counts the requests to store a part that haven't been declined.
 	mayBeStored int
 
@@ -75,6 +78,7 @@ func (c *Call) Begin(h host.Host) time.Duration {
 	now := h.Now()
 	if c.parts == nil {
 		c.parts, c.replies, c.snapshots = c.room.parts[:], c.room.replies[:], c.room.snapshots[:]
+		c.Values.Use(c.room.values[:])
 	}
 	c.AsOf, c.Duplicate = h.Wall(), false
 	c.progress = progress{
@@ -105,20 +109,12 @@ func (c *Call) Refuse() {
 	for i := range c.parts {
 		c.flagPart(&c.parts[i], answer.Value{Status: answer.Unavailable, Reason: answer.Overloaded})
 	}
-	c.end()
-}
-
-// end hands the call back.
-func (c *Call) end() {
-	c.values()
 	c.Done()
 }
 
-// divide gives the call room for its values, and a part for each of its shards. A malformed event has none.
+// divide empties the call's values, and gives it a part for each of its shards. A malformed event has none.
 func (c *Call) divide() {
-	features := len(c.Map.Features.Features)
-	c.Values = slices.Grow(c.Values[:0], features)[:features]
-	c.valued = false
+	c.Values.Reset(len(c.Map.Features.Features))
 	c.sender.Mark(c.Event)
 	var room [8]cluster.Part
 	var split []cluster.Part
@@ -168,13 +164,4 @@ func (c *Call) keep(p *part, newest *reply) {
 	c.snapshots = append(c.snapshots, newest.snapshots...)
 	c.replies[at] = *newest
 	c.replies[at].snapshots = c.snapshots[start:]
-}
-
-// values returns Values, which it empties when first asked: by then they are on the core that will read them.
-func (c *Call) values() []answer.Value {
-	if !c.valued {
-		c.valued = true
-		clear(c.Values)
-	}
-	return c.Values
 }

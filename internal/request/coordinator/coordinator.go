@@ -77,7 +77,7 @@ func (c *Coordinator) unlock() {
 	c.mu.Unlock()
 	for call != nil {
 		next := call.next
-		call.end()
+		call.Done()
 		call = next
 	}
 }
@@ -92,7 +92,7 @@ func (c *Coordinator) Submit(call *Call) {
 func (c *Coordinator) Start(calls ...*Call) {
 	var lines prefetch.List
 	for _, call := range calls {
-		call.Warm(&lines)
+		lines.WriteSpan(prefetch.Head(call, SendingBytes))
 	}
 	lines.Issue()
 	now := c.config.Host.Now()

@@ -174,21 +174,21 @@ func (f *fixture) refuseUntilDone(call *testCall, refusal wire.Refusal, nodes ..
 func (f *fixture) wantWaiting(call *testCall) {
 	f.t.Helper()
 	if call.done {
-		f.t.Fatalf("the call ended early, as %q with %+v", call.Outcome, call.Values)
+		f.t.Fatalf("the call ended early, as %q with %+v", call.Outcome, call.Values.All())
 	}
 }
 
 func (f *fixture) want(call *testCall, outcome answer.Outcome, value answer.Value) {
 	f.t.Helper()
-	if !call.done || call.Outcome != outcome || call.Values[0] != value {
-		f.t.Fatalf("done is %v, as %q with %+v; want %q with %+v", call.done, call.Outcome, call.Values[0], outcome, value)
+	if !call.done || call.Outcome != outcome || call.Values.At(0) != value {
+		f.t.Fatalf("done is %v, as %q with %+v; want %q with %+v", call.done, call.Outcome, call.Values.At(0), outcome, value)
 	}
 }
 
 // wantFlagged is want for a value that is unavailable, whatever its age.
 func (f *fixture) wantFlagged(call *testCall, outcome answer.Outcome, reason answer.Reason) {
 	f.t.Helper()
-	f.want(call, outcome, answer.Value{Status: answer.Unavailable, Reason: reason, Age: call.Values[0].Age})
+	f.want(call, outcome, answer.Value{Status: answer.Unavailable, Reason: reason, Age: call.Values.At(0).Age})
 }
 
 func exactly(count int64) answer.Value { return answer.Value{Status: answer.OK, Value: count} }

@@ -34,9 +34,9 @@ func (s *search) admits(r *reply) bool {
 }
 
 // find tries each majority that holds the replies chosen so far, until accept takes one.
-func (s *search) find(from int, accept func(quorum) bool) bool {
+func (s *search) find(from int, accept func() bool) bool {
 	if s.size >= cluster.Majority(int(s.replies[0].Seats)) {
-		return accept(s.quorum)
+		return accept()
 	}
 	for i := from; i < len(s.candidates); i++ {
 		if r := &s.candidates[i]; s.admits(r) {
@@ -52,15 +52,18 @@ func (s *search) find(from int, accept func(quorum) bool) bool {
 	return false
 }
 
-// searchWith looks among the replies that have the same flags under mask as one that must be part of the quorum.
-func searchWith(call *Call, member *reply, mask wire.AnswerFlags) search {
-	return search{quorum: alone(member), candidates: call.replies, mask: mask, wanted: member.flags & mask}
+// begin looks among the replies that have the same flags under mask as one that must be part of the quorum.
+func (s *search) begin(call *Call, member *reply, mask wire.AnswerFlags) {
+	s.replies[0], s.size, s.candidates, s.mask, s.wanted = member, 1, call.replies, mask, member.flags&mask
 }
 
 func storedOnMajority(call *Call, newest *reply) bool {
-	s := searchWith(call, newest, wire.Stored)
-	return s.find(0, func(quorum) bool { return true })
+	var s search
+	s.begin(call, newest, wire.Stored)
+	return s.find(0, func() bool { return true })
 }
+
+var exact = answer.Value{Status: answer.OK}
 
 // resolve fills in a part's values from a majority that includes one reply, if they fit together.
 func (c *Coordinator) resolve(call *Call, p *part, member *reply, needed wire.AnswerFlags) bool {
@@ -68,6 +71,7 @@ func (c *Coordinator) resolve(call *Call, p *part, member *reply, needed wire.An
 	if call.Strict {
 		mask |= firstRoundFlags
 	}
-	s := searchWith(call, member, mask)
-	return s.find(0, func(q quorum) bool { return c.merge(call, p, &q, answer.Value{Status: answer.OK}) })
+	var s search
+	s.begin(call, member, mask)
+	return s.find(0, func() bool { return c.merge(call, p, &s.quorum, &exact) })
 }

@@ -12,17 +12,17 @@ import (
 )
 
 // merge writes the part's values, each a copy of like with its figure. On failure it leaves some behind.
-func (c *Coordinator) merge(call *Call, p *part, q *quorum, like answer.Value) bool {
+func (c *Coordinator) merge(call *Call, p *part, q *quorum, like *answer.Value) bool {
 	var readers [cluster.MaxSeats]codec.Reader
 	for i, r := range q.replies[:q.size] {
 		readers[i] = codec.NewReader(r.snapshots)
 	}
+	var replies [cluster.MaxSeats]snapshot.Reply
 	defs := call.Map.Features
 	for m := p.Families; m != 0; m &= m - 1 {
 		family, dropped := defs.Family(m.First()), false
-		var replies [cluster.MaxSeats]snapshot.Reply
 		for i, r := range q.replies[:q.size] {
-			replies[i] = snapshot.Reply{Applied: r.Applied, Data: wire.ReadSized(&readers[i])}
+			replies[i].Applied, replies[i].Data = r.Applied, wire.ReadSized(&readers[i])
 			dropped = dropped || len(replies[i].Data) == 0
 		}
 		if dropped {
@@ -31,7 +31,7 @@ func (c *Coordinator) merge(call *Call, p *part, q *quorum, like answer.Value) b
 		}
 		var scored *feature.Fact
 		if call.Write {
-			c.scored = family.Fact(&call.decoded)
+			family.PutFact(&c.scored, &call.decoded)
 			scored = &c.scored
 		}
 		var result snapshot.Result
@@ -44,23 +44,24 @@ func (c *Coordinator) merge(call *Call, p *part, q *quorum, like answer.Value) b
 	return true
 }
 
-func (c *Call) record(family *feature.Family, result *snapshot.Result, like answer.Value) {
+func (c *Call) record(family *feature.Family, result *snapshot.Result, like *answer.Value) {
 	c.Duplicate = c.Duplicate || result.Duplicate
-	values := c.values()
+	usual := like.Status == answer.OK && result.Empty|result.Doubtful|result.Overflow == 0
 	for bit, f := range family.Features {
-		if f.Hidden {
-			continue
-		}
-		value := &values[f.Index]
-		*value = like
-		value.Value, value.Empty = result.Values[bit], result.Empty>>bit&1 != 0
 		switch {
+		case f.Hidden:
 		case !f.Whole(c.AsOf):
-			*value = c.backfilling(f)
+			c.Values.Set(f.Index, c.backfilling(f))
+		case usual:
+			c.Values.SetOK(f.Index, result.Values[bit])
 		case result.Doubtful>>bit&1 != 0:
-			*value = answer.Value{Status: answer.Unavailable, Reason: answer.Erasing}
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
 		case result.Overflow>>bit&1 != 0:
-			*value = answer.Value{Status: answer.Unavailable, Reason: answer.Overflow}
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Overflow})
+		default:
+			value := *like
+			value.Value, value.Empty = result.Values[bit], result.Empty>>bit&1 != 0
+			c.Values.Set(f.Index, value)
 		}
 	}
 }
@@ -68,7 +69,7 @@ func (c *Call) record(family *feature.Family, result *snapshot.Result, like answ
 func (c *Call) flag(family *feature.Family, value answer.Value) {
 	for _, f := range family.Features {
 		if !f.Hidden {
-			c.values()[f.Index] = value
+			c.Values.Set(f.Index, value)
 		}
 	}
 }
@@ -94,7 +95,7 @@ func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
 	if freshest != nil {
 		q := alone(freshest)
 		stale := answer.Value{Status: answer.Stale, Age: freshest.Age + now - call.began, Reason: reason}
-		if c.merge(call, p, &q, stale) {
+		if c.merge(call, p, &q, &stale) {
 			return
 		}
 	}

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"unsafe"
+
 	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/wire"
 )
@@ -8,12 +10,8 @@ import (
 // A call passes through several cores: its caller's, the sender's, and that of each reply. Fetching the cache lines of a
 // whole frame's calls side by side costs far less than missing them one by one.
 
-// Warm lists the lines that beginning and sending a call change.
-func (c *Call) Warm(lines *prefetch.List) {
-	lines.Write(prefetch.Address(c))
-	lines.WriteSpan(prefetch.Value(&c.progress))
-	lines.WriteSpan(prefetch.Value(&c.room.parts))
-}
+// SendingBytes is how much of a Call, from its start, beginning and sending it change.
+const SendingBytes = unsafe.Offsetof(Call{}.room) + unsafe.Offsetof(room{}.snapshots)
 
 // warmAnswered fetches the active calls among those that a frame answers.
 func (c *Coordinator) warmAnswered(answers []wire.Answer) {
@@ -28,8 +26,8 @@ func (c *Coordinator) warmAnswered(answers []wire.Answer) {
 	}
 	for _, call := range c.warmed {
 		if len(call.replies) > 0 { // so this reply is likely to finish it
-			lines.ReadSpan(prefetch.Elements(call.Event))
-			lines.WriteSpan(prefetch.Elements(call.Values))
+			lines.WriteSpan(call.DoneChanges[0])
+			lines.WriteSpan(call.DoneChanges[1])
 		}
 	}
 	lines.Issue()

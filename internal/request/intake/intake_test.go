@@ -129,7 +129,9 @@ func TestBadValuesAreLeftOutAndNotRepeated(t *testing.T) {
 // reasons returns the features of the reply, with "" for those that the cluster answers.
 func reasons(r *intake.Request) map[string]answer.Reason {
 	got := map[string]answer.Reason{}
-	for f, value := range r.Answers(make([]answer.Value, len(defs.Features))) {
+	var values answer.Values
+	values.Reset(len(defs.Features))
+	for f, value := range r.Answers(&values) {
 		got[f.Name] = value.Reason
 	}
 	return got

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -16,7 +17,7 @@ import (
 const MissingField answer.Reason = "missing_field"
 
 // A Request is one checked event or read. The zero value is ready, and a reused one doesn't allocate.
-// Record, Import and Read each overwrite all of it.
+// Record, Import and Read each overwrite all of it. It must not be copied.
 type Request struct {
 	Encoded  []byte           // as package event lays it out
 	Time     int64            // an event's, in Unix milliseconds
@@ -25,22 +26,57 @@ type Request struct {
 
 	defs      *feature.Set
 	hasher    *event.Hasher
-	builder   event.Builder
 	invalid   event.FieldMask
-	canonical []byte
 	addresses []address
 	answers   []planned
+	*draft
+
+	// A usual request's slices lie in the room, so that its memory is in one piece.
+	room struct {
+		answers   [16]planned
+		addresses [1]address
+		encoded   [160]byte
+	}
 }
 
-// planned is a feature that belongs in the reply. With a reason, it is unavailable whatever the cluster says.
-type planned struct {
-	feature *feature.Feature
-	reason  answer.Reason
+// A draft is what a request needs only while it is prepared. Pooled, it stays in a core's cache.
+type draft struct {
+	builder   event.Builder
+	canonical []byte
 }
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
+func (r *Request) takeDraft() {
+	r.draft = drafts.Get().(*draft)
+	r.builder.Reset()
+}
+
+func (r *Request) dropDraft() {
+	drafts.Put(r.draft)
+	r.draft = nil
+}
+
+// planned is a feature that belongs in the reply. With a lack, it is unavailable whatever the cluster says.
+type planned struct {
+	index uint16
+	lack  lack
+}
+
+type lack uint8
+
+const (
+	noLack lack = iota
+	invalidField
+	missingField
+)
+
+var lackReasons = [...]answer.Reason{invalidField: answer.InvalidField, missingField: MissingField}
 
 // Record prepares a live event. One without a time is stamped now, in Unix milliseconds.
 func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now int64) error {
 	r.reset(defs, hasher)
+	defer r.dropDraft()
 	r.Time = now
 	if !e.Time.IsZero() {
 		r.Time = e.Time.UnixMilli()
@@ -69,6 +105,7 @@ func (r *Request) planEvent(eventType uint8) {
 // If fingerprint isn't empty, the identifiers are already hashed, under the secret that it names.
 func (r *Request) Import(defs *feature.Set, hasher *event.Hasher, e *Event, fingerprint string, now int64) error {
 	r.reset(defs, hasher)
+	defer r.dropDraft()
 	if fingerprint != "" && fingerprint != hasher.Fingerprint() {
 		return Errorf(InvalidRequest, "hashed", "hashed names the secret %q, but this cluster's is %q",
 			Clip(fingerprint), hasher.Fingerprint())
@@ -84,6 +121,7 @@ func (r *Request) Import(defs *feature.Set, hasher *event.Hasher, e *Event, fing
 // Read prepares a query.
 func (r *Request) Read(defs *feature.Set, hasher *event.Hasher, q *Query) error {
 	r.reset(defs, hasher)
+	defer r.dropDraft()
 	for _, name := range q.Features {
 		if defs.Feature(name) == nil {
 			return Errorf(UnknownFeature, name, "feature %q is not declared in the feature file", Clip(name))
@@ -103,20 +141,20 @@ func (r *Request) planRead(names []string) {
 		case r.keyWasSent(f) && (named || len(names) == 0):
 			r.plan(f, f.Family.ByMask)
 		case named:
-			r.answers = append(r.answers, planned{f, MissingField})
+			r.answers = append(r.answers, planned{uint16(f.Index), missingField})
 		}
 	}
 }
 
 // Answers yields the features of the reply in the order of the definitions, given the cluster's values by Feature.Index.
-func (r *Request) Answers(values []answer.Value) iter.Seq2[*feature.Feature, answer.Value] {
+func (r *Request) Answers(values *answer.Values) iter.Seq2[*feature.Feature, answer.Value] {
 	return func(yield func(*feature.Feature, answer.Value) bool) {
 		for _, p := range r.answers {
-			value := answer.Value{Status: answer.Unavailable, Reason: p.reason}
-			if p.reason == "" {
-				value = values[p.feature.Index]
+			value := values.At(int(p.index))
+			if p.lack != noLack {
+				value = answer.Value{Status: answer.Unavailable, Reason: lackReasons[p.lack]}
 			}
-			if !yield(p.feature, value) {
+			if !yield(r.defs.Features[p.index], value) {
 				return
 			}
 		}
@@ -124,11 +162,14 @@ func (r *Request) Answers(values []answer.Value) iter.Seq2[*feature.Feature, ans
 }
 
 func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
+	if r.answers == nil {
+		r.Encoded, r.addresses, r.answers = r.room.encoded[:], r.room.addresses[:], r.room.answers[:]
+	}
 	r.defs, r.hasher = defs, hasher
 	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
 	r.Time, r.Families, r.invalid = 0, 0, 0
 	r.addresses = r.addresses[:0]
-	r.builder.Reset()
+	r.takeDraft()
 }
 
 func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8, err error) {
@@ -157,9 +198,9 @@ func (r *Request) keyWasSent(f *feature.Feature) bool {
 
 func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
 	if needs&r.invalid != 0 {
-		r.answers = append(r.answers, planned{f, answer.InvalidField})
+		r.answers = append(r.answers, planned{uint16(f.Index), invalidField})
 		return
 	}
-	r.answers = append(r.answers, planned{feature: f})
+	r.answers = append(r.answers, planned{index: uint16(f.Index)})
 	r.Families |= 1 << f.Slot
 }

@@ -20,11 +20,18 @@ func (r *Request) Upgrade(defs *feature.Set) {
 	_ = e.Decode(slices.Clone(r.Encoded)) // it was encoded here
 	var asked []string
 	for _, p := range r.answers {
-		asked = append(asked, p.feature.Name)
+		asked = append(asked, r.defs.Features[p.index].Name)
 	}
 	r.defs, r.answers, r.Families = defs, r.answers[:0], 0
+	r.takeDraft()
+	defer r.dropDraft()
 	for number := range uint8(len(defs.Fields)) {
-		if e.Labels.Has(number) { // the builder's text was the caller's
+		switch {
+		case e.Identifiers.Has(number):
+			r.builder.SetIdentifier(number, e.Identifier(number))
+		case e.Integers.Has(number):
+			r.builder.SetInteger(number, e.Integer(number))
+		case e.Labels.Has(number):
 			r.builder.SetLabel(number, string(e.Label(number)))
 		}
 	}

@@ -34,7 +34,9 @@ features: [{name: kept, events: [auth], by: [ip], window: 1m}, {name: added, eve
 }
 
 func plannedAnswers(r *intake.Request) (planned []string) {
-	for f, v := range r.Answers(make([]answer.Value, 2)) {
+	var values answer.Values
+	values.Reset(2)
+	for f, v := range r.Answers(&values) {
 		planned = append(planned, f.Name+" "+string(v.Reason))
 	}
 	return planned
