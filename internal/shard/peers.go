@@ -141,5 +141,6 @@ func onlyIf(condition bool, t time.Duration) time.Duration {
 // savedByMajority reports whether a majority has applied an entry for good, so that every quorum of replies counts it.
 func (r *Replica) savedByMajority(index uint64) bool {
 	now := r.Host.Now()
-	return r.saved >= index && r.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.saved >= index, now) }) != 0
+	return r.seat != noSeat && r.saved >= index &&
+		r.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.saved >= index, now) }) != 0
 }

@@ -58,6 +58,9 @@ func (r *Replica) manageSeats() {
 			}
 		}
 	}
+	if r.seat == noSeat { // it was elected after its seat moved
+		r.yieldLead()
+	}
 }
 
 // live reports whether a Raft id is this replica's, or that of a peer that answers.
@@ -136,8 +139,6 @@ func (r *Replica) admitClaimant(seat int) bool {
 	var claimant *peer
 	if wanted != r.Self {
 		claimant = r.livePeer(r.peers.get(wanted).id)
-	} else if r.seat == noSeat {
-		r.yieldLead()
 	}
 	switch {
 	case claimant == nil || claimant.seated || claimant.id == s.Holder:

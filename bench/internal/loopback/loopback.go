@@ -53,15 +53,16 @@ func CutOff(ctx context.Context, pid int, id uint8) error {
 	if err != nil {
 		return fmt.Errorf("ss: %w", err)
 	}
-	commands := fmt.Sprintf(filter, fmt.Sprintf(preamble, int(id)<<8))
+	var commands strings.Builder
+	fmt.Fprintf(&commands, filter, fmt.Sprintf(preamble, int(id)<<8))
 	seen := map[string]bool{}
 	for _, socket := range regexp.MustCompile(fmt.Sprintf(`(?m)^[^:\n]*:(\d+) .*pid=%d,`, pid)).FindAllStringSubmatch(string(sockets), -1) {
 		if port := socket[1]; !seen[port] {
 			seen[port] = true
-			commands += fmt.Sprintf(filter, "ip sport "+port+" 0xffff") + fmt.Sprintf(filter, "ip dport "+port+" 0xffff")
+			fmt.Fprintf(&commands, filter+filter, "ip sport "+port+" 0xffff", "ip dport "+port+" 0xffff")
 		}
 	}
-	return batch(ctx, "tc", commands)
+	return batch(ctx, "tc", commands.String())
 }
 
 // Lose drops one packet in 1,024: those whose IP id, which a connection counts up, ends in a certain ten bits.
