@@ -10,7 +10,7 @@ import (
 // A change of definitions takes four maps. The control shard's leader makes each of the last three once every shard's leader
 // has reported that it is ready for it:
 //
-//	Upcoming is version v, Backfilling   shards log v, so that no call has to wait for that
+//	Upcoming is version v, Backfilling   a majority of each shard applies v, so that no call has to wait for that
 //	Features is v                        coordinators use v; shards fence off earlier versions and backfill (fence.go)
 //	Upcoming is v+1, backfilled          shards log v+1, after every row of the backfill
 //	Features is v+1                      only a replica that has applied those rows answers a call that shows the new features
@@ -41,6 +41,8 @@ func decodeRolloutReport(r *codec.Reader) rolloutReport {
 
 // rollout is a replica's part in the reports.
 type rollout struct {
+	version    uint32 // of the definitions that it reports
+	appliedBy  uint64 // an entry at or after theirs
 	reportedAt time.Duration
 	proposedAt time.Duration
 	reports    []rolloutReport // the furthest from each shard
@@ -50,6 +52,12 @@ type rollout struct {
 func (r *Replica) reportRollout(m *cluster.Map, now time.Duration) {
 	if !r.group.Leading() || r.defs == nil || now-r.rollout.reportedAt < reportEvery {
 		return
+	}
+	if r.rollout.version != r.defs.Version {
+		r.rollout.version, r.rollout.appliedBy = r.defs.Version, r.applied
+	}
+	if !r.savedByMajority(r.rollout.appliedBy) {
+		return // some quorum would still answer for replaced features, which events under this version don't reach
 	}
 	r.rollout.reportedAt = now
 	b := &r.state.Backfill

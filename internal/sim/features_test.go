@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/request/answer"
@@ -132,4 +134,32 @@ func TestAReplicaThatMissedTheBackfillGivesNoStaleValue(t *testing.T) {
 	rejoin()
 	h.awaitHealth("after the partition")
 	h.expectSum(answer.Value{Status: answer.OK, Value: 1})
+}
+
+// A replica under the earlier definitions would still answer for a replaced feature, which new events no longer reach.
+func TestNewFeaturesAreUsedOnlyOnceEveryMajorityHasThem(t *testing.T) {
+	w := calmWorld(t, 3, 3)
+	w.applyFeatures(w.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	if !w.RunUntil(func() bool { return w.newestMap().Features.Version == 2 }, recoverWithin) {
+		t.Fatal("the features weren't changed")
+	}
+	for _, m := range w.machines {
+		m.kill()
+		defer isolate(m)()
+	}
+	for _, m := range w.machines {
+		m.start()
+	}
+	w.Run(time.Second)
+	for id := range w.layout.Shards {
+		behind := 0
+		for _, m := range w.machines {
+			if m.node.Replica(cluster.ShardID(id)).Status().Definitions < 2 {
+				behind++
+			}
+		}
+		if behind > 1 {
+			t.Errorf("%d replicas of shard %d have the earlier features", behind, id)
+		}
+	}
 }
