@@ -122,6 +122,7 @@ func (r *run) release() {
 // collect reads the new entries' copies into the inbox.
 func (r *run) collect() error {
 	var last uint64
+	var fact feature.Fact
 	err := r.eachKey(r.base.Position+1, r.To, func(index uint64, family *feature.Family, e *event.Event) error {
 		if index > last && r.MaxCopies != 0 && r.copiesRead >= r.MaxCopies {
 			r.To = index - 1
@@ -129,7 +130,7 @@ func (r *run) collect() error {
 		}
 		last, r.copiesRead = index, r.copiesRead+1
 		if e.Time >= r.families[family.Slot].keepFrom {
-			fact := family.Fact(e)
+			family.PutFact(&fact, e)
 			r.inbox.add(family.Key(e), family.Slot, index, &fact)
 		}
 		return nil
