@@ -26,51 +26,72 @@ const (
 
 var hasher = event.NewHasher([]byte("test"))
 
-// everyday makes one shard's rows of the everyday mix.
-type everyday struct {
+// traffic makes one shard's rows.
+type traffic struct {
 	defs   *feature.Set
 	random *rand.Rand
 	sent   int
 }
 
 // draw picks by Zipf's law, with the exponent 0.8, among one shard's share of a population.
-func (d *everyday) draw(population float64) event.Hash {
+func (d *traffic) draw(population float64) event.Hash {
 	rank := math.Pow(1+(math.Pow(population, 0.2)-1)*d.random.Float64(), 5)
 	return hasher.Identifier(strconv.AppendInt(nil, int64(rank)/benchShards, 10))
 }
 
-func (d *everyday) appendRow(b *testing.B, entry []byte) []byte {
+func (d *traffic) set(builder *event.Builder, name string, value event.Hash) {
+	field, _ := d.defs.FieldNumber(name)
+	builder.SetIdentifier(field, value)
+}
+
+func (d *traffic) send(b *testing.B, builder *event.Builder, eventType string) *event.Event {
+	d.sent++
+	kind, _ := d.defs.TypeNumber(eventType)
+	e := new(event.Event)
+	must(b, e.Decode(builder.Append(nil, hasher, event.Head{ID: strconv.Itoa(d.sent), Type: kind, Time: d.now(), Version: 1})))
+	return e
+}
+
+// appendEverydayRow appends one key of an event of the everyday mix.
+func (d *traffic) appendEverydayRow(b *testing.B, entry []byte) []byte {
 	var builder event.Builder
-	set := func(name string, population float64) {
-		field, _ := d.defs.FieldNumber(name)
-		builder.SetIdentifier(field, d.draw(population))
-	}
-	set("device", 60e6)
-	set("ip", 50e6)
-	set("merchant", 1e5*benchShards)
-	set("email", 500e6)
-	kind, _ := d.defs.TypeNumber("login")
+	d.set(&builder, "device", d.draw(60e6))
+	d.set(&builder, "ip", d.draw(50e6))
+	d.set(&builder, "merchant", d.draw(1e5*benchShards))
+	d.set(&builder, "email", d.draw(500e6))
+	eventType := "login"
 	if d.random.Float64() < 0.27 {
 		amount, _ := d.defs.FieldNumber("amount")
 		builder.SetInteger(amount, d.random.Int64N(10_000))
-		kind, _ = d.defs.TypeNumber("auth")
-		set("card", 300e6)
+		eventType = "auth"
+		d.set(&builder, "card", d.draw(300e6))
 	} else {
-		set("account", 200e6)
+		d.set(&builder, "account", d.draw(200e6))
 	}
-	d.sent++
-	var e event.Event
-	head := event.Head{ID: strconv.Itoa(d.sent), Type: kind, Time: d.now(), Version: 1}
-	must(b, e.Decode(builder.Append(nil, hasher, head)))
+	e := d.send(b, &builder, eventType)
 	for {
-		if family := d.defs.Families[d.random.IntN(len(d.defs.Families))]; family.Applies(&e) {
+		if family := d.defs.Families[d.random.IntN(len(d.defs.Families))]; family.Applies(e) {
 			return event.AppendRow(entry, 0, 1<<family.Slot, e.AppendSlim(nil, family.Needs))
 		}
 	}
 }
 
 // now makes a generation last 20 s.
-func (d *everyday) now() int64 { return start + int64(d.sent)*20*feature.Second/rowsPerGeneration }
+func (d *traffic) now() int64 { return start + int64(d.sent)*20*feature.Second/rowsPerGeneration }
+
+// appendWideRow appends a login with a new account from one IP.
+func (d *traffic) appendWideRow(b *testing.B, entry []byte) []byte {
+	var builder event.Builder
+	d.set(&builder, "ip", hasher.Identifier(nil))
+	d.set(&builder, "account", hasher.Identifier(strconv.AppendInt(nil, int64(d.sent), 10)))
+	e := d.send(b, &builder, "login")
+	for _, family := range d.defs.Families {
+		if len(family.Operands) > 0 && family.Applies(e) {
+			entry = event.AppendRow(entry, 0, 1<<family.Slot, e.Bytes())
+		}
+	}
+	return entry
+}
 
 func must(tb testing.TB, err error) {
 	tb.Helper()
@@ -83,14 +104,17 @@ func must(tb testing.TB, err error) {
 // The figures depend on the history, so fix it, as with -benchtime 12x.
 func BenchmarkRecompute(b *testing.B) {
 	offheap.Start(2 << 30)
+	b.Run("everyday", func(b *testing.B) { benchmarkRecompute(b, (*traffic).appendEverydayRow) })
+	b.Run("wide", func(b *testing.B) { benchmarkRecompute(b, (*traffic).appendWideRow) })
+}
+
+func benchmarkRecompute(b *testing.B, appendRow func(*traffic, *testing.B, []byte) []byte) {
 	view, err := batch.Open(vfs.OS, b.TempDir(), coldstore.NewCache(64<<20), hasher.Marker())
 	must(b, err)
 	defer view.Close()
-	version, err := view.Pin()
-	must(b, err)
-	traffic := everyday{defs: featurefile.Reference(), random: rand.New(rand.NewPCG(1, 2))}
+	d := &traffic{defs: featurefile.Reference(), random: rand.New(rand.NewPCG(1, 2))}
 	entries := make([][]byte, rowsPerGeneration/rowsPerEntry)
-	log := batch.Log{Defs: traffic.defs, Pace: func() {}}
+	log := batch.Log{Defs: d.defs, Pace: func() {}}
 	log.Rows = func(from, to uint64, visit func(uint64, *event.Row) error) (err error) {
 		for index := from; index <= to && err == nil; index++ {
 			err = event.EachRow(entries[index-from], func(row *event.Row) error { return visit(index, row) })
@@ -102,24 +126,18 @@ func BenchmarkRecompute(b *testing.B) {
 		for i := range entries {
 			entries[i] = entries[i][:0]
 			for range rowsPerEntry {
-				entries[i] = traffic.appendRow(b, entries[i])
+				entries[i] = appendRow(d, b, entries[i])
 			}
 		}
 		began := cpuTime(b)
-		result, err := view.Recompute(version, batch.Job{
-			Log: log, To: version.Position + uint64(len(entries)), Horizon: traffic.now(), SmallLimit: 24, Copies: rowsPerGeneration,
+		recompute(b, view, batch.Job{
+			Log: log, To: uint64(d.sent / rowsPerEntry), Horizon: d.now(), SmallLimit: 24, Copies: rowsPerGeneration,
 		})
-		must(b, err)
-		version.Release()
-		result.Version.Release()
 		recomputed := cpuTime(b)
-		must(b, view.Compact(traffic.now(), log.Pace))
+		must(b, view.Compact(d.now(), log.Pace))
 		recomputing, compacting = recomputing+recomputed-began, compacting+cpuTime(b)-recomputed
-		version, err = view.Pin()
-		must(b, err)
 	}
-	version.Release()
-	rows, stats := float64(traffic.sent), view.Stats()
+	rows, stats := float64(d.sent), view.Stats()
 	b.ReportMetric(float64(recomputing)/rows, "recompute-ns/row")
 	b.ReportMetric(float64(compacting)/rows, "compaction-ns/row")
 	b.ReportMetric(float64(stats.CommitBytes+stats.CompactionBytes)/rows, "written-B/row")
@@ -130,4 +148,14 @@ func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func recompute(tb testing.TB, view *batch.View, job batch.Job) {
+	tb.Helper()
+	base, err := view.Pin()
+	must(tb, err)
+	defer base.Release()
+	result, err := view.Recompute(base, job)
+	must(tb, err)
+	result.Version.Release()
 }

@@ -11,6 +11,7 @@ import (
 // A draft is the state of the key that a recompute is rewriting, besides its record.
 type draft struct {
 	horizon   *horizon
+	arrivals  int
 	added     stored // the copies of the ids that have changed, as far as they aren't in a page yet
 	unshelved int    // copies, in added and in the record
 	newest    int64
@@ -55,7 +56,7 @@ func (r *run) writeLone(a arrival) {
 // openKey loads a key's record, and drops what has expired from it.
 func (r *run) openKey(key arrivedKey) error {
 	record, horizon := &r.record, &r.families[r.arrival(key.arrivals[0]).slot()]
-	r.draft = draft{horizon: horizon, added: r.added[:0], newest: tally.Never}
+	r.draft = draft{horizon: horizon, arrivals: len(key.arrivals), added: r.added[:0], newest: tally.Never}
 	record.reset(r.base, horizon.Family, key.hash())
 	if key.mayExist {
 		if err := record.take(r.records.Get(record.key, record.value)); err != nil {
@@ -88,7 +89,7 @@ func (r *run) mergeIDs(arrivals []tag) error {
 			warmed = min(len(arrivals), itemsWarmed)
 			r.warmIDs(arrivals[:warmed])
 		}
-		n := leading(arrivals, sameHash)
+		n := r.alike(arrivals)
 		if err := r.mergeID(arrivals[:n]); err != nil {
 			return err
 		}

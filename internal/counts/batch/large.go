@@ -2,6 +2,7 @@ package batch
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counts/tally"
@@ -32,7 +33,7 @@ func (r *run) openLarge() (err error) {
 	}
 	k, record := r.large, &r.record
 	k.family, k.key, k.marker, k.promoted = record.family, record.key, r.base.Marker(), !record.Large()
-	k.members.reset()
+	k.members.reset(r.arrivals * bits.OnesCount8(r.horizon.Distinct))
 	for i := range k.features {
 		k.features[i] = k.features[i][:0]
 	}

@@ -25,9 +25,10 @@ type memberMoves struct {
 	buckets buckets // of the member at hand
 }
 
-func (m *memberMoves) reset() {
-	m.moves = m.moves[:0]
-	m.byEntry.reset(0)
+// reset makes room for about so many moves.
+func (m *memberMoves) reset(moves int) {
+	m.moves = emptied(m.moves, moves)
+	m.byEntry.reset(moves)
 }
 
 func (m *memberMoves) add(entry event.Hash, move memberMove) {
@@ -38,6 +39,7 @@ func (m *memberMoves) add(entry event.Hash, move memberMove) {
 func (r *run) rewriteMembers() error {
 	k := r.large
 	k.members.byEntry.sort(sharedBits, &r.pacer)
+	r.out.order.reserve(len(k.members.moves))
 	var lines prefetch.List
 	for rest, warmed := k.members.byEntry.tags, 0; len(rest) > 0; {
 		if !k.promoted && warmed < membersWarmed {
@@ -46,7 +48,7 @@ func (r *run) rewriteMembers() error {
 			}
 			lines.Issue()
 		}
-		n := leading(rest, sameHash)
+		n := r.alike(rest)
 		if err := r.rewriteMember(rest[:n]); err != nil {
 			return err
 		}

@@ -31,6 +31,15 @@ func (p *pacer) skimmed(tags int) {
 	}
 }
 
+// alike returns how many tags at the start of a non-empty list have the same hash, which may be millions.
+func (p *pacer) alike(tags []tag) int {
+	n := 1
+	for ; n < len(tags) && sameHash(&tags[0], &tags[n]); n++ {
+		p.skimmed(1)
+	}
+	return n
+}
+
 // A tag is a hash and the number of the item that it belongs to, so that sorting moves 16 bytes.
 type tag struct {
 	hi       uint64
@@ -52,6 +61,13 @@ type tagList struct {
 // reset empties the list, and makes room for about so many tags.
 func (l *tagList) reset(tags int) { l.tags = emptied(l.tags, tags) }
 
+// reserve makes room for so many more tags, which spares a long list the copying as it grows.
+func (l *tagList) reserve(more int) {
+	if len(l.tags)+more > cap(l.tags) {
+		l.tags = append(emptied(l.tags, 2*len(l.tags)+more), l.tags...)
+	}
+}
+
 func (l *tagList) add(hash event.Hash, item uint32) {
 	l.tags = append(l.tags, tag{hash.Hi, hash.Lo, item})
 }
@@ -68,7 +84,7 @@ func (l *tagList) sortBin(tags []tag, skipped uint, p *pacer) {
 		insertionSort(tags)
 		return
 	}
-	if leading(tags, sameHash) == len(tags) { // a busy key
+	if p.alike(tags) == len(tags) { // a busy key
 		return
 	}
 	binBits, level := min(uint(bits.Len(uint(len(tags)))), mostBinBits), len(l.binEnds)
@@ -129,13 +145,4 @@ func emptied[T any](list []T, n int) []T {
 		return list[:0]
 	}
 	return make([]T, 0, n+n/4)
-}
-
-// leading returns how many items at the start of a non-empty list belong with the first.
-func leading[T any](list []T, together func(first, other *T) bool) int {
-	n := 1
-	for n < len(list) && together(&list[0], &list[n]) {
-		n++
-	}
-	return n
 }

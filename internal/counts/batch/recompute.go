@@ -176,7 +176,7 @@ func (r *run) rewritePart(part *spool) error {
 	for tags := r.order.tags; len(tags) > 0; {
 		keys := group[:0]
 		for len(tags) > 0 && len(keys) < keysWarmed {
-			n := leading(tags, sameHash)
+			n := r.alike(tags)
 			keys, tags = append(keys, arrivedKey{arrivals: tags[:n]}), tags[n:]
 		}
 		r.warmRecords(keys)

@@ -145,7 +145,7 @@ func (r *recount) sort() {
 	r.order.sort(0, &r.pacer)
 	r.rest = r.order.tags
 	for rest := r.rest; len(rest) > 0; {
-		key := rest[:leading(rest, sameHash)]
+		key := rest[:r.alike(rest)]
 		for i := range key {
 			key[i].rehash(r.at(key[i]).fact.ID)
 			r.did(1)
@@ -171,7 +171,10 @@ func (r *recount) countKey(family *feature.Family, key event.Hash) (map[bucketID
 	}
 	next, err := r.peek()
 	for ; next != nil && next.key == key; next, err = r.peek() {
-		n := leading(r.rest, func(a, b *tag) bool { return sameHash(a, b) && r.at(*b).key == key })
+		n := 1
+		for n < len(r.rest) && sameHash(&r.rest[0], &r.rest[n]) && r.at(r.rest[n]).key == key {
+			n++
+		}
 		for _, f := range family.Features {
 			r.eachEvent(r.rest[:n], f, func(fact *feature.Fact) {
 				if f.Kind != feature.Distinct {

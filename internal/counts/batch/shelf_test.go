@@ -66,13 +66,12 @@ func (c *card) batchLog() batch.Log {
 
 func (c *card) record(auths []auth) {
 	c.log = append(c.log, auths)
-	result, err := c.view.Recompute(c.version, batch.Job{
+	c.version.Release()
+	recompute(c.t, c.view, batch.Job{
 		Log: c.batchLog(), To: uint64(len(c.log)), Horizon: c.now, SmallLimit: c.limit, Copies: len(auths),
 	})
-	must(c.t, err)
-	c.version.Release()
-	result.Version.Release()
 	must(c.t, c.view.Compact(c.now, nil))
+	var err error
 	c.version, err = c.view.Pin()
 	must(c.t, err)
 }

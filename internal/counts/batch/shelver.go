@@ -55,7 +55,7 @@ func (s *shelver) edit(id event.Hash, what, page uint32) {
 // openShelf readies the shelf of the key at hand. One whose pages have all expired starts again.
 func (r *run) openShelf() error {
 	s, had := &r.large.shelver, &r.record.shelf
-	s.edits.reset(0)
+	s.edits.reset(r.arrivals + r.arrivals/(partSlots*r.SmallLimit) + r.unshelved)
 	in := codec.NewReader(had.ages)
 	s.expired, s.byAge = 0, s.byAge[:0]
 	for in.Len() > 0 {
