@@ -6,10 +6,11 @@ import "example.com/velocity/internal/request/snapshot"
 type News struct{ items []newsItem }
 
 type newsItem struct {
-	key  uint64
-	hot  bool
-	tape *tape
-	from int // how much of it the coordinator has
+	key       uint64
+	hot       bool
+	tape      *tape
+	following snapshot.Following
+	inOrder   bool
 }
 
 // Empty reports whether there is nothing to tell.
@@ -21,7 +22,7 @@ func (n *News) Drain(dst []byte) []byte {
 		piece := snapshot.Piece{Key: item.key, Hot: item.hot}
 		if t := item.tape; t != nil {
 			piece.Tape, piece.Series, piece.Began, piece.Through = t.id, t.series, t.began, t.through
-			piece.Offset = min(item.from, len(t.data))
+			piece.Offset = item.advance()
 			piece.Data = t.data[piece.Offset:]
 		}
 		dst = piece.Append(dst)
@@ -29,6 +30,17 @@ func (n *News) Drain(dst []byte) []byte {
 	clear(n.items)
 	n.items = n.items[:0]
 	return dst
+}
+
+// advance returns where an item's piece starts. What the coordinator said that it has is a round trip old, so a piece that
+// comes in order also leaves out those that are still on their way.
+func (item *newsItem) advance() (offset int) {
+	t, follower := item.tape, item.following.Name()
+	offset = min(item.following.Length(t.id), len(t.data))
+	if item.inOrder {
+		offset, t.sent[follower] = max(offset, t.sent[follower]), len(t.data)
+	}
+	return offset
 }
 
 // about returns the item for a key's tape, or with nil any item for the key.
@@ -45,7 +57,6 @@ func (n *News) about(key uint64, t *tape) *newsItem {
 func (n *News) addHot(q *Query) { n.about(q.Key.Hi, nil).hot = true }
 
 func (n *News) addTape(q *Query, t *tape) {
-	if item := n.about(q.Key.Hi, t); item.tape == nil {
-		item.tape, item.from = t, q.Following.Length(t.id)
-	}
+	item := n.about(q.Key.Hi, t)
+	item.tape, item.following, item.inOrder = t, q.Following, item.inOrder || q.InOrder
 }

@@ -27,6 +27,8 @@ type Query struct {
 
 	News      *News // where the news of hot keys goes; may be nil
 	Following snapshot.Following
+	// InOrder says that the reply will reach the coordinator after the earlier ones that were InOrder, if nothing is lost.
+	InOrder bool
 }
 
 // A ReadStatus says whether Read appended a snapshot.

@@ -31,6 +31,7 @@ type tape struct {
 	began, through uint64
 	data           []byte
 	pending        map[uint64]struct{} // the fingerprints of its copies that were still pending at through
+	sent           map[uint64]int      // its length when it was last sent in order, by follower
 	readAt         time.Duration
 }
 
@@ -115,14 +116,15 @@ func (s *Store) newTape() *tape {
 		idle := now-oldest.readAt > tapeIdle
 		if idle {
 			clear(oldest.pending)
-			t.data, t.pending = oldest.data[:0], oldest.pending
+			clear(oldest.sent)
+			t.data, t.pending, t.sent = oldest.data[:0], oldest.pending, oldest.sent
 		}
 		if idle || len(s.tapes) == mostTapes {
 			s.tapes = slices.DeleteFunc(s.tapes, func(other *tape) bool { return other == oldest })
 		}
 	}
 	if t.pending == nil {
-		t.pending = map[uint64]struct{}{}
+		t.pending, t.sent = map[uint64]struct{}{}, map[uint64]int{}
 	}
 	s.tapes = append(s.tapes, t)
 	return t

@@ -44,3 +44,37 @@ func TestATapeTakesInWhatOnlyTheLogBrought(t *testing.T) {
 	r.now += snapshot.TapePeriod.Milliseconds()
 	r.expect(q, distinctBit, 3)
 }
+
+func TestRepliesInOrderRepeatNothingAndALossHeals(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{TapeAfter: 1}, roomy)
+	follower, q := &r.merger.Follower, question{family: r.short(), follower: &r.merger.Follower}
+	events := 0
+	// serve answers a frame that was sent with what the follower had earlier.
+	serve := func(following snapshot.Following) (pieces []byte, reply snapshot.Reply) {
+		events++
+		a := auth{id: events, card: events, time: r.now}
+		r.hold(a)
+		query := counts.Query{
+			Family: q.family, Key: q.family.Key(a.event()), AsOf: r.now, News: new(counts.News), Following: following, InOrder: true,
+		}
+		reply.Data, _ = r.Read(nil, &query)
+		return query.News.Drain(nil), reply
+	}
+	deliver := func(pieces []byte, reply snapshot.Reply) bool {
+		must(t, follower.Take(1, 0, pieces, 0))
+		result, fits := r.merge(q, reply)
+		return fits && result.Values[distinctBit] == int64(events)
+	}
+	deliver(serve(nil))
+	deliver(serve(nil))
+	old := follower.AppendFollowing(nil, 1, oneNode)
+	for n := range 50 {
+		if pieces, reply := serve(old); !deliver(pieces, reply) || n > 0 && len(pieces) > 80 {
+			t.Fatalf("frame %d is wrong, or takes %d bytes", n, len(pieces))
+		}
+	}
+	serve(old) // and its reply is lost
+	if deliver(serve(old)) || !deliver(serve(follower.AppendFollowing(nil, 1, oneNode))) {
+		t.Error("only the reply that follows the gap should fail to fit")
+	}
+}

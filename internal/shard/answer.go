@@ -77,6 +77,7 @@ func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts
 		query := counts.Query{
 			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Settled: ask.flags&wire.Settled != 0,
 			Since: ask.Part.Since, Fence: r.state.Tombstones.Index, News: &r.news, Following: ask.Call.Following,
+			InOrder: ask.Stored() && !ask.detached, // only then does the reply queue behind the write-ahead log
 		}
 		if ask.Part.Flags&wire.Scored != 0 {
 			query.Scored = &t.fact

@@ -26,10 +26,11 @@ type Ask struct {
 	Call *wire.Call
 	Part wire.Part
 
-	flags   wire.AnswerFlags
-	refusal wire.Refusal
-	share   share
-	touches []touch
+	flags    wire.AnswerFlags
+	refusal  wire.Refusal
+	share    share
+	touches  []touch
+	detached bool
 	// Scrubbed is set by Permits and Serve if the event has erased identifiers. It is what may reach a disk.
 	Scrubbed []byte
 }
@@ -140,7 +141,7 @@ func (a *Ask) skewed(wall int64) bool {
 // detach copies an ask out of its frame's decoder.
 func (a *Ask) detach() Ask {
 	detached, call := *a, *a.Call
-	detached.Call, detached.touches, call.Parts = &call, nil, nil
+	detached.Call, detached.touches, detached.detached, call.Parts = &call, nil, true, nil
 	return detached
 }
 

@@ -112,6 +112,7 @@ func (c *Checker) beginTracked(a *Attempt, g *group) place {
 	defer l.Unlock()
 	l.turn(a.began, c.memberLife)
 	at := place{key, l.place(key, len(g.rules))}
+	l.warm(at.first, len(g.rules))
 	for i := range g.rules {
 		if t := a.tally(l, at, g, i); t.applies(a.request) {
 			a.least[t.index] = t.least(a.began)
@@ -147,6 +148,7 @@ func (c *Checker) End(a *Attempt, reply *traffic.Reply, now int64) Verdict {
 func (c *Checker) endTracked(j *judgement, g *group, at place) {
 	l := c.lock(at.key)
 	defer l.Unlock()
+	l.warm(at.first, len(g.rules))
 	for i := range g.rules {
 		t := j.tally(l, at, g, i)
 		if !t.applies(j.request) {

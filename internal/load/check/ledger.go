@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/spin"
 )
 
@@ -91,6 +92,18 @@ func (l *ledger) place(key uint64, counters int) int32 {
 		l.keys[key], l.counters = first, slices.Grow(l.counters, counters)[:len(l.counters)+counters]
 	}
 	return first
+}
+
+// warm fetches a key's counters side by side, and then their newest buckets. Another core is likely to have them.
+func (l *ledger) warm(first int32, count int) {
+	var lines prefetch.List
+	counters := l.counters[first:][:count]
+	lines.WriteSpan(prefetch.Elements(counters))
+	lines.Issue()
+	for i := range counters {
+		lines.Write(prefetch.Address(&l.buckets[counters[i].newest]))
+	}
+	lines.Issue()
 }
 
 // add changes one bucket of a counter.

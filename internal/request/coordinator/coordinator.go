@@ -62,9 +62,11 @@ type Coordinator struct {
 
 // New returns a coordinator that takes every node to be reachable until it hears otherwise.
 func New(config Config) *Coordinator {
-	return &Coordinator{
+	c := &Coordinator{
 		config: config, layout: config.Map, shards: make([]shardView, len(config.Map.Shards)), byNumber: make([]*Call, 16),
 	}
+	c.merger.Follower.Name = config.Host.Rand()
+	return c
 }
 
 // unlock releases the lock, and then tells callers of the calls that have finished.

@@ -20,6 +20,9 @@ const (
 
 // A Follower is a coordinator's record of hot keys, and its copies of their tapes. The zero value is empty.
 type Follower struct {
+	// Name must start at random. Replicas note under it what they have sent, so it changes when a piece goes missing.
+	Name uint64
+
 	keys    []followedKey
 	mirrors []*mirror
 	byID    map[TapeID]*mirror
@@ -59,8 +62,10 @@ func (f *Follower) Take(from cluster.NodeID, shard cluster.ShardID, pieces []byt
 		if m == nil && p.Tape != 0 && p.Offset == 0 {
 			m = f.addMirror(from, &p)
 		}
-		if m != nil {
+		if m != nil && uint(p.Offset) <= uint(m.length) {
 			m.extend(&p, now)
+		} else if p.Tape != 0 {
+			f.Name++
 		}
 	}
 	return r.Err()
@@ -98,11 +103,7 @@ func (f *Follower) seriesOf(id uint64) *series {
 	return s
 }
 
-// extend ignores a piece that would leave a gap, which follows a copy of the tape that has been dropped.
 func (m *mirror) extend(p *Piece, now time.Duration) {
-	if p.Offset < 0 || p.Offset > m.length {
-		return
-	}
 	news := p.Data[min(m.length-p.Offset, len(p.Data)):]
 	m.unread, m.length, m.through = append(m.unread, news...), m.length+len(news), max(m.through, p.Through)
 	m.series.fedAt = now
@@ -132,8 +133,8 @@ func (f *Follower) Forget(now time.Duration) {
 
 // AppendFollowing appends the Following for a node.
 func (f *Follower) AppendFollowing(dst []byte, to cluster.NodeID, layout *cluster.Map) []byte {
-	count := len(dst)
-	dst = append(dst, 0)
+	start, count := len(dst), len(dst)+nameSize
+	dst = append(binary.LittleEndian.AppendUint64(dst, f.Name), 0)
 	for _, k := range f.keys {
 		if placement := layout.Shard(k.shard); placement != nil && slices.Contains(placement.Nodes(), to) {
 			dst = binary.LittleEndian.AppendUint64(dst, k.key)
@@ -141,7 +142,7 @@ func (f *Follower) AppendFollowing(dst []byte, to cluster.NodeID, layout *cluste
 		}
 	}
 	if dst[count] == 0 {
-		return dst[:count]
+		return dst[:start]
 	}
 	for _, m := range f.mirrors {
 		if m.node == to && f.sweptAt-m.series.fedAt < TapePeriod {

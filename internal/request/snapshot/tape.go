@@ -65,21 +65,26 @@ func readPiece(r *codec.Reader) Piece {
 
 // Following tells a node the keys for which a coordinator wants tapes, and how much it has of each tape. It may be empty.
 //
-//	count (1), then keys (8 each) | to the end: tape (8) and length (4)
+//	follower (8) | count (1), then keys (8 each) | to the end: tape (8) and length (4)
 type Following []byte
 
 const (
+	nameSize   = 8
 	keySize    = 8
 	cursorSize = 12
 )
 
 func (f Following) split() (keys, cursors []byte) {
-	if len(f) == 0 {
+	if len(f) <= nameSize {
 		return nil, nil
 	}
-	end := min(1+int(f[0])*keySize, len(f))
-	return f[1:end], f[end:]
+	rest := f[nameSize+1:]
+	end := min(int(f[nameSize])*keySize, len(rest))
+	return rest[:end], rest[end:]
 }
+
+// Name returns the Follower's, if it follows any key.
+func (f Following) Name() uint64 { return binary.LittleEndian.Uint64(f) }
 
 // Has reports whether the coordinator follows a key.
 func (f Following) Has(key uint64) bool {
