@@ -21,7 +21,8 @@ func (n *News) Drain(dst []byte) []byte {
 	for _, item := range n.items {
 		piece := snapshot.Piece{Key: item.key, Hot: item.hot}
 		if t := item.tape; t != nil {
-			piece.Tape, piece.Series, piece.Began, piece.Through = t.id, t.series, t.began, t.through
+			piece.Tape, piece.Series, piece.Correction = t.id, t.series, t.correction
+			piece.Began, piece.Through = t.began, t.through
 			piece.Offset = item.advance()
 			piece.Data = t.data[piece.Offset:]
 		}

@@ -25,20 +25,20 @@ const (
 
 // A tape is a hot key's base at some index, and then each copy that has come since, pending or applied; see package snapshot.
 type tape struct {
-	id             snapshot.TapeID
-	series         uint64
-	defs           *feature.Set
-	began, through uint64
-	data           []byte
-	pending        map[uint64]struct{} // the fingerprints of its copies that were still pending at through
-	sent           map[uint64]int      // its length when it was last sent in order, by follower
-	readAt         time.Duration
+	id                 snapshot.TapeID
+	series, correction uint64
+	defs               *feature.Set
+	began, through     uint64
+	data               []byte
+	pending            map[uint64]struct{} // the fingerprints of its copies that were still pending at through
+	sent               map[uint64]int      // its length when it was last sent in order, by follower
+	readAt             time.Duration
 }
 
-// seriesOf is equal for the reads whose tapes, from any replica, can be merged.
-func seriesOf(q *Query, w *tally.Window, correction uint64) uint64 {
+// seriesOf is equal, on any replica, for the reads that one tape could serve.
+func seriesOf(q *Query, w *tally.Window) uint64 {
 	series := q.Key
-	for _, part := range [...]uint64{uint64(snapshot.ListBase(q.AsOf)), correction, q.Fence} {
+	for _, part := range [...]uint64{uint64(snapshot.ListBase(q.AsOf)), q.Fence} {
 		series = series.Combine(event.Hash{Hi: part})
 	}
 	for _, start := range w.Starts[:len(q.Family.Features)] {
@@ -86,9 +86,9 @@ func (r *reader) straddles(copies []tally.Copy) bool {
 
 // tapeFor returns a tape that has all of the key's applied copies.
 func (r *reader) tapeFor(q *Query, queue *inline.Queue, correction uint64) (*tape, error) {
-	series := seriesOf(q, r.window, correction)
+	series := seriesOf(q, r.window)
 	if i := slices.IndexFunc(r.tapes, func(t *tape) bool { return t.series == series }); i >= 0 {
-		if t := r.tapes[i]; t.defs == r.cfg.Defs && r.tapeApplied(t, q) {
+		if t := r.tapes[i]; t.defs == r.cfg.Defs && t.correction == correction && r.tapeApplied(t, q) {
 			t.readAt = r.cfg.Host.Now()
 			return t, nil
 		}
@@ -102,7 +102,7 @@ func (r *reader) tapeFor(q *Query, queue *inline.Queue, correction uint64) (*tap
 	}
 	r.listRecent(q, mostTapedRecent, mostTapedRecent)
 	t := r.newTape()
-	t.series, t.data = series, snapshot.BeginTape(t.data, &r.snapshot, q.Family)
+	t.series, t.correction, t.data = series, correction, snapshot.BeginTape(t.data, &r.snapshot, q.Family)
 	return t, nil
 }
 

@@ -83,13 +83,13 @@ func (f *Follower) addMirror(from cluster.NodeID, p *Piece) *mirror {
 	if f.byID == nil {
 		f.byID = map[TapeID]*mirror{}
 	}
-	m := f.seriesOf(p.Series).addMirror()
+	m := f.seriesOf(seriesID{p.Series, p.Correction}).addMirror()
 	m.id, m.node, m.began = p.Tape, from, p.Began
 	f.mirrors, f.byID[m.id] = append(f.mirrors, m), m
 	return m
 }
 
-func (f *Follower) seriesOf(id uint64) *series {
+func (f *Follower) seriesOf(id seriesID) *series {
 	for _, m := range f.mirrors {
 		if m.series.id == id {
 			return m.series

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/feature"
@@ -16,7 +17,7 @@ import (
 //
 // That has all that the replicas held when they sent the pieces, so it answers any request whose quorum has joined.
 type series struct {
-	id      uint64
+	id      seriesID
 	mirrors []*mirror
 	fedAt   time.Duration
 
@@ -26,9 +27,18 @@ type series struct {
 	through uint64 // every copy up to this index is in the merge
 	base    tally.Totals
 	union   union
+
+	began    uint64         // the lead's
+	compared map[TapeID]int // how many of another series' changes this one is known to have, by that one's first tape
 }
 
-func (s *series) reset(id uint64) { s.id, s.mirrors, s.led, s.void = id, s.mirrors[:0], false, false }
+// Tapes that differ in their corrections may differ on who is a member, so they aren't merged. One answers if it has all
+// that the other has.
+type seriesID struct{ period, correction uint64 }
+
+func (s *series) reset(id seriesID) {
+	s.id, s.mirrors, s.led, s.void, s.compared, s.union.noting = id, s.mirrors[:0], false, false, nil, true
+}
 
 // addMirror reuses the memory of an earlier period's.
 func (s *series) addMirror() *mirror {
@@ -41,8 +51,8 @@ func (s *series) addMirror() *mirror {
 	return *last
 }
 
-// cover brings the merge up to date, and reports whether it has all of a quorum's tapes.
-func (s *series) cover(quorum []*mirror, k keyed) (fits bool, err error) {
+// update brings the merge up to date, and reports whether it has all of a quorum's tapes that are of this series.
+func (s *series) update(quorum []*mirror, k keyed) (fits bool, err error) {
 	if !s.led {
 		err = s.lead(quorum, k)
 	}
@@ -54,28 +64,55 @@ func (s *series) cover(quorum []*mirror, k keyed) (fits bool, err error) {
 			return false, err
 		}
 	}
-	return !s.void && !slices.ContainsFunc(quorum, func(m *mirror) bool { return !m.joined }), nil
+	return !s.void && !slices.ContainsFunc(quorum, func(m *mirror) bool { return m.series == s && !m.joined }), nil
 }
 
-// lead starts the merge from the quorum's tape that began last, if that reaches back to the others.
+// lead starts the merge from the quorum's tape that began first, if that has caught up with the others' beginnings.
+// Otherwise the one that began last will do, if its recent list reaches back to theirs.
 func (s *series) lead(quorum []*mirror, k keyed) error {
-	lead, earliest := quorum[0], quorum[0].began
+	var first, last *mirror
 	for _, m := range quorum {
-		if m.began > lead.began {
-			lead = m
+		if m.series == s && (first == nil || m.began < first.began) {
+			first = m
 		}
-		earliest = min(earliest, m.began)
+		if m.series == s && (last == nil || m.began > last.began) {
+			last = m
+		}
+	}
+	lead := last
+	if first.through >= last.began {
+		lead = first
 	}
 	var head Snapshot
 	r := codec.NewReader(lead.unread)
-	if err := head.Decode(wire.ReadSized(&r), k.family); err != nil || lead.began-earliest > head.Depth {
+	if err := head.Decode(wire.ReadSized(&r), k.family); err != nil || lead.began-first.began > head.Depth {
 		return err
 	}
-	s.led, s.floor, s.through, s.base = true, lead.began-head.Depth, lead.began, head.Base
+	s.led, s.began, s.floor, s.through, s.base = true, lead.began, lead.began-head.Depth, lead.through, head.Base
 	s.union.reset(k, len(s.union.ids.items)) // as many as in an earlier period
 	fits, err := s.union.claimRecent(head.Recent)
-	s.void = !fits
+	s.void, s.union.changes = !fits, s.union.changes[:0]
 	return err
+}
+
+// has reports whether the series has every event of another.
+func (s *series) has(other *series) bool {
+	if other == s {
+		return true
+	}
+	if other.id.period != s.id.period || other.began > s.through {
+		return false
+	}
+	if s.compared == nil {
+		s.compared = map[TapeID]int{}
+	}
+	name, changes := other.mirrors[0].id, other.union.changes
+	known := min(s.compared[name], len(changes))
+	for known < len(changes) && s.union.has(&other.union.ids.items[changes[known]]) {
+		known++
+	}
+	s.compared[name] = known
+	return known == len(changes)
 }
 
 // addUp adds a tape's new entries. A tape lacks the copies from before it began, so it joins only once the merge has those.
@@ -95,22 +132,22 @@ func (s *series) addUp(m *mirror) error {
 	return err
 }
 
-// mergeTaped is Merge for replies that refer to tapes. It returns the features that count the scored event already.
+// mergeTaped is mergeListed for replies that refer to tapes.
 func (m *Merger) mergeTaped(replies []Reply, scored *feature.Fact) (counted uint8, fits bool, err error) {
+	var inBase [cluster.MaxSeats]uint8 // by reply, the features whose applied log has the scored event or its member
 	quorum, duplicate := m.quorum[:0], false
 	for i := range replies {
 		if err := m.lead.Decode(replies[i].Data, m.family); err != nil {
 			return 0, false, err
 		}
 		tape := m.Follower.byID[m.lead.Tape]
-		if tape == nil || tape.length < m.lead.TapeLength || i > 0 && tape.series != quorum[0].series {
+		if tape == nil || tape.length < m.lead.TapeLength {
 			return 0, false, nil
 		}
-		quorum, duplicate = append(quorum, tape), duplicate || m.lead.Duplicate
-		counted |= m.lead.Included | m.lead.Present
+		quorum, duplicate, inBase[i] = append(quorum, tape), duplicate || m.lead.Duplicate, m.lead.Included|m.lead.Present
 	}
-	s := quorum[0].series
-	if fits, err := s.cover(quorum, m.keyed); !fits {
+	s, err := m.fullest(quorum)
+	if s == nil {
 		return 0, false, err
 	}
 	m.totals, m.lead.Duplicate = s.base, duplicate
@@ -118,6 +155,29 @@ func (m *Merger) mergeTaped(replies []Reply, scored *feature.Fact) (counted uint
 	if scored == nil {
 		return 0, true, nil
 	}
-	added, sure := s.union.shareOf(scored)
-	return counted | added, sure, nil
+	counted, fits = s.union.shareOf(scored)
+	for i, tape := range quorum {
+		if tape.series == s {
+			counted |= inBase[i]
+		}
+	}
+	return counted, fits, nil
+}
+
+// fullest returns a series that has all that a quorum's tapes have, or nil.
+func (m *Merger) fullest(quorum []*mirror) (*series, error) {
+	for i, tape := range quorum {
+		if i > 0 && tape.series == quorum[0].series {
+			continue
+		}
+		if fits, err := tape.series.update(quorum, m.keyed); !fits {
+			return nil, err
+		}
+	}
+	for _, tape := range quorum {
+		if !slices.ContainsFunc(quorum, func(other *mirror) bool { return !tape.series.has(other.series) }) {
+			return tape.series, nil
+		}
+	}
+	return nil, nil
 }

@@ -77,6 +77,22 @@ func TestATapeJoinsOnlyOnceTheMergeHasAllBeforeIt(plain *testing.T) {
 	t.want(0, 0, nil, t.send(a), t.send(earlier))
 }
 
+func TestALaggardLeadsOnceItHasCaughtUp(plain *testing.T) {
+	t, a, _ := twoTapes(plain)
+	laggard := newTape(t.logins, 2, 1, Snapshot{Base: tally.Totals{tally.Number(9), tally.Number(3)}})
+	t.want(0, 0, nil, t.send(a, login(2, 2)), t.send(laggard))
+	laggard.Through = 5
+	t.want(11, 5, nil, t.send(a), t.send(laggard, login(1, 1)))
+}
+
+func TestOfTapesWithDifferentCorrectionsTheFullerAnswers(plain *testing.T) {
+	t, a, b := twoTapes(plain)
+	b.Correction, b.Through = 7, 5
+	t.want(11, 5, nil, t.send(b, login(1, 1)), t.send(a, login(2, 2)))
+	t.want(0, 0, nil, t.send(b, login(3, 3)), t.send(a))
+	t.want(3, 3, nil, t.send(b, login(2, 2)), t.send(a))
+}
+
 func TestTapesThatDoNotFit(plain *testing.T) {
 	for name, replies := range map[string]func(t *tapeTest, a, b *testTape) []Reply{
 		"a piece is lost": func(t *tapeTest, a, b *testTape) []Reply {

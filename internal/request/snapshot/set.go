@@ -19,6 +19,7 @@ type setItem struct {
 	hash           event.Hash
 	oldest, newest int64
 	members        [feature.MaxOperands]uint64 // of an id's copies, in part
+	position       uint32                      // in items
 	mask, counted  uint8                       // the features on which it is accounted for, and on which an id is in the figure
 }
 
@@ -52,7 +53,7 @@ func (s *hashSet) get(hash event.Hash) *setItem {
 	}
 	slot := s.slot(hash)
 	if *slot == 0 {
-		s.items = append(s.items, setItem{hash: hash, oldest: math.MaxInt64, newest: math.MinInt64})
+		s.items = append(s.items, setItem{hash: hash, position: uint32(len(s.items)), oldest: math.MaxInt64, newest: math.MinInt64})
 		*slot = uint32(len(s.items))
 	}
 	return &s.items[*slot-1]

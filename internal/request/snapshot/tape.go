@@ -31,14 +31,15 @@ func BeginTape(dst []byte, s *Snapshot, family *feature.Family) []byte {
 
 // A Piece is the news of one hot key, in a section of a reply.
 //
-//	key (8) | hot (1) | tape (8) | [series (8) | began | through | offset (uvarint each) | data (length and bytes)]
+//	key (8) | hot (1) | tape (8) | [series (8) | correction | began | through | offset (uvarint each) | data (length and bytes)]
 type Piece struct {
 	Key uint64
 	Hot bool // the key has so many pending copies that the coordinator should follow it
 
 	// The rest is there unless Tape is zero.
 	Tape           TapeID
-	Series         uint64 // equal for the tapes that may be merged
+	Series         uint64 // equal for the tapes of one key, period and set of windows
+	Correction     uint64 // see Snapshot.Correction
 	Began, Through uint64 // the replica's applied index when the tape began, and that which the tape covers with this piece
 	Offset         int
 	Data           []byte
@@ -51,14 +52,15 @@ func (p *Piece) Append(dst []byte) []byte {
 	if p.Tape == 0 {
 		return dst
 	}
-	dst = codec.AppendUvarints(binary.LittleEndian.AppendUint64(dst, p.Series), p.Began, p.Through, uint64(p.Offset))
+	dst = codec.AppendUvarints(binary.LittleEndian.AppendUint64(dst, p.Series), p.Correction, p.Began, p.Through, uint64(p.Offset))
 	return codec.AppendBytes(dst, p.Data)
 }
 
 func readPiece(r *codec.Reader) Piece {
 	p := Piece{Key: r.Uint64(), Hot: r.Bool(), Tape: TapeID(r.Uint64())}
 	if p.Tape != 0 {
-		p.Series, p.Began, p.Through, p.Offset, p.Data = r.Uint64(), r.Uvarint(), r.Uvarint(), int(r.Uvarint()), r.Bytes()
+		p.Series, p.Correction, p.Began, p.Through = r.Uint64(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+		p.Offset, p.Data = int(r.Uvarint()), r.Bytes()
 	}
 	return p
 }

@@ -27,6 +27,9 @@ type union struct {
 	ids          hashSet // the features on which each id is accounted for
 	members      hashSet // the distinct features in which each member is accounted for
 	rivalMembers bool    // two copies of some id name different members
+
+	noting  bool
+	changes []uint32 // if noting, a position in ids.items each time that a copy tells more of its id
 }
 
 // reset empties the union, for about so many copies.
@@ -99,12 +102,24 @@ func (u *union) claimID(fact *feature.Fact) (id *setItem, fresh uint8) {
 	id = u.ids.get(fact.ID)
 	u.noteMembers(id, fact)
 	fresh = fact.Counts &^ id.mask
+	if u.noting && (fresh != 0 || fact.Time < id.oldest || fact.Time > id.newest) {
+		u.changes = append(u.changes, id.position)
+	}
 	id.mask |= fact.Counts
 	id.oldest, id.newest = min(id.oldest, fact.Time), max(id.newest, fact.Time)
 	if !tally.Near(id.oldest, id.newest, u.idMemory) {
 		return nil, 0
 	}
 	return id, fresh
+}
+
+// has reports whether the union accounts for an id wherever another does, and as one event.
+func (u *union) has(other *setItem) bool {
+	id := u.ids.find(other.hash)
+	if id == nil {
+		return false
+	}
+	return other.mask&^id.mask == 0 && tally.Near(min(id.oldest, other.oldest), max(id.newest, other.newest), u.idMemory)
 }
 
 // noteMembers compares a copy's members with those of its id's other copies.
