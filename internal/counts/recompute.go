@@ -2,7 +2,6 @@ package counts
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/counts/batch"
@@ -28,8 +27,8 @@ type recomputer struct {
 	trigger                        float64       // the share of its memory at which the current generation is due
 	turn                           time.Duration // a past moment; timed recomputes come whole intervals after it
 
-	queued  bool        // a running recompute's job has yet to start
-	hurried atomic.Bool // the shard is waiting for it
+	queued  bool // a running recompute's job has yet to start
+	hurried bool // the shard is waiting for it
 
 	requested []func(error) // callers who wait for the current generation
 	waiting   []func(error) // callers who wait for the old one
@@ -97,27 +96,22 @@ func (s *Store) considerRecompute() {
 	}
 }
 
-// hurryRecompute stops a recompute from giving way to requests, once they are waiting for the memory that it frees.
+// hurryRecompute starts a recompute ahead of other jobs, once requests are waiting for the memory that it frees.
 func (s *Store) hurryRecompute() {
 	r := &s.recompute
-	if !r.running || r.hurried.Load() || !s.cfg.Budget.beginHurry() {
+	if !r.running || r.hurried || !s.cfg.Budget.beginHurry() {
 		return
 	}
-	r.hurried.Store(true)
+	r.hurried = true
 	if r.queued {
 		s.goLocked(host.Urgent, s.runRecompute)
 	}
 }
 
 func (s *Store) endHurry() {
-	if s.recompute.hurried.Swap(false) {
+	if s.recompute.hurried {
+		s.recompute.hurried = false
 		s.cfg.Budget.endHurry()
-	}
-}
-
-func (s *Store) paceRecompute() {
-	if !s.recompute.hurried.Load() {
-		s.cfg.Host.Pace(host.Batch)
 	}
 }
 
@@ -169,7 +163,7 @@ func (s *Store) runRecompute() {
 	}
 	r.queued = false
 	view, base, job := s.view, s.batch.Retain(), s.job(s.current().after)
-	job.Copies, job.Pace = int(s.generations[0].inline.Last()), s.paceRecompute
+	job.Copies = int(s.generations[0].inline.Last())
 	var result batch.Result
 	ok, err := s.attempt(func() (err error) {
 		defer base.Release()
