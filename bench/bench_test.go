@@ -46,7 +46,8 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 		"velocity death", "velocity priorities-burst", "velocity priorities", "velocity audit",
 		"velocity import-jsonl", "velocity audit", "velocity import-csv", "velocity audit", "velocity import-parquet", "velocity audit",
 		"velocity preload", "velocity state-tenth", "velocity audit",
-		"velocity preload", "velocity state-whole", "velocity state-cached", "velocity state-evicted", "velocity audit",
+		"velocity preload", "velocity state-whole", "velocity state-cached", "velocity state-evicted", "velocity state-evicted",
+		"velocity audit",
 		"floor ladder",
 	}
 	if !slices.Equal(cases, want) {

@@ -29,11 +29,13 @@ func (s *subject) state(ctx context.Context) error {
 	if err := s.fill(ctx, "state-whole", cards); err != nil {
 		return err
 	}
-	if err := s.measureState(ctx, "state-cached"); err != nil {
+	if err := s.measureState(ctx, "state-cached", s.peak); err != nil {
 		return err
 	}
-	if err := s.whileEvicting(ctx, func() error { return s.measureState(ctx, "state-evicted") }); err != nil {
-		return err
+	for _, rate := range []int{s.peak / 16, s.peak} { // most events now wait for the disk, which the three nodes share
+		if err := s.whileEvicting(ctx, func() error { return s.measureState(ctx, "state-evicted", rate) }); err != nil {
+			return err
+		}
 	}
 	return errors.Join(s.audit(ctx), s.removeCluster())
 }
@@ -85,8 +87,8 @@ func (s *subject) timeRestart(ctx context.Context) (seconds float64, err error) 
 	return time.Since(began).Seconds(), machine.CacheFiles(node.DataDir, viewSuffix)
 }
 
-func (s *subject) measureState(ctx context.Context, name string) error {
-	run, err := s.load(ctx, s.newTrial(name, s.peak))
+func (s *subject) measureState(ctx context.Context, name string, rate int) error {
+	run, err := s.load(ctx, s.newTrial(name, rate))
 	if err != nil {
 		return err
 	}

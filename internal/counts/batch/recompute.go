@@ -207,6 +207,9 @@ func (r *run) warmRecords(keys []arrivedKey) {
 	lines.Issue()
 	for i := range keys {
 		keys[i].mayExist = r.base.PrefetchSlot(&lines, keys[i].hash())
+		if keys[i].mayExist {
+			r.records.Expect(keys[i].hash())
+		}
 	}
 	lines.Issue()
 }

@@ -16,7 +16,7 @@ const (
 
 	mostBlockEntries = largeBlockBytes / entryHeaderSize
 
-	sectionEntries = 1 << 17
+	sectionEntries = 1 << 16
 	sectionBytes   = 1 << 30
 
 	// pieceBytes is how much is written between two calls of pace: the most that a log's sync should queue behind.

@@ -16,8 +16,8 @@ const (
 
 // A Cache is the memory in which a node's stores keep values, in equal shares. It is taken only as values arrive.
 //
-// Writers keep it up to date, so commits and compactions cost it nothing. While it has room it also keeps new keys
-// as they are written. Once full it takes only keys that are read, and those read again stay longest.
+// Writers keep it up to date, so commits and compactions cost it nothing. While it has room it also keeps keys
+// as they are written, unless they are rare. Once full it takes only keys that are read, and those read again stay longest.
 type Cache struct {
 	chunkShift int
 	share      atomic.Int64 // each store's, in bytes

@@ -56,8 +56,9 @@ func (b cacheBench) hitPercent(keys []event.Hash, size int) int {
 	return int(b.cache.Stats().Hits-before) * 100 / len(keys)
 }
 
-func TestAFullCachePassesOverRareKeysAndStillReadsThem(t *testing.T) {
-	b, keys := newCacheBench(t), keyRange(0, 2000)
+func TestCachePassesOverRareKeysAndStillReadsThem(t *testing.T) {
+	cache, keys := NewCache(1<<20), keyRange(0, 2000)
+	b := cacheBench{t, openStore(t, simfs.New(1), cache), cache}
 	w := b.store.NewWriter(nil)
 	for _, key := range keys {
 		check(t, w.PutRare(key, valueOf(key, 1), forever))

@@ -187,8 +187,7 @@ type cacheWrite struct {
 }
 
 // writeThrough takes in a few entries of a commit, after which it has passed the keys up to last.
-// It reports whether there is room for keys that nobody has read.
-func (c *storeCache) writeThrough(writes []cacheWrite, commit uint32, last event.Hash) (roomy bool) {
+func (c *storeCache) writeThrough(writes []cacheWrite, commit uint32, last event.Hash) {
 	var lines prefetch.List
 	for i := range writes {
 		lines.Write(prefetch.Address(c.line(writes[i].digest)))
@@ -200,11 +199,10 @@ func (c *storeCache) writeThrough(writes []cacheWrite, commit uint32, last event
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.passed = last.Hi
-	roomy = c.roomyLocked()
+	roomy := c.roomyLocked()
 	for i := range writes {
 		w := &writes[i]
 		c.putLocked(&w.entry, w.digest, commit, roomy, 0)
 	}
 	c.sweepOwedLocked()
-	return roomy
 }

@@ -123,7 +123,7 @@ func newRand(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 // A meteredFS counts what is done to its files.
 type meteredFS struct {
 	vfs.FS
-	openFiles, reads, readBytes, writtenBytes, writtenBackBytes atomic.Int64
+	openFiles, hints, reads, readBytes, writtenBytes, writtenBackBytes atomic.Int64
 }
 
 type meteredFile struct {
@@ -152,6 +152,17 @@ func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.fs.readBytes.Add(int64(len(p)))
 	return f.File.ReadAt(p, offset)
 }
+
+func (f meteredFile) ReadCachedAt(p []byte, offset int64) error {
+	err := f.File.ReadCachedAt(p, offset)
+	if err == nil {
+		f.fs.reads.Add(1)
+		f.fs.readBytes.Add(int64(len(p)))
+	}
+	return err
+}
+
+func (f meteredFile) ReadSoon(int64, int64) { f.fs.hints.Add(1) }
 
 func (f meteredFile) WriteAt(p []byte, offset int64) (int, error) {
 	f.fs.writtenBytes.Add(int64(len(p)))

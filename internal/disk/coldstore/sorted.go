@@ -6,6 +6,8 @@ const (
 	// nearBytes is about how many bytes can be copied for the price of one system call.
 	nearBytes    = 4 << 10
 	maxReadAhead = 128 << 10
+	// hintsPerWait is how many keys are read ahead after one that had to wait for the disk.
+	hintsPerWait = 256
 )
 
 // A window reads a segment's blocks. While they come close together and ascending, it reads further and further ahead.
@@ -15,6 +17,7 @@ type window struct {
 	offset    int64 // of data in the file
 	lastEnd   int64 // where the block read last ends
 	readAhead int
+	waited    bool // for the disk
 }
 
 // block returns a block's entries, which are valid until the next call.
@@ -27,12 +30,20 @@ func (w *window) block(at extent) ([]byte, error) {
 		size := min(int64(at.size+w.readAhead), w.seg.size()-at.offset)
 		w.readAhead = min(max(2*w.readAhead, nearBytes), maxReadAhead)
 		w.data, w.offset = resize(w.data, int(size)), at.offset
-		if err := w.seg.readAt(w.data, at.offset); err != nil {
+		if err := w.fill(); err != nil {
 			w.data = w.data[:0]
 			return nil, err
 		}
 	}
 	return w.seg.verify(w.data[at.offset-w.offset:at.end()-w.offset], at.offset)
+}
+
+func (w *window) fill() error {
+	if w.seg.file.ReadCachedAt(w.data, w.offset) == nil {
+		return nil
+	}
+	w.waited = true
+	return w.seg.readAt(w.data, w.offset)
 }
 
 func (w *window) holds(at extent) bool {
@@ -47,6 +58,7 @@ func (w *window) reach() int64 { return int64(nearBytes + w.readAhead/8) }
 type SortedReader struct {
 	version *Version
 	cursors []cursor
+	hints   int // how many more keys Expect acts on
 }
 
 // A cursor remembers the place in a segment where the last search ended.
@@ -66,6 +78,14 @@ func (v *Version) NewSortedReader() *SortedReader {
 	return r
 }
 
+// Expect says that a Get of a stored key comes soon. If reads have lately waited for the disk, this one starts now.
+func (r *SortedReader) Expect(key event.Hash) {
+	if r.hints > 0 {
+		r.hints--
+		r.version.ReadSoon(key)
+	}
+}
+
 // Get returns key's value, copied to the start of buf or to a larger slice.
 func (r *SortedReader) Get(key event.Hash, buf []byte) (value []byte, found bool, err error) {
 	v, d := r.version, digestOf(key)
@@ -79,7 +99,12 @@ func (r *SortedReader) Get(key event.Hash, buf []byte) (value []byte, found bool
 		return buf[:0], false, err
 	}
 	for i, sec := v.router.next(key, d, 0); sec != nil; i, sec = v.router.next(key, d, i+1) {
-		if value, found, err := r.cursors[i].find(key, sec.blockFor(key.Hi)); found || err != nil {
+		c := &r.cursors[i]
+		value, found, err := c.find(key, sec.blockFor(key.Hi))
+		if c.waited {
+			c.waited, r.hints = false, hintsPerWait
+		}
+		if found || err != nil {
 			return append(buf[:0], value...), found, err
 		}
 	}

@@ -100,6 +100,22 @@ func TestSortedReaderSharesReadsOnlyBetweenNeighbours(t *testing.T) {
 	}
 }
 
+func TestSortedReaderReadsAheadOnlyAfterWaitingForTheDisk(t *testing.T) {
+	disk, keys := simfs.New(1), keyRange(0, 5000)
+	files := &meteredFS{FS: disk}
+	s := openStore(t, files, nil)
+	commit(t, s, keys, 40, forever)
+	for _, misses := range []float64{0, 1} {
+		disk.SetCacheMisses(misses)
+		r := s.Current().NewSortedReader()
+		_, _, err := r.Get(keys[0], nil)
+		check(t, err)
+		if hints := during(&files.hints, func() { r.Expect(keys[4000]) }); hints != int64(misses) {
+			t.Errorf("%d hints when the page cache misses %v", hints, misses)
+		}
+	}
+}
+
 func heapBytes() int64 {
 	var stats runtime.MemStats
 	runtime.GC()

@@ -70,13 +70,26 @@ func (v *Version) PrefetchSlot(lines *prefetch.List, key event.Hash) (stored boo
 
 // PrefetchValue follows PrefetchSlot. For a key that isn't cached, it lists the fences that lead to its block.
 func (v *Version) PrefetchValue(lines *prefetch.List, key event.Hash) {
-	d := digestOf(key)
-	if _, cached := v.cache.peek(d); cached || !v.loaded {
-		return
-	}
-	if _, sec := v.router.next(key, d, 0); sec != nil {
+	if _, sec := v.onDisk(key); sec != nil {
 		sec.prefetchFences(lines, key.Hi)
 	}
+}
+
+// ReadSoon starts the disk read that a Get of key will need, so that those of many keys overlap.
+func (v *Version) ReadSoon(key event.Hash) {
+	if i, sec := v.onDisk(key); sec != nil {
+		at := sec.blockFor(key.Hi)
+		v.segments[i].file.ReadSoon(at.offset, int64(at.size))
+	}
+}
+
+// onDisk returns the segment and section in which a key probably is. It returns nil for a key that is cached.
+func (v *Version) onDisk(key event.Hash) (int, *section) {
+	d := digestOf(key)
+	if _, cached := v.cache.peek(d); cached || !v.loaded {
+		return 0, nil
+	}
+	return v.router.next(key, d, 0)
 }
 
 // Get returns key's value, copied to the start of buf or to a larger slice. It may wait for the disk.

@@ -12,9 +12,6 @@ import (
 // MaxValueSize is the longest value that Put takes.
 const MaxValueSize = 64 << 20
 
-// maxRareValue is the longest rare value that is worth the memory to cache it.
-const maxRareValue = 128
-
 var (
 	errSecondWriter = errors.New("the cold store already has a writer")
 	errAborted      = errors.New("the cold store writer was aborted")
@@ -28,7 +25,6 @@ type Writer struct {
 	builder *builder // nil once the writer has ended
 	commit  uint32
 	writes  []cacheWrite // of the open block
-	full    bool         // the cache has no room for new keys
 	last    event.Hash
 	err     error
 }
@@ -50,7 +46,7 @@ func (w *Writer) Put(key event.Hash, value []byte, expiresAt int64) error {
 	return w.put(key, value, expiresAt, false)
 }
 
-// PutRare is Put for a key that will probably never be read, which the cache may then pass over.
+// PutRare is Put for a key that will probably never be read, which the cache then passes over.
 // The store must not have the key: a value of it that is cached would stay.
 func (w *Writer) PutRare(key event.Hash, value []byte, expiresAt int64) error {
 	return w.put(key, value, expiresAt, true)
@@ -73,7 +69,7 @@ func (w *Writer) put(key event.Hash, value []byte, expiresAt int64, rare bool) e
 		return w.end(err)
 	}
 	w.last = key
-	if !rare || !w.full && len(value) <= maxRareValue {
+	if !rare {
 		b := w.builder
 		e.value = b.pending[len(b.pending)-len(value):]
 		w.writes = append(w.writes, cacheWrite{e, b.digests[len(b.digests)-1]})
@@ -83,7 +79,7 @@ func (w *Writer) put(key event.Hash, value []byte, expiresAt int64, rare bool) e
 
 // writeThrough updates the cache with the open block.
 func (w *Writer) writeThrough() {
-	w.full = !w.store.cache.writeThrough(w.writes, w.commit, w.last)
+	w.store.cache.writeThrough(w.writes, w.commit, w.last)
 	w.writes = w.writes[:0]
 }
 

@@ -111,5 +111,6 @@ func (f *file) Evict() {
 	}))
 }
 
+func (*file) ReadSoon(int64, int64)  {}
 func (*file) ExpectRandomReads()     {}
 func (*file) WriteBack(int64, int64) {}

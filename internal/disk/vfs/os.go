@@ -72,7 +72,8 @@ func (osFS) Free(dir string) (int64, error) {
 
 type osFile struct {
 	*os.File
-	fd int
+	fd    int
+	inRAM bool // its file system has no disk; see ExpectRandomReads
 	// writeBackErr is kept for Sync, because the kernel reports a failed write only once.
 	writeBackErr atomic.Pointer[error]
 }

@@ -29,16 +29,27 @@ func (selfSyncingFile) Sync() error { return nil }
 func (f *osFile) ReadCachedAt(p []byte, offset int64) error {
 	vector := unix.Iovec{Base: unsafe.SliceData(p)}
 	vector.SetLen(len(p))
+	flags := uintptr(unix.RWF_NOWAIT)
+	if f.inRAM {
+		flags = 0
+	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, uintptr(f.fd), uintptr(unsafe.Pointer(&vector)), 1,
-		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT) // a 64-bit kernel ignores the second half of the offset
+		uintptr(offset), uintptr(offset>>32), flags) // a 64-bit kernel ignores the second half of the offset
 	if errno != 0 || int(n) < len(p) {
 		return ErrWouldBlock
 	}
 	return nil
 }
 
+func (f *osFile) ReadSoon(offset, length int64) {
+	_ = unix.Fadvise(f.fd, offset, length, unix.FADV_WILLNEED) // the read that follows finds any failure
+}
+
 // ExpectRandomReads also spares each read the check of the file's access time. Both are only advice.
+// It notes a file on tmpfs, which refuses to be asked not to wait, although it never does.
 func (f *osFile) ExpectRandomReads() {
+	var system unix.Statfs_t
+	f.inRAM = unix.Fstatfs(f.fd, &system) == nil && system.Type == unix.TMPFS_MAGIC
 	_ = unix.Fadvise(f.fd, 0, 0, unix.FADV_RANDOM)
 	_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, unix.O_NOATIME)
 }

@@ -8,5 +8,6 @@ func (o osFS) OpenDirect(path string) (File, error) { return o.Open(path) }
 
 func (*osFile) ReadCachedAt([]byte, int64) error { return ErrWouldBlock }
 func (*osFile) WriteBack(int64, int64)           {}
+func (*osFile) ReadSoon(int64, int64)            {}
 func (*osFile) ExpectRandomReads()               {}
 func (*osFile) Evict()                           {}

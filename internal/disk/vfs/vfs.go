@@ -41,7 +41,9 @@ type File interface {
 	io.Closer
 	// ReadCachedAt fills p without waiting for the disk, or returns ErrWouldBlock.
 	ReadCachedAt(p []byte, offset int64) error
-	// ExpectRandomReads stops the system from reading more of the disk than each read asks for.
+	// ReadSoon starts to bring a range into memory, and doesn't wait for that.
+	ReadSoon(offset, length int64)
+	// ExpectRandomReads stops the system from reading more of the disk than each read asks for. It comes before any.
 	ExpectRandomReads()
 	// Sync makes the file's bytes and size durable. After it fails, earlier writes must not be trusted.
 	Sync() error
