@@ -25,7 +25,10 @@ const (
 	// A retry copies one of these recent events, so some come while the first copy is still in flight.
 	retryCandidates = 16
 	restampedShare  = 0.3
-	readySlots      = 1024
+
+	// Making a slot takes page faults, which would set a lane that is behind further back. So it starts with enough for a stall.
+	readySlots = 256
+	readyFor   = 50 * time.Millisecond
 )
 
 var (
@@ -69,7 +72,8 @@ func newLane(r *run, index int) *lane {
 		recorder:  r.collector.NewRecorder(),
 		unmade:    max(r.config.MaxInFlight/r.mix.Lanes, 1) + retryCandidates,
 	}
-	for range min(readySlots, l.unmade) {
+	stalled := int(r.config.Plan.Rate()*readyFor.Seconds()) / r.mix.Lanes
+	for range min(readySlots+stalled, l.unmade) {
 		l.free = append(l.free, l.newSlot())
 	}
 	return l
@@ -190,6 +194,7 @@ func (l *lane) take() *slot {
 func (l *lane) newSlot() *slot {
 	l.unmade--
 	s := &slot{lane: l}
+	l.checker.Prepare(&s.attempt)
 	s.Done = s.done
 	s.send = l.driver.Bind(&s.Exchange)
 	return s

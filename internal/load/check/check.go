@@ -87,11 +87,16 @@ type Verdict struct {
 	Wrong  error // the first broken promise
 }
 
+// Prepare gives an attempt its memory, if it has none yet.
+func (c *Checker) Prepare(a *Attempt) {
+	if a.least == nil {
+		a.places, a.least = touched[place](len(c.groups), len(c.groups)), touched[[2]int64](c.features, c.features)
+	}
+}
+
 // Begin records a request that is about to be sent at now, in Unix milliseconds.
 func (c *Checker) Begin(a *Attempt, q *traffic.Request, e *Event, now int64) {
-	if a.least == nil {
-		a.places, a.least = make([]place, len(c.groups)), make([][2]int64, c.features)
-	}
+	c.Prepare(a)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	a.request, a.event, a.began, a.repeat = q, e, now, e.acked

@@ -49,6 +49,7 @@ var (
 func (d *goDriver) Bind(x *Exchange) func() {
 	c := &goCall{goDriver: d, exchange: x}
 	c.call.Timeout, c.call.Strict, c.call.Done = d.options.Timeout, d.options.Strict, c.done
+	c.call.Reply.Features = make([]client.Feature, 0, len(d.features))
 	return func() { c.send(&x.Request) }
 }
 
