@@ -137,11 +137,12 @@ type replica struct {
 	tuning  counts.Tuning
 	budget  func() *counts.Budget // for each Open
 
-	pending   []auth
-	misread   func(auth) auth // changes what the store reads from the log on disk
-	failures  []error
-	mayFail   bool
-	newsBytes int
+	pending    []auth
+	misread    func(auth) auth // changes what the store reads from the log on disk
+	failures   []error
+	mayFail    bool
+	newsBytes  int
+	progresses int
 }
 
 // tiny reaches the paths of busy and large keys with a few events.
@@ -159,7 +160,7 @@ func (r *replica) open() {
 	h := r.host
 	store, err := counts.Open(counts.Config{
 		FS: r.process, Dir: "/views", Host: h, Lock: &r.mu, Budget: r.budget(), Defs: r.defs,
-		Tuning: r.tuning, RecomputeEvery: time.Hour, Progress: func() {},
+		Tuning: r.tuning, RecomputeEvery: time.Hour, Progress: func() { r.progresses++ },
 		Rows: func(from, to uint64, visit func(uint64, *event.Row) error) error {
 			h.Pace(host.Batch) // lets the test act in the middle of a job
 			return r.rows(from, to, visit)

@@ -181,6 +181,28 @@ func TestARecomputeOnAFullDiskFailsAndIsTriedAgain(t *testing.T) {
 	r.checkExact(2)
 }
 
+func TestKeysThatWaitForTheDiskTogetherCauseOneProgress(t *testing.T) {
+	const devices = 20
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	r.record(r.history(3*devices, devices)...)
+	r.recompute()
+	r.crash()
+	r.disk.SetCacheMisses(1)
+	r.sim.Run(time.Second)
+	r.progresses = 0
+	for _, want := range []counts.ReadStatus{counts.Fetching, counts.Ready} {
+		for device := range devices {
+			if _, status := r.tryRead(question{family: r.long(), device: device}); status != want {
+				t.Fatalf("device %d has status %d, want %d", device, status, want)
+			}
+		}
+		r.sim.Run(time.Second)
+	}
+	if r.progresses != 1 {
+		t.Errorf("%d calls of Progress", r.progresses)
+	}
+}
+
 func TestADamagedSegmentIsReportedAndNeverRead(t *testing.T) {
 	for _, misses := range []float64{0, 1} {
 		r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
