@@ -70,6 +70,7 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 	for i := range lanes {
 		lanes[i] = newLane(r, i)
 	}
+	runtime.GC() // now, so that what the set-up allocated brings no collection during the run
 	r.clock = clock{time.Now().Add(config.Warmup)}
 	var pacers sync.WaitGroup
 	for _, l := range lanes {
