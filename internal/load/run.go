@@ -25,7 +25,8 @@ const (
 	ratePerLane = 25_000
 	// trackedRate is about how many events a second the checker can follow without making the generator late.
 	trackedRate      = 10_000
-	countersPerEvent = 8 // about how many new counters an event of the everyday mix makes
+	hottestShare     = 0.005 // the counters that the hottest keys bring, as a share of keys tracked
+	countersPerEvent = 8     // about how many new counters an event of the everyday mix makes
 )
 
 // Config describes a run. Shares are from 0 to 1.
@@ -101,7 +102,7 @@ func newRun(d driver.Driver, schema *traffic.Schema, config Config) *run {
 			PreloadedCards: config.PreloadedCards,
 		},
 		driver:    d,
-		checker:   check.New(schema, int(events*tracked*countersPerEvent), config.PreloadedCards),
+		checker:   check.New(schema, int(events*min(tracked+hottestShare, 1)*countersPerEvent), config.PreloadedCards),
 		collector: report.NewCollector(config.Timeout),
 	}
 }

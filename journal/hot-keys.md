@@ -1,0 +1,45 @@
+# A hot key
+
+## The problem
+
+One key must take 50,000 events/s at a p99 of 2 ms. It had 80 ms. A reply listed the key's pending and recent copies once a frame, so the cost was
+frames times list length, and a list's length is the key's rate times the log's lag. A profile at 30,000/s showed four things, which fed each other:
+
+- The caller spent 24% of its CPU merging lists, under the coordinator's lock, and the generator ran 22 ms late at p99.
+- A node spent 19% making them, under the shard's lock. Each applied entry made it look up every pending copy again.
+- To keep lists short, a key with 24 pending copies had its shard order at once, so it synced its log without pause.
+- Any stall lengthened the lists, which lengthened the stall, until requests fell back to settling, which is dearer still.
+
+## Options
+
+Only the last was built.
+
+| option | why not, or why |
+| --- | --- |
+| Keep the list, and only append to it between applied entries | A hot shard applies over a thousand entries a second, so nearly every frame would meet a new list |
+| Mirror the pending set in the coordinator, with additions and removals | A pending entry's masks change as others are applied, and a maximum can't be taken back |
+| Leave out what all three replicas are known to hold | Knowing that takes about as long as applying it |
+| Digests of the older copies, and lists of the newer | Backdated events spoil the digest, and the newer ones are still two round trips' worth |
+| **Freeze the base, and append everything after it to a tape** | Nothing is ever removed, and the merge is the old one: a tape is a replica that has stopped applying |
+
+The coordinator decides which keys get tapes, on the replicas' advice. If each replica decided, a borderline key would get a tape from one and lists from the
+other, and those don't fit. A period of 250 ms divides the second at which windows move. A longer one would restart less often, but the merge's tables grow with it; no other was tried.
+
+## What went wrong
+
+Counted in the caller with one device at 50,000 events/s, two lanes, and nodes of two cores on a busy machine.
+
+| first version | seen | fix |
+| --- | --- | --- |
+| The request says how much of each tape the coordinator has | That is a round trip old, so entries came about four times: 50 MB/s, and 277 MB/s in a stall | Replies that queue behind the sync are in order, so the replica also remembers what it sent: 14 MB/s |
+| The tape that began last leads | While a backlog was applied after an election, its recent list didn't reach the other's start: 12,480 requests settled in a second | The earlier tape leads once it has caught up |
+| Tapes with different corrections never fit | After an election had reordered some restamped retries, two replicas' recomputes differed, and 94% of requests settled for the rest of the run | Whichever tape has all of the other's events answers |
+
+The last is only mitigated. With 30% of events backdated, 20% retried and a recompute forced, up to a sixth of the requests in half a second still settled, because each replica
+had an event that the other lacked. A list of the members that a correction concerns would end that, but needs a new record format.
+A correction also makes a replica resolve all the key's live copies again, and reads wait for that.
+
+## Checks
+
+The views' property test asks half of its questions through tapes, against a recount. The simulator makes a key hot at two pending copies in half of its replicas, and catches
+a planted tape that lacks what only the log brought.
