@@ -57,7 +57,7 @@ func (r *run) writeLone(a arrival) {
 func (r *run) openKey(key arrivedKey) error {
 	record, horizon := &r.record, &r.families[r.arrival(key.arrivals[0]).slot()]
 	r.draft = draft{horizon: horizon, arrivals: len(key.arrivals), added: r.added[:0], newest: tally.Never}
-	record.reset(r.base, horizon.Family, key.hash())
+	record.reset(&r.entries, horizon.Family, key.hash())
 	if key.mayExist {
 		if err := record.take(r.records.Get(record.key, record.value)); err != nil {
 			return err

@@ -41,6 +41,7 @@ type run struct {
 	pacer
 	base     *Version
 	records  *coldstore.SortedReader
+	entries  sortedSource // for large keys' entries, which ascend for each key
 	families [feature.MaxFamilies]horizon
 
 	inbox      inbox
@@ -57,6 +58,13 @@ type run struct {
 	unsure     []*largeKey
 	corrected  []event.Hash
 }
+
+type sortedSource struct {
+	*coldstore.SortedReader
+	marker event.Marker
+}
+
+func (s *sortedSource) Marker() event.Marker { return s.marker }
 
 // A horizon is what a job's horizon means for a family.
 type horizon struct {
@@ -101,6 +109,7 @@ func (v *View) Recompute(base *Version, job Job) (Result, error) {
 func (r *run) begin(base *Version, job Job) {
 	job.Horizon = max(job.Horizon, base.Horizon)
 	r.Job, r.pacer, r.base, r.records = job, pacer{pace: job.Pace}, base, base.NewSortedReader()
+	r.entries = sortedSource{base.NewSortedReader(), base.marker}
 	r.copiesRead, r.unsure, r.corrected = 0, nil, nil
 	r.inbox.reset(max(job.Copies, job.MaxCopies))
 	for _, family := range job.Defs.Families {
@@ -112,7 +121,7 @@ func (r *run) begin(base *Version, job Job) {
 func (r *run) release() {
 	r.inbox.free()
 	r.out.free()
-	r.Job, r.pacer, r.base, r.records, r.record.source = Job{}, pacer{}, nil, nil, nil
+	r.Job, r.pacer, r.base, r.records, r.entries, r.record.source = Job{}, pacer{}, nil, nil, sortedSource{}, nil
 	select {
 	case spareRuns <- r:
 	default:

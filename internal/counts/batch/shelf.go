@@ -45,9 +45,10 @@ func (s *shelf) read(r *codec.Reader) {
 	}
 }
 
-// entry names a page by its number, or a part of the index by its first fingerprint.
+// entry names a page by its number, or a part of the index by its first fingerprint. Those of one kind follow each other
+// in the cold store's order, so a recompute with many ids reads the index from end to end, and not at random.
 func (s *shelf) entry(key event.Hash, kind byte, number uint32) event.Hash {
-	return beside(key, key.Combine(event.Hash{Hi: s.begun<<8 | uint64(kind), Lo: number}).Combine(event.Hash{}))
+	return beside(key, key.Combine(event.Hash{Hi: s.begun, Lo: uint32(kind) << 8}).Combine(event.Hash{Hi: uint64(number)}))
 }
 
 func fingerprint(id event.Hash) uint32 { return uint32(id.Hi >> (64 - fingerprintBits)) }
