@@ -14,7 +14,7 @@ import (
 const (
 	pageCopies  = 3 // a page ends once it is as long as so many of the shortest copies
 	recordSlots = 8 // the most ids of an index that is in the record
-	partSlots   = 1 // the mean ids of a part of a longer one
+	partSlots   = 2 // the mean ids of a part of a longer one
 )
 
 // mostParts keeps a part wider than one fingerprint.
