@@ -27,7 +27,7 @@ type Stats struct {
 
 	Pending     int64 `json:"pending"`      // copies
 	LiveKeys    int64 `json:"live_keys"`    // keys in the inline view
-	ColdKeys    int64 `json:"cold_keys"`    // an estimate of the batch view's keys, with large keys' ids and members
+	ColdKeys    int64 `json:"cold_keys"`    // an estimate of the batch view's keys, with large keys' pages and members
 	MemoryBytes int64 `json:"memory_bytes"` // without the node's cache; see Budget.CacheStats
 	DiskBytes   int64 `json:"disk_bytes"`
 	Segments    int   `json:"segments"`
