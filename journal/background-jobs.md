@@ -16,3 +16,21 @@ because of the poll every 10 ms. It costs a few system calls a step. Sleeping wa
 
 **How many at once.** One job of each priority for every three cores. A fixed number of slots would let one audit hold up every
 recompute on a small node, so a job that has run for a second moves to one of a few slots for long jobs.
+
+**At saturation.** A job that gives way still gets a step for each poll. Sleeping longer between steps was rejected on paper: a slow recompute keeps two
+generations alive, which every request then searches. So a timed recompute doesn't start while the process uses over 70% of its cores, for up to three turns.
+Memory still starts one. The gain in throughput wasn't measured alone.
+
+**A recompute that its shard is waiting for** used to run unpaced, and so held a scheduler slot until Go preempted it. Two runs each, with 90,000 events/s offered to nodes
+of two cores and 256 MiB, on a busy machine:
+
+| | stored, events/s | p99 of the `ok` answers, ms |
+| --- | --- | --- |
+| unpaced | 36,300 and 36,600 | 122 and 440 |
+| paced | 33,800 and 29,900 | 39 and 214 |
+
+It is now paced, and only jumps the queue. A shard also stops less often: it may borrow half its share again while the node has room. Three runs at 45,000 events/s
+were too noisy to show what that gains.
+
+**Steps.** Between two calls of `Pace`, a recompute took 65 to 75 µs at the median and under 200 µs at the 90th percentile, also on a key with 500,000 new members.
+The longest, up to 6 ms, were waits for the disk inside a system call, and adding a segment to the presence filter took up to 4 ms.

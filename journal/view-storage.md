@@ -13,7 +13,7 @@ design kept short fingerprints and confirmed a match against the log, but 5% of 
 **A large key is buckets, with an entry for each id and member.** A member's entry counts its events in every bucket,
 and not only its latest. That is what lets a recompute take back a losing copy without seeing the key's other members.
 Extremes can't be taken back that way. Keeping every event of a large key a second time, in pages, would have doubled
-its bytes for a rare case, so that case rereads the log instead.
+its bytes for a rare case, so that case rereads the log instead. Ids have since moved to [pages](large-keys.md).
 
 **The limit is 24 copies**, so that a record still fits the cold cache's largest value. After 4.7 million keys' worth of
 Zipf 0.8 traffic, limits of 8, 24 and 64 gave 60.7, 61.7 and 62.9 bytes on disk for each, and 4.05, 3.38 and 2.91 million
