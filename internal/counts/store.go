@@ -141,6 +141,9 @@ func (s *Store) current() *generation { return s.generations[len(s.generations)-
 // Position returns the last log entry applied. After Open, the replica applies the log again from the next one.
 func (s *Store) Position() uint64 { return s.applied }
 
+// Recomputed returns the last log entry that the batch view covers.
+func (s *Store) Recomputed() uint64 { return s.batch.Position }
+
 // SetDefinitions takes effect for the entries applied from now on. It empties the pending set, since no Apply will come
 // for a family that is gone, so the caller must Hold the rest again.
 func (s *Store) SetDefinitions(defs *feature.Set) {

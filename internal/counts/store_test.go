@@ -416,3 +416,18 @@ func TestAShardBorrowsMemoryOnlyWhileTheNodeHasSome(t *testing.T) {
 		t.Fatalf("the shards stopped at %v", reached)
 	}
 }
+
+func TestABulkLoadIsRecomputedAsItGoesAndWaitsOnceItIsFarAhead(t *testing.T) {
+	t.Parallel()
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	for entries := 0; !r.Crowded(false); entries++ {
+		if entries > 100 {
+			t.Fatalf("it takes more with %+v", r.Stats())
+		}
+		r.record(r.history(4000, 4000)...)
+	}
+	r.await("room", func() bool { return !r.Crowded(false) })
+	if r.Stats().Recomputes == 0 {
+		t.Error("nothing was recomputed")
+	}
+}

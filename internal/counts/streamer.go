@@ -16,7 +16,7 @@ const (
 	bulkCopies  = 256                   // unread copies in a row that make the log's entries bulk
 	bulkPause   = 500 * time.Millisecond
 	// A bulk load is recomputed as it goes, so many copies at a time, and so is a rest that would take the stream long.
-	bulkGeneration = 1 << 18
+	bulkGeneration = 1 << 17
 	bulkRest       = 1 << 15
 )
 

@@ -12,26 +12,17 @@ import (
 	"example.com/velocity/internal/shard/consensus"
 )
 
-// importedPerPause is how many entries of an import are applied before requests get the core.
-const importedPerPause = 4
-
 // machine is the replica as its Raft group sees it.
 type machine struct {
 	*Replica
 	next     decodedEntry
 	prepared bool // next is complete, and nobody is changing it
-	imported int
 }
 
 func (r *machine) Prepare(entry consensus.Entry) {
 	as, store := r.readingOf(entry.Index), r.store
 	r.prepared = false
 	r.Unlock()
-	if r.next.imported() {
-		if r.imported++; r.imported%importedPerPause == 0 {
-			r.Host.Pace(host.Stream)
-		}
-	}
 	r.next.decode(entry, as)
 	r.next.locate(&r.pending, store)
 	r.Lock()
@@ -89,6 +80,9 @@ func (r *Replica) applyDecoded(d *decodedEntry) {
 	}
 	if d.stained {
 		r.sweep.stainedAt = d.index
+	}
+	if d.imported() {
+		r.offers.importedAt = r.Host.Now()
 	}
 	d.prefetch(&r.pending, r.store)
 	for i := range d.shares {

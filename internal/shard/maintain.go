@@ -21,6 +21,7 @@ const (
 type upkeep struct {
 	trimmedAt time.Duration
 	trimming  bool
+	evicted   uint64 // the batch view's position when the log's pages were last dropped
 }
 
 func (r *Replica) maintain() {
@@ -28,6 +29,7 @@ func (r *Replica) maintain() {
 	if r.saved < r.applied && now-r.savedAt > saveIdleAfter && r.group.WriteAge() == 0 {
 		r.group.Save()
 	}
+	r.evictRecomputed()
 	if r.upkeep.trimming || now-r.upkeep.trimmedAt < trimEvery {
 		return
 	}
@@ -39,6 +41,17 @@ func (r *Replica) maintain() {
 	if r.defs != nil {
 		r.trimLog()
 	}
+}
+
+// evictRecomputed frees the memory that holds log files which routine work has finished with. New files then reuse
+// those pages, in place of fresh ones or the views'.
+func (r *Replica) evictRecomputed() {
+	if r.store == nil || r.store.Recomputed() == r.upkeep.evicted {
+		return
+	}
+	log, from, to := r.log, r.upkeep.evicted, r.store.Recomputed()
+	r.upkeep.evicted = to
+	r.jobs.Go(host.Stream, func() { log.Evict(from, to) })
 }
 
 // Horizon returns a moment before the as_of of any read that is still served at an agreed time.
@@ -54,7 +67,7 @@ func (r *Replica) AgreedTime() (agreed int64) {
 func (r *Replica) trimLog() {
 	files := r.storage
 	before := Horizon(r.state.Time) - r.defs.Retention()
-	keepFrom := min(r.store.Stats().Batch+1, r.state.Delivery.oldest(), r.backfillNeeds())
+	keepFrom := min(r.store.Recomputed()+1, r.state.Delivery.oldest(), r.backfillNeeds())
 	r.upkeep.trimming = true
 	files.jobs.Go(host.Batch, func() {
 		err := files.log.Expire(before, keepFrom)

@@ -17,7 +17,9 @@ const (
 	ImportStep = 256 << 10
 	// backfillPatience lets the passes of many shards share a write to the log.
 	backfillPatience = 75 * time.Millisecond
-	awaitOfferFor    = time.Minute
+	// crowdedFor is how long one replica may hold an import up, in case its disk hangs.
+	crowdedFor    = 30 * time.Second
+	awaitOfferFor = time.Minute
 )
 
 // An OfferKind says where rows come from. A leader takes the earlier kinds first.
@@ -58,6 +60,9 @@ type offers struct {
 	list          []queuedOffer
 	backfillSince time.Duration // when the oldest Backfill came, or zero
 	taking        bool
+
+	crowdedSince time.Duration
+	importedAt   time.Duration // when this replica last applied imported rows, or zero
 }
 
 type queuedOffer struct {
@@ -125,7 +130,17 @@ func (r *Replica) mayTake(m queuedOffer) bool {
 	return !r.group.Congested()
 }
 
-func (r *Replica) crowded() bool { return r.store != nil && r.store.Crowded() }
+// crowded reports that an import should wait for this replica. While the shard has no requests, it hurries its recomputes.
+func (r *Replica) crowded() bool {
+	now := r.Host.Now()
+	importing := r.offers.importedAt != 0 && now-r.offers.importedAt < ImportRest.Timeout()
+	if r.store == nil || !r.store.Crowded(importing && now-r.pending.appliedArrival > time.Second) {
+		r.offers.crowdedSince = 0
+		return false
+	}
+	r.offers.crowdedSince = cmp.Or(r.offers.crowdedSince, now)
+	return now-r.offers.crowdedSince < crowdedFor
+}
 
 // anyCrowded reports that more of an import could fill a serving replica's memory, which would stop its log for live rows too.
 func (r *Replica) anyCrowded() bool {

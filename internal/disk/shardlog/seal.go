@@ -150,5 +150,6 @@ func (p *packer) finish() error {
 	if err := p.write(encodeIndex(p.marks, p.file.salt)); err != nil {
 		return err
 	}
+	defer p.handle.Evict()
 	return p.handle.Sync()
 }
