@@ -105,7 +105,7 @@ type bench struct {
 
 func newBench(b *testing.B) *bench {
 	const memory = 4 << 30
-	offheap.Start(2 * memory)
+	offheap.Start(2*memory, func() {})
 	n := &bench{b: b, defs: featurefile.Reference(), random: rand.New(rand.NewPCG(1, 2)), spent: map[string]time.Duration{}}
 	budget := counts.NewBudget(memory)
 	for i := range n.shards {

@@ -34,23 +34,31 @@ var ballast []byte
 // LimitMemory keeps the process under a bound: tables get a region off the heap, and the garbage collector keeps the
 // heap to what they leave. GOMEMLIMIT and GOGC take precedence.
 func LimitMemory(bytes int64) {
-	offheap.Start(bytes)
 	ballast = make([]byte, min(bytes/ballastShare, maxBallast))
+	refit := func() {}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		holdLimit(bytes/10*9 + int64(len(ballast))) // the rest is for the program's code, and for bursts
+		limit := bytes/10*9 + int64(len(ballast)) // the rest is for the program's code, and for bursts
+		refit = func() { fitHeap(limit) }
+		afterEachCollection(refit)
 	}
+	offheap.Start(bytes, refit)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
 }
 
-// holdLimit sets the collector's limit, now and after each collection. While live data comes near the limit it leaves room
-// above that data: collecting all the time wouldn't keep the bound, and would slow the work that frees memory.
-func holdLimit(limit int64) {
+// fitHeap sets the collector's limit to what the tables leave. While live data comes near that it leaves room above
+// the data: collecting all the time wouldn't keep the bound, and would slow the work that frees memory.
+func fitHeap(limit int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	debug.SetMemoryLimit(max(limit-offheap.Resident(), int64(live[0].Value.Uint64())/100*roomPercent+runtimeOverhead))
-	runtime.AddCleanup(new(*byte), holdLimit, limit)
+}
+
+// afterEachCollection also calls f now.
+func afterEachCollection(f func()) {
+	f()
+	runtime.AddCleanup(new(*byte), afterEachCollection, f)
 }
 
 // ParseCPUs expands a list such as "0-5,8".

@@ -103,7 +103,7 @@ func must(tb testing.TB, err error) {
 // BenchmarkRecompute takes one shard's view, on the real disk, through a generation for each operation.
 // The figures depend on the history, so fix it, as with -benchtime 12x.
 func BenchmarkRecompute(b *testing.B) {
-	offheap.Start(2 << 30)
+	offheap.Start(2<<30, func() {})
 	b.Run("everyday", func(b *testing.B) { benchmarkRecompute(b, (*traffic).appendEverydayRow) })
 	b.Run("wide", func(b *testing.B) { benchmarkRecompute(b, (*traffic).appendWideRow) })
 }

@@ -14,9 +14,10 @@ import (
 var process atomic.Pointer[region]
 
 // Start reserves addresses for up to limit bytes of tables. If the system refuses, tables stay on the Go heap.
-func Start(limit int64) {
+// It calls grew whenever Resident has risen.
+func Start(limit int64, grew func()) {
 	if r := newRegion(int(limit)); r != nil && process.CompareAndSwap(nil, r) {
-		go r.touchAhead()
+		go r.touchAhead(grew)
 	}
 }
 

@@ -83,11 +83,12 @@ func (r *region) give(p unsafe.Pointer, bytes int) {
 }
 
 // touchAhead takes the page faults, which can last milliseconds each, so that no request does.
-func (r *region) touchAhead() {
+func (r *region) touchAhead(grew func()) {
 	for range r.grew {
 		for at := r.touched.Load(); at < r.ahead(1); at = r.touched.Add(hugePage) {
 			populate(r.memory[at : at+hugePage])
 		}
+		grew()
 	}
 }
 
