@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -51,10 +52,9 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool) {
 		return
 	}
 	switch wait := waited / time.Duration(calls); {
-	case !importing && r.usualWait == 0:
-		r.usualWait = wait
 	case !importing:
-		r.usualWait += (wait - r.usualWait) / 4
+		// It falls at once and rises slowly, so that a bad moment doesn't become the standard.
+		r.usualWait = min(wait, cmp.Or(r.usualWait+r.usualWait/16, wait))
 		r.bytesPerSecond *= slowDown
 	case busy || r.usualWait != 0 && wait > mostSlowed*r.usualWait:
 		r.bytesPerSecond *= slowDown

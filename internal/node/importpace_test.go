@@ -15,6 +15,7 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 		importing, busy bool
 		want            float64 // times the least rate
 	}{
+		{"a slow start", time.Second, false, false, 1},
 		{"requests alone", time.Millisecond, false, false, 1},
 		{"room to spare", time.Millisecond, true, false, speedUp},
 		{"a little slower", 2 * time.Millisecond, true, false, speedUp * speedUp},

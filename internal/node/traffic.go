@@ -16,7 +16,7 @@ const (
 
 // Latencies counts calls by the time from the start of work on their frame to its reply, which includes the sync.
 // That leaves out the network, waiting to be read, and the few answers that follow later:
-// strict ones, and those that read the disk.
+// strict reads, and those that read the disk.
 type Latencies [latencyBuckets]uint64
 
 // LatencyBound returns the time below which a bucket's calls were answered.
