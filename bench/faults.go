@@ -11,10 +11,7 @@ import (
 	"example.com/velocity/bench/internal/velocity"
 )
 
-const (
-	victimID        = 2
-	catchUpPatience = 15 * time.Minute
-)
+const catchUpPatience = 15 * time.Minute
 
 // A fault is something that is done to the cluster at a tenth of a run.
 type fault struct {
@@ -27,23 +24,23 @@ type fault struct {
 // death pauses and resumes a node at peak, then kills it and brings it back with an empty disk.
 func (s *subject) death(ctx context.Context) error {
 	return s.withFaults(ctx, results.Death,
-		fault{tenth: 1, what: "paused", do: s.signal(syscall.SIGSTOP)},
-		fault{tenth: 2, what: "resumed", do: s.signal(syscall.SIGCONT)},
-		fault{tenth: 3, what: "killed", do: s.signal(syscall.SIGKILL)},
-		fault{tenth: 4, what: "back, empty", do: s.reviveEmpty, ended: "caught up"},
+		fault{tenth: 1, what: "paused", do: s.signal(2, syscall.SIGSTOP)},
+		fault{tenth: 2, what: "resumed", do: s.signal(2, syscall.SIGCONT)},
+		fault{tenth: 3, what: "killed", do: s.signal(2, syscall.SIGKILL)},
+		fault{tenth: 4, what: "back, empty", do: s.reviveEmpty(2), ended: "caught up"},
 	)
 }
 
-// network cuts a node off at peak, and later loses packets while it is dead.
+// network cuts a node off at peak, and later kills another, which leads more shards by then, and loses packets.
 func (s *subject) network(ctx context.Context) error {
-	cutOff := func(ctx context.Context) error { return loopback.CutOff(ctx, s.victim().PID, victimID) }
+	cutOff := func(ctx context.Context) error { return loopback.CutOff(ctx, s.node(2).PID, 2) }
 	return s.withFaults(ctx, results.Network,
 		fault{tenth: 1, what: "cut off", do: cutOff},
 		fault{tenth: 2, what: "reconnected", do: loopback.Mend},
-		fault{tenth: 4, what: "killed", do: s.signal(syscall.SIGKILL)},
+		fault{tenth: 4, what: "killed", do: s.signal(3, syscall.SIGKILL)},
 		fault{tenth: 5, what: "0.1% loss", do: loopback.Lose},
 		fault{tenth: 7, what: "no loss", do: loopback.Mend},
-		fault{tenth: 8, what: "restarted", do: s.revive, ended: "caught up"},
+		fault{tenth: 8, what: "restarted", do: s.revive(3), ended: "caught up"},
 	)
 }
 
@@ -67,21 +64,25 @@ func (s *subject) withFaults(ctx context.Context, name string, faults ...fault) 
 	return s.measurePrepared(ctx, t)
 }
 
-func (s *subject) victim() *velocity.Node { return s.cluster.Nodes[victimID-1] }
+func (s *subject) node(id int) *velocity.Node { return s.cluster.Nodes[id-1] }
 
-func (s *subject) signal(signal syscall.Signal) func(context.Context) error {
-	return func(context.Context) error { return s.victim().Signal(signal) }
+func (s *subject) signal(id int, signal syscall.Signal) func(context.Context) error {
+	return func(context.Context) error { return s.node(id).Signal(signal) }
 }
 
-func (s *subject) reviveEmpty(ctx context.Context) error {
-	if err := s.victim().Wipe(); err != nil {
-		return err
+func (s *subject) reviveEmpty(id int) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if err := s.node(id).Wipe(); err != nil {
+			return err
+		}
+		return s.revive(id)(ctx)
 	}
-	return s.revive(ctx)
 }
 
-func (s *subject) revive(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, catchUpPatience, errors.New("the node didn't catch up"))
-	defer cancel()
-	return s.cluster.Revive(ctx, s.victim())
+func (s *subject) revive(id int) func(context.Context) error {
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeoutCause(ctx, catchUpPatience, errors.New("the node didn't catch up"))
+		defer cancel()
+		return s.cluster.Revive(ctx, s.node(id))
+	}
 }
