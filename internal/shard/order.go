@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"sort"
 	"time"
 
 	"example.com/velocity/internal/event"
@@ -12,6 +13,8 @@ const (
 	orderEvery = 40 * time.Millisecond
 	// hotKeyRows pending on one key start a batch at once.
 	hotKeyRows = 512
+	// smallBacklog rows are ordered in one batch however long they have waited.
+	smallBacklog = 1024
 	// rowsPrefetched is how many rows' events are loaded side by side for packing.
 	rowsPrefetched = 16
 	// A row waits this long for its coordinator's confirmation, which saves logging it whole and forwarding it.
@@ -24,6 +27,7 @@ type ordering struct {
 	term, leader  uint64
 	round         uint32 // goes up when those change, after which every row must be handed over again
 	handed        uint64 // the rows before this position
+	covered       uint64 // a leader has come this far, though it may have left rows to wait for their confirmations
 	handedAt      time.Duration
 	movedAt       time.Duration // when the oldest pending row was last applied
 	urgentThrough uint64        // somebody waits for the rows before this position
@@ -73,8 +77,8 @@ func (r *Replica) scheduleOrder(now time.Duration) {
 func (r *Replica) movePending() {
 	o := &r.ordering
 	if term, leader := r.group.Term(), r.group.Leader(); term != o.term || leader != o.leader {
-		o.term, o.leader, o.handed, o.proposed = term, leader, 0, 0
-		o.round++
+		o.term, o.leader, o.handed, o.covered, o.proposed = term, leader, 0, 0, 0
+		o.round, o.movedAt = o.round+1, r.Host.Now() // a new leader has the rows too, and gets time to order them
 	}
 	switch {
 	case r.pending.span() == 0 || r.defs == nil || o.leader == 0:
@@ -98,8 +102,9 @@ type packing struct {
 // order proposes the rows that are ready. It releases the lock between entries.
 func (r *Replica) order() {
 	o, group := &r.ordering, r.group
-	term, id, end := o.term, r.id, r.pending.end
-	p := packing{round: o.round, now: r.Host.Now(), position: o.handed, end: end, firstSkipped: end}
+	now := r.Host.Now()
+	term, id, end := o.term, r.id, r.pending.batchEnd(o.covered, o.urgentThrough, now)
+	p := packing{round: o.round, now: now, position: o.handed, end: end, firstSkipped: end}
 	o.building = true
 	for r.group == group && len(p.entries)*maxEntryBytes < maxOfferBytes && r.packEntry(&p) {
 		r.Unlock()
@@ -118,8 +123,21 @@ func (r *Replica) order() {
 		o.proposed = index
 		r.courier.expectConfirmations(p.unconfirmed, index)
 	}
-	o.handed = min(p.position, p.firstSkipped)
+	o.handed, o.covered = min(p.position, p.firstSkipped), p.position
 	r.scheduleOrder(r.Host.Now())
+}
+
+// batchEnd ends a large batch after some of its rows' arrivals, so that what an election has left is ordered and
+// applied at a few times the usual rate. All at once, it would take every core of every replica.
+func (p *pendingRows) batchEnd(from, urgentThrough uint64, now time.Duration) uint64 {
+	from = max(from, p.head)
+	least := max(from+smallBacklog, urgentThrough)
+	if least >= p.end {
+		return p.end
+	}
+	oldest := p.at(from).arrived
+	until := oldest + max(2*orderEvery, (now-oldest)/4)
+	return least + uint64(sort.Search(int(p.end-least), func(i int) bool { return p.at(least+uint64(i)).arrived > until }))
 }
 
 // packEntry adds an entry if any rows are ready, and reports whether it is full.

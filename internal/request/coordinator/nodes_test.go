@@ -98,3 +98,20 @@ func TestRecentListsReachBackToEveryReplicaButALaggard(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatRefusesIsNotAskedAgainWhileTheOthersAreAboutToAnswer(t *testing.T) {
+	f := newFixture(t, 3)
+	f.write()
+	f.answer(1, replica{})
+	f.answer(2, replica{})
+	f.answer(3, replica{refusal: wire.NotServing})
+
+	f.write()
+	f.answer(3, replica{refusal: wire.NotServing})
+	if f.clock.Run(sparePause / 2); len(f.asked[3]) != 0 {
+		t.Error("it was asked again at once")
+	}
+	if f.clock.Run(sparePause); len(f.asked[3]) != 1 {
+		t.Error("it wasn't asked again in the end")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/request/wire"
 )
 
@@ -12,6 +13,9 @@ const (
 	firstPause     = 4 * time.Millisecond
 	longestPause   = 128 * time.Millisecond
 	askSilentAfter = 400 * time.Millisecond
+	// sparePause is the least pause while the others may still make a majority. Sooner, a node that is catching up
+	// would have every slow call sent again, which slows the caller further.
+	sparePause = 32 * time.Millisecond
 	// No write is sent this close to the deadline: unanswered, it would turn a refusal into an unknown outcome.
 	lastRetryBefore = 20 * time.Millisecond
 
@@ -29,6 +33,9 @@ const (
 // retryLater follows a refusal, or finding that too few nodes are reachable.
 func (c *Coordinator) retryLater(call *Call, p *part, now time.Duration) {
 	retryAt := now + call.pause
+	if c.expectsMajority(p, now) {
+		retryAt = now + max(call.pause, sparePause)
+	}
 	if !c.awaitsAnswer(p, now) {
 		if view := &c.shards[p.Shard]; view.troubleSince == 0 {
 			view.troubleSince = now
@@ -52,6 +59,17 @@ func (c *Coordinator) awaitsAnswer(p *part, now time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// expectsMajority reports whether enough nodes have answered a part, or are about to.
+func (c *Coordinator) expectsMajority(p *part, now time.Duration) bool {
+	expected := 0
+	for _, asked := range p.asked {
+		if asked.firm || asked.waiting && now-c.node(asked.node).heardAt < sparePause {
+			expected++
+		}
+	}
+	return !p.misfit && expected >= cluster.Majority(len(c.layout.Shard(p.Shard).Seats))
 }
 
 // hopeless reports that waiting for a part would only hold up its caller, or crowd out calls to other shards.
