@@ -190,6 +190,7 @@ func (r *Replica) Tick() time.Duration {
 	r.beatIfDue()
 	r.updateComplete()
 	r.updateLag()
+	r.reviewRetirement()
 	r.checkLeader()
 	r.act()
 	r.movePending()

@@ -10,6 +10,9 @@ import (
 // Raft id, it can neither vouch for the successor nor vote.
 const successorGrace = time.Second
 
+// retiredPatience is how long a voter without a seat waits for a majority of the seats to serve.
+const retiredPatience = 5 * time.Second
+
 // updateRole works out from the state whether this replica holds a seat and may serve, and keeps the witness current.
 func (r *Replica) updateRole() {
 	seat := slices.IndexFunc(r.state.Seats, func(s Seat) bool { return s.Holder == r.id })
@@ -47,7 +50,21 @@ func (r *Replica) retire() {
 	}
 	r.Log.Debug("handing over the seat")
 	r.leaveSeat()
+	r.seating.servedAt = r.Host.Now()
 	r.updateRole()
+}
+
+// reviewRetirement ends the vote of a replica without a seat once too few serve to let the others rejoin.
+// Its vote would keep a leader in office, and so keep the shard from resuming.
+func (r *Replica) reviewRetirement() {
+	if r.seat != noSeat || !r.state.votes(r.id) {
+		return
+	}
+	if now := r.Host.Now(); r.slowestOfMajority(now) != nil {
+		r.seating.servedAt = now
+	} else if now-r.seating.servedAt > retiredPatience {
+		r.abandon("too few replicas serve")
+	}
 }
 
 // noteSuccessor stops a holder that a peer knows to be replaced, and that the log no longer reaches.

@@ -30,6 +30,7 @@ type seating struct {
 
 	polledAt    time.Duration // when this leader asked its peers to answer at once, before it stops a holder
 	polledIndex uint64        // what it had applied by then
+	servedAt    time.Duration // when this former holder last saw a majority serve
 	succeededAt time.Duration // when this holder first heard that it has been replaced
 	yieldUntil  time.Duration // it is passing the lead on, since its own seat is next
 }

@@ -42,6 +42,18 @@ func TestAHandoverOutlastsTheLossOfAnyOneNode(t *testing.T) {
 	})
 }
 
+func TestAShardResumesAfterTwoRebootsDuringAHandover(t *testing.T) {
+	eachCalmSeed(t, func(_ *testing.T, w *world) {
+		w.gentle = false
+		involved := w.moveFirstSeat()
+		w.sendTraffic(w.Now() + time.Second)
+		w.awaitUnsettled(involved[0].id)
+		w.Run(w.upTo(10 * time.Millisecond))
+		cutPower(involved[3])()
+		cutPower(pick(w, involved[1:3]...))()
+	})
+}
+
 func TestARebootDuringAMoveFlagsNothing(t *testing.T) {
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		rebooted := w.machines[w.layout.Shards[0].Seats[2]-1]
