@@ -90,6 +90,16 @@ func (r *Replica) applyMarker(index uint64, body *codec.Reader) {
 	r.state.checkDrained(int(seat), index)
 }
 
+// foundersAwait reports whether a founder that has yet to drain lacks a seat's marker.
+func (s *state) foundersAwait(seat int) bool {
+	for i, other := range s.Seats {
+		if i != seat && other.Founder && other.DrainedAt == 0 && other.Marked>>seat&1 == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // checkDrained lets a holder serve once a serving majority has drained for it or, for a founder, every other holder has.
 func (s *state) checkDrained(seat int, index uint64) {
 	var others uint8

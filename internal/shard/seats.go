@@ -137,6 +137,9 @@ func (r *Replica) admitClaimant(seat int) bool {
 	if s.Holder != s.Voter && r.livePeer(s.Holder) != nil {
 		return false
 	}
+	if s.Holder != 0 && !r.live(s.Holder) && r.state.foundersAwait(seat) {
+		wanted = nodeOf(s.Holder) // they need what is on that disk, so a move has to wait
+	}
 	var claimant *peer
 	if wanted != r.Self {
 		claimant = r.livePeer(r.peers.get(wanted).id)

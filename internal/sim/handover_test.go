@@ -82,3 +82,20 @@ func eachCalmSeed(t *testing.T, test func(*testing.T, *world)) {
 		})
 	}
 }
+
+func TestAFounderThatRebootsGetsItsSeatBackThoughTheSeatIsToMove(t *testing.T) {
+	s := newStage(t, 3)
+	leaving := s.followers[1]
+	s.hinderKind(hindrance{to: s.spare, kind: raftMessage})
+	s.moveToSpare(leaving)
+	s.Run(500 * time.Millisecond)
+	s.hinderKind(hindrance{from: leaving, kind: proposalMessage})
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.Run(time.Second)
+	cutPower(leaving)()
+}
