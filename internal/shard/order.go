@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	hotKeyRows = 512
 	// smallBacklog rows are ordered in one batch however long they have waited.
 	smallBacklog = 1024
+	// stagedPerHold is how many entries Raft is given in one hold of the lock. It copies them, in about 4 µs each.
+	stagedPerHold = 8
 	// rowsPrefetched is how many rows' events are loaded side by side for packing.
 	rowsPrefetched = 16
 	// A row waits this long for its coordinator's confirmation, which saves logging it whole and forwarding it.
@@ -105,23 +108,24 @@ func (r *Replica) order() {
 	now := r.Host.Now()
 	term, id, end := o.term, r.id, r.pending.batchEnd(o.covered, o.urgentThrough, now)
 	p := packing{round: o.round, now: now, position: o.handed, end: end, firstSkipped: end}
+	sameTerm := func() bool { return r.group == group && r.id == id && group.Term() == term }
 	o.building = true
-	for r.group == group && len(p.entries)*maxEntryBytes < maxOfferBytes && r.packEntry(&p) {
-		r.Unlock()
-		r.Lock()
+	for sameTerm() && len(p.entries)*maxEntryBytes < maxOfferBytes && r.packEntry(&p) {
+		r.yield()
+	}
+	staged := true
+	for entries := range slices.Chunk(p.entries, stagedPerHold) {
+		r.yield()
+		staged = staged && sameTerm() && group.Stage(entries...)
 	}
 	o.building, o.hot = false, false
-	if r.group != group || r.id != id || group.Term() != term {
+	if !staged || !sameTerm() {
+		o.term = 0
 		return
 	}
 	if len(p.entries) > 0 {
-		index, ok := group.Propose(p.entries...)
-		if !ok {
-			o.term = 0
-			return
-		}
-		o.proposed = index
-		r.courier.expectConfirmations(p.unconfirmed, index)
+		o.proposed = group.Flush()
+		r.courier.expectConfirmations(p.unconfirmed, o.proposed)
 	}
 	o.handed, o.covered = min(p.position, p.firstSkipped), p.position
 	r.scheduleOrder(r.Host.Now())
@@ -138,6 +142,12 @@ func (p *pendingRows) batchEnd(from, urgentThrough uint64, now time.Duration) ui
 	oldest := p.at(from).arrived
 	until := oldest + max(2*orderEvery, (now-oldest)/4)
 	return least + uint64(sort.Search(int(p.end-least), func(i int) bool { return p.at(least+uint64(i)).arrived > until }))
+}
+
+// yield lets requests that wait for the lock have it.
+func (r *Replica) yield() {
+	r.Unlock()
+	r.Lock()
 }
 
 // packEntry adds an entry if any rows are ready, and reports whether it is full.

@@ -182,15 +182,25 @@ func (g *Group) Heartbeat() {
 
 // Propose appends entries if this replica leads, and returns the last one's index. They may still be lost.
 func (g *Group) Propose(entries ...[]byte) (index uint64, ok bool) {
+	if !g.Stage(entries...) {
+		return 0, false
+	}
+	return g.Flush(), true
+}
+
+// Stage is Propose without sending or writing, so that a long proposal can take several holds of the lock.
+func (g *Group) Stage(entries ...[]byte) (ok bool) {
 	proposal := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.id)}
 	for _, data := range entries {
 		proposal.Entries = append(proposal.Entries, &raftpb.Entry{Data: data})
 	}
-	if g.stopped || g.raft.Step(proposal) != nil {
-		return 0, false
-	}
+	return !g.stopped && g.raft.Step(proposal) == nil
+}
+
+// Flush sends and writes what is staged, and returns the log's last index.
+func (g *Group) Flush() uint64 {
 	g.takeReady()
-	return g.tail.last(), true
+	return g.tail.last()
 }
 
 // Step takes a message from another member.
@@ -233,7 +243,7 @@ func (g *Group) takeReady() {
 	if g.stopped || !g.raft.HasReady() {
 		return
 	}
-	for _, m := range g.raft.Ready().Messages {
+	for _, m := range joinAppends(g.raft.Ready().Messages) {
 		switch m.GetTo() {
 		case raft.LocalAppendThread:
 			g.queueWrite(m)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -9,6 +10,9 @@ import (
 
 // MaxTerm is the highest term that a message may carry, so that no term ever wraps round.
 const MaxTerm = 1 << 62
+
+// mostJoined is the most entries that joinAppends puts in one message.
+const mostJoined = 128
 
 // A Message passes between members. It is encoded and decoded without the lock.
 type Message struct{ decoded *raftpb.Message }
@@ -40,4 +44,32 @@ func Decode(data []byte) (Message, error) {
 	default:
 		return Message{}, fmt.Errorf("unexpected Raft message %s", m.GetType())
 	}
+}
+
+// joinAppends makes one message of those that continue each other, so that a follower writes them in one sync.
+func joinAppends(messages []*raftpb.Message) []*raftpb.Message {
+	joined := messages[:0]
+	for _, m := range messages {
+		if previous := lastTo(joined, m.GetTo()); continues(previous, m) {
+			previous.Entries, previous.Commit = slices.Concat(previous.GetEntries(), m.GetEntries()), m.Commit
+		} else {
+			joined = append(joined, m)
+		}
+	}
+	return joined
+}
+
+func lastTo(messages []*raftpb.Message, to uint64) *raftpb.Message {
+	for _, m := range slices.Backward(messages) {
+		if m.GetTo() == to {
+			return m
+		}
+	}
+	return nil
+}
+
+func continues(previous, m *raftpb.Message) bool {
+	entries := len(previous.GetEntries())
+	return previous.GetType() == raftpb.MsgApp && m.GetType() == raftpb.MsgApp && previous.GetTerm() == m.GetTerm() &&
+		previous.GetIndex()+uint64(entries) == m.GetIndex() && entries+len(m.GetEntries()) <= mostJoined
 }
