@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Three attempts that each reach another pair of replicas can arrive in a circle, in which each has seen only one other.
+func TestRuleAStrictAttemptIsReadAfterItIsStored(t *testing.T) {
+	w := calmWorld(t, 3, 1)
+	callers := []*caller{newCaller(w), newCaller(w), newCaller(w)}
+	w.gentle = false
+	for i, c := range callers {
+		c.reachOnly(w.machines[i], w.machines[(i+1)%3])
+	}
+	for range 100 {
+		g := w.ledger.addGroup()
+		g.strict = true
+		for _, c := range callers {
+			_, a := w.ledger.newAttempt(w)
+			a.keys = [keyFields]int{}
+			r := &request{group: g, attempt: a}
+			r.Write, r.Strict = true, true
+			b, head := w.describe(r, a.time)
+			w.submit(c, r, b, head, func(*request) {})
+		}
+		w.Run(50 * time.Millisecond)
+	}
+}
