@@ -24,3 +24,24 @@ already gets. Both are limited to 1 MiB and are written whole, hence the limit o
 
 **Bug found.** The simulator's erasure never ended in 13 of 800 seeds. A node whose last seat had moved away never released its write-ahead
 log, because a release was completed only by a replica's callback, and it had none.
+
+## Values before the sweep ends
+
+**Problem.** Two kinds of value were wrong, with status `ok`, until a sweep had rebuilt the views: a distinct count that had the erased member,
+and an erased key with an event that was dated after the erasure but logged before it. Tests that held the sweep back showed both.
+
+| option | outcome |
+| --- | --- |
+| Flag every distinct feature until the sweep ends | Hours without them on a large cluster, for one erased card |
+| Put the erasure into effect only after the sweep | The key would read 0 only then |
+| Subtract the member | Not exact: if the member's copy of an event had beaten one with another member, that one must now count, and a large key's record doesn't say |
+| Search the log for the keys concerned | Takes about as long as the sweep |
+| Keep the identifier's hash in the tombstone, encrypted, to look it up in each key | It would then never leave the disks |
+| Store a large key's members under the tombstone's hash, and check each key when it is read | Chosen |
+
+A small key has its copies, whose members are hashed and compared. A large one costs a look-up for each tombstone that hasn't been swept, and the
+verdict is kept until the next recompute. The price without erasures is one short hash for each probe of a large key's member.
+The first version (`d327fb0`) flagged every large key, which are the ones under attack; `b64c017` replaced that.
+
+Reading the merge turned up two more errors, both fixed: a replica from before the tombstone could add a pending copy with the erased member to
+the answer of one from after it, and the reply to a replayed old event counted its erased member, twice if the member had since returned.

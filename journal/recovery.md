@@ -50,14 +50,12 @@ A replica whose place in the log has expired is told where the log now starts. T
 - **A leader cut from one follower stayed leader**, so that follower could never settle. Beats now say how many peers their sender
   reaches, and a follower that reaches more than its leader takes over. Only strictly more, so leadership can't swing back and forth.
 - **A kill during a move stopped the shard.** A peer counts as alive for 750 ms, so the old holder was stopped although a dead node
-  would have to drain. The leader now asks for fresh answers first, and hands on the lead before its own seat moves. Letting the old
-  holder vouch for its successor would close the last few milliseconds, but it would have to keep voting meanwhile, with four voters.
+  would have to drain. The leader now asks for fresh answers first, and hands on the lead before its own seat moves. The last few
+  milliseconds were closed by [letting the old holder vouch for its successor](handover.md).
 - **`duplicate` was false after a restart**, since replayed rows looked like rows that had overtaken their request. The flag stayed
   inexact when a coordinator resent, or the log overtook a request, until [each row named the call that brought it](request-path.md#the-duplicate-flag).
 
 ## Known limits
 
-- A replica that dies in the few milliseconds in which another seat changes hands leaves the shard `stale` until it returns. A run of
-  the simulator that was meant to have one fault at a time hit that, because a move began just as the next fault struck.
 - A second `accept-risk`, from empty disks alone, may not jump past what an absent node knows from the first.
 - If a founder dies for good before it has drained, the shard waits until its node is started, with an empty folder if need be.

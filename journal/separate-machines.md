@@ -22,7 +22,9 @@ Three clusters of three nodes, with TLS, took the same faults at the same moment
 All nine audits were clean, and `load` found no wrong answer. `minority` and `ready` can't be exercised this way. With a clock a year
 off, TLS also rejects certificates on new links, so only links that were already open met the clock checks.
 
-## Found, and not fixed
+## Found
+
+The first two were later reproduced on one machine and fixed there: see [handing over a seat](handover.md) and [a node's death and return](node-death.md).
 
 - **A reboot during a drain flagged answers.** 125 of 65,049 requests that had to succeed were `unknown` or `stale`. The five that the
   checker printed ended together, about 4 s after the node restarted, having waited up to 1.7 s. It may be the known window in which a moving

@@ -37,6 +37,8 @@ Seeds are those of the commit of the time.
 | A restarted leader counted a peer as a voter that its own membership didn't yet, so it looked well and never committed | three seats, seed 59174 at `c17dc02` |
 | A hole in the write-ahead log that had been recovered from counted as a second lost disk, so the shard waited for an operator | three seats, seed 77979 at `c17dc02` |
 | With one link cut under load, the follower that reached both others never took over: each append from the leader ended its pre-vote. Settling calls hung until the cut healed | the independent check, `--faults cut-some --rate 2000` on 2 cores |
+| **A low value.** A leader reported new feature definitions before its followers had saved them. After a restart they answered for a replaced feature, which newer events no longer reached | features, three seats, one seed of about 2,000; `TestNewFeaturesAreUsedOnlyOnce...` |
+| A founder rebooted before it had drained, while its seat was to move, and the leader would admit only the move's target | features, five seats, seed 3441 at `3425ad3`; `TestAFounderThatReboots...` |
 | Two rolled-back disks resumed with a low value, although their witnesses knew | the independent check; `TestTwoDisksKnownToBeOlder...` |
 
 [Recovery](recovery.md) has the holes that were found by reading.
