@@ -39,6 +39,7 @@ Seeds are those of the commit of the time.
 | With one link cut under load, the follower that reached both others never took over: each append from the leader ended its pre-vote. Settling calls hung until the cut healed | the independent check, `--faults cut-some --rate 2000` on 2 cores |
 | **A low value.** A leader reported new feature definitions before its followers had saved them. After a restart they answered for a replaced feature, which newer events no longer reached | features, three seats, one seed of about 2,000; `TestNewFeaturesAreUsedOnlyOnce...` |
 | A founder rebooted before it had drained, while its seat was to move, and the leader would admit only the move's target | features, five seats, seed 3441 at `3425ad3`; `TestAFounderThatReboots...` |
+| A strict and a plain attempt both saw a count of 1: a replica that had missed the strict one's first round answered its second | moves, three seats, seed 3363 at `3425ad3`; `TestAStrictWriteIsReadOnlyFrom...` |
 | Two rolled-back disks resumed with a low value, although their witnesses knew | the independent check; `TestTwoDisksKnownToBeOlder...` |
 
 [Recovery](recovery.md) has the holes that were found by reading.

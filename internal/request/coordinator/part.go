@@ -23,6 +23,9 @@ type askedNode struct {
 	waiting bool // for an answer
 	wrote   bool // it was asked to store the event
 	firm    bool // it has given all that was asked
+	// For a strict write:
+	holds bool // it has stored the event
+	lacks bool // it answered the second round without, and is to be asked to store it first
 }
 
 // node returns the record of a node. If moves have used up the records, it takes over the last.

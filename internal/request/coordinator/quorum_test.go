@@ -106,6 +106,25 @@ func TestAStrictWriteIsReadOnlyAfterAMajorityHasStoredIt(t *testing.T) {
 	f.want(call, answer.Stored, exactly(4))
 }
 
+func TestAStrictWriteIsReadOnlyFromReplicasThatHaveIt(t *testing.T) {
+	f := newFixture(t, 3)
+	call := f.submit(Call{Write: true, Strict: true})
+	f.asked[3] = nil // the frame is lost
+	f.answer(1, replica{})
+	f.answer(2, replica{})
+	f.answer(1, replica{})
+	f.answer(3, replica{})
+	f.wantWaiting(call)
+	f.clock.Run(2 * sparePause)
+	if asked := f.answer(3, replica{}); asked.Flags&wire.Store == 0 {
+		t.Errorf("the replica that lacks it is asked with the flags %05b", asked.Flags)
+	}
+	f.wantWaiting(call)
+	f.clock.Run(2 * sparePause)
+	f.answer(3, replica{})
+	f.want(call, answer.Stored, exactly(1))
+}
+
 func TestALateRefusalDoesNotAnswerAStrictWritesSecondRound(t *testing.T) {
 	f := newFixture(t, 3)
 	call := f.submit(Call{Write: true, Strict: true})

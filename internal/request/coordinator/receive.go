@@ -84,8 +84,9 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		c.receiveFirstRound(call, p, asked, a, now)
 		return
 	}
-	if call.Strict && a.Flags&wire.Stored != 0 {
-		return // it comes too late for the first round, and may be too early for the second
+	if call.twoRounds() && (a.Flags&wire.Stored != 0 || !asked.holds) {
+		c.receiveOutOfTurn(call, p, asked, a, now)
+		return
 	}
 	needed := call.needed()
 	complete, settled := a.Flags&(needed|wire.Declined) == needed, a.Flags&wire.Settled != 0

@@ -72,9 +72,13 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 		if len(n.parts) == 0 {
 			c.touched = append(c.touched, n)
 		}
-		n.parts = append(n.parts, request)
+		own := request
+		if asked.lacks && reachable {
+			own.Flags |= wire.Store
+		}
+		n.parts = append(n.parts, own)
 		asked.waiting = true
-		if request.Flags&wire.Store != 0 {
+		if own.Flags&wire.Store != 0 {
 			asked.wrote = true
 			call.mayBeStored++
 		}

@@ -29,6 +29,7 @@ func (c *Call) mayResolve(p *part, a *wire.Answer) bool {
 // receiveFirstRound takes an answer to a part that is still storing.
 func (c *Coordinator) receiveFirstRound(call *Call, p *part, asked *askedNode, a *wire.Answer, now time.Duration) {
 	asked.waiting, asked.firm = false, a.Flags&wire.Stored != 0
+	asked.holds = asked.holds || asked.firm
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
 		newest := c.take(a)
 		call.keep(p, newest)
@@ -42,6 +43,19 @@ func (c *Coordinator) receiveFirstRound(call *Call, p *part, asked *askedNode, a
 		c.retryLater(call, p, now)
 	}
 	c.checkFit(call, p, now)
+}
+
+// receiveOutOfTurn takes an answer that is too late for the first round, and can't count in the second: it may be too
+// early, or come from a replica that lacks the event. A plain write could come first on that one, and see as few.
+func (c *Coordinator) receiveOutOfTurn(call *Call, p *part, asked *askedNode, a *wire.Answer, now time.Duration) {
+	stored := a.Flags&wire.Stored != 0
+	owesSecondRound := stored && !asked.lacks
+	asked.holds, asked.lacks = stored, !stored
+	if !owesSecondRound {
+		asked.waiting = false
+		p.noteRefusal(a.Refusal)
+		c.retryLater(call, p, now)
+	}
 }
 
 // beginSecondRound waits a moment for the call's other parts, so that they share a request.
