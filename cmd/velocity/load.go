@@ -85,7 +85,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	way, definitions, err := driver.Dial(ctx, driver.Options{
 		Addr: c.Addr, TLS: tlsConfig, Token: token, Via: c.Via,
-		Connections: c.Connections, Batch: c.Batch, Strict: c.Strict, Timeout: c.Timeout,
+		Connections: c.Connections, Batch: c.Batch, Rate: c.Rate, Strict: c.Strict, Timeout: c.Timeout,
 	})
 	if err != nil {
 		return err

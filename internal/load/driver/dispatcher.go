@@ -13,12 +13,14 @@ const (
 	// MaxBatch is the most events that a cluster takes in one request.
 	MaxBatch = 1000
 
-	singleCarriers = 768 // enough for 165,000 requests a second that each take 4 ms
-	batchCarriers  = 24
-	mostWaiting    = 1 << 14
-	// The carrier that finished last is used next, as in most connection pools. One request in rotateEvery takes
-	// the one that has waited longest instead, so that all are connected when a burst comes.
-	rotateEvery = 16
+	// Single requests get enough carriers for each to take slowAnswer. Fewer would cap the rate, and close the loop.
+	slowAnswer                  = 0.02 // seconds
+	leastCarriers, mostCarriers = 768, 8192
+	batchCarriers               = 24
+	mostWaiting                 = 1 << 14
+	// The carrier that finished last is used next, as in most connection pools. The first requests, and then one in
+	// rotateEvery, take the one that has waited longest instead, so that all are connected when a burst comes.
+	rotateEvery = 64
 )
 
 var errQueueFull = errors.New("not sent: every connection was busy and the queue was full")
@@ -55,7 +57,7 @@ type carrier struct {
 
 func newDispatcher(o Options, nodes int, newTransport func(index int, finished func(error)) transport, closed func()) *dispatcher {
 	d := &dispatcher{batch: max(o.Batch, 1), closed: closed, idle: make([][]*carrier, nodes)}
-	count := singleCarriers
+	count := int(min(max(o.Rate*slowAnswer, leastCarriers), mostCarriers))
 	if d.batch > 1 {
 		count = batchCarriers
 	}
@@ -99,7 +101,7 @@ func (d *dispatcher) takeIdleLocked() *carrier {
 		if at < 0 {
 			continue
 		}
-		if d.turn/len(d.idle)%rotateEvery == 0 {
+		if d.turn <= len(d.carriers) || d.turn/len(d.idle)%rotateEvery == 0 {
 			at = 0
 		}
 		c := (*idle)[at]

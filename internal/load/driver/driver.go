@@ -23,9 +23,10 @@ type Options struct {
 	Addr        string
 	TLS         *tls.Config
 	Token       string
-	Via         string // go, http or grpc
-	Connections int    // to each node, or calls in flight to each for gRPC; zero for a number that suits Via
-	Batch       int    // the most events in one HTTP request, or in flight on one gRPC stream; 0 or 1 sends them singly
+	Via         string  // go, http or grpc
+	Connections int     // to each node, or calls in flight to each for gRPC; zero for a number that suits Via
+	Batch       int     // the most events in one HTTP request, or in flight on one gRPC stream; 0 or 1 sends them singly
+	Rate        float64 // about how many requests a second will come
 	Strict      bool
 	Timeout     time.Duration
 }
