@@ -11,8 +11,8 @@ also carry 55,000 events/s a node on cores that are busy counting.
 translations onto the Go client. A node's own callers go through the cluster like anyone's, so a node whose replicas are down still answers.
 The price is one odd export, `client.Over`. The alternative, an internal layer under both, would have copied each reply once more.
 
-Preparing an event and filling its 12 results takes 1.1 µs and no allocation. Its JSON takes 1.4 µs and one allocation: the
-body is copied to a string once and sliced, which needs no `unsafe`. `jsontext` was chosen because it gives numbers as written (a key may
+Preparing an event and filling its 12 results takes 1.1 µs and no allocation. Its JSON takes 1.4 µs and at first one allocation: the
+body was copied to a string once and sliced, which needed no `unsafe`. `jsontext` was chosen because it gives numbers as written (a key may
 have any number of digits) and can be told to tolerate bad UTF-8. No other parser was timed.
 
 ## Is net/http enough?
@@ -31,7 +31,7 @@ goroutine. Other jobs were using the machine, so p99 (2 to 25 ms) says little; C
 
 The guess was that fasthttp would save 40%. It saved 11%: system calls alone are a third of net/http's profile, and no server avoids them
 with one request a write. That didn't pay for a second HTTP stack, with its own authentication, beside the admin endpoints.
-The way to cheaper HTTP is the batch endpoint.
+The cost turned out to be wake-ups, which [http-in-rounds.md](http-in-rounds.md) removes.
 
 The reflection codec was a third of a stream's profile, yet replacing it hardly changed CPU at a fixed rate, probably because a faster
 server makes smaller writes. It stays for the allocations, and because it lets a value with bad UTF-8 through to be counted.
