@@ -54,7 +54,7 @@ func TestParametersReachTheCoordinator(t *testing.T) {
 		strict       bool
 		timeout      time.Duration
 	}{
-		{"/v1/events?strict=true&timeout_ms=20", auth, true, 20 * time.Millisecond},
+		{"/v1/events?strict=true&timeout%5Fms=2%30", auth, true, 20 * time.Millisecond},
 		{"/v1/events", auth, false, time.Second},
 		{"/v1/counts?strict=false&timeout_ms=99999999", `{}`, false, time.Minute},
 		{"/v1/events/batch?strict=1&timeout_ms=1", `{"events": [` + auth + `]}`, true, time.Millisecond},

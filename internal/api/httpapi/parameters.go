@@ -18,8 +18,8 @@ type parameters struct {
 // parseParameters refuses a name that it doesn't know, since a mistyped "strict" would silently weaken the answer.
 func parseParameters(query string) (p parameters, err error) {
 	for parameter := range strings.SplitSeq(query, "&") {
-		name, escaped, _ := strings.Cut(parameter, "=")
-		value, _ := url.QueryUnescape(escaped) // a bad escape gives "", which no parameter takes
+		name, value, _ := strings.Cut(parameter, "=")
+		name, value = unescape(name), unescape(value)
 		switch name {
 		case "":
 		case "strict":
@@ -40,4 +40,12 @@ func parseParameters(query string) (p parameters, err error) {
 		}
 	}
 	return p, nil
+}
+
+// unescape leaves a bad escape as it is, which no parameter takes.
+func unescape(text string) string {
+	if plain, err := url.QueryUnescape(text); err == nil {
+		return plain
+	}
+	return text
 }
