@@ -8,13 +8,17 @@ import (
 	"example.com/velocity/internal/request/wire"
 )
 
-// offer makes some writes each millisecond, of which two replicas answer some. It returns the calls in order.
+// offer makes some writes each millisecond, of which two replicas answer some, and the third declines all.
+// It returns the calls in order.
 func (f *fixture) offer(span time.Duration, offered, answered int) (calls []*testCall) {
 	for range span / time.Millisecond {
 		for range offered {
 			calls = append(calls, f.submit(Call{Write: true, Timeout: time.Second}))
 		}
 		f.clock.Run(time.Millisecond)
+		for len(f.asked[3]) > 0 {
+			f.answer(3, replica{refusal: wire.NotServing})
+		}
 		for range min(answered, len(f.asked[1])) {
 			f.answer(1, replica{})
 			f.answer(2, replica{})

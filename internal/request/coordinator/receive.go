@@ -129,9 +129,7 @@ func (c *Coordinator) endPart(call *Call, p *part, now time.Duration) {
 	p.stored, p.resolved = true, true
 	view := &c.shards[p.Shard]
 	view.troubleSince = 0
-	if p.refusal == wire.NotRefused && !p.settling { // or it waited for something other than a queue
-		view.limit.answered(now-call.startedAt, c.RoundTrips.shortest+queueAllowance, now)
-	}
+	view.limit.answered(now-call.startedAt, c.RoundTrips.shortest+queueAllowance, now)
 	call.unresolved--
 	if call.unresolved == 0 {
 		c.finish(call, now)
