@@ -97,6 +97,13 @@ func (b *backlog) add(g *inline.Generation, c inline.CopyRef) {
 	b.items = append(b.items, backlogItem{copy: c, family: g.Family(k), key: g.Hash(k), fact: g.Fact(c)})
 }
 
+// addFrom adds a step's worth of one key's copies.
+func (b *backlog) addFrom(g *inline.Generation, c inline.CopyRef) {
+	for ; c != 0 && len(b.items) < backlogStep; c = g.Next(c) {
+		b.add(g, c)
+	}
+}
+
 func (b *backlog) probe(version *batch.Version, idMemory int64) (err error) {
 	var lines prefetch.List
 	for i := range b.items {
@@ -155,9 +162,7 @@ func (s *Store) resolveKey(family *feature.Family, key event.Hash) {
 			return
 		}
 		g := s.generations[number]
-		for ; c != 0 && len(b.items) < backlogStep; c = g.inline.Next(c) {
-			b.add(g.inline, c)
-		}
+		b.addFrom(g.inline, c)
 		// After a short step the read can do the rest, however fast copies keep coming.
 		more = len(b.items) == backlogStep
 		more = s.resolveBacklog(g, &b, host.Urgent) && more

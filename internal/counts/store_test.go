@@ -307,6 +307,23 @@ func TestLongListsDrawOnAnAllowance(t *testing.T) {
 	r.expect(q, countBit, 400)
 }
 
+func TestTheStreamGoesOnWhileARecomputeWaits(t *testing.T) {
+	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
+	r.record(r.history(4, 2)...) // too few to make the keys busy, so they stay unresolved
+	r.host.Hold(host.Batch)
+	r.Recompute(func(error) {})
+	r.record(r.history(40, 2)...)
+	r.await("the stream", func() bool { return r.Stats().Stream == 2 })
+	if at := r.Stats().Batch; at != 0 {
+		t.Fatalf("the recompute wasn't held back, and is at %d", at)
+	}
+	r.checkKeys(2)
+	r.host.Release(host.Batch)
+	r.await("the recompute", func() bool { return r.Stats().Batch == 1 })
+	r.now += feature.Hour
+	r.checkKeys(2)
+}
+
 func TestTheStreamSitsOutABulkLoadAndThenCatchesUp(t *testing.T) {
 	r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
 	for range 10 {

@@ -70,11 +70,17 @@ func (s *Store) adoptSavedStream() {
 	t.dropSaved()
 }
 
-// streamWork returns the last copy of the current generation's ended entries, if the stream should consume some now.
-// It sits out a recompute, which is about to drop the older generation.
-func (s *Store) streamWork() (last inline.CopyRef, due bool) {
-	last = s.current().inline.LastEntry().Last
-	return last, s.current().visited < last && len(s.generations) == 1 && s.streamer.saved == nil && !s.streamer.paused
+// streamWork returns the oldest generation with copies that the stream should consume now, or nil.
+func (s *Store) streamWork() *generation {
+	if s.streamer.saved != nil || s.streamer.paused {
+		return nil
+	}
+	for _, g := range s.generations {
+		if g.visited < g.inline.LastEntry().Last {
+			return g
+		}
+	}
+	return nil
 }
 
 // noteEntry pauses the stream while entries come in bulk with copies that no request has read, as in an import.
@@ -111,7 +117,7 @@ func (s *Store) endPause() {
 }
 
 func (s *Store) wakeStream() {
-	if _, due := s.streamWork(); !due || s.streamer.running {
+	if s.streamer.running || s.streamWork() == nil {
 		return
 	}
 	s.streamer.running = true
@@ -126,11 +132,11 @@ func (s *Store) wakeStream() {
 
 // streamOneStep consumes some copies and then yields. It reports whether the job should go on.
 func (s *Store) streamOneStep() bool {
-	last, due := s.streamWork()
-	if !due {
+	g := s.streamWork()
+	if g == nil {
 		return false
 	}
-	g := s.current()
+	last := g.inline.LastEntry().Last
 	end := min(last, g.visited+streamStep)
 	g.stream.Warm(g.inline, g.visited+1, end)
 	for g.visited < end && !g.waitsFor(g.visited+1) {
@@ -141,6 +147,13 @@ func (s *Store) streamOneStep() bool {
 		return s.saveStream(g)
 	}
 	b := &s.streamer.backlog
+	if older := s.generations[0]; older != g && g.waitsFor(g.visited+1) {
+		// The key was quiet in the generation that is being recomputed, and its copies there come first.
+		if k := older.inline.Find(g.inline.Hash(g.inline.KeyOf(g.visited + 1))); k != 0 && older.inline.Unresolved(k) != 0 {
+			b.addFrom(older.inline, older.inline.Unresolved(k))
+			return s.resolveBacklog(older, b, host.Stream)
+		}
+	}
 	for c := g.visited + 1; c <= end && len(b.items) < backlogStep; c++ {
 		if !g.waitsFor(c) {
 			continue
@@ -163,7 +176,7 @@ func (g *generation) waitsFor(c inline.CopyRef) bool {
 // they are old enough. It reports whether the job should go on.
 func (s *Store) saveStream(g *generation) bool {
 	age := s.cfg.Host.Now() - g.born
-	if age < g.saveAge || g.detached || s.midEntry {
+	if age < g.saveAge || g.detached || s.midEntry || len(s.generations) > 1 {
 		return true
 	}
 	g.saveAge, g.saving = 2*age, true
