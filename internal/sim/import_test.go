@@ -9,7 +9,7 @@ import (
 func TestAnImportWhoseNodeDiesAtAnyMomentLeavesEventsWhole(t *testing.T) {
 	w := calmWorld(t, 4, 4)
 	w.gentle = false
-	for lived := time.Duration(0); lived < 30*time.Millisecond; lived += time.Millisecond {
+	for lived := time.Duration(0); lived < 4*time.Millisecond; lived += 100 * time.Microsecond {
 		importer := pick(w, w.machines...)
 		w.importEvents(importer)
 		w.Run(lived)

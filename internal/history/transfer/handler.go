@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -150,6 +151,10 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	events, err := checkedEvents(m, records)
+	if errors.Is(err, errBehind) {
+		httpapi.WriteError(w, http.StatusServiceUnavailable, "catching_up", err.Error())
+		return
+	}
 	if err != nil {
 		httpapi.WriteError(w, http.StatusConflict, "invalid_event", err.Error())
 		return

@@ -21,7 +21,7 @@ func TestNodesRefuseChunksThatWouldCountWrongly(t *testing.T) {
 		code        string
 	}{
 		"another secret":    {"0123", good, "wrong_secret"},
-		"other definitions": {ours, encode(event.Head{ID: "a", Time: now, Version: 2}), "invalid_event"},
+		"newer definitions": {ours, encode(event.Head{ID: "a", Time: now, Version: 2}), "catching_up"},
 		"an unknown type":   {ours, encode(event.Head{ID: "a", Time: now, Version: 1, Type: 9}), "invalid_event"},
 		"the future":        {ours, encode(event.Head{ID: "a", Time: 2 * now, Version: 1}), "invalid_event"},
 		"a cut event":       {ours, good[:len(good)-1], "invalid_event"},

@@ -37,6 +37,8 @@ func (c *Chunk) finish() []byte {
 	return c.frame
 }
 
+var errBehind = errors.New("the node hasn't heard of a change of features yet")
+
 // checkEvent refuses an event that a coordinator with the cluster's definitions could not have made by latest.
 func checkEvent(m *cluster.Map, encoded []byte, latest int64) error {
 	var e event.Event
@@ -44,6 +46,8 @@ func checkEvent(m *cluster.Map, encoded []byte, latest int64) error {
 		return err
 	}
 	switch {
+	case e.Version > m.Features.Version:
+		return fmt.Errorf("%w: the event is for version %d, and this node has version %d", errBehind, e.Version, m.Features.Version)
 	case !m.Features.Upgradable(e.Version):
 		return fmt.Errorf("the event is for version %d of the features, and this node has version %d",
 			e.Version, m.Features.Version)
