@@ -36,6 +36,7 @@ type Coordinator struct {
 	hasUnsent  atomic.Bool
 	ended      atomic.Int64 // endedCalls, as of the last unlock
 	RoundTrips RoundTrips
+	inbox      inbox
 
 	mu         spin.Mutex
 	closed     bool

@@ -14,7 +14,7 @@ type part struct {
 	stored   bool // a majority has the event on disk
 	resolved bool // its values are in
 	refusal  wire.Refusal
-	replies  int // at least as many as are kept for it
+	replies  uint16 // at least as many as are kept for it
 	asked    [cluster.MaxSeats + 1]askedNode
 }
 

@@ -36,9 +36,23 @@ func (c *Coordinator) receiveReplies(from cluster.NodeID, sections []byte) error
 	if err := decoded.Decode(sections); err != nil {
 		return err
 	}
-	now := c.config.Host.Now()
+	if c.inbox.leave(from, sections) {
+		return nil
+	}
 	c.mu.Lock()
 	defer c.unlock()
+	err := c.receiveReply(from, decoded)
+	for frames := c.inbox.take(); len(frames) > 0; frames = c.inbox.take() {
+		for _, frame := range frames {
+			_ = decoded.Decode(frame.sections)      // its reader has done so once
+			_ = c.receiveReply(frame.from, decoded) // the rest of a frame with a broken piece is as good as lost
+		}
+	}
+	return err
+}
+
+func (c *Coordinator) receiveReply(from cluster.NodeID, decoded *wire.Reply) error {
+	now := c.config.Host.Now()
 	n := c.node(from)
 	n.waitingSince, n.heardAt = 0, now
 	c.merger.Follower.Forget(now)
@@ -92,7 +106,7 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 	complete, settled := a.Flags&(needed|wire.Declined) == needed, a.Flags&wire.Settled != 0
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
 		newest := c.take(a)
-		enough := p.replies+1 >= cluster.Majority(int(newest.Seats))
+		enough := int(p.replies)+1 >= cluster.Majority(int(newest.Seats))
 		if enough && complete && call.mayResolve(p, a) && c.resolve(call, p, newest, needed) {
 			asked.waiting = false
 			c.endPart(call, p, now)

@@ -42,6 +42,10 @@ func (p *Pool) nextLane() *lane {
 	if len(p.Map().Nodes) > eagerNodes {
 		lanes = min(lanes, 1+q.window.rate/callsPerLane)
 	}
-	q.turn = (q.turn + 1) % lanes
+	for range lanes { // one that is taking in a reply would keep the calls waiting
+		if q.turn = (q.turn + 1) % lanes; !p.lanes[q.turn].coordinator.Receiving() {
+			break
+		}
+	}
 	return p.lanes[q.turn]
 }

@@ -83,21 +83,23 @@ func (f *Follower) addMirror(from cluster.NodeID, p *Piece) *mirror {
 	if f.byID == nil {
 		f.byID = map[TapeID]*mirror{}
 	}
-	m := f.seriesOf(seriesID{p.Series, p.Correction}).addMirror()
+	m := f.seriesOf(p.Key, seriesID{p.Series, p.Correction}).addMirror()
 	m.id, m.node, m.began = p.Tape, from, p.Began
 	f.mirrors, f.byID[m.id] = append(f.mirrors, m), m
 	return m
 }
 
-func (f *Follower) seriesOf(id seriesID) *series {
+// seriesOf finds a series, or begins one. An ended one of the same key has tables of the right size.
+func (f *Follower) seriesOf(key uint64, id seriesID) *series {
 	for _, m := range f.mirrors {
 		if m.series.id == id {
 			return m.series
 		}
 	}
-	s := new(series)
-	if last := len(f.spare) - 1; last >= 0 {
-		s, f.spare = f.spare[last], f.spare[:last]
+	s := &series{key: key}
+	if i := slices.IndexFunc(f.spare, func(s *series) bool { return s.key == key }); i >= 0 {
+		s = f.spare[i]
+		f.spare = slices.Delete(f.spare, i, i+1)
 	}
 	s.reset(id)
 	return s
@@ -126,9 +128,7 @@ func (f *Follower) Forget(now time.Duration) {
 		}
 		return ended
 	})
-	if len(f.keys) == 0 {
-		f.spare = nil
-	}
+	f.spare = slices.DeleteFunc(f.spare, func(s *series) bool { return now-s.fedAt > 2*keepFor })
 }
 
 // AppendFollowing appends the Following for a node.

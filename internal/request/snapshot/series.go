@@ -17,6 +17,7 @@ import (
 //
 // That has all that the replicas held when they sent the pieces, so it answers any request whose quorum has joined.
 type series struct {
+	key     uint64
 	id      seriesID
 	mirrors []*mirror
 	fedAt   time.Duration
@@ -89,7 +90,7 @@ func (s *series) lead(quorum []*mirror, k keyed) error {
 		return err
 	}
 	s.led, s.began, s.floor, s.through, s.base = true, lead.began, lead.began-head.Depth, lead.through, head.Base
-	s.union.reset(k, len(s.union.ids.items)) // as many as in an earlier period
+	s.union.reset(k, len(s.union.ids.items), len(s.union.members.items)) // as many as in an earlier period
 	fits, err := s.union.claimRecent(head.Recent)
 	s.void, s.union.changes = !fits, s.union.changes[:0]
 	return err

@@ -32,16 +32,17 @@ type union struct {
 	changes []uint32 // if noting, a position in ids.items each time that a copy tells more of its id
 }
 
-// reset empties the union, for about so many copies.
-func (u *union) reset(k keyed, copies int) {
+// reset empties the union, for about so many ids and members.
+func (u *union) reset(k keyed, ids, members int) {
 	u.keyed, u.totals, u.rivalMembers = k, tally.Totals{}, false
-	u.ids.reset(copies)
-	u.members.reset(copies)
+	u.ids.reset(ids)
+	u.members.reset(members)
 }
 
 // add works out the totals, without those of the scored event, if any. It reports false if the lists don't fit together.
 func (u *union) add(k keyed, lead *Snapshot, behind []pendingList, scored *feature.Fact) (fits bool, err error) {
-	u.reset(k, (len(lead.Pending)+len(lead.Recent))/smallestEntry+2*len(behind)+1)
+	copies := (len(lead.Pending)+len(lead.Recent))/smallestEntry + 2*len(behind) + 1
+	u.reset(k, copies, copies)
 	if scored != nil {
 		u.claimID(scored)
 		u.claimMembers(scored, scored.Counts&^lead.Included)
