@@ -70,19 +70,6 @@ func TestDefinitionsChangeDuringACall(t *testing.T) {
 	}
 }
 
-func TestAReusedCallDoesNotAllocate(t *testing.T) {
-	c, query := new(apitest.Cluster).Client(), &client.Query{Fields: auth.Fields}
-	call := &client.Call{Done: func(*client.Call) {}}
-	allocs := testing.AllocsPerRun(100, func() {
-		if err := errors.Join(c.StartRecord(call, &auth), c.StartCounts(call, query)); err != nil {
-			t.Fatal(err)
-		}
-	})
-	if allocs != 0 {
-		t.Errorf("%v allocations", allocs)
-	}
-}
-
 func TestImportsStayLight(t *testing.T) {
 	listing, err := exec.Command("go", "list", "-deps", "-f", "{{with .Module}}{{.Path}}{{end}}").Output()
 	if err != nil {

@@ -43,3 +43,23 @@ A correction also makes a replica resolve all the key's live copies again, and r
 
 The views' property test asks half of its questions through tapes, against a recount. The simulator makes a key hot at two pending copies in half of its replicas, and catches
 a planted tape that lacks what only the log brought.
+
+## Results
+
+Three nodes of six cores, the generator on twelve, an almost empty cluster, and 50,000 events/s on the hot key beside 50,000 others. Each figure is one run of 4 or 6 s, in which
+no answer was wrong. Latencies are p50 / p99 in ms; the hot key's and the other keys' differed by under 4%. The host was short of CPU during the runs with tapes, most of all for the
+account, the ip and the 100,000/s at `f889eb4`, it seems.
+
+| | before | tapes, at `f889eb4` | at `1a5d9f7`, by `bench hot-key`, with attacks |
+| --- | --- | --- | --- |
+| no hot key | 1.22 / 3.5 | 1.07 / 2.5 | 1.25 / 3.8 |
+| card | 37% refused | 1.51 / 4.3 | 2.10 / 12.2 |
+| device | 19% refused | 1.58 / 4.1 | 1.84 / 9.2 |
+| account | | 1.81 / 9.0 | 2.14 / 9.5 |
+| ip | | 3.65 / 18.1 | 1.67 / 8.0 |
+| 100,000/s without a hot key | | 3.28 / 13.3 | 1.33 / 3.1 |
+
+**The goals of 2 ms, and of under a fifth more for other keys, were not met in these runs.** Up to half of the p99 was the generator running late. One cause turned up afterwards: a hot key's merge was
+handed the small tables of other keys and grew them again, under the coordinator's lock. Reusing the key's own cut the caller's allocation from 27 to 2 MB/s. That wasn't timed on a quiet machine.
+
+When the node that led the hot device's shard was killed, every answer stayed `ok`. The worst second's p99 went from 7.9 to 12.5 ms, and the slowest answer took 27 ms.
