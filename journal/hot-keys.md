@@ -63,3 +63,7 @@ account, the ip and the 100,000/s at `f889eb4`, it seems.
 handed the small tables of other keys and grew them again, under the coordinator's lock. Reusing the key's own cut the caller's allocation from 27 to 2 MB/s. That wasn't timed on a quiet machine.
 
 When the node that led the hot device's shard was killed, every answer stayed `ok`. The worst second's p99 went from 7.9 to 12.5 ms, and the slowest answer took 27 ms.
+
+One run of 75 s on a hot device, with nodes of two cores on a machine that other work overloaded, had no wrong answer but fell behind for good at 36 s, when the replicas' corrections first differed
+after a recompute. It refused 22% of all requests, and 2% settled. A second run on that machine was refusing requests before any forced recompute, so I couldn't tell the two causes apart.
+**A hot key hasn't been timed across a recompute on a quiet machine.** The first run does show that corrections come without any fault, probably from backdated events whose restamped retries overtake them.
