@@ -49,7 +49,7 @@ running late, so the goal of 2 ms is not shown.
 
 ## The recompute
 
-It costs 0.5 µs a copy in a first generation, and 1.0 to 1.4 later. The aim was 0.5.
+It cost 0.5 µs a copy in a first generation, and 1.0 to 1.4 later. The aim was 0.5. [recompute-speed.md](recompute-speed.md) has what followed.
 
 - Shards that began together recomputed within the same 15 s. Turns now follow the golden ratio, which spreads any number of them.
 - A `sync.Pool` lost the buffers between recomputes, so each run touched fresh pages. They are now off the heap, or kept.
