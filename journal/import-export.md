@@ -16,7 +16,7 @@ Dry runs of 4 million rows of 11 columns, on 6 cores of a machine that had other
 | CSV | 1.2 million | the one tokenising goroutine, 0.75 µs a row |
 | CSV with times such as `2027-01-05 10:00:00+00` | 0.70 million, then 1.29 million | a regular expression for each time; now the last style is tried first |
 
-One tokeniser is past the goal, so it stayed. Several files can be loaded by several commands at once.
+One tokeniser is past the goal, so it stayed until the nodes caught up with it: see [import-speed.md](import-speed.md).
 
 Lenient quoting was rejected: a stray opening quote can then merge rows up to the next quoted cell, with the right
 number of cells, and lose them in silence.

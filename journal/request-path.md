@@ -9,7 +9,7 @@ Through a leader that is two network round trips, and an election's pause whenev
 
 The system was first built in settle mode alone: each replica stores the event and waits until Raft has applied all that it had pending.
 That is the tag `baseline`, commit **4b96473e0b4ca605546279da14346c3b670f6738**. The next commit made the leaderless path the default, and
-changed only the coordinator. Settle mode stays as the fallback and as `strict`.
+changed only the coordinator. Settle mode stayed as the fallback, and [for a time](strict.md) as `strict`.
 
 Run in turn, three times each for 6 s on an empty cluster of 18 cores (medians; the leaderless build is `75101ae`, and has the later speed work too):
 
@@ -20,7 +20,7 @@ Run in turn, three times each for 6 s on an empty cluster of 18 cores (medians; 
 | 23,811 | settle mode | | | 0.5% | |
 | 23,811 | leaderless | 1.09 | 2.29 | all | 148 |
 
-To set the speed work aside, compare `strict`, which is settle mode in the same build: at 53,811/s its p99 was 98 ms, against 2.4 to 2.8.
+To set the speed work aside, compare `strict`, which was settle mode in the same build: at 53,811/s its p99 was 98 ms, against 2.4 to 2.8.
 
 Settle mode loses by more than its extra round trip. Every request makes each of its five shards order and sync at once, so one event costs up to
 15 log syncs besides the 3 of the write-ahead logs, and one disk gives about 25,000 a second in all. The leaderless path lets the logs batch for 40 ms.
