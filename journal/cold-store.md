@@ -4,6 +4,8 @@ Most keys live on disk. Half of all reads are for keys never seen, a cold key ma
 written competes with the write-ahead log's syncs. All figures are from a 32-core AMD EPYC virtual machine that other
 programs were using too. Differences under about a half are noise.
 
+The choice of segments stands. The cache, the filters and the merge rules below have since [changed](cold-look-ups.md).
+
 ## Pebble against segments
 
 Commit `da0d564` has both, in `internal/disk/coldstore/pebblestore`, with the `compare` command beside it. Commit `09720b6`

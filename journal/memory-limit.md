@@ -9,3 +9,5 @@ fell behind and so held more in flight, and the cluster never recovered: 17% of 
 **Now the limit follows the live heap**: after each collection it is at least 125% of it. The same load for 30 s gave 100% `ok`, 257 collections and a peak of 187 MiB. That is still
 over the bound, because Raft's recent entries (35 MB here) aren't sized by it. Under 512 MiB the peak was 464 MiB. These were single runs on a busy machine, which was
 busier during the first.
+
+**It also follows the tables off the heap at once.** When it did so only after a collection, a preload of 4 million cards peaked at 268 MiB of 256. Afterwards one of 3.5 million peaked at 247.

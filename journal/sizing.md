@@ -38,8 +38,7 @@ shown nothing wrong with a cluster that refused every write. Both are fixed. A r
 
 ## Left open
 
-An id on a large key is an entry of the cold store, so it costs a filter's 3.4 bytes of RAM for its whole window. At a sustained peak that dwarfs the keys.
-Filters of old segments could stay on disk, since only a late copy needs them. The cache also keeps its three eighths however large the filters grow.
+Filters can't be evicted, so enough entries still push a node over its bound. Ids were most of them, until they went [into pages](large-keys.md).
 
 The rebuild and page cache figures in the docs are from an earlier load of 30 million cards, before the changes to the allocator, the unapplied entries and
 the recompute. That load peaked at 1,137 MiB of 1,024, and the rebuild at 1,086. The load was repeated afterwards, and peaked at 950; the rebuild wasn't.
