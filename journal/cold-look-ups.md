@@ -50,6 +50,11 @@ with it still never got in, because busier keys had filled the cache. It also ad
 With the views evicted twice a second, 49,000 events/s fell to 2,000, at 3.5 ms of CPU each. Every fetched key made every parked request ask again. One job a shard now fetches all waiting keys
 side by side, and the recompute reads ahead once it has had to wait. The same run then stored 14,500, at 0.26 ms, and the limit is the disk: it gives about 50,000 random reads a second to all three nodes together.
 
+## Compactions in turn
+
+Nodes of 256 MiB sometimes refused events while the shared disk was busy. A node's shards reach 16 segments together, so their merges can queue ahead of the recomputes that free memory.
+Letting one compact at a time gained nothing that could be measured: at 30,000 events/s the p99 was 14 and 22 ms with it, and 12 and 6 without. It wasn't kept, and the cause isn't established.
+
 ## Restarts
 
 Opening read every filter. It now reads footers, and filters load in the background or as reads need them. Sections shrank from 524,288 entries to 65,280, so that one such load is short.
