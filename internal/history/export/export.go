@@ -65,12 +65,13 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		return rows.write(e)
 	})
 	defer distinct.discard()
+	// Shards can be deduplicated apart only until new definitions, or an erased key, give some copy a second home.
+	oneHomeEach := x.layout.Features.Version == 1 && x.layout.Tombstones.Len() == 0
 	for shard := range x.layout.Shards {
 		err := x.fromOneReplica(ctx, cluster.ShardID(shard), func(from transfer.Replica) error {
 			return o.Client.Events(ctx, from, func(e *event.Event) error { return final(distinct.add(e)) })
 		})
-		// A copy has one home for as long as the definitions stay the same, so only then can shards be deduplicated apart.
-		if err == nil && (x.layout.Features.Version == 1 || shard == len(x.layout.Shards)-1) {
+		if err == nil && (oneHomeEach || shard == len(x.layout.Shards)-1) {
 			err = distinct.finish()
 		}
 		if err != nil {

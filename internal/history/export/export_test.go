@@ -64,6 +64,15 @@ func TestEventLines(t *testing.T) {
 	}
 }
 
+func TestACopyThatAnErasureGaveASecondHomeIsExportedOnce(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	store(t, c, "a", "b")
+	c.Map.Tombstones, c.ManyHomes = event.TombstoneList{}.With(event.Tombstone{At: 1}), true
+	if summary, err := Events(t.Context(), new(strings.Builder), Options{Client: c.Client}); err != nil || summary.Rows != 2 {
+		t.Errorf("exported %d rows, %v", summary.Rows, err)
+	}
+}
+
 func TestEventsSurviveNodesFailing(t *testing.T) {
 	c := historytest.Start(t, "secret")
 	var ids []string

@@ -30,6 +30,8 @@ type Cluster struct {
 	Client  transfer.Client // reaches the first node
 	Servers []*httptest.Server
 	Buckets []counts.Bucket // what shard 0 exports
+	// ManyHomes makes every shard the home of every event.
+	ManyHomes bool
 	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
 	Fault func(node cluster.NodeID) error
 
@@ -102,7 +104,7 @@ func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.R
 		if err := errors.Join(row.Event.Decode(encoded), n.shared.Fault(n.id)); err != nil {
 			return err
 		}
-		if n.shared.Map.Split(nil, &row.Event)[0].Shard == shard {
+		if n.shared.ManyHomes || n.shared.Map.Split(nil, &row.Event)[0].Shard == shard {
 			row.Flags = event.Home
 		}
 		if err := visit(&row); err != nil {
