@@ -98,7 +98,9 @@ type replica struct {
 	replaced       cluster.NodeID // a node whose seat it knows to have a later holder
 	duplicate      bool           // it has another copy of the event
 	// refusal declines a write. The replica still gives a snapshot unless it is NotServing, Overloaded or TooHot.
-	refusal wire.Refusal
+	refusal    wire.Refusal
+	tape       snapshot.TapeID // stands for the base and pending events, as far as tapeLength
+	tapeLength int
 }
 
 // answer has a node answer the oldest call that it was sent, and returns what that asked.
@@ -150,6 +152,7 @@ func (r replica) flags(asked wire.PartFlags) (flags wire.AnswerFlags) {
 
 func (r replica) appendSnapshot(dst []byte, family *feature.Family, asOf int64, settled bool) []byte {
 	s := snapshot.Snapshot{Settled: settled, Duplicate: r.duplicate, Base: tally.Totals{tally.Number(r.base)}, Depth: r.depth}
+	s.Tape, s.TapeLength = r.tape, r.tapeLength
 	for _, id := range r.pending {
 		s.Pending = snapshot.AppendEntry(s.Pending, family, asOf, &feature.Fact{ID: event.Hash{Hi: id}, Time: asOf, Counts: 1}, 0)
 	}

@@ -16,6 +16,9 @@ type part struct {
 	refusal  wire.Refusal
 	replies  uint16 // at least as many as are kept for it
 	asked    [cluster.MaxSeats + 1]askedNode
+
+	awaitsPieces bool  // its replies may fit once more of a hot key's tapes has come
+	remerges     uint8 // how often it has tried that
 }
 
 type askedNode struct {

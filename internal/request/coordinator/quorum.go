@@ -75,3 +75,14 @@ func (c *Coordinator) resolve(call *Call, p *part, member *reply, needed wire.An
 	s.begin(call, member, mask)
 	return s.find(0, func() bool { return c.merge(call, p, &s.quorum, &exact) })
 }
+
+// resolveKept is resolve for any majority of the complete replies that a call has kept.
+func (c *Coordinator) resolveKept(call *Call, p *part) bool {
+	needed := call.needed()
+	for i := range call.replies {
+		if r := &call.replies[i]; r.Shard == p.Shard && r.flags&needed == needed && c.resolve(call, p, r, needed) {
+			return true
+		}
+	}
+	return false
+}

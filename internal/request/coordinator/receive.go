@@ -140,22 +140,26 @@ func (c *Coordinator) take(a *wire.Answer) *reply {
 
 // endPart follows a merge of complete answers, which for a write also say that it is stored.
 func (c *Coordinator) endPart(call *Call, p *part, now time.Duration) {
-	p.stored, p.resolved = true, true
-	view := &c.shards[p.Shard]
-	view.troubleSince = 0
-	view.limit.answered(now-call.startedAt, c.RoundTrips.shortest+queueAllowance, now)
-	call.unresolved--
+	c.markResolved(call, p, now)
 	if call.unresolved == 0 {
 		c.finish(call, now)
 	}
 }
 
+func (c *Coordinator) markResolved(call *Call, p *part, now time.Duration) {
+	p.stored, p.resolved = true, true
+	view := &c.shards[p.Shard]
+	view.troubleSince = 0
+	view.limit.answered(now-call.startedAt, c.RoundTrips.shortest+queueAllowance, now)
+	call.unresolved--
+}
+
 // checkFit falls back to settling when a majority has answered an unresolved part.
-// If another replica may yet give an answer that fits, it waits a moment for that.
+// If another replica may yet give an answer that fits, or a piece that makes these fit, it waits a moment for that.
 func (c *Coordinator) checkFit(call *Call, p *part, now time.Duration) {
 	p.misfit = p.firmAnswers() >= cluster.Majority(len(c.layout.Shard(p.Shard).Seats))
 	switch {
-	case p.misfit && !p.settling && c.awaitsAnswer(p, now):
+	case p.misfit && !p.settling && (p.awaitsPieces || c.awaitsAnswer(p, now)):
 		c.retryBy(call, now+timerGrain, now)
 	case p.misfit && !p.settling:
 		p.fallBack()

@@ -28,6 +28,8 @@ const (
 	// renewAfter is when a call takes a new as_of, before replicas refuse it as too old.
 	renewAfter = 3 * time.Second
 	timerGrain = time.Millisecond
+	// mostRemerges is how many times, a timerGrain apart, a part looks whether a hot key's tapes have made its replies fit.
+	mostRemerges = 8
 )
 
 // retryLater follows a refusal, or finding that too few nodes are reachable.
@@ -141,6 +143,10 @@ func (c *Coordinator) worthWaiting(call *Call, now time.Duration) bool {
 
 // retry reports false if the call should end instead.
 func (c *Coordinator) retry(call *Call, now time.Duration) bool {
+	if waits := c.remerge(call, now); waits || call.unresolved == 0 {
+		call.retryAt = now + timerGrain
+		return waits
+	}
 	c.upgradeIfOutdated(call)
 	if !c.worthWaiting(call, now) {
 		return false
@@ -166,6 +172,23 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 	call.retryAt, call.pause = call.askedAt+askSilentAfter, min(2*call.pause, longestPause)
 	c.ask(call, now)
 	return true
+}
+
+// remerge tries again the replies of the parts that await pieces, and reports whether any should wait longer.
+func (c *Coordinator) remerge(call *Call, now time.Duration) (waits bool) {
+	for i := range call.parts {
+		p := &call.parts[i]
+		if !p.awaitsPieces || !p.misfit || p.resolved || p.settling || p.remerges == mostRemerges {
+			continue
+		}
+		p.remerges++
+		if c.resolveKept(call, p) {
+			c.markResolved(call, p, now)
+		} else {
+			waits = waits || p.remerges < mostRemerges
+		}
+	}
+	return waits
 }
 
 // renew starts the call's reads again.

@@ -37,6 +37,7 @@ func (c *Coordinator) merge(call *Call, p *part, q *quorum, like *answer.Value) 
 		var result snapshot.Result
 		fits, err := c.merger.Merge(family, call.AsOf, scored, defs.IDMemory, replies[:q.size], &result)
 		if !fits || err != nil {
+			p.awaitsPieces = p.awaitsPieces || c.merger.AwaitsPieces() && !call.Strict
 			return false
 		}
 		call.record(family, &result, like)

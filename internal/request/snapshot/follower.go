@@ -3,6 +3,7 @@ package snapshot
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -45,6 +46,16 @@ type mirror struct {
 	length         int
 	unread         []byte // its end, which the series has yet to add up
 	joined         bool   // the series' totals take it in
+	ends           []pieceEnd
+	added          int // how many of those pieces the series has added up
+}
+
+// A pieceEnd is a mirror's length after a piece, and its series' number of changes once that was added up.
+type pieceEnd struct{ length, changes int }
+
+// changesAt returns how many of the series' changes cover the tape up to a length, which must have been added up.
+func (m *mirror) changesAt(length int) int {
+	return m.ends[sort.Search(m.added-1, func(i int) bool { return m.ends[i].length >= length })].changes
 }
 
 // Take takes in the pieces that a node sent for a shard.
@@ -109,6 +120,9 @@ func (m *mirror) extend(p *Piece, now time.Duration) {
 	news := p.Data[min(m.length-p.Offset, len(p.Data)):]
 	m.unread, m.length, m.through = append(m.unread, news...), m.length+len(news), max(m.through, p.Through)
 	m.series.fedAt = now
+	if len(news) > 0 {
+		m.ends = append(m.ends, pieceEnd{length: m.length})
+	}
 }
 
 // Forget drops the keys that have cooled, and the tapes that have ended.

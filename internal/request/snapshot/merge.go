@@ -36,7 +36,13 @@ type Merger struct {
 	union       union
 	note        Note
 	scrubbed    feature.Fact
+
+	awaitsPieces bool
 }
+
+// AwaitsPieces reports that the last Merge failed only because each tape lacks some of another's events.
+// The same replies are likely to fit once the Follower has taken more pieces.
+func (m *Merger) AwaitsPieces() bool { return m.awaitsPieces }
 
 // Merge combines replies about one key. With A the one that has applied most, each value is
 //
@@ -47,6 +53,7 @@ type Merger struct {
 func (m *Merger) Merge(family *feature.Family, asOf int64, scored *feature.Fact, idMemory int64,
 	replies []Reply, out *Result,
 ) (fits bool, err error) {
+	m.awaitsPieces = false
 	if len(replies) == 0 {
 		return false, nil
 	}

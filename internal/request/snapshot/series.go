@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,8 +34,8 @@ type series struct {
 	compared map[TapeID]int // how many of another series' changes this one is known to have, by that one's first tape
 }
 
-// Tapes that differ in their corrections may differ on who is a member, so they aren't merged. One answers if it has all
-// that the other has.
+// Tapes that differ in their corrections may differ on who is a member, so they aren't merged. One answers once it has all
+// that the other had when it replied.
 type seriesID struct{ period, correction uint64 }
 
 func (s *series) reset(id seriesID) {
@@ -48,7 +49,7 @@ func (s *series) addMirror() *mirror {
 	if *last == nil {
 		*last = new(mirror)
 	}
-	**last = mirror{series: s, unread: (*last).unread[:0]}
+	**last = mirror{series: s, unread: (*last).unread[:0], ends: (*last).ends[:0]}
 	return *last
 }
 
@@ -96,8 +97,9 @@ func (s *series) lead(quorum []*mirror, k keyed) error {
 	return err
 }
 
-// has reports whether the series has every event of another.
-func (s *series) has(other *series) bool {
+// has reports whether the series has every event that a joined tape had at some length.
+func (s *series) has(tape *mirror, length int) bool {
+	other := tape.series
 	if other == s {
 		return true
 	}
@@ -107,35 +109,40 @@ func (s *series) has(other *series) bool {
 	if s.compared == nil {
 		s.compared = map[TapeID]int{}
 	}
-	name, changes := other.mirrors[0].id, other.union.changes
-	known := min(s.compared[name], len(changes))
+	name, changes := other.mirrors[0].id, other.union.changes[:tape.changesAt(length)]
+	known := s.compared[name]
 	for known < len(changes) && s.union.has(&other.union.ids.items[changes[known]]) {
 		known++
 	}
 	s.compared[name] = known
-	return known == len(changes)
+	return known >= len(changes)
 }
 
 // addUp adds a tape's new entries. A tape lacks the copies from before it began, so it joins only once the merge has those.
-func (s *series) addUp(m *mirror) error {
-	r := codec.NewReader(m.unread)
-	if !m.joined {
-		if m.began < s.floor || m.began > s.through {
-			return nil
-		}
-		m.joined = true
-		wire.ReadSized(&r)
+func (s *series) addUp(m *mirror) (err error) {
+	if !m.joined && (len(m.ends) == 0 || m.began < s.floor || m.began > s.through) {
+		return nil
 	}
-	fits, err := s.union.addList(pendingList{r.Rest(), true})
-	m.unread, s.through = m.unread[:0], max(s.through, m.through)
-	// A replica that has applied one copy of an id takes its member for granted, where the merge may have chosen another's.
-	s.void = s.void || !fits || s.union.rivalMembers
+	for rest := m.unread; m.added < len(m.ends); m.added++ {
+		end := &m.ends[m.added]
+		size := len(rest) - (m.length - end.length)
+		r := codec.NewReader(rest[:size])
+		if m.added == 0 {
+			wire.ReadSized(&r)
+		}
+		fits, listErr := s.union.addList(pendingList{r.Rest(), true})
+		// A replica that has applied one copy of an id takes its member for granted, where the merge may have chosen another's.
+		s.void = s.void || !fits || s.union.rivalMembers
+		rest, end.changes, err = rest[size:], len(s.union.changes), cmp.Or(err, listErr)
+	}
+	m.joined, m.unread, s.through = true, m.unread[:0], max(s.through, m.through)
 	return err
 }
 
 // mergeTaped is mergeListed for replies that refer to tapes.
 func (m *Merger) mergeTaped(replies []Reply, scored *feature.Fact) (counted uint8, fits bool, err error) {
 	var inBase [cluster.MaxSeats]uint8 // by reply, the features whose applied log has the scored event or its member
+	var lengths [cluster.MaxSeats]int
 	quorum, duplicate := m.quorum[:0], false
 	for i := range replies {
 		if err := m.lead.Decode(replies[i].Data, m.family); err != nil {
@@ -146,8 +153,9 @@ func (m *Merger) mergeTaped(replies []Reply, scored *feature.Fact) (counted uint
 			return 0, false, nil
 		}
 		quorum, duplicate, inBase[i] = append(quorum, tape), duplicate || m.lead.Duplicate, m.lead.Included|m.lead.Present
+		lengths[i] = m.lead.TapeLength
 	}
-	s, err := m.fullest(quorum)
+	s, err := m.fullest(quorum, lengths[:])
 	if s == nil {
 		return 0, false, err
 	}
@@ -165,8 +173,8 @@ func (m *Merger) mergeTaped(replies []Reply, scored *feature.Fact) (counted uint
 	return counted, fits, nil
 }
 
-// fullest returns a series that has all that a quorum's tapes have, or nil.
-func (m *Merger) fullest(quorum []*mirror) (*series, error) {
+// fullest returns a series that has all that a quorum's tapes had at some lengths, or nil.
+func (m *Merger) fullest(quorum []*mirror, lengths []int) (*series, error) {
 	for i, tape := range quorum {
 		if i > 0 && tape.series == quorum[0].series {
 			continue
@@ -176,9 +184,14 @@ func (m *Merger) fullest(quorum []*mirror) (*series, error) {
 		}
 	}
 	for _, tape := range quorum {
-		if !slices.ContainsFunc(quorum, func(other *mirror) bool { return !tape.series.has(other.series) }) {
+		hasAll := true
+		for i, other := range quorum {
+			hasAll = hasAll && tape.series.has(other, lengths[i])
+		}
+		if hasAll {
 			return tape.series, nil
 		}
 	}
+	m.awaitsPieces = true
 	return nil, nil
 }

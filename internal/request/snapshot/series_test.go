@@ -93,6 +93,19 @@ func TestOfTapesWithDifferentCorrectionsTheFullerAnswers(plain *testing.T) {
 	t.want(3, 3, nil, t.send(b, login(2, 2)), t.send(a))
 }
 
+func TestATapeWithAnotherCorrectionCountsOnlyUpToItsReply(plain *testing.T) {
+	t, a, b := twoTapes(plain)
+	b.Correction, b.Through = 7, 5
+	fromA, fromB := t.send(a, login(2, 2)), t.send(b, login(1, 1), login(3, 3))
+	t.send(b, login(4, 4))
+	t.want(0, 0, nil, fromA, fromB)
+	if !t.AwaitsPieces() {
+		t.Error("the merge doesn't await pieces")
+	}
+	t.send(a, login(3, 3), login(5, 5))
+	t.want(13, 7, nil, fromA, fromB)
+}
+
 func TestTapesThatDoNotFit(plain *testing.T) {
 	for name, replies := range map[string]func(t *tapeTest, a, b *testTape) []Reply{
 		"a piece is lost": func(t *tapeTest, a, b *testTape) []Reply {
