@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counts/batch"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 )
@@ -170,6 +171,10 @@ func (s *Store) runRecompute() {
 		result, err = view.Recompute(base, job)
 		return err
 	})
+	var stale []event.Hash
+	if ok {
+		stale, ok = s.staleKeys(result)
+	}
 	resume := func() {
 		r.running = false
 		s.endHurry()
@@ -179,7 +184,7 @@ func (s *Store) runRecompute() {
 	case ok:
 		r.count, r.copies = r.count+1, r.copies+int64(result.Copies)
 		r.endedAt, r.took = s.cfg.Host.Wall(), s.cfg.Host.Now()-began
-		dropped := s.publish(result)
+		dropped := s.publish(result.Version, stale)
 		r.answer(nil)
 		resume()
 		s.progress()
@@ -198,14 +203,15 @@ func (s *Store) runRecompute() {
 }
 
 // publish switches reads to a new batch version, and drops the generation that it covers.
-func (s *Store) publish(result batch.Result) (dropped *generation) {
-	s.setBatch(result.Version)
+// The live copies of stale keys are resolved again.
+func (s *Store) publish(version *batch.Version, stale []event.Hash) (dropped *generation) {
+	s.setBatch(version)
 	dropped = s.generations[0]
 	s.generations = slices.Delete(s.generations, 0, 1)
 	s.publishTargets()
 	s.chargeLive()
 	g := s.current()
-	for _, key := range result.Corrected {
+	for _, key := range stale {
 		if k := g.inline.Find(key); k != 0 {
 			g.inline.Detach(k)
 			g.visited, g.detached = 0, true

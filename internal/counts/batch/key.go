@@ -28,18 +28,13 @@ func (r *run) rewriteKey(key arrivedKey) error {
 	if err := r.openKey(key); err != nil {
 		return err
 	}
-	record := &r.record
-	before := record.correction
-	if record.Large() || len(key.arrivals) > r.SmallLimit {
+	if r.record.Large() || len(key.arrivals) > r.SmallLimit {
 		if err := r.openLarge(); err != nil {
 			return err
 		}
 	}
 	if err := r.mergeIDs(r.sortByID(key.arrivals)); err != nil {
 		return err
-	}
-	if record.correction != before {
-		r.corrected = append(r.corrected, record.key)
 	}
 	return r.closeKey()
 }

@@ -25,9 +25,25 @@ func CopiesIn(bytes int64) int { return int(max(bytes/copySize, 1)) }
 
 // A Result is a recompute's outcome.
 type Result struct {
-	Version   *Version     // which the caller must release
-	Corrected []event.Hash // the keys whose distinct members may differ from what the live views had
-	Copies    int          // read from the log
+	Version   *Version // which the caller must release
+	Corrected []Member // those whose latest bucket may differ from what the live views had
+	Copies    int      // read from the log
+}
+
+// A Member is one of a key's, in a distinct feature.
+type Member struct {
+	Family    *feature.Family
+	Feature   *feature.Feature
+	Key, Hash event.Hash
+}
+
+// LatestIn returns a time in the member's latest bucket in a version, or tally.Never.
+func (m *Member) LatestIn(version *Version) (int64, error) {
+	var record Record
+	if err := record.Load(version, m.Family, m.Key); err != nil {
+		return tally.Never, err
+	}
+	return record.Latest(m.Feature, m.Hash)
 }
 
 // keysWarmed is how many keys' records are prefetched at a time.
@@ -56,7 +72,7 @@ type run struct {
 	ranking    []*candidate
 	large      *largeKey
 	unsure     []*largeKey
-	corrected  []event.Hash
+	corrected  []Member
 }
 
 type sortedSource struct {

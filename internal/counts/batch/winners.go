@@ -106,12 +106,18 @@ func (r *run) noteCorrections(ranking []*candidate, f *feature.Feature) {
 		return
 	}
 	last, mattersFrom := ranking[len(ranking)-1], firstUnlike(ranking, f)
-	noted, firstLogged := &r.record.correction, last.order
+	noted, firstLogged, corrected := &r.record.correction, last.order, false
 	for _, c := range slices.Backward(ranking) {
 		if c.order > firstLogged && c.order >= mattersFrom {
 			*noted = correction{max(noted.index, c.index), max(noted.until, last.Time+f.Window+f.Bucket)}
+			corrected = true
 		}
 		firstLogged = min(firstLogged, c.order)
+	}
+	for i, c := range ranking {
+		if corrected && (i == 0 || c.Member(f) != ranking[i-1].Member(f)) {
+			r.corrected = append(r.corrected, Member{r.record.family, f, r.record.key, c.Member(f)})
+		}
 	}
 }
 
