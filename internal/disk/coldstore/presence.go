@@ -18,7 +18,7 @@ const (
 	leastPresenceWords = 64
 
 	markSize     = 4
-	marksPerPace = 8192
+	marksPerPace = 1024
 )
 
 // A mark is the part of a digest that the presence filter needs. Segments list them, so it is built without their blocks.
@@ -100,7 +100,7 @@ func (p *presence) addMarks(marks []byte) {
 	}
 }
 
-// eachMarks visits the encoded marks of some segments, a few thousand at a time.
+// eachMarks visits the encoded marks of some segments, about a thousand at a time.
 func eachMarks(segments []*segment, pace func(), visit func(marks []byte)) error {
 	buf := offheap.Reserve[byte](sectionEntries*markSize + checksumSize)
 	defer offheap.Free(buf)
