@@ -29,6 +29,7 @@ Three nodes of six cores, one run each. *Waiting* is how long the machine's core
 
 The acknowledged rate flatters: the nodes took 15 to 22 GB in all, and recomputed afterwards. In the slowest run, touching fresh memory for views and log pages was 37% of a node's CPU.
 So an import now waits once a shard is 262,144 copies ahead of its recompute, and recomputes may take two more cores while no requests come.
+That version (`faf242f`) was timed only on nodes of two shared cores, with 5 million events: 682,000/s acknowledged, 556,000 recomputed, 6.6 µs, and a clean audit.
 
 **A day's events miss the goal.** They count on five keys each, and applying and recomputing alone take the 6 µs that a node has for an event.
 
