@@ -1,6 +1,8 @@
 package counts
 
 import (
+	"slices"
+
 	"example.com/velocity/internal/counts/batch"
 	"example.com/velocity/internal/counts/inline"
 	"example.com/velocity/internal/counts/tally"
@@ -9,8 +11,8 @@ import (
 )
 
 // The copies that come during a recompute are resolved against the old winners. If it changes one, resolving a key's copies
-// again is always right, but reads wait for it, and a hot key has tens of thousands. So a busy key is spared unless
-// a member has moved to another latest bucket, and one of those copies names it.
+// again is always right, but reads wait for it, and a hot key has hundreds of thousands. So on a busy key only the
+// copies that name a member whose latest bucket has moved are counted again, unless the stream has them.
 
 // searchStep is how many live copies are searched for moved members in one hold of the lock.
 const searchStep = 1024
@@ -27,8 +29,8 @@ type liveMember struct {
 	member event.Hash
 }
 
-// staleKeys returns the keys whose live copies must be resolved again once a result is published, which must follow without
-// an unlock. It reports false if the store closed or a repair replaced the view meanwhile.
+// staleKeys returns the keys whose live copies must be resolved again once a result is published, and counts the moved members of
+// the others again. So publish must follow without an unlock. It reports false if the store closed or its view was replaced.
 func (s *Store) staleKeys(result batch.Result) (stale []event.Hash, ok bool) {
 	g := s.current().inline
 	var suspects []suspect
@@ -42,13 +44,27 @@ func (s *Store) staleKeys(result batch.Result) (stale []event.Hash, ok bool) {
 	if len(suspects) > 0 && !s.lookUp(suspects, result.Version) {
 		return nil, false
 	}
-	moved := map[liveMember]bool{}
+	suspects = slices.DeleteFunc(suspects, func(m suspect) bool { return !s.mayHaveMoved(&m) })
+	naming := map[liveMember][]inline.CopyRef{}
+	for _, m := range suspects {
+		naming[liveMember{g.Find(m.Key), m.Hash}] = nil
+	}
+	if !s.findCopies(naming) {
+		return nil, false
+	}
 	for i := range suspects {
-		if m := &suspects[i]; s.mayHaveMoved(m) {
-			moved[liveMember{g.Find(m.Key), m.Hash}] = true
+		if m := &suspects[i]; !s.retally(m, naming[liveMember{g.Find(m.Key), m.Hash}]) {
+			stale = append(stale, m.Key)
 		}
 	}
-	return s.appendKeysNaming(stale, moved)
+	return stale, true
+}
+
+// retally counts a moved member again, from the copies that have it as any operand. It reports false if that takes its whole key.
+func (s *Store) retally(m *suspect, copies []inline.CopyRef) bool {
+	g := s.current().inline
+	copies = slices.DeleteFunc(slices.Clone(copies), func(c inline.CopyRef) bool { return g.Fact(c).Operands[m.Feature.Operand] != m.Hash })
+	return len(copies) == 0 || !m.unreadable && g.Retally(g.Find(m.Key), m.Feature, copies, m.after, s.horizons.At(m.Family, s.horizon))
 }
 
 // lookUp reads the suspects in the current version and the next. The next is committed, so an error mustn't fail the job.
@@ -80,21 +96,21 @@ func (s *Store) mayHaveMoved(m *suspect) bool {
 	return m.unreadable || before == tally.Never || m.after == tally.Never || m.Feature.BucketStart(before) != m.Feature.BucketStart(m.after)
 }
 
-// appendKeysNaming appends the key of each of some members that a copy in the current generation names.
-func (s *Store) appendKeysNaming(keys []event.Hash, members map[liveMember]bool) (_ []event.Hash, ok bool) {
+// findCopies lists the current generation's copies that name each of some members.
+func (s *Store) findCopies(naming map[liveMember][]inline.CopyRef) (ok bool) {
 	g := s.current().inline
-	for c := inline.CopyRef(1); c <= g.Last() && len(members) > 0; c++ {
+	for c := inline.CopyRef(1); c <= g.Last() && len(naming) > 0; c++ {
 		for _, operand := range g.Fact(c).Operands {
-			if named := (liveMember{g.KeyOf(c), operand}); members[named] {
-				keys = append(keys, g.Hash(named.key))
-				delete(members, named)
+			named := liveMember{g.KeyOf(c), operand}
+			if copies, wanted := naming[named]; wanted && (len(copies) == 0 || copies[len(copies)-1] != c) {
+				naming[named] = append(copies, c)
 			}
 		}
 		if c%searchStep == 0 && !s.giveWay() {
-			return nil, false
+			return false
 		}
 	}
-	return keys, true
+	return true
 }
 
 func (s *Store) giveWay() (ok bool) {

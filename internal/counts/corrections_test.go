@@ -8,16 +8,15 @@ import (
 	"example.com/velocity/internal/host"
 )
 
-func TestACorrectionHoldsUpABusyKeyOnlyIfItsLiveCopiesDependOnIt(t *testing.T) {
+func TestACorrectionDoesNotHoldUpABusyKey(t *testing.T) {
 	const others = 1500
 	for name, c := range map[string]struct {
 		before, during []auth // the recompute
 		cards          int64
-		status         counts.ReadStatus
 	}{
-		"no copy names the member":    {nil, nil, others, counts.Ready},
-		"the member keeps its bucket": {[]auth{{id: 2, card: 1, time: start}}, []auth{{id: 3, card: 1, time: start}}, others + 1, counts.Ready},
-		"a copy names a moved member": {nil, []auth{{id: 3, card: 1, time: start}}, others + 1, counts.Fetching},
+		"no copy names the member":    {nil, nil, others},
+		"the member keeps its bucket": {[]auth{{id: 2, card: 1, time: start}}, []auth{{id: 3, card: 1, time: start}}, others + 1},
+		"a copy names a moved member": {nil, []auth{{id: 3, card: 1, time: start}}, others + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newShard(t, 1).newReplica(counts.Tuning{}, roomy)
@@ -37,8 +36,8 @@ func TestACorrectionHoldsUpABusyKeyOnlyIfItsLiveCopiesDependOnIt(t *testing.T) {
 			r.host.Release(host.Batch)
 			r.await("the recompute", func() bool { return done })
 
-			if _, status := r.tryRead(q); status != c.status {
-				t.Errorf("the first read has the status %d, want %d", status, c.status)
+			if _, status := r.tryRead(q); status != counts.Ready {
+				t.Errorf("the first read has the status %d", status)
 			}
 			r.expect(q, distinctBit, c.cards)
 		})

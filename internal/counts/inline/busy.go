@@ -62,7 +62,7 @@ func (g *Generation) noteCopy(k KeyRef, c CopyRef) {
 	for c := state.first; c != 0; c = g.Next(c) {
 		g.indexID(state, c)
 		if state.resolved(c) {
-			g.tallyBusy(state, c)
+			g.tallyBusy(state, c, 0xff)
 		}
 	}
 }
@@ -90,21 +90,14 @@ func (g *Generation) bucketed(state *keyState) (mask uint8) {
 	return mask
 }
 
-// tallyBusy takes a resolved copy into its busy key's buckets, totals and members.
-func (g *Generation) tallyBusy(state *keyState, c CopyRef) {
+// tallyBusy takes a resolved copy into its busy key's buckets, totals and members, for the features in mask.
+func (g *Generation) tallyBusy(state *keyState, c CopyRef, mask uint8) {
 	busy, bucketed := g.busy.At(state.busy), g.bucketed(state)
-	g.increments(c, 0xff, func(f *feature.Feature, time int64, increment tally.Total) {
-		kept := &busy.features[f.Bit]
-		if bucketed>>f.Bit&1 != 0 {
-			g.buckets.Add(&kept.buckets, f, time, increment)
-		}
-		kept.earliest = min(kept.earliest, time)
-		if time >= kept.start {
-			kept.total.Merge(f.Kind, increment)
-		}
+	g.increments(c, mask, func(f *feature.Feature, time int64, increment tally.Total) {
+		g.addToBusy(busy, bucketed, f, time, increment)
 	})
 	n := g.node(c)
-	for m := n.tallied; m != 0; m &= m - 1 {
+	for m := n.tallied & mask; m != 0; m &= m - 1 {
 		if f := tally.First(g.families[state.family], m); f.Kind == feature.Distinct {
 			hash := memberHash(state, f, n.operand(f.Operand))
 			if earlier := g.busyMember(n.key, f, n.operand(f.Operand)); earlier != 0 {
@@ -112,6 +105,17 @@ func (g *Generation) tallyBusy(state *keyState, c CopyRef) {
 			}
 			g.busyMembers.Insert(hash, table.Ref(c))
 		}
+	}
+}
+
+func (g *Generation) addToBusy(busy *busyKey, bucketed uint8, f *feature.Feature, time int64, increment tally.Total) {
+	kept := &busy.features[f.Bit]
+	if bucketed>>f.Bit&1 != 0 {
+		g.buckets.Add(&kept.buckets, f, time, increment)
+	}
+	kept.earliest = min(kept.earliest, time)
+	if time >= kept.start {
+		kept.total.Merge(f.Kind, increment)
 	}
 }
 

@@ -2,6 +2,7 @@ package inline
 
 import (
 	"iter"
+	"slices"
 
 	"example.com/velocity/internal/counts/table"
 	"example.com/velocity/internal/counts/tally"
@@ -34,21 +35,63 @@ func (g *Generation) Resolve(k KeyRef, prior *tally.Prior, horizon *tally.Window
 	n.tallied, n.retractions = n.wins&horizon.Holds(n.time), 0
 	for m := n.tallied & horizon.Distinct; m != 0; m &= m - 1 {
 		f := tally.First(horizon.Family, m)
-		switch latest := prior.Latest[f.Bit]; {
-		case latest < horizon.Starts[f.Bit]:
-		case latest >= f.BucketStart(n.time):
-			n.tallied &^= 1 << f.Bit
-		default:
-			r, item := g.retractions.New()
-			*item, n.retractions = retraction{latest, n.retractions, f.Bit}, r
-		}
+		g.placeMember(n, f, prior.Latest[f.Bit], horizon)
 	}
 	if state.busy != 0 {
-		g.tallyBusy(state, c)
+		g.tallyBusy(state, c, 0xff)
 	}
 	state.unresolved = n.next
 	if state.busy != 0 && prior.Oldest != prior.Newest {
 		g.thin(k, n.id(), idMemory)
+	}
+}
+
+// placeMember has a tallied copy move its member from the bucket that was its latest, or else untallies it.
+func (g *Generation) placeMember(n *node, f *feature.Feature, latest int64, horizon *tally.Window) {
+	switch {
+	case latest < horizon.Starts[f.Bit]:
+	case latest >= f.BucketStart(n.time):
+		n.tallied &^= 1 << f.Bit
+	default:
+		r, item := g.retractions.New()
+		*item, n.retractions = retraction{latest, n.retractions, f.Bit}, r
+	}
+}
+
+// Retally is Detach for one member of a busy key, given all the copies that name it and a time in its latest bucket before them.
+// It reports false, and does nothing, if the feature's buckets are the stream's.
+func (g *Generation) Retally(k KeyRef, f *feature.Feature, copies []CopyRef, latest int64, horizon *tally.Window) bool {
+	state, bit := g.key(k), uint8(1)<<f.Bit
+	if g.bucketed(state)&bit == 0 {
+		return false
+	}
+	copies = slices.DeleteFunc(copies, func(c CopyRef) bool { return !state.resolved(c) })
+	for _, c := range copies {
+		g.untally(state, c, f)
+	}
+	for _, c := range copies {
+		if n := g.node(c); n.wins&horizon.Holds(n.time)&bit != 0 {
+			n.tallied |= bit
+			g.placeMember(n, f, latest, horizon)
+			g.tallyBusy(state, c, bit)
+			latest = max(latest, n.time)
+		}
+	}
+	return true
+}
+
+// untally takes back what a copy of a busy key has added to a distinct feature.
+func (g *Generation) untally(state *keyState, c CopyRef, f *feature.Feature) {
+	n, busy, bit := g.node(c), g.busy.At(state.busy), uint8(1)<<f.Bit
+	g.increments(c, bit, func(f *feature.Feature, time int64, increment tally.Total) {
+		g.addToBusy(busy, bit, f, time, increment.Negated())
+	})
+	n.tallied &^= bit
+	for link := &n.retractions; *link != 0; link = &g.retractions.At(*link).next {
+		if item := g.retractions.At(*link); item.bit == f.Bit {
+			*link = item.next
+			return
+		}
 	}
 }
 
