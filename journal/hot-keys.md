@@ -35,9 +35,9 @@ Counted in the caller with one device at 50,000 events/s, two lanes, and nodes o
 | The tape that began last leads | While a backlog was applied after an election, its recent list didn't reach the other's start: 12,480 requests settled in a second | The earlier tape leads once it has caught up |
 | Tapes with different corrections never fit | After an election had reordered some restamped retries, two replicas' recomputes differed, and 94% of requests settled for the rest of the run | Whichever tape has all of the other's events answers |
 
-The last is only mitigated. With 30% of events backdated, 20% retried and a recompute forced, up to a sixth of the requests in half a second still settled, because each replica
+The last was only mitigated. With 30% of events backdated, 20% retried and a recompute forced, up to a sixth of the requests in half a second still settled, because each replica
 had an event that the other lacked. A list of the members that a correction concerns would end that, but needs a new record format.
-A correction also makes a replica resolve all the key's live copies again, and reads wait for that.
+A correction also made a replica resolve all the key's live copies again, and reads waited for that. [Both were dealt with later](corrections.md).
 
 ## Checks
 
