@@ -37,7 +37,7 @@ const (
 type Options struct {
 	Fields   []string          // the declared fields, by number
 	Rename   map[string]string // from a file's column to id, type, time or a field
-	Ignore   []string          // columns to leave out
+	Ignore   []string          // columns, or fields of JSON lines, to leave out
 	Encoding string            // of text without a byte order mark; empty means UTF-8
 }
 
@@ -141,7 +141,7 @@ func openText(raw io.Reader, o Options) (rowReader, error) {
 	switch text := bytes.TrimSpace(head); {
 	case bytes.ContainsRune(text, 0):
 		return nil, errors.New("this is neither Parquet nor UTF-8 text; for UTF-16 without a byte order mark, pass --encoding utf-16le")
-	case bytes.ContainsRune(text, '\r') && !bytes.ContainsRune(text, '\n'):
+	case endsLinesInReturns(text):
 		return openText(returnsToNewlines{in}, Options{Fields: o.Fields, Rename: o.Rename, Ignore: o.Ignore})
 	case bytes.HasPrefix(text, []byte("[")):
 		return nil, errors.New("this is a JSON array; write one object on each line, as with jq -c '.[]'")
@@ -149,6 +149,12 @@ func openText(raw io.Reader, o Options) (rowReader, error) {
 		return &lineReader{in: in}, nil
 	}
 	return openCSV(in, head, o)
+}
+
+// endsLinesInReturns goes by the first line, since a line feed may still stand inside a quoted cell.
+func endsLinesInReturns(text []byte) bool {
+	first, _, _ := bytes.Cut(text, []byte("\n"))
+	return bytes.ContainsRune(bytes.TrimRight(first, "\r"), '\r')
 }
 
 // returnsToNewlines reads text whose lines end in a lone carriage return, as some spreadsheets on macOS save it.
