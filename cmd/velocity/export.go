@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"example.com/velocity/internal/history/export"
@@ -54,11 +55,23 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)
 	}
+	return c.printSummary(summary)
+}
+
+func (c *exportCommand) printSummary(summary export.Summary) error {
 	asOf := summary.AsOf.Format(export.TimeLayout)
 	if c.JSON {
-		return json.NewEncoder(os.Stderr).Encode(map[string]any{"rows": summary.Rows, "as_of": asOf})
+		return json.NewEncoder(os.Stderr).Encode(struct {
+			Rows    int64    `json:"rows"`
+			AsOf    string   `json:"as_of"`
+			Partial []string `json:"partial_features,omitempty"`
+		}{summary.Rows, asOf, summary.Partial})
 	}
 	fmt.Fprintf(os.Stderr, "Exported %d %s as of %s.\n", summary.Rows, c.What, asOf)
+	if len(summary.Partial) > 0 {
+		fmt.Fprintf(os.Stderr, "Still backfilling, so the export may lack part of their windows: %s. "+
+			"A cluster restored from it would call them ok even so.\n", strings.Join(summary.Partial, ", "))
+	}
 	return nil
 }
 

@@ -30,7 +30,7 @@ type importCommand struct {
 // readingFlags settle what a file leaves open.
 type readingFlags struct {
 	Column    map[string]string `group:"Reading" mapsep:"," placeholder:"NAME=FIELD" help:"Read a column as id, type, time or a field."`
-	Ignore    []string          `group:"Reading" placeholder:"NAME" help:"Leave columns out."`
+	Ignore    []string          `group:"Reading" placeholder:"NAME" help:"Leave out columns, or fields of JSON lines."`
 	Encoding  string            `group:"Reading" placeholder:"NAME" help:"The encoding of text that isn't UTF-8, such as windows-1252."`
 	Timezone  string            `group:"Reading" placeholder:"ZONE" help:"The zone of times without an offset, such as UTC or Europe/London."`
 	DateOrder string            `group:"Reading" enum:",dmy,mdy" default:"" placeholder:"dmy|mdy" help:"How to read dates such as 01/02/2027."`
@@ -95,6 +95,10 @@ func (c *importCommand) options(ctx context.Context) (o importer.Options, err er
 		return o, err
 	}
 	if o.Client, err = c.historyClient(); err != nil {
+		return o, err
+	}
+	// Asked first, so that a token of too low a role is told to be an admin's, and not the Go client's.
+	if _, err = o.Client.Cluster(ctx); err != nil {
 		return o, err
 	}
 	config, token, err := c.credentials()

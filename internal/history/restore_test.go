@@ -96,6 +96,34 @@ func TestBackupAndRestore(t *testing.T) {
 	}
 }
 
+func TestALongerWindowCountsWhatAnImportGaveNoRow(t *testing.T) {
+	dir := t.TempDir()
+	long := writeFile(t, filepath.Join(dir, "long.yaml"), []byte(features))
+	short := writeFile(t, filepath.Join(dir, "short.yaml"), []byte(strings.ReplaceAll(features, "30d", "1h")+
+		"  - {name: longest, events: [auth], by: [email], window: 30d}\n"))
+	past := writeLines(t, traffic(4, 5000, 20*24*time.Hour))
+	always := devtest.Start(t, devcluster.Options{Nodes: 1, Features: long}).Nodes[0]
+	later := devtest.Start(t, devcluster.Options{Nodes: 3, Features: short}).Nodes[0]
+	velocity(t, always, "import", past)
+	velocity(t, later, "import", past)
+	velocity(t, later, "features", "apply", long)
+	if got, want := counts(t, later), counts(t, always); !maps.Equal(got, want) {
+		t.Errorf("the counts are\n%v, not\n%v", got, want)
+	}
+}
+
+func TestAnExportNamesTheFeaturesThatItCannotRestoreWhole(t *testing.T) {
+	dir := t.TempDir()
+	before := writeFile(t, filepath.Join(dir, "before.yaml"), []byte(features))
+	after := writeFile(t, filepath.Join(dir, "after.yaml"), []byte(strings.Replace(features, "{card:", "{shop: key, card:", 1)+
+		"  - {name: shop_auths, events: [auth], by: [shop], window: 1h}\n"))
+	node := devtest.Start(t, devcluster.Options{Nodes: 1, Features: before}).Nodes[0]
+	velocity(t, node, "features", "apply", after)
+	if summary := velocity(t, node, "export", "events", "--json").Stderr; !strings.Contains(summary, `"partial_features":["shop_auths"]`) {
+		t.Errorf("the summary is %s", summary)
+	}
+}
+
 func TestAnImportSurvivesLosingANode(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{Nodes: 3})
 	const events = 50_000

@@ -39,6 +39,8 @@ type Options struct {
 type Summary struct {
 	Rows int64
 	AsOf time.Time // the export holds every event that was acknowledged by then
+	// Partial names the features whose windows the log doesn't cover. A cluster that is restored from it can't tell.
+	Partial []string
 }
 
 // An encoder writes rows in one format. Its output is complete after close.
@@ -147,7 +149,16 @@ type exporter struct {
 
 func start(ctx context.Context, o Options) (*exporter, error) {
 	view, err := o.Client.Cluster(ctx)
-	return &exporter{o.Patience, view.Map, map[cluster.NodeID]int{}, Summary{AsOf: time.UnixMilli(view.Now).UTC()}}, err
+	if err != nil {
+		return nil, err
+	}
+	summary := Summary{AsOf: time.UnixMilli(view.Now).UTC()}
+	for _, f := range view.Map.Features.Features {
+		if !f.Whole(view.Now) {
+			summary.Partial = append(summary.Partial, f.Name)
+		}
+	}
+	return &exporter{o.Patience, view.Map, map[cluster.NodeID]int{}, summary}, nil
 }
 
 // A finalError is one that asking another replica can't mend.

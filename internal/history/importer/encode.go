@@ -3,6 +3,7 @@ package importer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -23,6 +24,7 @@ type rowEncoder struct {
 	defs   *feature.Set
 	hasher *event.Hasher
 	skew   int64 // the cluster's clock minus ours, in milliseconds
+	source source.Options
 	times  spelling.TimeParser
 	cells  spelling.Cells
 
@@ -34,7 +36,7 @@ type rowEncoder struct {
 func newRowEncoder(r *run) *rowEncoder {
 	e := &rowEncoder{
 		defs: r.cluster.Map.Features, hasher: r.Hasher, skew: r.skew,
-		times: spelling.TimeParser{Times: r.Reading.Times}, cells: r.Reading.Cells,
+		source: r.Reading.Source, times: spelling.TimeParser{Times: r.Reading.Times}, cells: r.Reading.Cells,
 	}
 	e.json.ParseTime = e.times.Parse
 	return e
@@ -97,7 +99,7 @@ func (e *rowEncoder) parse(table *source.Table, row *source.Row) (_ *intake.Even
 	case table == nil && !utf8.Valid(row.JSON):
 		return nil, "", errNotUTF8
 	case table == nil:
-		return e.json.Import(row.JSON)
+		return e.parseJSON(row.JSON)
 	}
 	cells := e.cells
 	cells.Trim, cells.Verbatim = cells.Trim || table.Padded, cells.Verbatim || table.Typed
@@ -120,6 +122,14 @@ func (e *rowEncoder) parse(table *source.Table, row *source.Row) (_ *intake.Even
 		}
 	}
 	return &e.event, fingerprint, nil
+}
+
+func (e *rowEncoder) parseJSON(line []byte) (_ *intake.Event, fingerprint string, err error) {
+	parsed, fingerprint, err := e.json.Import(line)
+	if len(e.source.Ignore) > 0 {
+		parsed.Fields = slices.DeleteFunc(parsed.Fields, func(f intake.Field) bool { return e.source.Ignores(f.Name()) })
+	}
+	return parsed, fingerprint, err
 }
 
 // value undoes a table's way of writing a cell.

@@ -117,6 +117,15 @@ func TestEveryFormOfAFileGivesTheSameEvents(t *testing.T) {
 		"local dates": {
 			edit(stamp, anHourAgo.Format("02.01.2006 15:04:05")), Reading{Times: spelling.Times{Zone: time.UTC, DateOrder: "dmy"}},
 		},
+		"carriage returns, and a line feed in a cell": {
+			edit("amount\n", "amount,notes\r", "\n", ",\"two\nlines\"\r"), Reading{Source: source.Options{Ignore: []string{"notes"}}},
+		},
+		"an export's column of a dropped field": {
+			edit("amount\n", "amount,fields.old\n", "\n", ",x\n"), Reading{Source: source.Options{Ignore: []string{"old"}}},
+		},
+		"JSON with a dropped field": {
+			strings.ReplaceAll(sampleJSON, `"card"`, `"old":"x","card"`), Reading{Source: source.Options{Ignore: []string{"old"}}},
+		},
 		"other columns": {
 			edit("time", "Created At", "amount\n", "amount,notes\n", "\n", ",\"two\nlines\"\n"),
 			Reading{Source: source.Options{Rename: map[string]string{"created_at": "time"}, Ignore: []string{"Notes"}}},

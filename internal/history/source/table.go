@@ -39,11 +39,19 @@ var nameFolder = strings.NewReplacer(" ", "_", "-", "_", "\u00a0", "_", byteOrde
 // fold makes "Card Token" and "card_token" the same name.
 func fold(name string) string { return nameFolder.Replace(strings.ToLower(strings.TrimSpace(name))) }
 
+// fieldName folds a name, and drops the group in which an export's fields stand.
+func fieldName(name string) string { return strings.TrimPrefix(fold(name), "fields.") }
+
+// Ignores reports whether a column or field is to be left out.
+func (o Options) Ignores(name string) bool {
+	return slices.ContainsFunc(o.Ignore, func(ignored string) bool { return fieldName(ignored) == fieldName(name) })
+}
+
 func (o Options) role(name string) (role Role, known bool) {
-	name = fold(name)
-	if slices.ContainsFunc(o.Ignore, func(ignored string) bool { return fold(ignored) == name }) {
+	if o.Ignores(name) {
 		return Ignored, true
 	}
+	name = fold(name)
 	for from, to := range o.Rename {
 		if fold(from) == name {
 			name = fold(to)
@@ -55,7 +63,7 @@ func (o Options) role(name string) (role Role, known bool) {
 	} else if name == "" {
 		return Unnamed, true
 	}
-	name = strings.TrimPrefix(name, "fields.")
+	name = fieldName(name)
 	field := slices.IndexFunc(o.Fields, func(field string) bool { return fold(field) == name })
 	if field < 0 {
 		return Ignored, false

@@ -41,6 +41,9 @@ type Field struct {
 	integer int64
 }
 
+// Name returns the name under which the field was given.
+func (f Field) Name() string { return f.name }
+
 type form uint8
 
 const (
