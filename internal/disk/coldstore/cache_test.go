@@ -142,6 +142,17 @@ func TestCacheShrinksToALowerLimit(t *testing.T) {
 	}
 }
 
+// One key in four billion has the same 32 bits as an empty slot. A writer that overlooked it would leave its old value.
+func TestAnEmptySlotDoesNotHideARecord(t *testing.T) {
+	const d = digest(7 << 32)
+	var line indexLine
+	want := newSlot(d, 0, recordSize(40), 1)
+	line.store(3, want)
+	if at, s := line.find(d); at != 3 || s != want {
+		t.Errorf("found %#x at %d", s, at)
+	}
+}
+
 func TestReadBehindAWriterDoesNotCacheTheOldValue(t *testing.T) {
 	files, keys := simfs.New(1), keyRange(0, 200)
 	commit(t, openStore(t, files, nil), keys, 10, forever)

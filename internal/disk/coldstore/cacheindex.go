@@ -60,7 +60,7 @@ func (l *indexLine) store(i int, s slot) { atomic.StoreUint64(&l[i], uint64(s)) 
 // find returns a key's slot and its position, or zeros.
 func (l *indexLine) find(d digest) (int, slot) {
 	for i := range l {
-		if s := l.load(i); s.hash() == uint32(d) {
+		if s := l.load(i); s.hash() == uint32(d) && s != 0 {
 			return i, s
 		}
 	}
