@@ -45,3 +45,7 @@ The first version (`d327fb0`) flagged every large key, which are the ones under 
 
 Reading the merge turned up two more errors, both fixed: a replica from before the tombstone could add a pending copy with the erased member to
 the answer of one from after it, and the reply to a replayed old event counted its erased member, twice if the member had since returned.
+
+**Bug found in review.** Moving the decoding of entries outside the lock (`66dac9b`) dropped the check of erased keys as their copies are applied.
+Events that were imported again during the sweep's first recompute then counted twice, as `ok`: 12,736 for 6,400 in the simulator. The check is back.
+It also used to flag a key for good if its former record wasn't in memory, as after any restart. It now leaves that record to the next read.

@@ -1,8 +1,10 @@
 package counts
 
 import (
+	"cmp"
 	"errors"
 
+	"example.com/velocity/internal/counts/batch"
 	"example.com/velocity/internal/counts/inline"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/disk/vfs"
@@ -20,6 +22,8 @@ type doubts struct {
 	// split has the erased keys that had events under a former hash. A recompute can join the two without
 	// deduplicating the live copies again, so a key stays here until the views have been rebuilt.
 	split map[event.Hash]struct{}
+	// unexamined has the erased keys that took a copy while a former hash's record wasn't at hand, and the view that has it.
+	unexamined map[event.Hash]*batch.View
 }
 
 type verdict struct {
@@ -32,7 +36,7 @@ func (s *Store) Doubt(erasures *event.Erasures) {
 	d := &s.doubts
 	d.erasures, d.verdicts = erasures, map[event.Hash]verdict{}
 	if erasures == nil || d.split == nil {
-		d.split = map[event.Hash]struct{}{}
+		d.split, d.unexamined = map[event.Hash]struct{}{}, map[event.Hash]*batch.View{}
 	}
 }
 
@@ -45,41 +49,56 @@ type ErasedKey struct {
 }
 
 // Split reports whether events from after a key's erasure were counted under a former hash.
-// It returns Fetching if it can't tell yet, and Distrust settles the matter without waiting.
 func (s *Store) Split(key *ErasedKey) (bool, ReadStatus) {
-	if _, known := s.doubts.split[key.Key]; known {
+	d := &s.doubts
+	if view, waited := d.unexamined[key.Key]; waited && view != s.view {
+		d.split[key.Key] = struct{}{}
+	}
+	if _, known := d.split[key.Key]; known {
 		return true, Ready
 	}
 	r := s.newReader()
 	defer readers.Put(r)
+	var missed error
 	for _, former := range key.Former {
-		if err := r.load(key.Family, former); err != nil {
-			return false, s.statusAfter(err)
-		}
-		if r.newest() > key.At {
-			s.Distrust(key)
+		newest, err := r.newest(key.Family, former)
+		if newest > key.At {
+			d.split[key.Key] = struct{}{}
 			return true, Ready
 		}
+		missed = cmp.Or(missed, err)
 	}
-	return false, Ready
+	if missed == nil {
+		delete(d.unexamined, key.Key)
+	}
+	return false, s.statusAfter(missed)
 }
 
-// Distrust makes an erased key count as split.
-func (s *Store) Distrust(key *ErasedKey) { s.doubts.split[key.Key] = struct{}{} }
+// Examine must come before a copy is applied to an erased key, while a recompute has yet to hide that the key is split.
+// It never waits: what a record on disk says lasts as long as its view does, and is left to the next read.
+func (s *Store) Examine(key *ErasedKey) {
+	if _, status := s.Split(key); status != Ready {
+		s.doubts.unexamined[key.Key] = s.view
+	}
+}
 
 func (r *reader) load(family *feature.Family, key event.Hash) error {
 	r.live = r.findLive(family, key)
 	return r.record.Load(&r.fetcher, family, key)
 }
 
-func (r *reader) newest() int64 {
-	newest := r.record.Newest()
+// newest returns the latest event time on a key. With an error, that is only of its live copies.
+func (r *reader) newest(family *feature.Family, key event.Hash) (newest int64, err error) {
+	newest = tally.Never
+	if err = r.load(family, key); err == nil {
+		newest = r.record.Newest()
+	}
 	for i, g := range r.generations {
 		for c := range g.inline.Copies(r.live.refs[i]) {
 			newest = max(newest, c.Time)
 		}
 	}
-	return newest
+	return newest, err
 }
 
 // DoubtfulMembers returns the distinct features that an erased member may have made wrong, on a key that was just Read.
@@ -132,12 +151,6 @@ func (r *reader) doubtIfUnbeaten(features uint8, f *feature.Feature, fact *featu
 		}
 	}
 	return features | 1<<f.Bit, err
-}
-
-func (s *Store) newReader() *reader {
-	r := readers.Get().(*reader)
-	r.Store = s
-	return r
 }
 
 // statusAfter reports an error other than that a job must finish first.

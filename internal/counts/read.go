@@ -64,14 +64,19 @@ type reader struct {
 
 var readers = sync.Pool{New: func() any { return new(reader) }}
 
+func (s *Store) newReader() *reader {
+	r := readers.Get().(*reader)
+	r.Store = s
+	return r
+}
+
 // Read appends a key's snapshot at the applied position.
 func (s *Store) Read(dst []byte, q *Query) ([]byte, ReadStatus) {
 	if q.AsOf < s.horizon {
 		return dst, Expired
 	}
-	r := readers.Get().(*reader)
+	r := s.newReader()
 	defer readers.Put(r)
-	r.Store = s
 	switch err := r.read(q); {
 	case err == nil:
 		return r.snapshot.Append(dst, q.Family), Ready

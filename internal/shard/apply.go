@@ -88,6 +88,9 @@ func (r *Replica) applyDecoded(d *decodedEntry) {
 	for i := range d.shares {
 		r.pending.applied(&d.shares[i], d.index)
 	}
+	for _, key := range d.erased {
+		r.store.Examine(key)
+	}
 	r.warm(d.touches, true)
 	for i := range d.touches {
 		if t := &d.touches[i]; t.counted() {

@@ -13,13 +13,14 @@ type reading struct {
 	index    uint64
 	defs     *feature.Set // nil if the counts don't take the entry
 	erasures *event.Erasures
+	doubted  *event.Erasures
 }
 
 func (r *Replica) readingOf(index uint64) reading {
 	if r.store == nil || index <= r.applied {
-		return reading{index, nil, r.erasures}
+		return reading{index, nil, r.erasures, nil}
 	}
-	return reading{index, r.defs, r.erasures}
+	return reading{index, r.defs, r.erasures, r.sweep.doubted}
 }
 
 // A decodedEntry is the part of applying an entry that needs no lock.
@@ -28,8 +29,9 @@ type decodedEntry struct {
 	logTime int64
 	shares  []share
 	touches []touch
-	forward bool // a row is marked so
-	stained bool // a row has an erased identifier
+	erased  []*counts.ErasedKey // those of the touches' keys that are doubted
+	forward bool                // a row is marked so
+	stained bool                // a row has an erased identifier
 	err     error
 }
 
@@ -56,7 +58,20 @@ func (d *decodedEntry) add(row *event.Row) error {
 	if d.erasures != nil {
 		correctTouches(d.touches[first:], d.erasures, row.Event)
 	}
+	if d.doubted != nil {
+		d.noteErasedKeys(d.touches[first:], &row.Event)
+	}
 	return nil
+}
+
+func (d *decodedEntry) noteErasedKeys(touches []touch, e *event.Event) {
+	for i := range touches {
+		if t := &touches[i]; t.counted() {
+			if key := erasedKey(d.doubted, d.erasures, t.family, t.key, e); key != nil {
+				d.erased = append(d.erased, key)
+			}
+		}
+	}
 }
 
 func (d *decodedEntry) imported() bool { return len(d.shares) > 0 && d.shares[0].imported() }

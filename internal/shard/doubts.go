@@ -54,7 +54,7 @@ func (r *Replica) trusted(scratch []byte, q counts.Query, sent *event.Event) boo
 }
 
 func (r *Replica) doubtful(q *counts.Query, sent *event.Event) (features uint8, _ counts.ReadStatus) {
-	if key := r.erasedKey(q.Family, q.Key, sent); key != nil {
+	if key := erasedKey(r.sweep.doubted, r.erasures, q.Family, q.Key, sent); key != nil {
 		if split, status := r.store.Split(key); split || status != counts.Ready {
 			return tally.All(q.Family), status
 		}
@@ -62,25 +62,12 @@ func (r *Replica) doubtful(q *counts.Query, sent *event.Event) (features uint8, 
 	return r.store.DoubtfulMembers(q)
 }
 
-// watchErasedKeys notices split keys before they take more copies, while a recompute has yet to hide the evidence.
-func (r *Replica) watchErasedKeys(touches []touch, sent *event.Event) {
-	for i := 0; i < len(touches) && r.sweep.doubted != nil; i++ {
-		if t := &touches[i]; t.counted() {
-			if key := r.erasedKey(t.family, t.key, sent); key != nil {
-				if _, status := r.store.Split(key); status != counts.Ready {
-					r.store.Distrust(key)
-				}
-			}
-		}
-	}
-}
-
 // erasedKey returns nil unless the key was erased since the views were last rebuilt.
-func (r *Replica) erasedKey(family *feature.Family, key event.Hash, sent *event.Event) *counts.ErasedKey {
-	if r.sweep.doubted.TimesIn(sent, family.ByMask) == nil {
+func erasedKey(doubted, all *event.Erasures, family *feature.Family, key event.Hash, sent *event.Event) *counts.ErasedKey {
+	if doubted.TimesIn(sent, family.ByMask) == nil {
 		return nil
 	}
-	times := append(r.erasures.TimesIn(sent, family.ByMask), 0)
+	times := append(all.TimesIn(sent, family.ByMask), 0)
 	erased := &counts.ErasedKey{Family: family, Key: key, At: slices.Max(times)}
 	for _, at := range times {
 		if at != erased.At {

@@ -69,16 +69,12 @@ func (r *Replica) adoptTombstones() {
 func (r *Replica) followErasures(touches []touch, sent *event.Event) {
 	if r.erasures != nil {
 		correctTouches(touches, r.erasures, *sent)
-		r.watchErasedKeys(touches, sent)
 	}
 }
 
 func (r *Replica) followErasuresIn(b *Batch) {
-	if r.erasures == nil {
-		return
-	}
-	for i := range b.Asks {
-		correctTouches(b.Asks[i].touches, r.erasures, b.Asks[i].Call.Event)
+	for i := 0; r.erasures != nil && i < len(b.Asks); i++ {
+		r.followErasures(b.Asks[i].touches, &b.Asks[i].Call.Event)
 	}
 }
 

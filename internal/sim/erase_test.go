@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/shard"
 )
@@ -82,6 +83,14 @@ func (x *erasure) expectRightOrFlagged(when string, wanted ...int64) {
 		if got != flaggedErasing && got != (answer.Value{Status: answer.OK, Value: wanted[i]}) {
 			x.broke("%s, figure %d is %+v, want %d", when, i, got, wanted[i])
 		}
+	}
+}
+
+// expectSpends lets only the members be flagged.
+func (x *erasure) expectSpends(when string, cardSpend, deviceSpend, deviceMembers int64) {
+	x.expectRightOrFlagged(when, cardSpend, deviceSpend, deviceMembers)
+	if spends := x.figures()[:2]; slices.Contains(spends, flaggedErasing) {
+		x.broke("%s, a spend is flagged: %+v", when, spends)
 	}
 }
 
@@ -225,16 +234,16 @@ func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
 		w.holdSweeps(true)
 		x.erase()
 		w.Run(3 * time.Second)
-		x.expectRightOrFlagged("before the sweep", 0, 63, 1)
+		x.expectSpends("before the sweep", 0, 63, 1)
 		b, head := x.payment(x.card, 64)
 		head.Time = w.Wall()
 		x.exchange(b, head)
-		x.expectRightOrFlagged("after a new event", 64, 127, 2)
+		x.expectSpends("after a new event", 64, 127, 2)
 		for _, m := range w.machines {
 			m.cutPower()
 		}
 		w.awaitHealth("after a power cut")
-		x.expectRightOrFlagged("after a power cut", 64, 127, 2)
+		x.expectSpends("after a power cut", 64, 127, 2)
 		x.awaitOffDisk()
 		x.expect("after the sweep", 64, 127, 2)
 		w.heal()
@@ -272,6 +281,37 @@ func TestEveryOKValueIsRightThroughoutASweep(t *testing.T) {
 		if v := x.exchange(x.payment(x.card, 1)); v[featuresPerKey+members].Value != 2 {
 			w.broke("an old event's reply counts the member twice: %+v", v[featuresPerKey+members])
 		}
+	})
+}
+
+// Only the log brings these copies, so no read examines the key before a recompute has joined its two hashes.
+func TestEventsThatAreImportedAgainDuringASweepCountOnce(t *testing.T) {
+	eachSeed(t, 1, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		const events = 100 // a busy key, whose copies the stream resolves without waiting for a read
+		var early [][]byte
+		for i := range events {
+			b, head := x.payment(x.card, 64)
+			head.ID, head.Time = fmt.Sprint("early ", i), w.Wall()+50*feature.Second
+			x.exchange(b, head)
+			early = append(early, b.Append(nil, w.hasher, head))
+		}
+		w.holdSweeps(true)
+		for _, m := range w.machines {
+			m.host.Hold(host.Batch)
+		}
+		x.erase()
+		w.await(x.inEffect)
+		w.Run(time.Second)
+		imported := false
+		w.machines[0].node.StartImport(early, func(err error) { imported = err == nil })
+		w.await(func() bool { return imported })
+		w.Run(2 * time.Second)
+		for _, m := range w.machines {
+			m.host.Release(host.Batch)
+		}
+		w.Run(time.Second)
+		x.expectRightOrFlagged("after the recompute", events*64, events*64+63, 2)
 	})
 }
 
