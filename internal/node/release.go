@@ -59,7 +59,7 @@ func (j *journal) unpin(position uint64) {
 // servedThrough returns the position before which the replicas have been given every row.
 func (j *journal) servedThrough(log *wal.Log) uint64 {
 	if len(j.pinned) > 0 {
-		return min(j.pinned[0], log.End())
+		return min(slices.Min(j.pinned), log.End())
 	}
 	return log.End()
 }
