@@ -19,6 +19,9 @@ import (
 
 var save = flag.String("save", "", "keep the fresh folders in this archive")
 
+// outdatedViews is the archive whose views this version rebuilds from the logs.
+const outdatedViews = "formats-1.tar.gz"
+
 func TestArchivedFolders(t *testing.T) {
 	names, err := filepath.Glob("testdata/*.tar.gz")
 	if err != nil || len(names) == 0 {
@@ -30,7 +33,7 @@ func TestArchivedFolders(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			checkArchive(t, packed, false)
+			checkArchive(t, packed, filepath.Base(name) != outdatedViews)
 		})
 	}
 }
@@ -79,7 +82,7 @@ func hasFile(disk *simfs.FS, pattern string) bool {
 	})
 }
 
-// checkArchive starts a cluster from its folders. Views in an earlier format are rebuilt from the logs.
+// checkArchive starts a cluster from its folders.
 func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
 	disk, err := unpack(packed)
 	if err != nil {

@@ -30,8 +30,11 @@ func TestStoresThatShareACacheKeepTheirOwnValues(t *testing.T) {
 	commit(t, b, keys, 20, forever)
 	expectValues(t, a, keys, 10)
 	expectValues(t, b, keys, 20)
-	if stats := cache.Stats(); stats.Hits < 190 || stats.Hits+stats.Misses != 200 {
-		t.Errorf("%+v", stats)
+	first := cache.Stats() // a few keys found no room while the index was growing
+	expectValues(t, a, keys, 10)
+	expectValues(t, b, keys, 20)
+	if second := cache.Stats(); first.Hits < 190 || second.Hits != first.Hits+200 || second.Misses != first.Misses {
+		t.Errorf("%+v, and then %+v", first, second)
 	}
 }
 
@@ -71,10 +74,15 @@ func TestCachePassesOverRareKeysAndStillReadsThem(t *testing.T) {
 
 func TestRegularKeysOutliveFloodsCommitsAndCompactions(t *testing.T) {
 	skipIfShort(t)
+	t.Run("read three times", func(t *testing.T) { floodRegulars(t, 3, 99) })
+	t.Run("read twice", func(t *testing.T) { floodRegulars(t, 2, 85) })
+}
+
+func floodRegulars(t *testing.T, reads, leastPercent int) {
 	const flood = 45_000
 	b, regular := newCacheBench(t), keyRange(0, 5000)
 	commit(t, b.store, regular, 40, forever)
-	for range maxUses {
+	for range reads {
 		b.hitPercent(regular, 40)
 	}
 	for round := 1; round <= 8; round++ {
@@ -83,7 +91,7 @@ func TestRegularKeysOutliveFloodsCommitsAndCompactions(t *testing.T) {
 		b.hitPercent(once, 40)
 		commit(t, b.store, regular, 40+round, forever)
 		compactFully(t, b.store, 0)
-		if percent := b.hitPercent(regular, 40+round); percent < 97 {
+		if percent := b.hitPercent(regular, 40+round); percent < leastPercent {
 			t.Fatalf("%d%% of regular keys are cached after round %d", percent, round)
 		}
 	}

@@ -7,9 +7,11 @@ import (
 	"example.com/velocity/internal/disk/simfs"
 )
 
-func TestKeyCostsAtMostFourBytesOfRAMHoweverOftenItIsRewritten(t *testing.T) {
+func TestSmallKeyCostsAtMostFourBytesOfRAMHoweverOftenItIsRewritten(t *testing.T) {
 	skipIfShort(t)
-	for size, n := range map[int]int{20: 100_000, 40: 100_000, 200: 60_000} {
+	// Long values miss that bound, since few of them share a block and its fence.
+	for _, c := range []struct{ size, keys, bytesPerKey int }{{20, 100_000, 4}, {40, 100_000, 4}, {200, 60_000, 4}, {600, 60_000, 6}} {
+		size, n := c.size, c.keys
 		s, r := openStore(t, simfs.New(1), nil), newRand(1)
 		commit(t, s, keyRange(0, n), size, forever)
 		for range 25 {
@@ -17,7 +19,7 @@ func TestKeyCostsAtMostFourBytesOfRAMHoweverOftenItIsRewritten(t *testing.T) {
 			compactFully(t, s, 0)
 			stats := s.Stats()
 			samples := int64(stats.Segments * maxSample * sampledKeySize) // a few KiB a segment, whatever its size
-			if stats.MemoryBytes-samples > int64(4*n) {
+			if stats.MemoryBytes-samples > int64(c.bytesPerKey*n) {
 				t.Fatalf("%d keys with values of %d bytes: %+v", n, size, stats)
 			}
 		}

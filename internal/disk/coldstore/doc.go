@@ -1,4 +1,5 @@
 // Package coldstore keeps a map from 96-bit hashes to byte strings on disk, for 3 to 4 bytes of RAM a key.
+// Values of over 200 bytes add about 1 more for each 200.
 //
 // A store is a short list of immutable segments, each sorted by key. A [Writer] adds one, together with the
 // caller's meta, in one atomic step, and [Store.Compact] merges them. Reads go through a [Version], which never
