@@ -147,7 +147,7 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 		fmt.Printf("%s %d of %d rows (%s, %d rows/s).\n", verb, r.Loaded, r.Rows, took.Round(time.Millisecond), rate)
 		printCount(r.Resumed, "done before the interruption")
 		printCount(r.Expired, "left out, as too old to affect any window")
-		printCount(r.Incomplete, "loaded without a field whose value was bad")
+		printCount(r.Incomplete, "loaded without a field that was bad or couldn't be derived")
 		printCount(r.Rejected, "rejected")
 		if rejects != "" {
 			fmt.Printf("The rows and reasons are in %s. It holds raw identifiers, so delete it when you are done.\n", rejects)

@@ -21,12 +21,13 @@ var errNotUTF8 = errors.New("the row is not UTF-8; pass the file's --encoding, s
 
 // A rowEncoder turns rows into encoded events, through the same intake as live requests. Each worker has one.
 type rowEncoder struct {
-	defs   *feature.Set
-	hasher *event.Hasher
-	skew   int64 // the cluster's clock minus ours, in milliseconds
-	source source.Options
-	times  spelling.TimeParser
-	cells  spelling.Cells
+	defs     *feature.Set
+	hasher   *event.Hasher
+	skew     int64 // the cluster's clock minus ours, in milliseconds
+	source   source.Options
+	times    spelling.TimeParser
+	cells    spelling.Cells
+	networks networkUses
 
 	json    jsonbody.Decoder
 	event   intake.Event
@@ -37,6 +38,7 @@ func newRowEncoder(r *run) *rowEncoder {
 	e := &rowEncoder{
 		defs: r.cluster.Map.Features, hasher: r.Hasher, skew: r.skew,
 		source: r.Reading.Source, times: spelling.TimeParser{Times: r.Reading.Times}, cells: r.Reading.Cells,
+		networks: findNetworkUses(r.cluster.Map.Features),
 	}
 	e.json.ParseTime = e.times.Parse
 	return e
@@ -68,9 +70,13 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 		default:
 			j.totals.Loaded++
 			chunk.Add(e.request.Encoded)
-			if len(e.request.Warnings) > 0 {
+			warnings := e.request.Warnings
+			if fingerprint != "" {
+				warnings = e.networks.appendMissed(warnings, parsed, now)
+			}
+			if len(warnings) > 0 {
 				j.totals.Incomplete++
-				j.problems = append(j.problems, newProblem(path, row, incomplete, joinWarnings(e.request.Warnings)))
+				j.problems = append(j.problems, newProblem(path, row, incomplete, joinWarnings(warnings)))
 			}
 		}
 		if chunk.Size() > transfer.MaxChunk/2 {

@@ -14,6 +14,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/text/encoding/unicode"
 
+	"example.com/velocity/internal/feature/featurefile"
 	"example.com/velocity/internal/history/export"
 	"example.com/velocity/internal/history/historytest"
 	"example.com/velocity/internal/history/source"
@@ -184,6 +185,32 @@ func TestAnExportLoadsAsTheSameEvents(t *testing.T) {
 		if got, messages := load(t, backup.String(), Reading{}); len(got) != 10_002 || !reflect.DeepEqual(got, c.Distinct()) {
 			t.Errorf("%s: got %d other events; %s", format, len(got), messages)
 		}
+	}
+}
+
+func TestAnExportThatLacksANetworkIsIncompleteWithinItsWindow(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	defs, err := featurefile.Parse("features", []byte(`
+fields: {ip: ip, net: {network: ip}}
+features:
+  - {name: by_ip, events: [auth], by: [ip], window: 30d}
+  - {name: by_net, events: [auth], by: [net], window: 2h}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Map.Features = defs
+	hash := strings.Repeat("a", 24)
+	backup := strings.NewReplacer("NEW", stamp, "OLD", anHourAgo.Add(-2*time.Hour).Format(time.RFC3339),
+		"HASH", hash, "SECRET", c.Map.Fingerprint).Replace(`id,type,time,ip,net,hashed
+lacking,auth,NEW,HASH,,SECRET
+whole,auth,NEW,HASH,HASH,SECRET
+outside,auth,OLD,HASH,,SECRET
+no-address,auth,NEW,,,SECRET
+`)
+	report, err := Run(t.Context(), optionsFor(t, c, backup))
+	if err != nil || report.Loaded != 4 || report.Incomplete != 1 || !strings.Contains(report.Examples[0], ":2: net can't be derived") {
+		t.Errorf("got %+v, %v", report, err)
 	}
 }
 

@@ -56,7 +56,7 @@ type Options struct {
 type Totals struct {
 	Rows       int64 `json:"rows"`
 	Loaded     int64 `json:"loaded"`
-	Incomplete int64 `json:"incomplete"` // loaded, but without a field whose value was bad
+	Incomplete int64 `json:"incomplete"` // loaded, but without a field that was bad or couldn't be derived
 	Expired    int64 `json:"expired"`    // too old to affect any window
 	Rejected   int64 `json:"rejected"`
 }
