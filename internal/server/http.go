@@ -3,24 +3,16 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
-	"strings"
 	"time"
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/api/httpapi"
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/history/transfer"
 	"example.com/velocity/internal/machine/poller"
-	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/security"
-	"example.com/velocity/internal/statuspage"
 )
 
 // The limits on slow and idle HTTP callers.
@@ -92,90 +84,4 @@ func (c expressCaller) May(host, authorization string, write bool) bool {
 func (c expressCaller) Return(unread []byte) {
 	c.conn.unread = append(unread, c.conn.unread...)
 	c.conn.port.http.give(c.conn)
-}
-
-// routes says who may call what.
-func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
-	local := shownNode{s.node, s}
-	mux := http.NewServeMux()
-	mount := func(pattern string, role security.Role, handler http.Handler) {
-		mux.Handle(pattern, s.require(role, handler))
-	}
-	mount("/healthz", security.Nobody, http.HandlerFunc(reportAlive))
-	mount("/readyz", security.Nobody, http.HandlerFunc(s.reportReady))
-	mount(httpapi.OpenAPIPath, security.Nobody, api)
-	mount("/", security.Nobody, http.HandlerFunc(reportNotFound))
-
-	mount(httpapi.CountsPath, security.Read, api)
-	mount("/metrics", security.Read, s.metrics.Handler())
-
-	mount(httpapi.EventsPath, security.Record, api)
-	mount(httpapi.BatchPath, security.Record, api)
-
-	page := statuspage.New(statuspage.Config{Self: s.id, Version: s.Version, Node: local, Others: others})
-	mount(statuspage.IndexPattern, security.Nobody, statuspage.Files())
-	mount(statuspage.AssetPattern, security.Nobody, statuspage.Files())
-	mount(statuspage.OverviewPath, security.Read, http.HandlerFunc(page.ServeOverview))
-	mount(statuspage.SamplePath, security.Admin, http.HandlerFunc(page.ServeSample))
-
-	operations := admin.NewHandler(admin.Config{
-		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: s.node.ChangeMap, Audited: s.metrics.ObserveAudit,
-		Explainer: s.node, Hasher: event.NewHasher(s.Secret), Log: s.Log,
-	})
-	mount(admin.ExplainPath, security.Read, s.adminAction(operations))
-	mount(admin.Prefix, security.Admin, s.adminAction(operations))
-	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, others.Call)))
-	mount("/debug/pprof/", security.Admin, s.adminAction(http.HandlerFunc(pprof.Index)))
-	mount("/debug/pprof/profile", security.Admin, s.adminAction(http.HandlerFunc(pprof.Profile)))
-	mount("/debug/pprof/trace", security.Admin, s.adminAction(http.HandlerFunc(pprof.Trace)))
-	return mux
-}
-
-// A shownNode is the node, with the addresses from its settings in its map.
-type shownNode struct {
-	*node.Node
-	server *server
-}
-
-func (n shownNode) Map() *cluster.Map { return n.server.view.Load().Map }
-
-// adminAction logs who asked for what, and lets it take as long as it needs.
-func (s *server) adminAction(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller := s.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization"))).Name
-		about := []any{"caller", caller, "from", r.RemoteAddr, "method", r.Method, "url", r.URL.RequestURI()}
-		switch {
-		case connectionOf(r).nodeName != "" || admin.IsRoutine(r.URL.Path): // a step is logged where its action began
-			s.Log.Debug("admin action", about...)
-		case strings.HasPrefix(r.URL.Path, transfer.Prefix): // an import is hundreds of requests a second
-			s.quiet.logOnce(caller+r.Method+r.URL.Path, slog.LevelInfo, "admin action", about...)
-		default:
-			s.Log.Info("admin action", about...)
-		}
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // HTTP/1 always can
-		next.ServeHTTP(w, r)
-	})
-}
-
-func reportAlive(w http.ResponseWriter, _ *http.Request) { writeState(w, "alive") }
-
-func (s *server) reportReady(w http.ResponseWriter, _ *http.Request) {
-	switch {
-	case s.draining.Load():
-		httpapi.WriteError(w, http.StatusServiceUnavailable, "draining", "this node is shutting down")
-	case !s.node.Ready():
-		httpapi.WriteError(w, http.StatusServiceUnavailable, "not_ready",
-			`some of this node's replicas aren't serving; "velocity status" says why`)
-	default:
-		writeState(w, "ready")
-	}
-}
-
-func writeState(w http.ResponseWriter, state string) {
-	w.Header().Set("Content-Type", "application/json")
-	fmt.Fprintf(w, "{\"status\":%q}\n", state)
-}
-
-func reportNotFound(w http.ResponseWriter, _ *http.Request) {
-	httpapi.WriteError(w, http.StatusNotFound, "not_found", "no such path; see "+httpapi.OpenAPIPath)
 }

@@ -57,12 +57,6 @@ func (r *Replica) evictRecomputed() {
 // Horizon returns a moment before the as_of of any read that is still served at an agreed time.
 func Horizon(agreed int64) int64 { return agreed - expirySlack }
 
-// AgreedTime returns the wall clock if a majority has just confirmed it, and otherwise zero.
-func (r *Replica) AgreedTime() (agreed int64) {
-	r.running(func() { agreed = r.agreedTime() })()
-	return agreed
-}
-
 // trimLog drops what can no longer affect a figure, and compresses what is old.
 func (r *Replica) trimLog() {
 	files := r.storage

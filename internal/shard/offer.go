@@ -17,8 +17,7 @@ const (
 	ImportStep = 256 << 10
 	// backfillPatience lets the passes of many shards share a write to the log.
 	backfillPatience = 75 * time.Millisecond
-	// crowdedFor is how long one replica may hold an import up, in case its disk hangs.
-	crowdedFor    = 30 * time.Second
+	// awaitOfferFor is how long a leader waits for a proposed offer to have its effect.
 	awaitOfferFor = time.Minute
 )
 
@@ -128,24 +127,6 @@ func (r *Replica) mayTake(m queuedOffer) bool {
 		return false
 	}
 	return !r.group.Congested()
-}
-
-// crowded reports that an import should wait for this replica. While the shard has no requests, it hurries its recomputes.
-func (r *Replica) crowded() bool {
-	now := r.Host.Now()
-	importing := r.offers.importedAt != 0 && now-r.offers.importedAt < ImportRest.Timeout()
-	if r.store == nil || !r.store.Crowded(importing && now-r.pending.appliedArrival > time.Second) {
-		r.offers.crowdedSince = 0
-		return false
-	}
-	r.offers.crowdedSince = cmp.Or(r.offers.crowdedSince, now)
-	return now-r.offers.crowdedSince < crowdedFor
-}
-
-// anyCrowded reports that more of an import could fill a serving replica's memory, which would stop its log for live rows too.
-func (r *Replica) anyCrowded() bool {
-	now := r.Host.Now()
-	return r.crowded() || slices.ContainsFunc(r.peers.list, func(p *peer) bool { return p.crowded && p.serving && p.alive(now) })
 }
 
 // takeOffers proposes a step's worth of offers, and reports whether it did. It packs them without the lock.

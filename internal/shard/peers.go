@@ -80,7 +80,12 @@ func (p *peers) clockJumped(offset int64) bool {
 	return max(jump, -jump) >= clockTolerance.Milliseconds()
 }
 
-// agreedTime returns the wall clock if a majority has just confirmed it, and otherwise zero.
+// AgreedTime returns the wall clock if a majority has just confirmed it, and otherwise zero.
+func (r *Replica) AgreedTime() (agreed int64) {
+	r.running(func() { agreed = r.agreedTime() })()
+	return agreed
+}
+
 func (r *Replica) agreedTime() int64 {
 	now, wall := r.Host.Now(), r.Host.Wall()
 	if !r.peers.clockTrusted(now, wall) || now-r.peers.confirmedAt > aliveFor {

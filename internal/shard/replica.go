@@ -4,19 +4,23 @@
 // A Replica starts no goroutine and reads no clock but its Host's, so a server and the simulator run the same code.
 // All of it is behind one lock, which is never held over I/O.
 //
-//	serve.go, answer.go     admitting requests and answering them, with permit.go, touch.go and pending.go
-//	order.go, push.go       from pending to the log, on a leader and on a follower
-//	apply.go, state.go      from the log to the counts, with decoded.go, and to all else that it says
-//	forward.go, round.go    delivering events to their other shards, with offer.go and escort.go
-//	rollout.go, fence.go    changing the feature definitions, with backfill.go
-//	erase.go, sweep.go      erasing identifiers, with doubts.go
-//	compare.go, explain.go  checking the views against the other replicas, and explaining a figure
-//	beat.go, peers.go       who is alive, and whose clock is right, with lag.go
-//	leader.go, proof.go     who leads, and how old a stale answer is
-//	seats.go, markers.go    replacing a replica
-//	resume.go, rollcall.go  restarting a shard that lost its majority
-//	storage.go, replay.go   opening the files, and catching up with them
-//	repair.go, rebase.go    recovering from their faults, and from a log that has expired
+//	serve.go, answer.go      admitting requests and answering them, with permit.go, touch.go and pending.go
+//	order.go, push.go        from pending to the log, on a leader and on a follower, with waiters.go
+//	entry.go, message.go     what the log and the replicas can say
+//	apply.go, state.go       from the log to the counts, with decoded.go, and to all else that it says
+//	forward.go, round.go     delivering events to their other shards, with receipts.go and escort.go
+//	offer.go, crowded.go     taking in rows that are delivered, backfilled or imported
+//	rollout.go, fence.go     changing the feature definitions, with backfill.go
+//	erase.go, sweep.go       erasing identifiers, with doubts.go
+//	compare.go, explain.go   checking the views against the other replicas, and explaining a figure
+//	status.go, inspect.go    what else operators can see, with hotkeys.go
+//	beat.go, peers.go        who is alive, and whose clock is right, with lag.go
+//	leader.go, proof.go      who leads, and how old a stale answer is
+//	seats.go, markers.go     replacing a replica, with handover.go, diverged.go and role.go
+//	resume.go, rollcall.go   restarting a shard that lost its majority
+//	storage.go, replay.go    opening the files, and catching up with them
+//	maintain.go, logtime.go  saving and trimming the log, and finding a time in it
+//	repair.go, rebase.go     recovering from the files' faults, and from a log that has expired
 package shard
 
 import (
