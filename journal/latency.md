@@ -34,7 +34,7 @@ One call in 32 was stamped at each step, in the caller and on the node whose rep
 
 The generator's own lateness comes on top. No step makes the tail: a slow call takes twice as long in all of them. We looked for a single cause, and found none:
 
-- **Locks.** Of a million holds at 165,000/s, the 99.9th percentile was 120 µs. The long ones were spread over all holders, as they would be if the host took the core away.
+- **Locks.** Of a million holds at 165,000/s, the 99.9th percentile was 120 to 210 µs. The long ones were spread over all holders, as they would be if the host took the core away.
 - **Discards.** A block trace on the development machine showed discards of up to 13 ms. They were other programs': on a machine of its own the cluster made two small ones a second.
 - **Garbage collection.** With it off, the p99 at 165,000/s was 3.3 ms against 3.5.
 
@@ -43,12 +43,12 @@ The generator's own lateness comes on top. No step makes the tail: a slow call t
 | attempt | result | kept |
 | --- | --- | --- |
 | Log a frame while its replicas serve it (`c15f32c`) | takes serving, 150 to 450 µs, off the path. The one paired run met a starved host, so that is by the stamps | yes |
-| Buffers from the core's own pool, prefetching two shards ahead, rows filled in place (`906fece`) | serving a frame fell from about 12.7 to 9.6 µs an event on a busy machine, with [other changes](cold-look-ups.md) | yes |
+| Buffers from the core's own pool, prefetching two shards ahead, rows filled in place (`906fece`) | the stalls that it aimed at left the profile. Serving went from 10.9 to about 10 µs an event, but [other changes](cold-look-ups.md) came between, so its own gain is unknown | yes |
 | A profile-guided build | 29.2 µs an event a node against 31.1; two equal builds differed by 0.3 to 0.9. It adds 170 s of CPU to a build, and a profile to keep fresh | no |
 | One core for all of a node's work, as a bound on giving each shard a core | serving and applying cost 14.0 µs against 17.5, before any hand-off | no |
 | Recomputes on `SCHED_IDLE` threads, with spare scheduler slots | a node's p99 at 165,000/s was 3.7, 3.5 and 7.0 ms, against 4.1, 3.8 to 3.9 and 7.5 beside it. Such a thread can't be raised again when its shard runs out of memory | no |
 | Spare scheduler slots alone; applying in turns of 100 or 150 µs | 3.8 to 4.4 ms against 3.9 to 4.1 | no |
-| A frame every 100 µs, or of at most 32 calls | p50 5 to 12% lower in three of four pairs, p99 lower in two and higher in two, and 4 to 10% more CPU | no |
+| A frame every 100 µs, or of at most 32 calls | p50 5 to 12% lower in three of four pairs, p99 lower in two and higher in two, and 4 to 13% more CPU | no |
 | Ordering every 100 ms instead of 40 | 0.08 of a core a node, at the price of longer lists | no |
 
 ### Logging ahead
