@@ -11,6 +11,11 @@ const (
 	limitFor = time.Second
 	// leastLimit calls are let through even so, since a shard can be slow for other reasons.
 	leastLimit = 16
+	// If answers stay slow even then, this caller's queue isn't the cause, and up to mostLeeway more counts as prompt.
+	// With queueAllowance, that is still short of a replica's patience for confirmations.
+	mostLeeway = 150 * time.Millisecond
+	// A call with this much time would rather wait, so it is held to the limit only after the shard itself has refused.
+	patientTimeout = 10 * time.Second
 	// overloadPause is how long a shard that refused an event as overloaded is sent no other.
 	overloadPause = 20 * time.Millisecond
 	// growthPerAnswer raises a limit by an eighth in each round trip.
@@ -25,11 +30,13 @@ type limit struct {
 	until       time.Duration
 	slowSince   time.Duration // zero after a prompt answer
 	cutAt       time.Duration
+	leeway      time.Duration
 	pausedUntil time.Duration
 }
 
-func (l *limit) reached(write bool, now time.Duration) bool {
-	return write && now < l.pausedUntil || now < l.until && l.inFlight >= int(l.calls)
+func (l *limit) reached(call *Call, now time.Duration) bool {
+	applies := now < l.until && (call.Timeout < patientTimeout || now < l.pausedUntil+limitFor)
+	return call.Write && now < l.pausedUntil || applies && l.inFlight >= int(l.calls)
 }
 
 // refused starts again from the least, since the other shards have to forward every event that this one refuses.
@@ -39,6 +46,10 @@ func (l *limit) refused(now time.Duration) {
 
 // answered takes the time that a part took, and the longest that counts as prompt.
 func (l *limit) answered(took, prompt, now time.Duration) {
+	if took <= prompt {
+		l.leeway = 0
+	}
+	prompt += l.leeway
 	inForce := now < l.until
 	switch {
 	case took <= prompt:
@@ -59,7 +70,11 @@ func (l *limit) answered(took, prompt, now time.Duration) {
 // cut ignores the calls that started before the last cut, which can't show its effect.
 func (l *limit) cut(took, prompt, now time.Duration) {
 	l.until = now + limitFor
-	if now-took >= l.cutAt {
-		l.calls, l.cutAt = max(l.calls*float64(prompt)/float64(took), leastLimit), now
+	if now-took < l.cutAt {
+		return
 	}
+	if l.calls <= leastLimit {
+		l.leeway = min(l.leeway+took-prompt+queueAllowance/2, mostLeeway)
+	}
+	l.calls, l.cutAt = max(l.calls*float64(prompt)/float64(took), leastLimit), now
 }

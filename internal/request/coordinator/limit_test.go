@@ -54,6 +54,44 @@ func TestAnOverloadedShardIsKeptBusyAndTheExcessIsRefusedUnsent(t *testing.T) {
 	}
 }
 
+// offerToSlowDisks makes a write each millisecond, which two replicas answer after a fixed delay.
+func (f *fixture) offerToSlowDisks(span, delay, timeout time.Duration) (calls []*testCall) {
+	var sent []time.Duration
+	for now := time.Duration(0); now < span; now += time.Millisecond {
+		calls = append(calls, f.submit(Call{Write: true, Timeout: timeout}))
+		f.clock.Run(time.Millisecond)
+		for len(f.asked[3]) > 0 {
+			f.answer(3, replica{refusal: wire.NotServing})
+		}
+		for len(sent) < len(f.asked[1]) {
+			sent = append(sent, now)
+		}
+		for ; len(sent) > 0 && now-sent[0] >= delay; sent = sent[1:] {
+			f.answer(1, replica{})
+			f.answer(2, replica{})
+		}
+	}
+	return calls
+}
+
+func TestSlownessThatIsNoQueueIsSoonAllowedFor(t *testing.T) {
+	f := newFixture(t, 3)
+	f.offer(10*time.Millisecond, 1, 1)
+	calls := f.offerToSlowDisks(6*time.Second, 120*time.Millisecond, time.Second)
+	if got := outcomes(calls[4000:5800]); got[answer.Stored] != 1800 {
+		t.Errorf("of 1,800 writes after four slow seconds: %v", got)
+	}
+}
+
+func TestACallThatCanWaitIsNotRefusedForSlowAnswers(t *testing.T) {
+	f := newFixture(t, 3)
+	f.offer(10*time.Millisecond, 1, 1)
+	calls := f.offerToSlowDisks(3*time.Second, 300*time.Millisecond, 30*time.Second)
+	if got := outcomes(calls[:2500]); got[answer.Stored] != 2500 {
+		t.Errorf("of 2,500 writes: %v", got)
+	}
+}
+
 func TestAPauseSetsNoLimit(t *testing.T) {
 	f := newFixture(t, 3)
 	calls := f.offer(10*time.Millisecond, 4, 4)

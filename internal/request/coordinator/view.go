@@ -22,7 +22,7 @@ type shardView struct {
 
 func (c *Coordinator) wouldOverload(call *Call, now time.Duration) bool {
 	for i := range call.parts {
-		if c.shards[call.parts[i].Shard].limit.reached(call.Write, now) {
+		if c.shards[call.parts[i].Shard].limit.reached(call, now) {
 			return true
 		}
 	}
