@@ -62,7 +62,8 @@ Packet loss needed no change. The 200 ms stall was expected, but links [already 
 
 The target is 4 ms. **Spreading the election's backlog (`a5fda44`) gained nothing that these runs show**, and a cut-off was slower after it, though much else changed in between.
 So that guess at the cause was wrong, or not the whole of it. What remains is one stall of about 25 ms when a node that leads a third of the shards goes silent, and about 50 ms with half.
-The untested suspect is memory: while a shard has no leader its ring of pending rows doubles several times under the replica's lock, into fresh pages, and
-every such shard on both survivors does so at the same moment. Growing the ring in chunks would show that.
+One part is memory: while a shard has no leader its ring of pending rows doubles several times under the replica's lock, into fresh pages, and
+every such shard on both survivors does so at the same moment. Timed once, at 100,000/s on a busy machine, four rings grew within 30 ms of each other, for 0.8 to 10.8 ms each.
+Growing them in chunks wasn't built.
 
 A node that returns isn't given back any leads, so the other two do its share of the ordering, and the next failure leaves more shards without a leader.
