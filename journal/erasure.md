@@ -48,4 +48,5 @@ the answer of one from after it, and the reply to a replayed old event counted i
 
 **Bug found in review.** Moving the decoding of entries outside the lock (`66dac9b`) dropped the check of erased keys as their copies are applied.
 Events that were imported again during the sweep's first recompute then counted twice, as `ok`: 12,736 for 6,400 in the simulator. The check is back.
-It also used to flag a key for good if its former record wasn't in memory, as after any restart. It now leaves that record to the next read.
+It also used to flag a key for good if its former record wasn't in memory, as after any restart. Leaving that record to the next
+read wasn't enough (seed 7006): the rebuild could come first. The sweep now fetches it before it rebuilds.

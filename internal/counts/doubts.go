@@ -3,8 +3,8 @@ package counts
 import (
 	"cmp"
 	"errors"
+	"slices"
 
-	"example.com/velocity/internal/counts/batch"
 	"example.com/velocity/internal/counts/inline"
 	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/disk/vfs"
@@ -22,8 +22,8 @@ type doubts struct {
 	// split has the erased keys that had events under a former hash. A recompute can join the two without
 	// deduplicating the live copies again, so a key stays here until the views have been rebuilt.
 	split map[event.Hash]struct{}
-	// unexamined has the erased keys that took a copy while a former hash's record wasn't at hand, and the view that has it.
-	unexamined map[event.Hash]*batch.View
+	// unexamined has the erased keys that took a copy while a former hash's record wasn't at hand.
+	unexamined []*ErasedKey
 }
 
 type verdict struct {
@@ -36,7 +36,7 @@ func (s *Store) Doubt(erasures *event.Erasures) {
 	d := &s.doubts
 	d.erasures, d.verdicts = erasures, map[event.Hash]verdict{}
 	if erasures == nil || d.split == nil {
-		d.split, d.unexamined = map[event.Hash]struct{}{}, map[event.Hash]*batch.View{}
+		d.split, d.unexamined = map[event.Hash]struct{}{}, nil
 	}
 }
 
@@ -51,9 +51,6 @@ type ErasedKey struct {
 // Split reports whether events from after a key's erasure were counted under a former hash.
 func (s *Store) Split(key *ErasedKey) (bool, ReadStatus) {
 	d := &s.doubts
-	if view, waited := d.unexamined[key.Key]; waited && view != s.view {
-		d.split[key.Key] = struct{}{}
-	}
 	if _, known := d.split[key.Key]; known {
 		return true, Ready
 	}
@@ -68,18 +65,35 @@ func (s *Store) Split(key *ErasedKey) (bool, ReadStatus) {
 		}
 		missed = cmp.Or(missed, err)
 	}
-	if missed == nil {
-		delete(d.unexamined, key.Key)
-	}
 	return false, s.statusAfter(missed)
 }
 
 // Examine must come before a copy is applied to an erased key, while a recompute has yet to hide that the key is split.
-// It never waits: what a record on disk says lasts as long as its view does, and is left to the next read.
+// It never waits: a record on disk says the same until the batch view is rebuilt, and is left to ExamineRest.
 func (s *Store) Examine(key *ErasedKey) {
-	if _, status := s.Split(key); status != Ready {
-		s.doubts.unexamined[key.Key] = s.view
+	d := &s.doubts
+	if !s.examined(key) && !slices.ContainsFunc(d.unexamined, func(other *ErasedKey) bool { return other.Key == key.Key }) {
+		d.unexamined = append(d.unexamined, key)
 	}
+}
+
+// ExamineRest tries again the keys that Examine couldn't finish, and reports whether none is left.
+func (s *Store) ExamineRest() (done bool) {
+	s.doubts.unexamined = slices.DeleteFunc(s.doubts.unexamined, s.examined)
+	return len(s.doubts.unexamined) == 0
+}
+
+func (s *Store) examined(key *ErasedKey) bool {
+	_, status := s.Split(key)
+	return status == Ready
+}
+
+// distrustUnexamined comes before the batch view is replaced, and with it the records that could have cleared those keys.
+func (d *doubts) distrustUnexamined() {
+	for _, key := range d.unexamined {
+		d.split[key.Key] = struct{}{}
+	}
+	d.unexamined = nil
 }
 
 func (r *reader) load(family *feature.Family, key event.Hash) error {

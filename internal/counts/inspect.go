@@ -98,6 +98,7 @@ func (s *Store) rebuild(view *batch.View) error {
 		err = s.withLock(func() {
 			level = version.Position == s.batch.Position
 			if level {
+				s.doubts.distrustUnexamined()
 				s.view = view
 				s.setBatch(version)
 				s.recomputeThrough(s.current()) // the live views were deduplicated against the old one

@@ -74,6 +74,9 @@ func (r *Replica) loadSwept(s *state) (done swept, _ error) {
 
 func (r *Replica) sweepIfDue() {
 	s := r.sweep
+	if s.doubted != nil && r.store != nil && !r.store.ExamineRest() && s.step == rebuildBatchView {
+		return
+	}
 	if s.busy || !r.unswept() || !r.serving || r.defs == nil || r.saved < r.state.Tombstones.Index {
 		return
 	}
