@@ -58,3 +58,9 @@ Letting one compact at a time gained nothing that could be measured: at 30,000 e
 ## Restarts
 
 Opening read every filter. It now reads footers, and filters load in the background or as reads need them. Sections shrank from 524,288 entries to 65,280, so that one such load is short.
+
+## What got worse
+
+Found in review, with the package's tests. Worst RAM a key over 25 commits, by the size of the values: 3.5 bytes at 20, 3.9 at 200, 4.3 at 300 and 5.6 at 600.
+The test used to hold values of 600 bytes to 4. The presence filter is new, and a block now ends at 4 KiB in place of 16, so long values have more fences.
+After a flood, 89 to 94% of the keys that were read twice are cached, where the test used to demand 99%. Of those read three times, 100% are.
