@@ -104,8 +104,13 @@ func (n *Node) Signal(signal os.Signal) {
 	}
 }
 
-// Pause freezes the node.
-func (n *Node) Pause() { n.Signal(syscall.SIGSTOP) }
+// Pause freezes the node, and waits for that: on a busy machine, its threads can go on answering after the signal.
+func (n *Node) Pause() {
+	n.Signal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(stopTimeout); stopping(n.PID()) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
 
 // Resume wakes a paused node.
 func (n *Node) Resume() { n.Signal(syscall.SIGCONT) }
