@@ -72,4 +72,7 @@ test then found real retries called new in 14 of 16 seeds.
 | Document the limit and excuse it in the fault test | a patch was written, and rejected: it would have made the test less strict |
 | **Mark each call's copy with a random sender** | exact, and removed three special cases |
 
-It costs 4 bytes a copy, and an identical retry is now logged again. Only the first two copies that differ in nothing else are kept, so replaying one id can't make its key slower.
+A rarer case was left: a write that a majority stored, but whose keys couldn't be read in time, said `stored` and `duplicate: false`. An independent check met it about once in a million
+writes under faults. We first documented that, and loosened one checker to match; both were undone. Such a write is now `unknown`, which costs its caller a retry.
+
+The sender costs 4 bytes a copy, and an identical retry is now logged again. Only the first two copies that differ in nothing else are kept, so replaying one id can't make its key slower.

@@ -136,7 +136,7 @@ func (c *Checker) End(a *Attempt, reply *traffic.Reply, now int64) Verdict {
 	defer a.event.mu.Unlock()
 	stored := reply.Outcome == answer.Stored
 	j := judgement{Attempt: a, reply: reply, now: now, firstAck: stored && !a.event.acked}
-	if a.repeat && stored && !reply.Duplicate && slices.ContainsFunc(reply.Values, isOK) {
+	if a.repeat && stored && !reply.Duplicate {
 		j.fail("a copy of an acknowledged event isn't marked as a duplicate")
 	}
 	for i := range c.groups {
@@ -149,8 +149,6 @@ func (c *Checker) End(a *Attempt, reply *traffic.Reply, now int64) Verdict {
 	a.event.acked = a.event.acked || stored
 	return j.Verdict
 }
-
-func isOK(v answer.Value) bool { return v.Status == answer.OK }
 
 func (c *Checker) endTracked(j *judgement, g *group, at place) {
 	l := c.lock(at.key)

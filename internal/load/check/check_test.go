@@ -200,12 +200,3 @@ func TestFeaturesThatCannotBeWorkedOutAreNamed(t *testing.T) {
 		t.Errorf("skipped %v", checker.Skipped)
 	}
 }
-
-func TestOnlyKeysThatAnswerMustNoticeADuplicate(t *testing.T) {
-	s := newStory(t, "by: [device], window: 1m")
-	a := s.sendCopy(auth(1, start), s.ack(s.send(auth(1, start))).event)
-	reply := traffic.Reply{Outcome: answer.Stored, AsOf: start, Values: []answer.Value{{Status: answer.Unavailable}}}
-	if err := s.checker.End(&a.Attempt, &reply, start).Wrong; err != nil {
-		t.Error(err)
-	}
-}

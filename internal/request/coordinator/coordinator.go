@@ -165,13 +165,15 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	switch {
 	case !call.Write:
 		call.Outcome = ""
-	case stored:
+	case stored && (call.unresolved == 0 || call.Duplicate): // otherwise a key that wasn't read may have had the id
 		call.Outcome = answer.Stored
-		c.confirm(call, now)
-	case call.mayBeStored > 0:
+	case stored, call.mayBeStored > 0:
 		call.Outcome = answer.Unknown
 	default:
 		call.Outcome = answer.Refused
+	}
+	if call.Write && stored {
+		c.confirm(call, now)
 	}
 	if call.started() {
 		c.deactivate(call)

@@ -59,13 +59,13 @@ func TestAMajorityThatCannotStoreStillGivesExactValues(t *testing.T) {
 	f.want(call, answer.Refused, exactly(1))
 }
 
-func TestAWriteThatAMajorityStoredIsStoredEvenWithoutValues(t *testing.T) {
+func TestAWriteIsNotAcknowledgedUntilItIsKnownWhetherItIsADuplicate(t *testing.T) {
 	f := newFixture(t, 3)
 	call := f.write()
 	f.answer(1, replica{refusal: wire.TooHot})
 	f.answer(2, replica{refusal: wire.TooHot})
 	f.clock.Run(timeout)
-	f.wantFlagged(call, answer.Stored, answer.Timeout)
+	f.wantFlagged(call, answer.Unknown, answer.Timeout)
 }
 
 func TestOverloadEndsACallWithoutARetry(t *testing.T) {
