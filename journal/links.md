@@ -17,6 +17,9 @@ then take the same path as plain bytes. A coordinator's frames are only queued w
 **When to give up.** Silence is counted in checks of a timer, not by the clock, so a process that was paused doesn't wake up and
 blame its peers; and only time spent inside a read counts, so a busy handler isn't silence.
 
+A keep-alive every 400 ms on every link was much of a control seat's idle cost. Now an end owes one only after it was sent a frame, so a link in use
+is still given up in about a second, and one that carries nothing in 15.
+
 **Redialling.** One dial with a short timeout heals a black hole quickly but may never finish on an overloaded machine; one with a long
 timeout waits out TCP's 1, 2 and 4 s between SYNs. So attempts overlap: each may take 5 s, and a new one starts every 500 ms.
 With every packet dropped (`tc qdisc add dev lo root pfifo limit 0`, three nodes in a network namespace), the first event was stored

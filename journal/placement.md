@@ -54,6 +54,18 @@ Percent of one core, median node, on a busy 32-core machine. Figures in one row 
 At 300 nodes the first change took the median from 2.5 to 1.65, and the control seats from 10-12 to 4-6. The cost is wake-ups more
 than work. A profile of the three-node cluster is flat: a third scheduler, and the rest ticks and beats of 37 replicas.
 
+That still missed 2%, so a second round counted context switches: 450 a second on each of three nodes, for about 60 things to do.
+
+| Change, each on top of the last | 3 nodes | control seats of 300 |
+| --- | --- | --- |
+| Before | 2.6 to 3.0 | |
+| Links read and write by raw system calls, which don't wake Go's monitor thread | 2.0 to 2.2 | |
+| Keep-alives only when an answer is owed; relays pass reports on together | 2.1 to 2.2 | 2.4 to 2.9 |
+| A resting node ticks only to beat, and its own pool no longer asks another node for the map four times a second | 1.5 to 1.7 | 2.3 to 2.5 |
+| All nodes report on the second (side by side with the row above, which then gave 1.8 to 2.0) | | 1.6 to 1.8 |
+
+The resting tick did nothing at first, because its test for a pending election was always true on a leader. An execution trace showed that, and the map requests.
+
 ## Bugs found
 
 - **One death during a move stalled the shard.** The old holder was stopped if the other two had answered within 750 ms. Killing one of them at
@@ -72,9 +84,10 @@ than work. A profile of the three-node cluster is flat: a third scheduler, and t
 On paper, but for the map's size and the planning time.
 
 1. **Frames stop coalescing.** A coordinator with 200 µs of events at 100,000 a second has 20 events, or 300 parts, for 1,000 nodes. Nearly
-   every part is then its own write, read and wake-up: 15 of each an event. Fewer, busier coordinators help, up to a point.
-2. **Links of coordinators.** Each lane links to every node, and a quiet link costs five keep-alives a second each way. If all nodes take
-   HTTP requests, each has 2,000 sockets and 10,000 keep-alives a second for each lane. Keep-alives should stop on links that owe nothing.
+   every part is then its own write, read and wake-up: 15 of each an event. It did break first, at 30 nodes, and [pacing](pacing.md) trades it for latency:
+   the gap between flushes would reach its cap of 50 ms. The slowest group of three then sets the rate, since seats aren't weighted by speed.
+2. **Links of coordinators.** A lane links to every node. If all nodes take HTTP requests, each has 2,000 sockets, and so few calls for each
+   that none share a frame. A few busy nodes should take them instead.
 3. **Forwarding under overload.** Late confirmations turn one event into up to 20 offers between arbitrary nodes, each perhaps on a new link.
 4. **Whole maps.** A map is 28 KB at 300 nodes and 94 KB at 1,000, before features. Each version goes whole to every node and down every
    coordinator's link: 94 MB for each lane. Maps are made at most every 3 s there, but differences would be needed. The control

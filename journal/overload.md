@@ -1,0 +1,29 @@
+# Overload with many callers
+
+**Problem.** Offered 120,000 events/s, 30 nodes served a third of their best. [A window of 2,048 calls](speed.md#overload) protects a cluster from one caller,
+but the windows add up. Once an answer takes 250 ms, its confirmation is too late, replicas log the event whole and forward it, and that work makes the next answer later still.
+
+It reproduced on one machine: 30 nodes on five cores, files in RAM, and eight generators that offered 100,000 a second for 20 s.
+
+| design | served, by the second | at 15,000/s straight afterwards |
+| --- | --- | --- |
+| The window alone | 1,000 to 16,000 | 3,000 to 10,000 served |
+| **A limit for each shard, cut while its answers are 60 ms late** | 31,000 to 72,000 | all ok |
+
+The machine was shared, and the first row's run was slow even before the overload. With four generators both designs served 12,000 to 92,000, and only the recovery
+differed: a p50 of 22 ms against 4.
+
+| option | why not |
+| --- | --- |
+| Shrink the caller's window with the round trip | One slow group fills the window, and throttles calls that don't touch it |
+| Nodes refuse sooner | The event is by then stored on its other shards, which must forward it |
+| Drop a share of calls by the delay | A rate doesn't bound the queue while it adapts. A count of calls in flight does |
+| Count timeouts as slow answers | A dead shard would then stop events from reaching their other shards |
+
+## What went wrong on the way
+
+- **The limit lapsed when it was needed.** It ignored parts that had met a refusal, to leave outages alone. But an overloaded shard's slowest replica steps aside and refuses
+  everything. On 24 separate nodes, six runs at 480,000 offered, four of them with enlarged windows, fell from 257,000 served to 74,000. Counting every answer, the same six stayed at 229,000 to 299,000.
+- **A shard that had refused got a whole batch after each pause.** Starting again from 16 calls cut a minute's `unknown` outcomes from 15,550 to 3,907, on three nodes.
+- **Refusals were slow**, 400 ms at p99. The caller's queue emptied for a moment, and took the next half second for a burst. It now keeps shedding for a second.
+- **Three nodes decayed from 110,000 to 36,000 in 80 s** with the limit in place. That was the node's doing: each key fetched from disk retried every waiting request, which took 36% of its CPU.
