@@ -27,3 +27,13 @@ differed: a p50 of 22 ms against 4.
 - **A shard that had refused got a whole batch after each pause.** Starting again from 16 calls cut a minute's `unknown` outcomes from 15,550 to 3,907, on three nodes.
 - **Refusals were slow**, 400 ms at p99. The caller's queue emptied for a moment, and took the next half second for a burst. It now keeps shedding for a second.
 - **Three nodes decayed from 110,000 to 36,000 in 80 s** with the limit in place. That was the node's doing: each key fetched from disk retried every waiting request, which took 36% of its CPU.
+  Once that was fixed, the same run served 47,000 to 115,000, and latency was near normal after 2 s.
+
+## Still open
+
+Two minutes of overload on separate machines was worse than any of this. 30 nodes held about 80% of their peak but hadn't recovered 10 s later, and three nodes fell to
+as little as 2,000 a second; [scaling](../docs/scaling.md#overload) has the figures. In a repeat on three nodes, profiles showed 0.3 to 1.0 cores in use and nothing unusual,
+while one node had 168,000 pending rows and another's stream was 47 s behind. The disks weren't measured.
+
+The limit goes by the delay of answers, so it can't see background work that piles up while answers are still prompt. Next to try: have replies carry the log's and the
+recompute's backlog, and cut the limit by that.

@@ -36,16 +36,12 @@ The first two were later reproduced on one machine and fixed there: see [handing
 
 ## Scale
 
-The figures are in [scaling](../docs/scaling.md). Only 118 machines could be had for nodes, briefly, so the three sizes ran side by side
-and each point is one short run. The first ladder was a wrong guess: it began at 1,000 events/s a node, already twice what 84
-nodes could take, and its backlog probably spoiled the runs just after it.
+Current figures are in [scaling](../docs/scaling.md). The first attempt, at `75101ae`, served 21,800 a second on 3 nodes, 46,600 on 30 and 41,100 on 84, with a p99
+4 to 6 times the floor's. [Placement](placement.md#what-would-break-first-at-1000-nodes) had predicted that frames would stop coalescing, and system calls were 42% of a node's profile at 30 nodes.
+[Pacing](pacing.md) and [limits for each shard](overload.md) followed. The nodes got faster over the same time, and the machines were others, so the gain isn't all theirs.
 
-[Placement](placement.md#what-would-break-first-at-1000-nodes) predicted that frames would stop coalescing first. That fits: system calls
-were 42% of a node's profile at 30 nodes, and at 84 a node's machine was about as busy at 245 events/s as at 1,000. But the floor also slowed
-greatly, so much of the cost belongs to this tunnelled network, and a real one may behave quite differently.
+At `57d79f5`, saturation was 74,000 and 48,500 on 3 nodes, 344,000 and 339,000 on 30, and 543,000 on 78: the same 6,960 a node as later on 102.
+Requests for 300 machines were refused, and the most that could be had for nodes was 109.
 
-None of these was tried:
-
-1. Lengthen a lane's gap between flushes with its number of links, and the gap between a node's replies likewise.
-2. Shed load in the caller on `overloaded`, before an event is stored on some shards and has to be forwarded to the rest.
-3. Pace a replica's catch-up behind its peers' requests.
+One ladder on 102 nodes was void. A node started while the previous cluster still ran, was told that it was no member, and exited. Its two partners couldn't found their shards,
+so 14% of answers were `catching_up`, and the cluster saturated at 391,000.
