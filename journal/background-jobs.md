@@ -29,7 +29,7 @@ of two cores and 256 MiB, on a busy machine:
 | unpaced | 36,300 and 36,600 | 122 and 440 |
 | paced | 33,800 and 29,900 | 39 and 214 |
 
-It is now paced, and only jumps the queue. A shard also stops less often: it may borrow half its share again while the node has room. Three runs at 45,000 events/s
+It was then paced, and only jumped the queue, until [lasting overload](overload.md#the-collapse-after-a-while) showed that it needs longer turns. A shard also stops less often: it may borrow half its share again while the node has room. Three runs at 45,000 events/s
 were too noisy to show what that gains.
 
 **Steps.** Between two calls of `Pace`, a recompute took 65 to 75 µs at the median and under 200 µs at the 90th percentile, also on a key with 500,000 new members.

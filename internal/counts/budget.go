@@ -60,6 +60,9 @@ func (b *Budget) exhausted(own int64) bool {
 	return own >= b.liveShare()/2*3 || b.live.Load() >= b.liveBytes()/10*9
 }
 
+// tight reports that recomputes have fallen behind, so that shards will soon stop.
+func (b *Budget) tight() bool { return b.hurried.Load() > 0 || b.live.Load() >= b.liveBytes()/100*65 }
+
 func (b *Budget) chargeFilters(moreBytes int64) {
 	b.filters.Add(moreBytes)
 	b.cache.SetLimit(b.cacheBytes())

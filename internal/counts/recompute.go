@@ -16,6 +16,8 @@ const (
 	expiryStep = feature.Hour
 	// mostTurnsSkipped bounds what a restart of a saturated node must replay.
 	mostTurnsSkipped = 3
+	// tightTurn is how long a recompute keeps its core while memory is tight.
+	tightTurn = 8 * time.Millisecond
 )
 
 // A recomputer is the state of the batch jobs.
@@ -116,6 +118,21 @@ func (s *Store) endHurry() {
 	}
 }
 
+// recomputePace gives way at every step, but only once a turn while memory is tight. Under lasting overload no core is
+// ever idle, and slowing requests down costs far less than shards that stop.
+func (s *Store) recomputePace() func() {
+	h := s.cfg.Host
+	var turnEnds time.Duration
+	return func() {
+		if s.cfg.Budget.tight() && h.Now() < turnEnds {
+			h.Pace(host.Urgent)
+			return
+		}
+		h.Pace(host.Batch)
+		turnEnds = h.Now() + tightTurn
+	}
+}
+
 func (s *Store) setRecomputeTimer(g *generation) {
 	if g.timerSet || g.inline.Last() == 0 {
 		return
@@ -164,6 +181,7 @@ func (s *Store) runRecompute() {
 	}
 	r.queued = false
 	view, base, job := s.view, s.batch.Retain(), s.job(s.current().after)
+	job.Pace = s.recomputePace()
 	job.Copies = int(s.generations[0].inline.Last())
 	var result batch.Result
 	ok, err := s.attempt(func() (err error) {
