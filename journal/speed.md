@@ -63,3 +63,19 @@ The full benchmark was worse than these short runs led us to expect: with attack
 - **Let the third replica only store.** Its snapshot is nearly always thrown away.
 - **Drop log pages from the cache** once they are recomputed. Fresh pages made `pwrite` 9% of a node's CPU.
 - Profile-guided builds weren't tried: the profile is misses, not instructions.
+
+## Earlier figures
+
+These were in docs/performance.md, at `9d14471` and `16890db`. With 30 million cards, runs of 20 s had a p99 of 2.4 ms at 54,000 events/s and 3.0 at 104,000, and refusals began at 139,000.
+A minute at 169,000 was 76% to 89% `ok` with 10,000 cards, and 53% on a starved host. A hot key of 50,000/s had a p99 of 79 ms, `strict` 98 and HTTP 6.8 at 54,000/s, and a node's death cost 90 ms in its worst second at 104,000/s.
+TLS added 4% to 6% to the CPU, and hasn't been timed since.
+
+We then ran `7d7fef8` and `432ddfe` in turn, three times each, for 12 s with 10,000 cards, so probably without a recompute:
+
+| build | vCPU wait, s in about 37 | p99 at 104,000/s, ms | p99 at 169,000/s | CPU at 169,000/s, µs | memory, GB |
+| --- | --- | --- | --- | --- | --- |
+| `7d7fef8` | 36, 18, 1 | 111, 8.00, 2.45 | 89% `ok`, 134, 4.51 | 97, 78, 72 | 11 to 13 |
+| `432ddfe` | 12, 1, 4 | 4.67, 2.54, 2.32 | 6.97, 3.39, 4.80 | 68, 64, 67 | 7.4 |
+
+The older build met the busier host, so only its last run is a fair match. Against that, plain traffic costs about a tenth less CPU, and its p99 is not clearly better. The large gains were in hot keys, `strict`, faults and memory.
+Short runs still mislead: at 169,000/s with 30 million cards, 12 s were all `ok` for 75 µs an event, and 60 s were 97.4% `ok` for 92.
