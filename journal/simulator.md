@@ -51,8 +51,12 @@ Seeds are those of the commit of the time.
 - A wiped disk that was replaced by a current copy before the node started was taken for unproven.
 - The check of `duplicate` was first written as exact, and then excused resends. That alarm was right after all: [the flag was fixed](request-path.md#the-duplicate-flag), and the excuse removed.
 
-## A seed that still fails
+## Two seeds that still fail
 
 At `faebf1b`, 17,000 fresh seeds of all eight kinds passed, and one didn't: `features3`, seed 1001920. A byte is flipped in an old log file of one node, a backfill reads it three seconds later
 while another node is paused, and that shard's answers are flagged until the pause ends. No value is wrong. Those are two faults, but the simulator counts the first as over once its node serves.
 The replica could go on answering from its views until the others are back; that isn't built, and the check is unchanged.
+
+At `b219359`, 10,600 more passed, and `moving3` seed 2000186 never recovered. A node took over a seat and was rolled back to before it had the shard, the other two lost power, and the map
+no longer named it. Having no replica, it never answers the roll call, so the shard waits for `accept-risk`, with its answers flagged. The likely fix is for a waiting shard
+to have that node make a blank replica. That changes who counts in a resume, so it needs the long search, and isn't built.

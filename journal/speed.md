@@ -53,7 +53,7 @@ One large effect was no part of the product. With the generator allowed on the c
 Queues in the nodes' sockets keep every core on requests, which starves the logs, which lengthens every list. The first version of the window took a queue that filled now and then for
 overload, and refused 1.4% of calls at a median of 2 ms.
 
-## Where it stands, and what to try next
+## After the first round
 
 With recomputes running, an event costs about 94 µs over three nodes at 100,000 events/s, and 165,000 is at saturation. About a third of that is the recompute and the colder reads after it.
 The full benchmark was worse than these short runs led us to expect: with attacks and 30 million cards, refusals began near 135,000, and over a minute at 169,000 the rate served fell after 10 s.
@@ -63,6 +63,8 @@ The full benchmark was worse than these short runs led us to expect: with attack
 - **Let the third replica only store.** Its snapshot is nearly always thrown away.
 - **Drop log pages from the cache** once they are recomputed. Fresh pages made `pwrite` 9% of a node's CPU.
 - Profile-guided builds weren't tried: the profile is misses, not instructions.
+
+[latency.md](latency.md) has what came of these, and [applying.md](applying.md) of the log's pages.
 
 ## Earlier figures
 
