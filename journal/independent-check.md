@@ -30,10 +30,10 @@ Everything ran on one machine whose load average was 30 to 95, so nothing here s
 | During a move, one node's failure flagged about 300 requests over 8 s | Four nodes on two starved cores; none on four cores | Kept as a limit. No value was wrong |
 | The simulator's `-story` example printed nothing | It lacked `-v` | Fixed |
 
-Three caveats were reported, and kept as documented: the rejects file of an import holds raw identifiers, any token can obtain the hashing
-secret, and two kinds of value can be off, unflagged, while an erasure is swept.
+Three caveats were reported. One is kept as documented: the rejects file of an import holds raw identifiers. Two have since been fixed:
+obtaining the hashing secret needs a client or admin role, and values that an erasure puts in doubt are flagged.
 
-## The last round
+## That check's last round
 
 At `e6338ed`, each was run once, and every check that it exercised passed.
 
@@ -46,3 +46,39 @@ At `e6338ed`, each was run once, and every check that it exercised passed.
 | The move and backfill | 13,176 | 304,337 |
 
 So did the meanings, the faults on `velocity dev` (4,464 requests, on a real disk), and the three cases of two bad folders.
+
+## A second recorder and checker
+
+Another model wrote its own recorder and checker, and ran them over HTTP, gRPC and Go, with hot keys, moves, backfills, imports and erasures. No count was wrong in any round.
+
+| finding | outcome |
+| --- | --- |
+| Percent-encoded parameter names were refused | Fixed in `4723f27` |
+| An import aborted beside a feature change | Fixed in `7056592` |
+| An export repeated rows after an erasure | Fixed in `f3631ff` |
+| Calls with long timeouts were refused on starved cores | [Fixed](overload.md#slow-is-not-overloaded) |
+| A stored write that timed out said `duplicate: false` | Fixed in `faebf1b` |
+| On starved cores, a backfill and an import once didn't end in 90 s | Unexplained |
+
+### At `b219359`
+
+A checker that wrote neither it nor Velocity ran it once. Ten of its 11 runs passed, and **one failed**.
+
+| promise | checked | broken |
+| --- | --- | --- |
+| Acknowledged events survive, and a minority refuses | 4,235,607 | **1,421** |
+| Reads count all that was acknowledged, and their own event | 22,246,485 | 0 |
+| An id counts once, and buckets equal a recount | 26,756,396 | 0 |
+| What isn't right is flagged, with a true age | 2,544,272 | 0 |
+| The fault test, availability, the API and the commands | 1,108,478 | 0 |
+
+All 1,421 were in one run, where a node whose outgoing bytes were held back went on storing writes and answering `ok`. All 1,317,660 acknowledged writes were in the log.
+
+**The likely cause is an open bug: a node can take a peer's addresses in place of its own `--peers`.** When a peer's welcome carries a newer map, `Pool.dial` keeps that map's addresses,
+also in a node's own pool. This check cuts links by giving each node its own proxies in `--peers`, so the node could reach a real majority through another's proxy.
+The failed run's connections weren't recorded, but the same happened when staged on three nodes:
+
+1. Give each node its own proxies, change a feature, and restart the first two nodes in turn. The third is now connected to the first's proxies.
+2. Hold back what the third's own proxies send. A write through it is `stored`. Without the feature change it keeps to its own addresses, and the write is `unknown`.
+
+That breaks "addresses always follow `--peers`" in [operations](../docs/operations.md), and matters only where nodes' lists differ. [Real power cuts](separate-machines.md#power-cuts-again) at the same commit passed.

@@ -34,6 +34,19 @@ The first two were later reproduced on one machine and fixed there: see [handing
   On loopback, three nodes of 2 cores at 18,800 a second stayed all ok through the return of an emptied node, so the cause is unknown.
 - **Overload lowers throughput**, to a third of the best at 30 nodes, and left backlogs on three of 28 groups at 84 nodes.
 
+## Power cuts again
+
+Since those rounds, the write-ahead log is written before a frame is served, and handovers have changed. So an independent checker ran `b219359` on four nodes of 2 cores
+with TLS, under `fault-test record` at 600 requests a second and `load` at 1,000. Each round ran once, for 100 s.
+
+| faults | writes stored | result |
+| --- | --- | --- |
+| One node, named in `--faulty`, was rebooted four times while seats moved, three of them during a drain, and cut off from the other nodes once | 47,294 | All 14 exercised checks pass, **`available` too**, over 82,904 requests. All of `load`'s 100,004 answers were ok |
+| Two power cuts of one node, three of all nodes (two lost the witnesses, one of those during a drain), and a split into two and two. Three features were changed and backfilled 11 times meanwhile | 41,765 | All 13 exercised checks pass. Two more changes failed at once, since their node was down |
+
+Both audits were clean, over 716,118 and 1,624,563 buckets, and `load` found no wrong answer. Wiped or full disks, packet loss and clocks weren't repeated.
+Three of the nodes then took [lasting overload](../docs/scaling.md#overload), without TLS.
+
 ## Scale
 
 Current figures are in [scaling](../docs/scaling.md). The first attempt, at `75101ae`, served 21,800 a second on 3 nodes, 46,600 on 30 and 41,100 on 84, with a p99
