@@ -149,7 +149,8 @@ func (s *server) ready() bool { return !s.draining.Load() && s.node.Ready() }
 // serve answers callers and other nodes until ctx ends and the requests in progress have finished.
 func (s *server) serve(ctx context.Context, listener net.Listener) {
 	// Requests go through the cluster, like any caller's, so they don't depend on this node's replicas.
-	coordinators := pool.New(pool.Options{TLS: s.peerTLS, From: s.id}, s.view.Load().Map, event.NewHasher(s.Secret))
+	ownMap := func() *cluster.Map { return s.view.Load().Map }
+	coordinators := pool.New(pool.Options{Own: ownMap, TLS: s.peerTLS, From: s.id}, s.view.Load().Map, event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)
 	coordinators.Adopt(s.view.Load().Map) // one may have come just now
 	requests := client.Over(coordinators, s.metrics.ObserveReply)

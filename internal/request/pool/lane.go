@@ -171,6 +171,9 @@ func (l *lane) close() {
 // dial connects to a node, and takes any newer map that it offers.
 func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) {
 	m := p.welcomed.Load()
+	if p.options.Own != nil {
+		m = p.options.Own()
+	}
 	node := cmp.Or(m.Node(id), p.Map().Node(id))
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
