@@ -74,11 +74,15 @@ A checker that wrote neither it nor Velocity ran it once. Ten of its 11 runs pas
 
 All 1,421 were in one run, where a node whose outgoing bytes were held back went on storing writes and answering `ok`. All 1,317,660 acknowledged writes were in the log.
 
-**The likely cause is an open bug: a node can take a peer's addresses in place of its own `--peers`.** When a peer's welcome carries a newer map, `Pool.dial` keeps that map's addresses,
+**The likely cause: a node could take a peer's addresses in place of its own `--peers`.** When a peer's welcome carried a newer map, `Pool.dial` kept that map's addresses,
 also in a node's own pool. This check cuts links by giving each node its own proxies in `--peers`, so the node could reach a real majority through another's proxy.
 The failed run's connections weren't recorded, but the same happened when staged on three nodes:
 
 1. Give each node its own proxies, change a feature, and restart the first two nodes in turn. The third is now connected to the first's proxies.
 2. Hold back what the third's own proxies send. A write through it is `stored`. Without the feature change it keeps to its own addresses, and the write is `unknown`.
 
-That breaks "addresses always follow `--peers`" in [operations](../docs/operations.md), and matters only where nodes' lists differ. [Real power cuts](separate-machines.md#power-cuts-again) at the same commit passed.
+That broke "addresses always follow `--peers`" in [operations](../docs/operations.md), and mattered only where nodes' lists differ. [Real power cuts](separate-machines.md#power-cuts-again) at the same commit passed.
+
+### At `c1e9bae`
+
+That commit fixes it, and the staged write is now `unknown`. The whole check was run once more, unchanged: all 11 runs passed, with 4,545,625, 21,710,369, 26,415,987, 3,082,696 and 1,046,841 things checked in the rows above.

@@ -47,7 +47,9 @@ Now a recompute keeps its core for a turn once that memory is 65% full. Three cl
 | 2 ms | 31,000 to 57,000 | all served, at 19 to 29 ms |
 | **8 ms** | 38,000 to 67,000 | all served, at 8 to 13 ms |
 
-All three served 80,000 to 100,000 in the first seconds, before they owed any recompute. Without overload, at 29,000/s with 512 MiB, each second's p99 was 7 to 24 ms without turns and 6 to 23 with them.
+With 30 million cards in nodes of 1 GiB, at 169,000 events/s, `ok` answers rose from 56% to 77%; one run each, on different hosts.
+
+All three clusters served 80,000 to 100,000 in the first seconds, before they owed any recompute. Without overload, at 29,000/s with 512 MiB, each second's p99 was 7 to 24 ms without turns and 6 to 23 with them.
 
 ## Slow is not overloaded
 
