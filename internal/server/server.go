@@ -150,9 +150,9 @@ func (s *server) ready() bool { return !s.draining.Load() && s.node.Ready() }
 func (s *server) serve(ctx context.Context, listener net.Listener) {
 	// Requests go through the cluster, like any caller's, so they don't depend on this node's replicas.
 	ownMap := func() *cluster.Map { return s.view.Load().Map }
-	coordinators := pool.New(pool.Options{Own: ownMap, TLS: s.peerTLS, From: s.id}, s.view.Load().Map, event.NewHasher(s.Secret))
+	coordinators := pool.New(pool.Options{Own: ownMap, TLS: s.peerTLS, From: s.id}, ownMap(), event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)
-	coordinators.Adopt(s.view.Load().Map) // one may have come just now
+	coordinators.Adopt(ownMap()) // one may have come just now
 	requests := client.Over(coordinators, s.metrics.ObserveReply)
 	others := admin.NewClient("", s.peerTLS, "")
 	web := s.newWebServer(requests, coordinators.Gap, others)
