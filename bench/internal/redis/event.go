@@ -2,11 +2,12 @@ package redis
 
 import (
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"github.com/valkey-io/valkey-go"
+
+	"example.com/velocity/bench/internal/population"
 )
 
 const keysPerEvent = 5
@@ -21,28 +22,21 @@ type event struct {
 
 // generate returns an event of the everyday mix for each due time. 5% are copies of one of the 1,000 before.
 func generate(due []time.Duration, start uint32) []event {
-	card, account, device, ip, merchant := zipf(300e6), zipf(200e6), zipf(60e6), zipf(50e6), zipf(100e3)
 	events := make([]event, len(due))
 	for i := range events {
 		if i > 0 && rand.Float64() < 0.05 {
 			events[i] = events[i-1-rand.N(min(i, 1000))]
 			continue
 		}
-		e, who := event{id: uint64(i), typ: login, time: start + uint32(due[i]/time.Second)}, account()
-		if rand.Float64() < 0.27 {
-			e.typ, e.amount, who = auth, 1+rand.Uint32N(50_000), card()
+		e, who := event{id: uint64(i), typ: login, time: start + uint32(due[i]/time.Second)}, population.Accounts.Draw()
+		if population.DrawAuth() {
+			e.typ, e.amount, who = auth, population.DrawAmount(), population.Cards.Draw()
 		}
-		on := device()
-		e.keys = [keysPerEvent]uint64{who, on, ip(), who, on<<20 | merchant()}
+		on := population.Devices.Draw()
+		e.keys = [keysPerEvent]uint64{who, on, population.Addresses.Draw(), who, on<<20 | population.Merchants.Draw()}
 		events[i] = e
 	}
 	return events
-}
-
-// zipf draws ranks with the exponent 0.8.
-func zipf(population float64) func() uint64 {
-	span := math.Pow(population, 0.2) - 1
-	return func() uint64 { return uint64(math.Pow(1+rand.Float64()*span, 5)) }
 }
 
 // kind returns the index in kinds of one of the event's keys.
