@@ -76,7 +76,7 @@ func main() {
 		return
 	}
 	if len(s.Pieces) == 0 && len(s.Merge) == 0 {
-		s.Pieces = []string{"ladder", "death", "cases", "overload", "priorities", "import", "state", "floor", "redis"}
+		s.Pieces = []string{"ladder", "death", "cases", "hot-key", "overload", "priorities", "import", "state", "floor", "redis"}
 	}
 	command.FatalIfErrorf(run(ctx, &s))
 }
