@@ -132,6 +132,7 @@ func TestLargeStoreOpensFromItsFootersAndReportsItsMemory(t *testing.T) {
 	commit(t, s, keys, 30, forever)
 	commit(t, s, keys[n/4:], 1, forever)
 
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // each thread that a collection starts would add 5 KiB to the heap
 	before := heapBytes()
 	read := during(&files.readBytes, func() { s = openStore(t, files, nil) })
 	measured, reported := heapBytes()-before, s.Stats().MemoryBytes
