@@ -64,3 +64,5 @@ Opening read every filter. It now reads footers, and filters load in the backgro
 Found in review, with the package's tests. Worst RAM a key over 25 commits, by the size of the values: 3.5 bytes at 20, 3.9 at 200, 4.3 at 300 and 5.6 at 600.
 The test used to hold values of 600 bytes to 4. The presence filter is new, and a block now ends at 4 KiB in place of 16, so long values have more fences.
 After a flood, 89 to 94% of the keys that were read twice are cached, where the test used to demand 99%. Of those read three times, 100% are.
+With 16 segments a stored key costs 1.04 reads, and the test allows 1.06 where it allowed 1.01: a segment's filter went from 16 bits a key to 11, to pay for the presence filter.
+A key never seen costs under 0.004 reads, where the test allowed 0.012. The heap holds about 7% more than the store reports, where the test allowed 3%.
