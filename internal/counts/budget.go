@@ -32,9 +32,6 @@ func NewBudget(bytes int64) *Budget {
 	return b
 }
 
-// Bytes returns the budget's size.
-func (b *Budget) Bytes() int64 { return b.bytes }
-
 // CacheStats describes the cache of cold keys.
 func (b *Budget) CacheStats() coldstore.CacheStats { return b.cache.Stats() }
 

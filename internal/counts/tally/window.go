@@ -9,9 +9,9 @@ import (
 
 // A Window is a family's windows at one moment.
 type Window struct {
-	Family         *feature.Family
-	Starts         [feature.FamilySize]int64 // the earliest event time that each feature counts
-	Long, Distinct uint8                     // masks
+	Family   *feature.Family
+	Starts   [feature.FamilySize]int64 // the earliest event time that each feature counts
+	Distinct uint8                     // a mask
 
 	from, until int64 // the moments that have these Starts
 }
@@ -23,9 +23,6 @@ func NewWindow(family *feature.Family, asOf int64) Window {
 		w.Starts[i] = f.WindowStart(asOf)
 		w.from = max(w.from, w.Starts[i]+f.Window)
 		w.until = min(w.until, w.Starts[i]+f.Window+f.Bucket)
-		if !f.Short() {
-			w.Long |= 1 << i
-		}
 		if f.Kind == feature.Distinct {
 			w.Distinct |= 1 << i
 		}
