@@ -64,6 +64,7 @@ func (w *world) heal() {
 			w.gentle = true
 			w.reader = newCaller(w) // the first was kept from hearing of maps
 			w.checkFinalCounts()
+			w.checkAllAnswered()
 			return
 		} else if attempt > 2*len(w.layout.Shards) || !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.flipped }) {
 			w.broke("audit: %v", problem)
@@ -90,6 +91,19 @@ func (w *world) awaitQuiet() bool {
 		w.noteStatus()
 	}
 	return quiet
+}
+
+// checkAllAnswered finds the requests that never ended, which no check of an answer can.
+func (w *world) checkAllAnswered() {
+	overdue := 0
+	for r, c := range w.open {
+		if r.overdue(w.Now()) && !c.host.Killed() {
+			overdue++
+		}
+	}
+	if overdue > 0 {
+		w.broke("%d requests were never answered", overdue)
+	}
 }
 
 func (w *world) checkFinalCounts() {

@@ -122,11 +122,13 @@ func (r *request) figures(field int, counts, countsDecline func(*attempt) bool) 
 	return values
 }
 
+func (r *request) overdue(now time.Duration) bool { return now-r.began > r.Timeout+50*time.Millisecond }
+
 // check holds an answer to the promises, and records its outcome.
 func (w *world) check(r *request) {
 	w.note("answer for group %d keys %v, %+v, begun %v, strict %v: %s %v",
 		r.group.number, r.keys, r.attempt, r.began, r.Strict, r.Outcome, r.Values.All())
-	if w.Now()-r.began > r.Timeout+50*time.Millisecond {
+	if r.overdue(w.Now()) {
 		w.broke("an answer took %v, past its timeout of %v", w.Now()-r.began, r.Timeout)
 	}
 	for i, v := range r.Values.All() {

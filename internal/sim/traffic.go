@@ -190,6 +190,7 @@ func (w *world) submit(c *caller, r *request, b *event.Builder, head event.Head,
 		r.Timeout = 6 * time.Second
 	}
 	r.Done = func() {
+		delete(w.open, r)
 		w.check(r)
 		if then != nil {
 			then(r)
@@ -199,5 +200,6 @@ func (w *world) submit(c *caller, r *request, b *event.Builder, head event.Head,
 		}
 	}
 	r.sent(head.Time)
+	w.open[r] = c
 	c.coordinator.Submit(&r.Call)
 }

@@ -55,7 +55,8 @@ type world struct {
 	layout   *cluster.Map
 	machines []*machine
 	callers  []*caller
-	reader   *caller // reads just after acknowledgements, from any majority and by the first map
+	reader   *caller              // reads just after acknowledgements, from any majority and by the first map
+	open     map[*request]*caller // the requests that have yet to be answered
 	leapt    time.Duration
 	network  network
 	ledger   ledger
@@ -86,7 +87,7 @@ func Run(options Options) (report Report) {
 func newWorld(options Options, defs *feature.Set) *world {
 	scheduler := simhost.New(options.Seed)
 	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
-	w.gentle = w.chance(0.25)
+	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25)
 	var nodes []cluster.Node
 	spares := pick(w, 0, 0, 1)
 	if options.Moves {
