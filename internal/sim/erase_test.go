@@ -214,7 +214,7 @@ func TestAnErasureOutlastsFaultsAndReplays(t *testing.T) {
 		b, head := x.payment(x.card, 128)
 		imported := false
 		w.machines[0].node.StartImport([][]byte{b.Append(nil, w.hasher, head)}, func(err error) { imported = err == nil })
-		w.await(func() bool { return imported })
+		w.mustAwait("the import", func() bool { return imported })
 		x.expect("after a replay", 0, 255, 1)
 		x.expectGone("after a replay")
 
@@ -268,7 +268,7 @@ func TestEveryOKValueIsRightThroughoutASweep(t *testing.T) {
 			w.recomputeAll()
 		}
 		x.erase()
-		w.await(x.inEffect)
+		w.mustAwait("the erasure", x.inEffect)
 		for range 100 {
 			if w.chance(0.2) {
 				x.exchange(early, head)
@@ -301,11 +301,11 @@ func TestEventsThatAreImportedAgainDuringASweepCountOnce(t *testing.T) {
 			m.host.Hold(host.Batch)
 		}
 		x.erase()
-		w.await(x.inEffect)
+		w.mustAwait("the erasure", x.inEffect)
 		w.Run(time.Second)
 		imported := false
 		w.machines[0].node.StartImport(early, func(err error) { imported = err == nil })
-		w.await(func() bool { return imported })
+		w.mustAwait("the import", func() bool { return imported })
 		w.Run(2 * time.Second)
 		for _, m := range w.machines {
 			m.host.Release(host.Batch)
@@ -341,7 +341,7 @@ func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
 			w.recomputeAll()
 			w.holdSweeps(true)
 			x.erase()
-			w.await(x.inEffect)
+			w.mustAwait("the erasure", x.inEffect)
 			x.expect("before the sweep", 0, 63, erasing)
 			if v := x.exchange(onOtherDevice(999))[featuresPerKey+members]; v != (answer.Value{Status: answer.OK, Value: 1}) {
 				w.broke("a device that never saw the card has the members %+v", v)

@@ -23,10 +23,13 @@ func (w *world) moveFirstSeat() (involved []*machine) {
 
 // awaitUnsettled runs until a node's replica of shard 0 has applied a change of holder.
 func (w *world) awaitUnsettled(id cluster.NodeID) {
-	w.RunUntil(func() bool {
+	unsettled := w.RunUntil(func() bool {
 		r := w.machines[id-1].node.Replica(0)
 		return r != nil && !r.Status().Settled
 	}, 3*time.Second)
+	if !unsettled {
+		w.broke("n%d never saw the handover begin", id)
+	}
 }
 
 func TestAHandoverOutlastsTheLossOfAnyOneNode(t *testing.T) {

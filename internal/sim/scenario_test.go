@@ -21,6 +21,13 @@ func busyWorld(t *testing.T, nodes, shards int) *world {
 	return w
 }
 
+// mustAwait is await for something without which a scenario would check nothing.
+func (w *world) mustAwait(what string, happened func() bool) {
+	if !w.await(happened) {
+		w.broke("%s never happened", what)
+	}
+}
+
 // call submits a request and waits for its answer.
 func (w *world) call(c *caller, r *request, b *event.Builder, head event.Head) *request {
 	done := false

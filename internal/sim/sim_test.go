@@ -80,8 +80,8 @@ func runSeed(t *testing.T, seed uint64, options Options) Report {
 func TestSeedReplays(t *testing.T) {
 	for seed := range uint64(8) {
 		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0, Features: seed%3 == 0}
-		if a, b := Run(options), Run(options); a.Trace != b.Trace || a.Trace == 0 {
-			t.Errorf("seed %d gave traces %x and %x", seed, a.Trace, b.Trace)
+		if a, b := Run(options), Run(options); a.Trace != b.Trace || a.Trace == 0 || len(a.Broken) > 0 {
+			t.Errorf("seed %d gave traces %x and %x, and broke %q", seed, a.Trace, b.Trace, a.Broken)
 		}
 	}
 }
