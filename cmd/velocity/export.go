@@ -69,8 +69,7 @@ func (c *exportCommand) printSummary(summary export.Summary) error {
 	}
 	fmt.Fprintf(os.Stderr, "Exported %d %s as of %s.\n", summary.Rows, c.What, asOf)
 	if len(summary.Partial) > 0 {
-		fmt.Fprintf(os.Stderr, "Still backfilling, so the export may lack part of their windows: %s. "+
-			"A cluster restored from it would call them ok even so.\n", strings.Join(summary.Partial, ", "))
+		fmt.Fprintf(os.Stderr, "Still backfilling, so the export may lack part of their windows: %s.\n", strings.Join(summary.Partial, ", "))
 	}
 	return nil
 }

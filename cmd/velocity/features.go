@@ -17,6 +17,9 @@ import (
 	"example.com/velocity/internal/request/coordinator"
 )
 
+// mapSpreads is how long it takes until idle nodes and clients have a new map too.
+const mapSpreads = 2 * coordinator.AskForMapEvery
+
 type featuresCommand struct {
 	Diff  featuresDiffCommand  `cmd:"" help:"Check a feature file, and show how it differs from the cluster's."`
 	Apply featuresApplyCommand `cmd:"" help:"Change the cluster's features to a file's, and backfill the new ones."`
@@ -74,7 +77,7 @@ func (f *featuresFlags) plan(ctx context.Context) (plan *featuresPlan, err error
 	next, err := control.ChangeFeatures(&current, plan.wanted)
 	if next != nil {
 		plan.Changes = current.Features.Diff(plan.wanted)
-		plan.Notes = append(plan.Notes, current.Features.Caveats(next.Upcoming)...)
+		plan.Notes = append(plan.Notes, current.Features.Caveats(next.Upcoming, time.Now().UnixMilli())...)
 	}
 	return plan, err
 }
@@ -157,7 +160,7 @@ func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map,
 			return nil, errors.New("another feature file was applied before this one's backfill had ended")
 		}
 	}
-	time.Sleep(2 * coordinator.AskForMapEvery) // by when idle nodes and clients have the map too
+	time.Sleep(mapSpreads)
 	return m, nil
 }
 

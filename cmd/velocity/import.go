@@ -9,6 +9,7 @@ import (
 	"time"
 	_ "time/tzdata" // --timezone must work in an image without system files
 
+	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/history/importer"
 	"example.com/velocity/internal/history/source"
 	"example.com/velocity/internal/history/spelling"
@@ -16,12 +17,14 @@ import (
 )
 
 type importCommand struct {
-	Files   []string      `arg:"" name:"file" help:"JSON Lines, CSV or Parquet. Text may be packed with gzip or zstd, and - is standard input."`
-	DryRun  bool          `help:"Check every row and load nothing."`
-	Resume  bool          `help:"Go on where the same import was interrupted."`
-	Rejects string        `placeholder:"FILE" help:"Where rows with problems go, raw identifiers included. The default is NAME.rejected.csv in this folder, and none in a dry run."`
-	Rate    uint          `placeholder:"N" help:"Load at most this many rows a second, to leave room for live traffic."`
-	Wait    time.Duration `default:"2m" help:"How long to keep trying when no node stores the events."`
+	Files      []string      `arg:"" name:"file" help:"JSON Lines, CSV or Parquet. Text may be packed with gzip or zstd, and - is standard input."`
+	DryRun     bool          `help:"Check every row and load nothing."`
+	Resume     bool          `help:"Go on where the same import was interrupted."`
+	Rejects    string        `placeholder:"FILE" help:"Where problems are listed. The default is NAME.rejected.csv in this folder, and none in a dry run."`
+	RawRejects bool          `help:"Put the rows themselves in that file too, raw identifiers included."`
+	Complete   bool          `help:"Vouch that the files have all the history that the cluster lacks, so that features which wait for it become ok." env:"-"`
+	Rate       uint          `placeholder:"N" help:"Load at most this many rows a second, to leave room for live traffic."`
+	Wait       time.Duration `default:"2m" help:"How long to keep trying when no node stores the events."`
 	readingFlags
 	clusterFlags
 	reportFlags
@@ -74,6 +77,12 @@ func (c *importCommand) Run(ctx context.Context) error {
 		err = fmt.Errorf("%w\nRun the same command with --resume to go on from row %d", err, report.Rows+1)
 	} else if problems := report.Rejected + report.Incomplete; err == nil && problems > 0 {
 		err = fmt.Errorf("%d of %d rows had problems", problems, report.Rows)
+		if c.Complete {
+			err = fmt.Errorf("%w, so the history isn't marked complete", err)
+		}
+	}
+	if report.Noted != nil {
+		time.Sleep(mapSpreads)
 	}
 	return errors.Join(c.printReport(report, options.Rejects, time.Since(began)), err)
 }
@@ -81,6 +90,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 func (c *importCommand) options(ctx context.Context) (o importer.Options, err error) {
 	o = importer.Options{
 		Files: c.Files, DryRun: c.DryRun, Resume: c.Resume, Rate: int(c.Rate), Patience: c.Wait, Rejects: c.Rejects,
+		RawRejects: c.RawRejects, Complete: c.Complete,
 	}
 	if o.Rejects == "" && !c.DryRun {
 		o.Rejects = filepath.Base(c.Files[0]) + ".rejected.csv"
@@ -131,15 +141,20 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 		rejects = ""
 	}
 	rate := int64(float64(r.Rows-r.Resumed) / took.Seconds())
+	var uncovered []admin.Uncovered
+	if r.Noted != nil {
+		uncovered = admin.FindUncovered(r.Noted.Features, time.Now())
+	}
 	for _, example := range r.Examples {
 		fmt.Fprintln(os.Stderr, example)
 	}
 	return c.print(struct {
 		importer.Report
-		DryRun      bool   `json:"dry_run"`
-		RowsPerS    int64  `json:"rows_per_s"`
-		RejectsFile string `json:"rejects_file,omitempty"`
-	}{r, c.DryRun, rate, rejects}, func() {
+		DryRun      bool              `json:"dry_run"`
+		RowsPerS    int64             `json:"rows_per_s"`
+		RejectsFile string            `json:"rejects_file,omitempty"`
+		Uncovered   []admin.Uncovered `json:"uncovered,omitempty"`
+	}{r, c.DryRun, rate, rejects, uncovered}, func() {
 		verb := "Loaded"
 		if c.DryRun {
 			verb = "Would load"
@@ -147,11 +162,14 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 		fmt.Printf("%s %d of %d rows (%s, %d rows/s).\n", verb, r.Loaded, r.Rows, took.Round(time.Millisecond), rate)
 		printCount(r.Resumed, "done before the interruption")
 		printCount(r.Expired, "left out, as too old to affect any window")
-		printCount(r.Incomplete, "loaded without a field that was bad or couldn't be derived")
+		printCount(r.Incomplete, "loaded without a field that was bad")
 		printCount(r.Rejected, "rejected")
-		if rejects != "" {
+		if rejects != "" && c.RawRejects {
 			fmt.Printf("The rows and reasons are in %s. It holds raw identifiers, so delete it when you are done.\n", rejects)
+		} else if rejects != "" {
+			fmt.Printf("The lines and reasons are in %s.\n", rejects)
 		}
+		printRollout(admin.Rollout{Uncovered: uncovered})
 	})
 }
 

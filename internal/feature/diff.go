@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // An Action is what a change does to a name.
@@ -61,13 +62,16 @@ func (s *Set) Matches(wanted *Set) bool {
 
 // Caveats names the new features of next, which Evolve made of s, whose windows the log can't or may not cover,
 // and says if the log will keep less.
-func (s *Set) Caveats(next *Set) (caveats []string) {
+func (s *Set) Caveats(next *Set, now int64) (caveats []string) {
 	for _, f := range next.Features {
 		switch kept := s.Retention() - s.IDMemory; {
 		case !f.AwaitsBackfill():
 		case next.declaredAt(f) == notYet:
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable for its first %s.",
 				f.Name, FormatDuration(f.Window)))
+		case next.declaredAt(f) > f.WindowStart(now):
+			caveats = append(caveats, fmt.Sprintf("%s looks back to before %s, from when the log lacks nothing that it needs. It will be "+
+				"unavailable until its window starts there.", f.Name, time.UnixMilli(next.declaredAt(f)).UTC().Format(time.RFC3339)))
 		case f.Window+f.Bucket > kept:
 			caveats = append(caveats, fmt.Sprintf("%s looks back further than the %s that the log keeps. If events have expired, it will be "+
 				"unavailable until the log covers its window.", f.Name, FormatDuration(kept)))

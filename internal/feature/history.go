@@ -13,8 +13,8 @@ const notYet = math.MaxInt64
 // derivedSlack covers events that were stamped in the future by a coordinator which didn't derive a field yet.
 const derivedSlack = 2 * Minute
 
-// An Addition is the fields and event types that one change declared: those from two numbers on, up to the next Addition's.
-// Earlier events lack them.
+// An Addition is fields and event types that earlier events lack: those from two numbers on, up to the next Addition's.
+// A change that declares some makes one, and so does an import that leaves a gap.
 type Addition struct {
 	Version    uint32 `json:"version"`
 	FirstField int    `json:"first_field"`

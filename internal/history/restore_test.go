@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -112,15 +113,89 @@ func TestALongerWindowCountsWhatAnImportGaveNoRow(t *testing.T) {
 	}
 }
 
-func TestAnExportNamesTheFeaturesThatItCannotRestoreWhole(t *testing.T) {
+// read returns a feature's value on a key as text, or else its reason.
+func read(t *testing.T, node *devcluster.Node, name, field, value string) string {
+	t.Helper()
+	var reply struct {
+		Features map[string]struct {
+			Reason string
+			Value  int64
+		}
+	}
+	query := map[string]any{"fields": map[string]string{field: value}, "features": []string{name}}
+	if err := post(node, "/v1/counts?timeout_ms=30000", query, &reply); err != nil {
+		t.Fatal(err)
+	}
+	return cmp.Or(reply.Features[name].Reason, fmt.Sprint(reply.Features[name].Value))
+}
+
+// daily makes one event of a card for each of some days, counting back.
+func daily(days int) (bodies []body) {
+	for day := range days {
+		at := time.Now().Add(-time.Hour - time.Duration(day)*24*time.Hour)
+		bodies = append(bodies, body{fmt.Sprint("d", day), "auth", at.UnixMilli(), map[string]any{"card": "c", "shop": "s"}})
+	}
+	return bodies
+}
+
+func TestALongerWindowWaitsForWhatAnImportLeftOut(t *testing.T) {
+	dir := t.TempDir()
+	before := writeFile(t, filepath.Join(dir, "before.yaml"), []byte(features))
+	after := writeFile(t, filepath.Join(dir, "after.yaml"), []byte(features+
+		"  - {name: week, events: [auth], by: [card], window: 7d, bucket: 1m}\n"+
+		"  - {name: quarter, events: [auth], by: [card], window: 90d}\n"))
+	nodes := devtest.Start(t, devcluster.Options{Nodes: 4, Features: before}).Nodes
+	past := writeLines(t, daily(60))
+	expect := func(when, want string) {
+		t.Helper()
+		for _, node := range nodes {
+			devtest.Eventually(t, func() error {
+				if got := read(t, node, "week", "card", "c") + " " + read(t, node, "quarter", "card", "c"); got != want {
+					return fmt.Errorf("%s, %s reads %s, not %s", when, node.Name, got, want)
+				}
+				return nil
+			})
+		}
+	}
+	velocity(t, nodes[3], "import", "--ignore", "shop", past)
+	if plan := velocity(t, nodes[0], "features", "apply", after).Stdout; !strings.Contains(plan, "quarter is unavailable until") {
+		t.Errorf("apply printed %s", plan)
+	}
+	expect("after the change", "7 backfilling")
+	if result := devtest.Run(t, "import", "--complete", past, "--addr", nodes[0].Addr); !strings.Contains(result.Stderr, "isn't marked") {
+		t.Errorf("an import whose rows were rejected gave %+v", result)
+	}
+	expect("after rejected rows", "7 backfilling")
+	velocity(t, nodes[1], "import", "--complete", "--ignore", "shop", past)
+	expect("after a complete import", "7 60")
+	velocity(t, nodes[2], "explain", "quarter", "card=c")
+}
+
+func TestARestoredClusterKnowsWhatItsSourceLackedAndErased(t *testing.T) {
 	dir := t.TempDir()
 	before := writeFile(t, filepath.Join(dir, "before.yaml"), []byte(features))
 	after := writeFile(t, filepath.Join(dir, "after.yaml"), []byte(strings.Replace(features, "{card:", "{shop: key, card:", 1)+
 		"  - {name: shop_auths, events: [auth], by: [shop], window: 1h}\n"))
-	node := devtest.Start(t, devcluster.Options{Nodes: 1, Features: before}).Nodes[0]
+	source := devtest.Start(t, devcluster.Options{Nodes: 1, Features: before})
+	node, older, newer := source.Nodes[0], filepath.Join(dir, "older.jsonl"), filepath.Join(dir, "newer.parquet")
+	velocity(t, node, "import", "--ignore", "shop", writeLines(t, daily(3)))
+	velocity(t, node, "export", "events", "-o", older)
+	velocity(t, node, "erase", "card=c", "--yes")
 	velocity(t, node, "features", "apply", after)
-	if summary := velocity(t, node, "export", "events", "--json").Stderr; !strings.Contains(summary, `"partial_features":["shop_auths"]`) {
+	summary := velocity(t, node, "export", "events", "--json", "-o", newer).Stderr
+	if !strings.Contains(summary, `"partial_features":["shop_auths"]`) {
 		t.Errorf("the summary is %s", summary)
+	}
+
+	writeFile(t, filepath.Join(dir, "restored", "credentials", security.SecretFile), readFile(t, source.CredentialsFile(security.SecretFile)))
+	restored := devtest.Start(t, devcluster.Options{Nodes: 1, Features: after, Dir: filepath.Join(dir, "restored")}).Nodes[0]
+	if report := velocity(t, restored, "import", older, newer).Stdout; !strings.Contains(report, "shop_auths is unavailable until") {
+		t.Errorf("the import printed %s", report)
+	}
+	velocity(t, restored, "erase", "--wait")
+	shop, card := read(t, restored, "shop_auths", "shop", "s"), read(t, restored, "card_auths", "card", "c")
+	if shop != "backfilling" || card != "0" {
+		t.Errorf("the new feature reads %s, and the erased card %s", shop, card)
 	}
 }
 

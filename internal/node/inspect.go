@@ -97,6 +97,15 @@ func (n *Node) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, visi
 	})
 }
 
+// Expired reports whether the local replica's log has let any events go.
+func (n *Node) Expired(id cluster.ShardID) (expired bool, err error) {
+	err = n.inspect(id, func(v shard.View) error {
+		expired = v.Expired()
+		return nil
+	})
+	return expired, err
+}
+
 // Rows visits the local replica's log, which by then holds every acknowledged event.
 func (n *Node) Rows(ctx context.Context, id cluster.ShardID, visit func(*event.Row) error) error {
 	if _, err := n.complete(ctx, id); err != nil {

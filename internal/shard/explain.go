@@ -56,7 +56,7 @@ func (r *Replica) readFigure(name string, query event.Event) (*Figure, error) {
 		return nil, ErrNotServing
 	}
 	f, asOf := r.defs.Feature(name), r.Host.Wall()
-	if f == nil || !f.Whole(asOf) || r.defs.CountedOn(f.Slot, &query) == nil {
+	if f == nil || f.AwaitsBackfill() || r.defs.CountedOn(f.Slot, &query) == nil {
 		return nil, errNotCounted
 	}
 	query.Erasures = r.erasures

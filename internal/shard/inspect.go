@@ -53,6 +53,9 @@ func (v View) Rows(visit func(*event.Row) error) error {
 	return v.files.rows(1, v.through, func(_ uint64, row *event.Row) error { return visit(row) })
 }
 
+// Expired reports whether the log has let any of its entries go.
+func (v View) Expired() bool { return v.files.log.First() > 1 }
+
 // InspectViews is Inspect for a reader that expects the views to match the log.
 func (r *Replica) InspectViews(read func(View) error) error {
 	return r.Inspect(func(v View) error {

@@ -20,7 +20,7 @@ const MaxSize = 64 << 10
 
 var (
 	eventKeys  = []string{"id", "type", "time", "fields"}
-	importKeys = []string{"id", "type", "time", "fields", "hashed"}
+	importKeys = []string{"id", "type", "time", "fields", "hashed", "export_note"}
 	queryKeys  = []string{"fields", "features"}
 	batchKeys  = []string{"events"}
 
@@ -40,10 +40,10 @@ type Decoder struct {
 	input  bytes.Buffer
 	body   string // the input, which decoded strings are slices of
 
-	event       intake.Event
-	query       intake.Query
-	fingerprint string
-	batch       [][]byte
+	event      intake.Event
+	query      intake.Query
+	provenance Provenance
+	batch      [][]byte
 }
 
 // Event reads the body of an event.
@@ -51,10 +51,20 @@ func (d *Decoder) Event(body []byte) (*intake.Event, error) {
 	return &d.event, d.decodeOne(body, eventKeys)
 }
 
-// Import reads an event that may also name, as "hashed", the secret under which its identifiers are already hashed.
-func (d *Decoder) Import(line []byte) (e *intake.Event, fingerprint string, err error) {
-	err = d.decodeOne(line, importKeys)
-	return &d.event, d.fingerprint, err
+// Provenance is what an export adds to an event.
+type Provenance struct {
+	Fingerprint string // of the secret under which the identifiers are already hashed
+	Note        string
+}
+
+// Import reads an event that may come from an export. The caller limits the size of a line that has a note.
+func (d *Decoder) Import(line []byte) (*intake.Event, Provenance, error) {
+	d.reset()
+	err := d.decode(line, importKeys, d.member)
+	if len(line) > MaxSize && d.provenance.Note == "" {
+		err = errTooLarge
+	}
+	return &d.event, d.provenance, err
 }
 
 // Query reads the body of a read.
@@ -81,13 +91,19 @@ func (d *Decoder) Batch(body []byte, most int) ([][]byte, error) {
 	return d.batch, err
 }
 
+var errTooLarge = intake.Errorf(intake.TooLarge, "", "the event is over %d KiB", MaxSize>>10)
+
 func (d *Decoder) decodeOne(body []byte, keys []string) error {
 	if len(body) > MaxSize {
-		return intake.Errorf(intake.TooLarge, "", "the event is over %d KiB", MaxSize>>10)
+		return errTooLarge
 	}
-	d.event, d.query = intake.Event{Fields: d.event.Fields[:0]}, intake.Query{Features: d.query.Features[:0]}
-	d.fingerprint = ""
+	d.reset()
 	return d.decode(body, keys, d.member)
+}
+
+func (d *Decoder) reset() {
+	d.event, d.query = intake.Event{Fields: d.event.Fields[:0]}, intake.Query{Features: d.query.Features[:0]}
+	d.provenance = Provenance{}
 }
 
 // decode calls member to read the value of each key of the object that is the whole body.
@@ -128,7 +144,9 @@ func (d *Decoder) member(key string) (err error) {
 	case "time":
 		d.event.Time, err = d.time()
 	case "hashed":
-		d.fingerprint, err = d.text(key)
+		d.provenance.Fingerprint, err = d.text(key)
+	case "export_note":
+		d.provenance.Note, err = d.text(key)
 	case "fields":
 		err = d.each('{', key, d.field)
 	case "features":

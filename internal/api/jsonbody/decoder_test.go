@@ -64,8 +64,8 @@ func TestQueryAndImport(t *testing.T) {
 		t.Errorf("got %+v, %v", q, err)
 	}
 	for _, c := range [][2]string{{`{"hashed": "ab"}`, "ab"}, {`{}`, ""}} {
-		if _, fingerprint, err := d.Import([]byte(c[0])); err != nil || fingerprint != c[1] {
-			t.Errorf("%s: got %q, %v", c[0], fingerprint, err)
+		if _, from, err := d.Import([]byte(c[0])); err != nil || from.Fingerprint != c[1] {
+			t.Errorf("%s: got %q, %v", c[0], from, err)
 		}
 	}
 }

@@ -39,7 +39,7 @@ type Options struct {
 type Summary struct {
 	Rows int64
 	AsOf time.Time // the export holds every event that was acknowledged by then
-	// Partial names the features whose windows the log doesn't cover. A cluster that is restored from it can't tell.
+	// Partial names the features whose windows the log doesn't cover, or may not yet.
 	Partial []string
 }
 
@@ -49,15 +49,21 @@ type encoder[Row any] interface {
 	close() error
 }
 
-// Events writes one row for each distinct copy in the event log. After an error, the output is incomplete.
+// Events writes one row for each distinct copy in the event log. The first also has a note, if the log lacks part of
+// history or identifiers were erased. After an error, the output is incomplete.
 func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	x, err := start(ctx, o)
 	if err != nil {
 		return Summary{}, err
 	}
-	rows := newEventLines(out, x.layout)
+	expired, err := x.anyExpired(ctx, o.Client)
+	if err != nil {
+		return x.summary, err
+	}
+	note := x.note(expired)
+	rows := newEventLines(out, x.layout, note)
 	if o.Format == Parquet {
-		rows = newEventParquet(out, x.layout)
+		rows = newEventParquet(out, x.layout, note)
 	}
 	distinct := newDeduper(copiesInMemory, func(e *event.Event) error {
 		if !transfer.Describes(x.layout.Features, e) {
@@ -71,7 +77,10 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	oneHomeEach := x.layout.Features.Version == 1 && x.layout.Tombstones.Len() == 0
 	for shard := range x.layout.Shards {
 		err := x.fromOneReplica(ctx, cluster.ShardID(shard), func(from transfer.Replica) error {
-			return o.Client.Events(ctx, from, func(e *event.Event) error { return final(distinct.add(e)) })
+			if err := o.Client.Events(ctx, from, func(e *event.Event) error { return final(distinct.add(e)) }); err != nil || expired {
+				return err
+			}
+			return checkNoneExpired(ctx, o.Client, from)
 		})
 		if err == nil && (oneHomeEach || shard == len(x.layout.Shards)-1) {
 			err = distinct.finish()

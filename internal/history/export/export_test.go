@@ -100,6 +100,16 @@ func TestAShardWithoutAReplicaFailsTheExport(t *testing.T) {
 	}
 }
 
+func TestEventsThatBeginToExpireFailAnExportThatPromisedAll(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	store(t, c, "a")
+	var asked atomic.Int64
+	c.Expired = func() bool { return asked.Add(1) > int64(len(c.Map.Shards)) }
+	if _, err := Events(t.Context(), io.Discard, Options{Client: c.Client}); err == nil || !strings.Contains(err.Error(), "began to expire") {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestBucketsInBothFormats(t *testing.T) {
 	c := historytest.Start(t, "secret")
 	c.Buckets = []counts.Bucket{

@@ -32,7 +32,7 @@ func (l lines[Row]) write(row Row) error {
 
 func (l lines[Row]) close() error { return l.out.Flush() }
 
-func newEventLines(out io.Writer, m *cluster.Map) encoder[*event.Event] {
+func newEventLines(out io.Writer, m *cluster.Map, note []byte) encoder[*event.Event] {
 	return newLines(out, func(dst []byte, e *event.Event) []byte {
 		dst = appendText(append(dst, `{"id":`...), e.ID())
 		dst = appendText(append(dst, `,"type":`...), m.Features.Types[e.Type])
@@ -45,7 +45,11 @@ func newEventLines(out io.Writer, m *cluster.Map) encoder[*event.Event] {
 				dst, separator = appendField(dst, e, uint8(number)), ","
 			}
 		}
-		return append(appendText(append(dst, `},"hashed":`...), m.Fingerprint), '}')
+		dst = appendText(append(dst, `},"hashed":`...), m.Fingerprint)
+		if note != nil {
+			dst, note = appendText(append(dst, `,"export_note":`...), note), nil
+		}
+		return append(dst, '}')
 	})
 }
 

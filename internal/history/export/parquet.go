@@ -33,23 +33,27 @@ type eventParquet struct {
 	writer *parquet.GenericWriter[any]
 	layout *cluster.Map
 
-	id, eventType, time, hashed int   // column numbers
-	fields                      []int // column numbers, by field number
+	id, eventType, time, hashed int    // column numbers
+	fields                      []int  // column numbers, by field number
+	noteColumn                  int    // negative without a note
+	note                        []byte // until the first row has it
 
 	row    parquet.Row
 	hashes [event.MaxFields][2 * event.HashSize]byte
 }
 
-func newEventParquet(out io.Writer, m *cluster.Map) encoder[*event.Event] {
-	schema := eventSchema(m.Features)
+func newEventParquet(out io.Writer, m *cluster.Map, note []byte) encoder[*event.Event] {
+	schema := eventSchema(m.Features, note != nil)
 	column := func(path ...string) int {
-		leaf, _ := schema.Lookup(path...)
-		return leaf.ColumnIndex
+		if leaf, ok := schema.Lookup(path...); ok {
+			return leaf.ColumnIndex
+		}
+		return -1
 	}
 	p := &eventParquet{
 		writer: parquet.NewGenericWriter[any](out, append([]parquet.WriterOption{schema}, parquetOptions...)...),
 		layout: m, id: column("id"), eventType: column("type"), time: column("time"), hashed: column("hashed"),
-		row: make(parquet.Row, len(schema.Columns())),
+		noteColumn: column("export_note"), note: note, row: make(parquet.Row, len(schema.Columns())),
 	}
 	for _, field := range m.Features.Fields {
 		p.fields = append(p.fields, column("fields", field.Name))
@@ -57,7 +61,7 @@ func newEventParquet(out io.Writer, m *cluster.Map) encoder[*event.Event] {
 	return p
 }
 
-func eventSchema(defs *feature.Set) *parquet.Schema {
+func eventSchema(defs *feature.Set, withNote bool) *parquet.Schema {
 	fields := parquet.Group{}
 	for _, field := range defs.Fields {
 		fields[field.Name] = parquet.Optional(parquet.String())
@@ -66,10 +70,14 @@ func eventSchema(defs *feature.Set) *parquet.Schema {
 		}
 	}
 	repetitive := parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
-	return parquet.NewSchema("event", parquet.Group{
+	columns := parquet.Group{
 		"id": parquet.String(), "type": repetitive, "time": parquet.Timestamp(parquet.Millisecond),
 		"fields": fields, "hashed": repetitive,
-	})
+	}
+	if withNote {
+		columns["export_note"] = parquet.Optional(parquet.String())
+	}
+	return parquet.NewSchema("event", columns)
 }
 
 func (p *eventParquet) write(e *event.Event) error {
@@ -79,6 +87,12 @@ func (p *eventParquet) write(e *event.Event) error {
 	set(p.eventType, required, parquet.ByteArrayValue([]byte(p.layout.Features.Types[e.Type])))
 	set(p.time, required, parquet.Int64Value(e.Time))
 	set(p.hashed, required, parquet.ByteArrayValue([]byte(p.layout.Fingerprint)))
+	if p.note != nil {
+		set(p.noteColumn, present, parquet.ByteArrayValue(p.note))
+		p.note = nil
+	} else if p.noteColumn >= 0 {
+		set(p.noteColumn, 0, parquet.NullValue())
+	}
 	for number, column := range p.fields {
 		switch field := uint8(number); {
 		case e.Identifiers.Has(field):

@@ -3,6 +3,7 @@ package historytest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ type Cluster struct {
 	Buckets []counts.Bucket // what shard 0 exports
 	// ManyHomes makes every shard the home of every event.
 	ManyHomes bool
+	// Expired says whether the log has let events go.
+	Expired func() bool
 	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
 	Fault func(node cluster.NodeID) error
 
@@ -42,6 +45,7 @@ type Cluster struct {
 // Start runs a cluster until the test ends.
 func Start(t testing.TB, secret string) *Cluster {
 	c := &Cluster{Hasher: event.NewHasher([]byte(secret)), Fault: func(cluster.NodeID) error { return nil }}
+	c.Expired = func() bool { return false }
 	var nodes []cluster.Node
 	for id := cluster.NodeID(1); id <= 3; id++ {
 		server := httptest.NewServer(transfer.NewHandler(id, node{c, id}, call))
@@ -51,7 +55,8 @@ func Start(t testing.TB, secret string) *Cluster {
 	}
 	c.Map = &cluster.Map{
 		Fingerprint: c.Hasher.Fingerprint(), Nodes: nodes, Features: featurefile.Reference(),
-		Shards: []cluster.Shard{{Seats: []cluster.NodeID{2, 3, 1}}, {Seats: []cluster.NodeID{1, 2, 3}}},
+		Control: cluster.Shard{Seats: []cluster.NodeID{3}},
+		Shards:  []cluster.Shard{{Seats: []cluster.NodeID{2, 3, 1}}, {Seats: []cluster.NodeID{1, 2, 3}}},
 	}
 	c.Client = transfer.Client{Addr: nodes[0].Addr, Call: call}
 	return c
@@ -84,7 +89,24 @@ type node struct {
 	id     cluster.NodeID
 }
 
-func (n node) Map() *cluster.Map { return n.shared.Map }
+func (n node) Map() *cluster.Map {
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	return n.shared.Map
+}
+
+func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	if !slices.Contains(n.shared.Map.Control.Seats, n.id) {
+		return errors.New("this node has no control seat")
+	}
+	next, err := change(n.shared.Map)
+	n.shared.Map = cmp.Or(next, n.shared.Map)
+	return err
+}
+
+func (n node) Expired(cluster.ShardID) (bool, error) { return n.shared.Expired(), nil }
 
 func (n node) Recompute(context.Context, cluster.ShardID) error { return n.shared.Fault(n.id) }
 
@@ -104,7 +126,7 @@ func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.R
 		if err := errors.Join(row.Event.Decode(encoded), n.shared.Fault(n.id)); err != nil {
 			return err
 		}
-		if n.shared.ManyHomes || n.shared.Map.Split(nil, &row.Event)[0].Shard == shard {
+		if n.shared.ManyHomes || n.Map().Split(nil, &row.Event)[0].Shard == shard {
 			row.Flags = event.Home
 		}
 		if err := visit(&row); err != nil {

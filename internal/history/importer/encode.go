@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/velocity/internal/api/jsonbody"
+	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/history/source"
@@ -27,7 +29,8 @@ type rowEncoder struct {
 	source   source.Options
 	times    spelling.TimeParser
 	cells    spelling.Cells
-	networks networkUses
+	networks networks
+	keepRows bool
 
 	json    jsonbody.Decoder
 	event   intake.Event
@@ -38,7 +41,7 @@ func newRowEncoder(r *run) *rowEncoder {
 	e := &rowEncoder{
 		defs: r.cluster.Map.Features, hasher: r.Hasher, skew: r.skew,
 		source: r.Reading.Source, times: spelling.TimeParser{Times: r.Reading.Times}, cells: r.Reading.Cells,
-		networks: findNetworkUses(r.cluster.Map.Features),
+		networks: findNetworks(r.cluster.Map.Features), keepRows: r.RawRejects,
 	}
 	e.json.ParseTime = e.times.Parse
 	return e
@@ -53,30 +56,36 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 	chunk := transfer.NewChunk(len(rows))
 	for i := range rows {
 		row := &rows[i]
-		parsed, fingerprint, err := e.parse(table, row)
+		parsed, from, err := e.parse(table, row)
+		fingerprint := from.Fingerprint
 		if err == nil && fingerprint != "" && fingerprint != e.hasher.Fingerprint() {
 			return fmt.Errorf("%s:%d: this export comes from a cluster with another secret (%s; this cluster's is %s), "+
 				"so its keys would match nothing here", path, row.Number, intake.Clip(fingerprint), e.hasher.Fingerprint())
 		} else if err == nil {
 			err = e.request.Import(e.defs, e.hasher, parsed, fingerprint, now)
 		}
+		if from.Note != "" {
+			if err := e.readNote(j, from); err != nil {
+				return fmt.Errorf("%s:%d: %w", path, row.Number, err)
+			}
+		}
 		j.totals.Rows++
 		switch {
 		case err != nil:
 			j.totals.Rejected++
-			j.problems = append(j.problems, newProblem(path, row, rejected, err.Error()))
+			j.problems = append(j.problems, e.problem(path, table, row, rejected, err.Error()))
 		case e.request.Time < oldest:
 			j.totals.Expired++
+			j.gaps.Types.Raise(parsed.Type, e.request.Time+e.defs.IDMemory+1) // it would have hidden later copies
 		default:
 			j.totals.Loaded++
 			chunk.Add(e.request.Encoded)
-			warnings := e.request.Warnings
 			if fingerprint != "" {
-				warnings = e.networks.appendMissed(warnings, parsed, now)
+				e.networks.noteMissing(&j.gaps, parsed)
 			}
-			if len(warnings) > 0 {
+			if warnings := e.request.Warnings; len(warnings) > 0 {
 				j.totals.Incomplete++
-				j.problems = append(j.problems, newProblem(path, row, incomplete, joinWarnings(warnings)))
+				j.problems = append(j.problems, e.problem(path, table, row, incomplete, joinWarnings(warnings)))
 			}
 		}
 		if chunk.Size() > transfer.MaxChunk/2 {
@@ -89,6 +98,19 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 	return send(chunk)
 }
 
+// readNote takes an export's note, even from a row that is rejected.
+func (e *rowEncoder) readNote(j *job, from jsonbody.Provenance) error {
+	var note control.Note
+	if from.Fingerprint != e.hasher.Fingerprint() {
+		return errors.New("export_note belongs on a row that is hashed under this cluster's secret")
+	} else if err := json.Unmarshal([]byte(from.Note), &note); err != nil {
+		return fmt.Errorf("export_note is damaged: %w", err)
+	}
+	j.notes = append(j.notes, note)
+	j.gaps.Add(note.Gaps)
+	return nil
+}
+
 func joinWarnings(warnings []intake.Warning) string {
 	messages := make([]string, len(warnings))
 	for i, w := range warnings {
@@ -97,13 +119,13 @@ func joinWarnings(warnings []intake.Warning) string {
 	return strings.Join(messages, "; ")
 }
 
-// parse returns the row's event, and the fingerprint under which it is hashed already, if it is.
-func (e *rowEncoder) parse(table *source.Table, row *source.Row) (_ *intake.Event, fingerprint string, err error) {
+// parse returns the row's event, and what an export has added to it.
+func (e *rowEncoder) parse(table *source.Table, row *source.Row) (_ *intake.Event, from jsonbody.Provenance, err error) {
 	switch {
 	case row.Err != nil:
-		return nil, "", row.Err
+		return nil, from, row.Err
 	case table == nil && !utf8.Valid(row.JSON):
-		return nil, "", errNotUTF8
+		return nil, from, errNotUTF8
 	case table == nil:
 		return e.parseJSON(row.JSON)
 	}
@@ -115,27 +137,29 @@ func (e *rowEncoder) parse(table *source.Table, row *source.Row) (_ *intake.Even
 		if column.Role == source.Ignored {
 			continue
 		} else if !utf8.ValidString(cell) {
-			return nil, "", errNotUTF8
+			return nil, from, errNotUTF8
 		}
 		value, err := e.value(&cells, column.Role, cell)
 		if err != nil {
-			return nil, "", fmt.Errorf("column %q: %w", column.Name, err)
+			return nil, from, fmt.Errorf("column %q: %w", column.Name, err)
 		}
 		if column.Role == source.Hashed {
-			fingerprint = value
+			from.Fingerprint = value
+		} else if column.Role == source.Note {
+			from.Note = value
 		} else if err := e.set(column.Role, value); err != nil {
-			return nil, "", err
+			return nil, from, err
 		}
 	}
-	return &e.event, fingerprint, nil
+	return &e.event, from, nil
 }
 
-func (e *rowEncoder) parseJSON(line []byte) (_ *intake.Event, fingerprint string, err error) {
-	parsed, fingerprint, err := e.json.Import(line)
+func (e *rowEncoder) parseJSON(line []byte) (*intake.Event, jsonbody.Provenance, error) {
+	parsed, from, err := e.json.Import(line)
 	if len(e.source.Ignore) > 0 {
 		parsed.Fields = slices.DeleteFunc(parsed.Fields, func(f intake.Field) bool { return e.source.Ignores(f.Name()) })
 	}
-	return parsed, fingerprint, err
+	return parsed, from, err
 }
 
 // value undoes a table's way of writing a cell.

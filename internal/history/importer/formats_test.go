@@ -188,7 +188,7 @@ func TestAnExportLoadsAsTheSameEvents(t *testing.T) {
 	}
 }
 
-func TestAnExportThatLacksANetworkIsIncompleteWithinItsWindow(t *testing.T) {
+func TestAnExportThatLacksANetworkLeavesItsFeaturesWaiting(t *testing.T) {
 	c := historytest.Start(t, "secret")
 	defs, err := featurefile.Parse("features", []byte(`
 fields: {ip: ip, net: {network: ip}}
@@ -209,8 +209,12 @@ outside,auth,OLD,HASH,,SECRET
 no-address,auth,NEW,,,SECRET
 `)
 	report, err := Run(t.Context(), optionsFor(t, c, backup))
-	if err != nil || report.Loaded != 4 || report.Incomplete != 1 || !strings.Contains(report.Examples[0], ":2: net can't be derived") {
-		t.Errorf("got %+v, %v", report, err)
+	if err != nil || report.Loaded != 4 || report.Incomplete != 0 {
+		t.Fatalf("got %+v, %v", report, err)
+	}
+	byIP, byNet := c.Map.Features.Feature("by_ip"), c.Map.Features.Feature("by_net")
+	if byIP.WholeFrom != 0 || byNet.WholeFrom != anHourAgo.UnixMilli()+1 {
+		t.Errorf("the features are %+v and %+v", byIP, byNet)
 	}
 }
 

@@ -14,7 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/history/source"
 	"example.com/velocity/internal/history/spelling"
 	"example.com/velocity/internal/history/transfer"
@@ -42,12 +45,14 @@ type Options struct {
 	Client  transfer.Client
 	Hasher  *event.Hasher
 
-	DryRun   bool          // check everything and send nothing
-	Rate     int           // the most rows a second; zero is no limit
-	Patience time.Duration // how long to retry a chunk that no node stores
-	Rejects  string        // the file for rows with problems; empty for none
-	StateDir string        // the folder for checkpoints; empty for none
-	Resume   bool          // go on from the checkpoint of the same import, if there is one
+	DryRun     bool          // check everything and send nothing
+	Rate       int           // the most rows a second; zero is no limit
+	Patience   time.Duration // how long to retry a chunk that no node stores
+	Rejects    string        // the file for rows with problems; empty for none
+	RawRejects bool          // it also gets the rows themselves
+	Complete   bool          // the files have all of history that the cluster lacks
+	StateDir   string        // the folder for checkpoints; empty for none
+	Resume     bool          // go on from the checkpoint of the same import, if there is one
 
 	Progress func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
 }
@@ -56,7 +61,7 @@ type Options struct {
 type Totals struct {
 	Rows       int64 `json:"rows"`
 	Loaded     int64 `json:"loaded"`
-	Incomplete int64 `json:"incomplete"` // loaded, but without a field that was bad or couldn't be derived
+	Incomplete int64 `json:"incomplete"` // loaded, but without a field that was bad
 	Expired    int64 `json:"expired"`    // too old to affect any window
 	Rejected   int64 `json:"rejected"`
 }
@@ -67,6 +72,8 @@ type Report struct {
 	Resumed   int64    `json:"resumed"`            // rows that earlier runs had dealt with
 	Examples  []string `json:"examples,omitempty"` // the first problems
 	Resumable bool     `json:"-"`                  // it stopped early and left a checkpoint
+	// Noted is the map once it says what the history lacks, or nil if the import had nothing to tell it.
+	Noted *cluster.Map `json:"-"`
 }
 
 // A position names a batch of the input.
@@ -81,6 +88,8 @@ type job struct {
 	done     chan struct{} // closed once the fields below are set
 	totals   Totals
 	problems []problem
+	gaps     feature.Gaps
+	notes    []control.Note // of exports
 	err      error
 }
 
@@ -107,7 +116,30 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
 	go r.read(ctx, book.Next, workers, ordered)
-	return book.close(r.collect(ctx, ordered, book))
+	if err = r.collect(ctx, ordered, book); err == nil {
+		err = r.finish(ctx, book)
+	}
+	return book.close(err)
+}
+
+// finish tells the cluster what the import has left out or, if it was complete and without problems, filled in.
+func (r *run) finish(ctx context.Context, book *ledger) error {
+	var completes uint32
+	if r.Complete && book.Totals.Rejected+book.Totals.Incomplete == 0 {
+		completes = r.cluster.Map.Features.Version
+	}
+	return r.sendNote(ctx, book, control.Note{Gaps: book.Gaps}, completes)
+}
+
+func (r *run) sendNote(ctx context.Context, book *ledger, note control.Note, completes uint32) error {
+	if r.DryRun || note.Empty() && completes == 0 {
+		return nil
+	}
+	m, err := r.sender.sendNote(ctx, note, completes)
+	if err == nil {
+		book.noted = m
+	}
+	return err
 }
 
 // prepare learns the definitions, and checks every file's header before anything is loaded.
@@ -115,6 +147,9 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 	view, err := o.Client.Cluster(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if o.Complete && (view.Map.Upcoming != nil || view.Map.Features.Backfilling) {
+		return nil, errors.New("the features are being changed; wait for that to end before an import with --complete")
 	}
 	r := &run{Options: o, cluster: view, skew: view.Now - time.Now().UnixMilli(), sender: newSender(o, view.Map)}
 	r.Reading.Source.Fields = nil
@@ -218,6 +253,11 @@ func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) er
 			return nil
 		case j.err != nil:
 			return j.err
+		}
+		for _, note := range j.notes { // at once, so that few events arrive before their tombstones
+			if err := r.sendNote(ctx, book, note, 0); err != nil {
+				return err
+			}
 		}
 		if err := book.enter(j); err != nil {
 			return err

@@ -55,6 +55,10 @@ func TestEveryRowIsAccountedFor(t *testing.T) {
 	if strings.Contains(fmt.Sprint(report.Examples), "secret-text") {
 		t.Errorf("a message repeats an identifier: %q", report.Examples)
 	}
+	o.RawRejects = true
+	if _, err := Run(t.Context(), o); err != nil {
+		t.Fatal(err)
+	}
 	var got [][]string
 	for _, record := range readRejects(t, o.Rejects) {
 		got = append(got, []string{record[1], record[2], record[4]})
@@ -62,6 +66,31 @@ func TestEveryRowIsAccountedFor(t *testing.T) {
 	want := [][]string{{"5", rejected, "'=1+1,refund," + stamp + ","}, {"6", incomplete, "bad-ip,auth," + stamp + ",secret-text"}}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("the rejects file has %q", got)
+	}
+}
+
+func TestTheRejectsFileHoldsNoIdentifier(t *testing.T) {
+	const card = "4242424242424242"
+	fill := strings.NewReplacer("CARD", card, "NOW", stamp).Replace
+	o := optionsFor(t, historytest.Start(t, "secret"), fill(`id,type,time,card,ip,amount
+a,refund,NOW,CARD,,
+b,CARD,NOW,,,
+c,auth,CARD,,,
+d,auth,"x""CARD",,,
+e,auth,NOW,CARD,CARD,
+f,auth,NOW,,,"4,242,424"
+g,auth,NOW,CARD
+`), fill(`{"id":"h","type":"auth","time":"NOW","fields":{"CARD":1}}
+{"CARD":1}
+{"id":"CARD"
+`))
+	if _, err := Run(t.Context(), o); err != nil {
+		t.Fatal(err)
+	}
+	records := readRejects(t, o.Rejects)
+	if text := fmt.Sprint(records); len(records) != 10 || strings.Contains(text, card[:12]) || strings.Contains(text, "4,242") ||
+		!strings.Contains(text, `column "amount"`) {
+		t.Errorf("the rejects file has %q", records)
 	}
 }
 

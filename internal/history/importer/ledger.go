@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/feature"
 )
 
 const (
 	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches differently.
-	checkpointVersion = 2
+	checkpointVersion = 3
 	maxExamples       = 5
 )
 
@@ -23,6 +25,7 @@ type checkpoint struct {
 	Next        position
 	Totals      Totals
 	RejectsSize int64
+	Gaps        feature.Gaps // that these rows leave
 }
 
 // A ledger keeps the account of an import.
@@ -33,6 +36,7 @@ type ledger struct {
 	rejects  rejectsFile
 	resumed  int64
 	examples []string
+	noted    *cluster.Map
 }
 
 func openLedger(r *run) (*ledger, error) {
@@ -57,7 +61,7 @@ func checkpointPath(r *run) string {
 		return ""
 	}
 	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
-	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.Fingerprint, r.Rejects)
+	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.Fingerprint, r.Rejects, r.RawRejects)
 	fmt.Fprintln(name, r.Reading.Source, r.Reading.Cells, times.Zone, times.DateOrder, times.Unit)
 	for _, in := range r.inputs {
 		path, _ := filepath.Abs(in.path) // without it, the size and time still tell files apart
@@ -88,6 +92,7 @@ func (l *ledger) enter(j *job) error {
 		l.note(fmt.Sprintf("%s:%d: %s", p.path, p.line, p.reason))
 	}
 	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
+	l.Gaps.Add(j.gaps)
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded
 	l.Totals.Incomplete += j.totals.Incomplete
@@ -107,7 +112,7 @@ func (l *ledger) save() {
 	if l.path == "" || l.Totals.Loaded == 0 {
 		return
 	}
-	data, _ := json.Marshal(l.checkpoint) // numbers always encode
+	data, _ := json.Marshal(l.checkpoint) // names and numbers always encode
 	l.rejects.sync()
 	if os.MkdirAll(filepath.Dir(l.path), 0o700) == nil && vfs.WriteAtomic(vfs.OS, l.path, data) == nil {
 		l.saved = true
@@ -121,5 +126,5 @@ func (l *ledger) close(stopped error) (Report, error) {
 	} else if l.path != "" {
 		_ = os.Remove(l.path) // there may be none
 	}
-	return Report{l.Totals, l.resumed, l.examples, stopped != nil && l.saved}, errors.Join(stopped, l.rejects.close())
+	return Report{l.Totals, l.resumed, l.examples, stopped != nil && l.saved, l.noted}, errors.Join(stopped, l.rejects.close())
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"fmt"
 	"os"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,17 +21,38 @@ const (
 
 // A problem is a row of the rejects file.
 type problem struct {
-	path                 string
-	line                 int64
-	outcome, reason, row string
+	path            string
+	line            int64
+	outcome, reason string
+	details         []string // for the file: the reason, and the row if that is asked for
 }
 
-func newProblem(path string, row *source.Row, outcome, reason string) problem {
-	text := row.JSON
-	if text == nil {
-		text = bytes.TrimSuffix(encodeCSV([][]string{row.Cells}), []byte("\n"))
+// problem puts nothing of the row's content in the file unless it is asked to, since any cell of a bad row may be an identifier.
+func (e *rowEncoder) problem(path string, table *source.Table, row *source.Row, outcome, reason string) problem {
+	p := problem{path: path, line: row.Number, outcome: outcome, reason: reason}
+	switch {
+	case !e.keepRows:
+		p.details = []string{e.withoutValues(table, reason)}
+	case row.JSON != nil:
+		p.details = []string{reason, string(row.JSON)}
+	default:
+		p.details = []string{reason, string(bytes.TrimSuffix(encodeCSV([][]string{row.Cells}), []byte("\n")))}
 	}
-	return problem{path, row.Number, outcome, reason, string(text)}
+	return p
+}
+
+var quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// withoutValues leaves out of a message all that it quotes, but for single marks and the names of fields and columns.
+func (e *rowEncoder) withoutValues(table *source.Table, message string) string {
+	return quoted.ReplaceAllStringFunc(message, func(text string) string {
+		name, _ := strconv.Unquote(text)
+		isColumn := table != nil && slices.ContainsFunc(table.Columns, func(c source.Column) bool { return c.Name == name })
+		if len(name) <= 1 || isColumn || slices.Contains(e.source.Fields, name) {
+			return text
+		}
+		return `"..."`
+	})
 }
 
 func encodeCSV(records [][]string) []byte {
@@ -46,7 +69,7 @@ func asText(cell string) string {
 	return cell
 }
 
-// A rejectsFile is made at the first problem. It holds raw identifiers, so only its owner may read it.
+// A rejectsFile is made at the first problem. Only its owner may read it, since it can be asked to hold raw identifiers.
 type rejectsFile struct {
 	path string
 	size int64 // of what belongs to this import; whatever follows in the file is dropped
@@ -74,12 +97,14 @@ func (f *rejectsFile) add(problems []problem) error {
 	}
 	var records [][]string
 	if f.size == 0 {
-		records = append(records, []string{"file", "line", "outcome", "reason", "row"})
+		records = append(records, []string{"file", "line", "outcome", "reason", "row"}[:3+len(problems[0].details)])
 	}
 	for _, p := range problems {
-		records = append(records, []string{
-			asText(p.path), strconv.FormatInt(p.line, 10), p.outcome, asText(p.reason), asText(p.row),
-		})
+		record := []string{asText(p.path), strconv.FormatInt(p.line, 10), p.outcome}
+		for _, detail := range p.details {
+			record = append(record, asText(detail))
+		}
+		records = append(records, record)
 	}
 	n, err := f.file.Write(encodeCSV(records))
 	f.size += int64(n)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/history/transfer"
 )
 
@@ -50,18 +51,30 @@ func newSender(o Options, m *cluster.Map) *sender {
 }
 
 func (s *sender) send(ctx context.Context, chunk *transfer.Chunk) error {
+	return s.onAnyNode(ctx, "the events", func(node transfer.Client) error { return node.Import(ctx, s.fingerprint, chunk) })
+}
+
+func (s *sender) sendNote(ctx context.Context, note control.Note, completes uint32) (m *cluster.Map, err error) {
+	err = s.onAnyNode(ctx, "the note of what the history lacks", func(node transfer.Client) (err error) {
+		m, err = node.TakeNote(ctx, note, completes)
+		return err
+	})
+	return m, err
+}
+
+func (s *sender) onAnyNode(ctx context.Context, what string, store func(transfer.Client) error) error {
 	for deadline := time.Now().Add(s.patience); ; time.Sleep(retryPause) {
 		node := s.pick()
-		err := node.client.Import(ctx, s.fingerprint, chunk)
+		err := store(node.client)
 		s.release(node, err)
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
 		if refusal, ok := errors.AsType[*transfer.Error](err); ok && isFinal(refusal.Status) {
-			return fmt.Errorf("%s refused the events: %w", node.client.Addr, err)
+			return fmt.Errorf("%s refused %s: %w", node.client.Addr, what, err)
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("no node stored the events for %s; the last tried was %s: %w", s.patience, node.client.Addr, err)
+			return fmt.Errorf("no node stored %s for %s; the last tried was %s: %w", what, s.patience, node.client.Addr, err)
 		}
 	}
 }

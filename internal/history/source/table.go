@@ -15,11 +15,12 @@ const (
 	Type
 	Time
 	Hashed
+	Note
 	Ignored
 	Unnamed // must stay empty, as after a separator at the end of each line
 )
 
-var namedRoles = map[string]Role{"id": ID, "type": Type, "time": Time, "hashed": Hashed}
+var namedRoles = map[string]Role{"id": ID, "type": Type, "time": Time, "hashed": Hashed, "export_note": Note}
 
 // A Column is one column of a table.
 type Column struct {

@@ -84,7 +84,7 @@ func (p *TimeParser) parseNumber(whole, fraction string) (time.Time, error) {
 	digits := whole + fraction + "000"
 	millis, err := strconv.ParseInt(digits[:max(0, len(whole)+digitsToMillis[p.Unit])], 10, 64)
 	if err != nil || millis < earliestNumber || millis > latestNumber {
-		return time.Time{}, fmt.Errorf("time %.40s is too small or large for a Unix time in this unit; pass --time-unit s, ms, us or ns", whole)
+		return time.Time{}, fmt.Errorf("time %.40q is too small or large for a Unix time in this unit; pass --time-unit s, ms, us or ns", whole)
 	}
 	return time.UnixMilli(millis), nil
 }

@@ -55,6 +55,15 @@ func (c Client) Events(ctx context.Context, from Replica, visit func(*event.Even
 	})
 }
 
+// Expired reports whether the replica's log has let any events go.
+func (c Client) Expired(ctx context.Context, from Replica) (expired bool, err error) {
+	err = c.stream(ctx, fmt.Sprintf("expired?shard=%d&node=%d", from.Shard, from.Node), func([]byte) error {
+		expired = true
+		return nil
+	})
+	return expired, err
+}
+
 // Buckets has the replica recompute, and then visits the buckets that are closed and in their window at asOf.
 func (c Client) Buckets(ctx context.Context, from Replica, asOf int64, visit func(counts.Bucket) error) error {
 	path := fmt.Sprintf("buckets?shard=%d&node=%d&as_of=%d", from.Shard, from.Node, asOf)

@@ -32,9 +32,11 @@ const (
 type Node interface {
 	Map() *cluster.Map
 	Rows(ctx context.Context, shard cluster.ShardID, visit func(*event.Row) error) error
+	Expired(shard cluster.ShardID) (bool, error)
 	Recompute(ctx context.Context, shard cluster.ShardID) error
 	Buckets(ctx context.Context, shard cluster.ShardID, asOf int64, visit func(counts.Bucket) error) error
 	Import(ctx context.Context, events [][]byte) error
+	ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error
 }
 
 // A Caller makes an authenticated request to the node at addr, and returns the response whatever its status.
@@ -59,8 +61,10 @@ func NewHandler(self cluster.NodeID, node Node, peers Caller) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
 	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
+	mux.HandleFunc("GET "+Prefix+"expired", h.stream(h.expired))
 	mux.HandleFunc("GET "+Prefix+"buckets", h.stream(h.buckets))
 	mux.HandleFunc("POST "+Prefix+"events", h.load)
+	mux.HandleFunc("POST "+Prefix+"note", h.takeNote)
 	return mux
 }
 
@@ -95,7 +99,7 @@ func (h *handler) stream(produce producer) http.HandlerFunc {
 }
 
 func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node) {
-	response, err := h.peers(r.Context(), to.Addr, http.MethodGet, r.URL.RequestURI()+"&relayed", nil)
+	response, err := h.peers(r.Context(), to.Addr, r.Method, r.URL.Path+"?relayed&"+r.URL.RawQuery, r.Body)
 	if err != nil {
 		httpapi.WriteError(w, http.StatusBadGateway, "unreachable", err.Error())
 		return
@@ -112,6 +116,14 @@ func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byt
 		}
 		return emit(row.Event.Bytes())
 	})
+}
+
+// expired emits one empty record if the log has let any events go, and otherwise none.
+func (h *handler) expired(_ *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
+	if expired, err := h.node.Expired(shard); err != nil || !expired {
+		return err
+	}
+	return emit(nil)
 }
 
 func (h *handler) buckets(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {

@@ -1,0 +1,48 @@
+# Gaps: history that an import or a backup lacks
+
+**Problem.** Four things were documented with a warning and left as they were:
+
+1. A restored cluster called a feature `ok` whose window the backup didn't cover, though its source had said `unavailable`.
+2. A window that was added after an import had left out rows as `expired` was `ok` and low.
+3. The rejects file, which an import writes unasked, held raw identifiers.
+4. A restored cluster knew nothing of its source's erasures.
+
+In each, some part of the system had the knowledge and dropped it. Only the chosen options below were built.
+
+## Where a cluster keeps a gap
+
+The definitions already said from when each added field and event type is complete (`Additions`), and a feature from when it is whole
+(`WholeFrom`). A gap is the same fact about a name that has always been declared, so it is stored there. No format changed, and
+clients of earlier versions flag the feature too.
+
+| option | why not |
+| --- | --- |
+| A new version of the definitions for each gap | Every shard would log it, couriers would upgrade events, and exports would lose their cheap removal of repeats. Only coordinators ask whether a feature is whole, so the map changes within a version, as it does for progress |
+| Load expired rows too, and let the log's expiry tell | Sound, and needs no note. But a year's file would take twelve months of disk on a cluster that is sized for one, and each restore would renew the old events |
+
+Before, importing again made the longer window right. Now the feature would go on waiting, and the cluster can't tell that a second file has
+what the first left out. So the operator says so, with `--complete`. That also ends the wait for a window that is longer than the log, which had no remedy.
+
+## How a backup carries it
+
+An export is one row for each copy, and people pipe it through other tools. A header row would break their counts, Parquet's metadata
+has no twin in JSON Lines, and a second file gets lost. So the note is one more member of the first row, and is there only when it says something.
+
+The source first claimed to be whole only for its longest window. But importing a young cluster's backup into that same cluster would then have
+taken a longer window, added since, out of service. So the export asks whether any log has expired anything, and again after reading each.
+
+## The rejects file
+
+Dropping the row wasn't enough: with a shifted column, a reason quotes a card number as a bad time or type. The file now leaves out all that a
+reason quotes, but for names of fields and columns. The five examples on the terminal keep it, since a typo can't be found otherwise.
+
+## What is inherent
+
+| case | why |
+| --- | --- |
+| A restore from a backup that is older than an erasure | The backup was written first, and the cluster that had the tombstone is gone. Nothing that is restored can know |
+| Events since the backup | The same. Flagging every window that reaches past the backup would leave a restored cluster without answers for a month |
+| Counts during an import | Rows that have yet to arrive were never acknowledged, and flagging would stop a live cluster for each import |
+| An export without rows | It has no place for a note, and no events to be wrong about |
+| A majority of disks that go back in time together, or all folders empty | No evidence of the later state is left anywhere |
+| The secret that a Go client is given | It hashes in the caller so as to save a hop. The roles `read` and `record` exist for callers who shouldn't have it |
