@@ -109,12 +109,16 @@ func (n *Node) Receive(from cluster.NodeID, frame []byte) {
 func (n *Node) receiveItem(from cluster.NodeID, item codec.Reader) error {
 	switch item.Byte() {
 	case shardItem:
-		replica := n.layout.Load().replica(cluster.ShardID(item.Uvarint()))
+		id := cluster.ShardID(item.Uvarint())
 		m, err := shard.DecodeMessage(item.Rest())
-		if err == nil && replica != nil {
-			replica.Receive(from, m)
+		if err != nil {
+			return err
 		}
-		return err
+		if replica := n.Replica(id); replica != nil {
+			replica.Receive(from, m)
+		} else if shard.Summons(m) {
+			n.answerSummons(id)
+		}
 	case takenItem:
 		n.offerTaken(from, item.Uvarint())
 	case mapItem:

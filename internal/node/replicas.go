@@ -85,15 +85,27 @@ func (n *Node) createReplicas(m *cluster.Map) error {
 
 // arrangeLocked moves to a map, and adds the replicas that it puts here. They start at the next tick.
 func (n *Node) arrangeLocked(m *cluster.Map) {
-	old := n.layout.Load()
-	replicas := slices.Clone(old.list)
+	replicas := slices.Clone(n.replicas())
 	for id, placement := range m.AllShards() {
-		stillLeaving := slices.ContainsFunc(n.leaving, func(r *shard.Replica) bool { return r.Shard == id })
-		if old.replica(id) == nil && slices.Contains(placement.Nodes(), n.config.ID) && !stillLeaving {
+		if slices.Contains(placement.Nodes(), n.config.ID) && n.lacksLocked(id) {
 			replicas = append(replicas, n.newReplica(id))
 		}
 	}
 	n.layout.Store(newLayout(m, replicas))
+}
+
+// lacksLocked reports that the node has no replica of a shard, not even one that is being deleted.
+func (n *Node) lacksLocked(id cluster.ShardID) bool {
+	return n.Replica(id) == nil && !slices.ContainsFunc(n.leaving, func(r *shard.Replica) bool { return r.Shard == id })
+}
+
+// answerSummons adds an empty replica for a shard that waits to hear from this node. The shard releases it once it has resumed.
+func (n *Node) answerSummons(id cluster.ShardID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if l := n.layout.Load(); l.Shard(id) != nil && n.lacksLocked(id) {
+		n.layout.Store(newLayout(l.Map, append(slices.Clone(l.list), n.newReplica(id))))
+	}
 }
 
 // retireReplicas deletes the replicas whose seats have moved away for good.

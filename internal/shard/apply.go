@@ -202,3 +202,5 @@ func (r *machine) Saved(saved shardlog.State) {
 func (r *machine) SendRaft(to uint64, m consensus.Message) { r.send(nodeOf(to), raftMessage{m}) }
 
 func (r *machine) Failed(err error) { r.fail(logFault, err) }
+
+func (r *machine) ReadFailed(err error) { r.failInBackground(logFault, err) }

@@ -35,22 +35,23 @@ type beat struct {
 	known                [cluster.MaxSeats]uint32
 	proven               proof
 
-	held                   bool // by its log, its node holds the seat, perhaps under an id that it has given up
+	held                   bool // by its log, its node is the seat's keeper, perhaps under an id that it has given up
 	seated, serving, voter bool
 	leading                bool // and able to: its disk works
 	follows                bool // it knows who leads
 	led                    bool // it has seen a working leader lately
-	blank                  bool // it has never taken part in the shard, or knows that it has lost data
-	damaged                bool // it has set a damaged log aside
+	blank                  bool // it hasn't served since its log was empty, or knows that it has lost data
+	damaged                bool // it has set a damaged log aside, or is about to
 	releases               bool // the shard is whole without the receiver
 	prompt                 bool // answer at once
 	crowded                bool // its live views have no room for an import
+	summons                bool // the shard can't resume until the receiver has a replica that answers
 }
 
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
-		&b.crowded,
+		&b.crowded, &b.summons,
 	}
 }
 
@@ -91,18 +92,20 @@ func decodeBeat(r *codec.Reader) *beat {
 // describe returns this replica's beat, but for what differs between receivers.
 func (r *Replica) describe() beat {
 	now, position := r.Host.Now(), r.group.Position()
+	keeps := func(s Seat) bool { return nodeOf(s.keeper()) == r.Self }
 	seat := r.seat
 	if seat == noSeat {
-		seat = slices.IndexFunc(r.state.Seats, func(s Seat) bool { return nodeOf(s.Holder) == r.Self })
+		seat = slices.IndexFunc(r.state.Seats, keeps)
 	}
 	return beat{
 		id: r.id, stamp: r.peers.stampOrigin + uint64(now), wall: r.Host.Wall(), term: position.Term,
 		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: r.saved, end: endOf(position),
-		seat: uint8(max(seat, 0)), reach: r.reach(now), known: r.state.known(), held: seat != noSeat,
+		seat: uint8(max(seat, 0)), reach: r.reach(now), known: r.state.known(), held: seat != noSeat && keeps(r.state.Seats[seat]),
 		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
 		leading: position.Leader == r.id && r.healthy(),
 		follows: position.Leader != 0, led: r.led(now),
-		blank: position.Term == 0 || r.setAside || r.knownOld, damaged: r.setAside, crowded: r.crowded(),
+		blank: r.emptied || r.setAside || r.knownOld, damaged: r.setAside || r.damage.err != nil,
+		crowded: r.crowded(),
 	}
 }
 
@@ -110,8 +113,10 @@ func (r *Replica) describe() beat {
 func (r *Replica) involved() []cluster.NodeID {
 	nodes := slices.Clone(r.placement().Nodes())
 	for _, s := range r.state.Seats {
-		if s.Holder != 0 && !slices.Contains(nodes, nodeOf(s.Holder)) {
-			nodes = append(nodes, nodeOf(s.Holder))
+		for _, id := range [...]uint64{s.Holder, s.keeper(), s.Learner} {
+			if id != 0 && !slices.Contains(nodes, nodeOf(id)) {
+				nodes = append(nodes, nodeOf(id))
+			}
 		}
 	}
 	return slices.DeleteFunc(nodes, func(n cluster.NodeID) bool { return n == r.Self })
@@ -135,9 +140,10 @@ func (r *Replica) announce() {
 	for _, node := range involved {
 		r.peers.get(node)
 	}
-	own := r.describe()
+	own, summoned := r.describe(), r.summoned(now)
 	for _, p := range r.peers.list {
 		own.prompt = r.awaitsAnswer(p, now)
+		own.summons = slices.Contains(summoned, p.node)
 		own.releases = !slices.Contains(involved, p.node) && r.canRelease(p.node)
 		r.sendBeat(own, p)
 	}

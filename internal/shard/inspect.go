@@ -91,7 +91,7 @@ func (r *Replica) Inspect(read func(View) error) error {
 	r.Unlock()
 	defer view.files.jobs.running.Add(-1)
 	err := read(view)
-	if errors.Is(err, vfs.ErrDamaged) { // damage in the log has closed these files already
+	if errors.Is(err, vfs.ErrDamaged) {
 		r.failFiles(view.files, viewsFault, err)
 	}
 	return err

@@ -46,6 +46,7 @@ type lifecycle struct {
 
 	closed      *storage // until its jobs have ended
 	latestJobs  *countedHost
+	damage      logDamage
 	repair      repair
 	problem     error
 	reopenAt    time.Duration
@@ -66,6 +67,10 @@ func (r *Replica) fail(kind fault, err error) {
 		r.forgetProof() // whatever a failed sync left behind proves nothing
 		r.repair.setLogAside = r.repair.setLogAside || damaged
 	}
+	if r.damage.err != nil {
+		r.forgetProof()
+		r.repair.setLogAside, r.damage = true, logDamage{}
+	}
 	r.close()
 	now := r.Host.Now()
 	if now-r.reopenAt > 2*maxReopenPause {
@@ -75,12 +80,12 @@ func (r *Replica) fail(kind fault, err error) {
 	r.reopenPause = min(2*r.reopenPause+TickEvery, maxReopenPause)
 }
 
-// failFiles is fail for a job, whose files may have been closed meanwhile.
+// failFiles is failInBackground for a job, whose files may have been closed meanwhile.
 func (r *Replica) failFiles(files *storage, kind fault, err error) {
 	r.Lock()
 	defer r.Unlock()
 	if r.storage == files {
-		r.fail(kind, err)
+		r.failInBackground(kind, err)
 	}
 }
 

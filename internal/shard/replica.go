@@ -20,7 +20,7 @@
 //	resume.go, rollcall.go   restarting a shard that lost its majority
 //	storage.go, replay.go    opening the files, and catching up with them
 //	maintain.go, logtime.go  saving and trimming the log, and finding a time in it
-//	repair.go, rebase.go     recovering from the files' faults, and from a log that has expired
+//	repair.go, damage.go     recovering from the files' faults, and with rebase.go from a log that has expired
 package shard
 
 import (
@@ -115,6 +115,7 @@ type Replica struct {
 	seat      int    // noSeat unless the log names this id as a seat's holder
 	serving   bool
 	witnessed bool
+	emptied   bool // the log was empty, and the replica hasn't served since
 	knownOld  bool // the witness has shown that the disk lost acknowledged data, and the replica hasn't served since
 
 	pending  pendingRows
@@ -187,6 +188,7 @@ func (r *Replica) running(f func()) func() {
 func (r *Replica) Tick() time.Duration {
 	r.Lock()
 	defer r.Unlock()
+	r.reviewDamage()
 	if r.group == nil {
 		r.reopenIfDue()
 		return TickEvery
@@ -253,9 +255,12 @@ func (r *Replica) jitter(limit time.Duration) time.Duration {
 const nodeShift = 48
 
 // newRaftID returns an id that no member has had. It names the node, which is how messages find their way.
+// It is even if the replica is emptied, so that the saved id carries that through a reboot.
 func (r *Replica) newRaftID() uint64 {
-	return uint64(r.Self)<<nodeShift | r.Host.Rand()>>(64-nodeShift) | 1
+	return uint64(r.Self)<<nodeShift | r.Host.Rand()>>(64-nodeShift)&^1 | field(!r.emptied)
 }
+
+func takenWhileEmptied(raftID uint64) bool { return raftID&1 == 0 }
 
 // witnessSlot numbers the control shard 0, and the others from 1.
 func (r *Replica) witnessSlot() uint16 { return uint16(r.Shard) + 1 }

@@ -123,11 +123,17 @@ func (m ballot) receive(r *Replica, from cluster.NodeID) {
 			return
 		}
 		r.group.Promise(m.term, nil)
-		r.abandon("the shard is resuming")
+		r.takeIDFor(m)
 		b.own, b.granted, b.grantee, b.at = nil, grant{m.term, r.id}, from, now
 	}
 	granted := b.granted
 	r.await(awaited{func() bool { return r.savedID == granted.id }, now + ballotPause, func() { r.send(from, granted) }})
+}
+
+// takeIDFor gives up the Raft id for a ballot. If the most complete log is empty too, this replica lacks nothing.
+func (r *Replica) takeIDFor(b ballot) {
+	r.emptied = r.emptied && b.end.index != 0
+	r.abandon("the shard is resuming")
 }
 
 func (m grant) receive(r *Replica, from cluster.NodeID) {
@@ -148,7 +154,7 @@ func (r *Replica) found(own *ownBallot) {
 	if position := r.group.Position(); position.Term >= own.term || endOf(position).before(own.end) {
 		return
 	}
-	r.abandon("the shard is resuming")
+	r.takeIDFor(own.ballot)
 	own.grants[r.Self] = r.id
 	fields, members := []uint64{0}, consensus.Members{}
 	if own.risk {

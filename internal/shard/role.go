@@ -30,7 +30,9 @@ func (r *Replica) updateRole() {
 			r.group.Save()
 		}
 	}
-	r.witnessed, r.knownOld = r.witnessed || r.serving, r.knownOld && !r.serving
+	if r.serving {
+		r.witnessed, r.emptied, r.knownOld = true, false, false
+	}
 	if r.witnessed {
 		r.Witness.SetShard(r.witnessSlot(), r.id, r.log.Seq())
 	}

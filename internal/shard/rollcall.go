@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"example.com/velocity/internal/cluster"
 )
@@ -23,6 +24,25 @@ func (r *Replica) callRoll() (roll rollCall) {
 		}
 	}
 	return roll
+}
+
+// summoned returns the nodes that a stuck shard waits for, if the map names none of them.
+// Such a node took over a seat, and has no replica to answer with if its disk has lost that since.
+func (r *Replica) summoned(now time.Duration) []cluster.NodeID {
+	if !r.stuck(now) {
+		return nil
+	}
+	absent, placed := r.callRoll().absent, r.placement().Nodes()
+	if slices.ContainsFunc(absent, func(node cluster.NodeID) bool { return slices.Contains(placed, node) }) {
+		return nil
+	}
+	return absent
+}
+
+// Summons reports whether a node without a replica of the message's shard should make an empty one.
+func Summons(m Message) bool {
+	b, isBeat := m.(*beat)
+	return isBeat && b.summons
 }
 
 func (roll rollCall) count(matches func(*peer) bool) (n int) {
@@ -52,10 +72,25 @@ func (r *Replica) obstacle(roll rollCall) string {
 		return r.names(roll.absent) + " to return, or `velocity accept-risk`: the others can't prove that their disks are complete"
 	}
 	brandNew := roll.count(func(p *peer) bool { return p.end.index != 0 || p.damaged }) == 0
-	if !brandNew && roll.count(func(p *peer) bool { return !p.blank }) <= r.seats()-r.majority() {
+	if !brandNew && r.intactSeats(roll) <= r.seats()-r.majority() {
 		return "`velocity accept-risk`: too many replicas have lost their data to prove that every acknowledged event is here"
 	}
 	return ""
+}
+
+// intactSeats counts the seats whose disks may still hold what they acknowledged. A seat on the move counts once,
+// and not at all if the keeper that the log names has lost its data.
+func (r *Replica) intactSeats(roll rollCall) (intact int) {
+	for seat, node := range r.assignSeats(roll) {
+		logged := node
+		if seat < len(r.state.Seats) {
+			logged = nodeOf(r.state.Seats[seat].keeper())
+		}
+		if node != 0 && roll.count(func(p *peer) bool { return p.blank && (p.node == node || p.node == logged) }) == 0 {
+			intact++
+		}
+	}
+	return intact
 }
 
 // turnAwayDiverged makes replicas start afresh if they have applied entries that aren't in this, the most complete, log.
@@ -81,11 +116,13 @@ func countNonzero(nodes []cluster.NodeID) (count int) {
 	return count
 }
 
-// assignSeats gives each seat to the node that held it last, as far as anyone present knows.
+// assignSeats gives each seat to its latest keeper, as far as anyone present knows. An old and a new holder can both
+// claim one incarnation, and then the one that has applied more is right.
 func (r *Replica) assignSeats(roll rollCall) []cluster.NodeID {
 	holders := make([]cluster.NodeID, r.seats())
 	for seat := range holders {
 		var newest uint32
+		var applied uint64
 		for _, p := range roll.present {
 			incarnation := uint32(0)
 			if p.node == r.placement().Seats[seat] {
@@ -94,8 +131,9 @@ func (r *Replica) assignSeats(roll rollCall) []cluster.NodeID {
 			if p.held && int(p.seat) == seat {
 				incarnation = 1 + p.known[seat]
 			}
-			if incarnation > newest && !slices.Contains(holders[:seat], p.node) {
-				holders[seat], newest = p.node, incarnation
+			later := incarnation > newest || incarnation == newest && newest > 0 && p.applied > applied
+			if later && !slices.Contains(holders[:seat], p.node) {
+				holders[seat], newest, applied = p.node, incarnation, p.applied
 			}
 		}
 	}

@@ -101,6 +101,19 @@ func (s *state) noVacancy() bool {
 // settled reports that a seat's holder has drained, and is its only voter.
 func (s *Seat) settled() bool { return s.DrainedAt != 0 && s.Voter == s.Holder && s.Retiring == 0 }
 
+// keeper returns the replica whose disk holds what the seat has acknowledged. A new holder's does only once it has drained.
+func (s *Seat) keeper() uint64 {
+	if s.DrainedAt == 0 && s.Former != 0 {
+		return s.Former
+	}
+	return s.Holder
+}
+
+// hasDrained reports whether a Raft id has been a seat's holder, and was free to serve.
+func (s *state) hasDrained(id uint64) bool {
+	return slices.ContainsFunc(s.Seats, func(seat Seat) bool { return seat.Holder == id && seat.DrainedAt != 0 || seat.Former == id })
+}
+
 // involves reports whether a node has a replica that Raft knows for the seat.
 func (s *Seat) involves(node cluster.NodeID) bool {
 	return nodeOf(s.Learner) == node || nodeOf(s.Voter) == node || nodeOf(s.Retiring) == node

@@ -100,6 +100,8 @@ func (r *Replica) phase() (phase Phase, waitingFor string) {
 		return Draining, "the feature definitions"
 	case inMajority && (!r.peers.caughtUp || r.lag.aside):
 		return Joining, "the entries that it has missed"
+	case inMajority && r.damage.err != nil:
+		return Serving, "the others to serve without it, so that it can rebuild its damaged log"
 	case inMajority:
 		return Serving, ""
 	case r.serving:
@@ -116,7 +118,7 @@ func (r *Replica) phase() (phase Phase, waitingFor string) {
 func (r *Replica) Ready() bool {
 	r.Lock()
 	defer r.Unlock()
-	if phase, _ := r.phase(); phase == Serving && !r.awaitsVote() {
+	if phase, _ := r.phase(); phase == Serving && !r.awaitsVote() && r.damage.err == nil {
 		return true
 	}
 	placement := r.placement()

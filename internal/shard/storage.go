@@ -76,6 +76,7 @@ func (s *storage) rows(from, to uint64, visit func(index uint64, row *event.Row)
 			continue
 		}
 		if err != nil && visitErr == nil {
+			err = logError{err}
 			s.logFailed(err)
 		}
 		return err

@@ -77,7 +77,7 @@ func (r *Replica) sweepIfDue() {
 	if s.doubted != nil && r.store != nil && !r.store.ExamineRest() && s.step == rebuildBatchView {
 		return
 	}
-	if s.busy || !r.unswept() || !r.serving || r.defs == nil || r.saved < r.state.Tombstones.Index {
+	if s.busy || !r.unswept() || !r.serving || r.damage.err != nil || r.defs == nil || r.saved < r.state.Tombstones.Index {
 		return
 	}
 	switch files, erasures := r.storage, r.erasures; s.step {

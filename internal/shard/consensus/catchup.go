@@ -114,7 +114,8 @@ func (g *Group) readAndSend(m *raftpb.Message, next uint64, size int) {
 	switch {
 	case g.stopped || from < g.Log.First(): // the entries expired meanwhile
 	case err != nil && !errors.Is(err, errMessageFull):
-		g.fail(err)
+		g.laggards[m.GetTo()].endTurn()
+		g.Machine.ReadFailed(err)
 	case g.id == m.GetFrom() && g.Leading() && g.Term() == m.GetTerm():
 		if from > next {
 			g.Machine.SendRebase(m.GetTo(), from-1, previousTerm)

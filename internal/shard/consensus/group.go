@@ -51,6 +51,8 @@ type Machine interface {
 	SendRebase(to, index, term uint64)
 	// Failed reports that the group has stopped.
 	Failed(error)
+	// ReadFailed reports that old entries couldn't be read for a member. The group goes on.
+	ReadFailed(error)
 }
 
 // Config says where a Group runs.

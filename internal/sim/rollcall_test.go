@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// handOverUnrecorded gives a follower's seat to the spare node, and keeps the map from recording that the move has ended.
+func (s *stage) handOverUnrecorded(t *testing.T) {
+	t.Helper()
+	s.moveToSpare(s.followers[0])
+	s.hinderKind(hindrance{kind: otherItem})
+	handedOver := func() bool {
+		status := s.leader.node.Replica(0).Status()
+		return status.Settled && slices.Contains(status.Holders, s.spare.id)
+	}
+	if !s.RunUntil(handedOver, 3*time.Second) {
+		t.Fatal("the seat didn't change hands")
+	}
+	s.Run(500 * time.Millisecond)
+}
+
+func TestAShardResumesThoughItsNewestHolderHasNoReplica(t *testing.T) {
+	s := newStage(t, 3)
+	s.handOverUnrecorded(t)
+	s.followers[0].kill() // or it would take the seat back
+	s.spare.cutPower()
+	s.spare.wipe()
+	s.Run(1500 * time.Millisecond)
+	callOffMoves(s.leader)
+	s.Run(500 * time.Millisecond)
+	s.network.hindered = nil
+	if placed := s.newestMap().Shards[0]; slices.Contains(placed.Nodes(), s.spare.id) {
+		t.Fatalf("the map still names the spare node: %+v", placed)
+	}
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+}
+
+func TestTwoLostDisksWaitForAnOperatorDuringAMoveToo(t *testing.T) {
+	s := newStage(t, 3)
+	s.moveToSpare(s.followers[0])
+	if !s.RunUntil(func() bool { return s.spare.node.Replica(0).Status().Applied > 0 }, 3*time.Second) {
+		t.Fatal("the spare node copied nothing")
+	}
+	s.Run(5 * time.Millisecond)
+	s.spare.kill()
+	s.Run(time.Second)
+	s.storeOn(t, s.followers...)
+	for _, m := range s.followers {
+		m.swapDiskForEmpty()
+	}
+	s.spare.start()
+	s.mustWait(t)
+}
+
+// mustWait checks that the stage's event is never read too low, and that a replica asks for an operator.
+func (s *stage) mustWait(t *testing.T) {
+	t.Helper()
+	s.network.hindered = nil
+	s.Run(12 * time.Second)
+	s.readFrom(time.Second, s.machines...)
+	if status := s.followers[1].node.Replica(0).Status(); !strings.Contains(status.WaitingFor, "lost their data") {
+		t.Errorf("an emptied replica is %s, and waits for %q", status.Phase, status.WaitingFor)
+	}
+	for _, m := range s.followers { // the operator finds the right disks
+		m.cutPower()
+		m.disk = m.backups[0]
+	}
+}
+
+func (m *machine) swapDiskForEmpty() {
+	m.cutPower()
+	m.backups = append(m.backups, m.disk)
+	m.wipe()
+	m.start()
+}
+
+func TestAnEmptiedDiskCountsAsLostUntilItHasServed(t *testing.T) {
+	for _, rebooted := range []bool{false, true} {
+		s := newStage(t, 3)
+		s.storeOn(t, s.followers...)
+		s.followers[0].swapDiskForEmpty()
+		s.Run(time.Second) // it copies the log, but the other follower can't drain for it
+		if rebooted {
+			cutPower(s.followers[0])()
+		}
+		s.followers[1].swapDiskForEmpty()
+		s.mustWait(t)
+	}
+}
+
+func TestRuleASeatThatHasNotDrainedResumesOnItsFormerHolder(t *testing.T) {
+	s := newStage(t, 3)
+	former, lost := s.followers[0], s.followers[1]
+	s.moveToSpare(former)
+	s.storeOn(t, former, lost)
+	s.Run(time.Second)
+	if holders := s.leader.node.Replica(0).Status().Holders; !slices.Contains(holders, 0) {
+		t.Fatalf("no seat is between holders: %v", holders)
+	}
+	cutPower(former)()
+	lost.loseDisk()
+	s.readFrom(12*time.Second, s.machines...)
+}
