@@ -93,6 +93,8 @@ type Map struct {
 	Shards      []Shard      `json:"shards"`
 	Control     Shard        `json:"control"`
 	Features    *feature.Set `json:"features"`
+	// Founded says that every shard has served, so that one whose disks are all empty has lost its data.
+	Founded bool `json:"founded,omitempty"`
 	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
 	// Tombstones are those of all erased identifiers. Every shard copies them to its log.

@@ -76,6 +76,7 @@ type Node struct {
 	layout      atomic.Pointer[layout]
 	definitions atomic.Pointer[definitions]
 	maps        maps
+	founding    founding
 	journal     journal
 	outbox      outbox
 	offers      offers

@@ -95,9 +95,11 @@ func (n *Node) corked(f func()) {
 // Receive takes a peer's frame, and has finished with it on return.
 func (n *Node) Receive(from cluster.NodeID, frame []byte) {
 	r := codec.NewReader(frame)
-	if r.Uvarint() < n.Map().Version {
+	mapVersion := r.Uvarint()
+	if mapVersion < n.Map().Version {
 		n.shareMap(from)
 	}
+	n.noteSender(from, mapVersion)
 	for r.Len() > 0 {
 		if err := n.receiveItem(from, codec.NewReader(wire.ReadSized(&r))); err != nil {
 			n.config.Log.Warn("dropping a frame from a peer", "node", from, "error", err)

@@ -20,8 +20,8 @@ import (
 // brings a node the newest map. The leader plans from the reports.
 
 const (
-	reportMovesEvery = 200 * time.Millisecond
-	relayPatience    = control.ReportEvery * 3 / 2
+	reportChangesEvery = 200 * time.Millisecond
+	relayPatience      = control.ReportEvery * 3 / 2
 
 	// Every map goes to every node and client, so a larger cluster gathers more changes in each.
 	planEvery        = 200 * time.Millisecond
@@ -43,7 +43,10 @@ type steering struct {
 
 func (n *Node) steer() {
 	s, now, m := &n.steering, n.config.Host.Now(), n.Map()
-	if now-s.reportedAt >= reportMovesEvery && n.hasMove() {
+	if !m.Founded && n.controlLeader() != 0 {
+		n.founding.control.Store(true)
+	}
+	if now-s.reportedAt >= reportChangesEvery && (!m.Founded || n.hasMove()) {
 		s.reportedAt = now
 		n.report(m, now)
 	}
@@ -88,7 +91,13 @@ func (n *Node) report(m *cluster.Map, now time.Duration) {
 	}
 	relay := m.Control.Seats[(int(n.config.ID)+s.relay)%len(m.Control.Seats)]
 	s.mu.Unlock()
-	n.sendReport(relay, &report)
+	if m.Founded || n.founding.control.Load() {
+		n.sendReport(relay, &report)
+		return
+	}
+	for _, seat := range m.Control.Seats { // any of them may be waiting to hear from this node
+		n.sendReport(seat, &report)
+	}
 }
 
 // ConditionOf sums up a replica's status for planning.
@@ -137,6 +146,7 @@ func (n *Node) receiveReport(from cluster.NodeID, data []byte) error {
 }
 
 func (n *Node) reportRelayed() {
+	n.founding.control.Store(true)
 	n.steering.mu.Lock()
 	defer n.steering.mu.Unlock()
 	n.steering.answeredAt = n.config.Host.Now()

@@ -46,10 +46,12 @@ const (
 	restAfter        = time.Second
 )
 
-// A Node is what a replica needs of the node that hosts it. The replica's lock is held only during the first three.
+// A Node is what a replica needs of the node that hosts it. The replica's lock is held only during the first four.
 type Node interface {
 	Map() *cluster.Map
 	DiskHealthy() bool
+	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
+	KnownNew(cluster.ShardID) bool
 	// Definitions decodes a data shard's document, or returns nil if there is none yet.
 	Definitions(document []byte) (*feature.Set, error)
 	// Send sends a message to another node's replica of the same shard. It may be lost.

@@ -71,8 +71,12 @@ func (r *Replica) obstacle(roll rollCall) string {
 	if len(roll.absent) > 0 {
 		return r.names(roll.absent) + " to return, or `velocity accept-risk`: the others can't prove that their disks are complete"
 	}
-	brandNew := roll.count(func(p *peer) bool { return p.end.index != 0 || p.damaged }) == 0
-	if !brandNew && r.intactSeats(roll) <= r.seats()-r.majority() {
+	allEmpty := roll.count(func(p *peer) bool { return p.end.index != 0 || p.damaged }) == 0
+	switch {
+	case allEmpty && r.Node.KnownNew(r.Shard):
+	case allEmpty && !r.Node.Map().Founded:
+		return "other nodes to start, and confirm that the cluster is new"
+	case allEmpty || r.intactSeats(roll) <= r.seats()-r.majority():
 		return "`velocity accept-risk`: too many replicas have lost their data to prove that every acknowledged event is here"
 	}
 	return ""

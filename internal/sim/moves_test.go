@@ -78,9 +78,10 @@ func TestADeadNodeIsReplacedAfterTheDelay(t *testing.T) {
 	w := calmWorld(t, 4, 2)
 	w.sendTraffic(w.Now() + 2*time.Second)
 	w.Run(time.Second)
+	before := w.newestMap().Version
 	w.machines[1].kill()
 	w.Run(replaceAfter - 2*time.Second)
-	if w.newestMap().Version != 1 {
+	if w.newestMap().Version != before {
 		t.Error("the map changed before the delay was over")
 	}
 	w.Run(10 * time.Second)

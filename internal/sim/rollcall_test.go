@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/shard"
 )
 
 // handOverUnrecorded gives a follower's seat to the spare node, and keeps the map from recording that the move has ended.
@@ -105,4 +108,46 @@ func TestRuleASeatThatHasNotDrainedResumesOnItsFormerHolder(t *testing.T) {
 	cutPower(former)()
 	lost.loseDisk()
 	s.readFrom(12*time.Second, s.machines...)
+}
+
+func TestAShardThatLostEveryDiskIsNotTakenForNew(t *testing.T) {
+	for id := range cluster.ShardID(2) { // the first has the control shard's nodes
+		for _, othersDown := range []bool{false, true} {
+			w := busyWorld(t, 6, 2)
+			w.Run(7 * time.Second)
+			lost := func(m *machine) bool { return slices.Contains(w.layout.Shards[id].Seats, m.id) }
+			for _, m := range w.machines {
+				if lost(m) || othersDown {
+					m.cutPower()
+				}
+			}
+			for _, m := range w.machines {
+				if lost(m) {
+					m.swapDiskForEmpty()
+				}
+			}
+			for range 2 {
+				w.Run(3 * time.Second)
+				w.readAllSoon()
+				w.Run(time.Second)
+				for _, m := range w.machines {
+					m.start()
+				}
+			}
+			for _, m := range w.machines {
+				if !lost(m) {
+					continue
+				}
+				if status := m.node.Replica(id).Status(); status.Phase != shard.Waiting {
+					t.Errorf("n%d is %s", m.id, status.Phase)
+				}
+			}
+			for _, m := range w.machines {
+				if lost(m) { // the operator finds the right disk
+					m.cutPower()
+					m.disk = m.backups[0]
+				}
+			}
+		}
+	}
 }

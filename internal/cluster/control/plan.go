@@ -44,10 +44,20 @@ type Health interface {
 func Plan(m *cluster.Map, health Health) *cluster.Map {
 	next := m.Next()
 	ended, started, dropped := endMoves(next, health), startMoves(next, health), dropRemoved(next)
-	if !ended && !started && !dropped {
+	next.Founded = m.Founded || allServe(m, health)
+	if !ended && !started && !dropped && next.Founded == m.Founded {
 		return nil
 	}
 	return next
+}
+
+func allServe(m *cluster.Map, health Health) bool {
+	for id, s := range m.AllShards() {
+		if !slices.ContainsFunc(s.Seats, func(node cluster.NodeID) bool { return health.Condition(node, id) >= Serving }) {
+			return false
+		}
+	}
+	return true
 }
 
 // endMoves records the moves that have arrived, and abandons those that won't.
