@@ -126,6 +126,9 @@ func cutOneLink(m *machine) func() {
 // spoilDisk empties a disk, puts an older copy in its place or flips a byte, if a majority of the disks stay good.
 func spoilDisk(m *machine) func() {
 	w, spoiled := m.w, 0
+	if w.Ruin {
+		return ruinDisk(m)
+	}
 	for _, other := range w.machines {
 		other.spoiled = other.spoiled && (other.flipped || !other.up() || !other.node.Ready() || !other.inPlace())
 		if other.spoiled && other != m {
@@ -145,6 +148,15 @@ func spoilDisk(m *machine) func() {
 		w.note("n%d has a byte flipped in %s", m.id, m.disk.FlipRandomByte(dataDir))
 		m.flipped = true
 	default:
+		m.wipe()
+	}
+	return m.start
+}
+
+// ruinDisk only empties disks, since nothing can detect that a majority of them went back to older copies.
+func ruinDisk(m *machine) func() {
+	pick(m.w, m.kill, m.cutPower)()
+	if m != m.w.machines[0] {
 		m.wipe()
 	}
 	return m.start

@@ -57,6 +57,11 @@ func (w *world) heal() {
 		return
 	}
 	w.Run(7 * time.Second) // the longest request ends
+	if w.Ruin {
+		w.readAllSoon()
+		w.Run(7 * time.Second)
+		return
+	}
 	w.gentle = false
 	for attempt := 0; w.awaitHealth("after the faults") && w.awaitRollout() && w.awaitQuiet(); attempt++ {
 		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.

@@ -14,6 +14,12 @@ var mapFaults = []fault{drain, drain, makeZombie, forceMove, forceMove, callOffM
 
 // someFault picks a fault for one machine.
 func (w *world) someFault() fault {
+	if w.Handovers && w.chance(0.6) {
+		return failInHandover
+	}
+	if w.Ruin && w.chance(0.5) {
+		return spoilDisk
+	}
 	if w.Moves && w.chance(0.5) {
 		return pick(w, mapFaults...)
 	}

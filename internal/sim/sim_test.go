@@ -23,6 +23,8 @@ func TestSeeds(t *testing.T) {
 		"3seats": {Seats: 3}, "5seats": {Seats: 5}, "moving3": {Seats: 3, Moves: true}, "moving5": {Seats: 5, Moves: true},
 		"aging3": {Seats: 3, Leaps: true}, "aging5": {Seats: 5, Leaps: true},
 		"features3": {Seats: 3, Features: true}, "features5": {Seats: 5, Features: true, Moves: true},
+		"handover3": {Seats: 3, Moves: true, Handovers: true}, "handover5": {Seats: 5, Moves: true, Handovers: true},
+		"ruin3": {Seats: 3, Moves: true, Ruin: true}, "ruin5": {Seats: 5, Ruin: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var next, failures atomic.Uint64

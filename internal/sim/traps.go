@@ -192,3 +192,35 @@ func rollBackInOutage(m *machine) func() {
 	})
 	return func() { over = true }
 }
+
+// failInHandover holds a seat between holders, while some nodes fail, one loses its disk, and the move may be called off.
+func failInHandover(m *machine) func() {
+	w, over := m.w, false
+	undos := []func(){w.hinderKind(hindrance{kind: pick(w, pushMessage, pushMessage, proposalMessage)})}
+	w.moveSeat(0, w.rng.IntN(w.Seats), m.id)
+	after := func(limit time.Duration, strike fault, victim *machine) {
+		w.After(w.upTo(limit), func() {
+			if !over {
+				undo := strike(victim)
+				undos = append(undos, undo)
+				w.After(w.upTo(time.Second), undo)
+			}
+		})
+	}
+	after(2*time.Second, pick(w, callOffMoves, spoilDisk), m)
+	after(2*time.Second, func(*machine) func() {
+		for _, each := range w.machines {
+			if w.chance(0.5) {
+				after(50*time.Millisecond, pick(w, kill, cutPower, cutPower), each)
+			}
+		}
+		after(50*time.Millisecond, spoilDisk, pick(w, w.machines...))
+		return w.readAllSoon
+	}, m)
+	return func() {
+		over = true
+		for _, undo := range undos {
+			undo()
+		}
+	}
+}

@@ -29,6 +29,10 @@ type Options struct {
 	Features bool
 	// Leaps moves every clock forward by hours at a time, so that windows pass and logs expire.
 	Leaps bool
+	// Handovers aims reboots and lost disks at seats that are changing hands. It needs Moves.
+	Handovers bool
+	// Ruin empties any disks but the first node's. The cluster needn't recover from that, but must give no wrong answer.
+	Ruin bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
 	// Story, if set, receives the faults, the nodes' logs and the answers.
@@ -42,7 +46,7 @@ type Report struct {
 	Stored, Refused, Lost int // Lost counts unknown outcomes
 	Faults                int
 	Backfilling           int // flagged values of new features
-	Maps                  int // that followed the first
+	Maps                  int // that followed the founding
 	// Trace is a hash of every answer and its time, which is equal when a run replays.
 	Trace uint64
 }
@@ -67,6 +71,9 @@ type world struct {
 	ambush func() // a fault that waits for the next acknowledgement
 }
 
+// foundedVersion is that of the map which says that every shard has served.
+const foundedVersion = 2
+
 // Run runs one seed.
 func Run(options Options) (report Report) {
 	w := newWorld(options, features(feature.Hour, feature.DefaultIDMemory))
@@ -74,7 +81,7 @@ func Run(options Options) (report Report) {
 		if failure := recover(); failure != nil {
 			w.broke("panic: %v\n%s", failure, debug.Stack())
 		}
-		w.report.Maps = int(w.newestMap().Version - 1)
+		w.report.Maps = int(w.newestMap().Version) - foundedVersion
 		report = w.report
 	}()
 	if w.awaitHealth("starting") {
@@ -87,7 +94,7 @@ func Run(options Options) (report Report) {
 func newWorld(options Options, defs *feature.Set) *world {
 	scheduler := simhost.New(options.Seed)
 	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
-	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25)
+	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25) && !options.Handovers && !options.Ruin
 	var nodes []cluster.Node
 	spares := pick(w, 0, 0, 1)
 	if options.Moves {
