@@ -35,12 +35,12 @@ type beat struct {
 	known                [cluster.MaxSeats]uint32
 	proven               proof
 
-	held                   bool // by its log, its node is the seat's keeper, perhaps under an id that it has given up
+	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
 	seated, serving, voter bool
 	leading                bool // and able to: its disk works
 	follows                bool // it knows who leads
 	led                    bool // it has seen a working leader lately
-	blank                  bool // it hasn't served since its log was empty, or knows that it has lost data
+	blank                  bool // it has never taken part in the shard, or knows that it has lost data
 	damaged                bool // it has set a damaged log aside, or is about to
 	releases               bool // the shard is whole without the receiver
 	prompt                 bool // answer at once
@@ -92,7 +92,7 @@ func decodeBeat(r *codec.Reader) *beat {
 // describe returns this replica's beat, but for what differs between receivers.
 func (r *Replica) describe() beat {
 	now, position := r.Host.Now(), r.group.Position()
-	keeps := func(s Seat) bool { return nodeOf(s.keeper()) == r.Self }
+	keeps := func(s Seat) bool { return sameDisk(s.keeper(), r.id) }
 	seat := r.seat
 	if seat == noSeat {
 		seat = slices.IndexFunc(r.state.Seats, keeps)
@@ -104,7 +104,7 @@ func (r *Replica) describe() beat {
 		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
 		leading: position.Leader == r.id && r.healthy(),
 		follows: position.Leader != 0, led: r.led(now),
-		blank: r.emptied || r.setAside || r.knownOld, damaged: r.setAside || r.damage.err != nil,
+		blank: position.Term == 0 || r.setAside || r.knownOld, damaged: r.setAside || r.damage.err != nil,
 		crowded: r.crowded(),
 	}
 }

@@ -68,13 +68,12 @@ func (r *Replica) replayEntry(group *consensus.Group, stored shardlog.Entry) err
 func (r *Replica) join() {
 	r.group, r.opened, r.openedAt, r.replayFrom, r.problem = r.opened, nil, r.Host.Now(), noIndex, nil
 	r.holdPendingAgain()
-	r.emptied = r.savedID == 0 || takenWhileEmptied(r.savedID) && !r.state.hasDrained(r.savedID)
 	id, seq := r.Witness.Shard(r.witnessSlot())
 	r.witnessed = id != 0 && id == r.savedID && seq <= r.log.Seq()
 	if !r.witnessed {
 		r.knownOld = r.knownOld || id != 0
 		r.forgetProof()
-		id = r.newRaftID()
+		id = r.newRaftID(r.savedID)
 	}
 	r.id = id
 	r.restartGroup(r.state.members())

@@ -17,7 +17,7 @@
 //	beat.go, peers.go        who is alive, and whose clock is right, with lag.go
 //	leader.go, proof.go      who leads, and how old a stale answer is
 //	seats.go, markers.go     replacing a replica, with handover.go, diverged.go and role.go
-//	resume.go, rollcall.go   restarting a shard that lost its majority
+//	resume.go, rollcall.go   restarting a shard that lost its majority, with raftid.go
 //	storage.go, replay.go    opening the files, and catching up with them
 //	maintain.go, logtime.go  saving and trimming the log, and finding a time in it
 //	repair.go, damage.go     recovering from the files' faults, and with rebase.go from a log that has expired
@@ -113,11 +113,10 @@ type Replica struct {
 	savedAt      time.Duration
 	savedID      uint64
 
-	id        uint64 // in Raft; see newRaftID
+	id        uint64 // in Raft; see raftid.go
 	seat      int    // noSeat unless the log names this id as a seat's holder
 	serving   bool
 	witnessed bool
-	emptied   bool // the log was empty, and the replica hasn't served since
 	knownOld  bool // the witness has shown that the disk lost acknowledged data, and the replica hasn't served since
 
 	pending  pendingRows
@@ -254,17 +253,5 @@ func (r *Replica) jitter(limit time.Duration) time.Duration {
 	return time.Duration(r.Host.Rand() % uint64(limit))
 }
 
-const nodeShift = 48
-
-// newRaftID returns an id that no member has had. It names the node, which is how messages find their way.
-// It is even if the replica is emptied, so that the saved id carries that through a reboot.
-func (r *Replica) newRaftID() uint64 {
-	return uint64(r.Self)<<nodeShift | r.Host.Rand()>>(64-nodeShift)&^1 | field(!r.emptied)
-}
-
-func takenWhileEmptied(raftID uint64) bool { return raftID&1 == 0 }
-
 // witnessSlot numbers the control shard 0, and the others from 1.
 func (r *Replica) witnessSlot() uint16 { return uint16(r.Shard) + 1 }
-
-func nodeOf(raftID uint64) cluster.NodeID { return cluster.NodeID(raftID >> nodeShift) }

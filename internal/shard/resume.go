@@ -123,17 +123,11 @@ func (m ballot) receive(r *Replica, from cluster.NodeID) {
 			return
 		}
 		r.group.Promise(m.term, nil)
-		r.takeIDFor(m)
+		r.abandon("the shard is resuming")
 		b.own, b.granted, b.grantee, b.at = nil, grant{m.term, r.id}, from, now
 	}
 	granted := b.granted
 	r.await(awaited{func() bool { return r.savedID == granted.id }, now + ballotPause, func() { r.send(from, granted) }})
-}
-
-// takeIDFor gives up the Raft id for a ballot. If the most complete log is empty too, this replica lacks nothing.
-func (r *Replica) takeIDFor(b ballot) {
-	r.emptied = r.emptied && b.end.index != 0
-	r.abandon("the shard is resuming")
 }
 
 func (m grant) receive(r *Replica, from cluster.NodeID) {
@@ -154,7 +148,7 @@ func (r *Replica) found(own *ownBallot) {
 	if position := r.group.Position(); position.Term >= own.term || endOf(position).before(own.end) {
 		return
 	}
-	r.takeIDFor(own.ballot)
+	r.abandon("the shard is resuming")
 	own.grants[r.Self] = r.id
 	fields, members := []uint64{0}, consensus.Members{}
 	if own.risk {
@@ -174,7 +168,8 @@ func (r *Replica) found(own *ownBallot) {
 }
 
 func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
-	r.state.Incarnations += uint32(body.Uvarint())
+	jump, before := uint32(body.Uvarint()), r.state.Seats
+	r.state.Incarnations += jump
 	r.state.Seats = nil
 	for body.Len() > 0 && len(r.state.Seats) < cluster.MaxSeats {
 		id := body.Uvarint()
@@ -182,6 +177,9 @@ func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
 		r.state.Seats = append(r.state.Seats, Seat{Holder: id, Voter: id, Incarnation: r.state.Incarnations, Founder: id != 0})
 	}
 	for seat := range r.state.Seats {
+		if jump == 0 && seat < len(before) { // until it has drained, a founder is only as good as the seat's disk was
+			r.state.Seats[seat].Former = before[seat].keeper()
+		}
 		r.state.checkDrained(seat, index)
 	}
 	switch {

@@ -30,9 +30,7 @@ func (r *Replica) updateRole() {
 			r.group.Save()
 		}
 	}
-	if r.serving {
-		r.witnessed, r.emptied, r.knownOld = true, false, false
-	}
+	r.witnessed, r.knownOld = r.witnessed || r.serving, r.knownOld && !r.serving
 	if r.witnessed {
 		r.Witness.SetShard(r.witnessSlot(), r.id, r.log.Seq())
 	}
@@ -85,7 +83,7 @@ func (r *Replica) abandon(why string) {
 	r.Log.Debug("giving up the seat", "why", why)
 	r.forgetProof()
 	r.leaveSeat()
-	r.id = r.newRaftID()
+	r.id = r.newRaftID(r.id)
 	r.restartGroup(r.state.members())
 }
 

@@ -82,15 +82,22 @@ func (r *Replica) obstacle(roll rollCall) string {
 	return ""
 }
 
-// intactSeats counts the seats whose disks may still hold what they acknowledged. A seat on the move counts once,
-// and not at all if the keeper that the log names has lost its data.
+// hasDiskOf reports whether the log that a Raft id had is present, and isn't known to have lost anything.
+func (roll rollCall) hasDiskOf(id uint64) bool {
+	return roll.count(func(p *peer) bool { return sameDisk(p.id, id) && !p.blank }) > 0
+}
+
+// intactSeats counts the seats whose disks may still hold all that they acknowledged.
 func (r *Replica) intactSeats(roll rollCall) (intact int) {
-	for seat, node := range r.assignSeats(roll) {
-		logged := node
-		if seat < len(r.state.Seats) {
-			logged = nodeOf(r.state.Seats[seat].keeper())
+	if len(r.state.Seats) == 0 { // the first founding entry has yet to be applied
+		return roll.count(func(p *peer) bool { return !p.blank && (p.held || p.applied == 0) })
+	}
+	for seat, s := range r.state.Seats {
+		drainedSince := func(p *peer) bool { // this replica's log may be behind the seat's own
+			latest := p.known[seat] > s.Incarnation || p.known[seat] == s.Incarnation && sameDisk(p.id, s.Holder)
+			return latest && p.held && int(p.seat) == seat && !p.blank
 		}
-		if node != 0 && roll.count(func(p *peer) bool { return p.blank && (p.node == node || p.node == logged) }) == 0 {
+		if roll.hasDiskOf(s.Holder) && roll.hasDiskOf(s.keeper()) || roll.count(drainedSince) > 0 {
 			intact++
 		}
 	}

@@ -40,7 +40,7 @@ type Seat struct {
 	Learner uint64 `json:"learner,omitempty"`
 	Holder  uint64 `json:"holder,omitempty"`
 	Voter   uint64 `json:"voter,omitempty"`
-	// Former is the last holder that drained before this one. Its marker alone drains the seat.
+	// Former is the last holder that drained before this one. If it still runs, its marker alone drains the seat.
 	Former uint64 `json:"former,omitempty"`
 	// Retiring is a voter whose successor has been made one, and which is removed next.
 	Retiring uint64 `json:"retiring,omitempty"`
@@ -107,11 +107,6 @@ func (s *Seat) keeper() uint64 {
 		return s.Former
 	}
 	return s.Holder
-}
-
-// hasDrained reports whether a Raft id has been a seat's holder, and was free to serve.
-func (s *state) hasDrained(id uint64) bool {
-	return slices.ContainsFunc(s.Seats, func(seat Seat) bool { return seat.Holder == id && seat.DrainedAt != 0 || seat.Former == id })
 }
 
 // involves reports whether a node has a replica that Raft knows for the seat.

@@ -43,7 +43,7 @@ func TestAShardResumesThoughItsNewestHolderHasNoReplica(t *testing.T) {
 	}
 }
 
-func TestTwoLostDisksWaitForAnOperatorDuringAMoveToo(t *testing.T) {
+func TestRuleTwoLostDisksWaitForAnOperatorDuringAMoveToo(t *testing.T) {
 	s := newStage(t, 3)
 	s.moveToSpare(s.followers[0])
 	if !s.RunUntil(func() bool { return s.spare.node.Replica(0).Status().Applied > 0 }, 3*time.Second) {
@@ -72,6 +72,11 @@ func (s *stage) mustWait(t *testing.T) {
 	for _, m := range s.followers { // the operator finds the right disks
 		m.cutPower()
 		m.disk = m.backups[0]
+		m.start()
+	}
+	s.Run(3 * time.Second)
+	for _, m := range s.machines {
+		_ = m.node.AcceptRisk(cluster.Control) // if it went on with the empty disks, these are two lost ones
 	}
 }
 
@@ -82,7 +87,7 @@ func (m *machine) swapDiskForEmpty() {
 	m.start()
 }
 
-func TestAnEmptiedDiskCountsAsLostUntilItHasServed(t *testing.T) {
+func TestRuleAnEmptiedDiskCountsAsLostUntilItHasServed(t *testing.T) {
 	for _, rebooted := range []bool{false, true} {
 		s := newStage(t, 3)
 		s.storeOn(t, s.followers...)
@@ -110,7 +115,7 @@ func TestRuleASeatThatHasNotDrainedResumesOnItsFormerHolder(t *testing.T) {
 	s.readFrom(12*time.Second, s.machines...)
 }
 
-func TestAShardThatLostEveryDiskIsNotTakenForNew(t *testing.T) {
+func TestRuleAShardThatLostEveryDiskIsNotTakenForNew(t *testing.T) {
 	for id := range cluster.ShardID(2) { // the first has the control shard's nodes
 		for _, othersDown := range []bool{false, true} {
 			w := busyWorld(t, 6, 2)

@@ -1,0 +1,23 @@
+package shard
+
+import "example.com/velocity/internal/cluster"
+
+// A Raft id starts with its node, which is how messages find their way. Then comes a tag that all ids of one log share,
+// so that others can tell a replica that restarted from one that lost its disk. The rest is random.
+const (
+	nodeShift = 48
+	tagShift  = 28
+)
+
+// newRaftID returns an id that no member has had, for the log of an earlier id, or for a new log if that is zero.
+func (r *Replica) newRaftID(earlier uint64) uint64 {
+	kept, shift := earlier, tagShift
+	if nodeOf(earlier) != r.Self {
+		kept, shift = uint64(r.Self)<<nodeShift, nodeShift
+	}
+	return kept>>shift<<shift | r.Host.Rand()>>(64-shift) | 1
+}
+
+func nodeOf(raftID uint64) cluster.NodeID { return cluster.NodeID(raftID >> nodeShift) }
+
+func sameDisk(raftID, other uint64) bool { return raftID>>tagShift == other>>tagShift }
