@@ -38,6 +38,23 @@ Three nodes and 36 shards shared a 32-core machine and its one disk with other h
 the tails are rough. No answer was flagged or wrong. `features apply` took 2.9 s over 100,000 events and 9.2 to 9.5 s over these.
 About 2.4 s of that is the steps, which a change with nothing to backfill takes too, and the rest is the pace.
 
+## Bug: slow offers were never heard
+
+On two starved cores, a backfill and an import once didn't end in 90 s. Three tries with real processes on two cores, overloaded and with nodes
+paused in turn, were only slow: at most 11 s for the backfill and 29 s for the import. The simulator then showed a cliff, when each urgent job was
+made to wait for a core:
+
+| wait for a core, ms | 50 | 110 | 140 | 300 | 600 |
+| --- | --- | --- | --- | --- | --- |
+| the change took, before | 3.0 s | 4.0 s | over 300 s | over 300 s | not run |
+| after | 3.0 s | 4.0 s | 6.0 s | 9.0 s | 27 s |
+
+An offer had 1 s to be taken. One that took longer was logged all the same, but its answer was ignored and it was sent again, for as long as the
+cores were starved. Couriers did likewise, and an import that crosses a change of features waits for them: it failed from a wait of 300 ms. Reads were right throughout.
+
+A node now notes how long each shard's last offer took, also if that was too long, and gives the next twice that, up to 10 s. Doubling the timeout
+after each failure would have been shorter to write, but would slow the recovery from every outage, where offers are lost and not late.
+
 ## Does the simulator see these mistakes?
 
 It changes features during its faults in ways that keep their values, so its ledger checks the backfilled ones. Each rule was removed

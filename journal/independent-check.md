@@ -30,7 +30,7 @@ Everything ran on one machine whose load average was 30 to 95, so nothing here s
 | During a move, one node's failure flagged about 300 requests over 8 s | Four nodes on two starved cores; none on four cores | Kept as a limit. No value was wrong |
 | The simulator's `-story` example printed nothing | It lacked `-v` | Fixed |
 
-Three caveats were reported. One is kept as documented: the rejects file of an import holds raw identifiers. Two have since been fixed:
+Three caveats were reported. All have since been fixed: [the rejects file](gaps.md#the-rejects-file) holds no identifiers,
 obtaining the hashing secret needs a client or admin role, and values that an erasure puts in doubt are flagged.
 
 ## That check's last round
@@ -58,7 +58,7 @@ Another model wrote its own recorder and checker, and ran them over HTTP, gRPC a
 | An export repeated rows after an erasure | Fixed in `f3631ff` |
 | Calls with long timeouts were refused on starved cores | [Fixed](overload.md#slow-is-not-overloaded) |
 | A stored write that timed out said `duplicate: false` | Fixed in `faebf1b` |
-| On starved cores, a backfill and an import once didn't end in 90 s | Unexplained |
+| On starved cores, a backfill and an import once didn't end in 90 s | [A livelock](changing-features.md#bug-slow-offers-were-never-heard) with these symptoms was found and fixed |
 
 ### At `b219359`
 

@@ -10,12 +10,18 @@ import (
 	"example.com/velocity/internal/shard"
 )
 
+// longestOffer is the most that a slow shard is given to take an offer.
+const longestOffer = 10 * time.Second
+
 // offers are the rows that this node has handed to other shards' leaders, and hasn't heard back about.
 type offers struct {
 	mu      sync.Mutex
 	next    uint64
 	open    []openOffer
 	leaders map[cluster.ShardID]cluster.NodeID // who took the last offer; any other replica passes it on
+	// took is how long each shard's last offer took, in time or not. Without it, a shard that is slower than an offer's
+	// timeout would log the same rows again and again, and never be heard.
+	took map[cluster.ShardID]time.Duration
 }
 
 type addressedOffer struct {
@@ -24,10 +30,10 @@ type addressedOffer struct {
 }
 
 type openOffer struct {
-	token   uint64
-	shard   cluster.ShardID
-	expires time.Duration
-	done    func(takenOffer)
+	token           uint64
+	shard           cluster.ShardID
+	sentAt, expires time.Duration
+	done            func(takenOffer) // nil once it has expired
 }
 
 // A takenOffer is how an offer ended.
@@ -46,7 +52,8 @@ func (n *Node) offer(offer addressedOffer, done func(takenOffer)) {
 	o.mu.Lock()
 	o.next++
 	offer.Origin, offer.Token = n.config.ID, o.next
-	o.open = append(o.open, openOffer{offer.Token, id, n.config.Host.Now() + offer.Kind.Timeout(), done})
+	now, patience := n.config.Host.Now(), max(offer.Kind.Timeout(), min(2*o.took[id], longestOffer))
+	o.open = append(o.open, openOffer{offer.Token, id, now, now + patience, done})
 	to, nodes := o.leaders[id], n.Map().Shard(id).Nodes()
 	o.mu.Unlock()
 	if local := n.layout.Load().replica(id); local != nil {
@@ -65,32 +72,39 @@ func (n shardHost) Taken(origin cluster.NodeID, token uint64) {
 }
 
 func (n *Node) offerTaken(leader cluster.NodeID, token uint64) {
-	n.endOffers(leader, func(o openOffer) bool { return o.token == token })
-}
-
-func (n *Node) expireOffers() {
-	now := n.config.Host.Now()
-	n.endOffers(0, func(o openOffer) bool { return o.expires < now })
-}
-
-// endOffers ends the matching offers: as taken by a leader, or with none as failed.
-func (n *Node) endOffers(leader cluster.NodeID, matches func(openOffer) bool) {
 	o := &n.offers
-	var ended []openOffer
 	o.mu.Lock()
-	o.open = slices.DeleteFunc(o.open, func(offer openOffer) bool {
-		if !matches(offer) {
-			return false
-		}
-		if o.leaders == nil {
-			o.leaders = map[cluster.ShardID]cluster.NodeID{}
-		}
-		o.leaders[offer.shard] = leader
-		ended = append(ended, offer)
-		return true
-	})
+	i := slices.IndexFunc(o.open, func(offer openOffer) bool { return offer.token == token })
+	if i < 0 {
+		o.mu.Unlock()
+		return
+	}
+	offer := o.open[i]
+	o.open = slices.Delete(o.open, i, i+1)
+	if o.leaders == nil {
+		o.leaders, o.took = map[cluster.ShardID]cluster.NodeID{}, map[cluster.ShardID]time.Duration{}
+	}
+	o.leaders[offer.shard], o.took[offer.shard] = leader, n.config.Host.Now()-offer.sentAt
 	o.mu.Unlock()
-	for _, offer := range ended {
-		offer.done(takenOffer{offer.shard, leader, offer.token})
+	if offer.done != nil {
+		offer.done(takenOffer{offer.shard, leader, token})
+	}
+}
+
+// expireOffers ends overdue offers as failed, and remembers them for a while in case they were only slow.
+func (n *Node) expireOffers() {
+	o, now := &n.offers, n.config.Host.Now()
+	var failed []openOffer
+	o.mu.Lock()
+	for i := range o.open {
+		if offer := &o.open[i]; offer.done != nil && offer.expires < now {
+			failed, offer.done = append(failed, *offer), nil
+			delete(o.leaders, offer.shard)
+		}
+	}
+	o.open = slices.DeleteFunc(o.open, func(offer openOffer) bool { return offer.sentAt+longestOffer < now && offer.done == nil })
+	o.mu.Unlock()
+	for _, offer := range failed {
+		offer.done(takenOffer{shard: offer.shard, token: offer.token})
 	}
 }

@@ -32,7 +32,7 @@ const (
 	ImportHome                  // whole events, marked Forward, which the origin escorts to their other shards
 )
 
-// Timeout returns how long an offer's origin waits for it to be taken.
+// Timeout returns how long an offer's origin waits for it to be taken, unless it knows the shard to be slow.
 func (k OfferKind) Timeout() time.Duration {
 	if k >= ImportRest {
 		return 10 * time.Second

@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/request/answer"
 )
 
@@ -119,6 +120,20 @@ func TestAWindowThatTheLogHasLostIsNotOKUntilItIsCovered(t *testing.T) {
 	h.expectSum(answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: 70})
 	h.spendEveryThreeHours(64)
 	h.expectSum(answer.Value{Status: answer.OK, Value: 8 + 16 + 32 + 64})
+}
+
+// Each step of an offer waits for a core, so that it is taken only after its usual timeout.
+func TestABackfillAndAnImportEndOnStarvedCores(t *testing.T) {
+	h := newHistory(t, feature.Hour)
+	h.spend(1)
+	for _, m := range h.machines {
+		m.host.Delay(host.Urgent, 400*time.Millisecond)
+	}
+	h.applyFeatures(h.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	h.await(func() bool { return h.machines[0].node.Replica(0).Status().Definitions == 2 })
+	h.spend(2) // the node still has the earlier definitions, so it waits for the couriers
+	h.awaitRollout()
+	h.expectSum(answer.Value{Status: answer.OK, Value: 3})
 }
 
 func TestAReplicaThatMissedTheBackfillGivesNoStaleValue(t *testing.T) {
