@@ -51,14 +51,14 @@ func (r *Replica) reviewDamage() {
 	} else {
 		d.ledAt = now
 	}
-	if !r.serving || r.canBeSpared(now) && !r.group.Leading() || now-d.ledAt > damagedLeadFor {
+	if !r.serving || r.canBeSpared() && !r.group.Leading() || now-d.ledAt > damagedLeadFor {
 		r.fail(logFault, d.err)
 	}
 }
 
 // canBeSpared reports whether a majority of the other seats has served and voted since the damage was found.
 // Of several damaged replicas, the first seat goes first.
-func (r *Replica) canBeSpared(now time.Duration) bool {
+func (r *Replica) canBeSpared() bool {
 	others := 0
 	for seat, s := range r.state.Seats {
 		p := r.livePeer(s.Holder)

@@ -117,42 +117,42 @@ func TestRuleASeatThatHasNotDrainedResumesOnItsFormerHolder(t *testing.T) {
 
 func TestRuleAShardThatLostEveryDiskIsNotTakenForNew(t *testing.T) {
 	for id := range cluster.ShardID(2) { // the first has the control shard's nodes
-		for _, othersDown := range []bool{false, true} {
-			w := busyWorld(t, 6, 2)
-			w.Run(7 * time.Second)
-			lost := func(m *machine) bool { return slices.Contains(w.layout.Shards[id].Seats, m.id) }
-			for _, m := range w.machines {
-				if lost(m) || othersDown {
-					m.cutPower()
-				}
-			}
-			for _, m := range w.machines {
-				if lost(m) {
-					m.swapDiskForEmpty()
-				}
-			}
-			for range 2 {
-				w.Run(3 * time.Second)
-				w.readAllSoon()
-				w.Run(time.Second)
-				for _, m := range w.machines {
-					m.start()
-				}
-			}
-			for _, m := range w.machines {
-				if !lost(m) {
-					continue
-				}
-				if status := m.node.Replica(id).Status(); status.Phase != shard.Waiting {
-					t.Errorf("n%d is %s", m.id, status.Phase)
-				}
-			}
-			for _, m := range w.machines {
-				if lost(m) { // the operator finds the right disk
-					m.cutPower()
-					m.disk = m.backups[0]
-				}
-			}
+		loseEveryDisk(t, id, func(*machine) {})
+		loseEveryDisk(t, id, (*machine).cutPower)
+	}
+}
+
+// loseEveryDisk empties a shard's disks, after something has happened to every node.
+func loseEveryDisk(t *testing.T, id cluster.ShardID, before func(*machine)) {
+	t.Helper()
+	w := busyWorld(t, 6, 2)
+	w.Run(7 * time.Second)
+	var lost []*machine
+	for _, m := range w.machines {
+		before(m)
+		if slices.Contains(w.layout.Shards[id].Seats, m.id) {
+			m.kill()
+			lost = append(lost, m)
 		}
+	}
+	for _, m := range lost {
+		m.swapDiskForEmpty()
+	}
+	for range 2 {
+		w.Run(3 * time.Second)
+		w.readAllSoon()
+		w.Run(time.Second)
+		for _, m := range w.machines {
+			m.start()
+		}
+	}
+	for _, m := range lost {
+		if status := m.node.Replica(id).Status(); status.Phase != shard.Waiting {
+			t.Errorf("n%d is %s", m.id, status.Phase)
+		}
+	}
+	for _, m := range lost { // the operator finds the right disks
+		m.cutPower()
+		m.disk = m.backups[0]
 	}
 }
