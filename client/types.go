@@ -77,7 +77,7 @@ const (
 	Overloaded   = answer.Overloaded   // a queue or memory bound was reached
 	DiskFailure  = answer.DiskFailure  // disks are full or failing
 	ClockSkew    = answer.ClockSkew    // this machine's clock or a node's is wrong
-	Backfilling  = answer.Backfilling  // the feature is new, and its history isn't complete
+	Backfilling  = answer.Backfilling  // the feature is new or was restored, and its history isn't complete
 	Erasing      = answer.Erasing      // an erasure changes the value, which has yet to be recounted
 	Overflow     = answer.Overflow     // the sum doesn't fit in 64 bits
 	InvalidField = answer.InvalidField // a field that the feature needs had a bad value

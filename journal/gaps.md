@@ -20,6 +20,9 @@ clients of earlier versions flag the feature too.
 | A new version of the definitions for each gap | Every shard would log it, couriers would upgrade events, and exports would lose their cheap removal of repeats. Only coordinators ask whether a feature is whole, so the map changes within a version, as it does for progress |
 | Load expired rows too, and let the log's expiry tell | Sound, and needs no note. But a year's file would take twelve months of disk on a cluster that is sized for one, and each restore would renew the old events |
 
+The price of keeping the version is that replicas don't refuse a coordinator which has yet to hear of the gap. It learns with its next reply, or within
+250 ms if it is idle, and the import waits twice that long before it returns.
+
 Before, importing again made the longer window right. Now the feature would go on waiting, and the cluster can't tell that a second file has
 what the first left out. So the operator says so, with `--complete`. That also ends the wait for a window that is longer than the log, which had no remedy.
 

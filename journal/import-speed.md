@@ -59,3 +59,11 @@ Dry runs on 10 shared cores, in million rows a second:
 | **the workers split them, and turn columns into rows** | 3.0 | 2.7 | 2.2 |
 
 A line with a quote still goes through `encoding/csv`, so there is one quote parser.
+
+## Other runs
+
+Events of the last day count on five keys: `646344e` loaded 10 million at 300,000 a second with the recompute, for 33 µs each.
+
+On a busy machine, nodes of two cores loaded 5 million events of 30 days at 680,000 a second, or 560,000 with the recompute, for 6.6 µs each.
+With `--memory 512MiB` they loaded 410,000 events a second of 30 days, and 110,000 of the last day, and stayed under that bound.
+CSV with quotes in every line was read at about 1.2 million rows a second.

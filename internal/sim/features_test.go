@@ -90,6 +90,21 @@ func (h *history) expectSum(want answer.Value) {
 	}
 }
 
+// expectExpired checks what an export would be told.
+func (h *history) expectExpired(want bool) {
+	h.t.Helper()
+	got := false
+	for id := range h.layout.Shards {
+		expired, err := h.machines[0].node.Expired(cluster.ShardID(id))
+		if got = got || expired; err != nil {
+			h.t.Fatal(err)
+		}
+	}
+	if got != want {
+		h.t.Errorf("that some log has let events go is %v, want %v", got, want)
+	}
+}
+
 func (h *history) spendEveryThreeHours(amounts ...int64) {
 	for _, amount := range amounts {
 		h.skip(3 * time.Hour)
@@ -110,8 +125,10 @@ func TestABackfillTakesWhatItsWindowNeedsAndLateImportsFollow(t *testing.T) {
 
 func TestAWindowThatTheLogHasLostIsNotOKUntilItIsCovered(t *testing.T) {
 	h := newHistory(t, feature.Hour)
+	h.expectExpired(false)
 	h.spendEveryThreeHours(1, 2, 4, 8)
 	h.Run(90 * time.Second)
+	h.expectExpired(true)
 	h.sumOver(feature.Hour)
 	h.expectSum(answer.Value{Status: answer.OK, Value: 8})
 	h.sumOver(10 * feature.Hour)
