@@ -70,7 +70,7 @@ func (s *Set) Caveats(next *Set, now int64) (caveats []string) {
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable for its first %s.",
 				f.Name, FormatDuration(f.Window)))
 		case next.declaredAt(f) > f.WindowStart(now):
-			caveats = append(caveats, fmt.Sprintf("%s looks back to before %s, from when the log lacks nothing that it needs. It will be "+
+			caveats = append(caveats, fmt.Sprintf("The log has all that %s needs only from %s on, so it will be "+
 				"unavailable until its window starts there.", f.Name, time.UnixMilli(next.declaredAt(f)).UTC().Format(time.RFC3339)))
 		case f.Window+f.Bucket > kept:
 			caveats = append(caveats, fmt.Sprintf("%s looks back further than the %s that the log keeps. If events have expired, it will be "+
