@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.com/velocity/internal/cluster"
 )
@@ -10,11 +11,23 @@ import (
 // A shard whose disks are all empty is new, or has lost everything. Only the cluster map can tell which, and a node with an
 // empty disk makes the first map again from its settings. So it asks nodes that may remember a later one.
 
+// listenFor is how long a node waits to be called by nodes that its first map doesn't name. They dial every 100 ms.
+const listenFor = 400 * time.Millisecond
+
 // founding is what a node has heard since it started.
 type founding struct {
+	since     time.Duration // when it started
 	newestMap atomic.Uint64 // the latest version that a peer has
 	outsider  atomic.Bool   // from a node without a control seat
 	control   atomic.Bool   // that the control shard has a leader
+}
+
+// NoteMapVersion says that another node of the cluster has this version, so that this one founds nothing on an older map.
+func (n *Node) NoteMapVersion(version uint64) {
+	newest := &n.founding.newestMap
+	for seen := newest.Load(); seen < version && !newest.CompareAndSwap(seen, version); {
+		seen = newest.Load()
+	}
 }
 
 func (n *Node) noteSender(from cluster.NodeID, mapVersion uint64) {
@@ -22,9 +35,7 @@ func (n *Node) noteSender(from cluster.NodeID, mapVersion uint64) {
 	if m.Founded {
 		return
 	}
-	for seen := f.newestMap.Load(); seen < mapVersion && !f.newestMap.CompareAndSwap(seen, mapVersion); {
-		seen = f.newestMap.Load()
-	}
+	n.NoteMapVersion(mapVersion)
 	if mapVersion > m.Version {
 		n.shareMap(from) // like any frame, it gets the newer map back
 	}
@@ -38,7 +49,7 @@ func (n shardHost) KnownNew(id cluster.ShardID) bool {
 	f, m := &n.founding, n.Map()
 	asked := f.control.Load()
 	if id == cluster.Control {
-		asked = f.outsider.Load() || len(m.Nodes) == len(m.Control.Seats)
+		asked = (f.outsider.Load() || len(m.Nodes) == len(m.Control.Seats)) && n.config.Host.Now()-f.since > listenFor
 	}
 	return asked && !m.Founded && m.Version >= f.newestMap.Load()
 }

@@ -95,6 +95,7 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.fillDefaults()
 	n := &Node{config: config, budget: counts.NewBudget(config.Memory), pacer: consensus.Pacer{Host: config.Host}}
+	n.founding.since = config.Host.Now()
 	n.offers.next = config.Host.Rand() >> 1
 	first, err := n.loadMap()
 	if err != nil {

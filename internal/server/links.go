@@ -41,6 +41,10 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	switch {
 	case s.Credentials != nil && !c.secure:
 		return link.Welcome{}, errNeedsTLS
+	case s.isLaterMember(c, h, v):
+		s.node.NoteMapVersion(h.MapVersion)
+		return link.Welcome{}, fmt.Errorf("%q has a later cluster map, which %s can't get from its --peers; "+
+			"if it lost its folder, restart it with --join", h.Name, s.Name)
 	case role == security.Nobody:
 		return link.Welcome{}, errUnauthenticated
 	case !role.Includes(security.ClientRead):
@@ -64,6 +68,12 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 		welcome.Secret = s.Secret
 	}
 	return welcome, nil
+}
+
+// isLaterMember reports that a node of this cluster is calling, which joined after the first map that this one still has.
+func (s *server) isLaterMember(c *connection, h *link.Hello, v *view) bool {
+	genuine := h.Peer && h.Check(v.Map, s.id) == nil && (s.Credentials == nil || c.nodeName != "" && c.nodeName == h.Name)
+	return genuine && !v.Founded && v.Node(h.From) == nil && h.MapVersion > v.Version
 }
 
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {

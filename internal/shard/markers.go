@@ -46,6 +46,9 @@ func (r *Replica) markersOwed() (markers [][]byte) {
 	if r.seat == noSeat {
 		return r.handoversOwed()
 	}
+	if r.state.foundingIsLost() {
+		return nil
+	}
 	bit, ownIncarnation := uint8(1)<<r.seat, r.state.Seats[r.seat].Incarnation
 	for i, s := range r.state.Seats {
 		draining := i != r.seat && s.Holder != 0 && s.DrainedAt == 0
@@ -98,6 +101,17 @@ func (s *state) foundersAwait(seat int) bool {
 		}
 	}
 	return false
+}
+
+// foundingIsLost reports that disks were lost during a resume, so that founders can no longer drain for each other.
+func (s *state) foundingIsLost() bool {
+	replaced := 0
+	for _, seat := range s.Seats {
+		if !sameDisk(seat.Holder, seat.keeper()) {
+			replaced++
+		}
+	}
+	return replaced >= cluster.Majority(len(s.Seats))
 }
 
 // checkDrained lets a holder serve once a serving majority has drained for it or, for a founder, every other holder has.

@@ -70,6 +70,9 @@ func (r *Replica) stuck(now time.Duration) bool {
 
 func (r *Replica) resumeIfStuck() {
 	b, now := &r.ballots, r.Host.Now()
+	if r.seat != noSeat && !r.serving && r.state.foundingIsLost() {
+		r.abandon("too many disks were lost while the shard resumed") // its vote would keep the shard from asking an operator
+	}
 	if b.own != nil && b.recent(now) {
 		r.sendBallot()
 		return

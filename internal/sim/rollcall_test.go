@@ -156,3 +156,18 @@ func loseEveryDisk(t *testing.T, id cluster.ShardID, before func(*machine)) {
 		m.disk = m.backups[0]
 	}
 }
+
+func TestRuleADiskLostDuringAResumeCountsWithTheOthers(t *testing.T) {
+	s := newStage(t, 3)
+	s.storeOn(t, s.followers...)
+	cutPower(s.leader)()
+	s.followers[0].swapDiskForEmpty()
+	s.Run(3 * time.Second) // they are founded again, but the other follower can't drain
+	s.followers[1].swapDiskForEmpty()
+	s.mustWait(t)
+	for _, m := range s.machines { // the empty disks had their seats, and nothing shows that they never served
+		if r := m.node.Replica(0); r != nil && r.AcceptRisk() != nil {
+			t.Errorf("n%d takes no operator's word", m.id)
+		}
+	}
+}

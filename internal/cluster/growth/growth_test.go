@@ -1,9 +1,13 @@
 package growth
 
 import (
+	"context"
+	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
@@ -82,4 +86,31 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 	n.Argv[slices.Index(n.Argv, "--secret-file")+1] = other.CredentialsFile(security.SecretFile)
 	fail(t, n.Argv[1:], "another hashing secret")
 	awaitReplicas(t, c, map[string]int{"n1": 4, "n2": 4, "n3": 4})
+}
+
+func TestTheFirstNodesFoundNothingAfterLosingTheirFolders(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{TLS: true})
+	join(t, c, "")
+	awaitReplicas(t, c, map[string]int{"n1": 3, "n2": 3, "n3": 3, "n4": 3})
+	first := c.Nodes[:3]
+	for _, n := range first {
+		n.Kill()
+	}
+	for _, n := range first {
+		if err := errors.Join(os.RemoveAll(n.DataDir), n.ForgetWitness(), n.Start()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	devtest.Eventually(t, func() error {
+		if log := first[0].LogTail(); !strings.Contains(log, "restart it with --join") {
+			return errors.New(log)
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if first[0].WaitReady(ctx) == nil {
+		t.Error("they serve a new cluster, whose counts are all 0")
+	}
 }
