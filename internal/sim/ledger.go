@@ -135,12 +135,14 @@ func (w *world) check(r *request) {
 		w.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
 		w.report.Trace = w.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(w.Now())
 	}
+	if r.Write {
+		w.checkLimits(r)
+	}
 	switch r.Outcome {
 	case answer.Stored:
 		w.report.Stored++
 		w.checkDuplicate(r)
 		r.acknowledged(w.Now())
-		w.checkLimits(r)
 	case answer.Refused:
 		w.report.Refused++
 		r.countCopy(-1)

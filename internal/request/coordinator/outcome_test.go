@@ -52,11 +52,11 @@ func TestWithoutAMajorityInReachNothingIsStored(t *testing.T) {
 	})
 }
 
-func TestAMajorityThatCannotStoreStillGivesExactValues(t *testing.T) {
+func TestAMajorityThatCannotStoreGivesItsCountsAsStale(t *testing.T) {
 	f := newFixture(t, 3)
 	call := f.write()
 	f.refuseUntilDone(call, wire.DiskFailure, 1, 2, 3)
-	f.want(call, answer.Refused, exactly(1))
+	f.want(call, answer.Refused, answer.Value{Status: answer.Stale, Value: 1, Age: timeout, Reason: answer.DiskFailure})
 }
 
 func TestAWriteIsNotAcknowledgedUntilItIsKnownWhetherItIsADuplicate(t *testing.T) {

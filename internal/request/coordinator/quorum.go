@@ -66,21 +66,21 @@ func storedOnMajority(call *Call, newest *reply) bool {
 var exact = answer.Value{Status: answer.OK}
 
 // resolve fills in a part's values from a majority that includes one reply, if they fit together.
-func (c *Coordinator) resolve(call *Call, p *part, member *reply, needed wire.AnswerFlags) bool {
+func (c *Coordinator) resolve(call *Call, p *part, member *reply, needed wire.AnswerFlags, like *answer.Value) bool {
 	mask := needed | wire.Settled
 	if call.Strict {
 		mask |= firstRoundFlags
 	}
 	var s search
 	s.begin(call, member, mask)
-	return s.find(0, func() bool { return c.merge(call, p, &s.quorum, &exact) })
+	return s.find(0, func() bool { return c.merge(call, p, &s.quorum, like) })
 }
 
 // resolveKept is resolve for any majority of the complete replies that a call has kept.
 func (c *Coordinator) resolveKept(call *Call, p *part) bool {
 	needed := call.needed()
 	for i := range call.replies {
-		if r := &call.replies[i]; r.Shard == p.Shard && r.flags&needed == needed && c.resolve(call, p, r, needed) {
+		if r := &call.replies[i]; r.Shard == p.Shard && r.flags&needed == needed && c.resolve(call, p, r, needed, &exact) {
 			return true
 		}
 	}

@@ -107,7 +107,7 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
 		newest := c.take(a)
 		enough := int(p.replies)+1 >= cluster.Majority(int(newest.Seats))
-		if enough && complete && call.mayResolve(p, a) && c.resolve(call, p, newest, needed) {
+		if enough && complete && call.mayResolve(p, a) && c.resolve(call, p, newest, needed, &exact) {
 			asked.waiting = false
 			c.endPart(call, p, now)
 			return

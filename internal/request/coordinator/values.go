@@ -77,22 +77,24 @@ func (c *Call) flag(family *feature.Family, value answer.Value) {
 
 // salvage gives an unresolved part the best values that its replies allow.
 func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
-	// A majority gives exact values even if it didn't store the event, though not in the order that strict promises.
-	anyMajorityWillDo := !p.stored && !call.twoRounds()
+	reason := p.refusal.Reason()
+	anyMajorityWillDo, fromMajority := !p.stored && !call.twoRounds(), exact
+	if call.Write { // attempts that no majority stored can't see each other, so no limit holds for their values
+		fromMajority = answer.Value{Status: answer.Stale, Age: max(now-call.began, time.Millisecond), Reason: reason}
+	}
 	var freshest *reply
 	for i := range call.replies {
 		r := &call.replies[i]
 		if r.Shard != p.Shard || r.flags&wire.Snapshots == 0 {
 			continue
 		}
-		if anyMajorityWillDo && c.resolve(call, p, r, wire.Snapshots) {
+		if anyMajorityWillDo && c.resolve(call, p, r, wire.Snapshots, &fromMajority) {
 			return
 		}
 		if r.flags&wire.Settled == 0 && r.Age != 0 && (freshest == nil || r.Age < freshest.Age) {
 			freshest = r
 		}
 	}
-	reason := p.refusal.Reason()
 	if freshest != nil {
 		q := alone(freshest)
 		stale := answer.Value{Status: answer.Stale, Age: freshest.Age + now - call.began, Reason: reason}
