@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,8 @@ const listenFor = 400 * time.Millisecond
 type founding struct {
 	since     time.Duration // when it started
 	newestMap atomic.Uint64 // the latest version that a peer has
-	outsider  atomic.Bool   // from a node without a control seat
 	control   atomic.Bool   // that the control shard has a leader
+	senders   sync.Map      // of cluster.NodeID
 }
 
 // NoteMapVersion says that another node of the cluster has this version, so that this one founds nothing on an older map.
@@ -39,17 +40,18 @@ func (n *Node) noteSender(from cluster.NodeID, mapVersion uint64) {
 	if mapVersion > m.Version {
 		n.shareMap(from) // like any frame, it gets the newer map back
 	}
-	if !slices.Contains(m.Control.Seats, from) {
-		f.outsider.Store(true)
-	}
+	f.senders.Store(from, nil)
 }
 
-// KnownNew has the control shard ask the nodes outside it, and the other shards ask the control shard.
+// KnownNew has the control shard ask every other node, and the other shards ask the control shard.
 func (n shardHost) KnownNew(id cluster.ShardID) bool {
 	f, m := &n.founding, n.Map()
 	asked := f.control.Load()
 	if id == cluster.Control {
-		asked = (f.outsider.Load() || len(m.Nodes) == len(m.Control.Seats)) && n.config.Host.Now()-f.since > listenFor
+		asked = n.config.Host.Now()-f.since > listenFor && !slices.ContainsFunc(m.Nodes, func(other cluster.Node) bool {
+			_, heard := f.senders.Load(other.ID)
+			return !heard && other.ID != n.config.ID
+		})
 	}
 	return asked && !m.Founded && m.Version >= f.newestMap.Load()
 }

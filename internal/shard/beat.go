@@ -36,6 +36,7 @@ type beat struct {
 	proven               proof
 
 	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
+	handedOver             bool // its disk is that of the keeper before, which still votes for the seat
 	seated, serving, voter bool
 	leading                bool // and able to: its disk works
 	follows                bool // it knows who leads
@@ -51,7 +52,7 @@ type beat struct {
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
-		&b.crowded, &b.summons,
+		&b.crowded, &b.summons, &b.handedOver,
 	}
 }
 
@@ -93,14 +94,19 @@ func decodeBeat(r *codec.Reader) *beat {
 func (r *Replica) describe() beat {
 	now, position := r.Host.Now(), r.group.Position()
 	keeps := func(s Seat) bool { return sameDisk(s.keeper(), r.id) }
+	handedOver := func(s Seat) bool { return sameDisk(s.Former, r.id) && sameDisk(s.Voter, r.id) }
 	seat := r.seat
 	if seat == noSeat {
 		seat = slices.IndexFunc(r.state.Seats, keeps)
 	}
+	if seat == noSeat {
+		seat = slices.IndexFunc(r.state.Seats, handedOver)
+	}
 	return beat{
 		id: r.id, stamp: r.peers.stampOrigin + uint64(now), wall: r.Host.Wall(), term: position.Term,
 		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: r.saved, end: endOf(position),
-		seat: uint8(max(seat, 0)), reach: r.reach(now), known: r.state.known(), held: seat != noSeat && keeps(r.state.Seats[seat]),
+		seat: uint8(max(seat, 0)), reach: r.reach(now), known: r.state.known(),
+		held: seat != noSeat && keeps(r.state.Seats[seat]), handedOver: seat != noSeat && handedOver(r.state.Seats[seat]),
 		seated: r.seat != noSeat, serving: r.serving, voter: r.isVoter(),
 		leading: position.Leader == r.id && r.healthy(),
 		follows: position.Leader != 0, led: r.led(now),
@@ -113,7 +119,7 @@ func (r *Replica) describe() beat {
 func (r *Replica) involved() []cluster.NodeID {
 	nodes := slices.Clone(r.placement().Nodes())
 	for _, s := range r.state.Seats {
-		for _, id := range [...]uint64{s.Holder, s.keeper(), s.Learner} {
+		for _, id := range [...]uint64{s.Holder, s.keeper(), s.Learner, s.Voter} {
 			if id != 0 && !slices.Contains(nodes, nodeOf(id)) {
 				nodes = append(nodes, nodeOf(id))
 			}

@@ -10,9 +10,10 @@ const (
 )
 
 // newRaftID returns an id that no member has had, for the log of an earlier id, or for a new log if that is zero.
+// A disk that is known to have lost data counts as a new one, which outlasts a reboot as the witness doesn't.
 func (r *Replica) newRaftID(earlier uint64) uint64 {
 	kept, shift := earlier, tagShift
-	if nodeOf(earlier) != r.Self {
+	if nodeOf(earlier) != r.Self || r.knownOld {
 		kept, shift = uint64(r.Self)<<nodeShift, nodeShift
 	}
 	return kept>>shift<<shift | r.Host.Rand()>>(64-shift) | 1

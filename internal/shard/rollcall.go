@@ -127,24 +127,30 @@ func countNonzero(nodes []cluster.NodeID) (count int) {
 	return count
 }
 
-// assignSeats gives each seat to its latest keeper, as far as anyone present knows. An old and a new holder can both
-// claim one incarnation, and then the one that has applied more is right.
+// A claim ranks a replica's right to a seat in a resume. Of two equal ones, the replica that has applied more is right.
+type claim struct{ rank, applied uint64 }
+
+// claimTo ranks later incarnations first, and within one the keeper before the replica that handed over to it, since that
+// keeper may not know yet that it has drained. Last comes the node that the map names.
+func (r *Replica) claimTo(seat int, p *peer) claim {
+	switch {
+	case int(p.seat) == seat && (p.held || p.handedOver):
+		return claim{2 + 2*uint64(p.known[seat]) + field(p.held), p.applied}
+	case p.node == r.placement().Seats[seat]:
+		return claim{rank: 1}
+	}
+	return claim{}
+}
+
+// assignSeats gives each seat to its latest keeper, as far as anyone present knows.
 func (r *Replica) assignSeats(roll rollCall) []cluster.NodeID {
 	holders := make([]cluster.NodeID, r.seats())
 	for seat := range holders {
-		var newest uint32
-		var applied uint64
+		var best claim
 		for _, p := range roll.present {
-			incarnation := uint32(0)
-			if p.node == r.placement().Seats[seat] {
-				incarnation = 1
-			}
-			if p.held && int(p.seat) == seat {
-				incarnation = 1 + p.known[seat]
-			}
-			later := incarnation > newest || incarnation == newest && newest > 0 && p.applied > applied
-			if later && !slices.Contains(holders[:seat], p.node) {
-				holders[seat], newest, applied = p.node, incarnation, p.applied
+			c := r.claimTo(seat, p)
+			if (c.rank > best.rank || c.rank == best.rank && c.applied > best.applied) && !slices.Contains(holders[:seat], p.node) {
+				holders[seat], best = p.node, c
 			}
 		}
 	}

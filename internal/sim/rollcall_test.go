@@ -171,3 +171,40 @@ func TestRuleADiskLostDuringAResumeCountsWithTheOthers(t *testing.T) {
 		}
 	}
 }
+
+// The spare node hands its seat back, and knows that its successor has drained. The successor hasn't heard.
+func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
+	s := newStage(t, 3)
+	returning, third := s.followers[0], s.followers[1]
+	status := func(m *machine) shard.Status { return m.node.Replica(0).Status() }
+	s.handOverUnrecorded(t)
+	s.record(s.callers[0]) // it learns of the move
+	s.Run(2500 * time.Millisecond)
+	s.ledger.addGroup()
+
+	before := status(s.leader).Applied
+	s.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage, delay: 60 * time.Millisecond})
+	callOffMoves(s.leader)
+	s.RunUntil(func() bool { return s.leader.node.Map().Shards[0].Move == nil }, time.Second)
+	s.hinderKind(hindrance{to: third, kind: raftMessage})
+	if !s.RunUntil(func() bool { return status(returning).Applied > before }, 5*time.Second) {
+		t.Fatal("the first holder never became a learner")
+	}
+	s.Run(30 * time.Millisecond)
+	s.hinderKind(hindrance{to: returning, kind: raftMessage})
+	s.storeOn(t, s.leader, s.spare)
+	s.Run(2500 * time.Millisecond)
+	if holders := status(s.spare).Holders; !slices.Contains(holders, returning.id) {
+		t.Fatalf("the seat wasn't handed back: %v", holders)
+	}
+
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	s.leader.wipe()
+	s.network.hindered = nil
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.readFrom(12*time.Second, s.machines...)
+}
