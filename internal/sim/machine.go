@@ -58,13 +58,17 @@ func (m *machine) start() {
 	}
 	m.watchDebts()
 	m.disk.SetCacheMisses(pick(w, 0, 0.3))
-	opened, err := node.Open(node.Config{
+	config := node.Config{
 		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: w.logger(m.id),
 		Send:   func(to cluster.NodeID, frame []byte) { w.network.sendToPeer(m, h, to, frame) },
 		Memory: 16 << 20, RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter,
 		Sizes:        w.someSizes(),
-	})
+	}
+	if w.Cramped {
+		config.Memory, config.Sizes.PendingRows = pick[int64](w, 256<<10, 512<<10, config.Memory), pick(w, 8, 40, 0)
+	}
+	opened, err := node.Open(config)
 	m.node = opened
 	if err != nil {
 		w.note("n%d can't start: %v", m.id, err)

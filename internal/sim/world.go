@@ -33,6 +33,8 @@ type Options struct {
 	Handovers bool
 	// Ruin empties any disks but the first node's. The cluster needn't recover from that, but must give no wrong answer.
 	Ruin bool
+	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until a recompute ends.
+	Cramped bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
 	// Story, if set, receives the faults, the nodes' logs and the answers.
@@ -94,7 +96,7 @@ func Run(options Options) (report Report) {
 func newWorld(options Options, defs *feature.Set) *world {
 	scheduler := simhost.New(options.Seed)
 	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
-	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25) && !options.Handovers && !options.Ruin
+	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped
 	var nodes []cluster.Node
 	spares := pick(w, 0, 0, 1)
 	if options.Moves {
