@@ -52,8 +52,12 @@ made to wait for a core:
 An offer had 1 s to be taken. One that took longer was logged all the same, but its answer was ignored and it was sent again, for as long as the
 cores were starved. Couriers did likewise, and an import that crosses a change of features waits for them: it failed from a wait of 300 ms. Reads were right throughout.
 
-A node now notes how long each shard's last offer took, also if that was too long, and gives the next twice that, up to 10 s. Doubling the timeout
+A node now notes how long each shard's last offer took, also if that was too long, and gives the next twice that, up to a minute. Doubling the timeout
 after each failure would have been shorter to write, but would slow the recovery from every outage, where offers are lost and not late.
+
+The first bound was 10 s. Simulated nodes of 256 KiB, which wait for a recompute after a few entries, failed to recover in 10 of about 170 seeds with no
+such patience, in 2 of 200 with that bound, and in none of 400 with a minute. Forgetting a shard's time whenever an offer expired failed 10 of 80.
+The price is that an offer that is lost just after a slow spell is repeated as late.
 
 ## Does the simulator see these mistakes?
 

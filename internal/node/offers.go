@@ -10,9 +10,6 @@ import (
 	"example.com/velocity/internal/shard"
 )
 
-// longestOffer is the most that a slow shard is given to take an offer.
-const longestOffer = 10 * time.Second
-
 // offers are the rows that this node has handed to other shards' leaders, and hasn't heard back about.
 type offers struct {
 	mu      sync.Mutex
@@ -52,7 +49,7 @@ func (n *Node) offer(offer addressedOffer, done func(takenOffer)) {
 	o.mu.Lock()
 	o.next++
 	offer.Origin, offer.Token = n.config.ID, o.next
-	now, patience := n.config.Host.Now(), max(offer.Kind.Timeout(), min(2*o.took[id], longestOffer))
+	now, patience := n.config.Host.Now(), max(offer.Kind.Timeout(), min(2*o.took[id], shard.LongestOffer))
 	o.open = append(o.open, openOffer{offer.Token, id, now, now + patience, done})
 	to, nodes := o.leaders[id], n.Map().Shard(id).Nodes()
 	o.mu.Unlock()
@@ -102,7 +99,7 @@ func (n *Node) expireOffers() {
 			delete(o.leaders, offer.shard)
 		}
 	}
-	o.open = slices.DeleteFunc(o.open, func(offer openOffer) bool { return offer.sentAt+longestOffer < now && offer.done == nil })
+	o.open = slices.DeleteFunc(o.open, func(offer openOffer) bool { return offer.sentAt+shard.LongestOffer < now && offer.done == nil })
 	o.mu.Unlock()
 	for _, offer := range failed {
 		offer.done(takenOffer{shard: offer.shard, token: offer.token})

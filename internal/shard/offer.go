@@ -17,8 +17,8 @@ const (
 	ImportStep = 256 << 10
 	// backfillPatience lets the passes of many shards share a write to the log.
 	backfillPatience = 75 * time.Millisecond
-	// awaitOfferFor is how long a leader waits for a proposed offer to have its effect.
-	awaitOfferFor = time.Minute
+	// LongestOffer is how long a leader waits for a proposed offer to have its effect, and its origin listens for that.
+	LongestOffer = time.Minute
 )
 
 // An OfferKind says where rows come from. A leader takes the earlier kinds first.
@@ -191,7 +191,7 @@ func (p *rowPacker) addOffers(step []queuedOffer) (packed []queuedOffer) {
 
 // acknowledge tells an offer's origin once the entries that were just proposed for it have had their effect.
 func (r *Replica) acknowledge(m Offer, first, last uint64) {
-	term, id, expires := r.group.Term(), r.id, r.Host.Now()+awaitOfferFor
+	term, id, expires := r.group.Term(), r.id, r.Host.Now()+LongestOffer
 	// An entry applied while its proposer still leads the same term is the one that was proposed.
 	applied := func() bool { return r.applied >= last && r.id == id && r.group.Term() == term }
 	taken := func() { r.later(func() { r.Node.Taken(m.Origin, m.Token) }) }
