@@ -60,6 +60,7 @@ func (w *world) heal() {
 	if w.Ruin {
 		w.readAllSoon()
 		w.Run(7 * time.Second)
+		w.checkAllAnswered()
 		return
 	}
 	w.gentle = false
