@@ -29,6 +29,12 @@ From `go test -v ./internal/cluster/control`, three seats and three zones unless
 Growth mixes the groups more than hoped: 5 sets where 2 would do. The likely cause is that the plan is made afresh each round, with
 moving shards held still. Regrouping would cost copies that buy no balance, and neighbours can't exceed twice the replicas, so it was left.
 
+## Leads aren't balanced
+
+A node that returns leads nothing, so a rolling restart leaves the leads on few nodes. Handing them back was considered, and measured first, at 30,000 events/s on one busy machine.
+With leads of 12, 8 and 0, the busiest of three nodes used 1% and 5% more CPU than the mean. With 10, 8, 2 and three of 0, the busiest of six used 6% and 7%.
+Every replica serves and applies alike, so that is inside the 15% allowed, and not worth an election for each shard.
+
 ## How many shards
 
 With 32, the first default, the busiest of 30 nodes holds 4 seats against a mean of 3.2, which is 25% over. With 30 it is even at 30

@@ -55,6 +55,8 @@ A replica whose place in the log has expired is told where the log now starts. T
 - **`duplicate` was false after a restart**, since replayed rows looked like rows that had overtaken their request. The flag stayed
   inexact when a coordinator resent, or the log overtook a request, until [each row named the call that brought it](request-path.md#the-duplicate-flag).
 
+[Which disks a resume may trust](lost-disks.md) has the holes that came to light later.
+
 ## Known limits
 
 - A second `accept-risk`, from empty disks alone, may not jump past what an absent node knows from the first.

@@ -51,12 +51,10 @@ Seeds are those of the commit of the time.
 - A wiped disk that was replaced by a current copy before the node started was taken for unproven.
 - The check of `duplicate` was first written as exact, and then excused resends. That alarm was right after all: [the flag was fixed](request-path.md#the-duplicate-flag), and the excuse removed.
 
-## Two seeds that still fail
+## What seeds didn't find
 
-At `faebf1b`, 17,000 fresh seeds of all eight kinds passed, and one didn't: `features3`, seed 1001920. A byte is flipped in an old log file of one node, a backfill reads it three seconds later
-while another node is paused, and that shard's answers are flagged until the pause ends. No value is wrong. Those are two faults, but the simulator counts the first as over once its node serves.
-The replica could go on answering from its views until the others are back; that isn't built, and the check is unchanged.
+Of about 27,000 seeds at `faebf1b` and `b219359`, two failed, and neither with a wrong value. Reading the code to fix them turned up [six ways to a low count](lost-disks.md)
+that no seed had reached. A search is only as good as the faults that it allows itself.
 
-At `b219359`, 10,600 more passed, and `moving3` seed 2000186 never recovered. A node took over a seat and was rolled back to before it had the shard, the other two lost power, and the map
-no longer named it. Having no replica, it never answers the roll call, so the shard waits for `accept-risk`, with its answers flagged. The likely fix is for a waiting shard
-to have that node make a blank replica. That changes who counts in a resume, so it needs the long search, and isn't built.
+The limit on simultaneous attempts was checked only for stored writes, so it missed that `refused` ones came back with `ok` values. An outside checker saw eight of eight
+attempts on a card read 1, while the nodes were cut from each other. Checked for every write, the limit failed within the first 30 seeds. Such values are now `stale`.

@@ -1,0 +1,55 @@
+# Which disks a resume may trust
+
+**Problem.** A shard that has lost its majority resumes once every seat is present, on the argument that one bad disk then can't matter.
+That needs the right disk for each seat, and a true count of the bad ones. Both were wrong in places, and over 200,000 random seeds hadn't shown it.
+
+**How we knew.** A seed that only failed to recover (`moving3` 2000186) sent us to read the roll call. Each hole below was guessed from the code, or
+found by a new kind of seed, and then staged in the simulator, where it gave an `ok` value that was too low.
+
+| hole | disks lost | found by | fix |
+| --- | --- | --- | --- |
+| A seat between holders resumed on the new one, although only the old one had its pending rows | **one** | reading | a seat's *keeper* is its former holder until the new one has drained |
+| The old holder knew that its successor had drained, and the successor didn't. Neither claimed the seat, so the only log with the committed tail was left out | **one** | a second reader, in the fix above | the old holder claims it, just below a successor that does |
+| A move's target counted as one more intact disk | two | reading | seats are counted, not replicas |
+| An emptied disk counted as intact once it had heard a Raft term | two | a test that passed on the old code, and shouldn't have | tags, below |
+| A disk lost during a resume took its founder's place, and marked for the others | two | `ruin3` 4001919 and `ruin5` 4001599, of 4,000 | founders then give up, and the shard asks an operator |
+| A shard whose disks were all empty was taken for new, in a cluster that wasn't | three | reading | the map's `founded`, below |
+
+The random runs missed them for two reasons. They never spoiled more than a minority of disks, so "two lost disks wait" had one staged test and no search.
+And a handover lasts milliseconds unless pushes are lost too. The `ruin` and `handover` kinds now do both.
+
+## Telling an emptied disk from a restarted one
+
+| option | outcome |
+| --- | --- |
+| A marker file, removed once the replica serves | Not built: its removal must be ordered with the log's own writes, and with a new cluster's first ballot |
+| One bit of the Raft id says "emptied, and hasn't served since" | Built, in `280da1f`. Safe, but a new holder that had drained and not yet served looked lost, so one real loss made the shard wait: 1 seed of 300 in `handover3` |
+| **20 bits of every Raft id tag the log that it belongs to** | Chosen. The log already names each seat's ids, so "is that disk here?" is a comparison, and no file changed. Ids that were saved earlier serve as tags too |
+
+The price is caution. If an operator puts the right disks back after empty ones were given the seats, nothing shows that those never served, so it takes `accept-risk`, although nothing is lost.
+
+## Telling a new shard from one that lost everything
+
+Only the map can know, and a node with an empty folder makes the first map again from its flags. A flag such as "this is the first start" would settle it, but the contract
+restarts an emptied node with the same arguments. So founding needs word from others: the control shard from every node, and the rest from the control shard.
+
+- One outsider's word was tried first. Emptied outsiders report more often than good ones, so with six of nine nodes wiped, 1 seed of 8 founded again.
+- Nodes that joined later aren't in the first map, and their links are refused. Their call is still proof enough to found nothing, so founding waits 400 ms for one.
+- What is left can't be known: every node in `--peers` emptied, while no other can call.
+
+## A holder without a replica
+
+In seed 2000186 the log's holder had been rolled back to before it had the shard, and the map no longer named it, so it had nothing to answer the roll call with.
+A stuck shard now summons such a node, which makes an empty replica. It does so only when every node that the map names is present, or a cut-off replica would summon for ever.
+
+## Damage in an old log
+
+In `features3` 1001920 a backfill met a flipped byte while another node was paused. The replica left to rebuild, and the shard's answers were flagged.
+The worse form is the classic one: a node dies, and the copy to its replacement is what reads the damage.
+
+| option | outcome |
+| --- | --- |
+| Fetch the one file's entries from a peer, and stay in service | Not built. It would save copying a whole log for a byte, but needs a second way to copy entries |
+| **Serve on, pass on the lead, and rebuild once the others can do without it** | Chosen. Knowing of damage makes answers no less safe than they were the moment before |
+
+Of 30 staged seeds each, the old code failed all with another node down, and all with two damaged logs. A fault that begins while the replica is already rebuilding still flags answers.
