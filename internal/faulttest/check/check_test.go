@@ -157,6 +157,19 @@ var twists = []twist{
 	{"stale comes without an age", "flagged", func(s *story) {
 		s.op["stale"].Features["cards"] = record.Value{Status: record.Stale, Value: new(int64(1)), Reason: "timeout"}
 	}},
+	{"stale comes without a reason", "flagged", func(s *story) {
+		s.op["stale"].Features["cards"] = record.Value{Status: record.Stale, Value: new(int64(1)), AgeMS: new(int64(5000))}
+	}},
+	{"stale comes without a value", "flagged", func(s *story) {
+		s.op["stale"].Features["cards"] = record.Value{Status: record.Stale, AgeMS: new(int64(5000)), Reason: "timeout"}
+	}},
+	{"unavailable comes without a reason", "flagged", func(s *story) {
+		s.op["lost"].Features["auths"] = record.Value{Status: record.Unavailable, AgeMS: new(int64)}
+	}},
+	{"an age excuses a low ok value", "ok", func(s *story) {
+		s.op["read"].Features["auths"] = record.Value{Status: record.OK, Value: new(int64(1)), AgeMS: new(int64(10_000))}
+	}},
+	{"as_of lies in the past", "flagged", func(s *story) { s.op["read"].AsOf = unix(10) }},
 	{"a feature is left out", "flagged", func(s *story) { delete(s.op["read"].Features, "cards") }},
 	{"a wrong as_of excuses a zero", "flagged", func(s *story) { s.op["read"].AsOf = unix(200); s.set("read", "auths", 0) }},
 	{"a retry isn't recognized", "duplicate", func(s *story) { s.op["first again"].Duplicate = false }},
@@ -169,6 +182,7 @@ var twists = []twist{
 	}},
 	{"a refused event is logged", "refused whole buckets", func(s *story) { s.log("refused") }},
 	{"the log changes an event's key", "durable genuine buckets", func(s *story) { s.Final.Events[2].Fields["device"] = "#x" }},
+	{"the log changes an event's type", "durable genuine buckets", func(s *story) { s.Final.Events[2].Type = "login" }},
 	{"the log lists a copy twice", "genuine", func(s *story) { s.log("first") }},
 	{"an unknown event is on a key but not in the log", "whole", func(s *story) { s.set("final", "auths", 2) }},
 	{"an unknown event is in the log but not on every key", "whole", func(s *story) {
@@ -183,9 +197,19 @@ var twists = []twist{
 	{"the audit complains", "audit", func(s *story) { s.Final.AuditError = "exit status 1" }},
 	{"a healthy node flags a value", "available", func(s *story) { s.op["stale"].Caller = "n1" }},
 	{"the Go client's write fails", "available", func(s *story) { s.op["lost"].Caller = record.GoClient }},
+	{"a write fails before an outage", "available", func(s *story) {
+		s.op["lost"].Caller, s.Faults = record.GoClient, append(s.Faults, &record.Fault{Start: at(50), End: at(60), Outage: true})
+	}},
+	{"a write fails after an outage", "available", func(s *story) {
+		s.op["lost"].Caller, s.Faults = record.GoClient, append(s.Faults, &record.Fault{Start: at(4), End: at(5), Outage: true})
+	}},
 	{"a hurried write fails", "", func(s *story) { s.op["lost"].Caller, s.op["lost"].Hurried = record.GoClient, true }},
 	{"a write fails in an outage", "", func(s *story) { s.op["lost"].Caller, s.Faults[0].Outage = record.GoClient, true }},
 	{"the minority acknowledges", "minority", func(s *story) { s.op["refund"].Caller = "n3" }},
+	{"the minority acknowledges, and flags every value", "minority", func(s *story) {
+		s.op["refund"].Caller, s.op["refund"].Features = "n3", values(record.Unavailable, 0, 0, 0)
+	}},
+	{"the minority calls a value ok", "minority", func(s *story) { s.op["read"].Caller = "n3" }},
 	{"the minority never refuses", "minority", func(s *story) { s.op["refused"].Outcome = record.Unknown }},
 	{"a node is ready while cut off", "ready", func(s *story) { s.Probes[0].Ready = true }},
 	{"a node is ready with entries to apply", "ready", func(s *story) { s.Returns[0].Applied = 6 }},

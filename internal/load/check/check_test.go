@@ -183,6 +183,7 @@ func TestOtherBrokenPromises(t *testing.T) {
 	for name, reply := range map[string]traffic.Reply{
 		"missing feature":      {Outcome: answer.Stored, Duplicate: true, AsOf: start, Values: []answer.Value{{}}},
 		"unnoticed duplicate":  {Outcome: answer.Stored, AsOf: start, Values: one},
+		"as_of long ago":       {Outcome: answer.Stored, Duplicate: true, AsOf: start - feature.Hour, Values: one},
 		"as_of far in advance": {Outcome: answer.Stored, Duplicate: true, AsOf: start + feature.Hour, Values: one},
 	} {
 		s := newStory(t, "by: [device], window: 1m")
