@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/must"
 )
 
 func expect(t *testing.T, code int, output string, args ...string) devtest.Result {
@@ -41,12 +42,12 @@ func TestOperatingAClusterThatLosesNodes(t *testing.T) {
 		time.Now().Add(-10*time.Minute).UnixMilli())
 	response, err := c.Admin.Call(devtest.Context(t), c.Nodes[0].Addr, http.MethodPost, "/v1/events?timeout_ms=30000",
 		strings.NewReader(event))
-	noError(t, err)
-	noError(t, response.Body.Close())
+	must.Succeed(t, err)
+	must.Succeed(t, response.Body.Close())
 
 	expect(t, 0, "Recomputed 12 replicas of 4 shards", "recompute", addr)
 	var audit admin.Audit
-	noError(t, json.Unmarshal([]byte(expect(t, 0, "", "audit", addr, "--json").Stdout), &audit))
+	must.Succeed(t, json.Unmarshal([]byte(expect(t, 0, "", "audit", addr, "--json").Stdout), &audit))
 	if audit.Compared["card_auths_1h"] != 3 {
 		t.Errorf("one closed bucket on three replicas gave %+v", audit)
 	}
@@ -59,8 +60,8 @@ func TestOperatingAClusterThatLosesNodes(t *testing.T) {
 
 	// With n3 gone and n2 emptied, nothing proves that n1 has every event.
 	c.Nodes[1].Kill()
-	noError(t, os.RemoveAll(c.Nodes[1].DataDir))
-	noError(t, c.Nodes[1].Start())
+	must.Succeed(t, os.RemoveAll(c.Nodes[1].DataDir))
+	must.Succeed(t, c.Nodes[1].Start())
 	expectEventually(t, "0 ok, 0 degraded, 4 unavailable", "status", addr)
 	expect(t, exitFailed, "add --yes", "accept-risk", "all", addr)
 	devtest.Eventually(t, func() error {
@@ -76,7 +77,7 @@ func TestMistakesAreExplained(t *testing.T) {
 	dir := t.TempDir()
 	creds, badFeatures := filepath.Join(dir, "creds"), filepath.Join(dir, "bad.yaml")
 	expect(t, 0, "The credentials are in", "certs", "--dir", creds, "--peers=a=127.0.0.1:1", "--caller=scorer=record")
-	noError(t, os.WriteFile(badFeatures, []byte("fields:\n  card: kye\n"), 0o600))
+	must.Succeed(t, os.WriteFile(badFeatures, []byte("fields:\n  card: kye\n"), 0o600))
 	serve := func(args ...string) []string {
 		return append([]string{
 			"serve", "--name=a", "--data-dir", filepath.Join(dir, "data"), "--secret-file", filepath.Join(creds, "secret"),

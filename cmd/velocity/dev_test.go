@@ -15,16 +15,10 @@ import (
 	"example.com/velocity/internal/devcluster/devtest"
 	"example.com/velocity/internal/dirlock"
 	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/must"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
-
-func noError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // A devRun is `velocity dev` as a user sees it: its output and its cluster.json.
 type devRun struct {
@@ -42,11 +36,11 @@ type devRun struct {
 func background(t *testing.T, argv ...string) (command *exec.Cmd, outputFile string) {
 	t.Helper()
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	noError(t, err)
+	must.Succeed(t, err)
 	defer output.Close()
 	command = exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr = output, output
-	noError(t, command.Start())
+	must.Succeed(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // it has usually ended
 		_ = command.Wait()
@@ -69,8 +63,8 @@ func startDev(t *testing.T, dir string, args ...string) *devRun {
 		return nil
 	})
 	manifest, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
-	noError(t, err)
-	noError(t, json.Unmarshal(manifest, run))
+	must.Succeed(t, err)
+	must.Succeed(t, json.Unmarshal(manifest, run))
 	return run
 }
 
@@ -78,7 +72,7 @@ func devFolder(t *testing.T) string {
 	dir := filepath.Join(t.TempDir(), "it's a cluster")
 	t.Cleanup(func() {
 		for _, name := range []string{"n1", "n2", "n3"} {
-			noError(t, witness.Remove(filepath.Join(dir, name)))
+			must.Succeed(t, witness.Remove(filepath.Join(dir, name)))
 		}
 	})
 	return dir
@@ -92,7 +86,7 @@ func (r *devRun) expectCount(t *testing.T, id string, want int) {
 	}
 	devtest.Eventually(t, func() error {
 		reply, err := exec.Command("sh", "-c", strings.Replace(r.curl, "event-1", id, 1)).CombinedOutput()
-		noError(t, err)
+		must.Succeed(t, err)
 		if !strings.Contains(string(reply), fmt.Sprintf(`"card_auths_1h":{"status":"ok","value":%d}`, want)) {
 			return fmt.Errorf("want a count of %d in %s", want, reply)
 		}
@@ -102,8 +96,8 @@ func (r *devRun) expectCount(t *testing.T, id string, want int) {
 
 func (r *devRun) stop(t *testing.T, signal os.Signal) {
 	t.Helper()
-	noError(t, r.Process.Signal(signal))
-	noError(t, r.Wait())
+	must.Succeed(t, r.Process.Signal(signal))
+	must.Succeed(t, r.Wait())
 	for _, n := range r.Nodes {
 		if pid := dirlock.Holder(n.DataDir); pid != 0 {
 			t.Errorf("%s is still running, as process %d", n.Name, pid)
@@ -121,9 +115,9 @@ func TestDevKeepsItsDataThroughKillsAndRestarts(t *testing.T) {
 	}
 
 	lost := run.Nodes[1]
-	noError(t, syscall.Kill(lost.PID, syscall.SIGKILL))
+	must.Succeed(t, syscall.Kill(lost.PID, syscall.SIGKILL))
 	run.expectCount(t, "b", 2)
-	noError(t, os.RemoveAll(lost.DataDir))
+	must.Succeed(t, os.RemoveAll(lost.DataDir))
 	background(t, lost.Argv...)
 	expectEventually(t, "Shards: 4 ok", "status", "--addr", lost.HTTP)
 	run.stop(t, os.Interrupt)
@@ -134,7 +128,7 @@ func TestDevKeepsItsDataThroughKillsAndRestarts(t *testing.T) {
 		if n.HTTP != run.Nodes[i].HTTP || n.Name != fmt.Sprint("n", i+1) {
 			t.Errorf("%s is at %s, and was at %s", n.Name, n.HTTP, run.Nodes[i].HTTP)
 		}
-		noError(t, syscall.Kill(n.PID, syscall.SIGKILL))
+		must.Succeed(t, syscall.Kill(n.PID, syscall.SIGKILL))
 	}
 	again.stop(t, syscall.SIGTERM)
 

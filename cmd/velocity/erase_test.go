@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
 	"example.com/velocity/internal/explain"
+	"example.com/velocity/internal/must"
 )
 
 // pay sends an auth from one device.
@@ -28,10 +29,10 @@ func pay(t *testing.T, c *devcluster.Cluster, id, card string, amount int) {
 func call(t *testing.T, c *devcluster.Cluster, n *devcluster.Node, method, path, body string) string {
 	t.Helper()
 	response, err := c.Admin.Call(devtest.Context(t), n.Addr, method, path, strings.NewReader(body))
-	noError(t, err)
+	must.Succeed(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
-	noError(t, err)
+	must.Succeed(t, err)
 	if response.StatusCode != http.StatusOK {
 		t.Fatalf("%s answered %s: %s", path, response.Status, reply)
 	}
@@ -40,7 +41,7 @@ func call(t *testing.T, c *devcluster.Cluster, n *devcluster.Node, method, path,
 
 func explanation(t *testing.T, c *devcluster.Cluster, arguments string) (report explain.Report) {
 	t.Helper()
-	noError(t, json.Unmarshal([]byte(expectOutput(t, c, "explain --json "+arguments, 0)), &report))
+	must.Succeed(t, json.Unmarshal([]byte(expectOutput(t, c, "explain --json "+arguments, 0)), &report))
 	return report
 }
 
@@ -48,8 +49,8 @@ func explanation(t *testing.T, c *devcluster.Cluster, arguments string) (report 
 func filesWith(t *testing.T, c *devcluster.Cluster, hash string) (paths []string) {
 	t.Helper()
 	raw, err := hex.DecodeString(hash)
-	noError(t, err)
-	noError(t, filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error {
+	must.Succeed(t, err)
+	must.Succeed(t, filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error {
 		if data, _ := os.ReadFile(path); bytes.Contains(data, raw) || bytes.Contains(data, []byte(hash)) {
 			paths = append(paths, path)
 		}
@@ -138,7 +139,7 @@ func TestAnErasedCardStaysGone(t *testing.T) {
 
 	expectOutput(t, c, "import "+backup, 0)
 	c.Nodes[1].Kill()
-	noError(t, os.RemoveAll(c.Nodes[1].DataDir))
+	must.Succeed(t, os.RemoveAll(c.Nodes[1].DataDir))
 	devtest.Restart(t, c.Nodes...)
 	expectGone()
 

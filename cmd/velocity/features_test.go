@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/pool"
 )
 
@@ -27,9 +28,9 @@ const (
 func editedFeatures(t *testing.T, oldAndNew ...string) string {
 	t.Helper()
 	text, err := os.ReadFile("../../internal/feature/featurefile/tallowmere.yaml")
-	noError(t, err)
+	must.Succeed(t, err)
 	path := filepath.Join(t.TempDir(), "features.yaml")
-	noError(t, os.WriteFile(path, []byte(strings.NewReplacer(oldAndNew...).Replace(string(text))), 0o600))
+	must.Succeed(t, os.WriteFile(path, []byte(strings.NewReplacer(oldAndNew...).Replace(string(text))), 0o600))
 	return path
 }
 
@@ -63,7 +64,7 @@ type shopper struct {
 func newShopper(t *testing.T, c *devcluster.Cluster, card string, forgetful bool) *shopper {
 	t.Helper()
 	connections, err := pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs(), Lanes: 1})
-	noError(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(connections.Close)
 	if forgetful {
 		return &shopper{Client: client.Over(forgetfulPool{connections, connections.Map()}, nil), card: card}

@@ -17,27 +17,28 @@ import (
 	"example.com/velocity/internal/disk/coldstore"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/must"
 )
 
 // shiftRecords gives each key of a stopped node's batch view the record of the next. Every checksum stays valid.
 func shiftRecords(t *testing.T, n *devcluster.Node) {
 	t.Helper()
 	view, err := batch.Open(vfs.OS, filepath.Join(n.DataDir, "shards", "0", "views"), coldstore.NewCache(1<<20), event.Marker{})
-	noError(t, err)
+	must.Succeed(t, err)
 	var keys []event.Hash
 	var records [][]byte
 	version := view.Current()
-	noError(t, version.Scan(func(key event.Hash, record []byte) error {
+	must.Succeed(t, version.Scan(func(key event.Hash, record []byte) error {
 		keys, records = append(keys, key), append(records, slices.Clone(record))
 		return nil
 	}))
 	w := view.NewWriter(func() {})
 	for i, key := range keys {
-		noError(t, w.Put(key, records[(i+1)%len(keys)], math.MaxInt64))
+		must.Succeed(t, w.Put(key, records[(i+1)%len(keys)], math.MaxInt64))
 	}
-	noError(t, w.Commit(version.Meta()))
+	must.Succeed(t, w.Commit(version.Meta()))
 	version.Release()
-	noError(t, view.Close())
+	must.Succeed(t, view.Close())
 }
 
 func TestADamagedBucketIsFoundAndRepaired(t *testing.T) {

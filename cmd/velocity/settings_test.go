@@ -12,11 +12,12 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/must"
 )
 
 func parseServe(t *testing.T, settings string, args ...string) (*serveCommand, error) {
 	file := filepath.Join(t.TempDir(), "node.yaml")
-	noError(t, os.WriteFile(file, []byte(settings), 0o600))
+	must.Succeed(t, os.WriteFile(file, []byte(settings), 0o600))
 	parsed, err := newParser().Parse(append([]string{"serve", "--config", file}, args...))
 	if err != nil {
 		return nil, err
@@ -37,7 +38,7 @@ close-after: 5s
 seats: 5
 insecure: true
 `, "--name=flag")
-	noError(t, err)
+	must.Succeed(t, err)
 	if c.Name != "flag" || c.Cluster != "environment" || c.DataDir != "/data" ||
 		!slices.Equal(c.Peers, []string{"a=a:1", "b=b:1"}) ||
 		c.Memory != 1<<30 || c.CloseAfter != 5*time.Second || c.Seats != 5 || !c.Insecure {

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/shard"
 )
@@ -63,23 +64,16 @@ func startFakes(t *testing.T) (*Client, []*fakeNode) {
 		t.Cleanup(n.server.Close)
 		fakes[i], members[i] = n, cluster.Node{ID: id, Name: "abc"[i : i+1], Addr: n.server.Listener.Addr().String()}
 	}
-	m := must(cluster.NewMap("test", "f", members, 3, 1, featurefile.Reference()))
+	m := must.Get(cluster.NewMap("test", "f", members, 3, 1, featurefile.Reference()))
 	for _, n := range fakes {
 		n.m = m
 	}
 	return NewClient(members[0].Addr, nil, ""), fakes
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestAnAuditRecomputesFirstAndGivesReplicasOneAsOf(t *testing.T) {
 	client, fakes := startFakes(t)
-	report := must(client.Audit(t.Context()))
+	report := must.Get(client.Audit(t.Context()))
 	_, listed := report.Compared["ip_events_1h"]
 	if !report.OK || report.Replicas != 3 || report.Compared["card_auths_1m"] != 15 || !listed {
 		t.Errorf("got %+v", report)
@@ -117,7 +111,7 @@ func TestWhatFailsAnAudit(t *testing.T) {
 	} {
 		client, fakes := startFakes(t)
 		c.spoil(fakes[2])
-		if report := must(client.Audit(t.Context())); report.OK || !c.found(report, fakes[2]) {
+		if report := must.Get(client.Audit(t.Context())); report.OK || !c.found(report, fakes[2]) {
 			t.Errorf("%s: got %+v", name, report)
 		}
 	}
@@ -126,7 +120,7 @@ func TestWhatFailsAnAudit(t *testing.T) {
 func TestAReplicaThatIsAheadMayHoldOtherBuckets(t *testing.T) {
 	client, fakes := startFakes(t)
 	fakes[1].result.Position, fakes[1].result.Digest = 10, 1
-	if report := must(client.Audit(t.Context())); !report.OK {
+	if report := must.Get(client.Audit(t.Context())); !report.OK {
 		t.Errorf("got %+v", report)
 	}
 }
@@ -137,7 +131,7 @@ func TestStatusAndRecomputeAsNodesGoDown(t *testing.T) {
 		if down > 0 {
 			fakes[down].server.Close()
 		}
-		status, recompute := must(client.Status(t.Context())), must(client.Recompute(t.Context()))
+		status, recompute := must.Get(client.Status(t.Context())), must.Get(client.Recompute(t.Context()))
 		s := status.Shards[0]
 		if s.State != want || s.Serving != 3-down || status.Healthy != (down == 0) || status.Nodes[down].Up != (down == 0) {
 			t.Errorf("with %d down, got %+v", down, status)
@@ -150,7 +144,7 @@ func TestStatusAndRecomputeAsNodesGoDown(t *testing.T) {
 
 func TestRiskIsAcceptedOnlyForNamedShardsThatWait(t *testing.T) {
 	client, fakes := startFakes(t)
-	accepted := func(names ...string) int { return len(must(client.AcceptRisk(t.Context(), names)).Shards) }
+	accepted := func(names ...string) int { return len(must.Get(client.AcceptRisk(t.Context(), names)).Shards) }
 	if accepted("all") != 0 {
 		t.Error("risk was accepted for a shard that serves")
 	}

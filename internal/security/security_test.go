@@ -10,14 +10,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"example.com/velocity/internal/must"
+)
 
 func order(lifetime time.Duration) Order {
 	return Order{Nodes: map[string][]string{"n1": {"n1.example"}, "n2": nil}, Lifetime: lifetime}
@@ -26,21 +21,21 @@ func order(lifetime time.Duration) Order {
 func issued(t *testing.T) (dir string, n1 *Credentials) {
 	t.Helper()
 	dir = t.TempDir()
-	check(t, Issue(dir, order(time.Hour)))
+	must.Succeed(t, Issue(dir, order(time.Hour)))
 	return dir, load(t, dir, "n1")
 }
 
 func load(t *testing.T, dir, node string) *Credentials {
 	t.Helper()
 	c, err := Load(dir, node)
-	check(t, err)
+	must.Succeed(t, err)
 	return c
 }
 
 func token(t *testing.T, dir, name string) string {
 	t.Helper()
 	text, err := ReadToken(filepath.Join(dir, name+TokenSuffix))
-	check(t, err)
+	must.Succeed(t, err)
 	return text
 }
 
@@ -48,15 +43,15 @@ func token(t *testing.T, dir, name string) string {
 func handshake(t *testing.T, client, server *tls.Config) (string, error) {
 	t.Helper()
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", server)
-	check(t, err)
+	must.Succeed(t, err)
 	defer listener.Close()
 	tcp, err := net.Dial("tcp", listener.Addr().String())
-	check(t, err)
+	must.Succeed(t, err)
 	defer tcp.Close()
 	dialled := make(chan error)
 	go func() { dialled <- tls.Client(tcp, client).Handshake() }()
 	conn, err := listener.Accept()
-	check(t, err)
+	must.Succeed(t, err)
 	defer conn.Close()
 	accepted := conn.(*tls.Conn)
 	err = errors.Join(accepted.Handshake(), <-dialled)
@@ -68,7 +63,7 @@ func TestWhoCanShakeHandsWithANode(t *testing.T) {
 	_, stranger := issued(t)
 	caller := func(host string) *tls.Config {
 		config, err := CallerTLS(filepath.Join(dir, AuthorityFile))
-		check(t, err)
+		must.Succeed(t, err)
 		config.ServerName = host
 		return config
 	}
@@ -94,7 +89,7 @@ func TestWhoCanShakeHandsWithANode(t *testing.T) {
 func TestTokensCarryTheirRolesAndAreNotStoredOnNodes(t *testing.T) {
 	dir, n1 := issued(t)
 	table, err := os.ReadFile(filepath.Join(dir, TokensFile))
-	check(t, err)
+	must.Succeed(t, err)
 	for _, role := range []Role{Read, Record, Admin} {
 		text := token(t, dir, role.String())
 		if got := n1.Caller(text); got.Role != role || strings.Contains(string(table), text) {
@@ -111,16 +106,16 @@ func TestTokensCarryTheirRolesAndAreNotStoredOnNodes(t *testing.T) {
 func TestIssuingAgainRenewsCertificatesAndKeepsTheRest(t *testing.T) {
 	dir, n1 := issued(t)
 	secret, err := ReadSecret(filepath.Join(dir, SecretFile))
-	check(t, err)
+	must.Succeed(t, err)
 	notRenewed, admin, expiry := load(t, dir, "n2"), token(t, dir, "admin"), n1.Expiry()
 
 	renewal := order(48 * time.Hour)
 	renewal.Callers = []Caller{{"scorer", Record}}
-	check(t, Issue(dir, renewal))
-	check(t, n1.Reload())
+	must.Succeed(t, Issue(dir, renewal))
+	must.Succeed(t, n1.Reload())
 
 	_, err = handshake(t, notRenewed.PeerTLS(), n1.ServerTLS())
-	check(t, err)
+	must.Succeed(t, err)
 	if again, _ := ReadSecret(filepath.Join(dir, SecretFile)); !bytes.Equal(again, secret) {
 		t.Error("the hashing secret changed")
 	}
@@ -137,7 +132,7 @@ func TestABadFileChangesNothing(t *testing.T) {
 		TokensFile: "scorer root 00", "n1" + KeySuffix: "half written", AuthorityFile: "",
 	} {
 		dir, n1 := issued(t)
-		check(t, os.WriteFile(filepath.Join(dir, file), []byte(text), 0o600))
+		must.Succeed(t, os.WriteFile(filepath.Join(dir, file), []byte(text), 0o600))
 		if err := n1.Reload(); err == nil || n1.Caller(token(t, dir, "read")).Role != Read {
 			t.Errorf("after spoiling %s, Reload gave %v", file, err)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/security"
 )
 
@@ -20,13 +21,6 @@ const (
 	anEvent    = `{"id": "e1", "type": "auth", "fields": {"card": "tok_1"}}`
 	aQuery     = `{"fields": {"card": "tok_1"}}`
 )
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // A web is an HTTP caller of one node.
 type web struct {
@@ -64,7 +58,7 @@ func (w web) call(t *testing.T, path, body string) (status int, reply string) {
 		scheme = "http://"
 	}
 	request, err := http.NewRequestWithContext(devtest.Context(t), method, scheme+w.addr+path, strings.NewReader(body))
-	check(t, err)
+	must.Succeed(t, err)
 	for name, value := range w.headers {
 		request.Header.Set(name, value)
 	}
@@ -76,10 +70,10 @@ func (w web) call(t *testing.T, path, body string) (status int, reply string) {
 		transport = &http.Transport{TLSClientConfig: w.tls, DisableKeepAlives: true}
 	}
 	response, err := transport.RoundTrip(request)
-	check(t, err)
+	must.Succeed(t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
-	check(t, err)
+	must.Succeed(t, err)
 	return response.StatusCode, string(text)
 }
 
@@ -98,6 +92,6 @@ func tokenOf(t *testing.T, c *devcluster.Cluster, role security.Role) string {
 		return "not-a-token"
 	}
 	token, err := security.ReadToken(c.CredentialsFile(role.String() + security.TokenSuffix))
-	check(t, err)
+	must.Succeed(t, err)
 	return token
 }

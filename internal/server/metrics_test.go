@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/must"
 )
 
 // expectMetric waits until the series that start with prefix add up to a value that is wanted.
@@ -22,7 +23,7 @@ func (w web) expectMetric(t *testing.T, prefix string, wanted func(float64) bool
 		for line := range strings.Lines(w.expect(t, "/metrics", "", http.StatusOK)) {
 			if strings.HasPrefix(line, "velocity_"+prefix) {
 				value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndex(line, " "):]), 64)
-				check(t, err)
+				must.Succeed(t, err)
 				sum, series = sum+value, append(series, line)
 			}
 		}
@@ -77,7 +78,7 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 
 func expectAlertsUseKnownMetrics(t *testing.T, metrics string) {
 	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yaml")
-	check(t, err)
+	must.Succeed(t, err)
 	for _, name := range regexp.MustCompile(`\b(velocity|process)_[a-z_]+`).FindAllString(string(rules), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
 			t.Errorf("an alert uses %s, which nodes don't report", name)

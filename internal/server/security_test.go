@@ -24,6 +24,7 @@ import (
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
 	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/pool"
 	"example.com/velocity/internal/security"
 )
@@ -79,7 +80,7 @@ func testHTTPRoles(t *testing.T, c *devcluster.Cluster) {
 
 func testGRPCRoles(t *testing.T, c *devcluster.Cluster) {
 	conn, err := grpc.NewClient(c.Nodes[1].Addr, grpc.WithTransportCredentials(credentials.NewTLS(c.TLS)))
-	check(t, err)
+	must.Succeed(t, err)
 	defer conn.Close()
 	service := pb.NewVelocityServiceClient(conn)
 	for _, role := range everyRole {
@@ -122,7 +123,7 @@ func testClientRoles(t *testing.T, c *devcluster.Cluster) {
 	// The nodes enforce the role too, for a client that doesn't check it.
 	options := pool.Options{Addrs: c.Addrs(), TLS: c.TLS, Token: tokenOf(t, c, security.ClientRead), Lanes: 1}
 	checked, err := pool.Dial(devtest.Context(t), options)
-	check(t, err)
+	must.Succeed(t, err)
 	checked.Close()
 	unchecked := client.Over(pool.New(options, checked.Map(), checked.Hasher()), nil)
 	defer unchecked.Close()
@@ -149,10 +150,10 @@ func testPlainText(t *testing.T, c *devcluster.Cluster) {
 
 func testActingAsANode(t *testing.T, c *devcluster.Cluster) {
 	m, err := c.Admin.Map(devtest.Context(t))
-	check(t, err)
+	must.Succeed(t, err)
 	asNode := func(name string) *tls.Config {
 		node, err := security.Load(c.CredentialsFile(""), name)
-		check(t, err)
+		must.Succeed(t, err)
 		return node.PeerTLS()
 	}
 	hello := link.Hello{Peer: true, From: 2, Name: "n2", To: 1, Cluster: m.Cluster, Fingerprint: m.Fingerprint, Token: c.Token}
@@ -169,9 +170,9 @@ func testActingAsANode(t *testing.T, c *devcluster.Cluster) {
 
 func testAdminLog(t *testing.T, c *devcluster.Cluster) {
 	_, err := c.Admin.Recompute(devtest.Context(t))
-	check(t, err)
+	must.Succeed(t, err)
 	log, err := os.ReadFile(c.Nodes[0].LogFile)
-	check(t, err)
+	must.Succeed(t, err)
 	if !bytes.Contains(log, []byte(`level=INFO msg="admin action" node=n1 caller=admin`)) ||
 		!bytes.Contains(log, []byte("url=/v1/admin/recompute")) {
 		t.Errorf("the log has no such action:\n%s", log)
@@ -199,7 +200,7 @@ func testCardNumber(t *testing.T, c *devcluster.Cluster) {
 	_, outputs["audit"] = caller.call(t, "/v1/admin/audit", "{}")
 	_, outputs["status"] = caller.call(t, "/v1/admin/status", "")
 	_, outputs["metrics"] = caller.call(t, "/metrics", "")
-	check(t, filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, _ error) error {
+	must.Succeed(t, filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, _ error) error {
 		if entry != nil && !entry.IsDir() {
 			contents, _ := os.ReadFile(path) // a running node may have removed it
 			outputs[path] = string(contents)
@@ -216,11 +217,11 @@ func testCardNumber(t *testing.T, c *devcluster.Cluster) {
 func testReload(t *testing.T, c *devcluster.Cluster) {
 	reader := bearer(c, 0, tokenOf(t, c, security.ClientRead)).after(t, adminOf(c, 0))
 	connected, err := dial(t, c, security.ClientRead)
-	check(t, err)
-	check(t, security.Issue(c.CredentialsFile(""), security.Order{Nodes: map[string][]string{"n1": nil}, Lifetime: time.Hour}))
+	must.Succeed(t, err)
+	must.Succeed(t, security.Issue(c.CredentialsFile(""), security.Order{Nodes: map[string][]string{"n1": nil}, Lifetime: time.Hour}))
 	tokens, err := os.ReadFile(c.CredentialsFile(security.TokensFile))
-	check(t, err)
-	check(t, security.WritePrivate(c.CredentialsFile(security.TokensFile),
+	must.Succeed(t, err)
+	must.Succeed(t, security.WritePrivate(c.CredentialsFile(security.TokensFile),
 		bytes.Replace(tokens, []byte("\nclient-read "), []byte("\n# "), 1)))
 
 	devtest.Eventually(t, func() error {
@@ -234,7 +235,7 @@ func testReload(t *testing.T, c *devcluster.Cluster) {
 		return nil
 	})
 	conn, err := tls.Dial("tcp", c.Nodes[0].Addr, c.TLS)
-	check(t, err)
+	must.Succeed(t, err)
 	defer conn.Close()
 	if expiry := conn.ConnectionState().PeerCertificates[0].NotAfter; time.Until(expiry) > time.Hour {
 		t.Errorf("the node still shows the certificate that ends at %v", expiry)

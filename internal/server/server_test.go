@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
 	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/must"
 )
 
 func expectLog(t *testing.T, n *devcluster.Node, want string) {
@@ -33,19 +34,19 @@ func expectLog(t *testing.T, n *devcluster.Node, want string) {
 func connect(t *testing.T, addr, first string) net.Conn {
 	t.Helper()
 	conn, err := net.Dial("tcp", addr)
-	check(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	check(t, conn.SetDeadline(time.Now().Add(devtest.Patience)))
+	must.Succeed(t, conn.SetDeadline(time.Now().Add(devtest.Patience)))
 	_, err = io.WriteString(conn, first)
-	check(t, err)
+	must.Succeed(t, err)
 	return conn
 }
 
 func readStatus(t *testing.T, replies *bufio.Reader) int {
 	t.Helper()
 	response, err := http.ReadResponse(replies, nil)
-	check(t, err)
-	check(t, response.Body.Close())
+	must.Succeed(t, err)
+	must.Succeed(t, response.Body.Close())
 	return response.StatusCode
 }
 
@@ -61,7 +62,7 @@ func TestSIGTERMLetsARequestInProgressFinish(t *testing.T) {
 	n.Signal(syscall.SIGTERM)
 	expectLog(t, n, "draining")
 	_, err := io.WriteString(conn, anEvent)
-	check(t, err)
+	must.Succeed(t, err)
 	if status := readStatus(t, replies); status != http.StatusOK {
 		t.Errorf("the request got %d", status)
 	}
@@ -82,14 +83,14 @@ func TestADrainingNodeFailsReadinessAndStillServes(t *testing.T) {
 func TestAnEditedFeatureFileChangesNothingEvenOnAnEmptiedNode(t *testing.T) {
 	const features = "fields: {card: key}\nfeatures:\n  - {name: auths, events: [auth], by: [card], window: %s}\n"
 	file := filepath.Join(t.TempDir(), "features.yaml")
-	check(t, os.WriteFile(file, fmt.Appendf(nil, features, "1h"), 0o600))
+	must.Succeed(t, os.WriteFile(file, fmt.Appendf(nil, features, "1h"), 0o600))
 	c := devtest.Start(t, devcluster.Options{Features: file})
 	adminOf(c, 0).expect(t, eventsPath, anEvent, http.StatusOK)
 
-	check(t, os.WriteFile(filepath.Join(c.Dir, "first-features.yaml"), fmt.Appendf(nil, features, "1s"), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(c.Dir, "first-features.yaml"), fmt.Appendf(nil, features, "1s"), 0o600))
 	emptied := c.Nodes[2]
 	emptied.Kill()
-	check(t, os.RemoveAll(emptied.DataDir))
+	must.Succeed(t, os.RemoveAll(emptied.DataDir))
 	devtest.Restart(t, emptied)
 	expectLog(t, emptied, "the feature file differs")
 	if reply := adminOf(c, 2).expect(t, "/v1/admin/map", "", http.StatusOK); !strings.Contains(reply, `"window_ms":3600000`) {
@@ -116,7 +117,7 @@ func TestAFolderKeepsItsNodeIDAndRefusesAnotherSecret(t *testing.T) {
 
 func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	must.Succeed(t, err)
 	greet := func(c *connection) { _, _ = io.WriteString(c, "a link") }
 	p := newPort(listener, nil, greet, &quietLog{log: slog.New(slog.DiscardHandler)})
 	p.maxCallers = 1
@@ -126,7 +127,7 @@ func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {
 
 	connect(t, addr, http2Preface)
 	first, err := p.grpc.Accept()
-	check(t, err)
+	must.Succeed(t, err)
 	if status := readStatus(t, bufio.NewReader(connect(t, addr, "GET "))); status != http.StatusServiceUnavailable {
 		t.Errorf("a second caller got %d", status)
 	}
@@ -134,10 +135,10 @@ func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {
 		t.Errorf("a link got %q", reply)
 	}
 
-	check(t, first.Close())
+	must.Succeed(t, first.Close())
 	connect(t, addr, "GET /")
 	next, err := p.http.Accept()
-	check(t, err)
+	must.Succeed(t, err)
 	if start, _ := io.ReadAll(io.LimitReader(next, 5)); string(start) != "GET /" {
 		t.Errorf("the next caller's request starts with %q", start)
 	}

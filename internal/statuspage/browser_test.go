@@ -15,16 +15,10 @@ import (
 
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/must"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func findBrowser(t *testing.T) string {
 	t.Helper()
@@ -62,7 +56,7 @@ func openTab(t *testing.T, browser, url string, extra ...chromedp.ExecAllocatorO
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
 	page := tab{t, ctx}
-	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1360, 900)))
+	must.Succeed(t, chromedp.Do(ctx, chromedp.EmulateViewport(1360, 900)))
 	page.do(chromedp.Navigate(url))
 	page.evaluate(watchForErrors + `""`)
 	t.Cleanup(func() {
@@ -77,7 +71,7 @@ func openTab(t *testing.T, browser, url string, extra ...chromedp.ExecAllocatorO
 func trusting(t *testing.T, c *devcluster.Cluster, n *devcluster.Node) chromedp.ExecAllocatorOption {
 	t.Helper()
 	pair, err := tls.LoadX509KeyPair(c.CredentialsFile(n.Name+".pem"), c.CredentialsFile(n.Name+".key"))
-	check(t, err)
+	must.Succeed(t, err)
 	sum := sha256.Sum256(pair.Leaf.RawSubjectPublicKeyInfo)
 	return chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(sum[:]))
 }
@@ -86,13 +80,13 @@ func (p tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
 	ctx, cancel := context.WithTimeout(p.ctx, devtest.Patience)
 	defer cancel()
-	check(p.t, chromedp.Do(ctx, steps...))
+	must.Succeed(p.t, chromedp.Do(ctx, steps...))
 }
 
 func (p tab) evaluate(script string) string {
 	p.t.Helper()
 	result, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](script))
-	check(p.t, err)
+	must.Succeed(p.t, err)
 	return result
 }
 

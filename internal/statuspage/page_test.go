@@ -17,13 +17,14 @@ import (
 	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/devcluster"
 	"example.com/velocity/internal/devcluster/devtest"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/security"
 )
 
 func record(t *testing.T, c *devcluster.Cluster, id string, fields map[string]any) {
 	t.Helper()
 	body, err := json.Marshal(map[string]any{"id": id, "type": "auth", "fields": fields})
-	check(t, err)
+	must.Succeed(t, err)
 	expectStatus(t, c.Admin, c.Nodes[0].Addr, "/v1/events?timeout_ms=30000", string(body), http.StatusOK)
 }
 
@@ -35,10 +36,10 @@ func expectStatus(t *testing.T, caller *admin.Client, addr, path, body string, w
 		method = http.MethodGet
 	}
 	response, err := caller.Call(devtest.Context(t), addr, method, path, strings.NewReader(body))
-	check(t, err)
+	must.Succeed(t, err)
 	defer response.Body.Close()
 	reply, err := io.ReadAll(response.Body)
-	check(t, err)
+	must.Succeed(t, err)
 	if response.StatusCode != want {
 		t.Fatalf("%s gave %d, want %d: %s", path, response.StatusCode, want, reply)
 	}
@@ -49,7 +50,7 @@ func startAttack(t *testing.T, c *devcluster.Cluster) {
 	t.Helper()
 	load := exec.CommandContext(t.Context(), devtest.Binary(t),
 		"load", "--addr", c.Nodes[0].Addr, "--duration", "10m", "--rate", "20", "--scenario", "bot=200")
-	check(t, load.Start())
+	must.Succeed(t, load.Start())
 	t.Cleanup(func() { _ = load.Wait() }) // it is killed as the test ends
 }
 
@@ -79,7 +80,7 @@ func TestAnAttackShowsAndKillingANodeChangesNoAnswer(t *testing.T) {
 	page.expect("#shards .degraded", "0 1 2 3")
 	page.expect("#rate-plot", "n3 down")
 	exact, err := strconv.Atoi(page.expect("#watching", `(\d+) of \d+ reads? exact`)[0])
-	check(t, err)
+	must.Succeed(t, err)
 	page.expect("#watching", fmt.Sprintf(`: (%d|%d|%d) of`, exact+2, exact+3, exact+4))
 	page.expect("#counts", counts)
 
@@ -111,7 +112,7 @@ func TestUnderTLSThePageTakesAReadToken(t *testing.T) {
 func readToken(t *testing.T, c *devcluster.Cluster) string {
 	t.Helper()
 	token, err := security.ReadToken(c.CredentialsFile(security.Read.String() + security.TokenSuffix))
-	check(t, err)
+	must.Succeed(t, err)
 	return token
 }
 
@@ -150,10 +151,10 @@ func TestAnotherSitesPageCannotReadTheOverview(t *testing.T) {
 		"/": http.StatusOK, OverviewPath: http.StatusForbidden, SamplePath: http.StatusForbidden,
 	} {
 		request, err := http.NewRequestWithContext(devtest.Context(t), http.MethodGet, "http://"+c.Nodes[0].Addr+path, nil)
-		check(t, err)
+		must.Succeed(t, err)
 		request.Header.Set("Sec-Fetch-Site", "same-site")
 		response, err := http.DefaultClient.Do(request)
-		check(t, err)
+		must.Succeed(t, err)
 		response.Body.Close()
 		if response.StatusCode != want {
 			t.Errorf("%s gave %d, want %d", path, response.StatusCode, want)

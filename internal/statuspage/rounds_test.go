@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/shard"
 )
@@ -42,7 +43,7 @@ func newFakeCluster(t *testing.T, size int) *fakeCluster {
 	}
 	var err error
 	c.layout, err = cluster.NewMap("test", "", nodes, 0, 0, featurefile.Reference())
-	check(t, err)
+	must.Succeed(t, err)
 	return c
 }
 

@@ -20,6 +20,7 @@ import (
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/internal/api/apitest"
 	"example.com/velocity/internal/api/grpcapi"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/coordinator"
 )
 
@@ -29,17 +30,10 @@ var (
 	counts = &pb.StreamRequest_Counts{Counts: &pb.CountsRequest{}}
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func connect(t *testing.T, cluster *apitest.Cluster, o grpcapi.Options) *grpc.ClientConn {
-	server, listener := grpcapi.New(cluster.Client(), o), must(net.Listen("tcp", "127.0.0.1:0"))
+	server, listener := grpcapi.New(cluster.Client(), o), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }() // a failure shows as a failed call
-	conn := must(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	conn := must.Get(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	t.Cleanup(func() {
 		server.Shutdown(t.Context())
 		conn.Close()
@@ -48,7 +42,7 @@ func connect(t *testing.T, cluster *apitest.Cluster, o grpcapi.Options) *grpc.Cl
 }
 
 func overStream(ctx context.Context, service pb.VelocityServiceClient, request *pb.StreamRequest) error {
-	stream := must(service.Stream(ctx))
+	stream := must.Get(service.Stream(ctx))
 	_ = stream.Send(request) // Recv has the cause
 	_, err := stream.Recv()
 	return err
@@ -93,7 +87,7 @@ func TestASlowRequestHoldsUpNoOtherOnItsStream(t *testing.T) {
 		call.Done()
 	}}, grpcapi.Options{}))
 	const others = 5000 // more than a stream has in flight
-	stream := must(service.Stream(t.Context()))
+	stream := must.Get(service.Stream(t.Context()))
 	go func() {
 		err := errors.Join(stream.Send(&pb.StreamRequest{Request: record}), stream.Send(&pb.StreamRequest{Tag: 1}))
 		for tag := uint64(2); tag <= others && err == nil; tag++ {
@@ -104,12 +98,12 @@ func TestASlowRequestHoldsUpNoOtherOnItsStream(t *testing.T) {
 		}
 	}()
 	for tag := uint64(1); tag <= others; tag++ {
-		if reply := must(stream.Recv()); reply.GetTag() != tag || (reply.GetError() != nil) != (tag == 1) {
+		if reply := must.Get(stream.Recv()); reply.GetTag() != tag || (reply.GetError() != nil) != (tag == 1) {
 			t.Fatalf("reply %d is %v", tag, reply)
 		}
 	}
 	(<-held).Done()
-	if reply := must(stream.Recv()); reply.GetRecord().GetId() != "a" {
+	if reply := must.Get(stream.Recv()); reply.GetRecord().GetId() != "a" {
 		t.Errorf("the last reply is %v", reply)
 	}
 	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
@@ -128,21 +122,21 @@ func TestALargeMessageIsRefused(t *testing.T) {
 func TestHealthFollowsReadiness(t *testing.T) {
 	var ready atomic.Bool
 	conn := connect(t, new(apitest.Cluster), grpcapi.Options{Ready: ready.Load})
-	watch := must(healthpb.NewHealthClient(conn).Watch(t.Context(), &healthpb.HealthCheckRequest{}))
-	before := must(watch.Recv()).GetStatus()
+	watch := must.Get(healthpb.NewHealthClient(conn).Watch(t.Context(), &healthpb.HealthCheckRequest{}))
+	before := must.Get(watch.Recv()).GetStatus()
 	ready.Store(true)
-	after := must(watch.Recv()).GetStatus()
+	after := must.Get(watch.Recv()).GetStatus()
 	if before != healthpb.HealthCheckResponse_NOT_SERVING || after != healthpb.HealthCheckResponse_SERVING {
 		t.Errorf("went from %v to %v", before, after)
 	}
 }
 
 func TestReflectionDescribesTheService(t *testing.T) {
-	stream := must(reflectionpb.NewServerReflectionClient(connect(t, new(apitest.Cluster), grpcapi.Options{})).ServerReflectionInfo(t.Context()))
+	stream := must.Get(reflectionpb.NewServerReflectionClient(connect(t, new(apitest.Cluster), grpcapi.Options{})).ServerReflectionInfo(t.Context()))
 	err := stream.Send(&reflectionpb.ServerReflectionRequest{
 		MessageRequest: &reflectionpb.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "velocity.v1.VelocityService"},
 	})
-	if reply := must(stream.Recv()); err != nil || len(reply.GetFileDescriptorResponse().GetFileDescriptorProto()) != 1 {
+	if reply := must.Get(stream.Recv()); err != nil || len(reply.GetFileDescriptorResponse().GetFileDescriptorProto()) != 1 {
 		t.Errorf("got %v, %v", reply, err)
 	}
 }

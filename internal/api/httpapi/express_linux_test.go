@@ -19,6 +19,7 @@ import (
 	"example.com/velocity/internal/api/apitest"
 	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/machine/poller"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/coordinator"
 )
 
@@ -63,22 +64,15 @@ func (r *rig) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newRig(t *testing.T, cluster *apitest.Cluster, timeout time.Duration) *rig {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	must.Succeed(t, err)
 	r, caller := &rig{Listener: listener, accepted: make(chan net.Conn)}, cluster.Client()
 	r.express, err = httpapi.NewExpress(caller, httpapi.ExpressOptions{
 		Caller: func(c net.Conn) httpapi.Caller { return c.(*rigConn) }, ReadTimeout: timeout, IdleTimeout: timeout,
 		FrameGap: func() time.Duration { return time.Millisecond },
 	})
-	must(t, err)
+	must.Succeed(t, err)
 	handler := httpapi.New(caller, r.express)
 	go http.Serve(r, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) { //nolint:errcheck // ends with the test
 		r.slowly.Add(1)
@@ -101,11 +95,11 @@ type caller struct {
 // connect returns a connection that Express has taken over.
 func (r *rig) connect(t *testing.T) caller {
 	conn, err := net.Dial("tcp", r.Addr().String())
-	must(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	must.Succeed(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	served, err := r.Listener.Accept()
-	must(t, err)
+	must.Succeed(t, err)
 	r.accepted <- &rigConn{Conn: poller.NewSocket(served, served.(syscall.Conn)), rig: r}
 	c := caller{conn.(*net.TCPConn), t, bufio.NewReader(conn)}
 	for _, id := range []string{"first", "second"} {
@@ -132,10 +126,10 @@ func (c caller) send(text string) {
 func (c caller) expect(status int, part string) (last bool) {
 	c.t.Helper()
 	response, err := http.ReadResponse(c.replies, nil)
-	must(c.t, err)
+	must.Succeed(c.t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	must(c.t, err)
+	must.Succeed(c.t, err)
 	if response.StatusCode != status || !strings.Contains(string(body), part) || response.Header.Get("Date") == "" {
 		c.t.Fatalf("got %d %v %.200s, want %d with %s", response.StatusCode, response.Header, body, status, part)
 	}
@@ -187,7 +181,7 @@ func TestARequestMayComeAByteAtATimeAndBeTheLast(t *testing.T) {
 		time.Sleep(100 * time.Microsecond)
 	}
 	c.send(event("e2"))
-	must(t, c.CloseWrite())
+	must.Succeed(t, c.CloseWrite())
 	c.expect(http.StatusOK, "e1")
 	c.expect(http.StatusOK, "e2")
 	c.expectEnd()

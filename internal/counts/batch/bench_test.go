@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/feature/featurefile"
 	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/must"
 )
 
 const (
@@ -48,7 +49,7 @@ func (d *traffic) send(b *testing.B, builder *event.Builder, eventType string) *
 	d.sent++
 	kind, _ := d.defs.TypeNumber(eventType)
 	e := new(event.Event)
-	must(b, e.Decode(builder.Append(nil, hasher, event.Head{ID: strconv.Itoa(d.sent), Type: kind, Time: d.now(), Version: 1})))
+	must.Succeed(b, e.Decode(builder.Append(nil, hasher, event.Head{ID: strconv.Itoa(d.sent), Type: kind, Time: d.now(), Version: 1})))
 	return e
 }
 
@@ -93,13 +94,6 @@ func (d *traffic) appendWideRow(b *testing.B, entry []byte) []byte {
 	return entry
 }
 
-func must(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
-
 // BenchmarkRecompute takes one shard's view, on the real disk, through a generation for each operation.
 // The figures depend on the history, so fix it, as with -benchtime 12x.
 func BenchmarkRecompute(b *testing.B) {
@@ -110,7 +104,7 @@ func BenchmarkRecompute(b *testing.B) {
 
 func benchmarkRecompute(b *testing.B, appendRow func(*traffic, *testing.B, []byte) []byte) {
 	view, err := batch.Open(vfs.OS, b.TempDir(), coldstore.NewCache(64<<20), hasher.Marker())
-	must(b, err)
+	must.Succeed(b, err)
 	defer view.Close()
 	d := &traffic{defs: featurefile.Reference(), random: rand.New(rand.NewPCG(1, 2))}
 	entries := make([][]byte, rowsPerGeneration/rowsPerEntry)
@@ -134,7 +128,7 @@ func benchmarkRecompute(b *testing.B, appendRow func(*traffic, *testing.B, []byt
 			Log: log, To: uint64(d.sent / rowsPerEntry), Horizon: d.now(), SmallLimit: 24, Copies: rowsPerGeneration,
 		})
 		recomputed := cpuTime(b)
-		must(b, view.Compact(d.now(), log.Pace))
+		must.Succeed(b, view.Compact(d.now(), log.Pace))
 		recomputing, compacting = recomputing+recomputed-began, compacting+cpuTime(b)-recomputed
 	}
 	rows, stats := float64(d.sent), view.Stats()
@@ -146,16 +140,16 @@ func benchmarkRecompute(b *testing.B, appendRow func(*traffic, *testing.B, []byt
 
 func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	must.Succeed(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func recompute(tb testing.TB, view *batch.View, job batch.Job) {
 	tb.Helper()
 	base, err := view.Pin()
-	must(tb, err)
+	must.Succeed(tb, err)
 	defer base.Release()
 	result, err := view.Recompute(base, job)
-	must(tb, err)
+	must.Succeed(tb, err)
 	result.Version.Release()
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/must"
 )
 
 // A card is a view with one card's auths, recomputed after each log entry.
@@ -36,9 +37,9 @@ func newCard(t *testing.T, smallLimit int) *card {
 	c.family = c.defs.Features[0].Family
 	var err error
 	c.view, err = batch.Open(simfs.New(1), "/views", coldstore.NewCache(1<<20), hasher.Marker())
-	must(t, err)
+	must.Succeed(t, err)
 	c.version, err = c.view.Pin()
-	must(t, err)
+	must.Succeed(t, err)
 	return c
 }
 
@@ -47,7 +48,7 @@ func (c *card) event(a auth) *event.Event {
 	b.SetIdentifier(c.family.By[0], hasher.Identifier(nil))
 	kind, _ := c.defs.TypeNumber("auth")
 	var e event.Event
-	must(c.t, e.Decode(b.Append(nil, hasher, event.Head{ID: strconv.Itoa(a.id), Type: kind, Time: a.time, Version: 1})))
+	must.Succeed(c.t, e.Decode(b.Append(nil, hasher, event.Head{ID: strconv.Itoa(a.id), Type: kind, Time: a.time, Version: 1})))
 	return &e
 }
 
@@ -70,10 +71,10 @@ func (c *card) record(auths []auth) {
 	recompute(c.t, c.view, batch.Job{
 		Log: c.batchLog(), To: uint64(len(c.log)), Horizon: c.now, SmallLimit: c.limit, Copies: len(auths),
 	})
-	must(c.t, c.view.Compact(c.now, nil))
+	must.Succeed(c.t, c.view.Compact(c.now, nil))
 	var err error
 	c.version, err = c.view.Pin()
-	must(c.t, err)
+	must.Succeed(c.t, err)
 }
 
 // fresh returns auths of this moment with the ids from one number up to another.
@@ -102,9 +103,9 @@ func (s *countingSource) Get(key event.Hash, buf []byte) ([]byte, bool, error) {
 func (c *card) probe(a auth) (copies []tally.Copy, values int) {
 	var record batch.Record
 	e, source := c.event(a), countingSource{Source: c.version}
-	must(c.t, record.Load(&source, c.family, c.family.Key(e)))
+	must.Succeed(c.t, record.Load(&source, c.family, c.family.Key(e)))
 	copies, err := record.AppendCopies(nil, e.Copy.ID())
-	must(c.t, err)
+	must.Succeed(c.t, err)
 	return copies, source.found
 }
 

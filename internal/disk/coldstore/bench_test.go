@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/must"
 )
 
 const (
@@ -21,8 +22,8 @@ const (
 func openOnDisk(b *testing.B, dir string, cacheBytes int64) *Store {
 	b.Helper()
 	s, err := Open(Config{FS: vfs.OS, Dir: dir, Cache: NewCache(cacheBytes)})
-	check(b, err)
-	b.Cleanup(func() { check(b, s.Close()) })
+	must.Succeed(b, err)
+	b.Cleanup(func() { must.Succeed(b, s.Close()) })
 	return s
 }
 
@@ -48,13 +49,13 @@ func BenchmarkRead(b *testing.B) {
 		v := uncached.Current()
 		defer v.Release()
 		for b.Loop() {
-			check(b, v.Scan(func(event.Hash, []byte) error { return nil }))
+			must.Succeed(b, v.Scan(func(event.Hash, []byte) error { return nil }))
 		}
 		reportPer(b, benchKeys, "ns/key")
 	})
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
-			check(b, openOnDisk(b, dir, 0).Close())
+			must.Succeed(b, openOnDisk(b, dir, 0).Close())
 		}
 		reportPer(b, benchKeys, "ns/key")
 	})
@@ -133,7 +134,7 @@ func writeBatches(b *testing.B, s *Store, batches [][]event.Hash) Stats {
 		for _, key := range keys {
 			_ = w.Put(key, value, forever) // Commit repeats the error
 		}
-		check(b, w.Commit(nil))
+		must.Succeed(b, w.Commit(nil))
 		compactFully(b, s, 0)
 	}
 	return s.Stats()
@@ -141,6 +142,6 @@ func writeBatches(b *testing.B, s *Store, batches [][]event.Hash) Stats {
 
 func cpuTime(b *testing.B) (nanoseconds int64) {
 	var usage syscall.Rusage
-	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	must.Succeed(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return usage.Utime.Nano() + usage.Stime.Nano()
 }

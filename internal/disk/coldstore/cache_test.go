@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/must"
 )
 
 func TestCacheGrowsWithItsContentsUpToItsBudget(t *testing.T) {
@@ -64,9 +65,9 @@ func TestCachePassesOverRareKeysAndStillReadsThem(t *testing.T) {
 	b := cacheBench{t, openStore(t, simfs.New(1), cache), cache}
 	w := b.store.NewWriter(nil)
 	for _, key := range keys {
-		check(t, w.PutRare(key, valueOf(key, 1), forever))
+		must.Succeed(t, w.PutRare(key, valueOf(key, 1), forever))
 	}
-	check(t, w.Commit(nil))
+	must.Succeed(t, w.Commit(nil))
 	if first, second := b.hitPercent(keys, 1), b.hitPercent(keys, 1); first != 0 || second < 90 {
 		t.Errorf("%d%% were cached at the first read, and %d%% at the second", first, second)
 	}
@@ -121,7 +122,7 @@ func TestEarlierVersionStillHitsWhileAWriterReplacesItsKeys(t *testing.T) {
 	w := b.store.NewWriter(nil)
 	defer w.Abort()
 	for _, key := range keys {
-		check(t, w.Put(key, valueOf(key, 50), forever))
+		must.Succeed(t, w.Put(key, valueOf(key, 50), forever))
 	}
 	if percent := b.hitPercent(keys, 40); percent < 80 {
 		t.Errorf("%d%% of the old values are cached", percent)
@@ -167,10 +168,10 @@ func TestReadBehindAWriterDoesNotCacheTheOldValue(t *testing.T) {
 	s := openStore(t, files, NewCache(1<<20))
 	old, w := s.Current(), s.NewWriter(nil)
 	for _, key := range keys {
-		check(t, w.Put(key, valueOf(key, 100), forever))
+		must.Succeed(t, w.Put(key, valueOf(key, 100), forever))
 		expectValues(t, s, keys, 10)
 	}
-	check(t, w.Commit(nil))
+	must.Succeed(t, w.Commit(nil))
 	for _, key := range keys {
 		if value, _, err := old.Get(key, nil); err != nil || len(value) != 10 {
 			t.Fatalf("the old version gives %d bytes, %v", len(value), err)

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/must"
 )
 
 const smallStoreKeys = 50
@@ -22,26 +23,26 @@ func smallStore(tb testing.TB) *simfs.FS {
 	s := openStore(tb, files, nil)
 	commit(tb, s, keyRange(0, 10), 5, forever)
 	commit(tb, s, keyRange(0, smallStoreKeys), 40, forever)
-	check(tb, s.Close())
+	must.Succeed(tb, s.Close())
 	return files
 }
 
 func readFile(tb testing.TB, files vfs.FS, path string) []byte {
 	f, err := files.Open(path)
-	check(tb, err)
+	must.Succeed(tb, err)
 	size, err := f.Size()
-	check(tb, err)
+	must.Succeed(tb, err)
 	data := make([]byte, size)
 	_, err = f.ReadAt(data, 0)
-	check(tb, errors.Join(err, f.Close()))
+	must.Succeed(tb, errors.Join(err, f.Close()))
 	return data
 }
 
 func writeFile(tb testing.TB, files vfs.FS, path string, data []byte) {
 	f, err := files.Create(path)
-	check(tb, err)
+	must.Succeed(tb, err)
 	_, err = f.WriteAt(data, 0)
-	check(tb, errors.Join(err, f.Close()))
+	must.Succeed(tb, errors.Join(err, f.Close()))
 }
 
 // readEverything reads a smallStore in every way, shows visit each result that isn't an error, and returns the errors.
@@ -90,7 +91,7 @@ func TestEveryFlippedByteIsReported(t *testing.T) {
 	for _, path := range intact.Files(testDir) {
 		for offset := range readFile(t, intact, path) {
 			files := intact.Clone()
-			check(t, files.FlipByte(path, int64(offset)))
+			must.Succeed(t, files.FlipByte(path, int64(offset)))
 			expectDamaged(t, files, path, offset)
 		}
 	}
@@ -110,7 +111,7 @@ func TestMissingCutAndSwappedFilesAreReported(t *testing.T) {
 			expectDamaged(t, files, path, name)
 		}
 		files := intact.Clone()
-		check(t, files.Remove(path))
+		must.Succeed(t, files.Remove(path))
 		expectDamaged(t, files, path, "missing")
 	}
 }
@@ -118,7 +119,7 @@ func TestMissingCutAndSwappedFilesAreReported(t *testing.T) {
 func TestSegmentCutWhileOpenIsReported(t *testing.T) {
 	files := smallStore(t)
 	v := openStore(t, files, nil).Current()
-	check(t, v.segments[0].file.Truncate(10))
+	must.Succeed(t, v.segments[0].file.Truncate(10))
 	if _, _, err := v.Get(keyOf(0), nil); !errors.Is(err, vfs.ErrDamaged) {
 		t.Errorf("Get gives %v", err)
 	}
@@ -126,7 +127,7 @@ func TestSegmentCutWhileOpenIsReported(t *testing.T) {
 
 func TestLaterFormatIsRefusedWithoutCallingItDamage(t *testing.T) {
 	files := smallStore(t)
-	check(t, vfs.WriteAtomic(files, filepath.Join(testDir, manifestName), []byte("VCMF\x03")))
+	must.Succeed(t, vfs.WriteAtomic(files, filepath.Join(testDir, manifestName), []byte("VCMF\x03")))
 	_, err := Open(Config{FS: files, Dir: testDir})
 	if err == nil || errors.Is(err, vfs.ErrDamaged) || !strings.Contains(err.Error(), "format version 3") {
 		t.Errorf("Open gives %v", err)
@@ -135,7 +136,7 @@ func TestLaterFormatIsRefusedWithoutCallingItDamage(t *testing.T) {
 
 func TestEarlierFormatIsOutdated(t *testing.T) {
 	files := smallStore(t)
-	check(t, vfs.WriteAtomic(files, filepath.Join(testDir, manifestName), []byte("VCMF\x01")))
+	must.Succeed(t, vfs.WriteAtomic(files, filepath.Join(testDir, manifestName), []byte("VCMF\x01")))
 	if _, err := Open(Config{FS: files, Dir: testDir}); !errors.Is(err, ErrOutdated) {
 		t.Errorf("Open gives %v", err)
 	}
@@ -164,12 +165,12 @@ func allocatedBy(work func()) uint64 {
 func FuzzManifest(f *testing.F) {
 	intact, path := smallStore(f), filepath.Join(testDir, manifestName)
 	data, err := vfs.ReadChecked(intact, path)
-	check(f, err)
+	must.Succeed(f, err)
 	f.Add(data)
 	f.Add(append(bytes.Clone(data), 1, 0, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		files := intact.Clone()
-		check(t, vfs.WriteAtomic(files, path, data[:min(len(data), 256)]))
+		must.Succeed(t, vfs.WriteAtomic(files, path, data[:min(len(data), 256)]))
 		expectSafeDecoding(t, files)
 	})
 }
@@ -179,7 +180,7 @@ func FuzzSegment(f *testing.F) {
 	intact := smallStore(f)
 	seg := openStore(f, intact, nil).Current().segments[0]
 	sec := seg.sections[0]
-	check(f, seg.loadIndex(sec))
+	must.Succeed(f, seg.loadIndex(sec))
 	extents := []extent{seg.footer, sec.index, sec.marks}
 	for i := range sec.blocks() {
 		extents = append(extents, sec.block(i))

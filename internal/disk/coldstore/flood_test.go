@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/must"
 )
 
 // A shardTraffic uses a store as one of 20 shards does: it reads each key of each event, and soon commits them.
@@ -20,7 +21,7 @@ func (s *shardTraffic) visit(keys ...event.Hash) {
 	defer v.Release()
 	for _, key := range keys {
 		_, _, err := v.Get(key, nil)
-		check(s, err)
+		must.Succeed(s, err)
 		s.visits[key]++
 	}
 	s.touched = append(s.touched, keys...)
@@ -33,9 +34,9 @@ func (s *shardTraffic) commit() {
 		if s.visits[key] == 1 {
 			put = w.PutRare
 		}
-		check(s, put(key, make([]byte, 10+min(35*s.visits[key], 400)), forever))
+		must.Succeed(s, put(key, make([]byte, 10+min(35*s.visits[key], 400)), forever))
 	}
-	check(s, w.Commit(nil))
+	must.Succeed(s, w.Commit(nil))
 	compactFully(s, s.store, 0)
 	s.touched = s.touched[:0]
 }

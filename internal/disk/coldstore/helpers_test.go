@@ -11,19 +11,13 @@ import (
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/must"
 )
 
 const (
 	testDir = "/cold"
 	forever = math.MaxInt64
 )
-
-func check(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
 
 // skipIfShort marks a test that has one goroutine and much data, which the race detector would only slow down.
 func skipIfShort(t *testing.T) {
@@ -35,7 +29,7 @@ func skipIfShort(t *testing.T) {
 func openStore(tb testing.TB, files vfs.FS, cache *Cache) *Store {
 	tb.Helper()
 	s, err := Open(Config{FS: files, Dir: testDir, Cache: cache})
-	check(tb, err)
+	must.Succeed(tb, err)
 	tb.Cleanup(func() { _ = s.Close() })
 	return s
 }
@@ -95,13 +89,13 @@ func commit(tb testing.TB, s *Store, keys []event.Hash, size int, expiresAt int6
 			tb.Fatal(err)
 		}
 	}
-	check(tb, w.Commit([]byte("meta")))
+	must.Succeed(tb, w.Commit([]byte("meta")))
 }
 
 func compactFully(tb testing.TB, s *Store, now int64) {
 	tb.Helper()
 	for s.NeedsCompaction(now) {
-		check(tb, s.Compact(now, nil))
+		must.Succeed(tb, s.Compact(now, nil))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/must"
 )
 
 var injectedErrors = []error{simfs.ErrCrashed, syscall.ENOSPC, syscall.EIO}
@@ -215,7 +216,7 @@ func (h *history) verify(v *Version, want model) {
 	}
 	scanned := map[event.Hash][]byte{}
 	var order []event.Hash
-	check(h, v.Scan(func(key event.Hash, value []byte) error {
+	must.Succeed(h, v.Scan(func(key event.Hash, value []byte) error {
 		scanned[key], order = bytes.Clone(value), append(order, key)
 		return nil
 	}))

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/must"
 )
 
 func TestStoredKeyCostsOneSmallReadAndAbsentKeyAlmostNone(t *testing.T) {
@@ -71,7 +72,7 @@ func TestReadsDoNotAllocate(t *testing.T) {
 			for _, key := range []event.Hash{keys[50], keyOf(-1)} {
 				prefetchAll(v, key)
 				_, _, err := v.GetCached(key, buf)
-				check(t, err)
+				must.Succeed(t, err)
 			}
 		})
 		if allocations > 0 {
@@ -109,7 +110,7 @@ func TestSortedReaderReadsAheadOnlyAfterWaitingForTheDisk(t *testing.T) {
 		disk.SetCacheMisses(misses)
 		r := s.Current().NewSortedReader()
 		_, _, err := r.Get(keys[0], nil)
-		check(t, err)
+		must.Succeed(t, err)
 		if hints := during(&files.hints, func() { r.Expect(keys[4000]) }); hints != int64(misses) {
 			t.Errorf("%d hints when the page cache misses %v", hints, misses)
 		}
@@ -157,7 +158,7 @@ func TestEmptyStoreWritesNothing(t *testing.T) {
 	files := simfs.New(1)
 	s := openStore(t, files, NewCache(1<<20))
 	expectValues(t, s, keyRange(0, 10), -1)
-	check(t, s.Compact(0, nil))
+	must.Succeed(t, s.Compact(0, nil))
 	if names := files.Files(testDir); len(names) > 0 || s.Stats() != (Stats{}) || s.Current().Meta() != nil {
 		t.Errorf("files %v, stats %+v", names, s.Stats())
 	}
@@ -174,9 +175,9 @@ func TestWritesGoOutInPacedPieces(t *testing.T) {
 	}
 	w := openStore(t, files, nil).NewWriter(pace)
 	for i, key := range keyRange(0, 20_000) {
-		check(t, w.Put(key, make([]byte, 40+i%1000/999*300_000), forever))
+		must.Succeed(t, w.Put(key, make([]byte, 40+i%1000/999*300_000), forever))
 	}
-	check(t, w.Commit(nil))
+	must.Succeed(t, w.Commit(nil))
 	if left := files.writtenBytes.Load() - files.writtenBackBytes.Load(); left > pieceBytes+10_000 {
 		t.Errorf("%d bytes were left for the sync", left)
 	}
@@ -191,7 +192,7 @@ func TestMisusedWriterCommitsNothing(t *testing.T) {
 		"aborted":    func(w *Writer) error { w.Abort(); return w.Put(keys[2], nil, forever) },
 	} {
 		w := s.NewWriter(nil)
-		check(t, w.Put(keys[1], nil, forever))
+		must.Succeed(t, w.Put(keys[1], nil, forever))
 		if err := s.NewWriter(nil).Commit(nil); !errors.Is(err, errSecondWriter) {
 			t.Errorf("a second writer gives %v", err)
 		}
@@ -207,9 +208,9 @@ func TestClosedStoreLeavesTheFolderToItsNextOwner(t *testing.T) {
 	old := openStore(t, files, nil)
 	w := old.NewWriter(nil)
 	for _, key := range keys {
-		check(t, w.Put(key, make([]byte, 100), forever))
+		must.Succeed(t, w.Put(key, make([]byte, 100), forever))
 	}
-	check(t, old.Close())
+	must.Succeed(t, old.Close())
 	commit(t, openStore(t, files, nil), keys, 40, forever)
 	if err := w.Commit(nil); !errors.Is(err, ErrClosed) {
 		t.Errorf("Commit after Close gives %v", err)
@@ -220,7 +221,7 @@ func TestClosedStoreLeavesTheFolderToItsNextOwner(t *testing.T) {
 // Each commit writes its number to every key and to the meta, so a reader can tell any other commit's value.
 func TestReadersRaceWithCommitsAndCompactions(t *testing.T) {
 	s, err := Open(Config{FS: vfs.OS, Dir: t.TempDir(), Cache: NewCache(4 * leastChunkSize)})
-	check(t, err)
+	must.Succeed(t, err)
 	keys := keyRange(0, 300)
 	var done atomic.Bool
 	var group sync.WaitGroup
@@ -258,5 +259,5 @@ func TestReadersRaceWithCommitsAndCompactions(t *testing.T) {
 	}
 	done.Store(true)
 	group.Wait()
-	check(t, errors.Join(err, s.Close()))
+	must.Succeed(t, errors.Join(err, s.Close()))
 }

@@ -11,22 +11,16 @@ import (
 
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/must"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestRealAndSimulatedFileSystemsAgree(t *testing.T) {
 	for name, fsys := range map[string]vfs.FS{"real": vfs.OS, "simulated": simfs.New(1)} {
 		t.Run(name, func(t *testing.T) {
 			dir := filepath.Join(t.TempDir(), "a", "b")
-			must(t, fsys.MkdirAll(dir))
-			must(t, vfs.WriteAtomic(fsys, dir+"/y", nil))
-			must(t, vfs.WriteAtomic(fsys, dir+"/x", nil))
+			must.Succeed(t, fsys.MkdirAll(dir))
+			must.Succeed(t, vfs.WriteAtomic(fsys, dir+"/y", nil))
+			must.Succeed(t, vfs.WriteAtomic(fsys, dir+"/x", nil))
 			if names, err := fsys.List(dir); !slices.Equal(names, []string{"x", "y"}) {
 				t.Errorf("listed %v; %v", names, err)
 			}
@@ -34,7 +28,7 @@ func TestRealAndSimulatedFileSystemsAgree(t *testing.T) {
 				t.Errorf("%d bytes free; %v", free, err)
 			}
 			checkDirectWrite(t, fsys, dir+"/x")
-			must(t, fsys.RemoveAll(dir))
+			must.Succeed(t, fsys.RemoveAll(dir))
 			if _, err := vfs.ReadChecked(fsys, dir+"/y"); !errors.Is(err, fs.ErrNotExist) {
 				t.Errorf("after removal: %v", err)
 			}
@@ -46,11 +40,11 @@ func TestRealAndSimulatedFileSystemsAgree(t *testing.T) {
 func checkDirectWrite(t *testing.T, fsys vfs.FS, path string) {
 	block := append(vfs.AlignedBuffer(vfs.BlockSize), bytes.Repeat([]byte{7}, vfs.BlockSize)...)
 	direct, err := fsys.OpenDirect(path)
-	must(t, err)
+	must.Succeed(t, err)
 	_, err = direct.WriteAt(block, 0)
-	must(t, errors.Join(err, direct.Sync(), direct.Close()))
-	must(t, vfs.With(fsys, path, func(f vfs.File) error {
-		must(t, fsys.Remove(path))
+	must.Succeed(t, errors.Join(err, direct.Sync(), direct.Close()))
+	must.Succeed(t, vfs.With(fsys, path, func(f vfs.File) error {
+		must.Succeed(t, fsys.Remove(path))
 		if _, err := f.ReadAt(make([]byte, 2), vfs.BlockSize-1); !errors.Is(err, io.EOF) {
 			t.Errorf("read past the end: %v", err)
 		}
@@ -58,7 +52,7 @@ func checkDirectWrite(t *testing.T, fsys vfs.FS, path string) {
 			t.Errorf("cached read past the end: %v", err)
 		}
 		stored, err := vfs.Stored(f)
-		must(t, err)
+		must.Succeed(t, err)
 		data, err := io.ReadAll(stored)
 		if !bytes.Equal(data, block) {
 			t.Error("read other bytes")
@@ -70,7 +64,7 @@ func checkDirectWrite(t *testing.T, fsys vfs.FS, path string) {
 func TestWriteAtomicSurvivesACrashAtEveryOperation(t *testing.T) {
 	for seed := range 200 {
 		disk := simfs.New(uint64(seed))
-		must(t, vfs.WriteAtomic(disk, "/f", []byte("old")))
+		must.Succeed(t, vfs.WriteAtomic(disk, "/f", []byte("old")))
 		disk.CrashAfter(seed % 7)
 		written := vfs.WriteAtomic(disk, "/f", []byte("new")) == nil
 		disk.Crash()
@@ -82,10 +76,10 @@ func TestWriteAtomicSurvivesACrashAtEveryOperation(t *testing.T) {
 
 func TestReadCheckedFindsEveryFlippedByte(t *testing.T) {
 	disk := simfs.New(1)
-	must(t, vfs.WriteAtomic(disk, "/f", []byte("contents")))
+	must.Succeed(t, vfs.WriteAtomic(disk, "/f", []byte("contents")))
 	for offset := range int64(16) {
 		flipped := disk.Clone()
-		must(t, flipped.FlipByte("/f", offset))
+		must.Succeed(t, flipped.FlipByte("/f", offset))
 		if _, err := vfs.ReadChecked(flipped, "/f"); !errors.Is(err, vfs.ErrDamaged) {
 			t.Errorf("offset %d: %v", offset, err)
 		}

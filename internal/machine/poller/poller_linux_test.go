@@ -10,14 +10,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/machine/poller"
+	"example.com/velocity/internal/must"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // A pair is a socket, and the other end of its connection.
 type pair struct {
@@ -29,25 +23,27 @@ type pair struct {
 
 func newPair(t *testing.T) *pair {
 	p, err := poller.New(poller.Config{Gap: func() time.Duration { return time.Millisecond }})
-	must(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(p.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	must.Succeed(t, err)
 	defer listener.Close()
 	other, err := net.Dial("tcp", listener.Addr().String())
-	must(t, err)
+	must.Succeed(t, err)
 	own, err := listener.Accept()
-	must(t, err)
+	must.Succeed(t, err)
 	socket := poller.NewSocket(own, own.(syscall.Conn))
 	t.Cleanup(func() { _, _ = socket.Close(), other.Close() })
 	return &pair{socket, other, p, make(chan struct{}, 100)}
 }
 
-func (p *pair) watch(t *testing.T) { must(t, p.Watch(p.poller, func() { p.arrived <- struct{}{} })) }
+func (p *pair) watch(t *testing.T) {
+	must.Succeed(t, p.Watch(p.poller, func() { p.arrived <- struct{}{} }))
+}
 
 func (p *pair) receive(t *testing.T, text string) {
 	_, err := io.WriteString(p.other, text)
-	must(t, err)
+	must.Succeed(t, err)
 }
 
 func TestBytesKeepTheirOrderInAndOutOfAWatch(t *testing.T) {
@@ -59,7 +55,7 @@ func TestBytesKeepTheirOrderInAndOutOfAWatch(t *testing.T) {
 		if got, err := io.ReadAll(p); string(got) != "early" || !errors.Is(err, poller.ErrDrained) {
 			t.Fatalf("read %q, %v", got, err)
 		}
-		must(t, p.Release(time.Time{}))
+		must.Succeed(t, p.Release(time.Time{}))
 		p.receive(t, "late")
 		if got, err := io.ReadAll(io.LimitReader(p, 4)); string(got) != "late" {
 			t.Fatalf("read %q, %v", got, err)
@@ -70,7 +66,7 @@ func TestBytesKeepTheirOrderInAndOutOfAWatch(t *testing.T) {
 func TestAnEndThatComesWithTheLastBytesIsRead(t *testing.T) {
 	p := newPair(t)
 	p.receive(t, "last")
-	must(t, p.other.Close())
+	must.Succeed(t, p.other.Close())
 	p.watch(t)
 	var got []byte
 	for err := poller.ErrDrained; err != nil; {
@@ -91,7 +87,7 @@ func TestReleaseSendsWhatTheKernelRefused(t *testing.T) {
 	for b, more := byte(0), 2; more > 0; b++ {
 		piece := bytes.Repeat([]byte{b}, 100_000)
 		_, err := p.Write(piece)
-		must(t, err)
+		must.Succeed(t, err)
 		if sent = append(sent, piece...); p.Behind() {
 			more--
 		}
@@ -105,7 +101,7 @@ func TestReleaseSendsWhatTheKernelRefused(t *testing.T) {
 func TestAClosedSocketRefusesEverything(t *testing.T) {
 	p := newPair(t)
 	p.watch(t)
-	must(t, p.Close())
+	must.Succeed(t, p.Close())
 	_, read := p.Read(make([]byte, 1))
 	_, written := p.Write([]byte("x"))
 	for _, err := range []error{read, written, p.Release(time.Time{}), p.Close()} {
