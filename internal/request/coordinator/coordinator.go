@@ -50,6 +50,7 @@ type Coordinator struct {
 	active     []*Call
 	finished   *Call // a list of the calls whose Done is due
 	endedCalls int64
+	flushCost  time.Duration // of the latest calls to start together
 	timerAt    time.Duration // of the one timer that counts, or zero
 
 	// Scratch space.
@@ -101,6 +102,9 @@ func (c *Coordinator) Start(calls ...*Call) {
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
+	if len(calls) > 0 {
+		c.flushCost = time.Duration(len(calls)) * costPerCall
+	}
 	for _, call := range calls {
 		if c.closed || call.unresolved == 0 || c.wouldOverload(call, now) {
 			for i := range call.parts {

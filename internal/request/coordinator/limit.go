@@ -6,6 +6,8 @@ const (
 	// An answer is slow if it takes this much longer than the quickest call has. Confirmations then come late enough
 	// for replicas to start forwarding events, which is more work for a cluster that has too much.
 	queueAllowance = 60 * time.Millisecond
+	// costPerCall is about what each call of a flush adds to the others' time, in the caller alone. It is allowed too.
+	costPerCall = 15 * time.Microsecond
 	// A shard whose every answer has been slow for slowFor is overloaded, until limitFor after the last sign of it.
 	slowFor  = 250 * time.Millisecond
 	limitFor = time.Second

@@ -8,7 +8,10 @@ import (
 
 const (
 	// maxFrameBytes keeps a burst from becoming one long wait for all its calls.
-	maxFrameBytes = 24 << 10
+	// A burst that is spread over more than fewNodes is served side by side anyway, and a second frame would only cost a sync.
+	maxFrameBytes       = 24 << 10
+	maxSpreadFrameBytes = 64 << 10
+	fewNodes            = 16
 	// confirmWithin is how long confirmations wait for a frame to ride on. It is well short of a replica's patience.
 	confirmWithin = 60 * time.Millisecond
 )
@@ -22,8 +25,12 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 			c.askPart(call, p, again, now)
 		}
 	}
+	frameBytes := maxFrameBytes
+	if len(c.layout.Nodes) > fewNodes {
+		frameBytes = maxSpreadFrameBytes
+	}
 	for _, n := range c.touched {
-		if size := n.request.CallBytes(); size > maxFrameBytes || size > 0 && n.definitions != call.decoded.Version {
+		if size := n.request.CallBytes(); size > frameBytes || size > 0 && n.definitions != call.decoded.Version {
 			c.send(n)
 		}
 		first := n.request.CallBytes() == 0

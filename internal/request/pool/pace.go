@@ -16,12 +16,12 @@ const (
 	// framesPerCall is what a lone call is taken to need: five keys on three replicas.
 	framesPerCall = 15
 
-	// A full batch leaves at once. Its size is what makes frames worth their cost on any network.
+	// A full batch leaves as soon as the window has room. Its size is what makes frames worth their cost on any network.
 	leastBatch   = 256
-	batchPerNode = 4
+	batchPerNode = 12
 
 	// Lanes multiply links, so a large cluster is reached through no more of them than the rate needs.
-	callsPerLane = 30_000
+	callsPerLane = 40_000
 )
 
 // gapAfter returns how long to gather after a flush. Frames that come too fast for the network or the nodes lengthen

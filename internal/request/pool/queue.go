@@ -19,7 +19,7 @@ const (
 	mostHeld     = 64 // so that a long Together doesn't hold up other callers
 
 	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
-	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
+	// burstFor is overload: then whatever has waited for sheddingWait, and for a gap, is refused, so that the rest are served in time.
 	burstFor     = 500 * time.Millisecond
 	sheddingWait = 5 * time.Millisecond
 	calmAfter    = time.Second
@@ -30,7 +30,7 @@ const (
 )
 
 // A queue holds the calls of the next flush. The caller who finds it due sends it, which saves waking a goroutine.
-// A timer does so if no caller comes.
+// A timer does so if no caller comes, or if the flush would hold one up for long.
 type queue struct {
 	timer *shorttimer.Timer
 	gap   atomic.Int64 // the latest
@@ -90,8 +90,12 @@ func (p *Pool) Together(submit func()) {
 
 func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
 	q := &p.queue
-	wait, full := q.dueAt-now, q.fullSince == 0 && q.length() >= p.fullBatch()
-	if (wait <= 0 || full) && q.sending < len(p.lanes) || q.closed {
+	batch := p.fullBatch()
+	if q.dueAt > now && q.length() >= batch && p.room(now) >= batch {
+		q.dueAt, setTimer = now, true
+	}
+	wait, brief := q.dueAt-now, min(q.length(), batch) <= leastBatch
+	if wait <= 0 && brief && q.sending < len(p.lanes) || q.closed {
 		p.sendUnlocking(now)
 		return
 	}
@@ -121,12 +125,15 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 		return
 	}
 	refused := q.expire(now)
-	calls := q.take(p.room(now), p.fullBatch(), now)
-	refused = q.shed(refused, now)
+	calls, more := q.take(p.room(now), p.fullBatch(), now)
 	q.sending++
 	l := p.nextLane()
 	frames := min(framesPerCall*len(calls), len(p.Map().Nodes))
-	q.schedule(gapAfter(frames, l.coordinator.RoundTrips.Median()), now)
+	gap := gapAfter(frames, l.coordinator.RoundTrips.Median())
+	if !more {
+		refused = q.shed(refused, gap, now)
+	}
+	q.schedule(gap, more, now)
 	q.mu.Unlock()
 
 	if len(calls) > 0 {
@@ -144,13 +151,13 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 }
 
 // schedule sets the time of the next flush.
-func (q *queue) schedule(gap, now time.Duration) {
+func (q *queue) schedule(gap time.Duration, more bool, now time.Duration) {
 	q.dueAt = now + gap
 	q.gap.Store(int64(gap))
 	if q.length() == 0 {
 		return
 	}
-	if q.fullSince == 0 { // only the size of a batch held these back
+	if more {
 		q.dueAt = now
 	}
 	q.dueAt = min(q.dueAt, max(q.expiresAt-sweepEvery, now+shortestGap))
@@ -173,11 +180,12 @@ func (p *Pool) room(now time.Duration) int {
 		}
 		q.window.resize(now, finished, quickest)
 	}
-	return q.window.size - int(q.started-finished)
+	return max(q.window.size, leastBatches*p.fullBatch()) - int(q.started-finished)
 }
 
 // take removes the oldest calls, as many as there is room for, and notes whether that leaves a backlog.
-func (q *queue) take(room, batch int, now time.Duration) (calls []*coordinator.Call) {
+// If those make two batches it takes one, and reports that more can follow at once.
+func (q *queue) take(room, batch int, now time.Duration) (calls []*coordinator.Call, more bool) {
 	if last := len(q.spare) - 1; last >= 0 {
 		calls, q.spare = q.spare[last], q.spare[:last]
 	}
@@ -186,14 +194,18 @@ func (q *queue) take(room, batch int, now time.Duration) (calls []*coordinator.C
 	} else if q.fullSince == 0 {
 		q.fullSince = now
 	}
-	for ; q.head < len(q.waiting) && len(calls) < min(room, batch); q.head++ {
+	count := min(q.length(), room)
+	if more = count >= 2*batch; more {
+		count = batch
+	}
+	for ; len(calls) < count; q.head++ {
 		calls = append(calls, q.waiting[q.head].call)
 	}
 	q.started += int64(len(calls))
 	if q.head > len(q.waiting)/2 {
 		q.waiting, q.head = slices.Delete(q.waiting, 0, q.head), 0
 	}
-	return calls
+	return calls, more
 }
 
 // expire removes the calls that the window has held back until their deadline, or all once the queue is closed.
@@ -215,9 +227,10 @@ func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
 }
 
 // shed moves the excess to refused, if the backlog is more than a burst.
-func (q *queue) shed(refused []*coordinator.Call, now time.Duration) []*coordinator.Call {
+func (q *queue) shed(refused []*coordinator.Call, gap, now time.Duration) []*coordinator.Call {
+	patience := max(sheddingWait, gap)
 	overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || q.length() > mostWaiting
-	for ; q.fullSince != 0 && overloaded && q.length() > 0 && now-q.waiting[q.head].since > sheddingWait; q.head++ {
+	for ; q.fullSince != 0 && overloaded && q.length() > 0 && now-q.waiting[q.head].since > patience; q.head++ {
 		refused, q.shedAt = append(refused, q.waiting[q.head].call), now
 	}
 	return refused

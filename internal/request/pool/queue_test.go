@@ -32,8 +32,9 @@ func (q *testQueue) run(span time.Duration, arriving, room int) {
 		q.now += time.Millisecond
 		q.add(arriving, time.Minute)
 		q.refused = append(q.refused, q.expire(q.now)...)
-		q.sent = append(q.sent, q.take(room, leastBatch, q.now)...)
-		q.refused = q.shed(q.refused, q.now)
+		calls, _ := q.take(room, leastBatch, q.now)
+		q.sent = append(q.sent, calls...)
+		q.refused = q.shed(q.refused, shortestGap, q.now)
 	}
 }
 
@@ -128,5 +129,32 @@ func TestAShortTimeoutBringsTheFlushForward(t *testing.T) {
 	q.add(1, 20*time.Millisecond)
 	if wait := q.dueAt - q.now; wait != 5*time.Millisecond {
 		t.Errorf("a call with 20 ms to live gathers for %v", wait)
+	}
+}
+
+func TestABacklogLeavesAsFastAsTheWindowAllows(t *testing.T) {
+	q := newTestQueue()
+	q.add(10*leastBatch, time.Minute)
+	room, more := 3*leastBatch+10, true
+	var sizes []int
+	for more {
+		var calls []*coordinator.Call
+		calls, more = q.take(room, leastBatch, q.now)
+		sizes, room = append(sizes, len(calls)), room-len(calls)
+	}
+	if want := []int{leastBatch, leastBatch, leastBatch + 10}; !slices.Equal(sizes, want) {
+		t.Errorf("flushes of %v left before the next gap, want %v", sizes, want)
+	}
+}
+
+func TestOverloadShedsNoCallThatHasWaitedLessThanALongGap(t *testing.T) {
+	q := newTestQueue()
+	q.run(2*burstFor, 20, 10)
+	waiting := q.length()
+	if refused := q.shed(nil, longestGap, q.now+longestGap/2); len(refused) != 0 {
+		t.Errorf("half a gap later, %d calls were refused", len(refused))
+	}
+	if refused := q.shed(nil, longestGap, q.now+2*longestGap); len(refused) != waiting {
+		t.Errorf("two gaps later, %d of %d calls were refused", len(refused), waiting)
 	}
 }
