@@ -112,6 +112,7 @@ func (r *Replica) answerParked() {
 func (r *Replica) standing(now time.Duration) wire.Standing {
 	s := wire.Standing{Shard: r.Shard, Seats: uint8(len(r.state.Seats)), Known: r.state.known(), Applied: r.applied}
 	s.Seat, s.Incarnation = uint8(r.seat), r.state.Seats[r.seat].Incarnation
+	s.Leads = r.ordering.leader == r.id
 	if r.peers.completeAt != 0 {
 		s.Age = max(now-r.peers.completeAt, 1)
 	}

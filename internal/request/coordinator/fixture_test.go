@@ -96,7 +96,8 @@ type replica struct {
 	pending        []uint64 // event ids
 	age            time.Duration
 	replaced       cluster.NodeID // a node whose seat it knows to have a later holder
-	duplicate      bool           // it has another copy of the event
+	leads          bool
+	duplicate      bool // it has another copy of the event
 	// refusal declines a write. The replica still gives a snapshot unless it is NotServing, Overloaded or TooHot.
 	refusal    wire.Refusal
 	tape       snapshot.TapeID // stands for the base and pending events, as far as tapeLength
@@ -114,6 +115,7 @@ func (f *fixture) answer(from cluster.NodeID, r replica) wire.Part {
 
 	standing := wire.Standing{
 		Seat: uint8(from - 1), Seats: uint8(len(f.layout.Nodes)), Incarnation: uint32(from), Applied: r.applied, Age: r.age,
+		Leads: r.leads,
 	}
 	if r.replaced != 0 {
 		standing.Known[r.replaced-1] = cluster.MaxSeats + 1

@@ -22,6 +22,7 @@ type node struct {
 	waitingSince time.Duration // since when it has owed an answer and sent nothing; zero if it hasn't
 	unneeded     int           // answers that it still owes for finished calls
 	heardAt      time.Duration
+	trail        trail
 
 	request     wire.RequestBuilder
 	definitions uint32        // of the calls in request
@@ -80,7 +81,7 @@ func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {
 	if n.down == down {
 		return
 	}
-	n.down, n.waitingSince, n.unneeded = down, 0, 0
+	n.down, n.waitingSince, n.unneeded, n.trail = down, 0, 0, trail{}
 	for _, call := range c.active {
 		for i := range call.parts {
 			for j := range call.parts[i].asked {

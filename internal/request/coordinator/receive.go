@@ -71,7 +71,11 @@ func (c *Coordinator) receiveSection(from *node, s *wire.Section, now time.Durat
 	c.standing = s.Standing
 	if int(s.Shard) < len(c.shards) {
 		c.shards[s.Shard].observe(&s.Standing)
+		if s.Leads {
+			c.shards[s.Shard].leader = from.id
+		}
 	}
+	from.trail.heard(s.Answers)
 	for i := range s.Answers {
 		a := &s.Answers[i]
 		if call := *c.slot(a.Number); call != nil && call.number == a.Number {
@@ -152,6 +156,7 @@ func (c *Coordinator) markResolved(call *Call, p *part, now time.Duration) {
 	view.troubleSince = 0
 	view.limit.answered(now-call.startedAt, c.RoundTrips.shortest+queueAllowance+c.flushCost, now)
 	call.unresolved--
+	c.noteTrailers(call, p, now)
 }
 
 // checkFit falls back to settling when a majority has answered an unresolved part.

@@ -71,9 +71,13 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 		}
 	}
 	skipLaggards := withoutLaggards && call.pause == firstPause // a retry asks everyone
+	trailer := c.trailerOf(call, p, now)
+	if trailer != 0 {
+		call.retryAt = min(call.retryAt, now+min(askTrailerAfter, call.Timeout/4))
+	}
 	for _, id := range placement.Nodes() {
 		n, asked := c.node(id), p.node(id)
-		if n.down || asked.waiting || asked.firm || skipLaggards && n.lagging(now) {
+		if n.down || asked.waiting || asked.firm || id == trailer || skipLaggards && n.lagging(now) {
 			continue
 		}
 		if len(n.parts) == 0 {

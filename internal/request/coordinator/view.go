@@ -18,6 +18,7 @@ type shardView struct {
 	since        uint64
 	troubleSince time.Duration // zero while its last call went well
 	limit        limit
+	leader       cluster.NodeID // the last to say so
 }
 
 func (c *Coordinator) wouldOverload(call *Call, now time.Duration) bool {

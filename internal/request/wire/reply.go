@@ -13,7 +13,7 @@ import (
 //
 // A MapFrame goes on with a cluster map in JSON. A ReplyFrame goes on with sections, one for each shard:
 //
-//	section: shard | seat (1) | seats (1) | incarnation | each seat's newest known incarnation | applied | age | size (4) | answers
+//	section: shard | seat (1) | seats (1) | leads (1) | incarnation | each seat's newest known incarnation | applied | age | size (4) | answers
 //	answer:  call number (4) | flags (1) | refusal (1) | size (4) | for each family, a snapshot (size (4) and bytes)
 const (
 	ReplyFrame byte = iota + 1
@@ -58,6 +58,7 @@ func (r Refusal) Reason() answer.Reason {
 type Standing struct {
 	Shard       cluster.ShardID
 	Seat, Seats uint8 // Seats is zero if the replica isn't serving
+	Leads       bool  // it orders the shard's log, as far as it knows
 	Incarnation uint32
 	Known       [cluster.MaxSeats]uint32
 	Applied     uint64
@@ -110,6 +111,7 @@ func (m Mark) End(dst []byte) {
 // BeginSection appends a section's head. Answers follow.
 func BeginSection(dst []byte, s *Standing) ([]byte, Mark) {
 	dst = append(binary.AppendUvarint(dst, uint64(s.Shard)), s.Seat, s.Seats)
+	dst = codec.AppendBool(dst, s.Leads)
 	dst = binary.AppendUvarint(dst, uint64(s.Incarnation))
 	for _, known := range s.Known[:s.Seats] {
 		dst = binary.AppendUvarint(dst, uint64(known))
@@ -159,7 +161,8 @@ func (p *Reply) Decode(sections []byte) error {
 }
 
 func (s *Standing) read(r *codec.Reader) {
-	s.Shard, s.Seat, s.Seats, s.Incarnation = cluster.ShardID(r.Uvarint()), r.Byte(), r.Byte(), uint32(r.Uvarint())
+	s.Shard, s.Seat, s.Seats = cluster.ShardID(r.Uvarint()), r.Byte(), r.Byte()
+	s.Leads, s.Incarnation = r.Byte() != 0, uint32(r.Uvarint())
 	if s.Seat >= cluster.MaxSeats || s.Seats > cluster.MaxSeats {
 		r.Fail()
 		return
