@@ -28,6 +28,13 @@ And a handover lasts milliseconds unless pushes are lost too. The `ruin` and `ha
 
 The price is caution. If an operator puts the right disks back after empty ones were given the seats, nothing shows that those never served, so it takes `accept-risk`, although nothing is lost.
 
+The fixes themselves kept two shards of 15,000 seeds from recovering. In `handover5` 5002289 the roll call counted a seat as intact and the founders counted it as lost, so they
+were founded and gave up for ever; the founding entry now says which seats were lost. In `handover3` 5000924, probably an older fault, a seat went back to a holder that still voted but couldn't drain,
+and its vote kept the shard from resuming.
+
+One case is known only on paper. Once a new holder says that it has drained, the old one is left out of a resume, though it may be the only disk with a committed tail. Acknowledged events are
+still pending elsewhere. But an unacknowledged event in that tail, already delivered to its other shards, would count on only some keys. It takes a power cut and the loss of the leader's disk, within the milliseconds before a promotion.
+
 ## Telling a new shard from one that lost everything
 
 Only the map can know, and a node with an empty folder makes the first map again from its flags. A flag such as "this is the first start" would settle it, but the contract

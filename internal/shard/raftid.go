@@ -21,4 +21,7 @@ func (r *Replica) newRaftID(earlier uint64) uint64 {
 
 func nodeOf(raftID uint64) cluster.NodeID { return cluster.NodeID(raftID >> nodeShift) }
 
-func sameDisk(raftID, other uint64) bool { return raftID>>tagShift == other>>tagShift }
+// diskOf returns what stands for all the ids of one log, and is itself no replica's.
+func diskOf(raftID uint64) uint64 { return raftID >> tagShift << tagShift }
+
+func sameDisk(raftID, other uint64) bool { return diskOf(raftID) == diskOf(other) }

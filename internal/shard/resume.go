@@ -25,6 +25,8 @@ const (
 	// riskJump takes terms and incarnations past any that the absent replicas are likely to know.
 	riskJump = 1000
 	riskFor  = 30 * time.Second
+	// A founding entry's first field is the jump, and above that a bit for each seat whose disk was lost.
+	lostShift = 32
 )
 
 type ballots struct {
@@ -42,7 +44,9 @@ func (b *ballots) recent(now time.Duration) bool { return b.at != 0 && now-b.at 
 type ownBallot struct {
 	ballot
 	risk    bool
-	holders []cluster.NodeID // by seat; zero for an absent one
+	holders []cluster.NodeID          // by seat; zero for an absent one
+	called  map[cluster.NodeID]uint64 // each node's Raft id at the roll call
+	lost    uint64
 	grants  map[cluster.NodeID]uint64
 	waitFor []cluster.NodeID
 }
@@ -89,6 +93,7 @@ func (r *Replica) resumeIfStuck() {
 	case r.group.WriteAge() != 0 || r.turnAwayDiverged(roll):
 	default:
 		b.own, b.at = newBallot(roll, holders, risk), now
+		b.own.lost = r.lostSeats(roll)
 		r.sendBallot()
 	}
 }
@@ -96,9 +101,10 @@ func (r *Replica) resumeIfStuck() {
 // newBallot takes a term past that of everyone present.
 func newBallot(roll rollCall, holders []cluster.NodeID, risk bool) *ownBallot {
 	self := roll.present[0]
-	own := &ownBallot{ballot: ballot{end: self.end}, risk: risk, holders: holders, grants: map[cluster.NodeID]uint64{}}
+	own := &ownBallot{ballot: ballot{end: self.end}, risk: risk, holders: holders}
+	own.called, own.grants = map[cluster.NodeID]uint64{}, map[cluster.NodeID]uint64{}
 	for _, p := range roll.present {
-		own.term = max(own.term, p.term+1)
+		own.term, own.called[p.node] = max(own.term, p.term+1), p.id
 		if p.node != self.node && slices.Contains(holders, p.node) {
 			own.waitFor = append(own.waitFor, p.node)
 		}
@@ -145,6 +151,15 @@ func (m grant) receive(r *Replica, from cluster.NodeID) {
 	}
 }
 
+// lostSeats adds those whose disks have changed since the roll call.
+func (b *ownBallot) lostSeats() uint64 {
+	lost := b.lost
+	for seat, node := range b.holders {
+		lost |= field(!sameDisk(b.called[node], b.grants[node])) << seat
+	}
+	return lost
+}
+
 // found appends the founding entry and stands for election.
 func (r *Replica) found(own *ownBallot) {
 	r.ballots.own = nil
@@ -153,7 +168,7 @@ func (r *Replica) found(own *ownBallot) {
 	}
 	r.abandon("the shard is resuming")
 	own.grants[r.Self] = r.id
-	fields, members := []uint64{0}, consensus.Members{}
+	fields, members := []uint64{own.lostSeats() << lostShift}, consensus.Members{}
 	if own.risk {
 		fields[0] = riskJump
 		r.Log.Warn("resuming without proof that every acknowledged event is here, as an operator asked")
@@ -171,8 +186,8 @@ func (r *Replica) found(own *ownBallot) {
 }
 
 func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
-	jump, before := uint32(body.Uvarint()), r.state.Seats
-	r.state.Incarnations += jump
+	first, before := body.Uvarint(), r.state.Seats
+	r.state.Incarnations += uint32(first)
 	r.state.Seats = nil
 	for body.Len() > 0 && len(r.state.Seats) < cluster.MaxSeats {
 		id := body.Uvarint()
@@ -180,7 +195,8 @@ func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
 		r.state.Seats = append(r.state.Seats, Seat{Holder: id, Voter: id, Incarnation: r.state.Incarnations, Founder: id != 0})
 	}
 	for seat := range r.state.Seats {
-		if jump == 0 && seat < len(before) { // until it has drained, a founder is only as good as the seat's disk was
+		r.state.Seats[seat].Former = diskOf(r.state.Seats[seat].Holder)
+		if first>>lostShift>>seat&1 != 0 && seat < len(before) { // the seat stays lost until its founder has drained
 			r.state.Seats[seat].Former = before[seat].keeper()
 		}
 		r.state.checkDrained(seat, index)

@@ -54,10 +54,11 @@ func (r *Replica) retire() {
 	r.updateRole()
 }
 
-// reviewRetirement ends the vote of a replica without a seat once too few serve to let the others rejoin.
+// reviewRetirement ends the vote of a replica that has handed its seat over, once too few serve to let the others rejoin.
 // Its vote would keep a leader in office, and so keep the shard from resuming.
 func (r *Replica) reviewRetirement() {
-	if r.seat != noSeat || !r.state.votes(r.id) {
+	handedBack := r.seat != noSeat && r.state.Seats[r.seat].DrainedAt == 0 && !r.state.Seats[r.seat].Founder
+	if r.seat != noSeat && !handedBack || !r.state.votes(r.id) {
 		return
 	}
 	if now := r.Host.Now(); r.slowestOfMajority(now) != nil {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -87,21 +88,24 @@ func (roll rollCall) hasDiskOf(id uint64) bool {
 	return roll.count(func(p *peer) bool { return sameDisk(p.id, id) && !p.blank }) > 0
 }
 
-// intactSeats counts the seats whose disks may still hold all that they acknowledged.
-func (r *Replica) intactSeats(roll rollCall) (intact int) {
-	if len(r.state.Seats) == 0 { // the first founding entry has yet to be applied
-		return roll.count(func(p *peer) bool { return !p.blank && (p.held || p.applied == 0) })
-	}
+// lostSeats has a bit for each seat whose disk may lack something that it acknowledged.
+func (r *Replica) lostSeats(roll rollCall) (lost uint64) {
 	for seat, s := range r.state.Seats {
 		drainedSince := func(p *peer) bool { // this replica's log may be behind the seat's own
 			latest := p.known[seat] > s.Incarnation || p.known[seat] == s.Incarnation && sameDisk(p.id, s.Holder)
 			return latest && p.held && int(p.seat) == seat && !p.blank
 		}
-		if roll.hasDiskOf(s.Holder) && roll.hasDiskOf(s.keeper()) || roll.count(drainedSince) > 0 {
-			intact++
-		}
+		intact := roll.hasDiskOf(s.Holder) && roll.hasDiskOf(s.keeper()) || roll.count(drainedSince) > 0
+		lost |= field(!intact) << seat
 	}
-	return intact
+	return lost
+}
+
+func (r *Replica) intactSeats(roll rollCall) int {
+	if len(r.state.Seats) == 0 { // the first founding entry has yet to be applied
+		return roll.count(func(p *peer) bool { return !p.blank && (p.held || p.applied == 0) })
+	}
+	return len(r.state.Seats) - bits.OnesCount64(r.lostSeats(roll))
 }
 
 // turnAwayDiverged makes replicas start afresh if they have applied entries that aren't in this, the most complete, log.

@@ -41,6 +41,7 @@ type Seat struct {
 	Holder  uint64 `json:"holder,omitempty"`
 	Voter   uint64 `json:"voter,omitempty"`
 	// Former is the last holder that drained before this one. If it still runs, its marker alone drains the seat.
+	// A founding that trusted the holder's disk names that instead.
 	Former uint64 `json:"former,omitempty"`
 	// Retiring is a voter whose successor has been made one, and which is removed next.
 	Retiring uint64 `json:"retiring,omitempty"`

@@ -158,8 +158,15 @@ func loseEveryDisk(t *testing.T, id cluster.ShardID, before func(*machine)) {
 }
 
 func TestRuleADiskLostDuringAResumeCountsWithTheOthers(t *testing.T) {
+	loseADiskDuringAResume(t, pushMessage)
+	loseADiskDuringAResume(t, proposalMessage) // before any founder has drained
+}
+
+func loseADiskDuringAResume(t *testing.T, lost byte) {
+	t.Helper()
 	s := newStage(t, 3)
 	s.storeOn(t, s.followers...)
+	s.hinderKind(hindrance{kind: lost})
 	cutPower(s.leader)()
 	s.followers[0].swapDiskForEmpty()
 	s.Run(3 * time.Second) // they are founded again, but the other follower can't drain
