@@ -162,7 +162,8 @@ func TestALongerWindowWaitsForWhatAnImportLeftOut(t *testing.T) {
 		t.Errorf("apply printed %s", plan)
 	}
 	expect("after the change", "7 backfilling")
-	if result := devtest.Run(t, "import", "--complete", past, "--addr", nodes[0].Addr); !strings.Contains(result.Stderr, "isn't marked") {
+	result := devtest.Run(t, "import", "--complete", past, "--rejects", filepath.Join(dir, "rejects.csv"), "--addr", nodes[0].Addr)
+	if !strings.Contains(result.Stderr, "isn't marked") {
 		t.Errorf("an import whose rows were rejected gave %+v", result)
 	}
 	expect("after rejected rows", "7 backfilling")
