@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/velocity/internal/counts/batch"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 )
 
@@ -49,8 +50,10 @@ func (s *Store) Audit(asOf, closeAfter int64) (result AuditResult, err error) {
 
 // Buckets visits the batch view's closed buckets that are still in their window. It covers the log up to the last
 // recompute. It blocks, and is called without the lock.
-func (s *Store) Buckets(asOf, closeAfter int64, visit func(Bucket) error) error {
+// With nil for keys, it visits every key.
+func (s *Store) Buckets(asOf, closeAfter int64, keys map[event.Hash]bool, visit func(Bucket) error) error {
 	return s.inspect(asOf, closeAfter, func(version *batch.Version, scope batch.Scope) error {
+		scope.Keys = keys
 		return version.Export(scope, func(f *feature.Feature, key []string, b batch.Bucket) error {
 			bucket := Bucket{Feature: f.Name, Key: key, Start: b.Start, Overflow: b.Total.Overflows(f.Kind)}
 			if !bucket.Overflow {

@@ -193,7 +193,7 @@ func (r *replica) checkExact(devices int) uint64 {
 	r.recompute()
 	r.checkKeys(devices)
 	got, want := map[bucketKey]int64{}, r.closedBuckets(devices)
-	must(r.t, r.Buckets(r.now, closeAfter, func(b counts.Bucket) error {
+	must(r.t, r.Buckets(r.now, closeAfter, nil, func(b counts.Bucket) error {
 		got[bucketKey{b.Feature, b.Key[0], b.Start}] += b.Value
 		return nil
 	}))

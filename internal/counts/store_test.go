@@ -382,7 +382,7 @@ func TestAnExportThatOutlastsTheHorizonKeepsItsClosingTime(t *testing.T) {
 	r.now += 2 * feature.Day
 	r.checkExact(1)
 	var starts []int64
-	must(t, r.Buckets(start, closeAfter, func(b counts.Bucket) error {
+	must(t, r.Buckets(start, closeAfter, nil, func(b counts.Bucket) error {
 		if b.Feature == r.long().Features[countBit].Name {
 			starts = append(starts, b.Start)
 		}

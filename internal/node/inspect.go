@@ -90,11 +90,28 @@ func (n *Node) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (resul
 	return result, err
 }
 
-// Buckets visits the batch view's buckets that were closed at asOf.
-func (n *Node) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, visit func(counts.Bucket) error) error {
+// Buckets visits the batch view's buckets that were closed at asOf. Unless of is nil, it visits only those events' keys.
+func (n *Node) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, of []event.Event, visit func(counts.Bucket) error) error {
 	return n.inspectViews(ctx, id, func(v shard.View) error {
-		return v.Counts.Buckets(asOf, n.config.CloseAfter.Milliseconds(), visit)
+		return v.Counts.Buckets(asOf, n.config.CloseAfter.Milliseconds(), n.keysOf(of), visit)
 	})
+}
+
+func (n *Node) keysOf(events []event.Event) map[event.Hash]bool {
+	if events == nil {
+		return nil
+	}
+	m, keys := n.Map(), map[event.Hash]bool{}
+	erasures := event.NewErasures(n.config.Marker, m.Tombstones)
+	for _, e := range events {
+		e.Erasures = erasures
+		for _, family := range m.Features.Families {
+			if family.HasKey(&e) {
+				keys[family.Key(&e)] = true
+			}
+		}
+	}
+	return keys
 }
 
 // Expired reports whether the local replica's log has let any events go.

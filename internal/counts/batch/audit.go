@@ -21,7 +21,8 @@ var ErrExpired = errors.New("the windows at that time have expired")
 type Scope struct {
 	Log
 	AsOf, CloseAfter int64
-	Memory           func() int64 // about how many bytes to use just now
+	Memory           func() int64        // about how many bytes to use just now
+	Keys             map[event.Hash]bool // unless nil, the only ones to export
 }
 
 func (s *Scope) covers(f *feature.Feature, start int64) bool {

@@ -24,6 +24,9 @@ func (v *Version) Export(s Scope, visit func(f *feature.Feature, key []string, b
 	}
 	gathered, size := map[event.Hash][]byte{}, 0
 	err := v.eachRecord(&s, func(record *Record, value []byte) error {
+		if s.Keys != nil && !s.Keys[record.key] {
+			return nil
+		}
 		if err := record.eachBucket(&s, func(*feature.Feature, Bucket) error { return errEnough }); !errors.Is(err, errEnough) {
 			return err
 		}

@@ -51,9 +51,13 @@ func (w *Workload) Audit(ctx context.Context) error {
 	return err
 }
 
-// export runs an export command, and visits each of its rows.
-func export[Row any](ctx context.Context, t *Target, what string, visit func(Row)) error {
-	output, err := t.Command(ctx, t.Nodes[0].Name, "export", what)
+// export runs an export command, and visits each of its rows. A shared cluster is asked only for this run's.
+func export[Row any](ctx context.Context, w *Workload, what string, visit func(Row)) error {
+	t, args := &w.target, []string{"export", what}
+	if !t.Exclusive {
+		args = append(args, "--id-prefix", w.generator.prefix())
+	}
+	output, err := t.Command(ctx, t.Nodes[0].Name, args...)
 	if err != nil {
 		return err
 	}
@@ -77,11 +81,7 @@ func (w *Workload) exportEvents(ctx context.Context) (events []record.Event, err
 		Time     time.Time
 		Fields   map[string]any
 	}
-	prefix := w.generator.prefix()
-	err = export(ctx, &w.target, "events", func(r row) {
-		if !w.target.Exclusive && !strings.HasPrefix(r.ID, prefix) {
-			return
-		}
+	err = export(ctx, w, "events", func(r row) {
 		e := record.Event{ID: r.ID, Type: r.Type, Time: r.Time.UnixMilli(), Fields: map[string]string{}}
 		for name, value := range r.Fields {
 			e.Fields[name] = fmt.Sprint(value)
@@ -91,24 +91,15 @@ func (w *Workload) exportEvents(ctx context.Context) (events []record.Event, err
 	return events, err
 }
 
-// exportBuckets returns the buckets of the keys that events touch.
-func (w *Workload) exportBuckets(ctx context.Context, events []record.Event) (buckets []record.Bucket, err error) {
-	ours := map[string]bool{}
-	for _, e := range events {
-		for _, f := range w.rules.Features {
-			key, _ := f.Key(e.Fields)
-			ours[key] = true
-		}
-	}
+// exportBuckets returns the buckets of this run's keys.
+func (w *Workload) exportBuckets(ctx context.Context) (buckets []record.Bucket, err error) {
 	type row struct {
 		Feature, Key string
 		Start        time.Time
 		Value        int64
 	}
-	err = export(ctx, &w.target, "buckets", func(r row) {
-		if w.target.Exclusive || ours[r.Key] {
-			buckets = append(buckets, record.Bucket{Feature: r.Feature, Key: r.Key, Start: r.Start.UnixMilli(), Value: r.Value})
-		}
+	err = export(ctx, w, "buckets", func(r row) {
+		buckets = append(buckets, record.Bucket{Feature: r.Feature, Key: r.Key, Start: r.Start.UnixMilli(), Value: r.Value})
 	})
 	return buckets, err
 }

@@ -85,7 +85,7 @@ func (w *Workload) readRecomputed(ctx context.Context, final *record.Final) (err
 		return err
 	}
 	final.BucketsFrom = w.recorder.Now()
-	if final.Buckets, err = w.exportBuckets(ctx, final.Events); err != nil {
+	if final.Buckets, err = w.exportBuckets(ctx); err != nil {
 		return err
 	}
 	final.BucketsTo = w.recorder.Now()

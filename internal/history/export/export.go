@@ -9,7 +9,10 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
@@ -33,6 +36,8 @@ type Options struct {
 	Client   transfer.Client
 	Format   Format
 	Patience time.Duration // how long to keep asking when no replica of a shard answers
+	// IDPrefix, unless it is empty, selects the events whose ids start with it, or the buckets of their keys.
+	IDPrefix string
 }
 
 // A Summary describes a complete export.
@@ -75,19 +80,23 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	defer distinct.discard()
 	// Shards can be deduplicated apart only until new definitions, or an erased key, give some copy a second home.
 	oneHomeEach := x.layout.Features.Version == 1 && x.layout.Tombstones.Len() == 0
-	for shard := range x.layout.Shards {
-		err := x.fromOneReplica(ctx, cluster.ShardID(shard), func(from transfer.Replica) error {
-			if err := o.Client.Events(ctx, from, func(e *event.Event) error { return final(distinct.add(e)) }); err != nil || expired {
+	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
+		err := x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
+			if err := o.Client.Events(ctx, from, o.IDPrefix, inTurn(x, distinct.add)); err != nil || expired {
 				return err
 			}
 			return checkNoneExpired(ctx, o.Client, from)
 		})
-		if err == nil && (oneHomeEach || shard == len(x.layout.Shards)-1) {
-			err = distinct.finish()
+		if err == nil && oneHomeEach && x.width == 1 {
+			return distinct.finish()
 		}
-		if err != nil {
-			return x.summary, err
-		}
+		return err
+	})
+	if err == nil {
+		err = distinct.finish()
+	}
+	if err != nil {
+		return x.summary, err
 	}
 	return x.summary, rows.close()
 }
@@ -103,21 +112,29 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if o.Format == Parquet {
 		rows = newBucketParquet(out)
 	}
-	for shard := range x.layout.Shards {
-		rowsBefore := x.summary.Rows
-		err := x.fromOneReplica(ctx, cluster.ShardID(shard), func(from transfer.Replica) error {
-			err := o.Client.Buckets(ctx, from, x.summary.AsOf.UnixMilli(), func(b counts.Bucket) error {
+	keys, err := x.selectKeys(ctx, o)
+	if err != nil {
+		return x.summary, err
+	}
+	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
+		if keys != nil && keys[shard] == nil {
+			return nil
+		}
+		written := false
+		return x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
+			err := o.Client.Buckets(ctx, from, x.summary.AsOf.UnixMilli(), keys[shard], inTurn(x, func(b counts.Bucket) error {
 				x.summary.Rows++
+				written = true
 				return rows.write(newBucketRow(b))
-			})
-			if x.summary.Rows > rowsBefore {
+			}))
+			if written {
 				return final(err) // another replica would repeat what is written already
 			}
 			return err
 		})
-		if err != nil {
-			return x.summary, err
-		}
+	})
+	if err != nil {
+		return x.summary, err
 	}
 	return x.summary, rows.close()
 }
@@ -152,6 +169,9 @@ func joinKey(parts []string) string {
 type exporter struct {
 	patience time.Duration
 	layout   *cluster.Map
+	width    int // how many shards are read at once
+
+	mu       sync.Mutex // held to write a row, too
 	failures map[cluster.NodeID]int
 	summary  Summary
 }
@@ -167,7 +187,11 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 			summary.Partial = append(summary.Partial, f.Name)
 		}
 	}
-	return &exporter{o.Patience, view.Map, map[cluster.NodeID]int{}, summary}, nil
+	x := &exporter{patience: o.Patience, layout: view.Map, width: 1, failures: map[cluster.NodeID]int{}, summary: summary}
+	if o.IDPrefix != "" { // the replicas then have much to search, and little to send
+		x.width = len(view.Map.Nodes)
+	}
+	return x, nil
 }
 
 // A finalError is one that asking another replica can't mend.
@@ -182,10 +206,31 @@ func final(err error) error {
 	return finalError{err}
 }
 
+// eachShard stops at the first error.
+func (x *exporter) eachShard(ctx context.Context, read func(context.Context, cluster.ShardID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(x.width)
+	for shard := range x.layout.Shards {
+		group.Go(func() error { return read(ctx, cluster.ShardID(shard)) })
+	}
+	return group.Wait()
+}
+
+// inTurn lets one shard's reader at a time call write, whose errors are final.
+func inTurn[Row any](x *exporter, write func(Row) error) func(Row) error {
+	return func(row Row) error {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		return final(write(row))
+	}
+}
+
 // fromOneReplica calls read with the shard's replicas until one succeeds, starting with the nodes that failed least.
 func (x *exporter) fromOneReplica(ctx context.Context, shard cluster.ShardID, read func(transfer.Replica) error) error {
 	seats := slices.Clone(x.layout.Shard(shard).Seats)
+	x.mu.Lock()
 	slices.SortStableFunc(seats, func(a, b cluster.NodeID) int { return cmp.Compare(x.failures[a], x.failures[b]) })
+	x.mu.Unlock()
 	for deadline := time.Now().Add(x.patience); ; {
 		var reasons []error
 		for _, node := range seats {
@@ -197,7 +242,9 @@ func (x *exporter) fromOneReplica(ctx context.Context, shard cluster.ShardID, re
 			if errors.As(err, &finalError{}) {
 				return err
 			}
+			x.mu.Lock()
 			x.failures[node]++
+			x.mu.Unlock()
 			reasons = append(reasons, err)
 		}
 		if time.Now().After(deadline) {

@@ -136,7 +136,7 @@ func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.R
 	return nil
 }
 
-func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, visit func(counts.Bucket) error) error {
+func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, _ []event.Event, visit func(counts.Bucket) error) error {
 	if shard != 0 {
 		return nil
 	}

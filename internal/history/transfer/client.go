@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -44,10 +45,12 @@ func (c Client) Cluster(ctx context.Context) (Cluster, error) {
 	return view, err
 }
 
-// Events visits the events whose home is the replica's shard. Copies may repeat. The event is valid only during visit.
-func (c Client) Events(ctx context.Context, from Replica, visit func(*event.Event) error) error {
+// Events visits the events whose home is the replica's shard, and whose ids start with a prefix.
+// Copies may repeat. The event is valid only during visit.
+func (c Client) Events(ctx context.Context, from Replica, idPrefix string, visit func(*event.Event) error) error {
 	var e event.Event
-	return c.stream(ctx, fmt.Sprintf("events?shard=%d&node=%d", from.Shard, from.Node), func(record []byte) error {
+	path := fmt.Sprintf("events?shard=%d&node=%d&id_prefix=%s", from.Shard, from.Node, url.QueryEscape(idPrefix))
+	return c.stream(ctx, path, nil, func(record []byte) error {
 		if err := e.Decode(record); err != nil {
 			return err
 		}
@@ -57,7 +60,7 @@ func (c Client) Events(ctx context.Context, from Replica, visit func(*event.Even
 
 // Expired reports whether the replica's log has let any events go.
 func (c Client) Expired(ctx context.Context, from Replica) (expired bool, err error) {
-	err = c.stream(ctx, fmt.Sprintf("expired?shard=%d&node=%d", from.Shard, from.Node), func([]byte) error {
+	err = c.stream(ctx, fmt.Sprintf("expired?shard=%d&node=%d", from.Shard, from.Node), nil, func([]byte) error {
 		expired = true
 		return nil
 	})
@@ -65,9 +68,10 @@ func (c Client) Expired(ctx context.Context, from Replica) (expired bool, err er
 }
 
 // Buckets has the replica recompute, and then visits the buckets that are closed and in their window at asOf.
-func (c Client) Buckets(ctx context.Context, from Replica, asOf int64, visit func(counts.Bucket) error) error {
+// Unless of is nil, it visits only the keys that those events have.
+func (c Client) Buckets(ctx context.Context, from Replica, asOf int64, of *Chunk, visit func(counts.Bucket) error) error {
 	path := fmt.Sprintf("buckets?shard=%d&node=%d&as_of=%d", from.Shard, from.Node, asOf)
-	return c.stream(ctx, path, func(record []byte) error {
+	return c.stream(ctx, path, of, func(record []byte) error {
 		bucket, err := decodeBucket(record)
 		if err != nil {
 			return err
@@ -84,8 +88,13 @@ func (c Client) Import(ctx context.Context, fingerprint string, chunk *Chunk) er
 	})
 }
 
-func (c Client) stream(ctx context.Context, path string, visit func(record []byte) error) error {
-	return c.exchange(ctx, http.MethodGet, path, nil, func(body io.Reader) error { return readStream(body, visit) })
+// stream posts a chunk, unless it is nil.
+func (c Client) stream(ctx context.Context, path string, chunk *Chunk, visit func(record []byte) error) error {
+	method, sent := http.MethodGet, io.Reader(nil)
+	if chunk != nil {
+		method, sent = http.MethodPost, bytes.NewReader(chunk.finish())
+	}
+	return c.exchange(ctx, method, path, sent, func(body io.Reader) error { return readStream(body, visit) })
 }
 
 // exchange passes a response's body to read, and gives up on a node that falls silent.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ type Node interface {
 	Rows(ctx context.Context, shard cluster.ShardID, visit func(*event.Row) error) error
 	Expired(shard cluster.ShardID) (bool, error)
 	Recompute(ctx context.Context, shard cluster.ShardID) error
-	Buckets(ctx context.Context, shard cluster.ShardID, asOf int64, visit func(counts.Bucket) error) error
+	Buckets(ctx context.Context, shard cluster.ShardID, asOf int64, of []event.Event, visit func(counts.Bucket) error) error
 	Import(ctx context.Context, events [][]byte) error
 	ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error
 }
@@ -63,6 +64,7 @@ func NewHandler(self cluster.NodeID, node Node, peers Caller) http.Handler {
 	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
 	mux.HandleFunc("GET "+Prefix+"expired", h.stream(h.expired))
 	mux.HandleFunc("GET "+Prefix+"buckets", h.stream(h.buckets))
+	mux.HandleFunc("POST "+Prefix+"buckets", h.stream(h.buckets))
 	mux.HandleFunc("POST "+Prefix+"events", h.load)
 	mux.HandleFunc("POST "+Prefix+"note", h.takeNote)
 	return mux
@@ -79,6 +81,10 @@ type producer func(r *http.Request, shard cluster.ShardID, emit func(record []by
 func (h *handler) stream(produce producer) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		m := h.node.Map()
+		if r.Method == http.MethodPost { // the body can't be read once the reply has begun
+			body, _ := io.ReadAll(io.LimitReader(r.Body, frameHeaderSize+maxFrame)) // a cut one fails its checksum
+			r.Body = io.NopCloser(bytes.NewReader(body))
+		}
 		shard, shardErr := strconv.ParseUint(r.FormValue("shard"), 10, 16)
 		id, nodeErr := strconv.ParseUint(r.FormValue("node"), 10, 16)
 		holder := m.Node(cluster.NodeID(id))
@@ -110,8 +116,9 @@ func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node
 }
 
 func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
+	prefix := []byte(r.FormValue("id_prefix"))
 	return h.node.Rows(r.Context(), shard, func(row *event.Row) error {
-		if row.Flags&event.Home == 0 {
+		if row.Flags&event.Home == 0 || !bytes.HasPrefix(row.Event.ID(), prefix) {
 			return nil
 		}
 		return emit(row.Event.Bytes())
@@ -126,16 +133,23 @@ func (h *handler) expired(_ *http.Request, shard cluster.ShardID, emit func([]by
 	return emit(nil)
 }
 
+// buckets emits those of every key, or if a chunk is posted those of its events' keys.
 func (h *handler) buckets(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
 	asOf, err := strconv.ParseInt(r.FormValue("as_of"), 10, 64)
 	if err != nil {
 		return fmt.Errorf("as_of must be Unix milliseconds: %w", err)
 	}
+	var of []event.Event
+	if r.Method == http.MethodPost {
+		if of, err = readChunk(r.Body); err != nil {
+			return fmt.Errorf("reading the keys to export: %w", err)
+		}
+	}
 	if err := h.node.Recompute(r.Context(), shard); err != nil {
 		return err
 	}
 	var record []byte
-	return h.node.Buckets(r.Context(), shard, asOf, func(b counts.Bucket) error {
+	return h.node.Buckets(r.Context(), shard, asOf, of, func(b counts.Bucket) error {
 		record = appendBucket(record[:0], b)
 		return emit(record)
 	})

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
@@ -35,6 +36,20 @@ func (c *Chunk) finish() []byte {
 		appendHeader(c.frame[:0], recordsFrame, c.frame[frameHeaderSize:])
 	}
 	return c.frame
+}
+
+// readChunk returns a list that isn't nil.
+func readChunk(in io.Reader) ([]event.Event, error) {
+	var records []byte
+	if _, err := readFrame(in, &records); err != nil {
+		return nil, err
+	}
+	events := []event.Event{}
+	err := eachRecord(records, func(encoded []byte) error {
+		events = append(events, event.Event{})
+		return events[len(events)-1].Decode(encoded)
+	})
+	return events, err
 }
 
 var errBehind = errors.New("the node hasn't heard of a change of features yet")

@@ -69,7 +69,7 @@ func TestASlowNodeIsWaitedFor(t *testing.T) {
 			})
 		})
 		var value int64
-		err := client.Buckets(t.Context(), Replica{}, 0, func(b counts.Bucket) error {
+		err := client.Buckets(t.Context(), Replica{}, 0, nil, func(b counts.Bucket) error {
 			value = b.Value
 			time.Sleep(10 * silenceLimit) // a slow consumer is no silent node either
 			return nil
