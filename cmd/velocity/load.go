@@ -38,9 +38,10 @@ type loadCommand struct {
 
 	CheckEvents int `help:"Check every answer of a run of up to this many requests, and a sample of keys beyond. Each takes about 600 bytes." default:"1000000" group:"Checking"`
 
-	PreloadCards   uint64 `help:"Instead of a run, give this many cards a history, as fast as the cluster takes them." placeholder:"N" group:"History"`
-	PreloadDevices uint64 `help:"Spread the preload over this many devices. The default is a fifth of the cards." placeholder:"N" group:"History"`
-	PreloadedCards uint64 `help:"This many cards were preloaded: send most requests to keys with a history, and check that it is still there." placeholder:"N" group:"History"`
+	PreloadCards   uint64    `help:"Instead of a run, give this many cards a history, as fast as the cluster takes them." placeholder:"N" group:"History"`
+	PreloadDevices uint64    `help:"Spread the preload over this many devices. The default is a fifth of the cards." placeholder:"N" group:"History"`
+	PreloadPart    load.Part `help:"Store only one part of the preload, as in 2/5, so that several machines can share it." default:"1/1" placeholder:"N/M" group:"History"`
+	PreloadedCards uint64    `help:"This many cards were preloaded: send most requests to keys with a history, and check that it is still there." placeholder:"N" group:"History"`
 }
 
 func (*loadCommand) Help() string {
@@ -103,7 +104,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 
 func (c *loadCommand) preload(ctx context.Context, way driver.Driver, schema *traffic.Schema) error {
 	devices := cmp.Or(c.PreloadDevices, c.PreloadCards/5, 1)
-	result, err := load.Preload(ctx, way, schema, c.PreloadCards, devices, os.Stderr)
+	result, err := load.Preload(ctx, way, schema, c.PreloadCards, devices, c.PreloadPart, os.Stderr)
 	if err != nil {
 		return err
 	}

@@ -64,9 +64,16 @@ func TestPreloadedCardsAreReachedAndMustKeepTheirHistory(t *testing.T) {
 	if r := Run(t.Context(), newModel(schema.Definitions), schema, config); r.Wrong == 0 {
 		t.Errorf("a cluster without the preload passed:\n%s", r)
 	}
-	loaded, err := Preload(t.Context(), cluster, schema, config.PreloadedCards, 1000, io.Discard)
-	if err != nil || loaded.Resent == 0 {
-		t.Fatalf("the preload gave %+v, %v; want the unknown outcomes sent again", loaded, err)
+	var stored uint64
+	for number := range uint64(3) {
+		loaded, err := Preload(t.Context(), cluster, schema, config.PreloadedCards, 1000, Part{number + 1, 3}, io.Discard)
+		if err != nil || loaded.Resent == 0 {
+			t.Fatalf("the preload gave %+v, %v; want the unknown outcomes sent again", loaded, err)
+		}
+		stored += loaded.Cards
+	}
+	if stored != config.PreloadedCards {
+		t.Errorf("the parts had %d cards", stored)
 	}
 	if r := Run(t.Context(), cluster, schema, config); r.Wrong != 0 {
 		t.Errorf("a preloaded cluster failed:\n%s", r)
@@ -101,7 +108,7 @@ func TestAnInterruptEndsARunAndAPreload(t *testing.T) {
 	if r := Run(ctx, interrupting, schema, config); r.Count == 0 || r.Count > int64(config.Lanes) {
 		t.Errorf("want at most one request a lane:\n%s", r)
 	}
-	if _, err := Preload(ctx, cluster, schema, 1e9, 1e9, io.Discard); err == nil {
+	if _, err := Preload(ctx, cluster, schema, 1e9, 1e9, Part{1, 1}, io.Discard); err == nil {
 		t.Error("an interrupted preload reported success")
 	}
 }

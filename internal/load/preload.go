@@ -7,6 +7,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +19,8 @@ import (
 )
 
 const (
-	preloadInFlight = 1024
+	// preloadInFlight fills the window of a large cluster, whose calls gather for long.
+	preloadInFlight = 2048
 	preloadBackoff  = 50 * time.Millisecond
 	preloadPatience = time.Minute // how long the cluster may store nothing
 )
@@ -32,11 +35,26 @@ type PreloadReport struct {
 }
 
 func (r *PreloadReport) String() string {
-	return fmt.Sprintf("Stored %d cards and %d devices in %.1f s: %.0f events/s, %d sent again.\n",
+	return fmt.Sprintf("Stored %d cards, spread over %d devices, in %.1f s: %.0f events/s, %d sent again.\n",
 		r.Cards, r.Devices, r.Seconds, r.EventsPerSecond, r.Resent)
 }
 
+// A Part is every Of-th card, from the Number-th, so that several machines can share a preload.
+type Part struct{ Number, Of uint64 }
+
+// UnmarshalText reads a part as "2/5".
+func (p *Part) UnmarshalText(text []byte) error {
+	number, of, _ := strings.Cut(string(text), "/")
+	p.Number, _ = strconv.ParseUint(number, 10, 16)
+	p.Of, _ = strconv.ParseUint(of, 10, 16)
+	if p.Number < 1 || p.Number > p.Of {
+		return fmt.Errorf("%q is not a part, such as 2/5", text)
+	}
+	return nil
+}
+
 type preload struct {
+	part                 Part
 	driver               driver.Driver
 	schema               *traffic.Schema
 	cards, devices       uint64
@@ -47,11 +65,12 @@ type preload struct {
 // Preload stores one auth on each of the most frequent cards, spread over the most frequent devices, as fast as the
 // cluster takes them. It sends each until it is acknowledged.
 func Preload(
-	ctx context.Context, d driver.Driver, schema *traffic.Schema, cards, devices uint64, progress io.Writer,
+	ctx context.Context, d driver.Driver, schema *traffic.Schema, cards, devices uint64, part Part, progress io.Writer,
 ) (*PreloadReport, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	p := &preload{driver: d, schema: schema, cards: cards, devices: devices, stop: stop}
+	cards = (cards + part.Of - part.Number) / part.Of
+	p := &preload{part: part, driver: d, schema: schema, cards: cards, devices: devices, stop: stop}
 	start, senderCount := time.Now(), max(runtime.GOMAXPROCS(0)/2, 1)
 	var senders, watcher sync.WaitGroup
 	for range senderCount {
@@ -110,7 +129,7 @@ func (p *preload) sendNext(s *preloadSlot) bool {
 	if i >= p.cards {
 		return false
 	}
-	p.schema.Preload(&s.Request, i, p.devices, time.Now().UnixMilli())
+	p.schema.Preload(&s.Request, i*p.part.Of+p.part.Number-1, p.devices, time.Now().UnixMilli())
 	s.send()
 	return true
 }
