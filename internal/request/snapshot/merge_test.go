@@ -93,6 +93,18 @@ func TestMerge(t *testing.T) {
 	}
 }
 
+func TestAnEventIsADuplicateIfEitherReplicaSaysSo(t *testing.T) {
+	family := testFamily(t)
+	for _, c := range []struct{ lead, laggard bool }{{false, false}, {true, false}, {false, true}} {
+		replies := []Reply{reply(family, 3, Snapshot{Duplicate: c.laggard}), reply(family, 5, Snapshot{Duplicate: c.lead})}
+		var got Result
+		fits, err := new(Merger).Merge(family, asOf, login(1, 1), feature.Day, replies, &got)
+		if !fits || got.Duplicate != (c.lead || c.laggard) {
+			t.Errorf("%+v: fits is %v (%v), and duplicate %v", c, fits, err, got.Duplicate)
+		}
+	}
+}
+
 func FuzzMerge(f *testing.F) {
 	family := testFamily(f)
 	a := Snapshot{Depth: 9, Correction: 4, Pending: list(family, 0, login(1, 1)), Recent: list(family, 2, login(2, 2))}

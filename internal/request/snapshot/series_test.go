@@ -106,6 +106,22 @@ func TestATapeWithAnotherCorrectionCountsOnlyUpToItsReply(plain *testing.T) {
 	t.want(13, 7, nil, fromA, fromB)
 }
 
+func TestATapeIsNotFullerForHavingAnotherCopyOfAnID(plain *testing.T) {
+	narrow, dayLater, dayEarlier := login(2, 2), login(2, 2), login(2, 2)
+	narrow.Counts, dayLater.Time, dayEarlier.Time = 1, asOf+feature.Day+1, asOf-feature.Day-1
+	for name, c := range map[string]struct{ onFuller, onOther *feature.Fact }{
+		"it counts on fewer features": {narrow, login(2, 2)},
+		"it may be an earlier event":  {login(2, 2), dayLater},
+		"it may be a later event":     {login(2, 2), dayEarlier},
+	} {
+		plain.Run(name, func(plain *testing.T) {
+			t, a, b := twoTapes(plain)
+			b.Correction, b.Through = 7, 5
+			t.want(0, 0, nil, t.send(a, c.onFuller, login(3, 3)), t.send(b, login(1, 1), c.onOther))
+		})
+	}
+}
+
 func TestTapesThatDoNotFit(plain *testing.T) {
 	for name, replies := range map[string]func(t *tapeTest, a, b *testTape) []Reply{
 		"a piece is lost": func(t *tapeTest, a, b *testTape) []Reply {
