@@ -54,6 +54,9 @@ A replica whose place in the log has expired is told where the log now starts. T
   milliseconds were closed by [letting the old holder vouch for its successor](handover.md).
 - **`duplicate` was false after a restart**, since replayed rows looked like rows that had overtaken their request. The flag stayed
   inexact when a coordinator resent, or the log overtook a request, until [each row named the call that brought it](request-path.md#the-duplicate-flag).
+- **A resume after a split took 10 to 60 s.** The replica that had led on the minority side had a long uncommitted tail. Raft skips a conflict by terms, but only
+  within the entries that it can read, so beyond the in-memory tail it went back one entry for each paced message. The outside checker took it for a whole copy of the log.
+  The leader now finds the place in its own table of terms. Of three such blackouts on one machine, one left 7 of 20 shards down after 4 s before, and none after.
 
 [Which disks a resume may trust](lost-disks.md) has the holes that came to light later.
 

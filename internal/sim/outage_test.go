@@ -266,3 +266,31 @@ func TestAReplicaThatIsFarBehindAnswersOnlyWhenItIsNeeded(t *testing.T) {
 		t.Errorf("once it is needed, the value is %v", status)
 	}
 }
+
+func TestALongTailThatWasNeverCommittedIsReplacedAtOnce(t *testing.T) {
+	const entries = 2000
+	w := busyWorld(t, 3, 1)
+	old := w.machines[w.machines[0].node.Replica(0).Leader()-1]
+	mend := isolate(old)
+	propose := func(m *machine) {
+		for range entries {
+			m.node.Replica(0).ProposeDocument(0, nil) // it changes nothing
+			w.Run(100 * time.Microsecond)
+		}
+	}
+	propose(old)
+	w.Run(3 * time.Second)
+	propose(w.machines[int(old.id)%3])
+	w.Run(time.Second)
+	mend()
+	defer w.hinderKind(hindrance{kind: raftMessage, delay: 2 * time.Millisecond})()
+	for _, m := range w.machines {
+		m.cutPower()
+	}
+	for _, m := range w.machines {
+		m.start()
+	}
+	if !w.RunUntil(old.node.Ready, 3*time.Second) {
+		t.Error("the shard is still looking for where the logs differ")
+	}
+}

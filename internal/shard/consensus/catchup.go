@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"sort"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -48,6 +49,23 @@ func (g *Group) noteReceipt(m *raftpb.Message) bool {
 	}
 	g.laggards[m.GetFrom()].endTurn()
 	return true
+}
+
+// skipConflict lowers a rejection's hint past the entries whose terms are too late to match the member's.
+// Raft does that only within the tail, and beyond it would go back one entry a message.
+func (g *Group) skipConflict(m *raftpb.Message) {
+	if m.GetType() != raftpb.MsgAppResp || !m.GetReject() || m.GetLogTerm() == 0 || g.tail.beforeTerm <= m.GetLogTerm() {
+		return
+	}
+	first, hint := g.Log.First(), min(m.GetRejectHint(), g.tail.before)
+	if hint < first {
+		return
+	}
+	possible := sort.Search(int(hint-first+1), func(i int) bool {
+		term, known := g.Log.Term(first + uint64(i))
+		return known && term > m.GetLogTerm()
+	})
+	m.RejectHint = new(first + uint64(possible) - 1)
 }
 
 // noteResponse queues the next append if a member lags. So one that is silent is sent nothing.

@@ -219,6 +219,7 @@ func (g *Group) Step(message Message) {
 		g.deferred = m
 		return
 	}
+	g.skipConflict(m)
 	// Raft rejects only messages from members that it doesn't know.
 	g.contain(func() { _ = g.raft.Step(m) })
 	if g.stopped {
