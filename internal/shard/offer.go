@@ -121,6 +121,8 @@ func (r *Replica) takeOffersIfDue() {
 
 func (r *Replica) mayTake(m queuedOffer) bool {
 	switch {
+	case !r.led(r.Host.Now()): // a leader that is cut off would log every repeat of an offer
+		return false
 	case m.Kind >= ImportRest:
 		return r.group.Unapplied() < ImportStep && !r.anyCrowded()
 	case m.Kind == Backfill && r.Host.Now()-r.offers.backfillSince < backfillPatience:
