@@ -26,11 +26,10 @@ And a handover lasts milliseconds unless pushes are lost too. The `ruin` and `ha
 | One bit of the Raft id says "emptied, and hasn't served since" | Built, in `280da1f`. Safe, but a new holder that had drained and not yet served looked lost, so one real loss made the shard wait: 1 seed of 300 in `handover3` |
 | **20 bits of every Raft id tag the log that it belongs to** | Chosen. The log already names each seat's ids, so "is that disk here?" is a comparison, and no file changed. Ids that were saved earlier serve as tags too |
 
-The price is caution. If an operator puts the right disks back after empty ones were given the seats, nothing shows that those never served, so it takes `accept-risk`, although nothing is lost.
-
 The fixes themselves kept two shards of 15,000 seeds from recovering. In `handover5` 5002289 the roll call counted a seat as intact and the founders counted it as lost, so they
 were founded and gave up for ever; the founding entry now says which seats were lost. In `handover3` 5000924, probably an older fault, a seat went back to a holder that still voted but couldn't drain,
-and its vote kept the shard from resuming.
+and its vote kept the shard from resuming. Later, `handover3` 6003523 waited for a new holder's lost disk, although the
+most complete log had no marker for it, which proves that it never served.
 
 One case is known only on paper. Once a new holder says that it has drained, the old one is left out of a resume, though it may be the only disk with a committed tail. Acknowledged events are
 still pending elsewhere. But an unacknowledged event in that tail, already delivered to its other shards, would count on only some keys. It takes a power cut and the loss of the leader's disk, within the milliseconds before a promotion.

@@ -12,7 +12,7 @@ const (
 	rowsEntry       byte = iota + 1 // the leader's time, or zero; then rows
 	seatEntry                       // seat, Raft id: a new incarnation
 	markerEntry                     // seat, its incarnation, the writer's seat, its incarnation, whether it was serving
-	foundingEntry                   // how far incarnations jump, then each seat's Raft id or zero
+	foundingEntry                   // how far incarnations jump and which seats were lost, then each seat's Raft id or zero
 	documentEntry                   // version, then JSON
 	deliveredEntry                  // index, then pairs of a lagging shard and its index
 	backfillEntry                   // definitions version, a step, then the step's fields

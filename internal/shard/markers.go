@@ -72,6 +72,10 @@ func (r *Replica) handoversOwed() (markers [][]byte) {
 	return markers
 }
 
+func isMarker(entry []byte) bool {
+	return len(entry) > 0 && (entry[0] == markerEntry || entry[0] == handoverEntry)
+}
+
 func (r *Replica) applyHandover(index uint64, body *codec.Reader) {
 	if seat, incarnation := body.Uvarint(), body.Uvarint(); r.state.isCurrent(seat, incarnation) {
 		s := &r.state.Seats[seat]

@@ -90,12 +90,13 @@ func (roll rollCall) hasDiskOf(id uint64) bool {
 
 // lostSeats has a bit for each seat whose disk may lack something that it acknowledged.
 func (r *Replica) lostSeats(roll rollCall) (lost uint64) {
+	noMarkerWaits := !r.group.AnyUnapplied(isMarker) // then a holder that this log hasn't drained has never served
 	for seat, s := range r.state.Seats {
 		drainedSince := func(p *peer) bool { // this replica's log may be behind the seat's own
 			latest := p.known[seat] > s.Incarnation || p.known[seat] == s.Incarnation && sameDisk(p.id, s.Holder)
 			return latest && p.held && int(p.seat) == seat && !p.blank
 		}
-		intact := roll.hasDiskOf(s.Holder) && roll.hasDiskOf(s.keeper()) || roll.count(drainedSince) > 0
+		intact := roll.hasDiskOf(s.keeper()) && (noMarkerWaits || roll.hasDiskOf(s.Holder)) || roll.count(drainedSince) > 0
 		lost |= field(!intact) << seat
 	}
 	return lost

@@ -172,11 +172,6 @@ func loseADiskDuringAResume(t *testing.T, lost byte) {
 	s.Run(3 * time.Second) // they are founded again, but the other follower can't drain
 	s.followers[1].swapDiskForEmpty()
 	s.mustWait(t)
-	for _, m := range s.machines { // the empty disks had their seats, and nothing shows that they never served
-		if r := m.node.Replica(0); r != nil && r.AcceptRisk() != nil {
-			t.Errorf("n%d takes no operator's word", m.id)
-		}
-	}
 }
 
 // The spare node hands its seat back, and knows that its successor has drained. The successor hasn't heard.

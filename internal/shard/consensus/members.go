@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -60,6 +61,13 @@ func (g *Group) Matched(member uint64) (index uint64) {
 		}
 	})
 	return index
+}
+
+// AnyUnapplied reports whether the data of an entry that has yet to be applied matches.
+func (g *Group) AnyUnapplied(matches func(data []byte) bool) bool {
+	return slices.ContainsFunc(g.tail.entries[g.tail.applied-g.tail.before:], func(e *raftpb.Entry) bool {
+		return e.GetType() == raftpb.EntryNormal && matches(e.GetData())
+	})
 }
 
 // DecodeEntry decodes an entry of the log on disk.
