@@ -207,7 +207,7 @@ func (n *bench) time(name string, step func()) {
 func (sh *benchShard) warm(touches []touch, applying bool) {
 	w := counts.Warmer{Store: sh.Store, Applying: applying}
 	for i := range touches {
-		w.Add(touches[i].family, touches[i].key, &touches[i].fact)
+		w.Add(touches[i].family, touches[i].key, &touches[i].fact, !applying)
 	}
 	w.Finish()
 }
@@ -224,7 +224,7 @@ func (n *bench) read() {
 	for i := range n.shards {
 		sh := &n.shards[i]
 		for j := range sh.frame {
-			sh.Prefetch(&lines, sh.frame[j].key)
+			sh.Prefetch(&lines, sh.frame[j].key, true)
 		}
 	}
 	lines.Issue()

@@ -225,11 +225,11 @@ func (r *replica) warm(family *feature.Family, key event.Hash, fact *feature.Fac
 	r.PrefetchHead(&lines)
 	r.PrefetchEntry(&lines, 1)
 	r.Locate(&lines, key)
-	r.Prefetch(&lines, key)
+	r.Prefetch(&lines, key, true)
 	r.PrefetchApply(&lines, key)
 	lines.Issue()
 	w := counts.Warmer{Store: r.Store, Applying: applying}
-	w.Add(family, key, fact)
+	w.Add(family, key, fact, !w.Applying)
 	w.Finish()
 }
 

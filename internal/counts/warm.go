@@ -46,13 +46,15 @@ func (s *Store) Locate(lines *prefetch.List, key event.Hash) {
 
 // Prefetch follows Locate, and lists the first line of each view, which is all that a request for a new key touches.
 // It needs no lock, so it can be done for the keys of many shards at once.
-func (s *Store) Prefetch(lines *prefetch.List, key event.Hash) {
+func (s *Store) Prefetch(lines *prefetch.List, key event.Hash, reading bool) {
 	t := s.targets.Load()
 	lines.Read(t.current.Home(key))
 	if t.older != nil {
 		lines.Read(t.older.Home(key))
 	}
-	t.batch.Prefetch(lines, key)
+	if reading {
+		t.batch.Prefetch(lines, key)
+	}
 }
 
 // PrefetchEntry lists where a log entry with so many keys will go.
@@ -85,14 +87,14 @@ type warmedKey struct {
 	queued, stored bool
 }
 
-// Add takes a key one step along.
-func (w *Warmer) Add(family *feature.Family, key event.Hash, fact *feature.Fact) {
+// Add takes a key one step along. Only one that it is reading needs the batch view.
+func (w *Warmer) Add(family *feature.Family, key event.Hash, fact *feature.Fact, reading bool) {
 	s, k := w.Store, &w.keys[w.count]
 	k.refs = [len(k.refs)]inline.KeyRef{}
 	for i, g := range s.generations {
 		k.refs[i] = g.inline.PrefetchKey(&w.lines, key)
 	}
-	k.queued, k.stored = s.pending.PrefetchQueue(&w.lines, key), !w.Applying && s.batch.PrefetchSlot(&w.lines, key)
+	k.queued, k.stored = s.pending.PrefetchQueue(&w.lines, key), reading && s.batch.PrefetchSlot(&w.lines, key)
 	if k.absent() && !k.queued && !k.stored {
 		return
 	}

@@ -72,6 +72,7 @@ type Node struct {
 	config Config
 	budget *counts.Budget
 	closed atomic.Bool
+	busy   atomic.Bool // the host's verdict at the last tick
 
 	layout      atomic.Pointer[layout]
 	definitions atomic.Pointer[definitions]
@@ -126,6 +127,7 @@ func (n *Node) tick() {
 		}
 		n.steer()
 	})
+	n.busy.Store(n.config.Host.Busy())
 	n.checkDiskIfDue()
 	n.releaseJournal()
 	n.purgeJournal()

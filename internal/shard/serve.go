@@ -46,11 +46,16 @@ type Frame struct {
 	Receipts    *Receipts
 	// Refusal is why the node stores nothing at the moment, if it doesn't.
 	Refusal wire.Refusal
+	// Busy says that the node is short of CPU.
+	Busy bool
 	// LoggedAhead says that the events are in the write-ahead log already, so a restart may yet store one that is refused.
 	LoggedAhead bool
 	// Later takes the sections that had to wait. It must hold them until the frame's events are synced.
 	Later func(section []byte)
 }
+
+// spares reports whether an ask goes without snapshots, if its event is stored.
+func (f *Frame) spares(ask *Ask) bool { return f.Busy && ask.Part.Flags&wire.Spare != 0 }
 
 // A Batch is all that one frame asks of a shard.
 type Batch struct {
@@ -187,6 +192,9 @@ func (r *Replica) admit(ask *Ask, b *Batch, writeRefusal wire.Refusal) {
 	switch {
 	case ask.Part.Flags&wire.Store != 0 && writeRefusal == wire.NotRefused:
 		r.hold(ask, b)
+		if b.spares(ask) {
+			ask.flags = wire.Stored
+		}
 	case ask.Part.Flags&wire.Store != 0 || writeRefusal == wire.NoMajority:
 		ask.refuse(b.Frame, writeRefusal)
 	}

@@ -17,6 +17,7 @@ type touch struct {
 	key    event.Hash
 	fact   feature.Fact
 	erased bool // the event is from before the key's erasure
+	unread bool // it will only be held, which needs nothing of the batch view
 }
 
 func (t *touch) counted() bool { return t.family != nil && !t.erased }
@@ -56,6 +57,9 @@ func (b *Batch) Prepare(defs *feature.Set) {
 		e := &ask.Call.Event
 		b.touches = appendTouches(b.touches, defs, ask.Part.Families, e)
 		ask.touches = b.touches[first:]
+		for j := range ask.touches {
+			ask.touches[j].unread = !ask.detached && b.spares(ask)
+		}
 		s := &ask.share
 		s.copy, s.sender, s.families, s.home = e.Copy, e.Sender, ask.Part.Families, ask.Part.Flags&wire.Home != 0
 	}
@@ -83,7 +87,7 @@ func (b *Batch) Prefetch(lines *prefetch.List) {
 		return
 	}
 	for i := range b.touches {
-		b.store.Prefetch(lines, b.touches[i].key)
+		b.store.Prefetch(lines, b.touches[i].key, !b.touches[i].unread)
 	}
 }
 
@@ -102,7 +106,7 @@ func (r *Replica) warm(touches []touch, applying bool) {
 	w := counts.Warmer{Store: r.store, Applying: applying}
 	for i := range touches {
 		if t := &touches[i]; t.family != nil {
-			w.Add(t.family, t.key, &t.fact)
+			w.Add(t.family, t.key, &t.fact, !applying && !t.unread)
 		}
 	}
 	w.Finish()

@@ -53,6 +53,7 @@ func (m *machine) start() {
 	h := w.NewHost()
 	m.host, m.view = h, m.disk.NewView()
 	h.SetClockOffset(w.leapt + m.clockOffset)
+	h.SetBusy((w.Seed+uint64(m.id))%3 != 0 && w.Seed%2 == 0)
 	if len(m.disk.Files(dataDir)) == 0 {
 		m.incurDebts()
 	}

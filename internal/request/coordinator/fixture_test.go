@@ -98,6 +98,7 @@ type replica struct {
 	replaced       cluster.NodeID // a node whose seat it knows to have a later holder
 	leads          bool
 	duplicate      bool // it has another copy of the event
+	busy           bool // as the spare, it only stores
 	// refusal declines a write. The replica still gives a snapshot unless it is NotServing, Overloaded or TooHot.
 	refusal    wire.Refusal
 	tape       snapshot.TapeID // stands for the base and pending events, as far as tapeLength
@@ -143,7 +144,7 @@ func (r replica) flags(asked wire.PartFlags) (flags wire.AnswerFlags) {
 	default:
 		flags |= wire.Declined
 	}
-	if r.refusal == wire.NotServing || r.refusal == wire.Overloaded || r.refusal == wire.TooHot {
+	if r.refusal == wire.NotServing || r.refusal == wire.Overloaded || r.refusal == wire.TooHot || r.busy && asked&wire.Spare != 0 {
 		return flags
 	}
 	if asked&wire.Settle != 0 {

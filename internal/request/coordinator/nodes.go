@@ -23,6 +23,7 @@ type node struct {
 	unneeded     int           // answers that it still owes for finished calls
 	heardAt      time.Duration
 	trail        trail
+	stopwatch    stopwatch
 
 	request     wire.RequestBuilder
 	definitions uint32        // of the calls in request
@@ -81,7 +82,7 @@ func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {
 	if n.down == down {
 		return
 	}
-	n.down, n.waitingSince, n.unneeded, n.trail = down, 0, 0, trail{}
+	n.down, n.waitingSince, n.unneeded, n.trail, n.stopwatch = down, 0, 0, trail{}, stopwatch{}
 	for _, call := range c.active {
 		for i := range call.parts {
 			for j := range call.parts[i].asked {

@@ -26,6 +26,7 @@ type askedNode struct {
 	waiting bool // for an answer
 	wrote   bool // it was asked to store the event
 	firm    bool // it has given all that was asked
+	spare   bool // it was last asked as the spare
 	// For a strict write:
 	holds bool // it has stored the event
 	lacks bool // it answered the second round without, and is to be asked to store it first

@@ -55,6 +55,7 @@ func (c *Coordinator) receiveReply(from cluster.NodeID, decoded *wire.Reply) err
 	now := c.config.Host.Now()
 	n := c.node(from)
 	n.waitingSince, n.heardAt = 0, now
+	n.stopwatch.heard(decoded.Answers, now)
 	c.merger.Follower.Forget(now)
 	c.warmAnswered(decoded.Answers)
 	for i := range decoded.Sections {
@@ -78,6 +79,7 @@ func (c *Coordinator) receiveSection(from *node, s *wire.Section, now time.Durat
 	from.trail.heard(s.Answers)
 	for i := range s.Answers {
 		a := &s.Answers[i]
+		from.stopwatch.noteRefusal(a.Refusal, now)
 		if call := *c.slot(a.Number); call != nil && call.number == a.Number {
 			if p := call.part(s.Shard); p != nil {
 				c.receiveAnswer(call, p, from.id, a, now)
@@ -122,6 +124,8 @@ func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a 
 		call.keep(p, newest)
 	}
 	switch {
+	case onlyStored(a):
+		c.recallSpare(call, asked, now)
 	case complete && p.settling && !settled && !call.Strict:
 		// This answers the first round, and the replica still owes one for the second.
 	case complete && settled == p.settling, a.Refusal == wire.TooHot && !p.settling:

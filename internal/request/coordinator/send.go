@@ -3,6 +3,7 @@ package coordinator
 import (
 	"time"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/request/wire"
 )
 
@@ -41,6 +42,7 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 		}
 		c.list(n)
 		if first {
+			n.stopwatch.start(call.number, now)
 			c.hasUnsent.Store(true)
 			c.config.Wake()
 		}
@@ -62,18 +64,16 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 		p.settling = p.settling || p.storing // or late answers to this mere read could pass for the second round's
 	}
 	if call.Write {
-		request.Flags |= wire.Scored
-		if reachable && (p.storing || !call.Strict) {
-			request.Flags |= wire.Store
-		}
-		if again {
-			request.Flags |= wire.Again
-		}
+		request.Flags |= writeFlags(reachable && (p.storing || !call.Strict), again)
 	}
 	skipLaggards := withoutLaggards && call.pause == firstPause // a retry asks everyone
 	trailer := c.trailerOf(call, p, now)
 	if trailer != 0 {
 		call.retryAt = min(call.retryAt, now+min(askTrailerAfter, call.Timeout/4))
+	}
+	var spare cluster.NodeID
+	if trailer == 0 && reachable && !again {
+		spare = c.spareOf(call, placement, now)
 	}
 	for _, id := range placement.Nodes() {
 		n, asked := c.node(id), p.node(id)
@@ -87,6 +87,9 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 		if asked.lacks && reachable {
 			own.Flags |= wire.Store
 		}
+		if asked.spare = id == spare; asked.spare {
+			own.Flags |= wire.Spare
+		}
 		n.parts = append(n.parts, own)
 		asked.waiting = true
 		if own.Flags&wire.Store != 0 {
@@ -97,6 +100,17 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	if !reachable {
 		c.retryLater(call, p, now)
 	}
+}
+
+func writeFlags(store, again bool) wire.PartFlags {
+	flags := wire.Scored
+	if store {
+		flags |= wire.Store
+	}
+	if again {
+		flags |= wire.Again
+	}
+	return flags
 }
 
 func (c *Coordinator) list(n *node) {

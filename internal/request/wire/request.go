@@ -32,6 +32,8 @@ const (
 	Settle
 	// Again says that this call was sent before, so that the node's meters count its event once.
 	Again
+	// Spare says that the other replicas will probably answer first, so a busy one may store the event and give no snapshots.
+	Spare
 )
 
 // A Part is one shard's share of a call.
