@@ -12,7 +12,7 @@ func (s *Store) considerCompaction() {
 	}
 	s.recompute.compacting = true
 	s.goLocked(host.Batch, func() {
-		view, horizon, pace := s.view, s.batch.Horizon, s.log().Pace
+		view, horizon, pace := s.view, s.batch.Horizon, s.recomputePace()
 		var compacted *batch.Version
 		ok, _ := s.attempt(func() (err error) {
 			if err = view.Compact(horizon, pace); err == nil {

@@ -119,16 +119,20 @@ func (s *Store) endHurry() {
 }
 
 // recomputePace gives way at every step, but only once a turn while memory is tight. Under lasting overload no core is
-// ever idle, and slowing requests down costs far less than shards that stop.
+// ever idle, and slowing requests down costs far less than shards that stop. Compactions use it too, as recomputes queue behind them.
 func (s *Store) recomputePace() func() {
 	h := s.cfg.Host
 	var turnEnds time.Duration
 	return func() {
-		if s.cfg.Budget.tight() && h.Now() < turnEnds {
+		switch {
+		case !s.cfg.Budget.tight():
+			h.Pace(host.Batch)
+		case h.Now() < turnEnds:
 			h.Pace(host.Urgent)
 			return
+		default:
+			h.Pace(host.Stream)
 		}
-		h.Pace(host.Batch)
 		turnEnds = h.Now() + tightTurn
 	}
 }

@@ -99,6 +99,8 @@ func (s *server) serveCoordinator(conn *link.Conn, role func() security.Role) er
 				return errUnauthenticated
 			}
 		}
+		s.host.BeginFrame()
+		defer s.host.EndFrame()
 		return session.Handle(bytes.Clone(frame))
 	})
 }

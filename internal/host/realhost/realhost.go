@@ -17,6 +17,7 @@ type Host struct {
 	origin        time.Time
 	stream, batch *jobQueue
 	load          loadMeter
+	crowd         *crowd
 }
 
 var _ host.Host = (*Host)(nil)
@@ -28,6 +29,7 @@ func New() *Host {
 		origin: time.Now().Add(-time.Second),
 		stream: newJobQueue(slots),
 		batch:  newJobQueue(slots),
+		crowd:  newCrowd(runtime.GOMAXPROCS(0)),
 	}
 }
 
@@ -60,8 +62,17 @@ func (h *Host) Go(p host.Priority, f func()) {
 	}
 }
 
-// Pace pauses a background job until a core has nothing else to do.
-func (*Host) Pace(p host.Priority) {
+// BeginFrame says that a frame of requests is being served, until EndFrame.
+func (h *Host) BeginFrame() { h.crowd.enter() }
+
+// EndFrame follows BeginFrame.
+func (h *Host) EndFrame() { h.crowd.leave() }
+
+// Pace pauses a background job until a core has nothing else to do. A Batch job first waits for few frames.
+func (h *Host) Pace(p host.Priority) {
+	if p == host.Batch {
+		h.crowd.wait(longestWait)
+	}
 	if p != host.Urgent {
 		giveWay()
 	}
