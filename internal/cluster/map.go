@@ -107,6 +107,9 @@ func (m *Map) LatestFeatures() *feature.Set { return cmp.Or(m.Upcoming, m.Featur
 // Majority returns how many of a shard's seats make a quorum.
 func Majority(seats int) int { return seats/2 + 1 }
 
+// Large reports that the cluster has so many nodes that calls gather for long, and that all its callers can swamp one shard.
+func (m *Map) Large() bool { return len(m.Nodes) > 16 }
+
 // Shard returns a shard's placement, or nil if there is no such shard.
 func (m *Map) Shard(id ShardID) *Shard {
 	switch {

@@ -116,7 +116,7 @@ func (r *Replica) deliver() {
 	for shard := range c.cursors {
 		c.cursors[shard] = max(c.cursors[shard], logged.cursor(cluster.ShardID(shard)))
 	}
-	c.ripen(logged.Owed, r.Host.Now())
+	c.ripen(logged.Owed, r.patience(), r.Host.Now())
 	through := min(c.ripe, c.beforeEscorts(r.Host.Now()))
 	for shard, cursor := range c.cursors {
 		if !c.busy[shard] && cursor < through {
@@ -126,10 +126,10 @@ func (r *Replica) deliver() {
 	r.recordDelivery()
 }
 
-func (c *courier) ripen(owed uint64, now time.Duration) {
-	if len(c.unconfirmed) == 0 {
+func (c *courier) ripen(owed uint64, waits patience, now time.Duration) {
+	if len(c.unconfirmed) == 0 && !waits.paceAll {
 		c.ripe = owed
-	} else if now-c.ripeningSince >= confirmPatience {
+	} else if now-c.ripeningSince >= waits.forward {
 		c.ripe, c.ripening, c.ripeningSince = max(c.ripe, c.ripening), owed, now
 	}
 }

@@ -20,9 +20,6 @@ const (
 	stagedPerHold = 8
 	// rowsPrefetched is how many rows' events are loaded side by side for packing.
 	rowsPrefetched = 16
-	// A row waits this long for its coordinator's confirmation, which saves logging it whole and forwarding it.
-	// Forwarding is more work, so with less patience a slow cluster would make itself slower still.
-	confirmPatience = 250 * time.Millisecond
 )
 
 // ordering tracks how far the pending rows have been handed to the current leader's log.
@@ -153,7 +150,7 @@ func (r *Replica) yield() {
 // packEntry adds an entry if any rows are ready, and reports whether it is full.
 func (r *Replica) packEntry(p *packing) (full bool) {
 	entry := beginRowsEntry(r.agreedTime())
-	head := len(entry)
+	head, patience := len(entry), r.patience().confirm
 	p.position = max(p.position, r.pending.head)
 	for prefetched := p.position; p.position < p.end && len(entry) < maxEntryBytes; p.position++ {
 		if p.position == prefetched {
@@ -165,7 +162,7 @@ func (r *Replica) packEntry(p *packing) (full bool) {
 			continue
 		}
 		urgent := p.position < r.ordering.urgentThrough
-		if !urgent && p.now-row.arrived < confirmPatience && !row.receipt.confirmed() {
+		if !urgent && p.now-row.arrived < patience && !row.receipt.confirmed() {
 			p.firstSkipped = min(p.firstSkipped, p.position)
 			continue
 		}

@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// A follower pushes only the rows that the leader, who normally got them too, has had time to order.
 	pushPatience       = 2 * orderEvery
 	urgentPushPatience = 20 * time.Millisecond
-	pushAgainAfter     = 500 * time.Millisecond
 	maxPushBytes       = 256 << 10
 )
 
@@ -28,12 +26,15 @@ func (m push) Append(dst []byte) []byte {
 }
 
 func (r *Replica) push() {
-	o, now := &r.ordering, r.Host.Now()
+	o, now, waits := &r.ordering, r.Host.Now(), r.patience()
 	if r.applied < r.peers.get(nodeOf(o.leader)).applied {
 		return // what is pending here may be in the entries to come
 	}
-	if o.handed > r.pending.head && now-o.handedAt > pushAgainAfter {
+	if o.handed > r.pending.head && now-o.handedAt > waits.pushAgain {
 		o.handed = 0
+	}
+	if seats := r.placement().Seats; seats[(r.seat+len(seats)-1)%len(seats)] == nodeOf(o.leader) {
+		waits.stagger = 0 // the seat after the leader's goes first
 	}
 	m := push{applied: r.applied}
 	position := max(o.handed, r.pending.head)
@@ -42,7 +43,7 @@ func (r *Replica) push() {
 	}
 	for ; position < r.pending.end && len(m.rows) < maxPushBytes; position++ {
 		row, urgent := r.pending.at(position), position < o.urgentThrough
-		if row.appliedAt == 0 && !r.missed(row, urgent, now) {
+		if row.appliedAt == 0 && !r.missed(row, urgent, &waits, now) {
 			break
 		}
 		m.urgent = m.urgent || urgent
@@ -56,12 +57,12 @@ func (r *Replica) push() {
 }
 
 // missed reports that the log has gone past a row, or stands still without it. A log that is only behind does neither.
-func (r *Replica) missed(row *pendingRow, urgent bool, now time.Duration) bool {
-	patience := pushPatience
+func (r *Replica) missed(row *pendingRow, urgent bool, waits *patience, now time.Duration) bool {
+	patience := waits.pushConfirmed + waits.stagger
 	if urgent {
 		patience = urgentPushPatience
 	} else if !row.receipt.confirmed() {
-		patience += confirmPatience
+		patience = waits.pushUnconfirmed + waits.stagger
 	}
 	return r.pending.appliedArrival-row.arrived > patience || now-max(row.arrived, r.ordering.movedAt) >= patience
 }

@@ -41,6 +41,7 @@ type Coordinator struct {
 	mu         spin.Mutex
 	closed     bool
 	layout     *cluster.Map
+	tuning     tuning
 	nodes      []*node // by id
 	unsent     []*node
 	informant  *node // whom AskForMap asks
@@ -65,7 +66,8 @@ type Coordinator struct {
 // New returns a coordinator that takes every node to be reachable until it hears otherwise.
 func New(config Config) *Coordinator {
 	c := &Coordinator{
-		config: config, layout: config.Map, shards: make([]shardView, len(config.Map.Shards)), byNumber: make([]*Call, 16),
+		config: config, layout: config.Map, tuning: tuningFor(config.Map),
+		shards: make([]shardView, len(config.Map.Shards)), byNumber: make([]*Call, 16),
 	}
 	c.merger.Follower.Name = config.Host.Rand()
 	return c
@@ -163,7 +165,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 			c.salvage(call, p, now)
 		}
 		if !p.resolved && p.refusal == wire.Overloaded && call.started() {
-			c.shards[p.Shard].limit.refused(now)
+			c.shards[p.Shard].limit.refused(&c.tuning, now)
 		}
 	}
 	switch {
@@ -206,7 +208,7 @@ func (c *Coordinator) SetMap(m *cluster.Map) {
 	c.mu.Lock()
 	defer c.unlock()
 	if m.Version > c.layout.Version && len(m.Shards) == len(c.shards) {
-		c.layout = m
+		c.layout, c.tuning = m, tuningFor(m)
 		c.retrySoon()
 	}
 }
@@ -220,5 +222,5 @@ func (c *Coordinator) Close() {
 	for len(c.active) > 0 {
 		c.finish(c.active[0], now)
 	}
-	c.flushLocked(now + confirmWithin)
+	c.flushLocked(now + c.tuning.confirmWithin)
 }

@@ -3,16 +3,10 @@ package coordinator
 import "time"
 
 const (
-	// An answer is slow if it takes this much longer than the quickest call has. Confirmations then come late enough
-	// for replicas to start forwarding events, which is more work for a cluster that has too much.
-	queueAllowance = 60 * time.Millisecond
-	// costPerCall is about what each call of a flush adds to the others' time, in the caller alone. It is allowed too.
+	// costPerCall is about what each call of a flush adds to the others' time, in the caller alone. That counts as prompt.
 	costPerCall = 15 * time.Microsecond
-	// A shard whose every answer has been slow for slowFor is overloaded, until limitFor after the last sign of it.
-	slowFor  = 250 * time.Millisecond
+	// A shard counts as overloaded until limitFor after the last sign of it.
 	limitFor = time.Second
-	// leastLimit calls are let through even so, since a shard can be slow for other reasons.
-	leastLimit = 16
 	// If answers stay slow even then, this caller's queue isn't the cause, and up to mostLeeway more counts as prompt.
 	// With queueAllowance, that is still short of a replica's patience for confirmations.
 	mostLeeway = 150 * time.Millisecond
@@ -42,12 +36,12 @@ func (l *limit) reached(call *Call, now time.Duration) bool {
 }
 
 // refused starts again from the least, since the other shards have to forward every event that this one refuses.
-func (l *limit) refused(now time.Duration) {
-	l.calls, l.until, l.pausedUntil = leastLimit, now+limitFor, now+overloadPause
+func (l *limit) refused(t *tuning, now time.Duration) {
+	l.calls, l.until, l.pausedUntil = t.leastLimit, now+limitFor, now+overloadPause
 }
 
 // answered takes the time that a part took, and the longest that counts as prompt.
-func (l *limit) answered(took, prompt, now time.Duration) {
+func (l *limit) answered(t *tuning, took, prompt, now time.Duration) {
 	if took <= prompt {
 		l.leeway = 0
 	}
@@ -60,23 +54,23 @@ func (l *limit) answered(took, prompt, now time.Duration) {
 			l.calls, l.until = l.calls+growthPerAnswer, now+limitFor
 		}
 	case inForce:
-		l.cut(took, prompt, now)
+		l.cut(t, took, prompt, now)
 	case l.slowSince == 0:
 		l.slowSince = now
-	case now-l.slowSince >= slowFor:
+	case now-l.slowSince >= t.slowFor:
 		l.calls, l.slowSince, l.cutAt = float64(l.inFlight), 0, 0
-		l.cut(took, prompt, now)
+		l.cut(t, took, prompt, now)
 	}
 }
 
 // cut ignores the calls that started before the last cut, which can't show its effect.
-func (l *limit) cut(took, prompt, now time.Duration) {
+func (l *limit) cut(t *tuning, took, prompt, now time.Duration) {
 	l.until = now + limitFor
 	if now-took < l.cutAt {
 		return
 	}
-	if l.calls <= leastLimit {
-		l.leeway = min(l.leeway+took-prompt+queueAllowance/2, mostLeeway)
+	if l.calls <= t.leastLimit {
+		l.leeway = min(l.leeway+took-prompt+t.queueAllowance/2, mostLeeway)
 	}
-	l.calls, l.cutAt = max(l.calls*float64(prompt)/float64(took), leastLimit), now
+	l.calls, l.cutAt = max(l.calls*float64(prompt)/float64(took), t.leastLimit), now
 }

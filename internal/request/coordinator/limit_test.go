@@ -44,11 +44,11 @@ func TestAnOverloadedShardIsKeptBusyAndTheExcessIsRefusedUnsent(t *testing.T) {
 	if got[answer.Stored] < 5500 || got[answer.Refused] < 5500 || got[answer.Unknown] != 0 {
 		t.Errorf("of 12,000 writes, with room for 6,000: %v", got)
 	}
-	if queued := len(f.asked[1]); queued > 2*2*int(queueAllowance/time.Millisecond) {
+	if queued := len(f.asked[1]); queued > 2*2*int(smallCluster.queueAllowance/time.Millisecond) {
 		t.Errorf("%d calls are queued at a replica", queued)
 	}
 
-	f.offer(limitFor+2*queueAllowance, 1, 2)
+	f.offer(limitFor+2*smallCluster.queueAllowance, 1, 2)
 	if got := outcomes(f.offer(time.Millisecond, 1000, 1000)); got[answer.Stored] != 1000 {
 		t.Errorf("of a burst after the overload: %v", got)
 	}
@@ -106,7 +106,7 @@ func TestAShardThatRefusedIsTriedWithFewCalls(t *testing.T) {
 	f := newFixture(t, 3)
 	f.refuseUntilDone(f.write(), wire.Overloaded, 1, 2, 3)
 	f.clock.Run(overloadPause)
-	if got := outcomes(f.offer(time.Millisecond, 100, 100)); got[answer.Stored] != leastLimit {
+	if got := outcomes(f.offer(time.Millisecond, 100, 100)); got[answer.Stored] != int(smallCluster.leastLimit) {
 		t.Errorf("of the first 100 writes after the pause: %v", got)
 	}
 	f.offer(30*time.Millisecond, 100, 100)

@@ -108,7 +108,7 @@ func TestOnlyAStoredWriteIsConfirmed(t *testing.T) {
 	f.answer(2, replica{})
 	f.write()
 	f.answer(1, replica{})
-	f.clock.Run(timeout + confirmWithin)
+	f.clock.Run(timeout + smallCluster.confirmWithin)
 	for _, id := range f.layout.Shards[0].Seats {
 		if !slices.Equal(f.confirmed[id], []uint32{stored.number}) {
 			t.Errorf("node %d was told of %v, want only %d", id, f.confirmed[id], stored.number)
@@ -129,7 +129,7 @@ func TestAConfirmationWaitsForAFrameToRideOn(t *testing.T) {
 	stored := f.write()
 	f.answer(1, replica{})
 	f.answer(2, replica{})
-	f.clock.Run(confirmWithin / 3)
+	f.clock.Run(smallCluster.confirmWithin / 3)
 	if len(f.confirmed[1]) != 0 {
 		t.Fatal("the confirmation left in a frame of its own")
 	}

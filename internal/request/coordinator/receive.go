@@ -158,7 +158,7 @@ func (c *Coordinator) markResolved(call *Call, p *part, now time.Duration) {
 	p.stored, p.resolved = true, true
 	view := &c.shards[p.Shard]
 	view.troubleSince = 0
-	view.limit.answered(now-call.startedAt, c.RoundTrips.shortest+queueAllowance+c.flushCost, now)
+	view.limit.answered(&c.tuning, now-call.startedAt, c.RoundTrips.shortest+c.tuning.queueAllowance+c.flushCost, now)
 	call.unresolved--
 	c.noteTrailers(call, p, now)
 }

@@ -36,7 +36,7 @@ const (
 func (c *Coordinator) retryLater(call *Call, p *part, now time.Duration) {
 	retryAt := now + call.pause
 	if c.expectsMajority(p, now) {
-		retryAt = now + max(call.pause, sparePause)
+		retryAt = now + max(call.pause, c.patience())
 	}
 	if !c.awaitsAnswer(p, now) {
 		if view := &c.shards[p.Shard]; view.troubleSince == 0 {
@@ -63,11 +63,14 @@ func (c *Coordinator) awaitsAnswer(p *part, now time.Duration) bool {
 	return false
 }
 
+// patience is sparePause, and more where round trips and the gaps between frames are long.
+func (c *Coordinator) patience() time.Duration { return sparePause + 3*c.RoundTrips.Median() }
+
 // expectsMajority reports whether enough nodes have answered a part, or are about to.
 func (c *Coordinator) expectsMajority(p *part, now time.Duration) bool {
 	expected := 0
 	for _, asked := range p.asked {
-		if asked.firm || asked.waiting && now-c.node(asked.node).heardAt < sparePause {
+		if asked.firm || asked.waiting && now-c.node(asked.node).heardAt < c.patience() {
 			expected++
 		}
 	}
@@ -122,7 +125,7 @@ func (c *Coordinator) checkCalls() {
 			earliest = due
 		}
 	}
-	c.flushLocked(now + confirmWithin/2)
+	c.flushLocked(now + c.tuning.confirmWithin/2)
 	c.timerAt = 0
 	for _, n := range c.unsent {
 		c.setTimer(n.confirmBy, now)

@@ -7,16 +7,6 @@ import (
 	"example.com/velocity/internal/request/wire"
 )
 
-const (
-	// maxFrameBytes keeps a burst from becoming one long wait for all its calls.
-	// A burst that is spread over more than fewNodes is served side by side anyway, and a second frame would only cost a sync.
-	maxFrameBytes       = 24 << 10
-	maxSpreadFrameBytes = 64 << 10
-	fewNodes            = 16
-	// confirmWithin is how long confirmations wait for a frame to ride on. It is well short of a replica's patience.
-	confirmWithin = 60 * time.Millisecond
-)
-
 // ask sends each unresolved part to the replicas that neither have answered it nor are about to.
 func (c *Coordinator) ask(call *Call, now time.Duration) {
 	c.touched = c.touched[:0]
@@ -26,12 +16,8 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 			c.askPart(call, p, again, now)
 		}
 	}
-	frameBytes := maxFrameBytes
-	if len(c.layout.Nodes) > fewNodes {
-		frameBytes = maxSpreadFrameBytes
-	}
 	for _, n := range c.touched {
-		if size := n.request.CallBytes(); size > frameBytes || size > 0 && n.definitions != call.decoded.Version {
+		if size := n.request.CallBytes(); size > c.tuning.frameBytes || size > 0 && n.definitions != call.decoded.Version {
 			c.send(n)
 		}
 		first := n.request.CallBytes() == 0
@@ -69,7 +55,7 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	skipLaggards := withoutLaggards && call.pause == firstPause // a retry asks everyone
 	trailer := c.trailerOf(call, p, now)
 	if trailer != 0 {
-		call.retryAt = min(call.retryAt, now+min(askTrailerAfter, call.Timeout/4))
+		call.retryAt = min(call.retryAt, now+min(askTrailerAfter+2*c.RoundTrips.Median(), call.Timeout/4))
 	}
 	var spare cluster.NodeID
 	if trailer == 0 && reachable && !again {
@@ -133,14 +119,14 @@ func (c *Coordinator) confirm(call *Call, now time.Duration) {
 			}
 			if asked.wrote && !n.down {
 				if !n.request.HasConfirmations() {
-					n.confirmBy = now + confirmWithin
+					n.confirmBy = now + c.tuning.confirmWithin
 				}
 				n.request.Confirm(call.number)
 				c.list(n)
 			}
 		}
 	}
-	c.setTimer(now+confirmWithin, now)
+	c.setTimer(now+c.tuning.confirmWithin, now)
 }
 
 // Flush sends the calls that were submitted since the last Flush.

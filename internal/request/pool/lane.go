@@ -15,13 +15,10 @@ import (
 	"example.com/velocity/internal/request/coordinator"
 )
 
-// A client of up to eagerNodes keeps every link open. Any other link, and any of a node's own, is open only while in use.
-const (
-	eagerNodes = 16
-	idleAfter  = 2 * time.Minute
-)
+// A client of a small cluster keeps every link open. Any other link, and any of a node's own, is open only while in use.
+const idleAfter = 2 * time.Minute
 
-func (p *Pool) eager() bool { return p.options.From == 0 && len(p.Map().Nodes) <= eagerNodes }
+func (p *Pool) eager() bool { return p.options.From == 0 && !p.Map().Large() }
 
 // A lane is one coordinator, its links, and a goroutine for what no caller sends.
 type lane struct {

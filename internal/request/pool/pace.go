@@ -39,7 +39,7 @@ func (p *Pool) fullBatch() int { return max(leastBatch, batchPerNode*len(p.Map()
 // nextLane has lanes take turns, so that a node can serve one frame while it is still on the one before.
 func (p *Pool) nextLane() *lane {
 	q, lanes := &p.queue, len(p.lanes)
-	if len(p.Map().Nodes) > eagerNodes {
+	if p.Map().Large() {
 		lanes = min(lanes, 1+q.window.rate/callsPerLane)
 	}
 	for range lanes { // one that is taking in a reply would keep the calls waiting

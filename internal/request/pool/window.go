@@ -5,8 +5,8 @@ import "time"
 const (
 	// leastWindow calls keep a nearby cluster busy. More would only wait in its sockets, and starve its logs of time.
 	leastWindow = 1 << 11
-	// A large cluster needs room for leastBatches: one that leaves, one that it serves, and one whose replies are read.
-	leastBatches = 3
+	// A large cluster needs room for leastBatches: one that it serves, and one whose replies are read.
+	leastBatches = 2
 	// headroom is how many round trips' worth of calls the window allows.
 	headroom    = 3
 	resizeEvery = 100 * time.Millisecond
