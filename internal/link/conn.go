@@ -62,6 +62,10 @@ func (c *Conn) start() error {
 	return c.socket.SetDeadline(time.Time{})
 }
 
+// ExpectGaps gives up the short retransmission timeout. That also hurries TCP's acknowledgements, so where frames are
+// further apart than it, each costs a second packet. Both ends should call it, or neither.
+func (c *Conn) ExpectGaps() { c.socket.direct.retransmitAsUsual() }
+
 // Send copies a frame and starts writing it. An empty frame is a keep-alive, and isn't delivered.
 func (c *Conn) Send(frame []byte) {
 	c.Queue(frame)

@@ -97,3 +97,12 @@ func retransmitSooner(fd uintptr) {
 		}
 	}
 }
+
+func (d *direct) retransmitAsUsual() {
+	const usualMicroseconds = 200_000
+	if d.raw != nil { // where either call fails, the shorter timeout wasn't set
+		_ = d.raw.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, tcpMinRetransmit, usualMicroseconds)
+		})
+	}
+}

@@ -12,3 +12,5 @@ func (*direct) attach(net.Conn) {}
 func (*direct) read(conn net.Conn, data []byte) (int, error) { return conn.Read(data) }
 
 func (*direct) write([]byte) int { return 0 }
+
+func (*direct) retransmitAsUsual() {}

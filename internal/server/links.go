@@ -23,6 +23,9 @@ func (s *server) serveLink(c *connection) {
 	if err != nil {
 		return
 	}
+	if s.view.Load().Large() {
+		conn.ExpectGaps()
+	}
 	if hello.Peer {
 		s.peers.heardFrom(hello.From)
 		err = conn.Receive(func(frame []byte) error {

@@ -149,5 +149,8 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID) (*link.Conn, e
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)
 	}
+	if v.Large() {
+		conn.ExpectGaps()
+	}
 	return conn, nil
 }

@@ -181,6 +181,9 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
+	if m.Large() {
+		conn.ExpectGaps()
+	}
 	if welcome.Map != nil {
 		p.welcomed.CompareAndSwap(m, welcome.Map)
 		p.Adopt(welcome.Map)
