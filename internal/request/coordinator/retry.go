@@ -36,7 +36,7 @@ const (
 func (c *Coordinator) retryLater(call *Call, p *part, now time.Duration) {
 	retryAt := now + call.pause
 	if c.expectsMajority(p, now) {
-		retryAt = now + max(call.pause, c.patience())
+		retryAt = now + max(call.pause, c.patience(sparePause))
 	}
 	if !c.awaitsAnswer(p, now) {
 		if view := &c.shards[p.Shard]; view.troubleSince == 0 {
@@ -63,14 +63,16 @@ func (c *Coordinator) awaitsAnswer(p *part, now time.Duration) bool {
 	return false
 }
 
-// patience is sparePause, and more where round trips and the gaps between frames are long.
-func (c *Coordinator) patience() time.Duration { return sparePause + 3*c.RoundTrips.Median() }
+// patience returns how long to wait before a part is sent again, given the least.
+func (c *Coordinator) patience(least time.Duration) time.Duration {
+	return least + time.Duration(c.tuning.spareRoundTrips)*c.RoundTrips.Median()
+}
 
 // expectsMajority reports whether enough nodes have answered a part, or are about to.
 func (c *Coordinator) expectsMajority(p *part, now time.Duration) bool {
 	expected := 0
 	for _, asked := range p.asked {
-		if asked.firm || asked.waiting && now-c.node(asked.node).heardAt < c.patience() {
+		if asked.firm || asked.waiting && now-c.node(asked.node).heardAt < c.patience(sparePause) {
 			expected++
 		}
 	}

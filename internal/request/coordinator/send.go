@@ -55,7 +55,7 @@ func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration
 	skipLaggards := withoutLaggards && call.pause == firstPause // a retry asks everyone
 	trailer := c.trailerOf(call, p, now)
 	if trailer != 0 {
-		call.retryAt = min(call.retryAt, now+min(askTrailerAfter+2*c.RoundTrips.Median(), call.Timeout/4))
+		call.retryAt = min(call.retryAt, now+min(c.patience(askTrailerAfter), call.Timeout/4))
 	}
 	var spare cluster.NodeID
 	if trailer == 0 && reachable && !again {

@@ -14,7 +14,7 @@ import (
 const (
 	// trailAfter is how long a node may owe an answer that a majority has given.
 	trailAfter = 20 * time.Millisecond
-	// askTrailerAfter is how long the others get, besides two round trips, before a node that was left out is asked after all.
+	// askTrailerAfter is the least time that the others get, before a node that was left out is asked after all.
 	askTrailerAfter = 150 * time.Millisecond
 )
 
