@@ -67,3 +67,9 @@ When the node that led the hot device's shard was killed, every answer stayed `o
 One run of 75 s on a hot device, with nodes of two cores on a machine that other work overloaded, had no wrong answer but fell behind for good at 36 s, when the replicas' corrections first differed
 after a recompute. It refused 22% of all requests, and 2% settled. A second run on that machine was refusing requests before any forced recompute, so I couldn't tell the two causes apart.
 **A hot key hasn't been timed across a recompute on a quiet machine.** The first run does show that corrections come without any fault, probably from backdated events whose restamped retries overtake them.
+
+## A low count from the order of two tapes
+
+Seed 7000117 of `aging3`, at `f93ab6a`, read one event too few on a followed key. Tens of thousands of earlier seeds with this code had passed.
+It needed three tapes in two series. A tape that began later than its series' lead was added up before the lead, so it seemed to stand for none of the lead's entries,
+although its base had them. A series with another correction then passed for having all that this tape had. The lead is now added up first.

@@ -90,11 +90,11 @@ func (s *series) lead(quorum []*mirror, k keyed) error {
 	if err := head.Decode(wire.ReadSized(&r), k.family); err != nil || lead.began-first.began > head.Depth {
 		return err
 	}
-	s.led, s.began, s.floor, s.through, s.base = true, lead.began, lead.began-head.Depth, lead.through, head.Base
+	s.led, s.began, s.floor, s.through, s.base = true, lead.began, lead.began-head.Depth, lead.began, head.Base
 	s.union.reset(k, len(s.union.ids.items), len(s.union.members.items)) // as many as in an earlier period
 	fits, err := s.union.claimRecent(head.Recent)
 	s.void, s.union.changes = !fits, s.union.changes[:0]
-	return err
+	return cmp.Or(err, s.addUp(lead)) // first, since a tape that began later has the lead's entries only in its base
 }
 
 // has reports whether the series has every event that a joined tape had at some length.

@@ -106,6 +106,16 @@ func TestATapeWithAnotherCorrectionCountsOnlyUpToItsReply(plain *testing.T) {
 	t.want(13, 7, nil, fromA, fromB)
 }
 
+func TestATapeThatBeganAfterItsLeadStandsForTheLeadsEntries(plain *testing.T) {
+	t, lead, other := twoTapes(plain)
+	other.Correction, other.Through = 7, 5
+	late := newTape(t.logins, 3, 8, Snapshot{})
+	fromLate := t.send(late) // its base has login 2, which was applied between 5 and 8
+	lead.Through = 8
+	t.want(11, 5, nil, fromLate, t.send(lead, login(2, 2)))
+	t.want(0, 0, nil, t.send(other, login(1, 1), login(3, 3)), fromLate)
+}
+
 func TestATapeIsNotFullerForHavingAnotherCopyOfAnID(plain *testing.T) {
 	narrow, dayLater, dayEarlier := login(2, 2), login(2, 2), login(2, 2)
 	narrow.Counts, dayLater.Time, dayEarlier.Time = 1, asOf+feature.Day+1, asOf-feature.Day-1
