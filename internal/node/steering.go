@@ -77,9 +77,9 @@ func (n *Node) report(m *cluster.Map, now time.Duration) {
 	if n.journal.refusal(n.journal.current.Load()) == wire.DiskFailure {
 		return
 	}
-	report := control.Report{Node: n.config.ID}
+	report := control.Report{Node: n.config.ID, MapVersion: m.Version}
 	for _, r := range n.replicas() {
-		if status := r.Status(); status.Phase == shard.Serving {
+		if status := r.Status(); status.Phase == shard.Serving && !n.servesAnotherSeat(m.Shard(r.Shard), status) {
 			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard, Condition: ConditionOf(status)})
 		}
 	}
@@ -98,6 +98,12 @@ func (n *Node) report(m *cluster.Map, now time.Duration) {
 	for _, seat := range m.Control.Seats { // any of them may be waiting to hear from this node
 		n.sendReport(seat, &report)
 	}
+}
+
+// servesAnotherSeat reports that a seat is moving here, while the replica has yet to give up the one that it had.
+func (n *Node) servesAnotherSeat(placement *cluster.Shard, status shard.Status) bool {
+	move := placement.Move
+	return move != nil && move.To == n.config.ID && slices.Index(status.Holders, n.config.ID) != move.Seat
 }
 
 // ConditionOf sums up a replica's status for planning.

@@ -157,6 +157,22 @@ func TestAMoveToADeadNodeIsAbandoned(t *testing.T) {
 	}
 }
 
+func TestAReportFromBeforeAMoveDoesNotEndIt(t *testing.T) {
+	c := newModel(t, 1, 4, 0, 3)
+	c.settle()
+	s := c.m.Shards[0]
+	target := c.m.Nodes[slices.IndexFunc(c.m.Nodes, func(n cluster.Node) bool { return !slices.Contains(s.Seats, n.ID) })].ID
+	moving := c.m.Next()
+	moving.Shards[0].Move = &cluster.Move{To: target}
+	for _, version := range []uint64{c.m.Version, moving.Version} {
+		c.Observe(c.now, Report{target, version, []Holding{{0, Settled}}})
+		next := c.Next(c.now, moving)
+		if ended := next != nil && next.Shards[0].Seats[0] == target; ended != (version == moving.Version) {
+			t.Errorf("a report under map %d ends a move of map %d: %v", version, moving.Version, ended)
+		}
+	}
+}
+
 func TestAReplacementTakesTheOldNodesSeats(t *testing.T) {
 	c := newModel(t, 1, 30, 3, 3)
 	c.down[3] = true
@@ -202,7 +218,7 @@ func TestIDsAreNeverReused(t *testing.T) {
 }
 
 func TestReportsDecode(t *testing.T) {
-	sent := Report{300, []Holding{{0, Serving}, {cluster.Control, Settled}}}
+	sent := Report{300, 7, []Holding{{0, Serving}, {cluster.Control, Settled}}}
 	encoded := sent.Append(nil)
 	if got, err := DecodeReport(encoded); err != nil || got.Node != sent.Node || !slices.Equal(got.Shards, sent.Shards) {
 		t.Errorf("got %+v, %v", got, err)

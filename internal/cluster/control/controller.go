@@ -23,6 +23,7 @@ const (
 type Controller struct {
 	replaceAfter time.Duration
 	now          time.Duration
+	layout       *cluster.Map
 	outageAt     time.Duration // the latest time at which there was one
 	nodes        map[cluster.NodeID]*witnessed
 }
@@ -45,7 +46,7 @@ func (c *Controller) Observe(now time.Duration, r Report) {
 
 // Next returns the map that should follow m, or nil.
 func (c *Controller) Next(now time.Duration, m *cluster.Map) *cluster.Map {
-	c.now = now
+	c.now, c.layout = now, m
 	for _, n := range m.Nodes {
 		if c.nodes[n.ID] == nil {
 			c.nodes[n.ID] = &witnessed{silentSince: now}
@@ -71,9 +72,10 @@ func (c *Controller) Presence(id cluster.NodeID) Presence {
 	return Away
 }
 
-// Condition implements Health.
+// Condition implements Health. A move's target must have reported under the present map, since it may have served an earlier seat.
 func (c *Controller) Condition(id cluster.NodeID, shard cluster.ShardID) Condition {
-	if c.Presence(id) != Up {
+	move := c.layout.Shard(shard).Move
+	if c.Presence(id) != Up || move != nil && move.To == id && c.nodes[id].MapVersion < c.layout.Version {
 		return Absent
 	}
 	return c.nodes[id].Condition(shard)

@@ -77,7 +77,7 @@ func (c *model) step() (busy bool) {
 	}
 	for _, n := range c.m.Nodes {
 		if !c.down[n.ID] {
-			c.Observe(now, Report{n.ID, holdings[n.ID]})
+			c.Observe(now, Report{n.ID, c.m.Version, holdings[n.ID]})
 		}
 	}
 	next := c.Next(now, c.m)

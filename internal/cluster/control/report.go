@@ -7,8 +7,9 @@ import (
 
 // A Report is a node's sign of life.
 type Report struct {
-	Node   cluster.NodeID
-	Shards []Holding // those that it serves
+	Node       cluster.NodeID
+	MapVersion uint64    // the node's
+	Shards     []Holding // those that it serves
 }
 
 // A Holding is the condition of one replica.
@@ -17,9 +18,9 @@ type Holding struct {
 	Condition Condition
 }
 
-// Append appends the report's encoding: the node, and then each shard and its condition.
+// Append appends the report's encoding: the node, its map's version, and then each shard and its condition.
 func (r *Report) Append(dst []byte) []byte {
-	dst = codec.AppendUvarints(dst, uint64(r.Node))
+	dst = codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion)
 	for _, h := range r.Shards {
 		dst = codec.AppendUvarints(dst, uint64(h.Shard), uint64(h.Condition))
 	}
@@ -29,7 +30,7 @@ func (r *Report) Append(dst []byte) []byte {
 // DecodeReport decodes what Append wrote.
 func DecodeReport(data []byte) (Report, error) {
 	r := codec.NewReader(data)
-	report := Report{Node: cluster.NodeID(r.Uvarint())}
+	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint()}
 	for r.Len() > 0 {
 		report.Shards = append(report.Shards, Holding{cluster.ShardID(r.Uvarint()), Condition(r.Uvarint())})
 	}
