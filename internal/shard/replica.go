@@ -5,7 +5,7 @@
 // All of it is behind one lock, which is never held over I/O.
 //
 //	serve.go, answer.go      admitting requests and answering them, with permit.go, touch.go and pending.go
-//	order.go, push.go        from pending to the log, on a leader and on a follower, with waiters.go
+//	order.go, push.go        from pending to the log, on a leader and on a follower, with waiters.go and patience.go
 //	entry.go, message.go     what the log and the replicas can say
 //	apply.go, state.go       from the log to the counts, with decoded.go, and to all else that it says
 //	forward.go, round.go     delivering events to their other shards, with receipts.go and escort.go

@@ -108,10 +108,10 @@ func TestANodeThatRefusesIsNotAskedAgainWhileTheOthersAreAboutToAnswer(t *testin
 
 	f.write()
 	f.answer(3, replica{refusal: wire.NotServing})
-	if f.clock.Run(sparePause / 2); len(f.asked[3]) != 0 {
+	if f.clock.Run(hopefulPause / 2); len(f.asked[3]) != 0 {
 		t.Error("it was asked again at once")
 	}
-	if f.clock.Run(sparePause); len(f.asked[3]) != 1 {
+	if f.clock.Run(hopefulPause); len(f.asked[3]) != 1 {
 		t.Error("it wasn't asked again in the end")
 	}
 }

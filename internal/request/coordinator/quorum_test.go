@@ -115,12 +115,12 @@ func TestAStrictWriteIsReadOnlyFromReplicasThatHaveIt(t *testing.T) {
 	f.answer(1, replica{})
 	f.answer(3, replica{})
 	f.wantWaiting(call)
-	f.clock.Run(2 * sparePause)
+	f.clock.Run(2 * hopefulPause)
 	if asked := f.answer(3, replica{}); asked.Flags&wire.Store == 0 {
 		t.Errorf("the replica that lacks it is asked with the flags %05b", asked.Flags)
 	}
 	f.wantWaiting(call)
-	f.clock.Run(2 * sparePause)
+	f.clock.Run(2 * hopefulPause)
 	f.answer(3, replica{})
 	f.want(call, answer.Stored, exactly(1))
 }

@@ -13,9 +13,9 @@ const (
 	firstPause     = 4 * time.Millisecond
 	longestPause   = 128 * time.Millisecond
 	askSilentAfter = 400 * time.Millisecond
-	// sparePause is the least pause while the others may still make a majority. Sooner, a node that is catching up
+	// hopefulPause is the least pause while the others may still make a majority. Sooner, a node that is catching up
 	// would have every slow call sent again, which slows the caller further.
-	sparePause = 32 * time.Millisecond
+	hopefulPause = 32 * time.Millisecond
 	// No write is sent this close to the deadline: unanswered, it would turn a refusal into an unknown outcome.
 	lastRetryBefore = 20 * time.Millisecond
 
@@ -36,7 +36,7 @@ const (
 func (c *Coordinator) retryLater(call *Call, p *part, now time.Duration) {
 	retryAt := now + call.pause
 	if c.expectsMajority(p, now) {
-		retryAt = now + max(call.pause, c.patience(sparePause))
+		retryAt = now + max(call.pause, c.patience(hopefulPause))
 	}
 	if !c.awaitsAnswer(p, now) {
 		if view := &c.shards[p.Shard]; view.troubleSince == 0 {
@@ -65,14 +65,14 @@ func (c *Coordinator) awaitsAnswer(p *part, now time.Duration) bool {
 
 // patience returns how long to wait before a part is sent again, given the least.
 func (c *Coordinator) patience(least time.Duration) time.Duration {
-	return least + time.Duration(c.tuning.spareRoundTrips)*c.RoundTrips.Median()
+	return least + time.Duration(c.tuning.extraRoundTrips)*c.RoundTrips.Median()
 }
 
 // expectsMajority reports whether enough nodes have answered a part, or are about to.
 func (c *Coordinator) expectsMajority(p *part, now time.Duration) bool {
 	expected := 0
 	for _, asked := range p.asked {
-		if asked.firm || asked.waiting && now-c.node(asked.node).heardAt < c.patience(sparePause) {
+		if asked.firm || asked.waiting && now-c.node(asked.node).heardAt < c.patience(hopefulPause) {
 			expected++
 		}
 	}

@@ -12,8 +12,8 @@ type tuning struct {
 	frameBytes int
 	// confirmWithin is how long confirmations wait for a frame to ride on. It is well short of a replica's patience.
 	confirmWithin time.Duration
-	// spareRoundTrips are added to the waits before a part is sent again, where frames are further apart than those.
-	spareRoundTrips int
+	// extraRoundTrips are added to the waits before a part is sent again, where frames are further apart than those.
+	extraRoundTrips int
 
 	// An answer is slow if it takes queueAllowance longer than the quickest call has. Confirmations then come late enough
 	// for replicas to start forwarding events, which is more work for a cluster that has too much.
@@ -37,7 +37,7 @@ func tuningFor(m *cluster.Map) tuning {
 	}
 	const leastOnAllShards = 800
 	return tuning{
-		frameBytes: 64 << 10, confirmWithin: 100 * time.Millisecond, spareRoundTrips: 3,
+		frameBytes: 64 << 10, confirmWithin: 100 * time.Millisecond, extraRoundTrips: 3,
 		queueAllowance: 40 * time.Millisecond, slowFor: 100 * time.Millisecond,
 		leastLimit: min(max(leastOnAllShards/float64(len(m.Shards)), 2), smallCluster.leastLimit),
 	}
