@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/machine/offheap"
 	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/snapshot"
 )
 
@@ -115,8 +116,8 @@ func newBench(b *testing.B) *bench {
 			FS: vfs.OS, Dir: b.TempDir(), Host: &n.host, Lock: new(sync.Mutex), Budget: budget, Defs: n.defs, Rows: sh.rows,
 			RecomputeEvery: 15 * time.Second, Progress: func() {}, Failed: func(err error) { b.Error(err) },
 		})
-		must(b, err)
-		b.Cleanup(func() { must(b, sh.Close()) })
+		must.Succeed(b, err)
+		b.Cleanup(func() { must.Succeed(b, sh.Close()) })
 	}
 	for i := range n.threads {
 		n.threads[i] = make(chan func())
@@ -168,7 +169,7 @@ func (n *bench) nextEvent(hotCard bool) *event.Event {
 	set("email", n.zipf(500e6))
 	n.sent++
 	e := new(event.Event)
-	must(n.b, e.Decode(b.Append(nil, hasher, event.Head{ID: strconv.Itoa(n.sent), Type: kind, Time: n.host.Wall(), Version: 1})))
+	must.Succeed(n.b, e.Decode(b.Append(nil, hasher, event.Head{ID: strconv.Itoa(n.sent), Type: kind, Time: n.host.Wall(), Version: 1})))
 	return e
 }
 

@@ -13,12 +13,13 @@ import (
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/host/simhost"
 	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/snapshot"
 )
 
 // tester is what testing.T and rapid.T share.
 type tester interface {
-	Helper()
+	must.Test
 	Fatalf(format string, args ...any)
 }
 
@@ -64,15 +65,8 @@ func testDefs(t tester) *feature.Set {
 		}
 	}
 	defs, err := feature.New(fields, features, feature.DefaultIDMemory)
-	must(t, err)
+	must.Succeed(t, err)
 	return defs
-}
-
-func must(t tester, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("%v", err)
-	}
 }
 
 // An auth is one copy of an event. A card of 0 is absent.
@@ -172,7 +166,7 @@ func (r *replica) open() {
 			}
 		},
 	})
-	must(r.t, err)
+	must.Succeed(r.t, err)
 	r.Store = store
 	pending := r.pending
 	r.pending = nil
@@ -264,7 +258,7 @@ func (r *replica) recompute() {
 	r.t.Helper()
 	done := false
 	r.Recompute(func(err error) {
-		must(r.t, err)
+		must.Succeed(r.t, err)
 		done = true
 	})
 	r.await("a recompute", func() bool { return done })
@@ -301,7 +295,7 @@ func (r *replica) tryRead(q question) (snapshot.Reply, counts.ReadStatus) {
 	data, status := r.Read(nil, &query)
 	pieces := query.News.Drain(nil)
 	r.newsBytes += len(pieces)
-	must(r.t, q.follower.Take(1, 0, pieces, 0))
+	must.Succeed(r.t, q.follower.Take(1, 0, pieces, 0))
 	return snapshot.Reply{Applied: r.Position(), Data: data}, status
 }
 
@@ -320,7 +314,7 @@ func (r *replica) read(q question) (reply snapshot.Reply, status counts.ReadStat
 func (sh *shard) merge(q question, replies ...snapshot.Reply) (result snapshot.Result, fits bool) {
 	sh.t.Helper()
 	fits, err := sh.merger.Merge(q.family, sh.now, q.scoredFact(), sh.defs.IDMemory, replies, &result)
-	must(sh.t, err)
+	must.Succeed(sh.t, err)
 	return result, fits
 }
 
@@ -341,6 +335,6 @@ func (r *replica) answer(q question) snapshot.Result {
 func (r *replica) audit() counts.AuditResult {
 	r.t.Helper()
 	result, err := r.Audit(r.now, closeAfter)
-	must(r.t, err)
+	must.Succeed(r.t, err)
 	return result
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/snapshot"
 )
 
@@ -193,7 +194,7 @@ func (r *replica) checkExact(devices int) uint64 {
 	r.recompute()
 	r.checkKeys(devices)
 	got, want := map[bucketKey]int64{}, r.closedBuckets(devices)
-	must(r.t, r.Buckets(r.now, closeAfter, nil, func(b counts.Bucket) error {
+	must.Succeed(r.t, r.Buckets(r.now, closeAfter, nil, func(b counts.Bucket) error {
 		got[bucketKey{b.Feature, b.Key[0], b.Start}] += b.Value
 		return nil
 	}))

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/snapshot"
 )
 
@@ -136,7 +137,7 @@ func (w *world) pickFollower(q *question) (lasting bool) {
 	q.follower = &w.merger.Follower
 	for _, family := range w.defs.Families {
 		hot := snapshot.Piece{Key: family.Key(auth{device: q.device}.event()).Hi, Hot: true}
-		must(w.t, q.follower.Take(1, 0, hot.Append(nil), 0))
+		must.Succeed(w.t, q.follower.Take(1, 0, hot.Append(nil), 0))
 	}
 	return lasting
 }
@@ -166,7 +167,7 @@ func (w *world) step() {
 	case "catch up":
 		r.catchUp()
 	case "recompute":
-		r.Recompute(func(err error) { must(w.t, err) })
+		r.Recompute(func(err error) { must.Succeed(w.t, err) })
 	case "time":
 		w.now += max(0, rapid.SampledFrom(ages[:w.ageKinds]).Draw(w.rapid, "passes"))
 	case "hold stream":

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/must"
 )
 
 // history returns n new events of the last days, spread over some devices.
@@ -49,7 +50,7 @@ func TestAuditFindsDamagedBucketsAndRepairOverwritesThem(t *testing.T) {
 				t.Errorf("the audit found device %d off by %d, want %d", device, got, want)
 			}
 		}
-		must(t, r.Repair())
+		must.Succeed(t, r.Repair())
 		r.checkExact(4)
 		r.crash()
 		r.checkExact(4)
@@ -90,7 +91,7 @@ func TestTheStreamResumesFromItsSavedPosition(t *testing.T) {
 		r.record(r.history(20, 2)...)
 		want := uint64(2)
 		if damaged {
-			must(t, r.disk.FlipByte("/views/stream", 30))
+			must.Succeed(t, r.disk.FlipByte("/views/stream", 30))
 			want = 0
 		}
 		r.crash()
@@ -210,7 +211,7 @@ func TestADamagedSegmentIsReportedAndNeverRead(t *testing.T) {
 		r.recompute()
 		r.crash()
 		for _, path := range r.disk.Files("/views") {
-			must(t, r.disk.FlipByte(path, 20))
+			must.Succeed(t, r.disk.FlipByte(path, 20))
 		}
 		r.mayFail = true
 		r.disk.SetCacheMisses(misses)
@@ -252,7 +253,7 @@ func TestWorkAfterCloseOrBeforeTheHorizonIsRefused(t *testing.T) {
 	var outcomes []error
 	note := func(err error) { outcomes = append(outcomes, err) }
 	r.Recompute(note)
-	must(t, r.Close())
+	must.Succeed(t, r.Close())
 	r.Recompute(note)
 	note(r.Repair())
 	r.sim.Run(time.Second)
@@ -382,7 +383,7 @@ func TestAnExportThatOutlastsTheHorizonKeepsItsClosingTime(t *testing.T) {
 	r.now += 2 * feature.Day
 	r.checkExact(1)
 	var starts []int64
-	must(t, r.Buckets(start, closeAfter, nil, func(b counts.Bucket) error {
+	must.Succeed(t, r.Buckets(start, closeAfter, nil, func(b counts.Bucket) error {
 		if b.Feature == r.long().Features[countBit].Name {
 			starts = append(starts, b.Start)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/request/snapshot"
 )
 
@@ -61,7 +62,7 @@ func TestRepliesInOrderRepeatNothingAndALossHeals(t *testing.T) {
 		return query.News.Drain(nil), reply
 	}
 	deliver := func(pieces []byte, reply snapshot.Reply) bool {
-		must(t, follower.Take(1, 0, pieces, 0))
+		must.Succeed(t, follower.Take(1, 0, pieces, 0))
 		result, fits := r.merge(q, reply)
 		return fits && result.Values[distinctBit] == int64(events)
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/must"
 )
 
 func bareAndSecure(t *testing.T, test func(t *testing.T, dialled, accepted *Conn)) {
@@ -155,7 +157,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 				for reply := []byte(nil); len(reply) == 0; {
 					var err error
 					reply, err = dialled.reader.next(MaxFrame)
-					check(b, err)
+					must.Succeed(b, err)
 				}
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/must"
 )
 
 func TestANodeTurnsAwayThoseWhoMeantAnother(t *testing.T) {
@@ -22,7 +23,7 @@ func TestANodeTurnsAwayThoseWhoMeantAnother(t *testing.T) {
 	} {
 		conn, _, err := Dial(t.Context(), n.Addr().String(), nil, hello)
 		if complaint == "" {
-			check(t, err)
+			must.Succeed(t, err)
 			conn.Close()
 		} else if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("%+v: got %v, want a refusal with %q", hello, err, complaint)
@@ -32,10 +33,10 @@ func TestANodeTurnsAwayThoseWhoMeantAnother(t *testing.T) {
 
 func TestAnotherVersionIsToldWhichThisNodeSpeaks(t *testing.T) {
 	tcp, err := net.Dial("tcp", listen(t, false, admitAll).Addr().String())
-	check(t, err)
+	must.Succeed(t, err)
 	defer tcp.Close()
 	_, err = tcp.Write([]byte(Magic + "\x09\x00\x00\x00"))
-	check(t, err)
+	must.Succeed(t, err)
 	if reply, _ := io.ReadAll(tcp); !strings.Contains(string(reply), "version 3") {
 		t.Errorf("got %q", reply)
 	}
@@ -43,15 +44,15 @@ func TestAnotherVersionIsToldWhichThisNodeSpeaks(t *testing.T) {
 
 func TestThePreambleNamesTheSender(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	must.Succeed(t, err)
 	defer listener.Close()
 	go func() { _, _, _ = Dial(t.Context(), listener.Addr().String(), nil, Hello{From: 0x0102}) }()
 	tcp, err := listener.Accept()
-	check(t, err)
+	must.Succeed(t, err)
 	defer tcp.Close()
 	preamble := make([]byte, PreambleSize)
 	_, err = io.ReadFull(tcp, preamble)
-	check(t, err)
+	must.Succeed(t, err)
 	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x03\x00\x02\x01" || from != 0x0102 || !ok {
 		t.Errorf("the preamble %q gave sender %d, %v", preamble, from, ok)
 	}
@@ -59,7 +60,7 @@ func TestThePreambleNamesTheSender(t *testing.T) {
 
 func TestIntroduceIgnoresANodeThatHangs(t *testing.T) {
 	hung, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	must.Succeed(t, err)
 	defer hung.Close()
 	n := listen(t, false, func(*Hello) (Welcome, error) { return Welcome{Secret: []byte("s")}, nil })
 	welcome, err := Introduce(t.Context(), []string{hung.Addr().String(), n.Addr().String()}, nil, Hello{})

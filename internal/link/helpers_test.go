@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/security"
 )
 
@@ -24,17 +25,17 @@ func admitAll(*Hello) (Welcome, error) { return Welcome{}, nil }
 func listen(tb testing.TB, secure bool, admit func(*Hello) (Welcome, error)) *fakeNode {
 	tb.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(tb, err)
+	must.Succeed(tb, err)
 	tb.Cleanup(func() { _ = listener.Close() })
 	n := &fakeNode{Listener: listener, accepted: make(chan *Conn, 100)}
 	wrap := func(s *Socket) net.Conn { return s }
 	if secure {
 		dir := tb.TempDir()
-		check(tb, security.Issue(dir, security.Order{Nodes: map[string][]string{"n1": nil}, Lifetime: time.Hour}))
+		must.Succeed(tb, security.Issue(dir, security.Order{Nodes: map[string][]string{"n1": nil}, Lifetime: time.Hour}))
 		credentials, err := security.Load(dir, "n1")
-		check(tb, err)
+		must.Succeed(tb, err)
 		n.dialTLS, err = security.CallerTLS(filepath.Join(dir, security.AuthorityFile))
-		check(tb, err)
+		must.Succeed(tb, err)
 		wrap = func(s *Socket) net.Conn { return tls.Server(s, credentials.ServerTLS()) }
 	}
 	go func() {
@@ -52,7 +53,7 @@ func connect(tb testing.TB, secure bool) (dialled, accepted *Conn) {
 	tb.Helper()
 	n := listen(tb, secure, admitAll)
 	dialled, _, err := Dial(tb.Context(), n.Addr().String(), n.dialTLS, Hello{})
-	check(tb, err)
+	must.Succeed(tb, err)
 	accepted = receive(tb, n.accepted)
 	tb.Cleanup(dialled.Close)
 	tb.Cleanup(accepted.Close)
@@ -79,11 +80,4 @@ func receive[T any](tb testing.TB, from <-chan T) (value T) {
 		tb.Fatal("nothing came")
 	}
 	return value
-}
-
-func check(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/must"
 )
 
 // newLink returns a link to n whose dials first pass through gate, and the changes of its state.
@@ -51,7 +53,7 @@ func TestALinkDialsAtItsFirstFrameAndAgainAfterAnOutage(t *testing.T) {
 	})
 	l.Send([]byte("first"))
 	conn, _ := expectFrame(t, n, "first")
-	check(t, receive(t, changes))
+	must.Succeed(t, receive(t, changes))
 
 	down.Store(true)
 	conn.Close()
@@ -88,6 +90,6 @@ func TestAnIdleLinkClosesQuietlyAndComesBack(t *testing.T) {
 		if _, ended := expectFrame(t, n, frame); !errors.Is(receive(t, ended), io.EOF) {
 			t.Fatal("the connection wasn't closed in good order")
 		}
-		check(t, receive(t, changes))
+		must.Succeed(t, receive(t, changes))
 	}
 }
