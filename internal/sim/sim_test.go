@@ -80,6 +80,14 @@ func runSeed(t *testing.T, seed uint64, options Options) Report {
 	return report
 }
 
+// A large cluster has timings of its own. Its runs cost more, so it gets a quarter as many.
+func TestALargeCluster(t *testing.T) {
+	for n := range (*seeds + 3) / 4 {
+		seed := *first + n
+		runSeed(t, seed, Options{Seats: 3, Nodes: 17, Shards: 6, Moves: seed&2 != 0, Features: seed&4 != 0})
+	}
+}
+
 func TestSeedReplays(t *testing.T) {
 	for seed := range uint64(8) {
 		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0, Features: seed%3 == 0}
