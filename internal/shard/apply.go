@@ -31,6 +31,7 @@ func (r *machine) Prepare(entry consensus.Entry) {
 
 func (r *machine) Apply(entry consensus.Entry) bool {
 	if r.store != nil && r.store.Full() {
+		r.saveForRecompute()
 		return false
 	}
 	now, oldest := r.Host.Now(), r.pending.head

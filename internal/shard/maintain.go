@@ -21,6 +21,7 @@ const (
 type upkeep struct {
 	trimmedAt time.Duration
 	trimming  bool
+	stalledAt uint64 // the applied index at which memory last ran out
 	evicted   uint64 // the batch view's position when the log's pages were last dropped
 }
 
@@ -40,6 +41,15 @@ func (r *Replica) maintain() {
 	}
 	if r.defs != nil {
 		r.trimLog()
+	}
+}
+
+// saveForRecompute follows running out of memory. The recompute that frees it starts only once the applied index is saved.
+// That takes a job, since the group counts the entry in hand as applied.
+func (r *Replica) saveForRecompute() {
+	if r.saved < r.applied && r.upkeep.stalledAt != r.applied {
+		r.upkeep.stalledAt = r.applied
+		r.Host.Go(host.Urgent, r.running(func() { r.group.Save() }))
 	}
 }
 
