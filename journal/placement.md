@@ -80,6 +80,8 @@ The resting tick did nothing at first, because its test for a pending election w
   that yet released the new holder. After one more fault the shard waited for it for good. Now only a leader releases.
 - **A move ended before it began.** A node lost one seat of a shard and was at once sent another. Its last report still said that it served, so the map named it for a seat that it
   didn't hold, and callers left out the real holder. One more fault then flagged answers (`aging3` 7001186). Reports now carry the map's version.
+- **A drain called off moves that had already arrived.** The map then named the old holder until the seat was handed back, and one fault in that moment flagged the shard
+  for its whole length: about one fault in ten, for an outside checker that struck just after drains. A move to a running node is now finished, at the price of up to two needless copies.
 - **A restarted node was ready too soon** if its seat was moving away, although nobody served that seat yet. Found by reading.
 - **Forwarding built a full mesh.** An unconfirmed event is forwarded between any two shards. Under faults at 300 nodes, 43,000 links
   were logged as down, and a link that was down redialled for ever. Unused links between nodes now close within 4 s.

@@ -157,6 +157,20 @@ func TestAMoveToADeadNodeIsAbandoned(t *testing.T) {
 	}
 }
 
+func TestAMoveToARunningNodeEndsThoughTheNodeIsToLeave(t *testing.T) {
+	c := newModel(t, 1, 3, 0, 3)
+	c.join(1)
+	c.step()
+	c.adopt(Depart(c.m, c, "n4", cluster.Draining, ""))
+	if next := c.Next(c.now, c.m); SeatsHeld(c.m)[4] == 0 || next != nil && SeatsHeld(next)[4] != SeatsHeld(c.m)[4] {
+		t.Error("moves that may have arrived were called off")
+	}
+	c.settle()
+	if held := SeatsHeld(c.m)[4]; held != 0 {
+		t.Errorf("the drained node holds %d seats", held)
+	}
+}
+
 func TestAReportFromBeforeAMoveDoesNotEndIt(t *testing.T) {
 	c := newModel(t, 1, 4, 0, 3)
 	c.settle()

@@ -68,8 +68,8 @@ func endMoves(m *cluster.Map, health Health) (changed bool) {
 			continue
 		case health.Condition(s.Move.To, id) >= Serving:
 			s.Seats = s.WantedSeats()
-		case health.Presence(s.Move.To) < Gone && m.Node(s.Move.To).Leaving == cluster.Staying:
-			continue
+		case health.Presence(s.Move.To) < Gone:
+			continue // even if it is leaving: it may have the seat already, and callers ask only the nodes that the map names
 		}
 		s.Move, changed = nil, true
 	}
