@@ -38,6 +38,7 @@ type Figures struct {
 		P99 float64 `json:"p99_ms"`
 	} `json:"generator_lateness"`
 	Classes map[string]Latency `json:"classes,omitempty"`
+	Flagged Latency            `json:"flagged_answers,omitzero"` // the true waits of those that weren't ok
 }
 
 // A Latency is that of one class of requests.
@@ -45,6 +46,10 @@ type Latency struct {
 	P50  float64 `json:"p50_ms"`
 	P99  float64 `json:"p99_ms"`
 	P999 float64 `json:"p999_ms"`
+}
+
+func (l Latency) String() string {
+	return fmt.Sprintf("p50 %.2f, p99 %.2f, p99.9 %.2f", l.P50, l.P99, l.P999)
 }
 
 // Cost is what all of a system's servers used together.

@@ -64,9 +64,11 @@ func (r *Run) String() string {
 	lines := []string{r.row()}
 	if len(r.Classes) > 1 {
 		for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
-			class := r.Classes[name]
-			lines = append(lines, fmt.Sprintf("%s: p50 %.2f, p99 %.2f, p99.9 %.2f", name, class.P50, class.P99, class.P999))
+			lines = append(lines, name+": "+r.Classes[name].String())
 		}
+	}
+	if r.Flagged != (Latency{}) {
+		lines = append(lines, "not ok: "+r.Flagged.String())
 	}
 	if r.State != nil {
 		lines = append(lines, r.State.String())

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -175,7 +176,12 @@ func (c *Cluster) Usage() (machine.Usage, error) {
 
 // command prepares a command that reports on the cluster, on the generator's cores.
 func (c *Cluster) command(ctx context.Context, args ...string) *exec.Cmd {
-	return c.options.Machine.Generator.Command(ctx, c.options.Program, append(args, "--addr", c.Nodes[0].HTTP, "--json")...)
+	args = append(args, "--addr", c.Nodes[0].HTTP, "--json")
+	if slices.Contains(c.options.DevArgs, "--tls") {
+		credentials := filepath.Join(c.dir, "credentials")
+		args = append(args, "--ca", filepath.Join(credentials, "ca.pem"), "--token-file", filepath.Join(credentials, "admin.token"))
+	}
+	return c.options.Machine.Generator.Command(ctx, c.options.Program, args...)
 }
 
 // Report runs a command to its end, and returns what JSON it printed, also if it failed. Its progress goes to standard error.
