@@ -52,7 +52,7 @@ func (v *shardView) troubleFor(now time.Duration) time.Duration {
 	if v.troubleSince == 0 {
 		return 0
 	}
-	return now - v.troubleSince
+	return max(now-v.troubleSince, 0) // a caller may have read the clock before the trouble began
 }
 
 // countInFlight adds a call to its shards' counts, or takes it away.
