@@ -79,6 +79,7 @@ type courier struct {
 	unconfirmed []unconfirmedRow
 	escorts     []*escort // in log order
 	recordedAt  time.Duration
+	restUntil   time.Duration // no round starts before this
 
 	// Rounds go as far as ripe, which trails the log while rows may yet be confirmed.
 	ripe, ripening uint64
@@ -119,7 +120,7 @@ func (r *Replica) deliver() {
 	c.ripen(logged.Owed, r.patience(), r.Host.Now())
 	through := min(c.ripe, c.beforeEscorts(r.Host.Now()))
 	for shard, cursor := range c.cursors {
-		if !c.busy[shard] && cursor < through {
+		if !c.busy[shard] && cursor < through && r.Host.Now() >= c.restUntil {
 			r.startRound(cursor, through)
 		}
 	}

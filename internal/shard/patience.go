@@ -15,6 +15,8 @@ type patience struct {
 	// forward is between rounds of delivery while rows may yet be confirmed, or with paceAll between any.
 	forward time.Duration
 	paceAll bool
+	// restPerOffer follows a round, for each shard that it had rows for. That bounds a leader's offers a second.
+	restPerOffer time.Duration
 }
 
 const (
@@ -38,5 +40,6 @@ func (r *Replica) patience() patience {
 	return patience{
 		confirm: confirm, pushConfirmed: confirm + pushPatience, pushUnconfirmed: confirm + pushPatience,
 		stagger: 300 * time.Millisecond, pushAgain: time.Second, forward: forward, paceAll: true,
+		restPerOffer: 50 * time.Millisecond,
 	}
 }

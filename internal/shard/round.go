@@ -109,6 +109,7 @@ func (r *Replica) offerRound(d *round) {
 			r.roundAnswered(d, shard, true)
 			continue
 		}
+		r.courier.restUntil = max(r.courier.restUntil, r.Host.Now()) + r.patience().restPerOffer
 		offer := Offer{Definitions: d.layout.Features.Version, Rows: d.rows[shard]}
 		r.later(func() {
 			r.Node.Offer(shard, offer, func(taken bool) { r.running(func() { r.roundAnswered(d, shard, taken) })() })
