@@ -37,7 +37,7 @@ func tuningFor(m *cluster.Map) tuning {
 	}
 	const leastOnAllShards = 800
 	return tuning{
-		frameBytes: 64 << 10, confirmWithin: 100 * time.Millisecond, extraRoundTrips: 3,
+		frameBytes: 64 << 10, confirmWithin: 200 * time.Millisecond, extraRoundTrips: 3,
 		queueAllowance: 40 * time.Millisecond, slowFor: 100 * time.Millisecond,
 		leastLimit: min(max(leastOnAllShards/float64(len(m.Shards)), 2), smallCluster.leastLimit),
 	}

@@ -8,9 +8,10 @@ import (
 // A frame costs both ends a system call and a wake-up, and the node perhaps a sync, however few calls it carries.
 // So calls gather for a gap between flushes. A lone call doesn't wait.
 const (
-	shortestGap = 150 * time.Microsecond
-	longestGap  = 50 * time.Millisecond
-	gapPerFrame = 15 * time.Microsecond
+	shortestGap     = 150 * time.Microsecond
+	longestGap      = 50 * time.Millisecond
+	longestLargeGap = 100 * time.Millisecond // in a large cluster
+	gapPerFrame     = 15 * time.Microsecond
 	// gapShare of a round trip is the gap after one frame. It grows with the root of the number of frames.
 	gapShare = 0.125
 	// framesPerCall is what a lone call is taken to need: five keys on three replicas.
@@ -26,9 +27,16 @@ const (
 
 // gapAfter returns how long to gather after a flush. Frames that come too fast for the network or the nodes lengthen
 // the round trip, which lengthens the gap, so the rate of frames settles at what they can take.
-func gapAfter(frames int, roundTrip time.Duration) time.Duration {
+func gapAfter(frames int, roundTrip, longest time.Duration) time.Duration {
 	share := time.Duration(gapShare * math.Sqrt(float64(frames)) * float64(roundTrip))
-	return min(max(shortestGap, time.Duration(frames)*gapPerFrame, share), longestGap)
+	return min(max(shortestGap, time.Duration(frames)*gapPerFrame, share), longest)
+}
+
+func (p *Pool) longestGap() time.Duration {
+	if p.Map().Large() {
+		return longestLargeGap
+	}
+	return longestGap
 }
 
 // Gap returns how long calls gather at present.

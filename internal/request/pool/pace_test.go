@@ -16,7 +16,7 @@ func TestTheGapGrowsWithTheFramesAndTheRoundTrip(t *testing.T) {
 		"many nodes, slow network": {256, 10 * time.Millisecond, 20 * time.Millisecond},
 		"a stall":                  {256, time.Second, longestGap},
 	} {
-		if gap := gapAfter(c.frames, c.roundTrip); gap != c.gap {
+		if gap := gapAfter(c.frames, c.roundTrip, longestGap); gap != c.gap {
 			t.Errorf("%s: the gap is %v, want %v", name, gap, c.gap)
 		}
 	}

@@ -129,7 +129,7 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 	q.sending++
 	l := p.nextLane()
 	frames := min(framesPerCall*len(calls), len(p.Map().Nodes))
-	gap := gapAfter(frames, l.coordinator.RoundTrips.Median())
+	gap := gapAfter(frames, l.coordinator.RoundTrips.Median(), p.longestGap())
 	if !more {
 		refused = q.shed(refused, gap, now)
 	}
