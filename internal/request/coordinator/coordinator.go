@@ -165,7 +165,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 			c.salvage(call, p, now)
 		}
 		if !p.resolved && p.refusal == wire.Overloaded && call.started() {
-			c.shards[p.Shard].limit.refused(&c.tuning, now)
+			c.shards[p.Shard].limit.refused(c.limitTuning(), now)
 		}
 	}
 	switch {

@@ -158,7 +158,8 @@ func (c *Coordinator) markResolved(call *Call, p *part, now time.Duration) {
 	p.stored, p.resolved = true, true
 	view := &c.shards[p.Shard]
 	view.troubleSince = 0
-	view.limit.answered(&c.tuning, now-call.startedAt, c.RoundTrips.shortest+c.tuning.queueAllowance+c.flushCost, now)
+	t := c.limitTuning()
+	view.limit.answered(t, now-call.startedAt, c.RoundTrips.shortest+t.queueAllowance+c.flushCost, now)
 	call.unresolved--
 	c.noteTrailers(call, p, now)
 }

@@ -42,3 +42,13 @@ func tuningFor(m *cluster.Map) tuning {
 		leastLimit: min(max(leastOnAllShards/float64(len(m.Shards)), 2), smallCluster.leastLimit),
 	}
 }
+
+// limitTuning keeps the looser limits for a caller with few calls on each shard. A few slow answers are all that it
+// sees of a shard, and it has no queue there to cut.
+func (c *Coordinator) limitTuning() *tuning {
+	const busyCallsPerShard = 3
+	if len(c.active) < busyCallsPerShard*len(c.shards) {
+		return &smallCluster
+	}
+	return &c.tuning
+}
