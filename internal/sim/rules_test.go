@@ -149,8 +149,9 @@ func TestRuleOnlyAServingHolderVouches(t *testing.T) {
 func TestRuleADuplicateWaitsForTheSync(t *testing.T) {
 	s := newStage(t, 3)
 	hung := s.followers[0]
+	s.Run(time.Second) // the followers come level, so that their replies will fit
 	hangDisk(hung)
-	s.send(nil, s.followers...)
+	s.send(func(*request) {}, s.followers...) // it has a long timeout, and so is still there to be resent
 	s.send(nil, s.followers...)
 	s.Run(3 * time.Millisecond)
 	// A retry is a row of its own. Only a resend finds its very copy pending, and a new link causes one.
