@@ -56,5 +56,9 @@ Seeds are those of the commit of the time.
 Of about 27,000 seeds at `faebf1b` and `b219359`, two failed, and neither with a wrong value. Reading the code to fix them turned up [six ways to a low count](lost-disks.md)
 that no seed had reached. A search is only as good as the faults that it allows itself.
 
+About 100,000 seeds followed, over several commits and with six new kinds. Besides holes in those fixes, they found [a low count on a hot key](hot-keys.md#a-low-count-from-the-order-of-two-tapes),
+[a move that was recorded before it began](placement.md#bugs-found), and slow recoveries with little memory: 3 of about 1,500 `cramped5` seeds. There each recompute waited up to 250 ms
+for an idle save of the applied index. It is now saved at once, and 5,000 seeds passed.
+
 The limit on simultaneous attempts was checked only for stored writes, so it missed that `refused` ones came back with `ok` values. An outside checker saw eight of eight
 attempts on a card read 1, while the nodes were cut from each other. Checked for every write, the limit failed within the first 30 seeds. Such values are now `stale`.
