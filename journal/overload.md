@@ -32,7 +32,7 @@ differed: a p50 of 22 ms against 4.
 ## The collapse after a while
 
 Two minutes of overload on separate machines was worse than any of this. 30 nodes held about 80% of their peak but hadn't recovered 10 s later, and three nodes fell to
-as little as 2,000 a second; [scaling](../docs/scaling.md#overload) has the figures. In a repeat on three nodes, profiles showed 0.3 to 1.0 cores in use and nothing unusual,
+as little as 2,000 a second; they served 20,000 and 31,000 on average. In a repeat on three nodes, profiles showed 0.3 to 1.0 cores in use and nothing unusual,
 while one node had 168,000 pending rows and another's stream was 47 s behind. The disks weren't measured.
 
 It reproduced on one machine, and the metrics showed the cause. The fall began when the live views' memory was full. Recomputes run when a core is idle, which under overload is never,
@@ -56,3 +56,32 @@ All three clusters served 80,000 to 100,000 in the first seconds, before they ow
 The limit took any lasting delay for a queue. On starved cores the fault test's calls were refused within milliseconds, though they had 30 s, and in a test with 120 ms syncs, 88% of light traffic was.
 Now, if answers stay slow at the least limit, up to 150 ms more counts as prompt, and a call with 10 s or more is limited only after the shard itself has refused.
 A first attempt limited a call once answers took a 32nd of its timeout. On one core they did, and the same seed still failed.
+
+## A large cluster
+
+Once [callers no longer throttled themselves](pacing.md#the-caller-was-the-limit), 102 nodes served only 470,000 to 540,000 of 1.7 million a second. Every caller's window piled up on the slowest
+group before the limit began. Its followers pushed up to 8 MB a second to their late leader. Events went unconfirmed, and each shard offered a few rows to every other, at a Raft round each.
+Packets on all nodes doubled. A replica that had stepped aside was also sent calls again and again, since a wait of 32 ms was shorter than the gap between frames.
+
+Each change is for clusters of over 16 nodes. Runs of 6 s on the same machines, in thousands served:
+
+| each on top of the last | of 1,071 offered | of 1,734 |
+| --- | --- | --- |
+| as it was, twice | 665; 721 | 465; 540 |
+| followers push only after 330 ms | 708 | 459 |
+| rows wait 500 ms for confirmations, and those 100 ms for a frame | 858 | 540 |
+| 2 s between rounds of delivery | 906 | 618 |
+| the limit begins after 100 ms of answers that are 40 ms late, and falls to 8 calls | 984 | 755 |
+
+Staggering the followers' pushes made no clear difference to throughput. It was kept because the runs with it mostly had fewer `no_majority` answers.
+
+**At 300 nodes that wasn't enough.** They served 1.5 million a second, and at 1.95 million fell within 10 s to a third of that, and then lower. Packets tripled.
+By arithmetic, 600 shards that each make an offer to every other every 2 s are 600 offers a second on a node; offers weren't counted there. A leader now rests 50 ms for each offer that it has made.
+With that and a longer gap the cluster held 900,000. The price is that after a storm, an `unknown` event can take minutes to reach all its keys.
+Up to 12% of events still timed out, probably on groups that had gone silent, which the limit leaves alone. That is the next thing to look at.
+
+**The tight limit refused light traffic.** A caller with 3,300 events a second sees 27 answers a second from a shard of 600, so two slow ones were enough, and the least limit was 2.
+It now applies only while the caller has three calls in flight for each shard.
+
+The sag of three nodes wasn't cured. Over 70 s, `279d723`'s parent served 39,000 and 37,000, and `d70f173` 40,000 and 30,000 on the same machines.
+At `b219359`, other machines had served 35,000 over 90 s and 33,000 over 150 s.

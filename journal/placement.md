@@ -95,10 +95,10 @@ On paper, but for the map's size and the planning time.
 
 1. **Frames stop coalescing.** A coordinator with 200 µs of events at 100,000 a second has 20 events, or 300 parts, for 1,000 nodes. Nearly
    every part is then its own write, read and wake-up: 15 of each an event. It did break first, at 30 nodes, and [pacing](pacing.md) trades it for latency:
-   the gap between flushes would reach its cap of 50 ms. The slowest group of three then sets the rate, since seats aren't weighted by speed.
+   the gap between flushes reaches its cap at 300. The slowest group of three then sets the rate, since seats aren't weighted by speed.
 2. **Links of coordinators.** A lane links to every node. If all nodes take HTTP requests, each has 2,000 sockets, and so few calls for each
    that none share a frame. A few busy nodes should take them instead.
-3. **Forwarding under overload.** Late confirmations turn one event into up to 20 offers between arbitrary nodes, each perhaps on a new link.
+3. **Forwarding under overload.** Late confirmations turn one event into up to 20 offers between arbitrary nodes, each perhaps on a new link. It [broke at 300](overload.md#a-large-cluster).
 4. **Whole maps.** A map is 28 KB at 300 nodes and 94 KB at 1,000, before features. Each version goes whole to every node and down every
    coordinator's link: 94 MB for each lane. Maps are made at most every 3 s there, but differences would be needed. The control
    shard's log also keeps every version.

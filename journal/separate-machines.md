@@ -45,7 +45,7 @@ with TLS, under `fault-test record` at 600 requests a second and `load` at 1,000
 | Two power cuts of one node, three of all nodes (two lost the witnesses, one of those during a drain), and a split into two and two. Three features were changed and backfilled 11 times meanwhile | 41,765 | All 13 exercised checks pass. Two more changes failed at once, since their node was down |
 
 Both audits were clean, over 716,118 and 1,624,563 buckets, and `load` found no wrong answer. Wiped or full disks, packet loss and clocks weren't repeated.
-Three of the nodes then took [lasting overload](../docs/scaling.md#overload), without TLS.
+Three of the nodes then took [lasting overload](overload.md#a-large-cluster), without TLS.
 
 ## Scale
 
@@ -54,7 +54,12 @@ Current figures are in [scaling](../docs/scaling.md). The first attempt, at `751
 [Pacing](pacing.md) and [limits for each shard](overload.md) followed. The nodes got faster over the same time, and the machines were others, so the gain isn't all theirs.
 
 At `57d79f5`, saturation was 74,000 and 48,500 on 3 nodes, 344,000 and 339,000 on 30, and 543,000 on 78: the same 6,960 a node as later on 102.
-Requests for 300 machines were refused, and the most that could be had for nodes was 109.
+Requests for 300 machines were refused then. At `4da97c5`, it was 45,000 to 53,000 on 3 nodes, 304,000 to 352,000 on 30, and 710,000 on 102.
+78 nodes at `4d1645f` held the full data set. They answered all of 168,800 events/s through the loss of a zone, and 96% of 503,800. An emptied node of 4.5 GiB was ready after 161 s.
+Those runs divided ok answers by the time until the last one came; the current ones divide by the time that load was offered, which gives up to a seventh more where a call timed out.
+
+The full data set then ran on 300. The fault test's recorder had exported a whole cluster to find its own events, which would have taken far longer than its patience of 2 minutes.
+With `export --id-prefix` the replicas do the selecting, and its two exports of the log and final reads took 32 s.
 
 One ladder on 102 nodes was void. A node started while the previous cluster still ran, was told that it was no member, and exited. Its two partners couldn't found their shards,
 so 14% of answers were `catching_up`, and the cluster saturated at 391,000.
