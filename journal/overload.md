@@ -78,7 +78,7 @@ Staggering the followers' pushes made no clear difference to throughput. It was 
 **At 300 nodes that wasn't enough.** They served 1.5 million a second, and at 1.95 million fell within 10 s to a third of that, and then lower. Packets tripled.
 By arithmetic, 600 shards that each make an offer to every other every 2 s are 600 offers a second on a node; offers weren't counted there. A leader now rests 50 ms for each offer that it has made.
 With that and a longer gap the cluster held 900,000. The price is that after a storm, an `unknown` event can take minutes to reach all its keys.
-Up to 12% of events still timed out, probably on groups that had gone silent, which the limit leaves alone. That is the next thing to look at.
+Up to 10% of events still timed out, probably on groups that had gone silent, which the limit leaves alone. That is the next thing to look at.
 
 **The tight limit refused light traffic.** A caller with 3,300 events a second sees 27 answers a second from a shard of 600, so two slow ones were enough, and the least limit was 2.
 It now applies only while the caller has three calls in flight for each shard.

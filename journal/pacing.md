@@ -44,8 +44,8 @@ Ok answers a second for each of 102 nodes, in runs of 6 s. Rows come from differ
 
 | caller, each on top of the last | at 9,000 to 10,500 offered | at 17,000 |
 | --- | --- | --- |
-| as it was | 5,900 | 5,400 |
-| batches three times as large, on one lane | 5,000, on cold machines | 6,700 |
+| as it was | 6,000 | 5,400 |
+| batches three times as large, on one lane | 5,800, on cold machines | 6,800 |
 | a backlog leaves as fast as the window allows (`279d723`) | 8,900 | 7,200 |
 | a trailing follower is left out (`38fcad7`) | 8,800 to 9,800 | 7,600 to 9,300 |
 | two lanes, and a window of three batches | 6,500 to 7,100 | 4,600 to 5,300 |
