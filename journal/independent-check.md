@@ -86,3 +86,62 @@ That broke "addresses always follow `--peers`" in [operations](../docs/operation
 ### At `c1e9bae`
 
 That commit fixes it, and the staged write is now `unknown`. The whole check was run once more, unchanged: all 11 runs passed, with 4,545,625, 21,710,369, 26,415,987, 3,082,696 and 1,046,841 things checked in the rows above.
+
+## The final check
+
+A third model wrote another recorder and checker, from the docs, the `.proto` file and the Go client's documentation. They aren't in the repository.
+**No run had a wrong count or lost an acknowledged event.** What failed was the limit on simultaneous attempts, one age, and availability.
+
+### Method
+
+| part | how |
+| --- | --- |
+| Traffic | An open loop over HTTP, batches, gRPC, its stream and the Go client, always under TLS, mostly 300 to 1,100 calls a second. Retries, differing copies, late and early events, hot keys, bursts and strict calls |
+| Judging | Each value is held to what was acknowledged before its call and sent before its reply. On many cards each amount is another power of two, so a sum names the very events that it counted. At the end every key is read, and again after a replay of the export and a recompute |
+| Partitions on one machine | Each node has a network namespace, behind a router that drops packets silently. So the Go client is cut off too |
+| 16 scenarios on 3 to 18 nodes | Every fault of one node; majorities killed, rebooted, emptied or full; overlapping faults; overload; joining, draining, replacing and removing; zone outages; no control majority; five seats; erasure, gaps and a restore. Eight have backfills and imports under load |
+| Separate machines | Five nodes of 2 cores for 185 s, while a node is drained and undrained, features are backfilled and history is imported. Nine faults of one node, among them three power cuts, 20% loss, a slow disk and a clock 20 s behind. Then a five-way split and four power cuts of all, one during a split |
+| `available` | A call with a 5 s timeout, not through a faulty node, must be stored and `ok` unless a majority is faulty. On separate machines the cluster has 8 s to recover from that |
+| The checker itself | It caught each of 22 small changes to a clean record |
+
+Three of its own checks were wrong, and were replaced. It expected a negative `last_seen` for an event dated ahead, where the product gives 0 and the docs now say so.
+It took an `undrain` that changed nothing for a change made without a control majority. And one placement left no way to stop only the control shard.
+
+### Findings
+
+| finding | how it showed | outcome |
+| --- | --- | --- |
+| Writes that no majority stored had `ok` values, so 8 attempts on a card all saw 1 | A Go client that reached three nodes which were cut from each other; two full disks | Fixed in `42628a5`: they are `stale` |
+| After a split and a power cut of all, shards stayed down for 10 s or more with every node running | First on separate machines, then on one | `ce282f8` cured it on one machine. **It remains on saturated ones**: see below |
+| A drain called off a move that the shard had finished. Callers didn't know the new holder, so one more fault flagged the shard | Once among random faults, then in all 7 runs that aimed at it | Fixed in `41d9444` |
+| An `overloaded` value had an age of -63 ms | Once | Fixed in `e864877` |
+| On saturated cores, calls with 5 s to spare are refused as `overloaded` within milliseconds | Whenever CPU ran short, at times without a fault | Open |
+| `fault-test` picks ports that the kernel may give to outgoing connections. A restarted node found its port taken, and `recovers` failed | On a machine whose ephemeral ports begin at 16384 | Open; `--port` avoids it |
+
+### Results
+
+Each column is one run. `d70f173` differs from `e864877` only for clusters of over 16 nodes.
+
+| checked | scenarios at `e864877`, up to three on 4 cores | scenarios at `d70f173`, 4 cores each | separate machines at `d70f173`, 1,100 calls a second | the same at 500 |
+| --- | --- | --- | --- | --- |
+| acknowledged writes found in the log | 461,492 | 387,681 | 117,430 | 72,489 |
+| refused writes absent from it | 44,294 | 49,040 | 15,870 | 3,614 |
+| calls to a minority, none stored or `ok` | 15,949 | 18,338 | 3,800 | 1,707 |
+| `ok` values under load | 7,700,112 | 5,990,849 | 2,066,639 | 1,176,923 |
+| `stale` values, true to their age | 565,589 | 527,032 | 105,306 | 48,507 |
+| values after healing | 1,812,317 | 1,720,472 | 393,274 | 244,470 |
+| closed buckets | 1,044,023 | 902,827 | 302,997 | 172,530 |
+| bursts within their limit | 2,831 | 2,359 | 843 | 366 |
+| **failures of `available`** | **16,202** of 271,344 | 0 of 184,583 | **2,637** of 86,234 | 0 of 38,990 |
+
+**The first column failed** in 7 scenarios, on a machine with a load average of 30, where their median call took 18 to 78 ms. In one, six nodes with five seats
+hadn't recovered 60 s after two were emptied during a drain and a backfill, so its log wasn't checked. Starved cores are the likely cause:
+run one at a time on the same four cores, those seven passed, as they did in the second column.
+
+**The third column failed** with the nodes at about 90% CPU. 719 calls were flagged while at most one node was faulty, mostly as `overloaded`. The other 1,918 came over 8 s after a power cut of all.
+Ten seconds after the last, a fifth of the values were still `catching_up`, and the cluster was whole 8 s after the load stopped. The fourth column was run to tell load from a defect:
+on the same machines, recovery took 2 to 6 s. At `b4f1016`, faster machines at 1,100 calls a second flagged nothing through the faults of one node, and 1,095 calls after the power cuts.
+
+`velocity fault-test --tls` passed with 3 nodes at both commits, and with 7 nodes and five seats at `e864877`. At `d70f173` the latter failed on the taken port, and passed with the same seed and `--port`.
+
+Not checked: the 2 ms, idle cost, more than 18 nodes, clocks that run ahead, torn or failed writes other than by a power cut, Parquet and CSV, revoked tokens, the status page and the deployment packages.
