@@ -70,6 +70,9 @@ That still missed 2%, so a second round counted context switches: 450 a second o
 | A resting node ticks only to beat, and its own pool no longer asks another node for the map four times a second | 1.5 to 1.7 | 2.3 to 2.5 |
 | All nodes report on the second (side by side with the row above, which then gave 1.8 to 2.0) | | 1.6 to 1.8 |
 
+On a busy machine `4d1645f` then read 1.5, 1.1, 0.9 and 0.8 for the median of 3, 12, 30 and 300 nodes, and the target seemed met. On an idle one, `02f3334` and `d70f173` in turn both read 1.9 to 2.4 for three nodes.
+So the changes between them aren't the cause; probably a wake-up costs more on a core that was asleep.
+
 The resting tick did nothing at first, because its test for a pending election was always true on a leader. An execution trace showed that, and the map requests.
 
 ## Bugs found

@@ -19,8 +19,9 @@ const (
 	defaultNodes  = 3
 	maxPort       = 65535
 	// Free ports are sought below the kernel's range for outgoing connections, which could take a dead node's port.
-	firstFreePort = 10000
-	freePorts     = 10000
+	// On some machines that starts at 16384.
+	firstFreePort = 8000
+	freePorts     = 8000
 )
 
 // A layout is what a folder remembers of its cluster.
