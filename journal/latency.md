@@ -72,5 +72,5 @@ A miss that was prefetched in a batch costs 13 to 20 ns here, and one that wasn'
 An event costs a node about 11 µs to serve, 4 to apply, 4 to recompute, and 6 in system calls and page faults, and within each the profile is flat.
 Reaching 500,000 events/s needs 9 in all, which is a different design, not more tuning. Not built:
 
-- A third replica that only stores, about 8% by the profile.
+- A third replica that only stores, about 8% by the profile. [It was built later](sustaining-the-peak.md).
 - Snapshots sent ahead of the sync, which would take the merge off the path and double the replies.
