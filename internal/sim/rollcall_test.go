@@ -174,9 +174,45 @@ func loseADiskDuringAResume(t *testing.T, lost byte) {
 	s.mustWait(t)
 }
 
+// The spare node hands its seat back. The log doesn't reach its successor, so the handover must wait.
+func TestRuleAResumeUsesTheLogOfAHolderThatIsHandingOver(t *testing.T) {
+	s := newStage(t, 3)
+	s.beginHandingBack(t)
+	s.hinderKind(hindrance{to: s.followers[0], kind: raftMessage})
+	s.storeOn(t, s.leader, s.spare)
+	s.Run(2500 * time.Millisecond)
+	if s.spare.seesHolder(s.followers[0]) {
+		t.Error("the seat was handed to a replica that lacks the log")
+	}
+	s.resumeWithoutTheLeadersDisk()
+}
+
 // The spare node hands its seat back, and knows that its successor has drained. The successor hasn't heard.
 func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
 	s := newStage(t, 3)
+	returning := s.followers[0]
+	s.beginHandingBack(t)
+	s.hinderKind(hindrance{to: returning, kind: raftMessage, delay: 400 * time.Millisecond})
+	s.storeOn(t, s.leader, s.spare)
+	if !s.RunUntil(func() bool { return s.spare.seesHolder(returning) }, 10*time.Second) {
+		t.Fatal("the seat wasn't handed back")
+	}
+	s.Run(300 * time.Millisecond)
+	if returning.seesHolder(returning) {
+		t.Fatal("the successor knows that it has drained")
+	}
+	s.resumeWithoutTheLeadersDisk()
+}
+
+// seesHolder reports whether a node's replica of shard 0 has another as the drained holder of a seat.
+func (m *machine) seesHolder(holder *machine) bool {
+	return slices.Contains(m.node.Replica(0).Status().Holders, holder.id)
+}
+
+// beginHandingBack moves the first follower's seat to the spare node, and returns once that follower is its learner again.
+// From then on the log doesn't reach the other follower.
+func (s *stage) beginHandingBack(t *testing.T) {
+	t.Helper()
 	returning, third := s.followers[0], s.followers[1]
 	status := func(m *machine) shard.Status { return m.node.Replica(0).Status() }
 	s.handOverUnrecorded(t)
@@ -193,13 +229,9 @@ func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
 		t.Fatal("the first holder never became a learner")
 	}
 	s.Run(30 * time.Millisecond)
-	s.hinderKind(hindrance{to: returning, kind: raftMessage})
-	s.storeOn(t, s.leader, s.spare)
-	s.Run(2500 * time.Millisecond)
-	if holders := status(s.spare).Holders; !slices.Contains(holders, returning.id) {
-		t.Fatalf("the seat wasn't handed back: %v", holders)
-	}
+}
 
+func (s *stage) resumeWithoutTheLeadersDisk() {
 	for _, m := range s.machines {
 		m.cutPower()
 	}
@@ -209,4 +241,28 @@ func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
 		m.start()
 	}
 	s.readFrom(12*time.Second, s.machines...)
+}
+
+// A resume leaves out a holder whose successor has drained, so its log must not be the second copy of anything.
+func TestRuleAnOldHolderCommitsNothingThatItsSuccessorLacks(t *testing.T) {
+	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 7, Shards: 2})
+	s.moveToSpare(s.followers[0])
+	s.awaitUnsettled(s.leader.id)
+	s.hinderKind(hindrance{from: s.spare, kind: beatMessage}) // so it gets no vote
+	s.awaitServing(t, s.spare)
+	s.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
+	s.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
+	s.callers[0].reachOnly(s.leader)
+	for range 10 {
+		s.ledger.addGroup()
+		s.write(s.callers[0])
+	}
+	s.Run(750 * time.Millisecond) // the leader delivers what it commits to the other shard
+
+	s.callers[0].reachOnly()
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	s.leader.wipe()
+	s.Run(7 * time.Second) // the caller gives up
 }

@@ -25,7 +25,13 @@ type stage struct {
 
 func newStage(t *testing.T, seats int) *stage {
 	t.Helper()
-	s := &stage{world: calmWorldOf(t, Options{Seed: 1, Seats: seats, Nodes: seats + 1, Shards: 1})}
+	return newStageOf(t, Options{Seed: 1, Seats: seats, Nodes: seats + 1, Shards: 1})
+}
+
+// newStageOf casts the nodes by their part in the first shard.
+func newStageOf(t *testing.T, options Options) *stage {
+	t.Helper()
+	s := &stage{world: calmWorldOf(t, options)}
 	s.gentle = false
 	placed := s.layout.Shards[0].Seats
 	for _, m := range s.machines {
