@@ -134,6 +134,12 @@ func ReadCopyID(raw []byte) CopyID {
 // Bytes returns the encoding.
 func (e *Event) Bytes() []byte { return e.raw }
 
+// Content returns the encoded time, type and fields.
+func (e *Event) Content() []byte {
+	_, at := uvarintAt(e.raw, prefixSize)
+	return e.raw[at:e.idAt]
+}
+
 // Present returns the fields that the event has.
 func (e *Event) Present() FieldMask { return e.Identifiers | e.Integers | e.Labels }
 

@@ -200,6 +200,22 @@ func TestARestoredClusterKnowsWhatItsSourceLackedAndErased(t *testing.T) {
 	}
 }
 
+func TestAnErasedClustersOwnExportAddsNoRows(t *testing.T) {
+	node := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0]
+	events := daily(3)
+	for i := range events {
+		events[i].Fields = map[string]any{"card": "c", "device": "d"}
+	}
+	velocity(t, node, "import", writeLines(t, events))
+	velocity(t, node, "erase", "card=c", "--yes")
+	backup := filepath.Join(t.TempDir(), "backup.jsonl")
+	velocity(t, node, "export", "events", "-o", backup)
+	velocity(t, node, "import", backup)
+	if rows := exportedEvents(t, node); len(rows) != len(events) {
+		t.Errorf("%d events were exported as\n%s", len(events), rows)
+	}
+}
+
 func TestAnImportSurvivesLosingANode(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{Nodes: 3})
 	const events = 50_000

@@ -25,23 +25,33 @@ type deduper struct {
 	limit  int
 	emit   func(*event.Event) error
 	seen   map[event.CopyID]struct{}
-	seed   maphash.Seed
+	seed   maphash.Seed // splits the files, anew at each level
 	spills [spillFiles]*spill
+
+	contentSeed maphash.Seed
 }
 
 func newDeduper(limit int, emit func(*event.Event) error) *deduper {
-	return &deduper{limit: limit, emit: emit, seen: map[event.CopyID]struct{}{}, seed: maphash.MakeSeed()}
+	return &deduper{limit: limit, emit: emit, seen: map[event.CopyID]struct{}{}, seed: maphash.MakeSeed(), contentSeed: maphash.MakeSeed()}
+}
+
+// identify goes by what the row will say. An event that has lost a field to an erasure still has its first CopyID.
+func (d *deduper) identify(e *event.Event) event.CopyID {
+	id := e.Copy
+	id.Variant = uint32(maphash.Bytes(d.contentSeed, e.Content()))
+	return id
 }
 
 func (d *deduper) add(e *event.Event) (err error) {
-	if _, seen := d.seen[e.Copy]; seen {
+	id := d.identify(e)
+	if _, seen := d.seen[id]; seen {
 		return nil
 	}
 	if len(d.seen) < d.limit {
-		d.seen[e.Copy] = struct{}{}
+		d.seen[id] = struct{}{}
 		return d.emit(e)
 	}
-	i := maphash.Comparable(d.seed, e.Copy) % spillFiles
+	i := maphash.Comparable(d.seed, id) % spillFiles
 	if d.spills[i] == nil {
 		if d.spills[i], err = newSpill(); err != nil {
 			return err
