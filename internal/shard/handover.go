@@ -1,9 +1,6 @@
 package shard
 
-import (
-	"bytes"
-	"time"
-)
+import "time"
 
 // handOver proposes the seat entry, and reports whether it did. The seat is then out of service until it has drained.
 // So the others must have answered just now, a running holder's successor must be level, and nothing may wait for an election.
@@ -23,21 +20,6 @@ func (r *Replica) handOver(seat int, claimant *peer) bool {
 		return true
 	}
 	return false
-}
-
-// Successor goes by the log's end, since others may apply a seat entry, and drain the seat, before the leader has.
-func (r *machine) Successor(voter uint64) (learner uint64, passing bool) {
-	for i := range r.state.Seats {
-		if s := &r.state.Seats[i]; s.Voter == voter {
-			return s.Learner, s.Holder != voter || s.Learner != 0 && r.group.AnyUnapplied(givesSeat(i))
-		}
-	}
-	return 0, false
-}
-
-func givesSeat(seat int) func(entry []byte) bool {
-	prefix := encodeEntry(seatEntry, uint64(seat))
-	return func(entry []byte) bool { return bytes.HasPrefix(entry, prefix) }
 }
 
 // yieldLead passes the lead to the serving voter that has most of the log.

@@ -16,6 +16,7 @@ import (
 // The replica with the most complete log sends a ballot. Each of the others grants it if its own log is no more complete,
 // and takes a new Raft id. With all grants, the founder appends a founding entry that seats those ids, and is the only
 // one that may stand for election until that entry is applied. All then drain for each other before any serves.
+// A founder without a seat votes, as one more member, only until then.
 
 const (
 	// ballotPause lets one attempt finish before another starts.
@@ -179,6 +180,9 @@ func (r *Replica) found(own *ownBallot) {
 			members.Voters = append(members.Voters, own.grants[node])
 		}
 	}
+	if !slices.Contains(members.Voters, r.id) {
+		members.Voters = append(members.Voters, r.id)
+	}
 	r.group.Promise(own.term, encodeEntry(foundingEntry, fields...))
 	r.restartGroup(members)
 	r.ballots.foundingAt, r.ballots.at, r.ballots.riskUntil = r.group.Position().Last, r.Host.Now(), 0
@@ -202,9 +206,9 @@ func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
 		r.state.checkDrained(seat, index)
 	}
 	switch {
-	case index == r.ballots.foundingAt:
+	case index == r.ballots.foundingAt && r.state.votes(r.id):
 		r.ballots.foundingAt = 0
-	case index > r.ballots.foundingAt:
+	case index >= r.ballots.foundingAt:
 		r.ballots.foundingAt = 0
 		r.restartGroup(r.state.members())
 	}

@@ -55,9 +55,15 @@ func (roll rollCall) count(matches func(*peer) bool) (n int) {
 	return n
 }
 
-// founder returns the holder with the most complete log. Ties go to the first seat, whose node differs from shard to shard.
+// founder returns the replica with the most complete log. Ties go to the first seat, whose node differs from shard to shard.
+// It may get no seat: a voter whose seat is changing hands can have the only copy of a committed entry that is left.
 func (roll rollCall) founder(holders []cluster.NodeID) (best *peer) {
-	for _, node := range holders {
+	var nodes []cluster.NodeID
+	for _, p := range roll.present {
+		nodes = append(nodes, p.node)
+	}
+	slices.Sort(nodes)
+	for _, node := range slices.Concat(holders, nodes) {
 		for _, p := range roll.present {
 			if p.node == node && (best == nil || best.end.before(p.end)) {
 				best = p

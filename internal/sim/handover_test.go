@@ -102,3 +102,23 @@ func TestAFounderThatRebootsGetsItsSeatBackThoughTheSeatIsToMove(t *testing.T) {
 	s.Run(time.Second)
 	cutPower(leaving)()
 }
+
+func TestAShardRecoversFromTwoRebootsJustBeforeAHandover(t *testing.T) {
+	startMove := func(t *testing.T) *stage {
+		s := newStage(t, 3)
+		s.network.hindered = nil
+		s.moveToSpare(s.followers[0])
+		return s
+	}
+	rehearsal := startMove(t)
+	rehearsal.awaitUnsettled(rehearsal.leader.id)
+	handover := rehearsal.Now()
+	for early := time.Duration(0); early <= 3*time.Millisecond; early += 250 * time.Microsecond {
+		t.Run(early.String(), func(t *testing.T) {
+			s := startMove(t)
+			s.Run(handover - early - s.Now())
+			cutPower(s.spare)()
+			cutPower(s.followers[1])()
+		})
+	}
+}

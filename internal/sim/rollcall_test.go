@@ -174,45 +174,9 @@ func loseADiskDuringAResume(t *testing.T, lost byte) {
 	s.mustWait(t)
 }
 
-// The spare node hands its seat back. The log doesn't reach its successor, so the handover must wait.
-func TestRuleAResumeUsesTheLogOfAHolderThatIsHandingOver(t *testing.T) {
-	s := newStage(t, 3)
-	s.beginHandingBack(t)
-	s.hinderKind(hindrance{to: s.followers[0], kind: raftMessage})
-	s.storeOn(t, s.leader, s.spare)
-	s.Run(2500 * time.Millisecond)
-	if s.spare.seesHolder(s.followers[0]) {
-		t.Error("the seat was handed to a replica that lacks the log")
-	}
-	s.resumeWithoutTheLeadersDisk()
-}
-
 // The spare node hands its seat back, and knows that its successor has drained. The successor hasn't heard.
 func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
 	s := newStage(t, 3)
-	returning := s.followers[0]
-	s.beginHandingBack(t)
-	s.hinderKind(hindrance{to: returning, kind: raftMessage, delay: 400 * time.Millisecond})
-	s.storeOn(t, s.leader, s.spare)
-	if !s.RunUntil(func() bool { return s.spare.seesHolder(returning) }, 10*time.Second) {
-		t.Fatal("the seat wasn't handed back")
-	}
-	s.Run(300 * time.Millisecond)
-	if returning.seesHolder(returning) {
-		t.Fatal("the successor knows that it has drained")
-	}
-	s.resumeWithoutTheLeadersDisk()
-}
-
-// seesHolder reports whether a node's replica of shard 0 has another as the drained holder of a seat.
-func (m *machine) seesHolder(holder *machine) bool {
-	return slices.Contains(m.node.Replica(0).Status().Holders, holder.id)
-}
-
-// beginHandingBack moves the first follower's seat to the spare node, and returns once that follower is its learner again.
-// From then on the log doesn't reach the other follower.
-func (s *stage) beginHandingBack(t *testing.T) {
-	t.Helper()
 	returning, third := s.followers[0], s.followers[1]
 	status := func(m *machine) shard.Status { return m.node.Replica(0).Status() }
 	s.handOverUnrecorded(t)
@@ -229,9 +193,13 @@ func (s *stage) beginHandingBack(t *testing.T) {
 		t.Fatal("the first holder never became a learner")
 	}
 	s.Run(30 * time.Millisecond)
-}
+	s.hinderKind(hindrance{to: returning, kind: raftMessage})
+	s.storeOn(t, s.leader, s.spare)
+	s.Run(2500 * time.Millisecond)
+	if holders := status(s.spare).Holders; !slices.Contains(holders, returning.id) {
+		t.Fatalf("the seat wasn't handed back: %v", holders)
+	}
 
-func (s *stage) resumeWithoutTheLeadersDisk() {
 	for _, m := range s.machines {
 		m.cutPower()
 	}
@@ -243,22 +211,44 @@ func (s *stage) resumeWithoutTheLeadersDisk() {
 	s.readFrom(12*time.Second, s.machines...)
 }
 
-// A resume leaves out a holder whose successor has drained, so its log must not be the second copy of anything.
-func TestRuleAnOldHolderCommitsNothingThatItsSuccessorLacks(t *testing.T) {
+// The new holder keeps the seat in a resume, while only the old one's log has what the leader delivered to another shard.
+func TestRuleAResumeUsesTheLogOfAVoterWithoutASeat(t *testing.T) {
+	s := handOverWithoutAVote(t)
+	s.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
+	s.deliverAndLoseTheLeadersDisk()
+}
+
+// The same, when the seat has gone back to the old holder, which has yet to drain.
+func TestRuleAResumeUsesTheLogOfAVoterThatIsGettingItsSeatBack(t *testing.T) {
+	s := handOverWithoutAVote(t)
+	callOffMoves(s.leader)
+	s.hinderKind(hindrance{from: s.followers[1], kind: proposalMessage}) // its marker is late
+	if !s.RunUntil(func() bool { return !slices.Contains(s.leader.node.Replica(0).Status().Holders, s.spare.id) }, 5*time.Second) {
+		t.Fatal("the seat wasn't handed back")
+	}
+	s.deliverAndLoseTheLeadersDisk()
+}
+
+// handOverWithoutAVote moves the first follower's seat to the spare node, whose beats are lost. A second shard has other nodes.
+func handOverWithoutAVote(t *testing.T) *stage {
+	t.Helper()
 	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 7, Shards: 2})
 	s.moveToSpare(s.followers[0])
 	s.awaitUnsettled(s.leader.id)
-	s.hinderKind(hindrance{from: s.spare, kind: beatMessage}) // so it gets no vote
+	s.hinderKind(hindrance{from: s.spare, kind: beatMessage})
 	s.awaitServing(t, s.spare)
-	s.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
+	return s
+}
+
+// deliverAndLoseTheLeadersDisk has the leader commit events without the second follower, and deliver them to the other shard.
+func (s *stage) deliverAndLoseTheLeadersDisk() {
 	s.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
 	s.callers[0].reachOnly(s.leader)
 	for range 10 {
 		s.ledger.addGroup()
 		s.write(s.callers[0])
 	}
-	s.Run(750 * time.Millisecond) // the leader delivers what it commits to the other shard
-
+	s.Run(750 * time.Millisecond)
 	s.callers[0].reachOnly()
 	for _, m := range s.machines {
 		m.cutPower()

@@ -22,23 +22,27 @@ const (
 // passes those on at once. Once that memory is full, unknown copies wait in temporary files, split by a hash so that
 // equal ones share a file, and finish treats each file the same way.
 type deduper struct {
-	limit  int
-	emit   func(*event.Event) error
-	seen   map[event.CopyID]struct{}
-	seed   maphash.Seed // splits the files, anew at each level
-	spills [spillFiles]*spill
-
-	contentSeed maphash.Seed
+	limit    int
+	identify func(*event.Event) event.CopyID
+	emit     func(*event.Event) error
+	seen     map[event.CopyID]struct{}
+	seed     maphash.Seed // splits the files, anew at each level
+	spills   [spillFiles]*spill
 }
 
-func newDeduper(limit int, emit func(*event.Event) error) *deduper {
-	return &deduper{limit: limit, emit: emit, seen: map[event.CopyID]struct{}{}, seed: maphash.MakeSeed(), contentSeed: maphash.MakeSeed()}
+func newDeduper(limit int, identify func(*event.Event) event.CopyID, emit func(*event.Event) error) *deduper {
+	return &deduper{limit: limit, identify: identify, emit: emit, seen: map[event.CopyID]struct{}{}, seed: maphash.MakeSeed()}
 }
 
-// identify goes by what the row will say. An event that has lost a field to an erasure still has its first CopyID.
-func (d *deduper) identify(e *event.Event) event.CopyID {
+// asStored identifies a copy whether or not an erasure has taken a field from it.
+func asStored(e *event.Event) event.CopyID { return e.Copy }
+
+var contentSeed = maphash.MakeSeed()
+
+// asWritten identifies a copy by the fields that it has left.
+func asWritten(e *event.Event) event.CopyID {
 	id := e.Copy
-	id.Variant = uint32(maphash.Bytes(d.contentSeed, e.Content()))
+	id.Variant = uint32(maphash.Bytes(contentSeed, e.Content()))
 	return id
 }
 

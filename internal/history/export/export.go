@@ -70,14 +70,19 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if o.Format == Parquet {
 		rows = newEventParquet(out, x.layout, note)
 	}
-	distinct := newDeduper(copiesInMemory, func(e *event.Event) error {
+	write := func(e *event.Event) error {
 		if !transfer.Describes(x.layout.Features, e) {
 			return errors.New("the features changed during the export; run it again")
 		}
 		x.summary.Rows++
 		return rows.write(e)
-	})
+	}
+	distinct, alike := newDeduper(copiesInMemory, asStored, write), newDeduper(copiesInMemory, asWritten, write)
 	defer distinct.discard()
+	defer alike.discard()
+	if x.layout.Tombstones.Len() > 0 { // a copy that has lost a field may now equal another
+		distinct.emit = alike.add
+	}
 	// Shards can be deduplicated apart only until new definitions, or an erased key, give some copy a second home.
 	oneHomeEach := x.layout.Features.Version == 1 && x.layout.Tombstones.Len() == 0
 	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
@@ -93,7 +98,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		return err
 	})
 	if err == nil {
-		err = distinct.finish()
+		err = errors.Join(distinct.finish(), alike.finish())
 	}
 	if err != nil {
 		return x.summary, err

@@ -108,7 +108,7 @@ func (g *Group) applyNext() bool {
 func (g *Group) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {
 		if m.GetTo() == g.id {
-			g.stepRaft(m)
+			_ = g.raft.Step(m) // a replica that was removed meanwhile ignores its own acknowledgements
 		} else {
 			g.send(m)
 		}

@@ -49,8 +49,6 @@ type Machine interface {
 	SendRaft(to uint64, message Message)
 	// SendRebase tells a member that the log now starts after index, which the member may not have reached.
 	SendRebase(to, index, term uint64)
-	// Successor reports whether a voter is passing its place on, and to which learner, if there is one at the moment.
-	Successor(voter uint64) (learner uint64, passing bool)
 	// Failed reports that the group has stopped.
 	Failed(error)
 	// ReadFailed reports that old entries couldn't be read for a member. The group goes on.
@@ -88,7 +86,6 @@ type Group struct {
 
 	writer   writer
 	laggards map[uint64]*laggard
-	withheld []withheld
 }
 
 // Open reads the uncommitted end of the log. It blocks, and takes no lock. Call Restart next.
@@ -106,7 +103,7 @@ func (g *Group) Restart(id uint64, members Members) {
 		g.writer.dirty = true
 	}
 	g.id, g.applyQueue, g.deferred, g.laggards = id, nil, nil, map[uint64]*laggard{}
-	g.writer.responses, g.withheld = nil, nil
+	g.writer.responses = nil
 	g.tail.members = members
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: id, Storage: g.tail, Applied: g.tail.applied, Logger: quietLogger{},
@@ -223,8 +220,8 @@ func (g *Group) Step(message Message) {
 		return
 	}
 	g.skipConflict(m)
-	g.stepRaft(m)
-	g.repeatWithheld()
+	// Raft rejects only messages from members that it doesn't know.
+	g.contain(func() { _ = g.raft.Step(m) })
 	if g.stopped {
 		return
 	}
