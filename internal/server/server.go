@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
+	if err := s.syncExistingFiles(); err != nil {
+		return fmt.Errorf("%s: %w", s.DataDir, err)
+	}
 	first, err := s.join(ctx)
 	if err != nil {
 		return err
@@ -106,6 +110,15 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s.serve(ctx, listener)
 	return s.node.Close()
+}
+
+// syncExistingFiles covers a folder that was just copied into place, which a power cut could otherwise still tear.
+func (s *server) syncExistingFiles() error {
+	const onlyTheLock = 1
+	if entries, err := os.ReadDir(s.DataDir); err != nil || len(entries) <= onlyTheLock {
+		return err
+	}
+	return vfs.SyncFileSystem(s.DataDir)
 }
 
 func (s *server) listen() (net.Listener, error) {

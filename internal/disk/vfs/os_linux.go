@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -77,4 +78,14 @@ func (f *osFile) WriteBack(offset, length int64) {
 
 func (f *osFile) Evict() {
 	_ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) // fails only where there is no cache
+}
+
+// SyncFileSystem makes all that was written to a folder's file system durable, whoever wrote it.
+func SyncFileSystem(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(f.Fd())))
 }

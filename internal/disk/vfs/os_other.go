@@ -11,3 +11,6 @@ func (*osFile) WriteBack(int64, int64)           {}
 func (*osFile) ReadSoon(int64, int64)            {}
 func (*osFile) ExpectRandomReads()               {}
 func (*osFile) Evict()                           {}
+
+// SyncFileSystem does nothing here.
+func SyncFileSystem(string) error { return nil }
