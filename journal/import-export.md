@@ -54,6 +54,9 @@ Sorting outside memory would delay the first row until the last was read. The ex
 what fits, and splits the rest over temporary files by hash. That also lets it switch replica in the middle of a shard.
 Buckets have no such identity across replicas, so a bucket stream that breaks after its first row fails the export.
 
+An erasure takes a field from a copy and leaves its identity, while importing that scrubbed row makes a new one. So a cluster that imported its own export then exported such rows twice.
+Identifying copies by content alone (`713db32`) repeated a copy that was erased between two reads of it. After an erasure, rows now pass both sets in turn, for twice the memory.
+
 ## Found by running rewritten sample files
 
 114 variants of one CSV and one JSON Lines sample. Lines that end in a lone carriage return were refused, and are

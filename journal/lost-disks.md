@@ -31,8 +31,27 @@ were founded and gave up for ever; the founding entry now says which seats were 
 and its vote kept the shard from resuming. Later, `handover3` 6003523 waited for a new holder's lost disk, although the
 most complete log had no marker for it, which proves that it never served.
 
-One case is known only on paper. Once a new holder says that it has drained, the old one is left out of a resume, though it may be the only disk with a committed tail. Acknowledged events are
-still pending elsewhere. But an unacknowledged event in that tail, already delivered to its other shards, would count on only some keys. It takes a power cut and the loss of the leader's disk, within the milliseconds before a promotion.
+## The best log may have no seat
+
+Once a new holder says that it has drained, the old one gets no seat in a resume, though it still votes and may be the only disk left with a committed tail. Acknowledged events are
+pending elsewhere. But an unacknowledged event in that tail, already delivered to its other shards, then counted on only some keys. It takes a power cut and the loss of the leader's disk
+just before a promotion. We first left this on paper, as a window of milliseconds. Staged with the new holder's beats lost, it failed at once.
+
+| option | outcome |
+| --- | --- |
+| Deliver to other shards only what the new holder has | Not built: the control shard's maps escape in the same way, without a delivery |
+| Make such a shard wait for an operator | Not built: one lost disk is within the promise |
+| The leader counts the old holder's acknowledgements only as far as its successor's | Built, in `1e99fc1`. **It passed 14,000 seeds and was wrong.** A second reader wedged it for good with two reboots, since the successor that it waits for is then gone. It also missed a seat that is handed back, and the test that we had replaced for it was weaker than the original |
+| **The founder is the most complete log present, seated or not** | Chosen, in `a9721a6`. It votes as one more member until the founding entry is applied. Nothing changes while a shard runs normally, and the original test is back |
+
+A second reader then staged a third form, in which only a retiring voter has the tail: it fails before the change and passes after it.
+The price is that a resume now depends on that replica's disk, as it does on each seat's. If that disk hangs, the shard waits until it answers, or until its node is stopped and the risk accepted.
+
+## A folder that was copied into place
+
+A node trusted the files that it found at start, but `cp` doesn't sync. An outside checker rolled a folder back, started the node and later cut the power: the copy was torn
+under the running node, and counted as a lost disk. A start on an existing folder now syncs its file system, which is one call however many files there are.
+No test in the repository holds this, since the simulator's copies are durable.
 
 ## Telling a new shard from one that lost everything
 

@@ -240,9 +240,8 @@ func handOverWithoutAVote(t *testing.T) *stage {
 	return s
 }
 
-// deliverAndLoseTheLeadersDisk has the leader commit events without the second follower, and deliver them to the other shard.
-func (s *stage) deliverAndLoseTheLeadersDisk() {
-	s.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
+// writeThroughTheLeader gives the leader alone events on enough keys to span both shards, and time to log them.
+func (s *stage) writeThroughTheLeader() {
 	s.callers[0].reachOnly(s.leader)
 	for range 10 {
 		s.ledger.addGroup()
@@ -250,9 +249,49 @@ func (s *stage) deliverAndLoseTheLeadersDisk() {
 	}
 	s.Run(750 * time.Millisecond)
 	s.callers[0].reachOnly()
+}
+
+// deliverAndLoseTheLeadersDisk has the leader commit events without the second follower, and deliver them to the other shard.
+func (s *stage) deliverAndLoseTheLeadersDisk() {
+	s.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
+	s.writeThroughTheLeader()
 	for _, m := range s.machines {
 		m.cutPower()
 	}
 	s.leader.wipe()
 	s.Run(7 * time.Second) // the caller gives up
+}
+
+// The most complete log is on a hung disk, so the resume waits for it. An operator can stop that node, and go on without it.
+func TestAResumeThatAHungDiskHoldsUpEndsWithoutItsNode(t *testing.T) {
+	s := handOverWithoutAVote(t)
+	old, holders := s.followers[0], []*machine{s.leader, s.spare, s.followers[1]}
+	hangDisk(old)
+	s.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
+	s.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
+	s.writeThroughTheLeader()
+	for _, m := range holders {
+		m.cutPower()
+	}
+	s.leader.wipe()
+	s.Run(7 * time.Second) // the caller gives up
+	s.network.hindered = nil
+	for _, m := range holders {
+		m.start()
+	}
+	serves := func() bool { return s.spare.node.Replica(0).Status().Phase == "serving" }
+	if s.RunUntil(serves, 20*time.Second) {
+		t.Fatal("the shard resumed without the most complete log")
+	}
+	kill(old)
+	s.Run(3 * time.Second)
+	for _, m := range holders {
+		if err := m.node.AcceptRisk(0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !s.RunUntil(serves, 20*time.Second) {
+		t.Fatal("the shard didn't resume")
+	}
+	old.start()
 }
