@@ -19,7 +19,7 @@ type exportCommand struct {
 	What     string        `arg:"" enum:"events,buckets" help:"events: the event log. buckets: every feature's closed buckets."`
 	Output   string        `short:"o" placeholder:"FILE" help:"Write to a file, which appears only once it is complete. The default is standard output."`
 	Format   string        `enum:",jsonl,parquet" default:"" placeholder:"jsonl|parquet" help:"The default is parquet for a file named *.parquet, and otherwise jsonl."`
-	IDPrefix string        `placeholder:"TEXT" help:"Only the events whose ids start with this, or only the buckets of their keys."`
+	IDPrefix string        `placeholder:"TEXT" help:"Only the events whose ids start with this, or only the buckets of their keys." env:"-"`
 	Wait     time.Duration `default:"20s" help:"How long to keep asking when no replica of a shard answers."`
 	JSON     bool          `help:"Print the summary on standard error as JSON."`
 	clusterFlags

@@ -30,7 +30,7 @@ type root struct {
 
 const description = `Velocity stores an event and returns its sliding-window counts in one round trip.
 
-Start with "velocity dev". Every flag can also come from the environment (--data-dir is VELOCITY_DATA_DIR) or from --config.`
+Start with "velocity dev". Most flags can also come from the environment (--data-dir is VELOCITY_DATA_DIR) or from --config.`
 
 func newParser(options ...kong.Option) *kong.Kong {
 	return kong.Must(&root{}, append(options,

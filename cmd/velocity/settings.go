@@ -24,17 +24,20 @@ func loadSettings(file io.Reader) (kong.Resolver, error) {
 	return s, nil
 }
 
+// isSetting is false for a flag that is tagged env:"-", such as --yes, which must be typed each time.
+func isSetting(flag *kong.Flag) bool { return len(flag.Envs) > 0 }
+
 // Validate refuses a key that no command has, so that a typo can't pass for a setting.
 func (s settings) Validate(app *kong.Application) error {
 	unknown := maps.Clone(s)
 	_ = kong.Visit(app, func(node kong.Visitable, next kong.Next) error {
-		if flag, ok := node.(*kong.Flag); ok {
+		if flag, ok := node.(*kong.Flag); ok && isSetting(flag) {
 			delete(unknown, flag.Name)
 		}
 		return next(nil)
 	})
 	if len(unknown) > 0 {
-		return fmt.Errorf("unknown settings: %s", strings.Join(slices.Sorted(maps.Keys(unknown)), ", "))
+		return fmt.Errorf("these settings are unknown, or only for the command line: %s", strings.Join(slices.Sorted(maps.Keys(unknown)), ", "))
 	}
 	return nil
 }
@@ -44,7 +47,7 @@ func (s settings) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value
 	node, listed := s[flag.Name]
 	inEnvironment := slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
 	switch {
-	case !listed || inEnvironment:
+	case !listed || inEnvironment || !isSetting(flag):
 	case node.Kind == yaml.ScalarNode:
 		value = node.Value
 	default:

@@ -52,6 +52,19 @@ func TestATypoInTheSettingsIsRefused(t *testing.T) {
 	}
 }
 
+func TestAFileGivesNoFlagThatMustBeTyped(t *testing.T) {
+	for _, name := range []string{"complete", "yes", "id-prefix"} {
+		if _, err := parseServe(t, "name: a\ndata-dir: /data\n"+name+": true\n"); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	file := filepath.Join(t.TempDir(), "node.yaml")
+	must.Succeed(t, os.WriteFile(file, []byte("shards: 20\n"), 0o600))
+	if _, err := newParser().Parse([]string{"status", "--config", file}); err != nil {
+		t.Errorf("status took a node's shard count for its own flag: %v", err)
+	}
+}
+
 func TestEveryCommandsHelpHasExamples(t *testing.T) {
 	for _, command := range newParser().Model.Children {
 		if command.Type == kong.CommandNode && !strings.Contains(command.Detail, "velocity "+command.Name) {

@@ -36,6 +36,18 @@ func (g *Gaps) Add(more Gaps) {
 	}
 }
 
+// GapsOfAll gives every field and event type the same time.
+func (s *Set) GapsOfAll(at int64) Gaps {
+	gaps := Gaps{Times{}, Times{}}
+	for _, field := range s.Fields {
+		gaps.Fields[field.Name] = at
+	}
+	for _, name := range s.Types {
+		gaps.Types[name] = at
+	}
+	return gaps
+}
+
 // Gaps returns what a log under these definitions lacks now. expired says that it has let some events go.
 func (s *Set) Gaps(now int64, expired bool) (gaps Gaps) {
 	var logFrom int64

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -54,9 +55,16 @@ func counts(t *testing.T, node *devcluster.Node) map[string]int64 {
 	return values
 }
 
+// exportNote is on whichever row comes first, and has the time of the export.
+var exportNote = regexp.MustCompile(`(?m),"export_note":".*"}$`)
+
+func sortedRows(export string) []string {
+	return slices.Sorted(strings.Lines(exportNote.ReplaceAllString(export, "}")))
+}
+
 func exportedEvents(t *testing.T, node *devcluster.Node) []string {
 	t.Helper()
-	return slices.Sorted(strings.Lines(velocity(t, node, "export", "events").Stdout))
+	return sortedRows(velocity(t, node, "export", "events").Stdout)
 }
 
 func TestBackupAndRestore(t *testing.T) {

@@ -2,7 +2,6 @@ package history
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +12,7 @@ import (
 func TestAnIDPrefixSelectsEventsAndTheBucketsOfTheirKeys(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{Nodes: 3})
 	export := func(args ...string) []string {
-		out := velocity(t, c.Nodes[0], append([]string{"export"}, args...)...).Stdout
-		return slices.Sorted(strings.Lines(out))
+		return sortedRows(velocity(t, c.Nodes[0], append([]string{"export"}, args...)...).Stdout)
 	}
 	at := time.Now().Add(-3 * time.Hour).UnixMilli()
 	auth := func(id, card, device string) body {

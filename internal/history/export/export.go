@@ -54,8 +54,8 @@ type encoder[Row any] interface {
 	close() error
 }
 
-// Events writes one row for each distinct copy in the event log. The first also has a note, if the log lacks part of
-// history or identifiers were erased. After an error, the output is incomplete.
+// Events writes one row for each distinct copy in the event log. The first also has a note of what the log lacks,
+// and of erasures. After an error, the output is incomplete.
 func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	x, err := start(ctx, o)
 	if err != nil {

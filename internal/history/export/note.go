@@ -6,16 +6,12 @@ import (
 	"errors"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/history/transfer"
 )
 
-// note returns the JSON of what a cluster that is restored from the export must know besides its events, or nil.
+// note returns the JSON of what a cluster that is restored from the export must know besides its events.
 func (x *exporter) note(expired bool) []byte {
-	note := control.Note{Gaps: x.layout.Features.Gaps(x.summary.AsOf.UnixMilli(), expired), Tombstones: x.layout.Tombstones}
-	if note.Empty() {
-		return nil
-	}
+	note := transfer.NewExportNote(x.layout.Features, x.layout.Tombstones, x.summary.AsOf.UnixMilli(), expired)
 	encoded, _ := json.Marshal(note) // it holds only names, numbers and bytes
 	return encoded
 }

@@ -33,9 +33,9 @@ type eventParquet struct {
 	writer *parquet.GenericWriter[any]
 	layout *cluster.Map
 
-	id, eventType, time, hashed int    // column numbers
-	fields                      []int  // column numbers, by field number
-	noteColumn                  int    // negative without a note
+	id, eventType, time, hashed int   // column numbers
+	fields                      []int // column numbers, by field number
+	noteColumn                  int
 	note                        []byte // until the first row has it
 
 	row    parquet.Row
@@ -43,12 +43,10 @@ type eventParquet struct {
 }
 
 func newEventParquet(out io.Writer, m *cluster.Map, note []byte) encoder[*event.Event] {
-	schema := eventSchema(m.Features, note != nil)
+	schema := eventSchema(m.Features)
 	column := func(path ...string) int {
-		if leaf, ok := schema.Lookup(path...); ok {
-			return leaf.ColumnIndex
-		}
-		return -1
+		leaf, _ := schema.Lookup(path...) // the schema has them all
+		return leaf.ColumnIndex
 	}
 	p := &eventParquet{
 		writer: parquet.NewGenericWriter[any](out, append([]parquet.WriterOption{schema}, parquetOptions...)...),
@@ -61,7 +59,7 @@ func newEventParquet(out io.Writer, m *cluster.Map, note []byte) encoder[*event.
 	return p
 }
 
-func eventSchema(defs *feature.Set, withNote bool) *parquet.Schema {
+func eventSchema(defs *feature.Set) *parquet.Schema {
 	fields := parquet.Group{}
 	for _, field := range defs.Fields {
 		fields[field.Name] = parquet.Optional(parquet.String())
@@ -72,10 +70,7 @@ func eventSchema(defs *feature.Set, withNote bool) *parquet.Schema {
 	repetitive := parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 	columns := parquet.Group{
 		"id": parquet.String(), "type": repetitive, "time": parquet.Timestamp(parquet.Millisecond),
-		"fields": fields, "hashed": repetitive,
-	}
-	if withNote {
-		columns["export_note"] = parquet.Optional(parquet.String())
+		"fields": fields, "hashed": repetitive, "export_note": parquet.Optional(parquet.String()),
 	}
 	return parquet.NewSchema("event", columns)
 }
@@ -90,7 +85,7 @@ func (p *eventParquet) write(e *event.Event) error {
 	if p.note != nil {
 		set(p.noteColumn, present, parquet.ByteArrayValue(p.note))
 		p.note = nil
-	} else if p.noteColumn >= 0 {
+	} else {
 		set(p.noteColumn, 0, parquet.NullValue())
 	}
 	for number, column := range p.fields {

@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"example.com/velocity/internal/api/jsonbody"
-	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/history/source"
@@ -73,6 +72,9 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 		switch {
 		case err != nil:
 			j.totals.Rejected++
+			if fingerprint != "" && isUnknownType(err) {
+				j.droppedTypes++
+			}
 			j.problems = append(j.problems, e.problem(path, table, row, rejected, err.Error()))
 		case e.request.Time < oldest:
 			j.totals.Expired++
@@ -98,14 +100,20 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 	return send(chunk)
 }
 
+func isUnknownType(err error) bool {
+	mistake, ok := errors.AsType[*intake.Error](err)
+	return ok && mistake.Code == intake.UnknownType
+}
+
 // readNote takes an export's note, even from a row that is rejected.
 func (e *rowEncoder) readNote(j *job, from jsonbody.Provenance) error {
-	var note control.Note
+	var exported transfer.ExportNote
 	if from.Fingerprint != e.hasher.Fingerprint() {
 		return errors.New("export_note belongs on a row that is hashed under this cluster's secret")
-	} else if err := json.Unmarshal([]byte(from.Note), &note); err != nil {
+	} else if err := json.Unmarshal([]byte(from.Note), &exported); err != nil {
 		return fmt.Errorf("export_note is damaged: %w", err)
 	}
+	note := exported.For(e.defs)
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
 	return nil

@@ -29,6 +29,8 @@ const (
 	reportEvery   = time.Second
 	// hopeless is how many rejected rows stop an import that has accepted none.
 	hopeless = 10_000
+	// lastWordsFor is how long an import that has stopped tries to note its gaps.
+	lastWordsFor = 10 * time.Second
 )
 
 // A Reading says how to understand the files.
@@ -91,6 +93,8 @@ type job struct {
 	gaps     feature.Gaps
 	notes    []control.Note // of exports
 	err      error
+
+	droppedTypes int64 // rejected rows of an export whose event type this cluster doesn't have
 }
 
 type run struct {
@@ -116,19 +120,37 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
 	go r.read(ctx, book.Next, workers, ordered)
-	if err = r.collect(ctx, ordered, book); err == nil {
-		err = r.finish(ctx, book)
+	if err := r.collect(ctx, ordered, book); err != nil {
+		cancel()
+		return book.close(errors.Join(err, r.noteGapsSoFar(ctx, book)))
 	}
-	return book.close(err)
+	return book.close(r.finish(ctx, book))
 }
+
+// noteGapsSoFar covers the rows that a stopped import reports as done, since the user may not import them again.
+func (r *run) noteGapsSoFar(ended context.Context, book *ledger) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
+	defer cancel()
+	if err := r.sendNote(ctx, book, control.Note{Gaps: book.Gaps}, 0); err != nil {
+		return fmt.Errorf("the cluster wasn't told what the rows so far leave out, so keep all the files in the next run: %w", err)
+	}
+	return nil
+}
+
+var errNothingToComplete = errors.New("no row was loaded, so the history isn't marked complete")
 
 // finish tells the cluster what the import has left out or, if it was complete and without problems, filled in.
 func (r *run) finish(ctx context.Context, book *ledger) error {
 	var completes uint32
-	if r.Complete && book.Totals.Rejected+book.Totals.Incomplete == 0 {
+	var refusal error
+	switch {
+	case !r.Complete || book.Totals.Rejected+book.Totals.Incomplete > 0:
+	case book.Totals.Loaded == 0: // as from a pipe whose writer failed
+		refusal = errNothingToComplete
+	default:
 		completes = r.cluster.Map.Features.Version
 	}
-	return r.sendNote(ctx, book, control.Note{Gaps: book.Gaps}, completes)
+	return errors.Join(refusal, r.sendNote(ctx, book, control.Note{Gaps: book.Gaps}, completes))
 }
 
 func (r *run) sendNote(ctx context.Context, book *ledger, note control.Note, completes uint32) error {
@@ -243,7 +265,7 @@ var errInterrupted = errors.New("the import was interrupted")
 
 // collect enters each job's result in the ledger, in order.
 func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) error {
-	reported := time.Now()
+	reported, droppedTypes := time.Now(), int64(0)
 	for {
 		j := nextFinished(ctx, ordered)
 		switch {
@@ -262,7 +284,8 @@ func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) er
 		if err := book.enter(j); err != nil {
 			return err
 		}
-		if book.Totals.Rejected >= hopeless && book.Totals.Rejected == book.Totals.Rows {
+		droppedTypes += j.droppedTypes
+		if book.Totals.Rejected-droppedTypes >= hopeless && book.Totals.Rejected == book.Totals.Rows {
 			return fmt.Errorf("the first %d rows were all rejected", book.Totals.Rows)
 		}
 		if time.Since(reported) >= reportEvery {

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -27,18 +29,14 @@ func backUp(t *testing.T, c *historytest.Cluster, format export.Format) string {
 
 func TestAWindowThatIsLongerThanTheBackupWaits(t *testing.T) {
 	for _, expired := range []bool{false, true} {
-		source, restored := historytest.Start(t, "secret"), historytest.Start(t, "secret")
+		source := historytest.Start(t, "secret")
 		source.Expired = func() bool { return expired }
-		defs, err := featurefile.Parse("features", []byte(`
+		restored := startWith(t, `
 fields: {card: key, email: email, amount: integer}
 features:
   - {name: same, events: [auth, login], by: [email], window: 30d}
   - {name: longer, events: [auth], by: [card], window: 40d}
-`))
-		if err != nil {
-			t.Fatal(err)
-		}
-		restored.Map.Features = defs
+`)
 		if _, err := Run(t.Context(), optionsFor(t, restored, backUp(t, source, export.JSONLines))); err != nil {
 			t.Fatal(err)
 		}
@@ -46,6 +44,78 @@ features:
 		if !same.Whole(now) || longer.Whole(now) == expired || !longer.Whole(now+10*feature.Day) {
 			t.Errorf("with expired %v, the features are %+v and %+v", expired, same, longer)
 		}
+	}
+}
+
+func startWith(t *testing.T, features string) *historytest.Cluster {
+	t.Helper()
+	c := historytest.Start(t, "secret")
+	defs, err := featurefile.Parse("features", []byte(features))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Map.Features = defs
+	return c
+}
+
+func TestAFeatureThatIsNewerThanTheBackupWaits(t *testing.T) {
+	for _, format := range []export.Format{export.JSONLines, export.Parquet} {
+		restored := startWith(t, `
+fields: {card: key, email: email, amount: integer, shop: key}
+features:
+  - {name: same, events: [auth, login], by: [email], window: 30d}
+  - {name: new_field, events: [auth], by: [shop], window: 1h}
+  - {name: new_type, events: [refund], by: [card], window: 1h}
+`)
+		o := optionsFor(t, restored, backUp(t, historytest.Start(t, "secret"), format))
+		o.Reading.Source.Ignore = []string{"device", "account", "merchant", "ip", "subnet", "country"}
+		if _, err := Run(t.Context(), o); err != nil {
+			t.Fatal(err)
+		}
+		now := time.Now().UnixMilli()
+		for _, f := range restored.Map.Features.Features {
+			if f.Whole(now) != (f.Name == "same") || !f.Whole(now+2*feature.Hour) {
+				t.Errorf("%s: %+v", format, f)
+			}
+		}
+	}
+}
+
+// expiredRow is inside a window of 90 days, and older than any that the cluster has.
+func expiredRow() string {
+	return fmt.Sprintf("id,type,time\nold,auth,%d\n", time.Now().UnixMilli()-60*feature.Day)
+}
+
+func lacksAuths(c *historytest.Cluster) bool {
+	return c.Map.Features.Gaps(time.Now().UnixMilli(), false).Types["auth"] != 0
+}
+
+func TestAnImportThatStopsNotesWhatItHasLeftOut(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	report, err := Run(t.Context(), optionsFor(t, c, expiredRow(), "id,type,time\n\"a,auth,\nb,auth,\n"))
+	if err == nil || report.Expired != 1 || !lacksAuths(c) {
+		t.Errorf("got %+v, %v, and %+v", report.Totals, err, c.Map.Features.Additions)
+	}
+}
+
+func TestAnImportWithoutRowsCompletesNothing(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	if _, err := Run(t.Context(), optionsFor(t, c, expiredRow())); err != nil {
+		t.Fatal(err)
+	}
+	o := optionsFor(t, c, "")
+	o.Complete = true
+	if _, err := Run(t.Context(), o); !errors.Is(err, errNothingToComplete) || !lacksAuths(c) {
+		t.Errorf("got %v, and %+v", err, c.Map.Features.Additions)
+	}
+}
+
+func TestARestoreGetsPastEventsOfADroppedType(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	row := `{"id":"a","type":"%s","time":"` + stamp + `","hashed":"` + c.Map.Fingerprint + `"}` + "\n"
+	backup := strings.Repeat(fmt.Sprintf(row, "refund"), 3*hopeless) + fmt.Sprintf(row, "auth")
+	if report, err := Run(t.Context(), optionsFor(t, c, backup)); err != nil || report.Loaded != 1 {
+		t.Errorf("got %+v, %v", report.Totals, err)
 	}
 }
 
