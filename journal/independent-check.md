@@ -1,9 +1,13 @@
 # The independent check
 
+Five checks were made, and [the fifth](#the-fifth-check) is the latest.
+
+## The first check
+
 A model that wrote none of Velocity, and read only its docs and tests, used it as an outsider would. [The promises](../docs/promises.md) came from that.
 Everything ran on one machine whose load average was 30 to 95, so nothing here says anything about speed.
 
-## Method
+### Method
 
 | what | how |
 | --- | --- |
@@ -16,7 +20,7 @@ Everything ran on one machine whose load average was 30 to 95, so nothing here s
 
 [Separate machines and power cuts](separate-machines.md) were checked apart. Not run: systemd, Docker, Helm, the 300-node example, the benchmark, and the load examples at their full rates.
 
-## What it found
+### What it found
 
 | finding | how it showed | outcome |
 | --- | --- | --- |
@@ -33,7 +37,7 @@ Everything ran on one machine whose load average was 30 to 95, so nothing here s
 Three caveats were reported. All have since been fixed: [the rejects file](gaps.md#the-rejects-file) holds no identifiers,
 obtaining the hashing secret needs a client or admin role, and values that an erasure puts in doubt are flagged.
 
-## That check's last round
+### Its last round
 
 At `e6338ed`, each was run once, and every check that it exercised passed.
 
@@ -87,7 +91,7 @@ That broke "addresses always follow `--peers`" in [operations](../docs/operation
 
 That commit fixes it, and the staged write is now `unknown`. The whole check was run once more, unchanged: all 11 runs passed, with 4,545,625, 21,710,369, 26,415,987, 3,082,696 and 1,046,841 things checked in the rows above.
 
-## The final check
+## The third check
 
 A third model wrote another recorder and checker, from the docs, the `.proto` file and the Go client's documentation. They aren't in the repository.
 **No run had a wrong count or lost an acknowledged event.** What failed was the limit on simultaneous attempts, one age, and availability.
@@ -112,11 +116,11 @@ It took an `undrain` that changed nothing for a change made without a control ma
 | finding | how it showed | outcome |
 | --- | --- | --- |
 | Writes that no majority stored had `ok` values, so 8 attempts on a card all saw 1 | A Go client that reached three nodes which were cut from each other; two full disks | Fixed in `42628a5`: they are `stale` |
-| After a split and a power cut of all, shards stayed down for 10 s or more with every node running | First on separate machines, then on one | `ce282f8` cured it on one machine. **It remains on saturated ones**: see below |
+| After a split and a power cut of all, shards stayed down for 10 s or more with every node running | First on separate machines, then on one | `ce282f8` cured it on one machine. **It remained on saturated ones**: see below, and [the fifth check](#the-fifth-check) |
 | A drain called off a move that the shard had finished. Callers didn't know the new holder, so one more fault flagged the shard | Once among random faults, then in all 7 runs that aimed at it | Fixed in `41d9444` |
 | An `overloaded` value had an age of -63 ms | Once | Fixed in `e864877` |
 | On saturated cores, calls with 5 s to spare are refused as `overloaded` within milliseconds | Whenever CPU ran short, at times without a fault | Open |
-| `fault-test` picks ports that the kernel may give to outgoing connections. A restarted node found its port taken, and `recovers` failed | On a machine whose ephemeral ports begin at 16384 | Open; `--port` avoids it |
+| `fault-test` picks ports that the kernel may give to outgoing connections. A restarted node found its port taken, and `recovers` failed | On a machine whose ephemeral ports begin at 16384 | Fixed in `e7f3bb2` |
 
 ### Results
 
@@ -145,3 +149,67 @@ on the same machines, recovery took 2 to 6 s. At `b4f1016`, faster machines at 1
 `velocity fault-test --tls` passed with 3 nodes at both commits, and with 7 nodes and five seats at `e864877`. At `d70f173` the latter failed on the taken port, and passed with the same seed and `--port`.
 
 Not checked: the 2 ms, idle cost, more than 18 nodes, clocks that run ahead, torn or failed writes other than by a power cut, Parquet and CSV, revoked tokens, the status page and the deployment packages.
+
+## The fourth check
+
+Another model checked `36fc376`, and its numbers were lost. It found no wrong count, and two defects:
+
+| finding | outcome |
+| --- | --- |
+| After an erasure and an import of the cluster's own export, an export repeated rows | Fixed in `713db32` and `a9721a6` |
+| A folder that was copied into place just before a start was torn by a power cut | Fixed in `2225ca8` |
+
+## The fifth check
+
+A model that read none of the Go source wrote another recorder and checker, which aren't in the repository.
+**No run had a wrong count or lost an acknowledged event.** What failed was `accept-risk`, and the time that a resume takes when a disk is lost.
+
+### Method
+
+| part | how |
+| --- | --- |
+| Traffic | An open loop over HTTP, batches, gRPC and the Go client, under TLS, with retries, differing copies, late and early events, hot keys, bursts and strict calls. Every run with faults has backfills, imports and recomputes throughout |
+| Judging | As in the third check. After healing, every key is read, the export is imported again, and every key is read once more. Exports and closed buckets are compared with the record |
+| One machine | 700 calls a second on 6 cores. Each node has a network namespace, and an ext4 image in memory, which a power cut shuts down without a flush. An unsynced file must be gone after each cut |
+| Its nine scenarios | No fault; every fault of one node; lost majorities; faults while nodes join, drain, leave and are replaced; power cuts during moves, with and without lost disks, on three seats and on five; copied folders; erasure, re-import and restore; two lost disks and `accept-risk`, three times running |
+| Separate machines | Five nodes of 2 cores, with seats moving throughout. At 400 calls a second, 11 faults of one node in one run, and 8 of a majority's power in another. At 1,500, four power cuts of all |
+| `available` | A call with a 5 s timeout, not through a faulty node, must be stored and `ok`. After a majority's fault the cluster has 8 s |
+| The checker itself | It caught 29 errors planted in clean records. Run on `36fc376`, it found both of the fourth check's defects |
+
+Two of its own checks were wrong, and were replaced. It expected an erased card to be a distinct member in the reply to an event that the erasure covers; it now
+requires the opposite, unless the key is erased too. And one planted error fell on a count that a write without a reply could explain. The same records were judged again.
+Two runs were void, since the recorder gave a bad command.
+
+### Findings
+
+| finding at `2225ca8` | how it showed | outcome |
+| --- | --- | --- |
+| An `accept-risk` outlived its incident. When two disks were lost again, 13 of 21 shards resumed with no operator | 19 s after the command, and 5 shards 16 s after the next. Traffic had been stopped first, so nothing was lost | Open |
+| After `accept-risk`, one shard still waited 120 s later. A second command resumed it | In 2 of 4 incidents | Open |
+| After a power cut of all with one disk lost, a shard is down until the emptied replica has copied its whole log | 23 s on separate machines, with about 15 MB a shard; up to 5.4 s on one | Open |
+
+### Results
+
+Each run was made once. Numbers are things checked, and failures are in bold.
+
+| checked | one machine at `2225ca8` | separate machines at `2225ca8` |
+| --- | --- | --- |
+| acknowledged writes found in the log | 705,617 | 417,832 |
+| refused writes absent from it | 26,540 | 12,688 |
+| calls to a minority or a waiting shard, none stored or `ok` | 36,161; **4,397** | 7,778 |
+| `ok` values under load | 9,012,601 | 4,789,285 |
+| `stale` values, true to their age | 339,770 | 102,284 |
+| values after healing, a replay or a restore | 1,807,976 | 1,038,450 |
+| closed buckets | 1,750,022 | 928,212 |
+| bursts within their limit | 3,423 | 1,747 |
+| `available` | 530,518; **25,269** | 337,685; **3,666** |
+
+The failures are those of the three findings. The run of lost majorities ended with a shard waiting, so its log wasn't checked.
+`velocity fault-test --tls` passed with 3 nodes, and with 7 nodes and five seats.
+
+**The saturated run passed.** The median node was at 90% CPU as its host measured it, and the busiest at about 85% by its own count. The four recoveries took 3.6, 7.2, 1.9 and 2.9 s.
+In the slowest, one shard waited for a replica that was 189 entries behind and gained none for 5 s, though it knew its leader. Why isn't known.
+
+With no fault, at 2,000 calls a second and with files in memory, 6,991 reads through the Go client had a p99 of 0.93 ms. That says nothing about the target's load.
+
+Not checked: the 2 ms at full load, more than 7 nodes, zones, wrong clocks, the gRPC stream, `first_seen` and `last_seen`, expiry, gaps, CSV, roles, the status page and the deployment packages.
