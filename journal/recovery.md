@@ -62,7 +62,7 @@ A replica whose place in the log has expired is told where the log now starts. T
 
 ## Known limits
 
-- On separate machines at 90% CPU, a resume after a power cut of all took [over 10 s](independent-check.md#the-final-check). We couldn't reproduce it on one machine: three and five nodes
+- On separate machines at 90% CPU, a resume after a power cut of all took [over 10 s](independent-check.md#the-third-check). We couldn't reproduce it on one machine: three and five nodes
   at 80 to 100% CPU were ready after 1.6 to 5.5 s. Near saturation, though, only 60 to 95% of HTTP calls were `ok` afterwards.
 - A second `accept-risk`, from empty disks alone, may not jump past what an absent node knows from the first.
 - If a founder dies for good before it has drained, the shard waits until its node is started, with an empty folder if need be.
