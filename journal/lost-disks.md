@@ -62,6 +62,27 @@ restarts an emptied node with the same arguments. So founding needs word from ot
 - Nodes that joined later aren't in the first map, and their links are refused. Their call is still proof enough to found nothing, so founding waits 400 ms for one.
 - What is left can't be known: every node in `--peers` emptied, while no other can call.
 
+## Telling a cluster from its predecessor
+
+A restore uses the same name and secret, and often the same addresses, and those were all that a hello checked. Our fault tests never had two clusters, so a second reader
+who tried operators' mistakes on real processes found four wrong answers in minutes.
+
+| mistake | gave |
+| --- | --- |
+| A Go client is left running across a restore with more shards | `ok` 0 of 300, and acknowledged writes that nobody else counted |
+| One node starts on the former cluster's folder | `ok` 700 of 200 on every node, since Raft ids and indexes overlapped |
+| An emptied node is started once without `--peers` | It founded a cluster of one, whose one-seat reply later passed for a majority on healthy nodes |
+| An emptied node has another `--shards`, and starts first | `ok` 0, then a panic |
+
+| option | outcome |
+| --- | --- |
+| An id from the settings | Not built: an emptied node must restart with the same arguments, and so would a restored cluster |
+| Draw it when the map says `founded` | Not built: shards acknowledge events some hundred milliseconds before that |
+| **The control shard draws it first, and other shards are founded only afterwards** | Chosen. Whatever holds an event has seen the id. A node without one holds nothing, so it may link to anyone, and ends those links once it knows better |
+| Let a client follow the new cluster | Not built: its calls in flight are encoded for the old definitions, and the new cluster may be an accident that counts from 0 |
+
+A node that finds a peer of another id doesn't exit, since it can't know which of the two has the wrong folder.
+
 ## A holder without a replica
 
 In seed 2000186 the log's holder had been rolled back to before it had the shard, and the map no longer named it, so it had nothing to answer the roll call with.

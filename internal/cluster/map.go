@@ -93,12 +93,23 @@ type Map struct {
 	Shards      []Shard      `json:"shards"`
 	Control     Shard        `json:"control"`
 	Features    *feature.Set `json:"features"`
+	// ID tells this cluster from any other of its name and secret. The control shard draws it before any other shard is founded,
+	// so only a node that has nothing but its settings lacks it.
+	ID string `json:"id,omitempty"`
 	// Founded says that every shard has served, so that one whose disks are all empty has lost its data.
 	Founded bool `json:"founded,omitempty"`
 	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
 	// Tombstones are those of all erased identifiers. Every shard copies them to its log.
 	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
+}
+
+// MayBe reports whether the map can be of the cluster with this id. An id that isn't known yet fits any.
+func (m *Map) MayBe(id string) bool { return m.ID == id || m.ID == "" || id == "" }
+
+// Follows reports whether m is a later map of the same cluster.
+func (m *Map) Follows(old *Map) bool {
+	return m.Version > old.Version && m.MayBe(old.ID) && len(m.Shards) == len(old.Shards)
 }
 
 // LatestFeatures returns the definitions that shards should have.

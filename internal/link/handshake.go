@@ -16,7 +16,7 @@ import (
 // A dialer opens with a preamble: Magic, the version and its own node id, each of the last two a little-endian uint16.
 const (
 	Magic        = "\xa7VLK"
-	Version      = 3
+	Version      = 4
 	SenderOffset = 6
 	PreambleSize = 8
 )
@@ -37,10 +37,23 @@ type Hello struct {
 	To          cluster.NodeID `json:"to,omitempty"`
 	Cluster     string         `json:"cluster,omitempty"`
 	Fingerprint string         `json:"fingerprint,omitempty"`
+	ClusterID   string         `json:"cluster_id,omitempty"`
+	Shards      int            `json:"shards,omitempty"`
 	MapVersion  uint64         `json:"map_version,omitempty"`
 	MapDigest   string         `json:"map_digest,omitempty"` // a peer's, to catch two maps under one version
 	Token       string         `json:"token,omitempty"`
 }
+
+// NewHello greets a node of m's cluster.
+func NewHello(m *cluster.Map, from, to cluster.NodeID) Hello {
+	return Hello{
+		From: from, To: to, Cluster: m.Cluster, Fingerprint: m.Fingerprint, ClusterID: m.ID, Shards: len(m.Shards), MapVersion: m.Version,
+	}
+}
+
+// ErrAnotherCluster reports a cluster that only shares its name and secret with this one.
+var ErrAnotherCluster = errors.New("this is another cluster of the same name and secret, as after a restore: " +
+	"a client must connect anew, and a node that has a former cluster's folder needs an empty one")
 
 // Check returns an error if the dialer was looking for anything but node self of m's cluster.
 func (h *Hello) Check(m *cluster.Map, self cluster.NodeID) error {
@@ -51,6 +64,10 @@ func (h *Hello) Check(m *cluster.Map, self cluster.NodeID) error {
 		return fmt.Errorf("this node belongs to cluster %q, not %q", m.Cluster, h.Cluster)
 	case h.Fingerprint != m.Fingerprint:
 		return errors.New("this node has another hashing secret")
+	case !m.MayBe(h.ClusterID):
+		return ErrAnotherCluster
+	case h.Shards != len(m.Shards):
+		return fmt.Errorf("this node has %d shards, not %d: restart the node with the empty folder, or connect anew", len(m.Shards), h.Shards)
 	case h.To != self:
 		return fmt.Errorf("this is node %d, not %d", self, h.To)
 	}

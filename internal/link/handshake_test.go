@@ -12,13 +12,15 @@ import (
 )
 
 func TestANodeTurnsAwayThoseWhoMeantAnother(t *testing.T) {
-	m := &cluster.Map{Cluster: "blue", Fingerprint: "f1"}
+	m := &cluster.Map{Cluster: "blue", Fingerprint: "f1", ID: "a"}
 	n := listen(t, false, func(h *Hello) (Welcome, error) { return Welcome{}, h.Check(m, 2) })
 	for complaint, hello := range map[string]Hello{
 		"":                       {Peer: true, To: 2, Cluster: "blue", Fingerprint: "f1"},
 		`not "green"`:            {To: 2, Cluster: "green", Fingerprint: "f1"},
 		"another hashing secret": {To: 2, Cluster: "blue", Fingerprint: "f2"},
 		"this is node 2, not 3":  {To: 3, Cluster: "blue", Fingerprint: "f1"},
+		"as after a restore":     {To: 2, Cluster: "blue", Fingerprint: "f1", ClusterID: "b"},
+		"0 shards, not 7":        {To: 2, Cluster: "blue", Fingerprint: "f1", ClusterID: "a", Shards: 7},
 		`not ""`:                 {Peer: true},
 	} {
 		conn, _, err := Dial(t.Context(), n.Addr().String(), nil, hello)
@@ -37,7 +39,7 @@ func TestAnotherVersionIsToldWhichThisNodeSpeaks(t *testing.T) {
 	defer tcp.Close()
 	_, err = tcp.Write([]byte(Magic + "\x09\x00\x00\x00"))
 	must.Succeed(t, err)
-	if reply, _ := io.ReadAll(tcp); !strings.Contains(string(reply), "version 3") {
+	if reply, _ := io.ReadAll(tcp); !strings.Contains(string(reply), "version 4") {
 		t.Errorf("got %q", reply)
 	}
 }
@@ -53,7 +55,7 @@ func TestThePreambleNamesTheSender(t *testing.T) {
 	preamble := make([]byte, PreambleSize)
 	_, err = io.ReadFull(tcp, preamble)
 	must.Succeed(t, err)
-	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x03\x00\x02\x01" || from != 0x0102 || !ok {
+	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x04\x00\x02\x01" || from != 0x0102 || !ok {
 		t.Errorf("the preamble %q gave sender %d, %v", preamble, from, ok)
 	}
 }

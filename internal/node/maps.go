@@ -67,7 +67,7 @@ func (n *Node) adoptMap(encoded []byte) {
 	}
 	n.mu.Lock()
 	old := n.Map()
-	newer := m.Version > old.Version && len(m.Shards) == len(old.Shards)
+	newer := m.Follows(old)
 	if newer {
 		n.arrangeLocked(m)
 	}

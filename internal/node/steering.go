@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -184,7 +185,13 @@ func (n *Node) plan(controller *control.Controller) {
 	for _, report := range reports {
 		controller.Observe(now, report)
 	}
-	if next := controller.Next(now, n.Map()); next != nil {
+	m := n.Map()
+	next := controller.Next(now, m)
+	if m.ID == "" {
+		next = cmp.Or(next, m.Next())
+		next.ID = fmt.Sprintf("%016x", n.config.Host.Rand())
+	}
+	if next != nil {
 		_ = n.ProposeMap(next) // a lost proposal is planned again
 	}
 	s.mu.Lock()

@@ -9,9 +9,7 @@ import (
 	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/link"
-	"example.com/velocity/internal/node"
 )
 
 const (
@@ -20,11 +18,7 @@ const (
 )
 
 // enroll returns a map of the running cluster that has this node, and adds the node if need be. It never founds a cluster.
-func (s *server) enroll(ctx context.Context) (*cluster.Map, error) {
-	stored, err := node.StoredMap(vfs.OS, s.DataDir)
-	if err != nil {
-		return nil, err
-	}
+func (s *server) enroll(ctx context.Context, stored *cluster.Map) (*cluster.Map, error) {
 	if stored != nil {
 		return s.rejoin(ctx, stored)
 	}
@@ -50,7 +44,7 @@ func (s *server) enroll(ctx context.Context) (*cluster.Map, error) {
 // rejoin needs nobody to answer, since the folder says who this node is.
 func (s *server) rejoin(ctx context.Context, stored *cluster.Map) (*cluster.Map, error) {
 	newest := stored
-	if theirs, err := s.introduce(ctx, s.Join); err == nil && theirs.Version > stored.Version {
+	if theirs, err := s.introduce(ctx, s.Join); err == nil && s.isOurs(theirs, stored) && theirs.Version > stored.Version {
 		newest = theirs
 	}
 	if was := stored.NodeNamed(s.Name); was == nil || newest.Node(was.ID) == nil {

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/node"
 )
 
 const (
@@ -29,15 +30,19 @@ const (
 // this node's settings, which may have been edited since the cluster began.
 func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	first := s.Map
-	var err error
-	if len(s.Join) > 0 {
-		if first, err = s.enroll(ctx); err != nil {
+	stored, err := node.StoredMap(vfs.OS, s.DataDir)
+	switch {
+	case err != nil:
+		return nil, err
+	case stored != nil && stored.ID != "" && len(stored.Nodes) == 1 && len(s.Join)+len(s.Map.Nodes) > 1:
+		return nil, fmt.Errorf("%s holds a cluster of one node, which was started without --peers or --join; "+
+			"to be a node of another, %s needs an empty folder", s.DataDir, s.Name)
+	case len(s.Join) > 0:
+		if first, err = s.enroll(ctx, stored); err != nil {
 			return nil, err
 		}
-	} else if theirs := s.askPeers(ctx); theirs != nil {
-		if theirs.Cluster != first.Cluster || theirs.Fingerprint != first.Fingerprint {
-			s.Log.Error("a peer belongs to another cluster or has another hashing secret", "its_cluster", theirs.Cluster)
-		} else {
+	default:
+		if theirs := s.askPeers(ctx); theirs != nil && s.isOurs(theirs, stored) {
 			first = theirs
 		}
 	}
@@ -46,7 +51,24 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 		return nil, fmt.Errorf("the running cluster has no node named %s; a new node needs --join", s.Name)
 	}
 	s.id, err = claimFolder(s.DataDir, identity{self.ID, s.Name, first.Cluster, first.Fingerprint})
+	if err == nil && first.ID != "" && s.id != self.ID {
+		err = fmt.Errorf("%s was made for node %d, but the cluster's %s is node %d; it needs an empty folder", s.DataDir, s.id, s.Name, self.ID)
+	}
 	return first, err
+}
+
+// isOurs checks a peer's map against this node's settings and folder. A difference isn't fatal, as the peer may be the wrong one.
+func (s *server) isOurs(theirs, stored *cluster.Map) bool {
+	switch {
+	case theirs.Cluster != s.Map.Cluster || theirs.Fingerprint != s.Map.Fingerprint:
+		s.Log.Error("a peer belongs to another cluster or has another hashing secret", "its_cluster", theirs.Cluster)
+	case stored != nil && !stored.MayBe(theirs.ID):
+		s.Log.Error("this node's folder or a peer's is of a former cluster with the same name and secret, and must be emptied",
+			"cluster_id", stored.ID, "its_cluster_id", theirs.ID)
+	default:
+		return true
+	}
+	return false
 }
 
 // An identity says whose data a folder holds.
@@ -129,7 +151,7 @@ func (s *server) mapChanged(m *cluster.Map) {
 	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features)}
 	for old := s.view.Load(); old == nil || old.Version <= m.Version; old = s.view.Load() {
 		if s.view.CompareAndSwap(old, next) {
-			s.peers.keepOnly(m)
+			s.peers.follow(m, old != nil && old.ID != m.ID)
 			if coordinators := s.pool.Load(); coordinators != nil {
 				coordinators.Adopt(s.view.Load().Map)
 			}

@@ -28,14 +28,24 @@ func (s *server) serveLink(c *connection) {
 	}
 	if hello.Peer {
 		s.peers.heardFrom(hello.From)
-		err = conn.Receive(func(frame []byte) error {
+		err = s.receive(conn, hello, func(frame []byte) error {
 			s.node.Receive(hello.From, frame)
 			return nil
 		})
 	} else {
-		err = s.serveCoordinator(conn, func() security.Role { return s.identify(c, hello.Token).Role })
+		err = s.serveCoordinator(conn, hello, func() security.Role { return s.identify(c, hello.Token).Role })
 	}
 	s.Log.Debug("an incoming link ended", "from", c.RemoteAddr().String(), "error", err)
+}
+
+// receive ends a link that was admitted before this node learned its cluster's id, if the dialer's is another.
+func (s *server) receive(conn *link.Conn, hello *link.Hello, handle func(frame []byte) error) error {
+	return conn.Receive(func(frame []byte) error {
+		if !s.view.Load().MayBe(hello.ClusterID) {
+			return link.ErrAnotherCluster
+		}
+		return handle(frame)
+	})
 }
 
 func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
@@ -47,7 +57,7 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	case s.isLaterMember(c, h, v):
 		s.node.NoteMapVersion(h.MapVersion)
 		return link.Welcome{}, fmt.Errorf("%q has a later cluster map, which %s can't get from its --peers; "+
-			"if it lost its folder, restart it with --join", h.Name, s.Name)
+			"if it lost its folder, restart it with --join or its cluster's --peers", h.Name, s.Name)
 	case role == security.Nobody:
 		return link.Welcome{}, errUnauthenticated
 	case !role.Includes(security.ClientRead):
@@ -73,10 +83,12 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	return welcome, nil
 }
 
-// isLaterMember reports that a node of this cluster is calling, which joined after the first map that this one still has.
+// isLaterMember reports that a node of this cluster is calling, which the first map that this one still has doesn't name.
 func (s *server) isLaterMember(c *connection, h *link.Hello, v *view) bool {
-	genuine := h.Peer && h.Check(v.Map, s.id) == nil && (s.Credentials == nil || c.nodeName != "" && c.nodeName == h.Name)
-	return genuine && !v.Founded && v.Node(h.From) == nil && h.MapVersion > v.Version
+	ours := h.Cluster == v.Cluster && h.Fingerprint == v.Fingerprint && v.MayBe(h.ClusterID)
+	genuine := h.Peer && ours && (s.Credentials == nil || c.nodeName != "" && c.nodeName == h.Name)
+	named := v.Node(h.From) != nil && v.Node(h.From).Name == h.Name
+	return genuine && !v.Founded && !named && h.MapVersion > v.Version
 }
 
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
@@ -92,10 +104,10 @@ func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
 }
 
 // serveCoordinator passes requests to the node, for as long as the caller keeps the role that it came with.
-func (s *server) serveCoordinator(conn *link.Conn, role func() security.Role) error {
+func (s *server) serveCoordinator(conn *link.Conn, hello *link.Hello, role func() security.Role) error {
 	granted, checked := role(), time.Now()
 	session := s.node.NewSession(conn.Send, granted.Includes(security.Record))
-	return conn.Receive(func(frame []byte) error {
+	return s.receive(conn, hello, func(frame []byte) error {
 		if s.Credentials != nil && time.Since(checked) > reloadEvery {
 			checked = time.Now()
 			if !role().Includes(granted) {

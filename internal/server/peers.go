@@ -78,8 +78,9 @@ func (p *peers) add(id cluster.NodeID) *peerLink {
 	return p.links[id]
 }
 
-func (p *peers) keepOnly(m *cluster.Map) {
-	p.drop(func(id cluster.NodeID, _ *peerLink) bool { return m.Node(id) == nil })
+// follow drops the links to nodes that have left, and any whose hello lacked the cluster's id.
+func (p *peers) follow(m *cluster.Map, learnedID bool) {
+	p.drop(func(id cluster.NodeID, _ *peerLink) bool { return learnedID || m.Node(id) == nil })
 }
 
 func (p *peers) sweep() {
@@ -142,10 +143,9 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID) (*link.Conn, e
 	if peer == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
 	}
-	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, link.Hello{
-		From: s.id, Peer: true, Name: s.Name, To: id,
-		Cluster: v.Cluster, Fingerprint: v.Fingerprint, MapVersion: v.Version, MapDigest: v.digest,
-	})
+	hello := link.NewHello(v.Map, s.id, id)
+	hello.Peer, hello.Name, hello.MapDigest = true, s.Name, v.digest
+	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, hello)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)
 	}

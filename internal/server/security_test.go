@@ -156,7 +156,8 @@ func testActingAsANode(t *testing.T, c *devcluster.Cluster) {
 		must.Succeed(t, err)
 		return node.PeerTLS()
 	}
-	hello := link.Hello{Peer: true, From: 2, Name: "n2", To: 1, Cluster: m.Cluster, Fingerprint: m.Fingerprint, Token: c.Token}
+	hello := link.NewHello(m, 2, 1)
+	hello.Peer, hello.Name, hello.Token, hello.MapVersion = true, "n2", c.Token, 0 // without a version, it needs no digest
 	for who, config := range map[string]*tls.Config{"an admin": c.TLS, "n3": asNode("n3"), "n2": asNode("n2")} {
 		conn, _, err := link.Dial(devtest.Context(t), c.Nodes[0].Addr, config, hello)
 		if err == nil {

@@ -207,7 +207,7 @@ func (c *Coordinator) deactivate(call *Call) {
 func (c *Coordinator) SetMap(m *cluster.Map) {
 	c.mu.Lock()
 	defer c.unlock()
-	if m.Version > c.layout.Version && len(m.Shards) == len(c.shards) {
+	if m.Follows(c.layout) {
 		c.layout, c.tuning = m, tuningFor(m)
 		c.retrySoon()
 	}

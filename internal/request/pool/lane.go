@@ -175,9 +175,9 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) 
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
 	}
-	conn, welcome, err := link.Dial(ctx, node.Addr, p.options.TLS, link.Hello{
-		From: p.options.From, To: id, Cluster: m.Cluster, Fingerprint: m.Fingerprint, MapVersion: m.Version, Token: p.options.Token,
-	})
+	hello := link.NewHello(m, p.options.From, id)
+	hello.ClusterID, hello.Token = p.Map().ID, p.options.Token
+	conn, welcome, err := link.Dial(ctx, node.Addr, p.options.TLS, hello)
 	if err != nil {
 		return nil, err
 	}
@@ -185,8 +185,12 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) 
 		conn.ExpectGaps()
 	}
 	if welcome.Map != nil {
-		p.welcomed.CompareAndSwap(m, welcome.Map)
 		p.Adopt(welcome.Map)
+		if !p.Map().MayBe(welcome.Map.ID) { // the pool has just learned its cluster from another node
+			conn.Close()
+			return nil, link.ErrAnotherCluster
+		}
+		p.welcomed.CompareAndSwap(m, welcome.Map)
 	}
 	return conn, nil
 }

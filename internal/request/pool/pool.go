@@ -105,9 +105,9 @@ func (p *Pool) Close() {
 	})
 }
 
-// Adopt keeps a map if it is newer, and has every lane follow. It may be called under a coordinator's lock.
+// Adopt keeps a later map of its cluster, and has every lane follow. It may be called under a coordinator's lock.
 func (p *Pool) Adopt(m *cluster.Map) {
-	for old := p.Map(); m.Version > old.Version; old = p.Map() {
+	for old := p.Map(); m.Follows(old); old = p.Map() {
 		if p.current.CompareAndSwap(old, m) {
 			for _, l := range p.lanes {
 				l.wake()
