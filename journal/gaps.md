@@ -32,7 +32,7 @@ An export is one row for each copy, and people pipe it through other tools. A he
 has no twin in JSON Lines, and a second file gets lost. So the note is one more member of the first row.
 
 At first it was there only when the source knew of a gap. But a source can't name a field that is declared after the export, so last week's backup with today's feature file read `ok` 0
-for the new feature. A second reader found that. Now the note always lists the declared names, and any other is lacking until the export. The price is that two exports of the same events differ in that member.
+for the new feature. A second reader found that. Now the note always lists the declared names, and any other is lacking until the export. So is a field whose kind has changed, or that the import ignores, which a third reader added. The price is that two exports of the same events differ in that member.
 The same reader showed that an import which stopped never noted the gaps of the files that it had finished, and that `--complete` on an empty pipe cleared every gap.
 
 The source first claimed to be whole only for its longest window. But importing a young cluster's backup into that same cluster would then have

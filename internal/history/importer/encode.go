@@ -113,7 +113,7 @@ func (e *rowEncoder) readNote(j *job, from jsonbody.Provenance) error {
 	} else if err := json.Unmarshal([]byte(from.Note), &exported); err != nil {
 		return fmt.Errorf("export_note is damaged: %w", err)
 	}
-	note := exported.For(e.defs)
+	note := exported.For(e.defs, e.source.Ignores)
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
 	return nil

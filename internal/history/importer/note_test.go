@@ -58,17 +58,19 @@ func startWith(t *testing.T, features string) *historytest.Cluster {
 	return c
 }
 
-func TestAFeatureThatIsNewerThanTheBackupWaits(t *testing.T) {
+func TestAFeatureThatTheBackupCannotFillWaits(t *testing.T) {
 	for _, format := range []export.Format{export.JSONLines, export.Parquet} {
 		restored := startWith(t, `
-fields: {card: key, email: email, amount: integer, shop: key}
+fields: {card: key, email: email, amount: integer, shop: key, device: key, account: email}
 features:
   - {name: same, events: [auth, login], by: [email], window: 30d}
   - {name: new_field, events: [auth], by: [shop], window: 1h}
+  - {name: ignored, events: [auth], by: [device], window: 1h}
+  - {name: other_kind, events: [auth], by: [account], window: 1h}
   - {name: new_type, events: [refund], by: [card], window: 1h}
 `)
 		o := optionsFor(t, restored, backUp(t, historytest.Start(t, "secret"), format))
-		o.Reading.Source.Ignore = []string{"device", "account", "merchant", "ip", "subnet", "country"}
+		o.Reading.Source.Ignore = []string{"device", "merchant", "ip", "country"}
 		if _, err := Run(t.Context(), o); err != nil {
 			t.Fatal(err)
 		}

@@ -52,6 +52,7 @@ func (o Options) role(name string) (role Role, known bool) {
 	if o.Ignores(name) {
 		return Ignored, true
 	}
+	exact := slices.Index(o.Fields, strings.TrimPrefix(name, "fields.")) // two fields may fold alike
 	name = fold(name)
 	for from, to := range o.Rename {
 		if fold(from) == name {
@@ -68,6 +69,8 @@ func (o Options) role(name string) (role Role, known bool) {
 	field := slices.IndexFunc(o.Fields, func(field string) bool { return fold(field) == name })
 	if field < 0 {
 		return Ignored, false
+	} else if exact >= 0 && fold(o.Fields[exact]) == name {
+		field = exact
 	}
 	return Role(field), true
 }

@@ -9,23 +9,33 @@ import (
 )
 
 // An ExportNote is what a cluster that is restored from an export must know besides its events.
-// Its gaps list every name that the source had declared, with 0 for a complete one.
+// Its gaps list every event type that the source had declared, with 0 for a complete one.
 type ExportNote struct {
-	AsOf int64 `json:"as_of"`
+	AsOf  int64             `json:"as_of"`
+	Kinds map[string]string `json:"kinds"` // of the fields
 	control.Note
 }
 
 // NewExportNote describes a log at some time. expired says that it has let some events go.
 func NewExportNote(defs *feature.Set, tombstones event.TombstoneList, asOf int64, expired bool) ExportNote {
-	gaps := defs.GapsOfAll(0)
+	gaps := feature.Gaps{Types: defs.GapsOfAll(0).Types}
 	gaps.Add(defs.Gaps(asOf, expired))
-	return ExportNote{asOf, control.Note{Gaps: gaps, Tombstones: tombstones}}
+	kinds := map[string]string{}
+	for _, field := range defs.Fields {
+		kinds[field.Name] = field.Kind()
+	}
+	return ExportNote{asOf, kinds, control.Note{Gaps: gaps, Tombstones: tombstones}}
 }
 
-// For returns the note for a cluster with these definitions. A name that the source hadn't declared is lacking until the export.
-func (n *ExportNote) For(defs *feature.Set) control.Note {
+// For returns the note for a cluster with these definitions. A name is lacking until the export if the source hadn't
+// declared it, or as another kind, or if the import ignores it.
+func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) control.Note {
 	gaps := defs.GapsOfAll(n.AsOf)
-	maps.Copy(gaps.Fields, n.Fields)
+	for _, field := range defs.Fields {
+		if n.Kinds[field.Name] == field.Kind() && !ignores(field.Name) {
+			gaps.Fields[field.Name] = n.Fields[field.Name]
+		}
+	}
 	maps.Copy(gaps.Types, n.Types)
 	note := control.Note{Tombstones: n.Tombstones}
 	note.Add(gaps) // without the complete names
