@@ -21,7 +21,7 @@ import (
 )
 
 // diskPerEvent is a generous guess at the space that an event takes on all three nodes.
-const diskPerEvent = 1200
+const diskPerEvent = 2500
 
 // A subject is the Velocity under test. Its runs share a preloaded cluster for as long as the disk has room.
 type subject struct {
