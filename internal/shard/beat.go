@@ -47,12 +47,13 @@ type beat struct {
 	prompt                 bool // answer at once
 	crowded                bool // its live views have no room for an import
 	summons                bool // the shard can't resume until the receiver has a replica that answers
+	accepted               bool // it has an operator's acceptance of risk
 }
 
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
-		&b.crowded, &b.summons, &b.handedOver,
+		&b.crowded, &b.summons, &b.handedOver, &b.accepted,
 	}
 }
 
@@ -111,7 +112,7 @@ func (r *Replica) describe() beat {
 		leading: position.Leader == r.id && r.healthy(),
 		follows: position.Leader != 0, led: r.led(now),
 		blank: position.Term == 0 || r.setAside || r.knownOld, damaged: r.setAside || r.damage.err != nil,
-		crowded: r.crowded(),
+		crowded: r.crowded(), accepted: r.acceptedWith != nil,
 	}
 }
 

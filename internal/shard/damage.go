@@ -46,7 +46,7 @@ func (r *Replica) reviewDamage() {
 	if d.err == nil || r.group == nil {
 		return
 	}
-	if r.group.Leading() && r.canCommit(now) {
+	if r.group.Leading() && r.canCommit() {
 		r.yieldLead()
 	} else {
 		d.ledAt = now

@@ -58,11 +58,11 @@ func (r *Replica) liveVoters(now time.Duration) (voters int) {
 }
 
 // canCommit reports whether a leader's own voters are alive. A peer may know of a later change, and then has to lead.
-func (r *Replica) canCommit(now time.Duration) bool {
-	if r.ballots.foundingAt != 0 {
-		return r.liveVoters(now) >= r.majority()
+func (r *Replica) canCommit() bool {
+	voters, live := r.ballots.founders, 0 // they vote at once, but know it only when they have copied the log
+	if r.ballots.foundingAt == 0 {
+		voters = r.state.members().Voters
 	}
-	voters, live := r.state.members().Voters, 0
 	for _, id := range voters {
 		if id == r.id || r.livePeer(id) != nil {
 			live++
@@ -96,7 +96,7 @@ func (r *Replica) checkLeader() {
 		e.matchedAt = now
 	}
 	if e.leader == r.id {
-		if r.canCommit(now) {
+		if r.canCommit() {
 			e.ledAt, e.failures = now, 0
 		}
 		if r.followerLags(now) || now < r.seating.yieldUntil {

@@ -109,13 +109,15 @@ func (s *state) foundersAwait(seat int) bool {
 
 // foundingIsLost reports that disks were lost during a resume, so that founders can no longer drain for each other.
 func (s *state) foundingIsLost() bool {
-	replaced := 0
+	replaced, waived := 0, 0
 	for _, seat := range s.Seats {
-		if !sameDisk(seat.Holder, seat.keeper()) {
+		if seat.waived() {
+			waived++
+		} else if !sameDisk(seat.Holder, seat.keeper()) {
 			replaced++
 		}
 	}
-	return replaced >= cluster.Majority(len(s.Seats))
+	return replaced > 0 && replaced+waived >= cluster.Majority(len(s.Seats))
 }
 
 // checkDrained lets a holder serve once a serving majority has drained for it or, for a founder, every other holder has.

@@ -54,9 +54,9 @@ func DecodeMessage(data []byte) (Message, error) {
 	case divergedKind:
 		m = diverged(r.Uvarint())
 	case ballotKind:
-		m = ballot{readTerm(&r), logEnd{r.Uvarint(), r.Uvarint()}}
+		m = ballot{readTerm(&r), logEnd{r.Uvarint(), r.Uvarint()}, r.Bool()}
 	case grantKind:
-		m = grant{r.Uvarint(), r.Uvarint()}
+		m = grant{r.Uvarint(), r.Uvarint(), r.Bool()}
 	case rolloutKind:
 		m = decodeRolloutReport(&r)
 	case digestKind:

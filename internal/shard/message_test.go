@@ -21,8 +21,8 @@ var sampleMessages = []Message{
 	Escorted{1, 2},
 	rebase{1, 2, 3, 4, []byte("{}")},
 	diverged(1),
-	ballot{1, logEnd{2, 3}},
-	grant{1, 2},
+	ballot{1, logEnd{2, 3}, true},
+	grant{1, 2, true},
 }
 
 func TestMessagesDecodeToWhatWasSent(t *testing.T) {

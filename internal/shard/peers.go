@@ -122,6 +122,9 @@ func (r *Replica) updateLiveness() {
 	if heard := r.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.serving, p.echoedAt) }); heard != 0 {
 		p.majorityUntil = heard + aliveFor
 	}
+	if r.serving && p.inMajority(now) {
+		r.acceptedWith = nil
+	}
 	offset := r.Host.Wall() - now.Milliseconds()
 	if p.clockJumped(offset) {
 		p.clockOffset, p.confirmedAt = offset, 0

@@ -71,6 +71,9 @@ func (r *Replica) fail(kind fault, err error) {
 		r.forgetProof()
 		r.repair.setLogAside, r.damage = true, logDamage{}
 	}
+	if r.repair.setLogAside && !errors.Is(err, errDiverged) { // the resume itself gives up a log that differs
+		r.acceptedWith = nil
+	}
 	r.close()
 	now := r.Host.Now()
 	if now-r.reopenAt > 2*maxReopenPause {

@@ -17,7 +17,7 @@
 //	beat.go, peers.go        who is alive, and whose clock is right, with lag.go
 //	leader.go, proof.go      who leads, and how old a stale answer is
 //	seats.go, markers.go     replacing a replica, with handover.go, diverged.go and role.go
-//	resume.go, rollcall.go   restarting a shard that lost its majority, with raftid.go
+//	resume.go, rollcall.go   restarting a shard that lost its majority, with raftid.go and risk.go
 //	storage.go, replay.go    opening the files, and catching up with them
 //	maintain.go, logtime.go  saving and trimming the log, and finding a time in it
 //	repair.go, damage.go     recovering from the files' faults, and with rebase.go from a log that has expired
@@ -118,6 +118,8 @@ type Replica struct {
 	serving   bool
 	witnessed bool
 	knownOld  bool // the witness has shown that the disk lost acknowledged data, and the replica hasn't served since
+	// acceptedWith are the nodes that the shard could have resumed from when an operator accepted the risk; see risk.go.
+	acceptedWith []cluster.NodeID
 
 	pending  pendingRows
 	ordering ordering

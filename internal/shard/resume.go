@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,6 +15,9 @@ import (
 // and takes a new Raft id. With all grants, the founder appends a founding entry that seats those ids, and is the only
 // one that may stand for election until that entry is applied. All then drain for each other before any serves.
 // A founder without a seat votes, as one more member, only until then.
+//
+// A replica that is behind, and has nothing pending, has nothing to drain. Its grant stands for its markers, so that the
+// others can serve while it copies the log.
 
 const (
 	// ballotPause lets one attempt finish before another starts.
@@ -25,9 +26,9 @@ const (
 	leaderlessLimit = 10 * time.Second
 	// riskJump takes terms and incarnations past any that the absent replicas are likely to know.
 	riskJump = 1000
-	riskFor  = 30 * time.Second
-	// A founding entry's first field is the jump, and above that a bit for each seat whose disk was lost.
-	lostShift = 32
+	// A founding entry's first field is the jump, then a bit for each seat whose disk was lost, then for each that has drained.
+	lostShift    = 32
+	drainedShift = 48
 )
 
 type ballots struct {
@@ -37,7 +38,7 @@ type ballots struct {
 	at      time.Duration // of the latest ballot that this replica sent or granted
 	// foundingAt is the founding entry that this replica appended and has yet to apply. Its members are in effect already.
 	foundingAt uint64
-	riskUntil  time.Duration
+	founders   []uint64 // those members
 }
 
 func (b *ballots) recent(now time.Duration) bool { return b.at != 0 && now-b.at < ballotPause }
@@ -48,22 +49,29 @@ type ownBallot struct {
 	holders []cluster.NodeID          // by seat; zero for an absent one
 	called  map[cluster.NodeID]uint64 // each node's Raft id at the roll call
 	lost    uint64
-	grants  map[cluster.NodeID]uint64
+	grants  map[cluster.NodeID]grant
 	waitFor []cluster.NodeID
 }
 
 type ballot struct {
 	term uint64
 	end  logEnd
+	// accepted asks the receiver to grant it only if it still has an operator's acceptance, since its beat may be old.
+	accepted bool
 }
 
 func (m ballot) Append(dst []byte) []byte {
-	return appendMessage(dst, ballotKind, m.term, m.end.term, m.end.index)
+	return appendMessage(dst, ballotKind, m.term, m.end.term, m.end.index, field(m.accepted))
 }
 
-type grant struct{ term, id uint64 }
+type grant struct {
+	term, id uint64
+	drained  bool
+}
 
-func (m grant) Append(dst []byte) []byte { return appendMessage(dst, grantKind, m.term, m.id) }
+func (m grant) Append(dst []byte) []byte {
+	return appendMessage(dst, grantKind, m.term, m.id, field(m.drained))
+}
 
 // stuck reports whether the shard can't go on by ordinary elections.
 func (r *Replica) stuck(now time.Duration) bool {
@@ -86,11 +94,11 @@ func (r *Replica) resumeIfStuck() {
 	if b.recent(now) || !r.stuck(now) {
 		return
 	}
-	roll, risk := r.callRoll(), now < b.riskUntil
-	holders := r.assignSeats(roll)
+	roll := r.callRoll()
+	holders, risk := r.assignSeats(roll), r.obstacle(roll) != ""
 	switch {
 	case countNonzero(holders) < r.majority() || roll.founder(holders).node != r.Self:
-	case r.obstacle(roll) != "" && !risk:
+	case risk && !r.riskAccepted(roll):
 	case r.group.WriteAge() != 0 || r.turnAwayDiverged(roll):
 	default:
 		b.own, b.at = newBallot(roll, holders, risk), now
@@ -103,7 +111,7 @@ func (r *Replica) resumeIfStuck() {
 func newBallot(roll rollCall, holders []cluster.NodeID, risk bool) *ownBallot {
 	self := roll.present[0]
 	own := &ownBallot{ballot: ballot{end: self.end}, risk: risk, holders: holders}
-	own.called, own.grants = map[cluster.NodeID]uint64{}, map[cluster.NodeID]uint64{}
+	own.called, own.grants = map[cluster.NodeID]uint64{}, map[cluster.NodeID]grant{}
 	for _, p := range roll.present {
 		own.term, own.called[p.node] = max(own.term, p.term+1), p.id
 		if p.node != self.node && slices.Contains(holders, p.node) {
@@ -119,7 +127,9 @@ func newBallot(roll rollCall, holders []cluster.NodeID, risk bool) *ownBallot {
 func (r *Replica) sendBallot() {
 	own := r.ballots.own
 	for _, node := range own.waitFor {
-		r.send(node, own.ballot)
+		m := own.ballot
+		m.accepted = own.risk && slices.Contains(r.acceptedWith, node)
+		r.send(node, m)
 	}
 	if len(own.waitFor) == 0 {
 		r.found(own)
@@ -128,13 +138,14 @@ func (r *Replica) sendBallot() {
 
 func (m ballot) receive(r *Replica, from cluster.NodeID) {
 	b, now, position := &r.ballots, r.Host.Now(), r.group.Position()
-	if b.granted != (grant{m.term, r.id}) || b.grantee != from {
-		if m.term <= position.Term || m.end.before(endOf(position)) || r.led(now) {
+	if b.granted.term != m.term || b.granted.id != r.id || b.grantee != from {
+		if m.term <= position.Term || m.end.before(endOf(position)) || r.led(now) || m.accepted && r.acceptedWith == nil {
 			return
 		}
 		r.group.Promise(m.term, nil)
 		r.abandon("the shard is resuming")
-		b.own, b.granted, b.grantee, b.at = nil, grant{m.term, r.id}, from, now
+		drained := endOf(position).before(m.end) && r.pending.span() == 0
+		b.own, b.granted, b.grantee, b.at = nil, grant{m.term, r.id, drained}, from, now
 	}
 	granted := b.granted
 	r.await(awaited{func() bool { return r.savedID == granted.id }, now + ballotPause, func() { r.send(from, granted) }})
@@ -145,39 +156,39 @@ func (m grant) receive(r *Replica, from cluster.NodeID) {
 	if own == nil || own.term != m.term || nodeOf(m.id) != from {
 		return
 	}
-	own.grants[from] = m.id
+	own.grants[from] = m
 	own.waitFor = slices.DeleteFunc(own.waitFor, func(n cluster.NodeID) bool { return n == from })
 	if len(own.waitFor) == 0 {
 		r.found(own)
 	}
 }
 
-// lostSeats adds those whose disks have changed since the roll call.
-func (b *ownBallot) lostSeats() uint64 {
-	lost := b.lost
+// firstField is that of the founding entry. A disk that has changed since the roll call counts as lost.
+func (b *ownBallot) firstField() uint64 {
+	first := field(b.risk)*riskJump | b.lost<<lostShift
 	for seat, node := range b.holders {
-		lost |= field(!sameDisk(b.called[node], b.grants[node])) << seat
+		first |= field(!sameDisk(b.called[node], b.grants[node].id)) << lostShift << seat
+		first |= field(b.grants[node].drained) << drainedShift << seat
 	}
-	return lost
+	return first
 }
 
 // found appends the founding entry and stands for election.
 func (r *Replica) found(own *ownBallot) {
 	r.ballots.own = nil
-	if position := r.group.Position(); position.Term >= own.term || endOf(position).before(own.end) {
+	if position := r.group.Position(); position.Term >= own.term || endOf(position).before(own.end) || own.risk && r.acceptedWith == nil {
 		return
 	}
 	r.abandon("the shard is resuming")
-	own.grants[r.Self] = r.id
-	fields, members := []uint64{own.lostSeats() << lostShift}, consensus.Members{}
+	own.grants[r.Self] = grant{id: r.id}
+	fields, members := []uint64{own.firstField()}, consensus.Members{}
 	if own.risk {
-		fields[0] = riskJump
 		r.Log.Warn("resuming without proof that every acknowledged event is here, as an operator asked")
 	}
 	for _, node := range own.holders {
-		fields = append(fields, own.grants[node])
+		fields = append(fields, own.grants[node].id)
 		if node != 0 {
-			members.Voters = append(members.Voters, own.grants[node])
+			members.Voters = append(members.Voters, own.grants[node].id)
 		}
 	}
 	if !slices.Contains(members.Voters, r.id) {
@@ -185,7 +196,7 @@ func (r *Replica) found(own *ownBallot) {
 	}
 	r.group.Promise(own.term, encodeEntry(foundingEntry, fields...))
 	r.restartGroup(members)
-	r.ballots.foundingAt, r.ballots.at, r.ballots.riskUntil = r.group.Position().Last, r.Host.Now(), 0
+	r.ballots.foundingAt, r.ballots.founders, r.ballots.at = r.group.Position().Last, members.Voters, r.Host.Now()
 	r.campaign()
 }
 
@@ -199,9 +210,14 @@ func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
 		r.state.Seats = append(r.state.Seats, Seat{Holder: id, Voter: id, Incarnation: r.state.Incarnations, Founder: id != 0})
 	}
 	for seat := range r.state.Seats {
-		r.state.Seats[seat].Former = diskOf(r.state.Seats[seat].Holder)
-		if first>>lostShift>>seat&1 != 0 && seat < len(before) { // the seat stays lost until its founder has drained
-			r.state.Seats[seat].Former = before[seat].keeper()
+		s := &r.state.Seats[seat]
+		s.Former, s.Marked = diskOf(s.Holder), uint8(first>>drainedShift)&^(1<<seat)
+		switch { // a lost seat stays so until its founder has drained
+		case first>>lostShift>>seat&1 == 0 || seat >= len(before):
+		case uint32(first) != 0:
+			s.Waived = s.Founder
+		default:
+			s.Former, s.Waived = before[seat].keeper(), before[seat].waived()
 		}
 		r.state.checkDrained(seat, index)
 	}
@@ -212,24 +228,4 @@ func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
 		r.ballots.foundingAt = 0
 		r.restartGroup(r.state.members())
 	}
-}
-
-// ErrNotStuck says that a shard has no need of an operator's help.
-var ErrNotStuck = errors.New("the shard isn't waiting for proof")
-
-// AcceptRisk lets this replica resume the shard from the replicas that are present, which may lack acknowledged events.
-// It must be called on each of them.
-func (r *Replica) AcceptRisk() error {
-	r.Lock()
-	defer r.Unlock()
-	now := r.Host.Now()
-	if r.group == nil || !r.stuck(now) {
-		return ErrNotStuck
-	}
-	if present := countNonzero(r.assignSeats(r.callRoll())); present < r.majority() {
-		return fmt.Errorf("only %d of shard %d's %d nodes are running: start a majority, with empty data folders if need be",
-			present, r.Shard, r.seats())
-	}
-	r.ballots.riskUntil = now + riskFor
-	return nil
 }

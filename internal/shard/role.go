@@ -96,6 +96,7 @@ func (r *Replica) Distrust(lost bool) {
 	if id, _ := r.Witness.Shard(r.witnessSlot()); id == noSuchID || lost && id != 0 && r.openedAt == 0 { // one that has run still holds its rows
 		r.knownOld = true
 	}
+	r.acceptedWith = nil
 	r.forgetProof()
 	if r.group != nil {
 		r.abandon("the write-ahead log is incomplete")

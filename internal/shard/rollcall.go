@@ -103,7 +103,7 @@ func (r *Replica) lostSeats(roll rollCall) (lost uint64) {
 			return latest && p.held && int(p.seat) == seat && !p.blank
 		}
 		intact := roll.hasDiskOf(s.keeper()) && (noMarkerWaits || roll.hasDiskOf(s.Holder)) || roll.count(drainedSince) > 0
-		lost |= field(!intact) << seat
+		lost |= field(!intact || s.waived()) << seat
 	}
 	return lost
 }

@@ -198,5 +198,8 @@ func (r *Replica) applySeat(body *codec.Reader) {
 		s.Former = s.Holder
 	}
 	r.state.Incarnations++
-	*s = Seat{Learner: s.Learner, Holder: id, Voter: s.Voter, Former: s.Former, Retiring: s.Retiring, Incarnation: r.state.Incarnations}
+	*s = Seat{
+		Learner: s.Learner, Holder: id, Voter: s.Voter, Former: s.Former, Retiring: s.Retiring, Incarnation: r.state.Incarnations,
+		Waived: s.waived(),
+	}
 }

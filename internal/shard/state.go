@@ -49,6 +49,8 @@ type Seat struct {
 	Incarnation uint32 `json:"incarnation"`
 	// Founder says that the holder came with a founding entry, so that markers from all other holders drain it.
 	Founder bool `json:"founder,omitempty"`
+	// Waived says that an operator accepted the loss of the seat's disk.
+	Waived bool `json:"waived,omitempty"`
 	// Marked has a bit for each seat that has drained for this incarnation, and Vouched for each that was serving then.
 	Marked  uint8 `json:"marked,omitempty"`
 	Vouched uint8 `json:"vouched,omitempty"`
@@ -109,6 +111,9 @@ func (s *Seat) keeper() uint64 {
 	}
 	return s.Holder
 }
+
+// waived reports a seat whose accepted loss still counts, should another disk be lost.
+func (s *Seat) waived() bool { return s.Waived && s.DrainedAt == 0 }
 
 // involves reports whether a node has a replica that Raft knows for the seat.
 func (s *Seat) involves(node cluster.NodeID) bool {

@@ -104,14 +104,27 @@ func (r *Replica) phase() (phase Phase, waitingFor string) {
 		return Serving, "the others to serve without it, so that it can rebuild its damaged log"
 	case inMajority:
 		return Serving, ""
+	case r.stuck(now) && (!r.serving || countNonzero(r.assignSeats(r.callRoll())) >= r.majority()):
+		return Waiting, r.resumeWaitsFor(r.callRoll())
 	case r.serving:
 		return Minority, "a majority of the shard's replicas"
-	case r.stuck(now):
-		return Waiting, r.obstacle(r.callRoll())
+	case r.ballots.foundingAt != 0:
+		return Joining, "the other replicas to copy its log"
 	case r.seat == noSeat:
 		return Joining, "a copy of the log, and a seat"
 	}
 	return Draining, "the other replicas to log what they hold"
+}
+
+// resumeWaitsFor names the founder if this replica sees no obstacle, since the founder's log may show one.
+func (r *Replica) resumeWaitsFor(roll rollCall) string {
+	if obstacle := r.obstacle(roll); obstacle != "" && !r.riskAccepted(roll) {
+		return obstacle
+	}
+	if founder := roll.founder(r.assignSeats(roll)).node; founder != r.Self {
+		return r.names([]cluster.NodeID{founder}) + " to resume the shard"
+	}
+	return "the other replicas to agree to resume the shard"
 }
 
 // Ready reports whether the replica serves, or is only on its way to or from a seat that another node serves.
