@@ -60,9 +60,44 @@ A replica whose place in the log has expired is told where the log now starts. T
 
 [Which disks a resume may trust](lost-disks.md) has the holes that came to light later.
 
+## What an acceptance of risk covers
+
+**Problem.** The first `accept-risk` was a 30 s timer on each replica, which only the founder cleared. The [fifth check](independent-check.md#the-fifth-check) found it both too long and too short.
+
+| fault | cause |
+| --- | --- |
+| A second loss within 30 s resumed with no operator | The other replicas kept their timers |
+| One shard of 21 stayed down | A founder counted only peers that said they vote, which an emptied one learns at the end of its copy. So the shard looked stuck throughout. On drawing level, each emptied replica saw its own log as longer than the others' beats said, and their ballots crossed: the disks show all three promised to term 2013, with no founding entry. The next round fell to the first founder, whose acceptance was spent |
+| Any shard whose log had begun to expire stayed down | Found by reading. A replica that is told where the log starts reopens under a new id, which voids the founding |
+| A disk lost just after the founding entry took its pending rows with it, unasked | Found by reading. The emptied disks counted as intact from that entry on |
+
+A founder now counts its members by their ids, so the shard is led while they copy. That alone leaves any other second round without an acceptance.
+
+| option | outcome |
+| --- | --- |
+| A longer timer, or one that is renewed during the copy | Not built: it covers still more later losses |
+| Accept a list of disk tags | Not built: a disk that is known to be old takes a new tag with each id |
+| Keep the acceptance on disk, so that it outlasts a restart | Not built: a restart is when a disk may have gone back in time |
+| **Each replica keeps it in memory, and a resume needs all that were present to have it still** | Chosen. Those are a majority, so nothing is acknowledged without one of them, and that one has forgotten it by then |
+
+Seats whose loss was accepted are `waived`: they count as lost, if another disk goes, until they have drained.
+The crossed ballots took five tries to stage, since paced copies seldom end together. They need a founder that keeps logging, and late beats.
+
+## Resuming without the emptied replica
+
+Founders wait for each other's markers, and a replica writes its own only after applying the founding entry. After a power cut with one lost disk, that was the
+whole copy: 23 s at 15 MB a shard.
+
+| option | outcome |
+| --- | --- |
+| Leave a lost seat vacant, or don't await its marker | Not built: "lost" is a cautious guess, and such a disk may still hold the last copy of a pending row |
+| **A replica that is behind and has nothing pending says so in its grant, and the founding entry counts that as its markers** | Chosen. It stores nothing between its grant and serving, and what it has applied is in the founder's log, so its markers would have added nothing |
+| Let a replica that is behind push its rows before it has caught up | Not built. It would also cover an older copy |
+
 ## Known limits
 
 - On separate machines at 90% CPU, a resume after a power cut of all took [over 10 s](independent-check.md#the-third-check). We couldn't reproduce it on one machine: three and five nodes
   at 80 to 100% CPU were ready after 1.6 to 5.5 s. Near saturation, though, only 60 to 95% of HTTP calls were `ok` afterwards.
+- A resume still waits for a replica that is behind and has pending rows.
 - A second `accept-risk`, from empty disks alone, may not jump past what an absent node knows from the first.
 - If a founder dies for good before it has drained, the shard waits until its node is started, with an empty folder if need be.

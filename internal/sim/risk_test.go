@@ -31,10 +31,9 @@ func (w *world) acceptRisk(t *testing.T, present ...*machine) {
 	t.Helper()
 	for _, m := range present {
 		m.debts = nil
-		for id := range w.layout.AllShards() {
-			if err := m.node.AcceptRisk(id); err != nil {
-				t.Fatal(err)
-			}
+		_ = m.node.AcceptRisk(cluster.Control) // it may have lost nothing
+		if err := m.node.AcceptRisk(0); err != nil {
+			t.Fatal(err)
 		}
 	}
 }
@@ -67,10 +66,7 @@ func (w *world) mustAskAgain(t *testing.T, present ...*machine) {
 	if !slices.ContainsFunc(present, (*machine).asksForOperator) {
 		t.Errorf("no replica asks for an operator, and one says %+v", present[0].status())
 	}
-	for _, m := range present {
-		m.debts = nil
-		_, _ = m.node.AcceptRisk(0), m.node.AcceptRisk(cluster.Control) // healing shows whether that was enough
-	}
+	w.acceptRisk(t, present...)
 }
 
 // Each emptied replica's log is longer than the others' beats say, as it draws level. Ballots from both would void each other.
