@@ -94,6 +94,9 @@ whole copy: 23 s at 15 MB a shard.
 | **A replica that is behind and has nothing pending says so in its grant, and the founding entry counts that as its markers** | Chosen. It stores nothing between its grant and serving, and what it has applied is in the founder's log, so its markers would have added nothing |
 | Let a replica that is behind push its rows before it has caught up | Not built. It would also cover an older copy |
 
+The search after this change found an older fault (`handover5` 15000313). With five seats, one disk lost and one rolled back, the older disk resumed on a seat that
+it once had, and left its own vacant. It handed the wrong seat over, but kept that vote until the vacancy was filled, and couldn't fill it while it voted. It now gives up the vote.
+
 ## Known limits
 
 - On separate machines at 90% CPU, a resume after a power cut of all took [over 10 s](independent-check.md#the-third-check). We couldn't reproduce it on one machine: three and five nodes

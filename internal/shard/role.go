@@ -61,11 +61,22 @@ func (r *Replica) reviewRetirement() {
 	if r.seat != noSeat && !handedBack || !r.state.votes(r.id) {
 		return
 	}
-	if now := r.Host.Now(); r.slowestOfMajority(now) != nil {
+	if now := r.Host.Now(); r.seat == noSeat && r.wantedForVacancy() {
+		r.abandon("a vacant seat needs this node") // no vote is removed until that seat is filled
+	} else if r.slowestOfMajority(now) != nil {
 		r.seating.servedAt = now
 	} else if now-r.seating.servedAt > retiredPatience {
 		r.abandon("too few replicas serve")
 	}
+}
+
+func (r *Replica) wantedForVacancy() bool {
+	for seat, s := range r.state.Seats {
+		if s.Holder == 0 && r.placement().Wanted(seat) == r.Self {
+			return true
+		}
+	}
+	return false
 }
 
 // noteSuccessor stops a holder that a peer knows to be replaced, and that the log no longer reaches.
