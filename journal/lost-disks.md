@@ -81,6 +81,9 @@ who tried operators' mistakes on real processes found four wrong answers in minu
 | **The control shard draws it first, and other shards are founded only afterwards** | Chosen. Whatever holds an event has seen the id. A node without one holds nothing, so it may link to anyone, and ends those links once it knows better |
 | Let a client follow the new cluster | Not built: its calls in flight are encoded for the old definitions, and the new cluster may be an accident that counts from 0 |
 
+The first fix (`a181692`) covered only links. Its reviewer then mixed two clusters through HTTP: an import that a stranger acknowledged, an export with 39 of 60 events, a lost erasure. It also lost writes that waited on an emptied node
+with another feature file, resumed an import from the former cluster's checkpoint, and drew a second id with `accept-risk control`. So HTTP calls name the id too, and a node without one now does nothing but report and link.
+
 A node that finds a peer of another id doesn't exit, since it can't know which of the two has the wrong folder.
 
 ## A holder without a replica

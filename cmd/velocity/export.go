@@ -36,7 +36,7 @@ Examples:
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	client, err := c.historyClient()
+	client, err := c.historyClient(ctx)
 	if err != nil {
 		return err
 	}
@@ -75,13 +75,18 @@ func (c *exportCommand) printSummary(summary export.Summary) error {
 	return nil
 }
 
-// historyClient returns the client through which import and export reach the cluster.
-func (f *clusterFlags) historyClient() (transfer.Client, error) {
+// historyClient returns the client through which import and export reach the cluster at --addr, and no other.
+func (f *clusterFlags) historyClient(ctx context.Context) (transfer.Client, error) {
 	client, err := f.admin()
 	if err != nil {
 		return transfer.Client{}, err
 	}
-	return transfer.Client{Addr: f.Addr, Call: client.Call}, nil
+	history := transfer.Client{Addr: f.Addr, Call: client.Call}
+	view, err := history.Cluster(ctx)
+	if err == nil {
+		client.ClusterID = func() string { return view.Map.ID }
+	}
+	return history, err
 }
 
 // writeWhole gives a file its name only if write succeeds, so a failed backup can't replace a good one.

@@ -104,11 +104,8 @@ func (c *importCommand) options(ctx context.Context) (o importer.Options, err er
 	if o.Reading, err = c.reading(); err != nil {
 		return o, err
 	}
-	if o.Client, err = c.historyClient(); err != nil {
-		return o, err
-	}
 	// Asked first, so that a token of too low a role is told to be an admin's, and not the Go client's.
-	if _, err = o.Client.Cluster(ctx); err != nil {
+	if o.Client, err = c.historyClient(ctx); err != nil {
 		return o, err
 	}
 	config, token, err := c.credentials()

@@ -26,7 +26,13 @@ const (
 type Client struct {
 	addr, scheme, token string
 	http                *http.Client
+
+	// ClusterID, unless nil, names the only cluster whose nodes may answer.
+	ClusterID func() string
 }
+
+// ClusterIDHeader carries a Client's ClusterID.
+const ClusterIDHeader = "Velocity-Cluster-Id"
 
 // NewClient returns a client whose reports come from the node at addr. A nil config means plain HTTP.
 func NewClient(addr string, config *tls.Config, token string) *Client {
@@ -34,7 +40,7 @@ func NewClient(addr string, config *tls.Config, token string) *Client {
 	if config == nil {
 		scheme = "http"
 	}
-	return &Client{addr, scheme, token, &http.Client{Transport: &http.Transport{
+	return &Client{addr: addr, scheme: scheme, token: token, http: &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: connectTimeout,
@@ -54,6 +60,9 @@ func (c *Client) Call(ctx context.Context, addr, method, path string, body io.Re
 	}
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if c.ClusterID != nil {
+		request.Header.Set(ClusterIDHeader, c.ClusterID())
 	}
 	return c.http.Do(request)
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/cluster"
@@ -44,6 +45,17 @@ func IsRoutine(path string) bool {
 		return true
 	}
 	return false
+}
+
+// CheckCluster refuses a call that was meant for another cluster. A node that has yet to find its own only describes itself.
+func CheckCluster(m *cluster.Map, r *http.Request) error {
+	switch path := r.URL.Path; {
+	case !m.MayBe(r.Header.Get(ClusterIDHeader)):
+		return cluster.ErrAnother
+	case m.Provisional() && strings.HasPrefix(path, "/v1/") && path != mapPath && path != statusPath && path != localStatusPath:
+		return errors.New("this node has yet to find its cluster: start a node that has its folder, or all nodes of a new cluster")
+	}
+	return nil
 }
 
 // A Node is what the handler needs of the node that it runs on.

@@ -4,6 +4,7 @@ package cluster
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"math/bits"
@@ -103,6 +104,13 @@ type Map struct {
 	// Tombstones are those of all erased identifiers. Every shard copies them to its log.
 	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
 }
+
+// ErrAnother reports a cluster that only shares its name and secret with this one.
+var ErrAnother = errors.New("this is another cluster of the same name and secret, as after a restore: " +
+	"a client must connect anew, and a node that has a former cluster's folder needs an empty one")
+
+// Provisional reports that the map may be no more than one node's settings, which can differ from its cluster's.
+func (m *Map) Provisional() bool { return m.ID == "" }
 
 // MayBe reports whether the map can be of the cluster with this id. An id that isn't known yet fits any.
 func (m *Map) MayBe(id string) bool { return m.ID == id || m.ID == "" || id == "" }
@@ -215,11 +223,17 @@ func (m *Map) AllShards() iter.Seq2[ShardID, *Shard] {
 	}
 }
 
+// idOfEarlierVersions is that of every cluster that was founded by a version without ids.
+const idOfEarlierVersions = "0"
+
 // DecodeMap decodes a map's JSON, and checks what its users index by.
 func DecodeMap(data []byte) (*Map, error) {
 	m := new(Map)
 	if err := json.Unmarshal(data, m); err != nil {
 		return nil, fmt.Errorf("cluster map: %w", err)
+	}
+	if m.Founded && m.Provisional() {
+		m.ID = idOfEarlierVersions
 	}
 	valid := m.Features != nil && len(m.Shards) > 0 && len(m.Shards) < MaxShards
 	for _, s := range m.AllShards() {

@@ -51,10 +51,6 @@ func NewHello(m *cluster.Map, from, to cluster.NodeID) Hello {
 	}
 }
 
-// ErrAnotherCluster reports a cluster that only shares its name and secret with this one.
-var ErrAnotherCluster = errors.New("this is another cluster of the same name and secret, as after a restore: " +
-	"a client must connect anew, and a node that has a former cluster's folder needs an empty one")
-
 // Check returns an error if the dialer was looking for anything but node self of m's cluster.
 func (h *Hello) Check(m *cluster.Map, self cluster.NodeID) error {
 	switch {
@@ -65,7 +61,7 @@ func (h *Hello) Check(m *cluster.Map, self cluster.NodeID) error {
 	case h.Fingerprint != m.Fingerprint:
 		return errors.New("this node has another hashing secret")
 	case !m.MayBe(h.ClusterID):
-		return ErrAnotherCluster
+		return cluster.ErrAnother
 	case h.Shards != len(m.Shards):
 		return fmt.Errorf("this node has %d shards, not %d: restart the node with the empty folder, or connect anew", len(m.Shards), h.Shards)
 	case h.To != self:

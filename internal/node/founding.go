@@ -46,7 +46,7 @@ func (n *Node) noteSender(from cluster.NodeID, mapVersion uint64) {
 // KnownNew has the control shard ask every other node, and the other shards ask the control shard.
 func (n shardHost) KnownNew(id cluster.ShardID) bool {
 	f, m := &n.founding, n.Map()
-	asked := f.control.Load() && m.ID != ""
+	asked := f.control.Load() && !m.Provisional()
 	if id == cluster.Control {
 		asked = n.config.Host.Now()-f.since > listenFor && !slices.ContainsFunc(m.Nodes, func(other cluster.Node) bool {
 			_, heard := f.senders.Load(other.ID)

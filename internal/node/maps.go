@@ -13,10 +13,10 @@ import (
 	"example.com/velocity/internal/host"
 )
 
-const (
-	mapFile      = "map"
-	sendMapEvery = 200 * time.Millisecond
-)
+const sendMapEvery = 200 * time.Millisecond
+
+// mapFiles are two copies, so that damage to one can't make a folder forget whose cluster it is of.
+var mapFiles = []string{"map", "map.copy"}
 
 // maps is the state of keeping and spreading the cluster map. Every frame carries its sender's version, and gets a newer map back.
 type maps struct {
@@ -25,18 +25,27 @@ type maps struct {
 	saving bool
 }
 
-func (n *Node) mapPath() string { return filepath.Join(n.config.Dir, mapFile) }
-
-// StoredMap returns the map in a node's folder, or nil. A damaged one is as good as none, since peers have it too.
-func StoredMap(files vfs.FS, dir string) (*cluster.Map, error) {
-	switch data, err := vfs.ReadChecked(files, filepath.Join(dir, mapFile)); {
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged):
-		return nil, nil
-	case err != nil:
-		return nil, err
-	default:
-		return cluster.DecodeMap(data)
+func (n *Node) writeMap(m *cluster.Map) error {
+	encoded := m.Encode()
+	for _, name := range mapFiles {
+		if err := vfs.WriteAtomic(n.config.FS, filepath.Join(n.config.Dir, name), encoded); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// StoredMap returns the map in a node's folder, or nil. Damaged ones are as good as none, since peers have it too.
+func StoredMap(files vfs.FS, dir string) (*cluster.Map, error) {
+	for _, name := range mapFiles {
+		switch data, err := vfs.ReadChecked(files, filepath.Join(dir, name)); {
+		case err == nil:
+			return cluster.DecodeMap(data)
+		case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, vfs.ErrDamaged):
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 // loadMap returns the newer of the stored and the given map.
@@ -54,7 +63,7 @@ func (n *Node) loadMap() (*cluster.Map, error) {
 	case stored.Version >= given.Version:
 		return stored, nil
 	}
-	return given, vfs.WriteAtomic(n.config.FS, n.mapPath(), given.Encode())
+	return given, n.writeMap(given)
 }
 
 func (n shardHost) MapCommitted(encoded []byte) { n.adoptMap(encoded) }
@@ -92,7 +101,7 @@ func (n *Node) saveMap() {
 	for saved := (*cluster.Map)(nil); saved != n.Map(); {
 		saved = n.Map()
 		n.maps.mu.Unlock()
-		if err := vfs.WriteAtomic(n.config.FS, n.mapPath(), saved.Encode()); err != nil {
+		if err := n.writeMap(saved); err != nil {
 			n.config.Log.Warn("can't save the cluster map", "error", err)
 		}
 		n.maps.mu.Lock()

@@ -147,7 +147,7 @@ func (n *Node) Ready() bool {
 			return false
 		}
 	}
-	return n.journal.current.Load().Err() == nil
+	return !n.Map().Provisional() && n.journal.current.Load().Err() == nil
 }
 
 // Close stops the node, and waits for its files to close. Everything that was acknowledged is on disk already.

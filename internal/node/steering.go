@@ -187,7 +187,7 @@ func (n *Node) plan(controller *control.Controller) {
 	}
 	m := n.Map()
 	next := controller.Next(now, m)
-	if m.ID == "" {
+	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
 		next.ID = fmt.Sprintf("%016x", n.config.Host.Rand())
 	}

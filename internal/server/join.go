@@ -34,7 +34,7 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case stored != nil && stored.ID != "" && len(stored.Nodes) == 1 && len(s.Join)+len(s.Map.Nodes) > 1:
+	case stored != nil && !stored.Provisional() && len(stored.Nodes) == 1 && len(s.Join)+len(s.Map.Nodes) > 1:
 		return nil, fmt.Errorf("%s holds a cluster of one node, which was started without --peers or --join; "+
 			"to be a node of another, %s needs an empty folder", s.DataDir, s.Name)
 	case len(s.Join) > 0:
@@ -51,7 +51,7 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 		return nil, fmt.Errorf("the running cluster has no node named %s; a new node needs --join", s.Name)
 	}
 	s.id, err = claimFolder(s.DataDir, identity{self.ID, s.Name, first.Cluster, first.Fingerprint})
-	if err == nil && first.ID != "" && s.id != self.ID {
+	if err == nil && !first.Provisional() && s.id != self.ID {
 		err = fmt.Errorf("%s was made for node %d, but the cluster's %s is node %d; it needs an empty folder", s.DataDir, s.id, s.Name, self.ID)
 	}
 	return first, err

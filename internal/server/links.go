@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/link"
 	"example.com/velocity/internal/security"
 )
@@ -42,7 +43,7 @@ func (s *server) serveLink(c *connection) {
 func (s *server) receive(conn *link.Conn, hello *link.Hello, handle func(frame []byte) error) error {
 	return conn.Receive(func(frame []byte) error {
 		if !s.view.Load().MayBe(hello.ClusterID) {
-			return link.ErrAnotherCluster
+			return cluster.ErrAnother
 		}
 		return handle(frame)
 	})

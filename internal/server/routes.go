@@ -63,7 +63,7 @@ type shownNode struct {
 
 func (n shownNode) Map() *cluster.Map { return n.server.view.Load().Map }
 
-// adminAction logs who asked for what, and lets it take as long as it needs.
+// adminAction logs who asked for what, checks that it is for this cluster, and lets it take as long as it needs.
 func (s *server) adminAction(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := s.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization"))).Name
@@ -75,6 +75,10 @@ func (s *server) adminAction(next http.Handler) http.Handler {
 			s.quiet.logOnce(caller+r.Method+r.URL.Path, slog.LevelInfo, "admin action", about...)
 		default:
 			s.Log.Info("admin action", about...)
+		}
+		if err := admin.CheckCluster(s.view.Load().Map, r); err != nil {
+			httpapi.WriteError(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+			return
 		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Time{}) // HTTP/1 always can
 		next.ServeHTTP(w, r)

@@ -169,6 +169,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	coordinators.Adopt(ownMap()) // one may have come just now
 	requests := client.Over(coordinators, s.metrics.ObserveReply)
 	others := admin.NewClient("", s.peerTLS, "")
+	others.ClusterID = func() string { return ownMap().ID }
 	web := s.newWebServer(requests, coordinators.Gap, others)
 	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready})
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -85,6 +88,9 @@ func TestAFormerClustersClientAndFolderAreTurnedAway(t *testing.T) {
 	if got := count(devtest.Context(t), current); got != 2 {
 		t.Errorf("beside a former cluster's folder, the count is %d", got)
 	}
+	n.Kill()
+	must.Succeed(t, errors.Join(os.WriteFile(filepath.Join(n.DataDir, "map"), []byte("damaged"), 0o600), os.Remove(n.LogFile), n.Start()))
+	awaitLog(t, n, "former cluster")
 	c.Nodes[1].Kill()
 	expectNoCount(t, current)
 }
@@ -105,8 +111,35 @@ func TestAClusterThatANodeFoundedAloneByMistakeStaysApart(t *testing.T) {
 	if got := count(devtest.Context(t), dial(t, c.Nodes[1])); got != 3 {
 		t.Errorf("the other nodes count %d", got)
 	}
+	if result := devtest.Run(t, "export", "events", "--addr", c.Nodes[1].Addr); strings.Count(result.Stdout, "\n") != 3 {
+		t.Errorf("their export is %+v", result)
+	}
+	if result := devtest.Run(t, "status", "--addr", c.Nodes[1].Addr); !strings.Contains(result.Stdout+result.Stderr, "another cluster") {
+		t.Errorf("their status is %+v", result)
+	}
 	n.Kill()
 	fail(t, withPeers[1:], "holds a cluster of one node")
+}
+
+func TestAnEmptiedNodeDoesNothingUntilItHasFoundItsCluster(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	n := c.Nodes[0]
+	n.Kill()
+	c.Nodes[1].Pause()
+	c.Nodes[2].Pause()
+	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), os.Remove(n.LogFile), n.ForgetWitness(), n.Start()))
+	awaitLog(t, n, "serving")
+	fail(t, reach(c, "accept-risk", "control", "--yes"), "yet to find its cluster")
+	event := strings.NewReader(`{"id": "a", "type": "auth", "fields": {"card": "c"}}`)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+n.Addr+"/v1/events", event)
+	must.Succeed(t, err)
+	response, err := http.DefaultClient.Do(request)
+	must.Succeed(t, err)
+	defer response.Body.Close()
+	if reply, _ := io.ReadAll(response.Body); !strings.Contains(string(reply), `"refused"`) || !strings.Contains(string(reply), "catching_up") {
+		t.Errorf("the reply is %s", reply)
+	}
 }
 
 func TestAnEmptiedNodeWithAnotherShardCountIsTurnedAway(t *testing.T) {

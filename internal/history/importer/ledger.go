@@ -61,7 +61,7 @@ func checkpointPath(r *run) string {
 		return ""
 	}
 	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
-	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.Fingerprint, r.Rejects, r.RawRejects)
+	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, r.Rejects, r.RawRejects)
 	fmt.Fprintln(name, r.Reading.Source, r.Reading.Cells, times.Zone, times.DateOrder, times.Unit)
 	for _, in := range r.inputs {
 		path, _ := filepath.Abs(in.path) // without it, the size and time still tell files apart

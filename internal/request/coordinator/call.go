@@ -100,14 +100,14 @@ func (c *Call) needed() wire.AnswerFlags {
 	return wire.Snapshots
 }
 
-// Refuse ends a call that has begun and will never start, because too many are waiting.
-func (c *Call) Refuse() {
+// Refuse ends a call that has begun and will never start.
+func (c *Call) Refuse(reason answer.Reason) {
 	c.Outcome = ""
 	if c.Write {
 		c.Outcome = answer.Refused
 	}
 	for i := range c.parts {
-		c.flagPart(&c.parts[i], answer.Value{Status: answer.Unavailable, Reason: answer.Overloaded})
+		c.flagPart(&c.parts[i], answer.Value{Status: answer.Unavailable, Reason: reason})
 	}
 	c.Done()
 }

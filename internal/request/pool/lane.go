@@ -188,7 +188,7 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) 
 		p.Adopt(welcome.Map)
 		if !p.Map().MayBe(welcome.Map.ID) { // the pool has just learned its cluster from another node
 			conn.Close()
-			return nil, link.ErrAnotherCluster
+			return nil, cluster.ErrAnother
 		}
 		p.welcomed.CompareAndSwap(m, welcome.Map)
 	}

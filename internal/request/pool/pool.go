@@ -7,9 +7,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
@@ -22,6 +24,8 @@ const (
 	// coresPerLane and maxLanes set the default number of lanes.
 	coresPerLane = 2
 	maxLanes     = 8
+
+	formingPause = 50 * time.Millisecond
 )
 
 // Options say how to reach a cluster.
@@ -48,9 +52,17 @@ type Pool struct {
 	closing  sync.Once
 }
 
-// Dial learns the cluster's map and hashing secret from the first node to answer. It fails if none does.
+// Dial learns the cluster's map and hashing secret from the first node to answer. It fails if none does,
+// and waits for a cluster that is still forming.
 func Dial(ctx context.Context, options Options) (*Pool, error) {
-	welcome, err := link.Introduce(ctx, options.Addrs, options.TLS, link.Hello{From: options.From, Token: options.Token})
+	hello := link.Hello{From: options.From, Token: options.Token}
+	welcome, err := link.Introduce(ctx, options.Addrs, options.TLS, hello)
+	for err == nil && welcome.Map != nil && welcome.Map.Provisional() {
+		time.Sleep(formingPause)
+		if welcome, err = link.Introduce(ctx, options.Addrs, options.TLS, hello); err != nil {
+			err = fmt.Errorf("the node had yet to find its cluster: %w", err)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/machine/shorttimer"
+	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/coordinator"
 	"example.com/velocity/internal/spin"
 )
@@ -62,6 +63,10 @@ func (q *queue) length() int { return len(q.waiting) - q.head }
 // Submit starts a call. It may write to sockets, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
 	now, q := call.Begin(p.host), &p.queue
+	if call.Map.Provisional() { // the cluster may read the call's fields and families differently
+		call.Refuse(answer.CatchingUp)
+		return
+	}
 	q.mu.Lock()
 	first, dueAt := q.length() == 0, q.dueAt
 	q.add(call, now)
@@ -141,7 +146,7 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 		clear(calls)
 	}
 	for _, call := range refused {
-		call.Refuse()
+		call.Refuse(answer.Overloaded)
 	}
 
 	q.mu.Lock()
