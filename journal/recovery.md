@@ -83,6 +83,9 @@ A founder now counts its members by their ids, so the shard is led while they co
 Seats whose loss was accepted are `waived`: they count as lost, if another disk goes, until they have drained.
 The crossed ballots took five tries to stage, since paced copies seldom end together. They need a founder that keeps logging, and late beats.
 
+The checker's three incidents in a row then gave exactly one resume a shard each, and none unasked. They took 6.1, 6.4 and 11.6 s, and the last is over its limit of 8:
+with two disks lost, one whole copy has to come first. In the simulator, 66 of 300 `ruin` seeds ended waiting, and one acceptance brought each back.
+
 ## Resuming without the emptied replica
 
 Founders wait for each other's markers, and a replica writes its own only after applying the founding entry. After a power cut with one lost disk, that was the
@@ -93,6 +96,8 @@ whole copy: 23 s at 15 MB a shard.
 | Leave a lost seat vacant, or don't await its marker | Not built: "lost" is a cautious guess, and such a disk may still hold the last copy of a pending row |
 | **A replica that is behind and has nothing pending says so in its grant, and the founding entry counts that as its markers** | Chosen. It stores nothing between its grant and serving, and what it has applied is in the founder's log, so its markers would have added nothing |
 | Let a replica that is behind push its rows before it has caught up | Not built. It would also cover an older copy |
+
+In the simulator the other two now serve while the emptied replica gets no entry at all. The 23 s case wasn't measured again.
 
 The search after this change found an older fault (`handover5` 15000313). With five seats, one disk lost and one rolled back, the older disk resumed on a seat that
 it once had, and left its own vacant. It handed the wrong seat over, but kept that vote until the vacancy was filled, and couldn't fill it while it voted. It now gives up the vote.
