@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/must"
@@ -71,9 +72,22 @@ func TestIntroduceIgnoresANodeThatHangs(t *testing.T) {
 	}
 }
 
+func TestIntroducePrefersANodeThatHasFoundItsCluster(t *testing.T) {
+	withID := func(id string, delay time.Duration) string {
+		return listen(t, false, func(*Hello) (Welcome, error) {
+			time.Sleep(delay)
+			return Welcome{Map: &cluster.Map{ID: id}}, nil
+		}).Addr().String()
+	}
+	welcome, err := Introduce(t.Context(), []string{withID("", 0), withID("a", 50*time.Millisecond)}, nil, Hello{})
+	if err != nil || welcome.Map.ID != "a" {
+		t.Errorf("got %+v, %v", welcome, err)
+	}
+}
+
 // FuzzAccept checks that only a well-formed hello of this version gets as far as being admitted.
 func FuzzAccept(f *testing.F) {
-	const preamble = Magic + "\x01\x00\x03\x00"
+	const preamble = Magic + "\x04\x00\x03\x00"
 	f.Add(appendFrame([]byte(preamble), []byte(`{"peer":true,"to":1}`)))
 	f.Add([]byte(preamble + "\xff\xff\xff\x00"))
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))

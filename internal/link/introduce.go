@@ -7,6 +7,7 @@ import (
 )
 
 // Introduce returns the first welcome from any of the addresses. It asks all at once, so a hung node delays nothing.
+// A welcome with a provisional map is returned only if no better one comes.
 func Introduce(ctx context.Context, addrs []string, config *tls.Config, hello Hello) (*Welcome, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no node address was given")
@@ -26,13 +27,20 @@ func Introduce(ctx context.Context, addrs []string, config *tls.Config, hello He
 		}()
 	}
 	var all error
+	var provisional *Welcome
 	for range addrs {
 		select {
 		case welcome := <-welcomes:
-			return welcome, nil
+			if welcome.Map == nil || !welcome.Map.Provisional() {
+				return welcome, nil
+			}
+			provisional = welcome
 		case err := <-failures:
 			all = errors.Join(all, err)
 		}
+	}
+	if provisional != nil {
+		return provisional, nil
 	}
 	return nil, all
 }

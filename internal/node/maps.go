@@ -61,6 +61,9 @@ func (n *Node) loadMap() (*cluster.Map, error) {
 	case stored.Cluster != given.Cluster || stored.Fingerprint != given.Fingerprint:
 		return nil, fmt.Errorf("%s belongs to another cluster, or was written under another secret", n.config.Dir)
 	case stored.Version >= given.Version:
+		if err := n.writeMap(stored); err != nil { // mends a damaged copy, but a full disk mustn't stop the start
+			n.config.Log.Warn("can't save the cluster map", "error", err)
+		}
 		return stored, nil
 	}
 	return given, n.writeMap(given)

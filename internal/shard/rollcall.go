@@ -75,7 +75,9 @@ func (roll rollCall) founder(holders []cluster.NodeID) (best *peer) {
 
 // obstacle says what keeps a stuck shard from resuming with every acknowledged event, or returns "".
 func (r *Replica) obstacle(roll rollCall) string {
-	if len(roll.absent) > 0 {
+	if len(roll.absent) > 0 && r.Node.Map().Provisional() {
+		return r.names(roll.absent) + " to start: this node has yet to find its cluster"
+	} else if len(roll.absent) > 0 {
 		return r.names(roll.absent) + " to return, or `velocity accept-risk`: the others can't prove that their disks are complete"
 	}
 	allEmpty := roll.count(func(p *peer) bool { return p.end.index != 0 || p.damaged }) == 0

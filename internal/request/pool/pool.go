@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -25,7 +24,8 @@ const (
 	coresPerLane = 2
 	maxLanes     = 8
 
-	formingPause = 50 * time.Millisecond
+	formingPause    = 50 * time.Millisecond
+	formingPatience = 10 * time.Second
 )
 
 // Options say how to reach a cluster.
@@ -53,15 +53,15 @@ type Pool struct {
 }
 
 // Dial learns the cluster's map and hashing secret from the first node to answer. It fails if none does,
-// and waits for a cluster that is still forming.
+// and waits a while for a cluster that is still forming.
 func Dial(ctx context.Context, options Options) (*Pool, error) {
 	hello := link.Hello{From: options.From, Token: options.Token}
 	welcome, err := link.Introduce(ctx, options.Addrs, options.TLS, hello)
-	for err == nil && welcome.Map != nil && welcome.Map.Provisional() {
-		time.Sleep(formingPause)
-		if welcome, err = link.Introduce(ctx, options.Addrs, options.TLS, hello); err != nil {
-			err = fmt.Errorf("the node had yet to find its cluster: %w", err)
+	for began := time.Now(); err == nil && welcome.Map != nil && welcome.Map.Provisional(); {
+		if time.Sleep(formingPause); ctx.Err() != nil || time.Since(began) > formingPatience {
+			return nil, errors.Join(errors.New("no node that answers has found its cluster yet"), ctx.Err())
 		}
+		welcome, err = link.Introduce(ctx, options.Addrs, options.TLS, hello)
 	}
 	if err != nil {
 		return nil, err
