@@ -3,5 +3,5 @@
 // Each archive in testdata holds the folders of three nodes that recorded one fixed history, and were then killed.
 // Never replace one. After a change of format, add another:
 //
-//	go test ./internal/compat -run Fresh -save testdata/formats-4.tar.gz
+//	go test ./internal/compat -run Fresh -save testdata/formats-5.tar.gz
 package compat
