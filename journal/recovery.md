@@ -86,6 +86,18 @@ The crossed ballots took five tries to stage, since paced copies seldom end toge
 The checker's three incidents in a row then gave exactly one resume a shard each, and none unasked. They took 6.1, 6.4 and 11.6 s, and the last is over its limit of 8:
 with two disks lost, one whole copy has to come first. In the simulator, 66 of 300 `ruin` seeds ended waiting, and one acceptance brought each back.
 
+A second reader then staged further faults during such a resume. All but the last also failed before the change; each now has a test in `laterloss_test.go`.
+
+| fault | fix |
+| --- | --- |
+| Five seats: an absent node's seat wasn't waived, so one more lost disk gave `ok` values that were too low, unasked | Every seat that the acceptance covers is waived |
+| Five seats: an older disk was waived, but still held the last copy of an event, and was then emptied. The same result | A waived seat that changes disks counts as replaced |
+| Five seats: three accepted, and one of them rebooted. Two voters kept a leader that could seat nobody, and `accept-risk` said that nothing waited | A leader counts as one only with a majority of the seats |
+| Three seats: an older disk resumed on a seat that it once had, and its own stayed vacant for good | The roll call gives it its own, if the map's node can take the other |
+| An acceptance on emptied nodes alone drew a second cluster id | The node refuses it, and not only its HTTP handler |
+
+That reader's random search, of faults during a resume with an operator who does what `status` says, is kept too. 2,000 seeds pass.
+
 ## Resuming without the emptied replica
 
 Founders wait for each other's markers, and a replica writes its own only after applying the founding entry. After a power cut with one lost disk, that was the

@@ -53,7 +53,7 @@ func CheckCluster(m *cluster.Map, r *http.Request) error {
 	case !m.MayBe(r.Header.Get(ClusterIDHeader)):
 		return cluster.ErrAnother
 	case m.Provisional() && strings.HasPrefix(path, "/v1/") && path != mapPath && path != statusPath && path != localStatusPath:
-		return errors.New("this node has yet to find its cluster: start a node that has its folder, or all nodes of a new cluster")
+		return cluster.ErrProvisional
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func TestAnotherVersionIsToldWhichThisNodeSpeaks(t *testing.T) {
 	defer tcp.Close()
 	_, err = tcp.Write([]byte(Magic + "\x09\x00\x00\x00"))
 	must.Succeed(t, err)
-	if reply, _ := io.ReadAll(tcp); !strings.Contains(string(reply), "version 4") {
+	if reply, _ := io.ReadAll(tcp); !strings.Contains(string(reply), "version 5") {
 		t.Errorf("got %q", reply)
 	}
 }
@@ -56,7 +56,7 @@ func TestThePreambleNamesTheSender(t *testing.T) {
 	preamble := make([]byte, PreambleSize)
 	_, err = io.ReadFull(tcp, preamble)
 	must.Succeed(t, err)
-	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x04\x00\x02\x01" || from != 0x0102 || !ok {
+	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x05\x00\x02\x01" || from != 0x0102 || !ok {
 		t.Errorf("the preamble %q gave sender %d, %v", preamble, from, ok)
 	}
 }
@@ -87,7 +87,7 @@ func TestIntroducePrefersANodeThatHasFoundItsCluster(t *testing.T) {
 
 // FuzzAccept checks that only a well-formed hello of this version gets as far as being admitted.
 func FuzzAccept(f *testing.F) {
-	const preamble = Magic + "\x04\x00\x03\x00"
+	const preamble = Magic + "\x05\x00\x03\x00"
 	f.Add(appendFrame([]byte(preamble), []byte(`{"peer":true,"to":1}`)))
 	f.Add([]byte(preamble + "\xff\xff\xff\x00"))
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))

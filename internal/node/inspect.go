@@ -133,7 +133,9 @@ func (n *Node) Rows(ctx context.Context, id cluster.ShardID, visit func(*event.R
 
 // AcceptRisk lets the local replica resume a shard without proof that it is complete.
 func (n *Node) AcceptRisk(id cluster.ShardID) error {
-	if r := n.Replica(id); r != nil {
+	if n.Map().Provisional() { // it would found a second cluster
+		return cluster.ErrProvisional
+	} else if r := n.Replica(id); r != nil {
 		return r.AcceptRisk()
 	}
 	return ErrNotHere

@@ -68,7 +68,7 @@ func (r *Replica) canCommit() bool {
 			live++
 		}
 	}
-	return live >= cluster.Majority(len(voters))
+	return live >= max(cluster.Majority(len(voters)), r.majority()) // fewer could commit, but never seat another
 }
 
 // reach counts the shard's other nodes that answer this replica.

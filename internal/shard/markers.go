@@ -111,10 +111,10 @@ func (s *state) foundersAwait(seat int) bool {
 func (s *state) foundingIsLost() bool {
 	replaced, waived := 0, 0
 	for _, seat := range s.Seats {
-		if seat.waived() {
-			waived++
-		} else if !sameDisk(seat.Holder, seat.keeper()) {
+		if !sameDisk(seat.Holder, seat.keeper()) {
 			replaced++
+		} else if seat.waived() {
+			waived++
 		}
 	}
 	return replaced > 0 && replaced+waived >= cluster.Majority(len(s.Seats))

@@ -215,7 +215,7 @@ func (r *Replica) applyFounding(index uint64, body *codec.Reader) {
 		switch { // a lost seat stays so until its founder has drained
 		case first>>lostShift>>seat&1 == 0 || seat >= len(before):
 		case uint32(first) != 0:
-			s.Waived = s.Founder
+			s.Waived = true
 		default:
 			s.Former, s.Waived = before[seat].keeper(), before[seat].waived()
 		}

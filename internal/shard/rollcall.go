@@ -167,5 +167,19 @@ func (r *Replica) assignSeats(roll rollCall) []cluster.NodeID {
 			}
 		}
 	}
+	roll.fillVacancies(holders, r.placement().Seats)
 	return holders
+}
+
+// fillVacancies moves an older disk from a seat that it once had to its own, if the node that the map names can take the former.
+func (roll rollCall) fillVacancies(holders, placed []cluster.NodeID) {
+	for seat, node := range placed {
+		former := slices.Index(holders, node)
+		if holders[seat] != 0 || former < 0 {
+			continue
+		}
+		if heir := placed[former]; !slices.Contains(holders, heir) && roll.count(func(p *peer) bool { return p.node == heir }) > 0 {
+			holders[seat], holders[former] = node, heir
+		}
+	}
 }

@@ -10,8 +10,8 @@ import (
 	"example.com/velocity/internal/shard/consensus"
 )
 
-// stateFormat 2 only added fields, so 1 is read as well.
-const stateFormat = 2
+// Each stateFormat only added fields, so earlier ones are read as well.
+const stateFormat = 3
 
 // state is what the log says besides events. It is a function of the applied entries, and is saved with the log.
 type state struct {
