@@ -81,3 +81,9 @@ We then ran `7d7fef8` and `432ddfe` in turn, three times each, for 12 s with 10,
 
 The older build met the busier host, so only its last run is a fair match. Against that, plain traffic costs about a tenth less CPU, and its p99 is not clearly better. The large gains were in hot keys, `strict`, faults and memory.
 Short runs still mislead: at 169,000/s with 30 million cards, 12 s were all `ok` for 75 µs an event, and 60 s were 97.4% `ok` for 92.
+
+Single runs of `432ddfe` to `27bf229` came next. A minute with 30 million cards had a p99 of 2.2 ms at 54,000/s and 3.4 at 104,000, and was 97.4% and 98.9% `ok` at 169,000. HTTP at 169,000/s was 92% `ok` on a busy host,
+and the peak 77% `ok` on nodes of 1 GiB. Imports ran at 1.10 to 1.22 million events a second.
+
+When a `death` of `2225ca8` was only 77% `ok` on a starved host, we suspected a regression, and ran it in turn with `432ddfe` on a quiet one. It was all `ok` twice, and `432ddfe` 99.5% and all.
+A pause can cost either build far more than its usual 10 ms. We don't know why ten minutes have three times the p99 of one. Log files are first compressed after five, which no shorter run sees.
