@@ -87,3 +87,5 @@ and the peak 77% `ok` on nodes of 1 GiB. Imports ran at 1.10 to 1.22 million eve
 
 When a `death` of `2225ca8` was only 77% `ok` on a starved host, we suspected a regression, and ran it in turn with `432ddfe` on a quiet one. It was all `ok` twice, and `432ddfe` 99.5% and all.
 A pause can cost either build far more than its usual 10 ms. We don't know why ten minutes have three times the p99 of one. Log files are first compressed after five, which no shorter run sees.
+
+In turn with `2225ca8` at 8,811 events/s, on a host that kept the baseline's vCPUs waiting 6 to 13 s a run, the baseline was 35% `ok` once and had a p99 of 148 and 162 ms otherwise. `2225ca8` had 2.17, 2.93 and 2.29.
