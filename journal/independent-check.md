@@ -162,54 +162,60 @@ Another model checked `36fc376`, and its numbers were lost. It found no wrong co
 ## The fifth check
 
 A model that read none of the Go source wrote another recorder and checker, which aren't in the repository.
-**No run had a wrong count or lost an acknowledged event.** What failed was `accept-risk`, and the time that a resume takes when a disk is lost.
+It ran the whole check at `2225ca8`, and again after the fixes.
+**At `139b5a8`, no count was wrong and no acknowledged event was lost. Two of its 17 runs failed on availability**, since a resume took over 8 s.
 
 ### Method
 
 | part | how |
 | --- | --- |
-| Traffic | An open loop over HTTP, batches, gRPC and the Go client, under TLS, with retries, differing copies, late and early events, hot keys, bursts and strict calls. Every run with faults has backfills, imports and recomputes throughout |
+| Traffic | An open loop over HTTP, batches, gRPC and the Go client, under TLS, with retries, differing copies, late and early events, hot keys, bursts and strict calls. Backfills, imports and recomputes go on throughout, except without faults and with a former cluster |
 | Judging | As in the third check. After healing, every key is read, the export is imported again, and every key is read once more. Exports and closed buckets are compared with the record |
-| One machine | 700 calls a second on 6 cores. Each node has a network namespace, and an ext4 image in memory, which a power cut shuts down without a flush. An unsynced file must be gone after each cut |
-| Its nine scenarios | No fault; every fault of one node; lost majorities; faults while nodes join, drain, leave and are replaced; power cuts during moves, with and without lost disks, on three seats and on five; copied folders; erasure, re-import and restore; two lost disks and `accept-risk`, three times running |
+| One machine | 700 calls a second on 6 cores of a shared machine. Each node has a network namespace, and an ext4 image in memory, which a power cut shuts down without a flush. An unsynced file must be gone after each cut |
+| Its 12 scenarios | No fault; every fault of one node; lost majorities; faults while nodes join, drain, leave and are replaced; power cuts during moves, with and without lost disks, on three seats and on five; copied folders; erasure, re-import and restore; most disks lost and `accept-risk` three times running, on three seats and on five; a former cluster's Go client and folder, with the same shard count and with another |
 | Separate machines | Five nodes of 2 cores, with seats moving throughout. At 400 calls a second, 11 faults of one node in one run, and 8 of a majority's power in another. At 1,500, four power cuts of all |
 | `available` | A call with a 5 s timeout, not through a faulty node, must be stored and `ok`. After a majority's fault the cluster has 8 s |
 | The checker itself | It caught 29 errors planted in clean records. Run on `36fc376`, it found both of the fourth check's defects |
 
-Two of its own checks were wrong, and were replaced. It expected an erased card to be a distinct member in the reply to an event that the erasure covers; it now
-requires the opposite, unless the key is erased too. And one planted error fell on a count that a write without a reply could explain. The same records were judged again.
-Two runs were void, since the recorder gave a bad command.
+Some of its own checks were wrong, and were replaced. It expected an erased card to be a distinct member in the reply to an event that the erasure covers; it now
+requires the opposite, unless the key is erased too. And two planted errors fell on counts that a write without a reply, or a differing copy, could explain. The same records were judged again.
+Two runs were void, since the recorder gave a bad command. The scenarios of `accept-risk` and of a former cluster were added after those defects were known.
 
 ### Findings
 
-| finding at `2225ca8` | how it showed | outcome |
+| finding | how it showed | outcome |
 | --- | --- | --- |
-| An `accept-risk` outlived its incident. When two disks were lost again, 13 of 21 shards resumed with no operator | 19 s after the command, and 5 shards 16 s after the next. Traffic had been stopped first, so nothing was lost | Open |
-| After `accept-risk`, one shard still waited 120 s later. A second command resumed it | In 2 of 4 incidents | Open |
-| After a power cut of all with one disk lost, a shard is down until the emptied replica has copied its whole log | 23 s on separate machines, with about 15 MB a shard; up to 5.4 s on one | Open |
+| An `accept-risk` outlived its incident. When two disks were lost again, 13 of 21 shards resumed with no operator | At `2225ca8`, 19 s after the command. Traffic had been stopped first, so nothing was lost | Fixed in `614b44d` |
+| After `accept-risk`, one shard still waited 120 s later, and needed a second command | At `2225ca8`, in 2 of 4 incidents | Fixed in `614b44d` |
+| After a power cut of all with one disk lost, a shard was down until the emptied replica had copied its whole log | At `2225ca8`, 23 s on separate machines, with about 15 MB a shard | Fixed in `614b44d`: the same step took 1.2 s |
+| A former cluster's folder or Go client gave **wrong `ok` values** after a restore | A review found it. At `2225ca8`, the two scenarios then had 206,438 such values | Fixed in `a181692` |
+| After `accept-risk`, shards are down while an emptied node copies the log | At `139b5a8`, 9.1 s once, at a load average near 40. Six other incidents took 2.0 to 7.8 s | Kept as a [limit](../docs/faults.md#accepting-the-risk). It failed `available` for 586 calls |
+| On saturated cores, after a split and then a power cut of all, one shard resumes late | 13.8 s at `139b5a8`, which failed `available` for 1,248 calls; 7.2 s at `2225ca8` | **Open** |
+
+In those saturated runs the median node was at 90% CPU as its host measured it, and the busiest at about 85% by its own count. The six power cuts without a split took 0.9 to 3.6 s.
+After the split, `status` showed the same both times. The other shards served within 4 s. The last waited for a replica that had pending rows and was under 200 entries behind.
+It knew its leader, and yet its log didn't grow for 5 s or more. The nodes logged nothing about it, and why the catch-up stalls isn't known.
 
 ### Results
 
-Each run was made once. Numbers are things checked, and failures are in bold.
+Each run was made once at each commit. Numbers are things checked, and failures are in bold.
 
-| checked | one machine at `2225ca8` | separate machines at `2225ca8` |
-| --- | --- | --- |
-| acknowledged writes found in the log | 705,617 | 417,832 |
-| refused writes absent from it | 26,540 | 12,688 |
-| calls to a minority or a waiting shard, none stored or `ok` | 36,161; **4,397** | 7,778 |
-| `ok` values under load | 9,012,601 | 4,789,285 |
-| `stale` values, true to their age | 339,770 | 102,284 |
-| values after healing, a replay or a restore | 1,807,976 | 1,038,450 |
-| closed buckets | 1,750,022 | 928,212 |
-| bursts within their limit | 3,423 | 1,747 |
-| `available` | 530,518; **25,269** | 337,685; **3,666** |
+| checked | nine scenarios at `2225ca8` | separate machines at `2225ca8` | 12 scenarios at `139b5a8` | separate machines at `139b5a8` |
+| --- | --- | --- | --- | --- |
+| acknowledged writes found in the log | 705,617 | 417,832 | 938,078 | 426,200 |
+| refused writes absent from it | 26,540 | 12,688 | 84,115 | 12,161 |
+| calls to a minority or a waiting shard, none stored or `ok` | 36,161; **4,397** | 7,778 | 58,479 | 7,758 |
+| `ok` values under load | 9,012,601 | 4,789,285 | 9,695,556 | 4,854,249 |
+| `stale` values, true to their age | 339,770 | 102,284 | 609,066 | 104,021 |
+| values after healing, a replay or a restore | 1,807,976 | 1,038,450 | 2,448,751 | 1,037,840 |
+| closed buckets | 1,750,022 | 928,212 | 2,283,668 | 934,354 |
+| bursts within their limit | 3,423 | 1,747 | 3,744 | 1,754 |
+| `available` | 530,518; **25,269** | 337,685; **3,666** | 532,746; **586** | 337,082; **1,248** |
 
-The failures are those of the three findings. The run of lost majorities ended with a shard waiting, so its log wasn't checked.
-`velocity fault-test --tls` passed with 3 nodes, and with 7 nodes and five seats.
+The failures are those of the findings. At `2225ca8` the run of lost majorities ended with a shard waiting, so its log wasn't checked; the first column also leaves out the former cluster,
+and three passing runs of power cuts during moves with other seeds. At `026681a`, between the two, the 11 scenarios that then existed all passed.
+At all three commits, `velocity fault-test --tls` passed with 3 nodes, and with 7 nodes and five seats.
 
-**The saturated run passed.** The median node was at 90% CPU as its host measured it, and the busiest at about 85% by its own count. The four recoveries took 3.6, 7.2, 1.9 and 2.9 s.
-In the slowest, one shard waited for a replica that was 189 entries behind and gained none for 5 s, though it knew its leader. Why isn't known.
-
-With no fault, at 2,000 calls a second and with files in memory, 6,991 reads through the Go client had a p99 of 0.93 ms. That says nothing about the target's load.
+With no fault, at 2,000 calls a second and with files in memory, 6,991 reads through the Go client had a p99 of 1.56 ms at `139b5a8`. That says nothing about the target's load.
 
 Not checked: the 2 ms at full load, more than 7 nodes, zones, wrong clocks, the gRPC stream, `first_seen` and `last_seen`, expiry, gaps, CSV, roles, the status page and the deployment packages.
