@@ -114,6 +114,15 @@ In the simulator the other two now serve while the emptied replica gets no entry
 The search after this change found an older fault (`handover5` 15000313). With five seats, one disk lost and one rolled back, the older disk resumed on a seat that
 it once had, and left its own vacant. It handed the wrong seat over, but kept that vote until the vacancy was filled, and couldn't fill it while it voted. It now gives up the vote.
 
+## A resume behind background jobs
+
+On separate machines at 90% CPU, one shard took 7.2 and 13.8 s to resume while the other twenty took 3. Its status showed a replica with pending rows, a few entries behind, that got no byte for 6 s.
+We had blamed starved cores in general, and the checker a lost message. But after a restart the leader has no entry in memory, so even those few went through the catch-up pacer: two background jobs a message, in one queue with
+a backfill, and in turn with a move's copy. Holding background jobs in the simulator stops such a resume for good. A leader whose shard serves nobody now sends old entries at once.
+
+The same search of seeds found `handover3` 18001632, where a shard stayed on two replicas. A move's target still held the seat of a move that had been called off, and couldn't give it back while the moving seat's holder was gone.
+That seat now goes to the map's present holder first.
+
 ## Known limits
 
 - On separate machines at 90% CPU, a resume after a power cut of all took [over 10 s](independent-check.md#the-third-check). We couldn't reproduce it on one machine: three and five nodes

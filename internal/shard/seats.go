@@ -138,6 +138,8 @@ func (r *Replica) admitClaimant(seat int) bool {
 	}
 	if s.Holder != 0 && !r.live(s.Holder) && r.state.foundersAwait(seat) {
 		wanted = nodeOf(s.Holder) // they need what is on that disk, so a move has to wait
+	} else if !r.live(s.Holder) && r.state.holdsAnother(seat, wanted) {
+		wanted = r.placement().Seats[seat] // a move's target can give up its other seat only once this one serves
 	}
 	var claimant *peer
 	if wanted != r.Self {

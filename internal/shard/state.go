@@ -142,6 +142,16 @@ func (s *state) allDrained() bool {
 	return len(s.Seats) > 0
 }
 
+// holdsAnother reports whether a node holds any seat but this one.
+func (s *state) holdsAnother(seat int, node cluster.NodeID) bool {
+	for i, other := range s.Seats {
+		if i != seat && nodeOf(other.Holder) == node {
+			return true
+		}
+	}
+	return false
+}
+
 // servedBy reports whether a node holds a seat, and has drained.
 func (s *state) servedBy(seat int, node cluster.NodeID) bool {
 	return seat < len(s.Seats) && nodeOf(s.Seats[seat].Holder) == node && s.Seats[seat].DrainedAt != 0

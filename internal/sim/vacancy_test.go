@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/host"
 )
 
 // An older disk claims the seat that it had then, and the seat that the map has for its node is left vacant.
@@ -21,4 +25,42 @@ func TestANodeThatResumesOnItsFormerSeatGetsItsOwnBack(t *testing.T) {
 	}
 	heir.wipe()
 	moved.disk = older
+}
+
+// The target of a move still holds the seat of an earlier one, which it can't give back while the moving seat is out of service.
+func TestASeatIsRefilledWhileItsMovesTargetHoldsAnother(t *testing.T) {
+	s := newStage(t, 3)
+	s.handOverUnrecorded(t)
+	lost := s.followers[1]
+	lost.kill()
+	s.changeMap(func(next *cluster.Map) {
+		next.Shards[0].Move = &cluster.Move{Seat: slices.Index(next.Shards[0].Seats, lost.id), To: s.spare.id}
+	})
+	s.Run(time.Second)
+	lost.loseDisk()
+}
+
+// On saturated cores, background jobs can wait for seconds.
+func TestAResumeWaitsForNoBackgroundJob(t *testing.T) {
+	s := newStage(t, 3)
+	behind := s.followers[0]
+	release := s.hinderKind(hindrance{to: behind, kind: raftMessage})
+	s.storeOn(t, behind, s.leader)
+	for range 3 {
+		s.logNothing(s.leader)
+	}
+	s.Run(2 * time.Second) // the entries are saved as applied, and so are read from disk
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	release()
+	s.network.hindered = nil
+	for _, m := range s.machines {
+		m.start()
+		m.host.Hold(host.Stream)
+		defer m.host.Release(host.Stream)
+	}
+	if !s.RunUntil(s.leader.serves, 5*time.Second) {
+		t.Errorf("the leader waits for %q", s.leader.status().WaitingFor)
+	}
 }

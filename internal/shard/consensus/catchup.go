@@ -31,6 +31,7 @@ var errMessageFull = errors.New("message is full")
 // have sent, had it been able to wait for the disk, one at a time.
 type laggard struct {
 	heardAt, sentAt time.Duration
+	sentFrom        uint64
 	queued          bool
 	turn            *turn
 	logBytes        int // tail.totalBytes at the last append
@@ -75,7 +76,8 @@ func (g *Group) noteResponse(m *raftpb.Message) {
 	if mayLag := m.GetType() == raftpb.MsgHeartbeatResp || answersAppend && (l != nil || m.GetReject()); !mayLag {
 		return
 	}
-	if g.neededFromDisk(member) == 0 {
+	next := g.neededFromDisk(member)
+	if next == 0 {
 		l.endTurn()
 		delete(g.laggards, member)
 		return
@@ -85,7 +87,12 @@ func (g *Group) noteResponse(m *raftpb.Message) {
 		g.laggards[member] = l
 	}
 	l.heardAt = g.Host.Now()
-	if !l.queued && (answersAppend || l.sentAt == 0 || l.heardAt-l.sentAt > catchUpRetry) {
+	switch overdue := l.sentAt == 0 || l.heardAt-l.sentAt > catchUpRetry; {
+	case g.Machine.Stalled(): // a turn, or a background job, can be seconds away on busy cores
+		if overdue || next != l.sentFrom {
+			g.sendOldEntries(member, l, host.Urgent)
+		}
+	case !l.queued && (overdue || answersAppend):
 		l.queued = true
 		g.Pacer.take(func(t *turn) { g.startTurn(member, l, t) })
 	}
@@ -107,25 +114,32 @@ func (g *Group) neededFromDisk(member uint64) (next uint64) {
 func (g *Group) startTurn(member uint64, l *laggard, t *turn) {
 	g.Lock.Lock()
 	defer g.Lock.Unlock()
-	next, now := g.neededFromDisk(member), g.Host.Now()
-	l.queued, l.sentAt, l.turn = false, now, t
-	if next == 0 || g.laggards[member] != l || now-l.heardAt > catchUpRetry {
+	l.queued, l.turn = false, t
+	if g.laggards[member] != l || !g.sendOldEntries(member, l, host.Stream) {
 		t.end()
-		return
+	}
+}
+
+// sendOldEntries starts a job that sends the next append, unless the member needs none or has fallen silent.
+func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority) (started bool) {
+	next := g.neededFromDisk(member)
+	if l.sentAt = g.Host.Now(); next == 0 || l.sentAt-l.heardAt > catchUpRetry {
+		return false
 	}
 	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(member), Term: new(g.Term())}
 	size := min(leastCatchUpBytes+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes)
-	l.logBytes = g.tail.totalBytes
+	l.logBytes, l.sentFrom = g.tail.totalBytes, next
 	m.Commit = new(g.tail.before)
-	g.Host.Go(host.Stream, func() { g.readAndSend(m, next, size) })
+	g.Host.Go(priority, func() { g.readAndSend(m, next, size, priority) })
+	return true
 }
 
 // readAndSend fills an append with about size bytes of the entries from next up to its commit index.
-func (g *Group) readAndSend(m *raftpb.Message, next uint64, size int) {
+func (g *Group) readAndSend(m *raftpb.Message, next uint64, size int, priority host.Priority) {
 	from := max(next, g.Log.First())
 	previousTerm, _ := g.Log.Term(from - 1)
 	m.Index, m.LogTerm = new(from-1), new(previousTerm)
-	err := g.readEntries(m, size)
+	err := g.readEntries(m, size, priority)
 
 	g.Lock.Lock()
 	defer g.Lock.Unlock()
@@ -143,7 +157,7 @@ func (g *Group) readAndSend(m *raftpb.Message, next uint64, size int) {
 	}
 }
 
-func (g *Group) readEntries(m *raftpb.Message, size int) error {
+func (g *Group) readEntries(m *raftpb.Message, size int, priority host.Priority) error {
 	if m.GetIndex() >= m.GetCommit() {
 		return nil
 	}
@@ -156,7 +170,7 @@ func (g *Group) readEntries(m *raftpb.Message, size int) error {
 			return errMessageFull
 		}
 		if read/catchUpStepBytes != before/catchUpStepBytes {
-			g.Host.Pace(host.Stream)
+			g.Host.Pace(priority)
 		}
 		return nil
 	})

@@ -53,6 +53,8 @@ type Machine interface {
 	Failed(error)
 	// ReadFailed reports that old entries couldn't be read for a member. The group goes on.
 	ReadFailed(error)
+	// Stalled reports that no request can be served, so that a member who lags may be what everyone waits for.
+	Stalled() bool
 }
 
 // Config says where a Group runs.
