@@ -116,7 +116,7 @@ It took an `undrain` that changed nothing for a change made without a control ma
 | finding | how it showed | outcome |
 | --- | --- | --- |
 | Writes that no majority stored had `ok` values, so 8 attempts on a card all saw 1 | A Go client that reached three nodes which were cut from each other; two full disks | Fixed in `42628a5`: they are `stale` |
-| After a split and a power cut of all, shards stayed down for 10 s or more with every node running | First on separate machines, then on one | `ce282f8` cured it on one machine. **It remained on saturated ones**: see below, and [the fifth check](#the-fifth-check) |
+| After a split and a power cut of all, shards stayed down for 10 s or more with every node running | First on separate machines, then on one | `ce282f8` cured it on one machine. **It remained on saturated ones**: see below. [The fifth check](#the-fifth-check) led to a fix in `67b832f` |
 | A drain called off a move that the shard had finished. Callers didn't know the new holder, so one more fault flagged the shard | Once among random faults, then in all 7 runs that aimed at it | Fixed in `41d9444` |
 | An `overloaded` value had an age of -63 ms | Once | Fixed in `e864877` |
 | On saturated cores, calls with 5 s to spare are refused as `overloaded` within milliseconds | Whenever CPU ran short, at times without a fault | Open |
@@ -162,8 +162,8 @@ Another model checked `36fc376`, and its numbers were lost. It found no wrong co
 ## The fifth check
 
 A model that read none of the Go source wrote another recorder and checker, which aren't in the repository.
-It ran the whole check at `2225ca8`, and again after the fixes.
-**At `139b5a8`, no count was wrong and no acknowledged event was lost. Two of its 17 runs failed on availability**, since a resume took over 8 s.
+It ran the whole check at `2225ca8`, and at `139b5a8` after the fixes. Another such model repeated it at `67b832f`, with the same programs and with the separate machines' fault schedules rebuilt from the earlier records.
+**At `67b832f`, no count was wrong and no acknowledged event was lost. Two of the 17 runs failed on availability**, since a resume after `accept-risk` took up to 9.9 s, where the check allows 8.
 
 ### Method
 
@@ -175,7 +175,7 @@ It ran the whole check at `2225ca8`, and again after the fixes.
 | Its 12 scenarios | No fault; every fault of one node; lost majorities; faults while nodes join, drain, leave and are replaced; power cuts during moves, with and without lost disks, on three seats and on five; copied folders; erasure, re-import and restore; most disks lost and `accept-risk` three times running, on three seats and on five; a former cluster's Go client and folder, with the same shard count and with another |
 | Separate machines | Five nodes of 2 cores, with seats moving throughout. At 400 calls a second, 11 faults of one node in one run, and 8 of a majority's power in another. At 1,500, four power cuts of all |
 | `available` | A call with a 5 s timeout, not through a faulty node, must be stored and `ok`. After a majority's fault the cluster has 8 s |
-| The checker itself | It caught 29 errors planted in clean records. Run on `36fc376`, it found both of the fourth check's defects |
+| The checker itself | It caught 29 errors planted in clean records, and 28 of the 29 at `67b832f`: the other made a hot key's 217 into 218, where the record allowed 210 to 232. Run on `36fc376`, it found both of the fourth check's defects |
 
 Some of its own checks were wrong, and were replaced. It expected an erased card to be a distinct member in the reply to an event that the erasure covers; it now
 requires the opposite, unless the key is erased too. And two planted errors fell on counts that a write without a reply, or a differing copy, could explain. The same records were judged again.
@@ -189,33 +189,37 @@ Two runs were void, since the recorder gave a bad command. The scenarios of `acc
 | After `accept-risk`, one shard still waited 120 s later, and needed a second command | At `2225ca8`, in 2 of 4 incidents | Fixed in `614b44d` |
 | After a power cut of all with one disk lost, a shard was down until the emptied replica had copied its whole log | At `2225ca8`, 23 s on separate machines, with about 15 MB a shard | Fixed in `614b44d`: the same step took 1.2 s |
 | A former cluster's folder or Go client gave **wrong `ok` values** after a restore | A review found it. At `2225ca8`, the two scenarios then had 206,438 such values | Fixed in `a181692` |
-| After `accept-risk`, shards are down while an emptied node copies the log | At `139b5a8`, 9.1 s once, at a load average near 40. Six other incidents took 2.0 to 7.8 s | Kept as a [limit](../docs/faults.md#accepting-the-risk). It failed `available` for 586 calls |
-| On saturated cores, after a split and then a power cut of all, one shard resumes late | 13.8 s at `139b5a8`, which failed `available` for 1,248 calls; 7.2 s at `2225ca8` | **Open** |
+| After `accept-risk`, shards are down while an emptied node copies the log | Seven incidents took 2.0 to 9.1 s at `139b5a8`, one of them over 8 s. At `67b832f` they took 2.5 to 9.9 s, four of them over. The load average was near 40 both times | Kept as a [limit](../docs/faults.md#accepting-the-risk). **It failed `available`** for 586 calls, and then for 1,494 |
+| On saturated cores, after a split and then a power cut of all, one shard resumes late | 13.8 s at `139b5a8`, which failed `available` for 1,248 calls; 7.2 s at `2225ca8` | [Fixed](recovery.md#a-resume-behind-background-jobs) in `67b832f`: the same step took 2.2 s, in one run |
 
-In those saturated runs the median node was at 90% CPU as its host measured it, and the busiest at about 85% by its own count. The six power cuts without a split took 0.9 to 3.6 s.
-After the split, `status` showed the same both times. The other shards served within 4 s. The last waited for a replica that had pending rows and was under 200 entries behind.
-It knew its leader, and yet its log didn't grow for 5 s or more. The nodes logged nothing about it, and why the catch-up stalls isn't known.
+In the saturated runs the median node was at 90 to 92% CPU as its host measured it, and the busiest at about 85% by its own count. Before the fix, the six power cuts without a split took 0.9 to 3.6 s.
+After the split, the last shard waited for a replica that had pending rows and was under 200 entries behind, and whose log didn't grow for 5 s or more.
+At `67b832f` the four cuts took 1.7, 2.2 (after the split), 1.9 and 2.0 s, and the eight at 400 calls a second took at most 1.5 s.
+
+The failures at `67b832f` were in the two scenarios that accept the risk three times running: 9.9, 8.0 and 8.4 s on three seats, and 4.3, 2.5 and 8.7 s on five.
+All six were slower than at `139b5a8`, by 0.5 to 3.9 s, while the incident among the lost majorities fell from 9.1 to 5.7 s. In the slowest, both emptied nodes copied
+about 120 MB without a stall, at some 8,000 entries a second against 14,000 before. One run each on a shared machine can't tell the change from noise.
 
 ### Results
 
 Each run was made once at each commit. Numbers are things checked, and failures are in bold.
 
-| checked | nine scenarios at `2225ca8` | separate machines at `2225ca8` | 12 scenarios at `139b5a8` | separate machines at `139b5a8` |
-| --- | --- | --- | --- | --- |
-| acknowledged writes found in the log | 705,617 | 417,832 | 938,078 | 426,200 |
-| refused writes absent from it | 26,540 | 12,688 | 84,115 | 12,161 |
-| calls to a minority or a waiting shard, none stored or `ok` | 36,161; **4,397** | 7,778 | 58,479 | 7,758 |
-| `ok` values under load | 9,012,601 | 4,789,285 | 9,695,556 | 4,854,249 |
-| `stale` values, true to their age | 339,770 | 102,284 | 609,066 | 104,021 |
-| values after healing, a replay or a restore | 1,807,976 | 1,038,450 | 2,448,751 | 1,037,840 |
-| closed buckets | 1,750,022 | 928,212 | 2,283,668 | 934,354 |
-| bursts within their limit | 3,423 | 1,747 | 3,744 | 1,754 |
-| `available` | 530,518; **25,269** | 337,685; **3,666** | 532,746; **586** | 337,082; **1,248** |
+| checked | nine scenarios at `2225ca8` | separate machines at `2225ca8` | 12 scenarios at `139b5a8` | separate machines at `139b5a8` | 12 scenarios at `67b832f` | separate machines at `67b832f` |
+| --- | --- | --- | --- | --- | --- | --- |
+| acknowledged writes found in the log | 705,617 | 417,832 | 938,078 | 426,200 | 951,774 | 425,868 |
+| refused writes absent from it | 26,540 | 12,688 | 84,115 | 12,161 | 86,578 | 11,339 |
+| calls to a minority or a waiting shard, none stored or `ok` | 36,161; **4,397** | 7,778 | 58,479 | 7,758 | 58,212 | 7,773 |
+| `ok` values under load | 9,012,601 | 4,789,285 | 9,695,556 | 4,854,249 | 9,853,920 | 4,835,932 |
+| `stale` values, true to their age | 339,770 | 102,284 | 609,066 | 104,021 | 609,038 | 119,235 |
+| values after healing, a replay or a restore | 1,807,976 | 1,038,450 | 2,448,751 | 1,037,840 | 2,493,706 | 1,035,334 |
+| closed buckets | 1,750,022 | 928,212 | 2,283,668 | 934,354 | 2,320,541 | 927,312 |
+| bursts within their limit | 3,423 | 1,747 | 3,744 | 1,754 | 3,796 | 1,736 |
+| `available` | 530,518; **25,269** | 337,685; **3,666** | 532,746; **586** | 337,082; **1,248** | 550,420; **1,494** | 340,277 |
 
 The failures are those of the findings. At `2225ca8` the run of lost majorities ended with a shard waiting, so its log wasn't checked; the first column also leaves out the former cluster,
 and three passing runs of power cuts during moves with other seeds. At `026681a`, between the two, the 11 scenarios that then existed all passed.
-At all three commits, `velocity fault-test --tls` passed with 3 nodes, and with 7 nodes and five seats.
+At all four commits, `velocity fault-test --tls` passed with 3 nodes, and with 7 nodes and five seats.
 
-With no fault, at 2,000 calls a second and with files in memory, 6,991 reads through the Go client had a p99 of 1.56 ms at `139b5a8`. That says nothing about the target's load.
+With no fault, at 2,000 calls a second and with files in memory, 6,991 reads through the Go client had a p99 of 1.54 ms at `67b832f`. That says nothing about the target's load.
 
 Not checked: the 2 ms at full load, more than 7 nodes, zones, wrong clocks, the gRPC stream, `first_seen` and `last_seen`, expiry, gaps, CSV, roles, the status page and the deployment packages.
