@@ -198,7 +198,7 @@ At `67b832f` the four cuts took 1.7, 2.2 (after the split), 1.9 and 2.0 s, and t
 
 The failures at `67b832f` were in the two scenarios that accept the risk three times running: 9.9, 8.0 and 8.4 s on three seats, and 4.3, 2.5 and 8.7 s on five.
 All six were slower than at `139b5a8`, by 0.5 to 3.9 s, while the incident among the lost majorities fell from 9.1 to 5.7 s. In the slowest, both emptied nodes copied
-about 120 MB without a stall, at some 8,000 entries a second against 14,000 before. One run each on a shared machine can't tell the change from noise.
+about 120 MB without a stall, at some 8,000 entries a second against 14,000 before. One run each on a shared machine can't tell the change from noise. [Side by side](recovery.md#a-resume-behind-background-jobs), the two builds were alike.
 
 ### Results
 

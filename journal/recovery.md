@@ -119,14 +119,15 @@ it once had, and left its own vacant. It handed the wrong seat over, but kept th
 On separate machines at 90% CPU, one shard took 7.2 and 13.8 s to resume while the other twenty took 3. Its status showed a replica with pending rows, a few entries behind, that got no byte for 6 s.
 We had blamed starved cores in general, and the checker a lost message. But after a restart the leader has no entry in memory, so even those few went through the catch-up pacer: two background jobs a message, in one queue with
 a backfill, and in turn with a move's copy. Holding background jobs in the simulator stops such a resume for good. A leader whose shard serves nobody now sends old entries at once.
+The same run on separate machines then took 2.2 s. We had failed to reproduce it on one machine, where saturated clusters were ready after 1.6 to 5.5 s.
+
+It doesn't speed up a whole copy. Side by side, twice, three resumes with two lost disks took 7.8 to 11.3 s before the change and 6.8 to 10.8 s after it.
 
 The same search of seeds found `handover3` 18001632, where a shard stayed on two replicas. A move's target still held the seat of a move that had been called off, and couldn't give it back while the moving seat's holder was gone.
 That seat now goes to the map's present holder first.
 
 ## Known limits
 
-- On separate machines at 90% CPU, a resume after a power cut of all took [over 10 s](independent-check.md#the-third-check). We couldn't reproduce it on one machine: three and five nodes
-  at 80 to 100% CPU were ready after 1.6 to 5.5 s. Near saturation, though, only 60 to 95% of HTTP calls were `ok` afterwards.
 - A resume still waits for a replica that is behind and has pending rows.
 - A second `accept-risk`, from empty disks alone, may not jump past what an absent node knows from the first.
 - If a founder dies for good before it has drained, the shard waits until its node is started, with an empty folder if need be.

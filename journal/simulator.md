@@ -60,5 +60,10 @@ About 100,000 seeds followed, over several commits and with six new kinds. Besid
 [a move that was recorded before it began](placement.md#bugs-found), and slow recoveries with little memory: 3 of about 1,500 `cramped5` seeds. There each recompute waited up to 250 ms
 for an idle save of the applied index. It is now saved at once, and 5,000 seeds passed.
 
+The last searches ran 33,100 seeds at `2225ca8` and 14,000 at `b99aed1` without a failure, 25,900 at `139b5a8` with [one](recovery.md#a-resume-behind-background-jobs), and 42,000 at `67b832f` with one.
+That one, `features3` 19000645, fails on both builds. A segment was damaged at 5 s, and a request first read it at 12 s, while another node was rebooting. Two of three replicas then can't answer, so flagging is right, but the
+run counts the first fault as over once its node is ready. We left the check as it is. Reading every file at each start would close the gap, at the price of a restart that grows with the data.
+In the same hours, second readers who staged faults by hand found over a dozen wrong answers in imports, restores and accepted resumes, where no seed goes.
+
 The limit on simultaneous attempts was checked only for stored writes, so it missed that `refused` ones came back with `ok` values. An outside checker saw eight of eight
 attempts on a card read 1, while the nodes were cut from each other. Checked for every write, the limit failed within the first 30 seeds. Such values are now `stale`.
