@@ -116,20 +116,7 @@ func TestFiveSeatsRecoverFromARebootAfterAnAcceptanceByThree(t *testing.T) {
 }
 
 func TestAnOlderDiskLeavesNoSeatVacantAfterAnAcceptance(t *testing.T) {
-	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 4, Shards: 1})
-	w.gentle = false
-	moved, heir := w.machines[w.layout.Shards[0].Seats[0]-1], w.machines[3]
-	older := moved.disk.Clone()
-	for seat, to := range []*machine{heir, moved} {
-		w.moveSeat(0, seat, to.id)
-		w.Run(time.Second)
-		w.awaitHealth("after a move")
-	}
-	for _, m := range w.machines {
-		m.cutPower()
-	}
-	heir.wipe()
-	moved.disk = older
+	w := loseTheDisksOfTwoMoves(t, 3)
 	for _, m := range w.machines {
 		m.start()
 	}

@@ -11,9 +11,16 @@ import (
 
 // An older disk claims the seat that it had then, and the seat that the map has for its node is left vacant.
 func TestANodeThatResumesOnItsFormerSeatGetsItsOwnBack(t *testing.T) {
-	w := calmWorldOf(t, Options{Seed: 1, Seats: 5, Nodes: 6, Shards: 1})
+	loseTheDisksOfTwoMoves(t, 5)
+}
+
+// loseTheDisksOfTwoMoves has a node hand its seat to an heir and take another.
+// All then lose power, its disk goes back, and the heir's is emptied.
+func loseTheDisksOfTwoMoves(t *testing.T, seats int) *world {
+	t.Helper()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: seats, Nodes: seats + 1, Shards: 1})
 	w.gentle = false
-	moved, heir := w.machines[w.layout.Shards[0].Seats[0]-1], w.machines[5]
+	moved, heir := w.machines[w.layout.Shards[0].Seats[0]-1], w.machines[seats]
 	older := moved.disk.Clone()
 	for seat, to := range []*machine{heir, moved} {
 		w.moveSeat(0, seat, to.id)
@@ -25,6 +32,7 @@ func TestANodeThatResumesOnItsFormerSeatGetsItsOwnBack(t *testing.T) {
 	}
 	heir.wipe()
 	moved.disk = older
+	return w
 }
 
 // The target of a move still holds the seat of an earlier one, which it can't give back while the moving seat is out of service.
