@@ -88,13 +88,20 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 func (s *server) isLaterMember(c *connection, h *link.Hello, v *view) bool {
 	ours := h.Cluster == v.Cluster && h.Fingerprint == v.Fingerprint && v.MayBe(h.ClusterID)
 	genuine := h.Peer && ours && (s.Credentials == nil || c.nodeName != "" && c.nodeName == h.Name)
-	named := v.Node(h.From) != nil && v.Node(h.From).Name == h.Name
-	return genuine && !v.Founded && !named && h.MapVersion > v.Version
+	return genuine && !v.Founded && v.memberFor(h) == nil && h.MapVersion > v.Version
+}
+
+// memberFor returns the node that has both the dialer's id and its name, or nil.
+func (v *view) memberFor(h *link.Hello) *cluster.Node {
+	if n := v.Node(h.From); n != nil && n.Name == h.Name {
+		return n
+	}
+	return nil
 }
 
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
-	switch peer := v.Node(h.From); {
-	case peer == nil || peer.Name != h.Name:
+	switch peer := v.memberFor(h); {
+	case peer == nil:
 		return fmt.Errorf("%q is not node %d in the map of %s", h.Name, h.From, s.Name)
 	case s.Credentials != nil && c.nodeName != peer.Name:
 		return fmt.Errorf("only the certificate of %s can act as that node", peer.Name)

@@ -204,8 +204,6 @@ func (r *machine) SendRaft(to uint64, m consensus.Message) { r.send(nodeOf(to), 
 
 func (r *machine) Failed(err error) { r.fail(logFault, err) }
 
-func (r *machine) Stalled() bool {
-	return r.seat != noSeat && (!r.serving || !r.peers.inMajority(r.Host.Now()))
-}
+func (r *machine) Stalled() bool { return r.seat != noSeat && !r.servesInMajority(r.Host.Now()) }
 
 func (r *machine) ReadFailed(err error) { r.failInBackground(logFault, err) }

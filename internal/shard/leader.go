@@ -64,7 +64,7 @@ func (r *Replica) canCommit() bool {
 		voters = r.state.members().Voters
 	}
 	for _, id := range voters {
-		if id == r.id || r.livePeer(id) != nil {
+		if r.live(id) {
 			live++
 		}
 	}

@@ -70,6 +70,10 @@ func (p *peers) get(node cluster.NodeID) *peer {
 
 func (p *peers) inMajority(now time.Duration) bool { return now < p.majorityUntil }
 
+func (r *Replica) servesInMajority(now time.Duration) bool {
+	return r.serving && r.peers.inMajority(now)
+}
+
 // clockTrusted reports that a majority confirmed the wall clock, and that it has neither jumped nor been disputed since.
 func (p *peers) clockTrusted(now time.Duration, wall int64) bool {
 	return p.confirmedAt != 0 && !p.disputed && !p.clockJumped(wall-now.Milliseconds())
@@ -122,7 +126,7 @@ func (r *Replica) updateLiveness() {
 	if heard := r.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.serving, p.echoedAt) }); heard != 0 {
 		p.majorityUntil = heard + aliveFor
 	}
-	if r.serving && p.inMajority(now) {
+	if r.servesInMajority(now) {
 		r.acceptedWith = nil
 	}
 	offset := r.Host.Wall() - now.Milliseconds()

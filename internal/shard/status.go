@@ -88,7 +88,7 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) phase() (phase Phase, waitingFor string) {
 	now := r.Host.Now()
-	inMajority := r.serving && r.peers.inMajority(now)
+	inMajority := r.servesInMajority(now)
 	switch {
 	case r.group == nil && r.problem != nil:
 		return Opening, "its files to open after an error: " + r.problem.Error()
