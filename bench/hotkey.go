@@ -38,7 +38,7 @@ func (s *subject) hotLeaderDies(ctx context.Context) error {
 	}
 	var leader *velocity.Node
 	t.actions = []velocity.Action{{Second: int(t.duration.Seconds()) / 2, Do: func(mark func(string)) error {
-		if leader, err = s.busiestLeader(ctx, before); err != nil {
+		if leader, err = s.awaitBusiestLeader(ctx, before); err != nil {
 			return err
 		}
 		mark("leader killed")
@@ -73,6 +73,18 @@ func (s *subject) shards(ctx context.Context) ([]shard, error) {
 	return status.Shards, err
 }
 
+// awaitBusiestLeader outlasts an election, which starved nodes can be holding at any moment.
+func (s *subject) awaitBusiestLeader(ctx context.Context, before []shard) (*velocity.Node, error) {
+	const pause, patience = 100 * time.Millisecond, 30 * time.Second
+	for began := time.Now(); ; time.Sleep(pause) {
+		if leader, err := s.busiestLeader(ctx, before); !errors.Is(err, errNoLeader) || time.Since(began) > patience {
+			return leader, err
+		}
+	}
+}
+
+var errNoLeader = errors.New("the hot key's shard has no leader")
+
 // busiestLeader returns the leader of the shard whose log has grown most since an earlier status.
 func (s *subject) busiestLeader(ctx context.Context, before []shard) (*velocity.Node, error) {
 	now, err := s.shards(ctx)
@@ -87,7 +99,7 @@ func (s *subject) busiestLeader(ctx context.Context, before []shard) (*velocity.
 	}
 	i := slices.IndexFunc(s.cluster.Nodes, func(n *velocity.Node) bool { return n.Name == leader })
 	if i < 0 {
-		return nil, errors.New("the hot key's shard has no leader")
+		return nil, errNoLeader
 	}
 	return s.cluster.Nodes[i], nil
 }
