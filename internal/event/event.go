@@ -39,7 +39,8 @@ func (m FieldMask) count() int { return bits.OnesCount64(uint64(m)) }
 
 func (m FieldMask) first() uint8 { return uint8(bits.TrailingZeros64(uint64(m))) }
 
-// A CopyID tells copies apart: it is equal only for the same id, type, time and fields.
+// A CopyID is the hash of an event's id, and a 32-bit checksum of its type, time and fields as they were sent.
+// Among many copies of one id some share a CopyID, so it names a copy only together with a Sender other than zero.
 type CopyID struct {
 	Hi          uint64
 	Lo, Variant uint32

@@ -2,6 +2,7 @@ package event
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 )
 
@@ -10,15 +11,24 @@ const tombstoneSize = HashSize + 8
 // A Marker makes the second keyed hash, by which an erased identifier is recognised without keeping its own.
 type Marker struct{ key sipKey }
 
-// Mark returns an identifier's second hash.
+// Mark returns an identifier's second hash. A tombstone with this mark erases the identifier from every field.
 func (m Marker) Mark(identifier Hash) Hash {
 	var encoded [HashSize]byte
 	return m.key.hash(identifier.Append(encoded[:0]))
 }
 
+// MarkIn returns the mark that erases an identifier from one field alone.
+// It goes by the field's name, since an export takes it to clusters that number their fields otherwise.
+func (m Marker) MarkIn(field string, identifier Hash) Hash {
+	return m.Mark(identifier).Plus(fieldOffset(field))
+}
+
+// fieldOffset is added to a mark, so that one keyed hash of an identifier finds both kinds of tombstone.
+func fieldOffset(name string) Hash { return sipKey{}.hash([]byte(name)) }
+
 // A Tombstone is all that remains of an erased identifier.
 type Tombstone struct {
-	Mark Hash
+	Mark Hash  // from Marker.Mark or Marker.MarkIn
 	At   int64 // events up to this time have lost the identifier
 }
 
@@ -46,34 +56,54 @@ func (l TombstoneList) With(t Tombstone) TombstoneList {
 
 // Erasures finds erased identifiers in events. It never changes, and nil stands for none.
 type Erasures struct {
-	marker Marker
-	times  map[Hash][]int64 // by mark, in ascending order
-	marks  []Hash
-	newest int64
-	filter [1 << 10]uint64 // a bit for each mark's low 16 bits, which spares most look-ups the map
+	marker  Marker
+	offsets [MaxFields]Hash  // by field number
+	times   map[Hash][]int64 // by mark
+	marks   []Hash
+	newest  int64
+	filter  [1 << 10]uint64 // a bit for each mark's low 16 bits, which spares most look-ups the map
 }
 
-// NewErasures indexes a list. It returns nil for an empty one.
-func NewErasures(marker Marker, list TombstoneList) *Erasures {
+// NewErasures indexes a list, for events whose fields have these names, by number. It returns nil for an empty list.
+func NewErasures(marker Marker, list TombstoneList, fields []string) *Erasures {
 	if list.Len() == 0 {
 		return nil
 	}
 	x := &Erasures{marker: marker, times: make(map[Hash][]int64, list.Len())}
+	for number, name := range fields {
+		x.offsets[number] = fieldOffset(name)
+	}
 	for i := range list.Len() {
 		t := list.Get(i)
 		x.times[t.Mark], x.marks, x.newest = append(x.times[t.Mark], t.At), append(x.marks, t.Mark), max(x.newest, t.At)
-		slices.Sort(x.times[t.Mark])
 		x.filter[uint16(t.Mark.Lo)/64] |= 1 << (t.Mark.Lo % 64)
 	}
 	return x
 }
 
-// Marks returns the tombstones' hashes.
-func (x *Erasures) Marks() []Hash { return x.marks }
+// Marks yields what Marker.Mark gives for each identifier that was erased from a field, among hashes that stand for nothing.
+func (x *Erasures) Marks(field uint8) iter.Seq[Hash] {
+	return func(yield func(Hash) bool) {
+		offset := x.offsets[field]
+		for _, mark := range x.marks {
+			if !yield(mark) || !yield(Hash{mark.Hi - offset.Hi, mark.Lo - offset.Lo}) {
+				return
+			}
+		}
+	}
+}
 
-// Times returns when an identifier was erased, in ascending order.
-func (x *Erasures) Times(identifier Hash) []int64 {
+// Times returns when an identifier was erased from a field, or nil. The caller must not change them.
+func (x *Erasures) Times(field uint8, identifier Hash) []int64 {
 	mark := x.marker.Mark(identifier)
+	everywhere, here := x.timesOf(mark), x.timesOf(mark.Plus(x.offsets[field]))
+	if everywhere == nil {
+		return here
+	}
+	return append(slices.Clip(everywhere), here...)
+}
+
+func (x *Erasures) timesOf(mark Hash) []int64 {
 	if x.filter[uint16(mark.Lo)/64]>>(mark.Lo%64)&1 == 0 {
 		return nil
 	}
@@ -83,15 +113,15 @@ func (x *Erasures) Times(identifier Hash) []int64 {
 // TimesIn returns when any of some identifiers of an event was erased.
 func (x *Erasures) TimesIn(e *Event, fields FieldMask) (times []int64) {
 	for m := fields & e.Identifiers; m != 0; m &= m - 1 {
-		times = append(times, x.Times(e.Identifier(m.first()))...)
+		times = append(times, x.Times(m.first(), e.Identifier(m.first()))...)
 	}
 	return times
 }
 
-// erasedAt returns when an identifier was last erased, or zero.
-func (x *Erasures) erasedAt(identifier Hash) int64 {
-	if times := x.Times(identifier); times != nil {
-		return times[len(times)-1]
+// erasedAt returns when one of an event's identifiers was last erased, or zero.
+func (x *Erasures) erasedAt(e *Event, field uint8) int64 {
+	if times := x.Times(field, e.Identifier(field)); times != nil {
+		return slices.Max(times)
 	}
 	return 0
 }
@@ -106,7 +136,7 @@ func (x *Erasures) Fields(e *Event) FieldMask {
 
 func (x *Erasures) fields(e *Event) (erased FieldMask) {
 	for m := e.Identifiers; m != 0; m &= m - 1 {
-		if at := x.erasedAt(e.Identifier(m.first())); at != 0 && e.Time <= at {
+		if at := x.erasedAt(e, m.first()); at != 0 && e.Time <= at {
 			erased |= 1 << m.first()
 		}
 	}
@@ -145,7 +175,7 @@ func (e *Event) LastErasure(fields FieldMask) int64 {
 
 func (e *Event) lastErasure(fields FieldMask) (last int64) {
 	for m := fields & e.Identifiers; m != 0; m &= m - 1 {
-		last = max(last, e.Erasures.erasedAt(e.Identifier(m.first())))
+		last = max(last, e.Erasures.erasedAt(e, m.first()))
 	}
 	return last
 }

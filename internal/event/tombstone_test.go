@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 )
 
@@ -24,16 +25,53 @@ func TestAnErasureTakesOnlyItsIdentifierFromOnlyOlderEvents(t *testing.T) {
 			t.Fatal(err)
 		}
 		copyID := e.Copy
-		if NewErasures(NewHasher([]byte("other")).Marker(), list).Scrubbed(&e) != nil {
+		if NewErasures(NewHasher([]byte("other")).Marker(), list, nil).Scrubbed(&e) != nil {
 			t.Error("a tombstone works under another secret")
 		}
-		NewErasures(hasher.Marker(), list).Scrub(&e)
+		NewErasures(hasher.Marker(), list, []string{"card", "device", "amount", "payee", "country"}).Scrub(&e)
 		if e.Present() != kept || e.Copy != copyID || string(e.ID()) != "order" || e.Identifier(1) != device ||
 			e.Integer(2) != -5 || string(e.Label(4)) != "NL" {
 			t.Errorf("at %d the event became %+v", time, e)
 		}
 		if e.LastErasure(0b10) != 0 || kept.Has(0) && e.LastErasure(0b11) != 200 {
 			t.Errorf("at %d its keys follow the wrong erasure", time)
+		}
+	}
+}
+
+func TestATombstoneForOneFieldFollowsItsName(t *testing.T) {
+	hasher := NewHasher([]byte("secret"))
+	marker, value := hasher.Marker(), hasher.Identifier([]byte("1001"))
+	inAccount := TombstoneList{}.With(Tombstone{marker.MarkIn("account", value), 200})
+	both := inAccount.With(Tombstone{marker.Mark(value), 100})
+	var b Builder
+	b.SetIdentifier(0, value)
+	b.SetIdentifier(1, value)
+	for _, c := range []struct {
+		list   TombstoneList
+		fields []string
+		time   int64
+		lost   FieldMask
+	}{
+		{inAccount, []string{"account", "merchant"}, 100, 0b01},
+		{inAccount, []string{"merchant", "account"}, 100, 0b10},
+		{inAccount, []string{"merchant", "device"}, 100, 0},
+		{both, []string{"account", "merchant"}, 100, 0b11},
+		{both, []string{"account", "merchant"}, 200, 0b01},
+		{both, []string{"account", "merchant"}, 201, 0},
+	} {
+		var e Event
+		if err := e.Decode(b.Append(nil, hasher, Head{ID: "order", Time: c.time})); err != nil {
+			t.Fatal(err)
+		}
+		if lost := NewErasures(marker, c.list, c.fields).Fields(&e); lost != c.lost {
+			t.Errorf("with %d tombstones, the fields %v at %d lose %b, want %b", c.list.Len(), c.fields, c.time, lost, c.lost)
+		}
+	}
+	x := NewErasures(marker, inAccount, []string{"merchant", "account"})
+	for field, want := range []bool{false, true} {
+		if got := slices.Contains(slices.Collect(x.Marks(uint8(field))), marker.Mark(value)); got != want {
+			t.Errorf("field %d has the identifier among its marks: %v", field, got)
 		}
 	}
 }

@@ -173,6 +173,17 @@ func (s *Set) FieldNumber(name string) (uint8, bool) {
 	return 0, false
 }
 
+// FieldNames returns the declared fields' names, by number. A nil Set has none.
+func (s *Set) FieldNames() (names []string) {
+	if s == nil {
+		return nil
+	}
+	for i := range s.Fields {
+		names = append(names, s.Fields[i].Name)
+	}
+	return names
+}
+
 // TypeNumber finds an event type.
 func (s *Set) TypeNumber(name string) (uint8, bool) {
 	i := slices.Index(s.Types, name)

@@ -102,7 +102,7 @@ func (n *Node) keysOf(events []event.Event) map[event.Hash]bool {
 		return nil
 	}
 	m, keys := n.Map(), map[event.Hash]bool{}
-	erasures := event.NewErasures(n.config.Marker, m.Tombstones)
+	erasures := event.NewErasures(n.config.Marker, m.Tombstones, m.Features.FieldNames())
 	for _, e := range events {
 		e.Erasures = erasures
 		for _, family := range m.Features.Families {

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
@@ -158,7 +159,11 @@ func (r *Replica) adoptDocument() (err error) {
 		}
 		return nil
 	}
+	fields := r.defs.FieldNames()
 	r.defs, err = r.Node.Definitions(r.state.Document)
+	if !slices.Equal(fields, r.defs.FieldNames()) {
+		r.adoptTombstones()
+	}
 	if r.defs != nil {
 		r.store.SetDefinitions(r.defs)
 	}

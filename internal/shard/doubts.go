@@ -17,7 +17,7 @@ import (
 // updateDoubts tells the views which tombstones they haven't been rebuilt for.
 func (r *Replica) updateDoubts() {
 	s := r.sweep
-	s.doubted = event.NewErasures(r.Marker, r.state.Tombstones.List.From(max(s.recounted, s.done.tombstones)))
+	s.doubted = event.NewErasures(r.Marker, r.state.Tombstones.List.From(max(s.recounted, s.done.tombstones)), r.defs.FieldNames())
 	if r.store != nil {
 		r.store.Doubt(s.doubted)
 	}

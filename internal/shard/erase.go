@@ -48,9 +48,9 @@ func (r *Replica) applyTombstones(index uint64, body *codec.Reader) {
 	}
 }
 
-// adoptTombstones makes the state's tombstones take effect, on the pending rows too.
+// adoptTombstones makes the state's tombstones take effect, on the pending rows too. They depend on the fields' names.
 func (r *Replica) adoptTombstones() {
-	r.erasures = event.NewErasures(r.Marker, r.state.Tombstones.List)
+	r.erasures = event.NewErasures(r.Marker, r.state.Tombstones.List, r.defs.FieldNames())
 	r.permit.Store(nil)
 	if r.erasures == nil {
 		return

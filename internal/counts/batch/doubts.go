@@ -22,7 +22,7 @@ func (r *Record) Newest() int64 {
 // Erased returns those of some distinct features in which the key has an erased member.
 func (r *Record) Erased(distinct uint8, erasures *event.Erasures) (features uint8, err error) {
 	if r.Large() {
-		return r.erasedEntries(distinct, erasures.Marks())
+		return r.erasedEntries(distinct, erasures)
 	}
 	var one tally.Copy
 	for c := r.copies; len(c) > 0; c = c.rest() {
@@ -33,10 +33,10 @@ func (r *Record) Erased(distinct uint8, erasures *event.Erasures) (features uint
 }
 
 // erasedEntries goes on after a miss, which starts all the fetches at once.
-func (r *Record) erasedEntries(distinct uint8, marks []event.Hash) (features uint8, err error) {
+func (r *Record) erasedEntries(distinct uint8, erasures *event.Erasures) (features uint8, err error) {
 	for ; distinct != 0; distinct &= distinct - 1 {
 		f := tally.First(r.family, distinct)
-		for _, mark := range marks {
+		for mark := range erasures.Marks(r.family.Operands[f.Operand].Field) {
 			latest, missed := r.latestMarked(f, mark)
 			err = cmp.Or(err, missed)
 			if latest != tally.Never {
