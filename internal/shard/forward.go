@@ -64,9 +64,15 @@ func (d *delivery) apply(body *codec.Reader) {
 	}
 }
 
+// A sentCopy is one call's copy of an event. A CopyID alone is too short to tell the copies of one id apart.
+type sentCopy struct {
+	copy   event.CopyID
+	sender event.Sender
+}
+
 // An unconfirmedRow was logged as Forward. If its confirmation comes after all, it needs no delivery.
 type unconfirmedRow struct {
-	copy    event.CopyID
+	sentCopy
 	receipt receipt
 	by      uint64 // the row is in this entry or an earlier one
 }

@@ -170,7 +170,7 @@ func (r *Replica) packEntry(p *packing) (full bool) {
 		var forward bool
 		entry, forward = r.appendRow(entry, row)
 		if forward {
-			p.unconfirmed = append(p.unconfirmed, unconfirmedRow{copy: row.copy, receipt: row.receipt})
+			p.unconfirmed = append(p.unconfirmed, unconfirmedRow{sentCopy: sentCopy{row.copy, row.sender}, receipt: row.receipt})
 		}
 	}
 	if len(entry) > head {

@@ -57,9 +57,9 @@ var errRoundFull = errors.New("the round is full")
 
 // gather reads the round's rows, and lowers through if there are too many for one.
 func (d *round) gather(files *storage, self cluster.ShardID) error {
-	confirmed := map[event.CopyID]bool{}
+	confirmed := map[sentCopy]bool{}
 	for _, row := range d.unconfirmed {
-		confirmed[row.copy] = row.receipt.confirmed()
+		confirmed[row.sentCopy] = row.receipt.confirmed()
 	}
 	var parts []cluster.Part
 	var encoded []byte
@@ -70,7 +70,7 @@ func (d *round) gather(files *storage, self cluster.ShardID) error {
 			return errRoundFull
 		}
 		current = index
-		if row.Flags&event.Forward == 0 || confirmed[row.Event.Copy] {
+		if row.Flags&event.Forward == 0 || confirmed[sentCopy{row.Event.Copy, row.Event.Sender}] {
 			return nil
 		}
 		size += len(row.Event.Bytes())

@@ -2,6 +2,7 @@ package export
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"hash/maphash"
@@ -22,28 +23,25 @@ const (
 // passes those on at once. Once that memory is full, unknown copies wait in temporary files, split by a hash so that
 // equal ones share a file, and finish treats each file the same way.
 type deduper struct {
-	limit    int
-	identify func(*event.Event) event.CopyID
-	emit     func(*event.Event) error
-	seen     map[event.CopyID]struct{}
-	seed     maphash.Seed // splits the files, anew at each level
-	spills   [spillFiles]*spill
+	limit   int
+	emit    func(*event.Event) error
+	seen    map[copyDigest]struct{}
+	seed    maphash.Seed // splits the files, anew at each level
+	spills  [spillFiles]*spill
+	scratch []byte
 }
 
-func newDeduper(limit int, identify func(*event.Event) event.CopyID, emit func(*event.Event) error) *deduper {
-	return &deduper{limit: limit, identify: identify, emit: emit, seen: map[event.CopyID]struct{}{}, seed: maphash.MakeSeed()}
+func newDeduper(limit int, emit func(*event.Event) error) *deduper {
+	return &deduper{limit: limit, emit: emit, seen: map[copyDigest]struct{}{}, seed: maphash.MakeSeed()}
 }
 
-// asStored identifies a copy whether or not an erasure has taken a field from it.
-func asStored(e *event.Event) event.CopyID { return e.Copy }
+// A copyDigest stands for a copy's row: its id, its time and type, and the fields that erasures have left it.
+type copyDigest [16]byte
 
-var contentSeed = maphash.MakeSeed()
-
-// asWritten identifies a copy by the fields that it has left.
-func asWritten(e *event.Event) event.CopyID {
-	id := e.Copy
-	id.Variant = uint32(maphash.Bytes(contentSeed, e.Content()))
-	return id
+func (d *deduper) identify(e *event.Event) copyDigest {
+	d.scratch = append(e.Copy.ID().Append(d.scratch[:0]), e.Content()...)
+	sum := sha256.Sum256(d.scratch)
+	return copyDigest(sum[:])
 }
 
 func (d *deduper) add(e *event.Event) (err error) {

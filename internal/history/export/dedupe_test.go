@@ -12,7 +12,7 @@ func TestDeduperPassesEachCopyOnceWithinItsLimit(t *testing.T) {
 	const copies, limit = 3000, 20 // two levels of temporary files
 	hasher, emitted := event.NewHasher(nil), map[event.CopyID]int{}
 	var d *deduper
-	d = newDeduper(limit, asStored, func(e *event.Event) error {
+	d = newDeduper(limit, func(e *event.Event) error {
 		emitted[e.Copy]++
 		if len(d.seen) > limit {
 			t.Fatalf("%d copies are in memory", len(d.seen))

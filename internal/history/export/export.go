@@ -77,12 +77,8 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		x.summary.Rows++
 		return rows.write(e)
 	}
-	distinct, alike := newDeduper(copiesInMemory, asStored, write), newDeduper(copiesInMemory, asWritten, write)
+	distinct := newDeduper(copiesInMemory, write)
 	defer distinct.discard()
-	defer alike.discard()
-	if x.layout.Tombstones.Len() > 0 { // a copy that has lost a field may now equal another
-		distinct.emit = alike.add
-	}
 	// Shards can be deduplicated apart only until new definitions, or an erased key, give some copy a second home.
 	oneHomeEach := x.layout.Features.Version == 1 && x.layout.Tombstones.Len() == 0
 	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
@@ -98,7 +94,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		return err
 	})
 	if err == nil {
-		err = errors.Join(distinct.finish(), alike.finish())
+		err = distinct.finish()
 	}
 	if err != nil {
 		return x.summary, err
