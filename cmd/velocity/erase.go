@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"example.com/velocity/internal/admin"
 )
@@ -21,16 +24,19 @@ type eraseCommand struct {
 	clusterFlags
 	reportFlags
 	Identifiers []string `arg:"" optional:"" name:"field=value" sep:"none" help:"The identifiers to erase. With none, say how far earlier erasures have come."`
-	Yes         bool     `help:"Confirm that this can't be undone." env:"-"`
+	EveryField  bool     `help:"Erase the values from all other fields too." env:"-"`
+	Yes         bool     `help:"Confirm that this can't be undone. Without it, only say what would go." env:"-"`
 	Wait        bool     `help:"Wait until the hashes have left every node's disk too." env:"-"`
 }
 
 func (*eraseCommand) Help() string {
-	return `Removes an identifier from every event up to now, in whichever field it appears. Its keys read 0 once the command returns, and it no longer counts as a distinct member. Other keys keep those events. The nodes then rewrite their files in the background. Backups and exports are not touched.
+	return `Removes an identifier from the named field of every stored event. Its keys read 0 once the command returns, and it no longer counts as a distinct member. Other keys keep those events. The nodes then rewrite their files in the background. Backups and exports are not touched.
 
 Examples:
 
+	velocity erase card=tok_4242
 	velocity erase card=tok_4242 --yes
+	velocity erase email=Bob@example.com --every-field --yes
 	velocity erase account=a-17 email=ann@example.com --yes --wait
 	velocity erase`
 }
@@ -60,15 +66,33 @@ func (c *eraseCommand) Run(ctx context.Context) (err error) {
 	return c.print(report, func() { printErasures(report) })
 }
 
+var errUnconfirmedErasure = errors.New("nothing was erased. An erasure can't be undone; add --yes if you mean it")
+
+// erase only says what would go, unless the erasure is confirmed.
 func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.Erasure, error) {
 	fields, err := parseFields(c.Identifiers)
 	if err != nil {
 		return nil, err
 	}
-	if !c.Yes {
-		return nil, errors.New("an erasure can't be undone; add --yes if you mean it")
+	request := admin.EraseRequest{Fields: fields, EveryField: c.EveryField}
+	if c.Yes {
+		return client.Erase(ctx, request)
 	}
-	return client.Erase(ctx, fields)
+	preview, err := client.PreviewErasure(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return nil, cmp.Or(c.print(preview, func() { printLosses(preview.Losses) }), errUnconfirmedErasure)
+}
+
+func printLosses(losses []admin.Loss) {
+	if len(losses) == 0 {
+		fmt.Println("No stored event would lose anything.")
+	}
+	for _, loss := range losses {
+		fmt.Printf("%s would go from %s, dated %s to %s.\n",
+			loss.Field, english.Plural(int(loss.Copies), "logged event", ""), timeText(loss.Oldest), timeText(loss.Newest))
+	}
 }
 
 // await returns once so many erasures are in effect, and with --wait once they and all that it first finds are off the disks.

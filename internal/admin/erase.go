@@ -14,13 +14,15 @@ import (
 	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/request/intake"
 	"example.com/velocity/internal/shard"
 )
 
 const (
-	erasePath      = Prefix + "erase"
-	erasuresPath   = Prefix + "erasures"
-	localErasePath = localPrefix + "erase"
+	erasePath        = Prefix + "erase"
+	erasePreviewPath = erasePath + "/preview"
+	erasuresPath     = Prefix + "erasures"
+	localErasePath   = localPrefix + "erase"
 )
 
 // An Erasure confirms that the cluster has stored some tombstones. The rest happens by itself.
@@ -40,14 +42,36 @@ type Erasures struct {
 	WaitingFor []string `json:"waiting_for"`
 }
 
-type eraseRequest struct {
+// An EraseRequest names identifiers, each with the field that loses it.
+type EraseRequest struct {
 	Fields Fields `json:"fields"`
+	// EveryField has all other fields lose them too.
+	EveryField bool `json:"every_field,omitempty"`
 }
 
-// Erase erases each field's value, wherever it appears.
-func (c *Client) Erase(ctx context.Context, fields Fields) (*Erasure, error) {
+// An ErasePreview says what an erasure would take. It lists only the fields that would lose something.
+type ErasePreview struct {
+	Losses []Loss `json:"losses"`
+}
+
+// A Loss sums up the stored events that would lose one field.
+type Loss struct {
+	Field  string    `json:"field"`
+	Copies int64     `json:"copies"` // an event that was logged twice counts twice
+	Oldest time.Time `json:"oldest"`
+	Newest time.Time `json:"newest"`
+}
+
+// Erase erases identifiers, and returns once a new event would keep them.
+func (c *Client) Erase(ctx context.Context, request EraseRequest) (*Erasure, error) {
 	erasure := new(Erasure)
-	return erasure, c.post(ctx, c.addr, erasePath, eraseRequest{fields}, erasure)
+	return erasure, c.post(ctx, c.addr, erasePath, request, erasure)
+}
+
+// PreviewErasure changes nothing. It reads the whole log of each shard.
+func (c *Client) PreviewErasure(ctx context.Context, request EraseRequest) (*ErasePreview, error) {
+	preview := new(ErasePreview)
+	return preview, c.post(ctx, c.addr, erasePreviewPath, request, preview)
 }
 
 // Erasures asks how far erasures have come.
@@ -55,17 +79,34 @@ func (c *Client) Erasures(ctx context.Context) (*Erasures, error) {
 	return fetch[Erasures](ctx, c, http.MethodGet, erasuresPath)
 }
 
-func (h *handler) erase(r *http.Request) (*Erasure, error) {
-	identifiers, err := h.readIdentifiers(r)
+func (h *handler) previewErasure(r *http.Request) (*ErasePreview, error) {
+	marks, err := h.readMarks(r)
 	if err != nil {
 		return nil, err
 	}
-	// A caller whose clock is ahead may have stamped an event with a time that is still to come.
-	erasure := &Erasure{At: time.Now().Add(shard.MaxAhead).Truncate(time.Millisecond).UTC()}
+	found, err := h.newFanout().sight(r.Context(), sightRequest{Marks: marks})
+	if err != nil {
+		return nil, err
+	}
+	preview := &ErasePreview{Losses: []Loss{}}
+	for number, name := range h.Node.Map().LatestFeatures().FieldNames() {
+		if s, seen := found[uint8(number)]; seen {
+			preview.Losses = append(preview.Losses, Loss{name, s.Copies, time.UnixMilli(s.Oldest).UTC(), time.UnixMilli(s.Newest).UTC()})
+		}
+	}
+	return preview, nil
+}
+
+func (h *handler) erase(r *http.Request) (*Erasure, error) {
+	marks, err := h.readMarks(r)
+	if err != nil {
+		return nil, err
+	}
+	erasure := &Erasure{At: time.UnixMilli(h.erasureTime(r.Context(), marks)).UTC()}
 	var added event.TombstoneList
-	for _, identifier := range identifiers {
-		t := event.Tombstone{Mark: h.Hasher.Marker().Mark(identifier), At: erasure.At.UnixMilli()}
-		added, erasure.Marks = added.With(t), append(erasure.Marks, t.Mark.String())
+	for _, mark := range marks {
+		added = added.With(event.Tombstone{Mark: mark, At: erasure.At.UnixMilli()})
+		erasure.Marks = append(erasure.Marks, mark.String())
 	}
 	m, err := h.askControlSeats(r.Context(), localErasePath, added)
 	if err != nil {
@@ -77,28 +118,76 @@ func (h *handler) erase(r *http.Request) (*Erasure, error) {
 	return erasure, nil
 }
 
-func (h *handler) readIdentifiers(r *http.Request) (identifiers []event.Hash, _ error) {
-	var request eraseRequest
-	if err := decodeBody(r, `{"fields": {NAME: VALUE}}`, &request); err != nil {
+// erasureTime returns a time that no stored event with one of the identifiers is dated after.
+func (h *handler) erasureTime(ctx context.Context, marks []event.Hash) int64 {
+	began := time.Now()
+	found, err := h.newFanout().sight(ctx, sightRequest{marks, began.UnixMilli()})
+	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
+	at := time.Now().Add(shard.MaxAhead).UnixMilli()
+	if err != nil {
+		h.Log.Warn("an erasure covers the next minute too, since a shard may hold events that are dated so far ahead", "error", err)
+		return max(at, began.Add(shard.MaxAhead+intake.MaxFuture).UnixMilli())
+	}
+	for _, sighting := range found {
+		at = max(at, sighting.Newest)
+	}
+	return at
+}
+
+// readMarks returns the marks of the tombstones that a request asks for.
+func (h *handler) readMarks(r *http.Request) (marks []event.Hash, _ error) {
+	var request EraseRequest
+	if err := decodeBody(r, `{"fields": {NAME: VALUE}, "every_field": BOOLEAN}`, &request); err != nil {
 		return nil, err
 	}
 	defs := h.Node.Map().Features
-	key, err := h.encodeKey(defs, request.Fields)
-	if err != nil {
-		return nil, err
-	}
 	for _, name := range slices.Sorted(maps.Keys(request.Fields)) {
-		number, _ := defs.FieldNumber(name)
-		if !key.Identifiers.Has(number) {
-			return nil, fmt.Errorf("%w: %s must have a value, and be of the type %s, %s or %s",
-				errInvalid, name, feature.Key, feature.Email, feature.IP)
+		identifier, err := h.identifier(defs, name, request.Fields[name])
+		switch {
+		case err != nil:
+			return nil, err
+		case request.EveryField:
+			marks = append(marks, h.marksInEveryField(defs, identifier, request.Fields[name])...)
+		default:
+			marks = append(marks, h.Hasher.Marker().MarkIn(name, identifier))
 		}
-		identifiers = append(identifiers, key.Identifier(number))
 	}
-	if identifiers == nil {
+	if marks == nil {
 		return nil, fmt.Errorf("%w: name a field and its value", errInvalid)
 	}
-	return identifiers, nil
+	return marks, nil
+}
+
+// marksInEveryField covers the identifier that a value is in its own field, and whatever each other field makes of the value.
+// A cleaned spelling stays within the field that cleans it so: the key "ABC" is the email "abc", but not the key "abc".
+func (h *handler) marksInEveryField(defs *feature.Set, identifier event.Hash, value any) []event.Hash {
+	marker := h.Hasher.Marker()
+	marks := []event.Hash{marker.Mark(identifier)}
+	for _, field := range defs.Fields {
+		other, err := h.identifier(defs, field.Name, value)
+		switch {
+		case err != nil || slices.Contains(marks, marker.Mark(other)): // the field can't hold the value, or it is covered
+		case field.Type == feature.Key:
+			marks = append(marks, marker.Mark(other))
+		default:
+			marks = append(marks, marker.MarkIn(field.Name, other))
+		}
+	}
+	return marks
+}
+
+// identifier returns the hash that events have for a value in a field.
+func (h *handler) identifier(defs *feature.Set, name string, value any) (event.Hash, error) {
+	key, err := h.encodeKey(defs, Fields{name: value})
+	if err != nil {
+		return event.Hash{}, err
+	}
+	number, _ := defs.FieldNumber(name)
+	if !key.Identifiers.Has(number) {
+		return event.Hash{}, fmt.Errorf("%w: %s must have a value, and be of the type %s, %s or %s",
+			errInvalid, name, feature.Key, feature.Email, feature.IP)
+	}
+	return key.Identifier(number), nil
 }
 
 func (h *handler) localErase(r *http.Request) (*cluster.Map, error) {

@@ -32,10 +32,11 @@ const (
 
 var errExplaining = errors.New("this node is busy with other explanations; try again")
 
-// An Explainer is what the handler needs of its node to explain a figure.
+// An Explainer is what the handler needs of its node to search its logs.
 type Explainer interface {
 	Explain(ctx context.Context, shard cluster.ShardID, feature string, key event.Event, page explain.Page) (*explain.Report, error)
 	FindIDs(ctx context.Context, shard cluster.ShardID, search explain.Search) (map[string]string, error)
+	Sight(ctx context.Context, shard cluster.ShardID, marks []event.Hash, since int64) (shard.Sightings, error)
 }
 
 // An ExplainRequest names a feature, and gives the fields of its key.

@@ -41,7 +41,8 @@ const (
 // IsRoutine reports whether a path only looks, or is a step of an action that another node was asked for.
 func IsRoutine(path string) bool {
 	switch path {
-	case mapPath, statusPath, erasuresPath, localStatusPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath:
+	case mapPath, statusPath, erasuresPath, localStatusPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath,
+		localSightPath:
 		return true
 	}
 	return false
@@ -99,6 +100,7 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+nodesPath+"{action}", reply(h.changeNode))
 	mux.Handle("POST "+featuresPath, reply(h.applyFeatures))
 	mux.Handle("POST "+erasePath, reply(h.erase))
+	mux.Handle("POST "+erasePreviewPath, reply(h.previewErasure))
 	mux.Handle("GET "+erasuresPath, reply(h.erasures))
 	mux.Handle("POST "+ExplainPath, reply(h.explain))
 
@@ -106,6 +108,7 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+localNodesPath+"{action}", reply(h.localChangeNode))
 	mux.Handle("POST "+localFeaturesPath, reply(h.localApplyFeatures))
 	mux.Handle("POST "+localErasePath, reply(h.localErase))
+	mux.Handle("POST "+localSightPath, onReplica(h, h.localSight))
 	mux.Handle("POST "+localExplainPath, onReplica(h, h.localExplain))
 	mux.Handle("POST "+localIDsPath, onReplica(h, h.localIDs))
 	mux.Handle("POST "+localRecomputePath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (done, error) {

@@ -51,3 +51,15 @@ func (n *Node) FindIDs(ctx context.Context, id cluster.ShardID, search explain.S
 	})
 	return texts, err
 }
+
+// Sight searches the local replica's log for what some tombstones' marks would erase from the events dated from since on. It blocks.
+func (n *Node) Sight(ctx context.Context, id cluster.ShardID, marks []event.Hash, since int64) (found shard.Sightings, err error) {
+	if _, err := n.complete(ctx, id); err != nil {
+		return nil, err
+	}
+	err = n.inspect(id, func(v shard.View) error {
+		found, err = v.Sight(ctx, n.config.Marker, marks, n.Map().LatestFeatures().FieldNames(), since)
+		return err
+	})
+	return found, err
+}

@@ -250,6 +250,32 @@ func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
 	})
 }
 
+func TestAnErasureFromOneFieldLeavesTheOthers(t *testing.T) {
+	for _, events := range []int{0, 40} { // a small device, and a large one
+		eachSeed(t, 10, usualFeatures, func(w *world) {
+			x := newErasure(w)
+			x.tombstone.Mark = event.Marker{}.MarkIn(w.newestMap().Features.Fields[memberField].Name, x.card)
+			for i := range events {
+				b, head := x.payment(x.bystander, 0)
+				head.ID = fmt.Sprint("free ", i)
+				x.exchange(b, head)
+			}
+			w.recomputeAll()
+			w.holdSweeps(true)
+			x.erase()
+			w.mustAwait("the erasure", x.inEffect)
+			x.expect("before the sweep", 31, 63, erasing)
+			w.holdSweeps(false)
+			for _, m := range w.machines {
+				m.cutPower()
+			}
+			w.awaitHealth("after a power cut")
+			x.awaitOffDisk()
+			x.expect("after the sweep", 31, 63, 1)
+		})
+	}
+}
+
 // recomputeAll moves what the live views have to the batch views.
 func (w *world) recomputeAll() {
 	w.Run(time.Second)
