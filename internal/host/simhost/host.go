@@ -18,6 +18,7 @@ type Host struct {
 	clockOffset time.Duration
 	killed      bool
 	busy        bool
+	workers     int
 	paused      gate
 	priorities  [host.Batch + 1]struct {
 		delay time.Duration

@@ -1,0 +1,23 @@
+package host
+
+// OnLoop names the loop's own thread in NewTask.
+const OnLoop = -1
+
+// A Loop is the Host of a node. One thread, the loop, owns all protocol state, so that state needs no lock.
+//
+// After may be called from any thread, and runs its function on the loop. A job that Go started touches none of the
+// loop's state: it is given what it needs, and hands its result back with After(0, ...).
+type Loop interface {
+	Host
+	// Workers is how many shares the keys are divided into. With few cores, the loop runs the workers' tasks itself.
+	Workers() int
+	// NewTask ties run to the loop, or to the worker with that number. It must not block.
+	NewTask(thread int, run func()) Task
+}
+
+// A Task is a function that one thread runs whenever there may be work for it.
+type Task interface {
+	// Wake has the function start soon, once for any number of calls until then. Any thread may call it, and it
+	// allocates nothing. The loop runs its tasks after it has read the sockets that are ready, so work gathers.
+	Wake()
+}
