@@ -25,6 +25,36 @@ already gets. Both are limited to 1 MiB and are written whole, hence the limit o
 **Bug found.** The simulator's erasure never ended in 13 of 800 seeds. A node whose last seat had moved away never released its write-ahead
 log, because a release was completed only by a replica's callback, and it had none.
 
+## Which field
+
+**Problem.** Equal values have one hash in all fields, and a tombstone named only the hash. Erasing account 1001 took merchant 1001 and device 1001 for good.
+
+| option | outcome |
+| --- | --- |
+| Hash identifiers with their field's name | Every stored hash and export would change meaning |
+| A mask of field numbers in the tombstone | Numbers differ between clusters, and a restored one may declare the field only later |
+| The field's name in the tombstone | A second layout in the map, the log and the export, and fewer tombstones in 1 MiB |
+| Add a hash of the name to the mark | Chosen. The layout stays, and stored marks, which have nothing added, still mean every field |
+
+Adding, instead of hashing again, keeps it at one keyed hash for each identifier. It can also be undone, which a large key needs: its members are stored under plain marks.
+The price is that nobody can list which fields the tombstones are for, and that a release from before this ignores the new marks.
+
+For every field, the first idea was a plain mark for each field's cleaning of the value. But the key `ABC` cleans to the email `abc`, and that mark would
+take the key `abc`, which is someone else. So only the named field's cleaning and the value as typed get plain marks.
+
+## Events that are dated ahead
+
+**Problem.** An event may be dated 60 s ahead, and an erasure reached 1 s ahead. "Gone from every disk" was printed while such an event kept the hash.
+
+| option | outcome |
+| --- | --- |
+| Always reach 61 s ahead | Every erasure takes a minute, in which the identifier isn't counted. Kept only for when a shard can't be searched |
+| Erase by position in the log | An import of an older backup would bring the hash back, and the result would depend on order |
+| Reach to the cluster's newest event | One caller with a fast clock would slow every erasure |
+| Search the last 70 s of each log for the identifier's newest event | Chosen. The same search over the whole log says what an erasure would take |
+
+With a million events in the last minute, on three nodes that shared 32 busy cores, the search of the whole log took 0.12 s, and the erasure 1.09 s against 1.04 s with two events.
+
 ## Values before the sweep ends
 
 **Problem.** Two kinds of value were wrong, with status `ok`, until a sweep had rebuilt the views: a distinct count that had the erased member,

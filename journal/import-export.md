@@ -62,3 +62,9 @@ Identifying copies by content alone (`713db32`) repeated a copy that was erased 
 114 variants of one CSV and one JSON Lines sample. Lines that end in a lone carriage return were refused, and are
 now read. An empty file passed without a word, and is now named. Decomposed accents in an email give another key, as they
 do live; that stays, and the manual says so. The other variants gave the same events or a message with the cause.
+
+## Telling copies apart
+
+An export of 300,000 copies of one id had 299,990. It removed repeats by the id and the event's 32-bit checksum, and among that many copies about ten pairs share one.
+It now compares 128 bits of SHA-256 over the id and the fields as they are written, which also replaced a second pass after erasures.
+Widening the checksum would have changed every log, and helped no stored event. Replicas use it only together with a call's 31 random bits.

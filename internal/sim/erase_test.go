@@ -250,20 +250,30 @@ func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
 	})
 }
 
+// growDevice gives the card's device more events, which change none of its figures.
+func (x *erasure) growDevice(events int64) {
+	for i := range events {
+		b, head := x.payment(x.bystander, 0)
+		head.ID = fmt.Sprint("free ", i)
+		x.exchange(b, head)
+	}
+}
+
+// eraseWithoutSweeping puts the erasure into effect while the batch views hold every event.
+func (x *erasure) eraseWithoutSweeping() {
+	x.recomputeAll()
+	x.holdSweeps(true)
+	x.erase()
+	x.mustAwait("the erasure", x.inEffect)
+}
+
 func TestAnErasureFromOneFieldLeavesTheOthers(t *testing.T) {
-	for _, events := range []int{0, 40} { // a small device, and a large one
+	for _, events := range []int64{0, 40} { // a small device, and a large one
 		eachSeed(t, 10, usualFeatures, func(w *world) {
 			x := newErasure(w)
 			x.tombstone.Mark = event.Marker{}.MarkIn(w.newestMap().Features.Fields[memberField].Name, x.card)
-			for i := range events {
-				b, head := x.payment(x.bystander, 0)
-				head.ID = fmt.Sprint("free ", i)
-				x.exchange(b, head)
-			}
-			w.recomputeAll()
-			w.holdSweeps(true)
-			x.erase()
-			w.mustAwait("the erasure", x.inEffect)
+			x.growDevice(events)
+			x.eraseWithoutSweeping()
 			x.expect("before the sweep", 31, 63, erasing)
 			w.holdSweeps(false)
 			for _, m := range w.machines {
@@ -360,14 +370,9 @@ func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
 			}
 			for i := range events {
 				x.exchange(onOtherDevice(1000 + i))
-				b, head := x.payment(x.bystander, 0) // the card's device grows as large
-				head.ID = fmt.Sprint("free ", i)
-				x.exchange(b, head)
 			}
-			w.recomputeAll()
-			w.holdSweeps(true)
-			x.erase()
-			w.mustAwait("the erasure", x.inEffect)
+			x.growDevice(events)
+			x.eraseWithoutSweeping()
 			x.expect("before the sweep", 0, 63, erasing)
 			if v := x.exchange(onOtherDevice(999))[featuresPerKey+members]; v != (answer.Value{Status: answer.OK, Value: 1}) {
 				w.broke("a device that never saw the card has the members %+v", v)
