@@ -122,8 +122,6 @@ func (s *server) serveCoordinator(conn *link.Conn, hello *link.Hello, role func(
 				return errUnauthenticated
 			}
 		}
-		s.host.BeginFrame()
-		defer s.host.EndFrame()
 		return session.Handle(bytes.Clone(frame))
 	})
 }

@@ -71,7 +71,7 @@ type server struct {
 	draining atomic.Bool
 	metrics  *metrics.Registry
 	peers    *peers
-	host     *realhost.Host
+	loop     *realhost.Loop
 	node     *node.Node
 	pool     atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
 	quiet    *quietLog
@@ -79,7 +79,7 @@ type server struct {
 
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, config Config) error {
-	s := &server{Config: config, host: realhost.New(), metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log}}
+	s := &server{Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log}}
 	if s.Credentials != nil {
 		s.peerTLS = s.Credentials.PeerTLS()
 		s.metrics.WatchCertificate(s.Credentials.Expiry)
@@ -103,6 +103,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer listener.Close()
 
+	if s.loop, err = realhost.NewLoop(); err != nil {
+		return err
+	}
+	defer s.loop.Close()
 	s.peers = newPeers(s.dialPeer, s.Log)
 	defer s.peers.close()
 	if err := s.openNode(first); err != nil {
@@ -143,7 +147,7 @@ func (s *server) openNode(first *cluster.Map) error {
 	}
 	s.mapChanged(first)
 	s.node, err = node.Open(node.Config{
-		ID: s.id, Host: s.host, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: evidence,
+		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: evidence,
 		Map: first, Send: s.peers.send, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
 		Marker: event.NewHasher(s.Secret).Marker(),

@@ -2,68 +2,55 @@ package realhost
 
 import (
 	"sync"
-	"time"
+
+	"example.com/velocity/internal/machine/thread"
 )
 
-const (
-	// longJob is how long a job may keep others from starting.
-	longJob = time.Second
-	// longJobs is how many jobs may run beside the ordinary ones. More would take the cores that requests need.
-	longJobs = 1
-)
-
-// A jobQueue runs jobs in order, a few at a time. A job that turns out long moves to a slot of
-// another kind while there is one, so that an audit or a compaction doesn't hold up the short jobs behind it.
+// A jobQueue starts jobs in order, on a few threads of one class.
 type jobQueue struct {
-	slots     int
-	longSlots chan struct{}
-
 	mu      sync.Mutex
-	running int // in ordinary slots
+	changed sync.Cond
 	waiting []func()
+	closed  bool
 }
 
-func newJobQueue(slots int) *jobQueue {
-	return &jobQueue{slots: slots, longSlots: make(chan struct{}, longJobs)}
+func newJobQueue(name string, class thread.Class, threads int) *jobQueue {
+	q := new(jobQueue)
+	q.changed.L = &q.mu
+	for range threads {
+		thread.Start(name, class, func() {
+			for job := q.next(); job != nil; job = q.next() {
+				job()
+			}
+		})
+	}
+	return q
 }
 
 func (q *jobQueue) add(job func()) {
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.running == q.slots {
-		q.waiting = append(q.waiting, job)
-		return
-	}
-	q.running++
-	go q.run(job)
+	q.waiting = append(q.waiting, job)
+	q.mu.Unlock()
+	q.changed.Signal()
 }
 
-func (q *jobQueue) run(job func()) {
-	finished := make(chan struct{})
-	defer close(finished)
-	turnsLong := time.AfterFunc(longJob, func() {
-		select {
-		case q.longSlots <- struct{}{}:
-			q.passSlot()
-			<-finished
-			<-q.longSlots
-		case <-finished:
-			q.passSlot()
-		}
-	})
-	job()
-	if turnsLong.Stop() {
-		q.passSlot()
-	}
-}
-
-func (q *jobQueue) passSlot() {
+// next returns nil once the queue is closed.
+func (q *jobQueue) next() (job func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) == 0 {
-		q.running--
-		return
+	for len(q.waiting) == 0 && !q.closed {
+		q.changed.Wait()
 	}
-	go q.run(q.waiting[0])
-	q.waiting[0], q.waiting = nil, q.waiting[1:]
+	if !q.closed {
+		job, q.waiting[0], q.waiting = q.waiting[0], nil, q.waiting[1:]
+	}
+	return job
+}
+
+// close lets the jobs that are running finish, and starts no others.
+func (q *jobQueue) close() {
+	q.mu.Lock()
+	q.closed = true
+	q.mu.Unlock()
+	q.changed.Broadcast()
 }

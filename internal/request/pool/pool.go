@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"example.com/velocity/internal/host/realhost"
 	"example.com/velocity/internal/link"
 	"example.com/velocity/internal/machine/shorttimer"
+	"example.com/velocity/internal/machine/thread"
 )
 
 const (
@@ -82,7 +82,7 @@ func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	p.current.Store(m)
 	p.welcomed.Store(m)
 	if options.Lanes <= 0 {
-		options.Lanes = min(max(runtime.GOMAXPROCS(0)/coresPerLane, 1), maxLanes)
+		options.Lanes = min(max(thread.Cores()/coresPerLane, 1), maxLanes)
 	}
 	for range options.Lanes {
 		p.lanes = append(p.lanes, newLane(p, p.host))

@@ -1,0 +1,21 @@
+package host
+
+// A Watcher is a Loop that can wait for file descriptors. Only the real one on Linux is.
+type Watcher interface {
+	// Watch calls ready on the loop after each time that fd is signalled, once for all signals since the last call.
+	// So an eventfd need never be read. Any thread may call it.
+	Watch(fd int, ready func())
+	// WatchSocket calls ready in each round for as long as fd can be read, or has failed.
+	WatchSocket(fd int, ready func()) error
+	// AwaitRoom says whether a watched socket's function is also called for as long as it can be written.
+	AwaitRoom(fd int, wanted bool)
+	// Unwatch comes before fd is closed. Unless it is called on the loop, one more call of ready may follow.
+	Unwatch(fd int)
+}
+
+// Rounds is a Loop that works in rounds: it reads its sockets, runs what After was given, and then runs its tasks.
+type Rounds interface {
+	Loop
+	// NewLastTask ties run to the end of the loop's round, so that it can send all that the round has queued.
+	NewLastTask(run func()) Task
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package thread
+
+func become(string, Class) {}
