@@ -174,7 +174,7 @@ components:
           type: string
           minLength: 1
           maxLength: 128
-          description: At most 128 bytes. An id counts at most once on any counter, so sending it again is always safe.
+          description: At most 128 bytes. An id counts at most once on any counter, so a retry with the same time is safe.
         type:
           type: string
           description: One of the event types in the feature file.

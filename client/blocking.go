@@ -19,7 +19,7 @@ func Strict() Option { return func(call *Call) { call.Strict = true } }
 // The reply comes by the context's deadline, or else within [DefaultTimeout], with whatever isn't ready flagged.
 //
 // With [ErrUnknown] or [ErrRefused] the reply is filled too, so its OK features can be used. A mistake in the event
-// is an [*Error]. If ctx is canceled, the event may still be stored. Sending the same id again is always safe.
+// is an [*Error]. If ctx is canceled, the event may still be stored. A retry with the same ID and Time is safe.
 func (c *Client) Record(ctx context.Context, e Event, options ...Option) (Reply, error) {
 	return await(ctx, options, func(call *Call) error { return c.StartRecord(call, &e) })
 }

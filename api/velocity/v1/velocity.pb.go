@@ -135,7 +135,7 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 
 type RecordRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 128 bytes. An id counts at most once on any counter, so sending it again is always safe.
+	// 1 to 128 bytes. An id counts at most once on any counter, so a retry with the same time is safe.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// One of the event types in the feature file.
 	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
