@@ -26,7 +26,7 @@ type featuresCommand struct {
 }
 
 func (*featuresCommand) Help() string {
-	return `The file lists every feature that the cluster should have. A new or changed one is backfilled from the event log, and reads "unavailable" until it has its whole window. Once accepted, a change goes on even if the command is interrupted.
+	return `The file lists every feature that the cluster should have. A new or changed one is backfilled from the event log, and reads "unavailable" until it has its whole window. Dropping a feature, or shortening the longest window, needs --yes. Once accepted, a change goes on even if the command is interrupted.
 
 Examples:
 
@@ -46,6 +46,7 @@ type (
 	featuresApplyCommand struct {
 		featuresFlags
 		NoWait bool `help:"Return once the change is accepted, without waiting for the backfill." env:"-"`
+		Yes    bool `help:"Confirm that features are dropped, or that the longest window shrinks and history expires." env:"-"`
 	}
 )
 
@@ -53,6 +54,7 @@ type (
 type featuresPlan struct {
 	Changes []feature.Difference `json:"changes"`
 	Notes   []string             `json:"notes"`
+	Losses  string               `json:"losses,omitempty"` // why it needs --yes
 
 	file   []byte
 	wanted *feature.Set
@@ -78,6 +80,7 @@ func (f *featuresFlags) plan(ctx context.Context) (plan *featuresPlan, err error
 	if next != nil {
 		plan.Changes = current.Features.Diff(plan.wanted)
 		plan.Notes = append(plan.Notes, current.Features.Caveats(next.Upcoming, time.Now().UnixMilli())...)
+		plan.Losses = current.Features.Losses(plan.wanted)
 	}
 	return plan, err
 }
@@ -114,7 +117,12 @@ func (c *featuresDiffCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.print(plan, plan.printText)
+	return c.print(plan, func() {
+		plan.printText()
+		if plan.Losses != "" {
+			fmt.Printf("\nApplying the file needs --yes: it %s.\n", plan.Losses)
+		}
+	})
 }
 
 func (c *featuresApplyCommand) Run(ctx context.Context) error {
@@ -126,7 +134,7 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 		plan.printText()
 	}
 	m, err := ask(ctx, &c.clusterFlags, func(client *admin.Client, ctx context.Context) (*cluster.Map, error) {
-		return client.ApplyFeatures(ctx, plan.file)
+		return client.ApplyFeatures(ctx, plan.file, c.Yes)
 	})
 	if err == nil && !c.NoWait {
 		m, err = c.awaitRollout(ctx, m, plan.wanted)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -150,14 +151,14 @@ func TestDiffsRefusalsAndWindowsThatTheLogLacks(t *testing.T) {
 	network := editedFeatures(t, "fields:\n", "fields:\n  net: { network: ip }\n",
 		spendFeature, "  - { name: net_auths_1h, events: [auth], by: [net], window: 1h }\n")
 	expectOutput(t, c, "features diff "+network, 0, "+ field net", "- feature card_spend_24h", "unavailable for its first 1h")
-	expectOutput(t, c, "features apply "+network, 0, "Applied.", "net_auths_1h is unavailable until")
+	expectOutput(t, c, "features apply --yes "+network, 0, "Applied.", "net_auths_1h is unavailable until")
 	expectOutput(t, c, "status", 0, "net_auths_1h is unavailable until")
 	s.pay(t, time.Time{})
 	if buckets := expectOutput(t, c, "export buckets", 0); strings.Contains(buckets, "card_spend_24h") {
 		t.Errorf("a dropped feature was exported:\n%s", buckets)
 	}
 
-	expectOutput(t, c, "features apply "+editedFeatures(t, "sum: amount", "max: amount"), 0,
+	expectOutput(t, c, "features apply --yes "+editedFeatures(t, "sum: amount", "max: amount"), 0,
 		"+ feature card_spend_24h", "- feature net_auths_1h")
 	devtest.Eventually(t, func() error {
 		reply, err := s.Counts(t.Context(), client.Query{
@@ -170,4 +171,40 @@ func TestDiffsRefusalsAndWindowsThatTheLogLacks(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAChangeThatLosesHistoryNeedsConsent(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 1})
+	post := func(file, query string) int {
+		text, err := os.Open(file)
+		must.Succeed(t, err)
+		response, err := c.Admin.Call(devtest.Context(t), c.Nodes[0].Addr, http.MethodPost, "/v1/admin/features"+query, text)
+		must.Succeed(t, err)
+		must.Succeed(t, response.Body.Close())
+		return response.StatusCode
+	}
+	dropped, shortened := editedFeatures(t, spendFeature, ""), editedFeatures(t, "30d", "7d")
+	for file, loss := range map[string]string{
+		dropped:   "drops card_spend_24h",
+		shortened: "shortens the longest window from 30d to 7d",
+		editedFeatures(t, "card_spend_24h", "renamed"): "drops card_spend_24h",
+	} {
+		expectOutput(t, c, "features diff "+file, 0, loss)
+		expectOutput(t, c, "features apply "+file, 1, loss, "--yes")
+		expectOutput(t, c, "features apply --json --no-wait "+file, 1, loss, "--yes")
+		for _, query := range []string{"", "?yes=false"} {
+			if status := post(file, query); status != http.StatusConflict {
+				t.Errorf("a file that %s got %d with %q", loss, status, query)
+			}
+		}
+	}
+	expectOutput(t, c, "features diff "+editedFeatures(t), 0, "has these features already")
+
+	expectOutput(t, c, "features apply "+editedFeatures(t, "window: 24h", "window: 12h"), 0, "Applied.") // the log keeps as much
+	expectOutput(t, c, "features apply --yes "+dropped, 0, "Applied.")
+	if status := post(shortened, "?yes=true"); status != http.StatusOK {
+		t.Errorf("with consent, got %d", status)
+	}
+	expectOutput(t, c, "features apply "+shortened, 0, "has these features already")
 }

@@ -20,11 +20,15 @@ const (
 )
 
 // ApplyFeatures sends a feature file, and returns a map that has or announces its features. The cluster does the rest by itself.
-// A refusal wraps control.ErrRefused.
-func (c *Client) ApplyFeatures(ctx context.Context, file []byte) (*cluster.Map, error) {
+// Without consent, a change that has Losses is refused. A refusal wraps control.ErrRefused.
+func (c *Client) ApplyFeatures(ctx context.Context, file []byte, consent bool) (*cluster.Map, error) {
 	m := new(cluster.Map)
-	return m, c.exchange(ctx, c.addr, http.MethodPost, featuresPath, file, m)
+	return m, c.exchange(ctx, c.addr, http.MethodPost, featuresPath+consentQuery(consent), file, m)
 }
+
+func consentQuery(consent bool) string { return fmt.Sprint("?yes=", consent) }
+
+func consents(r *http.Request) bool { return r.URL.Query().Get("yes") == "true" }
 
 func readFeatureFile(r *http.Request) (file []byte, wanted *feature.Set, err error) {
 	if file, err = io.ReadAll(io.LimitReader(r.Body, featurefile.MaxFileSize+1)); err == nil {
@@ -41,7 +45,7 @@ func (h *handler) applyFeatures(r *http.Request) (*cluster.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.askControlSeats(r.Context(), localFeaturesPath, file)
+	return h.askControlSeats(r.Context(), localFeaturesPath+consentQuery(consents(r)), file)
 }
 
 func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
@@ -52,7 +56,13 @@ func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
 	for {
-		err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) { return control.ChangeFeatures(m, wanted) })
+		err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+			next, err := control.ChangeFeatures(m, wanted)
+			if losses := m.LatestFeatures().Losses(wanted); err == nil && losses != "" && !consents(r) {
+				return nil, fmt.Errorf("%w: the file %s; if you mean that, add --yes, or ?yes=true in the admin API", control.ErrRefused, losses)
+			}
+			return next, err
+		})
 		if !errors.Is(err, control.ErrRollingOut) || ctx.Err() != nil {
 			return h.Node.Map(), err
 		}

@@ -60,6 +60,37 @@ func (s *Set) Matches(wanted *Set) bool {
 	return s.IDMemory == wanted.IDMemory && len(s.Diff(wanted)) == 0
 }
 
+// Losses says in one phrase what evolving s into wanted would lose: features that callers may read, and history.
+// It is empty if there is nothing. A feature that only changes is counted afresh from the log, and so can be changed back.
+func (s *Set) Losses(wanted *Set) string {
+	var dropped, losses []string
+	for _, d := range s.Diff(wanted) {
+		if d.Action == Drop {
+			dropped = append(dropped, d.Name)
+		}
+	}
+	if len(dropped) > namesInLosses {
+		dropped = append(dropped[:namesInLosses], fmt.Sprintf("and %d more", len(dropped)-namesInLosses))
+	}
+	if dropped != nil {
+		losses = append(losses, "drops "+strings.Join(dropped, ", "))
+	}
+	if before, after := s.longestWindow(), wanted.longestWindow(); after < before {
+		losses = append(losses, fmt.Sprintf("shortens the longest window from %s to %s, so that older events expire for good",
+			FormatDuration(before), FormatDuration(after)))
+	}
+	return strings.Join(losses, ", and ")
+}
+
+const namesInLosses = 10
+
+func (s *Set) longestWindow() (longest int64) {
+	for _, f := range s.Features {
+		longest = max(longest, f.Window)
+	}
+	return longest
+}
+
 // Caveats names the new features of next, which Evolve made of s, whose windows the log can't or may not cover,
 // and says if the log will keep less.
 func (s *Set) Caveats(next *Set, now int64) (caveats []string) {
