@@ -38,6 +38,27 @@ The same reader showed that an import which stopped never noted the gaps of the 
 The source first claimed to be whole only for its longest window. But importing a young cluster's backup into that same cluster would then have
 taken a longer window, added since, out of service. So the export asks whether any log has expired anything, and again after reading each.
 
+## The time since a backup
+
+This was first listed as inherent, because flagging would leave a restored cluster without answers for a month. That was wrong: with 1 event before a backup and 49 after, the restored
+cluster read `ok` 1, and a fraud check can't tell that from a quiet card. The month needed a way out, not silence. So a restore is a gap in every event type up to the import's end,
+which `--complete` fills and `accept-loss` gives up. A gap has no start, and needs none: windows have no upper end, so one that begins before the gap's end overlaps it.
+
+The hard part is to tell a restore from a cluster's own export, which must change nothing.
+
+| option | verdict |
+| --- | --- |
+| A `--restore` flag | Whoever forgets it gets the wrong answer |
+| The cluster is empty, or younger than the export | Traffic may come first, and a standby may be older. Released clusters don't know their age either |
+| The note names its cluster | Chosen. With no id, or hashed rows with no note, it is a restore: a needless flag has a remedy, and a low count has none |
+
+An empty Parquet export still has the note's column, which is enough. The gap is noted with the first row, in case the import is killed, and again at the end.
+It gets no slack for events dated ahead, which would double the wait of every 1m window for a restore that follows its source's last event within a minute.
+
+Closing gaps used to set them to zero. Once that follows every restore, it would also forget that the backup reached back only 30 days, and a 90d window that is added later
+would be `ok` and low. Keeping the two gaps apart needs a new member in the definitions. Instead, closing moves a gap back to the oldest event that an import could have loaded.
+The price is a second `--complete` for a longer window on a cluster that did have everything.
+
 ## The rejects file
 
 Dropping the row wasn't enough: with a shifted column, a reason quotes a card number as a bad time or type. The file now leaves out all that a
@@ -48,8 +69,7 @@ reason quotes, but for names of fields and columns. The five examples on the ter
 | case | why |
 | --- | --- |
 | A restore from a backup that is older than an erasure | The backup was written first, and the cluster that had the tombstone is gone. Nothing that is restored can know |
-| Events since the backup | The same. Flagging every window that reaches past the backup would leave a restored cluster without answers for a month |
 | Counts during an import | Rows that have yet to arrive were never acknowledged, and flagging would stop a live cluster for each import |
-| An export without rows | It has no place for a note, and no events to be wrong about |
+| An export without rows, as JSON Lines | It is an empty file. A row for the note would break the count of rows, and flagging on any empty file would stop a live cluster |
 | A majority of disks that go back in time together, or all folders empty | No evidence of the later state is left anywhere |
 | The secret that a Go client is given | It hashes in the caller so as to save a hop. The roles `read` and `record` exist for callers who shouldn't have it |

@@ -40,10 +40,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := export.Options{Client: client, Format: export.Format(c.Format), Patience: c.Wait, IDPrefix: c.IDPrefix}
-	if c.Format == "" && filepath.Ext(c.Output) == ".parquet" {
-		options.Format = export.Parquet
-	}
+	options := export.Options{Client: client, Format: c.format(), Patience: c.Wait, IDPrefix: c.IDPrefix}
 	write := export.Events
 	if c.What == "buckets" {
 		write = export.Buckets
@@ -59,6 +56,13 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	return c.printSummary(summary)
 }
 
+func (c *exportCommand) format() export.Format {
+	if c.Format == "" && filepath.Ext(c.Output) == ".parquet" {
+		return export.Parquet
+	}
+	return export.Format(c.Format)
+}
+
 func (c *exportCommand) printSummary(summary export.Summary) error {
 	asOf := summary.AsOf.Format(export.TimeLayout)
 	if c.JSON {
@@ -69,6 +73,9 @@ func (c *exportCommand) printSummary(summary export.Summary) error {
 		}{summary.Rows, asOf, summary.Partial})
 	}
 	fmt.Fprintf(os.Stderr, "Exported %d %s as of %s.\n", summary.Rows, c.What, asOf)
+	if summary.Rows == 0 && c.What == "events" && c.format() != export.Parquet {
+		fmt.Fprintln(os.Stderr, "An empty file can't be told for a backup, so restoring it flags nothing. Parquet can.")
+	}
 	if len(summary.Partial) > 0 {
 		fmt.Fprintf(os.Stderr, "Still backfilling, so the export may lack part of their windows: %s.\n", strings.Join(summary.Partial, ", "))
 	}

@@ -167,6 +167,9 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 			fmt.Printf("The lines and reasons are in %s.\n", rejects)
 		}
 		printRollout(admin.Rollout{Uncovered: uncovered})
+		if len(uncovered) > 0 {
+			fmt.Println("\nTo end the wait, import the missing events with --complete, or see \"velocity accept-loss\".")
+		}
 	})
 }
 

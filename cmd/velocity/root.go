@@ -22,6 +22,7 @@ type root struct {
 	Recompute  recomputeCommand  `cmd:"" help:"Recompute closed buckets now, and wait for it."`
 	Audit      auditCommand      `cmd:"" help:"Recount closed buckets from the log on every replica, and compare."`
 	AcceptRisk acceptRiskCommand `cmd:"" help:"Resume shards that can't prove that they lost nothing."`
+	AcceptLoss acceptLossCommand `cmd:"" help:"Serve features whose windows lack history, as after a restore."`
 	Load       loadCommand       `cmd:"" help:"Send made-up traffic, time it and check the answers."`
 	FaultTest  faultTestCommand  `cmd:"" help:"Inject faults under load, and check every promise."`
 	Import     importCommand     `cmd:"" help:"Load history from JSON Lines, CSV or Parquet."`

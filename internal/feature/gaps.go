@@ -88,11 +88,12 @@ func (s *Set) WithGaps(gaps Gaps, now int64) *Set {
 	return next
 }
 
-// WithoutGaps returns the same version of definitions that aren't Backfilling, with all of history.
-func (s *Set) WithoutGaps() *Set {
+// WithoutGaps returns the same version of definitions that aren't Backfilling, in which every feature is Whole.
+// A gap remains before the events that the log takes now, for a longer window that is added later.
+func (s *Set) WithoutGaps(now int64) *Set {
 	next := s.clone()
 	for i := range next.Additions {
-		next.Additions[i].At = 0
+		next.Additions[i].At = min(next.Additions[i].At, now-s.Retention())
 	}
 	for _, f := range next.Features {
 		f.WholeFrom = 0

@@ -29,7 +29,7 @@ func TestAGapHoldsBackOnlyTheFeaturesThatReachIntoIt(t *testing.T) {
 				if !f.Whole(now) {
 					waiting = append(waiting, f.Name)
 				}
-				if !f.Whole(now+feature.Day+feature.Hour) || !defs.WithoutGaps().Feature(f.Name).Whole(now) {
+				if !f.Whole(now+feature.Day+feature.Hour) || !defs.WithoutGaps(now).Feature(f.Name).Whole(now) {
 					t.Errorf("%s: %s waits for good", name, f.Name)
 				}
 			}

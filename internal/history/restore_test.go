@@ -95,7 +95,7 @@ func TestBackupAndRestore(t *testing.T) {
 	restored := devtest.Start(t, devcluster.Options{
 		Nodes: 4, Shards: 7, Features: featureFile, Dir: filepath.Join(dir, "restored"),
 	})
-	velocity(t, restored.Nodes[3], "import", backup)
+	velocity(t, restored.Nodes[3], "import", "--complete", backup)
 	check("after the restore", restored.Nodes[0])
 
 	stranger := devtest.Start(t, devcluster.Options{Nodes: 1, Features: featureFile}).Nodes[0]
@@ -115,7 +115,7 @@ func TestALongerWindowCountsWhatAnImportGaveNoRow(t *testing.T) {
 	later := devtest.Start(t, devcluster.Options{Nodes: 3, Features: short}).Nodes[0]
 	velocity(t, always, "import", past)
 	velocity(t, later, "import", past)
-	velocity(t, later, "features", "apply", long)
+	velocity(t, later, "features", "apply", "--yes", long)
 	if got, want := counts(t, later), counts(t, always); !maps.Equal(got, want) {
 		t.Errorf("the counts are\n%v, not\n%v", got, want)
 	}
@@ -198,7 +198,7 @@ func TestARestoredClusterKnowsWhatItsSourceLackedAndErased(t *testing.T) {
 
 	writeFile(t, filepath.Join(dir, "restored", "credentials", security.SecretFile), readFile(t, source.CredentialsFile(security.SecretFile)))
 	restored := devtest.Start(t, devcluster.Options{Nodes: 1, Features: after, Dir: filepath.Join(dir, "restored")}).Nodes[0]
-	if report := velocity(t, restored, "import", older, newer).Stdout; !strings.Contains(report, "shop_auths is unavailable until") {
+	if report := velocity(t, restored, "import", "--complete", older, newer).Stdout; !strings.Contains(report, "shop_auths is unavailable until") {
 		t.Errorf("the import printed %s", report)
 	}
 	velocity(t, restored, "erase", "--wait")

@@ -19,16 +19,16 @@ type Note struct {
 func (n *Note) Empty() bool { return n.Gaps.Empty() && n.Tombstones.Len() == 0 }
 
 // TakeNote returns the map that has a note's gaps and tombstones, or nil if m has them already.
-// If completes isn't zero, an import under that version of the definitions has filled all earlier gaps.
+// If completes isn't zero, the earlier gaps in the windows of that version of the definitions are filled, or accepted as lost.
 //
 // The definitions keep their version, since shards count as before: only coordinators ask whether a feature is whole.
 func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.Map, error) {
 	defs := m.Features
 	if completes != 0 {
 		if completes != m.LatestFeatures().Version || defs.Backfilling {
-			return nil, refuse("the features were being changed, so the history isn't marked complete; import again once that has ended")
+			return nil, refuse("the features were being changed, so the gaps remain; run the command again once that has ended")
 		}
-		defs = defs.WithoutGaps()
+		defs = defs.WithoutGaps(now)
 	}
 	defs = defs.WithGaps(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)

@@ -57,8 +57,8 @@ func TestEventLines(t *testing.T) {
 	store(t, c, `a"b`)
 	var out strings.Builder
 	summary, err := Events(t.Context(), &out, Options{Client: c.Client})
-	note := fmt.Sprintf(`{"as_of":%d,"kinds":{"account":"key","amount":"integer","card":"key","country":"label",`+
-		`"device":"key","email":"email","ip":"ip","merchant":"key"},"types":{"auth":0,"login":0}}`, summary.AsOf.UnixMilli())
+	note := fmt.Sprintf(`{"cluster_id":%q,"as_of":%d,"kinds":{"account":"key","amount":"integer","card":"key","country":"label",`+
+		`"device":"key","email":"email","ip":"ip","merchant":"key"},"types":{"auth":0,"login":0}}`, c.Map.ID, summary.AsOf.UnixMilli())
 	want := `{"id":"a\"b","type":"auth","time":"1970-01-01T00:00:00.123Z",` +
 		`"fields":{"card":"00000000000000000000000a","amount":-5,"country":"é\n"},"hashed":"` + c.Map.Fingerprint +
 		fmt.Sprintf(`","export_note":%q}`, note) + "\n"

@@ -11,7 +11,7 @@ import (
 
 // note returns the JSON of what a cluster that is restored from the export must know besides its events.
 func (x *exporter) note(expired bool) []byte {
-	note := transfer.NewExportNote(x.layout.Features, x.layout.Tombstones, x.summary.AsOf.UnixMilli(), expired)
+	note := transfer.NewExportNote(x.layout, x.summary.AsOf.UnixMilli(), expired)
 	encoded, _ := json.Marshal(note) // it holds only names, numbers and bytes
 	return encoded
 }

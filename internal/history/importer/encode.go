@@ -22,14 +22,15 @@ var errNotUTF8 = errors.New("the row is not UTF-8; pass the file's --encoding, s
 
 // A rowEncoder turns rows into encoded events, through the same intake as live requests. Each worker has one.
 type rowEncoder struct {
-	defs     *feature.Set
-	hasher   *event.Hasher
-	skew     int64 // the cluster's clock minus ours, in milliseconds
-	source   source.Options
-	times    spelling.TimeParser
-	cells    spelling.Cells
-	networks networks
-	keepRows bool
+	clusterID string
+	defs      *feature.Set
+	hasher    *event.Hasher
+	skew      int64 // the cluster's clock minus ours, in milliseconds
+	source    source.Options
+	times     spelling.TimeParser
+	cells     spelling.Cells
+	networks  networks
+	keepRows  bool
 
 	json    jsonbody.Decoder
 	event   intake.Event
@@ -38,7 +39,7 @@ type rowEncoder struct {
 
 func newRowEncoder(r *run) *rowEncoder {
 	e := &rowEncoder{
-		defs: r.cluster.Map.Features, hasher: r.Hasher, skew: r.skew,
+		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, skew: r.skew,
 		source: r.Reading.Source, times: spelling.TimeParser{Times: r.Reading.Times}, cells: r.Reading.Cells,
 		networks: findNetworks(r.cluster.Map.Features), keepRows: r.RawRejects,
 	}
@@ -52,7 +53,7 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 	oldest := now - e.defs.Retention()
 	table, rows := j.batch.Table, j.batch.Rows()
 	j.batch = source.Batch{} // it is larger than the chunk, which may wait long
-	chunk := transfer.NewChunk(len(rows))
+	chunk, ours := transfer.NewChunk(len(rows)), e.hasher.Fingerprint()
 	for i := range rows {
 		row := &rows[i]
 		parsed, from, err := e.parse(table, row)
@@ -67,6 +68,9 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 			if err := e.readNote(j, from); err != nil {
 				return fmt.Errorf("%s:%d: %w", path, row.Number, err)
 			}
+		}
+		if fingerprint == ours {
+			j.origin = max(j.origin, unnamedExport)
 		}
 		j.totals.Rows++
 		switch {
@@ -116,6 +120,7 @@ func (e *rowEncoder) readNote(j *job, from jsonbody.Provenance) error {
 	note := exported.For(e.defs, e.source.Ignores)
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
+	j.origin = max(j.origin, originOf(exported, e.clusterID))
 	return nil
 }
 

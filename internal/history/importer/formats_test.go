@@ -208,7 +208,9 @@ whole,auth,NEW,HASH,HASH,SECRET
 outside,auth,OLD,HASH,,SECRET
 no-address,auth,NEW,,,SECRET
 `)
-	report, err := Run(t.Context(), optionsFor(t, c, backup))
+	o := optionsFor(t, c, backup)
+	o.Complete = true
+	report, err := Run(t.Context(), o)
 	if err != nil || report.Loaded != 4 || report.Incomplete != 0 {
 		t.Fatalf("got %+v, %v", report, err)
 	}

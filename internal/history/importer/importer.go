@@ -92,6 +92,7 @@ type job struct {
 	problems []problem
 	gaps     feature.Gaps
 	notes    []control.Note // of exports
+	origin   origin
 	err      error
 
 	droppedTypes int64 // rejected rows of an export whose event type this cluster doesn't have
@@ -131,7 +132,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 func (r *run) noteGapsSoFar(ended context.Context, book *ledger) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
 	defer cancel()
-	if err := r.sendNote(ctx, book, control.Note{Gaps: book.Gaps}, 0); err != nil {
+	if err := r.sendNote(ctx, book, control.Note{Gaps: r.withTimeSinceExport(book.Gaps, book.Origin)}, 0); err != nil {
 		return fmt.Errorf("the cluster wasn't told what the rows so far leave out, so keep all the files in the next run: %w", err)
 	}
 	return nil
@@ -150,7 +151,11 @@ func (r *run) finish(ctx context.Context, book *ledger) error {
 	default:
 		completes = r.cluster.Map.Features.Version
 	}
-	return errors.Join(refusal, r.sendNote(ctx, book, control.Note{Gaps: book.Gaps}, completes))
+	gaps := book.Gaps
+	if completes == 0 {
+		gaps = r.withTimeSinceExport(gaps, book.Origin)
+	}
+	return errors.Join(refusal, r.sendNote(ctx, book, control.Note{Gaps: gaps}, completes))
 }
 
 func (r *run) sendNote(ctx context.Context, book *ledger, note control.Note, completes uint32) error {
@@ -277,6 +282,7 @@ func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) er
 			return j.err
 		}
 		for _, note := range j.notes { // at once, so that few events arrive before their tombstones
+			note.Gaps = r.withTimeSinceExport(note.Gaps, j.origin)
 			if err := r.sendNote(ctx, book, note, 0); err != nil {
 				return err
 			}

@@ -13,9 +13,10 @@ import (
 
 // An input is one of the files to import.
 type input struct {
-	path  string
-	info  fs.FileInfo // nil for a pipe, which can be read only once
-	empty bool
+	path   string
+	info   fs.FileInfo // nil for a pipe, which can be read only once
+	empty  bool
+	export bool // as far as its columns tell
 }
 
 // inspect checks that a file can be opened and has a usable header.
@@ -41,7 +42,7 @@ func inspect(path string, o source.Options) (input, error) {
 	for err == nil && len(batch.Rows()) == 0 {
 		batch, err = file.Next()
 	}
-	return input{path, info, errors.Is(err, io.EOF)}, nil
+	return input{path, info, errors.Is(err, io.EOF), file.HasNoteColumn()}, nil
 }
 
 func allRegular(inputs []input) bool {

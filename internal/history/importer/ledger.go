@@ -16,7 +16,7 @@ import (
 
 const (
 	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches differently.
-	checkpointVersion = 3
+	checkpointVersion = 4
 	maxExamples       = 5
 )
 
@@ -26,6 +26,7 @@ type checkpoint struct {
 	Totals      Totals
 	RejectsSize int64
 	Gaps        feature.Gaps // that these rows leave
+	Origin      origin
 }
 
 // A ledger keeps the account of an import.
@@ -49,6 +50,9 @@ func openLedger(r *run) (*ledger, error) {
 	for _, in := range r.inputs {
 		if in.empty {
 			book.note(in.path + " has no rows")
+		}
+		if in.empty && in.export {
+			book.Origin = max(book.Origin, unnamedExport)
 		}
 	}
 	book.rejects = rejectsFile{path: r.Rejects, size: book.RejectsSize}
@@ -93,6 +97,7 @@ func (l *ledger) enter(j *job) error {
 	}
 	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
 	l.Gaps.Add(j.gaps)
+	l.Origin = max(l.Origin, j.origin)
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded
 	l.Totals.Incomplete += j.totals.Incomplete

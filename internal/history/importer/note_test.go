@@ -37,7 +37,9 @@ features:
   - {name: same, events: [auth, login], by: [email], window: 30d}
   - {name: longer, events: [auth], by: [card], window: 40d}
 `)
-		if _, err := Run(t.Context(), optionsFor(t, restored, backUp(t, source, export.JSONLines))); err != nil {
+		o := optionsFor(t, restored, backUp(t, source, export.JSONLines))
+		o.Complete = true
+		if _, err := Run(t.Context(), o); err != nil {
 			t.Fatal(err)
 		}
 		now, same, longer := time.Now().UnixMilli(), restored.Map.Features.Feature("same"), restored.Map.Features.Feature("longer")
@@ -71,6 +73,7 @@ features:
 `)
 		o := optionsFor(t, restored, backUp(t, historytest.Start(t, "secret"), format))
 		o.Reading.Source.Ignore = []string{"device", "merchant", "ip", "country"}
+		o.Complete = true
 		if _, err := Run(t.Context(), o); err != nil {
 			t.Fatal(err)
 		}
@@ -97,6 +100,15 @@ func TestAnImportThatStopsNotesWhatItHasLeftOut(t *testing.T) {
 	report, err := Run(t.Context(), optionsFor(t, c, expiredRow(), "id,type,time\n\"a,auth,\nb,auth,\n"))
 	if err == nil || report.Expired != 1 || !lacksAuths(c) {
 		t.Errorf("got %+v, %v, and %+v", report.Totals, err, c.Map.Features.Additions)
+	}
+}
+
+func TestARestoreThatStopsLeavesTheGapSinceTheBackup(t *testing.T) {
+	restored := historytest.Start(t, "secret")
+	o := optionsFor(t, restored, backUp(t, historytest.Start(t, "secret"), export.JSONLines), "id,type,time\n\"a,auth,\nb,auth,\n")
+	o.Complete = true
+	if _, err := Run(t.Context(), o); err == nil || restored.Map.Features.Feature("card_auths_1h").Whole(time.Now().UnixMilli()) {
+		t.Errorf("got %v, and %+v", err, restored.Map.Features.Additions)
 	}
 }
 

@@ -3,28 +3,30 @@ package transfer
 import (
 	"maps"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 )
 
 // An ExportNote is what a cluster that is restored from an export must know besides its events.
 // Its gaps list every event type that the source had declared, with 0 for a complete one.
 type ExportNote struct {
-	AsOf  int64             `json:"as_of"`
-	Kinds map[string]string `json:"kinds"` // of the fields
+	ClusterID string            `json:"cluster_id,omitempty"` // of the source; older exports lack it
+	AsOf      int64             `json:"as_of"`
+	Kinds     map[string]string `json:"kinds"` // of the fields
 	control.Note
 }
 
 // NewExportNote describes a log at some time. expired says that it has let some events go.
-func NewExportNote(defs *feature.Set, tombstones event.TombstoneList, asOf int64, expired bool) ExportNote {
+func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
+	defs := m.Features
 	gaps := feature.Gaps{Types: defs.GapsOfAll(0).Types}
 	gaps.Add(defs.Gaps(asOf, expired))
 	kinds := map[string]string{}
 	for _, field := range defs.Fields {
 		kinds[field.Name] = field.Kind()
 	}
-	return ExportNote{asOf, kinds, control.Note{Gaps: gaps, Tombstones: tombstones}}
+	return ExportNote{m.ID, asOf, kinds, control.Note{Gaps: gaps, Tombstones: m.Tombstones}}
 }
 
 // For returns the note for a cluster with these definitions. A name is lacking until the export if the source hadn't
