@@ -15,6 +15,7 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/link"
 	"example.com/velocity/internal/node"
 )
@@ -37,6 +38,9 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	case stored != nil && !stored.Provisional() && len(stored.Nodes) == 1 && len(s.Join)+len(s.Map.Nodes) > 1:
 		return nil, fmt.Errorf("%s holds a cluster of one node, which was started without --peers or --join; "+
 			"to be a node of another, %s needs an empty folder", s.DataDir, s.Name)
+	case stored != nil && (stored.Cluster != s.Map.Cluster || stored.Fingerprint != s.Map.Fingerprint):
+		return nil, fmt.Errorf("%s belongs to cluster %s with hashing secret %s, but this node was given cluster %s with hashing secret %s",
+			s.DataDir, stored.Cluster, stored.Fingerprint, s.Map.Cluster, s.Map.Fingerprint)
 	case len(s.Join) > 0:
 		if first, err = s.enroll(ctx, stored); err != nil {
 			return nil, err
@@ -151,12 +155,22 @@ func (s *server) mapChanged(m *cluster.Map) {
 	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features)}
 	for old := s.view.Load(); old == nil || old.Version <= m.Version; old = s.view.Load() {
 		if s.view.CompareAndSwap(old, next) {
-			s.peers.follow(m, old != nil && old.ID != m.ID)
+			learnedID := old != nil && old.ID != m.ID
+			if learnedID {
+				s.claimWitness(m)
+			}
+			s.peers.follow(m, learnedID)
 			if coordinators := s.pool.Load(); coordinators != nil {
 				coordinators.Adopt(s.view.Load().Map)
 			}
 			return
 		}
+	}
+}
+
+func (s *server) claimWitness(m *cluster.Map) {
+	if err := s.witness.Claim(witness.MemberOf(m.ID, s.id)); err != nil {
+		s.Log.Error("a witness may still vouch for a former folder of this node, which must not be started again", "error", err)
 	}
 }
 

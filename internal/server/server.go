@@ -2,6 +2,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -72,6 +73,7 @@ type server struct {
 	metrics  *metrics.Registry
 	peers    *peers
 	loop     *realhost.Loop
+	witness  *witness.Witness
 	node     *node.Node
 	pool     atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
 	quiet    *quietLog
@@ -103,6 +105,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer listener.Close()
 
+	if err := s.openWitness(first); err != nil {
+		return err
+	}
+	defer s.witness.Close()
 	if s.loop, err = realhost.NewLoop(); err != nil {
 		return err
 	}
@@ -139,15 +145,25 @@ func (s *server) listen() (net.Listener, error) {
 	return net.ListenTCP("tcp", addr)
 }
 
-func (s *server) openNode(first *cluster.Map) error {
-	evidence, err := witness.Open(s.DataDir)
+// openWitness takes the cluster's id from the folder if no peer has told it.
+func (s *server) openWitness(first *cluster.Map) error {
+	stored, err := node.StoredMap(vfs.OS, s.DataDir)
 	if err != nil {
-		s.Log.Warn("there is no witness, so a shard that loses its majority resumes only with all its replicas", "error", err)
-		evidence = witness.InMemory()
+		return err
 	}
+	s.witness, err = witness.Open(s.DataDir, witness.MemberOf(cmp.Or(first.ID, cmp.Or(stored, first).ID), s.id))
+	if err == nil || errors.Is(err, witness.ErrRunning) {
+		return err
+	}
+	s.Log.Warn("there is no witness, so a shard that loses its majority resumes only with all its replicas", "error", err)
+	s.witness = witness.InMemory()
+	return nil
+}
+
+func (s *server) openNode(first *cluster.Map) (err error) {
 	s.mapChanged(first)
 	s.node, err = node.Open(node.Config{
-		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: evidence,
+		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
 		Map: first, Send: s.peers.send, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
 		Marker: event.NewHasher(s.Secret).Marker(),

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,22 +21,31 @@ var folders = []string{"/dev/shm", "/run"}
 // ErrUnavailable says that this machine has no usable folder for a witness. InMemory is the safe substitute.
 var ErrUnavailable = errors.New("no place for a witness")
 
-// Open maps the witness of a data folder, making an empty one if there is none.
-func Open(dataDir string) (*Witness, error) {
+// Open maps the witness of a data folder, making an empty one if there is none. If the member last ran from another
+// folder, it takes over that one's witness, by which this folder may turn out to be an old copy.
+func Open(dataDir string, member Member) (*Witness, error) {
 	paths, err := Paths(dataDir)
 	if err != nil {
 		return nil, err
 	}
 	failures := []error{ErrUnavailable}
 	for _, path := range paths {
-		f, err := openVolatile(path)
-		if err != nil {
+		f, err := openVolatile(path, member)
+		if errors.Is(err, ErrRunning) {
+			return nil, err
+		} else if err != nil {
 			failures = append(failures, err)
 			continue
 		}
 		w, err := mapFile(f)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("witness %s: %w", path, err), f.Close())
+		}
+		if former := Member(w.memory.member.Load()); former != member && former != 0 && member != 0 {
+			w.Clear() // it is about another folder that was once at this path
+		}
+		if err := w.Claim(member); err != nil {
+			return nil, errors.Join(err, w.Close())
 		}
 		return w, nil
 	}
@@ -44,11 +54,14 @@ func Open(dataDir string) (*Witness, error) {
 
 // openVolatile refuses a folder that is on a disk, as /run is in many containers. A witness that survived a power cut
 // could be out of date, and vouch for an old data folder.
-func openVolatile(path string) (*os.File, error) {
+func openVolatile(path string, member Member) (*os.File, error) {
 	const tmpfsMagic = 0x01021994
 	var stat unix.Statfs_t
 	if folder := filepath.Dir(path); unix.Statfs(folder, &stat) != nil || stat.Type != tmpfsMagic {
 		return nil, fmt.Errorf("%s is not a tmpfs", folder)
+	}
+	if err := member.eachWitness(filepath.Dir(path), path, func(other string) error { return os.Rename(other, path) }); err != nil {
+		return nil, err
 	}
 	return os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 }
@@ -62,10 +75,12 @@ func Paths(dataDir string) ([]string, error) {
 	sum := sha256.Sum256([]byte(absolute))
 	var paths []string
 	for _, folder := range folders {
-		paths = append(paths, filepath.Join(folder, fmt.Sprintf("velocity-%x.witness", sum[:16])))
+		paths = append(paths, filepath.Join(folder, fileName(hex.EncodeToString(sum[:16]))))
 	}
 	return paths, nil
 }
+
+func fileName(hash string) string { return "velocity-" + hash + ".witness" }
 
 // Remove deletes the witness of a stopped node, as a reboot would.
 func Remove(dataDir string) error {
@@ -78,14 +93,22 @@ func Remove(dataDir string) error {
 	return err
 }
 
+// statPrivate describes a file that only this user can have written, and refuses any other.
+func statPrivate(f *os.File) (stat unix.Stat_t, err error) {
+	if err = unix.Fstat(int(f.Fd()), &stat); err == nil && (int(stat.Uid) != os.Geteuid() || stat.Mode&0o077 != 0) {
+		err = errors.New("other users could have written it; remove it")
+	}
+	return stat, err
+}
+
 func mapFile(f *os.File) (*Witness, error) {
 	fd := int(f.Fd())
-	var stat unix.Stat_t
-	if err := unix.Fstat(fd, &stat); err != nil {
+	stat, err := statPrivate(f)
+	if err != nil {
 		return nil, err
 	}
-	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o077 != 0 {
-		return nil, errors.New("other users could have written it; remove it")
+	if err := unix.Flock(fd, unix.LOCK_SH); err != nil { // shows other processes that it is in use
+		return nil, err
 	}
 	if stat.Size != int64(fileSize) {
 		// Real zeros, not a hole: a store to a hole in a full folder would kill the process.
@@ -113,5 +136,5 @@ func (w *Witness) Close() error {
 	if w.file == nil {
 		return nil
 	}
-	return w.file.Close()
+	return errors.Join(unix.Flock(int(w.file.Fd()), unix.LOCK_UN), w.file.Close()) // the mapping would keep the lock
 }

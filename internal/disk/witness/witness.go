@@ -12,11 +12,12 @@ import (
 )
 
 // magic spells "VLWITNS" and the version.
-const magic = 0x01_53_4e_54_49_57_4c_56
+const magic = 0x02_53_4e_54_49_57_4c_56
 
 // memory is the layout of the mapped file. Each word is stored in one step, so a killed process tears none.
 type memory struct {
 	magic            atomic.Uint64
+	member           atomic.Uint64
 	walStart, walEnd atomic.Uint64
 	shards           [cluster.MaxShards]struct{ raftID, seq atomic.Uint64 }
 }

@@ -6,11 +6,14 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/must"
 )
 
-func open(t *testing.T, dataDir string) *Witness {
+func open(t *testing.T, dataDir string) *Witness { return openAs(t, dataDir, 0) }
+
+func openAs(t *testing.T, dataDir string, member Member) *Witness {
 	t.Helper()
-	w, err := Open(dataDir)
+	w, err := Open(dataDir, member)
 	if errors.Is(err, ErrUnavailable) {
 		t.Skip(err)
 	}
@@ -18,7 +21,8 @@ func open(t *testing.T, dataDir string) *Witness {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		if err := errors.Join(w.Close(), Remove(dataDir)); err != nil {
+		_ = w.Close() // the test may have closed it
+		if err := Remove(dataDir); err != nil {
 			t.Error(err)
 		}
 	})
@@ -57,6 +61,29 @@ func TestAWitnessBelongsToOneFolderAndOutlivesItsProcess(t *testing.T) {
 	}
 }
 
+func TestAMemberHasOneWitness(t *testing.T) {
+	first, second, third := t.TempDir(), t.TempDir(), t.TempDir()
+	member := MemberOf(first, 1)
+	w := openAs(t, first, member)
+	fill(w)
+	if _, err := Open(second, member); !errors.Is(err, ErrRunning) {
+		t.Errorf("while it runs from another folder: %v", err)
+	}
+	must.Succeed(t, w.Close())
+	w = openAs(t, second, member)
+	if got := contents(w); got != [6]uint64{1, 2, 3, 4, 5, 6} {
+		t.Errorf("after a move: %v", got)
+	}
+	must.Succeed(t, errors.Join(w.Close(), open(t, third).Claim(member)))
+	if got := contents(open(t, second)); got != [6]uint64{} {
+		t.Errorf("after it began anew in an empty folder: %v", got)
+	}
+	fill(open(t, third))
+	if got := contents(openAs(t, third, MemberOf(first, 2))); got != [6]uint64{} {
+		t.Errorf("another member at the same path: %v", got)
+	}
+}
+
 func TestClearing(t *testing.T) {
 	w := InMemory()
 	fill(w)
@@ -85,7 +112,7 @@ func TestAFileOpenToOthersIsRefused(t *testing.T) {
 	if err := os.Chmod(open(t, dir).file.Name(), 0o666); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(dir); err == nil {
+	if _, err := Open(dir, 0); err == nil {
 		t.Error("opened it")
 	}
 }
