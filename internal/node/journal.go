@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/velocity/internal/disk/owner"
 	"example.com/velocity/internal/disk/wal"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
@@ -28,6 +29,7 @@ type journal struct {
 	current  atomic.Pointer[wal.Log]
 	free     atomic.Int64
 	checking atomic.Bool
+	claimed  atomic.Bool // the folder has been checked against the cluster's id
 
 	mu        sync.Mutex
 	released  uint64
@@ -37,6 +39,9 @@ type journal struct {
 }
 
 func (n *Node) openJournal() error {
+	if err := n.claimJournal(); err != nil {
+		return err
+	}
 	l := n.layout.Load()
 	var malformed error
 	log, err := n.openWAL(func(record []byte) {
@@ -52,6 +57,25 @@ func (n *Node) openJournal() error {
 	n.journal.free.Store(diskReserve)
 	n.useWAL(log)
 	return nil
+}
+
+// claimJournal checks that the write-ahead log's folder is this node's.
+func (n *Node) claimJournal() error {
+	c, m := &n.config, n.Map()
+	n.journal.claimed.Store(!m.Provisional())
+	return owner.NewLabel(m, c.ID, "the write-ahead log").Claim(c.FS, filepath.Join(c.Dir, walFolder))
+}
+
+// reclaimJournalIfDue claims the folder again if it was opened before the node knew its cluster's id.
+func (n *Node) reclaimJournalIfDue() {
+	if n.Map().Provisional() || n.journal.claimed.Swap(true) {
+		return
+	}
+	n.config.Host.Go(host.Urgent, func() {
+		if err := n.claimJournal(); err != nil {
+			n.config.Log.Error("can't label the write-ahead log with its cluster", "error", err)
+		}
+	})
 }
 
 // openWAL takes away the replicas' proofs unless the log holds all that the witness saw acknowledged.

@@ -129,6 +129,7 @@ func (n *Node) tick() {
 	})
 	n.busy.Store(n.config.Host.Busy())
 	n.checkDiskIfDue()
+	n.reclaimJournalIfDue()
 	n.releaseJournal()
 	n.purgeJournal()
 	n.expireOffers()

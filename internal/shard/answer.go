@@ -89,7 +89,7 @@ func (r *Replica) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts
 }
 
 func (r *Replica) answerLater(asks []Ask, reply func([]byte)) {
-	if !r.serving {
+	if !r.serving || r.comparing.suspect {
 		return
 	}
 	b := Batch{Asks: asks}

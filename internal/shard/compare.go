@@ -2,23 +2,32 @@ package shard
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/host"
 )
 
 // Now and then the leader logs a comparison. Each replica recomputes to exactly that entry, and sends the others a digest
-// of its batch view. One that no majority agrees with audits itself, and is repaired from its log if that finds a
-// difference. A replica that is behind, busy or sweeping sits the round out, and so does one whose message is lost.
+// of its batch view. One that a majority agrees against leaves service, and rebuilds its views from its log. If there is no
+// majority either way, each answers nothing until it has audited itself, and been repaired if that finds a difference.
+// A replica that is behind, busy or sweeping sits the round out, and so does one whose message is lost.
 
 const (
 	// recomputesPerComparison sets the usual time between rounds.
 	recomputesPerComparison = 20
 	// restPerDigest stretches that time on a large shard, to keep digests to a small share of a core.
 	restPerDigest = 200
+)
+
+var (
+	errOddViews = fmt.Errorf("%w: the buckets differ from those that a majority agrees on", vfs.ErrDamaged)
+	errOddLog   = fmt.Errorf("%w, even when rebuilt from the log", errOddViews)
 )
 
 // Comparisons counts what came of the rounds since the process started.
@@ -51,7 +60,10 @@ type comparing struct {
 	judgeBy time.Duration
 	reports [cluster.MaxSeats]digestReport
 
-	digesting, suspect bool
+	digesting, auditing bool
+	suspect             bool // its views may be wrong, so it answers nothing
+	rebuilding          bool // for being the odd one out
+	rebuilt             bool // its views were, and no majority has agreed with it since
 }
 
 func (r *Replica) comparisonPeriod() time.Duration {
@@ -63,6 +75,10 @@ func (r *Replica) compareIfDue() {
 	if r.store == nil || r.defs == nil || !r.serving {
 		return
 	}
+	if c.rebuilding && r.peers.caughtUp {
+		c.rebuilding = false
+		c.Repairs++
+	}
 	if now >= c.dueAt {
 		if agreed := r.agreedTime(); c.dueAt != 0 && agreed != 0 && r.group.Leading() {
 			r.group.Propose(encodeEntry(comparisonEntry, uint64(agreed)))
@@ -73,8 +89,8 @@ func (r *Replica) compareIfDue() {
 	if c.own.index != 0 {
 		r.judgeDigests(now)
 	}
-	if c.suspect && !r.unswept() {
-		c.suspect = !r.startCheckup()
+	if c.suspect && !c.auditing && !r.unswept() {
+		c.auditing = r.startCheckup()
 	}
 }
 
@@ -132,29 +148,53 @@ func (r *Replica) judgeDigests(now time.Duration) {
 	if agreeing+differing > 1 {
 		c.Rounds++
 	}
-	if differing > 0 && agreeing < r.majority() {
-		r.Log.Error("a replica's buckets differ from another's, so it will recount its log", "position", c.own.index)
-		c.Differences++
-		c.suspect = true
-	}
+	index := c.own.index
 	c.own = digestReport{}
+	if agreeing >= r.majority() {
+		c.rebuilt = false
+	} else if differing > 0 {
+		c.Differences++
+		r.distrustViews(index)
+	}
 }
 
-// startCheckup audits the batch view, and repairs it if it differs from the log.
+// distrustViews follows a round in which no majority agreed with this replica, and some peer didn't.
+func (r *Replica) distrustViews(index uint64) {
+	c := &r.comparing
+	outvoted := slices.ContainsFunc(c.reports[:], func(report digestReport) bool {
+		others := slices.DeleteFunc(slices.Clone(c.reports[:]), func(other digestReport) bool { return other != report })
+		return report.index == index && len(others) >= r.majority()
+	})
+	if !outvoted {
+		r.Log.Error("a replica's buckets differ from another's, so it answers nothing until it has recounted its log", "position", index)
+		c.suspect = true
+		return
+	}
+	if c.rebuilt {
+		r.fail(logFault, errOddLog)
+	} else {
+		r.fail(viewsFault, errOddViews)
+	}
+	c.rebuilding, c.rebuilt, c.suspect = true, !c.rebuilt, false
+}
+
+// startCheckup audits the batch view, and repairs it if it differs from the log. It is tried again until it succeeds.
 func (r *Replica) startCheckup() (started bool) {
-	store, asOf := r.store, r.state.Time
+	c, store, asOf := &r.comparing, r.store, r.state.Time
 	var audit counts.AuditResult
+	var expired bool
 	return r.startLongJob(viewsFault, func() (err error) {
 		if audit, err = store.Audit(asOf, counts.OpenBucketsToo); err == nil && audit.Differences > 0 {
 			return store.Repair()
 		}
-		if errors.Is(err, counts.ErrExpired) { // the next round tries again
+		if expired = errors.Is(err, counts.ErrExpired); expired {
 			return nil
 		}
 		return err
 	}, func(ok bool) {
+		c.auditing, c.suspect = false, c.suspect && (!ok || expired)
 		if ok && audit.Differences > 0 {
-			r.comparing.Repairs++
+			c.Repairs++
 			r.Log.Error("a replica's buckets differed from its log, and were rebuilt from it",
 				"buckets", audit.Differences, "samples", audit.Samples)
 		}

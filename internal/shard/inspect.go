@@ -82,7 +82,7 @@ var errErasedMeanwhile = errors.New("an erasure began meanwhile; try again")
 // Inspect calls read without the lock, and keeps the files open until it returns.
 func (r *Replica) Inspect(read func(View) error) error {
 	r.Lock()
-	if !r.serving || r.store == nil {
+	if !r.serving || r.store == nil || r.comparing.suspect {
 		r.Unlock()
 		return ErrNotServing
 	}

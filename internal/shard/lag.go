@@ -29,7 +29,7 @@ type lag struct {
 }
 
 // answering reports whether the replica takes requests.
-func (r *Replica) answering() bool { return r.serving && !r.lag.aside }
+func (r *Replica) answering() bool { return r.serving && !r.lag.aside && !r.comparing.suspect }
 
 func (r *Replica) updateLag() {
 	l, now := &r.lag, r.Host.Now()

@@ -192,6 +192,7 @@ func (r *Replica) Tick() time.Duration {
 	r.Lock()
 	defer r.Unlock()
 	r.reviewDamage()
+	r.reclaimIfDue()
 	if r.group == nil {
 		r.reopenIfDue()
 		return TickEvery
@@ -207,10 +208,10 @@ func (r *Replica) Tick() time.Duration {
 	r.changeDefinitions()
 	r.publishTombstones()
 	r.sweepIfDue()
-	r.compareIfDue()
 	r.reviewOffers()
 	r.expireWaiters()
 	r.maintain()
+	r.compareIfDue() // last, as it may close the files
 	if r.resting() {
 		return RestingTickEvery
 	}

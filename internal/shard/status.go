@@ -100,6 +100,8 @@ func (r *Replica) phase() (phase Phase, waitingFor string) {
 		return Draining, "the feature definitions"
 	case inMajority && (!r.peers.caughtUp || r.lag.aside):
 		return Joining, "the entries that it has missed"
+	case inMajority && r.comparing.suspect:
+		return Joining, "a recount of its log, since its buckets differ from another replica's"
 	case inMajority && r.damage.err != nil:
 		return Serving, "the others to serve without it, so that it can rebuild its damaged log"
 	case inMajority:

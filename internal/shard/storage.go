@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"path/filepath"
 	"slices"
@@ -11,7 +12,9 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/owner"
 	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/shard/consensus"
@@ -38,6 +41,8 @@ type storage struct {
 	erasures atomic.Pointer[event.Erasures] // the replica's, for jobs
 	// logFailed reports an error in reading the log. It takes the replica's lock.
 	logFailed func(error)
+	// claimedFor is the cluster id that the folders were last checked against.
+	claimedFor string
 }
 
 // countedHost counts the jobs that may be using a replica's files, which are closed only when there are none.
@@ -137,6 +142,11 @@ func (r *Replica) openFiles(files *storage, repair repair) (opened openedFiles, 
 	if err := cmp.Or(r.FS.MkdirAll(r.Dir), r.repairFolders(repair)); err != nil {
 		return opened, passingFault, err
 	}
+	m := r.Node.Map()
+	files.claimedFor = m.ID
+	if kind, err := r.claimFolders(m); err != nil {
+		return opened, kind, err
+	}
 	names, err := r.FS.List(r.Dir)
 	if err != nil {
 		return opened, passingFault, err
@@ -166,6 +176,36 @@ func (r *Replica) openFiles(files *storage, repair repair) (opened openedFiles, 
 		return opened, viewsFault, err
 	}
 	return opened, viewsFault, r.openViews(files, &opened.state)
+}
+
+// claimFolders checks that the log and the views are this replica's. Another's views are rebuilt, as if they were damaged.
+// Another's log may be its only copy, so it is left alone, and the replica stays closed.
+func (r *Replica) claimFolders(m *cluster.Map) (fault, error) {
+	claim := func(folder string) error {
+		return owner.NewLabel(m, r.Self, fmt.Sprintf("shard %d's %s", r.Shard, folder)).Claim(r.FS, r.path(folder))
+	}
+	if err := claim(logFolder); err != nil || r.Shard == cluster.Control {
+		return passingFault, err
+	}
+	err := claim(viewsFolder)
+	if errors.Is(err, owner.ErrForeign) {
+		err = fmt.Errorf("%w: %w", vfs.ErrDamaged, err)
+	}
+	return viewsFault, err
+}
+
+// reclaimIfDue claims the folders again if they were opened before the node knew its cluster's id.
+func (r *Replica) reclaimIfDue() {
+	files, m := r.storage, r.Node.Map()
+	if files == nil || files.claimedFor == m.ID {
+		return
+	}
+	files.claimedFor = m.ID
+	files.jobs.Go(host.Urgent, func() {
+		if kind, err := r.claimFolders(m); err != nil {
+			r.failFiles(files, kind, err)
+		}
+	})
 }
 
 func (r *Replica) openViews(files *storage, s *state) (err error) {
