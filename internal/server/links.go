@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -51,7 +52,8 @@ func (s *server) receive(conn *link.Conn, hello *link.Hello, handle func(frame [
 
 func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	v := s.view.Load()
-	role := s.identify(c, h.Token).Role
+	caller := s.identify(c, h.Token)
+	role := caller.Role
 	switch {
 	case s.Credentials != nil && !c.secure:
 		return link.Welcome{}, errNeedsTLS
@@ -80,6 +82,8 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	}
 	if h.Introductory() {
 		welcome.Secret = s.Secret
+		from := c.RemoteAddr().String()
+		s.quiet.logOnce("secret "+caller.Name+" "+hostOf(from), slog.LevelInfo, "handed out the hashing secret", "caller", caller.Name, "from", from)
 	}
 	return welcome, nil
 }

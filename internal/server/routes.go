@@ -69,7 +69,7 @@ func (s *server) adminAction(next http.Handler) http.Handler {
 		caller := s.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization"))).Name
 		about := []any{"caller", caller, "from", r.RemoteAddr, "method", r.Method, "url", r.URL.RequestURI()}
 		switch {
-		case connectionOf(r).nodeName != "" || admin.IsRoutine(r.URL.Path): // a step is logged where its action began
+		case admin.IsRoutine(r.URL.Path):
 			s.Log.Debug("admin action", about...)
 		case strings.HasPrefix(r.URL.Path, transfer.Prefix): // an import is hundreds of requests a second
 			s.quiet.logOnce(caller+r.Method+r.URL.Path, slog.LevelInfo, "admin action", about...)
