@@ -12,7 +12,7 @@ FROM scratch
 COPY --from=build /out/velocity /velocity
 COPY --from=build --chown=65532:65532 /out/data /var/lib/velocity
 USER 65532:65532
-ENV VELOCITY_DATA_DIR=/var/lib/velocity VELOCITY_LISTEN=:7400 TMPDIR=/var/lib/velocity
+ENV VELOCITY_DEFAULT_DATA_DIR=/var/lib/velocity VELOCITY_DEFAULT_LISTEN=:7400 TMPDIR=/var/lib/velocity
 VOLUME /var/lib/velocity
 EXPOSE 7400
 ENTRYPOINT ["/velocity"]

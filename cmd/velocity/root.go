@@ -38,6 +38,7 @@ func newParser(options ...kong.Option) *kong.Kong {
 		kong.Name("velocity"),
 		kong.Description(description),
 		kong.DefaultEnvars("VELOCITY"),
+		kong.Resolvers(kong.ResolverFunc(packagedDefault)),
 		kong.Configuration(loadSettings),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"version": "velocity " + buildVersion()},

@@ -27,6 +27,21 @@ func loadSettings(file io.Reader) (kong.Resolver, error) {
 // isSetting is false for a flag that is tagged env:"-", such as --yes, which must be typed each time.
 func isSetting(flag *kong.Flag) bool { return len(flag.Envs) > 0 }
 
+func inEnvironment(flag *kong.Flag) bool {
+	return slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
+}
+
+// packagedDefault resolves a flag to a variable such as VELOCITY_DEFAULT_LISTEN, or to nil. These are for whoever packages
+// the program, as the image does, and so yield to everything that its user can set.
+func packagedDefault(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, _ error) {
+	if isSetting(flag) && !inEnvironment(flag) {
+		if text := os.Getenv(strings.Replace(flag.Envs[0], "_", "_DEFAULT_", 1)); text != "" {
+			value = text
+		}
+	}
+	return value, nil
+}
+
 // Validate refuses a key that no command has, so that a typo can't pass for a setting.
 func (s settings) Validate(app *kong.Application) error {
 	unknown := maps.Clone(s)
@@ -45,9 +60,8 @@ func (s settings) Validate(app *kong.Application) error {
 // Resolve returns a flag's value as it would be written on the command line, or nil.
 func (s settings) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, err error) {
 	node, listed := s[flag.Name]
-	inEnvironment := slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
 	switch {
-	case !listed || inEnvironment || !isSetting(flag):
+	case !listed || inEnvironment(flag) || !isSetting(flag):
 	case node.Kind == yaml.ScalarNode:
 		value = node.Value
 	default:

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -44,6 +45,26 @@ insecure: true
 		c.Memory != 1<<30 || c.CloseAfter != 5*time.Second || c.Seats != 5 || !c.Insecure {
 		t.Errorf("got %+v", c)
 	}
+}
+
+func TestTheImagesDefaultsYieldToEverySetting(t *testing.T) {
+	dockerfile, err := os.ReadFile("../../deploy/Dockerfile")
+	must.Succeed(t, err)
+	for _, variable := range regexp.MustCompile(`(VELOCITY_\w+)=(\S+)`).FindAllStringSubmatch(string(dockerfile), -1) {
+		t.Setenv(variable[1], variable[2])
+	}
+	expect := func(settings, dataDir, listen string) {
+		t.Helper()
+		c, err := parseServe(t, "name: a\n"+settings)
+		must.Succeed(t, err)
+		if c.DataDir != dataDir || c.Listen != listen {
+			t.Errorf("with %q, the folder is %s and the address %s", settings, c.DataDir, c.Listen)
+		}
+	}
+	expect("", "/var/lib/velocity", ":7400")
+	expect("data-dir: /data\nlisten: h:1\n", "/data", "h:1")
+	t.Setenv("VELOCITY_LISTEN", "h:2")
+	expect("", "/var/lib/velocity", "h:2")
 }
 
 func TestATypoInTheSettingsIsRefused(t *testing.T) {
