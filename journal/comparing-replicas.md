@@ -11,3 +11,5 @@ different positions, so their batch views are almost never comparable.
 
 Neither of the first two was built. A digest only says that two replicas differ, so the one without a majority audits itself before it repairs, and a sound
 replica is never rebuilt. The simulator runs rounds under all its faults, and fails on any difference, which guards against false alarms.
+
+A replica served during that audit, which [proved wrong](what-belongs.md#the-odd-one-out).

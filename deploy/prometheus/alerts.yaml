@@ -56,7 +56,7 @@ groups:
         annotations:
           summary: "A replica on {{ $labels.instance }} held other buckets than its peers"
           action: >-
-            It may have given wrong counts. It recounts its log and repairs itself, which velocity_digest_repairs_total and its
+            It may have given wrong counts. It stops answering and repairs itself, which velocity_digest_repairs_total and its
             log show. Check the machine's memory and disk, and report it as a bug. If it goes on differing, empty its data folder.
       - alert: VelocityErasureUnfinished
         expr: velocity_erasures_on_disk > 0

@@ -59,7 +59,7 @@ func (l Label) Claim(files vfs.FS, dir string) error {
 	case err != nil:
 		return fmt.Errorf("%s: %w", path, err)
 	case !l.fits(found):
-		return fmt.Errorf("%s %w: it holds %v, and not %v; move it away", dir, ErrForeign, found, l)
+		return fmt.Errorf("%s %w: it holds %v, and not %v", dir, ErrForeign, found, l)
 	case found.ClusterID == "" && l.ClusterID != "":
 		return l.write(files, dir)
 	}
