@@ -1,6 +1,9 @@
 package intake
 
-import "fmt"
+import (
+	"fmt"
+	"regexp"
+)
 
 // A Code says what kind of mistake a caller made.
 type Code string
@@ -41,6 +44,17 @@ var (
 
 // Clip shortens a name that a caller sent, so that an error can repeat it.
 func Clip(name string) string { return fmt.Sprintf("%.64s", name) }
+
+// A name is a word with at most four digits. Card numbers, addresses and most tokens aren't.
+var nameShape = regexp.MustCompile(`^[\pL_ ](?:[\pL_ .:#%/()-]*\d){0,4}[\pL_ .:#%/()-]*$`)
+
+// Mention is Clip for a place where an identifier may have strayed. It hides what doesn't look like a name.
+func Mention(text string) string {
+	if text != "" && !nameShape.MatchString(text) {
+		return "..."
+	}
+	return Clip(text)
+}
 
 // A Warning names a field whose value was bad, and was left out.
 type Warning struct {

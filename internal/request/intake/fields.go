@@ -6,8 +6,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
-
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 )
@@ -24,6 +22,9 @@ const (
 	notInteger flaw = "must be a whole number that fits in 64 bits"
 	notIP      flaw = "is not an IPv4 or IPv6 address"
 )
+
+// From exactFloats on, a sender that held a key as a floating-point number may have rounded it to another.
+const exactFloats = 1 << 53
 
 // setFields gives the builder every sound value, and notes the others.
 func (r *Request) setFields(fields []Field, hashed bool) error {
@@ -75,14 +76,20 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 func (r *Request) setInteger(number uint8, f *Field) flaw {
 	value := f.integer
 	if f.form != integerForm {
-		whole, fraction, _ := strings.Cut(strings.TrimSpace(f.text), ".")
-		var err error
-		if value, err = strconv.ParseInt(whole, 10, 64); err != nil || strings.Trim(fraction, "0") != "" {
+		var ok bool
+		if value, ok = parseWhole(strings.TrimSpace(f.text)); !ok {
 			return notInteger
 		}
 	}
 	r.builder.SetInteger(number, value)
 	return sound
+}
+
+func parseWhole(text string) (_ int64, ok bool) {
+	if d, ok := ParseDecimal(text); ok {
+		return d.Int64()
+	}
+	return 0, false
 }
 
 func (r *Request) setLabel(number uint8, f *Field) flaw {
@@ -111,8 +118,14 @@ func (r *Request) setKey(number uint8, f *Field) flaw {
 	switch {
 	case f.form == integerForm:
 		r.setIdentifier(number, strconv.AppendInt(r.canonical[:0], f.integer, 10))
-	case f.form == unusableForm, f.form == numberForm && strings.ContainsAny(f.text, ".eE"):
+	case f.form == unusableForm:
 		return notKey
+	case f.form == numberForm && strings.ContainsAny(f.text, ".eE"):
+		whole, ok := parseWhole(f.text)
+		if !ok || whole <= -exactFloats || whole >= exactFloats {
+			return notKey
+		}
+		r.setIdentifier(number, strconv.AppendInt(r.canonical[:0], whole, 10))
 	case len(f.text) > MaxValue:
 		return tooLong
 	default:
@@ -122,29 +135,19 @@ func (r *Request) setKey(number uint8, f *Field) flaw {
 }
 
 func (r *Request) setEmail(number uint8, f *Field) flaw {
-	switch email := strings.TrimSpace(f.text); {
-	case f.form != textForm:
+	email := strings.TrimSpace(f.text)
+	if f.form != textForm {
 		return notString
-	case len(email) > MaxValue:
+	} else if len(email) > MaxValue {
 		return tooLong
-	case email != "":
-		r.setIdentifier(number, appendFolded(r.canonical[:0], email))
+	}
+	canonical, ok := appendEmail(r.canonical[:0], email)
+	if !ok {
+		return notUTF8
+	} else if len(canonical) > 0 {
+		r.setIdentifier(number, canonical)
 	}
 	return sound
-}
-
-func appendFolded(dst []byte, text string) []byte {
-	for i := range len(text) {
-		c := text[i]
-		if c >= utf8.RuneSelf {
-			return append(dst, cases.Fold().String(text[i:])...)
-		}
-		if 'A' <= c && c <= 'Z' {
-			c += 'a' - 'A'
-		}
-		dst = append(dst, c)
-	}
-	return dst
 }
 
 // setIP also sets, or marks as invalid, each network that is derived from the field.
@@ -166,13 +169,6 @@ func (r *Request) setIP(number uint8, f *Field) flaw {
 	}
 	r.setIdentifier(number, addr.AppendTo(r.canonical[:0]))
 	return sound
-}
-
-func networkOf(addr netip.Addr, network *feature.Field) netip.Prefix {
-	if addr.Is4() {
-		return netip.PrefixFrom(addr, network.V4Bits).Masked()
-	}
-	return netip.PrefixFrom(addr, network.V6Bits).Masked()
 }
 
 // setIdentifier hashes a value that was built in r.canonical, and keeps that buffer for the next.

@@ -44,6 +44,9 @@ type Field struct {
 // Name returns the name under which the field was given.
 func (f Field) Name() string { return f.name }
 
+// Written returns the field's string, or its JSON number as it was written.
+func (f Field) Written() string { return f.text }
+
 type form uint8
 
 const (

@@ -66,6 +66,23 @@ func TestCanonicalForms(t *testing.T) {
 		{number("card", huge), "card", huge},
 		{text("email", "\t A@Example.COM\u00a0"), "email", "a@example.com"},
 		{text("email", "A.STRAßE.ΟΔΟΣ.οδος@X"), "email", "a.strasse.οδοσ.οδοσ@x"},
+		{number("card", "42.000"), "card", "42"},
+		{number("card", "4.111111111111111E15"), "card", "4111111111111111"},
+		{text("card", "42.0"), "card", "42.0"},
+		{text("email", "a@exam\x00ple.com\x00"), "email", "a@example.com"},
+		{text("email", "\ufeff A\u200b@ex\u00adample.com\u2060\ufe0f\u3164\x7f"), "email", "a@example.com"},
+		{text("email", "JOSE\u0301@x"), "email", "jos\u00e9@x"},
+		{text("email", "jose\u200d\u0301@x"), "email", "jos\u00e9@x"},
+		{text("email", "jos\u00e9@x"), "email", "jos\u00e9@x"},
+		{text("email", "Ａ＠𝐗．com"), "email", "a@x.com"},
+		{text("ip", "64:ff9b::192.0.2.77"), "ip", "64:ff9b::c000:24d"},
+		{text("ip", "64:ff9b::192.0.2.77"), "net", "192.0.2.0/24"},
+		{text("ip", "64:ff9b:1:fffe::c633:6407"), "net", "198.51.100.0/24"},
+		{text("ip", "64:ff9b:1:c000:2:4d00::"), "net", "64:ff9b:1:c000::/64"},
+		{text("ip", "::ffff:0:192.0.2.77"), "net", "192.0.2.0/24"},
+		{text("ip", "::192.0.2.77"), "net", "192.0.2.0/24"},
+		{text("ip", "::1"), "net", "::/64"},
+		{text("ip", "2001:0:c633:6401:8000:63bf:3fff:fdb2"), "net", "192.0.2.0/24"},
 		{text("ip", " ::FFFF:192.0.2.1 "), "ip", "192.0.2.1"},
 		{text("ip", "2001:0DB8:0:0::0001"), "ip", "2001:db8::1"},
 		{text("ip", "fe80::1%eth0"), "ip", "fe80::1"},
@@ -85,6 +102,9 @@ func TestIntegers(t *testing.T) {
 	for sent, want := range map[intake.Field]int64{
 		integer("amount", 0): 0, text("amount", "-12"): -12, number("amount", "1299.00"): 1299,
 		number("amount", "9223372036854775807"): math.MaxInt64, text("amount", "-9223372036854775808"): math.MinInt64,
+		number("amount", "1.0E7"): 10_000_000, number("amount", "1E+3"): 1000, text("amount", " -1e+05"): -100_000,
+		number("amount", "12990e-1"): 1299, number("amount", "0E-10"): 0, number("amount", "0e999"): 0,
+		number("amount", "9.223372036854775807e18"): math.MaxInt64, text("amount", "+007"): 7,
 	} {
 		if _, e := record(t, sent); !e.Integers.Has(amount) || e.Integer(amount) != want {
 			t.Errorf("%v is not %d", sent, want)
@@ -93,7 +113,7 @@ func TestIntegers(t *testing.T) {
 }
 
 func TestEmptyIsAbsent(t *testing.T) {
-	r, e := record(t, text("card", ""), text("email", " "), text("ip", " "), text("amount", ""), text("country", ""))
+	r, e := record(t, text("card", ""), text("email", " \u200b "), text("ip", " "), text("amount", ""), text("country", ""))
 	if e.Present() != 0 || len(r.Warnings) != 0 || len(reasons(r)) != 0 {
 		t.Errorf("fields %b, warnings %v, features %v", e.Present(), r.Warnings, reasons(r))
 	}
@@ -103,15 +123,17 @@ func TestBadValuesAreLeftOutAndNotRepeated(t *testing.T) {
 	long := strings.Repeat("4111", intake.MaxValue/4) + "1"
 	for name, values := range map[string][]intake.Field{
 		"card": {
-			text("card", long), number("card", long), number("card", "4111.0"), number("card", "4111e2"), intake.Unusable("card"),
+			text("card", long), number("card", long), number("card", "4111.5"), intake.Unusable("card"),
+			number("card", "4.111111111111111E17"), number("card", "-9007199254740992.0"),
 		},
-		"email": {text("email", long), number("email", "4111"), integer("email", 4111)},
+		"email": {text("email", long), number("email", "4111"), integer("email", 4111), text("email", "4111@x\xff")},
 		"ip": {
 			text("ip", "4111"), text("ip", "192.0.2.01"), text("ip", "192.0.2.0/24"),
 			text("ip", "::1%"+long), integer("ip", 4111), intake.Unusable("ip"),
 		},
 		"amount": {
-			number("amount", "4111.5"), number("amount", "1.0e3"),
+			number("amount", "4111.5"), number("amount", "1.0001e3"), number("amount", "1e-3"), number("amount", "1e19"),
+			number("amount", "1e99999"), text("amount", "1e"), text("amount", "."), text("amount", "-9223372036854775809"),
 			text("amount", "9223372036854775808"), text("amount", "x"), intake.Unusable("amount"),
 		},
 		"country": {text("country", long), text("country", "\xff"), number("country", "4111")},
@@ -209,6 +231,17 @@ func TestMistakesAndTheirEdges(t *testing.T) {
 	} {
 		if err := new(intake.Request).Record(defs, hasher, e, now); codeOf(err) != want {
 			t.Errorf("%v: got %v, want code %q", e, err, want)
+		}
+	}
+}
+
+func TestAnUnknownTypeIsRepeatedOnlyIfItLooksLikeAName(t *testing.T) {
+	for sent, repeated := range map[string]bool{
+		"refund": true, "auth.v2": true, "4242424242424242": false, "tok 4242-4242": false, "a@example.com": false, "10.0.0.1": false,
+	} {
+		err := new(intake.Request).Record(defs, hasher, &intake.Event{ID: "e", Type: sent}, now)
+		if codeOf(err) != intake.UnknownType || strings.Contains(err.Error(), sent) != repeated {
+			t.Errorf("%s: got %v", sent, err)
 		}
 	}
 }

@@ -107,8 +107,7 @@ func (r *Request) Import(defs *feature.Set, hasher *event.Hasher, e *Event, fing
 	r.reset(defs, hasher)
 	defer r.dropDraft()
 	if fingerprint != "" && fingerprint != hasher.Fingerprint() {
-		return Errorf(InvalidRequest, "hashed", "hashed names the secret %q, but this cluster's is %q",
-			Clip(fingerprint), hasher.Fingerprint())
+		return Errorf(InvalidRequest, "hashed", "hashed names another secret than this cluster's, which is %s", hasher.Fingerprint())
 	}
 	r.Time = e.Time.UnixMilli()
 	if r.Time < 0 {
@@ -182,7 +181,7 @@ func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8
 	eventType, ok := r.defs.TypeNumber(e.Type)
 	if !ok {
 		return 0, Errorf(UnknownType, "type", "type %q is not one of the feature file's event types: %s",
-			Clip(e.Type), strings.Join(r.defs.Types, ", "))
+			Mention(e.Type), strings.Join(r.defs.Types, ", "))
 	}
 	if err := r.setFields(e.Fields, hashed); err != nil {
 		return 0, err
