@@ -39,9 +39,12 @@ type readingFlags struct {
 	DateOrder string            `group:"Reading" enum:",dmy,mdy" default:"" placeholder:"dmy|mdy" help:"How to read dates such as 01/02/2027."`
 	TimeUnit  string            `group:"Reading" enum:"s,ms,us,ns" default:"ms" help:"The unit of times that are numbers: s, ms, us or ns."`
 	Thousands string            `group:"Reading" placeholder:"MARK" help:"What separates thousands in integers."`
+	Scale     map[string]int    `group:"Reading" mapsep:"," placeholder:"FIELD=N" help:"Move the point of amounts N places to the right: 2 reads 19.99 as 1999."`
 	Null      []string          `group:"Reading" sep:"none" placeholder:"TEXT" help:"A cell that means no value, such as NULL."`
 	Trim      bool              `group:"Reading" help:"Drop spaces around cells."`
-	Verbatim  bool              `group:"Reading" help:"Take cells such as NULL, 4.1E+15 or ' a' as real values."`
+	AsNumber  []string          `group:"Reading" placeholder:"NAME" help:"Columns of ids, keys or labels in which 43.00 is 43."`
+	AsText    []string          `group:"Reading" placeholder:"NAME" help:"Columns in which cells such as NA, 1.0 or ' a' are real values."`
+	Verbatim  bool              `group:"Reading" help:"Take such cells as real values in every column, but for those of --null."`
 }
 
 func (*importCommand) Help() string {
@@ -52,6 +55,7 @@ Examples:
 
 	velocity import --dry-run history.csv
 	velocity import --timezone UTC --column created_at=time --ignore notes history.csv
+	velocity import --scale amount=2 auths/*/*.parquet
 	velocity import --resume 2027-*.jsonl.gz
 	velocity import backup.parquet`
 }
@@ -68,6 +72,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 			line += fmt.Sprintf(", %.0f%% done", 100*share)
 		}
 		fmt.Fprintln(os.Stderr, line)
+	}
+	options.Surveying = func(path string, rows int64) {
+		fmt.Fprintf(os.Stderr, "%s: checked the amounts of %d rows of %s\n", time.Since(began).Round(time.Second), rows, path)
 	}
 	report, err := importer.Run(ctx, options)
 	if err != nil && report.Rows == 0 {
@@ -124,6 +131,7 @@ func (c *importCommand) options(ctx context.Context) (o importer.Options, err er
 func (f *readingFlags) reading() (r importer.Reading, err error) {
 	r.Source = source.Options{Rename: f.Column, Ignore: f.Ignore, Encoding: f.Encoding}
 	r.Cells = spelling.Cells{Null: f.Null, Trim: f.Trim, Thousands: f.Thousands, Verbatim: f.Verbatim}
+	r.Scale, r.AsNumber, r.AsText = f.Scale, f.AsNumber, f.AsText
 	r.Times = spelling.Times{DateOrder: f.DateOrder, Unit: f.TimeUnit}
 	if f.Timezone != "" {
 		if r.Times.Zone, err = time.LoadLocation(f.Timezone); err != nil {

@@ -141,7 +141,7 @@ func TestEveryFormOfAFileGivesTheSameEvents(t *testing.T) {
 func TestAFileThatCannotBeReadSaysWhy(t *testing.T) {
 	whole := sampleParquet(t, 41)
 	for want, content := range map[string]string{
-		`["crad"] are not declared`:   edit("card", "crad"),
+		`["crad"], which the cluster`: edit("card", "crad"),
 		`no column "time"`:            edit("time", "when"),
 		`no column "id"`:              "just some text",
 		"hold the same thing":         edit("email", "CARD"),
@@ -151,7 +151,7 @@ func TestAFileThatCannotBeReadSaysWhy(t *testing.T) {
 		"--encoding":                  edit("é", "\xe9"),
 		"--null 'NULL'":               edit(",,", ",NULL,"),
 		"--thousands":                 edit("1299", "1.000"),
-		"must be a whole number":      edit("1299", "12.99"),
+		"must be a whole number":      edit("1299", "twelve"),
 		"may have lost digits":        withCard("4.1E+15"),
 		"--timezone":                  edit("Z", ""),
 		"has no rows":                 "",

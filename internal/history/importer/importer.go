@@ -1,8 +1,8 @@
 // Package importer loads files of past events into a cluster.
 //
-// One goroutine reads batches of rows. Workers check, hash, encode and send them, in any order. Results are then
-// taken in the order of the files, so that the totals, the rejects file and the checkpoint always describe the same
-// prefix of the input. Sending an event twice changes nothing, so retrying and resuming need no further care.
+// A survey of the amounts comes first. Then one goroutine reads batches of rows. Workers check, hash, encode and send them,
+// in any order. Results are then taken in the order of the files, so that the totals, the rejects file and the checkpoint always
+// describe the same prefix of the input. Sending an event twice changes nothing, so retrying and resuming need no further care.
 package importer
 
 import (
@@ -19,7 +19,6 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/history/source"
-	"example.com/velocity/internal/history/spelling"
 	"example.com/velocity/internal/history/transfer"
 )
 
@@ -32,13 +31,6 @@ const (
 	// lastWordsFor is how long an import that has stopped tries to note its gaps.
 	lastWordsFor = 10 * time.Second
 )
-
-// A Reading says how to understand the files.
-type Reading struct {
-	Source source.Options // its Fields come from the cluster
-	Times  spelling.Times
-	Cells  spelling.Cells
-}
 
 // Options describe one import.
 type Options struct {
@@ -56,7 +48,8 @@ type Options struct {
 	StateDir   string        // the folder for checkpoints; empty for none
 	Resume     bool          // go on from the checkpoint of the same import, if there is one
 
-	Progress func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
+	Progress  func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
+	Surveying func(path string, rows int64)      // likewise, while the amounts are checked
 }
 
 // Totals count rows. Each is loaded, expired or rejected.
@@ -118,6 +111,11 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if book.resumed == 0 { // or else the same files have passed it
+		if err := r.survey(ctx); err != nil {
+			return Report{}, err
+		}
+	}
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
 	go r.read(ctx, book.Next, workers, ordered)
@@ -179,9 +177,8 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 		return nil, errors.New("the features are being changed; wait for that to end before an import with --complete")
 	}
 	r := &run{Options: o, cluster: view, skew: view.Now - time.Now().UnixMilli(), sender: newSender(o, view.Map)}
-	r.Reading.Source.Fields = nil
-	for _, field := range view.Map.Features.Fields {
-		r.Reading.Source.Fields = append(r.Reading.Source.Fields, field.Name)
+	if err := r.Reading.resolve(view.Map.Features); err != nil {
+		return nil, err
 	}
 	for _, path := range o.Files {
 		in, err := inspect(path, r.Reading.Source)
@@ -227,8 +224,8 @@ func (r *run) read(ctx context.Context, first position, workers int, ordered cha
 }
 
 func (r *run) readFile(first position, submit func(*job) error) error {
-	path := r.inputs[first.File].path
-	file, err := source.Open(path, r.Reading.Source)
+	in := r.inputs[first.File]
+	file, err := in.Open(r.Reading.Source)
 	if err != nil {
 		return err
 	}
@@ -239,7 +236,7 @@ func (r *run) readFile(first position, submit func(*job) error) error {
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+			return fmt.Errorf("%s: %w", in.Path, err)
 		}
 		if at.Batch < first.Batch {
 			continue
@@ -260,7 +257,7 @@ func (r *run) work(ctx context.Context, jobs <-chan *job) {
 	}
 	for j := range jobs {
 		if j.err == nil {
-			j.err = rows.encodeBatch(j, r.inputs[j.at.File].path, send)
+			j.err = rows.encodeBatch(j, r.inputs[j.at.File].Path, send)
 		}
 		close(j.done)
 	}

@@ -69,7 +69,7 @@ func TestEveryRowIsAccountedFor(t *testing.T) {
 	}
 }
 
-func TestTheRejectsFileHoldsNoIdentifier(t *testing.T) {
+func TestNeitherMessagesNorTheRejectsFileHoldAnIdentifier(t *testing.T) {
 	const card = "4242424242424242"
 	fill := strings.NewReplacer("CARD", card, "NOW", stamp).Replace
 	o := optionsFor(t, historytest.Start(t, "secret"), fill(`id,type,time,card,ip,amount
@@ -80,17 +80,31 @@ d,auth,"x""CARD",,,
 e,auth,NOW,CARD,CARD,
 f,auth,NOW,,,"4,242,424"
 g,auth,NOW,CARD
+i,tok_visa,NOW,,,
+j,auth,tok_visa,,,
 `), fill(`{"id":"h","type":"auth","time":"NOW","fields":{"CARD":1}}
 {"CARD":1}
 {"id":"CARD"
 `))
-	if _, err := Run(t.Context(), o); err != nil {
+	o.Reading.Scale = map[string]int{"amount": 0}
+	report, err := Run(t.Context(), o)
+	if err != nil {
 		t.Fatal(err)
 	}
 	records := readRejects(t, o.Rejects)
-	if text := fmt.Sprint(records); len(records) != 10 || strings.Contains(text, card[:12]) || strings.Contains(text, "4,242") ||
+	text := fmt.Sprint(records, report.Examples)
+	for _, content := range []string{
+		"id,type,time,CARD\n", "id,type,time,hashed\na,auth,NOW,CARD\n", "id,type,time,amount\na,auth,NOW,CARD.5\n",
+		"a,auth,NOW,CARD\nid,type,time,card\n", "CARD,auth,NOW\n",
+	} {
+		_, messages := load(t, fill(content), Reading{})
+		if text += messages; messages == "" {
+			t.Errorf("%q was loaded", content)
+		}
+	}
+	if len(records) != 12 || strings.Contains(text, card[:12]) || strings.Contains(text, "4,242") || strings.Contains(text, "tok_") ||
 		!strings.Contains(text, `column "amount"`) {
-		t.Errorf("the rejects file has %q", records)
+		t.Errorf("the messages are %s", text)
 	}
 }
 

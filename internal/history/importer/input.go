@@ -13,7 +13,7 @@ import (
 
 // An input is one of the files to import.
 type input struct {
-	path   string
+	*source.Input
 	info   fs.FileInfo // nil for a pipe, which can be read only once
 	empty  bool
 	export bool // as far as its columns tell
@@ -21,8 +21,9 @@ type input struct {
 
 // inspect checks that a file can be opened and has a usable header.
 func inspect(path string, o source.Options) (input, error) {
+	in := &source.Input{Path: path}
 	if path == source.Stdin {
-		return input{path: path}, nil
+		return input{Input: in}, nil
 	}
 	info, err := os.Stat(path)
 	switch {
@@ -31,9 +32,9 @@ func inspect(path string, o source.Options) (input, error) {
 	case info.IsDir():
 		return input{}, fmt.Errorf("%s is a folder; name the files in it", path)
 	case !info.Mode().IsRegular():
-		return input{path: path}, nil
+		return input{Input: in}, nil
 	}
-	file, err := source.Open(path, o)
+	file, err := in.Open(o)
 	if err != nil {
 		return input{}, err
 	}
@@ -42,7 +43,7 @@ func inspect(path string, o source.Options) (input, error) {
 	for err == nil && len(batch.Rows()) == 0 {
 		batch, err = file.Next()
 	}
-	return input{path, info, errors.Is(err, io.EOF), file.HasNoteColumn()}, nil
+	return input{in, info, errors.Is(err, io.EOF), file.HasNoteColumn()}, nil
 }
 
 func allRegular(inputs []input) bool {

@@ -49,7 +49,7 @@ func openLedger(r *run) (*ledger, error) {
 	}
 	for _, in := range r.inputs {
 		if in.empty {
-			book.note(in.path + " has no rows")
+			book.note(in.Path + " has no rows")
 		}
 		if in.empty && in.export {
 			book.Origin = max(book.Origin, unnamedExport)
@@ -67,8 +67,9 @@ func checkpointPath(r *run) string {
 	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
 	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, r.Rejects, r.RawRejects)
 	fmt.Fprintln(name, r.Reading.Source, r.Reading.Cells, times.Zone, times.DateOrder, times.Unit)
+	fmt.Fprintln(name, r.Reading.AsText, r.Reading.AsNumber)
 	for _, in := range r.inputs {
-		path, _ := filepath.Abs(in.path) // without it, the size and time still tell files apart
+		path, _ := filepath.Abs(in.Path) // without it, the size and time still tell files apart
 		fmt.Fprintln(name, path, in.info.Size(), in.info.ModTime().UnixNano())
 	}
 	return filepath.Join(r.StateDir, fmt.Sprintf("import-%x", name.Sum(nil)[:12]))

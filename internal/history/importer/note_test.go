@@ -97,7 +97,7 @@ func lacksAuths(c *historytest.Cluster) bool {
 
 func TestAnImportThatStopsNotesWhatItHasLeftOut(t *testing.T) {
 	c := historytest.Start(t, "secret")
-	report, err := Run(t.Context(), optionsFor(t, c, expiredRow(), "id,type,time\n\"a,auth,\nb,auth,\n"))
+	report, err := Run(t.Context(), optionsFor(t, c, expiredRow(), "id,type,time,hashed\na,auth,"+stamp+",another-secret\n"))
 	if err == nil || report.Expired != 1 || !lacksAuths(c) {
 		t.Errorf("got %+v, %v, and %+v", report.Totals, err, c.Map.Features.Additions)
 	}

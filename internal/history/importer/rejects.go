@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"example.com/velocity/internal/history/source"
+	"example.com/velocity/internal/request/intake"
 )
 
 // What became of a row with a problem.
@@ -27,28 +29,32 @@ type problem struct {
 	details         []string // for the file: the reason, and the row if that is asked for
 }
 
-// problem puts nothing of the row's content in the file unless it is asked to, since any cell of a bad row may be an identifier.
-func (e *rowEncoder) problem(path string, table *source.Table, row *source.Row, outcome, reason string) problem {
-	p := problem{path: path, line: row.Number, outcome: outcome, reason: reason}
+// problem repeats nothing of the row's content, since any cell of a bad row may be an identifier. Only the file can be asked to.
+func (e *rowEncoder) problem(path string, table *source.Table, row *source.Row, outcome string, cause error) problem {
+	p := problem{path: path, line: row.Number, outcome: outcome, reason: e.withoutValues(table, cause)}
 	switch {
 	case !e.keepRows:
-		p.details = []string{e.withoutValues(table, reason)}
+		p.details = []string{p.reason}
 	case row.JSON != nil:
-		p.details = []string{reason, string(row.JSON)}
+		p.details = []string{cause.Error(), string(row.JSON)}
 	default:
-		p.details = []string{reason, string(bytes.TrimSuffix(encodeCSV([][]string{row.Cells}), []byte("\n")))}
+		p.details = []string{cause.Error(), string(bytes.TrimSuffix(encodeCSV([][]string{row.Cells}), []byte("\n")))}
 	}
 	return p
 }
 
 var quoted = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 
-// withoutValues leaves out of a message all that it quotes, but for single marks and the names of fields and columns.
-func (e *rowEncoder) withoutValues(table *source.Table, message string) string {
-	return quoted.ReplaceAllStringFunc(message, func(text string) string {
+// withoutValues leaves out of a message all that it quotes, but for the names of fields, columns and JSON keys.
+func (e *rowEncoder) withoutValues(table *source.Table, cause error) string {
+	key := ""
+	if mistake, ok := errors.AsType[*intake.Error](cause); ok {
+		key = intake.Mention(mistake.Field)
+	}
+	return quoted.ReplaceAllStringFunc(cause.Error(), func(text string) string {
 		name, _ := strconv.Unquote(text)
 		isColumn := table != nil && slices.ContainsFunc(table.Columns, func(c source.Column) bool { return c.Name == name })
-		if len(name) <= 1 || isColumn || slices.Contains(e.source.Fields, name) {
+		if name == "" || name == key || isColumn || slices.Contains(e.source.Fields, name) {
 			return text
 		}
 		return `"..."`

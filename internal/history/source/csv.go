@@ -11,47 +11,58 @@ import (
 	"strings"
 )
 
-const (
-	separators = ",;\t|"
-	// maxTitleLines is how far down the header may be.
-	maxTitleLines = 20
-)
-
 // A csvReader reads delimited text. It is strict about quotes: a lenient reader lets one swallow the following rows.
 type csvReader struct {
 	limit   *io.LimitedReader
 	in      *bufio.Reader // records shares it, and never reads past the end of a row
 	records *csv.Reader
-	header  header
-	table   *Table
+	options Options
+	layout  *layout
+	failure error // of a header that ended the last batch
 
 	recordLines int // read by records
 	otherLines  int
 	otherBytes  int64
 }
 
-// A header is a line of a file, read as column names.
-type header struct {
-	linesAbove, offset int
-	separator          rune
-	names              []string
+// A layout is what a header says of the rows below it. Files that were joined end to end have several.
+type layout struct {
+	Table
+	separator  string
+	timeColumn int // -1 if a folder has the time
 }
 
 func openCSV(in *bufio.Reader, head []byte, o Options) (rowReader, error) {
 	h := findHeader(head, o)
-	columns, err := o.columns(h.names)
-	if err != nil {
-		return nil, fmt.Errorf("line %d: %w", h.linesAbove+1, err)
-	}
-	if _, err := in.Discard(h.offset); err != nil {
+	r := &csvReader{limit: &io.LimitedReader{R: in}, options: o, otherLines: h.linesAbove}
+	r.in = bufio.NewReaderSize(r.limit, peekSize)
+	r.records = newRecordReader(r.in, h.separator)
+	if err := r.follow(h.names, int64(h.linesAbove+1)); err != nil {
+		return nil, err
+	} else if err := checkTitles(head[:h.offset], r.layout, o); err != nil {
 		return nil, err
 	}
-	padded := slices.ContainsFunc(h.names[1:], func(name string) bool { return strings.HasPrefix(name, " ") })
-	r := &csvReader{limit: &io.LimitedReader{R: in}, header: h, table: &Table{Columns: columns, Padded: padded}}
-	r.in, r.otherLines = bufio.NewReaderSize(r.limit, peekSize), h.linesAbove
-	r.records = newRecordReader(r.in, h.separator)
-	r.records.TrimLeadingSpace = padded && h.separator != '\t'
+	if _, err := in.Discard(h.offset + h.size); err != nil {
+		return nil, err
+	}
+	r.otherLines++
 	return r, nil
+}
+
+// follow reads the next rows by the given header.
+func (r *csvReader) follow(names []string, line int64) error {
+	columns, err := r.options.columns(names)
+	if err != nil {
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	padded := r.records.TrimLeadingSpace
+	for i := 1; i < len(names); i++ {
+		padded = padded || strings.HasPrefix(names[i], " ")
+	}
+	r.records.TrimLeadingSpace = padded && r.records.Comma != '\t'
+	timeColumn := slices.IndexFunc(columns, func(c Column) bool { return c.Role == Time })
+	r.layout = &layout{Table{columns, padded}, string(r.records.Comma), timeColumn}
+	return nil
 }
 
 func newRecordReader(in io.Reader, separator rune) *csv.Reader {
@@ -60,52 +71,20 @@ func newRecordReader(in io.Reader, separator rune) *csv.Reader {
 	return r
 }
 
-// findHeader picks the line and the separator that give the most known names.
-func findHeader(head []byte, o Options) (best header) {
-	var at header
-	mostKnown := 0
-	for line := range bytes.Lines(head) {
-		for _, at.separator = range separators {
-			at.names = splitNames(line, at.separator)
-			known := 0
-			for _, name := range at.names {
-				if role, _ := o.role(name); role != Ignored && role != Unnamed {
-					known++
-				}
-			}
-			if known > mostKnown {
-				best, mostKnown = at, known
-			}
-		}
-		at.linesAbove, at.offset = at.linesAbove+1, at.offset+len(line)
-		if at.linesAbove > maxTitleLines {
-			break
-		}
-	}
-	return best
-}
-
-func splitNames(line []byte, separator rune) []string {
-	r := newRecordReader(bytes.NewReader(line), separator)
-	r.LazyQuotes = true
-	names, _ := r.Read() // a line that doesn't split is no header
-	for i := range names {
-		names[i] = strings.ReplaceAll(names[i], `"`, "") // a quote after a space is left in
-	}
-	return names
-}
-
 // A csvRow is a Row, or else a line without quotes that has yet to be split.
 type csvRow struct {
 	Row
 	start, end int // of that line, in the batch's text
 }
 
-// next leaves most lines whole, since one goroutine reads the whole file.
+// next leaves most lines whole, since one goroutine reads the whole file. A header that differs ends the batch.
 func (r *csvReader) next() (Batch, error) {
-	rows := make([]csvRow, 0, batchRows)
+	if r.failure != nil {
+		return Batch{}, r.failure
+	}
+	rows, l := make([]csvRow, 0, batchRows), r.layout
 	var text strings.Builder
-	for end := r.offset() + batchBytes; len(rows) < batchRows && r.offset() < end; {
+	for end := r.offset() + batchBytes; len(rows) < batchRows && r.offset() < end && r.layout == l && r.failure == nil; {
 		if line, found := r.plainLine(); found {
 			if text.Cap() == 0 {
 				text.Grow(min(len(line)*batchRows/4*5, batchBytes))
@@ -120,18 +99,32 @@ func (r *csvReader) next() (Batch, error) {
 		} else if err != nil {
 			return Batch{}, err
 		}
-		rows = append(rows, csvRow{Row: row})
+		if !r.takeHeader(row) {
+			rows = append(rows, csvRow{Row: row})
+		}
 	}
-	return Batch{r.table, len(rows), func() []Row { return r.split(rows, text.String()) }}, nil
+	return Batch{Table: &l.Table, Size: len(rows), Rows: func() []Row { return l.split(rows, text.String()) }}, nil
+}
+
+// takeHeader reports whether a row is a header, and if it is another than the last, follows it.
+func (r *csvReader) takeHeader(row Row) bool {
+	if i := r.layout.timeColumn; row.Err != nil || 0 <= i && i < len(row.Cells) && mayBeTime(row.Cells[i]) || !r.options.isHeader(row.Cells) {
+		return false
+	}
+	if !slices.EqualFunc(row.Cells, r.layout.Columns, func(cell string, c Column) bool { return cell == c.Name }) {
+		r.failure = r.follow(row.Cells, row.Number)
+	}
+	return true
 }
 
 func (r *csvReader) offset() int64 { return r.records.InputOffset() + r.otherBytes }
 
-// plainLine takes the next line if it is at hand and has no quotes. The line is valid until the next read.
+// plainLine takes the next line if it is at hand, has no quotes and can't be a header. The line is valid until the next read.
 func (r *csvReader) plainLine() (_ []byte, found bool) {
 	buffered, _ := r.in.Peek(r.in.Buffered())
 	line, _, whole := bytes.Cut(buffered, []byte("\n"))
-	if !whole || r.records.TrimLeadingSpace || bytes.IndexByte(line, '"') >= 0 {
+	if !whole || r.records.TrimLeadingSpace || bytes.IndexByte(line, '"') >= 0 || !r.layout.hasTime(line) ||
+		bytes.HasPrefix(line, []byte(byteOrderMark)) {
 		return nil, false
 	}
 	_, _ = r.in.Discard(len(line) + 1) // it is buffered
@@ -139,19 +132,27 @@ func (r *csvReader) plainLine() (_ []byte, found bool) {
 	return bytes.TrimSuffix(line, []byte("\r")), true
 }
 
-// split may run beside any method.
-func (r *csvReader) split(read []csvRow, text string) []Row {
+func (l *layout) hasTime(line []byte) bool {
+	for range l.timeColumn {
+		line = line[bytes.IndexByte(line, l.separator[0])+1:]
+	}
+	if end := bytes.IndexByte(line, l.separator[0]); end >= 0 {
+		line = line[:end]
+	}
+	return l.timeColumn >= 0 && mayBeTime(line)
+}
+
+func (l *layout) split(read []csvRow, text string) []Row {
 	rows := make([]Row, 0, len(read))
-	cells := make([]string, 0, len(read)*len(r.table.Columns))
-	separator := string(r.header.separator)
+	cells := make([]string, 0, len(read)*len(l.Columns))
 	for _, row := range read {
 		if row.end > row.start {
 			first := len(cells)
-			cells = slices.AppendSeq(cells, strings.SplitSeq(text[row.start:row.end], separator))
+			cells = slices.AppendSeq(cells, strings.SplitSeq(text[row.start:row.end], l.separator))
 			row.Cells = cells[first:]
 		}
-		if row.Err != nil || !r.isFiller(row.Cells) {
-			rows = append(rows, r.checkWidth(row.Row))
+		if row.Err != nil || slices.ContainsFunc(row.Cells, hasText) {
+			rows = append(rows, l.checkWidth(row.Row))
 		}
 	}
 	return rows
@@ -159,6 +160,9 @@ func (r *csvReader) split(read []csvRow, text string) []Row {
 
 func (r *csvReader) readRecord() (Row, error) {
 	r.limit.N = MaxRow
+	if mark, _ := r.in.Peek(len(byteOrderMark)); string(mark) == byteOrderMark { // where another file was joined on
+		_, _ = r.in.Discard(len(mark)) // it is buffered
+	}
 	record, err := r.records.Read()
 	var line int
 	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -183,19 +187,9 @@ func (r *csvReader) readRecord() (Row, error) {
 	return Row{Number: int64(line), Cells: record, Err: err}, nil
 }
 
-// isFiller recognises empty rows and the header, which files that were joined end to end repeat.
-func (r *csvReader) isFiller(cells []string) bool {
-	if !slices.ContainsFunc(cells, hasText) {
-		return true
-	}
-	return slices.EqualFunc(cells, r.header.names, func(cell, name string) bool {
-		return strings.TrimSpace(strings.TrimPrefix(cell, byteOrderMark)) == strings.TrimSpace(name)
-	})
-}
-
 // checkWidth rejects a row whose cells may have shifted or been cut off. Empty cells past the header's don't matter.
-func (r *csvReader) checkWidth(row Row) Row {
-	columns, width := r.table.Columns, len(row.Cells)
+func (l *layout) checkWidth(row Row) Row {
+	columns, width := l.Columns, len(row.Cells)
 	switch {
 	case row.Err != nil:
 	case width > len(columns) && !slices.ContainsFunc(row.Cells[len(columns):], hasText):

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -28,13 +30,19 @@ type columnReader struct {
 	buffer []parquet.Value
 }
 
-func openParquet(raw countingFile, o Options) (_ rowReader, err error) {
+var errParquetPipe = errors.New("a Parquet file can't be read from a pipe; pass its path")
+
+func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err error) {
 	defer recoverDamage(&err)
-	info, err := raw.file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return nil, errors.New("a Parquet file can't be read from a pipe; pass its path")
+	raw, isFile := in.(*os.File)
+	if !isFile {
+		return nil, errParquetPipe
 	}
-	file, err := parquet.OpenFile(raw, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true),
+	info, err := raw.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return nil, errParquetPipe
+	}
+	file, err := parquet.OpenFile(countingFile{raw, read}, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true),
 		parquet.ReadBufferSize(256<<10))
 	if err != nil {
 		return nil, fmt.Errorf("the Parquet file is incomplete or damaged: %w", err)
@@ -51,7 +59,7 @@ func openParquet(raw countingFile, o Options) (_ rowReader, err error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &parquetReader{table: &Table{Typed: true}, groups: file.RowGroups()}
+	r := &parquetReader{table: &Table{}, groups: file.RowGroups()}
 	for i, column := range columns {
 		if column.Role == Ignored {
 			continue
@@ -60,8 +68,10 @@ func openParquet(raw countingFile, o Options) (_ rowReader, err error) {
 		if leaf.MaxRepetitionLevel > 0 || strings.Join(paths[i], ".") != column.Name {
 			return nil, fmt.Errorf("the column %q holds lists, maps or records, not one value a row", column.Name)
 		}
+		column.Form = formOf(leaf.Node.Type())
+		render := rendererFor(leaf.Node.Type(), o.Scale[column.Role])
 		r.table.Columns = append(r.table.Columns, column)
-		r.columns = append(r.columns, &columnReader{name: column.Name, index: i, render: rendererFor(leaf.Node.Type())})
+		r.columns = append(r.columns, &columnReader{name: column.Name, index: i, render: render})
 	}
 	return r, nil
 }
@@ -86,7 +96,7 @@ func (r *parquetReader) next() (Batch, error) {
 	}
 	first := r.read + 1
 	r.read, r.left = r.read+int64(size), r.left-int64(size)
-	return Batch{r.table, size, func() []Row { return transpose(columns, first, size) }}, nil
+	return Batch{Table: r.table, Size: size, Rows: func() []Row { return transpose(columns, first, size) }}, nil
 }
 
 // A columnText is one column of a batch. A null is empty.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -18,17 +19,38 @@ const (
 	secondsInDay   = 24 * 60 * 60
 )
 
-var errRounded = errors.New("the number is too large for its floating-point column to hold exactly; export it as text or an integer")
+var errRounded = errors.New("the number is too large for its floating-point column to hold exactly; export it as text, a decimal or an integer")
 
 // A renderer appends a Parquet value as the text that a request would carry.
 type renderer func(dst []byte, v parquet.Value) ([]byte, error)
 
-func rendererFor(t parquet.Type) renderer {
-	var logical format.LogicalTypeValue
-	if t.LogicalType() != nil {
-		logical = t.LogicalType().Value
+func logicalType(t parquet.Type) format.LogicalTypeValue {
+	if t.LogicalType() == nil {
+		return nil
 	}
-	switch logical := logical.(type) {
+	return t.LogicalType().Value
+}
+
+func formOf(t parquet.Type) Form {
+	_, isDecimal := logicalType(t).(*format.DecimalType)
+	switch kind := t.Kind(); {
+	case isDecimal || kind == parquet.Float || kind == parquet.Double:
+		return Number
+	case kind == parquet.Int32 || kind == parquet.Int64:
+		return Whole
+	}
+	return String
+}
+
+// rendererFor is given the decimal places to which a floating-point number must be exact.
+func rendererFor(t parquet.Type, places int) renderer {
+	switch t.Kind() {
+	case parquet.Float:
+		return floatRenderer(32, 1<<24, places)
+	case parquet.Double:
+		return floatRenderer(64, 1<<53, places)
+	}
+	switch logical := logicalType(t).(type) {
 	case *format.TimestampType:
 		return timestampRenderer(logical)
 	case *format.DecimalType:
@@ -57,23 +79,26 @@ func renderPlain(dst []byte, v parquet.Value) ([]byte, error) {
 		words := v.Int96()
 		at := time.Unix((int64(words[2])-julianEpoch)*secondsInDay, int64(words[1])<<32|int64(words[0]))
 		return at.UTC().AppendFormat(dst, zonelessLayout), nil
-	case parquet.Float:
-		return appendFloat(dst, float64(v.Float()), 1<<24)
-	case parquet.Double:
-		return appendFloat(dst, v.Double(), 1<<53)
 	default:
 		return append(dst, v.ByteArray()...), nil
 	}
 }
 
-// appendFloat serves data frames, which turn a column of integers into floats as soon as one is missing.
-func appendFloat(dst []byte, f, exactBelow float64) (_ []byte, err error) {
-	if math.IsNaN(f) {
-		return dst, nil
-	} else if math.Abs(f) >= exactBelow {
-		err = errRounded
+// floatRenderer serves data frames, which turn a column of integers into floats as soon as one is missing.
+func floatRenderer(bits int, exactBelow float64, places int) renderer {
+	exactBelow /= math.Exp2(math.Ceil(math.Log2(math.Pow10(places)))) // the bits that the places take
+	return func(dst []byte, v parquet.Value) (_ []byte, err error) {
+		f := v.Double()
+		if bits == 32 {
+			f = float64(v.Float())
+		}
+		if math.IsNaN(f) {
+			return dst, nil
+		} else if math.Abs(f) >= exactBelow {
+			err = errRounded
+		}
+		return strconv.AppendFloat(dst, f, 'f', -1, bits), err
 	}
-	return strconv.AppendFloat(dst, f, 'f', -1, 64), err
 }
 
 func renderUnsigned(dst []byte, v parquet.Value) ([]byte, error) {
@@ -103,10 +128,15 @@ func timestampRenderer(t *format.TimestampType) renderer {
 	}
 }
 
+// decimalRenderer writes no zeros at the end of a fraction, since the column's scale is no part of the value.
 func decimalRenderer(scale int) renderer {
 	divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil)
 	return func(dst []byte, v parquet.Value) ([]byte, error) {
-		return append(dst, new(big.Rat).SetFrac(unscaled(v), divisor).FloatString(scale)...), nil
+		text := new(big.Rat).SetFrac(unscaled(v), divisor).FloatString(scale)
+		if scale > 0 {
+			text = strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
+		}
+		return append(dst, text...), nil
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
@@ -36,9 +37,13 @@ const (
 // Options say how to read files.
 type Options struct {
 	Fields   []string          // the declared fields, by number
+	Types    []string          // the declared event types
+	Scale    map[Role]int      // decimal places that an integer field is to keep
 	Rename   map[string]string // from a file's column to id, type, time or a field
 	Ignore   []string          // columns, or fields of JSON lines, to leave out
 	Encoding string            // of text without a byte order mark; empty means UTF-8
+
+	Folders []Folder // of the file being read; Open sets them
 }
 
 // A Row is a JSON line or a row of a table.
@@ -51,8 +56,9 @@ type Row struct {
 
 // A Batch is consecutive rows of one file.
 type Batch struct {
-	Table *Table // nil for JSON Lines
-	Size  int    // at least the number of rows
+	Table   *Table   // nil for JSON Lines
+	Folders []Folder // the file's; a row's own column or key comes first
+	Size    int      // at least the number of rows
 	// Rows returns the rows that aren't empty. It does the part of reading that batches can do side by side. Call it once.
 	Rows func() []Row
 }
@@ -65,46 +71,47 @@ type rowReader interface {
 // A File is an open file of events.
 type File struct {
 	rows    rowReader
+	folders []Folder
 	read    atomic.Int64
 	closers []io.Closer
 }
 
-// Open tells a file's format and compression from its content, and reads its header.
-func Open(path string, o Options) (*File, error) {
-	f, raw := &File{}, os.Stdin
-	var err error
-	if path != Stdin {
-		if raw, err = os.Open(path); err != nil {
-			return nil, err
-		}
-		f.closers = append(f.closers, raw)
-	}
-	if f.rows, err = f.detect(raw, o); err != nil {
-		f.Close()
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return f, nil
+// Next returns the next batch, which the caller owns, or io.EOF. After any other error the rest can't be trusted.
+func (f *File) Next() (Batch, error) {
+	batch, err := f.rows.next()
+	batch.Folders = f.folders
+	return batch, err
 }
 
-// Next returns the next batch, which the caller owns, or io.EOF. After any other error the rest can't be trusted.
-func (f *File) Next() (Batch, error) { return f.rows.next() }
+// FixedColumns returns the columns that every batch has, or nil if they can change along the file.
+func (f *File) FixedColumns() []Column {
+	r, isParquet := f.rows.(*parquetReader)
+	if !isParquet {
+		return nil
+	}
+	columns := slices.Clone(r.table.Columns)
+	for _, folder := range f.folders {
+		columns = append(columns, folder.Column)
+	}
+	return columns
+}
 
 // BytesRead says roughly how far into the file reading has got.
 func (f *File) BytesRead() int64 { return f.read.Load() }
 
 // Close releases the file.
 func (f *File) Close() {
-	for _, c := range f.closers {
+	for _, c := range slices.Backward(f.closers) {
 		_ = c.Close() // it was only read
 	}
 }
 
-func (f *File) detect(raw *os.File, o Options) (rowReader, error) {
-	in := bufio.NewReader(countingFile{raw, &f.read})
+func (f *File) detect(raw io.Reader, o Options) (rowReader, error) {
+	in := bufio.NewReader(countingReader{raw, &f.read})
 	magic, _ := in.Peek(4) // an error comes again with the next read
 	switch {
 	case string(magic) == "PAR1":
-		return openParquet(countingFile{raw, &f.read}, o)
+		return openParquet(raw, &f.read, o)
 	case string(magic) == "PK\x03\x04":
 		return nil, errors.New("this is a zip archive or a spreadsheet's own format; unpack it, or save it as CSV")
 	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
@@ -142,7 +149,8 @@ func openText(raw io.Reader, o Options) (rowReader, error) {
 	case bytes.ContainsRune(text, 0):
 		return nil, errors.New("this is neither Parquet nor UTF-8 text; for UTF-16 without a byte order mark, pass --encoding utf-16le")
 	case endsLinesInReturns(text):
-		return openText(returnsToNewlines{in}, Options{Fields: o.Fields, Rename: o.Rename, Ignore: o.Ignore})
+		o.Encoding = "" // it has been undone
+		return openText(returnsToNewlines{in}, o)
 	case bytes.HasPrefix(text, []byte("[")):
 		return nil, errors.New("this is a JSON array; write one object on each line, as with jq -c '.[]'")
 	case len(text) == 0 || text[0] == '{':
@@ -166,16 +174,22 @@ func (r returnsToNewlines) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// A countingFile adds up the bytes that are read from it.
-type countingFile struct {
-	file *os.File
+// A countingReader adds up the bytes that are read from it.
+type countingReader struct {
+	io.Reader
 	read *atomic.Int64
 }
 
-func (c countingFile) Read(p []byte) (int, error) {
-	n, err := c.file.Read(p)
+func (c countingReader) Read(p []byte) (int, error) {
+	n, err := c.Reader.Read(p)
 	c.read.Add(int64(n))
 	return n, err
+}
+
+// A countingFile does the same for reads at an offset.
+type countingFile struct {
+	file *os.File
+	read *atomic.Int64
 }
 
 func (c countingFile) ReadAt(p []byte, offset int64) (int, error) {

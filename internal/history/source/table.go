@@ -2,8 +2,11 @@ package source
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+
+	"example.com/velocity/internal/request/intake"
 )
 
 // A Role says what a column holds: a field's number, or one of the constants.
@@ -26,12 +29,23 @@ var namedRoles = map[string]Role{"id": ID, "type": Type, "time": Time, "hashed":
 type Column struct {
 	Name string // as in the file
 	Role Role
+	Form Form
 }
+
+// A Form says what a file tells of a column's values.
+type Form int
+
+// The forms.
+const (
+	Untyped Form = iota // text that may be a rendering of anything
+	String              // text that is meant as text
+	Number              // written as in JSON
+	Whole               // a Number that can have no fraction
+)
 
 // A Table describes the rows of a CSV or Parquet file.
 type Table struct {
 	Columns []Column
-	Typed   bool // the file has types, so its text is not a spreadsheet's rendering of something else
 	Padded  bool // the header has spaces around its names, so the cells have them too
 }
 
@@ -48,7 +62,8 @@ func (o Options) Ignores(name string) bool {
 	return slices.ContainsFunc(o.Ignore, func(ignored string) bool { return fieldName(ignored) == fieldName(name) })
 }
 
-func (o Options) role(name string) (role Role, known bool) {
+// Role says what a column of that name holds.
+func (o Options) Role(name string) (role Role, known bool) {
 	if o.Ignores(name) {
 		return Ignored, true
 	}
@@ -75,13 +90,26 @@ func (o Options) role(name string) (role Role, known bool) {
 	return Role(field), true
 }
 
+// Name is the reverse of Role.
+func (o Options) Name(role Role) string {
+	for name, named := range namedRoles {
+		if named == role {
+			return name
+		}
+	}
+	if role < 0 {
+		return ""
+	}
+	return o.Fields[role]
+}
+
 // columns gives each name its role. An unknown one is an error, so that a typo can't turn into a low count.
 func (o Options) columns(names []string) ([]Column, error) {
 	var columns []Column
 	var unknown []string
 	taken := map[Role]string{}
 	for i, name := range names {
-		role, known := o.role(name)
+		role, known := o.Role(name)
 		if !known {
 			unknown = append(unknown, name)
 		} else if role == Unnamed && i == 0 {
@@ -91,17 +119,30 @@ func (o Options) columns(names []string) ([]Column, error) {
 			return nil, fmt.Errorf("the columns %q and %q hold the same thing", other, name)
 		}
 		taken[role] = name
-		columns = append(columns, Column{name, role})
+		columns = append(columns, Column{Name: name, Role: role})
 	}
-	for _, required := range []string{"id", "type", "time"} {
-		if _, ok := taken[namedRoles[required]]; !ok {
-			return nil, fmt.Errorf("there is no column %q; the header must name id, type and time, or pass --column NAME=%s",
-				required, required)
-		}
-	}
-	if len(unknown) > 0 {
-		return nil, fmt.Errorf("the columns %q are not declared fields (%s); pass --column NAME=FIELD or --ignore NAME",
-			unknown, strings.Join(o.Fields, ", "))
+	if name := o.missing(slices.Collect(maps.Keys(taken))); name != "" {
+		return nil, fmt.Errorf("there is no column %q; the header must name id, type and time, or pass --column NAME=%[1]s", name)
+	} else if len(unknown) > 0 {
+		return nil, o.undeclared("the file has the columns", unknown)
 	}
 	return columns, nil
+}
+
+// missing names a column that every event needs, and that neither these roles nor the folders give.
+func (o Options) missing(roles []Role) string {
+	for _, name := range []string{"id", "type", "time"} {
+		if role := namedRoles[name]; !slices.Contains(roles, role) && !hasFolder(o.Folders, role) {
+			return name
+		}
+	}
+	return ""
+}
+
+func (o Options) undeclared(what string, names []string) error {
+	for i := range names {
+		names[i] = intake.Mention(names[i])
+	}
+	return fmt.Errorf("%s %q, which the cluster doesn't declare (it has %s); "+
+		"pass --column NAME=FIELD if that is a field under another name, or else --ignore NAME", what, names, strings.Join(o.Fields, ", "))
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// Cells says what a table's text leaves open. Errors never quote an identifier.
+// Cells says what a table's text leaves open. Errors never quote a cell.
 type Cells struct {
 	Null      []string // texts that mean "absent", besides the empty one
 	Trim      bool     // spaces around a value are not part of it
@@ -16,64 +16,82 @@ type Cells struct {
 	Verbatim  bool     // text that looks like an exporter's doing is a real value
 }
 
-var mangledNumber = regexp.MustCompile(`^(?:\d(?:[.,]\d+)?[eE]\+\d+|\d+\.0)$`)
+// A Column reads the cells of one column.
+type Column struct {
+	Cells
+	Name     string // by which an option names it
+	Exact    bool   // its values are compared as they are spelled
+	AsNumber bool   // its ids, keys or labels are numbers, so 43.00 is 43
+	Scaled   bool   // its amounts have a scale, so their point is a decimal point
+}
+
+var (
+	zeroFraction = regexp.MustCompile(`^(-?\d+)[.,]0+$`)
+	scientific   = regexp.MustCompile(`^-?\d(?:[.,]\d+[eE][+-]?|[eE][+-])\d{1,3}$`) // 1e5 may be hexadecimal
+)
 
 // Clean returns a cell's value, which is empty if it is absent.
-func (c *Cells) Clean(cell string) (string, error) {
+func (c *Column) Clean(cell string) (string, error) {
 	trimmed := strings.TrimSpace(cell)
-	if slices.Contains(c.Null, trimmed) {
+	switch {
+	case slices.Contains(c.Null, trimmed):
 		return "", nil
-	}
-	switch trimmed {
-	case `\N`, "NULL", "null", "(null)", "None", "NaN", "nan", "N/A", "n/a", "#N/A", "<NA>":
-		if !c.Verbatim {
-			return "", fmt.Errorf("%s may mean that there is no value; pass --null '%s' if so, or else --verbatim",
-				trimmed, trimmed)
+	case !c.Verbatim && standsForNothing(trimmed):
+		doubt := fmt.Sprintf("%s may mean that there is no value; pass --null '%[1]s' if so", trimmed)
+		if c.Exact {
+			doubt += fmt.Sprintf(", or --as-text %s if live events send it too", c.Name)
 		}
-	}
-	if c.Trim {
+		return "", errors.New(doubt)
+	case c.Trim:
 		return trimmed, nil
 	}
 	return cell, nil
 }
 
-// CheckExact vets a clean value that is taken as written, where any change makes it another id, key or label.
-func (c *Cells) CheckExact(value string) error {
-	switch {
-	case c.Verbatim || value == "":
-		return nil
-	case value != strings.TrimSpace(value):
-		return errors.New("the value has spaces around it; pass --trim to drop them, or --verbatim to keep them")
-	case strings.HasPrefix(value, `="`) || strings.HasPrefix(value, "'"):
-		return errors.New("the value is written as a spreadsheet's formula or quoted text; export it plainly, or pass --verbatim")
-	case value[0] <= '9' && strings.ContainsAny(value, ".+") && mangledNumber.MatchString(value):
-		return errors.New("the value was turned into a floating-point number and may have lost digits; export it as text, or pass --verbatim")
+// standsForNothing knows what common tools write in place of a missing value.
+func standsForNothing(text string) bool {
+	switch text {
+	case "NULL", "Null", "null", "(null)", "(NULL)", "<null>", "<NULL>", "[NULL]", "[null]", `\N`, `\\N`, "ᴺᵁᴸᴸ", // databases
+		"NA", "<NA>", "NaN", "nan", "-nan", "NAN", "NaT", ".", "?", // statistics and data frames
+		"None", "nil", "<nil>", "undefined", // languages
+		"N/A", "n/a", "-", "--", "(blank)", "#N/A", "#NULL!", "#VALUE!", "#REF!", "#NAME?", "#NUM!", "#DIV/0!", "#ERROR!": // spreadsheets
+		return true
 	}
-	return nil
+	return false
 }
 
-// Integer rewrites a clean value as plain digits where it can. It leaves other text for the caller to refuse.
-func (c *Cells) Integer(value string) (string, error) {
-	value = strings.TrimSpace(value)
-	if c.Thousands != "" && isGrouped(value, c.Thousands) {
-		return strings.ReplaceAll(value, c.Thousands, ""), nil
-	}
-	value = strings.TrimSuffix(value, ".0")
-	if value == "" || isDigits(value) {
+// Key reads a clean value of which any other spelling is another id, key or label.
+func (c *Column) Key(value string) (string, error) {
+	if value == "" || c.Verbatim && !c.AsNumber {
 		return value, nil
 	}
-	for _, separator := range []string{",", ".", " ", "'", "\u00a0", "\u202f"} {
-		if isGrouped(value, separator) {
-			return "", fmt.Errorf("%.40q is not a plain whole number; if %q separates thousands, pass it as --thousands",
-				value, separator)
-		}
+	switch {
+	case value != strings.TrimSpace(value):
+		return "", fmt.Errorf("the value has spaces around it; pass --trim, or --as-text %s if live events send them too", c.Name)
+	case strings.HasPrefix(value, `="`) || value[0] == '\'':
+		return "", errors.New("the value is written as a spreadsheet's formula or quoted text; export it plainly")
+	case value[0] > '9' || isDigits(value) || strings.Trim(value, "0123456789.,eE+-"+c.Thousands) != "":
+		return value, nil
 	}
-	return value, nil
+	return c.numericKey(value)
 }
 
-// isGrouped recognises 1,234 and -12,345,678.
-func isGrouped(value, separator string) bool {
-	groups := strings.Split(strings.TrimPrefix(value, "-"), separator)
-	return len(groups) > 1 && len(groups[0]) <= 3 && isDigits(groups[0]) && groups[0][0] != '0' &&
-		!slices.ContainsFunc(groups[1:], func(group string) bool { return len(group) != 3 || !isDigits(group) })
+func (c *Column) numericKey(value string) (string, error) {
+	plain, _ := ungroup(value, c.Thousands)
+	if whole := zeroFraction.FindStringSubmatch(plain); whole != nil {
+		plain = whole[1]
+	}
+	_, commas := ungroup(value, ",")
+	_, points := ungroup(value, ".") // 1.234 alone is no sign of a number: versions and addresses look like it
+	switch {
+	case scientific.MatchString(value):
+		return "", errors.New("the value was turned into a floating-point number and may have lost digits; export it as text")
+	case c.Thousands == "" && (commas || points && plain != value):
+		return "", fmt.Errorf("the value may be a number with marks; pass --as-number %s and the file's --thousands mark, "+
+			"or --as-text %[1]s if live events send the marks too", c.Name)
+	case plain != value && !c.AsNumber:
+		return "", fmt.Errorf("the value may be a number with marks; pass --as-number %s to read 43.00 as 43, "+
+			"or --as-text %[1]s if live events send the marks too", c.Name)
+	}
+	return plain, nil
 }

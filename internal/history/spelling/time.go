@@ -19,18 +19,20 @@ type Times struct {
 	Unit      string         // "s", "ms", "us" or "ns", for numbers; empty means "ms"
 }
 
-// Numbers outside this range, from 1973 to 5138, are in another unit than they were read in.
-const earliestNumber, latestNumber = 1e11, 1e14
+// Numbers outside this range, from 2001 to 2286, are in another unit than they were read in, or are dates without marks.
+const earliestNumber, latestNumber = 1e12, 1e13
 
 var (
 	// digitsToMillis says how far the decimal point moves to the right.
 	digitsToMillis = map[string]int{"s": 3, "": 0, "ms": 0, "us": -3, "ns": -6}
 
 	zoneSuffix  = regexp.MustCompile(`(?: ?(?:Z|UTC|GMT)|(?: ?(?:UTC|GMT))? ?([+-])([01]\d|2[0-3])(?::?([0-5]\d))?(?: [A-Z]{3,5})?)$`)
+	compactDate = regexp.MustCompile(`^(?:19|20)\d\d(?:0[1-9]|1[0-2])[0-3]\d(?:\d\d|\d{4}|\d{6}|\d{9})?$`)
 	dayAndMonth = regexp.MustCompile(`^\d\d?[./-]\d\d?[./-]\d\d`)
 
-	plainLayouts = layouts("2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2 January 2006", "2-Jan-2006",
-		"Jan 2, 2006", "January 2, 2006", "Jan 2 2006", "Mon, 2 Jan 2006", "Mon Jan 2 2006")
+	plainLayouts = append(layouts("2006-1-2", "2006/1/2", "2006.1.2", "20060102", "2 Jan 2006", "2 January 2006", "2-Jan-2006",
+		"Jan 2, 2006", "January 2, 2006", "Jan 2 2006", "Mon, 2 Jan 2006", "Mon Jan 2 2006"),
+		"20060102150405", "200601021504", "20060102 150405")
 	orderedLayouts = map[string][]string{
 		"dmy": layouts("2/1/2006", "2.1.2006", "2-1-2006"),
 		"mdy": layouts("1/2/2006", "1.2.2006", "1-2-2006"),
@@ -66,27 +68,49 @@ func (p *TimeParser) Parse(text string) (time.Time, error) {
 		return time.Time{}, errors.New("time is required")
 	}
 	if whole, fraction, _ := strings.Cut(text, "."); isDigits(whole) && (fraction == "" || isDigits(fraction)) {
-		return p.parseNumber(whole, fraction)
+		return p.parseNumber(text, whole, fraction)
 	}
 	if strings.HasSuffix(text, "Z") {
 		if at, err := time.Parse(time.RFC3339, text); err == nil {
 			return at, nil
 		}
 	}
+	return p.parseDate(text)
+}
+
+func (p *TimeParser) parseDate(text string) (time.Time, error) {
 	at, err := p.parseText(text)
 	if err != nil {
-		return time.Time{}, fmt.Errorf("time %.40q %w", text, err)
+		return time.Time{}, fmt.Errorf("time %w", err)
 	}
 	return at, nil
 }
 
-func (p *TimeParser) parseNumber(whole, fraction string) (time.Time, error) {
-	digits := whole + fraction + "000"
-	millis, err := strconv.ParseInt(digits[:max(0, len(whole)+digitsToMillis[p.Unit])], 10, 64)
-	if err != nil || millis < earliestNumber || millis > latestNumber {
-		return time.Time{}, fmt.Errorf("time %.40q is too small or large for a Unix time in this unit; pass --time-unit s, ms, us or ns", whole)
+// parseNumber reads a Unix time or a date such as 20270105100000. No unit gives a recent time as many digits as that has.
+func (p *TimeParser) parseNumber(text, whole, fraction string) (time.Time, error) {
+	if millis, fits := unixMillis(whole, fraction, p.Unit); fits {
+		return time.UnixMilli(millis), nil
 	}
-	return time.UnixMilli(millis), nil
+	if compactDate.MatchString(whole) {
+		if seconds := len("20060102150405"); len(whole) > seconds {
+			text = whole[:seconds] + "." + whole[seconds:]
+		} else if strings.Trim(fraction, "0") == "" {
+			text = whole
+		}
+		return p.parseDate(text)
+	}
+	for _, unit := range []string{"s", "ms", "us", "ns"} {
+		if millis, fits := unixMillis(whole, fraction, unit); fits && millis < time.Now().AddDate(1, 0, 0).UnixMilli() {
+			return time.Time{}, fmt.Errorf("time is too small or large for its unit; if it is a Unix time, pass --time-unit %s", unit)
+		}
+	}
+	return time.Time{}, errors.New("time is a number, but neither a Unix time since 2001 nor a date and time such as 20270105100000")
+}
+
+func unixMillis(whole, fraction, unit string) (millis int64, fits bool) {
+	digits := whole + fraction + "000"
+	millis, err := strconv.ParseInt(digits[:max(0, len(whole)+digitsToMillis[unit])], 10, 64)
+	return millis, err == nil && whole[0] != '0' && earliestNumber <= millis && millis < latestNumber
 }
 
 func (p *TimeParser) parseText(text string) (time.Time, error) {

@@ -1,0 +1,54 @@
+package source
+
+import (
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// noPartition is the value of the folder for rows that have none.
+const noPartition = "__HIVE_DEFAULT_PARTITION__"
+
+// calendar has the usual names of folders that only repeat a part of the time.
+var calendar = []string{"year", "month", "day", "hour", "minute", "date", "dt", "ds"}
+
+// A Folder is a column that a partitioned table keeps in the path, as in outcome=declined/part-0.parquet.
+type Folder struct {
+	Column
+	Value string
+}
+
+// folders returns the columns in a file's path. Of two with one role, the inner counts.
+func (o Options) folders(path string) (found []Folder, err error) {
+	if path == Stdin {
+		return nil, nil
+	} else if path, err = filepath.Abs(path); err != nil {
+		return nil, err
+	}
+	for _, folder := range slices.Backward(strings.Split(filepath.Dir(path), string(filepath.Separator))) {
+		name, value, isColumn := strings.Cut(folder, "=")
+		name, value = unescape(name), unescape(value)
+		role, known := o.Role(name)
+		switch {
+		case !isColumn || !known && slices.Contains(calendar, fold(name)):
+		case !known:
+			return nil, o.undeclared("a folder of the path stands for the column", []string{name})
+		case role != Ignored && role != Unnamed && value != noPartition && !hasFolder(found, role):
+			found = append(found, Folder{Column{Name: name, Role: role}, value})
+		}
+	}
+	return found, nil
+}
+
+// unescape undoes the %2F with which writers keep a value inside one folder's name. A lone % stands for itself.
+func unescape(text string) string {
+	if plain, err := url.PathUnescape(text); err == nil {
+		return plain
+	}
+	return text
+}
+
+func hasFolder(folders []Folder, role Role) bool {
+	return slices.ContainsFunc(folders, func(f Folder) bool { return f.Role == role })
+}

@@ -1,0 +1,120 @@
+package source
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+)
+
+// An Input is a file or a pipe that can be read from its start twice: for a look at it, and for good.
+type Input struct {
+	Path string
+
+	held  *os.File // standard input or a named pipe; a file is opened anew each time
+	start int64    // of standard input that is a file
+	seen  *spool   // what a look has taken from a pipe
+}
+
+// Look opens the input for a reading that Open can repeat.
+func (in *Input) Look(o Options) (*File, error) { return in.open(o, true) }
+
+// Open tells the input's format and compression from its content, and reads its header.
+func (in *Input) Open(o Options) (*File, error) { return in.open(o, false) }
+
+func (in *Input) open(o Options, looking bool) (_ *File, err error) {
+	f := &File{}
+	defer func() {
+		if err != nil {
+			f.Close()
+			err = fmt.Errorf("%s: %w", in.Path, err)
+		}
+	}()
+	if o.Folders, err = o.folders(in.Path); err != nil {
+		return nil, err
+	}
+	raw, err := in.rewind(f, looking)
+	if err != nil {
+		return nil, err
+	}
+	f.folders = o.Folders
+	f.rows, err = f.detect(raw, o)
+	return f, err
+}
+
+// rewind returns the input's bytes from their start, and gives f what it must close.
+func (in *Input) rewind(f *File, looking bool) (io.Reader, error) {
+	switch {
+	case in.seen != nil:
+		f.closers = append(f.closers, in.seen.file, in.held)
+		return io.MultiReader(in.seen.reader(), in.held), nil
+	case in.held != nil:
+		_, err := in.held.Seek(in.start, io.SeekStart)
+		return in.held, err
+	}
+	file := os.Stdin
+	var err error
+	if in.Path != Stdin {
+		if file, err = os.Open(in.Path); err != nil {
+			return nil, errors.Unwrap(err) // the caller adds the path
+		}
+	}
+	info, err := file.Stat()
+	switch {
+	case err == nil && looking && !info.Mode().IsRegular():
+		in.held = file
+		if in.seen, err = newSpool(); err != nil {
+			return nil, err
+		}
+		return io.TeeReader(file, in.seen), nil
+	case err == nil && looking && in.Path == Stdin:
+		in.held = file
+		in.start, err = file.Seek(0, io.SeekCurrent)
+	case in.Path != Stdin:
+		f.closers = append(f.closers, file)
+	}
+	return file, err
+}
+
+// A spool keeps bytes in a temporary file without a name. They may be raw identifiers, so they are encrypted under a key
+// that only this process has.
+type spool struct {
+	file    *os.File
+	key     cipher.Block
+	writing cipher.Stream
+	size    int64
+}
+
+func newSpool() (*spool, error) {
+	secret := make([]byte, 32)
+	_, _ = rand.Read(secret)        // it never fails
+	key, _ := aes.NewCipher(secret) // nor does this, with a key of that size
+	file, err := os.CreateTemp("", "velocity-import-")
+	if err != nil {
+		return nil, spoolError(err)
+	}
+	s := &spool{file: file, key: key}
+	s.writing = s.stream()
+	return s, os.Remove(file.Name())
+}
+
+func spoolError(err error) error {
+	return fmt.Errorf("a pipe waits in $TMPDIR while its amounts are checked: %w", err)
+}
+
+func (s *spool) stream() cipher.Stream { return cipher.NewCTR(s.key, make([]byte, aes.BlockSize)) }
+
+func (s *spool) Write(p []byte) (int, error) {
+	n, err := cipher.StreamWriter{S: s.writing, W: s.file}.Write(p)
+	if s.size += int64(n); err != nil {
+		return n, spoolError(err)
+	}
+	return n, nil
+}
+
+func (s *spool) reader() io.Reader {
+	return cipher.StreamReader{S: s.stream(), R: io.NewSectionReader(s.file, 0, s.size)}
+}
