@@ -147,8 +147,10 @@ func surveyCell(c *column, cell string) error {
 	return checkWhole(c.cells.Name, value)
 }
 
+// checkWhole looks past signs, brackets and currencies: $19.99 is a bad value, but tells as much of its column.
 func checkWhole(field, value string) error {
-	if amount, isNumber := intake.ParseDecimal(strings.TrimSpace(value)); !isNumber || amount.IsWhole() {
+	value = strings.TrimFunc(value, func(c rune) bool { return c != '.' && (c < '0' || c > '9') })
+	if amount, isNumber := intake.ParseDecimal(value); !isNumber || amount.IsWhole() {
 		return nil
 	}
 	return fmt.Errorf("%s has a fraction, so the whole column may be in a larger unit than live events send. "+

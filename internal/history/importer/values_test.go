@@ -124,6 +124,7 @@ func TestDoubtfulValuesStoreNothing(t *testing.T) {
 		{content: cards + "a,auth,NOW,43.00\n", want: "--as-number card"},
 		{content: cards + "a,auth,NOW,1.0E7\n", want: "may have lost digits"},
 		{content: amounts + "b,auth,NOW,19.99\n", want: "part:3: amount has a fraction"},
+		{content: amounts + "b,auth,NOW,($19.99)\n", want: "--scale amount=N"},
 		{content: amounts + "b,refund,never,\"19,99\"\n", want: "--scale amount=N"},
 		{content: amounts + "b,auth,NOW,\"1,299.50\"\n", want: "--thousands"},
 		{content: amounts + "b,auth,NOW,250.000\nc,auth,NOW,1250.000\n", reading: germanPoints, want: "can't be --thousands"},

@@ -86,7 +86,10 @@ func (r *Request) setInteger(number uint8, f *Field) flaw {
 }
 
 func parseWhole(text string) (_ int64, ok bool) {
-	if d, ok := ParseDecimal(text); ok {
+	if _, rest := cutDigits(text); rest == "" { // the usual case, and quicker
+		value, err := strconv.ParseInt(text, 10, 64)
+		return value, err == nil
+	} else if d, ok := ParseDecimal(text); ok {
 		return d.Int64()
 	}
 	return 0, false

@@ -30,12 +30,13 @@ func hostBehind(addr netip.Addr) netip.Addr {
 	all := addr.As16()
 	last := [4]byte(all[12:])
 	switch {
+	case teredo.Contains(addr):
+		return netip.AddrFrom4([4]byte{^last[0], ^last[1], ^last[2], ^last[3]})
+	case all[0] != 0: // in none of the other ranges, as is usual
 	case nat64.Contains(addr), translated.Contains(addr),
 		compatible.Contains(addr) && last[0] != 0,                 // not :: or ::1
 		localNAT64.Contains(addr) && last[1]|last[2]|last[3] != 0: // under a prefix shorter than /96, these are zero
 		return netip.AddrFrom4(last)
-	case teredo.Contains(addr):
-		return netip.AddrFrom4([4]byte{^last[0], ^last[1], ^last[2], ^last[3]})
 	}
 	return addr
 }
