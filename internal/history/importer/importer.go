@@ -113,7 +113,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	defer cancel()
 	if book.resumed == 0 { // or else the same files have passed it
 		if err := r.survey(ctx); err != nil {
-			return Report{}, err
+			return Report{}, fmt.Errorf("%w\nNothing was loaded", err)
 		}
 	}
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
@@ -269,14 +269,9 @@ var errInterrupted = errors.New("the import was interrupted")
 func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) error {
 	reported, droppedTypes := time.Now(), int64(0)
 	for {
-		j := nextFinished(ctx, ordered)
-		switch {
-		case ctx.Err() != nil:
-			return errInterrupted
-		case j == nil:
-			return nil
-		case j.err != nil:
-			return j.err
+		j, err := nextFinished(ctx, ordered)
+		if j == nil {
+			return err
 		}
 		for _, note := range j.notes { // at once, so that few events arrive before their tombstones
 			note.Gaps = r.withTimeSinceExport(note.Gaps, j.origin)
@@ -299,17 +294,21 @@ func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) er
 	}
 }
 
-// nextFinished waits for the next job to finish. It returns nil after the last, or once ctx has ended.
-func nextFinished(ctx context.Context, ordered <-chan *job) *job {
+// nextFinished waits for the next job to finish. It returns none after the last, if that job failed, or once ctx has ended.
+func nextFinished(ctx context.Context, ordered <-chan *job) (j *job, _ error) {
 	select {
-	case j := <-ordered:
+	case j = <-ordered:
 		if j != nil {
 			<-j.done
 		}
-		return j
 	case <-ctx.Done():
-		return nil
 	}
+	if ctx.Err() != nil {
+		return nil, errInterrupted
+	} else if j != nil && j.err != nil {
+		return nil, j.err
+	}
+	return j, nil
 }
 
 func (r *run) report(totals Totals, bytesRead int64) {

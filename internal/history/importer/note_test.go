@@ -91,13 +91,16 @@ func expiredRow() string {
 	return fmt.Sprintf("id,type,time\nold,auth,%d\n", time.Now().UnixMilli()-60*feature.Day)
 }
 
+// foreignExport stops an import once its turn comes.
+var foreignExport = "id,type,time,hashed\na,auth," + stamp + ",another-secret\n"
+
 func lacksAuths(c *historytest.Cluster) bool {
 	return c.Map.Features.Gaps(time.Now().UnixMilli(), false).Types["auth"] != 0
 }
 
 func TestAnImportThatStopsNotesWhatItHasLeftOut(t *testing.T) {
 	c := historytest.Start(t, "secret")
-	report, err := Run(t.Context(), optionsFor(t, c, expiredRow(), "id,type,time,hashed\na,auth,"+stamp+",another-secret\n"))
+	report, err := Run(t.Context(), optionsFor(t, c, expiredRow(), foreignExport))
 	if err == nil || report.Expired != 1 || !lacksAuths(c) {
 		t.Errorf("got %+v, %v, and %+v", report.Totals, err, c.Map.Features.Additions)
 	}
@@ -105,7 +108,7 @@ func TestAnImportThatStopsNotesWhatItHasLeftOut(t *testing.T) {
 
 func TestARestoreThatStopsLeavesTheGapSinceTheBackup(t *testing.T) {
 	restored := historytest.Start(t, "secret")
-	o := optionsFor(t, restored, backUp(t, historytest.Start(t, "secret"), export.JSONLines), "id,type,time\n\"a,auth,\nb,auth,\n")
+	o := optionsFor(t, restored, backUp(t, historytest.Start(t, "secret"), export.JSONLines), foreignExport)
 	o.Complete = true
 	if _, err := Run(t.Context(), o); err == nil || restored.Map.Features.Feature("card_auths_1h").Whole(time.Now().UnixMilli()) {
 		t.Errorf("got %v, and %+v", err, restored.Map.Features.Additions)

@@ -31,14 +31,9 @@ func (r *run) survey(ctx context.Context) error {
 	go r.startSurveys(ctx, ordered)
 	reported, rows := time.Now(), make([]int64, len(r.inputs))
 	for {
-		j := nextFinished(ctx, ordered)
-		switch {
-		case ctx.Err() != nil:
-			return errInterrupted
-		case j == nil:
-			return nil
-		case j.err != nil:
-			return fmt.Errorf("%w\nNothing was loaded", j.err)
+		j, err := nextFinished(ctx, ordered)
+		if j == nil {
+			return err
 		}
 		rows[j.at.File] += j.totals.Rows
 		if r.Surveying != nil && time.Since(reported) >= reportEvery {

@@ -12,7 +12,7 @@ var (
 	localNAT64 = netip.MustParsePrefix("64:ff9b:1::/48")
 	translated = netip.MustParsePrefix("::ffff:0:0:0/96")
 	compatible = netip.MustParsePrefix("::/96")
-	teredo     = netip.MustParsePrefix("2001::/32")
+	teredo     = [4]byte{0x20, 0x01} // 2001::/32
 )
 
 func networkOf(addr netip.Addr, network *feature.Field) netip.Prefix {
@@ -30,7 +30,7 @@ func hostBehind(addr netip.Addr) netip.Addr {
 	all := addr.As16()
 	last := [4]byte(all[12:])
 	switch {
-	case teredo.Contains(addr):
+	case [4]byte(all[:4]) == teredo:
 		return netip.AddrFrom4([4]byte{^last[0], ^last[1], ^last[2], ^last[3]})
 	case all[0] != 0: // in none of the other ranges, as is usual
 	case nat64.Contains(addr), translated.Contains(addr),
