@@ -2,6 +2,7 @@
 //
 // A Conn is one connection, and a Link keeps one open to a node. Neither ever makes a sender wait:
 // a connection that falls behind or goes silent is closed and its frames are lost, so the protocols above resend.
+// A node's loop can take a connection over (onloop.go), and a Prompt is a Link whose connections it does.
 // docs/formats/link.md gives the bytes.
 package link
 
@@ -45,6 +46,7 @@ type Conn struct {
 	writing bool // some goroutine has the turn to write, and will see the queue
 	err     error
 	watch   watch
+	timer   *time.Timer // of the next check; nil if there is none
 }
 
 func newConn(socket *Socket, stream net.Conn, secure bool) *Conn {
@@ -58,7 +60,7 @@ func (c *Conn) start() error {
 	c.socket.takeOver()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.watch.timer = time.AfterFunc(checkEvery, c.check)
+	c.timer = time.AfterFunc(checkEvery, c.check)
 	return c.socket.SetDeadline(time.Time{})
 }
 
@@ -76,18 +78,27 @@ func (c *Conn) Send(frame []byte) {
 func (c *Conn) Queue(frame []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case c.err != nil:
-	case len(frame) > MaxFrame:
-		c.failLocked(ErrFrameTooLarge)
-	case len(c.queue)+len(frame) > MaxBacklog:
-		c.failLocked(ErrBacklog)
-	default:
-		c.queue = appendFrame(c.queue, frame)
-		if len(frame) > 0 {
-			c.awaiting.Store(true)
-		}
+	if err := checkRoom(len(c.queue), frame); err != nil {
+		c.failLocked(err)
 	}
+	if c.err != nil {
+		return
+	}
+	c.queue = appendFrame(c.queue, frame)
+	if len(frame) > 0 {
+		c.awaiting.Store(true)
+	}
+}
+
+// checkRoom says why a frame can't follow so many unwritten bytes.
+func checkRoom(unwritten int, frame []byte) error {
+	switch {
+	case len(frame) > MaxFrame:
+		return ErrFrameTooLarge
+	case unwritten+len(frame) > MaxBacklog:
+		return ErrBacklog
+	}
+	return nil
 }
 
 // Flush writes what the kernel takes at once. Only what is left needs another goroutine.
@@ -193,9 +204,7 @@ func (c *Conn) failLocked(err error) {
 		return
 	}
 	c.err, c.queue = err, nil
-	if c.watch.timer != nil {
-		c.watch.timer.Stop()
-	}
+	c.timer = nil
 	// Closing waits for reads and writes to notice, and a sender must not.
 	go func() { _ = c.socket.Close() }()
 }

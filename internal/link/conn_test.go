@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/velocity/internal/must"
 )
@@ -74,10 +73,7 @@ func TestAFrameIsAnsweredByAKeepAliveAndItsAbsenceIsNoticed(t *testing.T) {
 		if frame, err := accepted.reader.next(MaxFrame); err != nil || len(frame) != 0 {
 			t.Fatalf("the answer was %q, error %v", frame, err)
 		}
-		dialled.mu.Lock()
-		dialled.watch.timer.Stop()
-		dialled.watch.timer = time.NewTimer(patience) // no more keep-alives, as from a paused process
-		dialled.mu.Unlock()
+		dialled.stopWatching() // no more keep-alives, as from a paused process
 		accepted.Send([]byte("second"))
 		if _, ended := collect(accepted); !errors.Is(receive(t, ended), ErrSilent) {
 			t.Error("the connection ended for another reason")

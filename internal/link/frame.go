@@ -33,15 +33,32 @@ type frameReader struct {
 
 // next returns a frame of at most limit bytes, which is valid until the following call.
 func (r *frameReader) next(limit int) ([]byte, error) {
-	if err := r.fill(headerSize); err != nil {
-		return nil, err
+	for {
+		frame, need, err := r.cut(limit)
+		if need == 0 {
+			return frame, err
+		}
+		if err := r.fill(need); err != nil {
+			return nil, err
+		}
 	}
-	size := binary.LittleEndian.Uint32(r.buffer[r.start:])
+}
+
+// cut is next without reading. If no whole frame has arrived, it returns how many unread bytes it needs.
+func (r *frameReader) cut(limit int) (frame []byte, need int, err error) {
+	unread := r.buffer[r.start:r.end]
+	if len(unread) < headerSize {
+		return nil, headerSize, nil
+	}
+	size := binary.LittleEndian.Uint32(unread)
 	if int64(size) > int64(limit) {
-		return nil, ErrFrameTooLarge
+		return nil, 0, ErrFrameTooLarge
 	}
-	r.start += headerSize
-	return r.take(int(size))
+	if need = headerSize + int(size); len(unread) < need {
+		return nil, need, nil
+	}
+	r.start += need
+	return unread[headerSize:need:need], 0, nil
 }
 
 func (r *frameReader) take(n int) ([]byte, error) {

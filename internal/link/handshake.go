@@ -16,7 +16,7 @@ import (
 // A dialer opens with a preamble: Magic, the version and its own node id, each of the last two a little-endian uint16.
 const (
 	Magic        = "\xa7VLK"
-	Version      = 5
+	Version      = 6
 	SenderOffset = 6
 	PreambleSize = 8
 )
@@ -31,9 +31,10 @@ var ErrRefused = errors.New("refused")
 
 // A Hello says who is dialling, and whom it expects to reach. A caller that knows nothing yet sends only its token.
 type Hello struct {
-	From        cluster.NodeID `json:"-"`              // the node whose process dials, or zero
-	Peer        bool           `json:"peer,omitempty"` // replicas' traffic, as opposed to requests
-	Name        string         `json:"name,omitempty"` // a peer's
+	From        cluster.NodeID `json:"-"`                // the node whose process dials, or zero
+	Peer        bool           `json:"peer,omitempty"`   // replicas' traffic, as opposed to requests
+	Prompt      bool           `json:"prompt,omitempty"` // a peer's link for small frames, which the loop reads
+	Name        string         `json:"name,omitempty"`   // a peer's
 	To          cluster.NodeID `json:"to,omitempty"`
 	Cluster     string         `json:"cluster,omitempty"`
 	Fingerprint string         `json:"fingerprint,omitempty"`

@@ -31,24 +31,37 @@ type Config struct {
 
 // A Link keeps a connection to one node. It dials at the first frame, and again whenever the connection fails.
 type Link struct {
-	config Config
-	ctx    context.Context
-	cancel context.CancelFunc
-	hurry  chan struct{}
-	done   sync.WaitGroup
+	config  Config
+	receive func(*Conn) error // until the connection ends
+	ctx     context.Context
+	cancel  context.CancelFunc
+	hurry   chan struct{}
+	done    sync.WaitGroup
 
 	mu      sync.Mutex
 	running bool
 	used    bool // since the last check for idleness
 	conn    *Conn
-	waiting [][]byte // sent while there was no connection; dropped when a dial fails
-	bytes   int      // in waiting
+	waiting backlog
+}
+
+// A backlog is the frames that were sent while there was no connection. They are dropped when a dial fails.
+type backlog struct {
+	frames [][]byte
+	bytes  int
+}
+
+func (b *backlog) keep(frame []byte) {
+	if b.bytes < maxWaiting {
+		b.frames, b.bytes = append(b.frames, slices.Clone(frame)), b.bytes+len(frame)
+	}
 }
 
 // New returns a link that hasn't dialled yet.
 func New(config Config) *Link {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Link{config: config, ctx: ctx, cancel: cancel, hurry: make(chan struct{}, 1)}
+	receive := func(conn *Conn) error { return conn.Receive(config.Receive) }
+	return &Link{config: config, receive: receive, ctx: ctx, cancel: cancel, hurry: make(chan struct{}, 1)}
 }
 
 // Send copies a frame and starts writing it. It never blocks, and the frame may be lost.
@@ -79,13 +92,17 @@ func (l *Link) Flush() {
 func (l *Link) Connect() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.hurryLocked()
+	l.startLocked()
+}
+
+func (l *Link) hurryLocked() {
 	if l.running && l.conn == nil {
 		select {
 		case l.hurry <- struct{}{}:
 		default:
 		}
 	}
-	l.startLocked()
 }
 
 // Close ends the link, and waits for any call of Receive or Changed to return.
@@ -100,8 +117,8 @@ func (l *Link) connOrKeep(frame []byte) *Conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.used = true
-	if l.conn == nil && l.bytes < maxWaiting {
-		l.waiting, l.bytes = append(l.waiting, slices.Clone(frame)), l.bytes+len(frame)
+	if l.conn == nil {
+		l.waiting.keep(frame)
 		l.startLocked()
 	}
 	return l.conn
@@ -178,7 +195,7 @@ func (l *Link) serve(conn *Conn) error {
 	if l.config.IdleAfter > 0 {
 		l.done.Go(func() { l.closeWhenIdle(ctx, conn) })
 	}
-	err := conn.Receive(l.config.Receive)
+	err := l.receive(conn)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -186,7 +203,7 @@ func (l *Link) serve(conn *Conn) error {
 		return err
 	}
 	l.running = false
-	if len(l.waiting) > 0 {
+	if len(l.waiting.frames) > 0 {
 		l.startLocked()
 	}
 	return nil
@@ -197,12 +214,12 @@ func (l *Link) use(conn *Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if conn != nil {
-		for _, frame := range l.waiting {
+		for _, frame := range l.waiting.frames {
 			conn.Queue(frame)
 		}
 		conn.Flush()
 	}
-	l.conn, l.waiting, l.bytes = conn, nil, 0
+	l.conn, l.waiting = conn, backlog{}
 }
 
 func (l *Link) closeWhenIdle(ctx context.Context, conn *Conn) {

@@ -3,6 +3,9 @@ package link
 import (
 	"net"
 	"sync"
+	"syscall"
+
+	"example.com/velocity/internal/machine/descriptor"
 )
 
 // A Socket is a TCP connection that can carry a link, bare or under TLS.
@@ -14,6 +17,7 @@ type Socket struct {
 	mu         sync.Mutex
 	collecting bool
 	records    []byte
+	closeOwner func() // set once the connection has been handed over
 }
 
 // NewSocket wraps a connection. Until a link takes it over, it behaves as conn does.
@@ -47,4 +51,29 @@ func (s *Socket) takeRecords(spare []byte) []byte {
 	records := s.records
 	s.records = spare[:0]
 	return records
+}
+
+// handOver takes a TCP connection out of Go's poller and gives it to an owner, whom Close then tells.
+func (s *Socket) handOver(give func(descriptor.Socket), closeOwner func()) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fd, err := descriptor.Duplicate(s.Conn.(syscall.Conn))
+	if err != nil {
+		return err
+	}
+	_ = s.Conn.Close()
+	s.closeOwner = closeOwner
+	give(fd)
+	return nil
+}
+
+// Close closes the connection, whoever has it.
+func (s *Socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closeOwner == nil {
+		return s.Conn.Close()
+	}
+	s.closeOwner()
+	return nil
 }

@@ -23,7 +23,6 @@ type activity struct {
 
 // A watch remembers a connection's counters from one check to the next.
 type watch struct {
-	timer                              *time.Timer
 	reads, writes                      uint64
 	silent, unanswered, quiet, stalled int // checks in a row
 }
@@ -61,15 +60,23 @@ func untilNextCheck() time.Duration {
 // check closes a connection that makes no progress, and keeps a quiet one alive.
 func (c *Conn) check() {
 	c.mu.Lock()
+	if c.timer == nil {
+		c.mu.Unlock()
+		return
+	}
+	c.timer.Reset(untilNextCheck())
 	keepAlive, err := c.watch.observe(activity{c.reads.Load(), c.writes.Load(), c.writing, c.awaiting.Load(), c.owing.Load()})
 	if err != nil {
 		c.failLocked(err)
-	}
-	if c.err == nil {
-		c.watch.timer.Reset(untilNextCheck())
 	}
 	c.mu.Unlock()
 	if keepAlive {
 		c.Send(nil)
 	}
+}
+
+func (c *Conn) stopWatching() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.timer = nil
 }

@@ -42,7 +42,10 @@ type Config struct {
 	// Map is the first map. A newer one on disk or from a peer replaces it.
 	Map *cluster.Map
 	// Send sends a frame to a peer. It must copy the frame, must not block, and may drop it.
-	Send       func(to cluster.NodeID, frame []byte)
+	Send func(to cluster.NodeID, frame []byte)
+	// SendPrompt is Send for a small frame that mustn't wait behind large ones. It is called on the loop.
+	// Such frames arrive in order, except that a connection's last ones may be lost, or overtaken by the next one's.
+	SendPrompt func(to cluster.NodeID, frame []byte)
 	MapChanged func(*cluster.Map)
 	// Marker is the cluster's, and recognises erased identifiers.
 	Marker event.Marker
@@ -85,6 +88,7 @@ type Node struct {
 	steering    steering
 	meter       meter
 	purge       purge
+	prompts     uint64 // frames received
 	longJob     atomic.Bool
 	pacer       consensus.Pacer
 

@@ -108,6 +108,12 @@ func (n *Node) Receive(from cluster.NodeID, frame []byte) {
 	}
 }
 
+// ReceivePrompt takes a frame of a peer's SendPrompt on the loop, and has finished with it on return.
+func (n *Node) ReceivePrompt(_ cluster.NodeID, _ []byte) { n.prompts++ }
+
+// PromptFrames counts the calls of ReceivePrompt.
+func (n *Node) PromptFrames() uint64 { return n.prompts }
+
 func (n *Node) receiveItem(from cluster.NodeID, item codec.Reader) error {
 	switch item.Byte() {
 	case shardItem:

@@ -1,32 +1,47 @@
 package node
 
 import (
+	"bytes"
+
 	"example.com/velocity/internal/disk/wal"
 	"example.com/velocity/internal/request/wire"
 	"example.com/velocity/internal/shard"
 )
 
-// A Session serves one coordinator's connection. This is the request path: the connection's goroutine appends the
+// A Session serves one coordinator's connection. This is the request path: the loop appends the
 // frame's events to the write-ahead log and calls each replica meanwhile, and the reply leaves once both are done.
 type Session struct {
 	node     *Node
 	send     func(frame []byte)
 	mayWrite bool
+	ended    bool
 
 	receipts *shard.Receipts
 	mapSent  uint64
 }
 
-// NewSession starts a session. send must copy the frame, and must not block.
+// NewSession starts a session. send is called on the loop, must copy the frame, and must not block.
 func (n *Node) NewSession(send func(frame []byte), mayWrite bool) *Session {
-	return &Session{node: n, send: send, mayWrite: mayWrite, receipts: new(shard.Receipts)}
+	s := &Session{node: n, mayWrite: mayWrite, receipts: new(shard.Receipts)}
+	s.send = func(frame []byte) { // jobs reply too
+		frame = bytes.Clone(frame)
+		n.config.Host.After(0, func() {
+			if !s.ended {
+				send(frame)
+			}
+		})
+	}
+	return s
 }
 
-// Handle serves a frame, and keeps it. Calls must not overlap. After an error the connection must be closed.
+// End says that the connection has closed. Nothing is sent after it, and Handle isn't called again.
+func (s *Session) End() { s.ended = true }
+
+// Handle serves a frame, and has finished with it on return. After an error the connection must be closed.
 func (s *Session) Handle(frame []byte) error {
 	t, _ := tours.Get().(*tour)
 	defer tours.Put(t)
-	if err := t.request.Decode(frame); err != nil {
+	if err := t.request.Decode(bytes.Clone(frame)); err != nil {
 		return err
 	}
 	for _, number := range t.request.Confirmed {

@@ -1,11 +1,9 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/link"
@@ -28,26 +26,17 @@ func (s *server) serveLink(c *connection) {
 	if s.view.Load().Large() {
 		conn.ExpectGaps()
 	}
-	if hello.Peer {
+	in := incoming{s, hello}
+	switch {
+	case !hello.Peer:
+		err = conn.ServeOn(s.loop, in.coordinator(func() security.Role { return s.identify(c, hello.Token).Role }))
+	case hello.Prompt:
+		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return promptPeer{in} })
+	default:
 		s.peers.heardFrom(hello.From)
-		err = s.receive(conn, hello, func(frame []byte) error {
-			s.node.Receive(hello.From, frame)
-			return nil
-		})
-	} else {
-		err = s.serveCoordinator(conn, hello, func() security.Role { return s.identify(c, hello.Token).Role })
+		err = in.receiveBulk(conn)
 	}
 	s.Log.Debug("an incoming link ended", "from", c.RemoteAddr().String(), "error", err)
-}
-
-// receive ends a link that was admitted before this node learned its cluster's id, if the dialer's is another.
-func (s *server) receive(conn *link.Conn, hello *link.Hello, handle func(frame []byte) error) error {
-	return conn.Receive(func(frame []byte) error {
-		if !s.view.Load().MayBe(hello.ClusterID) {
-			return cluster.ErrAnother
-		}
-		return handle(frame)
-	})
 }
 
 func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
@@ -113,19 +102,4 @@ func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
 		return fmt.Errorf("%s and %s were first started with different --peers, --features, --seats or --shards", peer.Name, s.Name)
 	}
 	return nil
-}
-
-// serveCoordinator passes requests to the node, for as long as the caller keeps the role that it came with.
-func (s *server) serveCoordinator(conn *link.Conn, hello *link.Hello, role func() security.Role) error {
-	granted, checked := role(), time.Now()
-	session := s.node.NewSession(conn.Send, granted.Includes(security.Record))
-	return s.receive(conn, hello, func(frame []byte) error {
-		if s.Credentials != nil && time.Since(checked) > reloadEvery {
-			checked = time.Now()
-			if !role().Includes(granted) {
-				return errUnauthenticated
-			}
-		}
-		return session.Handle(bytes.Clone(frame))
-	})
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/link"
 )
 
@@ -22,60 +24,100 @@ const (
 
 // peers are this node's outgoing links. Other nodes answer on links of their own.
 type peers struct {
-	dial func(context.Context, cluster.NodeID) (*link.Conn, error)
+	loop host.Rounds
+	dial func(ctx context.Context, id cluster.NodeID, prompt bool) (*link.Conn, error)
 	log  *slog.Logger
 
-	mu    sync.RWMutex
-	links map[cluster.NodeID]*peerLink // nil once closed
+	mu    sync.Mutex                                   // for changes
+	links atomic.Pointer[map[cluster.NodeID]*peerLink] // replaced whole, so the loop reads it without a lock; nil once closed
 }
 
+// A peerLink is the two links to one node. Each dials at its first frame.
 type peerLink struct {
-	*link.Link
-	used atomic.Bool // since the last sweep
+	bulk   *link.Link
+	prompt *link.Prompt // for small frames, which mustn't wait behind large ones
+	used   atomic.Bool  // since the last sweep
 }
 
-func newPeers(dial func(context.Context, cluster.NodeID) (*link.Conn, error), log *slog.Logger) *peers {
-	p := &peers{dial: dial, log: log, links: map[cluster.NodeID]*peerLink{}}
+func (l *peerLink) close() {
+	l.bulk.Close()
+	l.prompt.Close()
+}
+
+func newPeers(loop host.Rounds, dial func(context.Context, cluster.NodeID, bool) (*link.Conn, error), log *slog.Logger) *peers {
+	p := &peers{loop: loop, dial: dial, log: log}
+	p.links.Store(&map[cluster.NodeID]*peerLink{})
 	time.AfterFunc(sweepEvery, p.sweep)
 	return p
 }
 
 func (p *peers) send(to cluster.NodeID, frame []byte) {
-	target := p.existing(to)
-	if target == nil {
-		target = p.add(to)
-	}
-	if target != nil {
-		target.used.Store(true)
-		target.Send(frame)
+	if target := p.use(to); target != nil {
+		target.bulk.Send(frame)
 	}
 }
 
-// heardFrom has a link that is down try again at once.
+// sendPrompt is for the loop alone.
+func (p *peers) sendPrompt(to cluster.NodeID, frame []byte) {
+	if target := p.use(to); target != nil {
+		target.prompt.Send(frame)
+	}
+}
+
+// heardFrom has the links that are down try again at once.
 func (p *peers) heardFrom(id cluster.NodeID) {
 	if target := p.existing(id); target != nil {
-		target.Connect()
+		target.bulk.Connect()
+		target.prompt.Hurry()
 	}
 }
 
 func (p *peers) existing(id cluster.NodeID) *peerLink {
-	p.mu.RLock()
-	defer p.mu.RUnlock()
-	return p.links[id]
+	if links := p.links.Load(); links != nil {
+		return (*links)[id]
+	}
+	return nil
 }
 
-func (p *peers) add(id cluster.NodeID) *peerLink {
+// use returns nil once the links are closed.
+func (p *peers) use(id cluster.NodeID) *peerLink {
+	target := p.existing(id)
+	if target == nil {
+		return p.add(id)
+	}
+	target.used.Store(true)
+	return target
+}
+
+func (p *peers) add(id cluster.NodeID) (target *peerLink) {
+	p.change(func(links map[cluster.NodeID]*peerLink) {
+		if links[id] == nil {
+			links[id] = &peerLink{
+				bulk: link.New(link.Config{
+					Dial:    func(ctx context.Context) (*link.Conn, error) { return p.dial(ctx, id, false) },
+					Receive: func([]byte) error { return link.ErrWrongWay },
+					Changed: (&outage{log: p.log.With("peer_id", id)}).changed,
+				}),
+				prompt: link.NewPrompt(p.loop, func(ctx context.Context) (*link.Conn, error) { return p.dial(ctx, id, true) }),
+			}
+		}
+		target = links[id]
+		target.used.Store(true)
+	})
+	return target
+}
+
+// change edits a copy of the links, unless they are closed.
+func (p *peers) change(edit func(map[cluster.NodeID]*peerLink)) (open bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.links != nil && p.links[id] == nil {
-		p.links[id] = &peerLink{Link: link.New(link.Config{
-			Dial:    func(ctx context.Context) (*link.Conn, error) { return p.dial(ctx, id) },
-			Receive: func([]byte) error { return errors.New("a frame came the wrong way") },
-			Changed: (&outage{log: p.log.With("peer_id", id)}).changed,
-		})}
-		p.links[id].used.Store(true)
+	old := p.links.Load()
+	if old != nil {
+		links := maps.Clone(*old)
+		edit(links)
+		p.links.Store(&links)
 	}
-	return p.links[id]
+	return old != nil
 }
 
 // follow drops the links to nodes that have left, and any whose hello lacked the cluster's id.
@@ -91,24 +133,22 @@ func (p *peers) sweep() {
 
 // drop closes the matching links, and reports whether others can still be made.
 func (p *peers) drop(matches func(cluster.NodeID, *peerLink) bool) (open bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for id, each := range p.links {
-		if matches(id, each) {
-			delete(p.links, id)
-			go each.Close()
+	return p.change(func(links map[cluster.NodeID]*peerLink) {
+		for id, each := range links {
+			if matches(id, each) {
+				delete(links, id)
+				go each.close()
+			}
 		}
-	}
-	return p.links != nil
+	})
 }
 
 func (p *peers) close() {
 	p.mu.Lock()
-	links := p.links
-	p.links = nil
+	links := p.links.Swap(nil)
 	p.mu.Unlock()
-	for _, each := range links {
-		each.Close()
+	for _, each := range *links {
+		each.close()
 	}
 }
 
@@ -137,14 +177,14 @@ func (o *outage) changed(down error) {
 	}
 }
 
-func (s *server) dialPeer(ctx context.Context, id cluster.NodeID) (*link.Conn, error) {
+func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (*link.Conn, error) {
 	v := s.view.Load()
 	peer := v.Node(id)
 	if peer == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
 	}
 	hello := link.NewHello(v.Map, s.id, id)
-	hello.Peer, hello.Name, hello.MapDigest = true, s.Name, v.digest
+	hello.Peer, hello.Prompt, hello.Name, hello.MapDigest = true, prompt, s.Name, v.digest
 	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, hello)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)

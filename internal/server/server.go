@@ -80,8 +80,13 @@ type server struct {
 }
 
 // Run serves until ctx ends, and then drains.
-func Run(ctx context.Context, config Config) error {
-	s := &server{Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log}}
+func Run(ctx context.Context, config Config) error { return newServer(config).run(ctx) }
+
+func newServer(config Config) *server {
+	return &server{Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log}}
+}
+
+func (s *server) run(ctx context.Context) error {
 	if s.Credentials != nil {
 		s.peerTLS = s.Credentials.PeerTLS()
 		s.metrics.WatchCertificate(s.Credentials.Expiry)
@@ -113,7 +118,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer s.loop.Close()
-	s.peers = newPeers(s.dialPeer, s.Log)
+	s.peers = newPeers(s.loop, s.dialPeer, s.Log)
 	defer s.peers.close()
 	if err := s.openNode(first); err != nil {
 		return err
@@ -164,7 +169,7 @@ func (s *server) openNode(first *cluster.Map) (err error) {
 	s.mapChanged(first)
 	s.node, err = node.Open(node.Config{
 		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
-		Map: first, Send: s.peers.send, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
+		Map: first, Send: s.peers.send, SendPrompt: s.peers.sendPrompt, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
 		Marker: event.NewHasher(s.Secret).Marker(),
 	})

@@ -19,9 +19,12 @@ type network struct {
 	slowness time.Duration // the longest delay of one frame in ten
 	skip     float64       // the share of callers' frames that never arrive, as when a connection breaks and is dialled again
 	hindered []hindrance
+	promptAt map[[2]cluster.NodeID]time.Duration // when the latest prompt frame arrives
 }
 
-func newNetwork(w *world) network { return network{w: w, cut: map[[2]cluster.NodeID]bool{}} }
+func newNetwork(w *world) network {
+	return network{w: w, cut: map[[2]cluster.NodeID]bool{}, promptAt: map[[2]cluster.NodeID]time.Duration{}}
+}
 
 func (n *network) delay() time.Duration {
 	delay := 50*time.Microsecond + n.w.upTo(400*time.Microsecond)
@@ -36,17 +39,41 @@ func (n *network) sendToPeer(from *machine, process *simhost.Host, to cluster.No
 		return
 	}
 	from.checkVotes(frame)
-	if !n.cut[[2]cluster.NodeID{from.id, to}] && !n.w.chance(n.loss) {
+	if n.carries(from.id, to) {
 		n.deliver(from, to, n.hinder(from, to, frame), n.delay())
 	}
 }
 
+func (n *network) carries(from, to cluster.NodeID) bool {
+	return !n.cut[[2]cluster.NodeID{from, to}] && !n.w.chance(n.loss)
+}
+
+// sendPrompt keeps frames in order, but for a few that a broken connection delivers after the next one's.
+func (n *network) sendPrompt(from *machine, process *simhost.Host, to cluster.NodeID, frame []byte) {
+	if process.Killed() || !n.carries(from.id, to) {
+		return
+	}
+	pair, now := [2]cluster.NodeID{from.id, to}, n.w.Now()
+	if n.w.chance(n.loss) {
+		delete(n.promptAt, pair)
+	}
+	frame, n.promptAt[pair] = bytes.Clone(frame), max(n.promptAt[pair], now+n.delay())
+	n.arrive(to, n.promptAt[pair]-now, func(receiver *node.Node) {
+		receiver.ReceivePrompt(from.id, frame)
+		clear(frame) // the node may not keep it
+	})
+}
+
 func (n *network) deliver(from *machine, to cluster.NodeID, frame []byte, delay time.Duration) {
 	frame = bytes.Clone(frame)
+	n.arrive(to, delay, func(receiver *node.Node) { receiver.Receive(from.id, frame) })
+}
+
+func (n *network) arrive(at cluster.NodeID, delay time.Duration, receive func(*node.Node)) {
 	n.w.After(delay, func() {
-		if target := n.w.machines[to-1]; target.up() {
+		if target := n.w.machines[at-1]; target.up() {
 			receiver := target.node
-			target.host.After(0, func() { receiver.Receive(from.id, frame) })
+			target.host.After(0, func() { receive(receiver) })
 		}
 	})
 }
@@ -99,6 +126,9 @@ func (c *caller) checkLinks() {
 		switch {
 		case conn != nil && (conn.process.Killed() && conn.returnAt < c.w.Now() ||
 			conn.jammed && c.w.chance(0.03)), conn == nil && (!m.up() || outward || inward):
+			if conn != nil {
+				conn.process.After(conn.sentAt-c.w.Now(), conn.session.End)
+			}
 			c.connections[i] = nil
 			c.coordinator.LinkDown(m.id)
 		case conn == nil && !m.host.Paused():
@@ -144,5 +174,6 @@ func (c *caller) send(to cluster.NodeID, frame []byte) {
 		if err := conn.session.Handle(frame); err != nil {
 			w.broke("a request to n%d: %v", to, err)
 		}
+		clear(frame) // the node may not keep it
 	})
 }

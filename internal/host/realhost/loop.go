@@ -23,6 +23,7 @@ type Loop struct {
 	*waiter
 	workers       []*worker
 	stream, batch *jobQueue
+	threads       int
 	ended         <-chan struct{}
 
 	posted, tasks, lastTasks inbox
@@ -42,15 +43,15 @@ func newLoop(cores int) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{
-		Host: New(), waiter: waiter,
-		stream: newJobQueue("stream", thread.Low, max(cores/coresPerWorker, 2)),
-		batch:  newJobQueue("batch", thread.Lowest, longJobs+1),
+	workers, streamers, batchers := min(cores/coresPerWorker, mostWorkers), max(cores/coresPerWorker, 2), longJobs+1
+	if cores <= coresPerWorker {
+		workers = 0
 	}
-	if cores > coresPerWorker {
-		for range min(cores/coresPerWorker, mostWorkers) {
-			l.workers = append(l.workers, startWorker())
-		}
+	l := &Loop{Host: New(), waiter: waiter, threads: 1 + workers + streamers + batchers}
+	thread.Reserve(l.threads)
+	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Lowest, batchers)
+	for range workers {
+		l.workers = append(l.workers, startWorker())
 	}
 	l.ended = thread.Start("loop", thread.Prompt, l.run)
 	return l, nil
@@ -66,6 +67,7 @@ func (l *Loop) Close() {
 	l.stream.close()
 	l.batch.close()
 	l.release()
+	thread.Reserve(-l.threads)
 }
 
 func (l *Loop) run() {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"example.com/velocity/internal/machine/descriptor"
 )
 
 // socketsPerGoroutine is the most that a round handles in a row. A larger round is spread over the cores.
@@ -29,7 +31,7 @@ type Poller struct {
 	running sync.WaitGroup
 
 	mu      sync.Mutex
-	sockets map[descriptor]*Socket
+	sockets map[descriptor.Socket]*Socket
 }
 
 // New starts a Poller. Except on Linux, it fails with errors.ErrUnsupported.
@@ -41,7 +43,7 @@ func New(config Config) (*Poller, error) {
 	if config.Around == nil {
 		config.Around = func(callbacks func()) { callbacks() }
 	}
-	p := &Poller{config: config, set: set, sockets: map[descriptor]*Socket{}}
+	p := &Poller{config: config, set: set, sockets: map[descriptor.Socket]*Socket{}}
 	p.running.Go(p.run)
 	return p, nil
 }
@@ -75,7 +77,7 @@ func (p *Poller) run() {
 
 // An arrival is the news that a socket has more to read.
 type arrival struct {
-	fd     descriptor
+	fd     descriptor.Socket
 	ending bool // the other end has closed, or the connection has failed
 	socket *Socket
 }
@@ -98,7 +100,7 @@ func notify(arrivals []arrival) {
 	}
 }
 
-func (p *Poller) add(fd descriptor, s *Socket) error {
+func (p *Poller) add(fd descriptor.Socket, s *Socket) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	err := p.set.add(fd)
@@ -108,7 +110,7 @@ func (p *Poller) add(fd descriptor, s *Socket) error {
 	return err
 }
 
-func (p *Poller) remove(fd descriptor) {
+func (p *Poller) remove(fd descriptor.Socket) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.set.remove(fd)

@@ -2,14 +2,12 @@ package poller
 
 import (
 	"errors"
-	"net"
 	"os"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"example.com/velocity/internal/machine/descriptor"
 	"example.com/velocity/internal/machine/shorttimer"
 )
 
@@ -39,19 +37,19 @@ func newSet() (*set, error) {
 	return &set{sockets: sockets, bell: os.NewFile(uintptr(bell), "bell"), timer: shorttimer.New()}, nil
 }
 
-func (s *set) add(fd descriptor) error {
+func (s *set) add(fd descriptor.Socket) error {
 	return unix.EpollCtl(s.sockets, unix.EPOLL_CTL_ADD, int(fd),
 		&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)})
 }
 
-func (s *set) remove(fd descriptor) {
+func (s *set) remove(fd descriptor.Socket) {
 	_ = unix.EpollCtl(s.sockets, unix.EPOLL_CTL_DEL, int(fd), nil) // it was added
 }
 
 func (s *set) appendArrivals(dst []arrival) []arrival {
 	n, _ := unix.EpollWait(s.sockets, s.events[:], 0) // what a failure leaves behind rings the bell
 	for _, e := range s.events[:max(n, 0)] {
-		dst = append(dst, arrival{fd: descriptor(e.Fd), ending: e.Events != unix.EPOLLIN})
+		dst = append(dst, arrival{fd: descriptor.Socket(e.Fd), ending: e.Events != unix.EPOLLIN})
 	}
 	return dst
 }
@@ -86,46 +84,3 @@ func (s *set) interrupt() {
 }
 
 func (s *set) close() { _ = unix.Close(s.sockets) }
-
-// A descriptor is a socket that never blocks.
-type descriptor int
-
-func duplicate(conn syscall.Conn) (descriptor, error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var fd int
-	var failure error
-	err = raw.Control(func(original uintptr) { fd, failure = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
-	return descriptor(fd), errors.Join(err, failure)
-}
-
-func (fd descriptor) read(b []byte) (int, error) { return fd.transfer(unix.SYS_READ, b) }
-
-// transfer doesn't tell the scheduler of a call that can't block, which would wake its monitor and risk the core.
-func (fd descriptor) transfer(trap uintptr, b []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
-}
-
-// write returns how much the kernel took.
-func (fd descriptor) write(b []byte) (int, error) {
-	n, err := fd.transfer(unix.SYS_WRITE, b)
-	if errors.Is(err, unix.EAGAIN) {
-		return 0, nil
-	}
-	return n, err
-}
-
-func (fd descriptor) close() error { return unix.Close(int(fd)) }
-
-// intoConn uses the descriptor up, even if it fails.
-func (fd descriptor) intoConn() (net.Conn, error) {
-	file := os.NewFile(uintptr(fd), "socket")
-	defer file.Close()
-	return net.FileConn(file)
-}

@@ -4,30 +4,20 @@ package poller
 
 import (
 	"errors"
-	"net"
-	"syscall"
 	"time"
+
+	"example.com/velocity/internal/machine/descriptor"
 )
 
 // No Poller can be made here, so nothing but newSet is ever called.
-type (
-	set        struct{}
-	descriptor int
-)
+type set struct{}
 
 func newSet() (*set, error) { return nil, errors.ErrUnsupported }
 
-func (*set) add(descriptor) error               { return errors.ErrUnsupported }
-func (*set) remove(descriptor)                  {}
+func (*set) add(descriptor.Socket) error        { return errors.ErrUnsupported }
+func (*set) remove(descriptor.Socket)           {}
 func (*set) appendArrivals([]arrival) []arrival { return nil }
 func (*set) awaitArrival() bool                 { return false }
 func (*set) sleep(time.Duration) bool           { return false }
 func (*set) interrupt()                         {}
 func (*set) close()                             {}
-
-func duplicate(syscall.Conn) (descriptor, error) { return 0, errors.ErrUnsupported }
-
-func (descriptor) read([]byte) (int, error)    { return 0, errors.ErrUnsupported }
-func (descriptor) write([]byte) (int, error)   { return 0, errors.ErrUnsupported }
-func (descriptor) close() error                { return errors.ErrUnsupported }
-func (descriptor) intoConn() (net.Conn, error) { return nil, errors.ErrUnsupported }

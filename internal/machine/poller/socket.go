@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.com/velocity/internal/machine/descriptor"
 )
 
 // ErrDrained is what reading a watched socket returns instead of waiting. TLS passes it on, and can go on after it.
@@ -25,7 +27,7 @@ type Socket struct {
 
 type watch struct {
 	poller   *Poller
-	fd       descriptor
+	fd       descriptor.Socket
 	arrived  func()
 	readable bool
 	ending   bool
@@ -42,12 +44,12 @@ func NewSocket(conn net.Conn, raw syscall.Conn) *Socket {
 func (s *Socket) Watch(p *Poller, arrived func()) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	fd, err := duplicate(s.raw)
+	fd, err := descriptor.Duplicate(s.raw)
 	if err != nil {
 		return err
 	}
 	if err := p.add(fd, s); err != nil {
-		_ = fd.close()
+		_ = fd.Close()
 		return err
 	}
 	_ = s.ordinary.Close() // takes the connection out of Go's poller, which would wake for it too
@@ -85,7 +87,7 @@ func (s *Socket) unwatch() (conn net.Conn, unsent []byte, err error) {
 		return nil, nil, net.ErrClosed
 	}
 	s.poller.remove(s.fd)
-	s.ordinary, err = s.fd.intoConn()
+	s.ordinary, err = s.fd.IntoConn()
 	s.raw, _ = s.ordinary.(syscall.Conn)
 	unsent, s.watch, s.closed = s.unsent, watch{}, err != nil
 	return s.ordinary, unsent, err
@@ -111,7 +113,7 @@ func (s *Socket) Read(b []byte) (int, error) {
 	case !s.readable:
 		return 0, ErrDrained
 	}
-	n, err := s.fd.read(b)
+	n, err := s.fd.Read(b)
 	s.readable = n == len(b) || s.ending // after a short read, asking again would be a system call for nothing
 	if n == 0 && err == nil {
 		return 0, io.EOF
@@ -132,7 +134,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 	sent := 0
 	if len(s.unsent) == 0 {
 		var err error
-		if sent, err = s.fd.write(b); err != nil {
+		if sent, err = s.fd.Write(b); err != nil {
 			return 0, err
 		}
 	}
@@ -152,7 +154,7 @@ func (s *Socket) Close() error {
 		return s.ordinary.Close()
 	}
 	s.poller.remove(s.fd)
-	return s.fd.close()
+	return s.fd.Close()
 }
 
 // LocalAddr is that of the wrapped connection.

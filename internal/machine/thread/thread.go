@@ -23,31 +23,30 @@ var slots struct {
 	extra int // what GOMAXPROCS has above the cores
 }
 
-// Cores returns how many cores the process may use. GOMAXPROCS is more than that while Start's threads run.
+// Cores returns how many cores the process may use. GOMAXPROCS is more than that after Reserve.
 func Cores() int {
 	slots.Lock()
 	defer slots.Unlock()
 	return max(runtime.GOMAXPROCS(0)-slots.extra, 1)
 }
 
-func addSlots(n int) {
+// Reserve gives Go's scheduler a slot for each of n threads, on top of those for the cores, or takes slots back if n
+// is negative. The kernel then decides who waits, and it goes by the class.
+func Reserve(n int) {
 	slots.Lock()
 	defer slots.Unlock()
 	slots.extra += n
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + n)
 }
 
-// Start runs a function on a new thread, which ends with it. Go's scheduler gets one more slot meanwhile, so that the
-// kernel decides who waits, and it goes by the class.
+// Start runs a function on a thread of its own, which ends with it.
 func Start(name string, class Class, run func()) (ended <-chan struct{}) {
 	done := make(chan struct{})
-	addSlots(1)
 	go func() {
 		defer close(done)
 		runtime.LockOSThread() // for good, so that no other goroutine inherits the class
 		become(name, class)
 		run()
-		addSlots(-1)
 	}()
 	return done
 }

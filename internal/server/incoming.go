@@ -1,0 +1,78 @@
+package server
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/security"
+)
+
+// An incoming is a link that was admitted.
+type incoming struct {
+	server *server
+	hello  *link.Hello
+}
+
+// check ends a link that was admitted before this node learned its cluster's id, if the dialer's is another.
+func (in incoming) check() error {
+	if !in.server.view.Load().MayBe(in.hello.ClusterID) {
+		return cluster.ErrAnother
+	}
+	return nil
+}
+
+// receiveBulk reads a peer's ordinary link, off the loop.
+func (in incoming) receiveBulk(conn *link.Conn) error {
+	return conn.Receive(func(frame []byte) error {
+		if err := in.check(); err != nil {
+			return err
+		}
+		in.server.node.Receive(in.hello.From, frame)
+		return nil
+	})
+}
+
+// A promptPeer passes a peer's small frames to the node.
+type promptPeer struct{ incoming }
+
+func (p promptPeer) Handle(frame []byte) error {
+	if err := p.check(); err != nil {
+		return err
+	}
+	p.server.node.ReceivePrompt(p.hello.From, frame)
+	return nil
+}
+
+func (promptPeer) End() {}
+
+// A coordinator passes requests to the node, for as long as the caller keeps the role that it came with.
+type coordinator struct {
+	incoming
+	*node.Session
+	role      func() security.Role
+	granted   security.Role
+	checkedAt time.Time
+}
+
+func (in incoming) coordinator(role func() security.Role) link.Begin {
+	c := &coordinator{incoming: in, role: role, granted: role(), checkedAt: time.Now()}
+	return func(send func([]byte)) link.Handler {
+		c.Session = in.server.node.NewSession(send, c.granted.Includes(security.Record))
+		return c
+	}
+}
+
+func (c *coordinator) Handle(frame []byte) error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	if c.server.Credentials != nil && time.Since(c.checkedAt) > reloadEvery {
+		c.checkedAt = time.Now()
+		if !c.role().Includes(c.granted) {
+			return errUnauthenticated
+		}
+	}
+	return c.Session.Handle(frame)
+}
