@@ -74,7 +74,8 @@ func (h *Host) Pace(host.Priority) {
 	s := h.scheduler
 	if s.depth < maxPaceDepth {
 		s.depth++
-		s.RunUntil(h.Killed, s.upTo(maxPaceDelay))
+		outerDone := s.done
+		s.RunUntil(func() bool { return h.killed || outerDone != nil && outerDone() }, s.upTo(maxPaceDelay))
 		s.depth--
 	}
 	if h.killed {

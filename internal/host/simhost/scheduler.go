@@ -21,7 +21,8 @@ type Scheduler struct {
 	rand      *rand.Rand
 	queue     eventQueue
 	scheduled uint64
-	depth     int // jobs now waiting inside Pace
+	depth     int         // jobs now waiting inside Pace
+	done      func() bool // of the run that is under way
 }
 
 // New returns a scheduler whose choices follow from seed.
@@ -48,7 +49,10 @@ func (s *Scheduler) After(d time.Duration, f func()) {
 func (s *Scheduler) Run(d time.Duration) { s.RunUntil(func() bool { return false }, d) }
 
 // RunUntil runs events until done returns true or limit has passed, and returns done's last answer.
+// A job's pause ends too when done does, so that a passing state isn't missed.
 func (s *Scheduler) RunUntil(done func() bool, limit time.Duration) bool {
+	defer func(outer func() bool) { s.done = outer }(s.done)
+	s.done = done
 	deadline := s.now + limit
 	for !done() {
 		if len(s.queue) == 0 || s.queue[0].at > deadline {
