@@ -63,4 +63,14 @@ func TestAFailedSyncIsCountedAndStillFails(t *testing.T) {
 		t.Error("the failure was hidden")
 	}
 	expectLines(t, r, "sync_duration_seconds_count 2", "sync_failures_total 1")
+
+	direct, err := timed.OpenDirect("/file")
+	if err != nil {
+		t.Fatal(err)
+	}
+	disk.CrashAfter(0) // the write fails, which is where a real direct file waits for the disk
+	if vfs.WriteSynced(direct, make([]byte, vfs.BlockSize), 0) == nil {
+		t.Error("the failure was hidden")
+	}
+	expectLines(t, r, "sync_duration_seconds_count 3", "sync_failures_total 2")
 }

@@ -29,7 +29,13 @@ func (fs *timedFS) Create(path string) (vfs.File, error) { return fs.wrap(fs.FS.
 
 func (fs *timedFS) Open(path string) (vfs.File, error) { return fs.wrap(fs.FS.Open(path)) }
 
-func (fs *timedFS) OpenDirect(path string) (vfs.File, error) { return fs.wrap(fs.FS.OpenDirect(path)) }
+func (fs *timedFS) OpenDirect(path string) (vfs.File, error) {
+	file, err := fs.FS.OpenDirect(path)
+	if err != nil {
+		return nil, err
+	}
+	return &timedDirectFile{file, fs}, nil
+}
 
 func (fs *timedFS) wrap(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
@@ -45,10 +51,26 @@ type timedFile struct {
 
 func (f *timedFile) Sync() error {
 	start := time.Now()
-	err := f.File.Sync()
-	f.fs.took.Observe(time.Since(start).Seconds())
+	return f.fs.observe(start, f.File.Sync())
+}
+
+// A timedDirectFile times each write with its sync, since either may be the one that waits for the disk.
+type timedDirectFile timedFile
+
+func (f *timedDirectFile) WriteAt(p []byte, offset int64) (int, error) {
+	start := time.Now()
+	if err := f.fs.observe(start, vfs.WriteSynced(f.File, p, offset)); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (*timedDirectFile) Sync() error { return nil }
+
+func (fs *timedFS) observe(start time.Time, err error) error {
+	fs.took.Observe(time.Since(start).Seconds())
 	if err != nil {
-		f.fs.failed.Inc()
+		fs.failed.Inc()
 	}
 	return err
 }

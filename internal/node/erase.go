@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/wal"
 )
 
 // purge takes erased identifiers out of the write-ahead log, whose recycled files would keep them for as long as it is quiet.
@@ -13,7 +12,7 @@ type purge struct {
 	done atomic.Int64 // the tombstones covered
 
 	// The ticker's:
-	log    *wal.Log // nil unless a purge is under way
+	log    *sharedLog // nil unless a purge is under way
 	target int
 }
 

@@ -34,11 +34,8 @@ func (x *exchange) reply(section []byte) {
 	}
 }
 
-// done ends one of the waits. The exchange says nothing after a failed sync, since the events may or may not be on disk.
-func (x *exchange) done(err error) {
-	if err != nil {
-		return
-	}
+// done ends one of the waits. A failed sync ends none, so the exchange says nothing: the events may or may not be on disk.
+func (x *exchange) done() {
 	x.mu.Lock()
 	if x.awaited--; x.awaited > 0 {
 		x.mu.Unlock()

@@ -16,6 +16,8 @@ import (
 
 const (
 	walFolder = "wal"
+	// recordVersion is the format of what record.go writes.
+	recordVersion = 1
 
 	// Writes are refused while the log is this far behind, or the disk has less than diskReserve free.
 	maxBacklogBytes = 16 << 20
@@ -26,7 +28,7 @@ const (
 
 // A journal is the write-ahead log, and the work of letting go of what the shard logs hold.
 type journal struct {
-	current  atomic.Pointer[wal.Log]
+	current  atomic.Pointer[sharedLog]
 	free     atomic.Int64
 	checking atomic.Bool
 	claimed  atomic.Bool // the folder has been checked against the cluster's id
@@ -44,7 +46,7 @@ func (n *Node) openJournal() error {
 	}
 	l := n.layout.Load()
 	var malformed error
-	log, err := n.openWAL(func(record []byte) {
+	log, found, err := n.openWAL(func(_ int, record []byte) {
 		malformed = cmp.Or(malformed, eachRecorded(record, func(s recordedShare, e *event.Event) {
 			if r := l.replica(s.shard); r != nil {
 				r.Restore(s.flags, s.families, e, s.applied)
@@ -55,7 +57,7 @@ func (n *Node) openJournal() error {
 		return err
 	}
 	n.journal.free.Store(diskReserve)
-	n.useWAL(log)
+	n.useWAL(log, found)
 	return nil
 }
 
@@ -78,19 +80,24 @@ func (n *Node) reclaimJournalIfDue() {
 	})
 }
 
-// openWAL takes away the replicas' proofs unless the log holds all that the witness saw acknowledged.
-func (n *Node) openWAL(replay func([]byte)) (*wal.Log, error) {
+func (n *Node) openWAL(replay func(version int, record []byte)) (*sharedLog, wal.Recovery, error) {
 	c := &n.config
-	log, found, err := wal.Open(wal.Config{
-		FS: c.FS, Dir: filepath.Join(c.Dir, walFolder), Host: c.Host, FileSize: c.WALFile, Synced: c.Witness.SetWALEnd,
+	return openSharedLog(wal.Config{
+		FS: c.FS, Dir: filepath.Join(c.Dir, walFolder), Host: c.Host, Witness: c.Witness, Version: recordVersion, FileSize: c.WALFile,
+		Synced: c.Witness.SetWALEnd,
+		Failed: func(err error) {
+			c.Log.Error("the write-ahead log failed, so this node refuses writes until it opens again", "error", err)
+		},
 	}, replay)
-	if err != nil {
-		return nil, err
-	}
+}
+
+// useWAL takes away the replicas' proofs unless the log holds all that the witness saw appended.
+func (n *Node) useWAL(log *sharedLog, found wal.Recovery) {
+	c := &n.config
 	start, end := c.Witness.WAL()
 	// A hole is reported until it is released. One from before the witness's start has been recovered from already.
 	lost := found.Start > start || found.End < end || found.Damaged && found.Start == start
-	if lost || found.Damaged {
+	if lost || found.Damaged || found.Forgot {
 		if lost && end != 0 {
 			c.Log.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
 		}
@@ -104,10 +111,7 @@ func (n *Node) openWAL(replay func([]byte)) (*wal.Log, error) {
 	}
 	c.Witness.SetWALStart(found.Start)
 	c.Witness.SetWALEnd(found.End)
-	return log, nil
-}
 
-func (n *Node) useWAL(log *wal.Log) {
 	n.journal.mu.Lock()
 	defer n.journal.mu.Unlock()
 	n.journal.released, n.journal.release = 0, nil
@@ -117,7 +121,7 @@ func (n *Node) useWAL(log *wal.Log) {
 func (j *journal) nearlyFull() bool { return j.free.Load() < diskReserve }
 
 // refusal says why the node can store nothing at the moment.
-func (j *journal) refusal(log *wal.Log) wire.Refusal {
+func (j *journal) refusal(log *sharedLog) wire.Refusal {
 	switch bytes, age := log.Backlog(); {
 	case log.Err() != nil || age > maxBacklogAge || j.nearlyFull():
 		return wire.DiskFailure
@@ -146,17 +150,29 @@ func (n *Node) checkDiskIfDue() {
 // checkDisk notes the free space, and opens the write-ahead log afresh after an error: a failed sync is never tried again.
 func (n *Node) checkDisk() {
 	j, c := &n.journal, &n.config
-	defer j.checking.Store(false)
 	if free, err := c.FS.Free(c.Dir); err == nil && j.free.Swap(free) >= diskReserve && free < diskReserve {
 		c.Log.Error(errNearlyFull.Error(), "free_bytes", free, "reserve_bytes", diskReserve)
 	}
-	failed := j.current.Load()
-	if failed.Err() == nil || n.closed.Load() {
-		return
-	}
-	c.Log.Error("the write-ahead log failed, so this node refuses writes until it opens again", "error", failed.Err())
-	_ = failed.Close() // its error is the one above
-	if log, err := n.openWAL(func([]byte) {}); err == nil {
-		n.useWAL(log)
-	}
+	c.Host.After(0, func() {
+		if log := j.current.Load(); log.Err() != nil && !n.closed.Load() {
+			log.Close(func(error) { c.Host.Go(host.Urgent, n.reopenWAL) })
+		} else {
+			j.checking.Store(false)
+		}
+	})
+}
+
+func (n *Node) reopenWAL() {
+	log, found, err := n.openWAL(func(int, []byte) {})
+	n.config.Host.After(0, func() {
+		defer n.journal.checking.Store(false)
+		switch {
+		case err != nil:
+			n.config.Log.Error("the write-ahead log can't be opened again", "error", err)
+		case n.closed.Load():
+			log.Close(func(error) {})
+		default:
+			n.useWAL(log, found)
+		}
+	})
 }

@@ -35,7 +35,7 @@ const (
 // Config says who a node is and what it runs on.
 type Config struct {
 	ID      cluster.NodeID
-	Host    host.Host
+	Host    host.Loop
 	FS      vfs.FS
 	Dir     string
 	Witness *witness.Witness
@@ -162,7 +162,9 @@ func (n *Node) Close() error {
 	for waited := time.Duration(0); waited < patience && !n.stopReplicas(); waited += poll {
 		time.Sleep(poll)
 	}
-	return n.journal.current.Load().Close()
+	closed := make(chan error, 1)
+	n.journal.current.Load().Close(func(err error) { closed <- err })
+	return <-closed
 }
 
 func (n *Node) stopReplicas() (allClosed bool) {

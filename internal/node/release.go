@@ -21,7 +21,7 @@ var errNearlyFull = errors.New("the disk is nearly full, so this node refuses wr
 
 // A release waits for every replica to log the records before a position.
 type release struct {
-	log       *wal.Log
+	log       *sharedLog
 	position  uint64
 	startedAt time.Duration
 	waiting   []*shard.Replica
@@ -41,7 +41,7 @@ func (r *release) holdsBack(now time.Duration) bool {
 }
 
 // pin keeps what is appended from now on out of releases, since the replicas don't know of it yet.
-func (j *journal) pin(log *wal.Log) (position uint64) {
+func (j *journal) pin(log *sharedLog) (position uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	position = log.End()
@@ -57,7 +57,7 @@ func (j *journal) unpin(position uint64) {
 }
 
 // servedThrough returns the position before which the replicas have been given every row.
-func (j *journal) servedThrough(log *wal.Log) uint64 {
+func (j *journal) servedThrough(log *sharedLog) uint64 {
 	if len(j.pinned) > 0 {
 		return min(slices.Min(j.pinned), log.End())
 	}
@@ -92,7 +92,7 @@ func (n *Node) releaseJournal() {
 }
 
 // rewritePending appends a stuck replica's pending rows again, so that it doesn't pin the other shards' records.
-func rewritePending(log *wal.Log, r *shard.Replica, done func()) bool {
+func rewritePending(log *sharedLog, r *shard.Replica, done func()) bool {
 	const recordBytes = 64 << 10
 	var record []byte
 	complete := r.EachPending(func(flags event.RowFlags, families event.FamilyMask, encoded []byte, applied uint64) {
@@ -103,11 +103,7 @@ func rewritePending(log *wal.Log, r *shard.Replica, done func()) bool {
 		}
 	})
 	if complete {
-		log.Append(record, func(err error) {
-			if err == nil {
-				done()
-			}
-		})
+		log.Append(record, done)
 	}
 	return complete
 }

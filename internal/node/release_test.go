@@ -3,17 +3,18 @@ package node
 import (
 	"testing"
 
-	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/wal"
-	"example.com/velocity/internal/host/realhost"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/host/simhost"
 )
 
 func TestARecordIsNotReleasedBeforeItsFrameIsServed(t *testing.T) {
-	log, _, err := wal.Open(wal.Config{FS: vfs.OS, Dir: t.TempDir(), Host: realhost.New()}, func([]byte) {})
+	config := wal.Config{FS: simfs.New(1), Dir: "/wal", Host: simhost.New(1).NewHost(), Witness: witness.InMemory(), Version: 1}
+	log, _, err := openSharedLog(config, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer log.Close()
 	var j journal
 	first := j.pin(log)
 	log.Append([]byte("slow"), nil)

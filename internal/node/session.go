@@ -3,7 +3,6 @@ package node
 import (
 	"bytes"
 
-	"example.com/velocity/internal/disk/wal"
 	"example.com/velocity/internal/request/wire"
 	"example.com/velocity/internal/shard"
 )
@@ -83,13 +82,13 @@ func (s *Session) exchange(t *tour) {
 	if !t.frame.LoggedAhead {
 		logEvents(log, t, x)
 	}
-	x.done(nil)
+	x.done()
 }
 
-func logEvents(log *wal.Log, t *tour, x *exchange) {
+func logEvents(log *sharedLog, t *tour, x *exchange) {
 	if record := t.buildRecord(); len(record) > 0 {
 		log.Append(record, x.done)
 	} else {
-		x.done(nil)
+		x.done()
 	}
 }

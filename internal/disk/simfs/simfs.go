@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
 )
 
 // ErrCrashed is returned after the point set by CrashAfter, by files opened before a Crash, and by a revoked view.
@@ -81,6 +82,11 @@ func (s *FS) Open(path string) (vfs.File, error) {
 
 // OpenDirect implements vfs.FS.
 func (s *FS) OpenDirect(path string) (vfs.File, error) { return s.Open(path) }
+
+// NewWriter implements vfs.FS.
+func (*FS) NewWriter(loop host.Loop, done func(error)) vfs.Writer {
+	return vfs.NewJobWriter(loop, done)
+}
 
 // Remove implements vfs.FS.
 func (s *FS) Remove(path string) error {

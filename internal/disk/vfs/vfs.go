@@ -4,6 +4,8 @@ package vfs
 import (
 	"errors"
 	"io"
+
+	"example.com/velocity/internal/host"
 )
 
 var (
@@ -22,6 +24,8 @@ type FS interface {
 	// OpenDirect is Open for a file whose every write is followed by Sync, and may bypass the cache.
 	// Offsets and lengths must be multiples of BlockSize, and memory must come from AlignedBuffer.
 	OpenDirect(path string) (File, error)
+	// NewWriter returns a Writer that calls done on the loop with the outcome of each write.
+	NewWriter(loop host.Loop, done func(error)) Writer
 	Remove(path string) error
 	RemoveAll(path string) error
 	Rename(from, to string) error

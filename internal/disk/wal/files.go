@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	nameFormat = "%016x-%016x.v1" + nameSuffix
+	nameFormat = "%016x-%016x.v%d" + nameSuffix
 	nameSuffix = ".wal"
 
 	firstFileSize = 256 << 10
@@ -20,17 +20,18 @@ const (
 // A file is one use of a file on disk. Reuse renames it, which gives it a new number and salt.
 type file struct {
 	number, salt uint64
+	version      int // of its records
 	size         int64
 	end          uint64   // the position after its last synced record
-	handle       vfs.File // nil once a later file has taken over, and the preparer has closed it
+	handle       vfs.File // nil once a later file has taken over
 }
 
-func (f *file) name() string { return fmt.Sprintf(nameFormat, f.number, f.salt) }
+func (f *file) name() string { return fmt.Sprintf(nameFormat, f.number, f.salt, f.version) }
 
 func parseName(name string) (f *file, ok bool) {
 	f = &file{}
-	_, err := fmt.Sscanf(name, nameFormat, &f.number, &f.salt)
-	return f, err == nil && f.name() == name
+	_, err := fmt.Sscanf(name, nameFormat, &f.number, &f.salt, &f.version)
+	return f, err == nil && f.version > 0 && f.name() == name
 }
 
 // A fileSet tracks files in the order of their numbers: full ones, the active one, and spare ones. It does no I/O.
@@ -45,10 +46,10 @@ type fileSet struct {
 	released   uint64        // as the last synced group has it
 	proven     int           // how many full files are followed by a synced group
 
-	lastNumber          uint64
 	wantedSize, maxSize int64
+	fullUntil           time.Duration // no file is made or extended before this
 
-	purgeThrough, removedThrough uint64 // file numbers
+	purgeThrough, discarding, removedThrough uint64 // file numbers
 }
 
 // reserve finds room for a group. With no spare file it lets the active one grow, which is slower but never waits.
@@ -57,16 +58,21 @@ func (s *fileSet) reserve(size int64, now time.Duration) slot {
 		if now-s.activeFrom < quickFill && !s.purging(s.active) {
 			s.wantedSize = min(max(s.wantedSize, s.active.size*growthFactor), s.maxSize)
 		}
-		s.stale = append(s.stale, s.active.handle)
-		s.active.handle = nil
-		s.full = append(s.full, s.active)
-		s.active, s.spare = s.spare[0], s.spare[1:]
-		s.offset, s.activeFrom = 0, now
+		s.moveOn(now)
 	}
 	target := slot{s.active.handle, s.active.salt, s.offset}
 	s.offset += size
 	s.active.size = max(s.active.size, s.offset)
 	return target
+}
+
+// moveOn makes the first spare the active file.
+func (s *fileSet) moveOn(now time.Duration) {
+	s.stale = append(s.stale, s.active.handle)
+	s.active.handle = nil
+	s.full = append(s.full, s.active)
+	s.active, s.spare = s.spare[0], s.spare[1:]
+	s.offset, s.activeFrom = 0, now
 }
 
 func (s *fileSet) noteSynced(end, released uint64) {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/disk/simfs"
+	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/host/simhost"
 )
 
@@ -15,24 +17,32 @@ const testDir = "/data/wal"
 
 // A harness runs one process after another on the same disk, and knows what each was promised.
 type harness struct {
-	t     *testing.T
-	disk  *simfs.FS
-	sched *simhost.Scheduler
-	host  *simhost.Host
-	rand  *rand.Rand
-	log   *Log
+	t       *testing.T
+	disk    *simfs.FS
+	sched   *simhost.Scheduler
+	host    *simhost.Host
+	rand    *rand.Rand
+	log     *Log
+	witness *witness.Witness
 
 	fileSize int64
+	version  int
 
-	records                 map[uint64][]byte // by position
-	synced, acked, released uint64
-	failures                int
+	records         map[uint64]record // by position
+	appended        uint64            // the end of what a running log took since the power last failed
+	acked, released uint64
+	failure         error
+}
+
+type record struct {
+	version int
+	bytes   []byte
 }
 
 func newHarness(t *testing.T, seed uint64) *harness {
 	return &harness{
 		t: t, disk: simfs.New(seed), sched: simhost.New(seed), rand: rand.New(rand.NewPCG(seed, 2)),
-		fileSize: 32 << 10, records: map[uint64][]byte{},
+		fileSize: 32 << 10, version: 1, records: map[uint64]record{}, witness: witness.InMemory(),
 	}
 }
 
@@ -44,25 +54,50 @@ func (h *harness) open() (Recovery, error) {
 		h.host.Kill()
 	}
 	h.host = h.sched.NewHost()
-	var replayed [][]byte
-	cfg := Config{FS: h.disk, Dir: testDir, Host: h.host, FileSize: h.fileSize, Synced: func(pos uint64) { h.synced = pos }}
-	log, found, err := Open(cfg, func(record []byte) { replayed = append(replayed, record) })
-	h.log = log
+	var replayed []record
+	log, found, err := Open(h.config(), func(version int, bytes []byte) { replayed = append(replayed, record{version, bytes}) })
+	h.log, h.failure = log, nil
 	if err != nil {
 		return found, err
 	}
 	next := found.Start
-	for _, record := range replayed {
-		pos := binary.LittleEndian.Uint64(record)
-		if !bytes.Equal(record, h.records[pos]) || pos < next || pos > next && !found.Damaged {
+	for _, got := range replayed {
+		pos := binary.LittleEndian.Uint64(got.bytes)
+		if want := h.records[pos]; got.version != want.version || !bytes.Equal(got.bytes, want.bytes) || pos < next || pos > next && !found.Damaged {
 			h.t.Fatalf("replayed a wrong record for position %d, expecting %d; %+v", pos, next, found)
 		}
-		next = pos + uint64(len(record))
+		next = pos + uint64(len(got.bytes))
 	}
 	if !found.Damaged && next != found.End {
 		h.t.Fatalf("replayed to %d; %+v", next, found)
 	}
 	return found, nil
+}
+
+func (h *harness) config() Config {
+	return Config{
+		FS: h.disk, Dir: testDir, Host: h.host, Witness: h.witness, Version: h.version, FileSize: h.fileSize,
+		Synced: func(pos uint64) {
+			if pos <= h.acked || pos > h.log.End() || h.failure != nil {
+				h.t.Fatalf("%d synced after %d, of %d; failure: %v", pos, h.acked, h.log.End(), h.failure)
+			}
+			h.acked = pos
+		},
+		Failed: func(err error) {
+			if h.failure != nil {
+				h.t.Fatalf("failed twice: %v and %v", h.failure, err)
+			}
+			h.failure = err
+		},
+	}
+}
+
+// reboot empties the machine's memory.
+func (h *harness) reboot() { h.witness, h.appended = witness.InMemory(), 0 }
+
+func (h *harness) cutPower() {
+	h.disk.Crash()
+	h.reboot()
 }
 
 func (h *harness) mustOpen() Recovery {
@@ -79,32 +114,27 @@ func (h *harness) openWhole() Recovery {
 	h.t.Helper()
 	found := h.mustOpen()
 	if !h.whole(found) {
-		h.t.Fatalf("%+v, but %d was released and %d acknowledged", found, h.released, h.acked)
+		h.t.Fatalf("%+v, but %d was released, %d acknowledged and %d appended", found, h.released, h.acked, h.appended)
 	}
 	h.acked = found.End // what was replayed is durable
 	return found
 }
 
 func (h *harness) whole(found Recovery) bool {
-	return !found.Damaged && found.Start <= h.released && found.End >= h.acked
+	return !found.Damaged && !found.Forgot && found.Start <= h.released && found.End >= max(h.acked, h.appended)
 }
 
-// append adds a record that starts with its own position.
+// append adds a record that starts with its own position, unless the log has stopped.
 func (h *harness) append(size int) {
+	if h.log.Err() != nil {
+		return
+	}
 	pos := h.log.End()
-	record := append(binary.LittleEndian.AppendUint64(nil, pos), bytes.Repeat([]byte{byte(h.rand.Uint32())}, size)...)
-	end := pos + uint64(len(record))
-	h.records[pos] = record
-	h.log.Append(record, func(err error) {
-		if err != nil {
-			h.failures++
-			return
-		}
-		if pos != h.acked || h.synced < end {
-			h.t.Fatalf("record %d to %d acknowledged after %d, with %d synced", pos, end, h.acked, h.synced)
-		}
-		h.acked = end
-	})
+	head, rest := binary.LittleEndian.AppendUint64(nil, pos), bytes.Repeat([]byte{byte(h.rand.Uint32())}, size)
+	h.records[pos] = record{h.version, slices.Concat(head, rest)}
+	if h.appended = h.log.Append(head, rest); h.appended != pos+uint64(len(head)+size) {
+		h.t.Fatalf("%d bytes at %d end at %d", len(head)+size, pos, h.appended)
+	}
 }
 
 func (h *harness) release() {
@@ -126,9 +156,19 @@ func (h *harness) work(steps int, releasing bool) {
 	h.settle()
 }
 
+func (h *harness) tryClose() (err error) {
+	h.t.Helper()
+	closed := false
+	h.log.Close(func(result error) { err, closed = result, true })
+	if !h.sched.RunUntil(func() bool { return closed }, time.Second) {
+		h.t.Fatal("the log didn't close")
+	}
+	return err
+}
+
 func (h *harness) close() {
 	h.t.Helper()
-	if err := h.log.Close(); err != nil {
+	if err := h.tryClose(); err != nil {
 		h.t.Fatal(err)
 	}
 }

@@ -2,10 +2,7 @@ package wal
 
 import (
 	"errors"
-	"fmt"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"example.com/velocity/internal/disk/frame"
 	"example.com/velocity/internal/disk/vfs"
@@ -20,92 +17,86 @@ type Recovery struct {
 	Start, End uint64
 	// Damaged says that synced records after Start are missing. It is reported until they are released.
 	Damaged bool
+	// Forgot says that some record was appended, never synced, and isn't replayed. It is reported until the witness is
+	// cleared. An empty witness can't tell.
+	Forgot bool
 }
 
 // A survey is what the first pass over the files learns.
 type survey struct {
-	spans  []span // of the intact groups, in order
-	active int    // the last file with an intact group
-	offset int64  // just after that group
+	spans   []span   // of the intact groups, in order
+	anchors []uint64 // of the same
+	active  int      // the last file with an intact group
+	offset  int64    // just after that group
 }
 
-func (l *Log) recover(replay func([]byte)) (Recovery, error) {
-	files, err := l.listFiles()
+func (l *Log) recover(replay func(int, []byte)) (Recovery, error) {
+	files, err := l.folder.list()
 	if err != nil {
 		return Recovery{}, err
 	}
-	s, err := l.survey(files)
-	if err != nil {
+	var s survey
+	if err := s.add(l.folder, files, 0); err != nil {
+		return Recovery{}, err
+	}
+	if err := l.rescue(files, &s); err != nil {
 		return Recovery{}, err
 	}
 	found := s.judge(files)
+	found.Forgot = l.cfg.Witness.Forgot()
 	for _, f := range files {
 		if f.end <= found.Start {
 			continue
 		}
-		if err := l.replayFile(f, found.Start, replay); err != nil {
+		if err := l.folder.replay(f, found.Start, replay); err != nil {
 			return Recovery{}, err
 		}
 	}
 	l.end, l.released = found.End, found.Start
 	if err := l.resume(files, s); err != nil {
-		for _, handle := range l.files.takeHandles() {
-			err = errors.Join(err, handle.Close())
-		}
-		return Recovery{}, err
+		return Recovery{}, errors.Join(err, closeAll(l.files.takeHandles()))
 	}
 	return found, nil
 }
 
-// listFiles returns the log's files in order, and removes half-made ones.
-func (l *Log) listFiles() (files []*file, err error) {
-	if err := l.cfg.FS.MkdirAll(l.cfg.Dir); err != nil {
-		return nil, err
-	}
-	names, err := l.cfg.FS.List(l.cfg.Dir)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		path := filepath.Join(l.cfg.Dir, name)
-		switch f, ok := parseName(name); {
-		case ok:
-			files = append(files, f)
-		case strings.HasSuffix(name, nameSuffix):
-			return nil, fmt.Errorf("%s is in a format that this version doesn't read", path)
-		case strings.HasSuffix(name, vfs.TempSuffix):
-			if err := l.cfg.FS.RemoveAll(path); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return files, l.cfg.FS.SyncDir(l.cfg.Dir)
-}
-
-func (l *Log) survey(files []*file) (s survey, err error) {
-	for i, f := range files {
-		err := l.eachGroup(f, func(_ []byte, group span, end int) {
-			s.spans, s.active, s.offset, f.end = append(s.spans, group), i, int64(end), group.end
+// add surveys the files from one on. It does no harm to survey the last ones twice.
+func (s *survey) add(d *folder, files []*file, from int) error {
+	for i := from; i < len(files); i++ {
+		f := files[i]
+		err := d.eachGroup(f, func(g storedGroup) {
+			s.spans, s.anchors = append(s.spans, g.span), append(s.anchors, g.anchor)
+			s.active, s.offset, f.end = i, g.next, g.end
 		})
 		if err != nil {
-			return s, err
+			return err
 		}
 	}
-	return s, nil
+	return nil
 }
 
-// eachGroup notes a file's size, and visits its intact groups, each with the offset after it.
-func (l *Log) eachGroup(f *file, visit func(body []byte, group span, end int)) error {
-	return vfs.With(l.cfg.FS, l.path(f), func(handle vfs.File) error {
+type storedGroup struct {
+	span
+	body   []byte
+	anchor uint64
+	next   int64 // the offset after it
+}
+
+// eachGroup notes a file's size, and visits its intact groups.
+func (d *folder) eachGroup(f *file, visit func(storedGroup)) error {
+	return vfs.With(d.fs, d.path(f), func(handle vfs.File) error {
 		defer handle.Evict() // cached pages would slow the direct writes down
 		stored, err := vfs.Stored(handle)
 		if err != nil {
 			return err
 		}
 		f.size = stored.Size()
-		return frame.EachPadded(stored, f.salt, func(_, end int, body []byte) error {
+		header := make([]byte, frame.HeaderSize)
+		return frame.EachPadded(stored, f.salt, func(start, end int, body []byte) error {
+			if _, err := stored.ReadAt(header, int64(start)); err != nil {
+				return err
+			}
 			if group, err := decodeGroup(body, func([]byte, uint64) {}); err == nil {
-				visit(body, group, end)
+				visit(storedGroup{group, body, anchorOf(f.salt, header), int64(end)})
 			}
 			return nil
 		})
@@ -139,42 +130,88 @@ func (s *survey) lostNewerFile(files []*file) bool {
 	return len(s.spans) == 0 && files[0].number != 1 || rest[len(rest)-1].number-rest[0].number >= uint64(len(rest))
 }
 
-func (l *Log) replayFile(f *file, start uint64, replay func([]byte)) error {
+func (d *folder) replay(f *file, start uint64, replay func(int, []byte)) error {
 	var reached uint64
-	err := l.eachGroup(f, func(body []byte, group span, _ int) {
-		reached = group.end
-		_, _ = decodeGroup(body, func(record []byte, end uint64) { // eachGroup has decoded it once
+	err := d.eachGroup(f, func(g storedGroup) {
+		reached = g.end
+		_, _ = decodeGroup(g.body, func(record []byte, end uint64) { // eachGroup has decoded it once
 			if end > start && len(record) > 0 {
-				replay(slices.Clone(record))
+				replay(f.version, slices.Clone(record))
 			}
 		})
 	})
 	if err == nil && reached != f.end {
-		return vfs.Damaged(l.path(f), "changed between two reads")
+		return vfs.Damaged(d.path(f), "changed between two reads")
 	}
 	return err
 }
 
-// resume sets the files up so that the next group follows the last intact one.
+// resume sets the witness and the files up so that the next group follows the last intact one.
 func (l *Log) resume(files []*file, found survey) (err error) {
+	buffers := l.cfg.Witness.Buffers()
+	l.filling, l.other = newGroup(buffers[0]), newGroup(buffers[1])
+	l.filling.begin(l.end)
+
 	s := &l.files
 	*s = fileSet{
 		active: &file{}, offset: found.offset, activeFrom: l.cfg.Host.Now(), released: l.released,
 		maxSize: l.cfg.FileSize, wantedSize: min(firstFileSize, l.cfg.FileSize),
 	}
 	if len(files) == 0 {
-		if err := l.create(s.wantedSize, func() {}); err != nil {
+		first, err := l.folder.create(s.wantedSize, func() {})
+		if err != nil {
 			return err
 		}
-		s.active, s.spare = s.spare[0], nil
-		return nil
+		s.active = first
+	} else if err := l.adopt(files, found); err != nil {
+		return err
 	}
+	anchor := s.active.salt
+	if len(found.anchors) > 0 {
+		anchor = found.anchors[len(found.anchors)-1]
+	}
+	l.cfg.Witness.SetAnchor(anchor)
+	if s.active.version != l.cfg.Version {
+		return l.changeVersion()
+	}
+	return nil
+}
+
+// adopt opens the files that will be written.
+func (l *Log) adopt(files []*file, found survey) (err error) {
+	s := &l.files
 	s.full, s.active, s.spare = slices.Clone(files[:found.active]), files[found.active], files[found.active+1:]
-	s.lastNumber = files[len(files)-1].number
 	for _, f := range files[found.active:] {
-		if f.handle, err = l.cfg.FS.OpenDirect(l.path(f)); err != nil {
+		if f != s.active || s.offset == 0 {
+			if err := l.folder.upgrade(f); err != nil {
+				return err
+			}
+		}
+		if f.handle, err = l.cfg.FS.OpenDirect(l.folder.path(f)); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// changeVersion writes an empty group to a file of the present version. So the records that a killed process leaves in
+// the witness always have the version of the last group's file.
+func (l *Log) changeVersion() error {
+	s := &l.files
+	if len(s.spare) == 0 {
+		spare, err := l.folder.create(s.wantedSize, func() {})
+		if err != nil {
+			return err
+		}
+		s.spare = append(s.spare, spare)
+	}
+	s.moveOn(l.cfg.Host.Now())
+	g := l.other
+	g.begin(l.end)
+	target := s.reserve(g.paddedSize(), l.cfg.Host.Now())
+	if err := vfs.WriteSynced(target.handle, g.seal(target.salt, l.released), target.offset); err != nil {
+		return err
+	}
+	l.noteSynced(g)
 	return nil
 }

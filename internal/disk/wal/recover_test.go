@@ -6,6 +6,7 @@ import (
 	"example.com/velocity/internal/disk/frame"
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/witness"
 )
 
 func TestCrashAtEveryOperation(t *testing.T) {
@@ -16,7 +17,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			h.disk.CrashAfter(ops)
 			if _, err := h.open(); err == nil {
 				h.work(40, true)
-				_ = h.log.Close() // it may be what crashes
+				_ = h.tryClose() // it may be what crashes
 			}
 			crashed = h.disk.Crashed()
 			if (ops+int(seed))%2 == 0 { // only the process dies, and the power fails during or after its recovery
@@ -27,12 +28,12 @@ func TestCrashAtEveryOperation(t *testing.T) {
 					h.work(2, false)
 				}
 			}
-			h.disk.Crash()
+			h.cutPower()
 			h.fileSize *= 2 // so that free files are extended
 			h.openWhole()
 			h.disk.CrashAfter(h.rand.IntN(80))
 			h.work(20, true)
-			h.disk.Crash()
+			h.cutPower()
 			h.openWhole()
 		}
 	}
@@ -45,6 +46,7 @@ func closedLog(t *testing.T) *harness {
 	h.work(40, true)
 	h.work(15, false)
 	h.close()
+	h.reboot()
 	return h
 }
 
@@ -54,6 +56,7 @@ func TestEveryFlippedByteIsHarmlessOrReported(t *testing.T) {
 	for _, path := range pristine.Files(testDir) {
 		for block := int64(0); ; block += vfs.BlockSize {
 			h.disk = pristine.Clone()
+			h.reboot()
 			if h.disk.FlipByte(path, block+h.rand.Int64N(2*recordsOffset)) != nil {
 				break
 			}
@@ -111,11 +114,12 @@ func TestACopyOfARunningLogIsAnOlderLogOrDamaged(t *testing.T) {
 
 // FuzzOpen wraps its input in valid frames, so that it gets past the checksum.
 func FuzzOpen(f *testing.F) {
-	g := newGroup()
-	g.add([]byte("record"))
+	g := newGroup(witness.InMemory().Buffers()[0])
+	g.begin(0)
+	g.add(len("record"), [][]byte{[]byte("record")})
 	f.Add(g.buf[frame.HeaderSize:], []byte{0xff, 0xff})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		stored := file{number: 1, salt: 1}
+		stored := file{number: 1, salt: 1, version: 1}
 		var data []byte
 		for _, body := range [][]byte{first, second} {
 			framed := append(make([]byte, frame.HeaderSize), body...)
@@ -131,7 +135,8 @@ func FuzzOpen(f *testing.F) {
 			t.Fatal(err)
 		}
 		replayed := 0
-		_, _, err = Open(Config{FS: disk, Dir: "/", Host: newHarness(t, 1).sched.NewHost()}, func(r []byte) { replayed += len(r) })
+		cfg := Config{FS: disk, Dir: "/", Host: newHarness(t, 1).sched.NewHost(), Witness: witness.InMemory(), Version: 1}
+		_, _, err = Open(cfg, func(_ int, r []byte) { replayed += len(r) })
 		if err != nil || replayed > len(first)+len(second) {
 			t.Errorf("replayed %d bytes; %v", replayed, err)
 		}

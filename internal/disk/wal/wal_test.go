@@ -1,16 +1,19 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
+	"runtime"
 	"slices"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/host/realhost"
+	"example.com/velocity/internal/must"
 )
 
 func TestReleasedRecordsAreNotReplayed(t *testing.T) {
@@ -39,10 +42,10 @@ func TestSteadyLoadOnlyReusesFiles(t *testing.T) {
 	size, names := h.log.Size(), h.disk.Files(testDir)
 	h.disk.SetFull(true) // creating or growing a file would now fail
 	run()
-	if h.failures > 0 || h.log.Size() != size || slices.Equal(names, h.disk.Files(testDir)) {
-		t.Errorf("%d failures; %d bytes became %d; files %v", h.failures, size, h.log.Size(), names)
+	if h.failure != nil || h.log.Size() != size || slices.Equal(names, h.disk.Files(testDir)) {
+		t.Errorf("failure: %v; %d bytes became %d; files %v", h.failure, size, h.log.Size(), names)
 	}
-	h.disk.Crash()
+	h.cutPower()
 	h.openWhole()
 }
 
@@ -52,7 +55,7 @@ func TestFilesGrowUnderLoad(t *testing.T) {
 	h.openWhole()
 	idle := h.log.Size()
 	h.work(2000, true)
-	h.disk.Crash()
+	h.cutPower()
 	h.openWhole()
 	if files := int64(len(h.disk.Files(testDir))); idle != firstFileSize || h.log.Size() < files*h.fileSize {
 		t.Errorf("%d bytes at first, and then %d in %d files", idle, h.log.Size(), files)
@@ -78,7 +81,7 @@ func TestWritesGoOnWithoutSpareFiles(t *testing.T) {
 	if h.acked != h.log.End() {
 		t.Errorf("%d of %d acknowledged", h.acked, h.log.End())
 	}
-	h.disk.Crash()
+	h.cutPower()
 	h.openWhole()
 }
 
@@ -99,36 +102,68 @@ func TestBacklog(t *testing.T) {
 	}
 }
 
-func TestCloseFailsWhatIsUnsynced(t *testing.T) {
+func TestRoom(t *testing.T) {
+	h := newHarness(t, 1)
+	h.openWhole()
+	h.host.Hold(host.Urgent)
+	if !h.log.Room(2 * witness.BufferSize) {
+		t.Error("a large record would never have room")
+	}
+	const size = 1 << 20
+	for range 2 { // the first group is taken by the write that hangs
+		for h.log.Room(size + 8) {
+			h.append(size)
+		}
+		h.settle()
+	}
+	if backlog, _ := h.log.Backlog(); backlog < 2*(witness.BufferSize-size) || h.log.Room(size) || !h.log.Room(1) {
+		t.Errorf("%d bytes are waiting", backlog)
+	}
+	h.disk.Restart()
+	h.openWhole()
+}
+
+func TestCloseSyncsWhatWasAppendedAndNoMore(t *testing.T) {
 	h := newHarness(t, 1)
 	h.openWhole()
 	h.append(10)
+	h.log.Close(func(error) {})
+	if late := h.log.Append([]byte("late")); h.log.Room(1) || late <= h.appended {
+		t.Errorf("a record after Close ends at %d", late)
+	}
 	h.close()
 	h.close()
-	h.append(10)
-	h.settle()
-	if found := h.openWhole(); h.failures != 2 || found.End != 0 {
-		t.Errorf("%d failures; %+v", h.failures, found)
+	h.disk.Crash()
+	if found := h.mustOpen(); found != (Recovery{End: h.appended, Forgot: true}) || h.acked != h.appended {
+		t.Errorf("%+v, with %d of %d acknowledged", found, h.acked, h.appended)
 	}
 }
 
 func TestAFailedSyncIsNeverTrusted(t *testing.T) {
-	h := newHarness(t, 1)
-	h.openWhole()
-	h.work(10, false)
-	stored := h.acked
-	h.disk.FailSyncs(true)
-	h.append(10)
-	h.settle()
-	h.disk.FailSyncs(false)
-	h.append(10)
-	h.settle()
-	if h.failures != 2 || !errors.Is(h.log.Err(), syscall.EIO) {
-		t.Fatalf("%d failures; %v", h.failures, h.log.Err())
-	}
-	h.disk.Restart() // the failed group is still in the cache
-	if found := h.openWhole(); found.End != stored {
-		t.Errorf("%+v, but only %d is on the disk", found, stored)
+	for _, witnessed := range []bool{false, true} {
+		h := newHarness(t, 1)
+		h.openWhole()
+		h.work(10, false)
+		stored := h.acked
+		h.disk.FailSyncs(true)
+		h.append(10)
+		h.settle()
+		h.disk.FailSyncs(false)
+		h.settle()
+		if h.acked != stored || !errors.Is(h.failure, syscall.EIO) || !errors.Is(h.log.Err(), syscall.EIO) {
+			t.Fatalf("%d acknowledged; failure: %v; %v", h.acked, h.failure, h.log.Err())
+		}
+		h.disk.Restart() // the failed group is still in the cache
+		if witnessed {
+			stored = h.appended // by a new write
+		} else {
+			h.reboot()
+		}
+		if found := h.openWhole(); found.End != stored {
+			t.Errorf("%+v, but %d should be on the disk", found, stored)
+		}
+		h.cutPower()
+		h.openWhole()
 	}
 }
 
@@ -138,10 +173,10 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 	h.work(10, false)
 	h.disk.SetFull(true)
 	h.work(100, false)
-	if h.failures == 0 || !errors.Is(h.log.Err(), syscall.ENOSPC) {
-		t.Fatalf("%d failures; %v", h.failures, h.log.Err())
+	if !errors.Is(h.failure, syscall.ENOSPC) || !errors.Is(h.log.Err(), syscall.ENOSPC) {
+		t.Fatalf("failure: %v; %v", h.failure, h.log.Err())
 	}
-	h.disk.Crash()
+	h.cutPower()
 	h.openWhole()
 }
 
@@ -156,39 +191,98 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	}
 }
 
-func TestConcurrentWritersOnARealDisk(t *testing.T) {
-	const writers, each = 8, 100
-	cfg := Config{FS: vfs.OS, Dir: t.TempDir(), Host: realhost.New(), FileSize: 64 << 10}
-	log, _, err := Open(cfg, func([]byte) { t.Error("replayed from an empty folder") })
-	if err != nil {
-		t.Fatal(err)
+func TestPurgeLeavesNoReleasedRecordInFilesOrMemory(t *testing.T) {
+	h := newHarness(t, 1)
+	h.openWhole()
+	secret := []byte("an identifier")
+	for range 100 {
+		h.log.Append(make([]byte, h.rand.IntN(9000)), secret)
+		h.sched.Run(100 * time.Microsecond)
 	}
-	var wg sync.WaitGroup
-	for writer := range byte(writers) {
-		wg.Go(func() {
-			done := make(chan error)
-			for i := range byte(each) {
-				log.Append(append([]byte{writer, i}, make([]byte, 50*int(i))...), func(err error) { done <- err })
-				if err := <-done; err != nil {
-					t.Error(err)
-				}
+	h.settle()
+	h.release()
+	for h.log.Purge(); !h.log.Purged(); {
+		h.settle()
+	}
+	for _, path := range h.disk.Files(testDir) {
+		must.Succeed(t, vfs.With(h.disk, path, func(f vfs.File) error {
+			data, err := vfs.ReadAll(f)
+			if bytes.Contains(data, secret) {
+				t.Errorf("it is still in %s", path)
 			}
-		})
+			return err
+		}))
 	}
-	wg.Wait()
-	if err := log.Close(); err != nil {
-		t.Fatal(err)
-	}
-	var next [writers]byte
-	log, found, err := Open(cfg, func(record []byte) {
-		if record[1] == next[record[0]] {
-			next[record[0]]++
+	for _, buffer := range h.witness.Buffers() {
+		if bytes.Contains(buffer.Grow(0), secret) {
+			t.Error("it is still in the witness")
 		}
-	})
-	if err != nil || found.Damaged || slices.Min(next[:]) != each {
-		t.Fatalf("replayed %v in order; %+v; %v", next, found, err)
 	}
-	if err := log.Close(); err != nil {
-		t.Fatal(err)
+}
+
+// A realLog runs on a real loop and disk.
+type realLog struct {
+	*Log
+	loop     *realhost.Loop
+	synced   chan uint64
+	found    Recovery
+	replayed [][]byte
+}
+
+func openReal(t *testing.T, dir string, w *witness.Witness) *realLog {
+	t.Helper()
+	loop, err := realhost.NewLoop()
+	must.Succeed(t, err)
+	r := &realLog{loop: loop, synced: make(chan uint64, 1<<10)}
+	r.Log, r.found, err = Open(Config{
+		FS: vfs.OS, Dir: dir, Host: loop, Witness: w, Version: 1, FileSize: 1 << 20,
+		Synced: func(pos uint64) { r.synced <- pos }, Failed: func(err error) { t.Error(err) },
+	}, func(_ int, record []byte) { r.replayed = append(r.replayed, record) })
+	must.Succeed(t, err)
+	return r
+}
+
+func (r *realLog) close() error {
+	defer r.loop.Close()
+	closed := make(chan error)
+	r.loop.After(0, func() { r.Close(func(err error) { closed <- err }) })
+	return <-closed
+}
+
+func TestOnARealLoopAndDisk(t *testing.T) {
+	dir, w := t.TempDir(), witness.InMemory()
+	log := openReal(t, dir, w)
+	var records [][]byte
+	for i := range 800 {
+		record := bytes.Repeat([]byte{byte(i)}, 1+7*i)
+		records = append(records, record)
+		log.loop.After(0, func() { log.Append(record) })
+		if i%8 == 0 {
+			<-log.synced
+		}
 	}
+	must.Succeed(t, log.close())
+	log = openReal(t, dir, witness.InMemory())
+	if log.found.Damaged || !slices.EqualFunc(log.replayed, records, bytes.Equal) {
+		t.Errorf("replayed %d records; %+v", len(log.replayed), log.found)
+	}
+	must.Succeed(t, log.close())
+}
+
+func TestWritingAllocatesNothing(t *testing.T) {
+	log := openReal(t, t.TempDir(), witness.InMemory())
+	head, rest := make([]byte, 8), make([]byte, 100)
+	task := log.loop.NewTask(host.OnLoop, func() { log.Append(head, rest) })
+	const groups = 500
+	var before, after runtime.MemStats // testing.AllocsPerRun would leave the loop and the writer one core to share
+	runtime.ReadMemStats(&before)
+	for range groups {
+		task.Wake()
+		<-log.synced
+	}
+	runtime.ReadMemStats(&after)
+	if allocations := after.Mallocs - before.Mallocs; allocations >= groups { // new files need some
+		t.Errorf("%d allocations for %d groups", allocations, groups)
+	}
+	must.Succeed(t, log.close())
 }

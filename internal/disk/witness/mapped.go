@@ -13,7 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const fileSize = int(unsafe.Sizeof(memory{}))
+const (
+	// The buffers follow the records, and are holes until they are needed.
+	recordsSize   = int(unsafe.Sizeof(memory{}))
+	buffersOffset = (recordsSize + growthStep - 1) / growthStep * growthStep
+	fileSize      = buffersOffset + 2*BufferSize
+)
 
 // folders are kept in memory, and so are empty after a reboot. The first that works is used.
 var folders = []string{"/dev/shm", "/run"}
@@ -110,12 +115,8 @@ func mapFile(f *os.File) (*Witness, error) {
 	if err := unix.Flock(fd, unix.LOCK_SH); err != nil { // shows other processes that it is in use
 		return nil, err
 	}
-	if stat.Size != int64(fileSize) {
-		// Real zeros, not a hole: a store to a hole in a full folder would kill the process.
-		if _, err := f.WriteAt(make([]byte, fileSize), 0); err != nil {
-			return nil, err
-		}
-		if err := f.Truncate(int64(fileSize)); err != nil {
+	if stat.Size != int64(fileSize) || headOf(f).Magic != magic {
+		if err := makeEmpty(f); err != nil {
 			return nil, err
 		}
 	}
@@ -123,12 +124,20 @@ func mapFile(f *os.File) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{memory: (*memory)(unsafe.Pointer(&data[0])), file: f}
-	if w.memory.magic.Load() != magic {
-		clear(data)
-		w.memory.magic.Store(magic)
-	}
+	w := &Witness{memory: (*memory)(unsafe.Pointer(&data[0])), file: f, buffers: data[buffersOffset:]}
+	w.memory.magic.Store(magic)
 	return w, nil
+}
+
+func makeEmpty(f *os.File) error {
+	if err := f.Truncate(0); err != nil {
+		return err
+	}
+	// Real zeros, not a hole: touching a hole in a full folder would kill the process.
+	if _, err := f.WriteAt(make([]byte, recordsSize), 0); err != nil {
+		return err
+	}
+	return f.Truncate(int64(fileSize))
 }
 
 // Close lets go of the file, which stays for the next process. The mapping stays too, so that a late job can't fault.

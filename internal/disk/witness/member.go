@@ -63,9 +63,17 @@ func (m Member) eachWitness(folder, except string, visit func(path string) error
 
 // memberIn returns zero for a file that isn't this user's witness, of this version.
 func memberIn(f *os.File) Member {
-	var head struct{ Magic, Member uint64 }
-	if _, err := statPrivate(f); err != nil || binary.Read(f, binary.NativeEndian, &head) != nil || head.Magic != magic {
+	if _, err := statPrivate(f); err != nil {
 		return 0
 	}
-	return Member(head.Member)
+	if head := headOf(f); head.Magic == magic {
+		return Member(head.Member)
+	}
+	return 0
+}
+
+// headOf reads the start of a file that has just been opened, without mapping it. A short file gives zeros.
+func headOf(f *os.File) (head struct{ Magic, Member uint64 }) {
+	_ = binary.Read(f, binary.NativeEndian, &head)
+	return head
 }

@@ -97,6 +97,47 @@ func TestClearing(t *testing.T) {
 	}
 }
 
+func TestTheAppliedIndexGoesWithItsRecord(t *testing.T) {
+	w := InMemory()
+	for name, change := range map[string]func(){
+		"cleared": func() { w.SetShard(7, 0, 0) }, "another id": func() { w.SetShard(7, 4, 1) }, "all cleared": w.Clear,
+	} {
+		w.SetShard(7, 3, 1)
+		w.SetApplied(7, 9)
+		w.SetShard(7, 3, 2)
+		kept := w.Applied(7)
+		if change(); kept != 9 || w.Applied(7) != 0 {
+			t.Errorf("%s: %d and then %d", name, kept, w.Applied(7))
+		}
+	}
+}
+
+func TestBuffersOutliveTheProcessAndTakeOnlyThePagesThatTheyNeed(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir)
+	for i, buffer := range w.Buffers() {
+		buffer.Grow(1)[0] = byte(1 + i)
+	}
+	if stat, err := statPrivate(w.file); err != nil || stat.Blocks*512 > BufferSize/2 {
+		t.Errorf("%d blocks; %v", stat.Blocks, err)
+	}
+	for i, buffer := range open(t, dir).Buffers() {
+		if memory := buffer.Grow(2 * BufferSize); len(memory) != BufferSize || memory[0] != byte(1+i) {
+			t.Errorf("buffer %d has %d bytes, and starts with %d", i, len(memory), memory[0])
+		}
+	}
+}
+
+func TestABufferThatCantGrowHandsOutNoHole(t *testing.T) {
+	w := open(t, t.TempDir())
+	buffer := w.Buffers()[0]
+	before := buffer.Grow(1)
+	must.Succeed(t, w.Close()) // writes now fail, as they would in a full folder
+	if after := buffer.Grow(BufferSize); cap(after) != len(before) {
+		t.Errorf("%d bytes became %d", len(before), cap(after))
+	}
+}
+
 func TestAnotherVersionReadsAsEmpty(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir)

@@ -106,7 +106,7 @@ spec:
       volumes:
         # The witness must outlive the container, and never the machine.
         - name: witness
-          emptyDir: { medium: Memory, sizeLimit: 16Mi }
+          emptyDir: { medium: Memory, sizeLimit: 32Mi }
         - name: credentials
           secret:
             secretName: {{ include "velocity.credentials" . }}
