@@ -2,7 +2,7 @@
 
 **Problem.** A new feature may have a new key, so its history lies in other shards' logs. Coordinators choose an event's keys, and
 any number of them may still use the old definitions. The feature may say `ok` only when every acknowledged event is on its key, on
-whichever replicas answer. `internal/shard/rollout.go` and `fence.go` describe the steps; this is why each is there.
+whichever replicas answer. `internal/replica/rollout/report.go` and `fence.go` describe the steps; this is why each is there.
 
 ## Decisions
 

@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/membership"
 )
 
 const statusTimeout = 10 * time.Second
@@ -126,7 +126,7 @@ func shardNotes(s admin.ShardStatus) string {
 	for _, r := range s.Replicas {
 		if r.WaitingFor != "" {
 			notes = append(notes, r.Node+" waits for "+r.WaitingFor)
-		} else if r.Phase != shard.Serving {
+		} else if r.Phase != membership.Serving {
 			notes = append(notes, r.Node+" is "+string(r.Phase))
 		}
 	}

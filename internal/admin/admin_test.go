@@ -13,14 +13,15 @@ import (
 	"example.com/velocity/internal/feature/featurefile"
 	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // A fakeNode has a replica of a cluster's only shard.
 type fakeNode struct {
 	server *httptest.Server
 	m      *cluster.Map
-	phase  shard.Phase
+	phase  membership.Phase
 	result counts.AuditResult
 
 	mu       sync.Mutex
@@ -32,7 +33,7 @@ type fakeNode struct {
 func (n *fakeNode) Map() *cluster.Map { return n.m }
 
 func (n *fakeNode) Status() node.Status {
-	return node.Status{Shards: []shard.Status{{Phase: n.phase}, {Shard: cluster.Control, Phase: shard.Serving}}}
+	return node.Status{Shards: []replica.Status{{Phase: n.phase}, {Shard: cluster.Control, Phase: membership.Serving}}}
 }
 
 func (n *fakeNode) did(action string) error {
@@ -56,7 +57,7 @@ func startFakes(t *testing.T) (*Client, []*fakeNode) {
 	others := NewClient("", nil, "")
 	for i := range fakes {
 		n := &fakeNode{
-			phase: shard.Serving, result: counts.AuditResult{Position: 9, Compared: map[string]int64{"card_auths_1m": 5}},
+			phase: membership.Serving, result: counts.AuditResult{Position: 9, Compared: map[string]int64{"card_auths_1m": 5}},
 		}
 		id := cluster.NodeID(i + 1)
 		audited := func(_ cluster.ShardID, differences int64) { n.reported = differences }
@@ -148,7 +149,7 @@ func TestRiskIsAcceptedOnlyForNamedShardsThatWait(t *testing.T) {
 	if accepted("all") != 0 {
 		t.Error("risk was accepted for a shard that serves")
 	}
-	fakes[0].phase, fakes[1].phase = shard.Waiting, shard.Waiting
+	fakes[0].phase, fakes[1].phase = membership.Waiting, membership.Waiting
 	fakes[2].server.Close()
 	if accepted("control") != 0 || accepted("0") != 1 || !slices.Equal(fakes[1].actions, []string{"accept 0"}) {
 		t.Errorf("a replica did %v", fakes[1].actions)

@@ -14,8 +14,8 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/explain"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/request/intake"
-	"example.com/velocity/internal/shard"
 )
 
 // ExplainPath is served by the handler too, but needs only the role that reads.
@@ -36,7 +36,7 @@ var errExplaining = errors.New("this node is busy with other explanations; try a
 type Explainer interface {
 	Explain(ctx context.Context, shard cluster.ShardID, feature string, key event.Event, page explain.Page) (*explain.Report, error)
 	FindIDs(ctx context.Context, shard cluster.ShardID, search explain.Search) (map[string]string, error)
-	Sight(ctx context.Context, shard cluster.ShardID, marks []event.Hash, since int64) (shard.Sightings, error)
+	Sight(ctx context.Context, shard cluster.ShardID, marks []event.Hash, since int64) (inspect.Sightings, error)
 }
 
 // An ExplainRequest names a feature, and gives the fields of its key.
@@ -152,7 +152,7 @@ func (h *handler) localExplain(r *http.Request, id cluster.ShardID) (figureReply
 		return figureReply{}, errInvalid
 	}
 	report, err := h.Explainer.Explain(r.Context(), id, request.Feature, key, request.Page)
-	if errors.Is(err, shard.ErrTooManyEvents) {
+	if errors.Is(err, inspect.ErrTooManyEvents) {
 		return figureReply{Refusal: err.Error()}, nil
 	}
 	return figureReply{Report: report}, err

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // AcceptRisk reports which shards were told to resume without proof that they hold every acknowledged event.
@@ -48,7 +48,7 @@ func (h *handler) acceptRisk(r *http.Request) (*AcceptRisk, error) {
 
 // WaitsForProof reports whether the shard will stay unavailable until replicas return, or an operator accepts the risk.
 func (s *ShardStatus) WaitsForProof() bool {
-	return s.State == Unavailable && slices.ContainsFunc(s.Replicas, func(r ReplicaStatus) bool { return r.Phase == shard.Waiting })
+	return s.State == Unavailable && slices.ContainsFunc(s.Replicas, func(r ReplicaStatus) bool { return r.Phase == membership.Waiting })
 }
 
 func namedShards(m *cluster.Map, names []string) (isNamed func(cluster.ShardID) bool, err error) {

@@ -8,7 +8,7 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 const localSightPath = localPrefix + "sight"
@@ -20,8 +20,8 @@ type sightRequest struct {
 }
 
 // sight adds up the answers of one replica of each shard. It asks all shards at once, as findIDs does.
-func (f *fanout) sight(ctx context.Context, request sightRequest) (shard.Sightings, error) {
-	found := make([]shard.Sightings, len(f.m.Shards))
+func (f *fanout) sight(ctx context.Context, request sightRequest) (inspect.Sightings, error) {
+	found := make([]inspect.Sightings, len(f.m.Shards))
 	asking, ctx := errgroup.WithContext(ctx)
 	for id := range found {
 		asking.Go(func() error {
@@ -32,7 +32,7 @@ func (f *fanout) sight(ctx context.Context, request sightRequest) (shard.Sightin
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	all := shard.Sightings{}
+	all := inspect.Sightings{}
 	for _, sightings := range found {
 		for field, sighting := range sightings {
 			all.Add(field, sighting)
@@ -41,7 +41,7 @@ func (f *fanout) sight(ctx context.Context, request sightRequest) (shard.Sightin
 	return all, nil
 }
 
-func (h *handler) localSight(r *http.Request, id cluster.ShardID) (shard.Sightings, error) {
+func (h *handler) localSight(r *http.Request, id cluster.ShardID) (inspect.Sightings, error) {
 	var request sightRequest
 	if decodeBody(r, "", &request) != nil {
 		return nil, errInvalid

@@ -10,7 +10,8 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // statusTimeout is how long a node has to describe itself before it is reported as down.
@@ -62,7 +63,7 @@ type ShardStatus struct {
 type ReplicaStatus struct {
 	Node   string         `json:"node"`
 	NodeID cluster.NodeID `json:"node_id"`
-	shard.Status
+	replica.Status
 }
 
 // AllShards returns Shards and Control.
@@ -145,7 +146,7 @@ func describeShard(m *cluster.Map, id cluster.ShardID, replicas []ReplicaStatus)
 		s.Seats = append(s.Seats, m.Node(seat).Name)
 	}
 	for _, replica := range replicas {
-		if replica.Phase != shard.Serving {
+		if replica.Phase != membership.Serving {
 			continue
 		}
 		s.Serving++

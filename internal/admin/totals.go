@@ -3,7 +3,8 @@ package admin
 import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // Totals are a node's figures over all its replicas but the control shard's. A lag is that of the worst.
@@ -43,9 +44,9 @@ func Total(s node.Status) Totals {
 	return t
 }
 
-func (t *Totals) add(replica shard.Status) {
+func (t *Totals) add(replica replica.Status) {
 	t.Replicas++
-	if replica.Phase == shard.Serving {
+	if replica.Phase == membership.Serving {
 		t.Serving++
 	}
 	c := replica.Counts

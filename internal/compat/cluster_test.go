@@ -16,10 +16,11 @@ import (
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/host/simhost"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/coordinator"
 	"example.com/velocity/internal/request/intake"
-	"example.com/velocity/internal/shard"
 )
 
 const (
@@ -66,7 +67,7 @@ func (c *testCluster) addNode(disk *simfs.FS, m *cluster.Map, id cluster.NodeID)
 	n, err := node.Open(node.Config{
 		ID: id, Host: h, FS: disk, Dir: folderOf(id), Witness: witness.InMemory(), Map: m, Marker: hasher.Marker(),
 		Log: slog.New(noComplaints{slog.DiscardHandler, c.t}), RecomputeEvery: 1000 * time.Hour,
-		Memory: 16 << 20, WALFile: 16 << 10, Sizes: shard.Sizes{LogFile: 16 << 10},
+		Memory: 16 << 20, WALFile: 16 << 10, Sizes: replica.Sizes{LogFile: 16 << 10},
 		Send: func(to cluster.NodeID, frame []byte) {
 			c.carry(frame, func(frame []byte) { c.nodes[to-1].Receive(id, frame) })
 		},
@@ -149,7 +150,7 @@ func (c *testCluster) read(key intake.Field) map[string]int64 {
 }
 
 // eachReplica visits every replica of the data shards, with its node's host.
-func (c *testCluster) eachReplica(visit func(*shard.Replica, host.Host)) {
+func (c *testCluster) eachReplica(visit func(*replica.Locked, host.Host)) {
 	for i, n := range c.nodes {
 		for id := range cluster.ShardID(len(n.Map().Shards)) {
 			visit(n.Replica(id), c.hosts[i])
@@ -159,7 +160,7 @@ func (c *testCluster) eachReplica(visit func(*shard.Replica, host.Host)) {
 
 func (c *testCluster) recompute() {
 	c.Run(time.Second) // for pending events to reach the logs
-	c.eachReplica(func(r *shard.Replica, _ host.Host) {
+	c.eachReplica(func(r *replica.Locked, _ host.Host) {
 		done := false
 		r.Recompute(func(err error) {
 			c.must(err)
@@ -169,10 +170,10 @@ func (c *testCluster) recompute() {
 	})
 }
 
-func (c *testCluster) audit(r *shard.Replica, h host.Host) (result counts.AuditResult) {
+func (c *testCluster) audit(r *replica.Locked, h host.Host) (result counts.AuditResult) {
 	done := false
 	h.Go(host.Batch, func() {
-		c.must(r.Inspect(func(v shard.View) (err error) {
+		c.must(r.Inspect(func(v inspect.View) (err error) {
 			result, err = v.Counts.Audit(c.Wall(), counts.OpenBucketsToo)
 			return err
 		}))

@@ -12,7 +12,8 @@ import (
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // These are the faults that can't be injected into a real process. Package server tests the rest.
@@ -40,11 +41,11 @@ func TestATroubledNodesStatusShows(t *testing.T) {
 	r := New("test")
 	r.WatchNode(fixedNode{
 		WALError: "no space left on device",
-		Peers:    []shard.PeerStatus{{Alive: true, SkewMillis: 20}, {Alive: true, SkewMillis: -1500}, {SkewMillis: 9000}},
-		Shards: []shard.Status{
-			{Shard: 0, Phase: shard.Serving, LiveSeats: 2, Counts: counts.Stats{StreamLag: 5 * time.Second}},
-			{Shard: 1, Phase: shard.Joining, LiveSeats: 4, Counts: counts.Stats{StreamLag: time.Second}},
-			{Shard: cluster.Control, Phase: shard.Waiting},
+		Peers:    []membership.PeerStatus{{Alive: true, SkewMillis: 20}, {Alive: true, SkewMillis: -1500}, {SkewMillis: 9000}},
+		Shards: []replica.Status{
+			{Shard: 0, Phase: membership.Serving, LiveSeats: 2, Counts: counts.Stats{StreamLag: 5 * time.Second}},
+			{Shard: 1, Phase: membership.Joining, LiveSeats: 4, Counts: counts.Stats{StreamLag: time.Second}},
+			{Shard: cluster.Control, Phase: membership.Waiting},
 		},
 	}, 1000)
 	r.ObserveAudit(1, 7)

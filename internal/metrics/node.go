@@ -6,7 +6,8 @@ import (
 	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // A Node is what is watched.
@@ -68,7 +69,7 @@ func (g gauges) count(name, help string, value int64) {
 		float64(value))
 }
 
-func (g gauges) setComparisons(replicas []shard.Status) {
+func (g gauges) setComparisons(replicas []replica.Status) {
 	var rounds, differences, repairs int64
 	for _, replica := range replicas {
 		c := replica.Comparisons
@@ -80,7 +81,7 @@ func (g gauges) setComparisons(replicas []shard.Status) {
 	g.count("digest_repairs_total", "Replicas on this node whose buckets differed from their log, and were rebuilt.", repairs)
 }
 
-func (g gauges) setShards(m *cluster.Map, replicas []shard.Status) {
+func (g gauges) setShards(m *cluster.Map, replicas []replica.Status) {
 	var held, notServing, noSpare, noMajority float64
 	for _, replica := range replicas {
 		placement := m.Shard(replica.Shard)
@@ -89,7 +90,7 @@ func (g gauges) setShards(m *cluster.Map, replicas []shard.Status) {
 		}
 		majority := cluster.Majority(len(placement.Seats))
 		held++
-		notServing += boolean(replica.Phase != shard.Serving)
+		notServing += boolean(replica.Phase != membership.Serving)
 		noSpare += boolean(replica.LiveSeats <= majority)
 		noMajority += boolean(replica.LiveSeats < majority)
 	}

@@ -7,7 +7,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/explain"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 // Explain lists what makes up a feature's value on the local replica, which by then holds every acknowledged event.
@@ -19,9 +19,9 @@ func (n *Node) Explain(
 	if err != nil {
 		return nil, err
 	}
-	var figure *shard.Figure
+	var figure *inspect.Figure
 	done := make(chan error, 1)
-	r.ReadFigure(name, query, completePatience, func(read *shard.Figure, err error) {
+	r.ReadFigure(name, query, completePatience, func(read *inspect.Figure, err error) {
 		figure = read
 		done <- err
 	})
@@ -33,7 +33,7 @@ func (n *Node) Explain(
 	if err != nil {
 		return nil, err
 	}
-	err = r.Inspect(func(v shard.View) error {
+	err = r.Inspect(func(v inspect.View) error {
 		report, err = v.Explain(ctx, figure, page)
 		return err
 	})
@@ -45,7 +45,7 @@ func (n *Node) FindIDs(ctx context.Context, id cluster.ShardID, search explain.S
 	if _, err := n.complete(ctx, id); err != nil {
 		return nil, err
 	}
-	err = n.inspect(id, func(v shard.View) error {
+	err = n.inspect(id, func(v inspect.View) error {
 		texts, err = v.FindIDs(ctx, search)
 		return err
 	})
@@ -53,11 +53,11 @@ func (n *Node) FindIDs(ctx context.Context, id cluster.ShardID, search explain.S
 }
 
 // Sight searches the local replica's log for what some tombstones' marks would erase from the events dated from since on. It blocks.
-func (n *Node) Sight(ctx context.Context, id cluster.ShardID, marks []event.Hash, since int64) (found shard.Sightings, err error) {
+func (n *Node) Sight(ctx context.Context, id cluster.ShardID, marks []event.Hash, since int64) (found inspect.Sightings, err error) {
 	if _, err := n.complete(ctx, id); err != nil {
 		return nil, err
 	}
-	err = n.inspect(id, func(v shard.View) error {
+	err = n.inspect(id, func(v inspect.View) error {
 		found, err = v.Sight(ctx, n.config.Marker, marks, n.Map().LatestFeatures().FieldNames(), since)
 		return err
 	})

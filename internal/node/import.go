@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/delivery"
 )
 
 const importAttempts = 6
@@ -34,11 +34,11 @@ func (n *Node) StartImport(events [][]byte, done func(error)) {
 			done(err)
 			return
 		}
-		rest := split.offers(shard.ImportRest)
-		n.offerAll(split.offers(shard.ImportHome), done, func(homes []takenOffer) {
+		rest := split.offers(delivery.ImportRest)
+		n.offerAll(split.offers(delivery.ImportHome), done, func(homes []takenOffer) {
 			n.offerAll(rest, done, func([]takenOffer) {
 				for _, home := range homes {
-					shardHost{n}.Send(home.leader, home.shard, shard.Escorted{Origin: n.config.ID, Token: home.token})
+					shardHost{n}.Send(home.leader, home.shard, delivery.Delivered{Origin: n.config.ID, Token: home.token})
 				}
 				done(nil)
 			})

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/delivery"
 )
 
 // While a node serves requests, it lets its imports' offers out one at a time, at a rate that follows what requests
@@ -85,12 +85,12 @@ func (n *Node) reviewImportRate() {
 }
 
 // paceOffer calls send in the offer's turn.
-func (n *Node) paceOffer(offer shard.Offer, send func()) {
+func (n *Node) paceOffer(offer delivery.Offer, send func()) {
 	p := &n.importPace
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	queue := &p.home
-	if offer.Kind == shard.ImportRest {
+	if offer.Kind == delivery.ImportRest {
 		queue = &p.rest
 	}
 	*queue = append(*queue, pacedOffer{len(offer.Rows), send})

@@ -3,7 +3,8 @@ package node
 import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/entry"
 )
 
 // splitStep is how many events are split between pauses.
@@ -22,11 +23,11 @@ type importSplit struct {
 	encoded []byte
 }
 
-// rowLists are rows in lists of about shard.ImportStep bytes.
+// rowLists are rows in lists of about delivery.ImportStep bytes.
 type rowLists [][]byte
 
 func (l *rowLists) add(flags event.RowFlags, families event.FamilyMask, encoded []byte, room int) {
-	if len(*l) == 0 || len((*l)[len(*l)-1]) >= shard.ImportStep {
+	if len(*l) == 0 || len((*l)[len(*l)-1]) >= delivery.ImportStep {
 		*l = append(*l, make([]byte, 0, room))
 	}
 	last := &(*l)[len(*l)-1]
@@ -36,10 +37,10 @@ func (l *rowLists) add(flags event.RowFlags, families event.FamilyMask, encoded 
 // newImportSplit takes the agreed time, or zero, with which nothing is too old.
 func newImportSplit(m *cluster.Map, agreed int64, events [][]byte) *importSplit {
 	s := &importSplit{
-		layout: m, horizon: shard.Horizon(agreed), home: make([]rowLists, len(m.Shards)), rest: make([]rowLists, len(m.Shards)),
+		layout: m, horizon: entry.Horizon(agreed), home: make([]rowLists, len(m.Shards)), rest: make([]rowLists, len(m.Shards)),
 	}
 	if len(events) > 0 {
-		s.listBytes = min(len(events)*len(events[0])/len(m.Shards), shard.ImportStep) / 4 * 5
+		s.listBytes = min(len(events)*len(events[0])/len(m.Shards), delivery.ImportStep) / 4 * 5
 	}
 	return s
 }
@@ -81,15 +82,15 @@ func (s *importSplit) add(encoded []byte) error {
 }
 
 // offers returns those of one kind. Every home shard gets an ImportRest, whose acknowledgement says that reads count both.
-func (s *importSplit) offers(kind shard.OfferKind) (offers []addressedOffer) {
+func (s *importSplit) offers(kind delivery.OfferKind) (offers []addressedOffer) {
 	for id, lists := range s.home {
-		if kind == shard.ImportRest && (lists == nil || s.rest[id] != nil) {
+		if kind == delivery.ImportRest && (lists == nil || s.rest[id] != nil) {
 			lists = s.rest[id]
-		} else if kind == shard.ImportRest {
+		} else if kind == delivery.ImportRest {
 			lists = rowLists{nil}
 		}
 		for _, rows := range lists {
-			offer := shard.Offer{Definitions: s.layout.Features.Version, Kind: kind, Rows: rows}
+			offer := delivery.Offer{Definitions: s.layout.Features.Version, Kind: kind, Rows: rows}
 			offers = append(offers, addressedOffer{offer, cluster.ShardID(id)})
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/feature/featurefile"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/delivery"
 )
 
 func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
@@ -40,7 +40,7 @@ func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
 			t.Fatal(err)
 		}
 		keys, whole := 0, 0
-		for _, offer := range slices.Concat(split.offers(shard.ImportHome), split.offers(shard.ImportRest)) {
+		for _, offer := range slices.Concat(split.offers(delivery.ImportHome), split.offers(delivery.ImportRest)) {
 			_ = event.EachRow(offer.Rows, func(row *event.Row) error {
 				keys, whole = keys+bits.OnesCount64(uint64(row.Families)), whole+len(row.Event.ID())
 				return nil

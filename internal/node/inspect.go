@@ -9,21 +9,22 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 // The methods in this file block, so the simulator uses Replica instead.
 
 // ErrNotHere says that the node has no replica of the shard that can prove itself complete.
-var ErrNotHere = shard.ErrNotServing
+var ErrNotHere = inspect.ErrNotServing
 
 const completePatience = 10 * time.Second
 
 // Replica returns the node's replica of a shard, or nil.
-func (n *Node) Replica(id cluster.ShardID) *shard.Replica { return n.layout.Load().replica(id) }
+func (n *Node) Replica(id cluster.ShardID) *replica.Locked { return n.layout.Load().replica(id) }
 
 // complete returns a replica once its log holds every event that was acknowledged before the call.
-func (n *Node) complete(ctx context.Context, id cluster.ShardID) (*shard.Replica, error) {
+func (n *Node) complete(ctx context.Context, id cluster.ShardID) (*replica.Locked, error) {
 	r := n.Replica(id)
 	if r == nil {
 		return nil, ErrNotHere
@@ -63,7 +64,7 @@ func await(ctx context.Context, start func(done func(error))) error {
 	}
 }
 
-func (n *Node) inspect(id cluster.ShardID, read func(shard.View) error) error {
+func (n *Node) inspect(id cluster.ShardID, read func(inspect.View) error) error {
 	if r := n.Replica(id); r != nil {
 		return r.Inspect(read)
 	}
@@ -71,19 +72,19 @@ func (n *Node) inspect(id cluster.ShardID, read func(shard.View) error) error {
 }
 
 // inspectViews first waits for erasures to be swept.
-func (n *Node) inspectViews(ctx context.Context, id cluster.ShardID, read func(shard.View) error) error {
+func (n *Node) inspectViews(ctx context.Context, id cluster.ShardID, read func(inspect.View) error) error {
 	for r := n.Replica(id); r != nil; r = n.Replica(id) {
-		if err := r.InspectViews(read); !errors.Is(err, shard.ErrErasing) || ctx.Err() != nil {
+		if err := r.InspectViews(read); !errors.Is(err, inspect.ErrErasing) || ctx.Err() != nil {
 			return err
 		}
-		time.Sleep(shard.TickEvery)
+		time.Sleep(replica.TickEvery)
 	}
 	return ErrNotHere
 }
 
 // Audit recounts the buckets that were closed at asOf from the whole log, and compares them with the batch view.
 func (n *Node) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (result counts.AuditResult, err error) {
-	err = n.inspectViews(ctx, id, func(v shard.View) error {
+	err = n.inspectViews(ctx, id, func(v inspect.View) error {
 		result, err = v.Counts.Audit(asOf, n.config.CloseAfter.Milliseconds())
 		return err
 	})
@@ -92,7 +93,7 @@ func (n *Node) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (resul
 
 // Buckets visits the batch view's buckets that were closed at asOf. Unless of is nil, it visits only those events' keys.
 func (n *Node) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, of []event.Event, visit func(counts.Bucket) error) error {
-	return n.inspectViews(ctx, id, func(v shard.View) error {
+	return n.inspectViews(ctx, id, func(v inspect.View) error {
 		return v.Counts.Buckets(asOf, n.config.CloseAfter.Milliseconds(), n.keysOf(of), visit)
 	})
 }
@@ -116,7 +117,7 @@ func (n *Node) keysOf(events []event.Event) map[event.Hash]bool {
 
 // Expired reports whether the local replica's log has let any events go.
 func (n *Node) Expired(id cluster.ShardID) (expired bool, err error) {
-	err = n.inspect(id, func(v shard.View) error {
+	err = n.inspect(id, func(v inspect.View) error {
 		expired = v.Expired()
 		return nil
 	})
@@ -128,7 +129,7 @@ func (n *Node) Rows(ctx context.Context, id cluster.ShardID, visit func(*event.R
 	if _, err := n.complete(ctx, id); err != nil {
 		return err
 	}
-	return n.inspect(id, func(v shard.View) error { return v.Rows(visit) })
+	return n.inspect(id, func(v inspect.View) error { return v.Rows(visit) })
 }
 
 // AcceptRisk lets the local replica resume a shard without proof that it is complete.

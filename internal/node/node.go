@@ -16,8 +16,8 @@ import (
 	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/shard"
-	"example.com/velocity/internal/shard/consensus"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/raft"
 )
 
 const (
@@ -57,7 +57,7 @@ type Config struct {
 
 	// WALFile and Sizes are for tests.
 	WALFile int64
-	Sizes   shard.Sizes
+	Sizes   replica.Sizes
 }
 
 func (c *Config) fillDefaults() {
@@ -90,16 +90,16 @@ type Node struct {
 	purge       purge
 	prompts     uint64 // frames received
 	longJob     atomic.Bool
-	pacer       consensus.Pacer
+	pacer       *raft.Pacer
 
 	mu      sync.Mutex // serialises changes to layout, and guards leaving
-	leaving []*shard.Replica
+	leaving []*replica.Locked
 }
 
 // Open replays the write-ahead log and starts the replicas, which catch up in the background.
 func Open(config Config) (*Node, error) {
 	config.fillDefaults()
-	n := &Node{config: config, budget: counts.NewBudget(config.Memory), pacer: consensus.Pacer{Host: config.Host}}
+	n := &Node{config: config, budget: counts.NewBudget(config.Memory), pacer: replica.NewLockedPacer(config.Host)}
 	n.founding.since = config.Host.Now()
 	n.offers.next = config.Host.Rand() >> 1
 	first, err := n.loadMap()
@@ -115,8 +115,8 @@ func Open(config Config) (*Node, error) {
 	for _, r := range n.replicas() {
 		r.Start()
 	}
-	config.Host.After(shard.TickEvery, n.tick)
-	config.Host.After(shard.TickEvery, n.reportOnTheSecond)
+	config.Host.After(replica.TickEvery, n.tick)
+	config.Host.After(replica.TickEvery, n.reportOnTheSecond)
 	return n, nil
 }
 
@@ -124,7 +124,7 @@ func (n *Node) tick() {
 	if n.closed.Load() {
 		return
 	}
-	next := shard.RestingTickEvery
+	next := replica.RestingTickEvery
 	n.corked(func() {
 		for _, r := range n.replicas() {
 			next = min(next, r.Tick())

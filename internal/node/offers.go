@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/delivery"
 )
 
 // offers are the rows that this node has handed to other shards' leaders, and hasn't heard back about.
@@ -22,7 +22,7 @@ type offers struct {
 }
 
 type addressedOffer struct {
-	shard.Offer
+	delivery.Offer
 	to cluster.ShardID
 }
 
@@ -40,7 +40,7 @@ type takenOffer struct {
 	token  uint64
 }
 
-func (n shardHost) Offer(id cluster.ShardID, offer shard.Offer, done func(taken bool)) {
+func (n shardHost) Offer(id cluster.ShardID, offer delivery.Offer, done func(taken bool)) {
 	n.offer(addressedOffer{offer, id}, func(outcome takenOffer) { done(outcome.leader != 0) })
 }
 
@@ -49,7 +49,7 @@ func (n *Node) offer(offer addressedOffer, done func(takenOffer)) {
 	o.mu.Lock()
 	o.next++
 	offer.Origin, offer.Token = n.config.ID, o.next
-	now, patience := n.config.Host.Now(), max(offer.Kind.Timeout(), min(2*o.took[id], shard.LongestOffer))
+	now, patience := n.config.Host.Now(), max(offer.Kind.Timeout(), min(2*o.took[id], delivery.LongestOffer))
 	o.open = append(o.open, openOffer{offer.Token, id, now, now + patience, done})
 	to, nodes := o.leaders[id], n.Map().Shard(id).Nodes()
 	o.mu.Unlock()
@@ -99,7 +99,7 @@ func (n *Node) expireOffers() {
 			delete(o.leaders, offer.shard)
 		}
 	}
-	o.open = slices.DeleteFunc(o.open, func(offer openOffer) bool { return offer.sentAt+shard.LongestOffer < now && offer.done == nil })
+	o.open = slices.DeleteFunc(o.open, func(offer openOffer) bool { return offer.sentAt+delivery.LongestOffer < now && offer.done == nil })
 	o.mu.Unlock()
 	for _, offer := range failed {
 		offer.done(takenOffer{shard: offer.shard, token: offer.token})

@@ -8,8 +8,10 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/request/wire"
-	"example.com/velocity/internal/shard"
 )
 
 // A peer's frame is its map version, then items, each behind a four-byte size. An item starts with its kind.
@@ -38,7 +40,7 @@ type heldFrame struct {
 
 var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (n shardHost) Send(to cluster.NodeID, id cluster.ShardID, m shard.Message) {
+func (n shardHost) Send(to cluster.NodeID, id cluster.ShardID, m message.Message) {
 	n.sendItem(to, func(dst []byte) []byte { return m.Append(binary.AppendUvarint(append(dst, shardItem), uint64(id))) })
 }
 
@@ -118,13 +120,13 @@ func (n *Node) receiveItem(from cluster.NodeID, item codec.Reader) error {
 	switch item.Byte() {
 	case shardItem:
 		id := cluster.ShardID(item.Uvarint())
-		m, err := shard.DecodeMessage(item.Rest())
+		m, err := replica.DecodeMessage(item.Rest())
 		if err != nil {
 			return err
 		}
 		if replica := n.Replica(id); replica != nil {
 			replica.Receive(from, m)
-		} else if shard.Summons(m) {
+		} else if membership.Summons(m) {
 			n.answerSummons(id)
 		}
 	case takenItem:

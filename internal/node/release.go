@@ -8,7 +8,7 @@ import (
 
 	"example.com/velocity/internal/disk/wal"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
 )
 
 const (
@@ -24,11 +24,11 @@ type release struct {
 	log       *sharedLog
 	position  uint64
 	startedAt time.Duration
-	waiting   []*shard.Replica
+	waiting   []*replica.Locked
 }
 
 // overdue returns the replicas that have held the release up for too long.
-func (r *release) overdue(now time.Duration) []*shard.Replica {
+func (r *release) overdue(now time.Duration) []*replica.Locked {
 	if r == nil || now-r.startedAt <= releasePatience {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (n *Node) releaseJournal() {
 }
 
 // rewritePending appends a stuck replica's pending rows again, so that it doesn't pin the other shards' records.
-func rewritePending(log *sharedLog, r *shard.Replica, done func()) bool {
+func rewritePending(log *sharedLog, r *replica.Locked, done func()) bool {
 	const recordBytes = 64 << 10
 	var record []byte
 	complete := r.EachPending(func(flags event.RowFlags, families event.FamilyMask, encoded []byte, applied uint64) {
@@ -108,7 +108,7 @@ func rewritePending(log *sharedLog, r *shard.Replica, done func()) bool {
 	return complete
 }
 
-func (n *Node) logged(pending *release, r *shard.Replica) {
+func (n *Node) logged(pending *release, r *replica.Locked) {
 	j := &n.journal
 	j.mu.Lock()
 	defer j.mu.Unlock()

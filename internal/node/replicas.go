@@ -7,7 +7,7 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
 )
 
 const (
@@ -18,33 +18,33 @@ const (
 // A layout is a map and the replicas that the node has under it. It is replaced whole, so requests read it without a lock.
 type layout struct {
 	*cluster.Map
-	list    []*shard.Replica
-	byShard []*shard.Replica // the control shard's is last
+	list    []*replica.Locked
+	byShard []*replica.Locked // the control shard's is last
 }
 
 func (l *layout) slot(id cluster.ShardID) int { return min(int(id), len(l.Shards)) }
 
 // replica returns the node's replica of a shard, or nil.
-func (l *layout) replica(id cluster.ShardID) *shard.Replica {
+func (l *layout) replica(id cluster.ShardID) *replica.Locked {
 	if l.Shard(id) == nil {
 		return nil
 	}
 	return l.byShard[l.slot(id)]
 }
 
-func newLayout(m *cluster.Map, replicas []*shard.Replica) *layout {
-	l := &layout{Map: m, list: replicas, byShard: make([]*shard.Replica, len(m.Shards)+1)}
+func newLayout(m *cluster.Map, replicas []*replica.Locked) *layout {
+	l := &layout{Map: m, list: replicas, byShard: make([]*replica.Locked, len(m.Shards)+1)}
 	for _, r := range replicas {
 		l.byShard[l.slot(r.Shard)] = r
 	}
 	return l
 }
 
-func (n *Node) replicas() []*shard.Replica { return n.layout.Load().list }
+func (n *Node) replicas() []*replica.Locked { return n.layout.Load().list }
 
 // without returns a copy of the list that lacks r.
-func without(list []*shard.Replica, r *shard.Replica) []*shard.Replica {
-	return slices.DeleteFunc(slices.Clone(list), func(other *shard.Replica) bool { return other == r })
+func without(list []*replica.Locked, r *replica.Locked) []*replica.Locked {
+	return slices.DeleteFunc(slices.Clone(list), func(other *replica.Locked) bool { return other == r })
 }
 
 func folderOf(id cluster.ShardID) string {
@@ -54,12 +54,12 @@ func folderOf(id cluster.ShardID) string {
 	return strconv.Itoa(int(id))
 }
 
-func (n *Node) newReplica(id cluster.ShardID) *shard.Replica {
+func (n *Node) newReplica(id cluster.ShardID) *replica.Locked {
 	c := &n.config
-	return shard.New(shard.Config{
-		Shard: id, Self: c.ID, Node: shardHost{n}, Host: c.Host, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
+	return replica.NewLocked(c.Host, replica.Config{
+		Shard: id, Self: c.ID, Node: shardHost{n}, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
 		Witness: c.Witness, Budget: n.budget, RecomputeEvery: c.RecomputeEvery, Sizes: c.Sizes, Log: c.Log,
-		LongJob: &n.longJob, Pacer: &n.pacer, Marker: c.Marker,
+		LongJob: &n.longJob, Pacer: n.pacer, Marker: c.Marker,
 	})
 }
 
@@ -73,7 +73,7 @@ func (n *Node) createReplicas(m *cluster.Map) error {
 	if err != nil {
 		return err
 	}
-	var replicas []*shard.Replica
+	var replicas []*replica.Locked
 	for id, placement := range m.AllShards() {
 		if slices.Contains(placement.Nodes(), n.config.ID) || slices.Contains(folders, folderOf(id)) {
 			replicas = append(replicas, n.newReplica(id))
@@ -96,7 +96,7 @@ func (n *Node) arrangeLocked(m *cluster.Map) {
 
 // lacksLocked reports that the node has no replica of a shard, not even one that is being deleted.
 func (n *Node) lacksLocked(id cluster.ShardID) bool {
-	return n.Replica(id) == nil && !slices.ContainsFunc(n.leaving, func(r *shard.Replica) bool { return r.Shard == id })
+	return n.Replica(id) == nil && !slices.ContainsFunc(n.leaving, func(r *replica.Locked) bool { return r.Shard == id })
 }
 
 // answerSummons adds an empty replica for a shard that waits to hear from this node. The shard releases it once it has resumed.
@@ -124,10 +124,10 @@ func (n *Node) retireReplicas() {
 	}
 }
 
-func (n *Node) remove(r *shard.Replica) {
+func (n *Node) remove(r *replica.Locked) {
 	n.config.Host.Go(host.Stream, func() {
 		if !r.Stop() {
-			n.config.Host.After(shard.TickEvery, func() { n.remove(r) })
+			n.config.Host.After(replica.TickEvery, func() { n.remove(r) })
 			return
 		}
 		if err := r.Delete(); err != nil {

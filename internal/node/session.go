@@ -3,8 +3,8 @@ package node
 import (
 	"bytes"
 
+	"example.com/velocity/internal/replica/legacy"
 	"example.com/velocity/internal/request/wire"
-	"example.com/velocity/internal/shard"
 )
 
 // A Session serves one coordinator's connection. This is the request path: the loop appends the
@@ -15,13 +15,13 @@ type Session struct {
 	mayWrite bool
 	ended    bool
 
-	receipts *shard.Receipts
+	receipts *legacy.Receipts
 	mapSent  uint64
 }
 
 // NewSession starts a session. send is called on the loop, must copy the frame, and must not block.
 func (n *Node) NewSession(send func(frame []byte), mayWrite bool) *Session {
-	s := &Session{node: n, mayWrite: mayWrite, receipts: new(shard.Receipts)}
+	s := &Session{node: n, mayWrite: mayWrite, receipts: new(legacy.Receipts)}
 	s.send = func(frame []byte) { // jobs reply too
 		frame = bytes.Clone(frame)
 		n.config.Host.After(0, func() {
@@ -65,7 +65,7 @@ func (s *Session) Handle(frame []byte) error {
 func (s *Session) exchange(t *tour) {
 	j, h := &s.node.journal, s.node.config.Host
 	log, x := j.current.Load(), &exchange{send: s.send, awaited: 2}
-	t.frame = shard.Frame{
+	t.frame = legacy.Frame{
 		Definitions: t.request.Definitions, Now: h.Now(), Wall: h.Wall(),
 		Receipts: s.receipts, Refusal: j.refusal(log), Busy: s.node.busy.Load(), Later: x.reply,
 	}

@@ -5,16 +5,17 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/disk/coldstore"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // Status describes a node to operators.
 type Status struct {
-	ID         cluster.NodeID     `json:"id"`
-	Ready      bool               `json:"ready"`
-	MapVersion uint64             `json:"map_version"`
-	Shards     []shard.Status     `json:"shards"`
-	Peers      []shard.PeerStatus `json:"peers"`
+	ID         cluster.NodeID          `json:"id"`
+	Ready      bool                    `json:"ready"`
+	MapVersion uint64                  `json:"map_version"`
+	Shards     []replica.Status        `json:"shards"`
+	Peers      []membership.PeerStatus `json:"peers"`
 
 	WALBytes        int64  `json:"wal_bytes"`
 	WALBacklogBytes int    `json:"wal_backlog_bytes"`
@@ -43,7 +44,7 @@ func (n *Node) Status() Status {
 		status := r.Status()
 		s.Shards = append(s.Shards, status)
 		for _, p := range status.Peers {
-			if i := slices.IndexFunc(s.Peers, func(o shard.PeerStatus) bool { return o.Node == p.Node }); i < 0 {
+			if i := slices.IndexFunc(s.Peers, func(o membership.PeerStatus) bool { return o.Node == p.Node }); i < 0 {
 				s.Peers = append(s.Peers, p)
 			} else if p.Alive {
 				s.Peers[i] = p

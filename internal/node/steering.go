@@ -12,8 +12,9 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/request/wire"
-	"example.com/velocity/internal/shard"
 )
 
 // Each node reports to one control seat, its relay, which acknowledges that and passes it to the control shard's leader.
@@ -70,7 +71,7 @@ func (n *Node) reportOnTheSecond() {
 
 func (n *Node) hasMove() bool {
 	l := n.layout.Load()
-	return slices.ContainsFunc(l.list, func(r *shard.Replica) bool { return l.Shard(r.Shard).Move != nil })
+	return slices.ContainsFunc(l.list, func(r *replica.Locked) bool { return l.Shard(r.Shard).Move != nil })
 }
 
 // report says nothing while the disk can't take writes, so that such a node gets no seats and in time loses its own.
@@ -80,7 +81,7 @@ func (n *Node) report(m *cluster.Map, now time.Duration) {
 	}
 	report := control.Report{Node: n.config.ID, MapVersion: m.Version}
 	for _, r := range n.replicas() {
-		if status := r.Status(); status.Phase == shard.Serving && !n.servesAnotherSeat(m.Shard(r.Shard), status) {
+		if status := r.Status(); status.Phase == membership.Serving && !n.servesAnotherSeat(m.Shard(r.Shard), status) {
 			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard, Condition: ConditionOf(status)})
 		}
 	}
@@ -102,15 +103,15 @@ func (n *Node) report(m *cluster.Map, now time.Duration) {
 }
 
 // servesAnotherSeat reports that a seat is moving here, while the replica has yet to give up the one that it had.
-func (n *Node) servesAnotherSeat(placement *cluster.Shard, status shard.Status) bool {
+func (n *Node) servesAnotherSeat(placement *cluster.Shard, status replica.Status) bool {
 	move := placement.Move
 	return move != nil && move.To == n.config.ID && slices.Index(status.Holders, n.config.ID) != move.Seat
 }
 
 // ConditionOf sums up a replica's status for planning.
-func ConditionOf(s shard.Status) control.Condition {
+func ConditionOf(s replica.Status) control.Condition {
 	switch {
-	case s.Phase != shard.Serving:
+	case s.Phase != membership.Serving:
 		return control.Absent
 	case s.Settled:
 		return control.Settled

@@ -8,8 +8,9 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/legacy"
 	"example.com/velocity/internal/request/wire"
-	"example.com/velocity/internal/shard"
 )
 
 var (
@@ -20,13 +21,13 @@ var (
 // A tour takes one frame's calls round the replicas that they name.
 type tour struct {
 	request wire.Request
-	frame   shard.Frame
+	frame   legacy.Frame
 	defs    *feature.Set // the node's newest, which its replicas nearly always have too
 
 	stops  []stop
 	stopOf []int32 // by shard: one more than its position in stops
 	busy   []*stop
-	asks   []*shard.Ask // each part of each call, in turn
+	asks   []*legacy.Ask // each part of each call, in turn
 
 	shares        []recordedShare
 	record, reply []byte
@@ -36,10 +37,10 @@ type tour struct {
 var tours = sync.Pool{New: func() any { return new(tour) }}
 
 type stop struct {
-	shard.Batch
+	legacy.Batch
 	id      int
 	asks    int
-	replica *shard.Replica // nil if the node has none of the shard
+	replica *replica.Locked // nil if the node has none of the shard
 }
 
 // plan sorts the calls' parts by shard.
@@ -75,7 +76,7 @@ func (t *tour) plan(l *layout, mayWrite bool) error {
 }
 
 // addStop reuses the room of an earlier frame's batch.
-func (t *tour) addStop(id int, r *shard.Replica) {
+func (t *tour) addStop(id int, r *replica.Locked) {
 	t.stops = slices.Grow(t.stops, 1)[:len(t.stops)+1]
 	last := &t.stops[len(t.stops)-1]
 	last.id, last.asks, last.replica = id, 0, r
@@ -102,7 +103,7 @@ func (t *tour) serve() []byte {
 		s := &t.stops[i]
 		var served bool
 		if s.replica == nil {
-			t.reply = shard.Refuse(t.reply, &s.Batch, wire.NotServing)
+			t.reply = legacy.Refuse(t.reply, &s.Batch, wire.NotServing)
 		} else if t.reply, served = s.replica.TryServe(t.reply, &s.Batch); !served {
 			t.busy = append(t.busy, s)
 		}

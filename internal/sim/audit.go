@@ -8,7 +8,8 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 var errNoAudit = errors.New("it never finished")
@@ -40,7 +41,7 @@ func (w *world) audit() error {
 	return nil
 }
 
-func (w *world) auditReplica(m *machine, replica *shard.Replica, asOf int64) (result counts.AuditResult, err error) {
+func (w *world) auditReplica(m *machine, replica *replica.Locked, asOf int64) (result counts.AuditResult, err error) {
 	const openBucketsToo = -time.Hour
 	err = errNoAudit
 	replica.Recompute(func(recomputeErr error) {
@@ -49,7 +50,7 @@ func (w *world) auditReplica(m *machine, replica *shard.Replica, asOf int64) (re
 			return
 		}
 		m.host.Go(host.Batch, func() {
-			err = replica.Inspect(func(v shard.View) (auditErr error) {
+			err = replica.Inspect(func(v inspect.View) (auditErr error) {
 				result, auditErr = v.Counts.Audit(asOf, openBucketsToo.Milliseconds())
 				return auditErr
 			})

@@ -8,7 +8,7 @@ import (
 
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 // withHistory gives shard 0 a log that routine work has finished with, and returns its leader and then its followers.
@@ -33,7 +33,7 @@ func (w *world) withHistory(t *testing.T) (holders []*machine) {
 }
 
 func (m *machine) readLog() error {
-	return m.node.Replica(0).Inspect(func(v shard.View) error { return v.Rows(func(*event.Row) error { return nil }) })
+	return m.node.Replica(0).Inspect(func(v inspect.View) error { return v.Rows(func(*event.Row) error { return nil }) })
 }
 
 // damageLog flips a byte in an early entry of shard 0's log, where it lies unnoticed.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // A debt is how far a shard's log had come when a machine lost the proof that its disk is current.
@@ -42,7 +42,7 @@ func (m *machine) owes(id cluster.ShardID) bool {
 		delete(m.debts, id)
 		return false
 	}
-	if s.Phase == shard.Serving || s.Phase == shard.Minority {
+	if s.Phase == membership.Serving || s.Phase == membership.Minority {
 		m.w.broke("n%d serves shard %d at entry %d, and the log had reached %d before it started", m.id, id, s.Applied, owed.index)
 	}
 	return true

@@ -14,8 +14,8 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/request/answer"
-	"example.com/velocity/internal/shard"
 )
 
 // exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
@@ -353,7 +353,7 @@ func TestEventsThatAreImportedAgainDuringASweepCountOnce(t *testing.T) {
 
 func (x *erasure) inEffect() bool {
 	return x.everyMachine(func(m *machine) bool {
-		return !slices.ContainsFunc(m.node.Status().Shards, func(s shard.Status) bool {
+		return !slices.ContainsFunc(m.node.Status().Shards, func(s replica.Status) bool {
 			return s.Shard != cluster.Control && s.Erasures.Logged == 0
 		})
 	})

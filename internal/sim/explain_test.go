@@ -13,7 +13,8 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/explain"
 	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 // everyKind has each kind on a short and a long window of the device, whose rows lack the ids. The card's shard has them.
@@ -38,20 +39,20 @@ func everyKind() *feature.Set {
 }
 
 // someReplica returns one of a shard's replicas.
-func (w *world) someReplica(id cluster.ShardID) *shard.Replica {
+func (w *world) someReplica(id cluster.ShardID) *replica.Locked {
 	return w.machines[pick(w, w.newestMap().Shards[id].Seats...)-1].node.Replica(id)
 }
 
 // explainAll puts an explanation together from small pages.
 func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.Report) {
 	replica := w.someReplica(w.layout.ShardOf(f.Family.Route(&key)))
-	var figure *shard.Figure
-	replica.ReadFigure(f.Name, key, recoverWithin, func(read *shard.Figure, _ error) { figure = read })
+	var figure *inspect.Figure
+	replica.ReadFigure(f.Name, key, recoverWithin, func(read *inspect.Figure, _ error) { figure = read })
 	if !w.await(func() bool { return figure != nil }) {
 		panic("the replica gave no figure")
 	}
 	for page := (explain.Page{Limit: 7}); whole == nil || page.Cursor != ""; {
-		w.inspect(replica, func(v shard.View) error {
+		w.inspect(replica, func(v inspect.View) error {
 			report, err := v.Explain(context.Background(), figure, page)
 			page.Cursor = report.Next
 			if whole != nil {
@@ -64,7 +65,7 @@ func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.
 	whole.FindIDs(func(search explain.Search) map[string]string {
 		all := map[string]string{}
 		for id := range w.layout.Shards {
-			w.inspect(w.someReplica(cluster.ShardID(id)), func(v shard.View) error {
+			w.inspect(w.someReplica(cluster.ShardID(id)), func(v inspect.View) error {
 				texts, err := v.FindIDs(context.Background(), search)
 				maps.Copy(all, texts)
 				return err
@@ -75,7 +76,7 @@ func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.
 	return whole
 }
 
-func (w *world) inspect(replica *shard.Replica, read func(shard.View) error) {
+func (w *world) inspect(replica *replica.Locked, read func(inspect.View) error) {
 	if err := replica.Inspect(read); err != nil {
 		panic(err)
 	}

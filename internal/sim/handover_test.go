@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // moveFirstSeat starts a move of shard 0, and returns the shard's nodes: the old holder first and the new one last.
@@ -66,7 +66,7 @@ func TestARebootDuringAMoveFlagsNothing(t *testing.T) {
 		w.Run(2 * time.Second)
 		rebooted.start()
 		for end := w.Now() + 3*time.Second; w.Now() < end; w.Run(5 * time.Millisecond) {
-			if status := w.machines[w.layout.Shards[0].Seats[1]-1].node.Replica(0).Status(); status.Phase == shard.Waiting {
+			if status := w.machines[w.layout.Shards[0].Seats[1]-1].node.Replica(0).Status(); status.Phase == membership.Waiting {
 				t.Fatalf("at %v the shard has lost its majority: %+v", w.Now(), status)
 			}
 			began := w.Now()

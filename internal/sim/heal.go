@@ -6,8 +6,9 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/request/answer"
-	"example.com/velocity/internal/shard"
 )
 
 const recoverWithin = 45 * time.Second
@@ -84,11 +85,11 @@ func (w *world) awaitQuiet() bool {
 	quiet := w.await(func() bool {
 		applied := map[cluster.ShardID]uint64{}
 		return w.everyMachine(func(m *machine) bool {
-			return m.imports == 0 && !slices.ContainsFunc(m.node.Status().Shards, func(s shard.Status) bool {
+			return m.imports == 0 && !slices.ContainsFunc(m.node.Status().Shards, func(s replica.Status) bool {
 				if _, seen := applied[s.Shard]; !seen {
 					applied[s.Shard] = s.Applied
 				}
-				return s.PendingRows > 0 || s.Forwarding || s.Applied != applied[s.Shard] || s.Phase != shard.Serving
+				return s.PendingRows > 0 || s.Forwarding || s.Applied != applied[s.Shard] || s.Phase != membership.Serving
 			})
 		})
 	})

@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/host/simhost"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
 )
 
 const (
@@ -79,8 +79,8 @@ func (m *machine) start() {
 }
 
 // someSizes are often tiny, so that a short run takes the paths that only a large one would.
-func (w *world) someSizes() shard.Sizes {
-	sizes := shard.Sizes{PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20)}
+func (w *world) someSizes() replica.Sizes {
+	sizes := replica.Sizes{PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20)}
 	tiny := counts.Tuning{
 		BusyAfter: 2, TapeAfter: 1, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
 		RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,

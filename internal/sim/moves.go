@@ -7,7 +7,7 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
 )
 
 var mapFaults = []fault{drain, drain, makeZombie, forceMove, forceMove, callOffMoves}
@@ -81,7 +81,7 @@ func (w *world) moveSeat(id cluster.ShardID, seat int, to cluster.NodeID) {
 func (w *world) beginHandover() {
 	forceMove(pick(w, w.machines...))
 	steady := func(m *machine) bool {
-		return !slices.ContainsFunc(m.node.Status().Shards, func(s shard.Status) bool { return s.Applied > 0 && !s.Settled })
+		return !slices.ContainsFunc(m.node.Status().Shards, func(s replica.Status) bool { return s.Applied > 0 && !s.Settled })
 	}
 	for limit := w.Now() + w.upTo(5*time.Second); w.Now() < limit && w.everyMachine(steady); {
 		w.Run(time.Millisecond)

@@ -8,8 +8,8 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/request/answer"
-	"example.com/velocity/internal/shard"
 )
 
 func TestOneFaultyNodeCausesNoPause(t *testing.T) {
@@ -105,7 +105,7 @@ func TestAfterAPowerCutAShardWaitsForEveryNodeAndSaysSo(t *testing.T) {
 	w.machines[0].start()
 	w.machines[1].start()
 	w.Run(20 * time.Second)
-	if s := w.machines[0].node.Replica(0).Status(); s.Phase != shard.Waiting || !strings.Contains(s.WaitingFor, "n3") {
+	if s := w.machines[0].node.Replica(0).Status(); s.Phase != membership.Waiting || !strings.Contains(s.WaitingFor, "n3") {
 		t.Errorf("the replica is %s, and waits for %q", s.Phase, s.WaitingFor)
 	}
 	if r := w.record(w.callers[0]); r.Values.At(spend).Status != answer.Unavailable {
@@ -136,7 +136,7 @@ func TestTwoDisksKnownToBeOlderWaitForAnOperator(t *testing.T) {
 	w.machines[2].start()
 	w.Run(20 * time.Second)
 	for _, m := range w.machines {
-		if s := m.node.Replica(0).Status(); s.Phase == shard.Serving {
+		if s := m.node.Replica(0).Status(); s.Phase == membership.Serving {
 			t.Errorf("n%d serves without an acknowledged event", m.id)
 		}
 	}

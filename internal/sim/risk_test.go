@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // lengthenLog adds about two dozen catch-up messages' worth of entries that change nothing.
@@ -38,9 +39,9 @@ func (w *world) acceptRisk(t *testing.T, present ...*machine) {
 	}
 }
 
-func (m *machine) status() shard.Status { return m.node.Replica(0).Status() }
+func (m *machine) status() replica.Status { return m.node.Replica(0).Status() }
 
-func (m *machine) serves() bool { return m.status().Phase == shard.Serving }
+func (m *machine) serves() bool { return m.status().Phase == membership.Serving }
 
 func (m *machine) asksForOperator() bool {
 	return strings.Contains(m.status().WaitingFor, "accept-risk")

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // handOverUnrecorded gives a follower's seat to the spare node, and keeps the map from recording that the move has ended.
@@ -147,7 +148,7 @@ func loseEveryDisk(t *testing.T, id cluster.ShardID, before func(*machine)) {
 		}
 	}
 	for _, m := range lost {
-		if status := m.node.Replica(id).Status(); status.Phase != shard.Waiting {
+		if status := m.node.Replica(id).Status(); status.Phase != membership.Waiting {
 			t.Errorf("n%d is %s", m.id, status.Phase)
 		}
 	}
@@ -178,7 +179,7 @@ func loseADiskDuringAResume(t *testing.T, lost byte) {
 func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
 	s := newStage(t, 3)
 	returning, third := s.followers[0], s.followers[1]
-	status := func(m *machine) shard.Status { return m.node.Replica(0).Status() }
+	status := func(m *machine) replica.Status { return m.node.Replica(0).Status() }
 	s.handOverUnrecorded(t)
 	s.record(s.callers[0]) // it learns of the move
 	s.Run(2500 * time.Millisecond)

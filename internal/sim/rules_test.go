@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 // Each test here stages the schedule that one rule of the protocol is there for. Without the rule, the ledger finds a
@@ -101,7 +101,7 @@ func (s *stage) awaitServing(t *testing.T, m *machine) {
 	t.Helper()
 	serves := func() bool {
 		r := m.node.Replica(0)
-		return r != nil && r.Inspect(func(shard.View) error { return nil }) == nil
+		return r != nil && r.Inspect(func(inspect.View) error { return nil }) == nil
 	}
 	if !s.RunUntil(serves, 3*time.Second) {
 		t.Fatalf("n%d doesn't serve", m.id)

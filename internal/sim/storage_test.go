@@ -11,9 +11,9 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/request/answer"
 	"example.com/velocity/internal/request/coordinator"
-	"example.com/velocity/internal/shard"
 )
 
 func TestAnAttackIsCountedWhileTheStreamIsHeldBack(t *testing.T) {
@@ -56,7 +56,7 @@ func TestAnAttackIsCountedWhileTheStreamIsHeldBack(t *testing.T) {
 // rowsKept counts the rows in a node's log of shard 0.
 func rowsKept(t *testing.T, m *machine) (rows int) {
 	t.Helper()
-	if err := m.node.Replica(0).Inspect(func(v shard.View) error {
+	if err := m.node.Replica(0).Inspect(func(v inspect.View) error {
 		return v.Rows(func(*event.Row) error { rows++; return nil })
 	}); err != nil {
 		t.Fatal(err)

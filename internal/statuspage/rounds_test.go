@@ -17,7 +17,8 @@ import (
 	"example.com/velocity/internal/feature/featurefile"
 	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/shard"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // A fakeCluster has real pages and HTTP servers, on nodes that are idle and serve all their seats.
@@ -61,7 +62,7 @@ func (n fakeNode) Status() node.Status {
 	status := node.Status{ID: n.id, Ready: true}
 	for id, placement := range n.Map().AllShards() {
 		if slices.Contains(placement.Seats, n.id) {
-			status.Shards = append(status.Shards, shard.Status{Shard: id, Phase: shard.Serving})
+			status.Shards = append(status.Shards, replica.Status{Shard: id, Phase: membership.Serving})
 		}
 	}
 	return status

@@ -1,0 +1,231 @@
+// Package compare checks a replica's views against the other replicas'.
+package compare
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/erasure"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/replica/views"
+)
+
+// Now and then the leader logs a comparison. Each replica recomputes to exactly that entry, and sends the others a digest
+// of its batch view. One that a majority agrees against leaves service, and rebuilds its views from its log. If there is no
+// majority either way, each answers nothing until it has audited itself, and been repaired if that finds a difference.
+// A replica that is behind, busy or sweeping sits the round out, and so does one whose message is lost.
+
+const (
+	// recomputesPerComparison sets the usual time between rounds.
+	recomputesPerComparison = 20
+	// restPerDigest stretches that time on a large shard, to keep digests to a small share of a core.
+	restPerDigest = 200
+)
+
+var (
+	errOddViews = fmt.Errorf("%w: the buckets differ from those that a majority agrees on", vfs.ErrDamaged)
+	errOddLog   = fmt.Errorf("%w, even when rebuilt from the log", errOddViews)
+)
+
+// Comparisons counts what came of the rounds since the process started.
+type Comparisons struct {
+	Rounds      int64 `json:"rounds"`      // in which it had a peer's digest
+	Differences int64 `json:"differences"` // rounds in which a peer's differed and no majority agreed with its own
+	Repairs     int64 `json:"repairs"`
+}
+
+// A Digest is a replica's digest of its batch view at an entry.
+type Digest struct{ index, digest uint64 }
+
+// Append implements message.Message.
+func (m Digest) Append(dst []byte) []byte {
+	return message.Append(dst, message.DigestKind, m.index, m.digest)
+}
+
+// DecodeDigest reads what follows the message's kind.
+func DecodeDigest(r *codec.Reader) Digest { return Digest{r.Uvarint(), r.Uvarint()} }
+
+// A Comparer is one replica's part in the rounds.
+type Comparer struct {
+	*core.Core
+	Comparisons
+	member         membership.View
+	eraser         *erasure.Eraser
+	recomputeEvery time.Duration
+	fail           func(files.Fault, error)
+
+	dueAt   time.Duration // of the next round, should this replica lead
+	took    time.Duration // by its last digest
+	own     Digest        // until it has been judged
+	judgeBy time.Duration
+	reports [cluster.MaxSeats]Digest
+
+	digesting, auditing bool
+	suspect             bool
+	rebuilding          bool // for being the odd one out
+	rebuilt             bool // its views were, and no majority has agreed with it since
+}
+
+// New returns a Comparer for views that recompute so often. fail takes the replica out of service at once.
+func New(c *core.Core, member membership.View, eraser *erasure.Eraser, recomputeEvery time.Duration, fail func(files.Fault, error)) *Comparer {
+	return &Comparer{Core: c, member: member, eraser: eraser, recomputeEvery: recomputeEvery, fail: fail}
+}
+
+// Suspect reports that the views may be wrong, so that the replica must answer nothing.
+func (c *Comparer) Suspect() bool { return c.suspect }
+
+// Receive takes a peer's digest.
+func (c *Comparer) Receive(from cluster.NodeID, m Digest) {
+	for seat := range c.member.State().Seats {
+		if c.member.State().ServedBy(seat, from) {
+			c.reports[seat] = m
+		}
+	}
+}
+
+func (c *Comparer) comparisonPeriod() time.Duration {
+	return max(recomputesPerComparison*c.recomputeEvery, restPerDigest*c.took)
+}
+
+// Tick does whatever is due.
+func (c *Comparer) Tick() {
+	now := c.Host.Now()
+	if c.Views == nil || c.Defs == nil || !c.member.Serving() {
+		return
+	}
+	if c.rebuilding && c.member.CaughtUp() {
+		c.rebuilding = false
+		c.Repairs++
+	}
+	if now >= c.dueAt {
+		if agreed := c.member.AgreedTime(); c.dueAt != 0 && agreed != 0 && c.Group.Leading() {
+			c.Group.Propose(entry.Encode(entry.Comparison, uint64(agreed)))
+		}
+		period := c.comparisonPeriod()
+		c.dueAt = now + period/2 + c.Jitter(period)
+	}
+	if c.own.index != 0 {
+		c.judgeDigests(now)
+	}
+	if c.suspect && !c.auditing && !c.eraser.Unswept() {
+		c.auditing = c.startCheckup()
+	}
+}
+
+// Apply applies the body of an entry.Comparison.
+func (c *Comparer) Apply(index uint64, body *codec.Reader) {
+	asOf := int64(body.Uvarint())
+	if c.Views == nil || !c.member.Serving() || c.eraser.Unswept() || c.digesting || c.Views.Position() != index {
+		return
+	}
+	c.digesting = true
+	open, counted, defs, erasures := c.Files, c.Views, c.Defs, c.Erasures
+	counted.Recompute(func(err error) {
+		c.digesting = err == nil && counted.Stats().Batch == index && c.Defs == defs
+		if !c.digesting {
+			return
+		}
+		digest, own := counted.PinDigest(asOf), Digest{index: index}
+		var took time.Duration
+		open.Jobs.Run(host.Batch, func() (err error) {
+			began := open.Host.Now()
+			own.digest, err = digest()
+			took = open.Host.Now() - began
+			return err
+		}, func(err error) {
+			c.digesting, c.took = false, took
+			switch {
+			case c.Files != open || c.Erasures != erasures || errors.Is(err, views.ErrExpired):
+			case err != nil:
+				c.fail(files.ViewsFault, err)
+			default:
+				c.shareDigest(own)
+			}
+		})
+	})
+}
+
+func (c *Comparer) shareDigest(own Digest) {
+	c.own, c.judgeBy = own, c.Host.Now()+c.comparisonPeriod()/4
+	for _, node := range c.member.Others() {
+		c.Send(node, own)
+	}
+}
+
+// judgeDigests waits until a majority agrees, every seat has reported, or the time is up.
+func (c *Comparer) judgeDigests(now time.Duration) {
+	agreeing, differing := 1, 0
+	for _, report := range c.reports {
+		if report == c.own {
+			agreeing++
+		} else if report.index == c.own.index {
+			differing++
+		}
+	}
+	if agreeing < c.Majority() && agreeing+differing < c.Seats() && now < c.judgeBy {
+		return
+	}
+	if agreeing+differing > 1 {
+		c.Rounds++
+	}
+	index := c.own.index
+	c.own = Digest{}
+	if agreeing >= c.Majority() {
+		c.rebuilt = false
+	} else if differing > 0 {
+		c.Differences++
+		c.distrustViews(index)
+	}
+}
+
+// distrustViews follows a round in which no majority agreed with this replica, and some peer didn't.
+func (c *Comparer) distrustViews(index uint64) {
+	outvoted := slices.ContainsFunc(c.reports[:], func(report Digest) bool {
+		others := slices.DeleteFunc(slices.Clone(c.reports[:]), func(other Digest) bool { return other != report })
+		return report.index == index && len(others) >= c.Majority()
+	})
+	if !outvoted {
+		c.Log.Error("a replica's buckets differ from another's, so it answers nothing until it has recounted its log", "position", index)
+		c.suspect = true
+		return
+	}
+	if c.rebuilt {
+		c.fail(files.LogFault, errOddLog)
+	} else {
+		c.fail(files.ViewsFault, errOddViews)
+	}
+	c.rebuilding, c.rebuilt, c.suspect = true, !c.rebuilt, false
+}
+
+// startCheckup audits the batch view, and repairs it if it differs from the log. It is tried again until it succeeds.
+func (c *Comparer) startCheckup() (started bool) {
+	store, asOf := c.Views, c.Time
+	var audit views.AuditResult
+	var expired bool
+	return c.Files.RunLong(files.ViewsFault, func() (err error) {
+		if audit, err = store.Audit(asOf, views.OpenBucketsToo); err == nil && audit.Differences > 0 {
+			return store.Repair()
+		}
+		if expired = errors.Is(err, views.ErrExpired); expired {
+			return nil
+		}
+		return err
+	}, func(ok bool) {
+		c.auditing, c.suspect = false, c.suspect && (!ok || expired)
+		if ok && audit.Differences > 0 {
+			c.Repairs++
+			c.Log.Error("a replica's buckets differed from its log, and were rebuilt from it",
+				"buckets", audit.Differences, "samples", audit.Samples)
+		}
+	})
+}

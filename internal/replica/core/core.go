@@ -1,0 +1,139 @@
+// Package core is what the parts of a replica have in common: where it runs, and how far it has come in its log.
+// It belongs to the loop. The parts read it, and the replica that wires them together changes it.
+package core
+
+import (
+	"log/slog"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/replica/views"
+	"example.com/velocity/internal/replica/waiters"
+)
+
+const (
+	// TickEvery is how often a replica that isn't resting does whatever is due.
+	TickEvery = 50 * time.Millisecond
+	// ProposeAgainAfter is when an entry that may have been lost is proposed again.
+	ProposeAgainAfter = 300 * time.Millisecond
+	// DrainTimeout is how long a marker waits for the unlogged writes before it.
+	DrainTimeout = 30 * time.Second
+)
+
+// NodeShift is where a Raft id has its node, which is how messages find their way.
+const NodeShift = 48
+
+// NodeOf returns the node of a Raft id.
+func NodeOf(raftID uint64) cluster.NodeID { return cluster.NodeID(raftID >> NodeShift) }
+
+// A Node is what every part needs of the node that hosts the replica.
+type Node interface {
+	Map() *cluster.Map
+	// Send sends a message to a node's replica of a shard. It may be lost.
+	Send(to cluster.NodeID, shard cluster.ShardID, m message.Message)
+}
+
+// Unlogged are the writes that a replica has accepted, and has yet to apply from its log. They outlast its files.
+type Unlogged interface {
+	// Oldest returns when the oldest of them arrived.
+	Oldest() (arrived time.Duration, exists bool)
+	// WhenApplied calls then once all that there are now have been applied, which may be at once. With urgent, they are
+	// logged without delay. It gives up silently when it expires, unless that is zero.
+	WhenApplied(urgent bool, expires time.Duration, then func())
+	// LastApplied returns the latest entry on which an acknowledgement may rest. A replica that reopens must get that far again.
+	LastApplied() uint64
+	// LastArrival returns when the newest write that is now applied had arrived.
+	LastArrival() time.Duration
+}
+
+// A Core is the shared part of one replica.
+type Core struct {
+	Shard    cluster.ShardID
+	Self     cluster.NodeID
+	Host     host.Loop
+	Node     Node
+	Log      *slog.Logger
+	Unlogged Unlogged
+	Waiters  waiters.List
+
+	Files *files.Set  // nil while closed
+	Views views.Views // nil while closed, and on the control shard
+	Group *raft.Group // nil until the log has been replayed
+
+	Applied uint64
+	Saved   uint64 // the applied index that a restart would return to
+	SavedID uint64 // the Raft id that it would find
+	SavedAt time.Duration
+	// StateIndex is the last entry that changed the logged state. It is ahead of Applied only during a replay, or after a rebase.
+	StateIndex uint64
+	// Time is the latest wall clock that a majority confirmed. Expiry follows it.
+	Time int64
+
+	Defs     *feature.Set    // nil until the log has named them
+	Erasures *event.Erasures // nil while it has no tombstones
+}
+
+// Placement returns where the newest map puts the shard.
+func (c *Core) Placement() *cluster.Shard { return c.Node.Map().Shard(c.Shard) }
+
+// Seats returns how many the shard has.
+func (c *Core) Seats() int { return len(c.Placement().Seats) }
+
+// Majority returns how many seats make one.
+func (c *Core) Majority() int { return cluster.Majority(c.Seats()) }
+
+// Layout returns a map that splits events as this replica's log has them defined.
+func (c *Core) Layout() cluster.Map {
+	layout := *c.Node.Map()
+	layout.Features = c.Defs
+	return layout
+}
+
+// Jitter returns a random duration below limit.
+func (c *Core) Jitter(limit time.Duration) time.Duration {
+	return time.Duration(c.Host.Rand() % uint64(limit))
+}
+
+// Send sends a message to another replica of the shard.
+func (c *Core) Send(to cluster.NodeID, m message.Message) { c.Node.Send(to, c.Shard, m) }
+
+// Propose tries once to get an entry into the log, through whoever leads.
+func (c *Core) Propose(data []byte) {
+	if c.Group.Leading() {
+		c.Group.Propose(data)
+	} else if leader := c.Group.Leader(); leader != 0 {
+		c.Send(NodeOf(leader), message.Proposal(data))
+	}
+}
+
+// WhileRunning wraps f so that it does nothing unless the replica takes part in its group.
+func (c *Core) WhileRunning(f func()) func() {
+	return func() {
+		if c.Group != nil {
+			f()
+		}
+	}
+}
+
+// AllLogged reports that the replica has no unlogged writes.
+func (c *Core) AllLogged() bool {
+	_, exists := c.Unlogged.Oldest()
+	return !exists
+}
+
+// WhenDrained calls then once all the writes that are unlogged now are applied, and would still be after a restart.
+func (c *Core) WhenDrained(urgent bool, expires time.Duration, then func()) {
+	c.Unlogged.WhenApplied(urgent, expires, func() {
+		index := max(c.Applied, c.Unlogged.LastApplied())
+		if urgent && c.Saved < index {
+			c.Group.Save()
+		}
+		c.Waiters.Add(func() bool { return c.Saved >= index }, expires, then)
+	})
+}

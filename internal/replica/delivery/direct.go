@@ -1,0 +1,77 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/message"
+)
+
+// The node that takes an import has every event at hand, so it offers the other shards their rows itself, once the home
+// shard's log has the whole event. The Forwarder steps in only if that node doesn't report back, or the leader changes.
+
+// A directDelivery is a leader's note of entries whose Forward rows their origin delivers.
+type directDelivery struct {
+	Delivered
+	term, first, last uint64
+	expires           time.Duration
+	arrived           bool
+}
+
+// Delivered tells the leader who took an ImportHome that all the other shards have its events.
+type Delivered struct {
+	Origin cluster.NodeID
+	Token  uint64
+}
+
+// Append implements Message.
+func (m Delivered) Append(dst []byte) []byte {
+	return message.Append(dst, message.DeliveredKind, uint64(m.Origin), m.Token)
+}
+
+// NoteDelivered takes the message.
+func (f *Forwarder) NoteDelivered(m Delivered) {
+	for _, e := range f.progress.direct {
+		e.arrived = e.arrived || e.Delivered == m
+	}
+}
+
+func (f *Forwarder) expectDirect(m Offer, first, last uint64) *directDelivery {
+	e := &directDelivery{
+		Delivered: Delivered{m.Origin, m.Token}, term: f.Group.Term(), first: first, last: last,
+		expires: f.Host.Now() + ImportRest.Timeout(),
+	}
+	f.progress.direct = append(f.progress.direct, e)
+	return e
+}
+
+// abandon leaves the entries to the Forwarder.
+func (e *directDelivery) abandon() { e.Delivered, e.expires = Delivered{}, 0 }
+
+// beforeDirect forgets the direct deliveries that no longer matter, and returns the last entry before any that is under way.
+func (c *progress) beforeDirect(now time.Duration) uint64 {
+	delivered := slices.Min(c.cursors)
+	c.direct = slices.DeleteFunc(c.direct, func(e *directDelivery) bool {
+		return e.term != c.term || e.last <= delivered || !e.arrived && e.expires < now
+	})
+	if i := slices.IndexFunc(c.direct, func(e *directDelivery) bool { return !e.arrived }); i >= 0 {
+		return c.direct[i].first - 1
+	}
+	return entry.NoIndex
+}
+
+// A stretch is the entries from one index to another, inclusive.
+type stretch struct{ from, to uint64 }
+
+// undelivered returns the parts of a stretch that the Forwarder must read.
+func (c *progress) undelivered(s stretch) (parts []stretch) {
+	for _, e := range c.direct {
+		if e.arrived && e.last >= s.from && e.first <= s.to {
+			parts = append(parts, stretch{s.from, e.first - 1})
+			s.from = e.last + 1
+		}
+	}
+	return slices.DeleteFunc(append(parts, s), func(s stretch) bool { return s.from > s.to })
+}

@@ -1,0 +1,192 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/membership"
+)
+
+// An Inbox holds the offers that wait at a leader, by kind and then in order of arrival.
+type Inbox struct {
+	*core.Core
+	member    membership.View
+	forwarder *Forwarder
+	node      Node
+
+	list          []queuedOffer
+	backfillSince time.Duration // when the oldest Backfill came, or zero
+	packing       bool
+
+	shortSince time.Duration // since when the views have been short of memory, or zero
+	importedAt time.Duration // when this replica last applied imported rows, or zero
+}
+
+type queuedOffer struct {
+	Offer
+	expires time.Duration
+	entries int // once it is packed
+}
+
+// NewInbox returns an empty one.
+func NewInbox(c *core.Core, member membership.View, forwarder *Forwarder, node Node) *Inbox {
+	return &Inbox{Core: c, member: member, forwarder: forwarder, node: node}
+}
+
+// Receive queues an offer, or passes it on to the leader.
+func (q *Inbox) Receive(from cluster.NodeID, m Offer) {
+	if !q.Group.Leading() {
+		if leader := q.Group.Leader(); leader != 0 && from == m.Origin {
+			q.Send(core.NodeOf(leader), m)
+		}
+		return
+	}
+	if q.Defs != nil && m.Definitions <= q.Defs.Version {
+		q.queue(queuedOffer{Offer: m, expires: q.Host.Now() + m.Kind.Timeout()})
+		q.TakeIfDue()
+	}
+}
+
+func (q *Inbox) queue(m queuedOffer) {
+	place := len(q.list)
+	for place > 0 && q.list[place-1].Kind > m.Kind {
+		place--
+	}
+	q.list = slices.Insert(q.list, place, m)
+	if m.Kind == Backfill {
+		q.backfillSince = cmp.Or(q.backfillSince, q.Host.Now())
+	}
+}
+
+// Tick drops the offers that their origins have given up, and passes the rest on if another replica leads now.
+func (q *Inbox) Tick() {
+	now := q.Host.Now()
+	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool { return m.expires < now })
+	if q.Group.Leading() {
+		q.TakeIfDue()
+		return
+	}
+	for _, m := range q.list {
+		q.Receive(m.Origin, m.Offer)
+	}
+	q.list = nil
+}
+
+// TakeIfDue starts a job that packs a step's worth of offers into entries. It should follow each entry that is applied.
+func (q *Inbox) TakeIfDue() {
+	if q.packing || len(q.list) == 0 {
+		return
+	}
+	step := q.nextOffers()
+	if len(step) == 0 {
+		return
+	}
+	q.packing = true
+	packer := &entry.Packer{Time: q.member.AgreedTime(), Erasures: q.Erasures}
+	q.Host.Go(host.Urgent, func() {
+		packed := packOffers(packer, step)
+		q.Host.After(0, func() {
+			if q.packing = false; q.Group != nil {
+				q.propose(packed, packer)
+				q.TakeIfDue()
+			}
+		})
+	})
+}
+
+// propose queues the offers again if the leader or the tombstones have changed while they were packed.
+func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
+	if !q.Group.Leading() || q.Erasures != packer.Erasures || len(step) == 0 {
+		for _, m := range step {
+			q.queue(m)
+		}
+		return
+	}
+	last, ok := q.Group.Propose(packer.Entries...)
+	if !ok {
+		return
+	}
+	index := last - uint64(len(packer.Entries))
+	for _, m := range step {
+		first := index + 1
+		index += uint64(m.entries)
+		m.Rows = nil // the waits that follow must not keep them in memory
+		q.acknowledge(m.Offer, first, index)
+	}
+}
+
+func (q *Inbox) mayTake(m queuedOffer) bool {
+	switch {
+	case !q.member.Led(q.Host.Now()): // a leader that is cut off would log every repeat of an offer
+		return false
+	case m.Kind >= ImportRest:
+		return q.Group.Unapplied() < ImportStep && !q.ShortOfMemory() && !q.member.PeerShortOfMemory()
+	case m.Kind == Backfill && q.Host.Now()-q.backfillSince < backfillPatience:
+		return false
+	}
+	return !q.Group.Congested()
+}
+
+func (q *Inbox) nextOffers() (step []queuedOffer) {
+	if !q.Group.Leading() {
+		return nil
+	}
+	size := 0
+	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool {
+		if size >= ImportStep || !q.mayTake(m) {
+			return false
+		}
+		step, size = append(step, m), size+len(m.Rows)
+		return true
+	})
+	if !slices.ContainsFunc(q.list, func(m queuedOffer) bool { return m.Kind == Backfill }) {
+		q.backfillSince = 0
+	}
+	return step
+}
+
+// packOffers gives each offer at least one entry of its own, and returns those that are well formed.
+func packOffers(p *entry.Packer, step []queuedOffer) (packed []queuedOffer) {
+	for _, m := range step {
+		before := len(p.Entries)
+		p.Begin()
+		if event.EachRow(m.Rows, p.Add) != nil {
+			p.Entries = p.Entries[:before]
+			continue
+		}
+		m.entries = len(p.Entries) - before
+		packed = append(packed, m)
+	}
+	return packed
+}
+
+// acknowledge tells an offer's origin once the entries that were just proposed for it have had their effect.
+func (q *Inbox) acknowledge(m Offer, first, last uint64) {
+	term, id, expires := q.Group.Term(), q.member.ID(), q.Host.Now()+LongestOffer
+	// An entry applied while its proposer still leads the same term is the one that was proposed.
+	applied := func() bool { return q.Applied >= last && q.member.ID() == id && q.Group.Term() == term }
+	taken := func() { q.node.Taken(m.Origin, m.Token) }
+	if m.Kind != ImportHome {
+		// No replica holds these rows outside its log, so a read is sure to count them only once a majority has applied them.
+		q.Waiters.Add(applied, expires, func() {
+			q.Waiters.Add(func() bool { return q.member.SavedByMajority(last) }, expires, taken)
+		})
+		return
+	}
+	e := q.forwarder.expectDirect(m, first, last)
+	q.Waiters.Add(applied, expires, func() {
+		if q.Defs.Version == m.Definitions {
+			taken()
+			return
+		}
+		// The origin knows nothing of the newer families, and their backfill may have ended before these entries.
+		e.abandon()
+		q.Waiters.Add(func() bool { return q.forwarder.deliveredThrough(last) }, expires, taken)
+	})
+}

@@ -1,0 +1,64 @@
+package delivery
+
+import (
+	"bytes"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/replica/message"
+)
+
+const (
+	// MaxOfferBytes is about the most that is proposed at once.
+	MaxOfferBytes = 1 << 20
+	// ImportStep is about the most of an import that is proposed at once. Live rows queue behind two steps at most.
+	ImportStep = 256 << 10
+	// backfillPatience lets the passes of many shards share a write to the log.
+	backfillPatience = 75 * time.Millisecond
+	// LongestOffer is how long a leader waits for a proposed offer to have its effect, and its origin listens for that.
+	LongestOffer = time.Minute
+)
+
+// An OfferKind says where rows come from. A leader takes the earlier kinds first.
+type OfferKind uint8
+
+// The kinds.
+const (
+	Delivery   OfferKind = iota // another shard's Forward rows
+	Backfill                    // rows for new families
+	ImportRest                  // the other rows of events whose ImportHome is in the log; there may be none
+	ImportHome                  // whole events, marked Forward, which the origin delivers to their other shards
+)
+
+// Timeout returns how long an offer's origin waits for it to be taken, unless it knows the shard to be slow.
+func (k OfferKind) Timeout() time.Duration {
+	if k >= ImportRest {
+		return 10 * time.Second
+	}
+	return time.Second
+}
+
+// An Offer asks a shard's leader to log rows that no replica has accepted.
+type Offer struct {
+	Origin      cluster.NodeID // the node sets Origin and Token
+	Token       uint64
+	Definitions uint32
+	Kind        OfferKind
+	Rows        []byte
+}
+
+// Append implements Message.
+func (m Offer) Append(dst []byte) []byte {
+	return append(message.Append(dst, message.OfferKind, uint64(m.Origin), m.Token, uint64(m.Definitions), uint64(m.Kind)), m.Rows...)
+}
+
+// DecodeOffer reads what follows the message's kind.
+func DecodeOffer(r *codec.Reader) Offer {
+	return Offer{cluster.NodeID(r.Uvarint()), r.Uvarint(), uint32(r.Uvarint()), OfferKind(r.Uvarint()), bytes.Clone(r.Rest())}
+}
+
+// DecodeDelivered reads what follows the message's kind.
+func DecodeDelivered(r *codec.Reader) Delivered {
+	return Delivered{cluster.NodeID(r.Uvarint()), r.Uvarint()}
+}

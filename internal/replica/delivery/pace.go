@@ -1,0 +1,32 @@
+package delivery
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+)
+
+const (
+	// A round of delivery can cost every other shard a write to its log, so rounds are rarer the more shards there are.
+	roundPerShard = 10 * time.Millisecond
+	longestRound  = 2 * time.Second
+	// restPerOffer follows a large cluster's round, for each shard that it had rows for. That bounds a leader's offers a second.
+	restPerOffer = 50 * time.Millisecond
+)
+
+// ConfirmationWait is how long a row is given to be confirmed, which saves forwarding it. It is longer in a large cluster,
+// where frames come seldom, and a busy leader reads its many callers unevenly.
+func ConfirmationWait(m *cluster.Map) time.Duration {
+	if m.Large() {
+		return 500 * time.Millisecond
+	}
+	return 250 * time.Millisecond
+}
+
+// betweenRounds is the time between rounds while rows may yet be confirmed, and in a large cluster between any.
+func betweenRounds(m *cluster.Map) time.Duration {
+	if m.Large() {
+		return min(max(time.Duration(len(m.Shards))*roundPerShard, ConfirmationWait(m)), longestRound)
+	}
+	return ConfirmationWait(m)
+}

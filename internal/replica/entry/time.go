@@ -1,0 +1,47 @@
+package entry
+
+import (
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/replica/raft"
+)
+
+// ExpirySlack covers events stamped in the future, and reads whose as_of is in the past.
+const ExpirySlack = 5 * feature.Minute
+
+// Horizon returns a moment before the as_of of any read that is still served at an agreed time.
+func Horizon(agreed int64) int64 { return agreed - ExpirySlack }
+
+// TimeAt returns the first log time in a range of entries, or zero if none has one or they can't be read. It blocks.
+func (l *Reader) TimeAt(from, to uint64) (logTime int64) {
+	// The first scan spares reading ahead, and nearly always finds a time.
+	for _, through := range []uint64{from, to} {
+		_ = l.Log.Scan(from, through, func(stored shardlog.Entry) error {
+			if e, err := raft.DecodeEntry(stored); err == nil && e.Change == nil {
+				logTime, _ = EachRow(e.Data, func(*event.Row) error { return ErrEnough })
+			}
+			if logTime != 0 {
+				return ErrEnough
+			}
+			return nil
+		})
+		if logTime != 0 {
+			break
+		}
+	}
+	return logTime
+}
+
+// LastBefore bisects a range for the last entry logged before a time, or returns after. An error only lowers the result.
+func (l *Reader) LastBefore(logTime int64, after, through uint64) uint64 {
+	for low, high := max(after, l.Log.First()-1), through; low < high; {
+		middle := high - (high-low)/2
+		if at := l.TimeAt(middle, high); at != 0 && at < logTime {
+			low, after = middle, middle
+		} else {
+			high = middle - 1
+		}
+	}
+	return after
+}

@@ -1,0 +1,122 @@
+// Package erasure takes erased identifiers out of a replica.
+//
+// The cluster map lists the tombstones, and each shard's leader copies them to its log. From that entry on, a replica
+// drops the erased identifiers from every older event that it admits, applies or reads back, and stores their keys under
+// new hashes, so they read zero at once. A sweep then takes what is left off the disk.
+package erasure
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/membership"
+)
+
+// State is the tombstones that the log has.
+type State struct {
+	List  event.TombstoneList `json:"list"`
+	Index uint64              `json:"index"` // the last entry that added some
+}
+
+// An Eraser is one replica's part in erasures.
+type Eraser struct {
+	*core.Core
+	member membership.View
+	marker event.Marker
+	state  *State
+	sweep  *sweeper // a new one for each opening of the files
+}
+
+// New returns an Eraser. Its owner loads and saves the state, and only the Eraser changes it.
+func New(c *core.Core, state *State, marker event.Marker, member membership.View) *Eraser {
+	return &Eraser{Core: c, member: member, marker: marker, state: state, sweep: new(sweeper)}
+}
+
+// Opened follows an opening of the files. Adopt must come next.
+func (r *Eraser) Opened(last Swept) { r.sweep = &sweeper{done: last} }
+
+// Tick does whatever is due. A damaged log isn't swept.
+func (r *Eraser) Tick(logDamaged bool) {
+	r.publishTombstones()
+	r.sweepIfDue(logDamaged)
+}
+
+// publishTombstones makes a leader bring the log up to the map's tombstones.
+func (r *Eraser) publishTombstones() {
+	wanted, logged := r.Node.Map().Tombstones, r.state.List.Len()
+	if wanted.Len() <= logged || r.Shard == cluster.Control || !r.Group.Leading() {
+		return
+	}
+	if now := r.Host.Now(); now-r.sweep.publishedAt >= core.ProposeAgainAfter {
+		r.sweep.publishedAt = now
+		r.Group.Propose(append(entry.Encode(entry.Tombstones, uint64(logged)), wanted.From(logged)...))
+	}
+}
+
+// Apply applies the body of an entry.Tombstones. If it reports true, Adopt must follow.
+func (r *Eraser) Apply(index uint64, body *codec.Reader) (changed bool) {
+	t := r.state
+	first, list := body.Uvarint(), event.TombstoneList(body.Rest())
+	if first > uint64(t.List.Len()) {
+		return false
+	}
+	added := list.From(t.List.Len() - int(first))
+	if added.Len() > 0 {
+		t.List, t.Index = slices.Concat(t.List, added), index
+	}
+	return added.Len() > 0
+}
+
+// Adopt makes the state's tombstones the core's Erasures. They depend on the fields' names.
+func (r *Eraser) Adopt() {
+	if r.Erasures = event.NewErasures(r.marker, r.state.List, r.Defs.FieldNames()); r.Erasures != nil {
+		r.Files.SetErasures(r.Erasures)
+		r.flagErasures()
+	}
+}
+
+// flagErasures tells the views which tombstones they haven't been rebuilt for.
+func (r *Eraser) flagErasures() {
+	s := r.sweep
+	s.flagged = event.NewErasures(r.marker, r.state.List.From(max(s.recounted, s.done.tombstones)), r.Defs.FieldNames())
+	if r.Views != nil {
+		r.Views.FlagErasures(s.flagged)
+	}
+}
+
+// Flagged returns the erasures that the views haven't been rebuilt for, or nil.
+func (r *Eraser) Flagged() *event.Erasures { return r.sweep.flagged }
+
+// LastEntry returns the last entry that added tombstones, or zero.
+func (r *Eraser) LastEntry() uint64 { return r.state.Index }
+
+// NoteErased follows an entry that held an erased identifier when it was applied.
+func (r *Eraser) NoteErased(index uint64) { r.sweep.erasedAt = index }
+
+// Finished reports that all the map's tombstones have been swept, so that the views match a recount of the log.
+func (r *Eraser) Finished() bool {
+	return !r.Unswept() && r.state.List.Len() >= r.Node.Map().Tombstones.Len()
+}
+
+// Status counts the tombstones, from the oldest, that have reached each stage on a replica.
+type Status struct {
+	Logged int `json:"logged"` // in effect, also after a restart
+	Swept  int `json:"swept"`  // gone from the replica's files
+}
+
+// Status says how far the tombstones have come. It may be called while the files are closed.
+func (r *Eraser) Status() Status {
+	if r.Group != nil && r.Saved >= r.state.Index {
+		r.sweep.logged = r.state.List.Len()
+	}
+	s := Status{Logged: min(r.sweep.logged, r.state.List.Len())}
+	s.Swept = min(r.sweep.done.tombstones, s.Logged)
+	if r.Unswept() {
+		s.Swept = max(min(s.Swept, r.state.List.Len()-1), 0)
+	}
+	return s
+}

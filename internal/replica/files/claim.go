@@ -1,0 +1,40 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/owner"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
+)
+
+// claim checks that the log and the views are this replica's. Another's views are rebuilt, as if they were damaged.
+// Another's log may be its only copy, so it is left alone, and the replica stays closed. It blocks.
+func (s *Set) claim(m *cluster.Map) (Fault, error) {
+	claim := func(folder Folder) error {
+		return owner.NewLabel(m, s.Self, fmt.Sprintf("shard %d's %s", s.Shard, folder)).Claim(s.FS, s.Path(folder))
+	}
+	if err := claim(LogFolder); err != nil || s.Shard == cluster.Control {
+		return PassingFault, err
+	}
+	err := claim(ViewsFolder)
+	if errors.Is(err, owner.ErrForeign) {
+		err = fmt.Errorf("%w: %w", vfs.ErrDamaged, err)
+	}
+	return ViewsFault, err
+}
+
+// ReclaimIfDue claims the folders again if they were opened before the node knew its cluster's id.
+func (s *Set) ReclaimIfDue(m *cluster.Map) {
+	if s.claimedFor == m.ID {
+		return
+	}
+	s.claimedFor = m.ID
+	s.Jobs.Go(host.Urgent, func() {
+		if kind, err := s.claim(m); err != nil {
+			s.Fail(kind, err)
+		}
+	})
+}

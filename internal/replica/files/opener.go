@@ -1,0 +1,164 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	sealAfter = 5 * time.Minute
+
+	reopenPauseStep = 50 * time.Millisecond
+	maxReopenPause  = 10 * time.Second
+)
+
+// A Repair is what must be done to the folders before they are opened again.
+type Repair struct {
+	DropViews, SetLogAside bool
+	Rebase                 *Rebase
+}
+
+// An Opener has at most one Set open at a time. After a fault it opens the next, with ever longer pauses.
+type Opener struct {
+	Config
+	// Repair is carried out by the next opening.
+	Repair Repair
+
+	latest           *Set
+	opening, stopped bool
+	reopenAt         time.Duration
+	reopenPause      time.Duration
+	setAside         bool
+}
+
+// Due reports that no files are open or in use, and that it is time to try again.
+func (o *Opener) Due() bool {
+	return !o.stopped && !o.opening && (o.latest == nil || o.latest.closed) && o.quiet() && o.Host.Now() >= o.reopenAt
+}
+
+func (o *Opener) quiet() bool { return o.latest == nil || o.latest.Jobs.running.Load() == 0 }
+
+// Open starts a job that repairs the folders, opens the log, and calls load for the rest. Then done is called on the loop.
+// After an error, or if the opener has been stopped, done must call Close.
+func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(*Set, Fault, error)) {
+	previous, repair := o.latest, o.Repair
+	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, claimedFor: m.ID}
+	s.Reader.Failed = func(err error) { s.Fail(LogFault, err) }
+	o.latest, o.opening, o.Repair = s, true, Repair{}
+	var kind Fault
+	var setAside bool
+	s.Jobs.Run(host.Urgent, func() (err error) {
+		previous.closeLog()
+		if setAside, kind, err = s.openLog(m, repair); err == nil {
+			kind, err = load(s)
+		}
+		return err
+	}, func(err error) {
+		if o.opening, s.opened = false, true; err == nil {
+			o.setAside = setAside
+		}
+		done(s, kind, err)
+	})
+}
+
+func (s *Set) closeLog() {
+	if s != nil && s.Log != nil {
+		_ = s.Log.Close() // nothing in it is unsynced that anyone was told of
+	}
+}
+
+func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ error) {
+	if err := cmp.Or(s.FS.MkdirAll(s.Dir), s.repairFolders(repair)); err != nil {
+		return false, PassingFault, err
+	}
+	if kind, err := s.claim(m); err != nil {
+		return false, kind, err
+	}
+	names, err := s.FS.List(s.Dir)
+	if err != nil {
+		return false, PassingFault, err
+	}
+	s.Log, err = shardlog.Open(s.FS, s.Path(LogFolder), shardlog.Options{FileSize: s.LogFile, SealAfter: sealAfter})
+	if err == nil && repair.Rebase != nil {
+		err = repair.Rebase.reset(s.Log)
+	}
+	return slices.Contains(names, string(SetAsideFolder)), LogFault, err
+}
+
+func (s *Set) repairFolders(repair Repair) error {
+	if repair != (Repair{}) {
+		if err := s.FS.RemoveAll(s.Path(ViewsFolder)); err != nil {
+			return err
+		}
+	}
+	if repair.SetLogAside {
+		if err := s.FS.RemoveAll(s.Path(SetAsideFolder)); err != nil {
+			return err
+		}
+		if err := s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return s.FS.SyncDir(s.Dir)
+}
+
+// Close gives up the open files. They are closed once their jobs have ended.
+func (o *Opener) Close() {
+	if o.latest != nil {
+		o.latest.closed = true
+	}
+}
+
+// Pause puts off the next opening, by more if faults keep coming.
+func (o *Opener) Pause() {
+	now := o.Host.Now()
+	if now-o.reopenAt > 2*maxReopenPause {
+		o.reopenPause = 0
+	}
+	o.reopenAt = now + o.reopenPause
+	o.reopenPause = min(2*o.reopenPause+reopenPauseStep, maxReopenPause)
+}
+
+// HasSetAside reports that a damaged log is being kept.
+func (o *Opener) HasSetAside() bool { return o.setAside }
+
+// DiscardSetAside removes that log, once the replica serves again.
+func (o *Opener) DiscardSetAside() {
+	if !o.setAside {
+		return
+	}
+	o.setAside = false
+	s := o.latest
+	s.Jobs.Go(host.Stream, func() {
+		if err := cmp.Or(s.FS.RemoveAll(s.Path(SetAsideFolder)), s.FS.SyncDir(s.Dir)); err != nil {
+			s.Logger.Warn("can't remove a damaged log", "error", err)
+		}
+	})
+}
+
+// Stop follows Close, and ends the openings for good. Call it until it reports that the files are closed.
+func (o *Opener) Stop() (closed bool) {
+	o.stopped = true
+	if !o.quiet() {
+		return false
+	}
+	o.latest.closeLog()
+	o.latest = nil
+	return true
+}
+
+// Stopped reports whether Stop has been called.
+func (o *Opener) Stopped() bool { return o.stopped }
+
+// Delete removes the files that Stop has closed. It blocks.
+func (c *Config) Delete() error {
+	return cmp.Or(c.FS.RemoveAll(c.Dir), c.FS.SyncDir(filepath.Dir(c.Dir)))
+}

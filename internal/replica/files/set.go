@@ -1,0 +1,119 @@
+// Package files opens a replica's folders, repairs them after a fault, and reads the saved log back.
+package files
+
+import (
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/entry"
+)
+
+// A Folder is one of those in a replica's own.
+type Folder string
+
+// The folders.
+const (
+	LogFolder      Folder = "log"
+	ViewsFolder    Folder = "views"
+	SetAsideFolder Folder = "log.set-aside" // a damaged log, until the replica serves again
+)
+
+// A Fault says where an error came from.
+type Fault int
+
+// The faults.
+const (
+	PassingFault Fault = iota
+	LogFault
+	ViewsFault
+)
+
+// Config says where a replica's files are.
+type Config struct {
+	Shard   cluster.ShardID
+	Self    cluster.NodeID
+	Host    host.Loop
+	FS      vfs.FS
+	Dir     string
+	LogFile int64        // the size of one of the log's files
+	LongJob *atomic.Bool // set while one of the node's replicas reads its whole log
+	Logger  *slog.Logger
+	// Failed reports, on the loop, a fault that a job has met in the files that are open.
+	Failed func(Fault, error)
+}
+
+// Path returns where a folder is.
+func (c *Config) Path(folder Folder) string { return filepath.Join(c.Dir, string(folder)) }
+
+// Jobs is a host that counts its jobs, so that files are closed only when none may be using them.
+type Jobs struct {
+	host.Loop
+	running atomic.Int64
+}
+
+// Go implements host.Host.
+func (j *Jobs) Go(p host.Priority, f func()) {
+	release := j.Hold()
+	j.Loop.Go(p, func() {
+		defer release()
+		f()
+	})
+}
+
+// Run does work in a job, and calls then on the loop, whatever has become of the files.
+func (j *Jobs) Run(p host.Priority, work func() error, then func(error)) {
+	release := j.Hold()
+	j.Loop.Go(p, func() {
+		err := work()
+		j.After(0, func() {
+			release()
+			then(err)
+		})
+	})
+}
+
+// Hold counts as a job until release is called, from any thread.
+func (j *Jobs) Hold() (release func()) {
+	j.running.Add(1)
+	return func() { j.running.Add(-1) }
+}
+
+// A Set is a replica's files from one opening until they are closed. Jobs may use it, but for FailNow, RunLong and ReclaimIfDue.
+type Set struct {
+	*Config
+	entry.Reader
+	Jobs Jobs
+
+	opened, closed bool
+	claimedFor     string // the cluster id that the folders were last checked against
+}
+
+// Fail reports a fault from a job.
+func (s *Set) Fail(kind Fault, err error) { s.Host.After(0, func() { s.FailNow(kind, err) }) }
+
+// FailNow reports a fault on the loop, if the files are in use.
+func (s *Set) FailNow(kind Fault, err error) {
+	if s.opened && !s.closed {
+		s.Config.Failed(kind, err)
+	}
+}
+
+// RunLong runs work that reads the whole log, unless another of the node's replicas is doing such work.
+// Its error is a fault of the given kind.
+func (s *Set) RunLong(kind Fault, work func() error, ended func(ok bool)) (started bool) {
+	if !s.LongJob.CompareAndSwap(false, true) {
+		return false
+	}
+	s.Jobs.Run(host.Batch, work, func(err error) {
+		s.LongJob.Store(false)
+		if err != nil {
+			s.FailNow(kind, err)
+		}
+		ended(err == nil)
+	})
+	return true
+}

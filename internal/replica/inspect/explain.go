@@ -1,0 +1,143 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/explain"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/replica/entry"
+)
+
+const (
+	// maxExplained bounds the memory of an explanation, at about 200 bytes a copy.
+	maxExplained = 500_000
+	// maxSearchedRows bounds the work of one search for ids.
+	maxSearchedRows = 4 << 20
+)
+
+var (
+	// ErrTooManyEvents refuses to explain a very busy key.
+	ErrTooManyEvents = fmt.Errorf("the key has over %d events to explain; ask about a shorter window, or export the events",
+		maxExplained)
+
+	errNotCounted = errors.New("this replica doesn't count that feature at the moment")
+)
+
+// A Figure is one feature of one key, as the views gave it.
+type Figure struct {
+	explain.Figure
+	key event.Hash
+}
+
+// ReadFigure reads a feature's value over the applied log, and calls done once the log on disk reaches that far.
+// query has the fields of the key. It gives up silently after patience.
+func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Duration, done func(*Figure, error)) {
+	var figure *Figure
+	var err error
+	in.Waiters.Add(func() bool {
+		if figure == nil {
+			figure, err = in.readFigure(name, query)
+		}
+		return err != nil || figure != nil && in.Saved >= figure.Positions.Applied
+	}, in.Host.Now()+patience, func() { done(figure, err) })
+}
+
+// readFigure returns nil and no error while the key is being loaded.
+func (in *Inspector) readFigure(name string, query event.Event) (*Figure, error) {
+	if !in.member.Serving() || in.Defs == nil {
+		return nil, ErrNotServing
+	}
+	f, asOf := in.Defs.Feature(name), in.Host.Wall()
+	if f == nil || f.AwaitsBackfill() || in.Defs.CountedOn(f.Slot, &query) == nil {
+		return nil, errNotCounted
+	}
+	query.Erasures = in.Erasures
+	value, ready, err := in.values.ReadValue(f, &query, asOf)
+	if !ready || err != nil {
+		return nil, err
+	}
+	stats := in.Views.Stats()
+	return &Figure{key: f.Family.Key(&query), Figure: explain.Figure{
+		Feature: f, IDMemory: in.Defs.IDMemory, AsOf: asOf, Value: value,
+		Positions: explain.Positions{Batch: stats.Batch, Stream: stats.Stream, Applied: stats.Applied},
+	}}, nil
+}
+
+// Explain finds a figure's events in the log. It reads what was logged since the window began, and goes back
+// by the id memory too only if that doesn't add up, as when an event in the window repeats an older one.
+func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (report *explain.Report, _ error) {
+	applied := figure.Positions.Applied
+	for _, lookBack := range []int64{0, figure.IDMemory, 2 * figure.IDMemory} {
+		copies, err := v.copiesSince(ctx, figure, figure.Feature.WindowStart(figure.AsOf)-lookBack)
+		if err != nil {
+			return nil, err
+		}
+		report = figure.Explain(copies, page)
+		if report.Matches {
+			break
+		}
+	}
+	for i := range report.Events {
+		if logged := v.open.TimeAt(report.Events[i].Index, applied); logged != 0 {
+			report.Events[i].LoggedAt = time.UnixMilli(logged).UTC()
+		}
+	}
+	return report, nil
+}
+
+func (v View) copiesSince(ctx context.Context, figure *Figure, since int64) (copies []explain.Copy, err error) {
+	f, applied, step := figure.Feature, figure.Positions.Applied, v.pacer(ctx)
+	err = v.open.Rows(v.open.LastBefore(since-entry.ExpirySlack, 0, applied)+1, applied, func(index uint64, row *event.Row) error {
+		if e := &row.Event; isOnKey(row, f.Family, figure.key) && e.Time >= since {
+			if fact := f.Family.Fact(e); fact.Counts>>f.Bit&1 != 0 {
+				copies = append(copies, explain.Copy{Fact: fact, Index: index, Row: len(copies), Text: string(e.ID())})
+			}
+		}
+		if len(copies) > maxExplained {
+			return ErrTooManyEvents
+		}
+		return step()
+	})
+	return copies, err
+}
+
+func isOnKey(row *event.Row, family *feature.Family, key event.Hash) bool {
+	e := &row.Event
+	return row.Families>>family.Slot&1 != 0 && e.Version >= family.Since && family.HasKey(e) && family.Key(e) == key
+}
+
+// FindIDs returns the texts of those ids that the shard keeps whole in some stretches of its log, by their hashes.
+func (v View) FindIDs(ctx context.Context, search explain.Search) (map[string]string, error) {
+	wanted, texts := map[event.Hash]bool{}, map[string]string{}
+	for _, text := range search.IDHashes {
+		id, err := event.ParseHash(text)
+		if err != nil {
+			return nil, err
+		}
+		wanted[id] = true
+	}
+	step, rows, after := v.pacer(ctx), 0, uint64(0)
+	for _, span := range search.Spans {
+		after = v.open.LastBefore(span.From, after, v.through)
+		err := v.open.Rows(after+1, v.open.LastBefore(span.To, after, v.through), func(_ uint64, row *event.Row) error {
+			if e := &row.Event; row.Flags != 0 && wanted[e.Copy.ID()] {
+				texts[e.Copy.ID().String()] = string(e.ID())
+			}
+			rows++
+			if rows == maxSearchedRows || len(texts) == len(wanted) {
+				return entry.ErrEnough
+			}
+			return step()
+		})
+		if errors.Is(err, entry.ErrEnough) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return texts, nil
+}

@@ -1,0 +1,104 @@
+// Package inspect lets operators read a serving replica's log and views: to export, audit, explain and preview an erasure.
+package inspect
+
+import (
+	"context"
+	"errors"
+
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/compare"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/erasure"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/views"
+)
+
+// ErrNotServing says that a replica can't vouch for holding every acknowledged event.
+var ErrNotServing = errors.New("this node has no replica of the shard that has caught up")
+
+// ErrErasing says that the views can't be compared with the log until an erasure has been swept from both.
+var ErrErasing = errors.New("an erasure is under way on this replica; try again when it has ended")
+
+var errErasedMeanwhile = errors.New("an erasure began meanwhile; try again")
+
+// Values reads a feature over the applied log, as the request path would.
+type Values interface {
+	// ReadValue returns nil for a value that is empty or flagged. If the key has to be loaded first, it reports not ready.
+	ReadValue(f *feature.Feature, query *event.Event, asOf int64) (value *int64, ready bool, err error)
+}
+
+// An Inspector opens views. It belongs to the loop.
+type Inspector struct {
+	*core.Core
+	member   membership.View
+	eraser   *erasure.Eraser
+	comparer *compare.Comparer
+	values   Values
+}
+
+// New returns an Inspector.
+func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, values Values) *Inspector {
+	return &Inspector{c, member, eraser, comparer, values}
+}
+
+// A View gives blocking access to a serving replica's files, off the loop, and keeps them open until it is closed.
+type View struct {
+	Counts views.Blocking
+
+	open     *files.Set
+	release  func()
+	through  uint64
+	erasures *event.Erasures
+	swept    bool // its reader expects the views to match the log
+}
+
+// Open returns a view, which must be passed to Close. With swept, it is for a reader that expects the views to match the log.
+func (in *Inspector) Open(swept bool) (View, error) {
+	switch {
+	case !in.member.Serving() || in.Views == nil || in.comparer.Suspect():
+		return View{}, ErrNotServing
+	case swept && !in.eraser.Finished():
+		return View{}, ErrErasing
+	}
+	return View{in.Views, in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept}, nil
+}
+
+// Close takes the error that reading a view ended with, and returns the one to report.
+func (in *Inspector) Close(v View, err error) error {
+	v.release()
+	if v.swept && (in.Erasures != v.erasures || !in.eraser.Finished()) {
+		return errErasedMeanwhile
+	}
+	if errors.Is(err, vfs.ErrDamaged) {
+		v.open.FailNow(files.ViewsFault, err)
+	}
+	return err
+}
+
+// Rows visits every row of the saved log.
+func (v View) Rows(visit func(*event.Row) error) error {
+	return v.open.Rows(1, v.through, func(_ uint64, row *event.Row) error { return visit(row) })
+}
+
+// Expired reports whether the log has let any of its entries go.
+func (v View) Expired() bool { return v.open.Log.First() > 1 }
+
+// paceRows is how many rows are read between pauses.
+const paceRows = 512
+
+// pacer returns a function to call for each row, which now and then gives way to requests and notices a caller who has gone.
+func (v View) pacer(ctx context.Context) func() error {
+	rows := 0
+	return func() error {
+		rows++
+		if rows%paceRows != 0 {
+			return nil
+		}
+		v.open.Host.Pace(host.Stream)
+		return ctx.Err()
+	}
+}

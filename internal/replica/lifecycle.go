@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/replica/erasure"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/replica/views"
+)
+
+const defaultLogTail = 1 << 20
+
+var (
+	errDiverged   = fmt.Errorf("%w: the shard was resumed without this replica, whose log differs", vfs.ErrDamaged)
+	errViewsAhead = fmt.Errorf("%w: the views are ahead of the log", vfs.ErrDamaged)
+)
+
+// A lifecycle takes a replica from closed, through opening and replaying, to running, and back after a fault.
+type lifecycle struct {
+	r       *Replica
+	opener  files.Opener
+	replay  *files.Replay // nil unless the log is being replayed
+	damage  logDamage
+	problem error // why the files were last closed, until the replica runs again
+}
+
+func (l *lifecycle) init(r *Replica) {
+	cfg := &r.config
+	l.r, l.opener.Config = r, files.Config{
+		Shard: cfg.Shard, Self: cfg.Self, Host: r.core.Host, FS: cfg.FS, Dir: cfg.Dir, LogFile: cfg.Sizes.LogFile,
+		LongJob: cfg.LongJob, Logger: r.core.Log, Failed: l.failInBackground,
+	}
+}
+
+// loaded is what the job that opens the files reads from them.
+type loaded struct {
+	state state
+	group *raft.Group
+	swept erasure.Swept
+	views views.Views
+}
+
+func (l *lifecycle) openIfDue() {
+	if !l.opener.Due() {
+		return
+	}
+	if l.opener.Repair.SetLogAside {
+		l.r.path.LogLost()
+	}
+	found, m := new(loaded), l.r.config.Node.Map()
+	l.opener.Open(m,
+		func(open *files.Set) (files.Fault, error) { return l.load(open, m, found) },
+		func(open *files.Set, kind files.Fault, err error) { l.opened(open, found, kind, err) },
+	)
+}
+
+// load blocks, and touches only the replica's configuration.
+func (l *lifecycle) load(open *files.Set, m *cluster.Map, found *loaded) (_ files.Fault, err error) {
+	cfg, saved := &l.r.config, open.Log.State()
+	if found.state, err = decodeState(saved.Meta); err != nil {
+		return files.LogFault, err
+	}
+	found.group, err = raft.Open(raft.Config{
+		Pacer: cfg.Pacer, Host: &open.Jobs, Log: open.Log, Machine: machine{l.r}, KeepBytes: cmp.Or(cfg.Sizes.LogTail, defaultLogTail),
+	})
+	if err != nil || cfg.Shard == cluster.Control {
+		return files.LogFault, err
+	}
+	with := views.Config{Files: open, Progress: l.viewsProgressed}
+	if found.swept, with.DropProvisional, err = erasure.LoadSwept(open, found.state.Tombstones); err != nil {
+		return files.ViewsFault, err
+	}
+	defs, err := cfg.Node.Definitions(found.state.JSON)
+	if err != nil {
+		return files.ViewsFault, err
+	}
+	with.Defs = cmp.Or(defs, m.Features)
+	if found.views, err = l.r.path.OpenViews(with); err == nil && found.views.Position() > saved.Commit {
+		err = errViewsAhead
+	}
+	return files.ViewsFault, err
+}
+
+func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err error) {
+	r, c := l.r, &l.r.core
+	c.Files, c.Views = open, found.views
+	if err != nil || l.opener.Stopped() {
+		l.fail(kind, err)
+		return
+	}
+	saved := open.Log.State()
+	r.state, c.StateIndex, c.Time = found.state, found.state.Index, saved.Time
+	r.saving.loaded(&r.state, c.Host.Now())
+	r.path.Opened()
+	r.eraser.Opened(found.swept)
+	machine{r}.adoptTombstones()
+	if err := (machine{r}).adoptDocument(); err != nil {
+		l.fail(files.PassingFault, err)
+		return
+	}
+	c.Saved, c.SavedID, c.Applied = saved.Commit, saved.RaftID, saved.Commit
+	if c.Views != nil {
+		c.Applied = max(c.Views.Position(), open.Log.First()-1)
+	}
+	l.startReplay(found.group)
+}
+
+// startReplay applies the saved log again, from where the views, the restored writes and the state need it.
+func (l *lifecycle) startReplay(group *raft.Group) {
+	r, c := l.r, &l.r.core
+	countFrom := min(r.path.ReplayFrom(), c.Applied+1)
+	from := max(min(countFrom, r.saving.needs()), c.Files.Log.First())
+	l.replay = c.Files.Replay(from, c.Saved, func(e raft.Entry) bool { return machine{r}.replay(e, e.Index >= countFrom) }, func(err error) {
+		if err != nil {
+			l.fail(files.LogFault, err)
+			return
+		}
+		c.Group, l.replay, l.problem = group, nil, nil
+		r.path.Joined()
+		r.member.Join()
+	})
+}
+
+func (l *lifecycle) viewsProgressed() {
+	if group := l.r.core.Group; group != nil {
+		group.Resume()
+	} else if l.replay != nil {
+		l.replay.Resume()
+	}
+}
+
+// fail takes the replica out of service. It keeps its unlogged writes, and opens its files again by itself.
+func (l *lifecycle) fail(kind files.Fault, err error) {
+	member, repair := l.r.member, &l.opener.Repair
+	if err != nil && !l.opener.Stopped() {
+		l.r.core.Log.Error("a replica is out of service, and will recover from its log or its peers", "error", err)
+		l.problem = err
+	}
+	switch damaged := errors.Is(err, vfs.ErrDamaged); {
+	case kind == files.ViewsFault:
+		repair.DropViews = repair.DropViews || damaged
+	case kind == files.LogFault && !errors.Is(err, syscall.ENOSPC) && err != nil:
+		member.ClearWitness() // whatever a failed sync left behind proves nothing
+		repair.SetLogAside = repair.SetLogAside || damaged
+	}
+	if l.damage.err != nil {
+		member.ClearWitness()
+		repair.SetLogAside, l.damage = true, logDamage{}
+	}
+	if repair.SetLogAside && !errors.Is(err, errDiverged) { // the resume itself gives up a log that differs
+		member.ForgetAcceptedRisk()
+	}
+	l.close()
+	l.opener.Pause()
+}
+
+func (l *lifecycle) rebase(m files.Rebase) {
+	if c := &l.r.core; m.Replaces(c.Files.Log, c.Group.Term(), c.Applied) {
+		l.opener.Repair.Rebase = &m
+		l.close()
+	}
+}
+
+func (l *lifecycle) close() {
+	r, c := l.r, &l.r.core
+	if c.Group != nil {
+		c.Group.Stop()
+	}
+	if c.Views != nil {
+		_ = c.Views.Close() // the views can always be rebuilt
+	}
+	l.opener.Close()
+	c.Files, c.Views, c.Group, l.replay = nil, nil, nil, nil
+	r.path.Closed()
+	r.forwarder.Reset()
+	r.member.Leave()
+}
+
+func (l *lifecycle) stop() (closed bool) {
+	if !l.opener.Stopped() {
+		l.close()
+	}
+	return l.opener.Stop()
+}

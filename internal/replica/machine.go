@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/replica/raft"
+)
+
+// machine is the replica as its log sees it: it hands each entry to the parts that it concerns. It implements raft.Machine.
+type machine struct{ *Replica }
+
+func (r machine) Apply(e raft.Entry) bool {
+	c := &r.core
+	if c.Views != nil && c.Views.Full() {
+		r.upkeep.SaveForRecompute()
+		return false
+	}
+	r.applyRows(e)
+	kind := entry.KindOf(e)
+	changesState := e.Change != nil || len(e.Data) > 0 && kind != entry.Rows
+	if c.Group != nil && changesState && e.Index > c.StateIndex {
+		r.applyToState(kind, e)
+	}
+	// After a rebase, the entry that catches up with the state may be of any kind.
+	if c.Group != nil && e.Index == c.StateIndex && (changesState || !r.member.View().Serving()) {
+		r.member.UpdateRole()
+		c.Host.After(0, c.WhileRunning(r.act))
+	}
+	if c.Group != nil {
+		r.path.Advance()
+		c.Waiters.Check()
+		r.inbox.TakeIfDue()
+	}
+	return true
+}
+
+// replay applies a saved entry again, of which the state lacks only what it says about deliveries. It reports false
+// while the views are out of memory.
+func (r machine) replay(e raft.Entry, count bool) bool {
+	c := &r.core
+	switch {
+	case !count:
+		if entry.KindOf(e) == entry.Rows && entry.HasForward(e.Data) {
+			r.owe(e.Index)
+		}
+	case c.Views != nil && c.Views.Full():
+		return false
+	default:
+		if r.applyRows(e); c.Views != nil {
+			c.Views.Durable(c.Applied, c.Time)
+		}
+	}
+	if entry.KindOf(e) == entry.Delivered && e.Index > c.StateIndex {
+		r.applyToState(entry.Delivered, e)
+	}
+	return true
+}
+
+func (r machine) applyRows(e raft.Entry) {
+	c := &r.core
+	rows, err := r.path.Apply(e)
+	if err != nil {
+		r.lifecycle.fail(files.LogFault, fmt.Errorf("%w: entry %d: %w", vfs.ErrDamaged, e.Index, err))
+		return
+	}
+	c.Applied, c.Time = max(c.Applied, e.Index), max(c.Time, rows.Time)
+	if rows.Erased {
+		r.eraser.NoteErased(e.Index)
+	}
+	if rows.Imported {
+		r.inbox.NoteImported()
+	}
+	if rows.Forward {
+		r.owe(e.Index)
+	}
+}
+
+func (r machine) owe(index uint64) {
+	if index > r.core.StateIndex {
+		r.core.StateIndex = index
+		r.state.Delivery.Owe(index)
+		r.saving.deliveryChanged()
+	}
+}
+
+func (r machine) applyToState(kind byte, e raft.Entry) {
+	r.core.StateIndex = e.Index
+	body := codec.NewReader(e.Data)
+	body.Byte()
+	switch kind {
+	case entry.Delivered:
+		r.state.Delivery.Apply(&body)
+		r.saving.deliveryChanged()
+	case entry.Comparison:
+		r.comparer.Apply(e.Index, &body)
+	default:
+		r.saving.changed = true
+		if err := r.changeState(kind, e, &body); err != nil {
+			r.lifecycle.fail(files.PassingFault, err)
+		}
+	}
+}
+
+func (r machine) changeState(kind byte, e raft.Entry, body *codec.Reader) error {
+	switch {
+	case e.Change != nil, kind == entry.Seat, kind == entry.Marker, kind == entry.Handover, kind == entry.Founding:
+		r.member.Apply(e)
+	case kind == entry.Document:
+		if r.rollout.ApplyDocument(body) {
+			return r.adoptDocument()
+		}
+	case kind == entry.Backfill:
+		r.rollout.ApplyBackfill(e.Index, body)
+	case kind == entry.Tombstones:
+		if r.eraser.Apply(e.Index, body) {
+			r.adoptTombstones()
+			r.recount()
+		}
+	default:
+		return fmt.Errorf("entry %d is of kind %d, which needs a later version", e.Index, kind)
+	}
+	return nil
+}
+
+func (r machine) adoptDocument() (err error) {
+	c, document := &r.core, r.state.JSON
+	if c.Shard == cluster.Control {
+		if document != nil {
+			r.config.Node.MapCommitted(document)
+		}
+		return nil
+	}
+	fields := c.Defs.FieldNames()
+	c.Defs, err = r.config.Node.Definitions(document)
+	if !slices.Equal(fields, c.Defs.FieldNames()) {
+		r.adoptTombstones()
+	}
+	r.recount()
+	return err
+}
+
+func (r machine) adoptTombstones() {
+	r.eraser.Adopt()
+	r.path.ErasuresChanged()
+}
+
+// recount follows new definitions or tombstones, under which unlogged writes may count on other keys.
+func (r machine) recount() {
+	c := &r.core
+	if c.Defs != nil {
+		c.Views.SetDefinitions(c.Defs)
+	}
+	if c.Group != nil {
+		r.path.Recount()
+	}
+}
+
+func (r machine) Checkpoint() (logTime int64, encoded []byte) {
+	c := &r.core
+	if r.saving.changed {
+		encoded = r.state.encode(c.StateIndex)
+		r.saving.writing(&r.state, c.Host.Now())
+	}
+	return c.Time, encoded
+}
+
+func (r machine) Saved(saved shardlog.State) {
+	c := &r.core
+	c.Saved, c.SavedAt, c.SavedID = saved.Commit, c.Host.Now(), saved.RaftID
+	r.saving.saved()
+	if c.Views != nil {
+		c.Views.Durable(saved.Commit, saved.Time)
+	}
+	r.member.UpdateRole()
+	c.Waiters.Check()
+}
+
+func (r machine) SendRaft(to uint64, m raft.Message) {
+	r.core.Send(core.NodeOf(to), message.Raft{Message: m})
+}
+
+func (r machine) SendRebase(to, index, term uint64) {
+	c := &r.core
+	c.Send(core.NodeOf(to), files.Rebase{LeaderTerm: c.Group.Term(), Index: index, Term: term, Time: c.Time, State: r.state.encode(c.StateIndex)})
+}
+
+func (r machine) Failed(err error)     { r.lifecycle.fail(files.LogFault, err) }
+func (r machine) ReadFailed(err error) { r.lifecycle.failInBackground(files.LogFault, err) }
+func (r machine) Stalled() bool        { return r.member.View().Stalled() }

@@ -1,0 +1,133 @@
+package membership
+
+import (
+	"cmp"
+	"math/bits"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/raft"
+)
+
+// Apply applies an entry that changes the members, or is of the kind entry.Seat, Marker, Handover or Founding.
+func (m *Member) Apply(e raft.Entry) {
+	s, body := &m.self, codec.NewReader(e.Data)
+	if e.Change != nil {
+		if s.state.applyChange(*e.Change, &body) && e.Index > s.foundingAt {
+			s.Group.ApplyChange(*e.Change)
+		}
+		return
+	}
+	switch body.Byte() {
+	case entry.Seat:
+		s.state.applySeat(&body)
+	case entry.Marker:
+		s.state.applyMarker(e.Index, &body)
+	case entry.Handover:
+		s.state.applyHandover(e.Index, &body)
+	case entry.Founding:
+		s.state.applyFounding(e.Index, &body)
+		m.resume.foundingApplied(e.Index)
+	}
+}
+
+func (s *State) applyChange(change raft.Change, note *codec.Reader) (valid bool) {
+	seat, mapVersion := note.Uvarint(), note.Uvarint()
+	if seat >= uint64(len(s.Seats)) {
+		return false
+	}
+	s.MapVersion = max(s.MapVersion, mapVersion)
+	switch own := &s.Seats[seat]; {
+	case change.Kind == raft.AddLearner:
+		own.Learner = change.ID
+	case change.Kind == raft.Promote:
+		own.Learner, own.Voter, own.Retiring = 0, change.ID, own.Voter
+	case own.Learner == change.ID:
+		own.Learner = 0
+	case own.Retiring == change.ID:
+		own.Retiring = 0
+	default:
+		own.Voter = 0
+	}
+	return true
+}
+
+func (s *State) applySeat(body *codec.Reader) {
+	seat, id := body.Uvarint(), body.Uvarint()
+	if seat >= uint64(len(s.Seats)) {
+		return
+	}
+	own := &s.Seats[seat]
+	if own.Learner != id && own.Voter != id || own.Holder == id {
+		return
+	}
+	if own.DrainedAt != 0 {
+		own.Former = own.Holder
+	}
+	s.Incarnations++
+	*own = Seat{
+		Learner: own.Learner, Holder: id, Voter: own.Voter, Former: own.Former, Retiring: own.Retiring, Incarnation: s.Incarnations,
+		Waived: own.waived(),
+	}
+}
+
+func (s *State) applyHandover(index uint64, body *codec.Reader) {
+	if seat, incarnation := body.Uvarint(), body.Uvarint(); s.IsCurrent(seat, incarnation) {
+		own := &s.Seats[seat]
+		own.DrainedAt = cmp.Or(own.DrainedAt, index)
+	}
+}
+
+func (s *State) applyMarker(index uint64, body *codec.Reader) {
+	seat, incarnation := body.Uvarint(), body.Uvarint()
+	writer, writerIncarnation, vouched := body.Uvarint(), body.Uvarint(), body.Bool()
+	if !s.IsCurrent(seat, incarnation) || !s.IsCurrent(writer, writerIncarnation) {
+		return
+	}
+	seats := s.Seats
+	seats[seat].Marked |= 1 << writer
+	if vouched {
+		seats[seat].Vouched |= 1 << writer
+	}
+	s.checkDrained(int(seat), index)
+}
+
+func (s *State) applyFounding(index uint64, body *codec.Reader) {
+	first, before := body.Uvarint(), s.Seats
+	s.Incarnations += uint32(first)
+	s.Seats = nil
+	for body.Len() > 0 && len(s.Seats) < cluster.MaxSeats {
+		id := body.Uvarint()
+		s.Incarnations++
+		s.Seats = append(s.Seats, Seat{Holder: id, Voter: id, Incarnation: s.Incarnations, Founder: id != 0})
+	}
+	for seat := range s.Seats {
+		own := &s.Seats[seat]
+		own.Former, own.Marked = diskOf(own.Holder), uint8(first>>drainedShift)&^(1<<seat)
+		switch { // a lost seat stays so until its founder has drained
+		case first>>lostShift>>seat&1 == 0 || seat >= len(before):
+		case uint32(first) != 0:
+			own.Waived = true
+		default:
+			own.Former, own.Waived = before[seat].keeper(), before[seat].waived()
+		}
+		s.checkDrained(seat, index)
+	}
+}
+
+// checkDrained lets a holder serve once a serving majority has drained for it or, for a founder, every other holder has.
+func (s *State) checkDrained(seat int, index uint64) {
+	var others uint8
+	for i, other := range s.Seats {
+		if i != seat && other.Holder != 0 {
+			others |= 1 << i
+		}
+	}
+	own := &s.Seats[seat]
+	vouchedFor := bits.OnesCount8(own.Vouched) >= cluster.Majority(len(s.Seats))
+	founded := own.Founder && others&^own.Marked == 0
+	if own.Holder != 0 && own.DrainedAt == 0 && (vouchedFor || founded) {
+		own.DrainedAt = index
+	}
+}

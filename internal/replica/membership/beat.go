@@ -1,0 +1,171 @@
+package membership
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/replica/raft"
+)
+
+// BeatEvery is how often a replica describes itself to its peers.
+const BeatEvery = 100 * time.Millisecond
+
+// logEnd is the last entry of a log. A later term, or the same and a higher index, is the more complete.
+type logEnd struct{ term, index uint64 }
+
+func endOf(p raft.Position) logEnd { return logEnd{p.LastTerm, p.Last} }
+
+func (a logEnd) before(b logEnd) bool {
+	return a.term < b.term || a.term == b.term && a.index < b.index
+}
+
+// A beat describes a replica to a peer, ten times a second. Liveness, clocks, stale ages, joins and resumes all rest on it.
+type beat struct {
+	id          uint64
+	stamp, echo uint64 // the sender's monotonic time, and the latest that it has from the receiver
+	wall        int64
+	term        uint64
+
+	applied, appliedTerm uint64
+	saved                uint64
+	end                  logEnd
+	seat                 uint8
+	reach                uint8 // how many of the shard's other nodes answer it
+	known                [cluster.MaxSeats]uint32
+	proven               proof
+
+	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
+	handedOver             bool // its disk is that of the keeper before, which still votes for the seat
+	seated, serving, voter bool
+	leading                bool // and able to: its disk works
+	follows                bool // it knows who leads
+	led                    bool // it has seen a working leader lately
+	blank                  bool // it has never taken part in the shard, or knows that it has lost data
+	damaged                bool // it has set a damaged log aside, or is about to
+	releases               bool // the shard is whole without the receiver
+	prompt                 bool // answer at once
+	shortOfMemory          bool // its views have no room for an import
+	summons                bool // the shard can't resume until the receiver has a replica that answers
+	accepted               bool // it has an operator's acceptance of risk
+}
+
+func (b *beat) flags() []*bool {
+	return []*bool{
+		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
+		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted,
+	}
+}
+
+func (b *beat) Append(dst []byte) []byte {
+	var flags uint64
+	for i, flag := range b.flags() {
+		if *flag {
+			flags |= 1 << i
+		}
+	}
+	dst = message.Append(dst, message.BeatKind, flags, b.id, b.stamp, b.echo, uint64(b.wall), b.term, b.applied, b.appliedTerm,
+		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), b.proven.stamp, b.proven.index)
+	for _, incarnation := range b.known {
+		dst = binary.AppendUvarint(dst, uint64(incarnation))
+	}
+	return dst
+}
+
+func decodeBeat(r *codec.Reader) *beat {
+	flags := r.Uvarint()
+	b := &beat{
+		id: r.Uvarint(), stamp: r.Uvarint(), echo: r.Uvarint(), wall: int64(r.Uvarint()), term: message.ReadTerm(r),
+		applied: r.Uvarint(), appliedTerm: r.Uvarint(), saved: r.Uvarint(), end: logEnd{r.Uvarint(), r.Uvarint()},
+		seat: uint8(r.Uvarint()), reach: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
+	}
+	for i, flag := range b.flags() {
+		*flag = flags>>i&1 != 0
+	}
+	for seat := range b.known {
+		b.known[seat] = uint32(r.Uvarint())
+	}
+	if b.seat >= cluster.MaxSeats {
+		r.Fail()
+	}
+	return b
+}
+
+// beats sends this replica's.
+type beats struct {
+	*self
+	peers     *peers
+	elections *elections
+	sentAt    time.Duration
+}
+
+// due reports whether it is time for the next, and takes it as sent.
+func (b *beats) due() bool {
+	now := b.Host.Now()
+	if now-b.sentAt <= BeatEvery-core.TickEvery/2 {
+		return false
+	}
+	b.sentAt = now
+	return true
+}
+
+// describe returns this replica's beat, but for what differs between receivers.
+func (b *beats) describe() beat {
+	now, position, condition := b.Host.Now(), b.Group.Position(), b.owner.Condition()
+	keeps := func(s Seat) bool { return sameDisk(s.keeper(), b.id) }
+	handedOver := func(s Seat) bool { return sameDisk(s.Former, b.id) && sameDisk(s.Voter, b.id) }
+	seat := b.seat
+	if seat == noSeat {
+		seat = slices.IndexFunc(b.state.Seats, keeps)
+	}
+	if seat == noSeat {
+		seat = slices.IndexFunc(b.state.Seats, handedOver)
+	}
+	return beat{
+		id: b.id, stamp: b.peers.stampOrigin + uint64(now), wall: b.Host.Wall(), term: position.Term,
+		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: b.Saved, end: endOf(position),
+		seat: uint8(max(seat, 0)), reach: b.peers.reach(now), known: b.state.Known(),
+		held: seat != noSeat && keeps(b.state.Seats[seat]), handedOver: seat != noSeat && handedOver(b.state.Seats[seat]),
+		seated: b.seat != noSeat, serving: b.serving, voter: b.isVoter(),
+		leading: position.Leader == b.id && b.elections.healthy(),
+		follows: position.Leader != 0, led: b.elections.led(now),
+		blank: position.Term == 0 || condition.LogSetAside || b.knownOld, damaged: condition.LogSetAside || condition.LogDamaged,
+		shortOfMemory: condition.ShortOfMemory, accepted: b.acceptedWith != nil,
+	}
+}
+
+// announce sends a beat to every peer.
+func (b *beats) announce(summon func(now time.Duration) []cluster.NodeID, canRelease func(cluster.NodeID) bool) {
+	now, involved := b.Host.Now(), b.peers.involved()
+	b.peers.list = slices.DeleteFunc(b.peers.list, func(p *peer) bool {
+		return now-p.heardAt > forgetAfter && !slices.Contains(involved, p.node)
+	})
+	for _, node := range involved {
+		b.peers.get(node)
+	}
+	own, summoned := b.describe(), summon(now)
+	for _, p := range b.peers.list {
+		own.prompt = b.peers.awaitsAnswer(p, now)
+		own.summons = slices.Contains(summoned, p.node)
+		own.releases = !slices.Contains(involved, p.node) && canRelease(p.node)
+		b.send(own, p)
+	}
+}
+
+// askForProofs saves waiting for the next two beats, which adds up for an export of many shards.
+func (b *beats) askForProofs() {
+	own := b.describe()
+	own.prompt = true
+	for _, p := range b.peers.list {
+		b.send(own, p)
+	}
+}
+
+func (b *beats) send(own beat, to *peer) {
+	own.echo, own.proven = to.stamp, to.proof
+	b.Send(to.node, &own)
+}

@@ -1,0 +1,177 @@
+package membership
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/replica/core"
+)
+
+const (
+	// A leader is given up after silence, which is noticed sooner while writes wait, or when its beats say that it can't lead.
+	busySilence   = 200 * time.Millisecond
+	leaderTimeout = time.Second
+	// stuckAfter is how long a write may be unlogged under a leader that seems well.
+	stuckAfter = 3 * time.Second
+	// outreachFor is how long a follower must reach more of the shard than its leader does before it takes over.
+	outreachFor = 200 * time.Millisecond
+	// slowWrite is how long a write may take before the disk counts as hung.
+	slowWrite = 500 * time.Millisecond
+
+	campaignPause = 150 * time.Millisecond
+	maxBackoff    = 4
+)
+
+// elections is the timer that Raft would otherwise keep itself, from an unseeded source.
+type elections struct {
+	*self
+	peers *peers
+	lag   *lag
+
+	ledAt    time.Duration // when a working leader was last seen
+	nextAt   time.Duration // no campaign before this
+	failures int
+
+	leader uint64
+	since  time.Duration // when this replica first followed that leader
+	// matchedAt is when that leader last reached as many nodes as this replica did.
+	matchedAt time.Duration
+
+	yieldUntil time.Duration // this leader is passing the lead on
+}
+
+func (e *elections) healthy() bool { return e.Group.WriteAge() < slowWrite && e.owner.DiskHealthy() }
+
+func (e *elections) led(now time.Duration) bool {
+	return e.ledAt != 0 && now-e.ledAt < leaderTimeout
+}
+
+// liveVoters counts this replica and the peers that say that they vote.
+func (e *elections) liveVoters(now time.Duration) (voters int) {
+	if e.isVoter() {
+		voters++
+	}
+	for _, p := range e.peers.list {
+		if p.voter && p.alive(now) {
+			voters++
+		}
+	}
+	return voters
+}
+
+// canCommit reports whether a leader's own voters are alive. A peer may know of a later change, and then has to lead.
+func (e *elections) canCommit() bool {
+	voters, live := e.founders, 0 // they vote at once, but know it only when they have copied the log
+	if e.foundingAt == 0 {
+		voters = e.state.members().Voters
+	}
+	for _, id := range voters {
+		if e.peers.live(id) {
+			live++
+		}
+	}
+	return live >= max(cluster.Majority(len(voters)), e.Majority()) // fewer could commit, but never seat another
+}
+
+func (e *elections) noteLeader(p *peer) {
+	if now := e.Host.Now(); p.leading && p.led && p.alive(now) && p.term >= e.Group.Term() {
+		e.ledAt = now
+	}
+}
+
+func (e *elections) checkLeader() {
+	now := e.Host.Now()
+	if leader := e.Group.Leader(); leader != e.leader {
+		e.leader, e.since, e.matchedAt = leader, now, now
+	}
+	if p := e.peers.find(core.NodeOf(e.leader)); p == nil || p.reach >= e.peers.reach(now) {
+		e.matchedAt = now
+	}
+	if e.leader == e.id {
+		if e.canCommit() {
+			e.ledAt, e.failures = now, 0
+		}
+		if e.followerLags(now) || now < e.yieldUntil {
+			e.Group.Heartbeat()
+		}
+		return
+	}
+	if !e.wantsElection(now) {
+		e.failures, e.nextAt = 0, 0
+		return
+	}
+	if e.nextAt == 0 { // seats take turns to go first, which also spreads the leaders over the nodes
+		e.nextAt = now + time.Duration((e.seat+int(e.Shard))%e.Seats())*core.TickEvery
+	}
+	switch {
+	case now < e.nextAt:
+	case now-e.matchedAt > outreachFor:
+		e.pauseCampaigns()
+		e.Group.TakeOver()
+	default:
+		e.campaign()
+	}
+}
+
+func (e *elections) campaign() {
+	e.pauseCampaigns()
+	e.Group.Campaign()
+}
+
+func (e *elections) pauseCampaigns() {
+	pause := campaignPause << min(e.failures, maxBackoff)
+	e.nextAt = e.Host.Now() + pause + e.Jitter(pause)
+	e.failures++
+}
+
+func (e *elections) wantsElection(now time.Duration) bool {
+	if !e.isVoter() || e.Applied < e.StateIndex || !e.healthy() || e.lag.aside {
+		return false
+	}
+	oldest, waiting := e.Unlogged.Oldest()
+	if e.leader == 0 {
+		return !e.led(now) || e.failures > 0 || waiting && now-e.ledAt > busySilence+core.TickEvery
+	}
+	p := e.peers.get(core.NodeOf(e.leader))
+	followedFor := now - e.since
+	switch {
+	case now-max(e.ledAt, e.since) > leaderTimeout:
+		return true
+	case p.alive(now) && followedFor > 2*BeatEvery+core.TickEvery && (p.id != e.leader || !p.leading):
+		return true // its own beats, which are newer than its election, say that it doesn't lead
+	case now-e.matchedAt > outreachFor:
+		return true // a replica that the leader can't reach applies nothing
+	case !waiting:
+		return false
+	}
+	stuck := now-oldest > stuckAfter && followedFor > stuckAfter && e.Applied >= p.applied
+	return stuck || now-p.heardAt > busySilence
+}
+
+// followerLags reports whether a heartbeat could tell a live member something new.
+func (e *elections) followerLags(now time.Duration) bool {
+	position := e.Group.Position()
+	for _, p := range e.peers.list {
+		if !p.alive(now) {
+			continue
+		}
+		if min(p.applied, e.Group.Matched(p.id)) < position.Last || p.term != position.Term || !p.follows {
+			return true
+		}
+	}
+	return false
+}
+
+// yieldLead passes the lead to the serving voter that has most of the log.
+func (e *elections) yieldLead() {
+	now, heir := e.Host.Now(), uint64(0)
+	for _, s := range e.state.Seats {
+		if p := e.peers.livePeer(s.Voter); p != nil && p.serving && e.Group.Matched(s.Voter) > e.Group.Matched(heir) {
+			heir = s.Voter
+		}
+	}
+	if heir != 0 && now >= e.yieldUntil {
+		e.yieldUntil = now + leaderTimeout
+		e.Group.TransferLead(heir)
+	}
+}

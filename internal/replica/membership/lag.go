@@ -1,0 +1,39 @@
+package membership
+
+import "time"
+
+// A replica that is far behind its peers harms the requests that it answers, and offers the leader writes that the log has
+// already. So while the others make a majority without it, it declines requests and only follows the log.
+
+const (
+	// Beats and ticks alone make a level replica look up to 250 ms behind.
+	stepAsideAt = 500 * time.Millisecond
+	stepBackAt  = 300 * time.Millisecond
+)
+
+// lag measures how far a replica is behind a majority of the others, as the time since they were where it is now.
+type lag struct {
+	*self
+	peers *peers
+
+	levelAt  time.Duration
+	target   uint64        // what they had applied
+	targetAt time.Duration // no earlier than this
+	aside    bool
+}
+
+func (l *lag) update() {
+	now := l.Host.Now()
+	others := l.peers.slowestOfMajority(now)
+	if others == nil {
+		l.aside = false
+		return
+	}
+	if l.Applied >= l.target {
+		l.levelAt, l.target, l.targetAt = l.targetAt, others.applied, others.echoedAt
+	}
+	if l.Applied >= others.applied {
+		l.levelAt, l.target, l.targetAt = now, others.applied, now
+	}
+	l.aside = now-l.levelAt > stepAsideAt || l.aside && now-l.levelAt > stepBackAt
+}

@@ -1,0 +1,193 @@
+// Package membership decides who a shard's replicas are, who leads them, and whether this one may serve.
+//
+//	beat.go, peers.go       who is alive, with clock.go and lag.go
+//	proofs.go               up to when this replica holds every acknowledged event
+//	elections.go            who leads
+//	role.go, raftid.go      this replica's seat, and the witness that proves its disk current
+//	seating.go, markers.go  replacing a replica, with handover.go
+//	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go and diverged.go
+//	state.go, apply.go      what the log says about the seats
+//
+// All of it runs on the loop.
+package membership
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/replica/core"
+)
+
+// An Owner is what a Member needs of its replica, besides the core.Core.
+type Owner interface {
+	DiskHealthy() bool
+	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
+	KnownNew() bool
+	// Condition returns what peers are told of the replica's files and memory.
+	Condition() Condition
+	// BeganServing reports that the replica has a seat, and has drained.
+	BeganServing()
+	// GroupRestarted reports that Raft has forgotten whatever was proposed and isn't in the log.
+	GroupRestarted()
+	// Diverged reports that the log isn't the shard's, and must be set aside.
+	Diverged()
+}
+
+// A Condition is how a replica's files and memory are.
+type Condition struct {
+	LogSetAside   bool // it started afresh, and hasn't served since
+	LogDamaged    bool // it is about to
+	ShortOfMemory bool // it has no room for an import
+}
+
+// self is what all the parts of a Member know of this replica.
+type self struct {
+	*core.Core
+	owner Owner
+	state *State
+
+	id       uint64 // in Raft; see raftid.go
+	seat     int    // noSeat unless the log names this id as a seat's holder
+	serving  bool
+	knownOld bool // the witness has shown that the disk lost acknowledged data, and the replica hasn't served since
+	joinedAt time.Duration
+
+	// foundingAt is the founding entry that this replica appended and has yet to apply. Its members are in effect already.
+	foundingAt uint64
+	founders   []uint64 // those members
+	// acceptedWith are the nodes that the shard could have resumed from when an operator accepted the risk; see risk.go.
+	acceptedWith []cluster.NodeID
+}
+
+const noSeat = -1
+
+func (s *self) isVoter() bool { return s.foundingAt != 0 || s.state.votes(s.id) }
+
+// A Member is one replica's part in its shard. Unless they say otherwise, its methods are for the time from Join to Leave.
+type Member struct {
+	self      self
+	peers     peers
+	clock     clock
+	lag       lag
+	proofs    proofs
+	elections elections
+	role      role
+	beats     beats
+	seating   seating
+	markers   markers
+	resume    resume
+}
+
+// New returns a member that has yet to join. The owner loads and saves the state, and only the member changes it.
+func New(c *core.Core, state *State, w *witness.Witness, owner Owner) *Member {
+	m := &Member{self: self{Core: c, owner: owner, state: state, seat: noSeat}}
+	s := &m.self
+	m.peers = peers{self: s, stampOrigin: c.Host.Rand() >> 2}
+	m.clock = clock{self: s, peers: &m.peers}
+	m.lag = lag{self: s, peers: &m.peers}
+	m.proofs = proofs{self: s, peers: &m.peers}
+	m.elections = elections{self: s, peers: &m.peers, lag: &m.lag}
+	m.role = role{self: s, peers: &m.peers, proofs: &m.proofs, elections: &m.elections, witness: w, announce: m.announceServing}
+	m.beats = beats{self: s, peers: &m.peers, elections: &m.elections}
+	m.seating = seating{self: s, peers: &m.peers, elections: &m.elections, announce: m.announce}
+	m.markers = markers{self: s}
+	m.resume = resume{self: s, peers: &m.peers, elections: &m.elections, role: &m.role, beats: &m.beats}
+	return m
+}
+
+// Join starts taking part in the shard, once the core has its group.
+func (m *Member) Join() {
+	m.role.join()
+	m.announce()
+}
+
+// Leave follows the closing of the replica's files.
+func (m *Member) Leave() {
+	m.resume.ballots = ballots{}
+	m.role.leaveSeat()
+}
+
+// Tick beats and stands for election, if either is due. Act should follow.
+func (m *Member) Tick() {
+	if m.beats.due() {
+		m.proofs.prove()
+		m.announce()
+	}
+	m.updateLiveness()
+	m.proofs.update()
+	m.lag.update()
+	m.role.reviewRetirement()
+	m.elections.checkLeader()
+}
+
+// Act takes the next step toward a full set of serving replicas.
+func (m *Member) Act() {
+	if m.self.Group.Leading() {
+		m.seating.manageSeats()
+	}
+	m.markers.write()
+	m.resume.resumeIfStuck()
+}
+
+// UpdateRole follows a change of the state, and a write of the log.
+func (m *Member) UpdateRole() { m.role.update() }
+
+func (m *Member) updateLiveness() {
+	m.peers.updateMajority()
+	m.clock.update()
+}
+
+func (m *Member) announce() { m.beats.announce(m.resume.summoned, m.seating.canRelease) }
+
+func (m *Member) announceServing() {
+	m.updateLiveness()
+	m.announce()
+}
+
+// Distrust makes the replica rejoin as a stranger, because its node's write-ahead log is incomplete. It may come at any time.
+// If records were lost since the witness last saw it, the disk no longer counts toward a resume.
+func (m *Member) Distrust(lost bool) { m.role.distrust(lost) }
+
+// ClearWitness makes the next Join that of a stranger. It may come at any time.
+func (m *Member) ClearWitness() { m.role.clearWitness() }
+
+// AcceptRisk lets this replica resume the shard from the replicas that are present, which may lack acknowledged events.
+// It must be called on each of them, and may come at any time.
+func (m *Member) AcceptRisk() error { return m.resume.acceptRisk() }
+
+// ForgetAcceptedRisk follows the loss of data that the operator counted on.
+func (m *Member) ForgetAcceptedRisk() { m.self.acceptedWith = nil }
+
+// YieldLead tries to pass the lead on, and reports whether this replica is a working leader.
+func (m *Member) YieldLead() bool {
+	leads := m.self.Group.Leading() && m.elections.canCommit()
+	if leads {
+		m.elections.yieldLead()
+	}
+	return leads
+}
+
+// ProposeInTurn has a leader propose a change of the state. Changing reports true until that is applied.
+func (m *Member) ProposeInTurn(data []byte) {
+	m.self.Group.Propose(data)
+	m.seating.proposed()
+}
+
+// Changing reports that the state may yet change by something that this leader, or an earlier one, has proposed.
+func (m *Member) Changing() bool { return m.seating.awaiting() }
+
+// WhenComplete calls done once the saved log holds every event acknowledged before now, or reports that it can't.
+// It gives up silently after patience, and may be called at any time.
+func (m *Member) WhenComplete(patience time.Duration, done func()) (possible bool) {
+	s, now := &m.self, m.self.Host.Now()
+	if !s.serving || !m.peers.inMajority(now-aliveFor) && now-s.joinedAt > aliveFor {
+		return false
+	}
+	m.beats.askForProofs()
+	s.Waiters.Add(func() bool { return m.proofs.completeAt >= now }, now+patience, func() { s.WhenDrained(true, now+patience, done) })
+	return true
+}
+
+// View returns what the member knows, for the replica's other parts.
+func (m *Member) View() View { return View{m} }

@@ -1,0 +1,221 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/replica/raft"
+)
+
+// A shard with too few proven replicas to elect a leader resumes once every seat is present. So does a new shard.
+//
+// The replica with the most complete log sends a ballot. Each of the others grants it if its own log is no more complete,
+// and takes a new Raft id. With all grants, the founder appends a founding entry that seats those ids, and is the only
+// one that may stand for election until that entry is applied. All then drain for each other before any serves.
+// A founder without a seat votes, as one more member, only until then.
+//
+// A replica that is behind, and has nothing unlogged, has nothing to drain. Its grant stands for its markers, so that the
+// others can serve while it copies the log.
+
+const (
+	// ballotPause lets one attempt finish before another starts.
+	ballotPause = 2 * time.Second
+	// leaderlessLimit is how long a majority of voters may fail to elect anyone before the shard is founded again.
+	leaderlessLimit = 10 * time.Second
+	// riskJump takes terms and incarnations past any that the absent replicas are likely to know.
+	riskJump = 1000
+	// A founding entry's first field is the jump, then a bit for each seat whose disk was lost, then for each that has drained.
+	lostShift    = 32
+	drainedShift = 48
+)
+
+// resume is this replica's part in that.
+type resume struct {
+	*self
+	peers     *peers
+	elections *elections
+	role      *role
+	beats     *beats
+	ballots   ballots
+}
+
+type ballots struct {
+	own     *ownBallot
+	granted grant
+	grantee cluster.NodeID
+	at      time.Duration // of the latest ballot that this replica sent or granted
+}
+
+func (b *ballots) recent(now time.Duration) bool { return b.at != 0 && now-b.at < ballotPause }
+
+type ownBallot struct {
+	ballot
+	risk    bool
+	holders []cluster.NodeID          // by seat; zero for an absent one
+	called  map[cluster.NodeID]uint64 // each node's Raft id at the roll call
+	lost    uint64
+	grants  map[cluster.NodeID]grant
+	waitFor []cluster.NodeID
+}
+
+type ballot struct {
+	term uint64
+	end  logEnd
+	// accepted asks the receiver to grant it only if it still has an operator's acceptance, since its beat may be old.
+	accepted bool
+}
+
+func (m ballot) Append(dst []byte) []byte {
+	return message.Append(dst, message.BallotKind, m.term, m.end.term, m.end.index, entry.Flag(m.accepted))
+}
+
+type grant struct {
+	term, id uint64
+	drained  bool
+}
+
+func (m grant) Append(dst []byte) []byte {
+	return message.Append(dst, message.GrantKind, m.term, m.id, entry.Flag(m.drained))
+}
+
+// stuck reports whether the shard can't go on by ordinary elections.
+func (r *resume) stuck(now time.Duration) bool {
+	if r.elections.led(now) || r.peers.anyAlive(func(p *peer) bool { return p.led }) {
+		return false
+	}
+	return r.elections.liveVoters(now) < r.Majority() || now-max(r.elections.ledAt, r.joinedAt, r.ballots.at) > leaderlessLimit
+}
+
+func (r *resume) resumeIfStuck() {
+	b, now := &r.ballots, r.Host.Now()
+	if r.seat != noSeat && !r.serving && r.state.foundingIsLost() {
+		r.role.abandon("too many disks were lost while the shard resumed") // its vote would keep the shard from asking an operator
+	}
+	if b.own != nil && b.recent(now) {
+		r.sendBallot()
+		return
+	}
+	b.own = nil
+	if b.recent(now) || !r.stuck(now) {
+		return
+	}
+	roll := r.callRoll()
+	holders, risk := roll.assignSeats(), roll.obstacle() != ""
+	switch {
+	case countNonzero(holders) < r.Majority() || roll.founder(holders).node != r.Self:
+	case risk && !roll.riskAccepted():
+	case r.Group.WriteAge() != 0 || roll.turnAwayDiverged():
+	default:
+		b.own, b.at = newBallot(roll, holders, risk), now
+		b.own.lost = roll.lostSeats()
+		r.sendBallot()
+	}
+}
+
+// newBallot takes a term past that of everyone present.
+func newBallot(roll rollCall, holders []cluster.NodeID, risk bool) *ownBallot {
+	here := roll.present[0]
+	own := &ownBallot{ballot: ballot{end: here.end}, risk: risk, holders: holders}
+	own.called, own.grants = map[cluster.NodeID]uint64{}, map[cluster.NodeID]grant{}
+	for _, p := range roll.present {
+		own.term, own.called[p.node] = max(own.term, p.term+1), p.id
+		if p.node != here.node && slices.Contains(holders, p.node) {
+			own.waitFor = append(own.waitFor, p.node)
+		}
+	}
+	if risk {
+		own.term += riskJump
+	}
+	return own
+}
+
+func (r *resume) sendBallot() {
+	own := r.ballots.own
+	for _, node := range own.waitFor {
+		m := own.ballot
+		m.accepted = own.risk && slices.Contains(r.acceptedWith, node)
+		r.Send(node, m)
+	}
+	if len(own.waitFor) == 0 {
+		r.found(own)
+	}
+}
+
+func (r *resume) considerBallot(m ballot, from cluster.NodeID) {
+	b, now, position := &r.ballots, r.Host.Now(), r.Group.Position()
+	if b.granted.term != m.term || b.granted.id != r.id || b.grantee != from {
+		if m.term <= position.Term || m.end.before(endOf(position)) || r.elections.led(now) || m.accepted && r.acceptedWith == nil {
+			return
+		}
+		r.Group.Promise(m.term, nil)
+		r.role.abandon("the shard is resuming")
+		drained := endOf(position).before(m.end) && r.AllLogged()
+		b.own, b.granted, b.grantee, b.at = nil, grant{m.term, r.id, drained}, from, now
+	}
+	granted := b.granted
+	r.Waiters.Add(func() bool { return r.SavedID == granted.id }, now+ballotPause, func() { r.Send(from, granted) })
+}
+
+func (r *resume) countGrant(m grant, from cluster.NodeID) {
+	own := r.ballots.own
+	if own == nil || own.term != m.term || core.NodeOf(m.id) != from {
+		return
+	}
+	own.grants[from] = m
+	own.waitFor = slices.DeleteFunc(own.waitFor, func(n cluster.NodeID) bool { return n == from })
+	if len(own.waitFor) == 0 {
+		r.found(own)
+	}
+}
+
+// firstField is that of the founding entry. A disk that has changed since the roll call counts as lost.
+func (b *ownBallot) firstField() uint64 {
+	first := entry.Flag(b.risk)*riskJump | b.lost<<lostShift
+	for seat, node := range b.holders {
+		first |= entry.Flag(!sameDisk(b.called[node], b.grants[node].id)) << lostShift << seat
+		first |= entry.Flag(b.grants[node].drained) << drainedShift << seat
+	}
+	return first
+}
+
+// found appends the founding entry and stands for election.
+func (r *resume) found(own *ownBallot) {
+	r.ballots.own = nil
+	if position := r.Group.Position(); position.Term >= own.term || endOf(position).before(own.end) || own.risk && r.acceptedWith == nil {
+		return
+	}
+	r.role.abandon("the shard is resuming")
+	own.grants[r.Self] = grant{id: r.id}
+	fields, members := []uint64{own.firstField()}, raft.Members{}
+	if own.risk {
+		r.Log.Warn("resuming without proof that every acknowledged event is here, as an operator asked")
+	}
+	for _, node := range own.holders {
+		fields = append(fields, own.grants[node].id)
+		if node != 0 {
+			members.Voters = append(members.Voters, own.grants[node].id)
+		}
+	}
+	if !slices.Contains(members.Voters, r.id) {
+		members.Voters = append(members.Voters, r.id)
+	}
+	r.Group.Promise(own.term, entry.Encode(entry.Founding, fields...))
+	r.role.restartGroup(members)
+	r.foundingAt, r.founders, r.ballots.at = r.Group.Position().Last, members.Voters, r.Host.Now()
+	r.elections.campaign()
+}
+
+// foundingApplied puts a founding entry's members into effect, unless this replica's own founding has done that or comes later.
+func (r *resume) foundingApplied(index uint64) {
+	switch {
+	case index == r.foundingAt && r.state.votes(r.id):
+		r.foundingAt = 0
+	case index >= r.foundingAt:
+		r.foundingAt = 0
+		r.role.restartGroup(r.state.members())
+	}
+}

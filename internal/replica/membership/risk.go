@@ -1,0 +1,37 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/velocity/internal/cluster"
+)
+
+// An operator accepts the loss of what the present replicas lack, and of nothing that they hold. So an acceptance has no
+// time limit, but counts only while each of them is still present and still has it. A replica forgets it with its process,
+// with any of its data, and before it stores another event.
+
+// ErrNotStuck says that a shard has no need of an operator's help.
+var ErrNotStuck = errors.New("the shard isn't waiting for proof")
+
+func (r *resume) acceptRisk() error {
+	if r.Group == nil || !r.stuck(r.Host.Now()) {
+		return ErrNotStuck
+	}
+	roll := r.callRoll()
+	holders := roll.assignSeats()
+	if present := countNonzero(holders); present < r.Majority() {
+		return fmt.Errorf("only %d of shard %d's %d nodes are running: start a majority, with empty data folders if need be",
+			present, r.Shard, r.Seats())
+	}
+	r.acceptedWith = slices.DeleteFunc(append(holders, roll.founder(holders).node), func(node cluster.NodeID) bool { return node == 0 })
+	return nil
+}
+
+// riskAccepted reports whether an acceptance covers a resume from a roll call.
+func (roll rollCall) riskAccepted() bool {
+	return roll.acceptedWith != nil && !slices.ContainsFunc(roll.acceptedWith, func(node cluster.NodeID) bool {
+		return roll.count(func(p *peer) bool { return p.node == node && p.accepted }) == 0
+	})
+}

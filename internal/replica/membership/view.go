@@ -1,0 +1,113 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+)
+
+// A View answers questions about a Member, and changes nothing. Only those that say so need the member to have joined.
+type View struct{ m *Member }
+
+// ID returns the replica's Raft id.
+func (v View) ID() uint64 { return v.m.self.id }
+
+// Seat returns the replica's seat and its incarnation, or -1 and zero.
+func (v View) Seat() (seat int, incarnation uint32) {
+	s := &v.m.self
+	if s.seat == noSeat {
+		return noSeat, 0
+	}
+	return s.seat, s.state.Seats[s.seat].Incarnation
+}
+
+// State returns what the log says about the seats.
+func (v View) State() *State { return v.m.self.state }
+
+// Serving reports that the replica holds a seat, and has drained.
+func (v View) Serving() bool { return v.m.self.serving }
+
+// Lagging reports that the replica is far behind a majority, and should leave requests to them.
+func (v View) Lagging() bool { return v.m.lag.aside }
+
+// InMajority reports that the round trips to a serving majority, this replica counted in, last until a time.
+func (v View) InMajority(at time.Duration) bool { return v.m.peers.inMajority(at) }
+
+// Stalled reports that the replica has a seat, and can serve no request.
+func (v View) Stalled() bool {
+	return v.m.self.seat != noSeat && !v.m.peers.servesInMajority(v.m.self.Host.Now())
+}
+
+// ClockTrusted reports that a majority confirmed the wall clock, and that it has neither jumped nor been disputed since.
+func (v View) ClockTrusted(now time.Duration, wall int64) bool { return v.m.clock.trusted(now, wall) }
+
+// AgreedTime returns the wall clock if a majority has just confirmed it, and otherwise zero.
+func (v View) AgreedTime() int64 { return v.m.clock.agreed() }
+
+// CompleteAt returns a time before which this replica holds every acknowledged event, or zero.
+func (v View) CompleteAt() time.Duration { return v.m.proofs.completeAt }
+
+// CaughtUp reports that CompleteAt has been recent since the replica began to serve.
+func (v View) CaughtUp() bool { return v.m.proofs.caughtUp }
+
+// Led reports that a working leader has been seen lately.
+func (v View) Led(now time.Duration) bool { return v.m.elections.led(now) }
+
+// Others returns the other nodes that the map or the log gives a part in the shard.
+func (v View) Others() []cluster.NodeID { return v.m.peers.involved() }
+
+// AppliedBy returns how far a node has said that it has applied.
+func (v View) AppliedBy(node cluster.NodeID) uint64 {
+	if p := v.m.peers.find(node); p != nil {
+		return p.applied
+	}
+	return 0
+}
+
+// SavedByMajority reports whether a majority has applied an entry for good, so that every quorum of replies counts it.
+func (v View) SavedByMajority(index uint64) bool {
+	s, now := &v.m.self, v.m.self.Host.Now()
+	return s.seat != noSeat && s.Saved >= index &&
+		v.m.peers.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.saved >= index, now) }) != 0
+}
+
+// PeerShortOfMemory reports that a serving peer has no room for an import.
+func (v View) PeerShortOfMemory() bool {
+	return v.m.peers.anyAlive(func(p *peer) bool { return p.shortOfMemory && p.serving })
+}
+
+// Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.
+func (v View) Released() bool {
+	s := &v.m.self
+	return !slices.Contains(s.Placement().Nodes(), s.Self) && v.m.peers.anyAlive(func(p *peer) bool { return p.releases })
+}
+
+// Excused reports that the replica is only on its way to or from a seat that another node serves.
+func (v View) Excused() bool {
+	s := &v.m.self
+	placement := s.Placement()
+	move := placement.Move
+	handedOver := move != nil && placement.Seats[move.Seat] == s.Self && s.state.ServedBy(move.Seat, move.To)
+	return handedOver || !slices.Contains(placement.Seats, s.Self)
+}
+
+// AwaitsVote reports that a serving replica is about to be made a voter. Until then the shard can't spare another.
+func (v View) AwaitsVote() bool {
+	s := &v.m.self
+	voter := s.state.Seats[s.seat].Voter
+	return voter != s.id && (voter == 0 || s.state.noVacancy())
+}
+
+// CanBeSpared reports whether a majority of the other seats has served and voted since this replica found its log damaged.
+// Of several damaged replicas, the first seat goes first.
+func (v View) CanBeSpared(since time.Duration) bool {
+	own, others := &v.m.self, 0
+	for seat, s := range own.state.Seats {
+		p := v.m.peers.livePeer(s.Holder)
+		if p != nil && p.echoedAt >= since && p.serving && s.settled() && (!p.damaged || seat > own.seat) {
+			others++
+		}
+	}
+	return others >= own.Majority()
+}

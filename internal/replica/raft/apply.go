@@ -1,0 +1,83 @@
+package raft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// ApplyTurn is how long entries are applied before the loop's other work has a turn.
+const ApplyTurn = 100 * time.Microsecond
+
+// Resume makes the group act on whatever is due, such as an entry that the machine turned down before.
+func (g *Group) Resume() {
+	if !g.applying && !g.stopped && (len(g.applyQueue) > 0 || g.raft.HasReady()) {
+		g.applying = true
+		g.applier.Wake()
+	}
+}
+
+func (g *Group) applyForATurn() {
+	for turnEnds := g.Host.Now() + ApplyTurn; g.applying; {
+		if g.Host.Now() > turnEnds {
+			g.applier.Wake()
+			return
+		}
+		g.takeReady()
+		g.applying = !g.stopped && (g.applyNext() || g.raft.HasReady())
+	}
+}
+
+// nextStored returns the next entry of the oldest batch, or nil.
+func (g *Group) nextStored() *raftpb.Entry {
+	if len(g.applyQueue) == 0 {
+		return nil
+	}
+	entries := g.applyQueue[0].GetEntries()
+	if next := g.tail.applied + 1 - entries[0].GetIndex(); next < uint64(len(entries)) {
+		return entries[next]
+	}
+	return nil
+}
+
+// applyNext reports whether it made progress.
+func (g *Group) applyNext() bool {
+	if len(g.applyQueue) == 0 {
+		return false
+	}
+	stored := g.nextStored()
+	if stored == nil {
+		batch := g.applyQueue[0]
+		g.applyQueue[0], g.applyQueue = nil, g.applyQueue[1:]
+		g.deliver(batch.GetResponses())
+		g.tail.trim(min(g.KeepBytes, mostKeptBytes), g.writer.savedCommit) // only now does Raft know that it won't read them again
+		if m := g.deferred; m != nil {
+			g.deferred = nil
+			g.Step(Message{m})
+		}
+		return true
+	}
+	entry, err := DecodeEntry(toDisk(stored))
+	if err != nil {
+		g.fail(err)
+		return false
+	}
+	// The machine may restart or save the group as it applies the entry, and both must see the entry as applied.
+	g.tail.markApplied(stored, 1)
+	if !g.Machine.Apply(entry) {
+		g.tail.markApplied(stored, -1)
+		return false
+	}
+	return true
+}
+
+// deliver passes on the messages that waited for a write or an apply.
+func (g *Group) deliver(responses []*raftpb.Message) {
+	for _, m := range responses {
+		if m.GetTo() == g.id {
+			_ = g.raft.Step(m) // a replica that was removed meanwhile ignores its own acknowledgements
+		} else {
+			g.send(m)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package raft
+
+import (
+	"errors"
+	"sort"
+	"time"
+
+	etcd "go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	catchUpRetry = 500 * time.Millisecond
+	// A message also has half as much again as the log has grown since the one before, so a member gains however slow the pace.
+	leastCatchUpBytes = 256 << 10
+	mostCatchUpBytes  = leastUnappliedBytes
+	catchUpStepBytes  = 64 << 10
+)
+
+// receiptContext marks the heartbeat that follows old entries. Its response says that they have arrived, without
+// waiting for the member's disk.
+const receiptContext = "receipt"
+
+var errMessageFull = errors.New("message is full")
+
+// A laggard is a member that needs entries older than the tail. The leader sends it the appends that Raft itself would
+// have sent, had it been able to wait for the disk, one at a time.
+type laggard struct {
+	heardAt, sentAt time.Duration
+	sentFrom        uint64
+	queued          bool // for a turn
+	reading         int  // jobs
+	turn            *turn
+	logBytes        int // tail.totalBytes at the last append
+}
+
+func (l *laggard) endTurn() {
+	if l != nil && l.turn != nil {
+		l.turn.end()
+	}
+}
+
+// noteReceipt ends a turn, and reports whether the message was a receipt, which Raft must not see.
+func (g *Group) noteReceipt(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgHeartbeatResp || string(m.GetContext()) != receiptContext {
+		return false
+	}
+	g.laggards[m.GetFrom()].endTurn()
+	return true
+}
+
+// skipConflict lowers a rejection's hint past the entries whose terms are too late to match the member's.
+// Raft does that only within the tail, and beyond it would go back one entry a message.
+func (g *Group) skipConflict(m *raftpb.Message) {
+	if m.GetType() != raftpb.MsgAppResp || !m.GetReject() || m.GetLogTerm() == 0 || g.tail.beforeTerm <= m.GetLogTerm() {
+		return
+	}
+	first, hint := g.Log.First(), min(m.GetRejectHint(), g.tail.before)
+	if hint < first {
+		return
+	}
+	possible := sort.Search(int(hint-first+1), func(i int) bool {
+		term, known := g.Log.Term(first + uint64(i))
+		return known && term > m.GetLogTerm()
+	})
+	m.RejectHint = new(first + uint64(possible) - 1)
+}
+
+// noteResponse queues the next append if a member lags. So one that is silent is sent nothing.
+func (g *Group) noteResponse(m *raftpb.Message) {
+	member, answersAppend := m.GetFrom(), m.GetType() == raftpb.MsgAppResp
+	l := g.laggards[member]
+	if mayLag := m.GetType() == raftpb.MsgHeartbeatResp || answersAppend && (l != nil || m.GetReject()); !mayLag {
+		return
+	}
+	next := g.neededFromDisk(member)
+	if next == 0 {
+		l.endTurn()
+		delete(g.laggards, member)
+		return
+	}
+	if l == nil {
+		l = &laggard{logBytes: g.tail.totalBytes}
+		g.laggards[member] = l
+	}
+	l.heardAt = g.Host.Now()
+	switch overdue := l.sentAt == 0 || l.heardAt-l.sentAt > catchUpRetry; {
+	case g.Machine.Stalled(): // a turn, or a background job, can be seconds away on busy cores
+		if overdue || next != l.sentFrom {
+			g.sendOldEntries(member, l, host.Urgent)
+		}
+	case !l.queued && l.reading == 0 && (overdue || answersAppend):
+		l.queued = true
+		g.Pacer.take(func(t *turn) { g.Host.After(0, func() { g.startTurn(member, l, t) }) })
+	}
+}
+
+// neededFromDisk returns the next entry that a leader owes a member if that is older than the tail, and otherwise zero.
+func (g *Group) neededFromDisk(member uint64) (next uint64) {
+	if g.stopped || !g.Leading() {
+		return 0
+	}
+	g.raft.WithProgress(func(id uint64, _ etcd.ProgressType, progress tracker.Progress) {
+		if id == member && progress.Next <= g.tail.before {
+			next = progress.Next
+		}
+	})
+	return next
+}
+
+func (g *Group) startTurn(member uint64, l *laggard, t *turn) {
+	l.queued, l.turn = false, t
+	if g.laggards[member] != l || !g.sendOldEntries(member, l, host.Stream) {
+		t.end()
+	}
+}
+
+// sendOldEntries starts a job that sends the next append, unless the member needs none or has fallen silent.
+func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority) (started bool) {
+	next := g.neededFromDisk(member)
+	if l.sentAt = g.Host.Now(); next == 0 || l.sentAt-l.heardAt > catchUpRetry {
+		return false
+	}
+	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(member), Term: new(g.Term())}
+	size := min(leastCatchUpBytes+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes)
+	l.logBytes, l.sentFrom = g.tail.totalBytes, next
+	m.Commit = new(g.tail.before)
+	l.reading++
+	g.Host.Go(priority, func() {
+		err := g.readEntries(m, next, size, priority)
+		g.Host.After(0, func() {
+			l.reading--
+			g.sendRead(m, next, err)
+		})
+	})
+	return true
+}
+
+// sendRead sends an append that readEntries has filled.
+func (g *Group) sendRead(m *raftpb.Message, next uint64, err error) {
+	from := m.GetIndex() + 1
+	switch {
+	case g.stopped || from < g.Log.First(): // the entries expired meanwhile
+	case err != nil && !errors.Is(err, errMessageFull):
+		g.laggards[m.GetTo()].endTurn()
+		g.Machine.ReadFailed(err)
+	case g.id == m.GetFrom() && g.Leading() && g.Term() == m.GetTerm():
+		if from > next {
+			g.Machine.SendRebase(m.GetTo(), m.GetIndex(), m.GetLogTerm())
+		}
+		g.send(m)
+		g.send(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term, Context: []byte(receiptContext)})
+	}
+}
+
+// readEntries fills an append with about size bytes of the entries from next up to its commit index. It blocks.
+func (g *Group) readEntries(m *raftpb.Message, next uint64, size int, priority host.Priority) error {
+	previous := max(next, g.Log.First()) - 1
+	previousTerm, _ := g.Log.Term(previous)
+	m.Index, m.LogTerm = new(previous), new(previousTerm)
+	if m.GetIndex() >= m.GetCommit() {
+		return nil
+	}
+	read := 0
+	return g.Log.Scan(m.GetIndex()+1, m.GetCommit(), func(e shardlog.Entry) error {
+		m.Entries = append(m.Entries, fromDisk(e))
+		before := read
+		read += len(e.Data)
+		if read >= size {
+			return errMessageFull
+		}
+		if read/catchUpStepBytes != before/catchUpStepBytes {
+			g.Host.Pace(priority)
+		}
+		return nil
+	})
+}

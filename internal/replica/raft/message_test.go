@@ -1,0 +1,29 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestOnlyAppendsThatContinueEachOtherAreJoined(t *testing.T) {
+	type shape struct{ to, term, after, entries, commit uint64 }
+	var messages []*raftpb.Message
+	for _, s := range []shape{
+		{1, 1, 10, 2, 5}, {2, 1, 10, 2, 5}, {1, 1, 12, 3, 6}, {2, 1, 13, 1, 6}, {1, 2, 15, 1, 6}, {1, 2, 16, mostJoined, 6},
+	} {
+		messages = append(messages, &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), To: &s.to, Term: &s.term, Index: &s.after, Commit: &s.commit,
+			Entries: make([]*raftpb.Entry, s.entries),
+		})
+	}
+	var got []shape
+	for _, m := range joinAppends(messages) {
+		got = append(got, shape{m.GetTo(), m.GetTerm(), m.GetIndex(), uint64(len(m.GetEntries())), m.GetCommit()})
+	}
+	want := []shape{{1, 1, 10, 5, 6}, {2, 1, 10, 2, 5}, {2, 1, 13, 1, 6}, {1, 2, 15, 1, 6}, {1, 2, 16, mostJoined, 6}}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

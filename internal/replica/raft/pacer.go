@@ -1,0 +1,59 @@
+package raft
+
+import (
+	"time"
+
+	"example.com/velocity/internal/host"
+)
+
+const (
+	longestTurn = 200 * time.Millisecond
+	longestRest = 100 * time.Millisecond
+)
+
+// A Pacer lets a node's groups send old entries one message at a time, and rests after each for as long as it took to
+// arrive. So catching up adds at most one message to any queue, and takes less of a network or a core the busier it is.
+type Pacer struct {
+	Host host.Host
+
+	busy    bool
+	waiting []func(*turn)
+}
+
+// A turn lasts from reading a message until the receiver has it.
+type turn struct {
+	pacer *Pacer
+	began time.Duration
+	ended bool
+}
+
+// take calls send once the turns before it have ended.
+func (p *Pacer) take(send func(*turn)) {
+	p.Host.After(0, func() {
+		p.waiting = append(p.waiting, send)
+		if !p.busy {
+			p.next()
+		}
+	})
+}
+
+func (p *Pacer) next() {
+	if p.busy = len(p.waiting) > 0; !p.busy {
+		return
+	}
+	send := p.waiting[0]
+	p.waiting[0], p.waiting = nil, p.waiting[1:]
+	t := &turn{pacer: p, began: p.Host.Now()}
+	p.Host.After(longestTurn, t.end)
+	send(t)
+}
+
+func (t *turn) end() {
+	h := t.pacer.Host
+	h.After(0, func() {
+		if !t.ended {
+			t.ended = true
+			h.After(min(h.Now()-t.began, longestRest), t.pacer.next)
+		}
+	})
+}

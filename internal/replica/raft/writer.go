@@ -1,0 +1,123 @@
+package raft
+
+import (
+	"time"
+
+	etcd "go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/host"
+)
+
+// A writer gathers what must reach the disk while the previous write is under way.
+type writer struct {
+	entries   []shardlog.Entry
+	responses []*raftpb.Message // to deliver after the next write
+	dirty     bool              // the next write is needed even without entries
+
+	task        host.Task // starts the next write, between two entries and once the loop's other work has added to it
+	running     bool
+	startedAt   time.Duration
+	savedCommit uint64
+}
+
+// queueWrite takes a MsgStorageAppend. A new commit index alone isn't worth a sync: it is saved with the next write.
+func (g *Group) queueWrite(m *raftpb.Message) {
+	if m.Term != nil && (m.GetTerm() != g.tail.term || m.GetVote() != g.tail.vote) {
+		g.tail.term, g.tail.vote, g.writer.dirty = m.GetTerm(), m.GetVote(), true
+	}
+	g.queueEntries(m.GetEntries())
+	if w := &g.writer; w.running || w.dirty {
+		w.responses = append(w.responses, m.GetResponses()...)
+		g.startWriter()
+	} else {
+		g.deliver(m.GetResponses())
+	}
+}
+
+func (g *Group) queueEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	g.tail.append(entries)
+	w := &g.writer
+	for len(w.entries) > 0 && w.entries[len(w.entries)-1].Index >= entries[0].GetIndex() {
+		w.entries = w.entries[:len(w.entries)-1]
+	}
+	for _, e := range entries {
+		w.entries = append(w.entries, toDisk(e))
+	}
+	w.dirty = true
+}
+
+// Save writes the applied index and the machine's state soon. Machine.Saved follows.
+func (g *Group) Save() {
+	g.writer.dirty = true
+	g.startWriter()
+}
+
+// Promise durably moves to a later term.
+// If founding isn't nil, it becomes the term's first entry. Restart must follow.
+func (g *Group) Promise(term uint64, founding []byte) {
+	g.takeReady()
+	g.tail.term, g.tail.vote, g.writer.dirty = term, 0, true
+	if founding != nil {
+		g.queueEntries([]*raftpb.Entry{{Index: new(g.tail.last() + 1), Term: new(term), Data: founding}})
+	}
+}
+
+// WriteAge returns how long the current write has taken, or zero.
+func (g *Group) WriteAge() time.Duration {
+	if !g.writer.running {
+		return 0
+	}
+	return g.Host.Now() - g.writer.startedAt
+}
+
+func (g *Group) startWriter() {
+	if w := &g.writer; w.dirty && !w.running && !g.stopped {
+		w.running, w.startedAt = true, g.Host.Now()
+		w.task.Wake()
+	}
+}
+
+// write starts a job for one synced append, if any is needed before the waiting responses may leave.
+func (g *Group) write() {
+	w := &g.writer
+	responses, node := w.responses, g.raft
+	w.responses = nil
+	if !w.dirty || g.stopped {
+		g.endWrite(node, responses)
+		return
+	}
+	entries := w.entries
+	state := shardlog.State{RaftID: g.id, Term: g.tail.term, Vote: g.tail.vote, Commit: g.tail.applied}
+	state.Time, state.Meta = g.Machine.Checkpoint()
+	w.entries, w.dirty, w.startedAt = nil, false, g.Host.Now()
+	g.Host.Go(host.Urgent, func() {
+		err := g.Log.Append(entries, state)
+		g.Host.Pace(host.Urgent)
+		g.Host.After(0, func() {
+			if err != nil {
+				g.fail(err)
+			} else if !g.stopped {
+				w.savedCommit = state.Commit
+				g.Machine.Saved(state)
+			}
+			g.endWrite(node, responses)
+		})
+	})
+}
+
+// endWrite delivers a write's responses, unless they are from before a restart.
+func (g *Group) endWrite(node *etcd.RawNode, responses []*raftpb.Message) {
+	if !g.stopped && node == g.raft {
+		g.deliver(responses)
+	}
+	g.takeReady()
+	w := &g.writer
+	if w.running = !g.stopped && (w.dirty || len(w.responses) > 0); w.running {
+		w.task.Wake()
+	}
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/replica/compare"
+	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/legacy"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/replica/rollout"
+)
+
+// DecodeMessage decodes what a message's Append wrote. The message doesn't point into data.
+func DecodeMessage(data []byte) (message.Message, error) {
+	r := codec.NewReader(data)
+	var m message.Message
+	switch kind := r.Byte(); kind {
+	case message.RaftKind:
+		decoded, err := raft.Decode(r.Rest())
+		return message.Raft{Message: decoded}, err
+	case message.ProposalKind:
+		m = message.Proposal(bytes.Clone(r.Rest()))
+	case message.RebaseKind:
+		m = files.DecodeRebase(&r)
+	case message.PushKind:
+		m = legacy.DecodePush(&r)
+	case message.OfferKind:
+		m = delivery.DecodeOffer(&r)
+	case message.DeliveredKind:
+		m = delivery.DecodeDelivered(&r)
+	case message.RolloutKind:
+		m = rollout.DecodeReport(&r)
+	case message.DigestKind:
+		m = compare.DecodeDigest(&r)
+	default:
+		if m = membership.Decode(kind, &r); m == nil {
+			return nil, fmt.Errorf("unknown kind of shard message: %d", kind)
+		}
+	}
+	return m, r.Err()
+}
+
+// Receive hands a peer's message to the part that it is for.
+func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
+	c := &r.core
+	if c.Group == nil {
+		return
+	}
+	r.member.Heard(from)
+	switch m := m.(type) {
+	case message.Raft:
+		c.Group.Step(m.Message)
+	case message.Proposal:
+		c.Group.Propose(m)
+	case membership.Message:
+		if r.member.Receive(from, m) {
+			r.act()
+		}
+	case files.Rebase:
+		r.lifecycle.rebase(m)
+	case legacy.Push:
+		r.path.Receive(m)
+	case delivery.Offer:
+		r.inbox.Receive(from, m)
+	case delivery.Delivered:
+		r.forwarder.NoteDelivered(m)
+	case rollout.Report:
+		r.rollout.Receive(m)
+	case compare.Digest:
+		r.comparer.Receive(from, m)
+	}
+}

@@ -1,0 +1,232 @@
+// Package replica is one node's copy of one shard. A Replica only wires its parts together, each a package below this one:
+//
+//	core, waiters          what the parts have in common
+//	entry, message         what the log and the replicas can say
+//	raft, files, upkeep    the shard log: agreeing on it, opening and repairing it, and trimming it
+//	membership             who the replicas are, who leads, and whether this one may serve
+//	legacy, views          the request path, and the counts
+//	delivery               getting events to their other shards, and taking in theirs
+//	rollout, erasure       changing the feature definitions, and erasing identifiers
+//	compare, inspect       checking the views against the other replicas', and reading them for operators
+//
+// A Replica belongs to its host's loop. It starts no goroutine and reads no clock but the host's, so a server and the
+// simulator run the same code.
+package replica
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/compare"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/erasure"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/replica/legacy"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/replica/rollout"
+	"example.com/velocity/internal/replica/upkeep"
+)
+
+// How often a replica's Tick must be called. One that has had nothing to log for restAfter only beats.
+const (
+	TickEvery        = core.TickEvery
+	RestingTickEvery = membership.BeatEvery
+	restAfter        = time.Second
+)
+
+// A Node is what a replica needs of the node that hosts it. It must change no replica during a call.
+type Node interface {
+	core.Node
+	delivery.Node
+	DiskHealthy() bool
+	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
+	KnownNew(cluster.ShardID) bool
+	// Definitions decodes a data shard's document, or returns nil if there is none yet. Jobs call it too.
+	Definitions(document []byte) (*feature.Set, error)
+	// MapCommitted passes on the newest document of the control shard.
+	MapCommitted(encoded []byte)
+}
+
+// Sizes are the thresholds that shrink with a node's memory, or in tests.
+type Sizes struct {
+	LogFile     int64
+	LogTail     int // bytes of applied entries kept in memory for slow followers
+	PendingRows int // where the replica starts to refuse writes
+	PassRows    int // rows that one pass of a backfill offers
+	Counts      counts.Tuning
+}
+
+// Config says which replica this is and where it keeps its files.
+type Config struct {
+	Shard          cluster.ShardID
+	Self           cluster.NodeID
+	Node           Node
+	FS             vfs.FS
+	Dir            string
+	Witness        *witness.Witness
+	Budget         *counts.Budget
+	LongJob        *atomic.Bool // set while one of the node's replicas sweeps or repairs
+	Pacer          *raft.Pacer
+	Marker         event.Marker
+	RecomputeEvery time.Duration
+	Sizes          Sizes
+	Log            *slog.Logger
+}
+
+// A Replica is one node's copy of a shard.
+type Replica struct {
+	config Config
+	core   core.Core
+	state  state
+	saving stateSaving
+
+	lifecycle lifecycle
+	member    *membership.Member
+	path      *legacy.Path
+	forwarder *delivery.Forwarder
+	inbox     *delivery.Inbox
+	rollout   *rollout.Rollout
+	eraser    *erasure.Eraser
+	comparer  *compare.Comparer
+	inspector *inspect.Inspector
+	upkeep    *upkeep.Upkeep
+}
+
+// New returns a closed replica. Restore what the write-ahead log holds, then call Start.
+func New(loop host.Loop, cfg Config, path legacy.Config) *Replica {
+	r := &Replica{config: cfg}
+	r.core = core.Core{Shard: cfg.Shard, Self: cfg.Self, Host: loop, Node: cfg.Node, Log: cfg.Log.With("shard", cfg.Shard)}
+	c, s := &r.core, &r.state
+	r.lifecycle.init(r)
+	r.member = membership.New(c, &s.State, cfg.Witness, memberOwner{r})
+	member := r.member.View()
+	r.forwarder = delivery.NewForwarder(c, &s.Delivery, cfg.Node)
+	r.inbox = delivery.NewInbox(c, member, r.forwarder, cfg.Node)
+	r.rollout = rollout.New(c, &s.Document, &s.Backfill, r.member, cfg.Node)
+	r.rollout.PassRows = cfg.Sizes.PassRows
+	r.eraser = erasure.New(c, &s.Tombstones, cfg.Marker, member)
+	r.comparer = compare.New(c, member, r.eraser, cfg.RecomputeEvery, r.lifecycle.fail)
+	r.upkeep = upkeep.New(c, member, func() uint64 { return min(s.Delivery.Oldest(), r.rollout.Needs(), r.saving.needs()) })
+	r.path = legacy.New(c, path, member, r.eraser, r.comparer, r.forwarder, &s.Backfill)
+	r.inspector = inspect.New(c, member, r.eraser, r.comparer, r.path)
+	c.Unlogged = r.path
+	return r
+}
+
+// Start opens the replica's files in the background.
+func (r *Replica) Start() { r.lifecycle.openIfDue() }
+
+// Stop takes the replica out of service for good. Call it until it reports that the files are closed.
+func (r *Replica) Stop() (closed bool) { return r.lifecycle.stop() }
+
+// Delete removes the files of a replica that Stop has closed. It blocks, so a job calls it.
+func (r *Replica) Delete() error {
+	r.config.Witness.SetShard(membership.WitnessSlot(r.config.Shard), 0, 0)
+	return r.lifecycle.opener.Delete()
+}
+
+// Tick does whatever is due, and returns how soon it must be called again.
+func (r *Replica) Tick() time.Duration {
+	c := &r.core
+	r.lifecycle.reviewDamage()
+	if c.Files != nil {
+		c.Files.ReclaimIfDue(c.Node.Map())
+	}
+	if c.Group == nil {
+		r.lifecycle.openIfDue()
+		return TickEvery
+	}
+	for _, step := range [...]func(){
+		r.member.Tick, r.act, r.path.Tick, r.forwarder.Tick, r.rollout.Tick, r.erase, r.inbox.Tick,
+		r.expireWaiters, r.refreshState, r.upkeep.Tick, r.comparer.Tick,
+	} {
+		if step(); c.Group == nil { // it met a fault
+			return TickEvery
+		}
+	}
+	if now, member := c.Host.Now(), r.member.View(); member.Serving() && member.Led(now) && c.AllLogged() && now-c.SavedAt > restAfter {
+		return RestingTickEvery
+	}
+	return TickEvery
+}
+
+// act takes the next step toward a full set of serving replicas, which have the map's definitions.
+func (r *Replica) act() {
+	r.member.Act()
+	if r.core.Group != nil && r.core.Group.Leading() {
+		r.rollout.Publish()
+	}
+}
+
+func (r *Replica) erase()         { r.eraser.Tick(r.lifecycle.damage.err != nil) }
+func (r *Replica) expireWaiters() { r.core.Waiters.Expire(r.core.Host.Now()) }
+
+// Path returns the request path.
+func (r *Replica) Path() *legacy.Path { return r.path }
+
+// Inspector returns what opens the replica's files to operators.
+func (r *Replica) Inspector() *inspect.Inspector { return r.inspector }
+
+// Distrust makes the replica rejoin as a stranger, because its node's write-ahead log is incomplete.
+// If records were lost since the witness last saw it, the disk no longer counts toward a resume.
+func (r *Replica) Distrust(lost bool) { r.member.Distrust(lost) }
+
+// AcceptRisk lets this replica resume the shard from the replicas that are present, which may lack acknowledged events.
+// It must be called on each of them.
+func (r *Replica) AcceptRisk() error { return r.member.AcceptRisk() }
+
+// ProposeDocument tries once to replace the shard's document.
+func (r *Replica) ProposeDocument(version uint64, document []byte) {
+	if r.core.Group != nil {
+		r.core.Propose(rollout.DocumentEntry(version, document))
+	}
+}
+
+// WhenLogged calls done once the shard log durably holds all that is unlogged now. It gives up silently after patience.
+func (r *Replica) WhenLogged(patience time.Duration, done func()) {
+	if c := &r.core; c.Group != nil {
+		c.WhenDrained(false, c.Host.Now()+patience, done)
+	}
+}
+
+// WhenComplete calls done once the saved log holds every event acknowledged before now. It gives up silently after patience.
+func (r *Replica) WhenComplete(patience time.Duration, done func()) error {
+	if !r.member.WhenComplete(patience, done) {
+		return inspect.ErrNotServing
+	}
+	return nil
+}
+
+// Recompute brings the batch view up to the saved log.
+func (r *Replica) Recompute(done func(error)) {
+	if !r.member.View().Serving() || r.core.Views == nil {
+		done(inspect.ErrNotServing)
+		return
+	}
+	r.core.Views.Recompute(done)
+}
+
+// memberOwner is the replica as its membership sees it.
+type memberOwner struct{ r *Replica }
+
+func (o memberOwner) DiskHealthy() bool { return o.r.config.Node.DiskHealthy() }
+func (o memberOwner) KnownNew() bool    { return o.r.config.Node.KnownNew(o.r.config.Shard) }
+func (o memberOwner) BeganServing()     { o.r.lifecycle.opener.DiscardSetAside() }
+func (o memberOwner) GroupRestarted()   { o.r.path.GroupRestarted() }
+func (o memberOwner) Diverged()         { o.r.lifecycle.fail(files.LogFault, errDiverged) }
+
+func (o memberOwner) Condition() membership.Condition {
+	l := &o.r.lifecycle
+	return membership.Condition{LogSetAside: l.opener.HasSetAside(), LogDamaged: l.damage.err != nil, ShortOfMemory: o.r.inbox.ShortOfMemory()}
+}

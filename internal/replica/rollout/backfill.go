@@ -1,0 +1,184 @@
+package rollout
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/entry"
+)
+
+// A leader backfills in passes, one at a time. Each reads a stretch of the log, and offers each shard a slim row for the new
+// families of the whole events in it. Offers are idempotent, so a new leader just goes on from the logged index.
+
+const (
+	// A pass ends after so many rows offered, or read. Passes start passEvery apart on average, which bounds the extra load.
+	passRows     = 4096
+	passReadRows = 1 << 18
+	passEvery    = 400 * time.Millisecond
+	paceRows     = 512
+	// recordEvery is how often progress is logged.
+	recordEvery = time.Second
+)
+
+// A replayer is a leader's progress in one term, under one version of the definitions.
+type replayer struct {
+	term     uint64
+	version  uint32
+	begun    bool
+	from     uint64 // where the part of the log that matters starts
+	through  uint64
+	gap      bool
+	busy     bool
+	dueAt    time.Duration
+	loggedAt time.Duration
+}
+
+func (r *Rollout) replayForBackfill() {
+	if !r.Group.Leading() {
+		return
+	}
+	if p := r.replayer; p == nil || p.term != r.Group.Term() || p.version != r.Defs.Version {
+		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version}
+	}
+	p, logged, now := r.replayer, r.backfill, r.Host.Now()
+	p.through = max(p.through, logged.Through)
+	if p.through > logged.Through && now-p.loggedAt >= recordEvery {
+		p.loggedAt = now
+		r.Group.Propose(r.stepEntry(replayedStep, p.through, entry.Flag(p.gap)))
+	}
+	if !p.busy && p.through < logged.End && now >= p.dueAt && r.Saved >= logged.End {
+		p.busy, p.dueAt = true, now+passEvery/2+r.Jitter(passEvery)
+		r.startPass(p)
+	}
+}
+
+// A pass is one stretch of the backfill.
+type pass struct {
+	after, through uint64
+	layout         cluster.Map
+	families       event.FamilyMask
+	oldest         int64 // earlier events can't matter
+	maxRows        int
+	gap            bool
+	rows           [][]byte // by shard
+	unanswered     int
+}
+
+func (r *Rollout) startPass(p *replayer) {
+	layout := r.Layout()
+	families, retention := r.Defs.Unfilled()
+	next := &pass{
+		after: p.through, through: r.backfill.End, layout: layout, families: families,
+		oldest: r.Time - retention - entry.ExpirySlack, maxRows: cmp.Or(r.PassRows, passRows),
+		rows: make([][]byte, len(layout.Shards)),
+	}
+	open, first := r.Files, !p.begun
+	open.Jobs.Run(host.Stream, func() error {
+		if first { // skip the entries that are too old to matter
+			next.after = open.LastBefore(next.oldest-entry.ExpirySlack, next.after, next.through-1)
+		}
+		return next.gather(&open.Reader, func() { r.Host.Pace(host.Stream) })
+	}, func(err error) {
+		p.busy = err == nil && r.Files == open && r.Group != nil
+		if !p.busy {
+			return
+		}
+		if first {
+			p.begun, p.from = true, next.after
+		}
+		r.offerPass(p, next)
+	})
+}
+
+// gather reads the pass's rows, and lowers through if there are too many for one.
+func (p *pass) gather(log *entry.Reader, pace func()) error {
+	if p.families == 0 {
+		return nil
+	}
+	var parts []cluster.Part
+	var slim []byte
+	offered, read, current := 0, 0, uint64(0)
+	err := log.Rows(p.after+1, p.through, func(index uint64, row *event.Row) error {
+		if index != current && (offered >= p.maxRows || read >= passReadRows) {
+			p.through = index - 1
+			return entry.ErrEnough
+		}
+		current, read = index, read+1
+		if read%paceRows == 0 {
+			pace()
+		}
+		e := row.Event
+		parts = p.layout.SplitFamilies(parts[:0], &e, p.missed(row))
+		e.Version = p.layout.Features.Version
+		for _, part := range parts {
+			slim = e.AppendSlim(slim[:0], p.layout.Features.Needs(part.Families))
+			p.rows[part.Shard] = event.AppendRow(p.rows[part.Shard], 0, part.Families, slim)
+		}
+		offered += len(parts)
+		return nil
+	})
+	p.gap = log.Log.First() > p.after+1
+	if errors.Is(err, entry.ErrEnough) {
+		return nil
+	}
+	return err
+}
+
+// missed returns the new families that count a row's event and didn't exist for it. Forward rows may have no Home row yet.
+func (p *pass) missed(row *event.Row) (missed event.FamilyMask) {
+	e := &row.Event
+	if row.Flags&(event.Home|event.Forward) == 0 || e.Time < p.oldest {
+		return 0
+	}
+	for m := p.families; m != 0; m &= m - 1 {
+		if f := p.layout.Features.Family(m.First()); e.Version < f.Since && f.Applies(e) && f.Fact(e).Counts != 0 {
+			missed |= 1 << f.Slot
+		}
+	}
+	return missed
+}
+
+func (r *Rollout) offerPass(p *replayer, next *pass) {
+	answered := func() {
+		next.unanswered--
+		if next.unanswered == 0 {
+			p.busy, p.through, p.gap = false, max(p.through, next.through), p.gap || next.gap
+		}
+	}
+	next.unanswered = 1
+	for shard, rows := range next.rows {
+		if len(rows) > 0 {
+			next.unanswered++
+			r.offerUntilTaken(p, cluster.ShardID(shard), delivery.Offer{Definitions: p.version, Kind: delivery.Backfill, Rows: rows}, answered)
+		}
+	}
+	answered()
+}
+
+// offerUntilTaken gives up only when the replayer's time is over.
+func (r *Rollout) offerUntilTaken(p *replayer, shard cluster.ShardID, offer delivery.Offer, taken func()) {
+	r.node.Offer(shard, offer, func(ok bool) {
+		switch {
+		case ok:
+			taken()
+		case r.Group != nil && r.Group.Leading() && r.replayer == p:
+			r.offerUntilTaken(p, shard, offer, taken)
+		case r.replayer == p:
+			r.replayer = nil
+		}
+	})
+}
+
+// backfillPercent returns how much of its replay a leader has done.
+func (r *Rollout) backfillPercent() uint64 {
+	p, end := r.replayer, r.backfill.End
+	if p == nil || p.version != r.Defs.Version || end <= p.from {
+		return 0
+	}
+	return 100 * (min(p.through, end) - min(p.from, p.through)) / (end - p.from)
+}

@@ -1,0 +1,141 @@
+package rollout
+
+import (
+	"math/bits"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
+)
+
+// Definitions that are Backfilling take a shard through three logged steps:
+//
+//  1. Once coordinators use them, the leader logs a fence. A replica that has applied it refuses calls under earlier versions.
+//  2. Each serving replica applies and saves all that it has unlogged, and then writes a marker. With markers from a majority,
+//     the log holds every event that was or will be acknowledged under an earlier version.
+//  3. The leader replays the log up to there for the new families (backfill.go), and logs how far it has come.
+//
+// An earlier version's row can still reach the log after that, but only one marked Forward, which delivery upgrades.
+
+const (
+	fenceStep    = iota + 1 // nothing
+	drainedStep             // seat, its incarnation
+	replayedStep            // index, whether entries had expired
+)
+
+const (
+	// fenceAfter lets coordinators hear of the definitions first, so that few calls have to be sent again.
+	fenceAfter = 500 * time.Millisecond
+	// keptSlack is the part of entry.ExpirySlack that events stamped in the future can use up.
+	keptSlack = 3 * feature.Minute
+)
+
+// Backfill is the logged progress of that. It pins the log.
+type Backfill struct {
+	Fence uint32 `json:"fence,omitempty"`
+	// KeptFrom is an event time from which, under any earlier definitions, no replica has let a copy of an event expire.
+	KeptFrom int64 `json:"kept_from,omitempty"`
+
+	Marked  uint8  `json:"marked,omitempty"` // a bit for each seat that has drained
+	End     uint64 `json:"end,omitempty"`    // the entry that made those a majority
+	Through uint64 `json:"through,omitempty"`
+	Gap     bool   `json:"gap,omitempty"` // the replay found entries missing
+}
+
+func (b *Backfill) done() bool { return b.End != 0 && b.Through >= b.End }
+
+// restartBackfill comes just before new definitions replace r.Defs.
+func (r *Rollout) restartBackfill() {
+	b := r.backfill
+	*b = Backfill{Fence: b.Fence, KeptFrom: b.KeptFrom}
+	if r.Defs != nil {
+		b.KeptFrom = max(b.KeptFrom, r.Time-r.Defs.Retention()-entry.ExpirySlack+keptSlack+r.Defs.IDMemory)
+	}
+}
+
+func (r *Rollout) backfilling() bool {
+	return r.Defs != nil && r.Defs.Backfilling && !r.backfill.done()
+}
+
+// Needs returns the first entry that the backfill may still read.
+func (r *Rollout) Needs() uint64 {
+	if r.backfilling() {
+		return r.backfill.Through + 1
+	}
+	return entry.NoIndex
+}
+
+func (r *Rollout) stepEntry(step uint64, fields ...uint64) []byte {
+	return codec.AppendUvarints(entry.Encode(entry.Backfill, uint64(r.Defs.Version), step), fields...)
+}
+
+// ApplyBackfill applies the body of an entry.Backfill.
+func (r *Rollout) ApplyBackfill(index uint64, body *codec.Reader) {
+	b := r.backfill
+	if body.Uvarint() != r.document.Version {
+		return
+	}
+	switch body.Uvarint() {
+	case fenceStep:
+		b.Fence = uint32(r.document.Version)
+	case drainedStep:
+		seat, incarnation := body.Uvarint(), body.Uvarint()
+		if r.member.State().IsCurrent(seat, incarnation) {
+			b.Marked |= 1 << seat
+		}
+		if b.End == 0 && bits.OnesCount8(b.Marked) >= cluster.Majority(len(r.member.State().Seats)) {
+			b.End = index
+		}
+	case replayedStep:
+		through, gap := body.Uvarint(), body.Uvarint() != 0
+		b.Through, b.Gap = max(b.Through, through), b.Gap || gap
+	}
+}
+
+// Tick takes this replica's next step in a change of definitions, if there is one.
+func (r *Rollout) Tick() {
+	m := r.Node.Map()
+	if m.Upcoming == nil && !m.Features.Backfilling {
+		return
+	}
+	if r.Shard == cluster.Control {
+		r.advanceRollout(m)
+		return
+	}
+	now, b := r.Host.Now(), r.backfill
+	if r.inUse != m.Features.Version {
+		r.inUse, r.since = m.Features.Version, now
+	}
+	switch {
+	case !r.backfilling() || r.Defs.Version != m.Features.Version:
+	case b.End != 0:
+		r.replayForBackfill()
+	case now-r.triedAt < core.ProposeAgainAfter:
+	case b.Fence == r.Defs.Version:
+		r.markDrained(now)
+	case r.Group.Leading() && now-r.since >= fenceAfter:
+		r.triedAt = now
+		r.Group.Propose(r.stepEntry(fenceStep))
+	}
+	r.reportRollout(m, now)
+}
+
+func (r *Rollout) markDrained(now time.Duration) {
+	if !r.member.Serving() {
+		return
+	}
+	seat, incarnation := r.member.Seat()
+	if r.backfill.Marked>>seat&1 != 0 {
+		return
+	}
+	r.triedAt = now
+	id, marker := r.member.ID(), r.stepEntry(drainedStep, uint64(seat), uint64(incarnation))
+	r.WhenDrained(false, now+core.DrainTimeout, func() {
+		if r.member.ID() == id && r.member.Serving() {
+			r.Propose(marker)
+		}
+	})
+}

@@ -1,0 +1,114 @@
+package rollout
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/message"
+)
+
+// A change of definitions takes four maps. The control shard's leader makes each of the last three once every shard's leader
+// has reported that it is ready for it:
+//
+//	Upcoming is version v, Backfilling   a majority of each shard applies v, so that no call has to wait for that
+//	Features is v                        coordinators use v; shards fence off earlier versions and backfill (fence.go)
+//	Upcoming is v+1, backfilled          shards log v+1, after every row of the backfill
+//	Features is v+1                      only a replica that has applied those rows answers a call that shows the new features
+//
+// Reports state facts that stay true, so they may be late, lost or repeated.
+
+const (
+	reportEvery = 100 * time.Millisecond
+	// progressEvery is the least time between maps that only tell of progress.
+	progressEvery = 2 * time.Second
+)
+
+// A Report goes from a shard's leader to the control shard.
+type Report struct {
+	shard, version uint64
+	percent        uint64 // of the backfill; 100 only once its end is logged
+	wholeFrom      uint64 // the event time from which the replayed log lacked nothing
+	relayed        bool
+}
+
+// Append implements message.Message.
+func (m Report) Append(dst []byte) []byte {
+	return codec.AppendBool(message.Append(dst, message.RolloutKind, m.shard, m.version, m.percent, m.wholeFrom), m.relayed)
+}
+
+// DecodeReport reads what follows the message's kind.
+func DecodeReport(r *codec.Reader) Report {
+	return Report{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Bool()}
+}
+
+// reportRollout tells any control seat, which passes it on.
+func (r *Rollout) reportRollout(m *cluster.Map, now time.Duration) {
+	if !r.Group.Leading() || r.Defs == nil || now-r.reportedAt < reportEvery {
+		return
+	}
+	if r.version != r.Defs.Version {
+		r.version, r.appliedBy = r.Defs.Version, r.Applied
+	}
+	if !r.member.SavedByMajority(r.appliedBy) {
+		return // some quorum would still answer for replaced features, which events under this version don't reach
+	}
+	r.reportedAt = now
+	b := r.backfill
+	report := Report{shard: uint64(r.Shard), version: uint64(r.Defs.Version), percent: min(r.backfillPercent(), 99)}
+	if b.done() {
+		report.percent = 100
+	}
+	if b.Gap {
+		report.wholeFrom = uint64(max(b.KeptFrom, 0))
+	}
+	to := m.Control.Seats[r.Host.Rand()%uint64(len(m.Control.Seats))]
+	r.Node.Send(to, cluster.Control, report)
+}
+
+// Receive takes a report on the control shard.
+func (r *Rollout) Receive(m Report) {
+	if leader := r.Group.Leader(); leader != 0 && leader != r.member.ID() && !m.relayed {
+		m.relayed = true
+		r.Send(core.NodeOf(leader), m)
+	}
+	if r.reports == nil {
+		r.reports = make([]Report, len(r.Node.Map().Shards))
+	}
+	if m.shard >= uint64(len(r.reports)) {
+		return
+	}
+	if known := &r.reports[m.shard]; m.version > known.version || m.version == known.version && m.percent > known.percent {
+		*known = m
+	}
+}
+
+// advanceRollout makes the control shard's leader propose the next map, if it is due.
+func (r *Rollout) advanceRollout(m *cluster.Map) {
+	now := r.Host.Now()
+	if !r.Group.Leading() || r.reports == nil || now-r.proposedAt < reportEvery {
+		return
+	}
+	var total, wholeFrom uint64
+	for _, report := range r.reports {
+		if report.version != uint64(m.LatestFeatures().Version) {
+			return
+		}
+		total, wholeFrom = total+report.percent, max(wholeFrom, report.wholeFrom)
+	}
+	next := m.Next()
+	switch percent, agreed := uint8(total/uint64(len(m.Shards))), r.member.AgreedTime(); {
+	case m.Upcoming != nil:
+		next.Features, next.Upcoming = m.Upcoming, nil
+	case percent == 100 && agreed != 0:
+		next.Upcoming = m.Features.Backfilled(int64(wholeFrom), agreed+membership.ClockTolerance.Milliseconds())
+	case min(percent, 99) > m.Features.Progress && now-r.proposedAt >= progressEvery:
+		next.Features = m.Features.WithProgress(min(percent, 99))
+	default:
+		return
+	}
+	r.proposedAt = now
+	r.Group.Propose(DocumentEntry(next.Version, next.Encode()))
+}

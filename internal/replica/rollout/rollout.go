@@ -1,0 +1,87 @@
+// Package rollout takes a shard through a change of the feature definitions, and on the control shard moves that change on.
+package rollout
+
+import (
+	"encoding/json"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/membership"
+)
+
+// A Document is the feature definitions, or on the control shard the cluster map, as the log has them.
+type Document struct {
+	JSON    json.RawMessage `json:"document,omitempty"`
+	Version uint64          `json:"document_version"`
+}
+
+// A Rollout is one replica's part in changes of the definitions.
+type Rollout struct {
+	*core.Core
+	// PassRows is how many rows one pass of a backfill offers. Zero is the default.
+	PassRows int
+
+	member   membership.View
+	leader   Leader
+	node     delivery.Node
+	document *Document
+	backfill *Backfill
+
+	// Its attempts at the fence and at its marker:
+	inUse   uint32 // the newest definitions that the map has given to coordinators
+	since   time.Duration
+	triedAt time.Duration
+
+	replayer *replayer
+
+	// Its reports:
+	version    uint32 // of the definitions that it reports
+	appliedBy  uint64 // an entry at or after theirs
+	reportedAt time.Duration
+
+	// On the control shard:
+	reports    []Report // the furthest from each shard
+	proposedAt time.Duration
+}
+
+// A Leader proposes changes of the logged state one at a time, as a membership.Member does.
+type Leader interface {
+	Changing() bool
+	ProposeInTurn(data []byte)
+}
+
+// New returns a Rollout. Its owner loads and saves the document and the backfill, and only the Rollout changes them.
+func New(c *core.Core, document *Document, backfill *Backfill, member *membership.Member, node delivery.Node) *Rollout {
+	return &Rollout{Core: c, member: member.View(), leader: member, node: node, document: document, backfill: backfill}
+}
+
+// DocumentEntry returns an entry that replaces the shard's document.
+func DocumentEntry(version uint64, document []byte) []byte {
+	return append(entry.Encode(entry.Document, version), document...)
+}
+
+// ApplyDocument takes only a later version, so of two proposals made from one version the first wins.
+// If it reports true, the owner must put the document into effect.
+func (r *Rollout) ApplyDocument(body *codec.Reader) (replaced bool) {
+	version, document := body.Uvarint(), body.Rest()
+	if version <= r.document.Version || !json.Valid(document) {
+		return false
+	}
+	*r.document = Document{document, version}
+	r.restartBackfill()
+	return true
+}
+
+// Publish makes a leader bring the log up to the map's definitions.
+func (r *Rollout) Publish() {
+	defs := r.Node.Map().LatestFeatures()
+	if r.Shard == cluster.Control || uint64(defs.Version) <= r.document.Version || r.leader.Changing() {
+		return
+	}
+	document, _ := json.Marshal(defs) // they were decoded from JSON, or built of the same types
+	r.leader.ProposeInTurn(DocumentEntry(uint64(defs.Version), document))
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/replica/compare"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/erasure"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/views"
+)
+
+// Status describes a replica to operators.
+type Status struct {
+	Shard      cluster.ShardID  `json:"shard"`
+	Phase      membership.Phase `json:"phase"`
+	WaitingFor string           `json:"waiting_for,omitempty"`
+	Leader     cluster.NodeID   `json:"leader,omitempty"`
+	// Holders are the nodes that hold the seats by this replica's log, and zero where one hasn't drained.
+	Holders []cluster.NodeID `json:"holders,omitempty"`
+	// Settled says that every holder has drained and votes.
+	Settled     bool                    `json:"settled"`
+	LiveSeats   int                     `json:"live_seats"` // serving replicas that it can reach, itself included
+	Definitions uint64                  `json:"definitions"`
+	Applied     uint64                  `json:"applied"`
+	PendingRows int                     `json:"pending_rows"`
+	Forwarding  bool                    `json:"forwarding"` // it has events that other shards may lack
+	LogBytes    int64                   `json:"log_bytes"`
+	Counts      views.Stats             `json:"counts"`
+	Erasures    erasure.Status          `json:"erasures"`
+	Comparisons compare.Comparisons     `json:"comparisons"`
+	Peers       []membership.PeerStatus `json:"-"`
+}
+
+// Status describes the replica.
+func (r *Replica) Status() Status {
+	c := &r.core
+	s := Status{Shard: c.Shard, Applied: c.Applied, PendingRows: r.path.PendingRows(), Definitions: r.state.Version}
+	s.Phase, s.WaitingFor = r.phase()
+	s.Erasures, s.Comparisons = r.eraser.Status(), r.comparer.Comparisons
+	if c.Group == nil {
+		return s
+	}
+	s.Leader, s.LogBytes, s.Forwarding = core.NodeOf(c.Group.Leader()), c.Files.Log.Size(), !r.state.Delivery.Done()
+	s.Holders, s.Settled = r.state.Holders()
+	s.Peers, s.LiveSeats = r.member.View().Peers()
+	if c.Views != nil {
+		s.Counts = c.Views.Stats()
+	}
+	return s
+}
+
+func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
+	switch l := &r.lifecycle; {
+	case r.core.Group == nil && l.problem != nil:
+		return membership.Opening, "its files to open after an error: " + l.problem.Error()
+	case r.core.Group == nil:
+		return membership.Opening, ""
+	}
+	switch phase, waitingFor = r.member.View().Phase(); {
+	case phase != membership.Serving:
+	case r.comparer.Suspect():
+		return membership.Joining, "a recount of its log, since its buckets differ from another replica's"
+	case r.lifecycle.damage.err != nil:
+		waitingFor = "the others to serve without it, so that it can rebuild its damaged log"
+	}
+	return phase, waitingFor
+}
+
+// Ready reports whether the replica serves, or is only on its way to or from a seat that another node serves.
+func (r *Replica) Ready() bool {
+	phase, _ := r.phase()
+	member := r.member.View()
+	return phase == membership.Serving && !member.AwaitsVote() && r.lifecycle.damage.err == nil || member.Excused()
+}
+
+// Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.
+func (r *Replica) Released() bool { return r.member.View().Released() }
+
+// Leader returns the node that leads the shard, or zero if this replica has seen none working lately.
+func (r *Replica) Leader() cluster.NodeID {
+	if c := &r.core; c.Group != nil && r.member.View().Led(c.Host.Now()) {
+		return core.NodeOf(c.Group.Leader())
+	}
+	return 0
+}
+
+// AgreedTime returns the wall clock if a majority has just confirmed it, and otherwise zero.
+func (r *Replica) AgreedTime() int64 {
+	if r.core.Group == nil {
+		return 0
+	}
+	return r.member.View().AgreedTime()
+}
+
+// Erasures says how far the tombstones have come.
+func (r *Replica) Erasures() erasure.Status { return r.eraser.Status() }
+
+// HotKeys returns the n busiest keys. A replica that is catching up has none, since it applies faster than events came.
+func (r *Replica) HotKeys(n int) []views.HotKey {
+	if !r.member.View().Serving() || r.core.Views == nil {
+		return nil
+	}
+	return r.core.Views.HotKeys(n)
+}

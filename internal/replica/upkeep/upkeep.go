@@ -1,0 +1,95 @@
+// Package upkeep saves a replica's applied index, and drops and compresses what is old in its log.
+package upkeep
+
+import (
+	"time"
+
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/membership"
+)
+
+const (
+	// saveIdleAfter is when an applied index that no other write has carried is saved by itself.
+	saveIdleAfter = 250 * time.Millisecond
+	trimEvery     = 10 * time.Second
+	// stampEvery keeps the log's time moving, and with it expiry, on a shard without events.
+	stampEvery = feature.Hour
+)
+
+// An Upkeep looks after one replica's log.
+type Upkeep struct {
+	*core.Core
+	member membership.View
+	needed func() uint64
+
+	trimmedAt time.Duration
+	trimming  bool
+	stalledAt uint64 // the applied index at which memory last ran out
+	evicted   uint64 // the recompute's position when the log's pages were last dropped
+}
+
+// New returns an Upkeep. needed returns the first entry that anything but the views may still read.
+func New(c *core.Core, member membership.View, needed func() uint64) *Upkeep {
+	return &Upkeep{Core: c, member: member, needed: needed}
+}
+
+// Tick does whatever is due.
+func (u *Upkeep) Tick() {
+	now := u.Host.Now()
+	if u.Saved < u.Applied && now-u.SavedAt > saveIdleAfter && u.Group.WriteAge() == 0 {
+		u.Group.Save()
+	}
+	u.evictRecomputed()
+	if u.trimming || now-u.trimmedAt < trimEvery {
+		return
+	}
+	u.trimmedAt = now
+	if agreed := u.member.AgreedTime(); u.Group.Leading() && u.Time != 0 && agreed-u.Time > stampEvery {
+		u.Group.Propose(entry.BeginRows(agreed))
+	}
+	if u.Defs != nil {
+		u.trimLog()
+	}
+}
+
+// SaveForRecompute follows running out of memory. The recompute that frees it starts only once the applied index is saved.
+func (u *Upkeep) SaveForRecompute() {
+	if u.Saved < u.Applied && u.stalledAt != u.Applied {
+		u.stalledAt = u.Applied
+		u.Group.Save()
+	}
+}
+
+// evictRecomputed frees the memory that holds log files which routine work has finished with. New files then reuse
+// those pages, in place of fresh ones or the views'.
+func (u *Upkeep) evictRecomputed() {
+	if u.Views == nil || u.Views.Recomputed() == u.evicted {
+		return
+	}
+	log, from, to := u.Files.Log, u.evicted, u.Views.Recomputed()
+	u.evicted = to
+	u.Files.Jobs.Go(host.Stream, func() { log.Evict(from, to) })
+}
+
+// trimLog drops what can no longer affect a figure, and compresses what is old.
+func (u *Upkeep) trimLog() {
+	open, before, keepFrom := u.Files, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Views.Recomputed()+1, u.needed())
+	u.trimming = true
+	open.Jobs.Run(host.Batch, func() error {
+		if err := open.Log.Expire(before, keepFrom); err != nil || !open.Log.Sealable() {
+			return err
+		}
+		return open.Log.Seal(func() { open.Host.Pace(host.Batch) })
+	}, func(err error) {
+		u.trimming = false
+		if err != nil {
+			open.FailNow(files.LogFault, err)
+		} else if open.Log.Sealable() {
+			u.trimmedAt = 0
+		}
+	})
+}
