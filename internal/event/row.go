@@ -49,21 +49,27 @@ func AppendSlimRow(dst []byte, families FamilyMask, e *Event, keep FieldMask) []
 	return AppendRow(dst[:start], 0, families, slices.Clone(dst[body:]))
 }
 
+// Decode points the row at the first of a sequence, and returns how many bytes that takes.
+func (row *Row) Decode(data []byte) (size int, _ error) {
+	families, at := uvarintAt(data, 1)
+	length, at := uvarintAt(data, at)
+	if at > len(data) || length > uint64(len(data)-at) {
+		return 0, codec.ErrMalformed
+	}
+	end := at + int(length)
+	row.Flags, row.Families = RowFlags(data[0]), FamilyMask(families)
+	return end, row.Event.Decode(data[at:end:end])
+}
+
 // EachRow decodes a sequence of rows. It reuses the Row that it passes to visit.
 func EachRow(data []byte, visit func(*Row) error) error {
 	var row Row
 	for len(data) > 0 {
-		families, at := uvarintAt(data, 1)
-		size, at := uvarintAt(data, at)
-		if at > len(data) || size > uint64(len(data)-at) {
-			return codec.ErrMalformed
-		}
-		end := at + int(size)
-		row.Flags, row.Families = RowFlags(data[0]), FamilyMask(families)
-		if err := row.Event.Decode(data[at:end:end]); err != nil {
+		size, err := row.Decode(data)
+		if err != nil {
 			return err
 		}
-		data = data[end:]
+		data = data[size:]
 		if err := visit(&row); err != nil {
 			return err
 		}

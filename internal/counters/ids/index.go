@@ -1,0 +1,138 @@
+// Package ids decides which copy of an event counts, once for a whole shard.
+//
+// An Index has the recent rows in RAM, and asks for an older id's copies when a filter says that it may have some.
+// A new id counts blindly. A known one is compared with its earlier copies, counter by counter, and the Verdict says what
+// that changes. The request path, the stream and the recompute each have an Index of their own.
+package ids
+
+import (
+	"sort"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
+)
+
+// A Batch is rows that are held together. They must be well formed, and never change.
+type Batch struct {
+	Rows  []byte
+	Index uint64 // of the log entry that has them, or zero while there is none
+
+	position uint64 // counts the bytes of the batches before it, from 1
+	erasures *event.Erasures
+}
+
+// Older stands for the rows that have left the Index.
+type Older interface {
+	// MayHave reports false only if no such row has the id and a time from first to last.
+	MayHave(id event.Hash, first, last int64) bool
+	Prefetch(lines *prefetch.List, id event.Hash, first, last int64)
+}
+
+// An Index is not safe for concurrent use.
+type Index struct {
+	Older Older
+	// Keep, if set, is told of each log entry that an id file must name for the id.
+	Keep func(id event.Hash, index uint64)
+
+	table     table
+	batches   []*Batch
+	histories histories
+	wanted    []*Lookup
+	scratch   scratch
+}
+
+type scratch struct {
+	rows    [rowsTogether]located
+	found   []*slot
+	history history
+	changes []record.Change
+}
+
+// rowsTogether is how many rows' cache misses are overlapped.
+const rowsTogether = 32
+
+type located struct {
+	event.Row
+	at, size int
+}
+
+// New returns an empty index.
+func New(older Older) *Index {
+	return &Index{Older: older, table: table{oldest: 1, end: 1}, histories: histories{byID: map[event.Hash]*history{}}}
+}
+
+// Add takes in a batch, and appends a verdict for each row that isn't simply new.
+func (x *Index) Add(dst []Verdict, b *Batch, rules *record.Rules, asOf int64) []Verdict {
+	b.position, b.erasures = x.table.end, rules.Erasures
+	x.batches = append(x.batches, b)
+	x.table.end += uint64(len(b.Rows))
+	return x.judgeAll(dst, question{batch: b, rules: rules, asOf: asOf, adds: true})
+}
+
+// Check is Add for a batch that was added before, or that won't be. Its verdicts change nothing, and a row without one
+// is the only copy of its id.
+func (x *Index) Check(dst []Verdict, b *Batch, rules *record.Rules, asOf int64) []Verdict {
+	return x.judgeAll(dst, question{batch: b, rules: rules, asOf: asOf})
+}
+
+func (x *Index) judgeAll(dst []Verdict, q question) []Verdict {
+	memory := q.rules.Defs.IDMemory
+	for at := 0; at < len(q.batch.Rows); {
+		var lines prefetch.List
+		count := 0
+		for ; count < rowsTogether && at < len(q.batch.Rows); count++ {
+			row := &x.scratch.rows[count]
+			row.size, _ = row.Decode(q.batch.Rows[at:])
+			row.at, at = at, at+row.size
+			x.table.prefetch(&lines, row.Event.Copy.ID())
+			x.Older.Prefetch(&lines, row.Event.Copy.ID(), row.Event.Time-memory, row.Event.Time+memory)
+		}
+		lines.Issue()
+		for i := range count {
+			q.row = &x.scratch.rows[i]
+			dst = x.judge(dst, &q)
+			q.ordinal++
+		}
+	}
+	return dst
+}
+
+// rowAt decodes the row at a position that is still held, and returns its batch.
+func (x *Index) rowAt(position uint64, row *located) *Batch {
+	after := sort.Search(len(x.batches), func(i int) bool { return x.batches[i].position > position })
+	b := x.batches[max(after, 1)-1]
+	row.at = int(position - b.position)
+	if row.at >= len(b.Rows) {
+		return nil
+	}
+	var err error
+	if row.size, err = row.Decode(b.Rows[row.at:]); err != nil { // only a slot so old that its position has come round again
+		return nil
+	}
+	return b
+}
+
+// Oldest returns the batch that Drop would take, or nil.
+func (x *Index) Oldest() *Batch {
+	if len(x.batches) == 0 {
+		return nil
+	}
+	return x.batches[0]
+}
+
+// Drop forgets the oldest batch. Older must stand for it before the index is used again.
+func (x *Index) Drop() {
+	x.table.oldest += uint64(len(x.batches[0].Rows))
+	x.batches[0], x.batches = nil, x.batches[1:]
+	x.histories.expire(x.table.oldest)
+}
+
+// Bytes returns about how much memory the index holds.
+func (x *Index) Bytes() int64 {
+	const perHistory = 1 << 10
+	return int64(x.table.end-x.table.oldest) + x.table.bytes + int64(len(x.histories.byID))*perHistory
+}
+
+// Free gives back the index's memory.
+func (x *Index) Free() { x.table.free() }

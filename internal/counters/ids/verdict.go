@@ -1,0 +1,136 @@
+package ids
+
+import (
+	"bytes"
+	"math"
+	"sync/atomic"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// fewCopies of an id are compared afresh whenever another comes. One with more gets a history that lasts.
+const fewCopies = 4
+
+// A Verdict says what a row means, given the other copies of its id.
+type Verdict struct {
+	Row int // its place in the batch
+	// Pending is set if the real verdict waits for the id's older copies.
+	Pending *Pending
+	// Changes take the place of the row's own. They are all on its keys.
+	Changes []record.Change
+	// Duplicate has the families in whose key another call has brought the id.
+	Duplicate event.FamilyMask
+	// Unseen has, by family slot, the features whose window holds no counted copy of the event.
+	// It is nil if the row is as good as the counted copy.
+	Unseen *[feature.MaxFamilies]uint8
+}
+
+// Pending is a verdict to come. Any thread may ask for it.
+type Pending struct {
+	verdict  atomic.Pointer[Verdict]
+	question question
+}
+
+// Verdict returns nil until Resolve has given it.
+func (p *Pending) Verdict() *Verdict { return p.verdict.Load() }
+
+type question struct {
+	batch   *Batch
+	rules   *record.Rules
+	asOf    int64
+	adds    bool
+	row     *located
+	ordinal int
+}
+
+func (q *question) id() event.Hash   { return q.row.Event.Copy.ID() }
+func (q *question) position() uint64 { return q.batch.position + uint64(q.row.at) }
+func (q *question) copy() Copy       { return Copy{q.batch.Rows[q.row.at:][:q.row.size], q.batch.Index} }
+
+func (x *Index) keep(id event.Hash, index uint64) {
+	if x.Keep != nil {
+		x.Keep(id, index)
+	}
+}
+
+func (x *Index) judge(dst []Verdict, q *question) []Verdict {
+	id, time, memory := q.id(), q.row.Event.Time, q.rules.Defs.IDMemory
+	found, free := x.table.find(x.scratch.found[:0], id)
+	x.scratch.found = found
+	if len(found) == 0 && q.adds && !x.Older.MayHave(id, time-memory, time+memory) {
+		x.table.take(free, id, sole, q.position())
+		x.keep(id, q.batch.Index)
+		return dst
+	}
+	if len(found) == 1 && found[0].kind() == sole && !q.adds {
+		if position, _ := x.table.position(*found[0]); position == q.position() && q.batch.position != 0 {
+			return dst
+		}
+	}
+	for _, s := range found {
+		if h := x.histories.byID[id]; s.kind() == withHistory && h != nil {
+			*s = newSlot(id, withHistory, x.table.end)
+			return append(dst, x.consult(h, q))
+		}
+	}
+	return append(dst, x.compare(q, found, free))
+}
+
+// compare judges a row by the few copies that are in RAM. If those may not be all, it starts a history.
+func (x *Index) compare(q *question, found []*slot, free *slot) Verdict {
+	id := q.id()
+	var other located
+	copies := make([]Copy, 0, fewCopies)
+	for _, s := range found {
+		position, _ := x.table.position(*s)
+		if s.kind() == withHistory {
+			continue
+		}
+		b := x.rowAt(position, &other)
+		if b == nil || other.Event.Copy.ID() != id {
+			continue
+		}
+		if s.kind() != plural && b.erasures == q.rules.Erasures && equal(&other.Row, &q.row.Row) {
+			return x.twin(q, s, other.Event.Sender)
+		}
+		copies = append(copies, Copy{b.Rows[other.at:][:other.size], b.Index})
+		if q.adds {
+			*s = newSlot(id, plural, position)
+		}
+	}
+	if older := x.Older.MayHave(id, math.MinInt64, math.MaxInt64); older || len(copies) >= fewCopies {
+		x.table.take(free, id, withHistory, x.table.end)
+		return x.consult(x.begin(id, copies, older), q)
+	}
+	if q.adds {
+		x.table.take(free, id, plural, q.position())
+		x.keep(id, q.batch.Index)
+	}
+	h := &x.scratch.history
+	h.rebuild(x, q.rules, copies)
+	v, _ := h.judge(x, q)
+	return v
+}
+
+func equal(a, b *event.Row) bool {
+	return a.Families == b.Families && a.Event.Version == b.Event.Version && bytes.Equal(a.Event.Content(), b.Event.Content())
+}
+
+// twin judges a plain retry, which changes nothing.
+func (x *Index) twin(q *question, s *slot, sender event.Sender) Verdict {
+	v, kind := Verdict{Row: q.ordinal}, s.kind()
+	if sender != q.row.Event.Sender && kind == sole {
+		if kind = soleShared; q.adds {
+			x.keep(q.id(), q.batch.Index)
+		}
+	}
+	if kind == soleShared {
+		v.Duplicate = q.row.Families
+	}
+	if q.adds {
+		*s = newSlot(q.id(), kind, q.position())
+	}
+	return v
+}

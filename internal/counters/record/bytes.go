@@ -1,0 +1,81 @@
+package record
+
+import "encoding/binary"
+
+// A record is its shape's tag, the time of its newest event in timeSize bytes, and each series behind its size.
+// Buckets are counted back from that of the newest event.
+const timeSize = 6
+
+// uvarint returns a varint and where it ends. Records are checked when they are read from a disk, so this trusts them.
+func uvarint(b []byte, at int) (v uint64, end int) {
+	if b[at] < 0x80 {
+		return uint64(b[at]), at + 1
+	}
+	return longUvarint(b, at)
+}
+
+func longUvarint(b []byte, at int) (v uint64, end int) {
+	for shift := 0; ; shift += 7 {
+		v |= uint64(b[at]&0x7f) << (shift & 63)
+		if at++; b[at-1] < 0x80 {
+			return v, at
+		}
+	}
+}
+
+func zigzag(v int64) uint64   { return uint64(v<<1) ^ uint64(v>>63) }
+func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
+
+// split returns a record's newest time and its series. No bytes stand for an empty record.
+func split(record []byte) (newest int64, series []byte) {
+	if len(record) == 0 {
+		return 0, nil
+	}
+	_, at := uvarint(record, 0)
+	newest = int64(binary.LittleEndian.Uint32(record[at:])) | int64(binary.LittleEndian.Uint16(record[at+4:]))<<32
+	return newest, record[at+timeSize:]
+}
+
+// nextSeries takes one series off the front.
+func nextSeries(series []byte) (body, rest []byte) {
+	if len(series) == 0 {
+		return nil, nil
+	}
+	size, at := uvarint(series, 0)
+	return series[at : at+int(size)], series[at+int(size):]
+}
+
+func appendHead(dst []byte, s *Shape, newest int64) []byte {
+	dst = binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, s.tag), uint32(newest))
+	return binary.LittleEndian.AppendUint16(dst, uint16(newest>>32))
+}
+
+// endSeries fills in the size of a series, for which one byte was left at start.
+func endSeries(dst []byte, start int) []byte {
+	size := len(dst) - start - 1
+	if size < 0x80 {
+		dst[start] = byte(size)
+		return dst
+	}
+	var room [binary.MaxVarintLen32]byte
+	prefix := binary.AppendUvarint(room[:0], uint64(size))
+	dst = append(dst, prefix[1:]...)
+	copy(dst[start+len(prefix):], dst[start+1:])
+	copy(dst[start:], prefix)
+	return dst
+}
+
+// Newest returns the time of a record's newest event.
+func Newest(record []byte) int64 {
+	newest, _ := split(record)
+	return newest
+}
+
+// Exact returns a record without whatever bytes follow it.
+func (s *Shape) Exact(padded []byte) []byte {
+	_, rest := split(padded)
+	for range s.series {
+		_, rest = nextSeries(rest)
+	}
+	return padded[:len(padded)-len(rest)]
+}

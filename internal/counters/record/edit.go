@@ -1,0 +1,156 @@
+package record
+
+import "example.com/velocity/internal/feature"
+
+// An Edit is what one event does to one record.
+type Edit struct {
+	Time int64
+	// Features count the event. A key's distinct features go by Moves instead, and its extremes ignore an Undo.
+	Features uint8
+	Undo     bool
+	Amounts  [feature.MaxOperands]int64
+	// Moved has a bit for each distinct feature in which the event changes a member's newest bucket.
+	Moved uint8
+	Moves [feature.FamilySize]Move
+}
+
+// A Move is a member's newest bucket before and after an event. Zero is none.
+type Move struct{ From, To uint32 }
+
+// Set makes the edit that of a change, with no moves yet.
+func (e *Edit) Set(c *Change) {
+	e.Time, e.Features, e.Undo, e.Moved = c.Time, c.Features, c.Undo, 0
+	for i := range c.Operands {
+		e.Amounts[i] = int64(c.Operands[i].Hi)
+	}
+}
+
+// Move notes what the event did to its member in a distinct feature.
+func (e *Edit) Move(bit uint8, m Move) {
+	if m.From != m.To {
+		e.Moved |= 1 << bit
+		e.Moves[bit] = m
+	}
+}
+
+// value returns what an edit that the series' feature counts puts in its bucket.
+func (s *series) value(e *Edit) (value int64) {
+	switch s.kind {
+	case feature.Count:
+		value = 1
+	case feature.Sum:
+		value = limb(e.Amounts[s.operand], s.limb)
+	case feature.Distinct:
+	case feature.Max:
+		return e.Amounts[s.operand]
+	default:
+		return e.Time
+	}
+	if e.Undo {
+		return -value
+	}
+	return value
+}
+
+// limb returns one of the parts that add up to an amount, each shifted by limbBits more. All have the amount's sign.
+func limb(amount int64, n uint8) int64 { return amount / (1 << (n * limbBits)) % (1 << limbBits) }
+
+// An Editor writes records. It only holds scratch space, and the zero value is ready.
+//
+// Each method appends its result to dst, which must not overlap its input, and leaves out the buckets that no read as of
+// the horizon or later counts.
+type Editor struct{ earlier, later, merged []cell }
+
+// Apply appends a record with an edit made. The record may be empty, or have other bytes after it.
+func (x *Editor) Apply(dst, record []byte, shape *Shape, e *Edit, horizon int64) []byte {
+	was, rest := split(record)
+	newest := max(was, e.Time)
+	dst = appendHead(dst, shape, newest)
+	wasSecond, newestSecond, second, horizonSecond := seconds(was), seconds(newest), seconds(e.Time), seconds(horizon)
+	for i := range shape.series {
+		s := &shape.series[i]
+		var body []byte
+		body, rest = nextSeries(rest)
+		change, left := cell{bucket: s.bucketOf(second)}, uint32(0)
+		changes := e.Features>>s.bit&1 != 0 && (!e.Undo || s.additive())
+		if s.kind == feature.Distinct {
+			changes = e.Moved>>s.bit&1 != 0
+		}
+		first := s.first(horizonSecond)
+		switch {
+		case !changes && len(body) == 0:
+			dst = append(dst, 0)
+			continue
+		case !changes:
+		case s.kind == feature.Distinct:
+			change, left = cell{bucket: e.Moves[s.bit].To, value: 1}, e.Moves[s.bit].From
+		default:
+			change.value = s.value(e)
+		}
+		if changes = changes && change.bucket >= max(first, 1); !changes {
+			change.value = 0
+		}
+		leaves := left >= max(first, 1)
+		start, then, now, done := len(dst), s.bucketOf(wasSecond), s.bucketOf(newestSecond), false
+		dst = append(dst, 0)
+		if s.additive() && !leaves {
+			var t totals
+			t.decode(body, then, first)
+			dst, done = t.appendWith(dst, now, change.bucket, change.value)
+		}
+		if !done {
+			x.earlier = s.appendCells(x.earlier[:0], body, then, first)
+			if changes {
+				x.earlier = s.add(x.earlier, change)
+			}
+			if leaves {
+				x.earlier = s.add(x.earlier, cell{bucket: left, value: -1})
+			}
+			dst = s.appendBody(dst, x.earlier, now)
+		}
+		dst = endSeries(dst, start)
+	}
+	return dst
+}
+
+// Merge appends the sum of the records of an earlier and a later part of the log. Either may be empty.
+func (x *Editor) Merge(dst, earlier, later []byte, shape *Shape, horizon int64) []byte {
+	earlierTime, earlierRest := split(earlier)
+	laterTime, laterRest := split(later)
+	newest := max(earlierTime, laterTime)
+	dst = appendHead(dst, shape, newest)
+	for i := range shape.series {
+		s := &shape.series[i]
+		var a, b []byte
+		a, earlierRest = nextSeries(earlierRest)
+		b, laterRest = nextSeries(laterRest)
+		start, first := len(dst), s.first(seconds(horizon))
+		if dst = append(dst, 0); len(a)+len(b) == 0 {
+			continue
+		}
+		x.earlier = s.appendCells(x.earlier[:0], a, s.bucketOf(seconds(earlierTime)), first)
+		x.later = s.appendCells(x.later[:0], b, s.bucketOf(seconds(laterTime)), first)
+		x.merged = s.appendMerged(x.merged[:0], x.earlier, x.later)
+		dst = endSeries(s.appendBody(dst, x.merged, s.bucketOf(seconds(newest))), start)
+	}
+	return dst
+}
+
+// Replacement appends a record that, merged as the later one, sets an extreme's bucket whatever it was.
+// values are those of all the events that the bucket has: amounts for a max, and otherwise times.
+func (x *Editor) Replacement(dst []byte, shape *Shape, bit uint8, bucketStart int64, values []int64) []byte {
+	dst = appendHead(dst, shape, bucketStart)
+	for i := range shape.series {
+		s, start := &shape.series[i], len(dst)
+		if dst = append(dst, 0); s.bit != bit {
+			continue
+		}
+		c := cell{s.bucketOf(seconds(bucketStart)), replaces | vacant, 0}
+		for _, value := range values {
+			c = s.combine(c, cell{bucket: c.bucket, value: value})
+		}
+		x.merged = append(x.merged[:0], c)
+		dst = endSeries(s.appendBody(dst, x.merged, c.bucket), start)
+	}
+	return dst
+}

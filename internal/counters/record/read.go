@@ -1,0 +1,169 @@
+package record
+
+import (
+	"math/big"
+
+	"example.com/velocity/internal/feature"
+)
+
+// Values are a key's figures, by feature bit. A first_seen or last_seen is an event time.
+type Values struct {
+	Numbers         [feature.FamilySize]int64
+	Empty, Overflow uint8 // those numbers are zero
+}
+
+// Read works out a key's figures. The features of unseen also count that event, and its Moved ones one more member.
+func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen *Edit) {
+	newest, rest := split(record)
+	newestSecond, second := seconds(newest), seconds(asOf)
+	v.Empty, v.Overflow = 0, 0
+	var limbs [sumLimbs]int64
+	for i := range shape.series {
+		s := &shape.series[i]
+		var body []byte
+		body, rest = nextSeries(rest)
+		if !s.additive() {
+			x.earlier = s.appendCells(x.earlier[:0], body, s.bucketOf(newestSecond), s.first(second))
+			v.setExtreme(s, x.earlier, unseen)
+			continue
+		}
+		var total int64
+		if len(body) > 0 {
+			var t totals
+			t.decode(body, s.bucketOf(newestSecond), s.first(second))
+			total = t.head + t.older
+		}
+		if (unseen.Features|unseen.Moved)>>s.bit&1 != 0 {
+			total += s.value(unseen) + int64(unseen.Moved>>s.bit&1)
+		}
+		v.Numbers[s.bit%feature.FamilySize], limbs[s.limb%sumLimbs] = total, total
+		if s.limb == sumLimbs-1 {
+			var overflows bool
+			if v.Numbers[s.bit], overflows = joinLimbs(&limbs); overflows {
+				v.Overflow |= 1 << s.bit
+			}
+		}
+	}
+}
+
+func (v *Values) setExtreme(s *series, cells []cell, unseen *Edit) {
+	all := cell{flags: vacant}
+	for _, c := range cells {
+		if c.flags&vacant == 0 {
+			all = s.combine(all, cell{value: c.value})
+		}
+	}
+	if unseen.Features>>s.bit&1 != 0 {
+		all = s.combine(all, cell{value: s.value(unseen)})
+	}
+	if v.Numbers[s.bit] = all.value; all.flags&vacant != 0 {
+		v.Empty |= 1 << s.bit
+	}
+}
+
+func joinLimbs(limbs *[sumLimbs]int64) (sum int64, overflows bool) {
+	if limbs[1]|limbs[2] == 0 {
+		return limbs[0], false
+	}
+	var total, part big.Int
+	for n, value := range limbs {
+		total.Add(&total, part.Lsh(part.SetInt64(value), uint(n*limbBits)))
+	}
+	if !total.IsInt64() {
+		return 0, true
+	}
+	return total.Int64(), false
+}
+
+// Before returns the features whose windows, as of some time, start after an event's.
+func (s *Shape) Before(time, asOf int64) (features uint8) {
+	second, asOfSecond := seconds(time), seconds(asOf)
+	if second >= asOfSecond {
+		return 0
+	}
+	for i := range s.series {
+		if each := &s.series[i]; each.bucketOf(second) < each.first(asOfSecond) {
+			features |= 1 << each.bit
+		}
+	}
+	return features
+}
+
+// LastBucket returns the newest bucket in which a member has an event that a read as of some time counts, or zero.
+func (s *Shape) LastBucket(member []byte, asOf int64) uint32 {
+	newest, rest := split(member)
+	body, _ := nextSeries(rest)
+	if len(body) == 0 {
+		return 0
+	}
+	back, _ := uvarint(body, 0)
+	if only := &s.series[0]; only.bucketOf(seconds(newest))-uint32(back) >= only.first(seconds(asOf)) {
+		return only.bucketOf(seconds(newest)) - uint32(back)
+	}
+	return 0
+}
+
+// A Bucket is one feature's figure for one stretch of time. That of a distinct feature is the members last seen in it.
+type Bucket struct {
+	Feature  *feature.Feature
+	Start    int64
+	Value    int64
+	Overflow bool // the sum needs more than 64 bits, and Value is zero
+}
+
+// AppendBuckets appends the buckets of a key's record that a read as of some time counts, by feature and then by time.
+// It leaves out counts and sums of zero.
+func (x *Editor) AppendBuckets(dst []Bucket, record []byte, shape *Shape, asOf int64) []Bucket {
+	newest, rest := split(record)
+	var limbs [sumLimbs][]cell
+	for i := range shape.series {
+		s := &shape.series[i]
+		var body []byte
+		body, rest = nextSeries(rest)
+		if s.limb == 0 {
+			x.earlier = x.earlier[:0]
+		}
+		start := len(x.earlier)
+		x.earlier = s.appendCells(x.earlier, body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
+		limbs[s.limb] = x.earlier[start:]
+		if s.kind != feature.Sum {
+			dst = s.appendPlain(dst, shape.Family.Features[s.bit], x.earlier)
+		} else if s.limb == sumLimbs-1 {
+			dst = s.appendSums(dst, shape.Family.Features[s.bit], limbs)
+		}
+	}
+	return dst
+}
+
+func (s *series) appendPlain(dst []Bucket, f *feature.Feature, cells []cell) []Bucket {
+	for _, c := range cells {
+		if c.flags&vacant == 0 {
+			dst = append(dst, Bucket{Feature: f, Start: s.start(c.bucket), Value: c.value})
+		}
+	}
+	return dst
+}
+
+func (s *series) appendSums(dst []Bucket, f *feature.Feature, limbs [sumLimbs][]cell) []Bucket {
+	const none = 1<<32 - 1
+	for {
+		oldest := uint32(none)
+		for _, cells := range limbs {
+			if len(cells) > 0 {
+				oldest = min(oldest, cells[0].bucket)
+			}
+		}
+		if oldest == none {
+			return dst
+		}
+		var parts [sumLimbs]int64
+		for n, cells := range limbs {
+			if len(cells) > 0 && cells[0].bucket == oldest {
+				parts[n], limbs[n] = cells[0].value, cells[1:]
+			}
+		}
+		if sum, overflows := joinLimbs(&parts); sum != 0 || overflows {
+			dst = append(dst, Bucket{f, s.start(oldest), sum, overflows})
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package record
+
+import (
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// Rules are all that decides what a row means to the counters. They never change.
+type Rules struct {
+	Defs     *feature.Set
+	Erasures *event.Erasures // nil if there are none
+	Marker   event.Marker
+
+	shapes [feature.MaxFamilies]*Shape
+}
+
+// NewRules works out the shapes of the definitions' records.
+func NewRules(defs *feature.Set, erasures *event.Erasures, marker event.Marker) *Rules {
+	r := &Rules{Defs: defs, Erasures: erasures, Marker: marker}
+	for _, family := range defs.Families {
+		r.shapes[family.Slot] = newShape(family)
+	}
+	return r
+}
+
+// Tagged returns the shape with a tag, or nil if its family is gone.
+func (r *Rules) Tagged(tag uint64) *Shape {
+	s := r.shapes[tag>>memberBits%feature.MaxFamilies]
+	if s == nil || s.tag>>memberBits != tag>>memberBits {
+		return nil
+	}
+	if member := tag % (1 << memberBits); member != 0 {
+		return s.Members[(member-1)%feature.FamilySize]
+	}
+	return s
+}
+
+// ShapeOf returns a record's shape, or nil if its family is gone.
+func (r *Rules) ShapeOf(record []byte) *Shape {
+	tag, _ := uvarint(record, 0)
+	return r.Tagged(tag)
+}
+
+// Key returns an event's key in the family of a slot. The shape is nil if that family is gone.
+func (r *Rules) Key(slot uint8, e *event.Event) (*Shape, event.Hash) {
+	s := r.shapes[slot%feature.MaxFamilies]
+	if s == nil || e.Version < s.Family.Since || !s.Family.HasKey(e) {
+		return nil, event.Hash{}
+	}
+	e.Erasures = r.Erasures
+	return s, s.Family.Key(e)
+}
+
+// A Change adds one copy of an event to some features of one key, or takes it back.
+type Change struct {
+	Shape    *Shape
+	Key      event.Hash
+	Time     int64
+	Operands [feature.MaxOperands]event.Hash // as in a feature.Fact
+	Features uint8
+	Undo     bool
+}
+
+// Describe fills in what an event adds to the key in c, leaving out the erased identifiers.
+// It reports false if the key itself has been erased since the event, so that nothing may be stored.
+func (r *Rules) Describe(c *Change, e *event.Event) (stored bool) {
+	family, erased := c.Shape.Family, r.Erasures.Fields(e)
+	stored = erased&family.ByMask == 0
+	if stored && erased&family.Needs != 0 {
+		scrubbed := *e
+		r.Erasures.Scrub(&scrubbed)
+		e = &scrubbed
+	}
+	var fact feature.Fact
+	family.PutFact(&fact, e)
+	c.Time, c.Operands, c.Features, c.Undo = fact.Time, fact.Operands, fact.Counts, false
+	return stored
+}
+
+// AppendChanges appends what a row adds to each of its keys.
+func (r *Rules) AppendChanges(dst []Change, row *event.Row) []Change {
+	for m := row.Families; m != 0; m &= m - 1 {
+		dst = append(dst, Change{})
+		c := &dst[len(dst)-1]
+		if c.Shape, c.Key = r.Key(m.First(), &row.Event); c.Shape == nil || !r.Describe(c, &row.Event) {
+			dst = dst[:len(dst)-1]
+		}
+	}
+	return dst
+}
+
+// Member returns the key of the member that a change has for a distinct feature.
+func (r *Rules) Member(c *Change, bit uint8) event.Hash {
+	return MemberKey(c.Key, bit, r.Marker.Mark(c.Operands[c.Shape.Family.Features[bit].Operand]))
+}
+
+// MemberKey goes by the member's mark, so that a tombstone finds it.
+func MemberKey(key event.Hash, bit uint8, mark event.Hash) event.Hash {
+	member := key.Combine(event.Hash{Hi: uint64(bit)}).Combine(mark)
+	member.Lo = member.Lo&^0xffff | uint32(Hint(mark))
+	return member
+}
+
+// Hint returns the bits that a member's key shares with its mark.
+func Hint(h event.Hash) uint16 { return uint16(h.Lo) }

@@ -1,0 +1,99 @@
+// Package record is the bytes that a key's buckets are kept in, in RAM and in runs alike, and the arithmetic on them.
+//
+// A key has one record for each family. Each member of a distinct feature has a record of its own, which counts its
+// events by bucket, and the key's record counts the members by their newest bucket. Records add up: that of a whole log
+// is the Merge of those of its parts. docs/formats/runs.md has the layout.
+package record
+
+import (
+	"math/bits"
+
+	"example.com/velocity/internal/feature"
+)
+
+// A sum is kept as three series of limbBits each, so that none can wrap. Ordinary amounts leave two of them empty.
+const (
+	sumLimbs = 3
+	limbBits = 22
+)
+
+// A Shape says which series a record has.
+type Shape struct {
+	Family *feature.Family
+	// Members has the shape of each distinct feature's members, by the feature's bit.
+	Members [feature.FamilySize]*Shape
+	// These have a bit for each feature of that sort. An extreme is a max, first_seen or last_seen.
+	Distinct, Extremes uint8
+
+	tag     uint64
+	series  []series
+	longest int64 // the greatest window plus bucket
+}
+
+// A series is one row of buckets. Its times are in seconds, since every window and bucket is a whole number of those.
+type series struct {
+	kind    feature.Kind
+	bit     uint8
+	operand uint8
+	limb    uint8
+	window  uint32
+	bucket  uint32
+	inverse uint64 // of bucket, which makes a division a multiplication
+}
+
+func newSeries(f *feature.Feature, kind feature.Kind, limb uint8) series {
+	bucket := uint64(f.Bucket / feature.Second)
+	return series{kind, f.Bit, f.Operand, limb, uint32(f.Window / feature.Second), uint32(bucket), 1<<63/bucket + 1}
+}
+
+func (s *series) additive() bool { return s.kind <= feature.Distinct }
+
+func (s *series) bucketOf(second uint32) uint32 {
+	bucket, _ := bits.Mul64(s.inverse, uint64(second)<<1)
+	return uint32(bucket)
+}
+
+// first returns the oldest bucket that a read at some second counts.
+func (s *series) first(second uint32) uint32 { return s.bucketOf(max(second, s.window) - s.window) }
+
+func (s *series) start(bucket uint32) int64 { return int64(bucket) * int64(s.bucket) * feature.Second }
+
+func seconds(time int64) uint32 { return uint32(uint64(max(time, 0)) / uint64(feature.Second)) }
+
+// A tag names a shape for good: its family's version and slot, and one more than the feature's bit for a member.
+const (
+	memberBits = 4
+	slotBits   = 6
+)
+
+func newShape(family *feature.Family) *Shape {
+	s := &Shape{Family: family, tag: (uint64(family.Since)<<slotBits | uint64(family.Slot)) << memberBits, longest: family.Longest}
+	for _, f := range family.Features {
+		s.series = append(s.series, newSeries(f, f.Kind, 0))
+		switch f.Kind {
+		case feature.Count:
+		case feature.Sum:
+			for limb := uint8(1); limb < sumLimbs; limb++ {
+				s.series = append(s.series, newSeries(f, f.Kind, limb))
+			}
+		case feature.Distinct:
+			s.Distinct |= 1 << f.Bit
+			s.Members[f.Bit] = &Shape{
+				Family: family, tag: s.tag | uint64(f.Bit+1), longest: f.Window + f.Bucket,
+				series: []series{newSeries(f, feature.Count, 0)},
+			}
+		default:
+			s.Extremes |= 1 << f.Bit
+		}
+	}
+	return s
+}
+
+// Tag returns the number by which Rules.Tagged finds the shape.
+func (s *Shape) Tag() uint64 { return s.tag }
+
+// IsMember reports whether the shape is that of a distinct feature's members.
+func (s *Shape) IsMember() bool { return s.tag&(1<<memberBits-1) != 0 }
+
+// Until returns the time from which no read counts an event of the given time.
+func (s *Shape) Until(time int64) int64 { return time + s.longest }

@@ -1,0 +1,88 @@
+package runs
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+)
+
+// A cursor is a place in one table of one run. A block is entries and their checksum, and an entry is:
+//
+//	the key's high bits, less those of the entry before | its low bits (4) | value (length and bytes)
+type cursor struct {
+	run       *Run
+	table     *table
+	file      vfs.File
+	readAhead int64
+
+	window   []byte // the file's bytes from windowAt
+	windowAt int64
+	block    int    // the one in hand, plus 1
+	rest     []byte // of its entries
+	key      event.Hash
+	value    []byte
+}
+
+func (c *cursor) enter(block int) error {
+	from, to := c.table.offsets[block], c.table.offsets[block+1]
+	if from < c.windowAt || to > c.windowAt+int64(len(c.window)) {
+		size := int(max(to, min(from+c.readAhead, c.table.offsets[len(c.table.firsts)])) - from)
+		c.window, c.windowAt, c.block = slices.Grow(c.window[:0], size)[:size], from, 0
+		if err := c.run.read(c.file, c.window, from); err != nil {
+			c.window = c.window[:0]
+			return err
+		}
+	}
+	data := c.window[from-c.windowAt : to-c.windowAt]
+	entries := data[:len(data)-checksumSize]
+	if vfs.Checksum(0, entries) != binary.LittleEndian.Uint32(data[len(entries):]) {
+		return c.run.damaged("wrong checksum at offset %d", from)
+	}
+	c.block, c.rest, c.key = block+1, entries, event.Hash{Hi: c.table.firsts[block]}
+	c.step()
+	return nil
+}
+
+// step moves to the block's next entry, which must exist.
+func (c *cursor) step() {
+	gap, n := binary.Uvarint(c.rest)
+	c.key = event.Hash{Hi: c.key.Hi + gap, Lo: binary.LittleEndian.Uint32(c.rest[n:])}
+	size, m := binary.Uvarint(c.rest[n+4:])
+	c.rest = c.rest[n+4+m:]
+	c.value, c.rest = c.rest[:size], c.rest[size:]
+}
+
+// next moves to the table's next entry, and reports whether there is one.
+func (c *cursor) next() (bool, error) {
+	switch {
+	case len(c.rest) > 0:
+		c.step()
+		return true, nil
+	case c.block == len(c.table.firsts):
+		return false, nil
+	}
+	return true, c.enter(c.block)
+}
+
+// find returns a key's value, or nil. Keys that come in order share the reading of a block.
+func (c *cursor) find(key event.Hash) ([]byte, error) {
+	block := sort.Search(len(c.table.firsts), func(i int) bool { return c.table.firsts[i] > key.Hi })
+	if block == 0 {
+		return nil, nil
+	}
+	if block != c.block || key.Less(c.key) {
+		if err := c.enter(block - 1); err != nil {
+			return nil, err
+		}
+	}
+	for c.key.Less(key) && len(c.rest) > 0 {
+		c.step()
+	}
+	if c.key != key {
+		return nil, nil
+	}
+	return c.value, nil
+}

@@ -1,0 +1,69 @@
+package runs
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/machine/prefetch"
+)
+
+// bitsPerKey makes a filter wrong about one key in 4,000. A request asks a dozen filters, and waits for the disk if any errs.
+const bitsPerKey = 20
+
+// A filter is a Bloom filter in which a key sets one bit in each word of one cache line.
+// The lines are in the order of their keys, so sorted keys use it in sequence.
+type filter []byte
+
+const wordsPerLine = prefetch.LineSize / 8
+
+func linesFor(keys int64) int { return int(keys*bitsPerKey/(8*prefetch.LineSize)) + 1 }
+
+// newFilter has room for some keys, and can be halved a few times if there turn out to be fewer.
+func newFilter(mostKeys int64) filter {
+	const halvings = 6
+	lines := linesFor(mostKeys)
+	unit := 1 << min(halvings, bits.Len(uint(lines))/2)
+	return offheap.Zeroed[byte]((lines + unit - 1) / unit * unit * prefetch.LineSize)
+}
+
+func (f filter) offset(key event.Hash) uint64 {
+	line, _ := bits.Mul64(key.Hi, uint64(len(f))/prefetch.LineSize)
+	return line * prefetch.LineSize
+}
+
+// pattern gives six bits for each word, from those of the key that don't choose the line.
+func pattern(key event.Hash) uint64 { return (key.Hi<<32 | uint64(key.Lo)) * 0x9e3779b97f4a7c15 >> 16 }
+
+func (f filter) add(key event.Hash) {
+	line, p := f[f.offset(key):][:prefetch.LineSize], pattern(key)
+	for word := range wordsPerLine {
+		line[8*word+int(p>>3&7)] |= 1 << (p & 7)
+		p >>= 6
+	}
+}
+
+func (f filter) mayHave(key event.Hash) bool {
+	line, p := f[f.offset(key):][:prefetch.LineSize], pattern(key)
+	word := func(n uint) uint64 { return binary.LittleEndian.Uint64(line[8*n:]) >> (p >> (6 * n) & 63) }
+	return word(0)&word(1)&word(2)&word(3)&1 != 0 && word(4)&word(5)&word(6)&word(7)&1 != 0
+}
+
+func (f filter) prefetch(lines *prefetch.List, key event.Hash) {
+	lines.Read(prefetch.Address(&f[0]) + uintptr(f.offset(key)))
+}
+
+// fitted returns the filter with pairs of lines joined, for as long as that leaves room for its keys.
+func (f filter) fitted(keys int64) filter {
+	for len(f)%(2*prefetch.LineSize) == 0 && len(f)/2 >= linesFor(keys)*prefetch.LineSize {
+		half := filter(offheap.Make[byte](len(f) / 2))
+		for at := 0; at < len(half); at += 8 {
+			from := 2*at - at%prefetch.LineSize
+			binary.LittleEndian.PutUint64(half[at:], binary.LittleEndian.Uint64(f[from:])|binary.LittleEndian.Uint64(f[from+prefetch.LineSize:]))
+		}
+		offheap.Free(f)
+		f = half
+	}
+	return f
+}

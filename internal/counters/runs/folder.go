@@ -1,0 +1,132 @@
+package runs
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
+)
+
+// The manifest is its version, its owner, and each run's number and checksum.
+const (
+	manifestName    = "manifest"
+	manifestVersion = 1
+)
+
+// A Folder holds the runs of one replica. It is safe for concurrent use.
+type Folder struct {
+	FS vfs.FS
+	// Paced returns the file system for bulk work.
+	Paced func(host.Priority) vfs.FS
+	Dir   string
+	Host  host.Host
+	// Owner names the log that the runs were made from. Another's runs count as damaged.
+	Owner string
+
+	lastNumber atomic.Uint64
+	open       atomic.Int64
+}
+
+func (f *Folder) pathOf(number uint64) string {
+	return filepath.Join(f.Dir, fmt.Sprintf("%012d.run", number))
+}
+
+func (f *Folder) missing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", vfs.ErrDamaged, err)
+	}
+	return err
+}
+
+// Open returns the published runs, retained once, and removes every other file. It blocks.
+func (f *Folder) Open() (set Set, err error) {
+	defer func() {
+		if err != nil {
+			set.Release()
+			set = nil
+		}
+	}()
+	if err := f.FS.MkdirAll(f.Dir); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(f.Dir, manifestName)
+	kept := []string{path}
+	manifest, err := vfs.ReadChecked(f.FS, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	in := codec.NewReader(manifest)
+	if manifest != nil && (in.Uvarint() != manifestVersion || string(in.Bytes()) != f.Owner) {
+		return nil, vfs.Damaged(path, "it is of another version, or was made from another log")
+	}
+	for in.Len() > 0 {
+		r := &Run{folder: f, number: in.Uvarint(), checksum: in.Uint32()}
+		r.listed.Store(true)
+		f.lastNumber.Store(max(f.lastNumber.Load(), r.number))
+		if err := r.open(); err != nil {
+			return set, f.missing(err)
+		}
+		set, kept = append(set, r), append(kept, r.path())
+		if err := vfs.With(f.Paced(host.Stream), r.path(), r.load); err != nil {
+			return set, err
+		}
+	}
+	names, err := f.FS.List(f.Dir)
+	for _, name := range names {
+		if path := filepath.Join(f.Dir, name); !slices.Contains(kept, path) {
+			err = errors.Join(err, f.FS.RemoveAll(path))
+		}
+	}
+	// An earlier process may have ended before its manifest was durable, and files that the one before names are gone now.
+	return set, errors.Join(err, f.FS.SyncDir(f.Dir))
+}
+
+func (r *Run) open() (err error) {
+	if r.file, err = r.folder.FS.Open(r.path()); err == nil {
+		r.file.ExpectRandomReads()
+		r.users.Store(1)
+		r.folder.open.Add(1)
+	}
+	return err
+}
+
+// Publish makes next the runs that Open returns, in one step. The others go once nothing retains them. It blocks.
+func (f *Folder) Publish(former, next Set) error {
+	manifest := codec.AppendBytes([]byte{manifestVersion}, f.Owner)
+	for _, r := range next {
+		manifest = binary.LittleEndian.AppendUint32(binary.AppendUvarint(manifest, r.number), r.checksum)
+		r.listed.Store(true) // a failure may leave either manifest
+	}
+	files := f.Paced(host.Stream)
+	if err := files.SyncDir(f.Dir); err != nil {
+		return err
+	}
+	if err := vfs.WriteAtomic(files, filepath.Join(f.Dir, manifestName), manifest); err != nil {
+		return err
+	}
+	for _, r := range former {
+		r.listed.Store(slices.Contains(next, r))
+	}
+	return nil
+}
+
+func (f *Folder) retire(r *Run) {
+	f.Host.Go(host.Stream, func() {
+		r.freeFilters()
+		_ = r.file.Close() // it was only read
+		if !r.listed.Load() {
+			_ = f.Paced(host.Stream).Remove(r.path()) // or else the next Open does
+		}
+		f.open.Add(-1)
+	})
+}
+
+// Files counts the runs that are in use, or still to be removed.
+func (f *Folder) Files() int { return int(f.open.Load()) }

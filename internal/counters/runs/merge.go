@@ -1,0 +1,66 @@
+package runs
+
+import (
+	"math"
+	"slices"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/event"
+)
+
+const (
+	// mergedAtOnce trades the bytes that are written again against the filters that a look-up asks.
+	mergedAtOnce = 6
+	// A run spans at most this share of the log's retention, since it leaves the disk whole.
+	spansPerRetention = 8
+)
+
+// Mergeable returns some consecutive runs that are worth merging, or nil. None of them is larger than the rest together.
+// It leaves a boundary after each of the given log entries.
+func (s Set) Mergeable(retention int64, boundaries []uint64) Set {
+	for end := len(s); end >= mergedAtOnce; end-- {
+		some := s[end-mergedAtOnce : end]
+		first, last, total := some[0], some[len(some)-1], some.Sizes().Disk
+		balanced := !slices.ContainsFunc(some, func(r *Run) bool { return 2*r.size > total })
+		divided := slices.ContainsFunc(boundaries, func(index uint64) bool { return first.After < index && index < last.Through })
+		if balanced && !divided && last.Made-first.Made <= retention/spansPerRetention {
+			return some
+		}
+	}
+	return nil
+}
+
+// Merge writes the runs as one, without what has expired. It reads each once, in sequence, and blocks.
+func (s Set) Merge(scan *Scan) (*Run, error) {
+	info := Info{After: s[0].After, Through: s.Through(), Exact: s[len(s)-1].Exact, Made: s[0].Made, First: math.MaxInt64}
+	var counts [tableCount]int64
+	for _, r := range s {
+		info.First, info.Last, info.Displaced = min(info.First, r.First), max(info.Last, r.Last), append(info.Displaced, r.Displaced...)
+		for t := range r.tables {
+			if r.tables[t].until > scan.Horizon {
+				counts[t] += r.tables[t].count
+			}
+		}
+	}
+	w := s[0].folder.NewWriter(scan.Priority, info)
+	var indexes []uint64
+	var value []byte
+	w.Begin(IDs, counts[IDs])
+	err := s.each(scan, IDs, func(id event.Hash, at []*cursor) error {
+		indexes = indexes[:0]
+		for _, c := range at {
+			indexes = decodeIndexes(indexes, c.run.After, c.value)
+		}
+		value = AppendIndexes(value[:0], info.After, indexes)
+		w.Add(id, value, math.MaxInt64)
+		return w.err
+	})
+	for t := Members; t <= Keys && err == nil; t++ {
+		w.Begin(t, counts[t])
+		err = s.EachRecord(scan, t, func(key event.Hash, shape *record.Shape, sum []byte) error {
+			w.Add(key, sum, shape.Until(record.Newest(sum)))
+			return w.err
+		})
+	}
+	return w.Finish(err)
+}

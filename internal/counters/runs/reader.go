@@ -1,0 +1,83 @@
+package runs
+
+import (
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/event"
+)
+
+// A Reader looks keys up in a Set that its caller retains. It blocks, and what it returns is valid until its next call.
+type Reader struct {
+	set     Set
+	cursors [][tableCount]cursor
+	sum     adder
+}
+
+// NewReader returns a reader for one goroutine.
+func (s Set) NewReader(rules *record.Rules, horizon int64) *Reader {
+	return &Reader{set: s, cursors: make([][tableCount]cursor, len(s)), sum: adder{rules: rules, horizon: horizon}}
+}
+
+func (r *Reader) find(run int, t Table, key event.Hash) ([]byte, error) {
+	c, in := &r.cursors[run][t], r.set[run]
+	if !in.tables[t].filter.mayHave(key) {
+		return nil, nil
+	}
+	c.run, c.table, c.file = in, &in.tables[t], in.file
+	return c.find(key)
+}
+
+// Record returns the sum of a key's or a member's records, or nil.
+func (r *Reader) Record(t Table, key event.Hash) ([]byte, error) {
+	r.sum.reset()
+	for i, run := range r.set {
+		if run.tables[t].until <= r.sum.horizon {
+			continue
+		}
+		part, err := r.find(i, t, key)
+		if err != nil {
+			return nil, err
+		}
+		r.sum.add(part)
+	}
+	return r.sum.record, nil
+}
+
+// AppendIndexes appends the log entries that have an id's copies, in order.
+func (r *Reader) AppendIndexes(dst []uint64, id event.Hash) ([]uint64, error) {
+	for i, run := range r.set {
+		value, err := r.find(i, IDs, id)
+		if err != nil {
+			return nil, err
+		}
+		dst = decodeIndexes(dst, run.After, value)
+	}
+	return dst, nil
+}
+
+// An adder sums one key's records, oldest first. It leaves out those that have expired, or whose family is gone.
+type adder struct {
+	rules   *record.Rules
+	horizon int64
+	editor  record.Editor
+	room    [2][]byte
+
+	shape  *record.Shape
+	record []byte // nil while there is none
+}
+
+func (a *adder) reset() { a.record = nil }
+
+func (a *adder) add(part []byte) {
+	if part == nil {
+		return
+	}
+	shape := a.rules.ShapeOf(part)
+	switch {
+	case shape == nil || shape.Until(record.Newest(part)) <= a.horizon:
+	case a.record == nil:
+		a.shape, a.record = shape, part
+	default:
+		a.room[0], a.room[1] = a.room[1], a.editor.Merge(a.room[0][:0], a.record, part, shape, a.horizon)
+		a.record = a.room[1]
+	}
+}

@@ -1,0 +1,156 @@
+// Package runs keeps what ranges of a shard's log come to, in sorted files that never change.
+//
+// A run has three tables: the log entries that have each id, and what its range adds to each member's and each key's
+// record. The runs of a Set cover the log from its start without a gap, the recompute's exact ones first and then the
+// stream's provisional ones. docs/formats/runs.md has the layout.
+package runs
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/offheap"
+)
+
+// A Table is one of the sorted parts of a run.
+type Table int
+
+// The tables.
+const (
+	IDs Table = iota
+	Members
+	Keys
+	tableCount
+)
+
+// Info describes a run.
+type Info struct {
+	After, Through uint64 // the log entries that it covers
+	Exact          bool
+	// Made is the log's time when the oldest part of it was folded.
+	Made int64
+	// First and Last are the least and the greatest event time of its ids.
+	First, Last int64
+	// Displaced has the keys of a provisional run in which an extreme still counts a copy that has lost its place.
+	Displaced []event.Hash
+}
+
+// A Run is an open file. It is safe for concurrent use, and stays open while any Set retains it.
+type Run struct {
+	Info
+	tables [tableCount]table
+
+	folder   *Folder
+	number   uint64
+	checksum uint32 // of its footer, by which the manifest knows it
+	size     int64
+	file     vfs.File
+	users    atomic.Int32
+	listed   atomic.Bool // the manifest names it
+}
+
+type table struct {
+	count   int64
+	until   int64    // no read as of this time or later needs any of its records
+	firsts  []uint64 // the high bits of each block's first key
+	offsets []int64  // where each block starts, and then the filter
+	filter  filter
+}
+
+// A run's file ends with its footer's offset (8) and checksum (4), and this.
+const (
+	magic       = "VRN\x01"
+	trailerSize = 16
+)
+
+func (r *Run) appendFooter(dst []byte) []byte {
+	dst = codec.AppendBool(codec.AppendUvarints(dst, r.After, r.Through, uint64(r.Made), uint64(r.First), uint64(r.Last)), r.Exact)
+	dst = binary.AppendUvarint(dst, uint64(len(r.Displaced)))
+	for _, key := range r.Displaced {
+		dst = key.Append(dst)
+	}
+	for i := range r.tables {
+		t := &r.tables[i]
+		dst = codec.AppendUvarints(dst, uint64(t.count), uint64(t.until), uint64(len(t.filter)), uint64(vfs.Checksum(0, t.filter)))
+		dst = codec.AppendUvarints(dst, uint64(t.offsets[0]), uint64(len(t.firsts)))
+		for block, first := range t.firsts {
+			dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, first), uint64(t.offsets[block+1]-t.offsets[block]))
+		}
+	}
+	return dst
+}
+
+// load reads the footer and the filters.
+func (r *Run) load(f vfs.File) (err error) {
+	if r.size, err = f.Size(); err != nil {
+		return err
+	}
+	trailer := make([]byte, trailerSize)
+	if err := r.read(f, trailer, r.size-trailerSize); err != nil {
+		return err
+	}
+	start := int64(binary.LittleEndian.Uint64(trailer))
+	if string(trailer[12:]) != magic || binary.LittleEndian.Uint32(trailer[8:]) != r.checksum || start < 0 || start > r.size-trailerSize {
+		return r.damaged("it isn't the file that the manifest names")
+	}
+	footer := make([]byte, r.size-trailerSize-start)
+	if err := r.readChecked(f, footer, start, r.checksum); err != nil {
+		return err
+	}
+	in := codec.NewReader(footer)
+	r.Info = Info{After: in.Uvarint(), Through: in.Uvarint(), Made: int64(in.Uvarint()), First: int64(in.Uvarint()), Last: int64(in.Uvarint())}
+	r.Exact = in.Bool()
+	for range in.Count() {
+		r.Displaced = append(r.Displaced, event.ReadHash(in.Take(event.HashSize)))
+	}
+	for i := range r.tables {
+		t := &r.tables[i]
+		t.count, t.until, t.filter = int64(in.Uvarint()), int64(in.Uvarint()), offheap.Make[byte](int(in.Uvarint()))
+		checksum, at := uint32(in.Uvarint()), int64(in.Uvarint())
+		for range in.Count() {
+			t.firsts, t.offsets = append(t.firsts, in.Uint64()), append(t.offsets, at)
+			at += int64(in.Uvarint())
+		}
+		t.offsets = append(t.offsets, at)
+		if err := r.readChecked(f, t.filter, at, checksum); err != nil {
+			return err
+		}
+	}
+	return in.Err()
+}
+
+func (r *Run) readChecked(f vfs.File, dst []byte, offset int64, checksum uint32) error {
+	if err := r.read(f, dst, offset); err != nil {
+		return err
+	}
+	if vfs.Checksum(0, dst) != checksum {
+		return r.damaged("wrong checksum at offset %d", offset)
+	}
+	return nil
+}
+
+func (r *Run) read(f vfs.File, dst []byte, offset int64) error {
+	if offset < 0 || offset+int64(len(dst)) > r.size {
+		return r.damaged("it is too short")
+	}
+	if len(dst) == 0 {
+		return nil
+	}
+	_, err := f.ReadAt(dst, offset)
+	return err
+}
+
+func (r *Run) path() string { return r.folder.pathOf(r.number) }
+
+func (r *Run) damaged(format string, args ...any) error {
+	return vfs.Damaged(r.path(), format, args...)
+}
+
+func (r *Run) freeFilters() {
+	for i := range r.tables {
+		offheap.Free(r.tables[i].filter)
+	}
+}

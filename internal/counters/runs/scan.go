@@ -1,0 +1,88 @@
+package runs
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+)
+
+// A Scan is what a job needs to read whole runs.
+type Scan struct {
+	Priority host.Priority
+	Rules    *record.Rules
+	Horizon  int64
+	// Pace is called between steps. An error ends the scan.
+	Pace func() error
+}
+
+// keysPerStep take about 100 µs.
+const keysPerStep = 1024
+
+// each visits a table's keys in order, with the cursors that are at each, oldest run first.
+func (s Set) each(scan *Scan, t Table, visit func(key event.Hash, at []*cursor) error) error {
+	var open, at []*cursor
+	for _, r := range s {
+		file, err := r.folder.Paced(scan.Priority).Open(r.path())
+		if err != nil {
+			return r.folder.missing(err)
+		}
+		defer file.Close() // it is only read
+		c := &cursor{run: r, table: &r.tables[t], file: file, readAhead: stepSize}
+		open, at = append(open, c), append(at, c)
+	}
+	for keys := 1; ; keys++ {
+		for _, c := range at {
+			if more, err := c.next(); err != nil {
+				return err
+			} else if !more {
+				open = slices.DeleteFunc(open, func(other *cursor) bool { return other == c })
+			}
+		}
+		if len(open) == 0 {
+			return nil
+		}
+		at = appendLeast(at[:0], open)
+		err := visit(at[0].key, at)
+		if err == nil && keys%keysPerStep == 0 {
+			err = scan.Pace()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func appendLeast(dst, cursors []*cursor) []*cursor {
+	least := cursors[0].key.Hi
+	for _, c := range cursors[1:] {
+		least = min(least, c.key.Hi)
+	}
+	for _, c := range cursors {
+		switch {
+		case c.key.Hi != least:
+		case len(dst) == 0 || c.key == dst[0].key:
+			dst = append(dst, c)
+		case c.key.Lo < dst[0].key.Lo:
+			dst = append(dst[:0], c)
+		}
+	}
+	return dst
+}
+
+// EachRecord visits the sum of each key's or member's records, in the order of the keys. It blocks.
+func (s Set) EachRecord(scan *Scan, t Table, visit func(key event.Hash, shape *record.Shape, record []byte) error) error {
+	unexpired := slices.DeleteFunc(slices.Clone(s), func(r *Run) bool { return r.tables[t].until <= scan.Horizon })
+	sum := adder{rules: scan.Rules, horizon: scan.Horizon}
+	return unexpired.each(scan, t, func(key event.Hash, at []*cursor) error {
+		sum.reset()
+		for _, c := range at {
+			sum.add(c.value)
+		}
+		if sum.record == nil {
+			return nil
+		}
+		return visit(key, sum.shape, sum.record)
+	})
+}

@@ -1,0 +1,152 @@
+package runs
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	// blockSize is where a block is closed, and so about what a look-up reads.
+	blockSize = 4000
+	// stepSize is how much is written or scanned at once.
+	stepSize     = 256 << 10
+	checksumSize = 4
+)
+
+// A Writer makes a run, one table after another and each in the order of its keys. It blocks.
+// After an error it does nothing, and Finish reports that.
+type Writer struct {
+	*Info
+	run   *Run
+	fs    vfs.FS
+	file  vfs.File
+	table *table
+	err   error
+
+	block   []byte
+	lastKey uint64 // its high bits
+	buffer  []byte
+	written int64
+}
+
+// NewWriter starts a run. Its Info may be changed until Finish.
+func (f *Folder) NewWriter(p host.Priority, info Info) *Writer {
+	r := &Run{Info: info, folder: f, number: f.lastNumber.Add(1)}
+	w := &Writer{Info: &r.Info, run: r, fs: f.Paced(p), buffer: vfs.AlignedBuffer(stepSize)}
+	w.file, w.err = w.fs.Create(r.path())
+	return w
+}
+
+// Begin starts a table that will have at most so many keys. Each table must be begun once.
+func (w *Writer) Begin(t Table, mostKeys int64) {
+	w.endTable()
+	w.table = &w.run.tables[t]
+	w.table.filter = newFilter(mostKeys)
+}
+
+// Add appends a key's value, which no read as of until or later needs.
+func (w *Writer) Add(key event.Hash, value []byte, until int64) {
+	t := w.table
+	if len(w.block) >= blockSize && key.Hi != w.lastKey {
+		w.endBlock()
+	}
+	if len(w.block) == 0 {
+		t.firsts, t.offsets, w.lastKey = append(t.firsts, key.Hi), append(t.offsets, w.offset()), key.Hi
+	}
+	w.block = binary.LittleEndian.AppendUint32(binary.AppendUvarint(w.block, key.Hi-w.lastKey), key.Lo)
+	w.block, w.lastKey = codec.AppendBytes(w.block, value), key.Hi
+	t.filter.add(key)
+	t.count, t.until = t.count+1, max(t.until, until)
+}
+
+func (w *Writer) offset() int64 { return w.written + int64(len(w.buffer)) }
+
+func (w *Writer) endBlock() {
+	if len(w.block) > 0 {
+		w.write(binary.LittleEndian.AppendUint32(w.block, vfs.Checksum(0, w.block)))
+		w.block = w.block[:0]
+	}
+}
+
+func (w *Writer) endTable() {
+	if t := w.table; t != nil {
+		w.endBlock()
+		t.offsets, t.filter = append(t.offsets, w.offset()), t.filter.fitted(t.count)
+		w.write(t.filter)
+	}
+}
+
+func (w *Writer) write(data []byte) {
+	for len(data) > 0 {
+		n := min(len(data), stepSize-len(w.buffer))
+		if w.buffer, data = append(w.buffer, data[:n]...), data[n:]; len(w.buffer) == stepSize {
+			w.flush()
+		}
+	}
+}
+
+func (w *Writer) flush() {
+	if w.err == nil && len(w.buffer) > 0 {
+		_, w.err = w.file.WriteAt(w.buffer, w.written)
+	}
+	w.written, w.buffer = w.offset(), w.buffer[:0]
+}
+
+// Err returns the first error.
+func (w *Writer) Err() error { return w.err }
+
+// Finish makes the run durable, and returns it retained once. With an error of the caller's, it removes the file instead.
+func (w *Writer) Finish(cause error) (*Run, error) {
+	r := w.run
+	if w.err == nil && cause == nil {
+		w.endTable()
+		w.writeFooter()
+	}
+	err := errors.Join(cause, w.err)
+	if w.file != nil {
+		if err == nil {
+			err = w.file.Sync()
+		}
+		err = errors.Join(err, w.file.Close())
+	}
+	if err == nil {
+		r.size, err = w.written, r.open()
+	}
+	if err != nil {
+		r.freeFilters()
+		_ = w.fs.Remove(r.path()) // or else the next Open does
+		return nil, err
+	}
+	return r, nil
+}
+
+// writeFooter pads the file to whole blocks, which direct I/O needs.
+func (w *Writer) writeFooter() {
+	start, footer := w.offset(), w.run.appendFooter(nil)
+	footer = append(footer, make([]byte, -(start+int64(len(footer))+trailerSize)&(vfs.BlockSize-1))...)
+	w.run.checksum = vfs.Checksum(0, footer)
+	footer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(footer, uint64(start)), w.run.checksum)
+	w.write(append(footer, magic...))
+	w.flush()
+}
+
+// AppendIndexes appends an id's value: the log entries that have its copies, in order and each once.
+func AppendIndexes(dst []byte, after uint64, indexes []uint64) []byte {
+	for _, index := range indexes {
+		dst, after = binary.AppendUvarint(dst, index-after), index
+	}
+	return dst
+}
+
+func decodeIndexes(dst []uint64, after uint64, value []byte) []uint64 {
+	for in := codec.NewReader(value); in.Len() > 0; {
+		after += in.Uvarint()
+		dst = append(dst, after)
+	}
+	return dst
+}
