@@ -26,6 +26,7 @@ type Shape struct {
 	Distinct, Extremes uint8
 
 	tag     uint64
+	key     *Shape // a member's
 	series  []series
 	longest int64 // the greatest window plus bucket
 }
@@ -79,7 +80,7 @@ func newShape(family *feature.Family) *Shape {
 		case feature.Distinct:
 			s.Distinct |= 1 << f.Bit
 			s.Members[f.Bit] = &Shape{
-				Family: family, tag: s.tag | uint64(f.Bit+1), longest: f.Window + f.Bucket,
+				Family: family, tag: s.tag | uint64(f.Bit+1), key: s, longest: f.Window + f.Bucket,
 				series: []series{newSeries(f, feature.Count, 0)},
 			}
 		default:
@@ -93,7 +94,10 @@ func newShape(family *feature.Family) *Shape {
 func (s *Shape) Tag() uint64 { return s.tag }
 
 // IsMember reports whether the shape is that of a distinct feature's members.
-func (s *Shape) IsMember() bool { return s.tag&(1<<memberBits-1) != 0 }
+func (s *Shape) IsMember() bool { return s.key != nil }
+
+// Key returns the shape of a member's key.
+func (s *Shape) Key() *Shape { return s.key }
 
 // Until returns the time from which no read counts an event of the given time.
 func (s *Shape) Until(time int64) int64 { return time + s.longest }

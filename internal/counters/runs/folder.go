@@ -14,7 +14,7 @@ import (
 	"example.com/velocity/internal/host"
 )
 
-// The manifest is its version, its owner, and each run's number and checksum.
+// The manifest is its version, and each run's number and checksum.
 const (
 	manifestName    = "manifest"
 	manifestVersion = 1
@@ -27,8 +27,6 @@ type Folder struct {
 	Paced func(host.Priority) vfs.FS
 	Dir   string
 	Host  host.Host
-	// Owner names the log that the runs were made from. Another's runs count as damaged.
-	Owner string
 
 	lastNumber atomic.Uint64
 	open       atomic.Int64
@@ -63,8 +61,8 @@ func (f *Folder) Open() (set Set, err error) {
 		return nil, err
 	}
 	in := codec.NewReader(manifest)
-	if manifest != nil && (in.Uvarint() != manifestVersion || string(in.Bytes()) != f.Owner) {
-		return nil, vfs.Damaged(path, "it is of another version, or was made from another log")
+	if manifest != nil && in.Uvarint() != manifestVersion {
+		return nil, vfs.Damaged(path, "it is of another version") // so the runs are made again from the log
 	}
 	for in.Len() > 0 {
 		r := &Run{folder: f, number: in.Uvarint(), checksum: in.Uint32()}
@@ -99,7 +97,7 @@ func (r *Run) open() (err error) {
 
 // Publish makes next the runs that Open returns, in one step. The others go once nothing retains them. It blocks.
 func (f *Folder) Publish(former, next Set) error {
-	manifest := codec.AppendBytes([]byte{manifestVersion}, f.Owner)
+	manifest := []byte{manifestVersion}
 	for _, r := range next {
 		manifest = binary.LittleEndian.AppendUint32(binary.AppendUvarint(manifest, r.number), r.checksum)
 		r.listed.Store(true) // a failure may leave either manifest
