@@ -38,7 +38,7 @@ type Fold struct {
 	ids, members, keys sorter
 	rows               arena
 	first, last        int64 // event times
-	unpaced            int
+	added, paced       int64 // rows
 
 	undone    map[event.Hash]map[extreme]int // by key, the copies that have lost their place in an extreme
 	displaced []record.Change                // those of them that may be in Base
@@ -89,14 +89,17 @@ func (f *Fold) Add(index uint64, rows []byte) error {
 			f.changes = f.Rules.AppendChanges(f.changes[:0], &row)
 			f.addChanges(f.changes)
 		}
-		f.unpaced++
+		f.added++
 	}
-	if f.unpaced < rowsPerStep {
+	if f.added-f.paced < rowsPerStep {
 		return nil
 	}
-	f.unpaced = 0
+	f.paced = f.added
 	return f.Pace()
 }
+
+// Rows counts those that have been added.
+func (f *Fold) Rows() int64 { return f.added }
 
 func (f *Fold) addChanges(changes []record.Change) {
 	for i := range changes {

@@ -18,6 +18,9 @@ type Batch struct {
 	Rows  []byte
 	Index uint64 // of the log entry that has them, or zero while there is none
 
+	// Count is the number of rows, once they have been added.
+	Count int
+
 	position uint64 // counts the bytes of the batches before it, from 1
 	erasures *event.Erasures
 }
@@ -95,6 +98,7 @@ func (x *Index) judgeAll(dst []Verdict, q question) []Verdict {
 			q.ordinal++
 		}
 	}
+	q.batch.Count = q.ordinal
 	return dst
 }
 

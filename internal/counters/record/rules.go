@@ -96,10 +96,5 @@ func (r *Rules) Member(c *Change, bit uint8) event.Hash {
 
 // MemberKey goes by the member's mark, so that a tombstone finds it.
 func MemberKey(key event.Hash, bit uint8, mark event.Hash) event.Hash {
-	member := key.Combine(event.Hash{Hi: uint64(bit)}).Combine(mark)
-	member.Lo = member.Lo&^0xffff | uint32(Hint(mark))
-	return member
+	return key.Combine(event.Hash{Hi: uint64(bit)}).Combine(mark)
 }
-
-// Hint returns the bits that a member's key shares with its mark.
-func Hint(h event.Hash) uint16 { return uint16(h.Lo) }

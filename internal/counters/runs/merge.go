@@ -16,14 +16,12 @@ const (
 )
 
 // Mergeable returns some consecutive runs that are worth merging, or nil. None of them is larger than the rest together.
-// It leaves a boundary after each of the given log entries.
-func (s Set) Mergeable(retention int64, boundaries []uint64) Set {
+func (s Set) Mergeable(retention int64) Set {
 	for end := len(s); end >= mergedAtOnce; end-- {
 		some := s[end-mergedAtOnce : end]
 		first, last, total := some[0], some[len(some)-1], some.Sizes().Disk
 		balanced := !slices.ContainsFunc(some, func(r *Run) bool { return 2*r.size > total })
-		divided := slices.ContainsFunc(boundaries, func(index uint64) bool { return first.After < index && index < last.Through })
-		if balanced && !divided && last.Made-first.Made <= retention/spansPerRetention {
+		if balanced && last.Made-first.Made <= retention/spansPerRetention {
 			return some
 		}
 	}

@@ -1,0 +1,104 @@
+package counters
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+)
+
+// SetRules takes new definitions or erasures. doubted are the erasures that no Rebuild has covered, or nil.
+// With newErasures, the rows that the runs lack are counted anew, since the stream will see them without the identifiers.
+func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasures bool) {
+	s.change(func(next *inline.Setting) { next.Rules, next.Doubts = rules, inline.NewDoubts(doubted, rules.Defs) })
+	if !newErasures {
+		return
+	}
+	tail, erased := s.tail(), s.newErasedKeys()
+	s.streaming.holds++
+	s.jobs.start(host.Urgent, nil, func() (runs.Set, error) {
+		for _, piece := range tail {
+			erased.notice(piece.Rows)
+		}
+		return nil, nil
+	}, func(runs.Set) {
+		s.correct(erased.keys, func() { s.streaming.holds-- })
+	})
+}
+
+// A rebuild makes all the runs again, beside those that serve. It takes passes until it is level with the stream.
+type rebuild struct {
+	made     runs.Set
+	through  uint64
+	mustPass uint64 // the entry that was applied when it began
+	keys     correcting
+	replaced runs.Set
+	running  bool
+	holding  bool // the stream waits for its last pass
+	done     func()
+}
+
+// Rebuild makes every run again from the log, and corrects the resident records that the doubted erasures change.
+// It calls done at once after that, since those erasures need no longer be doubted. It doesn't if the store is closed first.
+func (s *Store) Rebuild(done func()) {
+	s.recomputing.rebuild = &rebuild{through: s.Log.First() - 1, mustPass: s.applied, done: done}
+	s.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
+		if err == nil {
+			snapshot.Release()
+		}
+	})
+}
+
+func (s *Store) rebuildIfDue() {
+	b := s.recomputing.rebuild
+	if b == nil || b.running || s.stream.Position() < b.mustPass || b.holding && (s.streaming.running || s.streaming.holds > 1) {
+		return
+	}
+	b.running = true
+	if b.holding && b.through >= s.stream.Position() {
+		s.finishRebuild(b)
+		return
+	}
+	var erased *erasedKeys
+	var notice func([]byte)
+	if s.setting.Doubts != nil {
+		erased = s.newErasedKeys()
+		notice = erased.notice
+	}
+	through := s.stream.Position()
+	s.recompute(b.made, b.through, through, notice, func(made runs.Set) {
+		if erased != nil {
+			b.keys.add(erased.keys)
+		}
+		// The stream waits once one pass has brought little, as its next run would rest on the old ones.
+		if !b.holding && made.Sizes().Disk <= s.budget().step {
+			b.holding, s.streaming.holds = true, s.streaming.holds+1
+		}
+		b.made, b.through, b.running = slices.Concat(b.made, made), through, false
+		s.schedule()
+	})
+}
+
+func (s *Store) finishRebuild(b *rebuild) {
+	made := b.made
+	b.made = nil
+	s.catalog.edit(edit{made: made, next: func(runs.Set) runs.Set { return append(runs.Set{}, made...) }, done: func() {
+		r := &s.recomputing
+		r.rebuild, r.oldest, r.oldestLeft = nil, 0, 0
+		s.streaming.holds--
+		s.correcting.add(b.keys.keys)
+		for _, run := range b.replaced {
+			s.correcting.noteKeys(run.Displaced)
+		}
+		s.correct(s.correcting.take(), func() {})
+		b.done()
+		s.recomputed()
+	}})
+	b.replaced = s.catalog.current
+}
+
+// Clean reports that no file of an earlier run is left.
+func (s *Store) Clean() bool { return s.Folder.Files() == len(s.catalog.current) }

@@ -1,0 +1,186 @@
+// Package inline is the request path's counting: the resident records, and the workers that own them.
+//
+// Each worker has a share of the keys, and all take the same commands in the same order. A key is resident and its record
+// complete, or it is absent and the runs are complete for it. Whatever must wait, for a record or for an id's older
+// copies, waits in a queue of its key's own, so the other keys go on.
+package inline
+
+import (
+	"sync/atomic"
+
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/host"
+)
+
+// An Epoch is a stretch of a replica's time. It counts round, in epochBits.
+type Epoch uint16
+
+const (
+	epochBits = 15
+	// MostOpenEpochs is how far Setting.Epoch may be ahead of Setting.Streamed.
+	MostOpenEpochs = 1 << (epochBits - 1)
+)
+
+// A Setting is what commands are carried out under. It never changes.
+type Setting struct {
+	Rules  *record.Rules
+	Doubts *Doubts // nil unless the counts may hold something that has been erased
+	// No read is as of an earlier time than Horizon.
+	Horizon int64
+	// Runs have only rows whose commands are complete, and all those of the epochs up to Streamed.
+	// The crew's owner retains them until a command with another Setting has been passed.
+	Runs            runs.Set
+	Epoch, Streamed Epoch
+	Memory          int64 // for all the workers' records
+}
+
+// A Reading says which values a command wants.
+type Reading uint8
+
+// The readings.
+const (
+	NoValues Reading = iota
+	KeyValues
+	ScoredValues // include each row's event exactly once
+)
+
+// A Command has the workers count some rows, read their keys, or both in one touch.
+type Command struct {
+	*Setting
+	Rows     []byte
+	Verdicts []ids.Verdict
+	Counts   bool
+	Reading  Reading
+	AsOf     int64
+	// Progress, if set, is called on the loop once the command is Passed, and again whenever Values has grown.
+	Progress func()
+
+	// Values is a sequence of wire.Figures, in no order.
+	Values []byte
+
+	each     func(*worker) // in place of rows
+	next     atomic.Pointer[Command]
+	sections [][]byte     // by worker
+	queued   atomic.Int32 // its touches that wait, or whose values the loop has yet to take
+	passed   bool
+}
+
+// Passed reports that every worker has done the command, but for any touches that wait in their keys' queues.
+func (c *Command) Passed() bool { return c.passed }
+
+// Complete reports that nothing of the command is left to do.
+func (c *Command) Complete() bool { return c.passed && c.queued.Load() == 0 }
+
+// A Crew is a replica's workers, as the loop sees them. Only the loop may call it.
+type Crew struct {
+	workers []*worker
+	collect host.Task
+
+	oldest, newest *Command // the last that has been passed, and the last issued
+	issued, passed uint64
+	unfinished     int // the bytes of the rows whose commands aren't complete
+}
+
+// NewCrew starts the workers. Every key is absent. failed is called on the loop if a record can't be read from the runs.
+func NewCrew(h host.Loop, first *Setting, failed func(error)) *Crew {
+	c := &Crew{oldest: new(Command)}
+	c.newest, c.collect = c.oldest, h.NewTask(host.OnLoop, c.takeResults)
+	for number := range h.Workers() {
+		w := &worker{host: h, number: number, workers: h.Workers(), last: c.oldest, done: c.collect, failed: failed}
+		w.init(first)
+		w.task = h.NewTask(number, w.work)
+		c.workers = append(c.workers, w)
+	}
+	return c
+}
+
+// Issue hands a command to the workers.
+func (c *Crew) Issue(cmd *Command) {
+	cmd.sections = make([][]byte, len(c.workers))
+	c.newest.next.Store(cmd)
+	c.newest, c.issued, c.unfinished = cmd, c.issued+1, c.unfinished+len(cmd.Rows)
+	c.Wake()
+}
+
+// Wake has the workers look again at the touches that wait for verdicts or corrections.
+func (c *Crew) Wake() {
+	for _, w := range c.workers {
+		w.task.Wake()
+	}
+}
+
+// Unfinished returns the bytes of the rows whose commands aren't complete.
+func (c *Crew) Unfinished() int { return c.unfinished }
+
+// Resident returns how many records are in RAM, and the bytes that they take.
+func (c *Crew) Resident() (records, bytes int64) {
+	for _, w := range c.workers {
+		records, bytes = records+w.shared.keys.Load(), bytes+w.shared.bytes.Load()
+	}
+	return records, bytes
+}
+
+// Loads counts the records that have been sought in the runs, and those that have been evicted.
+func (c *Crew) Loads() (loads, evictions int64) {
+	for _, w := range c.workers {
+		loads, evictions = loads+w.shared.loads.Load(), evictions+w.shared.evictions.Load()
+	}
+	return loads, evictions
+}
+
+func (c *Crew) takeResults() {
+	passed := c.issued
+	for _, w := range c.workers {
+		passed = min(passed, w.shared.passed.Load())
+	}
+	for c.passed < passed {
+		cmd := c.oldest.next.Load()
+		c.oldest.next.Store(nil) // or whoever keeps a command would keep all the later ones
+		c.oldest, c.passed = cmd, c.passed+1
+		for _, section := range cmd.sections {
+			if cmd.Values == nil {
+				cmd.Values = section
+			} else {
+				cmd.Values = append(cmd.Values, section...)
+			}
+		}
+		cmd.passed, cmd.sections = true, nil
+		c.report(cmd)
+	}
+	for _, w := range c.workers {
+		for late := w.shared.late.Swap(nil); late != nil; late = late.next {
+			late.command.Values = append(late.command.Values, late.values...)
+			late.command.queued.Add(-late.touches)
+			c.report(late.command)
+		}
+	}
+}
+
+func (c *Crew) report(cmd *Command) {
+	progress := cmd.Progress
+	if cmd.Complete() {
+		c.unfinished, cmd.Progress, cmd.Verdicts = c.unfinished-len(cmd.Rows), nil, nil
+	}
+	if cmd.passed && progress != nil {
+		progress()
+	}
+}
+
+// onEach has every worker call a function in its turn, and then the loop another.
+func (c *Crew) onEach(s *Setting, each func(*worker), then func()) {
+	cmd := &Command{Setting: s, each: each}
+	cmd.Progress = func() {
+		if cmd.Complete() && then != nil {
+			then()
+		}
+	}
+	c.Issue(cmd)
+}
+
+// Adopt moves the workers to a setting, and calls then once none uses an earlier one's runs.
+func (c *Crew) Adopt(s *Setting, then func()) { c.onEach(s, func(*worker) {}, then) }
+
+// Stop frees the records. No command may follow, and the touches that wait are never done.
+func (c *Crew) Stop(s *Setting, then func()) { c.onEach(s, (*worker).stop, then) }

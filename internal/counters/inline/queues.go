@@ -1,0 +1,114 @@
+package inline
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/event"
+)
+
+// queues hold the touches that wait, and all that came after them on the same key.
+type queues struct {
+	byKey map[event.Hash]*queue
+	// told has the keys whose first touch waits for word from the loop, which comes with no more than a wake-up.
+	told []event.Hash
+}
+
+type queue struct {
+	touches []touch
+	told    bool
+}
+
+// lateValues are those of touches that have waited. They make a list, newest first.
+type lateValues struct {
+	command *Command
+	touches int32
+	values  []byte
+	next    *lateValues
+}
+
+func (t *touch) awaitsWord() bool {
+	_, known := t.final()
+	return !known || t.correction != nil && t.correction.records.Load() == nil
+}
+
+// ready reports whether a touch can be done now, and otherwise starts loading what it lacks.
+func (w *worker) ready(t *touch) bool {
+	if t.verdict == nil && t.correction == nil && len(w.cold.runs)+len(w.cold.loading) == 0 {
+		return true
+	}
+	awaitsWord := t.awaitsWord()
+	return w.gather(t) && !awaitsWord
+}
+
+func (w *worker) enqueue(t *touch) {
+	q := w.queues.byKey[t.Key]
+	if q == nil {
+		q = new(queue)
+		w.queues.byKey[t.Key] = q
+	}
+	t.command.queued.Add(1)
+	t.members = slices.Clone(t.members)
+	if q.touches = append(q.touches, *t); len(q.touches) > 1 {
+		w.gather(t) // its members are loaded beside the others'
+	} else {
+		w.listen(t.Key, q)
+	}
+}
+
+// listen follows finding a queue's first touch not ready. Word may have come since, so it goes by what can be awaited.
+func (w *worker) listen(key event.Hash, q *queue) {
+	if t := &q.touches[0]; !q.told && (t.correction != nil || t.verdict != nil && t.verdict.Pending != nil) {
+		q.told, w.queues.told = true, append(w.queues.told, key)
+	}
+}
+
+func (w *worker) retryWaiting() {
+	if len(w.queues.told) == 0 {
+		return
+	}
+	told := w.queues.told
+	w.queues.told = nil
+	for _, key := range told {
+		switch q := w.queues.byKey[key]; {
+		case q == nil || !q.told:
+		case q.touches[0].awaitsWord():
+			w.queues.told = append(w.queues.told, key)
+		default:
+			q.told = false
+			w.drain(key)
+		}
+	}
+	w.startLoads()
+}
+
+// drain does a key's touches for as long as they are ready.
+func (w *worker) drain(key event.Hash) {
+	q := w.queues.byKey[key]
+	if q == nil {
+		return
+	}
+	var late *lateValues
+	for ; len(q.touches) > 0 && w.ready(&q.touches[0]); q.touches = q.touches[1:] {
+		t := &q.touches[0]
+		if late == nil || late.command != t.command {
+			w.handOver(late)
+			late = &lateValues{command: t.command}
+		}
+		late.touches, late.values = late.touches+1, w.do(late.values, t)
+	}
+	if w.handOver(late); len(q.touches) == 0 {
+		delete(w.queues.byKey, key)
+	} else {
+		w.listen(key, q)
+	}
+}
+
+func (w *worker) handOver(late *lateValues) {
+	if late == nil {
+		return
+	}
+	for late.next = w.shared.late.Load(); !w.shared.late.CompareAndSwap(late.next, late); {
+		late.next = w.shared.late.Load()
+	}
+	w.done.Wake()
+}

@@ -1,0 +1,91 @@
+package inline
+
+import (
+	"time"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/machine/prefetch"
+)
+
+const (
+	// lap is how long the sweep takes to come round, while there is no shortage of memory.
+	lap = 10 * time.Minute
+	// slotsPerRow lets eviction outrun any flood of new keys.
+	slotsPerRow = 128
+	slotsAtOnce = 32
+	// Keys that were seen only once go first, until they are this share of all.
+	leastOnceShare = 8
+)
+
+// A sweeper goes round a table a few slots at a time, and removes what has expired or must make room.
+type sweeper struct {
+	part, slot int
+	sweptAt    time.Duration
+	owed       float64 // slots
+}
+
+// streamed reports whether the runs have every row that touched a record.
+func (s *Setting) streamed(stamp uint16) bool {
+	return (uint16(s.Epoch)-stamp)%seenAgain >= uint16(s.Epoch-s.Streamed)
+}
+
+func (w *worker) overfull() bool {
+	return w.table.bytes() > min(w.Memory/int64(w.workers), mostHeapBytes)
+}
+
+// sweep follows a command with so many rows.
+func (w *worker) sweep(rows int, now time.Duration) {
+	s := &w.sweeper
+	s.owed = min(s.owed+float64(w.table.slotBytes/8)*float64(now-s.sweptAt)/float64(lap), 4*slotsAtOnce)
+	s.sweptAt = now
+	for most := slotsPerRow * rows; most > 0 && w.table.keys > 0 && (s.owed >= slotsAtOnce || w.overfull()); {
+		swept := w.sweepSome()
+		most, s.owed = most-swept, max(s.owed-float64(swept), 0)
+	}
+}
+
+func (w *worker) sweepSome() (slots int) {
+	s := &w.sweeper
+	for s.slot >= len(w.table.parts[s.part].slots) || w.table.parts[s.part].keys == 0 {
+		s.part, s.slot = (s.part+1)%len(w.table.parts), 0
+	}
+	p := &w.table.parts[s.part]
+	from, to := s.slot, min(s.slot+slotsAtOnce, len(p.slots))
+	var lines prefetch.List
+	for _, each := range p.slots[from:to] {
+		if each != 0 {
+			lines.Read(prefetch.Address(&w.table.heap.at(each.ref())[0]))
+		}
+	}
+	lines.Issue()
+	for s.slot < to {
+		if each := p.slots[s.slot]; each != 0 && w.canGo(w.table.heap.at(each.ref())) {
+			w.table.remove(spot{p, s.slot, w.table.heap.at(each.ref())}) // another key may take the slot
+		} else {
+			s.slot++
+		}
+	}
+	return to - from
+}
+
+func (w *worker) canGo(e entry) bool {
+	if !w.streamed(e.stamp()) {
+		return false
+	}
+	shape := w.Rules.ShapeOf(e.record())
+	switch {
+	case shape == nil || shape.Until(record.Newest(e.record())) <= w.Horizon:
+		return true
+	case !w.overfull():
+		return false
+	case e.stamp()&seenAgain != 0:
+		if w.table.once*leastOnceShare < w.table.keys {
+			e.setStamp(e.stamp() &^ seenAgain)
+			w.table.once++
+		}
+		return false
+	}
+	w.cold.evictedThrough, w.cold.runs = w.Runs.Through(), w.Runs
+	w.shared.evictions.Add(1)
+	return true
+}

@@ -1,0 +1,133 @@
+package inline
+
+import (
+	"math/bits"
+
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/request/wire"
+)
+
+// final returns the touch's verdict, which may be nil, unless that is still to come.
+func (t *touch) final() (_ *ids.Verdict, known bool) {
+	if t.verdict == nil || t.verdict.Pending == nil {
+		return t.verdict, true
+	}
+	v := t.verdict.Pending.Verdict()
+	return v, v != nil
+}
+
+// member returns the key of the touch's own member in one of its withMembers.
+func (t *touch) member(bit uint8) event.Hash {
+	return t.members[bits.OnesCount8(t.withMembers&(1<<bit-1))]
+}
+
+// do counts and reads a touch that is ready, and appends its values.
+func (w *worker) do(dst []byte, t *touch) []byte {
+	if t.correction != nil {
+		w.correct(t)
+		return dst
+	}
+	var current []byte
+	verdict, _ := t.final()
+	switch {
+	case !t.command.Counts || !t.stored:
+	case verdict == nil:
+		current = w.apply(&t.Change, t)
+	default:
+		for i := range verdict.Changes {
+			if c := &verdict.Changes[i]; c.Key == t.Key {
+				current = w.apply(c, nil)
+			}
+		}
+	}
+	if t.command.Counts {
+		w.hot.note(t.Shape, t.Key)
+	}
+	if t.command.Reading == NoValues || t.command.AsOf < w.Horizon {
+		return dst
+	}
+	if current == nil {
+		current = w.table.find(t.Key).entry.record()
+	}
+	return w.read(dst, t, verdict, current)
+}
+
+// apply makes a change, and returns the key's record if that changed. own is the touch whose change it is, if any.
+func (w *worker) apply(c *record.Change, own *touch) []byte {
+	if c.Features == 0 || c.Shape.Until(c.Time) <= w.Horizon {
+		return nil
+	}
+	var e record.Edit
+	e.Set(c)
+	for m := c.Features & c.Shape.Distinct; m != 0; m &= m - 1 {
+		bit := uint8(bits.TrailingZeros8(m))
+		shape := c.Shape.Members[bit]
+		if shape.Until(c.Time) <= w.Horizon {
+			continue
+		}
+		var member event.Hash
+		if own != nil {
+			member = own.member(bit)
+		} else {
+			member = w.Rules.Member(c, bit)
+		}
+		s := w.table.find(member)
+		from := shape.LastBucket(s.entry.record(), w.Horizon)
+		e.Move(bit, record.Move{From: from, To: shape.LastBucket(w.edit(s, member, shape, &e), w.Horizon)})
+	}
+	return w.edit(w.table.find(c.Key), c.Key, c.Shape, &e)
+}
+
+// edit returns the new record, which is valid until the next call.
+func (w *worker) edit(s spot, key event.Hash, shape *record.Shape, e *record.Edit) []byte {
+	w.edited = w.editor.Apply(w.edited[:0], s.entry.record(), shape, e, w.Horizon)
+	stamp := w.stamp()
+	if s.entry != nil && record.Newest(s.entry.record()) != 0 {
+		stamp |= seenAgain
+	}
+	w.table.put(s, key, w.edited, stamp)
+	return w.edited
+}
+
+func (w *worker) stamp() uint16 { return uint16(w.Epoch) % seenAgain }
+
+func (w *worker) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte) []byte {
+	asOf, family := t.command.AsOf, t.Shape.Family
+	figures := wire.Figures{Row: t.row, Slot: family.Slot, Duplicate: verdict != nil && verdict.Duplicate>>family.Slot&1 != 0}
+	var unseen record.Edit
+	if t.command.Reading == ScoredValues {
+		w.findUnseen(&unseen, t, verdict)
+	}
+	var values record.Values
+	w.editor.Read(&values, current, t.Shape, asOf, &unseen)
+	figures.Empty, figures.Overflow = values.Empty, values.Overflow
+	if t.command.Doubts != nil {
+		figures.Doubtful = w.doubtful(t, &values)
+	}
+	return figures.Append(dst, values.Numbers[:len(family.Features)])
+}
+
+// findUnseen works out where the scored event must be added to the record's figures, so that each has it once.
+func (w *worker) findUnseen(unseen *record.Edit, t *touch, verdict *ids.Verdict) {
+	features := t.Features
+	switch {
+	case !t.stored:
+	case verdict != nil && verdict.Unseen != nil:
+		features &= verdict.Unseen[t.Shape.Family.Slot]
+	default:
+		features &= t.Shape.Before(t.Time, t.command.AsOf)
+	}
+	if features == 0 {
+		return
+	}
+	unseen.Set(&t.Change)
+	unseen.Features = features &^ t.Shape.Distinct
+	for m := features & t.Shape.Distinct; m != 0; m &= m - 1 {
+		bit := uint8(bits.TrailingZeros8(m))
+		if t.Shape.Members[bit].LastBucket(w.table.find(t.member(bit)).entry.record(), t.command.AsOf) == 0 {
+			unseen.Moved |= 1 << bit
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package counters
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/host"
+)
+
+// ErrClosed ends the work of a store that has been closed.
+var ErrClosed = errors.New("the replica's counters were closed")
+
+// jobs are a store's work off the loop.
+type jobs struct {
+	host    host.Loop
+	failed  func(error)
+	running int
+	closed  atomic.Bool
+}
+
+// start runs work with some runs retained. Unless that fails or the store is closed, done then takes over the runs that it made.
+func (j *jobs) start(p host.Priority, using runs.Set, work func() (runs.Set, error), done func(made runs.Set)) {
+	j.running++
+	using.Retain()
+	j.host.Go(p, func() {
+		made, err := work()
+		j.host.After(0, func() {
+			if err != nil {
+				j.fail(err)
+			} else if j.closed.Load() {
+				made.Release()
+			} else {
+				done(made)
+			}
+			using.Release()
+			j.running--
+		})
+	})
+}
+
+func (j *jobs) fail(err error) {
+	if !j.closed.Load() {
+		j.failed(err)
+	}
+}
+
+func (j *jobs) pace(p host.Priority) func() error {
+	return func() error {
+		if j.host.Pace(p); j.closed.Load() {
+			return ErrClosed
+		}
+		return nil
+	}
+}
+
+func (s *Store) scan(p host.Priority) runs.Scan {
+	return runs.Scan{Priority: p, Rules: s.setting.Rules, Horizon: s.durableTime - auditSlack, Pace: s.jobs.pace(p)}
+}
+
+func (s *Store) foldJob(p host.Priority, base runs.Set) fold.Job {
+	return fold.Job{Scan: s.scan(p), Base: base, Log: s.Log}
+}
+
+func setOf(r *runs.Run, err error) (runs.Set, error) {
+	if err != nil {
+		return nil, err
+	}
+	return runs.Set{r}, nil
+}

@@ -1,0 +1,138 @@
+package counters
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	// recentFor is how long rows stay in RAM if there is room, so that a retry seldom waits for the disk.
+	recentFor = 15 * time.Second
+	// mostLookups is how many jobs seek older copies at once. Ids that come meanwhile share the next.
+	mostLookups = 8
+)
+
+// recent is the batches that are in RAM, and the request path's id index over them.
+type recent struct {
+	index          *ids.Index
+	batches        []*Batch // in the order in which they were counted
+	droppedThrough uint64   // no row of a later entry has been dropped
+	epochs         []*epoch // those with a batch that the runs lack
+	counting       []counting
+
+	wanted  []*ids.Lookup
+	lookups int
+}
+
+type epoch struct {
+	number    inline.Epoch
+	unlogged  int
+	lastIndex uint64
+}
+
+type counting struct {
+	batch   *Batch
+	command *inline.Command
+}
+
+func (r *recent) add(b *Batch, s *inline.Setting, asOf int64) []ids.Verdict {
+	if len(r.epochs) == 0 || r.epochs[len(r.epochs)-1].number != s.Epoch {
+		r.epochs = append(r.epochs, &epoch{number: s.Epoch})
+	}
+	b.epoch, r.batches = r.epochs[len(r.epochs)-1], append(r.batches, b)
+	b.epoch.unlogged++
+	return r.index.Add(nil, &b.Batch, s.Rules, asOf)
+}
+
+func (r *recent) logged(b *Batch, index uint64) {
+	b.Index, b.epoch.unlogged, b.epoch.lastIndex = index, b.epoch.unlogged-1, index
+}
+
+// streamed returns the last epoch all of whose batches are in the runs.
+func (r *recent) streamed(position uint64, current inline.Epoch) inline.Epoch {
+	for len(r.epochs) > 0 && r.epochs[0].unlogged == 0 && r.epochs[0].lastIndex <= position {
+		r.epochs = r.epochs[1:]
+	}
+	if len(r.epochs) > 0 {
+		current = r.epochs[0].number
+	}
+	return current - 1
+}
+
+func (r *recent) noteCounting(b *Batch, cmd *inline.Command) {
+	if len(r.counting) == cap(r.counting) {
+		r.countedThrough()
+		r.counting = slices.Grow(r.counting, len(r.counting))
+	}
+	r.counting = append(r.counting, counting{b, cmd})
+}
+
+// countedThrough returns an entry up to which the workers have counted every row. The stream must not pass it.
+func (r *recent) countedThrough() uint64 {
+	r.counting = slices.DeleteFunc(r.counting, func(c counting) bool { return c.command.Complete() })
+	through := uint64(math.MaxUint64)
+	for _, c := range r.counting {
+		through = min(through, c.batch.Index-1) // which is the greatest number if it isn't logged
+	}
+	return through
+}
+
+// unlogged returns the batches that the log lacks.
+func (r *recent) unlogged() (batches []*Batch) {
+	for _, b := range r.batches {
+		if b.Index == 0 {
+			batches = append(batches, b)
+		}
+	}
+	return batches
+}
+
+// drop forgets the oldest batches, as far as the runs have them.
+func (r *recent) drop(position uint64, mostBytes int64, now time.Duration, current runs.Set) {
+	before := r.droppedThrough
+	for len(r.batches) > 0 {
+		b := r.batches[0]
+		if b.Index == 0 || b.Index > position || now-b.heldAt < recentFor && r.index.Bytes() < mostBytes/2 {
+			break
+		}
+		r.index.Drop()
+		r.batches[0], r.batches, r.droppedThrough = nil, r.batches[1:], max(r.droppedThrough, b.Index)
+	}
+	if r.droppedThrough != before {
+		r.follow(current)
+	}
+}
+
+func (r *recent) follow(current runs.Set) {
+	r.index.Older = runs.IDFilter(current.Covering(r.droppedThrough))
+}
+
+// lookUpIDs fetches the older copies that verdicts wait for.
+func (s *Store) lookUpIDs() {
+	r := &s.recent
+	if len(r.wanted) == 0 || r.lookups == mostLookups {
+		return
+	}
+	lookups, set, scan := r.wanted, s.catalog.current, s.scan(host.Urgent)
+	r.wanted, r.lookups = nil, r.lookups+1
+	var copies map[event.Hash][]ids.Copy
+	s.jobs.start(host.Urgent, set, func() (_ runs.Set, err error) {
+		copies, err = set.NewReader(scan.Rules, scan.Horizon).Copies(s.Log, fold.IDsOf(lookups))
+		return nil, err
+	}, func(runs.Set) {
+		for _, l := range lookups {
+			r.index.Resolve(l, copies[l.ID], s.correcting.noteVerdict)
+		}
+		r.lookups--
+		s.crew.Wake()
+		s.lookUpIDs()
+	})
+}

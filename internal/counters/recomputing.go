@@ -1,0 +1,132 @@
+package counters
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/counters/recompute"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/host"
+)
+
+// mostProvisional runs start a recompute before its time, as an import does.
+const mostProvisional = 4
+
+// recomputing is when the recompute runs, and who waits for it.
+type recomputing struct {
+	position uint64 // the last entry that the exact runs have
+	running  bool
+	waiters  []waiter // in the order of their entries
+	rebuild  *rebuild
+	// The oldest rows of the provisional runs came at these times: those of all, and those that no running job covers.
+	oldest, oldestLeft time.Duration
+
+	count, rows int64
+	endedAt     int64
+	took        time.Duration
+}
+
+type waiter struct {
+	index uint64
+	done  func(*Snapshot, error)
+}
+
+func (r *recomputing) firstWantedAfter(position uint64) uint64 {
+	for _, w := range r.waiters {
+		if w.index > position {
+			return w.index
+		}
+	}
+	return 0
+}
+
+func (r *recomputing) noteStreamed(oldest time.Duration) {
+	if r.oldest == 0 {
+		r.oldest = oldest
+	}
+	if r.oldestLeft == 0 {
+		r.oldestLeft = oldest
+	}
+}
+
+func (r *recomputing) abandon() {
+	waiters := r.waiters
+	r.waiters = nil
+	for _, w := range waiters {
+		w.done(nil, ErrClosed)
+	}
+	if r.rebuild != nil {
+		r.rebuild.made.Release()
+		r.rebuild = nil
+	}
+}
+
+// Recompute calls done once the exact runs reach the entry that is applied now, and corrections for them are on their way.
+// The snapshot ends at just that entry, unless an erasure has come between. done must release it.
+func (s *Store) Recompute(done func(*Snapshot, error)) {
+	s.recomputing.waiters = append(s.recomputing.waiters, waiter{s.applied, done})
+	s.answerWaiters()
+	s.schedule()
+}
+
+// Recomputed returns the last entry that the exact runs have.
+func (s *Store) Recomputed() uint64 { return s.recomputing.position }
+
+func (s *Store) answerWaiters() {
+	for r := &s.recomputing; len(r.waiters) > 0 && r.waiters[0].index <= r.position; {
+		done := r.waiters[0].done
+		r.waiters = r.waiters[1:]
+		done(s.Snapshot(), nil)
+	}
+}
+
+// recomputeIfDue waits for erasures to be swept: exact runs would leave out the members by which a read notices them.
+func (s *Store) recomputeIfDue() {
+	r, replaced := &s.recomputing, s.catalog.current.Provisional()
+	if r.running || r.rebuild != nil || len(replaced) == 0 || s.setting.Doubts != nil {
+		return
+	}
+	wanted := r.firstWantedAfter(r.position)
+	if wanted != 0 && wanted <= replaced.Through() {
+		replaced = replaced.Covering(wanted)
+	} else if s.Host.Now()-r.oldest < s.RecomputeEvery && len(replaced) < mostProvisional {
+		return
+	}
+	if replaced.Through() == s.stream.Position() {
+		r.oldestLeft = 0
+	}
+	r.running = true
+	s.recompute(s.catalog.current.Exact(), replaced[0].After, replaced.Through(), nil, func(made runs.Set) {
+		s.catalog.replace(replaced, made, func() {
+			r.running, r.oldest = false, r.oldestLeft
+			for _, run := range replaced {
+				s.correcting.noteKeys(run.Displaced)
+			}
+			s.recomputed()
+		})
+	})
+}
+
+func (s *Store) recompute(base runs.Set, after, through uint64, notice func([]byte), done func(made runs.Set)) {
+	r, began := &s.recomputing, s.Host.Now()
+	job := recompute.Job{
+		Job: s.foldJob(host.Batch, slices.Clip(base)), Folder: s.Folder, After: after, Through: through, LogTime: s.durableTime,
+		StepBytes: s.budget().step, Notice: notice,
+	}
+	var result recompute.Result
+	s.jobs.start(host.Batch, base, func() (_ runs.Set, err error) {
+		result, err = job.Run()
+		return result.Runs, err
+	}, func(made runs.Set) {
+		r.count, r.rows, r.endedAt, r.took = r.count+1, r.rows+result.Rows, s.Host.Wall(), s.Host.Now()-began
+		done(made)
+	})
+}
+
+// recomputed follows the publishing of exact runs.
+func (s *Store) recomputed() {
+	s.recomputing.position = max(s.recomputing.position, s.catalog.current.Exact().Through())
+	s.correct(s.correcting.take(), func() {})
+	s.answerWaiters()
+	s.schedule()
+}

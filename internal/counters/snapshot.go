@@ -1,0 +1,99 @@
+package counters
+
+import (
+	"time"
+
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
+)
+
+// A Snapshot is the runs as they were at one moment, for a job that reads them. Its Pace fails once the store is closed.
+type Snapshot struct {
+	runs.Scan
+	Runs runs.Set
+	// Position is the last log entry that the exact ones have.
+	Position uint64
+	Log      runs.Log
+	// Memory is about how much the job may use.
+	Memory int64
+
+	store    *Store
+	streamed inline.Epoch
+}
+
+// Snapshot retains the runs until Release.
+func (s *Store) Snapshot() *Snapshot {
+	s.nextEpoch()
+	return &Snapshot{
+		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), Position: s.recomputing.position, Log: s.Log,
+		Memory: s.Memory() / 8, store: s, streamed: s.setting.Streamed,
+	}
+}
+
+// Release may be called from any thread.
+func (v *Snapshot) Release() { v.Runs.Release() }
+
+// Resident may be called from any thread. It calls done on the loop with the resident record of each key, which must equal
+// the sum of all the Runs in every bucket from horizon on. A record is nil if it is absent or has been touched since.
+// Its extremes may differ until a recompute has ended with no provisional run left.
+func (v *Snapshot) Resident(keys []event.Hash, done func(records [][]byte, horizon int64, err error)) {
+	s := v.store
+	s.Host.After(0, func() {
+		if s.jobs.closed.Load() {
+			done(nil, 0, ErrClosed)
+			return
+		}
+		horizon := s.setting.Horizon
+		s.crew.Inspect(s.setting, keys, v.streamed, func(records [][]byte) { done(records, horizon, nil) })
+	})
+}
+
+// A HotKey is a key that has had many copies lately.
+type HotKey = inline.HotKey
+
+// HotKeys calls done with the n busiest keys, busiest first.
+func (s *Store) HotKeys(n int, done func([]HotKey)) { s.crew.HotKeys(s.setting, n, done) }
+
+// Stats describes a store. Batch ≤ Stream ≤ Applied are the log positions that divide the paths.
+type Stats struct {
+	Applied      uint64 `json:"applied"`
+	Stream       uint64 `json:"stream"`
+	Batch        uint64 `json:"batch"`
+	StreamBehind int64  `json:"stream_behind"` // logged rows that no run has
+
+	StreamLag    time.Duration `json:"stream_lag_ns"`    // the age of the oldest such row; 0 if there is none
+	RecomputeLag time.Duration `json:"recompute_lag_ns"` // the age of the oldest logged row that no exact run has
+
+	Recomputes        int64         `json:"recomputes"`        // since the store was opened
+	RecomputedCopies  int64         `json:"recomputed_copies"` // likewise, in rows
+	LastRecompute     int64         `json:"last_recompute_ms"` // when it ended, in Unix milliseconds; 0 if none has
+	LastRecomputeTook time.Duration `json:"last_recompute_ns"`
+
+	LiveKeys    int64 `json:"live_keys"` // resident records, of keys and of members
+	ColdKeys    int64 `json:"cold_keys"` // records in runs; one that is in several counts in each
+	Loads       int64 `json:"loads"`     // records that were sought in the runs
+	Evictions   int64 `json:"evictions"`
+	MemoryBytes int64 `json:"memory_bytes"`
+	DiskBytes   int64 `json:"disk_bytes"`
+	Segments    int   `json:"segments"` // runs
+}
+
+// Stats returns the store's figures.
+func (s *Store) Stats() Stats {
+	r, now, sizes := &s.recomputing, s.Host.Now(), s.catalog.current.Sizes()
+	lag := s.stream.Lag(now)
+	stats := Stats{
+		Applied: s.applied, Stream: s.stream.Position(), Batch: r.position, StreamBehind: lag.Rows, StreamLag: lag.Age, RecomputeLag: lag.Age,
+		Recomputes: r.count, RecomputedCopies: r.rows, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
+		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Segments: len(s.catalog.current),
+	}
+	if r.oldest != 0 {
+		stats.RecomputeLag = now - r.oldest
+	}
+	stats.LiveKeys, stats.MemoryBytes = s.crew.Resident()
+	stats.MemoryBytes += sizes.Memory + s.recent.index.Bytes()
+	stats.Loads, stats.Evictions = s.crew.Loads()
+	return stats
+}

@@ -1,0 +1,264 @@
+// Package counters is one replica's counts, kept by three paths that divide the shard's log by position:
+//
+//	log:  1 ............. b ............... s ............. applied     held
+//	      └─ exact runs ──┘└─ provisional ──┘└─ only in resident records ───┘
+//	         recompute/       stream/           inline/
+//
+// A resident record is the runs as they were when it was loaded, plus all that the request path has counted since.
+// The figures of any other key come from the runs alone. docs/counters.md explains more.
+//
+// A Store belongs to the loop, and ties those parts together.
+package counters
+
+import (
+	"time"
+
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/counters/stream"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	// Resident records serve reads from readSlack before the log's time, and runs serve audits from auditSlack before it.
+	readSlack  = 10 * feature.Second
+	auditSlack = 90 * feature.Second
+
+	epochLength = 100 * time.Millisecond
+	// mostUnfinished bytes of rows may be with the workers, and mostBulk of those that no request brought be ahead of one.
+	mostUnfinished = 16 << 20
+	mostBulk       = 128 << 10
+)
+
+// Config is what a Store needs from its replica.
+type Config struct {
+	Host   host.Loop
+	Folder *runs.Folder
+	Log    runs.Log
+	// Memory returns the store's share of its node's.
+	Memory func() int64
+	// RecomputeEvery is about how long a logged row waits for the recompute. It waits a third of that for the stream.
+	RecomputeEvery time.Duration
+	// Progress is called when TakesBulk may have turned true.
+	Progress func()
+	// Failed reports damage or a disk error, after which the store must be closed.
+	Failed func(error)
+}
+
+// A Store is not safe for concurrent use.
+type Store struct {
+	Config
+	setting *inline.Setting
+	epochAt time.Duration
+	crew    *inline.Crew
+	recent  recent
+	stream  *stream.Stream
+	jobs    jobs
+	catalog catalog
+
+	streaming   streaming
+	recomputing recomputing
+	correcting  correcting
+
+	applied     uint64
+	durable     uint64 // the last entry that a restart would find applied
+	durableTime int64
+	bulk        int
+}
+
+// A Start is where a Store begins.
+type Start struct {
+	Runs     runs.Set // from Folder.Open; the store takes them over
+	Position uint64   // the entry after which the log must be applied: their last, if there are any
+	LogTime  int64
+	Rules    *record.Rules
+	Doubted  *event.Erasures // as for SetRules
+}
+
+// New starts a store in which no key is resident.
+func New(cfg Config, start Start) *Store {
+	s := &Store{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
+	s.jobs.host, s.jobs.failed = cfg.Host, cfg.Failed
+	s.catalog = catalog{folder: cfg.Folder, jobs: &s.jobs, current: start.Runs, changed: s.runsChanged}
+	s.setting = &inline.Setting{
+		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, start.Rules.Defs), Horizon: start.LogTime - readSlack,
+		Runs: start.Runs, Epoch: 1, Memory: s.budget().resident,
+	}
+	s.recent = recent{index: ids.New(runs.IDFilter(start.Runs)), droppedThrough: start.Position}
+	s.crew = inline.NewCrew(cfg.Host, s.setting, s.jobs.fail)
+	s.recomputing.position, s.streaming.logTime = start.Position, start.LogTime
+	if provisional := start.Runs.Provisional(); len(provisional) > 0 {
+		s.recomputing.position = provisional[0].After
+		s.recomputing.noteStreamed(cfg.Host.Now())
+	}
+	return s
+}
+
+// change replaces the setting by an edited copy.
+func (s *Store) change(edit func(*inline.Setting)) {
+	next := *s.setting
+	edit(&next)
+	s.setting = &next
+}
+
+// A Batch is rows that the store has counted, or has only read.
+type Batch struct {
+	ids.Batch
+	heldAt time.Duration
+	epoch  *epoch
+}
+
+// A Query says which values are wanted of some rows.
+type Query struct {
+	Reading inline.Reading
+	AsOf    int64
+	// Progress is that of the inline.Command.
+	Progress func()
+}
+
+// Count counts well-formed rows, which must never change, and reads their keys in the same touch. Logged must follow in time.
+func (s *Store) Count(b *Batch, q Query) *inline.Command {
+	b.heldAt = s.Host.Now()
+	cmd := s.command(b, q)
+	cmd.Counts, cmd.Verdicts = true, s.recent.add(b, s.setting, q.AsOf)
+	for i := range cmd.Verdicts {
+		s.correcting.noteVerdict(&cmd.Verdicts[i])
+	}
+	s.recent.noteCounting(b, cmd)
+	s.issue(cmd)
+	return cmd
+}
+
+// CountBulk is Count and Logged for rows that only the log has brought.
+func (s *Store) CountBulk(index uint64, rows []byte) {
+	b, passed := &Batch{Batch: ids.Batch{Rows: rows}}, false
+	s.bulk += len(rows)
+	s.Count(b, Query{Progress: func() {
+		if !passed {
+			s.bulk, passed = s.bulk-len(rows), true
+		}
+		s.progress()
+	}})
+	s.Logged(b, index)
+}
+
+// Read reads the keys of rows, whether they have been counted or not.
+func (s *Store) Read(b *Batch, q Query) *inline.Command {
+	cmd := s.command(b, q)
+	if q.Reading == inline.ScoredValues {
+		cmd.Verdicts = s.recent.index.Check(nil, &b.Batch, s.setting.Rules, q.AsOf)
+	}
+	s.issue(cmd)
+	return cmd
+}
+
+func (s *Store) command(b *Batch, q Query) *inline.Command {
+	return &inline.Command{Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Progress: q.Progress}
+}
+
+func (s *Store) issue(cmd *inline.Command) {
+	s.crew.Issue(cmd)
+	s.recent.wanted = append(s.recent.wanted, s.recent.index.Wanted()...)
+	s.lookUpIDs()
+}
+
+func (s *Store) progress() {
+	if !s.jobs.closed.Load() {
+		s.Progress()
+	}
+}
+
+// Logged says which entry has a batch that was counted. Entries come in order.
+func (s *Store) Logged(b *Batch, index uint64) {
+	s.recent.logged(b, index)
+	s.stream.Add(index, b.Rows, b.Count, b.heldAt)
+}
+
+// Applied says that all the rows of the entries up to an index are Logged, and gives the log's time there.
+func (s *Store) Applied(index uint64, logTime int64) {
+	s.applied = max(s.applied, index)
+	if logTime-readSlack >= s.setting.Horizon+feature.Second {
+		s.change(func(next *inline.Setting) { next.Horizon = logTime - readSlack })
+	}
+}
+
+// Durable says that the log on disk is committed up to an index.
+func (s *Store) Durable(index uint64, logTime int64) {
+	s.durable, s.durableTime = max(s.durable, index), max(s.durableTime, logTime)
+	s.schedule()
+}
+
+// Horizon returns the earliest time as of which keys can be read.
+func (s *Store) Horizon() int64 { return s.setting.Horizon }
+
+// Full reports that the store is too far behind to take more requests.
+func (s *Store) Full() bool { return s.crew.Unfinished() > mostUnfinished || s.streamIsFull() }
+
+// TakesBulk reports whether CountBulk may be called.
+func (s *Store) TakesBulk() bool {
+	return s.bulk < mostBulk && s.crew.Unfinished() < mostUnfinished/2 && !s.streamIsFull()
+}
+
+// Tick does whatever is due. It should be called about every tenth of a second.
+func (s *Store) Tick() {
+	now := s.Host.Now()
+	if now-s.epochAt >= epochLength {
+		s.epochAt = now
+		s.nextEpoch()
+	}
+	s.recent.drop(s.stream.Position(), s.budget().recent, now, s.catalog.current)
+	s.schedule()
+	s.progress()
+}
+
+func (s *Store) nextEpoch() {
+	s.change(func(next *inline.Setting) {
+		if next.Epoch-next.Streamed < inline.MostOpenEpochs {
+			next.Epoch++
+		}
+		next.Streamed, next.Memory = s.recent.streamed(s.stream.Position(), next.Epoch), s.budget().resident
+	})
+}
+
+func (s *Store) schedule() {
+	if !s.jobs.closed.Load() {
+		s.streamIfDue()
+		s.recomputeIfDue()
+		s.rebuildIfDue()
+		s.tidyIfDue()
+	}
+}
+
+// runsChanged takes the request path to the runs that have just been published.
+func (s *Store) runsChanged(former runs.Set) {
+	current := s.catalog.current
+	if current.Through() > s.stream.Position() {
+		s.stream.Advance(current.Through())
+	}
+	s.recent.follow(current)
+	s.change(func(next *inline.Setting) { next.Runs = current })
+	s.nextEpoch()
+	s.crew.Adopt(s.setting, former.Release)
+}
+
+// Close stops the store. Its files are in use until Closed.
+func (s *Store) Close() {
+	if s.jobs.closed.Swap(true) {
+		return
+	}
+	s.recent.index.Free()
+	s.recomputing.abandon()
+	s.catalog.abandon()
+	s.jobs.running++
+	s.crew.Stop(s.setting, func() {
+		s.jobs.running--
+		s.catalog.current.Release()
+	})
+}
+
+// Closed reports that nothing of a closed store is at work any more.
+func (s *Store) Closed() bool { return s.jobs.running == 0 && s.Folder.Files() == 0 }

@@ -1,0 +1,97 @@
+// Package stream is the streaming path. From a position of its own, it sorts the log into provisional runs.
+//
+// Those keep the long windows durably, and let the request path evict a key. The stream never touches a key at random,
+// and takes its rows from RAM, so its lag costs memory and never a count.
+package stream
+
+import (
+	"sort"
+	"time"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/runs"
+)
+
+// A Stream is the logged rows that no run has yet. It belongs to the loop.
+type Stream struct {
+	position uint64
+	pieces   []Piece
+	total    sizes // of all pieces so far
+}
+
+// A Piece is some of the rows of one log entry.
+type Piece struct {
+	Index uint64
+	Rows  []byte
+
+	loggedAt time.Duration
+	before   sizes
+}
+
+type sizes struct{ bytes, rows int64 }
+
+// New returns a stream whose runs reach as far as an entry.
+func New(position uint64) *Stream { return &Stream{position: position} }
+
+// Position returns the last entry that the runs have.
+func (s *Stream) Position() uint64 { return s.position }
+
+// Add takes the next rows of the log.
+func (s *Stream) Add(index uint64, rows []byte, count int, now time.Duration) {
+	s.pieces = append(s.pieces, Piece{index, rows, now, s.total})
+	s.total = sizes{s.total.bytes + int64(len(rows)), s.total.rows + int64(count)}
+}
+
+// A Lag is what the stream has yet to do.
+type Lag struct {
+	Bytes, Rows int64
+	Age         time.Duration // of the oldest row
+}
+
+// Lag returns how far the stream is behind the log.
+func (s *Stream) Lag(now time.Duration) Lag {
+	if len(s.pieces) == 0 {
+		return Lag{}
+	}
+	oldest := &s.pieces[0]
+	return Lag{s.total.bytes - oldest.before.bytes, s.total.rows - oldest.before.rows, now - oldest.loggedAt}
+}
+
+// Pieces returns all that the runs lack. Nothing changes them afterwards.
+func (s *Stream) Pieces() []Piece { return s.pieces }
+
+func (s *Stream) countThrough(index uint64) int {
+	return sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].Index > index })
+}
+
+// A Step is the work of making one run.
+type Step struct {
+	After, Through uint64
+	pieces         []Piece
+}
+
+// Next returns the step to an entry, or to an earlier one after about so many bytes.
+func (s *Stream) Next(through uint64, mostBytes int64) Step {
+	full := sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].before.bytes-s.pieces[0].before.bytes >= mostBytes })
+	if full < len(s.pieces) {
+		through = min(through, s.pieces[full].Index)
+	}
+	return Step{s.position, through, s.pieces[:s.countThrough(through)]}
+}
+
+// Run makes the step's run. It blocks.
+func (step Step) Run(job fold.Job, folder *runs.Folder, logTime int64) (*runs.Run, error) {
+	f := fold.New(job)
+	defer f.Free()
+	for _, p := range step.pieces {
+		if err := f.Add(p.Index, p.Rows); err != nil {
+			return nil, err
+		}
+	}
+	return f.Write(folder, runs.Info{After: step.After, Through: step.Through, Made: logTime})
+}
+
+// Advance follows the publishing of a run that ends at an entry.
+func (s *Stream) Advance(position uint64) {
+	s.position, s.pieces = position, append([]Piece(nil), s.pieces[s.countThrough(position):]...)
+}

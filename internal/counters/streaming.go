@@ -1,0 +1,52 @@
+package counters
+
+import (
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+)
+
+const (
+	streamsPerRecompute = 3
+	// A quiet shard makes a run whenever its log's time has moved so far, so that the ones before can expire.
+	quietStep = feature.Hour
+)
+
+// streaming is when the stream takes its steps.
+type streaming struct {
+	running bool
+	holds   int   // it takes no step while somebody needs its position to stay
+	logTime int64 // at its last step
+}
+
+func (s *Store) streamIsFull() bool { return s.stream.Lag(0).Bytes > s.Memory()/8 }
+
+// NearlyFull reports that more rows in bulk could soon make the store Full.
+func (s *Store) NearlyFull() bool { return s.stream.Lag(0).Bytes > s.Memory()/12 }
+
+func (s *Store) streamIfDue() {
+	st, position := &s.streaming, s.stream.Position()
+	if st.running || st.holds > 0 {
+		return
+	}
+	lag, most := s.stream.Lag(s.Host.Now()), s.budget().step
+	through := min(s.durable, s.applied)
+	if wanted := s.recomputing.firstWantedAfter(position); wanted != 0 {
+		through = min(through, wanted)
+	} else if lag.Age < s.RecomputeEvery/streamsPerRecompute && lag.Bytes < most && s.durableTime-st.logTime < quietStep {
+		return
+	}
+	step := s.stream.Next(min(through, s.recent.countedThrough()), most)
+	if step.Through <= position {
+		return
+	}
+	st.running, st.logTime = true, s.durableTime
+	job, logTime := s.foldJob(host.Stream, s.catalog.current), s.durableTime
+	s.jobs.start(host.Stream, job.Base, func() (runs.Set, error) { return setOf(step.Run(job, s.Folder, logTime)) }, func(made runs.Set) {
+		s.catalog.replace(nil, made, func() {
+			st.running = false
+			s.recomputing.noteStreamed(s.Host.Now() - lag.Age)
+			s.Tick()
+		})
+	})
+}
