@@ -85,7 +85,7 @@ func (w *worker) work() {
 	w.retryWaiting()
 	for turn := 0; ; {
 		cmd := w.last.next.Load()
-		if cmd == nil {
+		if cmd == nil || w.stopped {
 			break
 		} else if turn >= bytesPerTurn {
 			w.task.Wake()
