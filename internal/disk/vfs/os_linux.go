@@ -55,6 +55,14 @@ func (f *osFile) ExpectRandomReads() {
 	_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, unix.O_NOATIME)
 }
 
+func (f *osFile) BypassCache(on bool) {
+	flags := 0
+	if on {
+		flags = unix.O_DIRECT
+	}
+	_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, flags) // fails only where there is no direct I/O
+}
+
 func (f *osFile) Sync() error {
 	err := unix.Fdatasync(f.fd)
 	for errors.Is(err, unix.EINTR) {

@@ -10,6 +10,7 @@ func (*osFile) ReadCachedAt([]byte, int64) error { return ErrWouldBlock }
 func (*osFile) WriteBack(int64, int64)           {}
 func (*osFile) ReadSoon(int64, int64)            {}
 func (*osFile) ExpectRandomReads()               {}
+func (*osFile) BypassCache(bool)                 {}
 func (*osFile) Evict()                           {}
 
 // SyncFileSystem does nothing here.

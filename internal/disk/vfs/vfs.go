@@ -49,6 +49,9 @@ type File interface {
 	ReadSoon(offset, length int64)
 	// ExpectRandomReads stops the system from reading more of the disk than each read asks for. It comes before any.
 	ExpectRandomReads()
+	// BypassCache starts or ends direct I/O, where the file system has it. Meanwhile, offsets and lengths must be
+	// multiples of BlockSize, and memory must be Aligned. Writes still need Sync.
+	BypassCache(on bool)
 	// Sync makes the file's bytes and size durable. After it fails, earlier writes must not be trusted.
 	Sync() error
 	// WriteBack sends a range to the disk and waits, so that bulk writes never queue up ahead of urgent ones.

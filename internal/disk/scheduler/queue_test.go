@@ -1,0 +1,109 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/host"
+)
+
+// A flow asks for some steps at an interval, or with none, again as soon as they are done.
+type flow struct {
+	priority host.Priority
+	steps    int64
+	every    time.Duration
+
+	task     *task
+	askedAt  time.Duration
+	done     int64
+	longest  time.Duration // from asking to the last step
+	shortest time.Duration // between two of its steps
+	stepAt   time.Duration
+}
+
+// A bench drives a queue in made-up time, with a disk that takes 100 µs, and as long again for each step of a stride.
+type bench struct {
+	queue
+	now time.Duration
+}
+
+// run starts the flows' figures anew.
+func (b *bench) run(d time.Duration, flows ...*flow) {
+	for _, f := range flows {
+		f.done, f.longest, f.shortest = 0, 0, d
+	}
+	for end := b.now + d; b.now < end; {
+		for _, f := range flows {
+			if f.task == nil && b.now >= f.askedAt+f.every {
+				f.task, f.askedAt = &task{steps: f.steps}, b.now
+				b.add(f.priority, f.task, b.now)
+			}
+		}
+		next, wait := b.next(b.now, false)
+		if next.task == nil {
+			b.now += max(wait, 10*time.Microsecond)
+			continue
+		}
+		start, steps := b.now, min(next.stride, next.task.steps)
+		b.now += time.Duration(1+steps) * 100 * time.Microsecond
+		b.taken(next, steps == next.task.steps, start, b.now)
+		for _, f := range flows {
+			if f.task == next.task {
+				f.done, f.shortest, f.stepAt = f.done+steps, min(f.shortest, start-f.stepAt), start
+				if f.longest = max(f.longest, b.now-f.askedAt); f.task.steps <= 0 {
+					f.task = nil
+				}
+			}
+		}
+	}
+}
+
+func TestASteadyFlowIsSpreadAndKeepsUp(t *testing.T) {
+	var b bench
+	log := &flow{priority: host.Urgent, steps: 100, every: 200 * time.Millisecond}
+	b.run(5*time.Second, log)
+	b.run(10*time.Second, log)
+	if log.done < 4900 || log.shortest < 700*time.Microsecond {
+		t.Errorf("%d steps of 5,000, at least %v apart", log.done, log.shortest)
+	}
+}
+
+func TestABacklogSpeedsUpToTheDisksLimitAndIsThenForgotten(t *testing.T) {
+	var b bench
+	stream := &flow{priority: host.Stream, steps: 4}
+	b.run(time.Second, stream)
+	first := stream.done
+	b.run(10*time.Second, stream)
+	b.run(time.Second, stream)
+	if first > 600 || stream.done < 7900 { // single steps would stop at 5,000
+		t.Errorf("%d steps in the first second, and %d in the last", first, stream.done)
+	}
+	stream.every = 100 * time.Millisecond
+	b.run(20*time.Second, stream)
+	b.run(time.Second, stream)
+	if stream.shortest < longestGap {
+		t.Errorf("steps are still %v apart", stream.shortest)
+	}
+}
+
+func TestPrioritiesGoInOrderAndNoneStarves(t *testing.T) {
+	var b bench
+	log, stream, batch := &flow{priority: host.Urgent, steps: 16}, &flow{priority: host.Stream, steps: 4}, &flow{priority: host.Batch, steps: 4}
+	small := &flow{priority: host.Urgent, steps: 1, every: 7 * time.Millisecond}
+	b.run(20*time.Second, log, stream, batch, small)
+	if log.done < 3*stream.done || stream.done < 3*batch.done || batch.longest > 100*time.Millisecond {
+		t.Errorf("steps: %d, %d and %d; the last waited up to %v", log.done, stream.done, batch.done, batch.longest)
+	}
+	if small.longest > 2*time.Millisecond {
+		t.Errorf("a small urgent task took %v", small.longest)
+	}
+}
+
+func TestSmallUrgentTasksStarveNobody(t *testing.T) {
+	var b bench
+	stream := &flow{priority: host.Stream, steps: 4}
+	b.run(time.Second, stream, &flow{priority: host.Urgent, steps: 1}, &flow{priority: host.Urgent, steps: 1})
+	if stream.done == 0 {
+		t.Error("the stream got no turn")
+	}
+}
