@@ -8,6 +8,7 @@ package frame
 import (
 	"encoding/binary"
 	"io"
+	"iter"
 	"slices"
 
 	"example.com/velocity/internal/disk/vfs"
@@ -25,6 +26,21 @@ func Finish(frame []byte, salt uint64) {
 	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-HeaderSize))
 	binary.LittleEndian.PutUint64(frame[8:], salt)
 	binary.LittleEndian.PutUint32(frame, vfs.Checksum(0, frame[4:]))
+}
+
+// Header returns the header for a body that comes in parts, and the body's size.
+func Header(parts iter.Seq[[]byte], salt uint64) (header []byte, size int) {
+	for part := range parts {
+		size += len(part)
+	}
+	header = binary.LittleEndian.AppendUint32(make([]byte, 4, HeaderSize), uint32(size))
+	header = binary.LittleEndian.AppendUint64(header, salt)
+	sum := vfs.Checksum(0, header[4:])
+	for part := range parts {
+		sum = vfs.Checksum(sum, part)
+	}
+	binary.LittleEndian.PutUint32(header, sum)
+	return header, size
 }
 
 // Body returns the body of the frame at the start of data, if an intact one with this salt is there.

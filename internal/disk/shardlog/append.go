@@ -54,34 +54,34 @@ func (v *view) continuedBy(entries []Entry) bool {
 	return first == v.last+1 || first <= v.last && first > v.state.Commit && first >= v.first()
 }
 
+// write stores a batch as one frame, however many writes that takes.
 func (l *Log) write(v *view, b *batch) error {
-	buffers := scratchPool.Get().(*scratch)
-	defer scratchPool.Put(buffers)
-	buf := b.encode(buffers.frames)
-	if len(buf) > frame.MaxBody {
-		return fmt.Errorf("%w: %d bytes at once, and the limit is %d", ErrRefused, len(buf), frame.MaxBody)
+	header, size := frame.Header(b.parts, v.active.salt)
+	if size > frame.MaxBody {
+		return fmt.Errorf("%w: %d bytes at once, and the limit is %d", ErrRefused, size, frame.MaxBody)
 	}
-	frame.Finish(buf, v.active.salt)
-	buffers.frames = frame.Pad(buf)
-	if err := l.writeActive(buffers.frames, v.active.size); err != nil {
+	out := newSpool(l.active, v.active.size)
+	defer out.release()
+	out.add(header)
+	for part := range b.parts {
+		out.add(part)
+	}
+	out.pad()
+	if err := out.sync(); err != nil {
 		return err
 	}
-	v.record(b, v.active.size, int64(len(buffers.frames)))
+	v.record(b, v.active.size, out.end()-v.active.size)
 	l.view.Store(v)
 	return nil
 }
 
-func (l *Log) writeActive(data []byte, offset int64) error {
-	if _, err := l.active.WriteAt(data, offset); err != nil {
-		return err
-	}
-	return l.active.Sync()
-}
-
 // roll ends the active file with its index, and starts another.
 func (l *Log) roll(v view) error {
-	index := encodeIndex(v.marks, v.active.salt)
-	if err := l.writeActive(index, v.active.size); err != nil {
+	index := encodeIndex(kindPieceIndex, v.marks, v.active.salt)
+	out := newSpool(l.active, v.active.size)
+	defer out.release()
+	out.add(index)
+	if err := out.sync(); err != nil {
 		return err
 	}
 	full := v.active

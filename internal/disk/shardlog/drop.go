@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
 )
 
 // Reset drops all entries and stores a state, in one atomic, durable step. The log goes on after index, of that term.
@@ -22,7 +23,7 @@ func (l *Log) Reset(index, term uint64, s State) error {
 	if err != nil {
 		return err
 	}
-	return l.remove(func() {}, obsolete...)
+	return l.remove(host.Urgent, func() {}, obsolete...)
 }
 
 // Expire drops the oldest files that are known to be older than a log time, and whose entries are all committed and
@@ -44,7 +45,7 @@ func (l *Log) Expire(before int64, keepFrom uint64) error {
 	if err != nil {
 		return err
 	}
-	return l.remove(func() {}, obsolete...)
+	return l.remove(host.Batch, func() {}, obsolete...)
 }
 
 // Evict drops from the page cache the full files whose last entry lies in a range. Sealed ones were dropped as they were made.
@@ -62,12 +63,12 @@ func (l *Log) Evict(from, to uint64) {
 }
 
 // remove frees files that the manifest no longer lists. Appends wait only for the unlinking.
-func (l *Log) remove(pace func(), obsolete ...file) error {
+func (l *Log) remove(p host.Priority, pace func(), obsolete ...file) error {
 	for _, f := range obsolete {
 		path := l.path(f.name())
-		err := vfs.With(l.fs, path, func(handle vfs.File) error {
+		err := vfs.With(l.options.Scheduled(p), path, func(handle vfs.File) error {
 			// After Close, the folder may belong to another Log.
-			if err := l.change(func(view) error { return l.fs.Remove(path) }); err != nil {
+			if err := l.change(func(view) error { return l.plain.Remove(path) }); err != nil {
 				return err
 			}
 			return vfs.Shrink(handle, pace)

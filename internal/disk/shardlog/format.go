@@ -13,23 +13,18 @@ import (
 const (
 	kindBatch      = 1 // seq | state | first index | entries
 	kindCompressed = 2 // first index | S2 block of entries
-	kindIndex      = 3 // count | marks
+	kindFrameIndex = 3 // count | marks of frames
+	kindPieceIndex = 4 // count | marks of pieces
 )
 
 const (
 	// maxEntrySize is the longest Entry.Data.
 	maxEntrySize = 16 << 20
-	// A compressed frame is closed once its entries reach blockSize, so they never exceed maxBlockSize.
-	blockSize    = 128 << 10
-	maxBlockSize = blockSize + maxEntrySize + 32
+	// A piece or a compressed frame holds entries up to pieceSize, or one larger entry. It is the least that is read.
+	pieceSize = 64 << 10
+	// maxUnpacked is the most in a compressed frame. Version 1 added an entry to anything under 128 KiB.
+	maxUnpacked = 128<<10 + maxEntrySize + 32
 )
-
-// A batch is what one Append stores.
-type batch struct {
-	seq     uint64
-	state   State
-	entries []Entry
-}
 
 func startFrame(dst []byte, kind byte) []byte {
 	return append(append(dst[:0], make([]byte, frame.HeaderSize)...), kind)
@@ -48,39 +43,18 @@ func readState(r *codec.Reader) State {
 	return s
 }
 
-func appendEntry(dst []byte, e Entry) []byte {
-	return codec.AppendBytes(append(binary.AppendUvarint(dst, e.Term), e.Type), e.Data)
+// appendEntryHead appends what precedes an entry's data.
+func appendEntryHead(dst []byte, e Entry) []byte {
+	return binary.AppendUvarint(append(binary.AppendUvarint(dst, e.Term), e.Type), uint64(len(e.Data)))
 }
+
+func appendEntry(dst []byte, e Entry) []byte { return append(appendEntryHead(dst, e), e.Data...) }
+
+// fits reports whether an entry may join a piece or a compressed frame that has some bytes already.
+func fits(e Entry, used int) bool { return used+len(e.Data) <= pieceSize }
 
 func readEntry(r *codec.Reader, index uint64) Entry {
 	return Entry{Index: index, Term: r.Uvarint(), Type: r.Byte(), Data: r.Bytes()}
-}
-
-// encode returns the batch as an unfinished frame, in buf if it fits.
-func (b *batch) encode(buf []byte) []byte {
-	var first uint64
-	if len(b.entries) > 0 {
-		first = b.entries[0].Index
-	}
-	buf = appendState(binary.AppendUvarint(startFrame(buf, kindBatch), b.seq), b.state)
-	buf = binary.AppendUvarint(buf, first)
-	for _, e := range b.entries {
-		buf = appendEntry(buf, e)
-	}
-	return buf
-}
-
-// decode points b into a frame's body.
-func (b *batch) decode(body []byte) error {
-	r := codec.NewReader(body)
-	if r.Byte() != kindBatch {
-		r.Fail()
-	}
-	b.seq, b.state, b.entries = r.Uvarint(), readState(&r), b.entries[:0]
-	for index := r.Uvarint(); r.Len() > 0; index++ {
-		b.entries = append(b.entries, readEntry(&r, index))
-	}
-	return r.Err()
 }
 
 // encodeCompressed returns encoded entries as an unfinished frame, in buf if it fits.
@@ -101,20 +75,25 @@ func entriesOf(body []byte, buf *[]byte) (first uint64, entries []byte, err erro
 		return r.Uvarint(), r.Rest(), r.Err()
 	}
 	first, packed := r.Uvarint(), r.Rest()
-	if size, err := s2.DecodedLen(packed); kind != kindCompressed || err != nil || size > maxBlockSize {
+	if size, err := s2.DecodedLen(packed); kind != kindCompressed || err != nil || size > maxUnpacked {
 		return 0, nil, codec.ErrMalformed
 	}
 	*buf, err = s2.Decode((*buf)[:cap(*buf)], packed)
 	return first, *buf, err
 }
 
+func isIndex(kind byte) bool { return kind == kindFrameIndex || kind == kindPieceIndex }
+
 // encodeIndex returns a file's marks as a finished frame.
-func encodeIndex(marks []mark, salt uint64) []byte {
-	buf := binary.AppendUvarint(startFrame(nil, kindIndex), uint64(len(marks)))
+func encodeIndex(kind byte, marks []mark, salt uint64) []byte {
+	buf := binary.AppendUvarint(startFrame(nil, kind), uint64(len(marks)))
 	var previous mark
 	for _, m := range marks {
 		gap := m.offset - previous.offset - previous.size
 		buf = codec.AppendUvarints(buf, m.first-previous.first, uint64(gap), uint64(m.size))
+		if kind == kindPieceIndex {
+			buf = binary.LittleEndian.AppendUint32(buf, m.checksum)
+		}
 		previous = m
 	}
 	frame.Finish(buf, salt)
@@ -124,7 +103,8 @@ func encodeIndex(marks []mark, salt uint64) []byte {
 // decodeIndex appends the marks in a frame's body to dst. All of them must end at or before limit.
 func decodeIndex(dst []mark, body []byte, limit int64) ([]mark, error) {
 	r := codec.NewReader(body)
-	if r.Byte() != kindIndex {
+	kind := r.Byte()
+	if !isIndex(kind) {
 		r.Fail()
 	}
 	var first, end uint64
@@ -134,7 +114,11 @@ func decodeIndex(dst []mark, body []byte, limit int64) ([]mark, error) {
 			return dst, codec.ErrMalformed
 		}
 		first = next
-		dst = append(dst, mark{first, int64(end + gap), int64(size)})
+		m := mark{first: first, offset: int64(end + gap), size: int64(size), piece: kind == kindPieceIndex}
+		if m.piece {
+			m.checksum = r.Uint32()
+		}
+		dst = append(dst, m)
 		end += gap + size
 	}
 	return dst, r.Err()

@@ -41,10 +41,12 @@ type harness struct {
 	history []model // by seq
 	acked   uint64
 	expired uint64 // no index from here on was allowed to go
+
+	largeOneIn int // of so many entries, one is up to 1.5 MB; 1 means none
 }
 
 func newHarness(t *testing.T, seed uint64) *harness {
-	return &harness{t: t, disk: simfs.New(seed), rand: rand.New(rand.NewPCG(seed, 2)), history: []model{{}}}
+	return &harness{t: t, disk: simfs.New(seed), rand: rand.New(rand.NewPCG(seed, 2)), history: []model{{}}, largeOneIn: 1}
 }
 
 func (h *harness) open() (err error) {
@@ -91,16 +93,41 @@ func (h *harness) verify() error {
 	if err := h.verifyScan(m, l.First(), l.Last()); err != nil {
 		return err
 	}
+	if err := h.verifyRead(m); err != nil {
+		return err
+	}
 	from := l.First() + h.rand.Uint64N(l.Last()-l.First()+2)
 	return h.verifyScan(m, from, min(l.Last(), from+h.rand.Uint64N(8)))
+}
+
+func (h *harness) verifyRead(m *model) error {
+	var indexes []uint64
+	for index := h.log.First(); index <= h.log.Last(); index++ {
+		if h.rand.IntN(4) == 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	err := h.log.Read(indexes, func(e Entry) error {
+		h.mustEqual(e, m.at(indexes[0]))
+		indexes = indexes[1:]
+		return nil
+	})
+	if err == nil && len(indexes) > 0 {
+		h.t.Fatalf("a read left out %v", indexes)
+	}
+	return err
+}
+
+func (h *harness) mustEqual(e, want Entry) {
+	if e.Index != want.Index || e.Term != want.Term || e.Type != want.Type || !bytes.Equal(e.Data, want.Data) {
+		h.t.Fatalf("got a wrong entry (index %d, term %d) for %d", e.Index, e.Term, want.Index)
+	}
 }
 
 func (h *harness) verifyScan(m *model, from, to uint64) error {
 	next := from
 	err := h.log.Scan(from, to, func(e Entry) error {
-		if want := m.at(next); e.Index != next || e.Term != want.Term || e.Type != want.Type || !bytes.Equal(e.Data, want.Data) {
-			h.t.Fatalf("got a wrong entry (index %d, term %d) for %d", e.Index, e.Term, next)
-		}
+		h.mustEqual(e, m.at(next))
 		next++
 		return nil
 	})
@@ -140,6 +167,9 @@ func (h *harness) append() error {
 	var entries []Entry
 	for i := range uint64(count) {
 		data := bytes.Repeat([]byte{byte(h.rand.Uint32())}, h.rand.IntN(3000))
+		if h.rand.IntN(h.largeOneIn) == 1 {
+			data = bytes.Repeat(data, 1<<h.rand.IntN(10))
+		}
 		entries = append(entries, Entry{Index: first + i, Term: m.state.Term, Type: uint8(h.rand.IntN(3)), Data: data})
 	}
 	m.entries = slices.Concat(m.entries[:first-m.base.Index-1], entries)

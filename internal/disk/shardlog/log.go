@@ -1,7 +1,7 @@
 // Package shardlog is one shard replica's Raft log, which is also its archive of events.
 //
-// Each Append adds one frame to the active file. A manifest lists the files, so Open reads only it and the active
-// file, and a missing file is noticed. Readers work on immutable views and take no lock.
+// Each Append adds one frame to the active file, which is read in pieces. A manifest lists the files, so Open reads
+// only it and the active file, and a missing file is noticed. Readers work on immutable views and never wait for a change.
 // docs/formats/shard-log.md has the layout.
 package shardlog
 
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
 )
 
 // MaxMeta is the longest State.Meta.
@@ -51,15 +52,19 @@ type Options struct {
 	FileSpan time.Duration
 	// SealAfter is how long a full file waits before Seal takes it. The default is no wait.
 	SealAfter time.Duration
+	// Scheduled gives the log's file system at a priority, as scheduler.Scheduler.For does. The default is no scheduling.
+	Scheduled func(host.Priority) vfs.FS
 }
 
 // A Log is safe for concurrent use. After a failed write or sync every change fails, until the log is opened again.
 type Log struct {
-	fs      vfs.FS
+	fs      vfs.FS // for changes, which hold mu
+	plain   vfs.FS // for what must not wait its turn
 	dir     string
 	options Options
 	view    atomic.Pointer[view]
 	sealing atomic.Bool
+	indexes indexCache
 
 	mu     sync.Mutex // held for the whole of a change
 	active vfs.File
@@ -121,6 +126,7 @@ func (l *Log) change(edit func(v view) error) error {
 
 // scratch is the working memory of one call. Pooling it keeps scans free of allocations, and idle logs small.
 type scratch struct {
+	window          []byte // aligned
 	frames, entries []byte
 	marks           []mark
 }

@@ -48,12 +48,12 @@ func appendCommitted(tb testing.TB, l *Log, count, size int, logTime int64) {
 	}
 }
 
-func TestAnAppendIsOneWriteAndOneSync(t *testing.T) {
+func TestAnAppendIsOneWriteForEachMiBAndOneSync(t *testing.T) {
 	disk := simfs.New(1)
 	l := mustOpen(t, disk, testDir, Options{})
 	before := disk.Ops()
-	appendCommitted(t, l, 10, 1<<20, 0)
-	if ops := disk.Ops() - before; ops != 20 {
+	appendCommitted(t, l, 10, 2<<20-100, 0)
+	if ops := disk.Ops() - before; ops != 30 {
 		t.Errorf("10 appends took %d operations", ops)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	manifestName  = "MANIFEST"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 var errVersion = errors.New("written in a format that this version doesn't read")
@@ -47,7 +47,7 @@ func encodeManifest(v *view) []byte {
 // decodeManifest returns a view that lacks the active file's marks.
 func decodeManifest(data []byte) (view, error) {
 	r := codec.NewReader(data)
-	if version := r.Uvarint(); version != formatVersion {
+	if version := r.Uvarint(); version < 1 || version > formatVersion {
 		return view{}, fmt.Errorf("%w (%d)", errVersion, version)
 	}
 	v := view{seq: r.Uvarint(), last: r.Uvarint(), state: readState(&r)}

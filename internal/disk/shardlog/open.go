@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/disk/frame"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
 )
 
 const (
@@ -26,7 +27,10 @@ const (
 func Open(fsys vfs.FS, dir string, options Options) (*Log, error) {
 	options.FileSize = cmp.Or(options.FileSize, defaultFileSize)
 	options.FileSpan = cmp.Or(options.FileSpan, defaultFileSpan)
-	l := &Log{fs: fsys, dir: dir, options: options}
+	if options.Scheduled == nil {
+		options.Scheduled = func(host.Priority) vfs.FS { return fsys }
+	}
+	l := &Log{fs: options.Scheduled(host.Urgent), plain: fsys, dir: dir, options: options}
 	if err := l.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open shard log: %w", err), l.Close())
 	}
@@ -81,10 +85,11 @@ func (l *Log) resume(v view, names []string) (err error) {
 	if err != nil {
 		return err
 	}
-	if l.active, err = l.fs.Open(l.path(v.active.name())); err != nil {
+	path := l.path(v.active.name())
+	if err := vfs.With(l.plain, path, func(f vfs.File) error { return v.replayActive(f, path) }); err != nil {
 		return err
 	}
-	if err := l.replayActive(&v); err != nil {
+	if l.active, err = l.fs.Open(path); err != nil {
 		return err
 	}
 	l.view.Store(&v)
@@ -135,21 +140,22 @@ func (l *Log) checkSize(f *file) error {
 
 // replayActive applies the active file's batches to the manifest's view, and cuts off what follows them.
 // The manifest may already include some: applying them again, in order, ends in the same view.
-func (l *Log) replayActive(v *view) error {
-	stored, err := vfs.Stored(l.active)
+func (v *view) replayActive(active vfs.File, path string) error {
+	defer active.Evict()
+	stored, err := vfs.Stored(active)
 	if err != nil {
 		return err
 	}
-	if err := v.replay(stored, l.path(v.active.name())); err != nil {
+	if err := v.replay(stored, path); err != nil {
 		return err
 	}
 	if v.active.size == stored.Size() {
 		return nil
 	}
-	if err := l.active.Truncate(v.active.size); err != nil {
+	if err := active.Truncate(v.active.size); err != nil {
 		return err
 	}
-	return l.active.Sync()
+	return active.Sync()
 }
 
 // replay applies the contents of the active file. Frames are synced one at a time, so only the last can be torn:
@@ -162,7 +168,7 @@ func (v *view) replay(file *io.SectionReader, path string) error {
 		if int64(start) != v.active.size {
 			return vfs.Damaged(path, "bad frame at offset %d", v.active.size)
 		}
-		if len(body) > 0 && body[0] == kindIndex { // left by an interrupted roll
+		if len(body) > 0 && isIndex(body[0]) { // left by an interrupted roll
 			return nil
 		}
 		if err := b.decode(body); err != nil {

@@ -149,9 +149,11 @@ func FuzzDecoders(f *testing.F) {
 	entry := Entry{Index: 1, Term: 1, Data: []byte("rows")}
 	empty := view{terms: []termRun{{}}, active: file{first: 1, salt: 1}}
 	f.Add(encodeManifest(&empty))
-	f.Add((&batch{seq: 1, entries: []Entry{entry}}).encode(nil)[frame.HeaderSize:])
+	f.Add(appendEntry((&batch{seq: 1, entries: []Entry{entry}}).head(), entry))
 	f.Add(encodeCompressed(nil, 1, appendEntry(nil, entry))[frame.HeaderSize:])
-	f.Add(encodeIndex([]mark{{1, 0, 40}, {3, 40, 9}}, 1)[frame.HeaderSize:])
+	for _, kind := range []byte{kindFrameIndex, kindPieceIndex} {
+		f.Add(encodeIndex(kind, []mark{{first: 1, size: 40}, {first: 3, offset: 40, size: 9}}, 1)[frame.HeaderSize:])
+	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if v, err := decodeManifest(body); err == nil {
 			if _, ok := v.term(v.first() - 1); !ok || len(v.full)+len(v.terms) > len(body) {
@@ -159,7 +161,7 @@ func FuzzDecoders(f *testing.F) {
 			}
 		}
 		var buf []byte
-		if _, entries, _ := entriesOf(body, &buf); len(entries) > max(len(body), maxBlockSize) {
+		if _, entries, _ := entriesOf(body, &buf); len(entries) > max(len(body), maxUnpacked) {
 			t.Errorf("unpacked %d bytes", len(entries))
 		}
 		marks, _ := decodeIndex(nil, body, 100)

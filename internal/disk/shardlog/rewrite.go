@@ -3,6 +3,8 @@ package shardlog
 import (
 	"errors"
 	"slices"
+
+	"example.com/velocity/internal/host"
 )
 
 // An Edit returns the data that replaces an entry's, or nil to keep it.
@@ -57,9 +59,9 @@ func (l *Log) rewriteFile(v *view, i int, edit Edit, pace func()) (clean bool, e
 		return l.repack(v, i, edit, pace)
 	}
 	unpaced := 0
-	switch err := l.Scan(v.full[i].first, v.end(i)-1, func(e Entry) error {
+	switch err := l.ScanAs(host.Batch, v.full[i].first, v.end(i)-1, func(e Entry) error {
 		unpaced += len(e.Data)
-		if unpaced >= blockSize {
+		if unpaced >= pieceSize {
 			unpaced = 0
 			pace()
 		}

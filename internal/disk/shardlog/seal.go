@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/disk/frame"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/host"
 )
 
 // Sealable reports whether Seal has a file to work on.
@@ -39,7 +40,7 @@ func (l *Log) Seal(pace func()) error {
 func (l *Log) repack(v *view, i int, edit Edit, pace func()) (replaced bool, err error) {
 	old := v.full[i]
 	p := packer{file: old, edit: edit, pace: pace}
-	p.file.sealed, p.file.revision, p.file.size = true, old.packings(), 0
+	p.file.sealed, p.file.revision = true, old.packings()
 	if err = l.pack(&p, v.end(i)); overtaken(err) {
 		return false, nil
 	} else if err != nil {
@@ -48,7 +49,7 @@ func (l *Log) repack(v *view, i int, edit Edit, pace func()) (replaced bool, err
 	if replaced, err = l.replace(old, p.file); err != nil || !replaced {
 		return false, err
 	}
-	return true, l.remove(pace, old)
+	return true, l.remove(host.Batch, pace, old)
 }
 
 // overtaken reports whether a scan failed because Expire or Reset came first.
@@ -57,9 +58,10 @@ func overtaken(err error) bool { return errors.Is(err, ErrExpired) || errors.Is(
 // pack writes a sealed file under its temporary name.
 func (l *Log) pack(p *packer, end uint64) error {
 	temp := l.path(p.file.name() + vfs.TempSuffix)
+	var handle vfs.File
 	var createErr error
 	err := l.change(func(view) error { // after Close, the folder may belong to another Log
-		p.handle, createErr = l.fs.Create(temp)
+		handle, createErr = l.options.Scheduled(host.Batch).Create(temp)
 		return nil
 	})
 	if err := errors.Join(err, createErr); err != nil {
@@ -67,11 +69,12 @@ func (l *Log) pack(p *packer, end uint64) error {
 	}
 	p.scratch = scratchPool.Get().(*scratch)
 	defer scratchPool.Put(p.scratch)
-	p.entries, p.marks = p.entries[:0], p.marks[:0]
-	if err = l.Scan(p.file.first, end-1, p.add); err == nil {
+	p.entries, p.marks, p.out = p.entries[:0], p.marks[:0], newSpool(handle, 0)
+	defer p.out.release()
+	if err = l.ScanAs(host.Batch, p.file.first, end-1, p.add); err == nil {
 		err = p.finish()
 	}
-	if err = errors.Join(err, p.handle.Close()); err != nil {
+	if err = errors.Join(err, handle.Close()); err != nil {
 		_ = l.change(func(view) error { return l.fs.RemoveAll(temp) }) // if this fails too, the next Open removes it
 	}
 	return err
@@ -101,55 +104,43 @@ func (l *Log) replace(old, sealed file) (replaced bool, err error) {
 // A packer writes entries to a sealed file, in compressed frames.
 type packer struct {
 	*scratch
-	file   file
-	handle vfs.File
-	edit   Edit
-	pace   func()
-	first  uint64 // of the entries collected for the next frame
+	file  file
+	out   *spool
+	edit  Edit
+	pace  func()
+	first uint64 // of the entries collected for the next frame
 }
 
 func (p *packer) add(e Entry) error {
 	if edited := p.edit(e); edited != nil {
 		e.Data = edited
 	}
+	if !fits(e, len(p.entries)) {
+		p.flush()
+	}
 	if len(p.entries) == 0 {
 		p.first = e.Index
 	}
 	p.entries = appendEntry(p.entries, e)
-	if len(p.entries) >= blockSize {
-		return p.flush()
-	}
-	return nil
+	return p.out.err
 }
 
-func (p *packer) flush() error {
+func (p *packer) flush() {
 	if len(p.entries) == 0 {
-		return nil
+		return
 	}
 	p.frames, p.entries = encodeCompressed(p.frames, p.first, p.entries), p.entries[:0]
 	frame.Finish(p.frames, p.file.salt)
-	p.marks = append(p.marks, mark{p.first, p.file.size, int64(len(p.frames))})
-	return p.write(p.frames)
-}
-
-func (p *packer) write(data []byte) error {
-	if _, err := p.handle.WriteAt(data, p.file.size); err != nil {
-		return err
-	}
-	p.handle.WriteBack(p.file.size, int64(len(data)))
-	p.file.size += int64(len(data))
+	p.marks = append(p.marks, mark{first: p.first, offset: p.out.end(), size: int64(len(p.frames))})
+	p.out.add(p.frames)
 	p.pace()
-	return nil
 }
 
 func (p *packer) finish() error {
-	if err := p.flush(); err != nil {
-		return err
-	}
-	p.file.indexOffset = p.file.size
-	if err := p.write(encodeIndex(p.marks, p.file.salt)); err != nil {
-		return err
-	}
-	defer p.handle.Evict()
-	return p.handle.Sync()
+	p.flush()
+	p.file.indexOffset = p.out.end()
+	p.out.add(encodeIndex(kindFrameIndex, p.marks, p.file.salt))
+	p.file.size = p.out.end()
+	p.pace()
+	return p.out.sync()
 }

@@ -34,10 +34,13 @@ type file struct {
 	revision     uint64 // how often a sealed file has been rewritten
 }
 
-// A mark locates a frame that holds the entries from first up to the next mark's first, as for a file.
+// A mark locates the entries from first up to the next mark's first, as for a file. They are in a frame,
+// or in a piece of a batch, which can be checked without the rest.
 type mark struct {
 	first        uint64
 	offset, size int64
+	piece        bool
+	checksum     uint32 // of a piece
 }
 
 const (
@@ -113,7 +116,7 @@ func (v *view) record(b *batch, offset, size int64) {
 	if first <= v.last {
 		v.cut(first)
 	}
-	v.marks = append(v.marks, mark{first, offset, size})
+	v.marks = b.appendMarks(v.marks, offset)
 	for _, e := range b.entries {
 		if v.terms[len(v.terms)-1].term != e.Term {
 			v.terms = append(v.terms, termRun{e.Index, e.Term})
