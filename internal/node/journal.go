@@ -84,7 +84,10 @@ func (n *Node) openWAL(replay func(version int, record []byte)) (*sharedLog, wal
 	c := &n.config
 	return openSharedLog(wal.Config{
 		FS: c.FS, Dir: filepath.Join(c.Dir, walFolder), Host: c.Host, Witness: c.Witness, Version: recordVersion, FileSize: c.WALFile,
-		Synced: c.Witness.SetWALEnd,
+		Synced: func(end uint64) {
+			c.Witness.SetWALEnd(end)
+			n.disk.NoteRequestWrite()
+		},
 		Failed: func(err error) {
 			c.Log.Error("the write-ahead log failed, so this node refuses writes until it opens again", "error", err)
 		},

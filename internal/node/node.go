@@ -12,6 +12,7 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/disk/scheduler"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/event"
@@ -73,6 +74,7 @@ func (c *Config) fillDefaults() {
 // A Node is safe for concurrent use.
 type Node struct {
 	config Config
+	disk   *scheduler.Scheduler
 	budget *counts.Budget
 	closed atomic.Bool
 	busy   atomic.Bool // the host's verdict at the last tick
@@ -100,6 +102,7 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.fillDefaults()
 	n := &Node{config: config, budget: counts.NewBudget(config.Memory), pacer: replica.NewLockedPacer(config.Host)}
+	n.disk = scheduler.New(config.FS, config.Host)
 	n.founding.since = config.Host.Now()
 	n.offers.next = config.Host.Rand() >> 1
 	first, err := n.loadMap()

@@ -59,7 +59,7 @@ func (n *Node) newReplica(id cluster.ShardID) *replica.Locked {
 	return replica.NewLocked(c.Host, replica.Config{
 		Shard: id, Self: c.ID, Node: shardHost{n}, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
 		Witness: c.Witness, Budget: n.budget, RecomputeEvery: c.RecomputeEvery, Sizes: c.Sizes, Log: c.Log,
-		LongJob: &n.longJob, Pacer: n.pacer, Marker: c.Marker,
+		LongJob: &n.longJob, Pacer: n.pacer, Marker: c.Marker, Scheduled: n.disk.For,
 	})
 }
 

@@ -33,7 +33,7 @@ type lifecycle struct {
 func (l *lifecycle) init(r *Replica) {
 	cfg := &r.config
 	l.r, l.opener.Config = r, files.Config{
-		Shard: cfg.Shard, Self: cfg.Self, Host: r.core.Host, FS: cfg.FS, Dir: cfg.Dir, LogFile: cfg.Sizes.LogFile,
+		Shard: cfg.Shard, Self: cfg.Self, Host: r.core.Host, FS: cfg.FS, Scheduled: cfg.Scheduled, Dir: cfg.Dir, LogFile: cfg.Sizes.LogFile,
 		LongJob: cfg.LongJob, Logger: r.core.Log, Failed: l.failInBackground,
 	}
 }

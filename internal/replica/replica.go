@@ -73,6 +73,7 @@ type Config struct {
 	Self           cluster.NodeID
 	Node           Node
 	FS             vfs.FS
+	Scheduled      func(host.Priority) vfs.FS // FS, through the node's scheduler
 	Dir            string
 	Witness        *witness.Witness
 	Budget         *counts.Budget

@@ -11,7 +11,7 @@ import (
 const (
 	// headroom is the pace, as a multiple of the demand.
 	headroom = 2
-	// longestGap is the pace with no demand to go by, and the longest that the queue goes unseen.
+	// longestGap is the pace with no demand, to which the demand adds.
 	longestGap = 2 * time.Millisecond
 	// longestStride is the most steps that go as one, when the disk can't take them singly at the pace.
 	longestStride = 4
@@ -42,7 +42,7 @@ type queue struct {
 
 type lane struct {
 	tasks   []*task       // they take steps in turn
-	since   time.Duration // when it began to wait
+	since   time.Duration // when it got work, or last began a step
 	demand  float64       // steps a second, as of askedAt
 	askedAt time.Duration
 }
@@ -75,21 +75,26 @@ func (q *queue) demand(i int, now time.Duration) float64 {
 	return q.lanes[i].demand * math.Exp(float64(q.lanes[i].askedAt-now)/float64(patience[i]))
 }
 
-// gap returns the time for each step, at the pace of the lanes that have work.
-func (q *queue) gap(now time.Duration) time.Duration {
-	var pace float64
+// gaps returns the time for each step at the pace of the lanes that have work, and at the pace if all had.
+func (q *queue) gaps(now time.Duration) (present, shortest time.Duration) {
+	var working, all float64
 	for i := range express {
-		if len(q.lanes[i].tasks) > 0 {
-			pace += headroom * q.demand(i, now)
+		pace := headroom * q.demand(i, now)
+		if all += pace; len(q.lanes[i].tasks) > 0 {
+			working += pace
 		}
 	}
-	return max(1, time.Duration(float64(time.Second)/max(pace, 1/longestGap.Seconds())))
+	gap := func(pace float64) time.Duration {
+		return max(1, time.Duration(float64(time.Second)/(pace+1/longestGap.Seconds())))
+	}
+	return gap(working), gap(all)
 }
 
-// next returns the turn of the lane that has used most of its patience, or else how long there is none.
+// next returns the turn of the lane that has used most of its patience, or else when to ask again.
 func (q *queue) next(now time.Duration, idle bool) (next turn, wait time.Duration) {
-	gap := q.gap(now)
-	wait, stride := q.lastStart+gap*time.Duration(q.lastStride)-now, min(max(1, int64(q.lastTook/gap)), longestStride)
+	gap, shortest := q.gaps(now)
+	wait = q.lastStart + gap*time.Duration(q.lastStride) - now
+	stride := min(max(1, int64(q.lastTook.Round(gap)/gap)), longestStride) // the steps that fell due during the last
 	if idle {
 		wait, stride = 0, idleStride
 	}
@@ -100,13 +105,13 @@ func (q *queue) next(now time.Duration, idle bool) (next turn, wait time.Duratio
 			most, next = used, turn{l.tasks[0], i, stride}
 		}
 	}
-	return next, min(wait, longestGap)
+	return next, min(wait, shortest) // a job that is between two calls may be back by then
 }
 
 // taken ends a turn.
 func (q *queue) taken(t turn, finished bool, start, end time.Duration) {
 	l := &q.lanes[t.lane]
-	l.tasks, l.since = slices.Delete(l.tasks, 0, 1), end
+	l.tasks, l.since = slices.Delete(l.tasks, 0, 1), start
 	if !finished {
 		l.tasks = append(l.tasks, t.task)
 	}

@@ -12,6 +12,7 @@ type flow struct {
 	priority host.Priority
 	steps    int64
 	every    time.Duration
+	thinks   time.Duration // from the start of its last step to asking again
 
 	task     *task
 	askedAt  time.Duration
@@ -34,7 +35,7 @@ func (b *bench) run(d time.Duration, flows ...*flow) {
 	}
 	for end := b.now + d; b.now < end; {
 		for _, f := range flows {
-			if f.task == nil && b.now >= f.askedAt+f.every {
+			if f.task == nil && b.now >= f.askedAt+f.every && b.now >= f.stepAt+f.thinks {
 				f.task, f.askedAt = &task{steps: f.steps}, b.now
 				b.add(f.priority, f.task, b.now)
 			}
@@ -63,7 +64,7 @@ func TestASteadyFlowIsSpreadAndKeepsUp(t *testing.T) {
 	log := &flow{priority: host.Urgent, steps: 100, every: 200 * time.Millisecond}
 	b.run(5*time.Second, log)
 	b.run(10*time.Second, log)
-	if log.done < 4900 || log.shortest < 700*time.Microsecond {
+	if log.done < 4900 || log.shortest < 500*time.Microsecond {
 		t.Errorf("%d steps of 5,000, at least %v apart", log.done, log.shortest)
 	}
 }
@@ -75,13 +76,13 @@ func TestABacklogSpeedsUpToTheDisksLimitAndIsThenForgotten(t *testing.T) {
 	first := stream.done
 	b.run(10*time.Second, stream)
 	b.run(time.Second, stream)
-	if first > 600 || stream.done < 7900 { // single steps would stop at 5,000
+	if first > 1000 || stream.done < 7900 { // single steps would stop at 5,000
 		t.Errorf("%d steps in the first second, and %d in the last", first, stream.done)
 	}
 	stream.every = 100 * time.Millisecond
 	b.run(20*time.Second, stream)
 	b.run(time.Second, stream)
-	if stream.shortest < longestGap {
+	if stream.shortest < longestGap*3/4 {
 		t.Errorf("steps are still %v apart", stream.shortest)
 	}
 }
@@ -91,7 +92,7 @@ func TestPrioritiesGoInOrderAndNoneStarves(t *testing.T) {
 	log, stream, batch := &flow{priority: host.Urgent, steps: 16}, &flow{priority: host.Stream, steps: 4}, &flow{priority: host.Batch, steps: 4}
 	small := &flow{priority: host.Urgent, steps: 1, every: 7 * time.Millisecond}
 	b.run(20*time.Second, log, stream, batch, small)
-	if log.done < 3*stream.done || stream.done < 3*batch.done || batch.longest > 100*time.Millisecond {
+	if log.done < 3*stream.done || stream.done < 3*batch.done || batch.longest > 300*time.Millisecond {
 		t.Errorf("steps: %d, %d and %d; the last waited up to %v", log.done, stream.done, batch.done, batch.longest)
 	}
 	if small.longest > 2*time.Millisecond {
@@ -105,5 +106,17 @@ func TestSmallUrgentTasksStarveNobody(t *testing.T) {
 	b.run(time.Second, stream, &flow{priority: host.Urgent, steps: 1}, &flow{priority: host.Urgent, steps: 1})
 	if stream.done == 0 {
 		t.Error("the stream got no turn")
+	}
+}
+
+func TestASlowLaneDoesntSetThePaceOfAJobBetweenItsCalls(t *testing.T) {
+	var b bench
+	stream := &flow{priority: host.Stream, steps: 4, thinks: 600 * time.Microsecond}
+	batch := &flow{priority: host.Batch, steps: 100, every: time.Second}
+	b.run(10*time.Second, stream)
+	b.run(time.Second, stream)
+	alone := stream.done
+	if b.run(time.Second, stream, batch); stream.done < alone*9/10 {
+		t.Errorf("%d steps alone, and %d beside another lane", alone, stream.done)
 	}
 }

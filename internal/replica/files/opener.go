@@ -86,7 +86,7 @@ func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ 
 	if err != nil {
 		return false, PassingFault, err
 	}
-	s.Log, err = shardlog.Open(s.FS, s.Path(LogFolder), shardlog.Options{FileSize: s.LogFile, SealAfter: sealAfter})
+	s.Log, err = shardlog.Open(s.FS, s.Path(LogFolder), shardlog.Options{FileSize: s.LogFile, SealAfter: sealAfter, Scheduled: s.Scheduled})
 	if err == nil && repair.Rebase != nil {
 		err = repair.Rebase.reset(s.Log)
 	}

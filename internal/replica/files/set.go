@@ -34,14 +34,15 @@ const (
 
 // Config says where a replica's files are.
 type Config struct {
-	Shard   cluster.ShardID
-	Self    cluster.NodeID
-	Host    host.Loop
-	FS      vfs.FS
-	Dir     string
-	LogFile int64        // the size of one of the log's files
-	LongJob *atomic.Bool // set while one of the node's replicas reads its whole log
-	Logger  *slog.Logger
+	Shard     cluster.ShardID
+	Self      cluster.NodeID
+	Host      host.Loop
+	FS        vfs.FS
+	Scheduled func(host.Priority) vfs.FS // FS, through the node's scheduler
+	Dir       string
+	LogFile   int64        // the size of one of the log's files
+	LongJob   *atomic.Bool // set while one of the node's replicas reads its whole log
+	Logger    *slog.Logger
 	// Failed reports, on the loop, a fault that a job has met in the files that are open.
 	Failed func(Fault, error)
 }
