@@ -11,8 +11,8 @@ import (
 const (
 	// headroom is the pace, as a multiple of the demand.
 	headroom = 2
-	// longestGap is the pace with no demand, to which the demand adds.
-	longestGap = 2 * time.Millisecond
+	// leastPace is the steps a second with no demand. The demand adds to it.
+	leastPace = 500
 	// longestStride is the most steps that go as one, when the disk can't take them singly at the pace.
 	longestStride = 4
 )
@@ -35,9 +35,9 @@ var patience = [lanes]time.Duration{
 // A queue decides which task takes the next step, and when.
 type queue struct {
 	lanes [lanes]lane
-	// The last step that wasn't express:
-	lastStart, lastTook time.Duration
-	lastStride          int64
+	// owed counts the steps that had fallen due by owedAt, and weren't taken. None falls due while there is no work.
+	owed   float64
+	owedAt time.Duration
 }
 
 type lane struct {
@@ -59,6 +59,7 @@ func (q *queue) empty() bool {
 }
 
 func (q *queue) add(p host.Priority, t *task, now time.Duration) {
+	q.accrue(now)
 	i := int(p)
 	if p == host.Urgent && t.steps <= 1 {
 		i = express
@@ -75,48 +76,54 @@ func (q *queue) demand(i int, now time.Duration) float64 {
 	return q.lanes[i].demand * math.Exp(float64(q.lanes[i].askedAt-now)/float64(patience[i]))
 }
 
-// gaps returns the time for each step at the pace of the lanes that have work, and at the pace if all had.
-func (q *queue) gaps(now time.Duration) (present, shortest time.Duration) {
-	var working, all float64
+// paces returns the steps a second for the lanes that have work, and for all.
+func (q *queue) paces(now time.Duration) (working, all float64) {
+	working, all = leastPace, leastPace
 	for i := range express {
 		pace := headroom * q.demand(i, now)
 		if all += pace; len(q.lanes[i].tasks) > 0 {
 			working += pace
 		}
 	}
-	gap := func(pace float64) time.Duration {
-		return max(1, time.Duration(float64(time.Second)/(pace+1/longestGap.Seconds())))
+	return working, all
+}
+
+func (q *queue) accrue(now time.Duration) {
+	if !q.empty() {
+		pace, _ := q.paces(now)
+		q.owed = min(q.owed+pace*(now-q.owedAt).Seconds(), longestStride)
 	}
-	return gap(working), gap(all)
+	q.owedAt = now
 }
 
 // next returns the turn of the lane that has used most of its patience, or else when to ask again.
 func (q *queue) next(now time.Duration, idle bool) (next turn, wait time.Duration) {
-	gap, shortest := q.gaps(now)
-	wait = q.lastStart + gap*time.Duration(q.lastStride) - now
-	stride := min(max(1, int64(q.lastTook.Round(gap)/gap)), longestStride) // the steps that fell due during the last
+	q.accrue(now)
+	stride, most := int64(q.owed), -1.0
 	if idle {
-		wait, stride = 0, idleStride
+		stride = idleStride
 	}
-	most := -1.0
 	for i := range q.lanes {
 		l := &q.lanes[i]
-		if used := float64(now-l.since) / float64(patience[i]); len(l.tasks) > 0 && used > most && (wait <= 0 || i == express) {
-			most, next = used, turn{l.tasks[0], i, stride}
+		if used := float64(now-l.since) / float64(patience[i]); len(l.tasks) > 0 && used > most && (stride > 0 || i == express) {
+			most, next = used, turn{l.tasks[0], i, max(1, min(stride, l.tasks[0].steps))}
 		}
 	}
-	return next, min(wait, shortest) // a job that is between two calls may be back by then
+	working, all := q.paces(now)
+	seconds := min((1-q.owed)/working, 1/all) // a job that is between two calls may be back by the latter
+	return next, time.Duration(math.Ceil(seconds * float64(time.Second)))
 }
 
 // taken ends a turn.
 func (q *queue) taken(t turn, finished bool, start, end time.Duration) {
+	if t.lane != express {
+		q.owed = max(0, q.owed-float64(t.stride))
+	}
+	q.accrue(end)
+	t.task.steps -= t.stride
 	l := &q.lanes[t.lane]
 	l.tasks, l.since = slices.Delete(l.tasks, 0, 1), start
 	if !finished {
 		l.tasks = append(l.tasks, t.task)
 	}
-	if t.lane != express {
-		q.lastStart, q.lastTook, q.lastStride = start, end-start, max(1, min(t.stride, t.task.steps))
-	}
-	t.task.steps -= t.stride
 }

@@ -82,7 +82,7 @@ func TestABacklogSpeedsUpToTheDisksLimitAndIsThenForgotten(t *testing.T) {
 	stream.every = 100 * time.Millisecond
 	b.run(20*time.Second, stream)
 	b.run(time.Second, stream)
-	if stream.shortest < longestGap*3/4 {
+	if stream.shortest < time.Second/leastPace*3/4 {
 		t.Errorf("steps are still %v apart", stream.shortest)
 	}
 }
