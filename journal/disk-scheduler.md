@@ -1,0 +1,1 @@
+# Scheduling background disk work
