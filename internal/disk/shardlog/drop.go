@@ -48,20 +48,6 @@ func (l *Log) Expire(before int64, keepFrom uint64) error {
 	return l.remove(host.Batch, func() {}, obsolete...)
 }
 
-// Evict drops from the page cache the full files whose last entry lies in a range. Sealed ones were dropped as they were made.
-func (l *Log) Evict(from, to uint64) {
-	v := l.view.Load()
-	for i := len(v.full) - 1; i >= 0 && !v.full[i].sealed && v.end(i) > from; i-- {
-		if v.end(i)-1 > to {
-			continue
-		}
-		_ = vfs.With(l.fs, l.path(v.full[i].name()), func(handle vfs.File) error { // a reader will find what is wrong with it
-			handle.Evict()
-			return nil
-		})
-	}
-}
-
 // remove frees files that the manifest no longer lists. Appends wait only for the unlinking.
 func (l *Log) remove(p host.Priority, pace func(), obsolete ...file) error {
 	for _, f := range obsolete {

@@ -29,7 +29,6 @@ type Upkeep struct {
 	trimmedAt time.Duration
 	trimming  bool
 	stalledAt uint64 // the applied index at which memory last ran out
-	evicted   uint64 // the recompute's position when the log's pages were last dropped
 }
 
 // New returns an Upkeep. needed returns the first entry that anything but the views may still read.
@@ -43,7 +42,6 @@ func (u *Upkeep) Tick() {
 	if u.Saved < u.Applied && now-u.SavedAt > saveIdleAfter && u.Group.WriteAge() == 0 {
 		u.Group.Save()
 	}
-	u.evictRecomputed()
 	if u.trimming || now-u.trimmedAt < trimEvery {
 		return
 	}
@@ -62,17 +60,6 @@ func (u *Upkeep) SaveForRecompute() {
 		u.stalledAt = u.Applied
 		u.Group.Save()
 	}
-}
-
-// evictRecomputed frees the memory that holds log files which routine work has finished with. New files then reuse
-// those pages, in place of fresh ones or the views'.
-func (u *Upkeep) evictRecomputed() {
-	if u.Views == nil || u.Views.Recomputed() == u.evicted {
-		return
-	}
-	log, from, to := u.Files.Log, u.evicted, u.Views.Recomputed()
-	u.evicted = to
-	u.Files.Jobs.Go(host.Stream, func() { log.Evict(from, to) })
 }
 
 // trimLog drops what can no longer affect a figure, and compresses what is old.
