@@ -5,6 +5,6 @@ import "time"
 // A Sleeper is a Host whose jobs run side by side, so that one may wait for the clock or for another.
 // A simulated host isn't one.
 type Sleeper interface {
-	// Sleep holds up the job that calls it. Unlike time.Sleep, it doesn't round up to a millisecond.
+	// Sleep holds up the job that calls it. It may end early, and unlike time.Sleep, doesn't round up to a millisecond.
 	Sleep(d time.Duration)
 }

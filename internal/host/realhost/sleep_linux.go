@@ -8,7 +8,6 @@ import (
 
 // Sleep implements host.Sleeper.
 func (*Host) Sleep(d time.Duration) {
-	left := unix.NsecToTimespec(int64(d))
-	for unix.Nanosleep(&left, &left) == unix.EINTR { //nolint:errorlint // a bare errno
-	}
+	span := unix.NsecToTimespec(int64(d))
+	_ = unix.Nanosleep(&span, nil) // fails only when a signal ends it early
 }
