@@ -118,6 +118,7 @@ func (l *Loop) Go(p host.Priority, f func()) {
 	switch p {
 	case host.Urgent:
 		go f()
+		go func() {}() // Go keeps a thread's newest goroutine for that thread, and others wait a while before they take it
 	case host.Stream:
 		l.stream.add(f)
 	case host.Batch:

@@ -38,5 +38,9 @@ func (*Host) Rand() uint64 { return rand.Uint64() }
 // Go implements host.Host.
 func (*Host) Go(_ host.Priority, f func()) { go f() }
 
-// Pace does nothing: the kernel takes the core from a Loop's background job when a request needs it.
-func (*Host) Pace(host.Priority) {}
+// Pace implements host.Host. It costs one system call, which returns at once unless another thread wants the core.
+func (*Host) Pace(p host.Priority) {
+	if p != host.Urgent {
+		thread.Yield()
+	}
+}

@@ -11,25 +11,24 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/machine/descriptor"
+	"example.com/velocity/internal/machine/thread"
 )
 
-const (
-	// mostReady bounds a round. The kernel hands out the other descriptors first in the next.
-	mostReady = 64
-	// longestWait matters only if Go's signals are switched off: a collection then waits for it.
-	longestWait = 100 * time.Millisecond
-)
+// mostReady bounds a round. The kernel hands out the other descriptors first in the next.
+const mostReady = 64
 
 // A waiter is the epoll set that the loop sleeps in.
 //
-// Its system calls don't tell Go's scheduler, so the loop keeps its slot there and never queues for one. The signal
+// Its system calls don't tell Go's scheduler, so a busy loop keeps its slot there and never queues for one. The signal
 // with which Go stops a thread ends the wait, so that holds up no collection.
 type waiter struct {
 	epoll, alarm int
 	alarmAt      time.Duration
 	bell         *os.File // an eventfd; a File, since a late job may ring it after it is closed
 	ringBell     func()
-	watched      sync.Map // from a descriptor to its function
+	lookout      *descriptor.Lookout // where an idle loop waits
+	watched      sync.Map            // from a descriptor to its function
 
 	events [mostReady]unix.EpollEvent
 	ready  int
@@ -46,8 +45,11 @@ func newWaiter() (*waiter, error) {
 	if err == nil {
 		err = errors.Join(w.add(alarm, unix.EPOLLET, func() {}), w.add(bell, unix.EPOLLET, func() {}))
 	}
+	if err == nil {
+		w.lookout, err = descriptor.NewLookout(epoll)
+	}
 	if err != nil {
-		w.release()
+		w.closeSet()
 		return nil, fmt.Errorf("starting the loop: %w", err)
 	}
 	raw, _ := w.bell.SyscallConn() // fails only for a nil file
@@ -61,6 +63,11 @@ func signal(eventfd uintptr) {
 }
 
 func (w *waiter) release() {
+	_ = w.lookout.Close()
+	w.closeSet()
+}
+
+func (w *waiter) closeSet() {
 	_, _, _ = unix.Close(w.epoll), unix.Close(w.alarm), w.bell.Close()
 }
 
@@ -75,15 +82,18 @@ func (w *waiter) wait(now, due time.Duration) {
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(due - now))}
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.alarm), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	}
-	w.collect(longestWait)
+	if timedOut := w.collect(thread.LongestDoze); timedOut && w.lookout.Await() {
+		w.poll()
+	}
 }
 
-func (w *waiter) collect(timeout time.Duration) {
+func (w *waiter) collect(timeout time.Duration) (timedOut bool) {
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&w.events)), mostReady,
 		uintptr(timeout.Milliseconds()), 0, 0)
 	if w.ready = int(n); errno != 0 { // a signal
 		w.ready = 0
 	}
+	return n == 0
 }
 
 func (w *waiter) serveReady() {

@@ -2,7 +2,6 @@ package poller
 
 import (
 	"errors"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,11 +12,10 @@ import (
 
 const mostArrivals = 512 // in one round
 
-// A set is an epoll set of sockets. Go's poller sees it only through a bell: another epoll set, which rings once for
-// each time it is armed. So waiting holds no thread, and arrivals wake nobody between rounds.
+// A set is an epoll set of sockets.
 type set struct {
 	sockets int
-	bell    *os.File
+	lookout *descriptor.Lookout
 	timer   *shorttimer.Timer
 	events  [mostArrivals]unix.EpollEvent
 }
@@ -27,14 +25,11 @@ func newSet() (*set, error) {
 	if err != nil {
 		return nil, err
 	}
-	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err == nil {
-		err = errors.Join(unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{}))
-	}
+	lookout, err := descriptor.NewLookout(sockets)
 	if err != nil {
-		return nil, errors.Join(err, unix.Close(sockets), unix.Close(bell))
+		return nil, errors.Join(err, unix.Close(sockets))
 	}
-	return &set{sockets: sockets, bell: os.NewFile(uintptr(bell), "bell"), timer: shorttimer.New()}, nil
+	return &set{sockets: sockets, lookout: lookout, timer: shorttimer.New()}, nil
 }
 
 func (s *set) add(fd descriptor.Socket) error {
@@ -47,7 +42,7 @@ func (s *set) remove(fd descriptor.Socket) {
 }
 
 func (s *set) appendArrivals(dst []arrival) []arrival {
-	n, _ := unix.EpollWait(s.sockets, s.events[:], 0) // what a failure leaves behind rings the bell
+	n, _ := unix.EpollWait(s.sockets, s.events[:], 0) // what a failure leaves behind ends the next wait
 	for _, e := range s.events[:max(n, 0)] {
 		dst = append(dst, arrival{fd: descriptor.Socket(e.Fd), ending: e.Events != unix.EPOLLIN})
 	}
@@ -55,19 +50,7 @@ func (s *set) appendArrivals(dst []arrival) []arrival {
 }
 
 // awaitArrival reports false once the set is interrupted.
-func (s *set) awaitArrival() bool {
-	raw, err := s.bell.SyscallConn()
-	armed := false
-	return err == nil && nil == raw.Read(func(bell uintptr) bool {
-		if !armed {
-			armed = true
-			return nil != unix.EpollCtl(int(bell), unix.EPOLL_CTL_MOD, s.sockets,
-				&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
-		}
-		n, _ := unix.EpollWait(int(bell), s.events[:1], 0) // disarms it
-		return n != 0
-	})
-}
+func (s *set) awaitArrival() bool { return s.lookout.Await() }
 
 // sleep reports false once the set is interrupted.
 func (s *set) sleep(d time.Duration) bool {
@@ -80,7 +63,7 @@ func (s *set) sleep(d time.Duration) bool {
 
 func (s *set) interrupt() {
 	s.timer.Close()
-	_ = s.bell.Close()
+	_ = s.lookout.Close()
 }
 
 func (s *set) close() { _ = unix.Close(s.sockets) }

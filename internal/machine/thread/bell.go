@@ -1,6 +1,13 @@
 package thread
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
+
+// LongestDoze is how long an idle thread keeps its slot in Go's scheduler. Go interrupts one that has kept it for
+// 10 ms, which would cost an idle process most of its CPU time.
+const LongestDoze = 4 * time.Millisecond
 
 // The states of a Bell's owner.
 const (
@@ -31,8 +38,12 @@ func (b *Bell) Ring() {
 	}
 }
 
-// Await returns once the condition holds. A thread that has been idle for long gives up its slot.
+// Await returns once the condition holds. At first it naps and looks again, because ringing would cost a busy
+// ringer more than that costs the owner. A thread that has been idle for long gives up its slot.
 func (b *Bell) Await(condition func() bool) {
+	for left := naps; left > 0 && !condition(); left-- {
+		nap()
+	}
 	for !condition() {
 		b.state.Store(dozing)
 		if !condition() && doze(&b.state) && b.state.CompareAndSwap(dozing, resting) {

@@ -7,8 +7,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// promptSlice is the shortest that Linux allows. From 6.12, a thread that wakes displaces one with a longer slice.
-const promptSlice = 100 * time.Microsecond
+// From Linux 6.12, a thread that wakes displaces one with a longer slice, and a thread that yields loses the rest of its own.
+const (
+	promptSlice = 100 * time.Microsecond // the shortest
+	lowSlice    = 2 * promptSlice
+)
 
 // become needs no privilege. Where a sandbox refuses a call, the thread stays an ordinary one.
 func become(name string, class Class) {
@@ -19,6 +22,7 @@ func become(name string, class Class) {
 	if err != nil {
 		return
 	}
+	attr.Runtime = uint64(lowSlice)
 	switch class {
 	case Prompt:
 		attr.Runtime = uint64(promptSlice)
@@ -30,3 +34,6 @@ func become(name string, class Class) {
 	}
 	_ = unix.SchedSetAttr(0, attr, 0)
 }
+
+// Yield lets a thread that waits for this core have it now, and not at the kernel's next tick, 4 ms away.
+func Yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

@@ -2,4 +2,9 @@
 
 package thread
 
+import "runtime"
+
 func become(string, Class) {}
+
+// Yield lets another goroutine run.
+func Yield() { runtime.Gosched() }

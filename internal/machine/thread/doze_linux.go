@@ -11,18 +11,24 @@ import (
 const (
 	futexWait = 128 // both private to the process
 	futexWake = 129
-	// longestDoze is shorter than the 10 ms after which Go interrupts a thread.
-	longestDoze = 5 * time.Millisecond
+
+	naps      = 8
+	napLength = 25 * time.Microsecond
 )
 
 // doze sleeps while the state is dozing, and reports whether nothing came of it.
 // The signal with which Go stops a thread ends a wait that has a timeout, so this holds up no collection.
 func doze(state *atomic.Uint32) (idle bool) {
-	timeout := unix.NsecToTimespec(int64(longestDoze))
+	timeout := unix.NsecToTimespec(int64(LongestDoze))
 	_, _, errno := unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(state)), futexWait, uintptr(dozing), uintptr(unsafe.Pointer(&timeout)), 0, 0)
 	return errno == unix.ETIMEDOUT
 }
 
 func rouse(state *atomic.Uint32) {
 	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(state)), futexWake, 1)
+}
+
+func nap() {
+	length := unix.NsecToTimespec(int64(napLength))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
 }

@@ -8,3 +8,7 @@ import "sync/atomic"
 func doze(*atomic.Uint32) (idle bool) { return true }
 
 func rouse(*atomic.Uint32) {}
+
+const naps = 0
+
+func nap() {}
