@@ -144,7 +144,8 @@ func (r *role) abandon(why string) {
 }
 
 func (r *role) distrust(lost bool) {
-	if id, _ := r.witness.Shard(WitnessSlot(r.Shard)); id == noSuchID || lost && id != 0 && r.joinedAt == 0 { // one that has run still holds its writes
+	id, _ := r.witness.Shard(WitnessSlot(r.Shard))
+	if id == noSuchID || lost && id != 0 && r.joinedAt == 0 { // one that has run still holds its writes
 		r.knownOld = true
 	}
 	r.acceptedWith = nil
