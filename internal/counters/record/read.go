@@ -1,7 +1,7 @@
 package record
 
 import (
-	"math/big"
+	"math/bits"
 
 	"example.com/velocity/internal/feature"
 )
@@ -65,14 +65,21 @@ func joinLimbs(limbs *[sumLimbs]int64) (sum int64, overflows bool) {
 	if limbs[1]|limbs[2] == 0 {
 		return limbs[0], false
 	}
-	var total, part big.Int
-	for n, value := range limbs {
-		total.Add(&total, part.Lsh(part.SetInt64(value), uint(n*limbBits)))
-	}
-	if !total.IsInt64() {
+	low, high := wideSum(limbs)
+	if high != low>>63 {
 		return 0, true
 	}
-	return total.Int64(), false
+	return low, false
+}
+
+// wideSum returns the two halves of a sum of 128 bits.
+func wideSum(limbs *[sumLimbs]int64) (low, high int64) {
+	for n, value := range limbs {
+		shift := n * limbBits
+		sum, carry := bits.Add64(uint64(low), uint64(value)<<shift, 0)
+		low, high = int64(sum), high+value>>(64-shift)+int64(carry)
+	}
+	return low, high
 }
 
 // Before returns the features whose windows, as of some time, start after an event's.
@@ -109,6 +116,8 @@ type Bucket struct {
 	Start    int64
 	Value    int64
 	Overflow bool // the sum needs more than 64 bits, and Value is zero
+	// Low and High are the two halves of a sum that overflows.
+	Low, High int64
 }
 
 // AppendBuckets appends the buckets of a key's record that a read as of some time counts, by feature and then by time.
@@ -162,8 +171,10 @@ func (s *series) appendSums(dst []Bucket, f *feature.Feature, limbs [sumLimbs][]
 				parts[n], limbs[n] = cells[0].value, cells[1:]
 			}
 		}
-		if sum, overflows := joinLimbs(&parts); sum != 0 || overflows {
-			dst = append(dst, Bucket{f, s.start(oldest), sum, overflows})
+		if low, high := wideSum(&parts); high != low>>63 {
+			dst = append(dst, Bucket{Feature: f, Start: s.start(oldest), Overflow: true, Low: low, High: high})
+		} else if low != 0 {
+			dst = append(dst, Bucket{Feature: f, Start: s.start(oldest), Value: low})
 		}
 	}
 }

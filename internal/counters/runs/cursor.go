@@ -67,9 +67,14 @@ func (c *cursor) next() (bool, error) {
 	return true, c.enter(c.block)
 }
 
+// blocksUpTo counts the blocks up to the one that would have a key.
+func (t *table) blocksUpTo(key event.Hash) int {
+	return sort.Search(len(t.firsts), func(i int) bool { return t.firsts[i] > key.Hi })
+}
+
 // find returns a key's value, or nil. Keys that come in order share the reading of a block.
 func (c *cursor) find(key event.Hash) ([]byte, error) {
-	block := sort.Search(len(c.table.firsts), func(i int) bool { return c.table.firsts[i] > key.Hi })
+	block := c.table.blocksUpTo(key)
 	if block == 0 {
 		return nil, nil
 	}

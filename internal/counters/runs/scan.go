@@ -15,6 +15,8 @@ type Scan struct {
 	Horizon  int64
 	// Pace is called between steps. An error ends the scan.
 	Pace func() error
+	// From is the least key that is visited.
+	From event.Hash
 }
 
 // keysPerStep take about 100 µs.
@@ -30,6 +32,7 @@ func (s Set) each(scan *Scan, t Table, visit func(key event.Hash, at []*cursor) 
 		}
 		defer file.Close() // it is only read
 		c := &cursor{run: r, table: &r.tables[t], file: file, readAhead: stepSize}
+		c.block = max(c.table.blocksUpTo(scan.From)-1, 0)
 		open, at = append(open, c), append(at, c)
 	}
 	for keys := 1; ; keys++ {
@@ -43,7 +46,9 @@ func (s Set) each(scan *Scan, t Table, visit func(key event.Hash, at []*cursor) 
 		if len(open) == 0 {
 			return nil
 		}
-		at = appendLeast(at[:0], open)
+		if at = appendLeast(at[:0], open); at[0].key.Less(scan.From) {
+			continue
+		}
 		err := visit(at[0].key, at)
 		if err == nil && keys%keysPerStep == 0 {
 			err = scan.Pace()

@@ -1,0 +1,203 @@
+package audit
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"strconv"
+
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/prefetch"
+)
+
+// A Bucket is one closed bucket of one feature and key.
+type Bucket struct {
+	Feature  string
+	Key      []string // each field of the feature's key: an identifier's hash in hexadecimal, or a label
+	Start    int64
+	Value    int64 // for first_seen and last_seen, an event time
+	Overflow bool  // the sum needs more than 64 bits, and Value is zero
+}
+
+// Buckets visits the exact runs' closed buckets that are still in their window, in no order. With nil for keys, it
+// visits every key. It blocks.
+func Buckets(snapshot *counters.Snapshot, asOf, closeAfter int64, keys map[event.Hash]bool, visit func(Bucket) error) error {
+	// A long export outlasts the horizon. It then lacks the buckets that have left their windows since it began.
+	if late := snapshot.Horizon - asOf; late > 0 {
+		asOf, closeAfter = asOf+late, closeAfter+late
+	}
+	quarter := *snapshot
+	quarter.Memory /= 4
+	x := &export{scope: newScope(snapshot, asOf, closeAfter, shown), visit: visit, doubted: map[event.Hash][]string{}}
+	x.sums = newRecount(newScope(&quarter, asOf, closeAfter, func(f *feature.Feature) bool { return shown(f) && f.Kind == feature.Sum }))
+	defer x.sums.free()
+	defer x.gathered.free()
+	err := x.Runs.Exact().EachRecord(&x.Scan, runs.Keys, func(key event.Hash, shape *record.Shape, stored []byte) error {
+		if keys != nil && !keys[key] {
+			return nil
+		}
+		if x.gather(key, shape, stored); x.gathered.bytes+int64(cap(x.records)) < x.Memory/2 {
+			return nil
+		}
+		return x.flush()
+	})
+	if err == nil {
+		err = x.flush()
+	}
+	if err == nil {
+		err = x.visitZeroSums()
+	}
+	return err
+}
+
+// An export gathers as many records as fit in memory, finds their keys' texts in the log, and repeats.
+//
+// Records leave out a sum's bucket whose amounts add up to zero. A key that has a copy in a bucket which its record lacks
+// is doubted, and a recount tells whether any such copy counts.
+type export struct {
+	*scope
+	visit  func(Bucket) error
+	reader bucketReader
+
+	gathered  table[gathered]
+	records   []byte
+	unvisited int
+
+	sums    *recount
+	doubted map[event.Hash][]string // with their texts
+}
+
+// bytesPerDoubt is about what a doubted key takes.
+const bytesPerDoubt = 160
+
+type gathered struct {
+	unvisited  bool // it has buckets that are still to be visited
+	start, end int  // in records
+}
+
+func (x *export) gather(key event.Hash, shape *record.Shape, stored []byte) {
+	hasBuckets := len(x.reader.covered(x.scope, stored, shape)) > 0
+	if hasBuckets {
+		x.unvisited++
+	} else if x.sums.families[shape.Family.Slot].features == 0 {
+		return
+	}
+	g, _ := x.gathered.take(partOf(key), key)
+	*g = gathered{hasBuckets, len(x.records), len(x.records) + len(stored)}
+	x.records = append(x.records, stored...)
+}
+
+func (x *export) flush() error {
+	if len(x.records) == 0 {
+		return nil
+	}
+	type touch struct {
+		record.Change
+		event *event.Event
+	}
+	var touches []touch
+	err := x.eachRows(func(rows []event.Row) error {
+		var lines prefetch.List
+		touches = touches[:0]
+		for i := range rows {
+			for m := rows[i].Families & x.slots; m != 0; m &= m - 1 {
+				if shape, key := x.Rules.Key(m.First(), &rows[i].Event); shape != nil {
+					x.gathered.prefetch(&lines, partOf(key), key)
+					touches = append(touches, touch{record.Change{Shape: shape, Key: key}, &rows[i].Event})
+				}
+			}
+		}
+		lines.Issue()
+		for i := range touches {
+			if err := x.meet(&touches[i].Change, touches[i].event); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err == nil && x.unvisited > 0 {
+		return fmt.Errorf("%d keys of the runs are not in the log: %w", x.unvisited, vfs.ErrDamaged)
+	}
+	x.gathered.free()
+	x.records = nil
+	if err == nil && int64(len(x.doubted))*bytesPerDoubt > x.Memory/8 {
+		return x.visitZeroSums()
+	}
+	return err
+}
+
+// meet takes a logged event on one of its keys.
+func (x *export) meet(c *record.Change, e *event.Event) error {
+	g := x.gathered.find(partOf(c.Key), c.Key)
+	if g == nil || !x.Rules.Describe(c, e) {
+		return nil
+	}
+	family, stored := c.Shape.Family, x.records[g.start:g.end]
+	if x.lacksSum(stored, c) {
+		x.doubted[c.Key] = keyText(family, e)
+	}
+	if !g.unvisited {
+		return nil
+	}
+	g.unvisited, x.unvisited = false, x.unvisited-1
+	text := keyText(family, e)
+	for _, b := range x.reader.covered(x.scope, stored, c.Shape) {
+		if err := x.visit(Bucket{b.Feature.Name, text, b.Start, b.Value, b.Overflow}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lacksSum reports whether a copy may be in a bucket that adds up to zero. Each of those has an amount that isn't positive.
+func (x *export) lacksSum(stored []byte, c *record.Change) bool {
+	for m := c.Features & x.sums.families[c.Shape.Family.Slot].features; m != 0; m &= m - 1 {
+		f := c.Shape.Family.Features[bits.TrailingZeros8(m)]
+		if int64(c.Operands[f.Operand].Hi) > 0 || !x.covers(f, c.Time) {
+			continue
+		}
+		if !slices.ContainsFunc(x.reader.covered(x.scope, stored, c.Shape), func(b record.Bucket) bool {
+			return b.Feature == f && b.Start == f.BucketStart(c.Time)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (x *export) visitZeroSums() error {
+	if len(x.doubted) == 0 {
+		return nil
+	}
+	defer clear(x.doubted)
+	buckets := &bucketLedger{wanted: func(key event.Hash) bool { return x.doubted[key] != nil }}
+	buckets.settled = func(keys span) error {
+		return buckets.each(keys, x.Pace, func(b recounted) error {
+			if b.figure != (figure{}) {
+				return nil
+			}
+			return x.visit(Bucket{Feature: b.feature(x.Rules.Defs).Name, Key: x.doubted[b.key], Start: b.start})
+		})
+	}
+	return x.sums.run(buckets)
+}
+
+func keyText(family *feature.Family, e *event.Event) []string {
+	text := make([]string, len(family.By))
+	for i, field := range family.By {
+		switch {
+		case e.Identifiers.Has(field):
+			text[i] = e.Identifier(field).String()
+		case e.Labels.Has(field):
+			text[i] = string(e.Label(field))
+		default:
+			text[i] = strconv.FormatInt(e.Integer(field), 10)
+		}
+	}
+	return text
+}

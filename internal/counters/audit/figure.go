@@ -1,0 +1,63 @@
+package audit
+
+import (
+	"math/bits"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// A figure is a bucket's value in 128 bits, so that no sum wraps. That of a bucket without events is zero.
+type figure struct{ low, high uint64 }
+
+func number(v int64) figure { return figure{uint64(v), uint64(v >> 63)} }
+
+// extreme returns the figure of a max, first_seen or last_seen, which isn't zero whatever its value.
+func extreme(v int64) figure { return figure{uint64(v), 1} }
+
+func isExtreme(f *feature.Feature) bool { return f.Kind > feature.Distinct }
+
+func figureOf(b *record.Bucket) figure {
+	switch {
+	case b.Overflow:
+		return figure{uint64(b.Low), uint64(b.High)}
+	case isExtreme(b.Feature):
+		return extreme(b.Value)
+	}
+	return number(b.Value)
+}
+
+func (a figure) plus(b figure) figure {
+	low, carry := bits.Add64(a.low, b.low, 0)
+	return figure{low, a.high + b.high + carry}
+}
+
+func (a figure) minus(b figure) figure {
+	low, borrow := bits.Sub64(a.low, b.low, 0)
+	return figure{low, a.high - b.high - borrow}
+}
+
+func (a figure) times(n uint64) figure {
+	high, low := bits.Mul64(a.low, n)
+	return figure{low, high + a.high*n}
+}
+
+// A place is one bucket of one feature and key.
+type place struct {
+	key       event.Hash
+	start     int64
+	slot, bit uint8
+}
+
+func placeOf(key event.Hash, f *feature.Feature, start int64) place {
+	return place{key, start, f.Slot, f.Bit}
+}
+
+func (p place) hash() event.Hash {
+	return p.key.Combine(event.Hash{Hi: uint64(p.start), Lo: uint32(p.bit)}).Combine(event.Hash{})
+}
+
+func (p place) feature(defs *feature.Set) *feature.Feature {
+	return defs.Family(p.slot).Features[p.bit]
+}

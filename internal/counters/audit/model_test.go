@@ -1,0 +1,77 @@
+package audit_test
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+
+	"example.com/velocity/internal/feature"
+)
+
+type bucketName struct {
+	feature, key string
+	start        int64
+}
+
+// model works out the closed buckets as the manual defines them.
+func model(defs *feature.Set, auths []auth) map[bucketName]*big.Int {
+	buckets := map[bucketName]*big.Int{}
+	for _, f := range defs.Features {
+		type pair struct{ key, other int }
+		keyOf := func(a auth) int { return map[string]int{"card": a.card, "device": a.device}[f.By[0]] }
+		copies := map[pair][]auth{}
+		for _, a := range auths {
+			if len(f.Where) == 0 || a.declined {
+				copies[pair{keyOf(a), a.id}] = append(copies[pair{keyOf(a), a.id}], a)
+			}
+		}
+		var events []auth
+		for _, list := range copies {
+			events = append(events, winners(f, list)...)
+		}
+		if f.Kind == feature.Distinct {
+			latest := map[pair]auth{}
+			for _, a := range events {
+				if member := (pair{keyOf(a), a.card}); a.time > latest[member].time {
+					latest[member] = a
+				}
+			}
+			events = slices.Collect(maps.Values(latest))
+		}
+		for _, a := range events {
+			name := bucketName{f.Name, identifier(keyOf(a)).String(), a.time / f.Bucket * f.Bucket}
+			if name.start+f.Bucket+closeAfter <= now && name.start+f.Bucket > now-f.Window {
+				buckets[name] = with(f, buckets[name], a)
+			}
+		}
+	}
+	return buckets
+}
+
+func winners(f *feature.Feature, copies []auth) (events []auth) {
+	slices.SortFunc(copies, func(a, b auth) int {
+		if f.Kind == feature.Distinct {
+			return cmp.Or(cmp.Compare(a.time, b.time), identifier(a.card).Compare(identifier(b.card)))
+		}
+		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.amount, b.amount))
+	})
+	for i, a := range copies {
+		if i == 0 || a.time-copies[i-1].time > feature.DefaultIDMemory {
+			events = append(events, a)
+		}
+	}
+	return events
+}
+
+func with(f *feature.Feature, total *big.Int, a auth) *big.Int {
+	value := big.NewInt([]int64{1, a.amount, 1, a.amount, a.time, a.time}[f.Kind])
+	switch {
+	case total == nil:
+	case f.Kind <= feature.Distinct:
+		value.Add(value, total)
+	case total.Cmp(value) < 0 == (f.Kind == feature.FirstSeen):
+		return total
+	}
+	return value
+}
