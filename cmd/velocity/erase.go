@@ -53,14 +53,12 @@ func (c *eraseCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	var report eraseReport
-	number := 0
 	if len(c.Identifiers) > 0 {
 		if report.Erasure, err = c.erase(ctx, client); err != nil {
 			return err
 		}
-		number = report.Number
 	}
-	if report.Erasures, err = c.await(ctx, client, number); err != nil {
+	if report.Erasures, err = c.await(ctx, client, report.Erasure); err != nil {
 		return err
 	}
 	return c.print(report, func() { printErasures(report) })
@@ -95,17 +93,23 @@ func printLosses(losses []admin.Loss) {
 	}
 }
 
-// await returns once so many erasures are in effect, and with --wait once they and all that it first finds are off the disks.
-func (c *eraseCommand) await(ctx context.Context, client *admin.Client, number int) (*admin.Erasures, error) {
+// await returns once an erasure, if there is one, is in effect, and with --wait once it and all that it first finds are off the disks.
+func (c *eraseCommand) await(ctx context.Context, client *admin.Client, erasure *admin.Erasure) (*admin.Erasures, error) {
+	number := 0
 	for noted, first := time.Now(), true; ; first = false {
 		progress, err := client.Erasures(ctx)
 		if err != nil {
 			return nil, fmt.Errorf("%w; erasures that are stored go on by themselves", err)
 		}
-		if first && c.Wait {
+		erasure = cmp.Or(erasure, &admin.Erasure{Resumed: progress.MapResumed})
+		if progress.MapResumed > erasure.Resumed {
+			return nil, errors.New("a risk was accepted meanwhile, which may have lost the latest erasures; repeat them")
+		}
+		current := progress.MapResumed == erasure.Resumed
+		if number = max(number, erasure.Number); first && c.Wait && current {
 			number = max(number, progress.Stored)
 		}
-		if progress.InEffect >= number && (!c.Wait || progress.OffDisk >= number) {
+		if current && progress.InEffect >= number && (!c.Wait || progress.OffDisk >= number) {
 			return progress, nil
 		}
 		if time.Since(noted) >= erasureNoteEvery {

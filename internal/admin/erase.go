@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -29,9 +30,11 @@ const (
 // An Erasure confirms that the cluster has stored some tombstones. The rest happens by itself.
 type Erasure struct {
 	// Number is that of the last tombstone, to compare with Erasures.
-	Number int       `json:"number"`
-	At     time.Time `json:"at"`    // events up to this time lose the identifiers
-	Marks  []string  `json:"marks"` // the tombstones' hashes, in the order of the fields' names
+	Number int `json:"number"`
+	// Resumed is the map's. Number can be compared only while MapResumed equals it.
+	Resumed uint64    `json:"resumed,omitempty"`
+	At      time.Time `json:"at"`    // events up to this time lose the identifiers
+	Marks   []string  `json:"marks"` // the tombstones' hashes, in the order of the fields' names
 }
 
 // Erasures counts the tombstones, from the oldest, that have reached each stage.
@@ -41,6 +44,8 @@ type Erasures struct {
 	OffDisk  int `json:"off_disk"`  // their hashes are in no file of any member
 	// WaitingFor names the nodes that are down, or have yet to clean their files.
 	WaitingFor []string `json:"waiting_for"`
+	// MapResumed changes when an accepted risk may have lost some tombstones, whose numbers then go to others.
+	MapResumed uint64 `json:"map_resumed,omitempty"`
 }
 
 // An EraseRequest names identifiers, each with the field that loses it.
@@ -113,7 +118,7 @@ func (h *handler) erase(r *http.Request) (*Erasure, error) {
 	if err != nil {
 		return nil, err
 	}
-	erasure.Number = m.Tombstones.Len()
+	erasure.Number, erasure.Resumed = m.Tombstones.Len(), m.Resumed
 	h.Log.Info("erasing identifiers", "number", erasure.Number, "at", erasure.At, "marks", erasure.Marks)
 	time.Sleep(time.Until(erasure.At) + time.Millisecond) // so that the caller's next event counts
 	return erasure, nil
@@ -206,8 +211,11 @@ func (h *handler) erasures(r *http.Request) (*Erasures, error) {
 	m := h.Node.Map()
 	locals, errs := AskAll(r.Context(), h.Others, m, h.Self, localStatusPath, h.ownStatus)
 	stored := m.Tombstones.Len()
-	e := &Erasures{Stored: stored, InEffect: stored, OffDisk: stored, WaitingFor: []string{}}
+	e := &Erasures{Stored: stored, InEffect: stored, OffDisk: stored, WaitingFor: []string{}, MapResumed: m.Resumed}
 	for i, n := range m.Nodes {
+		if errs[i] == nil && locals[i].Status.MapResumed != m.Resumed {
+			errs[i] = errors.New("it numbers the tombstones otherwise")
+		}
 		clean := 0
 		if errs[i] == nil {
 			clean = locals[i].Status.ErasuresOffDisk()

@@ -99,6 +99,9 @@ type Map struct {
 	ID string `json:"id,omitempty"`
 	// Founded says that every shard has served, so that one whose disks are all empty has lost its data.
 	Founded bool `json:"founded,omitempty"`
+	// Resumed is the version with which the control shard last went on after an accepted risk, or zero.
+	// Tombstones have the same numbers only in maps that agree on it.
+	Resumed uint64 `json:"resumed,omitempty"`
 	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
 	// Tombstones are those of all erased identifiers. Every shard copies them to its log.

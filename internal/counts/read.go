@@ -27,6 +27,8 @@ type Query struct {
 
 	News      *News // where the news of hot keys goes; may be nil
 	Following snapshot.Following
+	// History changes with each accepted risk, after which a log index can name another entry. Tapes join only within one.
+	History uint32
 	// InOrder says that the reply will reach the coordinator after the earlier ones that were InOrder, if nothing is lost.
 	InOrder bool
 }

@@ -38,7 +38,7 @@ type tape struct {
 // seriesOf is equal, on any replica, for the reads that one tape could serve.
 func seriesOf(q *Query, w *tally.Window) uint64 {
 	series := q.Key
-	for _, part := range [...]uint64{uint64(snapshot.ListBase(q.AsOf)), q.Fence} {
+	for _, part := range [...]uint64{uint64(snapshot.ListBase(q.AsOf)), q.Fence, uint64(q.History)} {
 		series = series.Combine(event.Hash{Hi: part})
 	}
 	for _, start := range w.Starts[:len(q.Family.Features)] {

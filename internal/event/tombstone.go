@@ -54,6 +54,29 @@ func (l TombstoneList) With(t Tombstone) TombstoneList {
 	return binary.LittleEndian.AppendUint64(t.Mark.Append(slices.Clip(l)), uint64(t.At))
 }
 
+// Positions returns where each tombstone is in the list.
+func (l TombstoneList) Positions() map[Tombstone]int {
+	positions := make(map[Tombstone]int, l.Len())
+	for i := range l.Len() {
+		positions[l.Get(i)] = i
+	}
+	return positions
+}
+
+// Without returns the tombstones that another list lacks, each once.
+func (l TombstoneList) Without(other TombstoneList) (rest TombstoneList) {
+	if l.Len() == 0 {
+		return nil
+	}
+	seen := other.Positions()
+	for i := range l.Len() {
+		if _, found := seen[l.Get(i)]; !found {
+			seen[l.Get(i)], rest = i, append(rest, l.From(i)[:tombstoneSize]...)
+		}
+	}
+	return rest
+}
+
 // Erasures finds erased identifiers in events. It never changes, and nil stands for none.
 type Erasures struct {
 	marker  Marker

@@ -49,7 +49,7 @@ func (s *Set) clone() *Set {
 
 func (s *Set) successor() *Set {
 	next := s.clone()
-	next.Version++
+	next.Version, next.RenewedFor = s.Version+1, nil
 	return next
 }
 

@@ -86,7 +86,7 @@ func (s *Set) Affected(e *event.Event, horizon int64) (families event.FamilyMask
 
 // Upgradable reports whether an event that was encoded under a version would have the same fields under s.
 func (s *Set) Upgradable(version uint32) bool {
-	return version <= s.Version && !slices.ContainsFunc(s.Additions, func(a Addition) bool {
+	return s.DescendsFrom(version) && !slices.ContainsFunc(s.Additions, func(a Addition) bool {
 		return a.Derives && a.Version > version
 	})
 }

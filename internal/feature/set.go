@@ -27,6 +27,12 @@ type Set struct {
 	Backfilling bool  `json:"backfilling,omitempty"`
 	Progress    uint8 `json:"progress,omitempty"` // percent of that; it changes within a version
 
+	Skips []Skip `json:"skips,omitempty"`
+	// Fenced is a version before which calls are refused, although the families that needed that have been renewed.
+	Fenced uint32 `json:"fenced,omitempty"`
+	// RenewedFor names the shards' pleas that this version grants.
+	RenewedFor []uint64 `json:"renewed_for,omitempty"`
+
 	bySlot [MaxFamilies]*Family
 }
 

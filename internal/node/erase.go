@@ -9,29 +9,37 @@ import (
 // purge takes erased identifiers out of the write-ahead log, whose recycled files would keep them for as long as it is quiet.
 // Nothing records that on disk, so a node that has tombstones does it after each start.
 type purge struct {
-	done atomic.Int64 // the tombstones covered
+	done atomic.Pointer[cluster.Map] // whose tombstones are covered
 
 	// The ticker's:
 	log    *sharedLog // nil unless a purge is under way
-	target int
+	target *cluster.Map
+}
+
+// count returns how many of a map's tombstones are covered.
+func (p *purge) count(m *cluster.Map) int {
+	if done := p.done.Load(); done != nil && done.Resumed == m.Resumed {
+		return done.Tombstones.Len()
+	}
+	return 0
 }
 
 // purgeJournal starts once every replica has the map's tombstones, after which none adds their identifiers to the log.
 func (n *Node) purgeJournal() {
-	p, log, wanted := &n.purge, n.journal.current.Load(), n.Map().Tombstones.Len()
-	switch {
-	case int(p.done.Load()) >= wanted:
+	p, log, m := &n.purge, n.journal.current.Load(), n.Map()
+	switch wanted := m.Tombstones.Len(); {
+	case p.count(m) >= wanted:
 	case p.log != log:
 		for _, r := range n.replicas() {
 			if r.Shard != cluster.Control && r.Erasures().Logged < wanted {
 				return
 			}
 		}
-		p.log, p.target = log, wanted
+		p.log, p.target = log, m
 		log.Purge()
 	case log.Purged():
 		p.log = nil
-		p.done.Store(int64(p.target))
+		p.done.Store(p.target)
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	mapItem                     // a cluster map
 	reportItem                  // a node's report to the control shard's leader
 	relayedItem                 // nothing; a report was passed on
+	pleaItem                    // whether it was passed on, and a shard's plea to the control shard's leader
 )
 
 // smallItem is the size up to which items wait for each other during a tick.
@@ -137,6 +138,8 @@ func (n *Node) receiveItem(from cluster.NodeID, item codec.Reader) error {
 		return n.receiveReport(from, item.Rest())
 	case relayedItem:
 		n.reportRelayed()
+	case pleaItem:
+		return n.receivePlea(item.Bool(), item.Rest())
 	default:
 		item.Fail()
 	}

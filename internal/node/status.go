@@ -14,6 +14,7 @@ type Status struct {
 	ID         cluster.NodeID          `json:"id"`
 	Ready      bool                    `json:"ready"`
 	MapVersion uint64                  `json:"map_version"`
+	MapResumed uint64                  `json:"map_resumed,omitempty"`
 	Shards     []replica.Status        `json:"shards"`
 	Peers      []membership.PeerStatus `json:"peers"`
 
@@ -28,13 +29,14 @@ type Status struct {
 
 // Status describes the node and its replicas, the control shard's among them.
 func (n *Node) Status() Status {
-	log := n.journal.current.Load()
+	log, m := n.journal.current.Load(), n.Map()
 	s := Status{
-		ID: n.config.ID, Ready: n.Ready(), MapVersion: n.Map().Version, WALBytes: log.Size(), DiskFreeBytes: n.journal.free.Load(),
+		ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed,
+		WALBytes: log.Size(), DiskFreeBytes: n.journal.free.Load(),
 	}
 	s.WALBacklogBytes, _ = log.Backlog()
 	s.Cache = n.budget.CacheStats()
-	s.WALErasures = int(n.purge.done.Load())
+	s.WALErasures = n.purge.count(m)
 	if err := log.Err(); err != nil {
 		s.WALError = err.Error()
 	} else if n.journal.nearlyFull() {

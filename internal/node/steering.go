@@ -39,6 +39,7 @@ type steering struct {
 	relay      int // how many relays the node has given up on
 	answeredAt time.Duration
 	inbox      []control.Report
+	pleas      []cluster.Plea
 	controller *control.Controller // nil unless this node leads; a planning job has it to itself
 	planning   bool
 }
@@ -135,6 +136,9 @@ func (n *Node) controlLeader() cluster.NodeID {
 func (n *Node) receiveReport(from cluster.NodeID, data []byte) error {
 	report, err := control.DecodeReport(data)
 	leader, firstHand := n.controlLeader(), from == report.Node
+	if leader == 0 && report.MapVersion > n.Map().Version {
+		n.shareMap(from) // like any frame, it gets the newer map back, from which a resume should go on
+	}
 	if err != nil || leader == 0 {
 		return err
 	}
@@ -166,7 +170,7 @@ func (n *Node) startPlanning() {
 	defer s.mu.Unlock()
 	switch {
 	case !leading:
-		s.controller, s.inbox = nil, nil
+		s.controller, s.inbox, s.pleas = nil, nil, nil
 	case !s.planning:
 		if s.controller == nil {
 			s.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
@@ -180,14 +184,14 @@ func (n *Node) startPlanning() {
 func (n *Node) plan(controller *control.Controller) {
 	s, now := &n.steering, n.config.Host.Now()
 	s.mu.Lock()
-	reports := s.inbox
-	s.inbox = nil
+	reports, pleas := s.inbox, s.pleas
+	s.inbox, s.pleas = nil, nil
 	s.mu.Unlock()
 	for _, report := range reports {
 		controller.Observe(now, report)
 	}
 	m := n.Map()
-	next := controller.Next(now, m)
+	next := cmp.Or(control.Grant(m, pleas, n.config.Host.Wall()), controller.Next(now, m))
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
 		next.ID = fmt.Sprintf("%016x", n.config.Host.Rand())

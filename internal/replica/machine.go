@@ -114,9 +114,12 @@ func (r machine) changeState(kind byte, e raft.Entry, body *codec.Reader) error 
 	switch {
 	case e.Change != nil, kind == entry.Seat, kind == entry.Marker, kind == entry.Handover, kind == entry.Founding:
 		r.member.Apply(e)
-	case kind == entry.Document:
-		if r.rollout.ApplyDocument(body) {
-			return r.adoptDocument()
+	case kind == entry.Document, kind == entry.Renewal:
+		if r.rollout.ApplyDocument(kind, body) {
+			r.member.Renewed()
+			err := r.adoptDocument()
+			r.rollout.Adopted()
+			return err
 		}
 	case kind == entry.Backfill:
 		r.rollout.ApplyBackfill(e.Index, body)
@@ -157,6 +160,7 @@ func (r machine) adoptTombstones() {
 func (r machine) recount() {
 	c := &r.core
 	if c.Defs != nil {
+		c.Files.SetDefinitions(c.Defs)
 		c.Views.SetDefinitions(c.Defs)
 	}
 	if c.Group != nil {

@@ -58,6 +58,8 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	}
 	switch phase, waitingFor = r.member.View().Phase(); {
 	case phase != membership.Serving:
+	case r.state.Risk != 0:
+		return membership.Draining, "the control shard to take note of the accepted risk"
 	case r.comparer.Suspect():
 		return membership.Joining, "a recount of its log, since its buckets differ from another replica's"
 	case r.lifecycle.damage.err != nil:

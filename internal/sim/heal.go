@@ -57,7 +57,7 @@ func (w *world) heal() {
 	if len(w.report.Broken) > 0 {
 		return
 	}
-	w.Run(7 * time.Second) // the longest request ends
+	w.Run(longestRequest)
 	if w.Ruin {
 		w.readAllSoon()
 		w.Run(7 * time.Second)
@@ -129,7 +129,7 @@ func (w *world) checkFinalCounts() {
 	}
 	w.await(func() bool { return waiting == 0 })
 	for number, sets := range counted {
-		if sets[0] != sets[1] {
+		if g := w.ledger.groups[number]; sets[0] != sets[1] && !g.uneven && g.tombstones == nil {
 			w.broke("events of group %d count on only some of their keys: %#x and %#x", number, sets[0], sets[1])
 		}
 	}

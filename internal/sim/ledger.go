@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/request/answer"
 )
 
@@ -25,6 +26,11 @@ type group struct {
 	strict   bool
 	closed   bool // the clocks have leapt since it began, so it takes no more copies
 	attempts []*attempt
+	// uneven says that an accepted risk may have left some of its events on only some keys.
+	uneven bool
+	// The tombstones of its cards, if they were proposed; whether they may no longer be lost; and whether they are in effect.
+	tombstones           event.TombstoneList
+	keepsErasure, erased bool
 	// sawAtMost[field][key][n] is the set of attempts that saw a count of n or less.
 	sawAtMost [keyFields][keysPerField][groupSize + 1]uint64
 }
@@ -50,6 +56,14 @@ type attempt struct {
 func (l *ledger) addGroup() *group {
 	l.groups = append(l.groups, &group{number: len(l.groups)})
 	return l.groups[len(l.groups)-1]
+}
+
+// forfeit is for events that an operator has agreed to lose.
+func (g *group) forfeit() {
+	for _, a := range g.attempts {
+		a.acknowledgedAt, a.declineAcknowledgedAt, a.recordedAt = never, never, never
+	}
+	g.closed = true
 }
 
 func (l *ledger) someGroup(w *world) *group {
@@ -177,6 +191,12 @@ func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
 	high := r.figures(field,
 		func(a *attempt) bool { return a.latest >= start && a.copies > 0 },
 		func(a *attempt) bool { return a.latest >= start && a.declinedCopies > 0 })[kind]
+	if field == 0 && r.group.tombstones != nil {
+		low = 0
+	}
+	if field == 0 && r.group.erased {
+		high = 0
+	}
 	switch {
 	case r.misdated:
 		w.broke("a caller whose clock is hours off got a value: %+v", v)

@@ -31,6 +31,8 @@ type machine struct {
 	// flipped says that the disk may have damage that nobody has read yet, so it stays spoiled.
 	flipped bool
 	debts   debts
+	// checkedMap is the last of its maps that watchNumbers has seen.
+	checkedMap *cluster.Map
 
 	host    *simhost.Host // nil while no process runs
 	view    *simfs.FS
@@ -66,6 +68,9 @@ func (m *machine) start() {
 		Memory:     16 << 20, RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter,
 		Sizes:        w.someSizes(),
+	}
+	if w.Risks {
+		config.ReplaceAfter = time.Hour // the ledger couldn't tell what a lost move loses
 	}
 	if w.Cramped {
 		config.Memory, config.Sizes.PendingRows = pick[int64](w, 256<<10, 512<<10, config.Memory), pick(w, 8, 40, 0)

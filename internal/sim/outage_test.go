@@ -186,14 +186,6 @@ func divergedWorld(t *testing.T, away fault) (w *world, bringBack func()) {
 	return w, bringBack
 }
 
-// forfeit is for events that an operator has agreed to lose.
-func (g *group) forfeit() {
-	for _, a := range g.attempts {
-		a.acknowledgedAt, a.declineAcknowledgedAt, a.recordedAt = never, never, never
-	}
-	g.closed = true
-}
-
 func TestADivergedReplicaStartsAfreshWhenItReturns(t *testing.T) {
 	for _, away := range []fault{kill, cutPower, isolate, pause} {
 		_, bringBack := divergedWorld(t, away)

@@ -287,6 +287,7 @@ func TestAResumeThatAHungDiskHoldsUpEndsWithoutItsNode(t *testing.T) {
 	kill(old)
 	s.Run(3 * time.Second)
 	for _, m := range holders {
+		_ = m.node.AcceptRisk(cluster.Control) // it waits too, on the nodes that have a seat of it
 		if err := m.node.AcceptRisk(0); err != nil {
 			t.Fatal(err)
 		}

@@ -35,6 +35,8 @@ type Options struct {
 	Ruin bool
 	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until a recompute ends.
 	Cramped bool
+	// Risks replaces the faults with losses that an operator has to accept, among changes of features and erasures.
+	Risks bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
 	// Story, if set, receives the faults, the nodes' logs and the answers.
@@ -48,7 +50,7 @@ type Report struct {
 	Stored, Refused, Lost int // Lost counts unknown outcomes
 	Faults                int
 	Backfilling           int // flagged values of new features
-	Maps                  int // that followed the founding
+	Maps                  int // that followed the founding, or the last accepted risk
 	// Trace is a hash of every answer and its time, which is equal when a run replays.
 	Trace uint64
 }
@@ -83,11 +85,16 @@ func Run(options Options) (report Report) {
 		if failure := recover(); failure != nil {
 			w.broke("panic: %v\n%s", failure, debug.Stack())
 		}
-		w.report.Maps = int(w.newestMap().Version) - foundedVersion
+		m := w.newestMap()
+		w.report.Maps = int(m.Version - max(m.Resumed, foundedVersion))
 		report = w.report
 	}()
 	if w.awaitHealth("starting") {
-		w.runFaults()
+		if options.Risks {
+			w.runRisks()
+		} else {
+			w.runFaults()
+		}
 		w.heal()
 	}
 	return w.report
@@ -96,7 +103,7 @@ func Run(options Options) (report Report) {
 func newWorld(options Options, defs *feature.Set) *world {
 	scheduler := simhost.New(options.Seed)
 	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
-	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped
+	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped && !options.Risks
 	var nodes []cluster.Node
 	spares := pick(w, 0, 0, 1)
 	if options.Moves {

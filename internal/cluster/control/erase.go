@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
 )
@@ -10,16 +12,8 @@ const MaxTombstones = 8000
 
 // Erase returns the map that adds some tombstones, or nil if m has them already.
 func Erase(m *cluster.Map, added event.TombstoneList) (*cluster.Map, error) {
-	has := map[event.Tombstone]bool{}
-	for i := range m.Tombstones.Len() {
-		has[m.Tombstones.Get(i)] = true
-	}
 	next := m.Next()
-	for i := range added.Len() {
-		if t := added.Get(i); !has[t] {
-			has[t], next.Tombstones = true, next.Tombstones.With(t)
-		}
-	}
+	next.Tombstones = slices.Concat(m.Tombstones, added.Without(m.Tombstones))
 	switch total := next.Tombstones.Len(); {
 	case total == m.Tombstones.Len():
 		return nil, nil

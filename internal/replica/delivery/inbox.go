@@ -47,7 +47,7 @@ func (q *Inbox) Receive(from cluster.NodeID, m Offer) {
 		}
 		return
 	}
-	if q.Defs != nil && m.Definitions <= q.Defs.Version {
+	if q.member.Defined() && m.Definitions <= q.Defs.Version {
 		q.queue(queuedOffer{Offer: m, expires: q.Host.Now() + m.Kind.Timeout()})
 		q.TakeIfDue()
 	}

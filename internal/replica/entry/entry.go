@@ -20,6 +20,7 @@ const (
 	Tombstones                 // how many come before these, then an event.TombstoneList
 	Comparison                 // the time as of which replicas digest their buckets
 	Handover                   // seat, its incarnation
+	Renewal                    // like a Document, and made in the knowledge of an accepted risk
 )
 
 // NoIndex is past every entry.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/replica/raft"
 )
 
@@ -26,7 +27,11 @@ type Reader struct {
 	Failed func(error) // is called by the job that meets a LogError
 
 	erasures atomic.Pointer[event.Erasures]
+	defs     atomic.Pointer[feature.Set]
 }
+
+// SetDefinitions has Rows leave out the fields and event types that only abandoned definitions had.
+func (l *Reader) SetDefinitions(defs *feature.Set) { l.defs.Store(defs) }
 
 // SetErasures names the identifiers that Rows leaves out.
 func (l *Reader) SetErasures(erasures *event.Erasures) { l.erasures.Store(erasures) }
@@ -37,8 +42,11 @@ func (l *Reader) Rows(from, to uint64, visit func(index uint64, row *event.Row) 
 	for from = max(from, l.Log.First()); from <= to; from = max(from, l.Log.First()) {
 		err := l.Log.Scan(from, to, func(stored shardlog.Entry) error {
 			e, err := raft.DecodeEntry(stored)
-			if erasures := l.erasures.Load(); err == nil && e.Change == nil {
+			if erasures, defs := l.erasures.Load(), l.defs.Load(); err == nil && e.Change == nil {
 				_, err = EachRow(e.Data, func(row *event.Row) error {
+					if defs != nil && !defs.Inherit(&row.Event) {
+						return nil
+					}
 					if erasures != nil {
 						erasures.Scrub(&row.Event)
 					}

@@ -45,16 +45,30 @@ func (r *Eraser) Tick(logDamaged bool) {
 	r.sweepIfDue(logDamaged)
 }
 
-// publishTombstones makes a leader bring the log up to the map's tombstones.
+// publishTombstones makes a leader bring the log up to the map's tombstones, and give back any that the map has lost.
 func (r *Eraser) publishTombstones() {
-	wanted, logged := r.Node.Map().Tombstones, r.state.List.Len()
-	if wanted.Len() <= logged || r.Shard == cluster.Control || !r.Group.Leading() {
+	now := r.Host.Now()
+	if r.Shard == cluster.Control || !r.Group.Leading() || now-r.sweep.publishedAt < core.ProposeAgainAfter {
 		return
 	}
-	if now := r.Host.Now(); now-r.sweep.publishedAt >= core.ProposeAgainAfter {
+	c := r.coverage()
+	if c.Missing != nil {
 		r.sweep.publishedAt = now
-		r.Group.Propose(append(entry.Encode(entry.Tombstones, uint64(logged)), wanted.From(logged)...))
+		r.Group.Propose(append(entry.Encode(entry.Tombstones, uint64(r.state.List.Len())), c.Missing...))
 	}
+	if c.Extra != nil && r.Node.Map().Resumed != 0 {
+		r.sweep.publishedAt = now
+		r.Node.Plead(cluster.Plea{Tombstones: c.Extra})
+	}
+}
+
+// coverage compares the log's tombstones with the map's, once for each change of either.
+func (r *Eraser) coverage() *cluster.Coverage {
+	m, s := r.Node.Map(), r.sweep
+	if of := [...]uint64{m.Resumed, uint64(m.Tombstones.Len()), uint64(r.state.List.Len())}; of != s.coverageOf {
+		s.coverage, s.coverageOf = m.Cover(r.state.List), of
+	}
+	return &s.coverage
 }
 
 // Apply applies the body of an entry.Tombstones. If it reports true, Adopt must follow.
@@ -99,10 +113,10 @@ func (r *Eraser) NoteErased(index uint64) { r.sweep.erasedAt = index }
 
 // Finished reports that all the map's tombstones have been swept, so that the views match a recount of the log.
 func (r *Eraser) Finished() bool {
-	return !r.Unswept() && r.state.List.Len() >= r.Node.Map().Tombstones.Len()
+	return !r.Unswept() && r.coverage().Missing == nil
 }
 
-// Status counts the tombstones, from the oldest, that have reached each stage on a replica.
+// Status counts the map's tombstones, from the oldest, that have reached each stage on a replica.
 type Status struct {
 	Logged int `json:"logged"` // in effect, also after a restart
 	Swept  int `json:"swept"`  // gone from the replica's files
@@ -118,5 +132,6 @@ func (r *Eraser) Status() Status {
 	if r.Unswept() {
 		s.Swept = max(min(s.Swept, r.state.List.Len()-1), 0)
 	}
-	return s
+	c := r.coverage()
+	return Status{c.Count(s.Logged), c.Count(s.Swept)}
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/disk/vfs"
@@ -41,6 +42,8 @@ type sweeper struct {
 	logged      int
 	publishedAt time.Duration
 	erasedAt    uint64 // the last entry that held an erased identifier when it was applied
+	coverage    cluster.Coverage
+	coverageOf  [3]uint64
 
 	done, target Swept
 	recounted    int             // the tombstones that the views have been rebuilt for, unless done has more

@@ -77,6 +77,7 @@ func (r *Path) appendSnapshot(dst []byte, ask *Ask, t *touch) ([]byte, counts.Re
 		query := counts.Query{
 			Family: t.family, Key: t.key, AsOf: ask.Call.AsOf, Settled: ask.flags&wire.Settled != 0,
 			Since: ask.Part.Since, Fence: r.eraser.LastEntry(), News: &r.news, Following: ask.Call.Following,
+			History: r.member.State().History(),
 			InOrder: ask.Stored() && !ask.detached, // only then does the reply queue behind the write-ahead log
 		}
 		if ask.Part.Flags&wire.Scored != 0 {

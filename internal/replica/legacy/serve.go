@@ -129,9 +129,9 @@ func (r *Path) cannotAnswer(b *Batch) wire.Refusal {
 	switch {
 	case !r.member.Serving() || r.member.Lagging() || r.comparer.Suspect():
 		return wire.NotServing
-	case r.Defs == nil || b.Definitions > r.Defs.Version:
+	case !r.member.Defined() || b.Definitions > r.Defs.Version:
 		return wire.UnknownDefinitions
-	case b.Definitions < r.backfill.Fence:
+	case b.Definitions < r.backfill.Fence || r.Defs.Skipped(b.Definitions) != nil:
 		return wire.OutdatedDefinitions
 	case !r.member.ClockTrusted(b.Now, b.Wall) && !r.member.InMajority(b.Now):
 		return wire.NoMajority // to confirm the clock

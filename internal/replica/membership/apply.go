@@ -101,6 +101,9 @@ func (s *State) applyFounding(index uint64, body *codec.Reader) {
 		id := body.Uvarint()
 		s.Incarnations++
 		s.Seats = append(s.Seats, Seat{Holder: id, Voter: id, Incarnation: s.Incarnations, Founder: id != 0})
+		if first&riskBit != 0 && id != 0 {
+			s.Risk = id // it is random, and new
+		}
 	}
 	for seat := range s.Seats {
 		own := &s.Seats[seat]

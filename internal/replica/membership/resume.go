@@ -26,11 +26,14 @@ const (
 	ballotPause = 2 * time.Second
 	// leaderlessLimit is how long a majority of voters may fail to elect anyone before the shard is founded again.
 	leaderlessLimit = 10 * time.Second
-	// riskJump takes terms and incarnations past any that the absent replicas are likely to know.
+	// riskJump takes terms and incarnations past any that the absent replicas are likely to know. They also rise to the time,
+	// in milliseconds and seconds, and so pass those of an earlier resume that was lost in turn.
 	riskJump = 1000
 	// A founding entry's first field is the jump, then a bit for each seat whose disk was lost, then for each that has drained.
 	lostShift    = 32
 	drainedShift = 48
+	// riskBit asks for an entry.Renewal. Entries with a jump and without it are from before there were any.
+	riskBit = 1 << 56
 )
 
 // resume is this replica's part in that.
@@ -110,14 +113,14 @@ func (r *resume) resumeIfStuck() {
 	case risk && !roll.riskAccepted():
 	case r.Group.WriteAge() != 0 || roll.turnAwayDiverged():
 	default:
-		b.own, b.at = newBallot(roll, holders, risk), now
+		b.own, b.at = newBallot(roll, holders, risk, r.Host.Wall()), now
 		b.own.lost = roll.lostSeats()
 		r.sendBallot()
 	}
 }
 
 // newBallot takes a term past that of everyone present.
-func newBallot(roll rollCall, holders []cluster.NodeID, risk bool) *ownBallot {
+func newBallot(roll rollCall, holders []cluster.NodeID, risk bool, wall int64) *ownBallot {
 	here := roll.present[0]
 	own := &ownBallot{ballot: ballot{end: here.end}, risk: risk, holders: holders}
 	own.called, own.grants = map[cluster.NodeID]uint64{}, map[cluster.NodeID]grant{}
@@ -128,7 +131,7 @@ func newBallot(roll rollCall, holders []cluster.NodeID, risk bool) *ownBallot {
 		}
 	}
 	if risk {
-		own.term += riskJump
+		own.term = max(own.term+riskJump, uint64(max(wall, 0)))
 	}
 	return own
 }
@@ -174,7 +177,7 @@ func (r *resume) countGrant(m grant, from cluster.NodeID) {
 
 // firstField is that of the founding entry. A disk that has changed since the roll call counts as lost.
 func (b *ownBallot) firstField() uint64 {
-	first := entry.Flag(b.risk)*riskJump | b.lost<<lostShift
+	first := b.lost << lostShift
 	for seat, node := range b.holders {
 		first |= entry.Flag(!sameDisk(b.called[node], b.grants[node].id)) << lostShift << seat
 		first |= entry.Flag(b.grants[node].drained) << drainedShift << seat
@@ -192,6 +195,7 @@ func (r *resume) found(own *ownBallot) {
 	own.grants[r.Self] = grant{id: r.id}
 	fields, members := []uint64{own.firstField()}, raft.Members{}
 	if own.risk {
+		fields[0] |= riskBit | uint64(uint32(max(r.Host.Wall()/1000-int64(r.state.Incarnations), riskJump)))
 		r.Log.Warn("resuming without proof that every acknowledged event is here, as an operator asked")
 	}
 	for _, node := range own.holders {

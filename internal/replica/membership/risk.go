@@ -35,3 +35,15 @@ func (roll rollCall) riskAccepted() bool {
 		return roll.count(func(p *peer) bool { return p.node == node && p.accepted }) == 0
 	})
 }
+
+// Renewed follows a document, which after an accepted risk is always an entry.Renewal.
+func (m *Member) Renewed() { m.self.state.Risk = 0 }
+
+// History changes with each accepted risk, after which a log index can name another entry.
+func (s *State) History() uint32 { return s.Incarnations / riskJump }
+
+// Defined reports whether a data shard has definitions under which it may store and answer.
+func (v View) Defined() bool {
+	s := &v.m.self
+	return s.Defs != nil && s.state.Risk == 0 && !s.Node.Map().Outdates(s.Defs.Version)
+}

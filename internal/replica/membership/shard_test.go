@@ -89,6 +89,8 @@ type savedState struct {
 	Index uint64
 }
 
+func (*testNode) Plead(cluster.Plea) {}
+
 func (n *testNode) start() {
 	s := n.shard
 	log, err := shardlog.Open(n.disk, "log", shardlog.Options{})

@@ -13,6 +13,8 @@ type State struct {
 	Seats        []Seat `json:"seats"`
 	Incarnations uint32 `json:"incarnations"` // the newest of any seat
 	MapVersion   uint64 `json:"map_version"`  // a leader with an older map leaves the seats alone
+	// Risk names an accepted risk that no entry.Renewal has followed, or is zero.
+	Risk uint64 `json:"risk,omitempty"`
 }
 
 // A Seat passes from one replica to the next in four steps: learner, holder, drained, voter.

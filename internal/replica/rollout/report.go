@@ -18,7 +18,7 @@ import (
 //	Upcoming is v+1, backfilled          shards log v+1, after every row of the backfill
 //	Features is v+1                      only a replica that has applied those rows answers a call that shows the new features
 //
-// Reports state facts that stay true, so they may be late, lost or repeated.
+// Reports state facts that stay true, short of an accepted risk (publish.go), so they may be late, lost or repeated.
 
 const (
 	reportEvery = 100 * time.Millisecond
@@ -100,6 +100,8 @@ func (r *Rollout) advanceRollout(m *cluster.Map) {
 	}
 	next := m.Next()
 	switch percent, agreed := uint8(total/uint64(len(m.Shards))), r.member.AgreedTime(); {
+	case m.LatestFeatures().AheadOfClock(agreed):
+		return
 	case m.Upcoming != nil:
 		next.Features, next.Upcoming = m.Upcoming, nil
 	case percent == 100 && agreed != 0:

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
@@ -42,6 +41,7 @@ type Rollout struct {
 	version    uint32 // of the definitions that it reports
 	appliedBy  uint64 // an entry at or after theirs
 	reportedAt time.Duration
+	pleadedAt  time.Duration
 
 	// On the control shard:
 	reports    []Report // the furthest from each shard
@@ -65,10 +65,11 @@ func DocumentEntry(version uint64, document []byte) []byte {
 }
 
 // ApplyDocument takes only a later version, so of two proposals made from one version the first wins.
+// After an accepted risk it takes only an entry.Renewal.
 // If it reports true, the owner must put the document into effect.
-func (r *Rollout) ApplyDocument(body *codec.Reader) (replaced bool) {
+func (r *Rollout) ApplyDocument(kind byte, body *codec.Reader) (replaced bool) {
 	version, document := body.Uvarint(), body.Rest()
-	if version <= r.document.Version || !json.Valid(document) {
+	if version <= r.document.Version || !json.Valid(document) || kind != entry.Renewal && r.member.State().Risk != 0 {
 		return false
 	}
 	*r.document = Document{document, version}
@@ -76,12 +77,9 @@ func (r *Rollout) ApplyDocument(body *codec.Reader) (replaced bool) {
 	return true
 }
 
-// Publish makes a leader bring the log up to the map's definitions.
-func (r *Rollout) Publish() {
-	defs := r.Node.Map().LatestFeatures()
-	if r.Shard == cluster.Control || uint64(defs.Version) <= r.document.Version || r.leader.Changing() {
-		return
+// Adopted follows the owner's putting a document into effect. An accepted risk may have lost the entry that logged its fence.
+func (r *Rollout) Adopted() {
+	if r.Defs != nil {
+		r.backfill.Fence = max(r.backfill.Fence, r.Defs.Fence())
 	}
-	document, _ := json.Marshal(defs) // they were decoded from JSON, or built of the same types
-	r.leader.ProposeInTurn(DocumentEntry(uint64(defs.Version), document))
 }

@@ -9,9 +9,11 @@ import (
 
 // upgradeIfOutdated starts a refused call again under later definitions, if there are any. Its id, time and deadline stay.
 // Any refusal will do, since a part remembers only the last, which may come from a replica that knows nothing of them.
+// A call under abandoned definitions stays refused if its fields would change their meaning.
 func (c *Coordinator) upgradeIfOutdated(call *Call) {
-	outdated := call.Upgrade != nil && c.layout.Features.Version > call.Map.Features.Version
-	if !outdated || !slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) {
+	current, used := c.layout.Features, call.Map.Features
+	outdated := call.Upgrade != nil && c.layout.Version > call.Map.Version && current.Version != used.Version
+	if !outdated || !slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) || !current.Extends(used) {
 		return
 	}
 	for _, p := range call.parts {

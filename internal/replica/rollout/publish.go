@@ -1,0 +1,57 @@
+package rollout
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/replica/entry"
+)
+
+// A leader copies the map's definitions to its log. They follow each other in steps that every shard has confirmed (report.go),
+// but an accepted risk can lose such a step from the shard's log, or from the control shard's. The leader then takes only the
+// families that its own log shows to be filled. For any others it pleads with the control shard, which has them backfilled again.
+// A shard that has resumed always pleads, and serves only once that is granted, since the map on its own nodes may be old too.
+
+// Publish makes a leader bring the log up to the map's definitions, or on the control shard go on after an accepted risk.
+func (r *Rollout) Publish() {
+	switch m, risk := r.Node.Map(), r.member.State().Risk; {
+	case r.Shard != cluster.Control:
+		r.publishDefinitions(m, risk)
+	case risk != 0 && !r.leader.Changing() && !m.Provisional() && m.Version >= r.document.Version:
+		if now := r.member.AgreedTime(); now != 0 {
+			next := m.Resume(now)
+			r.publish(entry.Renewal, next.Version, next.Encode())
+		}
+	}
+}
+
+func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
+	defs, kind, logged := m.LatestFeatures(), entry.Document, r.document.Version
+	if risk == 0 && uint64(defs.Version) <= logged || r.leader.Changing() {
+		return
+	}
+	if risk != 0 || !defs.DescendsFrom(uint32(logged)) {
+		unproven := defs.NotFilledIn(cmp.Or(r.Defs, defs)) // an empty log has lost all features alike
+		id := risk ^ logged<<16 ^ uint64(r.Shard)
+		if !slices.Contains(defs.RenewedFor, id) && (risk != 0 || unproven != 0) {
+			r.pleadIfDue(cluster.Plea{Version: defs.Version, Families: unproven, ID: id})
+			return
+		}
+		kind = entry.Renewal
+	}
+	document, _ := json.Marshal(defs) // they were decoded from JSON, or built of the same types
+	r.publish(kind, uint64(defs.Version), document)
+}
+
+func (r *Rollout) publish(kind byte, version uint64, document []byte) {
+	r.leader.ProposeInTurn(append(entry.Encode(kind, version), document...))
+}
+
+func (r *Rollout) pleadIfDue(plea cluster.Plea) {
+	if now := r.Host.Now(); now-r.pleadedAt >= reportEvery {
+		r.pleadedAt = now
+		r.Node.Plead(plea)
+	}
+}
