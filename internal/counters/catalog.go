@@ -13,7 +13,7 @@ type catalog struct {
 	jobs    *jobs
 	current runs.Set // retained once
 	// changed follows each step, and takes over the former runs.
-	changed func(former runs.Set)
+	changed func(former runs.Set, first func())
 
 	queue []edit // the first is under way
 	// merging is set while runs are merged or dropped.
@@ -22,9 +22,10 @@ type catalog struct {
 
 type edit struct {
 	// next returns the runs that follow the current ones, or nil if the edit has been overtaken.
-	next func(current runs.Set) runs.Set
-	made runs.Set // the edit takes them over
-	done func()
+	next  func(current runs.Set) runs.Set
+	made  runs.Set // the edit takes them over
+	first func()   // for changed
+	done  func()
 }
 
 // replace publishes runs in the place of others, unless any of those has gone meanwhile.
@@ -54,7 +55,7 @@ func (c *catalog) publishFirst() {
 	}, func(runs.Set) {
 		if next != nil {
 			c.current = next.Retain()
-			c.changed(former)
+			c.changed(former, e.first)
 		}
 		e.made.Release()
 		c.queue[0].made = nil

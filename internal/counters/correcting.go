@@ -1,6 +1,7 @@
 package counters
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -14,39 +15,89 @@ import (
 	"example.com/velocity/internal/host"
 )
 
-// keySet has keys, each with some of its members.
-type keySet map[event.Hash][]event.Hash
+// suspects are the resident records that may differ from the exact figure: the keys in which an extreme has lost a copy,
+// and those that an erasure changes. Every other kind of feature moves to the winning copy at once.
+type suspects struct {
+	keys    map[event.Hash]bool       // true if by an erasure
+	members map[event.Hash]event.Hash // each with its key
+	// ids have had a copy that was erased, so the member of another may count in its place.
+	ids map[event.Hash]bool
+}
 
-// correcting gathers the keys whose resident records may differ from the exact figure: those in which an extreme has
-// lost a copy. Every other kind of feature moves to the winning copy at once.
-type correcting struct{ keys keySet }
+func newSuspects() *suspects {
+	return &suspects{map[event.Hash]bool{}, map[event.Hash]event.Hash{}, map[event.Hash]bool{}}
+}
 
-func (c *correcting) noteVerdict(v *ids.Verdict) {
+func (x *suspects) noteVerdict(v *ids.Verdict) {
 	for i := range v.Changes {
 		if change := &v.Changes[i]; change.Undo && change.Features&change.Shape.Extremes != 0 {
-			c.noteKeys([]event.Hash{change.Key})
+			x.noteKey(change.Key)
 		}
 	}
 }
 
-func (c *correcting) noteKeys(keys []event.Hash) {
-	for _, key := range keys {
-		c.add(keySet{key: nil})
+func (x *suspects) noteKey(key event.Hash) {
+	if !x.keys[key] {
+		x.keys[key] = false
 	}
 }
 
-func (c *correcting) add(more keySet) {
-	if c.keys == nil {
-		c.keys = keySet{}
-	}
-	for key, members := range more {
-		c.keys[key] = append(c.keys[key], members...)
+func (x *suspects) noteDisplaced(set runs.Set) {
+	for _, run := range set {
+		for _, key := range run.Displaced {
+			x.noteKey(key)
+		}
 	}
 }
 
-func (c *correcting) take() (keys keySet) {
-	keys, c.keys = c.keys, nil
-	return keys
+// noteErased returns a function that notes the keys that count some rows differently after some erasures than before.
+func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures) func(rows []byte) {
+	return func(rows []byte) {
+		_ = event.EachRow(rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
+			e := &row.Event
+			if doubted.TimesIn(e, e.Identifiers) == nil {
+				return nil
+			}
+			for _, c := range rules.AppendChanges(nil, row) {
+				if doubted.Fields(e)&c.Shape.Family.Needs != 0 || doubted.TimesIn(e, c.Shape.Family.ByMask) != nil {
+					x.keys[c.Key], x.ids[e.Copy.ID()] = true, true
+					x.noteMembers(rules, c, e)
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// noteMembers notes those that an event has on the key of a change, erased or not.
+func (x *suspects) noteMembers(rules *record.Rules, c record.Change, e *event.Event) {
+	whole := c.Shape.Family.Fact(e)
+	c.Operands = whole.Operands
+	for m := whole.Counts & c.Shape.Distinct; m != 0; m &= m - 1 {
+		x.members[rules.Member(&c, uint8(bits.TrailingZeros8(m)))] = c.Key
+	}
+}
+
+// noteCopy notes a row's members, if both its id and their key are suspect.
+func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
+	if !x.ids[row.Event.Copy.ID()] {
+		return
+	}
+	for _, c := range rules.AppendChanges(nil, row) {
+		if x.keys[c.Key] {
+			x.noteMembers(rules, c, &row.Event)
+		}
+	}
+}
+
+func (x *suspects) touchedBy(rules *record.Rules, row *event.Row) bool {
+	for m := row.Families; m != 0; m &= m - 1 {
+		_, key := rules.Key(m.First(), &row.Event)
+		if _, listed := x.keys[key]; listed {
+			return true
+		}
+	}
+	return false
 }
 
 // tail returns the rows that have been counted, and that the runs lack.
@@ -58,87 +109,60 @@ func (s *Store) tail() []stream.Piece {
 	return pieces
 }
 
-// correct resets some keys' records to the runs' figures plus the tail. What is counted meanwhile waits, and follows.
-func (s *Store) correct(keys keySet, done func()) {
-	if len(keys) == 0 {
-		done()
-		return
+// correctSuspects corrects what has been noted so far.
+func (s *Store) correctSuspects() {
+	if len(s.suspects.keys) > 0 {
+		s.correct(s.suspects, nil)
+		s.suspects = newSuspects()
 	}
-	correction, tail, job := &inline.Correction{Keys: keys}, s.tail(), s.foldJob(host.Urgent, s.catalog.current)
-	s.crew.Correct(s.setting, correction, done)
-	var records map[event.Hash][]byte
-	s.jobs.start(host.Urgent, job.Base, func() (_ runs.Set, err error) {
-		records, err = recount(job, keys, tail)
-		return nil, err
-	}, func(runs.Set) { s.crew.Give(correction, records) })
 }
 
-func recount(job fold.Job, keys keySet, tail []stream.Piece) (map[event.Hash][]byte, error) {
+// correct resets some records to the runs' figures plus the tail. What is counted meanwhile waits, and follows.
+func (s *Store) correct(x *suspects, done func()) {
+	correction, tail, job := &inline.Correction{Keys: x.keys}, s.tail(), s.foldJob(host.Urgent, s.catalog.current)
+	s.crew.Correct(s.setting, correction, done)
+	var corrected inline.Corrected
+	s.jobs.start(host.Urgent, job.Base, func() (runs.Set, error) {
+		return nil, x.recount(&corrected, job, tail)
+	}, func(runs.Set) { s.crew.Give(correction, &corrected) })
+}
+
+func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []stream.Piece) error {
+	if len(x.keys) == 0 {
+		return nil
+	}
 	f := fold.New(job)
 	defer f.Free()
 	var row event.Row
 	for _, piece := range tail {
 		for rows := piece.Rows; len(rows) > 0; {
 			size, _ := row.Decode(rows) // they have been counted
-			if keys.touchedBy(job.Rules, &row) {
+			if x.touchedBy(job.Rules, &row) {
+				x.noteCopy(job.Rules, &row)
 				if err := f.Add(piece.Index, rows[:size]); err != nil {
-					return nil, err
+					return err
 				}
 			}
 			rows = rows[size:]
 		}
 	}
+	older, err := job.Base.NewReader(job.Rules, job.Horizon).Copies(job.Log, slices.Collect(maps.Keys(x.ids)))
+	if err != nil {
+		return err
+	}
+	for _, c := range slices.Concat(slices.Collect(maps.Values(older))...) {
+		_, _ = row.Decode(c.Row) // it has been decoded before
+		x.noteCopy(job.Rules, &row)
+	}
 	wanted := map[event.Hash]runs.Table{}
-	for key, members := range keys {
+	for key := range x.keys {
 		wanted[key] = runs.Keys
-		for _, member := range members {
-			wanted[member] = runs.Members
-		}
 	}
-	return f.Records(wanted)
-}
-
-func (keys keySet) touchedBy(rules *record.Rules, row *event.Row) bool {
-	for m := row.Families; m != 0; m &= m - 1 {
-		_, key := rules.Key(m.First(), &row.Event)
-		if _, listed := keys[key]; listed {
-			return true
-		}
+	corrected.Members = map[event.Hash][]event.Hash{}
+	for _, member := range slices.SortedFunc(maps.Keys(x.members), event.Hash.Compare) {
+		key := x.members[member]
+		wanted[member], corrected.Members[key] = runs.Members, append(corrected.Members[key], member)
 	}
-	return false
-}
-
-// erasedKeys finds the keys that count some rows differently after some erasures than before.
-type erasedKeys struct {
-	rules   *record.Rules
-	doubted *event.Erasures
-	keys    keySet
-	members map[event.Hash]bool
-}
-
-func (s *Store) newErasedKeys() *erasedKeys {
-	return &erasedKeys{s.setting.Rules, s.setting.Doubts.Erasures, keySet{}, map[event.Hash]bool{}}
-}
-
-func (x *erasedKeys) notice(rows []byte) {
-	_ = event.EachRow(rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
-		e := &row.Event
-		if x.doubted.TimesIn(e, e.Identifiers) == nil {
-			return nil
-		}
-		for _, c := range x.rules.AppendChanges(nil, row) {
-			if x.doubted.Fields(e)&c.Shape.Family.Needs == 0 && x.doubted.TimesIn(e, c.Shape.Family.ByMask) == nil {
-				continue
-			}
-			whole, members := c.Shape.Family.Fact(e), x.keys[c.Key]
-			c.Operands = whole.Operands
-			for m := whole.Counts & c.Shape.Distinct; m != 0; m &= m - 1 {
-				if member := x.rules.Member(&c, uint8(bits.TrailingZeros8(m))); !x.members[member] {
-					x.members[member], members = true, append(members, member)
-				}
-			}
-			x.keys[c.Key] = members
-		}
-		return nil
-	})
+	corrected.Records, err = f.Records(wanted)
+	return err
 }

@@ -17,15 +17,17 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 	if !newErasures {
 		return
 	}
-	tail, erased := s.tail(), s.newErasedKeys()
+	tail, erased := s.tail(), newSuspects()
+	notice := erased.noteErased(rules, doubted)
 	s.streaming.holds++
 	s.jobs.start(host.Urgent, nil, func() (runs.Set, error) {
 		for _, piece := range tail {
-			erased.notice(piece.Rows)
+			notice(piece.Rows)
 		}
 		return nil, nil
 	}, func(runs.Set) {
-		s.correct(erased.keys, func() { s.streaming.holds-- })
+		// A step that is under way goes by the former rules, so its rows must stay as they were counted.
+		s.streaming.afterStep(func() { s.correct(erased, func() { s.streaming.holds-- }) })
 	})
 }
 
@@ -33,9 +35,8 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 type rebuild struct {
 	made     runs.Set
 	through  uint64
-	mustPass uint64 // the entry that was applied when it began
-	keys     correcting
-	replaced runs.Set
+	mustPass uint64    // the entry that was applied when it began
+	erased   *suspects // its passes' own
 	running  bool
 	holding  bool // the stream waits for its last pass
 	done     func()
@@ -44,7 +45,7 @@ type rebuild struct {
 // Rebuild makes every run again from the log, and corrects the resident records that the doubted erasures change.
 // It calls done at once after that, since those erasures need no longer be doubted. It doesn't if the store is closed first.
 func (s *Store) Rebuild(done func()) {
-	s.recomputing.rebuild = &rebuild{through: s.Log.First() - 1, mustPass: s.applied, done: done}
+	s.recomputing.rebuild = &rebuild{through: s.Log.First() - 1, mustPass: s.applied, erased: newSuspects(), done: done}
 	s.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
 		if err == nil {
 			snapshot.Release()
@@ -62,17 +63,12 @@ func (s *Store) rebuildIfDue() {
 		s.finishRebuild(b)
 		return
 	}
-	var erased *erasedKeys
 	var notice func([]byte)
 	if s.setting.Doubts != nil {
-		erased = s.newErasedKeys()
-		notice = erased.notice
+		notice = b.erased.noteErased(s.setting.Rules, s.setting.Doubts.Erasures)
 	}
 	through := s.stream.Position()
 	s.recompute(b.made, b.through, through, notice, func(made runs.Set) {
-		if erased != nil {
-			b.keys.add(erased.keys)
-		}
 		// The stream waits once one pass has brought little, as its next run would rest on the old ones.
 		if !b.holding && made.Sizes().Disk <= s.budget().step {
 			b.holding, s.streaming.holds = true, s.streaming.holds+1
@@ -85,19 +81,19 @@ func (s *Store) rebuildIfDue() {
 func (s *Store) finishRebuild(b *rebuild) {
 	made := b.made
 	b.made = nil
-	s.catalog.edit(edit{made: made, next: func(runs.Set) runs.Set { return append(runs.Set{}, made...) }, done: func() {
+	s.catalog.edit(edit{made: made, next: func(current runs.Set) runs.Set {
+		b.erased.noteDisplaced(current)
+		return append(runs.Set{}, made...)
+	}, first: func() {
+		s.recent.index.Renew()
+		s.correct(b.erased, nil)
+	}, done: func() {
 		r := &s.recomputing
 		r.rebuild, r.oldest, r.oldestLeft = nil, 0, 0
 		s.streaming.holds--
-		s.correcting.add(b.keys.keys)
-		for _, run := range b.replaced {
-			s.correcting.noteKeys(run.Displaced)
-		}
-		s.correct(s.correcting.take(), func() {})
 		b.done()
 		s.recomputed()
 	}})
-	b.replaced = s.catalog.current
 }
 
 // Clean reports that no file of an earlier run is left.

@@ -118,7 +118,7 @@ func (r *recent) follow(current runs.Set) {
 // lookUpIDs fetches the older copies that verdicts wait for.
 func (s *Store) lookUpIDs() {
 	r := &s.recent
-	if len(r.wanted) == 0 || r.lookups == mostLookups {
+	if r.wanted = append(r.wanted, r.index.Wanted()...); len(r.wanted) == 0 || r.lookups == mostLookups {
 		return
 	}
 	lookups, set, scan := r.wanted, s.catalog.current, s.scan(host.Urgent)
@@ -129,7 +129,7 @@ func (s *Store) lookUpIDs() {
 		return nil, err
 	}, func(runs.Set) {
 		for _, l := range lookups {
-			r.index.Resolve(l, copies[l.ID], s.correcting.noteVerdict)
+			r.index.Resolve(l, copies[l.ID], s.suspects.noteVerdict)
 		}
 		r.lookups--
 		s.crew.Wake()

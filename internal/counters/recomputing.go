@@ -64,6 +64,10 @@ func (r *recomputing) abandon() {
 // Recompute calls done once the exact runs reach the entry that is applied now, and corrections for them are on their way.
 // The snapshot ends at just that entry, unless an erasure has come between. done must release it.
 func (s *Store) Recompute(done func(*Snapshot, error)) {
+	if s.jobs.closed.Load() {
+		done(nil, ErrClosed)
+		return
+	}
 	s.recomputing.waiters = append(s.recomputing.waiters, waiter{s.applied, done})
 	s.answerWaiters()
 	s.schedule()
@@ -99,9 +103,7 @@ func (s *Store) recomputeIfDue() {
 	s.recompute(s.catalog.current.Exact(), replaced[0].After, replaced.Through(), nil, func(made runs.Set) {
 		s.catalog.replace(replaced, made, func() {
 			r.running, r.oldest = false, r.oldestLeft
-			for _, run := range replaced {
-				s.correcting.noteKeys(run.Displaced)
-			}
+			s.suspects.noteDisplaced(replaced)
 			s.recomputed()
 		})
 	})
@@ -126,7 +128,7 @@ func (s *Store) recompute(base runs.Set, after, through uint64, notice func([]by
 // recomputed follows the publishing of exact runs.
 func (s *Store) recomputed() {
 	s.recomputing.position = max(s.recomputing.position, s.catalog.current.Exact().Through())
-	s.correct(s.correcting.take(), func() {})
+	s.correctSuspects()
 	s.answerWaiters()
 	s.schedule()
 }

@@ -62,7 +62,7 @@ type Store struct {
 
 	streaming   streaming
 	recomputing recomputing
-	correcting  correcting
+	suspects    *suspects
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
@@ -82,7 +82,7 @@ type Start struct {
 // New starts a store in which no key is resident.
 func New(cfg Config, start Start) *Store {
 	s := &Store{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
-	s.jobs.host, s.jobs.failed = cfg.Host, cfg.Failed
+	s.jobs.host, s.jobs.failed, s.suspects = cfg.Host, cfg.Failed, newSuspects()
 	s.catalog = catalog{folder: cfg.Folder, jobs: &s.jobs, current: start.Runs, changed: s.runsChanged}
 	s.setting = &inline.Setting{
 		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, start.Rules.Defs), Horizon: start.LogTime - readSlack,
@@ -126,7 +126,7 @@ func (s *Store) Count(b *Batch, q Query) *inline.Command {
 	cmd := s.command(b, q)
 	cmd.Counts, cmd.Verdicts = true, s.recent.add(b, s.setting, q.AsOf)
 	for i := range cmd.Verdicts {
-		s.correcting.noteVerdict(&cmd.Verdicts[i])
+		s.suspects.noteVerdict(&cmd.Verdicts[i])
 	}
 	s.recent.noteCounting(b, cmd)
 	s.issue(cmd)
@@ -162,7 +162,6 @@ func (s *Store) command(b *Batch, q Query) *inline.Command {
 
 func (s *Store) issue(cmd *inline.Command) {
 	s.crew.Issue(cmd)
-	s.recent.wanted = append(s.recent.wanted, s.recent.index.Wanted()...)
 	s.lookUpIDs()
 }
 
@@ -233,8 +232,8 @@ func (s *Store) schedule() {
 	}
 }
 
-// runsChanged takes the request path to the runs that have just been published.
-func (s *Store) runsChanged(former runs.Set) {
+// runsChanged takes the request path to the runs that have just been published. first may issue the first command that uses them.
+func (s *Store) runsChanged(former runs.Set, first func()) {
 	current := s.catalog.current
 	if current.Through() > s.stream.Position() {
 		s.stream.Advance(current.Through())
@@ -242,6 +241,9 @@ func (s *Store) runsChanged(former runs.Set) {
 	s.recent.follow(current)
 	s.change(func(next *inline.Setting) { next.Runs = current })
 	s.nextEpoch()
+	if first != nil {
+		first()
+	}
 	s.crew.Adopt(s.setting, former.Release)
 }
 
@@ -261,4 +263,6 @@ func (s *Store) Close() {
 }
 
 // Closed reports that nothing of a closed store is at work any more.
-func (s *Store) Closed() bool { return s.jobs.running == 0 && s.Folder.Files() == 0 }
+func (s *Store) Closed() bool {
+	return s.jobs.closed.Load() && s.jobs.running == 0 && s.Folder.Files() == 0
+}

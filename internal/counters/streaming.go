@@ -15,8 +15,17 @@ const (
 // streaming is when the stream takes its steps.
 type streaming struct {
 	running bool
-	holds   int   // it takes no step while somebody needs its position to stay
-	logTime int64 // at its last step
+	holds   int      // it takes no step while somebody needs its position to stay
+	logTime int64    // at its last step
+	waiting []func() // for the step that is running
+}
+
+func (st *streaming) afterStep(then func()) {
+	if st.running {
+		st.waiting = append(st.waiting, then)
+	} else {
+		then()
+	}
 }
 
 func (s *Store) streamIsFull() bool { return s.stream.Lag(0).Bytes > s.Memory()/8 }
@@ -44,7 +53,11 @@ func (s *Store) streamIfDue() {
 	job, logTime := s.foldJob(host.Stream, s.catalog.current), s.durableTime
 	s.jobs.start(host.Stream, job.Base, func() (runs.Set, error) { return setOf(step.Run(job, s.Folder, logTime)) }, func(made runs.Set) {
 		s.catalog.replace(nil, made, func() {
-			st.running = false
+			waiting := st.waiting
+			st.running, st.waiting = false, nil
+			for _, then := range waiting {
+				then()
+			}
 			s.recomputing.noteStreamed(s.Host.Now() - lag.Age)
 			s.Tick()
 		})

@@ -55,7 +55,12 @@ func New(job Job) *Fold {
 		Job: job, index: ids.New(runs.IDFilter(job.Base)), earlier: job.Base.NewReader(job.Rules, job.Horizon),
 		first: math.MaxInt64, undone: map[event.Hash]map[extreme]int{},
 	}
-	f.index.Keep = func(id event.Hash, index uint64) { f.ids.end(id, binary.AppendUvarint(f.ids.begin(id), index)) }
+	base := job.Base.Through()
+	f.index.Keep = func(id event.Hash, index uint64) {
+		if index > base { // or else an earlier run names it
+			f.ids.end(id, binary.AppendUvarint(f.ids.begin(id), index))
+		}
+	}
 	return f
 }
 

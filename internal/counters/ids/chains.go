@@ -33,6 +33,7 @@ type chains []chain
 type arrival struct {
 	*record.Change
 	sender event.Sender
+	shared bool
 	index  uint64
 	memory int64
 
@@ -65,7 +66,7 @@ func (list chains) add(a *arrival) chains {
 }
 
 func (list chains) addTo(bit uint8, a *arrival) chains {
-	own := chain{bit: bit, sender: a.sender, first: a.Time, last: a.Time, named: a.Time, lastIndex: a.index}
+	own := chain{bit: bit, shared: a.shared, sender: a.sender, first: a.Time, last: a.Time, named: a.Time, lastIndex: a.index}
 	if bit != anyCopy {
 		own.operand = a.operand(bit)
 	}
@@ -93,7 +94,7 @@ func (list chains) addTo(bit uint8, a *arrival) chains {
 }
 
 func (c *chain) absorb(own *chain, a *arrival) {
-	if !c.shared && c.sender != own.sender {
+	if !c.shared && (own.shared || c.sender != own.sender) {
 		c.shared, a.decisive = true, true
 	}
 	if own.last-c.named > a.memory {

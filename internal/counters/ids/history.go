@@ -1,7 +1,7 @@
 package ids
 
 import (
-	"bytes"
+	"math"
 	"math/bits"
 
 	"example.com/velocity/internal/counters/record"
@@ -13,17 +13,26 @@ import (
 type Copy struct {
 	Row   []byte
 	Index uint64
+
+	shared bool // another call has brought an equal one
+}
+
+// A heldCopy is a Copy that the Index may still have.
+type heldCopy struct {
+	position uint64
+	shared   bool
 }
 
 // A history is what all the copies of one id come to on each key. One more costs the same however many there were.
 type history struct {
-	id       event.Hash
-	erasures *event.Erasures // under which the chains were made; they are nil until then
-	chains   map[event.Hash]chains
-
-	// The chains can be made again from these: the copies that decided something, and the last one.
+	id     event.Hash
+	chains map[event.Hash]chains // nil until they are made from copies
 	copies []Copy
-	latest Copy
+
+	// An erasure changes which copies decide, so the chains are then made again from these and the older ones.
+	held     []heldCopy
+	erasures *event.Erasures
+	renewals int
 
 	lookup *Lookup // nil unless its older copies are awaited
 	usedAt uint64  // a position
@@ -62,20 +71,28 @@ func (hs *histories) expire(oldest uint64) {
 	}
 }
 
-func (c Copy) clone() Copy { return Copy{bytes.Clone(c.Row), c.Index} }
-
-func (x *Index) begin(id event.Hash, copies []Copy, hasOlder bool) *history {
-	h := &history{id: id}
-	for _, c := range copies {
-		h.copies = append(h.copies, c.clone())
-	}
-	if hasOlder {
-		h.lookup = &Lookup{ID: id, history: h}
+// gather starts a history afresh from the copies that are held, and asks for any older ones.
+func (x *Index) gather(h *history) {
+	h.chains, h.copies, h.renewals = nil, x.appendCopies(nil, h.held), x.renewals
+	if x.Older.MayHave(h.id, math.MinInt64, math.MaxInt64) {
+		h.lookup = &Lookup{ID: h.id, history: h}
 		x.wanted = append(x.wanted, h.lookup)
 	}
-	x.histories.byID[id] = h
-	return h
 }
+
+func (x *Index) appendCopies(dst []Copy, held []heldCopy) []Copy {
+	var row located
+	for _, c := range held {
+		if c.position >= x.table.oldest {
+			b := x.rowAt(c.position, &row)
+			dst = append(dst, Copy{b.Rows[row.at:][:row.size], b.Index, c.shared})
+		}
+	}
+	return dst
+}
+
+// Renew says that Older has been made again after an erasure, and may name other copies than it did.
+func (x *Index) Renew() { x.renewals++ }
 
 // Wanted returns the look-ups that have become necessary since it was last called.
 func (x *Index) Wanted() []*Lookup {
@@ -85,8 +102,13 @@ func (x *Index) Wanted() []*Lookup {
 }
 
 // Resolve takes the older copies of a look-up's id, and gives the verdicts that waited for them. visit may be nil.
+// If Renew has come between, the look-up is Wanted again instead.
 func (x *Index) Resolve(l *Lookup, older []Copy, visit func(*Verdict)) {
 	h := l.history
+	if h.renewals != x.renewals {
+		h.renewals, x.wanted = x.renewals, append(x.wanted, l)
+		return
+	}
 	h.copies, h.lookup = append(h.copies, older...), nil
 	for _, p := range l.waiting {
 		var row located
@@ -95,11 +117,14 @@ func (x *Index) Resolve(l *Lookup, older []Copy, visit func(*Verdict)) {
 		q := p.question
 		q.row = &row
 		v := x.decide(h, &q)
+		if q.adds {
+			h.copies = append(h.copies, q.copy()) // the next may be under other erasures
+		}
 		if p.verdict.Store(&v); visit != nil {
 			visit(&v)
 		}
 	}
-	l.history, l.waiting = nil, nil
+	l.history, l.waiting, h.copies = nil, nil, nil
 }
 
 // End is for an index that takes no more rows of an id, and tells Keep of the last copies in its history.
@@ -124,8 +149,19 @@ func (x *Index) EndAll() {
 
 func (x *Index) consult(h *history, q *question) Verdict {
 	x.histories.use(h, x.table.end)
+	if h.lookup == nil && (h.chains == nil || h.erasures != q.rules.Erasures || h.renewals != x.renewals) {
+		x.gather(h)
+	}
+	if q.adds {
+		for len(h.held) > 0 && h.held[0].position < x.table.oldest {
+			h.held = h.held[1:]
+		}
+		h.held = append(h.held, heldCopy{position: q.position()})
+	}
 	if h.lookup == nil {
-		return x.decide(h, q)
+		v := x.decide(h, q)
+		h.copies = nil
+		return v
 	}
 	p := &Pending{question: *q}
 	p.question.row = &located{at: q.row.at}
@@ -136,14 +172,10 @@ func (x *Index) consult(h *history, q *question) Verdict {
 func (x *Index) decide(h *history, q *question) Verdict {
 	if h.chains == nil || h.erasures != q.rules.Erasures {
 		h.rebuild(x, q.rules, h.copies)
-		h.addAll(x, q.rules, []Copy{h.latest})
 	}
 	v, decisive := h.judge(x, q)
 	if decisive {
-		h.copies = append(h.copies, q.copy().clone())
 		x.keep(h.id, q.batch.Index)
-	} else if q.adds {
-		h.latest = Copy{append(h.latest.Row[:0], q.copy().Row...), q.batch.Index}
 	}
 	return v
 }
@@ -154,18 +186,12 @@ func (h *history) rebuild(x *Index, rules *record.Rules, copies []Copy) {
 		h.chains = map[event.Hash]chains{}
 	}
 	clear(h.chains)
-	h.addAll(x, rules, copies)
-}
-
-func (h *history) addAll(x *Index, rules *record.Rules, copies []Copy) {
 	var row event.Row
 	for _, c := range copies {
-		if _, err := row.Decode(c.Row); err != nil { // there is no latest copy yet
-			continue
-		}
+		_, _ = row.Decode(c.Row) // it has been decoded before
 		x.scratch.changes = rules.AppendChanges(x.scratch.changes[:0], &row)
 		for i := range x.scratch.changes {
-			a := arrival{Change: &x.scratch.changes[i], sender: row.Event.Sender, index: c.Index, memory: rules.Defs.IDMemory}
+			a := arrival{Change: &x.scratch.changes[i], sender: row.Event.Sender, shared: c.shared, index: c.Index, memory: rules.Defs.IDMemory}
 			h.chains[a.Key] = h.chains[a.Key].add(&a)
 		}
 	}

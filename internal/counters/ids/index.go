@@ -42,6 +42,7 @@ type Index struct {
 	batches   []*Batch
 	histories histories
 	wanted    []*Lookup
+	renewals  int
 	scratch   scratch
 }
 

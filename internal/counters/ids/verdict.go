@@ -3,6 +3,7 @@ package ids
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/record"
@@ -47,7 +48,9 @@ type question struct {
 
 func (q *question) id() event.Hash   { return q.row.Event.Copy.ID() }
 func (q *question) position() uint64 { return q.batch.position + uint64(q.row.at) }
-func (q *question) copy() Copy       { return Copy{q.batch.Rows[q.row.at:][:q.row.size], q.batch.Index} }
+func (q *question) copy() Copy {
+	return Copy{Row: q.batch.Rows[q.row.at:][:q.row.size], Index: q.batch.Index}
+}
 
 func (x *Index) keep(id event.Hash, index uint64) {
 	if x.Keep != nil {
@@ -82,7 +85,7 @@ func (x *Index) judge(dst []Verdict, q *question) []Verdict {
 func (x *Index) compare(q *question, found []*slot, free *slot) Verdict {
 	id := q.id()
 	var other located
-	copies := make([]Copy, 0, fewCopies)
+	held, shared := make([]heldCopy, 0, fewCopies), false
 	for _, s := range found {
 		position, _ := x.table.position(*s)
 		if s.kind() == withHistory {
@@ -95,21 +98,23 @@ func (x *Index) compare(q *question, found []*slot, free *slot) Verdict {
 		if s.kind() != plural && b.erasures == q.rules.Erasures && equal(&other.Row, &q.row.Row) {
 			return x.twin(q, s, other.Event.Sender)
 		}
-		copies = append(copies, Copy{b.Rows[other.at:][:other.size], b.Index})
+		held, shared = append(held, heldCopy{position, s.kind() == soleShared}), shared || s.kind() == soleShared
 		if q.adds {
 			*s = newSlot(id, plural, position)
 		}
 	}
-	if older := x.Older.MayHave(id, math.MinInt64, math.MaxInt64); older || len(copies) >= fewCopies {
+	if shared || len(held) >= fewCopies || x.Older.MayHave(id, math.MinInt64, math.MaxInt64) {
 		x.table.take(free, id, withHistory, x.table.end)
-		return x.consult(x.begin(id, copies, older), q)
+		h := &history{id: id, held: slices.Clone(held)}
+		x.histories.byID[id] = h
+		return x.consult(h, q)
 	}
 	if q.adds {
 		x.table.take(free, id, plural, q.position())
 		x.keep(id, q.batch.Index)
 	}
 	h := &x.scratch.history
-	h.rebuild(x, q.rules, copies)
+	h.rebuild(x, q.rules, x.appendCopies(make([]Copy, 0, fewCopies), held))
 	v, _ := h.judge(x, q)
 	return v
 }

@@ -42,7 +42,7 @@ type load struct {
 // gather reports whether all the records that a touch needs are at hand, and has the others loaded.
 func (w *worker) gather(t *touch) bool {
 	if t.correction != nil {
-		return !slices.ContainsFunc(t.correction.Keys[t.Key], func(key event.Hash) bool { return w.awaitLoad(t, key) }) && !w.awaitLoad(t, t.Key)
+		return !slices.ContainsFunc(t.replaced(), func(key event.Hash) bool { return w.awaitLoad(t, key) })
 	}
 	atHand := w.atHand(t, t.Shape, t.Key)
 	for m := t.withMembers; m != 0; m &= m - 1 {

@@ -6,44 +6,70 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/event"
 )
 
 // A Correction replaces some resident records with what they should be after all the commands before it.
 // From then until the records are given, whatever touches those keys waits.
 type Correction struct {
-	Keys    map[event.Hash][]event.Hash // each with those of its members that are replaced too
-	records atomic.Pointer[map[event.Hash][]byte]
+	// Keys are true if an erasure changes them.
+	Keys  map[event.Hash]bool
+	given atomic.Pointer[Corrected]
 }
 
-// Correct puts a correction among the commands, and calls done once it has been made.
+// Corrected is what a correction comes to.
+type Corrected struct {
+	Members map[event.Hash][]event.Hash // by key, those that are replaced too
+	Records map[event.Hash][]byte       // one that is left out is empty
+}
+
+// Correct puts a correction among the commands, and calls done, unless it is nil, once it has been made.
 func (c *Crew) Correct(s *Setting, correction *Correction, done func()) {
 	keys := slices.SortedFunc(maps.Keys(correction.Keys), event.Hash.Compare)
 	c.onEach(s, func(w *worker) {
 		for _, key := range keys {
-			if w.owns(key) {
-				t := touch{command: w.last, correction: correction}
-				t.Key = key
-				w.enqueue(&t)
+			if !w.owns(key) {
+				continue
 			}
+			if q := w.queues.byKey[key]; q != nil && correction.Keys[key] {
+				for i := range q.touches {
+					q.touches[i].overtaken = true
+				}
+			}
+			t := touch{command: w.last, correction: correction}
+			t.Key = key
+			w.enqueue(&t)
 		}
 		w.task.Wake() // the records may have been given already
 	}, done)
 }
 
-// Give hands the workers a correction's records. One that is left out is empty.
-func (c *Crew) Give(correction *Correction, records map[event.Hash][]byte) {
-	correction.records.Store(&records)
+// Give hands the workers a correction's records.
+func (c *Crew) Give(correction *Correction, corrected *Corrected) {
+	correction.given.Store(corrected)
 	c.Wake()
 }
 
+// replaced returns a correction's key and members, as far as they are known.
+func (t *touch) replaced() []event.Hash {
+	if given := t.correction.given.Load(); given != nil {
+		return append([]event.Hash{t.Key}, given.Members[t.Key]...)
+	}
+	return nil
+}
+
 func (w *worker) correct(t *touch) {
-	records := *t.correction.records.Load()
-	for _, key := range append([]event.Hash{t.Key}, t.correction.Keys[t.Key]...) {
-		if s := w.table.find(key); records[key] != nil {
-			w.table.put(s, key, records[key], w.stamp()|seenAgain)
-		} else if s.entry != nil {
-			w.table.remove(s)
+	records := t.correction.given.Load().Records
+	for _, key := range t.replaced() {
+		s, corrected := w.table.find(key), records[key]
+		if s.entry != nil { // it stays for as long as it would have, since it may be pinned
+			if shape := w.Rules.ShapeOf(s.entry.record()); shape != nil {
+				corrected = w.editor.Apply(nil, corrected, shape, &record.Edit{Time: record.Newest(s.entry.record())}, w.Horizon)
+			}
+		}
+		if corrected != nil {
+			w.table.put(s, key, corrected, w.stamp()|seenAgain)
 		}
 	}
 }

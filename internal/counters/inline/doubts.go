@@ -81,7 +81,8 @@ func (t *touch) eachSuspect(visit func(shape *record.Shape, key event.Hash, feat
 func (w *worker) doubtful(t *touch, values *record.Values) (doubtful uint8) {
 	t.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
 		found := w.table.find(key).entry.record()
-		if shape.IsMember() && shape.LastBucket(found, t.command.AsOf) != 0 || !shape.IsMember() && record.Newest(found) > t.erased.at {
+		if t.overtaken || shape.IsMember() && shape.LastBucket(found, t.command.AsOf) != 0 ||
+			!shape.IsMember() && max(record.Newest(found), w.queues.newest(key)) > t.erased.at {
 			doubtful |= features
 		}
 	})

@@ -26,9 +26,21 @@ type lateValues struct {
 	next    *lateValues
 }
 
+// newest returns the time of the newest event that waits on a key, or zero.
+func (qs *queues) newest(key event.Hash) (time int64) {
+	if q := qs.byKey[key]; q != nil {
+		for i := range q.touches {
+			if t := &q.touches[i]; t.command.Counts {
+				time = max(time, t.Time)
+			}
+		}
+	}
+	return time
+}
+
 func (t *touch) awaitsWord() bool {
 	_, known := t.final()
-	return !known || t.correction != nil && t.correction.records.Load() == nil
+	return !known || t.correction != nil && t.correction.given.Load() == nil
 }
 
 // ready reports whether a touch can be done now, and otherwise starts loading what it lacks.

@@ -36,6 +36,9 @@ func (w *worker) do(dst []byte, t *touch) []byte {
 	case verdict == nil:
 		current = w.apply(&t.Change, t)
 	default:
+		if verdict.Unseen != nil {
+			w.pin(t)
+		}
 		for i := range verdict.Changes {
 			if c := &verdict.Changes[i]; c.Key == t.Key {
 				current = w.apply(c, nil)
@@ -48,10 +51,17 @@ func (w *worker) do(dst []byte, t *touch) []byte {
 	if t.command.Reading == NoValues || t.command.AsOf < w.Horizon {
 		return dst
 	}
+	if t.command.Setting != w.Setting && w.Rules.Tagged(t.Shape.Tag()) == nil { // its family went while it waited
+		return appendGone(dst, t.row, t.Shape.Family.Slot)
+	}
 	if current == nil {
 		current = w.table.find(t.Key).entry.record()
 	}
 	return w.read(dst, t, verdict, current)
+}
+
+func appendGone(dst []byte, row int, slot uint8) []byte {
+	return (&wire.Figures{Row: row, Slot: slot, Gone: true}).Append(dst, nil)
 }
 
 // apply makes a change, and returns the key's record if that changed. own is the touch whose change it is, if any.
@@ -78,6 +88,17 @@ func (w *worker) apply(c *record.Change, own *touch) []byte {
 		e.Move(bit, record.Move{From: from, To: shape.LastBucket(w.edit(s, member, shape, &e), w.Horizon)})
 	}
 	return w.edit(w.table.find(c.Key), c.Key, c.Shape, &e)
+}
+
+// pin keeps the records of a copy that differs from another in RAM, even if it changes nothing. The log may have it
+// before the copies that make it a duplicate, and the runs then count it until they have those too.
+func (w *worker) pin(t *touch) {
+	nothing := record.Edit{Time: t.Time}
+	for m := t.withMembers; m != 0; m &= m - 1 {
+		bit := uint8(bits.TrailingZeros8(m))
+		w.edit(w.table.find(t.member(bit)), t.member(bit), t.Shape.Members[bit], &nothing)
+	}
+	w.edit(w.table.find(t.Key), t.Key, t.Shape, &nothing)
 }
 
 // edit returns the new record, which is valid until the next call.

@@ -11,7 +11,6 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/machine/prefetch"
-	"example.com/velocity/internal/request/wire"
 )
 
 const (
@@ -65,6 +64,7 @@ type touch struct {
 	withMembers uint8        // the distinct features whose members it needs
 	members     []event.Hash // their keys
 	erased      *erasedKey
+	overtaken   bool        // it has waited until the runs may no longer show what an erasure did to its key
 	correction  *Correction // in place of a row
 }
 
@@ -152,7 +152,7 @@ func (w *worker) addTouch(lines *prefetch.List, cmd *Command, e *event.Event, sl
 	}
 	if shape == nil {
 		if cmd.Reading != NoValues {
-			w.output = (&wire.Figures{Row: row, Slot: slot, Gone: true}).Append(w.output, nil)
+			w.output = appendGone(w.output, row, slot)
 		}
 		return
 	}

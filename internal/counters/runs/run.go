@@ -152,5 +152,6 @@ func (r *Run) damaged(format string, args ...any) error {
 func (r *Run) freeFilters() {
 	for i := range r.tables {
 		offheap.Free(r.tables[i].filter)
+		r.tables[i].filter = nil
 	}
 }

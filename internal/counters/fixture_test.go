@@ -1,0 +1,205 @@
+package counters_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/must"
+)
+
+func TestMain(m *testing.M) {
+	offheap.Start(16<<30, func() {}) // so that what is freed is soon overwritten
+	os.Exit(m.Run())
+}
+
+const (
+	cardField = iota
+	deviceField
+	amountField
+	outcomeField
+)
+
+// The slots of the test's families. The last is dropped and added again, in other slots.
+const (
+	shortSlot = iota
+	longSlot
+	pairSlot
+	cardSlot
+)
+
+// The features of the short and the long family, by bit.
+const (
+	countBit = iota
+	sumBit
+	distinctBit
+	maxBit
+	firstSeenBit
+	lastSeenBit
+	declinesBit
+)
+
+var hasher = event.NewHasher([]byte("test"))
+
+// testDefs has two families by device, each with every kind, filters and mostly short or mostly long windows; one by device
+// and card; and one by card, with the given window.
+func testDefs(cardWindow int64) *feature.Set {
+	const minute, hour, day = feature.Minute, feature.Hour, feature.Day
+	declined := []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}
+	var features []*feature.Feature
+	add := func(f feature.Feature, window int64, by ...string) {
+		f.Name, f.Events, f.By, f.Window, f.Bucket = fmt.Sprint("f", len(features)), []string{"auth"}, by, window, feature.DefaultBucket(window)
+		features = append(features, &f)
+	}
+	for _, windows := range [][8]int64{
+		{minute, 10 * minute, 10 * minute, minute, minute, 10 * minute, hour, minute},
+		{30 * day, day, 7 * day, day, hour, 7 * day, minute, hour},
+	} {
+		for i, f := range []feature.Feature{
+			{Kind: feature.Count}, {Kind: feature.Sum, Of: "amount"}, {Kind: feature.Distinct, Of: "card"},
+			{Kind: feature.Max, Of: "amount"}, {Kind: feature.FirstSeen}, {Kind: feature.LastSeen},
+			{Kind: feature.Count, Where: declined}, {Kind: feature.Distinct, Of: "card", Where: declined},
+		} {
+			add(f, windows[i], "device")
+		}
+	}
+	add(feature.Feature{Kind: feature.Count, Where: declined}, 7*day, "device", "card")
+	add(feature.Feature{Kind: feature.Count}, cardWindow, "card")
+	add(feature.Feature{Kind: feature.Distinct, Of: "device"}, cardWindow, "card")
+	add(feature.Feature{Kind: feature.Max, Of: "amount", Where: declined}, cardWindow, "card")
+	return must.Get(feature.New([]feature.Field{
+		{Name: "card", Type: feature.Key}, {Name: "device", Type: feature.Key},
+		{Name: "amount", Type: feature.Integer}, {Name: "outcome", Type: feature.Label},
+	}, features, feature.DefaultIDMemory))
+}
+
+func identifier(n int) event.Hash { return hasher.Identifier(fmt.Append(nil, n)) }
+
+// families returns those that a coordinator with some definitions would name in the copy's row.
+func (a auth) families(defs *feature.Set) (mask event.FamilyMask) {
+	for _, family := range defs.Families {
+		if hasKey(family, a) {
+			mask |= 1 << family.Slot
+		}
+	}
+	return mask
+}
+
+func (a auth) appendRow(dst []byte, defs *feature.Set) []byte {
+	var b event.Builder
+	b.SetIdentifier(deviceField, identifier(a.device))
+	b.SetInteger(amountField, a.amount)
+	if a.card != 0 {
+		b.SetIdentifier(cardField, identifier(a.card))
+	}
+	if a.declined {
+		b.SetLabel(outcomeField, "declined")
+	}
+	encoded := b.Append(nil, hasher, event.Head{ID: fmt.Sprint(a.id), Time: a.time, Version: a.version})
+	a.sender.Mark(encoded)
+	return event.AppendRow(dst, 0, a.families(defs), encoded)
+}
+
+// A memoryLog is a runs.Log. The rows that it visits are wiped afterwards, as a real one reuses their memory.
+type memoryLog struct {
+	mu      sync.Mutex
+	entries []entry // entry i has index i+1
+	expired uint64
+	read    atomic.Int64 // bytes
+}
+
+type entry struct {
+	pieces [][]byte
+	newest int64
+}
+
+func (l *memoryLog) append(e entry) (index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.entries = append(l.entries, e)
+	return uint64(len(l.entries))
+}
+
+// expire drops the first entries up to an index, for as long as their events are before a time.
+func (l *memoryLog) expire(through uint64, before int64) (last uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.expired < through && l.entries[l.expired].newest < before {
+		l.entries[l.expired].pieces = nil
+		l.expired++
+	}
+	return l.expired
+}
+
+func (l *memoryLog) First() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.expired + 1
+}
+
+func (l *memoryLog) Scan(from, to uint64, visit func(uint64, []byte) error) (err error) {
+	for index := from; index <= to && err == nil; index++ {
+		err = l.Read([]uint64{index}, visit)
+	}
+	return err
+}
+
+func (l *memoryLog) Read(indexes []uint64, visit func(uint64, []byte) error) error {
+	for _, index := range indexes {
+		l.mu.Lock()
+		pieces := l.entries[index-1].pieces
+		l.mu.Unlock()
+		for _, piece := range pieces {
+			rows := slices.Clone(piece)
+			l.read.Add(int64(len(rows)))
+			if err := visit(index, rows); err != nil {
+				return err
+			}
+			clear(rows)
+		}
+	}
+	return nil
+}
+
+func (l *memoryLog) Before(time int64, through uint64) (index uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for index+1 < through && l.entries[index].newest < time {
+		index++
+	}
+	return index
+}
+
+// A countingFS knows how many files are open.
+type countingFS struct {
+	vfs.FS
+	open atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	fs *countingFS
+}
+
+func (c *countingFS) count(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	c.open.Add(1)
+	return countedFile{f, c}, nil
+}
+
+func (c *countingFS) Create(path string) (vfs.File, error) { return c.count(c.FS.Create(path)) }
+func (c *countingFS) Open(path string) (vfs.File, error)   { return c.count(c.FS.Open(path)) }
+
+func (f countedFile) Close() error {
+	f.fs.open.Add(-1)
+	return f.File.Close()
+}

@@ -1,0 +1,229 @@
+package counters_test
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// The oracle is the counting rules written naively. It shares no code with the counters.
+
+// An auth is one copy of an event. A card of 0 is absent.
+type auth struct {
+	id, device, card int
+	time, amount     int64
+	declined         bool
+	sender           event.Sender
+	version          uint32
+	without          event.FamilyMask // the families whose keys live on other shards
+}
+
+func (a auth) field(name string) int {
+	if name == "card" {
+		return a.card
+	}
+	return a.device
+}
+
+// A sent copy has been counted, and is in a log entry unless index is zero.
+type sent struct {
+	auth
+	index uint64
+}
+
+type erasure struct {
+	field string
+	value int
+	at    int64
+}
+
+type erasures []erasure
+
+// name reports whether a copy has one of the identifiers in some fields, whatever its time.
+func (list erasures) name(a auth, fields ...string) bool {
+	a.time = 0
+	return list.cover(a, fields...)
+}
+
+// cover reports whether a copy loses any of some fields.
+func (list erasures) cover(a auth, fields ...string) bool {
+	return slices.ContainsFunc(list, func(e erasure) bool {
+		return slices.Contains(fields, e.field) && a.field(e.field) == e.value && a.time <= e.at
+	})
+}
+
+type oracle struct {
+	copies     []*sent
+	erasures   erasures
+	swept      int    // so many of those are no longer doubted
+	recomputed uint64 // the last entry whose extremes must be exact
+	expired    uint64 // the last entry that has left the log
+}
+
+func hasKey(family *feature.Family, a auth) bool {
+	return a.without>>family.Slot&1 == 0 && a.version >= family.Since &&
+		!slices.ContainsFunc(family.Features[0].By, func(field string) bool { return a.field(field) == 0 })
+}
+
+// onKey returns the copies on the key that another has, erased or not.
+func (o *oracle) onKey(family *feature.Family, of auth) (copies []*sent) {
+	for _, c := range o.copies {
+		if hasKey(family, c.auth) && !slices.ContainsFunc(family.Features[0].By, func(field string) bool { return c.field(field) != of.field(field) }) {
+			copies = append(copies, c)
+		}
+	}
+	return copies
+}
+
+func passes(f *feature.Feature, a auth) bool {
+	return (len(f.Where) == 0 || a.declined) && (f.Kind != feature.Distinct || a.field(f.Of) != 0)
+}
+
+func (o *oracle) counts(f *feature.Feature, a auth) bool {
+	return passes(f, a) && !o.erasures.cover(a, f.By...) && !o.erasures.cover(a, f.Of)
+}
+
+// eventsOf groups copies into events. Each event's first copy is the one that the exact figure takes.
+func eventsOf(f *feature.Feature, copies []*sent) (events [][]*sent) {
+	slices.SortFunc(copies, func(a, b *sent) int {
+		if order := cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.time, b.time)); order != 0 {
+			return order
+		}
+		if f.Kind == feature.Distinct {
+			return cmp.Compare(identifier(a.field(f.Of)).String(), identifier(b.field(f.Of)).String())
+		}
+		return cmp.Compare(a.amount, b.amount)
+	})
+	for i, c := range copies {
+		if i == 0 || c.id != copies[i-1].id || c.time-copies[i-1].time > feature.DefaultIDMemory {
+			events = append(events, nil)
+		}
+		events[len(events)-1] = append(events[len(events)-1], c)
+	}
+	return events
+}
+
+// eventOf returns the latest event that a copy belongs to, or would.
+func eventOf(events [][]*sent, a auth) (found []*sent) {
+	for _, copies := range events {
+		if slices.ContainsFunc(copies, func(c *sent) bool {
+			return c.id == a.id && max(c.time-a.time, a.time-c.time) <= feature.DefaultIDMemory
+		}) {
+			found = copies
+		}
+	}
+	return found
+}
+
+func only(copies []*sent, keep func(*sent) bool) []*sent {
+	return slices.DeleteFunc(slices.Clone(copies), func(c *sent) bool { return !keep(c) })
+}
+
+type figure struct {
+	number          int64
+	empty, overflow bool
+}
+
+func figureOf(f *feature.Feature, events []auth) figure {
+	var sum big.Int
+	var values []int64
+	for _, a := range events {
+		sum.Add(&sum, big.NewInt(a.amount))
+		switch f.Kind {
+		case feature.Distinct:
+			values = append(values, int64(a.field(f.Of)))
+		case feature.Max:
+			values = append(values, a.amount)
+		default:
+			values = append(values, a.time)
+		}
+	}
+	slices.Sort(values)
+	switch {
+	case f.Kind == feature.Count:
+		return figure{number: int64(len(events))}
+	case f.Kind == feature.Sum && !sum.IsInt64():
+		return figure{overflow: true}
+	case f.Kind == feature.Sum:
+		return figure{number: sum.Int64()}
+	case f.Kind == feature.Distinct:
+		return figure{number: int64(len(slices.Compact(values)))}
+	case len(events) == 0:
+		return figure{empty: true}
+	case f.Kind == feature.FirstSeen:
+		return figure{number: values[0]}
+	}
+	return figure{number: values[len(values)-1]}
+}
+
+// An expectation is what one feature may read. With no allowed figures, it may read anything.
+type expectation struct {
+	allowed  []figure
+	mayDoubt func() bool
+}
+
+// expect works out a feature of the key that a copy has. If it is scored, the figure has its event once.
+func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x expectation) {
+	copies, start := o.onKey(f.Family, of), (asOf-f.Window)/f.Bucket*f.Bucket
+	doubted := o.erasures[o.swept:]
+	if x.mayDoubt = func() bool { return o.affected(doubted, f, of) }; o.tangled(doubted, f, copies) {
+		return x
+	}
+	events := eventsOf(f, only(copies, func(c *sent) bool { return o.counts(f, c.auth) }))
+	var winners, losers []auth
+	for _, copies := range events {
+		if copies[0].time >= start {
+			winners = append(winners, copies[0].auth)
+		}
+		for _, c := range copies[1:] {
+			if c.time >= start && o.awaitsRecompute(c.id) {
+				losers = append(losers, c.auth)
+			}
+		}
+	}
+	own := eventOf(events, of)
+	if scored && (o.erasures.cover(of, f.By...) && passes(f, of) || o.counts(f, of) && (own == nil || own[0].time < start)) {
+		winners = append(winners, of)
+	}
+	x.allowed = []figure{figureOf(f, winners)}
+	if f.Kind >= feature.Max {
+		for _, loser := range losers {
+			x.allowed = append(x.allowed, figureOf(f, append(slices.Clip(winners), loser)))
+		}
+	}
+	return x
+}
+
+func (o *oracle) awaitsRecompute(id int) bool {
+	return slices.ContainsFunc(o.copies, func(c *sent) bool { return c.id == id && (c.index == 0 || c.index > o.recomputed) })
+}
+
+// affected says whether some erasures may flag a feature of a key: it has an erased member, or is erased and has a later event.
+func (o *oracle) affected(doubted erasures, f *feature.Feature, of auth) bool {
+	return slices.ContainsFunc(o.onKey(f.Family, of), func(c *sent) bool {
+		later := slices.ContainsFunc(o.erasures, func(e erasure) bool { return erasures{e}.name(of, f.By...) && c.time > e.at })
+		return doubted.name(c.auth, f.Of) || doubted.name(of, f.By...) && later
+	})
+}
+
+// tangled says whether some erasures have taken one copy of an id from a counter, and left another.
+// Until the sweep, the one that was taken may keep the other from counting.
+func (o *oracle) tangled(doubted erasures, f *feature.Feature, copies []*sent) bool {
+	fields := append([]string{f.Of}, f.By...)
+	return slices.ContainsFunc(copies, func(c *sent) bool {
+		return doubted.cover(c.auth, fields...) && slices.ContainsFunc(copies, func(other *sent) bool {
+			return other.id == c.id && !o.erasures.cover(other.auth, fields...)
+		})
+	})
+}
+
+// duplicate says whether another call has brought a copy's event to its key, unless erasure or expiry may have hidden that.
+func (o *oracle) duplicate(family *feature.Family, of auth) (duplicate, known bool) {
+	first := family.Features[0]
+	copies := only(o.onKey(family, of), func(c *sent) bool { return c.id == of.id })
+	known = !o.erasures.name(of, first.By...) && !slices.ContainsFunc(copies, func(c *sent) bool { return c.index != 0 && c.index <= o.expired })
+	return slices.ContainsFunc(eventOf(eventsOf(first, copies), of), func(c *sent) bool { return c.sender != of.sender }), known
+}

@@ -1,0 +1,383 @@
+package counters_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/disk/simfs"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/host/realhost"
+	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/must"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the property test's first seed")
+	seeds     = flag.Uint64("seeds", 150, "how many seeds the property test tries")
+)
+
+// ages straddle every window and the id memory.
+var ages = []int64{
+	-feature.Minute, 0, 0, 0, 0, 1, 999, 30 * feature.Second, feature.Minute, 61 * feature.Second, 5 * feature.Minute,
+	10 * feature.Minute, feature.Hour, 13 * feature.Hour, feature.Day, feature.Day + 1, 26 * feature.Hour, 2 * feature.Day,
+	7 * feature.Day, 31 * feature.Day,
+}
+
+// A world is a replica to which anything may happen, at any point of its jobs.
+type world struct {
+	*replica
+	random *rand.Rand
+	after  func(time.Duration, func()) // outlives a crash
+	pauses []time.Duration
+
+	actions []func()
+	disk    vfs.FS
+
+	devices, cards, newIDs int
+	ages, amounts          []int64
+	sent                   []auth
+	frames                 []*frame
+	steps                  int
+	ended                  bool
+}
+
+func pick[T any](w *world, list ...T) T { return list[w.random.IntN(len(list))] }
+
+func (w *world) oneIn(n int) bool { return w.random.IntN(n) == 0 }
+
+// newWorld draws which kinds of trouble there are, since some faults show only while others are absent.
+func newWorld(seed uint64, errorf func(string, ...any)) *world {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0))}
+	w.replica = newReplica(func(format string, args ...any) {
+		if !w.ended {
+			errorf("seed %d: %s", seed, fmt.Sprintf(format, args...))
+		}
+		w.ended = true
+	})
+	w.memory, w.recomputeEvery = pick[int64](w, roomy, 400<<10, 16<<10, 1<<10), pick(w, time.Millisecond, time.Second, time.Hour)
+	w.devices, w.cards, w.newIDs, w.steps = pick(w, 1, 2, 8), pick(w, 2, 5, 30), pick(w, 1, 4, 30), pick(w, 30, 100, 300)
+	w.ages, w.amounts = ages[:pick(w, 9, 13, len(ages))], []int64{-3, -1, 0, 1, 2, 3, 1299}
+	if w.oneIn(4) {
+		w.amounts = append(w.amounts, math.MaxInt64, math.MinInt64, 1<<22, -1<<44)
+	}
+	w.actions = []func(){w.send, w.send, w.send, w.send, w.ask, w.ask, w.order, w.order, w.sync, w.sync}
+	w.mayHappen(w.load, w.resend, w.passTime, w.passTime, w.recompute, w.recompute, w.expireLog, w.look)
+	w.seldom(w.restart, w.changeDefinitions)
+	if w.oneIn(2) {
+		w.actions = append(w.actions, w.rarely(w.eraseAny), w.rarely(w.sweep))
+	}
+	return w
+}
+
+func (w *world) mayHappen(actions ...func()) {
+	for _, action := range actions {
+		if !w.oneIn(3) {
+			w.actions = append(w.actions, action)
+		}
+	}
+}
+
+func (w *world) seldom(actions ...func()) {
+	for _, action := range actions {
+		w.mayHappen(w.rarely(action))
+	}
+}
+
+func (w *world) rarely(action func()) func() {
+	return func() {
+		if w.oneIn(4) {
+			action()
+		}
+	}
+}
+
+// draw returns a new event, a retry, or a copy that differs.
+func (w *world) draw() auth {
+	a := auth{
+		id: len(w.sent), device: 1 + w.random.IntN(w.devices), card: w.random.IntN(w.cards + 1), time: w.now - pick(w, w.ages...),
+		amount: pick(w, w.amounts...), declined: w.oneIn(2), sender: event.Sender(len(w.sent)), version: w.defs().Version,
+	}
+	if w.oneIn(8) {
+		a.without, a.version = event.FamilyMask(w.random.Uint64()), max(a.version-w.random.Uint32N(2), 1)
+	}
+	if len(w.sent) == 0 {
+		return a
+	}
+	earlier := w.sent[len(w.sent)-1-w.random.IntN(pick(w, len(w.sent), min(len(w.sent), 3)))]
+	switch w.random.IntN(7 + w.newIDs) {
+	case 0:
+		return earlier
+	case 1:
+		earlier.sender = a.sender
+		return earlier
+	case 2:
+		earlier.time, earlier.sender = a.time, a.sender
+		return earlier
+	case 3: // as a backfill or another shard's delivery
+		earlier.version, earlier.without = a.version, event.FamilyMask(w.random.Uint64())
+		return earlier
+	case 4:
+		a.id, a.device, a.time = earlier.id, earlier.device, earlier.time
+	case 5:
+		a.id, a.device = earlier.id, earlier.device
+	case 6:
+		a.id = earlier.id
+	}
+	return a
+}
+
+func (w *world) newFrame() *frame {
+	var copies []auth
+	for range pick(w, 1, 1, 2, 6) {
+		copies = append(copies, w.draw())
+		w.sent = append(w.sent, copies[len(copies)-1])
+	}
+	return w.frameOf(copies)
+}
+
+func (w *world) asOf() int64 { return w.now - pick[int64](w, 0, 0, 1, 5*feature.Second) }
+
+func (w *world) hold(f *frame) {
+	w.frames = append(w.frames, f)
+	w.count(f, pick(w, inline.ScoredValues, inline.ScoredValues, inline.NoValues), w.asOf())
+}
+
+func (w *world) send() { w.hold(w.newFrame()) }
+func (w *world) load() { w.apply(w.newFrame(), w.newFrame()) }
+
+// resend brings a frame a second time, from a caller or in the log.
+func (w *world) resend() {
+	if len(w.frames) == 0 {
+		return
+	}
+	if again := w.frameOf(pick(w, w.frames...).auths()); w.oneIn(2) {
+		w.hold(again)
+	} else {
+		w.apply(again)
+	}
+}
+
+// ask reads a frame that was counted, or one that never is.
+func (w *world) ask() {
+	f := w.frameOf([]auth{w.draw(), w.draw()})
+	if len(w.frames) > 0 && w.oneIn(2) {
+		f = w.frames[len(w.frames)-1-w.random.IntN(pick(w, len(w.frames), 1))]
+	}
+	w.read(f, pick(w, inline.KeyValues, inline.ScoredValues), w.asOf())
+}
+
+// order logs some of the held frames, in any order.
+func (w *world) order() {
+	frames := slices.Clone(w.unlogged)
+	w.random.Shuffle(len(frames), func(i, j int) { frames[i], frames[j] = frames[j], frames[i] })
+	w.apply(frames[:pick(w, len(frames), w.random.IntN(len(frames)+1))]...)
+}
+
+func (w *world) passTime() {
+	w.now += max(pick(w, w.ages...), 0)
+	w.apply()
+}
+
+func (w *world) recompute() {
+	applied := w.applied()
+	w.Recompute(func(snapshot *counters.Snapshot, err error) {
+		if errors.Is(err, counters.ErrClosed) {
+			return
+		}
+		defer snapshot.Release()
+		if snapshot.Position < applied || snapshot.Position > applied && w.rebuilds == 0 {
+			w.errorf("a recompute through %d gave a snapshot at %d", applied, snapshot.Position)
+		}
+	})
+}
+
+func (w *world) look() {
+	w.HotKeys(3, func([]counters.HotKey) {})
+	if stats := w.Stats(); stats.Batch > stats.Stream || stats.Stream > stats.Applied {
+		w.errorf("the paths are out of order: %+v", stats)
+	}
+}
+
+func (w *world) changeDefinitions() {
+	w.redefine(w.versions[0].Feature("f17").Window + int64(len(w.versions))*feature.Hour)
+}
+
+func (w *world) eraseAny() {
+	e := erasure{"card", 1 + w.random.IntN(w.cards), w.now + pick[int64](w, 0, feature.Second, 61*feature.Second)}
+	if w.oneIn(3) {
+		e.field, e.value = "device", 1+w.random.IntN(w.devices)
+	}
+	w.erase(e)
+}
+
+// until calls then once something is so.
+func (w *world) until(what string, done func() bool, then func()) {
+	const patience = 20_000
+	var poll func(tries int)
+	poll = func(tries int) {
+		switch {
+		case w.ended:
+		case done():
+			then()
+		case tries == patience:
+			w.errorf("%s never came", what)
+		default:
+			w.after(min(time.Duration(tries)*100*time.Microsecond, 10*time.Millisecond), func() { poll(tries + 1) })
+		}
+	}
+	poll(0)
+}
+
+// close checks that a store leaves nothing behind.
+func (w *world) close(then func()) {
+	store := w.Store
+	w.Store = nil
+	store.Close()
+	w.until("the end of a closed store", store.Closed, func() {
+		if open := w.files.open.Load(); open != 0 {
+			w.errorf("a closed store has %d open files", open)
+		}
+		then()
+	})
+}
+
+func (w *world) restart() { w.close(func() { w.reopen(w.host, w.disk) }) }
+
+// reopen may lose the frames that the log lacks.
+func (w *world) reopen(h host.Loop, files vfs.FS) {
+	if w.frames = nil; w.oneIn(2) {
+		w.unlogged, w.copies = nil, only(w.copies, func(c *sent) bool { return c.index != 0 })
+	}
+	if err := w.open(h, files); err != nil {
+		w.errorf("opening: %v", err)
+	}
+}
+
+func (w *world) step() {
+	if w.ended {
+		return
+	}
+	if w.Store != nil {
+		if w.steps--; w.steps < 0 {
+			w.finish()
+			return
+		}
+		pick(w, w.actions...)()
+	}
+	w.after(time.Duration(w.random.Int64N(int64(pick(w, w.pauses...)))), w.step)
+}
+
+// finish lets every path catch up, after which each figure must be exact, also when it comes from the runs alone.
+func (w *world) finish() {
+	w.apply(slices.Clone(w.unlogged)...)
+	w.sync()
+	w.until("the sweep", func() bool {
+		if w.swept < len(w.erasures) {
+			w.sweep()
+		}
+		return !w.rebuilding
+	}, func() {
+		w.recompute()
+		w.until("the recompute", func() bool { return w.Recomputed() == w.applied() }, func() {
+			w.readAll(func() {
+				w.close(func() {
+					w.reopen(w.host, w.disk)
+					w.readAll(func() { w.close(func() { w.ended = true }) })
+				})
+			})
+		})
+	})
+}
+
+func (w *world) readAll(then func()) {
+	var keys []auth
+	for i := range max(w.devices, w.cards) {
+		keys = append(keys, auth{id: -1, device: 1 + i%w.devices, card: 1 + i%w.cards, time: w.now})
+	}
+	w.read(w.frameOf(keys), inline.ScoredValues, w.now)
+	w.until("every reply", func() bool { return w.unanswered == 0 }, then)
+}
+
+// simulate runs a world on simulated threads, which may also stall or lose power.
+func simulate(seed uint64, errorf func(string, ...any)) {
+	w, sim, disk := newWorld(seed, errorf), simhost.New(seed), simfs.New(seed)
+	w.after, w.pauses = sim.After, []time.Duration{1, 100 * time.Microsecond, time.Millisecond, 200 * time.Millisecond, 4 * time.Second}[:pick(w, 3, 4, 5)]
+	var h *simhost.Host
+	var view *simfs.FS
+	boot := func() {
+		h, view = sim.NewHost(), disk.NewView()
+		h.SetWorkers(pick(w, 1, 2, 3))
+		w.disk = view
+		w.reopen(h, view)
+	}
+	crash := func() {
+		h.Kill()
+		view.Revoke()
+		pick(w, disk.Crash, disk.Restart)()
+		boot()
+	}
+	stall := func() {
+		stalled, p := h, pick(w, host.Urgent, host.Stream, host.Batch)
+		stalled.Hold(p)
+		sim.After(10*pick(w, w.pauses...), func() { stalled.Release(p) })
+	}
+	w.seldom(crash, stall, stall)
+	boot()
+	sim.After(0, w.step)
+	if !sim.RunUntil(func() bool { return w.ended }, 24*time.Hour) {
+		w.errorf("the run never ended")
+	}
+}
+
+func TestEveryReadAgreesWithARecountWhateverThePathsAreDoing(t *testing.T) {
+	lanes := uint64(runtime.GOMAXPROCS(0))
+	for lane := range lanes {
+		t.Run(fmt.Sprint(lane), func(t *testing.T) {
+			t.Parallel()
+			seed := *firstSeed + lane
+			defer func() {
+				if seed < *firstSeed+*seeds {
+					t.Logf("stopped at seed %d", seed)
+				}
+			}()
+			for ; seed < *firstSeed+*seeds && !t.Failed(); seed += lanes {
+				simulate(seed, t.Errorf)
+			}
+		})
+	}
+}
+
+func TestReadsAgreeWithARecountOnRealThreads(t *testing.T) {
+	for i := range *seeds / 15 {
+		loop, w := must.Get(realhost.NewLoop()), newWorld(*firstSeed+i, t.Errorf)
+		w.after, w.pauses, w.disk = loop.After, []time.Duration{1, 1, time.Millisecond}, simfs.New(i)
+		ended := make(chan struct{})
+		var watch func()
+		watch = func() {
+			if w.ended {
+				close(ended)
+			} else {
+				loop.After(time.Millisecond, watch)
+			}
+		}
+		loop.After(0, func() {
+			w.reopen(loop, w.disk)
+			w.step()
+			watch()
+		})
+		<-ended
+		loop.Close()
+	}
+}

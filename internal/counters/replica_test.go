@@ -1,0 +1,321 @@
+package counters_test
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/request/wire"
+)
+
+const (
+	start   = simhost.StartWall
+	runsDir = "runs"
+	roomy   = 64 << 20
+)
+
+// A replica drives a Store as a real one does, and holds every value that it reads to the oracle. It belongs to the loop.
+type replica struct {
+	*counters.Store
+	oracle
+	errorf func(format string, args ...any)
+	failed func(error) // for what the store reports
+
+	host           host.Loop
+	files          *countingFS
+	log            memoryLog
+	memory         int64
+	recomputeEvery time.Duration
+
+	versions   []*feature.Set
+	tombstones event.TombstoneList
+	erased     *event.Erasures
+	rebuilding bool
+	rebuilds   int
+	now        int64 // the log's time, which tests move freely
+	unlogged   []*frame
+	unanswered int
+	unchecked  bool // for tests that are too large for the oracle
+}
+
+// A frame is copies that travel together.
+type frame struct {
+	counters.Batch
+	copies []*sent
+}
+
+func newReplica(errorf func(string, ...any)) *replica {
+	return &replica{
+		errorf: errorf, failed: func(err error) { errorf("the store failed: %v", err) },
+		memory: roomy, recomputeEvery: time.Hour, versions: []*feature.Set{testDefs(feature.Day)}, now: start,
+	}
+}
+
+func (r *replica) defs() *feature.Set { return r.versions[len(r.versions)-1] }
+func (r *replica) applied() uint64    { return uint64(len(r.log.entries)) }
+
+func (r *replica) rules() (rules *record.Rules, doubted *event.Erasures) {
+	return record.NewRules(r.defs(), r.erased, hasher.Marker()), r.tombstonesFrom(r.swept)
+}
+
+func (r *replica) tombstonesFrom(n int) *event.Erasures {
+	return event.NewErasures(hasher.Marker(), r.tombstones.From(n), r.defs().FieldNames())
+}
+
+func newFolder(h host.Host, files vfs.FS) *runs.Folder {
+	return &runs.Folder{FS: files, Paced: func(host.Priority) vfs.FS { return files }, Dir: runsDir, Host: h}
+}
+
+// open starts a store from the runs, and gives it the rest of the log and the unlogged frames.
+func (r *replica) open(h host.Loop, files vfs.FS) error {
+	r.host, r.files, r.unanswered, r.rebuilding = h, &countingFS{FS: files}, 0, false
+	folder := newFolder(h, r.files)
+	set, err := folder.Open()
+	if err != nil {
+		return err
+	}
+	from := counters.Start{Runs: set, Position: set.Through(), LogTime: r.now}
+	from.Rules, from.Doubted = r.rules()
+	r.Store = counters.New(counters.Config{
+		Host: h, Folder: folder, Log: &r.log, Memory: func() int64 { return r.memory }, RecomputeEvery: r.recomputeEvery,
+		Progress: func() {}, Failed: func(err error) { r.failed(err) },
+	}, from)
+	for index := from.Position + 1; index <= r.applied(); index++ {
+		for _, rows := range r.log.entries[index-1].pieces {
+			r.CountBulk(index, rows)
+		}
+	}
+	r.Applied(r.applied(), r.now)
+	for _, f := range r.unlogged {
+		f.Batch = r.frameOf(f.auths()).Batch
+		r.Count(&f.Batch, counters.Query{})
+	}
+	r.tick(r.Store)
+	return nil
+}
+
+func (r *replica) tick(s *counters.Store) {
+	if r.Store == s {
+		s.Tick()
+		r.host.After(100*time.Millisecond, func() { r.tick(s) })
+	}
+}
+
+// frameOf takes a version of zero for the newest.
+func (r *replica) frameOf(copies []auth) *frame {
+	f := new(frame)
+	for _, a := range copies {
+		if a.version == 0 {
+			a.version = r.defs().Version
+		}
+		f.Rows, f.copies = a.appendRow(f.Rows, r.versions[a.version-1]), append(f.copies, &sent{auth: a})
+	}
+	return f
+}
+
+func (f *frame) auths() (all []auth) {
+	for _, c := range f.copies {
+		all = append(all, c.auth)
+	}
+	return all
+}
+
+// count holds a frame, and reads it in the same touch.
+func (r *replica) count(f *frame, reading inline.Reading, asOf int64) *reply {
+	r.unlogged = append(r.unlogged, f)
+	x := r.newReply()
+	for row, c := range f.copies {
+		r.copies = append(r.copies, c)
+		x.expect(row, c.auth, reading, asOf)
+	}
+	x.command = r.Count(&f.Batch, counters.Query{Reading: reading, AsOf: asOf, Progress: x.progress})
+	return x
+}
+
+func (r *replica) read(f *frame, reading inline.Reading, asOf int64) *reply {
+	x := r.newReply()
+	for row, c := range f.copies {
+		x.expect(row, c.auth, reading, asOf)
+	}
+	x.command = r.Read(&f.Batch, counters.Query{Reading: reading, AsOf: asOf, Progress: x.progress})
+	return x
+}
+
+// apply logs some frames as one entry. Those that aren't held are counted in bulk.
+func (r *replica) apply(frames ...*frame) {
+	var e entry
+	for _, f := range frames {
+		e.pieces = append(e.pieces, f.Rows)
+		for _, c := range f.copies {
+			e.newest = max(e.newest, c.time)
+		}
+	}
+	index := r.log.append(e)
+	for _, f := range frames {
+		if i := slices.Index(r.unlogged, f); i >= 0 {
+			r.unlogged = slices.Delete(r.unlogged, i, i+1)
+			r.Logged(&f.Batch, index)
+		} else {
+			r.copies = append(r.copies, f.copies...)
+			r.CountBulk(index, f.Rows)
+		}
+		for _, c := range f.copies {
+			c.index = index
+		}
+	}
+	r.Applied(index, r.now)
+}
+
+func (r *replica) sync() { r.Durable(r.applied(), r.now) }
+
+func (r *replica) expireLog() {
+	r.expired = r.log.expire(r.Recomputed(), r.now-r.defs().Retention()-2*feature.Minute)
+}
+
+// redefine replaces the family by card.
+func (r *replica) redefine(cardWindow int64) {
+	r.versions = append(r.versions, must.Get(r.defs().Evolve(testDefs(cardWindow))))
+	r.setRules(false)
+}
+
+func (r *replica) setRules(newErasures bool) {
+	rules, doubted := r.rules()
+	r.SetRules(rules, doubted, newErasures)
+}
+
+func (r *replica) erase(e erasure) {
+	r.erasures = append(r.erasures, e)
+	r.tombstones = r.tombstones.With(event.Tombstone{Mark: hasher.Marker().MarkIn(e.field, identifier(e.value)), At: e.at})
+	r.erased = r.tombstonesFrom(0)
+	r.setRules(true)
+}
+
+// sweep rebuilds the runs, unless that is under way.
+func (r *replica) sweep() {
+	if covered := len(r.erasures); !r.rebuilding {
+		r.rebuilding, r.rebuilds = true, r.rebuilds+1
+		r.Rebuild(func() {
+			r.rebuilding, r.swept = false, covered
+			r.setRules(false)
+		})
+	}
+}
+
+type place struct {
+	row  int
+	slot uint8
+}
+
+// A reply is the values of one command.
+type reply struct {
+	replica *replica
+	store   *counters.Store
+	command *inline.Command
+	wanted  map[place]*wantedKey
+	got     map[place]values
+}
+
+type wantedKey struct {
+	of                        auth
+	family                    *feature.Family
+	features                  []expectation
+	duplicate, knowsDuplicate bool
+}
+
+type values struct {
+	wire.Figures
+	numbers []int64
+}
+
+func (r *replica) newReply() *reply {
+	r.unanswered++
+	r.recomputed = r.Recomputed()
+	return &reply{replica: r, store: r.Store, wanted: map[place]*wantedKey{}, got: map[place]values{}}
+}
+
+func (x *reply) expect(row int, a auth, reading inline.Reading, asOf int64) {
+	r := x.replica
+	for _, family := range r.versions[a.version-1].Families {
+		if reading == inline.NoValues || !hasKey(family, a) {
+			continue
+		}
+		want := &wantedKey{of: a, family: family}
+		if x.wanted[place{row, family.Slot}] = want; r.unchecked {
+			continue
+		}
+		for _, f := range family.Features {
+			want.features = append(want.features, r.expect(f, a, reading == inline.ScoredValues, asOf))
+		}
+		if reading == inline.ScoredValues {
+			want.duplicate, want.knowsDuplicate = r.duplicate(family, a)
+		}
+	}
+}
+
+func (x *reply) progress() {
+	if !x.command.Complete() || x.store != x.replica.Store {
+		return
+	}
+	x.replica.unanswered--
+	for in := codec.NewReader(x.command.Values); in.Len() > 0; {
+		var v values
+		v.Read(&in)
+		at := place{v.Row, v.Slot}
+		if _, repeated := x.got[at]; repeated || x.wanted[at] == nil {
+			x.replica.errorf("values that nobody wanted: %+v", v)
+			return
+		}
+		for i := 0; i < len(x.wanted[at].family.Features) && !v.Gone; i++ {
+			v.numbers = append(v.numbers, in.Varint())
+		}
+		x.got[at] = v
+		if complaint := x.check(x.wanted[at], v); complaint != "" {
+			x.replica.errorf("%s\nread %+v as of %d, in mode %d\n%s", complaint, x.wanted[at].of, x.command.AsOf, x.command.Reading, x.describe(x.wanted[at]))
+		}
+	}
+	if len(x.got) < len(x.wanted) && x.command.AsOf >= x.store.Horizon() {
+		x.replica.errorf("%d keys have values, of %d", len(x.got), len(x.wanted))
+	}
+}
+
+func (x *reply) check(want *wantedKey, v values) (complaint string) {
+	if v.Gone {
+		if now := x.replica.defs().Family(v.Slot); now != nil && now.Since == want.family.Since {
+			return "a family that exists is said to be gone"
+		}
+		return ""
+	}
+	if want.knowsDuplicate && v.Duplicate != want.duplicate {
+		return fmt.Sprintf("duplicate is %v in slot %d", v.Duplicate, v.Slot)
+	}
+	for bit, expected := range want.features {
+		got := figure{v.numbers[bit], v.Empty>>bit&1 != 0, v.Overflow>>bit&1 != 0}
+		switch doubtful := v.Doubtful>>bit&1 != 0; {
+		case doubtful && !expected.mayDoubt():
+			return fmt.Sprintf("feature %d of slot %d is doubtful for no reason", bit, v.Slot)
+		case !doubtful && expected.allowed != nil && !slices.Contains(expected.allowed, got):
+			return fmt.Sprintf("feature %d of slot %d is %+v, want one of %+v", bit, v.Slot, got, expected.allowed)
+		}
+	}
+	return ""
+}
+
+func (x *reply) describe(want *wantedKey) string {
+	r := x.replica
+	text := fmt.Sprintf("%+v\nerasures %+v, of which %d are swept", r.Stats(), r.erasures, r.swept)
+	for _, c := range r.onKey(want.family, want.of) {
+		text += fmt.Sprintf("\n%+v", *c)
+	}
+	return text
+}
