@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"strconv"
@@ -41,7 +42,7 @@ func Buckets(snapshot *counters.Snapshot, asOf, closeAfter int64, keys map[event
 		if keys != nil && !keys[key] {
 			return nil
 		}
-		if x.gather(key, shape, stored); x.gathered.bytes+int64(cap(x.records)) < x.Memory/2 {
+		if x.gather(key, shape, stored); x.gathered.bytes+int64(cap(x.records)) < min(x.Memory*3/4, math.MaxUint32) {
 			return nil
 		}
 		return x.flush()
@@ -65,6 +66,7 @@ type export struct {
 	reader bucketReader
 
 	gathered  table[gathered]
+	keys      span // that has them all
 	records   []byte
 	unvisited int
 
@@ -76,8 +78,8 @@ type export struct {
 const bytesPerDoubt = 160
 
 type gathered struct {
-	unvisited  bool // it has buckets that are still to be visited
-	start, end int  // in records
+	start     uint32 // in records
+	unvisited bool   // it has buckets that are still to be visited
 }
 
 func (x *export) gather(key event.Hash, shape *record.Shape, stored []byte) {
@@ -88,7 +90,10 @@ func (x *export) gather(key event.Hash, shape *record.Shape, stored []byte) {
 		return
 	}
 	g, _ := x.gathered.take(partOf(key), key)
-	*g = gathered{hasBuckets, len(x.records), len(x.records) + len(stored)}
+	if len(x.records) == 0 {
+		x.keys.from = partOf(key)
+	}
+	*g, x.keys.to = gathered{uint32(len(x.records)), hasBuckets}, partOf(key)+1
 	x.records = append(x.records, stored...)
 }
 
@@ -106,7 +111,7 @@ func (x *export) flush() error {
 		touches = touches[:0]
 		for i := range rows {
 			for m := rows[i].Families & x.slots; m != 0; m &= m - 1 {
-				if shape, key := x.Rules.Key(m.First(), &rows[i].Event); shape != nil {
+				if shape, key := x.Rules.Key(m.First(), &rows[i].Event); shape != nil && x.keys.has(key) {
 					x.gathered.prefetch(&lines, partOf(key), key)
 					touches = append(touches, touch{record.Change{Shape: shape, Key: key}, &rows[i].Event})
 				}
@@ -137,7 +142,7 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 	if g == nil || !x.Rules.Describe(c, e) {
 		return nil
 	}
-	family, stored := c.Shape.Family, x.records[g.start:g.end]
+	family, stored := c.Shape.Family, c.Shape.Exact(x.records[g.start:])
 	if x.lacksSum(stored, c) {
 		x.doubted[c.Key] = keyText(family, e)
 	}
@@ -184,7 +189,7 @@ func (x *export) visitZeroSums() error {
 			return x.visit(Bucket{Feature: b.feature(x.Rules.Defs).Name, Key: x.doubted[b.key], Start: b.start})
 		})
 	}
-	return x.sums.run(buckets)
+	return x.sums.run(buckets, nil)
 }
 
 func keyText(family *feature.Family, e *event.Event) []string {

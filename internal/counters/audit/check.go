@@ -83,13 +83,11 @@ func checkRuns(s *scope, result *Result) error {
 	sums, r := new(checksumLedger), newRecount(s)
 	defer r.free()
 	err := s.eachStored(everything, func(key event.Hash, b *record.Bucket) {
-		at, stored := placeOf(key, b.Feature, b.Start), figureOf(b)
-		compared[at.slot][at.bit]++
-		result.Digest += digestOf(at, stored)
-		sums.stored.add(at, stored)
+		compared[b.Feature.Slot][b.Feature.Bit]++
+		sums.stored.add(placeOf(key, b.Feature, b.Start), figureOf(b))
 	})
-	if err == nil {
-		err = r.run(sums)
+	if result.Digest = sums.stored.digest(); err == nil {
+		err = r.run(sums, &sums.totals)
 	}
 	if err != nil || !slices.Contains(sums.wrong[:], true) {
 		return err
@@ -113,5 +111,5 @@ func checkRuns(s *scope, result *Result) error {
 			return nil
 		})
 	}
-	return r.run(buckets)
+	return r.run(buckets, nil)
 }

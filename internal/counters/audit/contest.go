@@ -3,60 +3,62 @@ package audit
 import (
 	"cmp"
 	"slices"
-	"unsafe"
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 )
 
-// A contest has the copies of ids whose copies differ, by part of the keys, until the whole log has been read.
+// A contest has the rows of a span's ids whose copies differ, until the whole log has been read.
 type contest struct {
-	copies [parts][]entrant
-	bytes  int64
-	ranked []*entrant
+	span
+	rows  [parts][]byte
+	bytes int64
+
+	copies []record.Change // of one id
+	ranked []*record.Change
 }
 
-// An entrant is one copy on one key.
-type entrant struct {
-	id event.Hash
-	record.Change
-}
-
-const entrantSize = int64(unsafe.Sizeof(entrant{}))
-
-func (c *contest) add(id event.Hash, change *record.Change) {
-	list := &c.copies[partOf(change.Key)]
-	had := cap(*list)
-	*list = append(*list, entrant{id, *change})
-	c.bytes += int64(cap(*list)-had) * entrantSize
+func (c *contest) add(slots event.FamilyMask, e *event.Event, defs *feature.Set) {
+	if id := e.Copy.ID(); c.has(id) {
+		rows := &c.rows[partOf(id)]
+		had := cap(*rows)
+		*rows = event.AppendSlimRow(*rows, slots, e, defs.Needs(slots))
+		c.bytes += int64(cap(*rows) - had)
+	}
 }
 
 func (c *contest) drop(part int) {
-	c.bytes -= int64(cap(c.copies[part])) * entrantSize
-	c.copies[part] = nil
+	c.bytes -= int64(cap(c.rows[part]))
+	c.rows[part] = nil
 }
 
-// decide counts the winners of a part, each for one feature, and drops it.
-func (c *contest) decide(part int, s *scope, count func(*record.Change)) error {
+// decide has a recount count the winners among a part's rows, and drops it.
+func (c *contest) decide(part int, r *recount) error {
 	defer c.drop(part)
-	rest := c.copies[part]
-	slices.SortFunc(rest, func(a, b entrant) int {
-		if a.id != b.id {
-			return a.id.Compare(b.id)
+	type entrant struct {
+		id  event.Hash
+		row []byte
+	}
+	var entrants []entrant
+	var row event.Row
+	for rest := c.rows[part]; len(rest) > 0; {
+		size, _ := row.Decode(rest) // add encoded it
+		entrants, rest = append(entrants, entrant{row.Event.Copy.ID(), rest[:size]}), rest[size:]
+	}
+	slices.SortFunc(entrants, func(a, b entrant) int { return a.id.Compare(b.id) })
+	for i, e := range entrants {
+		_, _ = row.Decode(e.row)
+		for m := row.Families; m != 0; m &= m - 1 {
+			if change := (record.Change{}); r.describe(&change, m.First(), &row.Event) {
+				c.copies = append(c.copies, change)
+			}
 		}
-		return a.Key.Compare(b.Key)
-	})
-	for decided := 1; len(rest) > 0; decided++ {
-		n := 1
-		for n < len(rest) && rest[n].id == rest[0].id && rest[n].Key == rest[0].Key {
-			n++
+		if i+1 == len(entrants) || entrants[i+1].id != e.id {
+			c.decideID(r)
 		}
-		for _, f := range rest[0].Shape.Family.Features {
-			c.decideFeature(rest[:n], f, s.Rules.Defs.IDMemory, count)
-		}
-		if rest = rest[n:]; decided%rowsPerStep == 0 {
-			if err := s.Pace(); err != nil {
+		if i%rowsPerStep == 0 {
+			if err := r.Pace(); err != nil {
 				return err
 			}
 		}
@@ -64,15 +66,30 @@ func (c *contest) decide(part int, s *scope, count func(*record.Change)) error {
 	return nil
 }
 
+func (c *contest) decideID(r *recount) {
+	slices.SortFunc(c.copies, func(a, b record.Change) int { return a.Key.Compare(b.Key) })
+	for rest := c.copies; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].Key == rest[0].Key {
+			n++
+		}
+		for _, f := range rest[0].Shape.Family.Features {
+			c.decideFeature(rest[:n], f, r)
+		}
+		rest = rest[n:]
+	}
+	c.copies = c.copies[:0]
+}
+
 // decideFeature takes one id's copies on one key. Each that is over the id memory later than the one before starts an event.
-func (c *contest) decideFeature(copies []entrant, f *feature.Feature, idMemory int64, count func(*record.Change)) {
+func (c *contest) decideFeature(copies []record.Change, f *feature.Feature, r *recount) {
 	c.ranked = c.ranked[:0]
 	for i := range copies {
 		if copies[i].Features>>f.Bit&1 != 0 {
 			c.ranked = append(c.ranked, &copies[i])
 		}
 	}
-	slices.SortFunc(c.ranked, func(a, b *entrant) int {
+	slices.SortFunc(c.ranked, func(a, b *record.Change) int {
 		x, y := a.Operands[f.Operand], b.Operands[f.Operand]
 		switch {
 		case a.Time != b.Time:
@@ -83,11 +100,10 @@ func (c *contest) decideFeature(copies []entrant, f *feature.Feature, idMemory i
 		return cmp.Compare(int64(x.Hi), int64(y.Hi))
 	})
 	for i, e := range c.ranked {
-		if i == 0 || e.Time-c.ranked[i-1].Time > idMemory {
-			features := e.Features
-			e.Features = 1 << f.Bit
-			count(&e.Change)
-			e.Features = features
+		if i == 0 || e.Time-c.ranked[i-1].Time > r.Rules.Defs.IDMemory {
+			winner := *e
+			winner.Features = 1 << f.Bit
+			r.count(&winner)
 		}
 	}
 }

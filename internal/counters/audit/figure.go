@@ -58,6 +58,13 @@ func (p place) hash() event.Hash {
 	return p.key.Combine(event.Hash{Hi: uint64(p.start), Lo: uint32(p.bit)}).Combine(event.Hash{})
 }
 
+// weight is an odd hash that costs much less.
+func (p place) weight() uint64 {
+	high, low := bits.Mul64(p.key.Hi+(uint64(p.start)*feature.FamilySize+uint64(p.bit))*spread, spread^uint64(p.key.Lo))
+	high, low = bits.Mul64(high^low, spread)
+	return high ^ low | 1
+}
+
 func (p place) feature(defs *feature.Set) *feature.Feature {
 	return defs.Family(p.slot).Features[p.bit]
 }

@@ -7,20 +7,29 @@ import (
 	"example.com/velocity/internal/event"
 )
 
-// checksums has, for each part of the keys, the sum of its buckets' figures, each times a hash of its place.
+// checksums has, for each part of the keys, the sum of its buckets' figures, each times the weight of its place.
 // That is linear, so events can be added one by one and no bucket need be held.
 type checksums [parts]figure
 
 func (c *checksums) add(at place, amount figure) {
 	sum := &c[partOf(at.key)]
-	*sum = sum.plus(amount.times(at.hash().Hi | 1))
+	*sum = sum.plus(amount.times(at.weight()))
 }
 
-// A checksumLedger notes the parts whose recount doesn't come to the stored checksum.
+func (c *checksums) digest() uint64 {
+	var total figure
+	for _, sum := range c {
+		total = total.plus(sum)
+	}
+	return total.low + total.high*spread
+}
+
+// A checksumLedger takes no memory, so the counts and sums of all the keys can be added to its totals at once.
 type checksumLedger struct {
 	checksums
+	totals checksums
+	wrong  [parts]bool // the parts that don't come to the stored checksum
 	stored checksums
-	wrong  [parts]bool
 }
 
 func (l *checksumLedger) wants(event.Hash) bool { return true }
@@ -29,7 +38,7 @@ func (l *checksumLedger) drop(part int)         { l.checksums[part] = figure{} }
 
 func (l *checksumLedger) settle(keys span) error {
 	for part := keys.from; part < keys.to; part++ {
-		l.wrong[part] = l.checksums[part] != l.stored[part]
+		l.wrong[part] = l.checksums[part].plus(l.totals[part]) != l.stored[part]
 	}
 	return nil
 }

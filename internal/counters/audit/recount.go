@@ -21,15 +21,21 @@ type ledger interface {
 
 // A recount works out the covered buckets from the whole log, without grouping rows by key.
 //
-// Counts and sums go straight to the ledger. It holds only what can be displaced by a later row: members, extremes, and the
-// copies of ids whose copies differ. If those outgrow the memory, it leaves the last parts of the keys to another pass.
+// Counts and sums need no memory. It holds only what a later row can displace: members, extremes, and the rows of ids whose
+// copies differ. Half of the memory is for ids, and what doesn't fit there is left to another pass. The keys have the
+// rest, and what doesn't fit there is left to another round of passes.
 type recount struct {
 	*scope
 	ledger    ledger
-	keys      span
+	totals    *checksums // unless nil, it takes the counts and sums in place of the ledger
 	repeats   repeats
 	leaders   leaders
 	contested contest
+
+	// A round counts some features on some of the keys, and some on all. Each has a mask for each slot.
+	keys          span
+	onSome, onAll [feature.MaxFamilies]uint8
+	slotsByType   [1 << 8]event.FamilyMask // by event type, those with any such feature
 }
 
 func newRecount(s *scope) *recount { return &recount{scope: s} }
@@ -41,7 +47,6 @@ func (r *recount) free() {
 
 func (r *recount) drop(part int) {
 	r.leaders.drop(part)
-	r.contested.drop(part)
 	r.ledger.drop(part)
 }
 
@@ -51,20 +56,13 @@ func (r *recount) dropAll() {
 	}
 }
 
-// run may be called again with another ledger.
-func (r *recount) run(l ledger) error {
-	r.ledger, r.leaders.scope, r.leaders.ledger = l, r.scope, l
+// run may be called again with another ledger. With totals, rounds after the first have much less to do.
+func (r *recount) run(l ledger, totals *checksums) error {
+	r.ledger, r.totals, r.leaders.scope, r.leaders.ledger = l, totals, r.scope, l
 	for from := 0; from < parts; from = r.keys.to {
-		r.keys = span{from, parts}
-		for ids := 0; ids < parts; ids = r.repeats.to {
-			if r.repeats.span != everything {
-				if err := r.repeats.find(r.scope, ids); err != nil {
-					return err
-				}
-			}
-			if err := r.pass(); err != nil {
-				return err
-			}
+		r.plan(from)
+		if err := r.round(); err != nil {
+			return err
 		}
 		if err := l.settle(r.keys); err != nil {
 			return err
@@ -74,21 +72,69 @@ func (r *recount) run(l ledger) error {
 	return nil
 }
 
-// pass counts the ids that repeats covers.
-func (r *recount) pass() error {
+func (r *recount) plan(from int) {
+	r.keys, r.onSome, r.onAll = span{from, parts}, [feature.MaxFamilies]uint8{}, [feature.MaxFamilies]uint8{}
+	clear(r.slotsByType[:])
+	for _, f := range r.Rules.Defs.Features {
+		switch {
+		case r.families[f.Slot].features>>f.Bit&1 == 0:
+			continue
+		case r.totals == nil || f.Kind > feature.Sum:
+			r.onSome[f.Slot] |= 1 << f.Bit
+		case from == 0:
+			r.onAll[f.Slot] |= 1 << f.Bit
+		default:
+			continue
+		}
+		for eventType := range uint8(feature.MaxTypes) {
+			if f.Takes(eventType) {
+				r.slotsByType[eventType] |= 1 << f.Slot
+			}
+		}
+	}
+}
+
+func (r *recount) round() error {
+	for from := 0; from < parts; from = r.repeats.to {
+		if r.repeats.span != everything {
+			if err := r.repeats.find(r.scope, from); err != nil {
+				return err
+			}
+		}
+		for next := from; next < r.repeats.to; next = r.contested.to {
+			r.contested.span = span{next, r.repeats.to}
+			if err := r.pass(next == from); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// pass counts the contested ids that fit in memory, and may count the other ids that repeats covers.
+func (r *recount) pass(soleToo bool) error {
 	r.repeats.beginPass()
+	var c record.Change
 	err := r.eachRows(func(rows []event.Row) error {
 		r.repeats.prefetch(rows)
 		for i := range rows {
-			if role := r.repeats.roleOf(&rows[i]); role != ignored {
-				r.take(&rows[i], role)
+			e, slots := &rows[i].Event, rows[i].Families&r.slotsByType[rows[i].Event.Type]
+			switch role := r.repeats.roleOf(&rows[i]); {
+			case role == contested && slots != 0:
+				r.contested.add(slots, e, r.Rules.Defs)
+			case role == sole && soleToo:
+				for ; slots != 0; slots &= slots - 1 {
+					if r.describe(&c, slots.First(), e) {
+						r.count(&c)
+					}
+				}
 			}
 		}
 		r.makeRoom()
 		return nil
 	})
-	for part := r.keys.from; part < r.keys.to && err == nil; part++ {
-		err = r.contested.decide(part, r.scope, r.count)
+	for part := r.contested.from; part < r.contested.to && err == nil; part++ {
+		err = r.contested.decide(part, r)
 		r.makeRoom()
 	}
 	return err
@@ -96,32 +142,42 @@ func (r *recount) pass() error {
 
 func (r *recount) makeRoom() {
 	r.leaders.flush()
-	room := r.Memory - r.repeats.ids.bytes
-	if r.repeats.span != everything {
-		room = r.Memory / 2 // the next ids need the rest
+	for r.repeats.ids.bytes+r.contested.bytes > r.Memory/2 && r.contested.shrink() {
+		r.contested.drop(r.contested.to)
 	}
-	for r.leaders.bytes()+r.contested.bytes+r.ledger.bytes() > room && r.keys.shrink() {
+	room := r.Memory - r.repeats.ids.bytes - r.contested.bytes
+	if r.repeats.span != everything {
+		room = r.Memory / 2 // the next ids' filter needs the rest
+	}
+	for r.leaders.bytes()+r.ledger.bytes() > room && r.keys.shrink() {
 		r.drop(r.keys.to)
 	}
 }
 
-func (r *recount) take(row *event.Row, role role) {
-	var c record.Change
-	e := &row.Event
-	for m := row.Families & r.slots; m != 0; m &= m - 1 {
-		family := &r.families[m.First()]
-		if e.Time < family.earliest {
-			continue
-		}
-		c.Shape, c.Key = r.Rules.Key(m.First(), e)
-		if c.Shape == nil || !r.keys.has(c.Key) || !r.ledger.wants(c.Key) || !r.Rules.Describe(&c, e) {
-			continue
-		}
-		if c.Features &= family.features; role == sole {
-			r.count(&c)
-		} else {
-			r.contested.add(e.Copy.ID(), &c)
-		}
+// describe fills in what an event adds to its key in one family, and reports whether this round counts any of that.
+func (r *recount) describe(c *record.Change, slot uint8, e *event.Event) bool {
+	if e.Time < r.families[slot].earliest {
+		return false
+	}
+	if c.Shape, c.Key = r.Rules.Key(slot, e); c.Shape == nil {
+		return false
+	}
+	features := r.onAll[slot]
+	if r.keys.has(c.Key) && r.ledger.wants(c.Key) {
+		features |= r.onSome[slot]
+	}
+	if features == 0 || !r.Rules.Describe(c, e) {
+		return false
+	}
+	c.Features &= features
+	return c.Features != 0
+}
+
+func (r *recount) add(at place, amount int64) {
+	if r.totals != nil {
+		r.totals.add(at, number(amount))
+	} else {
+		r.ledger.add(at, number(amount))
 	}
 }
 
@@ -138,9 +194,9 @@ func (r *recount) count(c *record.Change) {
 		at, operand := placeOf(c.Key, f, c.Time-c.Time%f.Bucket), c.Operands[f.Operand]
 		switch f.Kind {
 		case feature.Count:
-			r.ledger.add(at, number(1))
+			r.add(at, 1)
 		case feature.Sum:
-			r.ledger.add(at, number(int64(operand.Hi)))
+			r.add(at, int64(operand.Hi))
 		case feature.Distinct:
 			r.leaders.addMember(f, at, operand)
 		case feature.Max:

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// keysPerQuestion keep the workers from requests for well under 100 µs.
-	keysPerQuestion = 256
+	// keysPerQuestion keep a worker from requests for about 100 µs at most.
+	keysPerQuestion = 1024
 	// mostStepBytes is where reading more records at once stops paying.
 	mostStepBytes = 32 << 20
 	// bytesPerKey is about what a key takes in a step, besides its two records.

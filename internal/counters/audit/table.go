@@ -51,9 +51,12 @@ type slot[V any] struct {
 
 func (s *slot[V]) empty() bool { return s.hi == 0 && s.lo == 0 }
 
-// home goes by the bits that don't choose a part.
+// spread is odd, so multiplying by it loses nothing, and makes the high bits depend on all the others.
+const spread = 0x9e3779b97f4a7c15
+
+// home doesn't keep the hashes' order, or those that come sorted would pile up.
 func home(hi uint64, slots int) int {
-	at, _ := bits.Mul64(hi<<partBits, uint64(slots))
+	at, _ := bits.Mul64(hi*spread, uint64(slots))
 	return int(at)
 }
 

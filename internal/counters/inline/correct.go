@@ -1,13 +1,13 @@
 package inline
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/machine/prefetch"
 )
 
 // A Correction replaces some resident records with what they should be after all the commands before it.
@@ -78,13 +78,25 @@ func (w *worker) correct(t *touch) {
 func (c *Crew) Inspect(s *Setting, keys []event.Hash, through Epoch, done func(records [][]byte)) {
 	records, then := make([][]byte, len(keys)), Setting{Epoch: s.Epoch, Streamed: through}
 	c.onEach(s, func(w *worker) {
+		var lines prefetch.List
+		own := make([]int, 0, len(keys)/w.workers)
 		for i, key := range keys {
-			if !w.owns(key) || w.queues.byKey[key] != nil {
-				continue
+			if w.owns(key) && w.queues.byKey[key] == nil {
+				own = append(own, i)
+				w.table.prefetchSlot(&lines, key)
 			}
-			if e := w.table.find(key).entry; e != nil && then.streamed(e.stamp()) {
+		}
+		lines.Issue()
+		for _, i := range own {
+			w.table.prefetchEntry(&lines, keys[i])
+		}
+		lines.Issue()
+		copies := make([]byte, 0, 64*len(own)) // most records are smaller
+		for _, i := range own {
+			if e := w.table.find(keys[i]).entry; e != nil && then.streamed(e.stamp()) {
 				if shape := w.Rules.ShapeOf(e.record()); shape != nil {
-					records[i] = bytes.Clone(shape.Exact(e.record()))
+					copies = append(copies[len(copies):], shape.Exact(e.record())...)
+					records[i] = slices.Clip(copies)
 				}
 			}
 		}
