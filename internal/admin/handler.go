@@ -77,7 +77,7 @@ type Config struct {
 	Others    *Client
 	Hasher    *event.Hasher
 	Log       *slog.Logger
-	// ChangeMap is node.Node's.
+	// ChangeMap is node.Operator's.
 	ChangeMap func(context.Context, func(*cluster.Map) (*cluster.Map, error)) error
 	// Audited is told how many buckets differed, after each audit of one of this node's replicas.
 	Audited func(shard cluster.ShardID, differences int64)

@@ -68,8 +68,8 @@ func (c *testCluster) addNode(disk *simfs.FS, m *cluster.Map, id cluster.NodeID)
 		ID: id, Host: h, FS: disk, Dir: folderOf(id), Witness: witness.InMemory(), Map: m, Marker: hasher.Marker(),
 		Log: slog.New(noComplaints{slog.DiscardHandler, c.t}), RecomputeEvery: 1000 * time.Hour,
 		Memory: 16 << 20, WALFile: 16 << 10, Sizes: replica.Sizes{LogFile: 16 << 10},
-		Send: func(to cluster.NodeID, frame []byte) {
-			c.carry(frame, func(frame []byte) { c.nodes[to-1].Receive(id, frame) })
+		Send: func(to cluster.NodeID, parcel node.Parcel) {
+			parcel.Encode(nil, func(frame []byte) { c.carry(frame, func(frame []byte) { c.nodes[to-1].Receive(id, frame) }) })
 		},
 	})
 	c.must(err)

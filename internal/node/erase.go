@@ -1,25 +1,21 @@
 package node
 
 import (
-	"sync/atomic"
-
 	"example.com/velocity/internal/cluster"
 )
 
 // purge takes erased identifiers out of the write-ahead log, whose recycled files would keep them for as long as it is quiet.
 // Nothing records that on disk, so a node that has tombstones does it after each start.
 type purge struct {
-	done atomic.Pointer[cluster.Map] // whose tombstones are covered
-
-	// The ticker's:
-	log    *sharedLog // nil unless a purge is under way
+	done   *cluster.Map // whose tombstones are covered
+	log    *sharedLog   // nil unless a purge is under way
 	target *cluster.Map
 }
 
 // count returns how many of a map's tombstones are covered.
 func (p *purge) count(m *cluster.Map) int {
-	if done := p.done.Load(); done != nil && done.Resumed == m.Resumed {
-		return done.Tombstones.Len()
+	if p.done != nil && p.done.Resumed == m.Resumed {
+		return p.done.Tombstones.Len()
 	}
 	return 0
 }
@@ -38,8 +34,7 @@ func (n *Node) purgeJournal() {
 		p.log, p.target = log, m
 		log.Purge()
 	case log.Purged():
-		p.log = nil
-		p.done.Store(p.target)
+		p.log, p.done = nil, p.target
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"example.com/velocity/internal/request/wire"
 )
 
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // An exchange holds back every answer to a frame until the frame is served and its events are on disk.
 type exchange struct {
 	send   func(frame []byte)

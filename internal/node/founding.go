@@ -15,7 +15,7 @@ import (
 // listenFor is how long a node waits to be called by nodes that its first map doesn't name. They dial every 100 ms.
 const listenFor = 400 * time.Millisecond
 
-// founding is what a node has heard since it started.
+// founding is what a node has heard since it started. Replicas' jobs read it too.
 type founding struct {
 	since     time.Duration // when it started
 	newestMap atomic.Uint64 // the latest version that a peer has

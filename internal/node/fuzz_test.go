@@ -54,10 +54,12 @@ func newGarbledCluster(t *testing.T, seed uint64) *garbledCluster {
 		n, err := Open(Config{
 			ID: member.ID, Host: c.NewHost(), FS: simfs.New(seed), Dir: "/data", Witness: witness.InMemory(), Map: layout,
 			Memory: 16 << 20, WALFile: 16 << 10,
-			Send: func(to cluster.NodeID, frame []byte) {
-				if layout.Node(to) != nil {
-					c.carry(frame, c.peers, func(frame []byte) { c.nodes[to-1].Receive(member.ID, frame) })
-				}
+			Send: func(to cluster.NodeID, parcel Parcel) {
+				parcel.Encode(nil, func(frame []byte) {
+					if layout.Node(to) != nil {
+						c.carry(frame, c.peers, func(frame []byte) { c.nodes[to-1].Receive(member.ID, frame) })
+					}
+				})
 			},
 		})
 		if err != nil {

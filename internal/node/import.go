@@ -1,9 +1,8 @@
 package node
 
 import (
-	"context"
 	"errors"
-	"sync/atomic"
+	"slices"
 
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/replica/delivery"
@@ -16,32 +15,42 @@ var (
 	errImportTimedOut   = errors.New("a shard didn't take its events in time")
 )
 
-// Import logs encoded events of any age, and returns once every one of their keys has them.
-func (n *Node) Import(ctx context.Context, events [][]byte) error {
-	return await(ctx, func(done func(error)) { n.StartImport(events, done) })
+// An importer hands imported events to their shards.
+type importer struct {
+	node *Node
+	pace importPace
 }
 
-// StartImport is Import without the wait. Events go to their other shards only once their home shards' logs have them,
-// and those take over if this node stops, so an interrupted import leaves every event on all its keys or on none.
+// StartImport logs encoded events of any age, and calls done once every one of their keys has them.
 func (n *Node) StartImport(events [][]byte, done func(error)) {
 	if n.journal.nearlyFull() {
 		done(errNearlyFull)
 		return
 	}
-	n.config.Host.Go(host.Stream, func() {
-		split := newImportSplit(n.Map(), n.agreedTime(), events)
-		if err := split.addAll(events, func() { n.config.Host.Pace(host.Stream) }); err != nil {
-			done(err)
-			return
-		}
-		rest := split.offers(delivery.ImportRest)
-		n.offerAll(split.offers(delivery.ImportHome), done, func(homes []takenOffer) {
-			n.offerAll(rest, done, func([]takenOffer) {
-				for _, home := range homes {
-					shardHost{n}.Send(home.leader, home.shard, delivery.Delivered{Origin: n.config.ID, Token: home.token})
-				}
-				done(nil)
-			})
+	h, agreed := n.config.Host, n.agreedTime()
+	h.Go(host.Stream, func() {
+		split := newImportSplit(n.Map(), agreed, events)
+		err := split.addAll(events, func() { h.Pace(host.Stream) })
+		h.After(0, func() {
+			if err != nil {
+				done(err)
+			} else {
+				n.importer.deliver(split, done)
+			}
+		})
+	})
+}
+
+// deliver sends events to their other shards only once their home shards' logs have them. Those take over if this
+// node stops, so an interrupted import leaves every event on all its keys or on none.
+func (im *importer) deliver(split *importSplit, done func(error)) {
+	n, rest := im.node, split.offers(delivery.ImportRest)
+	im.offerAll(split.offers(delivery.ImportHome), done, func(homes []takenOffer) {
+		im.offerAll(rest, done, func([]takenOffer) {
+			for _, home := range homes {
+				shardHost{n}.Send(home.leader, home.shard, delivery.Delivered{Origin: n.config.ID, Token: home.token})
+			}
+			done(nil)
 		})
 	})
 }
@@ -57,38 +66,33 @@ func (n *Node) agreedTime() int64 {
 }
 
 // offerAll makes offers side by side, and ends in one call, of failed or of then.
-func (n *Node) offerAll(offers []addressedOffer, failed func(error), then func([]takenOffer)) {
-	taken := make([]takenOffer, len(offers))
-	var waiting atomic.Int64
-	var untaken atomic.Bool
+func (im *importer) offerAll(offers []addressedOffer, failed func(error), then func([]takenOffer)) {
+	taken, waiting := make([]takenOffer, len(offers)), len(offers)+1
 	finish := func() {
-		switch {
-		case waiting.Add(-1) > 0:
-		case untaken.Load():
+		switch waiting--; {
+		case waiting > 0:
+		case slices.ContainsFunc(taken, func(outcome takenOffer) bool { return outcome.leader == 0 }):
 			failed(errImportTimedOut)
 		default:
 			then(taken)
 		}
 	}
-	waiting.Store(int64(len(offers)) + 1)
 	for i, offer := range offers {
-		n.offerRepeatedly(offer, importAttempts, func(outcome takenOffer) {
-			if taken[i] = outcome; outcome.leader == 0 {
-				untaken.Store(true)
-			}
+		im.offerRepeatedly(offer, importAttempts, func(outcome takenOffer) {
+			taken[i] = outcome
 			finish()
 		})
 	}
 	finish()
 }
 
-func (n *Node) offerRepeatedly(offer addressedOffer, attempts int, done func(takenOffer)) {
+func (im *importer) offerRepeatedly(offer addressedOffer, attempts int, done func(takenOffer)) {
 	ended := func(outcome takenOffer) {
 		if outcome.leader != 0 || attempts == 1 {
 			done(outcome)
 		} else {
-			n.offerRepeatedly(offer, attempts-1, done)
+			im.offerRepeatedly(offer, attempts-1, done)
 		}
 	}
-	n.paceOffer(offer.Offer, func() { n.offer(offer, ended) })
+	im.pace.add(offer.Offer, func() { im.node.offers.send(offer, ended) })
 }

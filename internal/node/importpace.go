@@ -2,9 +2,9 @@ package node
 
 import (
 	"cmp"
-	"sync"
 	"time"
 
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/replica/delivery"
 )
 
@@ -22,7 +22,7 @@ const (
 
 // An importPace queues offers.
 type importPace struct {
-	mu         sync.Mutex
+	loop       host.Loop
 	rest, home []pacedOffer // what has been begun goes first
 	running    bool
 	rate       importRate
@@ -73,22 +73,15 @@ func (r *importRate) spend(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / r.bytesPerSecond * float64(time.Second))
 }
 
-func (n *Node) reviewImportRate() {
-	p, now := &n.importPace, n.config.Host.Now()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now-p.rate.reviewedAt >= reviewEvery {
-		traffic := n.Traffic()
+func (p *importPace) tick(traffic *Traffic, busy bool) {
+	if now := p.loop.Now(); now-p.rate.reviewedAt >= reviewEvery {
 		p.rate.reviewedAt = now
-		p.rate.review(&traffic, n.config.Host.Busy(), p.running)
+		p.rate.review(traffic, busy, p.running)
 	}
 }
 
-// paceOffer calls send in the offer's turn.
-func (n *Node) paceOffer(offer delivery.Offer, send func()) {
-	p := &n.importPace
-	p.mu.Lock()
-	defer p.mu.Unlock()
+// add calls send in the offer's turn.
+func (p *importPace) add(offer delivery.Offer, send func()) {
 	queue := &p.home
 	if offer.Kind == delivery.ImportRest {
 		queue = &p.rest
@@ -96,29 +89,20 @@ func (n *Node) paceOffer(offer delivery.Offer, send func()) {
 	*queue = append(*queue, pacedOffer{len(offer.Rows), send})
 	if !p.running {
 		p.running = true
-		n.config.Host.After(0, n.sendPacedOffer)
+		p.loop.After(0, p.sendNext)
 	}
 }
 
-func (n *Node) sendPacedOffer() {
-	if send := n.nextPacedOffer(); send != nil {
-		send()
-	}
-}
-
-func (n *Node) nextPacedOffer() (send func()) {
-	p := &n.importPace
-	p.mu.Lock()
-	defer p.mu.Unlock()
+func (p *importPace) sendNext() {
 	queue := &p.rest
 	if len(*queue) == 0 {
 		queue = &p.home
 	}
 	if p.running = len(*queue) > 0; !p.running {
-		return nil
+		return
 	}
 	next := (*queue)[0]
 	(*queue)[0], *queue = pacedOffer{}, (*queue)[1:]
-	n.config.Host.After(p.rate.spend(next.bytes), n.sendPacedOffer)
-	return next.send
+	p.loop.After(p.rate.spend(next.bytes), p.sendNext)
+	next.send()
 }

@@ -157,7 +157,7 @@ func (n *Node) checkDisk() {
 		c.Log.Error(errNearlyFull.Error(), "free_bytes", free, "reserve_bytes", diskReserve)
 	}
 	c.Host.After(0, func() {
-		if log := j.current.Load(); log.Err() != nil && !n.closed.Load() {
+		if log := j.current.Load(); log.Err() != nil && !n.closed {
 			log.Close(func(error) { c.Host.Go(host.Urgent, n.reopenWAL) })
 		} else {
 			j.checking.Store(false)
@@ -172,7 +172,7 @@ func (n *Node) reopenWAL() {
 		switch {
 		case err != nil:
 			n.config.Log.Error("the write-ahead log can't be opened again", "error", err)
-		case n.closed.Load():
+		case n.closed:
 			log.Close(func(error) {})
 		default:
 			n.useWAL(log, found)

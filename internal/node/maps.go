@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -20,7 +19,6 @@ var mapFiles = []string{"map", "map.copy"}
 
 // maps is the state of keeping and spreading the cluster map. Every frame carries its sender's version, and gets a newer map back.
 type maps struct {
-	mu     sync.Mutex
 	sentAt map[cluster.NodeID]time.Duration
 	saving bool
 }
@@ -69,72 +67,63 @@ func (n *Node) loadMap() (*cluster.Map, error) {
 	return given, n.writeMap(given)
 }
 
-func (n shardHost) MapCommitted(encoded []byte) { n.adoptMap(encoded) }
+func (n shardHost) MapCommitted(encoded []byte) {
+	h := n.config.Host
+	h.Go(host.Urgent, func() {
+		if m, err := cluster.DecodeMap(encoded); err != nil {
+			n.config.Log.Error("ignoring a cluster map", "error", err)
+		} else {
+			h.After(0, func() { n.adoptMap(m) })
+		}
+	})
+}
 
-func (n *Node) adoptMap(encoded []byte) {
-	m, err := cluster.DecodeMap(encoded)
-	if err != nil {
-		n.config.Log.Error("ignoring a cluster map", "error", err)
+func (n *Node) adoptMap(m *cluster.Map) {
+	if !m.Follows(n.Map()) {
 		return
 	}
-	n.mu.Lock()
-	old := n.Map()
-	newer := m.Follows(old)
-	if newer {
-		n.arrangeLocked(m)
+	n.arrange(m)
+	if !n.maps.saving {
+		n.saveMap()
 	}
-	n.mu.Unlock()
-	if !newer {
-		return
-	}
-	n.config.Host.Go(host.Urgent, n.saveMap)
-	if n.config.MapChanged != nil {
-		n.config.MapChanged(m)
+	if changed := n.config.MapChanged; changed != nil {
+		n.config.Host.Go(host.Urgent, func() { changed(m) })
 	}
 }
 
-// saveMap writes the newest map, unless another job is doing so.
+// saveMap writes the newest map, until no newer one has come meanwhile.
 func (n *Node) saveMap() {
-	n.maps.mu.Lock()
-	defer n.maps.mu.Unlock()
-	if n.maps.saving {
-		return
-	}
+	h, m := n.config.Host, n.Map()
 	n.maps.saving = true
-	for saved := (*cluster.Map)(nil); saved != n.Map(); {
-		saved = n.Map()
-		n.maps.mu.Unlock()
-		if err := n.writeMap(saved); err != nil {
+	h.Go(host.Urgent, func() {
+		if err := n.writeMap(m); err != nil {
 			n.config.Log.Warn("can't save the cluster map", "error", err)
 		}
-		n.maps.mu.Lock()
-	}
-	n.maps.saving = false
+		h.After(0, func() {
+			if n.maps.saving = false; m != n.Map() {
+				n.saveMap()
+			}
+		})
+	})
 }
 
 // shareMap sends the map to a peer that has an older one.
 func (n *Node) shareMap(to cluster.NodeID) {
-	now := n.config.Host.Now()
-	n.maps.mu.Lock()
-	due := now-n.maps.sentAt[to] > sendMapEvery
-	if due {
-		if n.maps.sentAt == nil {
-			n.maps.sentAt = map[cluster.NodeID]time.Duration{}
-		}
+	if now, m := n.config.Host.Now(), n.Map(); now-n.maps.sentAt[to] > sendMapEvery {
 		n.maps.sentAt[to] = now
-	}
-	n.maps.mu.Unlock()
-	if due {
-		n.sendItem(to, func(dst []byte) []byte { return append(append(dst, mapItem), n.Map().Encode()...) })
+		n.outbox.send(to, func(dst []byte) []byte { return append(append(dst, mapItem), m.Encode()...) })
 	}
 }
 
 // ProposeMap tries once to make m the next map. It takes effect only if no other map of its version did first.
 func (n *Node) ProposeMap(m *cluster.Map) error {
-	control := n.layout.Load().replica(cluster.Control)
+	h, control := n.config.Host, n.Replica(cluster.Control)
 	if control == nil {
 		return ErrNotHere
 	}
-	control.ProposeDocument(m.Version, m.Encode())
+	h.Go(host.Urgent, func() {
+		encoded := m.Encode()
+		h.After(0, func() { control.ProposeDocument(m.Version, encoded) })
+	})
 	return nil
 }

@@ -6,7 +6,6 @@ package node
 import (
 	"cmp"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,11 +41,12 @@ type Config struct {
 	Witness *witness.Witness
 	// Map is the first map. A newer one on disk or from a peer replaces it.
 	Map *cluster.Map
-	// Send sends a frame to a peer. It must copy the frame, must not block, and may drop it.
-	Send func(to cluster.NodeID, frame []byte)
-	// SendPrompt is Send for a small frame that mustn't wait behind large ones. It is called on the loop.
+	// Send has a parcel encoded and sent to a peer, off the loop. It must not block, and may drop frames.
+	Send func(to cluster.NodeID, parcel Parcel)
+	// SendPrompt sends a small frame that mustn't wait behind large ones. It must copy the frame, and not block.
 	// Such frames arrive in order, except that a connection's last ones may be lost, or overtaken by the next one's.
 	SendPrompt func(to cluster.NodeID, frame []byte)
+	// MapChanged is called by a job, so maps may come out of order.
 	MapChanged func(*cluster.Map)
 	// Marker is the cluster's, and recognises erased identifiers.
 	Marker event.Marker
@@ -71,40 +71,41 @@ func (c *Config) fillDefaults() {
 	c.Sizes.PendingRows = cmp.Or(c.Sizes.PendingRows, int(pendingRows))
 }
 
-// A Node is safe for concurrent use.
+// A Node belongs to its host's loop. Other threads may call only Map, Receive, NoteMapVersion and its Operator.
 type Node struct {
 	config Config
 	disk   *scheduler.Scheduler
 	budget *counts.Budget
-	closed atomic.Bool
-	busy   atomic.Bool // the host's verdict at the last tick
+	closed bool
+	busy   bool // the host's verdict at the last tick
 
 	layout      atomic.Pointer[layout]
+	leaving     []*replica.Locked // being deleted
 	definitions atomic.Pointer[definitions]
 	maps        maps
 	founding    founding
 	journal     journal
-	outbox      outbox
+	outbox      *outbox
 	offers      offers
-	importPace  importPace
+	importer    importer
 	steering    steering
-	meter       meter
+	traffic     Traffic
 	purge       purge
 	prompts     uint64 // frames received
 	longJob     atomic.Bool
 	pacer       *raft.Pacer
-
-	mu      sync.Mutex // serialises changes to layout, and guards leaving
-	leaving []*replica.Locked
 }
 
 // Open replays the write-ahead log and starts the replicas, which catch up in the background.
+// It is the one call that blocks the loop, which serves nothing yet.
 func Open(config Config) (*Node, error) {
 	config.fillDefaults()
 	n := &Node{config: config, budget: counts.NewBudget(config.Memory), pacer: replica.NewLockedPacer(config.Host)}
 	n.disk = scheduler.New(config.FS, config.Host)
 	n.founding.since = config.Host.Now()
-	n.offers.next = config.Host.Rand() >> 1
+	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
+	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
+	n.offers, n.importer, n.steering = newOffers(n), importer{node: n, pace: importPace{loop: config.Host}}, steering{node: n}
 	first, err := n.loadMap()
 	if err != nil {
 		return nil, err
@@ -119,28 +120,27 @@ func Open(config Config) (*Node, error) {
 		r.Start()
 	}
 	config.Host.After(replica.TickEvery, n.tick)
-	config.Host.After(replica.TickEvery, n.reportOnTheSecond)
+	config.Host.After(replica.TickEvery, n.steering.reportOnTheSecond)
 	return n, nil
 }
 
 func (n *Node) tick() {
-	if n.closed.Load() {
+	if n.closed {
 		return
 	}
 	next := replica.RestingTickEvery
-	n.corked(func() {
-		for _, r := range n.replicas() {
-			next = min(next, r.Tick())
-		}
-		n.steer()
-	})
-	n.busy.Store(n.config.Host.Busy())
+	for _, r := range n.replicas() {
+		next = min(next, r.Tick())
+	}
+	n.steering.tick()
+	n.outbox.tick()
+	n.busy = n.config.Host.Busy()
 	n.checkDiskIfDue()
 	n.reclaimJournalIfDue()
 	n.releaseJournal()
 	n.purgeJournal()
-	n.expireOffers()
-	n.reviewImportRate()
+	n.offers.expire()
+	n.importer.pace.tick(&n.traffic, n.busy)
 	n.retireReplicas()
 	n.config.Host.After(next, n.tick)
 }
@@ -158,20 +158,9 @@ func (n *Node) Ready() bool {
 	return !n.Map().Provisional() && n.journal.current.Load().Err() == nil
 }
 
-// Close stops the node, and waits for its files to close. Everything that was acknowledged is on disk already.
-func (n *Node) Close() error {
-	const poll, patience = 5 * time.Millisecond, 5 * time.Second
-	n.closed.Store(true)
-	for waited := time.Duration(0); waited < patience && !n.stopReplicas(); waited += poll {
-		time.Sleep(poll)
-	}
-	closed := make(chan error, 1)
-	n.journal.current.Load().Close(func(err error) { closed <- err })
-	return <-closed
-}
-
-func (n *Node) stopReplicas() (allClosed bool) {
-	allClosed = true
+// stop is called until it reports that the replicas' files are closed.
+func (n *Node) stop() (allClosed bool) {
+	n.closed, allClosed = true, true
 	for _, r := range n.replicas() {
 		allClosed = r.Stop() && allClosed
 	}

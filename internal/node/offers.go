@@ -3,7 +3,6 @@ package node
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -12,13 +11,19 @@ import (
 
 // offers are the rows that this node has handed to other shards' leaders, and hasn't heard back about.
 type offers struct {
-	mu      sync.Mutex
+	node    *Node
 	next    uint64
 	open    []openOffer
 	leaders map[cluster.ShardID]cluster.NodeID // who took the last offer; any other replica passes it on
 	// took is how long each shard's last offer took, in time or not. Without it, a shard that is slower than an offer's
 	// timeout would log the same rows again and again, and never be heard.
 	took map[cluster.ShardID]time.Duration
+}
+
+func newOffers(n *Node) offers {
+	return offers{
+		node: n, next: n.config.Host.Rand() >> 1, leaders: map[cluster.ShardID]cluster.NodeID{}, took: map[cluster.ShardID]time.Duration{},
+	}
 }
 
 type addressedOffer struct {
@@ -41,19 +46,17 @@ type takenOffer struct {
 }
 
 func (n shardHost) Offer(id cluster.ShardID, offer delivery.Offer, done func(taken bool)) {
-	n.offer(addressedOffer{offer, id}, func(outcome takenOffer) { done(outcome.leader != 0) })
+	n.offers.send(addressedOffer{offer, id}, func(outcome takenOffer) { done(outcome.leader != 0) })
 }
 
-func (n *Node) offer(offer addressedOffer, done func(takenOffer)) {
-	o, id := &n.offers, offer.to
-	o.mu.Lock()
+func (o *offers) send(offer addressedOffer, done func(takenOffer)) {
+	n, id := o.node, offer.to
 	o.next++
 	offer.Origin, offer.Token = n.config.ID, o.next
 	now, patience := n.config.Host.Now(), max(offer.Kind.Timeout(), min(2*o.took[id], delivery.LongestOffer))
 	o.open = append(o.open, openOffer{offer.Token, id, now, now + patience, done})
 	to, nodes := o.leaders[id], n.Map().Shard(id).Nodes()
-	o.mu.Unlock()
-	if local := n.layout.Load().replica(id); local != nil {
+	if local := n.Replica(id); local != nil {
 		if leader := local.Leader(); leader != 0 {
 			to = leader
 		}
@@ -65,34 +68,26 @@ func (n *Node) offer(offer addressedOffer, done func(takenOffer)) {
 }
 
 func (n shardHost) Taken(origin cluster.NodeID, token uint64) {
-	n.sendItem(origin, func(dst []byte) []byte { return binary.AppendUvarint(append(dst, takenItem), token) })
+	n.outbox.send(origin, func(dst []byte) []byte { return binary.AppendUvarint(append(dst, takenItem), token) })
 }
 
-func (n *Node) offerTaken(leader cluster.NodeID, token uint64) {
-	o := &n.offers
-	o.mu.Lock()
+func (o *offers) taken(leader cluster.NodeID, token uint64) {
 	i := slices.IndexFunc(o.open, func(offer openOffer) bool { return offer.token == token })
 	if i < 0 {
-		o.mu.Unlock()
 		return
 	}
 	offer := o.open[i]
 	o.open = slices.Delete(o.open, i, i+1)
-	if o.leaders == nil {
-		o.leaders, o.took = map[cluster.ShardID]cluster.NodeID{}, map[cluster.ShardID]time.Duration{}
-	}
-	o.leaders[offer.shard], o.took[offer.shard] = leader, n.config.Host.Now()-offer.sentAt
-	o.mu.Unlock()
+	o.leaders[offer.shard], o.took[offer.shard] = leader, o.node.config.Host.Now()-offer.sentAt
 	if offer.done != nil {
 		offer.done(takenOffer{offer.shard, leader, token})
 	}
 }
 
-// expireOffers ends overdue offers as failed, and remembers them for a while in case they were only slow.
-func (n *Node) expireOffers() {
-	o, now := &n.offers, n.config.Host.Now()
+// expire ends overdue offers as failed, and remembers them for a while in case they were only slow.
+func (o *offers) expire() {
+	now := o.node.config.Host.Now()
 	var failed []openOffer
-	o.mu.Lock()
 	for i := range o.open {
 		if offer := &o.open[i]; offer.done != nil && offer.expires < now {
 			failed, offer.done = append(failed, *offer), nil
@@ -100,7 +95,6 @@ func (n *Node) expireOffers() {
 		}
 	}
 	o.open = slices.DeleteFunc(o.open, func(offer openOffer) bool { return offer.sentAt+delivery.LongestOffer < now && offer.done == nil })
-	o.mu.Unlock()
 	for _, offer := range failed {
 		offer.done(takenOffer{shard: offer.shard, token: offer.token})
 	}

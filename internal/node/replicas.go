@@ -15,7 +15,7 @@ const (
 	controlFolder = "control"
 )
 
-// A layout is a map and the replicas that the node has under it. It is replaced whole, so requests read it without a lock.
+// A layout is a map and the replicas that the node has under it. It is replaced whole, so any thread may read its map.
 type layout struct {
 	*cluster.Map
 	list    []*replica.Locked
@@ -41,6 +41,9 @@ func newLayout(m *cluster.Map, replicas []*replica.Locked) *layout {
 }
 
 func (n *Node) replicas() []*replica.Locked { return n.layout.Load().list }
+
+// Replica returns the node's replica of a shard, or nil.
+func (n *Node) Replica(id cluster.ShardID) *replica.Locked { return n.layout.Load().replica(id) }
 
 // without returns a copy of the list that lacks r.
 func without(list []*replica.Locked, r *replica.Locked) []*replica.Locked {
@@ -83,27 +86,25 @@ func (n *Node) createReplicas(m *cluster.Map) error {
 	return nil
 }
 
-// arrangeLocked moves to a map, and adds the replicas that it puts here. They start at the next tick.
-func (n *Node) arrangeLocked(m *cluster.Map) {
+// arrange moves to a map, and adds the replicas that it puts here. They start at the next tick.
+func (n *Node) arrange(m *cluster.Map) {
 	replicas := slices.Clone(n.replicas())
 	for id, placement := range m.AllShards() {
-		if slices.Contains(placement.Nodes(), n.config.ID) && n.lacksLocked(id) {
+		if slices.Contains(placement.Nodes(), n.config.ID) && n.lacks(id) {
 			replicas = append(replicas, n.newReplica(id))
 		}
 	}
 	n.layout.Store(newLayout(m, replicas))
 }
 
-// lacksLocked reports that the node has no replica of a shard, not even one that is being deleted.
-func (n *Node) lacksLocked(id cluster.ShardID) bool {
+// lacks reports that the node has no replica of a shard, not even one that is being deleted.
+func (n *Node) lacks(id cluster.ShardID) bool {
 	return n.Replica(id) == nil && !slices.ContainsFunc(n.leaving, func(r *replica.Locked) bool { return r.Shard == id })
 }
 
 // answerSummons adds an empty replica for a shard that waits to hear from this node. The shard releases it once it has resumed.
 func (n *Node) answerSummons(id cluster.ShardID) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if l := n.layout.Load(); l.Shard(id) != nil && n.lacksLocked(id) {
+	if l := n.layout.Load(); l.Shard(id) != nil && n.lacks(id) {
 		n.layout.Store(newLayout(l.Map, append(slices.Clone(l.list), n.newReplica(id))))
 	}
 }
@@ -115,29 +116,37 @@ func (n *Node) retireReplicas() {
 		if slices.Contains(l.Shard(r.Shard).Nodes(), n.config.ID) || !r.Released() {
 			continue
 		}
-		n.mu.Lock()
-		current := n.layout.Load()
-		n.layout.Store(newLayout(current.Map, without(current.list, r)))
+		n.layout.Store(newLayout(l.Map, without(n.replicas(), r)))
 		n.leaving = append(n.leaving, r)
-		n.mu.Unlock()
 		n.remove(r)
 	}
 }
 
 func (n *Node) remove(r *replica.Locked) {
-	n.config.Host.Go(host.Stream, func() {
-		if !r.Stop() {
-			n.config.Host.After(replica.TickEvery, func() { n.remove(r) })
-			return
-		}
+	h := n.config.Host
+	if !r.Stop() {
+		h.After(replica.TickEvery, func() { n.remove(r) })
+		return
+	}
+	h.Go(host.Stream, func() {
 		if err := r.Delete(); err != nil {
 			n.config.Log.Warn("can't delete a replica that has moved away", "shard", r.Shard, "error", err)
 		}
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.leaving = without(n.leaving, r)
-		n.arrangeLocked(n.Map())
+		h.After(0, func() {
+			n.leaving = without(n.leaving, r)
+			n.arrange(n.Map())
+		})
 	})
+}
+
+// AcceptRisk lets the local replica resume a shard without proof that it is complete.
+func (n *Node) AcceptRisk(id cluster.ShardID) error {
+	if n.Map().Provisional() { // it would found a second cluster
+		return cluster.ErrProvisional
+	} else if r := n.Replica(id); r != nil {
+		return r.AcceptRisk()
+	}
+	return ErrNotHere
 }
 
 // shardHost is the node as its replicas see it.

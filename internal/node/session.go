@@ -67,7 +67,7 @@ func (s *Session) exchange(t *tour) {
 	log, x := j.current.Load(), &exchange{send: s.send, awaited: 2}
 	t.frame = legacy.Frame{
 		Definitions: t.request.Definitions, Now: h.Now(), Wall: h.Wall(),
-		Receipts: s.receipts, Refusal: j.refusal(log), Busy: s.node.busy.Load(), Later: x.reply,
+		Receipts: s.receipts, Refusal: j.refusal(log), Busy: s.node.busy, Later: x.reply,
 	}
 	x.timing = s.node.startTiming(t.request.Calls, t.frame.Now)
 	t.frame.LoggedAhead = t.frame.Refusal == wire.NotRefused && t.permitted()

@@ -2,11 +2,8 @@ package node
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/velocity/internal/cluster"
@@ -28,14 +25,12 @@ const (
 	// Every map goes to every node and client, so a larger cluster gathers more changes in each.
 	planEvery        = 200 * time.Millisecond
 	planEveryPerNode = 3 * time.Millisecond
-
-	proposeAgainAfter = 100 * time.Millisecond
 )
 
 type steering struct {
-	reportedAt, plannedAt time.Duration // the ticker's
+	node                  *Node
+	reportedAt, plannedAt time.Duration
 
-	mu         sync.Mutex
 	relay      int // how many relays the node has given up on
 	answeredAt time.Duration
 	inbox      []control.Report
@@ -44,69 +39,69 @@ type steering struct {
 	planning   bool
 }
 
-func (n *Node) steer() {
-	s, now, m := &n.steering, n.config.Host.Now(), n.Map()
-	if !m.Founded && n.controlLeader() != 0 {
+func (s *steering) tick() {
+	n := s.node
+	now, m := n.config.Host.Now(), n.Map()
+	if !m.Founded && s.controlLeader() != 0 {
 		n.founding.control.Store(true)
 	}
-	if now-s.reportedAt >= reportChangesEvery && (!m.Founded || n.hasMove()) {
+	if now-s.reportedAt >= reportChangesEvery && (!m.Founded || s.hasMove()) {
 		s.reportedAt = now
-		n.report(m, now)
+		s.report(m, now)
 	}
 	if now-s.plannedAt >= planEvery+time.Duration(len(m.Nodes))*planEveryPerNode {
 		s.plannedAt = now
-		n.startPlanning()
+		s.startPlanning()
 	}
 }
 
 // reportOnTheSecond has all nodes report together, as far as their clocks agree, so that a relay wakes once for many.
-func (n *Node) reportOnTheSecond() {
-	if n.closed.Load() {
+func (s *steering) reportOnTheSecond() {
+	n := s.node
+	if n.closed {
 		return
 	}
 	h := n.config.Host
-	n.report(n.Map(), h.Now())
+	s.report(n.Map(), h.Now())
 	now := time.UnixMilli(h.Wall())
-	h.After(now.Add(control.ReportEvery).Round(control.ReportEvery).Sub(now), n.reportOnTheSecond)
+	h.After(now.Add(control.ReportEvery).Round(control.ReportEvery).Sub(now), s.reportOnTheSecond)
 }
 
-func (n *Node) hasMove() bool {
-	l := n.layout.Load()
+func (s *steering) hasMove() bool {
+	l := s.node.layout.Load()
 	return slices.ContainsFunc(l.list, func(r *replica.Locked) bool { return l.Shard(r.Shard).Move != nil })
 }
 
 // report says nothing while the disk can't take writes, so that such a node gets no seats and in time loses its own.
-func (n *Node) report(m *cluster.Map, now time.Duration) {
+func (s *steering) report(m *cluster.Map, now time.Duration) {
+	n := s.node
 	if n.journal.refusal(n.journal.current.Load()) == wire.DiskFailure {
 		return
 	}
 	report := control.Report{Node: n.config.ID, MapVersion: m.Version}
 	for _, r := range n.replicas() {
-		if status := r.Status(); status.Phase == membership.Serving && !n.servesAnotherSeat(m.Shard(r.Shard), status) {
+		if status := r.Status(); status.Phase == membership.Serving && !servesAnotherSeat(n.config.ID, m.Shard(r.Shard), status) {
 			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard, Condition: ConditionOf(status)})
 		}
 	}
-	s := &n.steering
-	s.mu.Lock()
 	s.answeredAt = cmp.Or(s.answeredAt, now)
 	if now-s.answeredAt > relayPatience {
 		s.relay, s.answeredAt = s.relay+1, now
 	}
 	relay := m.Control.Seats[(int(n.config.ID)+s.relay)%len(m.Control.Seats)]
-	s.mu.Unlock()
 	if m.Founded || n.founding.control.Load() {
-		n.sendReport(relay, &report)
+		s.sendReport(relay, &report)
 		return
 	}
 	for _, seat := range m.Control.Seats { // any of them may be waiting to hear from this node
-		n.sendReport(seat, &report)
+		s.sendReport(seat, &report)
 	}
 }
 
 // servesAnotherSeat reports that a seat is moving here, while the replica has yet to give up the one that it had.
-func (n *Node) servesAnotherSeat(placement *cluster.Shard, status replica.Status) bool {
+func servesAnotherSeat(self cluster.NodeID, placement *cluster.Shard, status replica.Status) bool {
 	move := placement.Move
-	return move != nil && move.To == n.config.ID && slices.Index(status.Holders, n.config.ID) != move.Seat
+	return move != nil && move.To == self && slices.Index(status.Holders, self) != move.Seat
 }
 
 // ConditionOf sums up a replica's status for planning.
@@ -121,104 +116,90 @@ func ConditionOf(s replica.Status) control.Condition {
 }
 
 // sendReport lets the reports that it relays wait for each other.
-func (n *Node) sendReport(to cluster.NodeID, report *control.Report) {
-	n.post(to, report.Node != n.config.ID, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
+func (s *steering) sendReport(to cluster.NodeID, report *control.Report) {
+	send := s.node.outbox.send
+	if report.Node != s.node.config.ID {
+		send = s.node.outbox.sendWithTick
+	}
+	send(to, func(dst []byte) []byte { return report.Append(append(dst, reportItem)) })
 }
 
 // controlLeader returns zero unless this node has a control replica that has seen a working leader lately.
-func (n *Node) controlLeader() cluster.NodeID {
-	if r := n.Replica(cluster.Control); r != nil {
+func (s *steering) controlLeader() cluster.NodeID {
+	if r := s.node.Replica(cluster.Control); r != nil {
 		return r.Leader()
 	}
 	return 0
 }
 
-func (n *Node) receiveReport(from cluster.NodeID, data []byte) error {
-	report, err := control.DecodeReport(data)
-	leader, firstHand := n.controlLeader(), from == report.Node
-	if leader == 0 && report.MapVersion > n.Map().Version {
-		n.shareMap(from) // like any frame, it gets the newer map back, from which a resume should go on
-	}
-	if err != nil || leader == 0 {
-		return err
+func (s *steering) receiveReport(from cluster.NodeID, report control.Report) {
+	n, leader, firstHand := s.node, s.controlLeader(), from == report.Node
+	if leader == 0 {
+		if report.MapVersion > n.Map().Version {
+			n.shareMap(from) // like any frame, it gets the newer map back, from which a resume should go on
+		}
+		return
 	}
 	if firstHand {
-		n.post(from, true, func(dst []byte) []byte { return append(dst, relayedItem) })
+		n.outbox.sendWithTick(from, func(dst []byte) []byte { return append(dst, relayedItem) })
 	}
-	if s := &n.steering; leader == n.config.ID {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+	if leader == n.config.ID {
 		if len(s.inbox) < 4*control.MaxNodes { // more means that planning is held up
 			s.inbox = append(s.inbox, report)
 		}
 	} else if firstHand {
-		n.sendReport(leader, &report)
+		s.sendReport(leader, &report)
 	}
-	return nil
 }
 
-func (n *Node) reportRelayed() {
-	n.founding.control.Store(true)
-	n.steering.mu.Lock()
-	defer n.steering.mu.Unlock()
-	n.steering.answeredAt = n.config.Host.Now()
+func (s *steering) reportRelayed() {
+	s.node.founding.control.Store(true)
+	s.answeredAt = s.node.config.Host.Now()
 }
 
-func (n *Node) startPlanning() {
-	s, leading := &n.steering, n.controlLeader() == n.config.ID
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case !leading:
+func (s *steering) startPlanning() {
+	n, h := s.node, s.node.config.Host
+	if s.controlLeader() != n.config.ID {
 		s.controller, s.inbox, s.pleas = nil, nil, nil
-	case !s.planning:
-		if s.controller == nil {
-			s.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
-		}
-		controller := s.controller
-		s.planning = true
-		n.config.Host.Go(host.Stream, func() { n.plan(controller) })
+		return
 	}
+	if s.planning {
+		return
+	}
+	if s.controller == nil {
+		s.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
+	}
+	p := plan{s.controller, h.Now(), n.Map(), s.inbox, s.pleas}
+	s.planning, s.inbox, s.pleas = true, nil, nil
+	h.Go(host.Stream, func() {
+		next := p.nextMap(h)
+		h.After(0, func() {
+			if s.planning = false; next != nil {
+				_ = n.ProposeMap(next) // a lost proposal is planned again
+			}
+		})
+	})
 }
 
-func (n *Node) plan(controller *control.Controller) {
-	s, now := &n.steering, n.config.Host.Now()
-	s.mu.Lock()
-	reports, pleas := s.inbox, s.pleas
-	s.inbox, s.pleas = nil, nil
-	s.mu.Unlock()
-	for _, report := range reports {
-		controller.Observe(now, report)
+// A plan is what a planning job is given.
+type plan struct {
+	controller *control.Controller
+	now        time.Duration
+	layout     *cluster.Map
+	reports    []control.Report
+	pleas      []cluster.Plea
+}
+
+// nextMap returns nil if nothing should change.
+func (p plan) nextMap(h host.Host) *cluster.Map {
+	for _, report := range p.reports {
+		p.controller.Observe(p.now, report)
 	}
-	m := n.Map()
-	next := cmp.Or(control.Grant(m, pleas, n.config.Host.Wall()), controller.Next(now, m))
+	m := p.layout
+	next := cmp.Or(control.Grant(m, p.pleas, h.Wall()), p.controller.Next(p.now, m))
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
-		next.ID = fmt.Sprintf("%016x", n.config.Host.Rand())
+		next.ID = fmt.Sprintf("%016x", h.Rand())
 	}
-	if next != nil {
-		_ = n.ProposeMap(next) // a lost proposal is planned again
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.planning = false
-}
-
-var errUncommitted = errors.New("the control shard hasn't committed the change, though it still may; it needs a majority")
-
-// ChangeMap proposes what change makes of the newest map, until change returns nil or an error. It blocks.
-func (n *Node) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
-	for {
-		next, err := change(n.Map())
-		if next == nil || err != nil {
-			return err
-		}
-		if ctx.Err() != nil {
-			return errUncommitted
-		}
-		if err := n.ProposeMap(next); err != nil {
-			return err
-		}
-		time.Sleep(proposeAgainAfter)
-	}
+	return next
 }

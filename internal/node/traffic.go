@@ -2,7 +2,6 @@ package node
 
 import (
 	"math/bits"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/request/wire"
@@ -63,14 +62,6 @@ type Traffic struct {
 
 const lateAfter = 500 * time.Millisecond
 
-// A meter costs two clock readings and four atomic additions for each frame.
-type meter struct {
-	homeEvents atomic.Uint64
-	lateCalls  atomic.Uint64
-	latencies  [latencyBuckets]atomic.Uint64
-	waited     atomic.Int64
-}
-
 // A timing follows one frame to its reply.
 type timing struct {
 	node  *Node
@@ -79,34 +70,23 @@ type timing struct {
 }
 
 func (n *Node) startTiming(calls []wire.Call, now time.Duration) timing {
-	var events, late uint64
 	lateBefore := n.config.Host.Wall() - lateAfter.Milliseconds()
 	for i := range calls {
 		if calls[i].AsOf < lateBefore {
-			late++
+			n.traffic.LateCalls++
 		}
 		if parts := calls[i].Parts; len(parts) > 0 && parts[0].Flags&(wire.Home|wire.Again) == wire.Home {
-			events++
+			n.traffic.HomeEvents++
 		}
 	}
-	n.meter.homeEvents.Add(events)
-	n.meter.lateCalls.Add(late)
 	return timing{n, now, len(calls)}
 }
 
 func (t timing) stop() {
 	took := t.node.config.Host.Now() - t.began
-	t.node.meter.latencies[latencyBucket(took)].Add(uint64(t.calls))
-	t.node.meter.waited.Add(int64(took) * int64(t.calls))
+	t.node.traffic.Latencies[latencyBucket(took)] += uint64(t.calls)
+	t.node.traffic.Waited += took * time.Duration(t.calls)
 }
 
 // Traffic returns the totals so far.
-func (n *Node) Traffic() Traffic {
-	t := Traffic{
-		HomeEvents: n.meter.homeEvents.Load(), LateCalls: n.meter.lateCalls.Load(), Waited: time.Duration(n.meter.waited.Load()),
-	}
-	for bucket := range t.Latencies {
-		t.Latencies[bucket] = n.meter.latencies[bucket].Load()
-	}
-	return t
-}
+func (n *Node) Traffic() Traffic { return n.traffic }

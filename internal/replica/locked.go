@@ -31,7 +31,7 @@ type Locked struct {
 // NewLocked is New for any host.
 func NewLocked(h host.Host, cfg Config) *Locked {
 	l := &Locked{Config: cfg}
-	cfg.Node = lockedNode{cfg.Node, &l.lock}
+	cfg.Node = lockedNode{cfg.Node, h, &l.lock}
 	l.r = New(lockedHost{h, &l.lock}, cfg, legacy.Config{
 		Lock: &l.lock, Unlocked: h, Budget: cfg.Budget, Tuning: cfg.Sizes.Counts, Marker: cfg.Marker,
 		RecomputeEvery: cfg.RecomputeEvery, PendingRows: cfg.Sizes.PendingRows,
@@ -105,25 +105,29 @@ func (t *lockedTask) Wake() {
 	}
 }
 
+// lockedNode makes the calls that change the node on its loop.
 type lockedNode struct {
 	Node
+	loop host.Host
 	lock *lock
 }
 
 func (n lockedNode) Send(to cluster.NodeID, shard cluster.ShardID, m message.Message) {
-	n.lock.Later(func() { n.Node.Send(to, shard, m) })
+	n.loop.After(0, func() { n.Node.Send(to, shard, m) })
 }
 
 func (n lockedNode) Offer(to cluster.ShardID, offer delivery.Offer, done func(taken bool)) {
-	n.lock.Later(func() { n.Node.Offer(to, offer, func(taken bool) { n.lock.do(func() { done(taken) }) }) })
+	n.loop.After(0, func() { n.Node.Offer(to, offer, func(taken bool) { n.lock.do(func() { done(taken) }) }) })
 }
 
 func (n lockedNode) Taken(origin cluster.NodeID, token uint64) {
-	n.lock.Later(func() { n.Node.Taken(origin, token) })
+	n.loop.After(0, func() { n.Node.Taken(origin, token) })
 }
 
+func (n lockedNode) Plead(plea cluster.Plea) { n.loop.After(0, func() { n.Node.Plead(plea) }) }
+
 func (n lockedNode) MapCommitted(encoded []byte) {
-	n.lock.Later(func() { n.Node.MapCommitted(encoded) })
+	n.loop.After(0, func() { n.Node.MapCommitted(encoded) })
 }
 
 // Serve takes the lock ahead of background work.
@@ -143,17 +147,22 @@ func (l *Locked) TryServe(dst []byte, b *legacy.Batch) (_ []byte, served bool) {
 }
 
 // Inspect calls read without the lock, and keeps the files open until it returns.
-func (l *Locked) Inspect(read func(inspect.View) error) error { return l.inspect(false, read) }
-
-// InspectViews is Inspect for a reader that expects the views to match the log.
-func (l *Locked) InspectViews(read func(inspect.View) error) error { return l.inspect(true, read) }
-
-func (l *Locked) inspect(swept bool, read func(inspect.View) error) (err error) {
-	var view inspect.View
-	if l.lock.do(func() { view, err = l.r.inspector.Open(swept) }); err != nil {
+func (l *Locked) Inspect(read func(inspect.View) error) error {
+	view, err := l.OpenView(false)
+	if err != nil {
 		return err
 	}
-	err = read(view)
+	return l.CloseView(view, read(view))
+}
+
+// OpenView is the Inspector's Open.
+func (l *Locked) OpenView(swept bool) (view inspect.View, err error) {
+	l.lock.do(func() { view, err = l.r.inspector.Open(swept) })
+	return view, err
+}
+
+// CloseView is the Inspector's Close.
+func (l *Locked) CloseView(view inspect.View, err error) error {
 	return get(l, func() error { return l.r.inspector.Close(view, err) })
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/link"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/security"
@@ -23,11 +24,16 @@ func (in incoming) check() error {
 	return nil
 }
 
-// receiveBulk reads a peer's ordinary link, off the loop.
+// receiveBulk reads and decodes a peer's ordinary link off the loop, and gets no more than about mostAhead ahead of it.
 func (in incoming) receiveBulk(conn *link.Conn) error {
+	const mostAhead = 256 << 10
+	ahead := 0
 	return conn.Receive(func(frame []byte) error {
 		if err := in.check(); err != nil {
 			return err
+		}
+		if ahead += len(frame); ahead > mostAhead {
+			ahead = host.Await(in.server.loop, func() int { return len(frame) })
 		}
 		in.server.node.Receive(in.hello.From, frame)
 		return nil

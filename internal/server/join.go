@@ -141,7 +141,7 @@ type view struct {
 	digest string // of all but the addresses
 }
 
-// mapChanged must not call into the node, which may hold locks.
+// mapChanged ignores a map that a newer one has overtaken.
 func (s *server) mapChanged(m *cluster.Map) {
 	shown := *m
 	shown.Nodes = slices.Clone(m.Nodes)

@@ -20,7 +20,7 @@ import (
 
 // routes says who may call what.
 func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
-	local := shownNode{s.node, s}
+	local := shownNode{s.operator, s}
 	mux := http.NewServeMux()
 	mount := func(pattern string, role security.Role, handler http.Handler) {
 		mux.Handle(pattern, s.require(role, handler))
@@ -43,8 +43,8 @@ func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
 	mount(statuspage.SamplePath, security.Admin, http.HandlerFunc(page.ServeSample))
 
 	operations := admin.NewHandler(admin.Config{
-		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: s.node.ChangeMap, Audited: s.metrics.ObserveAudit,
-		Explainer: s.node, Hasher: event.NewHasher(s.Secret), Log: s.Log,
+		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: s.operator.ChangeMap, Audited: s.metrics.ObserveAudit,
+		Explainer: s.operator, Hasher: event.NewHasher(s.Secret), Log: s.Log,
 	})
 	mount(admin.ExplainPath, security.Read, s.adminAction(operations))
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))
@@ -57,7 +57,7 @@ func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
 
 // A shownNode is the node, with the addresses from its settings in its map.
 type shownNode struct {
-	*node.Node
+	node.Operator
 	server *server
 }
 
@@ -91,7 +91,7 @@ func (s *server) reportReady(w http.ResponseWriter, _ *http.Request) {
 	switch {
 	case s.draining.Load():
 		httpapi.WriteError(w, http.StatusServiceUnavailable, "draining", "this node is shutting down")
-	case !s.node.Ready():
+	case !s.operator.Ready():
 		httpapi.WriteError(w, http.StatusServiceUnavailable, "not_ready",
 			`some of this node's replicas aren't serving; "velocity status" says why`)
 	default:

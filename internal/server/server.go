@@ -22,6 +22,7 @@ import (
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/host/realhost"
 	"example.com/velocity/internal/metrics"
 	"example.com/velocity/internal/node"
@@ -74,7 +75,8 @@ type server struct {
 	peers    *peers
 	loop     *realhost.Loop
 	witness  *witness.Witness
-	node     *node.Node
+	node     *node.Node // the loop's
+	operator node.Operator
 	pool     atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
 	quiet    *quietLog
 }
@@ -120,11 +122,13 @@ func (s *server) run(ctx context.Context) error {
 	defer s.loop.Close()
 	s.peers = newPeers(s.loop, s.dialPeer, s.Log)
 	defer s.peers.close()
-	if err := s.openNode(first); err != nil {
+	sending, stopSending := context.WithCancel(context.Background())
+	defer stopSending()
+	if err := s.openNode(first, startSender(sending, s.peers.send)); err != nil {
 		return err
 	}
 	s.serve(ctx, listener)
-	return s.node.Close()
+	return s.operator.Close()
 }
 
 // syncExistingFiles covers a folder that was just copied into place, which a power cut could otherwise still tear.
@@ -165,25 +169,30 @@ func (s *server) openWitness(first *cluster.Map) error {
 	return nil
 }
 
-func (s *server) openNode(first *cluster.Map) (err error) {
+func (s *server) openNode(first *cluster.Map, parcels sender) error {
 	s.mapChanged(first)
-	s.node, err = node.Open(node.Config{
+	config := node.Config{
 		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
-		Map: first, Send: s.peers.send, SendPrompt: s.peers.sendPrompt, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
+		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
 		Marker: event.NewHasher(s.Secret).Marker(),
+	}
+	err := host.Await(s.loop, func() (err error) {
+		s.node, err = node.Open(config)
+		return err
 	})
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", s.DataDir, err)
 	}
+	s.operator = s.node.Operator()
 	s.mapChanged(s.node.Map())
 	s.warnOfIgnoredSettings()
-	s.metrics.WatchNode(s.node, s.Memory)
-	s.metrics.WatchTraffic(s.node.Traffic)
+	s.metrics.WatchNode(s.operator, s.Memory)
+	s.metrics.WatchTraffic(s.operator.Traffic)
 	return nil
 }
 
-func (s *server) ready() bool { return !s.draining.Load() && s.node.Ready() }
+func (s *server) ready() bool { return !s.draining.Load() && s.operator.Ready() }
 
 // serve answers callers and other nodes until ctx ends and the requests in progress have finished.
 func (s *server) serve(ctx context.Context, listener net.Listener) {

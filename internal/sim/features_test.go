@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/request/answer"
 )
 
@@ -95,8 +96,11 @@ func (h *history) expectExpired(want bool) {
 	h.t.Helper()
 	got := false
 	for id := range h.layout.Shards {
-		expired, err := h.machines[0].node.Expired(cluster.ShardID(id))
-		if got = got || expired; err != nil {
+		err := h.machines[0].node.Replica(cluster.ShardID(id)).Inspect(func(v inspect.View) error {
+			got = got || v.Expired()
+			return nil
+		})
+		if err != nil {
 			h.t.Fatal(err)
 		}
 	}

@@ -63,7 +63,7 @@ func (m *machine) start() {
 	m.disk.SetCacheMisses(pick(w, 0, 0.3))
 	config := node.Config{
 		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: w.logger(m.id),
-		Send:       func(to cluster.NodeID, frame []byte) { w.network.sendToPeer(m, h, to, frame) },
+		Send:       func(to cluster.NodeID, parcel node.Parcel) { w.network.sendToPeer(m, h, to, parcel) },
 		SendPrompt: func(to cluster.NodeID, frame []byte) { w.network.sendPrompt(m, h, to, frame) },
 		Memory:     16 << 20, RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter,

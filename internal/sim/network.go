@@ -11,6 +11,9 @@ import (
 	"example.com/velocity/internal/request/wire"
 )
 
+// encodeWithin is how long a server might take to get round to a parcel, which must stay as it is meanwhile.
+const encodeWithin = 60 * time.Millisecond
+
 // A network loses, delays and reorders frames between nodes. Callers' connections keep their order, or break.
 type network struct {
 	w        *world
@@ -34,14 +37,23 @@ func (n *network) delay() time.Duration {
 	return delay
 }
 
-func (n *network) sendToPeer(from *machine, process *simhost.Host, to cluster.NodeID, frame []byte) {
+func (n *network) sendToPeer(from *machine, process *simhost.Host, to cluster.NodeID, parcel node.Parcel) {
 	if process.Killed() {
 		return
 	}
-	from.checkVotes(frame)
-	if n.carries(from.id, to) {
-		n.deliver(from, to, n.hinder(from, to, frame), n.delay())
-	}
+	var sent, later []byte
+	parcel.Encode(nil, func(frame []byte) {
+		sent = append(sent, frame...)
+		from.checkVotes(frame)
+		if n.carries(from.id, to) {
+			n.deliver(from, to, n.hinder(from, to, frame), n.delay())
+		}
+	})
+	n.w.After(encodeWithin, func() {
+		if parcel.Encode(nil, func(frame []byte) { later = append(later, frame...) }); !bytes.Equal(sent, later) {
+			n.w.broke("a message of n%d changed after it was sent", from.id)
+		}
+	})
 }
 
 func (n *network) carries(from, to cluster.NodeID) bool {
@@ -66,7 +78,10 @@ func (n *network) sendPrompt(from *machine, process *simhost.Host, to cluster.No
 
 func (n *network) deliver(from *machine, to cluster.NodeID, frame []byte, delay time.Duration) {
 	frame = bytes.Clone(frame)
-	n.arrive(to, delay, func(receiver *node.Node) { receiver.Receive(from.id, frame) })
+	n.arrive(to, delay, func(receiver *node.Node) {
+		receiver.Receive(from.id, frame)
+		clear(frame)
+	})
 }
 
 func (n *network) arrive(at cluster.NodeID, delay time.Duration, receive func(*node.Node)) {

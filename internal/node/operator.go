@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica"
+)
+
+const proposeAgainAfter = 100 * time.Millisecond
+
+var errUncommitted = errors.New("the control shard hasn't committed the change, though it still may; it needs a majority")
+
+// An Operator is a node as other threads use it. Its calls post to the loop and wait, so the simulator can't make them.
+type Operator struct{ node *Node }
+
+// Operator returns the node's blocking calls.
+func (n *Node) Operator() Operator { return Operator{n} }
+
+func (o Operator) loop() host.Loop { return o.node.config.Host }
+
+// Map is the Node's.
+func (o Operator) Map() *cluster.Map { return o.node.Map() }
+
+// Ready is the Node's.
+func (o Operator) Ready() bool { return host.Await(o.loop(), o.node.Ready) }
+
+// Status is the Node's.
+func (o Operator) Status() Status { return host.Await(o.loop(), o.node.Status) }
+
+// Traffic is the Node's.
+func (o Operator) Traffic() Traffic { return host.Await(o.loop(), o.node.Traffic) }
+
+// HotKeys is the Node's.
+func (o Operator) HotKeys(perReplica int) []counts.HotKey {
+	return host.Await(o.loop(), func() []counts.HotKey { return o.node.HotKeys(perReplica) })
+}
+
+// AcceptRisk is the Node's.
+func (o Operator) AcceptRisk(id cluster.ShardID) error {
+	return host.Await(o.loop(), func() error { return o.node.AcceptRisk(id) })
+}
+
+// Import logs encoded events of any age, and returns once every one of their keys has them.
+func (o Operator) Import(ctx context.Context, events [][]byte) error {
+	return o.await(ctx, func(done func(error)) { o.node.StartImport(events, done) })
+}
+
+// ChangeMap proposes what change makes of the newest map, until change returns nil or an error.
+func (o Operator) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
+	for {
+		next, err := change(o.Map())
+		if next == nil || err != nil {
+			return err
+		}
+		if ctx.Err() != nil {
+			return errUncommitted
+		}
+		if err := host.Await(o.loop(), func() error { return o.node.ProposeMap(next) }); err != nil {
+			return err
+		}
+		time.Sleep(proposeAgainAfter)
+	}
+}
+
+// Close stops the node, and waits for its files to close. Everything that was acknowledged is on disk already.
+func (o Operator) Close() error {
+	const poll, patience = 5 * time.Millisecond, 5 * time.Second
+	for waited := time.Duration(0); waited < patience && !host.Await(o.loop(), o.node.stop); waited += poll {
+		time.Sleep(poll)
+	}
+	return o.await(context.Background(), func(done func(error)) { o.node.journal.current.Load().Close(done) })
+}
+
+// await starts something on the loop that reports its end, and blocks until then or until ctx ends.
+func (o Operator) await(ctx context.Context, start func(done func(error))) error {
+	done := make(chan error, 1)
+	o.loop().After(0, func() { start(func(err error) { done <- err }) })
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// awaitReplica is await for a step of the node's replica of a shard.
+func (o Operator) awaitReplica(ctx context.Context, id cluster.ShardID, start func(r *replica.Locked, done func(error))) error {
+	return o.await(ctx, func(done func(error)) {
+		if r := o.node.Replica(id); r != nil {
+			start(r, done)
+		} else {
+			done(ErrNotHere)
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package server
+
+import (
+	"context"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/node"
+)
+
+// mostParcels is many ticks' worth in the largest cluster. Sending never blocks, so they gather only without CPU time.
+const mostParcels = 8 << 10
+
+// A sender encodes and writes what the loop has for peers, in order, on a goroutine.
+type sender chan addressedParcel
+
+type addressedParcel struct {
+	to cluster.NodeID
+	node.Parcel
+}
+
+func startSender(ctx context.Context, send func(to cluster.NodeID, frame []byte)) sender {
+	parcels := make(sender, mostParcels)
+	go func() {
+		var scratch []byte
+		for {
+			select {
+			case p := <-parcels:
+				scratch = p.Encode(scratch, func(frame []byte) { send(p.to, frame) })
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return parcels
+}
+
+// add drops the parcel if too many wait.
+func (s sender) add(to cluster.NodeID, parcel node.Parcel) {
+	select {
+	case s <- addressedParcel{to, parcel}:
+	default:
+	}
+}
