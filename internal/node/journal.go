@@ -84,6 +84,7 @@ func (n *Node) openWAL(replay func(version int, record []byte)) (*sharedLog, wal
 	c := &n.config
 	return openSharedLog(wal.Config{
 		FS: c.FS, Dir: filepath.Join(c.Dir, walFolder), Host: c.Host, Witness: c.Witness, Version: recordVersion, FileSize: c.WALFile,
+		Background: n.disk.For(host.Stream),
 		Synced: func(end uint64) {
 			c.Witness.SetWALEnd(end)
 			n.disk.NoteRequestWrite()

@@ -11,12 +11,13 @@ import (
 	"example.com/velocity/internal/host"
 )
 
-// zeros is one paced piece of a new file.
-var zeros [128 << 10]byte
+// fillPiece is how much of a new file is given to the scheduler at once. A log that closes waits for one.
+const fillPiece = 1 << 20
 
 // A folder makes, renames and removes the log's files. It waits for the disk, so Open uses it, and then one job at a time.
 type folder struct {
-	fs         vfs.FS
+	fs         vfs.FS // takes turns with other background work, once Open has returned
+	direct     vfs.FS // for groups
 	dir        string
 	host       host.Host
 	version    int
@@ -25,8 +26,6 @@ type folder struct {
 }
 
 func (d *folder) path(f *file) string { return filepath.Join(d.dir, f.name()) }
-
-func (d *folder) pace() { d.host.Pace(host.Stream) }
 
 // list returns the log's files in order, and removes half-made ones.
 func (d *folder) list() (files []*file, err error) {
@@ -55,7 +54,7 @@ func (d *folder) list() (files []*file, err error) {
 
 // write makes a group durable, in a file that isn't open.
 func (d *folder) write(f *file, sealed []byte, offset int64) error {
-	handle, err := d.fs.OpenDirect(d.path(f))
+	handle, err := d.direct.OpenDirect(d.path(f))
 	if err != nil {
 		return err
 	}
@@ -75,14 +74,7 @@ func (d *folder) upgrade(f *file) error {
 	return d.fs.SyncDir(d.dir)
 }
 
-func (d *folder) remove(free *file) error {
-	return vfs.With(d.fs, d.path(free), func(f vfs.File) error {
-		if err := d.fs.Remove(d.path(free)); err != nil {
-			return err
-		}
-		return vfs.Shrink(f, d.pace)
-	})
-}
+func (d *folder) remove(free *file) error { return d.fs.Remove(d.path(free)) }
 
 // discard removes a free file for good.
 func (d *folder) discard(free *file) error {
@@ -97,7 +89,7 @@ func (d *folder) reuse(free *file, size int64) (*file, error) {
 	if free.size >= size {
 		return d.makeSpare(d.path(free), free.size)
 	}
-	return d.build(free.size, size, d.pace, func(temp string) (vfs.File, error) {
+	return d.build(free.size, size, func(temp string) (vfs.File, error) {
 		if err := d.fs.Rename(d.path(free), temp); err != nil {
 			return nil, err
 		}
@@ -105,19 +97,19 @@ func (d *folder) reuse(free *file, size int64) (*file, error) {
 	})
 }
 
-func (d *folder) create(size int64, pace func()) (*file, error) {
-	return d.build(0, size, pace, d.fs.Create)
+func (d *folder) create(size int64) (*file, error) {
+	return d.build(0, size, d.fs.Create)
 }
 
 // build makes a spare of the file that open puts at a temporary path, by filling it with zeros from one offset to another.
 // Only real writes give it blocks that a later sync needn't record as used.
-func (d *folder) build(from, size int64, pace func(), open func(temp string) (vfs.File, error)) (spare *file, err error) {
+func (d *folder) build(from, size int64, open func(temp string) (vfs.File, error)) (spare *file, err error) {
 	temp := filepath.Join(d.dir, fmt.Sprintf("%016x%s", d.host.Rand(), vfs.TempSuffix))
 	f, err := open(temp)
 	if err != nil {
 		return nil, err
 	}
-	if err = errors.Join(d.fill(f, from, size, pace), f.Close()); err == nil {
+	if err = errors.Join(d.fill(f, from, size), f.Close()); err == nil {
 		spare, err = d.makeSpare(temp, size)
 	}
 	if err != nil {
@@ -126,14 +118,12 @@ func (d *folder) build(from, size int64, pace func(), open func(temp string) (vf
 	return spare, err
 }
 
-func (d *folder) fill(f vfs.File, from, size int64, pace func()) error {
-	for offset := from; offset < size; offset += int64(len(zeros)) {
-		piece := zeros[:min(int64(len(zeros)), size-offset)]
-		if _, err := f.WriteAt(piece, offset); err != nil {
+func (d *folder) fill(f vfs.File, from, size int64) error {
+	zeros := vfs.AlignedBuffer(int(min(size-from, fillPiece)))
+	for offset := from; offset < size; offset += fillPiece {
+		if _, err := f.WriteAt(zeros[:min(size-offset, fillPiece)], offset); err != nil {
 			return err
 		}
-		f.WriteBack(offset, int64(len(piece)))
-		pace()
 		if d.abandoned.Load() {
 			return ErrClosed
 		}
@@ -153,7 +143,7 @@ func (d *folder) makeSpare(from string, size int64) (f *file, err error) {
 	if err := d.fs.SyncDir(d.dir); err != nil {
 		return nil, err
 	}
-	if f.handle, err = d.fs.OpenDirect(d.path(f)); err != nil {
+	if f.handle, err = d.direct.OpenDirect(d.path(f)); err != nil {
 		return nil, err
 	}
 	return f, nil

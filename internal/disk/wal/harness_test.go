@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/disk/scheduler"
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/host/simhost"
 )
 
@@ -77,6 +79,7 @@ func (h *harness) open() (Recovery, error) {
 func (h *harness) config() Config {
 	return Config{
 		FS: h.disk, Dir: testDir, Host: h.host, Witness: h.witness, Version: h.version, FileSize: h.fileSize,
+		Background: scheduler.New(h.disk, h.host).For(host.Stream),
 		Synced: func(pos uint64) {
 			if pos <= h.acked || pos > h.log.End() || h.failure != nil {
 				h.t.Fatalf("%d synced after %d, of %d; failure: %v", pos, h.acked, h.log.End(), h.failure)

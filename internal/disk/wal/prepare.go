@@ -31,7 +31,7 @@ func (l *Log) prepareIfDue() {
 		l.startChore(func() (*file, error) { return nil, closeAll(handles) })
 	case !s.oldestIsFree():
 		if len(s.spare) < minSpares && !diskFull {
-			l.startChore(func() (*file, error) { return d.create(size, d.pace) })
+			l.startChore(func() (*file, error) { return d.create(size) })
 		}
 	case s.purging(s.full[0]):
 		oldest := s.takeOldest()

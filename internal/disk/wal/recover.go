@@ -158,7 +158,7 @@ func (l *Log) resume(files []*file, found survey) (err error) {
 		maxSize: l.cfg.FileSize, wantedSize: min(firstFileSize, l.cfg.FileSize),
 	}
 	if len(files) == 0 {
-		first, err := l.folder.create(s.wantedSize, func() {})
+		first, err := l.folder.create(s.wantedSize)
 		if err != nil {
 			return err
 		}
@@ -181,12 +181,12 @@ func (l *Log) resume(files []*file, found survey) (err error) {
 func (l *Log) adopt(files []*file, found survey) (err error) {
 	s := &l.files
 	s.full, s.active, s.spare = slices.Clone(files[:found.active]), files[found.active], files[found.active+1:]
-	for _, f := range files[found.active:] {
-		if f != s.active || s.offset == 0 {
-			if err := l.folder.upgrade(f); err != nil {
-				return err
-			}
+	for _, f := range s.spare {
+		if err := l.folder.upgrade(f); err != nil {
+			return err
 		}
+	}
+	for _, f := range files[found.active:] {
 		if f.handle, err = l.cfg.FS.OpenDirect(l.folder.path(f)); err != nil {
 			return err
 		}
@@ -199,7 +199,7 @@ func (l *Log) adopt(files []*file, found survey) (err error) {
 func (l *Log) changeVersion() error {
 	s := &l.files
 	if len(s.spare) == 0 {
-		spare, err := l.folder.create(s.wantedSize, func() {})
+		spare, err := l.folder.create(s.wantedSize)
 		if err != nil {
 			return err
 		}

@@ -29,10 +29,12 @@ var (
 
 // A Config says where a log lives and what runs it.
 type Config struct {
-	FS      vfs.FS
-	Dir     string // used by nothing else
-	Host    host.Loop
-	Witness *witness.Witness
+	FS vfs.FS
+	// Background is FS as a job of priority Stream sees it through the scheduler. Files are made and removed there.
+	Background vfs.FS
+	Dir        string // used by nothing else
+	Host       host.Loop
+	Witness    *witness.Witness
 	// Version is the format of the records that will be appended, from 1. Open refuses a file of a later one.
 	Version int
 	// FileSize is the size that files grow to under load. They start at 256 KiB at most.
@@ -65,11 +67,12 @@ type Log struct {
 // The records are durable, and replay may keep them. Open waits for the disk, so it isn't called on the loop.
 func Open(cfg Config, replay func(version int, record []byte)) (*Log, Recovery, error) {
 	cfg.FileSize = int64(frame.Padded(int(cmp.Or(cfg.FileSize, DefaultFileSize))))
-	l := &Log{cfg: cfg, folder: &folder{fs: cfg.FS, dir: cfg.Dir, host: cfg.Host, version: cfg.Version}}
+	l := &Log{cfg: cfg, folder: &folder{fs: cfg.FS, direct: cfg.FS, dir: cfg.Dir, host: cfg.Host, version: cfg.Version}}
 	found, err := l.recover(replay)
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log: %w", err)
 	}
+	l.folder.fs = cfg.Background
 	l.writer, l.flush = cfg.FS.NewWriter(cfg.Host, l.written), cfg.Host.NewTask(host.OnLoop, l.writeIfDue)
 	return l, found, nil
 }

@@ -139,6 +139,17 @@ func TestCloseSyncsWhatWasAppendedAndNoMore(t *testing.T) {
 	}
 }
 
+func TestDamageToWhatCloseSyncedIsNoTornTail(t *testing.T) {
+	h := newHarness(t, 1)
+	h.openWhole()
+	h.append(10)
+	h.close()
+	must.Succeed(t, h.disk.FlipByte(h.disk.Files(testDir)[0], recordsOffset))
+	if found := h.mustOpen(); !found.Damaged {
+		t.Errorf("%+v", found)
+	}
+}
+
 func TestAFailedSyncIsNeverTrusted(t *testing.T) {
 	for _, witnessed := range []bool{false, true} {
 		h := newHarness(t, 1)
@@ -199,6 +210,8 @@ func TestPurgeLeavesNoReleasedRecordInFilesOrMemory(t *testing.T) {
 		h.log.Append(make([]byte, h.rand.IntN(9000)), secret)
 		h.sched.Run(100 * time.Microsecond)
 	}
+	h.log.Append(secret)
+	h.log.Append(make([]byte, witness.BufferSize)) // moves that group to the heap
 	h.settle()
 	h.release()
 	for h.log.Purge(); !h.log.Purged(); {
@@ -235,7 +248,7 @@ func openReal(t *testing.T, dir string, w *witness.Witness) *realLog {
 	must.Succeed(t, err)
 	r := &realLog{loop: loop, synced: make(chan uint64, 1<<10)}
 	r.Log, r.found, err = Open(Config{
-		FS: vfs.OS, Dir: dir, Host: loop, Witness: w, Version: 1, FileSize: 1 << 20,
+		FS: vfs.OS, Background: vfs.OS, Dir: dir, Host: loop, Witness: w, Version: 1, FileSize: 1 << 20,
 		Synced: func(pos uint64) { r.synced <- pos }, Failed: func(err error) { t.Error(err) },
 	}, func(_ int, record []byte) { r.replayed = append(r.replayed, record) })
 	must.Succeed(t, err)
