@@ -113,6 +113,24 @@ func TestAfterAPowerCutAShardWaitsForEveryNodeAndSaysSo(t *testing.T) {
 	}
 }
 
+func TestNodesThatForgotUnsyncedRecordsAreUnprovenButTheirDisksCount(t *testing.T) {
+	w := busyWorld(t, 3, 1)
+	for _, m := range w.machines {
+		m.kill()
+		m.witness.SetForgot()
+	}
+	w.machines[0].start()
+	w.machines[1].start()
+	if w.RunUntil(w.machines[0].node.Ready, 10*time.Second) {
+		t.Error("two unproven replicas serve")
+	}
+	w.machines[2].start()
+	w.awaitHealth("with every disk back")
+	if r := w.record(w.callers[0]); r.Values.At(spend).Status != answer.OK {
+		t.Errorf("after the resume: %+v", r.Values.At(spend))
+	}
+}
+
 func TestTwoDisksKnownToBeOlderWaitForAnOperator(t *testing.T) {
 	w := busyWorld(t, 3, 1)
 	w.Run(7 * time.Second)
