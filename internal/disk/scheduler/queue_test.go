@@ -14,12 +14,11 @@ type flow struct {
 	every    time.Duration
 	thinks   time.Duration // from the start of its last step to asking again
 
-	task     *task
-	askedAt  time.Duration
-	done     int64
-	longest  time.Duration // from asking to the last step
-	shortest time.Duration // between two of its steps
-	stepAt   time.Duration
+	task    *task
+	askedAt time.Duration
+	done    int64
+	longest time.Duration // from asking to the last step
+	stepAt  time.Duration
 }
 
 // A bench drives a queue in made-up time, with a disk that takes 100 µs, and as long again for each step of a stride.
@@ -31,7 +30,7 @@ type bench struct {
 // run starts the flows' figures anew.
 func (b *bench) run(d time.Duration, flows ...*flow) {
 	for _, f := range flows {
-		f.done, f.longest, f.shortest = 0, 0, d
+		f.done, f.longest = 0, 0
 	}
 	for end := b.now + d; b.now < end; {
 		for _, f := range flows {
@@ -50,7 +49,7 @@ func (b *bench) run(d time.Duration, flows ...*flow) {
 		b.taken(next, steps == next.task.steps, start, b.now)
 		for _, f := range flows {
 			if f.task == next.task {
-				f.done, f.shortest, f.stepAt = f.done+steps, min(f.shortest, start-f.stepAt), start
+				f.done, f.stepAt = f.done+steps, start
 				if f.longest = max(f.longest, b.now-f.askedAt); f.task.steps <= 0 {
 					f.task = nil
 				}
@@ -64,8 +63,8 @@ func TestASteadyFlowIsSpreadAndKeepsUp(t *testing.T) {
 	log := &flow{priority: host.Urgent, steps: 100, every: 200 * time.Millisecond}
 	b.run(5*time.Second, log)
 	b.run(10*time.Second, log)
-	if log.done < 4900 || log.shortest < 500*time.Microsecond {
-		t.Errorf("%d steps of 5,000, at least %v apart", log.done, log.shortest)
+	if log.done < 4900 || log.longest < 75*time.Millisecond { // the disk could take it in 12
+		t.Errorf("%d steps of 5,000, and each 100 within %v", log.done, log.longest)
 	}
 }
 
@@ -74,16 +73,16 @@ func TestABacklogSpeedsUpToTheDisksLimitAndIsThenForgotten(t *testing.T) {
 	stream := &flow{priority: host.Stream, steps: 4}
 	b.run(time.Second, stream)
 	first := stream.done
-	b.run(10*time.Second, stream)
+	b.run(20*time.Second, stream)
 	b.run(time.Second, stream)
 	if first > 1000 || stream.done < 7900 { // single steps would stop at 5,000
 		t.Errorf("%d steps in the first second, and %d in the last", first, stream.done)
 	}
-	stream.every = 100 * time.Millisecond
+	stream.steps, stream.every = 50, time.Second
 	b.run(20*time.Second, stream)
 	b.run(time.Second, stream)
-	if stream.shortest < time.Second/leastPace*3/4 {
-		t.Errorf("steps are still %v apart", stream.shortest)
+	if stream.longest < 75*time.Millisecond {
+		t.Errorf("50 steps still take only %v", stream.longest)
 	}
 }
 
@@ -113,10 +112,19 @@ func TestASlowLaneDoesntSetThePaceOfAJobBetweenItsCalls(t *testing.T) {
 	var b bench
 	stream := &flow{priority: host.Stream, steps: 4, thinks: 600 * time.Microsecond}
 	batch := &flow{priority: host.Batch, steps: 100, every: time.Second}
-	b.run(10*time.Second, stream)
+	b.run(30*time.Second, stream)
 	b.run(time.Second, stream)
 	alone := stream.done
 	if b.run(time.Second, stream, batch); stream.done < alone*9/10 {
 		t.Errorf("%d steps alone, and %d beside another lane", alone, stream.done)
+	}
+}
+
+func TestAJobThatComputesBetweenItsCallsEndsUpWaitingOnlyForTheDisk(t *testing.T) {
+	var b bench
+	batch := &flow{priority: host.Batch, steps: 4, thinks: 2 * time.Millisecond}
+	b.run(time.Minute, batch)
+	if b.run(time.Second, batch); batch.longest > 800*time.Microsecond {
+		t.Errorf("four steps took %v", batch.longest)
 	}
 }

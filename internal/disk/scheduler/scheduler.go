@@ -1,8 +1,9 @@
 // Package scheduler takes a node's background work to the disk in small steps, one at a time and evenly spread, so
 // that a write for which a request waits never queues behind much. journal/disk-scheduler.md has the measurements.
 //
-// One rule sets the pace: work goes at twice the rate at which it has lately been asked for. So a steady flow is spread
-// over half of the time, and a backlog keeps speeding up until it is gone. While no request writes, nothing waits.
+// One rule sets the pace: work goes faster than it has lately been asked for, and the more so the more seldom it ran out.
+// So a steady flow is spread over most of the time, and a backlog keeps speeding up until it is gone.
+// While no request writes, nothing waits.
 package scheduler
 
 import (
