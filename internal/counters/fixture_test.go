@@ -31,7 +31,7 @@ const (
 const (
 	shortSlot = iota
 	longSlot
-	pairSlot
+	_ // by device and card
 	cardSlot
 )
 

@@ -27,11 +27,12 @@ func (j *jobs) start(p host.Priority, using runs.Set, work func() (runs.Set, err
 	j.host.Go(p, func() {
 		made, err := work()
 		j.host.After(0, func() {
-			if err != nil {
+			switch {
+			case err != nil:
 				j.fail(err)
-			} else if j.closed.Load() {
+			case j.closed.Load():
 				made.Release()
-			} else {
+			default:
 				done(made)
 			}
 			using.Release()

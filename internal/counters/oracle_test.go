@@ -168,8 +168,8 @@ type expectation struct {
 // expect works out a feature of the key that a copy has. If it is scored, the figure has its event once.
 func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x expectation) {
 	copies, start := o.onKey(f.Family, of), (asOf-f.Window)/f.Bucket*f.Bucket
-	doubted := o.erasures[o.swept:]
-	if x.mayDoubt = func() bool { return o.affected(doubted, f, of) }; o.tangled(doubted, f, copies) {
+	swept := o.swept
+	if x.mayDoubt = func() bool { return o.affected(o.erasures[swept:], f, of) }; o.tangled(o.erasures[swept:], f, copies) {
 		return x
 	}
 	events := eventsOf(f, only(copies, func(c *sent) bool { return o.counts(f, c.auth) }))
@@ -220,10 +220,18 @@ func (o *oracle) tangled(doubted erasures, f *feature.Feature, copies []*sent) b
 	})
 }
 
-// duplicate says whether another call has brought a copy's event to its key, unless erasure or expiry may have hidden that.
-func (o *oracle) duplicate(family *feature.Family, of auth) (duplicate, known bool) {
-	first := family.Features[0]
-	copies := only(o.onKey(family, of), func(c *sent) bool { return c.id == of.id })
-	known = !o.erasures.name(of, first.By...) && !slices.ContainsFunc(copies, func(c *sent) bool { return c.index != 0 && c.index <= o.expired })
-	return slices.ContainsFunc(eventOf(eventsOf(first, copies), of), func(c *sent) bool { return c.sender != of.sender }), known
+func (o *oracle) copiesOf(family *feature.Family, of auth) []*sent {
+	return only(o.onKey(family, of), func(c *sent) bool { return c.id == of.id })
+}
+
+// duplicate says whether another call has brought a copy's event to its key.
+func (o *oracle) duplicate(family *feature.Family, of auth) bool {
+	own := eventOf(eventsOf(family.Features[0], o.copiesOf(family, of)), of)
+	return slices.ContainsFunc(own, func(c *sent) bool { return c.sender != of.sender })
+}
+
+// forgotten says whether an erasure or the log's expiry may have taken a copy of an id from a key.
+func (o *oracle) forgotten(family *feature.Family, of auth) bool {
+	return o.erasures.name(of, family.Features[0].By...) ||
+		slices.ContainsFunc(o.copiesOf(family, of), func(c *sent) bool { return c.index != 0 && c.index <= o.expired })
 }

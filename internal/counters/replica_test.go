@@ -227,10 +227,10 @@ type reply struct {
 }
 
 type wantedKey struct {
-	of                        auth
-	family                    *feature.Family
-	features                  []expectation
-	duplicate, knowsDuplicate bool
+	of        auth
+	family    *feature.Family
+	features  []expectation
+	duplicate bool
 }
 
 type values struct {
@@ -257,9 +257,7 @@ func (x *reply) expect(row int, a auth, reading inline.Reading, asOf int64) {
 		for _, f := range family.Features {
 			want.features = append(want.features, r.expect(f, a, reading == inline.ScoredValues, asOf))
 		}
-		if reading == inline.ScoredValues {
-			want.duplicate, want.knowsDuplicate = r.duplicate(family, a)
-		}
+		want.duplicate = reading == inline.ScoredValues && r.duplicate(family, a)
 	}
 }
 
@@ -296,7 +294,7 @@ func (x *reply) check(want *wantedKey, v values) (complaint string) {
 		}
 		return ""
 	}
-	if want.knowsDuplicate && v.Duplicate != want.duplicate {
+	if v.Duplicate != want.duplicate && !x.replica.unchecked && !x.replica.forgotten(want.family, want.of) {
 		return fmt.Sprintf("duplicate is %v in slot %d", v.Duplicate, v.Slot)
 	}
 	for bit, expected := range want.features {

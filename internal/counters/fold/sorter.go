@@ -100,7 +100,7 @@ func (s *sorter) each(pace func() error, visit func(*group) error) error {
 	var starts []uint32
 	var g group
 	for part := range s.open {
-		g.pages, found = append(s.full[part], s.open[part]), found[:0]
+		g.pages, found = append(append(g.pages[:0], s.full[part]...), s.open[part]), found[:0]
 		for number, page := range g.pages {
 			for at := 0; at < len(page); at += int(page[at]) {
 				found = append(found, place{binary.LittleEndian.Uint64(page[at+1:]), binary.LittleEndian.Uint32(page[at+9:]), uint32(number*pageSize + at)})

@@ -54,7 +54,7 @@ func (j *Job) step(result *Result, after uint64) error {
 	var bytes int64
 	var last uint64
 	err := j.Log.Scan(after+1, j.Through, func(index uint64, rows []byte) error {
-		if bytes >= j.StepBytes && index != last {
+		if bytes > j.StepBytes && index != last {
 			info.Through = last
 			return errStepFull
 		}

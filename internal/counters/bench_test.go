@@ -1,0 +1,234 @@
+package counters_test
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime/pprof"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/recompute"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/counters/stream"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/must"
+)
+
+// The benchmarks take one part at a time, on one thread, through a log of several stretches. Run them with -benchtime 1x.
+const (
+	stretches        = 6
+	framesPerStretch = 32_000
+	eventsPerFrame   = 32
+	eventsPerStretch = framesPerStretch * eventsPerFrame
+	eventsPerMilli   = 500
+	customers        = 10_000_000
+	lastTime         = start + stretches*eventsPerStretch/eventsPerMilli
+)
+
+var referenceRules = record.NewRules(featurefile.Reference(), nil, hasher.Marker())
+
+// referenceFrames are auths and logins of the reference features. One in twenty is a retry.
+var referenceFrames = sync.OnceValue(func() (frames [][]byte) {
+	defs, random := referenceRules.Defs, rand.New(rand.NewPCG(1, 2))
+	var recent [1 << 16][]byte
+	var rows []byte
+	for n := range stretches * eventsPerStretch {
+		encoded := recent[random.IntN(len(recent))]
+		if encoded == nil || random.IntN(20) != 0 {
+			encoded = referenceEvent(defs, random, n)
+			recent[n%len(recent)] = encoded
+		}
+		event.Sender(n).Mark(encoded)
+		var e event.Event
+		_ = e.Decode(encoded) // it was just encoded
+		var families event.FamilyMask
+		for _, family := range defs.Families {
+			if family.Applies(&e) {
+				families |= 1 << family.Slot
+			}
+		}
+		if rows = event.AppendRow(rows, event.Home, families, encoded); (n+1)%eventsPerFrame == 0 {
+			frames, rows = append(frames, slices.Clone(rows)), rows[:0]
+		}
+	}
+	return frames
+})
+
+func referenceEvent(defs *feature.Set, random *rand.Rand, n int) []byte {
+	var b event.Builder
+	customer, kind, own := uint64(random.IntN(1+random.IntN(customers))), "auth", "card"
+	if random.IntN(5) == 0 {
+		kind, own = "login", "account"
+	}
+	set := func(field string, value uint64) {
+		number, _ := defs.FieldNumber(field)
+		var text [9]byte
+		b.SetIdentifier(number, hasher.Identifier(binary.LittleEndian.AppendUint64(append(text[:0], number), value)))
+	}
+	set(own, customer)
+	set("device", customer)
+	set("email", customer)
+	set("ip", customer/3)
+	set("merchant", random.Uint64N(5000))
+	amount, _ := defs.FieldNumber("amount")
+	b.SetInteger(amount, random.Int64N(20_000))
+	number, _ := defs.TypeNumber(kind)
+	return b.Append(nil, hasher, event.Head{ID: "event-" + strconv.Itoa(n), Type: number, Time: start + int64(n/eventsPerMilli), Version: 1})
+}
+
+func stretch(n int) [][]byte { return referenceFrames()[n*framesPerStretch:][:framesPerStretch] }
+
+// A frameLog has an entry for each reference frame.
+type frameLog struct{ runs.Log }
+
+func (l frameLog) Scan(from, to uint64, visit func(uint64, []byte) error) (err error) {
+	for index := from; index <= to && err == nil; index++ {
+		err = visit(index, referenceFrames()[index-1])
+	}
+	return err
+}
+
+func (l frameLog) Read(indexes []uint64, visit func(uint64, []byte) error) error {
+	for _, index := range indexes {
+		if err := l.Scan(index, index, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A directHost runs jobs at once, and tasks when it is told to.
+type directHost struct {
+	host.Host
+	workers int
+	tasks   []*directTask
+}
+
+type directTask struct {
+	run   func()
+	woken bool
+}
+
+func (t *directTask) Wake() { t.woken = true }
+
+func (*directHost) Now() time.Duration           { return time.Second }
+func (*directHost) Go(_ host.Priority, f func()) { f() }
+func (h *directHost) Workers() int               { return h.workers }
+
+func (h *directHost) NewTask(_ int, run func()) host.Task {
+	h.tasks = append(h.tasks, &directTask{run: run})
+	return h.tasks[len(h.tasks)-1]
+}
+
+func (h *directHost) runTasks() {
+	for slices.ContainsFunc(h.tasks, func(t *directTask) bool { return t.woken }) {
+		for _, t := range h.tasks {
+			if t.woken {
+				t.woken = false
+				t.run()
+			}
+		}
+	}
+}
+
+// measure reports the time of some work for each event. It can't be repeated, so b.N doesn't count.
+func measure(b *testing.B, events int, work func()) {
+	b.ResetTimer()
+	pprof.Do(b.Context(), pprof.Labels("part", b.Name()), func(context.Context) { work() }) // for pprof's -tagfocus
+	b.StopTimer()
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(b.Elapsed())/float64(events), "ns/event")
+}
+
+func foldJob(base runs.Set) fold.Job {
+	return fold.Job{Scan: runs.Scan{Rules: referenceRules, Horizon: start, Pace: func() error { return nil }}, Base: base, Log: frameLog{}}
+}
+
+// streamStretch makes the run that follows some others.
+func streamStretch(folder *runs.Folder, base runs.Set) runs.Set {
+	s := stream.New(base.Through())
+	for i, rows := range stretch(len(base)) {
+		s.Add(base.Through()+uint64(i+1), rows, eventsPerFrame, 0)
+	}
+	return append(slices.Clip(base), must.Get(s.Next(base.Through()+framesPerStretch, 1<<40).Run(foldJob(base), folder, start)))
+}
+
+func BenchmarkAnEvent(b *testing.B) {
+	folder := newFolder(new(directHost), vfs.OS)
+	folder.Dir = b.TempDir()
+	var all runs.Set
+	for range stretches {
+		all = streamStretch(folder, all)
+	}
+	defer all.Release()
+	earlier, last := all[:stretches-1], all[stretches-1:]
+
+	b.Run("ids", func(b *testing.B) {
+		index := ids.New(runs.IDFilter(all[:stretches-3]))
+		defer index.Free()
+		add := func(n int) {
+			for _, rows := range stretch(n) {
+				index.Add(nil, &ids.Batch{Rows: rows}, referenceRules, lastTime)
+			}
+		}
+		add(stretches - 3)
+		add(stretches - 2)
+		measure(b, eventsPerStretch, func() { add(stretches - 1) })
+	})
+	for _, workers := range []int{1, 3} {
+		b.Run("workers="+strconv.Itoa(workers), func(b *testing.B) { benchmarkWorkers(b, workers) })
+	}
+	b.Run("stream", func(b *testing.B) {
+		measure(b, eventsPerStretch, func() { streamStretch(folder, earlier)[len(earlier):].Release() })
+		b.ReportMetric(float64(last.Sizes().Disk)/eventsPerStretch, "B/event")
+	})
+	b.Run("recompute", func(b *testing.B) {
+		job := recompute.Job{Job: foldJob(earlier), Folder: folder, After: earlier.Through(), Through: all.Through(), StepBytes: 1 << 40}
+		measure(b, eventsPerStretch, func() { must.Get(job.Run()).Runs.Release() })
+	})
+	b.Run("merge", func(b *testing.B) {
+		job := foldJob(nil)
+		var merged runs.Set
+		measure(b, stretches*eventsPerStretch, func() { merged = runs.Set{must.Get(all.Merge(&job.Scan))} })
+		b.ReportMetric(float64(merged.Sizes().Disk)/(stretches*eventsPerStretch), "B/event")
+		merged.Release()
+	})
+}
+
+// benchmarkWorkers counts and scores the last stretch, with the keys of all earlier ones resident.
+func benchmarkWorkers(b *testing.B, workers int) {
+	h, index := &directHost{workers: workers}, ids.New(runs.IDFilter(nil))
+	defer index.Free()
+	setting := &inline.Setting{Rules: referenceRules, Horizon: start, Epoch: 1, Memory: 1 << 40}
+	crew := inline.NewCrew(h, setting, func(err error) { b.Error(err) })
+	count := func(frames [][]byte, verdicts [][]ids.Verdict) {
+		for i, rows := range frames {
+			crew.Issue(&inline.Command{Setting: setting, Rows: rows, Verdicts: verdicts[i], Counts: true, Reading: inline.ScoredValues, AsOf: lastTime})
+			h.runTasks()
+		}
+	}
+	var verdicts [][]ids.Verdict
+	for _, rows := range referenceFrames() {
+		verdicts = append(verdicts, index.Add(nil, &ids.Batch{Rows: rows}, referenceRules, lastTime))
+	}
+	const warm = (stretches - 1) * framesPerStretch
+	count(referenceFrames()[:warm], verdicts)
+	measure(b, eventsPerStretch, func() { count(referenceFrames()[warm:], verdicts[warm:]) })
+	records, bytes := crew.Resident()
+	b.ReportMetric(float64(records), "records")
+	b.ReportMetric(float64(bytes)/float64(records), "B/record")
+	crew.Stop(setting, nil)
+	h.runTasks()
+}

@@ -1,0 +1,141 @@
+package counters_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+)
+
+// everywhere checks a figure of device 1 in the resident record, and then in the exact runs alone.
+func (s *story) everywhere(slot uint8, bit int, number int64) {
+	s.t.Helper()
+	s.want(s.readDevice(1), slot, bit, number)
+	s.recompute()
+	s.want(s.readDevice(1), slot, bit, number)
+	s.restart()
+	s.want(s.readDevice(1), slot, bit, number)
+}
+
+func TestEveryWindowEdgeAndExpiryOver35Days(t *testing.T) {
+	const at = start + 13*feature.Hour + 123_456
+	s := newStory(t, func(r *replica) { r.now = at })
+	s.record(auth{id: 1, device: 1, card: 1, time: at, amount: 7, declined: true}, auth{id: 2, device: 1, card: 2, time: at - 1, amount: 9})
+	edges := map[int64]bool{}
+	for _, f := range s.defs().Features {
+		edges[f.BucketStart(at)+f.Bucket+f.Window] = true
+	}
+	for moment := at - at%feature.Second; moment < at+35*feature.Day; moment += feature.Second {
+		if !edges[moment] && moment%feature.Day != 0 {
+			continue
+		}
+		for _, s.now = range []int64{moment - 1, moment} {
+			s.apply()
+			s.sync()
+			s.expireLog()
+			s.sim.Run(20 * time.Second)
+			s.answer(s.read(s.frameOf([]auth{{device: 1, card: 1}}), inline.KeyValues, s.now))
+		}
+		delete(edges, moment)
+	}
+	if stats := s.Stats(); len(edges) > 0 || stats.ColdKeys != 0 || stats.LiveKeys != 0 {
+		t.Fatalf("%d edges unvisited; left over: %+v", len(edges), stats)
+	}
+	if x := s.answer(s.read(s.frameOf([]auth{{device: 1}}), inline.KeyValues, s.now-feature.Day)); len(x.got) > 0 {
+		t.Fatalf("a read before the horizon gave %+v", x.got)
+	}
+}
+
+func TestIDMemoryLastsADayAcrossRestarts(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, time: start}, auth{id: 2, device: 1, time: start})
+	s.recompute()
+	s.restart()
+	s.now += feature.Day
+	s.record(auth{id: 1, device: 1, time: s.now}, auth{id: 2, device: 1, time: s.now + 1})
+	s.everywhere(longSlot, countBit, 3)
+	s.everywhere(shortSlot, countBit, 1)
+}
+
+func TestACopyThatJoinsTwoEventsMakesThemOneAtOnce(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, time: start - 30*feature.Hour}, auth{id: 1, device: 1, time: start})
+	s.everywhere(longSlot, countBit, 2)
+	s.want(s.record(auth{id: 1, device: 1, time: start - 15*feature.Hour}), longSlot, countBit, 1)
+	s.everywhere(longSlot, countBit, 1)
+}
+
+func TestAnOutcomeIsAddedBySendingTheIDAgain(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, time: start}, auth{id: 2, device: 1, time: start})
+	s.recompute()
+	outcome := s.score(auth{id: 1, device: 1, time: start + 200, declined: true})
+	s.want(outcome, longSlot, countBit, 2)
+	s.want(outcome, longSlot, declinesBit, 1)
+}
+
+func TestAScoredEventBeforeTheWindowCountsOnceInItsOwnReply(t *testing.T) {
+	s, late := newStory(t), auth{id: 1, device: 1, time: start - feature.Hour}
+	s.record(auth{id: 2, device: 1, time: late.time})
+	for range 2 {
+		s.want(s.record(late), shortSlot, countBit, 1)
+		s.everywhere(shortSlot, countBit, 0)
+	}
+}
+
+func TestDuplicateMeansThatAnotherCallBroughtTheIDToTheKey(t *testing.T) {
+	s, first := newStory(t), auth{id: 1, device: 1, card: 1, time: start}
+	want := func(what string, x *reply, slot uint8, duplicate bool) {
+		t.Helper()
+		if x.got[place{0, slot}].Duplicate != duplicate {
+			t.Fatalf("%s: duplicate is %v", what, !duplicate)
+		}
+	}
+	want("the first copy", s.record(first), longSlot, false)
+	want("the same call again", s.record(first), longSlot, false)
+	s.recompute()
+	s.restart()
+	want("the same call after a restart", s.record(first), longSlot, false)
+	for sender := range event.Sender(5) {
+		retry := first
+		retry.sender = 1 + sender
+		want("an equal retry", s.record(retry), longSlot, true)
+		s.everywhere(longSlot, countBit, 1)
+	}
+	otherCard := s.record(auth{id: 1, device: 1, card: 2, time: start + 5, sender: 9})
+	want("a copy with another card, on the device", otherCard, longSlot, true)
+	want("a copy with another card, on that card", otherCard, cardSlot, false)
+}
+
+func TestASumOverflowsOnlyWhileItsTotalDoes(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, time: start, amount: math.MaxInt64}, auth{id: 2, device: 1, time: start, amount: 5})
+	for range 2 {
+		if overflow := s.readDevice(1).got[place{0, longSlot}].Overflow; overflow != 1<<sumBit {
+			t.Fatalf("the overflow mask is %b", overflow)
+		}
+		s.recompute()
+		s.restart()
+	}
+	s.record(auth{id: 3, device: 1, time: start, amount: -6})
+	s.everywhere(longSlot, sumBit, math.MaxInt64-1)
+}
+
+func TestAnErasedCardFlagsOnlyItsDevicesCardsUntilTheSweep(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, card: 1, time: start}, auth{id: 2, device: 1, card: 2, time: start}, auth{id: 3, device: 2, card: 2, time: start})
+	s.recompute()
+	s.erase(erasure{"card", 1, start + feature.Second})
+	s.want(s.answer(s.read(s.frameOf([]auth{{card: 1}}), inline.KeyValues, s.now)), cardSlot, countBit, 0)
+	s.want(s.readDevice(1), longSlot, countBit, 2)
+	s.want(s.readDevice(2), longSlot, distinctBit, 1)
+	if doubtful := s.readDevice(1).got[place{0, longSlot}].Doubtful; doubtful != 1<<distinctBit {
+		t.Fatalf("the doubtful features are %b", doubtful)
+	}
+	s.sweep()
+	s.await("the sweep", func() bool { return !s.rebuilding && s.Clean() })
+	s.everywhere(longSlot, distinctBit, 1)
+}
