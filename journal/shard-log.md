@@ -2,6 +2,7 @@
 
 A node has 32 shard logs, each synced about 25 times a second. Nobody waits for them, but they share a disk with the
 write-ahead log, for which everybody waits. The machine and its noise are as in [write-ahead-log.md](write-ahead-log.md).
+The buffered appends chosen here later gave way to direct, paced ones: see [disk-scheduler.md](disk-scheduler.md).
 
 ## Do 96 logs hurt the write-ahead log?
 
