@@ -24,11 +24,12 @@ type Loop struct {
 	workers       []*worker
 	stream, batch *jobQueue
 	threads       int
-	ended         <-chan struct{}
+	ended         chan struct{}
 
 	posted, tasks, lastTasks inbox
 	asleep                   atomic.Bool
 
+	tenancy tenancy
 	timers  timers
 	stopped bool
 }
@@ -47,13 +48,13 @@ func newLoop(cores int) (*Loop, error) {
 	if cores <= coresPerWorker {
 		workers = 0
 	}
-	l := &Loop{Host: New(), waiter: waiter, threads: 1 + workers + streamers + batchers}
+	l := &Loop{Host: New(), waiter: waiter, ended: make(chan struct{}), threads: 1 + workers + streamers + batchers}
 	thread.Reserve(l.threads)
 	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Lowest, batchers)
 	for range workers {
 		l.workers = append(l.workers, startWorker())
 	}
-	l.ended = thread.Start("loop", thread.Prompt, l.run)
+	go l.run()
 	return l, nil
 }
 
@@ -71,11 +72,15 @@ func (l *Loop) Close() {
 }
 
 func (l *Loop) run() {
+	defer close(l.ended)
+	defer l.tenancy.end()
 	for !l.stopped {
 		l.sleep()
 		l.serveReady()
 		l.posted.drain(l.timers.take)
-		l.timers.runDue(l.Now())
+		now := l.Now()
+		l.tenancy.noteRound(now)
+		l.timers.runDue(now)
 		l.tasks.drain(runTask)
 		l.lastTasks.drain(runTask)
 	}
@@ -87,7 +92,11 @@ func (l *Loop) sleep() {
 		l.asleep.Store(true)
 		defer l.asleep.Store(false)
 		if now, due := l.Now(), l.timers.next(); due > now && !l.hasWork() {
-			l.wait(now, due)
+			l.setAlarm(now, due)
+			if !l.tenancy.busy() || l.doze() {
+				l.tenancy.end()
+				l.rest()
+			}
 			return
 		}
 	}

@@ -75,16 +75,22 @@ func (w *waiter) interrupt() { w.ringBell() }
 
 func (w *waiter) poll() { w.collect(0) }
 
-// wait sleeps until a descriptor is ready, or at most until due.
-func (w *waiter) wait(now, due time.Duration) {
+// setAlarm has any sleep end at due, or sooner.
+func (w *waiter) setAlarm(now, due time.Duration) {
 	if due != never && (due < w.alarmAt || w.alarmAt <= now) {
 		w.alarmAt = due
 		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(due - now))}
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(w.alarm), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	}
-	if timedOut := w.collect(thread.LongestDoze); timedOut && w.lookout.Await() {
-		w.poll()
-	}
+}
+
+// doze sleeps briefly in the kernel, and reports whether nothing came of it.
+func (w *waiter) doze() (idle bool) { return w.collect(thread.LongestDoze) }
+
+// rest sleeps in Go's scheduler.
+func (w *waiter) rest() {
+	w.lookout.Await()
+	w.poll()
 }
 
 func (w *waiter) collect(timeout time.Duration) (timedOut bool) {

@@ -1,7 +1,9 @@
 package realhost
 
 import (
+	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -45,5 +47,28 @@ func TestBackgroundJobsRunAtALowPriority(t *testing.T) {
 		if attr := <-found; attr.Policy != want || want == unix.SCHED_BATCH && attr.Nice < 10 {
 			t.Errorf("a job of priority %d ran with %+v", priority, attr)
 		}
+	}
+}
+
+func TestALoopHasAThreadOfItsOwnOnlyWhileItIsBusy(t *testing.T) {
+	timerSlack := func() int {
+		nanoseconds, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+		return nanoseconds
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var loop tenancy
+	usual, now := timerSlack(), time.Second
+	run := func(gap time.Duration) (tied bool) {
+		for range 2 * busyRounds {
+			now += gap
+			loop.noteRound(now)
+		}
+		return timerSlack() != usual
+	}
+	quiet, busy := run(time.Millisecond), run(100*time.Microsecond)
+	loop.end()
+	if again := run(time.Millisecond); quiet || !busy || again {
+		t.Errorf("it was tied when quiet: %v, when busy: %v, and when quiet again: %v", quiet, busy, again)
 	}
 }

@@ -19,14 +19,16 @@ func (w *waiter) interrupt() {
 	}
 }
 
-func (w *waiter) wait(now, due time.Duration) {
-	w.alarm.Reset(due - now)
+func (w *waiter) setAlarm(now, due time.Duration) { w.alarm.Reset(due - now) }
+
+func (w *waiter) rest() {
 	select {
 	case <-w.alarm.C:
 	case <-w.bell:
 	}
 }
 
-func (*waiter) poll()       {}
-func (*waiter) serveReady() {}
-func (*waiter) release()    {}
+func (*waiter) doze() (idle bool) { return true }
+func (*waiter) poll()             {}
+func (*waiter) serveReady()       {}
+func (*waiter) release()          {}

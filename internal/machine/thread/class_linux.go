@@ -13,25 +13,35 @@ const (
 	lowSlice    = 2 * promptSlice
 )
 
-// become needs no privilege. Where a sandbox refuses a call, the thread stays an ordinary one.
-func become(name string, class Class) {
-	if unix.Gettid() != unix.Getpid() { // the first thread's name is the process's
-		_ = unix.Prctl(unix.PR_SET_NAME, uintptr(unsafe.Pointer(&append([]byte(name), 0)[0])), 0, 0, 0)
-	}
-	attr, err := unix.SchedGetAttr(0, 0)
+// become needs no privilege, though reverting from a low class does. Where a sandbox refuses a call, the thread
+// stays an ordinary one.
+func become(name string, class Class) (revert func()) {
+	var oldName, newName [16]byte
+	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_NAME, uintptr(unsafe.Pointer(&oldName)), 0)
+	copy(newName[:len(newName)-1], name)
+	old, err := unix.SchedGetAttr(0, 0)
 	if err != nil {
-		return
+		return func() {}
 	}
+	attr, timerSlack := *old, time.Duration(0) // which is the default
 	attr.Runtime = uint64(lowSlice)
 	switch class {
 	case Prompt:
-		attr.Runtime = uint64(promptSlice)
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
+		attr.Runtime, timerSlack = uint64(promptSlice), time.Microsecond
 	case Low:
 		attr.Policy, attr.Nice = unix.SCHED_BATCH, min(attr.Nice+10, 19)
 	case Lowest:
 		attr.Policy, attr.Nice = unix.SCHED_BATCH, 19
 	}
+	apply(&newName, &attr, timerSlack)
+	return func() { apply(&oldName, old, 0) }
+}
+
+func apply(name *[16]byte, attr *unix.SchedAttr, timerSlack time.Duration) {
+	if unix.Gettid() != unix.Getpid() { // the first thread's name is the process's
+		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_NAME, uintptr(unsafe.Pointer(name)), 0)
+	}
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
 	_ = unix.SchedSetAttr(0, attr, 0)
 }
 

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/request/wire"
+)
+
+func TestARoundsItemsShareFramesInOrderAndPatientOnesWaitForTheTick(t *testing.T) {
+	scheduler := simhost.New(1)
+	var frames []string // each item's first letter
+	o := newOutbox(scheduler.NewHost(), func() *cluster.Map { return &cluster.Map{Version: 7} }, func(_ cluster.NodeID, p Parcel) {
+		p.Encode(nil, func(frame []byte) {
+			r, letters := codec.NewReader(frame), ""
+			if version := r.Uvarint(); version != 7 {
+				t.Errorf("a frame has map version %d", version)
+			}
+			for r.Len() > 0 {
+				letters += string(wire.ReadSized(&r)[:1])
+			}
+			frames = append(frames, letters)
+		})
+	})
+	of := func(letter string, size int) item {
+		return func(dst []byte) []byte { return append(dst, bytes.Repeat([]byte(letter), size)...) }
+	}
+	o.sendWithTick(2, of("p", 1))
+	o.send(2, of("a", 1))
+	o.send(3, of("x", 1))
+	o.send(2, of("b", fullFrame))
+	o.send(2, of("c", 1))
+	scheduler.Run(time.Second)
+	o.tick()
+	scheduler.Run(time.Second)
+	if !slices.Equal(frames, []string{"ab", "c", "x", "p"}) {
+		t.Errorf("the frames were %q", frames)
+	}
+}
