@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/feature/featurefile"
 	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/node"
@@ -22,7 +22,7 @@ type fakeNode struct {
 	server *httptest.Server
 	m      *cluster.Map
 	phase  membership.Phase
-	result counts.AuditResult
+	result audit.Result
 
 	mu       sync.Mutex
 	actions  []string
@@ -47,7 +47,7 @@ func (n *fakeNode) Recompute(context.Context, cluster.ShardID) error { return n.
 
 func (n *fakeNode) AcceptRisk(id cluster.ShardID) error { return n.did("accept " + ShardName(id)) }
 
-func (n *fakeNode) Audit(_ context.Context, _ cluster.ShardID, asOf int64) (counts.AuditResult, error) {
+func (n *fakeNode) Audit(_ context.Context, _ cluster.ShardID, asOf int64) (audit.Result, error) {
 	n.asOf = asOf
 	return n.result, n.did("audit")
 }
@@ -57,7 +57,7 @@ func startFakes(t *testing.T) (*Client, []*fakeNode) {
 	others := NewClient("", nil, "")
 	for i := range fakes {
 		n := &fakeNode{
-			phase: membership.Serving, result: counts.AuditResult{Position: 9, Compared: map[string]int64{"card_auths_1m": 5}},
+			phase: membership.Serving, result: audit.Result{Position: 9, Compared: map[string]int64{"card_auths_1m": 5}},
 		}
 		id := cluster.NodeID(i + 1)
 		audited := func(_ cluster.ShardID, differences int64) { n.reported = differences }
@@ -92,7 +92,7 @@ func TestWhatFailsAnAudit(t *testing.T) {
 		found func(*Audit, *fakeNode) bool
 	}{
 		"a difference": {
-			func(n *fakeNode) { n.result.Differences, n.result.Samples = 2, []counts.Difference{{Stored: 1}} },
+			func(n *fakeNode) { n.result.Differences, n.result.Samples = 2, []audit.Difference{{Stored: 1}} },
 			func(a *Audit, n *fakeNode) bool {
 				return a.Differences == 2 && a.Samples[0].Node == "c" && n.reported == 2
 			},

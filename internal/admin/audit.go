@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 )
 
 const maxSamples = 20
@@ -34,7 +34,7 @@ type Audit struct {
 type Difference struct {
 	Shard cluster.ShardID `json:"shard"`
 	Node  string          `json:"node"`
-	counts.Difference
+	audit.Difference
 }
 
 // Audit has every replica recompute, and then recount its closed buckets from its log.
@@ -43,7 +43,7 @@ func (c *Client) Audit(ctx context.Context) (*Audit, error) {
 }
 
 type shardAudit struct {
-	answers  []answer[counts.AuditResult]
+	answers  []answer[audit.Result]
 	failures []Failure
 }
 
@@ -66,13 +66,13 @@ func (h *handler) audit(ctx context.Context) *Audit {
 func (f *fanout) audit(ctx context.Context, shard cluster.ShardID) shardAudit {
 	recomputed, notRecomputed := f.recompute(ctx, shard)
 	asOf := fmt.Sprint("&as_of=", time.Now().UnixMilli())
-	answers, failures := askReplicas[counts.AuditResult](ctx, f, shard, recomputed, localAuditPath, asOf)
+	answers, failures := askReplicas[audit.Result](ctx, f, shard, recomputed, localAuditPath, asOf)
 	return shardAudit{answers, append(notRecomputed, failures...)}
 }
 
 func (a *Audit) add(shard cluster.ShardID, result shardAudit) {
 	a.Failures = append(a.Failures, result.failures...)
-	firstAt := map[uint64]answer[counts.AuditResult]{}
+	firstAt := map[uint64]answer[audit.Result]{}
 	for _, replica := range result.answers {
 		a.Replicas++
 		a.Differences += replica.reply.Differences
@@ -92,10 +92,10 @@ func (a *Audit) add(shard cluster.ShardID, result shardAudit) {
 	}
 }
 
-func (h *handler) localAudit(r *http.Request, shard cluster.ShardID) (counts.AuditResult, error) {
+func (h *handler) localAudit(r *http.Request, shard cluster.ShardID) (audit.Result, error) {
 	asOf, err := strconv.ParseInt(r.URL.Query().Get("as_of"), 10, 64)
 	if err != nil {
-		return counts.AuditResult{}, fmt.Errorf("%w: as_of must be Unix milliseconds", errInvalid)
+		return audit.Result{}, fmt.Errorf("%w: as_of must be Unix milliseconds", errInvalid)
 	}
 	result, err := h.Node.Audit(r.Context(), shard, asOf)
 	if err == nil {

@@ -15,8 +15,8 @@ import (
 	"example.com/velocity/internal/cluster/control"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/replica/legacy"
 	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/request/intake"
 )
 
@@ -129,10 +129,10 @@ func (h *handler) erasureTime(ctx context.Context, marks []event.Hash) int64 {
 	began := time.Now()
 	found, err := h.newFanout().sight(ctx, sightRequest{marks, began.UnixMilli()})
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
-	at := time.Now().Add(legacy.MaxAhead).UnixMilli()
+	at := time.Now().Add(serve.MaxAhead).UnixMilli()
 	if err != nil {
 		h.Log.Warn("an erasure covers the next minute too, since a shard may hold events that are dated so far ahead", "error", err)
-		return max(at, began.Add(legacy.MaxAhead+intake.MaxFuture).UnixMilli())
+		return max(at, began.Add(serve.MaxAhead+intake.MaxFuture).UnixMilli())
 	}
 	for _, sighting := range found {
 		at = max(at, sighting.Newest)

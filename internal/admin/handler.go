@@ -12,7 +12,7 @@ import (
 	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/node"
 )
@@ -64,7 +64,7 @@ type Node interface {
 	Map() *cluster.Map
 	Status() node.Status
 	Recompute(ctx context.Context, shard cluster.ShardID) error
-	Audit(ctx context.Context, shard cluster.ShardID, asOf int64) (counts.AuditResult, error)
+	Audit(ctx context.Context, shard cluster.ShardID, asOf int64) (audit.Result, error)
 	AcceptRisk(shard cluster.ShardID) error
 }
 

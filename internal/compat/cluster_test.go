@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/event"
@@ -150,7 +150,7 @@ func (c *testCluster) read(key intake.Field) map[string]int64 {
 }
 
 // eachReplica visits every replica of the data shards, with its node's host.
-func (c *testCluster) eachReplica(visit func(*replica.Locked, host.Host)) {
+func (c *testCluster) eachReplica(visit func(*replica.Replica, host.Host)) {
 	for i, n := range c.nodes {
 		for id := range cluster.ShardID(len(n.Map().Shards)) {
 			visit(n.Replica(id), c.hosts[i])
@@ -160,7 +160,7 @@ func (c *testCluster) eachReplica(visit func(*replica.Locked, host.Host)) {
 
 func (c *testCluster) recompute() {
 	c.Run(time.Second) // for pending events to reach the logs
-	c.eachReplica(func(r *replica.Locked, _ host.Host) {
+	c.eachReplica(func(r *replica.Replica, _ host.Host) {
 		done := false
 		r.Recompute(func(err error) {
 			c.must(err)
@@ -170,11 +170,11 @@ func (c *testCluster) recompute() {
 	})
 }
 
-func (c *testCluster) audit(r *replica.Locked, h host.Host) (result counts.AuditResult) {
+func (c *testCluster) audit(r *replica.Replica, h host.Host) (result audit.Result) {
 	done := false
 	h.Go(host.Batch, func() {
 		c.must(r.Inspect(func(v inspect.View) (err error) {
-			result, err = v.Counts.Audit(c.Wall(), counts.OpenBucketsToo)
+			result, err = v.Counts.Audit(c.Wall(), audit.OpenBucketsToo)
 			return err
 		}))
 		done = true

@@ -93,7 +93,7 @@ func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
 		t.Fatalf("no stored map: %v", err)
 	}
 	c := start(t, disk, m, historyTakes)
-	c.eachReplica(func(r *replica.Locked, _ host.Host) {
+	c.eachReplica(func(r *replica.Replica, _ host.Host) {
 		if views := r.Status().Counts; keepsViews && (views.Batch == 0 || views.Recomputes != 0) {
 			t.Errorf("shard %d didn't keep its batch view: %+v", r.Shard, views)
 		}
@@ -134,7 +134,7 @@ func (c *testCluster) checkCounts(when string) {
 // checkAudits recounts every replica's log, and compares the replicas of each shard.
 func (c *testCluster) checkAudits() {
 	digests, compared := map[cluster.ShardID]uint64{}, map[string]int64{}
-	c.eachReplica(func(r *replica.Locked, h host.Host) {
+	c.eachReplica(func(r *replica.Replica, h host.Host) {
 		result := c.audit(r, h)
 		if digest, seen := digests[r.Shard]; result.Differences != 0 || seen && digest != result.Digest {
 			c.t.Errorf("a replica of shard %d differs from its log or from another: %+v", r.Shard, result)

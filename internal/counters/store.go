@@ -194,8 +194,11 @@ func (s *Store) Durable(index uint64, logTime int64) {
 // Horizon returns the earliest time as of which keys can be read.
 func (s *Store) Horizon() int64 { return s.setting.Horizon }
 
-// Full reports that the store is too far behind to take more requests.
-func (s *Store) Full() bool { return s.crew.Unfinished() > mostUnfinished || s.streamIsFull() }
+// Busy reports that the workers are too far behind to take more requests.
+func (s *Store) Busy() bool { return s.crew.Unfinished() > mostUnfinished }
+
+// Full reports that the stream is too far behind for more writes.
+func (s *Store) Full() bool { return s.streamIsFull() }
 
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"example.com/velocity/internal/counts/tally"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 )
@@ -30,7 +29,7 @@ type Copy struct {
 // counted is the copy that stands for an event in the window, and what it adds.
 type counted struct {
 	*Copy
-	adds tally.Total
+	adds total
 }
 
 func (c counted) place() place { return place{c.Time, c.ID} }
@@ -62,7 +61,7 @@ func (g *Figure) events(copies []Copy) (events []counted) {
 	for same := range runs(copies, func(a, b *Copy) bool { return a.ID == b.ID }) {
 		for _, c := range g.winners(same) {
 			if c.Time >= f.WindowStart(g.AsOf) {
-				events = append(events, counted{c, tally.Of(f, &c.Fact)})
+				events = append(events, counted{c, totalOf(f, &c.Fact)})
 			}
 		}
 	}
@@ -71,14 +70,14 @@ func (g *Figure) events(copies []Copy) (events []counted) {
 	for i := 0; i < len(events) && f.Kind == feature.Distinct; i++ {
 		member := events[i].Member(f)
 		if members[member] {
-			events[i].adds = tally.Total{}
+			events[i].adds = total{}
 		}
 		members[member] = true
 	}
 	return events
 }
 
-// winners returns the copy that stands for each event of one id: the earliest that the batch path has, or else the first logged.
+// winners returns the copy that stands for each event of one id, which is the earliest.
 func (g *Figure) winners(copies []Copy) (winners []*Copy) {
 	byTime := make([]*Copy, len(copies))
 	var text string
@@ -86,18 +85,10 @@ func (g *Figure) winners(copies []Copy) (winners []*Copy) {
 		byTime[i], text = &copies[i], cmp.Or(text, copies[i].Text)
 	}
 	slices.SortStableFunc(byTime, g.earliestFirst)
-	for chain := range runs(byTime, func(a, b **Copy) bool { return tally.Near((*a).Time, (*b).Time, g.IDMemory) }) {
-		winner := firstLogged(chain)
-		if i := slices.IndexFunc(chain, func(c *Copy) bool { return g.path(c) == Batch }); i >= 0 {
-			winner = chain[i]
-		}
-		winner.Text, winners = text, append(winners, winner)
+	for chain := range runs(byTime, func(a, b **Copy) bool { return max((*a).Time-(*b).Time, (*b).Time-(*a).Time) <= g.IDMemory }) {
+		chain[0].Text, winners = text, append(winners, chain[0])
 	}
 	return winners
-}
-
-func firstLogged(copies []*Copy) *Copy {
-	return slices.MinFunc(copies, func(a, b *Copy) int { return cmp.Or(cmp.Compare(a.Index, b.Index), cmp.Compare(a.Row, b.Row)) })
 }
 
 func (g *Figure) earliestFirst(a, b *Copy) int {
@@ -139,18 +130,18 @@ func (g *Figure) buckets(events []counted) []Bucket {
 
 // valueOf returns what some events come to, as a reply would give it.
 func (g *Figure) valueOf(events []counted) *int64 {
-	var total tally.Total
+	var sum total
 	kind := g.Feature.Kind
 	for _, c := range events {
-		total.Merge(kind, c.adds)
+		sum.merge(kind, c.adds)
 	}
 	switch {
-	case total.Overflows(kind) || !tally.Additive(kind) && len(events) == 0:
+	case sum.overflows(kind) || !additive(kind) && len(events) == 0:
 		return nil
 	case kind == feature.FirstSeen || kind == feature.LastSeen:
-		return new(max(g.AsOf-total.Lo, 0))
+		return new(max(g.AsOf-sum.Lo, 0))
 	}
-	return &total.Lo
+	return &sum.Lo
 }
 
 func (g *Figure) describe(c counted) Event {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/node"
@@ -43,8 +43,8 @@ func TestATroubledNodesStatusShows(t *testing.T) {
 		WALError: "no space left on device",
 		Peers:    []membership.PeerStatus{{Alive: true, SkewMillis: 20}, {Alive: true, SkewMillis: -1500}, {SkewMillis: 9000}},
 		Shards: []replica.Status{
-			{Shard: 0, Phase: membership.Serving, LiveSeats: 2, Counts: counts.Stats{StreamLag: 5 * time.Second}},
-			{Shard: 1, Phase: membership.Joining, LiveSeats: 4, Counts: counts.Stats{StreamLag: time.Second}},
+			{Shard: 0, Phase: membership.Serving, LiveSeats: 2, Counts: counters.Stats{StreamLag: 5 * time.Second}},
+			{Shard: 1, Phase: membership.Joining, LiveSeats: 4, Counts: counters.Stats{StreamLag: time.Second}},
 			{Shard: cluster.Control, Phase: membership.Waiting},
 		},
 	}, 1000)

@@ -19,8 +19,8 @@ func (o Operator) Explain(
 		return nil, err
 	}
 	var figure *inspect.Figure
-	err = o.patiently(ctx, id, func(r *replica.Locked, done func(error)) {
-		r.ReadFigure(name, query, completePatience, func(read *inspect.Figure, err error) {
+	err = o.patiently(ctx, id, func(r *replica.Replica, done func(error)) {
+		r.Inspector().ReadFigure(name, query, completePatience, func(read *inspect.Figure, err error) {
 			figure = read
 			done(err)
 		})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/node/journal"
 	"example.com/velocity/internal/replica/delivery"
 )
 
@@ -23,8 +24,8 @@ type importer struct {
 
 // StartImport logs encoded events of any age, and calls done once every one of their keys has them.
 func (n *Node) StartImport(events [][]byte, done func(error)) {
-	if n.journal.nearlyFull() {
-		done(errNearlyFull)
+	if n.journal.NearlyFull() {
+		done(journal.ErrNearlyFull)
 		return
 	}
 	h, agreed := n.config.Host, n.agreedTime()

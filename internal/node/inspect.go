@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/machine/thread"
@@ -21,7 +21,7 @@ var ErrNotHere = inspect.ErrNotServing
 const completePatience = 10 * time.Second
 
 // patiently is awaitReplica for a step that gives up silently after completePatience.
-func (o Operator) patiently(ctx context.Context, id cluster.ShardID, start func(r *replica.Locked, done func(error))) error {
+func (o Operator) patiently(ctx context.Context, id cluster.ShardID, start func(r *replica.Replica, done func(error))) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, completePatience, fmt.Errorf("shard %d: %w", id, ErrNotHere))
 	defer cancel()
 	return o.awaitReplica(ctx, id, start)
@@ -29,37 +29,37 @@ func (o Operator) patiently(ctx context.Context, id cluster.ShardID, start func(
 
 // complete returns once the replica's log holds every event that was acknowledged before the call.
 func (o Operator) complete(ctx context.Context, id cluster.ShardID) error {
-	return o.patiently(ctx, id, func(r *replica.Locked, done func(error)) {
+	return o.patiently(ctx, id, func(r *replica.Replica, done func(error)) {
 		if err := r.WhenComplete(completePatience, func() { done(nil) }); err != nil {
 			done(err)
 		}
 	})
 }
 
-// Recompute brings the local replica's batch view up to every acknowledged event.
+// Recompute brings the local replica's exact runs up to every acknowledged event.
 func (o Operator) Recompute(ctx context.Context, id cluster.ShardID) error {
 	if err := o.complete(ctx, id); err != nil {
 		return err
 	}
-	return o.awaitReplica(ctx, id, (*replica.Locked).Recompute)
+	return o.awaitReplica(ctx, id, (*replica.Replica).Recompute)
 }
 
 // read keeps a replica's files open while a thread of low priority reads them. That thread is the call's own, since
 // an export takes as long as its receiver likes. With swept, the views must match the log.
 func (o Operator) read(id cluster.ShardID, swept bool, read func(inspect.View) error) error {
-	var owner *replica.Locked
+	var owner *replica.Replica
 	var view inspect.View
-	err := o.awaitReplica(context.Background(), id, func(r *replica.Locked, done func(error)) {
+	err := o.awaitReplica(context.Background(), id, func(r *replica.Replica, done func(error)) {
 		var err error
 		owner = r
-		view, err = r.OpenView(swept)
+		view, err = r.Inspector().Open(swept)
 		done(err)
 	})
 	if err != nil {
 		return err
 	}
 	<-thread.Start("inspect", thread.Low, func() { err = read(view) })
-	return host.Await(o.loop(), func() error { return owner.CloseView(view, err) })
+	return host.Await(o.loop(), func() error { return owner.Inspector().Close(view, err) })
 }
 
 // readLog first waits for the log to hold every acknowledged event.
@@ -70,29 +70,39 @@ func (o Operator) readLog(ctx context.Context, id cluster.ShardID, read func(ins
 	return o.read(id, false, read)
 }
 
-// readViews first waits for erasures to be swept.
-func (o Operator) readViews(ctx context.Context, id cluster.ShardID, read func(inspect.View) error) error {
+// afterErasures repeats a step for as long as erasures are being swept.
+func afterErasures(ctx context.Context, step func() error) error {
 	for {
-		if err := o.read(id, true, read); !errors.Is(err, inspect.ErrErasing) || ctx.Err() != nil {
+		if err := step(); !errors.Is(err, inspect.ErrErasing) || ctx.Err() != nil {
 			return err
 		}
 		time.Sleep(replica.TickEvery)
 	}
 }
 
-// Audit recounts the buckets that were closed at asOf from the whole log, and compares them with the batch view.
-func (o Operator) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (result counts.AuditResult, err error) {
-	err = o.readViews(ctx, id, func(v inspect.View) error {
-		result, err = v.Counts.Audit(asOf, o.node.config.CloseAfter.Milliseconds())
-		return err
+// Audit recounts the buckets that were closed at asOf from the whole log, and compares them with what the replica serves.
+func (o Operator) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (audit.Result, error) {
+	var result audit.Result
+	err := afterErasures(ctx, func() error {
+		return o.awaitReplica(ctx, id, func(r *replica.Replica, done func(error)) {
+			r.Inspector().Audit(asOf, o.node.config.CloseAfter.Milliseconds(), func(found audit.Result, err error) {
+				result = found
+				done(err)
+			})
+		})
 	})
-	return result, err
+	if err != nil {
+		return audit.Result{}, err
+	}
+	return result, nil
 }
 
-// Buckets visits the batch view's buckets that were closed at asOf. Unless of is nil, it visits only those events' keys.
-func (o Operator) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, of []event.Event, visit func(counts.Bucket) error) error {
-	return o.readViews(ctx, id, func(v inspect.View) error {
-		return v.Counts.Buckets(asOf, o.node.config.CloseAfter.Milliseconds(), o.keysOf(of), visit)
+// Buckets visits the exact runs' buckets that were closed at asOf. Unless of is nil, it visits only those events' keys.
+func (o Operator) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, of []event.Event, visit func(audit.Bucket) error) error {
+	return afterErasures(ctx, func() error {
+		return o.read(id, true, func(v inspect.View) error {
+			return v.Buckets(asOf, o.node.config.CloseAfter.Milliseconds(), o.keysOf(of), visit)
+		})
 	})
 }
 

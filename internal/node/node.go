@@ -6,16 +6,17 @@ package node
 import (
 	"cmp"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/disk/scheduler"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/node/journal"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/raft"
 )
@@ -25,11 +26,12 @@ const (
 	defaultRecomputeEvery = 30 * time.Second
 
 	// Each replica's buffers are a share of the node's memory.
-	memoryPerTailByte   = 1 << 10
-	mostLogTail         = 4 << 20
-	memoryPerPendingRow = 1 << 16
-	leastPendingRows    = 3 << 10
-	mostPendingRows     = 1 << 17
+	memoryPerTailByte     = 1 << 10
+	mostLogTail           = 4 << 20
+	memoryPerUnloggedByte = 32
+	leastUnlogged         = 4 << 20
+
+	walFolder = "wal"
 )
 
 // Config says who a node is and what it runs on.
@@ -51,48 +53,45 @@ type Config struct {
 	// Marker is the cluster's, and recognises erased identifiers.
 	Marker event.Marker
 
-	Memory                     int64 // for the views and their cache
+	Memory                     int64 // for the counters
 	CloseAfter, RecomputeEvery time.Duration
 	ReplaceAfter               time.Duration // how long a node may be silent before its seats go to others
 	Log                        *slog.Logger
 
-	// WALFile and Sizes are for tests.
+	// The rest are for tests. LongJob is set while a replica reads its whole log, which one does at a time.
 	WALFile int64
+	LongJob *atomic.Bool
 	Sizes   replica.Sizes
 }
 
 func (c *Config) fillDefaults() {
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.RecomputeEvery = cmp.Or(c.RecomputeEvery, defaultRecomputeEvery)
+	c.LongJob = cmp.Or(c.LongJob, new(atomic.Bool))
 	c.Memory = cmp.Or(c.Memory, defaultMemory)
 	logTail := min(c.Memory/memoryPerTailByte, mostLogTail)
-	pendingRows := min(max(c.Memory/memoryPerPendingRow, leastPendingRows), mostPendingRows)
 	c.Sizes.LogTail = cmp.Or(c.Sizes.LogTail, int(logTail))
-	c.Sizes.PendingRows = cmp.Or(c.Sizes.PendingRows, int(pendingRows))
+	c.Sizes.Unlogged = cmp.Or(c.Sizes.Unlogged, int(max(c.Memory/memoryPerUnloggedByte, leastUnlogged)))
 }
 
 // A Node belongs to its host's loop. Other threads may call only Map, Receive, NoteMapVersion and its Operator.
 type Node struct {
 	config Config
 	disk   *scheduler.Scheduler
-	budget *counts.Budget
 	closed bool
-	busy   bool // the host's verdict at the last tick
 
 	layout      atomic.Pointer[layout]
-	leaving     []*replica.Locked // being deleted
+	leaving     []*replica.Replica // being deleted
 	definitions atomic.Pointer[definitions]
 	maps        maps
 	founding    founding
-	journal     journal
+	journal     *journal.Journal
 	outbox      *outbox
 	offers      offers
 	importer    importer
 	steering    steering
 	traffic     Traffic
-	purge       purge
-	prompts     uint64 // frames received
-	longJob     atomic.Bool
+	prompt      []byte // scratch
 	pacer       *raft.Pacer
 }
 
@@ -100,7 +99,7 @@ type Node struct {
 // It is the one call that blocks the loop, which serves nothing yet.
 func Open(config Config) (*Node, error) {
 	config.fillDefaults()
-	n := &Node{config: config, budget: counts.NewBudget(config.Memory), pacer: replica.NewLockedPacer(config.Host)}
+	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}}
 	n.disk = scheduler.New(config.FS, config.Host)
 	n.founding.since = config.Host.Now()
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
@@ -113,7 +112,12 @@ func Open(config Config) (*Node, error) {
 	if err := n.createReplicas(first); err != nil {
 		return nil, err
 	}
-	if err := n.openJournal(); err != nil {
+	n.journal, err = journal.Open(journal.Config{
+		Self: config.ID, Host: config.Host, FS: config.FS, Background: n.disk.For(host.Stream),
+		Dir: filepath.Join(config.Dir, walFolder), FileSize: config.WALFile,
+		Witness: config.Witness, Logger: config.Log, Map: n.Map, Replicas: n.replicas, Synced: n.disk.NoteRequestWrite,
+	})
+	if err != nil {
 		return nil, err
 	}
 	for _, r := range n.replicas() {
@@ -134,13 +138,9 @@ func (n *Node) tick() {
 	}
 	n.steering.tick()
 	n.outbox.tick()
-	n.busy = n.config.Host.Busy()
-	n.checkDiskIfDue()
-	n.reclaimJournalIfDue()
-	n.releaseJournal()
-	n.purgeJournal()
+	n.journal.Tick()
 	n.offers.expire()
-	n.importer.pace.tick(&n.traffic, n.busy)
+	n.importer.pace.tick(&n.traffic, n.config.Host.Busy())
 	n.retireReplicas()
 	n.config.Host.After(next, n.tick)
 }
@@ -155,7 +155,7 @@ func (n *Node) Ready() bool {
 			return false
 		}
 	}
-	return !n.Map().Provisional() && n.journal.current.Load().Err() == nil
+	return !n.Map().Provisional() && n.journal.Err() == nil
 }
 
 // stop is called until it reports that the replicas' files are closed.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/replica"
 )
@@ -35,9 +35,17 @@ func (o Operator) Status() Status { return host.Await(o.loop(), o.node.Status) }
 // Traffic is the Node's.
 func (o Operator) Traffic() Traffic { return host.Await(o.loop(), o.node.Traffic) }
 
-// HotKeys is the Node's.
-func (o Operator) HotKeys(perReplica int) []counts.HotKey {
-	return host.Await(o.loop(), func() []counts.HotKey { return o.node.HotKeys(perReplica) })
+// HotKeys returns up to perReplica of the busiest keys of each serving replica.
+func (o Operator) HotKeys(perReplica int) (keys []counters.HotKey) {
+	for _, r := range o.node.replicas() {
+		_ = o.await(context.Background(), func(done func(error)) {
+			r.HotKeys(perReplica, func(found []counters.HotKey) {
+				keys = append(keys, found...)
+				done(nil)
+			})
+		})
+	}
+	return keys
 }
 
 // AcceptRisk is the Node's.
@@ -73,7 +81,7 @@ func (o Operator) Close() error {
 	for waited := time.Duration(0); waited < patience && !host.Await(o.loop(), o.node.stop); waited += poll {
 		time.Sleep(poll)
 	}
-	return o.await(context.Background(), func(done func(error)) { o.node.journal.current.Load().Close(done) })
+	return o.await(context.Background(), func(done func(error)) { o.node.journal.Close(done) })
 }
 
 // await starts something on the loop that reports its end, and blocks until then or until ctx ends.
@@ -89,7 +97,7 @@ func (o Operator) await(ctx context.Context, start func(done func(error))) error
 }
 
 // awaitReplica is await for a step of the node's replica of a shard.
-func (o Operator) awaitReplica(ctx context.Context, id cluster.ShardID, start func(r *replica.Locked, done func(error))) error {
+func (o Operator) awaitReplica(ctx context.Context, id cluster.ShardID, start func(r *replica.Replica, done func(error))) error {
 	return o.await(ctx, func(done func(error)) {
 		if r := o.node.Replica(id); r != nil {
 			start(r, done)

@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/request/wire"
 )
 
 // fullFrame is the size at which a frame takes no more items.
@@ -26,9 +25,9 @@ func (p Parcel) Encode(scratch []byte, send func(frame []byte)) []byte {
 	for rest := p.items; len(rest) > 0; send(scratch) {
 		scratch = binary.AppendUvarint(scratch[:0], p.mapVersion)
 		for ; len(rest) > 0 && len(scratch) < fullFrame; rest = rest[1:] {
-			frame, size := wire.Begin(scratch)
-			scratch = rest[0](frame)
-			size.End(scratch)
+			start := len(scratch)
+			scratch = rest[0](append(scratch, 0, 0, 0, 0))
+			binary.LittleEndian.PutUint32(scratch[start:], uint32(len(scratch)-start-4))
 		}
 	}
 	return scratch

@@ -10,7 +10,6 @@ import (
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/message"
-	"example.com/velocity/internal/request/wire"
 )
 
 // A peer's frame is its map version, then items, each behind a four-byte size. An item starts with its kind.
@@ -41,7 +40,7 @@ func (n *Node) Receive(from cluster.NodeID, frame []byte) {
 	mapVersion := r.Uvarint()
 	var steps []func()
 	for r.Len() > 0 {
-		step, err := n.decodeItem(from, codec.NewReader(wire.ReadSized(&r)))
+		step, err := n.decodeItem(from, codec.NewReader(r.Take(int(r.Uint32()))))
 		if err != nil {
 			n.config.Log.Warn("dropping a frame from a peer", "node", from, "error", err)
 			break
@@ -94,8 +93,16 @@ func (n *Node) receiveMessage(from cluster.NodeID, id cluster.ShardID, m message
 	}
 }
 
-// ReceivePrompt takes a frame of a peer's SendPrompt, and doesn't keep it.
-func (n *Node) ReceivePrompt(_ cluster.NodeID, _ []byte) { n.prompts++ }
+// A prompt frame is a shard, and a message for its replica's request path.
+func (n shardHost) SendPrompt(to cluster.NodeID, id cluster.ShardID, message []byte) {
+	n.prompt = append(binary.AppendUvarint(n.prompt[:0], uint64(id)), message...)
+	n.config.SendPrompt(to, n.prompt)
+}
 
-// PromptFrames counts the calls of ReceivePrompt.
-func (n *Node) PromptFrames() uint64 { return n.prompts }
+// ReceivePrompt takes a frame of a peer's SendPrompt, and doesn't keep it.
+func (n *Node) ReceivePrompt(from cluster.NodeID, frame []byte) {
+	in := codec.NewReader(frame)
+	if r := n.Replica(cluster.ShardID(in.Uvarint())); r != nil {
+		r.Path().ReceivePrompt(from, in.Rest())
+	}
+}

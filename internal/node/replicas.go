@@ -8,6 +8,8 @@ import (
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/ordering"
+	"example.com/velocity/internal/request/wire"
 )
 
 const (
@@ -18,36 +20,36 @@ const (
 // A layout is a map and the replicas that the node has under it. It is replaced whole, so any thread may read its map.
 type layout struct {
 	*cluster.Map
-	list    []*replica.Locked
-	byShard []*replica.Locked // the control shard's is last
+	list    []*replica.Replica
+	byShard []*replica.Replica // the control shard's is last
 }
 
 func (l *layout) slot(id cluster.ShardID) int { return min(int(id), len(l.Shards)) }
 
 // replica returns the node's replica of a shard, or nil.
-func (l *layout) replica(id cluster.ShardID) *replica.Locked {
+func (l *layout) replica(id cluster.ShardID) *replica.Replica {
 	if l.Shard(id) == nil {
 		return nil
 	}
 	return l.byShard[l.slot(id)]
 }
 
-func newLayout(m *cluster.Map, replicas []*replica.Locked) *layout {
-	l := &layout{Map: m, list: replicas, byShard: make([]*replica.Locked, len(m.Shards)+1)}
+func newLayout(m *cluster.Map, replicas []*replica.Replica) *layout {
+	l := &layout{Map: m, list: replicas, byShard: make([]*replica.Replica, len(m.Shards)+1)}
 	for _, r := range replicas {
-		l.byShard[l.slot(r.Shard)] = r
+		l.byShard[l.slot(r.Shard())] = r
 	}
 	return l
 }
 
-func (n *Node) replicas() []*replica.Locked { return n.layout.Load().list }
+func (n *Node) replicas() []*replica.Replica { return n.layout.Load().list }
 
 // Replica returns the node's replica of a shard, or nil.
-func (n *Node) Replica(id cluster.ShardID) *replica.Locked { return n.layout.Load().replica(id) }
+func (n *Node) Replica(id cluster.ShardID) *replica.Replica { return n.layout.Load().replica(id) }
 
 // without returns a copy of the list that lacks r.
-func without(list []*replica.Locked, r *replica.Locked) []*replica.Locked {
-	return slices.DeleteFunc(slices.Clone(list), func(other *replica.Locked) bool { return other == r })
+func without(list []*replica.Replica, r *replica.Replica) []*replica.Replica {
+	return slices.DeleteFunc(slices.Clone(list), func(other *replica.Replica) bool { return other == r })
 }
 
 func folderOf(id cluster.ShardID) string {
@@ -57,13 +59,23 @@ func folderOf(id cluster.ShardID) string {
 	return strconv.Itoa(int(id))
 }
 
-func (n *Node) newReplica(id cluster.ShardID) *replica.Locked {
+func (n *Node) newReplica(id cluster.ShardID) *replica.Replica {
 	c := &n.config
-	return replica.NewLocked(c.Host, replica.Config{
+	return replica.New(c.Host, replica.Config{
 		Shard: id, Self: c.ID, Node: shardHost{n}, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
-		Witness: c.Witness, Budget: n.budget, RecomputeEvery: c.RecomputeEvery, Sizes: c.Sizes, Log: c.Log,
-		LongJob: &n.longJob, Pacer: n.pacer, Marker: c.Marker, Scheduled: n.disk.For,
+		Witness: c.Witness, Memory: n.memoryShare, RecomputeEvery: c.RecomputeEvery, Sizes: c.Sizes, Log: c.Log,
+		LongJob: c.LongJob, Pacer: n.pacer, Marker: c.Marker, Scheduled: n.disk.For,
 	})
+}
+
+// memoryShare returns what each replica's counters may use.
+func (n *Node) memoryShare() int64 {
+	l := n.layout.Load()
+	counting := len(l.list)
+	if l.replica(cluster.Control) != nil {
+		counting--
+	}
+	return n.config.Memory / int64(max(counting, 1))
 }
 
 // createReplicas makes one for each shard that the map puts here, and for each that has a folder and so may still be needed.
@@ -76,7 +88,7 @@ func (n *Node) createReplicas(m *cluster.Map) error {
 	if err != nil {
 		return err
 	}
-	var replicas []*replica.Locked
+	var replicas []*replica.Replica
 	for id, placement := range m.AllShards() {
 		if slices.Contains(placement.Nodes(), n.config.ID) || slices.Contains(folders, folderOf(id)) {
 			replicas = append(replicas, n.newReplica(id))
@@ -99,7 +111,7 @@ func (n *Node) arrange(m *cluster.Map) {
 
 // lacks reports that the node has no replica of a shard, not even one that is being deleted.
 func (n *Node) lacks(id cluster.ShardID) bool {
-	return n.Replica(id) == nil && !slices.ContainsFunc(n.leaving, func(r *replica.Locked) bool { return r.Shard == id })
+	return n.Replica(id) == nil && !slices.ContainsFunc(n.leaving, func(r *replica.Replica) bool { return r.Shard() == id })
 }
 
 // answerSummons adds an empty replica for a shard that waits to hear from this node. The shard releases it once it has resumed.
@@ -113,7 +125,7 @@ func (n *Node) answerSummons(id cluster.ShardID) {
 func (n *Node) retireReplicas() {
 	l := n.layout.Load()
 	for _, r := range l.list {
-		if slices.Contains(l.Shard(r.Shard).Nodes(), n.config.ID) || !r.Released() {
+		if slices.Contains(l.Shard(r.Shard()).Nodes(), n.config.ID) || !r.Released() {
 			continue
 		}
 		n.layout.Store(newLayout(l.Map, without(n.replicas(), r)))
@@ -122,7 +134,7 @@ func (n *Node) retireReplicas() {
 	}
 }
 
-func (n *Node) remove(r *replica.Locked) {
+func (n *Node) remove(r *replica.Replica) {
 	h := n.config.Host
 	if !r.Stop() {
 		h.After(replica.TickEvery, func() { n.remove(r) })
@@ -130,7 +142,7 @@ func (n *Node) remove(r *replica.Locked) {
 	}
 	h.Go(host.Stream, func() {
 		if err := r.Delete(); err != nil {
-			n.config.Log.Warn("can't delete a replica that has moved away", "shard", r.Shard, "error", err)
+			n.config.Log.Warn("can't delete a replica that has moved away", "shard", r.Shard(), "error", err)
 		}
 		h.After(0, func() {
 			n.leaving = without(n.leaving, r)
@@ -151,3 +163,10 @@ func (n *Node) AcceptRisk(id cluster.ShardID) error {
 
 // shardHost is the node as its replicas see it.
 type shardHost struct{ *Node }
+
+func (n shardHost) DiskHealthy() bool                    { return n.journal.Healthy() }
+func (n shardHost) JournalRefusal(size int) wire.Refusal { return n.journal.Refusal(size) }
+
+func (n shardHost) Journal(id cluster.ShardID, w *ordering.Write) uint64 {
+	return n.journal.Append(id, w)
+}

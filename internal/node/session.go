@@ -1,94 +1,113 @@
 package node
 
 import (
-	"bytes"
+	"errors"
+	"time"
 
-	"example.com/velocity/internal/replica/legacy"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/request/wire"
 )
 
-// A Session serves one coordinator's connection. This is the request path: the loop appends the
-// frame's events to the write-ahead log and calls each replica meanwhile, and the reply leaves once both are done.
+// mostFrameBytes bounds how long one frame can keep the loop. A coordinator's are far smaller.
+const mostFrameBytes = 1 << 20
+
+var (
+	errReadOnly    = errors.New("this credential may not record events")
+	errNoSuchShard = errors.New("a frame names a shard that doesn't exist")
+)
+
+// A Session serves one coordinator's connection, on the loop.
 type Session struct {
 	node     *Node
-	send     func(frame []byte)
+	send     func(message []byte)
 	mayWrite bool
 	ended    bool
-
-	receipts *legacy.Receipts
 	mapSent  uint64
+	reply    []byte
 }
 
-// NewSession starts a session. send is called on the loop, must copy the frame, and must not block.
-func (n *Node) NewSession(send func(frame []byte), mayWrite bool) *Session {
-	s := &Session{node: n, mayWrite: mayWrite, receipts: new(legacy.Receipts)}
-	s.send = func(frame []byte) { // jobs reply too
-		frame = bytes.Clone(frame)
-		n.config.Host.After(0, func() {
-			if !s.ended {
-				send(frame)
-			}
-		})
-	}
-	return s
+// NewSession starts a session. send is called on the loop, must copy the message, and must not block.
+func (n *Node) NewSession(send func(message []byte), mayWrite bool) *Session {
+	return &Session{node: n, send: send, mayWrite: mayWrite}
 }
 
 // End says that the connection has closed. Nothing is sent after it, and Handle isn't called again.
 func (s *Session) End() { s.ended = true }
 
-// Handle serves a frame, and has finished with it on return. After an error the connection must be closed.
-func (s *Session) Handle(frame []byte) error {
-	t, _ := tours.Get().(*tour)
-	defer tours.Put(t)
-	if err := t.request.Decode(bytes.Clone(frame)); err != nil {
-		return err
-	}
-	for _, number := range t.request.Confirmed {
-		s.receipts.Confirm(number)
-	}
-	l := s.node.layout.Load()
-	if t.request.MapVersion < l.Version && s.mapSent < l.Version {
+// Handle serves a request, and has finished with it on return. After an error the connection must be closed.
+func (s *Session) Handle(request []byte) error {
+	in, l, h := codec.NewReader(request), s.node.layout.Load(), s.node.config.Host
+	if in.Uvarint() < l.Version && s.mapSent < l.Version {
 		s.mapSent = l.Version
-		s.send(append([]byte{wire.MapFrame}, l.Encode()...))
+		s.send(append([]byte{wire.MapMessage}, l.Encode()...))
 	}
-	if len(t.request.Calls) == 0 {
+	var f wire.Frame
+	q := serve.Request{Frame: &f, From: caller{s}, Now: h.Now(), Wall: h.Wall()}
+	for in.Len() > 0 {
+		if f.Read(&in); in.Err() != nil {
+			break
+		}
+		if err := s.serve(l, &q); err != nil {
+			return err
+		}
+	}
+	return in.Err()
+}
+
+func (s *Session) serve(l *layout, q *serve.Request) error {
+	r := l.replica(q.Shard)
+	switch {
+	case int(q.Shard) >= len(l.Shards):
+		return errNoSuchShard
+	case (q.Kind == wire.Write || q.Kind == wire.Confirm) && !s.mayWrite:
+		return errReadOnly
+	case q.Kind == wire.Confirm:
+		if r != nil {
+			r.Path().Confirm(q.ID)
+		}
 		return nil
 	}
-	if err := t.plan(l, s.mayWrite); err != nil {
+	homes, err := check(q)
+	if err != nil {
 		return err
 	}
-	s.exchange(t)
+	if s.node.traffic.note(q, homes); r == nil {
+		q.Decline(wire.NotServing)
+	} else {
+		r.Path().Accept(q)
+	}
 	return nil
 }
 
-// exchange logs and serves a frame. If a replica may refuse, it serves first, and logs only what was stored.
-func (s *Session) exchange(t *tour) {
-	j, h := &s.node.journal, s.node.config.Host
-	log, x := j.current.Load(), &exchange{send: s.send, awaited: 2}
-	t.frame = legacy.Frame{
-		Definitions: t.request.Definitions, Now: h.Now(), Wall: h.Wall(),
-		Receipts: s.receipts, Refusal: j.refusal(log), Busy: s.node.busy, Later: x.reply,
+// check counts a frame's rows, and those of them for which this shard is the home.
+func check(q *serve.Request) (homes int, _ error) {
+	if len(q.Rows) == 0 || len(q.Rows) > mostFrameBytes || q.ID == (wire.FrameID{}) {
+		return 0, codec.ErrMalformed
 	}
-	x.timing = s.node.startTiming(t.request.Calls, t.frame.Now)
-	t.frame.LoggedAhead = t.frame.Refusal == wire.NotRefused && t.permitted()
-	if t.frame.LoggedAhead {
-		defer j.unpin(j.pin(log))
-		logEvents(log, t, x)
+	var row event.Row
+	q.Count = 0
+	for rows := q.Rows; len(rows) > 0; q.Count++ {
+		size, err := row.Decode(rows)
+		if err != nil || row.Flags&^event.Home != 0 || row.Event.Version != q.Definitions {
+			return 0, codec.ErrMalformed
+		}
+		rows, homes = rows[size:], homes+int(row.Flags)
 	}
-	if shared := s.node.definitions.Load(); shared != nil {
-		t.defs = shared.set
-	}
-	x.setFirst(t.serve())
-	if !t.frame.LoggedAhead {
-		logEvents(log, t, x)
-	}
-	x.done()
+	return homes, nil
 }
 
-func logEvents(log *sharedLog, t *tour, x *exchange) {
-	if record := t.buildRecord(); len(record) > 0 {
-		log.Append(record, x.done)
-	} else {
-		x.done()
+// caller is the session as a replica sees it.
+type caller struct{ *Session }
+
+func (c caller) Reply(r *wire.Reply) {
+	if !c.ended {
+		c.reply = r.Append(c.reply[:0])
+		c.send(c.reply)
 	}
+}
+
+func (c caller) Answered(rows int, began time.Duration) {
+	c.node.traffic.noteAnswered(rows, c.node.config.Host.Now()-began)
 }

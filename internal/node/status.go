@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/coldstore"
+	"example.com/velocity/internal/node/journal"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
 )
@@ -24,27 +24,30 @@ type Status struct {
 	DiskFreeBytes   int64  `json:"disk_free_bytes"`
 	WALErasures     int    `json:"wal_erasures"` // the tombstones whose identifiers have left the write-ahead log
 
-	Cache coldstore.CacheStats `json:"cache"`
+	Cache Cache `json:"cache"`
+}
+
+// Cache describes the resident records of a node's replicas, since each was last opened.
+type Cache struct {
+	Bytes  int64 `json:"bytes"`
+	Hits   int64 `json:"hits"`   // touches of a key that didn't wait for its record
+	Misses int64 `json:"misses"` // records that were sought in the runs
 }
 
 // Status describes the node and its replicas, the control shard's among them.
 func (n *Node) Status() Status {
-	log, m := n.journal.current.Load(), n.Map()
-	s := Status{
-		ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed,
-		WALBytes: log.Size(), DiskFreeBytes: n.journal.free.Load(),
-	}
-	s.WALBacklogBytes, _ = log.Backlog()
-	s.Cache = n.budget.CacheStats()
-	s.WALErasures = n.purge.count(m)
-	if err := log.Err(); err != nil {
+	m := n.Map()
+	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.journal.Purged(m)}
+	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.journal.Sizes()
+	if err := n.journal.Err(); err != nil {
 		s.WALError = err.Error()
-	} else if n.journal.nearlyFull() {
-		s.WALError = errNearlyFull.Error()
+	} else if n.journal.NearlyFull() {
+		s.WALError = journal.ErrNearlyFull.Error()
 	}
 	for _, r := range n.replicas() {
 		status := r.Status()
 		s.Shards = append(s.Shards, status)
+		s.Cache = Cache{s.Cache.Bytes + status.Counts.ResidentBytes, s.Cache.Hits + status.Counts.Hits, s.Cache.Misses + status.Counts.Loads}
 		for _, p := range status.Peers {
 			if i := slices.IndexFunc(s.Peers, func(o membership.PeerStatus) bool { return o.Node == p.Node }); i < 0 {
 				s.Peers = append(s.Peers, p)
@@ -54,4 +57,15 @@ func (n *Node) Status() Status {
 		}
 	}
 	return s
+}
+
+// ErasuresOffDisk counts the tombstones, from the oldest, whose identifiers are in none of the node's files.
+func (s *Status) ErasuresOffDisk() int {
+	clean := s.WALErasures
+	for _, replica := range s.Shards {
+		if replica.Shard != cluster.Control {
+			clean = min(clean, replica.Erasures.Swept)
+		}
+	}
+	return clean
 }

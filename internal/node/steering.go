@@ -69,19 +69,19 @@ func (s *steering) reportOnTheSecond() {
 
 func (s *steering) hasMove() bool {
 	l := s.node.layout.Load()
-	return slices.ContainsFunc(l.list, func(r *replica.Locked) bool { return l.Shard(r.Shard).Move != nil })
+	return slices.ContainsFunc(l.list, func(r *replica.Replica) bool { return l.Shard(r.Shard()).Move != nil })
 }
 
 // report says nothing while the disk can't take writes, so that such a node gets no seats and in time loses its own.
 func (s *steering) report(m *cluster.Map, now time.Duration) {
 	n := s.node
-	if n.journal.refusal(n.journal.current.Load()) == wire.DiskFailure {
+	if n.journal.Refusal(0) == wire.DiskFailure {
 		return
 	}
 	report := control.Report{Node: n.config.ID, MapVersion: m.Version}
 	for _, r := range n.replicas() {
-		if status := r.Status(); status.Phase == membership.Serving && !servesAnotherSeat(n.config.ID, m.Shard(r.Shard), status) {
-			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard, Condition: ConditionOf(status)})
+		if status := r.Status(); status.Phase == membership.Serving && !servesAnotherSeat(n.config.ID, m.Shard(r.Shard()), status) {
+			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard(), Condition: ConditionOf(status)})
 		}
 	}
 	s.answeredAt = cmp.Or(s.answeredAt, now)

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/request/wire"
 )
 
@@ -13,9 +14,8 @@ const (
 	latencyBuckets     = 22 * BucketsPerDoubling
 )
 
-// Latencies counts calls by the time from the start of work on their frame to its reply, which includes the sync.
-// That leaves out the network, waiting to be read, and the few answers that follow later:
-// strict reads, and those that read the disk.
+// Latencies counts calls by the time from the start of work on their frame to its last reply, which includes the sync and
+// the cover. That leaves out the network, and waiting to be read. A call counts once for each of the node's shards that it is on.
 type Latencies [latencyBuckets]uint64
 
 // LatencyBound returns the time below which a bucket's calls were answered.
@@ -62,30 +62,18 @@ type Traffic struct {
 
 const lateAfter = 500 * time.Millisecond
 
-// A timing follows one frame to its reply.
-type timing struct {
-	node  *Node
-	began time.Duration
-	calls int
-}
-
-func (n *Node) startTiming(calls []wire.Call, now time.Duration) timing {
-	lateBefore := n.config.Host.Wall() - lateAfter.Milliseconds()
-	for i := range calls {
-		if calls[i].AsOf < lateBefore {
-			n.traffic.LateCalls++
-		}
-		if parts := calls[i].Parts; len(parts) > 0 && parts[0].Flags&(wire.Home|wire.Again) == wire.Home {
-			n.traffic.HomeEvents++
-		}
+func (t *Traffic) note(q *serve.Request, homes int) {
+	if q.AsOf < q.Wall-lateAfter.Milliseconds() {
+		t.LateCalls += uint64(q.Count)
 	}
-	return timing{n, now, len(calls)}
+	if q.Kind == wire.Write && q.Flags&wire.Again == 0 {
+		t.HomeEvents += uint64(homes)
+	}
 }
 
-func (t timing) stop() {
-	took := t.node.config.Host.Now() - t.began
-	t.node.traffic.Latencies[latencyBucket(took)] += uint64(t.calls)
-	t.node.traffic.Waited += took * time.Duration(t.calls)
+func (t *Traffic) noteAnswered(calls int, took time.Duration) {
+	t.Latencies[latencyBucket(took)] += uint64(calls)
+	t.Waited += took * time.Duration(calls)
 }
 
 // Traffic returns the totals so far.

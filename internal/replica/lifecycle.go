@@ -7,11 +7,13 @@ import (
 	"syscall"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/raft"
-	"example.com/velocity/internal/replica/views"
 )
 
 const defaultLogTail = 1 << 20
@@ -43,7 +45,7 @@ type loaded struct {
 	state state
 	group *raft.Group
 	swept erasure.Swept
-	views views.Views
+	runs  runs.Set
 }
 
 func (l *lifecycle) openIfDue() {
@@ -55,13 +57,13 @@ func (l *lifecycle) openIfDue() {
 	}
 	found, m := new(loaded), l.r.config.Node.Map()
 	l.opener.Open(m,
-		func(open *files.Set) (files.Fault, error) { return l.load(open, m, found) },
+		func(open *files.Set) (files.Fault, error) { return l.load(open, found) },
 		func(open *files.Set, kind files.Fault, err error) { l.opened(open, found, kind, err) },
 	)
 }
 
 // load blocks, and touches only the replica's configuration.
-func (l *lifecycle) load(open *files.Set, m *cluster.Map, found *loaded) (_ files.Fault, err error) {
+func (l *lifecycle) load(open *files.Set, found *loaded) (_ files.Fault, err error) {
 	cfg, saved := &l.r.config, open.Log.State()
 	if found.state, err = decodeState(saved.Meta); err != nil {
 		return files.LogFault, err
@@ -72,16 +74,10 @@ func (l *lifecycle) load(open *files.Set, m *cluster.Map, found *loaded) (_ file
 	if err != nil || cfg.Shard == cluster.Control {
 		return files.LogFault, err
 	}
-	with := views.Config{Files: open, Progress: l.viewsProgressed}
-	if found.swept, with.DropProvisional, err = erasure.LoadSwept(open, found.state.Tombstones); err != nil {
+	if found.swept, err = erasure.LoadSwept(open, found.state.Tombstones); err != nil {
 		return files.ViewsFault, err
 	}
-	defs, err := cfg.Node.Definitions(found.state.JSON)
-	if err != nil {
-		return files.ViewsFault, err
-	}
-	with.Defs = cmp.Or(defs, m.Features)
-	if found.views, err = l.r.path.OpenViews(with); err == nil && found.views.Position() > saved.Commit {
+	if found.runs, err = open.OpenRuns(); err == nil && found.runs.Through() > saved.Commit {
 		err = errViewsAhead
 	}
 	return files.ViewsFault, err
@@ -89,7 +85,8 @@ func (l *lifecycle) load(open *files.Set, m *cluster.Map, found *loaded) (_ file
 
 func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err error) {
 	r, c := l.r, &l.r.core
-	c.Files, c.Views = open, found.views
+	c.Files = open
+	defer func() { found.runs.Release() }() // unless the counters have taken them over
 	if err != nil || l.opener.Stopped() {
 		l.fail(kind, err)
 		return
@@ -97,7 +94,6 @@ func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err
 	saved := open.Log.State()
 	r.state, c.StateIndex, c.Time = found.state, found.state.Index, saved.Time
 	r.saving.loaded(&r.state, c.Host.Now())
-	r.path.Opened()
 	r.eraser.Opened(found.swept)
 	machine{r}.adoptTombstones()
 	if err := (machine{r}).adoptDocument(); err != nil {
@@ -105,13 +101,35 @@ func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err
 		return
 	}
 	c.Saved, c.SavedID, c.Applied = saved.Commit, saved.RaftID, saved.Commit
-	if c.Views != nil {
-		c.Applied = max(c.Views.Position(), open.Log.First()-1)
+	if c.Shard != cluster.Control {
+		l.startCounters(found.runs)
+		found.runs = nil
 	}
 	l.startReplay(found.group)
 }
 
-// startReplay applies the saved log again, from where the views, the restored writes and the state need it.
+func (l *lifecycle) startCounters(published runs.Set) {
+	r, c, open := l.r, &l.r.core, l.r.core.Files
+	c.Applied = max(published.Through(), open.Log.First()-1)
+	store := counters.New(counters.Config{
+		Host: c.Host, Folder: open.Runs, Log: open.RowLog(), Memory: r.config.Memory, RecomputeEvery: r.config.RecomputeEvery,
+		Progress: l.countersProgressed, Failed: func(err error) { l.countersFailed(open, err) },
+	}, counters.Start{Runs: published, Position: c.Applied, LogTime: c.Time, Rules: machine{r}.rules(), Doubted: r.eraser.Flagged()})
+	c.Counters, open.Busy = store, func() bool { return !store.Closed() }
+}
+
+// countersFailed closes the files whatever failed, since a request may be waiting for what couldn't be read.
+func (l *lifecycle) countersFailed(open *files.Set, err error) {
+	switch {
+	case l.r.core.Files != open:
+	case errors.As(err, new(entry.LogError)):
+		l.fail(files.LogFault, err)
+	default:
+		l.fail(files.ViewsFault, err)
+	}
+}
+
+// startReplay applies the saved log again, from where the counters, the restored writes and the state need it.
 func (l *lifecycle) startReplay(group *raft.Group) {
 	r, c := l.r, &l.r.core
 	countFrom := min(r.path.ReplayFrom(), c.Applied+1)
@@ -127,7 +145,7 @@ func (l *lifecycle) startReplay(group *raft.Group) {
 	})
 }
 
-func (l *lifecycle) viewsProgressed() {
+func (l *lifecycle) countersProgressed() {
 	if group := l.r.core.Group; group != nil {
 		group.Resume()
 	} else if l.replay != nil {
@@ -172,12 +190,13 @@ func (l *lifecycle) close() {
 	if c.Group != nil {
 		c.Group.Stop()
 	}
-	if c.Views != nil {
-		_ = c.Views.Close() // the views can always be rebuilt
+	if c.Counters != nil {
+		c.Counters.Close()
 	}
 	l.opener.Close()
-	c.Files, c.Views, c.Group, l.replay = nil, nil, nil, nil
+	c.Files, c.Counters, c.Group, l.replay = nil, nil, nil, nil
 	r.path.Closed()
+	r.eraser.Closed()
 	r.forwarder.Reset()
 	r.member.Leave()
 }

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/replica/core"
@@ -20,13 +22,13 @@ type machine struct{ *Replica }
 
 func (r machine) Apply(e raft.Entry) bool {
 	c := &r.core
-	if c.Views != nil && c.Views.Full() {
-		r.upkeep.SaveForRecompute()
+	if !r.path.CanApply(e) {
+		r.upkeep.SaveForStream()
 		return false
 	}
 	r.applyRows(e)
 	kind := entry.KindOf(e)
-	changesState := e.Change != nil || len(e.Data) > 0 && kind != entry.Rows
+	changesState := e.Change != nil || len(e.Data) > 0 && !entry.HasRows(e.Data)
 	if c.Group != nil && changesState && e.Index > c.StateIndex {
 		r.applyToState(kind, e)
 	}
@@ -44,19 +46,19 @@ func (r machine) Apply(e raft.Entry) bool {
 }
 
 // replay applies a saved entry again, of which the state lacks only what it says about deliveries. It reports false
-// while the views are out of memory.
+// while the counters are out of memory.
 func (r machine) replay(e raft.Entry, count bool) bool {
 	c := &r.core
 	switch {
 	case !count:
-		if entry.KindOf(e) == entry.Rows && entry.HasForward(e.Data) {
+		if e.Change == nil && entry.Owes(e.Data, r.state.Backfill.Fence) {
 			r.owe(e.Index)
 		}
-	case c.Views != nil && c.Views.Full():
+	case !r.path.CanApply(e):
 		return false
 	default:
-		if r.applyRows(e); c.Views != nil {
-			c.Views.Durable(c.Applied, c.Time)
+		if r.applyRows(e); c.Counters != nil {
+			c.Counters.Durable(c.Applied, c.Time)
 		}
 	}
 	if entry.KindOf(e) == entry.Delivered && e.Index > c.StateIndex {
@@ -73,11 +75,11 @@ func (r machine) applyRows(e raft.Entry) {
 		return
 	}
 	c.Applied, c.Time = max(c.Applied, e.Index), max(c.Time, rows.Time)
+	if c.Counters != nil {
+		c.Counters.Applied(c.Applied, c.Time)
+	}
 	if rows.Erased {
 		r.eraser.NoteErased(e.Index)
-	}
-	if rows.Imported {
-		r.inbox.NoteImported()
 	}
 	if rows.Forward {
 		r.owe(e.Index)
@@ -126,7 +128,7 @@ func (r machine) changeState(kind byte, e raft.Entry, body *codec.Reader) error 
 	case kind == entry.Tombstones:
 		if r.eraser.Apply(e.Index, body) {
 			r.adoptTombstones()
-			r.recount()
+			r.adoptRules(true)
 		}
 	default:
 		return fmt.Errorf("entry %d is of kind %d, which needs a later version", e.Index, kind)
@@ -147,24 +149,26 @@ func (r machine) adoptDocument() (err error) {
 	if !slices.Equal(fields, c.Defs.FieldNames()) {
 		r.adoptTombstones()
 	}
-	r.recount()
+	if c.Defs != nil {
+		c.Files.SetDefinitions(c.Defs)
+	}
+	r.adoptRules(false)
 	return err
 }
 
 func (r machine) adoptTombstones() {
 	r.eraser.Adopt()
-	r.path.ErasuresChanged()
+	r.path.Orderer().Scrub()
 }
 
-// recount follows new definitions or tombstones, under which unlogged writes may count on other keys.
-func (r machine) recount() {
-	c := &r.core
-	if c.Defs != nil {
-		c.Files.SetDefinitions(c.Defs)
-		c.Views.SetDefinitions(c.Defs)
-	}
-	if c.Group != nil {
-		r.path.Recount()
+// rules returns what rows mean now. A log without definitions has no rows.
+func (r machine) rules() *record.Rules {
+	return record.NewRules(cmp.Or(r.core.Defs, r.config.Node.Map().Features), r.core.Erasures, r.config.Marker)
+}
+
+func (r machine) adoptRules(newErasures bool) {
+	if c := &r.core; c.Counters != nil {
+		c.Counters.SetRules(r.rules(), r.eraser.Flagged(), newErasures)
 	}
 }
 
@@ -181,8 +185,8 @@ func (r machine) Saved(saved shardlog.State) {
 	c := &r.core
 	c.Saved, c.SavedAt, c.SavedID = saved.Commit, c.Host.Now(), saved.RaftID
 	r.saving.saved()
-	if c.Views != nil {
-		c.Views.Durable(saved.Commit, saved.Time)
+	if c.Counters != nil {
+		c.Counters.Durable(saved.Commit, saved.Time)
 	}
 	r.member.UpdateRole()
 	c.Waiters.Check()
@@ -200,3 +204,6 @@ func (r machine) SendRebase(to, index, term uint64) {
 func (r machine) Failed(err error)     { r.lifecycle.fail(files.LogFault, err) }
 func (r machine) ReadFailed(err error) { r.lifecycle.failInBackground(files.LogFault, err) }
 func (r machine) Stalled() bool        { return r.member.View().Stalled() }
+
+// CanWait reports that no request waits for the entry.
+func (machine) CanWait(data []byte) bool { return len(data) > 0 && data[0] == entry.Frames }

@@ -9,9 +9,9 @@ import (
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/files"
-	"example.com/velocity/internal/replica/legacy"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/replica/rollout"
 )
@@ -29,7 +29,7 @@ func DecodeMessage(data []byte) (message.Message, error) {
 	case message.RebaseKind:
 		m = files.DecodeRebase(&r)
 	case message.PushKind:
-		m = legacy.DecodePush(&r)
+		m = ordering.DecodePush(&r)
 	case message.OfferKind:
 		m = delivery.DecodeOffer(&r)
 	case message.DeliveredKind:
@@ -64,8 +64,8 @@ func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 		}
 	case files.Rebase:
 		r.lifecycle.rebase(m)
-	case legacy.Push:
-		r.path.Receive(m)
+	case ordering.Push:
+		r.path.ReceivePush(m)
 	case delivery.Offer:
 		r.inbox.Receive(from, m)
 	case delivery.Delivered:

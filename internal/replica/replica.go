@@ -4,7 +4,7 @@
 //	entry, message         what the log and the replicas can say
 //	raft, files, upkeep    the shard log: agreeing on it, opening and repairing it, and trimming it
 //	membership             who the replicas are, who leads, and whether this one may serve
-//	legacy, views          the request path, and the counts
+//	serve, cover, ordering the request path: answering frames, knowing when values are exact, and logging the frames
 //	delivery               getting events to their other shards, and taking in theirs
 //	rollout, erasure       changing the feature definitions, and erasing identifiers
 //	compare, inspect       checking the views against the other replicas', and reading them for operators
@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/event"
@@ -28,14 +28,16 @@ import (
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/inspect"
-	"example.com/velocity/internal/replica/legacy"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/replica/rollout"
+	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/replica/upkeep"
+	"example.com/velocity/internal/request/wire"
 )
 
 // How often a replica's Tick must be called. One that has had nothing to log for restAfter only beats.
@@ -49,6 +51,7 @@ const (
 type Node interface {
 	core.Node
 	delivery.Node
+	serve.Node
 	DiskHealthy() bool
 	// KnownNew reports that the cluster is still being founded, so that a shard may start from empty disks.
 	KnownNew(cluster.ShardID) bool
@@ -60,11 +63,10 @@ type Node interface {
 
 // Sizes are the thresholds that shrink with a node's memory, or in tests.
 type Sizes struct {
-	LogFile     int64
-	LogTail     int // bytes of applied entries kept in memory for slow followers
-	PendingRows int // where the replica starts to refuse writes
-	PassRows    int // rows that one pass of a backfill offers
-	Counts      counts.Tuning
+	LogFile  int64
+	LogTail  int // bytes of applied entries kept in memory for slow followers
+	Unlogged int // bytes of rows that the log lacks, at which the replica refuses writes
+	PassRows int // rows that one pass of a backfill offers
 }
 
 // Config says which replica this is and where it keeps its files.
@@ -76,7 +78,7 @@ type Config struct {
 	Scheduled      func(host.Priority) vfs.FS // FS, through the node's scheduler
 	Dir            string
 	Witness        *witness.Witness
-	Budget         *counts.Budget
+	Memory         func() int64 // the replica's share, for its counters
 	LongJob        *atomic.Bool // set while one of the node's replicas sweeps or repairs
 	Pacer          *raft.Pacer
 	Marker         event.Marker
@@ -94,7 +96,7 @@ type Replica struct {
 
 	lifecycle lifecycle
 	member    *membership.Member
-	path      *legacy.Path
+	path      *serve.Path
 	forwarder *delivery.Forwarder
 	inbox     *delivery.Inbox
 	rollout   *rollout.Rollout
@@ -105,9 +107,9 @@ type Replica struct {
 }
 
 // New returns a closed replica. Restore what the write-ahead log holds, then call Start.
-func New(loop host.Loop, cfg Config, path legacy.Config) *Replica {
+func New(loop host.Loop, cfg Config) *Replica {
 	r := &Replica{config: cfg}
-	r.core = core.Core{Shard: cfg.Shard, Self: cfg.Self, Host: loop, Node: cfg.Node, Log: cfg.Log.With("shard", cfg.Shard)}
+	r.core = core.Core{Shard: cfg.Shard, Self: cfg.Self, Host: loop, Node: cfg.Node, Log: cfg.Log.With("shard", cfg.Shard), Vouched: entry.NoIndex}
 	c, s := &r.core, &r.state
 	r.lifecycle.init(r)
 	r.member = membership.New(c, &s.State, cfg.Witness, memberOwner{r})
@@ -116,14 +118,17 @@ func New(loop host.Loop, cfg Config, path legacy.Config) *Replica {
 	r.inbox = delivery.NewInbox(c, member, r.forwarder, cfg.Node)
 	r.rollout = rollout.New(c, &s.Document, &s.Backfill, r.member, cfg.Node)
 	r.rollout.PassRows = cfg.Sizes.PassRows
-	r.eraser = erasure.New(c, &s.Tombstones, cfg.Marker, member)
+	r.eraser = erasure.New(c, &s.Tombstones, cfg.Marker, member, func() { machine{r}.adoptRules(false) })
 	r.comparer = compare.New(c, member, r.eraser, cfg.RecomputeEvery, r.lifecycle.fail)
 	r.upkeep = upkeep.New(c, member, func() uint64 { return min(s.Delivery.Oldest(), r.rollout.Needs(), r.saving.needs()) })
-	r.path = legacy.New(c, path, member, r.eraser, r.comparer, r.forwarder, &s.Backfill)
-	r.inspector = inspect.New(c, member, r.eraser, r.comparer, r.path)
+	r.path = serve.New(c, serve.Config{Node: cfg.Node, Replica: pathOwner{r}, Member: member, Witness: cfg.Witness, MostUnlogged: cfg.Sizes.Unlogged})
+	r.inspector = inspect.New(c, member, r.eraser, r.comparer)
 	c.Unlogged = r.path
 	return r
 }
+
+// Shard returns whose replica it is.
+func (r *Replica) Shard() cluster.ShardID { return r.config.Shard }
 
 // Start opens the replica's files in the background.
 func (r *Replica) Start() { r.lifecycle.openIfDue() }
@@ -143,6 +148,9 @@ func (r *Replica) Tick() time.Duration {
 	r.lifecycle.reviewDamage()
 	if c.Files != nil {
 		c.Files.ReclaimIfDue(c.Node.Map())
+	}
+	if c.Counters != nil {
+		c.Counters.Tick()
 	}
 	if c.Group == nil {
 		r.lifecycle.openIfDue()
@@ -174,7 +182,7 @@ func (r *Replica) erase()         { r.eraser.Tick(r.lifecycle.damage.err != nil)
 func (r *Replica) expireWaiters() { r.core.Waiters.Expire(r.core.Host.Now()) }
 
 // Path returns the request path.
-func (r *Replica) Path() *legacy.Path { return r.path }
+func (r *Replica) Path() *serve.Path { return r.path }
 
 // Inspector returns what opens the replica's files to operators.
 func (r *Replica) Inspector() *inspect.Inspector { return r.inspector }
@@ -209,13 +217,18 @@ func (r *Replica) WhenComplete(patience time.Duration, done func()) error {
 	return nil
 }
 
-// Recompute brings the batch view up to the saved log.
+// Recompute brings the exact runs up to the saved log.
 func (r *Replica) Recompute(done func(error)) {
-	if !r.member.View().Serving() || r.core.Views == nil {
+	if !r.member.View().Serving() || r.core.Counters == nil {
 		done(inspect.ErrNotServing)
 		return
 	}
-	r.core.Views.Recompute(done)
+	r.core.Counters.Recompute(func(snapshot *counters.Snapshot, err error) {
+		if err == nil {
+			snapshot.Release()
+		}
+		done(err)
+	})
 }
 
 // memberOwner is the replica as its membership sees it.
@@ -224,10 +237,26 @@ type memberOwner struct{ r *Replica }
 func (o memberOwner) DiskHealthy() bool { return o.r.config.Node.DiskHealthy() }
 func (o memberOwner) KnownNew() bool    { return o.r.config.Node.KnownNew(o.r.config.Shard) }
 func (o memberOwner) BeganServing()     { o.r.lifecycle.opener.DiscardSetAside() }
-func (o memberOwner) GroupRestarted()   { o.r.path.GroupRestarted() }
+func (o memberOwner) GroupRestarted()   { o.r.path.Orderer().GroupRestarted() }
 func (o memberOwner) Diverged()         { o.r.lifecycle.fail(files.LogFault, errDiverged) }
 
 func (o memberOwner) Condition() membership.Condition {
 	l := &o.r.lifecycle
 	return membership.Condition{LogSetAside: l.opener.HasSetAside(), LogDamaged: l.damage.err != nil, ShortOfMemory: o.r.inbox.ShortOfMemory()}
+}
+
+// pathOwner is the replica as its request path sees it.
+type pathOwner struct{ r *Replica }
+
+func (o pathOwner) Suspect() bool { return o.r.comparer.Suspect() }
+func (o pathOwner) Fence() uint32 { return o.r.state.Backfill.Fence }
+
+func (o pathOwner) Refusal(definitions uint32) wire.Refusal {
+	switch defs := o.r.core.Defs; {
+	case !o.r.member.View().Defined() || definitions > defs.Version:
+		return wire.UnknownDefinitions
+	case definitions < o.Fence() || defs.Skipped(definitions) != nil:
+		return wire.OutdatedDefinitions
+	}
+	return wire.NotRefused
 }

@@ -2,11 +2,11 @@ package replica
 
 import (
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/replica/views"
 )
 
 // Status describes a replica to operators.
@@ -25,7 +25,7 @@ type Status struct {
 	PendingRows int                     `json:"pending_rows"`
 	Forwarding  bool                    `json:"forwarding"` // it has events that other shards may lack
 	LogBytes    int64                   `json:"log_bytes"`
-	Counts      views.Stats             `json:"counts"`
+	Counts      counters.Stats          `json:"counts"`
 	Erasures    erasure.Status          `json:"erasures"`
 	Comparisons compare.Comparisons     `json:"comparisons"`
 	Peers       []membership.PeerStatus `json:"-"`
@@ -34,7 +34,7 @@ type Status struct {
 // Status describes the replica.
 func (r *Replica) Status() Status {
 	c := &r.core
-	s := Status{Shard: c.Shard, Applied: c.Applied, PendingRows: r.path.PendingRows(), Definitions: r.state.Version}
+	s := Status{Shard: c.Shard, Applied: c.Applied, PendingRows: r.path.Orderer().Rows(), Definitions: r.state.Version}
 	s.Phase, s.WaitingFor = r.phase()
 	s.Erasures, s.Comparisons = r.eraser.Status(), r.comparer.Comparisons
 	if c.Group == nil {
@@ -43,8 +43,8 @@ func (r *Replica) Status() Status {
 	s.Leader, s.LogBytes, s.Forwarding = core.NodeOf(c.Group.Leader()), c.Files.Log.Size(), !r.state.Delivery.Done()
 	s.Holders, s.Settled = r.state.Holders()
 	s.Peers, s.LiveSeats = r.member.View().Peers()
-	if c.Views != nil {
-		s.Counts = c.Views.Stats()
+	if c.Counters != nil {
+		s.Counts = c.Counters.Stats()
 	}
 	return s
 }
@@ -97,10 +97,11 @@ func (r *Replica) AgreedTime() int64 {
 // Erasures says how far the tombstones have come.
 func (r *Replica) Erasures() erasure.Status { return r.eraser.Status() }
 
-// HotKeys returns the n busiest keys. A replica that is catching up has none, since it applies faster than events came.
-func (r *Replica) HotKeys(n int) []views.HotKey {
-	if !r.member.View().Serving() || r.core.Views == nil {
-		return nil
+// HotKeys calls done with the n busiest keys. A replica that is catching up has none, since it applies faster than events came.
+func (r *Replica) HotKeys(n int, done func([]counters.HotKey)) {
+	if !r.member.View().Serving() || r.core.Counters == nil {
+		done(nil)
+		return
 	}
-	return r.core.Views.HotKeys(n)
+	r.core.Counters.HotKeys(n, done)
 }

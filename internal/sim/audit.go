@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/replica"
-	"example.com/velocity/internal/replica/inspect"
 )
 
 var errNoAudit = errors.New("it never finished")
@@ -18,13 +16,13 @@ var errNoAudit = errors.New("it never finished")
 func (w *world) audit() error {
 	asOf := w.Wall()
 	for id := range w.layout.Shards {
-		var first *counts.AuditResult
+		var first *audit.Result
 		for _, m := range w.machines {
 			replica := m.node.Replica(cluster.ShardID(id))
 			if replica == nil {
 				continue
 			}
-			result, err := w.auditReplica(m, replica, asOf)
+			result, err := w.auditReplica(replica, asOf)
 			if first == nil {
 				first = &result
 			}
@@ -41,7 +39,7 @@ func (w *world) audit() error {
 	return nil
 }
 
-func (w *world) auditReplica(m *machine, replica *replica.Locked, asOf int64) (result counts.AuditResult, err error) {
+func (w *world) auditReplica(replica *replica.Replica, asOf int64) (result audit.Result, err error) {
 	const openBucketsToo = -time.Hour
 	err = errNoAudit
 	replica.Recompute(func(recomputeErr error) {
@@ -49,12 +47,7 @@ func (w *world) auditReplica(m *machine, replica *replica.Locked, asOf int64) (r
 			err = recomputeErr
 			return
 		}
-		m.host.Go(host.Batch, func() {
-			err = replica.Inspect(func(v inspect.View) (auditErr error) {
-				result, auditErr = v.Counts.Audit(asOf, openBucketsToo.Milliseconds())
-				return auditErr
-			})
-		})
+		replica.Inspector().Audit(asOf, openBucketsToo.Milliseconds(), func(found audit.Result, auditErr error) { result, err = found, auditErr })
 	})
 	w.await(func() bool { return !errors.Is(err, errNoAudit) })
 	return result, err

@@ -33,7 +33,7 @@ func (w *world) withHistory(t *testing.T) (holders []*machine) {
 }
 
 func (m *machine) readLog() error {
-	return m.node.Replica(0).Inspect(func(v inspect.View) error { return v.Rows(func(*event.Row) error { return nil }) })
+	return withView(m.node.Replica(0), func(v inspect.View) error { return v.Rows(func(*event.Row) error { return nil }) })
 }
 
 // damageLog flips a byte in an early entry of shard 0's log, where it lies unnoticed.

@@ -96,9 +96,7 @@ func (x *erasure) expectSpends(when string, cardSpend, deviceSpend, deviceMember
 
 func (w *world) holdSweeps(held bool) {
 	for _, m := range w.machines {
-		for _, s := range m.node.Status().Shards {
-			m.node.Replica(s.Shard).LongJob.Store(held)
-		}
+		m.config.LongJob.Store(held)
 	}
 }
 

@@ -39,7 +39,7 @@ func everyKind() *feature.Set {
 }
 
 // someReplica returns one of a shard's replicas.
-func (w *world) someReplica(id cluster.ShardID) *replica.Locked {
+func (w *world) someReplica(id cluster.ShardID) *replica.Replica {
 	return w.machines[pick(w, w.newestMap().Shards[id].Seats...)-1].node.Replica(id)
 }
 
@@ -47,7 +47,7 @@ func (w *world) someReplica(id cluster.ShardID) *replica.Locked {
 func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.Report) {
 	replica := w.someReplica(w.layout.ShardOf(f.Family.Route(&key)))
 	var figure *inspect.Figure
-	replica.ReadFigure(f.Name, key, recoverWithin, func(read *inspect.Figure, _ error) { figure = read })
+	replica.Inspector().ReadFigure(f.Name, key, recoverWithin, func(read *inspect.Figure, _ error) { figure = read })
 	if !w.await(func() bool { return figure != nil }) {
 		panic("the replica gave no figure")
 	}
@@ -76,8 +76,8 @@ func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.
 	return whole
 }
 
-func (w *world) inspect(replica *replica.Locked, read func(inspect.View) error) {
-	if err := replica.Inspect(read); err != nil {
+func (w *world) inspect(replica *replica.Replica, read func(inspect.View) error) {
+	if err := withView(replica, read); err != nil {
 		panic(err)
 	}
 }

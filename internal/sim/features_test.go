@@ -96,7 +96,7 @@ func (h *history) expectExpired(want bool) {
 	h.t.Helper()
 	got := false
 	for id := range h.layout.Shards {
-		err := h.machines[0].node.Replica(cluster.ShardID(id)).Inspect(func(v inspect.View) error {
+		err := withView(h.machines[0].node.Replica(cluster.ShardID(id)), func(v inspect.View) error {
 			got = got || v.Expired()
 			return nil
 		})

@@ -237,7 +237,7 @@ func TestAnAbandonedFieldIsNotTakenForALaterOne(t *testing.T) {
 	events := 0
 	for _, m := range w.apart() {
 		for _, s := range m.node.Status().Shards {
-			_ = m.node.Replica(s.Shard).Inspect(func(v inspect.View) error { // after an error, no events are found
+			_ = withView(m.node.Replica(s.Shard), func(v inspect.View) error { // after an error, no events are found
 				return v.Rows(func(row *event.Row) error {
 					if row.Event.Time >= began && row.Flags&event.Home != 0 {
 						events++

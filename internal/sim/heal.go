@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/request/answer"
@@ -46,7 +46,7 @@ func (w *world) noteStatus() {
 		layout.Features = nil
 		w.note("n%d: %s", m.id, layout.Encode())
 		for _, s := range m.node.Status().Shards {
-			s.Counts = counts.Stats{}
+			s.Counts = counters.Stats{}
 			w.note("n%d: %+v", m.id, s)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/request/wire"
 )
 
 // The kinds of message between replicas, as docs/formats/frames.md numbers them.
@@ -38,7 +37,7 @@ func splitFrame(frame []byte) (head []byte, items iter.Seq[item]) {
 	return frame[:size:size], func(yield func(item) bool) {
 		for r := codec.NewReader(frame[size:]); r.Len() > 0; {
 			rest := frame[len(frame)-r.Len():]
-			fields := codec.NewReader(wire.ReadSized(&r))
+			fields := codec.NewReader(r.Take(int(r.Uint32())))
 			next := item{encoded: rest[:sizeBytes+fields.Len()]}
 			if fields.Byte() == shardItem {
 				next.shard, next.kind, next.body = cluster.ShardID(fields.Uvarint()), fields.Byte(), fields.Rest()

@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/counts"
 	"example.com/velocity/internal/disk/simfs"
 	"example.com/velocity/internal/disk/witness"
 	"example.com/velocity/internal/host/simhost"
@@ -37,6 +37,7 @@ type machine struct {
 	host    *simhost.Host // nil while no process runs
 	view    *simfs.FS
 	node    *node.Node
+	config  node.Config
 	imports int // under way
 }
 
@@ -56,6 +57,7 @@ func (m *machine) start() {
 	m.host, m.view = h, m.disk.NewView()
 	h.SetClockOffset(w.leapt + m.clockOffset)
 	h.SetBusy((w.Seed+uint64(m.id))%3 != 0 && w.Seed%2 == 0)
+	h.SetWorkers(pick(w, 1, 2, 3))
 	if len(m.disk.Files(dataDir)) == 0 {
 		m.incurDebts()
 	}
@@ -65,7 +67,7 @@ func (m *machine) start() {
 		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: w.logger(m.id),
 		Send:       func(to cluster.NodeID, parcel node.Parcel) { w.network.sendToPeer(m, h, to, parcel) },
 		SendPrompt: func(to cluster.NodeID, frame []byte) { w.network.sendPrompt(m, h, to, frame) },
-		Memory:     16 << 20, RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
+		LongJob:    new(atomic.Bool), Memory: pick[int64](w, 16<<20, 1<<20), RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
 		ReplaceAfter: replaceAfter,
 		Sizes:        w.someSizes(),
 	}
@@ -73,10 +75,10 @@ func (m *machine) start() {
 		config.ReplaceAfter = time.Hour // the ledger couldn't tell what a lost move loses
 	}
 	if w.Cramped {
-		config.Memory, config.Sizes.PendingRows = pick[int64](w, 256<<10, 512<<10, config.Memory), pick(w, 8, 40, 0)
+		config.Memory, config.Sizes.Unlogged = pick[int64](w, 32<<10, 128<<10, config.Memory), pick(w, 600, 3000, 0)
 	}
 	opened, err := node.Open(config)
-	m.node = opened
+	m.node, m.config = opened, config
 	if err != nil {
 		w.note("n%d can't start: %v", m.id, err)
 		m.kill()
@@ -85,13 +87,7 @@ func (m *machine) start() {
 
 // someSizes are often tiny, so that a short run takes the paths that only a large one would.
 func (w *world) someSizes() replica.Sizes {
-	sizes := replica.Sizes{PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20)}
-	tiny := counts.Tuning{
-		BusyAfter: 2, TapeAfter: 1, SmallLimit: 3, MaxList: pick(w, 2, 8, 64), ResolveInRead: 2,
-		RecentFor: pick(w, time.Millisecond, time.Second), SaveAfter: 100 * time.Millisecond,
-	}
-	sizes.Counts = pick(w, counts.Tuning{}, tiny)
-	return sizes
+	return replica.Sizes{PassRows: pick(w, 100, 0), LogFile: pick[int64](w, 16<<10, 1<<20), LogTail: pick(w, 1, 1<<20)}
 }
 
 // kill ends the process. What it wrote stays in the page cache, and its connections close.

@@ -164,7 +164,7 @@ func (c *caller) connect(i int) *connection {
 		}
 		frame, conn.returnAt = bytes.Clone(frame), max(conn.returnAt, w.Now()+w.network.delay())
 		c.host.After(conn.returnAt-w.Now(), func() {
-			if c.connections[i] != conn || c == w.reader && !w.gentle && frame[0] == wire.MapFrame {
+			if c.connections[i] != conn || c == w.reader && !w.gentle && frame[0] == wire.MapMessage {
 				return
 			}
 			if err := c.coordinator.Receive(m.id, frame); err != nil {

@@ -37,7 +37,7 @@ func comparingWorld(t *testing.T) *world {
 }
 
 func (m *machine) restartToCompareOften() {
-	for kill(m)(); m.node.Replica(0).RecomputeEvery > time.Second; {
+	for kill(m)(); m.config.RecomputeEvery > time.Second; {
 		kill(m)()
 	}
 }

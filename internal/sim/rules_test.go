@@ -101,7 +101,7 @@ func (s *stage) awaitServing(t *testing.T, m *machine) {
 	t.Helper()
 	serves := func() bool {
 		r := m.node.Replica(0)
-		return r != nil && r.Inspect(func(inspect.View) error { return nil }) == nil
+		return r != nil && withView(r, func(inspect.View) error { return nil }) == nil
 	}
 	if !s.RunUntil(serves, 3*time.Second) {
 		t.Fatalf("n%d doesn't serve", m.id)

@@ -6,6 +6,8 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/request/answer"
 )
 
@@ -55,4 +57,13 @@ func (w *world) shardOf(r *request, field int) cluster.ShardID {
 	var e event.Event
 	_ = e.Decode(r.Event) // the coordinator has decoded it
 	return w.layout.ShardOf(w.layout.Features.Features[field*featuresPerKey].Family.Route(&e))
+}
+
+// withView has read look at a serving replica's files.
+func withView(r *replica.Replica, read func(inspect.View) error) error {
+	view, err := r.Inspector().Open(false)
+	if err != nil {
+		return err
+	}
+	return r.Inspector().Close(view, read(view))
 }

@@ -56,7 +56,7 @@ func TestAnAttackIsCountedWhileTheStreamIsHeldBack(t *testing.T) {
 // rowsKept counts the rows in a node's log of shard 0.
 func rowsKept(t *testing.T, m *machine) (rows int) {
 	t.Helper()
-	if err := m.node.Replica(0).Inspect(func(v inspect.View) error {
+	if err := withView(m.node.Replica(0), func(v inspect.View) error {
 		return v.Rows(func(*event.Row) error { rows++; return nil })
 	}); err != nil {
 		t.Fatal(err)

@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/node"
 )
 
@@ -47,7 +47,7 @@ type Node interface {
 	Map() *cluster.Map
 	Status() node.Status
 	Traffic() node.Traffic
-	HotKeys(perReplica int) []counts.HotKey
+	HotKeys(perReplica int) []counters.HotKey
 }
 
 // Config connects the page to its node.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters"
 )
 
 const (
@@ -24,7 +24,7 @@ type hotKey struct {
 	PerSecond float64 `json:"per_second"`
 }
 
-func describeKeys(keys []counts.HotKey) []hotKey {
+func describeKeys(keys []counters.HotKey) []hotKey {
 	described := make([]hotKey, len(keys))
 	for i, k := range keys {
 		over := max(k.Over, time.Second) // a few events in an instant aren't a rate

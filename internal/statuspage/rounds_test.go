@@ -13,7 +13,7 @@ import (
 
 	"example.com/velocity/internal/admin"
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/feature/featurefile"
 	"example.com/velocity/internal/must"
 	"example.com/velocity/internal/node"
@@ -53,9 +53,9 @@ type fakeNode struct {
 	id      cluster.NodeID
 }
 
-func (n fakeNode) Map() *cluster.Map         { return n.cluster.layout }
-func (fakeNode) Traffic() node.Traffic       { return node.Traffic{} }
-func (fakeNode) HotKeys(int) []counts.HotKey { return nil }
+func (n fakeNode) Map() *cluster.Map           { return n.cluster.layout }
+func (fakeNode) Traffic() node.Traffic         { return node.Traffic{} }
+func (fakeNode) HotKeys(int) []counters.HotKey { return nil }
 
 func (n fakeNode) Status() node.Status {
 	n.cluster.sampled.Add(1)

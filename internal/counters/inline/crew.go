@@ -122,6 +122,14 @@ func (c *Crew) Resident() (records, bytes int64) {
 	return records, bytes
 }
 
+// Hits counts the touches that were done without a wait.
+func (c *Crew) Hits() (hits int64) {
+	for _, w := range c.workers {
+		hits += w.shared.hits.Load()
+	}
+	return hits
+}
+
 // Loads counts the records that have been sought in the runs, and those that have been evicted.
 func (c *Crew) Loads() (loads, evictions int64) {
 	for _, w := range c.workers {

@@ -35,6 +35,7 @@ type worker struct {
 	queues  queues
 	sweeper sweeper
 	hot     hotKeys
+	hits    int64
 	stopped bool
 
 	touches []touch
@@ -45,10 +46,10 @@ type worker struct {
 
 	_      [prefetch.LineSize]byte
 	shared struct {
-		passed                        atomic.Uint64
-		late                          atomic.Pointer[lateValues]
-		loaded                        atomic.Pointer[load]
-		keys, bytes, loads, evictions atomic.Int64
+		passed                              atomic.Uint64
+		late                                atomic.Pointer[lateValues]
+		loaded                              atomic.Pointer[load]
+		keys, bytes, hits, loads, evictions atomic.Int64
 	}
 	_ [prefetch.LineSize]byte
 }
@@ -96,6 +97,7 @@ func (w *worker) work() {
 		w.shared.passed.Add(1)
 		w.done.Wake()
 	}
+	w.shared.hits.Store(w.hits)
 	w.shared.keys.Store(int64(w.table.keys))
 	w.shared.bytes.Store(w.table.bytes())
 }
@@ -192,7 +194,7 @@ func (w *worker) doTouches() {
 		if t := &w.touches[i]; len(w.queues.byKey) > 0 && w.queues.byKey[t.Key] != nil || !w.ready(t) {
 			w.enqueue(t)
 		} else {
-			w.output = w.do(w.output, t)
+			w.output, w.hits = w.do(w.output, t), w.hits+1
 		}
 	}
 	clear(w.touches)

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/history/transfer"
 )
@@ -123,7 +123,7 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		}
 		written := false
 		return x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
-			err := o.Client.Buckets(ctx, from, x.summary.AsOf.UnixMilli(), keys[shard], inTurn(x, func(b counts.Bucket) error {
+			err := o.Client.Buckets(ctx, from, x.summary.AsOf.UnixMilli(), keys[shard], inTurn(x, func(b audit.Bucket) error {
 				x.summary.Rows++
 				written = true
 				return rows.write(newBucketRow(b))
@@ -147,7 +147,7 @@ type bucketRow struct {
 	Value   *int64 `parquet:"value"` // nil for a sum that overflows
 }
 
-func newBucketRow(b counts.Bucket) bucketRow {
+func newBucketRow(b audit.Bucket) bucketRow {
 	row := bucketRow{Feature: b.Feature, Key: joinKey(b.Key), Start: b.Start}
 	if !b.Overflow {
 		row.Value = &b.Value

@@ -13,7 +13,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/history/historytest"
 	"example.com/velocity/internal/history/transfer"
@@ -115,7 +115,7 @@ func TestEventsThatBeginToExpireFailAnExportThatPromisedAll(t *testing.T) {
 
 func TestBucketsInBothFormats(t *testing.T) {
 	c := historytest.Start(t, "secret")
-	c.Buckets = []counts.Bucket{
+	c.Buckets = []audit.Bucket{
 		{Feature: "f", Key: []string{"0a", `x|y\`}, Start: tenOClock, Value: 3}, {Feature: "g", Key: []string{"|"}, Overflow: true},
 	}
 	c.Fault = failAfter(2, 0)
@@ -137,7 +137,7 @@ func TestBucketsInBothFormats(t *testing.T) {
 
 func TestBucketsThatBreakOffAreNotRepeated(t *testing.T) {
 	c := historytest.Start(t, "secret")
-	c.Buckets = slices.Repeat([]counts.Bucket{{Feature: "f", Key: []string{"key"}}}, 50_000)
+	c.Buckets = slices.Repeat([]audit.Bucket{{Feature: "f", Key: []string{"key"}}}, 50_000)
 	c.Fault = failAfter(2, 40_000)
 	if summary, err := Buckets(t.Context(), io.Discard, Options{Client: c.Client}); err == nil || summary.Rows > 40_000 {
 		t.Fatalf("got %+v, %v", summary, err)

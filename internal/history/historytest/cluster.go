@@ -16,7 +16,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature/featurefile"
 	"example.com/velocity/internal/history/transfer"
@@ -31,7 +31,7 @@ type Cluster struct {
 	Hasher  *event.Hasher
 	Client  transfer.Client // reaches the first node
 	Servers []*httptest.Server
-	Buckets []counts.Bucket // what shard 0 exports
+	Buckets []audit.Bucket // what shard 0 exports
 	// ManyHomes makes every shard the home of every event.
 	ManyHomes bool
 	// Expired says whether the log has let events go.
@@ -137,7 +137,7 @@ func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.R
 	return nil
 }
 
-func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, _ []event.Event, visit func(counts.Bucket) error) error {
+func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, _ []event.Event, visit func(audit.Bucket) error) error {
 	if shard != 0 {
 		return nil
 	}

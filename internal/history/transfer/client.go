@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/event"
 )
 
@@ -69,7 +69,7 @@ func (c Client) Expired(ctx context.Context, from Replica) (expired bool, err er
 
 // Buckets has the replica recompute, and then visits the buckets that are closed and in their window at asOf.
 // Unless of is nil, it visits only the keys that those events have.
-func (c Client) Buckets(ctx context.Context, from Replica, asOf int64, of *Chunk, visit func(counts.Bucket) error) error {
+func (c Client) Buckets(ctx context.Context, from Replica, asOf int64, of *Chunk, visit func(audit.Bucket) error) error {
 	path := fmt.Sprintf("buckets?shard=%d&node=%d&as_of=%d", from.Shard, from.Node, asOf)
 	return c.stream(ctx, path, of, func(record []byte) error {
 		bucket, err := decodeBucket(record)

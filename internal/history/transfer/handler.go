@@ -12,7 +12,7 @@ import (
 
 	"example.com/velocity/internal/api/httpapi"
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/event"
 )
 
@@ -35,7 +35,7 @@ type Node interface {
 	Rows(ctx context.Context, shard cluster.ShardID, visit func(*event.Row) error) error
 	Expired(shard cluster.ShardID) (bool, error)
 	Recompute(ctx context.Context, shard cluster.ShardID) error
-	Buckets(ctx context.Context, shard cluster.ShardID, asOf int64, of []event.Event, visit func(counts.Bucket) error) error
+	Buckets(ctx context.Context, shard cluster.ShardID, asOf int64, of []event.Event, visit func(audit.Bucket) error) error
 	Import(ctx context.Context, events [][]byte) error
 	ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error
 }
@@ -149,7 +149,7 @@ func (h *handler) buckets(r *http.Request, shard cluster.ShardID, emit func([]by
 		return err
 	}
 	var record []byte
-	return h.node.Buckets(r.Context(), shard, asOf, of, func(b counts.Bucket) error {
+	return h.node.Buckets(r.Context(), shard, asOf, of, func(b audit.Bucket) error {
 		record = appendBucket(record[:0], b)
 		return emit(record)
 	})

@@ -8,7 +8,7 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 )
@@ -80,7 +80,7 @@ func Describes(defs *feature.Set, e *event.Event) bool {
 }
 
 // appendBucket encodes: feature | number of key parts | parts | start (varint) | value (varint) | overflow (1).
-func appendBucket(dst []byte, b counts.Bucket) []byte {
+func appendBucket(dst []byte, b audit.Bucket) []byte {
 	dst = binary.AppendUvarint(codec.AppendBytes(dst, b.Feature), uint64(len(b.Key)))
 	for _, part := range b.Key {
 		dst = codec.AppendBytes(dst, part)
@@ -88,9 +88,9 @@ func appendBucket(dst []byte, b counts.Bucket) []byte {
 	return codec.AppendBool(binary.AppendVarint(binary.AppendVarint(dst, b.Start), b.Value), b.Overflow)
 }
 
-func decodeBucket(record []byte) (counts.Bucket, error) {
+func decodeBucket(record []byte) (audit.Bucket, error) {
 	r := codec.NewReader(record)
-	b := counts.Bucket{Feature: string(r.Bytes()), Key: make([]string, r.Count())}
+	b := audit.Bucket{Feature: string(r.Bytes()), Key: make([]string, r.Count())}
 	for i := range b.Key {
 		b.Key[i] = string(r.Bytes())
 	}

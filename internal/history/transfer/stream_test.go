@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/velocity/internal/counts"
+	"example.com/velocity/internal/counters/audit"
 )
 
 func skip([]byte) error { return nil }
@@ -65,11 +65,11 @@ func TestASlowNodeIsWaitedFor(t *testing.T) {
 		client := clientOf(func(w io.Writer) {
 			writeStream(w, func(emit func([]byte) error) error {
 				time.Sleep(10 * silenceLimit)
-				return emit(appendBucket(nil, counts.Bucket{Value: -7}))
+				return emit(appendBucket(nil, audit.Bucket{Value: -7}))
 			})
 		})
 		var value int64
-		err := client.Buckets(t.Context(), Replica{}, 0, nil, func(b counts.Bucket) error {
+		err := client.Buckets(t.Context(), Replica{}, 0, nil, func(b audit.Bucket) error {
 			value = b.Value
 			time.Sleep(10 * silenceLimit) // a slow consumer is no silent node either
 			return nil

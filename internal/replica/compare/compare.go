@@ -9,6 +9,8 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/replica/core"
@@ -17,11 +19,10 @@ import (
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/message"
-	"example.com/velocity/internal/replica/views"
 )
 
 // Now and then the leader logs a comparison. Each replica recomputes to exactly that entry, and sends the others a digest
-// of its batch view. One that a majority agrees against leaves service, and rebuilds its views from its log. If there is no
+// of its exact runs. One that a majority agrees against leaves service, and rebuilds its views from its log. If there is no
 // majority either way, each answers nothing until it has audited itself, and been repaired if that finds a difference.
 // A replica that is behind, busy or sweeping sits the round out, and so does one whose message is lost.
 
@@ -33,8 +34,9 @@ const (
 )
 
 var (
-	errOddViews = fmt.Errorf("%w: the buckets differ from those that a majority agrees on", vfs.ErrDamaged)
-	errOddLog   = fmt.Errorf("%w, even when rebuilt from the log", errOddViews)
+	errOddViews   = fmt.Errorf("%w: the buckets differ from those that a majority agrees on", vfs.ErrDamaged)
+	errWrongViews = fmt.Errorf("%w: the buckets differ from a recount of the log", vfs.ErrDamaged)
+	errOddLog     = fmt.Errorf("%w, even when rebuilt from the log", errOddViews)
 )
 
 // Comparisons counts what came of the rounds since the process started.
@@ -44,7 +46,7 @@ type Comparisons struct {
 	Repairs     int64 `json:"repairs"`
 }
 
-// A Digest is a replica's digest of its batch view at an entry.
+// A Digest is a replica's digest of its exact runs at an entry.
 type Digest struct{ index, digest uint64 }
 
 // Append implements message.Message.
@@ -100,7 +102,7 @@ func (c *Comparer) comparisonPeriod() time.Duration {
 // Tick does whatever is due.
 func (c *Comparer) Tick() {
 	now := c.Host.Now()
-	if c.Views == nil || c.Defs == nil || !c.member.Serving() {
+	if c.Counters == nil || c.Defs == nil || !c.member.Serving() {
 		return
 	}
 	if c.rebuilding && c.member.CaughtUp() {
@@ -125,27 +127,30 @@ func (c *Comparer) Tick() {
 // Apply applies the body of an entry.Comparison.
 func (c *Comparer) Apply(index uint64, body *codec.Reader) {
 	asOf := int64(body.Uvarint())
-	if c.Views == nil || !c.member.Serving() || c.eraser.Unswept() || c.digesting || c.Views.Position() != index {
+	if c.Counters == nil || !c.member.Serving() || c.eraser.Unswept() || c.digesting || c.Applied != index {
 		return
 	}
 	c.digesting = true
-	open, counted, defs, erasures := c.Files, c.Views, c.Defs, c.Erasures
-	counted.Recompute(func(err error) {
-		c.digesting = err == nil && counted.Stats().Batch == index && c.Defs == defs
-		if !c.digesting {
+	open, defs, erasures := c.Files, c.Defs, c.Erasures
+	c.Counters.Recompute(func(snapshot *counters.Snapshot, err error) {
+		if c.digesting = err == nil && snapshot.Position == index && c.Defs == defs; !c.digesting {
+			if err == nil {
+				snapshot.Release()
+			}
 			return
 		}
-		digest, own := counted.PinDigest(asOf), Digest{index: index}
+		own := Digest{index: index}
 		var took time.Duration
 		open.Jobs.Run(host.Batch, func() (err error) {
+			defer snapshot.Release()
 			began := open.Host.Now()
-			own.digest, err = digest()
+			own.digest, err = audit.Digest(snapshot, asOf)
 			took = open.Host.Now() - began
 			return err
 		}, func(err error) {
 			c.digesting, c.took = false, took
 			switch {
-			case c.Files != open || c.Erasures != erasures || errors.Is(err, views.ErrExpired):
+			case c.Files != open || c.Erasures != erasures || errors.Is(err, audit.ErrExpired):
 			case err != nil:
 				c.fail(files.ViewsFault, err)
 			default:
@@ -207,25 +212,27 @@ func (c *Comparer) distrustViews(index uint64) {
 	c.rebuilding, c.rebuilt, c.suspect = true, !c.rebuilt, false
 }
 
-// startCheckup audits the batch view, and repairs it if it differs from the log. It is tried again until it succeeds.
+// startCheckup audits the counters, and has them made again if they differ from the log. It is tried again until it succeeds.
 func (c *Comparer) startCheckup() (started bool) {
-	store, asOf := c.Views, c.Time
-	var audit views.AuditResult
-	var expired bool
-	return c.Files.RunLong(files.ViewsFault, func() (err error) {
-		if audit, err = store.Audit(asOf, views.OpenBucketsToo); err == nil && audit.Differences > 0 {
-			return store.Repair()
-		}
-		if expired = errors.Is(err, views.ErrExpired); expired {
-			return nil
-		}
-		return err
-	}, func(ok bool) {
-		c.auditing, c.suspect = false, c.suspect && (!ok || expired)
-		if ok && audit.Differences > 0 {
-			c.Repairs++
-			c.Log.Error("a replica's buckets differed from its log, and were rebuilt from it",
-				"buckets", audit.Differences, "samples", audit.Samples)
+	open := c.Files
+	if !open.LongJob.CompareAndSwap(false, true) {
+		return false
+	}
+	snapshot := c.Counters.Snapshot()
+	audit.Check(c.Host, snapshot, c.Time, audit.OpenBucketsToo, func(result audit.Result, err error) {
+		snapshot.Release()
+		open.LongJob.Store(false)
+		switch c.auditing = false; {
+		case c.Files != open || errors.Is(err, audit.ErrExpired):
+		case err != nil:
+			open.FailNow(files.ViewsFault, err)
+		case result.Differences > 0:
+			c.Log.Error("a replica's buckets differ from its log", "buckets", result.Differences, "samples", result.Samples)
+			c.fail(files.ViewsFault, errWrongViews)
+			c.rebuilding, c.suspect = true, false
+		default:
+			c.suspect = false
 		}
 	})
+	return true
 }

@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/replica/raft"
-	"example.com/velocity/internal/replica/views"
 	"example.com/velocity/internal/replica/waiters"
 )
 
@@ -50,8 +50,6 @@ type Unlogged interface {
 	WhenApplied(urgent bool, expires time.Duration, then func())
 	// LastApplied returns the latest entry on which an acknowledgement may rest. A replica that reopens must get that far again.
 	LastApplied() uint64
-	// LastArrival returns when the newest write that is now applied had arrived.
-	LastArrival() time.Duration
 }
 
 // A Core is the shared part of one replica.
@@ -64,14 +62,17 @@ type Core struct {
 	Unlogged Unlogged
 	Waiters  waiters.List
 
-	Files *files.Set  // nil while closed
-	Views views.Views // nil while closed, and on the control shard
-	Group *raft.Group // nil until the log has been replayed
+	Files    *files.Set      // nil while closed
+	Counters *counters.Store // nil while closed, and on the control shard
+	Group    *raft.Group     // nil until the log has been replayed
 
 	Applied uint64
 	Saved   uint64 // the applied index that a restart would return to
 	SavedID uint64 // the Raft id that it would find
 	SavedAt time.Duration
+	// Vouched is the last entry whose effect on the counts is sure to be in any values that this replica helps to cover.
+	// It is the greatest number while that holds for all that are applied.
+	Vouched uint64
 	// StateIndex is the last entry that changed the logged state. It is ahead of Applied only during a replay, or after a rebase.
 	StateIndex uint64
 	// Time is the latest wall clock that a majority confirmed. Expiry follows it.
@@ -122,6 +123,9 @@ func (c *Core) WhileRunning(f func()) func() {
 		}
 	}
 }
+
+// InEffect returns the last entry that this replica has applied for good, and has its peers' values count.
+func (c *Core) InEffect() uint64 { return min(c.Saved, c.Vouched) }
 
 // AllLogged reports that the replica has no unlogged writes.
 func (c *Core) AllLogged() bool {

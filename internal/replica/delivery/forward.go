@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 )
@@ -24,32 +23,16 @@ type Node interface {
 	Taken(origin cluster.NodeID, token uint64)
 }
 
-// A sentCopy is one call's copy of an event. A CopyID alone is too short to tell the copies of one id apart.
-type sentCopy struct {
-	copy   event.CopyID
-	sender event.Sender
-}
-
-// An UnconfirmedRow was logged as Forward. If its confirmation comes after all, it needs no delivery.
-type UnconfirmedRow struct {
-	Copy      event.CopyID
-	Sender    event.Sender
-	Confirmed func() bool // is called by jobs
-
-	by uint64 // the row is in this entry or an earlier one
-}
-
 // progress is a leader's, in one term.
 type progress struct {
-	term        uint64
-	cursors     []uint64 // by shard
-	busy        []bool
-	unconfirmed []UnconfirmedRow
-	direct      []*directDelivery // in log order
-	recordedAt  time.Duration
-	restUntil   time.Duration // no round starts before this
+	term       uint64
+	cursors    []uint64 // by shard
+	busy       []bool
+	direct     []*directDelivery // in log order
+	recordedAt time.Duration
+	restUntil  time.Duration // no round starts before this
 
-	// Rounds go as far as ripe, which trails the log while rows may yet be confirmed.
+	// Rounds go as far as ripe, which in a large cluster trails the log.
 	ripe, ripening uint64
 	ripeningSince  time.Duration
 }
@@ -69,14 +52,6 @@ func NewForwarder(c *core.Core, state *State, node Node) *Forwarder {
 
 // Reset follows the closing of the replica's files.
 func (f *Forwarder) Reset() { f.progress = progress{} }
-
-// ExpectConfirmations names rows that this leader has just proposed, in the entries up to by.
-func (f *Forwarder) ExpectConfirmations(rows []UnconfirmedRow, by uint64) {
-	for _, row := range rows {
-		row.by = by
-		f.progress.unconfirmed = append(f.progress.unconfirmed, row)
-	}
-}
 
 // deliveredThrough reports whether every other shard has the rows up to an entry.
 func (f *Forwarder) deliveredThrough(index uint64) bool {
@@ -113,7 +88,7 @@ func (f *Forwarder) Tick() {
 }
 
 func (c *progress) ripen(owed uint64, m *cluster.Map, now time.Duration) {
-	if len(c.unconfirmed) == 0 && !m.Large() {
+	if !m.Large() {
 		c.ripe = owed
 	} else if now-c.ripeningSince >= betweenRounds(m) {
 		c.ripe, c.ripening, c.ripeningSince = max(c.ripe, c.ripening), owed, now

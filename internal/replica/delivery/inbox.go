@@ -25,7 +25,6 @@ type Inbox struct {
 	packing       bool
 
 	shortSince time.Duration // since when the views have been short of memory, or zero
-	importedAt time.Duration // when this replica last applied imported rows, or zero
 }
 
 type queuedOffer struct {

@@ -14,7 +14,7 @@ const (
 	restPerOffer = 50 * time.Millisecond
 )
 
-// ConfirmationWait is how long a row is given to be confirmed, which saves forwarding it. It is longer in a large cluster,
+// ConfirmationWait is how long a frame is given to be confirmed, which saves forwarding it. It is longer in a large cluster,
 // where frames come seldom, and a busy leader reads its many callers unevenly.
 func ConfirmationWait(m *cluster.Map) time.Duration {
 	if m.Large() {
@@ -23,10 +23,7 @@ func ConfirmationWait(m *cluster.Map) time.Duration {
 	return 250 * time.Millisecond
 }
 
-// betweenRounds is the time between rounds while rows may yet be confirmed, and in a large cluster between any.
+// betweenRounds is the time between a large cluster's rounds.
 func betweenRounds(m *cluster.Map) time.Duration {
-	if m.Large() {
-		return min(max(time.Duration(len(m.Shards))*roundPerShard, ConfirmationWait(m)), longestRound)
-	}
-	return ConfirmationWait(m)
+	return min(max(time.Duration(len(m.Shards))*roundPerShard, ConfirmationWait(m)), longestRound)
 }

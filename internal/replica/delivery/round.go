@@ -14,7 +14,6 @@ type round struct {
 	term, through uint64
 	unread        []stretch
 	layout        cluster.Map
-	unconfirmed   []UnconfirmedRow
 	rows          map[cluster.ShardID][]byte // has a key for each shard of the round
 	shards        []cluster.ShardID
 	unanswered    int
@@ -32,10 +31,6 @@ func (f *Forwarder) startRound(after, through uint64) {
 			next.shards = append(next.shards, cluster.ShardID(shard))
 		}
 	}
-	for len(c.unconfirmed) > 0 && c.unconfirmed[0].by <= after {
-		c.unconfirmed = c.unconfirmed[1:]
-	}
-	next.unconfirmed = c.unconfirmed
 	open := f.Files
 	open.Jobs.Run(host.Stream, func() error { return next.gather(&open.Reader, f.Shard) }, func(err error) {
 		if f.Files == open && f.Group != nil && err == nil {
@@ -46,9 +41,9 @@ func (f *Forwarder) startRound(after, through uint64) {
 
 // gather reads the round's rows, and lowers through if there are too many for one.
 func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
-	confirmed := map[sentCopy]bool{}
-	for _, row := range d.unconfirmed {
-		confirmed[sentCopy{row.Copy, row.Sender}] = row.Confirmed()
+	var newest uint32 // the version that made the latest family
+	for _, family := range d.layout.Features.Families {
+		newest = max(newest, family.Since)
 	}
 	var parts []cluster.Part
 	var encoded []byte
@@ -59,7 +54,7 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 			return entry.ErrEnough
 		}
 		current = index
-		if row.Flags&event.Forward == 0 || confirmed[sentCopy{row.Event.Copy, row.Event.Sender}] {
+		if mayLackFamilies := row.Flags&event.Home != 0 && row.Event.Version < newest; row.Flags&event.Forward == 0 && !mayLackFamilies {
 			return nil
 		}
 		size += len(row.Event.Bytes())

@@ -21,6 +21,7 @@ const (
 	Comparison                 // the time as of which replicas digest their buckets
 	Handover                   // seat, its incarnation
 	Renewal                    // like a Document, and made in the knowledge of an accepted risk
+	Frames                     // the leader's time, or zero; then frames
 )
 
 // NoIndex is past every entry.

@@ -2,6 +2,7 @@ package entry
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"example.com/velocity/internal/disk/shardlog"
@@ -38,26 +39,46 @@ func (l *Reader) SetErasures(erasures *event.Erasures) { l.erasures.Store(erasur
 
 // Rows visits the rows of the committed entries in a range, as far as they haven't expired. It blocks.
 func (l *Reader) Rows(from, to uint64, visit func(index uint64, row *event.Row) error) error {
+	return l.scan(from, to, func(index uint64, f *Frame) error {
+		erasures, defs := l.erasures.Load(), l.defs.Load()
+		return f.eachRow(func(row *event.Row) error {
+			if defs != nil && !defs.Inherit(&row.Event) {
+				return nil
+			}
+			if erasures != nil {
+				erasures.Scrub(&row.Event)
+			}
+			return visit(index, row)
+		})
+	})
+}
+
+func (l *Reader) scan(from, to uint64, visit func(index uint64, f *Frame) error) error {
+	return l.read(&from, visit, func(each func(shardlog.Entry) error) error {
+		if from > to {
+			return nil
+		}
+		return l.Log.Scan(from, to, each)
+	})
+}
+
+// read has read go through entries from next on, again if some expire meanwhile, and tells the log's errors from visit's.
+func (l *Reader) read(next *uint64, visit func(uint64, *Frame) error, read func(each func(shardlog.Entry) error) error) error {
 	var visitErr error
-	for from = max(from, l.Log.First()); from <= to; from = max(from, l.Log.First()) {
-		err := l.Log.Scan(from, to, func(stored shardlog.Entry) error {
+	for {
+		*next = max(*next, l.Log.First())
+		err := read(func(stored shardlog.Entry) error {
 			e, err := raft.DecodeEntry(stored)
-			if erasures, defs := l.erasures.Load(), l.defs.Load(); err == nil && e.Change == nil {
-				_, err = EachRow(e.Data, func(row *event.Row) error {
-					if defs != nil && !defs.Inherit(&row.Event) {
-						return nil
-					}
-					if erasures != nil {
-						erasures.Scrub(&row.Event)
-					}
-					visitErr = visit(e.Index, row)
+			if err == nil && e.Change == nil {
+				_, err = EachFrame(e.Data, func(f *Frame) error {
+					visitErr = visit(e.Index, f)
 					return visitErr
 				})
 			}
-			from = stored.Index + 1
+			*next = stored.Index + 1
 			return err
 		})
-		if errors.Is(err, shardlog.ErrExpired) {
+		if errors.Is(err, shardlog.ErrExpired) && visitErr == nil {
 			continue
 		}
 		if err != nil && visitErr == nil {
@@ -66,5 +87,29 @@ func (l *Reader) Rows(from, to uint64, visit func(index uint64, row *event.Row) 
 		}
 		return err
 	}
-	return nil
+}
+
+// A RowLog is a Reader as the counters see it, which leave out erased identifiers themselves. It implements runs.Log.
+type RowLog struct{ *Reader }
+
+// First implements runs.Log.
+func (l RowLog) First() uint64 { return l.Log.First() }
+
+// Scan implements runs.Log.
+func (l RowLog) Scan(from, to uint64, visit func(index uint64, rows []byte) error) error {
+	return l.scan(from, to, func(index uint64, f *Frame) error { return visit(index, f.Rows) })
+}
+
+// Read implements runs.Log.
+func (l RowLog) Read(indexes []uint64, visit func(index uint64, rows []byte) error) error {
+	var next uint64
+	return l.read(&next, func(index uint64, f *Frame) error { return visit(index, f.Rows) }, func(each func(shardlog.Entry) error) error {
+		first, _ := slices.BinarySearch(indexes, next)
+		return l.Log.Read(indexes[first:], each)
+	})
+}
+
+// Before implements runs.Log.
+func (l RowLog) Before(time int64, through uint64) uint64 {
+	return l.LastBefore(time-ExpirySlack, 0, through-1)
 }

@@ -2,50 +2,63 @@ package entry
 
 import (
 	"encoding/binary"
+	"slices"
 
-	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/request/wire"
 )
 
 const (
-	// room holds about 55 rows, so that applying one entry doesn't hold up the loop.
-	room = 4 << 10
+	// room holds a few hundred rows, so that applying one entry doesn't hold up the loop.
+	room = 32 << 10
 	// MaxBytes is where an entry of rows is closed. One more row seldom outgrows the room.
 	MaxBytes = room - 240
 )
 
 // A Summary is what an entry's rows mean to the parts of a replica that don't count them.
 type Summary struct {
-	Time     int64 // the leader's, or zero
-	Forward  bool  // a row is marked so
-	Erased   bool  // a row has an erased identifier
-	Imported bool
+	Time    int64 // the leader's, or zero
+	Forward bool  // a row is marked so
+	Erased  bool  // a row has an erased identifier
 }
 
 // BeginRows returns an entry to append rows to.
 func BeginRows(logTime int64) []byte {
-	return binary.AppendUvarint(append(make([]byte, 0, room), Rows), uint64(logTime))
+	return binary.AppendUvarint([]byte{Rows}, uint64(logTime))
 }
 
-// EachRow visits an entry's rows, if it has any, and returns its time.
-func EachRow(data []byte, visit func(*event.Row) error) (logTime int64, err error) {
-	if len(data) == 0 || data[0] != Rows {
-		return 0, nil
+// eachRow marks the rows of a frame that isn't Delivered as Forward.
+func (f *Frame) eachRow(visit func(*event.Row) error) error {
+	return event.EachRow(f.Rows, func(row *event.Row) error {
+		if !f.Delivered {
+			row.Flags |= event.Forward
+		}
+		return visit(row)
+	})
+}
+
+// Owes reports whether a frame has events that other shards may lack. One under definitions from before a fence
+// may also have been missed by the backfill.
+func (f *Frame) Owes(fence uint32) (owes bool) {
+	if f.ID != (wire.FrameID{}) {
+		return !f.Delivered || f.Definitions < fence
 	}
-	body := codec.NewReader(data[1:])
-	logTime = int64(body.Uvarint())
-	return logTime, event.EachRow(body.Rest(), visit)
-}
-
-// HasForward reports whether an entry has a row that is marked Forward.
-func HasForward(data []byte) (found bool) {
-	_, _ = EachRow(data, func(row *event.Row) error { // it decoded when it was first applied
-		found = found || row.Flags&event.Forward != 0
+	_ = event.EachRow(f.Rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
+		owes = owes || row.Flags&event.Forward != 0
 		return nil
 	})
-	return found
+	return owes
+}
+
+// Owes reports whether any frame of an entry does.
+func Owes(data []byte, fence uint32) (owes bool) {
+	_, _ = EachFrame(data, func(f *Frame) error { // it decoded when it was first applied
+		owes = owes || f.Owes(fence)
+		return nil
+	})
+	return owes
 }
 
 // Scrub returns a stored entry's data without the erased identifiers, or nil if it has none.
@@ -54,20 +67,25 @@ func Scrub(erasures *event.Erasures, stored shardlog.Entry) []byte {
 	if err != nil || e.Change != nil {
 		return nil
 	}
-	var erased event.FieldMask
-	logTime, err := EachRow(e.Data, func(row *event.Row) error {
-		erased |= erasures.Fields(&row.Event)
+	var frames []Frame
+	var changed bool
+	logTime, err := EachFrame(e.Data, func(f *Frame) error {
+		if scrubbed := Scrubbed(erasures, f.Rows); scrubbed != nil {
+			f.Rows, changed = scrubbed, true
+		}
+		frames = append(frames, *f)
 		return nil
 	})
-	if erased == 0 || err != nil {
+	switch {
+	case !changed || err != nil:
 		return nil
+	case e.Data[0] == Rows:
+		return append(BeginRows(logTime), frames[0].Rows...)
 	}
-	scrubbed := BeginRows(logTime)
-	_, _ = EachRow(e.Data, func(row *event.Row) error { // it decoded a moment ago
-		erasures.Scrub(&row.Event)
-		scrubbed = event.AppendRow(scrubbed, row.Flags, row.Families, row.Event.Bytes())
-		return nil
-	})
+	scrubbed := BeginFrames(logTime, len(e.Data))
+	for i := range frames {
+		scrubbed = frames[i].Append(scrubbed)
+	}
 	return scrubbed
 }
 
@@ -88,6 +106,9 @@ func (p *Packer) Add(row *event.Row) error {
 	}
 	p.Erasures.Scrub(&row.Event)
 	last := &p.Entries[len(p.Entries)-1]
+	if len(*last) > room/16 {
+		*last = slices.Grow(*last, max(room-len(*last), 0))
+	}
 	*last = event.AppendRow(*last, row.Flags, row.Families, row.Event.Bytes())
 	return nil
 }

@@ -2,7 +2,6 @@ package entry
 
 import (
 	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/replica/raft"
 )
@@ -19,7 +18,7 @@ func (l *Reader) TimeAt(from, to uint64) (logTime int64) {
 	for _, through := range []uint64{from, to} {
 		_ = l.Log.Scan(from, through, func(stored shardlog.Entry) error {
 			if e, err := raft.DecodeEntry(stored); err == nil && e.Change == nil {
-				logTime, _ = EachRow(e.Data, func(*event.Row) error { return ErrEnough })
+				logTime, _ = EachFrame(e.Data, func(*Frame) error { return ErrEnough })
 			}
 			if logTime != 0 {
 				return ErrEnough

@@ -25,19 +25,24 @@ type State struct {
 // An Eraser is one replica's part in erasures.
 type Eraser struct {
 	*core.Core
-	member membership.View
-	marker event.Marker
-	state  *State
-	sweep  *sweeper // a new one for each opening of the files
+	member    membership.View
+	marker    event.Marker
+	state     *State
+	recounted func()
+	sweep     *sweeper // a new one for each opening of the files
 }
 
 // New returns an Eraser. Its owner loads and saves the state, and only the Eraser changes it.
-func New(c *core.Core, state *State, marker event.Marker, member membership.View) *Eraser {
-	return &Eraser{Core: c, member: member, marker: marker, state: state, sweep: new(sweeper)}
+// recounted is called when Flagged has shrunk.
+func New(c *core.Core, state *State, marker event.Marker, member membership.View, recounted func()) *Eraser {
+	return &Eraser{Core: c, member: member, marker: marker, state: state, recounted: recounted, sweep: new(sweeper)}
 }
 
 // Opened follows an opening of the files. Adopt must come next.
 func (r *Eraser) Opened(last Swept) { r.sweep = &sweeper{done: last} }
+
+// Closed follows the closing of the files.
+func (r *Eraser) Closed() { r.sweep.endLongJob() }
 
 // Tick does whatever is due. A damaged log isn't swept.
 func (r *Eraser) Tick(logDamaged bool) {
@@ -93,16 +98,13 @@ func (r *Eraser) Adopt() {
 	}
 }
 
-// flagErasures tells the views which tombstones they haven't been rebuilt for.
+// flagErasures finds the tombstones that the counters haven't been rebuilt for.
 func (r *Eraser) flagErasures() {
 	s := r.sweep
 	s.flagged = event.NewErasures(r.marker, r.state.List.From(max(s.recounted, s.done.tombstones)), r.Defs.FieldNames())
-	if r.Views != nil {
-		r.Views.FlagErasures(s.flagged)
-	}
 }
 
-// Flagged returns the erasures that the views haven't been rebuilt for, or nil.
+// Flagged returns the erasures that the counters haven't been rebuilt for, or nil.
 func (r *Eraser) Flagged() *event.Erasures { return r.sweep.flagged }
 
 // LastEntry returns the last entry that added tombstones, or zero.
@@ -111,7 +113,7 @@ func (r *Eraser) LastEntry() uint64 { return r.state.Index }
 // NoteErased follows an entry that held an erased identifier when it was applied.
 func (r *Eraser) NoteErased(index uint64) { r.sweep.erasedAt = index }
 
-// Finished reports that all the map's tombstones have been swept, so that the views match a recount of the log.
+// Finished reports that all the map's tombstones have been swept, so that the counters match a recount of the log.
 func (r *Eraser) Finished() bool {
 	return !r.Unswept() && r.coverage().Missing == nil
 }
@@ -124,7 +126,7 @@ type Status struct {
 
 // Status says how far the tombstones have come. It may be called while the files are closed.
 func (r *Eraser) Status() Status {
-	if r.Group != nil && r.Saved >= r.state.Index {
+	if r.Group != nil && r.InEffect() >= r.state.Index {
 		r.sweep.logged = r.state.List.Len()
 	}
 	s := Status{Logged: min(r.sweep.logged, r.state.List.Len())}

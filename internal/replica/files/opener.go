@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/disk/shardlog"
 	"example.com/velocity/internal/host"
 )
@@ -44,13 +45,17 @@ func (o *Opener) Due() bool {
 	return !o.stopped && !o.opening && (o.latest == nil || o.latest.closed) && o.quiet() && o.Host.Now() >= o.reopenAt
 }
 
-func (o *Opener) quiet() bool { return o.latest == nil || o.latest.Jobs.running.Load() == 0 }
+func (o *Opener) quiet() bool {
+	s := o.latest
+	return s == nil || s.Jobs.running.Load() == 0 && s.Runs.Files() == 0 && (s.Busy == nil || !s.Busy())
+}
 
 // Open starts a job that repairs the folders, opens the log, and calls load for the rest. Then done is called on the loop.
 // After an error, or if the opener has been stopped, done must call Close.
 func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(*Set, Fault, error)) {
 	previous, repair := o.latest, o.Repair
 	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, claimedFor: m.ID}
+	s.Runs = &runs.Folder{FS: o.FS, Paced: o.Scheduled, Dir: o.RunsPath(), Host: o.Host}
 	s.Reader.Failed = func(err error) { s.Fail(LogFault, err) }
 	o.latest, o.opening, o.Repair = s, true, Repair{}
 	var kind Fault

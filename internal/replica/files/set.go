@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/replica/entry"
@@ -50,6 +51,9 @@ type Config struct {
 // Path returns where a folder is.
 func (c *Config) Path(folder Folder) string { return filepath.Join(c.Dir, string(folder)) }
 
+// RunsPath returns the folder of the counters' runs.
+func (c *Config) RunsPath() string { return filepath.Join(c.Path(ViewsFolder), runsFolder) }
+
 // Jobs is a host that counts its jobs, so that files are closed only when none may be using them.
 type Jobs struct {
 	host.Loop
@@ -88,6 +92,9 @@ type Set struct {
 	*Config
 	entry.Reader
 	Jobs Jobs
+	Runs *runs.Folder
+	// Busy, if set, reports that something besides Jobs and Runs may still use the files.
+	Busy func() bool
 
 	opened, closed bool
 	claimedFor     string // the cluster id that the folders were last checked against

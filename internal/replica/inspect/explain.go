@@ -34,37 +34,31 @@ type Figure struct {
 }
 
 // ReadFigure reads a feature's value over the applied log, and calls done once the log on disk reaches that far.
-// query has the fields of the key. It gives up silently after patience.
+// query has the fields of the key. It gives up silently after patience, or if the replica's files are closed.
 func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Duration, done func(*Figure, error)) {
-	var figure *Figure
-	var err error
-	in.Waiters.Add(func() bool {
-		if figure == nil {
-			figure, err = in.readFigure(name, query)
-		}
-		return err != nil || figure != nil && in.Saved >= figure.Positions.Applied
-	}, in.Host.Now()+patience, func() { done(figure, err) })
-}
-
-// readFigure returns nil and no error while the key is being loaded.
-func (in *Inspector) readFigure(name string, query event.Event) (*Figure, error) {
 	if !in.member.Serving() || in.Defs == nil {
-		return nil, ErrNotServing
+		done(nil, ErrNotServing)
+		return
 	}
-	f, asOf := in.Defs.Feature(name), in.Host.Wall()
-	if f == nil || f.AwaitsBackfill() || in.Defs.CountedOn(f.Slot, &query) == nil {
-		return nil, errNotCounted
+	f, asOf, expires := in.Defs.Feature(name), in.Host.Wall(), in.Host.Now()+patience
+	switch {
+	case f == nil || f.AwaitsBackfill() || in.Defs.CountedOn(f.Slot, &query) == nil:
+		done(nil, errNotCounted)
+		return
+	case asOf < in.Counters.Horizon(): // its clock is far behind the log's
+		done(nil, ErrNotServing)
+		return
 	}
 	query.Erasures = in.Erasures
-	value, ready, err := in.values.ReadValue(f, &query, asOf)
-	if !ready || err != nil {
-		return nil, err
-	}
-	stats := in.Views.Stats()
-	return &Figure{key: f.Family.Key(&query), Figure: explain.Figure{
-		Feature: f, IDMemory: in.Defs.IDMemory, AsOf: asOf, Value: value,
+	stats := in.Counters.Stats()
+	figure := &Figure{key: f.Family.Key(&query), Figure: explain.Figure{
+		Feature: f, IDMemory: in.Defs.IDMemory, AsOf: asOf,
 		Positions: explain.Positions{Batch: stats.Batch, Stream: stats.Stream, Applied: stats.Applied},
-	}}, nil
+	}}
+	in.Counters.LoggedValue(f, &query, asOf, func(value *int64) {
+		figure.Value = value
+		in.Waiters.Add(func() bool { return in.Saved >= stats.Applied }, expires, func() { done(figure, nil) })
+	})
 }
 
 // Explain finds a figure's events in the log. It reads what was logged since the window began, and goes back

@@ -5,16 +5,16 @@ import (
 	"context"
 	"errors"
 
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/replica/views"
 )
 
 // ErrNotServing says that a replica can't vouch for holding every acknowledged event.
@@ -25,29 +25,22 @@ var ErrErasing = errors.New("an erasure is under way on this replica; try again 
 
 var errErasedMeanwhile = errors.New("an erasure began meanwhile; try again")
 
-// Values reads a feature over the applied log, as the request path would.
-type Values interface {
-	// ReadValue returns nil for a value that is empty or flagged. If the key has to be loaded first, it reports not ready.
-	ReadValue(f *feature.Feature, query *event.Event, asOf int64) (value *int64, ready bool, err error)
-}
-
 // An Inspector opens views. It belongs to the loop.
 type Inspector struct {
 	*core.Core
 	member   membership.View
 	eraser   *erasure.Eraser
 	comparer *compare.Comparer
-	values   Values
 }
 
 // New returns an Inspector.
-func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer, values Values) *Inspector {
-	return &Inspector{c, member, eraser, comparer, values}
+func New(c *core.Core, member membership.View, eraser *erasure.Eraser, comparer *compare.Comparer) *Inspector {
+	return &Inspector{c, member, eraser, comparer}
 }
 
 // A View gives blocking access to a serving replica's files, off the loop, and keeps them open until it is closed.
 type View struct {
-	Counts views.Blocking
+	snapshot *counters.Snapshot
 
 	open     *files.Set
 	release  func()
@@ -59,17 +52,18 @@ type View struct {
 // Open returns a view, which must be passed to Close. With swept, it is for a reader that expects the views to match the log.
 func (in *Inspector) Open(swept bool) (View, error) {
 	switch {
-	case !in.member.Serving() || in.Views == nil || in.comparer.Suspect():
+	case !in.member.Serving() || in.Counters == nil || in.comparer.Suspect():
 		return View{}, ErrNotServing
 	case swept && !in.eraser.Finished():
 		return View{}, ErrErasing
 	}
-	return View{in.Views, in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept}, nil
+	return View{in.Counters.Snapshot(), in.Files, in.Files.Jobs.Hold(), in.Saved, in.Erasures, swept}, nil
 }
 
 // Close takes the error that reading a view ended with, and returns the one to report.
 func (in *Inspector) Close(v View, err error) error {
 	v.release()
+	v.snapshot.Release()
 	if v.swept && (in.Erasures != v.erasures || !in.eraser.Finished()) {
 		return errErasedMeanwhile
 	}
@@ -77,6 +71,22 @@ func (in *Inspector) Close(v View, err error) error {
 		v.open.FailNow(files.ViewsFault, err)
 	}
 	return err
+}
+
+// Audit recounts the buckets that were closed at asOf from the whole log, and compares them with the exact runs,
+// and the resident records with all the runs.
+func (in *Inspector) Audit(asOf, closeAfter int64, done func(audit.Result, error)) {
+	v, err := in.Open(true)
+	if err != nil {
+		done(audit.Result{}, err)
+		return
+	}
+	audit.Check(in.Host, v.snapshot, asOf, closeAfter, func(result audit.Result, err error) { done(result, in.Close(v, err)) })
+}
+
+// Buckets visits the exact runs' buckets that were closed at asOf, of some keys or with nil of all.
+func (v View) Buckets(asOf, closeAfter int64, keys map[event.Hash]bool, visit func(audit.Bucket) error) error {
+	return audit.Buckets(v.snapshot, asOf, closeAfter, keys, visit)
 }
 
 // Rows visits every row of the saved log.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -57,6 +58,24 @@ func (v View) Led(now time.Duration) bool { return v.m.elections.led(now) }
 // Others returns the other nodes that the map or the log gives a part in the shard.
 func (v View) Others() []cluster.NodeID { return v.m.peers.involved() }
 
+// Hears reports whether a node has lately answered this replica.
+func (v View) Hears(node cluster.NodeID) bool {
+	p := v.m.peers.find(node)
+	return p != nil && p.alive(v.m.self.Host.Now())
+}
+
+// ServingPeers yields the nodes that have lately said that they serve.
+func (v View) ServingPeers() iter.Seq[cluster.NodeID] {
+	return func(yield func(cluster.NodeID) bool) {
+		now := v.m.self.Host.Now()
+		for _, p := range v.m.peers.list {
+			if p.serving && p.alive(now) && !yield(p.node) {
+				return
+			}
+		}
+	}
+}
+
 // AppliedBy returns how far a node has said that it has applied.
 func (v View) AppliedBy(node cluster.NodeID) uint64 {
 	if p := v.m.peers.find(node); p != nil {
@@ -65,10 +84,10 @@ func (v View) AppliedBy(node cluster.NodeID) uint64 {
 	return 0
 }
 
-// SavedByMajority reports whether a majority has applied an entry for good, so that every quorum of replies counts it.
+// SavedByMajority reports whether a majority has applied an entry for good, so that all covered values count it.
 func (v View) SavedByMajority(index uint64) bool {
 	s, now := &v.m.self, v.m.self.Host.Now()
-	return s.seat != noSeat && s.Saved >= index &&
+	return s.seat != noSeat && s.InEffect() >= index &&
 		v.m.peers.majorityTime(now, func(p *peer) time.Duration { return onlyIf(p.saved >= index, now) }) != 0
 }
 

@@ -16,11 +16,11 @@ import (
 
 const (
 	maxMessageBytes  = 512 << 10
-	maxInflightBytes = 4 << 20
+	maxInflightBytes = mostUnappliedBytes
 
-	unappliedPerKeptByte = 4
+	unappliedPerKeptByte = 16
 	leastUnappliedBytes  = 2 * maxMessageBytes
-	mostUnappliedBytes   = 8 << 20
+	mostUnappliedBytes   = 64 << 20
 	// mostKeptBytes is small because Raft sends a member what it lacks of the tail at once, past the Pacer.
 	mostKeptBytes = 256 << 10
 )
@@ -48,6 +48,8 @@ type Machine interface {
 	Failed(error)
 	// ReadFailed reports that old entries couldn't be read for a member. The group goes on.
 	ReadFailed(error)
+	// CanWait reports that nobody is in a hurry for an entry, so that it may share its sync with later ones.
+	CanWait(data []byte) bool
 	// Stalled reports that no request can be served, so that a member who lags may be what everyone waits for.
 	Stalled() bool
 }
@@ -109,7 +111,7 @@ func (g *Group) Restart(id uint64, members Members) {
 		ElectionTick: 10, HeartbeatTick: 1, PreVote: true, StepDownOnRemoval: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: uint64(g.maxUnappliedBytes()),
-		MaxInflightMsgs: 1024, MaxInflightBytes: maxInflightBytes,
+		MaxInflightMsgs: 4096, MaxInflightBytes: maxInflightBytes,
 	})
 	if err != nil {
 		g.fail(err)

@@ -10,15 +10,19 @@ import (
 	"example.com/velocity/internal/host"
 )
 
+// lazyEvery is how often entries that can wait are written. Each sync disturbs those that requests wait for.
+const lazyEvery = 100 * time.Millisecond
+
 // A writer gathers what must reach the disk while the previous write is under way.
 type writer struct {
 	entries   []shardlog.Entry
 	responses []*raftpb.Message // to deliver after the next write
-	dirty     bool              // the next write is needed even without entries
+	dirty     bool              // the next write is needed at once, even without entries
 
 	task        host.Task // starts the next write, between two entries and once the loop's other work has added to it
 	running     bool
 	startedAt   time.Duration
+	timerSet    bool
 	savedCommit uint64
 }
 
@@ -28,7 +32,7 @@ func (g *Group) queueWrite(m *raftpb.Message) {
 		g.tail.term, g.tail.vote, g.writer.dirty = m.GetTerm(), m.GetVote(), true
 	}
 	g.queueEntries(m.GetEntries())
-	if w := &g.writer; w.running || w.dirty {
+	if w := &g.writer; w.running || w.dirty || len(w.entries) > 0 {
 		w.responses = append(w.responses, m.GetResponses()...)
 		g.startWriter()
 	} else {
@@ -47,8 +51,8 @@ func (g *Group) queueEntries(entries []*raftpb.Entry) {
 	}
 	for _, e := range entries {
 		w.entries = append(w.entries, toDisk(e))
+		w.dirty = w.dirty || e.GetType() != raftpb.EntryNormal || !g.Machine.CanWait(e.GetData())
 	}
-	w.dirty = true
 }
 
 // Save writes the applied index and the machine's state soon. Machine.Saved follows.
@@ -76,9 +80,20 @@ func (g *Group) WriteAge() time.Duration {
 }
 
 func (g *Group) startWriter() {
-	if w := &g.writer; w.dirty && !w.running && !g.stopped {
-		w.running, w.startedAt = true, g.Host.Now()
+	w := &g.writer
+	if w.running || g.stopped || !w.dirty && len(w.entries) == 0 {
+		return
+	}
+	now := g.Host.Now()
+	if wait := w.startedAt + lazyEvery - now; w.dirty || wait <= 0 {
+		w.running, w.startedAt = true, now
 		w.task.Wake()
+	} else if !w.timerSet {
+		w.timerSet = true
+		g.Host.After(wait, func() {
+			w.timerSet = false
+			g.startWriter()
+		})
 	}
 }
 
@@ -87,7 +102,7 @@ func (g *Group) write() {
 	w := &g.writer
 	responses, node := w.responses, g.raft
 	w.responses = nil
-	if !w.dirty || g.stopped {
+	if !w.dirty && len(w.entries) == 0 || g.stopped {
 		g.endWrite(node, responses)
 		return
 	}
@@ -117,7 +132,8 @@ func (g *Group) endWrite(node *etcd.RawNode, responses []*raftpb.Message) {
 	}
 	g.takeReady()
 	w := &g.writer
-	if w.running = !g.stopped && (w.dirty || len(w.responses) > 0); w.running {
+	if w.running = !g.stopped && (w.dirty || len(w.responses) > 0 && len(w.entries) == 0); w.running {
 		w.task.Wake()
 	}
+	g.startWriter()
 }

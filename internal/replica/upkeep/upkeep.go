@@ -54,8 +54,8 @@ func (u *Upkeep) Tick() {
 	}
 }
 
-// SaveForRecompute follows running out of memory. The recompute that frees it starts only once the applied index is saved.
-func (u *Upkeep) SaveForRecompute() {
+// SaveForStream follows running out of memory. The stream, which frees it, goes on only once the applied index is saved.
+func (u *Upkeep) SaveForStream() {
 	if u.Saved < u.Applied && u.stalledAt != u.Applied {
 		u.stalledAt = u.Applied
 		u.Group.Save()
@@ -64,7 +64,7 @@ func (u *Upkeep) SaveForRecompute() {
 
 // trimLog drops what can no longer affect a figure, and compresses what is old.
 func (u *Upkeep) trimLog() {
-	open, before, keepFrom := u.Files, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Views.Recomputed()+1, u.needed())
+	open, before, keepFrom := u.Files, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
 	u.trimming = true
 	open.Jobs.Run(host.Batch, func() error {
 		if err := open.Log.Expire(before, keepFrom); err != nil || !open.Log.Sealable() {

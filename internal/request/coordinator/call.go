@@ -1,8 +1,8 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
+	"unsafe"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/event"
@@ -20,7 +20,7 @@ type Call struct {
 	// Write records the event. Without it, Families are read with Event's fields as their keys.
 	Write    bool
 	Families event.FamilyMask
-	// Strict reads a write's values only once it is stored. A strict read counts only what the log has ordered.
+	// Strict reads a write's values only once it is stored.
 	Strict  bool
 	Timeout time.Duration
 	// Done is called with no lock held, and must not block.
@@ -37,68 +37,70 @@ type Call struct {
 	Values answer.Values
 
 	progress
-	room room
+	// room is where a usual call keeps its lists, so that all of it can be prefetched at once.
+	room struct {
+		parts  [1]part
+		seats  [1]seat
+		values [24]uint64
+	}
 }
 
-// room is where a usual call keeps its lists, so that all of it can be prefetched at once.
-type room struct {
-	parts     [usualParts]part
-	values    [24]uint64
-	snapshots [64]byte
-	replies   [usualParts]reply
-}
-
-const usualParts = 5
+// SendingBytes is how much of a Call, from its start, beginning and sending it change.
+const SendingBytes = unsafe.Sizeof(Call{})
 
 // progress is the coordinator's state of a call. Its times are by the Host's monotonic clock.
 type progress struct {
-	number   uint32
 	position int   // in Coordinator.active, or -1 until it has started
 	next     *Call // in Coordinator.finished
 
-	began, deadline  time.Duration
-	startedAt        time.Duration // later than began if it waited in the caller
-	asOfAt           time.Duration // when AsOf was taken
-	askedAt, retryAt time.Duration // when all silent replicas were last asked, and when to ask again
-	pause            time.Duration // before the next retry
+	began, deadline time.Duration
+	startedAt       time.Duration // later than began if it waited in the caller
+	asOfAt          time.Duration // when AsOf was taken
+	retryAt, pause  time.Duration // the pause is before the next retry
 
 	sender     event.Sender
-	decoded    event.Event
+	version    uint32 // of Event's definitions
 	parts      []part
 	unresolved int
-	// mayBeStored counts the requests to store a part that haven't been declined.
+	seats      []seat // in the frames that may still answer it
+	// mayBeStored counts the writes with its event that some replica may have accepted.
 	mayBeStored int
+}
 
-	replies   []reply
-	snapshots []byte
+// A part is the call's business with one shard.
+type part struct {
+	cluster.Part
+	lacking  event.FamilyMask // the families that have no exact values yet
+	stale    event.FamilyMask // those that have stale ones
+	stored   bool             // a majority has the event on disk
+	resolved bool             // and nothing is lacking
+	refusal  wire.Refusal
+	askedAt  time.Duration // when its latest frame was made; zero if that can't answer any more
+}
+
+// A seat is one of a frame's rows.
+type seat struct {
+	frame *frame
+	row   int
 }
 
 // Begin does the part of Submit that needs no coordinator, and returns the time.
 func (c *Call) Begin(h host.Host) time.Duration {
 	now := h.Now()
 	if c.parts == nil {
-		c.parts, c.replies, c.snapshots = c.room.parts[:], c.room.replies[:], c.room.snapshots[:]
+		c.parts, c.seats = c.room.parts[:], c.room.seats[:]
 		c.Values.Use(c.room.values[:])
 	}
 	c.AsOf, c.Duplicate = h.Wall(), false
 	c.progress = progress{
-		began: now, deadline: now + c.Timeout, asOfAt: now, askedAt: now, retryAt: now + askSilentAfter, pause: firstPause,
-		position: -1, parts: c.parts, replies: c.replies[:0], snapshots: c.snapshots[:0],
+		began: now, deadline: now + c.Timeout, asOfAt: now, retryAt: now + askSilentAfter, pause: firstPause,
+		position: -1, parts: c.parts, seats: c.seats[:0], sender: max(event.Sender(h.Rand()>>33), 1),
 	}
-	c.sender = max(event.Sender(h.Rand()>>33), 1)
 	c.divide()
 	return now
 }
 
 func (c *Call) started() bool { return c.position >= 0 }
-
-// needed returns what an answer must say to count towards resolving a part.
-func (c *Call) needed() wire.AnswerFlags {
-	if c.Write && !c.Strict {
-		return wire.Snapshots | wire.Stored
-	}
-	return wire.Snapshots
-}
 
 // Refuse ends a call that has begun and will never start.
 func (c *Call) Refuse(reason answer.Reason) {
@@ -107,7 +109,7 @@ func (c *Call) Refuse(reason answer.Reason) {
 		c.Outcome = answer.Refused
 	}
 	for i := range c.parts {
-		c.flagPart(&c.parts[i], answer.Value{Status: answer.Unavailable, Reason: reason})
+		c.flag(c.parts[i].Families, answer.Value{Status: answer.Unavailable, Reason: reason})
 	}
 	c.Done()
 }
@@ -118,50 +120,23 @@ func (c *Call) divide() {
 	c.sender.Mark(c.Event)
 	var room [8]cluster.Part
 	var split []cluster.Part
+	var e event.Event
 	switch {
-	case c.decoded.Decode(c.Event) != nil:
+	case e.Decode(c.Event) != nil:
 	case c.Write:
-		split = c.Map.Split(room[:0], &c.decoded)
+		split = c.Map.Split(room[:0], &e)
 	default:
-		split = c.Map.SplitFamilies(room[:0], &c.decoded, c.Families)
+		split = c.Map.SplitFamilies(room[:0], &e, c.Families)
 	}
-	c.parts, c.unresolved = c.parts[:0], len(split)
+	c.version, c.parts, c.unresolved = e.Version, c.parts[:0], len(split)
 	for _, p := range split {
-		c.parts = append(c.parts, part{Part: p, settling: c.Strict && !c.Write, storing: c.twoRounds()})
+		c.parts = append(c.parts, part{Part: p, lacking: p.Families, stored: !c.Write})
 	}
 }
 
-// A reply is one replica's answer to one part.
-type reply struct {
-	wire.Standing
-	flags     wire.AnswerFlags
-	snapshots []byte
-}
-
-func (c *Call) part(shard cluster.ShardID) *part {
-	for i := range c.parts {
-		if c.parts[i].Shard == shard {
-			return &c.parts[i]
-		}
+// noteRefusal remembers the last refusal, except that overload outranks any other: it ends the call at once.
+func (p *part) noteRefusal(refusal wire.Refusal) {
+	if refusal != wire.NotRefused && p.refusal != wire.Overloaded {
+		p.refusal = refusal
 	}
-	return nil
-}
-
-// keep stores a reply in place of an earlier one of its kind from the same holder.
-func (c *Call) keep(p *part, newest *reply) {
-	const kind = wire.Stored | wire.Snapshots | wire.Settled
-	at := -1
-	if p.replies > 0 {
-		at = slices.IndexFunc(c.replies, func(r reply) bool {
-			return r.Shard == newest.Shard && r.Incarnation == newest.Incarnation && r.flags&kind == newest.flags&kind
-		})
-	}
-	if at < 0 {
-		at, c.replies = len(c.replies), slices.Grow(c.replies, 1)[:len(c.replies)+1]
-		p.replies++
-	}
-	start := len(c.snapshots)
-	c.snapshots = append(c.snapshots, newest.snapshots...)
-	c.replies[at] = *newest
-	c.replies[at].snapshots = c.snapshots[start:]
 }

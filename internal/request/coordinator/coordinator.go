@@ -1,4 +1,6 @@
-// Package coordinator turns an event or a read into one frame for each node involved, and the replicas' replies into an answer.
+// Package coordinator turns events and reads into frames for their shards' replicas, and the replies into answers.
+//
+// A write is stored once a majority has synced its frame. Its values are the first that one replica sends as covered.
 //
 // The Go client and every node's HTTP and gRPC servers use it. It has no goroutines, sockets or clocks of its own.
 package coordinator
@@ -8,11 +10,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/answer"
-	"example.com/velocity/internal/request/snapshot"
 	"example.com/velocity/internal/request/wire"
 	"example.com/velocity/internal/spin"
 )
@@ -21,8 +21,8 @@ import (
 type Config struct {
 	Host host.Host
 	Map  *cluster.Map
-	// Send must copy the frame, must not block, and may drop it. It is called with the coordinator's lock held.
-	Send func(to cluster.NodeID, frame []byte)
+	// Send must copy the message, must not block, and may drop it. It is called with the coordinator's lock held.
+	Send func(to cluster.NodeID, message []byte)
 	// Wake asks for a call of Flush. Calls submitted until then share their frames.
 	Wake       func()
 	MapChanged func(*cluster.Map)
@@ -36,41 +36,40 @@ type Coordinator struct {
 	hasUnsent  atomic.Bool
 	ended      atomic.Int64 // endedCalls, as of the last unlock
 	RoundTrips RoundTrips
-	inbox      inbox
 
-	mu         spin.Mutex
-	closed     bool
-	layout     *cluster.Map
-	tuning     tuning
-	nodes      []*node // by id
-	unsent     []*node
-	informant  *node // whom AskForMap asks
-	shards     []shardView
-	byNumber   []*Call // the active calls, by the low bits of their numbers; at most half full
-	number     uint32  // the last one given out
+	mu     spin.Mutex
+	closed bool
+	layout *cluster.Map
+	nodes  nodes
+	frames frames
+	shards []shard
+
 	active     []*Call
 	finished   *Call // a list of the calls whose Done is due
 	endedCalls int64
-	flushCost  time.Duration // of the latest calls to start together
 	timerAt    time.Duration // of the one timer that counts, or zero
+}
 
-	// Scratch space.
-	standing wire.Standing
-	newest   reply
-	warmed   []*Call
-	merger   snapshot.Merger
-	scored   feature.Fact
-	touched  []*node
+// A shard is what the coordinator has lately seen of one.
+type shard struct {
+	troubleSince time.Duration        // zero while its last call went well
+	filling      [wire.Confirm]*frame // by kind
+}
+
+// troubleFor returns how long the shard's calls have gone badly, or zero.
+func (s *shard) troubleFor(now time.Duration) time.Duration {
+	if s.troubleSince == 0 {
+		return 0
+	}
+	return max(now-s.troubleSince, 0) // a caller may have read the clock before the trouble began
 }
 
 // New returns a coordinator that takes every node to be reachable until it hears otherwise.
 func New(config Config) *Coordinator {
-	c := &Coordinator{
-		config: config, layout: config.Map, tuning: tuningFor(config.Map),
-		shards: make([]shardView, len(config.Map.Shards)), byNumber: make([]*Call, 16),
+	return &Coordinator{
+		config: config, layout: config.Map, shards: make([]shard, len(config.Map.Shards)),
+		frames: frames{coordinator: config.Host.Rand() | 1, sent: map[uint64]*frame{}},
 	}
-	c.merger.Follower.Name = config.Host.Rand()
-	return c
 }
 
 // unlock releases the lock, and then tells callers of the calls that have finished.
@@ -104,11 +103,8 @@ func (c *Coordinator) Start(calls ...*Call) {
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
-	if len(calls) > 0 {
-		c.flushCost = time.Duration(len(calls)) * costPerCall
-	}
 	for _, call := range calls {
-		if c.closed || call.unresolved == 0 || c.wouldOverload(call, now) {
+		if c.closed || call.unresolved == 0 {
 			for i := range call.parts {
 				call.parts[i].refusal = wire.Overloaded
 			}
@@ -117,8 +113,6 @@ func (c *Coordinator) Start(calls ...*Call) {
 		}
 		call.position, call.startedAt = len(c.active), now
 		c.active = append(c.active, call)
-		c.countInFlight(call, 1)
-		c.assignNumber(call)
 		c.ask(call, now)
 		c.setTimer(min(call.deadline, call.retryAt), now)
 	}
@@ -127,47 +121,16 @@ func (c *Coordinator) Start(calls ...*Call) {
 // Finished counts the started calls that have ended.
 func (c *Coordinator) Finished() int64 { return c.ended.Load() }
 
-func (c *Coordinator) slot(number uint32) **Call {
-	return &c.byNumber[number&uint32(len(c.byNumber)-1)]
-}
-
-func (c *Coordinator) assignNumber(call *Call) {
-	if 2*len(c.active) > len(c.byNumber) {
-		old := c.byNumber
-		c.byNumber = make([]*Call, 2*len(old))
-		for _, other := range old {
-			if other != nil {
-				*c.slot(other.number) = other
-			}
-		}
-	}
-	c.number++
-	for *c.slot(c.number) != nil {
-		c.number++
-	}
-	call.number = c.number
-	*c.slot(c.number) = call
-}
-
-// renumber makes the answers that are on their way to a call miss it.
-func (c *Coordinator) renumber(call *Call) {
-	*c.slot(call.number) = nil
-	c.assignNumber(call)
-}
-
 // finish flags whatever isn't resolved, and ends the call.
 func (c *Coordinator) finish(call *Call, now time.Duration) {
 	stored := len(call.parts) > 0
 	for i := range call.parts {
 		p := &call.parts[i]
-		stored = stored && p.stored
-		if !p.resolved {
+		if stored = stored && p.stored; !p.resolved {
 			c.salvage(call, p, now)
 		}
-		if !p.resolved && p.refusal == wire.Overloaded && call.started() {
-			c.shards[p.Shard].limit.refused(c.limitTuning(), now)
-		}
 	}
+	c.leaveFrames(call, stored, now)
 	switch {
 	case !call.Write:
 		call.Outcome = ""
@@ -177,9 +140,6 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 		call.Outcome = answer.Unknown
 	default:
 		call.Outcome = answer.Refused
-	}
-	if call.Write && stored {
-		c.confirm(call, now)
 	}
 	if call.started() {
 		c.deactivate(call)
@@ -199,8 +159,6 @@ func (c *Coordinator) deactivate(call *Call) {
 	c.active[call.position] = last
 	c.active[end] = nil
 	c.active = c.active[:end]
-	c.countInFlight(call, -1)
-	*c.slot(call.number) = nil
 }
 
 // SetMap moves to a newer map.
@@ -208,7 +166,7 @@ func (c *Coordinator) SetMap(m *cluster.Map) {
 	c.mu.Lock()
 	defer c.unlock()
 	if m.Follows(c.layout) {
-		c.layout, c.tuning = m, tuningFor(m)
+		c.layout = m
 		c.retrySoon()
 	}
 }
@@ -222,5 +180,5 @@ func (c *Coordinator) Close() {
 	for len(c.active) > 0 {
 		c.finish(c.active[0], now)
 	}
-	c.flushLocked(now + c.tuning.confirmWithin)
+	c.flushLocked(now, now+confirmWithin)
 }

@@ -1,75 +1,68 @@
 package coordinator
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/request/wire"
 )
 
-const (
-	// silentAfter is how long a node may leave everything unanswered before it counts as unreachable.
-	silentAfter = 750 * time.Millisecond
-	// A node that owes answers for mostUnneeded parts of finished calls is left to learn of new events from the log.
-	mostUnneeded = 1 << 14
-	forgiveAfter = 2 * time.Second
-)
+// silentAfter is how long a node may leave everything unanswered before it counts as unreachable.
+const silentAfter = 750 * time.Millisecond
 
 // A node is the coordinator's side of one link.
 type node struct {
 	id           cluster.NodeID
 	down         bool
 	waitingSince time.Duration // since when it has owed an answer and sent nothing; zero if it hasn't
-	unneeded     int           // answers that it still owes for finished calls
-	heardAt      time.Duration
-	trail        trail
-	stopwatch    stopwatch
 
-	request     wire.RequestBuilder
-	definitions uint32        // of the calls in request
-	confirmBy   time.Duration // when its confirmations leave without waiting for a call
-	listed      bool          // in Coordinator.unsent
-	parts       []wire.Part
+	unsent []byte        // frames
+	sendBy time.Duration // when they must leave
 }
 
 func (n *node) reachable(now time.Duration) bool {
 	return !n.down && (n.waitingSince == 0 || now-n.waitingSince < silentAfter)
 }
 
-// lagging reports a node that more requests would only set further back. Its answers may be lost, so it is forgiven in time.
-func (n *node) lagging(now time.Duration) bool {
-	if n.unneeded >= mostUnneeded && now-n.heardAt > forgiveAfter {
-		n.unneeded, n.heardAt = 0, now
-	}
-	return n.unneeded >= mostUnneeded
+type nodes struct {
+	byID      []*node
+	unsent    []*node
+	informant *node // whom AskForMap asks
+	message   []byte
 }
 
-func (c *Coordinator) node(id cluster.NodeID) *node {
-	for int(id) >= len(c.nodes) {
-		c.nodes = append(c.nodes, nil)
+func (ns *nodes) get(id cluster.NodeID) *node {
+	for int(id) >= len(ns.byID) {
+		ns.byID = append(ns.byID, nil)
 	}
-	if c.nodes[id] == nil {
-		c.nodes[id] = &node{id: id}
+	if ns.byID[id] == nil {
+		ns.byID[id] = &node{id: id}
 	}
-	return c.nodes[id]
+	return ns.byID[id]
 }
 
-// canReachMajority also reports whether it can do so without the nodes that lag.
-func (c *Coordinator) canReachMajority(placement *cluster.Shard, now time.Duration) (can, withoutLaggards bool) {
-	reachable, prompt := 0, 0
+// add puts a frame in a node's next message.
+func (ns *nodes) add(n *node, f *wire.Frame, sendBy time.Duration) {
+	if len(n.unsent) == 0 {
+		ns.unsent, n.sendBy = append(ns.unsent, n), sendBy
+	}
+	n.unsent, n.sendBy = f.Append(n.unsent), min(n.sendBy, sendBy)
+}
+
+func (ns *nodes) canReachMajority(placement *cluster.Shard, now time.Duration) bool {
+	reachable := 0
 	for seat, id := range placement.Seats {
-		if n := c.node(id); n.reachable(now) || c.node(placement.Wanted(seat)).reachable(now) {
+		if ns.get(id).reachable(now) || ns.get(placement.Wanted(seat)).reachable(now) {
 			reachable++
-			if n.unneeded < mostUnneeded {
-				prompt++
-			}
 		}
 	}
-	majority := cluster.Majority(len(placement.Seats))
-	return reachable >= majority, prompt >= majority
+	return reachable >= cluster.Majority(len(placement.Seats))
 }
 
-// LinkDown says that frames to a node are lost, and that none can be sent for now.
+// LinkDown says that messages to a node are lost, and that none can be sent for now.
 func (c *Coordinator) LinkDown(id cluster.NodeID) { c.linkChanged(id, true) }
 
 // LinkUp says that a node can be reached.
@@ -78,18 +71,16 @@ func (c *Coordinator) LinkUp(id cluster.NodeID) { c.linkChanged(id, false) }
 func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {
 	c.mu.Lock()
 	defer c.unlock()
-	n := c.node(id)
+	n := c.nodes.get(id)
 	if n.down == down {
 		return
 	}
-	n.down, n.waitingSince, n.unneeded, n.trail, n.stopwatch = down, 0, 0, trail{}, stopwatch{}
-	for _, call := range c.active {
-		for i := range call.parts {
-			for j := range call.parts[i].asked {
-				if asked := &call.parts[i].asked[j]; asked.node == id {
-					asked.waiting = false
-				}
-			}
+	n.down, n.waitingSince = down, 0
+	now := c.config.Host.Now()
+	for _, f := range slices.SortedFunc(maps.Values(c.frames.sent), func(a, b *frame) int { return cmp.Compare(a.ID.Number, b.ID.Number) }) {
+		if t := f.target(id); t != nil && down {
+			t.lost = true
+			c.checkHope(f, wire.NotRefused, now)
 		}
 	}
 	c.retrySoon()

@@ -1,21 +1,33 @@
 package coordinator
 
 import (
-	"sync"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/machine/prefetch"
 	"example.com/velocity/internal/request/wire"
 )
 
-// Receive takes a node's frame, and has finished with it on return. After an error the link must be closed.
-func (c *Coordinator) Receive(from cluster.NodeID, frame []byte) error {
-	switch r := codec.NewReader(frame); r.Byte() {
-	case wire.ReplyFrame:
-		return c.receiveReplies(from, r.Rest())
-	case wire.MapFrame:
-		m, err := cluster.DecodeMap(r.Rest())
+// Receive takes a node's message, and has finished with it on return. After an error the link must be closed.
+func (c *Coordinator) Receive(from cluster.NodeID, message []byte) error {
+	switch in := codec.NewReader(message); in.Byte() {
+	case wire.ReplyMessage:
+		var reply wire.Reply
+		if err := reply.Decode(in.Rest()); err != nil {
+			return err
+		}
+		now := c.config.Host.Now()
+		c.mu.Lock()
+		defer c.unlock()
+		c.nodes.get(from).waitingSince = 0
+		if f := c.frames.sent[reply.Number]; f != nil {
+			return c.receiveReply(f, from, &reply, now)
+		}
+		return nil
+	case wire.MapMessage:
+		m, err := cluster.DecodeMap(in.Rest())
 		if err != nil {
 			return err
 		}
@@ -28,153 +40,124 @@ func (c *Coordinator) Receive(from cluster.NodeID, frame []byte) error {
 	return codec.ErrMalformed
 }
 
-var decoders = sync.Pool{New: func() any { return new(wire.Reply) }}
-
-func (c *Coordinator) receiveReplies(from cluster.NodeID, sections []byte) error {
-	decoded := decoders.Get().(*wire.Reply)
-	defer decoders.Put(decoded)
-	if err := decoded.Decode(sections); err != nil {
-		return err
+func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Reply, now time.Duration) (err error) {
+	if t := f.target(from); t != nil && reply.Refusal != wire.NotRefused && !t.declined {
+		t.declined = true
+		c.checkHope(f, reply.Refusal, now)
 	}
-	if c.inbox.leave(from, sections) {
+	progressed := false
+	if reply.Synced && f.Kind == wire.Write {
+		f.synced = append(f.synced, reply.Voice)
+		progressed = !f.stored && wire.HasMajority(f.synced)
+		f.stored = f.stored || progressed
+	}
+	usable := func(cover *wire.Majority) bool { return f.Kind != wire.Write || f.stored && f.confirms(cover) }
+	exact := len(reply.Cover.Voices()) > 0 && usable(&reply.Cover)
+	if !progressed && !exact && len(reply.Cover.Voices()) > 0 {
+		f.keep(&reply.Cover, reply.Values)
 		return nil
 	}
-	c.mu.Lock()
-	defer c.unlock()
-	err := c.receiveReply(from, decoded)
-	for frames := c.inbox.take(); len(frames) > 0; frames = c.inbox.take() {
-		for _, frame := range frames {
-			_ = decoded.Decode(frame.sections)      // its reader has done so once
-			_ = c.receiveReply(frame.from, decoded) // the rest of a frame with a broken piece is as good as lost
+	f.warm()
+	switch {
+	case exact:
+		err = f.takeValues(reply.Values, exactValues)
+	case len(reply.Cover.Voices()) > 0:
+		f.keep(&reply.Cover, reply.Values)
+	default:
+		err = f.takeValues(reply.Values, reply.Age)
+	}
+	for i := range f.covered {
+		if kept := &f.covered[i]; err == nil && f.isLacking() && usable(&kept.cover) {
+			err, kept.values = f.takeValues(kept.values, exactValues), kept.values[:0]
 		}
 	}
+	c.advanceRows(f, now)
 	return err
 }
 
-func (c *Coordinator) receiveReply(from cluster.NodeID, decoded *wire.Reply) error {
-	now := c.config.Host.Now()
-	n := c.node(from)
-	n.waitingSince, n.heardAt = 0, now
-	n.stopwatch.heard(decoded.Answers, now)
-	c.merger.Follower.Forget(now)
-	c.warmAnswered(decoded.Answers)
-	for i := range decoded.Sections {
-		s := &decoded.Sections[i]
-		if err := c.merger.Follower.Take(from, s.Shard, s.Pieces, now); err != nil {
-			return err
+// warm fetches the frame's calls, which another core began, side by side.
+func (f *frame) warm() {
+	var lines prefetch.List
+	for _, r := range f.rows {
+		if r.call != nil {
+			lines.WriteSpan(prefetch.Value(r.call))
 		}
-		c.receiveSection(n, s, now)
+	}
+	for _, r := range f.rows {
+		if r.call != nil {
+			lines.WriteSpan(r.call.DoneChanges[0])
+			lines.WriteSpan(r.call.DoneChanges[1])
+		}
+	}
+	lines.Issue()
+}
+
+func (f *frame) isLacking() bool {
+	return slices.ContainsFunc(f.rows, func(r row) bool { return r.call != nil && r.part.lacking != 0 })
+}
+
+// advanceRows ends the calls that a frame has completed. The frame may end with the last of them.
+func (c *Coordinator) advanceRows(f *frame, now time.Duration) {
+	f.waiting++
+	for _, r := range f.rows {
+		if r.call == nil || r.part.resolved {
+			continue
+		}
+		call, p := r.call, r.part
+		becameStored := f.stored && !p.stored
+		switch p.stored = p.stored || f.stored; {
+		case p.stored && p.lacking == 0:
+			p.resolved, c.shards[p.Shard].troubleSince = true, 0
+			if call.unresolved--; call.unresolved == 0 {
+				c.finish(call, now)
+			}
+		case becameStored && r.early: // a strict write is read in a second frame, which sees all that were stored before it
+			c.askPart(call, p, now)
+		}
+	}
+	if f.waiting--; f.waiting == 0 {
+		c.retire(f, now)
+	}
+}
+
+// checkHope follows a loss of targets. A frame that too few are left to answer has its calls asked again.
+func (c *Coordinator) checkHope(f *frame, refusal wire.Refusal, now time.Duration) {
+	declined, left := f.count()
+	fails := !f.failed && left < cluster.Majority(f.seats)
+	f.failed = f.failed || fails
+	refused := f.Kind == wire.Write && declined == len(f.targets) && (refusal != wire.NotRefused || declined == 0)
+	if refusal != wire.NotRefused && f.refusal != wire.Overloaded {
+		f.refusal = refusal
+	}
+	if !f.failed && refusal == wire.NotRefused {
+		return
+	}
+	for _, r := range f.rows {
+		if r.call == nil {
+			continue
+		}
+		if refused {
+			r.call.mayBeStored--
+		}
+		if r.part.resolved {
+			continue
+		}
+		if f.failed {
+			r.part.noteRefusal(f.refusal)
+		} else if refusal != wire.Overloaded {
+			r.part.noteRefusal(refusal)
+		}
+		if f.failed && r.call.latestFrame(r.part) == f {
+			c.giveUpOnFrame(r.call, r.part, now)
+		}
+	}
+}
+
+func (c *Call) latestFrame(p *part) *frame {
+	for _, s := range slices.Backward(c.seats) {
+		if s.frame.rows[s.row].part == p {
+			return s.frame
+		}
 	}
 	return nil
-}
-
-func (c *Coordinator) receiveSection(from *node, s *wire.Section, now time.Duration) {
-	c.standing = s.Standing
-	if int(s.Shard) < len(c.shards) {
-		c.shards[s.Shard].observe(&s.Standing)
-		if s.Leads {
-			c.shards[s.Shard].leader = from.id
-		}
-	}
-	from.trail.heard(s.Answers)
-	for i := range s.Answers {
-		a := &s.Answers[i]
-		from.stopwatch.noteRefusal(a.Refusal, now)
-		if call := *c.slot(a.Number); call != nil && call.number == a.Number {
-			if p := call.part(s.Shard); p != nil {
-				c.receiveAnswer(call, p, from.id, a, now)
-			}
-		} else if from.unneeded > 0 {
-			from.unneeded--
-		}
-	}
-}
-
-func (c *Coordinator) receiveAnswer(call *Call, p *part, from cluster.NodeID, a *wire.Answer, now time.Duration) {
-	if a.Flags&wire.Declined != 0 {
-		call.mayBeStored--
-	}
-	asked := p.node(from)
-	if p.resolved {
-		asked.waiting = false
-		return
-	}
-	call.markRefused(a)
-	if p.storing {
-		c.receiveFirstRound(call, p, asked, a, now)
-		return
-	}
-	if call.twoRounds() && (a.Flags&wire.Stored != 0 || !asked.holds) {
-		c.receiveOutOfTurn(call, p, asked, a, now)
-		return
-	}
-	needed := call.needed()
-	complete, settled := a.Flags&(needed|wire.Declined) == needed, a.Flags&wire.Settled != 0
-	if a.Flags&(wire.Stored|wire.Snapshots) != 0 && c.standing.Seats > 0 {
-		newest := c.take(a)
-		enough := int(p.replies)+1 >= cluster.Majority(int(newest.Seats))
-		if enough && complete && call.mayResolve(p, a) && c.resolve(call, p, newest, needed, &exact) {
-			asked.waiting = false
-			c.endPart(call, p, now)
-			return
-		}
-		if enough && !p.stored && a.Flags&wire.Stored != 0 {
-			p.stored = storedOnMajority(call, newest)
-		}
-		call.keep(p, newest)
-	}
-	switch {
-	case onlyStored(a):
-		c.recallSpare(call, asked, now)
-	case complete && p.settling && !settled && !call.Strict:
-		// This answers the first round, and the replica still owes one for the second.
-	case complete && settled == p.settling, a.Refusal == wire.TooHot && !p.settling:
-		asked.waiting, asked.firm = false, true
-		c.checkFit(call, p, now)
-	default:
-		asked.waiting = false
-		p.noteRefusal(a.Refusal)
-		c.checkFit(call, p, now)
-		c.retryLater(call, p, now)
-	}
-}
-
-// take returns an answer of the section in hand as a reply. It points into the frame, and is valid until the next.
-func (c *Coordinator) take(a *wire.Answer) *reply {
-	r := &c.newest
-	r.Standing, r.flags, r.snapshots = c.standing, a.Flags, a.Snapshots
-	return r
-}
-
-// endPart follows a merge of complete answers, which for a write also say that it is stored.
-func (c *Coordinator) endPart(call *Call, p *part, now time.Duration) {
-	c.markResolved(call, p, now)
-	if call.unresolved == 0 {
-		c.finish(call, now)
-	}
-}
-
-func (c *Coordinator) markResolved(call *Call, p *part, now time.Duration) {
-	p.stored, p.resolved = true, true
-	view := &c.shards[p.Shard]
-	view.troubleSince = 0
-	t := c.limitTuning()
-	view.limit.answered(t, now-call.startedAt, c.RoundTrips.shortest+t.queueAllowance+c.flushCost, now)
-	call.unresolved--
-	c.noteTrailers(call, p, now)
-}
-
-// checkFit falls back to settling when a majority has answered an unresolved part.
-// If another replica may yet give an answer that fits, or a piece that makes these fit, it waits a moment for that.
-func (c *Coordinator) checkFit(call *Call, p *part, now time.Duration) {
-	p.misfit = p.firmAnswers() >= cluster.Majority(len(c.layout.Shard(p.Shard).Seats))
-	switch {
-	case p.misfit && !p.settling && (p.awaitsPieces || c.awaitsAnswer(p, now)):
-		c.retryBy(call, now+timerGrain, now)
-	case p.misfit && !p.settling:
-		p.fallBack()
-		c.ask(call, now)
-	case p.misfit || p.refusal != wire.NotRefused:
-		c.retryLater(call, p, now)
-	}
 }

@@ -3,159 +3,127 @@ package coordinator
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/request/wire"
 )
 
-// ask sends each unresolved part to the replicas that neither have answered it nor are about to.
+const (
+	// frameBytes keeps a burst from becoming one long wait for all its calls.
+	frameBytes = 16 << 10
+	// messageBytes is where a node's frames leave without waiting for the rest of a flush.
+	messageBytes = 256 << 10
+	// confirmWithin is how long confirmations wait for a frame to ride on. It is well short of a replica's patience.
+	confirmWithin = 60 * time.Millisecond
+)
+
+// ask gives a row in a new frame to each unresolved part that has none which may still answer it.
 func (c *Coordinator) ask(call *Call, now time.Duration) {
-	c.touched = c.touched[:0]
-	again := call.mayBeStored > 0
 	for i := range call.parts {
-		if p := &call.parts[i]; !p.resolved {
-			c.askPart(call, p, again, now)
+		if p := &call.parts[i]; !p.resolved && p.askedAt == 0 {
+			c.askPart(call, p, now)
 		}
 	}
-	for _, n := range c.touched {
-		if size := n.request.CallBytes(); size > c.tuning.frameBytes || size > 0 && n.definitions != call.decoded.Version {
-			c.send(n)
+}
+
+func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
+	kind, reachable := wire.Read, c.nodes.canReachMajority(c.layout.Shard(p.Shard), now)
+	switch {
+	case call.Write && reachable:
+		kind = wire.Write
+	case call.Write: // a minority must store nothing, and may have stale values
+		kind = wire.Score
+	}
+	f := c.filling(call, p, kind)
+	var flags event.RowFlags
+	if p.Home {
+		flags = event.Home
+	}
+	if kind == wire.Write {
+		if call.mayBeStored >= len(call.parts) {
+			f.Flags |= wire.Again
 		}
-		first := n.request.CallBytes() == 0
-		n.request.Add(call.number, call.AsOf, n.parts, call.Event)
-		n.definitions, n.parts = call.decoded.Version, n.parts[:0]
-		if n.waitingSince == 0 {
-			n.waitingSince = now
-		}
-		c.list(n)
-		if first {
-			n.stopwatch.start(call.number, now)
-			c.hasUnsent.Store(true)
+		call.mayBeStored++
+	}
+	if len(call.parts) > 1 {
+		f.Flags &^= wire.Alone
+	}
+	call.seats = append(call.seats, seat{f, len(f.rows)})
+	f.Rows = event.AppendRow(f.Rows, flags, p.Families, call.Event)
+	f.rows, f.waiting = append(f.rows, row{call, p, kind == wire.Score || call.Strict && !p.stored}), f.waiting+1
+	if p.askedAt = now; !reachable {
+		p.noteRefusal(wire.NoMajority)
+		c.giveUpOnFrame(call, p, now)
+	}
+}
+
+// filling returns the frame that takes a part's next row.
+func (c *Coordinator) filling(call *Call, p *part, kind wire.Kind) *frame {
+	filling := &c.shards[p.Shard].filling[kind]
+	f := *filling
+	if f == nil || len(f.Rows) >= frameBytes || f.Definitions != call.version || f.AsOf/feature.Second != call.AsOf/feature.Second {
+		f = c.frames.begin(wire.Frame{Kind: kind, Shard: p.Shard, Flags: wire.Alone, Definitions: call.version, AsOf: call.AsOf}, call.Map.Features)
+		if *filling = f; !c.hasUnsent.Swap(true) {
 			c.config.Wake()
 		}
 	}
-}
-
-func (c *Coordinator) askPart(call *Call, p *part, again bool, now time.Duration) {
-	placement := c.layout.Shard(p.Shard)
-	request := wire.Part{Shard: p.Shard, Families: p.Families, Since: c.shards[p.Shard].since}
-	if p.settling && !p.storing {
-		request.Flags |= wire.Settle
-	}
-	if p.Home {
-		request.Flags |= wire.Home
-	}
-	reachable, withoutLaggards := c.canReachMajority(placement, now)
-	if !reachable {
-		p.refusal = wire.NoMajority
-		p.settling = p.settling || p.storing // or late answers to this mere read could pass for the second round's
-	}
-	if call.Write {
-		request.Flags |= writeFlags(reachable && (p.storing || !call.Strict), again)
-	}
-	skipLaggards := withoutLaggards && call.pause == firstPause // a retry asks everyone
-	trailer := c.trailerOf(call, p, now)
-	if trailer != 0 {
-		call.retryAt = min(call.retryAt, now+min(c.patience(askTrailerAfter), call.Timeout/4))
-	}
-	var spare cluster.NodeID
-	if trailer == 0 && reachable && !again {
-		spare = c.spareOf(call, placement, now)
-	}
-	for _, id := range placement.Nodes() {
-		n, asked := c.node(id), p.node(id)
-		if n.down || asked.waiting || asked.firm || id == trailer || skipLaggards && n.lagging(now) {
-			continue
-		}
-		if len(n.parts) == 0 {
-			c.touched = append(c.touched, n)
-		}
-		own := request
-		if asked.lacks && reachable {
-			own.Flags |= wire.Store
-		}
-		if asked.spare = id == spare; asked.spare {
-			own.Flags |= wire.Spare
-		}
-		n.parts = append(n.parts, own)
-		asked.waiting = true
-		if own.Flags&wire.Store != 0 {
-			asked.wrote = true
-			call.mayBeStored++
-		}
-	}
-	if !reachable {
-		c.retryLater(call, p, now)
-	}
-}
-
-func writeFlags(store, again bool) wire.PartFlags {
-	flags := wire.Scored
-	if store {
-		flags |= wire.Store
-	}
-	if again {
-		flags |= wire.Again
-	}
-	return flags
-}
-
-func (c *Coordinator) list(n *node) {
-	if !n.listed {
-		n.listed = true
-		c.unsent = append(c.unsent, n)
-	}
-}
-
-// confirm tells the replicas that every shard has the event, so that none needs to forward it.
-func (c *Coordinator) confirm(call *Call, now time.Duration) {
-	for i := range call.parts {
-		for _, asked := range call.parts[i].asked {
-			if asked.node == 0 {
-				break
-			}
-			n := c.node(asked.node)
-			if asked.waiting {
-				n.unneeded++
-			}
-			if asked.wrote && !n.down {
-				if !n.request.HasConfirmations() {
-					n.confirmBy = now + c.tuning.confirmWithin
-				}
-				n.request.Confirm(call.number)
-				c.list(n)
-			}
-		}
-	}
-	c.setTimer(now+c.tuning.confirmWithin, now)
+	return f
 }
 
 // Flush sends the calls that were submitted since the last Flush.
 func (c *Coordinator) Flush() {
+	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
-	c.flushLocked(0)
+	c.flushLocked(now, now)
 }
 
 // HasUnsent reports whether any call waits for Flush.
 func (c *Coordinator) HasUnsent() bool { return c.hasUnsent.Load() }
 
-// flushLocked sends every call, and the confirmations that can't wait past the given time.
-func (c *Coordinator) flushLocked(confirmationsDueBy time.Duration) {
+// flushLocked sends every frame, and the confirmations that can't wait past a time.
+func (c *Coordinator) flushLocked(now, confirmationsDueBy time.Duration) {
 	c.hasUnsent.Store(false)
-	kept := c.unsent[:0]
-	for _, n := range c.unsent {
-		if n.request.CallBytes() > 0 || n.confirmBy <= confirmationsDueBy && n.request.HasConfirmations() {
+	for _, f := range c.frames.unsent {
+		c.shards[f.Shard].filling[f.Kind] = nil
+		c.sendFrame(f, now)
+	}
+	c.frames.unsent = c.frames.unsent[:0]
+	kept := c.nodes.unsent[:0]
+	for _, n := range c.nodes.unsent {
+		if len(n.unsent) > 0 && n.sendBy > confirmationsDueBy {
+			kept = append(kept, n)
+		} else if len(n.unsent) > 0 {
 			c.send(n)
 		}
-		n.listed = n.request.HasConfirmations()
-		if n.listed {
-			kept = append(kept, n)
+	}
+	c.nodes.unsent = kept
+}
+
+func (c *Coordinator) sendFrame(f *frame, now time.Duration) {
+	placement := c.layout.Shard(f.Shard)
+	f.sent, f.seats, c.frames.sent[f.ID.Number] = true, len(placement.Seats), f
+	if f.waiting == 0 { // its calls have ended, and had to count on its being sent
+		c.frames.end(f)
+		return
+	}
+	for _, id := range placement.Nodes() {
+		n := c.nodes.get(id)
+		if n.down {
+			continue
+		}
+		if f.targets = append(f.targets, target{node: id}); n.waitingSince == 0 {
+			n.waitingSince = now
+		}
+		if c.nodes.add(n, &f.Frame, now); len(n.unsent) >= messageBytes {
+			c.send(n)
 		}
 	}
-	c.unsent = kept
+	c.checkHope(f, wire.NotRefused, now)
 }
 
 func (c *Coordinator) send(n *node) {
-	n.request.Following = c.merger.Follower.AppendFollowing(n.request.Following[:0], n.id, c.layout)
-	c.config.Send(n.id, n.request.Finish(c.layout.Version, n.definitions))
+	c.nodes.message = append(wire.BeginRequest(c.nodes.message[:0], c.layout.Version), n.unsent...)
+	n.unsent = n.unsent[:0]
+	c.config.Send(n.id, c.nodes.message)
 }

@@ -10,7 +10,7 @@ import (
 // upgradeIfOutdated starts a refused call again under later definitions, if there are any. Its id, time and deadline stay.
 // Any refusal will do, since a part remembers only the last, which may come from a replica that knows nothing of them.
 // A call under abandoned definitions stays refused if its fields would change their meaning.
-func (c *Coordinator) upgradeIfOutdated(call *Call) {
+func (c *Coordinator) upgradeIfOutdated(call *Call, now time.Duration) {
 	current, used := c.layout.Features, call.Map.Features
 	outdated := call.Upgrade != nil && c.layout.Version > call.Map.Version && current.Version != used.Version
 	if !outdated || !slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) || !current.Extends(used) {
@@ -23,11 +23,8 @@ func (c *Coordinator) upgradeIfOutdated(call *Call) {
 	}
 	call.Map = c.layout
 	call.Upgrade()
-	call.replies, call.snapshots = call.replies[:0], call.snapshots[:0]
-	c.countInFlight(call, -1)
+	c.leaveFrames(call, false, now)
 	call.divide()
-	c.countInFlight(call, 1)
-	c.renumber(call)
 }
 
 // AskForMapEvery is how often AskForMap should be called, so that a caller who has sent nothing lately still knows new names.
@@ -40,8 +37,8 @@ func (c *Coordinator) AskForMap() {
 	if c.closed {
 		return
 	}
-	if c.informant == nil || !c.informant.reachable(c.config.Host.Now()) || c.layout.Node(c.informant.id) == nil {
-		c.informant = c.node(c.layout.Nodes[c.config.Host.Rand()%uint64(len(c.layout.Nodes))].ID)
+	if c.nodes.informant == nil || !c.nodes.informant.reachable(c.config.Host.Now()) || c.layout.Node(c.nodes.informant.id) == nil {
+		c.nodes.informant = c.nodes.get(c.layout.Nodes[c.config.Host.Rand()%uint64(len(c.layout.Nodes))].ID)
 	}
-	c.send(c.informant)
+	c.send(c.nodes.informant)
 }

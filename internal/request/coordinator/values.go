@@ -3,119 +3,115 @@ package coordinator
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/event"
 	"example.com/velocity/internal/feature"
 	"example.com/velocity/internal/request/answer"
-	"example.com/velocity/internal/request/snapshot"
 	"example.com/velocity/internal/request/wire"
 )
 
-// merge writes the part's values, each a copy of like with its figure. On failure it leaves some behind.
-func (c *Coordinator) merge(call *Call, p *part, q *quorum, like *answer.Value) bool {
-	var readers [cluster.MaxSeats]codec.Reader
-	for i, r := range q.replies[:q.size] {
-		readers[i] = codec.NewReader(r.snapshots)
-	}
-	var replies [cluster.MaxSeats]snapshot.Reply
-	defs := call.Map.Features
-	for m := p.Families; m != 0; m &= m - 1 {
-		family, dropped := defs.Family(m.First()), false
-		for i, r := range q.replies[:q.size] {
-			replies[i].Applied, replies[i].Data = r.Applied, wire.ReadSized(&readers[i])
-			dropped = dropped || len(replies[i].Data) == 0
+// These stand in for an age.
+const (
+	exactValues time.Duration = -1
+	// coveredValuesOnly count all that was acknowledged before their call began. But attempts that no majority has
+	// stored can't see each other, so no limit holds for their values.
+	coveredValuesOnly time.Duration = 0
+)
+
+// takeValues gives the frame's calls the values that they lack. Stale ones have the age that their replica gave.
+func (f *frame) takeValues(values []byte, age time.Duration) error {
+	var figures wire.Figures
+	var numbers [feature.FamilySize]int64
+	in := codec.NewReader(values)
+	for in.Len() > 0 {
+		figures.Read(&in)
+		family := f.defs.Family(figures.Slot)
+		if family == nil || figures.Row >= len(f.rows) {
+			return codec.ErrMalformed
 		}
-		if dropped {
-			call.flag(family, answer.Value{Status: answer.Unavailable, Reason: answer.CatchingUp})
+		for i := 0; i < len(family.Features) && !figures.Gone; i++ {
+			numbers[i] = in.Varint()
+		}
+		r, slot := &f.rows[figures.Row], event.FamilyMask(1)<<figures.Slot
+		if in.Err() != nil || r.call == nil || r.part.lacking&slot == 0 {
 			continue
 		}
-		var scored *feature.Fact
-		if call.Write {
-			family.PutFact(&c.scored, &call.decoded)
-			scored = &c.scored
+		switch r.call.Duplicate = r.call.Duplicate || figures.Duplicate; {
+		case age == exactValues && !r.early:
+			r.part.lacking &^= slot
+			r.call.record(family, &figures, &numbers, answer.Value{Status: answer.OK})
+		case r.part.stale&slot == 0 || age <= 0:
+			r.part.stale |= slot
+			r.call.record(family, &figures, &numbers, answer.Value{Status: answer.Stale, Age: max(age, coveredValuesOnly)})
 		}
-		var result snapshot.Result
-		fits, err := c.merger.Merge(family, call.AsOf, scored, defs.IDMemory, replies[:q.size], &result)
-		if !fits || err != nil {
-			p.awaitsPieces = p.awaitsPieces || c.merger.AwaitsPieces() && !call.Strict
-			return false
-		}
-		call.record(family, &result, like)
 	}
-	return true
+	return in.Err()
 }
 
-func (c *Call) record(family *feature.Family, result *snapshot.Result, like *answer.Value) {
-	c.Duplicate = c.Duplicate || result.Duplicate
-	usual := like.Status == answer.OK && result.Empty|result.Doubtful|result.Overflow == 0
+// record writes a family's values, each a copy of like with its figure.
+func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[feature.FamilySize]int64, like answer.Value) {
+	usual := like.Status == answer.OK && figures.Empty|figures.Doubtful|figures.Overflow == 0 && !figures.Gone
 	for bit, f := range family.Features {
+		number := numbers[bit%feature.FamilySize]
+		if f.Kind >= feature.FirstSeen && figures.Empty>>bit&1 == 0 {
+			number = max(c.AsOf-number, 0)
+		}
 		switch {
 		case f.Hidden:
+		case figures.Gone:
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.CatchingUp})
 		case !f.Whole(c.AsOf):
-			c.Values.Set(f.Index, c.backfilling(f))
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)})
 		case usual:
-			c.Values.SetOK(f.Index, result.Values[bit])
-		case result.Doubtful>>bit&1 != 0:
+			c.Values.SetOK(f.Index, number)
+		case figures.Doubtful>>bit&1 != 0:
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
-		case result.Overflow>>bit&1 != 0:
+		case figures.Overflow>>bit&1 != 0:
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Overflow})
 		default:
-			value := *like
-			value.Value, value.Empty = result.Values[bit], result.Empty>>bit&1 != 0
-			c.Values.Set(f.Index, value)
+			like.Value, like.Empty = number, figures.Empty>>bit&1 != 0
+			c.Values.Set(f.Index, like)
 		}
 	}
 }
 
-func (c *Call) flag(family *feature.Family, value answer.Value) {
-	for _, f := range family.Features {
-		if !f.Hidden {
-			c.Values.Set(f.Index, value)
+func (c *Call) eachFeature(families event.FamilyMask, visit func(index int)) {
+	for m := families; m != 0; m &= m - 1 {
+		for _, f := range c.Map.Features.Family(m.First()).Features {
+			if !f.Hidden {
+				visit(f.Index)
+			}
 		}
 	}
+}
+
+func (c *Call) flag(families event.FamilyMask, value answer.Value) {
+	c.eachFeature(families, func(index int) { c.Values.Set(index, value) })
 }
 
 // salvage gives an unresolved part the best values that its replies allow.
 func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
+	for _, s := range call.seats {
+		s.frame.takeKeptAsStale()
+	}
 	reason := p.refusal.Reason()
-	anyMajorityWillDo, fromMajority := !p.stored && !call.twoRounds(), exact
-	if call.Write { // attempts that no majority stored can't see each other, so no limit holds for their values
-		fromMajority = answer.Value{Status: answer.Stale, Age: max(now-call.began, time.Millisecond), Reason: reason}
-	}
-	var freshest *reply
-	for i := range call.replies {
-		r := &call.replies[i]
-		if r.Shard != p.Shard || r.flags&wire.Snapshots == 0 {
-			continue
+	call.eachFeature(p.lacking&p.stale, func(index int) {
+		if v := call.Values.At(index); v.Status == answer.Stale {
+			v.Age, v.Reason = max(v.Age+now-call.began, time.Millisecond), reason
+			call.Values.Set(index, v)
 		}
-		if anyMajorityWillDo && c.resolve(call, p, r, wire.Snapshots, &fromMajority) {
-			return
+	})
+	missing := p.lacking &^ p.stale
+	if s := &c.shards[p.Shard]; missing != 0 {
+		if s.troubleSince == 0 && call.started() {
+			s.troubleSince = call.began
 		}
-		if r.flags&wire.Settled == 0 && r.Age != 0 && (freshest == nil || r.Age < freshest.Age) {
-			freshest = r
-		}
-	}
-	if freshest != nil {
-		q := alone(freshest)
-		stale := answer.Value{Status: answer.Stale, Age: freshest.Age + now - call.began, Reason: reason}
-		if c.merge(call, p, &q, &stale) {
-			return
-		}
-	}
-	view := &c.shards[p.Shard]
-	if view.troubleSince == 0 && call.started() {
-		view.troubleSince = call.began
-	}
-	call.flagPart(p, answer.Value{Status: answer.Unavailable, Age: view.troubleFor(now), Reason: reason})
-}
-
-func (c *Call) flagPart(p *part, value answer.Value) {
-	for m := p.Families; m != 0; m &= m - 1 {
-		c.flag(c.Map.Features.Family(m.First()), value)
+		call.flag(missing, answer.Value{Status: answer.Unavailable, Age: s.troubleFor(now), Reason: reason})
 	}
 }
 
-// backfilling is the value of a feature that lacks part of its window.
-func (c *Call) backfilling(f *feature.Feature) answer.Value {
-	return answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)}
+func (f *frame) takeKeptAsStale() {
+	for ; f.salvaged < len(f.covered); f.salvaged++ {
+		_ = f.takeValues(f.covered[f.salvaged].values, coveredValuesOnly) // the rest of malformed ones is as good as lost
+	}
 }

@@ -50,10 +50,6 @@ func (p *Pool) nextLane() *lane {
 	if p.Map().Large() {
 		lanes = min(lanes, 1+q.window.rate/callsPerLane)
 	}
-	for range lanes { // one that is taking in a reply would keep the calls waiting
-		if q.turn = (q.turn + 1) % lanes; !p.lanes[q.turn].coordinator.Receiving() {
-			break
-		}
-	}
+	q.turn = (q.turn + 1) % lanes
 	return p.lanes[q.turn]
 }

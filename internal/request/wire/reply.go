@@ -4,23 +4,17 @@ import (
 	"encoding/binary"
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/request/answer"
 )
 
-// A node's frame starts with one of these kinds.
-//
-// A MapFrame goes on with a cluster map in JSON. A ReplyFrame goes on with sections, one for each shard:
-//
-//	section: shard | seat (1) | seats (1) | leads (1) | incarnation | each seat's newest known incarnation | applied | age | size (4) | answers
-//	answer:  call number (4) | flags (1) | refusal (1) | size (4) | for each family, a snapshot (size (4) and bytes)
+// What a node sends starts with one of these. A Reply follows, or a cluster map in JSON.
 const (
-	ReplyFrame byte = iota + 1
-	MapFrame
+	ReplyMessage byte = iota + 1
+	MapMessage
 )
 
-// A Refusal says why a replica didn't store an event, or gave no snapshots.
+// A Refusal says why a replica declined a frame.
 type Refusal uint8
 
 // The refusals.
@@ -31,9 +25,8 @@ const (
 	Overloaded
 	DiskFailure
 	ClockSkew
-	UnknownDefinitions  // the shard's log hasn't reached the call's definitions
-	TooHot              // the key's lists are past their cap, so ask again to settle
-	OutdatedDefinitions // the shard no longer takes calls under the call's definitions
+	UnknownDefinitions  // the shard's log hasn't reached the frame's definitions
+	OutdatedDefinitions // the shard no longer takes frames under them
 )
 
 // Reason returns what a caller is told.
@@ -54,142 +47,50 @@ func (r Refusal) Reason() answer.Reason {
 	}
 }
 
-// A Standing is a replica's place in its shard when it took a section's snapshots.
-type Standing struct {
-	Shard       cluster.ShardID
-	Seat, Seats uint8 // Seats is zero if the replica isn't serving
-	Leads       bool  // it orders the shard's log, as far as it knows
-	Incarnation uint32
-	Known       [cluster.MaxSeats]uint32
-	Applied     uint64
-	// Age says that the replica holds every event acknowledged longer ago than this. Zero is unknown.
-	Age time.Duration
-}
-
-// Agrees reports whether two replicas may answer together: they hold different seats, and neither knows the other to be replaced.
-func (s *Standing) Agrees(other *Standing) bool {
-	return s.Seat != other.Seat && s.Known[other.Seat] <= other.Incarnation && other.Known[s.Seat] <= s.Incarnation
-}
-
-// AnswerFlags describe an answer.
-type AnswerFlags uint8
-
-const (
-	// Stored says that the event is on the replica's disk.
-	Stored AnswerFlags = 1 << iota
-	// Declined says that the replica was asked to store the event, and didn't.
-	Declined
-	// Snapshots says that a snapshot follows for each family.
-	Snapshots
-	// Settled says that the snapshots are of the log alone.
-	Settled
-	// pieces marks what is no answer, but the section's news of hot keys.
-	pieces
-)
-
-// An Answer is a replica's reply to one part.
-type Answer struct {
-	Number    uint32
-	Flags     AnswerFlags
-	Refusal   Refusal
-	Snapshots []byte
-}
-
-const sizeBytes = 4
-
-// A Mark is the place of a size that isn't known yet.
-type Mark int
-
-// Begin appends room for a size.
-func Begin(dst []byte) ([]byte, Mark) { return append(dst, 0, 0, 0, 0), Mark(len(dst) + sizeBytes) }
-
-// End fills in the size of all that was appended since the mark.
-func (m Mark) End(dst []byte) {
-	binary.LittleEndian.PutUint32(dst[m-sizeBytes:], uint32(len(dst)-int(m)))
-}
-
-// BeginSection appends a section's head. Answers follow.
-func BeginSection(dst []byte, s *Standing) ([]byte, Mark) {
-	dst = append(binary.AppendUvarint(dst, uint64(s.Shard)), s.Seat, s.Seats)
-	dst = codec.AppendBool(dst, s.Leads)
-	dst = binary.AppendUvarint(dst, uint64(s.Incarnation))
-	for _, known := range s.Known[:s.Seats] {
-		dst = binary.AppendUvarint(dst, uint64(known))
-	}
-	age := (s.Age + time.Millisecond - 1).Milliseconds() // rounded up
-	return Begin(binary.AppendUvarint(binary.AppendUvarint(dst, s.Applied), uint64(age)))
-}
-
-// BeginAnswer appends an answer's head. Snapshots follow, each between Begin and End.
-func BeginAnswer(dst []byte, number uint32, flags AnswerFlags, refusal Refusal) ([]byte, Mark) {
-	return Begin(append(binary.LittleEndian.AppendUint32(dst, number), byte(flags), byte(refusal)))
-}
-
-// BeginPieces appends the head of a section's news of hot keys, which follows its answers.
-func BeginPieces(dst []byte) ([]byte, Mark) { return BeginAnswer(dst, 0, pieces, NotRefused) }
-
-// ReadSized reads what was appended between Begin and End.
-func ReadSized(r *codec.Reader) []byte { return r.Take(int(r.Uint32())) }
-
-// A Section is one replica's answers.
-type Section struct {
-	Standing
-	Answers []Answer
-	Pieces  []byte // see snapshot.Piece
-}
-
-// A Reply is a decoded reply frame. Decode reuses its slices, and its snapshots point into the frame.
+// A Reply is some of what a replica has to say of a frame. More may follow.
 type Reply struct {
-	Sections []Section
-	Answers  []Answer // of all sections
+	Number uint64 // of the frame's id
+	// Refusal says that the replica has declined the frame: it holds nothing on this coordinator's word.
+	Refusal Refusal
+	// Synced says that the frame is on the disk of the replica that Voice names.
+	Synced bool
+	Voice  Voice
+	// Values is a sequence of Figures. Those of a key that had to wait come in a later reply.
+	Values []byte
+	// Cover has the replicas whose frames the values count. Without any the values are stale, and
+	// count every event that was acknowledged longer ago than Age.
+	Cover Majority
+	Age   time.Duration
 }
 
-// Decode decodes a reply frame after its kind.
-func (p *Reply) Decode(sections []byte) error {
-	p.Sections, p.Answers = p.Sections[:0], p.Answers[:0]
-	r := codec.NewReader(sections)
-	for r.Len() > 0 {
-		p.Sections = append(p.Sections, Section{})
-		s, first := &p.Sections[len(p.Sections)-1], len(p.Answers)
-		s.read(&r)
-		if !p.readAnswers(s, ReadSized(&r)) {
-			r.Fail()
-		}
-		s.Answers = p.Answers[first:]
+// Append appends the message:
+//
+//	ReplyMessage | number | refusal (1) | synced (1), and if so the voice | count (1) and voices of the cover | age in ms | values
+func (r *Reply) Append(dst []byte) []byte {
+	dst = codec.AppendBool(append(binary.AppendUvarint(append(dst, ReplyMessage), r.Number), byte(r.Refusal)), r.Synced)
+	if r.Synced {
+		dst = r.Voice.Append(dst)
 	}
-	return r.Err()
+	dst = append(dst, byte(r.Cover.size))
+	for _, v := range r.Cover.Voices() {
+		dst = v.Append(dst)
+	}
+	return append(binary.AppendUvarint(dst, uint64((r.Age+time.Millisecond-1).Milliseconds())), r.Values...)
 }
 
-func (s *Standing) read(r *codec.Reader) {
-	s.Shard, s.Seat, s.Seats = cluster.ShardID(r.Uvarint()), r.Byte(), r.Byte()
-	s.Leads, s.Incarnation = r.Byte() != 0, uint32(r.Uvarint())
-	if s.Seat >= cluster.MaxSeats || s.Seats > cluster.MaxSeats {
-		r.Fail()
-		return
+// Decode decodes what follows ReplyMessage. Values points into it.
+func (r *Reply) Decode(data []byte) error {
+	in := codec.NewReader(data)
+	*r = Reply{Number: in.Uvarint(), Refusal: Refusal(in.Byte()), Synced: in.Bool()}
+	if r.Synced {
+		r.Voice = ReadVoice(&in)
 	}
-	for seat := range s.Seats {
-		s.Known[seat] = uint32(r.Uvarint())
+	if r.Cover.size = int(in.Byte()); r.Cover.size > len(r.Cover.voices) {
+		return codec.ErrMalformed
 	}
-	s.Applied, s.Age = r.Uvarint(), time.Duration(r.Uvarint())*time.Millisecond
-}
-
-func (p *Reply) readAnswers(s *Section, data []byte) (sound bool) {
-	const head = 6 + sizeBytes
-	for len(data) >= head {
-		size := binary.LittleEndian.Uint32(data[head-sizeBytes:])
-		if uint64(size) > uint64(len(data)-head) {
-			return false
-		}
-		end := head + int(size)
-		if AnswerFlags(data[4]) == pieces {
-			s.Pieces = data[head:end:end]
-		} else {
-			p.Answers = append(p.Answers, Answer{})
-			a := &p.Answers[len(p.Answers)-1]
-			a.Number, a.Flags, a.Refusal = binary.LittleEndian.Uint32(data), AnswerFlags(data[4]), Refusal(data[5])
-			a.Snapshots = data[head:end:end]
-		}
-		data = data[end:]
+	for i := range r.Cover.Voices() {
+		r.Cover.voices[i] = ReadVoice(&in)
 	}
-	return len(data) == 0
+	r.Age, r.Values = time.Duration(uint32(in.Uvarint()))*time.Millisecond, in.Rest()
+	return in.Err()
 }

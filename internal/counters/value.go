@@ -1,0 +1,39 @@
+package counters
+
+import (
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/host"
+)
+
+// LoggedValue calls done with a feature's value over just the entries that are applied now, for the key of an event.
+// It is nil if it is empty or too large, or if an erasure may have changed it. done isn't called if the store is closed first.
+func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64)) {
+	job, tail := s.foldJob(host.Stream, s.catalog.current), s.stream.Pieces()
+	shape, key := job.Rules.Key(f.Slot, of)
+	if d := s.setting.Doubts; d != nil && (f.Kind == feature.Distinct || d.Erasures.TimesIn(of, f.Family.ByMask) != nil) {
+		done(nil)
+		return
+	}
+	var found inline.Corrected
+	only := newSuspects()
+	only.noteKey(key)
+	s.jobs.start(host.Stream, job.Base, func() (runs.Set, error) {
+		return nil, only.recount(&found, job, tail)
+	}, func(runs.Set) {
+		var values record.Values
+		new(record.Editor).Read(&values, found.Records[key], shape, asOf, new(record.Edit))
+		if (values.Empty|values.Overflow)>>f.Bit&1 != 0 {
+			done(nil)
+			return
+		}
+		value := values.Numbers[f.Bit]
+		if f.Kind >= feature.FirstSeen {
+			value = max(asOf-value, 0)
+		}
+		done(&value)
+	})
+}

@@ -1,0 +1,222 @@
+// Package journal is a node's write-ahead log as its replicas use it: what a record holds, when writes are refused,
+// and letting go of what the shard logs hold. It belongs to the loop.
+package journal
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/owner"
+	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/disk/wal"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/ordering"
+	"example.com/velocity/internal/request/wire"
+)
+
+const (
+	// Writes are refused while the log is this far behind, or the disk has less than diskReserve free.
+	maxBacklogAge  = time.Second
+	diskReserve    = 256 << 20
+	checkDiskEvery = time.Second
+)
+
+// ErrNearlyFull is why a node with too little free space takes no writes.
+var ErrNearlyFull = errors.New("the disk is nearly full, so this node refuses writes")
+
+// Config says whose journal it is.
+type Config struct {
+	Self cluster.NodeID
+	Host host.Loop
+	FS   vfs.FS
+	// Background is FS for the work that no request waits for.
+	Background vfs.FS
+	Dir        string
+	FileSize   int64
+	Witness    *witness.Witness
+	Logger     *slog.Logger
+	Map        func() *cluster.Map
+	Replicas   func() []*replica.Replica
+	// Synced is told of each write that has reached the disk.
+	Synced func()
+}
+
+// A Journal is one node's.
+type Journal struct {
+	Config
+	log    *wal.Log
+	synced uint64
+	head   []byte // scratch
+
+	free      int64
+	checking  bool
+	checkedAt time.Duration
+	claimed   bool // the folder has been checked against the cluster's id
+	closed    bool
+
+	released uint64
+	release  *release
+	purge    purge
+}
+
+// Open gives the replicas the writes that the log holds for them. It blocks.
+func Open(config Config) (*Journal, error) {
+	j := &Journal{Config: config, free: diskReserve, claimed: !config.Map().Provisional()}
+	if err := j.claim(config.Map()); err != nil {
+		return nil, err
+	}
+	var malformed error
+	log, found, err := j.openLog(func(version int, record []byte) { malformed = cmp.Or(malformed, j.restore(version, record)) })
+	if err = cmp.Or(err, malformed); err != nil {
+		return nil, err
+	}
+	j.use(log, found)
+	return j, nil
+}
+
+// claim checks that the folder is this node's. It blocks.
+func (j *Journal) claim(m *cluster.Map) error {
+	return owner.NewLabel(m, j.Self, "the write-ahead log").Claim(j.FS, j.Dir)
+}
+
+func (j *Journal) openLog(replay func(version int, record []byte)) (*wal.Log, wal.Recovery, error) {
+	return wal.Open(wal.Config{
+		FS: j.FS, Background: j.Background, Dir: j.Dir, Host: j.Host, Witness: j.Witness, Version: recordVersion, FileSize: j.FileSize,
+		Synced: j.noteSynced, Failed: j.noteFailure,
+	}, replay)
+}
+
+// use takes away the replicas' proofs unless the log holds all that the witness saw appended.
+func (j *Journal) use(log *wal.Log, found wal.Recovery) {
+	start, end := j.Witness.WAL()
+	// A hole is reported until it is released. One from before the witness's start has been recovered from already.
+	lost := found.Start > start || found.End < end || found.Damaged && found.Start == start
+	if lost || found.Damaged || found.Forgot {
+		if lost && end != 0 {
+			j.Logger.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
+		}
+		for _, r := range j.Replicas() {
+			r.Distrust(lost) // first, or a running one could write its proof again
+		}
+		j.Witness.Clear()
+	}
+	if found.Damaged {
+		found.Start = found.End
+	}
+	j.Witness.SetWALStart(found.Start)
+	j.Witness.SetWALEnd(found.End)
+	j.log, j.synced, j.released, j.release = log, found.End, 0, nil
+}
+
+func (j *Journal) noteSynced(end uint64) {
+	j.synced = end
+	j.Witness.SetWALEnd(end)
+	for _, r := range j.Replicas() {
+		r.Path().Synced(end)
+	}
+	j.releaseIfDone()
+	j.Synced()
+}
+
+func (j *Journal) noteFailure(err error) {
+	j.Logger.Error("the write-ahead log failed, so this node refuses writes until it opens again", "error", err)
+	for _, r := range j.Replicas() {
+		r.Path().JournalFailed()
+	}
+}
+
+// Append adds a write, and returns the position that the log must be synced to.
+func (j *Journal) Append(shard cluster.ShardID, w *ordering.Write) (end uint64) {
+	j.head = appendHead(j.head[:0], shard, w)
+	return j.log.Append(j.head, w.Rows)
+}
+
+// Refusal says why a write of some size can't be appended now, if it can't.
+func (j *Journal) Refusal(size int) wire.Refusal {
+	switch {
+	case !j.Healthy() || j.NearlyFull():
+		return wire.DiskFailure
+	case !j.log.Room(size + mostHead):
+		return wire.Overloaded
+	}
+	return wire.NotRefused
+}
+
+// Healthy reports that the log neither has failed nor hangs.
+func (j *Journal) Healthy() bool {
+	_, age := j.log.Backlog()
+	return j.log.Err() == nil && age < maxBacklogAge
+}
+
+// Err returns what has stopped the log, until it is open again.
+func (j *Journal) Err() error { return j.log.Err() }
+
+// NearlyFull reports that the disk has too little room.
+func (j *Journal) NearlyFull() bool { return j.free < diskReserve }
+
+// Sizes returns the bytes of the log's files, of what waits to be synced, and that the disk has free.
+func (j *Journal) Sizes() (files int64, backlog int, free int64) {
+	backlog, _ = j.log.Backlog()
+	return j.log.Size(), backlog, j.free
+}
+
+// Tick does whatever is due.
+func (j *Journal) Tick() {
+	if now := j.Host.Now(); !j.checking && now-j.checkedAt >= checkDiskEvery {
+		j.checking, j.checkedAt = true, now
+		j.checkDisk()
+	}
+	if m := j.Map(); !j.claimed && !m.Provisional() { // the folder was opened before the node knew its cluster's id
+		j.claimed = true
+		j.Host.Go(host.Urgent, func() {
+			if err := j.claim(m); err != nil {
+				j.Logger.Error("can't label the write-ahead log with its cluster", "error", err)
+			}
+		})
+	}
+	j.releaseIfDue()
+	j.purgeIfDue()
+}
+
+// checkDisk notes the free space, and opens the log afresh after an error: a failed sync is never tried again.
+func (j *Journal) checkDisk() {
+	j.Host.Go(host.Urgent, func() {
+		free, err := j.FS.Free(j.Dir)
+		j.Host.After(0, func() {
+			if err == nil {
+				if free < diskReserve && !j.NearlyFull() {
+					j.Logger.Error(ErrNearlyFull.Error(), "free_bytes", free, "reserve_bytes", diskReserve)
+				}
+				j.free = free
+			}
+			if j.checking = j.log.Err() != nil && !j.closed; j.checking {
+				j.log.Close(func(error) { j.Host.Go(host.Urgent, j.reopen) })
+			}
+		})
+	})
+}
+
+func (j *Journal) reopen() {
+	log, found, err := j.openLog(func(int, []byte) {})
+	j.Host.After(0, func() {
+		switch j.checking = false; {
+		case err != nil:
+			j.Logger.Error("the write-ahead log can't be opened again", "error", err)
+		case j.closed:
+			log.Close(func(error) {})
+		default:
+			j.use(log, found)
+		}
+	})
+}
+
+// Close syncs what has been appended, and calls done once the files are closed.
+func (j *Journal) Close(done func(error)) {
+	j.closed = true
+	j.log.Close(done)
+}

@@ -1,0 +1,40 @@
+package journal
+
+import (
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/disk/wal"
+)
+
+// purge takes erased identifiers out of the log, whose recycled files would keep them for as long as it is quiet.
+// Nothing records that on disk, so a node that has tombstones does it after each start.
+type purge struct {
+	done   *cluster.Map // whose tombstones are covered
+	log    *wal.Log     // nil unless a purge is under way
+	target *cluster.Map
+}
+
+// Purged returns how many of a map's tombstones have identifiers that are in none of the log's files.
+func (j *Journal) Purged(m *cluster.Map) int {
+	if done := j.purge.done; done != nil && done.Resumed == m.Resumed {
+		return done.Tombstones.Len()
+	}
+	return 0
+}
+
+// purgeIfDue starts once every replica has the map's tombstones, after which none adds their identifiers to the log.
+func (j *Journal) purgeIfDue() {
+	p, m := &j.purge, j.Map()
+	switch wanted := m.Tombstones.Len(); {
+	case j.Purged(m) >= wanted:
+	case p.log != j.log:
+		for _, r := range j.Replicas() {
+			if r.Shard() != cluster.Control && r.Erasures().Logged < wanted {
+				return
+			}
+		}
+		p.log, p.target = j.log, m
+		j.log.Purge()
+	case j.log.Purged():
+		p.log, p.done = nil, p.target
+	}
+}

@@ -1,0 +1,85 @@
+package journal
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/ordering"
+	"example.com/velocity/internal/request/wire"
+)
+
+// A record is one write: its shard, an index that the shard had applied when it came, and the frame.
+const (
+	recordVersion = 2
+	// mostHead is enough for all of a record but its rows.
+	mostHead = 64
+)
+
+func appendHead(dst []byte, shard cluster.ShardID, w *ordering.Write) []byte {
+	return w.AppendHead(codec.AppendUvarints(dst, uint64(shard), w.After))
+}
+
+// A restored is a write that was read back.
+type restored struct {
+	entry.Frame
+	after uint64
+}
+
+func (j *Journal) restore(version int, record []byte) error {
+	in := codec.NewReader(record)
+	writes := map[cluster.ShardID]*restored{}
+	if version == recordVersion {
+		shard, after := cluster.ShardID(in.Uvarint()), in.Uvarint()
+		writes[shard] = &restored{entry.ReadFrame(&in), after}
+	} else {
+		j.readVersion1(&in, writes)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(writes)) {
+		w := writes[shard]
+		if in.Err() != nil || entry.CountRows(w.Rows) == 0 {
+			return codec.ErrMalformed
+		}
+		for _, r := range j.Replicas() {
+			if r.Shard() == shard {
+				r.Path().Restore(w.Frame, w.after)
+			}
+		}
+	}
+	return in.Err()
+}
+
+// readVersion1 makes a frame for each shard of a run of events. One that the shard's log has already is logged again, and counts once.
+//
+//	event: count (1), then shares | the event (length and bytes)
+//	share: shard | row flags (1) | families | the shard's applied index when the event arrived
+func (j *Journal) readVersion1(in *codec.Reader, writes map[cluster.ShardID]*restored) {
+	type share struct {
+		shard    cluster.ShardID
+		flags    event.RowFlags
+		families event.FamilyMask
+		applied  uint64
+	}
+	for in.Len() > 0 {
+		shares := make([]share, in.Byte())
+		for i := range shares {
+			shares[i] = share{cluster.ShardID(in.Uvarint()), event.RowFlags(in.Byte()), event.FamilyMask(in.Uvarint()), in.Uvarint()}
+		}
+		var e event.Event
+		if e.Decode(in.Bytes()) != nil {
+			in.Fail()
+			return
+		}
+		for _, s := range shares {
+			w := writes[s.shard]
+			if w == nil {
+				w = &restored{entry.Frame{ID: wire.FrameID{Coordinator: j.Host.Rand() | 1}}, s.applied}
+				writes[s.shard] = w
+			}
+			w.Definitions, w.Rows = max(w.Definitions, e.Version), event.AppendRow(w.Rows, s.flags, s.families, e.Bytes())
+		}
+	}
+}

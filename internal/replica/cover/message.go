@@ -1,0 +1,46 @@
+package cover
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/request/wire"
+)
+
+// The first byte of a message between trackers. Their owners have the kinds from FirstOtherKind on.
+const (
+	// A notice is its stream (8), its number in that, the sender's voice, a log index, and frames: each 1 for a write, and an id.
+	// The sender has counted the log up to the index. The first of a stream lists its frames in no order.
+	NoticeKind byte = iota + 1
+	// A query names the stream (8) that its sender follows. The reply is a notice of that stream, or else the start of another.
+	QueryKind
+	FirstOtherKind
+)
+
+type listed struct {
+	id    wire.FrameID
+	write bool
+}
+
+func appendListed(dst []byte, id wire.FrameID, write bool) []byte {
+	return id.Append(codec.AppendBool(dst, write))
+}
+
+type notice struct {
+	stream, number uint64
+	voice          wire.Voice
+	logged         uint64
+}
+
+func (n *notice) append(dst, frames []byte) []byte {
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(dst, NoticeKind), n.stream), n.number)
+	return append(binary.AppendUvarint(n.voice.Append(dst), n.logged), frames...)
+}
+
+func readNotice(in *codec.Reader) notice {
+	return notice{in.Uint64(), in.Uvarint(), wire.ReadVoice(in), in.Uvarint()}
+}
+
+func appendQuery(dst []byte, stream uint64) []byte {
+	return binary.LittleEndian.AppendUint64(append(dst, QueryKind), stream)
+}

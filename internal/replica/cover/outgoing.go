@@ -1,0 +1,91 @@
+package cover
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/request/wire"
+)
+
+// outgoing is the notices that a replica sends. A peer asks for its stream, so one that is down costs nothing.
+type outgoing struct {
+	streams    []outStream
+	lastStream uint64
+	vouched    uint64 // notices name this log index
+	listed     []byte // the frames since the last notice
+	due        bool
+	message    []byte
+}
+
+type outStream struct {
+	to       cluster.NodeID
+	id, sent uint64
+}
+
+func (o *outgoing) list(id wire.FrameID, write bool) {
+	if len(o.streams) > 0 {
+		o.listed, o.due = appendListed(o.listed, id, write), true
+	}
+}
+
+// Vouch has notices say that the replica has counted the log up to an index. Peers' values then wait until they have too.
+func (t *Tracker[T]) Vouch(index uint64) {
+	if index > t.out.vouched {
+		t.out.vouched, t.out.due = index, len(t.out.streams) > 0
+	}
+}
+
+// Vouched returns that index.
+func (t *Tracker[T]) Vouched() uint64 { return t.out.vouched }
+
+// Flush sends each stream a notice of what is new. Only a replica that serves may call it, and only one that has called
+// EndStreams since it last didn't.
+func (t *Tracker[T]) Flush(own wire.Voice) {
+	o := &t.out
+	for i := 0; o.due && i < len(o.streams); i++ {
+		t.notify(&o.streams[i], own, o.vouched, o.listed)
+	}
+	o.listed, o.due = o.listed[:0], false
+}
+
+func (t *Tracker[T]) notify(s *outStream, own wire.Voice, logged uint64, frames []byte) {
+	t.out.message = (&notice{s.id, s.sent, own, logged}).append(t.out.message[:0], frames)
+	s.sent++
+	t.owner.Send(s.to, t.out.message)
+}
+
+// Restart starts a peer's stream afresh, with all that the replica holds. It is under the same conditions as Flush.
+func (t *Tracker[T]) Restart(to cluster.NodeID, own wire.Voice) {
+	t.Flush(own)
+	t.EndStreams(func(node cluster.NodeID) bool { return node == to })
+	var frames []byte
+	for _, id := range t.owner.Unlogged() {
+		frames = appendListed(frames, id, true)
+	}
+	for _, r := range t.reads {
+		if f := r.frame; f.Position != 0 && !f.write {
+			frames = appendListed(frames, f.ID, false)
+		}
+	}
+	o := &t.out
+	o.lastStream++
+	o.streams = append(o.streams, outStream{to: to, id: o.lastStream})
+	t.notify(&o.streams[len(o.streams)-1], own, t.owner.Applied(), frames)
+}
+
+// AnswerQuery takes what follows a QueryKind, under the same conditions as Flush. An empty notice shows up any that were lost.
+func (t *Tracker[T]) AnswerQuery(from cluster.NodeID, in *codec.Reader, own wire.Voice) {
+	t.Flush(own)
+	stream := in.Uint64()
+	if i := slices.IndexFunc(t.out.streams, func(s outStream) bool { return s.to == from && s.id == stream }); i >= 0 {
+		t.notify(&t.out.streams[i], own, t.out.vouched, nil)
+	} else {
+		t.Restart(from, own)
+	}
+}
+
+// EndStreams stops notifying some peers.
+func (t *Tracker[T]) EndStreams(ends func(cluster.NodeID) bool) {
+	t.out.streams = slices.DeleteFunc(t.out.streams, func(s outStream) bool { return ends(s.to) })
+}

@@ -1,0 +1,166 @@
+// Package cover decides when a replica's own values are exact.
+//
+// A replica tells each peer, in a stream of notices, of every frame that it comes to hold. Its values for a frame are
+// covered once enough peers to make a majority have listed that frame, and it has counted all that they listed before.
+// Every acknowledged event is on some member of any majority, so covered values need no merging with anybody's.
+//
+// A Tracker belongs to the loop. It has no clock and does no I/O.
+package cover
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/request/wire"
+)
+
+const (
+	// A write is remembered for as long as its coordinator's own copy may still be accepted, which would log it again.
+	rememberWrites = 6 * time.Second
+	rememberReads  = time.Second
+)
+
+// An Owner is the replica of a Tracker.
+type Owner interface {
+	// Applied returns the last log entry that has been counted.
+	Applied() uint64
+	// Unlogged lists the writes that are held, and that the log has yet to bring.
+	Unlogged() []wire.FrameID
+	// Send sends a message to a peer's replica. It may be lost.
+	Send(to cluster.NodeID, message []byte)
+}
+
+// A Frame is what a replica remembers under an id.
+type Frame[T any] struct {
+	ID wire.FrameID
+	// Position is its place in the order in which this replica came to hold frames, or zero while only peers hold it.
+	Position uint64
+	// Index is the log entry that has it, once that has been applied.
+	Index uint64
+	Data  T
+	// Waiter, if set, is called whenever the frame may have become covered.
+	Waiter func()
+
+	write  bool
+	covers []wire.Voice // the peers whose notice of it, and all that they listed before, have been counted
+	latest uint64       // the highest position among what they listed
+	room   [2]wire.Voice
+}
+
+// A Tracker is one replica's frames and streams. T is what its owner keeps with each frame.
+type Tracker[T any] struct {
+	owner    Owner
+	frames   map[wire.FrameID]*Frame[T]
+	position uint64
+	// Each is oldest first. Frames that only peers hold are among the reads.
+	writes, reads []remembered[T]
+
+	out outgoing
+	in  []*incoming
+	// LogCovers is called when a peer's stream has come to cover the frames that the log has brought.
+	LogCovers func()
+}
+
+type remembered[T any] struct {
+	frame *Frame[T]
+	since time.Duration
+}
+
+// New returns a tracker with no streams. origin is a random number, which keeps its streams apart from an earlier one's.
+func New[T any](owner Owner, origin uint64) *Tracker[T] {
+	return &Tracker[T]{owner: owner, frames: map[wire.FrameID]*Frame[T]{}, out: outgoing{lastStream: origin}}
+}
+
+// Find returns a frame that the replica holds, or nil.
+func (t *Tracker[T]) Find(id wire.FrameID) *Frame[T] {
+	if f := t.frames[id]; f != nil && f.Position != 0 {
+		return f
+	}
+	return nil
+}
+
+func (t *Tracker[T]) get(id wire.FrameID) (f *Frame[T], isNew bool) {
+	if f = t.frames[id]; f != nil {
+		return f, false
+	}
+	f = &Frame[T]{ID: id}
+	f.covers, t.frames[id] = f.room[:0], f
+	return f, true
+}
+
+// Position returns the latest that has been given out. Values that are read now count every frame up to it.
+func (t *Tracker[T]) Position() uint64 { return t.position }
+
+// Hold gives a frame that isn't held the next position, and lists it. Its owner must count it before it reads any values.
+func (t *Tracker[T]) Hold(id wire.FrameID, write bool, now time.Duration) *Frame[T] {
+	f, isNew := t.get(id)
+	if f.write = write; write {
+		t.position++
+	} else if isNew {
+		t.reads = append(t.reads, remembered[T]{f, now})
+	}
+	f.Position = max(t.position, 1)
+	t.out.list(id, write)
+	return f
+}
+
+// HoldLogged is Hold and Logged for a write that only the log has brought. The entry stands in for a notice of it.
+func (t *Tracker[T]) HoldLogged(id wire.FrameID, index uint64, now time.Duration) *Frame[T] {
+	f, _ := t.get(id)
+	t.position++
+	f.Position, f.write = t.position, true
+	t.Logged(f, index, now)
+	t.Vouch(index)
+	return f
+}
+
+// Logged says that an entry with a held write has been applied. The frame is forgotten some time later.
+func (t *Tracker[T]) Logged(f *Frame[T], index uint64, now time.Duration) {
+	f.Index, t.writes = index, append(t.writes, remembered[T]{f, now})
+}
+
+// Covered finds the majority that covers a frame, with this replica's voice first.
+// The frame must be read again unless it was read at the position that is returned, or a later one.
+func (t *Tracker[T]) Covered(f *Frame[T], own wire.Voice, by *wire.Majority) (position uint64, covered bool) {
+	voices, position := f.covers, f.latest
+	if by.Find(own, voices) {
+		return position, true
+	}
+	for _, s := range t.in {
+		if f.Index != 0 && f.Index <= s.logged.index {
+			voices, position = append(voices[:len(voices):len(voices)], s.logged.voice), max(position, s.logged.latest)
+		}
+	}
+	return position, len(voices) > len(f.covers) && by.Find(own, voices)
+}
+
+// Forget drops some of the frames that are no longer needed, and reports whether more are due.
+func (t *Tracker[T]) Forget(now time.Duration) (more bool) {
+	const atOnce = 512
+	for range atOnce {
+		switch {
+		case len(t.reads) > 0 && now-t.reads[0].since > rememberReads:
+			if f := t.reads[0].frame; !f.write {
+				delete(t.frames, f.ID)
+			}
+			t.reads[0], t.reads = remembered[T]{}, t.reads[1:]
+		case len(t.writes) > 0 && now-t.writes[0].since > rememberWrites:
+			delete(t.frames, t.writes[0].frame.ID)
+			t.writes[0], t.writes = remembered[T]{}, t.writes[1:]
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// Reset is for a replica whose counts are gone. It keeps only the unlogged writes, and nothing of the streams.
+func (t *Tracker[T]) Reset() {
+	kept := map[wire.FrameID]*Frame[T]{}
+	for _, id := range t.owner.Unlogged() {
+		f := t.frames[id]
+		f.covers, f.latest, f.Waiter, kept[id] = nil, 0, nil, f
+	}
+	t.frames, t.writes, t.reads, t.in = kept, nil, nil, nil
+	t.out = outgoing{lastStream: t.out.lastStream}
+}

@@ -1,0 +1,99 @@
+package entry
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/request/wire"
+)
+
+// A Frame is a coordinator's write as logs and peers have it: id | flags (1) | definitions version | rows (length and bytes).
+// The rows of an entry of the kind Rows are like one frame without an id.
+type Frame struct {
+	ID wire.FrameID
+	// Delivered says that every other shard has its share of the events, if there is any.
+	Delivered   bool
+	Definitions uint32
+	Rows        []byte
+}
+
+// AppendHead appends all of the frame but the bytes of its rows.
+func (f *Frame) AppendHead(dst []byte) []byte {
+	return codec.AppendUvarints(codec.AppendBool(f.ID.Append(dst), f.Delivered), uint64(f.Definitions), uint64(len(f.Rows)))
+}
+
+// Append appends the frame.
+func (f *Frame) Append(dst []byte) []byte { return append(f.AppendHead(dst), f.Rows...) }
+
+// ReadFrame is the inverse of Append. It neither checks nor copies the rows.
+func ReadFrame(in *codec.Reader) Frame {
+	return Frame{wire.ReadFrameID(in), in.Bool(), uint32(in.Uvarint()), in.Bytes()}
+}
+
+// BeginFrames returns an entry to append about so many bytes of frames to.
+func BeginFrames(logTime int64, room int) []byte {
+	return binary.AppendUvarint(append(make([]byte, 0, room+2*binary.MaxVarintLen64), Frames), uint64(logTime))
+}
+
+// HasRows reports whether an entry is of a kind that holds rows.
+func HasRows(data []byte) bool { return len(data) > 0 && (data[0] == Rows || data[0] == Frames) }
+
+// EachFrame visits an entry's frames, if it has any, and returns its time.
+func EachFrame(data []byte, visit func(*Frame) error) (logTime int64, err error) {
+	if !HasRows(data) {
+		return 0, nil
+	}
+	in := codec.NewReader(data[1:])
+	logTime = int64(in.Uvarint())
+	for in.Len() > 0 && err == nil {
+		f := Frame{Delivered: true} // its rows say for themselves
+		if data[0] == Rows {
+			f.Rows = in.Rest()
+		} else if f = ReadFrame(&in); in.Err() != nil {
+			break
+		}
+		err = visit(&f)
+	}
+	if err == nil {
+		err = in.Err()
+	}
+	return logTime, err
+}
+
+// Scrubbed returns well-formed rows without the erased identifiers, or nil if they have none.
+func Scrubbed(erasures *event.Erasures, rows []byte) (scrubbed []byte) {
+	if erasures == nil {
+		return nil
+	}
+	var row event.Row
+	for at := 0; at < len(rows); {
+		size, err := row.Decode(rows[at:])
+		if err != nil {
+			return nil
+		}
+		if without := erasures.Scrubbed(&row.Event); without != nil {
+			if scrubbed == nil {
+				scrubbed = append(make([]byte, 0, len(rows)), rows[:at]...)
+			}
+			scrubbed = event.AppendRow(scrubbed, row.Flags, row.Families, without)
+		} else if scrubbed != nil {
+			scrubbed = append(scrubbed, rows[at:at+size]...)
+		}
+		at += size
+	}
+	return scrubbed
+}
+
+// CountRows returns how many rows some bytes are, or zero if any is malformed.
+func CountRows(rows []byte) (count int) {
+	var row event.Row
+	for ; len(rows) > 0; count++ {
+		size, err := row.Decode(rows)
+		if err != nil {
+			return 0
+		}
+		rows = rows[size:]
+	}
+	return count
+}

@@ -1,0 +1,34 @@
+package files
+
+import (
+	"errors"
+	"path/filepath"
+
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/disk/owner"
+	"example.com/velocity/internal/replica/entry"
+)
+
+// What the views folder holds, besides its owner's label.
+const (
+	runsFolder = "runs"
+	// SweptFile records the last sweep of erasures. It goes whenever the runs or the log are replaced.
+	SweptFile = "swept"
+)
+
+// OpenRuns returns the counters' runs, retained once. It removes the views of earlier releases, which the log replaces. It blocks.
+func (s *Set) OpenRuns() (runs.Set, error) {
+	names, err := s.FS.List(s.Path(ViewsFolder))
+	for _, name := range names {
+		if name != runsFolder && name != SweptFile && name != owner.File {
+			err = errors.Join(err, s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), name)))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.Runs.Open()
+}
+
+// RowLog returns the log as the counters read it.
+func (s *Set) RowLog() runs.Log { return entry.RowLog{Reader: &s.Reader} }

@@ -1,0 +1,199 @@
+package ordering
+
+import (
+	"iter"
+	"time"
+
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/membership"
+)
+
+const (
+	// An entry is proposed once it has entryBytes, or its first frame has waited for gatherFor. Small and steady proposals
+	// keep the loop free.
+	entryBytes = 48 << 10
+	gatherFor  = 20 * time.Millisecond
+)
+
+// An Orderer has one replica's unlogged writes, which outlast its files. It belongs to the loop.
+type Orderer struct {
+	*core.Core
+	member membership.View
+	queue  queue
+	task   host.Task
+
+	term, leader  uint64 // under which the writes before handed were given to the log
+	handed        uint64
+	gathered      int    // about the bytes of the writes after those
+	urgentThrough uint64 // somebody waits for the writes before this place
+	timerAt       time.Duration
+	pushing       pushing
+}
+
+// New returns an Orderer with no writes.
+func New(c *core.Core, member membership.View) *Orderer {
+	o := &Orderer{Core: c, member: member}
+	o.task = c.Host.NewTask(host.OnLoop, c.WhileRunning(o.hand))
+	return o
+}
+
+// Add takes a write that has just come to be held.
+func (o *Orderer) Add(w *Write) {
+	o.queue.add(w)
+	if o.Group == nil || o.leader != o.member.ID() {
+		return
+	}
+	if o.gathered += len(w.Rows); o.gathered >= entryBytes {
+		o.task.Wake()
+	} else {
+		o.wakeBy(w.Arrived + gatherFor)
+	}
+}
+
+// Logged says that an entry with the write has been applied. Advance must follow, once all of that entry is.
+func (o *Orderer) Logged(w *Write) { o.queue.markLogged(w) }
+
+// Advance ends the waits for the writes that are logged now.
+func (o *Orderer) Advance() {
+	if o.queue.passBarriers(); o.gathered >= entryBytes {
+		o.task.Wake()
+	}
+}
+
+// Writes yields the unlogged writes, oldest first.
+func (o *Orderer) Writes() iter.Seq[*Write] {
+	return func(yield func(*Write) bool) {
+		for _, w := range o.queue.writes {
+			if !w.logged && !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+// Bytes returns the size of their rows.
+func (o *Orderer) Bytes() int { return o.queue.bytes }
+
+// Rows returns their number.
+func (o *Orderer) Rows() int { return o.queue.rows }
+
+// Scrub takes the identifiers that the replica knows to be erased out of them.
+func (o *Orderer) Scrub() {
+	for w := range o.Writes() {
+		if scrubbed := entry.Scrubbed(o.Erasures, w.Rows); scrubbed != nil {
+			o.queue.bytes, w.Rows = o.queue.bytes-len(w.Rows)+len(scrubbed), scrubbed
+		}
+	}
+}
+
+// Oldest implements core.Unlogged.
+func (o *Orderer) Oldest() (arrived time.Duration, exists bool) {
+	if len(o.queue.writes) == 0 {
+		return 0, false
+	}
+	return o.queue.writes[0].Arrived, true
+}
+
+// Newest returns when the latest write arrived, logged or not.
+func (o *Orderer) Newest() time.Duration { return o.queue.newest }
+
+// WhenApplied implements core.Unlogged.
+func (o *Orderer) WhenApplied(urgent bool, expires time.Duration, then func()) {
+	if len(o.queue.writes) == 0 {
+		then()
+		return
+	}
+	if o.queue.barriers = append(o.queue.barriers, barrier{o.queue.end(), expires, then}); urgent {
+		o.hurry()
+	}
+}
+
+func (o *Orderer) hurry() {
+	o.urgentThrough = o.queue.end()
+	o.task.Wake()
+}
+
+// GroupRestarted says that Raft has forgotten what was proposed.
+func (o *Orderer) GroupRestarted() { o.term = 0 }
+
+// Tick does whatever is due.
+func (o *Orderer) Tick() {
+	o.queue.expireBarriers(o.Host.Now())
+	o.hand()
+}
+
+func (o *Orderer) wakeBy(at time.Duration) {
+	if o.timerAt != 0 && o.timerAt <= at {
+		return
+	}
+	o.timerAt = at
+	o.Host.After(at-o.Host.Now(), func() {
+		if o.timerAt == at {
+			o.timerAt = 0
+			o.task.Wake()
+		}
+	})
+}
+
+func (o *Orderer) hand() {
+	if term, leader := o.Group.Term(), o.Group.Leader(); term != o.term || leader != o.leader {
+		o.term, o.leader, o.handed, o.gathered, o.pushing = term, leader, 0, o.queue.bytes, pushing{since: o.Host.Now()}
+	}
+	switch {
+	case len(o.queue.writes) == 0 || o.Defs == nil || o.leader == 0:
+	case o.leader != o.member.ID():
+		o.gathered = 0
+		o.push()
+	case !o.Group.Congested():
+		o.propose()
+	}
+}
+
+// readyAt returns when a write may be logged. One that other shards may lack first waits for word that they have it.
+func (o *Orderer) readyAt(w *Write, place uint64) time.Duration {
+	if w.Delivered || place < o.urgentThrough {
+		return w.Arrived
+	}
+	return w.Arrived + delivery.ConfirmationWait(o.Node.Map())
+}
+
+// propose makes one entry, if one is due.
+func (o *Orderer) propose() {
+	now, first := o.Host.Now(), max(o.handed, o.queue.first)
+	writes, count, size, oldest := o.queue.from(first), 0, 0, now
+	for ; count < len(writes) && size < entryBytes; count++ {
+		if w := writes[count]; !w.logged {
+			if o.readyAt(w, first+uint64(count)) > now {
+				break
+			}
+			size, oldest = size+len(w.Rows)+frameRoom, min(oldest, w.Arrived)
+		}
+	}
+	if size < entryBytes && now-oldest < gatherFor && first >= o.urgentThrough {
+		if o.gathered = 0; len(writes) > 0 {
+			o.gathered = size
+			o.wakeBy(oldest + gatherFor)
+		}
+		return
+	}
+	data := entry.BeginFrames(o.member.AgreedTime(), size)
+	for _, w := range writes[:count] {
+		if !w.logged {
+			data = w.Append(data)
+		}
+	}
+	if size > 0 {
+		if _, proposed := o.Group.Propose(data); !proposed {
+			return
+		}
+	}
+	if o.handed, o.gathered = first+uint64(count), 0; count < len(writes) {
+		o.task.Wake()
+	}
+}
+
+// frameRoom is enough for all of a frame but its rows.
+const frameRoom = 32

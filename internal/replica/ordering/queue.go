@@ -1,0 +1,68 @@
+// Package ordering takes the writes that a replica holds into the shard's log. No request waits for that.
+//
+// The leader normally holds the same frames as its followers, and proposes its own. A follower offers it only those that
+// the log is overdue with.
+package ordering
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/replica/entry"
+)
+
+// A Write is a frame that the replica holds, and that the log has yet to bring.
+type Write struct {
+	entry.Frame
+	Count   int // of its rows
+	Arrived time.Duration
+	// After is an index that the log had been applied to when the frame arrived.
+	After uint64
+
+	logged bool
+}
+
+// A queue is the writes in order of arrival. Those that are logged leave it from the front. Places count up for good.
+type queue struct {
+	writes      []*Write
+	first       uint64 // the place of writes[0]
+	rows, bytes int    // of the writes that aren't logged
+	newest      time.Duration
+	barriers    []barrier
+}
+
+// A barrier waits until every write before a place is logged.
+type barrier struct {
+	place   uint64
+	expires time.Duration // zero for never
+	then    func()
+}
+
+func (q *queue) end() uint64 { return q.first + uint64(len(q.writes)) }
+
+// from returns the writes from a place on.
+func (q *queue) from(place uint64) []*Write { return q.writes[max(place, q.first)-q.first:] }
+
+func (q *queue) add(w *Write) {
+	q.writes, q.bytes, q.rows, q.newest = append(q.writes, w), q.bytes+len(w.Rows), q.rows+w.Count, w.Arrived
+}
+
+func (q *queue) markLogged(w *Write) {
+	q.bytes, q.rows = q.bytes-len(w.Rows), q.rows-w.Count
+	w.logged, w.Rows = true, nil
+	for len(q.writes) > 0 && q.writes[0].logged {
+		q.writes[0], q.writes, q.first = nil, q.writes[1:], q.first+1
+	}
+}
+
+func (q *queue) passBarriers() {
+	for len(q.barriers) > 0 && q.barriers[0].place <= q.first {
+		then := q.barriers[0].then
+		q.barriers[0], q.barriers = barrier{}, q.barriers[1:]
+		then()
+	}
+}
+
+func (q *queue) expireBarriers(now time.Duration) {
+	q.barriers = slices.DeleteFunc(q.barriers, func(b barrier) bool { return b.expires != 0 && b.expires < now })
+}

@@ -1,0 +1,149 @@
+package serve
+
+import (
+	"bytes"
+	"time"
+
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/ordering"
+	"example.com/velocity/internal/request/wire"
+)
+
+// How far a frame's as_of may be from a replica's clock. The past allows for requests that waited.
+const (
+	MaxAhead  = time.Second
+	MaxBehind = 5 * time.Second
+)
+
+// mostOpen bounds the frames that are owed an answer.
+const mostOpen = 1 << 15
+
+// A Caller is a coordinator's connection.
+type Caller interface {
+	// Reply sends a reply, and has finished with it on return.
+	Reply(*wire.Reply)
+	// Answered tells the node's meters that the answers to so many rows have left, or have been given up.
+	Answered(rows int, began time.Duration)
+}
+
+// A Request is a frame that has come from a caller, and whose rows are well formed. They are valid during Accept.
+type Request struct {
+	*wire.Frame
+	From  Caller
+	Count int // of the rows
+	Now   time.Duration
+	Wall  int64
+}
+
+// Decline tells the caller that the frame isn't held on its word.
+func (q *Request) Decline(why wire.Refusal) {
+	q.From.Reply(&wire.Reply{Number: q.ID.Number, Refusal: why})
+}
+
+// Accept holds a frame and answers it in time, or declines it.
+func (p *Path) Accept(q *Request) {
+	if refusal := p.cannotAnswer(q); refusal != wire.NotRefused {
+		q.Decline(refusal)
+		return
+	}
+	f := p.tracker.Find(q.ID)
+	if f != nil && (q.Kind != wire.Write || f.Data == nil && f.Index == 0) { // the id has been used for another frame
+		q.Decline(wire.NotServing)
+		return
+	}
+	voice, _ := p.speak()
+	a := p.newAnswer(q, voice)
+	var refusal wire.Refusal
+	if q.Kind == wire.Write && f == nil {
+		refusal = p.cannotStore(len(q.Rows), q.Now)
+	}
+	switch {
+	case refusal == wire.Overloaded:
+		q.Decline(refusal)
+		return
+	case refusal != wire.NotRefused: // stale values are better than none
+		q.Decline(refusal)
+		a.batch = newBatch(q.Rows)
+	case q.Kind != wire.Write:
+		a.frame, a.batch = p.tracker.Hold(q.ID, false, q.Now), newBatch(q.Rows)
+	case f == nil:
+		a.batch = newBatch(q.Rows)
+		stored := entry.Frame{ID: q.ID, Delivered: q.Flags&wire.Alone != 0, Definitions: q.Definitions, Rows: a.batch.Rows}
+		a.frame = p.hold(stored, q.Count, a.batch, q.Now)
+		a.owesSynced, a.journalEnd = true, a.frame.Data.journalEnd
+		a.readAt, a.command = p.tracker.Position(), p.Counters.Count(a.batch, a.query())
+	case f.Data != nil: // it was fetched first
+		a.frame, a.batch, a.owesSynced, a.journalEnd = f, newBatch(q.Rows), true, f.Data.journalEnd
+	default: // the log has it
+		a.frame, a.batch, a.owesSynced = f, newBatch(q.Rows), true
+	}
+	p.open(a)
+}
+
+func newBatch(rows []byte) *counters.Batch {
+	b := new(counters.Batch)
+	b.Rows = bytes.Clone(rows)
+	return b
+}
+
+func (p *Path) cannotAnswer(q *Request) wire.Refusal {
+	if !p.answering() {
+		return wire.NotServing
+	}
+	trusted, skew := p.member.ClockTrusted(q.Now, q.Wall), q.AsOf-q.Wall
+	switch refusal := p.config.Replica.Refusal(q.Definitions); {
+	case refusal != wire.NotRefused:
+		return refusal
+	case !trusted && !p.member.InMajority(q.Now):
+		return wire.NoMajority // to confirm the clock
+	case !trusted || skew > MaxAhead.Milliseconds() || skew < -MaxBehind.Milliseconds() || q.AsOf < p.Counters.Horizon():
+		return wire.ClockSkew
+	case p.answers.count >= mostOpen || p.Counters.Busy():
+		return wire.Overloaded
+	}
+	return wire.NotRefused
+}
+
+func (p *Path) cannotStore(size int, now time.Duration) wire.Refusal {
+	switch {
+	case !p.member.InMajority(now):
+		return wire.NoMajority
+	case p.orderer.Bytes() >= p.config.MostUnlogged || p.Counters.Full():
+		return wire.Overloaded
+	}
+	return p.config.Node.JournalRefusal(size)
+}
+
+// hold journals and lists a new write. The batch, which has its rows, must be counted next.
+func (p *Path) hold(f entry.Frame, count int, batch *counters.Batch, now time.Duration) *frame {
+	if scrubbed := entry.Scrubbed(p.Erasures, f.Rows); scrubbed != nil {
+		f.Rows = scrubbed
+	}
+	h := &held{Write: ordering.Write{Frame: f, Count: count, Arrived: now, After: p.Applied}, batch: batch}
+	h.journalEnd = p.config.Node.Journal(p.Shard, &h.Write)
+	return p.add(h)
+}
+
+func (p *Path) add(h *held) *frame {
+	f := p.tracker.Hold(h.ID, true, h.Arrived)
+	f.Data = h
+	p.orderer.Add(&h.Write)
+	p.task.Wake()
+	return f
+}
+
+// Confirm says that every shard has stored a frame's events, so that this one needn't deliver them.
+func (p *Path) Confirm(id wire.FrameID) {
+	if f := p.tracker.Find(id); f != nil && f.Data != nil {
+		f.Data.Delivered = true
+	}
+}
+
+func readingOf(kind wire.Kind) inline.Reading {
+	if kind == wire.Read {
+		return inline.KeyValues
+	}
+	return inline.ScoredValues
+}

@@ -1,0 +1,200 @@
+package serve
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/request/wire"
+)
+
+// staleAfter is how long a frame waits for its cover before its values leave as they are, in case its caller's time runs out.
+const staleAfter = 3 * time.Millisecond
+
+// An answer is what a replica still owes for one frame.
+type answer struct {
+	path     *Path
+	to       Caller
+	number   uint64
+	rows     int
+	began    time.Duration
+	voice    wire.Voice    // the replica's, when it accepted the frame
+	complete time.Duration // before which it then had every acknowledged event, or zero
+	frame    *frame        // nil if it was declined
+	progress func()
+
+	owesSynced bool
+	journalEnd uint64
+
+	batch   *counters.Batch
+	reading inline.Reading
+	asOf    int64
+	command *inline.Command // the latest reading
+	readAt  uint64          // the position that it counts
+	sent    int             // of its values
+	cover   wire.Majority
+	covered bool
+	overdue bool // its values go as stale ones until they are covered
+	done    bool
+}
+
+// answers are those that a path owes.
+type answers struct {
+	open     []*answer // oldest first; some are done
+	count    int
+	overdue  int // the open ones before this have been looked at
+	unsynced []*answer
+}
+
+func (p *Path) newAnswer(q *Request, voice wire.Voice) *answer {
+	a := &answer{
+		path: p, to: q.From, number: q.ID.Number, rows: q.Count, began: q.Now, voice: voice, complete: p.member.CompleteAt(),
+		reading: readingOf(q.Kind), asOf: q.AsOf,
+	}
+	a.progress = a.advance
+	return a
+}
+
+func (a *answer) query() counters.Query {
+	return counters.Query{Reading: a.reading, AsOf: a.asOf, Progress: a.progress}
+}
+
+func (a *answer) read() {
+	a.readAt, a.sent, a.command = a.path.tracker.Position(), 0, a.path.Counters.Read(a.batch, a.query())
+}
+
+func (p *Path) open(a *answer) {
+	if a.command == nil {
+		a.read()
+	}
+	list := &p.answers
+	list.open, list.count = append(list.open, a), list.count+1
+	if a.journalEnd > p.synced {
+		list.unsynced = append(list.unsynced, a)
+	}
+	if a.overdue = a.frame == nil || !p.member.InMajority(a.began); a.frame != nil {
+		a.frame.Waiter = a.progress
+	}
+	a.advance()
+	p.task.Wake()
+	p.startPatrol()
+}
+
+// advance sends whatever has become due. A write's values wait for its sync, which the coordinator needs anyway.
+func (a *answer) advance() {
+	if a.done {
+		return
+	}
+	if !a.covered && a.frame != nil {
+		a.seekCover()
+	}
+	reply, synced := wire.Reply{Number: a.number}, a.journalEnd <= a.path.synced
+	if a.owesSynced && synced {
+		reply.Synced, reply.Voice, a.owesSynced = true, a.voice, false
+	}
+	switch {
+	case !a.command.Passed():
+	case a.covered && (synced || a.overdue):
+		reply.Cover, reply.Values = a.cover, a.command.Values[a.sent:]
+	case !a.covered && a.overdue && a.complete != 0:
+		reply.Age, reply.Values = max(a.path.Host.Now()-a.complete, 1), a.command.Values[a.sent:]
+	}
+	if a.sent += len(reply.Values); reply.Synced || len(reply.Values) > 0 {
+		a.to.Reply(&reply)
+	}
+	if a.command.Complete() && !a.owesSynced && (a.covered || a.frame == nil) {
+		a.end()
+	}
+}
+
+// seekCover has the frame read again if its cover rests on anything that was counted after it was read.
+func (a *answer) seekCover() {
+	voice, serving := a.path.speak()
+	if !serving || voice.Seat != a.voice.Seat || voice.Outdates(a.voice) {
+		return
+	}
+	var position uint64
+	if position, a.covered = a.path.tracker.Covered(a.frame, voice, &a.cover); !a.covered {
+		return
+	}
+	if a.frame.Waiter, a.sent = nil, 0; position > a.readAt {
+		a.read()
+	}
+}
+
+func (a *answer) end() {
+	if a.frame != nil {
+		a.frame.Waiter = nil
+	}
+	a.path.answers.count--
+	a.to.Answered(a.rows, a.began)
+	*a = answer{done: true}
+}
+
+// Synced says how far the write-ahead log is durable.
+func (p *Path) Synced(position uint64) {
+	p.synced = position
+	p.answers.unsynced = slices.DeleteFunc(p.answers.unsynced, func(a *answer) bool {
+		if a.journalEnd > position {
+			return false
+		}
+		a.advance()
+		return true
+	})
+}
+
+// JournalFailed says that what isn't durable by now may never be. The next write-ahead log's positions follow.
+func (p *Path) JournalFailed() {
+	for w := range p.orderer.Writes() {
+		if h := p.tracker.Find(w.ID).Data; h.journalEnd > p.synced {
+			h.journalEnd = neverSynced
+		} else {
+			h.journalEnd = 0
+		}
+	}
+	p.dropAnswers()
+	p.synced = 0
+}
+
+// dropAnswers leaves their coordinators to ask again.
+func (p *Path) dropAnswers() {
+	for _, a := range p.answers.open {
+		if !a.done {
+			a.end()
+		}
+	}
+	p.answers = answers{}
+}
+
+// advanceLogged looks again at the frames that the log has brought.
+func (p *Path) advanceLogged() {
+	for _, a := range p.answers.open {
+		if !a.done && !a.covered && a.frame != nil && a.frame.Index != 0 {
+			a.advance()
+		}
+	}
+}
+
+// reviewAnswers gives up those that no caller waits for any more, and returns when the oldest that is overdue began, or zero.
+func (p *Path) reviewAnswers(now time.Duration) (overdueSince time.Duration) {
+	list := &p.answers
+	for len(list.open) > 0 && (list.open[0].done || now-list.open[0].began > MaxBehind) {
+		if a := list.open[0]; !a.done {
+			a.end()
+		}
+		list.open[0], list.open, list.overdue = nil, list.open[1:], max(list.overdue-1, 0)
+	}
+	for ; list.overdue < len(list.open) && now-list.open[list.overdue].began >= staleAfter; list.overdue++ {
+		if a := list.open[list.overdue]; !a.done {
+			a.overdue = true
+			a.advance()
+		}
+	}
+	for _, a := range slices.Backward(list.open[:list.overdue]) {
+		if !a.done && !a.covered && a.frame != nil {
+			return a.began
+		}
+	}
+	return 0
+}

@@ -1,0 +1,124 @@
+package serve
+
+import (
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/ordering"
+	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/request/wire"
+)
+
+// CanApply reports false while the counters have no room for what an entry would add to them.
+func (p *Path) CanApply(e raft.Entry) bool {
+	if p.Counters == nil || e.Index <= p.Applied || e.Change != nil || p.Counters.TakesBulk() {
+		return true
+	}
+	_, err := entry.EachFrame(e.Data, func(logged *entry.Frame) error {
+		if f := p.tracker.Find(logged.ID); f == nil || f.Data != nil && f.Data.batch == nil {
+			return entry.ErrEnough
+		}
+		return nil
+	})
+	return err == nil
+}
+
+// Apply counts an entry's frames, unless the counters have them, and ends their time as unlogged.
+// Advance must follow once the core has the entry as applied.
+func (p *Path) Apply(e raft.Entry) (summary entry.Summary, err error) {
+	if e.Change != nil || p.Counters == nil {
+		return summary, nil
+	}
+	if p.Group != nil && len(e.Data) > 0 && e.Data[0] != entry.Frames {
+		p.owe(e.Index)
+	}
+	summary.Time, err = entry.EachFrame(e.Data, func(logged *entry.Frame) error {
+		summary.Forward = summary.Forward || logged.Owes(p.config.Replica.Fence())
+		summary.Erased = summary.Erased || entry.Scrubbed(p.Erasures, logged.Rows) != nil
+		return p.applyFrame(logged, e.Index)
+	})
+	return summary, err
+}
+
+func (p *Path) applyFrame(logged *entry.Frame, index uint64) error {
+	f, now := p.tracker.Find(logged.ID), p.Host.Now()
+	var batch *counters.Batch
+	switch {
+	case f != nil && f.Index != 0: // it was logged twice
+		return nil
+	case f != nil && f.Data != nil:
+		p.orderer.Logged(&f.Data.Write)
+		p.tracker.Logged(f, index, now)
+		batch, f.Data, p.lastApplied = f.Data.batch, nil, max(p.lastApplied, index)
+	case logged.ID != wire.FrameID{} && p.Group != nil:
+		f = p.tracker.HoldLogged(logged.ID, index, now)
+	}
+	switch {
+	case batch != nil:
+		p.Counters.Logged(batch, index)
+	case index <= p.Applied:
+	case entry.CountRows(logged.Rows) == 0:
+		return codec.ErrMalformed
+	default:
+		p.Counters.CountBulk(index, logged.Rows)
+	}
+	if f != nil && f.Waiter != nil {
+		f.Waiter()
+	}
+	return nil
+}
+
+// Advance follows the applying of an entry.
+func (p *Path) Advance() {
+	p.orderer.Advance()
+	p.task.Wake()
+}
+
+// ReceivePush takes a follower's overdue writes.
+func (p *Path) ReceivePush(m ordering.Push) {
+	p.orderer.Receive(m, func(id wire.FrameID) (index uint64, isHeld bool) {
+		if f := p.tracker.Find(id); f != nil {
+			return f.Index, true
+		}
+		return 0, false
+	})
+}
+
+// Restore holds a write from the write-ahead log again. No entry up to after has it. It must precede the replica's start.
+func (p *Path) Restore(f entry.Frame, after uint64) {
+	if p.tracker.Find(f.ID) == nil {
+		p.add(&held{Write: ordering.Write{Frame: f, Count: entry.CountRows(f.Rows), Arrived: p.Host.Now(), After: after}})
+		p.replayFrom = min(p.replayFrom, after+1)
+	}
+}
+
+// ReplayFrom returns the first entry that may have a restored write.
+func (p *Path) ReplayFrom() uint64 { return p.replayFrom }
+
+// Joined follows the replay of the log. It has the counters count the writes that are still unlogged.
+func (p *Path) Joined() {
+	p.replayFrom = entry.NoIndex
+	for w := range p.orderer.Writes() {
+		if h := p.tracker.Find(w.ID).Data; p.Counters != nil {
+			h.batch = new(counters.Batch)
+			h.batch.Rows = w.Rows
+			p.Counters.Count(h.batch, counters.Query{})
+		}
+	}
+}
+
+// Closed follows the closing of the replica's files. Only the unlogged writes remain.
+func (p *Path) Closed() {
+	p.dropAnswers()
+	p.tracker.Reset()
+	for w := range p.orderer.Writes() {
+		p.tracker.Find(w.ID).Data.batch = nil
+	}
+	p.Vouched, p.vouching = entry.NoIndex, vouching{}
+}
+
+// LogLost says that the entries which were applied are gone.
+func (p *Path) LogLost() { p.lastApplied = 0 }
+
+// AppliedIsSaved reports that every write which has ceased to be unlogged would still be applied after a restart.
+func (p *Path) AppliedIsSaved() bool { return p.Saved >= p.lastApplied }

@@ -1,0 +1,155 @@
+// Package serve is a replica's request path: it holds coordinators' frames, has them counted, and answers them.
+//
+//	accept.go    which frames are held, and which declined
+//	answer.go    SYNCED once a frame is on the disk, and its values once they are covered
+//	peers.go     notices to and from the other replicas, and fetching what they list
+//	apply.go     frames that the log brings, and the writes that outlast the replica's files
+//
+// All of it runs on the loop.
+package serve
+
+import (
+	"math"
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/cover"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/replica/ordering"
+	"example.com/velocity/internal/request/wire"
+)
+
+// A Node is what the request path needs of the node that hosts it.
+type Node interface {
+	// SendPrompt copies a small message for a peer's replica, which mustn't wait behind the log's. It may be lost.
+	SendPrompt(to cluster.NodeID, shard cluster.ShardID, message []byte)
+	// JournalRefusal says why the write-ahead log can't take so many bytes now, if it can't.
+	JournalRefusal(size int) wire.Refusal
+	// Journal appends a write to the write-ahead log, and returns the position that Synced must reach.
+	Journal(shard cluster.ShardID, w *ordering.Write) (end uint64)
+}
+
+// A Replica is what the request path needs of its replica's other parts.
+type Replica interface {
+	// Suspect reports that the counts may be wrong.
+	Suspect() bool
+	// Refusal says why frames under some definitions aren't taken, if they aren't.
+	Refusal(definitions uint32) wire.Refusal
+	// Fence returns the definitions version before which a frame may have been missed by a backfill.
+	Fence() uint32
+}
+
+// Config is what a Path is made of.
+type Config struct {
+	Node    Node
+	Replica Replica
+	Member  membership.View
+	Witness *witness.Witness
+	// MostUnlogged is the bytes of unlogged rows at which writes are refused.
+	MostUnlogged int
+}
+
+// A held is a write that the log has yet to bring.
+type held struct {
+	ordering.Write
+	journalEnd uint64
+	batch      *counters.Batch // nil unless the open counters have counted it
+}
+
+// neverSynced is the journalEnd of a write whose write-ahead log has failed.
+const neverSynced = math.MaxUint64
+
+type frame = cover.Frame[*held]
+
+// A Path is one replica's request path.
+type Path struct {
+	*core.Core
+	config  Config
+	member  membership.View
+	orderer *ordering.Orderer
+	tracker *cover.Tracker[*held]
+	task    host.Task
+
+	answers     answers
+	synced      uint64 // the write-ahead log's durable position
+	incarnation uint32 // under which the outgoing streams began
+	patrolling  bool
+	patrol      func()
+	vouching    vouching
+	lastApplied uint64
+	replayFrom  uint64
+	scratch     []byte
+}
+
+// New returns a path that holds nothing. It is the core's Unlogged.
+func New(c *core.Core, config Config) *Path {
+	p := &Path{Core: c, config: config, member: config.Member, orderer: ordering.New(c, config.Member), replayFrom: entry.NoIndex}
+	p.tracker = cover.New[*held](trackerOwner{p}, c.Host.Rand()>>1)
+	p.tracker.LogCovers = p.advanceLogged
+	p.task, p.patrol = c.Host.NewTask(host.OnLoop, p.exchangeNotices), p.chase
+	return p
+}
+
+// Orderer returns what takes the held writes into the log.
+func (p *Path) Orderer() *ordering.Orderer { return p.orderer }
+
+// Tick does whatever is due.
+func (p *Path) Tick() {
+	p.orderer.Tick()
+	p.vouch()
+	p.reviewStreams()
+	p.task.Wake()
+}
+
+// speak returns the replica's voice, or reports that it may neither answer nor list frames.
+// What it then says must outlast a restart, so the witness first learns how far it has applied.
+func (p *Path) speak() (_ wire.Voice, serving bool) {
+	if !p.member.Serving() || p.Counters == nil {
+		return wire.Voice{}, false
+	}
+	seat, incarnation := p.member.Seat()
+	if incarnation != p.incarnation {
+		p.incarnation = incarnation
+		p.tracker.EndStreams(func(cluster.NodeID) bool { return true })
+	}
+	p.config.Witness.SetApplied(membership.WitnessSlot(p.Shard), p.Applied)
+	state := p.member.State()
+	return wire.Voice{Seat: uint8(seat), Seats: uint8(len(state.Seats)), Known: state.Known()}, true
+}
+
+// answering reports whether the replica takes requests.
+func (p *Path) answering() bool {
+	return p.member.Serving() && p.Counters != nil && !p.member.Lagging() && !p.config.Replica.Suspect()
+}
+
+// Oldest implements core.Unlogged.
+func (p *Path) Oldest() (arrived time.Duration, exists bool) { return p.orderer.Oldest() }
+
+// WhenApplied implements core.Unlogged.
+func (p *Path) WhenApplied(urgent bool, expires time.Duration, then func()) {
+	p.orderer.WhenApplied(urgent, expires, then)
+}
+
+// LastApplied implements core.Unlogged.
+func (p *Path) LastApplied() uint64 {
+	return max(p.lastApplied, p.config.Witness.Applied(membership.WitnessSlot(p.Shard)))
+}
+
+// trackerOwner is the path as its cover.Tracker sees it.
+type trackerOwner struct{ p *Path }
+
+func (o trackerOwner) Applied() uint64 { return o.p.Applied }
+
+func (o trackerOwner) Unlogged() (ids []wire.FrameID) {
+	for w := range o.p.orderer.Writes() {
+		ids = append(ids, w.ID)
+	}
+	return ids
+}
+
+func (o trackerOwner) Send(to cluster.NodeID, message []byte) { o.p.config.Node.SendPrompt(to, o.p.Shard, message) }

@@ -1,0 +1,172 @@
+package serve
+
+import (
+	"time"
+
+	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/replica/cover"
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/request/wire"
+)
+
+// The prompt messages besides those of package cover.
+const (
+	fetchKind   = cover.FirstOtherKind + iota // frame ids
+	fetchedKind                               // frames, as the log has them
+)
+
+const (
+	patrolEvery      = time.Millisecond
+	mostFetchedBytes = 128 << 10
+	// A peer that has said nothing of the frames of quietFor is asked whether its stream has ended.
+	quietFor = 500 * time.Millisecond
+	// vouchWithin is how long a peer that is slow to apply can put off the effect of an entry.
+	vouchWithin = 500 * time.Millisecond
+)
+
+// ReceivePrompt takes what a peer's path has sent, and has finished with it on return.
+func (p *Path) ReceivePrompt(from cluster.NodeID, message []byte) {
+	voice, serving := p.speak()
+	if !serving {
+		return
+	}
+	switch in, now := codec.NewReader(message), p.Host.Now(); in.Byte() {
+	case cover.NoticeKind:
+		if p.answering() {
+			p.tracker.TakeNotice(from, &in, now)
+			p.task.Wake()
+		}
+	case cover.QueryKind:
+		p.tracker.AnswerQuery(from, &in, voice)
+	case fetchKind:
+		p.answerFetch(from, &in, voice)
+	case fetchedKind:
+		p.takeFetched(from, &in, now)
+	}
+}
+
+// exchangeNotices runs once in a round of the loop, so the frames that came together share a notice.
+func (p *Path) exchangeNotices() {
+	now := p.Host.Now()
+	if voice, serving := p.speak(); serving {
+		p.tracker.Flush(voice)
+		if p.tracker.Follow(now) {
+			p.startPatrol()
+		}
+	}
+	if p.tracker.Forget(now) {
+		p.task.Wake()
+	}
+}
+
+func (p *Path) startPatrol() {
+	if !p.patrolling {
+		p.patrolling = true
+		p.Host.After(patrolEvery, p.patrol)
+	}
+}
+
+// chase goes after whatever is late, for as long as anything is awaited.
+func (p *Path) chase() {
+	now := p.Host.Now()
+	p.patrolling = false
+	if since := p.reviewAnswers(now); since != 0 && p.answering() {
+		for node := range p.member.ServingPeers() {
+			p.tracker.Query(node, since, now)
+		}
+	}
+	if p.answering() {
+		p.tracker.Missing(now, p.fetch)
+		p.exchangeNotices()
+	}
+	if len(p.answers.open) > 0 {
+		p.startPatrol()
+	}
+}
+
+// reviewStreams has one from each peer that serves, and no others.
+func (p *Path) reviewStreams() {
+	p.tracker.EndStreams(func(node cluster.NodeID) bool { return !p.member.Hears(node) })
+	p.tracker.DropStreams(func(node cluster.NodeID) bool { return !p.member.Hears(node) || !p.answering() })
+	for node := range p.member.ServingPeers() {
+		if p.answering() {
+			p.tracker.Query(node, p.orderer.Newest()-quietFor, p.Host.Now())
+		}
+	}
+}
+
+func (p *Path) fetch(from cluster.NodeID, ids []wire.FrameID) {
+	p.scratch = append(p.scratch[:0], fetchKind)
+	for _, id := range ids {
+		p.scratch = id.Append(p.scratch)
+	}
+	p.config.Node.SendPrompt(from, p.Shard, p.scratch)
+}
+
+// answerFetch starts the peer's stream again if it asks for a frame that the log has taken over, which names the log instead.
+func (p *Path) answerFetch(from cluster.NodeID, in *codec.Reader, voice wire.Voice) {
+	p.scratch = append(p.scratch[:0], fetchedKind)
+	for in.Len() > 0 && len(p.scratch) < mostFetchedBytes {
+		f := p.tracker.Find(wire.ReadFrameID(in))
+		if f == nil || f.Data == nil {
+			p.tracker.Restart(from, voice)
+			return
+		}
+		p.scratch = f.Data.Append(p.scratch)
+	}
+	p.config.Node.SendPrompt(from, p.Shard, p.scratch)
+}
+
+func (p *Path) takeFetched(from cluster.NodeID, in *codec.Reader, now time.Duration) {
+	for in.Len() > 0 {
+		f := entry.ReadFrame(in)
+		count := entry.CountRows(f.Rows)
+		if count == 0 || !p.answering() {
+			return
+		}
+		if p.tracker.Find(f.ID) != nil {
+			continue
+		}
+		if p.config.Replica.Refusal(f.Definitions) == wire.UnknownDefinitions || p.Counters.Busy() || p.cannotStore(len(f.Rows), now) != wire.NotRefused {
+			return
+		}
+		batch := newBatch(f.Rows)
+		f.Rows = batch.Rows
+		p.hold(f, count, batch, now)
+		p.Counters.Count(batch, counters.Query{})
+	}
+	p.tracker.Fetched(from)
+	p.task.Wake()
+}
+
+// Imports, backfills, definitions and tombstones come by the log alone. A peer's values count them once this replica's
+// notices vouch for their entries, which holds those values up until the peer has applied as far. So it waits for that.
+type vouching struct {
+	owed uint64 // the last such entry
+	// The entries up to overdue are vouched for at overdueAt in any case.
+	overdue   uint64
+	overdueAt time.Duration
+}
+
+func (p *Path) owe(index uint64) { p.Vouched, p.vouching.owed = min(p.Vouched, index-1), index }
+
+func (p *Path) vouch() {
+	v, now, index := &p.vouching, p.Host.Now(), p.Applied
+	if p.Vouched == entry.NoIndex {
+		return
+	}
+	for node := range p.member.ServingPeers() {
+		index = min(index, p.member.AppliedBy(node))
+	}
+	if v.overdue <= p.Vouched {
+		v.overdue, v.overdueAt = v.owed, now+vouchWithin
+	} else if now >= v.overdueAt {
+		index = max(index, v.overdue)
+	}
+	p.tracker.Vouch(min(index, v.owed))
+	if p.Vouched = max(p.Vouched, index); p.Vouched >= v.owed {
+		p.Vouched, v.overdue = entry.NoIndex, 0
+	}
+}
