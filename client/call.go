@@ -5,9 +5,9 @@ import (
 	"time"
 	"unsafe"
 
-	"example.com/velocity/internal/machine/prefetch"
-	"example.com/velocity/internal/request/coordinator"
-	"example.com/velocity/internal/request/intake"
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // A Call carries one asynchronous request and its reply. Reusing a Call allocates nothing.

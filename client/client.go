@@ -14,10 +14,10 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/request/coordinator"
-	"example.com/velocity/internal/request/pool"
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/api/apitest"
-	"example.com/velocity/internal/feature/featurefile"
-	"example.com/velocity/internal/request/coordinator"
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/server/apitest"
 )
 
 var auth = client.Event{ID: "a", Type: "auth", Fields: []client.Field{

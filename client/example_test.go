@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/api/apitest"
+	"example.com/velocity/internal/server/apitest"
 )
 
 // This example runs against `velocity dev`.

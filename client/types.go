@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"example.com/velocity/internal/request/answer"
-	"example.com/velocity/internal/request/intake"
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/answer"
 )
 
 // An Event is something to count. It has these fields:

@@ -20,7 +20,7 @@ for want in 'kind: PodDisruptionBudget' 'topology.kubernetes.io/zone' 'path: /re
 	has "$three" "$want"
 done
 
-six=$(render --set nodes=6 --set-json "$zones" --set-file features=../internal/feature/featurefile/tallowmere.yaml)
+six=$(render --set nodes=6 --set-json "$zones" --set-file features=../internal/model/feature/featurefile/tallowmere.yaml)
 for want in 'counts-4.counts-nodes.fraud.svc:7400@b' 'name: data-counts-5' 'card_auths_1m'; do
 	has "$six" "$want"
 done

@@ -3,7 +3,7 @@
 **Problem.** An event crosses two links, and the budget for the whole request is 2 ms at p99. A sender often holds a replica's
 lock, so it must never wait for the network.
 
-**Who writes.** `BenchmarkRoundTrip` in `internal/link`: a 1,000-byte echo over loopback, 4 threads of a busy 32-core EPYC, one run.
+**Who writes.** `BenchmarkRoundTrip` in `internal/transport/link`: a 1,000-byte echo over loopback, 4 threads of a busy 32-core EPYC, one run.
 
 | option | round trip | allocations |
 | --- | --- | --- |

@@ -13,7 +13,7 @@ of its peers ten times a second. Replicas on the same nodes share frames; replic
 | Fixed groups of three, not built | The fewest sets, but a cluster could grow only three nodes at a time, and a dead node would need an idle spare |
 | **Greedy: least load, then most shards already shared** (chosen) | Gives the fixed groups when the count divides, and degrades gently when it doesn't |
 
-From `go test -v ./internal/cluster/control`, three seats and three zones unless noted:
+From `go test -v ./internal/control`, three seats and three zones unless noted:
 
 | Cluster | Seats a node | Distinct sets | Most neighbours | Moves (least possible) |
 | --- | --- | --- | --- | --- |

@@ -59,4 +59,4 @@ write 3 MB at each roll: raise `FileSize` long before that.
 An overwritten suffix is never truncated. The new entries are appended, and a file's or frame's live range ends where the next begins. So an
 append stays one write and one sync, and readers need no lock.
 
-A scan of cached plain files runs at 5.5 GB/s, with 13 allocations for 4,096 entries (`go test -bench Scan ./internal/disk/shardlog`).
+A scan of cached plain files runs at 5.5 GB/s, with 13 allocations for 4,096 entries (`go test -bench Scan ./internal/storage/shardlog`).

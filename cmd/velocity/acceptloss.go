@@ -8,8 +8,8 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/cluster/control"
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/ops/admin"
 )
 
 type acceptLossCommand struct {

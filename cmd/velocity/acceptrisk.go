@@ -7,7 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/ops/admin"
 )
 
 type acceptRiskCommand struct {

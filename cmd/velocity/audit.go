@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/ops/admin"
 )
 
 type auditCommand struct {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/transport/security"
 )
 
 type certsCommand struct {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/transport/security"
 )
 
 type devCommand struct {

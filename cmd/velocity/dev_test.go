@@ -12,10 +12,10 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/dirlock"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/platform/dirlock"
+	"example.com/velocity/internal/storage/witness"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 // sendEvent stores an event, given the members of its fields.

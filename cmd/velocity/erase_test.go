@@ -13,10 +13,10 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/explain"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 // pay sends an auth from one device.

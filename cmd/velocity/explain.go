@@ -10,8 +10,8 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/explain"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/explain"
 )
 
 type explainCommand struct {

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/internal/history/export"
-	"example.com/velocity/internal/history/transfer"
+	"example.com/velocity/internal/ops/history/export"
+	"example.com/velocity/internal/ops/history/transfer"
 )
 
 type exportCommand struct {

@@ -12,12 +12,12 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/internal/faulttest"
-	"example.com/velocity/internal/faulttest/check"
-	"example.com/velocity/internal/faulttest/record"
-	"example.com/velocity/internal/faulttest/rules"
-	"example.com/velocity/internal/faulttest/schedule"
-	"example.com/velocity/internal/faulttest/workload"
+	"example.com/velocity/internal/testing/faulttest"
+	"example.com/velocity/internal/testing/faulttest/check"
+	"example.com/velocity/internal/testing/faulttest/record"
+	"example.com/velocity/internal/testing/faulttest/rules"
+	"example.com/velocity/internal/testing/faulttest/schedule"
+	"example.com/velocity/internal/testing/faulttest/workload"
 )
 
 type faultTestCommand struct {

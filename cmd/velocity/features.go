@@ -9,12 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/feature/featurefile"
-	"example.com/velocity/internal/request/coordinator"
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/ops/admin"
 )
 
 // mapSpreads is how long it takes until idle nodes and clients have a new map too.

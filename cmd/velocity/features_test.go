@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/must"
-	"example.com/velocity/internal/request/pool"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 // editedFeatures writes the reference file with some text replaced, and returns its path.
 func editedFeatures(t *testing.T, oldAndNew ...string) string {
 	t.Helper()
-	text, err := os.ReadFile("../../internal/feature/featurefile/tallowmere.yaml")
+	text, err := os.ReadFile("../../internal/model/feature/featurefile/tallowmere.yaml")
 	must.Succeed(t, err)
 	path := filepath.Join(t.TempDir(), "features.yaml")
 	must.Succeed(t, os.WriteFile(path, []byte(strings.NewReplacer(oldAndNew...).Replace(string(text))), 0o600))

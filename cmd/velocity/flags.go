@@ -9,8 +9,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/transport/security"
 )
 
 // clusterFlags are embedded in every command that talks to a cluster.

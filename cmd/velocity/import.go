@@ -9,11 +9,11 @@ import (
 	"time"
 	_ "time/tzdata" // --timezone must work in an image without system files
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/history/importer"
-	"example.com/velocity/internal/history/source"
-	"example.com/velocity/internal/history/spelling"
-	"example.com/velocity/internal/request/pool"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/history/importer"
+	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/spelling"
 )
 
 type importCommand struct {

@@ -9,9 +9,9 @@ import (
 	"os"
 	"time"
 
-	"example.com/velocity/internal/load"
-	"example.com/velocity/internal/load/driver"
-	"example.com/velocity/internal/load/traffic"
+	"example.com/velocity/internal/testing/load"
+	"example.com/velocity/internal/testing/load/driver"
+	"example.com/velocity/internal/testing/load/traffic"
 )
 
 type loadCommand struct {

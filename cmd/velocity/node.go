@@ -7,9 +7,9 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/cluster/control"
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/admin"
 )
 
 const (

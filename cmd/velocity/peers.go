@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/security"
 )
 
 // parsePeers reads entries of the form NAME=HOST:PORT[@ZONE].

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/ops/admin"
 )
 
 type recomputeCommand struct {

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counts/batch"
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/disk/coldstore"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/storage/coldstore"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 // shiftRecords gives each key of a stopped node's batch view the record of the next. Every checksum stays valid.

@@ -8,8 +8,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/admin"
 )
 
 // longList is how many lines of a list a person is shown. The JSON has them all.

@@ -15,14 +15,14 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/feature/featurefile"
-	"example.com/velocity/internal/machine"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/machine"
 	"example.com/velocity/internal/server"
+	"example.com/velocity/internal/transport/security"
 )
 
 type serveCommand struct {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/must"
 )
 
 func parseServe(t *testing.T, settings string, args ...string) (*serveCommand, error) {

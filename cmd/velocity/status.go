@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
-	"example.com/velocity/internal/admin"
+	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/replica/membership"
 )
 

@@ -18,12 +18,12 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/stream"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/feature/featurefile"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 // The benchmarks take one part at a time, on one thread, through a log of several stretches. Run them with -benchtime 1x.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
 )
 
 // A catalog is the published runs. It changes them one durable step at a time.

@@ -11,8 +11,8 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/stream"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // suspects are the resident records that may differ from the exact figure: the keys in which an extreme has lost a copy,

@@ -6,8 +6,8 @@ import (
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // SetRules takes new definitions or erasures. doubted are the erasures that no Rebuild has covered, or nil.

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/machine/offheap"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestMain(m *testing.M) {

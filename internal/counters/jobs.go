@@ -6,7 +6,7 @@ import (
 
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
 )
 
 // ErrClosed ends the work of a store that has been closed.

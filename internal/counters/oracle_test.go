@@ -5,8 +5,8 @@ import (
 	"math/big"
 	"slices"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // The oracle is the counting rules written naively. It shares no code with the counters.

@@ -12,11 +12,11 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/inline"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestALaggingStreamChangesNoCount(t *testing.T) {

@@ -13,14 +13,14 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/inline"
-	"example.com/velocity/internal/disk/simfs"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/host/realhost"
-	"example.com/velocity/internal/host/simhost"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/host/realhost"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 var (

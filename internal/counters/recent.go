@@ -9,8 +9,8 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"example.com/velocity/internal/counters/recompute"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
 )
 
 // mostProvisional runs start a recompute before its time, as an import does.

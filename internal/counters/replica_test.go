@@ -5,18 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/host/simhost"
-	"example.com/velocity/internal/must"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/inline"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // everywhere checks a figure of device 1 in the resident record, and then in the exact runs alone.

@@ -5,8 +5,8 @@ import (
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // A Snapshot is the runs as they were at one moment, for a job that reads them. Its Pace fails once the store is closed.

@@ -6,9 +6,9 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/inline"
-	"example.com/velocity/internal/disk/simfs"
-	"example.com/velocity/internal/host/simhost"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 // A story is a simulated replica whose every step waits for its end.

@@ -2,8 +2,8 @@ package counters
 
 import (
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
 )
 
 // LoggedValue calls done with a feature's value over just the entries that are applied now, for the key of an event.

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/feature"
 )
 
 // definitions are the latest that a replica has asked for. Replicas share them, so requests find them in the CPU's cache.

@@ -3,9 +3,9 @@ package node
 import (
 	"context"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/explain"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/inspect"
 )

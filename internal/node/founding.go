@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 )
 
 // A shard whose disks are all empty is new, or has lost everything. Only the cluster map can tell which, and a node with an

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/simfs"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature/featurefile"
-	"example.com/velocity/internal/host/simhost"
-	"example.com/velocity/internal/request/answer"
-	"example.com/velocity/internal/request/coordinator"
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/witness"
 )
 
 func FuzzRecord(f *testing.F) {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/velocity/internal/host"
 	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 )
 

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
 )

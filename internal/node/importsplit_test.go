@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/feature/featurefile"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/replica/delivery"
 )
 

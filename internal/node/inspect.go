@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counters/audit"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/machine/thread"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/inspect"
 )

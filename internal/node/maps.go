@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 const sendMapEvery = 200 * time.Millisecond

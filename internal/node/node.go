@@ -10,15 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/scheduler"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/scheduler"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/storage/witness"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counters"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 )
 

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
 )
 
 // fullFrame is the size at which a frame takes no more items.

@@ -8,8 +8,8 @@ import (
 
 	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/host/simhost"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/transport/wire"
 )
 
 func TestARoundsItemsShareFramesInOrderAndPatientOnesWaitForTheTick(t *testing.T) {

@@ -3,10 +3,10 @@ package node
 import (
 	"encoding/binary"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/message"

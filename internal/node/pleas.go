@@ -1,8 +1,8 @@
 package node
 
 import (
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 )
 
 // Plead tells any control seat, which passes it on.

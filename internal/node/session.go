@@ -4,10 +4,10 @@ import (
 	"errors"
 	"time"
 
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/serve"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // mostFrameBytes bounds how long one frame can keep the loop. A coordinator's are far smaller.

@@ -3,7 +3,7 @@ package node
 import (
 	"slices"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node/journal"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // Each node reports to one control seat, its relay, which acknowledges that and passes it to the control shard's leader.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/replica/serve"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // Reply times are kept in microseconds, in four buckets to each doubling. The last bucket has all past 7.3 s.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/host/simhost"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/transport/wire"
 )
 
 func TestEachLatencyBucketEndsWhereTheNextBegins(t *testing.T) {

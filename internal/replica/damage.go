@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // A replica rebuilds a damaged log from its peers, and is out of service meanwhile. Answers come from the views, so one whose

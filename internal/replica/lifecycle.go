@@ -6,14 +6,14 @@ import (
 	"fmt"
 	"syscall"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 const defaultLogTail = 1 << 20

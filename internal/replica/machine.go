@@ -5,16 +5,16 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // machine is the replica as its log sees it: it hands each entry to the parts that it concerns. It implements raft.Machine.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"fmt"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/files"

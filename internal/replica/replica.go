@@ -18,13 +18,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counters"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
@@ -37,7 +35,9 @@ import (
 	"example.com/velocity/internal/replica/rollout"
 	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/replica/upkeep"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/storage/witness"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // How often a replica's Tick must be called. One that has had nothing to log for restAfter only beats.

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/rollout"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // Each stateFormat only added fields, so earlier ones are read as well.

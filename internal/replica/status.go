@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/erasure"

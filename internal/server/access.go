@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/internal/api/grpcapi"
-	"example.com/velocity/internal/api/httpapi"
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/server/grpcapi"
+	"example.com/velocity/internal/server/httpapi"
+	"example.com/velocity/internal/transport/security"
 )
 
 const reloadEvery = 2 * time.Second

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/must"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/transport/security"
 )
 
 func TestJoinsAndWhoGetsTheSecretAreLogged(t *testing.T) {

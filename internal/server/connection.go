@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/velocity/internal/link"
-	"example.com/velocity/internal/machine/poller"
+	"example.com/velocity/internal/platform/poller"
+	"example.com/velocity/internal/transport/link"
 )
 
 // A connection is the plain text of one accepted socket, from its first byte.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/cluster/control"
-	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/transport/link"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/must"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/transport/security"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }

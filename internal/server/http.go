@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/api/httpapi"
-	"example.com/velocity/internal/machine/poller"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/platform/poller"
+	"example.com/velocity/internal/server/httpapi"
+	"example.com/velocity/internal/transport/security"
 )
 
 // The limits on slow and idle HTTP callers.

@@ -3,11 +3,11 @@ package server
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/transport/link"
+	"example.com/velocity/internal/transport/security"
 )
 
 // An incoming is a link that was admitted.

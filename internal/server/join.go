@@ -13,11 +13,11 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/storage/witness"
+	"example.com/velocity/internal/transport/link"
 )
 
 const (

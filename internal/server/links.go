@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/link"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/link"
+	"example.com/velocity/internal/transport/security"
 )
 
 // serveLink runs an incoming link, from another node or from a coordinator, until it ends.

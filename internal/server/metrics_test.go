@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 // expectMetric waits until the series that start with prefix add up to a value that is wanted.

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/link"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/transport/link"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/velocity/internal/link"
-	"example.com/velocity/internal/machine/poller"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/platform/poller"
+	"example.com/velocity/internal/transport/link"
+	"example.com/velocity/internal/transport/security"
 )
 
 // The limits on connections. Other nodes' links don't count as callers, so a crowd of callers can't keep them out.

@@ -8,13 +8,13 @@ import (
 	"net"
 	"testing"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature/featurefile"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/witness"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 // startInProcess runs three servers where a test can see inside them.

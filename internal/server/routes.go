@@ -8,14 +8,14 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/internal/admin"
-	"example.com/velocity/internal/api/httpapi"
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/history/transfer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/security"
-	"example.com/velocity/internal/statuspage"
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/server/httpapi"
+	"example.com/velocity/internal/server/statuspage"
+	"example.com/velocity/internal/transport/security"
 )
 
 // routes says who may call what.

@@ -21,12 +21,12 @@ import (
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/client"
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/link"
-	"example.com/velocity/internal/must"
-	"example.com/velocity/internal/request/pool"
-	"example.com/velocity/internal/security"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/transport/link"
+	"example.com/velocity/internal/transport/security"
 )
 
 var everyRole = append([]security.Role{security.Nobody}, security.TokenRoles...)

@@ -3,7 +3,7 @@ package server
 import (
 	"context"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
 )
 

@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/devcluster"
-	"example.com/velocity/internal/devcluster/devtest"
-	"example.com/velocity/internal/link"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/transport/link"
 )
 
 func expectLog(t *testing.T, n *devcluster.Node, want string) {

@@ -13,10 +13,10 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 // The least takes many passes, over both ids and keys.

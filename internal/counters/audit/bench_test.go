@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/audit"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/feature/featurefile"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/host/realhost"
-	"example.com/velocity/internal/machine/offheap"
-	"example.com/velocity/internal/must"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/host/realhost"
+	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/testing/must"
 )
 
 var events = flag.Int("events", 2_000_000, "in the benchmark's log")

@@ -10,10 +10,10 @@ import (
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // A Bucket is one closed bucket of one feature and key.

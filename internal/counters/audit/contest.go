@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // A contest has the rows of a span's ids whose copies differ, until the whole log has been read.

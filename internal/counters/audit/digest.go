@@ -3,7 +3,7 @@ package audit
 import (
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 // Digest sums up every bucket of the exact runs that is in its window, without reading the log.

@@ -4,8 +4,8 @@ import (
 	"math/bits"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // A figure is a bucket's value in 128 bits, so that no sum wraps. That of a bucket without events is zero.

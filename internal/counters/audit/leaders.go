@@ -1,9 +1,9 @@
 package audit
 
 import (
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // leaders has each member's latest bucket and each bucket's extreme so far, and keeps a ledger in step with them.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 // checksums has, for each part of the keys, the sum of its buckets' figures, each times the weight of its place.

@@ -6,7 +6,7 @@ import (
 	"math/big"
 	"slices"
 
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/feature"
 )
 
 type bucketName struct {

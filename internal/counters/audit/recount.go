@@ -4,8 +4,8 @@ import (
 	"math/bits"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // A ledger takes the additions that a recount makes to buckets, in no order.

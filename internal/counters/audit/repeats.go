@@ -4,9 +4,9 @@ import (
 	"hash/maphash"
 	"math/bits"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // repeats has every id of a span that is in the log more than once, and a few others. It tells a pass what each row is.

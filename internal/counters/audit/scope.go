@@ -11,8 +11,8 @@ import (
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // OpenBucketsToo is a closeAfter with which every bucket counts as closed.

@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // Keys and ids are divided into parts by their first bits. A pass over the log takes as many parts as fit in memory.

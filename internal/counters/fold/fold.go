@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 const (

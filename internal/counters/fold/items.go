@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
 )
 
 // An item for a record is its shape's tag, a time, a kind (1) and a mask of features (1), and then by its kind:

@@ -6,8 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
 )
 
 const (

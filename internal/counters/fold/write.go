@@ -8,7 +8,7 @@ import (
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 // Write makes the run that follows Base and ends at an entry. Only an exact one recounts the extremes that it displaces.

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // anyCopy is like a feature that counts every copy on a key. It tells whether the key has had the id.

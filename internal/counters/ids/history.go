@@ -5,8 +5,8 @@ import (
 	"math/bits"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // A Copy is an encoded row, and the log entry that has it.

@@ -9,8 +9,8 @@ import (
 	"sort"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // A Batch is rows that are held together. They must be well formed, and never change.

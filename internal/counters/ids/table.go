@@ -1,9 +1,9 @@
 package ids
 
 import (
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // A slot is a fingerprint of an id, a kind, and the low bits of a row's position. Zero is a slot that was never used.

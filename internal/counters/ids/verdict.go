@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // fewCopies of an id are compared afresh whenever another comes. One with more gets a history that lasts.

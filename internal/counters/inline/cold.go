@@ -6,8 +6,8 @@ import (
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // loadsPerJob keeps a key from waiting behind many others' reads, and mostJobs a flood of keys from taking a thread each.

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // A Correction replaces some resident records with what they should be after all the commands before it.

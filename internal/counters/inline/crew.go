@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
 )
 
 // An Epoch is a stretch of a replica's time. It counts round, in epochBits.

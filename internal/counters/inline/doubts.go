@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // mostMarks is how many members a read looks for. With more, every distinct count that isn't zero is doubtful.

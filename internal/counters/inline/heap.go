@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/platform/offheap"
 )
 
 const (

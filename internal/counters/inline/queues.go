@@ -3,7 +3,7 @@ package inline
 import (
 	"slices"
 
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 // queues hold the touches that wait, and all that came after them on the same key.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (

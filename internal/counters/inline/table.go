@@ -3,9 +3,9 @@ package inline
 import (
 	"encoding/binary"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const partBits = 11

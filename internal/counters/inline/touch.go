@@ -5,8 +5,8 @@ import (
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // final returns the touch's verdict, which may be nil, unless that is still to come.

@@ -8,9 +8,9 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/feature"
 )
 
 // A cell is one bucket of a series that is decoded in full, as all but the commonest changes need.

@@ -1,6 +1,6 @@
 package record
 
-import "example.com/velocity/internal/feature"
+import "example.com/velocity/internal/model/feature"
 
 // An Edit is what one event does to one record.
 type Edit struct {

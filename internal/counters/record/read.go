@@ -3,7 +3,7 @@ package record
 import (
 	"math/bits"
 
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/feature"
 )
 
 // Values are a key's figures, by feature bit. A first_seen or last_seen is an event time.

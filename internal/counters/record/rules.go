@@ -1,8 +1,8 @@
 package record
 
 import (
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // Rules are all that decides what a row means to the counters. They never change.

@@ -8,7 +8,7 @@ package record
 import (
 	"math/bits"
 
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/feature"
 )
 
 // A sum is kept as three series of limbBits each, so that none can wrap. Ordinary amounts leave two of them empty.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/ids"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 // A Log is the shard's log on disk. Its methods block, are safe for concurrent use, and pass over entries that have

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // A cursor is a place in one table of one run. A block is entries and their checksum, and an entry is:

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // bitsPerKey makes a filter wrong about one key in 4,000. A request asks a dozen filters, and waits for the disk if any errs.

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // The manifest is its version, and each run's number and checksum.

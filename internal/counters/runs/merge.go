@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 const (

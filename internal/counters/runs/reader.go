@@ -2,7 +2,7 @@ package runs
 
 import (
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 // A Reader looks keys up in a Set that its caller retains. It blocks, and what it returns is valid until its next call.

@@ -9,10 +9,10 @@ import (
 	"encoding/binary"
 	"sync/atomic"
 
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/offheap"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // A Table is one of the sorted parts of a run.

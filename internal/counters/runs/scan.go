@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 // A Scan is what a job needs to read whole runs.

@@ -3,8 +3,8 @@ package runs
 import (
 	"slices"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/machine/prefetch"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // A Set is consecutive runs, oldest first. It never changes.

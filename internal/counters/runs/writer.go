@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 const (

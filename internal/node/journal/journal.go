@@ -8,15 +8,15 @@ import (
 	"log/slog"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/owner"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/disk/wal"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/ordering"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/storage/owner"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/storage/wal"
+	"example.com/velocity/internal/storage/witness"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (

@@ -1,8 +1,8 @@
 package journal
 
 import (
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/wal"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/storage/wal"
 )
 
 // purge takes erased identifiers out of the log, whose recycled files would keep them for as long as it is quiet.

@@ -4,12 +4,12 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/ordering"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A record is one write: its shard, an index that the shard had applied when it came, and the frame.

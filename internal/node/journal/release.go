@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/disk/wal"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/storage/wal"
 )
 
 const (

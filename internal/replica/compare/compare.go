@@ -7,18 +7,18 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/audit"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // Now and then the leader logs a comparison. Each replica recomputes to exactly that entry, and sends the others a digest

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (

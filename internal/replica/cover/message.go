@@ -3,8 +3,8 @@ package cover
 import (
 	"encoding/binary"
 
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // The first byte of a message between trackers. Their owners have the kinds from FirstOtherKind on.

@@ -3,9 +3,9 @@ package cover
 import (
 	"slices"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // outgoing is the notices that a replica sends. A peer asks for its stream, so one that is down costs nothing.

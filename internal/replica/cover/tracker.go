@@ -10,8 +10,8 @@ package cover
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/message"
 )

@@ -3,7 +3,7 @@ package delivery
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 )
 
 const (

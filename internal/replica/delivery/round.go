@@ -3,9 +3,9 @@ package delivery
 import (
 	"errors"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
 )
 

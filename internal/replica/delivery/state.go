@@ -3,8 +3,8 @@
 package delivery
 
 import (
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/entry"
 )
 

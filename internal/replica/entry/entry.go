@@ -4,7 +4,7 @@ package entry
 import (
 	"math"
 
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/raft"
 )
 

@@ -3,9 +3,9 @@ package entry
 import (
 	"encoding/binary"
 
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A Frame is a coordinator's write as logs and peers have it: id | flags (1) | definitions version | rows (length and bytes).

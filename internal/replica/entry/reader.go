@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 // ErrEnough is for a visitor to end a read with.

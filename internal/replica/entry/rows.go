@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/raft"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/event"
 )
 
 func FuzzRows(f *testing.F) {

@@ -1,9 +1,9 @@
 package entry
 
 import (
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 // ExpirySlack covers events stamped in the future, and reads whose as_of is in the past.

@@ -8,9 +8,9 @@ package erasure
 import (
 	"slices"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/event"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/membership"

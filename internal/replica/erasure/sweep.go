@@ -8,14 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // A sweepStep is what a sweep does next. The replica serves throughout, and after a restart it begins again.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/owner"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/owner"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // claim checks that the log and the views are this replica's. Another's views are rebuilt, as if they were damaged.

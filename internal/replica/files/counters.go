@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/disk/owner"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/storage/owner"
 )
 
 // What the views folder holds, besides its owner's label.

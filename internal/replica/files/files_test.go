@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/disk/simfs"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 type fixture struct {

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 const (

@@ -3,9 +3,9 @@ package files
 import (
 	"bytes"
 
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 // A Rebase tells a replica that the leader's log starts after an index, because the entries up to it have expired.

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 // replayBytes is about how much of the log one job reads.

@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // A Folder is one of those in a replica's own.

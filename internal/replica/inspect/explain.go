@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/explain"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica/entry"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"math"
 
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // A Sighting sums up the events that an erasure would take one field from. Its times are theirs, in Unix milliseconds.

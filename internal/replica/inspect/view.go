@@ -7,14 +7,14 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/audit"
-	"example.com/velocity/internal/disk/vfs"
-	"example.com/velocity/internal/event"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // ErrNotServing says that a replica can't vouch for holding every acknowledged event.

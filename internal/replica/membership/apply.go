@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"math/bits"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/raft"
 )

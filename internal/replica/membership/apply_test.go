@@ -3,7 +3,7 @@ package membership
 import (
 	"testing"
 
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/codec"
 )
 
 func TestWhichMarkersDrainAHolder(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/replica/raft"

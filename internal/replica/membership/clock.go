@@ -3,7 +3,7 @@ package membership
 import (
 	"time"
 
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/feature"
 )
 
 const (

@@ -3,7 +3,7 @@ package membership
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 )

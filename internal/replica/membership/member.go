@@ -14,9 +14,9 @@ package membership
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/storage/witness"
 )
 
 // An Owner is what a Member needs of its replica, besides the core.Core.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/simfs"
-	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/witness"
 )
 
 func TestAReplicaKeepsItsSeatOnlyIfTheWitnessProvesItsDisk(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"reflect"
 	"testing"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 )
 
 func TestMessagesDecodeToWhatWasSent(t *testing.T) {

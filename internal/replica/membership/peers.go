@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 )
 
 // An operator accepts the loss of what the present replicas lack, and of nothing that they hold. So an acceptance has no

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/disk/witness"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/witness"
 )
 
 // successorGrace is how long a holder that hears of a successor waits for the log to say so. Once it has given up its

@@ -3,8 +3,8 @@ package membership
 import (
 	"slices"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/raft"
 )

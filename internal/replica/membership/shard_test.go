@@ -8,16 +8,16 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/disk/simfs"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/replica/raft"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/witness"
 )
 
 // A testShard is three members on real Raft groups, with nothing else of a replica.

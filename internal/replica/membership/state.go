@@ -3,7 +3,7 @@ package membership
 import (
 	"slices"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/raft"
 )

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 )
 
 // A Phase is how far a replica is from serving.

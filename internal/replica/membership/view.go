@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 )
 
 // A View answers questions about a Member, and changes nothing. Only those that say so need the member to have joined.

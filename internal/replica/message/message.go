@@ -2,7 +2,7 @@
 package message
 
 import (
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/raft"
 )
 

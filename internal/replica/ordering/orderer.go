@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"time"
 
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/message"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (

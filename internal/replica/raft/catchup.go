@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 const (

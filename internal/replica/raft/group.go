@@ -10,8 +10,8 @@ import (
 	etcd "go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/disk/vfs"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // Members lists the Raft ids of a group.

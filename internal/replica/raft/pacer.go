@@ -3,7 +3,7 @@ package raft
 import (
 	"time"
 
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
 )
 
 const (

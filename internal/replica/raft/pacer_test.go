@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/host/simhost"
+	"example.com/velocity/internal/platform/host/simhost"
 )
 
 func TestTurnsComeOneAtATimeWithARestAsLongAsEach(t *testing.T) {

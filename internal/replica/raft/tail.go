@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"example.com/velocity/internal/disk/shardlog"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 // ErrLogRegressed says that the log lacks entries which this member once acknowledged.

@@ -6,8 +6,8 @@ import (
 	etcd "go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"example.com/velocity/internal/disk/shardlog"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
 // lazyEvery is how often entries that can wait are written. Each sync disturbs those that requests wait for.

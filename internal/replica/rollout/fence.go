@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
-	"example.com/velocity/internal/feature"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 )

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 
-	"example.com/velocity/internal/cluster"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/entry"
 )
 

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"

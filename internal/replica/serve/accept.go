@@ -8,7 +8,7 @@ import (
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/ordering"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // How far a frame's as_of may be from a replica's clock. The past allows for requests that waited.

@@ -6,7 +6,7 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/inline"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // staleAfter is how long a frame waits for its cover before its values leave as they are, in case its caller's time runs out.

@@ -1,12 +1,12 @@
 package serve
 
 import (
-	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/replica/raft"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // CanApply reports false while the counters have no room for what an entry would add to them.

@@ -12,16 +12,16 @@ import (
 	"math"
 	"time"
 
-	"example.com/velocity/internal/cluster"
 	"example.com/velocity/internal/counters"
-	"example.com/velocity/internal/disk/witness"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/cover"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/ordering"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/storage/witness"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // A Node is what the request path needs of the node that hosts it.
@@ -152,4 +152,6 @@ func (o trackerOwner) Unlogged() (ids []wire.FrameID) {
 	return ids
 }
 
-func (o trackerOwner) Send(to cluster.NodeID, message []byte) { o.p.config.Node.SendPrompt(to, o.p.Shard, message) }
+func (o trackerOwner) Send(to cluster.NodeID, message []byte) {
+	o.p.config.Node.SendPrompt(to, o.p.Shard, message)
+}

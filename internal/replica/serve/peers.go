@@ -3,12 +3,12 @@ package serve
 import (
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
 	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/cover"
 	"example.com/velocity/internal/replica/entry"
-	"example.com/velocity/internal/request/wire"
+	"example.com/velocity/internal/transport/wire"
 )
 
 // The prompt messages besides those of package cover.

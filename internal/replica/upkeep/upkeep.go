@@ -4,8 +4,8 @@ package upkeep
 import (
 	"time"
 
-	"example.com/velocity/internal/feature"
-	"example.com/velocity/internal/host"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"

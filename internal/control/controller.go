@@ -1,0 +1,82 @@
+package control
+
+import (
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+)
+
+const (
+	// ReportEvery is how often a node reports while none of its shards is moving.
+	ReportEvery = time.Second
+	// DefaultReplaceAfter outlasts a reboot.
+	DefaultReplaceAfter = 10 * time.Minute
+	// LeastReplaceAfter leaves time to tell an outage from one death.
+	LeastReplaceAfter = awayAfter + ReportEvery
+
+	awayAfter = 4 * ReportEvery
+	goneAfter = 15 * time.Second
+)
+
+// A Controller turns reports into maps for as long as its node leads the control shard. A new leader starts with a new one,
+// so every node's silence is timed afresh. It isn't safe for concurrent use.
+type Controller struct {
+	replaceAfter time.Duration
+	now          time.Duration
+	layout       *cluster.Map
+	outageAt     time.Duration // the latest time at which there was one
+	nodes        map[cluster.NodeID]*witnessed
+}
+
+type witnessed struct {
+	Report
+	heard       bool
+	silentSince time.Duration
+}
+
+// NewController returns a controller that gives away the seats of a node that has been silent for replaceAfter.
+func NewController(replaceAfter time.Duration) *Controller {
+	return &Controller{replaceAfter: replaceAfter, nodes: map[cluster.NodeID]*witnessed{}}
+}
+
+// Observe takes a node's report.
+func (c *Controller) Observe(now time.Duration, r Report) {
+	c.nodes[r.Node] = &witnessed{r, true, now}
+}
+
+// Next returns the map that should follow m, or nil.
+func (c *Controller) Next(now time.Duration, m *cluster.Map) *cluster.Map {
+	c.now, c.layout = now, m
+	for _, n := range m.Nodes {
+		if c.nodes[n.ID] == nil {
+			c.nodes[n.ID] = &witnessed{silentSince: now}
+		}
+	}
+	if Outage(m, c) {
+		c.outageAt = now
+	}
+	return Plan(m, c)
+}
+
+// Presence implements Health. The time to a node's death runs only outside outages.
+func (c *Controller) Presence(id cluster.NodeID) Presence {
+	n := c.nodes[id]
+	switch silence := c.now - n.silentSince; {
+	case silence < awayAfter && n.heard:
+		return Up
+	case min(silence, c.now-c.outageAt) > c.replaceAfter:
+		return Dead
+	case silence > goneAfter:
+		return Gone
+	}
+	return Away
+}
+
+// Condition implements Health. A move's target must have reported under the present map, since it may have served an earlier seat.
+func (c *Controller) Condition(id cluster.NodeID, shard cluster.ShardID) Condition {
+	move := c.layout.Shard(shard).Move
+	if c.Presence(id) != Up || move != nil && move.To == id && c.nodes[id].MapVersion < c.layout.Version {
+		return Absent
+	}
+	return c.nodes[id].Condition(shard)
+}

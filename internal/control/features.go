@@ -1,0 +1,37 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+)
+
+// maxDefinitionsBytes keeps a map that holds two versions within what a shard's state may be.
+const maxDefinitionsBytes = 384 << 10
+
+// ErrRollingOut says that a change of features must wait until the shards have taken in the one before.
+var ErrRollingOut = errors.New("the shards are still taking in an earlier change of features, which needs a majority of each")
+
+// ChangeFeatures returns the map that announces wanted's fields and features. It returns nil if m has or announces them already.
+// A backfill that is under way starts again, for the features that remain.
+func ChangeFeatures(m *cluster.Map, wanted *feature.Set) (*cluster.Map, error) {
+	if m.LatestFeatures().Matches(wanted) {
+		return nil, nil
+	}
+	evolved, err := m.LatestFeatures().Evolve(wanted)
+	if err != nil {
+		return nil, refuse("%v", err)
+	}
+	if encoded, _ := json.Marshal(evolved); len(encoded) > maxDefinitionsBytes { // definitions always encode
+		return nil, refuse("the definitions would take %d KiB, and the limit is %d; shorten the where lists",
+			len(encoded)>>10, maxDefinitionsBytes>>10)
+	}
+	if m.Upcoming != nil {
+		return nil, ErrRollingOut
+	}
+	next := m.Next()
+	next.Upcoming = evolved
+	return next, nil
+}

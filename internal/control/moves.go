@@ -1,0 +1,114 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/control/placement"
+	"example.com/velocity/internal/model/cluster"
+)
+
+// A node copies at most maxIncoming shards at once, and at most maxOutgoing of its own are being copied.
+const (
+	maxIncoming = 2
+	maxOutgoing = 4
+)
+
+// A planner translates between a map and package placement, and throttles the moves.
+type planner struct {
+	m        *cluster.Map
+	health   Health
+	outage   bool
+	nodes    []placement.Node
+	position map[cluster.NodeID]int
+
+	incoming, outgoing map[cluster.NodeID]int
+}
+
+func startMoves(m *cluster.Map, health Health) (changed bool) {
+	p := &planner{
+		m: m, health: health, outage: Outage(m, health), incoming: map[cluster.NodeID]int{}, outgoing: map[cluster.NodeID]int{},
+	}
+	p.nodes, p.position = candidates(m, health)
+	var counting []cluster.ShardID
+	for id, s := range m.AllShards() {
+		if id != cluster.Control {
+			counting = append(counting, id)
+		}
+		if s.Move != nil {
+			p.count(s)
+		}
+	}
+	control := p.improve([]cluster.ShardID{cluster.Control}) // apart, since it adds nothing to a node's load
+	return p.improve(counting) || control
+}
+
+// candidates describes a map's nodes to package placement, which knows them by position.
+func candidates(m *cluster.Map, health Health) (nodes []placement.Node, position map[cluster.NodeID]int) {
+	nodes, position = make([]placement.Node, len(m.Nodes)), make(map[cluster.NodeID]int, len(m.Nodes))
+	for i, n := range m.Nodes {
+		position[n.ID] = i
+	}
+	for i, n := range m.Nodes {
+		nodes[i] = placement.Node{Zone: n.Zone, Role: roleOf(n, health.Presence(n.ID))}
+		if heir, known := position[n.Heir]; known {
+			nodes[i].Heirs = []int{heir}
+		}
+	}
+	return nodes, position
+}
+
+func roleOf(n cluster.Node, presence Presence) placement.Role {
+	switch {
+	case n.Leaving != cluster.Staying:
+		return placement.Leaving
+	case presence == Dead:
+		return placement.Dead
+	case presence != Up:
+		return placement.Away
+	}
+	return placement.Open
+}
+
+// improve starts the first step for each of some shards, as far as the throttle allows.
+func (p *planner) improve(ids []cluster.ShardID) (changed bool) {
+	wanted, holders, whole := make([][]cluster.NodeID, len(ids)), make([][]int, len(ids)), make([]bool, len(ids))
+	for i, id := range ids {
+		wanted[i], whole[i] = p.m.Shard(id).WantedSeats(), p.whole(id)
+		for _, node := range wanted[i] {
+			holders[i] = append(holders[i], p.position[node])
+		}
+	}
+	considered := make([]bool, len(ids))
+	for _, step := range placement.Improve(p.nodes, holders, placement.Freedom{
+		Seat:  func(shard, seat int) bool { return canSpare(p.health, ids[shard], wanted[shard], seat) },
+		Shard: func(shard int) bool { return whole[shard] },
+	}) {
+		s, to := p.m.Shard(ids[step.Shard]), p.m.Nodes[step.To].ID
+		if !considered[step.Shard] && s.Move == nil && p.hasRoom(s, to) {
+			s.Move, changed = &cluster.Move{Seat: step.Seat, To: to}, true
+			p.count(s)
+		}
+		considered[step.Shard] = true
+	}
+	return changed
+}
+
+// whole reports whether a shard may be moved for the sake of balance.
+func (p *planner) whole(id cluster.ShardID) bool {
+	s := p.m.Shard(id)
+	return !p.outage && len(s.Seats) >= leastSeatsToMove && s.Move == nil &&
+		!slices.ContainsFunc(s.Seats, func(node cluster.NodeID) bool { return p.health.Condition(node, id) != Settled })
+}
+
+func (p *planner) hasRoom(s *cluster.Shard, to cluster.NodeID) bool {
+	return p.incoming[to] < maxIncoming && !slices.ContainsFunc(s.Seats, func(node cluster.NodeID) bool {
+		return p.outgoing[node] >= maxOutgoing && p.health.Presence(node) == Up
+	})
+}
+
+func (p *planner) count(moving *cluster.Shard) {
+	p.incoming[moving.Move.To]++
+	for _, node := range moving.Seats {
+		p.outgoing[node]++
+	}
+}

@@ -1,0 +1,144 @@
+// Package control works out each next cluster map: from an operator's request, or from what the nodes report.
+//
+//	changes.go                joining, draining, removing and replacing, and when they are refused
+//	plan.go, moves.go         finishing, abandoning and starting moves
+//	controller.go, report.go  who is up, who is dead, and when to plan
+//
+// Nothing here reads a clock or does I/O.
+package control
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/model/cluster"
+)
+
+// A Presence says how long a node has been silent.
+type Presence uint8
+
+// The presences, by growing silence.
+const (
+	Up   Presence = iota
+	Away          // it is given no seats
+	Gone          // moves to it are abandoned
+	Dead          // its seats go to other nodes
+)
+
+// A Condition says how well a node holds a shard.
+type Condition uint8
+
+// The conditions, from worst to best.
+const (
+	Absent Condition = iota
+	Serving
+	Settled // it serves, and every seat's holder has drained and votes
+)
+
+// Health is what is known of the nodes.
+type Health interface {
+	Presence(cluster.NodeID) Presence
+	Condition(cluster.NodeID, cluster.ShardID) Condition
+}
+
+// Plan returns the map that should follow m, or nil if nothing is to be done now.
+func Plan(m *cluster.Map, health Health) *cluster.Map {
+	next := m.Next()
+	ended, started, dropped := endMoves(next, health), startMoves(next, health), dropRemoved(next)
+	next.Founded = m.Founded || allServe(m, health)
+	if !ended && !started && !dropped && next.Founded == m.Founded {
+		return nil
+	}
+	return next
+}
+
+func allServe(m *cluster.Map, health Health) bool {
+	for id, s := range m.AllShards() {
+		if !slices.ContainsFunc(s.Seats, func(node cluster.NodeID) bool { return health.Condition(node, id) >= Serving }) {
+			return false
+		}
+	}
+	return true
+}
+
+// endMoves records the moves that have arrived, and abandons those that won't.
+func endMoves(m *cluster.Map, health Health) (changed bool) {
+	for id, s := range m.AllShards() {
+		switch {
+		case s.Move == nil:
+			continue
+		case health.Condition(s.Move.To, id) >= Serving:
+			s.Seats = s.WantedSeats()
+		case health.Presence(s.Move.To) < Gone:
+			continue // even if it is leaving: it may have the seat already, and callers ask only the nodes that the map names
+		}
+		s.Move, changed = nil, true
+	}
+	return changed
+}
+
+// dropRemoved forgets the nodes that are being removed and hold nothing.
+func dropRemoved(m *cluster.Map) (changed bool) {
+	before, held := len(m.Nodes), SeatsHeld(m)
+	m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool { return n.Leaving == cluster.Removing && held[n.ID] == 0 })
+	return len(m.Nodes) < before
+}
+
+// SeatsHeld counts the seats that each node holds or is about to, the control shard's among them.
+func SeatsHeld(m *cluster.Map) map[cluster.NodeID]int {
+	held := make(map[cluster.NodeID]int, len(m.Nodes))
+	for _, s := range m.AllShards() {
+		for _, node := range s.Nodes() {
+			held[node]++
+		}
+	}
+	return held
+}
+
+// canSpare reports whether a shard has a serving majority without one seat, which is what handing that seat over takes.
+func canSpare(health Health, id cluster.ShardID, seats []cluster.NodeID, spared int) bool {
+	serving := 0
+	for seat, node := range seats {
+		if seat != spared && health.Condition(node, id) >= Serving {
+			serving++
+		}
+	}
+	return serving >= cluster.Majority(len(seats))
+}
+
+// Outage reports that so many nodes are silent that a network or a zone is the likelier cause: more than one, and more than
+// a fifth of the cluster or half of a zone. Nodes that hold nothing don't count as silent.
+func Outage(m *cluster.Map, health Health) bool {
+	held, size, silentIn, silent := SeatsHeld(m), map[string]int{}, map[string]int{}, 0
+	for _, n := range m.Nodes {
+		size[n.Zone]++
+		if health.Presence(n.ID) != Up && held[n.ID] > 0 {
+			silentIn[n.Zone]++
+			silent++
+		}
+	}
+	for zone, count := range silentIn {
+		if count > 1 && 2*count > size[zone] {
+			return true
+		}
+	}
+	return silent > 1 && 5*silent > len(m.Nodes)
+}
+
+// evenPercent is how far above the mean the busiest node may be.
+const evenPercent = 15
+
+// LimitedByShards reports that there are too few shards to load the nodes evenly, so that more nodes would add little.
+func LimitedByShards(m *cluster.Map) bool {
+	nodes, seats := max(staying(m), 1), len(m.Shards)*len(m.Shards[0].Seats)
+	busiest := (seats + nodes - 1) / nodes
+	return 100*busiest*nodes > (100+evenPercent)*seats
+}
+
+func staying(m *cluster.Map) (nodes int) {
+	for _, n := range m.Nodes {
+		if n.Leaving == cluster.Staying {
+			nodes++
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,31 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+)
+
+// Grant returns the map that has the pleas' tombstones, and announces that their families are backfilled again. It returns nil if
+// there is nothing to do yet. Shards repeat their pleas.
+func Grant(m *cluster.Map, pleas []cluster.Plea, now int64) *cluster.Map {
+	defs := m.LatestFeatures()
+	var tombstones event.TombstoneList
+	var families event.FamilyMask
+	var ids []uint64
+	for _, p := range pleas {
+		tombstones = append(tombstones, p.Tombstones...)
+		if p.Version == defs.Version && !slices.Contains(ids, p.ID) {
+			families, ids = families|p.Families, append(ids, p.ID)
+		}
+	}
+	next, _ := Erase(m, tombstones) // past the limit, they stay in effect on the shards that have them
+	if ids == nil || defs.AheadOfClock(now) {
+		return next
+	}
+	next = cmp.Or(next, m.Next())
+	next.Upcoming = defs.Renewed(families, ids)
+	return next
+}

@@ -1,0 +1,48 @@
+package control
+
+import (
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+)
+
+// A Report is a node's sign of life.
+type Report struct {
+	Node       cluster.NodeID
+	MapVersion uint64    // the node's
+	Shards     []Holding // those that it serves
+}
+
+// A Holding is the condition of one replica.
+type Holding struct {
+	Shard     cluster.ShardID
+	Condition Condition
+}
+
+// Append appends the report's encoding: the node, its map's version, and then each shard and its condition.
+func (r *Report) Append(dst []byte) []byte {
+	dst = codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion)
+	for _, h := range r.Shards {
+		dst = codec.AppendUvarints(dst, uint64(h.Shard), uint64(h.Condition))
+	}
+	return dst
+}
+
+// DecodeReport decodes what Append wrote.
+func DecodeReport(data []byte) (Report, error) {
+	r := codec.NewReader(data)
+	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint()}
+	for r.Len() > 0 {
+		report.Shards = append(report.Shards, Holding{cluster.ShardID(r.Uvarint()), Condition(r.Uvarint())})
+	}
+	return report, r.Err()
+}
+
+// Condition returns how well the node holds a shard.
+func (r *Report) Condition(shard cluster.ShardID) Condition {
+	for _, h := range r.Shards {
+		if h.Shard == shard {
+			return h.Condition
+		}
+	}
+	return Absent
+}

@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"time"
+	"unsafe"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// A Call is one event to record and score, or one read.
+// It belongs to the coordinator from Submit until Done, and can then be reused.
+type Call struct {
+	Map   *cluster.Map // whose definitions encoded Event
+	Event []byte       // the coordinator writes the call's event.Sender into it
+	// Write records the event. Without it, Families are read with Event's fields as their keys.
+	Write    bool
+	Families event.FamilyMask
+	// Strict reads a write's values only once it is stored.
+	Strict  bool
+	Timeout time.Duration
+	// Done is called with no lock held, and must not block.
+	Done func()
+	// DoneChanges names memory that is worth prefetching for Done.
+	DoneChanges [2]prefetch.Span
+	// Upgrade, if set, must make Event and Families fit Map, which has later definitions now. It is called with the lock held.
+	Upgrade func()
+
+	Outcome   answer.Outcome
+	Duplicate bool
+	AsOf      int64
+	// Values is indexed by Feature.Index. Features of families that weren't asked have no Status.
+	Values answer.Values
+
+	progress
+	// room is where a usual call keeps its lists, so that all of it can be prefetched at once.
+	room struct {
+		parts  [1]part
+		seats  [1]seat
+		values [24]uint64
+	}
+}
+
+// SendingBytes is how much of a Call, from its start, beginning and sending it change.
+const SendingBytes = unsafe.Sizeof(Call{})
+
+// progress is the coordinator's state of a call. Its times are by the Host's monotonic clock.
+type progress struct {
+	position int   // in Coordinator.active, or -1 until it has started
+	next     *Call // in Coordinator.finished
+
+	began, deadline time.Duration
+	startedAt       time.Duration // later than began if it waited in the caller
+	asOfAt          time.Duration // when AsOf was taken
+	retryAt, pause  time.Duration // the pause is before the next retry
+
+	sender     event.Sender
+	version    uint32 // of Event's definitions
+	parts      []part
+	unresolved int
+	seats      []seat // in the frames that may still answer it
+	// mayBeStored counts the writes with its event that some replica may have accepted.
+	mayBeStored int
+}
+
+// A part is the call's business with one shard.
+type part struct {
+	cluster.Part
+	lacking  event.FamilyMask // the families that have no exact values yet
+	stale    event.FamilyMask // those that have stale ones
+	stored   bool             // a majority has the event on disk
+	resolved bool             // and nothing is lacking
+	refusal  wire.Refusal
+	askedAt  time.Duration // when its latest frame was made; zero if that can't answer any more
+}
+
+// A seat is one of a frame's rows.
+type seat struct {
+	frame *frame
+	row   int
+}
+
+// Begin does the part of Submit that needs no coordinator, and returns the time.
+func (c *Call) Begin(h host.Host) time.Duration {
+	now := h.Now()
+	if c.parts == nil {
+		c.parts, c.seats = c.room.parts[:], c.room.seats[:]
+		c.Values.Use(c.room.values[:])
+	}
+	c.AsOf, c.Duplicate = h.Wall(), false
+	c.progress = progress{
+		began: now, deadline: now + c.Timeout, asOfAt: now, retryAt: now + askSilentAfter, pause: firstPause,
+		position: -1, parts: c.parts, seats: c.seats[:0], sender: max(event.Sender(h.Rand()>>33), 1),
+	}
+	c.divide()
+	return now
+}
+
+func (c *Call) started() bool { return c.position >= 0 }
+
+// Refuse ends a call that has begun and will never start.
+func (c *Call) Refuse(reason answer.Reason) {
+	c.Outcome = ""
+	if c.Write {
+		c.Outcome = answer.Refused
+	}
+	for i := range c.parts {
+		c.flag(c.parts[i].Families, answer.Value{Status: answer.Unavailable, Reason: reason})
+	}
+	c.Done()
+}
+
+// divide empties the call's values, and gives it a part for each of its shards. A malformed event has none.
+func (c *Call) divide() {
+	c.Values.Reset(len(c.Map.Features.Features))
+	c.sender.Mark(c.Event)
+	var room [8]cluster.Part
+	var split []cluster.Part
+	var e event.Event
+	switch {
+	case e.Decode(c.Event) != nil:
+	case c.Write:
+		split = c.Map.Split(room[:0], &e)
+	default:
+		split = c.Map.SplitFamilies(room[:0], &e, c.Families)
+	}
+	c.version, c.parts, c.unresolved = e.Version, c.parts[:0], len(split)
+	for _, p := range split {
+		c.parts = append(c.parts, part{Part: p, lacking: p.Families, stored: !c.Write})
+	}
+}
+
+// noteRefusal remembers the last refusal, except that overload outranks any other: it ends the call at once.
+func (p *part) noteRefusal(refusal wire.Refusal) {
+	if refusal != wire.NotRefused && p.refusal != wire.Overloaded {
+		p.refusal = refusal
+	}
+}

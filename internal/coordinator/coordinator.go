@@ -1,0 +1,184 @@
+// Package coordinator turns events and reads into frames for their shards' replicas, and the replies into answers.
+//
+// A write is stored once a majority has synced its frame. Its values are the first that one replica sends as covered.
+//
+// The Go client and every node's HTTP and gRPC servers use it. It has no goroutines, sockets or clocks of its own.
+package coordinator
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/platform/spin"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// Config says what a Coordinator runs on.
+type Config struct {
+	Host host.Host
+	Map  *cluster.Map
+	// Send must copy the message, must not block, and may drop it. It is called with the coordinator's lock held.
+	Send func(to cluster.NodeID, message []byte)
+	// Wake asks for a call of Flush. Calls submitted until then share their frames.
+	Wake       func()
+	MapChanged func(*cluster.Map)
+}
+
+// A Coordinator is safe for concurrent use.
+type Coordinator struct {
+	config Config
+
+	// These are read without the lock.
+	hasUnsent  atomic.Bool
+	ended      atomic.Int64 // endedCalls, as of the last unlock
+	RoundTrips RoundTrips
+
+	mu     spin.Mutex
+	closed bool
+	layout *cluster.Map
+	nodes  nodes
+	frames frames
+	shards []shard
+
+	active     []*Call
+	finished   *Call // a list of the calls whose Done is due
+	endedCalls int64
+	timerAt    time.Duration // of the one timer that counts, or zero
+}
+
+// A shard is what the coordinator has lately seen of one.
+type shard struct {
+	troubleSince time.Duration        // zero while its last call went well
+	filling      [wire.Confirm]*frame // by kind
+}
+
+// troubleFor returns how long the shard's calls have gone badly, or zero.
+func (s *shard) troubleFor(now time.Duration) time.Duration {
+	if s.troubleSince == 0 {
+		return 0
+	}
+	return max(now-s.troubleSince, 0) // a caller may have read the clock before the trouble began
+}
+
+// New returns a coordinator that takes every node to be reachable until it hears otherwise.
+func New(config Config) *Coordinator {
+	return &Coordinator{
+		config: config, layout: config.Map, shards: make([]shard, len(config.Map.Shards)),
+		frames: frames{coordinator: config.Host.Rand() | 1, sent: map[uint64]*frame{}},
+	}
+}
+
+// unlock releases the lock, and then tells callers of the calls that have finished.
+func (c *Coordinator) unlock() {
+	call := c.finished
+	c.finished = nil
+	if call != nil {
+		c.ended.Store(c.endedCalls)
+	}
+	c.mu.Unlock()
+	for call != nil {
+		next := call.next
+		call.Done()
+		call = next
+	}
+}
+
+// Submit starts a call.
+func (c *Coordinator) Submit(call *Call) {
+	call.Begin(c.config.Host)
+	c.Start(call)
+}
+
+// Start starts calls that have begun on this coordinator's Host.
+func (c *Coordinator) Start(calls ...*Call) {
+	var lines prefetch.List
+	for _, call := range calls {
+		lines.WriteSpan(prefetch.Head(call, SendingBytes))
+	}
+	lines.Issue()
+	now := c.config.Host.Now()
+	c.mu.Lock()
+	defer c.unlock()
+	for _, call := range calls {
+		if c.closed || call.unresolved == 0 {
+			for i := range call.parts {
+				call.parts[i].refusal = wire.Overloaded
+			}
+			c.finish(call, now)
+			continue
+		}
+		call.position, call.startedAt = len(c.active), now
+		c.active = append(c.active, call)
+		c.ask(call, now)
+		c.setTimer(min(call.deadline, call.retryAt), now)
+	}
+}
+
+// Finished counts the started calls that have ended.
+func (c *Coordinator) Finished() int64 { return c.ended.Load() }
+
+// finish flags whatever isn't resolved, and ends the call.
+func (c *Coordinator) finish(call *Call, now time.Duration) {
+	stored := len(call.parts) > 0
+	for i := range call.parts {
+		p := &call.parts[i]
+		if stored = stored && p.stored; !p.resolved {
+			c.salvage(call, p, now)
+		}
+	}
+	c.leaveFrames(call, stored, now)
+	switch {
+	case !call.Write:
+		call.Outcome = ""
+	case stored && (call.unresolved == 0 || call.Duplicate): // otherwise a key that wasn't read may have had the id
+		call.Outcome = answer.Stored
+	case stored, call.mayBeStored > 0:
+		call.Outcome = answer.Unknown
+	default:
+		call.Outcome = answer.Refused
+	}
+	if call.started() {
+		c.deactivate(call)
+		if call.unresolved == 0 {
+			c.RoundTrips.note(now - call.startedAt)
+		}
+	}
+	call.next, c.finished = c.finished, call
+	c.endedCalls++
+}
+
+// deactivate moves the last active call into the place of this one.
+func (c *Coordinator) deactivate(call *Call) {
+	end := len(c.active) - 1
+	last := c.active[end]
+	last.position = call.position
+	c.active[call.position] = last
+	c.active[end] = nil
+	c.active = c.active[:end]
+}
+
+// SetMap moves to a newer map.
+func (c *Coordinator) SetMap(m *cluster.Map) {
+	c.mu.Lock()
+	defer c.unlock()
+	if m.Follows(c.layout) {
+		c.layout = m
+		c.retrySoon()
+	}
+}
+
+// Close ends every call, with what is known of it.
+func (c *Coordinator) Close() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.closed = true
+	now := c.config.Host.Now()
+	for len(c.active) > 0 {
+		c.finish(c.active[0], now)
+	}
+	c.flushLocked(now, now+confirmWithin)
+}

@@ -1,0 +1,140 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// A frame is some calls' rows for one shard, and what has come back for them. It lasts until all those calls have left it.
+type frame struct {
+	wire.Frame
+	defs    *feature.Set
+	rows    []row
+	waiting int // the rows whose calls haven't left
+
+	sent      bool
+	seats     int
+	targets   []target
+	synced    []wire.Voice
+	stored    bool
+	covered   []coveredValues // that can't be used until a majority has synced
+	salvaged  int             // how many of those have been taken as stale ones
+	delivered bool            // every call that has left was stored on all its shards
+	failed    bool            // too few of its targets are left to answer it
+	refusal   wire.Refusal
+}
+
+type row struct {
+	call *Call // nil once it has left
+	part *part
+	// early says that its values come before a strict write is stored, and so are no better than stale ones.
+	early bool
+}
+
+type target struct {
+	node           cluster.NodeID
+	declined, lost bool
+}
+
+type coveredValues struct {
+	cover  wire.Majority
+	values []byte
+}
+
+// frames are a coordinator's.
+type frames struct {
+	coordinator, lastNumber uint64
+	unsent                  []*frame
+	sent                    map[uint64]*frame // by number
+	unused                  []*frame
+}
+
+// mostUnused frames are kept for their memory.
+const mostUnused = 256
+
+func (fs *frames) begin(head wire.Frame, defs *feature.Set) (f *frame) {
+	if last := len(fs.unused) - 1; last >= 0 {
+		f, fs.unused = fs.unused[last], fs.unused[:last]
+	} else {
+		f = new(frame)
+	}
+	fs.lastNumber++
+	head.ID, head.Rows = wire.FrameID{Coordinator: fs.coordinator, Number: fs.lastNumber}, f.Rows[:0]
+	*f = frame{Frame: head, defs: defs, rows: f.rows[:0], targets: f.targets[:0], synced: f.synced[:0], covered: f.covered[:0], delivered: true}
+	fs.unsent = append(fs.unsent, f)
+	return f
+}
+
+func (fs *frames) end(f *frame) {
+	if delete(fs.sent, f.ID.Number); len(fs.unused) < mostUnused {
+		fs.unused = append(fs.unused, f)
+	}
+}
+
+func (f *frame) target(node cluster.NodeID) *target {
+	if i := slices.IndexFunc(f.targets, func(t target) bool { return t.node == node }); i >= 0 {
+		return &f.targets[i]
+	}
+	return nil
+}
+
+// count returns how many targets have declined the frame, and how many may yet answer it.
+func (f *frame) count() (declined, left int) {
+	for _, t := range f.targets {
+		if t.declined {
+			declined++
+		} else if !t.lost {
+			left++
+		}
+	}
+	return declined, left
+}
+
+// confirms reports whether a majority has synced the write, with none among it who knows a member of the cover to be replaced.
+func (f *frame) confirms(cover *wire.Majority) bool {
+	var room [cluster.MaxSeats + 1]wire.Voice
+	voices := room[:0]
+	for _, v := range f.synced {
+		if !slices.ContainsFunc(cover.Voices(), v.Outdates) {
+			voices = append(voices, v)
+		}
+	}
+	return wire.HasMajority(voices)
+}
+
+func (f *frame) keep(cover *wire.Majority, values []byte) {
+	f.covered = slices.Grow(f.covered, 1)[:len(f.covered)+1]
+	last := &f.covered[len(f.covered)-1]
+	last.cover, last.values = *cover, append(last.values[:0], values...)
+}
+
+// leaveFrames makes whatever is on its way to a call miss it.
+func (c *Coordinator) leaveFrames(call *Call, stored bool, now time.Duration) {
+	for _, s := range call.seats {
+		f := s.frame
+		f.rows[s.row], f.delivered = row{}, f.delivered && stored
+		if f.waiting--; f.waiting == 0 && f.sent {
+			c.retire(f, now)
+		}
+	}
+	clear(call.seats)
+	call.seats = call.seats[:0]
+}
+
+// retire tells the replicas if every shard has the frame's events, so that none needs to deliver them.
+func (c *Coordinator) retire(f *frame, now time.Duration) {
+	if f.Kind == wire.Write && f.Flags&wire.Alone == 0 && f.delivered {
+		confirmation := wire.Frame{Kind: wire.Confirm, Shard: f.Shard, ID: f.ID}
+		for _, t := range f.targets {
+			if n := c.nodes.get(t.node); !n.down {
+				c.nodes.add(n, &confirmation, now+confirmWithin)
+			}
+		}
+		c.setTimer(now+confirmWithin, now)
+	}
+	c.frames.end(f)
+}

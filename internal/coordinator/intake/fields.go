@@ -1,0 +1,181 @@
+package intake
+
+import (
+	"net/netip"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
+
+// A flaw says what is wrong with a value, without repeating it. It follows the field's name in a Warning.
+type flaw string
+
+const (
+	sound      flaw = ""
+	tooLong    flaw = "is over 1,024 bytes"
+	notKey     flaw = "must be a string or an integer"
+	notString  flaw = "must be a string"
+	notUTF8    flaw = "is not valid UTF-8"
+	notInteger flaw = "must be a whole number that fits in 64 bits"
+	notIP      flaw = "is not an IPv4 or IPv6 address"
+)
+
+// From exactFloats on, a sender that held a key as a floating-point number may have rounded it to another.
+const exactFloats = 1 << 53
+
+// setFields gives the builder every sound value, and notes the others.
+func (r *Request) setFields(fields []Field, hashed bool) error {
+	var seen event.FieldMask
+	for i := range fields {
+		f := &fields[i]
+		number, ok := r.defs.FieldNumber(f.name)
+		if !ok {
+			return Errorf(UnknownField, f.name, "field %q is not declared in the feature file", Clip(f.name))
+		}
+		if seen.Has(number) {
+			return Errorf(InvalidRequest, f.name, "field %q is given twice", f.name)
+		}
+		seen |= 1 << number
+		if err := r.setField(number, f, hashed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Request) setField(number uint8, f *Field, hashed bool) error {
+	var problem flaw
+	switch declared := &r.defs.Fields[number]; {
+	case f.form == textForm && f.text == "":
+	case declared.Type == feature.Integer:
+		problem = r.setInteger(number, f)
+	case declared.Type == feature.Label:
+		problem = r.setLabel(number, f)
+	case hashed:
+		return r.setHashed(number, f)
+	case declared.Type == feature.Key:
+		problem = r.setKey(number, f)
+	case declared.Type == feature.Email:
+		problem = r.setEmail(number, f)
+	case declared.Type == feature.IP:
+		problem = r.setIP(number, f)
+	default:
+		return Errorf(InvalidRequest, f.name, "field %q is derived from %q, and can't be sent", f.name, declared.From)
+	}
+	if problem != sound {
+		name := r.defs.Fields[number].Name // not f.name, which may be part of a buffer
+		r.invalid |= 1 << number
+		r.Warnings = append(r.Warnings, Warning{name, name + " " + string(problem) + ", so it was left out"})
+	}
+	return nil
+}
+
+func (r *Request) setInteger(number uint8, f *Field) flaw {
+	value := f.integer
+	if f.form != integerForm {
+		var ok bool
+		if value, ok = parseWhole(strings.TrimSpace(f.text)); !ok {
+			return notInteger
+		}
+	}
+	r.builder.SetInteger(number, value)
+	return sound
+}
+
+func parseWhole(text string) (_ int64, ok bool) {
+	if _, rest := cutDigits(text); rest == "" { // the usual case, and quicker
+		value, err := strconv.ParseInt(text, 10, 64)
+		return value, err == nil
+	} else if d, ok := ParseDecimal(text); ok {
+		return d.Int64()
+	}
+	return 0, false
+}
+
+func (r *Request) setLabel(number uint8, f *Field) flaw {
+	switch {
+	case f.form != textForm:
+		return notString
+	case len(f.text) > MaxValue:
+		return tooLong
+	case !utf8.ValidString(f.text):
+		return notUTF8
+	}
+	r.builder.SetLabel(number, f.text)
+	return sound
+}
+
+func (r *Request) setHashed(number uint8, f *Field) error {
+	hash, err := event.ParseHash(f.text)
+	if err != nil {
+		return Errorf(InvalidRequest, f.name, "field %q is marked as hashed, but %v", f.name, err)
+	}
+	r.builder.SetIdentifier(number, hash)
+	return nil
+}
+
+func (r *Request) setKey(number uint8, f *Field) flaw {
+	switch {
+	case f.form == integerForm:
+		r.setIdentifier(number, strconv.AppendInt(r.canonical[:0], f.integer, 10))
+	case f.form == unusableForm:
+		return notKey
+	case f.form == numberForm && strings.ContainsAny(f.text, ".eE"):
+		whole, ok := parseWhole(f.text)
+		if !ok || whole <= -exactFloats || whole >= exactFloats {
+			return notKey
+		}
+		r.setIdentifier(number, strconv.AppendInt(r.canonical[:0], whole, 10))
+	case len(f.text) > MaxValue:
+		return tooLong
+	default:
+		r.setIdentifier(number, append(r.canonical[:0], f.text...))
+	}
+	return sound
+}
+
+func (r *Request) setEmail(number uint8, f *Field) flaw {
+	email := strings.TrimSpace(f.text)
+	if f.form != textForm {
+		return notString
+	} else if len(email) > MaxValue {
+		return tooLong
+	}
+	canonical, ok := appendEmail(r.canonical[:0], email)
+	if !ok {
+		return notUTF8
+	} else if len(canonical) > 0 {
+		r.setIdentifier(number, canonical)
+	}
+	return sound
+}
+
+// setIP also sets, or marks as invalid, each network that is derived from the field.
+func (r *Request) setIP(number uint8, f *Field) flaw {
+	text := strings.TrimSpace(f.text)
+	if f.form == textForm && text == "" {
+		return sound
+	}
+	addr, err := netip.ParseAddr(text)
+	valid := err == nil && len(text) <= MaxValue
+	addr = addr.WithZone("").Unmap()
+	if !valid { // a zone is free text, which would give one host endless keys
+		addr = netip.Addr{}
+	}
+	r.addresses = append(r.addresses, address{number, addr})
+	r.deriveNetworks(address{number, addr})
+	if !valid {
+		return notIP
+	}
+	r.setIdentifier(number, addr.AppendTo(r.canonical[:0]))
+	return sound
+}
+
+// setIdentifier hashes a value that was built in r.canonical, and keeps that buffer for the next.
+func (r *Request) setIdentifier(number uint8, canonical []byte) {
+	r.builder.SetIdentifier(number, r.hasher.Identifier(canonical))
+	r.canonical = canonical
+}

@@ -1,0 +1,205 @@
+package intake
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
+
+// MissingField is the reason given for a feature that a read names without giving its whole key.
+const MissingField answer.Reason = "missing_field"
+
+// A Request is one checked event or read. The zero value is ready, and a reused one doesn't allocate.
+// Record, Import and Read each overwrite all of it. It must not be copied.
+type Request struct {
+	Encoded  []byte           // as package event lays it out
+	Time     int64            // an event's, in Unix milliseconds
+	Families event.FamilyMask // the families that a read must ask
+	Warnings []Warning
+
+	defs      *feature.Set
+	hasher    *event.Hasher
+	invalid   event.FieldMask
+	addresses []address
+	answers   []planned
+	*draft
+
+	// A usual request's slices lie in the room, so that its memory is in one piece.
+	room struct {
+		answers   [16]planned
+		addresses [1]address
+		encoded   [160]byte
+	}
+}
+
+// A draft is what a request needs only while it is prepared. Pooled, it stays in a core's cache.
+type draft struct {
+	builder   event.Builder
+	canonical []byte
+}
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
+func (r *Request) takeDraft() {
+	r.draft = drafts.Get().(*draft)
+	r.builder.Reset()
+}
+
+func (r *Request) dropDraft() {
+	drafts.Put(r.draft)
+	r.draft = nil
+}
+
+// planned is a feature that belongs in the reply. With a lack, it is unavailable whatever the cluster says.
+type planned struct {
+	index uint16
+	lack  lack
+}
+
+type lack uint8
+
+const (
+	noLack lack = iota
+	invalidField
+	missingField
+)
+
+var lackReasons = [...]answer.Reason{invalidField: answer.InvalidField, missingField: MissingField}
+
+// Record prepares a live event. One without a time is stamped now, in Unix milliseconds.
+func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now int64) error {
+	r.reset(defs, hasher)
+	defer r.dropDraft()
+	r.Time = now
+	if !e.Time.IsZero() {
+		r.Time = e.Time.UnixMilli()
+	}
+	if r.Time < now-defs.IDMemory {
+		return Errorf(InvalidTime, "time", "time is older than the id memory of %v: load history with `velocity import` "+
+			"(a number is Unix milliseconds, not seconds)", time.Duration(defs.IDMemory)*time.Millisecond)
+	}
+	eventType, err := r.encodeEvent(e, now, false)
+	if err != nil {
+		return err
+	}
+	r.planEvent(eventType)
+	return nil
+}
+
+func (r *Request) planEvent(eventType uint8) {
+	for _, f := range r.defs.Features {
+		if f.Takes(eventType) && r.keyWasSent(f) {
+			r.plan(f, f.Needs)
+		}
+	}
+}
+
+// Import prepares an event from history, which must have a time and may be of any age.
+// If fingerprint isn't empty, the identifiers are already hashed, under the secret that it names.
+func (r *Request) Import(defs *feature.Set, hasher *event.Hasher, e *Event, fingerprint string, now int64) error {
+	r.reset(defs, hasher)
+	defer r.dropDraft()
+	if fingerprint != "" && fingerprint != hasher.Fingerprint() {
+		return Errorf(InvalidRequest, "hashed", "hashed names another secret than this cluster's, which is %s", hasher.Fingerprint())
+	}
+	r.Time = e.Time.UnixMilli()
+	if r.Time < 0 {
+		return Errorf(InvalidTime, "time", "time is required, and must be in 1970 or later")
+	}
+	_, err := r.encodeEvent(e, now, fingerprint != "")
+	return err
+}
+
+// Read prepares a query.
+func (r *Request) Read(defs *feature.Set, hasher *event.Hasher, q *Query) error {
+	r.reset(defs, hasher)
+	defer r.dropDraft()
+	for _, name := range q.Features {
+		if defs.Feature(name) == nil {
+			return Errorf(UnknownFeature, name, "feature %q is not declared in the feature file", Clip(name))
+		}
+	}
+	if err := r.setFields(q.Fields, false); err != nil {
+		return err
+	}
+	r.planRead(q.Features)
+	r.Encoded = r.builder.Append(r.Encoded, hasher, event.Head{Version: defs.Version})
+	return nil
+}
+
+func (r *Request) planRead(names []string) {
+	for _, f := range r.defs.Features {
+		switch named := slices.Contains(names, f.Name); {
+		case r.keyWasSent(f) && (named || len(names) == 0):
+			r.plan(f, f.Family.ByMask)
+		case named:
+			r.answers = append(r.answers, planned{uint16(f.Index), missingField})
+		}
+	}
+}
+
+// Answers yields the features of the reply in the order of the definitions, given the cluster's values by Feature.Index.
+func (r *Request) Answers(values *answer.Values) iter.Seq2[*feature.Feature, answer.Value] {
+	return func(yield func(*feature.Feature, answer.Value) bool) {
+		for _, p := range r.answers {
+			value := values.At(int(p.index))
+			if p.lack != noLack {
+				value = answer.Value{Status: answer.Unavailable, Reason: lackReasons[p.lack]}
+			}
+			if !yield(r.defs.Features[p.index], value) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
+	if r.answers == nil {
+		r.Encoded, r.addresses, r.answers = r.room.encoded[:], r.room.addresses[:], r.room.answers[:]
+	}
+	r.defs, r.hasher = defs, hasher
+	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
+	r.Time, r.Families, r.invalid = 0, 0, 0
+	r.addresses = r.addresses[:0]
+	r.takeDraft()
+}
+
+func (r *Request) encodeEvent(e *Event, now int64, hashed bool) (eventType uint8, err error) {
+	if e.ID == "" || len(e.ID) > MaxID || !utf8.ValidString(e.ID) {
+		return 0, ErrID
+	}
+	if r.Time > now+MaxFuture.Milliseconds() {
+		return 0, Errorf(InvalidTime, "time", "time is more than %.0f s in the future", MaxFuture.Seconds())
+	}
+	eventType, ok := r.defs.TypeNumber(e.Type)
+	if !ok {
+		return 0, Errorf(UnknownType, "type", "type %q is not one of the feature file's event types: %s",
+			Mention(e.Type), strings.Join(r.defs.Types, ", "))
+	}
+	if err := r.setFields(e.Fields, hashed); err != nil {
+		return 0, err
+	}
+	r.Encoded = r.builder.Append(r.Encoded, r.hasher, event.Head{ID: e.ID, Type: eventType, Time: r.Time, Version: r.defs.Version})
+	return eventType, nil
+}
+
+// keyWasSent reports whether every field of the feature's key had a value, sound or not.
+func (r *Request) keyWasSent(f *feature.Feature) bool {
+	return f.Family.ByMask&^(r.builder.Present()|r.invalid) == 0
+}
+
+func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
+	if needs&r.invalid != 0 {
+		r.answers = append(r.answers, planned{uint16(f.Index), invalidField})
+		return
+	}
+	r.answers = append(r.answers, planned{index: uint16(f.Index)})
+	r.Families |= 1 << f.Slot
+}

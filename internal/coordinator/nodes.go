@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// silentAfter is how long a node may leave everything unanswered before it counts as unreachable.
+const silentAfter = 750 * time.Millisecond
+
+// A node is the coordinator's side of one link.
+type node struct {
+	id           cluster.NodeID
+	down         bool
+	waitingSince time.Duration // since when it has owed an answer and sent nothing; zero if it hasn't
+
+	unsent []byte        // frames
+	sendBy time.Duration // when they must leave
+}
+
+func (n *node) reachable(now time.Duration) bool {
+	return !n.down && (n.waitingSince == 0 || now-n.waitingSince < silentAfter)
+}
+
+type nodes struct {
+	byID      []*node
+	unsent    []*node
+	informant *node // whom AskForMap asks
+	message   []byte
+}
+
+func (ns *nodes) get(id cluster.NodeID) *node {
+	for int(id) >= len(ns.byID) {
+		ns.byID = append(ns.byID, nil)
+	}
+	if ns.byID[id] == nil {
+		ns.byID[id] = &node{id: id}
+	}
+	return ns.byID[id]
+}
+
+// add puts a frame in a node's next message.
+func (ns *nodes) add(n *node, f *wire.Frame, sendBy time.Duration) {
+	if len(n.unsent) == 0 {
+		ns.unsent, n.sendBy = append(ns.unsent, n), sendBy
+	}
+	n.unsent, n.sendBy = f.Append(n.unsent), min(n.sendBy, sendBy)
+}
+
+func (ns *nodes) canReachMajority(placement *cluster.Shard, now time.Duration) bool {
+	reachable := 0
+	for seat, id := range placement.Seats {
+		if ns.get(id).reachable(now) || ns.get(placement.Wanted(seat)).reachable(now) {
+			reachable++
+		}
+	}
+	return reachable >= cluster.Majority(len(placement.Seats))
+}
+
+// LinkDown says that messages to a node are lost, and that none can be sent for now.
+func (c *Coordinator) LinkDown(id cluster.NodeID) { c.linkChanged(id, true) }
+
+// LinkUp says that a node can be reached.
+func (c *Coordinator) LinkUp(id cluster.NodeID) { c.linkChanged(id, false) }
+
+func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {
+	c.mu.Lock()
+	defer c.unlock()
+	n := c.nodes.get(id)
+	if n.down == down {
+		return
+	}
+	n.down, n.waitingSince = down, 0
+	now := c.config.Host.Now()
+	for _, f := range slices.SortedFunc(maps.Values(c.frames.sent), func(a, b *frame) int { return cmp.Compare(a.ID.Number, b.ID.Number) }) {
+		if t := f.target(id); t != nil && down {
+			t.lost = true
+			c.checkHope(f, wire.NotRefused, now)
+		}
+	}
+	c.retrySoon()
+}

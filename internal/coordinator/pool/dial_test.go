@@ -1,0 +1,21 @@
+package pool
+
+import (
+	"errors"
+	"net"
+	"testing"
+
+	"example.com/velocity/internal/model/cluster"
+)
+
+func TestANodeDialsItsOwnAddressForAPeerWhateverItWasOffered(t *testing.T) {
+	const ownAddr, offeredAddr = "own-without-a-port", "offered-without-a-port" // so neither is ever connected to
+	mapWith := func(addr string) *cluster.Map { return &cluster.Map{Nodes: []cluster.Node{{ID: 2, Addr: addr}}} }
+	p := &Pool{options: Options{From: 1, Own: func() *cluster.Map { return mapWith(ownAddr) }}}
+	p.current.Store(mapWith(offeredAddr))
+	p.welcomed.Store(mapWith(offeredAddr))
+	_, err := p.dial(t.Context(), 2)
+	if bad, ok := errors.AsType[*net.AddrError](err); !ok || bad.Addr != ownAddr {
+		t.Errorf("dialling gave %v", err)
+	}
+}

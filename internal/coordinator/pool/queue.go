@@ -1,0 +1,250 @@
+package pool
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/platform/shorttimer"
+	"example.com/velocity/internal/platform/spin"
+)
+
+const (
+	// timerGrace lets a caller find a flush due before the timer has to wake a goroutine for it.
+	timerGrace = 30 * time.Microsecond
+	// A call gathers for no more than this share of its timeout.
+	timeoutShare = 4
+	mostHeld     = 64 // so that a long Together doesn't hold up other callers
+
+	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
+	// burstFor is overload: then whatever has waited for sheddingWait, and for a gap, is refused, so that the rest are served in time.
+	burstFor     = 500 * time.Millisecond
+	sheddingWait = 5 * time.Millisecond
+	calmAfter    = time.Second
+	mostWaiting  = 1 << 17
+	sweepEvery   = time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// A queue holds the calls of the next flush. The caller who finds it due sends it, which saves waking a goroutine.
+// A timer does so if no caller comes, or if the flush would hold one up for long.
+type queue struct {
+	timer *shorttimer.Timer
+	gap   atomic.Int64 // the latest
+
+	mu      spin.Mutex
+	waiting []waitingCall // from head on
+	head    int
+	spare   [][]*coordinator.Call
+	dueAt   time.Duration // of the next flush
+	turn    int
+	sending int // bounds how deep calls that are started from Done can nest
+	holding int // calls of Together in progress
+	closed  bool
+
+	window    window
+	started   int64         // calls given to the lanes
+	fullSince time.Duration // zero unless the window has held calls back ever since
+	expiresAt time.Duration // no waiting call's deadline is earlier
+	shedAt    time.Duration
+}
+
+type waitingCall struct {
+	call            *coordinator.Call
+	since, deadline time.Duration
+}
+
+func (q *queue) length() int { return len(q.waiting) - q.head }
+
+// Submit starts a call. It may write to sockets, but never waits.
+func (p *Pool) Submit(call *coordinator.Call) {
+	now, q := call.Begin(p.host), &p.queue
+	if call.Map.Provisional() { // the cluster may read the call's fields and families differently
+		call.Refuse(answer.CatchingUp)
+		return
+	}
+	q.mu.Lock()
+	first, dueAt := q.length() == 0, q.dueAt
+	q.add(call, now)
+	if q.holding > 0 && q.length() < mostHeld {
+		q.mu.Unlock()
+		return
+	}
+	p.sendIfDueUnlocking(now, first || q.dueAt < dueAt)
+}
+
+// Together runs submit, and lets all the calls that it submits share their frames. It must not wait for any of them.
+func (p *Pool) Together(submit func()) {
+	q := &p.queue
+	q.mu.Lock()
+	q.holding++
+	q.mu.Unlock()
+	submit()
+	now := p.host.Now()
+	q.mu.Lock()
+	q.holding--
+	if q.dueAt-now < shortestGap/2 { // these calls have gathered already
+		q.dueAt = now
+	}
+	p.sendIfDueUnlocking(now, q.length() > 0)
+}
+
+func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
+	q := &p.queue
+	batch := p.fullBatch()
+	if q.dueAt > now && q.length() >= batch && p.room(now) >= batch {
+		q.dueAt, setTimer = now, true
+	}
+	wait, brief := q.dueAt-now, min(q.length(), batch) <= leastBatch
+	if wait <= 0 && brief && q.sending < len(p.lanes) || q.closed {
+		p.sendUnlocking(now)
+		return
+	}
+	if setTimer { // under the lock, or a later setting could replace an earlier one
+		q.timer.Set(max(wait, 0) + timerGrace)
+	}
+	q.mu.Unlock()
+}
+
+func (q *queue) add(call *coordinator.Call, now time.Duration) {
+	q.waiting = append(q.waiting, waitingCall{call, now, now + call.Timeout})
+	q.dueAt, q.expiresAt = min(q.dueAt, now+call.Timeout/timeoutShare), min(q.expiresAt, now+call.Timeout)
+}
+
+func (p *Pool) sendOverdue() {
+	for q := &p.queue; q.timer.Wait(); {
+		q.mu.Lock()
+		p.sendUnlocking(p.host.Now())
+	}
+}
+
+// sendUnlocking takes what is due under the queue's lock, which the caller holds, and releases it to send.
+func (p *Pool) sendUnlocking(now time.Duration) {
+	q := &p.queue
+	if q.length() == 0 {
+		q.mu.Unlock()
+		return
+	}
+	refused := q.expire(now)
+	calls, more := q.take(p.room(now), p.fullBatch(), now)
+	q.sending++
+	l := p.nextLane()
+	frames := min(framesPerCall*len(calls), len(p.Map().Nodes))
+	gap := gapAfter(frames, l.coordinator.RoundTrips.Median(), p.longestGap())
+	if !more {
+		refused = q.shed(refused, gap, now)
+	}
+	q.schedule(gap, more, now)
+	q.mu.Unlock()
+
+	if len(calls) > 0 {
+		l.flush(calls)
+		clear(calls)
+	}
+	for _, call := range refused {
+		call.Refuse(answer.Overloaded)
+	}
+
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.sending--
+	q.spare = append(q.spare, calls[:0])
+}
+
+// schedule sets the time of the next flush.
+func (q *queue) schedule(gap time.Duration, more bool, now time.Duration) {
+	q.dueAt = now + gap
+	q.gap.Store(int64(gap))
+	if q.length() == 0 {
+		return
+	}
+	if more {
+		q.dueAt = now
+	}
+	q.dueAt = min(q.dueAt, max(q.expiresAt-sweepEvery, now+shortestGap))
+	q.timer.Set(q.dueAt - now + timerGrace)
+}
+
+// room returns how many more calls fit in the window.
+func (p *Pool) room(now time.Duration) int {
+	q := &p.queue
+	var finished int64
+	for _, l := range p.lanes {
+		finished += l.coordinator.Finished()
+	}
+	if now-q.window.resizedAt >= resizeEvery {
+		var quickest time.Duration
+		for _, l := range p.lanes {
+			if took := l.coordinator.RoundTrips.TakeQuickest(); took != 0 && (quickest == 0 || took < quickest) {
+				quickest = took
+			}
+		}
+		q.window.resize(now, finished, quickest)
+	}
+	return max(q.window.size, leastBatches*p.fullBatch()) - int(q.started-finished)
+}
+
+// take removes the oldest calls, as many as there is room for, and notes whether that leaves a backlog.
+// If those make two batches it takes one, and reports that more can follow at once.
+func (q *queue) take(room, batch int, now time.Duration) (calls []*coordinator.Call, more bool) {
+	if last := len(q.spare) - 1; last >= 0 {
+		calls, q.spare = q.spare[last], q.spare[:last]
+	}
+	if q.length() <= room {
+		q.fullSince = 0
+	} else if q.fullSince == 0 {
+		q.fullSince = now
+	}
+	count := min(q.length(), room)
+	if more = count >= 2*batch; more {
+		count = batch
+	}
+	for ; len(calls) < count; q.head++ {
+		calls = append(calls, q.waiting[q.head].call)
+	}
+	q.started += int64(len(calls))
+	if q.head > len(q.waiting)/2 {
+		q.waiting, q.head = slices.Delete(q.waiting, 0, q.head), 0
+	}
+	return calls, more
+}
+
+// expire removes the calls that the window has held back until their deadline, or all once the queue is closed.
+func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
+	if !q.closed && (q.fullSince == 0 || now+sweepEvery < q.expiresAt) {
+		return nil
+	}
+	q.expiresAt = never
+	kept := slices.DeleteFunc(q.waiting[q.head:], func(w waitingCall) bool {
+		if q.closed || w.deadline <= now+2*sweepEvery {
+			refused = append(refused, w.call)
+			return true
+		}
+		q.expiresAt = min(q.expiresAt, w.deadline)
+		return false
+	})
+	q.waiting = q.waiting[:q.head+len(kept)]
+	return refused
+}
+
+// shed moves the excess to refused, if the backlog is more than a burst.
+func (q *queue) shed(refused []*coordinator.Call, gap, now time.Duration) []*coordinator.Call {
+	patience := max(sheddingWait, gap)
+	overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || q.length() > mostWaiting
+	for ; q.fullSince != 0 && overloaded && q.length() > 0 && now-q.waiting[q.head].since > patience; q.head++ {
+		refused, q.shedAt = append(refused, q.waiting[q.head].call), now
+	}
+	return refused
+}
+
+// closeQueue refuses what is left, and whatever comes later.
+func (p *Pool) closeQueue() {
+	p.queue.timer.Close()
+	p.queue.mu.Lock()
+	p.queue.closed = true
+	p.sendUnlocking(p.host.Now())
+}

@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// Receive takes a node's message, and has finished with it on return. After an error the link must be closed.
+func (c *Coordinator) Receive(from cluster.NodeID, message []byte) error {
+	switch in := codec.NewReader(message); in.Byte() {
+	case wire.ReplyMessage:
+		var reply wire.Reply
+		if err := reply.Decode(in.Rest()); err != nil {
+			return err
+		}
+		now := c.config.Host.Now()
+		c.mu.Lock()
+		defer c.unlock()
+		c.nodes.get(from).waitingSince = 0
+		if f := c.frames.sent[reply.Number]; f != nil {
+			return c.receiveReply(f, from, &reply, now)
+		}
+		return nil
+	case wire.MapMessage:
+		m, err := cluster.DecodeMap(in.Rest())
+		if err != nil {
+			return err
+		}
+		c.SetMap(m)
+		if c.config.MapChanged != nil {
+			c.config.MapChanged(m)
+		}
+		return nil
+	}
+	return codec.ErrMalformed
+}
+
+func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Reply, now time.Duration) (err error) {
+	if t := f.target(from); t != nil && reply.Refusal != wire.NotRefused && !t.declined {
+		t.declined = true
+		c.checkHope(f, reply.Refusal, now)
+	}
+	progressed := false
+	if reply.Synced && f.Kind == wire.Write {
+		f.synced = append(f.synced, reply.Voice)
+		progressed = !f.stored && wire.HasMajority(f.synced)
+		f.stored = f.stored || progressed
+	}
+	usable := func(cover *wire.Majority) bool { return f.Kind != wire.Write || f.stored && f.confirms(cover) }
+	exact := len(reply.Cover.Voices()) > 0 && usable(&reply.Cover)
+	if !progressed && !exact && len(reply.Cover.Voices()) > 0 {
+		f.keep(&reply.Cover, reply.Values)
+		return nil
+	}
+	f.warm()
+	switch {
+	case exact:
+		err = f.takeValues(reply.Values, exactValues)
+	case len(reply.Cover.Voices()) > 0:
+		f.keep(&reply.Cover, reply.Values)
+	default:
+		err = f.takeValues(reply.Values, reply.Age)
+	}
+	for i := range f.covered {
+		if kept := &f.covered[i]; err == nil && f.isLacking() && usable(&kept.cover) {
+			err, kept.values = f.takeValues(kept.values, exactValues), kept.values[:0]
+		}
+	}
+	c.advanceRows(f, now)
+	return err
+}
+
+// warm fetches the frame's calls, which another core began, side by side.
+func (f *frame) warm() {
+	var lines prefetch.List
+	for _, r := range f.rows {
+		if r.call != nil {
+			lines.WriteSpan(prefetch.Value(r.call))
+		}
+	}
+	for _, r := range f.rows {
+		if r.call != nil {
+			lines.WriteSpan(r.call.DoneChanges[0])
+			lines.WriteSpan(r.call.DoneChanges[1])
+		}
+	}
+	lines.Issue()
+}
+
+func (f *frame) isLacking() bool {
+	return slices.ContainsFunc(f.rows, func(r row) bool { return r.call != nil && r.part.lacking != 0 })
+}
+
+// advanceRows ends the calls that a frame has completed. The frame may end with the last of them.
+func (c *Coordinator) advanceRows(f *frame, now time.Duration) {
+	f.waiting++
+	for _, r := range f.rows {
+		if r.call == nil || r.part.resolved {
+			continue
+		}
+		call, p := r.call, r.part
+		becameStored := f.stored && !p.stored
+		switch p.stored = p.stored || f.stored; {
+		case p.stored && p.lacking == 0:
+			p.resolved, c.shards[p.Shard].troubleSince = true, 0
+			if call.unresolved--; call.unresolved == 0 {
+				c.finish(call, now)
+			}
+		case becameStored && r.early: // a strict write is read in a second frame, which sees all that were stored before it
+			c.askPart(call, p, now)
+		}
+	}
+	if f.waiting--; f.waiting == 0 {
+		c.retire(f, now)
+	}
+}
+
+// checkHope follows a loss of targets. A frame that too few are left to answer has its calls asked again.
+func (c *Coordinator) checkHope(f *frame, refusal wire.Refusal, now time.Duration) {
+	declined, left := f.count()
+	fails := !f.failed && left < cluster.Majority(f.seats)
+	f.failed = f.failed || fails
+	refused := f.Kind == wire.Write && declined == len(f.targets) && (refusal != wire.NotRefused || declined == 0)
+	if refusal != wire.NotRefused && f.refusal != wire.Overloaded {
+		f.refusal = refusal
+	}
+	if !f.failed && refusal == wire.NotRefused {
+		return
+	}
+	for _, r := range f.rows {
+		if r.call == nil {
+			continue
+		}
+		if refused {
+			r.call.mayBeStored--
+		}
+		if r.part.resolved {
+			continue
+		}
+		if f.failed {
+			r.part.noteRefusal(f.refusal)
+		} else if refusal != wire.Overloaded {
+			r.part.noteRefusal(refusal)
+		}
+		if f.failed && r.call.latestFrame(r.part) == f {
+			c.giveUpOnFrame(r.call, r.part, now)
+		}
+	}
+}
+
+func (c *Call) latestFrame(p *part) *frame {
+	for _, s := range slices.Backward(c.seats) {
+		if s.frame.rows[s.row].part == p {
+			return s.frame
+		}
+	}
+	return nil
+}

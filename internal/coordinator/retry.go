@@ -1,0 +1,135 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/transport/wire"
+)
+
+const (
+	// A part whose frame has failed is asked again after a pause that doubles, and one that is unanswered after askSilentAfter.
+	firstPause     = 4 * time.Millisecond
+	longestPause   = 128 * time.Millisecond
+	askSilentAfter = 400 * time.Millisecond
+	// No write is sent this close to the deadline: unanswered, it would turn a refusal into an unknown outcome.
+	lastRetryBefore = 20 * time.Millisecond
+	// Once a shard has been in trouble for outageAfter, a call waits only outagePatience for it.
+	outageAfter    = 2 * time.Second
+	outagePatience = 250 * time.Millisecond
+	// With more calls than this in flight, none waits for a shard that has been in trouble for outagePatience.
+	manyCalls = 96
+	// renewAfter is when a call takes a new as_of, before replicas refuse it as too old.
+	renewAfter = 3 * time.Second
+	timerGrain = time.Millisecond
+)
+
+// giveUpOnFrame follows finding that a part's latest frame can bring no more than stale values, which get a moment to come.
+func (c *Coordinator) giveUpOnFrame(call *Call, p *part, now time.Duration) {
+	if s := &c.shards[p.Shard]; s.troubleSince == 0 {
+		s.troubleSince = now
+	}
+	p.askedAt = 0
+	if p.refusal == wire.Overloaded {
+		c.retryBy(call, now, now)
+	} else {
+		c.retryBy(call, now+call.pause, now)
+	}
+}
+
+func (c *Coordinator) retryBy(call *Call, at, now time.Duration) {
+	call.retryAt = min(call.retryAt, at)
+	c.setTimer(call.retryAt, now)
+}
+
+// hopeless reports that waiting for a part would only hold up its caller, or crowd out calls to other shards.
+func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
+	trouble := c.shards[p.Shard].troubleFor(now)
+	crowdsOut := len(c.active) > manyCalls && trouble > outagePatience
+	outage := trouble > outageAfter && now-call.began > outagePatience
+	return p.askedAt == 0 && (p.refusal == wire.Overloaded || crowdsOut || outage)
+}
+
+// retrySoon follows a change that may let the parts whose frames have failed succeed.
+func (c *Coordinator) retrySoon() {
+	now := c.config.Host.Now()
+	for _, call := range c.active {
+		c.retryBy(call, now+timerGrain, now)
+	}
+}
+
+func (c *Coordinator) setTimer(at, now time.Duration) {
+	if c.timerAt != 0 && c.timerAt <= at {
+		return
+	}
+	c.timerAt = at
+	c.config.Host.After(at-now, func() {
+		c.mu.Lock()
+		defer c.unlock()
+		if c.timerAt == at {
+			c.checkCalls()
+		}
+	})
+}
+
+// checkCalls ends the calls that are out of time, and repeats what the others still need.
+func (c *Coordinator) checkCalls() {
+	now := c.config.Host.Now()
+	c.timerAt = now                                  // holds back new timers until the earliest is known
+	for _, call := range slices.Backward(c.active) { // finishing a call moves the last one into its place
+		if now >= call.deadline || now >= call.retryAt && !c.retry(call, now) {
+			c.finish(call, now)
+		}
+	}
+	c.flushLocked(now, now+confirmWithin/2)
+	c.timerAt = 0
+	earliest := time.Duration(1<<63 - 1)
+	for _, n := range c.nodes.unsent {
+		earliest = min(earliest, n.sendBy)
+	}
+	for _, call := range c.active {
+		earliest = min(earliest, call.deadline, call.retryAt)
+	}
+	if len(c.active)+len(c.nodes.unsent) > 0 {
+		c.setTimer(max(earliest, now+timerGrain), now)
+	}
+}
+
+// retry reports false if the call should end instead.
+func (c *Coordinator) retry(call *Call, now time.Duration) bool {
+	c.upgradeIfOutdated(call, now)
+	if !slices.ContainsFunc(call.parts, func(p part) bool { return !p.resolved && !c.hopeless(call, &p, now) }) {
+		return false
+	}
+	if call.deadline-now < min(lastRetryBefore, call.Timeout/4) {
+		call.retryAt = call.deadline
+		return true
+	}
+	if now-call.asOfAt > renewAfter && call.deadline-now > time.Second {
+		c.renew(call, now)
+	}
+	call.retryAt = now + askSilentAfter
+	for i := range call.parts {
+		switch p := &call.parts[i]; {
+		case p.resolved:
+		case p.askedAt == 0 || now-p.askedAt >= askSilentAfter:
+			c.askPart(call, p, now)
+		default:
+			call.retryAt = min(call.retryAt, p.askedAt+askSilentAfter)
+		}
+	}
+	call.pause = min(2*call.pause, longestPause)
+	return true
+}
+
+// renew starts the call's reads again.
+// The new as_of follows the monotonic clock, so a wall clock that was wrong stays refused.
+func (c *Coordinator) renew(call *Call, now time.Duration) {
+	call.AsOf += (now - call.asOfAt).Milliseconds()
+	call.asOfAt, call.unresolved = now, len(call.parts)
+	c.leaveFrames(call, false, now)
+	for i := range call.parts {
+		p := &call.parts[i]
+		p.lacking, p.stale, p.resolved, p.askedAt = p.Families, 0, false, 0
+	}
+}

@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/transport/wire"
+)
+
+// upgradeIfOutdated starts a refused call again under later definitions, if there are any. Its id, time and deadline stay.
+// Any refusal will do, since a part remembers only the last, which may come from a replica that knows nothing of them.
+// A call under abandoned definitions stays refused if its fields would change their meaning.
+func (c *Coordinator) upgradeIfOutdated(call *Call, now time.Duration) {
+	current, used := c.layout.Features, call.Map.Features
+	outdated := call.Upgrade != nil && c.layout.Version > call.Map.Version && current.Version != used.Version
+	if !outdated || !slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) || !current.Extends(used) {
+		return
+	}
+	for _, p := range call.parts {
+		if p.refusal == wire.OutdatedDefinitions {
+			c.shards[p.Shard].troubleSince = 0 // the trouble was the call's
+		}
+	}
+	call.Map = c.layout
+	call.Upgrade()
+	c.leaveFrames(call, false, now)
+	call.divide()
+}
+
+// AskForMapEvery is how often AskForMap should be called, so that a caller who has sent nothing lately still knows new names.
+const AskForMapEvery = 250 * time.Millisecond
+
+// AskForMap sends one node a frame, which it answers with its map if that is newer. It keeps to a node while that is reachable.
+func (c *Coordinator) AskForMap() {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.closed {
+		return
+	}
+	if c.nodes.informant == nil || !c.nodes.informant.reachable(c.config.Host.Now()) || c.layout.Node(c.nodes.informant.id) == nil {
+		c.nodes.informant = c.nodes.get(c.layout.Nodes[c.config.Host.Rand()%uint64(len(c.layout.Nodes))].ID)
+	}
+	c.send(c.nodes.informant)
+}

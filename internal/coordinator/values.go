@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// These stand in for an age.
+const (
+	exactValues time.Duration = -1
+	// coveredValuesOnly count all that was acknowledged before their call began. But attempts that no majority has
+	// stored can't see each other, so no limit holds for their values.
+	coveredValuesOnly time.Duration = 0
+)
+
+// takeValues gives the frame's calls the values that they lack. Stale ones have the age that their replica gave.
+func (f *frame) takeValues(values []byte, age time.Duration) error {
+	var figures wire.Figures
+	var numbers [feature.FamilySize]int64
+	in := codec.NewReader(values)
+	for in.Len() > 0 {
+		figures.Read(&in)
+		family := f.defs.Family(figures.Slot)
+		if family == nil || figures.Row >= len(f.rows) {
+			return codec.ErrMalformed
+		}
+		for i := 0; i < len(family.Features) && !figures.Gone; i++ {
+			numbers[i] = in.Varint()
+		}
+		r, slot := &f.rows[figures.Row], event.FamilyMask(1)<<figures.Slot
+		if in.Err() != nil || r.call == nil || r.part.lacking&slot == 0 {
+			continue
+		}
+		switch r.call.Duplicate = r.call.Duplicate || figures.Duplicate; {
+		case age == exactValues && !r.early:
+			r.part.lacking &^= slot
+			r.call.record(family, &figures, &numbers, answer.Value{Status: answer.OK})
+		case r.part.stale&slot == 0 || age <= 0:
+			r.part.stale |= slot
+			r.call.record(family, &figures, &numbers, answer.Value{Status: answer.Stale, Age: max(age, coveredValuesOnly)})
+		}
+	}
+	return in.Err()
+}
+
+// record writes a family's values, each a copy of like with its figure.
+func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[feature.FamilySize]int64, like answer.Value) {
+	usual := like.Status == answer.OK && figures.Empty|figures.Doubtful|figures.Overflow == 0 && !figures.Gone
+	for bit, f := range family.Features {
+		number := numbers[bit%feature.FamilySize]
+		if f.Kind >= feature.FirstSeen && figures.Empty>>bit&1 == 0 {
+			number = max(c.AsOf-number, 0)
+		}
+		switch {
+		case f.Hidden:
+		case figures.Gone:
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.CatchingUp})
+		case !f.Whole(c.AsOf):
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: c.Map.Features.Percent(f, c.AsOf)})
+		case usual:
+			c.Values.SetOK(f.Index, number)
+		case figures.Doubtful>>bit&1 != 0:
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
+		case figures.Overflow>>bit&1 != 0:
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Overflow})
+		default:
+			like.Value, like.Empty = number, figures.Empty>>bit&1 != 0
+			c.Values.Set(f.Index, like)
+		}
+	}
+}
+
+func (c *Call) eachFeature(families event.FamilyMask, visit func(index int)) {
+	for m := families; m != 0; m &= m - 1 {
+		for _, f := range c.Map.Features.Family(m.First()).Features {
+			if !f.Hidden {
+				visit(f.Index)
+			}
+		}
+	}
+}
+
+func (c *Call) flag(families event.FamilyMask, value answer.Value) {
+	c.eachFeature(families, func(index int) { c.Values.Set(index, value) })
+}
+
+// salvage gives an unresolved part the best values that its replies allow.
+func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
+	for _, s := range call.seats {
+		s.frame.takeKeptAsStale()
+	}
+	reason := p.refusal.Reason()
+	call.eachFeature(p.lacking&p.stale, func(index int) {
+		if v := call.Values.At(index); v.Status == answer.Stale {
+			v.Age, v.Reason = max(v.Age+now-call.began, time.Millisecond), reason
+			call.Values.Set(index, v)
+		}
+	})
+	missing := p.lacking &^ p.stale
+	if s := &c.shards[p.Shard]; missing != 0 {
+		if s.troubleSince == 0 && call.started() {
+			s.troubleSince = call.began
+		}
+		call.flag(missing, answer.Value{Status: answer.Unavailable, Age: s.troubleFor(now), Reason: reason})
+	}
+}
+
+func (f *frame) takeKeptAsStale() {
+	for ; f.salvaged < len(f.covered); f.salvaged++ {
+		_ = f.takeValues(f.covered[f.salvaged].values, coveredValuesOnly) // the rest of malformed ones is as good as lost
+	}
+}

@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+
+	"example.com/velocity/internal/control/placement"
+	"example.com/velocity/internal/model/feature"
+)
+
+const (
+	defaultSeats = 3
+	// MaxShards is the most shards that a cluster can have, the control shard included.
+	MaxShards = 4096
+	// largeCluster is the size from which the control shard has five seats.
+	largeCluster = 9
+)
+
+// NewMap lays out a new cluster. Every node computes the same map from the same settings.
+// Zero seats or shards select the defaults. Each shard that an event touches costs it an id check and a row, so by default
+// a node has one seat, and any nodes that are left over stand by.
+func NewMap(name, fingerprint string, nodes []Node, seats, shards int, defs *feature.Set) (*Map, error) {
+	seats = min(cmp.Or(seats, defaultSeats), len(nodes))
+	if seats < 1 || seats > MaxSeats || shards < 0 || shards >= MaxShards {
+		return nil, fmt.Errorf("a cluster needs 1 to %d seats and 1 to %d shards", MaxSeats, MaxShards-1)
+	}
+	shards = cmp.Or(shards, min(len(nodes)/seats, MaxShards-1))
+	controlSeats := min(defaultSeats, len(nodes))
+	if seats == MaxSeats || len(nodes) >= largeCluster {
+		controlSeats = MaxSeats
+	}
+	return &Map{
+		Cluster: name, Version: 1, Fingerprint: fingerprint, Nodes: nodes, LastNode: nodes[len(nodes)-1].ID,
+		Shards: layOut(nodes, shards, seats), Control: layOut(nodes, 1, controlSeats)[0], Features: defs,
+	}, nil
+}
+
+func layOut(nodes []Node, count, seats int) []Shard {
+	candidates := make([]placement.Node, len(nodes))
+	for i, n := range nodes {
+		candidates[i].Zone = n.Zone
+	}
+	shards := make([]Shard, count)
+	for shard, holders := range placement.Fresh(candidates, count, seats) {
+		for _, holder := range holders {
+			shards[shard].Seats = append(shards[shard].Seats, nodes[holder].ID)
+		}
+	}
+	return shards
+}

@@ -1,0 +1,258 @@
+// Package cluster describes which nodes exist and which of them hold each shard.
+package cluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
+
+// MaxSeats is the most replicas that a shard can have.
+const MaxSeats = 5
+
+// A NodeID names a node for the life of a cluster. Zero is no node.
+type NodeID uint16
+
+// A ShardID is an index into Map.Shards, or Control.
+type ShardID uint16
+
+// Control is the shard whose log holds the cluster map. It counts nothing.
+const Control ShardID = 1<<16 - 1
+
+// A Node is one member of the cluster.
+type Node struct {
+	ID   NodeID `json:"id"`
+	Name string `json:"name"`
+	Addr string `json:"addr"` // one port for HTTP, gRPC and the native protocol
+	Zone string `json:"zone,omitempty"`
+
+	Leaving Departure `json:"leaving,omitempty"`
+	Heir    NodeID    `json:"heir,omitempty"` // is offered a leaving node's seats first
+}
+
+// A Departure says why a node gives up its seats.
+type Departure string
+
+// The departures.
+const (
+	Staying  Departure = ""
+	Draining Departure = "draining" // it stays a member
+	Removing Departure = "removing" // it is dropped from the map once it holds nothing
+)
+
+// A Shard says where one range of keys lives.
+type Shard struct {
+	Seats []NodeID `json:"seats"`
+	Move  *Move    `json:"move,omitempty"`
+}
+
+// A Move is a seat on its way to another node. The old holder serves until the new one has caught up.
+type Move struct {
+	Seat int    `json:"seat"`
+	To   NodeID `json:"to"`
+}
+
+// Nodes returns every node that may hold one of the shard's seats.
+func (s *Shard) Nodes() []NodeID {
+	if s.Move == nil {
+		return s.Seats
+	}
+	return append(slices.Clip(s.Seats), s.Move.To)
+}
+
+// Wanted returns the node that should hold a seat.
+func (s *Shard) Wanted(seat int) NodeID {
+	if s.Move != nil && s.Move.Seat == seat {
+		return s.Move.To
+	}
+	return s.Seats[seat]
+}
+
+// WantedSeats returns the seats as they will be after the move, if there is one.
+func (s *Shard) WantedSeats() []NodeID {
+	seats := slices.Clone(s.Seats)
+	if s.Move != nil {
+		seats[s.Move.Seat] = s.Move.To
+	}
+	return seats
+}
+
+// A Map is one version of the cluster's layout and definitions. It is read-only once shared.
+type Map struct {
+	Cluster     string       `json:"cluster"`
+	Version     uint64       `json:"version"`
+	Fingerprint string       `json:"fingerprint"` // of the hashing secret
+	Nodes       []Node       `json:"nodes"`
+	LastNode    NodeID       `json:"last_node"` // ids aren't used twice
+	Shards      []Shard      `json:"shards"`
+	Control     Shard        `json:"control"`
+	Features    *feature.Set `json:"features"`
+	// ID tells this cluster from any other of its name and secret. The control shard draws it before any other shard is founded,
+	// so only a node that has nothing but its settings lacks it.
+	ID string `json:"id,omitempty"`
+	// Founded says that every shard has served, so that one whose disks are all empty has lost its data.
+	Founded bool `json:"founded,omitempty"`
+	// Resumed is the version with which the control shard last went on after an accepted risk, or zero.
+	// Tombstones have the same numbers only in maps that agree on it.
+	Resumed uint64 `json:"resumed,omitempty"`
+	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
+	Upcoming *feature.Set `json:"upcoming,omitempty"`
+	// Tombstones are those of all erased identifiers. Every shard copies them to its log.
+	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
+}
+
+// ErrAnother reports a cluster that only shares its name and secret with this one.
+var ErrAnother = errors.New("this is another cluster of the same name and secret, as after a restore: " +
+	"a client must connect anew, and a node that has a former cluster's folder needs an empty one")
+
+// ErrProvisional is the refusal of a node whose map is Provisional.
+var ErrProvisional = errors.New("this node has yet to find its cluster: start a node that has its folder, or all nodes of a new cluster")
+
+// Provisional reports that the map may be no more than one node's settings, which can differ from its cluster's.
+func (m *Map) Provisional() bool { return m.ID == "" }
+
+// MayBe reports whether the map can be of the cluster with this id. An id that isn't known yet fits any.
+func (m *Map) MayBe(id string) bool { return m.ID == id || m.ID == "" || id == "" }
+
+// Follows reports whether m is a later map of the same cluster.
+func (m *Map) Follows(old *Map) bool {
+	return m.Version > old.Version && m.MayBe(old.ID) && len(m.Shards) == len(old.Shards)
+}
+
+// LatestFeatures returns the definitions that shards should have.
+func (m *Map) LatestFeatures() *feature.Set { return cmp.Or(m.Upcoming, m.Features) }
+
+// Majority returns how many of a shard's seats make a quorum.
+func Majority(seats int) int { return seats/2 + 1 }
+
+// Large reports that the cluster has so many nodes that calls gather for long, and that all its callers can swamp one shard.
+func (m *Map) Large() bool { return len(m.Nodes) > 16 }
+
+// Shard returns a shard's placement, or nil if there is no such shard.
+func (m *Map) Shard(id ShardID) *Shard {
+	switch {
+	case id == Control:
+		return &m.Control
+	case int(id) < len(m.Shards):
+		return &m.Shards[id]
+	}
+	return nil
+}
+
+// Node returns a member, or nil.
+func (m *Map) Node(id NodeID) *Node {
+	if i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {
+		return &m.Nodes[i]
+	}
+	return nil
+}
+
+// NodeNamed returns a member, or nil.
+func (m *Map) NodeNamed(name string) *Node {
+	if i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return &m.Nodes[i]
+	}
+	return nil
+}
+
+// Next returns a copy with the next version. Its nodes and shards may be edited, but a shard's seats only replaced.
+func (m *Map) Next() *Map {
+	next := *m
+	next.Version, next.Nodes, next.Shards = m.Version+1, slices.Clone(m.Nodes), slices.Clone(m.Shards)
+	return &next
+}
+
+// ShardOf returns the shard whose range holds a route. The ranges are of equal width.
+func (m *Map) ShardOf(route event.Hash) ShardID {
+	shard, _ := bits.Mul64(route.Hi, uint64(len(m.Shards)))
+	return ShardID(shard)
+}
+
+// A Part is the share of an event or a read that falls to one shard.
+type Part struct {
+	Shard    ShardID
+	Families event.FamilyMask
+	Home     bool
+}
+
+// Split appends the parts of an event. The first is its home, so even an event with no key has one.
+func (m *Map) Split(dst []Part, e *event.Event) []Part {
+	var applying event.FamilyMask
+	for _, f := range m.Features.Families {
+		if e.Version >= f.Since && f.Applies(e) {
+			applying |= 1 << f.Slot
+		}
+	}
+	first := len(dst)
+	dst = m.SplitFamilies(dst, e, applying)
+	if len(dst) == first {
+		dst = append(dst, Part{Shard: m.ShardOf(e.Copy.ID())})
+	}
+	dst[first].Home = true
+	return dst
+}
+
+// SplitFamilies appends a part for each shard that holds e's key in one of the families.
+func (m *Map) SplitFamilies(dst []Part, e *event.Event, families event.FamilyMask) []Part {
+	first := len(dst)
+	for ; families != 0; families &= families - 1 {
+		slot := families.First()
+		shard := m.ShardOf(m.Features.Family(slot).Route(e))
+		i := first
+		for i < len(dst) && dst[i].Shard != shard {
+			i++
+		}
+		if i == len(dst) {
+			dst = append(dst, Part{Shard: shard})
+		}
+		dst[i].Families |= 1 << slot
+	}
+	return dst
+}
+
+// AllShards yields every shard, and the control shard last.
+func (m *Map) AllShards() iter.Seq2[ShardID, *Shard] {
+	return func(yield func(ShardID, *Shard) bool) {
+		for id := range m.Shards {
+			if !yield(ShardID(id), &m.Shards[id]) {
+				return
+			}
+		}
+		yield(Control, &m.Control)
+	}
+}
+
+// idOfEarlierVersions is that of every cluster that was founded by a version without ids.
+const idOfEarlierVersions = "0"
+
+// DecodeMap decodes a map's JSON, and checks what its users index by.
+func DecodeMap(data []byte) (*Map, error) {
+	m := new(Map)
+	if err := json.Unmarshal(data, m); err != nil {
+		return nil, fmt.Errorf("cluster map: %w", err)
+	}
+	if m.Founded && m.Provisional() {
+		m.ID = idOfEarlierVersions
+	}
+	valid := m.Features != nil && len(m.Shards) > 0 && len(m.Shards) < MaxShards
+	for _, s := range m.AllShards() {
+		valid = valid && len(s.Seats) > 0 && len(s.Seats) <= MaxSeats && (s.Move == nil || uint(s.Move.Seat) < uint(len(s.Seats)))
+	}
+	if !valid {
+		return nil, fmt.Errorf("cluster map version %d is malformed", m.Version)
+	}
+	return m, nil
+}
+
+// Encode returns the map's JSON.
+func (m *Map) Encode() []byte {
+	data, _ := json.Marshal(m) // a map holds only strings, numbers and lists of them
+	return data
+}

@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"bytes"
+
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+)
+
+// skippedNodes is more than are likely to have joined under maps that were lost.
+const skippedNodes = 256
+
+// Resume returns the map with which a control shard goes on after an accepted risk. Maps that followed m may still be on absent
+// nodes and in clients, so it takes numbers past theirs. Its version is the time, since maps take longer than a millisecond each.
+func (m *Map) Resume(now int64) *Map {
+	next := m.Next()
+	next.Version = max(next.Version, uint64(now))
+	next.Resumed, next.Upcoming = next.Version, m.LatestFeatures().Reissued(now)
+	next.LastNode += min(skippedNodes, ^m.LastNode/2)
+	return next
+}
+
+// Outdates reports that a replica with this version of the definitions mustn't answer: it may have features that events no longer
+// reach. Short of an accepted risk, that is never true of a shard's majority.
+func (m *Map) Outdates(version uint32) bool {
+	return version < m.Features.Version || m.LatestFeatures().Skipped(version) != nil
+}
+
+// A Plea tells the control shard that a shard has resumed, or where its log and the map disagree. Both take an accepted risk.
+type Plea struct {
+	// Families are those of a version of the definitions for which the log doesn't prove a backfill.
+	Version  uint32
+	Families event.FamilyMask
+	// ID is what the definitions that grant the plea must name.
+	ID uint64
+	// Tombstones are in the log, and not in the map.
+	Tombstones event.TombstoneList
+}
+
+// Append appends the plea's encoding, which has its fields in order.
+func (p *Plea) Append(dst []byte) []byte {
+	return append(codec.AppendUvarints(dst, uint64(p.Version), uint64(p.Families), p.ID), p.Tombstones...)
+}
+
+// DecodePlea decodes what Append wrote.
+func DecodePlea(data []byte) (Plea, error) {
+	r := codec.NewReader(data)
+	plea := Plea{uint32(r.Uvarint()), event.FamilyMask(r.Uvarint()), r.Uvarint(), bytes.Clone(r.Rest())}
+	return plea, r.Err()
+}

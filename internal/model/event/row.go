@@ -1,0 +1,78 @@
+package event
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"example.com/velocity/internal/model/codec"
+)
+
+// A FamilyMask has one bit for each slot of the definitions' feature families.
+type FamilyMask uint64
+
+// First returns the lowest slot. Iterate with: for m := mask; m != 0; m &= m - 1 { m.First() }.
+func (m FamilyMask) First() uint8 { return uint8(bits.TrailingZeros64(uint64(m))) }
+
+// RowFlags say what a shard owes a row besides counting it.
+type RowFlags uint8
+
+const (
+	// Home marks the one shard that keeps the whole event, for export and backfill.
+	Home RowFlags = 1 << iota
+	// Forward marks a whole event that its other shards may lack, so this shard must deliver it to them.
+	Forward
+)
+
+// A Row is one shard's share of an event: flags (1) | families (uvarint) | event (length and bytes).
+type Row struct {
+	Flags    RowFlags
+	Families FamilyMask // the families whose key for this event lives on the shard
+	Event    Event
+}
+
+// AppendRow appends a row that holds an encoded event.
+func AppendRow(dst []byte, flags RowFlags, families FamilyMask, encoded []byte) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(append(dst, byte(flags)), uint64(families)), encoded)
+}
+
+// AppendSlimRow appends a row without flags that holds some of an event's fields.
+func AppendSlimRow(dst []byte, families FamilyMask, e *Event, keep FieldMask) []byte {
+	start := len(dst)
+	dst = append(binary.AppendUvarint(append(dst, 0), uint64(families)), 0)
+	body := len(dst)
+	dst = e.AppendSlim(dst, keep)
+	if size := len(dst) - body; size < 0x80 {
+		dst[body-1] = byte(size)
+		return dst
+	}
+	return AppendRow(dst[:start], 0, families, slices.Clone(dst[body:]))
+}
+
+// Decode points the row at the first of a sequence, and returns how many bytes that takes.
+func (row *Row) Decode(data []byte) (size int, _ error) {
+	families, at := uvarintAt(data, 1)
+	length, at := uvarintAt(data, at)
+	if at > len(data) || length > uint64(len(data)-at) {
+		return 0, codec.ErrMalformed
+	}
+	end := at + int(length)
+	row.Flags, row.Families = RowFlags(data[0]), FamilyMask(families)
+	return end, row.Event.Decode(data[at:end:end])
+}
+
+// EachRow decodes a sequence of rows. It reuses the Row that it passes to visit.
+func EachRow(data []byte, visit func(*Row) error) error {
+	var row Row
+	for len(data) > 0 {
+		size, err := row.Decode(data)
+		if err != nil {
+			return err
+		}
+		data = data[size:]
+		if err := visit(&row); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package feature
+
+import "example.com/velocity/internal/model/event"
+
+// The limits of one family. Features beyond them start another family on the same fields.
+const (
+	FamilySize  = 8
+	MaxOperands = 2
+	MaxFamilies = 64
+)
+
+// A Family is up to FamilySize features with the same key, which are stored and read together.
+// It never changes once it is made, so what is stored for it needs no migration: new features get new families.
+type Family struct {
+	Slot  uint8  `json:"slot"`
+	Since uint32 `json:"since"` // the definitions version that made it; older rows don't count on it
+
+	Features []*Feature      `json:"-"`
+	By       []uint8         `json:"-"` // field numbers
+	ByMask   event.FieldMask `json:"-"`
+	Needs    event.FieldMask `json:"-"` // every field that its features read
+	Operands []Operand       `json:"-"`
+	Longest  int64           `json:"-"` // the greatest window plus bucket
+
+	types uint64
+	// What follows is worked out in advance, for Key and Fact.
+	seed   event.Hash
+	plain  [MaxTypes]uint8 // by event type, the features that count every such event and read no value
+	choosy []*Feature      // the rest
+}
+
+// join adds a feature whose names are resolved.
+func (f *Family) join(feature *Feature) {
+	feature.Family, feature.Bit = f, uint8(len(f.Features))
+	f.Features = append(f.Features, feature)
+	f.types |= feature.types
+	f.Needs |= feature.Needs
+	f.Longest = max(f.Longest, feature.Window+feature.Bucket)
+	f.seed = event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(event.Hash{})
+	if feature.of != 0 || len(feature.Where) > 0 {
+		f.choosy = append(f.choosy, feature)
+		return
+	}
+	for eventType := range uint8(MaxTypes) {
+		if feature.Takes(eventType) {
+			f.plain[eventType] |= 1 << feature.Bit
+		}
+	}
+}
+
+// An Operand is a field that features sum or count distinct values of.
+type Operand struct {
+	Field  uint8
+	Member bool // a distinct member, not an amount
+}
+
+// A Fact is what one copy of an event means to one key.
+type Fact struct {
+	ID       event.Hash
+	Time     int64
+	Operands [MaxOperands]event.Hash // a member, or an amount in Hi; zero unless a feature in Counts reads it
+	Sender   event.Sender
+	Counts   uint8 // bit i: the family's feature i counts this copy
+}
+
+// Twin reports whether two facts are equal but for their senders. Two twins are worth keeping, and no more:
+// whichever call asks, one of them is then another's.
+func (f *Fact) Twin(other *Fact) bool {
+	return f.ID == other.ID && f.Time == other.Time && f.Counts == other.Counts && f.Operands == other.Operands
+}
+
+// Amount returns the value that a Sum or Max feature takes from the fact.
+func (f *Fact) Amount(of *Feature) int64 { return int64(f.Operands[of.Operand].Hi) }
+
+// Member returns the member that a Distinct feature takes from the fact.
+func (f *Fact) Member(of *Feature) event.Hash { return f.Operands[of.Operand] }
+
+// HasKey reports whether e has every field of the family's key.
+func (f *Family) HasKey(e *event.Event) bool { return e.Present()&f.ByMask == f.ByMask }
+
+// Applies reports whether any of the family's features applies to e.
+func (f *Family) Applies(e *event.Event) bool { return f.types>>e.Type&1 != 0 && f.HasKey(e) }
+
+// Route returns the hash that places e's key on a shard. Families with the same fields share it.
+func (f *Family) Route(e *event.Event) event.Hash {
+	route := e.Digest(f.By[0])
+	for _, field := range f.By[1:] {
+		route = route.Combine(e.Digest(field))
+	}
+	return route
+}
+
+// Key returns the hash under which e's key is stored. It is uniform within a shard, and differs between families.
+func (f *Family) Key(e *event.Event) event.Hash { return f.KeyAfter(e, e.LastErasure(f.ByMask)) }
+
+// KeyAfter is Key as it was while one erasure of the key, or with zero none, was the last.
+func (f *Family) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
+	return f.seed.Plus(f.Route(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
+}
+
+// Fact works out which features count e, which must have the family's key.
+func (f *Family) Fact(e *event.Event) (fact Fact) {
+	f.PutFact(&fact, e)
+	return fact
+}
+
+// PutFact is Fact in place, which spares a hot path the copy.
+func (f *Family) PutFact(fact *Fact, e *event.Event) {
+	*fact = Fact{}
+	fact.ID, fact.Time, fact.Sender = e.Copy.ID(), e.Time, e.Sender
+	if e.Type < MaxTypes {
+		fact.Counts = f.plain[e.Type]
+	}
+	for _, feature := range f.choosy {
+		if !feature.counts(e) {
+			continue
+		}
+		fact.Counts |= 1 << feature.Bit
+		if feature.of == 0 {
+			continue
+		}
+		if operand := f.Operands[feature.Operand]; operand.Member {
+			fact.Operands[feature.Operand] = e.Digest(operand.Field)
+		} else if e.Integers.Has(operand.Field) {
+			fact.Operands[feature.Operand].Hi = uint64(e.Integer(operand.Field))
+		}
+	}
+}

@@ -1,0 +1,128 @@
+// Package feature holds the definitions: which fields events have, and what is counted on which key.
+package feature
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+)
+
+// A FieldType says how a field's value is cleaned and stored.
+type FieldType string
+
+// The field types. All but Integer and Label are identifiers, and are stored hashed.
+const (
+	Key     FieldType = "key"
+	Email   FieldType = "email"
+	IP      FieldType = "ip"
+	Network FieldType = "network" // derived from an IP field; never sent
+	Integer FieldType = "integer"
+	Label   FieldType = "label"
+)
+
+// A Field is one declared field. Its number is its position in Set.Fields.
+type Field struct {
+	Name   string    `json:"name"`
+	Type   FieldType `json:"type"`
+	From   string    `json:"from,omitempty"` // Network: the IP field
+	V4Bits int       `json:"v4_bits,omitempty"`
+	V6Bits int       `json:"v6_bits,omitempty"`
+}
+
+// A Kind is what a feature computes over the events in its window.
+type Kind uint8
+
+// The kinds. FirstSeen and LastSeen are stored as event times, and reported as milliseconds before as_of.
+const (
+	Count Kind = iota
+	Sum
+	Distinct
+	Max
+	FirstSeen
+	LastSeen
+)
+
+// Durations, in the milliseconds that definitions and event times use.
+const (
+	Second int64 = 1000
+	Minute       = 60 * Second
+	Hour         = 60 * Minute
+	Day          = 24 * Hour
+
+	// DefaultIDMemory is how far apart two copies of an id may be and still be one event.
+	DefaultIDMemory = Day
+	longestShort    = 10 * Minute
+)
+
+// A Filter passes events whose label is one of Values.
+type Filter struct {
+	Field  string   `json:"field"`
+	Values []string `json:"values"`
+
+	number uint8
+}
+
+// A Feature is one named figure about a key.
+type Feature struct {
+	Name   string   `json:"name"`
+	Events []string `json:"events"`
+	By     []string `json:"by"`
+	Window int64    `json:"window_ms"`
+	Bucket int64    `json:"bucket_ms"`
+	Where  []Filter `json:"where,omitempty"`
+	Kind   Kind     `json:"kind,omitempty"`
+	Of     string   `json:"of,omitempty"` // the field of a Sum, Distinct or Max
+	Slot   uint8    `json:"slot"`         // its family's
+	Bit    uint8    `json:"bit"`          // position in Family.Features
+
+	// WholeFrom is the earliest event time from which none is missing. It is zero if the feature has all of history.
+	WholeFrom int64 `json:"whole_from_ms,omitempty"`
+	// Hidden marks a dropped feature whose family lives on. It is still counted, and never shown.
+	Hidden bool `json:"hidden,omitempty"`
+
+	Family  *Family         `json:"-"`
+	Index   int             `json:"-"` // position in Set.Features, unless Hidden
+	Operand uint8           `json:"-"` // position of Of in Fact.Operands
+	Needs   event.FieldMask `json:"-"` // every field that it reads
+
+	types uint64
+	of    event.FieldMask
+}
+
+// DefaultBucket returns the bucket of a window that names none.
+func DefaultBucket(window int64) int64 {
+	for _, bucket := range []int64{Day, Hour, 10 * Minute, Minute, 10 * Second} {
+		if bucket <= window/24 {
+			return bucket
+		}
+	}
+	return Second
+}
+
+// Short reports whether the request path alone keeps the window, without the stream.
+func (f *Feature) Short() bool { return f.Window <= longestShort }
+
+// BucketStart returns the start of the bucket that holds time.
+func (f *Feature) BucketStart(time int64) int64 {
+	return time - (time%f.Bucket+f.Bucket)%f.Bucket
+}
+
+// WindowStart returns the earliest event time that a read at asOf counts.
+func (f *Feature) WindowStart(asOf int64) int64 { return f.BucketStart(asOf - f.Window) }
+
+// Takes reports whether the feature lists the event type.
+func (f *Feature) Takes(eventType uint8) bool { return f.types>>eventType&1 != 0 }
+
+// counts reports whether the feature counts e, given that e has the feature's key.
+func (f *Feature) counts(e *event.Event) bool {
+	if !f.Takes(e.Type) || e.Present()&f.of != f.of {
+		return false
+	}
+	for i := range f.Where {
+		filter := &f.Where[i]
+		if !e.Labels.Has(filter.number) || !slices.Contains(filter.Values, string(e.Label(filter.number))) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,98 @@
+// Package featurefile reads the YAML file that declares fields and features.
+package featurefile
+
+import (
+	"bytes"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"example.com/velocity/internal/model/feature"
+)
+
+// The limits of a feature file, beyond those of package feature.
+const (
+	MaxFileSize = 256 << 10
+
+	maxName         = 64
+	maxKeyFields    = 8
+	maxFilterValues = 256
+	maxBuckets      = 7 * 24 * 60
+	maxWindow       = 400 * feature.Day
+	maxIDMemory     = 30 * feature.Day
+)
+
+//go:embed tallowmere.yaml
+var reference []byte
+
+// Reference returns the definitions that a cluster has when it is given no file.
+func Reference() *feature.Set {
+	set, err := Parse("tallowmere.yaml", reference)
+	if err != nil {
+		panic(err)
+	}
+	return set
+}
+
+// Parse reads a feature file. An error starts with name and says which line is wrong.
+func Parse(name string, data []byte) (*feature.Set, error) {
+	set, err := parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return set, nil
+}
+
+func parse(data []byte) (*feature.Set, error) {
+	root, err := decode(data)
+	if err != nil {
+		return nil, err
+	}
+	top, err := readMapping(root, "the file", "fields", "features", "id_memory")
+	if err != nil {
+		return nil, err
+	}
+	if err := top.require("fields", "features"); err != nil {
+		return nil, err
+	}
+	idMemory := feature.DefaultIDMemory
+	if node := top.get("id_memory"); node != nil {
+		if idMemory, err = readDuration(node, "id_memory", maxIDMemory); err != nil {
+			return nil, err
+		}
+	}
+	fields, err := readFields(top.get("fields"))
+	if err != nil {
+		return nil, err
+	}
+	return readFeatures(top.get("features"), fields, idMemory)
+}
+
+// decode returns the root of the file's only document.
+func decode(data []byte) (*yaml.Node, error) {
+	if len(data) > MaxFileSize {
+		return nil, fmt.Errorf("a feature file can be at most %d KiB", MaxFileSize>>10)
+	}
+	var root *yaml.Node
+	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && root == nil:
+			return nil, errors.New("the file is empty: it needs fields and features")
+		case errors.Is(err, io.EOF):
+			return root, nil
+		case err != nil:
+			return nil, fmt.Errorf("%s (this isn't valid YAML: look for tabs, no-break spaces and unclosed brackets)",
+				strings.TrimPrefix(err.Error(), "yaml: "))
+		case isNull(document.Content[0]):
+		case root != nil:
+			return nil, mistake(&document, "a second YAML document starts here, and a feature file has only one")
+		default:
+			root = document.Content[0]
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package featurefile
+
+import (
+	"slices"
+	"sort"
+
+	"go.yaml.in/yaml/v3"
+
+	"example.com/velocity/internal/model/feature"
+)
+
+const maxFeatures = feature.MaxFamilies * feature.FamilySize
+
+var featureKeys = []string{
+	"name", "events", "by", "window", "bucket", "where", "sum", "distinct", "max", "first_seen", "last_seen",
+}
+
+var kinds = map[string]feature.Kind{
+	"sum": feature.Sum, "distinct": feature.Distinct, "max": feature.Max,
+	"first_seen": feature.FirstSeen, "last_seen": feature.LastSeen,
+}
+
+func readFeatures(list *yaml.Node, fields declared, idMemory int64) (*feature.Set, error) {
+	if list.Kind != yaml.SequenceNode || len(list.Content) == 0 || len(list.Content) > maxFeatures {
+		return nil, mistake(list, "features must be a list of 1 to %d features", maxFeatures)
+	}
+	var features []feature.Feature
+	for _, node := range list.Content {
+		f, err := readFeature(node, fields)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(features, func(other feature.Feature) bool { return other.Name == f.Name }); i >= 0 {
+			return nil, mistake(node, "duplicate feature name %s; the first is on line %d", f.Name, list.Content[i].Line)
+		}
+		features = append(features, f)
+	}
+	set, err := group(fields, features, idMemory)
+	if err != nil {
+		firstTooMany := sort.Search(len(features), func(i int) bool {
+			_, err := group(fields, features[:i+1], idMemory)
+			return err != nil
+		})
+		return nil, mistake(list.Content[firstTooMany], "%v", err)
+	}
+	return set, nil
+}
+
+// group builds a set from copies of the features, since feature.New keeps and changes what it is given.
+func group(fields declared, features []feature.Feature, idMemory int64) (*feature.Set, error) {
+	var copies []*feature.Feature
+	for _, f := range features {
+		copies = append(copies, &f)
+	}
+	return feature.New(fields, copies, idMemory)
+}
+
+func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error) {
+	m, err := readMapping(node, "a feature", featureKeys...)
+	if err != nil {
+		return f, err
+	}
+	if err := m.require("name"); err != nil {
+		return f, err
+	}
+	if f.Name, err = readName(m.get("name"), "feature name"); err != nil {
+		return f, err
+	}
+	m.what = "feature " + f.Name
+	if err := m.require("events", "by", "window"); err != nil {
+		return f, err
+	}
+	if f.Events, err = readList(m.get("events"), "events", feature.MaxTypes, readName); err != nil {
+		return f, err
+	}
+	if f.By, err = readList(m.get("by"), "by", maxKeyFields, fields.useAsKey); err != nil {
+		return f, err
+	}
+	if f.Window, f.Bucket, err = readWindow(m); err != nil {
+		return f, err
+	}
+	if f.Where, err = readFilters(m.get("where"), fields); err != nil {
+		return f, err
+	}
+	f.Kind, f.Of, err = readKind(m, fields)
+	return f, err
+}
+
+func readWindow(m *mapping) (window, bucket int64, err error) {
+	windowNode, bucketNode := m.get("window"), m.get("bucket")
+	window, err = readDuration(windowNode, "window", maxWindow)
+	if err != nil || bucketNode == nil {
+		return window, feature.DefaultBucket(window), err
+	}
+	bucket, err = readDuration(bucketNode, "bucket", maxWindow)
+	switch {
+	case err != nil:
+	case bucket > window:
+		err = mistake(bucketNode, "bucket %s is longer than the window of %s", bucketNode.Value, windowNode.Value)
+	case window/bucket > maxBuckets:
+		err = mistake(bucketNode, "bucket %s cuts the window of %s into %d buckets, and the limit is %d; use a longer bucket",
+			bucketNode.Value, windowNode.Value, window/bucket, maxBuckets)
+	}
+	return window, bucket, err
+}
+
+func readFilters(node *yaml.Node, fields declared) ([]feature.Filter, error) {
+	if node == nil {
+		return nil, nil
+	}
+	where, err := readMapping(node, "where")
+	if err != nil {
+		return nil, err
+	}
+	var filters []feature.Filter
+	for _, e := range where.entries {
+		field, err := fields.use(e.key, "where", feature.Label)
+		if err != nil {
+			return nil, err
+		}
+		values, err := readList(e.value, "where "+field, maxFilterValues, readText)
+		if err != nil {
+			return nil, err
+		}
+		filters = append(filters, feature.Filter{Field: field, Values: values})
+	}
+	return filters, nil
+}
+
+// readKind returns what the feature computes, and of which field.
+func readKind(m *mapping, fields declared) (kind feature.Kind, of string, err error) {
+	var chosen *entry
+	for _, e := range m.entries {
+		if _, isKind := kinds[e.key.Value]; !isKind {
+			continue
+		}
+		if chosen != nil {
+			return 0, "", mistake(e.key, "%s has both %s and %s; give each a feature of its own",
+				m.what, chosen.key.Value, e.key.Value)
+		}
+		chosen = &e
+	}
+	if chosen == nil {
+		return feature.Count, "", nil
+	}
+	key := chosen.key.Value
+	kind = kinds[key]
+	switch kind {
+	case feature.Sum, feature.Max:
+		of, err = fields.use(chosen.value, key, feature.Integer)
+	case feature.Distinct:
+		of, err = fields.use(chosen.value, key, "")
+	default:
+		var on bool
+		if chosen.value.Decode(&on) != nil || !on {
+			err = mistake(chosen.value, "%s must be true, or left out", key)
+		}
+	}
+	return kind, of, err
+}

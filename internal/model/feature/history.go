@@ -1,0 +1,112 @@
+package feature
+
+import (
+	"math"
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+)
+
+// notYet stands for a time that is known only once the backfill has ended.
+const notYet = math.MaxInt64
+
+// derivedSlack covers events that were stamped in the future by a coordinator which didn't derive a field yet.
+const derivedSlack = 2 * Minute
+
+// An Addition is fields and event types that earlier events lack: those from two numbers on, up to the next Addition's.
+// A change that declares some makes one, and so does an import that leaves a gap.
+type Addition struct {
+	Version    uint32 `json:"version"`
+	FirstField int    `json:"first_field"`
+	FirstType  int    `json:"first_type"`
+	Derives    bool   `json:"derives,omitempty"` // one of the fields is a Network
+	At         int64  `json:"at_ms"`             // events from this time on have them
+}
+
+// Backfilled returns the definitions that follow s once every shard has replayed its log, which was whole from logFrom on.
+func (s *Set) Backfilled(logFrom, now int64) *Set {
+	next := s.successor()
+	next.Backfilling, next.Progress = false, 0
+	for i := range next.Additions {
+		if a := &next.Additions[i]; a.At == notYet && a.Derives {
+			a.At = now + derivedSlack
+		} else if a.At == notYet {
+			a.At = now
+		}
+	}
+	for _, f := range next.everyFeature() {
+		if f.AwaitsBackfill() {
+			f.WholeFrom = max(logFrom, next.declaredAt(f))
+		}
+	}
+	return next
+}
+
+// declaredAt returns the time from which events have all the fields and types that a feature reads.
+func (s *Set) declaredAt(f *Feature) (at int64) {
+	fields, types := uint64(f.Needs), f.types
+	for _, a := range slices.Backward(s.Additions) {
+		if fields>>a.FirstField != 0 || types>>a.FirstType != 0 {
+			at = max(at, a.At)
+		}
+		fields, types = fields&(1<<a.FirstField-1), types&(1<<a.FirstType-1)
+	}
+	return at
+}
+
+// WithProgress returns s with another Progress. The two share all else.
+func (s *Set) WithProgress(percent uint8) *Set {
+	updated := *s
+	updated.Progress = percent
+	return &updated
+}
+
+// Unfilled returns the families that the backfill must fill, and how long after its time an event can matter to them.
+func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
+	for _, f := range s.Features {
+		if f.AwaitsBackfill() {
+			families, retention = families|1<<f.Slot, max(retention, f.Family.Longest+s.IDMemory)
+		}
+	}
+	return families, retention
+}
+
+// Affected returns the families in which an event, or another copy that it hides, may count in a read as of horizon or later.
+func (s *Set) Affected(e *event.Event, horizon int64) (families event.FamilyMask) {
+	for _, family := range s.Families {
+		for _, f := range family.Features {
+			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-s.IDMemory {
+				families |= 1 << family.Slot
+				break
+			}
+		}
+	}
+	return families
+}
+
+// Upgradable reports whether an event that was encoded under a version would have the same fields under s.
+func (s *Set) Upgradable(version uint32) bool {
+	return s.DescendsFrom(version) && !slices.ContainsFunc(s.Additions, func(a Addition) bool {
+		return a.Derives && a.Version > version
+	})
+}
+
+// AwaitsBackfill reports whether the log has yet to be replayed for the feature.
+func (f *Feature) AwaitsBackfill() bool { return f.WholeFrom == notYet }
+
+// Whole reports whether the feature has every event of its window at asOf.
+func (f *Feature) Whole(asOf int64) bool {
+	return f.WholeFrom == 0 || f.WindowStart(asOf) >= f.WholeFrom
+}
+
+// WholeAt returns the first as_of at which a feature that no longer awaits its backfill is Whole.
+func (f *Feature) WholeAt() int64 { return f.BucketStart(f.WholeFrom+f.Bucket-1) + f.Window }
+
+// Percent says how far a feature that isn't Whole has come, from 0 to 99:
+// through the backfill, and after that in covering its window.
+func (s *Set) Percent(f *Feature, asOf int64) uint8 {
+	if f.AwaitsBackfill() {
+		return s.Progress
+	}
+	return uint8(min(max(100*(asOf-f.WholeFrom)/(f.WholeAt()-f.WholeFrom), 0), 99))
+}

@@ -1,0 +1,102 @@
+package feature
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+)
+
+// When an operator accepts the loss of the control shard's latest maps, definitions that they held may live on in absent nodes,
+// shard logs and clients. The cluster then skips to the version that the clock shows in seconds. So a version never names two
+// sets, and a set knows which earlier versions it doesn't descend from.
+
+// A Skip is a run of versions that were abandoned, or never used.
+type Skip struct {
+	After  uint32 `json:"after"`
+	Before uint32 `json:"before"`
+	// Fields and Types count those of version After. Higher numbers mean something else in the skipped versions.
+	Fields int `json:"fields"`
+	Types  int `json:"types"`
+}
+
+// Reissued returns the same definitions under a version that is past any which was issued before now.
+func (s *Set) Reissued(now int64) *Set {
+	next := s.successor()
+	next.Version = max(next.Version, uint32(now/Second)+1)
+	next.Skips = append(next.Skips, Skip{s.Version, next.Version, len(s.Fields), len(s.Types)})
+	return next
+}
+
+// AheadOfClock reports that the next version has to wait, or a later skip might not pass it.
+func (s *Set) AheadOfClock(now int64) bool { return s.Skips != nil && int64(s.Version) > now/Second }
+
+// Skipped returns the run that a version is in, or nil.
+func (s *Set) Skipped(version uint32) *Skip {
+	for i := range s.Skips {
+		if skip := &s.Skips[i]; skip.After < version && version < skip.Before {
+			return skip
+		}
+	}
+	return nil
+}
+
+// DescendsFrom reports whether a version is this one, or led to it.
+func (s *Set) DescendsFrom(version uint32) bool {
+	return version <= s.Version && s.Skipped(version) == nil
+}
+
+// Extends reports whether the fields and event types of other have the same numbers in s.
+func (s *Set) Extends(other *Set) bool {
+	return startsWith(s.Fields, other.Fields) && startsWith(s.Types, other.Types)
+}
+
+func startsWith[T comparable](list, start []T) bool {
+	return len(start) <= len(list) && slices.Equal(list[:len(start)], start)
+}
+
+// Inherit drops the fields that a stored event has only under abandoned definitions. It reports false if its type is one of theirs.
+func (s *Set) Inherit(e *event.Event) bool {
+	skip := s.Skipped(e.Version)
+	if skip == nil {
+		return true
+	}
+	e.Drop(^event.FieldMask(0) << skip.Fields)
+	return int(e.Type) < skip.Types
+}
+
+// NotFilledIn returns the families that other lacks, or has yet to backfill.
+func (s *Set) NotFilledIn(other *Set) (families event.FamilyMask) {
+	families, _ = other.Unfilled()
+	var own event.FamilyMask
+	for _, f := range s.Families {
+		own |= 1 << f.Slot
+		if theirs := other.Family(f.Slot); theirs == nil || theirs.Since != f.Since {
+			families |= 1 << f.Slot
+		}
+	}
+	return families & own
+}
+
+// Fence returns the first version whose events reach every family that may be read. A shard must refuse earlier ones.
+func (s *Set) Fence() uint32 {
+	fence := s.Fenced
+	for _, f := range s.Features {
+		if f.Family.Since > 1 && !f.AwaitsBackfill() {
+			fence = max(fence, f.Family.Since)
+		}
+	}
+	return fence
+}
+
+// Renewed returns the definitions that follow s, in which some families start empty and are backfilled, as the pleas asked.
+func (s *Set) Renewed(families event.FamilyMask, pleas []uint64) *Set {
+	next := s.successor()
+	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || families != 0, 0, slices.Concat(s.RenewedFor, pleas)
+	next.Fenced = s.Fence()
+	for _, f := range next.Features {
+		if families>>f.Slot&1 != 0 {
+			f.Family.Since, f.WholeFrom = next.Version, notYet
+		}
+	}
+	return next.clone()
+}

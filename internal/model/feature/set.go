@@ -1,0 +1,205 @@
+package feature
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+)
+
+// MaxTypes is the number of event types that definitions can name.
+const MaxTypes = 64
+
+// A Set is one version of the definitions. It is read-only once built.
+type Set struct {
+	Version  uint32     `json:"version"`
+	IDMemory int64      `json:"id_memory_ms"`
+	Fields   []Field    `json:"fields"`
+	Types    []string   `json:"types"`
+	Features []*Feature `json:"features"`
+	Families []*Family  `json:"families"`
+
+	Dropped   []*Feature `json:"dropped,omitempty"` // the Hidden features
+	Additions []Addition `json:"additions,omitempty"`
+	// Backfilling says that shards have yet to stop taking events under earlier versions,
+	// and to replay their logs for new families.
+	Backfilling bool  `json:"backfilling,omitempty"`
+	Progress    uint8 `json:"progress,omitempty"` // percent of that; it changes within a version
+
+	Skips []Skip `json:"skips,omitempty"`
+	// Fenced is a version before which calls are refused, although the families that needed that have been renewed.
+	Fenced uint32 `json:"fenced,omitempty"`
+	// RenewedFor names the shards' pleas that this version grants.
+	RenewedFor []uint64 `json:"renewed_for,omitempty"`
+
+	bySlot [MaxFamilies]*Family
+}
+
+// New builds the first version of the definitions, grouping the features into families.
+func New(fields []Field, features []*Feature, idMemory int64) (*Set, error) {
+	s := &Set{Version: 1, IDMemory: idMemory, Fields: fields}
+	for _, f := range features {
+		if err := s.add(f); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// add puts a new feature in a family of this version that has room, or else in a new one.
+func (s *Set) add(f *Feature) error {
+	for _, name := range f.Events {
+		if !slices.Contains(s.Types, name) {
+			s.Types = append(s.Types, name)
+		}
+	}
+	home := slices.IndexFunc(s.Families, func(family *Family) bool {
+		return family.Since == s.Version && slices.Equal(family.Features[0].By, f.By) && s.hasRoom(family, f)
+	})
+	if home < 0 {
+		slot := slices.Index(s.bySlot[:], nil)
+		if slot < 0 {
+			return fmt.Errorf("feature %s: the features need more than %d groups of keys", f.Name, MaxFamilies)
+		}
+		home, s.bySlot[slot] = len(s.Families), &Family{Slot: uint8(slot), Since: s.Version}
+		s.Families = append(s.Families, s.bySlot[slot])
+	}
+	f.Slot, f.Index = s.Families[home].Slot, len(s.Features)
+	s.Features = append(s.Features, f)
+	return s.link(f)
+}
+
+func (s *Set) hasRoom(family *Family, f *Feature) bool {
+	field, _ := s.FieldNumber(f.Of)
+	return len(family.Features) < FamilySize && (f.Of == "" || len(family.Operands) < MaxOperands ||
+		slices.Contains(family.Operands, Operand{field, f.Kind == Distinct}))
+}
+
+// link resolves a feature's names and adds it to its family.
+func (s *Set) link(f *Feature) (err error) {
+	family := s.Family(f.Slot)
+	if family == nil || !s.hasRoom(family, f) || len(f.By) == 0 || f.Bucket <= 0 || f.Kind > LastSeen {
+		return fmt.Errorf("feature %s is malformed", f.Name)
+	}
+	if len(s.Fields) > event.MaxFields || len(s.Types) > MaxTypes {
+		return fmt.Errorf("there can be at most %d fields and %d event types", event.MaxFields, MaxTypes)
+	}
+	need := func(name string) uint8 {
+		number, ok := s.FieldNumber(name)
+		if !ok {
+			err = fmt.Errorf("feature %s: field %q is not declared", f.Name, name)
+		}
+		f.Needs |= 1 << number
+		return number
+	}
+	family.By = family.By[:0]
+	for _, name := range f.By {
+		family.By = append(family.By, need(name))
+		family.ByMask |= 1 << need(name)
+	}
+	for i := range f.Where {
+		f.Where[i].number = need(f.Where[i].Field)
+	}
+	if f.Of != "" {
+		operand := Operand{need(f.Of), f.Kind == Distinct}
+		if !slices.Contains(family.Operands, operand) {
+			family.Operands = append(family.Operands, operand)
+		}
+		f.of, f.Operand = 1<<operand.Field, uint8(slices.Index(family.Operands, operand))
+	}
+	for _, name := range f.Events {
+		if number, ok := s.TypeNumber(name); ok {
+			f.types |= 1 << number
+		}
+	}
+	family.join(f)
+	return err
+}
+
+// UnmarshalJSON restores a Set that encoding/json wrote.
+func (s *Set) UnmarshalJSON(data []byte) error {
+	type stored Set
+	if err := json.Unmarshal(data, (*stored)(s)); err != nil {
+		return err
+	}
+	if slices.Contains(s.Families, nil) || slices.Contains(s.Features, nil) || slices.Contains(s.Dropped, nil) {
+		return fmt.Errorf("definitions version %d are malformed", s.Version)
+	}
+	for _, family := range s.Families {
+		s.bySlot[family.Slot%MaxFamilies] = family
+	}
+	for i, f := range s.Features {
+		f.Index = i
+	}
+	for _, f := range s.everyFeature() {
+		if err := s.link(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Family returns the family in a slot, or nil.
+func (s *Set) Family(slot uint8) *Family { return s.bySlot[slot%MaxFamilies] }
+
+// CountedOn returns the family that a row's event counts on in a slot, or nil if that family is gone.
+func (s *Set) CountedOn(slot uint8, e *event.Event) *Family {
+	if f := s.Family(slot); f != nil && e.Version >= f.Since && f.HasKey(e) {
+		return f
+	}
+	return nil
+}
+
+// Needs returns the fields that the given families read.
+func (s *Set) Needs(families event.FamilyMask) (fields event.FieldMask) {
+	for m := families; m != 0; m &= m - 1 {
+		if f := s.Family(m.First()); f != nil {
+			fields |= f.Needs
+		}
+	}
+	return fields
+}
+
+// Retention returns how long after its time an event can still affect a figure.
+func (s *Set) Retention() (longest int64) {
+	for _, f := range s.Families {
+		longest = max(longest, f.Longest)
+	}
+	return longest + s.IDMemory
+}
+
+// FieldNumber finds a declared field.
+func (s *Set) FieldNumber(name string) (uint8, bool) {
+	for i := range s.Fields {
+		if s.Fields[i].Name == name {
+			return uint8(i), true
+		}
+	}
+	return 0, false
+}
+
+// FieldNames returns the declared fields' names, by number. A nil Set has none.
+func (s *Set) FieldNames() (names []string) {
+	if s == nil {
+		return nil
+	}
+	for i := range s.Fields {
+		names = append(names, s.Fields[i].Name)
+	}
+	return names
+}
+
+// TypeNumber finds an event type.
+func (s *Set) TypeNumber(name string) (uint8, bool) {
+	i := slices.Index(s.Types, name)
+	return uint8(max(i, 0)), i >= 0
+}
+
+// Feature finds a feature by name, or returns nil.
+func (s *Set) Feature(name string) *Feature {
+	if i := slices.IndexFunc(s.Features, func(f *Feature) bool { return f.Name == name }); i >= 0 {
+		return s.Features[i]
+	}
+	return nil
+}

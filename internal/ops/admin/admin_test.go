@@ -1,0 +1,162 @@
+package admin
+
+import (
+	"context"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/testing/must"
+)
+
+// A fakeNode has a replica of a cluster's only shard.
+type fakeNode struct {
+	server *httptest.Server
+	m      *cluster.Map
+	phase  membership.Phase
+	result audit.Result
+
+	mu       sync.Mutex
+	actions  []string
+	asOf     int64
+	reported int64
+}
+
+func (n *fakeNode) Map() *cluster.Map { return n.m }
+
+func (n *fakeNode) Status() node.Status {
+	return node.Status{Shards: []replica.Status{{Phase: n.phase}, {Shard: cluster.Control, Phase: membership.Serving}}}
+}
+
+func (n *fakeNode) did(action string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.actions = append(n.actions, action)
+	return nil
+}
+
+func (n *fakeNode) Recompute(context.Context, cluster.ShardID) error { return n.did("recompute") }
+
+func (n *fakeNode) AcceptRisk(id cluster.ShardID) error { return n.did("accept " + ShardName(id)) }
+
+func (n *fakeNode) Audit(_ context.Context, _ cluster.ShardID, asOf int64) (audit.Result, error) {
+	n.asOf = asOf
+	return n.result, n.did("audit")
+}
+
+func startFakes(t *testing.T) (*Client, []*fakeNode) {
+	fakes, members := make([]*fakeNode, 3), make([]cluster.Node, 3)
+	others := NewClient("", nil, "")
+	for i := range fakes {
+		n := &fakeNode{
+			phase: membership.Serving, result: audit.Result{Position: 9, Compared: map[string]int64{"card_auths_1m": 5}},
+		}
+		id := cluster.NodeID(i + 1)
+		audited := func(_ cluster.ShardID, differences int64) { n.reported = differences }
+		n.server = httptest.NewServer(NewHandler(Config{Self: id, Node: n, Others: others, Audited: audited}))
+		t.Cleanup(n.server.Close)
+		fakes[i], members[i] = n, cluster.Node{ID: id, Name: "abc"[i : i+1], Addr: n.server.Listener.Addr().String()}
+	}
+	m := must.Get(cluster.NewMap("test", "f", members, 3, 1, featurefile.Reference()))
+	for _, n := range fakes {
+		n.m = m
+	}
+	return NewClient(members[0].Addr, nil, ""), fakes
+}
+
+func TestAnAuditRecomputesFirstAndGivesReplicasOneAsOf(t *testing.T) {
+	client, fakes := startFakes(t)
+	report := must.Get(client.Audit(t.Context()))
+	_, listed := report.Compared["ip_events_1h"]
+	if !report.OK || report.Replicas != 3 || report.Compared["card_auths_1m"] != 15 || !listed {
+		t.Errorf("got %+v", report)
+	}
+	for _, n := range fakes {
+		if !slices.Equal(n.actions, []string{"recompute", "audit"}) || n.asOf == 0 || n.asOf != fakes[0].asOf {
+			t.Errorf("a replica did %v as of %d", n.actions, n.asOf)
+		}
+	}
+}
+
+func TestWhatFailsAnAudit(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*fakeNode)
+		found func(*Audit, *fakeNode) bool
+	}{
+		"a difference": {
+			func(n *fakeNode) { n.result.Differences, n.result.Samples = 2, []audit.Difference{{Stored: 1}} },
+			func(a *Audit, n *fakeNode) bool {
+				return a.Differences == 2 && a.Samples[0].Node == "c" && n.reported == 2
+			},
+		},
+		"other buckets at the same position": {
+			func(n *fakeNode) { n.result.Digest = 1 },
+			func(a *Audit, _ *fakeNode) bool { return len(a.Divergences) == 1 },
+		},
+		"a node that is down": {
+			func(n *fakeNode) { n.server.Close() },
+			func(a *Audit, _ *fakeNode) bool { return a.Replicas == 2 && a.Failures[0].Node == "c" },
+		},
+		"another node at its address": {
+			func(n *fakeNode) { n.m.Nodes[2].Addr = n.m.Nodes[1].Addr },
+			func(a *Audit, _ *fakeNode) bool { return strings.Contains(a.Failures[0].Error, "this is node 2") },
+		},
+	} {
+		client, fakes := startFakes(t)
+		c.spoil(fakes[2])
+		if report := must.Get(client.Audit(t.Context())); report.OK || !c.found(report, fakes[2]) {
+			t.Errorf("%s: got %+v", name, report)
+		}
+	}
+}
+
+func TestAReplicaThatIsAheadMayHoldOtherBuckets(t *testing.T) {
+	client, fakes := startFakes(t)
+	fakes[1].result.Position, fakes[1].result.Digest = 10, 1
+	if report := must.Get(client.Audit(t.Context())); !report.OK {
+		t.Errorf("got %+v", report)
+	}
+}
+
+func TestStatusAndRecomputeAsNodesGoDown(t *testing.T) {
+	client, fakes := startFakes(t)
+	for down, want := range []ShardState{Whole, Degraded, Unavailable} {
+		if down > 0 {
+			fakes[down].server.Close()
+		}
+		status, recompute := must.Get(client.Status(t.Context())), must.Get(client.Recompute(t.Context()))
+		s := status.Shards[0]
+		if s.State != want || s.Serving != 3-down || status.Healthy != (down == 0) || status.Nodes[down].Up != (down == 0) {
+			t.Errorf("with %d down, got %+v", down, status)
+		}
+		if recompute.OK != (want != Unavailable) || len(recompute.Failures) != down {
+			t.Errorf("with %d down, got %+v", down, recompute)
+		}
+	}
+}
+
+func TestRiskIsAcceptedOnlyForNamedShardsThatWait(t *testing.T) {
+	client, fakes := startFakes(t)
+	accepted := func(names ...string) int { return len(must.Get(client.AcceptRisk(t.Context(), names)).Shards) }
+	if accepted("all") != 0 {
+		t.Error("risk was accepted for a shard that serves")
+	}
+	fakes[0].phase, fakes[1].phase = membership.Waiting, membership.Waiting
+	fakes[2].server.Close()
+	if accepted("control") != 0 || accepted("0") != 1 || !slices.Equal(fakes[1].actions, []string{"accept 0"}) {
+		t.Errorf("a replica did %v", fakes[1].actions)
+	}
+	for _, names := range [][]string{nil, {"1"}, {"first"}} {
+		if _, err := client.AcceptRisk(t.Context(), names); err == nil {
+			t.Errorf("%q passed for shards", names)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/inspect"
+)
+
+// ExplainPath is served by the handler too, but needs only the role that reads.
+const ExplainPath = "/v1/explain"
+
+const (
+	localExplainPath = localPrefix + "explain"
+	localIDsPath     = localPrefix + "ids"
+
+	// explainsAtOnce bounds the log reading that one node's callers can cause.
+	explainsAtOnce = 2
+	explainQueue   = 10 * time.Second
+)
+
+var errExplaining = errors.New("this node is busy with other explanations; try again")
+
+// An Explainer is what the handler needs of its node to search its logs.
+type Explainer interface {
+	Explain(ctx context.Context, shard cluster.ShardID, feature string, key event.Event, page explain.Page) (*explain.Report, error)
+	FindIDs(ctx context.Context, shard cluster.ShardID, search explain.Search) (map[string]string, error)
+	Sight(ctx context.Context, shard cluster.ShardID, marks []event.Hash, since int64) (inspect.Sightings, error)
+}
+
+// An ExplainRequest names a feature, and gives the fields of its key.
+type ExplainRequest struct {
+	Feature string `json:"feature"`
+	Fields  Fields `json:"fields"`
+	explain.Page
+}
+
+// Explain asks what makes up a value.
+func (c *Client) Explain(ctx context.Context, request ExplainRequest) (*explain.Report, error) {
+	report := new(explain.Report)
+	return report, c.post(ctx, c.addr, ExplainPath, request, report)
+}
+
+// A figureRequest is an ExplainRequest with its key hashed, on its way to a replica.
+type figureRequest struct {
+	Feature string
+	Key     []byte
+	Page    explain.Page
+}
+
+// A figureReply has a report, or says why no other replica need be asked.
+type figureReply struct {
+	Report  *explain.Report
+	Refusal string
+}
+
+func (h *handler) explain(r *http.Request) (*explain.Report, error) {
+	f, ctx := h.newFanout(), r.Context()
+	request, id, err := h.readExplainRequest(r, f.m)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case h.explaining <- struct{}{}:
+		defer func() { <-h.explaining }()
+	case <-time.After(explainQueue):
+		return nil, errExplaining
+	}
+	var found figureReply
+	node, err := f.askAny(ctx, id, localExplainPath, request, &found)
+	if err != nil {
+		return nil, err
+	} else if found.Report == nil {
+		return nil, fmt.Errorf("%w: %s", errInvalid, found.Refusal)
+	}
+	found.Report.Node, found.Report.Shard = node.Name, uint16(id)
+	found.Report.FindIDs(func(search explain.Search) map[string]string { return f.findIDs(ctx, search) })
+	return found.Report, nil
+}
+
+func (h *handler) readExplainRequest(r *http.Request, m *cluster.Map) (request figureRequest, _ cluster.ShardID, _ error) {
+	var sent ExplainRequest
+	if err := decodeBody(r, `{"feature": NAME, "fields": {NAME: VALUE}, "limit": N, "cursor": TEXT}`, &sent); err != nil {
+		return request, 0, err
+	}
+	sent.Limit = cmp.Or(sent.Limit, explain.DefaultLimit)
+	if err := sent.Check(); err != nil {
+		return request, 0, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	f := m.Features.Feature(sent.Feature)
+	if f == nil {
+		return request, 0, fmt.Errorf("%w: feature %q is not declared in the feature file", errInvalid, intake.Clip(sent.Feature))
+	}
+	key, err := h.encodeKey(m.Features, sent.Fields)
+	switch {
+	case err != nil:
+		return request, 0, err
+	case !f.Family.HasKey(&key):
+		return request, 0, fmt.Errorf("%w: the key of %s is %s", errInvalid, f.Name, strings.Join(f.By, " and "))
+	case !f.Whole(time.Now().UnixMilli()):
+		return request, 0, fmt.Errorf("%s has no value until its history is whole", f.Name)
+	}
+	return figureRequest{f.Name, key.Bytes(), sent.Page}, m.ShardOf(f.Family.Route(&key)), nil
+}
+
+// askAny posts to one of a shard's replicas after another, until one answers.
+func (f *fanout) askAny(ctx context.Context, id cluster.ShardID, path string, request, reply any) (node *cluster.Node, err error) {
+	for _, each := range f.m.Shard(id).Nodes() {
+		node = f.m.Node(each)
+		err = f.unlessSilent(ctx, node, func(ctx context.Context) error {
+			return f.client.post(ctx, node.Addr, fmt.Sprintf("%s?node=%d&shard=%d", path, each, id), request, reply)
+		})
+		if err == nil {
+			return node, nil
+		}
+	}
+	return nil, fmt.Errorf("no replica of shard %d could answer: %w", id, err)
+}
+
+// findIDs asks all shards at once, since each spends most of its time proving that it is complete.
+func (f *fanout) findIDs(ctx context.Context, search explain.Search) map[string]string {
+	found := make([]map[string]string, len(f.m.Shards))
+	var asking sync.WaitGroup
+	for id := range found {
+		asking.Go(func() {
+			_, _ = f.askAny(ctx, cluster.ShardID(id), localIDsPath, search, &found[id]) // a shard that is down leaves its ids unknown
+		})
+	}
+	asking.Wait()
+	all := map[string]string{}
+	for _, texts := range found {
+		maps.Copy(all, texts)
+	}
+	return all
+}
+
+func (h *handler) localExplain(r *http.Request, id cluster.ShardID) (figureReply, error) {
+	var request figureRequest
+	var key event.Event
+	if decodeBody(r, "", &request) != nil || key.Decode(request.Key) != nil || request.Page.Check() != nil {
+		return figureReply{}, errInvalid
+	}
+	report, err := h.Explainer.Explain(r.Context(), id, request.Feature, key, request.Page)
+	if errors.Is(err, inspect.ErrTooManyEvents) {
+		return figureReply{Refusal: err.Error()}, nil
+	}
+	return figureReply{Report: report}, err
+}
+
+func (h *handler) localIDs(r *http.Request, id cluster.ShardID) (map[string]string, error) {
+	var search explain.Search
+	if decodeBody(r, "", &search) != nil {
+		return nil, errInvalid
+	}
+	return h.Explainer.FindIDs(r.Context(), id, search)
+}

@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+)
+
+const (
+	featuresPath      = Prefix + "features"
+	localFeaturesPath = localPrefix + "features"
+)
+
+// ApplyFeatures sends a feature file, and returns a map that has or announces its features. The cluster does the rest by itself.
+// Without consent, a change that has Losses is refused. A refusal wraps control.ErrRefused.
+func (c *Client) ApplyFeatures(ctx context.Context, file []byte, consent bool) (*cluster.Map, error) {
+	m := new(cluster.Map)
+	return m, c.exchange(ctx, c.addr, http.MethodPost, featuresPath+consentQuery(consent), file, m)
+}
+
+func consentQuery(consent bool) string { return fmt.Sprint("?yes=", consent) }
+
+func consents(r *http.Request) bool { return r.URL.Query().Get("yes") == "true" }
+
+func readFeatureFile(r *http.Request) (file []byte, wanted *feature.Set, err error) {
+	if file, err = io.ReadAll(io.LimitReader(r.Body, featurefile.MaxFileSize+1)); err == nil {
+		wanted, err = featurefile.Parse("the feature file", file)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", errInvalid, err)
+	}
+	return file, wanted, nil
+}
+
+func (h *handler) applyFeatures(r *http.Request) (*cluster.Map, error) {
+	file, _, err := readFeatureFile(r)
+	if err != nil {
+		return nil, err
+	}
+	return h.askControlSeats(r.Context(), localFeaturesPath+consentQuery(consents(r)), file)
+}
+
+func (h *handler) localApplyFeatures(r *http.Request) (*cluster.Map, error) {
+	_, wanted, err := readFeatureFile(r)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+	defer cancel()
+	for {
+		err = h.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+			next, err := control.ChangeFeatures(m, wanted)
+			if losses := m.LatestFeatures().Losses(wanted); err == nil && losses != "" && !consents(r) {
+				return nil, fmt.Errorf("%w: the file %s; if you mean that, add --yes, or ?yes=true in the admin API", control.ErrRefused, losses)
+			}
+			return next, err
+		})
+		if !errors.Is(err, control.ErrRollingOut) || ctx.Err() != nil {
+			return h.Node.Map(), err
+		}
+		time.Sleep(commitTimeout / 30) // that stage is short in a healthy cluster
+	}
+}
+
+// A Rollout says how far the latest change of features has come.
+type Rollout struct {
+	Version uint32 `json:"version"` // of the definitions that requests use
+	// UnderWay says that shards are taking in the change, or backfilling.
+	UnderWay bool  `json:"under_way"`
+	Percent  uint8 `json:"percent"`
+	// Uncovered has the features whose history starts inside their window, so that only time can complete it.
+	Uncovered []Uncovered `json:"uncovered"`
+	// Backfilling has the features that wait for the backfill.
+	Backfilling []string `json:"backfilling"`
+}
+
+// An Uncovered is a feature that is unavailable until its window lies within its history.
+type Uncovered struct {
+	Feature string    `json:"feature"`
+	From    time.Time `json:"history_from"`
+	OKAt    time.Time `json:"ok_at"`
+}
+
+// DescribeRollout reads a Rollout from a map.
+func DescribeRollout(m *cluster.Map, now time.Time) Rollout {
+	r := Rollout{Version: m.Features.Version, UnderWay: m.Upcoming != nil || m.Features.Backfilling, Percent: 100}
+	r.Uncovered, r.Backfilling = FindUncovered(m.LatestFeatures(), now), []string{}
+	filling := m.Features
+	if latest := m.LatestFeatures(); latest.Backfilling {
+		filling, r.Percent = latest, latest.Progress
+	} else if r.UnderWay {
+		r.Percent = 99
+	}
+	for _, f := range filling.Features {
+		if f.AwaitsBackfill() {
+			r.Backfilling = append(r.Backfilling, f.Name)
+		}
+	}
+	return r
+}
+
+// FindUncovered lists the backfilled features that still lack part of their window.
+func FindUncovered(defs *feature.Set, now time.Time) []Uncovered {
+	uncovered := []Uncovered{}
+	for _, f := range defs.Features {
+		if !f.AwaitsBackfill() && !f.Whole(now.UnixMilli()) {
+			uncovered = append(uncovered, Uncovered{f.Name, time.UnixMilli(f.WholeFrom).UTC(), time.UnixMilli(f.WholeAt()).UTC()})
+		}
+	}
+	return uncovered
+}

@@ -1,0 +1,185 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/server/httpapi"
+)
+
+// Prefix is the path under which a node mounts the handler.
+const Prefix = "/v1/admin/"
+
+// These paths answer for the whole cluster.
+const (
+	mapPath        = Prefix + "map"
+	statusPath     = Prefix + "status"
+	recomputePath  = Prefix + "recompute"
+	auditPath      = Prefix + "audit"
+	acceptRiskPath = Prefix + "accept-risk"
+)
+
+// These answer for the node that is asked, and other nodes call them.
+const (
+	localPrefix         = Prefix + "local/"
+	localStatusPath     = localPrefix + "status"
+	localRecomputePath  = localPrefix + "recompute"
+	localAuditPath      = localPrefix + "audit"
+	localAcceptRiskPath = localPrefix + "accept-risk"
+)
+
+// IsRoutine reports whether a path only looks, or is a step of an action that another node was asked for.
+func IsRoutine(path string) bool {
+	switch path {
+	case mapPath, statusPath, erasuresPath, localStatusPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath,
+		localSightPath:
+		return true
+	}
+	return false
+}
+
+// CheckCluster refuses a call that was meant for another cluster. A node that has yet to find its own only describes itself.
+func CheckCluster(m *cluster.Map, r *http.Request) error {
+	switch path := r.URL.Path; {
+	case !m.MayBe(r.Header.Get(ClusterIDHeader)):
+		return cluster.ErrAnother
+	case m.Provisional() && strings.HasPrefix(path, "/v1/") && path != mapPath && path != statusPath && path != localStatusPath:
+		return cluster.ErrProvisional
+	}
+	return nil
+}
+
+// A Node is what the handler needs of the node that it runs on.
+type Node interface {
+	Map() *cluster.Map
+	Status() node.Status
+	Recompute(ctx context.Context, shard cluster.ShardID) error
+	Audit(ctx context.Context, shard cluster.ShardID, asOf int64) (audit.Result, error)
+	AcceptRisk(shard cluster.ShardID) error
+}
+
+// Config connects a handler to its node.
+type Config struct {
+	Self      cluster.NodeID
+	Version   string
+	Node      Node
+	Explainer Explainer
+	Others    *Client
+	Hasher    *event.Hasher
+	Log       *slog.Logger
+	// ChangeMap is node.Operator's.
+	ChangeMap func(context.Context, func(*cluster.Map) (*cluster.Map, error)) error
+	// Audited is told how many buckets differed, after each audit of one of this node's replicas.
+	Audited func(shard cluster.ShardID, differences int64)
+}
+
+type handler struct {
+	Config
+	explaining chan struct{}
+}
+
+// NewHandler serves the paths under Prefix, and ExplainPath. Authentication is the server's job.
+func NewHandler(config Config) http.Handler {
+	h := &handler{config, make(chan struct{}, explainsAtOnce)}
+	mux := http.NewServeMux()
+	mux.Handle("GET "+mapPath, reply(func(*http.Request) (*cluster.Map, error) { return h.Node.Map(), nil }))
+	mux.Handle("GET "+statusPath, reply(func(r *http.Request) (*Status, error) { return h.status(r.Context()), nil }))
+	mux.Handle("POST "+recomputePath, reply(func(r *http.Request) (*Recompute, error) { return h.recompute(r.Context()), nil }))
+	mux.Handle("POST "+auditPath, reply(func(r *http.Request) (*Audit, error) { return h.audit(r.Context()), nil }))
+	mux.Handle("POST "+acceptRiskPath, reply(h.acceptRisk))
+	mux.Handle("POST "+nodesPath+"{action}", reply(h.changeNode))
+	mux.Handle("POST "+featuresPath, reply(h.applyFeatures))
+	mux.Handle("POST "+erasePath, reply(h.erase))
+	mux.Handle("POST "+erasePreviewPath, reply(h.previewErasure))
+	mux.Handle("GET "+erasuresPath, reply(h.erasures))
+	mux.Handle("POST "+ExplainPath, reply(h.explain))
+
+	mux.Handle("GET "+localStatusPath, reply(h.localStatus))
+	mux.Handle("POST "+localNodesPath+"{action}", reply(h.localChangeNode))
+	mux.Handle("POST "+localFeaturesPath, reply(h.localApplyFeatures))
+	mux.Handle("POST "+localErasePath, reply(h.localErase))
+	mux.Handle("POST "+localSightPath, onReplica(h, h.localSight))
+	mux.Handle("POST "+localExplainPath, onReplica(h, h.localExplain))
+	mux.Handle("POST "+localIDsPath, onReplica(h, h.localIDs))
+	mux.Handle("POST "+localRecomputePath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (done, error) {
+		return done{}, h.Node.Recompute(r.Context(), shard)
+	}))
+	mux.Handle("POST "+localAuditPath, onReplica(h, h.localAudit))
+	mux.Handle("POST "+localAcceptRiskPath, onReplica(h, func(_ *http.Request, shard cluster.ShardID) (done, error) {
+		return done{}, h.Node.AcceptRisk(shard)
+	}))
+	return mux
+}
+
+// done is the reply of an action that has nothing to report.
+type done struct{}
+
+var errInvalid = errors.New("invalid request")
+
+// reply serves a function's result as JSON.
+func reply[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch result, err := answer(r); {
+		case errors.Is(err, errInvalid):
+			httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", err.Error())
+		case errors.Is(err, control.ErrRefused):
+			httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
+		case err != nil:
+			httpapi.WriteError(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+		default:
+			httpapi.WriteValue(w, result)
+		}
+	}
+}
+
+// onReplica serves an action on the replica of ?shard=S, if this is ?node=N.
+func onReplica[T any](h *handler, act func(*http.Request, cluster.ShardID) (T, error)) http.HandlerFunc {
+	return reply(func(r *http.Request) (result T, err error) {
+		if err := h.checkAddressee(r); err != nil {
+			return result, err
+		}
+		shard, err := parseShard(h.Node.Map(), r.URL.Query().Get("shard"))
+		if err != nil {
+			return result, err
+		}
+		return act(r, shard)
+	})
+}
+
+func (h *handler) checkAddressee(r *http.Request) error {
+	if meant := r.URL.Query().Get("node"); meant != "" && meant != strconv.Itoa(int(h.Self)) {
+		return fmt.Errorf("%w: this is node %d, not %s", errInvalid, h.Self, meant)
+	}
+	return nil
+}
+
+const controlName = "control"
+
+// ShardName returns a shard's number, or "control".
+func ShardName(id cluster.ShardID) string {
+	if id == cluster.Control {
+		return controlName
+	}
+	return strconv.Itoa(int(id))
+}
+
+func parseShard(m *cluster.Map, name string) (cluster.ShardID, error) {
+	if name == controlName {
+		return cluster.Control, nil
+	}
+	id, err := strconv.ParseUint(name, 10, 16)
+	if err != nil || m.Shard(cluster.ShardID(id)) == nil {
+		return 0, fmt.Errorf("%w: %q isn't a shard; they are 0 to %d, and %s", errInvalid, name, len(m.Shards)-1, controlName)
+	}
+	return cluster.ShardID(id), nil
+}

@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/transport/security"
+)
+
+const (
+	nodesPath      = Prefix + "nodes/"
+	localNodesPath = localPrefix + "nodes/"
+
+	// commitTimeout is how long one control seat tries to commit a change.
+	commitTimeout = 3 * time.Second
+	maxPlaceBytes = 255 // of an address or a zone
+)
+
+// A NodeAction changes a node's membership.
+type NodeAction string
+
+// The actions.
+const (
+	Join    NodeAction = "join"
+	Drain   NodeAction = "drain"
+	Undrain NodeAction = "undrain"
+	Remove  NodeAction = "remove"
+	Replace NodeAction = "replace"
+)
+
+var departures = map[NodeAction]cluster.Departure{
+	Drain: cluster.Draining, Undrain: cluster.Staying, Remove: cluster.Removing, Replace: cluster.Removing,
+}
+
+// A NodeChange is an action and what it applies to.
+type NodeChange struct {
+	Action     NodeAction
+	Name       string
+	Addr, Zone string // for Join
+	With       string // for Replace
+}
+
+func (c NodeChange) path(prefix string) string {
+	return prefix + string(c.Action) + "?" + url.Values{
+		"name": {c.Name}, "addr": {c.Addr}, "zone": {c.Zone}, "with": {c.With},
+	}.Encode()
+}
+
+func parseNodeChange(r *http.Request) (NodeChange, error) {
+	query := r.URL.Query()
+	c := NodeChange{NodeAction(r.PathValue("action")), query.Get("name"), query.Get("addr"), query.Get("zone"), query.Get("with")}
+	_, departs := departures[c.Action]
+	_, _, badAddr := net.SplitHostPort(c.Addr)
+	switch err := security.CheckName(c.Name); {
+	case err != nil:
+		return c, fmt.Errorf("%w: %w", errInvalid, err)
+	case c.Action != Join && !departs:
+		return c, fmt.Errorf("%w: the actions are join, drain, undrain, remove and replace", errInvalid)
+	case c.Action == Join && (badAddr != nil || max(len(c.Addr), len(c.Zone)) > maxPlaceBytes):
+		return c, fmt.Errorf("%w: addr must be HOST:PORT, and it and zone at most %d bytes each", errInvalid, maxPlaceBytes)
+	case (c.Action == Replace) != (c.With != ""):
+		return c, fmt.Errorf("%w: replace, and only replace, needs with", errInvalid)
+	}
+	return c, nil
+}
+
+// ChangeNode returns a map that has the change. Shards then move by themselves. A refusal wraps control.ErrRefused.
+func (c *Client) ChangeNode(ctx context.Context, change NodeChange) (*cluster.Map, error) {
+	return fetch[cluster.Map](ctx, c, http.MethodPost, change.path(nodesPath))
+}
+
+func (h *handler) changeNode(r *http.Request) (*cluster.Map, error) {
+	change, err := parseNodeChange(r)
+	if err != nil {
+		return nil, err
+	}
+	return h.askControlSeats(r.Context(), change.path(localNodesPath), nil)
+}
+
+// askControlSeats posts a change to the control seats in turn, since only they can propose a map.
+func (h *handler) askControlSeats(ctx context.Context, path string, body []byte) (_ *cluster.Map, err error) {
+	m, changed := h.Node.Map(), new(cluster.Map)
+	for _, id := range m.Control.Nodes() {
+		attempt, cancel := context.WithTimeout(ctx, statusTimeout+2*commitTimeout)
+		err = h.Others.exchange(attempt, m.Node(id).Addr, http.MethodPost, path, body, changed)
+		cancel()
+		if err == nil || errors.Is(err, control.ErrRefused) {
+			break
+		}
+	}
+	return changed, err
+}
+
+func (h *handler) localChangeNode(r *http.Request) (*cluster.Map, error) {
+	c, err := parseNodeChange(r)
+	if err != nil {
+		return nil, err
+	}
+	edit := func(m *cluster.Map) (*cluster.Map, error) { return control.Join(m, c.Name, c.Addr, c.Zone) }
+	if c.Action != Join {
+		wasMember, health := h.Node.Map().NodeNamed(c.Name) != nil, h.status(r.Context())
+		edit = func(m *cluster.Map) (*cluster.Map, error) {
+			if wasMember && m.NodeNamed(c.Name) == nil && departures[c.Action] == cluster.Removing {
+				return nil, nil // it held nothing, and is gone already
+			}
+			return control.Depart(m, health, c.Name, departures[c.Action], c.With)
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+	defer cancel()
+	err = h.ChangeMap(ctx, edit)
+	return h.Node.Map(), err
+}
+
+// Presence implements control.Health.
+func (s *Status) Presence(id cluster.NodeID) control.Presence {
+	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.ID == id && n.Up }) {
+		return control.Up
+	}
+	return control.Away
+}
+
+// Condition implements control.Health.
+func (s *Status) Condition(id cluster.NodeID, shard cluster.ShardID) control.Condition {
+	replicas := s.Control.Replicas
+	if shard != cluster.Control {
+		replicas = s.Shards[shard].Replicas
+	}
+	if i := slices.IndexFunc(replicas, func(r ReplicaStatus) bool { return r.NodeID == id }); i >= 0 {
+		return node.ConditionOf(replicas[i].Status)
+	}
+	return control.Absent
+}
+
+// Placement says how the seats are spread, and what is being done about it.
+type Placement struct {
+	Moves []MoveStatus `json:"moves"`
+	// Outage says that too many nodes are down for any to be replaced.
+	Outage bool `json:"outage"`
+	// LimitedByShards says that there are too few shards to keep the busiest node within 15% of the mean.
+	LimitedByShards bool `json:"limited_by_shards"`
+}
+
+// MoveStatus is a seat on its way to another node.
+type MoveStatus struct {
+	Shard cluster.ShardID `json:"shard"`
+	From  string          `json:"from"`
+	To    string          `json:"to"`
+}
+
+func describePlacement(m *cluster.Map, health control.Health) Placement {
+	p := Placement{Moves: []MoveStatus{}, Outage: control.Outage(m, health), LimitedByShards: control.LimitedByShards(m)}
+	for id, s := range m.AllShards() {
+		if s.Move != nil {
+			p.Moves = append(p.Moves, MoveStatus{id, m.Node(s.Seats[s.Move.Seat]).Name, m.Node(s.Move.To).Name})
+		}
+	}
+	return p
+}

@@ -1,0 +1,163 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
+)
+
+// statusTimeout is how long a node has to describe itself before it is reported as down.
+const statusTimeout = 2 * time.Second
+
+// Status is the cluster as one node finds it, by asking all.
+type Status struct {
+	Cluster    string        `json:"cluster"`
+	MapVersion uint64        `json:"map_version"`
+	Features   int           `json:"features"`
+	Healthy    bool          `json:"healthy"` // every node is up and can write, and every seat is served
+	Nodes      []NodeStatus  `json:"nodes"`
+	Shards     []ShardStatus `json:"shards"`
+	Control    ShardStatus   `json:"control"` // holds the cluster map, and is never on the request path
+	Rollout    Rollout       `json:"rollout"`
+	Placement
+}
+
+// NodeStatus adds up one node's replicas.
+type NodeStatus struct {
+	cluster.Node
+	Up      bool   `json:"up"`
+	Error   string `json:"error,omitempty"`
+	Version string `json:"version,omitempty"`
+	Totals
+}
+
+// A ShardState says how well a shard is served.
+type ShardState string
+
+// The states.
+const (
+	Whole       ShardState = "ok"          // every seat is served
+	Degraded    ShardState = "degraded"    // a majority is, so answers are exact
+	Unavailable ShardState = "unavailable" // no majority is
+)
+
+// ShardStatus describes a shard, and those of its replicas whose nodes answered.
+type ShardStatus struct {
+	ID       cluster.ShardID `json:"id"`
+	State    ShardState      `json:"state"`
+	Seats    []string        `json:"seats"`
+	Serving  int             `json:"serving"`
+	Leader   string          `json:"leader,omitempty"`
+	Replicas []ReplicaStatus `json:"replicas"`
+}
+
+// ReplicaStatus is what one node says of a shard.
+type ReplicaStatus struct {
+	Node   string         `json:"node"`
+	NodeID cluster.NodeID `json:"node_id"`
+	replica.Status
+}
+
+// AllShards returns Shards and Control.
+func (s *Status) AllShards() []ShardStatus { return append(slices.Clone(s.Shards), s.Control) }
+
+// Status asks for the state of every node and shard.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	return fetch[Status](ctx, c, http.MethodGet, statusPath)
+}
+
+// Map asks for the cluster's layout and definitions.
+func (c *Client) Map(ctx context.Context) (*cluster.Map, error) {
+	return fetch[cluster.Map](ctx, c, http.MethodGet, mapPath)
+}
+
+// LocalStatus is what a node says of itself.
+type LocalStatus struct {
+	Version string      `json:"version"`
+	Status  node.Status `json:"status"`
+}
+
+func (h *handler) ownStatus() LocalStatus { return LocalStatus{h.Version, h.Node.Status()} }
+
+func (h *handler) localStatus(r *http.Request) (LocalStatus, error) {
+	return h.ownStatus(), h.checkAddressee(r)
+}
+
+func (h *handler) status(ctx context.Context) *Status {
+	m := h.Node.Map()
+	locals, errs := AskAll(ctx, h.Others, m, h.Self, localStatusPath, h.ownStatus)
+	return Summarize(m, locals, errs)
+}
+
+// AskAll gets a path from all the other nodes at once, and returns a reply or an error for each of the map's nodes.
+func AskAll[T any](ctx context.Context, c *Client, m *cluster.Map, self cluster.NodeID, path string, own func() T) ([]T, []error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	replies, errs := make([]T, len(m.Nodes)), make([]error, len(m.Nodes))
+	var asking sync.WaitGroup
+	for i, n := range m.Nodes {
+		if n.ID == self {
+			replies[i] = own()
+			continue
+		}
+		asking.Go(func() {
+			errs[i] = c.decode(ctx, n.Addr, http.MethodGet, fmt.Sprintf("%s?node=%d", path, n.ID), &replies[i])
+		})
+	}
+	asking.Wait()
+	return replies, errs
+}
+
+// Summarize describes the cluster from what AskAll returned.
+func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
+	s := &Status{Cluster: m.Cluster, MapVersion: m.Version, Features: len(m.Features.Features), Healthy: true}
+	replicas := map[cluster.ShardID][]ReplicaStatus{}
+	for i, n := range m.Nodes {
+		if errs[i] != nil {
+			s.Nodes, s.Healthy = append(s.Nodes, NodeStatus{Node: n, Error: errs[i].Error()}), false
+			continue
+		}
+		s.Nodes = append(s.Nodes, NodeStatus{Node: n, Up: true, Version: locals[i].Version, Totals: Total(locals[i].Status)})
+		s.Healthy = s.Healthy && locals[i].Status.WALError == ""
+		for _, replica := range locals[i].Status.Shards {
+			replicas[replica.Shard] = append(replicas[replica.Shard], ReplicaStatus{n.Name, n.ID, replica})
+		}
+	}
+	for id := range cluster.ShardID(len(m.Shards)) {
+		s.Shards = append(s.Shards, describeShard(m, id, replicas[id]))
+	}
+	s.Control = describeShard(m, cluster.Control, replicas[cluster.Control])
+	s.Placement, s.Rollout = describePlacement(m, s), DescribeRollout(m, time.Now())
+	s.Healthy = s.Healthy && !slices.ContainsFunc(s.AllShards(), func(each ShardStatus) bool { return each.State != Whole })
+	return s
+}
+
+func describeShard(m *cluster.Map, id cluster.ShardID, replicas []ReplicaStatus) ShardStatus {
+	s := ShardStatus{ID: id, State: Unavailable, Replicas: replicas}
+	for _, seat := range m.Shard(id).Seats {
+		s.Seats = append(s.Seats, m.Node(seat).Name)
+	}
+	for _, replica := range replicas {
+		if replica.Phase != membership.Serving {
+			continue
+		}
+		s.Serving++
+		if replica.Leader == replica.NodeID {
+			s.Leader = replica.Node
+		}
+	}
+	if s.Serving >= len(s.Seats) {
+		s.State = Whole
+	} else if s.Serving >= cluster.Majority(len(s.Seats)) {
+		s.State = Degraded
+	}
+	return s
+}

@@ -1,0 +1,170 @@
+package explain
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
+
+// A Figure is a value as a replica served it at one log position.
+type Figure struct {
+	Feature   *feature.Feature
+	IDMemory  int64
+	AsOf      int64
+	Value     *int64
+	Positions Positions
+}
+
+// A Copy is a logged copy that the feature counts on the key.
+type Copy struct {
+	feature.Fact
+	Index uint64 // of its log entry
+	Row   int    // orders the copies of one entry
+	Text  string // of its id, if the row has it
+}
+
+// counted is the copy that stands for an event in the window, and what it adds.
+type counted struct {
+	*Copy
+	adds total
+}
+
+func (c counted) place() place { return place{c.Time, c.ID} }
+
+func newestFirst(a, b place) int {
+	return cmp.Or(cmp.Compare(b.time, a.time), a.id.Compare(b.id))
+}
+
+// Explain recounts the figure from the key's copies, which it reorders.
+func (g *Figure) Explain(copies []Copy, page Page) *Report {
+	f, events := g.Feature, g.events(copies)
+	r := &Report{
+		Feature: f.Name, AsOf: moment(g.AsOf), WindowStart: moment(f.WindowStart(g.AsOf)), BucketMS: f.Bucket,
+		Value: g.Value, Recounted: g.valueOf(events), Positions: g.Positions,
+		Buckets: g.buckets(events), TotalEvents: len(events), Events: []Event{},
+	}
+	r.Matches = r.Value == r.Recounted || r.Value != nil && r.Recounted != nil && *r.Value == *r.Recounted
+	events, r.Next = page.cut(events)
+	for _, c := range events {
+		r.Events = append(r.Events, g.describe(c))
+	}
+	return r
+}
+
+// events returns the window's events, newest first. A distinct member counts on its newest.
+func (g *Figure) events(copies []Copy) (events []counted) {
+	f := g.Feature
+	slices.SortStableFunc(copies, func(a, b Copy) int { return a.ID.Compare(b.ID) })
+	for same := range runs(copies, func(a, b *Copy) bool { return a.ID == b.ID }) {
+		for _, c := range g.winners(same) {
+			if c.Time >= f.WindowStart(g.AsOf) {
+				events = append(events, counted{c, totalOf(f, &c.Fact)})
+			}
+		}
+	}
+	slices.SortFunc(events, func(a, b counted) int { return newestFirst(a.place(), b.place()) })
+	members := map[event.Hash]bool{}
+	for i := 0; i < len(events) && f.Kind == feature.Distinct; i++ {
+		member := events[i].Member(f)
+		if members[member] {
+			events[i].adds = total{}
+		}
+		members[member] = true
+	}
+	return events
+}
+
+// winners returns the copy that stands for each event of one id, which is the earliest.
+func (g *Figure) winners(copies []Copy) (winners []*Copy) {
+	byTime := make([]*Copy, len(copies))
+	var text string
+	for i := range copies {
+		byTime[i], text = &copies[i], cmp.Or(text, copies[i].Text)
+	}
+	slices.SortStableFunc(byTime, g.earliestFirst)
+	for chain := range runs(byTime, func(a, b **Copy) bool { return max((*a).Time-(*b).Time, (*b).Time-(*a).Time) <= g.IDMemory }) {
+		chain[0].Text, winners = text, append(winners, chain[0])
+	}
+	return winners
+}
+
+func (g *Figure) earliestFirst(a, b *Copy) int {
+	switch f := g.Feature; {
+	case a.Time != b.Time || f.Of == "":
+		return cmp.Compare(a.Time, b.Time)
+	case f.Kind == feature.Distinct:
+		return a.Member(f).Compare(b.Member(f))
+	default:
+		return cmp.Compare(a.Amount(f), b.Amount(f))
+	}
+}
+
+func (g *Figure) path(c *Copy) Path {
+	switch {
+	case c.Index <= g.Positions.Batch:
+		return Batch
+	case c.Index <= g.Positions.Stream && !g.Feature.Short():
+		return Stream
+	}
+	return Inline
+}
+
+func (g *Figure) buckets(events []counted) []Bucket {
+	f, buckets := g.Feature, []Bucket{}
+	for same := range runs(events, func(a, b *counted) bool { return f.BucketStart(a.Time) == f.BucketStart(b.Time) }) {
+		start := f.BucketStart(same[0].Time)
+		b := Bucket{moment(start), moment(start + f.Bucket), len(same), g.valueOf(same), map[Path]*int64{}}
+		for _, path := range []Path{Batch, Stream, Inline} {
+			held := slices.DeleteFunc(slices.Clone(same), func(c counted) bool { return g.path(c.Copy) != path })
+			if len(held) > 0 {
+				b.Paths[path] = g.valueOf(held)
+			}
+		}
+		buckets = append(buckets, b)
+	}
+	return buckets
+}
+
+// valueOf returns what some events come to, as a reply would give it.
+func (g *Figure) valueOf(events []counted) *int64 {
+	var sum total
+	kind := g.Feature.Kind
+	for _, c := range events {
+		sum.merge(kind, c.adds)
+	}
+	switch {
+	case sum.overflows(kind) || !additive(kind) && len(events) == 0:
+		return nil
+	case kind == feature.FirstSeen || kind == feature.LastSeen:
+		return new(max(g.AsOf-sum.Lo, 0))
+	}
+	return &sum.Lo
+}
+
+func (g *Figure) describe(c counted) Event {
+	e := Event{IDHash: c.ID.String(), Time: moment(c.Time), Path: g.path(c.Copy), Value: *g.valueOf([]counted{c}), Index: c.Index}
+	if c.Text != "" {
+		e.ID = &c.Text
+	}
+	if g.Feature.Kind == feature.Distinct {
+		e.Member = c.Member(g.Feature).String()
+	}
+	return e
+}
+
+// runs yields the longest stretches in which each item continues the one before.
+func runs[T any](items []T, continues func(previous, next *T) bool) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for start, end := 0, 1; start < len(items); end++ {
+			if end == len(items) || !continues(&items[end-1], &items[end]) {
+				if !yield(items[start:end]) {
+					return
+				}
+				start = end
+			}
+		}
+	}
+}

@@ -1,0 +1,136 @@
+// Package explain works out which events make up one figure, from a key's copies in its shard's log.
+package explain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/model/event"
+)
+
+// A Path is the part of a replica that holds an event's contribution.
+type Path string
+
+// The paths.
+const (
+	Batch  Path = "batch"
+	Stream Path = "stream"
+	Inline Path = "inline"
+)
+
+// Positions are the last log entries that each path has reached.
+type Positions struct {
+	Batch   uint64 `json:"batch"`
+	Stream  uint64 `json:"stream"`
+	Applied uint64 `json:"applied"`
+}
+
+// A Report explains one feature of one key. A value is nil if there is none: an extreme of no events, or a sum past 64 bits.
+type Report struct {
+	Feature     string    `json:"feature"`
+	AsOf        time.Time `json:"as_of"`
+	WindowStart time.Time `json:"window_start"`
+	BucketMS    int64     `json:"bucket_ms"`
+
+	Value     *int64 `json:"value"`     // as the replica serves it
+	Recounted *int64 `json:"recounted"` // what the buckets come to
+	Matches   bool   `json:"matches"`
+
+	Node      string    `json:"node"`
+	Shard     uint16    `json:"shard"`
+	Positions Positions `json:"positions"`
+
+	Buckets     []Bucket `json:"buckets"` // newest first, like Events; empty ones are left out
+	TotalEvents int      `json:"total_events"`
+	Events      []Event  `json:"events"`
+	Next        string   `json:"next,omitempty"` // the cursor of the next page
+}
+
+// A Bucket is one step of the window.
+type Bucket struct {
+	Start  time.Time       `json:"start"`
+	End    time.Time       `json:"end"`
+	Events int             `json:"events"`
+	Value  *int64          `json:"value"`
+	Paths  map[Path]*int64 `json:"paths"` // what each path's events come to
+}
+
+// An Event is the copy that counts for one event.
+type Event struct {
+	ID     *string   `json:"id"` // nil if its text wasn't found
+	IDHash string    `json:"id_hash"`
+	Time   time.Time `json:"time"`
+	Path   Path      `json:"path"`
+	Value  int64     `json:"value"`
+	Member string    `json:"member,omitempty"` // the hash of a distinct feature's member
+	Index  uint64    `json:"log_index"`
+	// LoggedAt is about when the key's shard logged it, if that is known.
+	LoggedAt time.Time `json:"logged_at,omitzero"`
+}
+
+// The sizes of a page of events.
+const (
+	DefaultLimit = 50
+	MaxLimit     = 500
+)
+
+// A Page asks for the events that follow a cursor. An empty one starts at the newest.
+type Page struct {
+	Cursor string `json:"cursor"`
+	Limit  int    `json:"limit"`
+}
+
+// A place orders events by time, and then by id, so pages stay in step while events arrive and expire.
+type place struct {
+	time int64
+	id   event.Hash
+}
+
+func (p place) String() string { return fmt.Sprint(p.time, "-", p.id) }
+
+var errCursor = errors.New(`cursor must be the "next" of an earlier page`)
+
+func parseCursor(cursor string) (p place, err error) {
+	millis, id, _ := strings.Cut(cursor, "-")
+	if p.time, err = strconv.ParseInt(millis, 10, 64); err != nil {
+		return p, errCursor
+	}
+	if p.id, err = event.ParseHash(id); err != nil {
+		return p, errCursor
+	}
+	return p, nil
+}
+
+// Check refuses a bad cursor or limit.
+func (p Page) Check() (err error) {
+	if p.Limit < 1 || p.Limit > MaxLimit {
+		return fmt.Errorf("limit must be from 1 to %d", MaxLimit)
+	}
+	if p.Cursor != "" {
+		_, err = parseCursor(p.Cursor)
+	}
+	return err
+}
+
+// cut returns the page's part of events that are sorted newest first, and the next page's cursor.
+func (p Page) cut(events []counted) (_ []counted, next string) {
+	if after, err := parseCursor(p.Cursor); err == nil {
+		i, found := slices.BinarySearchFunc(events, after, func(c counted, after place) int {
+			return newestFirst(c.place(), after)
+		})
+		if found {
+			i++
+		}
+		events = events[i:]
+	}
+	if len(events) <= p.Limit {
+		return events, ""
+	}
+	return events[:p.Limit], events[p.Limit-1].place().String()
+}
+
+func moment(millis int64) time.Time { return time.UnixMilli(millis).UTC() }

@@ -1,0 +1,41 @@
+package explain
+
+import (
+	"math/bits"
+
+	"example.com/velocity/internal/model/feature"
+)
+
+// A total is one feature's figure over some events. The zero value stands for no event.
+// Counts and sums are 128-bit integers, so that the order of adding never decides an overflow.
+// An extreme (max, first_seen, last_seen) has its value in Lo, and Hi is 1.
+type total struct{ Lo, Hi int64 }
+
+// totalOf returns what one event adds to a feature. For a distinct feature that is one member.
+func totalOf(f *feature.Feature, fact *feature.Fact) total {
+	switch f.Kind {
+	case feature.Sum:
+		return total{fact.Amount(f), fact.Amount(f) >> 63}
+	case feature.Max:
+		return total{fact.Amount(f), 1}
+	case feature.FirstSeen, feature.LastSeen:
+		return total{fact.Time, 1}
+	default:
+		return total{1, 0}
+	}
+}
+
+func additive(kind feature.Kind) bool { return kind <= feature.Distinct }
+
+// merge takes other's events into t.
+func (t *total) merge(kind feature.Kind, other total) {
+	switch {
+	case additive(kind):
+		lo, carry := bits.Add64(uint64(t.Lo), uint64(other.Lo), 0)
+		*t = total{int64(lo), t.Hi + other.Hi + int64(carry)}
+	case t.Hi == 0, kind == feature.FirstSeen && other.Lo < t.Lo, kind != feature.FirstSeen && other.Lo > t.Lo:
+		*t = other
+	}
+}
+
+func (t total) overflows(kind feature.Kind) bool { return additive(kind) && t.Hi != t.Lo>>63 }

@@ -1,0 +1,142 @@
+package export
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"io"
+	"os"
+	"slices"
+
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+)
+
+const (
+	copiesInMemory = 3 << 20 // about 100 MB
+	spillFiles     = 64
+)
+
+// A deduper passes each distinct copy on once, in bounded memory. It remembers the first copies that it sees and
+// passes those on at once. Once that memory is full, unknown copies wait in temporary files, split by a hash so that
+// equal ones share a file, and finish treats each file the same way.
+type deduper struct {
+	limit   int
+	emit    func(*event.Event) error
+	seen    map[copyDigest]struct{}
+	seed    maphash.Seed // splits the files, anew at each level
+	spills  [spillFiles]*spill
+	scratch []byte
+}
+
+func newDeduper(limit int, emit func(*event.Event) error) *deduper {
+	return &deduper{limit: limit, emit: emit, seen: map[copyDigest]struct{}{}, seed: maphash.MakeSeed()}
+}
+
+// A copyDigest stands for a copy's row: its id, its time and type, and the fields that erasures have left it.
+type copyDigest [16]byte
+
+func (d *deduper) identify(e *event.Event) copyDigest {
+	d.scratch = append(e.Copy.ID().Append(d.scratch[:0]), e.Content()...)
+	sum := sha256.Sum256(d.scratch)
+	return copyDigest(sum[:])
+}
+
+func (d *deduper) add(e *event.Event) (err error) {
+	id := d.identify(e)
+	if _, seen := d.seen[id]; seen {
+		return nil
+	}
+	if len(d.seen) < d.limit {
+		d.seen[id] = struct{}{}
+		return d.emit(e)
+	}
+	i := maphash.Comparable(d.seed, id) % spillFiles
+	if d.spills[i] == nil {
+		if d.spills[i], err = newSpill(); err != nil {
+			return err
+		}
+	}
+	return d.spills[i].add(e)
+}
+
+// finish passes on the copies that wait, and forgets all.
+func (d *deduper) finish() error {
+	waiting := d.spills
+	defer closeSpills(waiting[:])
+	d.spills, d.seed = [spillFiles]*spill{}, maphash.MakeSeed()
+	clear(d.seen)
+	for _, s := range waiting {
+		if s == nil {
+			continue
+		}
+		if err := s.each(d.add); err != nil {
+			return err
+		}
+		if err := d.finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discard frees the temporary files of an export that failed.
+func (d *deduper) discard() { closeSpills(d.spills[:]) }
+
+// A spill is a temporary file of events. It has no name, so it goes with the process.
+type spill struct {
+	file   *os.File
+	writer *bufio.Writer
+}
+
+func newSpill() (*spill, error) {
+	file, err := os.CreateTemp("", "velocity-export-")
+	if err != nil {
+		return nil, err
+	}
+	return &spill{file, bufio.NewWriterSize(file, 64<<10)}, os.Remove(file.Name())
+}
+
+func (s *spill) add(e *event.Event) error {
+	_, err := s.writer.Write(codec.AppendBytes(s.writer.AvailableBuffer(), e.Bytes()))
+	return err
+}
+
+func (s *spill) each(visit func(*event.Event) error) error {
+	if err := s.writer.Flush(); err != nil {
+		return err
+	}
+	if _, err := s.file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	var e event.Event
+	var encoded []byte
+	for r := bufio.NewReaderSize(s.file, 64<<10); ; {
+		size, err := binary.ReadUvarint(r)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		encoded = slices.Grow(encoded[:0], int(size))[:size]
+		if _, err := io.ReadFull(r, encoded); err != nil {
+			return err
+		}
+		if err := e.Decode(encoded); err != nil {
+			return err
+		}
+		if err := visit(&e); err != nil {
+			return err
+		}
+	}
+}
+
+func closeSpills(spills []*spill) {
+	for _, s := range spills {
+		if s != nil {
+			_ = s.file.Close() // nothing in it is needed any more
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package export
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"example.com/velocity/internal/model/event"
+)
+
+func TestDeduperPassesEachCopyOnceWithinItsLimit(t *testing.T) {
+	const copies, limit = 3000, 20 // two levels of temporary files
+	hasher, emitted := event.NewHasher(nil), map[event.CopyID]int{}
+	var d *deduper
+	d = newDeduper(limit, func(e *event.Event) error {
+		emitted[e.Copy]++
+		if len(d.seen) > limit {
+			t.Fatalf("%d copies are in memory", len(d.seen))
+		}
+		return nil
+	})
+	for _, n := range rand.New(rand.NewPCG(1, 2)).Perm(3 * copies) {
+		var e event.Event
+		head := event.Head{ID: strconv.Itoa(n % copies / 2), Time: int64(n % 2)} // two copies of each id
+		if err := e.Decode(new(event.Builder).Append(nil, hasher, head)); err != nil {
+			t.Fatal(err)
+		}
+		if err := d.add(&e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := d.finish(); err != nil || len(emitted) != copies {
+		t.Fatalf("%d of %d copies came out: %v", len(emitted), copies, err)
+	}
+	for id, times := range emitted {
+		if times != 1 {
+			t.Fatalf("%v came out %d times", id, times)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+// Package historytest serves the real transfer handlers over nodes that keep one shared log in memory.
+package historytest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/ops/history/transfer"
+)
+
+// ErrFault is an error for a Cluster's Fault to return.
+var ErrFault = errors.New("injected fault")
+
+// A Cluster is three nodes with the reference features. Set its fields only while no request runs.
+type Cluster struct {
+	Map     *cluster.Map
+	Hasher  *event.Hasher
+	Client  transfer.Client // reaches the first node
+	Servers []*httptest.Server
+	Buckets []audit.Bucket // what shard 0 exports
+	// ManyHomes makes every shard the home of every event.
+	ManyHomes bool
+	// Expired says whether the log has let events go.
+	Expired func() bool
+	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
+	Fault func(node cluster.NodeID) error
+
+	mu  sync.Mutex
+	log [][]byte
+}
+
+// Start runs a cluster until the test ends.
+func Start(t testing.TB, secret string) *Cluster {
+	c := &Cluster{Hasher: event.NewHasher([]byte(secret)), Fault: func(cluster.NodeID) error { return nil }}
+	c.Expired = func() bool { return false }
+	var nodes []cluster.Node
+	for id := cluster.NodeID(1); id <= 3; id++ {
+		server := httptest.NewServer(transfer.NewHandler(id, node{c, id}, call))
+		t.Cleanup(server.Close)
+		c.Servers = append(c.Servers, server)
+		nodes = append(nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id), Addr: server.Listener.Addr().String()})
+	}
+	c.Map = &cluster.Map{
+		ID: rand.Text(), Fingerprint: c.Hasher.Fingerprint(), Nodes: nodes, Features: featurefile.Reference(),
+		Control: cluster.Shard{Seats: []cluster.NodeID{3}},
+		Shards:  []cluster.Shard{{Seats: []cluster.NodeID{2, 3, 1}}, {Seats: []cluster.NodeID{1, 2, 3}}},
+	}
+	c.Client = transfer.Client{Addr: nodes[0].Addr, Call: call}
+	return c
+}
+
+func call(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+addr+path, body)
+	if err != nil {
+		return nil, err
+	}
+	return http.DefaultClient.Do(request)
+}
+
+// Log returns every event that was stored, repeats included.
+func (c *Cluster) Log() [][]byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.log)
+}
+
+// Distinct returns the stored events, sorted and without repeats.
+func (c *Cluster) Distinct() [][]byte {
+	events := c.Log()
+	slices.SortFunc(events, bytes.Compare)
+	return slices.CompactFunc(events, bytes.Equal)
+}
+
+type node struct {
+	shared *Cluster
+	id     cluster.NodeID
+}
+
+func (n node) Map() *cluster.Map {
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	return n.shared.Map
+}
+
+func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	if !slices.Contains(n.shared.Map.Control.Seats, n.id) {
+		return errors.New("this node has no control seat")
+	}
+	next, err := change(n.shared.Map)
+	n.shared.Map = cmp.Or(next, n.shared.Map)
+	return err
+}
+
+func (n node) Expired(cluster.ShardID) (bool, error) { return n.shared.Expired(), nil }
+
+func (n node) Recompute(context.Context, cluster.ShardID) error { return n.shared.Fault(n.id) }
+
+func (n node) Import(_ context.Context, events [][]byte) error {
+	if err := n.shared.Fault(n.id); err != nil {
+		return err
+	}
+	n.shared.mu.Lock()
+	defer n.shared.mu.Unlock()
+	n.shared.log = append(n.shared.log, events...)
+	return nil
+}
+
+func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.Row) error) error {
+	for _, encoded := range n.shared.Log() {
+		var row event.Row
+		if err := errors.Join(row.Event.Decode(encoded), n.shared.Fault(n.id)); err != nil {
+			return err
+		}
+		if n.shared.ManyHomes || n.Map().Split(nil, &row.Event)[0].Shard == shard {
+			row.Flags = event.Home
+		}
+		if err := visit(&row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n node) Buckets(_ context.Context, shard cluster.ShardID, _ int64, _ []event.Event, visit func(audit.Bucket) error) error {
+	if shard != 0 {
+		return nil
+	}
+	for _, bucket := range n.shared.Buckets {
+		if err := errors.Join(n.shared.Fault(n.id), visit(bucket)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package importer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/server/jsonbody"
+)
+
+// A rowEncoder turns rows into encoded events, through the same intake as live requests. Each worker has one.
+type rowEncoder struct {
+	clusterID string
+	defs      *feature.Set
+	hasher    *event.Hasher
+	skew      int64 // the cluster's clock minus ours, in milliseconds
+	source    source.Options
+	networks  networks
+	keepRows  bool
+
+	rows    *rowReader
+	request intake.Request
+}
+
+func newRowEncoder(r *run) *rowEncoder {
+	return &rowEncoder{
+		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, skew: r.skew,
+		source: r.Reading.Source, rows: newRowReader(r),
+		networks: findNetworks(r.cluster.Map.Features), keepRows: r.RawRejects,
+	}
+}
+
+// encodeBatch sends the job's rows, and notes its totals and problems.
+func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk) error) error {
+	now := time.Now().UnixMilli() + e.skew
+	oldest := now - e.defs.Retention()
+	table, rows := j.batch.Table, j.batch.Rows()
+	e.rows.begin(j.batch)
+	j.batch = source.Batch{} // it is larger than the chunk, which may wait long
+	chunk, ours := transfer.NewChunk(len(rows)), e.hasher.Fingerprint()
+	for i := range rows {
+		row := &rows[i]
+		parsed, from, err := e.rows.read(row)
+		fingerprint := from.Fingerprint
+		if err == nil && fingerprint != "" && fingerprint != e.hasher.Fingerprint() {
+			return fmt.Errorf("%s:%d: this export comes from a cluster with another secret (this cluster's is %s), "+
+				"so its keys would match nothing here", path, row.Number, e.hasher.Fingerprint())
+		} else if err == nil {
+			err = e.request.Import(e.defs, e.hasher, parsed, fingerprint, now)
+		}
+		if from.Note != "" {
+			if err := e.readNote(j, from); err != nil {
+				return fmt.Errorf("%s:%d: %w", path, row.Number, err)
+			}
+		}
+		if fingerprint == ours {
+			j.origin = max(j.origin, unnamedExport)
+		}
+		j.totals.Rows++
+		switch {
+		case err != nil:
+			j.totals.Rejected++
+			if fingerprint != "" && isUnknownType(err) {
+				j.droppedTypes++
+			}
+			j.problems = append(j.problems, e.problem(path, table, row, rejected, err))
+		case e.request.Time < oldest:
+			j.totals.Expired++
+			j.gaps.Types.Raise(parsed.Type, e.request.Time+e.defs.IDMemory+1) // it would have hidden later copies
+		default:
+			j.totals.Loaded++
+			chunk.Add(e.request.Encoded)
+			if fingerprint != "" {
+				e.networks.noteMissing(&j.gaps, parsed)
+			}
+			if warnings := e.request.Warnings; len(warnings) > 0 {
+				j.totals.Incomplete++
+				j.problems = append(j.problems, e.problem(path, table, row, incomplete, joinWarnings(warnings)))
+			}
+		}
+		if chunk.Size() > transfer.MaxChunk/2 {
+			if err := send(chunk); err != nil {
+				return err
+			}
+			chunk = transfer.NewChunk(len(rows) - i)
+		}
+	}
+	return send(chunk)
+}
+
+func isUnknownType(err error) bool {
+	mistake, ok := errors.AsType[*intake.Error](err)
+	return ok && mistake.Code == intake.UnknownType
+}
+
+// readNote takes an export's note, even from a row that is rejected.
+func (e *rowEncoder) readNote(j *job, from jsonbody.Provenance) error {
+	var exported transfer.ExportNote
+	if from.Fingerprint != e.hasher.Fingerprint() {
+		return errors.New("export_note belongs on a row that is hashed under this cluster's secret")
+	} else if err := json.Unmarshal([]byte(from.Note), &exported); err != nil {
+		return fmt.Errorf("export_note is damaged: %w", err)
+	}
+	note := exported.For(e.defs, e.source.Ignores)
+	j.notes = append(j.notes, note)
+	j.gaps.Add(note.Gaps)
+	j.origin = max(j.origin, originOf(exported, e.clusterID))
+	return nil
+}
+
+func joinWarnings(warnings []intake.Warning) error {
+	messages := make([]string, len(warnings))
+	for i, w := range warnings {
+		messages[i] = w.Message
+	}
+	return errors.New(strings.Join(messages, "; "))
+}

@@ -1,0 +1,323 @@
+// Package importer loads files of past events into a cluster.
+//
+// A survey of the amounts comes first. Then one goroutine reads batches of rows. Workers check, hash, encode and send them,
+// in any order. Results are then taken in the order of the files, so that the totals, the rejects file and the checkpoint always
+// describe the same prefix of the input. Sending an event twice changes nothing, so retrying and resuming need no further care.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/transfer"
+)
+
+const (
+	chunksPerNode = 12 // in flight
+	maxWorkers    = 64
+	reportEvery   = time.Second
+	// hopeless is how many rejected rows stop an import that has accepted none.
+	hopeless = 10_000
+	// lastWordsFor is how long an import that has stopped tries to note its gaps.
+	lastWordsFor = 10 * time.Second
+)
+
+// Options describe one import.
+type Options struct {
+	Files   []string
+	Reading Reading
+	Client  transfer.Client
+	Hasher  *event.Hasher
+
+	DryRun     bool          // check everything and send nothing
+	Rate       int           // the most rows a second; zero is no limit
+	Patience   time.Duration // how long to retry a chunk that no node stores
+	Rejects    string        // the file for rows with problems; empty for none
+	RawRejects bool          // it also gets the rows themselves
+	Complete   bool          // the files have all of history that the cluster lacks
+	StateDir   string        // the folder for checkpoints; empty for none
+	Resume     bool          // go on from the checkpoint of the same import, if there is one
+
+	Progress  func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
+	Surveying func(path string, rows int64)      // likewise, while the amounts are checked
+}
+
+// Totals count rows. Each is loaded, expired or rejected.
+type Totals struct {
+	Rows       int64 `json:"rows"`
+	Loaded     int64 `json:"loaded"`
+	Incomplete int64 `json:"incomplete"` // loaded, but without a field that was bad
+	Expired    int64 `json:"expired"`    // too old to affect any window
+	Rejected   int64 `json:"rejected"`
+}
+
+// A Report describes an import, or as much of it as was done.
+type Report struct {
+	Totals
+	Resumed   int64    `json:"resumed"`            // rows that earlier runs had dealt with
+	Examples  []string `json:"examples,omitempty"` // the first problems
+	Resumable bool     `json:"-"`                  // it stopped early and left a checkpoint
+	// Noted is the map once it says what the history lacks, or nil if the import had nothing to tell it.
+	Noted *cluster.Map `json:"-"`
+}
+
+// A position names a batch of the input.
+type position struct{ File, Batch int }
+
+// A job is one batch on its way through the import.
+type job struct {
+	at        position
+	batch     source.Batch
+	bytesRead int64 // of all files
+
+	done     chan struct{} // closed once the fields below are set
+	totals   Totals
+	problems []problem
+	gaps     feature.Gaps
+	notes    []control.Note // of exports
+	origin   origin
+	err      error
+
+	droppedTypes int64 // rejected rows of an export whose event type this cluster doesn't have
+}
+
+type run struct {
+	Options
+	cluster transfer.Cluster
+	skew    int64 // the cluster's clock minus ours, in milliseconds
+	inputs  []input
+	sender  *sender
+}
+
+// Run imports the files. Problems with single rows are in the Report, and are no error.
+func Run(ctx context.Context, o Options) (Report, error) {
+	r, err := prepare(ctx, o)
+	if err != nil {
+		return Report{}, err
+	}
+	book, err := openLedger(r)
+	if err != nil {
+		return Report{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if book.resumed == 0 { // or else the same files have passed it
+		if err := r.survey(ctx); err != nil {
+			return Report{}, fmt.Errorf("%w\nNothing was loaded", err)
+		}
+	}
+	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
+	ordered := make(chan *job, 2*workers)
+	go r.read(ctx, book.Next, workers, ordered)
+	if err := r.collect(ctx, ordered, book); err != nil {
+		cancel()
+		return book.close(errors.Join(err, r.noteGapsSoFar(ctx, book)))
+	}
+	return book.close(r.finish(ctx, book))
+}
+
+// noteGapsSoFar covers the rows that a stopped import reports as done, since the user may not import them again.
+func (r *run) noteGapsSoFar(ended context.Context, book *ledger) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
+	defer cancel()
+	if err := r.sendNote(ctx, book, control.Note{Gaps: r.withTimeSinceExport(book.Gaps, book.Origin)}, 0); err != nil {
+		return fmt.Errorf("the cluster wasn't told what the rows so far leave out, so keep all the files in the next run: %w", err)
+	}
+	return nil
+}
+
+var errNothingToComplete = errors.New("no row was loaded, so the history isn't marked complete")
+
+// finish tells the cluster what the import has left out or, if it was complete and without problems, filled in.
+func (r *run) finish(ctx context.Context, book *ledger) error {
+	var completes uint32
+	var refusal error
+	switch {
+	case !r.Complete || book.Totals.Rejected+book.Totals.Incomplete > 0:
+	case book.Totals.Loaded == 0: // as from a pipe whose writer failed
+		refusal = errNothingToComplete
+	default:
+		completes = r.cluster.Map.Features.Version
+	}
+	gaps := book.Gaps
+	if completes == 0 {
+		gaps = r.withTimeSinceExport(gaps, book.Origin)
+	}
+	return errors.Join(refusal, r.sendNote(ctx, book, control.Note{Gaps: gaps}, completes))
+}
+
+func (r *run) sendNote(ctx context.Context, book *ledger, note control.Note, completes uint32) error {
+	if r.DryRun || note.Empty() && completes == 0 {
+		return nil
+	}
+	m, err := r.sender.sendNote(ctx, note, completes)
+	if err == nil {
+		book.noted = m
+	}
+	return err
+}
+
+// prepare learns the definitions, and checks every file's header before anything is loaded.
+func prepare(ctx context.Context, o Options) (*run, error) {
+	view, err := o.Client.Cluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if o.Complete && (view.Map.Upcoming != nil || view.Map.Features.Backfilling) {
+		return nil, errors.New("the features are being changed; wait for that to end before an import with --complete")
+	}
+	r := &run{Options: o, cluster: view, skew: view.Now - time.Now().UnixMilli(), sender: newSender(o, view.Map)}
+	if err := r.Reading.resolve(view.Map.Features); err != nil {
+		return nil, err
+	}
+	for _, path := range o.Files {
+		in, err := inspect(path, r.Reading.Source)
+		if err != nil {
+			return nil, err
+		}
+		r.inputs = append(r.inputs, in)
+	}
+	return r, nil
+}
+
+// read starts a job for each batch from first on. A file that can't be read ends the sequence with a failed job.
+func (r *run) read(ctx context.Context, first position, workers int, ordered chan<- *job) {
+	defer close(ordered)
+	work := make(chan *job)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer close(work)
+	for range workers {
+		wg.Go(func() { r.work(ctx, work) })
+	}
+	began, rows := time.Now(), 0
+	submit := func(j *job) error {
+		rows += j.batch.Size
+		if r.Rate > 0 {
+			time.Sleep(time.Until(began.Add(time.Duration(float64(rows) / float64(r.Rate) * float64(time.Second)))))
+		}
+		j.done = make(chan struct{})
+		select {
+		case ordered <- j:
+			work <- j
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for at := first; at.File < len(r.inputs); at = (position{File: at.File + 1}) {
+		if err := r.readFile(at, submit); err != nil {
+			_ = submit(&job{err: err}) // it fails only if the import has stopped anyway
+			return
+		}
+	}
+}
+
+func (r *run) readFile(first position, submit func(*job) error) error {
+	in := r.inputs[first.File]
+	file, err := in.Open(r.Reading.Source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	before := totalSize(r.inputs[:first.File])
+	for at := (position{File: first.File}); ; at.Batch++ {
+		batch, err := file.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", in.Path, err)
+		}
+		if at.Batch < first.Batch {
+			continue
+		}
+		if err := submit(&job{at: at, batch: batch, bytesRead: before + file.BytesRead()}); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) work(ctx context.Context, jobs <-chan *job) {
+	rows := newRowEncoder(r)
+	send := func(chunk *transfer.Chunk) error {
+		if r.DryRun || chunk.Size() == 0 {
+			return nil
+		}
+		return r.sender.send(ctx, chunk)
+	}
+	for j := range jobs {
+		if j.err == nil {
+			j.err = rows.encodeBatch(j, r.inputs[j.at.File].Path, send)
+		}
+		close(j.done)
+	}
+}
+
+var errInterrupted = errors.New("the import was interrupted")
+
+// collect enters each job's result in the ledger, in order.
+func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) error {
+	reported, droppedTypes := time.Now(), int64(0)
+	for {
+		j, err := nextFinished(ctx, ordered)
+		if j == nil {
+			return err
+		}
+		for _, note := range j.notes { // at once, so that few events arrive before their tombstones
+			note.Gaps = r.withTimeSinceExport(note.Gaps, j.origin)
+			if err := r.sendNote(ctx, book, note, 0); err != nil {
+				return err
+			}
+		}
+		if err := book.enter(j); err != nil {
+			return err
+		}
+		droppedTypes += j.droppedTypes
+		if book.Totals.Rejected-droppedTypes >= hopeless && book.Totals.Rejected == book.Totals.Rows {
+			return fmt.Errorf("the first %d rows were all rejected", book.Totals.Rows)
+		}
+		if time.Since(reported) >= reportEvery {
+			reported = time.Now()
+			book.save()
+			r.report(book.Totals, j.bytesRead)
+		}
+	}
+}
+
+// nextFinished waits for the next job to finish. It returns none after the last, if that job failed, or once ctx has ended.
+func nextFinished(ctx context.Context, ordered <-chan *job) (j *job, _ error) {
+	select {
+	case j = <-ordered:
+		if j != nil {
+			<-j.done
+		}
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return nil, errInterrupted
+	} else if j != nil && j.err != nil {
+		return nil, j.err
+	}
+	return j, nil
+}
+
+func (r *run) report(totals Totals, bytesRead int64) {
+	if r.Progress == nil {
+		return
+	}
+	share := 0.0
+	if allRegular(r.inputs) {
+		share = min(float64(bytesRead)/float64(totalSize(r.inputs)), 1)
+	}
+	r.Progress(totals, share)
+}

@@ -1,0 +1,136 @@
+package importer
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+const (
+	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches differently.
+	checkpointVersion = 4
+	maxExamples       = 5
+)
+
+// A checkpoint describes a prefix of the input, all of which the cluster has acknowledged.
+type checkpoint struct {
+	Next        position
+	Totals      Totals
+	RejectsSize int64
+	Gaps        feature.Gaps // that these rows leave
+	Origin      origin
+}
+
+// A ledger keeps the account of an import.
+type ledger struct {
+	checkpoint
+	path     string // of the checkpoint's file; empty if the import can't be resumed
+	saved    bool
+	rejects  rejectsFile
+	resumed  int64
+	examples []string
+	noted    *cluster.Map
+}
+
+func openLedger(r *run) (*ledger, error) {
+	book := &ledger{path: checkpointPath(r)}
+	if r.Resume && book.path != "" {
+		if err := book.load(); err != nil {
+			return nil, err
+		}
+	}
+	for _, in := range r.inputs {
+		if in.empty {
+			book.note(in.Path + " has no rows")
+		}
+		if in.empty && in.export {
+			book.Origin = max(book.Origin, unnamedExport)
+		}
+	}
+	book.rejects = rejectsFile{path: r.Rejects, size: book.RejectsSize}
+	return book, book.rejects.checkApartFrom(r.inputs)
+}
+
+// checkpointPath names the file after everything that decides what the rows mean and where they go.
+func checkpointPath(r *run) string {
+	if r.StateDir == "" || r.DryRun || !allRegular(r.inputs) {
+		return ""
+	}
+	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
+	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, r.Rejects, r.RawRejects)
+	fmt.Fprintln(name, r.Reading.Source, r.Reading.Cells, times.Zone, times.DateOrder, times.Unit)
+	fmt.Fprintln(name, r.Reading.AsText, r.Reading.AsNumber)
+	for _, in := range r.inputs {
+		path, _ := filepath.Abs(in.Path) // without it, the size and time still tell files apart
+		fmt.Fprintln(name, path, in.info.Size(), in.info.ModTime().UnixNano())
+	}
+	return filepath.Join(r.StateDir, fmt.Sprintf("import-%x", name.Sum(nil)[:12]))
+}
+
+func (l *ledger) load() error {
+	data, err := vfs.ReadChecked(vfs.OS, l.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		err = json.Unmarshal(data, &l.checkpoint)
+	}
+	if err != nil {
+		return fmt.Errorf("the checkpoint can't be read, so run without --resume: %w", err)
+	}
+	l.resumed, l.saved = l.Totals.Rows, true
+	return nil
+}
+
+func (l *ledger) enter(j *job) error {
+	if err := l.rejects.add(j.problems); err != nil {
+		return fmt.Errorf("writing the rejected rows (--rejects chooses the file): %w", err)
+	}
+	for _, p := range j.problems[:min(len(j.problems), maxExamples)] {
+		l.note(fmt.Sprintf("%s:%d: %s", p.path, p.line, p.reason))
+	}
+	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
+	l.Gaps.Add(j.gaps)
+	l.Origin = max(l.Origin, j.origin)
+	l.Totals.Rows += j.totals.Rows
+	l.Totals.Loaded += j.totals.Loaded
+	l.Totals.Incomplete += j.totals.Incomplete
+	l.Totals.Expired += j.totals.Expired
+	l.Totals.Rejected += j.totals.Rejected
+	return nil
+}
+
+func (l *ledger) note(example string) {
+	if len(l.examples) < maxExamples {
+		l.examples = append(l.examples, example)
+	}
+}
+
+// save writes the checkpoint if it can. Without one, an interrupted import only has to start over.
+func (l *ledger) save() {
+	if l.path == "" || l.Totals.Loaded == 0 {
+		return
+	}
+	data, _ := json.Marshal(l.checkpoint) // names and numbers always encode
+	l.rejects.sync()
+	if os.MkdirAll(filepath.Dir(l.path), 0o700) == nil && vfs.WriteAtomic(vfs.OS, l.path, data) == nil {
+		l.saved = true
+	}
+}
+
+// close ends an import that stopped with the given error, or none.
+func (l *ledger) close(stopped error) (Report, error) {
+	if stopped != nil {
+		l.save()
+	} else if l.path != "" {
+		_ = os.Remove(l.path) // there may be none
+	}
+	return Report{l.Totals, l.resumed, l.examples, stopped != nil && l.saved, l.noted}, errors.Join(stopped, l.rejects.close())
+}

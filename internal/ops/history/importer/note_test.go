@@ -1,0 +1,165 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/ops/history/export"
+	"example.com/velocity/internal/ops/history/historytest"
+)
+
+func backUp(t *testing.T, c *historytest.Cluster, format export.Format) string {
+	t.Helper()
+	var backup strings.Builder
+	if _, err := Run(t.Context(), optionsFor(t, c, sampleJSON)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := export.Events(t.Context(), &backup, export.Options{Client: c.Client, Format: format}); err != nil {
+		t.Fatal(err)
+	}
+	return backup.String()
+}
+
+func TestAWindowThatIsLongerThanTheBackupWaits(t *testing.T) {
+	for _, expired := range []bool{false, true} {
+		source := historytest.Start(t, "secret")
+		source.Expired = func() bool { return expired }
+		restored := startWith(t, `
+fields: {card: key, email: email, amount: integer}
+features:
+  - {name: same, events: [auth, login], by: [email], window: 30d}
+  - {name: longer, events: [auth], by: [card], window: 40d}
+`)
+		o := optionsFor(t, restored, backUp(t, source, export.JSONLines))
+		o.Complete = true
+		if _, err := Run(t.Context(), o); err != nil {
+			t.Fatal(err)
+		}
+		now, same, longer := time.Now().UnixMilli(), restored.Map.Features.Feature("same"), restored.Map.Features.Feature("longer")
+		if !same.Whole(now) || longer.Whole(now) == expired || !longer.Whole(now+10*feature.Day) {
+			t.Errorf("with expired %v, the features are %+v and %+v", expired, same, longer)
+		}
+	}
+}
+
+func startWith(t *testing.T, features string) *historytest.Cluster {
+	t.Helper()
+	c := historytest.Start(t, "secret")
+	defs, err := featurefile.Parse("features", []byte(features))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Map.Features = defs
+	return c
+}
+
+func TestAFeatureThatTheBackupCannotFillWaits(t *testing.T) {
+	for _, format := range []export.Format{export.JSONLines, export.Parquet} {
+		restored := startWith(t, `
+fields: {card: key, email: email, amount: integer, shop: key, device: key, account: email}
+features:
+  - {name: same, events: [auth, login], by: [email], window: 30d}
+  - {name: new_field, events: [auth], by: [shop], window: 1h}
+  - {name: ignored, events: [auth], by: [device], window: 1h}
+  - {name: other_kind, events: [auth], by: [account], window: 1h}
+  - {name: new_type, events: [refund], by: [card], window: 1h}
+`)
+		o := optionsFor(t, restored, backUp(t, historytest.Start(t, "secret"), format))
+		o.Reading.Source.Ignore = []string{"device", "merchant", "ip", "country"}
+		o.Complete = true
+		if _, err := Run(t.Context(), o); err != nil {
+			t.Fatal(err)
+		}
+		now := time.Now().UnixMilli()
+		for _, f := range restored.Map.Features.Features {
+			if f.Whole(now) != (f.Name == "same") || !f.Whole(now+2*feature.Hour) {
+				t.Errorf("%s: %+v", format, f)
+			}
+		}
+	}
+}
+
+// expiredRow is inside a window of 90 days, and older than any that the cluster has.
+func expiredRow() string {
+	return fmt.Sprintf("id,type,time\nold,auth,%d\n", time.Now().UnixMilli()-60*feature.Day)
+}
+
+// foreignExport stops an import once its turn comes.
+var foreignExport = "id,type,time,hashed\na,auth," + stamp + ",another-secret\n"
+
+func lacksAuths(c *historytest.Cluster) bool {
+	return c.Map.Features.Gaps(time.Now().UnixMilli(), false).Types["auth"] != 0
+}
+
+func TestAnImportThatStopsNotesWhatItHasLeftOut(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	report, err := Run(t.Context(), optionsFor(t, c, expiredRow(), foreignExport))
+	if err == nil || report.Expired != 1 || !lacksAuths(c) {
+		t.Errorf("got %+v, %v, and %+v", report.Totals, err, c.Map.Features.Additions)
+	}
+}
+
+func TestARestoreThatStopsLeavesTheGapSinceTheBackup(t *testing.T) {
+	restored := historytest.Start(t, "secret")
+	o := optionsFor(t, restored, backUp(t, historytest.Start(t, "secret"), export.JSONLines), foreignExport)
+	o.Complete = true
+	if _, err := Run(t.Context(), o); err == nil || restored.Map.Features.Feature("card_auths_1h").Whole(time.Now().UnixMilli()) {
+		t.Errorf("got %v, and %+v", err, restored.Map.Features.Additions)
+	}
+}
+
+func TestAnImportWithoutRowsCompletesNothing(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	if _, err := Run(t.Context(), optionsFor(t, c, expiredRow())); err != nil {
+		t.Fatal(err)
+	}
+	o := optionsFor(t, c, "")
+	o.Complete = true
+	if _, err := Run(t.Context(), o); !errors.Is(err, errNothingToComplete) || !lacksAuths(c) {
+		t.Errorf("got %v, and %+v", err, c.Map.Features.Additions)
+	}
+}
+
+func TestARestoreGetsPastEventsOfADroppedType(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	row := `{"id":"a","type":"%s","time":"` + stamp + `","hashed":"` + c.Map.Fingerprint + `"}` + "\n"
+	backup := strings.Repeat(fmt.Sprintf(row, "refund"), 3*hopeless) + fmt.Sprintf(row, "auth")
+	if report, err := Run(t.Context(), optionsFor(t, c, backup)); err != nil || report.Loaded != 1 {
+		t.Errorf("got %+v, %v", report.Totals, err)
+	}
+}
+
+func TestABackupCarriesAsManyTombstonesAsAClusterTakes(t *testing.T) {
+	var tombstones event.TombstoneList
+	for i := range control.MaxTombstones {
+		tombstones = append(tombstones, event.TombstoneList{}.With(event.Tombstone{Mark: event.Hash{Hi: uint64(i)}, At: 1})...)
+	}
+	for _, format := range []export.Format{export.JSONLines, export.Parquet} {
+		source, restored := historytest.Start(t, "secret"), historytest.Start(t, "secret")
+		source.Map.Tombstones = tombstones
+		report, err := Run(t.Context(), optionsFor(t, restored, backUp(t, source, format)))
+		if err != nil || report.Loaded != 2 || string(restored.Map.Tombstones) != string(tombstones) {
+			t.Errorf("%s: got %+v, %v, and %d tombstones", format, report.Totals, err, restored.Map.Tombstones.Len())
+		}
+	}
+}
+
+func TestABadNoteStopsTheImport(t *testing.T) {
+	ours := historytest.Start(t, "secret").Map.Fingerprint
+	for want, members := range map[string]string{
+		"is damaged":    `"hashed":"` + ours + `","export_note":"{"`,
+		"in the future": `"hashed":"` + ours + `","export_note":"{\"types\":{\"auth\":99999999999999}}"`,
+		"is hashed":     `"export_note":"{}"`,
+	} {
+		if _, messages := load(t, `{"id":"a","type":"auth","time":"`+stamp+`",`+members+"}", Reading{}); !strings.Contains(messages, want) {
+			t.Errorf("want a message with %q, got %q", want, messages)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package importer
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/spelling"
+)
+
+// maxScale is the most decimal places that a 64-bit integer has room for.
+const maxScale = 18
+
+// A Reading says how to understand the files. A column goes by its own name or by its field's.
+type Reading struct {
+	Source   source.Options // its Fields, Types and Scale are filled in from the cluster
+	Times    spelling.Times
+	Cells    spelling.Cells
+	Scale    map[string]int // how far to the right the point of a column's amounts moves
+	AsNumber []string       // columns of ids, keys or labels that are numbers
+	AsText   []string       // columns whose cells are real values, whatever they look like
+
+	asNumber, asText []source.Role
+}
+
+// resolve looks up the columns that the options name.
+func (r *Reading) resolve(defs *feature.Set) (err error) {
+	r.Source.Fields, r.Source.Types, r.Source.Scale = nil, defs.Types, map[source.Role]int{}
+	for _, field := range defs.Fields {
+		r.Source.Fields = append(r.Source.Fields, field.Name)
+	}
+	for name, places := range r.Scale {
+		role, _ := r.Source.Role(name)
+		if !isAmount(defs, role) || places < 0 || places > maxScale {
+			return fmt.Errorf("--scale %s=%d: it takes a field of type integer, and 0 to %d places", name, places, maxScale)
+		}
+		r.Source.Scale[role] = places
+	}
+	if r.asNumber, err = r.exactRoles(defs, "--as-number", r.AsNumber); err != nil {
+		return err
+	}
+	r.asText, err = r.exactRoles(defs, "--as-text", r.AsText)
+	return err
+}
+
+func (r *Reading) exactRoles(defs *feature.Set, option string, names []string) (roles []source.Role, _ error) {
+	for _, name := range names {
+		role, _ := r.Source.Role(name)
+		if !isExact(defs, role) {
+			return nil, fmt.Errorf("%s %s: it takes id, type, or a field of type key or label", option, name)
+		}
+		roles = append(roles, role)
+	}
+	return roles, nil
+}
+
+func isAmount(defs *feature.Set, role source.Role) bool {
+	return role >= 0 && defs.Fields[role].Type == feature.Integer
+}
+
+// isExact reports whether a column's values are compared as they are spelled.
+func isExact(defs *feature.Set, role source.Role) bool {
+	return role == source.ID || role == source.Type ||
+		role >= 0 && (defs.Fields[role].Type == feature.Key || defs.Fields[role].Type == feature.Label)
+}
+
+// A column is a file's column, with the way to read its cells.
+type column struct {
+	source.Column
+	cells  spelling.Column
+	amount bool
+}
+
+func (r *Reading) column(defs *feature.Set, in source.Column, padded bool) column {
+	c := column{Column: in, amount: isAmount(defs, in.Role)}
+	c.cells = spelling.Column{Cells: r.Cells, Name: r.Source.Name(in.Role), Exact: isExact(defs, in.Role)}
+	c.cells.AsNumber = slices.Contains(r.asNumber, in.Role)
+	_, c.cells.Scaled = r.Source.Scale[in.Role]
+	c.cells.Trim = c.cells.Trim || padded
+	c.cells.Verbatim = c.cells.Verbatim || in.Form != source.Untyped
+	if slices.Contains(r.asText, in.Role) {
+		c.cells.Verbatim, c.cells.Null = true, nil
+	}
+	return c
+}

@@ -1,0 +1,163 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/spelling"
+	"example.com/velocity/internal/server/jsonbody"
+)
+
+var errNotUTF8 = errors.New("the row is not UTF-8; if the whole file is in another encoding, pass it, as in --encoding windows-1252")
+
+// A rowReader turns rows into the events that a live caller would have sent. Each worker has one.
+type rowReader struct {
+	defs    *feature.Set
+	reading *Reading
+	times   spelling.TimeParser
+	json    jsonbody.Decoder
+
+	columns []column // of the batch; nil for JSON lines
+	folders []folder
+
+	event intake.Event
+	from  jsonbody.Provenance
+}
+
+// A folder is a column whose one cell is in the file's path.
+type folder struct {
+	column
+	cell string
+}
+
+func newRowReader(r *run) *rowReader {
+	rows := &rowReader{defs: r.cluster.Map.Features, reading: &r.Reading, times: spelling.TimeParser{Times: r.Reading.Times}}
+	rows.json.ParseTime = rows.times.Parse
+	return rows
+}
+
+// begin prepares for the rows of a batch.
+func (r *rowReader) begin(batch source.Batch) {
+	r.columns, r.folders = nil, nil
+	if batch.Table != nil {
+		for _, c := range batch.Table.Columns {
+			r.columns = append(r.columns, r.reading.column(r.defs, c, batch.Table.Padded))
+		}
+	}
+	for _, f := range batch.Folders {
+		if !slices.ContainsFunc(r.columns, func(c column) bool { return c.Role == f.Role }) {
+			r.folders = append(r.folders, folder{r.reading.column(r.defs, f.Column, false), f.Value})
+		}
+	}
+}
+
+// read returns the row's event, and what an export has added to it.
+func (r *rowReader) read(row *source.Row) (_ *intake.Event, _ jsonbody.Provenance, err error) {
+	r.event, r.from = intake.Event{Fields: r.event.Fields[:0]}, jsonbody.Provenance{}
+	switch {
+	case row.Err != nil:
+		err = row.Err
+	case r.columns == nil && !utf8.Valid(row.JSON):
+		err = errNotUTF8
+	case r.columns == nil:
+		err = r.readJSON(row.JSON)
+	}
+	for i := 0; i < len(row.Cells) && err == nil; i++ {
+		err = r.readCell(&r.columns[i], row.Cells[i])
+	}
+	for i := 0; i < len(r.folders) && err == nil; i++ {
+		if f := &r.folders[i]; !r.has(f.Role) {
+			err = r.readCell(&f.column, f.cell)
+		}
+	}
+	if len(r.reading.Scale) > 0 && r.from.Fingerprint == "" { // an export is in the cluster's units
+		r.scaleAmounts()
+	}
+	return &r.event, r.from, err
+}
+
+func (r *rowReader) readJSON(line []byte) error {
+	parsed, from, err := r.json.Import(line)
+	r.event, r.from = *parsed, from
+	if o := &r.reading.Source; len(o.Ignore) > 0 {
+		r.event.Fields = slices.DeleteFunc(r.event.Fields, func(f intake.Field) bool { return o.Ignores(f.Name()) })
+	}
+	return err
+}
+
+func (r *rowReader) has(role source.Role) bool {
+	switch role {
+	case source.ID:
+		return r.event.ID != ""
+	case source.Type:
+		return r.event.Type != ""
+	case source.Time:
+		return !r.event.Time.IsZero()
+	}
+	return role >= 0 && slices.ContainsFunc(r.event.Fields, func(f intake.Field) bool { return f.Name() == r.defs.Fields[role].Name })
+}
+
+func (r *rowReader) readCell(c *column, cell string) error {
+	if c.Role == source.Ignored {
+		return nil
+	} else if !utf8.ValidString(cell) {
+		return errNotUTF8
+	}
+	value, err := c.value(cell)
+	switch {
+	case err != nil:
+		return fmt.Errorf("column %q: %w", c.Name, err)
+	case c.Role == source.Time:
+		r.event.Time, err = r.times.Parse(value)
+	case value == "":
+	case c.Role == source.ID:
+		r.event.ID = value
+	case c.Role == source.Type:
+		r.event.Type = value
+	case c.Role == source.Hashed:
+		r.from.Fingerprint = value
+	case c.Role == source.Note:
+		r.from.Note = value
+	case c.Role == source.Unnamed:
+		err = errors.New("a column without a name has a value; name it in the header")
+	default:
+		r.event.Fields = append(r.event.Fields, intake.Text(r.defs.Fields[c.Role].Name, value))
+	}
+	return err
+}
+
+// value undoes a table's way of writing a cell.
+func (c *column) value(cell string) (string, error) {
+	value, err := c.cells.Clean(cell)
+	switch {
+	case err != nil || c.Form >= source.Number:
+		return value, err
+	case c.amount:
+		return c.cells.Amount(value)
+	case c.cells.Exact && c.Role != source.Type:
+		return c.cells.Key(value)
+	}
+	return strings.TrimSpace(value), nil
+}
+
+func (r *rowReader) scaleAmounts() {
+	for i, f := range r.event.Fields {
+		number, declared := r.defs.FieldNumber(f.Name())
+		places := r.reading.Source.Scale[source.Role(number)]
+		if !declared || places == 0 {
+			continue
+		}
+		if amount, isNumber := intake.ParseDecimal(strings.TrimSpace(f.Written())); isNumber {
+			r.event.Fields[i] = intake.Unusable(f.Name())
+			if whole, fits := amount.Scaled(places).Int64(); fits {
+				r.event.Fields[i] = intake.Int(f.Name(), whole)
+			}
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/spelling"
+)
+
+// survey reads all amounts that have no scale, before anything is loaded. One 19.99 shows that its column's 500 is no
+// number of cents either, and a stored amount can't be taken back.
+func (r *run) survey(ctx context.Context) error {
+	open := false
+	for field := range r.cluster.Map.Features.Fields {
+		open = open || r.lacksScale(source.Role(field))
+	}
+	if !open {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ordered := make(chan *job, runtime.GOMAXPROCS(0))
+	go r.startSurveys(ctx, ordered)
+	reported, rows := time.Now(), make([]int64, len(r.inputs))
+	for {
+		j, err := nextFinished(ctx, ordered)
+		if j == nil {
+			return err
+		}
+		rows[j.at.File] += j.totals.Rows
+		if r.Surveying != nil && time.Since(reported) >= reportEvery {
+			reported = time.Now()
+			r.Surveying(r.inputs[j.at.File].Path, rows[j.at.File])
+		}
+	}
+}
+
+func (r *run) lacksScale(role source.Role) bool {
+	_, scaled := r.Reading.Source.Scale[role]
+	return !scaled && isAmount(r.cluster.Map.Features, role)
+}
+
+// startSurveys starts a job for each batch that may have a fraction. The room in ordered limits how many run at once.
+func (r *run) startSurveys(ctx context.Context, ordered chan<- *job) {
+	defer close(ordered)
+	start := func(j *job) error {
+		j.done = make(chan struct{})
+		select {
+		case ordered <- j:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		go func() {
+			defer close(j.done)
+			if j.err == nil {
+				j.err = r.surveyBatch(j)
+			}
+		}()
+		return nil
+	}
+	for i := range r.inputs {
+		if err := r.surveyFile(i, start); err != nil {
+			_ = start(&job{err: err}) // it fails only if the survey has stopped anyway
+			return
+		}
+	}
+}
+
+func (r *run) surveyFile(number int, start func(*job) error) error {
+	in := r.inputs[number]
+	file, err := in.Look(r.Reading.Source)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if columns := file.FixedColumns(); columns != nil &&
+		!slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && r.lacksScale(c.Role) }) {
+		return nil
+	}
+	for {
+		batch, err := file.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", in.Path, err)
+		} else if err := start(&job{at: position{File: number}, batch: batch}); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) surveyBatch(j *job) error {
+	reader := newRowReader(r)
+	reader.json.ParseTime = func(string) (time.Time, error) { return time.Time{}, nil }
+	reader.begin(j.batch)
+	for _, row := range j.batch.Rows() {
+		if err := r.surveyRow(reader, &row); err != nil {
+			return fmt.Errorf("%s:%d: %w", r.inputs[j.at.File].Path, row.Number, err)
+		}
+		j.totals.Rows++
+	}
+	return nil
+}
+
+// surveyRow looks at the amounts alone, so that another problem of the row doesn't hide them.
+func (r *run) surveyRow(reader *rowReader, row *source.Row) (err error) {
+	if row.Err != nil {
+		return nil //nolint:nilerr // the row will be rejected, and its cells may have shifted
+	} else if row.JSON != nil {
+		_ = reader.readJSON(row.JSON) // the fields up to a mistake still tell
+		for _, f := range reader.event.Fields {
+			if field, declared := reader.defs.FieldNumber(f.Name()); declared && err == nil && r.lacksScale(source.Role(field)) {
+				err = checkWhole(f.Name(), f.Written())
+			}
+		}
+	}
+	for i := 0; i < len(row.Cells) && err == nil; i++ {
+		err = surveyCell(&reader.columns[i], row.Cells[i])
+	}
+	for i := 0; i < len(reader.folders) && err == nil; i++ {
+		err = surveyCell(&reader.folders[i].column, reader.folders[i].cell)
+	}
+	return err
+}
+
+func surveyCell(c *column, cell string) error {
+	if !c.amount || c.cells.Scaled {
+		return nil
+	}
+	value, err := c.value(cell)
+	if errors.Is(err, spelling.ErrMarks) {
+		return fmt.Errorf("column %q: %w", c.Name, err)
+	}
+	return checkWhole(c.cells.Name, value)
+}
+
+// checkWhole looks past signs, brackets and currencies: $19.99 is a bad value, but tells as much of its column.
+func checkWhole(field, value string) error {
+	value = strings.TrimFunc(value, func(c rune) bool { return c != '.' && (c < '0' || c > '9') })
+	if amount, isNumber := intake.ParseDecimal(value); !isNumber || amount.IsWhole() {
+		return nil
+	}
+	return fmt.Errorf("%s has a fraction, so the whole column may be in a larger unit than live events send. "+
+		"Pass --scale %[1]s=N to move the point N places to the right in all these files; 2 reads 19.99 as 1999 and 500 as 50000", field)
+}

@@ -1,0 +1,148 @@
+package source
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/velocity/internal/coordinator/intake"
+)
+
+// A Role says what a column holds: a field's number, or one of the constants.
+type Role int
+
+// The roles other than fields.
+const (
+	ID Role = -1 - iota
+	Type
+	Time
+	Hashed
+	Note
+	Ignored
+	Unnamed // must stay empty, as after a separator at the end of each line
+)
+
+var namedRoles = map[string]Role{"id": ID, "type": Type, "time": Time, "hashed": Hashed, "export_note": Note}
+
+// A Column is one column of a table.
+type Column struct {
+	Name string // as in the file
+	Role Role
+	Form Form
+}
+
+// A Form says what a file tells of a column's values.
+type Form int
+
+// The forms.
+const (
+	Untyped Form = iota // text that may be a rendering of anything
+	String              // text that is meant as text
+	Number              // written as in JSON
+	Whole               // a Number that can have no fraction
+)
+
+// A Table describes the rows of a CSV or Parquet file.
+type Table struct {
+	Columns []Column
+	Padded  bool // the header has spaces around its names, so the cells have them too
+}
+
+var nameFolder = strings.NewReplacer(" ", "_", "-", "_", "\u00a0", "_", byteOrderMark, "")
+
+// fold makes "Card Token" and "card_token" the same name.
+func fold(name string) string { return nameFolder.Replace(strings.ToLower(strings.TrimSpace(name))) }
+
+// fieldName folds a name, and drops the group in which an export's fields stand.
+func fieldName(name string) string { return strings.TrimPrefix(fold(name), "fields.") }
+
+// Ignores reports whether a column or field is to be left out.
+func (o Options) Ignores(name string) bool {
+	return slices.ContainsFunc(o.Ignore, func(ignored string) bool { return fieldName(ignored) == fieldName(name) })
+}
+
+// Role says what a column of that name holds.
+func (o Options) Role(name string) (role Role, known bool) {
+	if o.Ignores(name) {
+		return Ignored, true
+	}
+	exact := slices.Index(o.Fields, strings.TrimPrefix(name, "fields.")) // two fields may fold alike
+	name = fold(name)
+	for from, to := range o.Rename {
+		if fold(from) == name {
+			name = fold(to)
+			break
+		}
+	}
+	if role, ok := namedRoles[name]; ok {
+		return role, true
+	} else if name == "" {
+		return Unnamed, true
+	}
+	name = fieldName(name)
+	field := slices.IndexFunc(o.Fields, func(field string) bool { return fold(field) == name })
+	if field < 0 {
+		return Ignored, false
+	} else if exact >= 0 && fold(o.Fields[exact]) == name {
+		field = exact
+	}
+	return Role(field), true
+}
+
+// Name is the reverse of Role.
+func (o Options) Name(role Role) string {
+	for name, named := range namedRoles {
+		if named == role {
+			return name
+		}
+	}
+	if role < 0 {
+		return ""
+	}
+	return o.Fields[role]
+}
+
+// columns gives each name its role. An unknown one is an error, so that a typo can't turn into a low count.
+func (o Options) columns(names []string) ([]Column, error) {
+	var columns []Column
+	var unknown []string
+	taken := map[Role]string{}
+	for i, name := range names {
+		role, known := o.Role(name)
+		if !known {
+			unknown = append(unknown, name)
+		} else if role == Unnamed && i == 0 {
+			role = Ignored // row numbers, as data frames write them
+		}
+		if other, twice := taken[role]; twice && role != Ignored && role != Unnamed {
+			return nil, fmt.Errorf("the columns %q and %q hold the same thing", other, name)
+		}
+		taken[role] = name
+		columns = append(columns, Column{Name: name, Role: role})
+	}
+	if name := o.missing(slices.Collect(maps.Keys(taken))); name != "" {
+		return nil, fmt.Errorf("there is no column %q; the header must name id, type and time, or pass --column NAME=%[1]s", name)
+	} else if len(unknown) > 0 {
+		return nil, o.undeclared("the file has the columns", unknown)
+	}
+	return columns, nil
+}
+
+// missing names a column that every event needs, and that neither these roles nor the folders give.
+func (o Options) missing(roles []Role) string {
+	for _, name := range []string{"id", "type", "time"} {
+		if role := namedRoles[name]; !slices.Contains(roles, role) && !hasFolder(o.Folders, role) {
+			return name
+		}
+	}
+	return ""
+}
+
+func (o Options) undeclared(what string, names []string) error {
+	for i := range names {
+		names[i] = intake.Mention(names[i])
+	}
+	return fmt.Errorf("%s %q, which the cluster doesn't declare (it has %s); "+
+		"pass --column NAME=FIELD if that is a field under another name, or else --ignore NAME", what, names, strings.Join(o.Fields, ", "))
+}

@@ -1,0 +1,82 @@
+package spelling
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/velocity/internal/coordinator/intake"
+)
+
+// ErrMarks is in the error for an amount whose marks put in doubt how its whole column is written.
+var ErrMarks = errors.New("the marks in the number are unclear")
+
+var (
+	thousandsMarks = []string{",", ".", " ", "'", "\u2019", "\u00a0", "\u202f"}
+	decimals       = regexp.MustCompile(`[.,]\d+$`)
+	// Spreadsheets and printf's %g round a number to six digits when they give it an exponent.
+	sixDigits = regexp.MustCompile(`^-?\d\.\d{5}[eE]\+0*(?:[6-9]|[1-9]\d)$`)
+)
+
+// Amount rewrites a clean value as JSON would write its number. It leaves other text for the caller to refuse.
+func (c *Column) Amount(value string) (string, error) {
+	value = strings.TrimSpace(value)
+	if value == "" || isDigits(value) {
+		return value, nil
+	}
+	value, _ = ungroup(value, c.Thousands)
+	if c.Thousands != "." && c.Thousands != "," {
+		if err := c.checkUngrouped(value); err != nil {
+			return "", err
+		}
+	}
+	plain := strings.Replace(value, ",", ".", 1)
+	switch _, isNumber := intake.ParseDecimal(plain); {
+	case !isNumber:
+		return value, c.checkUngrouped(value)
+	case c.Thousands != "" && strings.Contains(value, c.Thousands):
+		return "", fmt.Errorf("%w: '%s' is a decimal mark here, so it can't be --thousands", ErrMarks, c.Thousands)
+	case sixDigits.MatchString(plain):
+		return "", errors.New("the number may have been rounded to six digits; export it in full")
+	}
+	return plain, nil
+}
+
+// checkUngrouped refuses a value whose marks may separate thousands.
+func (c *Column) checkUngrouped(value string) error {
+	for _, mark := range thousandsMarks {
+		if _, grouped := ungroup(value, mark); !grouped {
+			continue
+		}
+		switch alone := strings.Count(value, ".")+strings.Count(value, ",") == 1; {
+		case mark == "." && alone && c.Scaled:
+		case mark == "." && alone:
+			return fmt.Errorf("%w: if 1.000 is a thousand, pass --thousands '.'; if it is one, pass --scale %s=N, "+
+				"where N is how far the point moves right to give the unit of live events", ErrMarks, c.Name)
+		case mark == "," && alone:
+			return fmt.Errorf("%w: if 1,000 is a thousand, pass --thousands ','; if it is one, pass --thousands '.'", ErrMarks)
+		default:
+			return fmt.Errorf("%w: if '%s' separates thousands, pass it as --thousands", ErrMarks, mark)
+		}
+	}
+	return nil
+}
+
+// ungroup takes the mark out of 1,234 or -12,345,678.90. Any other value it returns as it is.
+func ungroup(value, mark string) (_ string, grouped bool) {
+	if mark == "" || !strings.Contains(value, mark) {
+		return value, false
+	}
+	whole := value
+	if fraction := decimals.FindString(value); !strings.HasPrefix(fraction, mark) {
+		whole = strings.TrimSuffix(value, fraction)
+	}
+	groups := strings.Split(strings.TrimLeft(whole, "+-"), mark)
+	if len(groups) < 2 || len(groups[0]) > 3 || !isDigits(groups[0]) || groups[0][0] == '0' ||
+		slices.ContainsFunc(groups[1:], func(group string) bool { return len(group) != 3 || !isDigits(group) }) {
+		return value, false
+	}
+	return strings.ReplaceAll(value, mark, ""), true
+}

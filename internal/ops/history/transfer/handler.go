@@ -1,0 +1,200 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/server/httpapi"
+)
+
+// Prefix is the path under which a node mounts the handler.
+const Prefix = "/v1/admin/history/"
+
+const (
+	// concurrentImports bounds the memory that chunks take on a node.
+	concurrentImports = 16
+	// importLimit is how long a node tries to store a chunk. Beside many requests, chunks wait long for their turn.
+	importLimit = 2 * time.Minute
+	readLimit   = time.Minute
+	// futureLimit is twice the limit for events, which leaves room for the difference between nodes' clocks.
+	futureLimit = 2 * time.Minute
+)
+
+// A Node is what the handler needs of the node that it runs on.
+type Node interface {
+	Map() *cluster.Map
+	Rows(ctx context.Context, shard cluster.ShardID, visit func(*event.Row) error) error
+	Expired(shard cluster.ShardID) (bool, error)
+	Recompute(ctx context.Context, shard cluster.ShardID) error
+	Buckets(ctx context.Context, shard cluster.ShardID, asOf int64, of []event.Event, visit func(audit.Bucket) error) error
+	Import(ctx context.Context, events [][]byte) error
+	ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error
+}
+
+// A Caller makes an authenticated request to the node at addr, and returns the response whatever its status.
+type Caller func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error)
+
+// A Cluster is a node's view of its cluster at one moment.
+type Cluster struct {
+	Map *cluster.Map `json:"map"`
+	Now int64        `json:"now_ms"`
+}
+
+type handler struct {
+	self    cluster.NodeID
+	node    Node
+	peers   Caller
+	imports chan struct{}
+}
+
+// NewHandler serves exports and imports. It limits the size of requests and the duration of writes itself.
+func NewHandler(self cluster.NodeID, node Node, peers Caller) http.Handler {
+	h := &handler{self, node, peers, make(chan struct{}, concurrentImports)}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
+	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
+	mux.HandleFunc("GET "+Prefix+"expired", h.stream(h.expired))
+	mux.HandleFunc("GET "+Prefix+"buckets", h.stream(h.buckets))
+	mux.HandleFunc("POST "+Prefix+"buckets", h.stream(h.buckets))
+	mux.HandleFunc("POST "+Prefix+"events", h.load)
+	mux.HandleFunc("POST "+Prefix+"note", h.takeNote)
+	return mux
+}
+
+func (h *handler) describe(w http.ResponseWriter, _ *http.Request) {
+	httpapi.WriteValue(w, Cluster{h.node.Map(), time.Now().UnixMilli()})
+}
+
+// A producer emits the records of the local replica of a shard.
+type producer func(r *http.Request, shard cluster.ShardID, emit func(record []byte) error) error
+
+// stream serves ?shard=S from the replica on ?node=N, so a caller needs to reach only one node.
+func (h *handler) stream(produce producer) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		m := h.node.Map()
+		if r.Method == http.MethodPost { // the body can't be read once the reply has begun
+			body, _ := io.ReadAll(io.LimitReader(r.Body, frameHeaderSize+maxFrame)) // a cut one fails its checksum
+			r.Body = io.NopCloser(bytes.NewReader(body))
+		}
+		shard, shardErr := strconv.ParseUint(r.FormValue("shard"), 10, 16)
+		id, nodeErr := strconv.ParseUint(r.FormValue("node"), 10, 16)
+		holder := m.Node(cluster.NodeID(id))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		switch {
+		case shardErr != nil || nodeErr != nil || int(shard) >= len(m.Shards) || holder == nil:
+			httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", "shard and node must be numbers from the cluster map")
+		case holder.ID == h.self:
+			writeStream(promptWriter{w}, func(emit func([]byte) error) error {
+				return produce(r, cluster.ShardID(shard), emit)
+			})
+		case r.Form.Has("relayed"):
+			httpapi.WriteError(w, http.StatusBadGateway, "wrong_node", "another node answers at the address of "+holder.Name)
+		default:
+			h.relay(w, r, holder)
+		}
+	}
+}
+
+func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node) {
+	response, err := h.peers(r.Context(), to.Addr, r.Method, r.URL.Path+"?relayed&"+r.URL.RawQuery, r.Body)
+	if err != nil {
+		httpapi.WriteError(w, http.StatusBadGateway, "unreachable", err.Error())
+		return
+	}
+	defer response.Body.Close()
+	w.WriteHeader(response.StatusCode)
+	_, _ = io.Copy(promptWriter{w}, response.Body) // the reader misses the end frame
+}
+
+func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
+	prefix := []byte(r.FormValue("id_prefix"))
+	return h.node.Rows(r.Context(), shard, func(row *event.Row) error {
+		if row.Flags&event.Home == 0 || !bytes.HasPrefix(row.Event.ID(), prefix) {
+			return nil
+		}
+		return emit(row.Event.Bytes())
+	})
+}
+
+// expired emits one empty record if the log has let any events go, and otherwise none.
+func (h *handler) expired(_ *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
+	if expired, err := h.node.Expired(shard); err != nil || !expired {
+		return err
+	}
+	return emit(nil)
+}
+
+// buckets emits those of every key, or if a chunk is posted those of its events' keys.
+func (h *handler) buckets(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
+	asOf, err := strconv.ParseInt(r.FormValue("as_of"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("as_of must be Unix milliseconds: %w", err)
+	}
+	var of []event.Event
+	if r.Method == http.MethodPost {
+		if of, err = readChunk(r.Body); err != nil {
+			return fmt.Errorf("reading the keys to export: %w", err)
+		}
+	}
+	if err := h.node.Recompute(r.Context(), shard); err != nil {
+		return err
+	}
+	var record []byte
+	return h.node.Buckets(r.Context(), shard, asOf, of, func(b audit.Bucket) error {
+		record = appendBucket(record[:0], b)
+		return emit(record)
+	})
+}
+
+// load stores one chunk. Its reply is a stream without records, which ends once every key has the events.
+func (h *handler) load(w http.ResponseWriter, r *http.Request) {
+	m := h.node.Map()
+	if r.URL.Query().Get("fingerprint") != m.Fingerprint {
+		httpapi.WriteError(w, http.StatusConflict, "wrong_secret", "the events were hashed with another cluster's secret")
+		return
+	}
+	select {
+	case h.imports <- struct{}{}:
+		defer func() { <-h.imports }()
+	case <-time.After(silenceLimit / 2):
+		httpapi.WriteError(w, http.StatusServiceUnavailable, "busy", "the node is busy with other imports")
+		return
+	}
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readLimit)) // where the transport can
+	var records []byte
+	if _, err := readFrame(r.Body, &records); err != nil {
+		httpapi.WriteError(w, http.StatusBadRequest, "invalid_chunk", fmt.Sprintf("a chunk is one frame of at most %d bytes: %v",
+			MaxChunk, err))
+		return
+	}
+	events, err := checkedEvents(m, records)
+	if errors.Is(err, errBehind) {
+		httpapi.WriteError(w, http.StatusServiceUnavailable, "catching_up", err.Error())
+		return
+	}
+	if err != nil {
+		httpapi.WriteError(w, http.StatusConflict, "invalid_event", err.Error())
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), importLimit)
+	defer cancel()
+	writeStream(promptWriter{w}, func(func([]byte) error) error { return h.node.Import(ctx, events) })
+}
+
+func checkedEvents(m *cluster.Map, records []byte) (events [][]byte, err error) {
+	latest := time.Now().Add(futureLimit).UnixMilli()
+	err = eachRecord(records, func(encoded []byte) error {
+		events = append(events, encoded)
+		return checkEvent(m, encoded, latest)
+	})
+	return events, err
+}

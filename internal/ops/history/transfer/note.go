@@ -1,0 +1,82 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/server/httpapi"
+)
+
+const (
+	maxNote = 1 << 20
+	// noteSlack allows for a gap that ends in the future, as that of a new network does, and for clocks that differ.
+	noteSlack = 5 * time.Minute
+)
+
+// A noteRequest has the arguments of control.TakeNote.
+type noteRequest struct {
+	control.Note
+	Completes uint32 `json:"completes,omitempty"`
+}
+
+// TakeNote has the cluster's map take in a note, as control.TakeNote says, and returns that map. It is safe to repeat.
+func (c Client) TakeNote(ctx context.Context, note control.Note, completes uint32) (*cluster.Map, error) {
+	body, _ := json.Marshal(noteRequest{note, completes}) // it holds only names, numbers and bytes
+	m := new(cluster.Map)
+	return m, c.exchange(ctx, http.MethodPost, "note", bytes.NewReader(body), func(reply io.Reader) error {
+		return json.NewDecoder(reply).Decode(m)
+	})
+}
+
+func (h *handler) takeNote(w http.ResponseWriter, r *http.Request) {
+	r.Body = http.MaxBytesReader(w, r.Body, maxNote)
+	m := h.node.Map()
+	if seats := m.Control.Seats; !slices.Contains(seats, h.self) && !r.URL.Query().Has("relayed") {
+		h.relay(w, r, m.Node(seats[rand.IntN(len(seats))]))
+		return
+	}
+	request, err := readNote(r.Body)
+	if err != nil {
+		httpapi.WriteError(w, http.StatusBadRequest, "invalid_note", err.Error())
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
+	defer cancel()
+	now := time.Now().UnixMilli()
+	switch err := h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+		return control.TakeNote(m, request.Note, request.Completes, now)
+	}); {
+	case errors.Is(err, control.ErrRefused):
+		httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
+	case err != nil:
+		httpapi.WriteError(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+	default:
+		httpapi.WriteValue(w, h.node.Map())
+	}
+}
+
+// readNote refuses times that would keep a feature unavailable, or an identifier uncounted, far into the future.
+func readNote(body io.Reader) (request noteRequest, err error) {
+	if err := json.NewDecoder(body).Decode(&request); err != nil {
+		return request, fmt.Errorf("the note doesn't decode: %w", err)
+	}
+	times := slices.AppendSeq(slices.Collect(maps.Values(request.Fields)), maps.Values(request.Types))
+	for i := range request.Tombstones.Len() {
+		times = append(times, request.Tombstones.Get(i).At)
+	}
+	if len(times) > 0 && slices.Max(times) > time.Now().Add(noteSlack).UnixMilli() {
+		return request, errors.New("the note has a time in the future")
+	}
+	return request, nil
+}

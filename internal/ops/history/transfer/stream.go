@@ -1,0 +1,172 @@
+// Package transfer carries history between the import and export commands and the nodes, over the admin API.
+//
+// An export reads one stream for each shard. A stream is a sequence of frames:
+//
+//	kind (1) | payload length (4) | CRC-32C of kind and payload (4) | payload
+//
+// It is complete only if its last frame is an end frame, so a cut connection can't pass for a short shard.
+// The version of this format, and of a chunk's, is the one in Prefix.
+package transfer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+const (
+	recordsFrame byte = iota + 1 // records, each behind its length; with none, a sign of life
+	endFrame                     // empty
+	failureFrame                 // a message
+)
+
+const (
+	frameHeaderSize = 9
+	frameTarget     = 128 << 10
+	maxFrame        = 8 << 20
+
+	heartbeatEvery = time.Second
+	// slowReaderLimit is how long a node waits for a reader to take one frame. A stream pins files until it ends.
+	slowReaderLimit = 10 * time.Minute
+)
+
+func checksum(kind byte, payload []byte) uint32 {
+	return vfs.Checksum(vfs.Checksum(0, []byte{kind}), payload)
+}
+
+// A streamWriter batches records into frames.
+type streamWriter struct {
+	out io.Writer
+
+	mu      sync.Mutex
+	records []byte
+}
+
+// writeStream sends the records that produce emits, and signs of life while it emits none.
+func writeStream(out io.Writer, produce func(emit func(record []byte) error) error) {
+	s := &streamWriter{out: out}
+	result := make(chan error, 1)
+	go func() { result <- produce(s.add) }()
+	heartbeat := time.NewTicker(heartbeatEvery)
+	defer heartbeat.Stop()
+	for {
+		// Write errors need no handling here: the request's context ends, and the reader misses the end frame.
+		select {
+		case <-heartbeat.C:
+			_ = s.flush()
+		case err := <-result:
+			if err != nil {
+				_ = writeFrame(out, failureFrame, []byte(err.Error()))
+			} else if s.flush() == nil {
+				_ = writeFrame(out, endFrame, nil)
+			}
+			return
+		}
+	}
+}
+
+func (s *streamWriter) add(record []byte) error {
+	s.mu.Lock()
+	s.records = codec.AppendBytes(s.records, record)
+	full := len(s.records) >= frameTarget
+	s.mu.Unlock()
+	if full {
+		return s.flush()
+	}
+	return nil
+}
+
+// flush keeps the records if it fails, so that a later flush can't end the stream without them.
+func (s *streamWriter) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := writeFrame(s.out, recordsFrame, s.records); err != nil {
+		return err
+	}
+	s.records = s.records[:0]
+	return nil
+}
+
+func appendHeader(dst []byte, kind byte, payload []byte) []byte {
+	dst = binary.LittleEndian.AppendUint32(append(dst, kind), uint32(len(payload)))
+	return binary.LittleEndian.AppendUint32(dst, checksum(kind, payload))
+}
+
+func writeFrame(out io.Writer, kind byte, payload []byte) error {
+	frame := appendHeader(make([]byte, 0, frameHeaderSize+len(payload)), kind, payload)
+	_, err := out.Write(append(frame, payload...))
+	return err
+}
+
+// readStream visits every record, and returns nil only after the end frame. A record is valid only during visit.
+func readStream(in io.Reader, visit func(record []byte) error) error {
+	var payload []byte
+	for {
+		kind, err := readFrame(in, &payload)
+		switch {
+		case err != nil:
+			return fmt.Errorf("the stream broke off: %w", err)
+		case kind == endFrame:
+			return nil
+		case kind == failureFrame:
+			return errors.New(string(payload))
+		}
+		if err := eachRecord(payload, visit); err != nil {
+			return err
+		}
+	}
+}
+
+func readFrame(in io.Reader, payload *[]byte) (kind byte, err error) {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(in, header[:]); err != nil {
+		return 0, err
+	}
+	r := codec.NewReader(header[:])
+	kind, size, sum := r.Byte(), r.Uint32(), r.Uint32()
+	if kind < recordsFrame || kind > failureFrame || size > maxFrame {
+		return 0, codec.ErrMalformed
+	}
+	*payload = slices.Grow((*payload)[:0], int(size))[:size]
+	if _, err := io.ReadFull(in, *payload); err != nil {
+		return 0, err
+	}
+	if checksum(kind, *payload) != sum {
+		return 0, codec.ErrMalformed
+	}
+	return kind, nil
+}
+
+func eachRecord(records []byte, visit func(record []byte) error) error {
+	for r := codec.NewReader(records); r.Len() > 0; {
+		record := r.Bytes()
+		if err := r.Err(); err != nil {
+			return err
+		}
+		if err := visit(record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A promptWriter sends each write of a response at once.
+type promptWriter struct{ response http.ResponseWriter }
+
+func (w promptWriter) Write(p []byte) (int, error) {
+	control := http.NewResponseController(w.response)
+	_ = control.SetWriteDeadline(time.Now().Add(slowReaderLimit)) // not every transport has deadlines
+	n, err := w.response.Write(p)
+	if err != nil {
+		return n, err
+	}
+	return n, control.Flush()
+}

@@ -1,0 +1,74 @@
+package realhost
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/velocity/internal/platform/host"
+)
+
+func TestAWatchedEventfdReportsEachSignalWithoutBeingRead(t *testing.T) {
+	l := startLoop(t, 1)
+	fd, err := unix.Eventfd(0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(fd)
+	const signals = 100
+	calls := make(chan struct{}, signals)
+	l.Watch(fd, func() { calls <- struct{}{} })
+	for range signals {
+		signal(uintptr(fd))
+		<-calls
+	}
+	l.Unwatch(fd)
+	signal(uintptr(fd))
+	for range 2 { // whole rounds
+		passed := make(chan struct{})
+		l.After(0, func() { close(passed) })
+		<-passed
+	}
+	if len(calls) > 0 {
+		t.Errorf("%d calls came without a signal, or after Unwatch", len(calls))
+	}
+}
+
+func TestBackgroundJobsRunAtALowPriority(t *testing.T) {
+	l := startLoop(t, 1)
+	for priority, want := range map[host.Priority]uint32{host.Urgent: unix.SCHED_NORMAL, host.Stream: unix.SCHED_BATCH, host.Batch: unix.SCHED_BATCH} {
+		found := make(chan *unix.SchedAttr)
+		l.Go(priority, func() {
+			attr, _ := unix.SchedGetAttr(0, 0)
+			found <- attr
+		})
+		if attr := <-found; attr.Policy != want || want == unix.SCHED_BATCH && attr.Nice < 10 {
+			t.Errorf("a job of priority %d ran with %+v", priority, attr)
+		}
+	}
+}
+
+func TestALoopHasAThreadOfItsOwnOnlyWhileItIsBusy(t *testing.T) {
+	timerSlack := func() int {
+		nanoseconds, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+		return nanoseconds
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var loop tenancy
+	usual, now := timerSlack(), time.Second
+	run := func(gap time.Duration) (tied bool) {
+		for range 2 * busyRounds {
+			now += gap
+			loop.noteRound(now)
+		}
+		return timerSlack() != usual
+	}
+	quiet, busy := run(time.Millisecond), run(100*time.Microsecond)
+	loop.end()
+	if again := run(time.Millisecond); quiet || !busy || again {
+		t.Errorf("it was tied when quiet: %v, when busy: %v, and when quiet again: %v", quiet, busy, again)
+	}
+}

@@ -1,0 +1,47 @@
+package simhost
+
+import (
+	"time"
+
+	"example.com/velocity/internal/platform/host"
+)
+
+const (
+	maxLoopDelay   = 20 * time.Microsecond
+	maxWorkerDelay = 300 * time.Microsecond
+)
+
+var _ host.Loop = (*Host)(nil)
+
+// Workers implements host.Loop.
+func (h *Host) Workers() int { return max(h.workers, 1) }
+
+// SetWorkers sets what Workers reports.
+func (h *Host) SetWorkers(n int) { h.workers = n }
+
+// NewTask implements host.Loop. A task runs after a small random delay, so the workers fall behind in any order.
+func (h *Host) NewTask(thread int, run func()) host.Task {
+	t := &task{host: h, maxDelay: maxWorkerDelay}
+	if thread == host.OnLoop {
+		t.maxDelay = maxLoopDelay
+	}
+	t.start = func() {
+		t.woken = false
+		run()
+	}
+	return t
+}
+
+type task struct {
+	host     *Host
+	maxDelay time.Duration
+	start    func()
+	woken    bool
+}
+
+func (t *task) Wake() {
+	if !t.woken {
+		t.woken = true
+		t.host.After(t.host.scheduler.upTo(t.maxDelay), t.start)
+	}
+}

@@ -1,0 +1,118 @@
+// Package poller watches many sockets in rounds, without a goroutine for each.
+//
+// Go's own poller wakes a thread and a goroutine for every small message, which costs more than handling it.
+// While messages keep coming, a Poller sleeps between rounds, so that one wake-up serves all that came meanwhile.
+// The first message after a lull is handled at once.
+package poller
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/platform/descriptor"
+)
+
+// socketsPerGoroutine is the most that a round handles in a row. A larger round is spread over the cores.
+const socketsPerGoroutine = 16
+
+// Config says how a Poller makes its rounds.
+type Config struct {
+	// Gap returns the least time from the start of one round to the next.
+	Gap func() time.Duration
+	// Around, if set, is given each run of callbacks to make, and so can batch the work that they start.
+	Around func(callbacks func())
+}
+
+// A Poller is safe for concurrent use.
+type Poller struct {
+	config  Config
+	set     *set
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	sockets map[descriptor.Socket]*Socket
+}
+
+// New starts a Poller. Except on Linux, it fails with errors.ErrUnsupported.
+func New(config Config) (*Poller, error) {
+	set, err := newSet()
+	if err != nil {
+		return nil, err
+	}
+	if config.Around == nil {
+		config.Around = func(callbacks func()) { callbacks() }
+	}
+	p := &Poller{config: config, set: set, sockets: map[descriptor.Socket]*Socket{}}
+	p.running.Go(p.run)
+	return p, nil
+}
+
+// Close ends the rounds. Its sockets must be closed or released first.
+func (p *Poller) Close() {
+	p.set.interrupt()
+	p.running.Wait()
+	p.set.close()
+}
+
+func (p *Poller) run() {
+	var round, own []arrival
+	var helpers sync.WaitGroup
+	notifyOwn := func() { notify(own) }
+	for open := true; open; {
+		began := time.Now()
+		if round = p.arrivals(round[:0]); len(round) == 0 {
+			open = p.set.awaitArrival()
+			continue
+		}
+		own = round[:min(len(round), socketsPerGoroutine)]
+		for others := range slices.Chunk(round[len(own):], socketsPerGoroutine) {
+			helpers.Go(func() { p.config.Around(func() { notify(others) }) })
+		}
+		p.config.Around(notifyOwn)
+		helpers.Wait()
+		open = p.set.sleep(p.config.Gap() - time.Since(began))
+	}
+}
+
+// An arrival is the news that a socket has more to read.
+type arrival struct {
+	fd     descriptor.Socket
+	ending bool // the other end has closed, or the connection has failed
+	socket *Socket
+}
+
+func (p *Poller) arrivals(dst []arrival) []arrival {
+	dst = p.set.appendArrivals(dst)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := range dst {
+		dst[i].socket = p.sockets[dst[i].fd]
+	}
+	return dst
+}
+
+func notify(arrivals []arrival) {
+	for _, a := range arrivals {
+		if a.socket != nil { // it may have just left
+			a.socket.arrive(a.ending)
+		}
+	}
+}
+
+func (p *Poller) add(fd descriptor.Socket, s *Socket) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	err := p.set.add(fd)
+	if err == nil {
+		p.sockets[fd] = s
+	}
+	return err
+}
+
+func (p *Poller) remove(fd descriptor.Socket) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.set.remove(fd)
+	delete(p.sockets, fd)
+}

@@ -1,0 +1,79 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	pb "example.com/velocity/api/velocity/v1"
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/intake"
+)
+
+// An exchange holds all that one request needs, and is reused for the next.
+type exchange struct {
+	call     client.Call
+	fields   []client.Field
+	id       string
+	answered chan *exchange // gets the exchange when its reply is ready
+	own      chan *exchange
+
+	// On a stream only:
+	tag     uint64
+	mistake error
+}
+
+var exchanges = sync.Pool{New: func() any {
+	x := &exchange{own: make(chan *exchange, 1)}
+	x.call.Done = func(*client.Call) { x.answered <- x }
+	return x
+}}
+
+// newExchange reports to answered, which must have room, or to a channel of its own if that is nil.
+func newExchange(answered chan *exchange) *exchange {
+	x := exchanges.Get().(*exchange)
+	x.answered = cmp.Or(answered, x.own)
+	return x
+}
+
+func (x *exchange) release() {
+	x.answered = nil
+	exchanges.Put(x)
+}
+
+func (x *exchange) startRecord(ctx context.Context, cluster *client.Client, request *pb.RecordRequest) (err error) {
+	x.prepare(ctx, request)
+	e := client.Event{ID: request.GetId(), Type: request.GetType(), Fields: x.fields}
+	if request.TimeMs != nil {
+		if e.Time, err = intake.FromMillis(request.GetTimeMs()); err != nil {
+			return err
+		}
+	}
+	x.id = e.ID
+	return cluster.StartRecord(&x.call, &e)
+}
+
+func (x *exchange) startCounts(ctx context.Context, cluster *client.Client, request *pb.CountsRequest) error {
+	x.prepare(ctx, request)
+	return cluster.StartCounts(&x.call, &client.Query{Fields: x.fields, Features: request.GetFeatures()})
+}
+
+// anyRequest is what events and reads have in common.
+type anyRequest interface {
+	GetFields() map[string]string
+	GetStrict() bool
+	GetTimeoutMs() uint32
+}
+
+func (x *exchange) prepare(ctx context.Context, request anyRequest) {
+	x.fields = x.fields[:0]
+	for name, value := range request.GetFields() {
+		x.fields = append(x.fields, client.Text(name, value))
+	}
+	x.call.Strict = request.GetStrict()
+	x.call.Timeout = cmp.Or(time.Duration(request.GetTimeoutMs())*time.Millisecond, client.DefaultTimeout)
+	if deadline, ok := ctx.Deadline(); ok {
+		x.call.Timeout = min(x.call.Timeout, max(time.Until(deadline), 1))
+	}
+}

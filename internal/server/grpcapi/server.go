@@ -1,0 +1,134 @@
+// Package grpcapi serves events and reads over gRPC, as api/velocity/v1/velocity.proto describes.
+package grpcapi
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/velocity/api/velocity/v1"
+	"example.com/velocity/client"
+	"example.com/velocity/internal/transport/security"
+)
+
+// The limits of a connection.
+const (
+	maxMessage       = 64 << 10
+	maxHeaders       = 16 << 10
+	maxCalls         = 4096 // at once
+	flowWindow       = 1 << 20
+	handshakeTimeout = 10 * time.Second
+	idleTimeout      = 15 * time.Minute
+	pingAfter        = time.Minute
+)
+
+const (
+	// workers keep their grown stacks from call to call. When all are busy, a call gets a goroutine of its own.
+	workers       = 256
+	readinessPoll = 250 * time.Millisecond
+)
+
+// ErrForbidden is what Options.Authorize returns for a good token whose role doesn't allow the request.
+var ErrForbidden = errors.New("the credential's role doesn't allow this")
+
+// Options connect the server to its node.
+type Options struct {
+	// Authorize checks a bearer token for each event (write) and read. Nil allows all. Health and reflection are open.
+	Authorize func(token string, write bool) error
+	// Ready feeds the health service. Nil is always ready.
+	Ready func() bool
+}
+
+// A Server serves VelocityService, and the standard health and reflection services.
+type Server struct {
+	rpc    *grpc.Server
+	health *health.Server
+	ready  func() bool
+}
+
+// New returns a server that coordinates requests through cluster.
+func New(cluster *client.Client, o Options) *Server {
+	s := &Server{health: health.NewServer(), ready: o.Ready, rpc: grpc.NewServer(
+		grpc.ForceServerCodecV2(Codec),
+		grpc.MaxRecvMsgSize(maxMessage),
+		grpc.MaxHeaderListSize(maxHeaders),
+		grpc.MaxConcurrentStreams(maxCalls),
+		grpc.StaticStreamWindowSize(flowWindow),
+		grpc.StaticConnWindowSize(flowWindow),
+		grpc.NumStreamWorkers(workers),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: pingAfter}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)}
+	pb.RegisterVelocityServiceServer(s.rpc, &service{cluster: cluster, authorizer: o.Authorize})
+	grpc_health_v1.RegisterHealthServer(s.rpc, s.health)
+	reflection.Register(s.rpc)
+	return s
+}
+
+// Serve takes connections until Shutdown. TLS is the listener's job.
+func (s *Server) Serve(l net.Listener) error {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	s.reportHealth()
+	go s.followReadiness(ctx)
+	return s.rpc.Serve(l)
+}
+
+// Shutdown lets calls and streams finish until ctx ends, and then cuts them off.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.health.Shutdown()
+	defer context.AfterFunc(ctx, s.rpc.Stop)()
+	s.rpc.GracefulStop()
+}
+
+func (s *Server) followReadiness(ctx context.Context) {
+	for poll := time.Tick(readinessPoll); ; {
+		select {
+		case <-poll:
+			s.reportHealth()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) reportHealth() {
+	state := grpc_health_v1.HealthCheckResponse_SERVING
+	if s.ready != nil && !s.ready() {
+		state = grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	}
+	s.health.SetServingStatus("", state)
+	s.health.SetServingStatus(pb.VelocityService_ServiceDesc.ServiceName, state)
+}
+
+type authorizer func(token string, write bool) error
+
+// authorize checks the call's bearer token, and returns a gRPC status.
+func (check authorizer) authorize(ctx context.Context, write bool) error {
+	if check == nil {
+		return nil
+	}
+	var token string
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
+		token = security.BearerToken(values[0])
+	}
+	switch err := check(token, write); {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrForbidden):
+		return status.Error(codes.PermissionDenied, err.Error())
+	default:
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+}

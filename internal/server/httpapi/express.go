@@ -1,0 +1,161 @@
+package httpapi
+
+import (
+	"context"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/platform/poller"
+)
+
+// longestGap bounds how long requests gather in their sockets, where nothing knows of their timeouts.
+const longestGap = 500 * time.Microsecond
+
+// A Caller is the server's side of one connection.
+type Caller interface {
+	// Socket returns the socket under the connection, and under its TLS.
+	Socket() *poller.Socket
+	// May reports whether a request with these headers may read, or also write.
+	May(host, authorization string, write bool) bool
+	// Return gives the connection back to net/http, with the bytes that were read from it and not served.
+	Return(unread []byte)
+}
+
+// ExpressOptions connect Express to the server whose connections it takes.
+type ExpressOptions struct {
+	Caller                   func(net.Conn) Caller
+	ReadTimeout, IdleTimeout time.Duration
+	// FrameGap returns how long the client gathers calls for a frame. Requests wait that long in their sockets instead.
+	FrameGap func() time.Duration
+}
+
+// Express serves kept-alive connections for as long as their requests are plain, at about half of net/http's cost.
+// It has no goroutine for a connection: requests are read in rounds, and whoever gets an answer writes the reply.
+// At any other request, or one that may not be allowed, the connection goes back to net/http.
+type Express struct {
+	ExpressOptions
+	cluster  *client.Client
+	poller   *poller.Poller
+	clock    atomic.Pointer[second]
+	draining atomic.Bool
+	open     sync.WaitGroup
+	stop     context.CancelFunc
+
+	mu       sync.Mutex
+	sessions map[*session]struct{}
+}
+
+// A second is the time as nearly as timeouts and the Date header need it.
+type second struct {
+	age  time.Duration
+	date string
+}
+
+// NewExpress fails where package poller does.
+func NewExpress(cluster *client.Client, o ExpressOptions) (*Express, error) {
+	gap := func() time.Duration { return min(o.FrameGap(), longestGap) }
+	rounds, err := poller.New(poller.Config{Gap: gap, Around: cluster.Together})
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	e := &Express{ExpressOptions: o, cluster: cluster, poller: rounds, stop: stop, sessions: map[*session]struct{}{}}
+	began := time.Now()
+	e.setClock(began)
+	go e.keepTime(ctx, began)
+	return e, nil
+}
+
+// Drain closes each connection as soon as it has no request in progress, and takes no more.
+func (e *Express) Drain() {
+	e.draining.Store(true)
+	for _, s := range e.all() {
+		s.wake()
+	}
+}
+
+// Shutdown follows Drain. It waits for the requests in progress until ctx ends, and then cuts them off.
+func (e *Express) Shutdown(ctx context.Context) {
+	defer context.AfterFunc(ctx, func() {
+		for _, s := range e.all() {
+			s.close()
+		}
+	})()
+	e.open.Wait()
+	e.stop()
+}
+
+// takeOver takes a connection from net/http, after a whole reply has been written to w.
+func (e *Express) takeOver(w http.ResponseWriter) {
+	control := http.NewResponseController(w)
+	if e.draining.Load() || control.Flush() != nil {
+		return
+	}
+	conn, buffered, err := control.Hijack()
+	if err != nil {
+		return
+	}
+	unread, _ := buffered.Peek(buffered.Reader.Buffered()) // they are there
+	s := newSession(e, conn, unread)
+	switch {
+	case !e.remember(s):
+		_ = conn.Close()
+	case s.socket.Watch(e.poller, s.wake) != nil:
+		s.returnToNetHTTP()
+	default:
+		s.serve()
+	}
+}
+
+func (e *Express) remember(s *session) (ok bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.draining.Load() {
+		return false
+	}
+	e.sessions[s] = struct{}{}
+	e.open.Add(1)
+	return true
+}
+
+func (e *Express) forget(s *session) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if _, known := e.sessions[s]; known {
+		delete(e.sessions, s)
+		e.open.Done()
+	}
+}
+
+func (e *Express) all() []*session {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Collect(maps.Keys(e.sessions))
+}
+
+func (e *Express) setClock(began time.Time) {
+	e.clock.Store(&second{time.Since(began), time.Now().UTC().Format(http.TimeFormat)})
+}
+
+func (e *Express) keepTime(ctx context.Context, began time.Time) {
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			e.poller.Close()
+			return
+		case <-tick:
+		}
+		e.setClock(began)
+		for _, s := range e.all() {
+			if s.isOverdue() {
+				s.wake()
+			}
+		}
+	}
+}

@@ -1,0 +1,121 @@
+// Package httpapi serves events and reads over HTTP, as api/openapi.yaml describes. Authentication is the server's job.
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+
+	"example.com/velocity/api"
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/intake"
+)
+
+// The paths that the handler serves.
+const (
+	EventsPath  = "/v1/events"
+	BatchPath   = "/v1/events/batch"
+	CountsPath  = "/v1/counts"
+	OpenAPIPath = "/v1/openapi.yaml"
+)
+
+// A Handler coordinates requests through a cluster.
+type Handler struct {
+	cluster *client.Client
+	express *Express
+}
+
+// New returns a handler. Unless express is nil, it takes over each connection that has made a plain request.
+func New(cluster *client.Client, express *Express) Handler { return Handler{cluster, express} }
+
+func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch route := routeOf(r.URL.Path); {
+	case r.URL.Path == OpenAPIPath:
+		w.Header().Set("Content-Type", "application/yaml")
+		_, _ = w.Write(api.OpenAPI) // a caller who has gone needs no answer
+	case route == noRoute:
+		WriteError(w, http.StatusNotFound, "not_found", "no such path; see "+OpenAPIPath)
+	case r.Method != http.MethodPost:
+		w.Header().Set("Allow", http.MethodPost)
+		WriteError(w, http.StatusMethodNotAllowed, "method_not_allowed", r.URL.Path+" takes POST")
+	default:
+		h.post(w, r, route)
+	}
+}
+
+// post takes any content type, since curl labels JSON as a form unless told otherwise.
+func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
+	scratch := newScratch()
+	defer scratch.release()
+	parameters, err := parseParameters(r.URL.RawQuery)
+	if err == nil {
+		err = readBody(&scratch.request, w, r, route.maxBody())
+	}
+	if err != nil {
+		body, status := appendMistake(nil, err)
+		writeJSON(w, status, append(body, '\n'))
+		return
+	}
+	x, answered := newExchange(), make(chan struct{})
+	h.cluster.Together(func() { x.start(h.cluster, route, parameters, scratch.request.Bytes(), func() { close(answered) }) })
+	<-answered
+	var status int
+	scratch.body, status = x.finish(scratch.body[:0])
+	writeJSON(w, status, scratch.body)
+	if h.express != nil && isPlain(r) {
+		h.express.takeOver(w)
+	}
+}
+
+func readBody(body *bytes.Buffer, w http.ResponseWriter, r *http.Request, limit int64) error {
+	if r.ContentLength > limit {
+		return tooLarge(limit)
+	}
+	body.Reset()
+	if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, limit)); err != nil {
+		if over, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return tooLarge(over.Limit)
+		}
+		return intake.Errorf(intake.InvalidJSON, "", "the body was cut short, or came too slowly")
+	}
+	return nil
+}
+
+func tooLarge(limit int64) error {
+	return intake.Errorf(intake.TooLarge, "", "the body is over %d KiB", limit>>10)
+}
+
+// WriteError answers in the form of every other error.
+func WriteError(w http.ResponseWriter, status int, code, message string) {
+	writeJSON(w, status, append(appendError(nil, code, "", message), '\n'))
+}
+
+// WriteValue answers with any value as JSON. It is for the paths that aren't hot.
+func WriteValue(w http.ResponseWriter, value any) {
+	w.Header()["Content-Type"] = jsonType
+	_ = json.NewEncoder(w).Encode(value) // a caller who has gone needs no answer
+}
+
+// appendMistake appends the body for a request that was turned down, and returns its status.
+func appendMistake(dst []byte, err error) (body []byte, status int) {
+	mistake, ok := errors.AsType[*intake.Error](err)
+	if !ok {
+		return appendError(dst, "internal", "", err.Error()), http.StatusInternalServerError
+	}
+	status = http.StatusBadRequest
+	if mistake.Code == intake.TooLarge {
+		status = http.StatusRequestEntityTooLarge
+	}
+	return appendError(dst, string(mistake.Code), mistake.Field, mistake.Message), status
+}
+
+var jsonType = []string{"application/json"}
+
+func writeJSON(w http.ResponseWriter, status int, body []byte) {
+	header := w.Header()
+	header["Content-Type"], header["Content-Length"] = jsonType, []string{strconv.Itoa(len(body))}
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // a caller who has gone needs no answer
+}

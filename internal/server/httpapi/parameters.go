@@ -1,0 +1,51 @@
+package httpapi
+
+import (
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/velocity/internal/coordinator/intake"
+)
+
+// parameters are those of a request's URL.
+type parameters struct {
+	strict  bool
+	timeout time.Duration
+}
+
+// parseParameters refuses a name that it doesn't know, since a mistyped "strict" would silently weaken the answer.
+func parseParameters(query string) (p parameters, err error) {
+	for parameter := range strings.SplitSeq(query, "&") {
+		name, value, _ := strings.Cut(parameter, "=")
+		name, value = unescape(name), unescape(value)
+		switch name {
+		case "":
+		case "strict":
+			strict, err := strconv.ParseBool(value)
+			if err != nil {
+				return p, intake.Errorf(intake.InvalidParameter, name, "strict must be true or false")
+			}
+			p.strict = strict
+		case "timeout_ms":
+			millis, err := strconv.ParseUint(value, 10, 32)
+			if err != nil || millis == 0 {
+				return p, intake.Errorf(intake.InvalidParameter, name, "timeout_ms must be a whole number of milliseconds, 1 or more")
+			}
+			p.timeout = time.Duration(millis) * time.Millisecond
+		default:
+			return p, intake.Errorf(intake.InvalidParameter, name, "unknown parameter %q; the parameters are strict and timeout_ms",
+				intake.Clip(name))
+		}
+	}
+	return p, nil
+}
+
+// unescape leaves a bad escape as it is, which no parameter takes.
+func unescape(text string) string {
+	if plain, err := url.QueryUnescape(text); err == nil {
+		return plain
+	}
+	return text
+}

@@ -1,0 +1,275 @@
+// Package jsonbody reads the JSON bodies of requests, which are also the lines of an import file.
+package jsonbody
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+	"unsafe"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"example.com/velocity/internal/coordinator/intake"
+)
+
+// MaxSize is the most bytes in the body of one event or query.
+const MaxSize = 64 << 10
+
+var (
+	eventKeys  = []string{"id", "type", "time", "fields"}
+	importKeys = []string{"id", "type", "time", "fields", "hashed", "export_note"}
+	queryKeys  = []string{"fields", "features"}
+	batchKeys  = []string{"events"}
+
+	// Bad UTF-8 in a field's value must not fail the whole event. Repeated names are found later, and more cheaply.
+	syntax = jsontext.AllowInvalidUTF8(true)
+	names  = jsontext.AllowDuplicateNames(true)
+)
+
+// A Decoder reads one body at a time. The zero value is ready, and a reused one doesn't allocate.
+// What it returns is valid until its next use, and the strings in that for as long as the body is unchanged.
+// Its errors are *intake.Error, and never repeat a field's value.
+type Decoder struct {
+	// ParseTime, if set, reads the text or number of a time in place of the usual rules.
+	ParseTime func(text string) (time.Time, error)
+
+	tokens jsontext.Decoder
+	input  bytes.Buffer
+	body   string // the input, which decoded strings are slices of
+
+	event      intake.Event
+	query      intake.Query
+	provenance Provenance
+	batch      [][]byte
+}
+
+// Event reads the body of an event.
+func (d *Decoder) Event(body []byte) (*intake.Event, error) {
+	return &d.event, d.decodeOne(body, eventKeys)
+}
+
+// Provenance is what an export adds to an event.
+type Provenance struct {
+	Fingerprint string // of the secret under which the identifiers are already hashed
+	Note        string
+}
+
+// Import reads an event that may come from an export. The caller limits the size of a line that has a note.
+func (d *Decoder) Import(line []byte) (*intake.Event, Provenance, error) {
+	d.reset()
+	err := d.decode(line, importKeys, d.member)
+	if len(line) > MaxSize && d.provenance.Note == "" {
+		err = errTooLarge
+	}
+	return &d.event, d.provenance, err
+}
+
+// Query reads the body of a read.
+func (d *Decoder) Query(body []byte) (*intake.Query, error) {
+	err := d.decodeOne(body, queryKeys)
+	d.query.Fields = d.event.Fields
+	return &d.query, err
+}
+
+// Batch returns the bodies of the events in {"events": [...]}, as slices of body.
+func (d *Decoder) Batch(body []byte, most int) ([][]byte, error) {
+	d.batch = d.batch[:0]
+	err := d.decode(body, batchKeys, func(key string) error {
+		return d.each('[', key, func() error {
+			if len(d.batch) == most {
+				return intake.Errorf(intake.TooLarge, key, "events has more than %d entries", most)
+			}
+			raw, err := d.value()
+			end := int(d.tokens.InputOffset())
+			d.batch = append(d.batch, body[end-len(raw):end])
+			return err
+		})
+	})
+	return d.batch, err
+}
+
+var errTooLarge = intake.Errorf(intake.TooLarge, "", "the event is over %d KiB", MaxSize>>10)
+
+func (d *Decoder) decodeOne(body []byte, keys []string) error {
+	if len(body) > MaxSize {
+		return errTooLarge
+	}
+	d.reset()
+	return d.decode(body, keys, d.member)
+}
+
+func (d *Decoder) reset() {
+	d.event, d.query = intake.Event{Fields: d.event.Fields[:0]}, intake.Query{Features: d.query.Features[:0]}
+	d.provenance = Provenance{}
+}
+
+// decode calls member to read the value of each key of the object that is the whole body.
+func (d *Decoder) decode(body []byte, keys []string, member func(key string) error) error {
+	d.body, d.input = unsafe.String(unsafe.SliceData(body), len(body)), *bytes.NewBuffer(body)
+	d.tokens.Reset(&d.input, syntax, names)
+	if d.tokens.PeekKind() != '{' {
+		return intake.Errorf(intake.InvalidJSON, "", "the body must be a JSON object")
+	}
+	var seen uint
+	err := d.each('{', "", func() error {
+		key, err := d.text("")
+		switch i := slices.Index(keys, key); {
+		case err != nil:
+			return err
+		case i < 0:
+			return intake.Errorf(intake.InvalidRequest, key, "unknown key %q; the keys are %s",
+				intake.Clip(key), strings.Join(keys, ", "))
+		case seen>>i&1 != 0:
+			return intake.Errorf(intake.InvalidRequest, key, "%s is given twice", key)
+		default:
+			seen |= 1 << i
+			return member(key)
+		}
+	})
+	if err == nil && strings.Trim(d.body[d.tokens.InputOffset():], " \t\r\n") != "" {
+		return intake.Errorf(intake.InvalidJSON, "", "the body goes on after its JSON object, at byte %d", d.tokens.InputOffset())
+	}
+	return err
+}
+
+func (d *Decoder) member(key string) (err error) {
+	switch key {
+	case "id":
+		d.event.ID, err = d.id()
+	case "type":
+		d.event.Type, err = d.text(key)
+	case "time":
+		d.event.Time, err = d.time()
+	case "hashed":
+		d.provenance.Fingerprint, err = d.text(key)
+	case "export_note":
+		d.provenance.Note, err = d.text(key)
+	case "fields":
+		err = d.each('{', key, d.field)
+	case "features":
+		err = d.each('[', key, d.featureName)
+	}
+	return err
+}
+
+func (d *Decoder) id() (string, error) {
+	raw, err := d.value()
+	if err != nil {
+		return "", err
+	}
+	// Mending a broken escape would give two different ids the same text.
+	if raw[0] != '"' || strings.Contains(raw, `\`) && !jsontext.Value(raw).IsValid() {
+		return "", intake.ErrID
+	}
+	return unquote(raw), nil
+}
+
+func (d *Decoder) time() (time.Time, error) {
+	text, err := d.value()
+	if err != nil || text == "null" {
+		return time.Time{}, err
+	}
+	parse := intake.ParseMillis
+	if text[0] == '"' {
+		text, parse = unquote(text), intake.ParseTime
+	}
+	if d.ParseTime != nil {
+		parse = d.ParseTime
+	}
+	return parse(text)
+}
+
+func (d *Decoder) field() error {
+	name, err := d.text("")
+	if err != nil {
+		return err
+	}
+	raw, err := d.value()
+	if err != nil {
+		return err
+	}
+	var field intake.Field
+	switch raw[0] {
+	case '"':
+		field = intake.Text(name, unquote(raw))
+	case 'n':
+		field = intake.Text(name, "")
+	case 't', 'f', '[', '{':
+		field = intake.Unusable(name)
+	default:
+		field = intake.Number(name, raw)
+	}
+	d.event.Fields = append(d.event.Fields, field)
+	return nil
+}
+
+func (d *Decoder) featureName() error {
+	name, err := d.text("features")
+	d.query.Features = append(d.query.Features, name)
+	return err
+}
+
+// each calls item until the object or list that comes next has ended. It takes null for an empty one.
+func (d *Decoder) each(open jsontext.Kind, key string, item func() error) error {
+	end, want := jsontext.Kind('}'), "an object"
+	if open == '[' {
+		end, want = ']', "a list"
+	}
+	switch token, err := d.tokens.ReadToken(); {
+	case err != nil || token.Kind() == 'n':
+		return syntaxError(err)
+	case token.Kind() != open:
+		return intake.Errorf(intake.InvalidRequest, key, "%s must be %s", key, want)
+	}
+	for d.tokens.PeekKind() != end {
+		if err := item(); err != nil {
+			return err
+		}
+	}
+	_, err := d.tokens.ReadToken()
+	return syntaxError(err)
+}
+
+// text reads a string: the value of key, or an object's next name.
+func (d *Decoder) text(key string) (string, error) {
+	raw, err := d.value()
+	if err != nil {
+		return "", err
+	}
+	if raw[0] != '"' {
+		return "", intake.Errorf(intake.InvalidRequest, key, "%s takes a string", key)
+	}
+	return unquote(raw), nil
+}
+
+// value returns the next value as it was written.
+func (d *Decoder) value() (string, error) {
+	raw, err := d.tokens.ReadValue()
+	if err != nil {
+		return "", syntaxError(err)
+	}
+	end := int(d.tokens.InputOffset())
+	return d.body[end-len(raw) : end], nil
+}
+
+func unquote(raw string) string {
+	if !strings.Contains(raw, `\`) {
+		return raw[1 : len(raw)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, raw) // it can only report bad UTF-8, which it has replaced
+	return string(text)
+}
+
+// syntaxError keeps only the position, since the parser's message quotes the input.
+func syntaxError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if at, ok := errors.AsType[*jsontext.SyntacticError](err); ok && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return intake.Errorf(intake.InvalidJSON, "", "the body is not valid JSON, at byte %d", at.ByteOffset)
+	}
+	return intake.Errorf(intake.InvalidJSON, "", "the body is not valid JSON: it ends too soon")
+}

@@ -1,0 +1,78 @@
+// Package owner labels a folder with what it was made for. Checksums show that files are whole, but not that they are
+// in the right place. docs/formats/owner.md has the layout.
+package owner
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// File is the name of a folder's label.
+const File = "owner"
+
+// ErrForeign is wrapped by the error about a folder that has another's label.
+var ErrForeign = errors.New("was made for something else")
+
+// A Label says where a folder belongs.
+type Label struct {
+	ClusterID   string         `json:"cluster_id,omitempty"` // empty until the node knows it
+	Fingerprint string         `json:"fingerprint"`
+	Node        cluster.NodeID `json:"node"`
+	Content     string         `json:"content"`
+}
+
+// NewLabel returns the label of a node's folder that holds the given content.
+func NewLabel(m *cluster.Map, node cluster.NodeID, content string) Label {
+	return Label{m.ID, m.Fingerprint, node, content}
+}
+
+func (l Label) String() string {
+	return fmt.Sprintf("%s on node %d of cluster %q with hashing secret %s", l.Content, l.Node, l.ClusterID, l.Fingerprint)
+}
+
+// fits lets a cluster id that isn't known yet stand for any.
+func (l Label) fits(other Label) bool {
+	l.ClusterID, other.ClusterID = cmp.Or(l.ClusterID, other.ClusterID), cmp.Or(other.ClusterID, l.ClusterID)
+	return l == other
+}
+
+// Claim makes a folder if need be, and labels it, unless it has another's label. Call it again once the cluster's id is known.
+// A folder without a readable label is taken as it is.
+func (l Label) Claim(files vfs.FS, dir string) error {
+	path := filepath.Join(dir, File)
+	text, err := vfs.ReadChecked(files, path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
+		return l.write(files, dir)
+	} else if err != nil {
+		return err
+	}
+	var found Label
+	switch err := json.Unmarshal(text, &found); {
+	case err != nil:
+		return fmt.Errorf("%s: %w", path, err)
+	case !l.fits(found):
+		return fmt.Errorf("%s %w: it holds %v, and not %v", dir, ErrForeign, found, l)
+	case found.ClusterID == "" && l.ClusterID != "":
+		return l.write(files, dir)
+	}
+	return nil
+}
+
+func (l Label) write(files vfs.FS, dir string) error {
+	if err := files.MkdirAll(dir); err != nil {
+		return err
+	}
+	text, _ := json.Marshal(l) // strings and a number always encode
+	if err := vfs.WriteAtomic(files, filepath.Join(dir, File), text); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return nil // a full disk mustn't stop a start, and the next one tries again
+}

@@ -1,0 +1,75 @@
+package scheduler
+
+import (
+	"errors"
+
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// A fileSystem is the disk as jobs of one priority see it. The calls that it doesn't define take no turn.
+type fileSystem struct {
+	vfs.FS
+	scheduler *Scheduler
+	priority  host.Priority
+	totals    Totals
+}
+
+func (fs *fileSystem) Create(path string) (vfs.File, error) { return fs.wrap(fs.FS.Create(path)) }
+func (fs *fileSystem) Open(path string) (vfs.File, error)   { return fs.wrap(fs.FS.Open(path)) }
+
+func (fs *fileSystem) OpenDirect(path string) (vfs.File, error) {
+	return fs.wrap(fs.FS.OpenDirect(path))
+}
+
+func (fs *fileSystem) wrap(plain vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	plain.BypassCache(true)
+	return &file{File: plain, fs: fs}, nil
+}
+
+func (fs *fileSystem) Rename(from, to string) error {
+	return fs.once(func() error { return fs.FS.Rename(from, to) })
+}
+
+func (fs *fileSystem) SyncDir(dir string) error {
+	return fs.once(func() error { return fs.FS.SyncDir(dir) })
+}
+
+// Remove unlinks a file, and then frees it in steps. Where freed blocks are discarded, a large file at once stalls the disk.
+func (fs *fileSystem) Remove(path string) error {
+	f, err := fs.Open(path)
+	if err != nil { // it is a folder, or Remove will say what is wrong
+		return fs.once(func() error { return fs.FS.Remove(path) })
+	}
+	if err = fs.once(func() error { return fs.FS.Remove(path) }); err == nil {
+		err = f.Truncate(0)
+	}
+	return errors.Join(err, f.Close())
+}
+
+// once does something as one step.
+func (fs *fileSystem) once(do func() error) error {
+	return fs.inSteps(1, 1, func(int64) (int64, error) { return 1, do() })
+}
+
+// inSteps has do work through a size. Each call gets a limit, which is all that is left or whole units, and says how much it did.
+func (fs *fileSystem) inSteps(size, unit int64, do func(limit int64) (int64, error)) (err error) {
+	if size <= 0 {
+		return nil
+	}
+	fs.scheduler.run(fs.priority, &task{steps: max(1, (size+unit/2)/unit), advance: func(stride int64) bool {
+		limit := stride * unit
+		if size < limit+unit/2 { // a scrap isn't worth a step of its own
+			limit = size
+		}
+		var did int64
+		did, err = do(limit)
+		size -= did
+		fs.totals.Steps.Add(1)
+		return size <= 0 || err != nil
+	}})
+	return err
+}

@@ -1,0 +1,117 @@
+package shardlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/fnv"
+
+	"example.com/velocity/internal/storage/frame"
+)
+
+// Append stores entries and a state in one atomic, durable step. The entries are consecutive, and may be none.
+// They follow the log's last entry, or replace it from an index above the stored Commit.
+func (l *Log) Append(entries []Entry, s State) error {
+	return l.change(func(v view) error {
+		if err := v.admit(entries, s); err != nil {
+			return err
+		}
+		if v.active.size >= l.options.FileSize || v.active.size > 0 && s.Time-v.opened >= l.options.FileSpan.Milliseconds() {
+			if err := l.roll(v); err != nil {
+				return err
+			}
+			v = *l.view.Load()
+		}
+		return l.write(&v, &batch{seq: v.seq + 1, state: s, entries: entries})
+	})
+}
+
+func (v *view) admit(entries []Entry, s State) error {
+	if len(s.Meta) > MaxMeta {
+		return fmt.Errorf("%w: %d bytes of meta, and the limit is %d", ErrRefused, len(s.Meta), MaxMeta)
+	}
+	for i, e := range entries {
+		if e.Index != entries[0].Index+uint64(i) {
+			return fmt.Errorf("%w: entry %d follows entry %d", ErrRefused, e.Index, entries[i-1].Index)
+		}
+		if len(e.Data) > maxEntrySize {
+			return fmt.Errorf("%w: entry %d has %d bytes, and the limit is %d", ErrRefused, e.Index, len(e.Data), maxEntrySize)
+		}
+	}
+	if !v.continuedBy(entries) {
+		return fmt.Errorf("%w: entry %d, in a log of %d to %d that is committed to %d",
+			ErrRefused, entries[0].Index, v.first(), v.last, v.state.Commit)
+	}
+	return nil
+}
+
+// continuedBy reports whether entries leave no gap and replace nothing that is committed.
+func (v *view) continuedBy(entries []Entry) bool {
+	if len(entries) == 0 {
+		return true
+	}
+	first := entries[0].Index
+	return first == v.last+1 || first <= v.last && first > v.state.Commit && first >= v.first()
+}
+
+// write stores a batch as one frame, however many writes that takes.
+func (l *Log) write(v *view, b *batch) error {
+	header, size := frame.Header(b.parts, v.active.salt)
+	if size > frame.MaxBody {
+		return fmt.Errorf("%w: %d bytes at once, and the limit is %d", ErrRefused, size, frame.MaxBody)
+	}
+	out := newSpool(l.active, v.active.size)
+	defer out.release()
+	out.add(header)
+	for part := range b.parts {
+		out.add(part)
+	}
+	out.pad()
+	if err := out.sync(); err != nil {
+		return err
+	}
+	v.record(b, v.active.size, out.end()-v.active.size)
+	l.view.Store(v)
+	return nil
+}
+
+// roll ends the active file with its index, and starts another.
+func (l *Log) roll(v view) error {
+	index := encodeIndex(kindPieceIndex, v.marks, v.active.salt)
+	out := newSpool(l.active, v.active.size)
+	defer out.release()
+	out.add(index)
+	if err := out.sync(); err != nil {
+		return err
+	}
+	full := v.active
+	full.indexOffset, full.size = full.size, full.size+int64(len(index))
+	full.time = undated
+	v.full = append(v.full, full)
+	return l.startFile(v)
+}
+
+// startFile commits a view with a new, empty active file.
+func (l *Log) startFile(v view) error {
+	v.active, v.marks = file{number: v.active.number + 1, salt: v.nextSalt(), first: v.last + 1}, nil
+	handle, err := l.fs.Create(l.path(v.active.name()))
+	if err != nil {
+		return err
+	}
+	if l.active != nil {
+		err = l.active.Close()
+	}
+	l.active = handle
+	// The file must be durable before the manifest that lists it can be.
+	if err := errors.Join(err, handle.Sync(), l.fs.SyncDir(l.dir)); err != nil {
+		return err
+	}
+	return l.commit(v)
+}
+
+// nextSalt depends on the log's history, so that a file of the same name from another log is not taken for this one's.
+func (v *view) nextSalt() uint64 {
+	h := fnv.New64a()
+	_, _ = h.Write(appendState(binary.AppendUvarint(binary.AppendUvarint(nil, v.active.salt), v.seq), v.state)) // never fails
+	return h.Sum64() | 1
+}

@@ -1,0 +1,67 @@
+package shardlog
+
+import (
+	"errors"
+	"io/fs"
+
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// Reset drops all entries and stores a state, in one atomic, durable step. The log goes on after index, of that term.
+func (l *Log) Reset(index, term uint64, s State) error {
+	var obsolete []file
+	err := l.change(func(v view) error {
+		if err := v.admit(nil, s); err != nil {
+			return err
+		}
+		obsolete = append([]file{v.active}, v.full...)
+		v.seq, v.last, v.terms, v.full = v.seq+1, index, []termRun{{index, term}}, nil
+		v.setState(s)
+		return l.startFile(v)
+	})
+	if err != nil {
+		return err
+	}
+	return l.remove(host.Urgent, func() {}, obsolete...)
+}
+
+// Expire drops the oldest files that are known to be older than a log time, and whose entries are all committed and
+// below keepFrom. It never drops the active file.
+func (l *Log) Expire(before int64, keepFrom uint64) error {
+	var obsolete []file
+	err := l.change(func(v view) error {
+		n := 0
+		for n < len(v.full) && v.full[n].time < before && v.end(n) <= min(keepFrom, v.state.Commit+1) {
+			n++
+		}
+		if n == 0 {
+			return nil
+		}
+		obsolete, v.full = v.full[:n], v.full[n:]
+		v.terms = v.terms[v.runsBefore(v.first())-1:]
+		return l.commit(v)
+	})
+	if err != nil {
+		return err
+	}
+	return l.remove(host.Batch, func() {}, obsolete...)
+}
+
+// remove frees files that the manifest no longer lists. Appends wait only for the unlinking.
+func (l *Log) remove(p host.Priority, pace func(), obsolete ...file) error {
+	for _, f := range obsolete {
+		path := l.path(f.name())
+		err := vfs.With(l.options.Scheduled(p), path, func(handle vfs.File) error {
+			// After Close, the folder may belong to another Log.
+			if err := l.change(func(view) error { return l.plain.Remove(path) }); err != nil {
+				return err
+			}
+			return vfs.Shrink(handle, pace)
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

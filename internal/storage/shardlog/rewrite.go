@@ -1,0 +1,80 @@
+package shardlog
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/velocity/internal/platform/host"
+)
+
+// An Edit returns the data that replaces an entry's, or nil to keep it.
+type Edit func(Entry) []byte
+
+// Roll ends the active file, and returns the number of the new one. All that was written so far is in earlier files.
+func (l *Log) Roll() (number uint64, err error) {
+	err = l.change(func(v view) error {
+		if v.active.size == 0 {
+			return nil
+		}
+		return l.roll(v)
+	})
+	return l.view.Load().active.number, err
+}
+
+// Rewrite passes every entry of the files before a number through edit, and leaves no other bytes of those files on disk.
+// It seals the plain ones, which may hold overwritten entries too, and replaces those sealed ones that edit changes.
+// It does nothing and reports false while they have uncommitted entries, or a Seal is running.
+func (l *Log) Rewrite(before uint64, edit Edit, pace func()) (done bool, err error) {
+	v := l.view.Load()
+	for i := range v.full {
+		if v.full[i].number < before && v.end(i) > v.state.Commit+1 {
+			return false, nil
+		}
+	}
+	if !l.sealing.CompareAndSwap(false, true) {
+		return false, nil
+	}
+	defer l.sealing.Store(false)
+	for next := uint64(0); ; {
+		v = l.view.Load()
+		i := slices.IndexFunc(v.full, func(f file) bool { return f.number >= next })
+		if i < 0 || v.full[i].number >= before {
+			return true, nil
+		}
+		clean, err := l.rewriteFile(v, i, edit, pace)
+		if err != nil {
+			return false, err
+		}
+		if clean {
+			next = v.full[i].number + 1
+		}
+	}
+}
+
+var errEdited = errors.New("the edit changes an entry")
+
+// rewriteFile reports false if the log changed in a way that calls for another look at the file.
+func (l *Log) rewriteFile(v *view, i int, edit Edit, pace func()) (clean bool, err error) {
+	if !v.full[i].sealed {
+		return l.repack(v, i, edit, pace)
+	}
+	unpaced := 0
+	switch err := l.ScanAs(host.Batch, v.full[i].first, v.end(i)-1, func(e Entry) error {
+		unpaced += len(e.Data)
+		if unpaced >= pieceSize {
+			unpaced = 0
+			pace()
+		}
+		if edit(e) != nil {
+			return errEdited
+		}
+		return nil
+	}); {
+	case errors.Is(err, errEdited):
+		return l.repack(v, i, edit, pace)
+	case overtaken(err):
+		return false, nil
+	default:
+		return err == nil, err
+	}
+}

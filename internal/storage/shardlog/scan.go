@@ -1,0 +1,239 @@
+package shardlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sort"
+
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/frame"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// readSize is how much one read takes in, when a scan needs several marks.
+const readSize = 256 << 10
+
+// Scan visits the entries from one index to another, both included, and returns visit's first error as it is.
+// Every byte is checked before it is visited. An entry's Data is valid only during its visit.
+// It takes its turns on the disk as appends do.
+func (l *Log) Scan(from, to uint64, visit func(Entry) error) error {
+	return l.ScanAs(host.Urgent, from, to, visit)
+}
+
+// ScanAs is Scan for a job of some priority. Unless that is Urgent, the job must hold no lock.
+func (l *Log) ScanAs(p host.Priority, from, to uint64, visit func(Entry) error) error {
+	s := scanner{log: l, fs: l.options.Scheduled(p), next: from, visit: visit}
+	return s.run(to)
+}
+
+// Read is Scan for scattered indexes, in rising order, that a request is waiting for. It visits each once.
+// It takes no turn on the disk, and reads only the pieces that hold them, of about 64 KiB each.
+func (l *Log) Read(indexes []uint64, visit func(Entry) error) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	if !slices.IsSorted(indexes) {
+		return errors.New("shard log: the indexes to read are out of order")
+	}
+	s := scanner{log: l, fs: l.plain, next: indexes[0], only: indexes, visit: visit}
+	return s.run(indexes[len(indexes)-1])
+}
+
+func (s *scanner) run(to uint64) error {
+	s.view, s.scratch = s.log.view.Load(), scratchPool.Get().(*scratch)
+	defer scratchPool.Put(s.scratch)
+	for s.next <= to {
+		if s.next < s.view.first() {
+			return fmt.Errorf("%w: %d is before %d", ErrExpired, s.next, s.view.first())
+		}
+		if to > s.view.last {
+			return fmt.Errorf("%w: %d is after %d", ErrNotWritten, to, s.view.last)
+		}
+		if err := s.scanFile(s.view.locate(s.next), to); errors.Is(err, errReplaced) {
+			s.view = s.log.view.Load()
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// errReplaced sends a scan back to the current view, because its file was sealed or dropped meanwhile.
+var errReplaced = errors.New("file was replaced")
+
+type scanner struct {
+	*scratch
+	log   *Log
+	fs    vfs.FS
+	view  *view
+	next  uint64   // the index to visit next
+	only  []uint64 // what is left of a Read's indexes; nil in a Scan
+	visit func(Entry) error
+
+	file   *file
+	handle vfs.File
+}
+
+// scanFile visits what file i holds, up to an index.
+func (s *scanner) scanFile(i int, to uint64) (err error) {
+	s.file = s.view.file(i)
+	s.handle, err = s.fs.Open(s.log.path(s.file.name()))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.damaged("missing")
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { _ = s.handle.Close() }() // it was only read
+	s.handle.BypassCache(true)
+
+	marks := s.view.marks
+	if i < len(s.view.full) {
+		if marks, err = s.index(); err != nil {
+			return err
+		}
+	}
+	return s.scanMarks(marks, min(to+1, s.view.end(i)))
+}
+
+// index returns a full file's marks. A Scan always reads them, so that it checks the whole file.
+func (s *scanner) index() (marks []mark, err error) {
+	if s.only == nil {
+		return s.readIndex()
+	}
+	if marks = s.log.indexes.get(s.file); marks != nil {
+		return marks, nil
+	}
+	if marks, err = s.readIndex(); err == nil {
+		s.log.indexes.put(s.file, marks)
+	}
+	return marks, err
+}
+
+func (s *scanner) readIndex() ([]mark, error) {
+	size, err := s.handle.Size()
+	if err != nil {
+		return nil, err
+	}
+	if size != s.file.size {
+		return nil, s.damaged("has %d bytes, not %d", size, s.file.size)
+	}
+	data, err := s.read(s.file.indexOffset, size)
+	if err != nil {
+		return nil, err
+	}
+	body, _ := frame.Body(data, s.file.salt) // no body is a malformed one
+	if s.marks, err = decodeIndex(s.marks[:0], body, s.file.indexOffset); err != nil {
+		return nil, s.damaged("bad index")
+	}
+	return s.marks, nil
+}
+
+// scanMarks visits the entries before end. A Scan reads several marks at a time.
+func (s *scanner) scanMarks(marks []mark, end uint64) (err error) {
+	marks = marks[:sort.Search(len(marks), func(i int) bool { return marks[i].first >= end })]
+	var ahead int64
+	if s.only == nil {
+		ahead = readSize
+	}
+	var window []byte // the file's bytes from windowAt
+	var windowAt int64
+	for s.next < end {
+		i := sort.Search(len(marks), func(i int) bool { return marks[i].first > s.next }) - 1
+		if i < 0 {
+			return s.damaged("the index lacks entry %d", s.next)
+		}
+		m, markEnd := marks[i], end
+		if i+1 < len(marks) {
+			markEnd = marks[i+1].first
+		}
+		if m.offset+m.size > windowAt+int64(len(window)) {
+			windowAt = m.offset
+			if window, err = s.read(m.offset, windowEnd(marks[i:], m.offset+ahead)); err != nil {
+				return err
+			}
+		}
+		if err := s.scanMark(window[m.offset-windowAt:][:m.size], m, markEnd); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// windowEnd returns where the last mark ends that fits below limit, or else where the first one does.
+func windowEnd(marks []mark, limit int64) int64 {
+	fitting := sort.Search(len(marks), func(i int) bool { return marks[i].offset+marks[i].size > limit })
+	last := marks[max(fitting, 1)-1]
+	return last.offset + last.size
+}
+
+func (s *scanner) scanMark(data []byte, m mark, end uint64) error {
+	entries, intact := s.unwrap(data, m)
+	if !intact {
+		return s.damaged("bad entries at offset %d", m.offset)
+	}
+	r := codec.NewReader(entries)
+	for index := m.first; s.next < end; index++ {
+		e := readEntry(&r, index)
+		if r.Err() != nil {
+			return s.damaged("entry %d is missing at offset %d", index, m.offset)
+		}
+		if index == s.next {
+			s.advance()
+			if err := s.visit(e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unwrap checks the bytes that a mark locates, and returns their encoded entries.
+func (s *scanner) unwrap(data []byte, m mark) (entries []byte, intact bool) {
+	if m.piece {
+		return data, vfs.Checksum(0, data) == m.checksum
+	}
+	body, _ := frame.Body(data, s.file.salt) // no body is a malformed one
+	first, entries, err := entriesOf(body, &s.entries)
+	return entries, err == nil && first == m.first
+}
+
+func (s *scanner) advance() {
+	s.next++
+	for len(s.only) > 0 && s.only[0] < s.next {
+		s.only = s.only[1:]
+	}
+	if len(s.only) > 0 {
+		s.next = s.only[0]
+	}
+}
+
+// read returns a range of the file. It reads the whole blocks around it, as direct I/O must.
+func (s *scanner) read(from, to int64) ([]byte, error) {
+	skip := int(from % vfs.BlockSize)
+	end := skip + int(to-from)
+	if cap(s.window) < frame.Padded(end) {
+		s.window = vfs.AlignedBuffer(max(frame.Padded(end), readSize+vfs.BlockSize))
+	}
+	n, err := s.handle.ReadAt(s.window[:frame.Padded(end)], from-int64(skip))
+	switch {
+	case n >= end:
+		return s.window[skip:end], nil
+	case errors.Is(err, io.EOF):
+		return nil, s.damaged("ends before offset %d", to)
+	default:
+		return nil, err
+	}
+}
+
+// damaged reports a file that is gone or unreadable, which is damage only if the log still lists it.
+func (s *scanner) damaged(format string, args ...any) error {
+	if !s.log.view.Load().lists(s.file) {
+		return errReplaced
+	}
+	return vfs.Damaged(s.log.path(s.file.name()), format, args...)
+}

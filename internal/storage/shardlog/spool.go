@@ -1,0 +1,60 @@
+package shardlog
+
+import (
+	"sync"
+
+	"example.com/velocity/internal/storage/frame"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// spoolSize is enough for one write to reach a disk's full speed.
+const spoolSize = 1 << 20
+
+// A spool writes a file in sequence, from aligned memory, so that direct I/O needs no second copy.
+type spool struct {
+	file   vfs.File
+	offset int64 // of buffer
+	buffer []byte
+	err    error // the first failure, after which nothing is written
+}
+
+var spoolPool = sync.Pool{New: func() any { return &spool{buffer: vfs.AlignedBuffer(spoolSize)} }}
+
+func newSpool(file vfs.File, offset int64) *spool {
+	s := spoolPool.Get().(*spool)
+	*s = spool{file: file, offset: offset, buffer: s.buffer[:0]}
+	return s
+}
+
+func (s *spool) release() { spoolPool.Put(s) }
+
+// end returns the offset of the next byte.
+func (s *spool) end() int64 { return s.offset + int64(len(s.buffer)) }
+
+func (s *spool) add(data []byte) {
+	for len(data) > 0 {
+		if len(s.buffer) == spoolSize {
+			s.flush()
+		}
+		n := min(len(data), spoolSize-len(s.buffer))
+		s.buffer, data = append(s.buffer, data[:n]...), data[n:]
+	}
+}
+
+// pad adds zeros up to a whole block.
+func (s *spool) pad() { s.buffer = frame.Pad(s.buffer) }
+
+func (s *spool) flush() {
+	if s.err == nil {
+		_, s.err = s.file.WriteAt(s.buffer, s.offset)
+	}
+	s.offset, s.buffer = s.end(), s.buffer[:0]
+}
+
+// sync writes the rest, and makes all of it durable.
+func (s *spool) sync() error {
+	if s.flush(); s.err != nil {
+		return s.err
+	}
+	return s.file.Sync()
+}

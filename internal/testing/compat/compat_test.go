@@ -1,0 +1,152 @@
+package compat
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/storage/simfs"
+)
+
+var save = flag.String("save", "", "keep the fresh folders in this archive")
+
+// outdatedViews is the archive whose views this version rebuilds from the logs.
+const outdatedViews = "formats-1.tar.gz"
+
+func TestArchivedFolders(t *testing.T) {
+	names, err := filepath.Glob("testdata/*.tar.gz")
+	if err != nil || len(names) == 0 {
+		t.Fatalf("no archives: %v", err)
+	}
+	for _, name := range names {
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			packed, err := os.ReadFile(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			checkArchive(t, packed, filepath.Base(name) != outdatedViews)
+		})
+	}
+}
+
+func TestFreshFolders(t *testing.T) {
+	disk := writeHistory(t)
+	for _, pattern := range []string{
+		"map", "wal/*", "shards/control/log/*.log", "shards/?/log/*.log", "shards/?/log/*.sealed",
+		"shards/?/views/batch-*/*.seg", "shards/?/views/stream", "shards/?/views/swept",
+	} {
+		if !hasFile(disk, "/n1/"+pattern) {
+			t.Errorf("the history leaves no %s among %v", pattern, disk.Files("/n1"))
+		}
+	}
+	packed, err := pack(disk)
+	if err == nil && *save != "" {
+		err = os.WriteFile(*save, packed, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkArchive(t, packed, true)
+}
+
+// Without this, the archives might say nothing of the write-ahead log's format.
+func TestTheLastPaymentIsOnlyInTheWriteAheadLogs(t *testing.T) {
+	disk := writeHistory(t)
+	m, err := node.StoredMap(disk, folderOf(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, member := range m.Nodes {
+		if err := disk.RemoveAll(folderOf(member.ID) + "/wal"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if start(t, disk, m, historyTakes).record(payment(payments)) {
+		t.Error("it is known without them")
+	}
+}
+
+func hasFile(disk *simfs.FS, pattern string) bool {
+	return slices.ContainsFunc(disk.Files("/"), func(name string) bool {
+		matches, _ := path.Match(pattern, name)
+		return matches
+	})
+}
+
+// checkArchive starts a cluster from its folders.
+func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
+	disk, err := unpack(packed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := node.StoredMap(disk, folderOf(1))
+	if m == nil {
+		t.Fatalf("no stored map: %v", err)
+	}
+	c := start(t, disk, m, historyTakes)
+	c.eachReplica(func(r *replica.Replica, _ host.Host) {
+		if views := r.Status().Counts; keepsViews && (views.Batch == 0 || views.Recomputes != 0) {
+			t.Errorf("shard %d didn't keep its batch view: %+v", r.Shard, views)
+		}
+	})
+	c.checkCounts("at the start")
+
+	for _, n := range []int{100, recomputed - 1, logged, payments} {
+		if !c.record(payment(n)) {
+			t.Errorf("payment %d isn't recognised", n)
+		}
+	}
+	c.recompute()
+	c.checkCounts("after retries and a recompute")
+	c.checkAudits()
+}
+
+func (c *testCluster) checkCounts(when string) {
+	const quietSpend = 100 + 200 + 300 + 400 + 500 + 600 + 700
+	for key, want := range map[intake.Field]map[string]int64{
+		intake.Text("card", "busy"): {
+			"auths_10m": 692, "spend_24h": 700*701/2 - quietSpend - 1, "largest_24h": 699, "devices_7d": 350, "declines_1h": 70,
+		},
+		intake.Text("card", "quiet"): {
+			"auths_10m": 7, "spend_24h": quietSpend, "largest_24h": 700, "devices_7d": 7, "declines_1h": 0,
+		},
+		intake.Text("card", "erased"): {
+			"auths_10m": 0, "spend_24h": 0, "largest_24h": 0, "devices_7d": 0, "declines_1h": 0,
+		},
+		intake.Text("email", "ada@example.com"): {"email_auths_1h": 700},
+		intake.Text("ip", "192.0.2.255"):        {"net_cards_1h": 2},
+	} {
+		if got := c.read(key); !maps.Equal(got, want) {
+			c.t.Errorf("%s, %v reads %v, want %v", when, key, got, want)
+		}
+	}
+}
+
+// checkAudits recounts every replica's log, and compares the replicas of each shard.
+func (c *testCluster) checkAudits() {
+	digests, compared := map[cluster.ShardID]uint64{}, map[string]int64{}
+	c.eachReplica(func(r *replica.Replica, h host.Host) {
+		result := c.audit(r, h)
+		if digest, seen := digests[r.Shard]; result.Differences != 0 || seen && digest != result.Digest {
+			c.t.Errorf("a replica of shard %d differs from its log or from another: %+v", r.Shard, result)
+		}
+		digests[r.Shard] = result.Digest
+		for name, buckets := range result.Compared {
+			compared[name] += buckets
+		}
+	})
+	for _, f := range c.nodes[0].Map().Features.Features {
+		if compared[f.Name] == 0 {
+			c.t.Errorf("the audits compared no bucket of %s", f.Name)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+// Package devtest gives a test a real cluster of processes.
+//
+// A package that uses it needs
+//
+//	func TestMain(m *testing.M) { devtest.Main(m) }
+package devtest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/testing/devcluster"
+)
+
+const (
+	// Patience is how long a test waits for something that should happen, however busy the machine.
+	Patience = 90 * time.Second
+
+	defaultShards = 4
+	defaultMemory = 512 << 20
+)
+
+var binaryDir string
+
+// Main runs a package's tests, and then removes the binary that they shared.
+func Main(m *testing.M) {
+	var err error
+	if binaryDir, err = os.MkdirTemp("", "velocity-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDir)
+	m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	if binaryDir == "" {
+		return "", errors.New("the package's TestMain must call devtest.Main")
+	}
+	path := filepath.Join(binaryDir, "velocity")
+	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "example.com/velocity/cmd/velocity")
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building velocity: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// Binary returns the path of the velocity binary, which is built once for all of a package's tests.
+func Binary(tb testing.TB) string {
+	tb.Helper()
+	path, err := build()
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return path
+}
+
+// Start returns a ready cluster that is destroyed when the test ends. By default it has few shards and little memory.
+func Start(tb testing.TB, options devcluster.Options) *devcluster.Cluster {
+	tb.Helper()
+	options.Binary, options.Dir = Binary(tb), cmp.Or(options.Dir, tb.TempDir())
+	options.Shards, options.Memory = cmp.Or(options.Shards, defaultShards), cmp.Or(options.Memory, defaultMemory)
+	c, err := devcluster.New(options)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	tb.Cleanup(func() {
+		for _, n := range c.Nodes {
+			if tb.Failed() {
+				tb.Logf("the log of %s:\n%s", n.Name, n.LogTail())
+			}
+		}
+		if err := c.Destroy(); err != nil {
+			tb.Error(err)
+		}
+	})
+	if err := c.Start(Context(tb)); err != nil {
+		tb.Fatal(err)
+	}
+	return c
+}
+
+// Restart kills those of the nodes that are running, starts them all, and waits until they are ready.
+func Restart(tb testing.TB, nodes ...*devcluster.Node) {
+	tb.Helper()
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, n := range nodes {
+		if err := n.Start(); err != nil {
+			tb.Fatal(err)
+		}
+	}
+	for _, n := range nodes {
+		if err := n.WaitReady(Context(tb)); err != nil {
+			tb.Fatal(err)
+		}
+	}
+}
+
+// Context returns a context that ends with the test, or after Patience.
+func Context(tb testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(tb.Context(), Patience)
+	tb.Cleanup(cancel)
+	return ctx
+}
+
+// Eventually calls check until it returns nil, and fails the test with its last error after Patience.
+func Eventually(tb testing.TB, check func() error) {
+	tb.Helper()
+	deadline := time.Now().Add(Patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			tb.Fatal(err)
+		}
+		time.Sleep(25 * time.Millisecond)
+	}
+}
+
+// A Result is how a command ended.
+type Result struct {
+	Stdout, Stderr string
+	Code           int
+}
+
+// Run runs velocity to its end.
+func Run(tb testing.TB, args ...string) Result {
+	tb.Helper()
+	var stdout, stderr bytes.Buffer
+	binary := Binary(tb)
+	command := exec.CommandContext(Context(tb), binary, args...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); command.ProcessState == nil {
+		tb.Fatal(err)
+	}
+	return Result{stdout.String(), stderr.String(), command.ProcessState.ExitCode()}
+}

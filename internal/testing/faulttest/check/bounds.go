@@ -1,0 +1,135 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/testing/faulttest/record"
+	"example.com/velocity/internal/testing/faulttest/rules"
+)
+
+// A claim is what is known of one copy of an event.
+type claim struct {
+	sent, acknowledged time.Duration
+	earliest, latest   int64 // its time, which is uncertain if the reply with its stamp was lost
+	amount             int64
+	member             string
+}
+
+// A counter holds the copies that one feature would count on one key, by event id.
+type counter map[string][]claim
+
+type counterName struct {
+	feature *rules.Feature
+	key     string
+}
+
+// A ledger holds every counter.
+type ledger map[counterName]counter
+
+// add enters a copy on each counter that would count it.
+func (l ledger) add(set *rules.Set, e *record.Event, c claim) {
+	for _, f := range set.Features {
+		if !f.Counts(e.Type, e.Fields) {
+			continue
+		}
+		key, _ := f.Key(e.Fields)
+		name := counterName{f, key}
+		if l[name] == nil {
+			l[name] = counter{}
+		}
+		l[name][e.ID] = append(l[name][e.ID], c.on(f, e))
+	}
+}
+
+func (c claim) on(f *rules.Feature, e *record.Event) claim {
+	c.amount, c.member = f.Amount(e.Fields), e.Fields[f.Distinct]
+	return c
+}
+
+// bounds returns the least and the greatest value that op may be given for f, if it must count what was
+// acknowledged before cutoff.
+func (l ledger) bounds(f *rules.Feature, op *record.Op, cutoff time.Duration) (least, most int64) {
+	key, _ := f.Key(op.Fields)
+	copiesByID := l[counterName{f, key}]
+	scored := op.IsWrite() && f.Counts(op.Type, op.Fields)
+	windowStart := f.WindowStart(op.AsOf)
+	t := tally{distinct: f.Distinct != ""}
+	var visible []claim
+	for id, copies := range copiesByID {
+		if scored && id == op.ID {
+			continue
+		}
+		var certain bool
+		visible, certain = inWindow(visible[:0], copies, cutoff, op.End, windowStart)
+		if len(visible) > 0 {
+			t.add(visible, certain)
+		}
+	}
+	if scored { // it counts once, whatever its time and outcome
+		visible, _ = inWindow(visible[:0], copiesByID[op.ID], cutoff, op.End, math.MinInt64)
+		t.add(append(visible, claim{}.on(f, &op.Event)), true)
+	}
+	return t.bounds()
+}
+
+// inWindow appends the copies of one id that a reply may have counted. The reply may go by any one
+// copy that had been sent, so the id is certain to count only if none of those can lie before the window.
+func inWindow(dst, copies []claim, cutoff, replied time.Duration, windowStart int64) (_ []claim, certain bool) {
+	acknowledged, allInside := false, true
+	for _, c := range copies {
+		if c.sent > replied {
+			continue
+		}
+		acknowledged = acknowledged || c.acknowledged < cutoff
+		allInside = allInside && c.earliest >= windowStart
+		if c.latest >= windowStart {
+			dst = append(dst, c)
+		}
+	}
+	return dst, acknowledged && allInside
+}
+
+// A tally adds up what each id can contribute to a value.
+type tally struct {
+	distinct    bool
+	least, most int64    // for distinct, least counts the ids that are certain and most those that are possible
+	certain     []string // members
+	possible    []string
+}
+
+// add counts one id, which contributes as one of its copies or, unless certain, as none.
+func (t *tally) add(copies []claim, certain bool) {
+	least, most := copies[0].amount, copies[0].amount
+	for _, c := range copies[1:] {
+		least, most = min(least, c.amount), max(most, c.amount)
+	}
+	if !certain {
+		least, most = min(least, 0), max(most, 0)
+	}
+	t.least += least
+	t.most += most
+	if !t.distinct {
+		return
+	}
+	for _, c := range copies {
+		certain = certain && c.member == copies[0].member
+		t.possible = append(t.possible, c.member)
+	}
+	if certain {
+		t.certain = append(t.certain, copies[0].member)
+	}
+}
+
+func (t *tally) bounds() (least, most int64) {
+	if !t.distinct {
+		return t.least, t.most
+	}
+	return max(countDistinct(t.certain), min(t.least, 1)), min(countDistinct(t.possible), t.most)
+}
+
+func countDistinct(members []string) int64 {
+	slices.Sort(members)
+	return int64(len(slices.Compact(members)))
+}

@@ -1,0 +1,158 @@
+package growth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
+)
+
+var card = []client.Field{client.Text("card", "c")}
+
+func dial(t *testing.T, n *devcluster.Node) *client.Client {
+	t.Helper()
+	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: []string{n.Addr}})
+	must.Succeed(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func record(t *testing.T, c *client.Client, events int) {
+	t.Helper()
+	for i := range events {
+		_, err := c.Record(devtest.Context(t), client.Event{ID: fmt.Sprint(i), Type: "auth", Fields: card})
+		must.Succeed(t, err)
+	}
+}
+
+// count returns the card's count, or -1 if it isn't ok.
+func count(ctx context.Context, c *client.Client) int64 {
+	reply, _ := c.Counts(ctx, client.Query{Fields: card}) // a failure gives no ok value
+	if f, found := reply.Feature("card_auths_30d"); found && f.Status == client.OK {
+		return f.Value
+	}
+	return -1
+}
+
+func expectNoCount(t *testing.T, c *client.Client) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if got := count(ctx, c); got >= 0 {
+		t.Errorf("a stranger got the count %d", got)
+	}
+}
+
+func awaitLog(t *testing.T, n *devcluster.Node, text string) {
+	t.Helper()
+	devtest.Eventually(t, func() error {
+		if log := n.LogTail(); !strings.Contains(log, text) {
+			return errors.New(log)
+		}
+		return nil
+	})
+}
+
+func TestAFormerClustersClientAndFolderAreTurnedAway(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	former := dial(t, c.Nodes[0])
+	record(t, former, 7)
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	for _, n := range c.Nodes {
+		must.Succeed(t, errors.Join(os.Rename(n.DataDir, n.DataDir+".former"), n.ForgetWitness()))
+	}
+	devtest.Restart(t, c.Nodes...)
+	current := dial(t, c.Nodes[0])
+	record(t, current, 2)
+	expectNoCount(t, former)
+
+	n := c.Nodes[2]
+	n.Kill()
+	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), os.Rename(n.DataDir+".former", n.DataDir), n.Start()))
+	awaitLog(t, n, "former cluster")
+	if got := count(devtest.Context(t), current); got != 2 {
+		t.Errorf("beside a former cluster's folder, the count is %d", got)
+	}
+	n.Kill()
+	must.Succeed(t, errors.Join(os.WriteFile(filepath.Join(n.DataDir, "map"), []byte("damaged"), 0o600), os.Remove(n.LogFile), n.Start()))
+	awaitLog(t, n, "former cluster")
+	c.Nodes[1].Kill()
+	expectNoCount(t, current)
+}
+
+func TestAClusterThatANodeFoundedAloneByMistakeStaysApart(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	record(t, dial(t, c.Nodes[0]), 3)
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	n := c.Nodes[0]
+	withPeers := n.Argv
+	n.Argv = withPeers[:slices.Index(withPeers, "--peers")]
+	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), n.ForgetWitness()))
+	devtest.Restart(t, n)
+	devtest.Restart(t, c.Nodes[1:]...)
+	if got := count(devtest.Context(t), dial(t, c.Nodes[1])); got != 3 {
+		t.Errorf("the other nodes count %d", got)
+	}
+	if result := devtest.Run(t, "export", "events", "--addr", c.Nodes[1].Addr); strings.Count(result.Stdout, "\n") != 3 {
+		t.Errorf("their export is %+v", result)
+	}
+	if result := devtest.Run(t, "status", "--addr", c.Nodes[1].Addr); !strings.Contains(result.Stdout+result.Stderr, "another cluster") {
+		t.Errorf("their status is %+v", result)
+	}
+	n.Kill()
+	fail(t, withPeers[1:], "holds a cluster of one node")
+}
+
+func TestAnEmptiedNodeDoesNothingUntilItHasFoundItsCluster(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	n := c.Nodes[0]
+	n.Kill()
+	c.Nodes[1].Pause()
+	c.Nodes[2].Pause()
+	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), os.Remove(n.LogFile), n.ForgetWitness(), n.Start()))
+	awaitLog(t, n, "serving")
+	fail(t, reach(c, "accept-risk", "control", "--yes"), "yet to find its cluster")
+	event := strings.NewReader(`{"id": "a", "type": "auth", "fields": {"card": "c"}}`)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+n.Addr+"/v1/events", event)
+	must.Succeed(t, err)
+	response, err := http.DefaultClient.Do(request)
+	must.Succeed(t, err)
+	defer response.Body.Close()
+	if reply, _ := io.ReadAll(response.Body); !strings.Contains(string(reply), `"refused"`) || !strings.Contains(string(reply), "catching_up") {
+		t.Errorf("the reply is %s", reply)
+	}
+}
+
+func TestAnEmptiedNodeWithAnotherShardCountIsTurnedAway(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	for _, n := range c.Nodes {
+		n.Kill()
+	}
+	n := c.Nodes[2]
+	n.Argv[slices.Index(n.Argv, "--shards")+1] = "2"
+	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), os.Remove(n.LogFile), n.ForgetWitness(), n.Start()))
+	awaitLog(t, n, "serving")
+	devtest.Restart(t, c.Nodes[:2]...)
+	awaitLog(t, n, "shards, not")
+	devtest.Restart(t, n) // it now takes the map of its peers
+}

@@ -1,0 +1,114 @@
+// Package driver sends generated requests through one of a cluster's ways in: the Go client, HTTP or gRPC.
+package driver
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/load/traffic"
+)
+
+// grace is how long past its timeout an HTTP or gRPC request is waited for.
+const grace = time.Second
+
+// Options say how to reach a cluster, and what to ask of every request.
+type Options struct {
+	Addr        string
+	TLS         *tls.Config
+	Token       string
+	Via         string  // go, http or grpc
+	Connections int     // to each node, or calls in flight to each for gRPC; zero for a number that suits Via
+	Batch       int     // the most events in one HTTP request, or in flight on one gRPC stream; 0 or 1 sends them singly
+	Rate        float64 // about how many requests a second will come
+	Strict      bool
+	Timeout     time.Duration
+}
+
+// An Exchange holds one request at a time, and its reply.
+type Exchange struct {
+	Request traffic.Request
+	Reply   traffic.Reply // its Values are valid only during Done
+	Done    func()        // called once for each send, when Reply is filled; it must not block
+}
+
+// A Driver is one way in. It is safe for concurrent use.
+type Driver interface {
+	// Bind returns the function that sends the exchange's request without waiting for the reply.
+	Bind(*Exchange) (send func())
+	// Close is called once every request is done.
+	Close()
+}
+
+// Dial connects to a cluster, and returns its definitions too.
+func Dial(ctx context.Context, o Options) (Driver, *feature.Set, error) {
+	settings := pool.Options{Addrs: []string{o.Addr}, TLS: o.TLS, Token: o.Token, Lanes: 1}
+	if o.Via == "go" {
+		settings.Lanes = o.Connections
+	}
+	connections, err := pool.Dial(ctx, settings)
+	if err != nil {
+		return nil, nil, fmt.Errorf("connecting to %s: %w", o.Addr, err)
+	}
+	layout := connections.Map()
+	names := newNames(layout.Features)
+	if o.Via == "go" {
+		return newGoDriver(client.Over(connections, nil), o, names), layout.Features, nil
+	}
+	connections.Close()
+	if o.Via == "http" {
+		return newHTTPDriver(o, addresses(layout), names), layout.Features, nil
+	}
+	d, err := newGRPCDriver(o, addresses(layout), names)
+	return d, layout.Features, err
+}
+
+func addresses(layout *cluster.Map) (all []string) {
+	for _, node := range layout.Nodes {
+		all = append(all, node.Addr)
+	}
+	return all
+}
+
+// names gives the position in a reply's values of each feature that the cluster had at the start.
+type names map[string]int
+
+func newNames(definitions *feature.Set) names {
+	n := names{}
+	for i, f := range definitions.Features {
+		n[f.Name] = i
+	}
+	return n
+}
+
+// reset empties a reply.
+func (n names) reset(reply *traffic.Reply) {
+	if reply.Values == nil {
+		reply.Values = make([]answer.Value, len(n))
+	}
+	clear(reply.Values)
+	*reply = traffic.Reply{Values: reply.Values}
+}
+
+// set stores a value. It ignores a feature that was added during the run.
+func (n names) set(reply *traffic.Reply, name string, value answer.Value) {
+	if i, known := n[name]; known {
+		reply.Values[i] = value
+	}
+}
+
+func (x *Exchange) fail(err error) {
+	x.Reply.Err = err
+	x.Done()
+}
+
+// A RejectedError is the cluster's word that a request is a mistake, so that sending it again can't help.
+type RejectedError struct{ message string }
+
+func (r RejectedError) Error() string { return r.message }

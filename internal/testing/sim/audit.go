@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/counters/audit"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/replica"
+)
+
+var errNoAudit = errors.New("it never finished")
+
+// audit recomputes every replica, compares its buckets with a recount of its log, and compares the replicas with each other.
+func (w *world) audit() error {
+	asOf := w.Wall()
+	for id := range w.layout.Shards {
+		var first *audit.Result
+		for _, m := range w.machines {
+			replica := m.node.Replica(cluster.ShardID(id))
+			if replica == nil {
+				continue
+			}
+			result, err := w.auditReplica(replica, asOf)
+			if first == nil {
+				first = &result
+			}
+			switch {
+			case err != nil:
+				return fmt.Errorf("shard %d on n%d: %w", id, m.id, err)
+			case replica.Status().Comparisons.Differences > 0:
+				w.broke("shard %d on n%d differed from another replica in the background", id, m.id)
+			case result.Differences > 0 || result.Digest != first.Digest:
+				w.broke("shard %d on n%d differs from its log or from another replica: %+v, %+v", id, m.id, result, *first)
+			}
+		}
+	}
+	return nil
+}
+
+func (w *world) auditReplica(replica *replica.Replica, asOf int64) (result audit.Result, err error) {
+	const openBucketsToo = -time.Hour
+	err = errNoAudit
+	replica.Recompute(func(recomputeErr error) {
+		if recomputeErr != nil {
+			err = recomputeErr
+			return
+		}
+		replica.Inspector().Audit(asOf, openBucketsToo.Milliseconds(), func(found audit.Result, auditErr error) { result, err = found, auditErr })
+	})
+	w.await(func() bool { return !errors.Is(err, errNoAudit) })
+	return result, err
+}

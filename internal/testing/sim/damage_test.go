@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// withHistory gives shard 0 a log that routine work has finished with, and returns its leader and then its followers.
+func (w *world) withHistory(t *testing.T) (holders []*machine) {
+	t.Helper()
+	w.sendTraffic(w.Now() + 2*time.Second)
+	w.Run(4 * time.Second)
+	if err := w.audit(); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range w.machines {
+		kill(m)() // a new process has no old entry in memory
+	}
+	w.awaitHealth("after a restart")
+	for _, id := range w.layout.Shards[0].Seats {
+		holders = append(holders, w.machines[id-1])
+		if last := len(holders) - 1; holders[last].node.Replica(0).Leader() == id {
+			holders[0], holders[last] = holders[last], holders[0]
+		}
+	}
+	return holders
+}
+
+func (m *machine) readLog() error {
+	return withView(m.node.Replica(0), func(v inspect.View) error { return v.Rows(func(*event.Row) error { return nil }) })
+}
+
+// damageLog flips a byte in an early entry of shard 0's log, where it lies unnoticed.
+func (m *machine) damageLog(t *testing.T) {
+	t.Helper()
+	for _, path := range m.disk.Files(dataDir + "/shards/0/log") {
+		file, err := m.disk.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		data, err := vfs.ReadAll(file)
+		if err := errors.Join(err, file.Close()); err != nil {
+			t.Fatal(err)
+		}
+		if label := bytes.Index(data, []byte("declined")); label >= 0 && m.disk.FlipByte(path, int64(label)) == nil {
+			return
+		}
+	}
+	t.Fatal("there is no entry to damage")
+}
+
+func (m *machine) findDamage(t *testing.T) {
+	t.Helper()
+	if err := m.readLog(); !errors.Is(err, vfs.ErrDamaged) {
+		t.Fatalf("reading n%d's damaged log gave %v", m.id, err)
+	}
+}
+
+func (w *world) mustRebuildLogs(t *testing.T, machines ...*machine) {
+	t.Helper()
+	w.awaitHealth("after damage")
+	for _, m := range machines {
+		if err := m.readLog(); err != nil {
+			t.Errorf("n%d's log is still unreadable: %v", m.id, err)
+		}
+	}
+}
+
+func TestOldDamageFoundWhileAnotherNodeIsDownFlagsNothing(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withHistory(t)
+		first := w.rng.IntN(3)
+		damaged, away := holders[first], holders[(first+1)%3]
+		damaged.damageLog(t)
+		w.sendTraffic(w.Now() + 12*time.Second)
+		bringBack := pick(w, kill, cutPower, pause, isolate)(away)
+		w.Run(w.upTo(time.Second))
+		damaged.findDamage(t)
+		w.Run(2 * time.Second)
+		if damaged.node.Ready() {
+			t.Error("a node that is waiting to rebuild a log says that another may be taken down")
+		}
+		w.Run(5 * time.Second)
+		bringBack()
+		w.mustRebuildLogs(t, damaged)
+	})
+}
+
+func TestASeatIsRebuiltThoughTheLeaderCantReadItsLog(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withHistory(t)
+		holders[0].damageLog(t)
+		w.sendTraffic(w.Now() + 4*time.Second)
+		holders[1].cutPower()
+		holders[1].wipe()
+		w.mustRebuildLogs(t, holders[0])
+	})
+}
+
+func TestTwoDamagedLogsAreRebuiltInTurn(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withHistory(t)
+		w.sendTraffic(w.Now() + 4*time.Second)
+		for _, m := range holders[:2] {
+			m.damageLog(t)
+			m.findDamage(t)
+		}
+		w.mustRebuildLogs(t, holders...)
+	})
+}

@@ -1,0 +1,383 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
+func (w *world) exchange(b *event.Builder, head event.Head) []answer.Value {
+	r, done, c := new(request), false, newCaller(w)
+	r.Map, r.Write, r.Timeout, r.Done = w.newestMap(), head.ID != "", 5*time.Second, func() { done = true }
+	w.encode(r, b, head)
+	c.coordinator.Submit(&r.Call)
+	w.RunUntil(func() bool { return done }, recoverWithin)
+	if r.Write && r.Outcome != answer.Stored {
+		w.broke("event %s was %s", head.ID, r.Outcome)
+	}
+	return r.Values.All()
+}
+
+// eachSeed runs a test on a share of the seeds, and reports what its world found broken.
+func eachSeed(t *testing.T, share uint64, defs func() *feature.Set, test func(*world)) {
+	for seed := *first; seed < *first+max(*seeds/share, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(told(Options{Seed: seed, Seats: 3, Moves: seed%3 == 0, Features: seed%4 == 0}), defs())
+			if w.awaitHealth("starting") {
+				test(w)
+			}
+			if len(w.report.Broken) > 0 {
+				t.Error(w.report.Broken)
+			}
+		})
+	}
+}
+
+func usualFeatures() *feature.Set { return features(feature.Hour, feature.DefaultIDMemory) }
+
+// An erasure is a card that is also a distinct member of its device, which a bystander uses too.
+type erasure struct {
+	*world
+	card, bystander event.Hash
+	began           int64
+	tombstone       event.Tombstone
+}
+
+func (x *erasure) payment(card event.Hash, amount int64) (*event.Builder, event.Head) {
+	b := new(event.Builder)
+	b.SetIdentifier(0, card)
+	b.SetIdentifier(1, x.hash("shared device"))
+	b.SetIdentifier(memberField, card)
+	b.SetInteger(amountField, amount)
+	return b, event.Head{ID: fmt.Sprint("payment ", amount), Time: x.began, Version: 1}
+}
+
+// erasing stands for a value that must be flagged.
+const erasing = -1
+
+var flaggedErasing = answer.Value{Status: answer.Unavailable, Reason: answer.Erasing}
+
+// figures returns the card's spend, the device's spend and the device's members.
+func (x *erasure) figures() []answer.Value {
+	b, _ := x.payment(x.card, 0)
+	v := x.exchange(b, event.Head{})
+	return []answer.Value{v[spend], v[featuresPerKey+spend], v[featuresPerKey+members]}
+}
+
+func (x *erasure) expectRightOrFlagged(when string, wanted ...int64) {
+	for i, got := range x.figures() {
+		if got != flaggedErasing && got != (answer.Value{Status: answer.OK, Value: wanted[i]}) {
+			x.broke("%s, figure %d is %+v, want %d", when, i, got, wanted[i])
+		}
+	}
+}
+
+// expectSpends lets only the members be flagged.
+func (x *erasure) expectSpends(when string, cardSpend, deviceSpend, deviceMembers int64) {
+	x.expectRightOrFlagged(when, cardSpend, deviceSpend, deviceMembers)
+	if spends := x.figures()[:2]; slices.Contains(spends, flaggedErasing) {
+		x.broke("%s, a spend is flagged: %+v", when, spends)
+	}
+}
+
+func (w *world) holdSweeps(held bool) {
+	for _, m := range w.machines {
+		m.config.LongJob.Store(held)
+	}
+}
+
+func (x *erasure) expect(when string, cardSpend, deviceSpend, deviceMembers int64) {
+	got := x.figures()
+	for i, want := range []int64{cardSpend, deviceSpend, deviceMembers} {
+		wanted := answer.Value{Status: answer.OK, Value: want}
+		if want == erasing {
+			wanted = flaggedErasing
+		}
+		if got[i] != wanted {
+			x.broke("%s, figure %d is %+v, want %d", when, i, got[i], want)
+		}
+	}
+}
+
+// erase proposes the tombstone until the map has it.
+func (x *erasure) erase() {
+	if x.newestMap().Tombstones.Len() > 0 {
+		return
+	}
+	x.changeMap(func(next *cluster.Map) { next.Tombstones = event.TombstoneList{}.With(x.tombstone) })
+	x.After(200*time.Millisecond, x.erase)
+}
+
+func (x *erasure) awaitOffDisk() {
+	swept := func(m *machine) bool {
+		m.start()
+		if !m.up() {
+			return false
+		}
+		status := m.node.Status()
+		return status.ErasuresOffDisk() == 1
+	}
+	if !x.await(func() bool { return x.everyMachine(swept) }) {
+		x.broke("the erasure never ended")
+		x.noteStatus()
+	}
+}
+
+// holders lists the files, and the logs as they read once uncompressed, that have an identifier's hash.
+func (w *world) holders(identifier event.Hash) (paths []string) {
+	for _, m := range w.machines {
+		disk := m.disk.Clone()
+		for _, path := range disk.Files(dataDir) {
+			data := readAll(disk, path)
+			if filepath.Base(path) == "MANIFEST" && filepath.Base(filepath.Dir(path)) == "log" {
+				data = readLog(disk.Clone(), filepath.Dir(path))
+			}
+			if bytes.Contains(data, identifier.Append(nil)) {
+				paths = append(paths, fmt.Sprint("n", m.id, path))
+			}
+		}
+	}
+	return paths
+}
+
+func readAll(disk vfs.FS, path string) (data []byte) {
+	_ = vfs.With(disk, path, func(f vfs.File) error {
+		size, _ := f.Size()
+		data = make([]byte, size)
+		_, err := f.ReadAt(data, 0)
+		return err
+	})
+	return data
+}
+
+// readLog returns what it can of a log that may have a flipped byte.
+func readLog(disk vfs.FS, dir string) (data []byte) {
+	if log, err := shardlog.Open(disk, dir, shardlog.Options{}); err == nil {
+		_ = log.Scan(log.First(), log.Last(), func(e shardlog.Entry) error { data = append(data, e.Data...); return nil })
+	}
+	return data
+}
+
+func (x *erasure) expectGone(when string) {
+	if paths := x.holders(x.card); paths != nil {
+		x.broke("%s, the hash is in %v", when, paths)
+	}
+}
+
+func newErasure(w *world) *erasure {
+	x := &erasure{world: w, card: w.hash("erased card"), bystander: w.hash("bystander"), began: w.Wall()}
+	x.tombstone = event.Tombstone{Mark: event.Marker{}.Mark(x.card), At: x.began + 1}
+	for amount := int64(1); amount <= 16; amount *= 2 {
+		x.exchange(x.payment(x.card, amount))
+		x.Run(x.upTo(time.Second))
+	}
+	x.exchange(x.payment(x.bystander, 32))
+	x.expect("before the erasure", 31, 63, 2)
+	if x.holders(x.card) == nil {
+		x.broke("the search doesn't find a hash that is there")
+	}
+	return x
+}
+
+func TestAnErasureOutlastsFaultsAndReplays(t *testing.T) {
+	eachSeed(t, 3, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		w.After(w.upTo(faultsFor), x.erase)
+		w.runFaults()
+		w.awaitHealth("after the faults")
+		w.awaitRollout()
+		x.awaitOffDisk()
+		w.heal()
+		w.gentle = false // a late import's read may still be avoiding nodes
+		x.awaitOffDisk() // the audit may have found a flipped byte
+		x.expect("after the erasure", 0, 63, 1)
+		x.expectGone("after the erasure")
+
+		x.exchange(x.payment(x.card, 1))
+		x.exchange(x.payment(x.card, 64))
+		b, head := x.payment(x.card, 128)
+		imported := false
+		w.machines[0].node.StartImport([][]byte{b.Append(nil, w.hasher, head)}, func(err error) { imported = err == nil })
+		w.mustAwait("the import", func() bool { return imported })
+		x.expect("after a replay", 0, 255, 1)
+		x.expectGone("after a replay")
+
+		b, head = x.payment(x.card, 256)
+		head.Time = w.Wall()
+		if v := x.exchange(b, head); v[attempts].Value != 1 {
+			w.broke("a new event counts %+v", v[attempts])
+		}
+		w.heal()
+		x.expect("after a new event", 256, 511, 2)
+	})
+}
+
+func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
+	eachSeed(t, 15, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		w.holdSweeps(true)
+		x.erase()
+		w.Run(3 * time.Second)
+		x.expectSpends("before the sweep", 0, 63, 1)
+		b, head := x.payment(x.card, 64)
+		head.Time = w.Wall()
+		x.exchange(b, head)
+		x.expectSpends("after a new event", 64, 127, 2)
+		for _, m := range w.machines {
+			m.cutPower()
+		}
+		w.awaitHealth("after a power cut")
+		x.expectSpends("after a power cut", 64, 127, 2)
+		x.awaitOffDisk()
+		x.expect("after the sweep", 64, 127, 2)
+		w.heal()
+	})
+}
+
+// growDevice gives the card's device more events, which change none of its figures.
+func (x *erasure) growDevice(events int64) {
+	for i := range events {
+		b, head := x.payment(x.bystander, 0)
+		head.ID = fmt.Sprint("free ", i)
+		x.exchange(b, head)
+	}
+}
+
+// eraseWithoutSweeping puts the erasure into effect while the batch views hold every event.
+func (x *erasure) eraseWithoutSweeping() {
+	x.recomputeAll()
+	x.holdSweeps(true)
+	x.erase()
+	x.mustAwait("the erasure", x.inEffect)
+}
+
+func TestAnErasureFromOneFieldLeavesTheOthers(t *testing.T) {
+	for _, events := range []int64{0, 40} { // a small device, and a large one
+		eachSeed(t, 10, usualFeatures, func(w *world) {
+			x := newErasure(w)
+			x.tombstone.Mark = event.Marker{}.MarkIn(w.newestMap().Features.Fields[memberField].Name, x.card)
+			x.growDevice(events)
+			x.eraseWithoutSweeping()
+			x.expect("before the sweep", 31, 63, erasing)
+			w.holdSweeps(false)
+			for _, m := range w.machines {
+				m.cutPower()
+			}
+			w.awaitHealth("after a power cut")
+			x.awaitOffDisk()
+			x.expect("after the sweep", 31, 63, 1)
+		})
+	}
+}
+
+// recomputeAll moves what the live views have to the batch views.
+func (w *world) recomputeAll() {
+	w.Run(time.Second)
+	if err := w.audit(); err != nil {
+		w.broke("audit: %v", err)
+	}
+}
+
+func TestEveryOKValueIsRightThroughoutASweep(t *testing.T) {
+	eachSeed(t, 2, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		early, head := x.payment(x.card, 64)
+		head.Time = w.Wall() + 50*feature.Second
+		x.exchange(early, head)
+		if w.chance(0.5) {
+			w.recomputeAll()
+		}
+		x.erase()
+		w.mustAwait("the erasure", x.inEffect)
+		for range 100 {
+			if w.chance(0.2) {
+				x.exchange(early, head)
+			}
+			x.expectRightOrFlagged("during the sweep", 64, 127, 2)
+			w.Run(w.upTo(60 * time.Millisecond))
+		}
+		x.awaitOffDisk()
+		x.expect("after the sweep", 64, 127, 2)
+		if v := x.exchange(x.payment(x.card, 1)); v[featuresPerKey+members].Value != 2 {
+			w.broke("an old event's reply counts the member twice: %+v", v[featuresPerKey+members])
+		}
+	})
+}
+
+// Only the log brings these copies, so no read examines the key before a recompute has joined its two hashes.
+func TestEventsThatAreImportedAgainDuringASweepCountOnce(t *testing.T) {
+	eachSeed(t, 1, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		const events = 100 // a busy key, whose copies the stream resolves without waiting for a read
+		var early [][]byte
+		for i := range events {
+			b, head := x.payment(x.card, 64)
+			head.ID, head.Time = fmt.Sprint("early ", i), w.Wall()+50*feature.Second
+			x.exchange(b, head)
+			early = append(early, b.Append(nil, w.hasher, head))
+		}
+		w.holdSweeps(true)
+		for _, m := range w.machines {
+			m.host.Hold(host.Batch)
+		}
+		x.erase()
+		w.mustAwait("the erasure", x.inEffect)
+		w.Run(time.Second)
+		imported := false
+		w.machines[0].node.StartImport(early, func(err error) { imported = err == nil })
+		w.mustAwait("the import", func() bool { return imported })
+		w.Run(2 * time.Second)
+		for _, m := range w.machines {
+			m.host.Release(host.Batch)
+		}
+		w.Run(time.Second)
+		x.expectRightOrFlagged("after the recompute", events*64, events*64+63, 2)
+	})
+}
+
+func (x *erasure) inEffect() bool {
+	return x.everyMachine(func(m *machine) bool {
+		return !slices.ContainsFunc(m.node.Status().Shards, func(s replica.Status) bool {
+			return s.Shard != cluster.Control && s.Erasures.Logged == 0
+		})
+	})
+}
+
+func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
+	for _, events := range []int64{2, 40} {
+		eachSeed(t, 10, usualFeatures, func(w *world) {
+			x := newErasure(w)
+			onOtherDevice := func(amount int64) (*event.Builder, event.Head) {
+				b, head := x.payment(x.bystander, amount)
+				b.SetIdentifier(1, w.hash("other device"))
+				return b, head
+			}
+			for i := range events {
+				x.exchange(onOtherDevice(1000 + i))
+			}
+			x.growDevice(events)
+			x.eraseWithoutSweeping()
+			x.expect("before the sweep", 0, 63, erasing)
+			if v := x.exchange(onOtherDevice(999))[featuresPerKey+members]; v != (answer.Value{Status: answer.OK, Value: 1}) {
+				w.broke("a device that never saw the card has the members %+v", v)
+			}
+			w.holdSweeps(false)
+			x.awaitOffDisk()
+			x.expect("after the sweep", 0, 63, 1)
+		})
+	}
+}

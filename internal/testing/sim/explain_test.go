@@ -1,0 +1,159 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/inspect"
+)
+
+// everyKind has each kind on a short and a long window of the device, whose rows lack the ids. The card's shard has them.
+func everyKind() *feature.Set {
+	all := []*feature.Feature{{Name: "home", By: []string{"card"}, Window: feature.Minute}}
+	for kind, of := range []string{feature.Sum: "amount", feature.Distinct: "member", feature.Max: "amount", feature.LastSeen: ""} {
+		for _, window := range []int64{2 * feature.Minute, 11 * feature.Minute} {
+			all = append(all, &feature.Feature{
+				Name: fmt.Sprint(kind, "-", window), By: []string{"device"}, Window: window, Kind: feature.Kind(kind), Of: of,
+			})
+		}
+	}
+	all[1].Where = []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}
+	for _, f := range all {
+		f.Events, f.Bucket = []string{"auth"}, feature.DefaultBucket(f.Window)
+	}
+	defs, err := feature.New(usualFeatures().Fields, all, 3*feature.Minute)
+	if err != nil {
+		panic(err)
+	}
+	return defs
+}
+
+// someReplica returns one of a shard's replicas.
+func (w *world) someReplica(id cluster.ShardID) *replica.Replica {
+	return w.machines[pick(w, w.newestMap().Shards[id].Seats...)-1].node.Replica(id)
+}
+
+// explainAll puts an explanation together from small pages.
+func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.Report) {
+	replica := w.someReplica(w.layout.ShardOf(f.Family.Route(&key)))
+	var figure *inspect.Figure
+	replica.Inspector().ReadFigure(f.Name, key, recoverWithin, func(read *inspect.Figure, _ error) { figure = read })
+	if !w.await(func() bool { return figure != nil }) {
+		panic("the replica gave no figure")
+	}
+	for page := (explain.Page{Limit: 7}); whole == nil || page.Cursor != ""; {
+		w.inspect(replica, func(v inspect.View) error {
+			report, err := v.Explain(context.Background(), figure, page)
+			page.Cursor = report.Next
+			if whole != nil {
+				report.Events = append(whole.Events, report.Events...)
+			}
+			whole = report
+			return err
+		})
+	}
+	whole.FindIDs(func(search explain.Search) map[string]string {
+		all := map[string]string{}
+		for id := range w.layout.Shards {
+			w.inspect(w.someReplica(cluster.ShardID(id)), func(v inspect.View) error {
+				texts, err := v.FindIDs(context.Background(), search)
+				maps.Copy(all, texts)
+				return err
+			})
+		}
+		return all
+	})
+	return whole
+}
+
+func (w *world) inspect(replica *replica.Replica, read func(inspect.View) error) {
+	if err := withView(replica, read); err != nil {
+		panic(err)
+	}
+}
+
+// sendClashingCopies uses few ids and times far apart, so that copies differ, chain, and straddle the windows' edges.
+func (w *world) sendClashingCopies(b *event.Builder) {
+	for range 25 {
+		b.Reset()
+		b.SetIdentifier(0, w.hash("card", w.rng.IntN(5)))
+		b.SetIdentifier(1, w.hash("device"))
+		b.SetIdentifier(memberField, w.hash("member", w.rng.IntN(8)))
+		b.SetInteger(amountField, w.rng.Int64N(100)-20)
+		b.SetLabel(outcomeField, pick(w, "declined", "approved"))
+		w.exchange(b, event.Head{ID: fmt.Sprint(w.rng.IntN(30)), Time: w.Wall() - w.upTo(14*time.Minute).Milliseconds()})
+		w.Run(w.upTo(100 * time.Millisecond))
+	}
+	w.Run(time.Second)
+}
+
+func (w *world) checkExplanation(f *feature.Feature, r *explain.Report) {
+	var byBuckets, byPaths, byEvents []int64
+	for _, b := range r.Buckets {
+		byBuckets = append(byBuckets, *b.Value)
+		for _, value := range b.Paths {
+			byPaths = append(byPaths, *value)
+		}
+	}
+	for _, e := range r.Events {
+		byEvents = append(byEvents, e.Value)
+		if e.ID == nil || w.hasher.ID([]byte(*e.ID)).String() != e.IDHash || e.Time.Before(r.WindowStart) {
+			w.broke("%s lists %+v", f.Name, e)
+		}
+	}
+	for _, parts := range [][]int64{byBuckets, byPaths, byEvents} {
+		if !r.Matches || len(r.Events) != r.TotalEvents || len(parts) > 0 && combine(f.Kind, parts) != *r.Value {
+			w.broke("%s is served as %d, but its %d events come to %v", f.Name, *r.Value, r.TotalEvents, parts)
+		}
+	}
+}
+
+func combine(kind feature.Kind, parts []int64) (sum int64) {
+	switch kind {
+	case feature.Max, feature.FirstSeen:
+		return slices.Max(parts)
+	case feature.LastSeen:
+		return slices.Min(parts)
+	default:
+		for _, part := range parts {
+			sum += part
+		}
+		return sum
+	}
+}
+
+func TestExplanationsAddUpForEveryKind(t *testing.T) {
+	var paths sync.Map
+	t.Cleanup(func() {
+		for _, path := range []explain.Path{explain.Batch, explain.Stream, explain.Inline} {
+			if _, seen := paths.Load(path); !seen && *seeds >= 100 {
+				t.Errorf("no event was on the %s path", path)
+			}
+		}
+	})
+	eachSeed(t, 5, everyKind, func(w *world) {
+		var b event.Builder
+		var key event.Event
+		for range 3 {
+			w.sendClashingCopies(&b)
+			_ = key.Decode(b.Append(nil, w.hasher, event.Head{Version: 1}))
+			for _, f := range w.layout.Features.Features[1:] {
+				report := w.explainAll(f, key)
+				w.checkExplanation(f, report)
+				for _, e := range report.Events {
+					paths.Store(e.Path, true)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
+)
+
+const recoverWithin = 45 * time.Second
+
+// await lets time pass until a condition holds, which it checks now and then.
+func (w *world) await(condition func() bool) bool {
+	for limit := w.Now() + recoverWithin; !condition(); w.Run(50 * time.Millisecond) {
+		if w.Now() > limit {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) everyMachine(holds func(*machine) bool) bool {
+	return !slices.ContainsFunc(w.machines, func(m *machine) bool { return !holds(m) })
+}
+
+func (w *world) awaitHealth(when string) bool {
+	started := func(m *machine) bool { m.start(); return true }
+	if w.await(func() bool { return w.everyMachine(started) && w.everyMachine((*machine).whole) && w.atRest() }) {
+		return true
+	}
+	w.broke("the cluster didn't recover %s", when)
+	w.noteStatus()
+	return false
+}
+
+func (w *world) noteStatus() {
+	for _, m := range w.machines {
+		if !m.up() {
+			continue
+		}
+		layout := *m.node.Map()
+		layout.Features = nil
+		w.note("n%d: %s", m.id, layout.Encode())
+		for _, s := range m.node.Status().Shards {
+			s.Counts = counters.Stats{}
+			w.note("n%d: %+v", m.id, s)
+		}
+	}
+}
+
+// heal requires progress, equal replicas, buckets equal to a recount, and every event on all its keys or on none.
+func (w *world) heal() {
+	if len(w.report.Broken) > 0 {
+		return
+	}
+	w.Run(longestRequest)
+	if w.Ruin {
+		w.readAllSoon()
+		w.Run(7 * time.Second)
+		w.checkAllAnswered()
+		return
+	}
+	w.gentle = false
+	for attempt := 0; w.awaitHealth("after the faults") && w.awaitRollout() && w.awaitQuiet(); attempt++ {
+		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.
+		if problem := w.audit(); problem == nil {
+			w.gentle = true
+			w.reader = newCaller(w) // the first was kept from hearing of maps
+			w.checkFinalCounts()
+			w.checkAllAnswered()
+			return
+		} else if attempt > 2*len(w.layout.Shards) || !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.flipped }) {
+			w.broke("audit: %v", problem)
+			return
+		}
+	}
+}
+
+// awaitQuiet waits until nothing is pending or owed to another shard, and each shard's replicas have applied the same.
+func (w *world) awaitQuiet() bool {
+	quiet := w.await(func() bool {
+		applied := map[cluster.ShardID]uint64{}
+		return w.everyMachine(func(m *machine) bool {
+			return m.imports == 0 && !slices.ContainsFunc(m.node.Status().Shards, func(s replica.Status) bool {
+				if _, seen := applied[s.Shard]; !seen {
+					applied[s.Shard] = s.Applied
+				}
+				return s.PendingRows > 0 || s.Forwarding || s.Applied != applied[s.Shard] || s.Phase != membership.Serving
+			})
+		})
+	})
+	if !quiet {
+		w.broke("the shard logs didn't take in all that was pending")
+		w.noteStatus()
+	}
+	return quiet
+}
+
+// checkAllAnswered finds the requests that never ended, which no check of an answer can.
+func (w *world) checkAllAnswered() {
+	overdue := 0
+	for r, c := range w.open {
+		if r.overdue(w.Now()) && !c.host.Killed() {
+			overdue++
+		}
+	}
+	if overdue > 0 {
+		w.broke("%d requests were never answered", overdue)
+	}
+}
+
+func (w *world) checkFinalCounts() {
+	waiting := 0
+	counted := make([][keyFields]int64, len(w.ledger.groups))
+	for _, g := range w.ledger.groups {
+		for key := range keysPerField {
+			waiting++
+			w.read(pick(w, w.callers...), g, [keyFields]int{key, key}, func(r *request) {
+				waiting--
+				for field := range keyFields {
+					counted[g.number][field] |= r.Values.At(field*featuresPerKey + spend).Value
+				}
+			})
+		}
+	}
+	w.await(func() bool { return waiting == 0 })
+	for number, sets := range counted {
+		if g := w.ledger.groups[number]; sets[0] != sets[1] && !g.uneven && g.tombstones == nil {
+			w.broke("events of group %d count on only some of their keys: %#x and %#x", number, sets[0], sets[1])
+		}
+	}
+	stored := w.report.Stored
+	w.write(pick(w, w.callers...))
+	if !w.await(func() bool { return w.report.Stored > stored }) {
+		w.broke("a write to the healed cluster wasn't %s", answer.Stored)
+	}
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+)
+
+// The kinds of message between replicas, as docs/formats/frames.md numbers them.
+const (
+	otherItem byte = iota
+	raftMessage
+	beatMessage
+	pushMessage
+	proposalMessage
+	offerMessage
+	rebaseMessage
+	divergedMessage
+	ballotMessage
+	grantMessage
+)
+
+// An item is one piece of a frame between nodes.
+type item struct {
+	encoded []byte
+	shard   cluster.ShardID
+	kind    byte
+	body    []byte
+}
+
+// splitFrame returns a frame's head, which makes a frame again with any of its items appended.
+func splitFrame(frame []byte) (head []byte, items iter.Seq[item]) {
+	const shardItem, sizeBytes = 1, 4
+	_, size := binary.Uvarint(frame)
+	return frame[:size:size], func(yield func(item) bool) {
+		for r := codec.NewReader(frame[size:]); r.Len() > 0; {
+			rest := frame[len(frame)-r.Len():]
+			fields := codec.NewReader(r.Take(int(r.Uint32())))
+			next := item{encoded: rest[:sizeBytes+fields.Len()]}
+			if fields.Byte() == shardItem {
+				next.shard, next.kind, next.body = cluster.ShardID(fields.Uvarint()), fields.Byte(), fields.Rest()
+			}
+			if !yield(next) {
+				return
+			}
+		}
+	}
+}

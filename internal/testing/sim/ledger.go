@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"math/bits"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+)
+
+const (
+	keysPerField = 2
+	groupSize    = 60
+	never        = time.Duration(1<<63 - 1)
+)
+
+// A ledger is what callers sent and were told. It shares no code with the counting.
+type ledger struct {
+	groups []*group
+}
+
+// A group is up to groupSize attempts on a few keys of their own, so that a set of them fits in one number.
+type group struct {
+	number   int
+	strict   bool
+	closed   bool // the clocks have leapt since it began, so it takes no more copies
+	attempts []*attempt
+	// uneven says that an accepted risk may have left some of its events on only some keys.
+	uneven bool
+	// The tombstones of its cards, if they were proposed; whether they may no longer be lost; and whether they are in effect.
+	tombstones           event.TombstoneList
+	keepsErasure, erased bool
+	// sawAtMost[field][key][n] is the set of attempts that saw a count of n or less.
+	sawAtMost [keyFields][keysPerField][groupSize + 1]uint64
+}
+
+// An attempt is one event id.
+type attempt struct {
+	bit    int
+	keys   [keyFields]int
+	member int
+	time   int64
+	// The times of the copies that may have been stored.
+	earliest, latest int64
+
+	acknowledgedAt, declineAcknowledgedAt time.Duration
+	// The requests that may have stored a copy, and a declined copy: all but the refused.
+	copies, declinedCopies int
+	requests               int
+	// When a request, as opposed to an import, first stored it under the latest definitions that any did.
+	recordedAt    time.Duration
+	recordedUnder uint32
+}
+
+func (l *ledger) addGroup() *group {
+	l.groups = append(l.groups, &group{number: len(l.groups)})
+	return l.groups[len(l.groups)-1]
+}
+
+// forfeit is for events that an operator has agreed to lose.
+func (g *group) forfeit() {
+	for _, a := range g.attempts {
+		a.acknowledgedAt, a.declineAcknowledgedAt, a.recordedAt = never, never, never
+	}
+	g.closed = true
+}
+
+func (l *ledger) someGroup(w *world) *group {
+	if len(l.groups) == 0 {
+		l.addGroup()
+	}
+	if w.chance(0.1) {
+		return pick(w, l.groups...)
+	}
+	return l.groups[len(l.groups)-1]
+}
+
+func (l *ledger) newAttempt(w *world) (*group, *attempt) {
+	g := l.groups[len(l.groups)-1]
+	if len(g.attempts) == groupSize || g.closed {
+		g = l.addGroup()
+		g.strict = w.chance(0.2)
+	}
+	a := &attempt{
+		bit: len(g.attempts), keys: [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)},
+		member:         w.rng.IntN(groupSize / 3),
+		time:           w.Wall() - pick(w, 0, 0, w.rng.Int64N(w.layout.Features.Features[attempts].Window/5)),
+		acknowledgedAt: never, declineAcknowledgedAt: never,
+	}
+	a.earliest, a.latest = a.time, a.time
+	g.attempts = append(g.attempts, a)
+	return g, a
+}
+
+func (r *request) sent(stamp int64) {
+	if a := r.attempt; r.Write && !r.misdated {
+		a.earliest, a.latest, a.requests = min(a.earliest, stamp), max(a.latest, stamp), a.requests+1
+	}
+	r.countCopy(1)
+}
+
+func (r *request) acknowledged(now time.Duration) {
+	r.attempt.acknowledgedAt = min(r.attempt.acknowledgedAt, now)
+	if r.declined {
+		r.attempt.declineAcknowledgedAt = min(r.attempt.declineAcknowledgedAt, now)
+	}
+}
+
+func (r *request) countCopy(n int) {
+	if r.Write && !r.misdated {
+		r.attempt.copies += n
+		if r.declined {
+			r.attempt.declinedCopies += n
+		}
+	}
+}
+
+// figures returns a key's values if it counts the given attempts and declines.
+func (r *request) figures(field int, counts, countsDecline func(*attempt) bool) (values [featuresPerKey]int64) {
+	var memberSet uint64
+	for _, a := range r.group.attempts {
+		if a.keys[field] != r.keys[field] {
+			continue
+		}
+		if a == r.attempt || counts(a) {
+			values[spend] |= 1 << a.bit
+			values[attempts]++
+			memberSet |= 1 << a.member
+		}
+		if a == r.attempt && r.declined || countsDecline(a) {
+			values[declines]++
+		}
+	}
+	values[members] = int64(bits.OnesCount64(memberSet))
+	return values
+}
+
+func (r *request) overdue(now time.Duration) bool { return now-r.began > r.Timeout+50*time.Millisecond }
+
+// check holds an answer to the promises, and records its outcome.
+func (w *world) check(r *request) {
+	w.note("answer for group %d keys %v, %+v, begun %v, strict %v: %s %v",
+		r.group.number, r.keys, r.attempt, r.began, r.Strict, r.Outcome, r.Values.All())
+	if r.overdue(w.Now()) {
+		w.broke("an answer took %v, past its timeout of %v", w.Now()-r.began, r.Timeout)
+	}
+	for i, v := range r.Values.All() {
+		w.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
+		w.report.Trace = w.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(w.Now())
+	}
+	if r.Write {
+		w.checkLimits(r)
+	}
+	switch r.Outcome {
+	case answer.Stored:
+		w.report.Stored++
+		w.checkDuplicate(r)
+		r.acknowledged(w.Now())
+	case answer.Refused:
+		w.report.Refused++
+		r.countCopy(-1)
+	case answer.Unknown:
+		w.report.Lost++
+	}
+}
+
+func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
+	if v.Status != answer.OK && !w.flaggedByChange(r, field*featuresPerKey+kind, v) && w.gentle && r.gentle {
+		w.broke("an answer was flagged while only one node was faulty: %+v", v)
+	}
+	cutoff := r.began
+	switch v.Status {
+	case answer.OK:
+		w.report.OK++
+	case answer.Stale:
+		w.report.Stale++
+		cutoff = w.Now() - v.Age
+	default:
+		w.report.Flagged++
+		if v.Status != answer.Unavailable || v.Value != 0 || v.Reason == "" {
+			w.broke("a malformed value: %+v", v)
+		}
+		return
+	}
+	f := w.layout.Features.Features[kind]
+	start := (r.AsOf - f.Window) / f.Bucket * f.Bucket
+	low := r.figures(field,
+		func(a *attempt) bool { return a.earliest >= start && a.acknowledgedAt < cutoff },
+		func(a *attempt) bool { return a.earliest >= start && a.declineAcknowledgedAt < cutoff })[kind]
+	high := r.figures(field,
+		func(a *attempt) bool { return a.latest >= start && a.copies > 0 },
+		func(a *attempt) bool { return a.latest >= start && a.declinedCopies > 0 })[kind]
+	if field == 0 && r.group.tombstones != nil {
+		low = 0
+	}
+	if field == 0 && r.group.erased {
+		high = 0
+	}
+	switch {
+	case r.misdated:
+		w.broke("a caller whose clock is hours off got a value: %+v", v)
+	case v.Value < low || kind == spend && low&^v.Value != 0:
+		w.broke("%s value too low: feature %d of field %d is %#x, and must be at least %#x", v.Status, kind, field, v.Value, low)
+	case v.Value > high || kind == spend && v.Value&^high != 0:
+		w.broke("%s value too high: feature %d of field %d is %#x, and must be at most %#x", v.Status, kind, field, v.Value, high)
+	}
+}
+
+// checkDuplicate holds the flag to the two clear cases.
+func (w *world) checkDuplicate(r *request) {
+	a, version := r.attempt, r.Map.Features.Version
+	if a.recordedUnder < version {
+		a.recordedAt, a.recordedUnder = w.Now(), version
+	}
+	switch {
+	case r.Duplicate && a.requests == 1:
+		w.broke("an id that was sent once was called a duplicate")
+	case !r.Duplicate && a.recordedAt < r.began && a.recordedUnder == version && r.Values.At(spend).Status == answer.OK:
+		w.broke("an id that had been acknowledged wasn't called a duplicate")
+	}
+}
+
+// checkLimits bounds how many attempts can see a count of L or less: L if all are strict, and otherwise L × seats / majority.
+func (w *world) checkLimits(r *request) {
+	for field, key := range r.keys {
+		v := r.Values.At(field*featuresPerKey + attempts)
+		for limit := int(v.Value); v.Status == answer.OK && limit <= groupSize; limit++ {
+			saw := &r.group.sawAtMost[field][key][limit]
+			*saw |= 1 << r.attempt.bit
+			allowed := limit * w.Seats / cluster.Majority(w.Seats)
+			if r.group.strict {
+				allowed = limit
+			}
+			if passed := bits.OnesCount64(*saw); passed > allowed {
+				w.broke("%d attempts saw a count of %d or less (strict: %v)", passed, limit, r.group.strict)
+			}
+		}
+	}
+}

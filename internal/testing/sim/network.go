@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// encodeWithin is how long a server might take to get round to a parcel, which must stay as it is meanwhile.
+const encodeWithin = 60 * time.Millisecond
+
+// A network loses, delays and reorders frames between nodes. Callers' connections keep their order, or break.
+type network struct {
+	w        *world
+	cut      map[[2]cluster.NodeID]bool // from, to
+	loss     float64
+	slowness time.Duration // the longest delay of one frame in ten
+	skip     float64       // the share of callers' frames that never arrive, as when a connection breaks and is dialled again
+	hindered []hindrance
+	promptAt map[[2]cluster.NodeID]time.Duration // when the latest prompt frame arrives
+}
+
+func newNetwork(w *world) network {
+	return network{w: w, cut: map[[2]cluster.NodeID]bool{}, promptAt: map[[2]cluster.NodeID]time.Duration{}}
+}
+
+func (n *network) delay() time.Duration {
+	delay := 50*time.Microsecond + n.w.upTo(400*time.Microsecond)
+	if n.slowness > 0 && n.w.chance(0.1) {
+		delay += n.w.upTo(n.slowness)
+	}
+	return delay
+}
+
+func (n *network) sendToPeer(from *machine, process *simhost.Host, to cluster.NodeID, parcel node.Parcel) {
+	if process.Killed() {
+		return
+	}
+	var sent, later []byte
+	parcel.Encode(nil, func(frame []byte) {
+		sent = append(sent, frame...)
+		from.checkVotes(frame)
+		if n.carries(from.id, to) {
+			n.deliver(from, to, n.hinder(from, to, frame), n.delay())
+		}
+	})
+	n.w.After(encodeWithin, func() {
+		if parcel.Encode(nil, func(frame []byte) { later = append(later, frame...) }); !bytes.Equal(sent, later) {
+			n.w.broke("a message of n%d changed after it was sent", from.id)
+		}
+	})
+}
+
+func (n *network) carries(from, to cluster.NodeID) bool {
+	return !n.cut[[2]cluster.NodeID{from, to}] && !n.w.chance(n.loss)
+}
+
+// sendPrompt keeps frames in order, but for a few that a broken connection delivers after the next one's.
+func (n *network) sendPrompt(from *machine, process *simhost.Host, to cluster.NodeID, frame []byte) {
+	if process.Killed() || !n.carries(from.id, to) {
+		return
+	}
+	pair, now := [2]cluster.NodeID{from.id, to}, n.w.Now()
+	if n.w.chance(n.loss) {
+		delete(n.promptAt, pair)
+	}
+	frame, n.promptAt[pair] = bytes.Clone(frame), max(n.promptAt[pair], now+n.delay())
+	n.arrive(to, n.promptAt[pair]-now, func(receiver *node.Node) {
+		receiver.ReceivePrompt(from.id, frame)
+		clear(frame) // the node may not keep it
+	})
+}
+
+func (n *network) deliver(from *machine, to cluster.NodeID, frame []byte, delay time.Duration) {
+	frame = bytes.Clone(frame)
+	n.arrive(to, delay, func(receiver *node.Node) {
+		receiver.Receive(from.id, frame)
+		clear(frame)
+	})
+}
+
+func (n *network) arrive(at cluster.NodeID, delay time.Duration, receive func(*node.Node)) {
+	n.w.After(delay, func() {
+		if target := n.w.machines[at-1]; target.up() {
+			receiver := target.node
+			target.host.After(0, func() { receive(receiver) })
+		}
+	})
+}
+
+// A caller is a process with a coordinator. It sits beside one node, and shares that node's partitions.
+type caller struct {
+	w           *world
+	beside      cluster.NodeID // zero for one that reaches every node
+	host        *simhost.Host
+	layout      *cluster.Map // the newest that it has heard of
+	forgetful   bool         // it encodes each request under the first definitions
+	coordinator *coordinator.Coordinator
+	connections []*connection // by machine; nil while down
+	avoids      uint64        // a bit for each node that its frames don't reach
+}
+
+type connection struct {
+	process          *simhost.Host
+	session          *node.Session
+	sentAt, returnAt time.Duration // when the latest frame each way arrives
+	jammed           bool          // a frame was lost, so none behind it can arrive
+}
+
+const checkLinksEvery = 20 * time.Millisecond
+
+func newCaller(w *world) *caller {
+	c := &caller{w: w, layout: w.layout, host: w.NewHost(), connections: make([]*connection, len(w.machines))}
+	c.forgetful = w.Features && w.chance(0.4)
+	if !w.gentle {
+		c.beside = cluster.NodeID(w.rng.IntN(len(w.machines) + 1))
+	}
+	c.coordinator = coordinator.New(coordinator.Config{
+		Host: c.host, Map: w.layout, Send: c.send, Wake: func() { c.host.After(w.upTo(100*time.Microsecond), c.coordinator.Flush) },
+		MapChanged: c.mapChanged,
+	})
+	c.checkLinks()
+	return c
+}
+
+func (c *caller) cutFrom(id cluster.NodeID) (outward, inward bool) {
+	cut := c.w.network.cut
+	return cut[[2]cluster.NodeID{c.beside, id}], cut[[2]cluster.NodeID{id, c.beside}]
+}
+
+// checkLinks stands in for keep-alives and redialling. It is slow to notice a jammed connection, as they are.
+func (c *caller) checkLinks() {
+	for i, m := range c.w.machines {
+		conn := c.connections[i]
+		outward, inward := c.cutFrom(m.id)
+		switch {
+		case conn != nil && (conn.process.Killed() && conn.returnAt < c.w.Now() ||
+			conn.jammed && c.w.chance(0.03)), conn == nil && (!m.up() || outward || inward):
+			if conn != nil {
+				conn.process.After(conn.sentAt-c.w.Now(), conn.session.End)
+			}
+			c.connections[i] = nil
+			c.coordinator.LinkDown(m.id)
+		case conn == nil && !m.host.Paused():
+			c.connections[i] = c.connect(i)
+			c.coordinator.LinkUp(m.id)
+		}
+	}
+	c.host.After(checkLinksEvery, c.checkLinks)
+}
+
+func (c *caller) connect(i int) *connection {
+	w, m := c.w, c.w.machines[i]
+	conn := &connection{process: m.host}
+	conn.session = m.node.NewSession(func(frame []byte) {
+		if _, inward := c.cutFrom(m.id); inward || conn.jammed || conn.process.Killed() {
+			conn.jammed = true
+			return
+		}
+		frame, conn.returnAt = bytes.Clone(frame), max(conn.returnAt, w.Now()+w.network.delay())
+		c.host.After(conn.returnAt-w.Now(), func() {
+			if c.connections[i] != conn || c == w.reader && !w.gentle && frame[0] == wire.MapMessage {
+				return
+			}
+			if err := c.coordinator.Receive(m.id, frame); err != nil {
+				w.broke("a reply of n%d: %v", m.id, err)
+			}
+		})
+	}, true)
+	return conn
+}
+
+func (c *caller) send(to cluster.NodeID, frame []byte) {
+	w, conn := c.w, c.connections[to-1]
+	if conn == nil || c.avoids>>to&1 != 0 || c != w.reader && w.chance(w.network.skip) {
+		return
+	}
+	if outward, _ := c.cutFrom(to); outward || conn.jammed || w.chance(w.network.loss/10) {
+		conn.jammed = true
+		return
+	}
+	frame, conn.sentAt = bytes.Clone(frame), max(conn.sentAt, w.Now()+w.network.delay())
+	conn.process.After(conn.sentAt-w.Now(), func() {
+		if err := conn.session.Handle(frame); err != nil {
+			w.broke("a request to n%d: %v", to, err)
+		}
+		clear(frame) // the node may not keep it
+	})
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/testing/must"
+)
+
+// comparingWorld returns three nodes with some history in their batch views, whose replicas compare digests every few seconds.
+func comparingWorld(t *testing.T) *world {
+	t.Helper()
+	w := busyWorld(t, 3, 2)
+	for range 20 { // so that both shards have keys
+		w.ledger.addGroup()
+		w.sendTraffic(w.Now() + 200*time.Millisecond)
+		w.Run(200 * time.Millisecond)
+	}
+	w.Run(3 * time.Second)
+	must.Succeed(t, w.audit())
+	for _, m := range w.machines {
+		m.restartToCompareOften()
+	}
+	w.awaitHealth("after a restart")
+	t.Cleanup(func() { // the final audit allows no difference in the life of a process
+		for _, m := range w.machines {
+			kill(m)()
+		}
+	})
+	return w
+}
+
+func (m *machine) restartToCompareOften() {
+	for kill(m)(); m.config.RecomputeEvery > time.Second; {
+		kill(m)()
+	}
+}
+
+// falsifyViews gives a shard the unlabelled views of one with a shorter log, so that only a comparison can tell.
+func (m *machine) falsifyViews(t *testing.T) cluster.ShardID {
+	t.Helper()
+	var from, to cluster.ShardID = 0, 1
+	if m.node.Replica(from).Status().Applied > m.node.Replica(to).Status().Applied {
+		from, to = to, from
+	}
+	views := func(id cluster.ShardID) string { return fmt.Sprintf("%s/shards/%d/views", dataDir, id) }
+	m.kill()
+	must.Succeed(t, errors.Join(m.disk.RemoveAll(views(to)), m.disk.Rename(views(from), views(to)), m.disk.RemoveAll(views(to)+"/owner")))
+	m.restartToCompareOften()
+	return to
+}
+
+func (m *machine) awaitDifferences(t *testing.T, id cluster.ShardID, count int64) {
+	t.Helper()
+	if !m.w.RunUntil(func() bool { return m.node.Replica(id).Status().Comparisons.Differences >= count }, time.Minute) {
+		t.Fatal("no comparison found the difference")
+	}
+}
+
+// readWithoutRepair checks the answers that a machine gives before any recount of its log can end.
+func (m *machine) readWithoutRepair() {
+	m.host.Hold(host.Batch)
+	for range 10 {
+		m.w.readAllSoon()
+		m.w.Run(time.Second)
+	}
+	m.host.Release(host.Batch)
+	m.w.Run(time.Second)
+}
+
+func TestAnOutvotedReplicaGivesNoWrongAnswer(t *testing.T) {
+	w := comparingWorld(t)
+	for away := 1; away <= 2; away++ {
+		odd := w.machines[0]
+		odd.awaitDifferences(t, odd.falsifyViews(t), 1)
+		w.machines[away].kill()
+		odd.readWithoutRepair()
+		w.machines[away].restartToCompareOften()
+		w.awaitHealth("after the repair")
+	}
+}
+
+func TestTwoReplicasThatDifferGiveNoWrongAnswer(t *testing.T) {
+	w := comparingWorld(t)
+	odd := w.machines[0]
+	w.machines[2].kill()
+	odd.awaitDifferences(t, odd.falsifyViews(t), 1)
+	odd.readWithoutRepair()
+	w.mustRecord(t, w.callers[0])
+}
+
+func TestAReplicaWhoseLogIsTheOddOneOutCopiesTheOthers(t *testing.T) {
+	w := comparingWorld(t)
+	odd := w.machines[0]
+	w.Run(time.Second) // for the whole log to be committed
+	odd.kill()
+	log, err := shardlog.Open(odd.disk, dataDir+"/shards/0/log", shardlog.Options{})
+	must.Succeed(t, err)
+	before, err := log.Roll()
+	must.Succeed(t, err)
+	approveAll := func(e shardlog.Entry) []byte { return bytes.ReplaceAll(e.Data, []byte("declined"), []byte("approved")) }
+	if done, err := log.Rewrite(before, approveAll, func() {}); !done {
+		t.Fatalf("the log wasn't rewritten: %v", err)
+	}
+	must.Succeed(t, errors.Join(log.Close(), odd.disk.RemoveAll(dataDir+"/shards/0/views")))
+	odd.restartToCompareOften()
+	odd.awaitDifferences(t, 0, 2)
+	w.Run(time.Second)
+	w.awaitHealth("after the repair") // the final audit compares the replicas
+}

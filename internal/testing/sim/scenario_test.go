@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/inspect"
+)
+
+// A scenario stages one situation. The ledger checks its answers, and the end of the test heals and audits the cluster.
+
+// busyWorld returns a healthy cluster that has just had traffic. Its answers may be flagged.
+func busyWorld(t *testing.T, nodes, shards int) *world {
+	t.Helper()
+	w := calmWorld(t, nodes, shards)
+	w.sendTraffic(w.Now() + time.Second)
+	w.Run(time.Second)
+	w.gentle = false
+	return w
+}
+
+// mustAwait is await for something without which a scenario would check nothing.
+func (w *world) mustAwait(what string, happened func() bool) {
+	if !w.await(happened) {
+		w.broke("%s never happened", what)
+	}
+}
+
+// call submits a request and waits for its answer.
+func (w *world) call(c *caller, r *request, b *event.Builder, head event.Head) *request {
+	done := false
+	w.submit(c, r, b, head, func(*request) { done = true })
+	w.RunUntil(func() bool { return done }, recoverWithin)
+	return r
+}
+
+func (w *world) record(c *caller) *request {
+	r, b, head := w.compose(c.setClock())
+	return w.call(c, r, b, head)
+}
+
+func (w *world) mustRecord(t *testing.T, c *caller) {
+	t.Helper()
+	r := w.record(c)
+	for _, v := range r.Values.All() {
+		if r.Outcome != answer.Stored || v.Status != answer.OK {
+			t.Fatalf("at %v an event was %s, with %+v", w.Now(), r.Outcome, v)
+		}
+	}
+}
+
+func (w *world) shardOf(r *request, field int) cluster.ShardID {
+	var e event.Event
+	_ = e.Decode(r.Event) // the coordinator has decoded it
+	return w.layout.ShardOf(w.layout.Features.Features[field*featuresPerKey].Family.Route(&e))
+}
+
+// withView has read look at a serving replica's files.
+func withView(r *replica.Replica, read func(inspect.View) error) error {
+	view, err := r.Inspector().Open(false)
+	if err != nil {
+		return err
+	}
+	return r.Inspector().Close(view, read(view))
+}

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 30, "how many seeds to run of each kind")
+	first = flag.Uint64("first", 1, "the first seed")
+	story = flag.Bool("story", false, "print each step; use with -seeds 1")
+)
+
+func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little, and allocates much
+	for name, options := range map[string]Options{
+		"3seats": {Seats: 3}, "5seats": {Seats: 5}, "moving3": {Seats: 3, Moves: true}, "moving5": {Seats: 5, Moves: true},
+		"aging3": {Seats: 3, Leaps: true}, "aging5": {Seats: 5, Leaps: true},
+		"features3": {Seats: 3, Features: true}, "features5": {Seats: 5, Features: true, Moves: true},
+		"handover3": {Seats: 3, Moves: true, Handovers: true}, "handover5": {Seats: 5, Moves: true, Handovers: true},
+		"ruin3": {Seats: 3, Moves: true, Ruin: true}, "ruin5": {Seats: 5, Ruin: true},
+		"risks3": {Seats: 3, Risks: true, Features: true}, "risks6": {Seats: 3, Nodes: 6, Risks: true, Features: true},
+		"cramped3": {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var next, failures atomic.Uint64
+			var total Report
+			var mu sync.Mutex
+			var workers sync.WaitGroup
+			for range runtime.GOMAXPROCS(0) {
+				workers.Go(func() {
+					for n := next.Add(1) - 1; n < *seeds && failures.Load() < 10; n = next.Add(1) - 1 {
+						report := runSeed(t, *first+n, options)
+						failures.Add(uint64(min(len(report.Broken), 1)))
+						mu.Lock()
+						total.add(report)
+						mu.Unlock()
+					}
+				})
+			}
+			workers.Wait()
+			t.Logf("%+v", total)
+			if *seeds >= 20 && min(total.OK, total.Stale, total.Flagged, total.Stored, total.Refused, total.Lost) == 0 {
+				t.Error("some kind of answer never came up, so the faults are too mild")
+			}
+			if options.Moves && *seeds >= 20 && total.Maps < int(*seeds) {
+				t.Error("the map seldom changed")
+			}
+		})
+	}
+}
+
+func (r *Report) add(other Report) {
+	r.OK, r.Stale, r.Flagged = r.OK+other.OK, r.Stale+other.Stale, r.Flagged+other.Flagged
+	r.Stored, r.Refused, r.Lost = r.Stored+other.Stored, r.Refused+other.Refused, r.Lost+other.Lost
+	r.Faults, r.Maps, r.Backfilling = r.Faults+other.Faults, r.Maps+other.Maps, r.Backfilling+other.Backfilling
+}
+
+// told has a run tell its story, if the flag asks for that.
+func told(options Options) Options {
+	if *story {
+		options.Story = os.Stdout
+	}
+	return options
+}
+
+func runSeed(t *testing.T, seed uint64, options Options) Report {
+	t.Helper()
+	options.Seed = seed
+	report := Run(told(options))
+	if len(report.Broken) > 0 {
+		t.Errorf("replay with: go test ./internal/testing/sim -run %s -first %d -seeds 1 -story\n%s",
+			t.Name(), seed, strings.Join(report.Broken, "\n"))
+	}
+	return report
+}
+
+// A large cluster has timings of its own. Its runs cost more, so it gets a quarter as many.
+func TestALargeCluster(t *testing.T) {
+	for n := range (*seeds + 3) / 4 {
+		seed := *first + n
+		runSeed(t, seed, Options{Seats: 3, Nodes: 17, Shards: 6, Moves: seed&2 != 0, Features: seed&4 != 0})
+	}
+}
+
+func TestSeedReplays(t *testing.T) {
+	for seed := range uint64(8) {
+		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0, Features: seed%3 == 0}
+		if a, b := Run(options), Run(options); a.Trace != b.Trace || a.Trace == 0 || len(a.Broken) > 0 {
+			t.Errorf("seed %d gave traces %x and %x, and broke %q", seed, a.Trace, b.Trace, a.Broken)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+// Package sim runs a whole cluster of production nodes and coordinators on one thread, with a fake clock, network and disks.
+//
+// A run sends traffic while faults strike, checks every answer, then heals the cluster and checks what it holds.
+// A seed replays a run exactly.
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host/simhost"
+)
+
+// Options say what a run is. The seed chooses the rest.
+type Options struct {
+	Seed  uint64
+	Seats int
+	// Moves adds spare nodes, and faults that move seats.
+	Moves bool
+	// Features changes the features during the faults.
+	Features bool
+	// Leaps moves every clock forward by hours at a time, so that windows pass and logs expire.
+	Leaps bool
+	// Handovers aims reboots and lost disks at seats that are changing hands. It needs Moves.
+	Handovers bool
+	// Ruin empties any disks but the first node's. The cluster needn't recover from that, but must give no wrong answer.
+	Ruin bool
+	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until a recompute ends.
+	Cramped bool
+	// Risks replaces the faults with losses that an operator has to accept, among changes of features and erasures.
+	Risks bool
+	// Nodes and Shards, unless zero, fix the cluster's size.
+	Nodes, Shards int
+	// Story, if set, receives the faults, the nodes' logs and the answers.
+	Story io.Writer
+}
+
+// A Report says what a run saw. Broken is empty if every promise held.
+type Report struct {
+	Broken                []string
+	OK, Stale, Flagged    int
+	Stored, Refused, Lost int // Lost counts unknown outcomes
+	Faults                int
+	Backfilling           int // flagged values of new features
+	Maps                  int // that followed the founding, or the last accepted risk
+	// Trace is a hash of every answer and its time, which is equal when a run replays.
+	Trace uint64
+}
+
+type world struct {
+	Options
+	*simhost.Scheduler
+	rng      *rand.Rand
+	hasher   *event.Hasher
+	layout   *cluster.Map
+	machines []*machine
+	callers  []*caller
+	reader   *caller              // reads just after acknowledgements, from any majority and by the first map
+	open     map[*request]*caller // the requests that have yet to be answered
+	leapt    time.Duration
+	network  network
+	ledger   ledger
+	report   Report
+
+	// gentle runs have one faulty node at a time, and then no answer may be flagged.
+	gentle bool
+	ambush func() // a fault that waits for the next acknowledgement
+}
+
+// foundedVersion is that of the map which says that every shard has served.
+const foundedVersion = 2
+
+// Run runs one seed.
+func Run(options Options) (report Report) {
+	w := newWorld(options, features(feature.Hour, feature.DefaultIDMemory))
+	defer func() {
+		if failure := recover(); failure != nil {
+			w.broke("panic: %v\n%s", failure, debug.Stack())
+		}
+		m := w.newestMap()
+		w.report.Maps = int(m.Version - max(m.Resumed, foundedVersion))
+		report = w.report
+	}()
+	if w.awaitHealth("starting") {
+		if options.Risks {
+			w.runRisks()
+		} else {
+			w.runFaults()
+		}
+		w.heal()
+	}
+	return w.report
+}
+
+func newWorld(options Options, defs *feature.Set) *world {
+	scheduler := simhost.New(options.Seed)
+	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
+	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped && !options.Risks
+	var nodes []cluster.Node
+	spares := pick(w, 0, 0, 1)
+	if options.Moves {
+		spares++
+	}
+	for i := range cmp.Or(options.Nodes, options.Seats+spares) {
+		nodes = append(nodes, cluster.Node{ID: cluster.NodeID(i + 1), Name: fmt.Sprint("n", i+1)})
+	}
+	shards := cmp.Or(options.Shards, pick(w, 1, 2, 2, 3))
+	layout, err := cluster.NewMap("sim", w.hasher.Fingerprint(), nodes, options.Seats, shards, defs)
+	if err != nil {
+		panic(err)
+	}
+	w.layout, w.network = layout, newNetwork(w)
+	for _, n := range nodes {
+		w.machines = append(w.machines, newMachine(w, n.ID))
+	}
+	for _, m := range w.machines {
+		m.start()
+	}
+	for range 3 {
+		w.callers = append(w.callers, newCaller(w))
+	}
+	w.reader = newCaller(w)
+	w.reader.beside = 0
+	return w
+}
+
+func (w *world) chance(p float64) bool { return w.rng.Float64() < p }
+
+func pick[T any](w *world, choices ...T) T { return choices[w.rng.IntN(len(choices))] }
+
+// upTo returns a duration below limit, short ones more often than long ones.
+func (w *world) upTo(limit time.Duration) time.Duration {
+	x := w.rng.Float64()
+	return time.Duration(x * x * float64(limit))
+}
+
+func (w *world) note(format string, args ...any) {
+	if w.Story != nil {
+		_, _ = fmt.Fprintf(w.Story, "%9.4f %s\n", w.Now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) broke(format string, args ...any) {
+	const most = 5
+	w.note("BROKEN: "+format, args...)
+	if len(w.report.Broken) < most {
+		w.report.Broken = append(w.report.Broken, fmt.Sprintf("at %v: ", w.Now())+fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) logger(id cluster.NodeID) *slog.Logger {
+	if w.Story == nil {
+		return nil
+	}
+	simulatedTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			a.Value = slog.DurationValue(w.Now())
+		}
+		return a
+	}
+	handler := slog.NewTextHandler(w.Story, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: simulatedTime})
+	return slog.New(handler).With("node", id)
+}

@@ -1,0 +1,198 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+)
+
+// A dialer opens with a preamble: Magic, the version and its own node id, each of the last two a little-endian uint16.
+const (
+	Magic        = "\xa7VLK"
+	Version      = 6
+	SenderOffset = 6
+	PreambleSize = 8
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	maxHello         = 4 << 10
+)
+
+// ErrRefused reports that a node turned a dialer away.
+var ErrRefused = errors.New("refused")
+
+// A Hello says who is dialling, and whom it expects to reach. A caller that knows nothing yet sends only its token.
+type Hello struct {
+	From        cluster.NodeID `json:"-"`                // the node whose process dials, or zero
+	Peer        bool           `json:"peer,omitempty"`   // replicas' traffic, as opposed to requests
+	Prompt      bool           `json:"prompt,omitempty"` // a peer's link for small frames, which the loop reads
+	Name        string         `json:"name,omitempty"`   // a peer's
+	To          cluster.NodeID `json:"to,omitempty"`
+	Cluster     string         `json:"cluster,omitempty"`
+	Fingerprint string         `json:"fingerprint,omitempty"`
+	ClusterID   string         `json:"cluster_id,omitempty"`
+	Shards      int            `json:"shards,omitempty"`
+	MapVersion  uint64         `json:"map_version,omitempty"`
+	MapDigest   string         `json:"map_digest,omitempty"` // a peer's, to catch two maps under one version
+	Token       string         `json:"token,omitempty"`
+}
+
+// NewHello greets a node of m's cluster.
+func NewHello(m *cluster.Map, from, to cluster.NodeID) Hello {
+	return Hello{
+		From: from, To: to, Cluster: m.Cluster, Fingerprint: m.Fingerprint, ClusterID: m.ID, Shards: len(m.Shards), MapVersion: m.Version,
+	}
+}
+
+// Check returns an error if the dialer was looking for anything but node self of m's cluster.
+func (h *Hello) Check(m *cluster.Map, self cluster.NodeID) error {
+	switch {
+	case h.Introductory():
+		return nil
+	case h.Cluster != m.Cluster:
+		return fmt.Errorf("this node belongs to cluster %q, not %q", m.Cluster, h.Cluster)
+	case h.Fingerprint != m.Fingerprint:
+		return errors.New("this node has another hashing secret")
+	case !m.MayBe(h.ClusterID):
+		return cluster.ErrAnother
+	case h.Shards != len(m.Shards):
+		return fmt.Errorf("this node has %d shards, not %d: restart the node with the empty folder, or connect anew", len(m.Shards), h.Shards)
+	case h.To != self:
+		return fmt.Errorf("this is node %d, not %d", self, h.To)
+	}
+	return nil
+}
+
+// Introductory reports whether the dialer is a caller that has yet to learn the map and the secret.
+func (h *Hello) Introductory() bool { return !h.Peer && h.Fingerprint == "" }
+
+// A Welcome answers a Hello.
+type Welcome struct {
+	Refusal  string       `json:"refusal,omitempty"`
+	Map      *cluster.Map `json:"map,omitempty"`    // for a caller whose own is older
+	Secret   []byte       `json:"secret,omitempty"` // for an introductory hello
+	MayWrite bool         `json:"may_write,omitempty"`
+}
+
+// Sender returns the node id in a connection's first bytes, and false if they aren't a preamble.
+func Sender(preamble []byte) (cluster.NodeID, bool) {
+	if len(preamble) < PreambleSize || string(preamble[:len(Magic)]) != Magic {
+		return 0, false
+	}
+	return cluster.NodeID(binary.LittleEndian.Uint16(preamble[SenderOffset:])), true
+}
+
+// Dial connects to a node, over TLS unless config is nil.
+func Dial(ctx context.Context, addr string, config *tls.Config, hello Hello) (*Conn, *Welcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	tcp, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	socket := NewSocket(tcp)
+	c := newConn(socket, socket, false)
+	if config != nil {
+		c.stream, c.secure = tls.Client(socket, clientTLS(config, addr)), true
+	}
+	keep := context.AfterFunc(ctx, c.Close)
+	welcome, err := c.greet(hello)
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		c.Close()
+		return nil, nil, fmt.Errorf("greeting %s: %w", addr, err)
+	}
+	return c, welcome, nil
+}
+
+func clientTLS(config *tls.Config, addr string) *tls.Config {
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return config
+}
+
+func (c *Conn) greet(hello Hello) (*Welcome, error) {
+	preamble := binary.LittleEndian.AppendUint16([]byte(Magic), Version)
+	preamble = binary.LittleEndian.AppendUint16(preamble, uint16(hello.From))
+	if err := c.writeJSON(preamble, hello); err != nil {
+		return nil, err
+	}
+	var welcome Welcome
+	if err := c.readJSON(MaxFrame, &welcome); err != nil {
+		return nil, err
+	}
+	if welcome.Refusal != "" {
+		return nil, fmt.Errorf("%w: %s", ErrRefused, welcome.Refusal)
+	}
+	return &welcome, c.start()
+}
+
+// Accept answers a dialer. The stream is the socket's plain text from its first byte, and secure says that TLS lies between.
+// An error from admit is told to the dialer.
+func Accept(socket *Socket, stream net.Conn, secure bool, admit func(*Hello) (Welcome, error)) (*Conn, error) {
+	c := newConn(socket, stream, secure)
+	if err := c.answer(admit); err != nil {
+		return nil, c.fail(err)
+	}
+	return c, nil
+}
+
+func (c *Conn) answer(admit func(*Hello) (Welcome, error)) error {
+	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	preamble, err := c.reader.take(PreambleSize)
+	if err != nil {
+		return err
+	}
+	from, ok := Sender(preamble)
+	if !ok || binary.LittleEndian.Uint16(preamble[len(Magic):]) != Version {
+		return c.refuse(fmt.Errorf("this node speaks version %d of Velocity's protocol", Version))
+	}
+	hello := &Hello{From: from}
+	if err := c.readJSON(maxHello, hello); err != nil {
+		return err
+	}
+	welcome, err := admit(hello)
+	if err != nil {
+		return c.refuse(err)
+	}
+	if err := c.writeJSON(nil, welcome); err != nil {
+		return err
+	}
+	return c.start()
+}
+
+func (c *Conn) refuse(reason error) error {
+	_ = c.writeJSON(nil, Welcome{Refusal: reason.Error()}) // a dialer who has gone needs no reason
+	return fmt.Errorf("%w: %w", ErrRefused, reason)
+}
+
+func (c *Conn) writeJSON(prefix []byte, message any) error {
+	text, err := json.Marshal(message)
+	if err == nil {
+		_, err = c.stream.Write(appendFrame(prefix, text))
+	}
+	return err
+}
+
+func (c *Conn) readJSON(limit int, message any) error {
+	text, err := c.reader.next(limit)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, message)
+}

@@ -1,0 +1,114 @@
+package link
+
+import (
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestANodeTurnsAwayThoseWhoMeantAnother(t *testing.T) {
+	m := &cluster.Map{Cluster: "blue", Fingerprint: "f1", ID: "a"}
+	n := listen(t, false, func(h *Hello) (Welcome, error) { return Welcome{}, h.Check(m, 2) })
+	for complaint, hello := range map[string]Hello{
+		"":                       {Peer: true, To: 2, Cluster: "blue", Fingerprint: "f1"},
+		`not "green"`:            {To: 2, Cluster: "green", Fingerprint: "f1"},
+		"another hashing secret": {To: 2, Cluster: "blue", Fingerprint: "f2"},
+		"this is node 2, not 3":  {To: 3, Cluster: "blue", Fingerprint: "f1"},
+		"as after a restore":     {To: 2, Cluster: "blue", Fingerprint: "f1", ClusterID: "b"},
+		"0 shards, not 7":        {To: 2, Cluster: "blue", Fingerprint: "f1", ClusterID: "a", Shards: 7},
+		`not ""`:                 {Peer: true},
+	} {
+		conn, _, err := Dial(t.Context(), n.Addr().String(), nil, hello)
+		if complaint == "" {
+			must.Succeed(t, err)
+			conn.Close()
+		} else if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), complaint) {
+			t.Errorf("%+v: got %v, want a refusal with %q", hello, err, complaint)
+		}
+	}
+}
+
+func TestAnotherVersionIsToldWhichThisNodeSpeaks(t *testing.T) {
+	tcp, err := net.Dial("tcp", listen(t, false, admitAll).Addr().String())
+	must.Succeed(t, err)
+	defer tcp.Close()
+	_, err = tcp.Write([]byte(Magic + "\x09\x00\x00\x00"))
+	must.Succeed(t, err)
+	if reply, _ := io.ReadAll(tcp); !strings.Contains(string(reply), "version 6") {
+		t.Errorf("got %q", reply)
+	}
+}
+
+func TestThePreambleNamesTheSender(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must.Succeed(t, err)
+	defer listener.Close()
+	go func() { _, _, _ = Dial(t.Context(), listener.Addr().String(), nil, Hello{From: 0x0102}) }()
+	tcp, err := listener.Accept()
+	must.Succeed(t, err)
+	defer tcp.Close()
+	preamble := make([]byte, PreambleSize)
+	_, err = io.ReadFull(tcp, preamble)
+	must.Succeed(t, err)
+	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x06\x00\x02\x01" || from != 0x0102 || !ok {
+		t.Errorf("the preamble %q gave sender %d, %v", preamble, from, ok)
+	}
+}
+
+func TestIntroduceIgnoresANodeThatHangs(t *testing.T) {
+	hung, err := net.Listen("tcp", "127.0.0.1:0")
+	must.Succeed(t, err)
+	defer hung.Close()
+	n := listen(t, false, func(*Hello) (Welcome, error) { return Welcome{Secret: []byte("s")}, nil })
+	welcome, err := Introduce(t.Context(), []string{hung.Addr().String(), n.Addr().String()}, nil, Hello{})
+	if err != nil || string(welcome.Secret) != "s" {
+		t.Errorf("got %+v, %v", welcome, err)
+	}
+}
+
+func TestIntroducePrefersANodeThatHasFoundItsCluster(t *testing.T) {
+	withID := func(id string, delay time.Duration) string {
+		return listen(t, false, func(*Hello) (Welcome, error) {
+			time.Sleep(delay)
+			return Welcome{Map: &cluster.Map{ID: id}}, nil
+		}).Addr().String()
+	}
+	welcome, err := Introduce(t.Context(), []string{withID("", 0), withID("a", 50*time.Millisecond)}, nil, Hello{})
+	if err != nil || welcome.Map.ID != "a" {
+		t.Errorf("got %+v, %v", welcome, err)
+	}
+}
+
+// FuzzAccept checks that only a well-formed hello of this version gets as far as being admitted.
+func FuzzAccept(f *testing.F) {
+	const preamble = Magic + "\x05\x00\x03\x00"
+	f.Add(appendFrame([]byte(preamble), []byte(`{"peer":true,"to":1}`)))
+	f.Add([]byte(preamble + "\xff\xff\xff\x00"))
+	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		near, far := net.Pipe()
+		defer far.Close()
+		go func() { _, _ = io.Copy(io.Discard, far) }()
+		socket := NewSocket(near)
+		conn, err := Accept(socket, scripted{socket, strings.NewReader(string(input))}, false, admitAll)
+		if err == nil {
+			conn.Close()
+			if !strings.HasPrefix(string(input), preamble[:SenderOffset]) || len(input) <= PreambleSize+headerSize {
+				t.Errorf("admitted %q", input)
+			}
+		}
+	})
+}
+
+type scripted struct {
+	net.Conn
+	input io.Reader
+}
+
+func (s scripted) Read(b []byte) (int, error) { return s.input.Read(b) }

@@ -1,0 +1,82 @@
+// Package wire encodes what passes between a coordinator and a node. The link's handshake carries its version, and
+// docs/formats/frames.md has the layout. Numbers without a size are varints.
+package wire
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+)
+
+// A FrameID names a frame for good.
+type FrameID struct {
+	Coordinator uint64 // drawn at random when it starts
+	Number      uint64
+}
+
+// Append appends the id: coordinator (8) | number.
+func (id FrameID) Append(dst []byte) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, id.Coordinator), id.Number)
+}
+
+// ReadFrameID is the inverse of Append.
+func ReadFrameID(in *codec.Reader) FrameID { return FrameID{in.Uint64(), in.Uvarint()} }
+
+// A Kind says what an item of a request asks.
+type Kind uint8
+
+// The kinds.
+const (
+	Write   Kind = iota + 1 // store the events, and score them
+	Score                   // read each event's keys as if it were stored
+	Read                    // read the keys
+	Confirm                 // every shard has stored the events of an earlier frame; only the shard and the id follow
+)
+
+// Flags say more of a frame.
+type Flags uint8
+
+const (
+	// Alone says that no other shard has a share of the frame's events.
+	Alone Flags = 1 << iota
+	// Again says that the events were sent before, so that the node's meters count them once.
+	Again
+)
+
+// A Frame is some calls' rows for one shard. Each replica is sent the same, and it is never sent twice.
+type Frame struct {
+	Kind        Kind
+	Shard       cluster.ShardID
+	ID          FrameID
+	Flags       Flags
+	Definitions uint32 // the version of all its events
+	// AsOf is that of its first call. The others' are in the same second, and so have the same windows.
+	AsOf int64
+	Rows []byte // see event.Row
+}
+
+// BeginRequest appends what precedes a request's frames: the sender's map version.
+func BeginRequest(dst []byte, mapVersion uint64) []byte { return binary.AppendUvarint(dst, mapVersion) }
+
+// Append appends a frame to a request.
+func (f *Frame) Append(dst []byte) []byte {
+	dst = f.ID.Append(binary.AppendUvarint(append(dst, byte(f.Kind)), uint64(f.Shard)))
+	if f.Kind == Confirm {
+		return dst
+	}
+	dst = binary.AppendVarint(binary.AppendUvarint(append(dst, byte(f.Flags)), uint64(f.Definitions)), f.AsOf)
+	return codec.AppendBytes(dst, f.Rows)
+}
+
+// Read reads a request's next frame, without checking or copying its rows.
+func (f *Frame) Read(in *codec.Reader) {
+	*f = Frame{Kind: Kind(in.Byte()), Shard: cluster.ShardID(in.Uvarint()), ID: ReadFrameID(in)}
+	switch f.Kind {
+	case Confirm:
+	case Write, Score, Read:
+		f.Flags, f.Definitions, f.AsOf, f.Rows = Flags(in.Byte()), uint32(in.Uvarint()), in.Varint(), in.Bytes()
+	default:
+		in.Fail()
+	}
+}
