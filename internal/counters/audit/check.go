@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"slices"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/record"
@@ -50,66 +49,102 @@ func Check(h host.Host, snapshot *counters.Snapshot, asOf, closeAfter int64, don
 		h.After(0, func() { done(Result{}, ErrExpired) })
 		return
 	}
-	var result Result
-	var err error
-	residents, running := &residentCheck{host: h, Snapshot: snapshot}, 2
-	finish := func(cause error) {
-		if err, running = cmp.Or(err, cause), running-1; running > 0 {
-			return
-		}
-		result.Differences += residents.found.Differences
-		result.Samples = append(result.Samples, residents.found.Samples...)
-		result.Samples = result.Samples[:min(len(result.Samples), mostSamples)]
-		done(result, err)
-	}
-	residents.start(finish)
-	h.Go(snapshot.Priority, func() {
-		rest := *snapshot
-		rest.Memory -= residents.memory()
-		cause := checkRuns(newScope(&rest, asOf, closeAfter, shown), &result)
-		h.After(0, func() { finish(cause) })
+	c := &check{host: h, done: done, residents: residentCheck{host: h, Snapshot: snapshot}, running: 3}
+	rest := *snapshot
+	rest.Memory -= c.residents.memory()
+	c.scope = newScope(&rest, asOf, closeAfter, shown)
+	c.start(c.sumLog, c.join)
+	c.start(c.sumRuns, c.join)
+	c.residents.start(c.join)
+}
+
+// A check sums up the log and the runs side by side, and then compares the buckets of only those parts of the keys whose
+// checksums differ.
+type check struct {
+	*scope
+	host    host.Host
+	done    func(Result, error)
+	running int
+	err     error
+
+	residents residentCheck
+	recounted checksumLedger
+	stored    checksums
+	compared  [feature.MaxFamilies][feature.FamilySize]int64
+	result    Result
+}
+
+func (c *check) start(job func() error, then func(error)) {
+	c.host.Go(c.Priority, func() {
+		err := job()
+		c.host.After(0, func() { then(err) })
 	})
 }
 
-// checkRuns compares checksums first, and then the buckets of only those parts of the keys in which they differ.
-func checkRuns(s *scope, result *Result) error {
-	var compared [feature.MaxFamilies][feature.FamilySize]int64
-	defer func() {
-		result.Position, result.Compared = s.Position, map[string]int64{}
-		for _, f := range s.Rules.Defs.Features {
-			result.Compared[f.Name] = compared[f.Slot][f.Bit]
-		}
-	}()
-	sums, r := new(checksumLedger), newRecount(s)
-	defer r.free()
-	err := s.eachStored(everything, func(key event.Hash, b *record.Bucket) {
-		compared[b.Feature.Slot][b.Feature.Bit]++
-		sums.stored.add(placeOf(key, b.Feature, b.Start), figureOf(b))
-	})
-	if result.Digest = sums.stored.digest(); err == nil {
-		err = r.run(sums, &sums.totals)
+func (c *check) join(err error) {
+	switch c.err, c.running = cmp.Or(c.err, err), c.running-1; {
+	case c.running > 0:
+	case c.err == nil && c.stored != c.recounted.totals:
+		c.start(c.findDifferences, c.finish)
+	default:
+		c.finish(c.err)
 	}
-	if err != nil || !slices.Contains(sums.wrong[:], true) {
+}
+
+func (c *check) finish(err error) {
+	if err != nil {
+		c.done(Result{}, err)
+		return
+	}
+	r, residents := c.result, c.residents.found
+	r.Position, r.Digest, r.Compared = c.Position, c.stored.digest(), map[string]int64{}
+	for _, f := range c.Rules.Defs.Features {
+		r.Compared[f.Name] = c.compared[f.Slot][f.Bit]
+	}
+	r.Differences += residents.Differences
+	r.Samples = append(r.Samples, residents.Samples[:min(len(residents.Samples), mostSamples-len(r.Samples))]...)
+	c.done(r, nil)
+}
+
+func (c *check) sumLog() error {
+	r := newRecount(c.scope)
+	defer r.free()
+	return r.run(&c.recounted, &c.recounted.totals)
+}
+
+func (c *check) sumRuns() error {
+	return c.eachStored(everything, func(key event.Hash, b *record.Bucket) {
+		c.compared[b.Feature.Slot][b.Feature.Bit]++
+		c.stored.add(placeOf(key, b.Feature, b.Start), figureOf(b))
+	})
+}
+
+func (c *check) findDifferences() error {
+	r := newRecount(c.scope)
+	defer r.free()
+	buckets := &bucketLedger{wanted: func(key event.Hash) bool { return c.stored[partOf(key)] != c.recounted.totals[partOf(key)] }}
+	buckets.settled = func(keys span) error { return c.compareBuckets(buckets, keys) }
+	return r.run(buckets, nil)
+}
+
+func (c *check) compareBuckets(buckets *bucketLedger, keys span) error {
+	err := c.eachStored(keys, func(key event.Hash, b *record.Bucket) {
+		if !buckets.wants(key) {
+			return
+		}
+		at := placeOf(key, b.Feature, b.Start)
+		if stored, right := figureOf(b), buckets.takeOut(at); stored != right {
+			c.result.note(difference(b.Feature, at, stored, right))
+		}
+	})
+	if err != nil {
 		return err
 	}
-	buckets := &bucketLedger{wanted: func(key event.Hash) bool { return sums.wrong[partOf(key)] }}
-	buckets.settled = func(keys span) error {
-		err := s.eachStored(keys, func(key event.Hash, b *record.Bucket) {
-			at, stored := placeOf(key, b.Feature, b.Start), figureOf(b)
-			if right := buckets.takeOut(at); buckets.wants(key) && right != stored {
-				result.note(difference(b.Feature, at, stored, right))
-			}
-		})
-		if err != nil {
-			return err
+	return buckets.each(keys, c.Pace, func(missing recounted) error {
+		if missing.figure != (figure{}) {
+			c.compared[missing.slot][missing.bit]++
+			c.result.note(difference(missing.feature(c.Rules.Defs), missing.place, figure{}, missing.figure))
 		}
-		return buckets.each(keys, s.Pace, func(missing recounted) error {
-			if missing.figure != (figure{}) {
-				compared[missing.slot][missing.bit]++
-				result.note(difference(missing.feature(s.Rules.Defs), missing.place, figure{}, missing.figure))
-			}
-			return nil
-		})
-	}
-	return r.run(buckets, nil)
+		return nil
+	})
 }

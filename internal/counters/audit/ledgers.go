@@ -26,10 +26,8 @@ func (c *checksums) digest() uint64 {
 
 // A checksumLedger takes no memory, so the counts and sums of all the keys can be added to its totals at once.
 type checksumLedger struct {
-	checksums
-	totals checksums
-	wrong  [parts]bool // the parts that don't come to the stored checksum
-	stored checksums
+	checksums // of the round under way
+	totals    checksums
 }
 
 func (l *checksumLedger) wants(event.Hash) bool { return true }
@@ -38,7 +36,7 @@ func (l *checksumLedger) drop(part int)         { l.checksums[part] = figure{} }
 
 func (l *checksumLedger) settle(keys span) error {
 	for part := keys.from; part < keys.to; part++ {
-		l.wrong[part] = l.checksums[part].plus(l.totals[part]) != l.stored[part]
+		l.totals[part] = l.totals[part].plus(l.checksums[part])
 	}
 	return nil
 }

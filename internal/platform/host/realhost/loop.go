@@ -13,8 +13,8 @@ const (
 	coresPerWorker = 3
 	// mostWorkers is more than one loop can keep busy.
 	mostWorkers = 8
-	// longJobs may all be running, and another Batch job still starts: a recompute, a merge and an audit.
-	longJobs = 3
+	// longJobs may all be running, and another Batch job still starts: a recompute, a merge and an audit's two.
+	longJobs = 4
 )
 
 // A Loop is a node's threads: the loop itself, its workers, and those of low priority that run its jobs.
