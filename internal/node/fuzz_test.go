@@ -16,23 +16,6 @@ import (
 	"example.com/velocity/internal/storage/witness"
 )
 
-func FuzzRecord(f *testing.F) {
-	encoded := new(event.Builder).Append(nil, event.NewHasher(nil), event.Head{ID: "a"})
-	f.Add(appendRecorded(nil, []recordedShare{{1, event.Home, 3, 100}, {2, 0, 4, 7}}, encoded))
-	f.Fuzz(func(t *testing.T, record []byte) {
-		shares := 0
-		_ = eachRecorded(record, func(s recordedShare, e *event.Event) {
-			shares++
-			var again recordedShare
-			err := eachRecorded(appendRecorded(nil, []recordedShare{s}, e.Bytes()),
-				func(s recordedShare, _ *event.Event) { again = s })
-			if err != nil || again != s || shares > len(record) {
-				t.Fatalf("share %d, %+v, became %+v, %v", shares, s, again, err)
-			}
-		})
-	})
-}
-
 // A garbledCluster is three nodes and a coordinator, whose links can mutate frames.
 type garbledCluster struct {
 	*simhost.Scheduler
@@ -61,6 +44,11 @@ func newGarbledCluster(t *testing.T, seed uint64) *garbledCluster {
 					}
 				})
 			},
+			SendPrompt: func(to cluster.NodeID, frame []byte) {
+				if layout.Node(to) != nil {
+					c.carry(frame, c.peers, func(frame []byte) { c.nodes[to-1].ReceivePrompt(member.ID, frame) })
+				}
+			},
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -68,6 +56,9 @@ func newGarbledCluster(t *testing.T, seed uint64) *garbledCluster {
 		c.nodes, c.sessions = append(c.nodes, n), append(c.sessions, nil)
 	}
 	c.coordinator = coordinator.New(coordinator.Config{Host: c.NewHost(), Map: layout, Wake: func() {}, Send: c.sendRequest})
+	for _, member := range layout.Nodes {
+		c.coordinator.LinkUp(member.ID)
+	}
 	return c
 }
 

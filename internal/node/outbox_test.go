@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/cluster"
-	"example.com/velocity/internal/codec"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/platform/host/simhost"
-	"example.com/velocity/internal/transport/wire"
 )
 
 func TestARoundsItemsShareFramesInOrderAndPatientOnesWaitForTheTick(t *testing.T) {
@@ -22,7 +21,7 @@ func TestARoundsItemsShareFramesInOrderAndPatientOnesWaitForTheTick(t *testing.T
 				t.Errorf("a frame has map version %d", version)
 			}
 			for r.Len() > 0 {
-				letters += string(wire.ReadSized(&r)[:1])
+				letters += string(r.Take(int(r.Uint32()))[:1])
 			}
 			frames = append(frames, letters)
 		})

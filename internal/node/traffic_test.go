@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -34,15 +34,20 @@ func TestAQuantileIsRoundedUpByAtMostAQuarter(t *testing.T) {
 }
 
 func TestTheMeterCountsNewEventsAtHomeAndLateCalls(t *testing.T) {
-	h := simhost.New(1).NewHost()
-	n, now := &Node{config: Config{Host: h}}, h.Wall()
-	n.startTiming([]wire.Call{
-		{AsOf: now, Parts: []wire.Part{{Flags: wire.Home | wire.Store}, {Flags: wire.Store}}},
-		{AsOf: now, Parts: []wire.Part{{Flags: wire.Store}}},
-		{AsOf: now - 2*lateAfter.Milliseconds(), Parts: []wire.Part{{Flags: wire.Home | wire.Store | wire.Again}}},
-		{AsOf: now},
-	}, h.Now()).stop()
-	if got := n.Traffic(); got.HomeEvents != 1 || got.LateCalls != 1 || got.Latencies.Calls() != 4 {
+	const now = 1_000_000
+	var got Traffic
+	for _, frame := range []struct {
+		wire.Frame
+		rows, homes int
+	}{
+		{wire.Frame{Kind: wire.Write, AsOf: now}, 2, 1},
+		{wire.Frame{Kind: wire.Write, Flags: wire.Again, AsOf: now - 2*lateAfter.Milliseconds()}, 1, 1},
+		{wire.Frame{Kind: wire.Read, AsOf: now}, 1, 1},
+	} {
+		got.note(&serve.Request{Frame: &frame.Frame, Count: frame.rows, Wall: now}, frame.homes)
+		got.noteAnswered(frame.rows, time.Millisecond)
+	}
+	if got.HomeEvents != 1 || got.LateCalls != 1 || got.Latencies.Calls() != 4 {
 		t.Errorf("got %+v, want 1 event, 1 late call and 4 calls", got)
 	}
 }

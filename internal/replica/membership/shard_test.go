@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/message"
 	"example.com/velocity/internal/replica/raft"
@@ -103,6 +104,7 @@ func (n *testNode) start() {
 	n.core = &core.Core{
 		Shard: cluster.Control, Self: n.id, Host: n.host, Node: n, Log: slog.New(slog.DiscardHandler), Unlogged: n,
 		Files: new(files.Set), Applied: saved.Commit, Saved: saved.Commit, SavedID: saved.RaftID, StateIndex: state.Index,
+		Vouched: entry.NoIndex,
 	}
 	n.core.Files.Log = log
 	n.core.Group, err = raft.Open(raft.Config{Host: n.host, Log: log, Machine: testMachine{n}, Pacer: &raft.Pacer{Host: n.host}})
@@ -227,4 +229,5 @@ func (m testMachine) SendRaft(to uint64, sent raft.Message) {
 func (m testMachine) SendRebase(_, _, _ uint64) { m.n.shard.t.Error("nothing has expired") }
 func (m testMachine) Failed(err error)          { m.n.shard.must(err) }
 func (m testMachine) ReadFailed(err error)      { m.n.shard.must(err) }
+func (m testMachine) CanWait([]byte) bool       { return false }
 func (m testMachine) Stalled() bool             { return m.n.View().Stalled() }
