@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -11,39 +10,39 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/counts/batch"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/storage/coldstore"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
 )
 
-// shiftRecords gives each key of a stopped node's batch view the record of the next. Every checksum stays valid.
-func shiftRecords(t *testing.T, n *devcluster.Node) {
+// doubleRecords adds each exact run of a stopped node to itself. Every checksum stays valid.
+func doubleRecords(t *testing.T, n *devcluster.Node) {
 	t.Helper()
-	view, err := batch.Open(vfs.OS, filepath.Join(n.DataDir, "shards", "0", "views"), coldstore.NewCache(1<<20), event.Marker{})
-	must.Succeed(t, err)
-	var keys []event.Hash
-	var records [][]byte
-	version := view.Current()
-	must.Succeed(t, version.Scan(func(key event.Hash, record []byte) error {
-		keys, records = append(keys, key), append(records, slices.Clone(record))
-		return nil
-	}))
-	w := view.NewWriter(func() {})
-	for i, key := range keys {
-		must.Succeed(t, w.Put(key, records[(i+1)%len(keys)], math.MaxInt64))
+	loop := must.Get(realhost.NewLoop())
+	defer loop.Close()
+	folder := &runs.Folder{
+		FS: vfs.OS, Paced: func(host.Priority) vfs.FS { return vfs.OS }, Host: loop,
+		Dir: filepath.Join(n.DataDir, "shards", "0", "views", "runs"),
 	}
-	must.Succeed(t, w.Commit(version.Meta()))
-	version.Release()
-	must.Succeed(t, view.Close())
+	sound := must.Get(folder.Open())
+	scan := runs.Scan{Rules: record.NewRules(featurefile.Reference(), nil, event.Marker{}), Pace: func() error { return nil }}
+	doubled := runs.Set{must.Get(slices.Concat(sound.Exact(), sound.Exact()).Merge(&scan))}
+	if doubled.Sizes().Records == 0 {
+		t.Fatal("there was nothing to damage")
+	}
+	must.Succeed(t, folder.Publish(sound, sound.With(doubled)))
 }
 
 func TestADamagedBucketIsFoundAndRepaired(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, RecomputeEvery: 200 * time.Millisecond})
+	c := devtest.Start(t, devcluster.Options{Nodes: 3, RecomputeEvery: 200 * time.Millisecond})
 	for amount := 1; amount <= 2; amount++ {
 		body := fmt.Sprintf(`{"id": "%d", "type": "auth", "fields": {"card": "c%[1]d", "amount": %[1]d00}}`, amount)
 		call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", body)
@@ -51,7 +50,7 @@ func TestADamagedBucketIsFoundAndRepaired(t *testing.T) {
 	expectOutput(t, c, "recompute", 0)
 	damaged := c.Nodes[0]
 	damaged.Stop()
-	shiftRecords(t, damaged)
+	doubleRecords(t, damaged)
 	devtest.Restart(t, damaged)
 
 	devtest.Eventually(t, func() error {
