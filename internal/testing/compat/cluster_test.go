@@ -15,10 +15,8 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
-	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/witness"
 )
@@ -35,7 +33,6 @@ type testCluster struct {
 	*simhost.Scheduler
 	t           *testing.T
 	nodes       []*node.Node
-	hosts       []*simhost.Host
 	sessions    []*node.Session
 	coordinator *coordinator.Coordinator
 }
@@ -63,20 +60,22 @@ func start(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration) *t
 }
 
 func (c *testCluster) addNode(disk *simfs.FS, m *cluster.Map, id cluster.NodeID) {
-	h := c.NewHost()
 	n, err := node.Open(node.Config{
-		ID: id, Host: h, FS: disk, Dir: folderOf(id), Witness: witness.InMemory(), Map: m, Marker: hasher.Marker(),
+		ID: id, Host: c.NewHost(), FS: disk, Dir: folderOf(id), Witness: witness.InMemory(), Map: m, Marker: hasher.Marker(),
 		Log: slog.New(noComplaints{slog.DiscardHandler, c.t}), RecomputeEvery: 1000 * time.Hour,
 		Memory: 16 << 20, WALFile: 16 << 10, Sizes: replica.Sizes{LogFile: 16 << 10},
 		Send: func(to cluster.NodeID, parcel node.Parcel) {
 			parcel.Encode(nil, func(frame []byte) { c.carry(frame, func(frame []byte) { c.nodes[to-1].Receive(id, frame) }) })
+		},
+		SendPrompt: func(to cluster.NodeID, frame []byte) {
+			c.carry(frame, func(frame []byte) { c.nodes[to-1].ReceivePrompt(id, frame) })
 		},
 	})
 	c.must(err)
 	session := n.NewSession(func(reply []byte) {
 		c.carry(reply, func(reply []byte) { c.must(c.coordinator.Receive(id, reply)) })
 	}, true)
-	c.nodes, c.hosts, c.sessions = append(c.nodes, n), append(c.hosts, h), append(c.sessions, session)
+	c.nodes, c.sessions = append(c.nodes, n), append(c.sessions, session)
 }
 
 // noComplaints fails the test on a warning. A node that can't read a file says so, and then recovers without it.
@@ -149,18 +148,18 @@ func (c *testCluster) read(key intake.Field) map[string]int64 {
 	return values
 }
 
-// eachReplica visits every replica of the data shards, with its node's host.
-func (c *testCluster) eachReplica(visit func(*replica.Replica, host.Host)) {
-	for i, n := range c.nodes {
+// eachReplica visits every replica of the data shards.
+func (c *testCluster) eachReplica(visit func(*replica.Replica)) {
+	for _, n := range c.nodes {
 		for id := range cluster.ShardID(len(n.Map().Shards)) {
-			visit(n.Replica(id), c.hosts[i])
+			visit(n.Replica(id))
 		}
 	}
 }
 
 func (c *testCluster) recompute() {
 	c.Run(time.Second) // for pending events to reach the logs
-	c.eachReplica(func(r *replica.Replica, _ host.Host) {
+	c.eachReplica(func(r *replica.Replica) {
 		done := false
 		r.Recompute(func(err error) {
 			c.must(err)
@@ -170,14 +169,12 @@ func (c *testCluster) recompute() {
 	})
 }
 
-func (c *testCluster) audit(r *replica.Replica, h host.Host) (result audit.Result) {
+func (c *testCluster) audit(r *replica.Replica) (result audit.Result) {
+	const openBucketsToo = -48 * time.Hour
 	done := false
-	h.Go(host.Batch, func() {
-		c.must(r.Inspect(func(v inspect.View) (err error) {
-			result, err = v.Counts.Audit(c.Wall(), audit.OpenBucketsToo)
-			return err
-		}))
-		done = true
+	r.Inspector().Audit(c.Wall(), openBucketsToo.Milliseconds(), func(found audit.Result, err error) {
+		c.must(err)
+		result, done = found, true
 	})
 	c.await("an audit", func() bool { return done })
 	return result

@@ -12,15 +12,14 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
-	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/simfs"
 )
 
 var save = flag.String("save", "", "keep the fresh folders in this archive")
 
-// outdatedViews is the archive whose views this version rebuilds from the logs.
-const outdatedViews = "formats-1.tar.gz"
+// firstWithRuns is the earliest archive whose views this version keeps. It rebuilds the others' from the logs.
+const firstWithRuns = "formats-5.tar.gz"
 
 func TestArchivedFolders(t *testing.T) {
 	names, err := filepath.Glob("testdata/*.tar.gz")
@@ -33,7 +32,8 @@ func TestArchivedFolders(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			checkArchive(t, packed, filepath.Base(name) != outdatedViews)
+			checkArchive(t, packed, filepath.Base(name) >= firstWithRuns)
+			checkNeedsWriteAheadLogs(t, packed)
 		})
 	}
 }
@@ -42,7 +42,7 @@ func TestFreshFolders(t *testing.T) {
 	disk := writeHistory(t)
 	for _, pattern := range []string{
 		"map", "wal/*", "shards/control/log/*.log", "shards/?/log/*.log", "shards/?/log/*.sealed",
-		"shards/?/views/batch-*/*.seg", "shards/?/views/stream", "shards/?/views/swept",
+		"shards/?/views/runs/*.run", "shards/?/views/swept",
 	} {
 		if !hasFile(disk, "/n1/"+pattern) {
 			t.Errorf("the history leaves no %s among %v", pattern, disk.Files("/n1"))
@@ -56,22 +56,19 @@ func TestFreshFolders(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkArchive(t, packed, true)
+	checkNeedsWriteAheadLogs(t, packed)
 }
 
-// Without this, the archives might say nothing of the write-ahead log's format.
-func TestTheLastPaymentIsOnlyInTheWriteAheadLogs(t *testing.T) {
-	disk := writeHistory(t)
-	m, err := node.StoredMap(disk, folderOf(1))
-	if err != nil {
-		t.Fatal(err)
-	}
+// checkNeedsWriteAheadLogs checks that only they have the last payment. Otherwise an archive would say nothing of their format.
+func checkNeedsWriteAheadLogs(t *testing.T, packed []byte) {
+	disk, m := open(t, packed)
 	for _, member := range m.Nodes {
 		if err := disk.RemoveAll(folderOf(member.ID) + "/wal"); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if start(t, disk, m, historyTakes).record(payment(payments)) {
-		t.Error("it is known without them")
+		t.Error("the last payment is known without the write-ahead logs")
 	}
 }
 
@@ -82,8 +79,7 @@ func hasFile(disk *simfs.FS, pattern string) bool {
 	})
 }
 
-// checkArchive starts a cluster from its folders.
-func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
+func open(t *testing.T, packed []byte) (*simfs.FS, *cluster.Map) {
 	disk, err := unpack(packed)
 	if err != nil {
 		t.Fatal(err)
@@ -92,10 +88,16 @@ func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
 	if m == nil {
 		t.Fatalf("no stored map: %v", err)
 	}
+	return disk, m
+}
+
+// checkArchive starts a cluster from its folders.
+func checkArchive(t *testing.T, packed []byte, keepsViews bool) {
+	disk, m := open(t, packed)
 	c := start(t, disk, m, historyTakes)
-	c.eachReplica(func(r *replica.Replica, _ host.Host) {
+	c.eachReplica(func(r *replica.Replica) {
 		if views := r.Status().Counts; keepsViews && (views.Batch == 0 || views.Recomputes != 0) {
-			t.Errorf("shard %d didn't keep its batch view: %+v", r.Shard, views)
+			t.Errorf("shard %d didn't keep its exact runs: %+v", r.Shard(), views)
 		}
 	})
 	c.checkCounts("at the start")
@@ -134,12 +136,12 @@ func (c *testCluster) checkCounts(when string) {
 // checkAudits recounts every replica's log, and compares the replicas of each shard.
 func (c *testCluster) checkAudits() {
 	digests, compared := map[cluster.ShardID]uint64{}, map[string]int64{}
-	c.eachReplica(func(r *replica.Replica, h host.Host) {
-		result := c.audit(r, h)
-		if digest, seen := digests[r.Shard]; result.Differences != 0 || seen && digest != result.Digest {
-			c.t.Errorf("a replica of shard %d differs from its log or from another: %+v", r.Shard, result)
+	c.eachReplica(func(r *replica.Replica) {
+		result := c.audit(r)
+		if digest, seen := digests[r.Shard()]; result.Differences != 0 || seen && digest != result.Digest {
+			c.t.Errorf("a replica of shard %d differs from its log or from another: %+v", r.Shard(), result)
 		}
-		digests[r.Shard] = result.Digest
+		digests[r.Shard()] = result.Digest
 		for name, buckets := range result.Compared {
 			compared[name] += buckets
 		}
