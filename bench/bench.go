@@ -13,7 +13,7 @@ import (
 	"example.com/velocity/bench/internal/chart"
 	"example.com/velocity/bench/internal/floor"
 	"example.com/velocity/bench/internal/loopback"
-	"example.com/velocity/bench/internal/platform/machine"
+	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/redis"
 	"example.com/velocity/bench/internal/results"
 )

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/bench/internal/ops/history"
+	"example.com/velocity/bench/internal/history"
 	"example.com/velocity/bench/internal/results"
 	"example.com/velocity/bench/internal/velocity"
 )

@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/velocity/bench/internal/platform/machine"
+	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/results"
 	"example.com/velocity/bench/internal/velocity"
 )

@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/openloop"
-	"example.com/velocity/bench/internal/platform/machine"
 	"example.com/velocity/bench/internal/results"
 )
 

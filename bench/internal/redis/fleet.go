@@ -15,7 +15,7 @@ import (
 	"github.com/valkey-io/valkey-go"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/velocity/bench/internal/platform/machine"
+	"example.com/velocity/bench/internal/machine"
 )
 
 const (

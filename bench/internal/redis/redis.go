@@ -16,8 +16,8 @@ import (
 	"github.com/valkey-io/valkey-go"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/openloop"
-	"example.com/velocity/bench/internal/platform/machine"
 	"example.com/velocity/bench/internal/results"
 )
 

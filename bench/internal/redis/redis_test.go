@@ -5,7 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"example.com/velocity/bench/internal/platform/machine"
+	"example.com/velocity/bench/internal/machine"
 )
 
 // The comparison is fair only if the functions count rightly: this plays late events and retries over some weeks.

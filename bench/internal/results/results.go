@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/bench/internal/platform/machine"
+	"example.com/velocity/bench/internal/machine"
 )
 
 // The cases that are drawn.

@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/velocity/bench/internal/platform/machine"
+	"example.com/velocity/bench/internal/machine"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/velocity/bench/internal/platform/machine"
+	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/results"
 )
 
