@@ -22,6 +22,20 @@ const (
 	grantMessage
 )
 
+// The kinds of prompt message, which have numbers of their own. Here they follow promptKinds.
+const (
+	promptKinds byte = 128 + iota
+	noticeMessage
+	queryMessage
+	fetchMessage
+	fetchedMessage
+)
+
+func promptKind(frame []byte) byte {
+	_, shardSize := binary.Uvarint(frame)
+	return promptKinds + frame[shardSize]
+}
+
 // An item is one piece of a frame between nodes.
 type item struct {
 	encoded []byte

@@ -60,9 +60,10 @@ func (n *network) carries(from, to cluster.NodeID) bool {
 	return !n.cut[[2]cluster.NodeID{from, to}] && !n.w.chance(n.loss)
 }
 
-// sendPrompt keeps frames in order, but for a few that a broken connection delivers after the next one's.
+// sendPrompt keeps frames in order, but for a few that a broken connection delivers after the next one's, and those that are hindered.
 func (n *network) sendPrompt(from *machine, process *simhost.Host, to cluster.NodeID, frame []byte) {
-	if process.Killed() || !n.carries(from.id, to) {
+	held, hindered := n.hindranceOf(from, to, promptKind(frame))
+	if process.Killed() || !n.carries(from.id, to) || hindered && held == 0 {
 		return
 	}
 	pair, now := [2]cluster.NodeID{from.id, to}, n.w.Now()
@@ -70,7 +71,7 @@ func (n *network) sendPrompt(from *machine, process *simhost.Host, to cluster.No
 		delete(n.promptAt, pair)
 	}
 	frame, n.promptAt[pair] = bytes.Clone(frame), max(n.promptAt[pair], now+n.delay())
-	n.arrive(to, n.promptAt[pair]-now, func(receiver *node.Node) {
+	n.arrive(to, n.promptAt[pair]-now+held, func(receiver *node.Node) {
 		receiver.ReceivePrompt(from.id, frame)
 		clear(frame) // the node may not keep it
 	})

@@ -12,7 +12,7 @@ import (
 // Each test here stages the schedule that one rule of the protocol is there for. Without the rule, the ledger finds a
 // value too low; testdata/flaws shows that.
 
-// A stage is a cluster with one shard, whose followers can't push. An event that the leader lacks therefore stays pending.
+// A stage is a cluster with one shard, whose replicas can neither push nor fetch. An event that the leader lacks therefore stays unlogged.
 type stage struct {
 	*world
 	leader    *machine
@@ -48,7 +48,7 @@ func newStageOf(t *testing.T, options Options) *stage {
 		s.network.hindered, s.callers[0].avoids, s.reader.avoids = nil, 0, 0
 		clear(s.network.cut)
 	})
-	s.hinderKind(hindrance{kind: pushMessage})
+	s.keepUnlogged()
 	return s
 }
 

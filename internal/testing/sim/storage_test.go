@@ -170,18 +170,18 @@ func TestDamageThatAReadFindsTakesOutOnlyItsReplica(t *testing.T) {
 		m := w.machines[0]
 		w.sendTraffic(w.Now() + time.Second)
 		w.Run(3 * time.Second)
-		if err := w.audit(); err != nil { // it also writes every key to a segment
+		if err := w.audit(); err != nil { // it also writes every key to a run
 			t.Fatal(err)
 		}
 		m.kill()
 		for _, path := range m.disk.Files(dataDir) {
-			if strings.HasSuffix(path, ".seg") && m.disk.FlipByte(path, 64) == nil {
+			if strings.HasSuffix(path, ".run") && m.disk.FlipByte(path, 64) == nil {
 				m.flipped = true
 			}
 		}
 		m.start()
 		if !m.flipped {
-			t.Fatal("there was no segment to damage")
+			t.Fatal("there was no run to damage")
 		}
 		w.Run(200 * time.Millisecond)
 		w.sendTraffic(w.Now() + time.Second)

@@ -10,7 +10,7 @@ import (
 
 // Traps set up the coincidences that the protocol's rules are there for, and that chance alone seldom brings about.
 var trapFaults = []fault{
-	cutOneLink, stallCallers, hinderMessages, hinderMessages, starveLog, outliveAcknowledger,
+	cutOneLink, stallCallers, hinderMessages, hinderMessages, hinderMessages, starveLog, outliveAcknowledger,
 	outliveAcknowledger, supplant, supplant, rollBackInOutage,
 	dieBeforeSync,
 }
@@ -30,17 +30,37 @@ func (n *network) hinder(from *machine, to cluster.NodeID, frame []byte) (rest [
 	head, items := splitFrame(frame)
 	rest = head
 	for item := range items {
-		applies := func(h hindrance) bool {
-			return h.kind == item.kind && (h.from == nil || h.from == from) && (h.to == nil || h.to.id == to)
-		}
-		switch i := slices.IndexFunc(n.hindered, applies); {
-		case i < 0:
+		switch delay, hindered := n.hindranceOf(from, to, item.kind); {
+		case !hindered:
 			rest = append(rest, item.encoded...)
-		case n.hindered[i].delay > 0:
-			n.deliver(from, to, slices.Concat(head, item.encoded), n.hindered[i].delay)
+		case delay > 0:
+			n.deliver(from, to, slices.Concat(head, item.encoded), delay)
 		}
 	}
 	return rest
+}
+
+func (n *network) hindranceOf(from *machine, to cluster.NodeID, kind byte) (delay time.Duration, hindered bool) {
+	for _, h := range n.hindered {
+		if h.kind == kind && (h.from == nil || h.from == from) && (h.to == nil || h.to.id == to) {
+			return h.delay, true
+		}
+	}
+	return 0, false
+}
+
+// keepUnlogged leaves an event with the replicas that its coordinator reached, so that it isn't logged unless one of them leads.
+func (w *world) keepUnlogged() (undo func()) {
+	pushes, fetches := w.hinderKind(hindrance{kind: pushMessage}), w.hinderKind(hindrance{kind: fetchMessage})
+	return func() { pushes(); fetches() }
+}
+
+// keepUnloggedOr loses the messages of a kind instead, by some chance.
+func (w *world) keepUnloggedOr(kind byte, chance float64) (undo func()) {
+	if w.chance(chance) {
+		return w.hinderKind(hindrance{kind: kind})
+	}
+	return w.keepUnlogged()
 }
 
 func (w *world) hinderKind(h hindrance) (undo func()) {
@@ -54,7 +74,7 @@ func (w *world) hinderKind(h hindrance) (undo func()) {
 func hinderMessages(m *machine) func() {
 	w := m.w
 	kind := pick(w, raftMessage, raftMessage, beatMessage, pushMessage, proposalMessage, proposalMessage,
-		offerMessage, ballotMessage, grantMessage)
+		offerMessage, ballotMessage, grantMessage, noticeMessage, noticeMessage, queryMessage, fetchMessage, fetchedMessage)
 	return w.hinderKind(hindrance{
 		pick(w, m, nil), pick(w, nil, nil, pick(w, w.machines...)), kind, pick(w, 0, w.upTo(4*time.Second)),
 	})
@@ -63,7 +83,7 @@ func hinderMessages(m *machine) func() {
 // starveLog keeps the events that a leader lacks pending on its followers, while a node loses its disk, perhaps twice.
 func starveLog(m *machine) func() {
 	w := m.w
-	undos := []func(){w.hinderKind(hindrance{kind: pushMessage})}
+	undos := []func(){w.keepUnlogged()}
 	if w.chance(0.5) {
 		undos = append(undos, w.hinderKind(hindrance{pick(w, w.machines...), nil, proposalMessage, w.upTo(2 * time.Second)}))
 	}
@@ -151,7 +171,7 @@ func dieBeforeSync(m *machine) func() {
 		kill(m)()
 		w.readAllSoon()
 	})
-	return w.hinderKind(hindrance{kind: pick(w, pushMessage, raftMessage)})
+	return w.keepUnloggedOr(raftMessage, 0.5)
 }
 
 // supplant moves a node's seats at the moment when it stops hearing from its peers. Callers still reach it.
@@ -196,7 +216,7 @@ func rollBackInOutage(m *machine) func() {
 // failInHandover holds a seat between holders, while some nodes fail, one loses its disk, and the move may be called off.
 func failInHandover(m *machine) func() {
 	w, over := m.w, false
-	undos := []func(){w.hinderKind(hindrance{kind: pick(w, pushMessage, pushMessage, proposalMessage)})}
+	undos := []func(){w.keepUnloggedOr(proposalMessage, 0.33)}
 	w.moveSeat(0, w.rng.IntN(w.Seats), m.id)
 	after := func(limit time.Duration, strike fault, victim *machine) {
 		w.After(w.upTo(limit), func() {
