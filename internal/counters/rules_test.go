@@ -139,3 +139,14 @@ func TestAnErasedCardFlagsOnlyItsDevicesCardsUntilTheSweep(t *testing.T) {
 	s.await("the sweep", func() bool { return !s.rebuilding && s.Clean() })
 	s.everywhere(longSlot, distinctBit, 1)
 }
+
+func TestWithVeryManyErasuresEveryDistinctCountThatIsNotZeroIsFlagged(t *testing.T) {
+	s := newStory(t, withoutOracle)
+	s.record(auth{id: 1, device: 1, card: 1, time: start})
+	for card := range 100 {
+		s.erase(erasure{"card", 2 + card, start})
+	}
+	if doubtful := s.readDevice(1).got[place{0, longSlot}].Doubtful; doubtful != 1<<distinctBit {
+		t.Fatalf("the doubtful features are %b", doubtful)
+	}
+}

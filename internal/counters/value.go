@@ -14,7 +14,7 @@ import (
 func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64)) {
 	job, tail := s.foldJob(host.Stream, s.catalog.current), s.stream.Pieces()
 	shape, key := job.Rules.Key(f.Slot, of)
-	if d := s.setting.Doubts; d != nil && (f.Kind == feature.Distinct || d.Erasures.TimesIn(of, f.Family.ByMask) != nil) {
+	if d := s.setting.Doubts; shape == nil || d != nil && (f.Kind == feature.Distinct || d.Erasures.TimesIn(of, f.Family.ByMask) != nil) {
 		done(nil)
 		return
 	}

@@ -107,7 +107,7 @@ func (c *chain) absorb(own *chain, a *arrival) {
 
 // name makes sure that a chain's last copy is in the id file, as the next link depends on it.
 func (a *arrival) name(c *chain) {
-	if c.named, a.decisive = c.last, true; a.keep != nil {
+	if c.named = c.last; a.keep != nil {
 		a.keep(c.lastIndex)
 	}
 }

@@ -197,7 +197,7 @@ func (h *history) rebuild(x *Index, rules *record.Rules, copies []Copy) {
 	}
 }
 
-// judge also reports whether the row decided anything, so that the chains couldn't be made again without it.
+// judge also reports whether the row decided anything, so that an id file must name it.
 func (h *history) judge(x *Index, q *question) (v Verdict, decisive bool) {
 	v = Verdict{Row: q.ordinal, Unseen: new([feature.MaxFamilies]uint8)}
 	x.scratch.changes = q.rules.AppendChanges(x.scratch.changes[:0], &q.row.Row)

@@ -1,0 +1,117 @@
+package ids
+
+import (
+	"strconv"
+	"testing"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/testing/must"
+)
+
+const now = 1_767_225_600_000
+
+var (
+	hasher = event.NewHasher([]byte("test"))
+	rules  = record.NewRules(must.Get(feature.New(
+		[]feature.Field{{Name: "card", Type: feature.Key}},
+		[]*feature.Feature{{Name: "n", Events: []string{"auth"}, By: []string{"card"}, Window: feature.Day, Bucket: feature.Hour}},
+		feature.Day,
+	)), nil, hasher.Marker())
+)
+
+type nothingOlder struct{}
+
+func (nothingOlder) MayHave(event.Hash, int64, int64) bool             { return false }
+func (nothingOlder) Prefetch(*prefetch.List, event.Hash, int64, int64) {}
+
+func batchOf(id int, time int64, sender event.Sender) *Batch {
+	var b event.Builder
+	b.SetIdentifier(0, event.Hash{Hi: 1})
+	encoded := b.Append(nil, hasher, event.Head{ID: strconv.Itoa(id), Time: time, Version: 1})
+	sender.Mark(encoded)
+	return &Batch{Rows: event.AppendRow(nil, 0, 1, encoded)}
+}
+
+// counts adds a batch of one row, and returns by how much that moves the count.
+func counts(x *Index, b *Batch) (change int) {
+	verdicts := x.Add(nil, b, rules, now)
+	if verdicts == nil {
+		return 1
+	}
+	for _, c := range verdicts[0].Changes {
+		if change++; c.Undo {
+			change -= 2
+		}
+	}
+	return change
+}
+
+func TestIDsThatShareAFingerprintCountApart(t *testing.T) {
+	x := New(nothingOlder{})
+	defer x.Free()
+	for round, want := range []int{1, 0} {
+		for id := range 3 * fewCopies {
+			b := batchOf(0, now, 0)
+			b.Rows[3+event.HashSize-1] = byte(id) // the last byte of the id's hash
+			if got := counts(x, b); got != want {
+				t.Fatalf("in round %d, id %d counts %d", round, id, got)
+			}
+		}
+	}
+}
+
+func TestTheIndexKeepsItsSizeWhileItsPositionsCountRound(t *testing.T) {
+	x := New(nothingOlder{})
+	defer x.Free()
+	x.table.oldest, x.table.end = 1<<positionBits-1<<20, 1<<positionBits-1<<20
+	const held = 1000
+	for id := range 100 * held {
+		if counts(x, batchOf(id, now, 0)) != 1 || counts(x, batchOf(max(id-held/4, 0), now+1, 0)) != 0 {
+			t.Fatalf("id %d, or the retry after it, is miscounted", id)
+		}
+		for len(x.batches) > held {
+			x.Drop()
+		}
+	}
+	if x.Bytes() > 300*held {
+		t.Fatalf("%d rows take %d bytes", held, x.Bytes())
+	}
+}
+
+func TestAnIDFileNamesOnlyTheCopiesThatKeepAChainWhole(t *testing.T) {
+	x, named := New(nothingOlder{}), map[uint64]bool{}
+	defer x.Free()
+	x.Keep = func(_ event.Hash, index uint64) { named[index] = true }
+	const hours = 240
+	for hour := range int64(hours) {
+		b := batchOf(1, now+hour*feature.Hour, event.Sender(hour))
+		b.Index = uint64(hour)
+		counts(x, b)
+	}
+	x.EndAll()
+	last := uint64(0)
+	for hour := range uint64(hours) {
+		if hour-last > 24 {
+			t.Fatalf("no copy is named within a day of hour %d", last)
+		} else if named[hour] {
+			last = hour
+		}
+	}
+	if !named[0] || last != hours-1 || len(named) > fewCopies+hours/24+1 {
+		t.Fatalf("named %v", named)
+	}
+}
+
+func TestARetryStaysADuplicateAfterACopyThatDiffers(t *testing.T) {
+	x, retry, other := New(nothingOlder{}), batchOf(1, now, 2), batchOf(1, now+2*feature.Day, 3)
+	defer x.Free()
+	for _, b := range []*Batch{batchOf(1, now, 1), retry, other} {
+		counts(x, b)
+	}
+	if x.Check(nil, retry, rules, now)[0].Duplicate == 0 || x.Check(nil, other, rules, now)[0].Duplicate != 0 {
+		t.Fatal("only the retry is a duplicate")
+	}
+}

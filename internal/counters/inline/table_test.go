@@ -1,0 +1,59 @@
+package inline
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"example.com/velocity/internal/model/event"
+)
+
+func TestAClassIsTheLeastThatHoldsASize(t *testing.T) {
+	for size := 1; size < 1<<28; size += 1 + size/1000 {
+		if c := classFor(size); c.size() < size || (c-1).size() >= size {
+			t.Fatalf("%d bytes get class %d, of %d", size, c, c.size())
+		}
+	}
+}
+
+func TestATableHoldsWhatAMapDoes(t *testing.T) {
+	random, model := rand.New(rand.NewPCG(1, 1)), map[event.Hash][]byte{}
+	var table table
+	defer table.release()
+	keys := make([]event.Hash, 2000)
+	for i := range keys { // they share two parts, and many share a tag
+		keys[i] = event.Hash{Hi: random.Uint64N(2)<<63 | random.Uint64N(500)*8_589_934, Lo: uint32(i)}
+	}
+	for range 100_000 {
+		key := keys[random.IntN(len(keys))]
+		s := table.find(key)
+		if want, found := model[key]; found != (s.entry != nil) || !bytes.HasPrefix(s.entry.record(), want) {
+			t.Fatalf("%v is there: %v", key, s.entry != nil)
+		}
+		if s.entry != nil && random.IntN(3) == 0 {
+			table.remove(s)
+			delete(model, key)
+			continue
+		}
+		model[key] = bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(4*largestShared)>>random.IntN(30))
+		table.put(s, key, model[key], uint16(random.Uint32()))
+	}
+	for key := range model {
+		table.remove(table.find(key))
+	}
+	if table.keys != 0 || table.once != 0 || table.heap.bytes != 0 {
+		t.Fatalf("an empty table has %d keys, %d seen once, in %d bytes", table.keys, table.once, table.heap.bytes)
+	}
+}
+
+func TestStampsKeepTheirOrderWhenEpochsCountRound(t *testing.T) {
+	for _, streamed := range []Epoch{0, seenAgain - 2, 1<<16 - 2} {
+		w := worker{Setting: &Setting{Streamed: streamed, Epoch: streamed + 5}}
+		for ahead := -5; ahead <= 5; ahead++ {
+			stamp := (&worker{Setting: &Setting{Epoch: streamed + Epoch(ahead)}}).stamp()
+			if w.streamed(stamp) != (ahead <= 0) || w.streamed(stamp|seenAgain) != (ahead <= 0) {
+				t.Errorf("a stamp %d after epoch %d is streamed: %v", ahead, streamed, w.streamed(stamp))
+			}
+		}
+	}
+}
