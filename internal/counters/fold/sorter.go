@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 	mostItem    = 64
 	itemHead    = 1 + event.HashSize
 	largestSlab = 1 << 20
+	itemsAhead  = 16
 )
 
 // An arena hands out memory that is all given back at once.
@@ -94,6 +96,17 @@ func (g *group) body(i int) []byte {
 	return item[itemHead:item[0]]
 }
 
+// prefetch asks for the first few items, and returns the rest.
+func (g *group) prefetch(places []place) []place {
+	var lines prefetch.List
+	count := min(len(places), itemsAhead)
+	for _, p := range places[:count] {
+		lines.Read(prefetch.Address(&g.pages[p.at/pageSize][p.at%pageSize]))
+	}
+	lines.Issue()
+	return places[count:]
+}
+
 // each visits the groups in the order of their keys, and calls pace between parts.
 func (s *sorter) each(pace func() error, visit func(*group) error) error {
 	var found, sorted []place
@@ -107,7 +120,11 @@ func (s *sorter) each(pace func() error, visit func(*group) error) error {
 			}
 		}
 		sorted, starts = sortPlaces(sorted, found, starts)
+		ahead := sorted
 		for rest := sorted; len(rest) > 0; rest = rest[len(g.places):] {
+			if len(ahead) > 0 && len(ahead)+itemsAhead > len(rest) {
+				ahead = g.prefetch(ahead)
+			}
 			n := 1
 			for n < len(rest) && rest[n].hi == rest[0].hi && rest[n].lo == rest[0].lo {
 				n++

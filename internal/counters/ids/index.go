@@ -6,7 +6,7 @@
 package ids
 
 import (
-	"sort"
+	"slices"
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
@@ -40,6 +40,7 @@ type Index struct {
 
 	table     table
 	batches   []*Batch
+	starts    []uint64 // their positions, which are quicker to search
 	histories histories
 	wanted    []*Lookup
 	renewals  int
@@ -69,7 +70,7 @@ func New(older Older) *Index {
 // Add takes in a batch, and appends a verdict for each row that isn't simply new.
 func (x *Index) Add(dst []Verdict, b *Batch, rules *record.Rules, asOf int64) []Verdict {
 	b.position, b.erasures = x.table.end, rules.Erasures
-	x.batches = append(x.batches, b)
+	x.batches, x.starts = append(x.batches, b), append(x.starts, b.position)
 	x.table.end += uint64(len(b.Rows))
 	return x.judgeAll(dst, question{batch: b, rules: rules, asOf: asOf, adds: true})
 }
@@ -105,7 +106,7 @@ func (x *Index) judgeAll(dst []Verdict, q question) []Verdict {
 
 // rowAt decodes the row at a position that is still held, and returns its batch.
 func (x *Index) rowAt(position uint64, row *located) *Batch {
-	after := sort.Search(len(x.batches), func(i int) bool { return x.batches[i].position > position })
+	after, _ := slices.BinarySearch(x.starts, position+1)
 	b := x.batches[max(after, 1)-1]
 	row.at = int(position - b.position)
 	if row.at >= len(b.Rows) {
@@ -129,7 +130,7 @@ func (x *Index) Oldest() *Batch {
 // Drop forgets the oldest batch. Older must stand for it before the index is used again.
 func (x *Index) Drop() {
 	x.table.oldest += uint64(len(x.batches[0].Rows))
-	x.batches[0], x.batches = nil, x.batches[1:]
+	x.batches[0], x.batches, x.starts = nil, x.batches[1:], x.starts[1:]
 	x.histories.expire(x.table.oldest)
 }
 

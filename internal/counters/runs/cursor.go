@@ -2,6 +2,7 @@ package runs
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -11,7 +12,9 @@ import (
 
 // A cursor is a place in one table of one run. A block is entries and their checksum, and an entry is:
 //
-//	the key's high bits, less those of the entry before | its low bits (4) | value (length and bytes)
+//	the value's length << 3 | the gap's length - 1 | gap | the key's low bits (4) | value
+//
+// The gap is the key's high bits, less those of the entry before.
 type cursor struct {
 	run       *Run
 	table     *table
@@ -48,11 +51,11 @@ func (c *cursor) enter(block int) error {
 
 // step moves to the block's next entry, which must exist.
 func (c *cursor) step() {
-	gap, n := binary.Uvarint(c.rest)
-	c.key = event.Hash{Hi: c.key.Hi + gap, Lo: binary.LittleEndian.Uint32(c.rest[n:])}
-	size, m := binary.Uvarint(c.rest[n+4:])
-	c.rest = c.rest[n+4+m:]
-	c.value, c.rest = c.rest[:size], c.rest[size:]
+	lengths, n := binary.Uvarint(c.rest)
+	gapSize, key := lengths%8+1, c.rest[n:]
+	gap := binary.LittleEndian.Uint64(key[:8]) & (math.MaxUint64 >> (64 - 8*gapSize)) // the checksum follows a short entry
+	c.key = event.Hash{Hi: c.key.Hi + gap, Lo: binary.LittleEndian.Uint32(key[gapSize:])}
+	c.value, c.rest = key[gapSize+4:][:lengths/8], key[gapSize+4+lengths/8:]
 }
 
 // next moves to the table's next entry, and reports whether there is one.

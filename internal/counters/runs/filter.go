@@ -39,7 +39,7 @@ func pattern(key event.Hash) uint64 { return (key.Hi<<32 | uint64(key.Lo)) * 0x9
 func (f filter) add(key event.Hash) {
 	line, p := f[f.offset(key):][:prefetch.LineSize], pattern(key)
 	for word := range wordsPerLine {
-		line[8*word+int(p>>3&7)] |= 1 << (p & 7)
+		binary.LittleEndian.PutUint64(line[8*word:], binary.LittleEndian.Uint64(line[8*word:])|1<<(p&63))
 		p >>= 6
 	}
 }

@@ -3,6 +3,7 @@ package runs
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -58,8 +59,11 @@ func (w *Writer) Add(key event.Hash, value []byte, until int64) {
 	if len(w.block) == 0 {
 		t.firsts, t.offsets, w.lastKey = append(t.firsts, key.Hi), append(t.offsets, w.offset()), key.Hi
 	}
-	w.block = binary.LittleEndian.AppendUint32(binary.AppendUvarint(w.block, key.Hi-w.lastKey), key.Lo)
-	w.block, w.lastKey = codec.AppendBytes(w.block, value), key.Hi
+	gap := key.Hi - w.lastKey
+	gapSize := (bits.Len64(gap|1) + 7) / 8
+	block := binary.LittleEndian.AppendUint64(binary.AppendUvarint(w.block, uint64(len(value)<<3|(gapSize-1))), gap)
+	block = binary.LittleEndian.AppendUint32(block[:len(block)-8+gapSize], key.Lo)
+	w.block, w.lastKey = append(block, value...), key.Hi
 	t.filter.add(key)
 	t.count, t.until = t.count+1, max(t.until, until)
 }
