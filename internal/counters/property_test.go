@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -74,7 +75,7 @@ func newWorld(seed uint64, errorf func(string, ...any)) *world {
 	}
 	w.actions = []func(){w.send, w.send, w.send, w.send, w.ask, w.ask, w.order, w.order, w.sync, w.sync}
 	w.mayHappen(w.load, w.resend, w.passTime, w.passTime, w.recompute, w.recompute, w.expireLog, w.look)
-	w.seldom(w.restart, w.changeDefinitions)
+	w.seldom(w.audit, w.restart, w.changeDefinitions)
 	if w.oneIn(2) {
 		w.actions = append(w.actions, w.rarely(w.eraseAny), w.rarely(w.sweep))
 	}
@@ -199,6 +200,21 @@ func (w *world) recompute() {
 		defer snapshot.Release()
 		if snapshot.Position < applied || snapshot.Position > applied && w.rebuilds == 0 {
 			w.errorf("a recompute through %d gave a snapshot at %d", applied, snapshot.Position)
+		}
+	})
+}
+
+// audit must find nothing, unless an erasure or the log's expiry overtakes it.
+func (w *world) audit() {
+	if w.swept < len(w.erasures) {
+		return
+	}
+	snapshot, erasures, expired := w.Snapshot(), len(w.erasures), w.expired
+	audit.Check(w.host, snapshot, w.now, pick(w, feature.Minute, audit.OpenBucketsToo), func(result audit.Result, err error) {
+		snapshot.Release()
+		overtaken := errors.Is(err, counters.ErrClosed) || len(w.erasures) != erasures || w.expired != expired
+		if !overtaken && (err != nil || result.Differences > 0) {
+			w.errorf("an audit gave %v and %+v\n%+v", err, result, w.erasures)
 		}
 	})
 }

@@ -119,14 +119,6 @@ func (x *Index) rowAt(position uint64, row *located) *Batch {
 	return b
 }
 
-// Oldest returns the batch that Drop would take, or nil.
-func (x *Index) Oldest() *Batch {
-	if len(x.batches) == 0 {
-		return nil
-	}
-	return x.batches[0]
-}
-
 // Drop forgets the oldest batch. Older must stand for it before the index is used again.
 func (x *Index) Drop() {
 	x.table.oldest += uint64(len(x.batches[0].Rows))

@@ -61,9 +61,9 @@ func (w *Writer) Add(key event.Hash, value []byte, until int64) {
 	}
 	gap := key.Hi - w.lastKey
 	gapSize := (bits.Len64(gap|1) + 7) / 8
-	block := binary.LittleEndian.AppendUint64(binary.AppendUvarint(w.block, uint64(len(value)<<3|(gapSize-1))), gap)
-	block = binary.LittleEndian.AppendUint32(block[:len(block)-8+gapSize], key.Lo)
-	w.block, w.lastKey = append(block, value...), key.Hi
+	w.block = binary.LittleEndian.AppendUint64(binary.AppendUvarint(w.block, uint64(len(value)<<3|(gapSize-1))), gap)
+	w.block = binary.LittleEndian.AppendUint32(w.block[:len(w.block)-8+gapSize], key.Lo)
+	w.block, w.lastKey = append(w.block, value...), key.Hi
 	t.filter.add(key)
 	t.count, t.until = t.count+1, max(t.until, until)
 }
