@@ -1,5 +1,7 @@
 # Keeping background jobs out of the way of requests
 
+This was the first engine's way, and its benchmark has gone with it. Jobs now run on [threads of low priority](loop.md).
+
 **Problem.** Recomputes and compactions are long loops. Go has no priorities, and its scheduler polls the network only when a core
 finds no runnable goroutine, or every 10 ms. A job that calls `runtime.Gosched` is runnable again at once, so it is always found first.
 

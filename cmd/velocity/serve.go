@@ -47,7 +47,7 @@ type serveCommand struct {
 	AllowedHosts []string `group:"Security" help:"Further host names that HTTP callers may use without TLS." placeholder:"NAME"`
 
 	Memory         byteSize      `group:"Tuning" help:"The bound on this process's memory (default: half of what it may use)." placeholder:"SIZE"`
-	Cores          int           `group:"Tuning" help:"How many cores to use at once (default: all)." placeholder:"N"`
+	Cores          int           `group:"Tuning" help:"How many cores to size the threads for (default: all). Only --cpus is a hard limit." placeholder:"N"`
 	CPUs           string        `group:"Tuning" name:"cpus" help:"Pin the process to these CPUs, as in 0-5,8." placeholder:"SET"`
 	CloseAfter     time.Duration `group:"Tuning" help:"How long past its end a bucket closes." default:"1m"`
 	RecomputeEvery time.Duration `group:"Tuning" help:"How often closed buckets are recomputed." default:"30s"`
