@@ -60,7 +60,7 @@ func Pin(cpus []int) error {
 	return nil
 }
 
-// ChildAttributes puts a child in a process group of its own, and ends it if this process dies.
+// ChildAttributes puts a child in a process group of its own, and ends it with the thread that starts it, so also if this process dies.
 func ChildAttributes() *unix.SysProcAttr {
 	return &unix.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL}
 }

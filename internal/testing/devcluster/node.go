@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -47,14 +48,16 @@ func (n *Node) Start() error {
 	defer log.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, machine.ChildAttributes()
-	if err := command.Start(); err != nil {
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		defer close(exited)
+		runtime.LockOSThread() // Linux kills the child when the thread that started it ends, so nothing else may have this one
+		started <- command.Start()
+		_ = command.Wait() // the log says why
+	}()
+	if err := <-started; err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
-	exited := make(chan struct{})
-	go func() {
-		_ = command.Wait() // the log says why
-		close(exited)
-	}()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.process, n.exited = command.Process, exited
