@@ -15,8 +15,8 @@ import (
 	"example.com/velocity/bench/internal/results"
 )
 
-// viewSuffix ends the names of the only files that requests read; see docs/formats/segments.md.
-const viewSuffix = ".seg"
+// viewSuffix ends the names of the only files that requests read; see docs/formats/runs.md.
+const viewSuffix = ".run"
 
 // state measures nodes whose data is many times their memory bound.
 func (s *subject) state(ctx context.Context) error {

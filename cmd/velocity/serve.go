@@ -39,7 +39,7 @@ type serveCommand struct {
 	Cluster  string   `group:"The same on every node" help:"The cluster's name." default:"velocity"`
 	Features string   `group:"The same on every node" help:"A new cluster's feature file (default: the reference features)." type:"existingfile" placeholder:"FILE"`
 	Seats    int      `group:"The same on every node" help:"Replicas of each shard in a new cluster (default 3)." placeholder:"N"`
-	Shards   int      `group:"The same on every node" help:"Shards of a new cluster (default 20, or two for each node)." placeholder:"N"`
+	Shards   int      `group:"The same on every node" help:"Shards of a new cluster (default: nodes divided by seats). A cluster can use at most shards times seats nodes." placeholder:"N"`
 
 	TLSDir       string   `group:"Security" help:"The folder that \"velocity certs\" made. Turns on TLS and tokens." type:"existingdir" placeholder:"DIR"`
 	SecretFile   string   `group:"Security" help:"The cluster's hashing secret (default: the one in --tls-dir)." type:"existingfile" placeholder:"FILE"`

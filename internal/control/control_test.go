@@ -28,7 +28,20 @@ func TestNewClustersAreEvenAndInFewSets(t *testing.T) {
 	}
 }
 
-func TestADefaultClusterGrowsToThirtyNodes(t *testing.T) {
+func TestByDefaultANodeHasOneSeatOrStandsBy(t *testing.T) {
+	for nodes := 3; nodes <= 31; nodes++ {
+		for _, zones := range []int{0, 3} {
+			c := newModelWithShards(t, 1, nodes, zones, 3, 0)
+			c.settle()
+			c.checkPlacement()
+			if s := c.spread(); s.most != 1 || s.sets != nodes/3 || c.started > 0 {
+				t.Errorf("%d nodes in %d zones: %+v after %d moves", nodes, zones, s, c.started)
+			}
+		}
+	}
+}
+
+func TestTwentyShardsGrowToThirtyNodes(t *testing.T) {
 	c := newModel(t, 1, 3, 3, 3)
 	for len(c.m.Nodes) < 30 {
 		c.join(3)
@@ -82,9 +95,10 @@ func TestAnyChurnEndsInAGoodPlacement(t *testing.T) {
 			nodes, zones = 1000, 3
 		}
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			c := newModel(t, seed, nodes, zones, seats)
-			churn(c, 12)
-			c.checkPlacement()
+			for _, c := range []*model{newModel(t, seed, nodes, zones, seats), newModelWithShards(t, seed, nodes, zones, seats, 0)} {
+				churn(c, 12)
+				c.checkPlacement()
+			}
 		})
 	}
 }

@@ -32,13 +32,19 @@ func zoneOf(i, zones int) string {
 	return fmt.Sprint("z", i%zones)
 }
 
+// newModel has enough shards for the cluster to double, or to grow to 30 nodes.
 func newModel(tb testing.TB, seed uint64, nodes, zones, seats int) *model {
+	tb.Helper()
+	return newModelWithShards(tb, seed, nodes, zones, seats, max(20, 2*nodes))
+}
+
+func newModelWithShards(tb testing.TB, seed uint64, nodes, zones, seats, shards int) *model {
 	tb.Helper()
 	var members []cluster.Node
 	for i := range nodes {
 		members = append(members, cluster.Node{ID: cluster.NodeID(i + 1), Name: fmt.Sprint("n", i+1), Zone: zoneOf(i, zones)})
 	}
-	m, err := cluster.NewMap("test", "", members, seats, 0, new(feature.Set))
+	m, err := cluster.NewMap("test", "", members, seats, shards, new(feature.Set))
 	if err != nil {
 		tb.Fatal(err)
 	}
