@@ -79,7 +79,7 @@ type Stats struct {
 	Evictions     int64 `json:"evictions"`
 	MemoryBytes   int64 `json:"memory_bytes"`
 	DiskBytes     int64 `json:"disk_bytes"`
-	Segments      int   `json:"segments"` // runs
+	Runs          int   `json:"runs"`
 }
 
 // Stats returns the store's figures.
@@ -89,7 +89,7 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		Applied: s.applied, Stream: s.stream.Position(), Batch: r.position, StreamBehind: lag.Rows, StreamLag: lag.Age, RecomputeLag: lag.Age,
 		Recomputes: r.count, RecomputedCopies: r.rows, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
-		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Segments: len(s.catalog.current),
+		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Runs: len(s.catalog.current),
 	}
 	if r.oldest != 0 {
 		stats.RecomputeLag = now - r.oldest

@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node/journal"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
 )
@@ -25,7 +26,12 @@ type Status struct {
 	WALErasures     int    `json:"wal_erasures"` // the tombstones whose identifiers have left the write-ahead log
 
 	Cache Cache `json:"cache"`
+	// Background is what the disk's scheduler has done since the start, by host.Priority.
+	Background [host.Batch + 1]DiskWork `json:"-"`
 }
+
+// DiskWork counts bytes.
+type DiskWork struct{ Read, Written int64 }
 
 // Cache describes the resident records of a node's replicas, since each was last opened.
 type Cache struct {
@@ -43,6 +49,10 @@ func (n *Node) Status() Status {
 		s.WALError = err.Error()
 	} else if n.journal.NearlyFull() {
 		s.WALError = journal.ErrNearlyFull.Error()
+	}
+	for priority := range s.Background {
+		totals := n.disk.Totals(host.Priority(priority))
+		s.Background[priority] = DiskWork{totals.BytesRead.Load(), totals.BytesWritten.Load()}
 	}
 	for _, r := range n.replicas() {
 		status := r.Status()

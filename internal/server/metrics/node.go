@@ -6,8 +6,16 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
+)
+
+var (
+	logPosition = prometheus.NewDesc("velocity_log_position",
+		"The last entry of the shard's log that a path has done.", []string{"shard", "path"}, nil)
+	backgroundBytes = prometheus.NewDesc("velocity_background_bytes_total",
+		"Bytes that background work has taken to or from the disk.", []string{"work", "direction"}, nil)
 )
 
 // A Node is what is watched.
@@ -24,7 +32,8 @@ func (r *Registry) WatchNode(n Node, memoryBound int64) {
 
 type nodeCollector struct{ node Node }
 
-func (c nodeCollector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
+// Describe says nothing, which leaves the collector unchecked: a node that stands by has no series for shards until it gets one.
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	status := c.node.Status()
@@ -32,16 +41,20 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	g.set("ready", "1 if every replica on this node serves.", boolean(t.Ready))
 	g.set("map_version", "The version of this node's cluster map.", float64(status.MapVersion))
 	g.set("pending_rows", "Stored rows that their shard's log has yet to order.", float64(t.PendingRows))
-	g.set("stream_lag_seconds", "Age of the oldest copy that the streaming path has yet to consume.", seconds(t.StreamLagMS))
-	g.set("recompute_lag_seconds", "Age of the oldest copy that no recompute covers.", seconds(t.RecomputeLagMS))
+	g.set("stream_lag_seconds", "Age of the oldest row that the streaming path has yet to put in a run.", seconds(t.StreamLagMS))
+	g.set("recompute_lag_seconds", "Age of the oldest row that no recompute covers.", seconds(t.RecomputeLagMS))
 	g.set("last_recompute_timestamp_seconds", "When the last recompute ended; 0 if none has since the start.",
 		seconds(t.LastRecomputeMS))
-	g.set("live_keys", "Keys counted since their last recompute.", float64(t.LiveKeys))
-	g.set("counters_memory_bytes", "Memory of the counters, without the cache.", float64(t.MemoryBytes))
-	g.set("cache_bytes", "Memory of the cache of cold keys.", float64(status.Cache.Bytes))
-	g.count("cache_hits_total", "Reads of stored keys that the cache answered.", status.Cache.Hits)
-	g.count("cache_misses_total", "Reads of stored keys that went to a file.", status.Cache.Misses)
-	g.set("disk_used_bytes", "Size of the logs and the batch views.", float64(t.DiskBytes))
+	g.set("stream_behind_rows", "Logged rows that the streaming path has yet to put in a run.", float64(t.StreamBehind))
+	g.set("live_keys", "Resident records, of keys and of the members of distinct counts.", float64(t.LiveKeys))
+	g.set("counters_memory_bytes", "Memory of the counters without the cache: recent ids, and the runs' filters.",
+		float64(t.MemoryBytes-status.Cache.Bytes))
+	g.set("cache_bytes", "Memory of the resident records.", float64(status.Cache.Bytes))
+	g.count("cache_hits_total", "Touches of a key that didn't wait for the disk.", status.Cache.Hits)
+	g.count("cache_misses_total", "Records that were sought in the runs.", status.Cache.Misses)
+	g.setCounters(status.Shards)
+	g.setBackground(&status)
+	g.set("disk_used_bytes", "Size of the logs and the runs.", float64(t.DiskBytes))
 	g.set("disk_free_bytes", "Space left for the data folder.", float64(t.DiskFreeBytes))
 	g.set("wal_backlog_bytes", "Bytes that wait for a sync of the write-ahead log.", float64(status.WALBacklogBytes))
 	g.set("wal_failed", "1 while the write-ahead log can't be written.", boolean(t.DiskError != ""))
@@ -67,6 +80,30 @@ func (g gauges) set(name, help string, value float64) {
 func (g gauges) count(name, help string, value int64) {
 	g <- prometheus.MustNewConstMetric(prometheus.NewDesc("velocity_"+name, help, nil, nil), prometheus.CounterValue,
 		float64(value))
+}
+
+func (g gauges) setCounters(replicas []replica.Status) {
+	var runs, evictions int64
+	for _, replica := range replicas {
+		if replica.Shard == cluster.Control {
+			continue
+		}
+		c := replica.Counts
+		runs, evictions = runs+int64(c.Runs), evictions+c.Evictions
+		for path, entry := range map[string]uint64{"applied": c.Applied, "stream": c.Stream, "recompute": c.Batch} {
+			g <- prometheus.MustNewConstMetric(logPosition, prometheus.GaugeValue, float64(entry), admin.ShardName(replica.Shard), path)
+		}
+	}
+	g.set("runs", "Sorted files of the counters. A key that isn't resident is sought in each whose filter may have it.", float64(runs))
+	g.count("cache_evictions_total", "Records that left memory.", evictions)
+}
+
+func (g gauges) setBackground(status *node.Status) {
+	for priority, name := range [...]string{host.Urgent: "log", host.Stream: "stream", host.Batch: "batch"} {
+		work := status.Background[priority]
+		g <- prometheus.MustNewConstMetric(backgroundBytes, prometheus.CounterValue, float64(work.Read), name, "read")
+		g <- prometheus.MustNewConstMetric(backgroundBytes, prometheus.CounterValue, float64(work.Written), name, "written")
+	}
 }
 
 func (g gauges) setComparisons(replicas []replica.Status) {
