@@ -17,9 +17,6 @@ const (
 	MaxBehind = 5 * time.Second
 )
 
-// mostOpen bounds the frames that are owed an answer.
-const mostOpen = 1 << 15
-
 // A Caller is a coordinator's connection.
 type Caller interface {
 	// Reply sends a reply, and has finished with it on return.
@@ -44,6 +41,7 @@ func (q *Request) Decline(why wire.Refusal) {
 
 // Accept holds a frame and answers it in time, or declines it.
 func (p *Path) Accept(q *Request) {
+	p.answers.makeRoom()
 	if refusal := p.cannotAnswer(q); refusal != wire.NotRefused {
 		q.Decline(refusal)
 		return

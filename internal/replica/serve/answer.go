@@ -1,7 +1,7 @@
 package serve
 
 import (
-	"slices"
+	"container/list"
 	"time"
 
 	"example.com/velocity/internal/counters"
@@ -37,14 +37,9 @@ type answer struct {
 	covered bool
 	overdue bool // its values go as stale ones until they are covered
 	done    bool
-}
 
-// answers are those that a path owes.
-type answers struct {
-	open     []*answer // oldest first; some are done
-	count    int
-	overdue  int // the open ones before this have been looked at
-	unsynced []*answer
+	late      *list.Element // its place among the late answers, if it has one
+	awaitsLog bool          // it is among the logged ones
 }
 
 func (p *Path) newAnswer(q *Request, voice wire.Voice) *answer {
@@ -68,10 +63,10 @@ func (p *Path) open(a *answer) {
 	if a.command == nil {
 		a.read()
 	}
-	list := &p.answers
-	list.open, list.count = append(list.open, a), list.count+1
+	owed := &p.answers
+	owed.recent, owed.count = append(owed.recent, a), owed.count+1
 	if a.journalEnd > p.synced {
-		list.unsynced = append(list.unsynced, a)
+		owed.unsynced = append(owed.unsynced, a)
 	}
 	if a.overdue = a.frame == nil || !p.member.InMajority(a.began); a.frame != nil {
 		a.frame.Waiter = a.progress
@@ -116,6 +111,9 @@ func (a *answer) seekCover() {
 	}
 	var position uint64
 	if position, a.covered = a.path.tracker.Covered(a.frame, voice, &a.cover); !a.covered {
+		if a.frame.Index != 0 && !a.awaitsLog {
+			a.awaitsLog, a.path.answers.logged = true, append(a.path.answers.logged, a)
+		}
 		return
 	}
 	if a.frame.Waiter, a.sent = nil, 0; position > a.readAt {
@@ -127,74 +125,9 @@ func (a *answer) end() {
 	if a.frame != nil {
 		a.frame.Waiter = nil
 	}
-	a.path.answers.count--
+	if a.path.answers.count--; a.late != nil {
+		a.path.answers.late.Remove(a.late)
+	}
 	a.to.Answered(a.rows, a.began)
 	*a = answer{done: true}
-}
-
-// Synced says how far the write-ahead log is durable.
-func (p *Path) Synced(position uint64) {
-	p.synced = position
-	p.answers.unsynced = slices.DeleteFunc(p.answers.unsynced, func(a *answer) bool {
-		if a.journalEnd > position {
-			return false
-		}
-		a.advance()
-		return true
-	})
-}
-
-// JournalFailed says that what isn't durable by now may never be. The next write-ahead log's positions follow.
-func (p *Path) JournalFailed() {
-	for w := range p.orderer.Writes() {
-		if h := p.tracker.Find(w.ID).Data; h.journalEnd > p.synced {
-			h.journalEnd = neverSynced
-		} else {
-			h.journalEnd = 0
-		}
-	}
-	p.dropAnswers()
-	p.synced = 0
-}
-
-// dropAnswers leaves their coordinators to ask again.
-func (p *Path) dropAnswers() {
-	for _, a := range p.answers.open {
-		if !a.done {
-			a.end()
-		}
-	}
-	p.answers = answers{}
-}
-
-// advanceLogged looks again at the frames that the log has brought.
-func (p *Path) advanceLogged() {
-	for _, a := range p.answers.open {
-		if !a.done && !a.covered && a.frame != nil && a.frame.Index != 0 {
-			a.advance()
-		}
-	}
-}
-
-// reviewAnswers gives up those that no caller waits for any more, and returns when the oldest that is overdue began, or zero.
-func (p *Path) reviewAnswers(now time.Duration) (overdueSince time.Duration) {
-	list := &p.answers
-	for len(list.open) > 0 && (list.open[0].done || now-list.open[0].began > MaxBehind) {
-		if a := list.open[0]; !a.done {
-			a.end()
-		}
-		list.open[0], list.open, list.overdue = nil, list.open[1:], max(list.overdue-1, 0)
-	}
-	for ; list.overdue < len(list.open) && now-list.open[list.overdue].began >= staleAfter; list.overdue++ {
-		if a := list.open[list.overdue]; !a.done {
-			a.overdue = true
-			a.advance()
-		}
-	}
-	for _, a := range slices.Backward(list.open[:list.overdue]) {
-		if !a.done && !a.covered && a.frame != nil {
-			return a.began
-		}
-	}
-	return 0
 }

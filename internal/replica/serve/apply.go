@@ -109,7 +109,7 @@ func (p *Path) Joined() {
 
 // Closed follows the closing of the replica's files. Only the unlogged writes remain.
 func (p *Path) Closed() {
-	p.dropAnswers()
+	p.answers.drop()
 	p.tracker.Reset()
 	for w := range p.orderer.Writes() {
 		p.tracker.Find(w.ID).Data.batch = nil

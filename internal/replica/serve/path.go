@@ -2,6 +2,7 @@
 //
 //	accept.go    which frames are held, and which declined
 //	answer.go    SYNCED once a frame is on the disk, and its values once they are covered
+//	owed.go      the answers that are still open, and giving them up
 //	peers.go     notices to and from the other replicas, and fetching what they list
 //	apply.go     frames that the log brings, and the writes that outlast the replica's files
 //
@@ -90,7 +91,7 @@ type Path struct {
 func New(c *core.Core, config Config) *Path {
 	p := &Path{Core: c, config: config, member: config.Member, orderer: ordering.New(c, config.Member), replayFrom: entry.NoIndex}
 	p.tracker = cover.New[*held](trackerOwner{p}, c.Host.Rand()>>1)
-	p.tracker.LogCovers = p.advanceLogged
+	p.tracker.LogCovers = p.answers.advanceLogged
 	p.task, p.patrol = c.Host.NewTask(host.OnLoop, p.exchangeNotices), p.chase
 	return p
 }

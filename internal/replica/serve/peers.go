@@ -72,16 +72,16 @@ func (p *Path) startPatrol() {
 func (p *Path) chase() {
 	now := p.Host.Now()
 	p.patrolling = false
-	if since := p.reviewAnswers(now); since != 0 && p.answering() {
+	if p.answers.review(now); p.answers.late.Len() > 0 && p.answering() {
 		for node := range p.member.ServingPeers() {
-			p.tracker.Query(node, since, now)
+			p.tracker.Query(node, now-staleAfter, now)
 		}
 	}
 	if p.answering() {
 		p.tracker.Missing(now, p.fetch)
 		p.exchangeNotices()
 	}
-	if len(p.answers.open) > 0 {
+	if p.answers.count > 0 {
 		p.startPatrol()
 	}
 }

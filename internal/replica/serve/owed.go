@@ -1,0 +1,100 @@
+package serve
+
+import (
+	"container/list"
+	"slices"
+	"time"
+)
+
+// mostOpen bounds the frames that are owed an answer.
+const mostOpen = 1 << 15
+
+// answers are those that a path owes. One that is never covered stays for seconds, so nothing goes through them all.
+// Each list is oldest first, and the slices also have some that are done.
+type answers struct {
+	count    int
+	recent   []*answer // younger than staleAfter
+	late     list.List // the others
+	unsynced []*answer
+	logged   []*answer // their frames are in the log, and weren't covered by then
+}
+
+func (owed *answers) oldestLate() *answer {
+	if first := owed.late.Front(); first != nil {
+		return first.Value.(*answer)
+	}
+	return nil
+}
+
+// makeRoom gives up the oldest answer if it lacks only its cover. No peer lists the frames of a caller that reaches none.
+func (owed *answers) makeRoom() {
+	if owed.count < mostOpen {
+		return
+	}
+	if a := owed.oldestLate(); a != nil && !a.covered && !a.owesSynced {
+		a.end()
+	}
+}
+
+// review sends stale values for the answers that have become late, and gives up those that no caller waits for any more.
+func (owed *answers) review(now time.Duration) {
+	for len(owed.recent) > 0 && (owed.recent[0].done || now-owed.recent[0].began >= staleAfter) {
+		a := owed.recent[0]
+		if owed.recent[0], owed.recent = nil, owed.recent[1:]; !a.done {
+			a.overdue, a.late = true, owed.late.PushBack(a)
+			a.advance()
+		}
+	}
+	for a := owed.oldestLate(); a != nil && now-a.began > MaxBehind; a = owed.oldestLate() {
+		a.end()
+	}
+	for len(owed.logged) > 0 && owed.logged[0].done {
+		owed.logged[0], owed.logged = nil, owed.logged[1:]
+	}
+}
+
+// advanceLogged looks again at the frames that the log has brought.
+func (owed *answers) advanceLogged() {
+	owed.logged = slices.DeleteFunc(owed.logged, func(a *answer) bool {
+		a.advance()
+		return a.done || a.covered
+	})
+}
+
+// drop leaves their coordinators to ask again.
+func (owed *answers) drop() {
+	for _, a := range owed.recent {
+		if !a.done {
+			a.end()
+		}
+	}
+	for a := owed.oldestLate(); a != nil; a = owed.oldestLate() {
+		a.end()
+	}
+	*owed = answers{}
+}
+
+// Synced says how far the write-ahead log is durable.
+func (p *Path) Synced(position uint64) {
+	p.synced = position
+	p.answers.unsynced = slices.DeleteFunc(p.answers.unsynced, func(a *answer) bool {
+		if a.journalEnd > position {
+			return false
+		}
+		a.advance()
+		return true
+	})
+}
+
+// JournalFailed says that what isn't durable by now may never be. The next write-ahead log's positions follow.
+func (p *Path) JournalFailed() {
+	for w := range p.orderer.Writes() {
+		if h := p.tracker.Find(w.ID).Data; h.journalEnd > p.synced {
+			h.journalEnd = neverSynced
+		} else {
+			h.journalEnd = 0
+		}
+	}
+	p.answers.drop()
+	p.synced = 0
+}
