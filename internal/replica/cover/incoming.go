@@ -64,19 +64,18 @@ func (t *Tracker[T]) TakeNotice(from cluster.NodeID, in *codec.Reader, now time.
 	if n.number == 0 {
 		s.replace(n.stream)
 	}
-	if s.stream != 0 && n.stream != s.stream { // it was on its way when its stream was replaced
-		return
-	}
 	for ; in.Len() > 0; n.frames++ {
 		write := in.Bool()
 		s.frames = append(s.frames, listed{wire.ReadFrameID(in), write})
 	}
-	if s.stream == 0 || n.number != s.next || in.Err() != nil || len(s.frames)+len(s.notices) > mostWaiting+n.frames {
+	s.notices = append(s.notices, n)
+	waiting := len(s.notices) + len(s.frames) - s.notices[0].frames // a start may be of any size
+	if n.stream != s.stream || n.number != s.next || in.Err() != nil || waiting > mostWaiting {
 		s.replace(0)
 		t.query(s, now)
 		return
 	}
-	s.next, s.notices, s.heardAt = s.next+1, append(s.notices, n), now
+	s.next, s.heardAt = s.next+1, now
 }
 
 // Query asks a peer for a stream, or whether any of its notices were lost, unless it has been heard or asked since a time.

@@ -12,7 +12,7 @@ const (
 	// A notice is its stream (8), its number in that, the sender's voice, a log index, and frames: each 1 for a write, and an id.
 	// The sender has counted the log up to the index. The first of a stream lists its frames in no order.
 	NoticeKind byte = iota + 1
-	// A query names the stream (8) that its sender follows. The reply is a notice of that stream, or else the start of another.
+	// A query names the stream (8) that its sender follows, or zero. The reply is a notice of the current stream, or a start if either has none.
 	QueryKind
 	FirstOtherKind
 )

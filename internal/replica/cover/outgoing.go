@@ -74,11 +74,11 @@ func (t *Tracker[T]) Restart(to cluster.NodeID, own wire.Voice) {
 	t.notify(&o.streams[len(o.streams)-1], own, t.owner.Applied(), frames)
 }
 
-// AnswerQuery takes what follows a QueryKind, under the same conditions as Flush. An empty notice shows up any that were lost.
+// AnswerQuery takes what follows a QueryKind, under the same conditions as Flush. An empty notice shows up any that were lost,
+// a start too. A query that names an earlier stream may only have crossed that start, so it doesn't cause another.
 func (t *Tracker[T]) AnswerQuery(from cluster.NodeID, in *codec.Reader, own wire.Voice) {
 	t.Flush(own)
-	stream := in.Uint64()
-	if i := slices.IndexFunc(t.out.streams, func(s outStream) bool { return s.to == from && s.id == stream }); i >= 0 {
+	if i := slices.IndexFunc(t.out.streams, func(s outStream) bool { return s.to == from }); i >= 0 && in.Uint64() != 0 {
 		t.notify(&t.out.streams[i], own, t.out.vouched, nil)
 	} else {
 		t.Restart(from, own)
