@@ -78,6 +78,9 @@ func (r *Reply) Append(dst []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64((r.Age+time.Millisecond-1).Milliseconds())), r.Values...)
 }
 
+// oldestAge, in ms, is over a century, and leaves room in a Duration for the coordinator's wait.
+const oldestAge = 1 << 42
+
 // Decode decodes what follows ReplyMessage. Values points into it.
 func (r *Reply) Decode(data []byte) error {
 	in := codec.NewReader(data)
@@ -91,6 +94,6 @@ func (r *Reply) Decode(data []byte) error {
 	for i := range r.Cover.Voices() {
 		r.Cover.voices[i] = ReadVoice(&in)
 	}
-	r.Age, r.Values = time.Duration(uint32(in.Uvarint()))*time.Millisecond, in.Rest()
+	r.Age, r.Values = time.Duration(min(in.Uvarint(), oldestAge))*time.Millisecond, in.Rest()
 	return in.Err()
 }
