@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
+)
+
+// These show that a healthy majority goes on answering, whatever one caller does or however far apart the nodes are.
+
+// plainCall makes a call that the ledger knows nothing of, on keys of its own.
+func (w *world) plainCall(c *caller, n int, write bool, done func(*coordinator.Call)) {
+	b := new(event.Builder)
+	for field := range uint8(keyFields) {
+		b.SetIdentifier(field, w.hash("plain", field, n))
+	}
+	b.SetInteger(amountField, 1)
+	call := &coordinator.Call{Map: c.layout, Write: write, Families: 1, Timeout: time.Second}
+	call.Event = b.Append(nil, w.hasher, event.Head{ID: fmt.Sprint("plain", n), Time: w.Wall(), Version: c.layout.Features.Version})
+	call.Done = func() { done(call) }
+	c.coordinator.Submit(call)
+}
+
+func ignore(*coordinator.Call) {}
+
+func TestADeadCallersEventHoldsUpNoOtherWrites(t *testing.T) {
+	for _, shards := range []int{1, 3} {
+		w := calmWorld(t, 3, shards)
+		for n := range 8 { // some have keys on two shards, and are never confirmed
+			w.plainCall(w.reader, -1-n, true, ignore)
+		}
+		w.reader.coordinator.Flush()
+		w.reader.host.Kill()
+		const events, eachMillisecond = 9000, 15
+		outcomes := map[answer.Outcome]int{}
+		for n := range events {
+			w.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
+			if n%eachMillisecond == 0 {
+				w.Run(time.Millisecond)
+			}
+		}
+		if w.Run(time.Second); outcomes[answer.Stored] != events {
+			t.Errorf("with %d shards: %v", shards, outcomes)
+		}
+	}
+}
+
+// No peer lists that caller's frames, so none is ever covered.
+func TestACallerThatReachesOneReplicaCrowdsOutNobody(t *testing.T) {
+	s, a, b, _ := newCoverStage(t)
+	s.network.hindered = nil
+	defer kill(b)()
+	stray := s.freshCaller()
+	stray.reachOnly(a)
+	for n := range 40_000 {
+		s.plainCall(stray, n, false, ignore)
+		stray.coordinator.Flush()
+		if n%200 == 0 {
+			s.Run(time.Millisecond)
+		}
+	}
+	stray.host.Kill()
+	s.Run(10 * time.Millisecond)
+	s.mustBeOK(t, s.attempt(now(s.leader), now(a)), promptly)
+}
+
+// A query is repeated long before it can be answered. The starts that follow must not set off more, each of which waits for the log.
+func TestStreamsSettleBetweenDistantNodes(t *testing.T) {
+	s, a, b, _ := newCoverStage(t)
+	s.mute(a)
+	s.mute(b)
+	mend := s.mute(s.leader)
+	const oneWay = 40 * time.Millisecond
+	s.hinderKind(hindrance{kind: noticeMessage, delay: oneWay})
+	s.hinderKind(hindrance{kind: queryMessage, delay: oneWay})
+	s.hinderKind(hindrance{kind: raftMessage, delay: 2 * oneWay})
+	var slowest time.Duration
+	send := func(count int) {
+		for range count {
+			began := s.Now()
+			s.plainCall(s.callers[0], s.rng.Int(), true, func(*coordinator.Call) { slowest = max(slowest, s.Now()-began) })
+			s.Run(25 * time.Millisecond)
+		}
+	}
+	send(1)
+	mend()
+	send(80)
+	slowest = 0
+	if send(80); slowest > oneWay+5*time.Millisecond {
+		t.Errorf("two seconds after a break, a call took %v", slowest)
+	}
+}
+
+func TestALostNoticeIsMissedThoughNoneFollows(t *testing.T) {
+	s, a, b, _ := newCoverStage(t)
+	s.mute(b)
+	read := s.ask(late(a, 2*time.Millisecond), now(b))
+	s.Run(500 * time.Microsecond)
+	s.ask(now(a)) // b hears this notice after the read has begun
+	s.Run(time.Millisecond)
+	mend := s.mute(a)
+	s.Run(time.Millisecond)
+	mend()
+	s.mustBeOK(t, read, promptly)
+}
