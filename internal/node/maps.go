@@ -56,6 +56,9 @@ func (n *Node) loadMap() (*cluster.Map, error) {
 	case err != nil:
 		return nil, err
 	case stored == nil:
+		if err := n.checkShardFolders(given); err != nil {
+			return nil, err
+		}
 	case stored.Cluster != given.Cluster || stored.Fingerprint != given.Fingerprint:
 		return nil, fmt.Errorf("%s belongs to another cluster, or was written under another secret", n.config.Dir)
 	case stored.Version >= given.Version:

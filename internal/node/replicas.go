@@ -1,6 +1,9 @@
 package node
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -76,6 +79,21 @@ func (n *Node) memoryShare() int64 {
 		counting--
 	}
 	return n.config.Memory / int64(max(counting, 1))
+}
+
+// checkShardFolders refuses a map that lacks a shard which has a folder, since the write-ahead log would let go of its writes.
+func (n *Node) checkShardFolders(m *cluster.Map) error {
+	folders, err := n.config.FS.List(filepath.Join(n.config.Dir, shardsFolder))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, folder := range folders {
+		if id, err := strconv.Atoi(folder); err == nil && id >= len(m.Shards) {
+			return fmt.Errorf("it has lost its cluster map, and holds shard %d, which this node's settings lack: "+
+				"start another node first, or give --shards as the cluster has them", id)
+		}
+	}
+	return nil
 }
 
 // createReplicas makes one for each shard that the map puts here, and for each that has a folder and so may still be needed.

@@ -25,7 +25,12 @@ const (
 	// A starting node asks up to askedPeers for the cluster's map, and waits askTimeout for one that hangs.
 	askedPeers = 5
 	askTimeout = 300 * time.Millisecond
+	// askAgainEvery is for a node that has yet to find its cluster.
+	askAgainEvery = time.Second
 )
+
+// errOtherShards ends a run that must start over.
+var errOtherShards = errors.New("the cluster has another number of shards than this node's settings make")
 
 // join finds the map to start from, and this node in it. A running peer's map is better than the one made from
 // this node's settings, which may have been edited since the cluster began.
@@ -121,6 +126,21 @@ func (s *server) askPeers(ctx context.Context) *cluster.Map {
 		return nil
 	}
 	return welcome.Map
+}
+
+// awaitCluster stops a node that started from its settings alone, if its cluster turns up with another number of shards.
+// A running node can follow any other difference.
+func (s *server) awaitCluster(ctx context.Context, stop context.CancelCauseFunc) {
+	for own := s.view.Load(); own.Provisional() && ctx.Err() == nil; own = s.view.Load() {
+		theirs := s.askPeers(ctx)
+		if theirs != nil && !theirs.Provisional() && theirs.Cluster == own.Cluster && theirs.Fingerprint == own.Fingerprint &&
+			len(theirs.Shards) != len(own.Shards) {
+			s.Log.Info("found the cluster, and starting over with its number of shards", "shards", len(theirs.Shards))
+			stop(errOtherShards)
+			return
+		}
+		time.Sleep(askAgainEvery)
+	}
 }
 
 func (s *server) warnOfIgnoredSettings() {

@@ -82,13 +82,21 @@ type server struct {
 }
 
 // Run serves until ctx ends, and then drains.
-func Run(ctx context.Context, config Config) error { return newServer(config).run(ctx) }
+func Run(ctx context.Context, config Config) error {
+	for {
+		if err := newServer(config).run(ctx); !errors.Is(err, errOtherShards) {
+			return err
+		}
+	}
+}
 
 func newServer(config Config) *server {
 	return &server{Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log}}
 }
 
 func (s *server) run(ctx context.Context) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	if s.Credentials != nil {
 		s.peerTLS = s.Credentials.PeerTLS()
 		s.metrics.WatchCertificate(s.Credentials.Expiry)
@@ -127,8 +135,12 @@ func (s *server) run(ctx context.Context) error {
 	if err := s.openNode(first, startSender(sending, s.peers.send)); err != nil {
 		return err
 	}
+	go s.awaitCluster(ctx, stop)
 	s.serve(ctx, listener)
-	return s.operator.Close()
+	if err := s.operator.Close(); err != nil || !errors.Is(context.Cause(ctx), errOtherShards) {
+		return err
+	}
+	return errOtherShards
 }
 
 // syncExistingFiles covers a folder that was just copied into place, which a power cut could otherwise still tear.

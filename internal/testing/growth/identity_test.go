@@ -142,7 +142,7 @@ func TestAnEmptiedNodeDoesNothingUntilItHasFoundItsCluster(t *testing.T) {
 	}
 }
 
-func TestAnEmptiedNodeWithAnotherShardCountIsTurnedAway(t *testing.T) {
+func TestAnEmptiedNodeThatStartsFirstTakesItsClustersShardCount(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{})
 	for _, n := range c.Nodes {
@@ -153,6 +153,18 @@ func TestAnEmptiedNodeWithAnotherShardCountIsTurnedAway(t *testing.T) {
 	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), os.Remove(n.LogFile), n.ForgetWitness(), n.Start()))
 	awaitLog(t, n, "serving")
 	devtest.Restart(t, c.Nodes[:2]...)
-	awaitLog(t, n, "shards, not")
-	devtest.Restart(t, n) // it now takes the map of its peers
+	must.Succeed(t, n.WaitReady(devtest.Context(t)))
+	succeed(t, reach(c, "audit"))
+}
+
+func TestAFolderWithoutItsMapIsNotOpenedWithFewerShards(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 1})
+	n := c.Nodes[0]
+	n.Kill()
+	must.Succeed(t, errors.Join(os.Remove(filepath.Join(n.DataDir, "map")), os.Remove(filepath.Join(n.DataDir, "map.copy"))))
+	fewer := slices.Clone(n.Argv[1:])
+	fewer[slices.Index(fewer, "--shards")+1] = "2"
+	fail(t, fewer, "give --shards as the cluster has them")
+	devtest.Restart(t, n)
 }

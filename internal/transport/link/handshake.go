@@ -64,7 +64,8 @@ func (h *Hello) Check(m *cluster.Map, self cluster.NodeID) error {
 	case !m.MayBe(h.ClusterID):
 		return cluster.ErrAnother
 	case h.Shards != len(m.Shards):
-		return fmt.Errorf("this node has %d shards, not %d: restart the node with the empty folder, or connect anew", len(m.Shards), h.Shards)
+		return fmt.Errorf("this node has %d shards, not %d: a node with an empty folder will take its cluster's number, and a client must connect anew",
+			len(m.Shards), h.Shards)
 	case h.To != self:
 		return fmt.Errorf("this is node %d, not %d", self, h.To)
 	}
