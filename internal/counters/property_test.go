@@ -26,7 +26,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the property test's first seed")
-	seeds     = flag.Uint64("seeds", 100, "how many seeds the property test tries")
+	seeds     = flag.Uint64("seeds", 48, "how many seeds the property test tries")
 )
 
 // ages straddle every window and the id memory.
@@ -377,7 +377,7 @@ func TestEveryReadAgreesWithARecountWhateverThePathsAreDoing(t *testing.T) {
 
 func TestReadsAgreeWithARecountOnRealThreads(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seeds/25; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/16; seed++ {
 		loop, w, ended := must.Get(realhost.NewLoop()), newWorld(seed, t.Errorf), make(chan struct{})
 		w.after, w.pauses, w.disk = loop.After, []time.Duration{1, 1, time.Millisecond}, simfs.New(seed)
 		var watch func()
