@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/compare"
@@ -53,6 +55,8 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	switch l := &r.lifecycle; {
 	case r.core.Group == nil && l.problem != nil:
 		return membership.Opening, "its files to open after an error: " + l.problem.Error()
+	case l.replay != nil:
+		return membership.Opening, fmt.Sprintf("its log to be counted, %d%% done", l.replay.Percent())
 	case r.core.Group == nil:
 		return membership.Opening, ""
 	}

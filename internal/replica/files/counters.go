@@ -3,10 +3,13 @@ package files
 import (
 	"errors"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/owner"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // What the views folder holds, besides its owner's label.
@@ -19,10 +22,12 @@ const (
 // OpenRuns returns the counters' runs, retained once. It removes the views of earlier releases, which the log replaces. It blocks.
 func (s *Set) OpenRuns() (runs.Set, error) {
 	names, err := s.FS.List(s.Path(ViewsFolder))
+	names = slices.DeleteFunc(names, func(name string) bool { return name == runsFolder || name == SweptFile || name == owner.File })
+	if slices.ContainsFunc(names, func(name string) bool { return !strings.HasSuffix(name, vfs.TempSuffix) }) {
+		s.Logger.Info("replacing an earlier release's views by counting the whole log; `velocity status` shows the progress")
+	}
 	for _, name := range names {
-		if name != runsFolder && name != SweptFile && name != owner.File {
-			err = errors.Join(err, s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), name)))
-		}
+		err = errors.Join(err, s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), name)))
 	}
 	if err != nil {
 		return nil, err

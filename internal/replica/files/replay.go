@@ -16,6 +16,7 @@ const replayBytes = 1 << 20
 // A Replay hands saved entries to the loop, in order. It ends silently if the files are closed.
 type Replay struct {
 	files         *Set
+	from          uint64
 	next, through uint64 // what has yet to be read
 	apply         func(raft.Entry) bool
 	done          func(error)
@@ -27,10 +28,15 @@ type Replay struct {
 
 // Replay starts on a range of entries. If apply returns false, the entry is offered again after Resume.
 func (s *Set) Replay(from, through uint64, apply func(raft.Entry) bool, done func(error)) *Replay {
-	p := &Replay{files: s, next: from, through: through, apply: apply, done: done}
+	p := &Replay{files: s, from: from, next: from, through: through, apply: apply, done: done}
 	p.task = s.Host.NewTask(host.OnLoop, p.applyForATurn)
 	p.Resume()
 	return p
+}
+
+// Percent says how much of the range has been applied.
+func (p *Replay) Percent() uint64 {
+	return 100 * (p.next - uint64(len(p.read)) - p.from) / (max(p.through, p.from) + 1 - p.from)
 }
 
 // Resume offers the next entry soon.

@@ -39,8 +39,8 @@ type testCluster struct {
 
 func folderOf(id cluster.NodeID) string { return fmt.Sprint("/n", id) }
 
-// start starts each node of a map in its folder of one disk, as after a reboot, once some time has passed.
-func start(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration) *testCluster {
+// launch starts each node of a map in its folder of one disk, as after a reboot, once some time has passed.
+func launch(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration) *testCluster {
 	t.Helper()
 	c := &testCluster{Scheduler: simhost.New(uint64(after)), t: t}
 	c.Run(after)
@@ -53,6 +53,13 @@ func start(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration) *t
 			c.carry(frame, func(frame []byte) { c.must(c.sessions[to-1].Handle(frame)) })
 		},
 	})
+	return c
+}
+
+// start is launch, and waits until the nodes are ready.
+func start(t *testing.T, disk *simfs.FS, m *cluster.Map, after time.Duration) *testCluster {
+	t.Helper()
+	c := launch(t, disk, m, after)
 	for _, n := range c.nodes {
 		c.await("a node to be ready", n.Ready)
 	}

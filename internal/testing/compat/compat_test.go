@@ -7,7 +7,9 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
@@ -36,6 +38,34 @@ func TestArchivedFolders(t *testing.T) {
 			checkNeedsWriteAheadLogs(t, packed)
 		})
 	}
+}
+
+// Each start is cut short after twice as many steps as the last, until one gets as far as serving.
+func TestAnUpgradeSaysWhatItDoesAndSurvivesKills(t *testing.T) {
+	packed, err := os.ReadFile("testdata/formats-4-released.tar.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	disk, m := open(t, packed)
+	counting := false
+	for steps, ready := 1, false; !ready; steps *= 2 {
+		c, left := launch(t, disk, m, historyTakes+time.Duration(steps)), steps
+		c.await("the kill", func() bool {
+			c.eachReplica(func(r *replica.Replica) {
+				counting = counting || strings.HasPrefix(r.Status().WaitingFor, "its log to be counted, ")
+			})
+			left, ready = left-1, c.nodes[0].Ready()
+			return left == 0 || ready
+		})
+		disk = disk.Clone()
+	}
+	if !counting {
+		t.Error("no replica said that it was counting its log")
+	}
+	c := start(t, disk, m, historyTakes+time.Second)
+	c.checkCounts("after the kills")
+	c.recompute()
+	c.checkAudits()
 }
 
 func TestFreshFolders(t *testing.T) {
