@@ -15,7 +15,7 @@ type fault func(m *machine) (undo func())
 
 var machineFaults = []fault{
 	kill, kill, cutPower, crashMidWrite, pause, isolate, isolateOneWay,
-	spoilDisk, spoilDisk, hangDisk, fillDisk, failSyncs, skewClock, holdStream,
+	spoilDisk, spoilDisk, hangDisk, fillDisk, failSyncs, skewClock, holdStream, lagWorkers, slowDisk,
 }
 
 func kill(m *machine) func()     { m.kill(); return m.start }
@@ -67,6 +67,17 @@ func hangDisk(m *machine) func() {
 func holdStream(m *machine) func() {
 	priority := pick(m.w, host.Stream, host.Batch)
 	return onProcess(m, "background jobs held", func() { m.host.Hold(priority) }, func() { m.host.Release(priority) })
+}
+
+func lagWorkers(m *machine) func() {
+	lag := m.w.upTo(pick(m.w, 10*time.Millisecond, time.Second))
+	return onProcess(m, "workers lag by "+lag.String(), func() { m.host.SetWorkerLag(lag) }, func() { m.host.SetWorkerLag(0) })
+}
+
+// slowDisk holds up syncs, and the loading of cold keys and old ids.
+func slowDisk(m *machine) func() {
+	delay := m.w.upTo(200 * time.Millisecond)
+	return onProcess(m, "disk slow by "+delay.String(), func() { m.host.Delay(host.Urgent, delay) }, func() { m.host.Delay(host.Urgent, 0) })
 }
 
 func toggle(m *machine, what string, set func(bool)) func() {

@@ -19,6 +19,7 @@ type Host struct {
 	killed      bool
 	busy        bool
 	workers     int
+	workerLag   time.Duration
 	paused      gate
 	priorities  [host.Batch + 1]struct {
 		delay time.Duration
@@ -54,7 +55,7 @@ func (h *Host) SetBusy(busy bool) { h.busy = busy }
 func (h *Host) Rand() uint64 { return h.scheduler.rand.Uint64() }
 
 // After implements host.Host.
-func (h *Host) After(d time.Duration, f func()) { h.scheduler.After(d, func() { h.run(f) }) }
+func (h *Host) After(d time.Duration, f func()) { h.scheduler.schedule(d, h, f) }
 
 // Go implements host.Host. Jobs start after a small random delay, so in any order.
 func (h *Host) Go(p host.Priority, f func()) {

@@ -3,7 +3,6 @@
 package simhost
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 )
@@ -40,9 +39,11 @@ func (s *Scheduler) Wall() int64 { return StartWall + (s.now - origin).Milliseco
 func (s *Scheduler) Rand() *rand.Rand { return s.rand }
 
 // After calls f once d has passed, on behalf of no host. Events due at the same time run in the order of their scheduling.
-func (s *Scheduler) After(d time.Duration, f func()) {
+func (s *Scheduler) After(d time.Duration, f func()) { s.schedule(d, nil, f) }
+
+func (s *Scheduler) schedule(d time.Duration, h *Host, f func()) {
 	s.scheduled++
-	heap.Push(&s.queue, event{at: s.now + max(d, 0), order: s.scheduled, run: f})
+	s.queue.push(event{at: s.now + max(d, 0), order: s.scheduled, host: h, run: f})
 }
 
 // Run lets d pass. A job that is under way then runs to its end, which may take the clock further.
@@ -59,9 +60,12 @@ func (s *Scheduler) RunUntil(done func() bool, limit time.Duration) bool {
 			s.now = max(s.now, deadline)
 			return done()
 		}
-		next := heap.Pop(&s.queue).(event)
-		s.now = max(s.now, next.at)
-		next.run()
+		next := s.queue.pop()
+		if s.now = max(s.now, next.at); next.host != nil {
+			next.host.run(next.run)
+		} else {
+			next.run()
+		}
 	}
 	return true
 }
@@ -76,23 +80,41 @@ func (s *Scheduler) upTo(limit time.Duration) time.Duration {
 type event struct {
 	at    time.Duration
 	order uint64
+	host  *Host // nil if it is nobody's
 	run   func()
 }
 
-// An eventQueue is a heap with the earliest event first.
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
-
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
+func (e *event) before(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.order < other.order
 }
 
-func (q *eventQueue) Pop() any {
-	last := len(*q) - 1
-	e := (*q)[last]
-	(*q)[last], *q = event{}, (*q)[:last]
-	return e
+// An eventQueue is a heap with the earliest event first. Package heap would allocate for each event, twice.
+type eventQueue []event
+
+func (q *eventQueue) push(e event) {
+	*q = append(*q, e)
+	q.raise(len(*q)-1, e)
+}
+
+// raise puts an event in a vacant place, or as far above that as it belongs.
+func (q *eventQueue) raise(at int, e event) {
+	all := *q
+	for ; at > 0 && e.before(&all[(at-1)/2]); at = (at - 1) / 2 {
+		all[at] = all[(at-1)/2]
+	}
+	all[at] = e
+}
+
+func (q *eventQueue) pop() event {
+	all, last, vacant := *q, len(*q)-1, 0
+	first := all[0]
+	for child := 1; child < last; vacant, child = child, 2*child+1 {
+		if child+1 < last && all[child+1].before(&all[child]) {
+			child++
+		}
+		all[vacant] = all[child]
+	}
+	q.raise(vacant, all[last])
+	all[last], *q = event{}, all[:last]
+	return first
 }

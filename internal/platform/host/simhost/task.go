@@ -19,12 +19,12 @@ func (h *Host) Workers() int { return max(h.workers, 1) }
 // SetWorkers sets what Workers reports.
 func (h *Host) SetWorkers(n int) { h.workers = n }
 
+// SetWorkerLag lets a worker take up to d longer to wake.
+func (h *Host) SetWorkerLag(d time.Duration) { h.workerLag = d }
+
 // NewTask implements host.Loop. A task runs after a small random delay, so the workers fall behind in any order.
 func (h *Host) NewTask(thread int, run func()) host.Task {
-	t := &task{host: h, maxDelay: maxWorkerDelay}
-	if thread == host.OnLoop {
-		t.maxDelay = maxLoopDelay
-	}
+	t := &task{host: h, onLoop: thread == host.OnLoop}
 	t.start = func() {
 		t.woken = false
 		run()
@@ -33,15 +33,22 @@ func (h *Host) NewTask(thread int, run func()) host.Task {
 }
 
 type task struct {
-	host     *Host
-	maxDelay time.Duration
-	start    func()
-	woken    bool
+	host   *Host
+	onLoop bool
+	start  func()
+	woken  bool
 }
 
 func (t *task) Wake() {
 	if !t.woken {
 		t.woken = true
-		t.host.After(t.host.scheduler.upTo(t.maxDelay), t.start)
+		t.host.After(t.host.scheduler.upTo(t.maxDelay()), t.start)
 	}
+}
+
+func (t *task) maxDelay() time.Duration {
+	if t.onLoop {
+		return maxLoopDelay
+	}
+	return maxWorkerDelay + t.host.workerLag
 }
