@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"sync"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -18,6 +19,8 @@ const (
 	stepSize     = 256 << 10
 	checksumSize = 4
 )
+
+var writeBuffers = sync.Pool{New: func() any { return (*[stepSize]byte)(vfs.AlignedBuffer(stepSize)[:stepSize]) }}
 
 // A Writer makes a run, one table after another and each in the order of its keys. It blocks.
 // After an error it does nothing, and Finish reports that.
@@ -38,7 +41,7 @@ type Writer struct {
 // NewWriter starts a run. Its Info may be changed until Finish.
 func (f *Folder) NewWriter(p host.Priority, info Info) *Writer {
 	r := &Run{Info: info, folder: f, number: f.lastNumber.Add(1)}
-	w := &Writer{Info: &r.Info, run: r, fs: f.Paced(p), buffer: vfs.AlignedBuffer(stepSize)}
+	w := &Writer{Info: &r.Info, run: r, fs: f.Paced(p), buffer: writeBuffers.Get().(*[stepSize]byte)[:0]}
 	w.file, w.err = w.fs.Create(r.path())
 	return w
 }
@@ -111,6 +114,8 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 		w.endTable()
 		w.writeFooter()
 	}
+	writeBuffers.Put((*[stepSize]byte)(w.buffer[:stepSize]))
+	w.buffer = nil
 	err := errors.Join(cause, w.err)
 	if w.file != nil {
 		if err == nil {

@@ -106,7 +106,7 @@ func (f *file) Close() error {
 
 func (f *file) Evict() {
 	_ = f.fs.inspect("evict", f.path, f.whileOpen(func() error { // a dead file has no cache
-		f.node.data = f.node.applyWrites(slices.Clone(f.node.storedData))
+		f.node.data = f.node.applyWrites(append(f.node.data[:0], f.node.storedData...))
 		return nil
 	}))
 }

@@ -85,7 +85,7 @@ func (w write) apply(data []byte) []byte {
 
 func extend(data []byte, size int) []byte {
 	if size > cap(data) {
-		data = slices.Grow(data, 2*size-len(data)) // append alone would copy a growing log many more times
+		data = slices.Grow(data, max(size, 2*cap(data))-len(data)) // append alone would copy a growing log many more times
 	}
 	return append(data, make([]byte, max(0, size-len(data)))...)
 }

@@ -7,6 +7,7 @@ package simfs
 import (
 	"errors"
 	"io/fs"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
@@ -144,7 +145,7 @@ func (s *FS) MkdirAll(dir string) error {
 
 func (d *disk) makeFolders(dir string) (*node, error) {
 	folder := d.root
-	for _, name := range split(dir) {
+	for name := range split(dir) {
 		if folder.children[name] == nil {
 			folder.relink(link{name: name, node: newFolder()})
 			folder.syncFolder()
@@ -221,14 +222,14 @@ func (s *FS) change(op, path string, run func() error) error {
 	})
 }
 
-func split(path string) []string {
-	return strings.FieldsFunc(filepath.Clean("/"+path), func(r rune) bool { return r == '/' })
+func split(path string) iter.Seq[string] {
+	return strings.FieldsFuncSeq(filepath.Clean("/"+path), func(r rune) bool { return r == '/' })
 }
 
 // find returns nil if path doesn't exist.
 func (d *disk) find(path string) *node {
 	n := d.root
-	for _, name := range split(path) {
+	for name := range split(path) {
 		n = n.children[name]
 		if n == nil {
 			return nil
