@@ -9,6 +9,9 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
+// leastJobMemory is a quarter of what one scan takes for its buffer, so less would save nothing, and only multiply the passes.
+const leastJobMemory = 64 << 10
+
 // A Snapshot is the runs as they were at one moment, for a job that reads them. Its Pace fails once the store is closed.
 type Snapshot struct {
 	runs.Scan
@@ -28,7 +31,7 @@ func (s *Store) Snapshot() *Snapshot {
 	s.nextEpoch()
 	return &Snapshot{
 		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), Position: s.recomputing.position, Log: s.Log,
-		Memory: s.Memory() / 8, store: s, streamed: s.setting.Streamed,
+		Memory: max(s.Memory()/8, leastJobMemory), store: s, streamed: s.setting.Streamed,
 	}
 }
 

@@ -39,15 +39,15 @@ func BeginFrames(logTime int64, room int) []byte {
 // HasRows reports whether an entry is of a kind that holds rows.
 func HasRows(data []byte) bool { return len(data) > 0 && (data[0] == Rows || data[0] == Frames) }
 
-// EachFrame visits an entry's frames, if it has any, and returns its time.
+// EachFrame visits an entry's frames, if it has any, and returns its time. A frame is valid during its visit.
 func EachFrame(data []byte, visit func(*Frame) error) (logTime int64, err error) {
 	if !HasRows(data) {
 		return 0, nil
 	}
 	in := codec.NewReader(data[1:])
 	logTime = int64(in.Uvarint())
+	f := Frame{Delivered: true} // its rows say for themselves
 	for in.Len() > 0 && err == nil {
-		f := Frame{Delivered: true} // its rows say for themselves
 		if data[0] == Rows {
 			f.Rows = in.Rest()
 		} else if f = ReadFrame(&in); in.Err() != nil {

@@ -17,8 +17,12 @@ var (
 	story = flag.Bool("story", false, "print each step; use with -seeds 1")
 )
 
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // a run keeps little, and allocates much
+	m.Run()
+}
+
 func TestSeeds(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(400)) // a run keeps little, and allocates much
 	for name, options := range map[string]Options{
 		"3seats": {Seats: 3}, "5seats": {Seats: 5}, "moving3": {Seats: 3, Moves: true}, "moving5": {Seats: 5, Moves: true},
 		"aging3": {Seats: 3, Leaps: true}, "aging5": {Seats: 5, Leaps: true},
@@ -83,6 +87,7 @@ func runSeed(t *testing.T, seed uint64, options Options) Report {
 
 // A large cluster has timings of its own. Its runs cost more, so it gets a quarter as many.
 func TestALargeCluster(t *testing.T) {
+	t.Parallel()
 	for n := range (*seeds + 3) / 4 {
 		seed := *first + n
 		runSeed(t, seed, Options{Seats: 3, Nodes: 17, Shards: 6, Moves: seed&2 != 0, Features: seed&4 != 0})
@@ -90,6 +95,7 @@ func TestALargeCluster(t *testing.T) {
 }
 
 func TestSeedReplays(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		options := Options{Seed: seed, Seats: 3, Moves: seed%2 == 0, Features: seed%3 == 0}
 		if a, b := Run(options), Run(options); a.Trace != b.Trace || a.Trace == 0 || len(a.Broken) > 0 {
