@@ -45,7 +45,7 @@ type Config struct {
 	RecomputeEvery time.Duration
 	// Progress is called when TakesBulk may have turned true.
 	Progress func()
-	// Failed reports damage or a disk error, after which the store must be closed.
+	// Failed reports damage or a disk error, after which some work never ends, so the store must be closed in time.
 	Failed func(error)
 }
 

@@ -22,7 +22,7 @@ type logDamage struct {
 	ledAt   time.Duration // since when it has led without a break
 }
 
-// failInBackground is fail for work that no answer depends on.
+// failInBackground is fail for work that the shard can go on answering without.
 func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 	if errors.As(err, new(entry.LogError)) {
 		kind = files.LogFault

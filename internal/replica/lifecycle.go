@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/raft"
@@ -118,14 +117,10 @@ func (l *lifecycle) startCounters(published runs.Set) {
 	c.Counters, open.Busy = store, func() bool { return !store.Closed() }
 }
 
-// countersFailed closes the files whatever failed, since a request may be waiting for what couldn't be read.
+// countersFailed may leave the counters open with a damaged log. What needed that entry then waits, and another replica answers for it.
 func (l *lifecycle) countersFailed(open *files.Set, err error) {
-	switch {
-	case l.r.core.Files != open:
-	case errors.As(err, new(entry.LogError)):
-		l.fail(files.LogFault, err)
-	default:
-		l.fail(files.ViewsFault, err)
+	if l.r.core.Files == open {
+		l.failInBackground(files.ViewsFault, err)
 	}
 }
 

@@ -39,6 +39,12 @@ func (m *machine) readLog() error {
 // damageLog flips a byte in an early entry of shard 0's log, where it lies unnoticed.
 func (m *machine) damageLog(t *testing.T) {
 	t.Helper()
+	m.damageLogAt(t, []byte("declined"))
+}
+
+// damageLogAt flips the first of some bytes, where they first stand.
+func (m *machine) damageLogAt(t *testing.T, content []byte) {
+	t.Helper()
 	for _, path := range m.disk.Files(dataDir + "/shards/0/log") {
 		file, err := m.disk.Open(path)
 		if err != nil {
@@ -48,7 +54,7 @@ func (m *machine) damageLog(t *testing.T) {
 		if err := errors.Join(err, file.Close()); err != nil {
 			t.Fatal(err)
 		}
-		if label := bytes.Index(data, []byte("declined")); label >= 0 && m.disk.FlipByte(path, int64(label)) == nil {
+		if at := bytes.Index(data, content); at >= 0 && m.disk.FlipByte(path, int64(at)) == nil {
 			return
 		}
 	}
@@ -90,6 +96,31 @@ func TestOldDamageFoundWhileAnotherNodeIsDownFlagsNothing(t *testing.T) {
 		bringBack()
 		w.mustRebuildLogs(t, damaged)
 	})
+}
+
+// The damaged replica can't judge the retries, or recompute them. Its notices and syncs still let the other one answer.
+func TestRetriesThatMeetOldDamageWhileAnotherNodeIsDownFlagNothing(t *testing.T) {
+	for first := range 3 {
+		w := calmWorld(t, 4, 1)
+		holders := w.withHistory(t)
+		damaged, away := holders[first], holders[(first+1)%3]
+		damaged.damageLogAt(t, w.hash(0, 0, 0).Append(nil)) // a card of the first group
+		bringBack := kill(away)
+		for _, g := range w.ledger.groups {
+			for _, a := range g.attempts {
+				r := &request{group: g, keys: a.keys, attempt: a}
+				r.Write, r.Strict = true, g.strict
+				b, head := w.describe(r, w.Wall())
+				w.call(w.callers[0], r, b, head)
+			}
+		}
+		w.sendTraffic(w.Now() + 4*time.Second)
+		if w.Run(4 * time.Second); damaged.node.Ready() {
+			t.Error("no retry met the damage")
+		}
+		bringBack()
+		w.mustRebuildLogs(t, damaged)
+	}
 }
 
 func TestASeatIsRebuiltThoughTheLeaderCantReadItsLog(t *testing.T) {
