@@ -126,6 +126,7 @@ func (r *request) figures(field int, counts, countsDecline func(*attempt) bool) 
 		if a == r.attempt || counts(a) {
 			values[spend] |= 1 << a.bit
 			values[attempts]++
+			values[largest] = max(values[largest], 1<<a.bit)
 			memberSet |= 1 << a.member
 		}
 		if a == r.attempt && r.declined || countsDecline(a) {

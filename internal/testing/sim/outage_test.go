@@ -14,11 +14,10 @@ import (
 
 func TestOneFaultyNodeCausesNoPause(t *testing.T) {
 	w := calmWorld(t, 3, 2)
-	for _, strike := range []fault{kill, pause, isolate, isolateOneWay, hangDisk, fillDisk, failSyncs, skewClock} {
+	for _, strike := range []fault{kill, pause, isolate, isolateOneWay, hangDisk, fillDisk, failSyncs, skewClock, lagWorkers, slowDisk} {
 		for _, m := range w.machines {
 			undo := strike(m)
 			for range 15 {
-				w.ledger.addGroup() // fresh keys never have to settle
 				r, b, head := w.compose(w.Wall())
 				r.Strict = false
 				w.call(w.callers[0], r, b, head)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -287,8 +288,11 @@ func TestAResumeThatAHungDiskHoldsUpEndsWithoutItsNode(t *testing.T) {
 	kill(old)
 	s.Run(3 * time.Second)
 	for _, m := range holders {
-		_ = m.node.AcceptRisk(cluster.Control) // it waits too, on the nodes that have a seat of it
-		if err := m.node.AcceptRisk(0); err != nil {
+		err := m.node.AcceptRisk(0)
+		if m.node.Replica(cluster.Control) != nil { // that shard has lost the same two disks
+			err = errors.Join(err, m.node.AcceptRisk(cluster.Control))
+		}
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -34,7 +34,7 @@ func TestAnAttackIsCountedWhileTheStreamIsHeldBack(t *testing.T) {
 		call := &coordinator.Call{Map: w.layout, Event: b.Append(nil, w.hasher, head), Write: true, Timeout: time.Second}
 		call.Done = func() {
 			answered++
-			for kind, v := range call.Values.All()[:featuresPerKey] { // two short windows and two long ones
+			for kind, v := range call.Values.All()[:largest] { // two short windows and two long ones
 				if v.Status != answer.OK || v.Value != n {
 					t.Errorf("attempt %d read %+v on feature %d", n, v, kind)
 				}

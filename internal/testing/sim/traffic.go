@@ -24,6 +24,7 @@ const (
 	attempts
 	declines
 	members
+	largest // an extreme, so that a copy that is stamped again has its keys corrected after a recompute
 	featuresPerKey
 )
 
@@ -40,6 +41,7 @@ func features(window, idMemory int64) *feature.Set {
 			attempts: {Window: short},
 			declines: {Window: window, Where: []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}},
 			members:  {Window: short, Kind: feature.Distinct, Of: "member"},
+			largest:  {Window: window, Kind: feature.Max, Of: "amount"},
 		} {
 			f.Name, f.Bucket = fmt.Sprint(key.Name, i), feature.DefaultBucket(f.Window)
 			f.Events, f.By = []string{"auth"}, []string{key.Name}
