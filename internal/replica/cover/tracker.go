@@ -8,6 +8,7 @@
 package cover
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -128,7 +129,7 @@ func (t *Tracker[T]) Covered(f *Frame[T], own wire.Voice, by *wire.Majority) (po
 	}
 	for _, s := range t.in {
 		if f.Index != 0 && f.Index <= s.logged.index {
-			voices, position = append(voices[:len(voices):len(voices)], s.logged.voice), max(position, s.logged.latest)
+			voices, position = append(slices.Clip(voices), s.logged.voice), max(position, s.logged.latest)
 		}
 	}
 	return position, len(voices) > len(f.covers) && by.Find(own, voices)

@@ -45,6 +45,7 @@ func (m *machine) restartToCompareOften() {
 // falsifyViews gives a shard the unlabelled views of one with a shorter log, so that only a comparison can tell.
 func (m *machine) falsifyViews(t *testing.T) cluster.ShardID {
 	t.Helper()
+	m.w.mustAwait("the end of all calls", func() bool { return len(m.w.open) == 0 }) // nothing guards them until the comparison
 	var from, to cluster.ShardID = 0, 1
 	if m.node.Replica(from).Status().Applied > m.node.Replica(to).Status().Applied {
 		from, to = to, from
