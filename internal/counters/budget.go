@@ -1,5 +1,7 @@
 package counters
 
+import "example.com/velocity/internal/counters/fold"
+
 // A budget divides a store's memory.
 type budget struct {
 	recent   int64 // the rows that the id index has in RAM, which include all that the stream has yet to do
@@ -13,7 +15,7 @@ const mostStep = 512 << 20
 func (s *Store) budget() budget {
 	total := s.Memory()
 	b := budget{recent: total / 8, step: min(total/24, mostStep)}
-	const sortingPerStep = 5 // fold.MemoryPerByte for both, and the recompute's own copy of its rows
+	const sortingPerStep = 2*fold.MemoryPerByte + 1 // both fold, and the recompute has its own copy of its rows
 	b.resident = max(total-b.recent-sortingPerStep*b.step-s.catalog.current.Sizes().Memory, total/8)
 	return b
 }

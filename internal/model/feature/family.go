@@ -63,12 +63,6 @@ type Fact struct {
 	Counts   uint8 // bit i: the family's feature i counts this copy
 }
 
-// Twin reports whether two facts are equal but for their senders. Two twins are worth keeping, and no more:
-// whichever call asks, one of them is then another's.
-func (f *Fact) Twin(other *Fact) bool {
-	return f.ID == other.ID && f.Time == other.Time && f.Counts == other.Counts && f.Operands == other.Operands
-}
-
 // Amount returns the value that a Sum or Max feature takes from the fact.
 func (f *Fact) Amount(of *Feature) int64 { return int64(f.Operands[of.Operand].Hi) }
 

@@ -2,9 +2,6 @@ package host
 
 // A Watcher is a Loop that can wait for file descriptors. Only the real one on Linux is.
 type Watcher interface {
-	// Watch calls ready on the loop after each time that fd is signalled, once for all signals since the last call.
-	// So an eventfd need never be read. Any thread may call it.
-	Watch(fd int, ready func())
 	// WatchSocket calls ready in each round for as long as fd can be read, or has failed.
 	WatchSocket(fd int, ready func()) error
 	// AwaitRoom says whether a watched socket's function is also called for as long as it can be written.

@@ -29,13 +29,6 @@ func Resident() int64 {
 	return 0
 }
 
-// Ample reports whether enough memory is touched ahead. While it isn't, growth that can wait should, so that none
-// of the growth that can't has to take a page fault.
-func Ample() bool {
-	r := process.Load()
-	return r == nil || r.touched.Load() >= r.ahead(2)
-}
-
 // Make returns n items, which may hold old contents. T must have no pointers.
 func Make[T any](n int) []T {
 	if items := Reserve[T](n); items != nil {

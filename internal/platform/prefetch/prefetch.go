@@ -49,12 +49,5 @@ func (l *List) Issue() {
 	l.count = 0
 }
 
-// WriteItem adds the lines of something that will be changed.
-func WriteItem[T any](l *List, item *T) {
-	for line := Address(item) &^ (LineSize - 1); line < Address(item)+unsafe.Sizeof(*item); line += LineSize {
-		l.Write(line)
-	}
-}
-
 // Address returns where something is. Don't take that of a field of a cold struct: Go's nil check waits for the struct.
 func Address[T any](p *T) uintptr { return uintptr(unsafe.Pointer(p)) }

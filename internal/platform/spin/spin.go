@@ -1,13 +1,11 @@
 // Package spin is a lock for sections of microseconds that requests wait on.
 //
-// A sync.Mutex parks its waiter almost at once, and waking it costs more than the section did. It also lets a background
-// job that unlocks and locks again keep a waiter out for a millisecond.
+// A sync.Mutex parks its waiter almost at once, and waking it costs more than the section did.
 package spin
 
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 )
 
 // tries is about 50 µs of polling. With few cores the holder may need this one, so waiters park at once.
@@ -20,34 +18,10 @@ var tries = func() int {
 }()
 
 // A Mutex must not be copied. The zero value is unlocked.
-type Mutex struct {
-	mu      sync.Mutex
-	waiting atomic.Int32
-}
+type Mutex struct{ mu sync.Mutex }
 
-// TryLock takes the lock if it is free.
-func (m *Mutex) TryLock() bool { return m.mu.TryLock() }
-
-// Lock takes the lock ahead of those who call LockBehind.
+// Lock polls for a moment before it parks.
 func (m *Mutex) Lock() {
-	if !m.mu.TryLock() {
-		m.waiting.Add(1)
-		m.poll()
-		m.waiting.Add(-1)
-	}
-}
-
-// LockBehind gives those who wait in Lock a moment to go first.
-func (m *Mutex) LockBehind() {
-	for range tries {
-		if m.waiting.Load() == 0 {
-			break
-		}
-	}
-	m.poll()
-}
-
-func (m *Mutex) poll() {
 	for range tries {
 		if m.mu.TryLock() {
 			return

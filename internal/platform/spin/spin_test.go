@@ -5,28 +5,22 @@ import (
 	"testing"
 )
 
-func TestEveryWayOfLockingExcludesTheOthers(t *testing.T) {
-	const rounds = 20_000
+func TestTheLockExcludes(t *testing.T) {
+	const rounds, lockers = 20_000, 4
 	var m Mutex
 	var group sync.WaitGroup
 	count := 0
-	tryThenLock := func() {
-		if !m.TryLock() {
-			m.Lock()
-		}
-	}
-	locks := []func(){m.Lock, m.Lock, m.LockBehind, tryThenLock}
-	for _, lock := range locks {
+	for range lockers {
 		group.Go(func() {
 			for range rounds {
-				lock()
+				m.Lock()
 				count++
 				m.Unlock()
 			}
 		})
 	}
 	group.Wait()
-	if count != rounds*len(locks) {
+	if count != rounds*lockers {
 		t.Errorf("counted %d", count)
 	}
 }

@@ -133,7 +133,5 @@ func (f *file) Truncate(to int64) error {
 // There is no cache to read from or to advise.
 
 func (*file) ReadCachedAt([]byte, int64) error { return vfs.ErrWouldBlock }
-func (*file) ReadSoon(int64, int64)            {}
 func (*file) ExpectRandomReads()               {}
 func (*file) BypassCache(bool)                 {}
-func (*file) WriteBack(int64, int64)           {}

@@ -111,7 +111,5 @@ func (f *file) Evict() {
 	}))
 }
 
-func (*file) ReadSoon(int64, int64)  {}
-func (*file) ExpectRandomReads()     {}
-func (*file) BypassCache(bool)       {}
-func (*file) WriteBack(int64, int64) {}
+func (*file) ExpectRandomReads() {}
+func (*file) BypassCache(bool)   {}

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -74,8 +73,6 @@ type osFile struct {
 	*os.File
 	fd    int
 	inRAM bool // its file system has no disk; see ExpectRandomReads
-	// writeBackErr is kept for Sync, because the kernel reports a failed write only once.
-	writeBackErr atomic.Pointer[error]
 }
 
 func openFile(path string, flags int) (File, error) {

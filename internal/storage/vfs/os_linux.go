@@ -42,10 +42,6 @@ func (f *osFile) ReadCachedAt(p []byte, offset int64) error {
 	return nil
 }
 
-func (f *osFile) ReadSoon(offset, length int64) {
-	_ = unix.Fadvise(f.fd, offset, length, unix.FADV_WILLNEED) // the read that follows finds any failure
-}
-
 // ExpectRandomReads also spares each read the check of the file's access time. Both are only advice.
 // It notes a file on tmpfs, which refuses to be asked not to wait, although it never does.
 func (f *osFile) ExpectRandomReads() {
@@ -68,20 +64,10 @@ func (f *osFile) Sync() error {
 	for errors.Is(err, unix.EINTR) {
 		err = unix.Fdatasync(f.fd)
 	}
-	if earlier := f.writeBackErr.Load(); earlier != nil {
-		err = *earlier
-	}
 	if err != nil {
 		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
 	return nil
-}
-
-func (f *osFile) WriteBack(offset, length int64) {
-	err := unix.SyncFileRange(f.fd, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
-		f.writeBackErr.Store(&err)
-	}
 }
 
 func (f *osFile) Evict() {

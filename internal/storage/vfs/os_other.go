@@ -7,8 +7,6 @@ package vfs
 func (o osFS) OpenDirect(path string) (File, error) { return o.Open(path) }
 
 func (*osFile) ReadCachedAt([]byte, int64) error { return ErrWouldBlock }
-func (*osFile) WriteBack(int64, int64)           {}
-func (*osFile) ReadSoon(int64, int64)            {}
 func (*osFile) ExpectRandomReads()               {}
 func (*osFile) BypassCache(bool)                 {}
 func (*osFile) Evict()                           {}

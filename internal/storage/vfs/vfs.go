@@ -45,8 +45,6 @@ type File interface {
 	io.Closer
 	// ReadCachedAt fills p without waiting for the disk, or returns ErrWouldBlock.
 	ReadCachedAt(p []byte, offset int64) error
-	// ReadSoon starts to bring a range into memory, and doesn't wait for that.
-	ReadSoon(offset, length int64)
 	// ExpectRandomReads stops the system from reading more of the disk than each read asks for. It comes before any.
 	ExpectRandomReads()
 	// BypassCache starts or ends direct I/O, where the file system has it. Meanwhile, offsets and lengths must be
@@ -54,9 +52,6 @@ type File interface {
 	BypassCache(on bool)
 	// Sync makes the file's bytes and size durable. After it fails, earlier writes must not be trusted.
 	Sync() error
-	// WriteBack sends a range to the disk and waits, so that bulk writes never queue up ahead of urgent ones.
-	// It makes nothing durable, and leaves its errors to Sync.
-	WriteBack(offset, length int64)
 	// Evict drops the file's clean pages from memory, so that later reads show what the disk holds.
 	// A sync that failed, even in another process, leaves pages that read well but were never stored.
 	Evict()

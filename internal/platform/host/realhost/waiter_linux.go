@@ -123,13 +123,6 @@ func (w *waiter) control(operation, fd int, mode uint32) error {
 	return unix.EpollCtl(w.epoll, operation, fd, &unix.EpollEvent{Events: unix.EPOLLIN | mode, Fd: int32(fd)})
 }
 
-// Watch implements host.Watcher. Like an allocation, it fails only if the kernel is out of memory.
-func (w *waiter) Watch(fd int, ready func()) {
-	if err := w.add(fd, unix.EPOLLET, ready); err != nil {
-		panic(fmt.Errorf("watching descriptor %d: %w", fd, err))
-	}
-}
-
 // WatchSocket implements host.Watcher.
 func (w *waiter) WatchSocket(fd int, ready func()) error { return w.add(fd, 0, ready) }
 

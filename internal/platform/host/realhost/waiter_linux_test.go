@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-func TestAWatchedEventfdReportsEachSignalWithoutBeingRead(t *testing.T) {
+func TestADescriptorIsReportedWhileItIsWatchedAndReadable(t *testing.T) {
 	l := startLoop(t, 1)
 	fd, err := unix.Eventfd(0, 0)
 	if err != nil {
@@ -19,7 +19,12 @@ func TestAWatchedEventfdReportsEachSignalWithoutBeingRead(t *testing.T) {
 	defer unix.Close(fd)
 	const signals = 100
 	calls := make(chan struct{}, signals)
-	l.Watch(fd, func() { calls <- struct{}{} })
+	if err := l.WatchSocket(fd, func() {
+		_, _ = unix.Read(fd, make([]byte, 8))
+		calls <- struct{}{}
+	}); err != nil {
+		t.Fatal(err)
+	}
 	for range signals {
 		signal(uintptr(fd))
 		<-calls
