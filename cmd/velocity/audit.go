@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"example.com/velocity/internal/ops/admin"
 )
 
@@ -36,11 +38,11 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	case report.Differences > 0 || len(report.Divergences) > 0:
 		return errors.New("the audit found differences")
 	}
-	return fmt.Errorf("%d replicas couldn't be compared", len(report.Failures))
+	return fmt.Errorf("%s couldn't be compared", english.Plural(len(report.Failures), "replica", ""))
 }
 
 func printAudit(report *admin.Audit) {
-	fmt.Printf("Audited %d replicas of %d shards in %v.\n", report.Replicas, report.Shards, milliseconds(report.TookMS))
+	fmt.Printf("Audited %s in %v.\n", replicasOfShards(report.Replicas, report.Shards), milliseconds(report.TookMS))
 	rows, total := [][]any{{"FEATURE", "CLOSED BUCKETS COMPARED"}}, int64(0)
 	for _, feature := range slices.Sorted(maps.Keys(report.Compared)) {
 		rows, total = append(rows, []any{feature, report.Compared[feature]}), total+report.Compared[feature]

@@ -36,7 +36,7 @@ func expectEventually(t *testing.T, output string, args ...string) {
 }
 
 func TestOperatingAClusterThatLosesNodes(t *testing.T) {
-	c := devtest.Start(t, devcluster.Options{})
+	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	addr := "--addr=" + c.Nodes[0].Addr
 	event := fmt.Sprintf(`{"id": "e", "type": "auth", "time": %d, "fields": {"card": "c"}}`,
 		time.Now().Add(-10*time.Minute).UnixMilli())

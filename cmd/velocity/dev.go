@@ -26,7 +26,7 @@ type devCommand struct {
 	CloseAfter     time.Duration `help:"How long past its end a bucket closes." default:"1m"`
 	RecomputeEvery time.Duration `help:"How often closed buckets are recomputed." default:"30s"`
 	Seats          int           `help:"Replicas of each shard in a new cluster (default 3)." placeholder:"N"`
-	Shards         int           `help:"Shards of a new cluster (default 20, or two for each node)." placeholder:"N"`
+	Shards         int           `help:"Shards of a new cluster (default: nodes divided by seats)." placeholder:"N"`
 	Memory         byteSize      `help:"Each node's memory bound (default: together, half of the machine's)." placeholder:"SIZE"`
 	CPUs           []string      `name:"cpus" help:"Pin each node to its own CPUs, as in 0-5/6-11/12-17." sep:"/" placeholder:"SET"`
 	TLS            bool          `help:"Use TLS and tokens, as in production."`

@@ -104,7 +104,7 @@ func TestExplainPagesThroughEventsAndRefusesMistakes(t *testing.T) {
 
 func TestAnErasedCardStaysGone(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Nodes: 3})
+	c := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 4})
 	pay(t, c, "other", "bystander", 1)
 	for i := range 30 {
 		pay(t, c, fmt.Sprint("order-", i), "erased", 100)

@@ -92,7 +92,7 @@ func (s *shopper) pay(t *testing.T, at time.Time) client.Status {
 
 func TestANewKeyIsBackfilledUnderLoadWhileANodeRestarts(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{CloseAfter: time.Second})
+	c := devtest.Start(t, devcluster.Options{Shards: 4, CloseAfter: time.Second})
 	shoppers := []*shopper{newShopper(t, c, "current", false), newShopper(t, c, "old", true)}
 	var running sync.WaitGroup
 	defer running.Wait()

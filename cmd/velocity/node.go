@@ -142,6 +142,7 @@ func printPlacement(p admin.Placement) {
 		fmt.Println("\nToo many nodes are down for any to be replaced. If they are gone for good, use \"velocity node remove\".")
 	}
 	if p.LimitedByShards {
-		fmt.Println("\nThe shard count limits growth: there are too few shards to load these nodes within 15% of the mean.")
+		fmt.Println("\nThe shard count limits growth: there are too few shards to load these nodes within 15% of the mean.\n" +
+			"Nodes with no replica answer callers, and stand by to replace others.")
 	}
 }

@@ -28,7 +28,7 @@ func (c *recomputeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	err = c.print(report, func() {
-		fmt.Printf("Recomputed %d replicas of %d shards in %v.\n", report.Replicas, report.Shards, milliseconds(report.TookMS))
+		fmt.Printf("Recomputed %s in %v.\n", replicasOfShards(report.Replicas, report.Shards), milliseconds(report.TookMS))
 		printFailures("Not recomputed", report.Failures)
 	})
 	if err == nil && !report.OK {

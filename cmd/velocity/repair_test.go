@@ -42,7 +42,7 @@ func doubleRecords(t *testing.T, n *devcluster.Node) {
 
 func TestADamagedBucketIsFoundAndRepaired(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 1, RecomputeEvery: 200 * time.Millisecond})
+	c := devtest.Start(t, devcluster.Options{Nodes: 3, RecomputeEvery: 200 * time.Millisecond})
 	for amount := 1; amount <= 2; amount++ {
 		body := fmt.Sprintf(`{"id": "%d", "type": "auth", "fields": {"card": "c%[1]d", "amount": %[1]d00}}`, amount)
 		call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", body)

@@ -8,6 +8,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
 )
@@ -76,3 +78,7 @@ func shardAndOthers(first cluster.ShardID, total int) string {
 }
 
 func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func replicasOfShards(replicas, shards int) string {
+	return english.Plural(replicas, "replica", "") + " of " + english.Plural(shards, "shard", "")
+}

@@ -101,7 +101,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The stream on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
-          action: Counts are still exact, and the lag costs memory. The stream gets only spare CPU, so add cores or nodes.
+          action: >-
+            Counts are still exact. The lag costs memory, and the node refuses writes once that has run out. The stream gives way
+            to requests, so add cores or disk bandwidth. Raise this threshold if you have raised --recompute-every.
       - alert: VelocityRecomputeLag
         expr: velocity_recompute_lag_seconds > 600
         for: 5m
@@ -126,7 +128,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left"
-          action: Grow the disk or add nodes. Logs are kept for the longest window and the id memory. Never delete files by hand.
+          action: Grow the disk, or add nodes if there are shards to spread. Logs are kept for the longest window and the id memory. Never delete files by hand.
       - alert: VelocitySlowSyncs
         expr: histogram_quantile(0.99, rate(velocity_sync_duration_seconds_bucket[5m])) > 0.025
         for: 10m
@@ -147,7 +149,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is at its memory bound"
-          action: It spends CPU on collecting garbage, and may refuse events. Check the two lags, then raise --memory or add nodes.
+          action: It spends CPU on collecting garbage, and may refuse events. Check the two lags, then raise --memory.
       - alert: VelocityCertificateExpiring
         expr: velocity_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: { severity: ticket }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -53,7 +54,19 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 	n1.expectMetric(t, "sync_duration_seconds_count", positive)
 
 	n1.expectMetric(t, "recompute_lag_seconds", positive)
+	for _, name := range []string{"live_keys", "cache_bytes", "cache_hits_total", "counters_memory_bytes", "stream_behind_rows"} {
+		n1.expectMetric(t, name, positive)
+	}
 	n1.expect(t, "/v1/admin/audit", "{}", http.StatusOK)
+	n1.expectMetric(t, "stream_behind_rows", is(0))
+	n1.expectMetric(t, "runs", positive)
+	for _, path := range []string{"applied", "stream", "recompute"} {
+		n1.expectMetric(t, `log_position{path="`+path, positive)
+	}
+	for _, work := range []string{"log", "stream", "batch"} {
+		n1.expectMetric(t, `background_bytes_total{direction="written",work="`+work, positive)
+	}
+	n1.expectMetric(t, `background_bytes_total{direction="read",work="batch"`, positive)
 	n1.expectMetric(t, "recompute_lag_seconds", is(0))
 	n1.expectMetric(t, "last_recompute_timestamp_seconds", positive)
 	n1.expectMetric(t, "audit_differences", is(0))
@@ -73,7 +86,27 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 	c.Nodes[2].Resume()
 	devtest.Restart(t, c.Nodes[1])
 	n1.expectMetric(t, "shards_without_spare", is(0))
-	expectAlertsUseKnownMetrics(t, n1.expect(t, "/metrics", "", http.StatusOK))
+
+	restarted := adminOf(c, 1)
+	devtest.Eventually(t, func() error { // any replica may give the values
+		restarted.expect(t, "/v1/counts?timeout_ms=30000", `{"fields": {"card": "tok_1"}}`, http.StatusOK)
+		if strings.Contains(restarted.expect(t, "/metrics", "", http.StatusOK), "\nvelocity_cache_misses_total 0\n") {
+			return errors.New("no key was loaded after a restart")
+		}
+		return nil
+	})
+	metrics := n1.expect(t, "/metrics", "", http.StatusOK)
+	expectAlertsUseKnownMetrics(t, metrics)
+	expectMetricsAreDocumented(t, metrics)
+}
+
+func expectMetricsAreDocumented(t *testing.T, metrics string) {
+	page := must.Get(os.ReadFile("../../docs/monitoring.md"))
+	for _, match := range regexp.MustCompile(`# TYPE velocity_(\w+)`).FindAllStringSubmatch(metrics, -1) {
+		if !regexp.MustCompile("`" + match[1] + "[`{]").Match(page) {
+			t.Errorf("the docs lack %s", match[1])
+		}
+	}
 }
 
 func expectAlertsUseKnownMetrics(t *testing.T, metrics string) {

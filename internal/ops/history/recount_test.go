@@ -18,7 +18,7 @@ func TestDuckDBRecountsTheExportedBuckets(t *testing.T) {
 	if _, err := exec.LookPath("duckdb"); err != nil {
 		t.Skip("duckdb is not on the PATH; it is duckdb-cli on conda-forge")
 	}
-	c := devtest.Start(t, devcluster.Options{Nodes: 3, CloseAfter: 2 * time.Second})
+	c := devtest.Start(t, devcluster.Options{Shards: 4, Nodes: 3, CloseAfter: 2 * time.Second})
 	n1, n2, n3 := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	live := traffic(1, 3000, liveAges...)
 	record(t, n1, live[:1000])

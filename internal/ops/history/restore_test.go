@@ -70,7 +70,7 @@ func exportedEvents(t *testing.T, node *devcluster.Node) []string {
 func TestBackupAndRestore(t *testing.T) {
 	dir := t.TempDir()
 	featureFile := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(features))
-	original := devtest.Start(t, devcluster.Options{Nodes: 3, Features: featureFile})
+	original := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 4, Features: featureFile})
 	from := original.Nodes[0]
 	live, past := traffic(3, 1000, liveAges...), traffic(4, 5000, 20*24*time.Hour)
 	record(t, from, live)
@@ -152,7 +152,7 @@ func TestALongerWindowWaitsForWhatAnImportLeftOut(t *testing.T) {
 	after := writeFile(t, filepath.Join(dir, "after.yaml"), []byte(features+
 		"  - {name: week, events: [auth], by: [card], window: 7d, bucket: 1m}\n"+
 		"  - {name: quarter, events: [auth], by: [card], window: 90d}\n"))
-	nodes := devtest.Start(t, devcluster.Options{Nodes: 4, Features: before}).Nodes
+	nodes := devtest.Start(t, devcluster.Options{Nodes: 4, Shards: 4, Features: before}).Nodes
 	past := writeLines(t, daily(60))
 	expect := func(when, want string) {
 		t.Helper()

@@ -19,7 +19,7 @@ const laterFeatures = `
 
 func TestBackfilling(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	cluster := startCluster(t, 4)
 	var sessions []*session
 	for i, way := range interfaces {
 		s := newSession(t, cluster, way.connect(t, cluster.Nodes[i%len(cluster.Nodes)].Addr))

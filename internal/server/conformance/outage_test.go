@@ -18,7 +18,7 @@ type outage struct {
 
 func TestOutages(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	cluster := startCluster(t, 4)
 	var outages []*outage
 	for _, way := range interfaces {
 		outages = append(outages, &outage{session: newSession(t, cluster, way.connect(t, cluster.Nodes[0].Addr))})

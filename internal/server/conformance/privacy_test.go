@@ -35,7 +35,7 @@ func expectNoCardNumber(t *testing.T, where string, data []byte) {
 
 func TestACardNumberIsKeptNowhere(t *testing.T) {
 	t.Parallel()
-	cluster, digits := startCluster(t), strconv.Itoa(cardNumber)
+	cluster, digits := startCluster(t, 4), strconv.Itoa(cardNumber)
 	s := newSession(t, cluster, nil)
 	sent := s.auth(fields{"card": digits, "merchant": digits, "email": digits, "ip": digits, "outcome": "a label in plain text"})
 	for _, way := range interfaces {

@@ -19,7 +19,7 @@ import (
 
 func TestTokensOverTLS(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devcluster.Options{TLS: true})
+	cluster := devtest.Start(t, devcluster.Options{Shards: 4, TLS: true})
 	conn, err := grpc.NewClient(cluster.Nodes[0].Addr, grpc.WithTransportCredentials(credentials.NewTLS(cluster.TLS)))
 	if err != nil {
 		t.Fatal(err)

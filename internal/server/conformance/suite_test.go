@@ -19,8 +19,8 @@ import (
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
-func startCluster(t *testing.T) *devcluster.Cluster {
-	return devtest.Start(t, devcluster.Options{Features: "testdata/features.yaml", CloseAfter: time.Second})
+func startCluster(t *testing.T, shards int) *devcluster.Cluster {
+	return devtest.Start(t, devcluster.Options{Shards: shards, Features: "testdata/features.yaml", CloseAfter: time.Second})
 }
 
 var checks = map[string]func(*session){
@@ -44,7 +44,13 @@ var checks = map[string]func(*session){
 
 func TestEveryInterface(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	t.Run("one shard", func(t *testing.T) { checkEveryInterface(t, 1) })
+	t.Run("several shards", func(t *testing.T) { checkEveryInterface(t, 4) })
+}
+
+func checkEveryInterface(t *testing.T, shards int) {
+	t.Parallel()
+	cluster := startCluster(t, shards)
 	var running sync.WaitGroup // the checks mostly wait, so more run at once than t.Parallel would allow
 	for i, way := range interfaces {
 		call := way.connect(t, cluster.Nodes[i%len(cluster.Nodes)].Addr)

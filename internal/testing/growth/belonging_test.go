@@ -37,7 +37,7 @@ func useFolder(t *testing.T, n *devcluster.Node, dir string) {
 
 func TestAJoinedNodeDoesNotStartWithOtherSettings(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
+	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	n, err := c.AddNode("")
 	must.Succeed(t, err)
 	devtest.Restart(t, n)
@@ -53,7 +53,7 @@ func TestAJoinedNodeDoesNotStartWithOtherSettings(t *testing.T) {
 
 func TestAFolderIsNotTrustedOnceItsCopyHasRunFromAnotherPath(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
+	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	record(t, dial(t, c.Nodes[0]), 1)
 	killAll(c)
 	for _, n := range c.Nodes {
@@ -83,7 +83,7 @@ func TestAFolderIsNotTrustedOnceItsCopyHasRunFromAnotherPath(t *testing.T) {
 
 func TestAMovedFolderKeepsItsProof(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
+	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	record(t, dial(t, c.Nodes[0]), 3)
 	killAll(c)
 	for _, n := range c.Nodes[:2] {

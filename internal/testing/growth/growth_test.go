@@ -16,7 +16,7 @@ import (
 
 func TestGrowsAndShrinksUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Zones: 3})
+	c := devtest.Start(t, devcluster.Options{Shards: 4, Zones: 3})
 	underLoad(t, c, func() {
 		fail(t, reach(c, "node", "drain", "n2"), "join another first")
 		for _, zone := range []string{"z1", "z2", "z3"} {
@@ -39,7 +39,7 @@ func TestGrowsAndShrinksUnderLoad(t *testing.T) {
 
 func TestRollingRestartFlagsNothing(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{TLS: true})
+	c := devtest.Start(t, devcluster.Options{Shards: 4, TLS: true})
 	joined := join(t, c, "")
 	even := map[string]int{"n1": 3, "n2": 3, "n3": 3, "n4": 3}
 	awaitReplicas(t, c, even)
@@ -59,7 +59,7 @@ func TestRollingRestartFlagsNothing(t *testing.T) {
 
 func TestDeadNodesAreReplaced(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Nodes: 4, Args: []string{"--replace-after=5s"}})
+	c := devtest.Start(t, devcluster.Options{Shards: 4, Nodes: 4, Args: []string{"--replace-after=5s"}})
 	underLoad(t, c, func() {
 		c.Nodes[1].Kill()
 		fail(t, reach(c, "node", "drain", "n3"), "no serving majority")
@@ -73,9 +73,29 @@ func TestDeadNodesAreReplaced(t *testing.T) {
 	})
 }
 
+func TestNodesThatStandByTakeOverTheOneShard(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 4, Args: []string{"--replace-after=5s"}})
+	underLoad(t, c, func() {
+		awaitReplicas(t, c, map[string]int{"n1": 1, "n2": 1, "n3": 1, "n4": 0})
+		c.Nodes[1].Kill()
+		awaitReplicas(t, c, map[string]int{"n1": 1, "n3": 1, "n4": 1})
+		succeed(t, reach(c, "node", "remove", "n2"))
+
+		join(t, c, "")
+		awaitReplicas(t, c, map[string]int{"n1": 1, "n3": 1, "n4": 1, "n5": 0})
+		succeed(t, reach(c, "node", "replace", "n3", "n5"))
+		c.Nodes[2].Stop()
+
+		join(t, c, "")
+		succeed(t, reach(c, "node", "drain", "n1"))
+		awaitReplicas(t, c, map[string]int{"n1": 0, "n4": 1, "n5": 1, "n6": 1})
+	})
+}
+
 func TestStrangersAreTurnedAway(t *testing.T) {
 	t.Parallel()
-	c, other := devtest.Start(t, devcluster.Options{}), devtest.Start(t, devcluster.Options{Nodes: 1})
+	c, other := devtest.Start(t, devcluster.Options{Shards: 4}), devtest.Start(t, devcluster.Options{Shards: 4, Nodes: 1})
 	n, err := c.AddNode("")
 	if err != nil {
 		t.Fatal(err)
@@ -90,7 +110,7 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 
 func TestTheFirstNodesFoundNothingAfterLosingTheirFolders(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{TLS: true})
+	c := devtest.Start(t, devcluster.Options{Shards: 4, TLS: true})
 	join(t, c, "")
 	awaitReplicas(t, c, map[string]int{"n1": 3, "n2": 3, "n3": 3, "n4": 3})
 	first := c.Nodes[:3]

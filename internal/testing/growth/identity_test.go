@@ -67,7 +67,7 @@ func awaitLog(t *testing.T, n *devcluster.Node, text string) {
 
 func TestAFormerClustersClientAndFolderAreTurnedAway(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
+	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	former := dial(t, c.Nodes[0])
 	record(t, former, 7)
 	for _, n := range c.Nodes {
@@ -97,7 +97,7 @@ func TestAFormerClustersClientAndFolderAreTurnedAway(t *testing.T) {
 
 func TestAClusterThatANodeFoundedAloneByMistakeStaysApart(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
+	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	record(t, dial(t, c.Nodes[0]), 3)
 	for _, n := range c.Nodes {
 		n.Kill()
@@ -123,7 +123,7 @@ func TestAClusterThatANodeFoundedAloneByMistakeStaysApart(t *testing.T) {
 
 func TestAnEmptiedNodeDoesNothingUntilItHasFoundItsCluster(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
+	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	n := c.Nodes[0]
 	n.Kill()
 	c.Nodes[1].Pause()
@@ -144,7 +144,7 @@ func TestAnEmptiedNodeDoesNothingUntilItHasFoundItsCluster(t *testing.T) {
 
 func TestAnEmptiedNodeThatStartsFirstTakesItsClustersShardCount(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
+	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	for _, n := range c.Nodes {
 		n.Kill()
 	}
@@ -159,7 +159,7 @@ func TestAnEmptiedNodeThatStartsFirstTakesItsClustersShardCount(t *testing.T) {
 
 func TestAFolderWithoutItsMapIsNotOpenedWithFewerShards(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Nodes: 1})
+	c := devtest.Start(t, devcluster.Options{Shards: 4, Nodes: 1})
 	n := c.Nodes[0]
 	n.Kill()
 	must.Succeed(t, errors.Join(os.Remove(filepath.Join(n.DataDir, "map")), os.Remove(filepath.Join(n.DataDir, "map.copy"))))

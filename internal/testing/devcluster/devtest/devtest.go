@@ -25,7 +25,6 @@ const (
 	// Patience is how long a test waits for something that should happen, however busy the machine.
 	Patience = 90 * time.Second
 
-	defaultShards = 4
 	defaultMemory = 512 << 20
 )
 
@@ -63,11 +62,11 @@ func Binary(tb testing.TB) string {
 	return path
 }
 
-// Start returns a ready cluster that is destroyed when the test ends. By default it has few shards and little memory.
+// Start returns a ready cluster that is destroyed when the test ends. By default it has little memory.
 func Start(tb testing.TB, options devcluster.Options) *devcluster.Cluster {
 	tb.Helper()
 	options.Binary, options.Dir = Binary(tb), cmp.Or(options.Dir, tb.TempDir())
-	options.Shards, options.Memory = cmp.Or(options.Shards, defaultShards), cmp.Or(options.Memory, defaultMemory)
+	options.Memory = cmp.Or(options.Memory, defaultMemory)
 	c, err := devcluster.New(options)
 	if err != nil {
 		tb.Fatal(err)
