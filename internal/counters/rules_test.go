@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/must"
 )
 
 // everywhere checks a figure of device 1 in the resident record, and then in the exact runs alone.
@@ -138,6 +139,37 @@ func TestAnErasedCardFlagsOnlyItsDevicesCardsUntilTheSweep(t *testing.T) {
 	s.sweep()
 	s.await("the sweep", func() bool { return !s.rebuilding && s.Clean() })
 	s.everywhere(longSlot, distinctBit, 1)
+}
+
+func TestAnErasureHidesOnlyTheLoggedValuesThatItMayHaveChanged(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, card: 1, time: start}, auth{id: 2, device: 2, card: 2, time: start},
+		auth{id: 3, device: 3, card: 3, time: start + 5*feature.Second})
+	s.recompute()
+	s.erase(erasure{"card", 1, start + feature.Second})
+	s.erase(erasure{"card", 3, start + feature.Second})
+	const hidden = -1
+	for _, c := range []struct {
+		key       auth
+		slot, bit uint8
+		want      int64
+	}{
+		{auth{card: 1}, cardSlot, countBit, 0}, {auth{card: 3}, cardSlot, countBit, hidden},
+		{auth{device: 1}, longSlot, countBit, 1}, {auth{device: 1}, longSlot, distinctBit, hidden}, {auth{device: 2}, longSlot, distinctBit, 1},
+	} {
+		var row event.Row
+		must.Get(row.Decode(s.frameOf([]auth{c.key}).Rows))
+		row.Event.Erasures = s.erased
+		got, done := int64(hidden), false
+		s.LoggedValue(s.defs().Family(c.slot).Features[c.bit], &row.Event, s.now, func(value *int64) {
+			if done = true; value != nil {
+				got = *value
+			}
+		})
+		if s.await("the value", func() bool { return done }); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
 }
 
 func TestWithVeryManyErasuresEveryDistinctCountThatIsNotZeroIsFlagged(t *testing.T) {

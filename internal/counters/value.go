@@ -14,19 +14,26 @@ import (
 func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64)) {
 	job, tail := s.foldJob(host.Stream, s.catalog.current), s.stream.Pieces()
 	shape, key := job.Rules.Key(f.Slot, of)
-	if d := s.setting.Doubts; shape == nil || d != nil && (f.Kind == feature.Distinct || d.Erasures.TimesIn(of, f.Family.ByMask) != nil) {
+	if shape == nil {
 		done(nil)
 		return
 	}
-	var found inline.Corrected
-	only := newSuspects()
+	var values record.Values
+	var doubtful uint8
+	only, doubts := newSuspects(), s.setting.Doubts
 	only.noteKey(key)
-	s.jobs.start(host.Stream, job.Base, func() (runs.Set, error) {
-		return nil, only.recount(&found, job, tail)
-	}, func(runs.Set) {
-		var values record.Values
+	s.jobs.start(host.Stream, job.Base, func() (_ runs.Set, err error) {
+		var found inline.Corrected
+		if err := only.recount(&found, job, tail); err != nil {
+			return nil, err
+		}
 		new(record.Editor).Read(&values, found.Records[key], shape, asOf, new(record.Edit))
-		if (values.Empty|values.Overflow)>>f.Bit&1 != 0 {
+		if doubts != nil {
+			doubtful, err = doubts.InRuns(job.Base.NewReader(job.Rules, job.Horizon), job.Rules, f.Slot, of, asOf, &values)
+		}
+		return nil, err
+	}, func(runs.Set) {
+		if (values.Empty|values.Overflow|doubtful)>>f.Bit&1 != 0 {
 			done(nil)
 			return
 		}

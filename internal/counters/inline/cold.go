@@ -58,7 +58,7 @@ func (w *worker) gather(t *touch) bool {
 		}
 	}
 	if t.command.Doubts != nil && t.command.Reading != NoValues {
-		t.eachSuspect(func(shape *record.Shape, key event.Hash, _ uint8) { atHand = w.atHand(t, shape, key) && atHand })
+		t.reading().eachSuspect(func(shape *record.Shape, key event.Hash, _ uint8) { atHand = w.atHand(t, shape, key) && atHand })
 	}
 	return atHand
 }
@@ -75,12 +75,16 @@ func (w *worker) awaitLoad(t *touch, key event.Hash) bool {
 	return isLoading
 }
 
+func tableOf(shape *record.Shape) runs.Table {
+	if shape.IsMember() {
+		return runs.Members
+	}
+	return runs.Keys
+}
+
 // atHand reports that a record is resident, or is known not to exist.
 func (w *worker) atHand(t *touch, shape *record.Shape, key event.Hash) bool {
-	table := runs.Keys
-	if shape.IsMember() {
-		table = runs.Members
-	}
+	table := tableOf(shape)
 	switch {
 	case w.table.find(key).entry != nil:
 	case w.awaitLoad(t, key):

@@ -1,10 +1,12 @@
 package inline
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 )
@@ -61,35 +63,74 @@ func (d *Doubts) erasedKey(rules *record.Rules, family *feature.Family, e *event
 	return erased
 }
 
-// eachSuspect visits the records that would make some features of a touch's key doubtful.
-func (t *touch) eachSuspect(visit func(shape *record.Shape, key event.Hash, features uint8)) {
-	if t.erased != nil {
-		for _, former := range t.erased.former {
-			visit(t.Shape, former, 1<<len(t.Shape.Family.Features)-1)
+// A reading is the key whose values may be doubted.
+type reading struct {
+	*Doubts
+	shape  *record.Shape
+	key    event.Hash
+	erased *erasedKey
+	asOf   int64
+}
+
+func (t *touch) reading() reading {
+	return reading{t.command.Doubts, t.Shape, t.Key, t.erased, t.command.AsOf}
+}
+
+// eachSuspect visits the records that would make some features of the key doubtful.
+func (r reading) eachSuspect(visit func(shape *record.Shape, key event.Hash, features uint8)) {
+	if r.erased != nil {
+		for _, former := range r.erased.former {
+			visit(r.shape, former, 1<<len(r.shape.Family.Features)-1)
 		}
 	}
-	for m := t.Shape.Distinct; m != 0; m &= m - 1 {
+	for m := r.shape.Distinct; m != 0; m &= m - 1 {
 		bit := bits.TrailingZeros8(m)
-		if marks := t.command.Doubts.marksOf(t.Shape.Family, bit); len(marks) <= mostMarks {
+		if marks := r.marksOf(r.shape.Family, bit); len(marks) <= mostMarks {
 			for _, mark := range marks {
-				visit(t.Shape.Members[bit], record.MemberKey(t.Key, uint8(bit), mark), 1<<bit)
+				visit(r.shape.Members[bit], record.MemberKey(r.key, uint8(bit), mark), 1<<bit)
 			}
 		}
 	}
 }
 
-func (w *worker) doubtful(t *touch, values *record.Values) (doubtful uint8) {
-	t.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
-		found := w.table.find(key).entry.record()
-		if t.overtaken || shape.IsMember() && shape.LastBucket(found, t.command.AsOf) != 0 ||
-			!shape.IsMember() && max(record.Newest(found), w.queues.newest(key)) > t.erased.at {
-			doubtful |= features
-		}
-	})
-	for m := t.Shape.Distinct; m != 0; m &= m - 1 {
-		if bit := bits.TrailingZeros8(m); len(t.command.Doubts.marksOf(t.Shape.Family, bit)) > mostMarks && values.Numbers[bit] != 0 {
+// confirms reports whether a suspect's record does so.
+func (r reading) confirms(shape *record.Shape, found []byte) bool {
+	if shape.IsMember() {
+		return shape.LastBucket(found, r.asOf) != 0
+	}
+	return record.Newest(found) > r.erased.at
+}
+
+// unsearched returns the features that are doubtful because they have too many suspects to look for.
+func (r reading) unsearched(values *record.Values) (doubtful uint8) {
+	for m := r.shape.Distinct; m != 0; m &= m - 1 {
+		if bit := bits.TrailingZeros8(m); len(r.marksOf(r.shape.Family, bit)) > mostMarks && values.Numbers[bit] != 0 {
 			doubtful |= 1 << bit
 		}
 	}
 	return doubtful
+}
+
+func (w *worker) doubtful(t *touch, values *record.Values) uint8 {
+	r := t.reading()
+	doubtful := r.unsearched(values)
+	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
+		if t.overtaken || r.confirms(shape, w.table.find(key).entry.record()) || !shape.IsMember() && w.queues.newest(key) > t.erased.at {
+			doubtful |= features
+		}
+	})
+	return doubtful
+}
+
+// InRuns returns the doubtful features among the values of an event's key, if only the runs were counted before the erasures. It blocks.
+func (d *Doubts) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e *event.Event, asOf int64, values *record.Values) (doubtful uint8, err error) {
+	shape, key := rules.Key(slot, e)
+	r := reading{d, shape, key, d.erasedKey(rules, shape.Family, e), asOf}
+	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
+		found, readErr := from.Record(tableOf(shape), key)
+		if err = errors.Join(err, readErr); r.confirms(shape, found) {
+			doubtful |= features
+		}
+	})
+	return doubtful | r.unsearched(values), err
 }
