@@ -44,6 +44,9 @@ func background(t *testing.T, argv ...string) (command *exec.Cmd, outputFile str
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // it has usually ended
 		_ = command.Wait()
+		if text, _ := os.ReadFile(output.Name()); t.Failed() {
+			t.Logf("%v printed:\n%s", argv[1:], text)
+		}
 	})
 	return command, output.Name()
 }

@@ -20,8 +20,11 @@ import (
 // sendEvent stores an event, given the members of its fields.
 func sendEvent(t *testing.T, c *devcluster.Cluster, id, eventType string, at time.Time, fields string) {
 	t.Helper()
-	body := fmt.Sprintf(`{"id": %q, "type": %q, "time": %d, "fields": {%s}}`, id, eventType, at.UnixMilli(), fields)
-	call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", body)
+	call(t, c, c.Nodes[0], http.MethodPost, "/v1/events?timeout_ms=20000", eventBody(id, eventType, at, fields))
+}
+
+func eventBody(id, eventType string, at time.Time, fields string) string {
+	return fmt.Sprintf(`{"id": %q, "type": %q, "time": %d, "fields": {%s}}`, id, eventType, at.UnixMilli(), fields)
 }
 
 // expectFigures takes each figure as explain's arguments.
@@ -76,8 +79,10 @@ func TestAnUnconfirmedErasureSaysWhatWouldGo(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 4})
 	at := time.Now().Add(-time.Minute).UTC()
-	sendEvent(t, c, "login", "login", at, `"account": "1001", "device": "1001"`)
-	sendEvent(t, c, "auth", "auth", at.Add(time.Second), `"card": "c1", "device": "1001", "merchant": "1001"`)
+	events := filepath.Join(t.TempDir(), "events.jsonl") // a request is logged again whenever its answer is slow
+	must.Succeed(t, os.WriteFile(events, []byte(eventBody("login", "login", at, `"account": "1001", "device": "1001"`)+"\n"+
+		eventBody("auth", "auth", at.Add(time.Second), `"card": "c1", "device": "1001", "merchant": "1001"`)), 0o600))
+	expectOutput(t, c, "import "+events, 0)
 	if said := expectOutput(t, c, "erase account=1001", 1, "account would go from 1 logged event,", "--yes"); strings.Contains(said, "device") {
 		t.Errorf("other fields would go too: %s", said)
 	}

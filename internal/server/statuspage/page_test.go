@@ -76,8 +76,8 @@ func TestAnAttackShowsAndKillingANodeChangesNoAnswer(t *testing.T) {
 
 	c.Nodes[2].Kill()
 	page.expect("#verdict", "n3 down.*answers stay exact")
-	page.expect("#nodes", `^n3 \S+ down .* n1 \S+ up 4 of 4`)
-	page.expect("#shards .degraded", "0 1 2 3")
+	page.expect("#nodes", `^n3 \S+ down .* n1 \S+ up 1 of 1`)
+	page.expect("#shards .degraded", "^0$")
 	page.expect("#rate-plot", "n3 down")
 	exact, err := strconv.Atoi(page.expect("#watching", `(\d+) of \d+ reads? exact`)[0])
 	must.Succeed(t, err)
@@ -85,7 +85,7 @@ func TestAnAttackShowsAndKillingANodeChangesNoAnswer(t *testing.T) {
 	page.expect("#counts", counts)
 
 	c.Nodes[1].Kill()
-	page.expect("#verdict", "2 nodes down. No majority in 4 shards")
+	page.expect("#verdict", "2 nodes down. No majority in 1 shard:")
 	page.expect("#counts", "card_auths_30d (2 stale|– unavailable)")
 
 	devtest.Restart(t, c.Nodes[1:]...)
@@ -178,6 +178,6 @@ func TestInALargeClusterTroubleComesFirst(t *testing.T) {
 	page.expect("#about", "every 6 s")
 	page.expect("#node-summary", "299 of 300 up")
 	page.expect("#nodes", `^n250 \S+ down`)
-	page.expect("#shard-summary", "600 of 600 have a majority")
+	page.expect("#shard-summary", "100 of 100 have a majority")
 	page.expect("#hot-keys", "No key is busy")
 }
