@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/velocity/client"
@@ -152,7 +153,8 @@ func (s *server) syncExistingFiles() error {
 	return vfs.SyncFileSystem(s.DataDir)
 }
 
-func (s *server) listen() (net.Listener, error) {
+// listen outwaits a killed process, which the folder's lock has not done if the folder was emptied or replaced.
+func (s *server) listen() (listener net.Listener, _ error) {
 	addr, err := net.ResolveTCPAddr("tcp", s.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -163,7 +165,11 @@ func (s *server) listen() (net.Listener, error) {
 		}
 		s.Log.Warn("listening beyond loopback without TLS: whoever can connect is an admin")
 	}
-	return net.ListenTCP("tcp", addr)
+	dirlock.Outwait(func() bool {
+		listener, err = net.Listen("tcp", addr.String())
+		return errors.Is(err, syscall.EADDRINUSE)
+	})
+	return listener, err
 }
 
 // openWitness takes the cluster's id from the folder if no peer has told it.
@@ -172,7 +178,10 @@ func (s *server) openWitness(first *cluster.Map) error {
 	if err != nil {
 		return err
 	}
-	s.witness, err = witness.Open(s.DataDir, witness.MemberOf(cmp.Or(first.ID, cmp.Or(stored, first).ID), s.id))
+	dirlock.Outwait(func() bool {
+		s.witness, err = witness.Open(s.DataDir, witness.MemberOf(cmp.Or(first.ID, cmp.Or(stored, first).ID), s.id))
+		return errors.Is(err, witness.ErrRunning)
+	})
 	if err == nil || errors.Is(err, witness.ErrRunning) {
 		return err
 	}

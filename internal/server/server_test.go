@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -70,6 +71,20 @@ func TestSIGTERMLetsARequestInProgressFinish(t *testing.T) {
 	if log := n.LogTail(); strings.Count(log, "\n") != 1 {
 		t.Errorf("a node's whole life should take two lines of log:\n%s", log)
 	}
+}
+
+func TestAnEmptiedNodeWaitsForItsPort(t *testing.T) {
+	n := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0]
+	n.Kill()
+	dying := must.Get(net.Listen("tcp", n.Addr))
+	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), n.ForgetWitness(), n.Start()))
+	devtest.Eventually(t, func() error { // which is written just before the node listens
+		_, err := os.Stat(filepath.Join(n.DataDir, identityFile))
+		return err
+	})
+	time.Sleep(100 * time.Millisecond)
+	must.Succeed(t, dying.Close())
+	must.Succeed(t, n.WaitReady(devtest.Context(t)))
 }
 
 func TestADrainingNodeFailsReadinessAndStillServes(t *testing.T) {

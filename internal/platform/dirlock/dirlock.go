@@ -17,6 +17,13 @@ const (
 	retryEvery = 10 * time.Millisecond
 )
 
+// Outwait tries to take something again for as long as a process that was just killed may still hold it.
+func Outwait(try func() (held bool)) {
+	for deadline := time.Now().Add(patience); try() && time.Now().Before(deadline); {
+		time.Sleep(retryEvery)
+	}
+}
+
 // Acquire makes a folder if need be, and locks it until the result is closed.
 func Acquire(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -26,10 +33,12 @@ func Acquire(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(retryEvery) {
-		if err = syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err == nil {
-			return file, nil
-		}
+	Outwait(func() bool {
+		err = syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK})
+		return err != nil
+	})
+	if err == nil {
+		return file, nil
 	}
 	_ = file.Close()
 	if pid := Holder(dir); pid != 0 {
