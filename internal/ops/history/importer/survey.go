@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -142,10 +143,13 @@ func surveyCell(c *column, cell string) error {
 	return checkWhole(c.cells.Name, value)
 }
 
+// endsInCents finds the fraction of an amount that is no plain number, such as "19,99 €" or "$1,299.50".
+var endsInCents = regexp.MustCompile(`\d[.,](?:[1-9]\d?|0[1-9])\D*$`)
+
 // checkWhole looks past signs, brackets and currencies: $19.99 is a bad value, but tells as much of its column.
 func checkWhole(field, value string) error {
 	value = strings.TrimFunc(value, func(c rune) bool { return c != '.' && (c < '0' || c > '9') })
-	if amount, isNumber := intake.ParseDecimal(value); !isNumber || amount.IsWhole() {
+	if amount, isNumber := intake.ParseDecimal(value); isNumber && amount.IsWhole() || !isNumber && !endsInCents.MatchString(value) {
 		return nil
 	}
 	return fmt.Errorf("%s has a fraction, so the whole column may be in a larger unit than live events send. "+

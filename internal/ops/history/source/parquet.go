@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 )
 
 // A parquetReader reads the columns of a batch side by side, and renders their values as text.
@@ -59,6 +60,7 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 	if err != nil {
 		return nil, err
 	}
+	leaves := slices.DeleteFunc(slices.Clone(file.Metadata().Schema), func(e format.SchemaElement) bool { return !e.Type.Valid })
 	r := &parquetReader{table: &Table{}, groups: file.RowGroups()}
 	for i, column := range columns {
 		if column.Role == Ignored {
@@ -67,6 +69,9 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 		leaf, _ := file.Schema().Lookup(paths[i]...)
 		if leaf.MaxRepetitionLevel > 0 || strings.Join(paths[i], ".") != column.Name {
 			return nil, fmt.Errorf("the column %q holds lists, maps or records, not one value a row", column.Name)
+		}
+		if _, half := leaves[i].LogicalType.Value.(*format.Float16Type); half { // the library shows it as two bytes
+			return nil, fmt.Errorf("the column %q holds 16-bit floats, which keep three digits; export it as text, a decimal or an integer", column.Name)
 		}
 		column.Form = formOf(leaf.Node.Type())
 		render := rendererFor(leaf.Node.Type(), o.Scale[column.Role])
