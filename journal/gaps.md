@@ -55,6 +55,10 @@ The hard part is to tell a restore from a cluster's own export, which must chang
 An empty Parquet export still has the note's column, which is enough. The gap is noted with the first row, in case the import is killed, and again at the end.
 It gets no slack for events dated ahead, which would double the wait of every 1m window for a restore that follows its source's last event within a minute.
 
+In JSON Lines an export without events is an empty file, and restoring it gave `ok` 0 where the source had gone on to 3. A row for the note would break the count of rows,
+and flagging on any empty file would stop a live cluster whose nightly job had nothing to load. Flagging only a cluster without events would miss a restore that follows the traffic.
+So it is refused like other input with two meanings, and `--empty` settles it. An empty file among others with rows passes, since Spark writes such parts.
+
 Closing gaps used to set them to zero. Once that follows every restore, it would also forget that the backup reached back only 30 days, and a 90d window that is added later
 would be `ok` and low. Keeping the two gaps apart needs a new member in the definitions. Instead, closing moves a gap back to the oldest event that an import could have loaded.
 The price is a second `--complete` for a longer window on a cluster that did have everything.
@@ -70,6 +74,6 @@ reason quotes, but for names of fields and columns. The five examples on the ter
 | --- | --- |
 | A restore from a backup that is older than an erasure | The backup was written first, and the cluster that had the tombstone is gone. Nothing that is restored can know |
 | Counts during an import | Rows that have yet to arrive were never acknowledged, and flagging would stop a live cluster for each import |
-| An export without rows, as JSON Lines | It is an empty file. A row for the note would break the count of rows, and flagging on any empty file would stop a live cluster |
+| Events that the source takes after the import | The two clusters never talk, and the files were written first. A gap without an end would flag every restored cluster for good |
 | A majority of disks that go back in time together, or all folders empty | No evidence of the later state is left anywhere |
 | The secret that a Go client is given | It hashes in the caller so as to save a hop. The roles `read` and `record` exist for callers who shouldn't have it |

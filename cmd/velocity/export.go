@@ -74,7 +74,7 @@ func (c *exportCommand) printSummary(summary export.Summary) error {
 	}
 	fmt.Fprintf(os.Stderr, "Exported %d %s as of %s.\n", summary.Rows, c.What, asOf)
 	if summary.Rows == 0 && c.What == "events" && c.format() != export.Parquet {
-		fmt.Fprintln(os.Stderr, "An empty file can't be told for a backup, so restoring it flags nothing. Parquet can.")
+		fmt.Fprintln(os.Stderr, "The output is empty. To restore it, pass --empty backup to import.")
 	}
 	if len(summary.Partial) > 0 {
 		fmt.Fprintf(os.Stderr, "Still backfilling, so the export may lack part of their windows: %s.\n", strings.Join(summary.Partial, ", "))

@@ -23,6 +23,7 @@ type importCommand struct {
 	Rejects    string        `placeholder:"FILE" help:"Where problems are listed. The default is NAME.rejected.csv in this folder, and none in a dry run."`
 	RawRejects bool          `help:"Put the rows themselves in that file too, raw identifiers included."`
 	Complete   bool          `help:"Vouch that the files have all the history that the cluster lacks, so that features which wait for it become ok." env:"-"`
+	Empty      string        `enum:",backup,skip" default:"" placeholder:"backup|skip" help:"Whether an empty file is the backup of a cluster without events, or nothing to load."`
 	Rate       uint          `placeholder:"N" help:"Load at most this many rows a second, to leave room for live traffic."`
 	Wait       time.Duration `default:"2m" help:"How long to keep trying when no node stores the events."`
 	readingFlags
@@ -97,7 +98,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 func (c *importCommand) options(ctx context.Context) (o importer.Options, err error) {
 	o = importer.Options{
 		Files: c.Files, DryRun: c.DryRun, Resume: c.Resume, Rate: int(c.Rate), Patience: c.Wait, Rejects: c.Rejects,
-		RawRejects: c.RawRejects, Complete: c.Complete,
+		RawRejects: c.RawRejects, Complete: c.Complete, Empty: importer.EmptyFile(c.Empty),
 	}
 	if o.Rejects == "" && !c.DryRun {
 		o.Rejects = filepath.Base(c.Files[0]) + ".rejected.csv"

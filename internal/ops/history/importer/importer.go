@@ -45,6 +45,7 @@ type Options struct {
 	Rejects    string        // the file for rows with problems; empty for none
 	RawRejects bool          // it also gets the rows themselves
 	Complete   bool          // the files have all of history that the cluster lacks
+	Empty      EmptyFile     // what a blank file stands for
 	StateDir   string        // the folder for checkpoints; empty for none
 	Resume     bool          // go on from the checkpoint of the same import, if there is one
 
@@ -97,6 +98,8 @@ type run struct {
 	skew    int64 // the cluster's clock minus ours, in milliseconds
 	inputs  []input
 	sender  *sender
+
+	sawBlank bool // set while the files are read
 }
 
 // Run imports the files. Problems with single rows are in the Report, and are no error.
@@ -141,7 +144,7 @@ var errNothingToComplete = errors.New("no row was loaded, so the history isn't m
 // finish tells the cluster what the import has left out or, if it was complete and without problems, filled in.
 func (r *run) finish(ctx context.Context, book *ledger) error {
 	var completes uint32
-	var refusal error
+	refusal := r.settleBlankFiles(book)
 	switch {
 	case !r.Complete || book.Totals.Rejected+book.Totals.Incomplete > 0:
 	case book.Totals.Loaded == 0: // as from a pipe whose writer failed
@@ -230,6 +233,7 @@ func (r *run) readFile(first position, submit func(*job) error) error {
 		return err
 	}
 	defer file.Close()
+	r.sawBlank = r.sawBlank || file.Blank()
 	before := totalSize(r.inputs[:first.File])
 	for at := (position{File: first.File}); ; at.Batch++ {
 		batch, err := file.Next()

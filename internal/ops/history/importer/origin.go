@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"time"
 
 	"example.com/velocity/internal/model/feature"
@@ -22,6 +23,29 @@ func originOf(note transfer.ExportNote, clusterID string) origin {
 		return thisCluster
 	}
 	return anotherCluster
+}
+
+// An EmptyFile says what a blank file stands for. An export without events is one, and can't be told from any other.
+type EmptyFile string
+
+// Without either, an import that has a blank file and no row is refused.
+const (
+	EmptyIsBackup  EmptyFile = "backup"
+	EmptyIsSkipped EmptyFile = "skip"
+)
+
+var errMayBeBackup = errors.New("the input is empty, as is the backup of a cluster without events. " +
+	"Pass --empty backup to restore it, which flags the time since, or --empty skip if there is just nothing to load")
+
+// settleBlankFiles is called once all files have been read.
+func (r *run) settleBlankFiles(book *ledger) error {
+	switch {
+	case r.sawBlank && r.Empty == EmptyIsBackup:
+		book.Origin = anotherCluster
+	case r.sawBlank && r.Empty != EmptyIsSkipped && book.Totals.Rows == 0 && book.Origin == ownRecords:
+		return errMayBeBackup
+	}
+	return nil
 }
 
 // withTimeSinceExport widens gaps to now if the import is a restore, since the source may have taken events after its export.

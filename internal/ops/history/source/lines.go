@@ -12,8 +12,9 @@ const byteOrderMark = "\uFEFF"
 
 // A lineReader splits JSON Lines.
 type lineReader struct {
-	in   *bufio.Reader
-	line int64
+	in    *bufio.Reader
+	line  int64
+	blank bool
 }
 
 func (r *lineReader) next() (Batch, error) {

@@ -96,6 +96,12 @@ func (f *File) FixedColumns() []Column {
 	return columns
 }
 
+// Blank reports whether the file is text with neither a header nor a row.
+func (f *File) Blank() bool {
+	r, ok := f.rows.(*lineReader)
+	return ok && r.blank
+}
+
 // BytesRead says roughly how far into the file reading has got.
 func (f *File) BytesRead() int64 { return f.read.Load() }
 
@@ -154,7 +160,7 @@ func openText(raw io.Reader, o Options) (rowReader, error) {
 	case bytes.HasPrefix(text, []byte("[")):
 		return nil, errors.New("this is a JSON array; write one object on each line, as with jq -c '.[]'")
 	case len(text) == 0 || text[0] == '{':
-		return &lineReader{in: in}, nil
+		return &lineReader{in: in, blank: len(text) == 0 && len(head) < peekSize}, nil
 	}
 	return openCSV(in, head, o)
 }
