@@ -4,11 +4,11 @@ import (
 	"iter"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
-	"example.com/velocity/internal/replica/membership"
 )
 
 const (
@@ -18,10 +18,17 @@ const (
 	gatherFor  = 20 * time.Millisecond
 )
 
+// A Member is what an Orderer needs of a membership.View.
+type Member interface {
+	ID() uint64
+	AgreedTime() int64
+	AppliedBy(cluster.NodeID) uint64
+}
+
 // An Orderer has one replica's unlogged writes, which outlast its files. It belongs to the loop.
 type Orderer struct {
 	*core.Core
-	member membership.View
+	member Member
 	queue  queue
 	task   host.Task
 
@@ -34,7 +41,7 @@ type Orderer struct {
 }
 
 // New returns an Orderer with no writes.
-func New(c *core.Core, member membership.View) *Orderer {
+func New(c *core.Core, member Member) *Orderer {
 	o := &Orderer{Core: c, member: member}
 	o.task = c.Host.NewTask(host.OnLoop, c.WhileRunning(o.hand))
 	return o
