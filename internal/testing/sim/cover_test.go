@@ -15,6 +15,7 @@ const promptly = 100 * time.Millisecond
 
 // start sends a request to some nodes at once, and to others late. Each request needs a caller of its own.
 func (s *stage) start(r *request, b *event.Builder, head event.Head, to ...route) *pending {
+	s.Run(time.Microsecond) // so that it begins after the last has ended
 	p := &pending{request: r, caller: s.freshCaller()}
 	p.caller.avoids = ^uint64(0)
 	for _, each := range to {
@@ -54,9 +55,14 @@ func (s *stage) newAttempt() *request {
 	s.ledger.someGroup(s.world)
 	g, a := s.ledger.newAttempt(s.world)
 	a.keys = [keyFields]int{}
-	r := &request{group: g, attempt: a}
-	r.Write = true
-	return r
+	return (&request{group: g, attempt: a}).again()
+}
+
+// again makes another call with the same event.
+func (r *request) again() *request {
+	next := &request{group: r.group, attempt: r.attempt}
+	next.Write = true
+	return next
 }
 
 func (s *stage) sendAttempt(r *request, to ...route) *pending {
@@ -100,7 +106,7 @@ func TestRuleValuesWaitForWhatAPeerHeldBefore(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
 	s.mute(s.leader)
-	read := s.ask(now(s.leader), now(a))
+	read := s.ask(now(s.leader), late(a, time.Millisecond))
 	s.Run(promptly)
 	letFetch()
 	s.mustBeOK(t, read, promptly)
@@ -110,12 +116,10 @@ func TestRuleADuplicateIsFoundOnAPeer(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
 	first := s.attempt(now(a), now(b))
 	s.mustBeOK(t, first, promptly)
-	s.Run(time.Millisecond)
 	s.mute(s.leader)
-	again := &request{group: first.group, attempt: first.attempt}
-	again.Write = true
-	second := s.sendAttempt(again, now(s.leader), now(a))
-	s.Run(10 * time.Millisecond)
+	second := s.sendAttempt(first.again(), now(s.leader), now(a))
+	s.Run(2500 * time.Microsecond)
+	second.caller.connections[a.id-1].jammed = true // after its SYNCED, and before its stale values tell of the duplicate
 	letFetch()
 	s.mustBeOK(t, second, promptly)
 }
@@ -160,24 +164,30 @@ func TestRuleAFetchedFrameIsListed(t *testing.T) {
 	s.Run(promptly)
 }
 
-func TestRuleAFetchedFrameWaitsForTheSync(t *testing.T) {
-	s, a, b, letFetch := newCoverStage(t)
-	letFetch()
-	s.fetchOnly(b, a)
-	resume := hangDisk(b)
-	write := s.attempt(now(a), late(b, 20*time.Millisecond))
-	if s.Run(promptly); write.done {
-		t.Errorf("an event that one disk has was %s", write.Outcome)
+func TestRuleSyncedFollowsTheSyncThoughTheFrameWasFetched(t *testing.T) {
+	for _, delay := range []time.Duration{0, 20 * time.Millisecond} {
+		s, a, b, letFetch := newCoverStage(t)
+		letFetch()
+		s.fetchOnly(b, a)
+		resume := hangDisk(b)
+		write := s.attempt(now(a), late(b, delay))
+		if s.Run(promptly); write.done {
+			t.Errorf("an event that one disk has was %s", write.Outcome)
+		}
+		resume()
+		s.mustBeOK(t, write, promptly)
 	}
-	resume()
-	s.mustBeOK(t, write, promptly)
 }
 
-// storeByTheLog has an event acknowledged by the leader, and by a follower that had it from the log.
+// storeByTheLog has an event acknowledged by the leader, and by a follower that has applied it and can't save that.
 func (s *stage) storeByTheLog(t *testing.T, follower *machine) {
 	t.Helper()
 	const logged = 250 * time.Millisecond
-	s.mustBeOK(t, s.attempt(now(s.leader), late(follower, logged)), logged+promptly)
+	applied := func() uint64 { return follower.node.Replica(0).Status().Applied }
+	before, write := applied(), s.attempt(now(s.leader), late(follower, logged))
+	s.RunUntil(func() bool { return applied() > before }, logged)
+	t.Cleanup(hangDisk(follower))
+	s.mustBeOK(t, write, logged)
 }
 
 func TestRuleAFrameFromTheLogIsListed(t *testing.T) {
@@ -195,6 +205,7 @@ func TestRuleARestartedReplicaAppliesAsMuchAsBefore(t *testing.T) {
 	s.storeByTheLog(t, a)
 	isolate(s.leader)
 	s.hinderKind(hindrance{kind: raftMessage})
+	s.Run(time.Millisecond) // for what is on its way
 	kill(a)()
 	for range 10 {
 		s.Run(promptly)
@@ -223,14 +234,14 @@ func TestRuleAStreamStartsWithTheLog(t *testing.T) {
 	s.mustBeOK(t, s.ask(now(a), now(b)), time.Second)
 }
 
-// A replica doesn't remember the frames that it replays, so the log won't bring this one again.
+// The log won't bring a frame again to a replica that has applied and forgotten it.
 func TestRuleAPeerThatCanNoLongerSendAFrameStartsAgain(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
 	catchUp := s.hinderKind(hindrance{to: b, kind: raftMessage})
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a), now(b)), promptly)
-	s.Run(2 * time.Second)
-	kill(a)()
-	s.awaitServing(t, a)
+	s.Run(7 * time.Second)
+	kill(b)() // its new streams list the frame
+	s.awaitServing(t, b)
 	s.Run(time.Second)
 	catchUp()
 	s.Run(2 * time.Second)
@@ -244,9 +255,24 @@ func TestRuleAHolderThatHasNotDrainedCoversNothing(t *testing.T) {
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
 	b.loseDisk()
 	s.Run(time.Second)
-	s.mute(s.leader)
+	s.hinderKind(hindrance{to: a, kind: noticeMessage})
 	s.attempt(now(s.leader), now(a))
 	s.Run(time.Second)
+}
+
+// An outcome is added to a known id, so the call needs no cover to count as stored.
+func TestRuleASyncDiesWithItsIncarnation(t *testing.T) {
+	s, a, b, _ := newCoverStage(t)
+	first := s.attempt(now(s.leader), now(a), now(b))
+	s.mustBeOK(t, first, promptly)
+	declined := first.again()
+	declined.declined = true
+	second := s.sendAttempt(declined, now(b), late(a, time.Second))
+	second.caller.reachOnly()
+	s.Run(10 * time.Millisecond)
+	b.loseDisk()
+	s.mustAwait("the answer", func() bool { return second.done })
+	s.mustBeOK(t, s.ask(now(s.leader), now(b)), promptly)
 }
 
 // supplantUnheard gives the spare node a holder's seat, and keeps the log from telling some nodes so.
@@ -271,11 +297,7 @@ func TestRuleAReplacedHolderNeitherCoversNorIsCovered(t *testing.T) {
 func TestRuleOnePeerCanOutdateAnother(t *testing.T) {
 	s := newStage(t, 5)
 	zombie, unaware := s.followers[0], s.followers[1]
-	s.Run(time.Second)
-	s.moveToSpare(zombie)
-	s.hinderKind(hindrance{to: zombie, kind: raftMessage})
-	s.hinderKind(hindrance{to: unaware, kind: raftMessage})
-	s.awaitServing(t, s.spare)
+	s.supplantUnheard(t, zombie, zombie, unaware)
 	s.storeOn(t, s.spare, s.followers[2], s.followers[3])
 	s.readFrom(500*time.Millisecond, s.leader, zombie, unaware)
 }
@@ -372,12 +394,12 @@ func TestRuleAnAgeDatesFromTheQuestion(t *testing.T) {
 	s.readFrom(time.Second, s.leader)
 }
 
-// By the time that the read is covered, the replica has dropped buckets that its windows hold.
+// By the time that the second attempt is covered, the replica has dropped buckets that its windows hold.
 func TestRuleAFrameIsNotReadAgainOnceItsWindowsHavePassed(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
-	s.mute(s.leader)
-	s.ask(now(s.leader), now(a)).caller.reachOnly()
+	s.hinderKind(hindrance{to: a, kind: noticeMessage})
+	s.attempt(now(s.leader), now(a)).caller.reachOnly()
 	s.Run(10 * time.Millisecond)
 	s.leap(2 * time.Hour)
 	s.Run(time.Second)
@@ -385,4 +407,15 @@ func TestRuleAFrameIsNotReadAgainOnceItsWindowsHavePassed(t *testing.T) {
 	s.Run(time.Second)
 	letFetch()
 	s.Run(time.Second)
+}
+
+func TestRuleAnImportIsVouchedFor(t *testing.T) {
+	s, a, b, _ := newCoverStage(t)
+	s.hinderKind(hindrance{to: b, kind: raftMessage})
+	s.hinderKind(hindrance{from: s.leader, to: b, kind: beatMessage}) // or it would find itself behind, and step aside
+	s.importEvents(s.leader)
+	s.mustAwait("the import", func() bool { return s.leader.imports == 0 })
+	s.mute(b)
+	s.event = &request{group: s.ledger.groups[0], keys: s.ledger.groups[0].attempts[0].keys}
+	s.readFrom(promptly, a, b)
 }
