@@ -23,6 +23,8 @@ func TestMain(m *testing.M) {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Parallel()
+	cores := make(chan struct{}, runtime.GOMAXPROCS(0)) // the kinds share them, so that none idles behind a slow seed
 	for name, options := range map[string]Options{
 		"3seats": {Seats: 3}, "5seats": {Seats: 5}, "moving3": {Seats: 3, Moves: true}, "moving5": {Seats: 5, Moves: true},
 		"aging3": {Seats: 3, Leaps: true}, "aging5": {Seats: 5, Leaps: true},
@@ -33,14 +35,17 @@ func TestSeeds(t *testing.T) {
 		"cramped3": {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			var next, failures atomic.Uint64
 			var total Report
 			var mu sync.Mutex
 			var workers sync.WaitGroup
-			for range runtime.GOMAXPROCS(0) {
+			for range cap(cores) {
 				workers.Go(func() {
 					for n := next.Add(1) - 1; n < *seeds && failures.Load() < 10; n = next.Add(1) - 1 {
+						cores <- struct{}{}
 						report := runSeed(t, *first+n, options)
+						<-cores
 						failures.Add(uint64(min(len(report.Broken), 1)))
 						mu.Lock()
 						total.add(report)

@@ -33,7 +33,7 @@ type Options struct {
 	Handovers bool
 	// Ruin empties any disks but the first node's. The cluster needn't recover from that, but must give no wrong answer.
 	Ruin bool
-	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until a recompute ends.
+	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until the stream catches up.
 	Cramped bool
 	// Risks replaces the faults with losses that an operator has to accept, among changes of features and erasures.
 	Risks bool
