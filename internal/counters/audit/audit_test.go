@@ -91,6 +91,21 @@ func TestASoundStoreTakesTwoPassesIfMemoryAllows(t *testing.T) {
 	}
 }
 
+func TestAnIDWhoseCopiesOverflowTheMemoryAddsFewPasses(t *testing.T) {
+	r := newReplica(t, testDefs)
+	copies := make([]auth, 3000)
+	for n := range copies {
+		copies[n] = auth{id: 1, card: 1, device: 1, time: now - int64(n)}
+	}
+	r.record(copies...)
+	s := r.recompute()
+	s.Memory = memories[1]
+	r.log.scans.Store(0)
+	if got := r.check(s); got.Differences != 0 || r.log.scans.Load() > 4 {
+		t.Errorf("%d passes found %+v", r.log.scans.Load(), got)
+	}
+}
+
 func TestEveryBucketThatIsNotTheLogsIsFound(t *testing.T) {
 	auths := randomAuths(7, 2000)
 	r := newReplica(t, testDefs)

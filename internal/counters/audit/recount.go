@@ -145,7 +145,7 @@ func (r *recount) makeRoom() {
 	for r.repeats.ids.bytes+r.contested.bytes > r.Memory/2 && r.contested.shrink() {
 		r.contested.drop(r.contested.to)
 	}
-	room := r.Memory - r.repeats.ids.bytes - r.contested.bytes
+	room := max(r.Memory-r.repeats.ids.bytes-r.contested.bytes, r.Memory/2) // one id's copies may not fit, whatever the keys give up
 	if r.repeats.span != everything {
 		room = r.Memory / 2 // the next ids' filter needs the rest
 	}
