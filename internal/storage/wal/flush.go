@@ -28,16 +28,18 @@ func (l *Log) writeIfDue() {
 // written takes in the outcome of a write. After a failure the witness keeps both groups, for the next Open.
 func (l *Log) written(err error) {
 	l.writing = false
-	l.wake()
 	if err != nil {
+		l.wake()
 		l.fail(fmt.Errorf("write-ahead log: %w", err))
 		return
 	}
 	g := l.other
 	end, hadRecords := g.end(), g.bytes > 0
 	l.noteSynced(g)
-	l.prepareIfDue()
-	if hadRecords && l.err == nil {
+	if l.prepareIfDue(); l.closing == nil {
+		l.writeIfDue() // before the answers, which would keep the disk idle
+	}
+	if l.wake(); hadRecords && l.err == nil {
 		l.cfg.Synced(end)
 	}
 }
