@@ -11,9 +11,11 @@ func reserve(bytes int) []byte {
 	if err != nil {
 		return nil
 	}
-	_ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) // small pages are only slower
 	return memory
 }
+
+// preferHugePages may be refused, since small pages are only slower.
+func preferHugePages(memory []byte) { _ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) }
 
 // populate faults pages in without changing them. As a system call it holds up neither the scheduler nor the
 // garbage collector. Kernels before 5.14 refuse it, and the pages then fault when they are used.

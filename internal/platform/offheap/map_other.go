@@ -6,3 +6,5 @@ package offheap
 func reserve(int) []byte { return nil }
 
 func populate([]byte) {}
+
+func preferHugePages([]byte) {}

@@ -7,6 +7,7 @@
 package offheap
 
 import (
+	"slices"
 	"sync/atomic"
 	"unsafe"
 )
@@ -27,6 +28,16 @@ func Resident() int64 {
 		return max(r.touched.Load(), r.end.Load())
 	}
 	return 0
+}
+
+// TouchHeap leaves the Go heap with so many bytes of garbage whose pages have been faulted in, as huge ones if possible.
+func TouchHeap(bytes int) {
+	memory := make([]byte, bytes+hugePage)
+	memory = alignedToHugePage(memory)[:bytes/hugePage*hugePage]
+	preferHugePages(memory)
+	for page := range slices.Chunk(memory, hugePage) {
+		populate(page)
+	}
 }
 
 // Make returns n items, which may hold old contents. T must have no pointers.

@@ -34,8 +34,12 @@ func newRegion(limit int) *region {
 	if memory == nil {
 		return nil
 	}
-	aligned := memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePage:]
-	return &region{memory: aligned[:limit/hugePage*hugePage], grew: make(chan struct{}, 1)}
+	preferHugePages(memory)
+	return &region{memory: alignedToHugePage(memory)[:limit/hugePage*hugePage], grew: make(chan struct{}, 1)}
+}
+
+func alignedToHugePage(memory []byte) []byte {
+	return memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePage:]
 }
 
 func pagesIn(bytes int) int { return (bytes + pageSize - 1) / pageSize }

@@ -1,0 +1,105 @@
+package machine
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"example.com/velocity/internal/platform/offheap"
+)
+
+const (
+	// The heap's room is growthFactor times its live data when it is set, and is set again once those fill half of it.
+	growthFactor = 3
+	// The room starts at a share of the bound, up to firstRoom. Past warmShare of the bound, it follows the live data.
+	firstShare = 32
+	firstRoom  = 128 << 20
+	warmShare  = 6
+	// Go collects every two minutes in any case, and then gives the system what a quiet process has stopped using.
+	quietAfter = 100 * time.Second
+
+	// The limit is never under limitPercent of the live heap, and runtimeOverhead for stacks and the collector's own data.
+	limitPercent    = 125
+	runtimeOverhead = 16 << 20
+)
+
+// LeastMemory is the smallest bound that a node can keep to.
+const LeastMemory = 64 << 20
+
+// ballast is never touched, so it takes no memory. Without it, a tiny heap's percentage would be too coarse to set a goal by.
+var ballast []byte
+
+// LimitMemory keeps the process under a bound: tables get a region off the heap, and the garbage collector keeps the
+// heap to what they leave. GOMEMLIMIT and GOGC take precedence.
+func LimitMemory(bytes int64) {
+	least := min(bytes/firstShare, firstRoom)
+	ballast = make([]byte, least/2)
+	refit := func() {}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		limit := bytes/10*9 + int64(len(ballast)) // the rest is for the program's code, and for bursts
+		refit = func() { fitHeap(limit) }
+		afterEachCollection(refit)
+	}
+	offheap.Start(bytes, refit)
+	if os.Getenv("GOGC") == "" {
+		collected := make(chan struct{}, 1)
+		go (&room{least: least, most: bytes / warmShare}).keep(collected)
+		afterEachCollection(func() {
+			select {
+			case collected <- struct{}{}:
+			default:
+			}
+		})
+	}
+}
+
+func liveHeap() int64 {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return int64(live[0].Value.Uint64())
+}
+
+// fitHeap sets the collector's limit to what the tables leave. While live data comes near that it leaves room above
+// the data: collecting all the time wouldn't keep the bound, and would slow the work that frees memory.
+func fitHeap(limit int64) {
+	debug.SetMemoryLimit(max(limit-offheap.Resident(), liveHeap()/100*limitPercent+runtimeOverhead))
+}
+
+// afterEachCollection also calls f now.
+func afterEachCollection(f func()) {
+	f()
+	runtime.AddCleanup(new(*byte), afterEachCollection, f)
+}
+
+// A room is how far the heap fills between collections. Go would move that with the live data, give back pages as it
+// falls, and take a fault for each as it rises. In a virtual machine those faults can keep the loop busier than its work.
+// So the room stays as it is for long, and its pages are touched in the background when it grows.
+type room struct {
+	bytes, least, most int64
+}
+
+func (r *room) keep(collected <-chan struct{}) {
+	last := time.Now()
+	for range collected {
+		live := max(liveHeap()-int64(len(ballast)), 0)
+		if r.resize(live, time.Since(last) > quietAfter) {
+			debug.SetGCPercent(-1)
+			offheap.TouchHeap(int(r.bytes - live))
+			runtime.GC() // which frees those pages for use, and leads back here
+		} else {
+			debug.SetGCPercent(int(100 * (r.bytes - live) / (live + int64(len(ballast)))))
+		}
+		last = time.Now()
+	}
+}
+
+// resize reports whether the room has grown, and should be touched.
+func (r *room) resize(live int64, quiet bool) (touch bool) {
+	was := r.bytes
+	if quiet || was == 0 || was > r.most || 2*live > was {
+		r.bytes = max(growthFactor*live, r.least)
+	}
+	return !quiet && was != 0 && r.bytes > was && r.bytes <= r.most
+}
