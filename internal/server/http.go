@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/platform/poller"
 	"example.com/velocity/internal/server/httpapi"
@@ -29,10 +30,10 @@ type webServer struct {
 	express *httpapi.Express
 }
 
-func (s *server) newWebServer(requests *client.Client, frameGap func() time.Duration, others *admin.Client) webServer {
+func (s *server) newWebServer(requests *client.Client, others *admin.Client) webServer {
 	express, err := httpapi.NewExpress(requests, httpapi.ExpressOptions{
 		Caller:      func(c net.Conn) httpapi.Caller { return expressCaller{c.(*connection), s} },
-		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, FrameGap: frameGap,
+		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, FrameGap: pool.Gap,
 	})
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		s.Log.Warn("HTTP requests will cost more than they should", "error", err)

@@ -225,7 +225,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	requests := client.Over(coordinators, s.metrics.ObserveReply)
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
-	web := s.newWebServer(requests, coordinators.Gap, others)
+	web := s.newWebServer(requests, others)
 	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready})
 
 	port := newPort(listener, s.Credentials, s.serveLink, s.quiet)

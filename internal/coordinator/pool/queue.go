@@ -3,7 +3,6 @@ package pool
 import (
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
@@ -15,12 +14,10 @@ import (
 const (
 	// timerGrace lets a caller find a flush due before the timer has to wake a goroutine for it.
 	timerGrace = 30 * time.Microsecond
-	// A call gathers for no more than this share of its timeout.
-	timeoutShare = 4
-	mostHeld     = 64 // so that a long Together doesn't hold up other callers
+	mostHeld   = 64 // so that a long Together doesn't hold up other callers
 
 	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
-	// burstFor is overload: then whatever has waited for sheddingWait, and for a gap, is refused, so that the rest are served in time.
+	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
 	burstFor     = 500 * time.Millisecond
 	sheddingWait = 5 * time.Millisecond
 	calmAfter    = time.Second
@@ -34,7 +31,6 @@ const (
 // A timer does so if no caller comes, or if the flush would hold one up for long.
 type queue struct {
 	timer *shorttimer.Timer
-	gap   atomic.Int64 // the latest
 
 	mu      spin.Mutex
 	waiting []waitingCall // from head on
@@ -68,13 +64,13 @@ func (p *Pool) Submit(call *coordinator.Call) {
 		return
 	}
 	q.mu.Lock()
-	first, dueAt := q.length() == 0, q.dueAt
+	first := q.length() == 0
 	q.add(call, now)
 	if q.holding > 0 && q.length() < mostHeld {
 		q.mu.Unlock()
 		return
 	}
-	p.sendIfDueUnlocking(now, first || q.dueAt < dueAt)
+	p.sendIfDueUnlocking(now, first)
 }
 
 // Together runs submit, and lets all the calls that it submits share their frames. It must not wait for any of them.
@@ -87,7 +83,7 @@ func (p *Pool) Together(submit func()) {
 	now := p.host.Now()
 	q.mu.Lock()
 	q.holding--
-	if q.dueAt-now < shortestGap/2 { // these calls have gathered already
+	if q.dueAt-now < Gap/2 { // these calls have gathered already
 		q.dueAt = now
 	}
 	p.sendIfDueUnlocking(now, q.length() > 0)
@@ -112,7 +108,7 @@ func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
 
 func (q *queue) add(call *coordinator.Call, now time.Duration) {
 	q.waiting = append(q.waiting, waitingCall{call, now, now + call.Timeout})
-	q.dueAt, q.expiresAt = min(q.dueAt, now+call.Timeout/timeoutShare), min(q.expiresAt, now+call.Timeout)
+	q.expiresAt = min(q.expiresAt, now+call.Timeout)
 }
 
 func (p *Pool) sendOverdue() {
@@ -133,12 +129,10 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 	calls, more := q.take(p.room(now), p.fullBatch(), now)
 	q.sending++
 	l := p.nextLane()
-	frames := min(framesPerCall*len(calls), len(p.Map().Nodes))
-	gap := gapAfter(frames, l.coordinator.RoundTrips.Median(), p.longestGap())
 	if !more {
-		refused = q.shed(refused, gap, now)
+		refused = q.shed(refused, now)
 	}
-	q.schedule(gap, more, now)
+	q.schedule(more, now)
 	q.mu.Unlock()
 
 	if len(calls) > 0 {
@@ -156,16 +150,14 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 }
 
 // schedule sets the time of the next flush.
-func (q *queue) schedule(gap time.Duration, more bool, now time.Duration) {
-	q.dueAt = now + gap
-	q.gap.Store(int64(gap))
+func (q *queue) schedule(more bool, now time.Duration) {
+	q.dueAt = now + Gap
 	if q.length() == 0 {
 		return
 	}
 	if more {
 		q.dueAt = now
 	}
-	q.dueAt = min(q.dueAt, max(q.expiresAt-sweepEvery, now+shortestGap))
 	q.timer.Set(q.dueAt - now + timerGrace)
 }
 
@@ -232,10 +224,9 @@ func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
 }
 
 // shed moves the excess to refused, if the backlog is more than a burst.
-func (q *queue) shed(refused []*coordinator.Call, gap, now time.Duration) []*coordinator.Call {
-	patience := max(sheddingWait, gap)
+func (q *queue) shed(refused []*coordinator.Call, now time.Duration) []*coordinator.Call {
 	overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || q.length() > mostWaiting
-	for ; q.fullSince != 0 && overloaded && q.length() > 0 && now-q.waiting[q.head].since > patience; q.head++ {
+	for ; q.fullSince != 0 && overloaded && q.length() > 0 && now-q.waiting[q.head].since > sheddingWait; q.head++ {
 		refused, q.shedAt = append(refused, q.waiting[q.head].call), now
 	}
 	return refused

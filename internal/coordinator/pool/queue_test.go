@@ -34,7 +34,7 @@ func (q *testQueue) run(span time.Duration, arriving, room int) {
 		q.refused = append(q.refused, q.expire(q.now)...)
 		calls, _ := q.take(room, leastBatch, q.now)
 		q.sent = append(q.sent, calls...)
-		q.refused = q.shed(q.refused, shortestGap, q.now)
+		q.refused = q.shed(q.refused, q.now)
 	}
 }
 
@@ -111,24 +111,15 @@ func TestAClosedQueueRefusesEverything(t *testing.T) {
 	}
 }
 
-func TestOverloadSparesTheCallsThatOnlyWaitedForTheGap(t *testing.T) {
+func TestOverloadSparesTheCallsThatFitInTheWindow(t *testing.T) {
 	q := newTestQueue()
 	q.run(2*burstFor, 20, 10)
 	q.sent = nil
 	q.add(100, time.Minute)
-	q.now += longestGap
+	q.now += 10 * sheddingWait
 	q.run(time.Millisecond, 0, 60)
 	if len(q.sent) != 60 || q.length() != 0 {
 		t.Errorf("with room for 60, %d calls were sent and %d wait", len(q.sent), q.length())
-	}
-}
-
-func TestAShortTimeoutBringsTheFlushForward(t *testing.T) {
-	q := newTestQueue()
-	q.dueAt = q.now + longestGap
-	q.add(1, 20*time.Millisecond)
-	if wait := q.dueAt - q.now; wait != 5*time.Millisecond {
-		t.Errorf("a call with 20 ms to live gathers for %v", wait)
 	}
 }
 
@@ -144,17 +135,5 @@ func TestABacklogLeavesAsFastAsTheWindowAllows(t *testing.T) {
 	}
 	if want := []int{leastBatch, leastBatch, leastBatch + 10}; !slices.Equal(sizes, want) {
 		t.Errorf("flushes of %v left before the next gap, want %v", sizes, want)
-	}
-}
-
-func TestOverloadShedsNoCallThatHasWaitedLessThanALongGap(t *testing.T) {
-	q := newTestQueue()
-	q.run(2*burstFor, 20, 10)
-	waiting := q.length()
-	if refused := q.shed(nil, longestGap, q.now+longestGap/2); len(refused) != 0 {
-		t.Errorf("half a gap later, %d calls were refused", len(refused))
-	}
-	if refused := q.shed(nil, longestGap, q.now+2*longestGap); len(refused) != waiting {
-		t.Errorf("two gaps later, %d of %d calls were refused", len(refused), waiting)
 	}
 }

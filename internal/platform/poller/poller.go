@@ -18,8 +18,8 @@ const socketsPerGoroutine = 16
 
 // Config says how a Poller makes its rounds.
 type Config struct {
-	// Gap returns the least time from the start of one round to the next.
-	Gap func() time.Duration
+	// Gap is the least time from the start of one round to the next.
+	Gap time.Duration
 	// Around, if set, is given each run of callbacks to make, and so can batch the work that they start.
 	Around func(callbacks func())
 }
@@ -71,7 +71,7 @@ func (p *Poller) run() {
 		}
 		p.config.Around(notifyOwn)
 		helpers.Wait()
-		open = p.set.sleep(p.config.Gap() - time.Since(began))
+		open = p.set.sleep(p.config.Gap - time.Since(began))
 	}
 }
 

@@ -22,7 +22,7 @@ type pair struct {
 }
 
 func newPair(t *testing.T) *pair {
-	p, err := poller.New(poller.Config{Gap: func() time.Duration { return time.Millisecond }})
+	p, err := poller.New(poller.Config{Gap: time.Millisecond})
 	must.Succeed(t, err)
 	t.Cleanup(p.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -14,9 +14,6 @@ import (
 	"example.com/velocity/internal/platform/poller"
 )
 
-// longestGap bounds how long requests gather in their sockets, where nothing knows of their timeouts.
-const longestGap = 500 * time.Microsecond
-
 // A Caller is the server's side of one connection.
 type Caller interface {
 	// Socket returns the socket under the connection, and under its TLS.
@@ -31,8 +28,8 @@ type Caller interface {
 type ExpressOptions struct {
 	Caller                   func(net.Conn) Caller
 	ReadTimeout, IdleTimeout time.Duration
-	// FrameGap returns how long the client gathers calls for a frame. Requests wait that long in their sockets instead.
-	FrameGap func() time.Duration
+	// FrameGap is how long the client gathers calls for a frame. Requests wait that long in their sockets instead.
+	FrameGap time.Duration
 }
 
 // Express serves kept-alive connections for as long as their requests are plain, at about half of net/http's cost.
@@ -59,8 +56,7 @@ type second struct {
 
 // NewExpress fails where package poller does.
 func NewExpress(cluster *client.Client, o ExpressOptions) (*Express, error) {
-	gap := func() time.Duration { return min(o.FrameGap(), longestGap) }
-	rounds, err := poller.New(poller.Config{Gap: gap, Around: cluster.Together})
+	rounds, err := poller.New(poller.Config{Gap: o.FrameGap, Around: cluster.Together})
 	if err != nil {
 		return nil, err
 	}

@@ -70,7 +70,7 @@ func newRig(t *testing.T, cluster *apitest.Cluster, timeout time.Duration) *rig 
 	r, caller := &rig{Listener: listener, accepted: make(chan net.Conn)}, cluster.Client()
 	r.express, err = httpapi.NewExpress(caller, httpapi.ExpressOptions{
 		Caller: func(c net.Conn) httpapi.Caller { return c.(*rigConn) }, ReadTimeout: timeout, IdleTimeout: timeout,
-		FrameGap: func() time.Duration { return time.Millisecond },
+		FrameGap: time.Millisecond,
 	})
 	must.Succeed(t, err)
 	handler := httpapi.New(caller, r.express)

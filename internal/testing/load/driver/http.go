@@ -61,7 +61,7 @@ func newHTTPDriver(o Options, addrs []string, names names) Driver {
 // startPollers starts none for batches, which are few, and may not fit in a socket at once.
 func startPollers(o Options) (pollers []*poller.Poller) {
 	for o.Batch <= 1 && len(pollers) < max(runtime.GOMAXPROCS(0)/coresPerPoller, 1) {
-		p, err := poller.New(poller.Config{Gap: func() time.Duration { return pollGap }})
+		p, err := poller.New(poller.Config{Gap: pollGap})
 		if err != nil {
 			break
 		}
