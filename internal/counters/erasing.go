@@ -6,6 +6,7 @@ import (
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 )
@@ -17,7 +18,7 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 	if !newErasures {
 		return
 	}
-	tail, erased := s.tail(), newSuspects()
+	tail, erased := append(s.tail(), s.unscrubbed...), newSuspects()
 	notice := erased.noteErased(rules, doubted)
 	s.streaming.holds++
 	s.jobs.start(host.Urgent, nil, func() (runs.Set, error) {
@@ -29,6 +30,14 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 		// A step that is under way goes by the former rules, so its rows must stay as they were counted.
 		s.streaming.afterStep(func() { s.correct(erased, func() { s.streaming.holds-- }) })
 	})
+}
+
+// LoggedWithout is Logged for a batch whose entry has other rows, without some identifiers whose erasure SetRules has yet to bring.
+// The runs follow the log. So no rebuild can find what the batch added to the resident records, and SetRules must.
+func (s *Store) LoggedWithout(b *Batch, index uint64, rows []byte) {
+	s.recent.logged(b, index)
+	s.stream.Add(index, rows, b.Count, b.heldAt)
+	s.unscrubbed = append(s.unscrubbed, stream.Piece{Rows: b.Rows})
 }
 
 // A rebuild makes all the runs again, beside those that serve. It takes passes until it is level with the stream.

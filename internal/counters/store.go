@@ -63,6 +63,7 @@ type Store struct {
 	streaming   streaming
 	recomputing recomputing
 	suspects    *suspects
+	unscrubbed  []stream.Piece // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied

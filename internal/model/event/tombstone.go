@@ -43,6 +43,9 @@ func (l TombstoneList) From(n int) TombstoneList {
 	return l[min(n, l.Len())*tombstoneSize : l.Len()*tombstoneSize]
 }
 
+// First returns the n oldest tombstones.
+func (l TombstoneList) First(n int) TombstoneList { return l[:min(n, l.Len())*tombstoneSize] }
+
 // Get returns a tombstone by its position.
 func (l TombstoneList) Get(i int) Tombstone {
 	encoded := l.From(i)

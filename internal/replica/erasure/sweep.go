@@ -113,9 +113,11 @@ func (r *Eraser) rebuildRuns() {
 	}
 }
 
+// rewriteLog leaves the identifiers of later tombstones, since by them their own rebuild finds the keys to correct.
 func (r *Eraser) rewriteLog() {
-	s, open, erasures := r.sweep, r.Files, r.Erasures
+	s, open := r.sweep, r.Files
 	rewritten, logFile, target := false, s.logFile, s.target
+	erasures := event.NewErasures(r.marker, r.state.List.First(target.tombstones), r.Defs.FieldNames())
 	s.busy = open.RunLong(files.LogFault, func() (err error) {
 		edit := func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }
 		rewritten, err = open.Log.Rewrite(logFile, edit, func() { open.Host.Pace(host.Batch) })

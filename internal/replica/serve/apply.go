@@ -43,10 +43,12 @@ func (p *Path) Apply(e raft.Entry) (summary entry.Summary, err error) {
 func (p *Path) applyFrame(logged *entry.Frame, index uint64) error {
 	f, now := p.tracker.Find(logged.ID), p.Host.Now()
 	var batch *counters.Batch
+	swept := false // the entry comes from a log that has lost identifiers to a tombstone which is yet to be applied here
 	switch {
 	case f != nil && f.Index != 0: // it was logged twice
 		return nil
 	case f != nil && f.Data != nil:
+		swept = len(logged.Rows) < len(f.Data.Rows)
 		p.orderer.Logged(&f.Data.Write)
 		p.tracker.Logged(f, index, now)
 		batch, f.Data, p.lastApplied = f.Data.batch, nil, max(p.lastApplied, index)
@@ -54,6 +56,8 @@ func (p *Path) applyFrame(logged *entry.Frame, index uint64) error {
 		f = p.tracker.HoldLogged(logged.ID, index, now)
 	}
 	switch {
+	case batch != nil && swept:
+		p.Counters.LoggedWithout(batch, index, logged.Rows)
 	case batch != nil:
 		p.Counters.Logged(batch, index)
 	case index <= p.Applied:
