@@ -80,3 +80,16 @@ the answer of one from after it, and the reply to a replayed old event counted i
 Events that were imported again during the sweep's first recompute then counted twice, as `ok`: 12,736 for 6,400 in the simulator. The check is back.
 It also used to flag a key for good if its former record wasn't in memory, as after any restart. Leaving that record to the next
 read wasn't enough (seed 7006): the rebuild could come first. The sweep now fetches it before it rebuilds.
+
+## An identifier that leaves the log too soon
+
+**Problem.** On three real nodes, 24 erasures in a row beside reads and kills gave 124 wrong `ok` values of about 20,000: a distinct count kept an erased member,
+and the audit blamed one replica. A rebuild makes the runs right, but finds the resident records to correct by meeting the identifier in the log. It was gone in two ways, and the simulator showed each.
+
+| cause | fix |
+| --- | --- |
+| A sweep rewrote the log without every tombstone's identifier, also of one that came after its rebuild had read those rows | It scrubs only the tombstones that it has recounted |
+| A replica was away with a write in its write-ahead log, counted it on its return, and got the entry from a peer that had swept. Its runs had the member, and its log never did | The stream takes the rows as logged. The replica's own copy is kept in RAM, and corrected for when the tombstone comes |
+
+The first guess was the restart, since the first wrong value came a moment after one. But one stuck member had been erased while all nodes were up.
+Comparing the old runs with the new would cover both causes, for one more pass over all keys while the stream waits. Dropping every resident record would make a busy node cold at each erasure.
