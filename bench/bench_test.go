@@ -18,7 +18,7 @@ func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 	}
 	data, out := t.TempDir(), t.TempDir()
 	bench := exec.CommandContext(t.Context(), "go", "run", ".", "ladder", "hot-key", "death", "priorities", "import", "state", "floor", "--dir", data, "--out", out,
-		"--port=0", "--keep-free-gb=0", "--server-cores=1", "--dev-arg=--shards=4", "--dev-arg=--memory=256MiB", "--cards=2000",
+		"--port=0", "--keep-free-gb=0", "--server-cores=1", "--dev-arg=--memory=256MiB", "--cards=2000",
 		"--rates=500", "--saturation=500", "--peak=500", "--duration=3s", "--warmup=0s", "--peer-time=1s", "--load-arg=--timeout=20s",
 		"--imports=import-jsonl,import-csv,import-parquet", "--import-events=1001")
 	if text, err := bench.CombinedOutput(); err != nil {

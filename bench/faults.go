@@ -31,7 +31,7 @@ func (s *subject) death(ctx context.Context) error {
 	)
 }
 
-// network cuts a node off at peak, and later kills another, which leads more shards by then, and loses packets.
+// network cuts a node off at peak, and later kills another, and loses packets.
 func (s *subject) network(ctx context.Context) error {
 	cutOff := func(ctx context.Context) error { return loopback.CutOff(ctx, s.node(2).PID, 2) }
 	return s.withFaults(ctx, results.Network,

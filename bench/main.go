@@ -47,7 +47,7 @@ type settings struct {
 	ImportEvents int      `group:"Import" default:"30000000" help:"Events in each import."`
 
 	StateMiB    int64   `group:"State" name:"state-mib" default:"1024" help:"Each node's memory bound."`
-	StateCached float64 `group:"State" default:"0.2" help:"The share of the views that is left in the page cache when it is limited."`
+	StateCached float64 `group:"State" default:"0.2" help:"The share of the runs that is left in the page cache when it is limited."`
 
 	Redis       string   `group:"Redis" default:"redis-server" placeholder:"FILE" help:"redis-server or valkey-server. The default is the one on PATH."`
 	RedisSetups []string `group:"Redis" enum:"synced,async,unreplicated" default:"synced,async,unreplicated" help:"Which set-ups to run."`

@@ -25,7 +25,7 @@ expect() {
 }
 
 start_cluster() {
-	"$1" dev --dir "$2" --port "${PORT:-0}" --memory 512MiB --shards 4 >dev.log 2>&1 &
+	"$1" dev --dir "$2" --port "${PORT:-0}" --memory 512MiB >dev.log 2>&1 &
 	dev=$!
 	for _ in $(seq 900); do
 		[ ! -f "$2/cluster.json" ] && kill -0 "$dev" || break
