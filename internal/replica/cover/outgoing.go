@@ -36,9 +36,6 @@ func (t *Tracker[T]) Vouch(index uint64) {
 	}
 }
 
-// Vouched returns that index.
-func (t *Tracker[T]) Vouched() uint64 { return t.out.vouched }
-
 // Flush sends each stream a notice of what is new. Only a replica that serves may call it, and only one that has called
 // EndStreams since it last didn't.
 func (t *Tracker[T]) Flush(own wire.Voice) {

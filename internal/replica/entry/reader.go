@@ -17,9 +17,6 @@ var ErrEnough = errors.New("enough has been read")
 // A LogError is a failure of the log, wherever it has been passed since.
 type LogError struct{ error }
 
-// AsLogError marks an error as one.
-func AsLogError(err error) error { return LogError{err} }
-
 func (e LogError) Unwrap() error { return e.error }
 
 // A Reader reads a log's committed entries. Any job may use it.

@@ -107,9 +107,6 @@ func (r *Eraser) flagErasures() {
 // Flagged returns the erasures that the counters haven't been rebuilt for, or nil.
 func (r *Eraser) Flagged() *event.Erasures { return r.sweep.flagged }
 
-// LastEntry returns the last entry that added tombstones, or zero.
-func (r *Eraser) LastEntry() uint64 { return r.state.Index }
-
 // NoteErased follows an entry that held an erased identifier when it was applied.
 func (r *Eraser) NoteErased(index uint64) { r.sweep.erasedAt = index }
 

@@ -39,9 +39,6 @@ func (roll rollCall) riskAccepted() bool {
 // Renewed follows a document, which after an accepted risk is always an entry.Renewal.
 func (m *Member) Renewed() { m.self.state.Risk = 0 }
 
-// History changes with each accepted risk, after which a log index can name another entry.
-func (s *State) History() uint32 { return s.Incarnations / riskJump }
-
 // Defined reports whether a data shard has definitions under which it may store and answer.
 func (v View) Defined() bool {
 	s := &v.m.self
