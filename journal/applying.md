@@ -1,5 +1,7 @@
 # The cost of ordering and applying
 
+**Superseded** by [cover](cover.md): the log takes whole frames, which are counted when they are held.
+
 ## The problem
 
 Behind the requests, a node spent about 9 µs an event at 100,000 events/s on packing entries, Raft, log writes and applying. The aim was 2.5, which was **not reached**.

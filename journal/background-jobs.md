@@ -1,11 +1,11 @@
 # Keeping background jobs out of the way of requests
 
-This was the first engine's way, and its benchmark has gone with it. Jobs now run on [threads of low priority](loop.md).
+**Superseded** by [the loop](loop.md) and [the disk scheduler](disk-scheduler.md). Its benchmark has gone with the first engine.
 
 **Problem.** Recomputes and compactions are long loops. Go has no priorities, and its scheduler polls the network only when a core
 finds no runnable goroutine, or every 10 ms. A job that calls `runtime.Gosched` is runnable again at once, so it is always found first.
 
-**Measured** with `BenchmarkYield` in `internal/platform/host/realhost`: one core, a job that yields all the time, and the mean wait from
+**Measured** with `BenchmarkYield`: one core, a job that yields all the time, and the mean wait from
 a byte's arrival on a pipe to its being read. One run on a busy machine.
 
 | the job yields by | the request waits |

@@ -1,5 +1,7 @@
 # The caller's CPU
 
+**Partly superseded** by [cover](cover.md), with which a caller merges nothing, and by [the second engine's speed](second-engine-speed.md).
+
 ## The problem
 
 The generator and the Go client should drive 500,000 to 1,000,000 events/s from 12 cores, at under 8 µs an event and under 0.1 ms late at p99. No cluster takes that rate, so I measured against

@@ -1,5 +1,7 @@
 # Making a cold look-up cheap
 
+**Superseded** by [runs](runs.md) and [records](records.md).
+
 Every key of every request asks the cold store. In a node's profile at 100,000 events/s that cost about 4 µs an event, where the whole event
 may cost 8.7: a filter line for each of ten segments, a search for those three times over, the cache's lock line, set and value, and often a system call.
 Figures are single runs on a shared machine, where times vary by half. The cache and filters that this replaced are in [cold-store.md](cold-store.md).

@@ -1,5 +1,7 @@
 # The cold store: hashed segments, not Pebble
 
+**Superseded** by [runs](runs.md).
+
 Most keys live on disk. Half of all reads are for keys never seen, a cold key may cost 4 bytes of RAM, and every byte
 written competes with the write-ahead log's syncs. All figures are from a 32-core AMD EPYC virtual machine that other
 programs were using too. Differences under about a half are noise.
@@ -8,10 +10,10 @@ The choice of segments stands. The cache, the filters and the merge rules below 
 
 ## Pebble against segments
 
-Commit `da0d564` has both, in `internal/storage/coldstore/pebblestore`, with the `compare` command beside it. Commit `09720b6`
+Commit `da0d564` has both, in `internal/disk/coldstore/pebblestore`, with the `compare` command beside it. Commit `09720b6`
 removed Pebble. To repeat, at `da0d564`:
 
-    GOMAXPROCS=4 go run ./internal/storage/coldstore/compare -engine pebble-4096-4 -keys 5000000
+    GOMAXPROCS=4 go run ./internal/disk/coldstore/compare -engine pebble-4096-4 -keys 5000000
 
 Each commit has 50,000 new keys and 50,000 draws from Zipf 0.8, with 40-byte values. Pebble got its best case: whole tables
 ingested, no log, no compression, 16-bit filters, and no sweep for expiry. Both had 10 bytes a key and 16 MiB for filters,

@@ -1,5 +1,7 @@
 # A hot key across recomputes
 
+**Superseded** by [cover](cover.md) and [records](records.md).
+
 ## The problem
 
 A run on a [hot device](hot-keys.md) fell behind for good after its first recompute, and [one IP with a million accounts](recompute-speed.md) slowed other keys.

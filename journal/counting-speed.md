@@ -1,5 +1,7 @@
 # Making a key cheaper
 
+**Superseded** by [records](records.md).
+
 ## The problem
 
 A key cost a replica 4 to 5 µs, against a goal of 1.5. On the test machine a cache miss takes 344 ns, or 198 with huge pages, and

@@ -1,5 +1,7 @@
 # Erasure
 
+**Partly superseded** by [runs](runs.md) and [records](records.md), which a sweep now rebuilds and corrects in place of the views.
+
 **Problem.** An identifier's hash is in the write-ahead log, in the log of every shard that one of its events touched (as a key, as a
 distinct member, or in the whole event on its home shard), and in those shards' views. No shard knows which others have it.
 
@@ -18,6 +20,7 @@ start a new one. The existing repair then rebuilds the batch view without the or
 **Always rebuilding.** Skipping shards whose log lacks the hash would spare most of them. But a view can hold an expired key until compaction
 reaches it, after its log rows have gone, so a clean log proves nothing. The price is a sweep as long as an audit, whatever was erased:
 3 s with 10,000 events a node, and 10 s with 3 million. Beside 5,000 events/s it took 15 s, and p99 was 8.3 ms against 8.8 ms without, on a machine too busy to show a small change.
+Those runs were of the first engine, on three nodes of two cores with 36 shards and their files in memory. Keys read 0 after 1.0 s, and an audit of the 3 million took 8 s.
 
 **Where tombstones live.** In the cluster map, which already reaches every node reliably, and in each shard's state, which a rebuilt replica
 already gets. Both are limited to 1 MiB and are written whole, hence the limit of 8,000. More needs a file of their own, and a way to ship it.

@@ -1,5 +1,7 @@
 # Explaining a value
 
+**Partly superseded** by [records](records.md) and [runs](runs.md), which replaced the views. The recount stands, and the figures are the first engine's.
+
 **Problem.** The views hold figures, and for small keys id hashes, but no id texts. Those are only in each event's home shard, and a slim
 row doesn't say which shard that is.
 
@@ -13,4 +15,5 @@ each shard bisects its log by time, and reads only around those moments.
 **Looking back.** An exact recount needs the id memory before the window, which would make a one-minute window scan a day of log. The first
 scan leaves that out, and the served value tells whether that was enough.
 
-**Measured.** A 30-day window took 0.04 s with 10,000 events in the cluster, and 0.08 s with 3 million. Nothing larger was timed.
+**Measured.** A 30-day window took 0.04 s with 10,000 events in the cluster, and 0.08 s with 3 million. That was a key with 60 events, on three nodes of two cores with
+36 shards and their files in memory. A 7-day window whose ids were on another shard took 0.08 s at both sizes. Nothing larger was timed.

@@ -1,9 +1,11 @@
 # How many calls share a frame
 
+**Superseded** by [the second engine's speed](second-engine-speed.md): calls now leave at a fixed gap.
+
 **Problem.** With a flush after every call, a profile at 20,000 events/s had 36% of a node's CPU in system calls and futexes: nearly every event
 was its own frame, WAL write and reply.
 
-Both choices below were later replaced: lanes take turns by frame, and the gap is 150 µs. [speed.md](speed.md) says why.
+Both choices below were later replaced: lanes take turns by frame, and the gap became 150 µs. [speed.md](speed.md) says why.
 
 **Lanes.** A coordinator has one lock, so a pool runs several. Round robin would divide every frame by the number of lanes, so a lane takes 128 calls in a
 row. A lone caller thus uses one lane at a time, and a heavy one all.

@@ -1,5 +1,7 @@
 # The handoff between the three paths
 
+**Superseded** by [runs](runs.md) and [records](records.md). The paths still divide the log by position.
+
 ## The problem
 
 Three paths count the same log, at different speeds. Wherever two meet, an event can be counted by both or by neither.

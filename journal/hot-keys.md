@@ -1,5 +1,7 @@
 # A hot key
 
+**Superseded** by [cover](cover.md), under which a hot key needs no lists or tapes.
+
 ## The problem
 
 One key must take 50,000 events/s at a p99 of 2 ms. It had 80 ms. A reply listed the key's pending and recent copies once a frame, so the cost was

@@ -1,5 +1,7 @@
 # Importing a million events a second
 
+**Partly superseded** by [runs](runs.md), through which imports are now counted. Their delivery stands, and the figures are the first engine's.
+
 ## The problem
 
 An import ran at 105,000 events/s on mostly idle nodes. Each home shard read its new entries back, a megabyte at a time, made an offer to each of 19 others, and
@@ -67,3 +69,20 @@ Events of the last day count on five keys: `646344e` loaded 10 million at 300,00
 On a busy machine, nodes of two cores loaded 5 million events of 30 days at 680,000 a second, or 560,000 with the recompute, for 6.6 µs each.
 With `--memory 512MiB` they loaded 410,000 events a second of 30 days, and 110,000 of the last day, and stayed under that bound.
 CSV with quotes in every line was read at about 1.2 million rows a second.
+
+## The first release
+
+Three nodes of six cores on one 32-core machine and its disk, empty, with the default memory, and the command on 12 other cores
+(`go run -C bench . import --import-events 20000000`). The events are Tallowmere's mix over 30 days, unsorted. Each cell has two runs of `139b5a8`. † marks a run on a noisy host.
+
+| File | Million events/s, to the last acknowledgement | To the end of a recompute after it | CPU an event, all nodes, µs |
+| --- | --- | --- | --- |
+| JSON Lines | 0.78, 1.13 | 0.74, 1.08 | 11.8, 8.5 |
+| CSV | 1.23†, 1.22 | 1.07, 1.07 | 9.0, 8.5 |
+| Parquet | 1.37†, 1.34† | 1.27, 1.17 | 9.3, 9.0 |
+
+Those runs had no [check of the amounts](../docs/import-export.md#amounts), as with `--scale amount=0` today.
+
+Events of the last day count on five keys: `139b5a8` loaded 5 million at 447,000 a second with the recompute, for 25 µs each†.
+
+Beside 104,000 requests a second, an import of 216,000 events a second left every answer `ok`, but raised the worst second's p99 from 4 ms to 17 (one run of `139b5a8`, on a noisy host).

@@ -1,5 +1,7 @@
 # Keeping a large key's ids out of RAM
 
+**Superseded** by [the id index](id-index.md).
+
 **Problem.** Each id on a key with over 24 events was an entry of the cold store, and an entry costs about 3 bytes of RAM.
 At Tallowmere's rate most events are on such keys, so the [sizing](sizing.md) came to 40 nodes of 256 GiB, nearly all for ids.
 

@@ -1,5 +1,7 @@
 # Where the milliseconds go
 
+**Superseded** by [the second engine's speed](second-engine-speed.md).
+
 **Problem.** The p99 was over 2 ms at every rate, even at 9,000 events/s, where the floor's is 1.2. So CPU couldn't be the only cause.
 
 All figures are single runs of 5 to 25 s on three nodes of six cores that share one virtual disk, unless they say otherwise.

@@ -1,5 +1,7 @@
 # Links: who writes, and when to give up
 
+**Partly superseded** by [the loop](loop.md), which now reads and writes a node's links, with no replica's lock.
+
 **Problem.** An event crosses two links, and the budget for the whole request is 2 ms at p99. A sender often holds a replica's
 lock, so it must never wait for the network.
 

@@ -1,5 +1,7 @@
 # A node's death and return
 
+**Partly superseded** by [cover](cover.md), which has no lists to grow. The pacing of a catch-up stands, and the figures are the first engine's.
+
 **Problem.** Two of three replicas answer, so a third should cost nothing by leaving or coming back. It did: at 104,000 events/s the worst
 one-second p99 was 14 ms when a node was paused, 90 ms when it resumed, and 16 ms while it caught up from an empty disk. On
 [separate machines](separate-machines.md) with a slow network, a catch-up cut ok answers to 1%.

@@ -1,5 +1,7 @@
 # Overload with many callers
 
+**Superseded** by the replicas' own bounds, which [the architecture](../docs/architecture.md#overload) lists. The limit for each shard is gone.
+
 **Problem.** Offered 120,000 events/s, 30 nodes served a third of their best. [A window of 2,048 calls](speed.md#overload) protects a cluster from one caller,
 but the windows add up. Once an answer takes 250 ms, its confirmation is too late, replicas log the event whole and forward it, and that work makes the next answer later still.
 

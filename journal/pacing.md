@@ -1,5 +1,7 @@
 # Pacing frames
 
+**Superseded** by [the second engine's speed](second-engine-speed.md): calls now leave at a fixed gap.
+
 **Problem.** 84 separate nodes served no more than 30, and p99 was 4 to 6 times the floor's. An event is 15 parts, and with a flush every 150 µs
 nearly each had its own frame, reply, sync and confirmation. A node's machine was about as busy at 245 events/s as at 1,000.
 

@@ -1,5 +1,7 @@
 # Placing and moving shards
 
+**Partly superseded** by a default of [one shard for every three nodes](../docs/cluster.md#the-shard-count), and by [the loop](loop.md) for the idle cost. Placing and moving seats stand.
+
 The problem: spread a fixed set of shards over 3 to 300 nodes, evenly and across zones, while keeping what each node pays for the
 cluster's size flat. Two costs were known at the start: a replica syncs its log about 25 times a second under load, and beats to each
 of its peers ten times a second. Replicas on the same nodes share frames; replicas on different nodes don't.
@@ -108,3 +110,21 @@ On paper, but for the map's size and the planning time.
 5. **Fan-out from one node.** `status` and each departure ask all nodes within 2 s.
 
 Planning is not among them: an idle round takes 1.1 ms at 300 nodes and 3.9 ms at 1,000. Nor is the limit of 4,095 shards, until 2,000 nodes.
+
+## Measured with the first engine
+
+In one run on one machine, with files in RAM and `velocity load --rate 10000`, a fourth node had its 27 seats 9 s after joining a young
+cluster, and was removed in under 3 s. All 400,160 answers were right and `ok`, and the slowest took 37 ms.
+
+Idle cost. Measured at commit `d70f173` with `velocity dev --nodes N --dir /dev/shm/c`, on a 32-core AMD EPYC machine that was otherwise idle,
+over 8 s of each process's scheduler statistics. The files were in RAM, as one disk can't sync for 300 nodes.
+
+| nodes | 3 | 12 | 30 | 300 |
+| --- | --- | --- | --- | --- |
+| the median node, in percent of a core | 1.9 to 2.4 | 1.8 | 1.6 to 1.8 | 1.1 to 1.2 |
+| the busiest | 2.2 to 2.5 | 2.2 | 2.1 to 2.4 | 2.4 to 2.6 |
+
+Ranges are over two or three runs, and the target of 2% was missed by up to 0.6 points.
+
+The 300 nodes of `velocity dev` were ready in 2.9 to 3.3 s on the same machine, in three starts of `67b832f`. The fault test of 300 nodes kept every promise, in one run of that build,
+with 30 nodes at a time killed, wiped, frozen or cut off. Its proxies peaked at 14,600 open files.

@@ -1,11 +1,13 @@
 # Making the recompute cheaper
 
+**Superseded** by [runs](runs.md).
+
 **Problem.** A node's profile at 100,000 events/s gave the recompute 1.1 µs a copy: two fifths writing, a third merging and a quarter reading the log.
 The aim was 0.4 µs, whatever the size of the view.
 
 ## Result
 
-`go test ./internal/counts/batch -run xxx -bench Recompute -benchtime Nx`, copied to `7d7fef8` for the first column. It is one shard with its log in RAM,
+The first engine's `BenchmarkRecompute`, with `-benchtime Nx`, copied to `7d7fef8` for the first column. It is one shard with its log in RAM,
 a 64 MiB cache and 500,000 rows a generation. The figures are the process's CPU time in ns a row, with the reads of old records and the segment's writes: the lowest and highest
 of three runs on a quiet machine. The second column includes the changes to the cold store and to decoding events.
 

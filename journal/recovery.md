@@ -38,7 +38,7 @@ A replica whose place in the log has expired is told where the log now starts. T
 
 | hole | fix | test |
 | --- | --- | --- |
-| The saved commit index is the applied one, so a restarted voter could be two changes of members behind its own log, and be elected by a replaced holder while the others elected someone else | all changes in the log but the last count as committed at a restart | `consensus/tail_test.go`; no seed hit it |
+| The saved commit index is the applied one, so a restarted voter could be two changes of members behind its own log, and be elected by a replaced holder while the others elected someone else | all changes in the log but the last count as committed at a restart | `internal/replica/raft/tail_test.go`; no seed hit it |
 | An import ended when leaders had applied it. Its rows are pending nowhere, so two followers could answer without them | an offer is taken once a majority has saved it | `TestAnImportIsCounted...` |
 | A replica that had diverged through `accept-risk` could take part in a later founding, and claim to match the log | the founder turns it away first | `TestADivergedReplica...DuringAPowerCut` |
 | A seat could move to an empty node before the founders had drained, and that node's marker would count for the old disk | until then a seat stays on its node | none |

@@ -1,5 +1,7 @@
 # The request path: any two of three, with no leader
 
+**Superseded** by [cover](cover.md), in place of lists and settle mode, and by [the id index](id-index.md), in place of copies on each key. Families and the sender's mark stand.
+
 ## The problem
 
 An answer needs a sync on a majority and must count every acknowledged event, within 2 ms, also in the second when a node dies.

@@ -1,5 +1,7 @@
 # The shard log's layout
 
+**Partly superseded** by [the disk scheduler](disk-scheduler.md), for how and how often it is synced. A node now has one shard log by default.
+
 A node has 32 shard logs, each synced about 25 times a second. Nobody waits for them, but they share a disk with the
 write-ahead log, for which everybody waits. The machine and its noise are as in [write-ahead-log.md](write-ahead-log.md).
 The buffered appends chosen here later gave way to direct, paced ones: see [disk-scheduler.md](disk-scheduler.md).

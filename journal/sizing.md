@@ -1,5 +1,7 @@
 # Keeping to the memory bound, and what else large loads found
 
+**Superseded** by [records](records.md) and [runs](runs.md), which divide memory differently.
+
 Unit tests held each part to its budget, and real nodes still went far over theirs. The method was to sample resident memory every 5 s under a saturating
 load, take heap profiles, and count off-heap pages by caller in a throwaway build. The machine was busy throughout, so rates are rough.
 

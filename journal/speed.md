@@ -1,5 +1,7 @@
 # Chasing the number
 
+**Superseded** by [the second engine's speed](second-engine-speed.md).
+
 Three nodes of six cores on one 32-vCPU virtual machine and its one disk. The floor's p99 there is 1.25 to 1.4 ms. Unless it says otherwise, each figure is one run of
 3 to 10 s on an empty cluster, before any recompute, and such runs vary by a third or more. Current figures are in docs/performance.md, and the work inside the views is in
 [counting-speed.md](counting-speed.md).

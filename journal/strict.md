@@ -1,5 +1,7 @@
 # Strict without the log
 
+**Superseded** by [cover](cover.md). A strict write still takes two rounds, and a strict read is now a plain one.
+
 ## The problem
 
 `strict` was settle mode: the answer waited for Raft, so every request made five shards order and sync at once. Its p99 was 41 ms at 14,000 events/s

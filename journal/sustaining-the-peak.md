@@ -1,5 +1,7 @@
 # Sustaining the peak
 
+**Superseded** by [the second engine's speed](second-engine-speed.md).
+
 **Problem.** With 30 million cards, 169,000 events/s was all `ok` for 12 s, and 97.4% to 98.9% over a minute.
 
 All runs are of three six-core nodes on one virtual machine and one disk. Hosts differed by 15% in speed, and two starved ones gave no figures.

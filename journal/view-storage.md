@@ -1,5 +1,7 @@
 # How the views store a key
 
+**Superseded** by [records](records.md) and [the id index](id-index.md).
+
 ## The problem
 
 A million events a second on three nodes of six cores leaves about 1.5 µs for one key on one replica. Most keys have

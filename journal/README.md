@@ -1,0 +1,37 @@
+# The design journal
+
+Each entry records one decision: the problem, the options, what failed, and why the choice was made. [The manual](../docs/architecture.md) describes today's product.
+
+The first engine (`b4ade62`) merged two replicas' lists of events for each key. The second answers from one replica's covered values. An entry that it
+supersedes says so at its top. Figures are of the engine at the time of writing.
+
+## The second engine
+
+| about | entries |
+| --- | --- |
+| the request path | [cover](cover.md), [frames that are never covered](uncovered-frames.md) |
+| counting | [the id index](id-index.md), [records](records.md), [runs](runs.md), [the audit](audit-speed.md) |
+| speed | [the second engine's speed](second-engine-speed.md), [the loop](loop.md), [the disk scheduler](disk-scheduler.md) |
+| the code | [taking the replica apart](splitting-the-replica.md) |
+
+## Both engines
+
+| about | entries |
+| --- | --- |
+| the aim | [the job and the number](job-and-target.md) |
+| ways in | [HTTP, gRPC and the Go client](interfaces.md), [HTTP in rounds](http-in-rounds.md), [the caller's CPU](caller-cpu.md), [links](links.md), [one port and credentials](one-port-and-credentials.md) |
+| storage | [the write-ahead log](write-ahead-log.md), [the shard log](shard-log.md), [the memory limit](memory-limit.md) |
+| faults | [recovery](recovery.md), [lost disks](lost-disks.md), [accepted risks](accepted-risks.md), [a node's death](node-death.md), [what belongs](what-belongs.md), [comparing replicas](comparing-replicas.md) |
+| growth | [placement](placement.md), [handing over a seat](handover.md) |
+| history | [import and export](import-export.md), [import speed](import-speed.md), [reading values](reading-values.md), [gaps](gaps.md) |
+| operators | [changing features](changing-features.md), [erasure](erasure.md), [explaining](explaining.md), [the status page](status-page.md) |
+| checks | [the simulator](simulator.md), [the fault test](fault-test.md), [the load checker](load-checker.md), [the independent check](independent-check.md), [separate machines](separate-machines.md), [tidying safely](upkeep.md) |
+
+## The first engine
+
+| about | entries |
+| --- | --- |
+| the request path | [any two of three](request-path.md), [hot keys](hot-keys.md), [strict](strict.md), [corrections](corrections.md), [ordering and applying](applying.md) |
+| frames | [their size](frame-size.md), [pacing](pacing.md), [overload](overload.md) |
+| the views | [the handoff](handoff.md), [how they stored a key](view-storage.md), [large keys](large-keys.md), [the cold store](cold-store.md), [cold look-ups](cold-look-ups.md), [the memory bound](sizing.md) |
+| speed | [chasing the number](speed.md), [latency](latency.md), [sustaining the peak](sustaining-the-peak.md), [counting](counting-speed.md), [the recompute](recompute-speed.md), [background jobs](background-jobs.md) |
