@@ -30,7 +30,7 @@ func (c *Coordinator) giveUpOnFrame(call *Call, p *part, now time.Duration) {
 		s.troubleSince = now
 	}
 	p.askedAt = 0
-	if p.refusal == wire.Overloaded {
+	if p.refusal == wire.Overloaded && !c.hasHope(call, now) { // or else it would be sent again at once
 		c.retryBy(call, now, now)
 	} else {
 		c.retryBy(call, now+call.pause, now)
@@ -48,6 +48,10 @@ func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
 	crowdsOut := len(c.active) > manyCalls && trouble > outagePatience
 	outage := trouble > outageAfter && now-call.began > outagePatience
 	return p.askedAt == 0 && (p.refusal == wire.Overloaded || crowdsOut || outage)
+}
+
+func (c *Coordinator) hasHope(call *Call, now time.Duration) bool {
+	return slices.ContainsFunc(call.parts, func(p part) bool { return !p.resolved && !c.hopeless(call, &p, now) })
 }
 
 // retrySoon follows a change that may let the parts whose frames have failed succeed.
@@ -98,7 +102,7 @@ func (c *Coordinator) checkCalls() {
 // retry reports false if the call should end instead.
 func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 	c.upgradeIfOutdated(call, now)
-	if !slices.ContainsFunc(call.parts, func(p part) bool { return !p.resolved && !c.hopeless(call, &p, now) }) {
+	if !c.hasHope(call, now) {
 		return false
 	}
 	if call.deadline-now < min(lastRetryBefore, call.Timeout/4) {
