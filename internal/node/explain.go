@@ -14,11 +14,22 @@ import (
 // query has the fields of the key.
 func (o Operator) Explain(
 	ctx context.Context, id cluster.ShardID, name string, query event.Event, page explain.Page,
-) (report *explain.Report, err error) {
+) (*explain.Report, error) {
 	if err := o.complete(ctx, id); err != nil {
 		return nil, err
 	}
-	var figure *inspect.Figure
+	figure, report, err := o.explain(ctx, id, name, query, page)
+	if err == nil && figure.MayAwaitRecompute(report) {
+		if err = o.Recompute(ctx, id); err == nil {
+			_, report, err = o.explain(ctx, id, name, query, page)
+		}
+	}
+	return report, err
+}
+
+func (o Operator) explain(
+	ctx context.Context, id cluster.ShardID, name string, query event.Event, page explain.Page,
+) (figure *inspect.Figure, report *explain.Report, err error) {
 	err = o.patiently(ctx, id, func(r *replica.Replica, done func(error)) {
 		r.Inspector().ReadFigure(name, query, completePatience, func(read *inspect.Figure, err error) {
 			figure = read
@@ -26,13 +37,13 @@ func (o Operator) Explain(
 		})
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	err = o.read(id, false, func(v inspect.View) error {
 		report, err = v.Explain(ctx, figure, page)
 		return err
 	})
-	return report, err
+	return figure, report, err
 }
 
 // FindIDs searches the local replica's log for the texts of some event ids.

@@ -33,6 +33,12 @@ type Figure struct {
 	key event.Hash
 }
 
+// MayAwaitRecompute reports that the figure is an extreme that differs from its recount. An extreme keeps a copy that an
+// earlier one has displaced until the next recompute.
+func (f *Figure) MayAwaitRecompute(recount *explain.Report) bool {
+	return !recount.Matches && f.Value != nil && f.Feature.Kind >= feature.Max
+}
+
 // ReadFigure reads a feature's value over the applied log, and calls done once the log on disk reaches that far.
 // query has the fields of the key. It gives up silently after patience, or if the replica's files are closed.
 func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Duration, done func(*Figure, error)) {

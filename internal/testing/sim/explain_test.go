@@ -43,10 +43,21 @@ func (w *world) someReplica(id cluster.ShardID) *replica.Replica {
 	return w.machines[pick(w, w.newestMap().Shards[id].Seats...)-1].node.Replica(id)
 }
 
-// explainAll puts an explanation together from small pages.
-func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.Report) {
+// explainAll takes the steps of a node's Explain, which blocks.
+func (w *world) explainAll(f *feature.Feature, key event.Event) *explain.Report {
 	replica := w.someReplica(w.layout.ShardOf(f.Family.Route(&key)))
-	var figure *inspect.Figure
+	figure, report := w.explainOn(replica, f, key)
+	if figure.MayAwaitRecompute(report) {
+		recomputed := false
+		replica.Recompute(func(err error) { recomputed = err == nil })
+		w.mustAwait("a recompute", func() bool { return recomputed })
+		_, report = w.explainOn(replica, f, key)
+	}
+	return report
+}
+
+// explainOn puts an explanation together from small pages.
+func (w *world) explainOn(replica *replica.Replica, f *feature.Feature, key event.Event) (figure *inspect.Figure, whole *explain.Report) {
 	replica.Inspector().ReadFigure(f.Name, key, recoverWithin, func(read *inspect.Figure, _ error) { figure = read })
 	if !w.await(func() bool { return figure != nil }) {
 		panic("the replica gave no figure")
@@ -73,7 +84,7 @@ func (w *world) explainAll(f *feature.Feature, key event.Event) (whole *explain.
 		}
 		return all
 	})
-	return whole
+	return figure, whole
 }
 
 func (w *world) inspect(replica *replica.Replica, read func(inspect.View) error) {
