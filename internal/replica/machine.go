@@ -205,5 +205,7 @@ func (r machine) Failed(err error)     { r.lifecycle.fail(files.LogFault, err) }
 func (r machine) ReadFailed(err error) { r.lifecycle.failInBackground(files.LogFault, err) }
 func (r machine) Stalled() bool        { return r.member.View().Stalled() }
 
-// CanWait reports that no request waits for the entry.
-func (machine) CanWait(data []byte) bool { return len(data) > 0 && data[0] == entry.Frames }
+// CanWait reports that no request waits for the entry, and that the stream, which takes only what is saved, has room to wait.
+func (r machine) CanWait(data []byte) bool {
+	return len(data) > 0 && data[0] == entry.Frames && (r.core.Counters == nil || !r.core.Counters.NearlyFull())
+}
