@@ -29,7 +29,7 @@ func ignore(*coordinator.Call) {}
 
 func TestADeadCallersEventHoldsUpNoOtherWrites(t *testing.T) {
 	for _, shards := range []int{1, 3} {
-		w := calmWorld(t, 3, shards)
+		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: shards, Memory: 128 << 20})
 		for n := range 8 { // some have keys on two shards, and are never confirmed
 			w.plainCall(w.reader, -1-n, true, ignore)
 		}

@@ -39,6 +39,8 @@ type Options struct {
 	Risks bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
+	// Memory, unless zero, fixes each node's.
+	Memory int64
 	// Story, if set, receives the faults, the nodes' logs and the answers.
 	Story io.Writer
 }
