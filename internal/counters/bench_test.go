@@ -22,6 +22,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
 )
@@ -176,7 +177,7 @@ func BenchmarkAnEvent(b *testing.B) {
 	earlier, last := all[:stretches-1], all[stretches-1:]
 
 	b.Run("ids", func(b *testing.B) {
-		index := ids.New(runs.IDFilter(all[:stretches-3]))
+		index := ids.New(runs.IDFilter(all[:stretches-3]), offheap.ForRequests)
 		defer index.Free()
 		add := func(n int) {
 			for _, rows := range stretch(n) {
@@ -209,7 +210,7 @@ func BenchmarkAnEvent(b *testing.B) {
 
 // benchmarkWorkers counts and scores the last stretch, with the keys of all earlier ones resident.
 func benchmarkWorkers(b *testing.B, workers int) {
-	h, index := &directHost{workers: workers}, ids.New(runs.IDFilter(nil))
+	h, index := &directHost{workers: workers}, ids.New(runs.IDFilter(nil), offheap.ForRequests)
 	defer index.Free()
 	setting := &inline.Setting{Rules: referenceRules, Horizon: start, Epoch: 1, Memory: 1 << 40}
 	crew := inline.NewCrew(h, setting, func(err error) { b.Error(err) })

@@ -21,6 +21,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/offheap"
 )
 
 const (
@@ -89,7 +90,7 @@ func New(cfg Config, start Start) *Store {
 		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, start.Rules.Defs), Horizon: start.LogTime - readSlack,
 		Runs: start.Runs, Epoch: 1, Memory: s.budget().resident,
 	}
-	s.recent = recent{index: ids.New(runs.IDFilter(start.Runs)), droppedThrough: start.Position}
+	s.recent = recent{index: ids.New(runs.IDFilter(start.Runs), offheap.ForRequests), droppedThrough: start.Position}
 	s.crew = inline.NewCrew(cfg.Host, s.setting, s.jobs.fail)
 	s.recomputing.position, s.streaming.logTime = start.Position, start.LogTime
 	if provisional := start.Runs.Provisional(); len(provisional) > 0 {

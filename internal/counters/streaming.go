@@ -1,6 +1,8 @@
 package counters
 
 import (
+	"time"
+
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
@@ -15,9 +17,10 @@ const (
 // streaming is when the stream takes its steps.
 type streaming struct {
 	running bool
-	holds   int      // it takes no step while somebody needs its position to stay
-	logTime int64    // at its last step
-	waiting []func() // for the step that is running
+	holds   int           // it takes no step while somebody needs its position to stay
+	logTime int64         // at its last step
+	early   time.Duration // is random, so that replicas take their steps at different moments
+	waiting []func()      // for the step that is running
 }
 
 func (st *streaming) afterStep(then func()) {
@@ -42,7 +45,7 @@ func (s *Store) streamIfDue() {
 	through := min(s.durable, s.applied)
 	if wanted := s.recomputing.firstWantedAfter(position); wanted != 0 {
 		through = min(through, wanted)
-	} else if lag.Age < s.RecomputeEvery/streamsPerRecompute && lag.Bytes < most && s.durableTime-st.logTime < quietStep {
+	} else if lag.Age < s.RecomputeEvery/streamsPerRecompute-st.early && lag.Bytes < most && s.durableTime-st.logTime < quietStep {
 		return
 	}
 	step := s.stream.Next(min(through, s.recent.countedThrough()), most)
@@ -50,6 +53,7 @@ func (s *Store) streamIfDue() {
 		return
 	}
 	st.running, st.logTime = true, s.durableTime
+	st.early = time.Duration(s.Host.Rand() % uint64(s.RecomputeEvery/streamsPerRecompute/3+1))
 	job, logTime := s.foldJob(host.Stream, s.catalog.current), s.durableTime
 	s.jobs.start(host.Stream, job.Base, func() (runs.Set, error) { return setOf(step.Run(job, s.Folder, logTime)) }, func(made runs.Set) {
 		s.catalog.replace(nil, made, func() {

@@ -46,7 +46,7 @@ func filterBytes(s *scope) int64 { return min(s.Runs.Exact().Sizes().Disk/4, s.M
 func (r *repeats) find(s *scope, from int) error {
 	r.ids.free()
 	r.span, r.seed = span{from, parts}, maphash.MakeSeed()
-	met := idFilter(offheap.Zeroed[uint64](int(filterBytes(s) / 8)))
+	met := idFilter(offheap.Zeroed[uint64](offheap.ForJobs, int(filterBytes(s)/8)))
 	defer offheap.Free(met)
 	return s.eachRows(func(rows []event.Row) error {
 		var lines prefetch.List

@@ -105,7 +105,7 @@ func (t *table[V]) take(part int, h event.Hash) (value *V, isNew bool) {
 }
 
 func (t *table[V]) grow(part int) {
-	larger := offheap.Zeroed[slot[V]](len(t.slots[part])*3/2 + 2)
+	larger := offheap.Zeroed[slot[V]](offheap.ForJobs, len(t.slots[part])*3/2+2)
 	for i := range t.slots[part] {
 		if s := &t.slots[part][i]; !s.empty() {
 			*probe(larger, s.hi, s.lo) = *s

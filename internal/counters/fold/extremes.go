@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/offheap"
 )
 
 // A copy can't be taken back out of a max, a first_seen or a last_seen. If it is among the fold's own rows, it is left
@@ -103,7 +104,7 @@ func (f *Fold) recountDisplaced(info runs.Info) (map[event.Hash][][]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	index := ids.New(runs.IDFilter(nil))
+	index := ids.New(runs.IDFilter(nil), offheap.ForJobs)
 	defer index.Free()
 	for _, c := range copies {
 		for _, change := range changesOf(index, c, f.Rules) {

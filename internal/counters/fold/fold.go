@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
 )
 
 const (
@@ -52,7 +53,7 @@ type Fold struct {
 // New starts a fold. Free must follow.
 func New(job Job) *Fold {
 	f := &Fold{
-		Job: job, index: ids.New(runs.IDFilter(job.Base)), earlier: job.Base.NewReader(job.Rules, job.Horizon),
+		Job: job, index: ids.New(runs.IDFilter(job.Base), offheap.ForJobs), earlier: job.Base.NewReader(job.Rules, job.Horizon),
 		first: math.MaxInt64, undone: map[event.Hash]map[extreme]int{},
 	}
 	base := job.Base.Through()

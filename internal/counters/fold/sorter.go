@@ -29,7 +29,7 @@ type arena struct {
 
 func (a *arena) take(size int) []byte {
 	if size > len(a.room) {
-		a.room = offheap.Make[byte](max(size, min(pageSize<<min(len(a.slabs), 20), largestSlab)))
+		a.room = offheap.Make[byte](offheap.ForJobs, max(size, min(pageSize<<min(len(a.slabs), 20), largestSlab)))
 		a.slabs = append(a.slabs, a.room)
 	}
 	taken := a.room[:0:size]

@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
@@ -63,8 +64,8 @@ type located struct {
 }
 
 // New returns an empty index.
-func New(older Older) *Index {
-	return &Index{Older: older, table: table{oldest: 1, end: 1}, histories: histories{byID: map[event.Hash]*history{}}}
+func New(older Older, use offheap.Use) *Index {
+	return &Index{Older: older, table: table{oldest: 1, end: 1, use: use}, histories: histories{byID: map[event.Hash]*history{}}}
 }
 
 // Add takes in a batch, and appends a verdict for each row that isn't simply new.

@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/testing/must"
 )
@@ -50,7 +51,7 @@ func counts(x *Index, b *Batch) (change int) {
 }
 
 func TestIDsThatShareAFingerprintCountApart(t *testing.T) {
-	x := New(nothingOlder{})
+	x := New(nothingOlder{}, offheap.ForJobs)
 	defer x.Free()
 	for round, want := range []int{1, 0} {
 		for id := range 3 * fewCopies {
@@ -64,7 +65,7 @@ func TestIDsThatShareAFingerprintCountApart(t *testing.T) {
 }
 
 func TestTheIndexKeepsItsSizeWhileItsPositionsCountRound(t *testing.T) {
-	x := New(nothingOlder{})
+	x := New(nothingOlder{}, offheap.ForJobs)
 	defer x.Free()
 	x.table.oldest, x.table.end = 1<<positionBits-1<<20, 1<<positionBits-1<<20
 	const held = 1000
@@ -82,7 +83,7 @@ func TestTheIndexKeepsItsSizeWhileItsPositionsCountRound(t *testing.T) {
 }
 
 func TestAnIDFileNamesOnlyTheCopiesThatKeepAChainWhole(t *testing.T) {
-	x, named := New(nothingOlder{}), map[uint64]bool{}
+	x, named := New(nothingOlder{}, offheap.ForJobs), map[uint64]bool{}
 	defer x.Free()
 	x.Keep = func(_ event.Hash, index uint64) { named[index] = true }
 	const hours = 240
@@ -106,7 +107,7 @@ func TestAnIDFileNamesOnlyTheCopiesThatKeepAChainWhole(t *testing.T) {
 }
 
 func TestARetryStaysADuplicateAfterACopyThatDiffers(t *testing.T) {
-	x, retry, other := New(nothingOlder{}), batchOf(1, now, 2), batchOf(1, now+2*feature.Day, 3)
+	x, retry, other := New(nothingOlder{}, offheap.ForJobs), batchOf(1, now, 2), batchOf(1, now+2*feature.Day, 3)
 	defer x.Free()
 	for _, b := range []*Batch{batchOf(1, now, 1), retry, other} {
 		counts(x, b)

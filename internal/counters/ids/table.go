@@ -39,6 +39,7 @@ type table struct {
 	parts       [1 << partBits]part
 	oldest, end uint64 // the positions that are held
 	bytes       int64
+	use         offheap.Use
 }
 
 type part struct {
@@ -103,7 +104,7 @@ func (t *table) rebuild(p *part, number uint64) {
 			held++
 		}
 	}
-	*p = part{slots: offheap.Zeroed[slot](8 + 2*held + held*int(number)>>partBits), used: held}
+	*p = part{slots: offheap.Zeroed[slot](t.use, 8+2*held+held*int(number)>>partBits), used: held}
 	for _, s := range old[:held] {
 		i := p.home(s.fingerprint())
 		for p.slots[i] != 0 {

@@ -59,7 +59,7 @@ func (h *heap) addChunk(size int) (r ref) {
 	} else {
 		r, h.chunks = ref(len(h.chunks))<<chunkBits, append(h.chunks, nil)
 	}
-	h.chunks[r>>chunkBits] = offheap.Make[byte](size)
+	h.chunks[r>>chunkBits] = offheap.Make[byte](offheap.ForRequests, size)
 	return r
 }
 

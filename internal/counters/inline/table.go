@@ -151,7 +151,7 @@ func (t *table) forget(e entry) {
 // grow gives each part its own sizes, so that they don't all fill at once.
 func (t *table) grow(p *part, number uint64) {
 	old := p.slots
-	p.slots = offheap.Zeroed[slot](len(old)*3/2 + 8 + int(number%5) + int(number)*min(len(old), 64)>>(partBits+1))
+	p.slots = offheap.Zeroed[slot](offheap.ForRequests, len(old)*3/2+8+int(number%5)+int(number)*min(len(old), 64)>>(partBits+1))
 	for _, s := range old {
 		if s != 0 {
 			i := p.home(s.tag())

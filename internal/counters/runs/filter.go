@@ -25,7 +25,7 @@ func newFilter(mostKeys int64) filter {
 	const halvings = 6
 	lines := linesFor(mostKeys)
 	unit := 1 << min(halvings, bits.Len(uint(lines))/2)
-	return offheap.Zeroed[byte]((lines + unit - 1) / unit * unit * prefetch.LineSize)
+	return offheap.Zeroed[byte](offheap.ForJobs, (lines+unit-1)/unit*unit*prefetch.LineSize)
 }
 
 func (f filter) offset(key event.Hash) uint64 {
@@ -57,7 +57,7 @@ func (f filter) prefetch(lines *prefetch.List, key event.Hash) {
 // fitted returns the filter with pairs of lines joined, for as long as that leaves room for its keys.
 func (f filter) fitted(keys int64) filter {
 	for len(f)%(2*prefetch.LineSize) == 0 && len(f)/2 >= linesFor(keys)*prefetch.LineSize {
-		half := filter(offheap.Make[byte](len(f) / 2))
+		half := filter(offheap.Make[byte](offheap.ForJobs, len(f)/2))
 		for at := 0; at < len(half); at += 8 {
 			from := 2*at - at%prefetch.LineSize
 			binary.LittleEndian.PutUint64(half[at:], binary.LittleEndian.Uint64(f[from:])|binary.LittleEndian.Uint64(f[from+prefetch.LineSize:]))

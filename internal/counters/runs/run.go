@@ -108,7 +108,7 @@ func (r *Run) load(f vfs.File) (err error) {
 	}
 	for i := range r.tables {
 		t := &r.tables[i]
-		t.count, t.until, t.filter = int64(in.Uvarint()), int64(in.Uvarint()), offheap.Make[byte](int(in.Uvarint()))
+		t.count, t.until, t.filter = int64(in.Uvarint()), int64(in.Uvarint()), offheap.Make[byte](offheap.ForJobs, int(in.Uvarint()))
 		checksum, at := uint32(in.Uvarint()), int64(in.Uvarint())
 		for range in.Count() {
 			t.firsts, t.offsets = append(t.firsts, in.Uint64()), append(t.offsets, at)

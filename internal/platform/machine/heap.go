@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// The heap's room is growthFactor times its live data when it is set, and is set again once those fill half of it.
+	// The heap's room is at least growthFactor times its live data when it is set, and is set again once those fill half of it.
 	growthFactor = 3
 	// The room starts at a share of the bound, up to firstRoom. Past warmShare of the bound, it follows the live data.
 	firstShare = 32
@@ -99,7 +100,7 @@ func (r *room) keep(collected <-chan struct{}) {
 func (r *room) resize(live int64, quiet bool) (touch bool) {
 	was := r.bytes
 	if quiet || was == 0 || was > r.most || 2*live > was {
-		r.bytes = max(growthFactor*live, r.least)
+		r.bytes = max(growthFactor*live+rand.Int64N(live+1), r.least) // so that replicas collect at different moments
 	}
 	return !quiet && was != 0 && r.bytes > was && r.bytes <= r.most
 }

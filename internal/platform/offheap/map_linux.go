@@ -17,6 +17,8 @@ func reserve(bytes int) []byte {
 // preferHugePages may be refused, since small pages are only slower.
 func preferHugePages(memory []byte) { _ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) }
 
+func preferSmallPages(memory []byte) { _ = syscall.Madvise(memory, syscall.MADV_NOHUGEPAGE) }
+
 // populate faults pages in without changing them. As a system call it holds up neither the scheduler nor the
 // garbage collector. Kernels before 5.14 refuse it, and the pages then fault when they are used.
 func populate(memory []byte) { _ = syscall.Madvise(memory, madvisePopulateWrite) }

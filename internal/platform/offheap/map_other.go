@@ -8,3 +8,5 @@ func reserve(int) []byte { return nil }
 func populate([]byte) {}
 
 func preferHugePages([]byte) {}
+
+func preferSmallPages([]byte) {}

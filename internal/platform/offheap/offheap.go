@@ -2,8 +2,8 @@
 //
 // On the Go heap such tables cost three ways: each new page faults while a request waits, small pages make every
 // random access miss the TLB, and dropped tables let the heap grow to several times what is in use. After Start they
-// come from one region of huge pages, which is touched ahead of need and reused at once. Before Start, while the
-// process is small, and once the region is full, they come from the Go heap.
+// come from regions of huge pages, which are reused at once. Before Start, while the
+// process is small, and once a region is full, they come from the Go heap.
 package offheap
 
 import (
@@ -12,22 +12,35 @@ import (
 	"unsafe"
 )
 
-var process atomic.Pointer[region]
+// A Use says who waits for a table. Each has a region of its own, so that a job's burst can't take what was touched for requests.
+type Use int
 
-// Start reserves addresses for up to limit bytes of tables. If the system refuses, tables stay on the Go heap.
+// The uses.
+const (
+	ForJobs     Use = iota // which take their own page faults
+	ForRequests            // whose pages are touched ahead of need
+)
+
+var regions [ForRequests + 1]atomic.Pointer[region]
+
+// Start reserves addresses for up to limit bytes of tables of each use. If the system refuses, tables stay on the Go heap.
 // It calls grew whenever Resident has risen.
 func Start(limit int64, grew func()) {
-	if r := newRegion(int(limit)); r != nil && process.CompareAndSwap(nil, r) {
-		go r.touchAhead(grew)
+	for use := range regions {
+		if r := newRegion(int(limit)); r != nil && regions[use].CompareAndSwap(nil, r) {
+			go r.watch(Use(use) == ForRequests, grew)
+		}
 	}
 }
 
-// Resident returns the memory that the region has taken from the system. It never gives any back.
-func Resident() int64 {
-	if r := process.Load(); r != nil {
-		return max(r.touched.Load(), r.end.Load())
+// Resident returns the memory that the regions have taken from the system. They never give any back.
+func Resident() (bytes int64) {
+	for use := range regions {
+		if r := regions[use].Load(); r != nil {
+			bytes += max(r.touched.Load(), r.end.Load())
+		}
 	}
-	return 0
+	return bytes
 }
 
 // TouchHeap leaves the Go heap with so many bytes of garbage whose pages have been faulted in, as huge ones if possible.
@@ -38,37 +51,32 @@ func TouchHeap(bytes int) {
 	for page := range slices.Chunk(memory, hugePage) {
 		populate(page)
 	}
+	preferSmallPages(memory) // for what Go gives back and takes again, since the fault of a huge page is one long stall
 }
 
 // Make returns n items, which may hold old contents. T must have no pointers.
-func Make[T any](n int) []T {
-	if items := Reserve[T](n); items != nil {
-		return items[:n]
+func Make[T any](use Use, n int) []T {
+	if r := regions[use].Load(); r != nil {
+		if p := r.take(sizeOf[T](n)); p != nil {
+			return unsafe.Slice((*T)(p), n)
+		}
 	}
 	return make([]T, n)
 }
 
-// Reserve returns an empty slice, with room for n items if the region has that. Otherwise appending grows it.
-func Reserve[T any](n int) []T {
-	if r := process.Load(); r != nil {
-		if p := r.take(sizeOf[T](n)); p != nil {
-			return unsafe.Slice((*T)(p), n)[:0]
-		}
-	}
-	return nil
-}
-
 // Zeroed returns n zero items. T must have no pointers.
-func Zeroed[T any](n int) []T {
-	items := Make[T](n)
+func Zeroed[T any](use Use, n int) []T {
+	items := Make[T](use, n)
 	clear(items)
 	return items
 }
 
-// Free takes back what Make, Reserve or Zeroed returned, with the capacity that it had. Nothing may use it afterwards.
+// Free takes back what Make or Zeroed returned, with the capacity that it had. Nothing may use it afterwards.
 func Free[T any](items []T) {
-	if r := process.Load(); r != nil {
-		r.give(unsafe.Pointer(unsafe.SliceData(items)), sizeOf[T](cap(items)))
+	for use := range regions {
+		if r := regions[use].Load(); r != nil {
+			r.give(unsafe.Pointer(unsafe.SliceData(items)), sizeOf[T](cap(items)))
+		}
 	}
 }
 

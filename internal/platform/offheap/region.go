@@ -86,18 +86,18 @@ func (r *region) give(p unsafe.Pointer, bytes int) {
 	r.free.give(int(offset/pageSize), pagesIn(bytes))
 }
 
-// touchAhead takes the page faults, which can last milliseconds each, so that no request does.
-func (r *region) touchAhead(grew func()) {
+// watch follows the region's growth. Touching ahead takes the page faults, which can last milliseconds each, so that no request does.
+func (r *region) watch(touchAhead bool, grew func()) {
 	for range r.grew {
-		for at := r.touched.Load(); at < r.ahead(1); at = r.touched.Add(hugePage) {
+		for at := r.touched.Load(); touchAhead && at < r.ahead(); at = r.touched.Add(hugePage) {
 			populate(r.memory[at : at+hugePage])
 		}
 		grew()
 	}
 }
 
-// ahead returns how far the region is touched when it has a fraction of the lead that it wants.
-func (r *region) ahead(divisor int64) int64 {
+// ahead returns how far the region should be touched.
+func (r *region) ahead() int64 {
 	end := r.end.Load()
-	return min(end+min(end/aheadShare, mostAhead)/divisor, int64(len(r.memory)))
+	return min(end+min(end/aheadShare, mostAhead), int64(len(r.memory)))
 }
