@@ -2,8 +2,8 @@
 
 ## The problem
 
-A reading of the request path against its rules found no wrong value, and the [planted flaws](../docs/simulator.md#planted-flaws) show that the scenarios would.
-What it found was in the frames that no peer ever lists: those of a caller that dies between its sends, or reaches only one replica.
+A reading of the request path against its rules found each rule in place, and the [planted flaws](../docs/simulator.md#planted-flaws) show that the scenarios notice when one isn't.
+Most of what it found was in the frames that no peer ever lists: those of a caller that dies between its sends, or reaches only one replica.
 A replica keeps such a frame's answer open for 5 s.
 
 | symptom, in the simulator | cause | now |
@@ -22,6 +22,12 @@ A shorter life for open answers would only raise the rate that fills the bound. 
 A frame that is read again after its buckets were dropped looked like a way to a low value. The workers already give no values before the horizon.
 
 Killing a node before its sync no longer loses the frame, since the witness keeps it. So a scenario that kills one can't catch an early SYNCED. The one that does hangs the disk, and sees that the call stays open.
+
+## What the reading missed
+
+A fresh seed had one resident count too high, on a node that had lost its log. A restart counted its unlogged frames as soon as the saved log was replayed,
+under whatever definitions that had, or the map's if it had none. Those can be older than a frame's, or be followed by older ones. A family then lacked the event, or had it twice.
+A plain kill just after a change of features was enough for an `ok` 0. Each such frame is now counted once the log has reached its definitions, as a fetched one always was.
 
 ## One id, many copies
 

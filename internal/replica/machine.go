@@ -153,6 +153,7 @@ func (r machine) adoptDocument() (err error) {
 		c.Files.SetDefinitions(c.Defs)
 	}
 	r.adoptRules(false)
+	r.path.CountUnlogged()
 	return err
 }
 

@@ -99,11 +99,20 @@ func (p *Path) Restore(f entry.Frame, after uint64) {
 // ReplayFrom returns the first entry that may have a restored write.
 func (p *Path) ReplayFrom() uint64 { return p.replayFrom }
 
-// Joined follows the replay of the log. It has the counters count the writes that are still unlogged.
+// Joined follows the replay of the log.
 func (p *Path) Joined() {
 	p.replayFrom = entry.NoIndex
+	p.CountUnlogged()
+}
+
+// CountUnlogged counts the writes from before the files were opened, each once the log has reached its definitions.
+// It must follow each change of those. The replica had them when it took the write, so it has them again before it serves.
+func (p *Path) CountUnlogged() {
+	if p.Group == nil || p.Counters == nil || p.Defs == nil {
+		return
+	}
 	for w := range p.orderer.Writes() {
-		if h := p.tracker.Find(w.ID).Data; p.Counters != nil {
+		if h := p.tracker.Find(w.ID).Data; h.batch == nil && w.Definitions <= p.Defs.Version {
 			h.batch = new(counters.Batch)
 			h.batch.Rows = w.Rows
 			p.Counters.Count(h.batch, counters.Query{})

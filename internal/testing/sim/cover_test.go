@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // These stage the rules of frames, notices and cover, as rules_test.go does those of membership.
@@ -33,6 +35,7 @@ func (s *stage) freshCaller() *caller {
 	c := newCaller(s.world)
 	c.beside = 0
 	c.coordinator.SetMap(s.newestMap())
+	c.mapChanged(s.newestMap())
 	return c
 }
 
@@ -418,4 +421,21 @@ func TestRuleAnImportIsVouchedFor(t *testing.T) {
 	s.mute(b)
 	s.event = &request{group: s.ledger.groups[0], keys: s.ledger.groups[0].attempts[0].keys}
 	s.readFrom(promptly, a, b)
+}
+
+// The replica took the frame under definitions that it had applied, and that its restart finds unsaved.
+func TestRuleARestoredFrameIsCountedUnderItsDefinitions(t *testing.T) {
+	s, a, b, _ := newCoverStage(t)
+	s.applyFeatures(s.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	version := s.layout.Features.Version + 1
+	s.RunUntil(func() bool { return b.node.Replica(0).Status().Definitions == uint64(version) }, time.Second)
+	hangDisk(b)
+	s.RunUntil(func() bool { return s.newestMap().Features.Version == version }, time.Second)
+	write := s.attempt(now(s.leader), now(a), now(b))
+	s.RunUntil(func() bool { return write.done }, promptly)
+	kill(b)()
+	s.awaitRollout()
+	s.Run(time.Second)
+	s.mute(b)
+	s.mustBeOK(t, s.ask(now(a), now(b)), promptly)
 }
