@@ -10,7 +10,7 @@ type budget struct {
 }
 
 // mostStep is where sorting more at once stops paying.
-const mostStep = 512 << 20
+const mostStep = 256 << 20
 
 func (s *Store) budget() budget {
 	total := s.Memory()

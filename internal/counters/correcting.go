@@ -101,10 +101,10 @@ func (x *suspects) touchedBy(rules *record.Rules, row *event.Row) bool {
 }
 
 // tail returns the rows that have been counted, and that the runs lack.
-func (s *Store) tail() []stream.Piece {
+func (s *Store) tail() []*stream.Piece {
 	pieces := slices.Clip(s.stream.Pieces())
 	for _, b := range s.recent.unlogged() {
-		pieces = append(pieces, stream.Piece{Rows: b.Rows})
+		pieces = append(pieces, &stream.Piece{Rows: b.Rows})
 	}
 	return pieces
 }
@@ -127,7 +127,7 @@ func (s *Store) correct(x *suspects, done func()) {
 	}, func(runs.Set) { s.crew.Give(correction, &corrected) })
 }
 
-func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []stream.Piece) error {
+func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []*stream.Piece) error {
 	if len(x.keys) == 0 {
 		return nil
 	}

@@ -37,7 +37,7 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 func (s *Store) LoggedWithout(b *Batch, index uint64, rows []byte) {
 	s.recent.logged(b, index)
 	s.stream.Add(index, rows, b.Count, b.heldAt)
-	s.unscrubbed = append(s.unscrubbed, stream.Piece{Rows: b.Rows})
+	s.unscrubbed = append(s.unscrubbed, &stream.Piece{Rows: b.Rows})
 }
 
 // A rebuild makes all the runs again, beside those that serve. It takes passes until it is level with the stream.

@@ -18,6 +18,8 @@ const (
 	recentFor = 15 * time.Second
 	// mostLookups is how many jobs seek older copies at once. Ids that come meanwhile share the next.
 	mostLookups = 8
+	// droppedAtOnce batches take about 50 µs.
+	droppedAtOnce = 256
 )
 
 // recent is the batches that are in RAM, and the request path's id index over them.
@@ -95,10 +97,17 @@ func (r *recent) unlogged() (batches []*Batch) {
 	return batches
 }
 
-// drop forgets the oldest batches, as far as the runs have them.
-func (r *recent) drop(position uint64, mostBytes int64, now time.Duration, current runs.Set) {
-	before := r.droppedThrough
-	for len(r.batches) > 0 {
+// dropRecent forgets the oldest batches, a few in each round of the loop.
+func (s *Store) dropRecent() {
+	if !s.jobs.closed.Load() && s.recent.drop(s.stream.Position(), s.budget().recent, s.Host.Now(), s.catalog.current) {
+		s.dropping.Wake()
+	}
+}
+
+// drop forgets some batches that the runs have, and reports whether more may be due.
+func (r *recent) drop(position uint64, mostBytes int64, now time.Duration, current runs.Set) (more bool) {
+	before, left := r.droppedThrough, droppedAtOnce
+	for ; len(r.batches) > 0 && left > 0; left-- {
 		b := r.batches[0]
 		if b.Index == 0 || b.Index > position || now-b.heldAt < recentFor && r.index.Bytes() < mostBytes/2 {
 			break
@@ -109,6 +118,7 @@ func (r *recent) drop(position uint64, mostBytes int64, now time.Duration, curre
 	if r.droppedThrough != before {
 		r.follow(current)
 	}
+	return left == 0
 }
 
 func (r *recent) follow(current runs.Set) {

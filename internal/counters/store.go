@@ -53,18 +53,19 @@ type Config struct {
 // A Store is not safe for concurrent use.
 type Store struct {
 	Config
-	setting *inline.Setting
-	epochAt time.Duration
-	crew    *inline.Crew
-	recent  recent
-	stream  *stream.Stream
-	jobs    jobs
-	catalog catalog
+	setting  *inline.Setting
+	epochAt  time.Duration
+	crew     *inline.Crew
+	recent   recent
+	dropping host.Task
+	stream   *stream.Stream
+	jobs     jobs
+	catalog  catalog
 
 	streaming   streaming
 	recomputing recomputing
 	suspects    *suspects
-	unscrubbed  []stream.Piece // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
+	unscrubbed  []*stream.Piece // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
@@ -91,7 +92,7 @@ func New(cfg Config, start Start) *Store {
 		Runs: start.Runs, Epoch: 1, Memory: s.budget().resident,
 	}
 	s.recent = recent{index: ids.New(runs.IDFilter(start.Runs), offheap.ForRequests), droppedThrough: start.Position}
-	s.crew = inline.NewCrew(cfg.Host, s.setting, s.jobs.fail)
+	s.crew, s.dropping = inline.NewCrew(cfg.Host, s.setting, s.jobs.fail), cfg.Host.NewTask(host.OnLoop, s.dropRecent)
 	s.recomputing.position, s.streaming.logTime = start.Position, start.LogTime
 	if provisional := start.Runs.Provisional(); len(provisional) > 0 {
 		s.recomputing.position = provisional[0].After
@@ -214,7 +215,7 @@ func (s *Store) Tick() {
 		s.epochAt = now
 		s.nextEpoch()
 	}
-	s.recent.drop(s.stream.Position(), s.budget().recent, now, s.catalog.current)
+	s.dropRecent()
 	s.schedule()
 	s.progress()
 }

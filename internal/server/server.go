@@ -36,10 +36,14 @@ const (
 	drainTimeout = 5 * time.Second
 	// fixedMemory is what a busy process takes whatever its bound: its code, and connections' and Raft's buffers.
 	fixedMemory = 128 << 20
+	// Garbage doesn't grow with the bound, so past roomyMemory the tables get a larger share.
+	roomyMemory = 1 << 30
 )
 
 // nodeMemory is the share of a bound for the node's tables and caches. The rest is for unlogged frames and garbage.
-func nodeMemory(bound int64) int64 { return max((bound-fixedMemory)/5*3, bound/4) }
+func nodeMemory(bound int64) int64 {
+	return max((bound-fixedMemory)/5*3, (bound-roomyMemory)/4*3, bound/4)
+}
 
 // Config is all that a node is told.
 type Config struct {

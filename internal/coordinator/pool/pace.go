@@ -5,14 +5,14 @@ import "time"
 const (
 	// Gap is the least time from one flush to the next. A frame costs both ends a system call and a wake-up, however few
 	// calls it carries, so those that come meanwhile share one. A lone call doesn't wait.
-	Gap = 80 * time.Microsecond
+	Gap = 100 * time.Microsecond
 
 	// A full batch leaves as soon as the window has room. Its size is what makes frames worth their cost on any network.
 	leastBatch   = 256
 	batchPerNode = 12
 
 	// Each lane has links of its own, which multiply a node's writes, so no more are used than the rate needs.
-	callsPerLane = 50_000
+	callsPerLane = 80_000
 )
 
 func (p *Pool) fullBatch() int { return max(leastBatch, batchPerNode*len(p.Map().Nodes)) }

@@ -72,7 +72,12 @@ func (p *part) after(i int) int {
 	return i
 }
 
-// prefetchSlot is the first of two steps that bring a key into the CPU's cache.
+// prefetchPart is the first of three steps that bring a key into the CPU's cache.
+func (t *table) prefetchPart(lines *prefetch.List, key event.Hash) {
+	lines.Read(prefetch.Address(t.partOf(key)))
+}
+
+// prefetchSlot is the second.
 func (t *table) prefetchSlot(lines *prefetch.List, key event.Hash) {
 	if p := t.partOf(key); p.slots != nil {
 		address := prefetch.Address(&p.slots[0]) + 8*uintptr(p.home(uint32(key.Hi)))
@@ -81,7 +86,7 @@ func (t *table) prefetchSlot(lines *prefetch.List, key event.Hash) {
 	}
 }
 
-// prefetchEntry is the second. It reports whether the key seems to be resident.
+// prefetchEntry is the third. It reports whether the key seems to be resident.
 func (t *table) prefetchEntry(lines *prefetch.List, key event.Hash) bool {
 	p := t.partOf(key)
 	if p.slots == nil {

@@ -167,12 +167,12 @@ func (w *worker) addTouch(lines *prefetch.List, cmd *Command, e *event.Event, sl
 	if cmd.Counts || cmd.Reading == ScoredValues {
 		t.stored = w.Rules.Describe(&t.Change, e)
 	}
-	w.table.prefetchSlot(lines, key)
+	w.table.prefetchPart(lines, key)
 	first := len(w.members)
 	for m := t.Features & shape.Distinct; m != 0; m &= m - 1 {
 		if bit := uint8(bits.TrailingZeros8(m)); cmd.Reading != NoValues || shape.Members[bit].Until(t.Time) > w.Horizon {
 			t.withMembers, w.members = t.withMembers|1<<bit, append(w.members, w.Rules.Member(&t.Change, bit))
-			w.table.prefetchSlot(lines, w.members[len(w.members)-1])
+			w.table.prefetchPart(lines, w.members[len(w.members)-1])
 		}
 	}
 	if t.members = w.members[first:]; w.Doubts != nil && cmd.Reading != NoValues {
@@ -182,6 +182,13 @@ func (w *worker) addTouch(lines *prefetch.List, cmd *Command, e *event.Event, sl
 
 func (w *worker) doTouches() {
 	var lines prefetch.List
+	for i := range w.touches {
+		w.table.prefetchSlot(&lines, w.touches[i].Key)
+	}
+	for _, member := range w.members {
+		w.table.prefetchSlot(&lines, member)
+	}
+	lines.Issue()
 	for i := range w.touches {
 		t := &w.touches[i]
 		w.prefetchRecord(&lines, runs.Keys, t.Key)

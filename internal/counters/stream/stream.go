@@ -15,7 +15,7 @@ import (
 // A Stream is the logged rows that no run has yet. It belongs to the loop.
 type Stream struct {
 	position uint64
-	pieces   []Piece
+	pieces   []*Piece
 	total    sizes // of all pieces so far
 }
 
@@ -38,7 +38,7 @@ func (s *Stream) Position() uint64 { return s.position }
 
 // Add takes the next rows of the log.
 func (s *Stream) Add(index uint64, rows []byte, count int, now time.Duration) {
-	s.pieces = append(s.pieces, Piece{index, rows, now, s.total})
+	s.pieces = append(s.pieces, &Piece{index, rows, now, s.total})
 	s.total = sizes{s.total.bytes + int64(len(rows)), s.total.rows + int64(count)}
 }
 
@@ -53,12 +53,12 @@ func (s *Stream) Lag(now time.Duration) Lag {
 	if len(s.pieces) == 0 {
 		return Lag{}
 	}
-	oldest := &s.pieces[0]
+	oldest := s.pieces[0]
 	return Lag{s.total.bytes - oldest.before.bytes, s.total.rows - oldest.before.rows, now - oldest.loggedAt}
 }
 
 // Pieces returns all that the runs lack. Nothing changes them afterwards.
-func (s *Stream) Pieces() []Piece { return s.pieces }
+func (s *Stream) Pieces() []*Piece { return s.pieces }
 
 func (s *Stream) countThrough(index uint64) int {
 	return sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].Index > index })
@@ -67,7 +67,7 @@ func (s *Stream) countThrough(index uint64) int {
 // A Step is the work of making one run.
 type Step struct {
 	After, Through uint64
-	pieces         []Piece
+	pieces         []*Piece
 }
 
 // Next returns the step to an entry, or to an earlier one after about so many bytes.
@@ -93,5 +93,5 @@ func (step Step) Run(job fold.Job, folder *runs.Folder, logTime int64) (*runs.Ru
 
 // Advance follows the publishing of a run that ends at an entry.
 func (s *Stream) Advance(position uint64) {
-	s.position, s.pieces = position, append([]Piece(nil), s.pieces[s.countThrough(position):]...)
+	s.position, s.pieces = position, append([]*Piece(nil), s.pieces[s.countThrough(position):]...)
 }

@@ -38,12 +38,8 @@ func (b *Bell) Ring() {
 	}
 }
 
-// Await returns once the condition holds. At first it naps and looks again, because ringing would cost a busy
-// ringer more than that costs the owner. A thread that has been idle for long gives up its slot.
+// Await returns once the condition holds. A thread that has been idle for long gives up its slot.
 func (b *Bell) Await(condition func() bool) {
-	for left := naps; left > 0 && !condition(); left-- {
-		nap()
-	}
 	for !condition() {
 		b.state.Store(dozing)
 		if !condition() && doze(&b.state) && b.state.CompareAndSwap(dozing, resting) {

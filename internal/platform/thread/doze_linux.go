@@ -2,7 +2,6 @@ package thread
 
 import (
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,9 +10,6 @@ import (
 const (
 	futexWait = 128 // both private to the process
 	futexWake = 129
-
-	naps      = 8
-	napLength = 25 * time.Microsecond
 )
 
 // doze sleeps while the state is dozing, and reports whether nothing came of it.
@@ -26,9 +22,4 @@ func doze(state *atomic.Uint32) (idle bool) {
 
 func rouse(state *atomic.Uint32) {
 	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(state)), futexWake, 1)
-}
-
-func nap() {
-	length := unix.NsecToTimespec(int64(napLength))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
 }

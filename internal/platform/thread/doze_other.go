@@ -8,7 +8,3 @@ import "sync/atomic"
 func doze(*atomic.Uint32) (idle bool) { return true }
 
 func rouse(*atomic.Uint32) {}
-
-const naps = 0
-
-func nap() {}

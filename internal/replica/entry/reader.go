@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/storage/shardlog"
 )
@@ -36,7 +37,7 @@ func (l *Reader) SetErasures(erasures *event.Erasures) { l.erasures.Store(erasur
 
 // Rows visits the rows of the committed entries in a range, as far as they haven't expired. It blocks.
 func (l *Reader) Rows(from, to uint64, visit func(index uint64, row *event.Row) error) error {
-	return l.scan(from, to, func(index uint64, f *Frame) error {
+	return l.scan(host.Urgent, from, to, func(index uint64, f *Frame) error {
 		erasures, defs := l.erasures.Load(), l.defs.Load()
 		return f.eachRow(func(row *event.Row) error {
 			if defs != nil && !defs.Inherit(&row.Event) {
@@ -50,12 +51,12 @@ func (l *Reader) Rows(from, to uint64, visit func(index uint64, row *event.Row) 
 	})
 }
 
-func (l *Reader) scan(from, to uint64, visit func(index uint64, f *Frame) error) error {
+func (l *Reader) scan(p host.Priority, from, to uint64, visit func(index uint64, f *Frame) error) error {
 	return l.read(&from, visit, func(each func(shardlog.Entry) error) error {
 		if from > to {
 			return nil
 		}
-		return l.Log.Scan(from, to, each)
+		return l.Log.ScanAs(p, from, to, each)
 	})
 }
 
@@ -94,7 +95,7 @@ func (l RowLog) First() uint64 { return l.Log.First() }
 
 // Scan implements runs.Log.
 func (l RowLog) Scan(from, to uint64, visit func(index uint64, rows []byte) error) error {
-	return l.scan(from, to, func(index uint64, f *Frame) error { return visit(index, f.Rows) })
+	return l.scan(host.Batch, from, to, func(index uint64, f *Frame) error { return visit(index, f.Rows) })
 }
 
 // Read implements runs.Log.

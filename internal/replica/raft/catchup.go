@@ -17,7 +17,7 @@ const (
 	catchUpRetry = 500 * time.Millisecond
 	// A message also has half as much again as the log has grown since the one before, so a member gains however slow the pace.
 	leastCatchUpBytes = 256 << 10
-	mostCatchUpBytes  = leastUnappliedBytes
+	mostCatchUpBytes  = 4 << 20
 	catchUpStepBytes  = 64 << 10
 )
 
@@ -126,7 +126,7 @@ func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority
 		return false
 	}
 	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(g.id), To: new(member), Term: new(g.Term())}
-	size := min(leastCatchUpBytes+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes)
+	size := min(leastCatchUpBytes+(g.tail.totalBytes-l.logBytes)*3/2, mostCatchUpBytes, g.maxUnappliedBytes())
 	l.logBytes, l.sentFrom = g.tail.totalBytes, next
 	m.Commit = new(g.tail.before)
 	l.reading++

@@ -31,6 +31,9 @@ func (g *Group) queueWrite(m *raftpb.Message) {
 	if m.Term != nil && (m.GetTerm() != g.tail.term || m.GetVote() != g.tail.vote) {
 		g.tail.term, g.tail.vote, g.writer.dirty = m.GetTerm(), m.GetVote(), true
 	}
+	if entries := m.GetEntries(); len(entries) > 0 && entries[0].GetIndex() <= m.GetCommit() {
+		g.writer.dirty = true // it is catching up, and gets no more until it has answered
+	}
 	g.queueEntries(m.GetEntries())
 	if w := &g.writer; w.running || w.dirty || len(w.entries) > 0 {
 		w.responses = append(w.responses, m.GetResponses()...)

@@ -16,10 +16,10 @@ import (
 // families of the whole events in it. Offers are idempotent, so a new leader just goes on from the logged index.
 
 const (
-	// A pass ends after so many rows offered, or read. Passes start passEvery apart on average, which bounds the extra load.
+	// A pass ends after so many rows offered, or read. To bound the extra load, a node's passes start passEvery apart on average.
 	passRows     = 4096
 	passReadRows = 1 << 18
-	passEvery    = 400 * time.Millisecond
+	passEvery    = 20 * time.Millisecond
 	paceRows     = 512
 	// recordEvery is how often progress is logged.
 	recordEvery = time.Second
@@ -52,7 +52,9 @@ func (r *Rollout) replayForBackfill() {
 		r.Group.Propose(r.stepEntry(replayedStep, p.through, entry.Flag(p.gap)))
 	}
 	if !p.busy && p.through < logged.End && now >= p.dueAt && r.Saved >= logged.End {
-		p.busy, p.dueAt = true, now+passEvery/2+r.Jitter(passEvery)
+		layout := r.Layout()
+		every := passEvery * time.Duration(max(len(layout.Shards)*len(layout.Shard(r.Shard).Seats)/len(layout.Nodes), 1))
+		p.busy, p.dueAt = true, now+every/2+r.Jitter(every)
 		r.startPass(p)
 	}
 }
@@ -148,6 +150,7 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 		next.unanswered--
 		if next.unanswered == 0 {
 			p.busy, p.through, p.gap = false, max(p.through, next.through), p.gap || next.gap
+			r.Host.After(p.dueAt-r.Host.Now(), r.WhileRunning(r.Tick))
 		}
 	}
 	next.unanswered = 1

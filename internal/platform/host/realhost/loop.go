@@ -10,7 +10,10 @@ import (
 
 const (
 	// coresPerWorker leaves cores for the loop, the front ends and the background.
-	coresPerWorker = 3
+	coresPerWorker   = 2
+	coresPerStreamer = 3
+	// On fewCores, the loop does the workers' part itself.
+	fewCores = 3
 	// mostWorkers is more than one loop can keep busy.
 	mostWorkers = 8
 	// longJobs may all be running, and another Batch job still starts: a recompute, a merge and an audit's two.
@@ -44,8 +47,8 @@ func newLoop(cores int) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	workers, streamers, batchers := min(cores/coresPerWorker, mostWorkers), max(cores/coresPerWorker, 2), longJobs+1
-	if cores <= coresPerWorker {
+	workers, streamers, batchers := min(cores/coresPerWorker, mostWorkers), max(cores/coresPerStreamer, 2), longJobs+1
+	if cores <= fewCores {
 		workers = 0
 	}
 	l := &Loop{Host: New(), waiter: waiter, ended: make(chan struct{}), threads: 1 + workers + streamers + batchers}

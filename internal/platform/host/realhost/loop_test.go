@@ -88,7 +88,7 @@ func TestARoundRunsPostsThenEachTaskOnceThenTheLastTasks(t *testing.T) {
 
 // A lost wake-up hangs this test. The pauses let the threads reach each depth of sleep.
 func TestNoWakeUpIsLost(t *testing.T) {
-	for cores, workers := range map[int]int{3: 1, 4: 1, 6: 2, 64: mostWorkers} {
+	for cores, workers := range map[int]int{3: 1, 4: 2, 6: 3, 64: mostWorkers} {
 		l, done := startLoop(t, cores), make(chan struct{})
 		if l.Workers() != workers {
 			t.Errorf("%d cores have %d workers", cores, l.Workers())
