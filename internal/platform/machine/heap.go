@@ -14,6 +14,8 @@ import (
 const (
 	// The heap's room is at least growthFactor times its live data when it is set, and is set again once those fill half of it.
 	growthFactor = 3
+	// Go starts a collection once at least 70% of the free room is used.
+	addedPercent = 65
 	// The room starts at a share of the bound, up to firstRoom. Past warmShare of the bound, it follows the live data.
 	firstShare = 32
 	firstRoom  = 128 << 20
@@ -85,22 +87,21 @@ func (r *room) keep(collected <-chan struct{}) {
 	last := time.Now()
 	for range collected {
 		live := max(liveHeap()-int64(len(ballast)), 0)
-		if r.resize(live, time.Since(last) > quietAfter) {
-			debug.SetGCPercent(-1)
-			offheap.TouchHeap(int(r.bytes - live))
-			runtime.GC() // which frees those pages for use, and leads back here
-		} else {
-			debug.SetGCPercent(int(100 * (r.bytes - live) / (live + int64(len(ballast)))))
-		}
+		added := r.resize(live, time.Since(last) > quietAfter)
 		last = time.Now()
+		debug.SetGCPercent(int(100 * (r.bytes - live) / (live + int64(len(ballast)))))
+		offheap.TouchHeap(int(added))
 	}
 }
 
-// resize reports whether the room has grown, and should be touched.
-func (r *room) resize(live int64, quiet bool) (touch bool) {
+// resize returns how much to touch. That counts as garbage until the next collection, and so mustn't bring one on.
+func (r *room) resize(live int64, quiet bool) (added int64) {
 	was := r.bytes
 	if quiet || was == 0 || was > r.most || 2*live > was {
 		r.bytes = max(growthFactor*live+rand.Int64N(live+1), r.least) // so that replicas collect at different moments
 	}
-	return !quiet && was != 0 && r.bytes > was && r.bytes <= r.most
+	if quiet || was == 0 || r.bytes > r.most {
+		return 0
+	}
+	return max(min(r.bytes-was, (r.bytes-live)/100*addedPercent), 0)
 }

@@ -14,11 +14,14 @@ func reserve(bytes int) []byte {
 	return memory
 }
 
-// preferHugePages may be refused, since small pages are only slower.
-func preferHugePages(memory []byte) { _ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) }
+// advise may be refused, which is only slower.
+func advise(from, size, advice uintptr) {
+	_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, from, size, advice)
+}
 
-func preferSmallPages(memory []byte) { _ = syscall.Madvise(memory, syscall.MADV_NOHUGEPAGE) }
+func preferHugePages(from, size uintptr)  { advise(from, size, syscall.MADV_HUGEPAGE) }
+func preferSmallPages(from, size uintptr) { advise(from, size, syscall.MADV_NOHUGEPAGE) }
 
 // populate faults pages in without changing them. As a system call it holds up neither the scheduler nor the
 // garbage collector. Kernels before 5.14 refuse it, and the pages then fault when they are used.
-func populate(memory []byte) { _ = syscall.Madvise(memory, madvisePopulateWrite) }
+func populate(from, size uintptr) { advise(from, size, madvisePopulateWrite) }

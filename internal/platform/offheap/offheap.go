@@ -7,7 +7,6 @@
 package offheap
 
 import (
-	"slices"
 	"sync/atomic"
 	"unsafe"
 )
@@ -43,16 +42,22 @@ func Resident() (bytes int64) {
 	return bytes
 }
 
-// TouchHeap leaves the Go heap with so many bytes of garbage whose pages have been faulted in, as huge ones if possible.
+// TouchHeap adds so many bytes of garbage to the Go heap, and has their pages faulted in, as huge ones if possible.
+// It goes by their addresses alone, so a collection can free them meanwhile. Touching changes no contents.
 func TouchHeap(bytes int) {
-	memory := make([]byte, bytes+hugePage)
-	memory = alignedToHugePage(memory)[:bytes/hugePage*hugePage]
-	preferHugePages(memory)
-	for page := range slices.Chunk(memory, hugePage) {
-		populate(page)
+	if bytes < 2*hugePage {
+		return
 	}
-	preferSmallPages(memory) // for what Go gives back and takes again, since the fault of a huge page is one long stall
+	memory := alignedToHugePage(make([]byte, bytes))
+	from, size := address(memory), uintptr(len(memory)/hugePage*hugePage)
+	preferHugePages(from, size)
+	for at := from; at < from+size; at += hugePage {
+		populate(at, hugePage)
+	}
+	preferSmallPages(from, size) // for what Go gives back and takes again, since the fault of a huge page is one long stall
 }
+
+func address(memory []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(memory))) }
 
 // Make returns n items, which may hold old contents. T must have no pointers.
 func Make[T any](use Use, n int) []T {

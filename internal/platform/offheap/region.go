@@ -34,12 +34,12 @@ func newRegion(limit int) *region {
 	if memory == nil {
 		return nil
 	}
-	preferHugePages(memory)
+	preferHugePages(address(memory), uintptr(len(memory)))
 	return &region{memory: alignedToHugePage(memory)[:limit/hugePage*hugePage], grew: make(chan struct{}, 1)}
 }
 
 func alignedToHugePage(memory []byte) []byte {
-	return memory[-uintptr(unsafe.Pointer(&memory[0]))%hugePage:]
+	return memory[-address(memory)%hugePage:]
 }
 
 func pagesIn(bytes int) int { return (bytes + pageSize - 1) / pageSize }
@@ -77,7 +77,7 @@ func (r *region) extendLocked() {
 
 // give ignores memory of the Go heap.
 func (r *region) give(p unsafe.Pointer, bytes int) {
-	offset := uintptr(p) - uintptr(unsafe.Pointer(unsafe.SliceData(r.memory)))
+	offset := uintptr(p) - address(r.memory)
 	if offset >= uintptr(len(r.memory)) {
 		return
 	}
@@ -90,7 +90,7 @@ func (r *region) give(p unsafe.Pointer, bytes int) {
 func (r *region) watch(touchAhead bool, grew func()) {
 	for range r.grew {
 		for at := r.touched.Load(); touchAhead && at < r.ahead(); at = r.touched.Add(hugePage) {
-			populate(r.memory[at : at+hugePage])
+			populate(address(r.memory[at:]), hugePage)
 		}
 		grew()
 	}
