@@ -303,3 +303,35 @@ func TestALongTailThatWasNeverCommittedIsReplacedAtOnce(t *testing.T) {
 		t.Error("the shard is still looking for where the logs differ")
 	}
 }
+
+// The ledger holds each value to its age.
+func TestAMajorityThatCannotStoreGivesItsCountsAsStale(t *testing.T) {
+	for name, c := range map[string]struct {
+		strike  fault
+		disks   int
+		after   time.Duration
+		outcome answer.Outcome
+		reason  answer.Reason
+	}{
+		"two disks have just hung": {hangDisk, 2, 0, answer.Unknown, answer.DiskFailure},
+		"two disks hang":           {hangDisk, 2, 3 * time.Second, answer.Unknown, answer.DiskFailure},
+		"all disks have just hung": {hangDisk, 3, 0, answer.Unknown, answer.DiskFailure},
+		"all disks hang":           {hangDisk, 3, 3 * time.Second, answer.Unknown, answer.DiskFailure},
+		"two disks are full":       {fillDisk, 2, 3 * time.Second, answer.Refused, answer.NoMajority},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := busyWorld(t, 3, 1)
+			w.awaitQuiet()
+			for _, m := range w.machines[:c.disks] {
+				defer c.strike(m)()
+			}
+			w.Run(c.after)
+			r := w.record(w.callers[0])
+			for _, v := range r.Values.All() {
+				if r.Outcome != c.outcome || v.Status != answer.Stale || v.Reason != c.reason {
+					t.Fatalf("an event was %s, with %+v", r.Outcome, v)
+				}
+			}
+		})
+	}
+}
