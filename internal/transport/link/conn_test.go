@@ -9,7 +9,16 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
+// bareAndSecure gives a test ends that wait for each other however slow the machine is, and send no keep-alives.
 func bareAndSecure(t *testing.T, test func(t *testing.T, dialled, accepted *Conn)) {
+	watchedBareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
+		dialled.stopWatching()
+		accepted.stopWatching()
+		test(t, dialled, accepted)
+	})
+}
+
+func watchedBareAndSecure(t *testing.T, test func(t *testing.T, dialled, accepted *Conn)) {
 	t.Parallel()
 	for _, secure := range []bool{false, true} {
 		t.Run(fmt.Sprint("tls=", secure), func(t *testing.T) {
@@ -66,7 +75,7 @@ func TestSendingToANonReaderClosesTheConnectionWithoutBlocking(t *testing.T) {
 }
 
 func TestAFrameIsAnsweredByAKeepAliveAndItsAbsenceIsNoticed(t *testing.T) {
-	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
+	watchedBareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
 		frames, _ := collect(dialled)
 		accepted.Send([]byte("first"))
 		receive(t, frames)

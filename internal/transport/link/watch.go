@@ -75,8 +75,10 @@ func (c *Conn) check() {
 	}
 }
 
-func (c *Conn) stopWatching() {
+// stopWatching reports whether the connection was being checked.
+func (c *Conn) stopWatching() (watched bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.timer = nil
+	watched, c.timer = c.timer != nil, nil
+	return watched
 }
