@@ -133,7 +133,9 @@ func (g *Group) sendOldEntries(member uint64, l *laggard, priority host.Priority
 	g.Host.Go(priority, func() {
 		err := g.readEntries(m, next, size, priority)
 		g.Host.After(0, func() {
-			l.reading--
+			if l.reading--; l.turn != nil {
+				l.turn.send()
+			}
 			g.sendRead(m, next, err)
 		})
 	})

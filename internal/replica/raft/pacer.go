@@ -12,7 +12,8 @@ const (
 )
 
 // A Pacer lets a node's groups send old entries one message at a time, and rests after each for as long as it took to
-// arrive. So catching up adds at most one message to any queue, and takes less of a network or a core the busier it is.
+// arrive. So catching up adds at most one message to any queue, and takes less of a network the busier it is.
+// Reading a message earns no rest: that job gives way to requests by itself, and is slowest just when the log grows fastest.
 type Pacer struct {
 	Host host.Host
 
@@ -22,9 +23,9 @@ type Pacer struct {
 
 // A turn lasts from reading a message until the receiver has it.
 type turn struct {
-	pacer *Pacer
-	began time.Duration
-	ended bool
+	pacer       *Pacer
+	sentAt      time.Duration
+	sent, ended bool
 }
 
 // take calls send once the turns before it have ended.
@@ -43,17 +44,25 @@ func (p *Pacer) next() {
 	}
 	send := p.waiting[0]
 	p.waiting[0], p.waiting = nil, p.waiting[1:]
-	t := &turn{pacer: p, began: p.Host.Now()}
+	t := &turn{pacer: p}
 	p.Host.After(longestTurn, t.end)
 	send(t)
 }
 
+// send says that the message is leaving.
+func (t *turn) send() { t.sent, t.sentAt = true, t.pacer.Host.Now() }
+
 func (t *turn) end() {
 	h := t.pacer.Host
 	h.After(0, func() {
-		if !t.ended {
-			t.ended = true
-			h.After(min(h.Now()-t.began, longestRest), t.pacer.next)
+		if t.ended {
+			return
 		}
+		t.ended = true
+		var rest time.Duration
+		if t.sent {
+			rest = min(h.Now()-t.sentAt, longestRest)
+		}
+		h.After(rest, t.pacer.next)
 	})
 }
