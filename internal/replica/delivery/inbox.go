@@ -125,12 +125,15 @@ func (q *Inbox) mayTake(m queuedOffer) bool {
 	case !q.member.Led(q.Host.Now()): // a leader that is cut off would log every repeat of an offer
 		return false
 	case m.Kind >= ImportRest:
-		return q.Group.Unapplied() < ImportStep && !q.ShortOfMemory() && !q.member.PeerShortOfMemory()
-	case m.Kind == Backfill && q.Host.Now()-q.backfillSince < backfillPatience:
+		return q.Group.Unapplied() < ImportStep && q.roomForBulk()
+	case m.Kind == Backfill && (q.Host.Now()-q.backfillSince < backfillPatience || !q.roomForBulk()):
 		return false
 	}
 	return !q.Group.Congested()
 }
+
+// roomForBulk reports that more rows would make no replica decline live writes.
+func (q *Inbox) roomForBulk() bool { return !q.ShortOfMemory() && !q.member.PeerShortOfMemory() }
 
 func (q *Inbox) nextOffers() (step []queuedOffer) {
 	if !q.Group.Leading() {

@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -12,7 +13,7 @@ import (
 	"example.com/velocity/internal/replica/entry"
 )
 
-// A leader backfills in passes, one at a time. Each reads a stretch of the log, and offers each shard a slim row for the new
+// A leader backfills in passes, and reads one at a time. Each takes a stretch of the log, and offers each shard a slim row for the new
 // families of the whole events in it. Offers are idempotent, so a new leader just goes on from the logged index.
 
 const (
@@ -21,6 +22,8 @@ const (
 	passReadRows = 1 << 18
 	passEvery    = 20 * time.Millisecond
 	paceRows     = 512
+	// mostPasses of a node's may wait to be taken. That lasts a few beats, however idle the shards are.
+	mostPasses = 12
 	// recordEvery is how often progress is logged.
 	recordEvery = time.Second
 )
@@ -31,9 +34,11 @@ type replayer struct {
 	version  uint32
 	begun    bool
 	from     uint64 // where the part of the log that matters starts
-	through  uint64
+	through  uint64 // what has been taken
+	read     uint64
+	offered  []*pass // between the two, in order
 	gap      bool
-	busy     bool
+	reading  bool
 	dueAt    time.Duration
 	loggedAt time.Duration
 }
@@ -46,15 +51,19 @@ func (r *Rollout) replayForBackfill() {
 		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version}
 	}
 	p, logged, now := r.replayer, r.backfill, r.Host.Now()
-	p.through = max(p.through, logged.Through)
+	p.through, p.read = max(p.through, logged.Through), max(p.read, logged.Through)
 	if p.through > logged.Through && now-p.loggedAt >= recordEvery {
 		p.loggedAt = now
 		r.Group.Propose(r.stepEntry(replayedStep, p.through, entry.Flag(p.gap)))
 	}
-	if !p.busy && p.through < logged.End && now >= p.dueAt && r.Saved >= logged.End {
-		layout := r.Layout()
-		every := passEvery * time.Duration(max(len(layout.Shards)*len(layout.Shard(r.Shard).Seats)/len(layout.Nodes), 1))
-		p.busy, p.dueAt = true, now+every/2+r.Jitter(every)
+	if p.reading || p.read >= logged.End || now < p.dueAt || r.Saved < logged.End {
+		return
+	}
+	layout := r.Layout()
+	seats := max(len(layout.Shards)*len(layout.Shard(r.Shard).Seats)/len(layout.Nodes), 1) // of a node
+	if len(p.offered)*seats < mostPasses {
+		every := passEvery * time.Duration(seats)
+		p.reading, p.dueAt = true, now+every/2+r.Jitter(every)
 		r.startPass(p)
 	}
 }
@@ -75,7 +84,7 @@ func (r *Rollout) startPass(p *replayer) {
 	layout := r.Layout()
 	families, retention := r.Defs.Unfilled()
 	next := &pass{
-		after: p.through, through: r.backfill.End, layout: layout, families: families,
+		after: p.read, through: r.backfill.End, layout: layout, families: families,
 		oldest: r.Time - retention - entry.ExpirySlack, maxRows: cmp.Or(r.PassRows, passRows),
 		rows: make([][]byte, len(layout.Shards)),
 	}
@@ -86,8 +95,7 @@ func (r *Rollout) startPass(p *replayer) {
 		}
 		return next.gather(&open.Reader, func() { r.Host.Pace(host.Stream) })
 	}, func(err error) {
-		p.busy = err == nil && r.Files == open && r.Group != nil
-		if !p.busy {
+		if p.reading = false; err != nil || r.Files != open || r.Group == nil {
 			return
 		}
 		if first {
@@ -146,13 +154,17 @@ func (p *pass) missed(row *event.Row) (missed event.FamilyMask) {
 }
 
 func (r *Rollout) offerPass(p *replayer, next *pass) {
+	goOn := func() { r.Host.After(p.dueAt-r.Host.Now(), r.WhileRunning(r.Tick)) }
 	answered := func() {
 		next.unanswered--
-		if next.unanswered == 0 {
-			p.busy, p.through, p.gap = false, max(p.through, next.through), p.gap || next.gap
-			r.Host.After(p.dueAt-r.Host.Now(), r.WhileRunning(r.Tick))
+		for len(p.offered) > 0 && p.offered[0].unanswered == 0 {
+			taken := p.offered[0]
+			p.through, p.gap, p.offered = max(p.through, taken.through), p.gap || taken.gap, slices.Delete(p.offered, 0, 1)
+			goOn()
 		}
 	}
+	p.read, p.offered = max(p.read, next.through), append(p.offered, next)
+	goOn()
 	next.unanswered = 1
 	for shard, rows := range next.rows {
 		if len(rows) > 0 {

@@ -199,3 +199,32 @@ func TestNewFeaturesAreUsedOnlyOnceEveryMajorityHasThem(t *testing.T) {
 		}
 	}
 }
+
+// A pass takes a few beats to be confirmed, so one after another would manage about 10,000 events a second.
+func TestABackfillOfOneShardDoesNotWaitForEachPass(t *testing.T) {
+	const events, perImport, leastPerSecond = 1 << 17, 1 << 12, 20_000
+	w := newWorld(told(Options{Seed: 1, Seats: 3, Shards: 1, Memory: 1 << 30}), features(feature.Hour, feature.Minute))
+	h := &history{world: w, t: t}
+	h.awaitHealth("starting")
+	b := h.card()
+	b.SetInteger(amountField, 1)
+	for from := 0; from < events; from += perImport {
+		var encoded [][]byte
+		for id := range perImport {
+			encoded = append(encoded, b.Append(nil, h.hasher, event.Head{ID: fmt.Sprint(from + id), Time: h.Wall(), Version: 1}))
+		}
+		imported := false
+		h.machines[0].node.StartImport(encoded, func(err error) { imported = err == nil })
+		h.mustAwait("an import", func() bool { return imported })
+	}
+	h.beginSumOver(feature.Hour)
+	began := h.Now()
+	h.awaitRollout()
+	if took := h.Now() - began; took > events*time.Second/leastPerSecond {
+		t.Errorf("the backfill took %v of simulated time", took)
+	}
+	h.expectSum(answer.Value{Status: answer.OK, Value: events})
+	if len(h.report.Broken) > 0 {
+		t.Error(h.report.Broken)
+	}
+}
