@@ -19,6 +19,7 @@ const damagedLeadFor = 5 * time.Second
 type logDamage struct {
 	err     error // nil if there is none
 	foundAt time.Duration
+	applied uint64        // when it was found
 	ledAt   time.Duration // since when it has led without a break
 }
 
@@ -33,7 +34,7 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 	case l.damage.err == nil:
 		c.Log.Error("a replica's log is damaged, and will be rebuilt once the others can serve without it", "error", err)
 		now := c.Host.Now()
-		l.damage = logDamage{err, now, now}
+		l.damage = logDamage{err, now, c.Applied, now}
 	}
 }
 
@@ -47,7 +48,7 @@ func (l *lifecycle) reviewDamage() {
 	if !l.r.member.YieldLead() {
 		d.ledAt = now
 	}
-	if !member.Serving() || member.CanBeSpared(d.foundAt) && !c.Group.Leading() || now-d.ledAt > damagedLeadFor {
+	if !member.Serving() || member.CanBeSpared(d.foundAt, d.applied) && !c.Group.Leading() || now-d.ledAt > damagedLeadFor {
 		l.fail(files.LogFault, d.err)
 	}
 }
