@@ -145,3 +145,71 @@ func TestTwoDamagedLogsAreRebuiltInTurn(t *testing.T) {
 		w.mustRebuildLogs(t, holders...)
 	})
 }
+
+// A node is unready from finding damage until it has rebuilt the log, so whoever heeds that never makes a second fault.
+func TestANodeThatRebuildsALogIsReadyOnlyOnceAnotherMayFail(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withHistory(t)
+		first := w.rng.IntN(3)
+		damaged, next := holders[first], holders[(first+1)%3]
+		damaged.damageLog(t)
+		w.sendTraffic(w.Now() + 5*time.Second)
+		damaged.findDamage(t)
+		if !w.RunUntil(func() bool { return !damaged.node.Ready() }, time.Millisecond) {
+			t.Fatal("a node that has found damage is still ready")
+		}
+		if !w.RunUntil(damaged.node.Ready, time.Second) {
+			t.Fatal("a small log wasn't rebuilt within a second")
+		}
+		undo := pick(w, fillDisk, failSyncs, hangDisk, kill, cutPower, isolate)(next)
+		w.Run(7 * time.Second)
+		undo()
+		w.mustRebuildLogs(t, damaged)
+	})
+}
+
+func TestNoSecondFaultIsCalledTheOnlyOneWhileALogIsRebuilt(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		damaged := pick(w, w.withHistory(t)...)
+		damaged.damageLog(t)
+		damaged.flipped, damaged.spoiled = true, true
+		w.sendTraffic(w.Now() + 3*time.Second)
+		damaged.findDamage(t)
+		if !w.RunUntil(func() bool { return !damaged.serves() }, time.Second) {
+			t.Fatal("the damaged replica never left")
+		}
+		w.strikeGently()
+	})
+}
+
+// A replica whose disk hangs goes on serving, so that alone does not show that the damaged one can be spared.
+func TestOldDamageFoundWhileAnotherDiskStoresNothingFlagsNothing(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withHistory(t)
+		first := w.rng.IntN(3)
+		damaged, stuck := holders[first], holders[(first+1)%3]
+		damaged.damageLog(t)
+		w.sendTraffic(w.Now() + 5*time.Second)
+		mend := pick(w, hangDisk, hangDisk, fillDisk, failSyncs)(stuck)
+		w.mustRecord(t, w.reader) // a disk that is given nothing to store shows no fault
+		w.Run(50*time.Millisecond + w.upTo(2*time.Second))
+		damaged.findDamage(t)
+		w.Run(7 * time.Second)
+		mend()
+		w.mustRebuildLogs(t, damaged)
+	})
+}
+
+func TestADamagedLogIsRebuiltThoughNothingMoreIsWritten(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		damaged := pick(w, w.withHistory(t)...)
+		damaged.damageLog(t)
+		w.mustRecord(t, w.reader)
+		w.Run(w.upTo(100 * time.Millisecond))
+		damaged.findDamage(t)
+		w.Run(2 * time.Second)
+		if err := damaged.readLog(); err != nil {
+			t.Errorf("the log is still unreadable: %v", err)
+		}
+	})
+}

@@ -46,6 +46,10 @@ func (w *world) runFaults() {
 }
 
 func (w *world) strikeGently() {
+	// A flipped byte becomes a fault when it is first read, which may be after its node was found healthy.
+	if !w.everyMachine(func(m *machine) bool { return !m.flipped || m.node.Ready() }) {
+		w.awaitHealth("after a flipped byte was read")
+	}
 	if w.Moves && w.chance(0.6) {
 		w.beginHandover()
 	}
