@@ -148,6 +148,7 @@ func (c *Cluster) Stop() {
 	}
 	stopping.Wait()
 	c.Admin.Close()
+	c.layout.releasePorts()
 	_ = c.lock.Close() // the file holds nothing
 }
 

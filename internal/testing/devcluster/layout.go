@@ -30,6 +30,8 @@ type layout struct {
 	Ports   []int `json:"ports"`
 	Seats   int   `json:"seats,omitempty"`
 	Shards  int   `json:"shards,omitempty"`
+
+	claims []net.PacketConn
 }
 
 // loadLayout returns the remembered layout, or a new one whose ports are zero.
@@ -39,7 +41,7 @@ func loadLayout(path string, o Options) (l layout, isNew bool, err error) {
 		if o.Nodes < 0 || o.Nodes > MaxNodes {
 			return l, false, fmt.Errorf("a cluster on one machine has 1 to %d nodes", MaxNodes)
 		}
-		return layout{layoutVersion, make([]int, cmp.Or(o.Nodes, defaultNodes)), o.Seats, o.Shards}, true, nil
+		return layout{Version: layoutVersion, Ports: make([]int, cmp.Or(o.Nodes, defaultNodes)), Seats: o.Seats, Shards: o.Shards}, true, nil
 	}
 	if err == nil {
 		err = json.Unmarshal(text, &l)
@@ -83,11 +85,27 @@ func (l *layout) choosePorts(first int) (err error) {
 
 func (l *layout) freePort(from int) (int, error) {
 	for port := from; port <= maxPort; port++ {
-		if !slices.Contains(l.Ports, port) && probe(port) == nil {
+		if !slices.Contains(l.Ports, port) && l.claim(port) && probe(port) == nil {
 			return port, nil
 		}
 	}
 	return 0, errors.New("too few free ports follow the first")
+}
+
+// claim holds the UDP port of the same number, so that no other cluster chooses a port whose node hasn't started yet, or is down.
+func (l *layout) claim(port int) bool {
+	conn, err := net.ListenPacket("udp", loopback(port))
+	if err == nil {
+		l.claims = append(l.claims, conn)
+	}
+	return err == nil
+}
+
+func (l *layout) releasePorts() {
+	for _, conn := range l.claims {
+		_ = conn.Close() // nothing was sent
+	}
+	l.claims = nil
 }
 
 func probe(port int) error {
