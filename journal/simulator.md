@@ -41,6 +41,7 @@ Seeds are those of the commit of the time.
 | A founder rebooted before it had drained, while its seat was to move, and the leader would admit only the move's target | features, five seats, seed 3441 at `3425ad3`; `TestAFounderThatReboots...` |
 | A strict and a plain attempt both saw a count of 1: a replica that had missed the strict one's first round answered its second | moves, three seats, seed 3363 at `3425ad3`; `TestAStrictWriteIsReadOnlyFrom...` |
 | Two rolled-back disks resumed with a low value, although their witnesses knew | the independent check; `TestTwoDisksKnownToBeOlder...` |
+| A replica left to rebuild its damaged log while a peer's disk hung, since that peer still served. It now waits for the others to save what it had applied | staging each disk fault beside the last wrong alarm below; `TestOldDamageFoundWhileAnotherDisk...` |
 
 [Recovery](recovery.md) has the holes that were found by reading.
 
@@ -50,6 +51,8 @@ Seeds are those of the commit of the time.
 - A read that began before the cluster had healed was held to the rule for a healthy one.
 - A wiped disk that was replaced by a current copy before the node started was taken for unproven.
 - The check of `duplicate` was first written as exact, and then excused resends. That alarm was right after all: [the flag was fixed](request-path.md#the-duplicate-flag), and the excuse removed.
+- A node read a flipped byte 0.8 s after it was found healthy, and left to rebuild the log. It was unready, but the next fault struck anyway and was called the only one
+  (`aging3` 830201089 at `32f8d2a`, one of 97,000 seeds). Such a node is now awaited first. With that alone the seed passes.
 
 ## What seeds didn't find
 
