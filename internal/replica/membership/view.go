@@ -131,3 +131,22 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 	}
 	return others >= own.Majority()
 }
+
+// MajorityHasRoom reports false if some serving replicas are short of memory, and the others are no majority.
+func (v View) MajorityHasRoom(ownRoom bool) bool {
+	now, with, without := v.m.self.Host.Now(), 0, 0
+	count := func(room bool) {
+		if room {
+			with++
+		} else {
+			without++
+		}
+	}
+	count(ownRoom)
+	for _, p := range v.m.peers.list {
+		if p.serving && p.alive(now) {
+			count(!p.shortOfMemory)
+		}
+	}
+	return without == 0 || with >= v.m.self.Majority()
+}

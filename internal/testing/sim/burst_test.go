@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/platform/host"
 )
 
 // A burst fills frames, entries, fetches and pushes, which the traffic of a seed is too thin for.
@@ -30,4 +33,34 @@ func TestABurstIsAnsweredThoughANodeFailsInTheMiddle(t *testing.T) {
 			w.Run(time.Second)
 		}
 	}
+}
+
+// What one replica took alone would reach the others by the log, and keep them full for as long as it was quicker than they.
+func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) {
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 2 << 20})
+	w.gentle = false
+	slow := w.machines[1:]
+	for _, m := range slow {
+		m.host.Hold(host.Stream)
+	}
+	for n := 0; w.record(w.callers[0]).Outcome == answer.Stored; n++ {
+		if n > 10_000 {
+			t.Fatal("no stream ever fell too far behind")
+		}
+	}
+	w.Run(time.Second)
+	for range 20 {
+		w.record(w.callers[0])
+	}
+	w.Run(2 * time.Second)
+	for _, m := range w.machines {
+		if status := m.node.Replica(0).Status(); status.PendingRows > 0 || status.Applied != slow[0].node.Replica(0).Status().Applied {
+			t.Errorf("n%d has applied %d entries, and holds %d rows besides", m.id, status.Applied, status.PendingRows)
+		}
+	}
+	for _, m := range slow {
+		m.host.Release(host.Stream)
+	}
+	w.Run(3 * time.Second)
+	w.mustRecord(t, w.callers[0])
 }
