@@ -35,3 +35,4 @@ supersedes says so at its top. Figures are of the engine at the time of writing.
 | frames | [their size](frame-size.md), [pacing](pacing.md), [overload](overload.md) |
 | the views | [the handoff](handoff.md), [how they stored a key](view-storage.md), [large keys](large-keys.md), [the cold store](cold-store.md), [cold look-ups](cold-look-ups.md), [the memory bound](sizing.md) |
 | speed | [chasing the number](speed.md), [latency](latency.md), [sustaining the peak](sustaining-the-peak.md), [counting](counting-speed.md), [the recompute](recompute-speed.md), [background jobs](background-jobs.md) |
+| its figures | [performance](first-engine-performance.md), [sizing](first-engine-sizing.md), [scaling](first-engine-scaling.md) |

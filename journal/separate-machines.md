@@ -49,7 +49,7 @@ Three of the nodes then took [lasting overload](overload.md#a-large-cluster), wi
 
 ## Scale
 
-Current figures are in [scaling](../docs/scaling.md). The first attempt, at `75101ae`, served 21,800 a second on 3 nodes, 46,600 on 30 and 41,100 on 84, with a p99
+Current figures are in [scaling](first-engine-scaling.md). The first attempt, at `75101ae`, served 21,800 a second on 3 nodes, 46,600 on 30 and 41,100 on 84, with a p99
 4 to 6 times the floor's. [Placement](placement.md#what-would-break-first-at-1000-nodes) had predicted that frames would stop coalescing, and system calls were 42% of a node's profile at 30 nodes.
 [Pacing](pacing.md) and [limits for each shard](overload.md) followed. The nodes got faster over the same time, and the machines were others, so the gain isn't all theirs.
 

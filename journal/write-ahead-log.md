@@ -34,7 +34,7 @@ This machine's ext4 has no journal, which hides most of it. On one with a journa
 and in none once it was mounted with `lazytime`. Beside busier writers it was 13%, for 0.7 ms at the median. A node can't choose its mount's options.
 
 The third row avoids the journal, since the time moves with the coarse clock: 6 sleeps in 10,459 there. But its tail is the thread's, it still slept on the shared disk for
-a reason that wasn't found, and it is 120 lines more. So the thread stayed. The simulator uses a job, which it can hold back.
+a reason that wasn't found, and it is 120 lines more. So the thread stayed, and the other is in `8aa3397`. The simulator uses a job, which it can hold back.
 
 Also tried, in a program that only wrote, with three logs at 70 MB/s. Other programs set every p99 there, so these are p50s:
 

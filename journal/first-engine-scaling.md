@@ -1,4 +1,6 @@
-# Scaling
+# The first engine: scaling
+
+**Superseded.** This was the manual's page for `b4ade62`. [Performance](../docs/performance.md) has the second engine's figures.
 
 Velocity has run on 3, 30, 102 and 300 separate virtual machines of 2 cores, and served up to 1.75 million events/s. No checked answer was wrong.
 **Past saturation, 300 nodes lose about half of their throughput**, so keep a cluster of that size well below it.
@@ -13,7 +15,7 @@ Velocity has run on 3, 30, 102 and 300 separate virtual machines of 2 cores, and
 | at twice saturation, 80% of the peak is served | over 90 s, about 82% at 30 nodes and 45% at 3. In 8 s, 75% to 91% at 102 nodes, and 53% at best at 300 | at 30 nodes |
 | latency is normal 2 s after overload | 3 and 30 nodes took 10 s or more to stop refusing | no |
 
-[Deploying](deploy.md#three-zones) covers three zones, and what the round trip between them does to latency.
+[Deploying](../docs/deploy.md) covers three zones, and what the round trip between them does to latency.
 
 ## Throughput and latency
 
@@ -87,7 +89,7 @@ Whatever wasn't ok was refused as `overloaded`.
 | 503,900 events/s for 45 s | 99.999% | 60 | 112 | |
 | The same for 70 s. All 100 nodes of a zone were killed for 30 s, and restarted without their witnesses | 99.97% | 58 | 116 | They were ready after 2 to 8 s |
 | 168,800 events/s for 80 s. One node, holding 1.5 GiB, was emptied | 99.98% | 44 | 90 | It was ready again after **30 s** |
-| 168,800 events/s for 85 s, beside `fault-test record`. Another zone was cut off for 35 s | 99.6% | 44 | 111 | All 14 checks that the [record](fault-test.md#separate-machines) exercised pass, over 31,010 stored writes |
+| 168,800 events/s for 85 s, beside `fault-test record`. Another zone was cut off for 35 s | 99.6% | 44 | 111 | All 14 checks that the [record](../docs/fault-test.md) exercised pass, over 31,010 stored writes |
 | `velocity audit` | | | | 2.85 billion buckets on 1,800 replicas in 17 s, and no difference |
 | 168,800 events/s for 40 s, from generators with the fix `d70f173` | 100% | 52 | 105 | |
 | 503,800 events/s for 40 s, likewise | 99.998% | 66 | 121 | |
