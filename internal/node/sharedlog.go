@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/velocity/internal/disk/vfs"
 	"example.com/velocity/internal/disk/wal"
 	"example.com/velocity/internal/host"
 )
@@ -42,10 +43,21 @@ func (l lockingLoop) NewTask(thread int, run func()) host.Task {
 	return l.Loop.NewTask(thread, l.locking(run))
 }
 
+// A lockingFS does the same for the ends of writes, whose Writer needs the loop as it is.
+type lockingFS struct {
+	vfs.FS
+	loop lockingLoop
+}
+
+func (fs lockingFS) NewWriter(_ host.Loop, done func(error)) vfs.Writer {
+	return fs.FS.NewWriter(fs.loop.Loop, func(err error) { fs.loop.locking(func() { done(err) })() })
+}
+
 func openSharedLog(config wal.Config, replay func(int, []byte)) (s *sharedLog, found wal.Recovery, err error) {
 	s, synced := &sharedLog{}, config.Synced
 	s.report = config.Host.NewTask(host.OnLoop, s.runCallbacks)
-	config.Host = lockingLoop{config.Host, &s.mu}
+	loop := lockingLoop{config.Host, &s.mu}
+	config.Host, config.FS = loop, lockingFS{config.FS, loop}
 	config.Synced = func(pos uint64) {
 		synced(pos)
 		s.synced = pos

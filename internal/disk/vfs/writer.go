@@ -64,15 +64,14 @@ func (w *jobWriter) Write(f File, p []byte, offset int64) {
 
 func (*jobWriter) Close() {}
 
-// A threadWriter has a thread of its own. Linux's asynchronous I/O would need none, but it updates the file's time
-// before it returns, which can wait for the file system's journal. See journal/write-ahead-log.md.
+// A threadWriter has a thread of its own, which waits for the disk.
 type threadWriter struct {
 	write       *write
 	bell        *thread.Bell
 	due, closed atomic.Bool
 }
 
-func (osFS) NewWriter(loop host.Loop, done func(error)) Writer {
+func newThreadWriter(loop host.Loop, done func(error)) *threadWriter {
 	w := &threadWriter{write: newWrite(loop, done), bell: thread.NewBell()}
 	thread.Reserve(1)
 	thread.Start("wal", thread.Prompt, w.run)
