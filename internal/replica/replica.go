@@ -242,7 +242,10 @@ func (o memberOwner) Diverged()         { o.r.lifecycle.fail(files.LogFault, err
 
 func (o memberOwner) Condition() membership.Condition {
 	l := &o.r.lifecycle
-	return membership.Condition{LogSetAside: l.opener.HasSetAside(), LogDamaged: l.damage.err != nil, ShortOfMemory: o.r.inbox.ShortOfMemory()}
+	return membership.Condition{
+		LogSetAside: l.opener.HasSetAside(), LogDamaged: l.damage.err != nil,
+		ShortOfMemory: o.r.inbox.ShortOfMemory(), Full: o.r.core.Counters != nil && o.r.core.Counters.Full(),
+	}
 }
 
 // pathOwner is the replica as its request path sees it.

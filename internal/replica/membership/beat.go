@@ -49,7 +49,8 @@ type beat struct {
 	damaged                bool // it has set a damaged log aside, or is about to
 	releases               bool // the shard is whole without the receiver
 	prompt                 bool // answer at once
-	shortOfMemory          bool // its views have no room for an import
+	shortOfMemory          bool // its counters have no room for an import
+	full                   bool // nor for any write
 	summons                bool // the shard can't resume until the receiver has a replica that answers
 	accepted               bool // it has an operator's acceptance of risk
 }
@@ -57,7 +58,7 @@ type beat struct {
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
-		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted,
+		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted, &b.full,
 	}
 }
 
@@ -134,7 +135,7 @@ func (b *beats) describe() beat {
 		leading: position.Leader == b.id && b.elections.healthy(),
 		follows: position.Leader != 0, led: b.elections.led(now),
 		blank: position.Term == 0 || condition.LogSetAside || b.knownOld, damaged: condition.LogSetAside || condition.LogDamaged,
-		shortOfMemory: condition.ShortOfMemory, accepted: b.acceptedWith != nil,
+		shortOfMemory: condition.ShortOfMemory, full: condition.Full, accepted: b.acceptedWith != nil,
 	}
 }
 

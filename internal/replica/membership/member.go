@@ -39,6 +39,7 @@ type Condition struct {
 	LogSetAside   bool // it started afresh, and hasn't served since
 	LogDamaged    bool // it is about to
 	ShortOfMemory bool // it has no room for an import
+	Full          bool // nor for any write
 }
 
 // self is what all the parts of a Member know of this replica.

@@ -132,21 +132,17 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 	return others >= own.Majority()
 }
 
-// MajorityHasRoom reports false if some serving replicas are short of memory, and the others are no majority.
-func (v View) MajorityHasRoom(ownRoom bool) bool {
-	now, with, without := v.m.self.Host.Now(), 0, 0
-	count := func(room bool) {
-		if room {
-			with++
-		} else {
-			without++
-		}
-	}
-	count(ownRoom)
+// FullPeersLeaveNoMajority reports that some serving peers take no writes, and that the others and this replica are too few.
+func (v View) FullPeersLeaveNoMajority() bool {
+	now, withRoom, anyFull := v.m.self.Host.Now(), 1, false
 	for _, p := range v.m.peers.list {
-		if p.serving && p.alive(now) {
-			count(!p.shortOfMemory)
+		switch {
+		case !p.serving || !p.alive(now):
+		case p.full:
+			anyFull = true
+		default:
+			withRoom++
 		}
 	}
-	return without == 0 || with >= v.m.self.Majority()
+	return anyFull && withRoom < v.m.self.Majority()
 }

@@ -57,7 +57,7 @@ func (p *Path) Accept(q *Request) {
 	if q.Kind == wire.Write && f == nil {
 		refusal = p.cannotStore(len(q.Rows), q.Now)
 		// What a minority takes reaches the others by the log, and would keep them full for as long as the load lasts.
-		if refusal == wire.NotRefused && !p.member.MajorityHasRoom(!p.Counters.NearlyFull()) {
+		if refusal == wire.NotRefused && p.member.FullPeersLeaveNoMajority() {
 			refusal = wire.Overloaded
 		}
 	}

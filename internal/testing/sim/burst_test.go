@@ -48,15 +48,14 @@ func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) 
 			t.Fatal("no stream ever fell too far behind")
 		}
 	}
-	w.Run(time.Second)
+	w.Run(2 * time.Second)
+	applied := w.machines[0].node.Replica(0).Status().Applied
 	for range 20 {
 		w.record(w.callers[0])
 	}
 	w.Run(2 * time.Second)
-	for _, m := range w.machines {
-		if status := m.node.Replica(0).Status(); status.PendingRows > 0 || status.Applied != slow[0].node.Replica(0).Status().Applied {
-			t.Errorf("n%d has applied %d entries, and holds %d rows besides", m.id, status.Applied, status.PendingRows)
-		}
+	if status := w.machines[0].node.Replica(0).Status(); status.PendingRows > 0 || status.Applied != applied {
+		t.Errorf("n1 went from entry %d to %d, and holds %d rows besides", applied, status.Applied, status.PendingRows)
 	}
 	for _, m := range slow {
 		m.host.Release(host.Stream)
