@@ -31,7 +31,7 @@ The first run of the simulator passed its seeds with three seats, which proved l
   A follower now syncs at once what is already committed, and a message has up to 4 MiB. That wasn't enough, since the leader also rested for as long as its own slow read had taken.
 - **The quickest stream set the rate of the log.** In one run of five minutes 0.06% of the answers were `ok`, and no replica had caught up at its end. It didn't recur in six tries, so the cause is from reading.
   A replica whose stream is too far behind declines writes, and stops applying frames that it doesn't hold. The third replica went on taking them alone, and the log brought them to the other two, which so stayed full and behind.
-  Now every replica declines while no majority has room. The first version went by the sign that holds imports back, and so refused live writes during a backfill, in 6 of 12,800 fresh seeds. It now goes by a sign of its own.
+  Now every replica declines while no majority has room. The first version went by the sign that holds imports back, and so refused live writes during a backfill, in 6 of 12,800 fresh seeds. It now goes by a sign of its own, which is given only after a second, since it outlasts a brief shortage.
   A scenario shows the mechanism, and the next long run, of the first version, was 94.6% `ok`. One run doesn't prove the cause.
 
 97,280 fresh seeds, over all 16 kinds, found no wrong answer. One flagged an answer, where the simulator had struck a second node while the first still had a damaged log.

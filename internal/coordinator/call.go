@@ -134,9 +134,13 @@ func (c *Call) divide() {
 	}
 }
 
-// noteRefusal remembers the last refusal, except that overload outranks any other: it ends the call at once.
-func (p *part) noteRefusal(refusal wire.Refusal) {
-	if refusal != wire.NotRefused && p.refusal != wire.Overloaded {
-		p.refusal = refusal
+func (p *part) noteRefusal(refusal wire.Refusal) { p.refusal = weightier(p.refusal, refusal) }
+
+// weightier returns the later refusal, but for two cases. Overload outranks any other, since it ends the call at once.
+// A replica that doesn't serve knows less of the cause than one that sees no majority.
+func weightier(earlier, later wire.Refusal) wire.Refusal {
+	if later == wire.NotRefused || earlier == wire.Overloaded || earlier == wire.NoMajority && later == wire.NotServing {
+		return earlier
 	}
+	return later
 }

@@ -126,9 +126,7 @@ func (c *Coordinator) checkHope(f *frame, refusal wire.Refusal, now time.Duratio
 	fails := !f.failed && left < cluster.Majority(f.seats)
 	f.failed = f.failed || fails
 	refused := f.Kind == wire.Write && declined == len(f.targets) && (refusal != wire.NotRefused || declined == 0)
-	if refusal != wire.NotRefused && f.refusal != wire.Overloaded {
-		f.refusal = refusal
-	}
+	f.refusal = weightier(f.refusal, refusal)
 	if !f.failed && refusal == wire.NotRefused {
 		return
 	}

@@ -55,6 +55,7 @@ type Store struct {
 	Config
 	setting  *inline.Setting
 	epochAt  time.Duration
+	roomAt   time.Duration // of the last tick at which it wasn't Full
 	crew     *inline.Crew
 	recent   recent
 	dropping host.Task
@@ -203,6 +204,9 @@ func (s *Store) Busy() bool { return s.crew.Unfinished() > mostUnfinished }
 // Full reports that the stream is too far behind for more writes.
 func (s *Store) Full() bool { return s.streamIsFull() }
 
+// StaysFull reports that it has been Full for longer than it takes peers to hear of that, and of its end.
+func (s *Store) StaysFull() bool { return s.Full() && s.Host.Now()-s.roomAt > time.Second }
+
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
 	return s.bulk < mostBulk && s.crew.Unfinished() < mostUnfinished/2 && !s.streamIsFull()
@@ -214,6 +218,9 @@ func (s *Store) Tick() {
 	if now-s.epochAt >= epochLength {
 		s.epochAt = now
 		s.nextEpoch()
+	}
+	if !s.Full() {
+		s.roomAt = now
 	}
 	s.dropRecent()
 	s.schedule()
