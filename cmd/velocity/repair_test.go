@@ -33,7 +33,7 @@ func doubleRecords(t *testing.T, n *devcluster.Node) {
 	}
 	sound := must.Get(folder.Open())
 	scan := runs.Scan{Rules: record.NewRules(featurefile.Reference(), nil, event.Marker{}), Pace: func() error { return nil }}
-	doubled := runs.Set{must.Get(slices.Concat(sound.Exact(), sound.Exact()).Merge(&scan))}
+	doubled := runs.Set{must.Get(slices.Concat(sound.Exact(), sound.Exact()).Merge(scan))}
 	if doubled.Sizes().Records == 0 {
 		t.Fatal("there was nothing to damage")
 	}

@@ -2,7 +2,6 @@ package counters_test
 
 import (
 	"context"
-	"encoding/binary"
 	"math/rand/v2"
 	"runtime/pprof"
 	"slices"
@@ -24,6 +23,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/load/traffic"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -34,21 +34,22 @@ const (
 	eventsPerFrame   = 32
 	eventsPerStretch = framesPerStretch * eventsPerFrame
 	eventsPerMilli   = 500
-	customers        = 10_000_000
 	lastTime         = start + stretches*eventsPerStretch/eventsPerMilli
 )
 
 var referenceRules = record.NewRules(featurefile.Reference(), nil, hasher.Marker())
 
-// referenceFrames are auths and logins of the reference features. One in twenty is a retry.
+// referenceFrames are the everyday mix of the reference features. One in twenty is a retry.
 var referenceFrames = sync.OnceValue(func() (frames [][]byte) {
 	defs, random := referenceRules.Defs, rand.New(rand.NewPCG(1, 2))
-	var recent [1 << 16][]byte
+	mix := &traffic.Mix{Schema: must.Get(traffic.NewSchema(defs)), Plan: must.Get(traffic.NewPlan(1, nil)), Lanes: 1}
+	generator := traffic.NewGenerator(mix, 0)
+	var recent [1 << 10][]byte
 	var rows []byte
 	for n := range stretches * eventsPerStretch {
 		encoded := recent[random.IntN(len(recent))]
 		if encoded == nil || random.IntN(20) != 0 {
-			encoded = referenceEvent(defs, random, n)
+			encoded = referenceEvent(defs, generator, n)
 			recent[n%len(recent)] = encoded
 		}
 		event.Sender(n).Mark(encoded)
@@ -67,26 +68,24 @@ var referenceFrames = sync.OnceValue(func() (frames [][]byte) {
 	return frames
 })
 
-func referenceEvent(defs *feature.Set, random *rand.Rand, n int) []byte {
+func referenceEvent(defs *feature.Set, generator *traffic.Generator, n int) []byte {
 	var b event.Builder
-	customer, kind, own := uint64(random.IntN(1+random.IntN(customers))), "auth", "card"
-	if random.IntN(5) == 0 {
-		kind, own = "login", "account"
+	var r traffic.Request
+	var text [64]byte
+	generator.Next(&r, start+int64(n/eventsPerMilli))
+	for f := range traffic.FieldCount {
+		switch number, _ := defs.FieldNumber(f.String()); {
+		case !r.Present.Has(f):
+		case f == traffic.Amount:
+			b.SetInteger(number, int64(r.Values[f]))
+		case f == traffic.Country:
+			b.SetLabel(number, string(r.AppendValue(text[:0], f)))
+		default:
+			b.SetIdentifier(number, hasher.Identifier(r.AppendValue(text[:0], f)))
+		}
 	}
-	set := func(field string, value uint64) {
-		number, _ := defs.FieldNumber(field)
-		var text [9]byte
-		b.SetIdentifier(number, hasher.Identifier(binary.LittleEndian.AppendUint64(append(text[:0], number), value)))
-	}
-	set(own, customer)
-	set("device", customer)
-	set("email", customer)
-	set("ip", customer/3)
-	set("merchant", random.Uint64N(5000))
-	amount, _ := defs.FieldNumber("amount")
-	b.SetInteger(amount, random.Int64N(20_000))
-	number, _ := defs.TypeNumber(kind)
-	return b.Append(nil, hasher, event.Head{ID: "event-" + strconv.Itoa(n), Type: number, Time: start + int64(n/eventsPerMilli), Version: 1})
+	number, _ := defs.TypeNumber(r.Type.String())
+	return b.Append(nil, hasher, event.Head{ID: string(r.AppendID(text[:0])), Type: number, Time: r.Time, Version: 1})
 }
 
 func stretch(n int) [][]byte { return referenceFrames()[n*framesPerStretch:][:framesPerStretch] }
@@ -196,13 +195,14 @@ func BenchmarkAnEvent(b *testing.B) {
 		b.ReportMetric(float64(last.Sizes().Disk)/eventsPerStretch, "B/event")
 	})
 	b.Run("recompute", func(b *testing.B) {
-		job := recompute.Job{Job: foldJob(earlier), Folder: folder, After: earlier.Through(), Through: all.Through(), StepBytes: 1 << 40}
-		measure(b, eventsPerStretch, func() { must.Get(job.Run()).Runs.Release() })
+		job := recompute.Job{Job: foldJob(earlier), Folder: folder, StepBytes: 1 << 40}
+		measure(b, eventsPerStretch, func() { must.Get(job.Replace(last)).Release() })
+		b.ReportMetric(float64(job.Rewritten), "rewritten")
 	})
 	b.Run("merge", func(b *testing.B) {
 		job := foldJob(nil)
 		var merged runs.Set
-		measure(b, stretches*eventsPerStretch, func() { merged = runs.Set{must.Get(all.Merge(&job.Scan))} })
+		measure(b, stretches*eventsPerStretch, func() { merged = runs.Set{must.Get(all.Merge(job.Scan))} })
 		b.ReportMetric(float64(merged.Sizes().Disk)/(stretches*eventsPerStretch), "B/event")
 		merged.Release()
 	})

@@ -103,7 +103,7 @@ func (s *Store) tidyIfDue() {
 	if some != nil {
 		scan := s.scan(host.Batch)
 		c.merging = true
-		s.jobs.start(host.Batch, some, func() (runs.Set, error) { return setOf(some.Merge(&scan)) }, func(made runs.Set) {
+		s.jobs.start(host.Batch, some, func() (runs.Set, error) { return setOf(some.Merge(scan)) }, func(made runs.Set) {
 			c.replace(some, made, done)
 		})
 	}

@@ -139,9 +139,7 @@ func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []*st
 			size, _ := row.Decode(rows) // they have been counted
 			if x.touchedBy(job.Rules, &row) {
 				x.noteCopy(job.Rules, &row)
-				if err := f.Add(piece.Index, rows[:size]); err != nil {
-					return err
-				}
+				f.Add(piece.Index, rows[:size])
 			}
 			rows = rows[size:]
 		}

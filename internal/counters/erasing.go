@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/recompute"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/stream"
@@ -76,8 +77,11 @@ func (s *Store) rebuildIfDue() {
 	if s.setting.Doubts != nil {
 		notice = b.erased.noteErased(s.setting.Rules, s.setting.Doubts.Erasures)
 	}
-	through := s.stream.Position()
-	s.recompute(b.made, b.through, through, notice, func(made runs.Set) {
+	after, through := b.through, s.stream.Position()
+	s.recompute(b.made, nil, func(job *recompute.Job) (runs.Set, error) {
+		job.Notice = notice
+		return job.Write(after, through)
+	}, func(made runs.Set) {
 		// The stream waits once one pass has brought little, as its next run would rest on the old ones.
 		if !b.holding && made.Sizes().Disk <= s.budget().step {
 			b.holding, s.streaming.holds = true, s.streaming.holds+1

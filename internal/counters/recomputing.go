@@ -21,7 +21,7 @@ type recomputing struct {
 	// The oldest rows of the provisional runs came at these times: those of all, and those that no running job covers.
 	oldest, oldestLeft time.Duration
 
-	count, rows int64
+	count, rows, rewritten int64
 	endedAt     int64
 	took        time.Duration
 }
@@ -100,7 +100,8 @@ func (s *Store) recomputeIfDue() {
 		r.oldestLeft = 0
 	}
 	r.running = true
-	s.recompute(s.catalog.current.Exact(), replaced[0].After, replaced.Through(), nil, func(made runs.Set) {
+	exact := s.catalog.current.Exact()
+	s.recompute(exact, replaced, func(job *recompute.Job) (runs.Set, error) { return job.Replace(replaced) }, func(made runs.Set) {
 		s.catalog.replace(replaced, made, func() {
 			r.running, r.oldest = false, r.oldestLeft
 			s.suspects.noteDisplaced(replaced)
@@ -109,18 +110,13 @@ func (s *Store) recomputeIfDue() {
 	})
 }
 
-func (s *Store) recompute(base runs.Set, after, through uint64, notice func([]byte), done func(made runs.Set)) {
+// recompute has work done by a job that follows some runs, and that may use some others.
+func (s *Store) recompute(base, others runs.Set, work func(*recompute.Job) (runs.Set, error), done func(made runs.Set)) {
 	r, began := &s.recomputing, s.Host.Now()
-	job := recompute.Job{
-		Job: s.foldJob(host.Batch, slices.Clip(base)), Folder: s.Folder, After: after, Through: through, LogTime: s.durableTime,
-		StepBytes: s.budget().step, Notice: notice,
-	}
-	var result recompute.Result
-	s.jobs.start(host.Batch, base, func() (_ runs.Set, err error) {
-		result, err = job.Run()
-		return result.Runs, err
-	}, func(made runs.Set) {
-		r.count, r.rows, r.endedAt, r.took = r.count+1, r.rows+result.Rows, s.Host.Wall(), s.Host.Now()-began
+	job := &recompute.Job{Job: s.foldJob(host.Batch, base), Folder: s.Folder, LogTime: s.durableTime, StepBytes: s.budget().step}
+	s.jobs.start(host.Batch, slices.Concat(base, others), func() (runs.Set, error) { return work(job) }, func(made runs.Set) {
+		r.count, r.rows, r.rewritten = r.count+1, r.rows+job.Rows, r.rewritten+job.Rewritten
+		r.endedAt, r.took = s.Host.Wall(), s.Host.Now()-began
 		done(made)
 	})
 }

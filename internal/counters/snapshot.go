@@ -71,6 +71,7 @@ type Stats struct {
 
 	Recomputes        int64         `json:"recomputes"`        // since the store was opened
 	RecomputedCopies  int64         `json:"recomputed_copies"` // likewise, in rows
+	RewrittenRuns     int64         `json:"rewritten_runs"`    // likewise, the provisional ones that differed from the recompute
 	LastRecompute     int64         `json:"last_recompute_ms"` // when it ended, in Unix milliseconds; 0 if none has
 	LastRecomputeTook time.Duration `json:"last_recompute_ns"`
 
@@ -91,7 +92,7 @@ func (s *Store) Stats() Stats {
 	lag := s.stream.Lag(now)
 	stats := Stats{
 		Applied: s.applied, Stream: s.stream.Position(), Batch: r.position, StreamBehind: lag.Rows, StreamLag: lag.Age, RecomputeLag: lag.Age,
-		Recomputes: r.count, RecomputedCopies: r.rows, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
+		Recomputes: r.count, RecomputedCopies: r.rows, RewrittenRuns: r.rewritten, LastRecompute: r.endedAt, LastRecomputeTook: r.took,
 		ColdKeys: sizes.Records, DiskBytes: sizes.Disk, Runs: len(s.catalog.current),
 	}
 	if r.oldest != 0 {

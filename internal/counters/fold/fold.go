@@ -4,15 +4,11 @@
 package fold
 
 import (
-	"encoding/binary"
 	"math"
-	"slices"
 
-	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/platform/offheap"
 )
 
 const (
@@ -20,8 +16,8 @@ const (
 	MemoryPerByte = 2
 	// rowsPerStep take about 100 µs.
 	rowsPerStep = 256
-	// idsTogether bounds the older copies that are in memory at once.
-	idsTogether = 1 << 16
+	usualRow    = 128 // bytes
+	rowsPage    = 4 << 10
 )
 
 // A Job is what a fold rests on.
@@ -31,119 +27,113 @@ type Job struct {
 	Log  runs.Log
 }
 
-// A Fold takes rows, and then writes its result. It blocks, and is for one goroutine.
+// A Fold takes rows, and then works out its result, once. It blocks, and is for one goroutine.
 type Fold struct {
 	Job
-	index              *ids.Index
+	pieces       []piece
+	copied       arena[byte]
+	bytes, count int64
+	first, last  int64 // event times
+
+	copies             copies
 	earlier            *runs.Reader
 	ids, members, keys sorter
-	rows               arena
-	first, last        int64 // event times
-	added, paced       int64 // rows
 
 	undone    map[event.Hash]map[extreme]int // by key, the copies that have lost their place in an extreme
 	displaced []record.Change                // those of them that may be in Base
 
-	verdicts []ids.Verdict
-	changes  []record.Change
-	editor   record.Editor
-	room     [2][]byte
+	changes []record.Change
+	editor  record.Editor
+	room    [2][]byte
+}
+
+type piece struct {
+	index uint64
+	rows  []byte
 }
 
 // New starts a fold. Free must follow.
 func New(job Job) *Fold {
-	f := &Fold{
-		Job: job, index: ids.New(runs.IDFilter(job.Base), offheap.ForJobs), earlier: job.Base.NewReader(job.Rules, job.Horizon),
-		first: math.MaxInt64, undone: map[event.Hash]map[extreme]int{},
-	}
-	base := job.Base.Through()
-	f.index.Keep = func(id event.Hash, index uint64) {
-		if index > base { // or else an earlier run names it
-			f.ids.end(id, binary.AppendUvarint(f.ids.begin(id), index))
-		}
-	}
-	return f
+	return &Fold{Job: job, earlier: job.Base.NewReader(job.Rules, job.Horizon), first: math.MaxInt64, undone: map[event.Hash]map[extreme]int{}}
 }
 
 // Free gives back the fold's memory.
 func (f *Fold) Free() {
-	f.index.Free()
-	for _, a := range []*arena{&f.rows, &f.ids.arena, &f.members.arena, &f.keys.arena} {
-		a.free()
+	if f.copies.index != nil {
+		f.copies.index.Free()
+	}
+	f.copied.free()
+	for _, s := range []*sorter{&f.ids, &f.members, &f.keys} {
+		s.free()
 	}
 }
 
-// AddCopy is Add for rows that its caller won't keep.
+// Add takes rows of a log entry. They must not change until Free.
+func (f *Fold) Add(index uint64, rows []byte) {
+	f.pieces, f.bytes = append(f.pieces, piece{index, rows}), f.bytes+int64(len(rows))
+}
+
+// AddCopy is Add for rows that its caller won't keep. It fails if the job is to end.
 func (f *Fold) AddCopy(index uint64, rows []byte) error {
-	return f.Add(index, append(f.rows.take(len(rows)), rows...))
-}
-
-// Add takes well-formed rows of a log entry. They must not change until Free.
-func (f *Fold) Add(index uint64, rows []byte) error {
-	f.verdicts = f.index.Add(f.verdicts[:0], &ids.Batch{Rows: rows, Index: index}, f.Rules, 0)
-	var row event.Row
-	for ordinal, verdicts := 0, f.verdicts; len(rows) > 0; ordinal++ {
-		size, err := row.Decode(rows)
-		if err != nil {
-			return err
-		}
-		rows, f.first, f.last = rows[size:], min(f.first, row.Event.Time), max(f.last, row.Event.Time)
-		if len(verdicts) > 0 && verdicts[0].Row == ordinal {
-			f.addChanges(verdicts[0].Changes)
-			verdicts = verdicts[1:]
-		} else {
-			f.changes = f.Rules.AppendChanges(f.changes[:0], &row)
-			f.addChanges(f.changes)
-		}
-		f.added++
-	}
-	if f.added-f.paced < rowsPerStep {
+	const bytesPerStep = 256 << 10
+	before := f.bytes
+	if f.Add(index, append(f.copied.take(len(rows), rowsPage), rows...)); before/bytesPerStep == f.bytes/bytesPerStep {
 		return nil
 	}
-	f.paced = f.added
 	return f.Pace()
 }
 
-// Rows counts those that have been added.
-func (f *Fold) Rows() int64 { return f.added }
+// Rows counts those of a fold that has its result.
+func (f *Fold) Rows() int64 { return f.count }
+
+func (f *Fold) eachRow(visit func(encoded []byte, index uint64, row *event.Row)) error {
+	var row event.Row
+	unpaced := 0
+	for _, p := range f.pieces {
+		for rows := p.rows; len(rows) > 0; unpaced++ {
+			size, err := row.Decode(rows)
+			if err != nil {
+				return err
+			}
+			visit(rows[:size], p.index, &row)
+			rows = rows[size:]
+		}
+		if unpaced >= rowsPerStep {
+			if err := f.Pace(); err != nil {
+				return err
+			}
+			unpaced = 0
+		}
+	}
+	return nil
+}
+
+// deal gives the sorters all that the rows add, but for the members' moves.
+func (f *Fold) deal() error {
+	if err := f.findCopies(); err != nil {
+		return err
+	}
+	f.ids.start(f.count)
+	f.members.start(f.count)
+	f.keys.start(f.count * int64(len(f.Rules.Defs.Families)))
+	var place int64
+	err := f.eachRow(func(encoded []byte, index uint64, row *event.Row) {
+		if place++; !f.copies.has(place - 1) {
+			f.keep(row.Event.Copy.ID(), index)
+		} else if f.judge(encoded, index) {
+			return
+		}
+		f.changes = f.Rules.AppendChanges(f.changes[:0], row)
+		f.addChanges(f.changes)
+	})
+	if err != nil {
+		return err
+	}
+	return f.resolve()
+}
 
 func (f *Fold) addChanges(changes []record.Change) {
 	for i := range changes {
 		f.addChange(&changes[i])
 	}
-}
-
-// resolve judges the rows whose ids may be in the earlier runs.
-func (f *Fold) resolve() error {
-	wanted := f.index.Wanted()
-	slices.SortFunc(wanted, func(a, b *ids.Lookup) int { return a.ID.Compare(b.ID) })
-	for lookups := range slices.Chunk(wanted, idsTogether) {
-		copies, err := f.earlier.Copies(f.Log, IDsOf(lookups))
-		if err != nil {
-			return err
-		}
-		for _, l := range lookups {
-			f.index.Resolve(l, copies[l.ID], func(v *ids.Verdict) {
-				f.addChanges(v.Changes)
-				if len(copies[l.ID]) > 0 {
-					f.noteDisplaced(v.Changes)
-				}
-			})
-			f.index.End(l.ID)
-		}
-		if err := f.Pace(); err != nil {
-			return err
-		}
-	}
-	f.index.EndAll()
-	return nil
-}
-
-// IDsOf returns what some look-ups ask for.
-func IDsOf(lookups []*ids.Lookup) []event.Hash {
-	wanted := make([]event.Hash, len(lookups))
-	for i, l := range lookups {
-		wanted[i] = l.ID
-	}
-	return wanted
 }

@@ -1,80 +1,94 @@
 package fold
 
 import (
-	"encoding/binary"
 	"math/bits"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 )
 
-// An item for a record is its shape's tag, a time, a kind (1) and a mask of features (1), and then by its kind:
+// An item is what is sorted, by the key in hi and lo. The rest depends on what it is for:
 //
-//	an event on a key     its amounts
-//	an event of a member  the member's key
-//	a move                its two buckets
+//	                       head       wide               narrow
+//	an id                  -          its log entry      its row's place in the fold
+//	an event on a key      an edit    its amount         -
+//	a member's move        an edit    the bucket before  the bucket after
+//	an event of a member   an edit    the member's key, in both
+type item struct {
+	hi         uint64
+	lo, narrow uint32
+	wide       uint64
+	head       head
+}
+
+func (it *item) key() event.Hash { return event.Hash{Hi: it.hi, Lo: it.lo} }
+
+func (it *item) before(other *item) bool {
+	return it.hi < other.hi || it.hi == other.hi && it.lo < other.lo
+}
+
+// A head is, from its lowest bits up: a shape's number, a mask of features, the flags, and a time.
+type head int64
+
 const (
-	addItem = iota
-	undoItem
-	moveItem
+	featuresAt = record.NumberBits
+	undoes     = head(1) << (featuresAt + 8)
+	moves      = undoes << 1
+	timeAt     = featuresAt + 8 + 2
 )
 
-func (f *Fold) beginItem(s *sorter, key event.Hash, shape *record.Shape, time int64, kind, features uint8) []byte {
-	item := binary.AppendVarint(binary.AppendUvarint(s.begin(key), shape.Tag()), time-f.Horizon)
-	return append(item, kind, features)
+func newHead(shape *record.Shape, time int64, features uint8, flags head) head {
+	return head(time)<<timeAt | flags | head(features)<<featuresAt | head(shape.Number())
 }
 
-// addChange sorts what a change means for its key and its members.
+func (h head) time() int64 { return int64(h >> timeAt) }
+
+// addChange sorts what a change means for its key and its members. The key takes each member to be new, as most are.
 func (f *Fold) addChange(c *record.Change) {
-	if c.Features == 0 || c.Shape.Until(c.Time) <= f.Horizon {
+	shape, features := c.Shape, c.Features
+	if features == 0 || shape.Until(c.Time) <= f.Horizon {
 		return
 	}
-	kind := uint8(addItem)
+	var flags head
 	if c.Undo {
-		kind = undoItem
+		flags = undoes
 		f.noteUndo(c)
 	}
-	item := f.beginItem(&f.keys, c.Key, c.Shape, c.Time, kind, c.Features)
-	for i, operand := range c.Shape.Family.Operands {
-		if !operand.Member {
-			item = binary.AppendVarint(item, int64(c.Operands[i].Hi))
-		}
+	amount := c.Operands[0].Hi
+	if second := features & shape.OfAmount[1]; second != 0 && features&shape.OfAmount[0] == 0 {
+		amount = c.Operands[1].Hi
+	} else if second != 0 {
+		f.keys.add(item{hi: c.Key.Hi, lo: c.Key.Lo, wide: c.Operands[1].Hi, head: newHead(shape, c.Time, second, flags)})
+		features &^= second
 	}
-	f.keys.end(c.Key, item)
-	for m := c.Features & c.Shape.Distinct; m != 0; m &= m - 1 {
+	f.keys.add(item{hi: c.Key.Hi, lo: c.Key.Lo, wide: amount, head: newHead(shape, c.Time, features, flags)})
+	for m := features & shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		if shape := c.Shape.Members[bit]; shape.Until(c.Time) > f.Horizon {
+		if shape := shape.Members[bit]; shape.Until(c.Time) > f.Horizon {
 			member := f.Rules.Member(c, bit)
-			f.members.end(member, c.Key.Append(f.beginItem(&f.members, member, shape, c.Time, kind, 1<<bit)))
+			f.members.add(item{hi: member.Hi, lo: member.Lo, wide: c.Key.Hi, narrow: c.Key.Lo, head: newHead(shape, c.Time, 1<<bit, flags)})
 		}
 	}
 }
 
-func (f *Fold) addMove(key event.Hash, shape *record.Shape, time int64, features uint8, m record.Move) {
-	item := f.beginItem(&f.keys, key, shape, time, moveItem, features)
-	f.keys.end(key, codec.AppendUvarints(item, uint64(m.From), uint64(m.To)))
+// addMove takes a member's events back from its key, which goes by the member's move instead.
+func (f *Fold) addMove(events []item, shape *record.Shape, time int64, m record.Move) {
+	onKey, features := item{hi: events[0].wide, lo: events[0].narrow}, uint8(events[0].head>>featuresAt)
+	for i := range events {
+		onKey.head = newHead(shape.Key(), events[i].head.time(), features, ^events[i].head&undoes)
+		f.keys.add(onKey)
+	}
+	if m.From != m.To {
+		onKey.wide, onKey.narrow, onKey.head = uint64(m.From), m.To, newHead(shape.Key(), time, features, moves)
+		f.keys.add(onKey)
+	}
 }
 
-// readItem fills in an edit. For a member, it returns the encoding of its key.
-func (f *Fold) readItem(e *record.Edit, body []byte) (_ *record.Shape, key []byte) {
-	in := codec.NewReader(body)
-	shape := f.Rules.Tagged(in.Uvarint())
-	e.Time = in.Varint() + f.Horizon
-	kind, features := in.Byte(), in.Byte()
-	e.Features, e.Undo, e.Moved = features, kind == undoItem, 0
-	switch {
-	case shape.IsMember():
-		return shape, in.Rest()
-	case kind == moveItem:
-		e.Features = 0
-		e.Move(uint8(bits.TrailingZeros8(features)), record.Move{From: uint32(in.Uvarint()), To: uint32(in.Uvarint())})
-		return shape, nil
+// read fills in an item's edit.
+func (it *item) read(e *record.Edit) {
+	e.Time, e.Features, e.Undo, e.Moved = it.head.time(), uint8(it.head>>featuresAt), it.head&undoes != 0, 0
+	e.Amounts[0], e.Amounts[1] = int64(it.wide), int64(it.wide)
+	if it.head&moves != 0 {
+		e.Move(uint8(bits.TrailingZeros8(e.Features)), record.Move{From: uint32(it.wide), To: it.narrow})
 	}
-	for i, operand := range shape.Family.Operands {
-		if !operand.Member {
-			e.Amounts[i] = in.Varint()
-		}
-	}
-	return shape, nil
 }

@@ -2,140 +2,95 @@ package fold
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math/bits"
 	"slices"
 
-	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
-	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
-	partBits = 8
-	pageSize = 4 << 10
-	// mostItem is the longest item, with its key and its length.
-	mostItem    = 64
-	itemHead    = 1 + event.HashSize
-	largestSlab = 1 << 20
-	itemsAhead  = 16
+	// A part of itemsPerPart is sorted within a core's own cache. More than 1<<mostPartBits can't be filled side by side.
+	itemsPerPart = 1 << 12
+	mostPartBits = 10
+	itemsPerPage = 1 << 7
+	// itemsPerStep take about 100 µs.
+	itemsPerStep = 1 << 10
+	// pagesPerSlab is the most that an arena takes at once.
+	pagesPerSlab = 1 << 8
 )
 
 // An arena hands out memory that is all given back at once.
-type arena struct {
-	slabs [][]byte
-	room  []byte
+type arena[T any] struct {
+	slabs [][]T
+	room  []T
 }
 
-func (a *arena) take(size int) []byte {
-	if size > len(a.room) {
-		a.room = offheap.Make[byte](offheap.ForJobs, max(size, min(pageSize<<min(len(a.slabs), 20), largestSlab)))
+// take returns no items, with room for n.
+func (a *arena[T]) take(n, page int) []T {
+	if n > len(a.room) {
+		a.room = offheap.Make[T](offheap.ForJobs, max(n, page*min(1<<min(len(a.slabs), 20), pagesPerSlab)))
 		a.slabs = append(a.slabs, a.room)
 	}
-	taken := a.room[:0:size]
-	a.room = a.room[size:]
+	taken := a.room[:0:n]
+	a.room = a.room[n:]
 	return taken
 }
 
-func (a *arena) free() {
+func (a *arena[T]) free() {
 	for _, slab := range a.slabs {
 		offheap.Free(slab)
 	}
-	*a = arena{}
+	*a = arena[T]{}
 }
 
-// A sorter groups small items by key. It appends each to one of many parts, and later sorts a part at a time in the CPU's cache.
+// A sorter groups items by key. It deals them into parts by their keys' first bits, and later sorts a part at a time.
 type sorter struct {
-	arena arena
-	open  [1 << partBits][]byte // each part's last page
-	full  [1 << partBits][][]byte
-	items int64
+	arena    arena[item]
+	partBits uint8
+	open     [][]item // each part's last page
+	full     [][][]item
+	items    int64
 }
 
-// begin returns room for an item's body, which end must be given.
-func (s *sorter) begin(key event.Hash) []byte {
-	page := &s.open[key.Hi>>(64-partBits)]
-	if cap(*page)-len(*page) < mostItem {
-		full := &s.full[key.Hi>>(64-partBits)]
-		if len(*page) > 0 {
-			*full = append(*full, *page)
-		}
-		*page = s.arena.take(min(2*mostItem<<min(len(*full), 8), pageSize))
+// start readies the sorter for about so many items.
+func (s *sorter) start(items int64) {
+	s.partBits = uint8(min(bits.Len64(uint64(items/itemsPerPart)), mostPartBits))
+	s.open, s.full = make([][]item, 1<<s.partBits), make([][][]item, 1<<s.partBits)
+}
+
+func (s *sorter) free() {
+	s.arena.free()
+	*s = sorter{}
+}
+
+func (s *sorter) add(it item) {
+	part := it.hi >> 1 >> ((63 - s.partBits) & 63)
+	page := &s.open[part]
+	if len(*page) == cap(*page) {
+		s.full[part], *page = append(s.full[part], *page), s.arena.take(itemsPerPage, itemsPerPage)
 	}
-	item := (*page)[len(*page):][:itemHead]
-	binary.LittleEndian.PutUint64(item[1:], key.Hi)
-	binary.LittleEndian.PutUint32(item[9:], key.Lo)
-	return item
-}
-
-func (s *sorter) end(key event.Hash, item []byte) {
-	item[0] = byte(len(item))
-	page := &s.open[key.Hi>>(64-partBits)]
-	*page = (*page)[:len(*page)+len(item)]
+	*page = (*page)[:len(*page)+1]
+	(*page)[len(*page)-1] = it
 	s.items++
 }
 
-// A place is a key, and where one of its items lies in a part.
-type place struct {
-	hi     uint64
-	lo, at uint32
-}
-
-func (p place) compare(q place) int { return cmp.Or(cmp.Compare(p.hi, q.hi), cmp.Compare(p.lo, q.lo)) }
-
-// A group is the items of one key.
-type group struct {
-	key    event.Hash
-	pages  [][]byte
-	places []place
-}
-
-func (g *group) body(i int) []byte {
-	at := g.places[i].at
-	item := g.pages[at/pageSize][at%pageSize:]
-	return item[itemHead:item[0]]
-}
-
-// prefetch asks for the first few items, and returns the rest.
-func (g *group) prefetch(places []place) []place {
-	var lines prefetch.List
-	count := min(len(places), itemsAhead)
-	for _, p := range places[:count] {
-		lines.Read(prefetch.Address(&g.pages[p.at/pageSize][p.at%pageSize]))
-	}
-	lines.Issue()
-	return places[count:]
-}
-
-// each visits the groups in the order of their keys, and calls pace between parts.
-func (s *sorter) each(pace func() error, visit func(*group) error) error {
-	var found, sorted []place
-	var starts []uint32
-	var g group
-	for part := range s.open {
-		g.pages, found = append(append(g.pages[:0], s.full[part]...), s.open[part]), found[:0]
-		for number, page := range g.pages {
-			for at := 0; at < len(page); at += int(page[at]) {
-				found = append(found, place{binary.LittleEndian.Uint64(page[at+1:]), binary.LittleEndian.Uint32(page[at+9:]), uint32(number*pageSize + at)})
-			}
-		}
-		sorted, starts = sortPlaces(sorted, found, starts)
-		ahead := sorted
-		for rest := sorted; len(rest) > 0; rest = rest[len(g.places):] {
-			if len(ahead) > 0 && len(ahead)+itemsAhead > len(rest) {
-				ahead = g.prefetch(ahead)
-			}
+// each visits the items of each key, in the order of the keys, and those of one key in the order in which they were added.
+func (s *sorter) each(pace func() error, visit func(group []item) error) error {
+	var sorted []item
+	var ends []uint32
+	unpaced := itemsPerStep
+	for part, open := range s.open {
+		sorted, ends = s.sort(sorted, append(s.full[part], open), ends)
+		for rest := sorted; len(rest) > 0; {
 			n := 1
 			for n < len(rest) && rest[n].hi == rest[0].hi && rest[n].lo == rest[0].lo {
 				n++
 			}
-			g.key, g.places = event.Hash{Hi: rest[0].hi, Lo: rest[0].lo}, rest[:n]
-			if err := visit(&g); err != nil {
-				return err
+			err := visit(rest[:n])
+			if rest, unpaced = rest[n:], unpaced+n; err == nil && unpaced >= itemsPerStep {
+				unpaced, err = 0, pace()
 			}
-		}
-		if len(sorted) >= rowsPerStep || part == 0 {
-			if err := pace(); err != nil {
+			if err != nil {
 				return err
 			}
 		}
@@ -143,33 +98,55 @@ func (s *sorter) each(pace func() error, visit func(*group) error) error {
 	return nil
 }
 
-// sortPlaces counts on the keys being uniform: it deals them into about as many piles, and sorts the few that share one.
-func sortPlaces(dst, places []place, starts []uint32) (_ []place, scratch []uint32) {
-	width := bits.Len(uint(len(places)))
-	pile := func(p place) uint64 { return p.hi << partBits >> 1 >> (63 - width) }
-	starts = slices.Grow(starts[:0], 1<<width+1)[:1<<width+1]
-	clear(starts)
-	for _, p := range places {
-		starts[pile(p)+1]++
+// sort counts on the keys being uniform: it deals them into more piles than there are items, and sorts the few that share one.
+func (s *sorter) sort(dst []item, pages [][]item, ends []uint32) (_ []item, scratch []uint32) {
+	count := 0
+	for _, page := range pages {
+		count += len(page)
 	}
-	for i := range 1 << width {
-		starts[i+1] += starts[i]
-	}
-	dst = slices.Grow(dst[:0], len(places))[:len(places)]
-	for _, p := range places {
-		next := &starts[pile(p)]
-		dst[*next] = p
-		*next++
-	}
-	from := uint32(0)
-	for _, to := range starts[:1<<width] {
-		switch shared := dst[from:to]; {
-		case len(shared) > 2:
-			slices.SortFunc(shared, place.compare)
-		case len(shared) == 2 && (shared[0].hi > shared[1].hi || shared[0].hi == shared[1].hi && shared[0].lo > shared[1].lo):
-			shared[0], shared[1] = shared[1], shared[0]
+	width := uint8(bits.Len(uint(count)))
+	left, right := s.partBits&63, (64-max(width, 1))&63
+	ends = slices.Grow(ends[:0], 2<<width)[:max(1<<width, 2)]
+	clear(ends)
+	for _, page := range pages {
+		for i := range page {
+			ends[page[i].hi<<left>>right]++
 		}
-		from = to
 	}
-	return dst, starts
+	var start uint32
+	for i, size := range ends {
+		ends[i], start = start, start+size
+	}
+	dst = slices.Grow(dst[:0], count)[:count]
+	for _, page := range pages {
+		for i := range page {
+			end := &ends[page[i].hi<<left>>right]
+			dst[*end] = page[i]
+			*end++
+		}
+	}
+	for i := 1; i < len(dst); i++ {
+		if dst[i].hi <= dst[i-1].hi && dst[i].before(&dst[i-1]) {
+			pile, from := dst[i].hi<<left>>right, uint32(0)
+			if pile > 0 {
+				from = ends[pile-1]
+			}
+			sortPile(dst[from:ends[pile]])
+			i = int(ends[pile]) - 1
+		}
+	}
+	return dst, ends
+}
+
+func sortPile(pile []item) {
+	const few = 16
+	if len(pile) > few {
+		slices.SortStableFunc(pile, func(a, b item) int { return cmp.Or(cmp.Compare(a.hi, b.hi), cmp.Compare(a.lo, b.lo)) })
+		return
+	}
+	for i := 1; i < len(pile); i++ {
+		for at := i; at > 0 && pile[at].before(&pile[at-1]); at-- {
+			pile[at], pile[at-1] = pile[at-1], pile[at]
+		}
+	}
 }

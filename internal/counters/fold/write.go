@@ -1,7 +1,6 @@
 package fold
 
 import (
-	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -13,10 +12,9 @@ import (
 
 // Write makes the run that follows Base and ends at an entry. Only an exact one recounts the extremes that it displaces.
 func (f *Fold) Write(folder *runs.Folder, info runs.Info) (*runs.Run, error) {
-	if err := f.resolve(); err != nil {
+	if err := f.deal(); err != nil {
 		return nil, err
 	}
-	info.First, info.Last = f.first, f.last
 	var replacements map[event.Hash][][]byte
 	if info.Exact {
 		var err error
@@ -29,9 +27,26 @@ func (f *Fold) Write(folder *runs.Folder, info runs.Info) (*runs.Run, error) {
 		}
 	}
 	w := folder.NewWriter(f.Priority, info)
+	return w.Finish(f.fill(w, replacements))
+}
+
+// Matches reports whether a run is just what Write would make as an exact one. It takes the place of Write.
+func (f *Fold) Matches(r *runs.Run) (bool, error) {
+	if err := f.deal(); err != nil || len(f.displaced) > 0 {
+		return false, err
+	}
+	w := runs.NewTrial(r.Info)
+	err := f.fill(w, nil)
+	return w.Matches(r), err
+}
+
+func (f *Fold) fill(w *runs.Writer, replacements map[event.Hash][][]byte) error {
+	w.Horizon, w.First, w.Last = f.Horizon, f.first, f.last
 	add := func(key event.Hash, shape *record.Shape, sum []byte) error {
-		for _, replacement := range replacements[key] {
-			sum = f.editor.Merge(nil, sum, replacement, shape, f.Horizon)
+		if len(replacements) > 0 {
+			for _, replacement := range replacements[key] {
+				sum = f.editor.Merge(nil, sum, replacement, shape, f.Horizon)
+			}
 		}
 		w.Add(key, sum, shape.Until(record.Newest(sum)))
 		return w.Err()
@@ -45,7 +60,7 @@ func (f *Fold) Write(folder *runs.Folder, info runs.Info) (*runs.Run, error) {
 		w.Begin(runs.Keys, f.keys.items)
 		err = f.eachKey(add)
 	}
-	return w.Finish(err)
+	return err
 }
 
 // Records returns, for some keys and members, the sum of Base and the rows. It takes the place of Write.
@@ -64,7 +79,7 @@ func (f *Fold) Records(wanted map[event.Hash]runs.Table) (map[event.Hash][]byte,
 		}
 		return nil
 	}
-	err := f.resolve()
+	err := f.deal()
 	if err == nil {
 		err = f.eachMember(add)
 	}
@@ -77,70 +92,63 @@ func (f *Fold) Records(wanted map[event.Hash]runs.Table) (map[event.Hash][]byte,
 func (f *Fold) writeIDs(w *runs.Writer) error {
 	var indexes []uint64
 	var value []byte
-	w.Begin(runs.IDs, f.ids.items)
-	return f.ids.each(f.Pace, func(g *group) error {
+	w.Begin(runs.IDs, f.count)
+	return f.ids.each(f.Pace, func(group []item) error {
 		indexes = indexes[:0]
-		for i := range g.places {
-			index, _ := binary.Uvarint(g.body(i))
-			indexes = append(indexes, index)
+		for i := range group {
+			indexes = append(indexes, group[i].wide)
 		}
 		if len(indexes) > 1 {
 			slices.Sort(indexes)
 			indexes = slices.Compact(indexes)
 		}
 		value = runs.AppendIndexes(value[:0], w.After, indexes)
-		w.Add(g.key, value, math.MaxInt64)
+		w.Add(group[0].key(), value, math.MaxInt64)
 		return w.Err()
 	})
 }
 
 type visitor func(key event.Hash, shape *record.Shape, sum []byte) error
 
-// apply makes an edit to the sum so far, which may be nil. The result is valid until the call after next.
-func (f *Fold) apply(sum []byte, shape *record.Shape, e *record.Edit) []byte {
-	f.room[0], f.room[1] = f.room[1], f.editor.Apply(f.room[0][:0], sum, shape, e, f.Horizon)
-	return f.room[1]
+// sum returns the record of one key's items, which is valid until the next call.
+func (f *Fold) sum(group []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte) {
+	shape = f.Rules.Numbered(uint64(group[0].head))
+	for i := range group {
+		if group[i].read(e); undone != nil && !e.Undo {
+			leaveOutUndone(e, shape, undone)
+		}
+		f.room[i&1] = f.editor.Apply(f.room[i&1][:0], sum, shape, e, f.Horizon)
+		sum = f.room[i&1]
+	}
+	return shape, sum
 }
 
-// eachMember also sorts each member's move to another bucket of its key, so it comes before eachKey.
+// eachMember also sorts the moves of those that aren't simply new, so it comes before eachKey.
 func (f *Fold) eachMember(visit visitor) error {
 	var e record.Edit
 	var whole []byte
-	return f.members.each(f.Pace, func(g *group) error {
-		var shape *record.Shape
-		var sum, key []byte
-		for i := range g.places {
-			shape, key = f.readItem(&e, g.body(i))
-			sum = f.apply(sum, shape, &e)
-		}
-		earlier, err := f.earlier.Record(runs.Members, g.key)
+	return f.members.each(f.Pace, func(group []item) error {
+		shape, sum := f.sum(group, &e, nil)
+		earlier, err := f.earlier.Record(runs.Members, group[0].key())
 		if err != nil {
 			return err
 		}
-		now := sum
-		if earlier != nil {
+		if earlier != nil || len(group) > 1 || e.Undo {
 			whole = f.editor.Merge(whole[:0], earlier, sum, shape, f.Horizon)
-			now = whole
+			f.addMove(group, shape, record.Newest(whole), record.Move{From: shape.LastBucket(earlier, f.Horizon), To: shape.LastBucket(whole, f.Horizon)})
 		}
-		if m := (record.Move{From: shape.LastBucket(earlier, f.Horizon), To: shape.LastBucket(now, f.Horizon)}); m.From != m.To {
-			f.addMove(event.ReadHash(key), shape.Key(), record.Newest(now), e.Features, m)
-		}
-		return visit(g.key, shape, sum)
+		return visit(group[0].key(), shape, sum)
 	})
 }
 
 func (f *Fold) eachKey(visit visitor) error {
 	var e record.Edit
-	return f.keys.each(f.Pace, func(g *group) error {
-		var shape *record.Shape
-		var sum []byte
-		undone := f.undone[g.key]
-		for i := range g.places {
-			if shape, _ = f.readItem(&e, g.body(i)); undone != nil && !e.Undo {
-				leaveOutUndone(&e, shape, undone)
-			}
-			sum = f.apply(sum, shape, &e)
+	return f.keys.each(f.Pace, func(group []item) error {
+		var undone map[extreme]int
+		if len(f.undone) > 0 {
+			undone = f.undone[group[0].key()]
 		}
-		return visit(g.key, shape, sum)
+		shape, sum := f.sum(group, &e, undone)
+		return visit(group[0].key(), shape, sum)
 	})
 }

@@ -85,7 +85,9 @@ func (w *worker) apply(c *record.Change, own *touch) []byte {
 		}
 		s := w.table.find(member)
 		from := shape.LastBucket(s.entry.record(), w.Horizon)
-		e.Move(bit, record.Move{From: from, To: shape.LastBucket(w.edit(s, member, shape, &e), w.Horizon)})
+		if edited := w.edit(s, member, shape, &e); s.entry != nil || c.Undo {
+			e.Move(bit, record.Move{From: from, To: shape.LastBucket(edited, w.Horizon)})
+		}
 	}
 	return w.edit(w.table.find(c.Key), c.Key, c.Shape, &e)
 }
@@ -148,7 +150,7 @@ func (w *worker) findUnseen(unseen *record.Edit, t *touch, verdict *ids.Verdict)
 	for m := features & t.Shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		if t.Shape.Members[bit].LastBucket(w.table.find(t.member(bit)).entry.record(), t.command.AsOf) == 0 {
-			unseen.Moved |= 1 << bit
+			unseen.Features |= 1 << bit
 		}
 	}
 }

@@ -11,51 +11,94 @@ import (
 	"example.com/velocity/internal/counters/runs"
 )
 
-// A Job makes the exact runs that follow those of Base.
+// A Job makes the exact runs that follow those of Base. It blocks, and publishes nothing.
 type Job struct {
 	fold.Job
-	Folder         *runs.Folder
-	After, Through uint64
-	LogTime        int64
+	Folder  *runs.Folder
+	LogTime int64
 	// StepBytes is about how much of the log is sorted at once.
 	StepBytes int64
 	// Notice, if set, is shown all the rows.
 	Notice func(rows []byte)
-}
 
-// A Result is what a job made.
-type Result struct {
-	Runs runs.Set // retained once
-	Rows int64
+	// Rows counts those that it has recomputed, and Rewritten the provisional runs that it has found to differ.
+	Rows, Rewritten int64
 }
 
 var errStepFull = errors.New("the step is full")
 
-// Run blocks until the runs are written. Nothing is published.
-func (j *Job) Run() (result Result, err error) {
-	for after := j.After; after < j.Through && err == nil; after = result.Runs.Through() {
-		if err = j.step(&result, after); err == nil {
-			err = j.merge(&result)
+// Replace returns exact runs, retained once, for the range of some provisional ones.
+// One that comes out the same, as most do, is confirmed and not written again.
+func (j *Job) Replace(provisional runs.Set) (exact runs.Set, _ error) {
+	for _, r := range provisional {
+		j.Horizon = r.Horizon
+		made, err := j.confirm(r)
+		if made == nil && err == nil {
+			j.Rewritten++
+			made, err = j.Write(r.After, r.Through)
+		}
+		if err != nil {
+			exact.Release()
+			return nil, err
+		}
+		exact, j.Base = append(exact, made...), slices.Concat(j.Base, made)
+	}
+	return exact, nil
+}
+
+// confirm returns nil if the run can't stand.
+func (j *Job) confirm(r *runs.Run) (runs.Set, error) {
+	if len(r.Displaced) > 0 {
+		return nil, nil
+	}
+	f := fold.New(j.Job)
+	defer f.Free()
+	if through, err := j.read(f, r.After, r.Through); through < r.Through || err != nil {
+		return nil, err
+	}
+	if same, err := f.Matches(r); !same || err != nil {
+		return nil, err
+	}
+	j.Rows += f.Rows()
+	return runs.Set{r.Confirmed()}, nil
+}
+
+// Write returns new exact runs, retained once, for the entries after one index and up to another.
+func (j *Job) Write(after, through uint64) (made runs.Set, err error) {
+	for ; after < through && err == nil; after = made.Through() {
+		if made, err = j.step(made, after, through); err == nil {
+			made, err = j.merge(made)
 		}
 	}
 	if err != nil {
-		result.Runs.Release()
-		return Result{}, err
+		made.Release()
+		return nil, err
 	}
-	return result, nil
+	return made, nil
 }
 
-func (j *Job) step(result *Result, after uint64) error {
+func (j *Job) step(made runs.Set, after, through uint64) (_ runs.Set, err error) {
 	job := j.Job
-	job.Base = slices.Concat(j.Base, result.Runs)
+	job.Base = slices.Concat(j.Base, made)
 	f := fold.New(job)
 	defer f.Free()
-	info := runs.Info{After: after, Through: j.Through, Exact: true, Made: j.LogTime}
+	if through, err = j.read(f, after, through); err != nil {
+		return made, err
+	}
+	run, err := f.Write(j.Folder, runs.Info{After: after, Through: through, Exact: true, Made: j.LogTime})
+	if err != nil {
+		return made, err
+	}
+	j.Rows += f.Rows()
+	return append(made, run), nil
+}
+
+// read gives a fold the entries after an index, and returns how far they go. It ends a step where the stream does.
+func (j *Job) read(f *fold.Fold, after, through uint64) (uint64, error) {
 	var bytes int64
 	var last uint64
-	err := j.Log.Scan(after+1, j.Through, func(index uint64, rows []byte) error {
+	err := j.Log.Scan(after+1, through, func(index uint64, rows []byte) error {
 		if bytes > j.StepBytes && index != last {
-			info.Through = last
 			return errStepFull
 		}
 		if bytes, last = bytes+int64(len(rows)), index; j.Notice != nil {
@@ -63,28 +106,24 @@ func (j *Job) step(result *Result, after uint64) error {
 		}
 		return f.AddCopy(index, rows)
 	})
-	if err != nil && !errors.Is(err, errStepFull) {
-		return err
+	if errors.Is(err, errStepFull) {
+		return last, nil
 	}
-	run, err := f.Write(j.Folder, info)
-	if err == nil {
-		result.Runs, result.Rows = append(result.Runs, run), result.Rows+f.Rows()
-	}
-	return err
+	return through, err
 }
 
 // merge keeps the runs of a long job few, as each step looks its ids and members up in all of them.
-func (j *Job) merge(result *Result) error {
+func (j *Job) merge(made runs.Set) (runs.Set, error) {
 	for {
-		some := result.Runs.Mergeable(j.Rules.Defs.Retention())
+		some := made.Mergeable(j.Rules.Defs.Retention())
 		if some == nil {
-			return nil
+			return made, nil
 		}
-		merged, err := some.Merge(&j.Scan)
+		merged, err := some.Merge(j.Scan)
 		if err != nil {
-			return err
+			return made, err
 		}
-		result.Runs = result.Runs.With(runs.Set{merged})
+		made = made.With(runs.Set{merged})
 		some.Release()
 	}
 }

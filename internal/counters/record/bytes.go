@@ -26,14 +26,14 @@ func longUvarint(b []byte, at int) (v uint64, end int) {
 func zigzag(v int64) uint64   { return uint64(v<<1) ^ uint64(v>>63) }
 func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
-// split returns a record's newest time and its series. No bytes stand for an empty record.
-func split(record []byte) (newest int64, series []byte) {
+// split returns a record's newest time, and its series or else its single event. No bytes stand for an empty record.
+func split(record []byte) (newest int64, body []byte, single bool) {
 	if len(record) == 0 {
-		return 0, nil
+		return 0, nil, false
 	}
 	_, at := uvarint(record, 0)
-	newest = int64(binary.LittleEndian.Uint32(record[at:])) | int64(binary.LittleEndian.Uint16(record[at+4:]))<<32
-	return newest, record[at+timeSize:]
+	time := int64(binary.LittleEndian.Uint32(record[at:])) | int64(binary.LittleEndian.Uint16(record[at+4:]))<<32
+	return time &^ singleBit, record[at+timeSize:], time&singleBit != 0
 }
 
 // nextSeries takes one series off the front.
@@ -45,9 +45,9 @@ func nextSeries(series []byte) (body, rest []byte) {
 	return series[at : at+int(size)], series[at+int(size):]
 }
 
-func appendHead(dst []byte, s *Shape, newest int64) []byte {
-	dst = binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, s.tag), uint32(newest))
-	return binary.LittleEndian.AppendUint16(dst, uint16(newest>>32))
+func appendHead(dst []byte, s *Shape, time int64) []byte {
+	dst = binary.LittleEndian.AppendUint32(binary.AppendUvarint(dst, s.tag), uint32(time))
+	return binary.LittleEndian.AppendUint16(dst, uint16(time>>32))
 }
 
 // endSeries fills in the size of a series, for which one byte was left at start.
@@ -67,13 +67,16 @@ func endSeries(dst []byte, start int) []byte {
 
 // Newest returns the time of a record's newest event.
 func Newest(record []byte) int64 {
-	newest, _ := split(record)
+	newest, _, _ := split(record)
 	return newest
 }
 
 // Exact returns a record without whatever bytes follow it.
 func (s *Shape) Exact(padded []byte) []byte {
-	_, rest := split(padded)
+	time, rest, single := split(padded)
+	if single {
+		return padded[:len(padded)-len(s.readSingle(new(Edit), time, rest))]
+	}
 	for range s.series {
 		_, rest = nextSeries(rest)
 	}

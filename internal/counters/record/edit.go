@@ -5,11 +5,11 @@ import "example.com/velocity/internal/model/feature"
 // An Edit is what one event does to one record.
 type Edit struct {
 	Time int64
-	// Features count the event. A key's distinct features go by Moves instead, and its extremes ignore an Undo.
+	// Features count the event, a distinct one as a new member. Extremes ignore an Undo.
 	Features uint8
 	Undo     bool
 	Amounts  [feature.MaxOperands]int64
-	// Moved has a bit for each distinct feature in which the event changes a member's newest bucket.
+	// Moved has a bit for each other distinct feature in which the event changes a member's newest bucket.
 	Moved uint8
 	Moves [feature.FamilySize]Move
 }
@@ -25,9 +25,9 @@ func (e *Edit) Set(c *Change) {
 	}
 }
 
-// Move notes what the event did to its member in a distinct feature.
+// Move has a distinct feature go by what the event did to its member, instead of counting a new one.
 func (e *Edit) Move(bit uint8, m Move) {
-	if m.From != m.To {
+	if e.Features &^= 1 << bit; m.From != m.To {
 		e.Moved |= 1 << bit
 		e.Moves[bit] = m
 	}
@@ -36,11 +36,10 @@ func (e *Edit) Move(bit uint8, m Move) {
 // value returns what an edit that the series' feature counts puts in its bucket.
 func (s *series) value(e *Edit) (value int64) {
 	switch s.kind {
-	case feature.Count:
+	case feature.Count, feature.Distinct:
 		value = 1
 	case feature.Sum:
 		value = limb(e.Amounts[s.operand], s.limb)
-	case feature.Distinct:
 	case feature.Max:
 		return e.Amounts[s.operand]
 	default:
@@ -59,33 +58,39 @@ func limb(amount int64, n uint8) int64 { return amount / (1 << (n * limbBits)) %
 //
 // Each method appends its result to dst, which must not overlap its input, and leaves out the buckets that no read as of
 // the horizon or later counts.
-type Editor struct{ earlier, later, merged []cell }
+type Editor struct {
+	earlier, later, merged []cell
+	single                 Edit
+	room                   [2][]byte
+}
 
 // Apply appends a record with an edit made. The record may be empty, or have other bytes after it.
 func (x *Editor) Apply(dst, record []byte, shape *Shape, e *Edit, horizon int64) []byte {
-	was, rest := split(record)
-	newest := max(was, e.Time)
-	dst = appendHead(dst, shape, newest)
-	wasSecond, newestSecond, second, horizonSecond := seconds(was), seconds(newest), seconds(e.Time), seconds(horizon)
+	if len(record) == 0 && shape.standsAlone(e) {
+		return appendSingle(dst, shape, e)
+	}
+	was, series := x.seriesOf(record, shape, horizon, &x.room[0])
+	return x.appendSeries(appendHead(dst, shape, max(was, e.Time)&^singleBit), series, was, shape, e, horizon)
+}
+
+// appendSeries appends the series of a record whose newest event was at some time, with an edit made.
+func (x *Editor) appendSeries(dst, rest []byte, was int64, shape *Shape, e *Edit, horizon int64) []byte {
+	wasSecond, newestSecond, second, horizonSecond := seconds(was), seconds(max(was, e.Time)), seconds(e.Time), seconds(horizon)
 	for i := range shape.series {
 		s := &shape.series[i]
 		var body []byte
 		body, rest = nextSeries(rest)
 		change, left := cell{bucket: s.bucketOf(second)}, uint32(0)
 		changes := e.Features>>s.bit&1 != 0 && (!e.Undo || s.additive())
-		if s.kind == feature.Distinct {
-			changes = e.Moved>>s.bit&1 != 0
-		}
 		first := s.first(horizonSecond)
 		switch {
-		case !changes && len(body) == 0:
+		case s.kind == feature.Distinct && e.Moved>>s.bit&1 != 0:
+			change, left, changes = cell{bucket: e.Moves[s.bit].To, value: 1}, e.Moves[s.bit].From, true
+		case changes:
+			change.value = s.value(e)
+		case len(body) == 0:
 			dst = append(dst, 0)
 			continue
-		case !changes:
-		case s.kind == feature.Distinct:
-			change, left = cell{bucket: e.Moves[s.bit].To, value: 1}, e.Moves[s.bit].From
-		default:
-			change.value = s.value(e)
 		}
 		if changes = changes && change.bucket >= max(first, 1); !changes {
 			change.value = 0
@@ -115,8 +120,8 @@ func (x *Editor) Apply(dst, record []byte, shape *Shape, e *Edit, horizon int64)
 
 // Merge appends the sum of the records of an earlier and a later part of the log. Either may be empty.
 func (x *Editor) Merge(dst, earlier, later []byte, shape *Shape, horizon int64) []byte {
-	earlierTime, earlierRest := split(earlier)
-	laterTime, laterRest := split(later)
+	earlierTime, earlierRest := x.seriesOf(earlier, shape, horizon, &x.room[0])
+	laterTime, laterRest := x.seriesOf(later, shape, horizon, &x.room[1])
 	newest := max(earlierTime, laterTime)
 	dst = appendHead(dst, shape, newest)
 	for i := range shape.series {

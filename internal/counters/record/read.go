@@ -12,9 +12,16 @@ type Values struct {
 	Empty, Overflow uint8 // those numbers are zero
 }
 
-// Read works out a key's figures. The features of unseen also count that event, and its Moved ones one more member.
+// Read works out a key's figures. The features of unseen also count that event, a distinct one as one more member.
 func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen *Edit) {
-	newest, rest := split(record)
+	newest, rest, single := split(record)
+	if single && unseen.Features == 0 {
+		shape.readSingle(&x.single, newest, rest)
+		x.single.Features &^= shape.Before(newest, asOf)
+		rest, unseen = nil, &x.single
+	} else if single {
+		newest, rest = x.seriesOf(record, shape, asOf, &x.room[0])
+	}
 	newestSecond, second := seconds(newest), seconds(asOf)
 	v.Empty, v.Overflow = 0, 0
 	var limbs [sumLimbs]int64
@@ -33,8 +40,8 @@ func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen
 			t.decode(body, s.bucketOf(newestSecond), s.first(second))
 			total = t.head + t.older
 		}
-		if (unseen.Features|unseen.Moved)>>s.bit&1 != 0 {
-			total += s.value(unseen) + int64(unseen.Moved>>s.bit&1)
+		if unseen.Features>>s.bit&1 != 0 {
+			total += s.value(unseen)
 		}
 		v.Numbers[s.bit%feature.FamilySize], limbs[s.limb%sumLimbs] = total, total
 		if s.limb == sumLimbs-1 {
@@ -98,12 +105,15 @@ func (s *Shape) Before(time, asOf int64) (features uint8) {
 
 // LastBucket returns the newest bucket in which a member has an event that a read as of some time counts, or zero.
 func (s *Shape) LastBucket(member []byte, asOf int64) uint32 {
-	newest, rest := split(member)
-	body, _ := nextSeries(rest)
-	if len(body) == 0 {
-		return 0
+	var back uint64
+	newest, rest, single := split(member)
+	if !single {
+		body, _ := nextSeries(rest)
+		if len(body) == 0 {
+			return 0
+		}
+		back, _ = uvarint(body, 0)
 	}
-	back, _ := uvarint(body, 0)
 	if only := &s.series[0]; only.bucketOf(seconds(newest))-uint32(back) >= only.first(seconds(asOf)) {
 		return only.bucketOf(seconds(newest)) - uint32(back)
 	}
@@ -123,7 +133,7 @@ type Bucket struct {
 // AppendBuckets appends the buckets of a key's record that a read as of some time counts, by feature and then by time.
 // It leaves out counts and sums of zero.
 func (x *Editor) AppendBuckets(dst []Bucket, record []byte, shape *Shape, asOf int64) []Bucket {
-	newest, rest := split(record)
+	newest, rest := x.seriesOf(record, shape, asOf, &x.room[0])
 	var limbs [sumLimbs][]cell
 	for i := range shape.series {
 		s := &shape.series[i]

@@ -29,7 +29,13 @@ func (r *Rules) Tagged(tag uint64) *Shape {
 	if s == nil || s.tag>>memberBits != tag>>memberBits {
 		return nil
 	}
-	if member := tag % (1 << memberBits); member != 0 {
+	return r.Numbered(tag)
+}
+
+// Numbered returns the shape whose Number is in the low bits.
+func (r *Rules) Numbered(number uint64) *Shape {
+	s := r.shapes[number>>memberBits%feature.MaxFamilies]
+	if member := number % (1 << memberBits); member != 0 {
 		return s.Members[(member-1)%feature.FamilySize]
 	}
 	return s

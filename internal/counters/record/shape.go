@@ -24,6 +24,8 @@ type Shape struct {
 	Members [feature.FamilySize]*Shape
 	// These have a bit for each feature of that sort. An extreme is a max, first_seen or last_seen.
 	Distinct, Extremes uint8
+	// OfAmount has the features that read each operand as an amount.
+	OfAmount [feature.MaxOperands]uint8
 
 	tag     uint64
 	key     *Shape // a member's
@@ -71,6 +73,9 @@ func newShape(family *feature.Family) *Shape {
 	s := &Shape{Family: family, tag: (uint64(family.Since)<<slotBits | uint64(family.Slot)) << memberBits, longest: family.Longest}
 	for _, f := range family.Features {
 		s.series = append(s.series, newSeries(f, f.Kind, 0))
+		if f.Kind == feature.Sum || f.Kind == feature.Max {
+			s.OfAmount[f.Operand] |= 1 << f.Bit
+		}
 		switch f.Kind {
 		case feature.Count:
 		case feature.Sum:
@@ -92,6 +97,12 @@ func newShape(family *feature.Family) *Shape {
 
 // Tag returns the number by which Rules.Tagged finds the shape.
 func (s *Shape) Tag() uint64 { return s.tag }
+
+// NumberBits is the size of a shape's Number.
+const NumberBits = slotBits + memberBits
+
+// Number is a short name for the shape, by which its own Rules find it.
+func (s *Shape) Number() uint64 { return s.tag % (1 << NumberBits) }
 
 // IsMember reports whether the shape is that of a distinct feature's members.
 func (s *Shape) IsMember() bool { return s.key != nil }

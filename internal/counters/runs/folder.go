@@ -14,10 +14,10 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// The manifest is its version, and each run's number and checksum.
+// The manifest is its version, and for each run its number, its checksum, and whether it is exact.
 const (
 	manifestName    = "manifest"
-	manifestVersion = 1
+	manifestVersion = 2
 )
 
 // A Folder holds the runs of one replica. It is safe for concurrent use.
@@ -65,7 +65,8 @@ func (f *Folder) Open() (set Set, err error) {
 		return nil, vfs.Damaged(path, "it is of another version") // so the runs are made again from the log
 	}
 	for in.Len() > 0 {
-		r := &Run{folder: f, number: in.Uvarint(), checksum: in.Uint32()}
+		r := &Run{contents: &contents{folder: f, number: in.Uvarint(), checksum: in.Uint32()}}
+		r.Exact = in.Bool()
 		r.listed.Store(true)
 		f.lastNumber.Store(max(f.lastNumber.Load(), r.number))
 		if err := r.open(); err != nil {
@@ -99,7 +100,7 @@ func (r *Run) open() (err error) {
 func (f *Folder) Publish(former, next Set) error {
 	manifest := []byte{manifestVersion}
 	for _, r := range next {
-		manifest = binary.LittleEndian.AppendUint32(binary.AppendUvarint(manifest, r.number), r.checksum)
+		manifest = codec.AppendBool(binary.LittleEndian.AppendUint32(binary.AppendUvarint(manifest, r.number), r.checksum), r.Exact)
 		r.listed.Store(true) // a failure may leave either manifest
 	}
 	files := f.Paced(host.Stream)
@@ -110,7 +111,7 @@ func (f *Folder) Publish(former, next Set) error {
 		return err
 	}
 	for _, r := range former {
-		r.listed.Store(slices.Contains(next, r))
+		r.listed.Store(slices.ContainsFunc(next, func(kept *Run) bool { return kept.contents == r.contents }))
 	}
 	return nil
 }

@@ -28,9 +28,12 @@ func (s Set) Mergeable(retention int64) Set {
 	return nil
 }
 
-// Merge writes the runs as one, without what has expired. It reads each once, in sequence, and blocks.
-func (s Set) Merge(scan *Scan) (*Run, error) {
-	info := Info{After: s[0].After, Through: s.Through(), Exact: s[len(s)-1].Exact, Made: s[0].Made, First: math.MaxInt64}
+// Merge writes the runs as one. It reads each once, in sequence, and blocks.
+// It leaves out only what had expired for the last, so that the runs after them can be made again just as they were.
+func (s Set) Merge(scan Scan) (*Run, error) {
+	last := s[len(s)-1]
+	info := Info{After: s[0].After, Through: last.Through, Exact: last.Exact, Made: s[0].Made, Horizon: last.Horizon, First: math.MaxInt64}
+	scan.Horizon = info.Horizon
 	var counts [tableCount]int64
 	for _, r := range s {
 		info.First, info.Last, info.Displaced = min(info.First, r.First), max(info.Last, r.Last), append(info.Displaced, r.Displaced...)
@@ -44,7 +47,7 @@ func (s Set) Merge(scan *Scan) (*Run, error) {
 	var indexes []uint64
 	var value []byte
 	w.Begin(IDs, counts[IDs])
-	err := s.each(scan, IDs, func(id event.Hash, at []*cursor) error {
+	err := s.each(&scan, IDs, func(id event.Hash, at []*cursor) error {
 		indexes = indexes[:0]
 		for _, c := range at {
 			indexes = decodeIndexes(indexes, c.run.After, c.value)
@@ -55,7 +58,7 @@ func (s Set) Merge(scan *Scan) (*Run, error) {
 	})
 	for t := Members; t <= Keys && err == nil; t++ {
 		w.Begin(t, counts[t])
-		err = s.EachRecord(scan, t, func(key event.Hash, shape *record.Shape, sum []byte) error {
+		err = s.EachRecord(&scan, t, func(key event.Hash, shape *record.Shape, sum []byte) error {
 			w.Add(key, sum, shape.Until(record.Newest(sum)))
 			return w.err
 		})

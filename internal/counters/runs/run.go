@@ -30,6 +30,8 @@ const (
 type Info struct {
 	After, Through uint64 // the log entries that it covers
 	Exact          bool
+	// Horizon is the earliest time as of which it may be read.
+	Horizon int64
 	// Made is the log's time when the oldest part of it was folded.
 	Made int64
 	// First and Last are the least and the greatest event time of its ids.
@@ -41,7 +43,13 @@ type Info struct {
 // A Run is an open file. It is safe for concurrent use, and stays open while any Set retains it.
 type Run struct {
 	Info
+	*contents
+}
+
+// contents are shared by a provisional run and the exact one that confirms it.
+type contents struct {
 	tables [tableCount]table
+	digest uint64 // of all that lies before the footer
 
 	folder   *Folder
 	number   uint64
@@ -60,15 +68,23 @@ type table struct {
 	filter  filter
 }
 
+// Confirmed returns the run as an exact one, retained once.
+func (r *Run) Confirmed() *Run {
+	exact := &Run{r.Info, r.contents}
+	exact.Exact = true
+	r.users.Add(1)
+	return exact
+}
+
 // A run's file ends with its footer's offset (8) and checksum (4), and this.
 const (
-	magic       = "VRN\x01"
+	magic       = "VRN\x02"
 	trailerSize = 16
 )
 
 func (r *Run) appendFooter(dst []byte) []byte {
-	dst = codec.AppendBool(codec.AppendUvarints(dst, r.After, r.Through, uint64(r.Made), uint64(r.First), uint64(r.Last)), r.Exact)
-	dst = binary.AppendUvarint(dst, uint64(len(r.Displaced)))
+	dst = codec.AppendUvarints(dst, r.After, r.Through, uint64(r.Made), uint64(r.Horizon), uint64(r.First), uint64(r.Last))
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, r.digest), uint64(len(r.Displaced)))
 	for _, key := range r.Displaced {
 		dst = key.Append(dst)
 	}
@@ -101,8 +117,8 @@ func (r *Run) load(f vfs.File) (err error) {
 		return err
 	}
 	in := codec.NewReader(footer)
-	r.Info = Info{After: in.Uvarint(), Through: in.Uvarint(), Made: int64(in.Uvarint()), First: int64(in.Uvarint()), Last: int64(in.Uvarint())}
-	r.Exact = in.Bool()
+	r.After, r.Through, r.Made, r.Horizon = in.Uvarint(), in.Uvarint(), int64(in.Uvarint()), int64(in.Uvarint())
+	r.First, r.Last, r.digest = int64(in.Uvarint()), int64(in.Uvarint()), in.Uint64()
 	for range in.Count() {
 		r.Displaced = append(r.Displaced, event.ReadHash(in.Take(event.HashSize)))
 	}

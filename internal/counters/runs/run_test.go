@@ -48,7 +48,7 @@ func TestEveryKeyIsFoundAfterMergingAndReopening(t *testing.T) {
 		}
 		set = append(set, writeIDs(folder, Info{After: after, Through: after + 1000}, indexes))
 	}
-	must.Succeed(t, folder.Publish(nil, set.With(Set{must.Get(set[:2].Merge(&Scan{Pace: func() error { return nil }}))})))
+	must.Succeed(t, folder.Publish(nil, set.With(Set{must.Get(set[:2].Merge(Scan{Pace: func() error { return nil }}))})))
 	disk.Crash()
 	reader := must.Get(newFolder(disk).Open()).NewReader(nil, 0)
 	for _, id := range ids {

@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -36,14 +39,37 @@ type Writer struct {
 	lastKey uint64 // its high bits
 	buffer  []byte
 	written int64
+	digest  xxhash.Digest
 }
 
 // NewWriter starts a run. Its Info may be changed until Finish.
 func (f *Folder) NewWriter(p host.Priority, info Info) *Writer {
-	r := &Run{Info: info, folder: f, number: f.lastNumber.Add(1)}
-	w := &Writer{Info: &r.Info, run: r, fs: f.Paced(p), buffer: writeBuffers.Get().(*[stepSize]byte)[:0]}
-	w.file, w.err = w.fs.Create(r.path())
+	w := NewTrial(info)
+	w.run.folder, w.run.number = f, f.lastNumber.Add(1)
+	w.fs, w.buffer = f.Paced(p), writeBuffers.Get().(*[stepSize]byte)[:0]
+	w.file, w.err = w.fs.Create(w.run.path())
 	return w
+}
+
+// NewTrial starts a run that has no file. Matches takes the place of Finish.
+func NewTrial(info Info) *Writer {
+	r := &Run{info, new(contents)}
+	w := &Writer{Info: &r.Info, run: r}
+	w.digest.Reset()
+	return w
+}
+
+// Matches ends a trial, and reports whether it has come to the same as a run.
+func (w *Writer) Matches(r *Run) bool {
+	w.endTable()
+	w.run.freeFilters()
+	return w.digest.Sum64() == r.digest && w.First == r.First && w.Last == r.Last && w.run.sameIndex(r)
+}
+
+func (c *contents) sameIndex(r *Run) bool {
+	return slices.EqualFunc(c.tables[:], r.tables[:], func(a, b table) bool {
+		return a.count == b.count && a.until == b.until && slices.Equal(a.firsts, b.firsts) && slices.Equal(a.offsets, b.offsets)
+	})
 }
 
 // Begin starts a table that will have at most so many keys. Each table must be begun once.
@@ -89,6 +115,10 @@ func (w *Writer) endTable() {
 }
 
 func (w *Writer) write(data []byte) {
+	if _, _ = w.digest.Write(data); w.fs == nil { // hashing can't fail
+		w.written += int64(len(data))
+		return
+	}
 	for len(data) > 0 {
 		n := min(len(data), stepSize-len(w.buffer))
 		if w.buffer, data = append(w.buffer, data[:n]...), data[n:]; len(w.buffer) == stepSize {
@@ -136,6 +166,7 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 
 // writeFooter pads the file to whole blocks, which direct I/O needs.
 func (w *Writer) writeFooter() {
+	w.run.digest = w.digest.Sum64()
 	start, footer := w.offset(), w.run.appendFooter(nil)
 	footer = append(footer, make([]byte, -(start+int64(len(footer))+trailerSize)&(vfs.BlockSize-1))...)
 	w.run.checksum = vfs.Checksum(0, footer)

@@ -70,11 +70,11 @@ type Step struct {
 	pieces         []*Piece
 }
 
-// Next returns the step to an entry, or to an earlier one after about so many bytes.
+// Next returns the step to an entry, or else to the one with which it has more than so many bytes.
 func (s *Stream) Next(through uint64, mostBytes int64) Step {
-	full := sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].before.bytes-s.pieces[0].before.bytes >= mostBytes })
+	full := sort.Search(len(s.pieces), func(i int) bool { return s.pieces[i].before.bytes-s.pieces[0].before.bytes > mostBytes })
 	if full < len(s.pieces) {
-		through = min(through, s.pieces[full].Index)
+		through = min(through, s.pieces[full-1].Index)
 	}
 	return Step{s.position, through, s.pieces[:s.countThrough(through)]}
 }
@@ -84,9 +84,7 @@ func (step Step) Run(job fold.Job, folder *runs.Folder, logTime int64) (*runs.Ru
 	f := fold.New(job)
 	defer f.Free()
 	for _, p := range step.pieces {
-		if err := f.Add(p.Index, p.Rows); err != nil {
-			return nil, err
-		}
+		f.Add(p.Index, p.Rows)
 	}
 	return f.Write(folder, runs.Info{After: step.After, Through: step.Through, Made: logTime})
 }

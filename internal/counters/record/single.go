@@ -1,0 +1,54 @@
+package record
+
+import "encoding/binary"
+
+// Most records have one event, and such a record just states it: its features, and the amounts that those read.
+// A member's states neither. singleBit in the time tells it from a record of series.
+const singleBit = 1 << (8*timeSize - 1)
+
+// standsAlone reports whether an edit of an empty record can be stated as a single event.
+func (s *Shape) standsAlone(e *Edit) bool {
+	return !e.Undo && e.Moved == 0 && uint64(e.Time) < singleBit && (s.key == nil || e.Features>>s.series[0].bit&1 != 0)
+}
+
+func appendSingle(dst []byte, s *Shape, e *Edit) []byte {
+	if dst = appendHead(dst, s, e.Time|singleBit); s.key != nil {
+		return dst
+	}
+	dst = append(dst, e.Features)
+	for i, readers := range s.OfAmount {
+		if e.Features&readers != 0 {
+			dst = binary.AppendVarint(dst, e.Amounts[i])
+		}
+	}
+	return dst
+}
+
+// readSingle fills in the event of a record that split has found to be single, and returns what follows the record.
+func (s *Shape) readSingle(e *Edit, time int64, body []byte) (rest []byte) {
+	if e.Time, e.Undo, e.Moved = time, false, 0; s.key != nil {
+		e.Features = 1 << s.series[0].bit
+		return body
+	}
+	at := 1
+	e.Features = body[0]
+	for i, readers := range s.OfAmount {
+		if e.Features&readers != 0 {
+			var amount uint64
+			amount, at = uvarint(body, at)
+			e.Amounts[i] = unzigzag(amount)
+		}
+	}
+	return body[at:]
+}
+
+// seriesOf is split for a record of either form. The series of a single one are made in room.
+func (x *Editor) seriesOf(record []byte, shape *Shape, horizon int64, room *[]byte) (newest int64, series []byte) {
+	newest, series, single := split(record)
+	if single {
+		shape.readSingle(&x.single, newest, series)
+		*room = x.appendSeries((*room)[:0], nil, newest, shape, &x.single, horizon)
+		return newest, *room
+	}
+	return newest, series
+}
