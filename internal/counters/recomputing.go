@@ -22,8 +22,8 @@ type recomputing struct {
 	oldest, oldestLeft time.Duration
 
 	count, rows, rewritten int64
-	endedAt     int64
-	took        time.Duration
+	endedAt                int64
+	took                   time.Duration
 }
 
 type waiter struct {

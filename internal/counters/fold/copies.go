@@ -32,7 +32,7 @@ func (f *Fold) findCopies() error {
 	f.ids.start(f.bytes / usualRow)
 	defer f.ids.free()
 	err := f.eachRow(func(_ []byte, index uint64, row *event.Row) {
-		f.ids.add(item{hi: row.Event.Copy.Hi, lo: row.Event.Copy.Lo, narrow: uint32(f.ids.items), wide: index})
+		f.ids.add(row.Event.Copy.ID(), 0, index, uint32(f.ids.items))
 		f.first, f.last = min(f.first, row.Event.Time), max(f.last, row.Event.Time)
 	})
 	if err != nil {
@@ -63,7 +63,7 @@ func (f *Fold) findCopies() error {
 // keep has the run name a log entry for an id, unless an earlier run does.
 func (f *Fold) keep(id event.Hash, index uint64) {
 	if index > f.Base.Through() {
-		f.ids.add(item{hi: id.Hi, lo: id.Lo, wide: index})
+		f.ids.add(id, 0, index, 0)
 	}
 }
 

@@ -58,29 +58,26 @@ func (f *Fold) addChange(c *record.Change) {
 	if second := features & shape.OfAmount[1]; second != 0 && features&shape.OfAmount[0] == 0 {
 		amount = c.Operands[1].Hi
 	} else if second != 0 {
-		f.keys.add(item{hi: c.Key.Hi, lo: c.Key.Lo, wide: c.Operands[1].Hi, head: newHead(shape, c.Time, second, flags)})
+		f.keys.add(c.Key, newHead(shape, c.Time, second, flags), c.Operands[1].Hi, 0)
 		features &^= second
 	}
-	f.keys.add(item{hi: c.Key.Hi, lo: c.Key.Lo, wide: amount, head: newHead(shape, c.Time, features, flags)})
+	f.keys.add(c.Key, newHead(shape, c.Time, features, flags), amount, 0)
 	for m := features & shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		if shape := shape.Members[bit]; shape.Until(c.Time) > f.Horizon {
-			member := f.Rules.Member(c, bit)
-			f.members.add(item{hi: member.Hi, lo: member.Lo, wide: c.Key.Hi, narrow: c.Key.Lo, head: newHead(shape, c.Time, 1<<bit, flags)})
+			f.members.add(f.Rules.Member(c, bit), newHead(shape, c.Time, 1<<bit, flags), c.Key.Hi, c.Key.Lo)
 		}
 	}
 }
 
 // addMove takes a member's events back from its key, which goes by the member's move instead.
 func (f *Fold) addMove(events []item, shape *record.Shape, time int64, m record.Move) {
-	onKey, features := item{hi: events[0].wide, lo: events[0].narrow}, uint8(events[0].head>>featuresAt)
+	key, features := event.Hash{Hi: events[0].wide, Lo: events[0].narrow}, uint8(events[0].head>>featuresAt)
 	for i := range events {
-		onKey.head = newHead(shape.Key(), events[i].head.time(), features, ^events[i].head&undoes)
-		f.keys.add(onKey)
+		f.keys.add(key, newHead(shape.Key(), events[i].head.time(), features, ^events[i].head&undoes), 0, 0)
 	}
 	if m.From != m.To {
-		onKey.wide, onKey.narrow, onKey.head = uint64(m.From), m.To, newHead(shape.Key(), time, features, moves)
-		f.keys.add(onKey)
+		f.keys.add(key, newHead(shape.Key(), time, features, moves), uint64(m.From), m.To)
 	}
 }
 

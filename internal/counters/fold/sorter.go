@@ -5,7 +5,9 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
@@ -50,12 +52,16 @@ type sorter struct {
 	open     [][]item // each part's last page
 	full     [][][]item
 	items    int64
+	lines    prefetch.List
 }
 
 // start readies the sorter for about so many items.
 func (s *sorter) start(items int64) {
 	s.partBits = uint8(min(bits.Len64(uint64(items/itemsPerPart)), mostPartBits))
 	s.open, s.full = make([][]item, 1<<s.partBits), make([][][]item, 1<<s.partBits)
+	for part := range s.open {
+		s.open[part] = s.arena.take(itemsPerPage, itemsPerPage)
+	}
 }
 
 func (s *sorter) free() {
@@ -63,14 +69,17 @@ func (s *sorter) free() {
 	*s = sorter{}
 }
 
-func (s *sorter) add(it item) {
-	part := it.hi >> 1 >> ((63 - s.partBits) & 63)
-	page := &s.open[part]
-	if len(*page) == cap(*page) {
-		s.full[part], *page = append(s.full[part], *page), s.arena.take(itemsPerPage, itemsPerPage)
+// add asks for the line that the part fills next, since too many are open for the CPU to foresee that.
+func (s *sorter) add(key event.Hash, h head, wide uint64, narrow uint32) {
+	part := key.Hi >> 1 >> ((63 - s.partBits) & 63)
+	page := s.open[part][:len(s.open[part])+1]
+	it := &page[len(page)-1]
+	it.hi, it.lo, it.narrow, it.wide, it.head = key.Hi, key.Lo, narrow, wide, h
+	if len(page) == cap(page) {
+		s.full[part], page = append(s.full[part], page), s.arena.take(itemsPerPage, itemsPerPage)
 	}
-	*page = (*page)[:len(*page)+1]
-	(*page)[len(*page)-1] = it
+	s.open[part] = page
+	s.lines.Write(prefetch.Address(&page[:len(page)+1][len(page)]))
 	s.items++
 }
 

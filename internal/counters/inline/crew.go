@@ -60,11 +60,12 @@ type Command struct {
 	// Values is a sequence of wire.Figures, in no order.
 	Values []byte
 
-	each     func(*worker) // in place of rows
-	next     atomic.Pointer[Command]
-	sections [][]byte     // by worker
-	queued   atomic.Int32 // its touches that wait, or whose values the loop has yet to take
-	passed   bool
+	each        func(*worker) // in place of rows
+	next        atomic.Pointer[Command]
+	sections    [][]byte     // by worker
+	queued      atomic.Int32 // its touches that wait, or whose values the loop has yet to take
+	workersLeft atomic.Int32
+	passed      bool
 }
 
 // Passed reports that every worker has done the command, but for any touches that wait in their keys' queues.
@@ -79,8 +80,7 @@ type Crew struct {
 	collect host.Task
 
 	oldest, newest *Command // the last that has been passed, and the last issued
-	issued, passed uint64
-	unfinished     int // the bytes of the rows whose commands aren't complete
+	unfinished     int      // the bytes of the rows whose commands aren't complete
 }
 
 // NewCrew starts the workers. Every key is absent. failed is called on the loop if a record can't be read from the runs.
@@ -99,8 +99,9 @@ func NewCrew(h host.Loop, first *Setting, failed func(error)) *Crew {
 // Issue hands a command to the workers.
 func (c *Crew) Issue(cmd *Command) {
 	cmd.sections = make([][]byte, len(c.workers))
+	cmd.workersLeft.Store(int32(len(c.workers)))
 	c.newest.next.Store(cmd)
-	c.newest, c.issued, c.unfinished = cmd, c.issued+1, c.unfinished+len(cmd.Rows)
+	c.newest, c.unfinished = cmd, c.unfinished+len(cmd.Rows)
 	c.Wake()
 }
 
@@ -139,14 +140,9 @@ func (c *Crew) Loads() (loads, evictions int64) {
 }
 
 func (c *Crew) takeResults() {
-	passed := c.issued
-	for _, w := range c.workers {
-		passed = min(passed, w.shared.passed.Load())
-	}
-	for c.passed < passed {
-		cmd := c.oldest.next.Load()
+	for cmd := c.oldest.next.Load(); cmd != nil && cmd.workersLeft.Load() == 0; cmd = cmd.next.Load() {
 		c.oldest.next.Store(nil) // or whoever keeps a command would keep all the later ones
-		c.oldest, c.passed = cmd, c.passed+1
+		c.oldest = cmd
 		for _, section := range cmd.sections {
 			if cmd.Values == nil {
 				cmd.Values = section

@@ -81,8 +81,8 @@ func (t *table) prefetchPart(lines *prefetch.List, key event.Hash) {
 func (t *table) prefetchSlot(lines *prefetch.List, key event.Hash) {
 	if p := t.partOf(key); p.slots != nil {
 		address := prefetch.Address(&p.slots[0]) + 8*uintptr(p.home(uint32(key.Hi)))
-		lines.Read(address)
-		lines.Read(address + 24)
+		lines.Write(address)
+		lines.Read(address + 48)
 	}
 }
 

@@ -9,13 +9,14 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
 	// touchesTogether have their cache misses overlapped.
-	touchesTogether = 48
+	touchesTogether = 16
 	// bytesPerTurn of rows take about 100 µs, after which the thread's other tasks get their turn.
 	bytesPerTurn = 16 << 10
 	outputRoom   = 32 << 10
@@ -38,15 +39,17 @@ type worker struct {
 	hits    int64
 	stopped bool
 
-	touches []touch
-	members []event.Hash // the touches'
-	output  []byte
-	editor  record.Editor
-	edited  []byte
+	rowKeys [feature.MaxFamilies]struct {
+		shape *record.Shape
+		key   event.Hash
+	}
+	groups [3]group
+	output []byte
+	editor record.Editor
+	edited []byte
 
 	_      [prefetch.LineSize]byte
 	shared struct {
-		passed                              atomic.Uint64
 		late                                atomic.Pointer[lateValues]
 		loaded                              atomic.Pointer[load]
 		keys, bytes, hits, loads, evictions atomic.Int64
@@ -67,6 +70,12 @@ type touch struct {
 	erased      *erasedKey
 	overtaken   bool        // it has waited until the runs may no longer show what an erasure did to its key
 	correction  *Correction // in place of a row
+}
+
+// A group is touches that go through the stages of prefetching together.
+type group struct {
+	touches []touch
+	members []event.Hash // the touches'
 }
 
 func (w *worker) init(first *Setting) {
@@ -94,8 +103,9 @@ func (w *worker) work() {
 		}
 		w.last, turn = cmd, turn+len(cmd.Rows)
 		w.carryOut(cmd)
-		w.shared.passed.Add(1)
-		w.done.Wake()
+		if cmd.workersLeft.Add(-1) == 0 {
+			w.done.Wake()
+		}
 	}
 	w.shared.hits.Store(w.hits)
 	w.shared.keys.Store(int64(w.table.keys))
@@ -115,97 +125,123 @@ func (w *worker) carryOut(cmd *Command) {
 	}
 	now := w.host.Now()
 	w.hot.renew(now)
-	var row event.Row
-	var lines prefetch.List
-	rows, verdicts, ordinal := cmd.Rows, cmd.Verdicts, 0
-	prefetchRows(rows)
-	for ; len(rows) > 0; ordinal++ {
-		size, _ := row.Decode(rows) // they are well formed
-		rows = rows[size:]
-		var verdict *ids.Verdict
-		if len(verdicts) > 0 && verdicts[0].Row == ordinal {
-			verdict, verdicts = &verdicts[0], verdicts[1:]
-		}
-		for m := row.Families; m != 0; m &= m - 1 {
-			w.addTouch(&lines, cmd, &row.Event, m.First(), ordinal, verdict)
-		}
-		if len(w.touches) >= touchesTogether || len(rows) == 0 {
-			prefetchRows(rows)
-			lines.Issue()
-			w.doTouches()
-		}
+	rows := unread{command: cmd, rows: cmd.Rows, verdicts: cmd.Verdicts}
+	prefetchRows(rows.rows)
+	// One group's slots, and the records of the one before, are on their way while the one before that is done.
+	fresh, located, fetched := &w.groups[0], &w.groups[1], &w.groups[2]
+	for len(rows.rows)+len(located.touches)+len(fetched.touches) > 0 {
+		var lines prefetch.List
+		w.addTouches(&lines, fresh, &rows)
+		lines.Issue()
+		w.prefetchRecords(&lines, located)
+		w.prefetchSlots(&lines, fresh)
+		lines.Issue()
+		w.doTouches(fetched)
+		fresh, located, fetched = fetched, fresh, located
 	}
 	cmd.sections[w.number], w.output = slices.Clip(w.output), w.output[len(w.output):]
 	w.startLoads()
-	w.sweep(ordinal, now)
+	w.sweep(rows.ordinal, now)
 }
 
 // prefetchRows fetches the next rows from the loop's cache.
 func prefetchRows(rows []byte) {
 	var lines prefetch.List
-	lines.ReadBytes(rows[:min(len(rows), 2<<10)])
+	lines.ReadBytes(rows[:min(len(rows), 3<<10)])
 	lines.Issue()
 }
 
-func (w *worker) addTouch(lines *prefetch.List, cmd *Command, e *event.Event, slot uint8, row int, verdict *ids.Verdict) {
-	shape, key := w.Rules.Key(slot, e)
-	if !w.owns(key) {
-		return
-	}
-	if shape == nil {
-		if cmd.Reading != NoValues {
-			w.output = appendGone(w.output, row, slot)
+// unread is what is left of a command's rows.
+type unread struct {
+	command  *Command
+	rows     []byte
+	verdicts []ids.Verdict
+	ordinal  int
+}
+
+func (w *worker) addTouches(lines *prefetch.List, g *group, u *unread) {
+	var row event.Row
+	for ; len(u.rows) > 0 && len(g.touches) < touchesTogether; u.ordinal++ {
+		size, _ := row.Decode(u.rows) // they are well formed
+		var verdict *ids.Verdict
+		if u.rows = u.rows[size:]; len(u.verdicts) > 0 && u.verdicts[0].Row == u.ordinal {
+			verdict, u.verdicts = &u.verdicts[0], u.verdicts[1:]
 		}
-		return
+		for m := w.ownKeys(&row); m != 0; m &= m - 1 {
+			switch shape, key := w.rowKeys[m.First()].shape, w.rowKeys[m.First()].key; {
+			case shape == nil && u.command.Reading != NoValues:
+				w.output = appendGone(w.output, u.ordinal, m.First())
+			case shape != nil && (u.command.Reading != NoValues || verdict != nil || shape.Until(row.Event.Time) > w.Horizon):
+				g.touches = append(g.touches, touch{})
+				t := &g.touches[len(g.touches)-1]
+				t.Shape, t.Key, t.command, t.row, t.verdict = shape, key, u.command, u.ordinal, verdict
+				w.describe(lines, g, t, &row.Event)
+			}
+		}
 	}
-	if cmd.Reading == NoValues && verdict == nil && shape.Until(e.Time) <= w.Horizon {
-		return
+}
+
+// ownKeys puts a row's keys in rowKeys, and returns those that the worker owns. Branching on each would keep their hashing from overlapping.
+func (w *worker) ownKeys(row *event.Row) (own event.FamilyMask) {
+	for m := row.Families; m != 0; m &= m - 1 {
+		k := &w.rowKeys[m.First()]
+		var bit event.FamilyMask
+		if k.shape, k.key = w.Rules.Key(m.First(), &row.Event); w.owns(k.key) {
+			bit = 1
+		}
+		own |= bit << m.First()
 	}
-	w.touches = append(w.touches, touch{})
-	t := &w.touches[len(w.touches)-1]
-	t.Shape, t.Key, t.command, t.row, t.verdict = shape, key, cmd, row, verdict
+	return own
+}
+
+// describe fills in the rest of a group's last touch.
+func (w *worker) describe(lines *prefetch.List, g *group, t *touch, e *event.Event) {
+	cmd, shape := t.command, t.Shape
 	if cmd.Counts || cmd.Reading == ScoredValues {
 		t.stored = w.Rules.Describe(&t.Change, e)
 	}
-	w.table.prefetchPart(lines, key)
-	first := len(w.members)
+	w.table.prefetchPart(lines, t.Key)
+	first := len(g.members)
 	for m := t.Features & shape.Distinct; m != 0; m &= m - 1 {
 		if bit := uint8(bits.TrailingZeros8(m)); cmd.Reading != NoValues || shape.Members[bit].Until(t.Time) > w.Horizon {
-			t.withMembers, w.members = t.withMembers|1<<bit, append(w.members, w.Rules.Member(&t.Change, bit))
-			w.table.prefetchPart(lines, w.members[len(w.members)-1])
+			t.withMembers, g.members = t.withMembers|1<<bit, append(g.members, w.Rules.Member(&t.Change, bit))
+			w.table.prefetchPart(lines, g.members[len(g.members)-1])
 		}
 	}
-	if t.members = w.members[first:]; w.Doubts != nil && cmd.Reading != NoValues {
+	if t.members = g.members[first:]; w.Doubts != nil && cmd.Reading != NoValues {
 		t.erased = w.Doubts.erasedKey(w.Rules, shape.Family, e)
 	}
 }
 
-func (w *worker) doTouches() {
-	var lines prefetch.List
-	for i := range w.touches {
-		w.table.prefetchSlot(&lines, w.touches[i].Key)
+func (w *worker) prefetchSlots(lines *prefetch.List, g *group) {
+	for i := range g.touches {
+		w.table.prefetchSlot(lines, g.touches[i].Key)
 	}
-	for _, member := range w.members {
-		w.table.prefetchSlot(&lines, member)
+	for _, member := range g.members {
+		w.table.prefetchSlot(lines, member)
 	}
-	lines.Issue()
-	for i := range w.touches {
-		t := &w.touches[i]
-		w.prefetchRecord(&lines, runs.Keys, t.Key)
-		for _, member := range t.members {
-			w.prefetchRecord(&lines, runs.Members, member)
-		}
+}
+
+func (w *worker) prefetchRecords(lines *prefetch.List, g *group) {
+	for i := range g.touches {
+		w.prefetchRecord(lines, runs.Keys, g.touches[i].Key)
 	}
-	lines.Issue()
-	for i := range w.touches {
-		if t := &w.touches[i]; len(w.queues.byKey) > 0 && w.queues.byKey[t.Key] != nil || !w.ready(t) {
+	for _, member := range g.members {
+		w.prefetchRecord(lines, runs.Members, member)
+	}
+}
+
+// doTouches empties a group.
+func (w *worker) doTouches(g *group) {
+	for i := range g.touches {
+		if t := &g.touches[i]; len(w.queues.byKey) > 0 && w.queues.byKey[t.Key] != nil || !w.ready(t) {
 			w.enqueue(t)
 		} else {
 			w.output, w.hits = w.do(w.output, t), w.hits+1
 		}
 	}
-	clear(w.touches)
-	w.touches, w.members = w.touches[:0], w.members[:0]
+	clear(g.touches)
+	g.touches, g.members = g.touches[:0], g.members[:0]
 }
 
 func (w *worker) prefetchRecord(lines *prefetch.List, t runs.Table, key event.Hash) {

@@ -23,6 +23,14 @@ func longUvarint(b []byte, at int) (v uint64, end int) {
 	}
 }
 
+// tagOf is uvarint for a record's start. Most tags take two bytes.
+func tagOf(record []byte) (tag uint64, end int) {
+	if record[0] >= 0x80 && record[1] < 0x80 {
+		return uint64(record[0]&0x7f) | uint64(record[1])<<7, 2
+	}
+	return longUvarint(record, 0)
+}
+
 func zigzag(v int64) uint64   { return uint64(v<<1) ^ uint64(v>>63) }
 func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
@@ -31,7 +39,7 @@ func split(record []byte) (newest int64, body []byte, single bool) {
 	if len(record) == 0 {
 		return 0, nil, false
 	}
-	_, at := uvarint(record, 0)
+	_, at := tagOf(record)
 	time := int64(binary.LittleEndian.Uint32(record[at:])) | int64(binary.LittleEndian.Uint16(record[at+4:]))<<32
 	return time &^ singleBit, record[at+timeSize:], time&singleBit != 0
 }

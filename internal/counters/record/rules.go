@@ -43,7 +43,7 @@ func (r *Rules) Numbered(number uint64) *Shape {
 
 // ShapeOf returns a record's shape, or nil if its family is gone.
 func (r *Rules) ShapeOf(record []byte) *Shape {
-	tag, _ := uvarint(record, 0)
+	tag, _ := tagOf(record)
 	return r.Tagged(tag)
 }
 

@@ -51,7 +51,10 @@ func (c *cursor) enter(block int) error {
 
 // step moves to the block's next entry, which must exist.
 func (c *cursor) step() {
-	lengths, n := binary.Uvarint(c.rest)
+	lengths, n := uint64(c.rest[0]), 1
+	if lengths >= 0x80 {
+		lengths, n = binary.Uvarint(c.rest)
+	}
 	gapSize, key := lengths%8+1, c.rest[n:]
 	gap := binary.LittleEndian.Uint64(key[:8]) & (math.MaxUint64 >> (64 - 8*gapSize)) // the checksum follows a short entry
 	c.key = event.Hash{Hi: c.key.Hi + gap, Lo: binary.LittleEndian.Uint32(key[gapSize:])}

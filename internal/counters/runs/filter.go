@@ -16,8 +16,6 @@ const bitsPerKey = 20
 // The lines are in the order of their keys, so sorted keys use it in sequence.
 type filter []byte
 
-const wordsPerLine = prefetch.LineSize / 8
-
 func linesFor(keys int64) int { return int(keys*bitsPerKey/(8*prefetch.LineSize)) + 1 }
 
 // newFilter has room for some keys, and can be halved a few times if there turn out to be fewer.
@@ -37,11 +35,18 @@ func (f filter) offset(key event.Hash) uint64 {
 func pattern(key event.Hash) uint64 { return (key.Hi<<32 | uint64(key.Lo)) * 0x9e3779b97f4a7c15 >> 16 }
 
 func (f filter) add(key event.Hash) {
-	line, p := f[f.offset(key):][:prefetch.LineSize], pattern(key)
-	for word := range wordsPerLine {
-		binary.LittleEndian.PutUint64(line[8*word:], binary.LittleEndian.Uint64(line[8*word:])|1<<(p&63))
-		p >>= 6
+	line, p := (*[prefetch.LineSize]byte)(f[f.offset(key):]), pattern(key)
+	set := func(n uint) {
+		binary.LittleEndian.PutUint64(line[8*n:], binary.LittleEndian.Uint64(line[8*n:])|1<<(p>>(6*n)&63))
 	}
+	set(0)
+	set(1)
+	set(2)
+	set(3)
+	set(4)
+	set(5)
+	set(6)
+	set(7)
 }
 
 func (f filter) mayHave(key event.Hash) bool {

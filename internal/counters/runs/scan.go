@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"math"
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
@@ -59,17 +60,21 @@ func (s Set) each(scan *Scan, t Table, visit func(key event.Hash, at []*cursor) 
 	}
 }
 
+// appendLeast appends the cursors that are at the least key. Which those are is random, so it avoids branching on that.
 func appendLeast(dst, cursors []*cursor) []*cursor {
-	least := cursors[0].key.Hi
-	for _, c := range cursors[1:] {
-		least = min(least, c.key.Hi)
+	const placeBits = 16
+	least, second := uint64(math.MaxUint64), uint64(math.MaxUint64)
+	for i, c := range cursors {
+		marked := c.key.Hi>>placeBits<<placeBits | uint64(i)
+		least, second = min(least, marked), min(second, max(least, marked))
+	}
+	if least>>placeBits != second>>placeBits {
+		return append(dst, cursors[uint16(least)])
 	}
 	for _, c := range cursors {
-		switch {
-		case c.key.Hi != least:
-		case len(dst) == 0 || c.key == dst[0].key:
+		if len(dst) == 0 || c.key == dst[0].key {
 			dst = append(dst, c)
-		case c.key.Lo < dst[0].key.Lo:
+		} else if c.key.Less(dst[0].key) {
 			dst = append(dst[:0], c)
 		}
 	}

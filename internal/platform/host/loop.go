@@ -11,7 +11,7 @@ type Loop interface {
 	Host
 	// Workers is how many shares the keys are divided into. With few cores, the loop runs the workers' tasks itself.
 	Workers() int
-	// NewTask ties run to the loop, or to the worker with that number. It must not block.
+	// NewTask ties run to the loop, or to the worker with that number, whose tasks never run side by side. It must not block.
 	NewTask(thread int, run func()) Task
 }
 

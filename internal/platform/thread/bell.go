@@ -25,6 +25,9 @@ type Bell struct {
 // NewBell returns a bell whose owner is awake.
 func NewBell() *Bell { return &Bell{rung: make(chan struct{}, 1)} }
 
+// Asleep reports false only if the owner will look at its condition again without a Ring.
+func (b *Bell) Asleep() bool { return b.state.Load() != awake }
+
 // Ring follows whatever makes the owner's condition true.
 func (b *Bell) Ring() {
 	if b.state.Load() == awake {

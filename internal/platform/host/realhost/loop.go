@@ -24,7 +24,7 @@ const (
 type Loop struct {
 	*Host
 	*waiter
-	workers       []*worker
+	workers       *workers
 	stream, batch *jobQueue
 	threads       int
 	ended         chan struct{}
@@ -54,9 +54,7 @@ func newLoop(cores int) (*Loop, error) {
 	l := &Loop{Host: New(), waiter: waiter, ended: make(chan struct{}), threads: 1 + workers + streamers + batchers}
 	thread.Reserve(l.threads)
 	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Lowest, batchers)
-	for range workers {
-		l.workers = append(l.workers, startWorker())
-	}
+	l.workers = startWorkers(workers, l.Now)
 	go l.run()
 	return l, nil
 }
@@ -65,9 +63,7 @@ func newLoop(cores int) (*Loop, error) {
 func (l *Loop) Close() {
 	l.After(0, func() { l.stopped = true })
 	<-l.ended
-	for _, w := range l.workers {
-		w.stop()
-	}
+	l.workers.stop()
 	l.stream.close()
 	l.batch.close()
 	l.release()
@@ -139,14 +135,14 @@ func (l *Loop) Go(p host.Priority, f func()) {
 }
 
 // Workers implements host.Loop.
-func (l *Loop) Workers() int { return max(len(l.workers), 1) }
+func (l *Loop) Workers() int { return max(len(l.workers.shares), 1) }
 
 // NewTask implements host.Loop.
 func (l *Loop) NewTask(thread int, run func()) host.Task {
-	if thread == host.OnLoop || len(l.workers) == 0 {
+	if thread == host.OnLoop || len(l.workers.shares) == 0 {
 		return newTask(&l.tasks, l.ring, run)
 	}
-	return l.workers[thread].newTask(run)
+	return l.workers.newTask(thread, run)
 }
 
 // NewLastTask implements host.Rounds.
