@@ -32,9 +32,7 @@ type cursor struct {
 func (c *cursor) enter(block int) error {
 	from, to := c.table.offsets[block], c.table.offsets[block+1]
 	if from < c.windowAt || to > c.windowAt+int64(len(c.window)) {
-		size := int(max(to, min(from+c.readAhead, c.table.offsets[len(c.table.firsts)])) - from)
-		c.window, c.windowAt, c.block = slices.Grow(c.window[:0], size)[:size], from, 0
-		if err := c.run.read(c.file, c.window, from); err != nil {
+		if err := c.read(from, to); err != nil {
 			c.window = c.window[:0]
 			return err
 		}
@@ -47,6 +45,24 @@ func (c *cursor) enter(block int) error {
 	c.block, c.rest, c.key = block+1, entries, event.Hash{Hi: c.table.firsts[block]}
 	c.step()
 	return nil
+}
+
+// nearBy is how close look-ups must come for one read to serve several.
+const nearBy = 64 << 10
+
+// read fills the window with a block, and with those after it if they will probably be wanted.
+func (c *cursor) read(from, to int64) error {
+	ahead, near := c.readAhead, len(c.window) > 0 && from > c.windowAt && from < c.windowAt+int64(len(c.window))+nearBy
+	c.window, c.windowAt, c.block = slices.Grow(c.window[:0], int(to-from))[:to-from], from, 0
+	if ahead == 0 && near {
+		if c.file.ReadCachedAt(c.window, from) == nil {
+			return nil
+		}
+		ahead = nearBy
+	}
+	size := int(max(to, min(from+ahead, c.table.offsets[len(c.table.firsts)])) - from)
+	c.window = slices.Grow(c.window[:0], size)[:size]
+	return c.run.read(c.file, c.window, from)
 }
 
 // step moves to the block's next entry, which must exist.

@@ -9,19 +9,20 @@ import (
 	"example.com/velocity/internal/platform/prefetch"
 )
 
-// bitsPerKey makes a filter wrong about one key in 4,000. A request asks a dozen filters, and waits for the disk if any errs.
-const bitsPerKey = 20
+// bitsPerKey has each table's filter wrong about one key in 25,000, 70,000 and 4,000. Every event asks a dozen filters
+// for its id and its members, and so does every fold, and each error is a read. Only a cold key asks those of the keys.
+var bitsPerKey = [tableCount]int64{IDs: 27, Members: 32, Keys: 20}
 
 // A filter is a Bloom filter in which a key sets one bit in each word of one cache line.
 // The lines are in the order of their keys, so sorted keys use it in sequence.
 type filter []byte
 
-func linesFor(keys int64) int { return int(keys*bitsPerKey/(8*prefetch.LineSize)) + 1 }
+func linesFor(t Table, keys int64) int { return int(keys*bitsPerKey[t]/(8*prefetch.LineSize)) + 1 }
 
 // newFilter has room for some keys, and can be halved a few times if there turn out to be fewer.
-func newFilter(mostKeys int64) filter {
+func newFilter(t Table, mostKeys int64) filter {
 	const halvings = 6
-	lines := linesFor(mostKeys)
+	lines := linesFor(t, mostKeys)
 	unit := 1 << min(halvings, bits.Len(uint(lines))/2)
 	return offheap.Zeroed[byte](offheap.ForJobs, (lines+unit-1)/unit*unit*prefetch.LineSize)
 }
@@ -60,8 +61,8 @@ func (f filter) prefetch(lines *prefetch.List, key event.Hash) {
 }
 
 // fitted returns the filter with pairs of lines joined, for as long as that leaves room for its keys.
-func (f filter) fitted(keys int64) filter {
-	for len(f)%(2*prefetch.LineSize) == 0 && len(f)/2 >= linesFor(keys)*prefetch.LineSize {
+func (f filter) fitted(t Table, keys int64) filter {
+	for len(f)%(2*prefetch.LineSize) == 0 && len(f)/2 >= linesFor(t, keys)*prefetch.LineSize {
 		half := filter(offheap.Make[byte](offheap.ForJobs, len(f)/2))
 		for at := 0; at < len(half); at += 8 {
 			from := 2*at - at%prefetch.LineSize

@@ -62,17 +62,17 @@ func TestAFilterIsSeldomWrongAlsoAfterItIsFitted(t *testing.T) {
 	const keys, tries = 1 << 16, 1 << 20
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, room := range []int64{keys, 16 * keys} {
-		f, wrong := newFilter(room), 0
+		f, wrong := newFilter(Keys, room), 0
 		for range keys {
 			f.add(event.Hash{Hi: random.Uint64(), Lo: random.Uint32()})
 		}
-		f = f.fitted(keys)
+		f = f.fitted(Keys, keys)
 		for range tries {
 			if f.mayHave(event.Hash{Hi: random.Uint64(), Lo: random.Uint32()}) {
 				wrong++
 			}
 		}
-		if wrong > tries/3000 || 8*len(f) > 2*bitsPerKey*keys {
+		if wrong > tries/3000 || int64(8*len(f)) > 2*bitsPerKey[Keys]*keys {
 			t.Errorf("with room for %d, %d bytes are wrong %d times", room, len(f), wrong)
 		}
 	}

@@ -33,6 +33,7 @@ type Writer struct {
 	fs    vfs.FS
 	file  vfs.File
 	table *table
+	begun Table
 	err   error
 
 	block   []byte
@@ -75,8 +76,8 @@ func (c *contents) sameIndex(r *Run) bool {
 // Begin starts a table that will have at most so many keys. Each table must be begun once.
 func (w *Writer) Begin(t Table, mostKeys int64) {
 	w.endTable()
-	w.table = &w.run.tables[t]
-	w.table.filter = newFilter(mostKeys)
+	w.table, w.begun = &w.run.tables[t], t
+	w.table.filter = newFilter(t, mostKeys)
 }
 
 // Add appends a key's value, which no read as of until or later needs.
@@ -109,7 +110,7 @@ func (w *Writer) endBlock() {
 func (w *Writer) endTable() {
 	if t := w.table; t != nil {
 		w.endBlock()
-		t.offsets, t.filter = append(t.offsets, w.offset()), t.filter.fitted(t.count)
+		t.offsets, t.filter = append(t.offsets, w.offset()), t.filter.fitted(w.begun, t.count)
 		w.write(t.filter)
 	}
 }

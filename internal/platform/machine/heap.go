@@ -14,8 +14,8 @@ import (
 const (
 	// The heap's room is at least growthFactor times its live data when it is set, and is set again once those fill half of it.
 	growthFactor = 3
-	// Go starts a collection once at least 70% of the free room is used.
-	addedPercent = 65
+	// While new room is being touched, the heap may still grow by this share of all that is in use.
+	leastSpareShare = 8
 	// The room starts at a share of the bound, up to firstRoom. Past warmShare of the bound, it follows the live data.
 	firstShare = 32
 	firstRoom  = 128 << 20
@@ -85,16 +85,34 @@ type room struct {
 
 func (r *room) keep(collected <-chan struct{}) {
 	last := time.Now()
+	var touched chan struct{} // nil unless a collection may count new room as live data
 	for range collected {
 		live := max(liveHeap()-int64(len(ballast)), 0)
-		added := r.resize(live, time.Since(last) > quietAfter)
+		var added int64
+		if touched == nil {
+			added = r.resize(live, time.Since(last) > quietAfter)
+		}
 		last = time.Now()
-		debug.SetGCPercent(int(100 * (r.bytes - live) / (live + int64(len(ballast)))))
-		offheap.TouchHeap(int(added))
+		debug.SetGCPercent(int(100 * max(r.bytes-live, live/leastSpareShare) / (live + int64(len(ballast)))))
+		select {
+		case <-touched:
+			touched = nil
+		default:
+		}
+		if added > 0 {
+			touched = make(chan struct{})
+			go touchRoom(added, touched)
+		}
 	}
 }
 
-// resize returns how much to touch. That counts as garbage until the next collection, and so mustn't bring one on.
+// touchRoom keeps new room in use until it is touched, so that nothing else is given it before.
+func touchRoom(bytes int64, done chan<- struct{}) {
+	offheap.TouchHeap(make([]byte, bytes))
+	close(done)
+}
+
+// resize returns how much to touch.
 func (r *room) resize(live int64, quiet bool) (added int64) {
 	was := r.bytes
 	if quiet || was == 0 || was > r.most || 2*live > was {
@@ -103,5 +121,5 @@ func (r *room) resize(live int64, quiet bool) (added int64) {
 	if quiet || was == 0 || r.bytes > r.most {
 		return 0
 	}
-	return max(min(r.bytes-was, (r.bytes-live)/100*addedPercent), 0)
+	return max(r.bytes-was, 0)
 }

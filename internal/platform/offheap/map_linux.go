@@ -2,8 +2,6 @@ package offheap
 
 import "syscall"
 
-const madvisePopulateWrite = 23
-
 // reserve returns addresses that take no memory until they are touched, or nil.
 func reserve(bytes int) []byte {
 	memory, err := syscall.Mmap(-1, 0, bytes, syscall.PROT_READ|syscall.PROT_WRITE,
@@ -21,7 +19,3 @@ func advise(from, size, advice uintptr) {
 
 func preferHugePages(from, size uintptr)  { advise(from, size, syscall.MADV_HUGEPAGE) }
 func preferSmallPages(from, size uintptr) { advise(from, size, syscall.MADV_NOHUGEPAGE) }
-
-// populate faults pages in without changing them. As a system call it holds up neither the scheduler nor the
-// garbage collector. Kernels before 5.14 refuse it, and the pages then fault when they are used.
-func populate(from, size uintptr) { advise(from, size, madvisePopulateWrite) }

@@ -42,19 +42,16 @@ func Resident() (bytes int64) {
 	return bytes
 }
 
-// TouchHeap adds so many bytes of garbage to the Go heap, and has their pages faulted in, as huge ones if possible.
-// It goes by their addresses alone, so a collection can free them meanwhile. Touching changes no contents.
-func TouchHeap(bytes int) {
-	if bytes < 2*hugePage {
+// TouchHeap has the pages of some of the Go heap faulted in, as huge ones if possible.
+func TouchHeap(memory []byte) {
+	if len(memory) < 2*hugePage {
 		return
 	}
-	memory := alignedToHugePage(make([]byte, bytes))
-	from, size := address(memory), uintptr(len(memory)/hugePage*hugePage)
-	preferHugePages(from, size)
-	for at := from; at < from+size; at += hugePage {
-		populate(at, hugePage)
-	}
-	preferSmallPages(from, size) // for what Go gives back and takes again, since the fault of a huge page is one long stall
+	memory = alignedToHugePage(memory)
+	memory = memory[:len(memory)/hugePage*hugePage]
+	preferHugePages(address(memory), uintptr(len(memory)))
+	touch(memory)
+	preferSmallPages(address(memory), uintptr(len(memory))) // for what Go gives back and takes again: a huge page's fault is one long stall
 }
 
 func address(memory []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(memory))) }

@@ -90,9 +90,17 @@ func (r *region) give(p unsafe.Pointer, bytes int) {
 func (r *region) watch(touchAhead bool, grew func()) {
 	for range r.grew {
 		for at := r.touched.Load(); touchAhead && at < r.ahead(); at = r.touched.Add(hugePage) {
-			populate(address(r.memory[at:]), hugePage)
+			touch(r.memory[at:][:hugePage])
 		}
 		grew()
+	}
+}
+
+// touch faults pages in without changing them. MADV_POPULATE_WRITE would lock the whole address space, and the Go heap's
+// growth, and so the loop, would wait for that.
+func touch(memory []byte) {
+	for at := 0; at < len(memory); at += pageSize {
+		atomic.AddUint32((*uint32)(unsafe.Pointer(&memory[at])), 0)
 	}
 }
 

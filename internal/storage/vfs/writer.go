@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"sync/atomic"
+	"time"
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
@@ -72,6 +73,9 @@ type threadWriter struct {
 	due, closed atomic.Bool
 }
 
+// longestVigil is about how long a busy loop takes to follow one write with the next.
+const longestVigil = 100 * time.Microsecond
+
 func (osFS) NewWriter(loop host.Loop, done func(error)) Writer {
 	w := &threadWriter{write: newWrite(loop, done), bell: thread.NewBell()}
 	thread.Reserve(1)
@@ -81,8 +85,9 @@ func (osFS) NewWriter(loop host.Loop, done func(error)) Writer {
 
 func (w *threadWriter) run() {
 	defer thread.Reserve(-1)
+	vigil, due := thread.NewVigil(longestVigil), w.due.Load
 	for {
-		w.bell.Await(w.due.Load)
+		vigil.Wait(due, func() { w.bell.Await(due) })
 		if w.closed.Load() {
 			return
 		}

@@ -18,6 +18,8 @@ const (
 	mostWorkers = 8
 	// longJobs may all be running, and another Batch job still starts: a recompute, a merge and an audit's two.
 	longJobs = 4
+	// longestVigil is about the time from one of a busy caller's frames to the next.
+	longestVigil = 150 * time.Microsecond
 )
 
 // A Loop is a node's threads: the loop itself, its workers, and those of low priority that run its jobs.
@@ -33,6 +35,7 @@ type Loop struct {
 	asleep                   atomic.Bool
 
 	tenancy tenancy
+	vigil   thread.Vigil
 	timers  timers
 	stopped bool
 }
@@ -52,6 +55,7 @@ func newLoop(cores int) (*Loop, error) {
 		workers = 0
 	}
 	l := &Loop{Host: New(), waiter: waiter, ended: make(chan struct{}), threads: 1 + workers + streamers + batchers}
+	l.vigil = thread.NewVigil(longestVigil)
 	thread.Reserve(l.threads)
 	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Lowest, batchers)
 	l.workers = startWorkers(workers, l.Now)
@@ -74,7 +78,7 @@ func (l *Loop) run() {
 	defer close(l.ended)
 	defer l.tenancy.end()
 	for !l.stopped {
-		l.sleep()
+		l.await()
 		l.serveReady()
 		l.posted.drain(l.timers.take)
 		now := l.Now()
@@ -85,21 +89,25 @@ func (l *Loop) run() {
 	}
 }
 
-// sleep returns when there is something to do, and notes which descriptors are ready.
+// await returns when there is something to do, and notes which descriptors are ready.
+func (l *Loop) await() {
+	if !l.look() {
+		l.vigil.Wait(l.look, l.sleep)
+	}
+}
+
+func (l *Loop) look() bool { return l.poll() || l.hasWork() || l.timers.next() <= l.Now() }
+
 func (l *Loop) sleep() {
-	if !l.hasWork() {
-		l.asleep.Store(true)
-		defer l.asleep.Store(false)
-		if now, due := l.Now(), l.timers.next(); due > now && !l.hasWork() {
-			l.setAlarm(now, due)
-			if !l.tenancy.busy() || l.doze() {
-				l.tenancy.end()
-				l.rest()
-			}
-			return
+	l.asleep.Store(true)
+	defer l.asleep.Store(false)
+	if now, due := l.Now(), l.timers.next(); due > now && !l.hasWork() {
+		l.setAlarm(now, due)
+		if !l.tenancy.busy() || l.doze() {
+			l.tenancy.end()
+			l.rest()
 		}
 	}
-	l.poll()
 }
 
 func (l *Loop) hasWork() bool { return l.posted.filled() || l.tasks.filled() || l.lastTasks.filled() }

@@ -73,7 +73,10 @@ func (w *waiter) closeSet() {
 
 func (w *waiter) interrupt() { w.ringBell() }
 
-func (w *waiter) poll() { w.collect(0) }
+func (w *waiter) poll() (anyReady bool) {
+	w.collect(0)
+	return w.ready > 0
+}
 
 // setAlarm has any sleep end at due, or sooner.
 func (w *waiter) setAlarm(now, due time.Duration) {

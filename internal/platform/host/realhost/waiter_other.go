@@ -28,7 +28,7 @@ func (w *waiter) rest() {
 	}
 }
 
-func (*waiter) doze() (idle bool) { return true }
-func (*waiter) poll()             {}
-func (*waiter) serveReady()       {}
-func (*waiter) release()          {}
+func (*waiter) doze() (idle bool)     { return true }
+func (*waiter) poll() (anyReady bool) { return false }
+func (*waiter) serveReady()           {}
+func (*waiter) release()              {}

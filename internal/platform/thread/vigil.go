@@ -1,0 +1,33 @@
+package thread
+
+import "time"
+
+// A Vigil has a thread poll for a moment before it sleeps, for as long as its waits are about that short.
+// Waking an idle core takes 20 to 40 µs, and at times far more. See journal/loop.md.
+type Vigil struct {
+	longest time.Duration
+	short   bool // the last wait was
+}
+
+// leastVigilCores leave one for whoever is waited for.
+const leastVigilCores = 4
+
+// NewVigil returns one that polls for so long at most.
+func NewVigil(longest time.Duration) Vigil {
+	if Cores() < leastVigilCores {
+		return Vigil{}
+	}
+	return Vigil{longest: longest}
+}
+
+// Wait returns once poll has reported true, or else after sleep.
+func (v *Vigil) Wait(poll func() bool, sleep func()) {
+	began := time.Now()
+	for v.short && time.Since(began) < v.longest {
+		if poll() {
+			return
+		}
+	}
+	sleep()
+	v.short = time.Since(began) < 2*v.longest
+}
