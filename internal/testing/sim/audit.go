@@ -13,16 +13,16 @@ import (
 var errNoAudit = errors.New("it never finished")
 
 // audit recomputes every replica, compares its buckets with a recount of its log, and compares the replicas with each other.
-func (w *world) audit() error {
-	asOf := w.Wall()
-	for id := range w.layout.Shards {
+func (ex *examiner) audit() error {
+	asOf := ex.Wall()
+	for id := range ex.layout.Shards {
 		var first *audit.Result
-		for _, m := range w.machines {
+		for _, m := range ex.machines {
 			replica := m.node.Replica(cluster.ShardID(id))
 			if replica == nil {
 				continue
 			}
-			result, err := w.auditReplica(replica, asOf)
+			result, err := ex.auditReplica(replica, asOf)
 			if first == nil {
 				first = &result
 			}
@@ -30,16 +30,16 @@ func (w *world) audit() error {
 			case err != nil:
 				return fmt.Errorf("shard %d on n%d: %w", id, m.id, err)
 			case replica.Status().Comparisons.Differences > 0:
-				w.broke("shard %d on n%d differed from another replica in the background", id, m.id)
+				ex.broke("shard %d on n%d differed from another replica in the background", id, m.id)
 			case result.Differences > 0 || result.Digest != first.Digest:
-				w.broke("shard %d on n%d differs from its log or from another replica: %+v, %+v", id, m.id, result, *first)
+				ex.broke("shard %d on n%d differs from its log or from another replica: %+v, %+v", id, m.id, result, *first)
 			}
 		}
 	}
 	return nil
 }
 
-func (w *world) auditReplica(replica *replica.Replica, asOf int64) (result audit.Result, err error) {
+func (ex *examiner) auditReplica(replica *replica.Replica, asOf int64) (result audit.Result, err error) {
 	const openBucketsToo = -time.Hour
 	err = errNoAudit
 	replica.Recompute(func(recomputeErr error) {
@@ -49,6 +49,6 @@ func (w *world) auditReplica(replica *replica.Replica, asOf int64) (result audit
 		}
 		replica.Inspector().Audit(asOf, openBucketsToo.Milliseconds(), func(found audit.Result, auditErr error) { result, err = found, auditErr })
 	})
-	w.await(func() bool { return !errors.Is(err, errNoAudit) })
+	ex.await(func() bool { return !errors.Is(err, errNoAudit) })
 	return result, err
 }

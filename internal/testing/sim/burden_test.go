@@ -13,14 +13,14 @@ import (
 // These show that a healthy majority goes on answering, whatever one caller does or however far apart the nodes are.
 
 // plainCall makes a call that the ledger knows nothing of, on keys of its own.
-func (w *world) plainCall(c *caller, n int, write bool, done func(*coordinator.Call)) {
+func (tr *traffic) plainCall(c *caller, n int, write bool, done func(*coordinator.Call)) {
 	b := new(event.Builder)
 	for field := range uint8(keyFields) {
-		b.SetIdentifier(field, w.hash("plain", field, n))
+		b.SetIdentifier(field, tr.hash("plain", field, n))
 	}
 	b.SetInteger(amountField, 1)
 	call := &coordinator.Call{Map: c.layout, Write: write, Families: 1, Timeout: time.Second}
-	call.Event = b.Append(nil, w.hasher, event.Head{ID: fmt.Sprint("plain", n), Time: w.Wall(), Version: c.layout.Features.Version})
+	call.Event = b.Append(nil, tr.hasher, event.Head{ID: fmt.Sprint("plain", n), Time: tr.Wall(), Version: c.layout.Features.Version})
 	call.Done = func() { done(call) }
 	c.coordinator.Submit(call)
 }
@@ -31,14 +31,14 @@ func TestADeadCallersEventHoldsUpNoOtherWrites(t *testing.T) {
 	for _, shards := range []int{1, 3} {
 		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: shards, Memory: 128 << 20})
 		for n := range 8 { // some have keys on two shards, and are never confirmed
-			w.plainCall(w.reader, -1-n, true, ignore)
+			w.traffic.plainCall(w.reader, -1-n, true, ignore)
 		}
 		w.reader.coordinator.Flush()
 		w.reader.host.Kill()
 		const events, eachMillisecond = 9000, 15
 		outcomes := map[answer.Outcome]int{}
 		for n := range events {
-			w.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
+			w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
 			if n%eachMillisecond == 0 {
 				w.Run(time.Millisecond)
 			}
@@ -57,7 +57,7 @@ func TestACallerThatReachesOneReplicaCrowdsOutNobody(t *testing.T) {
 	stray := s.freshCaller()
 	stray.reachOnly(a)
 	for n := range 40_000 {
-		s.plainCall(stray, n, false, ignore)
+		s.traffic.plainCall(stray, n, false, ignore)
 		stray.coordinator.Flush()
 		if n%200 == 0 {
 			s.Run(time.Millisecond)
@@ -75,14 +75,14 @@ func TestStreamsSettleBetweenDistantNodes(t *testing.T) {
 	s.mute(b)
 	mend := s.mute(s.leader)
 	const oneWay = 40 * time.Millisecond
-	s.hinderKind(hindrance{kind: noticeMessage, delay: oneWay})
-	s.hinderKind(hindrance{kind: queryMessage, delay: oneWay})
-	s.hinderKind(hindrance{kind: raftMessage, delay: 2 * oneWay})
+	s.network.hinderKind(hindrance{kind: noticeMessage, delay: oneWay})
+	s.network.hinderKind(hindrance{kind: queryMessage, delay: oneWay})
+	s.network.hinderKind(hindrance{kind: raftMessage, delay: 2 * oneWay})
 	var slowest time.Duration
 	send := func(count int) {
 		for range count {
 			began := s.Now()
-			s.plainCall(s.callers[0], s.rng.Int(), true, func(*coordinator.Call) { slowest = max(slowest, s.Now()-began) })
+			s.traffic.plainCall(s.callers[0], s.rng.Int(), true, func(*coordinator.Call) { slowest = max(slowest, s.Now()-began) })
 			s.Run(25 * time.Millisecond)
 		}
 	}

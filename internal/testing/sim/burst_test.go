@@ -18,7 +18,7 @@ func TestABurstIsAnsweredThoughANodeFailsInTheMiddle(t *testing.T) {
 			burst := func() {
 				for range 100 {
 					for range 8 {
-						w.write(pick(w, w.callers...))
+						w.traffic.write(pick(w, w.callers...))
 					}
 					w.Run(w.upTo(200 * time.Microsecond))
 				}
@@ -43,7 +43,7 @@ func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) 
 	for _, m := range slow {
 		m.host.Hold(host.Stream)
 	}
-	for n := 0; w.record(w.callers[0]).Outcome == answer.Stored; n++ {
+	for n := 0; w.traffic.record(w.callers[0]).Outcome == answer.Stored; n++ {
 		if n > 10_000 {
 			t.Fatal("no stream ever fell too far behind")
 		}
@@ -51,7 +51,7 @@ func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) 
 	w.Run(2 * time.Second)
 	applied := w.machines[0].node.Replica(0).Status().Applied
 	for range 20 {
-		w.record(w.callers[0])
+		w.traffic.record(w.callers[0])
 	}
 	w.Run(2 * time.Second)
 	if status := w.machines[0].node.Replica(0).Status(); status.PendingRows > 0 || status.Applied != applied {
@@ -61,5 +61,5 @@ func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) 
 		m.host.Release(host.Stream)
 	}
 	w.Run(3 * time.Second)
-	w.mustRecord(t, w.callers[0])
+	w.traffic.mustRecord(t, w.callers[0])
 }

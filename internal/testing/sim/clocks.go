@@ -6,15 +6,15 @@ import "time"
 func (w *world) Wall() int64 { return w.Scheduler.Wall() + w.leapt.Milliseconds() }
 
 // leap moves the true time and every wall clock forward. That ages the data as waiting would, and costs nothing.
-func (w *world) leap(by time.Duration) {
-	w.note("all clocks leap %v", by)
-	w.leapt += by
-	for _, g := range w.ledger.groups {
+func (sab *saboteur) leap(by time.Duration) {
+	sab.note("all clocks leap %v", by)
+	sab.leapt += by
+	for _, g := range sab.ledger.groups {
 		g.closed = true
 	}
-	for _, m := range w.machines {
+	for _, m := range sab.machines {
 		if m.up() {
-			m.host.SetClockOffset(w.leapt + m.clockOffset)
+			m.host.SetClockOffset(sab.leapt + m.clockOffset)
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (s *stage) start(r *request, b *event.Builder, head event.Head, to ...route
 			conn.sentAt = s.Now() + each.delay
 		}
 	}
-	s.submit(p.caller, r, b, head, func(*request) { p.done = true })
+	s.traffic.submit(p.caller, r, b, head, func(*request) { p.done = true })
 	p.caller.coordinator.Flush()
 	return p
 }
@@ -55,8 +55,8 @@ type pending struct {
 
 // newAttempt makes an event on the keys that all of a stage's share.
 func (s *stage) newAttempt() *request {
-	s.ledger.someGroup(s.world)
-	g, a := s.ledger.newAttempt(s.world)
+	s.ledger.someGroup()
+	g, a := s.ledger.newAttempt()
 	a.keys = [keyFields]int{}
 	return (&request{group: g, attempt: a}).again()
 }
@@ -69,14 +69,14 @@ func (r *request) again() *request {
 }
 
 func (s *stage) sendAttempt(r *request, to ...route) *pending {
-	b, head := s.describe(r, r.attempt.time)
+	b, head := s.traffic.describe(r, r.attempt.time)
 	return s.start(r, b, head, to...)
 }
 
 func (s *stage) attempt(to ...route) *pending { return s.sendAttempt(s.newAttempt(), to...) }
 
 func (s *stage) ask(to ...route) *pending {
-	return s.start(&request{group: s.ledger.someGroup(s.world)}, new(event.Builder), event.Head{}, to...)
+	return s.start(&request{group: s.ledger.someGroup()}, new(event.Builder), event.Head{}, to...)
 }
 
 // mustBeOK waits for an exact answer, which the ledger checks.
@@ -96,13 +96,13 @@ func newCoverStage(t *testing.T) (s *stage, a, b *machine, letFetch func()) {
 	s = newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1})
 	s.Run(time.Second)
 	s.network.hindered = nil
-	s.hinderKind(hindrance{kind: pushMessage})
-	return s, s.followers[0], s.followers[1], s.hinderKind(hindrance{kind: fetchMessage})
+	s.network.hinderKind(hindrance{kind: pushMessage})
+	return s, s.followers[0], s.followers[1], s.network.hinderKind(hindrance{kind: fetchMessage})
 }
 
 // mute loses a node's notices. Of two nodes, only that one can then be covered, so the values are its own.
 func (s *stage) mute(m *machine) (undo func()) {
-	return s.hinderKind(hindrance{from: m, kind: noticeMessage})
+	return s.network.hinderKind(hindrance{from: m, kind: noticeMessage})
 }
 
 func TestRuleValuesWaitForWhatAPeerHeldBefore(t *testing.T) {
@@ -150,7 +150,7 @@ func (s *stage) fetchOnly(by, from *machine) {
 	for _, m := range s.machines {
 		for _, other := range s.machines {
 			if m != by || other != from {
-				s.hinderKind(hindrance{from: m, to: other, kind: fetchMessage})
+				s.network.hinderKind(hindrance{from: m, to: other, kind: fetchMessage})
 			}
 		}
 	}
@@ -195,7 +195,7 @@ func (s *stage) storeByTheLog(t *testing.T, follower *machine) {
 
 func TestRuleAFrameFromTheLogIsListed(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
-	s.hinderKind(hindrance{to: b, kind: raftMessage})
+	s.network.hinderKind(hindrance{to: b, kind: raftMessage})
 	s.storeByTheLog(t, a)
 	s.mute(b)
 	s.ask(now(a), now(b))
@@ -204,10 +204,10 @@ func TestRuleAFrameFromTheLogIsListed(t *testing.T) {
 
 func TestRuleARestartedReplicaAppliesAsMuchAsBefore(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
-	s.hinderKind(hindrance{to: b, kind: raftMessage})
+	s.network.hinderKind(hindrance{to: b, kind: raftMessage})
 	s.storeByTheLog(t, a)
 	isolate(s.leader)
-	s.hinderKind(hindrance{kind: raftMessage})
+	s.network.hinderKind(hindrance{kind: raftMessage})
 	s.Run(time.Millisecond) // for what is on its way
 	kill(a)()
 	for range 10 {
@@ -218,7 +218,7 @@ func TestRuleARestartedReplicaAppliesAsMuchAsBefore(t *testing.T) {
 
 func TestRuleAStreamStartsWithTheUnloggedFramesAndTheReads(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
-	mend := s.hinderKind(hindrance{to: s.leader, kind: noticeMessage})
+	mend := s.network.hinderKind(hindrance{to: s.leader, kind: noticeMessage})
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
 	mend()
 	s.mute(s.leader)
@@ -228,8 +228,8 @@ func TestRuleAStreamStartsWithTheUnloggedFramesAndTheReads(t *testing.T) {
 
 func TestRuleAStreamStartsWithTheLog(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
-	mend := s.hinderKind(hindrance{to: b, kind: noticeMessage})
-	s.hinderKind(hindrance{to: b, kind: raftMessage, delay: 400 * time.Millisecond})
+	mend := s.network.hinderKind(hindrance{to: b, kind: noticeMessage})
+	s.network.hinderKind(hindrance{to: b, kind: raftMessage, delay: 400 * time.Millisecond})
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a)), promptly)
 	s.RunUntil(func() bool { return a.node.Replica(0).Status().PendingRows == 0 }, time.Second)
 	mend()
@@ -240,7 +240,7 @@ func TestRuleAStreamStartsWithTheLog(t *testing.T) {
 // The log won't bring a frame again to a replica that has applied and forgotten it.
 func TestRuleAPeerThatCanNoLongerSendAFrameStartsAgain(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
-	catchUp := s.hinderKind(hindrance{to: b, kind: raftMessage})
+	catchUp := s.network.hinderKind(hindrance{to: b, kind: raftMessage})
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a), now(b)), promptly)
 	s.Run(7 * time.Second)
 	kill(b)() // its new streams list the frame
@@ -258,7 +258,7 @@ func TestRuleAHolderThatHasNotDrainedCoversNothing(t *testing.T) {
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
 	b.loseDisk()
 	s.Run(time.Second)
-	s.hinderKind(hindrance{to: a, kind: noticeMessage})
+	s.network.hinderKind(hindrance{to: a, kind: noticeMessage})
 	s.attempt(now(s.leader), now(a))
 	s.Run(time.Second)
 }
@@ -284,7 +284,7 @@ func (s *stage) supplantUnheard(t *testing.T, holder *machine, unaware ...*machi
 	s.Run(time.Second)
 	s.moveToSpare(holder)
 	for _, m := range unaware {
-		s.hinderKind(hindrance{to: m, kind: raftMessage})
+		s.network.hinderKind(hindrance{to: m, kind: raftMessage})
 	}
 	s.awaitServing(t, s.spare)
 }
@@ -323,7 +323,7 @@ func TestRuleARestartKeepsTheFramesThatWereListed(t *testing.T) {
 func TestRuleACoverDiesWithItsIncarnations(t *testing.T) {
 	s := newStage(t, 3)
 	a, b := s.followers[0], s.followers[1]
-	letMove := s.hinderKind(hindrance{to: s.spare, kind: raftMessage})
+	letMove := s.network.hinderKind(hindrance{to: s.spare, kind: raftMessage})
 	s.moveToSpare(b)
 	s.Run(time.Second)
 	hangDisk(a)
@@ -339,7 +339,7 @@ func TestRuleACoverDiesWithItsIncarnations(t *testing.T) {
 	s.awaitServing(t, s.spare)
 	s.Run(arrives - 2*promptly - s.Now())
 	s.mustBeOK(t, s.attempt(now(s.leader), now(s.spare)), promptly)
-	s.hinderKind(hindrance{kind: noticeMessage})
+	s.network.hinderKind(hindrance{kind: noticeMessage})
 	s.Run(3 * promptly)
 }
 
@@ -393,7 +393,7 @@ func TestRuleACallWhoseFirstFrameWasAcceptedIsNotRefused(t *testing.T) {
 func TestRuleAnAgeDatesFromTheQuestion(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
-	s.event = &request{group: s.ledger.someGroup(s.world)}
+	s.event = &request{group: s.ledger.someGroup()}
 	s.readFrom(time.Second, s.leader)
 }
 
@@ -401,10 +401,10 @@ func TestRuleAnAgeDatesFromTheQuestion(t *testing.T) {
 func TestRuleAFrameIsNotReadAgainOnceItsWindowsHavePassed(t *testing.T) {
 	s, a, b, letFetch := newCoverStage(t)
 	s.mustBeOK(t, s.attempt(now(a), now(b)), promptly)
-	s.hinderKind(hindrance{to: a, kind: noticeMessage})
+	s.network.hinderKind(hindrance{to: a, kind: noticeMessage})
 	s.attempt(now(s.leader), now(a)).caller.reachOnly()
 	s.Run(10 * time.Millisecond)
-	s.leap(2 * time.Hour)
+	s.saboteur.leap(2 * time.Hour)
 	s.Run(time.Second)
 	s.attempt(now(s.leader), now(a)) // which moves the log's time
 	s.Run(time.Second)
@@ -414,9 +414,9 @@ func TestRuleAFrameIsNotReadAgainOnceItsWindowsHavePassed(t *testing.T) {
 
 func TestRuleAnImportIsVouchedFor(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
-	s.hinderKind(hindrance{to: b, kind: raftMessage})
-	s.hinderKind(hindrance{from: s.leader, to: b, kind: beatMessage}) // or it would find itself behind, and step aside
-	s.importEvents(s.leader)
+	s.network.hinderKind(hindrance{to: b, kind: raftMessage})
+	s.network.hinderKind(hindrance{from: s.leader, to: b, kind: beatMessage}) // or it would find itself behind, and step aside
+	s.traffic.importEvents(s.leader)
 	s.mustAwait("the import", func() bool { return s.leader.imports == 0 })
 	s.mute(b)
 	s.event = &request{group: s.ledger.groups[0], keys: s.ledger.groups[0].attempts[0].keys}
@@ -426,7 +426,7 @@ func TestRuleAnImportIsVouchedFor(t *testing.T) {
 // The replica took the frame under definitions that it had applied, and that its restart finds unsaved.
 func TestRuleARestoredFrameIsCountedUnderItsDefinitions(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
-	s.applyFeatures(s.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	s.operator.applyFeatures(s.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
 	version := s.layout.Features.Version + 1
 	s.RunUntil(func() bool { return b.node.Replica(0).Status().Definitions == uint64(version) }, time.Second)
 	hangDisk(b)
@@ -434,7 +434,7 @@ func TestRuleARestoredFrameIsCountedUnderItsDefinitions(t *testing.T) {
 	write := s.attempt(now(s.leader), now(a), now(b))
 	s.RunUntil(func() bool { return write.done }, promptly)
 	kill(b)()
-	s.awaitRollout()
+	s.operator.awaitRollout()
 	s.Run(time.Second)
 	s.mute(b)
 	s.mustBeOK(t, s.ask(now(a), now(b)), promptly)

@@ -14,9 +14,9 @@ import (
 // withHistory gives shard 0 a log that routine work has finished with, and returns its leader and then its followers.
 func (w *world) withHistory(t *testing.T) (holders []*machine) {
 	t.Helper()
-	w.sendTraffic(w.Now() + 2*time.Second)
+	w.traffic.sendTraffic(w.Now() + 2*time.Second)
 	w.Run(4 * time.Second)
-	if err := w.audit(); err != nil {
+	if err := w.examiner.audit(); err != nil {
 		t.Fatal(err)
 	}
 	for _, m := range w.machines {
@@ -84,7 +84,7 @@ func TestOldDamageFoundWhileAnotherNodeIsDownFlagsNothing(t *testing.T) {
 		first := w.rng.IntN(3)
 		damaged, away := holders[first], holders[(first+1)%3]
 		damaged.damageLog(t)
-		w.sendTraffic(w.Now() + 12*time.Second)
+		w.traffic.sendTraffic(w.Now() + 12*time.Second)
 		bringBack := pick(w, kill, cutPower, pause, isolate)(away)
 		w.Run(w.upTo(time.Second))
 		damaged.findDamage(t)
@@ -110,11 +110,11 @@ func TestRetriesThatMeetOldDamageWhileAnotherNodeIsDownFlagNothing(t *testing.T)
 			for _, a := range g.attempts {
 				r := &request{group: g, keys: a.keys, attempt: a}
 				r.Write, r.Strict = true, g.strict
-				b, head := w.describe(r, w.Wall())
-				w.call(w.callers[0], r, b, head)
+				b, head := w.traffic.describe(r, w.Wall())
+				w.traffic.call(w.callers[0], r, b, head)
 			}
 		}
-		w.sendTraffic(w.Now() + 4*time.Second)
+		w.traffic.sendTraffic(w.Now() + 4*time.Second)
 		if w.Run(4 * time.Second); damaged.node.Ready() {
 			t.Error("no retry met the damage")
 		}
@@ -127,7 +127,7 @@ func TestASeatIsRebuiltThoughTheLeaderCantReadItsLog(t *testing.T) {
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
 		holders[0].damageLog(t)
-		w.sendTraffic(w.Now() + 4*time.Second)
+		w.traffic.sendTraffic(w.Now() + 4*time.Second)
 		holders[1].cutPower()
 		holders[1].wipe()
 		w.mustRebuildLogs(t, holders[0])
@@ -137,7 +137,7 @@ func TestASeatIsRebuiltThoughTheLeaderCantReadItsLog(t *testing.T) {
 func TestTwoDamagedLogsAreRebuiltInTurn(t *testing.T) {
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withHistory(t)
-		w.sendTraffic(w.Now() + 4*time.Second)
+		w.traffic.sendTraffic(w.Now() + 4*time.Second)
 		for _, m := range holders[:2] {
 			m.damageLog(t)
 			m.findDamage(t)
@@ -153,7 +153,7 @@ func TestANodeThatRebuildsALogIsReadyOnlyOnceAnotherMayFail(t *testing.T) {
 		first := w.rng.IntN(3)
 		damaged, next := holders[first], holders[(first+1)%3]
 		damaged.damageLog(t)
-		w.sendTraffic(w.Now() + 5*time.Second)
+		w.traffic.sendTraffic(w.Now() + 5*time.Second)
 		damaged.findDamage(t)
 		if !w.RunUntil(func() bool { return !damaged.node.Ready() }, time.Millisecond) {
 			t.Fatal("a node that has found damage is still ready")
@@ -173,12 +173,12 @@ func TestNoSecondFaultIsCalledTheOnlyOneWhileALogIsRebuilt(t *testing.T) {
 		damaged := pick(w, w.withHistory(t)...)
 		damaged.damageLog(t)
 		damaged.flipped, damaged.spoiled = true, true
-		w.sendTraffic(w.Now() + 3*time.Second)
+		w.traffic.sendTraffic(w.Now() + 3*time.Second)
 		damaged.findDamage(t)
 		if !w.RunUntil(func() bool { return !damaged.serves() }, time.Second) {
 			t.Fatal("the damaged replica never left")
 		}
-		w.strikeGently()
+		w.saboteur.strikeGently()
 	})
 }
 
@@ -189,9 +189,9 @@ func TestOldDamageFoundWhileAnotherDiskStoresNothingFlagsNothing(t *testing.T) {
 		first := w.rng.IntN(3)
 		damaged, stuck := holders[first], holders[(first+1)%3]
 		damaged.damageLog(t)
-		w.sendTraffic(w.Now() + 5*time.Second)
+		w.traffic.sendTraffic(w.Now() + 5*time.Second)
 		mend := pick(w, hangDisk, hangDisk, fillDisk, failSyncs)(stuck)
-		w.mustRecord(t, w.reader) // a disk that is given nothing to store shows no fault
+		w.traffic.mustRecord(t, w.reader) // a disk that is given nothing to store shows no fault
 		w.Run(50*time.Millisecond + w.upTo(2*time.Second))
 		damaged.findDamage(t)
 		w.Run(7 * time.Second)
@@ -204,7 +204,7 @@ func TestADamagedLogIsRebuiltThoughNothingMoreIsWritten(t *testing.T) {
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		damaged := pick(w, w.withHistory(t)...)
 		damaged.damageLog(t)
-		w.mustRecord(t, w.reader)
+		w.traffic.mustRecord(t, w.reader)
 		w.Run(w.upTo(100 * time.Millisecond))
 		damaged.findDamage(t)
 		w.Run(2 * time.Second)

@@ -19,14 +19,14 @@ import (
 )
 
 // exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
-func (w *world) exchange(b *event.Builder, head event.Head) []answer.Value {
-	r, done, c := new(request), false, newCaller(w)
-	r.Map, r.Write, r.Timeout, r.Done = w.newestMap(), head.ID != "", 5*time.Second, func() { done = true }
-	w.encode(r, b, head)
+func (tr *traffic) exchange(b *event.Builder, head event.Head) []answer.Value {
+	r, done, c := new(request), false, newCaller(tr.world)
+	r.Map, r.Write, r.Timeout, r.Done = tr.newestMap(), head.ID != "", 5*time.Second, func() { done = true }
+	tr.encode(r, b, head)
 	c.coordinator.Submit(&r.Call)
-	w.RunUntil(func() bool { return done }, recoverWithin)
+	tr.RunUntil(func() bool { return done }, recoverWithin)
 	if r.Write && r.Outcome != answer.Stored {
-		w.broke("event %s was %s", head.ID, r.Outcome)
+		tr.broke("event %s was %s", head.ID, r.Outcome)
 	}
 	return r.Values.All()
 }
@@ -74,7 +74,7 @@ var flaggedErasing = answer.Value{Status: answer.Unavailable, Reason: answer.Era
 // figures returns the card's spend, the device's spend and the device's members.
 func (x *erasure) figures() []answer.Value {
 	b, _ := x.payment(x.card, 0)
-	v := x.exchange(b, event.Head{})
+	v := x.traffic.exchange(b, event.Head{})
 	return []answer.Value{v[spend], v[featuresPerKey+spend], v[featuresPerKey+members]}
 }
 
@@ -118,7 +118,7 @@ func (x *erasure) erase() {
 	if x.newestMap().Tombstones.Len() > 0 {
 		return
 	}
-	x.changeMap(func(next *cluster.Map) { next.Tombstones = event.TombstoneList{}.With(x.tombstone) })
+	x.operator.changeMap(func(next *cluster.Map) { next.Tombstones = event.TombstoneList{}.With(x.tombstone) })
 	x.After(200*time.Millisecond, x.erase)
 }
 
@@ -182,10 +182,10 @@ func newErasure(w *world) *erasure {
 	x := &erasure{world: w, card: w.hash("erased card"), bystander: w.hash("bystander"), began: w.Wall()}
 	x.tombstone = event.Tombstone{Mark: event.Marker{}.Mark(x.card), At: x.began + 1}
 	for amount := int64(1); amount <= 16; amount *= 2 {
-		x.exchange(x.payment(x.card, amount))
+		x.traffic.exchange(x.payment(x.card, amount))
 		x.Run(x.upTo(time.Second))
 	}
-	x.exchange(x.payment(x.bystander, 32))
+	x.traffic.exchange(x.payment(x.bystander, 32))
 	x.expect("before the erasure", 31, 63, 2)
 	if x.holders(x.card) == nil {
 		x.broke("the search doesn't find a hash that is there")
@@ -197,18 +197,18 @@ func TestAnErasureOutlastsFaultsAndReplays(t *testing.T) {
 	eachSeed(t, 3, usualFeatures, func(w *world) {
 		x := newErasure(w)
 		w.After(w.upTo(faultsFor), x.erase)
-		w.runFaults()
+		w.saboteur.runFaults()
 		w.awaitHealth("after the faults")
-		w.awaitRollout()
+		w.operator.awaitRollout()
 		x.awaitOffDisk()
-		w.heal()
+		w.examiner.heal()
 		w.gentle = false // a late import's read may still be avoiding nodes
 		x.awaitOffDisk() // the audit may have found a flipped byte
 		x.expect("after the erasure", 0, 63, 1)
 		x.expectGone("after the erasure")
 
-		x.exchange(x.payment(x.card, 1))
-		x.exchange(x.payment(x.card, 64))
+		x.traffic.exchange(x.payment(x.card, 1))
+		x.traffic.exchange(x.payment(x.card, 64))
 		b, head := x.payment(x.card, 128)
 		imported := false
 		w.machines[0].node.StartImport([][]byte{b.Append(nil, w.hasher, head)}, func(err error) { imported = err == nil })
@@ -218,10 +218,10 @@ func TestAnErasureOutlastsFaultsAndReplays(t *testing.T) {
 
 		b, head = x.payment(x.card, 256)
 		head.Time = w.Wall()
-		if v := x.exchange(b, head); v[attempts].Value != 1 {
+		if v := x.traffic.exchange(b, head); v[attempts].Value != 1 {
 			w.broke("a new event counts %+v", v[attempts])
 		}
-		w.heal()
+		w.examiner.heal()
 		x.expect("after a new event", 256, 511, 2)
 	})
 }
@@ -235,7 +235,7 @@ func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
 		x.expectSpends("before the sweep", 0, 63, 1)
 		b, head := x.payment(x.card, 64)
 		head.Time = w.Wall()
-		x.exchange(b, head)
+		x.traffic.exchange(b, head)
 		x.expectSpends("after a new event", 64, 127, 2)
 		for _, m := range w.machines {
 			m.cutPower()
@@ -244,7 +244,7 @@ func TestAnErasedKeyStartsAfreshBeforeItIsSwept(t *testing.T) {
 		x.expectSpends("after a power cut", 64, 127, 2)
 		x.awaitOffDisk()
 		x.expect("after the sweep", 64, 127, 2)
-		w.heal()
+		w.examiner.heal()
 	})
 }
 
@@ -253,7 +253,7 @@ func (x *erasure) growDevice(events int64) {
 	for i := range events {
 		b, head := x.payment(x.bystander, 0)
 		head.ID = fmt.Sprint("free ", i)
-		x.exchange(b, head)
+		x.traffic.exchange(b, head)
 	}
 }
 
@@ -287,7 +287,7 @@ func TestAnErasureFromOneFieldLeavesTheOthers(t *testing.T) {
 // recomputeAll moves what the live views have to the batch views.
 func (w *world) recomputeAll() {
 	w.Run(time.Second)
-	if err := w.audit(); err != nil {
+	if err := w.examiner.audit(); err != nil {
 		w.broke("audit: %v", err)
 	}
 }
@@ -297,7 +297,7 @@ func TestEveryOKValueIsRightThroughoutASweep(t *testing.T) {
 		x := newErasure(w)
 		early, head := x.payment(x.card, 64)
 		head.Time = w.Wall() + 50*feature.Second
-		x.exchange(early, head)
+		x.traffic.exchange(early, head)
 		if w.chance(0.5) {
 			w.recomputeAll()
 		}
@@ -305,14 +305,14 @@ func TestEveryOKValueIsRightThroughoutASweep(t *testing.T) {
 		w.mustAwait("the erasure", x.inEffect)
 		for range 100 {
 			if w.chance(0.2) {
-				x.exchange(early, head)
+				x.traffic.exchange(early, head)
 			}
 			x.expectRightOrFlagged("during the sweep", 64, 127, 2)
 			w.Run(w.upTo(60 * time.Millisecond))
 		}
 		x.awaitOffDisk()
 		x.expect("after the sweep", 64, 127, 2)
-		if v := x.exchange(x.payment(x.card, 1)); v[featuresPerKey+members].Value != 2 {
+		if v := x.traffic.exchange(x.payment(x.card, 1)); v[featuresPerKey+members].Value != 2 {
 			w.broke("an old event's reply counts the member twice: %+v", v[featuresPerKey+members])
 		}
 	})
@@ -327,7 +327,7 @@ func TestEventsThatAreImportedAgainDuringASweepCountOnce(t *testing.T) {
 		for i := range events {
 			b, head := x.payment(x.card, 64)
 			head.ID, head.Time = fmt.Sprint("early ", i), w.Wall()+50*feature.Second
-			x.exchange(b, head)
+			x.traffic.exchange(b, head)
 			early = append(early, b.Append(nil, w.hasher, head))
 		}
 		w.holdSweeps(true)
@@ -367,12 +367,12 @@ func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
 				return b, head
 			}
 			for i := range events {
-				x.exchange(onOtherDevice(1000 + i))
+				x.traffic.exchange(onOtherDevice(1000 + i))
 			}
 			x.growDevice(events)
 			x.eraseWithoutSweeping()
 			x.expect("before the sweep", 0, 63, erasing)
-			if v := x.exchange(onOtherDevice(999))[featuresPerKey+members]; v != (answer.Value{Status: answer.OK, Value: 1}) {
+			if v := x.traffic.exchange(onOtherDevice(999))[featuresPerKey+members]; v != (answer.Value{Status: answer.OK, Value: 1}) {
 				w.broke("a device that never saw the card has the members %+v", v)
 			}
 			w.holdSweeps(false)

@@ -44,26 +44,26 @@ func (w *world) someReplica(id cluster.ShardID) *replica.Replica {
 }
 
 // explainAll takes the steps of a node's Explain, which blocks.
-func (w *world) explainAll(f *feature.Feature, key event.Event) *explain.Report {
-	replica := w.someReplica(w.layout.ShardOf(f.Family.Route(&key)))
-	figure, report := w.explainOn(replica, f, key)
+func (op *operator) explainAll(f *feature.Feature, key event.Event) *explain.Report {
+	replica := op.someReplica(op.layout.ShardOf(f.Family.Route(&key)))
+	figure, report := op.explainOn(replica, f, key)
 	if figure.MayAwaitRecompute(report) {
 		recomputed := false
 		replica.Recompute(func(err error) { recomputed = err == nil })
-		w.mustAwait("a recompute", func() bool { return recomputed })
-		_, report = w.explainOn(replica, f, key)
+		op.mustAwait("a recompute", func() bool { return recomputed })
+		_, report = op.explainOn(replica, f, key)
 	}
 	return report
 }
 
 // explainOn puts an explanation together from small pages.
-func (w *world) explainOn(replica *replica.Replica, f *feature.Feature, key event.Event) (figure *inspect.Figure, whole *explain.Report) {
+func (op *operator) explainOn(replica *replica.Replica, f *feature.Feature, key event.Event) (figure *inspect.Figure, whole *explain.Report) {
 	replica.Inspector().ReadFigure(f.Name, key, recoverWithin, func(read *inspect.Figure, _ error) { figure = read })
-	if !w.await(func() bool { return figure != nil }) {
+	if !op.await(func() bool { return figure != nil }) {
 		panic("the replica gave no figure")
 	}
 	for page := (explain.Page{Limit: 7}); whole == nil || page.Cursor != ""; {
-		w.inspect(replica, func(v inspect.View) error {
+		op.inspect(replica, func(v inspect.View) error {
 			report, err := v.Explain(context.Background(), figure, page)
 			page.Cursor = report.Next
 			if whole != nil {
@@ -75,8 +75,8 @@ func (w *world) explainOn(replica *replica.Replica, f *feature.Feature, key even
 	}
 	whole.FindIDs(func(search explain.Search) map[string]string {
 		all := map[string]string{}
-		for id := range w.layout.Shards {
-			w.inspect(w.someReplica(cluster.ShardID(id)), func(v inspect.View) error {
+		for id := range op.layout.Shards {
+			op.inspect(op.someReplica(cluster.ShardID(id)), func(v inspect.View) error {
 				texts, err := v.FindIDs(context.Background(), search)
 				maps.Copy(all, texts)
 				return err
@@ -94,21 +94,21 @@ func (w *world) inspect(replica *replica.Replica, read func(inspect.View) error)
 }
 
 // sendClashingCopies uses few ids and times far apart, so that copies differ, chain, and straddle the windows' edges.
-func (w *world) sendClashingCopies(b *event.Builder) {
+func (tr *traffic) sendClashingCopies(b *event.Builder) {
 	for range 25 {
 		b.Reset()
-		b.SetIdentifier(0, w.hash("card", w.rng.IntN(5)))
-		b.SetIdentifier(1, w.hash("device"))
-		b.SetIdentifier(memberField, w.hash("member", w.rng.IntN(8)))
-		b.SetInteger(amountField, w.rng.Int64N(100)-20)
-		b.SetLabel(outcomeField, pick(w, "declined", "approved"))
-		w.exchange(b, event.Head{ID: fmt.Sprint(w.rng.IntN(30)), Time: w.Wall() - w.upTo(14*time.Minute).Milliseconds()})
-		w.Run(w.upTo(100 * time.Millisecond))
+		b.SetIdentifier(0, tr.hash("card", tr.rng.IntN(5)))
+		b.SetIdentifier(1, tr.hash("device"))
+		b.SetIdentifier(memberField, tr.hash("member", tr.rng.IntN(8)))
+		b.SetInteger(amountField, tr.rng.Int64N(100)-20)
+		b.SetLabel(outcomeField, pick(tr, "declined", "approved"))
+		tr.exchange(b, event.Head{ID: fmt.Sprint(tr.rng.IntN(30)), Time: tr.Wall() - tr.upTo(14*time.Minute).Milliseconds()})
+		tr.Run(tr.upTo(100 * time.Millisecond))
 	}
-	w.Run(time.Second)
+	tr.Run(time.Second)
 }
 
-func (w *world) checkExplanation(f *feature.Feature, r *explain.Report) {
+func (op *operator) checkExplanation(f *feature.Feature, r *explain.Report) {
 	var byBuckets, byPaths, byEvents []int64
 	for _, b := range r.Buckets {
 		byBuckets = append(byBuckets, *b.Value)
@@ -118,13 +118,13 @@ func (w *world) checkExplanation(f *feature.Feature, r *explain.Report) {
 	}
 	for _, e := range r.Events {
 		byEvents = append(byEvents, e.Value)
-		if e.ID == nil || w.hasher.ID([]byte(*e.ID)).String() != e.IDHash || e.Time.Before(r.WindowStart) {
-			w.broke("%s lists %+v", f.Name, e)
+		if e.ID == nil || op.hasher.ID([]byte(*e.ID)).String() != e.IDHash || e.Time.Before(r.WindowStart) {
+			op.broke("%s lists %+v", f.Name, e)
 		}
 	}
 	for _, parts := range [][]int64{byBuckets, byPaths, byEvents} {
 		if !r.Matches || len(r.Events) != r.TotalEvents || len(parts) > 0 && combine(f.Kind, parts) != *r.Value {
-			w.broke("%s is served as %d, but its %d events come to %v", f.Name, *r.Value, r.TotalEvents, parts)
+			op.broke("%s is served as %d, but its %d events come to %v", f.Name, *r.Value, r.TotalEvents, parts)
 		}
 	}
 }
@@ -156,11 +156,11 @@ func TestExplanationsAddUpForEveryKind(t *testing.T) {
 		var b event.Builder
 		var key event.Event
 		for range 3 {
-			w.sendClashingCopies(&b)
+			w.traffic.sendClashingCopies(&b)
 			_ = key.Decode(b.Append(nil, w.hasher, event.Head{Version: 1}))
 			for _, f := range w.layout.Features.Features[1:] {
-				report := w.explainAll(f, key)
-				w.checkExplanation(f, report)
+				report := w.operator.explainAll(f, key)
+				w.operator.checkExplanation(f, report)
 				for _, e := range report.Events {
 					paths.Store(e.Path, true)
 				}

@@ -15,17 +15,17 @@ const changeFeaturesWithin = 6 * time.Second
 
 // rebuilt returns definitions with some features changed in ways that leave their values as they are, so that the
 // ledger checks a backfilled feature like any other. A key field that is named twice makes a new key, on other shards.
-func (w *world) rebuilt() *feature.Set {
-	return w.edited(func(f *feature.Feature) {
-		if w.chance(0.6) {
-			f.By = slices.Repeat(f.By[:1], 1+w.rng.IntN(3))
+func (op *operator) rebuilt() *feature.Set {
+	return op.edited(func(f *feature.Feature) {
+		if op.chance(0.6) {
+			f.By = slices.Repeat(f.By[:1], 1+op.rng.IntN(3))
 		}
 	})
 }
 
 // edited returns what a file would hold that has the latest features, each after an edit.
-func (w *world) edited(edit func(*feature.Feature)) *feature.Set {
-	latest := w.newestMap().LatestFeatures()
+func (op *operator) edited(edit func(*feature.Feature)) *feature.Set {
+	latest := op.newestMap().LatestFeatures()
 	var all []*feature.Feature
 	for _, f := range latest.Features {
 		all = append(all, &feature.Feature{
@@ -42,9 +42,9 @@ func (w *world) edited(edit func(*feature.Feature)) *feature.Set {
 }
 
 // applyFeatures has each control seat try once to announce definitions.
-func (w *world) applyFeatures(wanted *feature.Set) {
-	w.note("features are applied: %v", w.newestMap().LatestFeatures().Diff(wanted))
-	w.changeMap(func(next *cluster.Map) {
+func (op *operator) applyFeatures(wanted *feature.Set) {
+	op.note("features are applied: %v", op.newestMap().LatestFeatures().Diff(wanted))
+	op.changeMap(func(next *cluster.Map) {
 		if changed, _ := control.ChangeFeatures(next, wanted); changed != nil { // it is refused while another is announced
 			next.Upcoming = changed.Upcoming
 		}
@@ -52,28 +52,28 @@ func (w *world) applyFeatures(wanted *feature.Set) {
 }
 
 // changeFeatures keeps changing them until a time, sometimes before the last backfill has ended.
-func (w *world) changeFeatures(until time.Duration) {
-	w.After(w.upTo(changeFeaturesWithin), func() {
-		if w.Now() < until {
-			w.applyFeatures(w.rebuilt())
-			w.After(w.upTo(2*changeFeaturesWithin), func() { w.changeFeatures(until) })
+func (op *operator) changeFeatures(until time.Duration) {
+	op.After(op.upTo(changeFeaturesWithin), func() {
+		if op.Now() < until {
+			op.applyFeatures(op.rebuilt())
+			op.After(op.upTo(2*changeFeaturesWithin), func() { op.changeFeatures(until) })
 		}
 	})
 }
 
 // awaitRollout waits until no change of features is under way, and gives every caller the result.
-func (w *world) awaitRollout() bool {
-	if !w.await(func() bool { return w.newestMap().Upcoming == nil && !w.newestMap().Features.Backfilling }) {
-		w.broke("a change of features didn't end: %s", w.newestMap().Encode())
-		w.noteStatus()
+func (op *operator) awaitRollout() bool {
+	if !op.await(func() bool { return op.newestMap().Upcoming == nil && !op.newestMap().Features.Backfilling }) {
+		op.broke("a change of features didn't end: %s", op.newestMap().Encode())
+		op.noteStatus()
 		return false
 	}
-	for _, c := range w.callers {
-		c.coordinator.SetMap(w.newestMap())
-		c.mapChanged(w.newestMap())
+	for _, c := range op.callers {
+		c.coordinator.SetMap(op.newestMap())
+		c.mapChanged(op.newestMap())
 	}
-	if w.Features {
-		w.reader.coordinator.SetMap(w.newestMap()) // it ignores maps, so its last reads would never be upgraded
+	if op.Features {
+		op.reader.coordinator.SetMap(op.newestMap()) // it ignores maps, so its last reads would never be upgraded
 	}
 	return true
 }
@@ -85,21 +85,21 @@ func (c *caller) mapChanged(m *cluster.Map) {
 }
 
 // encode makes a request's event, and its families if it is a read, under its map's definitions.
-func (w *world) encode(r *request, b *event.Builder, head event.Head) {
+func (tr *traffic) encode(r *request, b *event.Builder, head event.Head) {
 	head.Version, r.Families = r.Map.Features.Version, 0
-	r.Event = b.Append(nil, w.hasher, head)
+	r.Event = b.Append(nil, tr.hasher, head)
 	for _, family := range r.Map.Features.Families {
 		r.Families |= 1 << family.Slot
 	}
 }
 
 // flaggedByChange reports whether a value is missing only because its feature is new, or has been replaced.
-func (w *world) flaggedByChange(r *request, index int, v answer.Value) bool {
+func (l *ledger) flaggedByChange(r *request, index int, v answer.Value) bool {
 	f := r.Map.Features.Features[index]
 	if v.Reason == answer.Backfilling {
-		w.report.Backfilling++
+		l.report.Backfilling++
 		return f.AwaitsBackfill()
 	}
 	return v.Reason == answer.CatchingUp && v.Age == 0 &&
-		w.newestMap().LatestFeatures().Features[index].Family.Since != f.Family.Since
+		l.newestMap().LatestFeatures().Features[index].Family.Since != f.Family.Since
 }

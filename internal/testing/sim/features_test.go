@@ -62,12 +62,12 @@ func (h *history) spend(amount int64) {
 // sumOver gives the card's sum a new key and window.
 func (h *history) sumOver(window int64) {
 	h.beginSumOver(window)
-	h.awaitRollout()
+	h.operator.awaitRollout()
 }
 
 // beginSumOver returns once the shards have logged the new definitions, and before they backfill.
 func (h *history) beginSumOver(window int64) {
-	h.applyFeatures(h.edited(func(f *feature.Feature) {
+	h.operator.applyFeatures(h.operator.edited(func(f *feature.Feature) {
 		if f.Name == "card0" {
 			f.By, f.Window, f.Bucket = []string{"device", "card"}, window, feature.Minute
 		}
@@ -78,7 +78,7 @@ func (h *history) beginSumOver(window int64) {
 func (h *history) sum() answer.Value {
 	r, done := new(request), false
 	r.Map, r.Timeout, r.Done = h.newestMap(), 5*time.Second, func() { done = true }
-	h.encode(r, h.card(), event.Head{})
+	h.traffic.encode(r, h.card(), event.Head{})
 	h.callers[0].coordinator.Submit(&r.Call)
 	h.await(func() bool { return done })
 	return r.Values.At(spend)
@@ -150,10 +150,10 @@ func TestABackfillAndAnImportEndOnStarvedCores(t *testing.T) {
 	for _, m := range h.machines {
 		m.host.Delay(host.Urgent, 400*time.Millisecond)
 	}
-	h.applyFeatures(h.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	h.operator.applyFeatures(h.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
 	h.await(func() bool { return h.machines[0].node.Replica(0).Status().Definitions == 2 })
 	h.spend(2) // the node still has the earlier definitions, so it waits for the couriers
-	h.awaitRollout()
+	h.operator.awaitRollout()
 	h.expectSum(answer.Value{Status: answer.OK, Value: 3})
 }
 
@@ -163,7 +163,7 @@ func TestAReplicaThatMissedTheBackfillGivesNoStaleValue(t *testing.T) {
 	h.beginSumOver(feature.Hour)
 	rejoin := isolate(h.machines[2])
 	h.callers[0].beside = h.machines[2].id
-	h.awaitRollout()
+	h.operator.awaitRollout()
 	if got := h.sum(); got.Status != answer.Unavailable {
 		t.Errorf("the replica that was cut off gave %+v", got)
 	}
@@ -175,7 +175,7 @@ func TestAReplicaThatMissedTheBackfillGivesNoStaleValue(t *testing.T) {
 // A replica under the earlier definitions would still answer for a replaced feature, which new events no longer reach.
 func TestNewFeaturesAreUsedOnlyOnceEveryMajorityHasThem(t *testing.T) {
 	w := calmWorld(t, 3, 3)
-	w.applyFeatures(w.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	w.operator.applyFeatures(w.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
 	if !w.RunUntil(func() bool { return w.newestMap().Features.Version == 2 }, recoverWithin) {
 		t.Fatal("the features weren't changed")
 	}
@@ -219,7 +219,7 @@ func TestABackfillOfOneShardDoesNotWaitForEachPass(t *testing.T) {
 	}
 	h.beginSumOver(feature.Hour)
 	began := h.Now()
-	h.awaitRollout()
+	h.operator.awaitRollout()
 	if took := h.Now() - began; took > events*time.Second/leastPerSecond {
 		t.Errorf("the backfill took %v of simulated time", took)
 	}

@@ -20,9 +20,9 @@ func fork(t *testing.T, nodes int) *world {
 	t.Helper()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: 2, Risks: true})
 	w.gentle = false
-	w.watchNumbers(map[string][]byte{})
-	w.sendTraffic(w.Now() + 2*time.Second)
-	w.settle()
+	w.examiner.watchNumbers(map[string][]byte{})
+	w.traffic.sendTraffic(w.Now() + 2*time.Second)
+	w.saboteur.settle()
 	return w
 }
 
@@ -39,82 +39,82 @@ func (w *world) apart() []*machine {
 }
 
 // rekey gives each feature a key that names its field so many times.
-func (w *world) rekey(times int) {
-	w.roll(w.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By[:1], times) }))
+func (op *operator) rekey(times int) {
+	op.roll(op.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By[:1], times) }))
 }
 
 // roll waits for the end of a change of features, and tells no caller of it.
-func (w *world) roll(wanted *feature.Set) {
-	w.mustAwait("a change of features", func() bool {
-		m := w.newestMap()
+func (op *operator) roll(wanted *feature.Set) {
+	op.mustAwait("a change of features", func() bool {
+		m := op.newestMap()
 		if !m.LatestFeatures().Matches(wanted) {
-			w.applyFeatures(wanted)
+			op.applyFeatures(wanted)
 		}
 		return m.Upcoming == nil && !m.Features.Backfilling && m.Features.Matches(wanted)
 	})
 }
 
 // resumeFrom ends every process, and goes on from one disk and some empty ones.
-func (w *world) resumeFrom(survivor *machine, emptied ...*machine) {
-	for _, m := range w.machines {
+func (op *operator) resumeFrom(survivor *machine, emptied ...*machine) {
+	for _, m := range op.machines {
 		m.kill()
 	}
 	survivor.start()
-	w.accept(survivor, emptied...)
+	op.accept(survivor, emptied...)
 }
 
 // accept empties some disks, and accepts the risk until the survivor serves all its shards.
-func (w *world) accept(survivor *machine, emptied ...*machine) {
-	w.loseDisks(emptied...)
-	for _, m := range w.machines {
+func (op *operator) accept(survivor *machine, emptied ...*machine) {
+	op.saboteur.loseDisks(emptied...)
+	for _, m := range op.machines {
 		m.debts = nil
 	}
-	stop := w.keepAccepting()
-	w.mustAwait("the resume", func() bool {
+	stop := op.keepAccepting()
+	op.mustAwait("the resume", func() bool {
 		return !slices.ContainsFunc(survivor.node.Status().Shards, func(s replica.Status) bool { return s.Phase != membership.Serving })
 	})
 	stop()
-	w.Run(time.Second)
+	op.Run(time.Second)
 }
 
 func (w *world) bringAllBack() {
 	w.awaitHealth("after the return")
 	w.Run(time.Second)
-	w.awaitRollout()
+	w.operator.awaitRollout()
 }
 
-func (w *world) mustErase(g *group) {
-	w.eraseCards(g)
-	w.Run(2 * time.Second)
+func (op *operator) mustErase(g *group) {
+	op.eraseCards(g)
+	op.Run(2 * time.Second)
 	if !g.keepsErasure {
-		w.broke("the cards of group %d weren't erased", g.number)
+		op.broke("the cards of group %d weren't erased", g.number)
 	}
 }
 
 func TestAnAbandonedMapDoesNotReturn(t *testing.T) {
 	w := fork(t, 3)
 	w.machines[2].kill()
-	w.rekey(2)
-	w.resumeFrom(w.machines[2], w.machines[1])
-	w.mustErase(w.ledger.groups[0])
+	w.operator.rekey(2)
+	w.operator.resumeFrom(w.machines[2], w.machines[1])
+	w.operator.mustErase(w.ledger.groups[0])
 	w.bringAllBack()
 	if len(w.newestMap().Features.Features[0].By) != 1 {
 		t.Error("the abandoned features are back")
 	}
-	w.mustErase(w.ledger.groups[1])
-	w.awaitErasures()
+	w.operator.mustErase(w.ledger.groups[1])
+	w.operator.awaitErasures()
 }
 
 func TestARunningClientLeavesAbandonedDefinitions(t *testing.T) {
 	w := fork(t, 3)
 	client := w.callers[0]
 	w.machines[2].kill()
-	w.rekey(2)
-	w.read(client, w.ledger.groups[0], [keyFields]int{}, nil)
+	w.operator.rekey(2)
+	w.traffic.read(client, w.ledger.groups[0], [keyFields]int{}, nil)
 	w.Run(time.Second)
-	w.resumeFrom(w.machines[2], w.machines[1])
-	w.rekey(3)
-	w.mustRecord(t, client)
+	w.operator.resumeFrom(w.machines[2], w.machines[1])
+	w.operator.rekey(3)
+	w.traffic.mustRecord(t, client)
 	if !client.layout.Features.Matches(w.newestMap().Features) {
 		t.Error("the client has other features than the cluster")
 	}
@@ -124,11 +124,11 @@ func TestAResumedShardHasItsBackfillRunAgain(t *testing.T) {
 	w := fork(t, 6)
 	group := w.apart()
 	group[2].kill()
-	w.rekey(2)
+	w.operator.rekey(2)
 	group[0].kill()
 	group[1].kill()
 	group[2].start()
-	w.accept(group[2], group[:2]...)
+	w.operator.accept(group[2], group[:2]...)
 	w.bringAllBack()
 }
 
@@ -136,22 +136,22 @@ func TestAResumedShardHasItsBackfillRunAgain(t *testing.T) {
 func TestAResumedShardDoesNotTrustRowsThatWereSentToItsLostDisks(t *testing.T) {
 	w := fork(t, 6)
 	group, others := w.apart(), w.controlSeats()
-	w.applyFeatures(w.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	w.operator.applyFeatures(w.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
 	w.mustAwait("the backfill", func() bool { return w.newestMap().Features.Backfilling })
 	var releases []func()
 	for _, m := range others {
-		releases = append(releases, w.hinderKind(hindrance{from: m, kind: offerMessage}))
+		releases = append(releases, w.network.hinderKind(hindrance{from: m, kind: offerMessage}))
 	}
 	w.Run(5 * time.Second)
 	group[2].kill()
 	for _, release := range releases {
 		release()
 	}
-	w.awaitRollout()
+	w.operator.awaitRollout()
 	group[0].kill()
 	group[1].kill()
 	group[2].start()
-	w.accept(group[2], group[:2]...)
+	w.operator.accept(group[2], group[:2]...)
 	w.bringAllBack()
 }
 
@@ -160,17 +160,17 @@ func TestAResumedShardServesOnlyOnceTheControlShardKnows(t *testing.T) {
 	w := fork(t, 6)
 	group := w.apart()
 	group[2].kill()
-	w.rekey(2)
+	w.operator.rekey(2)
 	for _, m := range w.machines {
 		m.kill()
 	}
 	group[2].start()
-	w.loseDisks(group[:2]...)
+	w.saboteur.loseDisks(group[:2]...)
 	for _, m := range group {
 		m.debts = nil
 	}
-	defer w.keepAccepting()()
-	w.sendTraffic(w.Now() + 5*time.Second)
+	defer w.operator.keepAccepting()()
+	w.traffic.sendTraffic(w.Now() + 5*time.Second)
 	if w.RunUntil(group[2].node.Ready, 2*longestRequest) {
 		t.Error("the shard serves under the old features")
 	}
@@ -181,8 +181,8 @@ func TestAShardThatReturnsWithAbandonedDefinitionsIsBackfilled(t *testing.T) {
 	w := fork(t, 6)
 	seats := w.controlSeats()
 	seats[2].kill()
-	w.rekey(2)
-	w.resumeFrom(seats[2], seats[1])
+	w.operator.rekey(2)
+	w.operator.resumeFrom(seats[2], seats[1])
 	w.bringAllBack()
 }
 
@@ -190,24 +190,24 @@ func TestAShardThatReturnsWithAnAbandonedErasureKeepsItAndTakesTheNext(t *testin
 	w := fork(t, 6)
 	seats := w.controlSeats()
 	seats[2].kill()
-	w.mustErase(w.ledger.groups[0])
-	w.resumeFrom(seats[2], seats[1])
-	w.mustErase(w.ledger.groups[1])
+	w.operator.mustErase(w.ledger.groups[0])
+	w.operator.resumeFrom(seats[2], seats[1])
+	w.operator.mustErase(w.ledger.groups[1])
 	w.bringAllBack()
-	w.awaitErasures()
+	w.operator.awaitErasures()
 }
 
 // Each resume starts from the same log, and the node of the first returns after the second.
 func TestTwoResumesFromOneLogShareNoTerm(t *testing.T) {
 	w := fork(t, 3)
 	first, second, spare := w.machines[0], w.machines[1], w.machines[2]
-	w.resumeFrom(first, spare)
+	w.operator.resumeFrom(first, spare)
 	doomed := len(w.ledger.groups)
-	w.sendTraffic(w.Now() + time.Second)
+	w.traffic.sendTraffic(w.Now() + time.Second)
 	w.Run(longestRequest)
-	w.forfeitFrom(doomed)
-	w.resumeFrom(second, spare)
-	w.sendTraffic(w.Now() + 5*time.Second)
+	w.ledger.forfeitFrom(doomed)
+	w.operator.resumeFrom(second, spare)
+	w.traffic.sendTraffic(w.Now() + 5*time.Second)
 	w.Run(longestRequest)
 	w.bringAllBack()
 }
@@ -217,9 +217,9 @@ func TestAnAbandonedFieldIsNotTakenForALaterOne(t *testing.T) {
 	w := fork(t, 6)
 	seats, base := w.controlSeats(), w.newestMap().Features
 	declare := func(name string) {
-		wanted := w.edited(func(*feature.Feature) {})
+		wanted := w.operator.edited(func(*feature.Feature) {})
 		wanted.Fields = append(slices.Clip(base.Fields), feature.Field{Name: name, Type: feature.Key})
-		w.roll(wanted)
+		w.operator.roll(wanted)
 	}
 	seats[2].kill()
 	declare("abandoned")
@@ -228,10 +228,10 @@ func TestAnAbandonedFieldIsNotTakenForALaterOne(t *testing.T) {
 		b := new(event.Builder)
 		b.SetIdentifier(0, w.hash("card", i))
 		b.SetIdentifier(uint8(len(base.Fields)), w.hash("value"))
-		w.exchange(b, event.Head{ID: fmt.Sprint(i), Time: w.Wall()})
+		w.traffic.exchange(b, event.Head{ID: fmt.Sprint(i), Time: w.Wall()})
 	}
 	w.Run(time.Second)
-	w.resumeFrom(seats[2], seats[1])
+	w.operator.resumeFrom(seats[2], seats[1])
 	w.bringAllBack()
 	declare("later")
 	events := 0

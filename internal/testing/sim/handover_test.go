@@ -11,13 +11,13 @@ import (
 )
 
 // moveFirstSeat starts a move of shard 0, and returns the shard's nodes: the old holder first and the new one last.
-func (w *world) moveFirstSeat() (involved []*machine) {
-	placed := w.layout.Shards[0].Seats
+func (op *operator) moveFirstSeat() (involved []*machine) {
+	placed := op.layout.Shards[0].Seats
 	for _, id := range placed {
-		involved = append(involved, w.machines[id-1])
+		involved = append(involved, op.machines[id-1])
 	}
-	spare := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(placed, m.id) })]
-	w.moveSeat(0, 0, spare.id)
+	spare := op.machines[slices.IndexFunc(op.machines, func(m *machine) bool { return !slices.Contains(placed, m.id) })]
+	op.moveSeat(0, 0, spare.id)
 	return append(involved, spare)
 }
 
@@ -34,13 +34,13 @@ func (w *world) awaitUnsettled(id cluster.NodeID) {
 
 func TestAHandoverOutlastsTheLossOfAnyOneNode(t *testing.T) {
 	eachCalmSeed(t, func(t *testing.T, w *world) {
-		involved := w.moveFirstSeat()
-		w.sendTraffic(w.Now() + 8*time.Second)
+		involved := w.operator.moveFirstSeat()
+		w.traffic.sendTraffic(w.Now() + 8*time.Second)
 		w.awaitUnsettled(pick(w, involved[:3]...).id)
 		w.Run(w.upTo(pick(w, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond)))
 		undo := pick(w, kill, cutPower, pause, isolate)(pick(w, involved...))
 		w.Run(7 * time.Second)
-		w.mustRecord(t, w.reader)
+		w.traffic.mustRecord(t, w.reader)
 		undo()
 	})
 }
@@ -48,8 +48,8 @@ func TestAHandoverOutlastsTheLossOfAnyOneNode(t *testing.T) {
 func TestAShardResumesAfterTwoRebootsDuringAHandover(t *testing.T) {
 	eachCalmSeed(t, func(_ *testing.T, w *world) {
 		w.gentle = false
-		involved := w.moveFirstSeat()
-		w.sendTraffic(w.Now() + time.Second)
+		involved := w.operator.moveFirstSeat()
+		w.traffic.sendTraffic(w.Now() + time.Second)
 		w.awaitUnsettled(involved[0].id)
 		w.Run(w.upTo(10 * time.Millisecond))
 		cutPower(involved[3])()
@@ -60,9 +60,9 @@ func TestAShardResumesAfterTwoRebootsDuringAHandover(t *testing.T) {
 func TestARebootDuringAMoveFlagsNothing(t *testing.T) {
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		rebooted := w.machines[w.layout.Shards[0].Seats[2]-1]
-		w.sendTraffic(w.Now() + 6*time.Second)
+		w.traffic.sendTraffic(w.Now() + 6*time.Second)
 		rebooted.cutPower()
-		w.moveFirstSeat()
+		w.operator.moveFirstSeat()
 		w.Run(2 * time.Second)
 		rebooted.start()
 		for end := w.Now() + 3*time.Second; w.Now() < end; w.Run(5 * time.Millisecond) {
@@ -70,7 +70,7 @@ func TestARebootDuringAMoveFlagsNothing(t *testing.T) {
 				t.Fatalf("at %v the shard has lost its majority: %+v", w.Now(), status)
 			}
 			began := w.Now()
-			if w.mustRecord(t, w.callers[0]); w.Now()-began > time.Second {
+			if w.traffic.mustRecord(t, w.callers[0]); w.Now()-began > time.Second {
 				t.Fatalf("at %v an event waited %v", began, w.Now()-began)
 			}
 		}
@@ -89,10 +89,10 @@ func eachCalmSeed(t *testing.T, test func(*testing.T, *world)) {
 func TestAFounderThatRebootsGetsItsSeatBackThoughTheSeatIsToMove(t *testing.T) {
 	s := newStage(t, 3)
 	leaving := s.followers[1]
-	s.hinderKind(hindrance{to: s.spare, kind: raftMessage})
+	s.network.hinderKind(hindrance{to: s.spare, kind: raftMessage})
 	s.moveToSpare(leaving)
 	s.Run(500 * time.Millisecond)
-	s.hinderKind(hindrance{from: leaving, kind: proposalMessage})
+	s.network.hinderKind(hindrance{from: leaving, kind: proposalMessage})
 	for _, m := range s.machines {
 		m.cutPower()
 	}

@@ -52,29 +52,32 @@ func (w *world) noteStatus() {
 	}
 }
 
+// An examiner checks what the cluster holds, as the ledger checks what it answers.
+type examiner struct{ *world }
+
 // heal requires progress, equal replicas, buckets equal to a recount, and every event on all its keys or on none.
-func (w *world) heal() {
-	if len(w.report.Broken) > 0 {
+func (ex *examiner) heal() {
+	if len(ex.report.Broken) > 0 {
 		return
 	}
-	w.Run(longestRequest)
-	if w.Ruin {
-		w.readAllSoon()
-		w.Run(7 * time.Second)
-		w.checkAllAnswered()
+	ex.Run(longestRequest)
+	if ex.Ruin {
+		ex.traffic.readAllSoon()
+		ex.Run(7 * time.Second)
+		ex.checkAllAnswered()
 		return
 	}
-	w.gentle = false
-	for attempt := 0; w.awaitHealth("after the faults") && w.awaitRollout() && w.awaitQuiet(); attempt++ {
+	ex.gentle = false
+	for attempt := 0; ex.awaitHealth("after the faults") && ex.operator.awaitRollout() && ex.awaitQuiet(); attempt++ {
 		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.
-		if problem := w.audit(); problem == nil {
-			w.gentle = true
-			w.reader = newCaller(w) // the first was kept from hearing of maps
-			w.checkFinalCounts()
-			w.checkAllAnswered()
+		if problem := ex.audit(); problem == nil {
+			ex.gentle = true
+			ex.reader = newCaller(ex.world) // the first was kept from hearing of maps
+			ex.checkFinalCounts()
+			ex.checkAllAnswered()
 			return
-		} else if attempt > 2*len(w.layout.Shards) || !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.flipped }) {
-			w.broke("audit: %v", problem)
+		} else if attempt > 2*len(ex.layout.Shards) || !slices.ContainsFunc(ex.machines, func(m *machine) bool { return m.flipped }) {
+			ex.broke("audit: %v", problem)
 			return
 		}
 	}
@@ -101,25 +104,25 @@ func (w *world) awaitQuiet() bool {
 }
 
 // checkAllAnswered finds the requests that never ended, which no check of an answer can.
-func (w *world) checkAllAnswered() {
+func (ex *examiner) checkAllAnswered() {
 	overdue := 0
-	for r, c := range w.open {
-		if r.overdue(w.Now()) && !c.host.Killed() {
+	for r, c := range ex.traffic.open {
+		if r.overdue(ex.Now()) && !c.host.Killed() {
 			overdue++
 		}
 	}
 	if overdue > 0 {
-		w.broke("%d requests were never answered", overdue)
+		ex.broke("%d requests were never answered", overdue)
 	}
 }
 
-func (w *world) checkFinalCounts() {
+func (ex *examiner) checkFinalCounts() {
 	waiting := 0
-	counted := make([][keyFields]int64, len(w.ledger.groups))
-	for _, g := range w.ledger.groups {
+	counted := make([][keyFields]int64, len(ex.ledger.groups))
+	for _, g := range ex.ledger.groups {
 		for key := range keysPerField {
 			waiting++
-			w.read(pick(w, w.callers...), g, [keyFields]int{key, key}, func(r *request) {
+			ex.traffic.read(pick(ex, ex.callers...), g, [keyFields]int{key, key}, func(r *request) {
 				waiting--
 				for field := range keyFields {
 					counted[g.number][field] |= r.Values.At(field*featuresPerKey + spend).Value
@@ -127,15 +130,15 @@ func (w *world) checkFinalCounts() {
 			})
 		}
 	}
-	w.await(func() bool { return waiting == 0 })
+	ex.await(func() bool { return waiting == 0 })
 	for number, sets := range counted {
-		if g := w.ledger.groups[number]; sets[0] != sets[1] && !g.uneven && g.tombstones == nil {
-			w.broke("events of group %d count on only some of their keys: %#x and %#x", number, sets[0], sets[1])
+		if g := ex.ledger.groups[number]; sets[0] != sets[1] && !g.uneven && g.tombstones == nil {
+			ex.broke("events of group %d count on only some of their keys: %#x and %#x", number, sets[0], sets[1])
 		}
 	}
-	stored := w.report.Stored
-	w.write(pick(w, w.callers...))
-	if !w.await(func() bool { return w.report.Stored > stored }) {
-		w.broke("a write to the healed cluster wasn't %s", answer.Stored)
+	stored := ex.report.Stored
+	ex.traffic.write(pick(ex, ex.callers...))
+	if !ex.await(func() bool { return ex.report.Stored > stored }) {
+		ex.broke("a write to the healed cluster wasn't %s", answer.Stored)
 	}
 }

@@ -11,7 +11,7 @@ func TestAnImportWhoseNodeDiesAtAnyMomentLeavesEventsWhole(t *testing.T) {
 	w.gentle = false
 	for lived := time.Duration(0); lived < 4*time.Millisecond; lived += 100 * time.Microsecond {
 		importer := pick(w, w.machines...)
-		w.importEvents(importer)
+		w.traffic.importEvents(importer)
 		w.Run(lived)
 		importer.kill()
 		if !w.awaitHealth("after an import's node died") {

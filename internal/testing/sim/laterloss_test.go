@@ -12,7 +12,7 @@ import (
 func TestRuleAnAcceptanceCountsAnAbsentSeatAsLost(t *testing.T) {
 	s := newStage(t, 5)
 	holder, emptied, gone, other := s.followers[0], s.followers[1], s.followers[2], s.followers[3]
-	behind := s.hinderKind(hindrance{to: holder, kind: raftMessage})
+	behind := s.network.hinderKind(hindrance{to: holder, kind: raftMessage})
 	s.logNothing(s.leader)
 	s.storeOn(t, holder, emptied, gone)
 	gone.cutPower()
@@ -22,7 +22,7 @@ func TestRuleAnAcceptanceCountsAnAbsentSeatAsLost(t *testing.T) {
 	emptied.loseDisk()
 	behind()
 	s.Run(3 * time.Second)
-	s.acceptRisk(t, s.leader, holder, emptied, other)
+	s.operator.acceptRisk(t, s.leader, holder, emptied, other)
 	s.loseTheLastHolder(holder)
 }
 
@@ -39,9 +39,9 @@ func TestRuleAnAcceptanceDoesNotCoverEmptyingAnOlderDisk(t *testing.T) {
 		m.kill()
 	}
 	holder.start()
-	s.loseDisks(emptied...)
-	s.hinderKind(hindrance{from: s.followers[3], kind: proposalMessage}) // its markers are late
-	s.acceptRisk(t, s.leader, holder, emptied[0], emptied[1], s.followers[3])
+	s.saboteur.loseDisks(emptied...)
+	s.network.hinderKind(hindrance{from: s.followers[3], kind: proposalMessage}) // its markers are late
+	s.operator.acceptRisk(t, s.leader, holder, emptied[0], emptied[1], s.followers[3])
 	s.loseTheLastHolder(holder)
 }
 
@@ -60,11 +60,11 @@ func (s *stage) loseTheLastHolder(holder *machine) {
 			m.start()
 		}
 	}
-	s.acceptRiskWhenAsked()
+	s.operator.acceptRiskWhenAsked()
 }
 
 // acceptRiskWhenAsked plays an operator who does what status says, until the cluster is whole.
-func (w *world) acceptRiskWhenAsked() {
+func (op *operator) acceptRiskWhenAsked() {
 	asks := func(m *machine) bool {
 		for _, s := range m.node.Status().Shards {
 			if strings.Contains(s.WaitingFor, "accept-risk") {
@@ -73,17 +73,17 @@ func (w *world) acceptRiskWhenAsked() {
 		}
 		return false
 	}
-	for round := 0; round < 15 && !w.everyMachine((*machine).whole); round++ {
-		if w.Run(4 * time.Second); slices.ContainsFunc(w.machines, asks) {
-			w.acceptRiskEverywhere()
+	for round := 0; round < 15 && !op.everyMachine((*machine).whole); round++ {
+		if op.Run(4 * time.Second); slices.ContainsFunc(op.machines, asks) {
+			op.acceptRiskEverywhere()
 		}
 	}
 }
 
-func (w *world) acceptRiskEverywhere() {
-	for _, m := range w.machines {
+func (op *operator) acceptRiskEverywhere() {
+	for _, m := range op.machines {
 		m.debts = nil
-		for id := range w.layout.AllShards() {
+		for id := range op.layout.AllShards() {
 			if m.up() {
 				_ = m.node.AcceptRisk(id) // not every replica waits
 			}
@@ -106,13 +106,13 @@ func TestFiveSeatsRecoverFromARebootAfterAnAcceptanceByThree(t *testing.T) {
 		m.start()
 	}
 	w.Run(3 * time.Second)
-	w.acceptRisk(t, w.machines[:3]...)
+	w.operator.acceptRisk(t, w.machines[:3]...)
 	w.Run(1200 * time.Millisecond)
 	w.machines[2].cutPower()
 	for _, m := range w.machines {
 		m.start()
 	}
-	w.acceptRiskWhenAsked()
+	w.operator.acceptRiskWhenAsked()
 }
 
 func TestAnOlderDiskLeavesNoSeatVacantAfterAnAcceptance(t *testing.T) {
@@ -120,7 +120,7 @@ func TestAnOlderDiskLeavesNoSeatVacantAfterAnAcceptance(t *testing.T) {
 	for _, m := range w.machines {
 		m.start()
 	}
-	w.acceptRiskWhenAsked()
+	w.operator.acceptRiskWhenAsked()
 }
 
 // Disks are lost, the risk is accepted, and two more faults strike during the resume.
@@ -131,64 +131,64 @@ func TestAnOperatorCanEndAnyOutage(t *testing.T) {
 			seats := 3 + 2*int(seed%2)
 			w := calmWorldOf(t, Options{Seed: seed, Seats: seats, Nodes: seats + 1, Shards: 1})
 			w.gentle = false
-			w.stopAllUnderLoad(t)
+			w.saboteur.stopAllUnderLoad(t)
 			for _, g := range w.ledger.groups {
 				g.forfeit()
 			}
 			w.ledger.addGroup()
-			w.loseDisksAndDisturbTheResume()
-			w.acceptRiskWhenAsked()
+			w.saboteur.loseDisksAndDisturbTheResume()
+			w.operator.acceptRiskWhenAsked()
 		})
 	}
 }
 
-func (w *world) stopAllUnderLoad(t *testing.T) {
+func (sab *saboteur) stopAllUnderLoad(t *testing.T) {
 	t.Helper()
-	if w.chance(0.3) {
-		w.sendTraffic(w.Now() + time.Second)
-		w.Run(time.Second)
-		w.age(t)
-		w.age(t)
+	if sab.chance(0.3) {
+		sab.traffic.sendTraffic(sab.Now() + time.Second)
+		sab.Run(time.Second)
+		sab.age(t)
+		sab.age(t)
 	}
-	w.sendTraffic(w.Now() + time.Second)
-	w.Run(time.Second)
-	if w.chance(0.5) {
-		w.moveSeat(0, w.rng.IntN(w.Seats), w.machines[w.Seats].id)
-		w.Run(w.upTo(time.Second))
+	sab.traffic.sendTraffic(sab.Now() + time.Second)
+	sab.Run(time.Second)
+	if sab.chance(0.5) {
+		sab.operator.moveSeat(0, sab.rng.IntN(sab.Seats), sab.machines[sab.Seats].id)
+		sab.Run(sab.upTo(time.Second))
 	}
-	for _, m := range w.machines {
-		if w.chance(0.6) {
+	for _, m := range sab.machines {
+		if sab.chance(0.6) {
 			m.cutPower()
 		} else {
 			m.kill()
 		}
 	}
-	w.Run(7 * time.Second)
+	sab.Run(7 * time.Second)
 }
 
-func (w *world) loseDisksAndDisturbTheResume() {
-	losable := w.machines[1:]
+func (sab *saboteur) loseDisksAndDisturbTheResume() {
+	losable := sab.machines[1:]
 	for _, m := range losable {
-		if w.chance(0.45) {
+		if sab.chance(0.45) {
 			m.wipe()
 		}
 	}
-	for _, m := range w.machines {
-		if w.chance(0.85) {
+	for _, m := range sab.machines {
+		if sab.chance(0.85) {
 			m.start()
 		}
 		m.debts = nil
 	}
-	w.Run(3 * time.Second)
-	release := w.hinderKind(hindrance{
-		from: pick(w, nil, pick(w, w.machines...)), kind: pick(w, raftMessage, pushMessage, proposalMessage, grantMessage),
-		delay: pick(w, 0, 100*time.Millisecond),
+	sab.Run(3 * time.Second)
+	release := sab.network.hinderKind(hindrance{
+		from: pick(sab, nil, pick(sab, sab.machines...)), kind: pick(sab, raftMessage, pushMessage, proposalMessage, grantMessage),
+		delay: pick(sab, 0, 100*time.Millisecond),
 	})
-	w.acceptRiskEverywhere()
+	sab.operator.acceptRiskEverywhere()
 	for range 2 {
-		w.Run(w.upTo(2 * time.Second))
-		m := pick(w, losable...)
-		switch w.rng.IntN(4) {
+		sab.Run(sab.upTo(2 * time.Second))
+		m := pick(sab, losable...)
+		switch sab.rng.IntN(4) {
 		case 0:
 			m.loseDisk()
 		case 1:
@@ -198,9 +198,9 @@ func (w *world) loseDisksAndDisturbTheResume() {
 		}
 		m.debts = nil
 	}
-	w.Run(w.upTo(3 * time.Second))
+	sab.Run(sab.upTo(3 * time.Second))
 	release()
-	for _, m := range w.machines {
+	for _, m := range sab.machines {
 		m.start()
 		m.debts = nil
 	}

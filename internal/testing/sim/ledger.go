@@ -17,6 +17,7 @@ const (
 
 // A ledger is what callers sent and were told. It shares no code with the counting.
 type ledger struct {
+	*world
 	groups []*group
 }
 
@@ -66,26 +67,26 @@ func (g *group) forfeit() {
 	g.closed = true
 }
 
-func (l *ledger) someGroup(w *world) *group {
+func (l *ledger) someGroup() *group {
 	if len(l.groups) == 0 {
 		l.addGroup()
 	}
-	if w.chance(0.1) {
-		return pick(w, l.groups...)
+	if l.chance(0.1) {
+		return pick(l, l.groups...)
 	}
 	return l.groups[len(l.groups)-1]
 }
 
-func (l *ledger) newAttempt(w *world) (*group, *attempt) {
+func (l *ledger) newAttempt() (*group, *attempt) {
 	g := l.groups[len(l.groups)-1]
 	if len(g.attempts) == groupSize || g.closed {
 		g = l.addGroup()
-		g.strict = w.chance(0.2)
+		g.strict = l.chance(0.2)
 	}
 	a := &attempt{
-		bit: len(g.attempts), keys: [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)},
-		member:         w.rng.IntN(groupSize / 3),
-		time:           w.Wall() - pick(w, 0, 0, w.rng.Int64N(w.layout.Features.Features[attempts].Window/5)),
+		bit: len(g.attempts), keys: [keyFields]int{l.rng.IntN(keysPerField), l.rng.IntN(keysPerField)},
+		member:         l.rng.IntN(groupSize / 3),
+		time:           l.Wall() - pick(l, 0, 0, l.rng.Int64N(l.layout.Features.Features[attempts].Window/5)),
 		acknowledgedAt: never, declineAcknowledgedAt: never,
 	}
 	a.earliest, a.latest = a.time, a.time
@@ -140,51 +141,51 @@ func (r *request) figures(field int, counts, countsDecline func(*attempt) bool) 
 func (r *request) overdue(now time.Duration) bool { return now-r.began > r.Timeout+50*time.Millisecond }
 
 // check holds an answer to the promises, and records its outcome.
-func (w *world) check(r *request) {
-	w.note("answer for group %d keys %v, %+v, begun %v, strict %v: %s %v",
+func (l *ledger) check(r *request) {
+	l.note("answer for group %d keys %v, %+v, begun %v, strict %v: %s %v",
 		r.group.number, r.keys, r.attempt, r.began, r.Strict, r.Outcome, r.Values.All())
-	if r.overdue(w.Now()) {
-		w.broke("an answer took %v, past its timeout of %v", w.Now()-r.began, r.Timeout)
+	if r.overdue(l.Now()) {
+		l.broke("an answer took %v, past its timeout of %v", l.Now()-r.began, r.Timeout)
 	}
 	for i, v := range r.Values.All() {
-		w.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
-		w.report.Trace = w.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(w.Now())
+		l.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
+		l.report.Trace = l.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(l.Now())
 	}
 	if r.Write {
-		w.checkLimits(r)
+		l.checkLimits(r)
 	}
 	switch r.Outcome {
 	case answer.Stored:
-		w.report.Stored++
-		w.checkDuplicate(r)
-		r.acknowledged(w.Now())
+		l.report.Stored++
+		l.checkDuplicate(r)
+		r.acknowledged(l.Now())
 	case answer.Refused:
-		w.report.Refused++
+		l.report.Refused++
 		r.countCopy(-1)
 	case answer.Unknown:
-		w.report.Lost++
+		l.report.Lost++
 	}
 }
 
-func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
-	if v.Status != answer.OK && !w.flaggedByChange(r, field*featuresPerKey+kind, v) && w.gentle && r.gentle {
-		w.broke("an answer was flagged while only one node was faulty: %+v", v)
+func (l *ledger) checkValue(r *request, field, kind int, v answer.Value) {
+	if v.Status != answer.OK && !l.flaggedByChange(r, field*featuresPerKey+kind, v) && l.gentle && r.gentle {
+		l.broke("an answer was flagged while only one node was faulty: %+v", v)
 	}
 	cutoff := r.began
 	switch v.Status {
 	case answer.OK:
-		w.report.OK++
+		l.report.OK++
 	case answer.Stale:
-		w.report.Stale++
-		cutoff = w.Now() - v.Age
+		l.report.Stale++
+		cutoff = l.Now() - v.Age
 	default:
-		w.report.Flagged++
+		l.report.Flagged++
 		if v.Status != answer.Unavailable || v.Value != 0 || v.Reason == "" {
-			w.broke("a malformed value: %+v", v)
+			l.broke("a malformed value: %+v", v)
 		}
 		return
 	}
-	f := w.layout.Features.Features[kind]
+	f := l.layout.Features.Features[kind]
 	start := (r.AsOf - f.Window) / f.Bucket * f.Bucket
 	low := r.figures(field,
 		func(a *attempt) bool { return a.earliest >= start && a.acknowledgedAt < cutoff },
@@ -200,41 +201,41 @@ func (w *world) checkValue(r *request, field, kind int, v answer.Value) {
 	}
 	switch {
 	case r.misdated:
-		w.broke("a caller whose clock is hours off got a value: %+v", v)
+		l.broke("a caller whose clock is hours off got a value: %+v", v)
 	case v.Value < low || kind == spend && low&^v.Value != 0:
-		w.broke("%s value too low: feature %d of field %d is %#x, and must be at least %#x", v.Status, kind, field, v.Value, low)
+		l.broke("%s value too low: feature %d of field %d is %#x, and must be at least %#x", v.Status, kind, field, v.Value, low)
 	case v.Value > high || kind == spend && v.Value&^high != 0:
-		w.broke("%s value too high: feature %d of field %d is %#x, and must be at most %#x", v.Status, kind, field, v.Value, high)
+		l.broke("%s value too high: feature %d of field %d is %#x, and must be at most %#x", v.Status, kind, field, v.Value, high)
 	}
 }
 
 // checkDuplicate holds the flag to the two clear cases.
-func (w *world) checkDuplicate(r *request) {
+func (l *ledger) checkDuplicate(r *request) {
 	a, version := r.attempt, r.Map.Features.Version
 	if a.recordedUnder < version {
-		a.recordedAt, a.recordedUnder = w.Now(), version
+		a.recordedAt, a.recordedUnder = l.Now(), version
 	}
 	switch {
 	case r.Duplicate && a.requests == 1:
-		w.broke("an id that was sent once was called a duplicate")
+		l.broke("an id that was sent once was called a duplicate")
 	case !r.Duplicate && a.recordedAt < r.began && a.recordedUnder == version && r.Values.At(spend).Status == answer.OK:
-		w.broke("an id that had been acknowledged wasn't called a duplicate")
+		l.broke("an id that had been acknowledged wasn't called a duplicate")
 	}
 }
 
 // checkLimits bounds how many attempts can see a count of L or less: L if all are strict, and otherwise L × seats / majority.
-func (w *world) checkLimits(r *request) {
+func (l *ledger) checkLimits(r *request) {
 	for field, key := range r.keys {
 		v := r.Values.At(field*featuresPerKey + attempts)
 		for limit := int(v.Value); v.Status == answer.OK && limit <= groupSize; limit++ {
 			saw := &r.group.sawAtMost[field][key][limit]
 			*saw |= 1 << r.attempt.bit
-			allowed := limit * w.Seats / cluster.Majority(w.Seats)
+			allowed := limit * l.Seats / cluster.Majority(l.Seats)
 			if r.group.strict {
 				allowed = limit
 			}
 			if passed := bits.OnesCount64(*saw); passed > allowed {
-				w.broke("%d attempts saw a count of %d or less (strict: %v)", passed, limit, r.group.strict)
+				l.broke("%d attempts saw a count of %d or less (strict: %v)", passed, limit, r.group.strict)
 			}
 		}
 	}

@@ -13,22 +13,25 @@ import (
 var mapFaults = []fault{drain, drain, makeZombie, forceMove, forceMove, callOffMoves}
 
 // someFault picks a fault for one machine.
-func (w *world) someFault() fault {
-	if w.Handovers && w.chance(0.6) {
+func (sab *saboteur) someFault() fault {
+	if sab.Handovers && sab.chance(0.6) {
 		return failInHandover
 	}
-	if w.Ruin && w.chance(0.5) {
+	if sab.Ruin && sab.chance(0.5) {
 		return spoilDisk
 	}
-	if w.Moves && w.chance(0.5) {
-		return pick(w, mapFaults...)
+	if sab.Moves && sab.chance(0.5) {
+		return pick(sab, mapFaults...)
 	}
-	return pick(w, machineFaults...)
+	return pick(sab, machineFaults...)
 }
 
+// An operator changes the map and the features, erases keys and accepts risks.
+type operator struct{ *world }
+
 // changeMap has each control seat try once to commit an edit of its own map, which may be old.
-func (w *world) changeMap(edit func(next *cluster.Map)) {
-	for _, m := range w.machines {
+func (op *operator) changeMap(edit func(next *cluster.Map)) {
+	for _, m := range op.machines {
 		if proposer := m.node; m.up() && proposer.Replica(cluster.Control) != nil {
 			m.host.After(0, func() {
 				next := proposer.Map().Next()
@@ -42,7 +45,7 @@ func (w *world) changeMap(edit func(next *cluster.Map)) {
 // drain skips the checks that an operator's request gets, since a fault may strike just after them.
 func drain(m *machine) func() {
 	return toggle(m, "draining", func(on bool) {
-		m.w.changeMap(func(next *cluster.Map) {
+		m.w.operator.changeMap(func(next *cluster.Map) {
 			next.Node(m.id).Leaving = cluster.Staying
 			if on {
 				next.Node(m.id).Leaving = cluster.Draining
@@ -64,13 +67,13 @@ func makeZombie(m *machine) func() {
 func forceMove(m *machine) func() {
 	w := m.w
 	id, seat := pick(w, cluster.Control, 0, cluster.ShardID(w.rng.IntN(len(w.layout.Shards)))), w.rng.IntN(w.Seats)
-	w.moveSeat(id, seat, m.id)
+	w.operator.moveSeat(id, seat, m.id)
 	return func() {}
 }
 
-func (w *world) moveSeat(id cluster.ShardID, seat int, to cluster.NodeID) {
-	w.note("seat %d of shard %d is sent to n%d", seat, id, to)
-	w.changeMap(func(next *cluster.Map) {
+func (op *operator) moveSeat(id cluster.ShardID, seat int, to cluster.NodeID) {
+	op.note("seat %d of shard %d is sent to n%d", seat, id, to)
+	op.changeMap(func(next *cluster.Map) {
 		if s := next.Shard(id); s.Move == nil && !slices.Contains(s.Seats, to) {
 			s.Move = &cluster.Move{Seat: seat, To: to}
 		}
@@ -78,21 +81,21 @@ func (w *world) moveSeat(id cluster.ShardID, seat int, to cluster.NodeID) {
 }
 
 // beginHandover starts a move, and returns at some moment around the one when its seat changes hands.
-func (w *world) beginHandover() {
-	forceMove(pick(w, w.machines...))
+func (op *operator) beginHandover() {
+	forceMove(pick(op, op.machines...))
 	steady := func(m *machine) bool {
 		return !slices.ContainsFunc(m.node.Status().Shards, func(s replica.Status) bool { return s.Applied > 0 && !s.Settled })
 	}
-	for limit := w.Now() + w.upTo(5*time.Second); w.Now() < limit && w.everyMachine(steady); {
-		w.Run(time.Millisecond)
+	for limit := op.Now() + op.upTo(5*time.Second); op.Now() < limit && op.everyMachine(steady); {
+		op.Run(time.Millisecond)
 	}
-	w.Run(w.upTo(pick(w, time.Millisecond, 100*time.Millisecond)))
+	op.Run(op.upTo(pick(op, time.Millisecond, 100*time.Millisecond)))
 }
 
 // callOffMoves abandons moves at any stage, even once the seat has changed hands.
 func callOffMoves(m *machine) func() {
 	m.w.note("all moves are called off")
-	m.w.changeMap(func(next *cluster.Map) {
+	m.w.operator.changeMap(func(next *cluster.Map) {
 		for _, s := range next.AllShards() {
 			s.Move = nil
 		}

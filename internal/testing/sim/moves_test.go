@@ -25,7 +25,7 @@ func calmWorldOf(t *testing.T, options Options) *world {
 	}
 	w.awaitHealth("starting")
 	t.Cleanup(func() {
-		w.heal()
+		w.examiner.heal()
 		if len(w.report.Broken) > 0 {
 			t.Error(w.report.Broken)
 		}
@@ -34,23 +34,23 @@ func calmWorldOf(t *testing.T, options Options) *world {
 }
 
 // moveControl puts the control shard's seats on other nodes, one by one.
-func (w *world) moveControl(to ...cluster.NodeID) {
+func (op *operator) moveControl(to ...cluster.NodeID) {
 	for seat, id := range to {
-		w.moveSeat(cluster.Control, seat, id)
-		w.Run(time.Second)
-		w.awaitHealth("after moving a control seat")
+		op.moveSeat(cluster.Control, seat, id)
+		op.Run(time.Second)
+		op.awaitHealth("after moving a control seat")
 	}
 }
 
 func TestRequestsGoOnWithoutAControlMajority(t *testing.T) {
 	w := calmWorld(t, 5, 1)
-	w.moveControl(4, 5)
+	w.operator.moveControl(4, 5)
 	if seats := w.newestMap().Control.Seats; !slices.Equal(seats[:2], []cluster.NodeID{4, 5}) {
 		t.Fatalf("the control seats are %v", seats)
 	}
 	w.machines[3].cutPower()
 	w.machines[4].cutPower()
-	w.sendTraffic(w.Now() + 20*time.Second)
+	w.traffic.sendTraffic(w.Now() + 20*time.Second)
 	w.Run(20 * time.Second)
 	if r := w.report; r.Stored == 0 || r.Stale+r.Flagged+r.Refused+r.Lost > 0 {
 		t.Errorf("%+v", r)
@@ -59,7 +59,7 @@ func TestRequestsGoOnWithoutAControlMajority(t *testing.T) {
 
 func TestACallerWithTheFirstMapFindsAShardThatHasMovedWhole(t *testing.T) {
 	w := calmWorld(t, 6, 1)
-	w.sendTraffic(w.Now() + 2*time.Second)
+	w.traffic.sendTraffic(w.Now() + 2*time.Second)
 	for _, m := range w.machines[:3] {
 		drain(m)
 		w.Run(time.Second)
@@ -71,12 +71,12 @@ func TestACallerWithTheFirstMapFindsAShardThatHasMovedWhole(t *testing.T) {
 	for i := range w.callers {
 		w.callers[i] = newCaller(w)
 	}
-	w.checkFinalCounts()
+	w.examiner.checkFinalCounts()
 }
 
 func TestADeadNodeIsReplacedAfterTheDelay(t *testing.T) {
 	w := calmWorld(t, 4, 2)
-	w.sendTraffic(w.Now() + 2*time.Second)
+	w.traffic.sendTraffic(w.Now() + 2*time.Second)
 	w.Run(time.Second)
 	before := w.newestMap().Version
 	w.machines[1].kill()
@@ -98,8 +98,8 @@ func TestABystanderMayDieDuringAMove(t *testing.T) {
 		for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 140 * time.Millisecond {
 			t.Run(fmt.Sprint("seat", seat, "after", delay), func(t *testing.T) {
 				w := calmWorld(t, 4, 1)
-				w.sendTraffic(w.Now() + 3*time.Second)
-				w.moveSeat(0, seat, 4)
+				w.traffic.sendTraffic(w.Now() + 3*time.Second)
+				w.operator.moveSeat(0, seat, 4)
 				w.Run(delay)
 				w.machines[(seat+1)%3].kill()
 				w.Run(10 * time.Second)

@@ -19,11 +19,11 @@ func comparingWorld(t *testing.T) *world {
 	w := busyWorld(t, 3, 2)
 	for range 20 { // so that both shards have keys
 		w.ledger.addGroup()
-		w.sendTraffic(w.Now() + 200*time.Millisecond)
+		w.traffic.sendTraffic(w.Now() + 200*time.Millisecond)
 		w.Run(200 * time.Millisecond)
 	}
 	w.Run(3 * time.Second)
-	must.Succeed(t, w.audit())
+	must.Succeed(t, w.examiner.audit())
 	for _, m := range w.machines {
 		m.restartToCompareOften()
 	}
@@ -45,7 +45,7 @@ func (m *machine) restartToCompareOften() {
 // falsifyViews gives a shard the unlabelled views of one with a shorter log, so that only a comparison can tell.
 func (m *machine) falsifyViews(t *testing.T) cluster.ShardID {
 	t.Helper()
-	m.w.mustAwait("the end of all calls", func() bool { return len(m.w.open) == 0 }) // nothing guards them until the comparison
+	m.w.mustAwait("the end of all calls", func() bool { return len(m.w.traffic.open) == 0 }) // nothing guards them until the comparison
 	var from, to cluster.ShardID = 0, 1
 	if m.node.Replica(from).Status().Applied > m.node.Replica(to).Status().Applied {
 		from, to = to, from
@@ -68,7 +68,7 @@ func (m *machine) awaitDifferences(t *testing.T, id cluster.ShardID, count int64
 func (m *machine) readWithoutRepair() {
 	m.host.Hold(host.Batch)
 	for range 10 {
-		m.w.readAllSoon()
+		m.w.traffic.readAllSoon()
 		m.w.Run(time.Second)
 	}
 	m.host.Release(host.Batch)
@@ -93,7 +93,7 @@ func TestTwoReplicasThatDifferGiveNoWrongAnswer(t *testing.T) {
 	w.machines[2].kill()
 	odd.awaitDifferences(t, odd.falsifyViews(t), 1)
 	odd.readWithoutRepair()
-	w.mustRecord(t, w.callers[0])
+	w.traffic.mustRecord(t, w.callers[0])
 }
 
 func TestAReplicaWhoseLogIsTheOddOneOutCopiesTheOthers(t *testing.T) {

@@ -18,9 +18,9 @@ func TestOneFaultyNodeCausesNoPause(t *testing.T) {
 		for _, m := range w.machines {
 			undo := strike(m)
 			for range 15 {
-				r, b, head := w.compose(w.Wall())
+				r, b, head := w.traffic.compose(w.Wall())
 				r.Strict = false
-				w.call(w.callers[0], r, b, head)
+				w.traffic.call(w.callers[0], r, b, head)
 				if w.Now()-r.began > 2*time.Millisecond {
 					t.Fatalf("at %v an event took %v of simulated time", w.Now(), w.Now()-r.began)
 				}
@@ -40,14 +40,14 @@ func TestTheMinoritySideRefusesWritesAndDatesItsAnswers(t *testing.T) {
 	w.awaitQuiet()
 	isolated := isolate(w.machines[0])
 	w.Run(time.Second)
-	w.record(c) // shows the coordinator the cut
+	w.traffic.record(c) // shows the coordinator the cut
 	for range 5 {
-		r := w.record(c)
+		r := w.traffic.record(c)
 		v := r.Values.At(spend)
 		if r.Outcome != answer.Refused || v.Status != answer.Stale || v.Age < time.Second || v.Reason != answer.NoMajority {
 			t.Errorf("the minority side answered %s, %+v", r.Outcome, v)
 		}
-		w.mustRecord(t, w.callers[1])
+		w.traffic.mustRecord(t, w.callers[1])
 	}
 	isolated() // healing then shows that no refused event is counted
 }
@@ -61,7 +61,7 @@ func TestAnEventWithOneShardDownStillCountsOnTheOther(t *testing.T) {
 	split := 0
 	for range 40 {
 		w.ledger.addGroup()
-		r := w.record(w.callers[0])
+		r := w.traffic.record(w.callers[0])
 		var down [keyFields]bool
 		for field := range keyFields {
 			down[field] = w.shardOf(r, field) == 0
@@ -92,7 +92,7 @@ func TestAShardServesAfterTwoKillsAndOneRestart(t *testing.T) {
 		if !w.RunUntil(back.node.Ready, 3*time.Second) {
 			t.Error("the restarted node isn't ready")
 		}
-		w.mustRecord(t, w.callers[0])
+		w.traffic.mustRecord(t, w.callers[0])
 	}
 }
 
@@ -107,7 +107,7 @@ func TestAfterAPowerCutAShardWaitsForEveryNodeAndSaysSo(t *testing.T) {
 	if s := w.machines[0].node.Replica(0).Status(); s.Phase != membership.Waiting || !strings.Contains(s.WaitingFor, "n3") {
 		t.Errorf("the replica is %s, and waits for %q", s.Phase, s.WaitingFor)
 	}
-	if r := w.record(w.callers[0]); r.Values.At(spend).Status != answer.Unavailable {
+	if r := w.traffic.record(w.callers[0]); r.Values.At(spend).Status != answer.Unavailable {
 		t.Errorf("unproven replicas answered %+v", r.Values.At(spend))
 	}
 }
@@ -125,7 +125,7 @@ func TestNodesThatForgotUnsyncedRecordsAreUnprovenButTheirDisksCount(t *testing.
 	}
 	w.machines[2].start()
 	w.awaitHealth("with every disk back")
-	if r := w.record(w.callers[0]); r.Values.At(spend).Status != answer.OK {
+	if r := w.traffic.record(w.callers[0]); r.Values.At(spend).Status != answer.OK {
 		t.Errorf("after the resume: %+v", r.Values.At(spend))
 	}
 }
@@ -138,7 +138,7 @@ func TestTwoDisksKnownToBeOlderWaitForAnOperator(t *testing.T) {
 		m.backups = append(m.backups, m.disk.Clone())
 	}
 	w.machines[2].kill()
-	w.mustRecord(t, w.callers[0])
+	w.traffic.mustRecord(t, w.callers[0])
 	for _, m := range older {
 		m.kill()
 		m.disk, m.backups[0] = m.backups[0], m.disk
@@ -176,9 +176,9 @@ func divergedWorld(t *testing.T, away fault) (w *world, bringBack func()) {
 		t.Error("a healthy shard accepted a risk")
 	}
 	kept := len(w.ledger.groups)
-	w.leap(0)
+	w.saboteur.leap(0)
 	for range 20 {
-		w.mustRecord(t, w.callers[0])
+		w.traffic.mustRecord(t, w.callers[0])
 	}
 	w.Run(time.Second)
 	bringBack = away(w.machines[2])
@@ -198,7 +198,7 @@ func divergedWorld(t *testing.T, away fault) (w *world, bringBack func()) {
 	}
 	w.Run(3 * time.Second)
 	for range 5 {
-		w.mustRecord(t, w.callers[0])
+		w.traffic.mustRecord(t, w.callers[0])
 	}
 	return w, bringBack
 }
@@ -226,14 +226,14 @@ func TestALeaderThatCantReachAFollowerGivesWay(t *testing.T) {
 	w.Run(2 * time.Second)
 	w.ledger.addGroup().strict = true
 	for range 10 {
-		w.mustRecord(t, w.callers[0])
+		w.traffic.mustRecord(t, w.callers[0])
 	}
 	mend()
 }
 
 func TestNodesCanBeRebootedInTurnAsSoonAsEachIsReady(t *testing.T) {
 	w := calmWorld(t, 3, 2)
-	w.sendTraffic(w.Now() + 6*time.Second)
+	w.traffic.sendTraffic(w.Now() + 6*time.Second)
 	for _, m := range slices.Repeat(w.machines, 3) {
 		m.cutPower()
 		w.Run(300 * time.Millisecond)
@@ -247,11 +247,11 @@ func TestNodesCanBeRebootedInTurnAsSoonAsEachIsReady(t *testing.T) {
 func TestASeatStaysWithItsHolderIfAnotherHasJustDied(t *testing.T) {
 	for seat := range 3 {
 		w := calmWorld(t, 4, 1)
-		w.moveControl(4)
+		w.operator.moveControl(4)
 		seats := w.layout.Shards[0].Seats
-		w.sendTraffic(w.Now() + 4*time.Second)
+		w.traffic.sendTraffic(w.Now() + 4*time.Second)
 		w.machines[seats[(seat+1)%3]-1].kill()
-		w.moveSeat(cluster.ShardID(0), seat, 4)
+		w.operator.moveSeat(cluster.ShardID(0), seat, 4)
 		w.Run(4 * time.Second)
 	}
 }
@@ -261,9 +261,9 @@ func TestAReplicaThatIsFarBehindAnswersOnlyWhenItIsNeeded(t *testing.T) {
 	behind := s.followers[0]
 	readWith := func(other *machine) answer.Status {
 		s.reader.reachOnly(behind, other)
-		return s.call(s.reader, &request{group: s.event.group, keys: s.event.keys}, new(event.Builder), event.Head{}).Values.All()[0].Status
+		return s.traffic.call(s.reader, &request{group: s.event.group, keys: s.event.keys}, new(event.Builder), event.Head{}).Values.All()[0].Status
 	}
-	s.hinderKind(hindrance{to: behind, kind: raftMessage})
+	s.network.hinderKind(hindrance{to: behind, kind: raftMessage})
 	s.storeOn(t, s.leader, s.followers[1])
 	s.Run(time.Second)
 	if readWith(s.leader) == answer.OK || behind.node.Ready() {
@@ -292,7 +292,7 @@ func TestALongTailThatWasNeverCommittedIsReplacedAtOnce(t *testing.T) {
 	propose(w.machines[int(old.id)%3])
 	w.Run(time.Second)
 	mend()
-	defer w.hinderKind(hindrance{kind: raftMessage, delay: 2 * time.Millisecond})()
+	defer w.network.hinderKind(hindrance{kind: raftMessage, delay: 2 * time.Millisecond})()
 	for _, m := range w.machines {
 		m.cutPower()
 	}
@@ -326,7 +326,7 @@ func TestAMajorityThatCannotStoreGivesItsCountsAsStale(t *testing.T) {
 				defer c.strike(m)()
 			}
 			w.Run(c.after)
-			r := w.record(w.callers[0])
+			r := w.traffic.record(w.callers[0])
 			for _, v := range r.Values.All() {
 				if r.Outcome != c.outcome || v.Status != answer.Stale || v.Reason != c.reason {
 					t.Fatalf("an event was %s, with %+v", r.Outcome, v)

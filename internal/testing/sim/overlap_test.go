@@ -39,14 +39,14 @@ func TestAnErasureDuringAnotherOnesSweepCorrectsItsKeys(t *testing.T) {
 			}
 			w.holdSweeps(false)
 			w.Run(time.Duration(jobsBefore)*time.Second + time.Second/2)
-			w.changeMap(func(next *cluster.Map) { next.Tombstones = next.Tombstones.With(second) })
+			w.operator.changeMap(func(next *cluster.Map) { next.Tombstones = next.Tombstones.With(second) })
 			w.Run(time.Second)
 			for _, m := range w.machines {
 				m.host.Delay(host.Batch, 0)
 			}
 			x.awaitSwept(2)
 			x.expect("after both sweeps", 0, 63, 1)
-			w.heal()
+			w.examiner.heal()
 		})
 	}
 }
@@ -57,7 +57,7 @@ func TestAWriteThatWasHeldThroughASweepLosesItsErasedMember(t *testing.T) {
 		x := newErasure(w)
 		late := w.hash("late card")
 		x.tombstone.Mark = event.Marker{}.Mark(late)
-		x.exchange(x.payment(late, 0))
+		x.traffic.exchange(x.payment(late, 0))
 		away := w.machines[w.rng.IntN(len(w.machines))]
 		away.kill()
 		for i := range 30 {
@@ -80,7 +80,7 @@ func TestAWriteThatWasHeldThroughASweepLosesItsErasedMember(t *testing.T) {
 		w.awaitHealth("after the return")
 		x.awaitSwept(1)
 		x.expect("after the sweep", 31, 63, 2)
-		if err := w.audit(); err != nil {
+		if err := w.examiner.audit(); err != nil {
 			w.broke("audit: %v", err)
 		}
 	})

@@ -12,13 +12,13 @@ import (
 )
 
 // lengthenLog adds about two dozen catch-up messages' worth of entries that change nothing.
-func (w *world) lengthenLog() {
+func (tr *traffic) lengthenLog() {
 	for range 100 {
-		w.machines[0].node.Replica(0).ProposeDocument(0, make([]byte, 64<<10))
-		w.Run(5 * time.Millisecond)
+		tr.machines[0].node.Replica(0).ProposeDocument(0, make([]byte, 64<<10))
+		tr.Run(5 * time.Millisecond)
 	}
-	w.awaitQuiet()
-	w.Run(7 * time.Second) // every caller is done
+	tr.awaitQuiet()
+	tr.Run(7 * time.Second) // every caller is done
 }
 
 // logNothing adds one such entry.
@@ -28,7 +28,7 @@ func (w *world) logNothing(leader *machine) {
 }
 
 // acceptRisk does what the command does, and lets the emptied replicas serve without what only their old disks had.
-func (w *world) acceptRisk(t *testing.T, present ...*machine) {
+func (op *operator) acceptRisk(t *testing.T, present ...*machine) {
 	t.Helper()
 	for _, m := range present {
 		m.debts = nil
@@ -48,44 +48,44 @@ func (m *machine) asksForOperator() bool {
 }
 
 // loseDisks empties disks under a shard, and waits until it has noticed.
-func (w *world) loseDisks(lost ...*machine) {
+func (sab *saboteur) loseDisks(lost ...*machine) {
 	for _, m := range lost {
 		m.kill()
 	}
 	for _, m := range lost {
 		m.loseDisk()
 	}
-	w.Run(3 * time.Second)
+	sab.Run(3 * time.Second)
 }
 
 // mustAskAgain checks that the shard stays down, and then has an operator end that.
-func (w *world) mustAskAgain(t *testing.T, present ...*machine) {
+func (op *operator) mustAskAgain(t *testing.T, present ...*machine) {
 	t.Helper()
-	if w.RunUntil(func() bool { return slices.ContainsFunc(present, (*machine).serves) }, 20*time.Second) {
+	if op.RunUntil(func() bool { return slices.ContainsFunc(present, (*machine).serves) }, 20*time.Second) {
 		t.Fatal("an acceptance covered a later loss")
 	}
 	if !slices.ContainsFunc(present, (*machine).asksForOperator) {
 		t.Errorf("no replica asks for an operator, and one says %+v", present[0].status())
 	}
-	w.acceptRisk(t, present...)
+	op.acceptRisk(t, present...)
 }
 
 // Each emptied replica's log is longer than the others' beats say, as it draws level. Ballots from both would void each other.
 func TestOneAcceptanceOfRiskIsEnoughHoweverSlowTheCopy(t *testing.T) {
 	for seed := range uint64(8) {
 		w := calmWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1})
-		w.mustRecord(t, w.callers[0])
+		w.traffic.mustRecord(t, w.callers[0])
 		w.awaitQuiet()
 		w.gentle = false
 		founder, stall := w.machines[0], time.Duration(3+5*seed)*time.Second
-		w.loseDisks(w.machines[1:]...)
-		w.hinderKind(hindrance{kind: beatMessage, delay: 200 * time.Millisecond})
-		w.hinderKind(hindrance{kind: ballotMessage, delay: 100 * time.Millisecond})
-		w.hinderKind(hindrance{to: founder, kind: raftMessage, delay: 100 * time.Millisecond})
-		w.acceptRisk(t, w.machines...)
+		w.saboteur.loseDisks(w.machines[1:]...)
+		w.network.hinderKind(hindrance{kind: beatMessage, delay: 200 * time.Millisecond})
+		w.network.hinderKind(hindrance{kind: ballotMessage, delay: 100 * time.Millisecond})
+		w.network.hinderKind(hindrance{to: founder, kind: raftMessage, delay: 100 * time.Millisecond})
+		w.operator.acceptRisk(t, w.machines...)
 		w.Run(200 * time.Millisecond)
 		w.mustAwait("the election", func() bool { return founder.status().Leader == founder.id })
-		release := w.hinderKind(hindrance{from: founder, kind: raftMessage})
+		release := w.network.hinderKind(hindrance{from: founder, kind: raftMessage})
 		w.Run(stall)
 		release()
 		resumed := func() bool {
@@ -101,10 +101,10 @@ func TestOneAcceptanceOfRiskIsEnoughHoweverSlowTheCopy(t *testing.T) {
 
 func TestAShardThatIsBeingCopiedAsksForNoOperator(t *testing.T) {
 	w := busyWorld(t, 3, 1)
-	w.lengthenLog()
-	w.loseDisks(w.machines[:2]...)
-	w.hinderKind(hindrance{kind: raftMessage, delay: 100 * time.Millisecond})
-	w.acceptRisk(t, w.machines...)
+	w.traffic.lengthenLog()
+	w.saboteur.loseDisks(w.machines[:2]...)
+	w.network.hinderKind(hindrance{kind: raftMessage, delay: 100 * time.Millisecond})
+	w.operator.acceptRisk(t, w.machines...)
 	for w.Run(time.Second); !w.everyMachine((*machine).serves); w.Run(100 * time.Millisecond) {
 		if slices.ContainsFunc(w.machines, (*machine).asksForOperator) || w.Now() > 2*recoverWithin {
 			t.Fatalf("at %v a replica waits for %q", w.Now(), w.machines[0].status().WaitingFor)
@@ -119,20 +119,20 @@ func TestOneAcceptanceOfRiskIsEnoughForALogThatHasExpired(t *testing.T) {
 	w.age(t)
 	w.age(t)
 	kill(w.machines[2])() // a new process has none of the old entries in memory
-	w.lengthenLog()
-	w.loseDisks(w.machines[:2]...)
-	w.acceptRisk(t, w.machines...)
+	w.traffic.lengthenLog()
+	w.saboteur.loseDisks(w.machines[:2]...)
+	w.operator.acceptRisk(t, w.machines...)
 }
 
 func TestRuleAnAcceptanceOfRiskEndsWhenTheShardServes(t *testing.T) {
 	for survivor := range 2 {
 		w := busyWorld(t, 3, 1)
-		w.lengthenLog()
-		w.loseDisks(w.machines[:2]...)
-		w.acceptRisk(t, w.machines...)
+		w.traffic.lengthenLog()
+		w.saboteur.loseDisks(w.machines[:2]...)
+		w.operator.acceptRisk(t, w.machines...)
 		w.awaitHealth("after accepting the risk")
-		w.loseDisks(w.machines[1-survivor], w.machines[2])
-		w.mustAskAgain(t, w.machines...)
+		w.saboteur.loseDisks(w.machines[1-survivor], w.machines[2])
+		w.operator.mustAskAgain(t, w.machines...)
 	}
 }
 
@@ -140,42 +140,42 @@ func TestRuleAnAcceptanceOfRiskCoversNoDiskThatIsLostAfterIt(t *testing.T) {
 	for _, held := range []byte{ballotMessage, grantMessage, pushMessage} { // the last lets the founding entry commit
 		s := newStage(t, 3)
 		lost, later := s.followers[0], s.followers[1]
-		mend := s.hinderKind(hindrance{to: later, kind: raftMessage})
+		mend := s.network.hinderKind(hindrance{to: later, kind: raftMessage})
 		s.logNothing(s.leader)
 		older := s.leader.disk.Clone() // it will have the most complete log, and so lead
 		s.logNothing(s.leader)
 		s.storeOn(t, lost, later)
 		s.leader.kill()
 		s.leader.disk = older
-		s.loseDisks(lost)
+		s.saboteur.loseDisks(lost)
 		s.leader.start()
 		s.Run(3 * time.Second)
 		mend()
-		release := s.hinderKind(hindrance{kind: held})
-		s.acceptRisk(t, s.leader, lost, later)
+		release := s.network.hinderKind(hindrance{kind: held})
+		s.operator.acceptRisk(t, s.leader, lost, later)
 		s.Run(time.Second)
 		later.loseDisk()
 		s.event.group.forfeit()
 		release()
-		s.mustAskAgain(t, s.leader, lost, later)
+		s.operator.mustAskAgain(t, s.leader, lost, later)
 	}
 }
 
 func TestAShardThatNeedsASecondAcceptanceSaysSo(t *testing.T) {
 	w := busyWorld(t, 3, 1)
-	w.lengthenLog()
+	w.traffic.lengthenLog()
 	replaced, away := w.machines[1], w.machines[2]
 	away.cutPower()
 	replaced.swapDiskForEmpty()
 	w.Run(3 * time.Second)
-	w.acceptRisk(t, w.machines[:2]...)
+	w.operator.acceptRisk(t, w.machines[:2]...)
 	w.mustAwait("the resume", replaced.serves)
 	replaced.cutPower()
 	replaced.disk = replaced.backups[0]
 	replaced.start()
 	away.start()
 	w.Run(time.Second)
-	w.mustAskAgain(t, w.machines...)
+	w.operator.mustAskAgain(t, w.machines...)
 }
 
 func TestAResumeDoesNotWaitForAnEmptiedReplicasCopy(t *testing.T) {
@@ -189,7 +189,7 @@ func TestAResumeDoesNotWaitForAnEmptiedReplicasCopy(t *testing.T) {
 		}
 		lost.wipe()
 		s.network.hindered = nil
-		s.hinderKind(hindrance{to: lost, kind: raftMessage})
+		s.network.hinderKind(hindrance{to: lost, kind: raftMessage})
 		for _, m := range seated {
 			m.start()
 		}
@@ -205,7 +205,7 @@ func TestAResumeDoesNotWaitForAnEmptiedReplicasCopy(t *testing.T) {
 func TestRuleAResumeWaitsForAReplicaThatIsBehindAndHoldsRows(t *testing.T) {
 	s := newStage(t, 3)
 	behind, lost := s.followers[0], s.followers[1]
-	s.hinderKind(hindrance{to: behind, kind: raftMessage})
+	s.network.hinderKind(hindrance{to: behind, kind: raftMessage})
 	s.storeOn(t, behind, lost)
 	s.logNothing(s.leader)
 	cutPower(s.leader)()

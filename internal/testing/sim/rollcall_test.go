@@ -16,7 +16,7 @@ import (
 func (s *stage) handOverUnrecorded(t *testing.T) {
 	t.Helper()
 	s.moveToSpare(s.followers[0])
-	s.hinderKind(hindrance{kind: otherItem})
+	s.network.hinderKind(hindrance{kind: otherItem})
 	handedOver := func() bool {
 		status := s.leader.node.Replica(0).Status()
 		return status.Settled && slices.Contains(status.Holders, s.spare.id)
@@ -142,7 +142,7 @@ func loseEveryDisk(t *testing.T, id cluster.ShardID, before func(*machine)) {
 	}
 	for range 2 {
 		w.Run(3 * time.Second)
-		w.readAllSoon()
+		w.traffic.readAllSoon()
 		w.Run(time.Second)
 		for _, m := range w.machines {
 			m.start()
@@ -168,7 +168,7 @@ func loseADiskDuringAResume(t *testing.T, lost byte) {
 	t.Helper()
 	s := newStage(t, 3)
 	s.storeOn(t, s.followers...)
-	s.hinderKind(hindrance{kind: lost})
+	s.network.hinderKind(hindrance{kind: lost})
 	cutPower(s.leader)()
 	s.followers[0].swapDiskForEmpty()
 	s.Run(3 * time.Second) // they are founded again, but the other follower can't drain
@@ -182,20 +182,20 @@ func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
 	returning, third := s.followers[0], s.followers[1]
 	status := func(m *machine) replica.Status { return m.node.Replica(0).Status() }
 	s.handOverUnrecorded(t)
-	s.record(s.callers[0]) // it learns of the move
+	s.traffic.record(s.callers[0]) // it learns of the move
 	s.Run(2500 * time.Millisecond)
 	s.ledger.addGroup()
 
 	before := status(s.leader).Applied
-	s.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage, delay: 60 * time.Millisecond})
+	s.network.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage, delay: 60 * time.Millisecond})
 	callOffMoves(s.leader)
 	s.RunUntil(func() bool { return s.leader.node.Map().Shards[0].Move == nil }, time.Second)
-	s.hinderKind(hindrance{to: third, kind: raftMessage})
+	s.network.hinderKind(hindrance{to: third, kind: raftMessage})
 	if !s.RunUntil(func() bool { return status(returning).Applied > before }, 5*time.Second) {
 		t.Fatal("the first holder never became a learner")
 	}
 	s.Run(30 * time.Millisecond)
-	s.hinderKind(hindrance{to: returning, kind: raftMessage})
+	s.network.hinderKind(hindrance{to: returning, kind: raftMessage})
 	s.storeOn(t, s.leader, s.spare)
 	s.Run(2500 * time.Millisecond)
 	if holders := status(s.spare).Holders; !slices.Contains(holders, returning.id) {
@@ -216,7 +216,7 @@ func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
 // The new holder keeps the seat in a resume, while only the old one's log has what the leader delivered to another shard.
 func TestRuleAResumeUsesTheLogOfAVoterWithoutASeat(t *testing.T) {
 	s := handOverWithoutAVote(t)
-	s.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
+	s.network.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
 	s.deliverAndLoseTheLeadersDisk()
 }
 
@@ -224,7 +224,7 @@ func TestRuleAResumeUsesTheLogOfAVoterWithoutASeat(t *testing.T) {
 func TestRuleAResumeUsesTheLogOfAVoterThatIsGettingItsSeatBack(t *testing.T) {
 	s := handOverWithoutAVote(t)
 	callOffMoves(s.leader)
-	s.hinderKind(hindrance{from: s.followers[1], kind: proposalMessage}) // its marker is late
+	s.network.hinderKind(hindrance{from: s.followers[1], kind: proposalMessage}) // its marker is late
 	if !s.RunUntil(func() bool { return !slices.Contains(s.leader.node.Replica(0).Status().Holders, s.spare.id) }, 5*time.Second) {
 		t.Fatal("the seat wasn't handed back")
 	}
@@ -237,7 +237,7 @@ func handOverWithoutAVote(t *testing.T) *stage {
 	s := newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 7, Shards: 2})
 	s.moveToSpare(s.followers[0])
 	s.awaitUnsettled(s.leader.id)
-	s.hinderKind(hindrance{from: s.spare, kind: beatMessage})
+	s.network.hinderKind(hindrance{from: s.spare, kind: beatMessage})
 	s.awaitServing(t, s.spare)
 	return s
 }
@@ -247,7 +247,7 @@ func (s *stage) writeThroughTheLeader() {
 	s.callers[0].reachOnly(s.leader)
 	for range 10 {
 		s.ledger.addGroup()
-		s.write(s.callers[0])
+		s.traffic.write(s.callers[0])
 	}
 	s.Run(750 * time.Millisecond)
 	s.callers[0].reachOnly()
@@ -255,7 +255,7 @@ func (s *stage) writeThroughTheLeader() {
 
 // deliverAndLoseTheLeadersDisk has the leader commit events without the second follower, and deliver them to the other shard.
 func (s *stage) deliverAndLoseTheLeadersDisk() {
-	s.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
+	s.network.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
 	s.writeThroughTheLeader()
 	for _, m := range s.machines {
 		m.cutPower()
@@ -269,8 +269,8 @@ func TestAResumeThatAHungDiskHoldsUpEndsWithoutItsNode(t *testing.T) {
 	s := handOverWithoutAVote(t)
 	old, holders := s.followers[0], []*machine{s.leader, s.spare, s.followers[1]}
 	hangDisk(old)
-	s.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
-	s.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
+	s.network.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
+	s.network.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
 	s.writeThroughTheLeader()
 	for _, m := range holders {
 		m.cutPower()

@@ -48,7 +48,7 @@ func newStageOf(t *testing.T, options Options) *stage {
 		s.network.hindered, s.callers[0].avoids, s.reader.avoids = nil, 0, 0
 		clear(s.network.cut)
 	})
-	s.keepUnlogged()
+	s.network.keepUnlogged()
 	return s
 }
 
@@ -62,12 +62,12 @@ func (c *caller) reachOnly(machines ...*machine) {
 // send starts a request for the stage's one event.
 func (s *stage) send(then func(*request), to ...*machine) {
 	if s.event == nil {
-		s.event, s.builder, s.head = s.compose(s.Wall())
+		s.event, s.builder, s.head = s.traffic.compose(s.Wall())
 	}
 	r, c := &request{group: s.event.group, keys: s.event.keys, attempt: s.event.attempt, declined: s.event.declined}, s.callers[0]
 	r.Write = true
 	c.reachOnly(to...)
-	s.submit(c, r, s.builder, s.head, then)
+	s.traffic.submit(c, r, s.builder, s.head, then)
 	c.coordinator.Flush()
 }
 
@@ -86,7 +86,7 @@ func (s *stage) readFrom(length time.Duration, machines ...*machine) {
 		r := &request{group: s.event.group, keys: s.event.keys}
 		r.Strict = strict
 		s.reader.reachOnly(machines...)
-		s.submit(s.reader, r, new(event.Builder), event.Head{}, nil)
+		s.traffic.submit(s.reader, r, new(event.Builder), event.Head{}, nil)
 		s.reader.coordinator.Flush()
 	}
 }
@@ -110,7 +110,7 @@ func (s *stage) awaitServing(t *testing.T, m *machine) {
 
 // moveToSpare returns once the spare node has heard that it is to have a holder's seat.
 func (s *stage) moveToSpare(holder *machine) {
-	s.moveSeat(0, slices.Index(s.layout.Shards[0].Seats, holder.id), s.spare.id)
+	s.operator.moveSeat(0, slices.Index(s.layout.Shards[0].Seats, holder.id), s.spare.id)
 	s.RunUntil(func() bool { return s.spare.node.Replica(0) != nil }, 3*time.Second)
 }
 
@@ -135,7 +135,7 @@ func TestRuleANewHolderWaitsUntilWhatOthersHoldIsApplied(t *testing.T) {
 func TestRuleAMarkerIsForOneIncarnation(t *testing.T) {
 	s := newStage(t, 3)
 	slow, lost := s.followers[0], s.followers[1]
-	s.hinderKind(hindrance{from: slow, kind: proposalMessage, delay: 2 * time.Second})
+	s.network.hinderKind(hindrance{from: slow, kind: proposalMessage, delay: 2 * time.Second})
 	lost.loseDisk()
 	s.awaitServing(t, lost)
 	s.Run(300 * time.Millisecond)
@@ -193,7 +193,7 @@ func TestRuleAnOldHolderDrainsBeforeItVouches(t *testing.T) {
 func TestRuleAReplacedHolderProvesNoAge(t *testing.T) {
 	s := newStage(t, 5)
 	zombie, lagging := s.followers[0], s.followers[1]
-	catchUp := s.hinderKind(hindrance{to: lagging, kind: raftMessage})
+	catchUp := s.network.hinderKind(hindrance{to: lagging, kind: raftMessage})
 	s.moveToSpare(zombie)
 	cutLinks(zombie, "cut from all but one", true, true, []*machine{s.leader, s.spare, s.followers[2], s.followers[3]})
 	s.awaitServing(t, s.spare)

@@ -17,7 +17,7 @@ import (
 func busyWorld(t *testing.T, nodes, shards int) *world {
 	t.Helper()
 	w := calmWorld(t, nodes, shards)
-	w.sendTraffic(w.Now() + time.Second)
+	w.traffic.sendTraffic(w.Now() + time.Second)
 	w.Run(time.Second)
 	w.gentle = false
 	return w
@@ -31,24 +31,24 @@ func (w *world) mustAwait(what string, happened func() bool) {
 }
 
 // call submits a request and waits for its answer.
-func (w *world) call(c *caller, r *request, b *event.Builder, head event.Head) *request {
+func (tr *traffic) call(c *caller, r *request, b *event.Builder, head event.Head) *request {
 	done := false
-	w.submit(c, r, b, head, func(*request) { done = true })
-	w.RunUntil(func() bool { return done }, recoverWithin)
+	tr.submit(c, r, b, head, func(*request) { done = true })
+	tr.RunUntil(func() bool { return done }, recoverWithin)
 	return r
 }
 
-func (w *world) record(c *caller) *request {
-	r, b, head := w.compose(c.setClock())
-	return w.call(c, r, b, head)
+func (tr *traffic) record(c *caller) *request {
+	r, b, head := tr.compose(c.setClock())
+	return tr.call(c, r, b, head)
 }
 
-func (w *world) mustRecord(t *testing.T, c *caller) {
+func (tr *traffic) mustRecord(t *testing.T, c *caller) {
 	t.Helper()
-	r := w.record(c)
+	r := tr.record(c)
 	for _, v := range r.Values.All() {
 		if r.Outcome != answer.Stored || v.Status != answer.OK {
-			t.Fatalf("at %v an event was %s, with %+v", w.Now(), r.Outcome, v)
+			t.Fatalf("at %v an event was %s, with %+v", tr.Now(), r.Outcome, v)
 		}
 	}
 }

@@ -7,81 +7,84 @@ import (
 
 const faultsFor = 12 * time.Second
 
+// A saboteur decides which faults strike, and when.
+type saboteur struct{ *world }
+
 // runFaults sends traffic while faults come and go.
-func (w *world) runFaults() {
-	end := w.Now() + faultsFor
-	if w.Leaps {
+func (sab *saboteur) runFaults() {
+	end := sab.Now() + faultsFor
+	if sab.Leaps {
 		end += faultsFor * 3 / 2 // logs are trimmed only every ten seconds
 	}
-	w.sendTraffic(end)
-	if w.Features {
-		w.changeFeatures(end)
+	sab.traffic.sendTraffic(end)
+	if sab.Features {
+		sab.operator.changeFeatures(end)
 	}
-	if !w.gentle {
-		w.network.loss, w.network.slowness = pick(w, 0, 0, 0.02, 0.1), pick(w, 0, 20*time.Millisecond, 400*time.Millisecond)
-		w.network.skip = pick(w, 0, 0.05, 0.25)
+	if !sab.gentle {
+		sab.network.loss, sab.network.slowness = pick(sab, 0, 0, 0.02, 0.1), pick(sab, 0, 20*time.Millisecond, 400*time.Millisecond)
+		sab.network.skip = pick(sab, 0, 0.05, 0.25)
 	}
 	var undos []func()
-	for w.Now() < end && len(w.report.Broken) == 0 {
-		if m := pick(w, w.machines...); w.chance(0.5) {
+	for sab.Now() < end && len(sab.report.Broken) == 0 {
+		if m := pick(sab, sab.machines...); sab.chance(0.5) {
 			m.backUp()
 		}
-		w.report.Faults++
-		if w.gentle {
-			w.strikeGently()
+		sab.report.Faults++
+		if sab.gentle {
+			sab.strikeGently()
 			continue
 		}
-		if w.Leaps && w.chance(0.2) {
-			w.leap(pick(w, 12*time.Minute, 70*time.Minute, 26*time.Hour, 26*time.Hour))
+		if sab.Leaps && sab.chance(0.2) {
+			sab.leap(pick(sab, 12*time.Minute, 70*time.Minute, 26*time.Hour, 26*time.Hour))
 		}
-		undo := w.strike()
+		undo := sab.strike()
 		undos = append(undos, undo)
-		w.After(w.upTo(pick(w, 20*time.Millisecond, 3*time.Second)), undo)
-		w.Run(w.upTo(2 * time.Second))
+		sab.After(sab.upTo(pick(sab, 20*time.Millisecond, 3*time.Second)), undo)
+		sab.Run(sab.upTo(2 * time.Second))
 	}
-	w.ambush, w.network.loss, w.network.slowness, w.network.skip = nil, 0, 0, 0
+	sab.traffic.ambush, sab.network.loss, sab.network.slowness, sab.network.skip = nil, 0, 0, 0
 	for _, undo := range undos {
 		undo()
 	}
 }
 
-func (w *world) strikeGently() {
+func (sab *saboteur) strikeGently() {
 	// A flipped byte becomes a fault when it is first read, which may be after its node was found healthy.
-	if !w.everyMachine(func(m *machine) bool { return !m.flipped || m.node.Ready() }) {
-		w.awaitHealth("after a flipped byte was read")
+	if !sab.everyMachine(func(m *machine) bool { return !m.flipped || m.node.Ready() }) {
+		sab.awaitHealth("after a flipped byte was read")
 	}
-	if w.Moves && w.chance(0.6) {
-		w.beginHandover()
+	if sab.Moves && sab.chance(0.6) {
+		sab.operator.beginHandover()
 	}
-	undo := w.someFault()(pick(w, w.machines...))
-	w.Run(w.upTo(4 * time.Second))
+	undo := sab.someFault()(pick(sab, sab.machines...))
+	sab.Run(sab.upTo(4 * time.Second))
 	undo()
-	w.awaitHealth("after one fault")
-	w.Run(time.Second)
+	sab.awaitHealth("after one fault")
+	sab.Run(time.Second)
 }
 
 // strike starts a fault, now or at the next acknowledgement, and returns an undo that may be called twice.
-func (w *world) strike() (undo func()) {
+func (sab *saboteur) strike() (undo func()) {
 	var undos []func()
 	over := false
 	begin := func() {
-		switch victim, roll := pick(w, w.machines...), w.rng.Float64(); {
+		switch victim, roll := pick(sab, sab.machines...), sab.rng.Float64(); {
 		case over:
 		case roll < 0.08:
-			all := pick(w, kill, cutPower)
-			for _, m := range w.machines {
+			all := pick(sab, kill, cutPower)
+			for _, m := range sab.machines {
 				undos = append(undos, all(m))
 			}
 		case roll < 0.15:
-			w.killCaller()
+			sab.killCaller()
 		case roll < 0.45:
-			undos = append(undos, pick(w, trapFaults...)(victim))
+			undos = append(undos, pick(sab, trapFaults...)(victim))
 		default:
-			undos = append(undos, w.someFault()(victim))
+			undos = append(undos, sab.someFault()(victim))
 		}
 	}
-	if w.chance(0.5) {
-		w.ambush = begin
+	if sab.chance(0.5) {
+		sab.traffic.ambush = begin
 	} else {
 		begin()
 	}
@@ -94,17 +97,17 @@ func (w *world) strike() (undo func()) {
 }
 
 // killCaller ends a coordinator whose last event has reached only some nodes.
-func (w *world) killCaller() {
-	i := w.rng.IntN(len(w.callers))
-	victim := w.callers[i]
+func (sab *saboteur) killCaller() {
+	i := sab.rng.IntN(len(sab.callers))
+	victim := sab.callers[i]
 	for _, conn := range victim.connections {
-		if conn != nil && w.chance(0.5) {
+		if conn != nil && sab.chance(0.5) {
 			conn.jammed = true
 		}
 	}
-	w.write(victim)
+	sab.traffic.write(victim)
 	victim.coordinator.Flush()
-	w.note("a caller is killed")
+	sab.note("a caller is killed")
 	victim.host.Kill()
-	w.callers[i] = newCaller(w)
+	sab.callers[i] = newCaller(sab.world)
 }

@@ -15,13 +15,13 @@ func TestForwardedRowsDoNotLogTheStateAgain(t *testing.T) {
 	for i := range 8000 {
 		list = append(list, event.TombstoneList{}.With(event.Tombstone{Mark: w.hash("erased", i), At: 1})...)
 	}
-	w.changeMap(func(next *cluster.Map) { next.Tombstones = list })
+	w.operator.changeMap(func(next *cluster.Map) { next.Tombstones = list })
 	m := w.machines[0]
 	status := m.node.Replica(0).Status
 	w.mustAwait("the sweep", func() bool { return status().Erasures.Swept == list.Len() })
 	importFor := func(d time.Duration) {
 		for end := w.Now() + d; w.Now() < end; w.Run(50 * time.Millisecond) {
-			w.importEvents(m)
+			w.traffic.importEvents(m)
 		}
 	}
 	importFor(time.Second)
@@ -37,13 +37,13 @@ func TestARestartedReplicaKnowsWhatItOwesThoughItsSavedStateIsOlder(t *testing.T
 		w := calmWorld(t, 3, 1)
 		m := w.machines[0]
 		status := func() replica.Status { return m.node.Replica(0).Status() }
-		w.importEvents(m)
+		w.traffic.importEvents(m)
 		w.mustAwait("the import", func() bool { return m.imports == 0 })
 		w.Run(time.Second) // so that the next delivery is logged at once, and the one after only a second later
-		w.importEvents(m)
+		w.traffic.importEvents(m)
 		w.mustAwait("the delivery", func() bool { return m.imports == 0 && !status().Forwarding })
 		if owes {
-			w.importEvents(m)
+			w.traffic.importEvents(m)
 			w.mustAwait("another import", func() bool { return m.imports == 0 })
 		}
 		recomputed := false // the views then need no replay of their own

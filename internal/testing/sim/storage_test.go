@@ -68,9 +68,9 @@ func rowsKept(t *testing.T, m *machine) (rows int) {
 func (w *world) age(t *testing.T) {
 	t.Helper()
 	for range 3 {
-		w.leap(26 * time.Hour)
+		w.saboteur.leap(26 * time.Hour)
 		w.Run(time.Second)
-		w.mustRecord(t, w.callers[0])
+		w.traffic.mustRecord(t, w.callers[0])
 		w.Run(time.Second)
 	}
 	w.Run(90 * time.Second)
@@ -99,12 +99,12 @@ func TestANodeThatWasAwayPastExpiryCatchesUp(t *testing.T) {
 
 func TestAClockAYearAheadDeletesNothing(t *testing.T) {
 	w := calmWorld(t, 3, 1)
-	w.sendTraffic(w.Now() + 2*time.Second)
+	w.traffic.sendTraffic(w.Now() + 2*time.Second)
 	w.Run(3 * time.Second)
 	before := rowsKept(t, w.machines[0])
 	for _, m := range w.machines {
 		m.host.SetClockOffset(year)
-		w.sendTraffic(w.Now() + time.Second)
+		w.traffic.sendTraffic(w.Now() + time.Second)
 		w.Run(70 * time.Second)
 		m.host.SetClockOffset(0)
 		w.awaitHealth("after a wrong clock")
@@ -139,10 +139,10 @@ func TestAStuckShardDoesNotPinTheWriteAheadLog(t *testing.T) {
 	w := busyWorld(t, 5, 2)
 	stuck, working := w.layout.Shards[0].Seats, w.layout.Shards[1].Seats
 	survivor := w.machines[stuck[slices.IndexFunc(stuck, func(id cluster.NodeID) bool { return slices.Contains(working, id) })]-1]
-	undo := w.hinderKind(hindrance{kind: raftMessage})
+	undo := w.network.hinderKind(hindrance{kind: raftMessage})
 	for range 40 {
 		w.ledger.addGroup()
-		w.write(w.callers[0])
+		w.traffic.write(w.callers[0])
 		w.Run(time.Millisecond)
 	}
 	for _, id := range stuck {
@@ -151,7 +151,7 @@ func TestAStuckShardDoesNotPinTheWriteAheadLog(t *testing.T) {
 		}
 	}
 	undo()
-	w.sendTraffic(w.Now() + 60*time.Second)
+	w.traffic.sendTraffic(w.Now() + 60*time.Second)
 	var largest, freed int64
 	for range 60 {
 		w.Run(time.Second)
@@ -168,9 +168,9 @@ func TestDamageThatAReadFindsTakesOutOnlyItsReplica(t *testing.T) {
 	for seed := range uint64(8) {
 		w := calmWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1})
 		m := w.machines[0]
-		w.sendTraffic(w.Now() + time.Second)
+		w.traffic.sendTraffic(w.Now() + time.Second)
 		w.Run(3 * time.Second)
-		if err := w.audit(); err != nil { // it also writes every key to a run
+		if err := w.examiner.audit(); err != nil { // it also writes every key to a run
 			t.Fatal(err)
 		}
 		m.kill()
@@ -184,15 +184,15 @@ func TestDamageThatAReadFindsTakesOutOnlyItsReplica(t *testing.T) {
 			t.Fatal("there was no run to damage")
 		}
 		w.Run(200 * time.Millisecond)
-		w.sendTraffic(w.Now() + time.Second)
+		w.traffic.sendTraffic(w.Now() + time.Second)
 	}
 }
 
 func TestAnImportIsCountedByEveryMajorityOnceItEnds(t *testing.T) {
 	w := busyWorld(t, 3, 2)
-	undo := w.hinderKind(hindrance{kind: raftMessage, delay: 50 * time.Millisecond})
+	undo := w.network.hinderKind(hindrance{kind: raftMessage, delay: 50 * time.Millisecond})
 	for range 50 {
-		w.importEvents(pick(w, w.machines...))
+		w.traffic.importEvents(pick(w, w.machines...))
 		w.Run(500 * time.Millisecond)
 	}
 	undo()

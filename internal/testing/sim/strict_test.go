@@ -17,12 +17,12 @@ func TestRuleAStrictAttemptIsReadAfterItIsStored(t *testing.T) {
 		g := w.ledger.addGroup()
 		g.strict = true
 		for _, c := range callers {
-			_, a := w.ledger.newAttempt(w)
+			_, a := w.ledger.newAttempt()
 			a.keys = [keyFields]int{}
 			r := &request{group: g, attempt: a}
 			r.Write, r.Strict = true, true
-			b, head := w.describe(r, a.time)
-			w.submit(c, r, b, head, func(*request) {})
+			b, head := w.traffic.describe(r, a.time)
+			w.traffic.submit(c, r, b, head, func(*request) {})
 		}
 		w.Run(50 * time.Millisecond)
 	}

@@ -67,80 +67,87 @@ type request struct {
 	misdated bool // its caller's clock is hours off, so it must have no effect
 }
 
-// sendTraffic keeps requests coming, in bursts, until a time.
-func (w *world) sendTraffic(until time.Duration) {
-	if w.Now() >= until {
-		return
-	}
-	for range pick(w, 1, 1, 1, 2, 6) {
-		switch {
-		case w.chance(0.35):
-			c, g := pick(w, w.callers...), w.ledger.someGroup(w)
-			w.read(c, g, [keyFields]int{w.rng.IntN(keysPerField), w.rng.IntN(keysPerField)}, nil)
-		case w.chance(0.02):
-			w.importEvents(pick(w, w.machines...))
-		default:
-			w.write(pick(w, w.callers...))
-		}
-	}
-	w.After(w.upTo(pick(w, 5*time.Millisecond, 150*time.Millisecond)), func() { w.sendTraffic(until) })
+// traffic makes the callers' requests.
+type traffic struct {
+	*world
+	open   map[*request]*caller // the requests that have yet to be answered
+	ambush func()               // a fault that waits for the next acknowledgement
 }
 
-func (w *world) write(c *caller) {
-	r, b, head := w.compose(c.setClock())
-	w.submit(c, r, b, head, nil)
+// sendTraffic keeps requests coming, in bursts, until a time.
+func (tr *traffic) sendTraffic(until time.Duration) {
+	if tr.Now() >= until {
+		return
+	}
+	for range pick(tr, 1, 1, 1, 2, 6) {
+		switch {
+		case tr.chance(0.35):
+			c, g := pick(tr, tr.callers...), tr.ledger.someGroup()
+			tr.read(c, g, [keyFields]int{tr.rng.IntN(keysPerField), tr.rng.IntN(keysPerField)}, nil)
+		case tr.chance(0.02):
+			tr.importEvents(pick(tr, tr.machines...))
+		default:
+			tr.write(pick(tr, tr.callers...))
+		}
+	}
+	tr.After(tr.upTo(pick(tr, 5*time.Millisecond, 150*time.Millisecond)), func() { tr.sendTraffic(until) })
+}
+
+func (tr *traffic) write(c *caller) {
+	r, b, head := tr.compose(c.setClock())
+	tr.submit(c, r, b, head, nil)
 }
 
 // importEvents hands a few events to a node, which logs them without their ever being pending.
-func (w *world) importEvents(m *machine) {
+func (tr *traffic) importEvents(m *machine) {
 	if !m.up() {
 		return
 	}
 	var requests []*request
 	var events [][]byte
-	for range pick(w, 1, 4) {
-		r, b, head := w.compose(w.Wall())
-		w.setKeys(r, b)
+	for range pick(tr, 1, 4) {
+		r, b, head := tr.compose(tr.Wall())
+		tr.setKeys(r, b)
 		head.Version = m.node.Map().Features.Version
 		r.sent(head.Time)
-		requests, events = append(requests, r), append(events, b.Append(nil, w.hasher, head))
+		requests, events = append(requests, r), append(events, b.Append(nil, tr.hasher, head))
 	}
 	importer := m.node
 	m.imports++
 	m.host.After(0, func() {
 		importer.StartImport(events, func(err error) {
 			m.imports--
-			w.note("an import through n%d ends: %v", m.id, err)
+			tr.note("an import through n%d ends: %v", m.id, err)
 			for i := 0; i < len(requests) && err == nil; i++ {
-				requests[i].acknowledged(w.Now())
-				w.afterAcknowledgement(requests[i])
+				requests[i].acknowledged(tr.Now())
+				tr.afterAcknowledgement(requests[i])
 			}
 		})
 	})
 }
 
 // compose makes a new event, or another copy of an earlier one: the same, stamped again, or with its outcome.
-func (w *world) compose(wall int64) (*request, *event.Builder, event.Head) {
-	g := w.ledger.someGroup(w)
+func (tr *traffic) compose(wall int64) (*request, *event.Builder, event.Head) {
+	g := tr.ledger.someGroup()
 	var a *attempt
-	if len(g.attempts) > 0 && !g.closed && w.chance(0.25) {
-		a = pick(w, g.attempts...)
+	if len(g.attempts) > 0 && !g.closed && tr.chance(0.25) {
+		a = pick(tr, g.attempts...)
 	} else {
-		g, a = w.ledger.newAttempt(w)
+		g, a = tr.ledger.newAttempt()
 	}
-	r := &request{group: g, keys: a.keys, attempt: a, declined: w.chance(0.3)}
-	r.Write, r.Strict = true, g.strict || w.chance(0.05)
+	r := &request{group: g, keys: a.keys, attempt: a, declined: tr.chance(0.3)}
+	r.Write, r.Strict = true, g.strict || tr.chance(0.05)
 	stamp := a.time
-	if w.chance(0.3) {
-		stamp = wall - w.rng.Int64N(2000)
+	if tr.chance(0.3) {
+		stamp = wall - tr.rng.Int64N(2000)
 	}
-	b, head := w.describe(r, stamp)
+	b, head := tr.describe(r, stamp)
 	return r, b, head
 }
 
-func (w *world) describe(r *request, stamp int64) (*event.Builder, event.Head) {
+func (tr *traffic) describe(r *request, stamp int64) (*event.Builder, event.Head) {
 	b, a := new(event.Builder), r.attempt
-	b.SetIdentifier(memberField, w.hash("member", a.member))
+	b.SetIdentifier(memberField, tr.hash("member", a.member))
 	b.SetInteger(amountField, 1<<a.bit)
 	if r.declined {
 		b.SetLabel(outcomeField, "declined")
@@ -148,60 +155,60 @@ func (w *world) describe(r *request, stamp int64) (*event.Builder, event.Head) {
 	return b, event.Head{ID: fmt.Sprint(r.group.number, "-", a.bit), Time: stamp}
 }
 
-func (w *world) read(c *caller, g *group, keys [keyFields]int, then func(*request)) {
+func (tr *traffic) read(c *caller, g *group, keys [keyFields]int, then func(*request)) {
 	r := &request{group: g, keys: keys}
-	r.Strict = w.chance(0.2)
-	w.submit(c, r, new(event.Builder), event.Head{}, then)
+	r.Strict = tr.chance(0.2)
+	tr.submit(c, r, new(event.Builder), event.Head{}, then)
 }
 
 // afterAcknowledgement reads the event's keys, and springs a waiting fault, at the moment when either is likeliest to find a flaw.
-func (w *world) afterAcknowledgement(r *request) {
-	if fault := w.ambush; fault != nil {
-		w.ambush = nil
-		w.After(0, fault)
+func (tr *traffic) afterAcknowledgement(r *request) {
+	if fault := tr.ambush; fault != nil {
+		tr.ambush = nil
+		tr.After(0, fault)
 	}
-	if w.chance(0.5) {
-		w.After(w.upTo(pick(w, 2*time.Millisecond, 2*time.Millisecond, time.Second)), func() { w.readFromSome(r.group, r.keys) })
+	if tr.chance(0.5) {
+		tr.After(tr.upTo(pick(tr, 2*time.Millisecond, 2*time.Millisecond, time.Second)), func() { tr.readFromSome(r.group, r.keys) })
 	}
 }
 
 // readFromSome leaves a minority of the nodes out of a read, since the ones that reply first seldom lack anything.
-func (w *world) readFromSome(g *group, keys [keyFields]int) {
-	w.reader.avoids = 0
-	for i := 0; i < w.Seats/2 && !w.gentle; i++ {
-		w.reader.avoids |= 1 << pick(w, w.machines...).id
+func (tr *traffic) readFromSome(g *group, keys [keyFields]int) {
+	tr.reader.avoids = 0
+	for i := 0; i < tr.Seats/2 && !tr.gentle; i++ {
+		tr.reader.avoids |= 1 << pick(tr, tr.machines...).id
 	}
-	w.read(w.reader, g, keys, nil)
+	tr.read(tr.reader, g, keys, nil)
 }
 
-func (w *world) setKeys(r *request, b *event.Builder) {
+func (tr *traffic) setKeys(r *request, b *event.Builder) {
 	for field, key := range r.keys {
-		b.SetIdentifier(uint8(field), w.hash(field, r.group.number, key))
+		b.SetIdentifier(uint8(field), tr.hash(field, r.group.number, key))
 	}
 }
 
 func (w *world) hash(parts ...any) event.Hash { return w.hasher.Identifier(fmt.Append(nil, parts...)) }
 
-func (w *world) submit(c *caller, r *request, b *event.Builder, head event.Head, then func(*request)) {
-	w.setKeys(r, b)
-	r.gentle, r.misdated = w.gentle, c.setClock() != w.Wall()
-	r.Map, r.began, r.Upgrade = c.layout, w.Now(), func() { w.encode(r, b, head) }
-	w.encode(r, b, head)
-	r.Timeout = pick(w, 3*time.Millisecond, 100*time.Millisecond, time.Second, time.Second, 6*time.Second)
-	if w.gentle || then != nil {
+func (tr *traffic) submit(c *caller, r *request, b *event.Builder, head event.Head, then func(*request)) {
+	tr.setKeys(r, b)
+	r.gentle, r.misdated = tr.gentle, c.setClock() != tr.Wall()
+	r.Map, r.began, r.Upgrade = c.layout, tr.Now(), func() { tr.encode(r, b, head) }
+	tr.encode(r, b, head)
+	r.Timeout = pick(tr, 3*time.Millisecond, 100*time.Millisecond, time.Second, time.Second, 6*time.Second)
+	if tr.gentle || then != nil {
 		r.Timeout = 6 * time.Second
 	}
 	r.Done = func() {
-		delete(w.open, r)
-		w.check(r)
+		delete(tr.open, r)
+		tr.ledger.check(r)
 		if then != nil {
 			then(r)
 		}
-		if r.Write && r.attempt.acknowledgedAt == w.Now() {
-			w.afterAcknowledgement(r)
+		if r.Write && r.attempt.acknowledgedAt == tr.Now() {
+			tr.afterAcknowledgement(r)
 		}
 	}
 	r.sent(head.Time)
-	w.open[r] = c
+	tr.open[r] = c
 	c.coordinator.Submit(&r.Call)
 }

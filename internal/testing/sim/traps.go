@@ -50,24 +50,24 @@ func (n *network) hindranceOf(from *machine, to cluster.NodeID, kind byte) (dela
 }
 
 // keepUnlogged leaves an event with the replicas that its coordinator reached, so that it isn't logged unless one of them leads.
-func (w *world) keepUnlogged() (undo func()) {
-	pushes, fetches := w.hinderKind(hindrance{kind: pushMessage}), w.hinderKind(hindrance{kind: fetchMessage})
+func (n *network) keepUnlogged() (undo func()) {
+	pushes, fetches := n.hinderKind(hindrance{kind: pushMessage}), n.hinderKind(hindrance{kind: fetchMessage})
 	return func() { pushes(); fetches() }
 }
 
 // keepUnloggedOr loses the messages of a kind instead, by some chance.
-func (w *world) keepUnloggedOr(kind byte, chance float64) (undo func()) {
-	if w.chance(chance) {
-		return w.hinderKind(hindrance{kind: kind})
+func (n *network) keepUnloggedOr(kind byte, chance float64) (undo func()) {
+	if n.w.chance(chance) {
+		return n.hinderKind(hindrance{kind: kind})
 	}
-	return w.keepUnlogged()
+	return n.keepUnlogged()
 }
 
-func (w *world) hinderKind(h hindrance) (undo func()) {
-	w.note("messages of kind %d are held for %v, or lost if that is 0", h.kind, h.delay)
-	w.network.hindered = append(w.network.hindered, h)
+func (n *network) hinderKind(h hindrance) (undo func()) {
+	n.w.note("messages of kind %d are held for %v, or lost if that is 0", h.kind, h.delay)
+	n.hindered = append(n.hindered, h)
 	return func() {
-		w.network.hindered = slices.DeleteFunc(w.network.hindered, func(other hindrance) bool { return other == h })
+		n.hindered = slices.DeleteFunc(n.hindered, func(other hindrance) bool { return other == h })
 	}
 }
 
@@ -75,7 +75,7 @@ func hinderMessages(m *machine) func() {
 	w := m.w
 	kind := pick(w, raftMessage, raftMessage, beatMessage, pushMessage, proposalMessage, proposalMessage,
 		offerMessage, ballotMessage, grantMessage, noticeMessage, noticeMessage, queryMessage, fetchMessage, fetchedMessage)
-	return w.hinderKind(hindrance{
+	return w.network.hinderKind(hindrance{
 		pick(w, m, nil), pick(w, nil, nil, pick(w, w.machines...)), kind, pick(w, 0, w.upTo(4*time.Second)),
 	})
 }
@@ -83,9 +83,9 @@ func hinderMessages(m *machine) func() {
 // starveLog keeps the events that a leader lacks pending on its followers, while a node loses its disk, perhaps twice.
 func starveLog(m *machine) func() {
 	w := m.w
-	undos := []func(){w.keepUnlogged()}
+	undos := []func(){w.network.keepUnlogged()}
 	if w.chance(0.5) {
-		undos = append(undos, w.hinderKind(hindrance{pick(w, w.machines...), nil, proposalMessage, w.upTo(2 * time.Second)}))
+		undos = append(undos, w.network.hinderKind(hindrance{pick(w, w.machines...), nil, proposalMessage, w.upTo(2 * time.Second)}))
 	}
 	over := false
 	for range pick(w, 1, 2, 2) {
@@ -93,7 +93,7 @@ func starveLog(m *machine) func() {
 		w.After(w.upTo(2*time.Second), func() {
 			if !over {
 				spoilDisk(victim)()
-				w.readAllSoon()
+				w.traffic.readAllSoon()
 			}
 		})
 	}
@@ -106,11 +106,11 @@ func starveLog(m *machine) func() {
 }
 
 // readAllSoon reads the newest keys a few times over the next second, in which a replica rejoins.
-func (w *world) readAllSoon() {
-	g := w.ledger.someGroup(w)
+func (tr *traffic) readAllSoon() {
+	g := tr.ledger.someGroup()
 	for range 8 {
-		key := w.rng.IntN(keysPerField)
-		w.After(time.Duration(w.rng.Int64N(int64(time.Second))), func() { w.readFromSome(g, [keyFields]int{key, key}) })
+		key := tr.rng.IntN(keysPerField)
+		tr.After(time.Duration(tr.rng.Int64N(int64(time.Second))), func() { tr.readFromSome(g, [keyFields]int{key, key}) })
 	}
 }
 
@@ -144,7 +144,7 @@ func outliveAcknowledger(m *machine) func() {
 		}
 	}
 	for range 3 {
-		w.write(c)
+		w.traffic.write(c)
 	}
 	w.After(3*time.Millisecond, func() {
 		c.avoids |= 1 << m.id
@@ -161,17 +161,17 @@ func dieBeforeSync(m *machine) func() {
 	for range w.Seats / 2 {
 		c.avoids |= 1 << pick(w, w.machines...).id
 	}
-	r, b, head := w.compose(c.setClock())
+	r, b, head := w.traffic.compose(c.setClock())
 	again := *r
-	w.submit(c, r, b, head, nil)
+	w.traffic.submit(c, r, b, head, nil)
 	c.coordinator.Flush()
-	w.submit(c, &again, b, head, nil)
+	w.traffic.submit(c, &again, b, head, nil)
 	w.After(2*time.Millisecond, func() {
 		c.avoids = 0
 		kill(m)()
-		w.readAllSoon()
+		w.traffic.readAllSoon()
 	})
-	return w.keepUnloggedOr(raftMessage, 0.5)
+	return w.network.keepUnloggedOr(raftMessage, 0.5)
 }
 
 // supplant moves a node's seats at the moment when it stops hearing from its peers. Callers still reach it.
@@ -180,7 +180,7 @@ func supplant(m *machine) func() {
 	if !w.Moves {
 		return cutOneLink(m)
 	}
-	w.changeMap(func(next *cluster.Map) {
+	w.operator.changeMap(func(next *cluster.Map) {
 		for id := range next.Shards {
 			s, heir := &next.Shards[id], pick(w, w.machines...).id
 			if seat := slices.Index(s.Seats, m.id); seat >= 0 && s.Move == nil && !slices.Contains(s.Seats, heir) {
@@ -188,11 +188,11 @@ func supplant(m *machine) func() {
 			}
 		}
 	})
-	w.readAllSoon()
+	w.traffic.readAllSoon()
 	if w.chance(0.5) {
 		return cutLinks(m, "cut off as its seats move", w.chance(0.5), true, w.machines)
 	}
-	return w.hinderKind(hindrance{kind: beatMessage, delay: w.upTo(300 * time.Millisecond)})
+	return w.network.hinderKind(hindrance{kind: beatMessage, delay: w.upTo(300 * time.Millisecond)})
 }
 
 // rollBackInOutage returns a disk to how it was a moment ago, while the other nodes are down and come back one by one.
@@ -216,8 +216,8 @@ func rollBackInOutage(m *machine) func() {
 // failInHandover holds a seat between holders, while some nodes fail, one loses its disk, and the move may be called off.
 func failInHandover(m *machine) func() {
 	w, over := m.w, false
-	undos := []func(){w.keepUnloggedOr(proposalMessage, 0.33)}
-	w.moveSeat(0, w.rng.IntN(w.Seats), m.id)
+	undos := []func(){w.network.keepUnloggedOr(proposalMessage, 0.33)}
+	w.operator.moveSeat(0, w.rng.IntN(w.Seats), m.id)
 	after := func(limit time.Duration, strike fault, victim *machine) {
 		w.After(w.upTo(limit), func() {
 			if !over {
@@ -235,7 +235,7 @@ func failInHandover(m *machine) func() {
 			}
 		}
 		after(50*time.Millisecond, spoilDisk, pick(w, w.machines...))
-		return w.readAllSoon
+		return w.traffic.readAllSoon
 	}, m)
 	return func() {
 		over = true

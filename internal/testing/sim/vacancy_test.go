@@ -23,7 +23,7 @@ func loseTheDisksOfTwoMoves(t *testing.T, seats int) *world {
 	moved, heir := w.machines[w.layout.Shards[0].Seats[0]-1], w.machines[seats]
 	older := moved.disk.Clone()
 	for seat, to := range []*machine{heir, moved} {
-		w.moveSeat(0, seat, to.id)
+		w.operator.moveSeat(0, seat, to.id)
 		w.Run(time.Second)
 		w.awaitHealth("after a move")
 	}
@@ -41,7 +41,7 @@ func TestASeatIsRefilledWhileItsMovesTargetHoldsAnother(t *testing.T) {
 	s.handOverUnrecorded(t)
 	lost := s.followers[1]
 	lost.kill()
-	s.changeMap(func(next *cluster.Map) {
+	s.operator.changeMap(func(next *cluster.Map) {
 		next.Shards[0].Move = &cluster.Move{Seat: slices.Index(next.Shards[0].Seats, lost.id), To: s.spare.id}
 	})
 	s.Run(time.Second)
@@ -52,7 +52,7 @@ func TestASeatIsRefilledWhileItsMovesTargetHoldsAnother(t *testing.T) {
 func TestAResumeWaitsForNoBackgroundJob(t *testing.T) {
 	s := newStage(t, 3)
 	behind := s.followers[0]
-	release := s.hinderKind(hindrance{to: behind, kind: raftMessage})
+	release := s.network.hinderKind(hindrance{to: behind, kind: raftMessage})
 	s.storeOn(t, behind, s.leader)
 	for range 3 {
 		s.logNothing(s.leader)

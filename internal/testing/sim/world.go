@@ -57,6 +57,7 @@ type Report struct {
 	Trace uint64
 }
 
+// A world is the machines and callers of one run, and its clock and chances. Its parts act on them.
 type world struct {
 	Options
 	*simhost.Scheduler
@@ -65,16 +66,19 @@ type world struct {
 	layout   *cluster.Map
 	machines []*machine
 	callers  []*caller
-	reader   *caller              // reads just after acknowledgements, from any majority and by the first map
-	open     map[*request]*caller // the requests that have yet to be answered
+	reader   *caller // reads just after acknowledgements, from any majority and by the first map
 	leapt    time.Duration
-	network  network
-	ledger   ledger
 	report   Report
 
 	// gentle runs have one faulty node at a time, and then no answer may be flagged.
 	gentle bool
-	ambush func() // a fault that waits for the next acknowledgement
+
+	network  network
+	traffic  traffic
+	ledger   ledger
+	operator operator
+	saboteur saboteur
+	examiner examiner
 }
 
 // foundedVersion is that of the map which says that every shard has served.
@@ -93,11 +97,11 @@ func Run(options Options) (report Report) {
 	}()
 	if w.awaitHealth("starting") {
 		if options.Risks {
-			w.runRisks()
+			w.saboteur.runRisks()
 		} else {
-			w.runFaults()
+			w.saboteur.runFaults()
 		}
-		w.heal()
+		w.examiner.heal()
 	}
 	return w.report
 }
@@ -105,7 +109,9 @@ func Run(options Options) (report Report) {
 func newWorld(options Options, defs *feature.Set) *world {
 	scheduler := simhost.New(options.Seed)
 	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
-	w.open, w.gentle = map[*request]*caller{}, w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped && !options.Risks
+	w.traffic, w.ledger = traffic{world: w, open: map[*request]*caller{}}, ledger{world: w}
+	w.operator, w.saboteur, w.examiner = operator{w}, saboteur{w}, examiner{w}
+	w.gentle = w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped && !options.Risks
 	var nodes []cluster.Node
 	spares := pick(w, 0, 0, 1)
 	if options.Moves {
@@ -136,7 +142,9 @@ func newWorld(options Options, defs *feature.Set) *world {
 
 func (w *world) chance(p float64) bool { return w.rng.Float64() < p }
 
-func pick[T any](w *world, choices ...T) T { return choices[w.rng.IntN(len(choices))] }
+func pick[T any](w interface{ Rand() *rand.Rand }, choices ...T) T {
+	return choices[w.Rand().IntN(len(choices))]
+}
 
 // upTo returns a duration below limit, short ones more often than long ones.
 func (w *world) upTo(limit time.Duration) time.Duration {
