@@ -1,9 +1,6 @@
 package simfs
 
-import (
-	"path/filepath"
-	"slices"
-)
+import "path/filepath"
 
 // copyPiece is how much SlowCopy reads at a time.
 const copyPiece = 16 << 10
@@ -31,24 +28,24 @@ func (s *FS) SlowCopy(dir string, meanwhile func()) *FS {
 			continue
 		}
 		folder, _ := backup.makeFolders(filepath.Dir(path)) // they are folders on the source too
-		folder.relink(link{filepath.Base(path), &node{data: data, storedData: slices.Clone(data)}})
+		folder.relink(link{filepath.Base(path), &node{data: data, storedData: data.clone()}})
 		folder.syncFolder()
 	}
 	return backup
 }
 
 // readSlowly reads a file in pieces, up to the size that it had when it was opened.
-func (s *FS) readSlowly(path string, meanwhile func()) (data []byte, found bool) {
+func (s *FS) readSlowly(path string, meanwhile func()) (data content, found bool) {
 	f, err := s.Open(path)
 	if err != nil {
-		return nil, false
+		return data, false
 	}
 	size, err := f.Size()
 	piece := make([]byte, copyPiece)
-	for err == nil && int64(len(data)) < size {
+	for err == nil && int64(data.size) < size {
 		var n int
-		n, err = f.ReadAt(piece, int64(len(data)))
-		data = append(data, piece[:n]...)
+		n, err = f.ReadAt(piece, int64(data.size))
+		data.apply(newWrite(data.size, piece[:n]))
 		meanwhile()
 	}
 	return data, true
