@@ -15,8 +15,8 @@ const idsTogether = 1 << 16
 
 // copies are the rows whose ids have other copies. Sorting the ids finds them, and only they go through an id index.
 type copies struct {
-	rows     []uint64 // a bit for each of the fold's rows
-	index    *ids.Index
+	rows     []uint64   // a bit for each of the fold's rows
+	index    *ids.Index // nil if there are none
 	verdicts []ids.Verdict
 }
 
@@ -40,8 +40,7 @@ func (f *Fold) findCopies() error {
 	}
 	older, memory := olderIDs{}, f.Rules.Defs.IDMemory
 	f.count = f.ids.items
-	f.copies = copies{rows: make([]uint64, f.count/64+1), index: ids.New(older, offheap.ForJobs)}
-	f.copies.index.Keep = f.keep
+	f.copies = copies{rows: make([]uint64, f.count/64+1)}
 	var indexes []uint64
 	return f.ids.each(f.Pace, func(group []item) (err error) {
 		id := group[0].key()
@@ -52,6 +51,10 @@ func (f *Fold) findCopies() error {
 			older[id] = true
 		} else if len(group) == 1 {
 			return err
+		}
+		if f.copies.index == nil {
+			f.copies.index = ids.New(older, offheap.ForJobs)
+			f.copies.index.Keep = f.keep
 		}
 		for i := range group {
 			f.copies.rows[group[i].narrow/64] |= 1 << (group[i].narrow % 64)
@@ -80,6 +83,9 @@ func (f *Fold) judge(row []byte, index uint64) bool {
 // resolve judges the rows whose ids are in the earlier runs.
 func (f *Fold) resolve() error {
 	index := f.copies.index
+	if index == nil {
+		return nil
+	}
 	wanted := index.Wanted()
 	slices.SortFunc(wanted, func(a, b *ids.Lookup) int { return a.ID.Compare(b.ID) })
 	for lookups := range slices.Chunk(wanted, idsTogether) {

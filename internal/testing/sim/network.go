@@ -23,6 +23,7 @@ type network struct {
 	skip     float64       // the share of callers' frames that never arrive, as when a connection breaks and is dialled again
 	hindered []hindrance
 	promptAt map[[2]cluster.NodeID]time.Duration // when the latest prompt frame arrives
+	scratch  []byte
 }
 
 func newNetwork(w *world) network {
@@ -41,16 +42,26 @@ func (n *network) sendToPeer(from *machine, process *simhost.Host, to cluster.No
 	if process.Killed() {
 		return
 	}
-	var sent, later []byte
-	parcel.Encode(nil, func(frame []byte) {
+	var sent []byte
+	n.scratch = parcel.Encode(n.scratch, func(frame []byte) {
 		sent = append(sent, frame...)
 		from.checkVotes(frame)
 		if n.carries(from.id, to) {
 			n.deliver(from, to, n.hinder(from, to, frame), n.delay())
 		}
 	})
+	n.checkUnchanged(from, parcel, sent)
+}
+
+func (n *network) checkUnchanged(from *machine, parcel node.Parcel, sent []byte) {
 	n.w.After(encodeWithin, func() {
-		if parcel.Encode(nil, func(frame []byte) { later = append(later, frame...) }); !bytes.Equal(sent, later) {
+		rest, same := sent, true
+		n.scratch = parcel.Encode(n.scratch, func(frame []byte) {
+			if same {
+				rest, same = bytes.CutPrefix(rest, frame)
+			}
+		})
+		if !same || len(rest) > 0 {
 			n.w.broke("a message of n%d changed after it was sent", from.id)
 		}
 	})
