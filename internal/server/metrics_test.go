@@ -63,6 +63,10 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 	for _, path := range []string{"applied", "stream", "recompute"} {
 		n1.expectMetric(t, `log_position{path="`+path, positive)
 	}
+	for i := range 8 { // a recompute confirms a run without writing it, so these make enough for a merge
+		n1.expect(t, eventsPath, fmt.Sprintf(`{"id": "more-%d", "type": "auth", "fields": {"card": "tok_1"}}`, i), http.StatusOK)
+		n1.expect(t, "/v1/admin/audit", "{}", http.StatusOK)
+	}
 	for _, work := range []string{"log", "stream", "batch"} {
 		n1.expectMetric(t, `background_bytes_total{direction="written",work="`+work, positive)
 	}
