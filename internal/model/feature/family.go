@@ -59,8 +59,7 @@ type Fact struct {
 	ID       event.Hash
 	Time     int64
 	Operands [MaxOperands]event.Hash // a member, or an amount in Hi; zero unless a feature in Counts reads it
-	Sender   event.Sender
-	Counts   uint8 // bit i: the family's feature i counts this copy
+	Counts   uint8                   // bit i: the family's feature i counts this copy
 }
 
 // Amount returns the value that a Sum or Max feature takes from the fact.
@@ -101,7 +100,7 @@ func (f *Family) Fact(e *event.Event) (fact Fact) {
 // PutFact is Fact in place, which spares a hot path the copy.
 func (f *Family) PutFact(fact *Fact, e *event.Event) {
 	*fact = Fact{}
-	fact.ID, fact.Time, fact.Sender = e.Copy.ID(), e.Time, e.Sender
+	fact.ID, fact.Time = e.Copy.ID(), e.Time
 	if e.Type < MaxTypes {
 		fact.Counts = f.plain[e.Type]
 	}

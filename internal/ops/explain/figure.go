@@ -22,7 +22,6 @@ type Figure struct {
 type Copy struct {
 	feature.Fact
 	Index uint64 // of its log entry
-	Row   int    // orders the copies of one entry
 	Text  string // of its id, if the row has it
 }
 

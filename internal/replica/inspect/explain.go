@@ -94,7 +94,7 @@ func (v View) copiesSince(ctx context.Context, figure *Figure, since int64) (cop
 	err = v.open.Rows(v.open.LastBefore(since-entry.ExpirySlack, 0, applied)+1, applied, func(index uint64, row *event.Row) error {
 		if e := &row.Event; isOnKey(row, f.Family, figure.key) && e.Time >= since {
 			if fact := f.Family.Fact(e); fact.Counts>>f.Bit&1 != 0 {
-				copies = append(copies, explain.Copy{Fact: fact, Index: index, Row: len(copies), Text: string(e.ID())})
+				copies = append(copies, explain.Copy{Fact: fact, Index: index, Text: string(e.ID())})
 			}
 		}
 		if len(copies) > maxExplained {

@@ -27,9 +27,9 @@ const (
 
 // An Entry is a committed log entry. Data is empty in the entry with which a leader opens its term.
 type Entry struct {
-	Index, Term uint64
-	Data        []byte
-	Change      *Change // set if the entry changes the members; Data is then its note
+	Index  uint64
+	Data   []byte
+	Change *Change // set if the entry changes the members; Data is then its note
 }
 
 // A Machine is what the log is applied to.
