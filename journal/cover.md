@@ -33,5 +33,9 @@ The first run of the simulator passed its seeds with three seats, which proved l
   A replica whose stream is too far behind declines writes, and stops applying frames that it doesn't hold. The third replica went on taking them alone, and the log brought them to the other two, which so stayed full and behind.
   Now every replica declines while no majority has room. The first version went by the sign that holds imports back, and so refused live writes during a backfill, in 6 of 12,800 fresh seeds. It now goes by a sign of its own, which is given only after a second, since it outlasts a brief shortage.
   A scenario shows the mechanism, and the next long run, of the first version, was 94.6% `ok`. One run doesn't prove the cause.
+- **Full replicas took different writes.** With 256 MiB a node and 100,000 events/s offered, no answer was `ok` for 19 s, until the load ended. No stream was full, and the log took 26,000 rows a second throughout.
+  All three replicas sat at their bound of unlogged rows. Each applied the log at another moment, and gave that room to whatever came next, so no write had a majority.
+  Declining by the frame's id, and more as a replica fills, was not enough. A follower fetches what the leader took and applies it later, so it is always the fuller one: in the simulator 131 writes of 4,000 were stored, against 132 before.
+  Now beats carry the share that a replica has no room for, which follows its recent peak, and all go by the majority's. In the same scenario 989 events were acknowledged for 1,528 logged rows, against 470 for 4,043.
 
 97,280 fresh seeds, over all 16 kinds, found no wrong answer. One flagged an answer, where the simulator had struck a second node while the first still had a damaged log.

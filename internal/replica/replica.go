@@ -244,7 +244,7 @@ func (o memberOwner) Condition() membership.Condition {
 	l := &o.r.lifecycle
 	return membership.Condition{
 		LogSetAside: l.opener.HasSetAside(), LogDamaged: l.damage.err != nil,
-		ShortOfMemory: o.r.inbox.ShortOfMemory(), Full: o.r.core.Counters != nil && o.r.core.Counters.StaysFull(),
+		ShortOfMemory: o.r.inbox.ShortOfMemory(), Shed: o.r.path.Shed(),
 	}
 }
 

@@ -36,6 +36,7 @@ type beat struct {
 	end                  logEnd
 	seat                 uint8
 	reach                uint8 // how many of the shard's other nodes answer it
+	shed                 uint8 // as in a Condition
 	known                [cluster.MaxSeats]uint32
 	proven               proof
 
@@ -50,7 +51,6 @@ type beat struct {
 	releases               bool // the shard is whole without the receiver
 	prompt                 bool // answer at once
 	shortOfMemory          bool // its counters have no room for an import
-	full                   bool // nor for any write
 	summons                bool // the shard can't resume until the receiver has a replica that answers
 	accepted               bool // it has an operator's acceptance of risk
 }
@@ -58,7 +58,7 @@ type beat struct {
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
-		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted, &b.full,
+		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted,
 	}
 }
 
@@ -70,7 +70,7 @@ func (b *beat) Append(dst []byte) []byte {
 		}
 	}
 	dst = message.Append(dst, message.BeatKind, flags, b.id, b.stamp, b.echo, uint64(b.wall), b.term, b.applied, b.appliedTerm,
-		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), b.proven.stamp, b.proven.index)
+		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), uint64(b.shed), b.proven.stamp, b.proven.index)
 	for _, incarnation := range b.known {
 		dst = binary.AppendUvarint(dst, uint64(incarnation))
 	}
@@ -82,7 +82,7 @@ func decodeBeat(r *codec.Reader) *beat {
 	b := &beat{
 		id: r.Uvarint(), stamp: r.Uvarint(), echo: r.Uvarint(), wall: int64(r.Uvarint()), term: message.ReadTerm(r),
 		applied: r.Uvarint(), appliedTerm: r.Uvarint(), saved: r.Uvarint(), end: logEnd{r.Uvarint(), r.Uvarint()},
-		seat: uint8(r.Uvarint()), reach: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
+		seat: uint8(r.Uvarint()), reach: uint8(r.Uvarint()), shed: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
 	}
 	for i, flag := range b.flags() {
 		*flag = flags>>i&1 != 0
@@ -135,7 +135,7 @@ func (b *beats) describe() beat {
 		leading: position.Leader == b.id && b.elections.healthy(),
 		follows: position.Leader != 0, led: b.elections.led(now),
 		blank: position.Term == 0 || condition.LogSetAside || b.knownOld, damaged: condition.LogSetAside || condition.LogDamaged,
-		shortOfMemory: condition.ShortOfMemory, full: condition.Full, accepted: b.acceptedWith != nil,
+		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil,
 	}
 }
 

@@ -39,7 +39,8 @@ type Condition struct {
 	LogSetAside   bool // it started afresh, and hasn't served since
 	LogDamaged    bool // it is about to
 	ShortOfMemory bool // it has no room for an import
-	Full          bool // nor for any write
+	// Shed is the share of all writes that it has no room for, in 255ths.
+	Shed uint8
 }
 
 // self is what all the parts of a Member know of this replica.

@@ -132,17 +132,14 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 	return others >= own.Majority()
 }
 
-// FullPeersLeaveNoMajority reports that some serving peers take no writes, and that the others and this replica are too few.
-func (v View) FullPeersLeaveNoMajority() bool {
-	now, withRoom, anyFull := v.m.self.Host.Now(), 1, false
+// ShedByMajority returns the least Condition.Shed with which a majority of the serving replicas has room, or else all of them.
+func (v View) ShedByMajority(own uint8) uint8 {
+	now, all := v.m.self.Host.Now(), append(make([]uint8, 0, cluster.MaxSeats), own)
 	for _, p := range v.m.peers.list {
-		switch {
-		case !p.serving || !p.alive(now):
-		case p.full:
-			anyFull = true
-		default:
-			withRoom++
+		if p.serving && p.alive(now) {
+			all = append(all, p.shed)
 		}
 	}
-	return anyFull && withRoom < v.m.self.Majority()
+	slices.Sort(all)
+	return all[min(len(all), v.m.self.Majority())-1]
 }

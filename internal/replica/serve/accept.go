@@ -56,8 +56,7 @@ func (p *Path) Accept(q *Request) {
 	var refusal wire.Refusal
 	if q.Kind == wire.Write && f == nil {
 		refusal = p.cannotStore(len(q.Rows), q.Now)
-		// What a minority takes reaches the others by the log, and would keep them full for as long as the load lasts.
-		if refusal == wire.NotRefused && p.member.FullPeersLeaveNoMajority() {
+		if refusal == wire.NotRefused && p.sheds(q.ID) {
 			refusal = wire.Overloaded
 		}
 	}
@@ -132,6 +131,7 @@ func (p *Path) add(h *held) *frame {
 	f := p.tracker.Hold(h.ID, true, h.Arrived)
 	f.Data = h
 	p.orderer.Add(&h.Write)
+	p.crowding.note(p.unloggedShare())
 	p.task.Wake()
 	return f
 }

@@ -82,6 +82,7 @@ type Path struct {
 	patrolling  bool
 	patrol      func()
 	vouching    vouching
+	crowding    crowding
 	lastApplied uint64
 	replayFrom  uint64
 	scratch     []byte
@@ -102,6 +103,7 @@ func (p *Path) Orderer() *ordering.Orderer { return p.orderer }
 // Tick does whatever is due.
 func (p *Path) Tick() {
 	p.orderer.Tick()
+	p.crowding.tick(p.unloggedShare())
 	p.vouch()
 	p.reviewStreams()
 	p.task.Wake()

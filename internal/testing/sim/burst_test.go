@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/must"
 )
 
 // A burst fills frames, entries, fetches and pushes, which the traffic of a seed is too thin for.
@@ -61,5 +62,33 @@ func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) 
 		m.host.Release(host.Stream)
 	}
 	w.Run(3 * time.Second)
+	w.traffic.mustRecord(t, w.callers[0])
+}
+
+// The log makes room on each replica at another moment. If each gave it to the next write, none would have a majority.
+func TestMostOfWhatAnOverloadedLogTakesIsAcknowledged(t *testing.T) {
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 64 << 20, Unlogged: 8 << 10})
+	w.gentle = false
+	for i, m := range w.machines {
+		defer w.network.hinderKind(hindrance{to: m, kind: raftMessage, delay: time.Duration(20+30*i) * time.Millisecond})()
+	}
+	var acknowledged int64
+	for range 10_000 {
+		c := pick(w, w.callers...)
+		r, b, head := w.traffic.compose(c.setClock())
+		w.traffic.submit(c, r, b, head, func(r *request) {
+			if r.Outcome == answer.Stored {
+				acknowledged++
+			}
+		})
+		w.Run(500 * time.Microsecond)
+	}
+	w.Run(3 * time.Second)
+	must.Succeed(t, w.examiner.audit())
+	logged := w.machines[0].node.Replica(0).Status().Counts.RecomputedCopies
+	t.Logf("%d events were acknowledged, and %d rows logged", acknowledged, logged)
+	if logged > 5000 || acknowledged < logged/2 { // a strict write takes two rows
+		t.Fail()
+	}
 	w.traffic.mustRecord(t, w.callers[0])
 }

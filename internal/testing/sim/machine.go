@@ -78,6 +78,7 @@ func (m *machine) start() {
 	if w.Cramped {
 		config.Memory, config.Sizes.Unlogged = pick[int64](w, 32<<10, 128<<10, config.Memory), pick(w, 600, 3000, 0)
 	}
+	config.Sizes.Unlogged = cmp.Or(w.Unlogged, config.Sizes.Unlogged)
 	opened, err := node.Open(config)
 	m.node, m.config = opened, config
 	if err != nil {

@@ -39,8 +39,9 @@ type Options struct {
 	Risks bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
 	Nodes, Shards int
-	// Memory, unless zero, fixes each node's.
-	Memory int64
+	// Memory and Unlogged, unless zero, fix each node's memory and its bound on unlogged rows.
+	Memory   int64
+	Unlogged int
 	// Story, if set, receives the faults, the nodes' logs and the answers.
 	Story io.Writer
 }
