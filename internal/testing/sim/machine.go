@@ -2,6 +2,9 @@ package sim
 
 import (
 	"cmp"
+	"errors"
+	"io"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 )
 
@@ -31,7 +35,9 @@ type machine struct {
 	spoiled bool
 	// flipped says that the disk may have damage that nobody has read yet, so it stays spoiled.
 	flipped bool
-	debts   debts
+	// foundDamage says that the node has logged some, since the last fault of a gentle run ended.
+	foundDamage bool
+	debts       debts
 	// checkedMap is the last of its maps that watchNumbers has seen.
 	checkedMap *cluster.Map
 
@@ -65,7 +71,7 @@ func (m *machine) start() {
 	m.watchDebts()
 	m.disk.SetCacheMisses(pick(w, 0, 0.3))
 	config := node.Config{
-		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: w.logger(m.id),
+		ID: m.id, Host: h, FS: m.view, Dir: dataDir, Witness: m.witness, Map: w.layout, Log: m.logger(),
 		Send:       func(to cluster.NodeID, parcel node.Parcel) { w.network.sendToPeer(m, h, to, parcel) },
 		SendPrompt: func(to cluster.NodeID, frame []byte) { w.network.sendPrompt(m, h, to, frame) },
 		LongJob:    new(atomic.Bool), Memory: cmp.Or(w.Memory, pick[int64](w, 16<<20, 1<<20)), RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
@@ -85,6 +91,23 @@ func (m *machine) start() {
 		w.note("n%d can't start: %v", m.id, err)
 		m.kill()
 	}
+}
+
+// logger writes to the story, and watches for word of damage.
+func (m *machine) logger() *slog.Logger {
+	story, level := m.w.Story, slog.LevelDebug
+	if story == nil {
+		story, level = io.Discard, slog.LevelError
+	}
+	watch := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			a.Value = slog.DurationValue(m.w.Now())
+		} else if err, isError := a.Value.Any().(error); isError && errors.Is(err, vfs.ErrDamaged) {
+			m.foundDamage = true
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(story, &slog.HandlerOptions{Level: level, ReplaceAttr: watch})).With("node", m.id)
 }
 
 // someSizes are often tiny, so that a short run takes the paths that only a large one would.

@@ -50,7 +50,7 @@ func (sab *saboteur) runFaults() {
 
 func (sab *saboteur) strikeGently() {
 	// A flipped byte becomes a fault when it is first read, which may be after its node was found healthy.
-	if !sab.everyMachine(func(m *machine) bool { return !m.flipped || m.node.Ready() }) {
+	if !sab.everyMachine(func(m *machine) bool { return !m.flipped || !m.foundDamage || m.node.Ready() }) {
 		sab.awaitHealth("after a flipped byte was read")
 	}
 	if sab.Moves && sab.chance(0.6) {
@@ -60,6 +60,9 @@ func (sab *saboteur) strikeGently() {
 	sab.Run(sab.upTo(4 * time.Second))
 	undo()
 	sab.awaitHealth("after one fault")
+	for _, m := range sab.machines {
+		m.foundDamage = false
+	}
 	sab.Run(time.Second)
 }
 

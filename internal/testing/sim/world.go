@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
 	"time"
@@ -165,18 +164,4 @@ func (w *world) broke(format string, args ...any) {
 	if len(w.report.Broken) < most {
 		w.report.Broken = append(w.report.Broken, fmt.Sprintf("at %v: ", w.Now())+fmt.Sprintf(format, args...))
 	}
-}
-
-func (w *world) logger(id cluster.NodeID) *slog.Logger {
-	if w.Story == nil {
-		return nil
-	}
-	simulatedTime := func(_ []string, a slog.Attr) slog.Attr {
-		if a.Key == slog.TimeKey {
-			a.Value = slog.DurationValue(w.Now())
-		}
-		return a
-	}
-	handler := slog.NewTextHandler(w.Story, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: simulatedTime})
-	return slog.New(handler).With("node", id)
 }
