@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnExportHasEveryCopyOfOneID(t *testing.T) {
+	t.Parallel()
 	const copies = 300_000 // about ten pairs of them agree on any 32-bit checksum
 	node := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 1}).Nodes[0]
 	rows, now := []byte("id,type,time,card,amount\n"), time.Now().UTC().Format(time.RFC3339)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnEmptyBackupIsNeverRestoredWithoutItsGap(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	features := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(lostFeatures))
 	node := devtest.Start(t, devcluster.Options{Nodes: 1, Features: features}).Nodes[0]

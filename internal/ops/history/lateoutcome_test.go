@@ -10,6 +10,7 @@ import (
 
 // This follows "Outcomes that come late" in docs/counting.md, with the example's features.
 func TestALateOutcomeDoesNotCountItsAttemptAgain(t *testing.T) {
+	t.Parallel()
 	node := devtest.Start(t, devcluster.Options{Nodes: 1, Features: "../../../examples/features/outcomes.yaml"}).Nodes[0]
 	expect := func(when, want string) {
 		t.Helper()

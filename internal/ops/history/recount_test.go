@@ -15,6 +15,7 @@ import (
 )
 
 func TestDuckDBRecountsTheExportedBuckets(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("duckdb"); err != nil {
 		t.Skip("duckdb is not on the PATH; it is duckdb-cli on conda-forge")
 	}

@@ -68,6 +68,7 @@ func exportedEvents(t *testing.T, node *devcluster.Node) []string {
 }
 
 func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	featureFile := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(features))
 	original := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 4, Features: featureFile})
@@ -106,6 +107,7 @@ func TestBackupAndRestore(t *testing.T) {
 }
 
 func TestALongerWindowCountsWhatAnImportGaveNoRow(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	long := writeFile(t, filepath.Join(dir, "long.yaml"), []byte(features))
 	short := writeFile(t, filepath.Join(dir, "short.yaml"), []byte(strings.ReplaceAll(features, "30d", "1h")+
@@ -147,6 +149,7 @@ func daily(days int) (bodies []body) {
 }
 
 func TestALongerWindowWaitsForWhatAnImportLeftOut(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	before := writeFile(t, filepath.Join(dir, "before.yaml"), []byte(features))
 	after := writeFile(t, filepath.Join(dir, "after.yaml"), []byte(features+
@@ -181,6 +184,7 @@ func TestALongerWindowWaitsForWhatAnImportLeftOut(t *testing.T) {
 }
 
 func TestARestoredClusterKnowsWhatItsSourceLackedAndErased(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	before := writeFile(t, filepath.Join(dir, "before.yaml"), []byte(features))
 	after := writeFile(t, filepath.Join(dir, "after.yaml"), []byte(strings.Replace(features, "{card:", "{shop: key, card:", 1)+
@@ -209,6 +213,7 @@ func TestARestoredClusterKnowsWhatItsSourceLackedAndErased(t *testing.T) {
 }
 
 func TestAnErasedClustersOwnExportAddsNoRows(t *testing.T) {
+	t.Parallel()
 	node := devtest.Start(t, devcluster.Options{Nodes: 1}).Nodes[0]
 	events := daily(3)
 	for i := range events {
@@ -225,6 +230,7 @@ func TestAnErasedClustersOwnExportAddsNoRows(t *testing.T) {
 }
 
 func TestAnImportSurvivesLosingANode(t *testing.T) {
+	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Nodes: 3})
 	const events = 50_000
 	bodies := traffic(5, events, historyAges...)[:events]

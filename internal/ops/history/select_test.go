@@ -10,6 +10,7 @@ import (
 )
 
 func TestAnIDPrefixSelectsEventsAndTheBucketsOfTheirKeys(t *testing.T) {
+	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Shards: 4, Nodes: 3})
 	export := func(args ...string) []string {
 		return sortedRows(velocity(t, c.Nodes[0], append([]string{"export"}, args...)...).Stdout)

@@ -79,6 +79,7 @@ func expectHour(t *testing.T, when string, node *devcluster.Node, want string) {
 }
 
 func TestTheTimeSinceABackupIsAGap(t *testing.T) {
+	t.Parallel()
 	c := startLostCluster(t)
 	for name, files := range map[string][]string{
 		"Parquet":                        {c.parquet},
@@ -94,6 +95,7 @@ func TestTheTimeSinceABackupIsAGap(t *testing.T) {
 }
 
 func TestTheGapSinceABackupEnds(t *testing.T) {
+	t.Parallel()
 	c := startLostCluster(t)
 	t.Run("once a window has passed it", func(t *testing.T) {
 		node := c.restore(t, c.parquet)
@@ -130,6 +132,7 @@ func TestTheGapSinceABackupEnds(t *testing.T) {
 }
 
 func TestABackupOfARestoredClusterKeepsItsGap(t *testing.T) {
+	t.Parallel()
 	c := startLostCluster(t)
 	second := filepath.Join(t.TempDir(), "second.parquet")
 	velocity(t, c.restore(t, c.parquet), "export", "events", "-o", second)
@@ -137,6 +140,7 @@ func TestABackupOfARestoredClusterKeepsItsGap(t *testing.T) {
 }
 
 func TestAClustersOwnBackupLeavesItNoGap(t *testing.T) {
+	t.Parallel()
 	c := startLostCluster(t)
 	velocity(t, c.Nodes[0], "import", c.edited(t, `,"export_note":".*"`), c.empty, c.parquet, c.selection)
 	expectHour(t, "after the import", c.Nodes[0], "50")
