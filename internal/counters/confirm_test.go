@@ -33,6 +33,8 @@ func TestARightProvisionalRunKeepsItsFileAndIsExactAfterARestart(t *testing.T) {
 		if after.RewrittenRuns != 0 || after.RecomputedCopies != before.RecomputedCopies+1 || before.Batch == before.Stream {
 			t.Fatalf("before: %+v\nafter: %+v", before, after)
 		}
+		s.Close() // which removes what the manifest doesn't name
+		s.await("the end of the store", s.Closed)
 		s.restart()
 		if left := s.disk.Files(runsDir); s.Recomputed() < before.Stream || slices.ContainsFunc(files, func(f string) bool { return !slices.Contains(left, f) }) {
 			t.Fatalf("%v became %v: %+v", files, left, s.Stats())
@@ -72,11 +74,16 @@ func TestAProvisionalRunIsConfirmedThoughTheRunsBeforeItWereMerged(t *testing.T)
 }
 
 func TestRetriesAndLateEventsHaveNoRunWrittenAgain(t *testing.T) {
-	for _, memory := range []int64{roomy, 48 << 10} { // with the second, a step's bytes end most runs
+	for _, memory := range []int64{roomy, 48 << 10} {
 		s := newStory(t, withoutOracle, func(r *replica) { r.memory, r.recomputeEvery = memory, 3*time.Second })
 		w := newWorld(1, t.Fatalf)
 		var sent []auth
-		for range 300 {
+		for round := range 300 {
+			if round%30 == 0 { // so that it has more than one step to catch up on
+				s.process.Hold(host.Stream)
+			} else if round%30 == 20 {
+				s.process.Release(host.Stream)
+			}
 			for range 1 + w.random.IntN(3) {
 				a := auth{
 					id: len(sent), device: 1 + w.random.IntN(20), card: w.random.IntN(50), time: s.now - pick(w, ages...),
