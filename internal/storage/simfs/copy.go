@@ -1,6 +1,9 @@
 package simfs
 
-import "path/filepath"
+import (
+	"path/filepath"
+	"slices"
+)
 
 // copyPiece is how much SlowCopy reads at a time.
 const copyPiece = 16 << 10
@@ -28,24 +31,24 @@ func (s *FS) SlowCopy(dir string, meanwhile func()) *FS {
 			continue
 		}
 		folder, _ := backup.makeFolders(filepath.Dir(path)) // they are folders on the source too
-		folder.relink(link{filepath.Base(path), &node{data: data, storedData: data.clone()}})
+		folder.relink(link{filepath.Base(path), &node{data: data, storedData: slices.Clone(data)}})
 		folder.syncFolder()
 	}
 	return backup
 }
 
 // readSlowly reads a file in pieces, up to the size that it had when it was opened.
-func (s *FS) readSlowly(path string, meanwhile func()) (data content, found bool) {
+func (s *FS) readSlowly(path string, meanwhile func()) (data []byte, found bool) {
 	f, err := s.Open(path)
 	if err != nil {
-		return data, false
+		return nil, false
 	}
 	size, err := f.Size()
 	piece := make([]byte, copyPiece)
-	for err == nil && int64(data.size) < size {
+	for err == nil && int64(len(data)) < size {
 		var n int
-		n, err = f.ReadAt(piece, int64(data.size))
-		data.apply(newWrite(data.size, piece[:n]))
+		n, err = f.ReadAt(piece, int64(len(data)))
+		data = append(data, piece[:n]...)
 		meanwhile()
 	}
 	return data, true

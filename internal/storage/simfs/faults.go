@@ -77,12 +77,12 @@ func (s *FS) Revoke() { s.locked(func() { s.revoked = true }) }
 func (s *FS) FlipByte(path string, offset int64) error {
 	return s.inspect("flip", path, func() error {
 		n := s.find(path)
-		if n == nil || offset >= int64(n.data.size) {
+		if n == nil || offset >= int64(len(n.data)) {
 			return fs.ErrNotExist
 		}
-		n.data.edit(int(offset))[0] ^= 0xff
-		if offset < int64(n.storedData.size) {
-			n.storedData.edit(int(offset))[0] ^= 0xff
+		n.data[offset] ^= 0xff
+		if offset < int64(len(n.storedData)) {
+			n.storedData[offset] ^= 0xff
 		}
 		return nil
 	})
@@ -95,8 +95,8 @@ func (s *FS) FlipRandomByte(dir string) string {
 	files := s.Files(dir)
 	s.locked(func() {
 		for _, i := range s.rand.Perm(len(files)) {
-			if n := s.find(files[i]); n != nil && n.data.size > 0 {
-				path, offset = files[i], s.rand.IntN(n.data.size)
+			if n := s.find(files[i]); n != nil && len(n.data) > 0 {
+				path, offset = files[i], s.rand.IntN(len(n.data))
 				return
 			}
 		}

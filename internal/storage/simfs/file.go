@@ -3,6 +3,7 @@ package simfs
 import (
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"example.com/velocity/internal/storage/vfs"
@@ -34,7 +35,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
-		n = f.node.data.read(p, int(offset))
+		n = copy(p, f.node.data[min(offset, int64(len(f.node.data))):])
 		return nil
 	}))
 	if err == nil && n < len(p) {
@@ -57,10 +58,10 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.fs.change("write", f.path, f.whileOpen(func() error {
 		n = len(p)
 		if f.fs.full {
-			n = min(n, max(0, f.node.data.size-int(offset)))
+			n = min(n, max(0, len(f.node.data)-int(offset)))
 		}
 		if n > 0 {
-			f.node.write(newWrite(int(offset), p[:n]))
+			f.node.write(write{int(offset), slices.Clone(p[:n])})
 		}
 		if n < len(p) {
 			return syscall.ENOSPC
@@ -90,7 +91,7 @@ func (f *file) Truncate(size int64) error {
 
 func (f *file) Size() (size int64, err error) {
 	err = f.fs.inspect("stat", f.path, f.whileOpen(func() error {
-		size = int64(f.node.data.size)
+		size = int64(len(f.node.data))
 		return nil
 	}))
 	return size, err
@@ -105,8 +106,7 @@ func (f *file) Close() error {
 
 func (f *file) Evict() {
 	_ = f.fs.inspect("evict", f.path, f.whileOpen(func() error { // a dead file has no cache
-		f.node.data = f.node.storedData.clone()
-		f.node.data.apply(f.node.writes...)
+		f.node.data = f.node.applyWrites(append(f.node.data[:0], f.node.storedData...))
 		return nil
 	}))
 }

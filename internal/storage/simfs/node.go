@@ -3,15 +3,24 @@ package simfs
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 )
+
+const sectorSize = 512
 
 // A node is a file or a folder: what programs see, what the disk holds, and the changes between the two.
 type node struct {
-	data, storedData content
+	data, storedData []byte
 	writes           []write
 
 	children, storedChildren map[string]*node // nil in a file
 	relinks                  [][]link         // each is atomic
+}
+
+// A write puts data at offset. With nil data it sets the size to offset.
+type write struct {
+	offset int
+	data   []byte
 }
 
 // A link points a name at a node, or at nothing.
@@ -52,13 +61,54 @@ func (n *node) removeAll(name string) {
 func (n *node) syncFolder() { n.storedChildren, n.relinks = maps.Clone(n.children), nil }
 
 func (n *node) write(w write) {
-	n.data.apply(w)
+	n.data = w.apply(n.data)
 	n.writes = append(n.writes, w)
 }
 
-func (n *node) syncFile() {
-	n.storedData.apply(n.writes...)
-	n.writes = nil
+func (n *node) syncFile() { n.storedData, n.writes = n.applyWrites(n.storedData), nil }
+
+func (n *node) applyWrites(data []byte) []byte {
+	for _, w := range n.writes {
+		data = w.apply(data)
+	}
+	return data
+}
+
+func (w write) apply(data []byte) []byte {
+	data = extend(data, w.offset+len(w.data))
+	if w.data == nil {
+		return data[:w.offset]
+	}
+	copy(data[w.offset:], w.data)
+	return data
+}
+
+func extend(data []byte, size int) []byte {
+	if size > cap(data) {
+		data = slices.Grow(data, max(size, 2*cap(data))-len(data)) // append alone would copy a growing log many more times
+	}
+	return append(data, make([]byte, max(0, size-len(data)))...)
+}
+
+// tear applies a write that a power loss interrupted.
+func (w write) tear(data []byte, r *rand.Rand) []byte {
+	end := w.offset + len(w.data)
+	if r.IntN(2) == 0 {
+		data = extend(data, end)
+	}
+	for start := w.offset / sectorSize * sectorSize; start < end; start += sectorSize {
+		from, to := max(start, w.offset), min(start+sectorSize, end)
+		switch r.IntN(8) {
+		case 0, 1:
+		case 2:
+			for i := start; i < min(start+sectorSize, len(data)); i++ {
+				data[i] = byte(r.Uint32())
+			}
+		default:
+			data = write{from, w.data[from-w.offset : to-w.offset]}.apply(data)
+		}
+	}
+	return data
 }
 
 // crash keeps, loses or tears each unsynced change under n.
@@ -66,9 +116,9 @@ func (n *node) crash(r *rand.Rand) {
 	for _, w := range n.writes {
 		switch fate := r.IntN(3); {
 		case fate == 0:
-			n.storedData.apply(w)
-		case fate == 1 && w.pieces != nil:
-			n.storedData.tear(w, r)
+			n.storedData = w.apply(n.storedData)
+		case fate == 1 && w.data != nil:
+			n.storedData = w.tear(n.storedData, r)
 		}
 	}
 	for _, links := range n.relinks {
@@ -76,7 +126,7 @@ func (n *node) crash(r *rand.Rand) {
 			applyLinks(n.storedChildren, links)
 		}
 	}
-	n.data, n.writes = n.storedData.clone(), nil
+	n.data, n.writes = slices.Clone(n.storedData), nil
 	n.children, n.relinks = maps.Clone(n.storedChildren), nil
 	for _, name := range n.names() {
 		n.children[name].crash(r)
@@ -86,7 +136,7 @@ func (n *node) crash(r *rand.Rand) {
 // clone copies what programs see, as fully synced.
 func (n *node) clone() *node {
 	if !n.isFolder() {
-		return &node{data: n.data.clone(), storedData: n.data.clone()}
+		return &node{data: slices.Clone(n.data), storedData: slices.Clone(n.data)}
 	}
 	folder := newFolder()
 	for name, child := range n.children {

@@ -223,13 +223,7 @@ func (s *FS) change(op, path string, run func() error) error {
 }
 
 func split(path string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for name := range strings.SplitSeq(filepath.Clean(path), "/") {
-			if name != "" && name != "." && name != ".." && !yield(name) {
-				return
-			}
-		}
-	}
+	return strings.FieldsFuncSeq(filepath.Clean("/"+path), func(r rune) bool { return r == '/' })
 }
 
 // find returns nil if path doesn't exist.
