@@ -8,7 +8,6 @@ package frame
 import (
 	"encoding/binary"
 	"io"
-	"iter"
 	"slices"
 
 	"example.com/velocity/internal/storage/vfs"
@@ -28,20 +27,19 @@ func Finish(frame []byte, salt uint64) {
 	binary.LittleEndian.PutUint32(frame, vfs.Checksum(0, frame[4:]))
 }
 
-// Header returns the header for a body that comes in parts, and the body's size.
-func Header(parts iter.Seq[[]byte], salt uint64) (header []byte, size int) {
-	for part := range parts {
-		size += len(part)
+// FinishHeader is Finish for a body that is no longer in memory, given its size and its own checksum.
+func FinishHeader(header []byte, size int, bodySum uint32, salt uint64) {
+	binary.LittleEndian.PutUint32(header[4:], uint32(size))
+	binary.LittleEndian.PutUint64(header[8:], salt)
+	// A CRC is linear: the header's share of it is what the header leaves after as many zeros as the body has bytes.
+	share := ^vfs.Checksum(0, header[4:HeaderSize])
+	for ; size > 0; size -= len(zeros) {
+		share = vfs.Checksum(share, zeros[:min(size, len(zeros))])
 	}
-	header = binary.LittleEndian.AppendUint32(make([]byte, 4, HeaderSize), uint32(size))
-	header = binary.LittleEndian.AppendUint64(header, salt)
-	sum := vfs.Checksum(0, header[4:])
-	for part := range parts {
-		sum = vfs.Checksum(sum, part)
-	}
-	binary.LittleEndian.PutUint32(header, sum)
-	return header, size
+	binary.LittleEndian.PutUint32(header, ^share^bodySum)
 }
+
+var zeros [16 << 10]byte
 
 // Body returns the body of the frame at the start of data, if an intact one with this salt is there.
 func Body(data []byte, salt uint64) (body []byte, ok bool) {

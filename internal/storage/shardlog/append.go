@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
-
-	"example.com/velocity/internal/storage/frame"
 )
 
 // Append stores entries and a state in one atomic, durable step. The entries are consecutive, and may be none.
@@ -16,7 +14,8 @@ func (l *Log) Append(entries []Entry, s State) error {
 		if err := v.admit(entries, s); err != nil {
 			return err
 		}
-		if v.active.size >= l.options.FileSize || v.active.size > 0 && s.Time-v.opened >= l.options.FileSpan.Milliseconds() {
+		if max(v.active.size, v.unpacked) >= l.options.FileSize ||
+			v.active.size > 0 && s.Time-v.opened >= l.options.FileSpan.Milliseconds() {
 			if err := l.roll(v); err != nil {
 				return err
 			}
@@ -30,6 +29,7 @@ func (v *view) admit(entries []Entry, s State) error {
 	if len(s.Meta) > MaxMeta {
 		return fmt.Errorf("%w: %d bytes of meta, and the limit is %d", ErrRefused, len(s.Meta), MaxMeta)
 	}
+	size := 0
 	for i, e := range entries {
 		if e.Index != entries[0].Index+uint64(i) {
 			return fmt.Errorf("%w: entry %d follows entry %d", ErrRefused, e.Index, entries[i-1].Index)
@@ -37,6 +37,10 @@ func (v *view) admit(entries []Entry, s State) error {
 		if len(e.Data) > maxEntrySize {
 			return fmt.Errorf("%w: entry %d has %d bytes, and the limit is %d", ErrRefused, e.Index, len(e.Data), maxEntrySize)
 		}
+		size += maxEntryHead + len(e.Data)
+	}
+	if size > maxBatchSize {
+		return fmt.Errorf("%w: %d bytes at once, and the limit is %d", ErrRefused, size, maxBatchSize)
 	}
 	if !v.continuedBy(entries) {
 		return fmt.Errorf("%w: entry %d, in a log of %d to %d that is committed to %d",
@@ -56,20 +60,19 @@ func (v *view) continuedBy(entries []Entry) bool {
 
 // write stores a batch as one frame, however many writes that takes.
 func (l *Log) write(v *view, b *batch) error {
-	header, size := frame.Header(b.parts, v.active.salt)
-	if size > frame.MaxBody {
-		return fmt.Errorf("%w: %d bytes at once, and the limit is %d", ErrRefused, size, frame.MaxBody)
-	}
-	out := newSpool(l.active, v.active.size)
+	out := newFrameSpool(l.active, v.active.size)
 	defer out.release()
-	out.add(header)
-	for part := range b.parts {
-		out.add(part)
+	p := newPacker(out)
+	defer p.release()
+	out.add(b.head())
+	for _, e := range b.entries {
+		p.add(e)
 	}
-	out.pad()
-	if err := out.sync(); err != nil {
+	p.flush()
+	if err := out.finish(v.active.salt); err != nil {
 		return err
 	}
+	b.marks, b.unpacked = p.marks, p.unpacked
 	v.record(b, v.active.size, out.end()-v.active.size)
 	l.view.Store(v)
 	return nil
@@ -77,7 +80,7 @@ func (l *Log) write(v *view, b *batch) error {
 
 // roll ends the active file with its index, and starts another.
 func (l *Log) roll(v view) error {
-	index := encodeIndex(kindPieceIndex, v.marks, v.active.salt)
+	index := encodeIndex(v.marks, v.active.salt)
 	out := newSpool(l.active, v.active.size)
 	defer out.release()
 	out.add(index)
@@ -86,14 +89,23 @@ func (l *Log) roll(v view) error {
 	}
 	full := v.active
 	full.indexOffset, full.size = full.size, full.size+int64(len(index))
-	full.time = undated
+	full.time, full.loose = undated, full.loose || v.mostlyWaste()
 	v.full = append(v.full, full)
 	return l.startFile(v)
 }
 
+// mostlyWaste reports whether padding and states are over half of the active file.
+func (v *view) mostlyWaste() bool {
+	var pieces int64
+	for _, m := range v.marks {
+		pieces += m.size
+	}
+	return 2*pieces < v.active.size
+}
+
 // startFile commits a view with a new, empty active file.
 func (l *Log) startFile(v view) error {
-	v.active, v.marks = file{number: v.active.number + 1, salt: v.nextSalt(), first: v.last + 1}, nil
+	v.active, v.marks, v.unpacked = file{number: v.active.number + 1, salt: v.nextSalt(), first: v.last + 1}, nil, 0
 	handle, err := l.fs.Create(l.path(v.active.name()))
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/storage/frame"
-	"example.com/velocity/internal/storage/vfs"
 )
 
 // A batch is what one Append stores.
@@ -13,9 +12,13 @@ type batch struct {
 	seq     uint64
 	state   State
 	entries []Entry
+
+	// Known once it is stored:
+	marks    []mark
+	unpacked int64 // the bytes of its entries
 }
 
-// head returns what precedes the entries in the batch's frame body.
+// head returns what precedes the pieces in the batch's frame body.
 func (b *batch) head() []byte {
 	var first uint64
 	if len(b.entries) > 0 {
@@ -24,46 +27,39 @@ func (b *batch) head() []byte {
 	return binary.AppendUvarint(appendState(binary.AppendUvarint([]byte{kindBatch}, b.seq), b.state), first)
 }
 
-// parts yields the batch's frame body, without copying the entries' data. A part is valid until the next.
-func (b *batch) parts(yield func([]byte) bool) {
-	head := b.head()
-	if !yield(head) {
-		return
-	}
-	for _, e := range b.entries {
-		if head = appendEntryHead(head[:0], e); !yield(head) || !yield(e.Data) {
-			return
-		}
-	}
-}
-
-// appendMarks divides the entries into pieces, given where the batch's frame starts.
-func (b *batch) appendMarks(marks []mark, offset int64) []mark {
-	head := b.head()
-	offset += int64(frame.HeaderSize + len(head))
-	var m *mark
-	for _, e := range b.entries {
-		if m == nil || !fits(e, int(m.size)) {
-			marks = append(marks, mark{first: e.Index, offset: offset, piece: true})
-			m = &marks[len(marks)-1]
-		}
-		head = appendEntryHead(head[:0], e)
-		m.checksum = vfs.Checksum(vfs.Checksum(m.checksum, head), e.Data)
-		m.size += int64(len(head) + len(e.Data))
-		offset = m.offset + m.size
-	}
-	return marks
-}
-
-// decode points b into a frame's body.
-func (b *batch) decode(body []byte) error {
+// decode reads the body of the frame at an offset. It leaves out the entries' data, and b.state points into the body.
+func (b *batch) decode(body []byte, offset int64, buf *[]byte) (err error) {
 	r := codec.NewReader(body)
-	if r.Byte() != kindBatch {
+	kind := r.Byte()
+	*b = batch{seq: r.Uvarint(), state: readState(&r), entries: b.entries[:0], marks: b.marks[:0]}
+	first, size := r.Uvarint(), int64(frame.HeaderSize+len(body))
+	if kind == kindRawBatch && r.Len() > 0 {
+		b.marks = append(b.marks, mark{first: first, offset: offset, size: size})
+		return b.list(first, r.Rest())
+	}
+	if kind != kindRawBatch && kind != kindBatch {
 		r.Fail()
 	}
-	b.seq, b.state, b.entries = r.Uvarint(), readState(&r), b.entries[:0]
-	for index := r.Uvarint(); r.Len() > 0; index++ {
-		b.entries = append(b.entries, readEntry(&r, index))
+	for r.Len() > 0 {
+		index, piece := first+uint64(len(b.entries)), r.Bytes()
+		b.marks = append(b.marks, markPiece(index, offset+size-int64(r.Len()+len(piece)), piece))
+		if *buf, err = decompress(*buf, piece); err != nil {
+			return err
+		}
+		if err := b.list(index, *buf); err != nil {
+			return err
+		}
 	}
 	return r.Err()
+}
+
+// list notes one or more encoded entries, without their data.
+func (b *batch) list(index uint64, entries []byte) error {
+	b.unpacked += int64(len(entries))
+	for r := codec.NewReader(entries); ; index++ {
+		b.entries = append(b.entries, Entry{Index: index, Term: readEntry(&r, index).Term})
+		if r.Len() == 0 {
+			return r.Err()
+		}
+	}
 }

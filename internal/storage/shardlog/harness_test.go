@@ -15,6 +15,13 @@ const testDir = "/data/shard"
 
 var testOptions = Options{FileSize: 16 << 10}
 
+// noise doesn't compress, so entries of it keep their size on disk.
+var noise = func() []byte {
+	data := make([]byte, 2<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}()
+
 // A model is the naive twin of a log. It never expires anything.
 type model struct {
 	seq     uint64
@@ -166,9 +173,13 @@ func (h *harness) append() error {
 	}
 	var entries []Entry
 	for i := range uint64(count) {
-		data := bytes.Repeat([]byte{byte(h.rand.Uint32())}, h.rand.IntN(3000))
+		kind, size := byte(h.rand.Uint32()), h.rand.IntN(3000)
 		if h.rand.IntN(h.largeOneIn) == 1 {
-			data = bytes.Repeat(data, 1<<h.rand.IntN(10))
+			size <<= h.rand.IntN(10)
+		}
+		data := noise[int(kind)<<10:][:size]
+		if kind%8 == 0 {
+			data = bytes.Repeat([]byte{kind}, size)
 		}
 		entries = append(entries, Entry{Index: first + i, Term: m.state.Term, Type: uint8(h.rand.IntN(3)), Data: data})
 	}

@@ -1,6 +1,7 @@
 // Package shardlog is one shard replica's Raft log, which is also its archive of events.
 //
-// Each Append adds one frame to the active file, which is read in pieces. A manifest lists the files, so Open reads
+// Each Append adds one frame to the active file, in compressed pieces that can be read alone.
+// A manifest lists the files, so Open reads
 // only it and the active file, and a missing file is noticed. Readers work on immutable views and never wait for a change.
 // docs/formats/shard-log.md has the layout.
 package shardlog
@@ -46,11 +47,11 @@ type State struct {
 
 // Options tune a log. Spans are in log time.
 type Options struct {
-	// FileSize is the size at which a file is full. The default is 32 MiB.
+	// FileSize is the size, of a file or of its entries uncompressed, at which it is full. The default is 32 MiB.
 	FileSize int64
 	// FileSpan is the age at which a file is full, so that a quiet shard's entries expire too. The default is an hour.
 	FileSpan time.Duration
-	// SealAfter is how long a full file waits before Seal takes it. The default is no wait.
+	// SealAfter is how long a loose file waits before Seal takes it. The default is no wait.
 	SealAfter time.Duration
 	// Scheduled gives the log's file system at a priority, as scheduler.Scheduler.For does. The default is no scheduling.
 	Scheduled func(host.Priority) vfs.FS
@@ -126,9 +127,9 @@ func (l *Log) change(edit func(v view) error) error {
 
 // scratch is the working memory of one call. Pooling it keeps scans free of allocations, and idle logs small.
 type scratch struct {
-	window          []byte // aligned
-	frames, entries []byte
-	marks           []mark
+	window         []byte // aligned
+	piece, entries []byte
+	marks          []mark
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}

@@ -52,7 +52,9 @@ func TestAnAppendIsOneWriteForEachMiBAndOneSync(t *testing.T) {
 	disk := simfs.New(1)
 	l := mustOpen(t, disk, testDir, Options{})
 	before := disk.Ops()
-	appendCommitted(t, l, 10, 2<<20-100, 0)
+	for range 10 {
+		appendNoise(t, l, 1, 2<<20-100)
+	}
 	if ops := disk.Ops() - before; ops != 30 {
 		t.Errorf("10 appends took %d operations", ops)
 	}
@@ -114,7 +116,7 @@ func TestEntriesWrittenUnderAnOldTimeDontExpireWithIt(t *testing.T) {
 
 func TestSealingWaitsAndThenFreesSpace(t *testing.T) {
 	l := mustOpen(t, simfs.New(1), testDir, Options{FileSize: 1 << 20, SealAfter: time.Minute})
-	appendCommitted(t, l, 65, 16000, 0)
+	appendCommitted(t, l, 67, 16000, 0)
 	appendCommitted(t, l, 1, 10, 1)
 	if l.Sealable() {
 		t.Error("a fresh file is sealable")
@@ -145,6 +147,7 @@ func TestChangesDuringASeal(t *testing.T) {
 func TestAScanOutlivesTheFileThatItReads(t *testing.T) {
 	l := mustOpen(t, simfs.New(1), testDir, Options{FileSize: 1 << 20})
 	appendCommitted(t, l, 70, 16000, 0)
+	appendCommitted(t, l, 1, 10, 1) // dates the first file, so that it can be sealed
 	visited := uint64(0)
 	err := l.Scan(1, 70, func(e Entry) error {
 		visited++

@@ -21,6 +21,7 @@ func (l *Log) path(name string) string { return filepath.Join(l.dir, name) }
 
 // commit stores a view in the manifest and publishes it.
 func (l *Log) commit(v view) error {
+	v.findLoose()
 	if err := vfs.WriteAtomic(l.fs, l.path(manifestName), encodeManifest(&v)); err != nil {
 		return err
 	}
@@ -39,38 +40,44 @@ func encodeManifest(v *view) []byte {
 		f := v.file(i)
 		buf = binary.LittleEndian.AppendUint64(buf, f.salt)
 		buf = codec.AppendUvarints(buf, f.number, f.first, uint64(f.size), uint64(f.indexOffset))
-		buf = binary.AppendUvarint(binary.AppendVarint(buf, f.time), f.packings())
+		buf = codec.AppendBool(binary.AppendUvarint(binary.AppendVarint(buf, f.time), f.packings()), f.loose)
 	}
 	return buf
 }
 
 // decodeManifest returns a view that lacks the active file's marks.
-func decodeManifest(data []byte) (view, error) {
+func decodeManifest(data []byte) (v view, version uint64, _ error) {
 	r := codec.NewReader(data)
-	if version := r.Uvarint(); version < 1 || version > formatVersion {
-		return view{}, fmt.Errorf("%w (%d)", errVersion, version)
+	if version = r.Uvarint(); version < 1 || version > formatVersion {
+		return view{}, version, fmt.Errorf("%w (%d)", errVersion, version)
 	}
-	v := view{seq: r.Uvarint(), last: r.Uvarint(), state: readState(&r)}
+	v = view{seq: r.Uvarint(), last: r.Uvarint(), state: readState(&r)}
 	for range r.Count() {
 		v.terms = append(v.terms, termRun{first: r.Uvarint(), term: r.Uvarint()})
 	}
 	for n := r.Count(); n > 0 && r.Len() > 0; n-- {
-		v.full = append(v.full, readFile(&r))
+		v.full = append(v.full, readFile(&r, version))
 	}
-	v.active = readFile(&r)
+	v.active = readFile(&r, version)
 	if r.Err() != nil || r.Len() > 0 || !v.consistent() {
-		return view{}, codec.ErrMalformed
+		return view{}, version, codec.ErrMalformed
 	}
-	return v, nil
+	v.findLoose()
+	return v, version, nil
 }
 
-func readFile(r *codec.Reader) file {
+func readFile(r *codec.Reader, version uint64) file {
 	f := file{
 		salt: r.Uint64(), number: r.Uvarint(), first: r.Uvarint(), size: int64(r.Uvarint()), indexOffset: int64(r.Uvarint()),
 		time: r.Varint(),
 	}
 	if packings := r.Uvarint(); packings > 0 {
 		f.sealed, f.revision = true, packings-1
+	}
+	if version == 1 {
+		f.loose = !f.sealed
+	} else {
+		f.loose = r.Bool()
 	}
 	return f
 }

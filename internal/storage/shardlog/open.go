@@ -55,14 +55,17 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
-	v, err := decodeManifest(data)
+	v, version, err := decodeManifest(data)
 	if errors.Is(err, errVersion) {
 		return fmt.Errorf("%s: %w", l.dir, err)
 	}
 	if err != nil {
 		return vfs.Damaged(l.path(manifestName), "%v", err)
 	}
-	return l.resume(v, names)
+	if err := l.resume(v, names); err != nil || version == formatVersion {
+		return err
+	}
+	return l.roll(*l.view.Load()) // so that no file has batches of two versions
 }
 
 // create starts a log in a folder with no manifest. An earlier attempt may have left the first file, empty.
@@ -113,7 +116,7 @@ func (l *Log) checkFiles(v *view, names []string) (strays []string, err error) {
 			return nil, vfs.Damaged(l.path(f.name()), "missing")
 		}
 		delete(unlisted, f.name())
-		// A backup may have copied a plain file while it grew, or one of the oldest while it was expired.
+		// A backup may have copied an unsealed file while it grew, or one of the oldest while it was expired.
 		if i < len(v.full) && (!f.sealed || i < oldestChecked) {
 			if err := l.checkSize(f); err != nil {
 				return nil, err
@@ -164,6 +167,7 @@ func (v *view) replay(file *io.SectionReader, path string) error {
 	listedSize := v.active.size
 	v.active.size = 0
 	var b batch
+	var unpacked []byte
 	err := frame.EachPadded(file, v.active.salt, func(start, end int, body []byte) error {
 		if int64(start) != v.active.size {
 			return vfs.Damaged(path, "bad frame at offset %d", v.active.size)
@@ -171,7 +175,7 @@ func (v *view) replay(file *io.SectionReader, path string) error {
 		if len(body) > 0 && isIndex(body[0]) { // left by an interrupted roll
 			return nil
 		}
-		if err := b.decode(body); err != nil {
+		if err := b.decode(body, int64(start), &unpacked); err != nil {
 			return vfs.Damaged(path, "%v", err)
 		}
 		if int64(start) >= listedSize && (b.seq != v.seq+1 || !v.continuedBy(b.entries)) {

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"syscall"
 	"testing"
 
+	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/storage/frame"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
@@ -149,13 +151,17 @@ func FuzzDecoders(f *testing.F) {
 	entry := Entry{Index: 1, Term: 1, Data: []byte("rows")}
 	empty := view{terms: []termRun{{}}, active: file{first: 1, salt: 1}}
 	f.Add(encodeManifest(&empty))
-	f.Add(appendEntry((&batch{seq: 1, entries: []Entry{entry}}).head(), entry))
-	f.Add(encodeCompressed(nil, 1, appendEntry(nil, entry))[frame.HeaderSize:])
-	for _, kind := range []byte{kindFrameIndex, kindPieceIndex} {
-		f.Add(encodeIndex(kind, []mark{{first: 1, size: 40}, {first: 3, offset: 40, size: 9}}, 1)[frame.HeaderSize:])
+	encoded := appendEntry(nil, entry)
+	piece, head := compress(nil, encoded), (&batch{seq: 1, entries: []Entry{entry}}).head()
+	f.Add(piece)
+	f.Add(codec.AppendBytes(head, piece))
+	f.Add(slices.Concat([]byte{kindRawBatch}, head[1:], encoded))
+	f.Add(slices.Concat([]byte{kindCompressed, 1}, piece[1:]))
+	for _, piece := range []bool{false, true} {
+		f.Add(encodeIndex([]mark{{first: 1, size: 40, piece: piece}, {first: 3, offset: 40, size: 9}}, 1)[frame.HeaderSize:])
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if v, err := decodeManifest(body); err == nil {
+		if v, _, err := decodeManifest(body); err == nil {
 			if _, ok := v.term(v.first() - 1); !ok || len(v.full)+len(v.terms) > len(body) {
 				t.Errorf("accepted %+v", v)
 			}
@@ -163,6 +169,9 @@ func FuzzDecoders(f *testing.F) {
 		var buf []byte
 		if _, entries, _ := entriesOf(body, &buf); len(entries) > max(len(body), maxUnpacked) {
 			t.Errorf("unpacked %d bytes", len(entries))
+		}
+		if entries, _ := decompress(nil, body); len(entries) > maxUnpacked {
+			t.Errorf("decompressed %d bytes", len(entries))
 		}
 		marks, _ := decodeIndex(nil, body, 100)
 		for _, m := range marks {
@@ -173,7 +182,7 @@ func FuzzDecoders(f *testing.F) {
 		framed := append(make([]byte, frame.HeaderSize), body...)
 		frame.Finish(framed, empty.active.salt)
 		if v := empty; v.replay(io.NewSectionReader(bytes.NewReader(framed), 0, int64(len(framed))), "") == nil &&
-			v.last > uint64(len(body)) {
+			v.last > uint64(v.unpacked) {
 			t.Errorf("replayed to %d", v.last)
 		}
 	})

@@ -2,7 +2,6 @@ package shardlog
 
 import (
 	"errors"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -17,8 +16,7 @@ import (
 
 // appendNoise commits entries that don't compress, in one Append.
 func appendNoise(tb testing.TB, l *Log, count, size int) {
-	entries, data := make([]Entry, count), make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	entries, data := make([]Entry, count), noise[:size]
 	for i := range entries {
 		entries[i] = Entry{Index: l.Last() + 1 + uint64(i), Term: 1, Data: data}
 	}
@@ -34,7 +32,8 @@ func TestReadingAnEntryCostsOneSmallReadInEveryKindOfFile(t *testing.T) {
 	for range 3 {
 		appendNoise(t, l, perFile, 40_000)
 	}
-	must.Succeed(t, l.Seal(func() {}))
+	_, err := l.repack(l.view.Load(), 0, func(Entry) []byte { return nil }, func() {})
+	must.Succeed(t, err)
 	must.Succeed(t, l.Close())
 	l = mustOpen(t, counted.For(host.Urgent), testDir, options)
 
@@ -92,9 +91,9 @@ func TestAnAppendAllocatesLittle(t *testing.T) {
 	defer l.Close()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	appendNoise(t, l, 128, 64<<10)
+	appendNoise(t, l, 256, 64<<10)
 	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 2*spoolSize { // the pool may be empty
-		t.Errorf("8 MiB took %d bytes", allocated)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 3*spoolSize { // the pools may be empty
+		t.Errorf("16 MiB took %d bytes", allocated)
 	}
 }

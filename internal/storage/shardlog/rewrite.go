@@ -21,8 +21,8 @@ func (l *Log) Roll() (number uint64, err error) {
 	return l.view.Load().active.number, err
 }
 
-// Rewrite passes every entry of the files before a number through edit, and leaves no other bytes of those files on disk.
-// It seals the plain ones, which may hold overwritten entries too, and replaces those sealed ones that edit changes.
+// Rewrite passes every entry of the files before a number through edit, and leaves no other entries of those files on disk.
+// It seals the loose ones, which may hold overwritten entries, and those others that edit changes.
 // It does nothing and reports false while they have uncommitted entries, or a Seal is running.
 func (l *Log) Rewrite(before uint64, edit Edit, pace func()) (done bool, err error) {
 	v := l.view.Load()
@@ -55,7 +55,7 @@ var errEdited = errors.New("the edit changes an entry")
 
 // rewriteFile reports false if the log changed in a way that calls for another look at the file.
 func (l *Log) rewriteFile(v *view, i int, edit Edit, pace func()) (clean bool, err error) {
-	if !v.full[i].sealed {
+	if v.full[i].loose {
 		return l.repack(v, i, edit, pace)
 	}
 	unpaced := 0

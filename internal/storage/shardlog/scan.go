@@ -195,7 +195,12 @@ func (s *scanner) scanMark(data []byte, m mark, end uint64) error {
 // unwrap checks the bytes that a mark locates, and returns their encoded entries.
 func (s *scanner) unwrap(data []byte, m mark) (entries []byte, intact bool) {
 	if m.piece {
-		return data, vfs.Checksum(0, data) == m.checksum
+		if vfs.Checksum(0, data) != m.checksum {
+			return nil, false
+		}
+		var err error
+		s.entries, err = decompress(s.entries, data)
+		return s.entries, err == nil
 	}
 	body, _ := frame.Body(data, s.file.salt) // no body is a malformed one
 	first, entries, err := entriesOf(body, &s.entries)

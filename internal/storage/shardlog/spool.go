@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"sync"
 
 	"example.com/velocity/internal/storage/frame"
@@ -57,4 +58,48 @@ func (s *spool) sync() error {
 		return s.err
 	}
 	return s.file.Sync()
+}
+
+// A frameSpool writes one padded frame of any size, from two spools' memory. The header depends on the whole body,
+// so the first spool is written last.
+type frameSpool struct {
+	first, rest *spool // rest is nil until first is full
+	sum         uint32 // of the body so far
+}
+
+func newFrameSpool(file vfs.File, offset int64) *frameSpool {
+	first := newSpool(file, offset)
+	first.buffer = first.buffer[:frame.HeaderSize]
+	return &frameSpool{first: first}
+}
+
+func (f *frameSpool) release() {
+	if f.first.release(); f.rest != nil {
+		f.rest.release()
+	}
+}
+
+func (f *frameSpool) last() *spool { return cmp.Or(f.rest, f.first) }
+
+func (f *frameSpool) end() int64 { return f.last().end() }
+
+func (f *frameSpool) add(data []byte) {
+	f.sum = vfs.Checksum(f.sum, data)
+	if room := spoolSize - len(f.first.buffer); f.rest == nil && len(data) > room {
+		f.first.add(data[:room])
+		f.rest, data = newSpool(f.first.file, f.first.end()), data[room:]
+	}
+	f.last().add(data)
+}
+
+// finish completes the frame, and makes it durable.
+func (f *frameSpool) finish(salt uint64) error {
+	frame.FinishHeader(f.first.buffer, int(f.end()-f.first.offset)-frame.HeaderSize, f.sum, salt)
+	f.last().pad()
+	if f.rest != nil {
+		if f.rest.flush(); f.rest.err != nil {
+			return f.rest.err
+		}
+	}
+	return f.first.sync()
 }

@@ -18,6 +18,9 @@ type view struct {
 	active file
 	marks  []mark // of the active file
 	opened int64  // the log time of the active file's first frame
+
+	unpacked  int64 // the bytes of the entries written to the active file
+	nextLoose int   // the oldest loose file among the full ones, or -1
 }
 
 // A termRun says that entries have this term, from index first until the next run.
@@ -30,12 +33,13 @@ type file struct {
 	time         int64 // a log time that follows all its entries, or undated
 	size         int64
 	indexOffset  int64 // where a full file's marks are stored
+	loose        bool  // it is to be sealed: it has overwritten entries, is mostly waste, or is of version 1
 	sealed       bool
 	revision     uint64 // how often a sealed file has been rewritten
 }
 
-// A mark locates the entries from first up to the next mark's first, as for a file. They are in a frame,
-// or in a piece of a batch, which can be checked without the rest.
+// A mark locates the entries from first up to the next mark's first, as for a file. They are in a piece,
+// which can be checked without the rest of its batch, or in a frame of version 1.
 type mark struct {
 	first        uint64
 	offset, size int64
@@ -116,7 +120,7 @@ func (v *view) record(b *batch, offset, size int64) {
 	if first <= v.last {
 		v.cut(first)
 	}
-	v.marks = b.appendMarks(v.marks, offset)
+	v.marks, v.unpacked = append(v.marks, b.marks...), v.unpacked+b.unpacked
 	for _, e := range b.entries {
 		if v.terms[len(v.terms)-1].term != e.Term {
 			v.terms = append(v.terms, termRun{e.Index, e.Term})
@@ -150,12 +154,21 @@ func (v *view) setState(s State) {
 
 // cut drops the entries from an index on.
 func (v *view) cut(index uint64) {
+	v.active.loose = v.active.loose || len(v.marks) > 0
 	v.terms = slices.Clip(v.terms[:max(1, v.runsBefore(index))])
 	v.marks = slices.Clip(v.marks[:sort.Search(len(v.marks), func(i int) bool { return v.marks[i].first >= index })])
 	if index < v.active.first {
 		v.full = slices.Clone(v.full)
 		for i := len(v.full); i >= 0 && v.file(i).first > index; i-- {
-			v.file(i).first = index
+			if v.file(i).first = index; i > 0 {
+				v.full[i-1].loose = true
+			}
 		}
+		v.findLoose()
 	}
+}
+
+// findLoose must follow a change to the list of full files, or to which are loose.
+func (v *view) findLoose() {
+	v.nextLoose = slices.IndexFunc(v.full, func(f file) bool { return f.loose })
 }

@@ -1,0 +1,57 @@
+package shardlog
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// A sink takes a file's bytes in sequence.
+type sink interface {
+	add(data []byte)
+	end() int64 // the offset of the next byte
+}
+
+// A packer writes consecutive entries as pieces, each after its length, and collects their marks.
+type packer struct {
+	*scratch
+	out      sink
+	first    uint64 // of the entries collected for the next piece
+	unpacked int64  // the bytes of entries written so far
+}
+
+func newPacker(out sink) packer {
+	s := scratchPool.Get().(*scratch)
+	s.entries, s.marks = s.entries[:0], s.marks[:0]
+	return packer{scratch: s, out: out}
+}
+
+func (p *packer) release() { scratchPool.Put(p.scratch) }
+
+// add reports whether it wrote a piece.
+func (p *packer) add(e Entry) (wrote bool) {
+	if wrote = len(p.entries) > 0 && len(p.entries)+len(e.Data) > pieceSize; wrote {
+		p.flush()
+	}
+	if len(p.entries) == 0 {
+		p.first = e.Index
+	}
+	p.entries = appendEntry(p.entries, e)
+	return wrote
+}
+
+func (p *packer) flush() {
+	if len(p.entries) == 0 {
+		return
+	}
+	p.piece = compress(p.piece, p.entries)
+	p.unpacked += int64(len(p.entries))
+	p.entries = binary.AppendUvarint(p.entries[:0], uint64(len(p.piece)))
+	p.out.add(p.entries)
+	p.entries, p.marks = p.entries[:0], append(p.marks, markPiece(p.first, p.out.end(), p.piece))
+	p.out.add(p.piece)
+}
+
+func markPiece(first uint64, offset int64, piece []byte) mark {
+	return mark{first: first, offset: offset, size: int64(len(piece)), piece: true, checksum: vfs.Checksum(0, piece)}
+}
