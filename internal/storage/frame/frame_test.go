@@ -12,6 +12,7 @@ import (
 func FuzzBody(f *testing.F) {
 	f.Add([]byte("body"), uint(5))
 	f.Add([]byte{0, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 7, 0, 0, 0, 0, 0, 0, 0}, uint(17))
+	f.Add(bytes.Repeat([]byte("long"), len(zeros)/2+1), uint(9))
 	f.Fuzz(func(t *testing.T, data []byte, flip uint) {
 		const salt = 7
 		if body, _ := Body(data, salt); len(body) > len(data) {
@@ -21,6 +22,10 @@ func FuzzBody(f *testing.F) {
 		Finish(framed, salt)
 		if body, ok := Body(Pad(framed), salt); !ok || !bytes.Equal(body, data) {
 			t.Error("rejected an intact frame")
+		}
+		header := make([]byte, HeaderSize)
+		if FinishHeader(header, len(data), vfs.Checksum(0, data), salt); !bytes.HasPrefix(framed, header) {
+			t.Error("FinishHeader differs from Finish")
 		}
 		if _, ok := Body(framed, salt+1); ok {
 			t.Error("accepted another salt")

@@ -3,6 +3,7 @@ package shardlog
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"example.com/velocity/internal/storage/vfs"
@@ -34,5 +35,8 @@ func TestAVersion1FolderOpensWholeAndGoesOn(t *testing.T) {
 		appendCommitted(t, l, 10, 1000, int64(last))
 		must.Succeed(t, l.Seal(func() {}))
 		must.Succeed(t, l.Close())
+	}
+	if sealed := sealedFiles(t, mustOpen(t, vfs.OS, dir, testOptions)); !slices.Equal(sealed[:4], []uint64{1, 2, 3, 4}) {
+		t.Errorf("sealed %v", sealed)
 	}
 }
