@@ -18,7 +18,11 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(400) // a run keeps little, and allocates much
+	// A run keeps little and allocates much, so collect seldom and sample nothing. The ballast is never touched.
+	debug.SetGCPercent(400)
+	runtime.MemProfileRate = 0 // -memprofilerate turns it on again
+	ballast := make([]byte, runtime.GOMAXPROCS(0)*(16<<20))
+	defer runtime.KeepAlive(ballast)
 	m.Run()
 }
 
