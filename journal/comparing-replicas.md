@@ -13,3 +13,9 @@ Neither of the first two was built. A digest only says that two replicas differ,
 replica is never rebuilt. The simulator runs rounds under all its faults, and fails on any difference, which guards against false alarms.
 
 A replica served during that audit, which [proved wrong](what-belongs.md#the-odd-one-out).
+
+## A wrong resident record
+
+An audit found one, and left it in service. Resetting the key as a [correction](records.md) does would have been wrong: its `distinct` members have records of their own, which
+the audit doesn't compare and which don't name their key, and a right key with wrong members goes wrong at the next event. So the replica opens its files again, as after
+any passing fault, which drops every resident record and keeps the runs. It does so only if the runs agree with the log, since otherwise the resident record may be the right one.

@@ -14,11 +14,12 @@ const mostSamples = 16
 
 // A Result says how the counters compare with a recount of the log.
 type Result struct {
-	Position    uint64           `json:"position"`          // the last log entry covered
-	Compared    map[string]int64 `json:"compared"`          // buckets, by feature
-	Differences int64            `json:"differences"`       // buckets that differ
-	Samples     []Difference     `json:"samples,omitempty"` // the first few of them
-	Digest      uint64           `json:"digest,string"`     // of the stored buckets; equal on replicas at one position
+	Position    uint64           `json:"position"`           // the last log entry covered
+	Compared    map[string]int64 `json:"compared"`           // buckets, by feature
+	Differences int64            `json:"differences"`        // buckets that differ
+	Resident    int64            `json:"resident,omitempty"` // those of them that are in resident records
+	Samples     []Difference     `json:"samples,omitempty"`  // the first few of them
+	Digest      uint64           `json:"digest,string"`      // of the stored buckets; equal on replicas at one position
 }
 
 // A Difference is a bucket whose stored value isn't the recounted one. A side that lacks the bucket has zero.
@@ -101,7 +102,7 @@ func (c *check) finish(err error) {
 	for _, f := range c.Rules.Defs.Features {
 		r.Compared[f.Name] = c.compared[f.Slot][f.Bit]
 	}
-	r.Differences += residents.Differences
+	r.Differences, r.Resident = r.Differences+residents.Differences, residents.Differences
 	r.Samples = append(r.Samples, residents.Samples[:min(len(residents.Samples), mostSamples-len(r.Samples))]...)
 	c.done(r, nil)
 }

@@ -23,7 +23,10 @@ var ErrNotServing = errors.New("this node has no replica of the shard that has c
 // ErrErasing says that the views can't be compared with the log until an erasure has been swept from both.
 var ErrErasing = errors.New("an erasure is under way on this replica; try again when it has ended")
 
-var errErasedMeanwhile = errors.New("an erasure began meanwhile; try again")
+var (
+	errErasedMeanwhile = errors.New("an erasure began meanwhile; try again")
+	errWrongResidents  = errors.New("an audit found resident records that differ from the runs")
+)
 
 // An Inspector opens views. It belongs to the loop.
 type Inspector struct {
@@ -74,14 +77,19 @@ func (in *Inspector) Close(v View, err error) error {
 }
 
 // Audit recounts the buckets that were closed at asOf from the whole log, and compares them with the exact runs,
-// and the resident records with all the runs.
+// and the resident records with all the runs. If only those records are wrong, the replica opens its files again, which drops them all.
 func (in *Inspector) Audit(asOf, closeAfter int64, done func(audit.Result, error)) {
 	v, err := in.Open(true)
 	if err != nil {
 		done(audit.Result{}, err)
 		return
 	}
-	audit.Check(in.Host, v.snapshot, asOf, closeAfter, func(result audit.Result, err error) { done(result, in.Close(v, err)) })
+	audit.Check(in.Host, v.snapshot, asOf, closeAfter, func(result audit.Result, err error) {
+		if err = in.Close(v, err); err == nil && result.Resident > 0 && result.Resident == result.Differences {
+			v.open.FailNow(files.PassingFault, errWrongResidents)
+		}
+		done(result, err)
+	})
 }
 
 // Buckets visits the exact runs' buckets that were closed at asOf, of some keys or with nil of all.
