@@ -96,3 +96,20 @@ and the audit blamed one replica. A rebuild makes the runs right, but finds the 
 
 The first guess was the restart, since the first wrong value came a moment after one. But one stuck member had been erased while all nodes were up.
 Comparing the old runs with the new would cover both causes, for one more pass over all keys while the stream waits. Dropping every resident record would make a busy node cold at each erasure.
+
+## A copy behind an erased one
+
+**Problem.** An erased copy may have kept another copy of its id from counting. A read looked only for an erased member with an event in the window, or for an event after the erasure under the key's former hash.
+It saw nothing if the erased copy lay before the window, or only linked two events, or if the later copy had never counted. The property test excused those cases; without the excuse it failed at seed 2.
+
+| option | outcome |
+| --- | --- |
+| Keep every member for the id memory longer | Not built: each ordinary event would pay, for a day, even in a window of a minute |
+| Mark the keys that have differing copies, and flag them during any erasure | Not built: it flags keys that the erasure never touched |
+| **A copy that meets another dates the records concerned** | Chosen. A read goes by a record's time, and no longer by its buckets |
+
+The request path already did so for its own records, to keep them in RAM. That is now a change like any other, which the id index makes and the runs take too. Where two members differ,
+both are dated an id memory ahead, since either may be all that links a later copy. With too many erasures to look for, a count of 0 is no longer safe either.
+
+**Found on the way.** Until the sweep, the chains are made from the copies that the runs list, so the wrong one may seem to count, and be taken back from its member's record. The sweep corrected only
+listed members, and that one stayed at −1 for good. For an id with more copies than the runs list, it now reads the log a second time.

@@ -1,6 +1,7 @@
 package counters
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -20,12 +21,14 @@ import (
 type suspects struct {
 	keys    map[event.Hash]bool       // true if by an erasure
 	members map[event.Hash]event.Hash // each with its key
-	// ids have had a copy that was erased, so the member of another may count in its place.
-	ids map[event.Hash]bool
+	// ids have had a copy that was erased, so the member of another may count in its place. Each has its names on those keys.
+	ids map[event.Hash][]event.Hash
+	// searched are those of them whose every copy has been sought in the log.
+	searched map[event.Hash]bool
 }
 
 func newSuspects() *suspects {
-	return &suspects{map[event.Hash]bool{}, map[event.Hash]event.Hash{}, map[event.Hash]bool{}}
+	return &suspects{map[event.Hash]bool{}, map[event.Hash]event.Hash{}, map[event.Hash][]event.Hash{}, map[event.Hash]bool{}}
 }
 
 func (x *suspects) noteVerdict(v *ids.Verdict) {
@@ -55,12 +58,12 @@ func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures) func
 	return func(rows []byte) {
 		_ = event.EachRow(rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
 			e := &row.Event
-			if doubted.TimesIn(e, e.Identifiers) == nil {
+			if x.noteCopy(rules, row); doubted.TimesIn(e, e.Identifiers) == nil {
 				return nil
 			}
 			for _, c := range rules.AppendChanges(nil, row) {
 				if doubted.Fields(e)&c.Shape.Family.Needs != 0 || doubted.TimesIn(e, c.Shape.Family.ByMask) != nil {
-					x.keys[c.Key], x.ids[e.Copy.ID()] = true, true
+					x.keys[c.Key], x.ids[e.Copy.ID()] = true, append(x.ids[e.Copy.ID()], ids.Name(e, &c))
 					x.noteMembers(rules, c, e)
 				}
 			}
@@ -80,7 +83,7 @@ func (x *suspects) noteMembers(rules *record.Rules, c record.Change, e *event.Ev
 
 // noteCopy notes a row's members, if both its id and their key are suspect.
 func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
-	if !x.ids[row.Event.Copy.ID()] {
+	if x.ids[row.Event.Copy.ID()] == nil {
 		return
 	}
 	for _, c := range rules.AppendChanges(nil, row) {
@@ -88,6 +91,29 @@ func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
 			x.noteMembers(rules, c, &row.Event)
 		}
 	}
+}
+
+// noteUnlisted searches the log for the suspect ids that have more copies than the runs list. While an erased one was
+// doubted, any of the others may have been taken for the one that counts. It blocks.
+func (x *suspects) noteUnlisted(job fold.Job) (err error) {
+	reader, before := job.Base.NewReader(job.Rules, job.Horizon), len(x.searched)
+	var listed []uint64
+	for _, id := range slices.SortedFunc(maps.Keys(x.ids), event.Hash.Compare) {
+		if listed, err = reader.Indexes(listed, id); err != nil {
+			return err
+		} else if slices.Contains(listed, ids.ByKey) {
+			x.searched[id] = true
+		}
+	}
+	if len(x.searched) == before {
+		return nil
+	}
+	return job.Log.Scan(job.Log.First(), job.Base.Through(), func(_ uint64, rows []byte) error {
+		return cmp.Or(job.Pace(), event.EachRow(rows, func(row *event.Row) error {
+			x.noteCopy(job.Rules, row)
+			return nil
+		}))
+	})
 }
 
 func (x *suspects) touchedBy(rules *record.Rules, row *event.Row) bool {
@@ -144,7 +170,11 @@ func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []*st
 			rows = rows[size:]
 		}
 	}
-	older, err := job.Base.NewReader(job.Rules, job.Horizon).Copies(job.Log, slices.Collect(maps.Keys(x.ids)))
+	var sought []ids.Sought
+	for id, names := range x.ids {
+		sought = append(sought, ids.Sought{ID: id, Names: names})
+	}
+	older, err := job.Base.NewReader(job.Rules, job.Horizon).Copies(job.Log, sought)
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,13 @@ func (s *Store) rebuildIfDue() {
 	after, through := b.through, s.stream.Position()
 	s.recompute(b.made, nil, func(job *recompute.Job) (runs.Set, error) {
 		job.Notice = notice
-		return job.Write(after, through)
+		made, err := job.Write(after, through)
+		if job.Base = slices.Concat(job.Base, made); err == nil {
+			if err = b.erased.noteUnlisted(job.Job); err != nil {
+				made.Release()
+			}
+		}
+		return made, err
 	}, func(made runs.Set) {
 		// The stream waits once one pass has brought little, as its next run would rest on the old ones.
 		if !b.holding && made.Sizes().Disk <= s.budget().step {

@@ -159,7 +159,7 @@ func figureOf(f *feature.Feature, events []auth) figure {
 	return figure{number: values[len(values)-1]}
 }
 
-// An expectation is what one feature may read. With no allowed figures, it may read anything.
+// An expectation is what one feature may read.
 type expectation struct {
 	allowed  []figure
 	mayDoubt func() bool
@@ -169,9 +169,7 @@ type expectation struct {
 func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x expectation) {
 	copies, start := o.onKey(f.Family, of), (asOf-f.Window)/f.Bucket*f.Bucket
 	swept := o.swept
-	if x.mayDoubt = func() bool { return o.affected(o.erasures[swept:], f, of) }; o.tangled(o.erasures[swept:], f, copies) {
-		return x
-	}
+	x.mayDoubt = func() bool { return o.affected(o.erasures[swept:], f, of) }
 	events := eventsOf(f, only(copies, func(c *sent) bool { return o.counts(f, c.auth) }))
 	var winners, losers []auth
 	for _, copies := range events {
@@ -206,17 +204,6 @@ func (o *oracle) affected(doubted erasures, f *feature.Feature, of auth) bool {
 	return slices.ContainsFunc(o.onKey(f.Family, of), func(c *sent) bool {
 		later := slices.ContainsFunc(o.erasures, func(e erasure) bool { return erasures{e}.name(of, f.By...) && c.time > e.at })
 		return doubted.name(c.auth, f.Of) || doubted.name(of, f.By...) && later
-	})
-}
-
-// tangled says whether some erasures have taken one copy of an id from a counter, and left another.
-// Until the sweep, the one that was taken may keep the other from counting.
-func (o *oracle) tangled(doubted erasures, f *feature.Feature, copies []*sent) bool {
-	fields := append([]string{f.Of}, f.By...)
-	return slices.ContainsFunc(copies, func(c *sent) bool {
-		return doubted.cover(c.auth, fields...) && slices.ContainsFunc(copies, func(other *sent) bool {
-			return other.id == c.id && !o.erasures.cover(other.auth, fields...)
-		})
 	})
 }
 

@@ -164,10 +164,7 @@ func costOf(t *testing.T, copies int, draw func(n int) auth) (bytes uint64) {
 }
 
 func TestManyCopiesOfOneIDCostAboutWhatDistinctIDsDo(t *testing.T) {
-	for name, draw := range map[string]func(n int) auth{
-		"retries without a time": func(n int) auth { return auth{device: 1, card: 1, time: start + int64(n), sender: event.Sender(n)} },
-		"a card each":            func(n int) auth { return auth{device: 1, card: 1 + n, time: start} },
-	} {
+	for name, draw := range manyCopies {
 		const copies = 40_000
 		one, distinct := costOf(t, copies, draw), costOf(t, copies, func(n int) auth {
 			a := draw(n)
@@ -177,6 +174,57 @@ func TestManyCopiesOfOneIDCostAboutWhatDistinctIDsDo(t *testing.T) {
 		t.Logf("%s: %d bytes for a copy, and %d for a distinct id", name, one, distinct)
 		if one > 3*distinct {
 			t.Errorf("%s: the copies cost too much", name)
+		}
+	}
+}
+
+// manyCopies are ways to send one id over and over.
+var manyCopies = map[string]func(n int) auth{
+	"retries without a time": func(n int) auth { return auth{device: 1, card: 1, time: start + int64(n), sender: event.Sender(n)} },
+	"a card each":            func(n int) auth { return auth{device: 1, card: 1 + n, time: start} },
+	"each earlier than the last": func(n int) auth {
+		return auth{card: 1, device: 1, time: start - int64(n), without: 1<<shortSlot | 1<<longSlot}
+	},
+}
+
+// sendInSteps sends copies through all three paths, which take a step after every so many.
+func (s *story) sendInSteps(from, to, perStep int, draw func(n int) auth) {
+	for n := from; n < to; {
+		var batch []auth
+		for ; len(batch) < 50; n++ {
+			batch = append(batch, draw(n))
+		}
+		if s.record(batch...); n%perStep == 0 {
+			s.recompute()
+		}
+	}
+}
+
+func TestAStepReadsNoMoreOfTheLogHoweverManyCopiesCameBefore(t *testing.T) {
+	const perStep, stretch = 200, 4000
+	for name, draw := range manyCopies {
+		s := newStory(t, withoutOracle)
+		var read [3]int64
+		for i := range read {
+			s.sendInSteps(i*stretch, (i+1)*stretch, perStep, draw)
+			read[i] = s.log.read.Swap(0)
+			s.restart()
+		}
+		if read[2] > read[1]+read[1]/10 {
+			t.Errorf("%s: equal stretches read %d bytes", name, read)
+		}
+	}
+}
+
+func BenchmarkManyCopiesOfOneID(b *testing.B) {
+	for name, draw := range manyCopies {
+		for _, copies := range []int{40_000, 400_000} {
+			b.Run(fmt.Sprint(name, "/", copies), func(b *testing.B) {
+				for b.Loop() {
+					newStory(b, withoutOracle, func(r *replica) { r.memory = 1 << 30 }).sendInSteps(0, copies, 10_000, draw)
+				}
+				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*copies), "µs/copy")
+			})
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (s *Store) lookUpIDs() {
 	r.wanted, r.lookups = nil, r.lookups+1
 	var copies map[event.Hash][]ids.Copy
 	s.jobs.start(host.Urgent, set, func() (_ runs.Set, err error) {
-		copies, err = set.NewReader(scan.Rules, scan.Horizon).Copies(s.Log, fold.IDsOf(lookups))
+		copies, err = set.NewReader(scan.Rules, scan.Horizon).Copies(s.Log, fold.SoughtBy(lookups))
 		return nil, err
 	}, func(runs.Set) {
 		for _, l := range lookups {

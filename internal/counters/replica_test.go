@@ -302,7 +302,7 @@ func (x *reply) check(want *wantedKey, v values) (complaint string) {
 		switch doubtful := v.Doubtful>>bit&1 != 0; {
 		case doubtful && !expected.mayDoubt():
 			return fmt.Sprintf("feature %d of slot %d is doubtful for no reason", bit, v.Slot)
-		case !doubtful && expected.allowed != nil && !slices.Contains(expected.allowed, got):
+		case !doubtful && !slices.Contains(expected.allowed, got):
 			return fmt.Sprintf("feature %d of slot %d is %+v, want one of %+v", bit, v.Slot, got, expected.allowed)
 		}
 	}

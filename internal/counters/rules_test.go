@@ -172,13 +172,63 @@ func TestAnErasureHidesOnlyTheLoggedValuesThatItMayHaveChanged(t *testing.T) {
 	}
 }
 
-func TestWithVeryManyErasuresEveryDistinctCountThatIsNotZeroIsFlagged(t *testing.T) {
+// The oracle checks that each value is right or flagged, from resident records and from runs.
+func TestAnErasedCopyNeverHidesAnotherUnflagged(t *testing.T) {
+	const hour, minute = feature.Hour, feature.Minute
+	on := func(card int, age int64) auth { return auth{id: 1, device: 1, card: card, time: start - age} }
+	for name, c := range map[string]struct {
+		copies  []auth
+		erasure erasure
+	}{
+		"a member that won before the window": {[]auth{on(1, hour), on(2, minute)}, erasure{"card", 1, start}},
+		"a member that returns":               {[]auth{on(1, hour), on(1, minute)}, erasure{"card", 1, start - 2*minute}},
+		"a member that links two events":      {[]auth{on(2, 30*hour), on(1, 15*hour), on(3, minute)}, erasure{"card", 1, start}},
+		"a key that returns":                  {[]auth{on(1, hour), on(1, minute)}, erasure{"device", 1, start - 2*minute}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t)
+			s.record(c.copies...)
+			s.recompute()
+			s.erase(c.erasure)
+			s.readDevice(1)
+			s.restart()
+			s.readDevice(1)
+			s.sweep()
+			s.await("the sweep", func() bool { return !s.rebuilding })
+			s.everywhere(shortSlot, distinctBit, 1)
+		})
+	}
+}
+
+func TestASweepCorrectsTheMemberOfACopyThatTheRunsDoNotList(t *testing.T) {
+	s := newStory(t, func(r *replica) { r.now += 100 })
+	on := func(card int, at int64) auth { return auth{id: 1, device: 1, card: card, time: start + at} }
+	for device := 2; device < 10; device++ {
+		s.record(auth{id: 1, device: device, time: start})
+	}
+	for _, a := range []auth{on(3, 40), on(1, 10), on(2, 20)} {
+		s.record(a)
+	}
+	s.recompute()
+	s.restart()
+	s.erase(erasure{"card", 1, s.now})
+	s.record(on(4, 30)) // card 3 seems to count by now, and is taken back
+	s.record(on(5, 50))
+	s.sync()
+	s.sweep()
+	s.await("the sweep", func() bool { return !s.rebuilding })
+	s.want(s.record(auth{id: 2, device: 1, card: 3, time: s.now}, auth{id: 3, device: 1, card: 4, time: s.now}), longSlot, distinctBit, 2)
+	s.everywhere(longSlot, distinctBit, 3)
+}
+
+func TestWithVeryManyErasuresEveryDistinctCountOfAKeyInUseIsFlagged(t *testing.T) {
 	s := newStory(t, withoutOracle)
-	s.record(auth{id: 1, device: 1, card: 1, time: start})
+	s.record(auth{id: 1, device: 1, card: 2, time: start - feature.Hour}, auth{id: 1, device: 1, card: 1, time: start - 5*feature.Minute})
+	s.recompute()
 	for card := range 100 {
 		s.erase(erasure{"card", 2 + card, start})
 	}
-	if doubtful := s.readDevice(1).got[place{0, longSlot}].Doubtful; doubtful != 1<<distinctBit {
+	if doubtful := s.readDevice(1).got[place{0, shortSlot}].Doubtful; doubtful != 1<<distinctBit { // the other has a window of a minute
 		t.Fatalf("the doubtful features are %b", doubtful)
 	}
 }

@@ -252,6 +252,7 @@ func (s *Store) runsChanged(former runs.Set, first func()) {
 		s.stream.Advance(current.Through())
 	}
 	s.recent.follow(current)
+	s.recent.index.Relist()
 	s.change(func(next *inline.Setting) { next.Runs = current })
 	s.nextEpoch()
 	if first != nil {

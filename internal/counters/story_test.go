@@ -14,13 +14,13 @@ import (
 // A story is a simulated replica whose every step waits for its end.
 type story struct {
 	*replica
-	t       *testing.T
+	t       testing.TB
 	sim     *simhost.Scheduler
 	process *simhost.Host
 	disk    *simfs.FS
 }
 
-func newStory(t *testing.T, settings ...func(*replica)) *story {
+func newStory(t testing.TB, settings ...func(*replica)) *story {
 	s := &story{replica: newReplica(t.Fatalf), t: t, sim: simhost.New(1), disk: simfs.New(1)}
 	for _, set := range settings {
 		set(s.replica)

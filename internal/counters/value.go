@@ -29,7 +29,7 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 		}
 		new(record.Editor).Read(&values, found.Records[key], shape, asOf, new(record.Edit))
 		if doubts != nil {
-			doubtful, err = doubts.InRuns(job.Base.NewReader(job.Rules, job.Horizon), job.Rules, f.Slot, of, asOf, &values)
+			doubtful, err = doubts.InRuns(job.Base.NewReader(job.Rules, job.Horizon), job.Rules, f.Slot, of, asOf, found.Records[key], &values)
 		}
 		return nil, err
 	}, func(runs.Set) {

@@ -47,7 +47,7 @@ func (f *Fold) findCopies() error {
 		if len(group) == 1 && !runs.IDFilter(f.Base).MayHave(id, f.first-memory, f.last+memory) {
 			return nil
 		}
-		if indexes, err = f.earlier.AppendIndexes(indexes[:0], id); len(indexes) > 0 {
+		if indexes, err = f.earlier.Indexes(indexes, id); len(indexes) > 0 {
 			older[id] = true
 		} else if len(group) == 1 {
 			return err
@@ -63,12 +63,8 @@ func (f *Fold) findCopies() error {
 	})
 }
 
-// keep has the run name a log entry for an id, unless an earlier run does.
-func (f *Fold) keep(id event.Hash, index uint64) {
-	if index > f.Base.Through() {
-		f.ids.add(id, 0, index, 0)
-	}
-}
+// keep has the run list a log entry for an id or a name.
+func (f *Fold) keep(id event.Hash, index uint64) { f.ids.add(id, 0, index, 0) }
 
 // judge reports whether a row among the copies has a verdict, which then takes its place.
 func (f *Fold) judge(row []byte, index uint64) bool {
@@ -89,7 +85,7 @@ func (f *Fold) resolve() error {
 	wanted := index.Wanted()
 	slices.SortFunc(wanted, func(a, b *ids.Lookup) int { return a.ID.Compare(b.ID) })
 	for lookups := range slices.Chunk(wanted, idsTogether) {
-		older, err := f.earlier.Copies(f.Log, IDsOf(lookups))
+		older, err := f.earlier.Copies(f.Log, SoughtBy(lookups))
 		if err != nil {
 			return err
 		}
@@ -110,11 +106,11 @@ func (f *Fold) resolve() error {
 	return nil
 }
 
-// IDsOf returns what some look-ups ask for.
-func IDsOf(lookups []*ids.Lookup) []event.Hash {
-	wanted := make([]event.Hash, len(lookups))
+// SoughtBy returns what some look-ups ask for.
+func SoughtBy(lookups []*ids.Lookup) []ids.Sought {
+	sought := make([]ids.Sought, len(lookups))
 	for i, l := range lookups {
-		wanted[i] = l.ID
+		sought[i] = l.Sought
 	}
-	return wanted
+	return sought
 }

@@ -153,7 +153,7 @@ func (f *Fold) copiesOn(doubtful map[event.Hash][]*bucket, info runs.Info) (copi
 		}
 	}
 	var row event.Row
-	var wanted []event.Hash
+	var wanted []ids.Sought
 	err := f.Log.Scan(after+1, info.Through, func(index uint64, rows []byte) error {
 		for len(rows) > 0 {
 			size, err := row.Decode(rows)
@@ -161,8 +161,14 @@ func (f *Fold) copiesOn(doubtful map[event.Hash][]*bucket, info runs.Info) (copi
 				return err
 			}
 			f.changes = f.Rules.AppendChanges(f.changes[:0], &row)
-			if slices.ContainsFunc(f.changes, func(c record.Change) bool { return doubtful[c.Key] != nil }) {
-				copies, wanted = append(copies, ids.Copy{Row: bytes.Clone(rows[:size]), Index: index}), append(wanted, row.Event.Copy.ID())
+			sought := ids.Sought{ID: row.Event.Copy.ID()}
+			for i := range f.changes {
+				if c := &f.changes[i]; doubtful[c.Key] != nil {
+					sought.Names = append(sought.Names, ids.Name(&row.Event, c))
+				}
+			}
+			if sought.Names != nil {
+				copies, wanted = append(copies, ids.Copy{Row: bytes.Clone(rows[:size]), Index: index}), append(wanted, sought)
 			}
 			rows = rows[size:]
 		}

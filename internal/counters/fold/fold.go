@@ -134,6 +134,10 @@ func (f *Fold) deal() error {
 
 func (f *Fold) addChanges(changes []record.Change) {
 	for i := range changes {
-		f.addChange(&changes[i])
+		if c := &changes[i]; c.Trace {
+			f.addTrace(c)
+		} else {
+			f.addChange(c)
+		}
 	}
 }

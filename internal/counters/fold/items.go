@@ -41,7 +41,8 @@ func newHead(shape *record.Shape, time int64, features uint8, flags head) head {
 	return head(time)<<timeAt | flags | head(features)<<featuresAt | head(shape.Number())
 }
 
-func (h head) time() int64 { return int64(h >> timeAt) }
+func (h head) time() int64     { return int64(h >> timeAt) }
+func (h head) features() uint8 { return uint8(h >> featuresAt) }
 
 // addChange sorts what a change means for its key and its members. The key takes each member to be new, as most are.
 func (f *Fold) addChange(c *record.Change) {
@@ -70,20 +71,34 @@ func (f *Fold) addChange(c *record.Change) {
 	}
 }
 
+// addTrace sorts an edit without features.
+func (f *Fold) addTrace(c *record.Change) {
+	switch shape, key := f.Rules.Traced(c); {
+	case shape.Until(c.Time) <= f.Horizon:
+	case shape.IsMember():
+		f.members.add(key, newHead(shape, c.Time, 0, 0), c.Key.Hi, c.Key.Lo)
+	default:
+		f.keys.add(key, newHead(shape, c.Time, 0, 0), 0, 0)
+	}
+}
+
 // addMove takes a member's events back from its key, which goes by the member's move instead.
-func (f *Fold) addMove(events []item, shape *record.Shape, time int64, m record.Move) {
-	key, features := event.Hash{Hi: events[0].wide, Lo: events[0].narrow}, uint8(events[0].head>>featuresAt)
+func (f *Fold) addMove(events []item, shape *record.Shape, m record.Move) {
+	key, newest := event.Hash{Hi: events[0].wide, Lo: events[0].narrow}, head(0)
 	for i := range events {
-		f.keys.add(key, newHead(shape.Key(), events[i].head.time(), features, ^events[i].head&undoes), 0, 0)
+		if h := events[i].head; h.features() != 0 {
+			f.keys.add(key, newHead(shape.Key(), h.time(), h.features(), ^h&undoes), 0, 0)
+			newest = max(newest, h)
+		}
 	}
 	if m.From != m.To {
-		f.keys.add(key, newHead(shape.Key(), time, features, moves), uint64(m.From), m.To)
+		f.keys.add(key, newHead(shape.Key(), newest.time(), newest.features(), moves), uint64(m.From), m.To)
 	}
 }
 
 // read fills in an item's edit.
 func (it *item) read(e *record.Edit) {
-	e.Time, e.Features, e.Undo, e.Moved = it.head.time(), uint8(it.head>>featuresAt), it.head&undoes != 0, 0
+	e.Time, e.Features, e.Undo, e.Moved = it.head.time(), it.head.features(), it.head&undoes != 0, 0
 	e.Amounts[0], e.Amounts[1] = int64(it.wide), int64(it.wide)
 	if it.head&moves != 0 {
 		e.Move(uint8(bits.TrailingZeros8(e.Features)), record.Move{From: uint32(it.wide), To: it.narrow})

@@ -92,7 +92,7 @@ func (f *Fold) Records(wanted map[event.Hash]runs.Table) (map[event.Hash][]byte,
 func (f *Fold) writeIDs(w *runs.Writer) error {
 	var indexes []uint64
 	var value []byte
-	w.Begin(runs.IDs, f.count)
+	w.Begin(runs.IDs, f.ids.items)
 	return f.ids.each(f.Pace, func(group []item) error {
 		indexes = indexes[:0]
 		for i := range group {
@@ -135,7 +135,7 @@ func (f *Fold) eachMember(visit visitor) error {
 		}
 		if earlier != nil || len(group) > 1 || e.Undo {
 			whole = f.editor.Merge(whole[:0], earlier, sum, shape, f.Horizon)
-			f.addMove(group, shape, record.Newest(whole), record.Move{From: shape.LastBucket(earlier, f.Horizon), To: shape.LastBucket(whole, f.Horizon)})
+			f.addMove(group, shape, record.Move{From: shape.LastBucket(earlier, f.Horizon), To: shape.LastBucket(whole, f.Horizon)})
 		}
 		return visit(group[0].key(), shape, sum)
 	})

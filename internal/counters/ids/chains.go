@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -18,12 +19,17 @@ type chain struct {
 	bit         uint8
 	shared      bool // more than one call has brought it
 	sender      event.Sender
-	first, last int64
+	first, last link
 	operand     event.Hash // the first copy's
 
-	// Of the copies between the first and the last, id files name just enough to keep the chain whole.
-	named     int64 // the time of the latest such
-	lastIndex uint64
+	between   []link    // just enough copies to keep the chain whole
+	witnesses [2]uint64 // the log entries that show it to be shared
+}
+
+// A link is a copy's time and log entry.
+type link struct {
+	time  int64
+	index uint64
 }
 
 // chains are those of one id on one key, in no order.
@@ -37,21 +43,17 @@ type arrival struct {
 	index  uint64
 	memory int64
 
-	// These are nil for a copy that has been counted already.
-	changes *[]record.Change
-	keep    func(index uint64)
-
-	decisive bool
+	changes *[]record.Change // nil for a copy that has been counted already
 }
 
 func (c *chain) reaches(bit uint8, a *arrival) bool {
-	return c.bit == bit && c.first-a.memory <= a.Time && a.Time <= c.last+a.memory
+	return c.bit == bit && c.first.time-a.memory <= a.Time && a.Time <= c.last.time+a.memory
 }
 
 // near returns the latest chain that a copy belongs to, or nil.
 func (list chains) near(bit uint8, a *arrival) (latest *chain) {
 	for i := range list {
-		if c := &list[i]; c.reaches(bit, a) && (latest == nil || c.first > latest.first) {
+		if c := &list[i]; c.reaches(bit, a) && (latest == nil || c.first.time > latest.first.time) {
 			latest = c
 		}
 	}
@@ -66,7 +68,7 @@ func (list chains) add(a *arrival) chains {
 }
 
 func (list chains) addTo(bit uint8, a *arrival) chains {
-	own := chain{bit: bit, shared: a.shared, sender: a.sender, first: a.Time, last: a.Time, named: a.Time, lastIndex: a.index}
+	own := chain{bit: bit, shared: a.shared, sender: a.sender, first: link{a.Time, a.index}, last: link{a.Time, a.index}}
 	if bit != anyCopy {
 		own.operand = a.operand(bit)
 	}
@@ -76,40 +78,64 @@ func (list chains) addTo(bit uint8, a *arrival) chains {
 		return append(list, own)
 	}
 	// A copy between two chains joins them, and the earlier one stands for both.
-	if i := slices.IndexFunc(list, func(e chain) bool { return e.first < c.first && e.reaches(bit, a) }); i >= 0 {
-		earlier := &list[i]
+	if i := slices.IndexFunc(list, func(e chain) bool { return e.first.time < c.first.time && e.reaches(bit, a) }); i >= 0 {
 		a.count(c, true)
-		a.name(earlier)
-		c.first, c.operand, c.shared = earlier.first, earlier.operand, c.shared || earlier.shared || c.sender != earlier.sender
-		c.absorb(&own, a)
+		a.absorb(c, &list[i])
+		a.absorb(c, &own)
 		return slices.Delete(list, i, i+1)
 	}
 	if a.beats(&own, c) {
 		a.count(c, true)
 		a.count(&own, false)
-		c.first, c.operand = own.first, own.operand
 	}
-	c.absorb(&own, a)
+	a.absorb(c, &own)
 	return list
 }
 
-func (c *chain) absorb(own *chain, a *arrival) {
-	if !c.shared && (own.shared || c.sender != own.sender) {
-		c.shared, a.decisive = true, true
+// absorb makes another chain part of c.
+func (a *arrival) absorb(c, other *chain) {
+	a.trace(c, other)
+	switch {
+	case c.shared:
+	case other.shared:
+		c.shared, c.witnesses = true, other.witnesses
+	case c.sender != other.sender:
+		c.shared, c.witnesses = true, [2]uint64{c.first.index, other.first.index}
 	}
-	if own.last-c.named > a.memory {
-		a.name(c)
+	ends := [...]link{c.first, c.last, other.first, other.last}
+	if a.beats(other, c) {
+		c.first, c.operand = other.first, other.operand
 	}
-	if own.last > c.last {
-		c.last, c.lastIndex = own.last, own.lastIndex
+	if other.last.time > c.last.time {
+		c.last = other.last
+	}
+	if c.last.time-c.first.time > a.memory {
+		c.between = fewest(slices.Concat(ends[:], c.between, other.between), a.memory)
 	}
 }
 
-// name makes sure that a chain's last copy is in the id file, as the next link depends on it.
-func (a *arrival) name(c *chain) {
-	if c.named = c.last; a.keep != nil {
-		a.keep(c.lastIndex)
+// fewest returns as few of some links as leave no gap longer than the id memory between the earliest and the latest.
+func fewest(links []link, memory int64) []link {
+	slices.SortStableFunc(links, func(a, b link) int { return cmp.Compare(a.time, b.time) })
+	kept, reached := links[:0], links[0].time
+	for i := 1; i+1 < len(links); i++ {
+		if links[i+1].time-reached > memory {
+			kept, reached = append(kept, links[i]), links[i].time
+		}
 	}
+	return kept
+}
+
+// appendEntries appends the log entries from which the chains can be made again. A zero stands for none.
+func (list chains) appendEntries(dst []uint64) []uint64 {
+	for i := range list {
+		c := &list[i]
+		dst = append(dst, c.first.index, c.last.index, c.witnesses[0], c.witnesses[1])
+		for _, l := range c.between {
+			dst = append(dst, l.index)
+		}
+	}
+	return dst
 }
 
 // operand returns what a feature takes from the copy besides its time.
@@ -122,8 +148,8 @@ func (a *arrival) operand(bit uint8) event.Hash {
 
 func (a *arrival) beats(own, c *chain) bool {
 	switch {
-	case own.first != c.first:
-		return own.first < c.first
+	case own.first.time != c.first.time:
+		return own.first.time < c.first.time
 	case a.Shape.Distinct>>c.bit&1 != 0:
 		return own.operand.Less(c.operand)
 	}
@@ -132,12 +158,38 @@ func (a *arrival) beats(own, c *chain) bool {
 
 // count notes that a chain's first copy begins or ceases to count.
 func (a *arrival) count(c *chain, undo bool) {
-	if a.decisive = true; a.changes == nil || c.bit == anyCopy {
+	if c.bit != anyCopy {
+		a.note(c, record.Change{Time: c.first.time, Undo: undo})
+	}
+}
+
+// trace dates the records on which two chains that become one have competed, though only one of them counts. That keeps
+// those in RAM while the runs may have the loser alone, and shows a read how far the erasure of either may reach.
+func (a *arrival) trace(c, other *chain) {
+	last := max(c.last.time, other.last.time)
+	switch {
+	case c.first.time == other.first.time && c.operand == other.operand:
+	case c.bit == anyCopy:
+		a.note(c, record.Change{Time: a.Time, Trace: true})
+	case a.Shape.Distinct>>c.bit&1 == 0:
+	case c.operand == other.operand:
+		a.note(c, record.Change{Time: last, Trace: true})
+	default: // either may be all that links a later copy to the event
+		a.note(c, record.Change{Time: last + a.memory, Trace: true})
+		a.note(other, record.Change{Time: last + a.memory, Trace: true})
+	}
+}
+
+// note completes a change with a chain's key, feature and operand.
+func (a *arrival) note(c *chain, change record.Change) {
+	if a.changes == nil {
 		return
 	}
-	change := record.Change{Shape: a.Shape, Key: a.Key, Time: c.first, Features: 1 << c.bit, Undo: undo}
-	if f := a.Shape.Family.Features[c.bit]; f.Of != "" {
-		change.Operands[f.Operand] = c.operand
+	if change.Shape, change.Key = a.Shape, a.Key; c.bit != anyCopy {
+		change.Features = 1 << c.bit
+		if f := a.Shape.Family.Features[c.bit]; f.Of != "" {
+			change.Operands[f.Operand] = c.operand
+		}
 	}
 	*a.changes = append(*a.changes, change)
 }

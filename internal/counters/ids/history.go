@@ -3,6 +3,7 @@ package ids
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
@@ -13,36 +14,43 @@ import (
 type Copy struct {
 	Row   []byte
 	Index uint64
-
-	shared bool // another call has brought an equal one
 }
 
 // A heldCopy is a Copy that the Index may still have.
 type heldCopy struct {
 	position uint64
-	shared   bool
+	shared   bool // another call has brought an equal one
 }
 
 // A history is what all the copies of one id come to on each key. One more costs the same however many there were.
 type history struct {
 	id     event.Hash
-	chains map[event.Hash]chains // nil until they are made from copies
-	copies []Copy
+	keys   map[event.Hash]onKey // nil until they are gathered
+	copies int                  // how many have gone into them
 
 	// An erasure changes which copies decide, so the chains are then made again from these and the older ones.
 	held     []heldCopy
 	erasures *event.Erasures
 	renewals int
 
-	lookup *Lookup // nil unless its older copies are awaited
-	usedAt uint64  // a position
+	hasOlder bool       // Older had the id when the keys were gathered
+	listing  int        // of Older, when the copies under the id were last sought
+	waiting  []*Pending // the first awaits a Lookup
+	usedAt   uint64     // a position
+}
+
+// onKey is a history's part of one key.
+type onKey struct {
+	chains chains
+	name   event.Hash
+	sought bool // its older copies are among them, or on their way
+	due    bool // the id file must list it by its name
 }
 
 // A Lookup asks for the copies of an id that the Index no longer has.
 type Lookup struct {
-	ID      event.Hash
+	Sought
 	history *history
-	waiting []*Pending
 }
 
 // histories last until the rows that used them have been dropped.
@@ -71,73 +79,124 @@ func (hs *histories) expire(oldest uint64) {
 	}
 }
 
-// gather starts a history afresh from the copies that are held, and asks for any older ones.
-func (x *Index) gather(h *history) {
-	h.chains, h.copies, h.renewals = nil, x.appendCopies(nil, h.held), x.renewals
-	if x.Older.MayHave(h.id, math.MinInt64, math.MaxInt64) {
-		h.lookup = &Lookup{ID: h.id, history: h}
-		x.wanted = append(x.wanted, h.lookup)
-	}
+func (h *history) stale(x *Index, q *question) bool {
+	return h.keys == nil || h.erasures != q.rules.Erasures || h.renewals != x.renewals
 }
 
-func (x *Index) appendCopies(dst []Copy, held []heldCopy) []Copy {
+// gather starts a history afresh from the copies that are held.
+func (h *history) gather(x *Index, rules *record.Rules, held []heldCopy) {
+	if h.erasures, h.renewals, h.copies = rules.Erasures, x.renewals, 0; h.keys == nil {
+		h.keys = map[event.Hash]onKey{}
+	}
+	clear(h.keys)
 	var row located
 	for _, c := range held {
 		if c.position >= x.table.oldest {
 			b := x.rowAt(c.position, &row)
-			dst = append(dst, Copy{b.Rows[row.at:][:row.size], b.Index, c.shared})
+			h.addCounted(x, rules, &row.Row, arrival{index: b.Index, shared: c.shared})
 		}
 	}
-	return dst
 }
+
+// addCounted takes in a copy that has been counted already. Doing so twice changes no chain.
+func (h *history) addCounted(x *Index, rules *record.Rules, row *event.Row, a arrival) {
+	h.copies++
+	a.sender, a.memory = row.Event.Sender, rules.Defs.IDMemory
+	for i := range x.changesOf(rules, row) {
+		a.Change = &x.scratch.changes[i]
+		k := h.keys[a.Key]
+		k.chains = k.chains.add(&a)
+		h.keys[a.Key] = k
+	}
+}
+
+func (x *Index) changesOf(rules *record.Rules, row *event.Row) []record.Change {
+	x.scratch.changes = rules.AppendChanges(x.scratch.changes[:0], row)
+	return x.scratch.changes
+}
+
+// lacksOlder reports whether a row can't be judged without a look-up.
+func (h *history) lacksOlder(x *Index, q *question) bool {
+	if h.stale(x, q) {
+		h.gather(x, q.rules, h.held)
+		h.hasOlder = x.Older.MayHave(h.id, math.MinInt64, math.MaxInt64)
+		return h.hasOlder
+	}
+	return h.hasOlder && slices.ContainsFunc(x.changesOf(q.rules, &q.row.Row), func(c record.Change) bool {
+		return !h.keys[c.Key].sought && (h.listing != x.listing || x.Older.MayHave(Name(&q.row.Event, &c), math.MinInt64, math.MaxInt64))
+	})
+}
+
+// Relist says that Older may now list a copy under its id, and no longer by its key.
+func (x *Index) Relist() { x.listing++ }
 
 // Renew says that Older has been made again after an erasure, and may name other copies than it did.
 func (x *Index) Renew() { x.renewals++ }
 
-// Wanted returns the look-ups that have become necessary since it was last called.
+// Wanted returns the look-ups that have become necessary since it was last called. Each is for all the rows that wait by now.
 func (x *Index) Wanted() []*Lookup {
 	wanted := x.wanted
 	x.wanted = nil
+	for _, l := range wanted {
+		l.history.listing = x.listing
+		for _, p := range l.history.waiting {
+			q := p.decoded(&x.scratch.waiting)
+			for _, c := range x.changesOf(q.rules, &q.row.Row) {
+				if k := l.history.keys[c.Key]; !k.sought {
+					k.sought, l.Names = true, append(l.Names, Name(&q.row.Event, &c))
+					l.history.keys[c.Key] = k
+				}
+			}
+		}
+	}
 	return wanted
 }
 
+func (x *Index) want(h *history) {
+	x.wanted = append(x.wanted, &Lookup{Sought{ID: h.id}, h})
+}
+
 // Resolve takes the older copies of a look-up's id, and gives the verdicts that waited for them. visit may be nil.
-// If Renew has come between, the look-up is Wanted again instead.
+// For any that need more, as after a Renew, another look-up is Wanted.
 func (x *Index) Resolve(l *Lookup, older []Copy, visit func(*Verdict)) {
 	h := l.history
-	if h.renewals != x.renewals {
-		h.renewals, x.wanted = x.renewals, append(x.wanted, l)
-		return
+	var row event.Row
+	for _, c := range older {
+		_, _ = row.Decode(c.Row) // it has been decoded before
+		h.addCounted(x, h.waiting[0].question.rules, &row, arrival{index: c.Index})
 	}
-	h.copies, h.lookup = append(h.copies, older...), nil
-	for _, p := range l.waiting {
-		var row located
-		row.at = p.question.row.at
-		row.size, _ = row.Decode(p.question.batch.Rows[row.at:])
-		q := p.question
-		q.row = &row
-		v := x.decide(h, &q)
-		if q.adds {
-			h.copies = append(h.copies, q.copy()) // the next may be under other erasures
+	for ; len(h.waiting) > 0; h.waiting = h.waiting[1:] {
+		q := h.waiting[0].decoded(&x.scratch.waiting)
+		if h.lacksOlder(x, &q) {
+			x.want(h)
+			return
 		}
-		if p.verdict.Store(&v); visit != nil {
+		v := h.decide(x, &q)
+		if h.waiting[0].verdict.Store(&v); visit != nil {
 			visit(&v)
 		}
 	}
-	l.history, l.waiting, h.copies = nil, nil, nil
+	h.waiting = nil
 }
 
-// End is for an index that takes no more rows of an id, and tells Keep of the last copies in its history.
+// End is for an index that takes no more rows of an id, and tells Keep of the names in its history.
 func (x *Index) End(id event.Hash) {
-	if h := x.histories.byID[id]; h != nil {
-		for _, list := range h.chains {
-			for i := range list {
-				x.keep(id, list[i].lastIndex)
+	h := x.histories.byID[id]
+	if h == nil {
+		return
+	}
+	var entries []uint64
+	for _, k := range h.keys {
+		if k.due {
+			entries = k.chains.appendEntries(append(entries[:0], Complete))
+			slices.Sort(entries)
+			for _, index := range slices.Compact(entries) {
+				x.keep(k.name, index)
 			}
 		}
-		*h = history{}
-		delete(x.histories.byID, id)
 	}
+	*h = history{}
+	delete(x.histories.byID, id)
 }
 
 // EndAll is End for every id.
@@ -149,76 +208,59 @@ func (x *Index) EndAll() {
 
 func (x *Index) consult(h *history, q *question) Verdict {
 	x.histories.use(h, x.table.end)
-	if h.lookup == nil && (h.chains == nil || h.erasures != q.rules.Erasures || h.renewals != x.renewals) {
-		x.gather(h)
+	if h.waiting == nil {
+		if !h.lacksOlder(x, q) {
+			return h.decide(x, q)
+		}
+		x.want(h)
 	}
+	p := &Pending{question: *q, at: q.row.at}
+	p.question.row, h.waiting = nil, append(h.waiting, p)
+	return Verdict{Row: q.ordinal, Pending: p}
+}
+
+// decide judges a row whose older copies the history has.
+func (h *history) decide(x *Index, q *question) Verdict {
+	v := h.judge(x, q)
 	if q.adds {
 		for len(h.held) > 0 && h.held[0].position < x.table.oldest {
 			h.held = h.held[1:]
 		}
 		h.held = append(h.held, heldCopy{position: q.position()})
 	}
-	if h.lookup == nil {
-		v := x.decide(h, q)
-		h.copies = nil
-		return v
-	}
-	p := &Pending{question: *q}
-	p.question.row = &located{at: q.row.at}
-	h.lookup.waiting = append(h.lookup.waiting, p)
-	return Verdict{Row: q.ordinal, Pending: p}
-}
-
-func (x *Index) decide(h *history, q *question) Verdict {
-	if h.chains == nil || h.erasures != q.rules.Erasures {
-		h.rebuild(x, q.rules, h.copies)
-	}
-	v, decisive := h.judge(x, q)
-	if decisive {
-		x.keep(h.id, q.batch.Index)
-	}
 	return v
 }
 
-// rebuild makes the chains from copies that have been counted already.
-func (h *history) rebuild(x *Index, rules *record.Rules, copies []Copy) {
-	if h.erasures = rules.Erasures; h.chains == nil {
-		h.chains = map[event.Hash]chains{}
-	}
-	clear(h.chains)
-	var row event.Row
-	for _, c := range copies {
-		_, _ = row.Decode(c.Row) // it has been decoded before
-		x.scratch.changes = rules.AppendChanges(x.scratch.changes[:0], &row)
-		for i := range x.scratch.changes {
-			a := arrival{Change: &x.scratch.changes[i], sender: row.Event.Sender, shared: c.shared, index: c.Index, memory: rules.Defs.IDMemory}
-			h.chains[a.Key] = h.chains[a.Key].add(&a)
+func (h *history) judge(x *Index, q *question) Verdict {
+	v := Verdict{Row: q.ordinal, Unseen: new([feature.MaxFamilies]uint8)}
+	byKey := h.copies >= fewCopies
+	if q.adds {
+		if h.copies++; byKey {
+			x.keep(q.id(), ByKey)
+		} else {
+			x.keep(q.id(), q.batch.Index)
 		}
 	}
-}
-
-// judge also reports whether the row decided anything, so that an id file must name it.
-func (h *history) judge(x *Index, q *question) (v Verdict, decisive bool) {
-	v = Verdict{Row: q.ordinal, Unseen: new([feature.MaxFamilies]uint8)}
-	x.scratch.changes = q.rules.AppendChanges(x.scratch.changes[:0], &q.row.Row)
-	for i := range x.scratch.changes {
+	for i := range x.changesOf(q.rules, &q.row.Row) {
 		a := arrival{Change: &x.scratch.changes[i], sender: q.row.Event.Sender, index: q.batch.Index, memory: q.rules.Defs.IDMemory}
-		list, family := h.chains[a.Key], a.Shape.Family
+		k, family := h.keys[a.Key], a.Shape.Family
 		if q.adds {
-			a.changes = &v.Changes
-			a.keep = func(index uint64) { x.keep(q.id(), index) }
-			list = list.add(&a)
-			h.chains[a.Key], decisive = list, decisive || a.decisive
+			a.changes = &x.scratch.made
+			if k.chains, k.sought = k.chains.add(&a), true; byKey && !k.due {
+				k.name, k.due = Name(&q.row.Event, a.Change), true
+			}
+			h.keys[a.Key] = k
 		}
-		if c := list.near(anyCopy, &a); c != nil && (c.shared || c.sender != a.sender) {
+		if c := k.chains.near(anyCopy, &a); c != nil && (c.shared || c.sender != a.sender) {
 			v.Duplicate |= 1 << family.Slot
 		}
 		for m := a.Features; m != 0; m &= m - 1 {
 			bit := uint8(bits.TrailingZeros8(m))
-			if c := list.near(bit, &a); c == nil || c.first < family.Features[bit].WindowStart(q.asOf) {
+			if c := k.chains.near(bit, &a); c == nil || c.first.time < family.Features[bit].WindowStart(q.asOf) {
 				v.Unseen[family.Slot] |= 1 << bit
 			}
 		}
 	}
-	return v, decisive
+	v.Changes, x.scratch.made = append(v.Changes, x.scratch.made...), x.scratch.made[:0]
+	return v
 }

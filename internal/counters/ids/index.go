@@ -36,7 +36,7 @@ type Older interface {
 // An Index is not safe for concurrent use.
 type Index struct {
 	Older Older
-	// Keep, if set, is told of each log entry that an id file must name for the id.
+	// Keep, if set, is told of each log entry that an id file must list for an id or a Name.
 	Keep func(id event.Hash, index uint64)
 
 	table     table
@@ -45,14 +45,17 @@ type Index struct {
 	histories histories
 	wanted    []*Lookup
 	renewals  int
+	listing   int
 	scratch   scratch
 }
 
 type scratch struct {
 	rows    [rowsTogether]located
+	waiting located
 	found   []*slot
 	history history
-	changes []record.Change
+	changes []record.Change // a row's own
+	made    []record.Change // its verdict's
 }
 
 // rowsTogether is how many rows' cache misses are overlapped.

@@ -43,8 +43,10 @@ func counts(x *Index, b *Batch) (change int) {
 		return 1
 	}
 	for _, c := range verdicts[0].Changes {
-		if change++; c.Undo {
-			change -= 2
+		if c.Undo {
+			change--
+		} else if !c.Trace {
+			change++
 		}
 	}
 	return change
@@ -93,6 +95,7 @@ func TestAnIDFileNamesOnlyTheCopiesThatKeepAChainWhole(t *testing.T) {
 		counts(x, b)
 	}
 	x.EndAll()
+	delete(named, ByKey)
 	last := uint64(0)
 	for hour := range uint64(hours) {
 		if hour-last > 24 {

@@ -31,7 +31,16 @@ type Verdict struct {
 // Pending is a verdict to come. Any thread may ask for it.
 type Pending struct {
 	verdict  atomic.Pointer[Verdict]
-	question question
+	question question // without its row, which is at a place in the batch
+	at       int
+}
+
+// decoded returns the question, with its row in some room.
+func (p *Pending) decoded(room *located) question {
+	q := p.question
+	q.row, room.at = room, p.at
+	room.size, _ = room.Decode(q.batch.Rows[p.at:]) // it has been decoded before
+	return q
 }
 
 // Verdict returns nil until Resolve has given it.
@@ -48,9 +57,6 @@ type question struct {
 
 func (q *question) id() event.Hash   { return q.row.Event.Copy.ID() }
 func (q *question) position() uint64 { return q.batch.position + uint64(q.row.at) }
-func (q *question) copy() Copy {
-	return Copy{Row: q.batch.Rows[q.row.at:][:q.row.size], Index: q.batch.Index}
-}
 
 func (x *Index) keep(id event.Hash, index uint64) {
 	if x.Keep != nil {
@@ -111,12 +117,10 @@ func (x *Index) compare(q *question, found []*slot, free *slot) Verdict {
 	}
 	if q.adds {
 		x.table.take(free, id, plural, q.position())
-		x.keep(id, q.batch.Index)
 	}
 	h := &x.scratch.history
-	h.rebuild(x, q.rules, x.appendCopies(make([]Copy, 0, fewCopies), held))
-	v, _ := h.judge(x, q)
-	return v
+	h.gather(x, q.rules, held)
+	return h.judge(x, q)
 }
 
 func equal(a, b *event.Row) bool {

@@ -11,12 +11,13 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// mostMarks is how many members a read looks for. With more, every distinct count that isn't zero is doubtful.
+// mostMarks is how many members a read looks for. With more, every distinct count of a key in use is doubtful.
 const mostMarks = 128
 
 // Doubts are the erasures that the counts haven't been made again for. Until they have, they are wrong in two ways:
 // a distinct feature still has an erased member, and an event that is dated after its key's erasure but was counted
-// before it is under the key's former hash. A read finds out whether either applies, and flags only those values.
+// before it is under the key's former hash. Either may also keep another copy of its id from counting, and its record then
+// has that copy's trace. So a read goes by those records' times, and flags only the values that they reach.
 type Doubts struct {
 	Erasures *event.Erasures
 	marks    [event.MaxFields][]event.Hash // of each field that is some feature's members
@@ -80,7 +81,7 @@ func (t *touch) reading() reading {
 func (r reading) eachSuspect(visit func(shape *record.Shape, key event.Hash, features uint8)) {
 	if r.erased != nil {
 		for _, former := range r.erased.former {
-			visit(r.shape, former, 1<<len(r.shape.Family.Features)-1)
+			visit(r.shape, former, r.shape.Features())
 		}
 	}
 	for m := r.shape.Distinct; m != 0; m &= m - 1 {
@@ -93,27 +94,33 @@ func (r reading) eachSuspect(visit func(shape *record.Shape, key event.Hash, fea
 	}
 }
 
+// reaches returns the features whose window has a record's newest event or trace.
+func (r reading) reaches(shape *record.Shape, found []byte) uint8 {
+	return shape.Features() &^ shape.Before(record.Newest(found), r.asOf)
+}
+
 // confirms reports whether a suspect's record does so.
 func (r reading) confirms(shape *record.Shape, found []byte) bool {
 	if shape.IsMember() {
-		return shape.LastBucket(found, r.asOf) != 0
+		return r.reaches(shape, found) != 0
 	}
 	return record.Newest(found) > r.erased.at
 }
 
 // unsearched returns the features that are doubtful because they have too many suspects to look for.
-func (r reading) unsearched(values *record.Values) (doubtful uint8) {
+func (r reading) unsearched(own []byte, values *record.Values) (doubtful uint8) {
+	inUse := r.reaches(r.shape, own)
 	for m := r.shape.Distinct; m != 0; m &= m - 1 {
-		if bit := bits.TrailingZeros8(m); len(r.marksOf(r.shape.Family, bit)) > mostMarks && values.Numbers[bit] != 0 {
+		if bit := bits.TrailingZeros8(m); len(r.marksOf(r.shape.Family, bit)) > mostMarks && (inUse>>bit&1 != 0 || values.Numbers[bit] != 0) {
 			doubtful |= 1 << bit
 		}
 	}
 	return doubtful
 }
 
-func (w *worker) doubtful(t *touch, values *record.Values) uint8 {
+func (w *worker) doubtful(t *touch, own []byte, values *record.Values) uint8 {
 	r := t.reading()
-	doubtful := r.unsearched(values)
+	doubtful := r.unsearched(own, values)
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
 		if t.overtaken || r.confirms(shape, w.table.find(key).entry.record()) || !shape.IsMember() && w.queues.newest(key) > t.erased.at {
 			doubtful |= features
@@ -123,7 +130,7 @@ func (w *worker) doubtful(t *touch, values *record.Values) uint8 {
 }
 
 // InRuns returns the doubtful features among the values of an event's key, if only the runs were counted before the erasures. It blocks.
-func (d *Doubts) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e *event.Event, asOf int64, values *record.Values) (doubtful uint8, err error) {
+func (d *Doubts) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e *event.Event, asOf int64, own []byte, values *record.Values) (doubtful uint8, err error) {
 	shape, key := rules.Key(slot, e)
 	r := reading{d, shape, key, d.erasedKey(rules, shape.Family, e), asOf}
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
@@ -132,5 +139,5 @@ func (d *Doubts) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e *e
 			doubtful |= features
 		}
 	})
-	return doubtful | r.unsearched(values), err
+	return doubtful | r.unsearched(own, values), err
 }

@@ -36,12 +36,11 @@ func (w *worker) do(dst []byte, t *touch) []byte {
 	case verdict == nil:
 		current = w.apply(&t.Change, t)
 	default:
-		if verdict.Unseen != nil {
-			w.pin(t)
-		}
 		for i := range verdict.Changes {
-			if c := &verdict.Changes[i]; c.Key == t.Key {
-				current = w.apply(c, nil)
+			if c := &verdict.Changes[i]; c.Key == t.Key && c.Trace {
+				w.trace(c)
+			} else if c.Key == t.Key {
+				w.apply(c, nil)
 			}
 		}
 	}
@@ -92,15 +91,10 @@ func (w *worker) apply(c *record.Change, own *touch) []byte {
 	return w.edit(w.table.find(c.Key), c.Key, c.Shape, &e)
 }
 
-// pin keeps the records of a copy that differs from another in RAM, even if it changes nothing. The log may have it
-// before the copies that make it a duplicate, and the runs then count it until they have those too.
-func (w *worker) pin(t *touch) {
-	nothing := record.Edit{Time: t.Time}
-	for m := t.withMembers; m != 0; m &= m - 1 {
-		bit := uint8(bits.TrailingZeros8(m))
-		w.edit(w.table.find(t.member(bit)), t.member(bit), t.Shape.Members[bit], &nothing)
+func (w *worker) trace(c *record.Change) {
+	if shape, key := w.Rules.Traced(c); shape.Until(c.Time) > w.Horizon {
+		w.edit(w.table.find(key), key, shape, &record.Edit{Time: c.Time})
 	}
-	w.edit(w.table.find(t.Key), t.Key, t.Shape, &nothing)
 }
 
 // edit returns the new record, which is valid until the next call.
@@ -127,7 +121,7 @@ func (w *worker) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte
 	w.editor.Read(&values, current, t.Shape, asOf, &unseen)
 	figures.Empty, figures.Overflow = values.Empty, values.Overflow
 	if t.command.Doubts != nil {
-		figures.Doubtful = w.doubtful(t, &values)
+		figures.Doubtful = w.doubtful(t, current, &values)
 	}
 	return figures.Append(dst, values.Numbers[:len(family.Features)])
 }

@@ -73,7 +73,7 @@ func endSeries(dst []byte, start int) []byte {
 	return dst
 }
 
-// Newest returns the time of a record's newest event.
+// Newest returns the time of a record's newest event or trace.
 func Newest(record []byte) int64 {
 	newest, _, _ := split(record)
 	return newest

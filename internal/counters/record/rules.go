@@ -1,6 +1,8 @@
 package record
 
 import (
+	"math/bits"
+
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 )
@@ -65,6 +67,8 @@ type Change struct {
 	Operands [feature.MaxOperands]event.Hash // as in a feature.Fact
 	Features uint8
 	Undo     bool
+	// A Trace counts nothing, and only dates a record: that of its one feature's member, or without a feature the key's.
+	Trace bool
 }
 
 // Describe fills in what an event adds to the key in c, leaving out the erased identifiers.
@@ -79,7 +83,7 @@ func (r *Rules) Describe(c *Change, e *event.Event) (stored bool) {
 	}
 	var fact feature.Fact
 	family.PutFact(&fact, e)
-	c.Time, c.Operands, c.Features, c.Undo = fact.Time, fact.Operands, fact.Counts, false
+	c.Time, c.Operands, c.Features, c.Undo, c.Trace = fact.Time, fact.Operands, fact.Counts, false, false
 	return stored
 }
 
@@ -98,6 +102,15 @@ func (r *Rules) AppendChanges(dst []Change, row *event.Row) []Change {
 // Member returns the key of the member that a change has for a distinct feature.
 func (r *Rules) Member(c *Change, bit uint8) event.Hash {
 	return MemberKey(c.Key, bit, r.Marker.Mark(c.Operands[c.Shape.Family.Features[bit].Operand]))
+}
+
+// Traced returns the record that a Trace dates.
+func (r *Rules) Traced(c *Change) (*Shape, event.Hash) {
+	if c.Features == 0 {
+		return c.Shape, c.Key
+	}
+	bit := uint8(bits.TrailingZeros8(c.Features))
+	return c.Shape.Members[bit], r.Member(c, bit)
 }
 
 // MemberKey goes by the member's mark, so that a tombstone finds it.

@@ -104,6 +104,14 @@ const NumberBits = slotBits + memberBits
 // Number is a short name for the shape, by which its own Rules find it.
 func (s *Shape) Number() uint64 { return s.tag % (1 << NumberBits) }
 
+// Features has a bit for each feature that the shape has a series of.
+func (s *Shape) Features() (features uint8) {
+	for i := range s.series {
+		features |= 1 << s.series[i].bit
+	}
+	return features
+}
+
 // IsMember reports whether the shape is that of a distinct feature's members.
 func (s *Shape) IsMember() bool { return s.key != nil }
 

@@ -21,19 +21,30 @@ type Log interface {
 	Before(time int64, through uint64) uint64
 }
 
-// Copies returns the rows that the runs name for some ids, each list in log order. It sorts the ids.
-func (r *Reader) Copies(log Log, wanted []event.Hash) (copies map[event.Hash][]ids.Copy, err error) {
-	slices.SortFunc(wanted, event.Hash.Compare)
-	var indexes []uint64
+// Copies returns, by id and in log order, at least the rows that decide the figures of what is sought. It sorts that.
+func (r *Reader) Copies(log Log, sought []ids.Sought) (copies map[event.Hash][]ids.Copy, err error) {
+	slices.SortFunc(sought, func(a, b ids.Sought) int { return a.ID.Compare(b.ID) })
+	var indexes, listed []uint64
+	var names []event.Hash
 	copies = map[event.Hash][]ids.Copy{}
-	for _, id := range wanted {
-		before := len(indexes)
-		if indexes, err = r.AppendIndexes(indexes, id); err != nil {
+	for _, s := range sought {
+		if listed, err = r.Indexes(listed, s.ID); err != nil {
 			return nil, err
-		} else if len(indexes) > before {
-			copies[id] = nil
+		} else if len(listed) > 0 {
+			copies[s.ID], indexes = nil, append(indexes, listed...)
+		}
+		if slices.Contains(listed, ids.ByKey) {
+			names = append(names, s.Names...)
 		}
 	}
+	slices.SortFunc(names, event.Hash.Compare)
+	for _, name := range slices.Compact(names) {
+		if listed, err = r.Indexes(listed, name); err != nil {
+			return nil, err
+		}
+		indexes = append(indexes, listed...)
+	}
+	indexes = slices.DeleteFunc(indexes, func(index uint64) bool { return index == ids.ByKey || index == ids.Complete })
 	slices.Sort(indexes)
 	var row event.Row
 	return copies, log.Read(slices.Compact(indexes), func(index uint64, rows []byte) error {

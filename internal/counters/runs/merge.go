@@ -52,6 +52,10 @@ func (s Set) Merge(scan Scan) (*Run, error) {
 		for _, c := range at {
 			indexes = decodeIndexes(indexes, c.run.After, c.value)
 		}
+		if len(at) > 1 { // each may say ids.ByKey
+			slices.Sort(indexes)
+			indexes = slices.Compact(indexes)
+		}
 		value = AppendIndexes(value[:0], info.After, indexes)
 		w.Add(id, value, math.MaxInt64)
 		return w.err

@@ -42,8 +42,9 @@ func (r *Reader) Record(t Table, key event.Hash) ([]byte, error) {
 	return r.sum.record, nil
 }
 
-// AppendIndexes appends the log entries that have an id's copies, in order.
-func (r *Reader) AppendIndexes(dst []uint64, id event.Hash) ([]uint64, error) {
+// Indexes returns the log entries that the runs list for an id or a name, in some room.
+func (r *Reader) Indexes(room []uint64, id event.Hash) ([]uint64, error) {
+	dst := room[:0]
 	for i, run := range r.set {
 		value, err := r.find(i, IDs, id)
 		if err != nil {

@@ -52,7 +52,7 @@ func TestEveryKeyIsFoundAfterMergingAndReopening(t *testing.T) {
 	disk.Crash()
 	reader := must.Get(newFolder(disk).Open()).NewReader(nil, 0)
 	for _, id := range ids {
-		if got := must.Get(reader.AppendIndexes(nil, id)); !slices.Equal(got, want[id]) {
+		if got := must.Get(reader.Indexes(nil, id)); !slices.Equal(got, want[id]) {
 			t.Fatalf("%v is in the entries %v, want %v", id, got, want[id])
 		}
 	}

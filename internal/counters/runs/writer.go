@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
@@ -178,13 +179,20 @@ func (w *Writer) writeFooter() {
 
 // AppendIndexes appends an id's value: the log entries that have its copies, in order and each once.
 func AppendIndexes(dst []byte, after uint64, indexes []uint64) []byte {
+	if indexes[0] == ids.Complete {
+		after = ids.Complete
+	}
 	for _, index := range indexes {
 		dst, after = binary.AppendUvarint(dst, index-after), index
 	}
 	return dst
 }
 
+// decodeIndexes adds a run's value to the list of the runs before it.
 func decodeIndexes(dst []uint64, after uint64, value []byte) []uint64 {
+	if len(value) > 0 && value[0] == ids.Complete {
+		dst, after = dst[:0], ids.Complete
+	}
 	for in := codec.NewReader(value); in.Len() > 0; {
 		after += in.Uvarint()
 		dst = append(dst, after)
