@@ -36,6 +36,18 @@ now happens at the next tick.
 What is left: a folder from before labels is taken as it is. So is a former cluster's write-ahead log, with the same secret and node id, in a
 folder that has no map while no peer answers.
 
+## Runs from a copy that went on by itself
+
+A restored backup has the same labels as its original. Its views, put beside the original's log, gave `ok` 3 for a count of 1.
+
+| option | outcome |
+| --- | --- |
+| The term and a checksum of the runs' last entry | Not built: both copies elect in the same terms, an empty entry is equal in both, a sweep rewrites entries, and the last may have expired |
+| A checksum that runs over the whole log | Not built: a cost for each entry, and a new format for the log |
+| **A random number for each opening, beside the log and in the manifest** | Chosen. Two copies can't go on without opening, and it costs one small write |
+
+The price is that views from an earlier opening of the same history are rebuilt too. A machine that is cloned while it runs still passes, until the next comparison.
+
 ## The odd one out
 
 A replica whose digest differed [audited itself](comparing-replicas.md) and served meanwhile, which on a long log is minutes of answers that it had reason to

@@ -14,10 +14,10 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// The manifest is its version, and for each run its number, its checksum, and whether it is exact.
+// The manifest is its version, the Opening, and for each run its number, its checksum, and whether it is exact.
 const (
 	manifestName    = "manifest"
-	manifestVersion = 2
+	manifestVersion = 3
 )
 
 // A Folder holds the runs of one replica. It is safe for concurrent use.
@@ -27,6 +27,8 @@ type Folder struct {
 	Paced func(host.Priority) vfs.FS
 	Dir   string
 	Host  host.Host
+	// Opening is the opening of the log in which the runs were published. Open sets it, and its caller may then replace it.
+	Opening uint64
 
 	lastNumber atomic.Uint64
 	open       atomic.Int64
@@ -64,7 +66,7 @@ func (f *Folder) Open() (set Set, err error) {
 	if manifest != nil && in.Uvarint() != manifestVersion {
 		return nil, vfs.Damaged(path, "it is of another version") // so the runs are made again from the log
 	}
-	for in.Len() > 0 {
+	for f.Opening = in.Uvarint(); in.Len() > 0; {
 		r := &Run{contents: &contents{folder: f, number: in.Uvarint(), checksum: in.Uint32()}}
 		r.Exact = in.Bool()
 		r.listed.Store(true)
@@ -98,7 +100,7 @@ func (r *Run) open() (err error) {
 
 // Publish makes next the runs that Open returns, in one step. The others go once nothing retains them. It blocks.
 func (f *Folder) Publish(former, next Set) error {
-	manifest := []byte{manifestVersion}
+	manifest := binary.AppendUvarint([]byte{manifestVersion}, f.Opening)
 	for _, r := range next {
 		manifest = codec.AppendBool(binary.LittleEndian.AppendUint32(binary.AppendUvarint(manifest, r.number), r.checksum), r.Exact)
 		r.listed.Store(true) // a failure may leave either manifest

@@ -19,7 +19,7 @@ const (
 	SweptFile = "swept"
 )
 
-// OpenRuns returns the counters' runs, retained once. It removes the views of earlier releases, which the log replaces. It blocks.
+// OpenRuns returns the counters' runs, retained once, even with an error. It removes the views of earlier releases, which the log replaces. It blocks.
 func (s *Set) OpenRuns() (runs.Set, error) {
 	names, err := s.FS.List(s.Path(ViewsFolder))
 	names = slices.DeleteFunc(names, func(name string) bool { return name == runsFolder || name == SweptFile || name == owner.File })
@@ -32,7 +32,11 @@ func (s *Set) OpenRuns() (runs.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Runs.Open()
+	found, err := s.Runs.Open()
+	if err != nil {
+		return nil, err
+	}
+	return found, s.adopt(found)
 }
 
 // RowLog returns the log as the counters read it.

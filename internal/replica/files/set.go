@@ -97,6 +97,7 @@ type Set struct {
 	Busy func() bool
 
 	opened, closed bool
+	opening        uint64 // a random number
 	claimedFor     string // the cluster id that the folders were last checked against
 }
 

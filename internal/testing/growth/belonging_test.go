@@ -122,6 +122,36 @@ func TestViewsOfAnotherShardAreRebuilt(t *testing.T) {
 	}
 }
 
+func TestViewsFromABackupThatWentOnByItselfAreRebuilt(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 1})
+	n := c.Nodes[0]
+	backup, forkedViews, views := n.DataDir+".backup", n.DataDir+".views", filepath.Join(n.DataDir, "shards/0/views")
+	goOn := func(events, recomputes int) {
+		record(t, dial(t, n), events)
+		for range recomputes {
+			record(t, dial(t, n), 1) // a retry, which only makes the log longer
+			succeed(t, reach(c, "recompute"))
+		}
+		n.Stop()
+	}
+	goOn(1, 1)
+	replaceFolder(t, backup, n.DataDir)
+	devtest.Restart(t, n)
+	goOn(3, 1)
+	replaceFolder(t, forkedViews, views)
+
+	replaceFolder(t, n.DataDir, backup)
+	must.Succeed(t, n.ForgetWitness()) // as on another machine
+	devtest.Restart(t, n)
+	goOn(1, 30)
+	replaceFolder(t, views, forkedViews)
+	devtest.Restart(t, n)
+	if got := count(devtest.Context(t), dial(t, n)); got != 1 {
+		t.Errorf("the count is %d", got)
+	}
+}
+
 // withFormerCluster returns a stopped cluster. Beside each node's folder is that of one with the same name and secret.
 func withFormerCluster(t *testing.T) *devcluster.Cluster {
 	t.Helper()

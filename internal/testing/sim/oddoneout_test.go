@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/testing/must"
@@ -42,7 +43,7 @@ func (m *machine) restartToCompareOften() {
 	}
 }
 
-// falsifyViews gives a shard the unlabelled views of one with a shorter log, so that only a comparison can tell.
+// falsifyViews gives a shard the unlabelled views of one with a shorter log, and what ties them to that, so that only a comparison can tell.
 func (m *machine) falsifyViews(t *testing.T) cluster.ShardID {
 	t.Helper()
 	m.w.mustAwait("the end of all calls", func() bool { return len(m.w.traffic.open) == 0 }) // nothing guards them until the comparison
@@ -53,6 +54,8 @@ func (m *machine) falsifyViews(t *testing.T) cluster.ShardID {
 	views := func(id cluster.ShardID) string { return fmt.Sprintf("%s/shards/%d/views", dataDir, id) }
 	m.kill()
 	must.Succeed(t, errors.Join(m.disk.RemoveAll(views(to)), m.disk.Rename(views(from), views(to)), m.disk.RemoveAll(views(to)+"/owner")))
+	opening := func(id cluster.ShardID) string { return fmt.Sprintf("%s/shards/%d/log/opening", dataDir, id) }
+	must.Succeed(t, m.disk.Rename(opening(from), opening(to)))
 	m.restartToCompareOften()
 	return to
 }
@@ -94,6 +97,30 @@ func TestTwoReplicasThatDifferGiveNoWrongAnswer(t *testing.T) {
 	odd.awaitDifferences(t, odd.falsifyViews(t), 1)
 	odd.readWithoutRepair()
 	w.traffic.mustRecord(t, w.callers[0])
+}
+
+func TestAnAuditHasWrongResidentRecordsLoadedAgain(t *testing.T) {
+	w := busyWorld(t, 3, 1)
+	w.mustAwait("the end of all calls", func() bool { return len(w.traffic.open) == 0 })
+	odd := w.machines[0].node.Replica(0)
+	inspector, invented := odd.Inspector(), []byte(nil)
+	view := must.Get(inspector.Open(false))
+	must.Succeed(t, inspector.Close(view, view.Rows(func(row *event.Row) error {
+		encoded := bytes.Clone(row.Event.Bytes())
+		encoded[0]++ // another id
+		invented = event.AppendRow(invented, row.Flags, row.Families, encoded)
+		return nil
+	})))
+	inspector.Counters.CountBulk(inspector.Applied, invented) // the recompute takes them out of the runs, and only those
+	w.Run(time.Second)
+	for _, wrong := range []bool{true, false} {
+		if result := must.Get(w.examiner.auditReplica(odd, w.Wall())); result.Differences > 0 != wrong {
+			t.Fatalf("the audit gave %+v", result)
+		}
+		w.awaitHealth("after the audit")
+	}
+	w.machines[1].kill()
+	w.machines[0].readWithoutRepair()
 }
 
 func TestAReplicaWhoseLogIsTheOddOneOutCopiesTheOthers(t *testing.T) {
