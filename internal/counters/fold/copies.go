@@ -54,7 +54,7 @@ func (f *Fold) findCopies() error {
 		}
 		if f.copies.index == nil {
 			f.copies.index = ids.New(older, offheap.ForJobs)
-			f.copies.index.Keep = f.keep
+			f.copies.index.Keep, f.copies.index.Fleeting = f.keep, true
 		}
 		for i := range group {
 			f.copies.rows[group[i].narrow/64] |= 1 << (group[i].narrow % 64)

@@ -73,13 +73,13 @@ func (f *Fold) addChange(c *record.Change) {
 
 // addTrace sorts an edit without features.
 func (f *Fold) addTrace(c *record.Change) {
-	switch shape, key := f.Rules.Traced(c); {
-	case shape.Until(c.Time) <= f.Horizon:
-	case shape.IsMember():
-		f.members.add(key, newHead(shape, c.Time, 0, 0), c.Key.Hi, c.Key.Lo)
-	default:
-		f.keys.add(key, newHead(shape, c.Time, 0, 0), 0, 0)
-	}
+	f.Rules.EachTraced(c, f.Horizon, func(shape *record.Shape, key event.Hash) {
+		to := &f.keys
+		if shape.IsMember() {
+			to = &f.members
+		}
+		to.add(key, newHead(shape, c.Time, 0, 0), c.Key.Hi, c.Key.Lo)
+	})
 }
 
 // addMove takes a member's events back from its key, which goes by the member's move instead.

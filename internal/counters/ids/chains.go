@@ -61,6 +61,9 @@ func (list chains) near(bit uint8, a *arrival) (latest *chain) {
 }
 
 func (list chains) add(a *arrival) chains {
+	if list == nil {
+		list = make(chains, 0, bits.OnesCount8(a.Features)+1)
+	}
 	for m := uint(a.Features) | 1<<anyCopy; m != 0; m &= m - 1 {
 		list = list.addTo(uint8(bits.TrailingZeros(m)), a)
 	}
@@ -180,7 +183,7 @@ func (a *arrival) trace(c, other *chain) {
 	}
 }
 
-// note completes a change with a chain's key, feature and operand.
+// note completes a change with a chain's key, feature and operand. Features share a member's trace.
 func (a *arrival) note(c *chain, change record.Change) {
 	if a.changes == nil {
 		return
@@ -189,6 +192,12 @@ func (a *arrival) note(c *chain, change record.Change) {
 		change.Features = 1 << c.bit
 		if f := a.Shape.Family.Features[c.bit]; f.Of != "" {
 			change.Operands[f.Operand] = c.operand
+		}
+	}
+	for i := len(*a.changes) - 1; change.Trace && c.bit != anyCopy && i >= 0 && (*a.changes)[i].Key == a.Key; i-- {
+		if like := &(*a.changes)[i]; like.Trace && like.Time == change.Time && like.Operands == change.Operands {
+			like.Features |= change.Features
+			return
 		}
 	}
 	*a.changes = append(*a.changes, change)

@@ -261,6 +261,8 @@ func (h *history) judge(x *Index, q *question) Verdict {
 			}
 		}
 	}
-	v.Changes, x.scratch.made = append(v.Changes, x.scratch.made...), x.scratch.made[:0]
+	if v.Changes, x.scratch.made = x.scratch.made, x.scratch.made[:0]; !x.Fleeting {
+		v.Changes = append([]record.Change(nil), v.Changes...)
+	}
 	return v
 }

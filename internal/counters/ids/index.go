@@ -38,6 +38,8 @@ type Index struct {
 	Older Older
 	// Keep, if set, is told of each log entry that an id file must list for an id or a Name.
 	Keep func(id event.Hash, index uint64)
+	// Fleeting says that a verdict's changes are needed only until the next row is judged.
+	Fleeting bool
 
 	table     table
 	batches   []*Batch

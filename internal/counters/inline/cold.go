@@ -52,7 +52,8 @@ func (w *worker) gather(t *touch) bool {
 	if verdict, _ := t.final(); verdict != nil {
 		for i := range verdict.Changes {
 			c := &verdict.Changes[i]
-			if bit := uint8(bits.TrailingZeros8(c.Features)); c.Key == t.Key && c.Features&c.Shape.Distinct != 0 {
+			for m := c.Features & c.Shape.Distinct; m != 0 && c.Key == t.Key; m &= m - 1 {
+				bit := uint8(bits.TrailingZeros8(m))
 				atHand = w.atHand(t, c.Shape.Members[bit], w.Rules.Member(c, bit)) && atHand
 			}
 		}

@@ -92,9 +92,9 @@ func (w *worker) apply(c *record.Change, own *touch) []byte {
 }
 
 func (w *worker) trace(c *record.Change) {
-	if shape, key := w.Rules.Traced(c); shape.Until(c.Time) > w.Horizon {
+	w.Rules.EachTraced(c, w.Horizon, func(shape *record.Shape, key event.Hash) {
 		w.edit(w.table.find(key), key, shape, &record.Edit{Time: c.Time})
-	}
+	})
 }
 
 // edit returns the new record, which is valid until the next call.

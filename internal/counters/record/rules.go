@@ -67,7 +67,7 @@ type Change struct {
 	Operands [feature.MaxOperands]event.Hash // as in a feature.Fact
 	Features uint8
 	Undo     bool
-	// A Trace counts nothing, and only dates a record: that of its one feature's member, or without a feature the key's.
+	// A Trace counts nothing, and only dates records: those of its features' members, or without a feature the key's.
 	Trace bool
 }
 
@@ -104,13 +104,16 @@ func (r *Rules) Member(c *Change, bit uint8) event.Hash {
 	return MemberKey(c.Key, bit, r.Marker.Mark(c.Operands[c.Shape.Family.Features[bit].Operand]))
 }
 
-// Traced returns the record that a Trace dates.
-func (r *Rules) Traced(c *Change) (*Shape, event.Hash) {
-	if c.Features == 0 {
-		return c.Shape, c.Key
+// EachTraced visits the records that a Trace dates, unless it has expired for them by the horizon.
+func (r *Rules) EachTraced(c *Change, horizon int64, visit func(*Shape, event.Hash)) {
+	if c.Features == 0 && c.Shape.Until(c.Time) > horizon {
+		visit(c.Shape, c.Key)
 	}
-	bit := uint8(bits.TrailingZeros8(c.Features))
-	return c.Shape.Members[bit], r.Member(c, bit)
+	for m := c.Features; m != 0; m &= m - 1 {
+		if bit := uint8(bits.TrailingZeros8(m)); c.Shape.Members[bit].Until(c.Time) > horizon {
+			visit(c.Shape.Members[bit], r.Member(c, bit))
+		}
+	}
 }
 
 // MemberKey goes by the member's mark, so that a tombstone finds it.
