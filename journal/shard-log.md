@@ -49,8 +49,36 @@ Synthetic rows of 75 bytes on average (one in five whole, keys skewed over 10 mi
 | zstd, fastest | 78.2% | 86 | 1,241 |
 | zstd, default | 75.6% | 54 | 1,113 |
 
-Kept: S2. zstd saves three more points for eight times the processor. Sealing always rewrites, because it also drops the padding, which is
-nearly all of a quiet shard's file. It writes the archive a second time, so `SealAfter` lets it wait.
+Kept: S2. zstd saves three more points for eight times the processor. At first only sealing compressed, and it took every file, because it also drops the padding, which is
+nearly all of a quiet shard's file.
+
+## Writing a busy log once
+
+So an event was written raw, read again five minutes later, written compressed and freed. That was over a third of a node's background disk
+traffic, which sets the requests' tail. Now `Append` compresses each piece, and only loose files are sealed.
+
+For each event, on 3 million of the reference mix (121 bytes a row), in entries of 23 KB and appends of 2.3 MB. The times are user processor time,
+the range of three runs on an AMD EPYC machine that was overloaded, so only their proportions count:
+
+| | before | after |
+| --- | --- | --- |
+| bytes written | 121.0 + 91.6 | 91.7 |
+| bytes read, and then freed, by sealing | 121.0 | 0 |
+| bytes read by a scan of recent entries | 121.0 | 91.7 |
+| append, ns | 106 to 179 | 233 to 286 |
+| sealing, ns | 360 to 403 | 0 |
+| scan of recent entries, ns | 51 to 95 | 113 to 138 |
+
+The choices on the way:
+
+- **A frame's header comes first, and depends on all of the compressed body.** Compressing twice would double the cost, and holding the body would take memory
+  in proportion to the append. So the first MiB is held back and written last. A CRC is linear, so the header's share is added to the body's afterwards.
+  An append takes 2 MiB of pooled buffers, and as many writes as before.
+- **One overwritten entry makes a file loose**, not only a majority of them. It is rare, and then a file that isn't loose has live entries alone. So an erasure
+  can scan it and leave it, where it would otherwise have to rewrite the whole archive.
+- **A file is also full by its uncompressed bytes.** Otherwise entries that compress very well would bound neither its index nor the work at start.
+- **Sealed files have the same pieces**, so one function compresses. A piece's first byte names the method, which leaves room for a column codec.
+- **Start-up still asks for the size of every unsealed file**, though most files are now unsealed. A slow backup can copy any of them while it grows.
 
 ## A manifest
 

@@ -1,4 +1,4 @@
-// Package upkeep saves a replica's applied index, and drops and compresses what is old in its log.
+// Package upkeep saves a replica's applied index, and drops what is old or wasted in its log.
 package upkeep
 
 import (
@@ -62,7 +62,7 @@ func (u *Upkeep) SaveForStream() {
 	}
 }
 
-// trimLog drops what can no longer affect a figure, and compresses what is old.
+// trimLog drops what can no longer affect a figure, and seals a file that is due.
 func (u *Upkeep) trimLog() {
 	open, before, keepFrom := u.Files, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
 	u.trimming = true
