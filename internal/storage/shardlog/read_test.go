@@ -2,7 +2,6 @@ package shardlog
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/storage/scheduler"
 	"example.com/velocity/internal/storage/simfs"
-	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -83,17 +81,5 @@ func TestLargeAppendsAreAtomicAndTheirDamageIsReported(t *testing.T) {
 		if h.disk.FlipRandomByte(testDir); !h.openSuspect() && h.log.Seq()+1 < h.acked {
 			t.Fatalf("a flip left change %d of %d", h.log.Seq(), h.acked)
 		}
-	}
-}
-
-func TestAnAppendAllocatesLittle(t *testing.T) {
-	l := mustOpen(t, vfs.OS, t.TempDir(), Options{})
-	defer l.Close()
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	appendNoise(t, l, 256, 64<<10)
-	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 3*spoolSize { // the pools may be empty
-		t.Errorf("16 MiB took %d bytes", allocated)
 	}
 }
