@@ -36,7 +36,8 @@ A chain now knows the log entries that it rests on, so nothing tracks which copi
 
 That is `go test ./internal/counters -run - -bench ManyCopiesOfOneID -benchtime 1x`, once each on a busy machine, with 20 features in the simulator.
 
-Two costs are left. A copy that displaces a `max`, `first_seen` or `last_seen` in an earlier run has the recompute read the log from that bucket's start, once a step.
+Two costs are left. A copy that displaces a `max`, `first_seen` or `last_seen` in an earlier run has the recompute read the log from that bucket's start, once a step:
+with all three features, copies that are each earlier than the last cost 138 µs each for 40,000, and 193 for 160,000.
 And the request path keeps an id's chains on all its keys for as long as its copies come less than 15 s apart, outside the memory bound.
 
 ## Wrong guesses
