@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -43,7 +44,7 @@ func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
 	mount(statuspage.SamplePath, security.Admin, http.HandlerFunc(page.ServeSample))
 
 	operations := admin.NewHandler(admin.Config{
-		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: s.operator.ChangeMap, Audited: s.metrics.ObserveAudit,
+		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: local.ChangeMap, Audited: s.metrics.ObserveAudit,
 		Explainer: s.operator, Hasher: event.NewHasher(s.Secret), Log: s.Log,
 	})
 	mount(admin.ExplainPath, security.Read, s.adminAction(operations))
@@ -62,6 +63,13 @@ type shownNode struct {
 }
 
 func (n shownNode) Map() *cluster.Map { return n.server.view.Load().Map }
+
+// ChangeMap returns only once Map shows the change, which the node would otherwise pass on a moment later.
+func (n shownNode) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
+	err := n.Operator.ChangeMap(ctx, change)
+	n.server.mapChanged(n.Operator.Map())
+	return err
+}
 
 // adminAction logs who asked for what, checks that it is for this cluster, and lets it take as long as it needs.
 func (s *server) adminAction(next http.Handler) http.Handler {
