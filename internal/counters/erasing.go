@@ -55,6 +55,7 @@ type rebuild struct {
 // Rebuild makes every run again from the log, and corrects the resident records that the doubted erasures change.
 // It calls done at once after that, since those erasures need no longer be doubted. It doesn't if the store is closed first.
 func (s *Store) Rebuild(done func()) {
+	s.Folder.KeepSpares(false)
 	s.recomputing.rebuild = &rebuild{through: s.Log.First() - 1, mustPass: s.applied, erased: newSuspects(), done: done}
 	s.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
 		if err == nil {
@@ -102,6 +103,7 @@ func (s *Store) finishRebuild(b *rebuild) {
 	b.made = nil
 	s.catalog.edit(edit{made: made, next: func(current runs.Set) runs.Set {
 		b.erased.noteDisplaced(current)
+		current.Doom()
 		return append(runs.Set{}, made...)
 	}, first: func() {
 		s.recent.index.Renew()

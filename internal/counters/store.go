@@ -222,6 +222,7 @@ func (s *Store) Tick() {
 	if !s.Full() {
 		s.roomAt = now
 	}
+	s.Folder.KeepSpares(len(s.stream.Pieces()) > 0 && s.setting.Doubts == nil && !s.jobs.closed.Load())
 	s.dropRecent()
 	s.schedule()
 	s.progress()
@@ -267,6 +268,7 @@ func (s *Store) Close() {
 		return
 	}
 	s.recent.index.Free()
+	s.Folder.KeepSpares(false)
 	s.recomputing.abandon()
 	s.catalog.abandon()
 	s.jobs.running++

@@ -16,8 +16,9 @@ const (
 	MemoryPerByte = 2
 	// rowsPerStep take about 100 µs.
 	rowsPerStep = 256
-	usualRow    = 128 // bytes
-	rowsPage    = 4 << 10
+	// These are bytes.
+	usualRow, usualEntry = 128, 20
+	rowsPage             = 4 << 10
 )
 
 // A Job is what a fold rests on.

@@ -26,7 +26,7 @@ func (f *Fold) Write(folder *runs.Folder, info runs.Info) (*runs.Run, error) {
 			info.Displaced = append(info.Displaced, c.Key)
 		}
 	}
-	w := folder.NewWriter(f.Priority, info)
+	w := folder.NewWriter(f.Priority, info, (f.ids.items+f.members.items+f.keys.items)*usualEntry)
 	return w.Finish(f.fill(w, replacements))
 }
 

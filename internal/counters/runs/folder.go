@@ -32,6 +32,7 @@ type Folder struct {
 
 	lastNumber atomic.Uint64
 	open       atomic.Int64
+	spares     spares
 }
 
 func (f *Folder) pathOf(number uint64) string {
@@ -122,12 +123,18 @@ func (f *Folder) retire(r *Run) {
 	f.Host.Go(host.Stream, func() {
 		r.freeFilters()
 		_ = r.file.Close() // it was only read
-		if !r.listed.Load() {
-			_ = f.Paced(host.Stream).Remove(r.path()) // or else the next Open does
+		if r.listed.Load() {
+			f.open.Add(-1)
+		} else if surplus := f.spares.keep(r); surplus != nil {
+			f.remove(surplus)
 		}
-		f.open.Add(-1)
 	})
 }
 
+func (f *Folder) remove(r *Run) {
+	_ = f.Paced(host.Stream).Remove(r.path()) // or else the next Open does
+	f.open.Add(-1)
+}
+
 // Files counts the runs that are in use, or still to be removed.
-func (f *Folder) Files() int { return int(f.open.Load()) }
+func (f *Folder) Files() int { return int(f.open.Load()) - f.spares.count() }

@@ -43,7 +43,7 @@ func (s Set) Merge(scan Scan) (*Run, error) {
 			}
 		}
 	}
-	w := s[0].folder.NewWriter(scan.Priority, info)
+	w := s[0].folder.NewWriter(scan.Priority, info, s.Sizes().Disk)
 	var indexes []uint64
 	var value []byte
 	w.Begin(IDs, counts[IDs])

@@ -20,7 +20,7 @@ func newFolder(files vfs.FS) *Folder {
 }
 
 func writeIDs(f *Folder, info Info, indexes map[event.Hash][]uint64) *Run {
-	w := f.NewWriter(host.Batch, info)
+	w := f.NewWriter(host.Batch, info, 0)
 	w.Begin(IDs, 10*int64(len(indexes)))
 	for _, id := range slices.SortedFunc(maps.Keys(indexes), event.Hash.Compare) {
 		w.Add(id, AppendIndexes(nil, info.After, indexes[id]), math.MaxInt64)

@@ -24,7 +24,7 @@ const (
 	checksumSize = 4
 )
 
-var writeBuffers = sync.Pool{New: func() any { return (*[stepSize]byte)(vfs.AlignedBuffer(stepSize)[:stepSize]) }}
+var writeBuffers = sync.Pool{New: func() any { return new([stepSize]byte) }}
 
 // A Writer makes a run, one table after another and each in the order of its keys. It blocks.
 // After an error it does nothing, and Finish reports that.
@@ -41,15 +41,16 @@ type Writer struct {
 	lastKey uint64 // its high bits
 	buffer  []byte
 	written int64
+	filled  int64 // the file had so many bytes before
 	digest  xxhash.Digest
 }
 
-// NewWriter starts a run. Its Info may be changed until Finish.
-func (f *Folder) NewWriter(p host.Priority, info Info) *Writer {
+// NewWriter starts a run of about some size. Its Info may be changed until Finish.
+func (f *Folder) NewWriter(p host.Priority, info Info, size int64) *Writer {
 	w := NewTrial(info)
 	w.run.folder, w.run.number = f, f.lastNumber.Add(1)
 	w.fs, w.buffer = f.Paced(p), writeBuffers.Get().(*[stepSize]byte)[:0]
-	w.file, w.err = w.fs.Create(w.run.path())
+	w.file, w.filled, w.err = f.create(w.fs, w.run.path(), size)
 	return w
 }
 
@@ -150,6 +151,9 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 	w.buffer = nil
 	err := errors.Join(cause, w.err)
 	if w.file != nil {
+		if err == nil && w.filled > w.written {
+			err = w.file.Truncate(w.written)
+		}
 		if err == nil {
 			err = w.file.Sync()
 		}
@@ -166,7 +170,7 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 	return r, nil
 }
 
-// writeFooter pads the file to whole blocks, which direct I/O needs.
+// writeFooter pads the file to whole blocks, so that writing over a spare reads nothing.
 func (w *Writer) writeFooter() {
 	w.run.digest = w.digest.Sum64()
 	start, footer := w.offset(), w.run.appendFooter(nil)

@@ -26,7 +26,7 @@ func (fs *fileSystem) wrap(plain vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	plain.BypassCache(true)
+	plain.ExpectRandomReads()
 	return &file{File: plain, fs: fs}, nil
 }
 

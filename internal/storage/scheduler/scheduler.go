@@ -59,7 +59,7 @@ func New(fs vfs.FS, h host.Host) *Scheduler {
 // For returns the file system for jobs of a priority. Its calls block until their turns have come. Those of Stream and
 // Batch that take turns also call Pace, so they need every lock released; Create, Open, Close and Size take none.
 //
-// Its files bypass the page cache. Unlike the plain one's, its Remove empties a file also for those who have it open.
+// Unlike the plain one's, its Remove empties a file also for those who have it open.
 func (s *Scheduler) For(p host.Priority) vfs.FS { return &s.views[p] }
 
 // Totals returns a priority's running totals.

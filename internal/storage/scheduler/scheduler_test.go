@@ -113,7 +113,9 @@ func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
 
 func TestBesideRequestsWorkGoesOneSmallStepAtATime(t *testing.T) {
 	const size = 4 << 20
-	disk := &watchedFS{FS: simfs.New(1)}
+	uncached := simfs.New(1)
+	uncached.SetCacheMisses(1)
+	disk := &watchedFS{FS: uncached}
 	s := newScheduler(disk, true)
 	var jobs sync.WaitGroup
 	for p := range host.Batch + 1 {
@@ -137,6 +139,16 @@ func TestBesideRequestsWorkGoesOneSmallStepAtATime(t *testing.T) {
 	}
 	if left, _ := disk.List("/"); disk.overlaps.Load() > 0 || len(left) > 0 {
 		t.Errorf("%d writes overlapped, and %v is left", disk.overlaps.Load(), left)
+	}
+}
+
+func TestAReadFromThePageCacheTakesNoTurn(t *testing.T) {
+	s := newScheduler(simfs.New(1), true)
+	f, p := create(t, s.For(host.Batch), "/file"), make([]byte, 1<<20)
+	must.Get(f.WriteAt(p, 0))
+	steps := s.Totals(host.Batch).Steps.Load()
+	if n := must.Get(f.ReadAt(p, 0)); n != len(p) || s.Totals(host.Batch).Steps.Load() != steps {
+		t.Errorf("%d bytes took %d steps", n, s.Totals(host.Batch).Steps.Load()-steps)
 	}
 }
 

@@ -26,7 +26,7 @@ func (l *Log) Scan(from, to uint64, visit func(Entry) error) error {
 
 // ScanAs is Scan for a job of some priority. Unless that is Urgent, the job must hold no lock.
 func (l *Log) ScanAs(p host.Priority, from, to uint64, visit func(Entry) error) error {
-	s := scanner{log: l, fs: l.options.Scheduled(p), next: from, visit: visit}
+	s := scanner{log: l, fs: l.options.Scheduled(p), last: p == host.Batch, next: from, visit: visit}
 	return s.run(to)
 }
 
@@ -73,6 +73,7 @@ type scanner struct {
 	next  uint64   // the index to visit next
 	only  []uint64 // what is left of a Read's indexes; nil in a Scan
 	visit func(Entry) error
+	last  bool // it is probably the last to read its files for long, as the recompute is
 
 	file   *file
 	handle vfs.File
@@ -89,7 +90,10 @@ func (s *scanner) scanFile(i int, to uint64) (err error) {
 		return err
 	}
 	defer func() { _ = s.handle.Close() }() // it was only read
-	s.handle.BypassCache(true)
+	s.handle.ExpectRandomReads()
+	if s.last && i < len(s.view.full) && to+1 >= s.view.end(i) {
+		defer s.handle.Evict()
+	}
 
 	marks := s.view.marks
 	if i < len(s.view.full) {

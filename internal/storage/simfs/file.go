@@ -111,5 +111,6 @@ func (f *file) Evict() {
 	}))
 }
 
-func (*file) ExpectRandomReads() {}
-func (*file) BypassCache(bool)   {}
+func (*file) ExpectRandomReads()        {}
+func (*file) WriteOut(_, _ int64) error { return nil }
+func (*file) Forget(_, _ int64)         {}

@@ -11,6 +11,3 @@ func AlignedBuffer(capacity int) []byte {
 	skip := int(-uintptr(unsafe.Pointer(&buf[0])) % BlockSize)
 	return buf[skip : skip : skip+capacity]
 }
-
-// Aligned reports whether memory starts on a BlockSize boundary.
-func Aligned(p []byte) bool { return uintptr(unsafe.Pointer(unsafe.SliceData(p)))%BlockSize == 0 }

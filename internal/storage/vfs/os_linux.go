@@ -51,12 +51,17 @@ func (f *osFile) ExpectRandomReads() {
 	_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, unix.O_NOATIME)
 }
 
-func (f *osFile) BypassCache(on bool) {
-	flags := 0
-	if on {
-		flags = unix.O_DIRECT
+func (f *osFile) WriteOut(offset, size int64) error {
+	err := unix.SyncFileRange(f.fd, offset, size, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	if err != nil && !errors.Is(err, unix.ENOSYS) { // which a sandbox may say
+		return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
 	}
-	_, _ = unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, flags) // fails only where there is no direct I/O
+	return nil
+}
+
+func (f *osFile) Forget(offset, size int64) {
+	from := offset &^ (BlockSize - 1)
+	_ = unix.Fadvise(f.fd, from, (offset+size-from+BlockSize-1)&^(BlockSize-1), unix.FADV_DONTNEED) // fails only where there is no cache
 }
 
 func (f *osFile) Sync() error {
@@ -70,9 +75,7 @@ func (f *osFile) Sync() error {
 	return nil
 }
 
-func (f *osFile) Evict() {
-	_ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) // fails only where there is no cache
-}
+func (f *osFile) Evict() { f.Forget(0, 0) } // which stands for all
 
 // SyncFileSystem makes all that was written to a folder's file system durable, whoever wrote it.
 func SyncFileSystem(dir string) error {

@@ -8,7 +8,8 @@ func (o osFS) OpenDirect(path string) (File, error) { return o.Open(path) }
 
 func (*osFile) ReadCachedAt([]byte, int64) error { return ErrWouldBlock }
 func (*osFile) ExpectRandomReads()               {}
-func (*osFile) BypassCache(bool)                 {}
+func (*osFile) WriteOut(_, _ int64) error        { return nil }
+func (*osFile) Forget(_, _ int64)                {}
 func (*osFile) Evict()                           {}
 
 // SyncFileSystem does nothing here.

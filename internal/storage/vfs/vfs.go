@@ -47,9 +47,10 @@ type File interface {
 	ReadCachedAt(p []byte, offset int64) error
 	// ExpectRandomReads stops the system from reading more of the disk than each read asks for. It comes before any.
 	ExpectRandomReads()
-	// BypassCache starts or ends direct I/O, where the file system has it. Meanwhile, offsets and lengths must be
-	// multiples of BlockSize, and memory must be Aligned. Writes still need Sync.
-	BypassCache(on bool)
+	// WriteOut sends a range that has been written to the disk now, and waits for that. It still needs Sync, and its error is as bad as that one's.
+	WriteOut(offset, size int64) error
+	// Forget drops the blocks that a range touches from memory, if they are clean.
+	Forget(offset, size int64)
 	// Sync makes the file's bytes and size durable. After it fails, earlier writes must not be trusted.
 	Sync() error
 	// Evict drops the file's clean pages from memory, so that later reads show what the disk holds.

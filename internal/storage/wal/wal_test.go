@@ -286,7 +286,7 @@ func TestWritingAllocatesNothing(t *testing.T) {
 	log := openReal(t, t.TempDir(), witness.InMemory())
 	head, rest := make([]byte, 8), make([]byte, 100)
 	task := log.loop.NewTask(host.OnLoop, func() { log.Append(head, rest) })
-	const groups = 500
+	const groups = 2000                // enough for files to have grown
 	var before, after runtime.MemStats // testing.AllocsPerRun would leave the loop and the writer one core to share
 	runtime.ReadMemStats(&before)
 	for range groups {
