@@ -24,6 +24,7 @@ func appendNoise(tb testing.TB, l *Log, count, size int) {
 func TestReadingAnEntryCostsOneSmallReadInEveryKindOfFile(t *testing.T) {
 	const perFile = 100
 	disk := simfs.New(1)
+	disk.SetCacheMisses(1)
 	counted, paced := scheduler.New(disk, realhost.New()), scheduler.New(disk, realhost.New())
 	options := Options{FileSize: 1 << 20, Scheduled: paced.For}
 	l := mustOpen(t, counted.For(host.Urgent), testDir, options)

@@ -221,17 +221,13 @@ func (s *scanner) advance() {
 	}
 }
 
-// read returns a range of the file. It reads the whole blocks around it, as direct I/O must.
+// read returns a range of the file.
 func (s *scanner) read(from, to int64) ([]byte, error) {
-	skip := int(from % vfs.BlockSize)
-	end := skip + int(to-from)
-	if cap(s.window) < frame.Padded(end) {
-		s.window = vfs.AlignedBuffer(max(frame.Padded(end), readSize+vfs.BlockSize))
-	}
-	n, err := s.handle.ReadAt(s.window[:frame.Padded(end)], from-int64(skip))
+	s.window = slices.Grow(s.window[:0], int(to-from))[:to-from]
+	n, err := s.handle.ReadAt(s.window, from)
 	switch {
-	case n >= end:
-		return s.window[skip:end], nil
+	case n == len(s.window):
+		return s.window, nil
 	case errors.Is(err, io.EOF):
 		return nil, s.damaged("ends before offset %d", to)
 	default:

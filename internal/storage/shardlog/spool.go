@@ -11,7 +11,7 @@ import (
 // spoolSize is enough for one write to reach a disk's full speed.
 const spoolSize = 1 << 20
 
-// A spool writes a file in sequence, from aligned memory, so that direct I/O needs no second copy.
+// A spool writes a file in sequence, in large pieces.
 type spool struct {
 	file   vfs.File
 	offset int64 // of buffer
@@ -19,7 +19,7 @@ type spool struct {
 	err    error // the first failure, after which nothing is written
 }
 
-var spoolPool = sync.Pool{New: func() any { return &spool{buffer: vfs.AlignedBuffer(spoolSize)} }}
+var spoolPool = sync.Pool{New: func() any { return &spool{buffer: make([]byte, 0, spoolSize)} }}
 
 func newSpool(file vfs.File, offset int64) *spool {
 	s := spoolPool.Get().(*spool)
