@@ -9,13 +9,13 @@ type budget struct {
 	resident int64
 }
 
-// mostStep is where sorting more at once stops paying.
-const mostStep = 256 << 20
+// mostSorting is where sorting more at once stops paying.
+const mostSorting = 1280 << 20
 
 func (s *Store) budget() budget {
 	total := s.Memory()
-	b := budget{recent: total / 8, step: min(total/24, mostStep)}
-	const sortingPerStep = 2*fold.MemoryPerByte + 1 // both fold, and the recompute has its own copy of its rows
-	b.resident = max(total-b.recent-sortingPerStep*b.step-s.catalog.current.Sizes().Memory, total/8)
+	sorting, perByte := min(total/24*5, mostSorting), 2*fold.MemoryPerByte(s.setting.Rules)+1 // both fold, and the recompute copies its rows
+	b := budget{recent: total / 8, step: sorting / perByte}
+	b.resident = max(total-b.recent-sorting-s.catalog.current.Sizes().Memory, total/8)
 	return b
 }

@@ -90,8 +90,9 @@ func New(cfg Config, start Start) *Store {
 	s.catalog = catalog{folder: cfg.Folder, jobs: &s.jobs, current: start.Runs, changed: s.runsChanged}
 	s.setting = &inline.Setting{
 		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, start.Rules.Defs), Horizon: start.LogTime - readSlack,
-		Runs: start.Runs, Epoch: 1, Memory: s.budget().resident,
+		Runs: start.Runs, Epoch: 1,
 	}
+	s.setting.Memory = s.budget().resident
 	s.recent = recent{index: ids.New(runs.IDFilter(start.Runs), offheap.ForRequests), droppedThrough: start.Position}
 	s.crew, s.dropping = inline.NewCrew(cfg.Host, s.setting, s.jobs.fail), cfg.Host.NewTask(host.OnLoop, s.dropRecent)
 	s.recomputing.position, s.streaming.logTime = start.Position, start.LogTime

@@ -5,21 +5,32 @@ package fold
 
 import (
 	"math"
+	"unsafe"
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 const (
-	// MemoryPerByte is about what a fold needs for each byte of its rows, besides the rows.
-	MemoryPerByte = 2
 	// rowsPerStep take about 100 µs.
 	rowsPerStep = 256
 	// These are bytes.
 	usualRow, usualEntry = 128, 20
 	rowsPage             = 4 << 10
 )
+
+// MemoryPerByte is about the most that a fold needs for each byte of its rows, besides the rows.
+func MemoryPerByte(rules *record.Rules) int64 {
+	items := 1 + len(rules.Defs.Families)
+	for _, f := range rules.Defs.Features {
+		if f.Kind == feature.Distinct {
+			items++
+		}
+	}
+	return max(int64(items)*int64(unsafe.Sizeof(item{}))/usualRow, 2)
+}
 
 // A Job is what a fold rests on.
 type Job struct {

@@ -116,7 +116,8 @@ func touchRoom(bytes int64, done chan<- struct{}) {
 func (r *room) resize(live int64, quiet bool) (added int64) {
 	was := r.bytes
 	if quiet || was == 0 || was > r.most || 2*live > was {
-		r.bytes = max(growthFactor*live+rand.Int64N(live+1), r.least) // so that replicas collect at different moments
+		wanted := growthFactor*live + rand.Int64N(live+1) // so that replicas collect at different moments
+		r.bytes = max(min(wanted, max(r.most, live+live/2)), r.least)
 	}
 	if quiet || was == 0 || r.bytes > r.most {
 		return 0

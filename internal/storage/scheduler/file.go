@@ -1,35 +1,78 @@
 package scheduler
 
-import "example.com/velocity/internal/storage/vfs"
+import (
+	"cmp"
+	"errors"
 
-// transferStep is what one step reads or writes, and freeStep what it frees. Each takes about as long as a sync.
+	"example.com/velocity/internal/storage/vfs"
+)
+
 const (
+	// transferStep is what one step reads or writes, and freeStep what it frees. Each takes about as long as a sync.
 	transferStep = 64 << 10
 	freeStep     = 512 << 10
+	// A job may write aheadBy while as much is on its way to the disk.
+	aheadBy = 2 << 20
 )
 
 // A file leaves the kernel nothing to write back or read ahead, which it would do in large operations.
+// One goroutine at a time may write it.
 type file struct {
 	vfs.File
 	fs *fileSystem
+
+	from, to int64 // what is only in the page cache, and not yet on its way
+	leaving  *task
+	err      error // of what has left
 }
 
-// WriteAt leaves its bytes in the page cache, as most are soon read again.
+// WriteAt leaves its bytes in the page cache, as most are soon read again. They go on to the disk while the job computes.
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
-	err = f.fs.inSteps(int64(len(p)), transferStep, func(limit int64) (int64, error) {
-		at := offset + int64(n)
-		if limit < int64(len(p)-n) { // so that later steps start on a block
-			limit -= at % vfs.BlockSize
+	for n < len(p) && err == nil {
+		if at := offset + int64(n); at != f.to {
+			err = f.send()
+			f.from, f.to = at, at
+			continue
 		}
-		did, err := f.File.WriteAt(p[n:][:limit], at)
-		if n += did; err == nil {
-			err = f.WriteOut(at, limit)
+		var did int
+		did, err = f.File.WriteAt(p[n:min(n+aheadBy, len(p))], f.to)
+		if n, f.to = n+did, f.to+int64(did); err == nil && f.to-f.from >= aheadBy {
+			err = f.send()
 		}
-		return int64(did), err
-	})
+	}
 	f.fs.totals.BytesWritten.Add(int64(n))
 	return n, err
 }
+
+// send has what is written follow what is on its way.
+func (f *file) send() error {
+	if err := f.settle(); err != nil {
+		return err
+	}
+	at := f.from &^ (vfs.BlockSize - 1)
+	if f.from < f.to {
+		f.leaving = f.fs.start(f.to-at, transferStep, func(limit int64) (int64, error) {
+			at += limit
+			return limit, f.WriteOut(at-limit, limit)
+		})
+	}
+	f.from = f.to
+	return nil
+}
+
+func (f *file) settle() error {
+	f.err, f.leaving = cmp.Or(f.err, f.leaving.wait()), nil
+	return f.err
+}
+
+func (f *file) Sync() error {
+	if err := cmp.Or(f.send(), f.settle()); err != nil {
+		return err
+	}
+	return f.fs.once(f.File.Sync)
+}
+
+func (f *file) Close() error { return errors.Join(f.settle(), f.File.Close()) }
 
 // ReadAt takes no turn for what is in the page cache, and adds nothing to that.
 func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
@@ -48,8 +91,6 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	return n, err
 }
-
-func (f *file) Sync() error { return f.fs.once(f.File.Sync) }
 
 func (f *file) Truncate(to int64) error {
 	size, err := f.Size()

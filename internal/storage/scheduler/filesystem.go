@@ -56,20 +56,27 @@ func (fs *fileSystem) once(do func() error) error {
 }
 
 // inSteps has do work through a size. Each call gets a limit, which is all that is left or whole units, and says how much it did.
-func (fs *fileSystem) inSteps(size, unit int64, do func(limit int64) (int64, error)) (err error) {
+func (fs *fileSystem) inSteps(size, unit int64, do func(limit int64) (int64, error)) error {
+	return fs.start(size, unit, do).wait()
+}
+
+// start is inSteps without the wait.
+func (fs *fileSystem) start(size, unit int64, do func(limit int64) (int64, error)) *task {
 	if size <= 0 {
 		return nil
 	}
-	fs.scheduler.run(fs.priority, &task{steps: max(1, (size+unit/2)/unit), advance: func(stride int64) bool {
+	t := &task{steps: max(1, (size+unit/2)/unit)}
+	t.advance = func(stride int64) bool {
 		limit := stride * unit
 		if size < limit+unit/2 { // a scrap isn't worth a step of its own
 			limit = size
 		}
 		var did int64
-		did, err = do(limit)
+		did, t.err = do(limit)
 		size -= did
 		fs.totals.Steps.Add(1)
-		return size <= 0 || err != nil
-	}})
-	return err
+		return size <= 0 || t.err != nil
+	}
+	fs.scheduler.start(fs.priority, t)
+	return t
 }

@@ -26,8 +26,8 @@ const (
 var patience = [lanes]time.Duration{
 	express:     20 * time.Millisecond,
 	host.Urgent: 400 * time.Millisecond,
-	host.Stream: 2 * time.Second,
-	host.Batch:  10 * time.Second,
+	host.Stream: 4 * time.Second,
+	host.Batch:  16 * time.Second,
 }
 
 // A queue decides which task takes the next step, and when.

@@ -43,7 +43,19 @@ type task struct {
 	steps int64
 	// advance does up to stride steps' worth in one operation.
 	advance func(stride int64) (finished bool)
-	done    chan struct{}
+	done    chan struct{} // nil if it never had to queue
+	err     error
+}
+
+// wait returns once a task, which may be nil, is finished.
+func (t *task) wait() error {
+	if t == nil {
+		return nil
+	}
+	if t.done != nil {
+		<-t.done
+	}
+	return t.err
 }
 
 // New returns the scheduler of a node's disk.
@@ -56,7 +68,7 @@ func New(fs vfs.FS, h host.Host) *Scheduler {
 	return s
 }
 
-// For returns the file system for jobs of a priority. Its calls block until their turns have come. Those of Stream and
+// For returns the file system for jobs of a priority. Its calls block until their turns have come, but for the last few MiB of writes. Those of Stream and
 // Batch that take turns also call Pace, so they need every lock released; Create, Open, Close and Size take none.
 //
 // Unlike the plain one's, its Remove empties a file also for those who have it open.
@@ -70,8 +82,8 @@ func (s *Scheduler) NoteRequestWrite() { s.busyUntil.Store(int64(s.host.Now() + 
 
 func (s *Scheduler) idle() bool { return s.host.Now() >= time.Duration(s.busyUntil.Load()) }
 
-// run returns when a task is finished.
-func (s *Scheduler) run(p host.Priority, t *task) {
+// start does a task at once if nothing has to wait, and otherwise queues it.
+func (s *Scheduler) start(p host.Priority, t *task) {
 	for s.sleeper == nil || s.idle() {
 		if p != host.Urgent {
 			s.host.Pace(p)
@@ -89,7 +101,6 @@ func (s *Scheduler) run(p host.Priority, t *task) {
 		s.host.Go(host.Urgent, s.serve)
 	}
 	s.mu.Unlock()
-	<-t.done
 }
 
 // serve takes the steps on their callers' behalf. A caller of low priority might lose its core while it had the turn.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -93,6 +94,7 @@ func TestAnyRangeOfARealFileReadsAndWritesAsInMemory(t *testing.T) {
 type watchedFS struct {
 	vfs.FS
 	writing, overlaps atomic.Int64
+	failure           error
 }
 
 type watchedFile struct {
@@ -105,10 +107,10 @@ func (w *watchedFS) Create(path string) (vfs.File, error) {
 	return watchedFile{f, w}, err
 }
 
-func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
+func (f watchedFile) WriteOut(offset, size int64) error {
 	f.fs.overlaps.Add(f.fs.writing.Add(1) - 1)
 	defer f.fs.writing.Add(-1)
-	return f.File.WriteAt(p, offset)
+	return cmp.Or(f.fs.failure, f.File.WriteOut(offset, size))
 }
 
 func TestBesideRequestsWorkGoesOneSmallStepAtATime(t *testing.T) {
@@ -146,6 +148,7 @@ func TestAReadFromThePageCacheTakesNoTurn(t *testing.T) {
 	s := newScheduler(simfs.New(1), true)
 	f, p := create(t, s.For(host.Batch), "/file"), make([]byte, 1<<20)
 	must.Get(f.WriteAt(p, 0))
+	must.Succeed(t, f.Sync())
 	steps := s.Totals(host.Batch).Steps.Load()
 	if n := must.Get(f.ReadAt(p, 0)); n != len(p) || s.Totals(host.Batch).Steps.Load() != steps {
 		t.Errorf("%d bytes took %d steps", n, s.Totals(host.Batch).Steps.Load()-steps)
@@ -171,6 +174,14 @@ func TestErrorsReachTheCaller(t *testing.T) {
 		if !errors.Is(got, want) {
 			t.Errorf("got %v, want %v", got, want)
 		}
+	}
+}
+
+func TestAWriteThatFailsOnItsWayFailsTheSync(t *testing.T) {
+	f := create(t, newScheduler(&watchedFS{FS: simfs.New(1), failure: syscall.EIO}, true).For(host.Stream), "/file")
+	must.Get(f.WriteAt(make([]byte, aheadBy), 0))
+	if first, second := f.Sync(), f.Sync(); !errors.Is(first, syscall.EIO) || !errors.Is(second, syscall.EIO) {
+		t.Errorf("got %v, and then %v", first, second)
 	}
 }
 
