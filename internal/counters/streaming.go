@@ -55,6 +55,9 @@ func (s *Store) streamIfDue() {
 	st.running, st.logTime = true, s.durableTime
 	st.early = time.Duration(s.Host.Rand() % uint64(s.RecomputeEvery/streamsPerRecompute/3+1))
 	job, logTime := s.foldJob(host.Stream, s.catalog.current), s.durableTime
+	if lag.Bytes > 2*most { // the disk's scheduler sees only this step's writes, and not that another step waits
+		job.Priority = host.Urgent
+	}
 	s.jobs.start(host.Stream, job.Base, func() (runs.Set, error) { return setOf(step.Run(job, s.Folder, logTime)) }, func(made runs.Set) {
 		s.catalog.replace(nil, made, func() {
 			waiting := st.waiting
