@@ -55,8 +55,9 @@ type rebuild struct {
 // Rebuild makes every run again from the log, and corrects the resident records that the doubted erasures change.
 // It calls done at once after that, since those erasures need no longer be doubted. It doesn't if the store is closed first.
 func (s *Store) Rebuild(done func()) {
-	s.Folder.KeepSpares(false)
 	s.recomputing.rebuild = &rebuild{through: s.Log.First() - 1, mustPass: s.applied, erased: newSuspects(), done: done}
+	s.purging = true
+	s.keepSpares()
 	s.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
 		if err == nil {
 			snapshot.Release()
@@ -103,7 +104,6 @@ func (s *Store) finishRebuild(b *rebuild) {
 	b.made = nil
 	s.catalog.edit(edit{made: made, next: func(current runs.Set) runs.Set {
 		b.erased.noteDisplaced(current)
-		current.Doom()
 		return append(runs.Set{}, made...)
 	}, first: func() {
 		s.recent.index.Renew()
@@ -119,3 +119,10 @@ func (s *Store) finishRebuild(b *rebuild) {
 
 // Clean reports that no file of an earlier run is left.
 func (s *Store) Clean() bool { return s.Folder.Files() == len(s.catalog.current) }
+
+// keepSpares has files reused while more runs are to come. Whatever retires while purging may have an erased key:
+// the former runs, and also what a job that the rebuild has overtaken makes of them.
+func (s *Store) keepSpares() {
+	s.purging = s.purging && (s.recomputing.rebuild != nil || !s.Clean())
+	s.Folder.KeepSpares(len(s.stream.Pieces()) > 0 && !s.purging && !s.jobs.closed.Load())
+}

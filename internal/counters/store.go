@@ -67,6 +67,7 @@ type Store struct {
 	recomputing recomputing
 	suspects    *suspects
 	unscrubbed  []*stream.Piece // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
+	purging     bool            // from the start of a Rebuild until the store is Clean after it
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
@@ -223,7 +224,7 @@ func (s *Store) Tick() {
 	if !s.Full() {
 		s.roomAt = now
 	}
-	s.Folder.KeepSpares(len(s.stream.Pieces()) > 0 && s.setting.Doubts == nil && !s.jobs.closed.Load())
+	s.keepSpares()
 	s.dropRecent()
 	s.schedule()
 	s.progress()
@@ -269,7 +270,7 @@ func (s *Store) Close() {
 		return
 	}
 	s.recent.index.Free()
-	s.Folder.KeepSpares(false)
+	s.keepSpares()
 	s.recomputing.abandon()
 	s.catalog.abandon()
 	s.jobs.running++

@@ -58,7 +58,6 @@ type contents struct {
 	file     vfs.File
 	users    atomic.Int32
 	listed   atomic.Bool // the manifest names it
-	doomed   atomic.Bool
 }
 
 type table struct {

@@ -36,7 +36,7 @@ func (f *Folder) KeepSpares(wanted bool) {
 func (s *spares) keep(r *Run) (surplus *Run) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.wanted || r.doomed.Load() {
+	if !s.wanted {
 		return r
 	}
 	if s.runs = append(s.runs, r); len(s.runs) > mostSpares {
@@ -77,11 +77,4 @@ func (f *Folder) create(files vfs.FS, path string, size int64) (_ vfs.File, fill
 	}
 	file, err := files.Open(path)
 	return file, spare.size, err
-}
-
-// Doom has the runs' files removed as soon as they retire, since they hold something that has been erased.
-func (s Set) Doom() {
-	for _, r := range s {
-		r.doomed.Store(true)
-	}
 }

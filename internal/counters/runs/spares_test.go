@@ -1,0 +1,128 @@
+package runs
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
+)
+
+// A relay publishes one run after another, each in the place of the last.
+type relay struct {
+	*Folder
+	sim     *simhost.Scheduler
+	current Set
+}
+
+// idCounts has the size of each of a relay's runs, so that spares both grow and shrink. It is indexed by Info.Through.
+var idCounts = []int{1: 30_000, 2: 2000, 3: 26_000, 4: 3000, 5: 40_000, 6: 10}
+
+func newRelay(files vfs.FS) *relay {
+	r := &relay{Folder: newFolder(files), sim: simhost.New(1)}
+	r.Host, r.current = r.sim.NewHost(), must.Get(r.Open())
+	r.KeepSpares(true)
+	return r
+}
+
+func nthID(n int) event.Hash { return event.Hash{Hi: uint64(n) << 40, Lo: uint32(n)} }
+
+func (r *relay) publishNext() error {
+	through := r.current.Through() + 1
+	count := idCounts[through]
+	w := r.NewWriter(0, Info{Through: through}, 16*int64(count)+vfs.BlockSize)
+	w.Begin(IDs, int64(count))
+	for n := range count {
+		w.Add(nthID(n), AppendIndexes(nil, 0, []uint64{through}), 1)
+	}
+	w.Begin(Members, 0)
+	w.Begin(Keys, 0)
+	run, err := w.Finish(nil)
+	if err == nil {
+		err = r.Publish(r.current, Set{run})
+	}
+	if err == nil {
+		r.current.Release()
+		r.current = Set{run}
+		r.sim.Run(time.Second)
+	}
+	return err
+}
+
+func (r *relay) publishAll() (err error) {
+	for err == nil && int(r.current.Through()) < len(idCounts)-1 {
+		err = r.publishNext()
+	}
+	return err
+}
+
+// wantWhole looks up enough ids to read every block.
+func wantWhole(t *testing.T, set Set) {
+	t.Helper()
+	reader, through := set.NewReader(nil, 0), set.Through()
+	for n := 0; n < idCounts[through]; n += 100 {
+		if got, err := reader.Indexes(nil, nthID(n)); err != nil || !slices.Equal(got, []uint64{through}) {
+			t.Fatalf("id %d of run %d is in the entries %v: %v", n, through, got, err)
+		}
+	}
+}
+
+type creationCounter struct {
+	vfs.FS
+	created []string
+}
+
+func (c *creationCounter) Create(path string) (vfs.File, error) {
+	c.created = append(c.created, path)
+	return c.FS.Create(path)
+}
+
+func TestRunsAreWrittenOverTheSparesThatTheyNearlyFill(t *testing.T) {
+	disk := simfs.New(1)
+	files := &creationCounter{FS: disk}
+	r := newRelay(files)
+	for _, reuses := range []bool{false, false, true, true, true, false} {
+		must.Succeed(t, r.publishNext())
+		if run := r.current[0]; slices.Contains(files.created, run.path()) == reuses {
+			t.Fatalf("run %d should reuse a file: %v; created: %v", run.Through, reuses, files.created)
+		}
+		wantWhole(t, must.Get(newFolder(disk.Clone()).Open()))
+	}
+	r.KeepSpares(false)
+	r.sim.Run(time.Second)
+	if left := disk.Files(r.Dir); len(left) != 2 || r.Files() != 1 {
+		t.Fatalf("%v are left, and %d are counted", left, r.Files())
+	}
+}
+
+func TestARunThatIsStillReadIsNotWrittenOver(t *testing.T) {
+	r := newRelay(simfs.New(1))
+	must.Succeed(t, r.publishNext())
+	first := r.current.Retain()
+	must.Succeed(t, r.publishAll())
+	wantWhole(t, first)
+}
+
+func TestACrashAtAnyStepOfReusingFilesLeavesAWholeRun(t *testing.T) {
+	for _, crash := range []func(*simfs.FS){(*simfs.FS).Restart, (*simfs.FS).Crash} {
+		for steps, finished := 0, false; !finished; steps++ {
+			disk := simfs.New(uint64(steps))
+			r := newRelay(disk)
+			disk.CrashAfter(steps)
+			finished = r.publishAll() == nil
+			crash(disk)
+			set, err := newFolder(disk).Open()
+			if published := r.current.Through(); err != nil || set.Through() < published {
+				t.Fatalf("after %d steps, run %d was published, and run %d is found: %v", steps, published, set.Through(), err)
+			}
+			wantWhole(t, set)
+			if left := disk.Files(r.Dir); len(left) != 2*len(set) {
+				t.Fatalf("after %d steps, %v are left", steps, left)
+			}
+		}
+	}
+}
