@@ -79,9 +79,10 @@ func TestRetriesAndLateEventsHaveNoRunWrittenAgain(t *testing.T) {
 		w := newWorld(1, t.Fatalf)
 		var sent []auth
 		for round := range 300 {
-			if round%30 == 0 { // so that it has more than one step to catch up on
+			switch round % 30 {
+			case 0: // so that it has more than one step to catch up on
 				s.process.Hold(host.Stream)
-			} else if round%30 == 20 {
+			case 20:
 				s.process.Release(host.Stream)
 			}
 			for range 1 + w.random.IntN(3) {
