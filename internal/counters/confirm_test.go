@@ -153,3 +153,22 @@ func TestARunThatDiffersFromTheLogIsReplacedAndSoAreThoseThatRestOnIt(t *testing
 		s.everywhere(longSlot, distinctBit, 1)
 	}
 }
+
+func TestABacklogOfProvisionalRunsIsPublishedAndMergedAsItIsRecomputed(t *testing.T) {
+	const backlog = 100
+	s := newStory(t, withoutOracle)
+	s.process.Hold(host.Batch)
+	for id := range backlog {
+		s.record(auth{id: id, device: 1, card: 1, time: s.now})
+		s.streamAtOnce()
+	}
+	s.process.Release(host.Batch)
+	s.await("half of the backlog", func() bool { return s.Recomputed() >= backlog/2 })
+	s.restart()
+	if stats := s.Stats(); stats.Batch < backlog/2 || stats.Batch == backlog || stats.Runs > backlog*3/4 {
+		t.Fatalf("halfway: %+v", stats)
+	}
+	s.recompute()
+	s.wantRewritten(0)
+	s.want(s.readDevice(1), longSlot, countBit, backlog)
+}
