@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/must"
 )
 
 func (s *story) wantRewritten(count int64) {
@@ -171,4 +172,23 @@ func TestABacklogOfProvisionalRunsIsPublishedAndMergedAsItIsRecomputed(t *testin
 	s.recompute()
 	s.wantRewritten(0)
 	s.want(s.readDevice(1), longSlot, countBit, backlog)
+}
+
+func TestABacklogOfDisplacedExtremesDoesNotReadTheLogForEachRun(t *testing.T) {
+	const backlog = 100
+	s := newStory(t, withoutOracle)
+	s.process.Hold(host.Batch)
+	for n := range int64(backlog) { // each copy is earlier than the one before, and takes its place
+		s.record(auth{id: 1, device: 1, card: 1, time: s.now - n, amount: backlog - n})
+		s.streamAtOnce()
+	}
+	before := s.log.read.Load()
+	must.Succeed(t, s.log.Scan(1, s.applied(), func(uint64, []byte) error { return nil }))
+	whole := s.log.read.Swap(0) - before
+	s.process.Release(host.Batch)
+	s.recompute()
+	if read := s.log.read.Load(); read > 10*whole {
+		t.Fatalf("the recompute read %d bytes of a log of %d", read, whole)
+	}
+	s.want(s.readDevice(1), longSlot, maxBit, 1)
 }

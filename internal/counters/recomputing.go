@@ -9,7 +9,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// mostProvisional runs start a recompute before its time, as an import does. One job takes no more, so that a backlog
+// mostProvisional runs start a recompute before its time, as an import does. A job takes about as many, so that a backlog
 // is published and merged bit by bit: every look-up asks each run, and a restart loses what wasn't published.
 const mostProvisional = 4
 
@@ -97,7 +97,7 @@ func (s *Store) recomputeIfDue() {
 	} else if s.Host.Now()-r.oldest < s.RecomputeEvery && len(replaced) < mostProvisional {
 		return
 	}
-	replaced = replaced[:min(len(replaced), mostProvisional)]
+	replaced = recompute.Next(replaced, mostProvisional, s.budget().step)
 	if replaced.Through() == s.stream.Position() {
 		r.oldestLeft = 0
 	}

@@ -27,30 +27,48 @@ type Job struct {
 
 var errStepFull = errors.New("the step is full")
 
+// Next returns the first of some provisional runs, for one Replace. These are a few, or a whole step's worth if an extreme is displaced.
+func Next(provisional runs.Set, few int, stepBytes int64) runs.Set {
+	n := min(len(provisional), few)
+	if slices.ContainsFunc(provisional[:n], displaces) {
+		for size := provisional[:n].Sizes().Disk; n < len(provisional) && size < stepBytes; n++ {
+			size += provisional[n : n+1].Sizes().Disk
+		}
+	}
+	return provisional[:n]
+}
+
+func displaces(r *runs.Run) bool { return len(r.Displaced) > 0 }
+
 // Replace returns exact runs, retained once, for the range of some provisional ones.
-// One that comes out the same, as most do, is confirmed and not written again.
-func (j *Job) Replace(provisional runs.Set) (exact runs.Set, _ error) {
-	for _, r := range provisional {
-		j.Horizon = r.Horizon
-		made, err := j.confirm(r)
+// One that comes out the same, as most do, is confirmed and not written again. From one with a displaced extreme on,
+// all are written together, since each step that recounts an extreme reads the log back to its bucket.
+func (j *Job) Replace(provisional runs.Set) (exact runs.Set, err error) {
+	for len(provisional) > 0 {
+		first, last := provisional[0], provisional[0]
+		var made runs.Set
+		if displaces(first) {
+			last = provisional[len(provisional)-1]
+		}
+		if j.Horizon = last.Horizon; !displaces(first) {
+			made, err = j.confirm(first)
+		}
 		if made == nil && err == nil {
 			j.Rewritten++
-			made, err = j.Write(r.After, r.Through)
+			made, err = j.Write(first.After, last.Through)
 		}
 		if err != nil {
 			exact.Release()
 			return nil, err
 		}
 		exact, j.Base = append(exact, made...), slices.Concat(j.Base, made)
+		provisional = provisional[len(provisional.Covering(last.Through)):]
 	}
 	return exact, nil
 }
 
 // confirm returns nil if the run can't stand.
 func (j *Job) confirm(r *runs.Run) (runs.Set, error) {
-	if len(r.Displaced) > 0 {
-		return nil, nil
-	}
 	f := fold.New(j.Job)
 	defer f.Free()
 	if through, err := j.read(f, r.After, r.Through); through < r.Through || err != nil {
