@@ -15,14 +15,15 @@ import (
 
 // These scenarios accept the loss of a change of features or an erasure that lives on somewhere else.
 
-// fork returns a cluster with events on all its disks. In one of six nodes, three have a shard and no control seat.
+// fork returns a cluster with two or more groups of events on all its disks. In one of six nodes, three have a shard and no control seat.
 func fork(t *testing.T, nodes int) *world {
 	t.Helper()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: nodes, Shards: 2, Risks: true})
 	w.gentle = false
 	w.examiner.watchNumbers(map[string][]byte{})
-	w.traffic.sendTraffic(w.Now() + 2*time.Second)
-	w.saboteur.settle()
+	for settled := true; settled && len(w.ledger.groups) < 2; settled = w.saboteur.settle() {
+		w.traffic.sendTraffic(w.Now() + 2*time.Second)
+	}
 	return w
 }
 
