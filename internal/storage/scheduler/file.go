@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -26,7 +27,8 @@ type file struct {
 	err      error // of what has left
 }
 
-// WriteAt leaves its bytes in the page cache, as most are soon read again. They go on to the disk while the job computes.
+// WriteAt leaves its bytes in the page cache, from where they go on to the disk while the job computes.
+// It gives the kernel a step at a time, since that keeps a larger write together, and would write it out as one.
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) && err == nil {
 		if at := offset + int64(n); at != f.to {
@@ -35,7 +37,7 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 			continue
 		}
 		var did int
-		did, err = f.File.WriteAt(p[n:min(n+aheadBy, len(p))], f.to)
+		did, err = f.File.WriteAt(p[n:min(n+int(transferStep-f.to%transferStep), len(p))], f.to)
 		if n, f.to = n+did, f.to+int64(did); err == nil && f.to-f.from >= aheadBy {
 			err = f.send()
 		}
@@ -49,15 +51,24 @@ func (f *file) send() error {
 	if err := f.settle(); err != nil {
 		return err
 	}
-	at := f.from &^ (vfs.BlockSize - 1)
+	at := f.from &^ (transferStep - 1)
 	if f.from < f.to {
 		f.leaving = f.fs.start(f.to-at, transferStep, func(limit int64) (int64, error) {
 			at += limit
-			return limit, f.WriteOut(at-limit, limit)
+			return limit, f.writeOut(at-limit, limit)
 		})
 	}
 	f.from = f.to
 	return nil
+}
+
+// writeOut keeps the log and the stream's runs in the cache, as they are soon read again. What a batch job writes would
+// only fill it, and reclaiming memory holds requests up.
+func (f *file) writeOut(offset, size int64) error {
+	if f.fs.priority == host.Batch {
+		defer f.Forget(offset, size)
+	}
+	return f.WriteOut(offset, size)
 }
 
 func (f *file) settle() error {
