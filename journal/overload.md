@@ -87,3 +87,13 @@ It now applies only while the caller has three calls in flight for each shard.
 
 The sag of three nodes wasn't cured. Over 70 s, `279d723`'s parent served 39,000 and 37,000, and `d70f173` 40,000 and 30,000 on the same machines.
 At `b219359`, other machines had served 35,000 over 90 s and 33,000 over 150 s.
+
+## A backfill that filled every replica at once
+
+One simulator seed in 102,400 declined live writes as `overloaded` with no node faulty. Shedding was the first suspect, but no replica was shedding.
+A leader had taken three passes of a backfill in one step: 43,078 bytes, where a stream might lag by 43,690. It asked only whether the replicas were
+nearly full already. It counted neither the step nor the entries that waited to be applied, and the sizes of a pass and of a step ignored memory.
+
+Now the leader counts both against the room that is left, and imports and backfills are cut into offers of 1/96 of a replica's memory, or 256 KiB if that is less.
+So bulk passes the mark of 1/12 by one offer at most, and writes are declined only at 1/8. The offers are cut where they are made: a leader that cut them
+would have to track each part through a change of leader. A follower whose stream is slower than its leader's still holds bulk back only by its beats.

@@ -34,7 +34,10 @@ func (st *streaming) afterStep(then func()) {
 func (s *Store) streamIsFull() bool { return s.stream.Lag(0).Bytes > s.Memory()/8 }
 
 // NearlyFull reports that more rows in bulk could soon make the store Full.
-func (s *Store) NearlyFull() bool { return s.stream.Lag(0).Bytes > s.Memory()/12 }
+func (s *Store) NearlyFull() bool { return s.RoomForBulk() < 0 }
+
+// RoomForBulk returns how many more bytes of rows leave the store short of NearlyFull. The rest is kept for live writes.
+func (s *Store) RoomForBulk() int64 { return s.Memory()/12 - s.stream.Lag(0).Bytes }
 
 func (s *Store) streamIfDue() {
 	st, position := &s.streaming, s.stream.Position()

@@ -28,9 +28,9 @@ func (n *Node) StartImport(events [][]byte, done func(error)) {
 		done(journal.ErrNearlyFull)
 		return
 	}
-	h, agreed := n.config.Host, n.agreedTime()
+	h, agreed, step := n.config.Host, n.agreedTime(), delivery.BulkStep(n.memoryShare())
 	h.Go(host.Stream, func() {
-		split := newImportSplit(n.Map(), agreed, events)
+		split := newImportSplit(n.Map(), agreed, step, events)
 		err := split.addAll(events, func() { h.Pace(host.Stream) })
 		h.After(0, func() {
 			if err != nil {

@@ -15,32 +15,23 @@ const splitStep = 256
 type importSplit struct {
 	layout     *cluster.Map
 	horizon    int64
-	home, rest []rowLists // by shard
-	listBytes  int        // a guess at a home list's size
+	home, rest []delivery.RowLists // by shard
+	step       int                 // the size of a full list
+	listBytes  int                 // a guess at a home list's size
 
 	event   event.Event
 	parts   []cluster.Part
 	encoded []byte
 }
 
-// rowLists are rows in lists of about delivery.ImportStep bytes.
-type rowLists [][]byte
-
-func (l *rowLists) add(flags event.RowFlags, families event.FamilyMask, encoded []byte, room int) {
-	if len(*l) == 0 || len((*l)[len(*l)-1]) >= delivery.ImportStep {
-		*l = append(*l, make([]byte, 0, room))
-	}
-	last := &(*l)[len(*l)-1]
-	*last = event.AppendRow(*last, flags, families, encoded)
-}
-
 // newImportSplit takes the agreed time, or zero, with which nothing is too old.
-func newImportSplit(m *cluster.Map, agreed int64, events [][]byte) *importSplit {
+func newImportSplit(m *cluster.Map, agreed int64, step int, events [][]byte) *importSplit {
 	s := &importSplit{
-		layout: m, horizon: entry.Horizon(agreed), home: make([]rowLists, len(m.Shards)), rest: make([]rowLists, len(m.Shards)),
+		layout: m, horizon: entry.Horizon(agreed), step: step,
+		home: make([]delivery.RowLists, len(m.Shards)), rest: make([]delivery.RowLists, len(m.Shards)),
 	}
 	if len(events) > 0 {
-		s.listBytes = min(len(events)*len(events[0])/len(m.Shards), delivery.ImportStep) / 4 * 5
+		s.listBytes = min(len(events)*len(events[0])/len(m.Shards), step) / 4 * 5
 	}
 	return s
 }
@@ -72,10 +63,10 @@ func (s *importSplit) add(encoded []byte) error {
 		families := part.Families & affected
 		if part.Home {
 			s.encoded = e.AppendWhole(s.encoded[:0])
-			s.home[part.Shard].add(event.Home|event.Forward, families, s.encoded, s.listBytes)
+			s.home[part.Shard].Add(event.Home|event.Forward, families, s.encoded, s.step, s.listBytes)
 		} else if families != 0 {
 			s.encoded = e.AppendSlim(s.encoded[:0], defs.Needs(families))
-			s.rest[part.Shard].add(0, families, s.encoded, s.listBytes/4)
+			s.rest[part.Shard].Add(0, families, s.encoded, s.step, s.listBytes/4)
 		}
 	}
 	return nil
@@ -87,7 +78,7 @@ func (s *importSplit) offers(kind delivery.OfferKind) (offers []addressedOffer) 
 		if kind == delivery.ImportRest && (lists == nil || s.rest[id] != nil) {
 			lists = s.rest[id]
 		} else if kind == delivery.ImportRest {
-			lists = rowLists{nil}
+			lists = delivery.RowLists{nil}
 		}
 		for _, rows := range lists {
 			offer := delivery.Offer{Definitions: s.layout.Features.Version, Kind: kind, Rows: rows}

@@ -35,7 +35,7 @@ func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
 		{9 * feature.Day, 0, 5},
 	} {
 		events := [][]byte{b.Append(nil, hasher, event.Head{ID: "a", Type: auth, Time: now - c.age, Version: 1})}
-		split := newImportSplit(layout, c.agreed, events)
+		split := newImportSplit(layout, c.agreed, delivery.ImportStep, events)
 		if err := split.addAll(events, nil); err != nil {
 			t.Fatal(err)
 		}

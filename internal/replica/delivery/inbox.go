@@ -120,20 +120,27 @@ func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
 	}
 }
 
-func (q *Inbox) mayTake(m queuedOffer) bool {
+// mayTake reports whether an offer may join a step that has so many bytes already.
+func (q *Inbox) mayTake(m queuedOffer, taken int) bool {
 	switch {
 	case !q.member.Led(q.Host.Now()): // a leader that is cut off would log every repeat of an offer
 		return false
 	case m.Kind >= ImportRest:
-		return q.Group.Unapplied() < ImportStep && q.roomForBulk()
-	case m.Kind == Backfill && (q.Host.Now()-q.backfillSince < backfillPatience || !q.roomForBulk()):
+		return q.Group.Unapplied() < ImportStep && q.roomForBulk(taken)
+	case m.Kind == Backfill && (q.Host.Now()-q.backfillSince < backfillPatience || !q.roomForBulk(taken)):
 		return false
 	}
 	return !q.Group.Congested()
 }
 
-// roomForBulk reports that more rows would make no replica decline live writes.
-func (q *Inbox) roomForBulk() bool { return !q.ShortOfMemory() && !q.member.PeerShortOfMemory() }
+// roomForBulk reports that one more offer would make no replica decline live writes.
+// The counters have yet to see the rows that have been taken for this step, and those that wait to be applied.
+func (q *Inbox) roomForBulk(taken int) bool {
+	if q.Counters != nil && int64(taken+q.Group.Unapplied()) > max(q.Counters.RoomForBulk(), 0) {
+		return false
+	}
+	return !q.ShortOfMemory() && !q.member.PeerShortOfMemory()
+}
 
 func (q *Inbox) nextOffers() (step []queuedOffer) {
 	if !q.Group.Leading() {
@@ -141,7 +148,7 @@ func (q *Inbox) nextOffers() (step []queuedOffer) {
 	}
 	size := 0
 	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool {
-		if size >= ImportStep || !q.mayTake(m) {
+		if size >= ImportStep || !q.mayTake(m, size) {
 			return false
 		}
 		step, size = append(step, m), size+len(m.Rows)

@@ -76,7 +76,8 @@ type pass struct {
 	oldest         int64 // earlier events can't matter
 	maxRows        int
 	gap            bool
-	rows           [][]byte // by shard
+	step           int                 // the size of a full list
+	rows           []delivery.RowLists // by shard
 	unanswered     int
 }
 
@@ -86,7 +87,7 @@ func (r *Rollout) startPass(p *replayer) {
 	next := &pass{
 		after: p.read, through: r.backfill.End, layout: layout, families: families,
 		oldest: r.Time - retention - entry.ExpirySlack, maxRows: cmp.Or(r.PassRows, passRows),
-		rows: make([][]byte, len(layout.Shards)),
+		step: delivery.BulkStep(r.Counters.Memory()), rows: make([]delivery.RowLists, len(layout.Shards)),
 	}
 	open, first := r.Files, !p.begun
 	open.Jobs.Run(host.Stream, func() error {
@@ -127,7 +128,7 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 		e.Version = p.layout.Features.Version
 		for _, part := range parts {
 			slim = e.AppendSlim(slim[:0], p.layout.Features.Needs(part.Families))
-			p.rows[part.Shard] = event.AppendRow(p.rows[part.Shard], 0, part.Families, slim)
+			p.rows[part.Shard].Add(0, part.Families, slim, p.step, 0)
 		}
 		offered += len(parts)
 		return nil
@@ -166,8 +167,8 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 	p.read, p.offered = max(p.read, next.through), append(p.offered, next)
 	goOn()
 	next.unanswered = 1
-	for shard, rows := range next.rows {
-		if len(rows) > 0 {
+	for shard, lists := range next.rows {
+		for _, rows := range lists {
 			next.unanswered++
 			r.offerUntilTaken(p, cluster.ShardID(shard), delivery.Offer{Definitions: p.version, Kind: delivery.Backfill, Rows: rows}, answered)
 		}

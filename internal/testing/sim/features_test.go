@@ -228,3 +228,21 @@ func TestABackfillOfOneShardDoesNotWaitForEachPass(t *testing.T) {
 		t.Error(h.report.Broken)
 	}
 }
+
+// The backfill is several times what the streams may lag by, and its passes reach a leader together.
+func TestABackfillLeavesRoomForLiveWrites(t *testing.T) {
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Memory: 1 << 20})
+	for range 4000 {
+		w.traffic.mustRecord(t, w.callers[0])
+	}
+	w.operator.applyFeatures(w.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	w.await(func() bool { return w.newestMap().Features.Backfilling })
+	for end := w.Now() + time.Minute; w.newestMap().Features.Backfilling; w.Run(10 * time.Millisecond) {
+		if outcome := w.traffic.record(w.callers[0]).Outcome; outcome != answer.Stored {
+			t.Fatalf("at %v an event was %s", w.Now(), outcome)
+		}
+		if w.Now() > end {
+			t.Fatal("the backfill didn't end")
+		}
+	}
+}
