@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,8 +14,10 @@ import (
 	"time"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
@@ -114,7 +118,12 @@ func TestANewKeyIsBackfilledUnderLoadWhileANodeRestarts(t *testing.T) {
 	})
 
 	file := editedFeatures(t, "features:\n", "features:\n"+addPair)
-	expectOutput(t, c, "features apply --no-wait "+file, 0, "+ feature "+pairFeature, "Backfilling, 0% done: "+pairFeature)
+	said := expectOutput(t, c, "features apply --no-wait "+file, 0, "+ feature "+pairFeature)
+	if strings.Contains(said, "Applied.") { // which is true only if the backfill ended before a stalled node replied
+		expectOutput(t, c, "features apply --no-wait --json "+file, 0, `"under_way": false`, `"changes": []`)
+	} else if !strings.Contains(said, "% done: "+pairFeature) {
+		t.Errorf("apply didn't say how far the change has come: %s", said)
+	}
 	devtest.Restart(t, c.Nodes[1])
 	expectOutput(t, c, "features apply --json "+file, 0, `"under_way": false`, `"changes": []`)
 	applied()
@@ -134,6 +143,31 @@ func TestANewKeyIsBackfilledUnderLoadWhileANodeRestarts(t *testing.T) {
 		t.Errorf("export has %d of the old client's events, want %d", got, shoppers[1].payments)
 	}
 	expectOutput(t, c, "audit --json", 0, pairFeature)
+}
+
+// The server here stands still at one stage of the change, so a command that waited would never end.
+func TestApplyWithoutWaitingSaysHowFarTheChangeHasCome(t *testing.T) {
+	t.Parallel()
+	file := editedFeatures(t, "features:\n", "features:\n"+addPair)
+	text, err := os.ReadFile(file)
+	must.Succeed(t, err)
+	wanted, err := featurefile.Parse(file, text)
+	must.Succeed(t, err)
+	before := &cluster.Map{Features: featurefile.Reference()}
+	announced, err := control.ChangeFeatures(before, wanted)
+	must.Succeed(t, err)
+	ended := &cluster.Map{Features: announced.Upcoming.Backfilled(0, 0)}
+
+	for want, after := range map[string]*cluster.Map{"Backfilling, 0% done: " + pairFeature: announced, "Applied.": ended} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_ = json.NewEncoder(w).Encode(map[string]*cluster.Map{http.MethodGet: before, http.MethodPost: after}[r.Method])
+		}))
+		t.Cleanup(server.Close)
+		result := devtest.Run(t, "features", "apply", "--no-wait", file, "--addr", server.Listener.Addr().String())
+		if result.Code != 0 || !strings.HasSuffix(result.Stdout, "24h\n\n"+want+"\n") {
+			t.Errorf("want the change and then only %q, got %+v", want, result)
+		}
+	}
 }
 
 func TestDiffsRefusalsAndWindowsThatTheLogLacks(t *testing.T) {
