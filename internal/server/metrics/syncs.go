@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -66,6 +67,23 @@ func (f *timedDirectFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (*timedDirectFile) Sync() error { return nil }
+
+// A timedWriter times a write from the loop and back, since it may not go through the file's methods.
+type timedWriter struct {
+	vfs.Writer
+	start time.Time
+}
+
+func (fs *timedFS) NewWriter(loop host.Loop, done func(error)) vfs.Writer {
+	w := new(timedWriter)
+	w.Writer = fs.FS.NewWriter(loop, func(err error) { done(fs.observe(w.start, err)) })
+	return w
+}
+
+func (w *timedWriter) Write(f vfs.File, p []byte, offset int64) {
+	w.start = time.Now()
+	w.Writer.Write(f.(*timedDirectFile).File, p, offset)
+}
 
 func (fs *timedFS) observe(start time.Time, err error) error {
 	fs.took.Observe(time.Since(start).Seconds())

@@ -17,11 +17,11 @@ func (o osFS) OpenDirect(path string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return selfSyncingFile{f}, nil
+	return selfSyncingFile{f.(*osFile)}, nil
 }
 
 // A selfSyncingFile was opened with O_DSYNC, so a write is durable when it returns.
-type selfSyncingFile struct{ File }
+type selfSyncingFile struct{ *osFile }
 
 func (selfSyncingFile) Sync() error { return nil }
 

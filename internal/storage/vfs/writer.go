@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"sync/atomic"
-	"time"
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
@@ -65,18 +64,14 @@ func (w *jobWriter) Write(f File, p []byte, offset int64) {
 
 func (*jobWriter) Close() {}
 
-// A threadWriter has a thread of its own. Linux's asynchronous I/O would need none, but it updates the file's time
-// before it returns, which can wait for the file system's journal. See journal/write-ahead-log.md.
+// A threadWriter has a thread of its own.
 type threadWriter struct {
 	write       *write
 	bell        *thread.Bell
 	due, closed atomic.Bool
 }
 
-// longestVigil is about how long a busy loop takes to follow one write with the next.
-const longestVigil = 100 * time.Microsecond
-
-func (osFS) NewWriter(loop host.Loop, done func(error)) Writer {
+func newThreadWriter(loop host.Loop, done func(error)) *threadWriter {
 	w := &threadWriter{write: newWrite(loop, done), bell: thread.NewBell()}
 	thread.Reserve(1)
 	thread.Start("wal", thread.Prompt, w.run)
@@ -85,9 +80,8 @@ func (osFS) NewWriter(loop host.Loop, done func(error)) Writer {
 
 func (w *threadWriter) run() {
 	defer thread.Reserve(-1)
-	vigil, due := thread.NewVigil(longestVigil), w.due.Load
 	for {
-		vigil.Wait(due, func() { w.bell.Await(due) })
+		w.bell.Await(w.due.Load)
 		if w.closed.Load() {
 			return
 		}
