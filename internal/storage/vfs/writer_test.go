@@ -19,11 +19,12 @@ func realWriter(t *testing.T) func(f vfs.File, p []byte, offset int64) error {
 	ended := make(chan error, 1)
 	w := vfs.OS.NewWriter(loop, func(err error) { ended <- err })
 	t.Cleanup(func() {
+		closed := make(chan struct{})
 		loop.After(0, func() {
 			w.Close()
-			close(ended)
+			close(closed)
 		})
-		<-ended
+		<-closed
 		loop.Close()
 	})
 	return func(f vfs.File, p []byte, offset int64) error {
@@ -40,10 +41,9 @@ func TestAWriterGrowsAndOverwritesAFileAndReportsAFailure(t *testing.T) {
 	must.Succeed(t, err)
 	write := realWriter(t)
 	want := make([]byte, 7*vfs.BlockSize)
-	twoBlocks := vfs.AlignedBuffer(2 * vfs.BlockSize)
 	// In turn: at the end, over written blocks, across the end, past the end, and into the hole that that leaves.
 	for i, block := range []int{0, 0, 1, 5, 3} {
-		p := append(twoBlocks, bytes.Repeat([]byte{byte(1 + i)}, 2*vfs.BlockSize)...)
+		p := append(vfs.AlignedBuffer(2*vfs.BlockSize), bytes.Repeat([]byte{byte(1 + i)}, 2*vfs.BlockSize)...)
 		must.Succeed(t, write(f, p, int64(block*vfs.BlockSize)))
 		copy(want[block*vfs.BlockSize:], p)
 		if write(f, p, -vfs.BlockSize) == nil {
