@@ -97,3 +97,7 @@ nearly full already. It counted neither the step nor the entries that waited to 
 Now the leader counts both against the room that is left, and imports and backfills are cut into offers of 1/96 of a replica's memory, or 256 KiB if that is less.
 So bulk passes the mark of 1/12 by one offer at most, and writes are declined only at 1/8. The offers are cut where they are made: a leader that cut them
 would have to track each part through a change of leader. A follower whose stream is slower than its leader's still holds bulk back only by its beats.
+
+Small offers had a price: with 11 to 16 KB for a replica, up to 1,020 waited at a leader that took 10 to 45 a second, so they timed out and were sent again, and one seed's backfill didn't end in 45 s.
+A backfill's leader now keeps at most 12 open for each shard, which is as many as its passes make when memory is ample; that seed passed with each bound tried, from 2 to 24.
+Imports have no such bound, since their offers may wait ten times as long.

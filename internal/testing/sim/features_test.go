@@ -246,3 +246,18 @@ func TestABackfillLeavesRoomForLiveWrites(t *testing.T) {
 		}
 	}
 }
+
+// A pass is far more offers than a slow leader takes before they time out.
+func TestABackfillEndsWithLittleMemoryOnStarvedCores(t *testing.T) {
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Memory: 32 << 10})
+	for range 300 {
+		w.traffic.record(w.callers[0])
+		w.Run(20 * time.Millisecond)
+	}
+	for _, m := range w.machines {
+		m.host.Delay(host.Urgent, 200*time.Millisecond)
+	}
+	w.operator.applyFeatures(w.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
+	w.await(func() bool { return w.newestMap().Features.Backfilling })
+	w.operator.awaitRollout()
+}
