@@ -11,16 +11,22 @@ import (
 const (
 	// mergedAtOnce trades the bytes that are written again against the filters that a look-up asks.
 	mergedAtOnce = 6
+	manyRuns     = 3 * mergedAtOnce
 	// A run spans at most this share of the log's retention, since it leaves the disk whole.
 	spansPerRetention = 8
 )
 
-// Mergeable returns some consecutive runs that are worth merging, or nil. None of them is larger than the rest together.
+// Mergeable returns some consecutive runs that are worth merging, or nil. None is over a quarter of them, or the largest
+// would be written again for little. Among many runs, half will do.
 func (s Set) Mergeable(retention int64) Set {
+	share := int64(4)
+	if len(s) > manyRuns {
+		share = 2
+	}
 	for end := len(s); end >= mergedAtOnce; end-- {
 		some := s[end-mergedAtOnce : end]
 		first, last, total := some[0], some[len(some)-1], some.Sizes().Disk
-		balanced := !slices.ContainsFunc(some, func(r *Run) bool { return 2*r.size > total })
+		balanced := !slices.ContainsFunc(some, func(r *Run) bool { return share*r.size > total })
 		if balanced && last.Made-first.Made <= retention/spansPerRetention {
 			return some
 		}
