@@ -113,3 +113,24 @@ With entries of 64,000 bytes, and synthetic events of 120 that are two thirds ra
 | reading one entry, full or sealed | 0.11 to 0.28 ms at the median | |
 | sealing to 72%, with no requests | 150 to 240 MB/s | 280 to 360 ns, of which S2 takes half |
 | sealing beside requests, as a batch job | 19 MB/s at first, and 62 after 20 s, still rising | 910 ns over those 20 s |
+
+## Through the page cache after all
+
+This supersedes direct I/O above. With every job running at the peak, only 8% of the write-ahead log's writes met no background operation. Those took over 0.9 ms 1% of the time, against 8% beside a write
+of 64 KiB and 28% beside a free. A node made about 990 writes, 670 reads, 550 look-ups and 50 frees a second. Capping the stride at one or two steps changed nothing: the disk was full. So operations were removed.
+
+| change | removes |
+| --- | --- |
+| The shard log is [compressed as it is appended](shard-log.md) | its second writing, a reading and a freeing |
+| Writes go to the page cache, and `sync_file_range` sends them in turns while the job computes | the reads of the recompute and of most merges |
+| New runs overwrite retired ones | frees: 4 a second for three nodes, from 150 |
+
+They were timed only together. Afterwards a third of the log's writes met no other operation, on another host.
+
+Three wrong guesses:
+
+- **That everything could stay cached.** After 4.5 minutes three nodes had probably filled the machine's memory, and some answers were refused. A batch job's writes are now dropped from the cache, and it didn't recur in three runs.
+- **That a range of 64 KiB goes out as 64 KiB.** Steps had become too quick to be real, probably because the kernel keeps a large write in one folio and writes that whole. The cache now gets a step at a time.
+- **That writing ahead would show the scheduler a stream's debt.** A fold sorts for half its time, which looks like running out of work. At 500,000 events/s it got 30 MB/s of the 75 that it needed. So a stream with another whole step waiting still takes the quickest lane.
+
+The averages now span 4 s for the stream and 16 for batch work, to flatten a fold's burst. That wasn't timed by itself.

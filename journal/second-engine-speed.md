@@ -1,6 +1,6 @@
 # The second engine's speed
 
-The aim was 165,000 events/s for five minutes at a p99 of 2 ms, and 500,000 for a minute. Both are missed; [performance](../docs/performance.md) has the final runs.
+The aim was 165,000 events/s for five minutes at a p99 of 2 ms, and 500,000 for a minute. The first pass missed both, and [the second](#the-second-pass) met the first. [Performance](../docs/performance.md) has the final runs.
 
 Everything here ran on 32-vCPU virtual machines whose hosts had other tenants. The prototype's own p99 at 165,000 events/s was between 0.87 and 2.13 ms, depending on the host and the minute.
 Most figures are single runs, and most changes were not timed one by one, so only large differences mean anything. A throwaway build timed each stage of an answer, and logged the page faults and switches of each long round of the loop.
@@ -52,7 +52,50 @@ An event on one node, in µs. The profile is of 165,000 events/s with 30 million
 | touching new memory, and the rest | | 2.4 | |
 | all, at 500,000 events/s with the backlog paid | 9 | about 16 | and 670 bytes, against 500 |
 
-## Not tried
+## The second pass
 
-Reusing run files instead of freeing them, since [discards disturb the sync](disk-scheduler.md). Building with a profile. Fewer objects for each frame: a collection marks for 20 to 60 ms, on every idle core.
-Single rounds of 70 to 280 ms were seen on one node in a long run, and not explained.
+Whole runs on different hosts couldn't be compared, so a throwaway build switched several options on and off at random, every 200 or 600 ms of one run, and kept a histogram for each side.
+It also stamped every frame's stages in shared memory, so that the client could say what had held up each slow frame.
+
+| option, at 165,000 events/s | p50, µs | p99, µs, in two quiet runs | kept |
+| --- | --- | --- | --- |
+| [asynchronous I/O](write-ahead-log.md) | −73, −84 | −192, −362 | yes |
+| the loop polls for 150 µs | −100, −74 | −125, −154 | yes. This reverses the design's finding |
+| the log's thread polls | −28, −22 | −77, +20 | no |
+| a gap of 200 µs | +47, +57 | −49, +180 | no |
+| `SCHED_IDLE` for jobs | −13, +9 | −40, +128 | no |
+| a core for the loop; cores for the rest too | −12; −22 | +42, −42; −120, +2 | no |
+| threads left untied, to spare them Go's preemption every 10 ms | +102 | +2,012, in one run | no |
+
+Of the frames over 1.8 ms, four in five had waited mostly for the disk, and one in ten for the client to read the reply. Counting held up 1%.
+**So the wrong guess was that CPU set the tail at the peak.** Pausing the background in half of the slices had even shown no effect, but that run had a tenth of the real disk traffic. [The disk scheduler's entry](disk-scheduler.md) has the cure.
+
+Other changes, none timed by itself in the product:
+
+- Any worker thread takes any share, and another is woken only after 100 µs of work. Three wake-ups a frame had cost 1.8 µs an event.
+- A worker prefetches in three overlapping stages, and hashes a row's keys before it branches on any. A benchmark of the workers gave 3.9 µs against 4.8 with three shares, and no gain with one.
+- New memory is touched by stores. `MADV_POPULATE_WRITE` holds the address space's lock for the 7 ms of a huge page, and the Go heap's growth waits behind that. It is the likely cause of the rounds of 70 to 280 ms.
+- A build with a profile was tried once, and its run hadn't begun after five minutes. The cause wasn't found.
+
+| five minutes, 30 million cards | p99, ms | steal, s |
+| --- | --- | --- |
+| memory not touched beforehand; stopped after 105 s | 3.50 | 28 |
+| all runs left in the page cache; 99.97% `ok` | 3.95 | 4.1 |
+| batch writes dropped from it | 2.13 | 11.6 |
+| with asynchronous I/O | 2.13 | 12.8 |
+| with fewer merges | 1.85 | 5.3 |
+
+The quiet host may explain all of the last step. The prototype's p99 was 0.8 to 1.1 ms around the last three. Steal of a tenth of a core is enough to push the p99 to 3 ms, since a request passes several threads that have no replica.
+
+### What still misses
+
+| µs an event at 500,000/s, with the backlog paid | budget | now | why |
+| --- | --- | --- | --- |
+| loop, sockets, ids, write-ahead log, the disk scheduler | 2 | 3.0 | a dozen id filters, Raft's copies, and page faults while the heap grows |
+| counting | 2.5 | 5.0 | a flat profile. A sixth is waiting for memory, each share decodes and hashes every row, and a tenth to a quarter of frames are read again |
+| stream, recompute, merging | 4.5 | 4.2 | |
+| bytes | 500 | 456 | 630 over five minutes at the peak, with more merges and more padding |
+
+So the three workers are 83% busy, and two thirds of the slow frames waited for values. The loop and the workers leave the stream too little, and after 25 s writes are refused. Not tried: working out a frame's keys once for all shares, and reading again only the rows that a later frame touched.
+
+A read's p99 is 1.09 ms against 0.6, down from 2.6. Its median of 0.43 is about 0.1 in the generator and its gap, 0.07 to reach the loop, 0.2 until it is covered and counted behind the writes before it, and 0.14 back through Go's poller; those stages were timed on writes. The generator alone is 0.34 late at p99.

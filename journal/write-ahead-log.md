@@ -34,7 +34,12 @@ This machine's ext4 has no journal, which hides most of it. On one with a journa
 and in none once it was mounted with `lazytime`. Beside busier writers it was 13%, for 0.7 ms at the median. A node can't choose its mount's options.
 
 The third row avoids the journal, since the time moves with the coarse clock: 6 sleeps in 10,459 there. But its tail is the thread's, it still slept on the shared disk for
-a reason that wasn't found, and it is 120 lines more. So the thread stayed, and the other is in `8aa3397`. The simulator uses a job, which it can hold back.
+a reason that wasn't found, and it is 120 lines more. So the thread stayed at first, and the other is in `8aa3397`. The simulator uses a job, which it can hold back.
+
+**That was later reversed.** Switched on and off within runs of the whole product, asynchronous I/O took 0.07 to 0.11 ms off the client's p50, and 0.19 and 0.36 off its p99, on quiet hosts.
+A thread that polls before it sleeps got back only part of that (it is in the parent of `873f78a`). When `io_submit` waits for the journal, the write would have had to as well, and two other replicas answer.
+The price is that a frozen file system stops that node's loop, so that it looks paused instead of saying what is wrong. The thread remains for writes that the kernel turns down.
+Two five-minute runs on different hosts, one with each, both had a p99 of 2.13 ms, so the gain is shown only within runs.
 
 Also tried, in a program that only wrote, with three logs at 70 MB/s. Other programs set every p99 there, so these are p50s:
 
