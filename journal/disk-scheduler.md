@@ -125,7 +125,7 @@ of 64 KiB and 28% beside a free. A node made about 990 writes, 670 reads, 550 lo
 | Writes go to the page cache, and `sync_file_range` sends them in turns while the job computes | the reads of the recompute and of most merges |
 | New runs overwrite retired ones | frees: 4 a second for three nodes, from 150 |
 
-They were timed only together. Afterwards a third of the log's writes met no other operation, on another host.
+They were timed only together. Afterwards a quarter of the log's writes met no other operation, on another host.
 
 Three wrong guesses:
 

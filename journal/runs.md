@@ -33,7 +33,7 @@ Threads would have spent more of the six cores that the requests need. So the fo
 | Items of 32 bytes, sorted by value. Copies found by sorting the ids, so that only they meet an id index. A key takes each member to be new, and only the others send it a move. A single event is stated as it is | together, side by side on a busy host: 3.8 µs to 2.3, and 183 bytes to 146. A resident record went from 42 bytes to 38 |
 | The recompute hashes what it would write, and confirms the stream's run if that is the same | 146 bytes an event neither written nor freed. At the peak both paths already took steps of one size, so the recompute had been joining nothing |
 | Filters of 27 bits for ids and 32 for members, and 64 KiB read when look-ups are dense | by arithmetic, 26,000 blocking reads a fold had been most of its time. Not timed by itself |
-| Six runs merge only if none is over a quarter, unless there are many | 615 bytes an event to 587 over five minutes, but the backlog grew from 31 to 42 |
+| Six runs merge only if none is over a quarter, unless there are many | 615 bytes an event to 587 over five minutes, but the backlog grew from 32 to 43 |
 
 Confirming needs a fold to be repeatable. So a filter's error may not change its output, a run states its horizon, and a merge drops only what had expired for its last run.
 A mismatch costs only a second fold. With extremes and differing copies nearly every run is still written again, and each such step scans the log.

@@ -52,6 +52,8 @@ An event on one node, in µs. The profile is of 165,000 events/s with 30 million
 | touching new memory, and the rest | | 2.4 | |
 | all, at 500,000 events/s with the backlog paid | 9 | about 16 | and 670 bytes, against 500 |
 
+At 169,000 events/s on nodes of five cores, a node that was killed and emptied served again after 11 s. 99.75% of the answers were `ok`, and the longest gap was 19 ms. That was one run on a busy machine.
+
 ## The second pass
 
 Whole runs on different hosts couldn't be compared, so a throwaway build switched several options on and off at random, every 200 or 600 ms of one run, and kept a histogram for each side.
@@ -68,7 +70,7 @@ It also stamped every frame's stages in shared memory, so that the client could 
 | threads left untied, to spare them Go's preemption every 10 ms | +102 | +2,012, in one run | no |
 
 Of the frames over 1.8 ms, four in five had waited mostly for the disk, and one in ten for the client to read the reply. Counting held up 1%.
-**So the wrong guess was that CPU set the tail at the peak.** Pausing the background in half of the slices had even shown no effect, but that run had a tenth of the real disk traffic. [The disk scheduler's entry](disk-scheduler.md) has the cure.
+**So the wrong guess was that CPU set the tail at the peak.** Pausing the background in half of the slices had even shown no effect, but that run was too short for merges and sealing. [The disk scheduler's entry](disk-scheduler.md) has the cure.
 
 Other changes, none timed by itself in the product:
 
@@ -96,6 +98,6 @@ The quiet host may explain all of the last step. The prototype's p99 was 0.8 to 
 | stream, recompute, merging | 4.5 | 4.2 | |
 | bytes | 500 | 456 | 630 over five minutes at the peak, with more merges and more padding |
 
-So the three workers are 83% busy, and two thirds of the slow frames waited for values. The loop and the workers leave the stream too little, and after 25 s writes are refused. Not tried: working out a frame's keys once for all shares, and reading again only the rows that a later frame touched.
+So the three workers are 83% busy, and two thirds of the slow frames waited for values. After 25 s some requests are refused, in an earlier run because the streams were full. Not tried: working out a frame's keys once for all shares, and reading again only the rows that a later frame touched.
 
 A read's p99 is 1.09 ms against 0.6, down from 2.6. Its median of 0.43 is about 0.1 in the generator and its gap, 0.07 to reach the loop, 0.2 until it is covered and counted behind the writes before it, and 0.14 back through Go's poller; those stages were timed on writes. The generator alone is 0.34 late at p99.
