@@ -70,3 +70,11 @@ In the same hours, second readers who staged faults by hand found over a dozen w
 
 The limit on simultaneous attempts was checked only for stored writes, so it missed that `refused` ones came back with `ok` values. An outside checker saw eight of eight
 attempts on a card read 1, while the nodes were cut from each other. Checked for every write, the limit failed within the first 30 seeds. Such values are now `stale`.
+
+## Two searches of the second engine
+
+102,400 fresh seeds at `a7cce56` had one failure: a backfill filled all three streams, and live writes were declined. Smaller offers cured that, and made another.
+About 100,000 more at `9854114` had eight, none with a wrong answer, and **none is fixed yet**:
+
+- Seven of `cramped5`, such as 93000010, in which a backfill on replicas of about 16 KB didn't end in time. The first search had none, so the smaller offers are the likely cause. Searches of 400 seeds had passed: the rate is about one in 900.
+- `handover3` 93072025, in which a shard never recovers. Two replicas drain and wait for the others to log what they hold, while the only seat holder is joining.
