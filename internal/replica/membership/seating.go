@@ -118,7 +118,7 @@ func (l *seating) admitClaimant(seat int) bool {
 	}
 	if s.Holder != 0 && !l.peers.live(s.Holder) && l.state.foundersAwait(seat) {
 		wanted = core.NodeOf(s.Holder) // they need what is on that disk, so a move has to wait
-	} else if !l.peers.live(s.Holder) && l.state.holdsAnother(seat, wanted) {
+	} else if !l.peers.live(s.Holder) && l.state.holdsAnother(seat, wanted) || l.awaitedInOwnSeat(wanted) {
 		wanted = l.Placement().Seats[seat] // a move's target can give up its other seat only once this one serves
 	}
 	var claimant *peer
@@ -142,6 +142,17 @@ func (l *seating) admitClaimant(seat int) bool {
 		return l.handOver(seat, claimant)
 	}
 	return true
+}
+
+// awaitedInOwnSeat reports that a node must take back the seat that it had, since the founders need what is on its disk.
+// As the learner of another seat it never could.
+func (l *seating) awaitedInOwnSeat(node cluster.NodeID) bool {
+	for seat, s := range l.state.Seats {
+		if s.Holder != 0 && core.NodeOf(s.Holder) == node && !l.peers.live(s.Holder) && l.state.foundersAwait(seat) {
+			return true
+		}
+	}
+	return false
 }
 
 // canRelease reports that the log gives a node no part in the shard. Only a leader can know that no entry is about to.

@@ -112,3 +112,9 @@ func TestSeedReplays(t *testing.T) {
 		}
 	}
 }
+
+// In this run a founder loses power, and a move to another seat then names it, while the others still need its disk.
+func TestAFounderTakesBackItsOwnSeatBeforeItMoves(t *testing.T) {
+	t.Parallel()
+	runSeed(t, 93072025, Options{Seats: 3, Moves: true, Handovers: true})
+}
