@@ -126,7 +126,7 @@ func (l *Log) change(edit func(v view) error) error {
 
 // scratch is the working memory of one call. Pooling it keeps scans free of allocations, and idle logs small.
 type scratch struct {
-	window         []byte // aligned
+	window         []byte
 	piece, entries []byte
 	marks          []mark
 }

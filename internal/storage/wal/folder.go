@@ -119,7 +119,7 @@ func (d *folder) build(from, size int64, open func(temp string) (vfs.File, error
 }
 
 func (d *folder) fill(f vfs.File, from, size int64) error {
-	zeros := vfs.AlignedBuffer(int(min(size-from, fillPiece)))
+	zeros := make([]byte, min(size-from, fillPiece))
 	for offset := from; offset < size; offset += fillPiece {
 		if _, err := f.WriteAt(zeros[:min(size-offset, fillPiece)], offset); err != nil {
 			return err
