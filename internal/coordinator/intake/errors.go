@@ -3,6 +3,7 @@ package intake
 import (
 	"fmt"
 	"regexp"
+	"strings"
 )
 
 // A Code says what kind of mistake a caller made.
@@ -42,8 +43,8 @@ var (
 		"time must be RFC 3339, such as 2027-01-05T10:00:00.123Z, or Unix milliseconds as a number")
 )
 
-// Clip shortens a name that a caller sent, so that an error can repeat it.
-func Clip(name string) string { return fmt.Sprintf("%.64s", name) }
+// Clip shortens a name that a caller sent, so that an error can repeat it. It gives UTF-8, as gRPC's strings must be.
+func Clip(name string) string { return strings.ToValidUTF8(fmt.Sprintf("%.64s", name), "\uFFFD") }
 
 // A name is a word with at most four digits. Card numbers, addresses and most tokens aren't.
 var nameShape = regexp.MustCompile(`^[\pL_ ](?:[\pL_ .:#%/()-]*\d){0,4}[\pL_ .:#%/()-]*$`)

@@ -66,6 +66,9 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 		return Errorf(InvalidRequest, f.name, "field %q is derived from %q, and can't be sent", f.name, declared.From)
 	}
 	if problem != sound {
+		if f.garbled {
+			problem = notUTF8
+		}
 		name := r.defs.Fields[number].Name // not f.name, which may be part of a buffer
 		r.invalid |= 1 << number
 		r.Warnings = append(r.Warnings, Warning{name, name + " " + string(problem) + ", so it was left out"})
@@ -123,7 +126,7 @@ func (r *Request) setKey(number uint8, f *Field) flaw {
 		r.setIdentifier(number, strconv.AppendInt(r.canonical[:0], f.integer, 10))
 	case f.form == unusableForm:
 		return notKey
-	case f.form == numberForm && strings.ContainsAny(f.text, ".eE"):
+	case f.form == numberForm && (strings.ContainsAny(f.text, ".eE") || f.text == "-0"):
 		whole, ok := parseWhole(f.text)
 		if !ok || whole <= -exactFloats || whole >= exactFloats {
 			return notKey

@@ -37,6 +37,7 @@ type Query struct {
 type Field struct {
 	name    string
 	form    form
+	garbled bool
 	text    string
 	integer int64
 }
@@ -67,6 +68,9 @@ func Number(name, literal string) Field { return Field{name: name, form: numberF
 
 // Unusable returns a field whose value no field type takes, such as a boolean or a list.
 func Unusable(name string) Field { return Field{name: name, form: unusableForm} }
+
+// Garbled returns a field whose string stands for no text, such as one with half a surrogate pair.
+func Garbled(name string) Field { return Field{name: name, form: unusableForm, garbled: true} }
 
 // ParseTime reads an RFC 3339 time with any offset.
 func ParseTime(text string) (time.Time, error) {

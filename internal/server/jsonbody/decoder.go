@@ -160,11 +160,12 @@ func (d *Decoder) id() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	// Mending a broken escape would give two different ids the same text.
-	if raw[0] != '"' || strings.Contains(raw, `\`) && !jsontext.Value(raw).IsValid() {
-		return "", intake.ErrID
+	if raw[0] == '"' {
+		if id, ok := unquote(raw); ok {
+			return id, nil
+		}
 	}
-	return unquote(raw), nil
+	return "", intake.ErrID
 }
 
 func (d *Decoder) time() (time.Time, error) {
@@ -174,7 +175,8 @@ func (d *Decoder) time() (time.Time, error) {
 	}
 	parse := intake.ParseMillis
 	if text[0] == '"' {
-		text, parse = unquote(text), intake.ParseTime
+		text, _ = unquote(text) // with escapes left in, it is no time
+		parse = intake.ParseTime
 	}
 	if d.ParseTime != nil {
 		parse = d.ParseTime
@@ -194,7 +196,10 @@ func (d *Decoder) field() error {
 	var field intake.Field
 	switch raw[0] {
 	case '"':
-		field = intake.Text(name, unquote(raw))
+		field = intake.Garbled(name)
+		if text, ok := unquote(raw); ok {
+			field = intake.Text(name, text)
+		}
 	case 'n':
 		field = intake.Text(name, "")
 	case 't', 'f', '[', '{':
@@ -242,7 +247,8 @@ func (d *Decoder) text(key string) (string, error) {
 	if raw[0] != '"' {
 		return "", intake.Errorf(intake.InvalidRequest, key, "%s takes a string", key)
 	}
-	return unquote(raw), nil
+	text, _ := unquote(raw) // with escapes left in, it names nothing
+	return text, nil
 }
 
 // value returns the next value as it was written.
@@ -253,14 +259,6 @@ func (d *Decoder) value() (string, error) {
 	}
 	end := int(d.tokens.InputOffset())
 	return d.body[end-len(raw) : end], nil
-}
-
-func unquote(raw string) string {
-	if !strings.Contains(raw, `\`) {
-		return raw[1 : len(raw)-1]
-	}
-	text, _ := jsontext.AppendUnquote(nil, raw) // it can only report bad UTF-8, which it has replaced
-	return string(text)
 }
 
 // syntaxError keeps only the position, since the parser's message quotes the input.
