@@ -301,8 +301,9 @@ func TestAnExpiredMoment(t *testing.T) {
 	if _, err := r.tryCheck(s, asOf, closeAfter); !errors.Is(err, audit.ErrExpired) || !errors.Is(digestErr, audit.ErrExpired) {
 		t.Errorf("got %v and %v", err, digestErr)
 	}
-	// An export goes on, and keeps its closing time.
-	expectExport(t, export(t, s, asOf, nil), model(s.Rules.Defs, []auth{payment}))
+	if err := audit.Buckets(s, asOf, closeAfter, nil, func(audit.Bucket) error { return nil }); !errors.Is(err, audit.ErrExpired) {
+		t.Errorf("an export gave %v", err)
+	}
 }
 
 func TestAnExportNoticesKeysThatTheLogLacks(t *testing.T) {

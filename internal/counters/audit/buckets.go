@@ -28,9 +28,8 @@ type Bucket struct {
 // Buckets visits the exact runs' closed buckets that are still in their window, in no order. With nil for keys, it
 // visits every key. It blocks.
 func Buckets(snapshot *counters.Snapshot, asOf, closeAfter int64, keys map[event.Hash]bool, visit func(Bucket) error) error {
-	// A long export outlasts the horizon. It then lacks the buckets that have left their windows since it began.
-	if late := snapshot.Horizon - asOf; late > 0 {
-		asOf, closeAfter = asOf+late, closeAfter+late
+	if asOf < snapshot.Horizon {
+		return ErrExpired
 	}
 	quarter := *snapshot
 	quarter.Memory /= 4
