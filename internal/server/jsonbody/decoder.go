@@ -57,11 +57,12 @@ type Provenance struct {
 	Note        string
 }
 
-// Import reads an event that may come from an export. The caller limits the size of a line that has a note.
+// Import reads an event that may come from an export. The caller limits the size of an exported line, whose escapes and
+// note can make it larger than any body.
 func (d *Decoder) Import(line []byte) (*intake.Event, Provenance, error) {
 	d.reset()
 	err := d.decode(line, importKeys, d.member)
-	if len(line) > MaxSize && d.provenance.Note == "" {
+	if len(line) > MaxSize && d.provenance.Fingerprint == "" {
 		err = errTooLarge
 	}
 	return &d.event, d.provenance, err
