@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/current"
 )
 
 type acceptLossCommand struct {
@@ -28,18 +29,14 @@ Examples:
 }
 
 func (c *acceptLossCommand) Run(ctx context.Context) error {
-	client, err := c.historyClient(ctx)
-	if err != nil {
-		return err
-	}
-	view, err := client.Cluster(ctx)
+	client, view, err := c.historyClient(ctx, current.ToChange, admin.DefaultPatience)
 	if err != nil {
 		return err
 	}
 	report := struct {
 		Uncovered []admin.Uncovered `json:"uncovered"`
 		Accepted  bool              `json:"accepted"`
-	}{Uncovered: admin.FindUncovered(view.Map.Features, time.UnixMilli(view.Now))}
+	}{Uncovered: admin.FindUncovered(view.Map.Features, view.Clock.Now())}
 	switch {
 	case len(report.Uncovered) == 0:
 		return c.print(report, func() { fmt.Println("No feature waits for a gap to pass.") })

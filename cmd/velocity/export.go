@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/export"
 	"example.com/velocity/internal/ops/history/transfer"
 )
@@ -36,7 +37,7 @@ Examples:
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	client, err := c.historyClient(ctx)
+	client, _, err := c.historyClient(ctx, current.ToRead, c.Wait)
 	if err != nil {
 		return err
 	}
@@ -83,17 +84,20 @@ func (c *exportCommand) printSummary(summary export.Summary) error {
 }
 
 // historyClient returns the client through which import and export reach the cluster at --addr, and no other.
-func (f *clusterFlags) historyClient(ctx context.Context) (transfer.Client, error) {
+// It looks for a node that has a current map for as long as its patience lasts.
+func (f *clusterFlags) historyClient(
+	ctx context.Context, purpose current.Purpose, patience time.Duration,
+) (history transfer.Client, view current.View, _ error) {
 	client, err := f.admin()
 	if err != nil {
-		return transfer.Client{}, err
+		return history, view, err
 	}
-	history := transfer.Client{Addr: f.Addr, Call: client.Call}
-	view, err := history.Cluster(ctx)
-	if err == nil {
-		client.ClusterID = func() string { return view.Map.ID }
+	client.Patience = patience
+	history = transfer.Client{Addr: f.Addr, Call: client.Call, Patience: patience}
+	if view, err = history.Cluster(ctx, purpose); err == nil {
+		history.Addr, client.ClusterID = client.Addr(), func() string { return view.Map.ID }
 	}
-	return history, err
+	return history, view, err
 }
 
 // writeWhole gives a file its name only if write succeeds, so a failed backup can't replace a good one.

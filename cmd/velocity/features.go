@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/current"
 )
 
 // mapSpreads is how long it takes until idle nodes and clients have a new map too.
@@ -58,6 +59,8 @@ type featuresPlan struct {
 
 	file   []byte
 	wanted *feature.Set
+	client *admin.Client // that gave the map
+	clock  current.Clock
 }
 
 func (f *featuresFlags) plan(ctx context.Context) (plan *featuresPlan, err error) {
@@ -68,19 +71,22 @@ func (f *featuresFlags) plan(ctx context.Context) (plan *featuresPlan, err error
 	if plan.wanted, err = featurefile.Parse(f.File, plan.file); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	if plan.client, err = f.admin(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, plan.client.Patience+statusTimeout)
 	defer cancel()
-	m, err := ask(ctx, &f.clusterFlags, (*admin.Client).Map)
+	view, err := plan.client.Current(ctx)
 	if err != nil {
 		return nil, err
 	}
-	current := *m
-	current.Features, current.Upcoming = m.LatestFeatures(), nil
-	next, err := control.ChangeFeatures(&current, plan.wanted)
+	m := view.Map
+	plan.clock, m.Features, m.Upcoming = view.Clock, m.LatestFeatures(), nil
+	next, err := control.ChangeFeatures(m, plan.wanted)
 	if next != nil {
-		plan.Changes = current.Features.Diff(plan.wanted)
-		plan.Notes = append(plan.Notes, current.Features.Caveats(next.Upcoming, time.Now().UnixMilli())...)
-		plan.Losses = current.Features.Losses(plan.wanted)
+		plan.Changes = m.Features.Diff(plan.wanted)
+		plan.Notes = append(plan.Notes, m.Features.Caveats(next.Upcoming, plan.clock.Millis())...)
+		plan.Losses = m.Features.Losses(plan.wanted)
 	}
 	return plan, err
 }
@@ -133,11 +139,9 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 	if !c.JSON {
 		plan.printText()
 	}
-	m, err := ask(ctx, &c.clusterFlags, func(client *admin.Client, ctx context.Context) (*cluster.Map, error) {
-		return client.ApplyFeatures(ctx, plan.file, c.Yes)
-	})
+	m, err := plan.client.ApplyFeatures(ctx, plan.file, c.Yes)
 	if err == nil && !c.NoWait {
-		m, err = c.awaitRollout(ctx, m, plan.wanted)
+		m, err = c.awaitRollout(ctx, m, plan)
 	}
 	if err != nil {
 		return err
@@ -145,7 +149,7 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 	report := struct {
 		*featuresPlan
 		admin.Rollout
-	}{plan, admin.DescribeRollout(m, time.Now())}
+	}{plan, admin.DescribeRollout(m, plan.clock.Now())}
 	return c.print(report, func() {
 		if !report.UnderWay && len(plan.Changes) > 0 {
 			fmt.Println("\nApplied.")
@@ -154,9 +158,9 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 	})
 }
 
-func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map, wanted *feature.Set) (_ *cluster.Map, err error) {
+func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map, plan *featuresPlan) (_ *cluster.Map, err error) {
 	var shown uint8
-	for rollout := admin.DescribeRollout(m, time.Now()); rollout.UnderWay; rollout = admin.DescribeRollout(m, time.Now()) {
+	for rollout := admin.DescribeRollout(m, plan.clock.Now()); rollout.UnderWay; rollout = admin.DescribeRollout(m, plan.clock.Now()) {
 		if rollout.Percent != shown && len(rollout.Backfilling) > 0 && !c.JSON {
 			fmt.Printf("Backfilling: %d%%\n", rollout.Percent)
 		}
@@ -164,7 +168,7 @@ func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map,
 		if m, err = c.awaitNewerMap(ctx, m); err != nil {
 			return nil, err
 		}
-		if !m.LatestFeatures().Matches(wanted) {
+		if !m.LatestFeatures().Matches(plan.wanted) {
 			return nil, errors.New("another feature file was applied before this one's backfill had ended")
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
@@ -156,11 +157,12 @@ func TestApplyWithoutWaitingSaysHowFarTheChangeHasCome(t *testing.T) {
 	before := &cluster.Map{Features: featurefile.Reference()}
 	announced, err := control.ChangeFeatures(before, wanted)
 	must.Succeed(t, err)
+	view := current.View{Map: before, Clock: current.NewClock(time.Now().UnixMilli())}
 	ended := &cluster.Map{Features: announced.Upcoming.Backfilled(0, 0)}
 
 	for want, after := range map[string]*cluster.Map{"Backfilling, 0% done: " + pairFeature: announced, "Applied.": ended} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			_ = json.NewEncoder(w).Encode(map[string]*cluster.Map{http.MethodGet: before, http.MethodPost: after}[r.Method])
+			_ = json.NewEncoder(w).Encode(map[string]any{http.MethodGet: view, http.MethodPost: after}[r.Method])
 		}))
 		t.Cleanup(server.Close)
 		result := devtest.Run(t, "features", "apply", "--no-wait", file, "--addr", server.Listener.Addr().String())

@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/importer"
 	"example.com/velocity/internal/ops/history/source"
 	"example.com/velocity/internal/ops/history/spelling"
@@ -62,7 +63,7 @@ Examples:
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
-	options, err := c.options(ctx)
+	options, clock, err := c.options(ctx)
 	if err != nil {
 		return err
 	}
@@ -92,10 +93,10 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if report.Noted != nil {
 		time.Sleep(mapSpreads)
 	}
-	return errors.Join(c.printReport(report, options.Rejects, time.Since(began)), err)
+	return errors.Join(c.printReport(report, options.Rejects, time.Since(began), clock), err)
 }
 
-func (c *importCommand) options(ctx context.Context) (o importer.Options, err error) {
+func (c *importCommand) options(ctx context.Context) (o importer.Options, clock current.Clock, err error) {
 	o = importer.Options{
 		Files: c.Files, DryRun: c.DryRun, Resume: c.Resume, Rate: int(c.Rate), Patience: c.Wait, Rejects: c.Rejects,
 		RawRejects: c.RawRejects, Complete: c.Complete, Empty: importer.EmptyFile(c.Empty),
@@ -110,23 +111,24 @@ func (c *importCommand) options(ctx context.Context) (o importer.Options, err er
 		o.StateDir = filepath.Join(cache, "velocity")
 	}
 	if o.Reading, err = c.reading(); err != nil {
-		return o, err
+		return o, clock, err
 	}
 	// Asked first, so that a token of too low a role is told to be an admin's, and not the Go client's.
-	if o.Client, err = c.historyClient(ctx); err != nil {
-		return o, err
+	var view current.View
+	if o.Client, view, err = c.historyClient(ctx, current.ToChange, c.Wait); err != nil {
+		return o, clock, err
 	}
 	config, token, err := c.credentials()
 	if err != nil {
-		return o, err
+		return o, clock, err
 	}
-	secretHolder, err := pool.Dial(ctx, pool.Options{Addrs: []string{c.Addr}, TLS: config, Token: token, Lanes: 1})
+	secretHolder, err := pool.Dial(ctx, pool.Options{Addrs: []string{o.Client.Addr}, TLS: config, Token: token, Lanes: 1})
 	if err != nil {
-		return o, err
+		return o, clock, err
 	}
 	defer secretHolder.Close()
 	o.Hasher = secretHolder.Hasher()
-	return o, nil
+	return o, view.Clock, nil
 }
 
 func (f *readingFlags) reading() (r importer.Reading, err error) {
@@ -142,14 +144,14 @@ func (f *readingFlags) reading() (r importer.Reading, err error) {
 	return r, nil
 }
 
-func (c *importCommand) printReport(r importer.Report, rejects string, took time.Duration) error {
+func (c *importCommand) printReport(r importer.Report, rejects string, took time.Duration, clock current.Clock) error {
 	if r.Rejected+r.Incomplete == 0 {
 		rejects = ""
 	}
 	rate := int64(float64(r.Rows-r.Resumed) / took.Seconds())
 	var uncovered []admin.Uncovered
 	if r.Noted != nil {
-		uncovered = admin.FindUncovered(r.Noted.Features, time.Now())
+		uncovered = admin.FindUncovered(r.Noted.Features, clock.Now())
 	}
 	for _, example := range r.Examples {
 		fmt.Fprintln(os.Stderr, example)

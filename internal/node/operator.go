@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"example.com/velocity/internal/counters"
@@ -10,10 +9,6 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 )
-
-const proposeAgainAfter = 100 * time.Millisecond
-
-var errUncommitted = errors.New("the control shard hasn't committed the change, though it still may; it needs a majority")
 
 // An Operator is a node as other threads use it. Its calls post to the loop and wait, so the simulator can't make them.
 type Operator struct{ node *Node }
@@ -56,23 +51,6 @@ func (o Operator) AcceptRisk(id cluster.ShardID) error {
 // Import logs encoded events of any age, and returns once every one of their keys has them.
 func (o Operator) Import(ctx context.Context, events [][]byte) error {
 	return o.await(ctx, func(done func(error)) { o.node.StartImport(events, done) })
-}
-
-// ChangeMap proposes what change makes of the newest map, until change returns nil or an error.
-func (o Operator) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
-	for {
-		next, err := change(o.Map())
-		if next == nil || err != nil {
-			return err
-		}
-		if ctx.Err() != nil {
-			return errUncommitted
-		}
-		if err := host.Await(o.loop(), func() error { return o.node.ProposeMap(next) }); err != nil {
-			return err
-		}
-		time.Sleep(proposeAgainAfter)
-	}
 }
 
 // Close stops the node, and waits for its files to close. Everything that was acknowledged is on disk already.

@@ -49,7 +49,8 @@ func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
 	})
 	mount(admin.ExplainPath, security.Read, s.adminAction(operations))
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))
-	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, others.Call)))
+	prover := admin.Prover{Self: s.id, Node: local, Others: others}
+	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, prover, others.Call)))
 	mount("/debug/pprof/", security.Admin, s.adminAction(http.HandlerFunc(pprof.Index)))
 	mount("/debug/pprof/profile", security.Admin, s.adminAction(http.HandlerFunc(pprof.Profile)))
 	mount("/debug/pprof/trace", security.Admin, s.adminAction(http.HandlerFunc(pprof.Trace)))
@@ -63,6 +64,15 @@ type shownNode struct {
 }
 
 func (n shownNode) Map() *cluster.Map { return n.server.view.Load().Map }
+
+// AwaitMap returns only once Map shows that version too.
+func (n shownNode) AwaitMap(ctx context.Context, version uint64) error {
+	err := n.Operator.AwaitMap(ctx, version)
+	if n.Map().Version < version {
+		n.server.mapChanged(n.Operator.Map())
+	}
+	return err
+}
 
 // ChangeMap returns only once Map shows the change, which the node would otherwise pass on a moment later.
 func (n shownNode) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {

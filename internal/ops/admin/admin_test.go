@@ -2,11 +2,13 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
@@ -23,6 +25,11 @@ type fakeNode struct {
 	m      *cluster.Map
 	phase  membership.Phase
 	result audit.Result
+	// newest is the version that the node's replicas prove, and ahead is how far the agreed time is from this machine's.
+	newest uint64
+	ahead  time.Duration
+	// wrongClock says that no majority agrees with the node's clock.
+	wrongClock bool
 
 	mu       sync.Mutex
 	actions  []string
@@ -31,6 +38,22 @@ type fakeNode struct {
 }
 
 func (n *fakeNode) Map() *cluster.Map { return n.m }
+
+func (n *fakeNode) ProveMap(context.Context, cluster.ShardID) (uint64, error) { return n.newest, nil }
+
+func (n *fakeNode) AwaitMap(_ context.Context, version uint64) error {
+	if n.m.Version < version {
+		return errors.New("the node is behind")
+	}
+	return nil
+}
+
+func (n *fakeNode) AgreedTime() int64 {
+	if n.wrongClock {
+		return 0
+	}
+	return time.Now().Add(n.ahead).UnixMilli()
+}
 
 func (n *fakeNode) Status() node.Status {
 	return node.Status{Shards: []replica.Status{{Phase: n.phase}, {Shard: cluster.Control, Phase: membership.Serving}}}

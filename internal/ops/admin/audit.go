@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/current"
 )
 
 const maxSamples = 20
@@ -47,25 +48,25 @@ type shardAudit struct {
 	failures []Failure
 }
 
-func (h *handler) audit(ctx context.Context) *Audit {
-	f, start := h.newFanout(), time.Now()
+func (h *handler) audit(r *http.Request, view current.View) (*Audit, error) {
+	f, start := h.newFanout(view.Map), time.Now()
 	report := &Audit{Shards: len(f.m.Shards), Compared: map[string]int64{}}
 	for _, feature := range f.m.Features.Features {
 		report.Compared[feature.Name] = 0
 	}
-	for shard, result := range eachShard(f, func(shard cluster.ShardID) shardAudit { return f.audit(ctx, shard) }) {
+	for shard, result := range eachShard(f, func(shard cluster.ShardID) shardAudit { return f.audit(r.Context(), shard, view.Clock) }) {
 		report.add(cluster.ShardID(shard), result)
 	}
 	report.OK = report.Differences == 0 && len(report.Divergences) == 0 && len(report.Failures) == 0
 	report.TookMS = time.Since(start).Milliseconds()
-	return report
+	return report, nil
 }
 
 // audit gives a shard's replicas one as_of, so that they compare the same buckets.
 // Each shard gets its own, because in a long audit the buckets of an earlier one would have expired.
-func (f *fanout) audit(ctx context.Context, shard cluster.ShardID) shardAudit {
+func (f *fanout) audit(ctx context.Context, shard cluster.ShardID, clock current.Clock) shardAudit {
 	recomputed, notRecomputed := f.recompute(ctx, shard)
-	asOf := fmt.Sprint("&as_of=", time.Now().UnixMilli())
+	asOf := fmt.Sprint("&as_of=", clock.Millis())
 	answers, failures := askReplicas[audit.Result](ctx, f, shard, recomputed, localAuditPath, asOf)
 	return shardAudit{answers, append(notRecomputed, failures...)}
 }

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -26,7 +27,10 @@ const (
 type Client struct {
 	addr, scheme, token string
 	http                *http.Client
+	own                 atomic.Pointer[destination] // where calls for addr go
 
+	// Patience is how long to look for another node when the client's own declines.
+	Patience time.Duration
 	// ClusterID, unless nil, names the only cluster whose nodes may answer.
 	ClusterID func() string
 }
@@ -40,13 +44,15 @@ func NewClient(addr string, config *tls.Config, token string) *Client {
 	if config == nil {
 		scheme = "http"
 	}
-	return &Client{addr: addr, scheme: scheme, token: token, http: &http.Client{Transport: &http.Transport{
+	c := &Client{addr: addr, scheme: scheme, token: token, Patience: DefaultPatience, http: &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     30 * time.Second,
 	}}}
+	c.own.Store(&destination{addr: addr})
+	return c
 }
 
 // Close drops the idle connections.
@@ -61,8 +67,26 @@ func (c *Client) Call(ctx context.Context, addr, method, path string, body io.Re
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
+	if addr == c.addr && strings.HasPrefix(path, "/v1/") { // a probe is about one node
+		return c.callOwn(request)
+	}
+	return c.send(request, destination{addr: addr})
+}
+
+// send leaves the request as it is, so that it can be sent again.
+func (c *Client) send(request *http.Request, to destination) (_ *http.Response, err error) {
+	request = request.Clone(request.Context())
+	request.URL.Host, request.Host = to.addr, to.addr
 	if c.ClusterID != nil {
-		request.Header.Set(ClusterIDHeader, c.ClusterID())
+		to.clusterID = c.ClusterID()
+	}
+	if to.clusterID != "" {
+		request.Header.Set(ClusterIDHeader, to.clusterID)
+	}
+	if request.GetBody != nil {
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
 	}
 	return c.http.Do(request)
 }

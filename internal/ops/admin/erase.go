@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/server/jsonbody"
@@ -85,17 +86,17 @@ func (c *Client) Erasures(ctx context.Context) (*Erasures, error) {
 	return fetch[Erasures](ctx, c, http.MethodGet, erasuresPath)
 }
 
-func (h *handler) previewErasure(r *http.Request) (*ErasePreview, error) {
-	marks, err := h.readMarks(r)
+func (h *handler) previewErasure(r *http.Request, view current.View) (*ErasePreview, error) {
+	marks, err := h.readMarks(r, view.Map.Features)
 	if err != nil {
 		return nil, err
 	}
-	found, err := h.newFanout().sight(r.Context(), sightRequest{Marks: marks})
+	found, err := h.newFanout(view.Map).sight(r.Context(), sightRequest{Marks: marks})
 	if err != nil {
 		return nil, err
 	}
 	preview := &ErasePreview{Losses: []Loss{}}
-	for number, name := range h.Node.Map().LatestFeatures().FieldNames() {
+	for number, name := range view.Map.LatestFeatures().FieldNames() {
 		if s, seen := found[uint8(number)]; seen {
 			preview.Losses = append(preview.Losses, Loss{name, s.Copies, time.UnixMilli(s.Oldest).UTC(), time.UnixMilli(s.Newest).UTC()})
 		}
@@ -103,12 +104,12 @@ func (h *handler) previewErasure(r *http.Request) (*ErasePreview, error) {
 	return preview, nil
 }
 
-func (h *handler) erase(r *http.Request) (*Erasure, error) {
-	marks, err := h.readMarks(r)
+func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
+	marks, err := h.readMarks(r, view.Map.Features)
 	if err != nil {
 		return nil, err
 	}
-	erasure := &Erasure{At: time.UnixMilli(h.erasureTime(r.Context(), marks)).UTC()}
+	erasure := &Erasure{At: time.UnixMilli(h.erasureTime(r.Context(), view, marks)).UTC()}
 	var added event.TombstoneList
 	for _, mark := range marks {
 		added = added.With(event.Tombstone{Mark: mark, At: erasure.At.UnixMilli()})
@@ -120,16 +121,17 @@ func (h *handler) erase(r *http.Request) (*Erasure, error) {
 	}
 	erasure.Number, erasure.Resumed = m.Tombstones.Len(), m.Resumed
 	h.Log.Info("erasing identifiers", "number", erasure.Number, "at", erasure.At, "marks", erasure.Marks)
-	time.Sleep(time.Until(erasure.At) + time.Millisecond) // so that the caller's next event counts
+	// The caller's next event must count, also through a node whose clock is a little behind.
+	time.Sleep(erasure.At.Sub(view.Clock.Now()) + membership.ClockTolerance)
 	return erasure, nil
 }
 
 // erasureTime returns a time that no stored event with one of the identifiers is dated after.
-func (h *handler) erasureTime(ctx context.Context, marks []event.Hash) int64 {
-	began := time.Now()
-	found, err := h.newFanout().sight(ctx, sightRequest{marks, began.UnixMilli()})
+func (h *handler) erasureTime(ctx context.Context, view current.View, marks []event.Hash) int64 {
+	began := view.Clock.Now()
+	found, err := h.newFanout(view.Map).sight(ctx, sightRequest{marks, began.UnixMilli()})
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
-	at := time.Now().Add(serve.MaxAhead).UnixMilli()
+	at := view.Clock.Now().Add(serve.MaxAhead).UnixMilli()
 	if err != nil {
 		h.Log.Warn("an erasure covers the next minute too, since a shard may hold events that are dated so far ahead", "error", err)
 		return max(at, began.Add(serve.MaxAhead+intake.MaxFuture).UnixMilli())
@@ -141,12 +143,11 @@ func (h *handler) erasureTime(ctx context.Context, marks []event.Hash) int64 {
 }
 
 // readMarks returns the marks of the tombstones that a request asks for.
-func (h *handler) readMarks(r *http.Request) (marks []event.Hash, _ error) {
+func (h *handler) readMarks(r *http.Request, defs *feature.Set) (marks []event.Hash, _ error) {
 	var request EraseRequest
 	if err := decodeBody(r, `{"fields": {NAME: VALUE}, "every_field": BOOLEAN}`, &request); err != nil {
 		return nil, err
 	}
-	defs := h.Node.Map().Features
 	for _, name := range slices.Sorted(maps.Keys(request.Fields)) {
 		identifier, err := h.identifier(defs, name, request.Fields[name])
 		switch {
@@ -207,8 +208,8 @@ func (h *handler) localErase(r *http.Request) (*cluster.Map, error) {
 	return h.Node.Map(), err
 }
 
-func (h *handler) erasures(r *http.Request) (*Erasures, error) {
-	m := h.Node.Map()
+func (h *handler) erasures(r *http.Request, view current.View) (*Erasures, error) {
+	m := view.Map
 	locals, errs := AskAll(r.Context(), h.Others, m, h.Self, localStatusPath, h.ownStatus)
 	stored := m.Tombstones.Len()
 	e := &Erasures{Stored: stored, InEffect: stored, OffDisk: stored, WaitingFor: []string{}, MapResumed: m.Resumed}

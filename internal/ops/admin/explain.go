@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica/inspect"
 )
@@ -65,9 +66,9 @@ type figureReply struct {
 	Refusal string
 }
 
-func (h *handler) explain(r *http.Request) (*explain.Report, error) {
-	f, ctx := h.newFanout(), r.Context()
-	request, id, err := h.readExplainRequest(r, f.m)
+func (h *handler) explain(r *http.Request, view current.View) (*explain.Report, error) {
+	f, ctx := h.newFanout(view.Map), r.Context()
+	request, id, err := h.readExplainRequest(r, view)
 	if err != nil {
 		return nil, err
 	}
@@ -89,7 +90,8 @@ func (h *handler) explain(r *http.Request) (*explain.Report, error) {
 	return found.Report, nil
 }
 
-func (h *handler) readExplainRequest(r *http.Request, m *cluster.Map) (request figureRequest, _ cluster.ShardID, _ error) {
+func (h *handler) readExplainRequest(r *http.Request, view current.View) (request figureRequest, _ cluster.ShardID, _ error) {
+	m := view.Map
 	var sent ExplainRequest
 	if err := decodeBody(r, `{"feature": NAME, "fields": {NAME: VALUE}, "limit": N, "cursor": TEXT}`, &sent); err != nil {
 		return request, 0, err
@@ -108,7 +110,7 @@ func (h *handler) readExplainRequest(r *http.Request, m *cluster.Map) (request f
 		return request, 0, err
 	case !f.Family.HasKey(&key):
 		return request, 0, fmt.Errorf("%w: the key of %s is %s", errInvalid, f.Name, strings.Join(f.By, " and "))
-	case !f.Whole(time.Now().UnixMilli()):
+	case !f.Whole(view.Clock.Millis()):
 		return request, 0, fmt.Errorf("%s has no value until its history is whole", f.Name)
 	}
 	return figureRequest{f.Name, key.Bytes(), sent.Page}, m.ShardOf(f.Family.Route(&key)), nil

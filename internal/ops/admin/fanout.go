@@ -37,8 +37,8 @@ type fanout struct {
 	silent map[cluster.NodeID]error
 }
 
-func (h *handler) newFanout() *fanout {
-	return &fanout{client: h.Others, m: h.Node.Map(), silent: map[cluster.NodeID]error{}}
+func (h *handler) newFanout(m *cluster.Map) *fanout {
+	return &fanout{client: h.Others, m: m, silent: map[cluster.NodeID]error{}}
 }
 
 // eachShard returns what work gives for each shard that counts, doing a few at a time.

@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/node"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -42,7 +43,7 @@ const (
 func IsRoutine(path string) bool {
 	switch path {
 	case mapPath, statusPath, erasuresPath, localStatusPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath,
-		localSightPath:
+		localSightPath, currentPath, localProofPath, localClockPath:
 		return true
 	}
 	return false
@@ -61,7 +62,7 @@ func CheckCluster(m *cluster.Map, r *http.Request) error {
 
 // A Node is what the handler needs of the node that it runs on.
 type Node interface {
-	Map() *cluster.Map
+	Witness
 	Status() node.Status
 	Recompute(ctx context.Context, shard cluster.ShardID) error
 	Audit(ctx context.Context, shard cluster.ShardID, asOf int64) (audit.Result, error)
@@ -85,26 +86,32 @@ type Config struct {
 
 type handler struct {
 	Config
+	prover     Prover
 	explaining chan struct{}
 }
 
 // NewHandler serves the paths under Prefix, and ExplainPath. Authentication is the server's job.
 func NewHandler(config Config) http.Handler {
-	h := &handler{config, make(chan struct{}, explainsAtOnce)}
+	h := &handler{config, Prover{config.Self, config.Node, config.Others}, make(chan struct{}, explainsAtOnce)}
 	mux := http.NewServeMux()
 	mux.Handle("GET "+mapPath, reply(func(*http.Request) (*cluster.Map, error) { return h.Node.Map(), nil }))
 	mux.Handle("GET "+statusPath, reply(func(r *http.Request) (*Status, error) { return h.status(r.Context()), nil }))
-	mux.Handle("POST "+recomputePath, reply(func(r *http.Request) (*Recompute, error) { return h.recompute(r.Context()), nil }))
-	mux.Handle("POST "+auditPath, reply(func(r *http.Request) (*Audit, error) { return h.audit(r.Context()), nil }))
+	mux.Handle("GET "+currentPath, withView(h, current.ToChange, func(_ *http.Request, v current.View) (current.View, error) { return v, nil }))
+	mux.Handle("POST "+recomputePath, withView(h, current.ToRead, h.recompute))
+	mux.Handle("POST "+auditPath, withView(h, current.ToRead, h.audit))
 	mux.Handle("POST "+acceptRiskPath, reply(h.acceptRisk))
 	mux.Handle("POST "+nodesPath+"{action}", reply(h.changeNode))
 	mux.Handle("POST "+featuresPath, reply(h.applyFeatures))
-	mux.Handle("POST "+erasePath, reply(h.erase))
-	mux.Handle("POST "+erasePreviewPath, reply(h.previewErasure))
-	mux.Handle("GET "+erasuresPath, reply(h.erasures))
-	mux.Handle("POST "+ExplainPath, reply(h.explain))
+	mux.Handle("POST "+erasePath, withView(h, current.ToChange, h.erase))
+	mux.Handle("POST "+erasePreviewPath, withView(h, current.ToRead, h.previewErasure))
+	mux.Handle("GET "+erasuresPath, withView(h, current.ToChange, h.erasures))
+	mux.Handle("POST "+ExplainPath, withView(h, current.ToRead, h.explain))
 
 	mux.Handle("GET "+localStatusPath, reply(h.localStatus))
+	mux.Handle("GET "+localClockPath, reply(func(*http.Request) (current.Clock, error) { return h.prover.ownClock() }))
+	mux.Handle("POST "+localProofPath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (uint64, error) {
+		return h.Node.ProveMap(r.Context(), shard)
+	}))
 	mux.Handle("POST "+localNodesPath+"{action}", reply(h.localChangeNode))
 	mux.Handle("POST "+localFeaturesPath, reply(h.localApplyFeatures))
 	mux.Handle("POST "+localErasePath, reply(h.localErase))
@@ -135,11 +142,22 @@ func reply[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
 		case errors.Is(err, control.ErrRefused):
 			httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
 		case err != nil:
-			httpapi.WriteError(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+			current.WriteUnavailable(w, err)
 		default:
 			httpapi.WriteValue(w, result)
 		}
 	}
+}
+
+// withView serves an action that needs a current map or the cluster's time. Without them, the node declines.
+func withView[T any](h *handler, purpose current.Purpose, act func(*http.Request, current.View) (T, error)) http.HandlerFunc {
+	return reply(func(r *http.Request) (result T, err error) {
+		view, err := h.prover.View(r.Context(), purpose)
+		if err != nil {
+			return result, err
+		}
+		return act(r, view)
+	})
 }
 
 // onReplica serves an action on the replica of ?shard=S, if this is ?node=N.

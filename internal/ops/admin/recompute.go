@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/current"
 )
 
 // Recompute reports a recompute of every replica.
@@ -23,11 +24,11 @@ func (c *Client) Recompute(ctx context.Context) (*Recompute, error) {
 	return fetch[Recompute](ctx, c, http.MethodPost, recomputePath)
 }
 
-func (h *handler) recompute(ctx context.Context) *Recompute {
-	f, start := h.newFanout(), time.Now()
+func (h *handler) recompute(r *http.Request, view current.View) (*Recompute, error) {
+	f, start := h.newFanout(view.Map), time.Now()
 	report := &Recompute{OK: true, Shards: len(f.m.Shards)}
 	for shard, failures := range eachShard(f, func(shard cluster.ShardID) []Failure {
-		_, failures := f.recompute(ctx, shard)
+		_, failures := f.recompute(r.Context(), shard)
 		return failures
 	}) {
 		seats := len(f.m.Shards[shard].Seats)
@@ -36,7 +37,7 @@ func (h *handler) recompute(ctx context.Context) *Recompute {
 		report.Failures = append(report.Failures, failures...)
 	}
 	report.TookMS = time.Since(start).Milliseconds()
-	return report
+	return report, nil
 }
 
 func (f *fanout) recompute(ctx context.Context, shard cluster.ShardID) (recomputed []cluster.NodeID, failures []Failure) {

@@ -23,7 +23,7 @@ func (c *Client) AcceptRisk(ctx context.Context, shards []string) (*AcceptRisk, 
 }
 
 func (h *handler) acceptRisk(r *http.Request) (*AcceptRisk, error) {
-	f := h.newFanout()
+	f := h.newFanout(h.Node.Map()) // unproven, since this ends outages
 	isNamed, err := namedShards(f.m, r.URL.Query()["shard"])
 	if err != nil {
 		return nil, err

@@ -25,6 +25,7 @@ var (
 		maxExplained)
 
 	errNotCounted = errors.New("this replica doesn't count that feature at the moment")
+	errWrongClock = errors.New("no majority agrees with this replica's clock")
 )
 
 // A Figure is one feature of one key, as the views gave it.
@@ -51,8 +52,8 @@ func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Du
 	case f == nil || f.AwaitsBackfill() || in.Defs.CountedOn(f.Slot, &query) == nil:
 		done(nil, errNotCounted)
 		return
-	case asOf < in.Counters.Horizon(): // its clock is far behind the log's
-		done(nil, ErrNotServing)
+	case !in.member.ClockTrusted(in.Host.Now(), asOf) || asOf < in.Counters.Horizon():
+		done(nil, errWrongClock)
 		return
 	}
 	query.Erasures = in.Erasures

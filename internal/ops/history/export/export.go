@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
 )
 
@@ -178,13 +179,13 @@ type exporter struct {
 }
 
 func start(ctx context.Context, o Options) (*exporter, error) {
-	view, err := o.Client.Cluster(ctx)
+	view, err := o.Client.Cluster(ctx, current.ToRead)
 	if err != nil {
 		return nil, err
 	}
-	summary := Summary{AsOf: time.UnixMilli(view.Now).UTC()}
+	summary := Summary{AsOf: view.Clock.Now().Truncate(time.Millisecond)}
 	for _, f := range view.Map.Features.Features {
-		if !f.Whole(view.Now) {
+		if !f.Whole(summary.AsOf.UnixMilli()) {
 			summary.Partial = append(summary.Partial, f.Name)
 		}
 	}

@@ -14,11 +14,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
 )
 
@@ -36,6 +38,8 @@ type Cluster struct {
 	ManyHomes bool
 	// Expired says whether the log has let events go.
 	Expired func() bool
+	// Ahead is how far the cluster's time is ahead of this machine's.
+	Ahead time.Duration
 	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
 	Fault func(node cluster.NodeID) error
 
@@ -49,7 +53,7 @@ func Start(t testing.TB, secret string) *Cluster {
 	c.Expired = func() bool { return false }
 	var nodes []cluster.Node
 	for id := cluster.NodeID(1); id <= 3; id++ {
-		server := httptest.NewServer(transfer.NewHandler(id, node{c, id}, call))
+		server := httptest.NewServer(transfer.NewHandler(id, node{c, id}, node{c, id}, call))
 		t.Cleanup(server.Close)
 		c.Servers = append(c.Servers, server)
 		nodes = append(nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id), Addr: server.Listener.Addr().String()})
@@ -94,6 +98,15 @@ func (n node) Map() *cluster.Map {
 	n.shared.mu.Lock()
 	defer n.shared.mu.Unlock()
 	return n.shared.Map
+}
+
+func (n node) View(ctx context.Context, _ current.Purpose) (current.View, error) {
+	clock, err := n.Clock(ctx)
+	return current.View{Map: n.Map(), Clock: clock}, err
+}
+
+func (n node) Clock(context.Context) (current.Clock, error) {
+	return current.NewClock(time.Now().Add(n.shared.Ahead).UnixMilli()), nil
 }
 
 func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {

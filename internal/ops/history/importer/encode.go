@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/source"
 	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/server/jsonbody"
@@ -20,7 +20,7 @@ type rowEncoder struct {
 	clusterID string
 	defs      *feature.Set
 	hasher    *event.Hasher
-	skew      int64 // the cluster's clock minus ours, in milliseconds
+	clock     current.Clock
 	source    source.Options
 	networks  networks
 	keepRows  bool
@@ -31,7 +31,7 @@ type rowEncoder struct {
 
 func newRowEncoder(r *run) *rowEncoder {
 	return &rowEncoder{
-		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, skew: r.skew,
+		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, clock: r.cluster.Clock,
 		source: r.Reading.Source, rows: newRowReader(r),
 		networks: findNetworks(r.cluster.Map.Features), keepRows: r.RawRejects,
 	}
@@ -39,7 +39,7 @@ func newRowEncoder(r *run) *rowEncoder {
 
 // encodeBatch sends the job's rows, and notes its totals and problems.
 func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk) error) error {
-	now := time.Now().UnixMilli() + e.skew
+	now := e.clock.Millis()
 	oldest := now - e.defs.Retention()
 	table, rows := j.batch.Table, j.batch.Rows()
 	e.rows.begin(j.batch)

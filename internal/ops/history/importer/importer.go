@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/source"
 	"example.com/velocity/internal/ops/history/transfer"
 )
@@ -94,8 +95,7 @@ type job struct {
 
 type run struct {
 	Options
-	cluster transfer.Cluster
-	skew    int64 // the cluster's clock minus ours, in milliseconds
+	cluster current.View
 	inputs  []input
 	sender  *sender
 
@@ -172,14 +172,14 @@ func (r *run) sendNote(ctx context.Context, book *ledger, note control.Note, com
 
 // prepare learns the definitions, and checks every file's header before anything is loaded.
 func prepare(ctx context.Context, o Options) (*run, error) {
-	view, err := o.Client.Cluster(ctx)
+	view, err := o.Client.Cluster(ctx, current.ToChange)
 	if err != nil {
 		return nil, err
 	}
 	if o.Complete && (view.Map.Upcoming != nil || view.Map.Features.Backfilling) {
 		return nil, errors.New("the features are being changed; wait for that to end before an import with --complete")
 	}
-	r := &run{Options: o, cluster: view, skew: view.Now - time.Now().UnixMilli(), sender: newSender(o, view.Map)}
+	r := &run{Options: o, cluster: view, sender: newSender(o, view.Map)}
 	if err := r.Reading.resolve(view.Map.Features); err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"errors"
-	"time"
 
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/transfer"
@@ -54,7 +53,7 @@ func (r *run) withTimeSinceExport(gaps feature.Gaps, from origin) feature.Gaps {
 	if from == ownRecords || from == thisCluster {
 		return gaps
 	}
-	widened := feature.Gaps{Types: r.cluster.Map.Features.GapsOfAll(time.Now().UnixMilli() + r.skew).Types}
+	widened := feature.Gaps{Types: r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis()).Types}
 	widened.Add(gaps)
 	return widened
 }

@@ -14,17 +14,23 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/current"
 )
 
 // silenceLimit is how long a node may send nothing, not even a sign of life, before it counts as down.
 const silenceLimit = 8 * heartbeatEvery
 
-var errSilent = fmt.Errorf("the node sent nothing for %s", silenceLimit)
+var (
+	errSilent = fmt.Errorf("the node sent nothing for %s", silenceLimit)
+	errNoView = errors.New("no node gave the cluster's map in time")
+)
 
 // A Client reaches a cluster through the node at Addr.
 type Client struct {
 	Addr string
 	Call Caller
+	// Patience is how long Call looks for another node when that one declines.
+	Patience time.Duration
 }
 
 // A Replica names one node's copy of a shard.
@@ -33,15 +39,16 @@ type Replica struct {
 	Node  cluster.NodeID
 }
 
-// Cluster returns the cluster's map and time.
-func (c Client) Cluster(ctx context.Context) (Cluster, error) {
-	var view Cluster
-	err := c.exchange(ctx, http.MethodGet, "cluster", nil, func(body io.Reader) error {
-		return json.NewDecoder(body).Decode(&view)
-	})
-	if err == nil && (view.Map == nil || view.Map.Features == nil) {
-		err = fmt.Errorf("%s is not a Velocity node", c.Addr)
+// Cluster returns a current map and the cluster's time.
+func (c Client) Cluster(ctx context.Context, purpose current.Purpose) (view current.View, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Patience+2*silenceLimit, errNoView)
+	defer cancel()
+	response, err := c.call(ctx, http.MethodGet, "cluster?to="+string(purpose), nil)
+	if err != nil {
+		return view, err
 	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&view)
 	return view, err
 }
 

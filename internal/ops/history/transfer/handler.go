@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -43,22 +44,17 @@ type Node interface {
 // A Caller makes an authenticated request to the node at addr, and returns the response whatever its status.
 type Caller func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error)
 
-// A Cluster is a node's view of its cluster at one moment.
-type Cluster struct {
-	Map *cluster.Map `json:"map"`
-	Now int64        `json:"now_ms"`
-}
-
 type handler struct {
 	self    cluster.NodeID
 	node    Node
+	cluster current.Source
 	peers   Caller
 	imports chan struct{}
 }
 
 // NewHandler serves exports and imports. It limits the size of requests and the duration of writes itself.
-func NewHandler(self cluster.NodeID, node Node, peers Caller) http.Handler {
-	h := &handler{self, node, peers, make(chan struct{}, concurrentImports)}
+func NewHandler(self cluster.NodeID, node Node, source current.Source, peers Caller) http.Handler {
+	h := &handler{self, node, source, peers, make(chan struct{}, concurrentImports)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
 	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
@@ -70,8 +66,12 @@ func NewHandler(self cluster.NodeID, node Node, peers Caller) http.Handler {
 	return mux
 }
 
-func (h *handler) describe(w http.ResponseWriter, _ *http.Request) {
-	httpapi.WriteValue(w, Cluster{h.node.Map(), time.Now().UnixMilli()})
+func (h *handler) describe(w http.ResponseWriter, r *http.Request) {
+	if view, err := h.cluster.View(r.Context(), current.Purpose(r.FormValue("to"))); err != nil {
+		current.WriteUnavailable(w, err)
+	} else {
+		httpapi.WriteValue(w, view)
+	}
 }
 
 // A producer emits the records of the local replica of a shard.
@@ -176,7 +176,12 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 			MaxChunk, err))
 		return
 	}
-	events, err := checkedEvents(m, records)
+	clock, err := h.cluster.Clock(r.Context())
+	if err != nil {
+		current.WriteUnavailable(w, err)
+		return
+	}
+	events, err := checkedEvents(m, clock, records)
 	if errors.Is(err, errBehind) {
 		httpapi.WriteError(w, http.StatusServiceUnavailable, "catching_up", err.Error())
 		return
@@ -190,8 +195,8 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	writeStream(promptWriter{w}, func(func([]byte) error) error { return h.node.Import(ctx, events) })
 }
 
-func checkedEvents(m *cluster.Map, records []byte) (events [][]byte, err error) {
-	latest := time.Now().Add(futureLimit).UnixMilli()
+func checkedEvents(m *cluster.Map, clock current.Clock, records []byte) (events [][]byte, err error) {
+	latest := clock.Now().Add(futureLimit).UnixMilli()
 	err = eachRecord(records, func(encoded []byte) error {
 		events = append(events, encoded)
 		return checkEvent(m, encoded, latest)

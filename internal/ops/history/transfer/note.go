@@ -15,6 +15,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -46,14 +47,19 @@ func (h *handler) takeNote(w http.ResponseWriter, r *http.Request) {
 		h.relay(w, r, m.Node(seats[rand.IntN(len(seats))]))
 		return
 	}
-	request, err := readNote(r.Body)
+	clock, err := h.cluster.Clock(r.Context())
+	if err != nil {
+		current.WriteUnavailable(w, err)
+		return
+	}
+	request, err := readNote(r.Body, clock)
 	if err != nil {
 		httpapi.WriteError(w, http.StatusBadRequest, "invalid_note", err.Error())
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
 	defer cancel()
-	now := time.Now().UnixMilli()
+	now := clock.Millis()
 	switch err := h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
 		return control.TakeNote(m, request.Note, request.Completes, now)
 	}); {
@@ -67,7 +73,7 @@ func (h *handler) takeNote(w http.ResponseWriter, r *http.Request) {
 }
 
 // readNote refuses times that would keep a feature unavailable, or an identifier uncounted, far into the future.
-func readNote(body io.Reader) (request noteRequest, err error) {
+func readNote(body io.Reader, clock current.Clock) (request noteRequest, err error) {
 	if err := json.NewDecoder(body).Decode(&request); err != nil {
 		return request, fmt.Errorf("the note doesn't decode: %w", err)
 	}
@@ -75,7 +81,7 @@ func readNote(body io.Reader) (request noteRequest, err error) {
 	for i := range request.Tombstones.Len() {
 		times = append(times, request.Tombstones.Get(i).At)
 	}
-	if len(times) > 0 && slices.Max(times) > time.Now().Add(noteSlack).UnixMilli() {
+	if len(times) > 0 && slices.Max(times) > clock.Now().Add(noteSlack).UnixMilli() {
 		return request, errors.New("the note has a time in the future")
 	}
 	return request, nil
