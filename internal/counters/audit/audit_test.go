@@ -22,10 +22,10 @@ import (
 // The least takes many passes, over both ids and keys.
 var memories = []int64{32 << 20, 48 << 10}
 
-func export(t *testing.T, s *counters.Snapshot, asOf int64, keys map[event.Hash]bool) map[bucketName]string {
+func export(t *testing.T, s *counters.Snapshot, keys map[event.Hash]bool) map[bucketName]string {
 	t.Helper()
 	got := map[bucketName]string{}
-	must.Succeed(t, audit.Buckets(s, asOf, closeAfter, keys, func(b audit.Bucket) error {
+	must.Succeed(t, audit.Buckets(s, now, closeAfter, keys, func(b audit.Bucket) error {
 		name := bucketName{b.Feature, b.Key[0], b.Start}
 		if got[name] != "" {
 			t.Errorf("%v came twice", name)
@@ -73,7 +73,7 @@ func TestASoundStoreAgreesWithTheModel(t *testing.T) {
 			if got := r.check(s); got.Differences != 0 || !maps.Equal(got.Compared, compared) || got.Position != r.Recomputed() {
 				t.Fatalf("seed %d in %d bytes: %+v, want %v", seed, s.Memory, got, compared)
 			}
-			expectExport(t, export(t, s, now, nil), want)
+			expectExport(t, export(t, s, nil), want)
 		}
 	}
 }
@@ -266,7 +266,7 @@ func TestHiddenAndUnfilledFeaturesAreLeftOut(t *testing.T) {
 	if _, listed := got.Compared["count"]; listed || got.Differences != 0 || got.Compared["added"] != 0 || got.Digest == before.Digest {
 		t.Errorf("%+v", got)
 	}
-	expectExport(t, export(t, s, now, nil), model(kept, auths))
+	expectExport(t, export(t, s, nil), model(kept, auths))
 }
 
 func TestErasedIdentifiersAreNotRecountedOrExported(t *testing.T) {
@@ -279,7 +279,7 @@ func TestErasedIdentifiersAreNotRecountedOrExported(t *testing.T) {
 	want := model(testDefs, []auth{payment, later})
 	want[bucketName{"card_spend", identifier(payment.card).String(), hour}].SetInt64(later.amount)
 	delete(want, bucketName{"cards", identifier(payment.device).String(), hour})
-	expectExport(t, export(t, s, now, nil), want)
+	expectExport(t, export(t, s, nil), want)
 	if got := r.check(s); got.Differences != 0 || got.Compared["cards"] != 1 {
 		t.Errorf("%+v", got)
 	}
@@ -290,7 +290,7 @@ func TestAnExportOfSomeKeys(t *testing.T) {
 	r.record(auths...)
 	s, want := r.recompute(), model(testDefs, auths)
 	maps.DeleteFunc(want, func(name bucketName, _ *big.Int) bool { return name.key != identifier(auths[0].device).String() })
-	expectExport(t, export(t, s, now, map[event.Hash]bool{keyOf(s, "count", auths[0]): true}), want)
+	expectExport(t, export(t, s, map[event.Hash]bool{keyOf(s, "count", auths[0]): true}), want)
 }
 
 func TestAnExpiredMoment(t *testing.T) {
@@ -319,7 +319,7 @@ func TestAnExportNoticesKeysThatTheLogLacks(t *testing.T) {
 func TestAnEmptyStore(t *testing.T) {
 	r := newReplica(t, testDefs)
 	s := r.recompute()
-	if got := r.check(s); got.Differences != 0 || len(got.Compared) != len(testDefs.Features) || len(export(t, s, now, nil)) != 0 {
+	if got := r.check(s); got.Differences != 0 || len(got.Compared) != len(testDefs.Features) || len(export(t, s, nil)) != 0 {
 		t.Errorf("%+v", got)
 	}
 }
