@@ -44,7 +44,10 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 		return nil, errParquetPipe
 	}
 	file, err := parquet.OpenFile(countingFile{raw, read}, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true),
-		parquet.ReadBufferSize(256<<10))
+		parquet.ReadBufferSize(256<<10), codecs)
+	if err == nil {
+		err = checkRowCounts(file.Metadata())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the Parquet file is incomplete or damaged: %w", err)
 	}
@@ -72,6 +75,9 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 		}
 		if _, half := leaves[i].LogicalType.Value.(*format.Float16Type); half { // the library shows it as two bytes
 			return nil, fmt.Errorf("the column %q holds 16-bit floats, which keep three digits; export it as text, a decimal or an integer", column.Name)
+		}
+		if err := checkColumn(raw, file.Metadata(), i, &leaves[i], leaf.MaxDefinitionLevel); err != nil {
+			return nil, fmt.Errorf("the column %q %w", column.Name, err)
 		}
 		column.Form = formOf(leaf.Node.Type())
 		render := rendererFor(leaf.Node.Type(), o.Scale[column.Role])

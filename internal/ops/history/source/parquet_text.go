@@ -92,9 +92,12 @@ func floatRenderer(bits int, exactBelow float64, places int) renderer {
 		if bits == 32 {
 			f = float64(v.Float())
 		}
-		if math.IsNaN(f) {
+		switch {
+		case math.IsNaN(f):
 			return dst, nil
-		} else if math.Abs(f) >= exactBelow {
+		case f == 0: // whatever its sign
+			return append(dst, '0'), nil
+		case math.Abs(f) >= exactBelow:
 			err = errRounded
 		}
 		return strconv.AppendFloat(dst, f, 'f', -1, bits), err
