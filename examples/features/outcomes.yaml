@@ -1,5 +1,5 @@
 # Declines, failed logins and chargebacks. An outcome that follows the score at once is added by sending the same id and time again.
-# A chargeback comes weeks later, past the id memory, so it is an event of its own.
+# A chargeback comes weeks later, so it is an event of its own.
 
 fields:
   card: key

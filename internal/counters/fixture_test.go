@@ -50,7 +50,7 @@ var hasher = event.NewHasher([]byte("test"))
 
 // testDefs has two families by device, each with every kind, filters and mostly short or mostly long windows; one by device
 // and card; and one by card, with the given window.
-func testDefs(cardWindow int64) *feature.Set {
+func testDefs(cardWindow, idMemory int64) *feature.Set {
 	const minute, hour, day = feature.Minute, feature.Hour, feature.Day
 	declined := []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}
 	var features []*feature.Feature
@@ -77,7 +77,7 @@ func testDefs(cardWindow int64) *feature.Set {
 	return must.Get(feature.New([]feature.Field{
 		{Name: "card", Type: feature.Key}, {Name: "device", Type: feature.Key},
 		{Name: "amount", Type: feature.Integer}, {Name: "outcome", Type: feature.Label},
-	}, features, feature.DefaultIDMemory))
+	}, features, idMemory))
 }
 
 func identifier(n int) event.Hash { return hasher.Identifier(fmt.Append(nil, n)) }

@@ -56,6 +56,7 @@ func (list erasures) cover(a auth, fields ...string) bool {
 }
 
 type oracle struct {
+	idMemory   int64 // as the feature file has it
 	copies     []*sent
 	erasures   erasures
 	swept      int    // so many of those are no longer doubted
@@ -86,8 +87,17 @@ func (o *oracle) counts(f *feature.Feature, a auth) bool {
 	return passes(f, a) && !o.erasures.cover(a, f.By...) && !o.erasures.cover(a, f.Of)
 }
 
+// memory returns the id memory of some features, or the longest of theirs.
+func (o *oracle) memory(of ...*feature.Feature) int64 {
+	longest := feature.Day
+	for _, f := range of {
+		longest = max(longest, f.Window+f.Bucket)
+	}
+	return cmp.Or(o.idMemory, longest+5*feature.Minute)
+}
+
 // eventsOf groups copies into events. Each event's first copy is the one that the exact figure takes.
-func eventsOf(f *feature.Feature, copies []*sent) (events [][]*sent) {
+func eventsOf(f *feature.Feature, memory int64, copies []*sent) (events [][]*sent) {
 	slices.SortFunc(copies, func(a, b *sent) int {
 		if order := cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.time, b.time)); order != 0 {
 			return order
@@ -98,7 +108,7 @@ func eventsOf(f *feature.Feature, copies []*sent) (events [][]*sent) {
 		return cmp.Compare(a.amount, b.amount)
 	})
 	for i, c := range copies {
-		if i == 0 || c.id != copies[i-1].id || c.time-copies[i-1].time > feature.DefaultIDMemory {
+		if i == 0 || c.id != copies[i-1].id || c.time-copies[i-1].time > memory {
 			events = append(events, nil)
 		}
 		events[len(events)-1] = append(events[len(events)-1], c)
@@ -107,10 +117,10 @@ func eventsOf(f *feature.Feature, copies []*sent) (events [][]*sent) {
 }
 
 // eventOf returns the latest event that a copy belongs to, or would.
-func eventOf(events [][]*sent, a auth) (found []*sent) {
+func eventOf(events [][]*sent, memory int64, a auth) (found []*sent) {
 	for _, copies := range events {
 		if slices.ContainsFunc(copies, func(c *sent) bool {
-			return c.id == a.id && max(c.time-a.time, a.time-c.time) <= feature.DefaultIDMemory
+			return c.id == a.id && max(c.time-a.time, a.time-c.time) <= memory
 		}) {
 			found = copies
 		}
@@ -170,7 +180,7 @@ func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x
 	copies, start := o.onKey(f.Family, of), (asOf-f.Window)/f.Bucket*f.Bucket
 	swept := o.swept
 	x.mayDoubt = func() bool { return o.affected(o.erasures[swept:], f, of) }
-	events := eventsOf(f, only(copies, func(c *sent) bool { return o.counts(f, c.auth) }))
+	events := eventsOf(f, o.memory(f), only(copies, func(c *sent) bool { return o.counts(f, c.auth) }))
 	var winners, losers []auth
 	for _, copies := range events {
 		if copies[0].time >= start {
@@ -182,7 +192,7 @@ func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x
 			}
 		}
 	}
-	own := eventOf(events, of)
+	own := eventOf(events, o.memory(f), of)
 	if scored && (o.erasures.cover(of, f.By...) && passes(f, of) || o.counts(f, of) && (own == nil || own[0].time < start)) {
 		winners = append(winners, of)
 	}
@@ -213,7 +223,8 @@ func (o *oracle) copiesOf(family *feature.Family, of auth) []*sent {
 
 // duplicate says whether another call has brought a copy's event to its key.
 func (o *oracle) duplicate(family *feature.Family, of auth) bool {
-	own := eventOf(eventsOf(family.Features[0], o.copiesOf(family, of)), of)
+	memory := o.memory(family.Features...)
+	own := eventOf(eventsOf(family.Features[0], memory, o.copiesOf(family, of)), memory, of)
 	return slices.ContainsFunc(own, func(c *sent) bool { return c.sender != of.sender })
 }
 

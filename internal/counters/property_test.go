@@ -29,11 +29,11 @@ var (
 	seeds     = flag.Uint64("seeds", 48, "how many seeds the property test tries")
 )
 
-// ages straddle every window and the id memory.
+// ages straddle every window and every id memory.
 var ages = []int64{
 	-feature.Minute, 0, 0, 0, 0, 1, 999, 30 * feature.Second, feature.Minute, 61 * feature.Second, 5 * feature.Minute,
 	10 * feature.Minute, feature.Hour, 13 * feature.Hour, feature.Day, feature.Day + 1, 26 * feature.Hour, 2 * feature.Day,
-	7 * feature.Day, 31 * feature.Day,
+	7 * feature.Day, 31 * feature.Day, feature.Day + 5*feature.Minute, feature.Day + 5*feature.Minute + 1, 8 * feature.Day, 32 * feature.Day,
 }
 
 // A world is a replica to which anything may happen, at any point of its jobs.
@@ -67,6 +67,7 @@ func newWorld(seed uint64, errorf func(string, ...any)) *world {
 		}
 		w.ended = true
 	})
+	w.remember(pick(w, feature.DefaultIDMemory, feature.Day))
 	w.memory, w.recomputeEvery = pick[int64](w, roomy, 400<<10, 16<<10, 1<<10), pick(w, time.Millisecond, time.Second, time.Hour)
 	w.devices, w.cards, w.newIDs, w.steps = pick(w, 1, 2, 8), pick(w, 2, 5, 30), pick(w, 1, 4, 30), pick(w, 30, 100, 300)
 	w.ages, w.amounts = ages[:pick(w, 9, 13, len(ages))], []int64{-3, -1, 0, 1, 2, 3, 1299}

@@ -56,10 +56,17 @@ type frame struct {
 }
 
 func newReplica(errorf func(string, ...any)) *replica {
-	return &replica{
+	r := &replica{
 		errorf: errorf, failed: func(err error) { errorf("the store failed: %v", err) },
-		memory: roomy, recomputeEvery: time.Hour, versions: []*feature.Set{testDefs(feature.Day)}, now: start,
+		memory: roomy, recomputeEvery: time.Hour, now: start,
 	}
+	r.remember(feature.DefaultIDMemory)
+	return r
+}
+
+// remember starts the definitions afresh, with an id_memory.
+func (r *replica) remember(idMemory int64) {
+	r.idMemory, r.versions = idMemory, []*feature.Set{testDefs(feature.Day, idMemory)}
 }
 
 func (r *replica) defs() *feature.Set { return r.versions[len(r.versions)-1] }
@@ -185,7 +192,7 @@ func (r *replica) expireLog() {
 
 // redefine replaces the family by card.
 func (r *replica) redefine(cardWindow int64) {
-	r.versions = append(r.versions, must.Get(r.defs().Evolve(testDefs(cardWindow))))
+	r.versions = append(r.versions, must.Get(r.defs().Evolve(testDefs(cardWindow, r.idMemory))))
 	r.setRules(false)
 }
 

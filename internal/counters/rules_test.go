@@ -21,7 +21,7 @@ func (s *story) everywhere(slot uint8, bit int, number int64) {
 	s.want(s.readDevice(1), slot, bit, number)
 }
 
-func TestEveryWindowEdgeAndExpiryOver35Days(t *testing.T) {
+func TestEveryWindowEdgeAndExpiryOver66Days(t *testing.T) {
 	const at = start + 13*feature.Hour + 123_456
 	s := newStory(t, func(r *replica) { r.now = at })
 	s.record(auth{id: 1, device: 1, card: 1, time: at, amount: 7, declined: true}, auth{id: 2, device: 1, card: 2, time: at - 1, amount: 9})
@@ -29,7 +29,7 @@ func TestEveryWindowEdgeAndExpiryOver35Days(t *testing.T) {
 	for _, f := range s.defs().Features {
 		edges[f.BucketStart(at)+f.Bucket+f.Window] = true
 	}
-	for moment := at - at%feature.Second; moment < at+35*feature.Day; moment += feature.Second {
+	for moment := at - at%feature.Second; moment < at+66*feature.Day; moment += feature.Second {
 		if !edges[moment] && moment%feature.Day != 0 {
 			continue
 		}
@@ -51,7 +51,7 @@ func TestEveryWindowEdgeAndExpiryOver35Days(t *testing.T) {
 }
 
 func TestIDMemoryLastsADayAcrossRestarts(t *testing.T) {
-	s := newStory(t)
+	s := newStory(t, rememberingADay)
 	s.record(auth{id: 1, device: 1, time: start}, auth{id: 2, device: 1, time: start})
 	s.recompute()
 	s.restart()
@@ -62,7 +62,7 @@ func TestIDMemoryLastsADayAcrossRestarts(t *testing.T) {
 }
 
 func TestACopyThatJoinsTwoEventsMakesThemOneAtOnce(t *testing.T) {
-	s := newStory(t)
+	s := newStory(t, rememberingADay)
 	s.record(auth{id: 1, device: 1, time: start - 30*feature.Hour}, auth{id: 1, device: 1, time: start})
 	s.everywhere(longSlot, countBit, 2)
 	s.want(s.record(auth{id: 1, device: 1, time: start - 15*feature.Hour}), longSlot, countBit, 1)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/testing/must"
@@ -30,6 +31,8 @@ func newStory(t testing.TB, settings ...func(*replica)) *story {
 }
 
 func withoutOracle(r *replica) { r.unchecked = true }
+
+func rememberingADay(r *replica) { r.remember(feature.Day) }
 
 // streamAtOnce brings the stream level with the log.
 func (s *story) streamAtOnce() {

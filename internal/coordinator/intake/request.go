@@ -82,7 +82,7 @@ func (r *Request) Record(defs *feature.Set, hasher *event.Hasher, e *Event, now 
 		r.Time = e.Time.UnixMilli()
 	}
 	if r.Time < now-defs.IDMemory {
-		return Errorf(InvalidTime, "time", "time is older than the id memory of %v: load history with `velocity import` "+
+		return Errorf(InvalidTime, "time", "time is more than %v ago: load history with `velocity import` "+
 			"(a number is Unix milliseconds, not seconds)", time.Duration(defs.IDMemory)*time.Millisecond)
 	}
 	eventType, err := r.encodeEvent(e, now, false)

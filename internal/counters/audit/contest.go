@@ -100,7 +100,7 @@ func (c *contest) decideFeature(copies []record.Change, f *feature.Feature, r *r
 		return cmp.Compare(int64(x.Hi), int64(y.Hi))
 	})
 	for i, e := range c.ranked {
-		if i == 0 || e.Time-c.ranked[i-1].Time > r.Rules.Defs.IDMemory {
+		if i == 0 || e.Time-c.ranked[i-1].Time > f.IDMemory {
 			winner := *e
 			winner.Features = 1 << f.Bit
 			r.count(&winner)

@@ -117,7 +117,7 @@ func randomAuths(seed uint64, n int) (auths []auth) {
 			case 0:
 				a.time = fresh.time
 			case 1:
-				a.time -= feature.Day + random.Int64N(3) - 1
+				a.time -= idMemory(testDefs.Features[random.IntN(len(testDefs.Features))]) + random.Int64N(3) - 1
 			case 2:
 				a.amount = fresh.amount
 			case 3:

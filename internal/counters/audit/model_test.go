@@ -49,6 +49,10 @@ func model(defs *feature.Set, auths []auth) map[bucketName]*big.Int {
 	return buckets
 }
 
+func idMemory(f *feature.Feature) int64 {
+	return max(feature.Day, f.Window+f.Bucket) + 5*feature.Minute
+}
+
 func winners(f *feature.Feature, copies []auth) (events []auth) {
 	slices.SortFunc(copies, func(a, b auth) int {
 		if f.Kind == feature.Distinct {
@@ -57,7 +61,7 @@ func winners(f *feature.Feature, copies []auth) (events []auth) {
 		return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.amount, b.amount))
 	})
 	for i, a := range copies {
-		if i == 0 || a.time-copies[i-1].time > feature.DefaultIDMemory {
+		if i == 0 || a.time-copies[i-1].time > idMemory(f) {
 			events = append(events, a)
 		}
 	}

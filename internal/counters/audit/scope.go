@@ -54,7 +54,7 @@ func newScope(snapshot *counters.Snapshot, asOf, closeAfter int64, wanted func(*
 			if wanted(f) {
 				s.slots, fs.features = s.slots|1<<family.Slot, fs.features|1<<f.Bit
 				fs.first[f.Bit], fs.end[f.Bit] = f.WindowStart(asOf), f.BucketStart(asOf-closeAfter)
-				fs.earliest = min(fs.earliest, fs.first[f.Bit]-s.Rules.Defs.IDMemory)
+				fs.earliest = min(fs.earliest, fs.first[f.Bit]-f.IDMemory)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func (f *Fold) findCopies() error {
 	if err != nil {
 		return err
 	}
-	older, memory := olderIDs{}, f.Rules.Defs.IDMemory
+	older, memory := olderIDs{}, f.Rules.IDMemory
 	f.count = f.ids.items
 	f.copies = copies{rows: make([]uint64, f.count/64+1)}
 	var indexes []uint64

@@ -41,13 +41,20 @@ type arrival struct {
 	sender event.Sender
 	shared bool
 	index  uint64
-	memory int64
 
 	changes *[]record.Change // nil for a copy that has been counted already
 }
 
+// memory returns the id memory of a feature, or of anyCopy.
+func (a *arrival) memory(bit uint8) int64 {
+	if bit == anyCopy {
+		return a.Shape.Family.IDMemory
+	}
+	return a.Shape.Family.Features[bit].IDMemory
+}
+
 func (c *chain) reaches(bit uint8, a *arrival) bool {
-	return c.bit == bit && c.first.time-a.memory <= a.Time && a.Time <= c.last.time+a.memory
+	return c.bit == bit && c.first.time-a.memory(bit) <= a.Time && a.Time <= c.last.time+a.memory(bit)
 }
 
 // near returns the latest chain that a copy belongs to, or nil.
@@ -112,8 +119,8 @@ func (a *arrival) absorb(c, other *chain) {
 	if other.last.time > c.last.time {
 		c.last = other.last
 	}
-	if c.last.time-c.first.time > a.memory {
-		c.between = fewest(slices.Concat(ends[:], c.between, other.between), a.memory)
+	if memory := a.memory(c.bit); c.last.time-c.first.time > memory {
+		c.between = fewest(slices.Concat(ends[:], c.between, other.between), memory)
 	}
 }
 
@@ -178,8 +185,8 @@ func (a *arrival) trace(c, other *chain) {
 	case c.operand == other.operand:
 		a.note(c, record.Change{Time: last, Trace: true})
 	default: // either may be all that links a later copy to the event
-		a.note(c, record.Change{Time: last + a.memory, Trace: true})
-		a.note(other, record.Change{Time: last + a.memory, Trace: true})
+		a.note(c, record.Change{Time: last + a.memory(c.bit), Trace: true})
+		a.note(other, record.Change{Time: last + a.memory(c.bit), Trace: true})
 	}
 }
 

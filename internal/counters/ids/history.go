@@ -101,7 +101,7 @@ func (h *history) gather(x *Index, rules *record.Rules, held []heldCopy) {
 // addCounted takes in a copy that has been counted already. Doing so twice changes no chain.
 func (h *history) addCounted(x *Index, rules *record.Rules, row *event.Row, a arrival) {
 	h.copies++
-	a.sender, a.memory = row.Event.Sender, rules.Defs.IDMemory
+	a.sender = row.Event.Sender
 	for i := range x.changesOf(rules, row) {
 		a.Change = &x.scratch.changes[i]
 		k := h.keys[a.Key]
@@ -242,7 +242,7 @@ func (h *history) judge(x *Index, q *question) Verdict {
 		}
 	}
 	for i := range x.changesOf(q.rules, &q.row.Row) {
-		a := arrival{Change: &x.scratch.changes[i], sender: q.row.Event.Sender, index: q.batch.Index, memory: q.rules.Defs.IDMemory}
+		a := arrival{Change: &x.scratch.changes[i], sender: q.row.Event.Sender, index: q.batch.Index}
 		k, family := h.keys[a.Key], a.Shape.Family
 		if q.adds {
 			a.changes = &x.scratch.made

@@ -88,7 +88,7 @@ func (x *Index) Check(dst []Verdict, b *Batch, rules *record.Rules, asOf int64) 
 }
 
 func (x *Index) judgeAll(dst []Verdict, q question) []Verdict {
-	memory := q.rules.Defs.IDMemory
+	memory := q.rules.IDMemory
 	for at := 0; at < len(q.batch.Rows); {
 		var lines prefetch.List
 		count := 0

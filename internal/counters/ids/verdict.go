@@ -65,7 +65,7 @@ func (x *Index) keep(id event.Hash, index uint64) {
 }
 
 func (x *Index) judge(dst []Verdict, q *question) []Verdict {
-	id, time, memory := q.id(), q.row.Event.Time, q.rules.Defs.IDMemory
+	id, time, memory := q.id(), q.row.Event.Time, q.rules.IDMemory
 	found, free := x.table.find(x.scratch.found[:0], id)
 	x.scratch.found = found
 	if len(found) == 0 && q.adds && !x.Older.MayHave(id, time-memory, time+memory) {

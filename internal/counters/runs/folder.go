@@ -17,7 +17,7 @@ import (
 // The manifest is its version, the Opening, and for each run its number, its checksum, and whether it is exact.
 const (
 	manifestName    = "manifest"
-	manifestVersion = 3
+	manifestVersion = 4
 )
 
 // A Folder holds the runs of one replica. It is safe for concurrent use.
@@ -29,6 +29,8 @@ type Folder struct {
 	Host  host.Host
 	// Opening is the opening of the log in which the runs were published. Open sets it, and its caller may then replace it.
 	Opening uint64
+	// Outdated says that Open removed the runs of an earlier release, which counted by other rules.
+	Outdated bool
 
 	lastNumber atomic.Uint64
 	open       atomic.Int64
@@ -64,8 +66,10 @@ func (f *Folder) Open() (set Set, err error) {
 		return nil, err
 	}
 	in := codec.NewReader(manifest)
-	if manifest != nil && in.Uvarint() != manifestVersion {
-		return nil, vfs.Damaged(path, "it is of another version") // so the runs are made again from the log
+	if version := in.Uvarint(); version > manifestVersion {
+		return nil, vfs.Damaged(path, "it is of a later version")
+	} else if f.Outdated = manifest != nil && version < manifestVersion; f.Outdated {
+		in, kept = codec.NewReader(nil), nil
 	}
 	for f.Opening = in.Uvarint(); in.Len() > 0; {
 		r := &Run{contents: &contents{folder: f, number: in.Uvarint(), checksum: in.Uint32()}}

@@ -57,7 +57,7 @@ func (s *Set) Diff(wanted *Set) (diff []Difference) {
 
 // Matches reports whether evolving s into wanted would change nothing.
 func (s *Set) Matches(wanted *Set) bool {
-	return s.IDMemory == wanted.IDMemory && len(s.Diff(wanted)) == 0
+	return s.keepsIDMemory(wanted) == nil && len(s.Diff(wanted)) == 0
 }
 
 // Losses says in one phrase what evolving s into wanted would lose: features that callers may read, and history.
@@ -95,7 +95,7 @@ func (s *Set) longestWindow() (longest int64) {
 // and says if the log will keep less.
 func (s *Set) Caveats(next *Set, now int64) (caveats []string) {
 	for _, f := range next.Features {
-		switch kept := s.Retention() - s.IDMemory; {
+		switch kept := s.Reach(); {
 		case !f.AwaitsBackfill():
 		case next.declaredAt(f) == notYet:
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable for its first %s.",
@@ -108,9 +108,9 @@ func (s *Set) Caveats(next *Set, now int64) (caveats []string) {
 				"unavailable until the log covers its window.", f.Name, FormatDuration(kept)))
 		}
 	}
-	if next.Retention() < s.Retention() {
+	if next.Reach() < s.Reach() {
 		caveats = append(caveats, fmt.Sprintf("The log will keep %s of events instead of %s. Older ones expire for good.",
-			FormatDuration(next.Retention()-s.IDMemory), FormatDuration(s.Retention()-s.IDMemory)))
+			FormatDuration(next.Reach()), FormatDuration(s.Reach())))
 	}
 	return caveats
 }

@@ -15,9 +15,8 @@ import (
 // Whatever is stored keeps its meaning: fields and event types keep their numbers and are never removed, unchanged features
 // keep their families, and new or changed ones get new families.
 func (s *Set) Evolve(wanted *Set) (*Set, error) {
-	if wanted.IDMemory != s.IDMemory {
-		return nil, fmt.Errorf("id_memory can't change from %s to %s, because it decided which stored copies are one event",
-			FormatDuration(s.IDMemory), FormatDuration(wanted.IDMemory))
+	if err := s.keepsIDMemory(wanted); err != nil {
+		return nil, err
 	}
 	next := s.successor()
 	next.Backfilling, next.Progress = true, 0

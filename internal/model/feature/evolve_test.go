@@ -101,7 +101,7 @@ func TestASlotIsReusedOnlyByALaterChange(t *testing.T) {
 	if second.Feature("spend").Slot != 1 || second.Family(0) != nil || third.Feature("count").Slot != 0 || len(third.Dropped) != 0 {
 		t.Errorf("got %+v, and then %+v", second.Features[0], third.Features[0])
 	}
-	if families, retention := third.Unfilled(); families != 1 || retention != feature.Hour+feature.Minute+feature.Day {
+	if families, retention := third.Unfilled(); families != 1 || retention != feature.Hour+feature.Minute+feature.Day+slack {
 		t.Errorf("unfilled: %b, for %d ms", families, retention)
 	}
 }
@@ -165,8 +165,8 @@ func TestRefusals(t *testing.T) {
 		f.Window *= 2
 	}
 	for want, c := range map[string][2]*feature.Set{
-		"id_memory can't change from 24h to 1h":     {file(t, fields, count), forgetful},
-		"field card can't change from key to email": {file(t, fields, count), file(t, "card: email", count)},
+		"id_memory can't change from the default to 1h": {file(t, fields, count), forgetful},
+		"field card can't change from key to email":     {file(t, fields, count), file(t, "card: email", count)},
 		"to {network: ip, v4_bits: 16, v6_bits: 64}": {
 			file(t, fields+", n: {network: ip}", count), file(t, fields+", n: {network: ip, v4_bits: 16}", count),
 		},

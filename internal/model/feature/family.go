@@ -21,6 +21,7 @@ type Family struct {
 	Needs    event.FieldMask `json:"-"` // every field that its features read
 	Operands []Operand       `json:"-"`
 	Longest  int64           `json:"-"` // the greatest window plus bucket
+	IDMemory int64           `json:"-"` // the greatest of its features'
 
 	types uint64
 	// What follows is worked out in advance, for Key and Fact.
@@ -36,6 +37,7 @@ func (f *Family) join(feature *Feature) {
 	f.types |= feature.types
 	f.Needs |= feature.Needs
 	f.Longest = max(f.Longest, feature.Window+feature.Bucket)
+	f.IDMemory = max(f.IDMemory, feature.IDMemory)
 	f.seed = event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(event.Hash{})
 	if feature.of != 0 || len(feature.Where) > 0 {
 		f.choosy = append(f.choosy, feature)

@@ -49,9 +49,7 @@ const (
 	Hour         = 60 * Minute
 	Day          = 24 * Hour
 
-	// DefaultIDMemory is how far apart two copies of an id may be and still be one event.
-	DefaultIDMemory = Day
-	longestShort    = 10 * Minute
+	longestShort = 10 * Minute
 )
 
 // A Filter passes events whose label is one of Values.
@@ -84,6 +82,8 @@ type Feature struct {
 	Index   int             `json:"-"` // position in Set.Features, unless Hidden
 	Operand uint8           `json:"-"` // position of Of in Fact.Operands
 	Needs   event.FieldMask `json:"-"` // every field that it reads
+	// IDMemory is how far apart two copies of an id may be and still be one event.
+	IDMemory int64 `json:"-"`
 
 	types uint64
 	of    event.FieldMask

@@ -93,7 +93,7 @@ func (s *Set) WithGaps(gaps Gaps, now int64) *Set {
 func (s *Set) WithoutGaps(now int64) *Set {
 	next := s.clone()
 	for i := range next.Additions {
-		next.Additions[i].At = min(next.Additions[i].At, now-s.Retention())
+		next.Additions[i].At = min(next.Additions[i].At, now-s.Reach()-s.IDMemory)
 	}
 	for _, f := range next.Features {
 		f.WholeFrom = 0

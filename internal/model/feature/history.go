@@ -65,7 +65,7 @@ func (s *Set) WithProgress(percent uint8) *Set {
 func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
 	for _, f := range s.Features {
 		if f.AwaitsBackfill() {
-			families, retention = families|1<<f.Slot, max(retention, f.Family.Longest+s.IDMemory)
+			families, retention = families|1<<f.Slot, max(retention, f.Family.Longest+f.Family.IDMemory)
 		}
 	}
 	return families, retention
@@ -75,7 +75,7 @@ func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
 func (s *Set) Affected(e *event.Event, horizon int64) (families event.FamilyMask) {
 	for _, family := range s.Families {
 		for _, f := range family.Features {
-			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-s.IDMemory {
+			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-f.IDMemory {
 				families |= 1 << family.Slot
 				break
 			}

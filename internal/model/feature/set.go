@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -13,8 +14,11 @@ const MaxTypes = 64
 
 // A Set is one version of the definitions. It is read-only once built.
 type Set struct {
-	Version  uint32     `json:"version"`
-	IDMemory int64      `json:"id_memory_ms"`
+	Version uint32 `json:"version"`
+	// IDMemory is the greatest age of a live event, and the least id memory of any feature.
+	IDMemory     int64 `json:"id_memory_ms"`
+	SetsIDMemory bool  `json:"sets_id_memory,omitempty"` // the feature file gave it, so it is every feature's
+
 	Fields   []Field    `json:"fields"`
 	Types    []string   `json:"types"`
 	Features []*Feature `json:"features"`
@@ -38,7 +42,7 @@ type Set struct {
 
 // New builds the first version of the definitions, grouping the features into families.
 func New(fields []Field, features []*Feature, idMemory int64) (*Set, error) {
-	s := &Set{Version: 1, IDMemory: idMemory, Fields: fields}
+	s := &Set{Version: 1, IDMemory: cmp.Or(idMemory, leastIDMemory), SetsIDMemory: idMemory != DefaultIDMemory, Fields: fields}
 	for _, f := range features {
 		if err := s.add(f); err != nil {
 			return nil, err
@@ -113,6 +117,7 @@ func (s *Set) link(f *Feature) (err error) {
 			f.types |= 1 << number
 		}
 	}
+	f.IDMemory = s.idMemoryOf(f)
 	family.join(f)
 	return err
 }
@@ -159,14 +164,6 @@ func (s *Set) Needs(families event.FamilyMask) (fields event.FieldMask) {
 		}
 	}
 	return fields
-}
-
-// Retention returns how long after its time an event can still affect a figure.
-func (s *Set) Retention() (longest int64) {
-	for _, f := range s.Families {
-		longest = max(longest, f.Longest)
-	}
-	return longest + s.IDMemory
 }
 
 // FieldNumber finds a declared field.

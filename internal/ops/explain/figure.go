@@ -84,7 +84,7 @@ func (g *Figure) winners(copies []Copy) (winners []*Copy) {
 		byTime[i], text = &copies[i], cmp.Or(text, copies[i].Text)
 	}
 	slices.SortStableFunc(byTime, g.earliestFirst)
-	for chain := range runs(byTime, func(a, b **Copy) bool { return max((*a).Time-(*b).Time, (*b).Time-(*a).Time) <= g.IDMemory }) {
+	for chain := range runs(byTime, func(a, b **Copy) bool { return max((*a).Time-(*b).Time, (*b).Time-(*a).Time) <= g.Feature.IDMemory }) {
 		chain[0].Text, winners = text, append(winners, chain[0])
 	}
 	return winners

@@ -34,12 +34,12 @@ func TestALateOutcomeDoesNotCountItsAttemptAgain(t *testing.T) {
 
 	auth.Fields = map[string]any{"card": "tok_1", "amount": 500, "outcome": "declined"}
 	if err := post(node, "/v1/events", auth, new(any)); err == nil {
-		t.Error("a live copy from before the id memory was stored")
+		t.Error("a live copy from over a day ago was stored")
 	}
 	velocity(t, node, "import", writeLines(t, []body{auth}))
 	expect("after a copy with the attempt's time", "111")
 
 	auth.Time = time.Now().UnixMilli()
 	record(t, node, []body{auth})
-	expect("after a copy with a new time, which is a new event", "221")
+	expect("after a copy with a new time", "111")
 }

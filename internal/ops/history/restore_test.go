@@ -156,7 +156,7 @@ func TestALongerWindowWaitsForWhatAnImportLeftOut(t *testing.T) {
 		"  - {name: week, events: [auth], by: [card], window: 7d, bucket: 1m}\n"+
 		"  - {name: quarter, events: [auth], by: [card], window: 90d}\n"))
 	nodes := devtest.Start(t, devcluster.Options{Nodes: 4, Shards: 4, Features: before}).Nodes
-	past := writeLines(t, daily(60))
+	past := writeLines(t, daily(80))
 	expect := func(when, want string) {
 		t.Helper()
 		for _, node := range nodes {
@@ -179,7 +179,7 @@ func TestALongerWindowWaitsForWhatAnImportLeftOut(t *testing.T) {
 	}
 	expect("after rejected rows", "7 backfilling")
 	velocity(t, nodes[1], "import", "--complete", "--ignore", "shop", past)
-	expect("after a complete import", "7 60")
+	expect("after a complete import", "7 80")
 	velocity(t, nodes[2], "explain", "quarter", "card=c")
 }
 

@@ -19,12 +19,14 @@ const (
 	SweptFile = "swept"
 )
 
+const recounting = "replacing an earlier release's views by counting the whole log; `velocity status` shows the progress"
+
 // OpenRuns returns the counters' runs, retained once, even with an error. It removes the views of earlier releases, which the log replaces. It blocks.
 func (s *Set) OpenRuns() (runs.Set, error) {
 	names, err := s.FS.List(s.Path(ViewsFolder))
 	names = slices.DeleteFunc(names, func(name string) bool { return name == runsFolder || name == SweptFile || name == owner.File })
 	if slices.ContainsFunc(names, func(name string) bool { return !strings.HasSuffix(name, vfs.TempSuffix) }) {
-		s.Logger.Info("replacing an earlier release's views by counting the whole log; `velocity status` shows the progress")
+		s.Logger.Info(recounting)
 	}
 	for _, name := range names {
 		err = errors.Join(err, s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), name)))
@@ -35,6 +37,9 @@ func (s *Set) OpenRuns() (runs.Set, error) {
 	found, err := s.Runs.Open()
 	if err != nil {
 		return nil, err
+	}
+	if s.Runs.Outdated {
+		s.Logger.Info(recounting)
 	}
 	return found, s.adopt(found)
 }

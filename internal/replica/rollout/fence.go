@@ -51,8 +51,8 @@ func (b *Backfill) done() bool { return b.End != 0 && b.Through >= b.End }
 func (r *Rollout) restartBackfill() {
 	b := r.backfill
 	*b = Backfill{Fence: b.Fence, KeptFrom: b.KeptFrom}
-	if r.Defs != nil {
-		b.KeptFrom = max(b.KeptFrom, r.Time-r.Defs.Retention()-entry.ExpirySlack+keptSlack+r.Defs.IDMemory)
+	if r.Defs != nil { // not by its Retention, which a log from an earlier release may fall short of
+		b.KeptFrom = max(b.KeptFrom, r.Time-r.Defs.Reach()-entry.ExpirySlack+keptSlack)
 	}
 }
 

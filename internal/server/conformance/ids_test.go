@@ -34,16 +34,14 @@ func anIDCountsOnce(s *session) {
 	s.sendAgain(e.with("email", s.card), want{"auths_30d": 1, "email_events_1h": 1})
 }
 
-func aLongGapStartsANewEvent(s *session) {
-	e, oldest := s.auth(nil), ago(24*time.Hour-25*time.Second)
+func aReplayAfterADayCountsOnce(s *session) {
+	e, oldest := s.auth(fields{"amount": "7"}), ago(24*time.Hour-25*time.Second)
+	once := want{"auths_1m": 1, "auths_30d": 1, "spend_24h": 7}
 	s.send(e.at(oldest))
-	s.expect(s.send(e.at(oldest.Add(24*time.Hour+time.Millisecond))), want{"auths_30d": 2})
+	s.sendAgain(e.at(oldest.Add(24*time.Hour+time.Millisecond)), once)
 	s.recompute()
-	s.expect(s.readCard(), want{"auths_30d": 2})
-
-	s.send(e.at(ago(12 * time.Hour))) // within the id memory of both, so all three are one
-	s.recompute()
-	s.expect(s.readCard(), want{"auths_30d": 1})
+	s.sendAgain(e.at(oldest), once)
+	s.expect(s.readCard(), want{"auths_1m": 0, "auths_30d": 1, "spend_24h": 7})
 }
 
 func anOutcomeIsAddedLater(s *session) {

@@ -24,22 +24,22 @@ func startCluster(t *testing.T, shards int) *devcluster.Cluster {
 }
 
 var checks = map[string]func(*session){
-	"attempt n reads n":              attemptNReadsN,
-	"which features apply":           whichFeaturesApply,
-	"sum, distinct and filter":       sumDistinctAndFilter,
-	"a sum never wraps":              aSumNeverWraps,
-	"max, first and last seen":       maxFirstAndLastSeen,
-	"canonical identifiers":          canonicalIdentifiers,
-	"window edges":                   windowEdges,
-	"a reply includes its event":     aReplyIncludesItsEvent,
-	"event time":                     eventTime,
-	"an id counts once":              anIDCountsOnce,
-	"a long gap starts a new event":  aLongGapStartsANewEvent,
-	"an outcome is added later":      anOutcomeIsAddedLater,
-	"the earliest copy is exact":     theEarliestCopyIsExact,
-	"simultaneous attempts":          simultaneousAttempts,
-	"mistakes store nothing":         mistakesStoreNothing,
-	"a bad value escapes no counter": aBadValueEscapesNoCounter,
+	"attempt n reads n":                attemptNReadsN,
+	"which features apply":             whichFeaturesApply,
+	"sum, distinct and filter":         sumDistinctAndFilter,
+	"a sum never wraps":                aSumNeverWraps,
+	"max, first and last seen":         maxFirstAndLastSeen,
+	"canonical identifiers":            canonicalIdentifiers,
+	"window edges":                     windowEdges,
+	"a reply includes its event":       aReplyIncludesItsEvent,
+	"event time":                       eventTime,
+	"an id counts once":                anIDCountsOnce,
+	"a replay after a day counts once": aReplayAfterADayCountsOnce,
+	"an outcome is added later":        anOutcomeIsAddedLater,
+	"the earliest copy is exact":       theEarliestCopyIsExact,
+	"simultaneous attempts":            simultaneousAttempts,
+	"mistakes store nothing":           mistakesStoreNothing,
+	"a bad value escapes no counter":   aBadValueEscapesNoCounter,
 }
 
 func TestEveryInterface(t *testing.T) {

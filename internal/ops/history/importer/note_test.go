@@ -88,7 +88,7 @@ features:
 
 // expiredRow is inside a window of 90 days, and older than any that the cluster has.
 func expiredRow() string {
-	return fmt.Sprintf("id,type,time\nold,auth,%d\n", time.Now().UnixMilli()-60*feature.Day)
+	return fmt.Sprintf("id,type,time\nold,auth,%d\n", time.Now().UnixMilli()-90*feature.Day)
 }
 
 // foreignExport stops an import once its turn comes.

@@ -20,7 +20,7 @@ func (b bucketName) String() string {
 }
 
 // recount computes every bucket from the logged events. The workload keeps the copies of an id well
-// within the id memory of each other, so they are always one event.
+// within the least id memory of each other, so they are always one event.
 func recount(set *rules.Set, events []record.Event) map[bucketName]int64 {
 	l := ledger{}
 	for i := range events {

@@ -1,0 +1,61 @@
+package feature
+
+import "fmt"
+
+// Copies of an id that are each within a feature's id memory of the one before are one event.
+// A feature file may set one id memory for all. Otherwise each feature has its own, with which no value holds an id twice.
+
+const (
+	// DefaultIDMemory stands for an id_memory that isn't set.
+	DefaultIDMemory int64 = 0
+
+	// leastIDMemory is then also the greatest age of a live event.
+	leastIDMemory = Day
+	// idMemorySlack covers events that are dated ahead, and reads as of an earlier time. Both widen what one value spans.
+	idMemorySlack = 5 * Minute
+)
+
+// idMemoryIsSet goes by the duration too, since earlier releases stored only that.
+func (s *Set) idMemoryIsSet() bool { return s.SetsIDMemory || s.IDMemory != leastIDMemory }
+
+func (s *Set) idMemoryOf(f *Feature) int64 {
+	if s.idMemoryIsSet() {
+		return s.IDMemory
+	}
+	return max(leastIDMemory, f.Window+f.Bucket) + idMemorySlack
+}
+
+// keepsIDMemory refuses another id memory. A file may still say 24h to a cluster that has none, as it did to earlier releases.
+func (s *Set) keepsIDMemory(wanted *Set) error {
+	if wanted.IDMemory == s.IDMemory && (wanted.idMemoryIsSet() || !s.idMemoryIsSet()) {
+		return nil
+	}
+	return fmt.Errorf("id_memory can't change from %s to %s, because it decided which stored copies are one event",
+		s.spellIDMemory(), wanted.spellIDMemory())
+}
+
+func (s *Set) spellIDMemory() string {
+	if s.idMemoryIsSet() {
+		return FormatDuration(s.IDMemory)
+	}
+	return "the default"
+}
+
+// LongestIDMemory returns how far apart two copies may be and still be one event to some feature, hidden or not.
+func (s *Set) LongestIDMemory() (longest int64) {
+	for _, f := range s.Families {
+		longest = max(longest, f.IDMemory)
+	}
+	return longest
+}
+
+// Reach returns the greatest window plus bucket of any feature, hidden or not. The log is whole for at least that long.
+func (s *Set) Reach() (longest int64) {
+	for _, f := range s.Families {
+		longest = max(longest, f.Longest)
+	}
+	return longest
+}
+
+// Retention returns how long after its time an event can still affect a figure: by counting, or by hiding a later copy.
+func (s *Set) Retention() int64 { return s.Reach() + s.LongestIDMemory() }
