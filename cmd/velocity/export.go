@@ -74,7 +74,7 @@ func (c *exportCommand) printSummary(summary export.Summary) error {
 		}{summary.Rows, asOf, summary.Partial})
 	}
 	fmt.Fprintf(os.Stderr, "Exported %d %s as of %s.\n", summary.Rows, c.What, asOf)
-	if summary.Rows == 0 && c.What == "events" && c.format() != export.Parquet {
+	if summary.Blank {
 		fmt.Fprintln(os.Stderr, "The output is empty. To restore it, pass --empty backup to import.")
 	}
 	if len(summary.Partial) > 0 {

@@ -23,7 +23,7 @@ type importCommand struct {
 	Resume     bool          `help:"Go on where the same import was interrupted."`
 	Rejects    string        `placeholder:"FILE" help:"Where problems are listed. The default is NAME.rejected.csv in this folder, and none in a dry run."`
 	RawRejects bool          `help:"Put the rows themselves in that file too, raw identifiers included."`
-	Complete   bool          `help:"Vouch that the files have all the history that the cluster lacks, so that features which wait for it become ok." env:"-"`
+	Complete   bool          `help:"Vouch that the files have all the history that the cluster lacks, so that features which wait for it become ok. It takes no pipe." env:"-"`
 	Empty      string        `enum:",backup,skip" default:"" placeholder:"backup|skip" help:"Whether an empty file is the backup of a cluster without events, or nothing to load."`
 	Rate       uint          `placeholder:"N" help:"Load at most this many rows a second, to leave room for live traffic."`
 	Wait       time.Duration `default:"2m" help:"How long to keep trying when no node stores the events."`
@@ -155,6 +155,10 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 	}
 	for _, example := range r.Examples {
 		fmt.Fprintln(os.Stderr, example)
+	}
+	if r.PartialBackup != "" {
+		fmt.Fprintf(os.Stderr, "This is not a whole backup, so it can't close a gap: %s. "+
+			"If it was split, name all its parts in one command.\n", r.PartialBackup)
 	}
 	return c.print(struct {
 		importer.Report

@@ -98,7 +98,10 @@ func TestTheGapSinceABackupEnds(t *testing.T) {
 	t.Parallel()
 	c := startLostCluster(t)
 	t.Run("once a window has passed it", func(t *testing.T) {
-		node := c.restore(t, c.parquet)
+		// The gap ends a minute after a restore, so this cluster is given its own export, which says that it lacks the last moments.
+		lacks := fmt.Sprintf(`\"auth\":%d`, time.Now().UnixMilli())
+		node, backup := c.Nodes[0], strings.ReplaceAll(string(readFile(t, c.lines)), `\"auth\":0`, lacks)
+		velocity(t, node, "import", writeFile(t, filepath.Join(t.TempDir(), "lacking.jsonl"), []byte(backup)))
 		devtest.Eventually(t, func() error {
 			if got := read(t, node, "second", "card", "c"); got != "0" {
 				return fmt.Errorf("the second reads %s", got)

@@ -47,6 +47,7 @@ type Summary struct {
 	AsOf time.Time // the export holds every event that was acknowledged by then
 	// Partial names the features whose windows the log doesn't cover, or may not yet.
 	Partial []string
+	Blank   bool // the output of events is empty, so that nothing shows whose it is
 }
 
 // An encoder writes rows in one format. Its output is complete after close.
@@ -55,8 +56,8 @@ type encoder[Row any] interface {
 	close() error
 }
 
-// Events writes one row for each distinct copy in the event log. The first also has a note of what the log lacks,
-// and of erasures. After an error, the output is incomplete.
+// Events writes one row for each distinct copy in the event log. The first and the last also have a note of what the log
+// lacks, and of erasures. After an error, the output is incomplete.
 func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	x, err := start(ctx, o)
 	if err != nil {
@@ -66,17 +67,16 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if err != nil {
 		return x.summary, err
 	}
-	note := x.note(expired)
-	rows := newEventLines(out, x.layout, note)
-	if o.Format == Parquet {
-		rows = newEventParquet(out, x.layout, note)
+	rows := notedRows{rows: newEventLines(out, x.layout), note: transfer.NewExportNote(x.layout, x.summary.AsOf.UnixMilli(), expired)}
+	if rows.note.Selection = o.IDPrefix != ""; o.Format == Parquet {
+		rows.rows = newEventParquet(out, x.layout)
 	}
 	write := func(e *event.Event) error {
 		if !transfer.Describes(x.layout.Features, e) {
-			return errors.New("the features changed during the export; run it again")
+			return errFeaturesChanged
 		}
 		x.summary.Rows++
-		return rows.write(e)
+		return rows.add(e)
 	}
 	distinct := newDeduper(copiesInMemory, write)
 	defer distinct.discard()
@@ -100,7 +100,13 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if err != nil {
 		return x.summary, err
 	}
-	return x.summary, rows.close()
+	end, err := x.checkOneMoment(ctx, o.Client)
+	if err != nil {
+		return x.summary, err
+	}
+	rows.note.AddGapsOf(end.Map, end.Clock.Millis(), expired) // events have gone on expiring, and imports may have left gaps
+	x.summary.Blank = x.summary.Rows == 0 && x.layout.Tombstones.Len() == 0 && o.Format != Parquet
+	return x.summary, rows.finish()
 }
 
 // Buckets recomputes each shard, and writes the buckets that are closed and in their window as of one moment.
@@ -118,6 +124,7 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if err != nil {
 		return x.summary, err
 	}
+	x.width = len(x.layout.Shards) // a replica keeps the buckets of a past moment only once it has begun to read them
 	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
 		if keys != nil && keys[shard] == nil {
 			return nil
@@ -135,6 +142,9 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 			return err
 		})
 	})
+	if err == nil {
+		_, err = x.checkOneMoment(ctx, o.Client)
+	}
 	if err != nil {
 		return x.summary, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // TimeLayout is how exports spell times, which are in UTC.
@@ -32,25 +33,33 @@ func (l lines[Row]) write(row Row) error {
 
 func (l lines[Row]) close() error { return l.out.Flush() }
 
-func newEventLines(out io.Writer, m *cluster.Map, note []byte) encoder[*event.Event] {
-	return newLines(out, func(dst []byte, e *event.Event) []byte {
-		dst = appendText(append(dst, `{"id":`...), e.ID())
-		dst = appendText(append(dst, `,"type":`...), m.Features.Types[e.Type])
-		dst = appendTime(append(dst, `,"time":`...), e.Time)
-		dst = append(dst, `,"fields":{`...)
-		separator := ""
-		for number, field := range m.Features.Fields {
-			if e.Present().Has(uint8(number)) {
-				dst = append(appendText(append(dst, separator...), field.Name), ':')
-				dst, separator = appendField(dst, e, uint8(number)), ","
-			}
+func newEventLines(out io.Writer, m *cluster.Map) encoder[eventRow] {
+	return newLines(out, func(dst []byte, row eventRow) []byte {
+		if dst = append(dst, '{'); row.event != nil {
+			dst = appendEvent(dst, m.Features, row.event)
 		}
-		dst = appendText(append(dst, `},"hashed":`...), m.Fingerprint)
-		if note != nil {
-			dst, note = appendText(append(dst, `,"export_note":`...), note), nil
+		dst = appendText(append(dst, `"hashed":`...), m.Fingerprint)
+		if row.note != nil {
+			dst = appendText(append(dst, `,"export_note":`...), row.note)
 		}
 		return append(dst, '}')
 	})
+}
+
+// appendEvent appends an event's members, and a comma.
+func appendEvent(dst []byte, defs *feature.Set, e *event.Event) []byte {
+	dst = appendText(append(dst, `"id":`...), e.ID())
+	dst = appendText(append(dst, `,"type":`...), defs.Types[e.Type])
+	dst = appendTime(append(dst, `,"time":`...), e.Time)
+	dst = append(dst, `,"fields":{`...)
+	separator := ""
+	for number, field := range defs.Fields {
+		if e.Present().Has(uint8(number)) {
+			dst = append(appendText(append(dst, separator...), field.Name), ':')
+			dst, separator = appendField(dst, e, uint8(number)), ","
+		}
+	}
+	return append(dst, "},"...)
 }
 
 func newBucketLines(out io.Writer) encoder[bucketRow] {

@@ -30,36 +30,40 @@ func (p bucketParquet) close() error { return p.writer.Close() }
 
 // eventParquet writes events in the shape of their JSON: the fields are a group of optional columns.
 type eventParquet struct {
-	writer *parquet.GenericWriter[any]
+	out    io.Writer
+	writer *parquet.GenericWriter[any] // nil until the first row
 	layout *cluster.Map
 
-	id, eventType, time, hashed int   // column numbers
-	fields                      []int // column numbers, by field number
-	noteColumn                  int
-	note                        []byte // until the first row has it
+	id, eventType, time, hashed, note int   // column numbers
+	fields                            []int // column numbers, by field number
 
 	row    parquet.Row
 	hashes [event.MaxFields][2 * event.HashSize]byte
 }
 
-func newEventParquet(out io.Writer, m *cluster.Map, note []byte) encoder[*event.Event] {
-	schema := eventSchema(m.Features)
+// Definition levels.
+const required, absent, present = 0, 0, 1
+
+func newEventParquet(out io.Writer, m *cluster.Map) encoder[eventRow] {
+	return &eventParquet{out: out, layout: m}
+}
+
+// begin makes the writer. onlyNote is for the file whose one row has no event.
+func (p *eventParquet) begin(onlyNote bool) {
+	schema := eventSchema(p.layout.Features, onlyNote)
 	column := func(path ...string) int {
 		leaf, _ := schema.Lookup(path...) // the schema has them all
 		return leaf.ColumnIndex
 	}
-	p := &eventParquet{
-		writer: parquet.NewGenericWriter[any](out, append([]parquet.WriterOption{schema}, parquetOptions...)...),
-		layout: m, id: column("id"), eventType: column("type"), time: column("time"), hashed: column("hashed"),
-		noteColumn: column("export_note"), note: note, row: make(parquet.Row, len(schema.Columns())),
-	}
-	for _, field := range m.Features.Fields {
+	p.writer = parquet.NewGenericWriter[any](p.out, append([]parquet.WriterOption{schema}, parquetOptions...)...)
+	p.id, p.eventType, p.time, p.hashed, p.note = column("id"), column("type"), column("time"), column("hashed"), column("export_note")
+	p.row = make(parquet.Row, len(schema.Columns()))
+	for _, field := range p.layout.Features.Fields {
 		p.fields = append(p.fields, column("fields", field.Name))
 	}
-	return p
 }
 
-func eventSchema(defs *feature.Set) *parquet.Schema {
+func eventSchema(defs *feature.Set, onlyNote bool) *parquet.Schema {
 	fields := parquet.Group{}
 	for _, field := range defs.Fields {
 		fields[field.Name] = parquet.Optional(parquet.String())
@@ -72,36 +76,55 @@ func eventSchema(defs *feature.Set) *parquet.Schema {
 		"id": parquet.String(), "type": repetitive, "time": parquet.Timestamp(parquet.Millisecond),
 		"fields": fields, "hashed": repetitive, "export_note": parquet.Optional(parquet.String()),
 	}
+	if onlyNote {
+		for _, name := range []string{"id", "type", "time"} {
+			columns[name] = parquet.Optional(columns[name])
+		}
+	}
 	return parquet.NewSchema("event", columns)
 }
 
-func (p *eventParquet) write(e *event.Event) error {
-	const required, present = 0, 1 // definition levels
-	set := func(column, level int, v parquet.Value) { p.row[column] = v.Level(0, level, column) }
-	set(p.id, required, parquet.ByteArrayValue(e.ID()))
-	set(p.eventType, required, parquet.ByteArrayValue([]byte(p.layout.Features.Types[e.Type])))
-	set(p.time, required, parquet.Int64Value(e.Time))
-	set(p.hashed, required, parquet.ByteArrayValue([]byte(p.layout.Fingerprint)))
-	if p.note != nil {
-		set(p.noteColumn, present, parquet.ByteArrayValue(p.note))
-		p.note = nil
-	} else {
-		set(p.noteColumn, 0, parquet.NullValue())
+func (p *eventParquet) write(row eventRow) error {
+	if p.writer == nil {
+		p.begin(row.event == nil)
 	}
-	for number, column := range p.fields {
-		switch field := uint8(number); {
-		case e.Identifiers.Has(field):
-			set(column, present, parquet.ByteArrayValue(appendHash(p.hashes[field][:0], e.Identifier(field))))
-		case e.Integers.Has(field):
-			set(column, present, parquet.Int64Value(e.Integer(field)))
-		case e.Labels.Has(field):
-			set(column, present, parquet.ByteArrayValue(e.Label(field)))
-		default:
-			set(column, 0, parquet.NullValue())
-		}
+	for column := range p.row {
+		p.set(column, absent, parquet.NullValue())
+	}
+	p.set(p.hashed, required, parquet.ByteArrayValue([]byte(p.layout.Fingerprint)))
+	if row.note != nil {
+		p.set(p.note, present, parquet.ByteArrayValue(row.note))
+	}
+	if row.event != nil {
+		p.setEvent(row.event)
 	}
 	_, err := p.writer.WriteRows([]parquet.Row{p.row})
 	return err
 }
 
-func (p *eventParquet) close() error { return p.writer.Close() }
+func (p *eventParquet) set(column, level int, v parquet.Value) {
+	p.row[column] = v.Level(0, level, column)
+}
+
+func (p *eventParquet) setEvent(e *event.Event) {
+	p.set(p.id, required, parquet.ByteArrayValue(e.ID()))
+	p.set(p.eventType, required, parquet.ByteArrayValue([]byte(p.layout.Features.Types[e.Type])))
+	p.set(p.time, required, parquet.Int64Value(e.Time))
+	for number, column := range p.fields {
+		switch field := uint8(number); {
+		case e.Identifiers.Has(field):
+			p.set(column, present, parquet.ByteArrayValue(appendHash(p.hashes[field][:0], e.Identifier(field))))
+		case e.Integers.Has(field):
+			p.set(column, present, parquet.Int64Value(e.Integer(field)))
+		case e.Labels.Has(field):
+			p.set(column, present, parquet.ByteArrayValue(e.Label(field)))
+		}
+	}
+}
+
+func (p *eventParquet) close() error {
+	if p.writer == nil {
+		p.begin(false)
+	}
+	return p.writer.Close()
+}

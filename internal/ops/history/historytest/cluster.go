@@ -75,6 +75,14 @@ func call(ctx context.Context, addr, method, path string, body io.Reader) (*http
 	return http.DefaultClient.Do(request)
 }
 
+// EditMap moves to the next map, also while requests run.
+func (c *Cluster) EditMap(edit func(*cluster.Map)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Map = c.Map.Next()
+	edit(c.Map)
+}
+
 // Log returns every event that was stored, repeats included.
 func (c *Cluster) Log() [][]byte {
 	c.mu.Lock()

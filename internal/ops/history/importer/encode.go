@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -37,8 +36,8 @@ func newRowEncoder(r *run) *rowEncoder {
 	}
 }
 
-// encodeBatch sends the job's rows, and notes its totals and problems.
-func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk) error) error {
+// encodeBatch returns the job's events, and notes its totals and problems.
+func (e *rowEncoder) encodeBatch(j *job, path string) (chunks []*transfer.Chunk, _ error) {
 	now := e.clock.Millis()
 	oldest := now - e.defs.Retention()
 	table, rows := j.batch.Table, j.batch.Rows()
@@ -50,18 +49,21 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 		parsed, from, err := e.rows.read(row)
 		fingerprint := from.Fingerprint
 		if err == nil && fingerprint != "" && fingerprint != e.hasher.Fingerprint() {
-			return fmt.Errorf("%s:%d: this export comes from a cluster with another secret (this cluster's is %s), "+
+			return nil, fmt.Errorf("%s:%d: this export comes from a cluster with another secret (this cluster's is %s), "+
 				"so its keys would match nothing here", path, row.Number, e.hasher.Fingerprint())
 		} else if err == nil {
 			err = e.request.Import(e.defs, e.hasher, parsed, fingerprint, now)
 		}
 		if from.Note != "" {
-			if err := e.readNote(j, from); err != nil {
-				return fmt.Errorf("%s:%d: %w", path, row.Number, err)
+			if note, err := e.takeNote(j, from); err != nil {
+				return nil, fmt.Errorf("%s:%d: %w", path, row.Number, err)
+			} else if note.Alone() && parsed.ID == "" {
+				continue
 			}
 		}
 		if fingerprint == ours {
 			j.origin = max(j.origin, unnamedExport)
+			j.tally.Read.Count(parsed.ID, parsed.Time.UnixMilli())
 		}
 		j.totals.Rows++
 		switch {
@@ -86,13 +88,10 @@ func (e *rowEncoder) encodeBatch(j *job, path string, send func(*transfer.Chunk)
 			}
 		}
 		if chunk.Size() > transfer.MaxChunk/2 {
-			if err := send(chunk); err != nil {
-				return err
-			}
-			chunk = transfer.NewChunk(len(rows) - i)
+			chunks, chunk = append(chunks, chunk), transfer.NewChunk(len(rows)-i)
 		}
 	}
-	return send(chunk)
+	return append(chunks, chunk), nil
 }
 
 func isUnknownType(err error) bool {
@@ -100,19 +99,18 @@ func isUnknownType(err error) bool {
 	return ok && mistake.Code == intake.UnknownType
 }
 
-// readNote takes an export's note, even from a row that is rejected.
-func (e *rowEncoder) readNote(j *job, from jsonbody.Provenance) error {
-	var exported transfer.ExportNote
-	if from.Fingerprint != e.hasher.Fingerprint() {
-		return errors.New("export_note belongs on a row that is hashed under this cluster's secret")
-	} else if err := json.Unmarshal([]byte(from.Note), &exported); err != nil {
-		return fmt.Errorf("export_note is damaged: %w", err)
+// takeNote takes an export's note, even from a row that is rejected.
+func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.ExportNote, error) {
+	exported, err := readNote(from, e.hasher)
+	if err != nil {
+		return exported, err
 	}
 	note := exported.For(e.defs, e.source.Ignores)
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
 	j.origin = max(j.origin, originOf(exported, e.clusterID))
-	return nil
+	j.tally.add(tallyOf(exported))
+	return exported, nil
 }
 
 func joinWarnings(warnings []intake.Warning) error {

@@ -12,6 +12,7 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -29,8 +30,6 @@ const (
 	reportEvery   = time.Second
 	// hopeless is how many rejected rows stop an import that has accepted none.
 	hopeless = 10_000
-	// lastWordsFor is how long an import that has stopped tries to note its gaps.
-	lastWordsFor = 10 * time.Second
 )
 
 // Options describe one import.
@@ -69,6 +68,8 @@ type Report struct {
 	Resumed   int64    `json:"resumed"`            // rows that earlier runs had dealt with
 	Examples  []string `json:"examples,omitempty"` // the first problems
 	Resumable bool     `json:"-"`                  // it stopped early and left a checkpoint
+	// PartialBackup says why the exported rows aren't all those of their backup.
+	PartialBackup string `json:"partial_backup,omitempty"`
 	// Noted is the map once it says what the history lacks, or nil if the import had nothing to tell it.
 	Noted *cluster.Map `json:"-"`
 }
@@ -82,12 +83,15 @@ type job struct {
 	batch     source.Batch
 	bytesRead int64 // of all files
 
+	turn, nextTurn chan struct{} // closed once the job before has been announced, and this one
+
 	done     chan struct{} // closed once the fields below are set
 	totals   Totals
 	problems []problem
 	gaps     feature.Gaps
 	notes    []control.Note // of exports
 	origin   origin
+	tally    tally
 	err      error
 
 	droppedTypes int64 // rejected rows of an export whose event type this cluster doesn't have
@@ -100,6 +104,7 @@ type run struct {
 	sender  *sender
 
 	sawBlank bool // set while the files are read
+	noted    atomic.Pointer[cluster.Map]
 }
 
 // Run imports the files. Problems with single rows are in the Report, and are no error.
@@ -121,53 +126,17 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	}
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
-	go r.read(ctx, book.Next, workers, ordered)
-	if err := r.collect(ctx, ordered, book); err != nil {
+	go r.read(ctx, book.checkpoint, workers, ordered)
+	var refusal error
+	if err = r.collect(ctx, ordered, book); err != nil {
 		cancel()
-		return book.close(errors.Join(err, r.noteGapsSoFar(ctx, book)))
+		err = errors.Join(err, r.noteGapsSoFar(ctx, book))
+	} else {
+		refusal, err = r.finish(ctx, book)
 	}
-	return book.close(r.finish(ctx, book))
-}
-
-// noteGapsSoFar covers the rows that a stopped import reports as done, since the user may not import them again.
-func (r *run) noteGapsSoFar(ended context.Context, book *ledger) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
-	defer cancel()
-	if err := r.sendNote(ctx, book, control.Note{Gaps: r.withTimeSinceExport(book.Gaps, book.Origin)}, 0); err != nil {
-		return fmt.Errorf("the cluster wasn't told what the rows so far leave out, so keep all the files in the next run: %w", err)
-	}
-	return nil
-}
-
-var errNothingToComplete = errors.New("no row was loaded, so the history isn't marked complete")
-
-// finish tells the cluster what the import has left out or, if it was complete and without problems, filled in.
-func (r *run) finish(ctx context.Context, book *ledger) error {
-	var completes uint32
-	refusal := r.settleBlankFiles(book)
-	switch {
-	case !r.Complete || book.Totals.Rejected+book.Totals.Incomplete > 0:
-	case book.Totals.Loaded == 0: // as from a pipe whose writer failed
-		refusal = errNothingToComplete
-	default:
-		completes = r.cluster.Map.Features.Version
-	}
-	gaps := book.Gaps
-	if completes == 0 {
-		gaps = r.withTimeSinceExport(gaps, book.Origin)
-	}
-	return errors.Join(refusal, r.sendNote(ctx, book, control.Note{Gaps: gaps}, completes))
-}
-
-func (r *run) sendNote(ctx context.Context, book *ledger, note control.Note, completes uint32) error {
-	if r.DryRun || note.Empty() && completes == 0 {
-		return nil
-	}
-	m, err := r.sender.sendNote(ctx, note, completes)
-	if err == nil {
-		book.noted = m
-	}
-	return err
+	report, err := book.close(err)
+	report.Noted = r.noted.Load()
+	return report, errors.Join(refusal, err)
 }
 
 // prepare learns the definitions, and checks every file's header before anything is loaded.
@@ -178,6 +147,11 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 	}
 	if o.Complete && (view.Map.Upcoming != nil || view.Map.Features.Backfilling) {
 		return nil, errors.New("the features are being changed; wait for that to end before an import with --complete")
+	}
+	if o.Complete {
+		if err := checkNoPipe(o.Files); err != nil {
+			return nil, err
+		}
 	}
 	r := &run{Options: o, cluster: view, sender: newSender(o, view.Map)}
 	if err := r.Reading.resolve(view.Map.Features); err != nil {
@@ -193,15 +167,17 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 	return r, nil
 }
 
-// read starts a job for each batch from first on. A file that can't be read ends the sequence with a failed job.
-func (r *run) read(ctx context.Context, first position, workers int, ordered chan<- *job) {
+// read starts a job for each batch after a checkpoint. A file that can't be read ends the sequence with a failed job.
+func (r *run) read(ctx context.Context, from checkpoint, workers int, ordered chan<- *job) {
 	defer close(ordered)
 	work := make(chan *job)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer close(work)
+	notes, turn := &announcer{run: r, origin: from.Origin}, make(chan struct{})
+	close(turn)
 	for range workers {
-		wg.Go(func() { r.work(ctx, work) })
+		wg.Go(func() { r.work(ctx, work, notes) })
 	}
 	began, rows := time.Now(), 0
 	submit := func(j *job) error {
@@ -209,16 +185,17 @@ func (r *run) read(ctx context.Context, first position, workers int, ordered cha
 		if r.Rate > 0 {
 			time.Sleep(time.Until(began.Add(time.Duration(float64(rows) / float64(r.Rate) * float64(time.Second)))))
 		}
-		j.done = make(chan struct{})
+		j.done, j.turn, j.nextTurn = make(chan struct{}), turn, make(chan struct{})
 		select {
 		case ordered <- j:
+			turn = j.nextTurn
 			work <- j
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	for at := first; at.File < len(r.inputs); at = (position{File: at.File + 1}) {
+	for at := from.Next; at.File < len(r.inputs); at = (position{File: at.File + 1}) {
 		if err := r.readFile(at, submit); err != nil {
 			_ = submit(&job{err: err}) // it fails only if the import has stopped anyway
 			return
@@ -251,17 +228,18 @@ func (r *run) readFile(first position, submit func(*job) error) error {
 	}
 }
 
-func (r *run) work(ctx context.Context, jobs <-chan *job) {
+func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 	rows := newRowEncoder(r)
-	send := func(chunk *transfer.Chunk) error {
-		if r.DryRun || chunk.Size() == 0 {
-			return nil
-		}
-		return r.sender.send(ctx, chunk)
-	}
 	for j := range jobs {
+		var chunks []*transfer.Chunk
 		if j.err == nil {
-			j.err = rows.encodeBatch(j, r.inputs[j.at.File].Path, send)
+			chunks, j.err = rows.encodeBatch(j, r.inputs[j.at.File].Path)
+		}
+		j.err = notes.announce(ctx, j)
+		for _, chunk := range chunks {
+			if j.err == nil && !r.DryRun && chunk.Size() > 0 {
+				j.err = r.sender.send(ctx, chunk)
+			}
 		}
 		close(j.done)
 	}
@@ -276,12 +254,6 @@ func (r *run) collect(ctx context.Context, ordered <-chan *job, book *ledger) er
 		j, err := nextFinished(ctx, ordered)
 		if j == nil {
 			return err
-		}
-		for _, note := range j.notes { // at once, so that few events arrive before their tombstones
-			note.Gaps = r.withTimeSinceExport(note.Gaps, j.origin)
-			if err := r.sendNote(ctx, book, note, 0); err != nil {
-				return err
-			}
 		}
 		if err := book.enter(j); err != nil {
 			return err

@@ -9,14 +9,13 @@ import (
 	"os"
 	"path/filepath"
 
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/storage/vfs"
 )
 
 const (
 	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches differently.
-	checkpointVersion = 4
+	checkpointVersion = 5
 	maxExamples       = 5
 )
 
@@ -27,6 +26,7 @@ type checkpoint struct {
 	RejectsSize int64
 	Gaps        feature.Gaps // that these rows leave
 	Origin      origin
+	Tally       tally
 }
 
 // A ledger keeps the account of an import.
@@ -37,7 +37,6 @@ type ledger struct {
 	rejects  rejectsFile
 	resumed  int64
 	examples []string
-	noted    *cluster.Map
 }
 
 func openLedger(r *run) (*ledger, error) {
@@ -99,6 +98,7 @@ func (l *ledger) enter(j *job) error {
 	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
 	l.Gaps.Add(j.gaps)
 	l.Origin = max(l.Origin, j.origin)
+	l.Tally.add(j.tally)
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded
 	l.Totals.Incomplete += j.totals.Incomplete
@@ -132,5 +132,9 @@ func (l *ledger) close(stopped error) (Report, error) {
 	} else if l.path != "" {
 		_ = os.Remove(l.path) // there may be none
 	}
-	return Report{l.Totals, l.resumed, l.examples, stopped != nil && l.saved, l.noted}, errors.Join(stopped, l.rejects.close())
+	report := Report{Totals: l.Totals, Resumed: l.resumed, Examples: l.examples, Resumable: stopped != nil && l.saved}
+	if stopped == nil {
+		report.PartialBackup = l.Tally.flaw()
+	}
+	return report, errors.Join(stopped, l.rejects.close())
 }

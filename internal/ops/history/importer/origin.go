@@ -1,10 +1,16 @@
 package importer
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/history/source"
 	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/server/jsonbody"
 )
 
 // An origin says where rows come from. Rows of several origins have the greatest.
@@ -16,6 +22,50 @@ const (
 	thisCluster
 	anotherCluster // or one that the note doesn't name
 )
+
+// restores reports whether the rows are a backup's. Only an export that is known to be this cluster's own is none.
+func (o origin) restores() bool { return o == unnamedExport || o == anotherCluster }
+
+func readNote(from jsonbody.Provenance, hasher *event.Hasher) (note transfer.ExportNote, _ error) {
+	if from.Fingerprint != hasher.Fingerprint() {
+		return note, errors.New("export_note belongs on a row that is hashed under this cluster's secret")
+	} else if err := json.Unmarshal([]byte(from.Note), &note); err != nil {
+		return note, fmt.Errorf("export_note is damaged: %w", err)
+	}
+	return note, nil
+}
+
+// searchOrigin looks ahead for the first note, as in an export that was sorted. A pipe can't be searched.
+func (r *run) searchOrigin(ctx context.Context) origin {
+	for _, in := range r.inputs {
+		if in.info == nil {
+			continue
+		}
+		if note, err := readNote(r.firstNote(ctx, in.Path), r.Hasher); err == nil {
+			return originOf(note, r.cluster.Map.ID)
+		}
+	}
+	return unnamedExport
+}
+
+// firstNote leaves a file's errors for the reading that loads it.
+func (r *run) firstNote(ctx context.Context, path string) (none jsonbody.Provenance) {
+	file, err := (&source.Input{Path: path}).Open(r.Reading.Source)
+	if err != nil {
+		return none
+	}
+	defer file.Close()
+	reader := newRowReader(r)
+	for batch, err := file.Next(); err == nil && ctx.Err() == nil; batch, err = file.Next() {
+		reader.begin(batch)
+		for _, row := range batch.Rows() {
+			if _, from, _ := reader.read(&row); from.Note != "" {
+				return from
+			}
+		}
+	}
+	return none
+}
 
 func originOf(note transfer.ExportNote, clusterID string) origin {
 	if note.ClusterID == clusterID {
@@ -47,13 +97,7 @@ func (r *run) settleBlankFiles(book *ledger) error {
 	return nil
 }
 
-// withTimeSinceExport widens gaps to now if the import is a restore, since the source may have taken events after its export.
-// Only an export that is known to be this cluster's own is no restore.
-func (r *run) withTimeSinceExport(gaps feature.Gaps, from origin) feature.Gaps {
-	if from == ownRecords || from == thisCluster {
-		return gaps
-	}
-	widened := feature.Gaps{Types: r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis()).Types}
-	widened.Add(gaps)
-	return widened
+// timeSinceExport is the gap of a restore: until now the source may have taken events, and some may be dated ahead.
+func (r *run) timeSinceExport() feature.Gaps {
+	return feature.Gaps{Types: r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis() + transfer.DatedAhead).Types}
 }

@@ -2,8 +2,10 @@ package transfer
 
 import (
 	"maps"
+	"time"
 
 	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 )
@@ -15,24 +17,43 @@ type ExportNote struct {
 	AsOf      int64             `json:"as_of"`
 	Kinds     map[string]string `json:"kinds"` // of the fields
 	control.Note
+
+	// Counted promises a Total on the last row. Older exports have neither.
+	Counted   bool   `json:"counted,omitempty"`
+	Total     *Total `json:"total,omitempty"`
+	Selection bool   `json:"selection,omitempty"` // of ids, so it is no backup
 }
+
+// DatedAhead is how many milliseconds after a moment an event that was acknowledged by then may be dated,
+// by a node whose clock is as far ahead as others accept.
+const DatedAhead = int64((intake.MaxFuture + time.Second) / time.Millisecond)
 
 // NewExportNote describes a log at some time. expired says that it has let some events go.
 func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 	defs := m.Features
 	gaps := feature.Gaps{Types: defs.GapsOfAll(0).Types}
-	gaps.Add(defs.Gaps(asOf, expired))
 	kinds := map[string]string{}
 	for _, field := range defs.Fields {
 		kinds[field.Name] = field.Kind()
 	}
-	return ExportNote{m.ID, asOf, kinds, control.Note{Gaps: gaps, Tombstones: m.Tombstones}}
+	note := ExportNote{ClusterID: m.ID, AsOf: asOf, Kinds: kinds, Note: control.Note{Gaps: gaps, Tombstones: m.Tombstones}, Counted: true}
+	note.AddGapsOf(m, asOf, expired)
+	return note
 }
+
+// AddGapsOf widens the gaps by what a cluster's log lacks at some time.
+func (n *ExportNote) AddGapsOf(m *cluster.Map, now int64, expired bool) {
+	n.Add(m.Features.Gaps(now, expired))
+	n.Add(m.LatestFeatures().Gaps(now, expired)) // shards may let events go by these already
+}
+
+// Alone reports that the note's row has no event, as the export had none.
+func (n *ExportNote) Alone() bool { return n.Total != nil && n.Total.Rows == 0 }
 
 // For returns the note for a cluster with these definitions. A name is lacking until the export if the source hadn't
 // declared it, or as another kind, or if the import ignores it.
 func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) control.Note {
-	gaps := defs.GapsOfAll(n.AsOf)
+	gaps := defs.GapsOfAll(n.AsOf + DatedAhead)
 	for _, field := range defs.Fields {
 		if n.Kinds[field.Name] == field.Kind() && !ignores(field.Name) {
 			gaps.Fields[field.Name] = n.Fields[field.Name]

@@ -1,20 +1,30 @@
 package export
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
 )
 
-// note returns the JSON of what a cluster that is restored from the export must know besides its events.
-func (x *exporter) note(expired bool) []byte {
-	note := transfer.NewExportNote(x.layout, x.summary.AsOf.UnixMilli(), expired)
-	encoded, _ := json.Marshal(note) // it holds only names, numbers and bytes
-	return encoded
+// checkOneMoment follows the reading of all shards. It fails if some of them may have been read before a change and others after,
+// and otherwise returns the cluster as it is now.
+func (x *exporter) checkOneMoment(ctx context.Context, client transfer.Client) (current.View, error) {
+	view, err := client.Cluster(ctx, current.ToRead)
+	switch {
+	case err != nil:
+	case !bytes.Equal(view.Map.Tombstones, x.layout.Tombstones):
+		err = errors.New("an identifier was erased during the export; run it again")
+	case !view.Map.LatestFeatures().Matches(x.layout.LatestFeatures()):
+		err = errFeaturesChanged
+	}
+	return view, err
 }
+
+var errFeaturesChanged = errors.New("the features changed during the export; run it again")
 
 // anyExpired reports whether the log of any shard has let events go. Until then, the cluster has all of its history.
 func (x *exporter) anyExpired(ctx context.Context, client transfer.Client) (expired bool, err error) {
