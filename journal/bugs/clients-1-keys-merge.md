@@ -18,3 +18,8 @@ a call got `UNKNOWN` in place of `INVALID_ARGUMENT`, and a stream got a reply th
 **Cost.** A key that came over HTTP with both a stray byte and an escape, or as the number `-0`, has another hash now, and its counts start again. Strings without an escape take the same path as before.
 
 **Tests.** `TestAKeyDoesNotDependOnHowItsJSONWasWritten`, `TestHalfASurrogatePairIsABadValue` and `TestANameThatIsNotUTF8IsAMistakeThatAnyClientCanRead`. All three failed before.
+
+## The importer
+
+`--encoding`, and a byte order mark of UTF-16, went through decoders that put U+FFFD for what they can't read, and report nothing. The check for UTF-8 came after them.
+`--encoding utf-8` now decodes nothing, and in any other encoding a row with U+FFFD is rejected. So a real U+FFFD loads only from UTF-8. `TestTextThatCannotBeDecodedIsNotMended` failed before.

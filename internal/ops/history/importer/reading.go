@@ -14,14 +14,14 @@ const maxScale = 18
 
 // A Reading says how to understand the files. A column goes by its own name or by its field's.
 type Reading struct {
-	Source   source.Options // its Fields, Types and Scale are filled in from the cluster
+	Source   source.Options // all but its Rename, Ignore and Encoding is filled in
 	Times    spelling.Times
 	Cells    spelling.Cells
 	Scale    map[string]int // how far to the right the point of a column's amounts moves
 	AsNumber []string       // columns of ids, keys or labels that are numbers
 	AsText   []string       // columns whose cells are real values, whatever they look like
 
-	asNumber, asText []source.Role
+	asText []source.Role
 }
 
 // resolve looks up the columns that the options name.
@@ -30,14 +30,23 @@ func (r *Reading) resolve(defs *feature.Set) (err error) {
 	for _, field := range defs.Fields {
 		r.Source.Fields = append(r.Source.Fields, field.Name)
 	}
+	r.Source.Cells = r.Cells
+	if err := r.Source.CheckRenames(); err != nil {
+		return err
+	}
 	for name, places := range r.Scale {
-		role, _ := r.Source.Role(name)
-		if !isAmount(defs, role) || places < 0 || places > maxScale {
+		role, err := r.Source.OptionRole(name)
+		switch other, twice := r.Source.Scale[role]; {
+		case err != nil:
+			return fmt.Errorf("--scale %s: %w", name, err)
+		case !isAmount(defs, role) || places < 0 || places > maxScale:
 			return fmt.Errorf("--scale %s=%d: it takes a field of type integer, and 0 to %d places", name, places, maxScale)
+		case twice && other != places:
+			return fmt.Errorf("--scale %s=%d: another --scale names the same field", name, places)
 		}
 		r.Source.Scale[role] = places
 	}
-	if r.asNumber, err = r.exactRoles(defs, "--as-number", r.AsNumber); err != nil {
+	if r.Source.AsNumber, err = r.exactRoles(defs, "--as-number", r.AsNumber); err != nil {
 		return err
 	}
 	r.asText, err = r.exactRoles(defs, "--as-text", r.AsText)
@@ -46,8 +55,10 @@ func (r *Reading) resolve(defs *feature.Set) (err error) {
 
 func (r *Reading) exactRoles(defs *feature.Set, option string, names []string) (roles []source.Role, _ error) {
 	for _, name := range names {
-		role, _ := r.Source.Role(name)
-		if !isExact(defs, role) {
+		role, err := r.Source.OptionRole(name)
+		if err != nil {
+			return nil, fmt.Errorf("%s %s: %w", option, name, err)
+		} else if !isExact(defs, role) {
 			return nil, fmt.Errorf("%s %s: it takes id, type, or a field of type key or label", option, name)
 		}
 		roles = append(roles, role)
@@ -70,15 +81,18 @@ type column struct {
 	source.Column
 	cells  spelling.Column
 	amount bool
+	scaled bool
 }
 
 func (r *Reading) column(defs *feature.Set, in source.Column, padded bool) column {
 	c := column{Column: in, amount: isAmount(defs, in.Role)}
 	c.cells = spelling.Column{Cells: r.Cells, Name: r.Source.Name(in.Role), Exact: isExact(defs, in.Role)}
-	c.cells.AsNumber = slices.Contains(r.asNumber, in.Role)
-	_, c.cells.Scaled = r.Source.Scale[in.Role]
+	c.cells.AsNumber = slices.Contains(r.Source.AsNumber, in.Role)
+	_, c.scaled = r.Source.Scale[in.Role]
 	c.cells.Trim = c.cells.Trim || padded
-	c.cells.Verbatim = c.cells.Verbatim || in.Form != source.Untyped
+	if in.Form != source.Untyped {
+		c.cells.Verbatim, c.cells.Null, c.cells.Trim = true, nil, false
+	}
 	if slices.Contains(r.asText, in.Role) {
 		c.cells.Verbatim, c.cells.Null = true, nil
 	}

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +16,7 @@ import (
 	"example.com/velocity/internal/server/jsonbody"
 )
 
-var errNotUTF8 = errors.New("the row is not UTF-8; if the whole file is in another encoding, pass it, as in --encoding windows-1252")
+var errRecodedExport = errors.New("--encoding doesn't apply to an export, which is UTF-8; import it in a command without that option")
 
 // A rowReader turns rows into the events that a live caller would have sent. Each worker has one.
 type rowReader struct {
@@ -23,8 +25,9 @@ type rowReader struct {
 	times   spelling.TimeParser
 	json    jsonbody.Decoder
 
-	columns []column // of the batch; nil for JSON lines
-	folders []folder
+	columns  []column // of the batch; nil for JSON lines
+	folders  []folder
+	encoding string
 
 	event intake.Event
 	from  jsonbody.Provenance
@@ -44,7 +47,7 @@ func newRowReader(r *run) *rowReader {
 
 // begin prepares for the rows of a batch.
 func (r *rowReader) begin(batch source.Batch) {
-	r.columns, r.folders = nil, nil
+	r.columns, r.folders, r.encoding = nil, nil, batch.Encoding
 	if batch.Table != nil {
 		for _, c := range batch.Table.Columns {
 			r.columns = append(r.columns, r.reading.column(r.defs, c, batch.Table.Padded))
@@ -63,8 +66,8 @@ func (r *rowReader) read(row *source.Row) (_ *intake.Event, _ jsonbody.Provenanc
 	switch {
 	case row.Err != nil:
 		err = row.Err
-	case r.columns == nil && !utf8.Valid(row.JSON):
-		err = errNotUTF8
+	case r.columns == nil && (!utf8.Valid(row.JSON) || r.encoding != "" && bytes.ContainsRune(row.JSON, utf8.RuneError)):
+		err = r.undecodable()
 	case r.columns == nil:
 		err = r.readJSON(row.JSON)
 	}
@@ -88,7 +91,16 @@ func (r *rowReader) readJSON(line []byte) error {
 	if o := &r.reading.Source; len(o.Ignore) > 0 {
 		r.event.Fields = slices.DeleteFunc(r.event.Fields, func(f intake.Field) bool { return o.Ignores(f.Name()) })
 	}
+	if from.Fingerprint != "" && r.encoding != "" && !strings.HasPrefix(r.encoding, source.UTF16) {
+		return errRecodedExport
+	}
 	return err
+}
+
+// undecodable is the error for text that isn't in the file's encoding. Loaded as it was mended, different keys would become one.
+func (r *rowReader) undecodable() error {
+	return fmt.Errorf("the row is not %s; if the whole file is in another encoding, pass it, as in --encoding windows-1252",
+		cmp.Or(r.encoding, "UTF-8"))
 }
 
 func (r *rowReader) has(role source.Role) bool {
@@ -106,8 +118,8 @@ func (r *rowReader) has(role source.Role) bool {
 func (r *rowReader) readCell(c *column, cell string) error {
 	if c.Role == source.Ignored {
 		return nil
-	} else if !utf8.ValidString(cell) {
-		return errNotUTF8
+	} else if !utf8.ValidString(cell) || r.encoding != "" && strings.ContainsRune(cell, utf8.RuneError) {
+		return r.undecodable()
 	}
 	value, err := c.value(cell)
 	switch {

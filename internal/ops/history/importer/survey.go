@@ -17,11 +17,14 @@ import (
 )
 
 // survey reads all amounts that have no scale, before anything is loaded. One 19.99 shows that its column's 500 is no
-// number of cents either, and a stored amount can't be taken back.
+// number of cents either, and a stored amount can't be taken back. Likewise, it shows that --thousands is wrong about 250.000.
 func (r *run) survey(ctx context.Context) error {
+	if err := r.checkRenames(ctx); err != nil {
+		return err
+	}
 	open := false
 	for field := range r.cluster.Map.Features.Fields {
-		open = open || r.lacksScale(source.Role(field))
+		open = open || r.needsSurvey(source.Role(field))
 	}
 	if !open {
 		return nil
@@ -42,6 +45,10 @@ func (r *run) survey(ctx context.Context) error {
 			r.Surveying(r.inputs[j.at.File].Path, rows[j.at.File])
 		}
 	}
+}
+
+func (r *run) needsSurvey(role source.Role) bool {
+	return r.lacksScale(role) || r.Reading.Cells.Thousands != "" && isAmount(r.cluster.Map.Features, role)
 }
 
 func (r *run) lacksScale(role source.Role) bool {
@@ -83,7 +90,7 @@ func (r *run) surveyFile(number int, start func(*job) error) error {
 	}
 	defer file.Close()
 	if columns := file.FixedColumns(); columns != nil &&
-		!slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && r.lacksScale(c.Role) }) {
+		!slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && r.needsSurvey(c.Role) }) {
 		return nil
 	}
 	for {
@@ -133,12 +140,14 @@ func (r *run) surveyRow(reader *rowReader, row *source.Row) (err error) {
 }
 
 func surveyCell(c *column, cell string) error {
-	if !c.amount || c.cells.Scaled {
+	if !c.amount || c.scaled && c.cells.Thousands == "" {
 		return nil
 	}
 	value, err := c.value(cell)
 	if errors.Is(err, spelling.ErrMarks) {
 		return fmt.Errorf("column %q: %w", c.Name, err)
+	} else if c.scaled {
+		return nil
 	}
 	return checkWhole(c.cells.Name, value)
 }

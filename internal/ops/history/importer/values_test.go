@@ -86,7 +86,7 @@ func TestValuesAreReadAsLiveEventsMeanThem(t *testing.T) {
 			content: amounts + "a,auth,NOW,1e+05\nb,auth,NOW,1.0E7\n", want: line("a", `"amount":100000`) + line("b", `"amount":10000000`),
 		},
 		"cents": {
-			content: amounts + "a,auth,NOW,19.99\nb,auth,NOW,500\nc,auth,NOW,\"-0,5\"\nd,auth,NOW,1.250\ne,auth,NOW,\n", reading: inCents,
+			content: amounts + "a,auth,NOW,19.99\nb,auth,NOW,500\nc,auth,NOW,\"-0,5\"\nd,auth,NOW,1.2500\ne,auth,NOW,\n", reading: inCents,
 			want: cents + line("b", `"amount":50000`) + line("c", `"amount":-50`) + line("d", `"amount":125`) + line("e", ""),
 		},
 		"cents in JSON":    {content: line("a", `"amount":19.99`), reading: inCents, want: cents},

@@ -18,7 +18,8 @@ type csvReader struct {
 	records *csv.Reader
 	options Options
 	layout  *layout
-	failure error // of a header that ended the last batch
+	failure error  // of a header that ended the last batch
+	line    []byte // the first of the last record
 
 	recordLines int // read by records
 	otherLines  int
@@ -108,23 +109,33 @@ func (r *csvReader) next() (Batch, error) {
 
 // takeHeader reports whether a row is a header, and if it is another than the last, follows it.
 func (r *csvReader) takeHeader(row Row) bool {
-	if i := r.layout.timeColumn; row.Err != nil || 0 <= i && i < len(row.Cells) && mayBeTime(row.Cells[i]) || !r.options.isHeader(row.Cells) {
-		return false
+	cells, width, at := row.Cells, len(r.layout.Columns), r.layout.timeColumn
+	if row.Err != nil {
+		cells = splitNames(bytes.ReplaceAll(r.line, []byte(`"`), nil), r.records.Comma)
 	}
-	if !slices.EqualFunc(row.Cells, r.layout.Columns, func(cell string, c Column) bool { return cell == c.Name }) {
-		r.failure = r.follow(row.Cells, row.Number)
+	isHeader := (at < 0 || at >= len(cells) || !mayBeTime(cells[at])) && r.options.isHeader(cells, width)
+	switch {
+	case isHeader && row.Err == nil:
+		if !slices.EqualFunc(cells, r.layout.Columns, func(cell string, c Column) bool { return cell == c.Name }) {
+			r.failure = r.follow(cells, row.Number)
+		}
+	case isHeader || r.options.endsInHeader(cells, width):
+		r.failure = fmt.Errorf("line %d: a header seems to be part of this line, so the columns of the rows below it are unknown; "+
+			"if files were joined, import them apart, or put each header on a line of its own", row.Number)
+	default:
+		return false
 	}
 	return true
 }
 
 func (r *csvReader) offset() int64 { return r.records.InputOffset() + r.otherBytes }
 
-// plainLine takes the next line if it is at hand, has no quotes and can't be a header. The line is valid until the next read.
+// plainLine takes the next line if it is at hand, has no quotes and can't hold a header. The line is valid until the next read.
 func (r *csvReader) plainLine() (_ []byte, found bool) {
 	buffered, _ := r.in.Peek(r.in.Buffered())
 	line, _, whole := bytes.Cut(buffered, []byte("\n"))
 	if !whole || r.records.TrimLeadingSpace || bytes.IndexByte(line, '"') >= 0 || !r.layout.hasTime(line) ||
-		bytes.HasPrefix(line, []byte(byteOrderMark)) {
+		bytes.Count(line, []byte(r.layout.separator)) >= len(r.layout.Columns) || bytes.HasPrefix(line, []byte(byteOrderMark)) {
 		return nil, false
 	}
 	_, _ = r.in.Discard(len(line) + 1) // it is buffered
@@ -163,6 +174,7 @@ func (r *csvReader) readRecord() (Row, error) {
 	if mark, _ := r.in.Peek(len(byteOrderMark)); string(mark) == byteOrderMark { // where another file was joined on
 		_, _ = r.in.Discard(len(mark)) // it is buffered
 	}
+	r.keepLine()
 	record, err := r.records.Read()
 	var line int
 	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -187,16 +199,22 @@ func (r *csvReader) readRecord() (Row, error) {
 	return Row{Number: int64(line), Cells: record, Err: err}, nil
 }
 
-// checkWidth rejects a row whose cells may have shifted or been cut off. Empty cells past the header's don't matter.
+// keepLine copies the next line that isn't empty, since a record with a stray quote comes back without its cells.
+func (r *csvReader) keepLine() {
+	for size := r.in.Buffered(); ; size = r.in.Buffered() + 1 {
+		ahead, err := r.in.Peek(size) // any other error than a full buffer comes again with the next read
+		if line, _, whole := bytes.Cut(bytes.TrimLeft(ahead, "\r\n"), []byte("\n")); whole || err != nil {
+			r.line = append(r.line[:0], line...)
+			return
+		}
+	}
+}
+
+// checkWidth rejects a row whose cells may have shifted or been cut off. Even an empty cell too many may have been pushed there.
 func (l *layout) checkWidth(row Row) Row {
-	columns, width := l.Columns, len(row.Cells)
-	switch {
-	case row.Err != nil:
-	case width > len(columns) && !slices.ContainsFunc(row.Cells[len(columns):], hasText):
-		row.Cells = row.Cells[:len(columns)]
-	case width < len(columns) && !slices.ContainsFunc(columns[width:], func(c Column) bool { return c.Role != Unnamed }):
-	case width != len(columns):
-		row.Err = fmt.Errorf("the row has %d cells, and the header has %d", width, len(columns))
+	if width := len(row.Cells); row.Err == nil && width != len(l.Columns) {
+		row.Err = fmt.Errorf("the row has %d cells, and the header has %d; a cell with a separator in it needs quotes, "+
+			"and a separator at the end must be on every line or on none", width, len(l.Columns))
 	}
 	return row
 }

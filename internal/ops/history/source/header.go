@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 const (
@@ -55,10 +56,40 @@ func (o Options) knownRoles(names []string) (roles []Role) {
 	return roles
 }
 
-// isHeader recognises a header among the rows, even one that lacks a column.
-func (o Options) isHeader(cells []string) bool {
+// isHeader recognises a header among rows of the given width, even one that lacks a column. If it has that width too, it needs
+// no known name, since the rows below it would otherwise pass for more of those above.
+func (o Options) isHeader(cells []string, width int) bool {
 	roles := o.knownRoles(cells)
-	return len(roles) > 1 && (slices.Contains(roles, Type) || slices.Contains(roles, Time))
+	if len(roles) > 1 && (slices.Contains(roles, Type) || slices.Contains(roles, Time)) {
+		return true
+	} else if slices.ContainsFunc(cells, o.isType) {
+		return false
+	}
+	return len(roles) > 1 || len(cells) == width && areNames(cells)
+}
+
+func (o Options) isType(cell string) bool { return slices.Contains(o.Types, strings.TrimSpace(cell)) }
+
+// areNames reports whether the cells are words, but for one at an end: that of row numbers, or after a last separator.
+func areNames(cells []string) bool {
+	if len(cells) > 0 && !hasText(cells[0]) {
+		cells = cells[1:]
+	} else if len(cells) > 0 && !hasText(cells[len(cells)-1]) {
+		cells = cells[:len(cells)-1]
+	}
+	return len(cells) > 1 && !slices.ContainsFunc(cells, func(cell string) bool {
+		return !strings.ContainsFunc(cell, unicode.IsLetter) || mayBeTime(cell)
+	})
+}
+
+// endsInHeader recognises a header that has run on from the last cell of a row, as when a joined file had no last line end.
+func (o Options) endsInHeader(cells []string, width int) bool {
+	if len(cells) <= width {
+		return false
+	}
+	names := slices.Clone(cells[width-1:])
+	names[0] = "name" // what it was can't be told from the row's last value
+	return o.isHeader(names, width) || len(o.knownRoles(names)) > 0 && areNames(names)
 }
 
 func splitNames(line []byte, separator rune) []string {
@@ -78,7 +109,7 @@ func checkTitles(titles []byte, l *layout, o Options) error {
 		number++
 		for _, separator := range separators {
 			cells := splitNames(line, separator)
-			typed := slices.ContainsFunc(cells, func(cell string) bool { return slices.Contains(o.Types, strings.TrimSpace(cell)) })
+			typed := slices.ContainsFunc(cells, o.isType)
 			shaped := len(cells) == len(l.Columns) && l.timeColumn > 0 && mayBeTime(cells[l.timeColumn])
 			if shaped || typed && slices.ContainsFunc(cells, mayBeTime[string]) {
 				return fmt.Errorf("line %d looks like an event, but stands above the header; put a header that names id, type and time "+

@@ -10,7 +10,7 @@ import (
 	"os"
 )
 
-// An Input is a file or a pipe that can be read from its start twice: for a look at it, and for good.
+// An Input is a file or a pipe that can be read from its start again: for any number of looks, and then for good.
 type Input struct {
 	Path string
 
@@ -41,13 +41,17 @@ func (in *Input) open(o Options, looking bool) (_ *File, err error) {
 		return nil, err
 	}
 	f.folders = o.Folders
-	f.rows, err = f.detect(raw, o)
-	return f, err
+	if f.rows, err = f.detect(raw, o); err != nil {
+		return nil, err
+	}
+	return f, f.checkOptions(o)
 }
 
 // rewind returns the input's bytes from their start, and gives f what it must close.
 func (in *Input) rewind(f *File, looking bool) (io.Reader, error) {
 	switch {
+	case in.seen != nil && looking:
+		return io.MultiReader(in.seen.reader(), io.TeeReader(in.held, in.seen)), nil
 	case in.seen != nil:
 		f.closers = append(f.closers, in.seen.file, in.held)
 		return io.MultiReader(in.seen.reader(), in.held), nil

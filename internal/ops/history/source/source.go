@@ -8,7 +8,6 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -16,9 +15,8 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"example.com/velocity/internal/ops/history/spelling"
 )
 
 // Stdin is the path that stands for standard input.
@@ -43,6 +41,10 @@ type Options struct {
 	Ignore   []string          // columns, or fields of JSON lines, to leave out
 	Encoding string            // of text without a byte order mark; empty means UTF-8
 
+	// The importer applies these. They are here to be refused for a file that doesn't take them.
+	Cells    spelling.Cells
+	AsNumber []Role
+
 	Folders []Folder // of the file being read; Open sets them
 }
 
@@ -59,6 +61,8 @@ type Batch struct {
 	Table   *Table   // nil for JSON Lines
 	Folders []Folder // the file's; a row's own column or key comes first
 	Size    int      // at least the number of rows
+	// Encoding is what the text was decoded from, unless that is UTF-8. The decoder has put U+FFFD for whatever it couldn't read.
+	Encoding string
 	// Rows returns the rows that aren't empty. It does the part of reading that batches can do side by side. Call it once.
 	Rows func() []Row
 }
@@ -70,26 +74,36 @@ type rowReader interface {
 
 // A File is an open file of events.
 type File struct {
-	rows    rowReader
-	folders []Folder
-	read    atomic.Int64
-	closers []io.Closer
+	rows     rowReader
+	folders  []Folder
+	encoding string
+	read     atomic.Int64
+	closers  []io.Closer
 }
 
 // Next returns the next batch, which the caller owns, or io.EOF. After any other error the rest can't be trusted.
 func (f *File) Next() (Batch, error) {
 	batch, err := f.rows.next()
-	batch.Folders = f.folders
+	batch.Folders, batch.Encoding = f.folders, f.encoding
 	return batch, err
 }
 
 // FixedColumns returns the columns that every batch has, or nil if they can change along the file.
 func (f *File) FixedColumns() []Column {
-	r, isParquet := f.rows.(*parquetReader)
-	if !isParquet {
+	if _, isParquet := f.rows.(*parquetReader); !isParquet {
 		return nil
 	}
-	columns := slices.Clone(r.table.Columns)
+	return f.Columns()
+}
+
+// Columns returns those of the header that was read last, and those of the folders.
+func (f *File) Columns() (columns []Column) {
+	switch r := f.rows.(type) {
+	case *parquetReader:
+		columns = slices.Clone(r.table.Columns)
+	case *csvReader:
+		columns = slices.Clone(r.layout.Columns)
+	}
 	for _, folder := range f.folders {
 		columns = append(columns, folder.Column)
 	}
@@ -125,28 +139,27 @@ func (f *File) detect(raw io.Reader, o Options) (rowReader, error) {
 		if err != nil {
 			return nil, err
 		}
-		return openText(unpacked, o)
+		return f.openText(unpacked, o)
 	case string(magic) == "\x28\xb5\x2f\xfd":
 		unpacked, err := zstd.NewReader(in)
 		if err != nil {
 			return nil, err
 		}
 		f.closers = append(f.closers, unpacked.IOReadCloser())
-		return openText(unpacked, o)
+		return f.openText(unpacked, o)
 	}
-	return openText(in, o)
+	return f.openText(in, o)
 }
 
-func openText(raw io.Reader, o Options) (rowReader, error) {
-	var decoder transform.Transformer = transform.Nop
-	if o.Encoding != "" {
-		encoding, err := htmlindex.Get(o.Encoding)
-		if err != nil {
-			return nil, fmt.Errorf("--encoding %s: %w", o.Encoding, err)
-		}
-		decoder = encoding.NewDecoder()
+func (f *File) openText(raw io.Reader, o Options) (_ rowReader, err error) {
+	if raw, f.encoding, err = decode(raw, o.Encoding); err != nil {
+		return nil, err
 	}
-	in := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(raw, peekSize), unicode.BOMOverride(decoder)), peekSize)
+	return openDecoded(raw, o)
+}
+
+func openDecoded(decoded io.Reader, o Options) (rowReader, error) {
+	in := bufio.NewReaderSize(decoded, peekSize)
 	head, err := in.Peek(peekSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -155,8 +168,7 @@ func openText(raw io.Reader, o Options) (rowReader, error) {
 	case bytes.ContainsRune(text, 0):
 		return nil, errors.New("this is neither Parquet nor UTF-8 text; for UTF-16 without a byte order mark, pass --encoding utf-16le")
 	case endsLinesInReturns(text):
-		o.Encoding = "" // it has been undone
-		return openText(returnsToNewlines{in}, o)
+		return openDecoded(returnsToNewlines{in}, o)
 	case bytes.HasPrefix(text, []byte("[")):
 		return nil, errors.New("this is a JSON array; write one object on each line, as with jq -c '.[]'")
 	case len(text) == 0 || text[0] == '{':

@@ -70,7 +70,7 @@ func (o Options) Role(name string) (role Role, known bool) {
 	exact := slices.Index(o.Fields, strings.TrimPrefix(name, "fields.")) // two fields may fold alike
 	name = fold(name)
 	for from, to := range o.Rename {
-		if fold(from) == name {
+		if fieldName(from) == fieldName(name) {
 			name = fold(to)
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/velocity/internal/coordinator/intake"
@@ -16,8 +17,8 @@ var ErrMarks = errors.New("the marks in the number are unclear")
 var (
 	thousandsMarks = []string{",", ".", " ", "'", "\u2019", "\u00a0", "\u202f"}
 	decimals       = regexp.MustCompile(`[.,]\d+$`)
-	// Spreadsheets and printf's %g round a number to six digits when they give it an exponent.
-	sixDigits = regexp.MustCompile(`^-?\d\.\d{5}[eE]\+0*(?:[6-9]|[1-9]\d)$`)
+	// Spreadsheets and printf give an exponent a sign and two digits.
+	abridged = regexp.MustCompile(`^[+-]?\d(?:\.(\d+))?([eE])\+(\d\d)$`)
 )
 
 // Amount rewrites a clean value as JSON would write its number. It leaves other text for the caller to refuse.
@@ -38,10 +39,22 @@ func (c *Column) Amount(value string) (string, error) {
 		return value, c.checkUngrouped(value)
 	case c.Thousands != "" && strings.Contains(value, c.Thousands):
 		return "", fmt.Errorf("%w: '%s' is a decimal mark here, so it can't be --thousands", ErrMarks, c.Thousands)
-	case sixDigits.MatchString(plain):
-		return "", errors.New("the number may have been rounded to six digits; export it in full")
+	case mayBeRounded(plain):
+		return "", errors.New("the number has an exponent in place of its last digits, and may have been rounded; export it in full")
 	}
 	return plain, nil
+}
+
+// mayBeRounded reports whether a number stops short of its units, in the style of a program that rounds. A spreadsheet, which writes E,
+// keeps as many digits as fit its column. printf keeps six. A bare 1e+06 is how statistics tools write a round number.
+func mayBeRounded(number string) bool {
+	match := abridged.FindStringSubmatch(number)
+	if match == nil {
+		return false
+	}
+	places := len(match[1])
+	exponent, _ := strconv.Atoi(match[3]) // it is two digits
+	return places < exponent && (match[2] == "E" || places > 0 && exponent >= 6)
 }
 
 // checkUngrouped refuses a value whose marks may separate thousands.
@@ -51,10 +64,8 @@ func (c *Column) checkUngrouped(value string) error {
 			continue
 		}
 		switch alone := strings.Count(value, ".")+strings.Count(value, ",") == 1; {
-		case mark == "." && alone && c.Scaled:
 		case mark == "." && alone:
-			return fmt.Errorf("%w: if 1.000 is a thousand, pass --thousands '.'; if it is one, pass --scale %s=N, "+
-				"where N is how far the point moves right to give the unit of live events", ErrMarks, c.Name)
+			return fmt.Errorf("%w: if 1.000 is a thousand, pass --thousands '.'; if it is one, pass --thousands ','", ErrMarks)
 		case mark == "," && alone:
 			return fmt.Errorf("%w: if 1,000 is a thousand, pass --thousands ','; if it is one, pass --thousands '.'", ErrMarks)
 		default:

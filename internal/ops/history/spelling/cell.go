@@ -22,7 +22,6 @@ type Column struct {
 	Name     string // by which an option names it
 	Exact    bool   // its values are compared as they are spelled
 	AsNumber bool   // its ids, keys or labels are numbers, so 43.00 is 43
-	Scaled   bool   // its amounts have a scale, so their point is a decimal point
 }
 
 var (

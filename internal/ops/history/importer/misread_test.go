@@ -1,0 +1,176 @@
+package importer
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"example.com/velocity/internal/ops/history/export"
+	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/spelling"
+	"example.com/velocity/internal/testing/must"
+)
+
+func inEncoding(name string) Reading { return Reading{Source: source.Options{Encoding: name}} }
+
+func renaming(fromAndTo ...string) Reading {
+	r := Reading{Source: source.Options{Rename: map[string]string{}}}
+	for i := 0; i < len(fromAndTo); i += 2 {
+		r.Source.Rename[fromAndTo[i]] = fromAndTo[i+1]
+	}
+	return r
+}
+
+func (r Reading) scaled(places int) Reading {
+	r.Scale = map[string]int{"amount": places}
+	return r
+}
+
+func storeNothing(t *testing.T, tests map[string]valueCase) {
+	t.Helper()
+	for name, test := range tests {
+		if stored, messages := test.run(t); len(stored) > 0 || !strings.Contains(messages, test.want) {
+			t.Errorf("%s: want nothing stored and a message with %q, got %d and %q", name, test.want, len(stored), messages)
+		}
+	}
+}
+
+func TestTextThatCannotBeDecodedIsNotMended(t *testing.T) {
+	const cards = "id,type,time,card\na,auth,NOW,"
+	wide := "\xff\xfe" + strings.Join(strings.Split(withTimes(cards), ""), "\x00") + "\x00"
+	storeNothing(t, map[string]valueCase{
+		"UTF-8":     {content: cards + "user\xc8", reading: inEncoding("utf-8"), want: "not UTF-8"},
+		"Shift JIS": {content: cards + "user\x85\x40", reading: inEncoding("shift_jis"), want: "not shift_jis"},
+		"JSON":      {content: line("a", "\"card\":\"\x85\x40\""), reading: inEncoding("shift_jis"), want: "not shift_jis"},
+		"UTF-16":    {content: wide + "\x3d\xd8\n\x00", want: "not utf-16"},
+	})
+}
+
+func TestAnAmountThatCouldMeanTwoThingsIsRefusedWithAnyScale(t *testing.T) {
+	const amounts = "id;type;time;amount\na;auth;NOW;"
+	storeNothing(t, map[string]valueCase{
+		"euros":              {content: amounts + "3.000", reading: inCents, want: "--thousands '.'"},
+		"pesos":              {content: amounts + "25.000", reading: Reading{}.scaled(0), want: "--thousands '.'"},
+		"dinars":             {content: amounts + "1.250", reading: Reading{}.scaled(3), want: "--thousands ','"},
+		"a mark in two uses": {content: amounts + "250.000\nb;auth;NOW;19.99", reading: germanPoints.scaled(2), want: "can't be --thousands"},
+		"a narrow column":    {content: amounts + "1.2346E+11", want: "rounded"},
+		"a narrower one":     {content: amounts + "1E+11", want: "rounded"},
+		"a scientific cell":  {content: amounts + "1,23E+05", want: "rounded"},
+		"printf":             {content: amounts + "1.2346e+07", want: "rounded"},
+	})
+}
+
+func TestARowOfAnotherWidthIsRejected(t *testing.T) {
+	storeNothing(t, map[string]valueCase{
+		"a comma in a name":          {content: "id,type,time,merchant,card,country\na,auth,NOW,Acme,Inc,c,\n", want: "has 7 cells"},
+		"a cell missing, under ends": {content: "id,type,time,merchant,card,\na,auth,NOW,c,\n", want: "has 5 cells"},
+	})
+}
+
+func TestAHeaderThatCannotBeFollowedStopsTheImport(t *testing.T) {
+	const first, below = "id,type,time,card,merchant\na,auth,NOW,c,m", "\nb,auth,NOW,m,c\n"
+	tests := map[string]valueCase{}
+	for _, header := range []string{
+		"id,type,time,merchant,card", "\uFEFFid,type,time,merchant,card", `"id","type","time","merchant","card"`,
+		"id,kind,created_at,merchant,card", "txn,kind,created_at,shop,pan",
+	} {
+		tests["no line end, and "+header] = valueCase{content: first + header + below, want: "line 2: a header seems to"}
+	}
+	for _, header := range []string{"id,kind,created_at,merchant,card", "txn,kind,created_at,shop,pan", `txn,"kind",at,shop 2,pan`} {
+		tests[header] = valueCase{content: first + "\n" + header + below, want: "line 3: there is no column"}
+	}
+	tests["a quote in a header"] = valueCase{content: first + "\n\"id\" ,type,time,merchant,card" + below, want: "line 3: a header seems to"}
+	storeNothing(t, tests)
+}
+
+func TestRowsThatAreNoHeaderAreOnlyRejected(t *testing.T) {
+	for _, row := range []string{"x,auth,never,card,email", "Total,,,,12", "(2 rows)", "x,auth,NOW,c,Acme,Inc,Leeds", `x,auth,NOW,5" tall,m`} {
+		test := valueCase{content: "id,type,time,card,merchant\na,auth,NOW,c,m\n" + row + "\nb,auth,NOW,c,m\n"}
+		if stored, messages := test.run(t); len(stored) != 2 || !strings.Contains(messages, "part:3") {
+			t.Errorf("around %s, %d events were stored: %s", row, len(stored), messages)
+		}
+	}
+}
+
+func TestAnOptionThatDoesNotApplyIsRefused(t *testing.T) {
+	inJSON, inParquet := line("a", `"country":"NA","amount":"25.000"`), parquetRow(t, "country", parquet.String(), "NA")
+	const table = "id,type,time,card,amount\na,auth,NOW,c,5\n"
+	null, trim := Reading{Cells: spelling.Cells{Null: []string{"NA"}}}, Reading{Cells: spelling.Cells{Trim: true}}
+	storeNothing(t, map[string]valueCase{
+		"--null, Parquet":      {content: inParquet, reading: null, want: "--null doesn't apply"},
+		"--null, in a folder":  {content: inParquet, folder: "card=c", reading: null, want: "--null doesn't apply"},
+		"--trim, Parquet":      {content: inParquet, reading: trim, want: "--trim doesn't apply"},
+		"--encoding, Parquet":  {content: inParquet, reading: inEncoding("latin1"), want: "--encoding doesn't apply"},
+		"--null, JSON":         {content: inJSON, reading: null, want: "--null doesn't apply"},
+		"--trim, JSON":         {content: inJSON, reading: trim, want: "--trim doesn't apply"},
+		"--thousands, JSON":    {content: inJSON, reading: germanPoints, want: "--thousands doesn't apply"},
+		"--as-number, JSON":    {content: inJSON, reading: Reading{AsNumber: []string{"card"}}, want: "--as-number doesn't apply"},
+		"--column, JSON":       {content: inJSON, reading: renaming("country", "card"), want: "--column doesn't apply"},
+		"a misspelt column":    {content: table, reading: renaming("crad", "device"), want: "--column crad=device: no file has"},
+		"a column named twice": {content: table, reading: renaming("card", "device", "Card", "merchant"), want: "name the same column"},
+		"a scale given twice": {
+			content: "id,type,time,total\na,auth,NOW,5\n", want: "another --scale",
+			reading: Reading{Source: renaming("total", "amount").Source, Scale: map[string]int{"total": 2, "amount": 3}},
+		},
+		"a name with two meanings": {
+			content: "id,type,time,card,pan\na,auth,NOW,1.0,2.0\n", want: "--as-text card: that may be",
+			reading: Reading{Source: renaming("card", "device", "pan", "card").Source, AsText: []string{"card"}},
+		},
+	})
+}
+
+func TestOptionsReachTheColumnsThatTheyName(t *testing.T) {
+	replaced := renaming("total", "amount").scaled(2)
+	replaced.Source.Ignore = []string{"amount"}
+	for name, test := range map[string]valueCase{
+		"a field that takes an ignored column's name": {
+			content: "id,type,time,amount,total\na,auth,NOW,1,19.99\n", reading: replaced, want: line("a", `"amount":1999`),
+		},
+		"a column in the group of fields": {
+			content: "id,type,time,fields.device\na,auth,NOW,m\n", reading: renaming("device", "merchant"), want: line("a", `"merchant":"m"`),
+		},
+		"a column of a later header": {
+			content: "id,type,time\na,auth,NOW\nid,kind,time\nb,auth,NOW\n", reading: renaming("kind", "type"), want: line("a", "") + line("b", ""),
+		},
+		"a folder, and not the strings in it": {
+			folder: "card=NA", content: parquetRow(t, "country", parquet.String(), "NA"),
+			reading: Reading{Cells: spelling.Cells{Null: []string{"NA"}}}, want: line("a", `"country":"NA"`),
+		},
+		"a folder of JSON": {folder: "shop=m", content: line("a", ""), reading: renaming("shop", "merchant"), want: line("a", `"merchant":"m"`)},
+	} {
+		want, _ := load(t, test.want, Reading{})
+		if got, messages := test.run(t); len(want) == 0 || messages != "" || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %d other events; %s", name, len(got), messages)
+		}
+	}
+}
+
+func TestNoOptionChangesAnExport(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	must.Get(Run(t.Context(), optionsFor(t, c, line("43.00", `"country":"NA","amount":1999`)+line(" b", `"country":" Zürich"`))))
+	for _, format := range []export.Format{export.JSONLines, export.Parquet} {
+		var backup strings.Builder
+		must.Get(export.Events(t.Context(), &backup, export.Options{Client: c.Client, Format: format}))
+		for _, reading := range []Reading{
+			{Cells: spelling.Cells{Null: []string{"NA"}}}, {Cells: spelling.Cells{Trim: true}}, {Cells: spelling.Cells{Verbatim: true}},
+			{AsNumber: []string{"id"}}, germanPoints, inCents, inEncoding("windows-1252"),
+		} {
+			stored, messages := valueCase{content: backup.String(), reading: reading}.run(t)
+			if refused := len(stored) == 0 && strings.Contains(messages, "doesn't apply"); !refused && !reflect.DeepEqual(stored, c.Distinct()) {
+				t.Errorf("%s with %+v gave %d other events: %s", format, reading, len(stored), messages)
+			}
+		}
+	}
+}
+
+func TestAPipeLosesNothingToTheLookForARenamedColumn(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	o := optionsFor(t, c)
+	o.Files, o.Reading = []string{pipeOf(t, strings.Replace(manyRows(20_000), "card", "pan", 1))}, renaming("pan", "card")
+	if _, err := Run(t.Context(), o); err != nil || len(c.Distinct()) != 20_000 {
+		t.Errorf("%d events were stored: %v", len(c.Distinct()), err)
+	}
+}
