@@ -58,7 +58,7 @@ func parseFields(arguments []string) (admin.Fields, error) {
 		if !found {
 			return nil, errors.New("give each field as NAME=VALUE, such as card=tok_4242")
 		}
-		if fields[name] != nil {
+		if _, given := fields[name]; given {
 			return nil, fmt.Errorf("field %q is given twice", name)
 		}
 		fields[name] = value

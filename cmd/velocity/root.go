@@ -1,6 +1,7 @@
 package main
 
 import (
+	"reflect"
 	"runtime/debug"
 
 	"github.com/alecthomas/kong"
@@ -37,12 +38,23 @@ func newParser(options ...kong.Option) *kong.Kong {
 	return kong.Must(&root{}, append(options,
 		kong.Name("velocity"),
 		kong.Description(description),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeText)),
 		kong.DefaultEnvars("VELOCITY"),
 		kong.Resolvers(kong.ResolverFunc(packagedDefault)),
 		kong.Configuration(loadSettings),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"version": "velocity " + buildVersion()},
 	)...)
+}
+
+// decodeText takes an argument byte for byte. Kong's own decoder passes it through JSON, which turns a key that isn't UTF-8 into another.
+func decodeText(ctx *kong.DecodeContext, target reflect.Value) error {
+	text, isText := ctx.Scan.Peek().Value.(string)
+	err := ctx.Scan.PopValueInto("string", target.Addr().Interface())
+	if err == nil && isText {
+		target.SetString(text)
+	}
+	return err
 }
 
 // version is set by release builds, with -ldflags "-X main.version=...".

@@ -56,9 +56,11 @@ func (o Operator) FindIDs(ctx context.Context, id cluster.ShardID, search explai
 }
 
 // Sight searches the local replica's log for what some tombstones' marks would erase from the events dated from since on.
-func (o Operator) Sight(ctx context.Context, id cluster.ShardID, marks []event.Hash, since int64) (found inspect.Sightings, err error) {
+func (o Operator) Sight(
+	ctx context.Context, id cluster.ShardID, marks []event.Hash, fields []string, since int64,
+) (found inspect.Sightings, err error) {
 	err = o.readLog(ctx, id, func(v inspect.View) error {
-		found, err = v.Sight(ctx, o.node.config.Marker, marks, o.Map().LatestFeatures().FieldNames(), since)
+		found, err = v.Sight(ctx, o.node.config.Marker, marks, fields, since)
 		return err
 	})
 	return found, err

@@ -45,6 +45,12 @@ type Field struct {
 // Name returns the name under which the field was given.
 func (f Field) Name() string { return f.name }
 
+// Renamed returns the same value under another name.
+func (f Field) Renamed(name string) Field {
+	f.name = name
+	return f
+}
+
 // Written returns the field's string, or its JSON number as it was written.
 func (f Field) Written() string { return f.text }
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/replica"
@@ -21,6 +23,7 @@ import (
 
 // A fakeNode has a replica of a cluster's only shard.
 type fakeNode struct {
+	Explainer
 	server *httptest.Server
 	m      *cluster.Map
 	phase  membership.Phase
@@ -30,6 +33,7 @@ type fakeNode struct {
 	ahead  time.Duration
 	// wrongClock says that no majority agrees with the node's clock.
 	wrongClock bool
+	changed    *cluster.Map // what its last change made of the map
 
 	mu       sync.Mutex
 	actions  []string
@@ -84,11 +88,15 @@ func startFakes(t *testing.T) (*Client, []*fakeNode) {
 		}
 		id := cluster.NodeID(i + 1)
 		audited := func(_ cluster.ShardID, differences int64) { n.reported = differences }
-		n.server = httptest.NewServer(NewHandler(Config{Self: id, Node: n, Others: others, Audited: audited}))
+		n.server = httptest.NewServer(NewHandler(Config{
+			Self: id, Node: n, Others: others, Audited: audited,
+			Explainer: n, Hasher: event.NewHasher([]byte("secret")), Log: slog.New(slog.DiscardHandler), ChangeMap: n.changeMap,
+		}))
 		t.Cleanup(n.server.Close)
 		fakes[i], members[i] = n, cluster.Node{ID: id, Name: "abc"[i : i+1], Addr: n.server.Listener.Addr().String()}
 	}
 	m := must.Get(cluster.NewMap("test", "f", members, 3, 1, featurefile.Reference()))
+	m.ID = "one"
 	for _, n := range fakes {
 		n.m = m
 	}

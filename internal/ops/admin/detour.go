@@ -46,9 +46,11 @@ func (c *Client) callOwn(request *http.Request) (*http.Response, error) {
 func (c *Client) tryInstead(request *http.Request, other destination) *http.Response {
 	probe, cancel := context.WithTimeout(request.Context(), statusTimeout)
 	defer cancel()
-	if c.decode(probe, other.addr, http.MethodGet, "/healthz", &done{}) != nil {
+	alive, err := c.Call(probe, other.addr, http.MethodGet, "/healthz", nil)
+	if err != nil {
 		return nil
 	}
+	_ = alive.Body.Close() // any answer will do
 	response, err := c.send(request, other)
 	if err != nil {
 		return nil

@@ -3,9 +3,6 @@ package admin
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -14,11 +11,10 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/serve"
-	"example.com/velocity/internal/server/jsonbody"
+	"example.com/velocity/internal/server/httpapi"
 )
 
 const (
@@ -91,7 +87,7 @@ func (h *handler) previewErasure(r *http.Request, view current.View) (*ErasePrev
 	if err != nil {
 		return nil, err
 	}
-	found, err := h.newFanout(view.Map).sight(r.Context(), sightRequest{Marks: marks})
+	found, err := h.newFanout(view.Map).sight(r.Context(), marks, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +125,7 @@ func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 // erasureTime returns a time that no stored event with one of the identifiers is dated after.
 func (h *handler) erasureTime(ctx context.Context, view current.View, marks []event.Hash) int64 {
 	began := view.Clock.Now()
-	found, err := h.newFanout(view.Map).sight(ctx, sightRequest{marks, began.UnixMilli()})
+	found, err := h.newFanout(view.Map).sight(ctx, marks, began.UnixMilli())
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
 	at := view.Clock.Now().Add(serve.MaxAhead).UnixMilli()
 	if err != nil {
@@ -142,63 +138,8 @@ func (h *handler) erasureTime(ctx context.Context, view current.View, marks []ev
 	return at
 }
 
-// readMarks returns the marks of the tombstones that a request asks for.
-func (h *handler) readMarks(r *http.Request, defs *feature.Set) (marks []event.Hash, _ error) {
-	var request EraseRequest
-	if err := decodeBody(r, `{"fields": {NAME: VALUE}, "every_field": BOOLEAN}`, &request); err != nil {
-		return nil, err
-	}
-	for _, name := range slices.Sorted(maps.Keys(request.Fields)) {
-		identifier, err := h.identifier(defs, name, request.Fields[name])
-		switch {
-		case err != nil:
-			return nil, err
-		case request.EveryField:
-			marks = append(marks, h.marksInEveryField(defs, identifier, request.Fields[name])...)
-		default:
-			marks = append(marks, h.Hasher.Marker().MarkIn(name, identifier))
-		}
-	}
-	if marks == nil {
-		return nil, fmt.Errorf("%w: name a field and its value", errInvalid)
-	}
-	return marks, nil
-}
-
-// marksInEveryField covers the identifier that a value is in its own field, and whatever each other field makes of the value.
-// A cleaned spelling stays within the field that cleans it so: the key "ABC" is the email "abc", but not the key "abc".
-func (h *handler) marksInEveryField(defs *feature.Set, identifier event.Hash, value any) []event.Hash {
-	marker := h.Hasher.Marker()
-	marks := []event.Hash{marker.Mark(identifier)}
-	for _, field := range defs.Fields {
-		other, err := h.identifier(defs, field.Name, value)
-		switch {
-		case err != nil || slices.Contains(marks, marker.Mark(other)): // the field can't hold the value, or it is covered
-		case field.Type == feature.Key:
-			marks = append(marks, marker.Mark(other))
-		default:
-			marks = append(marks, marker.MarkIn(field.Name, other))
-		}
-	}
-	return marks
-}
-
-// identifier returns the hash that events have for a value in a field.
-func (h *handler) identifier(defs *feature.Set, name string, value any) (event.Hash, error) {
-	key, err := h.encodeKey(defs, Fields{name: value})
-	if err != nil {
-		return event.Hash{}, err
-	}
-	number, _ := defs.FieldNumber(name)
-	if !key.Identifiers.Has(number) {
-		return event.Hash{}, fmt.Errorf("%w: %s must have a value, and be of the type %s, %s or %s",
-			errInvalid, name, feature.Key, feature.Email, feature.IP)
-	}
-	return key.Identifier(number), nil
-}
-
 func (h *handler) localErase(r *http.Request) (*cluster.Map, error) {
-	added, err := io.ReadAll(io.LimitReader(r.Body, jsonbody.MaxSize))
+	added, err := httpapi.ReadBody(r, maxLocalBody)
 	if err != nil {
 		return nil, err
 	}

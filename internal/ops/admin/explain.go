@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/explain"
 	"example.com/velocity/internal/replica/inspect"
+	"example.com/velocity/internal/server/jsonbody"
 )
 
 // ExplainPath is served by the handler too, but needs only the role that reads.
@@ -37,7 +38,7 @@ var errExplaining = errors.New("this node is busy with other explanations; try a
 type Explainer interface {
 	Explain(ctx context.Context, shard cluster.ShardID, feature string, key event.Event, page explain.Page) (*explain.Report, error)
 	FindIDs(ctx context.Context, shard cluster.ShardID, search explain.Search) (map[string]string, error)
-	Sight(ctx context.Context, shard cluster.ShardID, marks []event.Hash, since int64) (inspect.Sightings, error)
+	Sight(ctx context.Context, shard cluster.ShardID, marks []event.Hash, fields []string, since int64) (inspect.Sightings, error)
 }
 
 // An ExplainRequest names a feature, and gives the fields of its key.
@@ -93,7 +94,9 @@ func (h *handler) explain(r *http.Request, view current.View) (*explain.Report, 
 func (h *handler) readExplainRequest(r *http.Request, view current.View) (request figureRequest, _ cluster.ShardID, _ error) {
 	m := view.Map
 	var sent ExplainRequest
-	if err := decodeBody(r, `{"feature": NAME, "fields": {NAME: VALUE}, "limit": N, "cursor": TEXT}`, &sent); err != nil {
+	fields, err := readFields(r, jsonbody.Option{Key: "feature", Into: &sent.Feature},
+		jsonbody.Option{Key: "limit", Into: &sent.Limit}, jsonbody.Option{Key: "cursor", Into: &sent.Cursor})
+	if err != nil {
 		return request, 0, err
 	}
 	sent.Limit = cmp.Or(sent.Limit, explain.DefaultLimit)
@@ -102,9 +105,10 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 	}
 	f := m.Features.Feature(sent.Feature)
 	if f == nil {
-		return request, 0, fmt.Errorf("%w: feature %q is not declared in the feature file", errInvalid, intake.Clip(sent.Feature))
+		return request, 0, intake.Errorf(intake.UnknownFeature, sent.Feature, "feature %q is not declared in the feature file",
+			intake.Clip(sent.Feature))
 	}
-	key, err := h.encodeKey(m.Features, sent.Fields)
+	key, err := h.encodeKey(m.Features, fields...)
 	switch {
 	case err != nil:
 		return request, 0, err
@@ -150,7 +154,7 @@ func (f *fanout) findIDs(ctx context.Context, search explain.Search) map[string]
 func (h *handler) localExplain(r *http.Request, id cluster.ShardID) (figureReply, error) {
 	var request figureRequest
 	var key event.Event
-	if decodeBody(r, "", &request) != nil || key.Decode(request.Key) != nil || request.Page.Check() != nil {
+	if readLocal(r, &request) != nil || key.Decode(request.Key) != nil || request.Page.Check() != nil {
 		return figureReply{}, errInvalid
 	}
 	report, err := h.Explainer.Explain(r.Context(), id, request.Feature, key, request.Page)
@@ -162,7 +166,7 @@ func (h *handler) localExplain(r *http.Request, id cluster.ShardID) (figureReply
 
 func (h *handler) localIDs(r *http.Request, id cluster.ShardID) (map[string]string, error) {
 	var search explain.Search
-	if decodeBody(r, "", &search) != nil {
+	if readLocal(r, &search) != nil {
 		return nil, errInvalid
 	}
 	return h.Explainer.FindIDs(r.Context(), id, search)

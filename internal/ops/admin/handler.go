@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -137,6 +138,8 @@ var errInvalid = errors.New("invalid request")
 func reply[T any](answer func(*http.Request) (T, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch result, err := answer(r); {
+		case errors.As(err, new(*intake.Error)):
+			httpapi.WriteMistake(w, err)
 		case errors.Is(err, errInvalid):
 			httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", err.Error())
 		case errors.Is(err, control.ErrRefused):

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -13,42 +12,64 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/server/jsonbody"
 )
 
-// Fields are values by field name, as a read takes them: strings, or json.Number.
-type Fields map[string]any
+// maxLocalBody bounds what one node sends another about a request, such as the marks of every value in every field.
+const maxLocalBody = 1 << 20
 
-// decodeBody reads a JSON request. Its errors never repeat a value, which may be an identifier.
-func decodeBody(r *http.Request, form string, into any) error {
-	decoder := json.NewDecoder(io.LimitReader(r.Body, jsonbody.MaxSize))
-	decoder.DisallowUnknownFields()
-	decoder.UseNumber()
-	if decoder.Decode(into) != nil {
-		return fmt.Errorf("%w: the body must be at most %d KiB of JSON, in the form %s", errInvalid, jsonbody.MaxSize>>10, form)
+// Fields are values by field name.
+type Fields map[string]string
+
+// MarshalJSON writes each value byte for byte, as nodes read it. A library would turn a key that isn't UTF-8 into another.
+func (f Fields) MarshalJSON() ([]byte, error) {
+	var members []string
+	for _, name := range slices.Sorted(maps.Keys(f)) {
+		members = append(members, quote(name)+":"+quote(f[name]))
 	}
-	return nil
+	return []byte("{" + strings.Join(members, ",") + "}"), nil
+}
+
+func quote(text string) string {
+	quoted := []byte{'"'}
+	for _, c := range []byte(text) {
+		if c < ' ' || c == '"' || c == '\\' {
+			quoted = fmt.Appendf(quoted, `\u%04x`, c)
+		} else {
+			quoted = append(quoted, c)
+		}
+	}
+	return string(append(quoted, '"'))
+}
+
+// readFields reads a caller's body by the rules of a read.
+func readFields(r *http.Request, options ...jsonbody.Option) ([]intake.Field, error) {
+	body, err := httpapi.ReadBody(r, jsonbody.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	return new(jsonbody.Decoder).Fields(body, options...)
+}
+
+// readLocal reads what another node has posted.
+func readLocal(r *http.Request, into any) error {
+	body, err := httpapi.ReadBody(r, maxLocalBody)
+	if err == nil && json.Unmarshal(body, into) != nil {
+		return errInvalid
+	}
+	return err
 }
 
 // encodeKey cleans and hashes fields as a read does. A bad value, which a read would leave out, is an error.
-func (h *handler) encodeKey(defs *feature.Set, fields Fields) (key event.Event, _ error) {
-	var query intake.Query
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		field := intake.Unusable(name)
-		switch value := fields[name].(type) {
-		case string:
-			field = intake.Text(name, value)
-		case json.Number:
-			field = intake.Number(name, string(value))
-		}
-		query.Fields = append(query.Fields, field)
-	}
+func (h *handler) encodeKey(defs *feature.Set, fields ...intake.Field) (key event.Event, _ error) {
 	var request intake.Request
-	if err := request.Read(defs, h.Hasher, &query); err != nil {
-		return key, fmt.Errorf("%w: %w", errInvalid, err)
+	if err := request.Read(defs, h.Hasher, &intake.Query{Fields: fields}); err != nil {
+		return key, err
 	}
 	if len(request.Warnings) > 0 {
-		return key, fmt.Errorf("%w: %s", errInvalid, strings.TrimSuffix(request.Warnings[0].Message, ", so it was left out"))
+		bad := request.Warnings[0]
+		return key, intake.Errorf(intake.InvalidRequest, bad.Field, "%s", strings.TrimSuffix(bad.Message, ", so it was left out"))
 	}
 	return key, key.Decode(request.Encoded)
 }

@@ -15,12 +15,14 @@ const localSightPath = localPrefix + "sight"
 
 // A sightRequest asks a replica what some tombstones' marks would erase from the events that are dated from Since on.
 type sightRequest struct {
-	Marks []event.Hash
-	Since int64
+	Marks  []event.Hash
+	Fields []string // the current map's, which the replica's node may lack
+	Since  int64
 }
 
 // sight adds up the answers of one replica of each shard. It asks all shards at once, as findIDs does.
-func (f *fanout) sight(ctx context.Context, request sightRequest) (inspect.Sightings, error) {
+func (f *fanout) sight(ctx context.Context, marks []event.Hash, since int64) (inspect.Sightings, error) {
+	request := sightRequest{marks, f.m.LatestFeatures().FieldNames(), since}
 	found := make([]inspect.Sightings, len(f.m.Shards))
 	asking, ctx := errgroup.WithContext(ctx)
 	for id := range found {
@@ -43,8 +45,8 @@ func (f *fanout) sight(ctx context.Context, request sightRequest) (inspect.Sight
 
 func (h *handler) localSight(r *http.Request, id cluster.ShardID) (inspect.Sightings, error) {
 	var request sightRequest
-	if decodeBody(r, "", &request) != nil {
-		return nil, errInvalid
+	if err := readLocal(r, &request); err != nil {
+		return nil, err
 	}
-	return h.Explainer.Sight(r.Context(), id, request.Marks, request.Since)
+	return h.Explainer.Sight(r.Context(), id, request.Marks, request.Fields, request.Since)
 }

@@ -1,0 +1,69 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/server/jsonbody"
+)
+
+// readMarks returns the marks of the tombstones that an EraseRequest asks for: all of them, or an error.
+func (h *handler) readMarks(r *http.Request, defs *feature.Set) (marks []event.Hash, _ error) {
+	var everyField bool
+	fields, err := readFields(r, jsonbody.Option{Key: "every_field", Into: &everyField})
+	if err != nil {
+		return nil, err
+	} else if len(fields) == 0 {
+		return nil, intake.Errorf(intake.InvalidRequest, "fields", "name a field and its value")
+	} else if _, err := h.encodeKey(defs, fields...); err != nil { // as for a field that is given twice
+		return nil, err
+	}
+	slices.SortFunc(fields, func(a, b intake.Field) int { return strings.Compare(a.Name(), b.Name()) })
+	for _, field := range fields {
+		switch identifier, err := h.identifier(defs, field); {
+		case err != nil:
+			return nil, err
+		case everyField:
+			marks = append(marks, h.marksInEveryField(defs, identifier, field)...)
+		default:
+			marks = append(marks, h.Hasher.Marker().MarkIn(field.Name(), identifier))
+		}
+	}
+	return marks, nil
+}
+
+// marksInEveryField covers the identifier that a value is in its own field, and whatever each other field makes of the value.
+// A cleaned spelling stays within the field that cleans it so: the key "ABC" is the email "abc", but not the key "abc".
+func (h *handler) marksInEveryField(defs *feature.Set, identifier event.Hash, value intake.Field) []event.Hash {
+	marker := h.Hasher.Marker()
+	marks := []event.Hash{marker.Mark(identifier)}
+	for _, field := range defs.Fields {
+		other, err := h.identifier(defs, value.Renamed(field.Name))
+		switch {
+		case err != nil || slices.Contains(marks, marker.Mark(other)): // the field can't hold the value, or it is covered
+		case field.Type == feature.Key:
+			marks = append(marks, marker.Mark(other))
+		default:
+			marks = append(marks, marker.MarkIn(field.Name, other))
+		}
+	}
+	return marks
+}
+
+// identifier returns the hash that events have for a field's value.
+func (h *handler) identifier(defs *feature.Set, field intake.Field) (event.Hash, error) {
+	key, err := h.encodeKey(defs, field)
+	if err != nil {
+		return event.Hash{}, err
+	}
+	number, _ := defs.FieldNumber(field.Name())
+	if !key.Identifiers.Has(number) {
+		return event.Hash{}, intake.Errorf(intake.InvalidRequest, field.Name(), "%s must have a value, and be of the type %s, %s or %s",
+			field.Name(), feature.Key, feature.Email, feature.IP)
+	}
+	return key.Identifier(number), nil
+}
