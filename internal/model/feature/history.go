@@ -51,6 +51,13 @@ func (s *Set) declaredAt(f *Feature) (at int64) {
 		}
 		fields, types = fields&(1<<a.FirstField-1), types&(1<<a.FirstType-1)
 	}
+	for _, name := range f.Events {
+		for field, from := range s.FieldsByType[name] {
+			if number, _ := s.FieldNumber(field); f.Needs.Has(number) {
+				at = max(at, from)
+			}
+		}
+	}
 	return at
 }
 

@@ -92,7 +92,7 @@ func (s *Set) Fence() uint32 {
 func (s *Set) Renewed(families event.FamilyMask, pleas []uint64) *Set {
 	next := s.successor()
 	next.Backfilling, next.Progress, next.RenewedFor = s.Backfilling || families != 0, 0, slices.Concat(s.RenewedFor, pleas)
-	next.Fenced = s.Fence()
+	next.Fenced, next.RenewedIn = s.Fence(), next.Version
 	for _, f := range next.Features {
 		if families>>f.Slot&1 != 0 {
 			f.Family.Since, f.WholeFrom = next.Version, notYet

@@ -26,6 +26,10 @@ type Set struct {
 
 	Dropped   []*Feature `json:"dropped,omitempty"` // the Hidden features
 	Additions []Addition `json:"additions,omitempty"`
+	// FieldsByType has the gaps that Additions can't hold, as in Gaps.
+	FieldsByType TimesByType `json:"fields_by_type,omitempty"`
+	// Unrestored is the end of the gap of a restore that isn't known to have had all its backup's rows, or zero.
+	Unrestored int64 `json:"unrestored_ms,omitempty"`
 	// Backfilling says that shards have yet to stop taking events under earlier versions,
 	// and to replay their logs for new families.
 	Backfilling bool  `json:"backfilling,omitempty"`
@@ -36,6 +40,8 @@ type Set struct {
 	Fenced uint32 `json:"fenced,omitempty"`
 	// RenewedFor names the shards' pleas that this version grants.
 	RenewedFor []uint64 `json:"renewed_for,omitempty"`
+	// RenewedIn is the latest version that granted any. Every accepted risk leads to one.
+	RenewedIn uint32 `json:"renewed_in,omitempty"`
 
 	bySlot [MaxFamilies]*Family
 }

@@ -60,6 +60,7 @@ func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) con
 		}
 	}
 	maps.Copy(gaps.Types, n.Types)
+	gaps.FieldsByType = n.FieldsByType
 	note := control.Note{Tombstones: n.Tombstones}
 	note.Add(gaps) // without the complete names
 	return note

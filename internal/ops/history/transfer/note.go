@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -77,11 +76,11 @@ func readNote(body io.Reader, clock current.Clock) (request noteRequest, err err
 	if err := json.NewDecoder(body).Decode(&request); err != nil {
 		return request, fmt.Errorf("the note doesn't decode: %w", err)
 	}
-	times := slices.AppendSeq(slices.Collect(maps.Values(request.Fields)), maps.Values(request.Types))
+	latest := request.End()
 	for i := range request.Tombstones.Len() {
-		times = append(times, request.Tombstones.Get(i).At)
+		latest = max(latest, request.Tombstones.Get(i).At)
 	}
-	if len(times) > 0 && slices.Max(times) > clock.Now().Add(noteSlack).UnixMilli() {
+	if latest > clock.Now().Add(noteSlack).UnixMilli() {
 		return request, errors.New("the note has a time in the future")
 	}
 	return request, nil
