@@ -51,7 +51,8 @@ type readingFlags struct {
 
 func (*importCommand) Help() string {
 	return `A JSON line is a request body. A CSV or Parquet file has the columns id, type, time and the fields. Rows may be in
-any order, and loading one twice changes nothing. The exit status is 1 if any row was rejected or lost a field.
+any order, and loading one twice changes nothing. The exit status is 1 if any row was rejected, lost a field,
+or was a correction without effect.
 
 Examples:
 
@@ -84,8 +85,8 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	if report.Resumable {
 		err = fmt.Errorf("%w\nRun the same command with --resume to go on from row %d", err, report.Rows+1)
-	} else if problems := report.Rejected + report.Incomplete; err == nil && problems > 0 {
-		err = fmt.Errorf("%d of %d rows had problems", problems, report.Rows)
+	} else if problems := report.Problems(); err == nil && problems > 0 {
+		err = fmt.Errorf("%d of %d rows had problems", min(problems, report.Rows), report.Rows)
 		if c.Complete {
 			err = fmt.Errorf("%w, so the history isn't marked complete", err)
 		}
@@ -145,7 +146,7 @@ func (f *readingFlags) reading() (r importer.Reading, err error) {
 }
 
 func (c *importCommand) printReport(r importer.Report, rejects string, took time.Duration, clock current.Clock) error {
-	if r.Rejected+r.Incomplete == 0 {
+	if r.Problems() == 0 {
 		rejects = ""
 	}
 	rate := int64(float64(r.Rows-r.Resumed) / took.Seconds())
@@ -175,6 +176,7 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 		printCount(r.Resumed, "done before the interruption")
 		printCount(r.Expired, "left out, as too old to affect any window")
 		printCount(r.Incomplete, "loaded without a field that was bad")
+		printCount(r.Outranked, "corrections without effect, as an earlier copy has a lesser amount or member")
 		printCount(r.Rejected, "rejected")
 		if rejects != "" && c.RawRejects {
 			fmt.Printf("The rows and reasons are in %s. It holds raw identifiers, so delete it when you are done.\n", rejects)

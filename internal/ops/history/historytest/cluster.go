@@ -142,6 +142,13 @@ func (n node) Import(_ context.Context, events [][]byte) error {
 	return nil
 }
 
+func (n node) LogEnd(context.Context, cluster.ShardID) (uint64, error) { return 0, nil }
+
+// Outranked finds none, as these nodes keep no counters.
+func (n node) Outranked(context.Context, cluster.ShardID, uint64, []event.Event) ([]int, error) {
+	return nil, nil
+}
+
 func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.Row) error) error {
 	for _, encoded := range n.shared.Log() {
 		var row event.Row

@@ -1,8 +1,11 @@
 package importer
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/velocity/internal/coordinator/intake"
@@ -23,6 +26,7 @@ type rowEncoder struct {
 	source    source.Options
 	networks  networks
 	keepRows  bool
+	earlier   *earlierCopies
 
 	rows    *rowReader
 	request intake.Request
@@ -32,18 +36,19 @@ func newRowEncoder(r *run) *rowEncoder {
 	return &rowEncoder{
 		clusterID: r.cluster.Map.ID, defs: r.cluster.Map.Features, hasher: r.Hasher, clock: r.cluster.Clock,
 		source: r.Reading.Source, rows: newRowReader(r),
-		networks: findNetworks(r.cluster.Map.Features), keepRows: r.RawRejects,
+		networks: findNetworks(r.cluster.Map.Features), keepRows: r.RawRejects, earlier: r.earlier,
 	}
 }
 
 // encodeBatch returns the job's events, and notes its totals and problems.
-func (e *rowEncoder) encodeBatch(j *job, path string) (chunks []*transfer.Chunk, _ error) {
+func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string) (chunks []*transfer.Chunk, _ error) {
 	now := e.clock.Millis()
 	oldest := now - e.defs.Retention()
 	table, rows := j.batch.Table, j.batch.Rows()
 	e.rows.begin(j.batch)
 	j.batch = source.Batch{} // it is larger than the chunk, which may wait long
 	chunk, ours := transfer.NewChunk(len(rows)), e.hasher.Fingerprint()
+	inquiry := e.earlier.newInquiry()
 	for i := range rows {
 		row := &rows[i]
 		parsed, from, err := e.rows.read(row)
@@ -81,6 +86,8 @@ func (e *rowEncoder) encodeBatch(j *job, path string) (chunks []*transfer.Chunk,
 			chunk.Add(e.request.Encoded)
 			if fingerprint != "" {
 				e.networks.noteMissing(&j.gaps, parsed)
+			} else {
+				inquiry.add(i, e.request.Encoded)
 			}
 			if warnings := e.request.Warnings; len(warnings) > 0 {
 				j.totals.Incomplete++
@@ -91,7 +98,13 @@ func (e *rowEncoder) encodeBatch(j *job, path string) (chunks []*transfer.Chunk,
 			chunks, chunk = append(chunks, chunk), transfer.NewChunk(len(rows)-i)
 		}
 	}
-	return append(chunks, chunk), nil
+	losers, err := inquiry.outranked(ctx)
+	for _, i := range losers {
+		j.totals.Outranked++
+		j.problems = append(j.problems, e.problem(path, table, &rows[i], outranked, errOutranked))
+	}
+	slices.SortStableFunc(j.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
+	return append(chunks, chunk), err
 }
 
 func isUnknownType(err error) bool {

@@ -28,7 +28,7 @@ func (r *run) noteGapsSoFar(ended context.Context, book *ledger) error {
 // After a refusal there is nothing to resume.
 func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	refusal = r.settleBlankFiles(book)
-	completes := r.Complete && book.Totals.Rejected+book.Totals.Incomplete == 0
+	completes := r.Complete && book.Totals.Problems() == 0
 	switch flaw := book.Tally.flaw(); {
 	case completes && book.Totals.Loaded == 0:
 		completes, refusal = false, errNothingToComplete

@@ -58,9 +58,13 @@ type Totals struct {
 	Rows       int64 `json:"rows"`
 	Loaded     int64 `json:"loaded"`
 	Incomplete int64 `json:"incomplete"` // loaded, but without a field that was bad
+	Outranked  int64 `json:"outranked"`  // loaded, but a copy that the cluster had before keeps its amount or member
 	Expired    int64 `json:"expired"`    // too old to affect any window
 	Rejected   int64 `json:"rejected"`
 }
+
+// Problems counts what the rejects file lists.
+func (t Totals) Problems() int64 { return t.Rejected + t.Incomplete + t.Outranked }
 
 // A Report describes an import, or as much of it as was done.
 type Report struct {
@@ -102,6 +106,7 @@ type run struct {
 	cluster current.View
 	inputs  []input
 	sender  *sender
+	earlier *earlierCopies
 
 	sawBlank bool // set while the files are read
 	noted    atomic.Pointer[cluster.Map]
@@ -124,6 +129,10 @@ func Run(ctx context.Context, o Options) (Report, error) {
 			return Report{}, fmt.Errorf("%w\nNothing was loaded", err)
 		}
 	}
+	if r.earlier, err = findEarlierCopies(ctx, r, book.LogEnds); err != nil {
+		return Report{}, fmt.Errorf("%w\nNothing was loaded", err)
+	}
+	book.LogEnds = r.earlier.logEnds
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
 	go r.read(ctx, book.checkpoint, workers, ordered)
@@ -233,7 +242,7 @@ func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 	for j := range jobs {
 		var chunks []*transfer.Chunk
 		if j.err == nil {
-			chunks, j.err = rows.encodeBatch(j, r.inputs[j.at.File].Path)
+			chunks, j.err = rows.encodeBatch(ctx, j, r.inputs[j.at.File].Path)
 		}
 		j.err = notes.announce(ctx, j)
 		for _, chunk := range chunks {

@@ -27,6 +27,7 @@ type checkpoint struct {
 	Gaps        feature.Gaps // that these rows leave
 	Origin      origin
 	Tally       tally
+	LogEnds     []uint64 // by shard, before the first row was sent
 }
 
 // A ledger keeps the account of an import.
@@ -102,6 +103,7 @@ func (l *ledger) enter(j *job) error {
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded
 	l.Totals.Incomplete += j.totals.Incomplete
+	l.Totals.Outranked += j.totals.Outranked
 	l.Totals.Expired += j.totals.Expired
 	l.Totals.Rejected += j.totals.Rejected
 	return nil

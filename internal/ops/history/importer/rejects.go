@@ -19,6 +19,7 @@ import (
 const (
 	rejected   = "rejected"
 	incomplete = "incomplete"
+	outranked  = "outranked"
 )
 
 // A problem is a row of the rejects file.

@@ -38,6 +38,8 @@ type Node interface {
 	Recompute(ctx context.Context, shard cluster.ShardID) error
 	Buckets(ctx context.Context, shard cluster.ShardID, asOf int64, of []event.Event, visit func(audit.Bucket) error) error
 	Import(ctx context.Context, events [][]byte) error
+	LogEnd(ctx context.Context, shard cluster.ShardID) (uint64, error)
+	Outranked(ctx context.Context, shard cluster.ShardID, through uint64, events []event.Event) ([]int, error)
 	ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error
 }
 
@@ -62,6 +64,8 @@ func NewHandler(self cluster.NodeID, node Node, source current.Source, peers Cal
 	mux.HandleFunc("GET "+Prefix+"buckets", h.stream(h.buckets))
 	mux.HandleFunc("POST "+Prefix+"buckets", h.stream(h.buckets))
 	mux.HandleFunc("POST "+Prefix+"events", h.load)
+	mux.HandleFunc("GET "+Prefix+"log-end", h.fromAnyReplica(h.logEnd))
+	mux.HandleFunc("POST "+Prefix+"outranked", h.fromAnyReplica(h.outranked))
 	mux.HandleFunc("POST "+Prefix+"note", h.takeNote)
 	return mux
 }

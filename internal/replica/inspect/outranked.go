@@ -1,0 +1,148 @@
+package inspect
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
+
+// LogEnd returns the last entry of the saved log.
+func (v View) LogEnd() uint64 { return v.through }
+
+// Outranked returns the positions, in order, of the events that bring some feature a new amount or member in vain:
+// the log up to an entry has a copy with their id and time on that counter, and with a lesser one.
+func (v View) Outranked(ctx context.Context, through uint64, events []event.Event) ([]int, error) {
+	c, through := newContest(v.snapshot.Rules, events), min(through, v.through)
+	set := v.snapshot.Runs.Covering(through)
+	reader := set.NewReader(v.snapshot.Rules, v.snapshot.Horizon)
+	older, err := reader.Copies(v.snapshot.Log, c.sought())
+	if err != nil {
+		return nil, err
+	}
+	var row event.Row
+	for _, copies := range older {
+		for _, found := range copies {
+			if _, err := row.Decode(found.Row); err == nil && found.Index <= through {
+				c.meet(&row)
+			}
+		}
+	}
+	step := v.pacer(ctx)
+	meet := func(_ uint64, row *event.Row) error {
+		c.meet(row)
+		return step()
+	}
+	if err := v.open.Rows(set.Through()+1, through, meet); err != nil {
+		return nil, err
+	}
+	// Of an id with many copies the runs name only those that count, so only the log tells whether a loser is stored already.
+	earliest := int64(math.MaxInt64)
+	for _, i := range c.losers() {
+		if listed, err := reader.Indexes(nil, events[i].Copy.ID()); err != nil {
+			return nil, err
+		} else if slices.Contains(listed, ids.ByKey) {
+			earliest = min(earliest, events[i].Time)
+		}
+	}
+	if earliest != math.MaxInt64 {
+		err = v.open.Rows(v.open.LastBefore(earliest-loggedEarly, 0, through)+1, through, meet)
+	}
+	return c.losers(), err
+}
+
+// A tie is one counter's copies of an id with one time, of which that with the least amount or member counts.
+type tie struct {
+	id, key event.Hash
+	time    int64
+	bit     uint8
+}
+
+// A bid is what one copy brings to a tie.
+type bid struct {
+	tie
+	operand event.Hash // ordered so that the least wins
+}
+
+// A contest compares some events with the copies that it meets.
+type contest struct {
+	rules *record.Rules
+	bids  [][]bid                     // by event
+	names map[event.Hash][]event.Hash // by id: those under which the runs may list its copies
+
+	least map[tie]event.Hash // of the copies met
+	met   map[bid]bool
+
+	changes []record.Change
+}
+
+func newContest(rules *record.Rules, events []event.Event) *contest {
+	c := &contest{rules: rules, names: map[event.Hash][]event.Hash{}, least: map[tie]event.Hash{}, met: map[bid]bool{}}
+	for _, e := range events {
+		row, id := event.Row{Event: e}, e.Copy.ID()
+		row.Event.Version = rules.Defs.Version
+		for _, family := range rules.Defs.Families {
+			row.Families |= 1 << family.Slot
+		}
+		c.bids = append(c.bids, c.bidsOf(&row))
+		for i := range c.changes {
+			c.names[id] = append(c.names[id], ids.Name(&row.Event, &c.changes[i]))
+		}
+	}
+	return c
+}
+
+func (c *contest) sought() (all []ids.Sought) {
+	for id, names := range c.names {
+		all = append(all, ids.Sought{ID: id, Names: names})
+	}
+	return all
+}
+
+func (c *contest) bidsOf(row *event.Row) (bids []bid) {
+	c.changes = c.rules.AppendChanges(c.changes[:0], row)
+	for _, change := range c.changes {
+		for m := change.Features; m != 0; m &= m - 1 {
+			f := change.Shape.Family.Features[bits.TrailingZeros8(m)]
+			if f.Of == "" || f.Hidden {
+				continue
+			}
+			operand := change.Operands[f.Operand]
+			if f.Kind != feature.Distinct {
+				operand.Hi ^= 1 << 63 // an amount has a sign
+			}
+			bids = append(bids, bid{tie{row.Event.Copy.ID(), change.Key, change.Time, f.Bit}, operand})
+		}
+	}
+	return bids
+}
+
+func (c *contest) meet(row *event.Row) {
+	if _, wanted := c.names[row.Event.Copy.ID()]; !wanted {
+		return
+	}
+	for _, b := range c.bidsOf(row) {
+		if least, found := c.least[b.tie]; !found || b.operand.Less(least) {
+			c.least[b.tie] = b.operand
+		}
+		c.met[b] = true
+	}
+}
+
+func (c *contest) losers() (positions []int) {
+	loses := func(b bid) bool {
+		least, found := c.least[b.tie]
+		return found && least.Less(b.operand) && !c.met[b]
+	}
+	for i, bids := range c.bids {
+		if slices.ContainsFunc(bids, loses) {
+			positions = append(positions, i)
+		}
+	}
+	return positions
+}
