@@ -45,6 +45,7 @@ type loaded struct {
 	group *raft.Group
 	swept erasure.Swept
 	runs  runs.Set
+	lost  bool // the folder was marked as having lost data
 }
 
 func (l *lifecycle) openIfDue() {
@@ -63,6 +64,9 @@ func (l *lifecycle) openIfDue() {
 
 // load blocks, and touches only the replica's configuration.
 func (l *lifecycle) load(open *files.Set, found *loaded) (_ files.Fault, err error) {
+	if found.lost, err = open.TakeLostMark(); err != nil {
+		return files.LogFault, err
+	}
 	cfg, saved := &l.r.config, open.Log.State()
 	if found.state, err = decodeState(saved.Meta); err != nil {
 		return files.LogFault, err
@@ -86,6 +90,9 @@ func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err
 	r, c := l.r, &l.r.core
 	c.Files = open
 	defer func() { found.runs.Release() }() // unless the counters have taken them over
+	if found.lost {
+		r.member.Distrust(true)
+	}
 	if err != nil || l.opener.Stopped() {
 		l.fail(kind, err)
 		return
@@ -159,11 +166,11 @@ func (l *lifecycle) fail(kind files.Fault, err error) {
 	case kind == files.ViewsFault:
 		repair.DropViews = repair.DropViews || damaged
 	case kind == files.LogFault && !errors.Is(err, syscall.ENOSPC) && err != nil:
-		member.ClearWitness() // whatever a failed sync left behind proves nothing
+		member.GiveUpProof() // whatever a failed sync left behind proves nothing
 		repair.SetLogAside = repair.SetLogAside || damaged
 	}
 	if l.damage.err != nil {
-		member.ClearWitness()
+		member.GiveUpProof()
 		repair.SetLogAside, l.damage = true, logDamage{}
 	}
 	if repair.SetLogAside && !errors.Is(err, errDiverged) { // the resume itself gives up a log that differs

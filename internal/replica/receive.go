@@ -55,7 +55,9 @@ func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 	r.member.Heard(from)
 	switch m := m.(type) {
 	case message.Raft:
-		c.Group.Step(m.Message)
+		if !r.member.View().Unconfirmed() {
+			c.Group.Step(m.Message)
+		}
 	case message.Proposal:
 		c.Group.Propose(m)
 	case membership.Message:

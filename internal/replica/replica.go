@@ -138,7 +138,7 @@ func (r *Replica) Stop() (closed bool) { return r.lifecycle.stop() }
 
 // Delete removes the files of a replica that Stop has closed. It blocks, so a job calls it.
 func (r *Replica) Delete() error {
-	r.config.Witness.SetShard(membership.WitnessSlot(r.config.Shard), 0, 0)
+	r.config.Witness.SetStanding(membership.WitnessSlot(r.config.Shard), witness.Unknown)
 	return r.lifecycle.opener.Delete()
 }
 
@@ -188,8 +188,11 @@ func (r *Replica) Path() *serve.Path { return r.path }
 func (r *Replica) Inspector() *inspect.Inspector { return r.inspector }
 
 // Distrust makes the replica rejoin as a stranger, because its node's write-ahead log is incomplete.
-// If records were lost since the witness last saw it, the disk no longer counts toward a resume.
+// If synced records were lost, the disk no longer counts toward a resume.
 func (r *Replica) Distrust(lost bool) { r.member.Distrust(lost) }
+
+// MarkLost has the folder of a replica that has yet to start remember such a loss, as the witness can't over a reboot. It blocks.
+func (r *Replica) MarkLost() error { return r.lifecycle.opener.MarkLost() }
 
 // AcceptRisk lets this replica resume the shard from the replicas that are present, which may lack acknowledged events.
 // It must be called on each of them.

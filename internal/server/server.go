@@ -107,6 +107,9 @@ func (s *server) run(ctx context.Context) error {
 		s.metrics.WatchCertificate(s.Credentials.Expiry)
 		go s.reloadCredentials(ctx)
 	}
+	if err := vfs.OS.MkdirAll(s.DataDir); err != nil { // durably, or a power cut could take the whole folder
+		return err
+	}
 	lock, err := dirlock.Acquire(s.DataDir)
 	if err != nil {
 		return err

@@ -75,6 +75,15 @@ func Open(config Config) (*Journal, error) {
 	if err = cmp.Or(err, malformed); err != nil {
 		return nil, err
 	}
+	if j.lostRecords(found) {
+		for _, r := range j.Replicas() {
+			err = errors.Join(err, r.MarkLost())
+		}
+	}
+	if err != nil {
+		log.Close(func(error) {})
+		return nil, err
+	}
 	j.use(log, found)
 	return j, nil
 }
@@ -91,23 +100,27 @@ func (j *Journal) openLog(replay func(version int, record []byte)) (*wal.Log, wa
 	}, replay)
 }
 
-// use takes away the replicas' proofs unless the log holds all that the witness saw appended.
-func (j *Journal) use(log *wal.Log, found wal.Recovery) {
+// lostRecords reports whether the log lacks synced records. A hole that the witness saw released has been recovered from.
+func (j *Journal) lostRecords(found wal.Recovery) bool {
 	start, end := j.Witness.WAL()
-	// A hole is reported until it is released. One from before the witness's start has been recovered from already.
-	lost := found.Start > start || found.End < end || found.Damaged && found.Start == start
-	if lost || found.Damaged || found.Forgot {
-		if lost && end != 0 {
-			j.Logger.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
-		}
+	return found.End < end || found.HoleEnd > start
+}
+
+// use takes away the replicas' proofs unless the log holds all that the witness saw appended. That comes before the witness
+// is told of this log, so that a process which is killed meanwhile leaves either the evidence or the verdict.
+func (j *Journal) use(log *wal.Log, found wal.Recovery) {
+	start, _ := j.Witness.WAL()
+	lost := j.lostRecords(found)
+	if lost || found.Forgot || found.Start > start {
 		for _, r := range j.Replicas() {
 			r.Distrust(lost) // first, or a running one could write its proof again
 		}
-		j.Witness.Clear()
+		j.Witness.Distrust(lost)
 	}
-	if found.Damaged {
-		found.Start = found.End
+	if lost {
+		j.Logger.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
 	}
+	found.Start = max(found.Start, found.HoleEnd)
 	j.Witness.SetWALStart(found.Start)
 	j.Witness.SetWALEnd(found.End)
 	j.log, j.synced, j.released, j.release = log, found.End, 0, nil

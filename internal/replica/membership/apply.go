@@ -27,7 +27,7 @@ func (m *Member) Apply(e raft.Entry) {
 	case entry.Handover:
 		s.state.applyHandover(e.Index, &body)
 	case entry.Founding:
-		s.state.applyFounding(e.Index, &body)
+		s.state.applyFounding(e.Index, e.Term, &body)
 		m.resume.foundingApplied(e.Index)
 	}
 }
@@ -43,6 +43,9 @@ func (s *State) applyChange(change raft.Change, note *codec.Reader) (valid bool)
 		own.Learner = change.ID
 	case change.Kind == raft.Promote:
 		own.Learner, own.Voter, own.Retiring = 0, change.ID, own.Voter
+		if own.Holder == change.ID { // it was seen to serve
+			own.Reached.Index = own.DrainedAt
+		}
 	case own.Learner == change.ID:
 		own.Learner = 0
 	case own.Retiring == change.ID:
@@ -93,14 +96,14 @@ func (s *State) applyMarker(index uint64, body *codec.Reader) {
 	s.checkDrained(int(seat), index)
 }
 
-func (s *State) applyFounding(index uint64, body *codec.Reader) {
+func (s *State) applyFounding(index, term uint64, body *codec.Reader) {
 	first, before := body.Uvarint(), s.Seats
 	s.Incarnations += uint32(first)
 	s.Seats = nil
 	for body.Len() > 0 && len(s.Seats) < cluster.MaxSeats {
 		id := body.Uvarint()
 		s.Incarnations++
-		s.Seats = append(s.Seats, Seat{Holder: id, Voter: id, Incarnation: s.Incarnations, Founder: id != 0})
+		s.Seats = append(s.Seats, Seat{Holder: id, Voter: id, Incarnation: s.Incarnations, Founder: id != 0, Reached: Progress{Term: term}})
 		if first&riskBit != 0 && id != 0 {
 			s.Risk = id // it is random, and new
 		}

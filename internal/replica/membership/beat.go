@@ -39,6 +39,7 @@ type beat struct {
 	shed                 uint8 // as in a Condition
 	known                [cluster.MaxSeats]uint32
 	proven               proof
+	reminder             reminder
 
 	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
 	handedOver             bool // its disk is that of the keeper before, which still votes for the seat
@@ -53,12 +54,13 @@ type beat struct {
 	shortOfMemory          bool // its counters have no room for an import
 	summons                bool // the shard can't resume until the receiver has a replica that answers
 	accepted               bool // it has an operator's acceptance of risk
+	unconfirmed            bool // it has restarted, and neither votes nor serves until its peers have confirmed its seat
 }
 
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
-		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted,
+		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted, &b.unconfirmed,
 	}
 }
 
@@ -70,7 +72,8 @@ func (b *beat) Append(dst []byte) []byte {
 		}
 	}
 	dst = message.Append(dst, message.BeatKind, flags, b.id, b.stamp, b.echo, uint64(b.wall), b.term, b.applied, b.appliedTerm,
-		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), uint64(b.shed), b.proven.stamp, b.proven.index)
+		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), uint64(b.shed), b.proven.stamp, b.proven.index,
+		b.reminder.holder, b.reminder.Term, b.reminder.Index)
 	for _, incarnation := range b.known {
 		dst = binary.AppendUvarint(dst, uint64(incarnation))
 	}
@@ -83,6 +86,7 @@ func decodeBeat(r *codec.Reader) *beat {
 		id: r.Uvarint(), stamp: r.Uvarint(), echo: r.Uvarint(), wall: int64(r.Uvarint()), term: message.ReadTerm(r),
 		applied: r.Uvarint(), appliedTerm: r.Uvarint(), saved: r.Uvarint(), end: logEnd{r.Uvarint(), r.Uvarint()},
 		seat: uint8(r.Uvarint()), reach: uint8(r.Uvarint()), shed: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
+		reminder: reminder{r.Uvarint(), Progress{r.Uvarint(), r.Uvarint()}},
 	}
 	for i, flag := range b.flags() {
 		*flag = flags>>i&1 != 0
@@ -134,8 +138,8 @@ func (b *beats) describe() beat {
 		seated: b.seat != noSeat, serving: b.serving, voter: b.isVoter(),
 		leading: position.Leader == b.id && b.elections.healthy(),
 		follows: position.Leader != 0, led: b.elections.led(now),
-		blank: position.Term == 0 || condition.LogSetAside || b.knownOld, damaged: condition.LogSetAside || condition.LogDamaged,
-		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil,
+		blank: position.Term == 0 || condition.LogSetAside || b.disk.lost(), damaged: condition.LogSetAside || condition.LogDamaged,
+		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.disk.unconfirmed(),
 	}
 }
 
@@ -167,6 +171,6 @@ func (b *beats) askForProofs() {
 }
 
 func (b *beats) send(own beat, to *peer) {
-	own.echo, own.proven = to.stamp, to.proof
+	own.echo, own.proven, own.reminder = to.stamp, to.proof, b.reminderFor(to)
 	b.Send(to.node, &own)
 }

@@ -46,13 +46,14 @@ func (e *elections) led(now time.Duration) bool {
 	return e.ledAt != 0 && now-e.ledAt < leaderTimeout
 }
 
-// liveVoters counts this replica and the peers that say that they vote.
+// liveVoters counts this replica and the peers that say that they vote. With every holder present, none stays unconfirmed.
 func (e *elections) liveVoters(now time.Duration) (voters int) {
-	if e.isVoter() {
+	allPresent := e.peers.holdersPresent(now)
+	if e.isVoter() && (allPresent || !e.disk.unconfirmed()) {
 		voters++
 	}
 	for _, p := range e.peers.list {
-		if p.voter && p.alive(now) {
+		if p.voter && p.alive(now) && (allPresent || !p.unconfirmed) {
 			voters++
 		}
 	}
@@ -66,7 +67,7 @@ func (e *elections) canCommit() bool {
 		voters = e.state.members().Voters
 	}
 	for _, id := range voters {
-		if e.peers.live(id) {
+		if p := e.peers.livePeer(id); id == e.id || p != nil && !p.unconfirmed {
 			live++
 		}
 	}
@@ -125,7 +126,7 @@ func (e *elections) pauseCampaigns() {
 }
 
 func (e *elections) wantsElection(now time.Duration) bool {
-	if !e.isVoter() || e.Applied < e.StateIndex || !e.healthy() || e.lag.aside {
+	if !e.isVoter() || e.disk.unconfirmed() || e.Applied < e.StateIndex || !e.healthy() || e.lag.aside {
 		return false
 	}
 	oldest, waiting := e.Unlogged.Oldest()

@@ -3,7 +3,8 @@
 //	beat.go, peers.go       who is alive, with clock.go and lag.go
 //	proofs.go               up to when this replica holds every acknowledged event
 //	elections.go            who leads
-//	role.go, raftid.go      this replica's seat, and the witness that proves its disk current
+//	role.go, raftid.go      this replica's seat and Raft id
+//	disk.go                 whether its files can be trusted
 //	seating.go, markers.go  replacing a replica, with handover.go
 //	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go and diverged.go
 //	state.go, apply.go      what the log says about the seats
@@ -52,7 +53,7 @@ type self struct {
 	id       uint64 // in Raft; see raftid.go
 	seat     int    // noSeat unless the log names this id as a seat's holder
 	serving  bool
-	knownOld bool // the witness has shown that the disk lost acknowledged data, and the replica hasn't served since
+	disk     disk
 	joinedAt time.Duration
 
 	// foundingAt is the founding entry that this replica appended and has yet to apply. Its members are in effect already.
@@ -83,14 +84,14 @@ type Member struct {
 
 // New returns a member that has yet to join. The owner loads and saves the state, and only the member changes it.
 func New(c *core.Core, state *State, w *witness.Witness, owner Owner) *Member {
-	m := &Member{self: self{Core: c, owner: owner, state: state, seat: noSeat}}
+	m := &Member{self: self{Core: c, owner: owner, state: state, seat: noSeat, disk: disk{witness: w, slot: WitnessSlot(c.Shard)}}}
 	s := &m.self
 	m.peers = peers{self: s, stampOrigin: c.Host.Rand() >> 2}
 	m.clock = clock{self: s, peers: &m.peers}
 	m.lag = lag{self: s, peers: &m.peers}
 	m.proofs = proofs{self: s, peers: &m.peers}
 	m.elections = elections{self: s, peers: &m.peers, lag: &m.lag}
-	m.role = role{self: s, peers: &m.peers, proofs: &m.proofs, elections: &m.elections, witness: w, announce: m.announceServing}
+	m.role = role{self: s, peers: &m.peers, proofs: &m.proofs, elections: &m.elections, announce: m.announceServing}
 	m.beats = beats{self: s, peers: &m.peers, elections: &m.elections}
 	m.seating = seating{self: s, peers: &m.peers, elections: &m.elections, announce: m.announce}
 	m.markers = markers{self: s}
@@ -148,11 +149,11 @@ func (m *Member) announceServing() {
 }
 
 // Distrust makes the replica rejoin as a stranger, because its node's write-ahead log is incomplete. It may come at any time.
-// If records were lost since the witness last saw it, the disk no longer counts toward a resume.
-func (m *Member) Distrust(lost bool) { m.role.distrust(lost) }
+// If synced records were lost, the disk no longer counts toward a resume.
+func (m *Member) Distrust(lost bool) { m.role.distrust(lost, "the write-ahead log is incomplete") }
 
-// ClearWitness makes the next Join that of a stranger. It may come at any time.
-func (m *Member) ClearWitness() { m.role.clearWitness() }
+// GiveUpProof makes the next Join that of a stranger. Leave must follow.
+func (m *Member) GiveUpProof() { m.self.disk.giveUpProof() }
 
 // AcceptRisk lets this replica resume the shard from the replicas that are present, which may lack acknowledged events.
 // It must be called on each of them, and may come at any time.

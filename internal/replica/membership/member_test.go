@@ -17,8 +17,10 @@ func TestAReplicaKeepsItsSeatOnlyIfTheWitnessProvesItsDisk(t *testing.T) {
 	_, n, _ := s.byRole()
 	id, incarnation := n.View().ID(), n.incarnation()
 	n.kill()
-	n.start()
-	if !n.View().Serving() || n.View().ID() != id || n.incarnation() != incarnation {
+	if n.start(); n.View().Serving() {
+		t.Error("it serves before a peer has confirmed its seat")
+	}
+	if !s.RunUntil(n.View().Serving, BeatEvery) || n.View().ID() != id || n.incarnation() != incarnation {
 		t.Errorf("after a restart it is %x in incarnation %d", n.View().ID(), n.incarnation())
 	}
 	if n.reboot(); n.View().Serving() {

@@ -53,7 +53,12 @@ func (b *beat) receive(m *Member, from cluster.NodeID) (changed bool) {
 		return false // overtaken by a later beat
 	}
 	changed = p.id != b.id || p.serving != b.serving || m.peers.awaitsAnswer(p, now)
-	p.beat, p.heardAt, p.echoedAt = *b, now, m.peers.sentAt(b.echo)
+	if !sameDisk(p.id, b.id) {
+		p.mostSaved = 0
+	}
+	p.beat, p.heardAt, p.echoedAt, p.mostSaved = *b, now, m.peers.sentAt(b.echo), max(p.mostSaved, b.saved)
+	m.role.heed(b)
+	m.role.confirm()
 	m.peers.updateMajority()
 	m.clock.compareWith(p)
 	if !m.resume.ballots.recent(now) {

@@ -27,6 +27,8 @@ type peer struct {
 	agreedAt time.Duration // the same, for answers whose clock agreed
 	skew     time.Duration
 	proof    proof // what this replica has proven to the peer
+	// mostSaved is the highest index that it has said its present disk to have saved.
+	mostSaved uint64
 }
 
 func (p *peer) alive(now time.Duration) bool { return p.echoedAt != 0 && now-p.echoedAt < aliveFor }
@@ -74,6 +76,14 @@ func (ps *peers) livePeer(id uint64) *peer {
 		}
 	}
 	return nil
+}
+
+// holdersPresent reports whether every node answers whose disk the log gives a seat.
+func (ps *peers) holdersPresent(now time.Duration) bool {
+	absent := func(id uint64) bool {
+		return id != 0 && core.NodeOf(id) != ps.Self && !ps.get(core.NodeOf(id)).alive(now)
+	}
+	return !slices.ContainsFunc(ps.state.Seats, func(s Seat) bool { return absent(s.Holder) || absent(s.keeper()) })
 }
 
 // involved returns the other nodes that the map or the log gives a part in the shard.

@@ -10,7 +10,7 @@ const tagShift = 28
 // A disk that is known to have lost data counts as a new one, which outlasts a reboot as the witness doesn't.
 func (s *self) newRaftID(earlier uint64) uint64 {
 	kept, shift := earlier, tagShift
-	if core.NodeOf(earlier) != s.Self || s.knownOld {
+	if core.NodeOf(earlier) != s.Self || s.disk.lost() {
 		kept, shift = uint64(s.Self)<<core.NodeShift, core.NodeShift
 	}
 	return kept>>shift<<shift | s.Host.Rand()>>(64-shift) | 1

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/raft"
-	"example.com/velocity/internal/storage/witness"
 )
 
 // successorGrace is how long a holder that hears of a successor waits for the log to say so. Once it has given up its
@@ -17,38 +15,67 @@ const successorGrace = time.Second
 // retiredPatience is how long a voter without a seat waits for a majority of the seats to serve.
 const retiredPatience = 5 * time.Second
 
-// A role is this replica's seat and Raft id, and the witness's proof that its disk is current.
+// A role is this replica's seat and Raft id.
 type role struct {
 	*self
 	peers     *peers
 	proofs    *proofs
 	elections *elections
-	witness   *witness.Witness
 	announce  func() // tells the peers that it has begun to serve
 
-	witnessed   bool
 	servedAt    time.Duration // when this former holder last saw a majority serve
 	succeededAt time.Duration // when this holder first heard that it has been replaced
 }
 
-// WitnessSlot numbers the control shard 0, and the others from 1.
-func WitnessSlot(shard cluster.ShardID) uint16 { return uint16(shard) + 1 }
-
 // join starts taking part in the shard: as before if the witness proves the disk current, and otherwise as a stranger.
 func (r *role) join() {
 	r.joinedAt = r.Host.Now()
-	id, seq := r.witness.Shard(WitnessSlot(r.Shard))
-	r.witnessed = id != 0 && id == r.SavedID && seq <= r.Files.Log.Seq()
-	if !r.witnessed {
-		r.knownOld = r.knownOld || id != 0
-		r.clearWitness()
-		id = r.newRaftID(r.SavedID)
+	if r.disk.wentBack(r.SavedID, r.Files.Log.Seq()) {
+		r.Log.Warn("a replica's log is older than this node last left it; catching up from the other replicas")
+		r.disk.markLost()
+		r.acceptedWith = nil
 	}
-	r.id = id
+	if r.id = r.SavedID; !r.disk.proven() {
+		r.id = r.newRaftID(r.SavedID)
+	}
 	r.restartGroup(r.state.members())
 	r.update()
-	if r.witnessed && r.seat == noSeat {
+	if r.disk.proven() && r.seat == noSeat {
 		r.abandon("another replica has taken the seat")
+	}
+	r.confirm()
+}
+
+// confirm lets a restarted replica vote and serve, once it knows that its seat hasn't gone on from a copy of its folder elsewhere.
+// That takes markers from a majority, or a resume with all seats. So one of any serving peers that make a majority with this
+// replica would know of it. Without those it needs every holder's word, as a resume would.
+func (r *role) confirm() {
+	if !r.disk.unconfirmed() {
+		return
+	}
+	if r.seat == noSeat {
+		r.abandon("another replica has taken the seat")
+		return
+	}
+	now, known := r.Host.Now(), r.state.Known()
+	if r.peers.anyAlive(func(p *peer) bool { return p.known[r.seat] > known[r.seat] }) {
+		return
+	}
+	current := func(p *peer) time.Duration {
+		return onlyIf(p.serving && p.alive(now) && p.known[p.seat] >= known[p.seat], now)
+	}
+	if r.disk.confirmed = r.peers.majorityTime(now, current) != 0 || r.peers.holdersPresent(now); r.disk.confirmed {
+		r.update()
+	}
+}
+
+// heed gives up on a disk that a peer has known to be further, or whose seat has gone to a copy of it that the witness never saw.
+func (r *role) heed(b *beat) {
+	copied := r.disk.unconfirmed() && r.seat != noSeat && b.known[r.seat] > r.state.Seats[r.seat].Incarnation &&
+		b.reminder.holder != r.id && sameDisk(b.reminder.holder, r.id)
+	if copied || r.fallsShortOf(b.reminder) {
+		r.Log.Warn("a replica's log is older than a peer has known it to be; catching up from the other replicas")
+		r.distrust(true, "the disk has lost data")
 	}
 }
 
@@ -68,17 +95,14 @@ func (r *role) update() {
 	r.seat = seat
 	wasServing := r.serving
 	drained := seat != noSeat && r.state.Seats[seat].DrainedAt != 0
-	if !r.serving && drained && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
+	if !r.serving && drained && !r.disk.unconfirmed() && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
 		// The replica must come back from a restart knowing that it has drained.
 		r.serving = r.Saved >= r.state.Seats[seat].DrainedAt && r.SavedID == r.id
 		if !r.serving && r.Group.WriteAge() == 0 {
 			r.Group.Save()
 		}
 	}
-	r.witnessed, r.knownOld = r.witnessed || r.serving, r.knownOld && !r.serving
-	if r.witnessed {
-		r.witness.SetShard(WitnessSlot(r.Shard), r.id, r.Files.Log.Seq())
-	}
+	r.disk.note(r.SavedID, r.Files.Log.Seq(), r.serving)
 	if r.serving && !wasServing {
 		r.Log.Debug("serving", "seat", seat, "incarnation", r.state.Seats[seat].Incarnation)
 		r.owner.BeganServing()
@@ -137,34 +161,21 @@ func (r *role) noteSuccessor(b *beat, now time.Duration) {
 // abandon gives up the seat and the Raft id. The replica goes on as a joiner, with its log and its unlogged writes.
 func (r *role) abandon(why string) {
 	r.Log.Debug("giving up the seat", "why", why)
-	r.clearWitness()
+	r.disk.giveUpProof()
 	r.leaveSeat()
 	r.id = r.newRaftID(r.id)
 	r.restartGroup(r.state.members())
 }
 
-func (r *role) distrust(lost bool) {
-	id, _ := r.witness.Shard(WitnessSlot(r.Shard))
-	if id == noSuchID || lost && id != 0 && r.joinedAt == 0 { // one that has run still holds its writes
-		r.knownOld = true
+// distrust has the replica go on as a stranger. An operator's acceptance of risk ends with that.
+func (r *role) distrust(lost bool, why string) {
+	if r.disk.giveUpProof(); lost {
+		r.disk.markLost()
 	}
 	r.acceptedWith = nil
-	r.clearWitness()
 	if r.Group != nil {
-		r.abandon("the write-ahead log is incomplete")
+		r.abandon(why)
 	}
-}
-
-// noSuchID in the witness makes a later process, too, find the disk older than it was.
-const noSuchID = 2
-
-func (r *role) clearWitness() {
-	var id uint64
-	if r.knownOld {
-		id = noSuchID
-	}
-	r.witnessed = false
-	r.witness.SetShard(WitnessSlot(r.Shard), id, 0)
 }
 
 func (r *role) leaveSeat() {

@@ -171,7 +171,9 @@ func (n *testNode) receive(from cluster.NodeID, r codec.Reader) {
 	case message.RaftKind:
 		m, err := raft.Decode(r.Rest())
 		n.shard.must(err)
-		n.core.Group.Step(m)
+		if !n.View().Unconfirmed() {
+			n.core.Group.Step(m)
+		}
 	case message.ProposalKind:
 		n.core.Group.Propose(r.Rest())
 	default:

@@ -38,6 +38,8 @@ type Seat struct {
 	Vouched uint8 `json:"vouched,omitempty"`
 	// DrainedAt is the entry from which the holder may serve, or zero.
 	DrainedAt uint64 `json:"drained_at,omitempty"`
+	// Reached is what the holder's log must have saved to come this far.
+	Reached Progress `json:"reached,omitzero"`
 }
 
 func (s *State) members() (m raft.Members) {

@@ -59,6 +59,8 @@ func (v View) Phase() (phase Phase, waitingFor string) {
 		return Waiting, m.resume.callRoll().waitsFor()
 	case s.serving:
 		return Minority, "a majority of the shard's replicas"
+	case s.disk.unconfirmed():
+		return Joining, "the other replicas to confirm that it still has its seat"
 	case s.foundingAt != 0:
 		return Joining, "the other replicas to copy its log"
 	case s.seat == noSeat:

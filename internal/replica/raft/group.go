@@ -28,6 +28,7 @@ const (
 // An Entry is a committed log entry. Data is empty in the entry with which a leader opens its term.
 type Entry struct {
 	Index  uint64
+	Term   uint64
 	Data   []byte
 	Change *Change // set if the entry changes the members; Data is then its note
 }

@@ -72,7 +72,7 @@ func (g *Group) AnyUnapplied(matches func(data []byte) bool) bool {
 
 // DecodeEntry decodes an entry of the log on disk.
 func DecodeEntry(stored shardlog.Entry) (Entry, error) {
-	entry := Entry{Index: stored.Index, Data: stored.Data}
+	entry := Entry{Index: stored.Index, Term: stored.Term, Data: stored.Data}
 	if raftpb.EntryType(stored.Type) == raftpb.EntryNormal {
 		return entry, nil
 	}

@@ -65,12 +65,12 @@ func (h *harness) open() (Recovery, error) {
 	next := found.Start
 	for _, got := range replayed {
 		pos := binary.LittleEndian.Uint64(got.bytes)
-		if want := h.records[pos]; got.version != want.version || !bytes.Equal(got.bytes, want.bytes) || pos < next || pos > next && !found.Damaged {
+		if want := h.records[pos]; got.version != want.version || !bytes.Equal(got.bytes, want.bytes) || pos < next || pos > next && !found.Damaged() {
 			h.t.Fatalf("replayed a wrong record for position %d, expecting %d; %+v", pos, next, found)
 		}
 		next = pos + uint64(len(got.bytes))
 	}
-	if !found.Damaged && next != found.End {
+	if !found.Damaged() && next != found.End {
 		h.t.Fatalf("replayed to %d; %+v", next, found)
 	}
 	return found, nil
@@ -124,7 +124,7 @@ func (h *harness) openWhole() Recovery {
 }
 
 func (h *harness) whole(found Recovery) bool {
-	return !found.Damaged && !found.Forgot && found.Start <= h.released && found.End >= max(h.acked, h.appended)
+	return !found.Damaged() && !found.Forgot && found.Start <= h.released && found.End >= max(h.acked, h.appended)
 }
 
 // append adds a record that starts with its own position, unless the log has stopped.

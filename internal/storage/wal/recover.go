@@ -15,12 +15,15 @@ import (
 type Recovery struct {
 	// Start and End bound the records that were replayed. Start is the last released position that was stored.
 	Start, End uint64
-	// Damaged says that synced records after Start are missing. It is reported until they are released.
-	Damaged bool
-	// Forgot says that some record was appended, never synced, and isn't replayed. It is reported until the witness is
-	// cleared. An empty witness can't tell.
+	// HoleEnd is the end of the last synced records after Start that are missing, or zero. It is reported until they are released.
+	HoleEnd uint64
+	// Forgot says that some record was appended, never synced, and isn't replayed. It is reported until the witness has
+	// given up its proofs. An empty witness can't tell.
 	Forgot bool
 }
+
+// Damaged reports whether the log has a hole.
+func (r Recovery) Damaged() bool { return r.HoleEnd != 0 }
 
 // A survey is what the first pass over the files learns.
 type survey struct {
@@ -52,7 +55,7 @@ func (l *Log) recover(replay func(int, []byte)) (Recovery, error) {
 			return Recovery{}, err
 		}
 	}
-	l.end, l.released = found.End, found.Start
+	l.end, l.released, l.holeEnd = found.End, found.Start, found.HoleEnd
 	if err := l.resume(files, s); err != nil {
 		return Recovery{}, errors.Join(err, closeAll(l.files.takeHandles()))
 	}
@@ -111,12 +114,14 @@ func (s *survey) judge(files []*file) (found Recovery) {
 	}
 	found.End = found.Start
 	for _, group := range s.spans {
-		found.Damaged = found.Damaged || group.start > found.End
+		if group.start > found.End {
+			found.HoleEnd = group.start
+		}
 		found.End = max(found.End, group.end)
 	}
 	if s.lostNewerFile(files) {
 		// Skipping a position leaves a hole, which keeps the damage known after the evidence is written over.
-		found.End, found.Damaged = found.End+1, true
+		found.End, found.HoleEnd = found.End+1, found.End+1
 	}
 	return found
 }

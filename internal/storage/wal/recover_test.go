@@ -60,7 +60,7 @@ func TestEveryFlippedByteIsHarmlessOrReported(t *testing.T) {
 			if h.disk.FlipByte(path, block+h.rand.Int64N(2*recordsOffset)) != nil {
 				break
 			}
-			if found := h.mustOpen(); found.Damaged {
+			if found := h.mustOpen(); found.Damaged() {
 				reported++
 			} else if !h.whole(found) {
 				t.Fatalf("flip in %s at %d went unnoticed: %+v", path, block, found)
@@ -80,7 +80,7 @@ func TestEveryMissingFileIsHarmlessOrReportedUntilReleased(t *testing.T) {
 			t.Fatal(err)
 		}
 		found := h.mustOpen()
-		if !found.Damaged {
+		if !found.Damaged() {
 			if !h.whole(found) {
 				t.Fatalf("loss of %s went unnoticed: %+v", path, found)
 			}
@@ -90,7 +90,7 @@ func TestEveryMissingFileIsHarmlessOrReportedUntilReleased(t *testing.T) {
 		h.work(20, false)
 		h.close()
 		found = h.mustOpen()
-		if !found.Damaged || found.End < h.acked {
+		if !found.Damaged() || found.End < h.acked {
 			t.Fatalf("loss of %s was forgotten: %+v", path, found)
 		}
 		h.acked = found.End

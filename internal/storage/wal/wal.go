@@ -61,6 +61,7 @@ type Log struct {
 	writing, preparing bool
 	groupWanted        bool     // even without records
 	closing            *closing // nil until Close
+	holeEnd            uint64   // as in a Recovery, until it is released
 }
 
 // Open calls replay with every readable record that wasn't released, in order, and returns the log ready for more.
@@ -117,6 +118,9 @@ func (l *Log) End() uint64 { return l.end }
 // Release lets the records before pos go. The next group, or Close, makes that durable.
 func (l *Log) Release(pos uint64) {
 	l.released = max(l.released, min(pos, l.end))
+	if l.holeEnd != 0 && l.released >= l.holeEnd { // or a reboot of an idle node would find the hole again
+		l.holeEnd, l.groupWanted = 0, true
+	}
 	l.wake()
 }
 

@@ -145,7 +145,7 @@ func TestDamageToWhatCloseSyncedIsNoTornTail(t *testing.T) {
 	h.append(10)
 	h.close()
 	must.Succeed(t, h.disk.FlipByte(h.disk.Files(testDir)[0], recordsOffset))
-	if found := h.mustOpen(); !found.Damaged {
+	if found := h.mustOpen(); !found.Damaged() {
 		t.Errorf("%+v", found)
 	}
 }
@@ -276,7 +276,7 @@ func TestOnARealLoopAndDisk(t *testing.T) {
 	}
 	must.Succeed(t, log.close())
 	log = openReal(t, dir, witness.InMemory())
-	if log.found.Damaged || !slices.EqualFunc(log.replayed, records, bytes.Equal) {
+	if log.found.Damaged() || !slices.EqualFunc(log.replayed, records, bytes.Equal) {
 		t.Errorf("replayed %d records; %+v", len(log.replayed), log.found)
 	}
 	must.Succeed(t, log.close())

@@ -69,7 +69,7 @@ func (w *Witness) Anchor() uint64 { return w.memory.anchor.Load() }
 // SetAnchor sets what Anchor returns.
 func (w *Witness) SetAnchor(anchor uint64) { w.memory.anchor.Store(anchor) }
 
-// Forgot reports whether SetForgot has been called since Clear.
+// Forgot reports whether SetForgot has been called since Distrust or Clear.
 func (w *Witness) Forgot() bool { return w.memory.forgot.Load() != 0 }
 
 // SetForgot notes that the log has let go of a record that it never synced.

@@ -1,7 +1,7 @@
 // Package witness remembers how far a node's logs were synced, in memory that outlives the process but not the machine.
 //
 // A data folder can't tell that it is an old copy. If the witness is still there and the logs are at or past it, the
-// folder is current. An empty witness proves nothing. The same memory holds what the write-ahead log hasn't synced yet.
+// folder is as this machine left it. An empty witness proves nothing. The same memory holds what the write-ahead log hasn't synced yet.
 // docs/formats/witness.md has the layout.
 package witness
 
@@ -13,7 +13,7 @@ import (
 )
 
 // magic spells "VLWITNS" and the version.
-const magic = 0x03_53_4e_54_49_57_4c_56
+const magic = 0x04_53_4e_54_49_57_4c_56
 
 // memory is the layout of the mapped file. Each word is stored in one step, so a killed process tears none.
 type memory struct {
@@ -22,7 +22,7 @@ type memory struct {
 	walStart, walEnd atomic.Uint64
 	anchor, forgot   atomic.Uint64
 	buffers          [2]bufferState
-	shards           [cluster.MaxShards]struct{ raftID, seq, applied atomic.Uint64 }
+	shards           [cluster.MaxShards]storedRecord
 }
 
 // A Witness is safe for concurrent use, as long as each shard has one writer at a time.
@@ -46,39 +46,11 @@ func (w *Witness) SetWALStart(pos uint64) { w.memory.walStart.Store(pos) }
 // SetWALEnd records a position after it is synced, and before anyone is told so.
 func (w *Witness) SetWALEnd(pos uint64) { w.memory.walEnd.Store(pos) }
 
-// Shard returns a replica's Raft id and the count of synced changes to its log, or zeros if it has no record.
-func (w *Witness) Shard(id uint16) (raftID, seq uint64) {
-	record := &w.memory.shards[id]
-	raftID = record.raftID.Load()
-	if raftID == 0 {
-		return 0, 0
-	}
-	return raftID, record.seq.Load()
-}
-
-// SetShard records a replica's progress. A raftID of 0 clears the record.
-// A process killed half-way leaves the old record, the new one, or none.
-func (w *Witness) SetShard(id uint16, raftID, seq uint64) {
-	record := &w.memory.shards[id]
-	if former := record.raftID.Load(); raftID == 0 || former != raftID && former != 0 {
-		record.raftID.Store(0)
-		record.applied.Store(0)
-	}
-	record.seq.Store(seq)
-	record.raftID.Store(raftID)
-}
-
-// Applied returns what SetApplied last stored, or 0 if the record has since been cleared or given to another Raft id.
-func (w *Witness) Applied(id uint16) uint64 { return w.memory.shards[id].applied.Load() }
-
-// SetApplied records how far a replica has applied its log, before anyone is told what rests on that.
-func (w *Witness) SetApplied(id uint16, index uint64) { w.memory.shards[id].applied.Store(index) }
-
 // Clear forgets everything but the buffers, which are the log's to empty.
 // Shards go first, so a process killed half-way leaves none vouched for by an empty WAL range.
 func (w *Witness) Clear() {
 	for id := range w.memory.shards {
-		w.SetShard(uint16(id), 0, 0)
+		w.SetStanding(uint16(id), Unknown)
 	}
 	w.memory.forgot.Store(0)
 	w.SetWALStart(0)

@@ -32,14 +32,18 @@ func openAs(t *testing.T, dataDir string, member Member) *Witness {
 func fill(w *Witness) {
 	w.SetWALStart(1)
 	w.SetWALEnd(2)
-	w.SetShard(0, 3, 4)
-	w.SetShard(cluster.MaxShards-1, 5, 6)
+	w.SetShard(0, Record{Proven, 3, 4})
+	w.SetShard(cluster.MaxShards-1, Record{Unproven, 5, 6})
 }
 
 func contents(w *Witness) (c [6]uint64) {
 	c[0], c[1] = w.WAL()
-	c[2], c[3] = w.Shard(0)
-	c[4], c[5] = w.Shard(cluster.MaxShards - 1)
+	if r := w.Shard(0); r.Standing == Proven {
+		c[2], c[3] = r.RaftID, r.Seq
+	}
+	if r := w.Shard(cluster.MaxShards - 1); r.Standing == Unproven {
+		c[4], c[5] = r.RaftID, r.Seq
+	}
 	return c
 }
 
@@ -87,7 +91,7 @@ func TestAMemberHasOneWitness(t *testing.T) {
 func TestClearing(t *testing.T) {
 	w := InMemory()
 	fill(w)
-	w.SetShard(0, 0, 9)
+	w.SetStanding(0, Unknown)
 	if contents(w) != [6]uint64{1, 2, 0, 0, 5, 6} {
 		t.Errorf("one shard: %v", contents(w))
 	}
@@ -97,14 +101,30 @@ func TestClearing(t *testing.T) {
 	}
 }
 
+func TestDistrustNeverImprovesAStanding(t *testing.T) {
+	for lost, want := range map[bool][4]Standing{false: {Unknown, Unproven, Unproven, Lost}, true: {Unknown, Lost, Lost, Lost}} {
+		w := InMemory()
+		for standing := range Lost + 1 {
+			w.SetStanding(uint16(standing), standing)
+		}
+		w.Distrust(lost)
+		for was, standing := range want {
+			if got := w.Shard(uint16(was)).Standing; got != standing {
+				t.Errorf("with lost %v, standing %d became %d", lost, was, got)
+			}
+		}
+	}
+}
+
 func TestTheAppliedIndexGoesWithItsRecord(t *testing.T) {
 	w := InMemory()
 	for name, change := range map[string]func(){
-		"cleared": func() { w.SetShard(7, 0, 0) }, "another id": func() { w.SetShard(7, 4, 1) }, "all cleared": w.Clear,
+		"cleared": func() { w.SetStanding(7, Unknown) }, "another id": func() { w.SetShard(7, Record{Unproven, 4, 1}) },
+		"all cleared": w.Clear, "distrusted": func() { w.Distrust(false) },
 	} {
-		w.SetShard(7, 3, 1)
+		w.SetShard(7, Record{Proven, 3, 1})
 		w.SetApplied(7, 9)
-		w.SetShard(7, 3, 2)
+		w.SetShard(7, Record{Proven, 3, 2})
 		kept := w.Applied(7)
 		if change(); kept != 9 || w.Applied(7) != 0 {
 			t.Errorf("%s: %d and then %d", name, kept, w.Applied(7))

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
@@ -85,15 +86,50 @@ func TestAMovedFolderKeepsItsProof(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	record(t, dial(t, c.Nodes[0]), 3)
-	killAll(c)
+	for _, n := range c.Nodes[:2] {
+		n.Kill()
+	}
 	for _, n := range c.Nodes[:2] {
 		must.Succeed(t, os.Rename(n.DataDir, n.DataDir+".moved"))
 		useFolder(t, n, n.DataDir+".moved")
 	}
-	devtest.Restart(t, c.Nodes[:2]...)
+	devtest.Restart(t, c.Nodes[0]) // without its proof, it would need both others
+	c.Nodes[2].Kill()
+	devtest.Restart(t, c.Nodes[1])
 	if got := count(devtest.Context(t), dial(t, c.Nodes[0])); got != 3 {
 		t.Errorf("the count is %d", got)
 	}
+}
+
+func TestAMajorityDoesNotServeFromFoldersThatItLeftBehind(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	record(t, dial(t, c.Nodes[0]), 5)
+	moved := c.Nodes[:2]
+	witnesses := map[string][]byte{}
+	for _, n := range moved { // another machine has no witness, and leaves this one's alone
+		n.Kill()
+		replaceFolder(t, n.DataDir+".left", n.DataDir)
+		path := must.Get(witness.Paths(n.DataDir))[0]
+		witnesses[path] = must.Get(os.ReadFile(path))
+		must.Succeed(t, n.ForgetWitness())
+	}
+	devtest.Restart(t, moved...)
+	record(t, dial(t, c.Nodes[0]), 10)
+	killAll(c)
+
+	for path, left := range witnesses {
+		must.Succeed(t, os.WriteFile(path, left, 0o600))
+	}
+	for _, n := range moved {
+		replaceFolder(t, n.DataDir, n.DataDir+".left")
+		must.Succeed(t, n.Start())
+	}
+	awaitStatus(t, c, "n3 to return")
+	expectNoCount(t, dial(t, c.Nodes[0]))
+	must.Succeed(t, c.Nodes[2].Start())
+	awaitStatus(t, c, "lost their data")
+	expectNoCount(t, dial(t, c.Nodes[0]))
 }
 
 func TestViewsOfAnotherShardAreRebuilt(t *testing.T) {

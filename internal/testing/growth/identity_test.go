@@ -65,6 +65,17 @@ func awaitLog(t *testing.T, n *devcluster.Node, text string) {
 	})
 }
 
+// awaitStatus waits until the first node's status has a text.
+func awaitStatus(t *testing.T, c *devcluster.Cluster, text string) {
+	t.Helper()
+	devtest.Eventually(t, func() error {
+		if result := devtest.Run(t, reach(c, "status")...); !strings.Contains(result.Stdout, text) {
+			return fmt.Errorf("the status lacks %q: %+v", text, result)
+		}
+		return nil
+	})
+}
+
 func TestAFormerClustersClientAndFolderAreTurnedAway(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Shards: 4})
@@ -99,15 +110,16 @@ func TestAClusterThatANodeFoundedAloneByMistakeStaysApart(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Shards: 4})
 	record(t, dial(t, c.Nodes[0]), 3)
-	for _, n := range c.Nodes {
-		n.Kill()
-	}
 	n := c.Nodes[0]
+	n.Kill()
+	c.Nodes[1].Kill()
+	c.Nodes[2].Pause() // one that kept running has to confirm the other's seat
 	withPeers := n.Argv
 	n.Argv = withPeers[:slices.Index(withPeers, "--peers")]
 	must.Succeed(t, errors.Join(os.RemoveAll(n.DataDir), n.ForgetWitness()))
 	devtest.Restart(t, n)
-	devtest.Restart(t, c.Nodes[1:]...)
+	c.Nodes[2].Resume()
+	devtest.Restart(t, c.Nodes[1])
 	if got := count(devtest.Context(t), dial(t, c.Nodes[1])); got != 3 {
 		t.Errorf("the other nodes count %d", got)
 	}

@@ -35,6 +35,7 @@ func TestSeeds(t *testing.T) {
 		"features3": {Seats: 3, Features: true}, "features5": {Seats: 5, Features: true, Moves: true},
 		"handover3": {Seats: 3, Moves: true, Handovers: true}, "handover5": {Seats: 5, Moves: true, Handovers: true},
 		"ruin3": {Seats: 3, Moves: true, Ruin: true}, "ruin5": {Seats: 5, Ruin: true},
+		"older3": {Seats: 3, Ruin: true, OlderDisks: true}, "older5": {Seats: 5, Ruin: true, OlderDisks: true},
 		"risks3": {Seats: 3, Risks: true, Features: true}, "risks6": {Seats: 3, Nodes: 6, Risks: true, Features: true},
 		"cramped3": {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
 	} {

@@ -32,6 +32,8 @@ type Options struct {
 	Handovers bool
 	// Ruin empties any disks but the first node's. The cluster needn't recover from that, but must give no wrong answer.
 	Ruin bool
+	// OlderDisks replaces the faults with older copies and folders left behind, on all nodes but the first. It needs Ruin.
+	OlderDisks bool
 	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until the stream catches up.
 	Cramped bool
 	// Risks replaces the faults with losses that an operator has to accept, among changes of features and erasures.
@@ -96,9 +98,12 @@ func Run(options Options) (report Report) {
 		report = w.report
 	}()
 	if w.awaitHealth("starting") {
-		if options.Risks {
+		switch {
+		case options.Risks:
 			w.saboteur.runRisks()
-		} else {
+		case options.OlderDisks:
+			w.saboteur.runOlderDisks()
+		default:
 			w.saboteur.runFaults()
 		}
 		w.examiner.heal()

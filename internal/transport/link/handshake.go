@@ -16,7 +16,7 @@ import (
 // A dialer opens with a preamble: Magic, the version and its own node id, each of the last two a little-endian uint16.
 const (
 	Magic        = "\xa7VLK"
-	Version      = 6
+	Version      = 7
 	SenderOffset = 6
 	PreambleSize = 8
 )

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
+)
+
+// Each test here loses an acknowledged event from both disks that had it, in a way that some present node can tell.
+
+// mustAskAnOperator checks that no value is too low, and that the shard waits. The operator then finds the followers' right disks.
+func (s *stage) mustAskAnOperator(t *testing.T, right []*simfs.FS) {
+	t.Helper()
+	s.network.hindered = nil
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.Run(4 * time.Second)
+	s.readFrom(200*time.Millisecond, s.machines...)
+	if status := s.leader.node.Replica(0).Status(); !strings.Contains(status.WaitingFor, "lost their data") {
+		t.Errorf("the replica with an intact disk is %s, and waits for %q", status.Phase, status.WaitingFor)
+	}
+	for i, m := range s.followers {
+		m.cutPower()
+		m.disk = right[i]
+	}
+}
+
+// storeAndRollBack has the followers store an event, and stops them on older copies. It returns their right disks.
+func (s *stage) storeAndRollBack(t *testing.T, between func()) (right []*simfs.FS) {
+	t.Helper()
+	for _, m := range s.followers {
+		m.backups = []*simfs.FS{m.disk.Clone()}
+	}
+	between()
+	s.storeOn(t, s.followers...)
+	for _, m := range s.followers {
+		right = append(right, m.disk)
+		m.rollBack()
+	}
+	return right
+}
+
+func newStageOfThree(t *testing.T) *stage {
+	t.Helper()
+	return newStageOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1})
+}
+
+func TestAnOlderFolderIsRememberedWhereverAStartIsStopped(t *testing.T) {
+	t.Parallel()
+	for step := range stepsOfAStart {
+		for _, reboot := range []bool{false, true} {
+			t.Run(fmt.Sprint(step, reboot), func(t *testing.T) {
+				t.Parallel()
+				s := newStageOfThree(t)
+				right := s.storeAndRollBack(t, s.leader.kill)
+				for _, m := range s.followers {
+					opened := m.startAndStopAt(step)
+					if m.startAndStopAt(step); opened && reboot {
+						m.cutPower()
+					}
+				}
+				s.mustAskAnOperator(t, right)
+			})
+		}
+	}
+}
+
+func TestAFolderThatIsRolledBackTwiceIsStillKnownToBeOlder(t *testing.T) {
+	s := newStageOfThree(t)
+	right := s.storeAndRollBack(t, s.leader.kill)
+	for _, m := range s.followers {
+		m.start()
+		m.rollBack()
+	}
+	s.mustAskAnOperator(t, right)
+}
+
+func TestAHoleInTheWriteAheadLogIsALostDiskAfterARebootToo(t *testing.T) {
+	s := newStageOfThree(t)
+	s.leader.kill()
+	s.network.hinderKind(hindrance{kind: raftMessage})
+	s.storeOn(t, s.followers...)
+	s.traffic.mustRecord(t, s.callers[0]) // so that the first isn't in the last group
+	var right []*simfs.FS
+	for _, m := range s.followers {
+		m.cutPower()
+		right = append(right, m.disk.Clone())
+	}
+	s.followers[0].wipe()
+	spoilFirstWrite(t, s.followers[1], s.event.Event)
+	s.mustAskAnOperator(t, right)
+}
+
+// spoilFirstWrite flips a byte of an event in a stopped node's write-ahead log.
+func spoilFirstWrite(t *testing.T, m *machine, encoded []byte) {
+	t.Helper()
+	for _, path := range m.disk.Files(dataDir + "/wal") {
+		f := must.Get(m.disk.Open(path))
+		if data := must.Get(vfs.ReadAll(f)); bytes.Contains(data, encoded) {
+			at := bytes.Index(data, encoded)
+			must.Succeed(t, vfs.WriteSynced(f, []byte{^data[at]}, int64(at)))
+			return
+		}
+	}
+	t.Fatal("the write-ahead log lacks the event")
+}
+
+// runFollowersElsewhere has them store an event on other machines, and stops them on the folders that they left behind.
+func (s *stage) runFollowersElsewhere(t *testing.T) (right []*simfs.FS) {
+	t.Helper()
+	var moveBack []func()
+	for _, m := range s.followers {
+		moveBack = append(moveBack, m.moveElsewhere())
+	}
+	s.awaitHealth("on the other machines")
+	s.Run(time.Second)
+	s.leader.kill()
+	s.storeOn(t, s.followers...)
+	for i, m := range s.followers {
+		right = append(right, m.disk)
+		moveBack[i]()
+	}
+	return right
+}
+
+func TestRuleFoldersThatWereLeftBehindMakeNoMajority(t *testing.T) {
+	s := newStageOfThree(t)
+	right := s.runFollowersElsewhere(t)
+	for _, m := range s.followers {
+		m.start()
+	}
+	s.readFrom(3*time.Second, s.followers...)
+	if status := s.followers[0].node.Replica(0).Status(); status.Phase != membership.Waiting {
+		t.Errorf("a replica on a folder that was left behind is %s", status.Phase)
+	}
+	s.mustAskAnOperator(t, right)
+}
+
+func TestRuleAPeersLogShowsThatRebootedFoldersAreOlder(t *testing.T) {
+	s := newStageOfThree(t)
+	right := s.runFollowersElsewhere(t)
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	s.mustAskAnOperator(t, right)
+}
+
+func TestRuleARunningPeerRemembersHowFarRebootedFoldersWere(t *testing.T) {
+	s := newStageOfThree(t)
+	right := s.storeAndRollBack(t, func() {
+		for range 2 { // each write saves what was applied before it
+			s.traffic.mustRecord(t, s.callers[0])
+			s.Run(time.Second)
+		}
+	})
+	for _, m := range s.followers {
+		m.cutPower()
+	}
+	s.mustAskAnOperator(t, right)
+}
+
+func TestKilledNodesKeepTheirSeatsOnceAllAreBackOrOneKeptRunning(t *testing.T) {
+	s := newStageOfThree(t)
+	before := s.leader.node.Replica(0).Status().Applied
+	for _, test := range []struct{ killed, started []*machine }{{s.machines, s.machines}, {s.followers, s.followers[:1]}} {
+		for _, m := range test.killed {
+			m.kill()
+		}
+		for _, m := range test.started {
+			m.start()
+		}
+		for _, m := range test.started {
+			s.awaitServing(t, m)
+		}
+		s.Run(2 * time.Second)
+	}
+	const elections = 2 // each opens its term with an entry, and a resume would log markers too
+	if after := s.leader.node.Replica(0).Status().Applied; after > before+elections {
+		t.Errorf("the log went from entry %d to %d", before, after)
+	}
+	s.traffic.mustRecord(t, s.callers[0])
+}
