@@ -1,0 +1,15 @@
+# An erased identifier returned with a restore (K37)
+
+**Found** in the list of known bugs. An earlier tester showed three forms on real processes, each with `ok` 5 for an erased card.
+
+**Cause of the one that is fixed.** Tombstones travelled on an export's first row, so an export without events had none.
+
+**Fix.** Such an export has one row with only `hashed` and its note, whose total of 0 tells the import that the row is no event. In Parquet, that file's `id`, `type` and `time` are optional.
+An export with neither events nor tombstones stays empty.
+
+**Cost.** A reader of exports can meet one row without an event.
+
+**Still open.** A backup, or copies of all the folders, from before the erasure: nothing that is restored can know of it. `importer.AnErasureOutlastsARestoreFromAnEarlierBackup` shows it.
+And an erasure names a field, so the same value in a field of another name is another identifier, unless it was erased with `--every-field`.
+
+**Test.** `importer.TombstonesTravelWithoutAnEvent`.
