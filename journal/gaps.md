@@ -8,6 +8,8 @@
 4. A restored cluster knew nothing of its source's erasures.
 
 In each, some part of the system had the knowledge and dropped it. Only the chosen options below were built.
+Testers later showed several of the prices below to be wrong answers, and those choices were changed: [keeping the version](bugs/K16-coordinator-missed-a-gap.md),
+[when a restore's gap begins and ends](bugs/K13-K14-K15-the-gap-of-a-restore.md), [how far closing reaches](bugs/operator-1-complete-vouched-too-far.md), and [one note on one row](bugs/operator-14-cut-backup.md).
 
 ## Where a cluster keeps a gap
 

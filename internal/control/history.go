@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -13,15 +14,30 @@ import (
 type Note struct {
 	feature.Gaps
 	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
+	Restore    Restore             `json:"restore,omitempty"`
 }
 
-// Empty reports whether there is nothing to know.
-func (n *Note) Empty() bool { return n.Gaps.Empty() && n.Tombstones.Len() == 0 }
+// A Restore says how far the import of a backup has come.
+type Restore string
 
-// TakeNote returns the map that has a note's gaps and tombstones, or nil if m has them already.
+// Between these two, the cluster may lack rows of the backup.
+const (
+	RestoreBegun Restore = "begun"
+	RestoreWhole Restore = "whole"
+)
+
+// Empty reports whether there is nothing to know.
+func (n *Note) Empty() bool { return n.Gaps.Empty() && n.Tombstones.Len() == 0 && n.Restore == "" }
+
+// ErrNotYetNoted says that a note must be taken again, until every coordinator has to know of it.
+var ErrNotYetNoted = errors.New("the shards are taking in a gap or a change of features, which needs a majority of each, " +
+	"and the end of any backfill")
+
+// TakeNote returns the map that has a note's gaps and tombstones, or nil if m has them already, and they are in force.
 // If completes isn't zero, the earlier gaps in the windows of that version of the definitions are filled, or accepted as lost.
 //
-// The definitions keep their version, since shards count as before: only coordinators ask whether a feature is whole.
+// Only coordinators ask whether a feature is whole. So a gap that holds one back starts a change of the definitions,
+// by the end of which replicas refuse every coordinator that hasn't heard of it.
 func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.Map, error) {
 	defs := m.Features
 	if completes != 0 {
@@ -30,19 +46,27 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		}
 		defs = defs.WithoutGaps(now)
 	}
-	defs = defs.WithGaps(note.Gaps, now)
+	switch defs = defs.WithGaps(note.Gaps, now); note.Restore {
+	case RestoreBegun:
+		defs.Unrestored = max(defs.Unrestored, note.End())
+	case RestoreWhole:
+		defs.Unrestored = 0
+	}
+	holdsBack := defs.ReachesInto(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)
 	switch {
 	case err != nil:
 		return nil, err
-	case m.Upcoming != nil: // it was made of the definitions as they are
-		return nil, ErrRollingOut
+	case m.Upcoming != nil, holdsBack && defs.Backfilling: // the first was made of the definitions as they are
+		return nil, ErrNotYetNoted
 	case sameDefinitions(defs, m.Features.WithGaps(feature.Gaps{}, now)):
 		return next, nil
 	case next == nil:
 		next = m.Next()
 	}
-	next.Features = defs
+	if next.Features = defs; holdsBack && defs.WaitsLongerThan(m.Features) {
+		next.Upcoming = defs.Fencing()
+	}
 	return next, nil
 }
 

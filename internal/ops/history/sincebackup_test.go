@@ -90,7 +90,10 @@ func TestTheTimeSinceABackupIsAGap(t *testing.T) {
 		"a backup without events":        {c.empty},
 		"several files":                  {c.since, c.lines, c.parquet},
 	} {
-		t.Run(name, func(t *testing.T) { expectHour(t, "after the restore", c.restore(t, files...), "backfilling") })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectHour(t, "after the restore", c.restore(t, files...), "backfilling")
+		})
 	}
 }
 
@@ -111,12 +114,14 @@ func TestTheGapSinceABackupEnds(t *testing.T) {
 		expectHour(t, "meanwhile", node, "backfilling")
 	})
 	t.Run("with the missing events", func(t *testing.T) {
+		t.Parallel()
 		expectHour(t, "after one import", c.restore(t, "--complete", c.parquet, c.since), "50")
 		node := c.restore(t, c.parquet)
 		velocity(t, node, "import", "--complete", c.since)
 		expectHour(t, "after two imports", node, "50")
 	})
 	t.Run("when the loss is accepted", func(t *testing.T) {
+		t.Parallel()
 		node := c.restore(t, c.parquet)
 		result := devtest.Run(t, "accept-loss", "--addr", node.Addr)
 		if result.Code != 1 || !strings.Contains(result.Stdout, "hour is unavailable") || !strings.Contains(result.Stderr, "--yes") {

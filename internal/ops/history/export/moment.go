@@ -16,6 +16,8 @@ func (x *exporter) checkOneMoment(ctx context.Context, client transfer.Client) (
 	view, err := client.Cluster(ctx, current.ToRead)
 	switch {
 	case err != nil:
+	case view.Map.Risks() != x.layout.Risks():
+		err = errors.New("a risk was accepted during the export; run it again")
 	case !bytes.Equal(view.Map.Tombstones, x.layout.Tombstones):
 		err = errors.New("an identifier was erased during the export; run it again")
 	case !view.Map.LatestFeatures().Matches(x.layout.LatestFeatures()):

@@ -38,6 +38,7 @@ func TestAnExportIsOfOneMomentOrFails(t *testing.T) {
 	}
 	for want, edit := range map[string]func(*cluster.Map){
 		"was erased":       func(m *cluster.Map) { m.Tombstones = event.TombstoneList{}.With(event.Tombstone{At: 1}) },
+		"a risk":           func(m *cluster.Map) { m.Features = m.Features.Renewed(0, []uint64{1}) },
 		"features changed": func(m *cluster.Map) { m.Upcoming = fewer },
 	} {
 		for _, export := range []func(context.Context, io.Writer, Options) (Summary, error){Events, Buckets} {

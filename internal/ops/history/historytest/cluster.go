@@ -124,6 +124,9 @@ func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.M
 		return errors.New("this node has no control seat")
 	}
 	next, err := change(n.shared.Map)
+	if next != nil && next.Upcoming != nil { // its shards take in a change at once
+		next.Features, next.Upcoming = next.Upcoming.Backfilled(0, time.Now().UnixMilli()), nil
+	}
 	n.shared.Map = cmp.Or(next, n.shared.Map)
 	return err
 }

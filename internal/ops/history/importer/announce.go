@@ -36,7 +36,7 @@ func (a *announcer) tell(ctx context.Context, j *job) error {
 	notes := j.notes
 	if a.origin.restores() && !a.restores {
 		a.origin, a.restores = anotherCluster, true // whatever later notes say
-		begun := control.Note{Gaps: a.timeSinceExport()}
+		begun := control.Note{Gaps: a.timeSinceExport(), Restore: control.RestoreBegun}
 		for _, note := range notes { // so that shards take in one change, not two
 			begun.Add(note.Gaps)
 		}

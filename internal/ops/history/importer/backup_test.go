@@ -74,8 +74,9 @@ func TestOnlyAWholeBackupClosesItsGap(t *testing.T) {
 		"beside an earlier one":  {[]string{older, whole}, ""},
 		"without its end":        {[]string{pick(0, 1, 2)}, "last row is missing"},
 		"cut, beside an earlier": {[]string{older, pick(0, 1, 2)}, "last row is missing"},
-		"without its start":      {[]string{pick(3, 4, 5)}, "with 6 rows, and 3 were read"},
-		"without its middle":     {[]string{pick(0, 1, 4, 5)}, "with 6 rows, and 4 were read"},
+		"without its start":      {[]string{pick(3, 4, 5)}, "with 6 rows, and 3 came"},
+		"without its middle":     {[]string{pick(0, 1, 4, 5)}, "with 6 rows, and 4 came"},
+		"without either end":     {[]string{pick(2, 3)}, "first and last rows are missing"},
 		"with a wrong part":      {[]string{pick(0, 1), pick(2), pick(2), pick(4, 5)}, "their number is right"},
 		"selected":               {[]string{exported(t, source, export.Options{IDPrefix: "e1"})}, "selection"},
 	} {
@@ -88,6 +89,22 @@ func TestOnlyAWholeBackupClosesItsGap(t *testing.T) {
 		}
 		if report.Loaded != report.Rows || len(restored.Log()) != int(report.Rows) {
 			t.Errorf("of a backup that is %s, %d events were stored: %+v", name, len(restored.Log()), report)
+		}
+	}
+}
+
+func TestLaterRecordsDoNotCloseTheGapOfAPartialRestore(t *testing.T) {
+	t.Parallel()
+	whole, c := exported(t, startWithRows(t, 3), export.Options{}), historytest.Start(t, "secret")
+	cut, _, _ := strings.Cut(whole, "\n")
+	since := optionsFor(t, c, sampleCSV)
+	since.Complete = true
+	for _, backup := range []string{cut, strings.Replace(whole, `"card":`, `"undeclared":`, 1), whole} {
+		if report, err := Run(t.Context(), optionsFor(t, c, backup)); err != nil || (report.PartialBackup == "") != (backup == whole) {
+			t.Fatalf("got %+v, %v", report, err)
+		}
+		if _, err := Run(t.Context(), since); (err == nil) != (backup == whole) || waits(t, c) == (backup == whole) {
+			t.Errorf("after %d of %d bytes of a backup, got %v, and the hour waits: %v", len(backup), len(whole), err, waits(t, c))
 		}
 	}
 }

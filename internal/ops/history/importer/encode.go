@@ -67,16 +67,12 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string) (chun
 			}
 		}
 		if fingerprint == ours {
-			j.origin = max(j.origin, unnamedExport)
-			j.tally.Read.Count(parsed.ID, parsed.Time.UnixMilli())
+			j.countExported(parsed, err)
 		}
 		j.totals.Rows++
 		switch {
 		case err != nil:
 			j.totals.Rejected++
-			if fingerprint != "" && isUnknownType(err) {
-				j.droppedTypes++
-			}
 			j.problems = append(j.problems, e.problem(path, table, row, rejected, err))
 		case e.request.Time < oldest:
 			j.totals.Expired++
@@ -105,6 +101,17 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string) (chun
 	}
 	slices.SortStableFunc(j.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
 	return append(chunks, chunk), err
+}
+
+// countExported takes a row of an export. One that is rejected hasn't come, unless no feature misses it since its type was dropped.
+func (j *job) countExported(e *intake.Event, rejection error) {
+	j.origin = max(j.origin, unnamedExport)
+	if rejection == nil || isUnknownType(rejection) {
+		j.tally.Read.Count(e.ID, e.Time.UnixMilli())
+	}
+	if isUnknownType(rejection) {
+		j.droppedTypes++
+	}
 }
 
 func isUnknownType(err error) bool {

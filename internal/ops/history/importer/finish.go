@@ -12,7 +12,14 @@ import (
 // lastWordsFor is how long an import that has stopped tries to note its gaps.
 const lastWordsFor = 10 * time.Second
 
-var errNothingToComplete = errors.New("no row was loaded, so the history isn't marked complete")
+var (
+	errNothingToComplete = errors.New("no row was loaded, so the history isn't marked complete")
+	errFeaturesChanged   = errors.New("the history isn't marked complete, since the features changed during the import; run it again")
+	errPartialBackup     = errors.New("the history isn't marked complete, since the backup isn't whole")
+	errPartialRestore    = errors.New("the history isn't marked complete, since an earlier restore was stopped or lacked rows. " +
+		`Import a whole backup, with all its parts in one command, or see "velocity accept-loss"`)
+	errRiskAccepted = errors.New("a risk was accepted during the import, so rows that were loaded may be lost; run it again")
+)
 
 // noteGapsSoFar covers the expired rows that a stopped import reports as done, since the user may not import them again.
 func (r *run) noteGapsSoFar(ended context.Context, book *ledger) error {
@@ -35,18 +42,41 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	case completes && flaw != "":
 		completes, refusal = false, fmt.Errorf("%w: %s", errPartialBackup, flaw)
 	}
-	note := control.Note{}
-	if note.Add(book.Gaps); !completes && book.Origin.restores() {
-		note.Add(r.timeSinceExport())
+	if err := r.sendNote(ctx, r.lastNote(book, completes), 0); err != nil || r.DryRun {
+		return refusal, err
 	}
-	var version uint32
-	if completes {
-		version = r.cluster.Map.Features.Version
+	view, err := r.sender.view(ctx)
+	if err != nil {
+		return refusal, err
 	}
-	return refusal, r.sendNote(ctx, note, version)
+	switch defs := view.Map.LatestFeatures(); {
+	case view.Map.Risks() != r.cluster.Map.Risks():
+		return errRiskAccepted, nil
+	case !completes:
+		return refusal, nil
+	case !defs.Matches(r.cluster.Map.Features):
+		return errFeaturesChanged, nil
+	case defs.LacksBackupRows(view.Clock.Millis()):
+		return errPartialRestore, nil
+	default:
+		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps}, defs.Version)
+	}
 }
 
-var errPartialBackup = errors.New("the history isn't marked complete, since the backup isn't whole")
+// lastNote has the gaps of all the rows. Unless the import completes the history, that of a restore lasts until its end.
+func (r *run) lastNote(book *ledger, completes bool) (note control.Note) {
+	note.Add(book.Gaps)
+	if !book.Origin.restores() {
+		return note
+	}
+	if !completes {
+		note.Add(r.timeSinceExport())
+	}
+	if book.Tally.flaw() == "" {
+		note.Restore = control.RestoreWhole
+	}
+	return note
+}
 
 func (r *run) sendNote(ctx context.Context, note control.Note, completes uint32) error {
 	if r.DryRun || note.Empty() && completes == 0 {

@@ -60,12 +60,13 @@ func openLedger(r *run) (*ledger, error) {
 }
 
 // checkpointPath names the file after everything that decides what the rows mean and where they go.
+// After an accepted risk, that is no longer the cluster that acknowledged them.
 func checkpointPath(r *run) string {
 	if r.StateDir == "" || r.DryRun || !allRegular(r.inputs) {
 		return ""
 	}
 	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
-	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, r.Rejects, r.RawRejects)
+	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, m.Risks(), r.Rejects, r.RawRejects)
 	fmt.Fprintln(name, r.Reading.Source, r.Reading.Cells, times.Zone, times.DateOrder, times.Unit)
 	fmt.Fprintln(name, r.Reading.AsText, r.Reading.AsNumber)
 	for _, in := range r.inputs {

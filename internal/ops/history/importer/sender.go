@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
 )
 
@@ -60,6 +61,14 @@ func (s *sender) sendNote(ctx context.Context, note control.Note, completes uint
 		return err
 	})
 	return m, err
+}
+
+func (s *sender) view(ctx context.Context) (view current.View, err error) {
+	err = s.onAnyNode(ctx, "the end of the import", func(node transfer.Client) (err error) {
+		view, err = node.Cluster(ctx, current.ToRead)
+		return err
+	})
+	return view, err
 }
 
 func (s *sender) onAnyNode(ctx context.Context, what string, store func(transfer.Client) error) error {

@@ -38,9 +38,10 @@ func (t *tally) flaw() string {
 		return "it is a selection by --id-prefix"
 	case t.Starts > t.Ends:
 		return "its last row is missing, as when an export or a copy is cut short"
-	case t.Ends == 0:
+	case t.Read.Rows > 0 && t.Ends == 0 && !t.Uncounted:
+		return "its first and last rows are missing, which have its export_note"
 	case t.Read.Rows < t.Written.Rows || t.Read.Rows > t.Written.Rows && !t.Uncounted:
-		return fmt.Sprintf("it was written with %d rows, and %d were read", t.Written.Rows, t.Read.Rows)
+		return fmt.Sprintf("it was written with %d rows, and %d came", t.Written.Rows, t.Read.Rows)
 	case t.Read != t.Written && !t.Uncounted:
 		return "some of its rows are missing or changed, though their number is right"
 	}

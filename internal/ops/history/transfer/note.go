@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	maxNote = 1 << 20
+	maxNote       = 1 << 20
+	askAgainAfter = 20 * time.Millisecond
 	// noteSlack allows for a gap that ends in the future, as that of a new network does, and for clocks that differ.
 	noteSlack = 5 * time.Minute
 )
@@ -58,16 +59,26 @@ func (h *handler) takeNote(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
 	defer cancel()
-	now := clock.Millis()
-	switch err := h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
-		return control.TakeNote(m, request.Note, request.Completes, now)
-	}); {
+	switch err := h.putInForce(ctx, request, clock.Millis()); {
 	case errors.Is(err, control.ErrRefused):
 		httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
 	case err != nil:
 		httpapi.WriteError(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 	default:
 		httpapi.WriteValue(w, h.node.Map())
+	}
+}
+
+// putInForce returns once the map has the note, and the shards refuse every coordinator that lacks its gaps.
+func (h *handler) putInForce(ctx context.Context, request noteRequest, now int64) error {
+	for {
+		err := h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
+			return control.TakeNote(m, request.Note, request.Completes, now)
+		})
+		if !errors.Is(err, control.ErrNotYetNoted) || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(askAgainAfter)
 	}
 }
 
