@@ -97,7 +97,7 @@ func (call *Call) finish() {
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
 	}
-	for f, v := range call.request.Answers(&sent.Values) {
+	for f, v := range call.request.Answers(&sent.Values, sent.AsOf) {
 		reply.Features = append(reply.Features, Feature{})
 		to := &reply.Features[len(reply.Features)-1]
 		to.Name, to.Status, to.Value, to.Empty, to.Reason, to.Progress = f.Name, v.Status, v.Value, v.Empty, v.Reason, v.Progress

@@ -151,6 +151,7 @@ func (r *Request) setEmail(number uint8, f *Field) flaw {
 	if !ok {
 		return notUTF8
 	} else if len(canonical) > 0 {
+		r.noteRespelledEmail(number, f, canonical)
 		r.setIdentifier(number, canonical)
 	}
 	return sound

@@ -153,7 +153,7 @@ func reasons(r *intake.Request) map[string]answer.Reason {
 	got := map[string]answer.Reason{}
 	var values answer.Values
 	values.Reset(len(defs.Features))
-	for f, value := range r.Answers(&values) {
+	for f, value := range r.Answers(&values, 0) {
 		got[f.Name] = value.Reason
 	}
 	return got

@@ -27,6 +27,7 @@ type Request struct {
 	defs      *feature.Set
 	hasher    *event.Hasher
 	invalid   event.FieldMask
+	respelled event.FieldMask
 	addresses []address
 	answers   []planned
 	*draft
@@ -69,6 +70,7 @@ const (
 	noLack lack = iota
 	invalidField
 	missingField
+	respelledField // which matters only for a while
 )
 
 var lackReasons = [...]answer.Reason{invalidField: answer.InvalidField, missingField: MissingField}
@@ -146,11 +148,13 @@ func (r *Request) planRead(names []string) {
 }
 
 // Answers yields the features of the reply in the order of the definitions, given the cluster's values by Feature.Index.
-func (r *Request) Answers(values *answer.Values) iter.Seq2[*feature.Feature, answer.Value] {
+func (r *Request) Answers(values *answer.Values, asOf int64) iter.Seq2[*feature.Feature, answer.Value] {
 	return func(yield func(*feature.Feature, answer.Value) bool) {
 		for _, p := range r.answers {
 			value := values.At(int(p.index))
-			if p.lack != noLack {
+			if p.lack == respelledField {
+				value = r.respelledValue(r.defs.Features[p.index], value, asOf)
+			} else if p.lack != noLack {
 				value = answer.Value{Status: answer.Unavailable, Reason: lackReasons[p.lack]}
 			}
 			if !yield(r.defs.Features[p.index], value) {
@@ -166,7 +170,7 @@ func (r *Request) reset(defs *feature.Set, hasher *event.Hasher) {
 	}
 	r.defs, r.hasher = defs, hasher
 	r.Encoded, r.Warnings, r.answers = r.Encoded[:0], r.Warnings[:0], r.answers[:0]
-	r.Time, r.Families, r.invalid = 0, 0, 0
+	r.Time, r.Families, r.invalid, r.respelled = 0, 0, 0, 0
 	r.addresses = r.addresses[:0]
 	r.takeDraft()
 }
@@ -200,6 +204,10 @@ func (r *Request) plan(f *feature.Feature, needs event.FieldMask) {
 		r.answers = append(r.answers, planned{uint16(f.Index), invalidField})
 		return
 	}
-	r.answers = append(r.answers, planned{index: uint16(f.Index)})
+	p := planned{index: uint16(f.Index)}
+	if needs&r.respelled != 0 {
+		p.lack = respelledField
+	}
+	r.answers = append(r.answers, p)
 	r.Families |= 1 << f.Slot
 }

@@ -54,6 +54,7 @@ func (r *Request) deriveNetworks(a address) {
 		switch network := &r.defs.Fields[i]; {
 		case network.From != r.defs.Fields[a.field].Name:
 		case a.addr.IsValid():
+			r.noteRespelledNetwork(uint8(i), a.addr)
 			r.setIdentifier(uint8(i), networkOf(a.addr, network).AppendTo(r.canonical[:0]))
 		default:
 			r.invalid |= 1 << i

@@ -36,7 +36,7 @@ features: [{name: kept, events: [auth], by: [ip], window: 1m}, {name: added, eve
 func plannedAnswers(r *intake.Request) (planned []string) {
 	var values answer.Values
 	values.Reset(2)
-	for f, v := range r.Answers(&values) {
+	for f, v := range r.Answers(&values, 0) {
 		planned = append(planned, f.Name+" "+string(v.Reason))
 	}
 	return planned

@@ -12,6 +12,8 @@ type Gaps struct {
 	Types  Times `json:"types,omitempty"`
 	// FieldsByType are the gaps of fields that remain for some event types, after they were closed for others.
 	FieldsByType TimesByType `json:"fields_by_type,omitempty"`
+	// Respelled is as in a Set. It is a gap only for some keys.
+	Respelled int64 `json:"respelled,omitempty"`
 }
 
 // Times has a time for each of some names.
@@ -44,7 +46,9 @@ func (t *TimesByType) Raise(eventType, field string, at int64) {
 }
 
 // Empty reports whether nothing is lacking.
-func (g *Gaps) Empty() bool { return len(g.Fields)+len(g.Types)+len(g.FieldsByType) == 0 }
+func (g *Gaps) Empty() bool {
+	return len(g.Fields)+len(g.Types)+len(g.FieldsByType) == 0 && g.Respelled == 0
+}
 
 // End returns the time from which nothing is lacking.
 func (g *Gaps) End() (end int64) {
@@ -53,11 +57,12 @@ func (g *Gaps) End() (end int64) {
 			end = max(end, at)
 		}
 	}
-	return end
+	return max(end, g.Respelled)
 }
 
 // Add widens the gaps by some more.
 func (g *Gaps) Add(more Gaps) {
+	g.Respelled = max(g.Respelled, more.Respelled)
 	for name, at := range more.Fields {
 		g.Fields.Raise(name, at)
 	}
@@ -85,7 +90,7 @@ func (s *Set) GapsOfAll(at int64) Gaps {
 
 // Gaps returns what a log under these definitions lacks now. expired says that it has let some events go.
 func (s *Set) Gaps(now int64, expired bool) (gaps Gaps) {
-	gaps.Add(Gaps{FieldsByType: s.FieldsByType})
+	gaps.Add(Gaps{FieldsByType: s.FieldsByType, Respelled: s.EndRespelling(now).Respelled})
 	for i, a := range s.additionsByName() {
 		at := min(a.At, now+derivedSlack)
 		if i < len(s.Fields) {
@@ -122,7 +127,7 @@ func (s *Set) WithGaps(gaps Gaps, now int64) *Set {
 			a.At = max(a.At, gaps.Types[s.Types[a.FirstType]])
 		}
 	}
-	next.Additions = compact(additions)
+	next.Additions, next.Respelled = compact(additions), max(s.Respelled, gaps.Respelled)
 	for _, name := range s.Types {
 		for _, field := range s.Fields {
 			next.FieldsByType.Raise(name, field.Name, gaps.FieldsByType[name][field.Name])

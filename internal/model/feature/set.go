@@ -35,6 +35,9 @@ type Set struct {
 	Backfilling bool  `json:"backfilling,omitempty"`
 	Progress    uint8 `json:"progress,omitempty"` // percent of that; it changes within a version
 
+	// Respelled is the time before which events may have the first release's spellings of emails and networks, or zero.
+	Respelled int64 `json:"respelled_ms"`
+
 	Skips []Skip `json:"skips,omitempty"`
 	// Fenced is a version before which calls are refused, although the families that needed that have been renewed.
 	Fenced uint32 `json:"fenced,omitempty"`
@@ -131,6 +134,7 @@ func (s *Set) link(f *Feature) (err error) {
 // UnmarshalJSON restores a Set that encoding/json wrote.
 func (s *Set) UnmarshalJSON(data []byte) error {
 	type stored Set
+	s.Respelled = notYet // unless it is there
 	if err := json.Unmarshal(data, (*stored)(s)); err != nil {
 		return err
 	}

@@ -112,12 +112,12 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 	switch {
 	case err != nil:
 		return request, 0, err
-	case !f.Family.HasKey(&key):
+	case !f.Family.HasKey(&key.Event):
 		return request, 0, fmt.Errorf("%w: the key of %s is %s", errInvalid, f.Name, strings.Join(f.By, " and "))
-	case !f.Whole(view.Clock.Millis()):
+	case !f.Whole(view.Clock.Millis()), key.respelled&f.Family.ByMask != 0 && !m.Features.ForRespelledKey(f).Whole(view.Clock.Millis()):
 		return request, 0, fmt.Errorf("%s has no value until its history is whole", f.Name)
 	}
-	return figureRequest{f.Name, key.Bytes(), sent.Page}, m.ShardOf(f.Family.Route(&key)), nil
+	return figureRequest{f.Name, key.Bytes(), sent.Page}, m.ShardOf(f.Family.Route(&key.Event)), nil
 }
 
 // askAny posts to one of a shard's replicas after another, until one answers.

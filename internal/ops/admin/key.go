@@ -61,8 +61,14 @@ func readLocal(r *http.Request, into any) error {
 	return err
 }
 
-// encodeKey cleans and hashes fields as a read does. A bad value, which a read would leave out, is an error.
-func (h *handler) encodeKey(defs *feature.Set, fields ...intake.Field) (key event.Event, _ error) {
+// A hashedKey is fields as a read cleans and hashes them.
+type hashedKey struct {
+	event.Event
+	respelled event.FieldMask
+}
+
+// encodeKey gives an error for a bad value, which a read would leave out.
+func (h *handler) encodeKey(defs *feature.Set, fields ...intake.Field) (key hashedKey, _ error) {
 	var request intake.Request
 	if err := request.Read(defs, h.Hasher, &intake.Query{Fields: fields}); err != nil {
 		return key, err
@@ -71,6 +77,7 @@ func (h *handler) encodeKey(defs *feature.Set, fields ...intake.Field) (key even
 		bad := request.Warnings[0]
 		return key, intake.Errorf(intake.InvalidRequest, bad.Field, "%s", strings.TrimSuffix(bad.Message, ", so it was left out"))
 	}
+	key.respelled = request.Respelled()
 	return key, key.Decode(request.Encoded)
 }
 

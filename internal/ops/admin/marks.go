@@ -19,12 +19,14 @@ func (h *handler) readMarks(r *http.Request, defs *feature.Set) (marks []event.H
 		return nil, err
 	} else if len(fields) == 0 {
 		return nil, intake.Errorf(intake.InvalidRequest, "fields", "name a field and its value")
-	} else if _, err := h.encodeKey(defs, fields...); err != nil { // as for a field that is given twice
+	} else if err := new(intake.Request).Read(defs, h.Hasher, &intake.Query{Fields: fields}); err != nil { // as for a repeated field
 		return nil, err
 	}
 	slices.SortFunc(fields, func(a, b intake.Field) int { return strings.Compare(a.Name(), b.Name()) })
 	for _, field := range fields {
+		former := h.formerEmailMarks(defs, field, everyField)
 		switch identifier, err := h.identifier(defs, field); {
+		case err != nil && defs.Respelled != 0 && h.formerEmailMarks(defs, field, false) != nil: // only the first release took it
 		case err != nil:
 			return nil, err
 		case everyField:
@@ -32,8 +34,25 @@ func (h *handler) readMarks(r *http.Request, defs *feature.Set) (marks []event.H
 		default:
 			marks = append(marks, h.Hasher.Marker().MarkIn(field.Name(), identifier))
 		}
+		marks = append(marks, former...)
 	}
 	return marks, nil
+}
+
+// formerEmailMarks covers a value as the first release hashed it, where that differs: in its own field if that is an email,
+// or in all such fields. Any cluster may come to hold such hashes, from a backup.
+func (h *handler) formerEmailMarks(defs *feature.Set, value intake.Field, everyField bool) (marks []event.Hash) {
+	spelling := intake.FormerEmail(value)
+	former := h.Hasher.Identifier([]byte(spelling))
+	for _, field := range defs.Fields {
+		if spelling == "" || field.Type != feature.Email || !everyField && field.Name != value.Name() {
+			continue
+		}
+		if present, err := h.identifier(defs, value.Renamed(field.Name)); err != nil || present != former {
+			marks = append(marks, h.Hasher.Marker().MarkIn(field.Name, former))
+		}
+	}
+	return marks
 }
 
 // marksInEveryField covers the identifier that a value is in its own field, and whatever each other field makes of the value.

@@ -99,6 +99,7 @@ func (r *Rollout) ApplyBackfill(index uint64, body *codec.Reader) {
 func (r *Rollout) Tick() {
 	m := r.Node.Map()
 	if m.Upcoming == nil && !m.Features.Backfilling {
+		r.dateUpgrade(m)
 		return
 	}
 	if r.Shard == cluster.Control {

@@ -60,7 +60,10 @@ func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) con
 		}
 	}
 	maps.Copy(gaps.Types, n.Types)
-	gaps.FieldsByType = n.FieldsByType
+	gaps.FieldsByType, gaps.Respelled = n.FieldsByType, n.Respelled
+	if !n.Counted { // an earlier release wrote the note, and didn't say
+		gaps.Respelled = n.AsOf + DatedAhead
+	}
 	note := control.Note{Tombstones: n.Tombstones}
 	note.Add(gaps) // without the complete names
 	return note

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
+)
+
+const decomposedEmail, composedEmail = "jose\u0301@example.com", "jos\u00e9@example.com"
+
+// restoreFirstRelease returns a cluster that has restored a backup of the first release, with one login of decomposedEmail.
+func restoreFirstRelease(t *testing.T) (c *devcluster.Cluster, formerHash string) {
+	t.Helper()
+	features, backup := filepath.Join(t.TempDir(), "features.yaml"), filepath.Join(t.TempDir(), "backup.jsonl")
+	must.Succeed(t, os.WriteFile(features, []byte(`
+fields: {email: email, text: key}
+features: [{name: logins, events: [login], by: [email], window: 24h}]`), 0o600))
+	c = devtest.Start(t, devcluster.Options{Nodes: 1, Features: features})
+	sendEvent(t, c, "sample", "login", time.Now(), fmt.Sprintf(`"text": %q`, decomposedEmail)) // a key is hashed as it is spelled
+	sample := regexp.MustCompile(`"text":"(\w+)".*"hashed":"(\w+)"`).FindStringSubmatch(expectOutput(t, c, "export events", 0))
+	now := time.Now().UnixMilli()
+	note := fmt.Sprintf(`{"as_of":%d,"kinds":{"email":"email","text":"key"},"types":{"login":0}}`, now)
+	row := fmt.Sprintf(`{"id":"old","type":"login","time":%d,"fields":{"email":%q},"hashed":%q,"export_note":%q}`, now, sample[1], sample[2], note)
+	must.Succeed(t, os.WriteFile(backup, []byte(row+"\n"), 0o600))
+	expectOutput(t, c, "import "+backup, 0)
+	expectOutput(t, c, "accept-loss --yes", 0)
+	return c, sample[1]
+}
+
+func readEmail(t *testing.T, c *devcluster.Cluster, email string) string {
+	t.Helper()
+	return call(t, c, c.Nodes[0], http.MethodPost, "/v1/counts?timeout_ms=20000", fmt.Sprintf(`{"fields": {"email": %q}}`, email))
+}
+
+func TestAnEmailThatTheFirstReleaseHashedOtherwiseIsFlaggedAndCanBeErased(t *testing.T) {
+	t.Parallel()
+	c, formerHash := restoreFirstRelease(t)
+	if reply := readEmail(t, c, decomposedEmail); !strings.Contains(reply, `"backfilling"`) {
+		t.Errorf("got %s", reply)
+	}
+	expectOutput(t, c, "explain logins email="+decomposedEmail, 1, "history")
+	expectOutput(t, c, "explain logins email=ann@example.com", 0, "is 0")
+	expectOutput(t, c, "export events", 0, `"email":"`+formerHash, `\"respelled\"`)
+
+	expectOutput(t, c, "erase email="+decomposedEmail, 1, "email would go from 1 logged event")
+	expectOutput(t, c, "erase --yes --wait email="+decomposedEmail, 0)
+	if kept := expectOutput(t, c, "export events", 0, `"text":"`+formerHash); strings.Contains(kept, `"email":"`+formerHash) {
+		t.Errorf("the former hash is still there: %s", kept)
+	}
+	expectOutput(t, c, "erase --yes email=m\xfcller@example.com", 0) // only the first release took this
+}
+
+// No request in one spelling tells which others the first release has seen.
+func TestAnotherSpellingOfAnEmailFindsItsEventsFromTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	c, _ := restoreFirstRelease(t)
+	var broken error
+	if reply := readEmail(t, c, composedEmail); strings.Contains(reply, `"status":"ok","value":0`) {
+		broken = fmt.Errorf("an email with one login reads %s", reply)
+	}
+	knownbug.Shows(t, "other spellings from the first release", broken)
+}

@@ -1,0 +1,45 @@
+package intake
+
+import (
+	"net/netip"
+	"strings"
+
+	"golang.org/x/text/cases"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
+
+// FormerEmail returns the spelling in which the first release hashed a field as an email. It is empty if that took none.
+func FormerEmail(f Field) string {
+	if email := strings.TrimSpace(f.text); f.form == textForm && len(email) <= MaxValue {
+		return cases.Fold().String(email)
+	}
+	return ""
+}
+
+// Respelled returns the fields that the first release hashed otherwise, if the cluster may have events from it.
+func (r *Request) Respelled() event.FieldMask { return r.respelled }
+
+func (r *Request) noteRespelledEmail(number uint8, f *Field, canonical []byte) {
+	unusual := func(c rune) bool { return c < ' ' || c > '~' }
+	if r.defs.Respelled != 0 && strings.ContainsFunc(f.text, unusual) && FormerEmail(*f) != string(canonical) {
+		r.respelled |= 1 << number
+	}
+}
+
+// noteRespelledNetwork follows the first release in taking every IPv6 address for itself.
+func (r *Request) noteRespelledNetwork(number uint8, addr netip.Addr) {
+	if r.defs.Respelled != 0 && addr.Is6() && hostBehind(addr) != addr {
+		r.respelled |= 1 << number
+	}
+}
+
+// respelledValue flags the value of a respelled key or member while its window reaches back to the first release.
+func (r *Request) respelledValue(f *feature.Feature, value answer.Value, asOf int64) answer.Value {
+	if f = r.defs.ForRespelledKey(f); f.Whole(asOf) {
+		return value
+	}
+	return answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: r.defs.Percent(f, asOf)}
+}

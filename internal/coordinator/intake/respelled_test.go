@@ -1,0 +1,55 @@
+package intake_test
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestARespelledKeyIsFlaggedWhileItsWindowReachesBeforeTheUpgrade(t *testing.T) {
+	const upgraded = 20_000 * feature.Day
+	defs := must.Get(featurefile.Parse("features", []byte(`
+fields: {email: email, ip: ip, net: {network: ip}}
+features:
+  - {name: email_1h, events: [login], by: [email], window: 1h}
+  - {name: email_24h, events: [login], by: [email], window: 24h}
+  - {name: ip_24h, events: [login], by: [ip], window: 24h}
+  - {name: ip_emails_1h, events: [login], by: [ip], window: 1h, distinct: email}
+  - {name: net_24h, events: [login], by: [net], window: 24h}`)))
+	const decomposed, translated = "Jose\u0301@example.com", "64:ff9b::c000:207"
+	for _, c := range []struct {
+		respelled, after int64
+		email, ip        string
+		want             []string
+	}{
+		{upgraded, feature.Hour - 1, decomposed, "192.0.2.7", []string{"email_1h", "email_24h", "ip_emails_1h"}},
+		{upgraded, feature.Hour, "\uff41nn@example.com", translated, []string{"email_24h", "net_24h"}},
+		{upgraded, feature.Hour, "ann\x7f@example.com", "2001:0:4136:e378:8000:63bf:3fff:fdd2", []string{"email_24h", "net_24h"}},
+		{upgraded, feature.Day, decomposed, translated, nil},
+		{upgraded, 0, "\tJOS\u00c9.Stra\u00dfe@example.com\n", "2001:db8::1", nil},
+		{upgraded, 0, "Ann@example.com", "::ffff:192.0.2.7", nil},
+		{0, 0, decomposed, translated, nil},
+	} {
+		var r intake.Request
+		var values answer.Values
+		var flagged []string
+		defs.Respelled = c.respelled
+		sent := &intake.Event{ID: "1", Type: "login", Fields: []intake.Field{intake.Text("email", c.email), intake.Text("ip", c.ip)}}
+		must.Succeed(t, r.Record(defs, event.NewHasher([]byte("secret")), sent, upgraded+c.after))
+		values.Reset(len(defs.Features))
+		for f, v := range r.Answers(&values, upgraded+c.after) {
+			if v.Status == answer.Unavailable && v.Reason == answer.Backfilling {
+				flagged = append(flagged, f.Name)
+			}
+		}
+		if !slices.Equal(flagged, c.want) {
+			t.Errorf("%+v flags %v", c, flagged)
+		}
+	}
+}

@@ -1,0 +1,22 @@
+package feature
+
+// The first release hashed some emails and networks in other spellings than later ones do. A hash can't be respelled,
+// so the value of such a key lacks the events from before Set.Respelled. Definitions that were stored without that time may be
+// the first release's, or those of a cluster that took over its events. Until EndRespelling, every window reaches back before it.
+
+// Respelling reports that the upgrade has yet to be dated.
+func (s *Set) Respelling() bool { return s.Respelled == notYet }
+
+// EndRespelling returns the same version of the definitions, with an upgrade that is over by now.
+func (s *Set) EndRespelling(now int64) *Set {
+	dated := *s
+	dated.Respelled = min(s.Respelled, now+derivedSlack)
+	return &dated
+}
+
+// ForRespelledKey returns a feature as it is for a key that the first release hashed otherwise.
+func (s *Set) ForRespelledKey(f *Feature) *Feature {
+	shorter := *f
+	shorter.WholeFrom = max(f.WholeFrom, s.Respelled)
+	return &shorter
+}
