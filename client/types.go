@@ -79,6 +79,7 @@ const (
 	ClockSkew    = answer.ClockSkew    // this machine's clock or a node's is wrong
 	Backfilling  = answer.Backfilling  // the feature is new or was restored, and its history isn't complete
 	Erasing      = answer.Erasing      // an erasure changes the value, which has yet to be recounted
+	Correcting   = answer.Correcting   // an extreme has lost its best events to other copies, and has yet to be recounted
 	Overflow     = answer.Overflow     // the sum doesn't fit in 64 bits
 	InvalidField = answer.InvalidField // a field that the feature needs had a bad value
 	MissingField = intake.MissingField // a query named the feature without giving its whole key

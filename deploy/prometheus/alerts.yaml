@@ -13,7 +13,7 @@ groups:
             waits for. Bring those nodes back with their disks. Use `velocity accept-risk` only if they are gone for good.
       - alert: VelocityFlaggedAnswers
         expr: >-
-          sum(rate(velocity_values_total{status!="ok", reason!~"invalid_field|missing_field|backfilling|erasing"}[2m]))
+          sum(rate(velocity_values_total{status!="ok", reason!~"invalid_field|missing_field|backfilling|erasing|correcting"}[2m]))
           / sum(rate(velocity_values_total[2m])) > 0.001
         for: 2m
         labels: { severity: page }

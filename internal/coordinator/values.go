@@ -50,7 +50,7 @@ func (f *frame) takeValues(values []byte, age time.Duration) error {
 
 // record writes a family's values, each a copy of like with its figure.
 func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[feature.FamilySize]int64, like answer.Value) {
-	usual := like.Status == answer.OK && figures.Empty|figures.Doubtful|figures.Overflow == 0 && !figures.Gone
+	usual := like.Status == answer.OK && figures.Empty|figures.Doubtful|figures.Unsure|figures.Overflow == 0 && !figures.Gone
 	for bit, f := range family.Features {
 		number := numbers[bit%feature.FamilySize]
 		if f.Kind >= feature.FirstSeen && figures.Empty>>bit&1 == 0 {
@@ -66,6 +66,8 @@ func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[f
 			c.Values.SetOK(f.Index, number)
 		case figures.Doubtful>>bit&1 != 0:
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
+		case figures.Unsure>>bit&1 != 0:
+			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Correcting})
 		case figures.Overflow>>bit&1 != 0:
 			c.Values.Set(f.Index, answer.Value{Status: answer.Unavailable, Reason: answer.Overflow})
 		default:

@@ -113,14 +113,14 @@ func TestRetriesAndLateEventsHaveNoRunWrittenAgain(t *testing.T) {
 	}
 }
 
-func TestARunWhoseExtremeHasLostItsCopyIsReplacedAndSoIsWhatWasLoadedFromIt(t *testing.T) {
+func TestAProvisionalRunTakesADisplacedCopyOutOfAnExtreme(t *testing.T) {
 	s := newStory(t, func(r *replica) { r.now += 10 })
 	s.record(auth{id: 1, device: 1, time: start + 9, amount: 8})
 	s.recompute()
 	s.record(auth{id: 1, device: 1, time: start + 1, amount: 2})
 	s.streamAtOnce()
-	s.restart() // only the run now knows that the key is suspect
-	s.want(s.readDevice(1), longSlot, maxBit, 8)
+	s.restart()
+	s.want(s.readDevice(1), longSlot, maxBit, 2)
 	s.recompute()
 	s.wantRewritten(1)
 	s.everywhere(longSlot, maxBit, 2)

@@ -16,8 +16,8 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// suspects are the resident records that may differ from the exact figure: the keys in which an extreme has lost a copy,
-// and those that an erasure changes. Every other kind of feature moves to the winning copy at once.
+// suspects are the resident records that may not give the exact figure: the keys in which an extreme has lost a copy,
+// and so may be unsure, and those that an erasure changes.
 type suspects struct {
 	keys    map[event.Hash]bool       // true if by an erasure
 	members map[event.Hash]event.Hash // each with its key

@@ -171,8 +171,9 @@ func figureOf(f *feature.Feature, events []auth) figure {
 
 // An expectation is what one feature may read.
 type expectation struct {
-	allowed  []figure
-	mayDoubt func() bool
+	figure
+	mayBeUnsure bool
+	mayDoubt    func() bool
 }
 
 // expect works out a feature of the key that a copy has. If it is scored, the figure has its event once.
@@ -181,14 +182,15 @@ func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x
 	swept := o.swept
 	x.mayDoubt = func() bool { return o.affected(o.erasures[swept:], f, of) }
 	events := eventsOf(f, o.memory(f), only(copies, func(c *sent) bool { return o.counts(f, c.auth) }))
-	var winners, losers []auth
+	var winners []auth
+	losers, unsettled := 0, false
 	for _, copies := range events {
 		if copies[0].time >= start {
 			winners = append(winners, copies[0].auth)
 		}
 		for _, c := range copies[1:] {
-			if c.time >= start && o.awaitsRecompute(c.id) {
-				losers = append(losers, c.auth)
+			if c.time >= start {
+				losers, unsettled = losers+1, unsettled || o.awaitsRecompute(c.id)
 			}
 		}
 	}
@@ -196,12 +198,8 @@ func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x
 	if scored && (o.erasures.cover(of, f.By...) && passes(f, of) || o.counts(f, of) && (own == nil || own[0].time < start)) {
 		winners = append(winners, of)
 	}
-	x.allowed = []figure{figureOf(f, winners)}
-	if f.Kind >= feature.Max {
-		for _, loser := range losers {
-			x.allowed = append(x.allowed, figureOf(f, append(slices.Clip(winners), loser)))
-		}
-	}
+	// It takes three displaced copies to leave a bucket unsure.
+	x.figure, x.mayBeUnsure = figureOf(f, winners), f.Kind >= feature.Max && unsettled && losers >= 3
 	return x
 }
 

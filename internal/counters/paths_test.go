@@ -85,12 +85,12 @@ func TestTheRunsOrderOfCopiesIsNotTakenForTheRequestPaths(t *testing.T) {
 	s.want(s.score(auth{id: 2, device: 1, card: 2, time: start}), longSlot, distinctBit, 2)
 }
 
-func TestTheRecomputeCorrectsAResidentRecord(t *testing.T) {
+func TestEveryKindMovesToTheWinningCopyAtOnce(t *testing.T) {
 	s := newStory(t, func(r *replica) { r.now += 10 })
 	s.record(auth{id: 1, device: 1, card: 1, time: start + 3, amount: 5}, auth{id: 2, device: 1, card: 2, time: start + 9, amount: 8})
 	s.recompute()
 	earlier := s.record(auth{id: 2, device: 1, card: 1, time: start + 1, amount: 2})
-	for bit, number := range []int64{countBit: 2, sumBit: 7, distinctBit: 1, maxBit: 8, firstSeenBit: start + 1, lastSeenBit: start + 9} {
+	for bit, number := range []int64{countBit: 2, sumBit: 7, distinctBit: 1, maxBit: 5, firstSeenBit: start + 1, lastSeenBit: start + 3} {
 		s.want(earlier, longSlot, bit, number)
 	}
 	s.score(auth{id: 3, device: 1, time: start + 2, amount: 1}) // in no run, and neither lost nor doubled

@@ -309,8 +309,13 @@ func (x *reply) check(want *wantedKey, v values) (complaint string) {
 		switch doubtful := v.Doubtful>>bit&1 != 0; {
 		case doubtful && !expected.mayDoubt():
 			return fmt.Sprintf("feature %d of slot %d is doubtful for no reason", bit, v.Slot)
-		case !doubtful && !slices.Contains(expected.allowed, got):
-			return fmt.Sprintf("feature %d of slot %d is %+v, want one of %+v", bit, v.Slot, got, expected.allowed)
+		case doubtful:
+		case v.Unsure>>bit&1 != 0:
+			if !expected.mayBeUnsure {
+				return fmt.Sprintf("feature %d of slot %d is unsure for no reason", bit, v.Slot)
+			}
+		case got != expected.figure:
+			return fmt.Sprintf("feature %d of slot %d is %+v, want %+v", bit, v.Slot, got, expected.figure)
 		}
 	}
 	return ""

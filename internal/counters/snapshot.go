@@ -40,7 +40,6 @@ func (v *Snapshot) Release() { v.Runs.Release() }
 
 // Resident may be called from any thread. It calls done on the loop with the resident record of each key, which must equal
 // the sum of all the Runs in every bucket from horizon on. A record is nil if it is absent or has been touched since.
-// Its extremes may differ until a recompute has ended with no provisional run left.
 func (v *Snapshot) Resident(keys []event.Hash, done func(records [][]byte, horizon int64, err error)) {
 	s := v.store
 	s.Host.After(0, func() {

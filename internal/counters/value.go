@@ -10,12 +10,13 @@ import (
 )
 
 // LoggedValue calls done with a feature's value over just the entries that are applied now, for the key of an event.
-// It is nil if it is empty or too large, or if an erasure may have changed it. done isn't called if the store is closed first.
-func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64)) {
+// It is nil if it is empty or too large, if an erasure may have changed it, or if it is unsure until the next recompute.
+// done isn't called if the store is closed first.
+func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64, unsure bool)) {
 	job, tail := s.foldJob(host.Stream, s.catalog.current), s.stream.Pieces()
 	shape, key := job.Rules.Key(f.Slot, of)
 	if shape == nil {
-		done(nil)
+		done(nil, false)
 		return
 	}
 	var values record.Values
@@ -33,14 +34,14 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 		}
 		return nil, err
 	}, func(runs.Set) {
-		if (values.Empty|values.Overflow|doubtful)>>f.Bit&1 != 0 {
-			done(nil)
+		if (values.Empty|values.Overflow|values.Unsure|doubtful)>>f.Bit&1 != 0 {
+			done(nil, values.Unsure>>f.Bit&1 != 0)
 			return
 		}
 		value := values.Numbers[f.Bit]
 		if f.Kind >= feature.FirstSeen {
 			value = max(asOf-value, 0)
 		}
-		done(&value)
+		done(&value, false)
 	})
 }

@@ -19,7 +19,7 @@ func (o Operator) Explain(
 		return nil, err
 	}
 	figure, report, err := o.explain(ctx, id, name, query, page)
-	if err == nil && figure.MayAwaitRecompute(report) {
+	if err == nil && figure.Unsure {
 		if err = o.Recompute(ctx, id); err == nil {
 			_, report, err = o.explain(ctx, id, name, query, page)
 		}

@@ -31,8 +31,9 @@ func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
 		{25 * feature.Hour, now, 5}, // it hides a copy in the address's last hour
 		{26 * feature.Hour, now, 4},
 		{3 * feature.Day, now, 2},
-		{9 * feature.Day, now, 1},
-		{9 * feature.Day, 0, 5},
+		{14 * feature.Day, now, 2}, // it hides a copy in the first day of a week
+		{15 * feature.Day, now, 1},
+		{15 * feature.Day, 0, 5},
 	} {
 		events := [][]byte{b.Append(nil, hasher, event.Head{ID: "a", Type: auth, Time: now - c.age, Version: 1})}
 		split := newImportSplit(layout, c.agreed, delivery.ImportStep, events)

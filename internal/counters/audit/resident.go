@@ -116,15 +116,15 @@ func (c *residentCheck) compareKey(key event.Hash, resident, stored []byte) {
 	for served, right := c.served, c.right; len(served)+len(right) > 0; {
 		var b *record.Bucket
 		var is, should figure
+		var unsure bool
 		order := compareFirst(served, right)
 		if order <= 0 {
-			b, is, served = &served[0], figureOf(&served[0]), served[1:]
+			b, is, unsure, served = &served[0], figureOf(&served[0]), served[0].Unsure, served[1:]
 		}
 		if order >= 0 {
-			b, should, right = &right[0], figureOf(&right[0]), right[1:]
+			b, should, unsure, right = &right[0], figureOf(&right[0]), unsure || right[0].Unsure, right[1:]
 		}
-		// Until the recompute has had every row, either side's extreme may count a copy that has lost its place.
-		if is != should && shown(b.Feature) && (!isExtreme(b.Feature) || len(c.Runs.Provisional()) == 0) {
+		if is != should && shown(b.Feature) && !unsure {
 			d := difference(b.Feature, placeOf(key, b.Feature, b.Start), is, should)
 			d.Resident = true
 			c.found.note(d)

@@ -82,7 +82,7 @@ func (f *Fold) resolve() error {
 	if index == nil {
 		return nil
 	}
-	wanted := index.Wanted()
+	wanted, extremes := index.Wanted(), balance{}
 	slices.SortFunc(wanted, func(a, b *ids.Lookup) int { return a.ID.Compare(b.ID) })
 	for lookups := range slices.Chunk(wanted, idsTogether) {
 		older, err := f.earlier.Copies(f.Log, SoughtBy(lookups))
@@ -92,10 +92,9 @@ func (f *Fold) resolve() error {
 		for _, l := range lookups {
 			index.Resolve(l, older[l.ID], func(v *ids.Verdict) {
 				f.addChanges(v.Changes)
-				if len(older[l.ID]) > 0 {
-					f.noteDisplaced(v.Changes)
-				}
+				extremes.note(v.Changes, f.Horizon)
 			})
+			f.noteDisplaced(extremes)
 			index.End(l.ID)
 		}
 		if err := f.Pace(); err != nil {

@@ -52,7 +52,8 @@ type Fold struct {
 	ids, members, keys sorter
 
 	undone    map[event.Hash]map[extreme]int // by key, the copies that have lost their place in an extreme
-	displaced []record.Change                // those of them that may be in Base
+	displaced map[event.Hash][]place         // those that are in Base instead
+	restated  map[event.Hash][]*bucket       // and their buckets
 
 	changes []record.Change
 	editor  record.Editor
@@ -66,7 +67,10 @@ type piece struct {
 
 // New starts a fold. Free must follow.
 func New(job Job) *Fold {
-	return &Fold{Job: job, earlier: job.Base.NewReader(job.Rules, job.Horizon), first: math.MaxInt64, undone: map[event.Hash]map[extreme]int{}}
+	return &Fold{
+		Job: job, earlier: job.Base.NewReader(job.Rules, job.Horizon), first: math.MaxInt64,
+		undone: map[event.Hash]map[extreme]int{}, displaced: map[event.Hash][]place{}, restated: map[event.Hash][]*bucket{},
+	}
 }
 
 // Free gives back the fold's memory.
@@ -128,9 +132,9 @@ func (f *Fold) deal() error {
 	f.ids.start(f.count)
 	f.members.start(f.count)
 	f.keys.start(f.count * int64(len(f.Rules.Defs.Families)))
-	var place int64
+	var dealt int64
 	err := f.eachRow(func(encoded []byte, index uint64, row *event.Row) {
-		if place++; !f.copies.has(place - 1) {
+		if dealt++; !f.copies.has(dealt - 1) {
 			f.keep(row.Event.Copy.ID(), index)
 		} else if f.judge(encoded, index) {
 			return
@@ -138,10 +142,13 @@ func (f *Fold) deal() error {
 		f.changes = f.Rules.AppendChanges(f.changes[:0], row)
 		f.addChanges(f.changes)
 	})
+	if err == nil {
+		err = f.resolve()
+	}
 	if err != nil {
 		return err
 	}
-	return f.resolve()
+	return f.restate()
 }
 
 func (f *Fold) addChanges(changes []record.Change) {

@@ -10,24 +10,18 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
-// Write makes the run that follows Base and ends at an entry. Only an exact one recounts the extremes that it displaces.
+// Write makes the run that follows Base and ends at an entry. Only an exact one recounts the extremes that it leaves unsure.
 func (f *Fold) Write(folder *runs.Folder, info runs.Info) (*runs.Run, error) {
 	if err := f.deal(); err != nil {
 		return nil, err
 	}
-	var replacements map[event.Hash][][]byte
-	if info.Exact {
-		var err error
-		if replacements, err = f.recountDisplaced(info); err != nil {
-			return nil, err
-		}
-	} else {
-		for _, c := range f.displaced {
-			info.Displaced = append(info.Displaced, c.Key)
-		}
+	if !info.Exact {
+		info.Displaced = f.displacedKeys()
+	} else if err := f.recountUnsure(info.Through); err != nil {
+		return nil, err
 	}
 	w := folder.NewWriter(f.Priority, info, (f.ids.items+f.members.items+f.keys.items)*usualEntry)
-	return w.Finish(f.fill(w, replacements))
+	return w.Finish(f.fill(w))
 }
 
 // Matches reports whether a run is just what Write would make as an exact one. It takes the place of Write.
@@ -36,18 +30,13 @@ func (f *Fold) Matches(r *runs.Run) (bool, error) {
 		return false, err
 	}
 	w := runs.NewTrial(r.Info)
-	err := f.fill(w, nil)
+	err := f.fill(w)
 	return w.Matches(r), err
 }
 
-func (f *Fold) fill(w *runs.Writer, replacements map[event.Hash][][]byte) error {
+func (f *Fold) fill(w *runs.Writer) error {
 	w.Horizon, w.First, w.Last = f.Horizon, f.first, f.last
 	add := func(key event.Hash, shape *record.Shape, sum []byte) error {
-		if len(replacements) > 0 {
-			for _, replacement := range replacements[key] {
-				sum = f.editor.Merge(nil, sum, replacement, shape, f.Horizon)
-			}
-		}
 		w.Add(key, sum, shape.Until(record.Newest(sum)))
 		return w.Err()
 	}
@@ -114,7 +103,7 @@ type visitor func(key event.Hash, shape *record.Shape, sum []byte) error
 func (f *Fold) sum(group []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte) {
 	shape = f.Rules.Numbered(uint64(group[0].head))
 	for i := range group {
-		if group[i].read(e); undone != nil && !e.Undo {
+		if group[i].read(e); undone != nil {
 			leaveOutUndone(e, shape, undone)
 		}
 		f.room[i&1] = f.editor.Apply(f.room[i&1][:0], sum, shape, e, f.Horizon)
@@ -149,6 +138,9 @@ func (f *Fold) eachKey(visit visitor) error {
 			undone = f.undone[group[0].key()]
 		}
 		shape, sum := f.sum(group, &e, undone)
+		if undone != nil {
+			sum = f.withRestated(group[0].key(), sum)
+		}
 		return visit(group[0].key(), shape, sum)
 	})
 }

@@ -119,7 +119,7 @@ func (w *worker) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte
 	}
 	var values record.Values
 	w.editor.Read(&values, current, t.Shape, asOf, &unseen)
-	figures.Empty, figures.Overflow = values.Empty, values.Overflow
+	figures.Empty, figures.Overflow, figures.Unsure = values.Empty, values.Overflow, values.Unsure
 	if t.command.Doubts != nil {
 		figures.Doubtful = w.doubtful(t, current, &values)
 	}

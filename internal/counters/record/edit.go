@@ -5,7 +5,7 @@ import "example.com/velocity/internal/model/feature"
 // An Edit is what one event does to one record.
 type Edit struct {
 	Time int64
-	// Features count the event, a distinct one as a new member. Extremes ignore an Undo.
+	// Features count the event, a distinct one as a new member.
 	Features uint8
 	Undo     bool
 	Amounts  [feature.MaxOperands]int64
@@ -60,6 +60,7 @@ func limb(amount int64, n uint8) int64 { return amount / (1 << (n * limbBits)) %
 // the horizon or later counts.
 type Editor struct {
 	earlier, later, merged []cell
+	rankings               [3][]Ranking
 	single                 Edit
 	room                   [2][]byte
 }
@@ -81,7 +82,7 @@ func (x *Editor) appendSeries(dst, rest []byte, was int64, shape *Shape, e *Edit
 		var body []byte
 		body, rest = nextSeries(rest)
 		change, left := cell{bucket: s.bucketOf(second)}, uint32(0)
-		changes := e.Features>>s.bit&1 != 0 && (!e.Undo || s.additive())
+		changes := e.Features>>s.bit&1 != 0
 		first := s.first(horizonSecond)
 		switch {
 		case s.kind == feature.Distinct && e.Moved>>s.bit&1 != 0:
@@ -98,24 +99,38 @@ func (x *Editor) appendSeries(dst, rest []byte, was int64, shape *Shape, e *Edit
 		leaves := left >= max(first, 1)
 		start, then, now, done := len(dst), s.bucketOf(wasSecond), s.bucketOf(newestSecond), false
 		dst = append(dst, 0)
-		if s.additive() && !leaves {
+		if !s.additive() {
+			dst, done = s.appendExtremes(dst, x.edited(s, s.appendRankings(x.rankings[0][:0], body, then, first), e, changes), now), true
+		} else if !leaves {
 			var t totals
 			t.decode(body, then, first)
 			dst, done = t.appendWith(dst, now, change.bucket, change.value)
 		}
 		if !done {
-			x.earlier = s.appendCells(x.earlier[:0], body, then, first)
+			x.earlier = appendCells(x.earlier[:0], body, then, first)
 			if changes {
-				x.earlier = s.add(x.earlier, change)
+				x.earlier = addCell(x.earlier, change)
 			}
 			if leaves {
-				x.earlier = s.add(x.earlier, cell{bucket: left, value: -1})
+				x.earlier = addCell(x.earlier, cell{bucket: left, value: -1})
 			}
-			dst = s.appendBody(dst, x.earlier, now)
+			dst = appendBody(dst, x.earlier, now)
 		}
 		dst = endSeries(dst, start)
 	}
 	return dst
+}
+
+// edited returns an extreme's rankings, with an edit made if it changes them.
+func (x *Editor) edited(s *series, rankings []Ranking, e *Edit, changes bool) []Ranking {
+	switch x.rankings[0] = rankings; {
+	case !changes:
+	case e.Undo:
+		s.rankingIn(&x.rankings[0], s.bucketOf(seconds(e.Time))).Remove(s.value(e))
+	default:
+		s.rankingIn(&x.rankings[0], s.bucketOf(seconds(e.Time))).Add(s.value(e))
+	}
+	return x.rankings[0]
 }
 
 // Merge appends the sum of the records of an earlier and a later part of the log. Either may be empty.
@@ -133,29 +148,18 @@ func (x *Editor) Merge(dst, earlier, later []byte, shape *Shape, horizon int64) 
 		if dst = append(dst, 0); len(a)+len(b) == 0 {
 			continue
 		}
-		x.earlier = s.appendCells(x.earlier[:0], a, s.bucketOf(seconds(earlierTime)), first)
-		x.later = s.appendCells(x.later[:0], b, s.bucketOf(seconds(laterTime)), first)
-		x.merged = s.appendMerged(x.merged[:0], x.earlier, x.later)
-		dst = endSeries(s.appendBody(dst, x.merged, s.bucketOf(seconds(newest))), start)
-	}
-	return dst
-}
-
-// Replacement appends a record that, merged as the later one, sets an extreme's bucket whatever it was.
-// values are those of all the events that the bucket has: amounts for a max, and otherwise times.
-func (x *Editor) Replacement(dst []byte, shape *Shape, bit uint8, bucketStart int64, values []int64) []byte {
-	dst = appendHead(dst, shape, bucketStart)
-	for i := range shape.series {
-		s, start := &shape.series[i], len(dst)
-		if dst = append(dst, 0); s.bit != bit {
-			continue
+		thenA, thenB, now := s.bucketOf(seconds(earlierTime)), s.bucketOf(seconds(laterTime)), s.bucketOf(seconds(newest))
+		if s.additive() {
+			x.earlier, x.later = appendCells(x.earlier[:0], a, thenA, first), appendCells(x.later[:0], b, thenB, first)
+			x.merged = appendMerged(x.merged[:0], x.earlier, x.later)
+			dst = appendBody(dst, x.merged, now)
+		} else {
+			r := &x.rankings
+			r[0], r[1] = s.appendRankings(r[0][:0], a, thenA, first), s.appendRankings(r[1][:0], b, thenB, first)
+			r[2] = appendMergedRankings(r[2][:0], r[0], r[1])
+			dst = s.appendExtremes(dst, r[2], now)
 		}
-		c := cell{s.bucketOf(seconds(bucketStart)), replaces | vacant, 0}
-		for _, value := range values {
-			c = s.combine(c, cell{bucket: c.bucket, value: value})
-		}
-		x.merged = append(x.merged[:0], c)
-		dst = endSeries(s.appendBody(dst, x.merged, c.bucket), start)
+		dst = endSeries(dst, start)
 	}
 	return dst
 }

@@ -8,8 +8,9 @@ import (
 
 // Values are a key's figures, by feature bit. A first_seen or last_seen is an event time.
 type Values struct {
-	Numbers         [feature.FamilySize]int64
-	Empty, Overflow uint8 // those numbers are zero
+	Numbers [feature.FamilySize]int64
+	// Those numbers are zero. An extreme is Unsure if it may be in a Ranking that is.
+	Empty, Overflow, Unsure uint8
 }
 
 // Read works out a key's figures. The features of unseen also count that event, a distinct one as one more member.
@@ -23,15 +24,15 @@ func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen
 		newest, rest = x.seriesOf(record, shape, asOf, &x.room[0])
 	}
 	newestSecond, second := seconds(newest), seconds(asOf)
-	v.Empty, v.Overflow = 0, 0
+	v.Empty, v.Overflow, v.Unsure = 0, 0, 0
 	var limbs [sumLimbs]int64
 	for i := range shape.series {
 		s := &shape.series[i]
 		var body []byte
 		body, rest = nextSeries(rest)
 		if !s.additive() {
-			x.earlier = s.appendCells(x.earlier[:0], body, s.bucketOf(newestSecond), s.first(second))
-			v.setExtreme(s, x.earlier, unseen)
+			x.rankings[0] = s.appendRankings(x.rankings[0][:0], body, s.bucketOf(newestSecond), s.first(second))
+			v.setExtreme(s, x.rankings[0], unseen)
 			continue
 		}
 		var total int64
@@ -53,18 +54,24 @@ func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen
 	}
 }
 
-func (v *Values) setExtreme(s *series, cells []cell, unseen *Edit) {
-	all := cell{flags: vacant}
-	for _, c := range cells {
-		if c.flags&vacant == 0 {
-			all = s.combine(all, cell{value: c.value})
+func (v *Values) setExtreme(s *series, rankings []Ranking, unseen *Edit) {
+	all := s.newRanking(0)
+	for i := range rankings {
+		// A bucket that is unsure matters only if its bound beats all that is known.
+		if r := &rankings[i]; !r.vacant() && (all.vacant() || r.scores[0] > all.scores[0] || r.scores[0] == all.scores[0] && all.Unsure()) {
+			all = *r
 		}
 	}
 	if unseen.Features>>s.bit&1 != 0 {
-		all = s.combine(all, cell{value: s.value(unseen)})
+		all.Add(s.value(unseen))
 	}
-	if v.Numbers[s.bit] = all.value; all.flags&vacant != 0 {
+	switch v.Numbers[s.bit] = 0; {
+	case all.vacant():
 		v.Empty |= 1 << s.bit
+	case all.Unsure():
+		v.Unsure |= 1 << s.bit
+	default:
+		v.Numbers[s.bit] = all.best()
 	}
 }
 
@@ -126,6 +133,7 @@ type Bucket struct {
 	Start    int64
 	Value    int64
 	Overflow bool // the sum needs more than 64 bits, and Value is zero
+	Unsure   bool // as for a Ranking, and Value is only a bound. No exact run has such a bucket
 	// Low and High are the two halves of a sum that overflows.
 	Low, High int64
 }
@@ -139,11 +147,16 @@ func (x *Editor) AppendBuckets(dst []Bucket, record []byte, shape *Shape, asOf i
 		s := &shape.series[i]
 		var body []byte
 		body, rest = nextSeries(rest)
+		if !s.additive() {
+			x.rankings[0] = s.appendRankings(x.rankings[0][:0], body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
+			dst = s.appendBest(dst, shape.Family.Features[s.bit], x.rankings[0])
+			continue
+		}
 		if s.limb == 0 {
 			x.earlier = x.earlier[:0]
 		}
 		start := len(x.earlier)
-		x.earlier = s.appendCells(x.earlier, body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
+		x.earlier = appendCells(x.earlier, body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
 		limbs[s.limb] = x.earlier[start:]
 		if s.kind != feature.Sum {
 			dst = s.appendPlain(dst, shape.Family.Features[s.bit], x.earlier)
@@ -156,8 +169,15 @@ func (x *Editor) AppendBuckets(dst []Bucket, record []byte, shape *Shape, asOf i
 
 func (s *series) appendPlain(dst []Bucket, f *feature.Feature, cells []cell) []Bucket {
 	for _, c := range cells {
-		if c.flags&vacant == 0 {
-			dst = append(dst, Bucket{Feature: f, Start: s.start(c.bucket), Value: c.value})
+		dst = append(dst, Bucket{Feature: f, Start: s.start(c.bucket), Value: c.value})
+	}
+	return dst
+}
+
+func (s *series) appendBest(dst []Bucket, f *feature.Feature, rankings []Ranking) []Bucket {
+	for i := range rankings {
+		if r := &rankings[i]; !r.vacant() {
+			dst = append(dst, Bucket{Feature: f, Start: s.start(r.bucket), Value: r.best(), Unsure: r.Unsure()})
 		}
 	}
 	return dst

@@ -75,7 +75,7 @@ func TestMultiplyingFindsTheSameBucketAsDividing(t *testing.T) {
 // The example of docs/formats/runs.md.
 func TestTheLayoutOfARecord(t *testing.T) {
 	got := applyAll(testShape(), []Edit{{Time: now - 3*feature.Minute, Features: 7, Amounts: [2]int64{5}}, {Time: now, Features: 1}})
-	want := []byte{0x80, 0x08, 0x00, 0xa8, 0xda, 0x76, 0x9b, 0x01, 6, 0, 2, 2, 3, 5, 3, 2, 3, 10, 0, 0, 2, 12, 10}
+	want := []byte{0x80, 0x08, 0x00, 0xa8, 0xda, 0x76, 0x9b, 0x01, 6, 0, 2, 2, 3, 5, 3, 2, 3, 10, 0, 0, 2, 52, 10}
 	if !bytes.Equal(got, want) {
 		t.Fatalf("got % x", got)
 	}

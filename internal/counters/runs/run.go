@@ -36,7 +36,7 @@ type Info struct {
 	Made int64
 	// First and Last are the least and the greatest event time of its ids.
 	First, Last int64
-	// Displaced has the keys of a provisional run in which an extreme still counts a copy that has lost its place.
+	// Displaced has the keys of a provisional run that takes a copy out of an earlier run's extreme, which may leave that unsure.
 	Displaced []event.Hash
 }
 
@@ -78,7 +78,7 @@ func (r *Run) Confirmed() *Run {
 
 // A run's file ends with its footer's offset (8) and checksum (4), and this.
 const (
-	magic       = "VRN\x02"
+	magic       = "VRN\x03"
 	trailerSize = 16
 )
 

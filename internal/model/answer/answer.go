@@ -36,6 +36,7 @@ const (
 	ClockSkew    Reason = "clock_skew"    // the caller's or the node's clock is outside the tolerance
 	Backfilling  Reason = "backfilling"   // the feature's history isn't complete
 	Erasing      Reason = "erasing"       // an erasure changes the value, which has yet to be recounted
+	Correcting   Reason = "correcting"    // an extreme has lost its best events to other copies, and has yet to be recounted
 	Overflow     Reason = "overflow"      // the sum doesn't fit in 64 bits
 	InvalidField Reason = "invalid_field" // a field that the feature needs had a bad value
 )

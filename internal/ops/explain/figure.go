@@ -12,7 +12,6 @@ import (
 // A Figure is a value as a replica served it at one log position.
 type Figure struct {
 	Feature   *feature.Feature
-	IDMemory  int64
 	AsOf      int64
 	Value     *int64
 	Positions Positions

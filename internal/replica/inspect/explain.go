@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxExplained bounds the memory of an explanation, at about 200 bytes a copy.
+	// maxExplained bounds the memory of an explanation, at about 350 bytes a copy.
 	maxExplained = 500_000
 	// maxSearchedRows bounds the work of one search for ids.
 	maxSearchedRows = 4 << 20
@@ -31,13 +31,9 @@ var (
 // A Figure is one feature of one key, as the views gave it.
 type Figure struct {
 	explain.Figure
-	key event.Hash
-}
-
-// MayAwaitRecompute reports that the figure is an extreme that differs from its recount. An extreme keeps a copy that an
-// earlier one has displaced until the next recompute.
-func (f *Figure) MayAwaitRecompute(recount *explain.Report) bool {
-	return !recount.Matches && f.Value != nil && f.Feature.Kind >= feature.Max
+	// Unsure says that the figure is an extreme that has no value until the next recompute.
+	Unsure bool
+	key    event.Hash
 }
 
 // ReadFigure reads a feature's value over the applied log, and calls done once the log on disk reaches that far.
@@ -59,51 +55,28 @@ func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Du
 	query.Erasures = in.Erasures
 	stats := in.Counters.Stats()
 	figure := &Figure{key: f.Family.Key(&query), Figure: explain.Figure{
-		Feature: f, IDMemory: in.Defs.IDMemory, AsOf: asOf,
+		Feature: f, AsOf: asOf,
 		Positions: explain.Positions{Batch: stats.Batch, Stream: stats.Stream, Applied: stats.Applied},
 	}}
-	in.Counters.LoggedValue(f, &query, asOf, func(value *int64) {
-		figure.Value = value
+	in.Counters.LoggedValue(f, &query, asOf, func(value *int64, unsure bool) {
+		figure.Value, figure.Unsure = value, unsure
 		in.Waiters.Add(func() bool { return in.Saved >= stats.Applied }, expires, func() { done(figure, nil) })
 	})
 }
 
-// Explain finds a figure's events in the log. It reads what was logged since the window began, and goes back
-// by the id memory too only if that doesn't add up, as when an event in the window repeats an older one.
-func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (report *explain.Report, _ error) {
-	applied := figure.Positions.Applied
-	for _, lookBack := range []int64{0, figure.IDMemory, 2 * figure.IDMemory} {
-		copies, err := v.copiesSince(ctx, figure, figure.Feature.WindowStart(figure.AsOf)-lookBack)
-		if err != nil {
-			return nil, err
-		}
-		report = figure.Explain(copies, page)
-		if report.Matches {
-			break
-		}
+// Explain finds a figure's events in the log.
+func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (*explain.Report, error) {
+	copies, err := v.copiesOf(ctx, figure)
+	if err != nil {
+		return nil, err
 	}
+	report, applied := figure.Explain(copies, page), figure.Positions.Applied
 	for i := range report.Events {
 		if logged := v.open.TimeAt(report.Events[i].Index, applied); logged != 0 {
 			report.Events[i].LoggedAt = time.UnixMilli(logged).UTC()
 		}
 	}
 	return report, nil
-}
-
-func (v View) copiesSince(ctx context.Context, figure *Figure, since int64) (copies []explain.Copy, err error) {
-	f, applied, step := figure.Feature, figure.Positions.Applied, v.pacer(ctx)
-	err = v.open.Rows(v.open.LastBefore(since-entry.ExpirySlack, 0, applied)+1, applied, func(index uint64, row *event.Row) error {
-		if e := &row.Event; isOnKey(row, f.Family, figure.key) && e.Time >= since {
-			if fact := f.Family.Fact(e); fact.Counts>>f.Bit&1 != 0 {
-				copies = append(copies, explain.Copy{Fact: fact, Index: index, Text: string(e.ID())})
-			}
-		}
-		if len(copies) > maxExplained {
-			return ErrTooManyEvents
-		}
-		return step()
-	})
-	return copies, err
 }
 
 func isOnKey(row *event.Row, family *feature.Family, key event.Hash) bool {

@@ -64,6 +64,16 @@ func theEarliestCopyIsExact(s *session) {
 	s.expect(s.readCard(), want{"auths_10m": 0, "auths_1h": 0, "auths_30d": 1, "spend_24h": 20, "merchants_24h": 1})
 }
 
+func anExtremeFollowsItsCopy(s *session) {
+	e := s.auth(fields{"amount": "500"}).at(ago(time.Minute))
+	s.send(e)
+	s.sendAgain(e.with("amount", "5"), want{"spend_24h": 5, "largest_24h": 5})
+	s.send(s.auth(fields{"amount": "3"}))
+	s.recompute()
+	s.sendAgain(e.with("amount", "2"), want{"spend_24h": 5, "largest_24h": 3})
+	s.expect(s.readCard(), want{"spend_24h": 5, "largest_24h": 3})
+}
+
 func simultaneousAttempts(s *session) {
 	const attempts = 60
 	for strict, slack := range map[bool]float64{false: 1.5, true: 1} {

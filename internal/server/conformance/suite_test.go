@@ -34,6 +34,7 @@ var checks = map[string]func(*session){
 	"a reply includes its event":       aReplyIncludesItsEvent,
 	"event time":                       eventTime,
 	"an id counts once":                anIDCountsOnce,
+	"an extreme follows its copy":      anExtremeFollowsItsCopy,
 	"a replay after a day counts once": aReplayAfterADayCountsOnce,
 	"an outcome is added later":        anOutcomeIsAddedLater,
 	"the earliest copy is exact":       theEarliestCopyIsExact,

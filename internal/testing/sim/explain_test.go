@@ -47,7 +47,7 @@ func (w *world) someReplica(id cluster.ShardID) *replica.Replica {
 func (op *operator) explainAll(f *feature.Feature, key event.Event) *explain.Report {
 	replica := op.someReplica(op.layout.ShardOf(f.Family.Route(&key)))
 	figure, report := op.explainOn(replica, f, key)
-	if figure.MayAwaitRecompute(report) {
+	if figure.Unsure {
 		recomputed := false
 		replica.Recompute(func(err error) { recomputed = err == nil })
 		op.mustAwait("a recompute", func() bool { return recomputed })
@@ -167,4 +167,36 @@ func TestExplanationsAddUpForEveryKind(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The resend changes no value, since its member is in the window anyway.
+func TestAnExplanationLeavesOutAResendOfAnEventFromBeforeTheWindow(t *testing.T) {
+	for name, c := range map[string]struct {
+		copies int64
+		dated  time.Duration // so long before it is logged
+	}{"logged late": {1, 20 * time.Minute}, "logged in its time": {1, 0}, "sent over and over": {9, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHistoryOf(t, usualFeatures())
+			b := h.card()
+			b.SetIdentifier(memberField, h.hash("member"))
+			send := func(id string, age int64) {
+				h.traffic.exchange(b, event.Head{ID: id, Time: h.callers[0].host.Wall() - age})
+			}
+			for n := range c.copies {
+				send("old", c.dated.Milliseconds()+n)
+			}
+			h.Run(time.Second)
+			h.Run(20*time.Minute - c.dated)
+			send("new", feature.Minute)
+			send("old", 0)
+			h.Run(time.Second)
+			var key event.Event
+			_ = key.Decode(b.Append(nil, h.hasher, event.Head{Version: 1}))
+			r := h.operator.explainAll(h.layout.Features.Features[members], key)
+			if !r.Matches || len(r.Events) != 1 || r.Events[0].IDHash != h.hasher.ID([]byte("new")).String() {
+				t.Errorf("got %+v", r)
+			}
+		})
+	}
 }

@@ -22,7 +22,11 @@ type history struct {
 }
 
 func newHistory(t *testing.T, window int64) *history {
-	h := &history{world: newWorld(told(Options{Seed: 1, Seats: 3, Shards: 3}), features(window, feature.Minute)), t: t}
+	return newHistoryOf(t, features(window, feature.Minute))
+}
+
+func newHistoryOf(t *testing.T, defs *feature.Set) *history {
+	h := &history{world: newWorld(told(Options{Seed: 1, Seats: 3, Shards: 3}), defs), t: t}
 	h.awaitHealth("starting")
 	t.Cleanup(func() {
 		if len(h.report.Broken) > 0 {

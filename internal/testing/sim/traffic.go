@@ -24,7 +24,7 @@ const (
 	attempts
 	declines
 	members
-	largest // an extreme, so that a copy that is stamped again has its keys corrected after a recompute
+	largest // an extreme, from which a copy that is stamped again is taken back
 	featuresPerKey
 )
 

@@ -1,0 +1,209 @@
+package record
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"example.com/velocity/internal/model/feature"
+)
+
+// ranked is how many values a bucket of an extreme keeps, so that the next can step in when a copy is taken back.
+const ranked = 3
+
+// A Ranking is one bucket of a max, first_seen or last_seen: the values of its best few events, which are amounts or times.
+type Ranking struct {
+	bucket   uint32
+	replaces bool // what earlier records have for the bucket is void
+	more     bool // it may have other events, none of which beats its bound
+	count    uint8
+	flip     int64         // turns values into scores and back, so that the greatest is the best
+	scores   [ranked]int64 // best first. With more and no count, the first is the bound
+}
+
+// A stored ranking starts with back<<rankingBits | count<<countAt | flags.
+const (
+	replacesFlag = 1 << iota
+	moreFlag
+	countAt     = iota
+	rankingBits = countAt + 2
+)
+
+func (s *series) newRanking(bucket uint32) Ranking {
+	if s.kind == feature.FirstSeen {
+		return Ranking{bucket: bucket, flip: -1}
+	}
+	return Ranking{bucket: bucket}
+}
+
+// Unsure reports that all the ranked values have been taken back, so that only the log can tell the bucket's extreme.
+func (r *Ranking) Unsure() bool { return r.count == 0 && r.more }
+
+func (r *Ranking) vacant() bool { return r.count == 0 && !r.more }
+
+// stored is how many of the scores mean something.
+func (r *Ranking) stored() uint8 {
+	if r.Unsure() {
+		return 1
+	}
+	return r.count
+}
+
+// best returns the extreme, or the bound of one that is Unsure.
+func (r *Ranking) best() int64 { return r.scores[0] ^ r.flip }
+
+func (r *Ranking) bound() int64 { return r.scores[r.stored()-1] }
+
+// Order compares two values, of which the more extreme comes first.
+func (r *Ranking) Order(a, b int64) int { return cmp.Compare(b^r.flip, a^r.flip) }
+
+// Shuts reports whether every place has a value that is at least as extreme as one.
+func (r *Ranking) Shuts(value int64) bool { return r.count == ranked && value^r.flip <= r.bound() }
+
+// Add takes in an event's value.
+func (r *Ranking) Add(value int64) {
+	score := value ^ r.flip
+	if r.more && score < r.bound() { // one of the others may beat it
+		return
+	}
+	at := r.count
+	for at > 0 && r.scores[at-1] < score {
+		at--
+	}
+	if r.count == ranked {
+		r.more = true
+	} else {
+		r.count++
+	}
+	if at < ranked {
+		copy(r.scores[at+1:], r.scores[at:])
+		r.scores[at] = score
+	}
+}
+
+// Remove takes back a value that was added.
+func (r *Ranking) Remove(value int64) {
+	if at := slices.Index(r.scores[:r.count], value^r.flip); at >= 0 {
+		copy(r.scores[at:r.count], r.scores[at+1:r.count]) // the last to go stays, as the bound
+		r.count--
+	}
+}
+
+// merge takes in the same bucket of a later record.
+func (r *Ranking) merge(later *Ranking) {
+	if later.replaces {
+		*r = *later
+		return
+	}
+	other := *later
+	if other.more && (!r.more || other.bound() > r.bound()) { // the one with the better bound decides what can be ranked
+		*r, other = other, *r
+		r.replaces = other.replaces
+	}
+	for _, score := range other.scores[:other.count] {
+		r.Add(score ^ r.flip)
+	}
+}
+
+// origin is what an extreme's value is stored as a difference from.
+func (s *series) origin(bucket uint32) int64 {
+	if s.kind == feature.Max {
+		return 0
+	}
+	return s.start(bucket)
+}
+
+// appendRankings decodes an extreme's buckets from first on, oldest first.
+func (s *series) appendRankings(dst []Ranking, body []byte, now, first uint32) []Ranking {
+	for at := 0; at < len(body); {
+		var packed, value uint64
+		packed, at = uvarint(body, at)
+		dst = append(dst, s.newRanking(now-uint32(packed>>rankingBits)))
+		r := &dst[len(dst)-1]
+		r.replaces, r.more, r.count = packed&replacesFlag != 0, packed&moreFlag != 0, uint8(packed%(1<<rankingBits)>>countAt)
+		for i := range r.stored() {
+			value, at = uvarint(body, at)
+			r.scores[i] = (unzigzag(value) + s.origin(r.bucket)) ^ r.flip
+		}
+		if r.bucket < first {
+			dst = dst[:len(dst)-1]
+		}
+	}
+	return dst
+}
+
+// appendExtremes is the inverse of appendRankings.
+func (s *series) appendExtremes(dst []byte, rankings []Ranking, now uint32) []byte {
+	for i := range rankings {
+		r := &rankings[i]
+		packed := uint64(now-r.bucket)<<rankingBits | uint64(r.count)<<countAt
+		if r.more {
+			packed |= moreFlag
+		}
+		if r.replaces {
+			packed |= replacesFlag
+		} else if r.vacant() {
+			continue
+		}
+		dst = binary.AppendUvarint(dst, packed)
+		for _, score := range r.scores[:r.stored()] {
+			dst = binary.AppendVarint(dst, (score^r.flip)-s.origin(r.bucket))
+		}
+	}
+	return dst
+}
+
+// rankingIn returns a bucket's place among rankings that are in order, and makes one if there is none.
+func (s *series) rankingIn(rankings *[]Ranking, bucket uint32) *Ranking {
+	at := len(*rankings)
+	for at > 0 && (*rankings)[at-1].bucket >= bucket {
+		at--
+	}
+	if at == len(*rankings) || (*rankings)[at].bucket != bucket {
+		*rankings = slices.Insert(*rankings, at, s.newRanking(bucket))
+	}
+	return &(*rankings)[at]
+}
+
+// appendMergedRankings appends the sum of two lists that are in order.
+func appendMergedRankings(dst, earlier, later []Ranking) []Ranking {
+	for len(earlier) > 0 && len(later) > 0 {
+		if later[0].bucket < earlier[0].bucket {
+			dst, later = append(dst, later[0]), later[1:]
+			continue
+		}
+		if later[0].bucket == earlier[0].bucket {
+			earlier[0].merge(&later[0])
+			later = later[1:]
+		}
+		dst, earlier = append(dst, earlier[0]), earlier[1:]
+	}
+	return append(append(dst, earlier...), later...)
+}
+
+// Ranking returns a copy of the bucket that holds a time, in one of a record's extremes. The record may be empty.
+func (x *Editor) Ranking(record []byte, shape *Shape, bit uint8, time int64) (found Ranking) {
+	newest, rest := x.seriesOf(record, shape, 0, &x.room[0])
+	for i := range shape.series {
+		var body []byte
+		if body, rest = nextSeries(rest); shape.series[i].bit == bit {
+			s, list := &shape.series[i], &x.rankings[0]
+			*list = s.appendRankings((*list)[:0], body, s.bucketOf(seconds(newest)), 0)
+			found = *s.rankingIn(list, s.bucketOf(seconds(time)))
+		}
+	}
+	return found
+}
+
+// Replacement appends a record that, merged as the later one, sets an extreme's bucket whatever it was.
+func (x *Editor) Replacement(dst []byte, shape *Shape, bit uint8, r Ranking) []byte {
+	r.replaces = true
+	dst = appendHead(dst, shape, int64(r.bucket)*shape.Family.Features[bit].Bucket)
+	for i := range shape.series {
+		s, start := &shape.series[i], len(dst)
+		if dst = append(dst, 0); s.bit == bit {
+			dst = endSeries(s.appendExtremes(dst, []Ranking{r}, r.bucket), start)
+		}
+	}
+	return dst
+}

@@ -1,0 +1,102 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/entry"
+)
+
+// A search finds the copies that decide a figure: those in its window, and for each of their ids the last one before it.
+type search struct {
+	View
+	*Figure
+	start int64 // of the window
+	step  func() error
+
+	copies  []explain.Copy
+	before  map[event.Hash]explain.Copy // has every id of the copies
+	entries []uint64                    // may have copies from before the window
+}
+
+func (v View) copiesOf(ctx context.Context, figure *Figure) ([]explain.Copy, error) {
+	s := search{View: v, Figure: figure, start: figure.Feature.WindowStart(figure.AsOf), step: v.pacer(ctx), before: map[event.Hash]explain.Copy{}}
+	after := min(s.loggedBefore(s.start), v.snapshot.Runs.Through())
+	if err := s.scan(after, figure.Positions.Applied); err != nil {
+		return nil, err
+	}
+	if err := s.findOlder(after); err != nil {
+		return nil, err
+	}
+	slices.Sort(s.entries)
+	for _, index := range slices.Compact(s.entries) {
+		if err := s.eachCopy(index-1, index, s.noteBefore); err != nil {
+			return nil, err
+		}
+	}
+	for _, c := range s.before {
+		if c.Index != 0 {
+			s.copies = append(s.copies, c)
+		}
+	}
+	return s.copies, nil
+}
+
+// loggedBefore returns an entry after which every event of some time or later lies.
+func (s *search) loggedBefore(time int64) uint64 {
+	return s.open.LastBefore(time-entry.ExpirySlack, 0, s.Positions.Applied)
+}
+
+// eachCopy visits what the feature counts on the key, in the entries after one and up to another.
+func (s *search) eachCopy(after, through uint64, visit func(explain.Copy)) error {
+	f := s.Feature
+	return s.open.Rows(after+1, through, func(index uint64, row *event.Row) error {
+		if e := &row.Event; isOnKey(row, f.Family, s.key) && e.Time >= s.start-f.IDMemory {
+			if fact := f.Family.Fact(e); fact.Counts>>f.Bit&1 != 0 {
+				visit(explain.Copy{Fact: fact, Index: index, Text: string(e.ID())})
+			}
+		}
+		if len(s.copies) > maxExplained {
+			return ErrTooManyEvents
+		}
+		return s.step()
+	})
+}
+
+func (s *search) scan(after, through uint64) error {
+	return s.eachCopy(after, through, func(c explain.Copy) {
+		if c.Time >= s.start {
+			s.copies, s.before[c.ID] = append(s.copies, c), explain.Copy{}
+		} else if len(s.entries) == 0 || s.entries[len(s.entries)-1] != c.Index {
+			s.entries = append(s.entries, c.Index)
+		}
+	})
+}
+
+// findOlder asks the runs which entries up to an index have the copies' ids. It reads the log for one that they don't list in full.
+func (s *search) findOlder(through uint64) (err error) {
+	reader := s.snapshot.Runs.Covering(through).NewReader(s.snapshot.Rules, s.snapshot.Horizon)
+	var listed []uint64
+	for _, id := range slices.SortedFunc(maps.Keys(s.before), event.Hash.Compare) {
+		listed, err = reader.Indexes(listed, id)
+		if err = cmp.Or(err, s.step()); err != nil {
+			return err
+		}
+		if slices.Contains(listed, ids.ByKey) {
+			return s.eachCopy(s.loggedBefore(s.start-s.Feature.IDMemory), through, s.noteBefore)
+		}
+		s.entries = append(s.entries, slices.DeleteFunc(listed, func(index uint64) bool { return index > through })...)
+	}
+	return nil
+}
+
+func (s *search) noteBefore(c explain.Copy) {
+	if last, wanted := s.before[c.ID]; wanted && c.Time < s.start && c.Time > last.Time {
+		s.before[c.ID] = c
+	}
+}
