@@ -17,11 +17,20 @@ import (
 type settings map[string]yaml.Node
 
 func loadSettings(file io.Reader) (kong.Resolver, error) {
-	s := settings{}
-	if err := yaml.NewDecoder(file).Decode(&s); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("reading settings: %w", err)
+	var s settings
+	for decoder := yaml.NewDecoder(file); ; {
+		var document settings
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF):
+			return s, nil
+		case err != nil:
+			return nil, fmt.Errorf("reading settings: %w", err)
+		case len(s) == 0:
+			s = document
+		case len(document) > 0:
+			return nil, errors.New(`reading settings: a "---" starts a second YAML document, and a settings file has only one`)
+		}
 	}
-	return s, nil
 }
 
 // isSetting is false for a flag that is tagged env:"-", such as --yes, which must be typed each time.
@@ -60,8 +69,11 @@ func (s settings) Validate(app *kong.Application) error {
 // Resolve returns a flag's value as it would be written on the command line, or nil.
 func (s settings) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (value any, err error) {
 	node, listed := s[flag.Name]
+	if node.Alias != nil {
+		node = *node.Alias
+	}
 	switch {
-	case !listed || inEnvironment(flag) || !isSetting(flag):
+	case !listed || node.ShortTag() == "!!null" || inEnvironment(flag) || !isSetting(flag):
 	case node.Kind == yaml.ScalarNode:
 		value = node.Value
 	default:

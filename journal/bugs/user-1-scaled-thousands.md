@@ -10,6 +10,7 @@
 
 **Siblings.**
 
+- The JSON string `"3.000"` did the same under a scale, and is rejected there. Without a scale a line is a request body, in which it is three.
 - `1.2346E+11` loaded, since only six digits were taken for rounding, and a spreadsheet keeps as many as fit its column. An amount is now refused if its digits stop short of
   the units and it has a spreadsheet's `E+NN`, or a fraction and printf's `e+06` or more. `1e+06`, `1.299e+03` and `1.0E7` still load. The first could be printf's rounding too, but it is how R writes a million.
 - `--scale` looked its name up as a column. After `--column amount=fee --column total=amount` it scaled the fee, and beside `--ignore amount` it refused the field.

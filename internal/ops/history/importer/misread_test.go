@@ -56,6 +56,7 @@ func TestAnAmountThatCouldMeanTwoThingsIsRefusedWithAnyScale(t *testing.T) {
 		"pesos":              {content: amounts + "25.000", reading: Reading{}.scaled(0), want: "--thousands '.'"},
 		"dinars":             {content: amounts + "1.250", reading: Reading{}.scaled(3), want: "--thousands ','"},
 		"a mark in two uses": {content: amounts + "250.000\nb;auth;NOW;19.99", reading: germanPoints.scaled(2), want: "can't be --thousands"},
+		"a JSON string":      {content: line("a", `"amount":"3.000"`), reading: inCents, want: "as a JSON number"},
 		"a narrow column":    {content: amounts + "1.2346E+11", want: "rounded"},
 		"a narrower one":     {content: amounts + "1E+11", want: "rounded"},
 		"a scientific cell":  {content: amounts + "1,23E+05", want: "rounded"},
@@ -173,4 +174,8 @@ func TestAPipeLosesNothingToTheLookForARenamedColumn(t *testing.T) {
 	if _, err := Run(t.Context(), o); err != nil || len(c.Distinct()) != 20_000 {
 		t.Errorf("%d events were stored: %v", len(c.Distinct()), err)
 	}
+}
+
+func TestTextAboveJSONLinesIsNamedAsTheCause(t *testing.T) {
+	storeNothing(t, map[string]valueCase{"a comment": {content: "# history\n" + line("a", ""), want: "JSON Lines begin at line 2"}})
 }

@@ -93,8 +93,24 @@ func (r *rowReader) readJSON(line []byte) error {
 	}
 	if from.Fingerprint != "" && r.encoding != "" && !strings.HasPrefix(r.encoding, source.UTF16) {
 		return errRecodedExport
+	} else if err == nil && len(r.reading.Scale) > 0 {
+		return r.checkQuotedAmounts()
 	}
 	return err
+}
+
+// checkQuotedAmounts refuses a string such as "3.000" in a field that needs a scale, and so isn't written as live events are.
+func (r *rowReader) checkQuotedAmounts() error {
+	for _, f := range r.event.Fields {
+		number, declared := r.defs.FieldNumber(f.Name())
+		if _, scaled := r.reading.Source.Scale[source.Role(number)]; !declared || !scaled || f != intake.Text(f.Name(), f.Written()) {
+			continue
+		}
+		if _, err := new(spelling.Column).Amount(f.Written()); errors.Is(err, spelling.ErrMarks) {
+			return fmt.Errorf("field %q: %w; write it as a JSON number", f.Name(), spelling.ErrMarks)
+		}
+	}
+	return nil
 }
 
 // undecodable is the error for text that isn't in the file's encoding. Loaded as it was mended, different keys would become one.

@@ -83,7 +83,7 @@ func (s *sender) onAnyNode(ctx context.Context, what string, store func(transfer
 			return fmt.Errorf("%s refused %s: %w", node.client.Addr, what, err)
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("no node stored %s for %s; the last tried was %s: %w", what, s.patience, node.client.Addr, err)
+			return fmt.Errorf("no node took %s for %s; the last tried was %s: %w", what, s.patience, node.client.Addr, err)
 		}
 	}
 }

@@ -39,6 +39,9 @@ func openCSV(in *bufio.Reader, head []byte, o Options) (rowReader, error) {
 	r.in = bufio.NewReaderSize(r.limit, peekSize)
 	r.records = newRecordReader(r.in, h.separator)
 	if err := r.follow(h.names, int64(h.linesAbove+1)); err != nil {
+		if above, _, found := bytes.Cut(head, []byte("\n{\"")); found && h.names == nil {
+			return nil, fmt.Errorf("JSON Lines begin at line %d; remove the text above them", bytes.Count(above, []byte("\n"))+2)
+		}
 		return nil, err
 	} else if err := checkTitles(head[:h.offset], r.layout, o); err != nil {
 		return nil, err

@@ -166,7 +166,7 @@ func openDecoded(decoded io.Reader, o Options) (rowReader, error) {
 	}
 	switch text := bytes.TrimSpace(head); {
 	case bytes.ContainsRune(text, 0):
-		return nil, errors.New("this is neither Parquet nor UTF-8 text; for UTF-16 without a byte order mark, pass --encoding utf-16le")
+		return nil, errors.New("this has NUL bytes, so it is neither Parquet nor UTF-8 text; for UTF-16 without a byte order mark, pass --encoding utf-16le")
 	case endsLinesInReturns(text):
 		return openDecoded(returnsToNewlines{in}, o)
 	case bytes.HasPrefix(text, []byte("[")):
