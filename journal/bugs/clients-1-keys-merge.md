@@ -15,7 +15,8 @@ have read `ok` 0 after the upgrade. No other interface could have named it eithe
 **The leads were both real.** The number `-0` was another key than `0` and `-0.0`. A field name that isn't UTF-8 came back inside gRPC's error, where it can't be encoded:
 a call got `UNKNOWN` in place of `INVALID_ARGUMENT`, and a stream got a reply that a usual client can't decode.
 
-**Cost.** A key that came over HTTP with both a stray byte and an escape, or as the number `-0`, has another hash now, and its counts start again. Strings without an escape take the same path as before.
+**Cost.** A key that came over HTTP with both a stray byte and an escape, or as the number `-0`, has another hash now. Sent that way, it is flagged like a respelled email until its window starts after the upgrade.
+We don't flag every key that isn't UTF-8, since a caller with binary keys would then have no `ok` value for a month. An erasure leaves the mended hash, which other keys share. Strings without an escape take the same path as before.
 
 **Tests.** `TestAKeyDoesNotDependOnHowItsJSONWasWritten`, `TestHalfASurrogatePairIsABadValue` and `TestANameThatIsNotUTF8IsAMistakeThatAnyClientCanRead`. All three failed before.
 

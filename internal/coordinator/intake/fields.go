@@ -58,6 +58,7 @@ func (r *Request) setField(number uint8, f *Field, hashed bool) error {
 		return r.setHashed(number, f)
 	case declared.Type == feature.Key:
 		problem = r.setKey(number, f)
+		r.noteRespelledKey(number, f)
 	case declared.Type == feature.Email:
 		problem = r.setEmail(number, f)
 	case declared.Type == feature.IP:

@@ -38,6 +38,7 @@ type Field struct {
 	name    string
 	form    form
 	garbled bool
+	mended  bool // by earlier releases
 	text    string
 	integer int64
 }

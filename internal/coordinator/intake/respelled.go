@@ -29,6 +29,17 @@ func (r *Request) noteRespelledEmail(number uint8, f *Field, canonical []byte) {
 	}
 }
 
+// OnceMended returns a Text that earlier releases changed before they hashed it: a JSON string with both an escape and a stray byte.
+func OnceMended(name, value string) Field {
+	return Field{name: name, form: textForm, text: value, mended: true}
+}
+
+func (r *Request) noteRespelledKey(number uint8, f *Field) {
+	if r.defs.Respelled != 0 && (f.mended || f.form == numberForm && f.text == "-0") {
+		r.respelled |= 1 << number
+	}
+}
+
 // noteRespelledNetwork follows the first release in taking every IPv6 address for itself.
 func (r *Request) noteRespelledNetwork(number uint8, addr netip.Addr) {
 	if r.defs.Respelled != 0 && addr.Is6() && hostBehind(addr) != addr {

@@ -197,10 +197,7 @@ func (d *Decoder) field() error {
 	var field intake.Field
 	switch raw[0] {
 	case '"':
-		field = intake.Garbled(name)
-		if text, ok := unquote(raw); ok {
-			field = intake.Text(name, text)
-		}
+		field = stringField(name, raw)
 	case 'n':
 		field = intake.Text(name, "")
 	case 't', 'f', '[', '{':

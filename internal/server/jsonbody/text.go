@@ -5,7 +5,21 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"example.com/velocity/internal/coordinator/intake"
 )
+
+// stringField returns the field for a JSON string.
+func stringField(name, raw string) intake.Field {
+	switch text, ok := unquote(raw); {
+	case !ok:
+		return intake.Garbled(name)
+	case len(text) < len(raw)-len(`""`) && !utf8.ValidString(text): // every escape is longer than its text
+		return intake.OnceMended(name, text)
+	default:
+		return intake.Text(name, text)
+	}
+}
 
 // unquote returns the text of a JSON string. Mending it would make different keys one, so bytes that aren't UTF-8 stay as they are.
 // An escape of half a surrogate pair stands for no text at all. A string with one isn't ok, and comes back with its escapes.

@@ -54,3 +54,15 @@ func TestHalfASurrogatePairIsABadValue(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatUsedToBeMendedIsFlaggedAfterAnUpgrade(t *testing.T) {
+	defs := featurefile.Reference()
+	defs.Respelled = 1_800_000_000_000
+	for written, want := range map[string]bool{"\"tok\\/\x80\"": true, `-0`: true, "\"tok/\x80\"": false, `"tok\/\u00e9"`: false, `-0.0`: false} {
+		var r intake.Request
+		query := must.Get(new(jsonbody.Decoder).Query([]byte(`{"fields": {"card": ` + written + `}}`)))
+		if err := r.Read(defs, hasher, query); err != nil || (r.Respelled() != 0) != want {
+			t.Errorf("%q is respelled in %b: %v", written, r.Respelled(), err)
+		}
+	}
+}
