@@ -80,16 +80,14 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	}
 	distinct := newDeduper(copiesInMemory, write)
 	defer distinct.discard()
-	// Shards can be deduplicated apart only until new definitions, or an erased key, give some copy a second home.
-	oneHomeEach := x.layout.Features.Version == 1 && x.layout.Tombstones.Len() == 0
 	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
 		err := x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
-			if err := o.Client.Events(ctx, from, o.IDPrefix, inTurn(x, distinct.add)); err != nil || expired {
+			if err := o.Client.Events(ctx, from, x.selection, inTurn(x, distinct.add)); err != nil || expired {
 				return err
 			}
 			return checkNoneExpired(ctx, o.Client, from)
 		})
-		if err == nil && oneHomeEach && x.width == 1 {
+		if err == nil && !x.selection.Forwarded && x.width == 1 { // no other shard has these copies
 			return distinct.finish()
 		}
 		return err
@@ -179,9 +177,10 @@ func joinKey(parts []string) string {
 }
 
 type exporter struct {
-	patience time.Duration
-	layout   *cluster.Map
-	width    int // how many shards are read at once
+	patience  time.Duration
+	layout    *cluster.Map
+	selection transfer.Selection
+	width     int // how many shards are read at once
 
 	mu       sync.Mutex // held to write a row, too
 	failures map[cluster.NodeID]int
@@ -200,6 +199,8 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 		}
 	}
 	x := &exporter{patience: o.Patience, layout: view.Map, width: 1, failures: map[cluster.NodeID]int{}, summary: summary}
+	// New definitions and erased keys move a copy's home. It may then have two, or none if it was being forwarded at the time.
+	x.selection = transfer.Selection{IDPrefix: o.IDPrefix, Forwarded: view.Map.LatestFeatures().Version > 1 || view.Map.Tombstones.Len() > 0}
 	if o.IDPrefix != "" { // the replicas then have much to search, and little to send
 		x.width = len(view.Map.Nodes)
 	}

@@ -78,6 +78,21 @@ func TestACopyThatAnErasureGaveASecondHomeIsExportedOnce(t *testing.T) {
 	}
 }
 
+func TestACopyWhoseHomeMovedWhileItWasForwardedIsExportedOnce(t *testing.T) {
+	for change, edit := range map[string]func(*cluster.Map){
+		"an erasure": func(m *cluster.Map) { m.Tombstones = event.TombstoneList{}.With(event.Tombstone{At: 1}) },
+		"features":   func(m *cluster.Map) { m.Features = m.Features.Fencing() },
+	} {
+		c := historytest.Start(t, "secret")
+		store(t, c, "a", "b")
+		c.NoHomes = true
+		c.EditMap(edit)
+		if summary, err := Events(t.Context(), io.Discard, Options{Client: c.Client}); err != nil || summary.Rows != 2 {
+			t.Errorf("after %s, %d rows were exported: %v", change, summary.Rows, err)
+		}
+	}
+}
+
 func TestEventsSurviveNodesFailing(t *testing.T) {
 	c := historytest.Start(t, "secret")
 	var ids []string

@@ -43,6 +43,6 @@ func (x *exporter) selectKeys(ctx context.Context, o Options) (map[cluster.Shard
 		return nil
 	})
 	return chunks, x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
-		return x.fromOneReplica(ctx, shard, func(from transfer.Replica) error { return o.Client.Events(ctx, from, o.IDPrefix, list) })
+		return x.fromOneReplica(ctx, shard, func(from transfer.Replica) error { return o.Client.Events(ctx, from, x.selection, list) })
 	})
 }

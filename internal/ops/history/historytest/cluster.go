@@ -36,6 +36,8 @@ type Cluster struct {
 	Buckets []audit.Bucket // what shard 0 exports
 	// ManyHomes makes every shard the home of every event.
 	ManyHomes bool
+	// NoHomes leaves every event on every shard only as a row to forward.
+	NoHomes bool
 	// Expired says whether the log has let events go.
 	Expired func() bool
 	// Ahead is how far the cluster's time is ahead of this machine's.
@@ -160,6 +162,9 @@ func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.R
 		}
 		if n.shared.ManyHomes || n.Map().Split(nil, &row.Event)[0].Shard == shard {
 			row.Flags = event.Home
+		}
+		if n.shared.NoHomes {
+			row.Flags = event.Forward
 		}
 		if err := visit(&row); err != nil {
 			return err

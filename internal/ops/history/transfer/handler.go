@@ -120,9 +120,12 @@ func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node
 }
 
 func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
-	prefix := []byte(r.FormValue("id_prefix"))
+	prefix, wanted := []byte(r.FormValue("id_prefix")), event.Home
+	if r.FormValue("forwarded") == "true" {
+		wanted |= event.Forward
+	}
 	return h.node.Rows(r.Context(), shard, func(row *event.Row) error {
-		if row.Flags&event.Home == 0 || !bytes.HasPrefix(row.Event.ID(), prefix) {
+		if row.Flags&wanted == 0 || !bytes.HasPrefix(row.Event.ID(), prefix) {
 			return nil
 		}
 		return emit(row.Event.Bytes())
