@@ -31,6 +31,13 @@ type Row struct {
 	Event    Event
 }
 
+// Includes reports whether another row is the same call's copy of the event, and asks no more of the shard than this one.
+func (row *Row) Includes(other *Row) bool {
+	a, b := &row.Event, &other.Event
+	return a.Sender != 0 && a.Sender == b.Sender && a.Copy == b.Copy && a.Time == b.Time && a.Version == b.Version &&
+		other.Families&^row.Families == 0 && other.Flags&^row.Flags&Home == 0
+}
+
 // AppendRow appends a row that holds an encoded event.
 func AppendRow(dst []byte, flags RowFlags, families FamilyMask, encoded []byte) []byte {
 	return codec.AppendBytes(binary.AppendUvarint(append(dst, byte(flags)), uint64(families)), encoded)

@@ -23,15 +23,19 @@ type Inbox struct {
 	list          []queuedOffer
 	backfillSince time.Duration // when the oldest Backfill came, or zero
 	packing       bool
+	delivering    proposal // the latest with a Delivery
 
 	shortSince time.Duration // since when the views have been short of memory, or zero
 }
 
 type queuedOffer struct {
 	Offer
-	expires time.Duration
-	entries int // once it is packed
+	arrived, expires time.Duration
+	entries          int // once it is packed
 }
+
+// A proposal is known by its last entry.
+type proposal struct{ term, last uint64 }
 
 // NewInbox returns an empty one.
 func NewInbox(c *core.Core, member membership.View, forwarder *Forwarder, node Node) *Inbox {
@@ -46,8 +50,9 @@ func (q *Inbox) Receive(from cluster.NodeID, m Offer) {
 		}
 		return
 	}
-	if q.member.Defined() && m.Definitions <= q.Defs.Version {
-		q.queue(queuedOffer{Offer: m, expires: q.Host.Now() + m.Kind.Timeout()})
+	malformed := m.Kind == Delivery && entry.CountRows(m.Rows) == 0 // the other kinds are checked as they are packed
+	if q.member.Defined() && m.Definitions <= q.Defs.Version && q.Counters != nil && !malformed {
+		q.queue(queuedOffer{Offer: m, arrived: q.Host.Now(), expires: q.Host.Now() + m.Kind.Timeout()})
 		q.TakeIfDue()
 	}
 }
@@ -88,15 +93,26 @@ func (q *Inbox) TakeIfDue() {
 	}
 	q.packing = true
 	packer := &entry.Packer{Time: q.member.AgreedTime(), Erasures: q.Erasures}
-	q.Host.Go(host.Urgent, func() {
-		packed := packOffers(packer, step)
-		q.Host.After(0, func() {
-			if q.packing = false; q.Group != nil {
-				q.propose(packed, packer)
-				q.TakeIfDue()
-			}
-		})
+	open, sieve := q.Files, q.Counters.Sieve(deliveredRows(step))
+	open.Jobs.Run(host.Urgent, func() error {
+		step = packOffers(packer, step, sieve.Lacking())
+		return nil
+	}, func(error) {
+		if q.packing = false; q.Files == open && q.Group != nil {
+			q.propose(step, packer)
+			q.TakeIfDue()
+		}
 	})
+}
+
+// deliveredRows returns the rows of each Delivery, which are a step's first offers.
+func deliveredRows(step []queuedOffer) (lists [][]byte) {
+	for _, m := range step {
+		if m.Kind == Delivery {
+			lists = append(lists, m.Rows)
+		}
+	}
+	return lists
 }
 
 // propose queues the offers again if the leader or the tombstones have changed while they were packed.
@@ -110,6 +126,9 @@ func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
 	last, ok := q.Group.Propose(packer.Entries...)
 	if !ok {
 		return
+	}
+	if step[0].Kind == Delivery {
+		q.delivering = proposal{q.Group.Term(), last}
 	}
 	index := last - uint64(len(packer.Entries))
 	for _, m := range step {
@@ -125,21 +144,27 @@ func (q *Inbox) mayTake(m queuedOffer, taken int) bool {
 	switch {
 	case !q.member.Led(q.Host.Now()): // a leader that is cut off would log every repeat of an offer
 		return false
-	case m.Kind >= ImportRest:
-		return q.Group.Unapplied() < ImportStep && q.roomForBulk(taken)
-	case m.Kind == Backfill && (q.Host.Now()-q.backfillSince < backfillPatience || !q.roomForBulk(taken)):
+	case q.Group.Congested() || !q.roomForBulk(taken):
 		return false
+	case m.Kind == Delivery: // one slow peer mustn't keep events from their keys
+		return q.logShowsWhatIsHeld(m.arrived) && !q.member.MajorityShortOfMemory()
+	case m.Kind == Backfill:
+		return q.Host.Now()-q.backfillSince >= backfillPatience && !q.member.PeerShortOfMemory()
 	}
-	return !q.Group.Congested()
+	return q.Group.Unapplied() < ImportStep && !q.member.PeerShortOfMemory()
 }
 
-// roomForBulk reports that one more offer would make no replica decline live writes.
+// logShowsWhatIsHeld reports that the writes from before a time have been applied, and so have the earlier deliveries.
+// Only then can a sieve tell what the shard lacks.
+func (q *Inbox) logShowsWhatIsHeld(since time.Duration) bool {
+	oldest, exists := q.Unlogged.Oldest()
+	return (!exists || oldest > since) && (q.delivering.term != q.Group.Term() || q.Applied >= q.delivering.last)
+}
+
+// roomForBulk reports that one more offer wouldn't make this replica decline live writes.
 // The counters have yet to see the rows that have been taken for this step, and those that wait to be applied.
 func (q *Inbox) roomForBulk(taken int) bool {
-	if q.Counters != nil && int64(taken+q.Group.Unapplied()) > max(q.Counters.RoomForBulk(), 0) {
-		return false
-	}
-	return !q.ShortOfMemory() && !q.member.PeerShortOfMemory()
+	return int64(taken+q.Group.Unapplied()) <= max(q.Counters.RoomForBulk(), 0) && !q.ShortOfMemory()
 }
 
 func (q *Inbox) nextOffers() (step []queuedOffer) {
@@ -161,11 +186,15 @@ func (q *Inbox) nextOffers() (step []queuedOffer) {
 }
 
 // packOffers gives each offer at least one entry of its own, and returns those that are well formed.
-func packOffers(p *entry.Packer, step []queuedOffer) (packed []queuedOffer) {
-	for _, m := range step {
-		before := len(p.Entries)
+// Of the first offers it packs only the rows that the shard lacks.
+func packOffers(p *entry.Packer, step []queuedOffer, lacking [][]byte) (packed []queuedOffer) {
+	for i, m := range step {
+		before, rows := len(p.Entries), m.Rows
+		if i < len(lacking) {
+			rows = lacking[i]
+		}
 		p.Begin()
-		if event.EachRow(m.Rows, p.Add) != nil {
+		if event.EachRow(rows, p.Add) != nil {
 			p.Entries = p.Entries[:before]
 			continue
 		}

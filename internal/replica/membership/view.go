@@ -99,6 +99,17 @@ func (v View) PeerShortOfMemory() bool {
 	return v.m.peers.anyAlive(func(p *peer) bool { return p.shortOfMemory && p.serving })
 }
 
+// MajorityShortOfMemory reports that this replica makes no majority without such peers.
+func (v View) MajorityShortOfMemory() bool {
+	now, others := v.m.self.Host.Now(), 0
+	for _, p := range v.m.peers.list {
+		if p.serving && p.alive(now) && !p.shortOfMemory {
+			others++
+		}
+	}
+	return others+1 < v.m.self.Majority() && v.PeerShortOfMemory()
+}
+
 // Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.
 func (v View) Released() bool {
 	s := &v.m.self
