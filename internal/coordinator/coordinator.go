@@ -54,6 +54,9 @@ type Coordinator struct {
 type shard struct {
 	troubleSince time.Duration        // zero while its last call went well
 	filling      [wire.Confirm]*frame // by kind
+	overload     overload
+	answered     time.Duration // when the latest frame that has resolved a part was made
+	askedAgainAt time.Duration // when it was last sent a part that it had left unanswered
 }
 
 // troubleFor returns how long the shard's calls have gone badly, or zero.
@@ -111,9 +114,18 @@ func (c *Coordinator) Start(calls ...*Call) {
 			c.finish(call, now)
 			continue
 		}
+		admitted := c.admits(call, now)
+		if !admitted && call.hurried(now) {
+			c.finish(call, now)
+			continue
+		}
 		call.position, call.startedAt = len(c.active), now
 		c.active = append(c.active, call)
-		c.ask(call, now)
+		if c.renewIfDue(call, now); admitted {
+			c.ask(call, now)
+		} else {
+			call.retryAt = now + call.pause
+		}
 		c.setTimer(min(call.deadline, call.retryAt), now)
 	}
 }

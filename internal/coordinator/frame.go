@@ -14,6 +14,7 @@ type frame struct {
 	wire.Frame
 	defs    *feature.Set
 	rows    []row
+	madeAt  time.Duration
 	waiting int // the rows whose calls haven't left
 
 	sent      bool
@@ -56,7 +57,7 @@ type frames struct {
 // mostUnused frames are kept for their memory.
 const mostUnused = 256
 
-func (fs *frames) begin(head wire.Frame, defs *feature.Set) (f *frame) {
+func (fs *frames) begin(head wire.Frame, defs *feature.Set, now time.Duration) (f *frame) {
 	if last := len(fs.unused) - 1; last >= 0 {
 		f, fs.unused = fs.unused[last], fs.unused[:last]
 	} else {
@@ -64,7 +65,7 @@ func (fs *frames) begin(head wire.Frame, defs *feature.Set) (f *frame) {
 	}
 	fs.lastNumber++
 	head.ID, head.Rows = wire.FrameID{Coordinator: fs.coordinator, Number: fs.lastNumber}, f.Rows[:0]
-	*f = frame{Frame: head, defs: defs, rows: f.rows[:0], targets: f.targets[:0], synced: f.synced[:0], covered: f.covered[:0], delivered: true}
+	*f = frame{Frame: head, defs: defs, madeAt: now, rows: f.rows[:0], targets: f.targets[:0], synced: f.synced[:0], covered: f.covered[:0], delivered: true}
 	fs.unsent = append(fs.unsent, f)
 	return f
 }

@@ -49,7 +49,9 @@ func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Re
 	if reply.Synced && f.Kind == wire.Write {
 		f.synced = append(f.synced, reply.Voice)
 		progressed = !f.stored && wire.HasMajority(f.synced)
-		f.stored = f.stored || progressed
+		if f.stored = f.stored || progressed; progressed {
+			c.shards[f.Shard].overload.noteStored(f.madeAt)
+		}
 	}
 	usable := func(cover *wire.Majority) bool { return f.Kind != wire.Write || f.stored && f.confirms(cover) }
 	exact := len(reply.Cover.Voices()) > 0 && usable(&reply.Cover)
@@ -107,7 +109,8 @@ func (c *Coordinator) advanceRows(f *frame, now time.Duration) {
 		becameStored := f.stored && !p.stored
 		switch p.stored = p.stored || f.stored; {
 		case p.stored && p.lacking == 0:
-			p.resolved, c.shards[p.Shard].troubleSince = true, 0
+			s := &c.shards[p.Shard]
+			p.resolved, s.troubleSince, s.answered = true, 0, max(s.answered, f.madeAt)
 			if call.unresolved--; call.unresolved == 0 {
 				c.finish(call, now)
 			}
@@ -127,6 +130,9 @@ func (c *Coordinator) checkHope(f *frame, refusal wire.Refusal, now time.Duratio
 	f.failed = f.failed || fails
 	refused := f.Kind == wire.Write && declined == len(f.targets) && (refusal != wire.NotRefused || declined == 0)
 	f.refusal = weightier(f.refusal, refusal)
+	if fails && f.Kind == wire.Write && f.refusal == wire.Overloaded {
+		c.shards[f.Shard].overload.noteDeclined(now)
+	}
 	if !f.failed && refusal == wire.NotRefused {
 		return
 	}

@@ -14,6 +14,8 @@ const (
 	askSilentAfter = 400 * time.Millisecond
 	// No write is sent this close to the deadline: unanswered, it would turn a refusal into an unknown outcome.
 	lastRetryBefore = 20 * time.Millisecond
+	// A call that overload has ended waits so long for its other replicas, since it is refused only if they decline too.
+	lastWordWithin = 50 * time.Millisecond
 	// Once a shard has been in trouble for outageAfter, a call waits only outagePatience for it.
 	outageAfter    = 2 * time.Second
 	outagePatience = 250 * time.Millisecond
@@ -30,10 +32,13 @@ func (c *Coordinator) giveUpOnFrame(call *Call, p *part, now time.Duration) {
 		s.troubleSince = now
 	}
 	p.askedAt = 0
-	if p.refusal == wire.Overloaded && !c.hasHope(call, now) { // or else it would be sent again at once
-		c.retryBy(call, now, now)
-	} else {
+	switch {
+	case p.refusal != wire.Overloaded || c.hasHope(call, now):
 		c.retryBy(call, now+call.pause, now)
+	case call.mayBeStored > 0:
+		c.retryBy(call, now+lastWordWithin, now)
+	default:
+		c.retryBy(call, now, now)
 	}
 }
 
@@ -44,10 +49,13 @@ func (c *Coordinator) retryBy(call *Call, at, now time.Duration) {
 
 // hopeless reports that waiting for a part would only hold up its caller, or crowd out calls to other shards.
 func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
+	if p.refusal == wire.Overloaded {
+		return p.askedAt == 0 && call.hurried(now)
+	}
 	trouble := c.shards[p.Shard].troubleFor(now)
 	crowdsOut := len(c.active) > manyCalls && trouble > outagePatience
 	outage := trouble > outageAfter && now-call.began > outagePatience
-	return p.askedAt == 0 && (p.refusal == wire.Overloaded || crowdsOut || outage)
+	return p.askedAt == 0 && (crowdsOut || outage)
 }
 
 func (c *Coordinator) hasHope(call *Call, now time.Duration) bool {
@@ -109,26 +117,41 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 		call.retryAt = call.deadline
 		return true
 	}
-	if now-call.asOfAt > renewAfter && call.deadline-now > time.Second {
-		c.renew(call, now)
-	}
+	c.renewIfDue(call, now)
+	admitted := c.admits(call, now)
 	call.retryAt = now + askSilentAfter
 	for i := range call.parts {
 		switch p := &call.parts[i]; {
 		case p.resolved:
-		case p.askedAt == 0 || now-p.askedAt >= askSilentAfter:
+		case p.askedAt != 0 && now-p.askedAt < askSilentAfter:
+			call.retryAt = min(call.retryAt, p.askedAt+askSilentAfter)
+		case p.askedAt == 0 && admitted, p.askedAt != 0 && c.seemsLost(p, now):
 			c.askPart(call, p, now)
 		default:
-			call.retryAt = min(call.retryAt, p.askedAt+askSilentAfter)
+			call.retryAt = min(call.retryAt, now+call.pause)
 		}
 	}
 	call.pause = min(2*call.pause, longestPause)
 	return true
 }
 
-// renew starts the call's reads again.
+// seemsLost reports whether to send an unanswered part again. With many calls in flight it more likely waits in a queue,
+// which repeats would only lengthen. So it must have been overtaken, or be the one that finds out.
+func (c *Coordinator) seemsLost(p *part, now time.Duration) bool {
+	s := &c.shards[p.Shard]
+	if len(c.active) > manyCalls && s.answered < p.askedAt+askSilentAfter/2 && now-s.askedAgainAt < askSilentAfter {
+		return false
+	}
+	s.askedAgainAt = now
+	return true
+}
+
+// renewIfDue starts the call's reads again.
 // The new as_of follows the monotonic clock, so a wall clock that was wrong stays refused.
-func (c *Coordinator) renew(call *Call, now time.Duration) {
+func (c *Coordinator) renewIfDue(call *Call, now time.Duration) {
+	if now-call.asOfAt <= renewAfter || call.deadline-now <= time.Second {
+		return
+	}
 	call.AsOf += (now - call.asOfAt).Milliseconds()
 	call.asOfAt, call.unresolved = now, len(call.parts)
 	c.leaveFrames(call, false, now)

@@ -34,7 +34,7 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	case call.Write: // a minority must store nothing, and may have stale values
 		kind = wire.Score
 	}
-	f := c.filling(call, p, kind)
+	f := c.filling(call, p, kind, now)
 	var flags event.RowFlags
 	if p.Home {
 		flags = event.Home
@@ -58,11 +58,11 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 }
 
 // filling returns the frame that takes a part's next row.
-func (c *Coordinator) filling(call *Call, p *part, kind wire.Kind) *frame {
+func (c *Coordinator) filling(call *Call, p *part, kind wire.Kind, now time.Duration) *frame {
 	filling := &c.shards[p.Shard].filling[kind]
 	f := *filling
 	if f == nil || len(f.Rows) >= frameBytes || f.Definitions != call.version || f.AsOf/feature.Second != call.AsOf/feature.Second {
-		f = c.frames.begin(wire.Frame{Kind: kind, Shard: p.Shard, Flags: wire.Alone, Definitions: call.version, AsOf: call.AsOf}, call.Map.Features)
+		f = c.frames.begin(wire.Frame{Kind: kind, Shard: p.Shard, Flags: wire.Alone, Definitions: call.version, AsOf: call.AsOf}, call.Map.Features, now)
 		if *filling = f; !c.hasUnsent.Swap(true) {
 			c.config.Wake()
 		}

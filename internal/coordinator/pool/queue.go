@@ -3,6 +3,7 @@ package pool
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
@@ -18,11 +19,13 @@ const (
 
 	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
 	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
+	// A call with time to spare is refused only once it is in a coordinator.Hurry.
 	burstFor     = 500 * time.Millisecond
 	sheddingWait = 5 * time.Millisecond
 	calmAfter    = time.Second
 	mostWaiting  = 1 << 17
 	sweepEvery   = time.Millisecond
+	sparedGrain  = 50 * time.Millisecond // lets spared calls expire together
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -52,6 +55,7 @@ type queue struct {
 type waitingCall struct {
 	call            *coordinator.Call
 	since, deadline time.Duration
+	spared          bool // by shedding; these are the first in the queue
 }
 
 func (q *queue) length() int { return len(q.waiting) - q.head }
@@ -107,7 +111,7 @@ func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
 }
 
 func (q *queue) add(call *coordinator.Call, now time.Duration) {
-	q.waiting = append(q.waiting, waitingCall{call, now, now + call.Timeout})
+	q.waiting = append(q.waiting, waitingCall{call: call, since: now, deadline: now + call.Timeout})
 	q.expiresAt = min(q.expiresAt, now+call.Timeout)
 }
 
@@ -225,10 +229,23 @@ func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
 
 // shed moves the excess to refused, if the backlog is more than a burst.
 func (q *queue) shed(refused []*coordinator.Call, now time.Duration) []*coordinator.Call {
-	overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || q.length() > mostWaiting
-	for ; q.fullSince != 0 && overloaded && q.length() > 0 && now-q.waiting[q.head].since > sheddingWait; q.head++ {
-		refused, q.shedAt = append(refused, q.waiting[q.head].call), now
+	tooMany := q.length() > mostWaiting
+	if overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || tooMany; q.fullSince == 0 || !overloaded {
+		return refused
 	}
+	first := q.head + sort.Search(q.length(), func(i int) bool { return !q.waiting[q.head+i].spared })
+	kept, next := first, first
+	for ; next < len(q.waiting) && now-q.waiting[next].since > sheddingWait; next++ {
+		w := q.waiting[next]
+		w.deadline, w.spared, q.shedAt = (w.deadline - coordinator.Hurry).Truncate(sparedGrain), true, now
+		if tooMany || w.deadline <= now {
+			refused = append(refused, w.call)
+			continue
+		}
+		q.waiting[kept], q.expiresAt = w, min(q.expiresAt, w.deadline)
+		kept++
+	}
+	q.waiting = slices.Delete(q.waiting, kept, next)
 	return refused
 }
 

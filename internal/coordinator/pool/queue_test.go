@@ -30,7 +30,7 @@ func (q *testQueue) add(count int, timeout time.Duration) (calls []*coordinator.
 func (q *testQueue) run(span time.Duration, arriving, room int) {
 	for range span / time.Millisecond {
 		q.now += time.Millisecond
-		q.add(arriving, time.Minute)
+		q.add(arriving, coordinator.Hurry)
 		q.refused = append(q.refused, q.expire(q.now)...)
 		calls, _ := q.take(room, leastBatch, q.now)
 		q.sent = append(q.sent, calls...)
@@ -82,6 +82,22 @@ func TestLastingOverloadShedsTheExcessAndKeepsTheWaitShort(t *testing.T) {
 	}
 }
 
+func TestOverloadShedsACallOnlyOnceItHasNoTimeToSpare(t *testing.T) {
+	q := newTestQueue()
+	q.run(2*burstFor, 20, 10)
+	served, shed := q.add(1, time.Minute)[0], q.add(1, 3*time.Second)[0]
+	q.run(1900*time.Millisecond, 20, 0)
+	if slices.Contains(q.refused, shed) || q.length() > 200 {
+		t.Errorf("a call was refused with time to spare, or the others weren't: %d wait", q.length())
+	}
+	if q.run(100*time.Millisecond, 20, 0); !slices.Contains(q.refused, shed) {
+		t.Error("a call still waits with a second left")
+	}
+	if q.run(time.Millisecond, 20, 1); q.sent[len(q.sent)-1] != served {
+		t.Error("the call that waited longest wasn't the next to leave")
+	}
+}
+
 func TestAWaitingCallIsRefusedByItsDeadline(t *testing.T) {
 	q := newTestQueue()
 	q.add(1, time.Minute)
@@ -115,7 +131,7 @@ func TestOverloadSparesTheCallsThatFitInTheWindow(t *testing.T) {
 	q := newTestQueue()
 	q.run(2*burstFor, 20, 10)
 	q.sent = nil
-	q.add(100, time.Minute)
+	q.add(100, coordinator.Hurry)
 	q.now += 10 * sheddingWait
 	q.run(time.Millisecond, 0, 60)
 	if len(q.sent) != 60 || q.length() != 0 {

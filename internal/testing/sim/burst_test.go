@@ -51,8 +51,9 @@ func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) 
 	}
 	w.Run(2 * time.Second)
 	applied := w.machines[0].node.Replica(0).Status().Applied
-	for range 20 {
-		w.traffic.record(w.callers[0])
+	for n := range 20 {
+		w.traffic.plainCall(w.callers[0], n, true, ignore)
+		w.Run(10 * time.Millisecond)
 	}
 	w.Run(2 * time.Second)
 	if status := w.machines[0].node.Replica(0).Status(); status.PendingRows > 0 || status.Applied != applied {

@@ -1,0 +1,82 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/transport/wire"
+)
+
+var allOverloaded = [4]wire.Refusal{1: wire.Overloaded, wire.Overloaded, wire.Overloaded}
+
+// another submits a copy of the shard's call, in a frame of its own.
+func (s *shard) another() {
+	call := &coordinator.Call{Map: s.call.Map, Event: s.call.Event, Write: true, Timeout: timeout, Done: func() {}}
+	s.coordinator.Submit(call)
+	s.Run(100 * time.Microsecond)
+}
+
+func (s *shard) answerLatest() {
+	s.synced(1)
+	s.synced(2)
+	s.covered(1, 2, 7)
+}
+
+func TestACallWithTimeToSpareWaitsOutOverload(t *testing.T) {
+	s := newShard(t)
+	s.call.Timeout, s.declines = 5*time.Second, allOverloaded
+	s.submit().Run(3500 * time.Millisecond)
+	s.expectOpen()
+	sent := len(s.frames[1])
+	s.declines = [4]wire.Refusal{}
+	s.RunUntil(func() bool { return len(s.frames[1]) > sent }, time.Second)
+	s.answerLatest()
+	s.expect(answer.Stored, ok(7))
+}
+
+func TestACallIsRefusedThoughOneReplicaDeclinesLater(t *testing.T) {
+	s := newShard(t)
+	s.declines = [4]wire.Refusal{1: wire.Overloaded, wire.Overloaded}
+	s.submit().Run(10 * time.Millisecond)
+	s.reply(3, wire.Reply{Refusal: wire.Overloaded})
+	s.expect(answer.Refused, unavailable(answer.Overloaded))
+}
+
+func TestOnlyProbesGoToAnOverloadedShardUntilOneIsStored(t *testing.T) {
+	s := newShard(t)
+	s.declines = allOverloaded
+	for range 1000 {
+		s.another()
+	}
+	if sent := len(s.frames[1]); sent < 10 || sent > 30 {
+		t.Fatalf("%d writes were sent in 100 ms", sent)
+	}
+	s.declines = [4]wire.Refusal{}
+	s.Run(10 * time.Millisecond)
+	s.another()
+	s.answerLatest()
+	s.frames[1] = nil
+	for range 10 {
+		s.another()
+	}
+	if len(s.frames[1]) != 10 {
+		t.Errorf("%d of 10 writes were sent after one was stored", len(s.frames[1]))
+	}
+}
+
+func TestManySlowCallsAreSentAgainOnlyOnceTheyAreOvertaken(t *testing.T) {
+	const calls = 200
+	s := newShard(t)
+	for range calls {
+		s.another()
+	}
+	if s.Run(430 * time.Millisecond); len(s.frames[1]) != calls+1 {
+		t.Fatalf("%d calls that were only slow took %d frames", calls, len(s.frames[1]))
+	}
+	s.answerLatest()
+	if s.Run(100 * time.Millisecond); len(s.frames[1]) == calls+1 {
+		t.Error("calls whose frames were lost weren't sent again")
+	}
+}
