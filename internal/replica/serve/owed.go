@@ -17,6 +17,8 @@ type answers struct {
 	late     list.List // the others
 	unsynced []*answer
 	logged   []*answer // their frames are in the log, and weren't covered by then
+	// logCovers says that some of those may be covered now.
+	logCovers bool
 }
 
 func (owed *answers) oldestLate() *answer {
@@ -55,6 +57,10 @@ func (owed *answers) review(now time.Duration) {
 
 // advanceLogged looks again at the frames that the log has brought.
 func (owed *answers) advanceLogged() {
+	if !owed.logCovers {
+		return
+	}
+	owed.logCovers = false
 	owed.logged = slices.DeleteFunc(owed.logged, func(a *answer) bool {
 		a.advance()
 		return a.done || a.covered

@@ -92,7 +92,7 @@ type Path struct {
 func New(c *core.Core, config Config) *Path {
 	p := &Path{Core: c, config: config, member: config.Member, orderer: ordering.New(c, config.Member), replayFrom: entry.NoIndex}
 	p.tracker = cover.New[*held](trackerOwner{p}, c.Host.Rand()>>1)
-	p.tracker.LogCovers = p.answers.advanceLogged
+	p.tracker.LogCovers = func() { p.answers.logCovers = true }
 	p.task, p.patrol = c.Host.NewTask(host.OnLoop, p.exchangeNotices), p.chase
 	return p
 }

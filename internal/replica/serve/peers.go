@@ -55,6 +55,7 @@ func (p *Path) exchangeNotices() {
 		if p.tracker.Follow(now) {
 			p.startPatrol()
 		}
+		p.answers.advanceLogged()
 	}
 	if p.tracker.Forget(now) {
 		p.task.Wake()
