@@ -47,7 +47,7 @@ func (c *catalog) edit(e edit) {
 func (c *catalog) publishFirst() {
 	e, former := c.queue[0], c.current
 	next := e.next(former)
-	c.jobs.start(host.Stream, next, func() (runs.Set, error) {
+	c.jobs.start(host.Pressing, next, func() (runs.Set, error) {
 		if next == nil {
 			return nil, nil
 		}
@@ -95,12 +95,7 @@ func (s *Store) tidyIfDue() {
 		}})
 		return
 	}
-	retention := s.setting.Rules.Defs.Retention()
-	some := c.current.Exact().Mergeable(retention)
-	if some == nil && s.setting.Doubts != nil { // no recompute takes their place for now
-		some = c.current.Provisional().Mergeable(retention)
-	}
-	if some != nil {
+	if some := c.current.Exact().Mergeable(s.setting.Rules.Defs.Retention()); some != nil {
 		scan := s.scan(host.Batch)
 		c.merging = true
 		s.jobs.start(host.Batch, some, func() (runs.Set, error) { return setOf(some.Merge(scan)) }, func(made runs.Set) {

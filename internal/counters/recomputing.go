@@ -13,10 +13,15 @@ import (
 // is published and merged bit by bit: every look-up asks each run, and a restart loses what wasn't published.
 const mostProvisional = 4
 
+// Once mostWaiting provisional runs wait for a recompute that is starved, slow or put off, they are merged without it.
+const mostWaiting = 3 * mostProvisional
+
 // recomputing is when the recompute runs, and who waits for it.
 type recomputing struct {
 	position uint64 // the last entry that the exact runs have
 	running  bool
+	claimed  uint64   // the last entry of the latest job
+	merging  runs.Set // provisional runs
 	waiters  []waiter // in the order of their entries
 	rebuild  *rebuild
 	// The oldest rows of the provisional runs came at these times: those of all, and those that no running job covers.
@@ -88,6 +93,9 @@ func (s *Store) answerWaiters() {
 // recomputeIfDue waits for erasures to be swept: exact runs would leave out the members by which a read notices them.
 func (s *Store) recomputeIfDue() {
 	r, replaced := &s.recomputing, s.catalog.current.Provisional()
+	if r.merging != nil {
+		replaced = replaced.Covering(r.merging[0].After)
+	}
 	if r.running || r.rebuild != nil || len(replaced) == 0 || s.setting.Doubts != nil {
 		return
 	}
@@ -101,13 +109,35 @@ func (s *Store) recomputeIfDue() {
 	if replaced.Through() == s.stream.Position() {
 		r.oldestLeft = 0
 	}
-	r.running = true
+	r.running, r.claimed = true, replaced.Through()
 	exact := s.catalog.current.Exact()
 	s.recompute(exact, replaced, func(job *recompute.Job) (runs.Set, error) { return job.Replace(replaced) }, func(made runs.Set) {
 		s.catalog.replace(replaced, made, func() {
 			r.running, r.oldest = false, r.oldestLeft
 			s.suspects.noteDisplaced(replaced)
 			s.recomputed()
+		})
+	})
+}
+
+// mergeWaitingIfDue leaves alone the runs that a job has, and those that a waiter's snapshot must end among.
+func (s *Store) mergeWaitingIfDue() {
+	r, waiting := &s.recomputing, s.catalog.current.Provisional()
+	if r.merging != nil || len(waiting) < mostWaiting {
+		return
+	}
+	claimed := r.claimed
+	if len(r.waiters) > 0 {
+		claimed = max(claimed, r.waiters[len(r.waiters)-1].index)
+	}
+	some, scan := waiting[len(waiting.Covering(claimed)):].Mergeable(s.setting.Rules.Defs.Retention()), s.scan(host.Stream)
+	if r.merging = some; some == nil {
+		return
+	}
+	s.jobs.start(host.Pressing, some, func() (runs.Set, error) { return setOf(some.Merge(scan)) }, func(made runs.Set) {
+		s.catalog.replace(some, made, func() {
+			r.merging = nil
+			s.schedule()
 		})
 	})
 }

@@ -244,6 +244,7 @@ func (s *Store) schedule() {
 		s.streamIfDue()
 		s.recomputeIfDue()
 		s.rebuildIfDue()
+		s.mergeWaitingIfDue()
 		s.tidyIfDue()
 	}
 }

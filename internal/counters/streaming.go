@@ -12,6 +12,8 @@ const (
 	streamsPerRecompute = 3
 	// A quiet shard makes a run whenever its log's time has moved so far, so that the ones before can expire.
 	quietStep = feature.Hour
+	// pressedFor outlasts the ups and downs of the stream's lag under a load that it can't keep up with.
+	pressedFor = 10 * time.Second
 )
 
 // streaming is when the stream takes its steps.
@@ -21,6 +23,8 @@ type streaming struct {
 	logTime int64         // at its last step
 	early   time.Duration // is random, so that replicas take their steps at different moments
 	waiting []func()      // for the step that is running
+	// Until then it doesn't give way to requests, or they would keep it from making room for them.
+	pressedUntil time.Duration
 }
 
 func (st *streaming) afterStep(then func()) {
@@ -39,8 +43,20 @@ func (s *Store) NearlyFull() bool { return s.RoomForBulk() < 0 }
 // RoomForBulk returns how many more bytes of rows leave the store short of NearlyFull. The rest is kept for live writes.
 func (s *Store) RoomForBulk() int64 { return s.Memory()/12 - s.stream.Lag(0).Bytes }
 
+// streamPriority is that of the jobs which end the stream's lag. Rows in bulk alone don't take it past a tenth of the memory.
+func (s *Store) streamPriority() host.Priority {
+	st, now := &s.streaming, s.Host.Now()
+	if s.stream.Lag(0).Bytes > s.Memory()/10 {
+		st.pressedUntil = now + pressedFor
+	}
+	if now < st.pressedUntil {
+		return host.Pressing
+	}
+	return host.Stream
+}
+
 func (s *Store) streamIfDue() {
-	st, position := &s.streaming, s.stream.Position()
+	st, position, priority := &s.streaming, s.stream.Position(), s.streamPriority()
 	if st.running || st.holds > 0 {
 		return
 	}
@@ -61,7 +77,7 @@ func (s *Store) streamIfDue() {
 	if lag.Bytes > 2*most { // the disk's scheduler sees only this step's writes, and not that another step waits
 		job.Priority = host.Urgent
 	}
-	s.jobs.start(host.Stream, job.Base, func() (runs.Set, error) { return setOf(step.Run(job, s.Folder, logTime)) }, func(made runs.Set) {
+	s.jobs.start(priority, job.Base, func() (runs.Set, error) { return setOf(step.Run(job, s.Folder, logTime)) }, func(made runs.Set) {
 		s.catalog.replace(nil, made, func() {
 			waiting := st.waiting
 			st.running, st.waiting = false, nil

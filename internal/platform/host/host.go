@@ -14,6 +14,8 @@ const (
 	Stream
 	// Batch jobs are long, run few at a time, and give way to everything else.
 	Batch
+	// Pressing jobs would be Stream jobs, but are so late that requests suffer for it. A few at a time compete as their equals.
+	Pressing
 )
 
 // A Host runs code. It never calls a function from inside After or Go, so callers may hold locks.

@@ -12,6 +12,8 @@ type Class int
 const (
 	// Prompt threads take a core as soon as they wake.
 	Prompt Class = iota
+	// Ordinary threads get an equal share.
+	Ordinary
 	// Low threads get about a tenth of a core that another thread wants.
 	Low
 	// Lowest threads get about a hundredth.

@@ -26,10 +26,10 @@ const (
 type Loop struct {
 	*Host
 	*waiter
-	workers       *workers
-	stream, batch *jobQueue
-	threads       int
-	ended         chan struct{}
+	workers                 *workers
+	stream, batch, pressing *jobQueue
+	threads                 int
+	ended                   chan struct{}
 
 	posted, tasks, lastTasks inbox
 	asleep                   atomic.Bool
@@ -54,10 +54,11 @@ func newLoop(cores int) (*Loop, error) {
 	if cores <= fewCores {
 		workers = 0
 	}
-	l := &Loop{Host: New(), waiter: waiter, ended: make(chan struct{}), threads: 1 + workers + streamers + batchers}
+	l := &Loop{Host: New(), waiter: waiter, ended: make(chan struct{}), threads: 1 + workers + 2*streamers + batchers}
 	l.vigil = thread.NewVigil(longestVigil)
 	thread.Reserve(l.threads)
 	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Lowest, batchers)
+	l.pressing = newJobQueue("pressing", thread.Ordinary, streamers)
 	l.workers = startWorkers(workers, l.Now)
 	go l.run()
 	return l, nil
@@ -70,6 +71,7 @@ func (l *Loop) Close() {
 	l.workers.stop()
 	l.stream.close()
 	l.batch.close()
+	l.pressing.close()
 	l.release()
 	thread.Reserve(-l.threads)
 }
@@ -139,6 +141,8 @@ func (l *Loop) Go(p host.Priority, f func()) {
 		l.stream.add(f)
 	case host.Batch:
 		l.batch.add(f)
+	case host.Pressing:
+		l.pressing.add(f)
 	}
 }
 

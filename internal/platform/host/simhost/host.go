@@ -21,7 +21,7 @@ type Host struct {
 	workers     int
 	workerLag   time.Duration
 	paused      gate
-	priorities  [host.Batch + 1]struct {
+	priorities  [host.Pressing + 1]struct {
 		delay time.Duration
 		held  gate
 	}
@@ -59,8 +59,12 @@ func (h *Host) After(d time.Duration, f func()) { h.scheduler.schedule(d, h, f) 
 
 // Go implements host.Host. Jobs start after a small random delay, so in any order.
 func (h *Host) Go(p host.Priority, f func()) {
+	delay := h.priorities[p].delay
+	if p == host.Pressing { // it is held as a Stream job, but not slowed as one
+		p = host.Stream
+	}
 	priority := &h.priorities[p]
-	h.After(priority.delay+h.scheduler.upTo(maxJobDelay), func() {
+	h.After(delay+h.scheduler.upTo(maxJobDelay), func() {
 		if priority.held.shut {
 			priority.held.waiting = append(priority.held.waiting, f)
 		} else {
