@@ -3,13 +3,13 @@ package node
 import (
 	"errors"
 	"slices"
+	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node/journal"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 )
-
-const importAttempts = 6
 
 var (
 	errNewerDefinitions = errors.New("the events were encoded under definitions that this node doesn't have yet")
@@ -18,8 +18,13 @@ var (
 
 // An importer hands imported events to their shards.
 type importer struct {
-	node *Node
-	pace importPace
+	node    *Node
+	pace    importPace
+	takenAt map[cluster.ShardID]time.Duration // when each last took any
+}
+
+func newImporter(n *Node) importer {
+	return importer{node: n, pace: importPace{loop: n.config.Host}, takenAt: map[cluster.ShardID]time.Duration{}}
 }
 
 // StartImport logs encoded events of any age, and calls done once every one of their keys has them.
@@ -79,7 +84,7 @@ func (im *importer) offerAll(offers []addressedOffer, failed func(error), then f
 		}
 	}
 	for i, offer := range offers {
-		im.offerRepeatedly(offer, importAttempts, func(outcome takenOffer) {
+		im.offer(offer, func(outcome takenOffer) {
 			taken[i] = outcome
 			finish()
 		})
@@ -87,13 +92,17 @@ func (im *importer) offerAll(offers []addressedOffer, failed func(error), then f
 	finish()
 }
 
-func (im *importer) offerRepeatedly(offer addressedOffer, attempts int, done func(takenOffer)) {
-	ended := func(outcome takenOffer) {
-		if outcome.leader != 0 || attempts == 1 {
+// offer gives up once its shard has taken nothing for as long as an offer may take.
+func (im *importer) offer(offer addressedOffer, done func(takenOffer)) {
+	h := im.node.config.Host
+	im.pace.add(offer.Offer, func() {
+		began := h.Now()
+		wanted := func() bool { return h.Now()-max(began, im.takenAt[offer.to]) < delivery.LongestOffer }
+		im.node.offers.add(offer, wanted, func(outcome takenOffer) {
+			if outcome.leader != 0 {
+				im.takenAt[offer.to] = h.Now()
+			}
 			done(outcome)
-		} else {
-			im.offerRepeatedly(offer, attempts-1, done)
-		}
-	}
-	im.pace.add(offer.Offer, func() { im.node.offers.send(offer, ended) })
+		})
+	})
 }

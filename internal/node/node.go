@@ -104,7 +104,7 @@ func Open(config Config) (*Node, error) {
 	n.founding.since = config.Host.Now()
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
-	n.offers, n.importer, n.steering = newOffers(n), importer{node: n, pace: importPace{loop: config.Host}}, steering{node: n}
+	n.offers, n.importer, n.steering = newOffers(n), newImporter(n), steering{node: n}
 	first, err := n.loadMap()
 	if err != nil {
 		return nil, err
@@ -139,7 +139,7 @@ func (n *Node) tick() {
 	n.steering.tick()
 	n.outbox.tick()
 	n.journal.Tick()
-	n.offers.expire()
+	n.offers.tick()
 	n.importer.pace.tick(&n.traffic, n.config.Host.Busy())
 	n.retireReplicas()
 	n.config.Host.After(next, n.tick)

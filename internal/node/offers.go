@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -9,21 +10,19 @@ import (
 	"example.com/velocity/internal/replica/delivery"
 )
 
-// offers are the rows that this node has handed to other shards' leaders, and hasn't heard back about.
+// mostOpenOffers of one kind may wait at a shard. With little memory, an import or a pass of a backfill is hundreds.
+const mostOpenOffers = 32
+
+// offers are the rows that this node has for other shards' leaders. Each is repeated until it is taken, or no longer wanted.
 type offers struct {
 	node    *Node
 	next    uint64
-	open    []openOffer
+	lanes   []*lane
 	leaders map[cluster.ShardID]cluster.NodeID // who took the last offer; any other replica passes it on
-	// took is how long each shard's last offer took, in time or not. Without it, a shard that is slower than an offer's
-	// timeout would log the same rows again and again, and never be heard.
-	took map[cluster.ShardID]time.Duration
 }
 
 func newOffers(n *Node) offers {
-	return offers{
-		node: n, next: n.config.Host.Rand() >> 1, leaders: map[cluster.ShardID]cluster.NodeID{}, took: map[cluster.ShardID]time.Duration{},
-	}
+	return offers{node: n, next: n.config.Host.Rand() >> 1, leaders: map[cluster.ShardID]cluster.NodeID{}}
 }
 
 type addressedOffer struct {
@@ -31,11 +30,22 @@ type addressedOffer struct {
 	to cluster.ShardID
 }
 
+// A lane has the offers of one kind for one shard, oldest first.
+type lane struct {
+	to     cluster.ShardID
+	kind   delivery.OfferKind
+	offers []*openOffer
+}
+
+// open returns those that may be sent.
+func (l *lane) open() []*openOffer { return l.offers[:min(len(l.offers), mostOpenOffers)] }
+
 type openOffer struct {
-	token           uint64
-	shard           cluster.ShardID
-	sentAt, expires time.Duration
-	done            func(takenOffer) // nil once it has expired
+	delivery.Offer
+	sends  int
+	dueAt  time.Duration
+	wanted func() bool
+	done   func(takenOffer)
 }
 
 // A takenOffer is how an offer ended.
@@ -45,26 +55,46 @@ type takenOffer struct {
 	token  uint64
 }
 
-func (n shardHost) Offer(id cluster.ShardID, offer delivery.Offer, done func(taken bool)) {
-	n.offers.send(addressedOffer{offer, id}, func(outcome takenOffer) { done(outcome.leader != 0) })
+func (n shardHost) Offer(id cluster.ShardID, offer delivery.Offer, wanted func() bool, done func(taken bool)) {
+	n.offers.add(addressedOffer{offer, id}, wanted, func(outcome takenOffer) { done(outcome.leader != 0) })
 }
 
-func (o *offers) send(offer addressedOffer, done func(takenOffer)) {
-	n, id := o.node, offer.to
+func (o *offers) add(offer addressedOffer, wanted func() bool, done func(takenOffer)) {
 	o.next++
-	offer.Origin, offer.Token = n.config.ID, o.next
-	now, patience := n.config.Host.Now(), max(offer.Kind.Timeout(), min(2*o.took[id], delivery.LongestOffer))
-	o.open = append(o.open, openOffer{offer.Token, id, now, now + patience, done})
-	to, nodes := o.leaders[id], n.Map().Shard(id).Nodes()
-	if local := n.Replica(id); local != nil {
-		if leader := local.Leader(); leader != 0 {
-			to = leader
+	offer.Origin, offer.Token = o.node.config.ID, o.next
+	i := slices.IndexFunc(o.lanes, func(l *lane) bool { return l.to == offer.to && l.kind == offer.Kind })
+	if i < 0 {
+		i, o.lanes = len(o.lanes), append(o.lanes, &lane{to: offer.to, kind: offer.Kind})
+	}
+	l := o.lanes[i]
+	l.offers = append(l.offers, &openOffer{Offer: offer.Offer, wanted: wanted, done: done})
+	o.sendDue(l)
+}
+
+func (o *offers) sendDue(l *lane) {
+	now := o.node.config.Host.Now()
+	for _, offer := range l.open() {
+		if offer.dueAt > now || !offer.wanted() {
+			continue
 		}
+		if offer.sends > 0 {
+			delete(o.leaders, l.to)
+		}
+		offer.sends, offer.dueAt = offer.sends+1, now+l.kind.RepeatAfter(offer.sends)
+		shardHost{o.node}.Send(o.recipient(l.to, offer), l.to, offer.Offer)
 	}
-	if !slices.Contains(nodes, to) {
-		to = nodes[n.config.Host.Rand()%uint64(len(nodes))]
+}
+
+// recipient tries a shard's nodes in turn unless its leader is known.
+func (o *offers) recipient(id cluster.ShardID, offer *openOffer) cluster.NodeID {
+	to, nodes := o.leaders[id], o.node.Map().Shard(id).Nodes()
+	if local := o.node.Replica(id); local != nil {
+		to = cmp.Or(local.Leader(), to)
 	}
-	shardHost{n}.Send(to, id, offer.Offer)
+	if slices.Contains(nodes, to) {
+		return to
+	}
+	return nodes[(offer.Token+uint64(offer.sends))%uint64(len(nodes))]
 }
 
 func (n shardHost) Taken(origin cluster.NodeID, token uint64) {
@@ -72,30 +102,32 @@ func (n shardHost) Taken(origin cluster.NodeID, token uint64) {
 }
 
 func (o *offers) taken(leader cluster.NodeID, token uint64) {
-	i := slices.IndexFunc(o.open, func(offer openOffer) bool { return offer.token == token })
-	if i < 0 {
-		return
-	}
-	offer := o.open[i]
-	o.open = slices.Delete(o.open, i, i+1)
-	o.leaders[offer.shard], o.took[offer.shard] = leader, o.node.config.Host.Now()-offer.sentAt
-	if offer.done != nil {
-		offer.done(takenOffer{offer.shard, leader, token})
+	for _, l := range o.lanes {
+		if i := slices.IndexFunc(l.open(), func(offer *openOffer) bool { return offer.Token == token }); i >= 0 {
+			done := l.offers[i].done
+			l.offers, o.leaders[l.to] = slices.Delete(l.offers, i, i+1), leader
+			o.sendDue(l)
+			done(takenOffer{l.to, leader, token})
+			return
+		}
 	}
 }
 
-// expire ends overdue offers as failed, and remembers them for a while in case they were only slow.
-func (o *offers) expire() {
-	now := o.node.config.Host.Now()
-	var failed []openOffer
-	for i := range o.open {
-		if offer := &o.open[i]; offer.done != nil && offer.expires < now {
-			failed, offer.done = append(failed, *offer), nil
-			delete(o.leaders, offer.shard)
-		}
+// tick ends the offers that are no longer wanted, and repeats those that are due.
+func (o *offers) tick() {
+	var ended []*openOffer
+	for _, l := range o.lanes {
+		l.offers = slices.DeleteFunc(l.offers, func(offer *openOffer) bool {
+			if offer.wanted() {
+				return false
+			}
+			ended = append(ended, offer)
+			return true
+		})
+		o.sendDue(l)
 	}
-	o.open = slices.DeleteFunc(o.open, func(offer openOffer) bool { return offer.sentAt+delivery.LongestOffer < now && offer.done == nil })
-	for _, offer := range failed {
-		offer.done(takenOffer{shard: offer.shard, token: offer.token})
+	o.lanes = slices.DeleteFunc(o.lanes, func(l *lane) bool { return len(l.offers) == 0 })
+	for _, offer := range ended {
+		offer.done(takenOffer{})
 	}
 }

@@ -2,7 +2,7 @@ package delivery
 
 import "example.com/velocity/internal/model/event"
 
-// BulkStep returns about the most bytes in one offer of an import or a backfill, given a replica's memory for counters.
+// BulkStep returns about the most bytes in one offer, given a replica's memory for counters.
 // A leader takes an offer whole, so it must be a small part of what lies between counters.Store's NearlyFull and Full.
 func BulkStep(memory int64) int { return int(min(memory/96, ImportStep)) }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/message"
 )
@@ -21,10 +20,7 @@ type directDelivery struct {
 }
 
 // Delivered tells the leader who took an ImportHome that all the other shards have its events.
-type Delivered struct {
-	Origin cluster.NodeID
-	Token  uint64
-}
+type Delivered ticket
 
 // Append implements Message.
 func (m Delivered) Append(dst []byte) []byte {
@@ -41,7 +37,7 @@ func (f *Forwarder) NoteDelivered(m Delivered) {
 func (f *Forwarder) expectDirect(m Offer, first, last uint64) *directDelivery {
 	e := &directDelivery{
 		Delivered: Delivered{m.Origin, m.Token}, term: f.Group.Term(), first: first, last: last,
-		expires: f.Host.Now() + ImportRest.Timeout(),
+		expires: f.Host.Now() + repeatImportAfter,
 	}
 	f.progress.direct = append(f.progress.direct, e)
 	return e

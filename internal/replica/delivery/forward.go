@@ -17,8 +17,8 @@ const recordEvery = time.Second
 
 // A Node is what delivery needs of the node that hosts the replica.
 type Node interface {
-	// Offer hands rows to another shard's log, and calls done later, on the loop.
-	Offer(to cluster.ShardID, offer Offer, done func(taken bool))
+	// Offer hands rows to another shard's log, for as long as that is wanted. It calls done later, on the loop.
+	Offer(to cluster.ShardID, offer Offer, wanted func() bool, done func(taken bool))
 	// Taken tells the node that made an offer that the log has it.
 	Taken(origin cluster.NodeID, token uint64)
 }
@@ -28,6 +28,7 @@ type progress struct {
 	term       uint64
 	cursors    []uint64 // by shard
 	busy       []bool
+	rounds     []*round          // that have been offered
 	direct     []*directDelivery // in log order
 	recordedAt time.Duration
 	restUntil  time.Duration // no round starts before this
@@ -68,11 +69,12 @@ func (f *Forwarder) Tick() {
 		*c = progress{}
 		return
 	}
+	c.release(f.Host.Now())
 	if logged.Done() {
 		return
 	}
 	if shards := len(f.Node.Map().Shards); c.term != f.Group.Term() {
-		c.term, c.cursors, c.busy = f.Group.Term(), make([]uint64, shards), make([]bool, shards)
+		c.term, c.cursors, c.busy, c.rounds = f.Group.Term(), make([]uint64, shards), make([]bool, shards), nil
 	}
 	for shard := range c.cursors {
 		c.cursors[shard] = max(c.cursors[shard], logged.cursor(cluster.ShardID(shard)))

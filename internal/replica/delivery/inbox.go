@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ type Inbox struct {
 	list          []queuedOffer
 	backfillSince time.Duration // when the oldest Backfill came, or zero
 	packing       bool
-	delivering    proposal // the latest with a Delivery
+	taking        taking
 
 	shortSince time.Duration // since when the views have been short of memory, or zero
 }
@@ -34,8 +35,12 @@ type queuedOffer struct {
 	entries          int // once it is packed
 }
 
-// A proposal is known by its last entry.
-type proposal struct{ term, last uint64 }
+// taking is the offers that have left the list in one term, and haven't been acknowledged.
+type taking struct {
+	term         uint64
+	expires      map[ticket]time.Duration
+	lastDelivery uint64 // the last entry that was proposed for one
+}
 
 // NewInbox returns an empty one.
 func NewInbox(c *core.Core, member membership.View, forwarder *Forwarder, node Node) *Inbox {
@@ -52,12 +57,27 @@ func (q *Inbox) Receive(from cluster.NodeID, m Offer) {
 	}
 	malformed := m.Kind == Delivery && entry.CountRows(m.Rows) == 0 // the other kinds are checked as they are packed
 	if q.member.Defined() && m.Definitions <= q.Defs.Version && q.Counters != nil && !malformed {
-		q.queue(queuedOffer{Offer: m, arrived: q.Host.Now(), expires: q.Host.Now() + m.Kind.Timeout()})
+		q.queue(queuedOffer{Offer: m, arrived: q.Host.Now(), expires: q.Host.Now() + m.Kind.keptFor()})
 		q.TakeIfDue()
 	}
 }
 
+// underWay returns the offers that are being taken in this term. An earlier term's may never be acknowledged.
+func (q *Inbox) underWay() *taking {
+	if term := q.Group.Term(); q.taking.term != term || q.taking.expires == nil {
+		q.taking = taking{term: term, expires: map[ticket]time.Duration{}}
+	}
+	return &q.taking
+}
+
 func (q *Inbox) queue(m queuedOffer) {
+	if _, isTaken := q.underWay().expires[m.ticket()]; isTaken {
+		return
+	}
+	if i := slices.IndexFunc(q.list, func(other queuedOffer) bool { return other.ticket() == m.ticket() }); i >= 0 {
+		q.list[i].expires = max(q.list[i].expires, m.expires)
+		return
+	}
 	place := len(q.list)
 	for place > 0 && q.list[place-1].Kind > m.Kind {
 		place--
@@ -72,6 +92,7 @@ func (q *Inbox) queue(m queuedOffer) {
 func (q *Inbox) Tick() {
 	now := q.Host.Now()
 	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool { return m.expires < now })
+	maps.DeleteFunc(q.taking.expires, func(_ ticket, expires time.Duration) bool { return expires < now })
 	if q.Group.Leading() {
 		q.TakeIfDue()
 		return
@@ -92,6 +113,9 @@ func (q *Inbox) TakeIfDue() {
 		return
 	}
 	q.packing = true
+	for _, m := range step {
+		q.underWay().expires[m.ticket()] = q.Host.Now() + LongestOffer
+	}
 	packer := &entry.Packer{Time: q.member.AgreedTime(), Erasures: q.Erasures}
 	open, sieve := q.Files, q.Counters.Sieve(deliveredRows(step))
 	open.Jobs.Run(host.Urgent, func() error {
@@ -119,16 +143,20 @@ func deliveredRows(step []queuedOffer) (lists [][]byte) {
 func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
 	if !q.Group.Leading() || q.Erasures != packer.Erasures || len(step) == 0 {
 		for _, m := range step {
+			delete(q.taking.expires, m.ticket())
 			q.queue(m)
 		}
 		return
 	}
 	last, ok := q.Group.Propose(packer.Entries...)
-	if !ok {
+	if !ok { // their origins repeat them
+		for _, m := range step {
+			delete(q.taking.expires, m.ticket())
+		}
 		return
 	}
 	if step[0].Kind == Delivery {
-		q.delivering = proposal{q.Group.Term(), last}
+		q.underWay().lastDelivery = last
 	}
 	index := last - uint64(len(packer.Entries))
 	for _, m := range step {
@@ -158,7 +186,7 @@ func (q *Inbox) mayTake(m queuedOffer, taken int) bool {
 // Only then can a sieve tell what the shard lacks.
 func (q *Inbox) logShowsWhatIsHeld(since time.Duration) bool {
 	oldest, exists := q.Unlogged.Oldest()
-	return (!exists || oldest > since) && (q.delivering.term != q.Group.Term() || q.Applied >= q.delivering.last)
+	return (!exists || oldest > since) && q.Applied >= q.underWay().lastDelivery
 }
 
 // roomForBulk reports that one more offer wouldn't make this replica decline live writes.
@@ -209,7 +237,10 @@ func (q *Inbox) acknowledge(m Offer, first, last uint64) {
 	term, id, expires := q.Group.Term(), q.member.ID(), q.Host.Now()+LongestOffer
 	// An entry applied while its proposer still leads the same term is the one that was proposed.
 	applied := func() bool { return q.Applied >= last && q.member.ID() == id && q.Group.Term() == term }
-	taken := func() { q.node.Taken(m.Origin, m.Token) }
+	taken := func() {
+		delete(q.taking.expires, m.ticket())
+		q.node.Taken(m.Origin, m.Token)
+	}
 	if m.Kind != ImportHome {
 		// No replica holds these rows outside its log, so a read is sure to count them only once a majority has applied them.
 		q.Waiters.Add(applied, expires, func() {

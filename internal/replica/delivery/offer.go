@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -10,13 +11,13 @@ import (
 )
 
 const (
-	// MaxOfferBytes is about the most that is proposed at once.
-	MaxOfferBytes = 1 << 20
+	// roundBytes is about the most of its log that a leader delivers at once.
+	roundBytes = 1 << 20
 	// ImportStep is about the most of an import that is proposed at once. Live rows queue behind two steps at most.
 	ImportStep = 256 << 10
 	// backfillPatience lets the passes of many shards share a write to the log.
 	backfillPatience = 75 * time.Millisecond
-	// LongestOffer is how long a leader waits for a proposed offer to have its effect, and its origin listens for that.
+	// LongestOffer is how long a leader waits for a proposed offer to have its effect.
 	LongestOffer = time.Minute
 )
 
@@ -31,13 +32,22 @@ const (
 	ImportHome                  // whole events, marked Forward, which the origin delivers to their other shards
 )
 
-// Timeout returns how long an offer's origin waits for it to be taken, unless it knows the shard to be slow.
-func (k OfferKind) Timeout() time.Duration {
+// An offer is repeated under the same token until it is taken. A leader that has it already only keeps it for longer.
+const (
+	repeatAfter       = time.Second // and then after twice and four times that
+	repeatImportAfter = 10 * time.Second
+)
+
+// RepeatAfter returns how long an offer's origin waits for it to be taken, when it has repeated it so often.
+func (k OfferKind) RepeatAfter(repeats int) time.Duration {
 	if k >= ImportRest {
-		return 10 * time.Second
+		return repeatImportAfter
 	}
-	return time.Second
+	return repeatAfter << min(repeats, 2)
 }
+
+// keptFor is how long an offer waits at a leader without being repeated.
+func (k OfferKind) keptFor() time.Duration { return k.RepeatAfter(math.MaxInt) * 3 / 2 }
 
 // An Offer asks a shard's leader to log rows that no replica has accepted.
 type Offer struct {
@@ -47,6 +57,14 @@ type Offer struct {
 	Kind        OfferKind
 	Rows        []byte
 }
+
+// A ticket names an offer, and all its repeats.
+type ticket struct {
+	Origin cluster.NodeID
+	Token  uint64
+}
+
+func (m Offer) ticket() ticket { return ticket{m.Origin, m.Token} }
 
 // Append implements Message.
 func (m Offer) Append(dst []byte) []byte {

@@ -2,6 +2,8 @@ package delivery
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -14,16 +16,23 @@ type round struct {
 	term, through uint64
 	unread        []stretch
 	layout        cluster.Map
-	rows          map[cluster.ShardID][]byte // has a key for each shard of the round
+	step          int                          // the size of a full list
+	rows          map[cluster.ShardID]RowLists // has a key for each shard of the round
 	shards        []cluster.ShardID
-	unanswered    int
+
+	unanswered int
+	answered   []cluster.ShardID // that are still busy
+	answeredAt time.Duration
 }
+
+// stragglersAfter is how long the shards that have answered wait for another to, so that they share the next round too.
+const stragglersAfter = time.Second
 
 func (f *Forwarder) startRound(after, through uint64) {
 	c := &f.progress
 	next := &round{
 		term: c.term, through: through, unread: c.undelivered(stretch{after + 1, through}), layout: f.Layout(),
-		rows: map[cluster.ShardID][]byte{},
+		step: BulkStep(f.Counters.Memory()), rows: map[cluster.ShardID]RowLists{},
 	}
 	for shard, cursor := range c.cursors {
 		if cursor == after && !c.busy[shard] {
@@ -33,7 +42,7 @@ func (f *Forwarder) startRound(after, through uint64) {
 	}
 	open := f.Files
 	open.Jobs.Run(host.Stream, func() error { return next.gather(&open.Reader, f.Shard) }, func(err error) {
-		if f.Files == open && f.Group != nil && err == nil {
+		if f.Files == open && f.leads(next) && err == nil {
 			f.offerRound(next)
 		}
 	})
@@ -49,7 +58,7 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 	var encoded []byte
 	size, current := 0, uint64(0)
 	visit := func(index uint64, row *event.Row) error {
-		if index != current && size > MaxOfferBytes {
+		if index != current && size > roundBytes {
 			d.through = index - 1
 			return entry.ErrEnough
 		}
@@ -63,16 +72,18 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 		e.Version = max(e.Version, d.layout.Features.Version)
 		parts = d.layout.Split(parts[:0], &e)
 		for _, part := range parts {
-			rows, wanted := d.rows[part.Shard]
+			lists, wanted := d.rows[part.Shard]
 			switch {
 			case !wanted || part.Shard == self && !outdated:
+				continue
 			case part.Home:
 				encoded = e.AppendWhole(encoded[:0])
-				d.rows[part.Shard] = event.AppendRow(rows, event.Home, part.Families, encoded)
+				lists.Add(event.Home, part.Families, encoded, d.step, 0)
 			default:
 				encoded = e.AppendSlim(encoded[:0], d.layout.Features.Needs(part.Families))
-				d.rows[part.Shard] = event.AppendRow(rows, 0, part.Families, encoded)
+				lists.Add(0, part.Families, encoded, d.step, 0)
 			}
+			d.rows[part.Shard] = lists
 		}
 		return nil
 	}
@@ -86,36 +97,49 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 	return nil
 }
 
+func (f *Forwarder) leads(d *round) bool { return f.Group != nil && f.progress.term == d.term }
+
 func (f *Forwarder) offerRound(d *round) {
-	d.unanswered = len(d.shards)
+	c, version, rows := &f.progress, d.layout.Features.Version, d.rows
+	c.rounds, d.unanswered, d.rows = append(c.rounds, d), len(d.shards), nil
+	wanted := func() bool { return f.leads(d) && f.Defs != nil && f.Defs.Version == version }
 	for _, shard := range d.shards {
-		if len(d.rows[shard]) == 0 {
-			f.roundAnswered(d, shard, true)
-			continue
+		left, allTaken := len(rows[shard])+1, true
+		done := func(taken bool) {
+			if left, allTaken = left-1, allTaken && taken; left == 0 && f.leads(d) {
+				f.roundAnswered(d, shard, allTaken)
+			}
 		}
-		if f.Node.Map().Large() {
-			f.progress.restUntil = max(f.progress.restUntil, f.Host.Now()) + restPerOffer
+		if len(rows[shard]) > 0 && f.Node.Map().Large() {
+			c.restUntil = max(c.restUntil, f.Host.Now()) + restPerOffer
 		}
-		offer := Offer{Definitions: d.layout.Features.Version, Rows: d.rows[shard]}
-		f.node.Offer(shard, offer, func(taken bool) { f.roundAnswered(d, shard, taken) })
+		for _, list := range rows[shard] {
+			f.node.Offer(shard, Offer{Definitions: version, Rows: list}, wanted, done)
+		}
+		done(true)
 	}
 }
 
 func (f *Forwarder) roundAnswered(d *round, shard cluster.ShardID, taken bool) {
-	c := &f.progress
-	if f.Group == nil || c.term != d.term {
-		return
-	}
-	if taken {
+	if c := &f.progress; taken {
 		c.cursors[shard] = max(c.cursors[shard], d.through)
 	}
-	d.unanswered--
-	if d.unanswered > 0 {
-		return
+	d.unanswered, d.answered, d.answeredAt = d.unanswered-1, append(d.answered, shard), f.Host.Now()
+	if d.unanswered == 0 {
+		f.Waiters.Check()
+		f.Tick()
 	}
-	for _, each := range d.shards {
-		c.busy[each] = false
-	}
-	f.Waiters.Check()
-	f.Tick()
+}
+
+// release frees the shards that have answered for another round.
+func (c *progress) release(now time.Duration) {
+	c.rounds = slices.DeleteFunc(c.rounds, func(d *round) bool {
+		if d.unanswered == 0 || now-d.answeredAt >= stragglersAfter {
+			for _, shard := range d.answered {
+				c.busy[shard] = false
+			}
+			d.answered = nil
+		}
+		return d.unanswered == 0
+	})
 }

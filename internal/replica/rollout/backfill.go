@@ -24,9 +24,6 @@ const (
 	paceRows     = 512
 	// mostPasses of a node's may wait to be taken. That lasts a few beats, however idle the shards are.
 	mostPasses = 12
-	// mostOffers of a leader's may wait at one shard. With little memory a pass is hundreds, which would time out in the queue.
-	// With enough it is one, and this holds nothing back.
-	mostOffers = mostPasses
 	// recordEvery is how often progress is logged.
 	recordEvery = time.Second
 )
@@ -40,22 +37,10 @@ type replayer struct {
 	through  uint64 // what has been taken
 	read     uint64
 	offered  []*pass // between the two, in order
-	lanes    []lane  // by shard
 	gap      bool
 	reading  bool
 	dueAt    time.Duration
 	loggedAt time.Duration
-}
-
-// A lane is a replayer's offers for one shard that haven't been taken.
-type lane struct {
-	open   int
-	unsent []unsentOffer
-}
-
-type unsentOffer struct {
-	rows  []byte
-	taken func()
 }
 
 func (r *Rollout) replayForBackfill() {
@@ -63,7 +48,7 @@ func (r *Rollout) replayForBackfill() {
 		return
 	}
 	if p := r.replayer; p == nil || p.term != r.Group.Term() || p.version != r.Defs.Version {
-		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version, lanes: make([]lane, len(r.Layout().Shards))}
+		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version}
 	}
 	p, logged, now := r.replayer, r.backfill, r.Host.Now()
 	p.through, p.read = max(p.through, logged.Through), max(p.read, logged.Through)
@@ -181,46 +166,22 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 	}
 	p.read, p.offered = max(p.read, next.through), append(p.offered, next)
 	goOn()
+	wanted := func() bool { return r.replayer == p && r.Group != nil && r.Group.Leading() }
+	done := func(taken bool) {
+		if taken {
+			answered()
+		} else if r.replayer == p {
+			r.replayer = nil
+		}
+	}
 	next.unanswered = 1
 	for shard, lists := range next.rows {
 		for _, rows := range lists {
 			next.unanswered++
-			p.lanes[shard].unsent = append(p.lanes[shard].unsent, unsentOffer{rows, answered})
+			r.node.Offer(cluster.ShardID(shard), delivery.Offer{Definitions: p.version, Kind: delivery.Backfill, Rows: rows}, wanted, done)
 		}
-		r.sendOffers(p, cluster.ShardID(shard))
 	}
 	answered()
-}
-
-// sendOffers sends as many of a lane's offers as may be open, and another whenever one is taken.
-func (r *Rollout) sendOffers(p *replayer, shard cluster.ShardID) {
-	for l := &p.lanes[shard]; l.open < mostOffers && len(l.unsent) > 0; {
-		next := l.unsent[0]
-		l.unsent[0], l.unsent, l.open = unsentOffer{}, l.unsent[1:], l.open+1
-		r.offerUntilTaken(p, shard, delivery.Offer{Definitions: p.version, Kind: delivery.Backfill, Rows: next.rows}, func() {
-			l.open--
-			next.taken()
-			r.sendOffers(p, shard)
-		})
-	}
-}
-
-// offerUntilTaken gives up only when the replayer's time is over.
-func (r *Rollout) offerUntilTaken(p *replayer, shard cluster.ShardID, offer delivery.Offer, taken func()) {
-	if r.replayer != p {
-		return
-	}
-	if r.Group == nil || !r.Group.Leading() {
-		r.replayer = nil
-		return
-	}
-	r.node.Offer(shard, offer, func(ok bool) {
-		if ok {
-			taken()
-		} else {
-			r.offerUntilTaken(p, shard, offer, taken)
-		}
-	})
 }
 
 // backfillPercent returns how much of its replay a leader has done.

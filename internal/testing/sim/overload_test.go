@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/testing/must"
+)
+
+// These show that what a cluster does to recover doesn't add to its load.
+
+// plainEvents encodes events that the ledger knows nothing of, and counts the rows that they have on all shards.
+func (w *world) plainEvents(count int) (events [][]byte, rows int64) {
+	for n := range count {
+		b := new(event.Builder)
+		for field := range uint8(keyFields) {
+			b.SetIdentifier(field, w.traffic.hash("bulk", field, n))
+		}
+		encoded := b.Append(nil, w.traffic.hasher, event.Head{ID: fmt.Sprint("bulk", n), Time: w.Wall(), Version: w.layout.Features.Version})
+		var e event.Event
+		_ = e.Decode(encoded) // it was just made
+		events, rows = append(events, encoded), rows+int64(len(w.layout.Split(nil, &e)))
+	}
+	return events, rows
+}
+
+// abandon has a caller die as soon as it has sent some events, so that it confirms none.
+func (w *world) abandon(events [][]byte, avoids uint64) {
+	c := newCaller(w)
+	c.beside, c.avoids = 0, avoids
+	for _, encoded := range events {
+		c.coordinator.Submit(&coordinator.Call{Map: c.layout, Event: encoded, Write: true, Timeout: time.Second, Done: func() {}})
+	}
+	c.coordinator.Flush()
+	c.host.Kill()
+}
+
+// loggedRows counts those of all shards, once nothing is on its way.
+func (w *world) loggedRows(t *testing.T) (rows int64) {
+	t.Helper()
+	w.Run(time.Second)
+	w.awaitQuiet()
+	must.Succeed(t, w.examiner.audit())
+	for id, shard := range w.layout.Shards {
+		rows += w.machines[shard.Seats[0]-1].node.Replica(cluster.ShardID(id)).Status().Counts.RecomputedCopies
+	}
+	return rows
+}
+
+// Late offers find the events in the runs alone, and the network brings each offer several times.
+func TestAShardLogsNoDeliveryOfAnEventThatItHas(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{time.Millisecond, 90 * time.Second} {
+		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Memory: 16 << 20})
+		mend := w.network.hinderKind(hindrance{kind: offerMessage, delay: late})
+		events, rows := w.plainEvents(300)
+		w.abandon(events, 0)
+		w.Run(late + 10*time.Second)
+		if mend(); w.loggedRows(t) != rows {
+			t.Errorf("with offers %v late, %d rows were logged for %d", late, w.loggedRows(t), rows)
+		}
+	}
+}
+
+func TestDeliveriesLeaveRoomForLiveWrites(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 2, Memory: 512 << 10})
+	w.gentle = false
+	var missed uint64
+	for _, id := range w.layout.Shard(1).Seats {
+		if missed |= 1 << id; slices.Contains(w.layout.Shard(0).Seats, id) {
+			t.Fatal("the shards share a node")
+		}
+		w.machines[id-1].host.Hold(host.Stream)
+	}
+	events, _ := w.plainEvents(4000)
+	for some := range slices.Chunk(events, 100) {
+		w.abandon(some, missed)
+		w.Run(200 * time.Millisecond)
+	}
+	w.Run(5 * time.Second)
+	outcomes := map[answer.Outcome]int{}
+	for n := range 20 {
+		w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
+	}
+	if w.Run(time.Second); outcomes[answer.Stored] != 20 {
+		t.Errorf("live writes ended as %v", outcomes)
+	}
+	for _, id := range w.layout.Shard(1).Seats {
+		w.machines[id-1].host.Release(host.Stream)
+	}
+}
+
+// With so little memory the import is hundreds of offers, which take minutes in all.
+func TestASlowImportEndsAndIsLoggedOnce(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 32 << 10})
+	w.gentle = false
+	for _, m := range w.machines {
+		m.host.Delay(host.Stream, 500*time.Millisecond)
+	}
+	events, rows := w.plainEvents(1500)
+	var outcome []error
+	importer := w.machines[0]
+	importer.host.After(0, func() { importer.node.StartImport(events, func(err error) { outcome = append(outcome, err) }) })
+	if !w.RunUntil(func() bool { return outcome != nil }, 10*time.Minute) || outcome[0] != nil {
+		t.Fatalf("the import ended with %v", outcome)
+	}
+	for _, m := range w.machines {
+		m.host.Delay(host.Stream, 0)
+	}
+	if logged := w.loggedRows(t); logged != rows {
+		t.Errorf("%d rows were logged for %d, by %v", logged, rows, w.Now())
+	}
+}
+
+// In this run replicas of about 16 KB take the offers of a backfill more slowly than those are repeated.
+func TestABackfillWhoseOffersWaitLongEnds(t *testing.T) {
+	t.Parallel()
+	runSeed(t, 93000010, Options{Seats: 5, Cramped: true, Moves: true, Features: true})
+}
+
+func TestAStreamThatRequestsStarveCatchesUpAtTheirPriority(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 1 << 20})
+	w.gentle = false
+	for _, m := range w.machines {
+		m.host.Delay(host.Stream, time.Second)
+		defer m.host.Delay(host.Stream, 0)
+	}
+	const events = 8000
+	stored := 0
+	for n := range events {
+		w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) {
+			if c.Outcome == answer.Stored {
+				stored++
+			}
+		})
+		w.Run(time.Millisecond)
+	}
+	if w.Run(time.Second); stored < events*9/10 {
+		t.Errorf("%d of %d events were stored", stored, events)
+	}
+}
