@@ -64,6 +64,9 @@ func await(ctx context.Context, options []Option, start func(*Call) error) (Repl
 	reply := w.call.Reply
 	reply.Features, reply.Warnings = slices.Clone(reply.Features), slices.Clone(reply.Warnings)
 	waiters.Put(w)
+	if reply.Mistake != nil {
+		return Reply{}, reply.Mistake
+	}
 	return reply, reply.Err()
 }
 

@@ -34,25 +34,34 @@ const ownBytes = unsafe.Offsetof(Call{}.sent)
 
 // StartRecord is [Client.Record] without the wait. It has finished with e when it returns.
 // An error is an [*Error] or [ErrReadOnly]: nothing was sent, and Done won't be called.
+// An undeclared name or a time out of range is known only once the cluster has confirmed it, and comes as [Reply.Mistake].
 func (c *Client) StartRecord(call *Call, e *Event) error {
 	if !c.cluster.MayWrite() {
 		return ErrReadOnly
 	}
 	c.begin(call)
-	if err := call.request.Record(call.sent.Map.Features, c.cluster.Hasher(), e, call.started.UnixMilli()); err != nil {
+	switch err := call.request.Record(call.sent.Map.Features, c.cluster.Hasher(), e, call.started.UnixMilli()); {
+	case err == nil:
+		c.submit(call, true, clusterTimeout(call.Timeout))
+	case intake.Doubtful(err):
+		(&doubt{client: c, call: call, event: e.Clone()}).start()
+	default:
 		return err
 	}
-	c.submit(call, true)
 	return nil
 }
 
 // StartCounts is [Client.Counts] without the wait, in the manner of [Client.StartRecord].
 func (c *Client) StartCounts(call *Call, q *Query) error {
 	c.begin(call)
-	if err := call.request.Read(call.sent.Map.Features, c.cluster.Hasher(), q); err != nil {
+	switch err := call.request.Read(call.sent.Map.Features, c.cluster.Hasher(), q); {
+	case err == nil:
+		c.submit(call, false, clusterTimeout(call.Timeout))
+	case intake.Doubtful(err):
+		(&doubt{client: c, call: call, query: q.Clone()}).start()
+	default:
 		return err
 	}
-	c.submit(call, false)
 	return nil
 }
 
@@ -68,14 +77,14 @@ func (c *Client) begin(call *Call) {
 	call.sent.Map, call.started = c.cluster.Map(), time.Now()
 }
 
-func (c *Client) submit(call *Call, write bool) {
+func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 	sent := &call.sent
 	call.observe = c.observe
 	if sent.Done == nil {
 		sent.Done, sent.Upgrade = call.finish, call.upgrade
 	}
 	sent.Event, sent.Families, sent.Write = call.request.Encoded, call.request.Families, write
-	sent.Strict, sent.Timeout = call.Strict, clusterTimeout(call.Timeout)
+	sent.Strict, sent.Timeout = call.Strict, timeout
 	sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
 	c.cluster.Submit(sent)
 }
@@ -103,8 +112,12 @@ func (call *Call) finish() {
 		to.Name, to.Status, to.Value, to.Empty, to.Reason, to.Progress = f.Name, v.Status, v.Value, v.Empty, v.Reason, v.Progress
 		to.Age = (v.Age + time.Millisecond - 1).Truncate(time.Millisecond) // rounding down would promise too much
 	}
+	call.end()
+}
+
+func (call *Call) end() {
 	if call.observe != nil {
-		call.observe(reply, time.Since(call.started))
+		call.observe(&call.Reply, time.Since(call.started))
 	}
 	call.Done(call)
 }

@@ -106,6 +106,8 @@ type Reply struct {
 	AsOf      time.Time // the moment from which windows were measured
 	Features  []Feature // in the order of the feature file
 	Warnings  []Warning
+	// Mistake is an [*Error] that was found after the start. The reply then has nothing else.
+	Mistake error
 }
 
 // Feature returns a feature by name, and whether the reply has it.
@@ -118,7 +120,7 @@ func (r Reply) Feature(name string) (Feature, bool) {
 	return Feature{}, false
 }
 
-// Err returns [ErrUnknown] or [ErrRefused] for an event that wasn't acknowledged, and otherwise nil.
+// Err returns [ErrUnknown] or [ErrRefused] for an event that wasn't acknowledged, and otherwise the Mistake or nil.
 func (r Reply) Err() error {
 	switch r.Outcome {
 	case Unknown:
@@ -126,6 +128,6 @@ func (r Reply) Err() error {
 	case Refused:
 		return ErrRefused
 	default:
-		return nil
+		return r.Mistake
 	}
 }

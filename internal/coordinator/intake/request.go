@@ -28,6 +28,7 @@ type Request struct {
 	hasher    *event.Hasher
 	invalid   event.FieldMask
 	respelled event.FieldMask
+	named     bool // it is a read that names its features
 	addresses []address
 	answers   []planned
 	*draft
@@ -137,6 +138,7 @@ func (r *Request) Read(defs *feature.Set, hasher *event.Hasher, q *Query) error 
 }
 
 func (r *Request) planRead(names []string) {
+	r.named = len(names) > 0
 	for _, f := range r.defs.Features {
 		switch named := slices.Contains(names, f.Name); {
 		case r.keyWasSent(f) && (named || len(names) == 0):

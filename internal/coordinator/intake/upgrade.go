@@ -14,13 +14,15 @@ type address struct {
 	addr  netip.Addr
 }
 
-// Upgrade makes an event or a read what it would have been under later definitions. A read keeps the features that remain.
+// Upgrade makes an event or a read what it would have been under later definitions. A read that named features keeps those that remain.
 func (r *Request) Upgrade(defs *feature.Set) {
 	var e event.Event
 	_ = e.Decode(slices.Clone(r.Encoded)) // it was encoded here
 	var asked []string
 	for _, p := range r.answers {
-		asked = append(asked, r.defs.Features[p.index].Name)
+		if r.named {
+			asked = append(asked, r.defs.Features[p.index].Name)
+		}
 	}
 	r.defs, r.answers, r.Families = defs, r.answers[:0], 0
 	r.takeDraft()

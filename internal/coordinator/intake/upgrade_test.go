@@ -51,6 +51,9 @@ func TestAnUpgradedRequestIsWhatTheNewDefinitionsWouldMake(t *testing.T) {
 			"event": func(r *intake.Request, defs *feature.Set) error {
 				return r.Record(defs, hasher, &intake.Event{ID: "1", Type: "auth", Fields: fields}, now)
 			},
+			"read of all": func(r *intake.Request, defs *feature.Set) error {
+				return r.Read(defs, hasher, &intake.Query{Fields: fields})
+			},
 			"read": func(r *intake.Request, defs *feature.Set) error {
 				return r.Read(defs, hasher, &intake.Query{Fields: fields, Features: []string{"kept"}})
 			},

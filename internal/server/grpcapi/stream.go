@@ -81,6 +81,8 @@ func (s *stream) reply() {
 		switch reply := &x.call.Reply; {
 		case x.mistake != nil:
 			response.Response = &pb.StreamResponse_Error{Error: errorMessage(x.mistake)}
+		case reply.Mistake != nil:
+			response.Response = &pb.StreamResponse_Error{Error: errorMessage(reply.Mistake)}
 		case reply.Outcome != "":
 			response.Response = &pb.StreamResponse_Record{Record: r.recordResponse(x.id, reply)}
 		default:

@@ -25,7 +25,9 @@ func (s *service) Record(ctx context.Context, request *pb.RecordRequest) (*pb.Re
 	if err := x.startRecord(ctx, s.cluster, request); err != nil {
 		return nil, invalidArgument(err)
 	}
-	<-x.answered
+	if <-x.answered; x.call.Reply.Mistake != nil {
+		return nil, invalidArgument(x.call.Reply.Mistake)
+	}
 	return new(responder).recordResponse(x.id, &x.call.Reply), nil
 }
 
@@ -38,7 +40,9 @@ func (s *service) Counts(ctx context.Context, request *pb.CountsRequest) (*pb.Co
 	if err := x.startCounts(ctx, s.cluster, request); err != nil {
 		return nil, invalidArgument(err)
 	}
-	<-x.answered
+	if <-x.answered; x.call.Reply.Mistake != nil {
+		return nil, invalidArgument(x.call.Reply.Mistake)
+	}
 	return new(responder).countsResponse(&x.call.Reply), nil
 }
 

@@ -158,6 +158,8 @@ func (it *item) appendReply(dst []byte) (body []byte, status int) {
 	switch reply := &it.call.Reply; {
 	case it.mistake != nil:
 		return appendMistake(dst, it.mistake)
+	case reply.Mistake != nil:
+		return appendMistake(dst, reply.Mistake)
 	case it.exchange.route == countsRoute:
 		return appendQueryReply(dst, reply), http.StatusOK
 	case reply.Outcome != client.Stored:

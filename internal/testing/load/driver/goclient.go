@@ -88,6 +88,10 @@ func (s *spelling) keep(text []byte) string {
 }
 
 func (c *goCall) done(call *client.Call) {
+	if mistake := call.Reply.Mistake; mistake != nil {
+		c.exchange.fail(RejectedError{mistake.Error()})
+		return
+	}
 	var lines prefetch.List
 	lines.WriteSpan(prefetch.Value(c.exchange))
 	lines.Issue()
