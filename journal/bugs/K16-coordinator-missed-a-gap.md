@@ -13,7 +13,9 @@ A version that is fenced from the moment it is logged would have been quicker. B
 **The other half**, an import that stops and can't note its gaps, now concerns only rows of the user's own that were too old to load, as a restore's gap comes first.
 They affect no present window, the checkpoint keeps them, and the import exits 1 and says so. Noting them batch by batch would log a map for every 16,384 rows.
 
-**Cost.** A restore waits for one such change before its first row, and without `--complete` for another at its end. It needs a majority of every shard, and waits for a running backfill,
+**Cost.** A restore waits for one such change before its first row, and without `--complete` for another at its end. On three nodes and four busy cores, restoring 300 rows took 4.3 s with `--complete`.
+Without it, and with a node down, it took 5.2 to 6.1 s, and all of 6,961 live events that were sent meanwhile were stored.
+A restore needs a majority of every shard, and waits for a running backfill,
 for up to `--wait`. A restored cluster is past version 1, so its exports remove repeats across all shards together.
 
 **Test.** `sim.ACoordinatorThatHasNotHeardOfAGapGivesNoValue`.

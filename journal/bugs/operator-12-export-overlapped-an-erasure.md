@@ -9,9 +9,12 @@ since it noticed an erasure only while one shard was being read. The last row is
 
 Putting the new tombstones on the last row would have let the export succeed, and restored to the right counts. But the file itself would have been half erased, for everyone who reads it with other tools.
 
+**Twins.** A later tester found that dropping the longest window during a backup lost events (s1-operator-3), and that an export of buckets mixed two rules under one name (s1-operator-4).
+The same check catches both. Its first form compared only the rules, and so missed a feature that was dropped and added again, and a change that shards were already taking in.
+
 **The lead about stale gaps** was right in two ways, both found by reading. An import could note a gap while the export ran. And the note said how far back the log reached at the start,
 though events go on expiring. The last row's note has the gaps at the end as well.
 
 **Cost.** A cluster that erases more often than an export lasts gets no backup, so erasures have to pause for it.
 
-**Tests.** `export.AnExportIsOfOneMomentOrFails` and `export.AnExportHasTheGapsThatWereNotedWhileItRan`.
+**Tests.** `export.AnExportIsOfOneMomentOrFails`, `export.BucketsAreNotExportedWhileShardsDifferInTheirRules` and `export.AnExportHasTheGapsThatWereNotedWhileItRan`.

@@ -114,6 +114,9 @@ func Buckets(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	if !keepsFeatures(x.layout.LatestFeatures(), x.layout.Features) { // some shards count by the one, and some by the other
+		return x.summary, errFeaturesChanged
+	}
 	rows := newBucketLines(out)
 	if o.Format == Parquet {
 		rows = newBucketParquet(out)

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
 )
@@ -20,10 +22,17 @@ func (x *exporter) checkOneMoment(ctx context.Context, client transfer.Client) (
 		err = errors.New("a risk was accepted during the export; run it again")
 	case !bytes.Equal(view.Map.Tombstones, x.layout.Tombstones):
 		err = errors.New("an identifier was erased during the export; run it again")
-	case !view.Map.LatestFeatures().Matches(x.layout.LatestFeatures()):
+	case !keepsFeatures(view.Map.LatestFeatures(), x.layout.LatestFeatures()):
 		err = errFeaturesChanged
 	}
 	return view, err
+}
+
+// keepsFeatures reports whether later definitions have the same features, and none was dropped and added again in between.
+func keepsFeatures(later, earlier *feature.Set) bool {
+	return later.Matches(earlier) && !slices.ContainsFunc(later.Features, func(f *feature.Feature) bool {
+		return f.Family.Since > earlier.Version
+	})
 }
 
 var errFeaturesChanged = errors.New("the features changed during the export; run it again")

@@ -36,7 +36,15 @@ func TestAnExportIsOfOneMomentOrFails(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	undone, err := featurefile.Reference().Evolve(fewer)
+	if err == nil {
+		undone, err = undone.Evolve(featurefile.Reference())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	for want, edit := range map[string]func(*cluster.Map){
+		"changed during":   func(m *cluster.Map) { m.Features = undone },
 		"was erased":       func(m *cluster.Map) { m.Tombstones = event.TombstoneList{}.With(event.Tombstone{At: 1}) },
 		"a risk":           func(m *cluster.Map) { m.Features = m.Features.Renewed(0, []uint64{1}) },
 		"features changed": func(m *cluster.Map) { m.Upcoming = fewer },
@@ -47,6 +55,16 @@ func TestAnExportIsOfOneMomentOrFails(t *testing.T) {
 				t.Errorf("got %v, not %q", err, want)
 			}
 		}
+	}
+}
+
+func TestBucketsAreNotExportedWhileShardsDifferInTheirRules(t *testing.T) {
+	t.Parallel()
+	c := historytest.Start(t, "secret")
+	c.Map.Upcoming = featurefile.Reference()
+	c.Map.Upcoming.Features[0].Window *= 2
+	if _, err := Buckets(t.Context(), io.Discard, Options{Client: c.Client}); err == nil {
+		t.Error("the export succeeded")
 	}
 }
 
