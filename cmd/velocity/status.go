@@ -72,7 +72,7 @@ func printNodes(nodes []admin.NodeStatus) {
 	var problems []string
 	rows := [][]any{{"NODE", "ADDRESS", "STATE", "SERVING", "STREAM LAG", "LAST RECOMPUTE", "COUNTERS", "DISK"}}
 	for _, n := range nodes {
-		if problem := cmp.Or(n.Error, n.DiskError); problem != "" {
+		if problem := cmp.Or(n.Error, n.DiskError, n.Problem); problem != "" {
 			problems = append(problems, n.Name+": "+problem)
 		}
 		if !n.Up {

@@ -193,7 +193,7 @@ func TestAReportFromBeforeAMoveDoesNotEndIt(t *testing.T) {
 	moving := c.m.Next()
 	moving.Shards[0].Move = &cluster.Move{To: target}
 	for _, version := range []uint64{c.m.Version, moving.Version} {
-		c.Observe(c.now, Report{target, version, []Holding{{0, Settled}}})
+		c.Observe(c.now, Report{Node: target, MapVersion: version, Shards: []Holding{{0, Settled}}})
 		next := c.Next(c.now, moving)
 		if ended := next != nil && next.Shards[0].Seats[0] == target; ended != (version == moving.Version) {
 			t.Errorf("a report under map %d ends a move of map %d: %v", version, moving.Version, ended)
@@ -246,7 +246,7 @@ func TestIDsAreNeverReused(t *testing.T) {
 }
 
 func TestReportsDecode(t *testing.T) {
-	sent := Report{300, 7, []Holding{{0, Serving}, {cluster.Control, Settled}}}
+	sent := Report{300, 7, "10.0.0.1:7400", []Holding{{0, Serving}, {cluster.Control, Settled}}}
 	encoded := sent.Append(nil)
 	if got, err := DecodeReport(encoded); err != nil || got.Node != sent.Node || !slices.Equal(got.Shards, sent.Shards) {
 		t.Errorf("got %+v, %v", got, err)

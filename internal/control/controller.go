@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -55,7 +56,20 @@ func (c *Controller) Next(now time.Duration, m *cluster.Map) *cluster.Map {
 	if Outage(m, c) {
 		c.outageAt = now
 	}
-	return Plan(m, c)
+	return cmp.Or(c.readdress(m), Plan(m, c))
+}
+
+// readdress returns the map in which nodes have the addresses that they report under m, or nil if it has them.
+func (c *Controller) readdress(m *cluster.Map) (next *cluster.Map) {
+	for i, n := range m.Nodes {
+		if r := c.nodes[n.ID]; r.MapVersion == m.Version && r.Addr != "" && r.Addr != n.Addr {
+			if next == nil {
+				next = m.Next()
+			}
+			next.Nodes[i].Addr = r.Addr
+		}
+	}
+	return next
 }
 
 // Presence implements Health. The time to a node's death runs only outside outages.

@@ -83,7 +83,7 @@ func (c *model) step() (busy bool) {
 	}
 	for _, n := range c.m.Nodes {
 		if !c.down[n.ID] {
-			c.Observe(now, Report{n.ID, c.m.Version, holdings[n.ID]})
+			c.Observe(now, Report{Node: n.ID, MapVersion: c.m.Version, Shards: holdings[n.ID]})
 		}
 	}
 	next := c.Next(now, c.m)

@@ -68,12 +68,21 @@ func endMoves(m *cluster.Map, health Health) (changed bool) {
 			continue
 		case health.Condition(s.Move.To, id) >= Serving:
 			s.Seats = s.WantedSeats()
-		case health.Presence(s.Move.To) < Gone:
+		case health.Presence(s.Move.To) < Gone && !blocked(m, health, id):
 			continue // even if it is leaving: it may have the seat already, and callers ask only the nodes that the map names
 		}
 		s.Move, changed = nil, true
 	}
 	return changed
+}
+
+// blocked reports that a shard's move can't end without a node that isn't coming back, whose own seat must be rebuilt first.
+func blocked(m *cluster.Map, health Health, id cluster.ShardID) bool {
+	s := m.Shard(id)
+	return !canSpare(health, id, s.Seats, s.Move.Seat) && slices.ContainsFunc(s.Seats, func(node cluster.NodeID) bool {
+		presence := health.Presence(node)
+		return node != s.Seats[s.Move.Seat] && (presence == Dead || presence == Gone && m.Node(node).Leaving != cluster.Staying)
+	})
 }
 
 // dropRemoved forgets the nodes that are being removed and hold nothing.

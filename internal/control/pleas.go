@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // Grant returns the map that has the pleas' tombstones, and announces that their families are backfilled again. It returns nil if
@@ -15,10 +16,11 @@ func Grant(m *cluster.Map, pleas []cluster.Plea, now int64) *cluster.Map {
 	var tombstones event.TombstoneList
 	var families event.FamilyMask
 	var ids []uint64
+	var forks []feature.Skip
 	for _, p := range pleas {
 		tombstones = append(tombstones, p.Tombstones...)
 		if p.Version == defs.Version && !slices.Contains(ids, p.ID) {
-			families, ids = families|p.Families, append(ids, p.ID)
+			families, ids, forks = families|p.Families, append(ids, p.ID), append(forks, p.Forks...)
 		}
 	}
 	next, _ := Erase(m, tombstones) // past the limit, they stay in effect on the shards that have them
@@ -27,5 +29,6 @@ func Grant(m *cluster.Map, pleas []cluster.Plea, now int64) *cluster.Map {
 	}
 	next = cmp.Or(next, m.Next())
 	next.Upcoming = defs.Renewed(families, ids)
+	next.Upcoming.Forks = feature.JoinForks(defs.Forks, forks)
 	return next
 }

@@ -9,6 +9,7 @@ import (
 type Report struct {
 	Node       cluster.NodeID
 	MapVersion uint64    // the node's
+	Addr       string    // where its settings say that it is, if the map has it elsewhere
 	Shards     []Holding // those that it serves
 }
 
@@ -18,9 +19,9 @@ type Holding struct {
 	Condition Condition
 }
 
-// Append appends the report's encoding: the node, its map's version, and then each shard and its condition.
+// Append appends the report's encoding: the node, its map's version, its address, and then each shard and its condition.
 func (r *Report) Append(dst []byte) []byte {
-	dst = codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion)
+	dst = codec.AppendBytes(codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion), []byte(r.Addr))
 	for _, h := range r.Shards {
 		dst = codec.AppendUvarints(dst, uint64(h.Shard), uint64(h.Condition))
 	}
@@ -30,7 +31,7 @@ func (r *Report) Append(dst []byte) []byte {
 // DecodeReport decodes what Append wrote.
 func DecodeReport(data []byte) (Report, error) {
 	r := codec.NewReader(data)
-	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint()}
+	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint(), Addr: string(r.Bytes())}
 	for r.Len() > 0 {
 		report.Shards = append(report.Shards, Holding{cluster.ShardID(r.Uvarint()), Condition(r.Uvarint())})
 	}

@@ -21,6 +21,8 @@ var mapFiles = []string{"map", "map.copy"}
 type maps struct {
 	sentAt map[cluster.NodeID]time.Duration
 	saving bool
+	// settling is the first map with the cluster's id, from when the folder is checked against it.
+	settling *cluster.Map
 }
 
 func (n *Node) writeMap(m *cluster.Map) error {
@@ -82,9 +84,16 @@ func (n shardHost) MapCommitted(encoded []byte) {
 }
 
 func (n *Node) adoptMap(m *cluster.Map) {
-	if !m.Follows(n.Map()) {
-		return
+	switch own := n.Map(); {
+	case n.closed:
+	case own.Provisional() && !m.Provisional():
+		n.settle(m)
+	case m.Follows(own):
+		n.moveTo(m)
 	}
+}
+
+func (n *Node) moveTo(m *cluster.Map) {
 	n.arrange(m)
 	if !n.maps.saving {
 		n.saveMap()

@@ -50,6 +50,10 @@ type Config struct {
 	SendPrompt func(to cluster.NodeID, frame []byte)
 	// MapChanged is called by a job, so maps may come out of order.
 	MapChanged func(*cluster.Map)
+	// Halt is called on the loop if the node can't go on with the cluster that it has found. It must then be closed.
+	Halt func(error)
+	// Addr, unless empty, is where the node's settings say that it is. The cluster writes that into the map.
+	Addr string
 	// Marker is the cluster's, and recognises erased identifiers.
 	Marker event.Marker
 
@@ -74,7 +78,7 @@ func (c *Config) fillDefaults() {
 	c.Sizes.Unlogged = cmp.Or(c.Sizes.Unlogged, int(max(c.Memory/memoryPerUnloggedByte, leastUnlogged)))
 }
 
-// A Node belongs to its host's loop. Other threads may call only Map, Receive, NoteMapVersion and its Operator.
+// A Node belongs to its host's loop. Other threads may call only Map, Removed, Receive, ReceiveMaps, the Note methods and its Operator.
 type Node struct {
 	config Config
 	disk   *scheduler.Scheduler
@@ -85,6 +89,7 @@ type Node struct {
 	definitions atomic.Pointer[definitions]
 	maps        maps
 	founding    founding
+	calls       calls
 	journal     *journal.Journal
 	outbox      *outbox
 	offers      offers
@@ -101,7 +106,7 @@ func Open(config Config) (*Node, error) {
 	config.fillDefaults()
 	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}}
 	n.disk = scheduler.New(config.FS, config.Host)
-	n.founding.since = config.Host.Now()
+	n.founding.since, n.calls.node = config.Host.Now(), n
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}
 	n.outbox = newOutbox(config.Host, n.Map, n.sendParcel)
 	n.offers, n.importer, n.steering = newOffers(n), newImporter(n), steering{node: n}
@@ -137,6 +142,7 @@ func (n *Node) tick() {
 		next = min(next, r.Tick())
 	}
 	n.steering.tick()
+	n.calls.tick()
 	n.outbox.tick()
 	n.journal.Tick()
 	n.offers.tick()
@@ -155,7 +161,7 @@ func (n *Node) Ready() bool {
 			return false
 		}
 	}
-	return !n.Map().Provisional() && n.journal.Err() == nil
+	return n.problem() == "" && n.journal.Err() == nil
 }
 
 // stop is called until it reports that the replicas' files are closed.

@@ -20,6 +20,8 @@ const (
 	reportItem                  // a node's report to the control shard's leader
 	relayedItem                 // nothing; a report was passed on
 	pleaItem                    // whether it was passed on, and a shard's plea to the control shard's leader
+	callItem                    // nothing; see calls.go
+	answerItem                  // nothing
 )
 
 func (n shardHost) Send(to cluster.NodeID, id cluster.ShardID, m message.Message) {
@@ -36,31 +38,54 @@ func (n *Node) sendParcel(to cluster.NodeID, parcel Parcel) {
 
 // Receive decodes a peer's frame on the calling thread, and posts its items to the loop. It doesn't keep the frame.
 func (n *Node) Receive(from cluster.NodeID, frame []byte) {
-	r := codec.NewReader(frame)
-	mapVersion := r.Uvarint()
-	var steps []func()
-	for r.Len() > 0 {
-		step, err := n.decodeItem(from, codec.NewReader(r.Take(int(r.Uint32()))))
-		if err != nil {
-			n.config.Log.Warn("dropping a frame from a peer", "node", from, "error", err)
-			break
-		}
-		steps = append(steps, step)
-	}
+	mapVersion, steps := n.decodeFrame(from, frame)
 	n.config.Host.After(0, func() {
 		if mapVersion < n.Map().Version {
 			n.shareMap(from)
 		}
 		n.noteSender(from, mapVersion)
 		for _, step := range steps {
-			step()
+			if step.isMap || !n.awaitsMap() {
+				step.take()
+			}
 		}
 	})
 }
 
-// decodeItem returns what the loop must do about an item.
-func (n *Node) decodeItem(from cluster.NodeID, item codec.Reader) (step func(), err error) {
-	switch item.Byte() {
+// ReceiveMaps is Receive for a member with a later map, which this node can't place until it has that.
+func (n *Node) ReceiveMaps(frame []byte) {
+	_, steps := n.decodeFrame(0, frame)
+	for _, step := range steps {
+		if step.isMap {
+			n.config.Host.After(0, step.take)
+		}
+	}
+}
+
+// A step is what the loop must do about an item.
+type step struct {
+	take  func()
+	isMap bool
+}
+
+func (n *Node) decodeFrame(from cluster.NodeID, frame []byte) (mapVersion uint64, steps []step) {
+	r := codec.NewReader(frame)
+	mapVersion = r.Uvarint()
+	for r.Len() > 0 {
+		item := codec.NewReader(r.Take(int(r.Uint32())))
+		kind := item.Byte()
+		take, err := n.decodeItem(from, mapVersion, kind, item)
+		if err != nil {
+			n.config.Log.Warn("dropping a frame from a peer", "node", from, "error", err)
+			break
+		}
+		steps = append(steps, step{take, kind == mapItem})
+	}
+	return mapVersion, steps
+}
+
+func (n *Node) decodeItem(from cluster.NodeID, mapVersion uint64, kind byte, item codec.Reader) (take func(), err error) {
+	switch kind {
 	case shardItem:
 		id := cluster.ShardID(item.Uvarint())
 		m, err := replica.DecodeMessage(item.Rest())
@@ -76,6 +101,10 @@ func (n *Node) decodeItem(from cluster.NodeID, item codec.Reader) (step func(), 
 		return func() { n.steering.receiveReport(from, report) }, err
 	case relayedItem:
 		return n.steering.reportRelayed, nil
+	case callItem:
+		return func() { n.calls.receiveCall(from, mapVersion) }, nil
+	case answerItem:
+		return func() { n.calls.receiveAnswer(from) }, nil
 	case pleaItem:
 		relayed := item.Bool()
 		plea, err := cluster.DecodePlea(item.Rest())

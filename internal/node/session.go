@@ -73,7 +73,7 @@ func (s *Session) serve(l *layout, q *serve.Request) error {
 	if err != nil {
 		return err
 	}
-	if s.node.traffic.note(q, homes); r == nil {
+	if s.node.traffic.note(q, homes); r == nil || s.node.claimed(q.Now) {
 		q.Decline(wire.NotServing)
 	} else {
 		r.Path().Accept(q)

@@ -16,6 +16,7 @@ type Status struct {
 	Ready      bool                    `json:"ready"`
 	MapVersion uint64                  `json:"map_version"`
 	MapResumed uint64                  `json:"map_resumed,omitempty"`
+	Problem    string                  `json:"problem,omitempty"` // with its being a member
 	Shards     []replica.Status        `json:"shards"`
 	Peers      []membership.PeerStatus `json:"peers"`
 
@@ -44,6 +45,7 @@ type Cache struct {
 func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.journal.Purged(m)}
+	s.Problem = n.problem()
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.journal.Sizes()
 	if err := n.journal.Err(); err != nil {
 		s.WALError = err.Error()

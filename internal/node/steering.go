@@ -75,10 +75,13 @@ func (s *steering) hasMove() bool {
 // report says nothing while the disk can't take writes, so that such a node gets no seats and in time loses its own.
 func (s *steering) report(m *cluster.Map, now time.Duration) {
 	n := s.node
-	if n.journal.Refusal(0) == wire.DiskFailure {
+	if n.journal.Refusal(0) == wire.DiskFailure || n.awaitsMap() {
 		return
 	}
 	report := control.Report{Node: n.config.ID, MapVersion: m.Version}
+	if self := m.Node(n.config.ID); self != nil && self.Addr != n.config.Addr {
+		report.Addr = n.config.Addr
+	}
 	for _, r := range n.replicas() {
 		if status := r.Status(); status.Phase == membership.Serving && !servesAnotherSeat(n.config.ID, m.Shard(r.Shard()), status) {
 			report.Shards = append(report.Shards, control.Holding{Shard: r.Shard(), Condition: ConditionOf(status)})

@@ -48,8 +48,13 @@ type loaded struct {
 	lost  bool // the folder was marked as having lost data
 }
 
+// awaitsCluster reports that a data shard's files stay closed, since the node can't yet tell whose they are.
+func (l *lifecycle) awaitsCluster() bool {
+	return l.r.config.Shard != cluster.Control && l.r.config.Node.Map().Provisional()
+}
+
 func (l *lifecycle) openIfDue() {
-	if !l.opener.Due() {
+	if !l.opener.Due() || l.awaitsCluster() {
 		return
 	}
 	if l.opener.Repair.SetLogAside {

@@ -53,6 +53,8 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	switch l := &r.lifecycle; {
+	case l.awaitsCluster():
+		return membership.Opening, "its node to find its cluster"
 	case r.core.Group == nil && l.problem != nil:
 		return membership.Opening, "its files to open after an error: " + l.problem.Error()
 	case l.replay != nil:
@@ -64,6 +66,8 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	case phase != membership.Serving:
 	case r.state.Risk != 0:
 		return membership.Draining, "the control shard to take note of the accepted risk"
+	case r.member.View().AwaitsOtherShards():
+		return membership.Draining, "every other shard to take note of the control shard's accepted risk"
 	case r.comparer.Suspect():
 		return membership.Joining, "a recount of its log, since its buckets differ from another replica's"
 	case r.lifecycle.damage.err != nil:

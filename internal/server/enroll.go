@@ -29,7 +29,7 @@ func (s *server) enroll(ctx context.Context, stored *cluster.Map) (*cluster.Map,
 	_ = listener.Close() // it has accepted nothing
 	for attempt := 0; ; attempt++ {
 		m, err := s.askToJoin(ctx, s.Join[attempt%len(s.Join)])
-		if err == nil || errors.Is(err, control.ErrRefused) || errors.Is(err, link.ErrRefused) {
+		if err == nil || errors.Is(err, control.ErrRefused) || errors.Is(err, link.ErrRefused) && !errors.Is(err, link.ErrRemoved) {
 			return m, err
 		}
 		s.quiet.warn("can't join the cluster yet", "error", err)

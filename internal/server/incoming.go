@@ -1,6 +1,7 @@
 package server
 
 import (
+	"io"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -32,11 +33,25 @@ func (in incoming) receiveBulk(conn *link.Conn) error {
 		if err := in.check(); err != nil {
 			return err
 		}
+		if in.server.view.Load().memberFor(in.hello) == nil { // it learns of its removal by dialling again
+			return link.ErrRemoved
+		}
 		if ahead += len(frame); ahead > mostAhead {
 			ahead = host.Await(in.server.loop, func() int { return len(frame) })
 		}
 		in.server.node.Receive(in.hello.From, frame)
 		return nil
+	})
+}
+
+// receiveLaterMap takes only maps from a link, and ends it once this node has the dialer's. The next one is an ordinary link.
+func (in incoming) receiveLaterMap(conn *link.Conn) error {
+	return conn.Receive(func(frame []byte) error {
+		if in.server.view.Load().Version >= in.hello.MapVersion {
+			return io.EOF
+		}
+		in.server.node.ReceiveMaps(frame)
+		return in.check()
 	})
 }
 

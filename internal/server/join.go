@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -25,12 +26,7 @@ const (
 	// A starting node asks up to askedPeers for the cluster's map, and waits askTimeout for one that hangs.
 	askedPeers = 5
 	askTimeout = 300 * time.Millisecond
-	// askAgainEvery is for a node that has yet to find its cluster.
-	askAgainEvery = time.Second
 )
-
-// errOtherShards ends a run that must start over.
-var errOtherShards = errors.New("the cluster has another number of shards than this node's settings make")
 
 // join finds the map to start from, and this node in it. A running peer's map is better than the one made from
 // this node's settings, which may have been edited since the cluster began.
@@ -46,6 +42,8 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	case stored != nil && (stored.Cluster != s.Map.Cluster || stored.Fingerprint != s.Map.Fingerprint):
 		return nil, fmt.Errorf("%s belongs to cluster %s with hashing secret %s, but this node was given cluster %s with hashing secret %s",
 			s.DataDir, stored.Cluster, stored.Fingerprint, s.Map.Cluster, s.Map.Fingerprint)
+	case s.found != nil:
+		first = s.found
 	case len(s.Join) > 0:
 		if first, err = s.enroll(ctx, stored); err != nil {
 			return nil, err
@@ -59,11 +57,16 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	if self == nil {
 		return nil, fmt.Errorf("the running cluster has no node named %s; a new node needs --join", s.Name)
 	}
-	s.id, err = claimFolder(s.DataDir, identity{self.ID, s.Name, first.Cluster, first.Fingerprint})
-	if err == nil && !first.Provisional() && s.id != self.ID {
-		err = fmt.Errorf("%s was made for node %d, but the cluster's %s is node %d; it needs an empty folder", s.DataDir, s.id, s.Name, self.ID)
+	own := identity{self.ID, s.Name, first.Cluster, first.Fingerprint}
+	if s.id, err = claimFolder(s.DataDir, own); err != nil || first.Provisional() || s.id == self.ID {
+		return first, err
 	}
-	return first, err
+	if forgotten, err := node.ForgetGuess(vfs.OS, s.DataDir); err != nil || !forgotten {
+		return nil, cmp.Or(err, fmt.Errorf("%s was made for node %d, but the cluster's %s is node %d; it needs an empty folder",
+			s.DataDir, s.id, s.Name, self.ID))
+	}
+	s.id = self.ID
+	return first, own.write(s.DataDir)
 }
 
 // isOurs checks a peer's map against this node's settings and folder. A difference isn't fatal, as the peer may be the wrong one.
@@ -92,14 +95,18 @@ func (i identity) String() string {
 	return fmt.Sprintf("node %s of cluster %s with hashing secret %s", i.Name, i.Cluster, i.Fingerprint)
 }
 
+func (i identity) write(dir string) error {
+	text, _ := json.Marshal(i) // strings and a number always encode
+	return vfs.WriteAtomic(vfs.OS, filepath.Join(dir, identityFile), text)
+}
+
 // claimFolder keeps a node from starting on another's data, or under a secret that would make every key read zero.
 // It returns the id that the folder was first used with, which an edited list of peers must not change.
 func claimFolder(dir string, self identity) (cluster.NodeID, error) {
 	path := filepath.Join(dir, identityFile)
 	text, err := vfs.ReadChecked(vfs.OS, path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
-		text, _ = json.Marshal(self) // strings and a number always encode
-		err = vfs.WriteAtomic(vfs.OS, path, text)
+		return self.ID, self.write(dir)
 	}
 	var owner identity
 	if err == nil {
@@ -126,21 +133,6 @@ func (s *server) askPeers(ctx context.Context) *cluster.Map {
 		return nil
 	}
 	return welcome.Map
-}
-
-// awaitCluster stops a node that started from its settings alone, if its cluster turns up with another number of shards.
-// A running node can follow any other difference.
-func (s *server) awaitCluster(ctx context.Context, stop context.CancelCauseFunc) {
-	for own := s.view.Load(); own.Provisional() && ctx.Err() == nil; own = s.view.Load() {
-		theirs := s.askPeers(ctx)
-		if theirs != nil && !theirs.Provisional() && theirs.Cluster == own.Cluster && theirs.Fingerprint == own.Fingerprint &&
-			len(theirs.Shards) != len(own.Shards) {
-			s.Log.Info("found the cluster, and starting over with its number of shards", "shards", len(theirs.Shards))
-			stop(errOtherShards)
-			return
-		}
-		time.Sleep(askAgainEvery)
-	}
 }
 
 func (s *server) warnOfIgnoredSettings() {

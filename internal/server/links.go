@@ -13,8 +13,12 @@ import (
 // serveLink runs an incoming link, from another node or from a coordinator, until it ends.
 func (s *server) serveLink(c *connection) {
 	var hello *link.Hello
+	var later bool
 	conn, err := link.Accept(c.socket, c, c.secure, func(h *link.Hello) (link.Welcome, error) {
-		hello = h
+		if hello, later = h, s.isLaterMember(c, h); later {
+			s.node.NoteMapVersion(h.MapVersion)
+			return link.Welcome{}, nil
+		}
 		return s.admit(c, h)
 	})
 	if errors.Is(err, link.ErrRefused) {
@@ -28,6 +32,8 @@ func (s *server) serveLink(c *connection) {
 	}
 	in := incoming{s, hello}
 	switch {
+	case later:
+		err = in.receiveLaterMap(conn)
 	case !hello.Peer:
 		err = conn.ServeOn(s.loop, in.coordinator(func() security.Role { return s.identify(c, hello.Token).Role }))
 	case hello.Prompt:
@@ -46,10 +52,10 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	switch {
 	case s.Credentials != nil && !c.secure:
 		return link.Welcome{}, errNeedsTLS
-	case s.isLaterMember(c, h, v):
-		s.node.NoteMapVersion(h.MapVersion)
-		return link.Welcome{}, fmt.Errorf("%q has a later cluster map, which %s can't get from its --peers; "+
-			"if it lost its folder, restart it with --join or its cluster's --peers", h.Name, s.Name)
+	case s.claimsThisNode(c, h, v):
+		s.node.NoteClaim()
+		return link.Welcome{}, fmt.Errorf("%s answers nothing while %q calls it a member of another cluster with this name and secret. "+
+			"If that one was given up, stop %[2]q. If not, this one was founded by mistake: export its events, and empty its folders", s.Name, h.Name)
 	case role == security.Nobody:
 		return link.Welcome{}, errUnauthenticated
 	case !role.Includes(security.ClientRead):
@@ -61,6 +67,9 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	}
 	if h.Peer {
 		return link.Welcome{}, s.admitPeer(c, h, v)
+	}
+	if s.node.Removed() {
+		return link.Welcome{}, fmt.Errorf("%s was %w", s.Name, link.ErrRemoved)
 	}
 	if c.nodeName == "" && !c.countAsCaller() {
 		return link.Welcome{}, errTooManyConnections
@@ -77,11 +86,23 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	return welcome, nil
 }
 
-// isLaterMember reports that a node of this cluster is calling, which the first map that this one still has doesn't name.
-func (s *server) isLaterMember(c *connection, h *link.Hello, v *view) bool {
-	ours := h.Cluster == v.Cluster && h.Fingerprint == v.Fingerprint && v.MayBe(h.ClusterID)
-	genuine := h.Peer && ours && (s.Credentials == nil || c.nodeName != "" && c.nodeName == h.Name)
-	return genuine && !v.Founded && v.memberFor(h) == nil && h.MapVersion > v.Version
+// isFromNode reports that a node with this one's cluster name and secret is calling, and means to reach this one.
+func (s *server) isFromNode(c *connection, h *link.Hello, v *view) bool {
+	genuine := s.Credentials == nil || c.nodeName != "" && c.nodeName == h.Name
+	return h.Peer && genuine && h.ToName == s.Name && h.Cluster == v.Cluster && h.Fingerprint == v.Fingerprint
+}
+
+// isLaterMember reports that a member with a later map is calling, and that this node's own can't place the two of them.
+func (s *server) isLaterMember(c *connection, h *link.Hello) bool {
+	v := s.view.Load()
+	return s.isFromNode(c, h, v) && !h.Prompt && v.MayBe(h.ClusterID) && h.MapVersion > v.Version &&
+		(v.memberFor(h) == nil || h.Check(v.Map, s.id) != nil)
+}
+
+// claimsThisNode reports a call from another cluster's node that this cluster lacks, as when its first nodes were emptied together.
+// A caller whose name it has is one of its own nodes, on a former cluster's folder.
+func (s *server) claimsThisNode(c *connection, h *link.Hello, v *view) bool {
+	return s.isFromNode(c, h, v) && !v.MayBe(h.ClusterID) && v.NodeNamed(h.Name) == nil
 }
 
 // memberFor returns the node that has both the dialer's id and its name, or nil.
@@ -94,6 +115,8 @@ func (v *view) memberFor(h *link.Hello) *cluster.Node {
 
 func (s *server) admitPeer(c *connection, h *link.Hello, v *view) error {
 	switch peer := v.memberFor(h); {
+	case peer == nil && v.Founded && h.ClusterID == v.ID && h.MapVersion < v.Version:
+		return fmt.Errorf("node %d, %q, was %w", h.From, h.Name, link.ErrRemoved)
 	case peer == nil:
 		return fmt.Errorf("%q is not node %d in the map of %s", h.Name, h.From, s.Name)
 	case s.Credentials != nil && c.nodeName != peer.Name:

@@ -184,8 +184,11 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
 	}
 	hello := link.NewHello(v.Map, s.id, id)
-	hello.Peer, hello.Prompt, hello.Name, hello.MapDigest = true, prompt, s.Name, v.digest
+	hello.Peer, hello.Prompt, hello.Name, hello.ToName, hello.MapDigest = true, prompt, s.Name, peer.Name, v.digest
 	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, hello)
+	if errors.Is(err, link.ErrRemoved) {
+		s.node.NoteRemoved()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)
 	}

@@ -72,6 +72,7 @@ type Config struct {
 
 type server struct {
 	Config
+	found    *cluster.Map // by an earlier run, whose settings were wrong
 	id       cluster.NodeID
 	peerTLS  *tls.Config
 	view     atomic.Pointer[view]
@@ -88,10 +89,14 @@ type server struct {
 
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, config Config) error {
-	for {
-		if err := newServer(config).run(ctx); !errors.Is(err, errOtherShards) {
+	for s := newServer(config); ; {
+		var guess *node.WrongGuessError
+		if err := s.run(ctx); !errors.As(err, &guess) {
 			return err
 		}
+		config.Log.Info("found the cluster, and starting over from its map", "why", guess)
+		s = newServer(config)
+		s.found = guess.Map
 	}
 }
 
@@ -100,8 +105,8 @@ func newServer(config Config) *server {
 }
 
 func (s *server) run(ctx context.Context) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	if s.Credentials != nil {
 		s.peerTLS = s.Credentials.PeerTLS()
 		s.metrics.WatchCertificate(s.Credentials.Expiry)
@@ -140,15 +145,19 @@ func (s *server) run(ctx context.Context) error {
 	defer s.peers.close()
 	sending, stopSending := context.WithCancel(context.Background())
 	defer stopSending()
-	if err := s.openNode(first, startSender(sending, s.peers.send)); err != nil {
+	var halted error // the loop's
+	halt := func(err error) {
+		halted = cmp.Or(halted, err)
+		stop()
+	}
+	if err := s.openNode(first, startSender(sending, s.peers.send), halt); err != nil {
 		return err
 	}
-	go s.awaitCluster(ctx, stop)
 	s.serve(ctx, listener)
-	if err := s.operator.Close(); err != nil || !errors.Is(context.Cause(ctx), errOtherShards) {
+	if err := s.operator.Close(); err != nil {
 		return err
 	}
-	return errOtherShards
+	return host.Await(s.loop, func() error { return halted })
 }
 
 // syncExistingFiles covers a folder that was just copied into place, which a power cut could otherwise still tear.
@@ -197,13 +206,16 @@ func (s *server) openWitness(first *cluster.Map) error {
 	return nil
 }
 
-func (s *server) openNode(first *cluster.Map, parcels sender) error {
+func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) error {
 	s.mapChanged(first)
 	config := node.Config{
 		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
 		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
-		Marker: event.NewHasher(s.Secret).Marker(),
+		Marker: event.NewHasher(s.Secret).Marker(), Halt: halt,
+	}
+	if len(s.Join) == 0 {
+		config.Addr = s.Map.NodeNamed(s.Name).Addr
 	}
 	err := host.Await(s.loop, func() (err error) {
 		s.node, err = node.Open(config)

@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 )
 
 // skippedNodes is more than are likely to have joined under maps that were lost.
@@ -33,18 +34,28 @@ type Plea struct {
 	Families event.FamilyMask
 	// ID is what the definitions that grant the plea must name.
 	ID uint64
+	// Forks are abandoned versions whose events are in the log, and share fewer numbers with those definitions than they say.
+	Forks []feature.Skip
 	// Tombstones are in the log, and not in the map.
 	Tombstones event.TombstoneList
 }
 
 // Append appends the plea's encoding, which has its fields in order.
 func (p *Plea) Append(dst []byte) []byte {
-	return append(codec.AppendUvarints(dst, uint64(p.Version), uint64(p.Families), p.ID), p.Tombstones...)
+	dst = codec.AppendUvarints(dst, uint64(p.Version), uint64(p.Families), p.ID, uint64(len(p.Forks)))
+	for _, f := range p.Forks {
+		dst = codec.AppendUvarints(dst, uint64(f.After), uint64(f.Before), uint64(f.Fields), uint64(f.Types))
+	}
+	return append(dst, p.Tombstones...)
 }
 
 // DecodePlea decodes what Append wrote.
 func DecodePlea(data []byte) (Plea, error) {
 	r := codec.NewReader(data)
-	plea := Plea{uint32(r.Uvarint()), event.FamilyMask(r.Uvarint()), r.Uvarint(), bytes.Clone(r.Rest())}
+	plea := Plea{Version: uint32(r.Uvarint()), Families: event.FamilyMask(r.Uvarint()), ID: r.Uvarint()}
+	for forks := r.Uvarint(); forks > 0 && r.Err() == nil; forks-- {
+		plea.Forks = append(plea.Forks, feature.Skip{After: uint32(r.Uvarint()), Before: uint32(r.Uvarint()), Fields: int(r.Byte()), Types: int(r.Byte())})
+	}
+	plea.Tombstones = bytes.Clone(r.Rest())
 	return plea, r.Err()
 }

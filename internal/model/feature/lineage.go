@@ -14,10 +14,12 @@ import (
 type Skip struct {
 	After  uint32 `json:"after"`
 	Before uint32 `json:"before"`
-	// Fields and Types count those of version After. Higher numbers mean something else in the skipped versions.
+	// Fields and Types count those that the versions share with the set. Higher numbers mean something else in them.
 	Fields int `json:"fields"`
 	Types  int `json:"types"`
 }
+
+func (s *Skip) has(version uint32) bool { return s.After < version && version < s.Before }
 
 // Reissued returns the same definitions under a version that is past any which was issued before now.
 func (s *Set) Reissued(now int64) *Set {
@@ -27,13 +29,21 @@ func (s *Set) Reissued(now int64) *Set {
 	return next
 }
 
+// LastReissue returns the version with which these definitions last went on after a skip, or zero.
+func (s *Set) LastReissue() uint32 {
+	if len(s.Skips) == 0 {
+		return 0
+	}
+	return s.Skips[len(s.Skips)-1].Before
+}
+
 // AheadOfClock reports that the next version has to wait, or a later skip might not pass it.
 func (s *Set) AheadOfClock(now int64) bool { return s.Skips != nil && int64(s.Version) > now/Second }
 
 // Skipped returns the run that a version is in, or nil.
 func (s *Set) Skipped(version uint32) *Skip {
 	for i := range s.Skips {
-		if skip := &s.Skips[i]; skip.After < version && version < skip.Before {
+		if skip := &s.Skips[i]; skip.has(version) {
 			return skip
 		}
 	}
@@ -47,11 +57,7 @@ func (s *Set) DescendsFrom(version uint32) bool {
 
 // Extends reports whether the fields and event types of other have the same numbers in s.
 func (s *Set) Extends(other *Set) bool {
-	return startsWith(s.Fields, other.Fields) && startsWith(s.Types, other.Types)
-}
-
-func startsWith[T comparable](list, start []T) bool {
-	return len(start) <= len(list) && slices.Equal(list[:len(start)], start)
+	return sharedStart(s.Fields, other.Fields) == len(other.Fields) && sharedStart(s.Types, other.Types) == len(other.Types)
 }
 
 // Inherit drops the fields that a stored event has only under abandoned definitions. It reports false if its type is one of theirs.
@@ -60,8 +66,53 @@ func (s *Set) Inherit(e *event.Event) bool {
 	if skip == nil {
 		return true
 	}
-	e.Drop(^event.FieldMask(0) << skip.Fields)
-	return int(e.Type) < skip.Types
+	fields, types := skip.Fields, skip.Types
+	for i := range s.Forks {
+		if fork := &s.Forks[i]; fork.has(e.Version) {
+			fields, types = min(fields, fork.Fields), min(types, fork.Types)
+		}
+	}
+	e.Drop(^event.FieldMask(0) << fields)
+	return int(e.Type) < types
+}
+
+// A skip takes its versions to descend from the one before it. Those that another resume issued may have left these definitions
+// earlier, and only a shard that has logged them can tell.
+
+// ForksIn returns what s has yet to know about such versions, from the abandoned definitions in a shard's log.
+func (s *Set) ForksIn(logged *Set) (forks []Skip) {
+	fields, types := sharedStart(s.Fields, logged.Fields), sharedStart(s.Types, logged.Types)
+	for i, skip := range logged.Skips {
+		last := logged.Version
+		if i+1 < len(logged.Skips) {
+			last = logged.Skips[i+1].After
+		}
+		if !s.DescendsFrom(skip.Before) {
+			forks = append(forks, Skip{skip.Before - 1, last + 1, fields, types})
+		}
+	}
+	for _, fork := range logged.Forks {
+		forks = append(forks, Skip{fork.After, fork.Before, min(fork.Fields, fields), min(fork.Types, types)})
+	}
+	return JoinForks(s.Forks, forks)[len(s.Forks):]
+}
+
+// JoinForks returns the known forks, and then the others that aren't among them.
+func JoinForks(known, others []Skip) []Skip {
+	all := slices.Clip(known)
+	for _, fork := range others {
+		if !slices.Contains(all, fork) {
+			all = append(all, fork)
+		}
+	}
+	return all
+}
+
+func sharedStart[T comparable](a, b []T) (length int) {
+	for length < min(len(a), len(b)) && a[length] == b[length] {
+		length++
+	}
+	return length
 }
 
 // NotFilledIn returns the families that other lacks, or has yet to backfill.

@@ -56,7 +56,6 @@ type Journal struct {
 	free      int64
 	checking  bool
 	checkedAt time.Duration
-	claimed   bool // the folder has been checked against the cluster's id
 	closed    bool
 
 	released uint64
@@ -66,8 +65,8 @@ type Journal struct {
 
 // Open gives the replicas the writes that the log holds for them. It blocks.
 func Open(config Config) (*Journal, error) {
-	j := &Journal{Config: config, free: diskReserve, claimed: !config.Map().Provisional()}
-	if err := j.claim(config.Map()); err != nil {
+	j := &Journal{Config: config, free: diskReserve}
+	if err := j.Claim(config.Map()); err != nil {
 		return nil, err
 	}
 	var malformed error
@@ -88,8 +87,8 @@ func Open(config Config) (*Journal, error) {
 	return j, nil
 }
 
-// claim checks that the folder is this node's. It blocks.
-func (j *Journal) claim(m *cluster.Map) error {
+// Claim checks that the folder is this node's. Open does that too, but perhaps before the cluster's id is known. It blocks.
+func (j *Journal) Claim(m *cluster.Map) error {
 	return owner.NewLabel(m, j.Self, "the write-ahead log").Claim(j.FS, j.Dir)
 }
 
@@ -184,16 +183,10 @@ func (j *Journal) Tick() {
 		j.checking, j.checkedAt = true, now
 		j.checkDisk()
 	}
-	if m := j.Map(); !j.claimed && !m.Provisional() { // the folder was opened before the node knew its cluster's id
-		j.claimed = true
-		j.Host.Go(host.Urgent, func() {
-			if err := j.claim(m); err != nil {
-				j.Logger.Error("can't label the write-ahead log with its cluster", "error", err)
-			}
-		})
+	if !j.Map().Provisional() { // until then the records may be another cluster's
+		j.releaseIfDue()
+		j.purgeIfDue()
 	}
-	j.releaseIfDue()
-	j.purgeIfDue()
 }
 
 // checkDisk notes the free space, and opens the log afresh after an error: a failed sync is never tried again.

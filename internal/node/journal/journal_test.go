@@ -42,6 +42,7 @@ func newTestNode(t testing.TB) *testNode {
 	if err != nil {
 		t.Fatal(err)
 	}
+	layout.ID = "test"
 	n := &testNode{Scheduler: simhost.New(1), disk: simfs.New(1)}
 	n.Config = Config{
 		Self: 1, FS: n.disk, Background: n.disk, Dir: "/wal", FileSize: fileSize, Logger: slog.New(slog.DiscardHandler),

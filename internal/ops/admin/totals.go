@@ -25,12 +25,13 @@ type Totals struct {
 	DiskBytes     int64  `json:"disk_bytes"`
 	DiskFreeBytes int64  `json:"disk_free_bytes"`
 	DiskError     string `json:"disk_error,omitempty"`
-	ClockSkewMS   int64  `json:"clock_skew_ms"` // the most by which a live peer's clock differs
+	Problem       string `json:"problem,omitempty"` // with its being a member
+	ClockSkewMS   int64  `json:"clock_skew_ms"`     // the most by which a live peer's clock differs
 }
 
 // Total adds up a node's status.
 func Total(s node.Status) Totals {
-	t := Totals{Ready: s.Ready, DiskBytes: s.WALBytes, DiskFreeBytes: s.DiskFreeBytes, DiskError: s.WALError}
+	t := Totals{Ready: s.Ready, DiskBytes: s.WALBytes, DiskFreeBytes: s.DiskFreeBytes, DiskError: s.WALError, Problem: s.Problem}
 	for _, replica := range s.Shards {
 		if replica.Shard != cluster.Control {
 			t.add(replica)

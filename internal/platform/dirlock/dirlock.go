@@ -24,11 +24,8 @@ func Outwait(try func() (held bool)) {
 	}
 }
 
-// Acquire makes a folder if need be, and locks it until the result is closed.
+// Acquire locks a folder until the result is closed.
 func Acquire(dir string) (io.Closer, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
 	file, err := os.OpenFile(filepath.Join(dir, fileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err

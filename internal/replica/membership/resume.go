@@ -95,8 +95,8 @@ func (r *resume) stuck(now time.Duration) bool {
 
 func (r *resume) resumeIfStuck() {
 	b, now := &r.ballots, r.Host.Now()
-	if r.seat != noSeat && !r.serving && r.state.foundingIsLost() {
-		r.role.abandon("too many disks were lost while the shard resumed") // its vote would keep the shard from asking an operator
+	if r.seat != noSeat && !r.serving && (r.state.foundingIsLost() || r.awaitsSilentFounder(now)) {
+		r.role.abandon("the resume can't end") // its vote would keep the shard from asking an operator
 	}
 	if b.own != nil && b.recent(now) {
 		r.sendBallot()
@@ -117,6 +117,21 @@ func (r *resume) resumeIfStuck() {
 		b.own.lost = roll.lostSeats()
 		r.sendBallot()
 	}
+}
+
+// awaitsSilentFounder reports that this founder can drain only by the marker of a node that has stopped answering.
+func (r *resume) awaitsSilentFounder(now time.Duration) bool {
+	own := r.state.Seats[r.seat]
+	if !own.Founder || own.DrainedAt != 0 || r.peers.slowestOfMajority(now) != nil {
+		return false
+	}
+	for seat, s := range r.state.Seats {
+		if seat != r.seat && s.Holder != 0 && own.Marked>>seat&1 == 0 &&
+			now-max(r.peers.get(core.NodeOf(s.Holder)).heardAt, r.joinedAt) > ballotPause {
+			return true
+		}
+	}
+	return false
 }
 
 // newBallot takes a term past that of everyone present.

@@ -42,5 +42,12 @@ func (m *Member) Renewed() { m.self.state.Risk = 0 }
 // Defined reports whether a data shard has definitions under which it may store and answer.
 func (v View) Defined() bool {
 	s := &v.m.self
-	return s.Defs != nil && s.state.Risk == 0 && !s.Node.Map().Outdates(s.Defs.Version)
+	return s.Defs != nil && s.state.Risk == 0 && !s.Node.Map().Outdates(s.Defs.Version) && !v.AwaitsOtherShards()
+}
+
+// AwaitsOtherShards reports that the control shard has resumed, and that not every shard has logged its definitions yet.
+// One that is cut off may still serve under the lost ones, so that each side's features would miss the other's events.
+func (v View) AwaitsOtherShards() bool {
+	s := &v.m.self
+	return s.Defs != nil && s.Defs.LastReissue() > s.Node.Map().Features.Version
 }

@@ -100,7 +100,7 @@ func (l *seating) promoteHolder(seat int) bool {
 	case l.makeLearner(s.Holder, seat):
 	case !l.peers.livePeer(s.Holder).serving || s.DrainedAt == 0 || s.Learner != s.Holder:
 		return false
-	case s.Voter == 0, l.peers.live(s.Voter) && l.state.noVacancy():
+	case s.Voter == 0, l.peers.live(s.Voter) && l.state.noVacancy(), s.rejoined() && !l.state.noVacancy():
 		l.proposeChange(raft.Promote, s.Holder, seat)
 	case l.state.noVacancy(): // one vacancy at a time keeps a quorum a majority of the seats
 		l.proposeChange(raft.Remove, s.Voter, seat)

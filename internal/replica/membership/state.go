@@ -68,6 +68,12 @@ func (s *State) noVacancy() bool {
 // settled reports that a seat's holder has drained, and is its only voter.
 func (s *Seat) settled() bool { return s.DrainedAt != 0 && s.Voter == s.Holder && s.Retiring == 0 }
 
+// rejoined reports that the seat's voter is an id that its holder's node has given up. Beside a vacancy, two voters of one
+// seat could make a quorum that is no majority of the seats, but this one never answers again.
+func (s *Seat) rejoined() bool {
+	return s.Voter != s.Holder && core.NodeOf(s.Voter) == core.NodeOf(s.Holder)
+}
+
 // keeper returns the replica whose disk holds what the seat has acknowledged. A new holder's does only once it has drained.
 func (s *Seat) keeper() uint64 {
 	if s.DrainedAt == 0 && s.Former != 0 {

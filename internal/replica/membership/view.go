@@ -128,8 +128,8 @@ func (v View) Excused() bool {
 // AwaitsVote reports that a serving replica is about to be made a voter. Until then the shard can't spare another.
 func (v View) AwaitsVote() bool {
 	s := &v.m.self
-	voter := s.state.Seats[s.seat].Voter
-	return voter != s.id && (voter == 0 || s.state.noVacancy())
+	own := &s.state.Seats[s.seat]
+	return own.Voter != s.id && (own.Voter == 0 || own.rejoined() || s.state.noVacancy())
 }
 
 // CanBeSpared reports whether a majority of the other seats has served and voted since this replica found its log damaged,

@@ -33,10 +33,11 @@ func (r *Rollout) publishDefinitions(m *cluster.Map, risk uint64) {
 		return
 	}
 	if risk != 0 || !defs.DescendsFrom(uint32(logged)) {
-		unproven := defs.NotFilledIn(cmp.Or(r.Defs, defs)) // an empty log has lost all features alike
+		own := cmp.Or(r.Defs, defs) // an empty log has lost all features alike
+		unproven, forks := defs.NotFilledIn(own), defs.ForksIn(own)
 		id := risk ^ logged<<16 ^ uint64(r.Shard)
-		if !slices.Contains(defs.RenewedFor, id) && (risk != 0 || unproven != 0) {
-			r.pleadIfDue(cluster.Plea{Version: defs.Version, Families: unproven, ID: id})
+		if !slices.Contains(defs.RenewedFor, id) && (risk != 0 || unproven != 0 || len(forks) > 0) {
+			r.pleadIfDue(cluster.Plea{Version: defs.Version, Families: unproven, ID: id, Forks: forks})
 			return
 		}
 		kind = entry.Renewal

@@ -47,23 +47,33 @@ func (l Label) fits(other Label) bool {
 // Claim makes a folder if need be, and labels it, unless it has another's label. Call it again once the cluster's id is known.
 // A folder without a readable label is taken as it is.
 func (l Label) Claim(files vfs.FS, dir string) error {
-	path := filepath.Join(dir, File)
-	text, err := vfs.ReadChecked(files, path)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
-		return l.write(files, dir)
-	} else if err != nil {
-		return err
-	}
-	var found Label
-	switch err := json.Unmarshal(text, &found); {
+	switch found, err := Read(files, dir); {
 	case err != nil:
-		return fmt.Errorf("%s: %w", path, err)
-	case !l.fits(found):
+		return err
+	case found == nil:
+		return l.write(files, dir)
+	case !l.fits(*found):
 		return fmt.Errorf("%s %w: it holds %v, and not %v", dir, ErrForeign, found, l)
 	case found.ClusterID == "" && l.ClusterID != "":
 		return l.write(files, dir)
 	}
 	return nil
+}
+
+// Read returns a folder's label, or nil if it has no readable one.
+func Read(files vfs.FS, dir string) (*Label, error) {
+	path := filepath.Join(dir, File)
+	text, err := vfs.ReadChecked(files, path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrDamaged) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	found := new(Label)
+	if err := json.Unmarshal(text, found); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return found, nil
 }
 
 func (l Label) write(files vfs.FS, dir string) error {

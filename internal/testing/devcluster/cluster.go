@@ -15,6 +15,7 @@ import (
 
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/platform/dirlock"
+	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -70,6 +71,9 @@ func New(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Dir: dir}
+	if err := vfs.OS.MkdirAll(dir); err != nil {
+		return nil, err
+	}
 	if c.lock, err = dirlock.Acquire(dir); err != nil {
 		return nil, err
 	}

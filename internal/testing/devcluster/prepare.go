@@ -18,6 +18,7 @@ import (
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/platform/dirlock"
 	"example.com/velocity/internal/platform/machine"
+	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -105,7 +106,7 @@ func (c *Cluster) keepFeatures(source string, isNew bool) error {
 
 func (c *Cluster) makeCredentials(withTLS bool) (err error) {
 	if !withTLS {
-		return errors.Join(os.MkdirAll(c.CredentialsFile(""), 0o700), security.EnsureSecret(c.CredentialsFile(security.SecretFile)))
+		return errors.Join(vfs.OS.MkdirAll(c.CredentialsFile("")), security.EnsureSecret(c.CredentialsFile(security.SecretFile)))
 	}
 	if err := c.issueCertificates(c.Nodes...); err != nil {
 		return err

@@ -2,10 +2,8 @@ package growth
 
 import (
 	"context"
-	"errors"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -114,20 +112,9 @@ func TestTheFirstNodesFoundNothingAfterLosingTheirFolders(t *testing.T) {
 	join(t, c, "")
 	awaitReplicas(t, c, map[string]int{"n1": 3, "n2": 3, "n3": 3, "n4": 3})
 	first := c.Nodes[:3]
-	for _, n := range first {
-		n.Kill()
-	}
-	for _, n := range first {
-		if err := errors.Join(os.RemoveAll(n.DataDir), n.ForgetWitness(), n.Start()); err != nil {
-			t.Fatal(err)
-		}
-	}
-	devtest.Eventually(t, func() error {
-		if log := first[0].LogTail(); !strings.Contains(log, "restart it with --join") {
-			return errors.New(log)
-		}
-		return nil
-	})
+	empty(t, first...)
+	start(t, first...)
+	awaitStatus(t, c, "lost their data")
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	if first[0].WaitReady(ctx) == nil {

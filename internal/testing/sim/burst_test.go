@@ -10,9 +10,11 @@ import (
 )
 
 // A burst fills frames, entries, fetches and pushes, which the traffic of a seed is too thin for.
+// The nodes have the memory for it. With the least that a seed may pick, such a burst can be overload without any fault.
 func TestABurstIsAnsweredThoughANodeFailsInTheMiddle(t *testing.T) {
-	for _, shards := range []int{1, 2} {
-		w := calmWorld(t, 3, shards)
+	t.Parallel()
+	for run := range 6 {
+		w := calmWorldOf(t, Options{Seed: uint64(1 + run/2), Seats: 3, Nodes: 3, Shards: 1 + run%2, Memory: 16 << 20})
 		for _, strike := range []fault{kill, cutPower, isolate, hangDisk, lagWorkers} {
 			victim := pick(w, w.machines...)
 			w.callers[0].avoids = 1 << victim.id // so it has to fetch

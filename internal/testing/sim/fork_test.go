@@ -3,9 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica"
@@ -64,7 +66,7 @@ func (op *operator) resumeFrom(survivor *machine, emptied ...*machine) {
 	op.accept(survivor, emptied...)
 }
 
-// accept empties some disks, and accepts the risk until the survivor serves all its shards.
+// accept empties some disks, and accepts the risk until the survivor serves all its shards, or waits only for shards that are down.
 func (op *operator) accept(survivor *machine, emptied ...*machine) {
 	op.saboteur.loseDisks(emptied...)
 	for _, m := range op.machines {
@@ -72,10 +74,18 @@ func (op *operator) accept(survivor *machine, emptied ...*machine) {
 	}
 	stop := op.keepAccepting()
 	op.mustAwait("the resume", func() bool {
-		return !slices.ContainsFunc(survivor.node.Status().Shards, func(s replica.Status) bool { return s.Phase != membership.Serving })
+		return !slices.ContainsFunc(survivor.node.Status().Shards, func(s replica.Status) bool {
+			return s.Phase != membership.Serving && (!strings.Contains(s.WaitingFor, "every other shard") || !op.someShardIsDown())
+		})
 	})
 	stop()
 	op.Run(time.Second)
+}
+
+func (w *world) someShardIsDown() bool {
+	return slices.ContainsFunc(w.newestMap().Shards, func(s cluster.Shard) bool {
+		return !slices.ContainsFunc(s.Seats, func(id cluster.NodeID) bool { return w.machines[id-1].up() })
+	})
 }
 
 func (w *world) bringAllBack() {

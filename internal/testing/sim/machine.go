@@ -75,7 +75,7 @@ func (m *machine) start() {
 		Send:       func(to cluster.NodeID, parcel node.Parcel) { w.network.sendToPeer(m, h, to, parcel) },
 		SendPrompt: func(to cluster.NodeID, frame []byte) { w.network.sendPrompt(m, h, to, frame) },
 		LongJob:    new(atomic.Bool), Memory: cmp.Or(w.Memory, pick[int64](w, 16<<20, 1<<20)), RecomputeEvery: pick(w, 300*time.Millisecond, 3*time.Second, time.Minute), WALFile: 16 << 10,
-		ReplaceAfter: replaceAfter,
+		ReplaceAfter: replaceAfter, Halt: m.halt,
 		Sizes:        w.someSizes(),
 	}
 	if w.Risks {
@@ -91,6 +91,11 @@ func (m *machine) start() {
 		w.note("n%d can't start: %v", m.id, err)
 		m.kill()
 	}
+}
+
+func (m *machine) halt(err error) {
+	m.w.note("n%d exits: %v", m.id, err)
+	m.host.After(0, m.kill)
 }
 
 // logger writes to the story, and watches for word of damage.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -187,4 +189,27 @@ func TestKilledNodesKeepTheirSeatsOnceAllAreBackOrOneKeptRunning(t *testing.T) {
 		t.Errorf("the log went from entry %d to %d", before, after)
 	}
 	s.traffic.mustRecord(t, s.callers[0])
+}
+
+// Nothing that is present differs from a cluster whose nodes all lost power before the event.
+func TestKnownBugOlderDisksAfterARebootThatNoPeerSaw(t *testing.T) {
+	s := newStageOfThree(t)
+	s.storeAndRollBack(t, s.leader.cutPower)
+	if len(s.report.Broken) > 0 {
+		t.Fatal(s.report.Broken)
+	}
+	s.network.hindered = nil
+	for _, m := range s.machines {
+		cutPower(m)()
+	}
+	s.Run(4 * time.Second)
+	s.readFrom(100*time.Millisecond, s.machines...)
+	s.Run(longestRequest)
+	var wrong error
+	if len(s.report.Broken) > 0 && strings.Contains(s.report.Broken[0], "too low") {
+		wrong = errors.New(s.report.Broken[0])
+	}
+	knownbug.Shows(t, "older disks after a reboot", wrong)
+	s.report.Broken = nil
+	s.ledger.forfeitFrom(0)
 }

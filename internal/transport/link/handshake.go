@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -29,6 +30,9 @@ const (
 // ErrRefused reports that a node turned a dialer away.
 var ErrRefused = errors.New("refused")
 
+// ErrRemoved refuses a peer that the node's later map lacks, or a caller of a node that has been told so.
+var ErrRemoved = errors.New("removed from the cluster")
+
 // A Hello says who is dialling, and whom it expects to reach. A caller that knows nothing yet sends only its token.
 type Hello struct {
 	From        cluster.NodeID `json:"-"`                // the node whose process dials, or zero
@@ -36,6 +40,7 @@ type Hello struct {
 	Prompt      bool           `json:"prompt,omitempty"` // a peer's link for small frames, which the loop reads
 	Name        string         `json:"name,omitempty"`   // a peer's
 	To          cluster.NodeID `json:"to,omitempty"`
+	ToName      string         `json:"to_name,omitempty"` // from a peer
 	Cluster     string         `json:"cluster,omitempty"`
 	Fingerprint string         `json:"fingerprint,omitempty"`
 	ClusterID   string         `json:"cluster_id,omitempty"`
@@ -78,8 +83,9 @@ func (h *Hello) Introductory() bool { return !h.Peer && h.Fingerprint == "" }
 // A Welcome answers a Hello.
 type Welcome struct {
 	Refusal  string       `json:"refusal,omitempty"`
-	Map      *cluster.Map `json:"map,omitempty"`    // for a caller whose own is older
-	Secret   []byte       `json:"secret,omitempty"` // for an introductory hello
+	Removed  bool         `json:"removed,omitempty"` // the refusal is ErrRemoved
+	Map      *cluster.Map `json:"map,omitempty"`     // for a caller whose own is older
+	Secret   []byte       `json:"secret,omitempty"`  // for an introductory hello
 	MayWrite bool         `json:"may_write,omitempty"`
 }
 
@@ -135,7 +141,9 @@ func (c *Conn) greet(hello Hello) (*Welcome, error) {
 	if err := c.readJSON(MaxFrame, &welcome); err != nil {
 		return nil, err
 	}
-	if welcome.Refusal != "" {
+	if welcome.Removed {
+		return nil, fmt.Errorf("%w: %s%w", ErrRefused, strings.TrimSuffix(welcome.Refusal, ErrRemoved.Error()), ErrRemoved)
+	} else if welcome.Refusal != "" {
 		return nil, fmt.Errorf("%w: %s", ErrRefused, welcome.Refusal)
 	}
 	return &welcome, c.start()
@@ -178,7 +186,7 @@ func (c *Conn) answer(admit func(*Hello) (Welcome, error)) error {
 }
 
 func (c *Conn) refuse(reason error) error {
-	_ = c.writeJSON(nil, Welcome{Refusal: reason.Error()}) // a dialer who has gone needs no reason
+	_ = c.writeJSON(nil, Welcome{Refusal: reason.Error(), Removed: errors.Is(reason, ErrRemoved)}) // a dialer who has gone needs no reason
 	return fmt.Errorf("%w: %w", ErrRefused, reason)
 }
 

@@ -40,7 +40,7 @@ func TestAnotherVersionIsToldWhichThisNodeSpeaks(t *testing.T) {
 	defer tcp.Close()
 	_, err = tcp.Write([]byte(Magic + "\x09\x00\x00\x00"))
 	must.Succeed(t, err)
-	if reply, _ := io.ReadAll(tcp); !strings.Contains(string(reply), "version 6") {
+	if reply, _ := io.ReadAll(tcp); !strings.Contains(string(reply), "version 7") {
 		t.Errorf("got %q", reply)
 	}
 }
@@ -56,7 +56,7 @@ func TestThePreambleNamesTheSender(t *testing.T) {
 	preamble := make([]byte, PreambleSize)
 	_, err = io.ReadFull(tcp, preamble)
 	must.Succeed(t, err)
-	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x06\x00\x02\x01" || from != 0x0102 || !ok {
+	if from, ok := Sender(preamble); string(preamble) != "\xa7VLK\x07\x00\x02\x01" || from != 0x0102 || !ok {
 		t.Errorf("the preamble %q gave sender %d, %v", preamble, from, ok)
 	}
 }

@@ -18,6 +18,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"example.com/velocity/internal/storage/vfs"
 )
 
 const authorityLifetime = 20 * 365 * 24 * time.Hour
@@ -32,7 +34,7 @@ type Order struct {
 // Issue fills a credentials folder. It renews the nodes' certificates and adds the callers that are new,
 // and keeps the authority, the hashing secret and the tokens that are there.
 func Issue(dir string, order Order) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := vfs.OS.MkdirAll(dir); err != nil {
 		return err
 	}
 	authority, err := ensureAuthority(dir)
