@@ -14,7 +14,7 @@ const methodS2 = 1
 // compress returns encoded entries as a piece, in buf if it fits.
 func compress(buf, entries []byte) []byte {
 	buf = slices.Grow(append(buf[:0], methodS2), s2.MaxEncodedLen(len(entries)))
-	return buf[:1+len(s2.Encode(buf[1:], entries))]
+	return buf[:1+len(s2.Encode(buf[1:], entries))] //nolint:staticcheck // S2 is the stored format, and its successor writes another
 }
 
 // decompress returns a piece's encoded entries, in buf if they fit.

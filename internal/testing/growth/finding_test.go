@@ -104,11 +104,21 @@ func TestASecondClusterStopsAnsweringWhenTheFirstCalls(t *testing.T) {
 
 func TestAStandbyThatWasDownWhileEverySeatMovedIsFound(t *testing.T) {
 	t.Parallel()
-	c := movedToLaterNodes(t, "remove", func(c *devcluster.Cluster) { join(t, c, "").Kill() })
+	c := movedToLaterNodes(t, "remove", func(c *devcluster.Cluster) {
+		standby := join(t, c, "")
+		succeed(t, reach(c, "node", "drain", standby.Name)) // or it might be given a seat, and be called for that
+		standby.Kill()
+	})
 	for _, n := range c.Nodes[:3] {
 		n.Kill()
 	}
 	start(t, c.Nodes[6])
+	devtest.Eventually(t, func() error {
+		if result := devtest.Run(t, "status", "--addr", c.Nodes[6].Addr); !strings.Contains(result.Stdout, "4 of 4 up") {
+			return fmt.Errorf("the standby's status is %+v", result)
+		}
+		return nil
+	})
 	awaitCount(t, c.Nodes[6], 5)
 }
 
