@@ -3,6 +3,7 @@ package inline
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"example.com/velocity/internal/platform/offheap"
 )
@@ -12,12 +13,14 @@ const (
 	chunkBits     = 15
 	chunkSize     = unit << chunkBits
 	linearClasses = 64
-	// A place above largestShared is a chunk of its own.
+	// A place above largestShared lies in no chunk.
 	largestShared = chunkSize / 8
 )
 
-// A ref names a place: its chunk, and its offset in units. Zero is none.
+// A ref names a place: its chunk and its offset in units, or from firstLarge on a large one by its number. Zero is none.
 type ref uint32
+
+const firstLarge ref = 7 << 29
 
 // A class is a size of place: every multiple of the unit up to 512 bytes, and then four for each doubling.
 type class uint8
@@ -41,25 +44,40 @@ func (c class) size() int {
 
 // A heap holds one worker's records, outside the garbage collector's sight. Places never move.
 type heap struct {
-	chunks      [][]byte
-	spareChunks []ref
-	next, end   ref         // the unused part of the newest shared chunk
-	free        [1 << 8]ref // by class, a list through the places' first bytes
-	bytes       int64       // in places that are in use
+	chunks     [][]byte
+	large      [][]byte
+	spareLarge []ref
+	next, end  ref         // the unused part of the newest chunk
+	free       [1 << 8]ref // by class, a list through the places' first bytes
+	bytes      int64       // in places that are in use
 }
 
-func (h *heap) at(r ref) []byte { return h.chunks[r>>chunkBits][r%(1<<chunkBits)*unit:] }
+func (h *heap) at(r ref) []byte {
+	if r >= firstLarge {
+		return h.large[r-firstLarge]
+	}
+	return h.chunks[r>>chunkBits][r%(1<<chunkBits)*unit:]
+}
 
-func (h *heap) addChunk(size int) (r ref) {
+func (h *heap) addChunk() ref {
 	if len(h.chunks) == 0 {
 		h.chunks = append(h.chunks, nil)
 	}
-	if last := len(h.spareChunks) - 1; last >= 0 {
-		r, h.spareChunks = h.spareChunks[last], h.spareChunks[:last]
-	} else {
-		r, h.chunks = ref(len(h.chunks))<<chunkBits, append(h.chunks, nil)
+	r := ref(len(h.chunks)) << chunkBits
+	if r == firstLarge {
+		panic("a worker's records have outgrown their references")
 	}
-	h.chunks[r>>chunkBits] = offheap.Make[byte](offheap.ForRequests, size)
+	h.chunks = append(h.chunks, offheap.Make[byte](offheap.ForRequests, chunkSize))
+	return r
+}
+
+func (h *heap) addLarge(size int) (r ref) {
+	if last := len(h.spareLarge) - 1; last >= 0 {
+		r, h.spareLarge = h.spareLarge[last], h.spareLarge[:last]
+	} else {
+		r, h.large = firstLarge+ref(len(h.large)), append(h.large, nil)
+	}
+	h.large[r-firstLarge] = offheap.Make[byte](offheap.ForRequests, size)
 	return r
 }
 
@@ -68,13 +86,13 @@ func (h *heap) take(c class) (r ref) {
 	h.bytes += int64(size)
 	switch {
 	case size > largestShared:
-		return h.addChunk(size)
+		return h.addLarge(size)
 	case h.free[c] != 0:
 		r = h.free[c]
 		h.free[c] = ref(binary.LittleEndian.Uint32(h.at(r)))
 		return r
 	case h.end-h.next < ref(size/unit):
-		h.next = h.addChunk(chunkSize)
+		h.next = h.addChunk()
 		h.end = h.next + chunkSize/unit
 	}
 	r, h.next = h.next, h.next+ref(size/unit)
@@ -83,19 +101,19 @@ func (h *heap) take(c class) (r ref) {
 
 func (h *heap) give(r ref, c class) {
 	if h.bytes -= int64(c.size()); c.size() > largestShared {
-		offheap.Free(h.chunks[r>>chunkBits])
-		h.chunks[r>>chunkBits], h.spareChunks = nil, append(h.spareChunks, r)
+		offheap.Free(h.at(r))
+		h.large[r-firstLarge], h.spareLarge = nil, append(h.spareLarge, r)
 		return
 	}
 	binary.LittleEndian.PutUint32(h.at(r), uint32(h.free[c]))
 	h.free[c] = r
 }
 
-// mostHeapBytes leaves room below what a ref can name.
+// mostHeapBytes leaves room below the chunks that a ref can name.
 const mostHeapBytes = chunkSize << (32 - chunkBits) / 4 * 3
 
 func (h *heap) release() {
-	for _, chunk := range h.chunks {
+	for _, chunk := range slices.Concat(h.chunks, h.large) {
 		offheap.Free(chunk)
 	}
 	*h = heap{}
