@@ -52,6 +52,10 @@ func printAudit(report *admin.Audit) {
 
 	var samples []string
 	for _, d := range report.Samples {
+		if d.Members {
+			samples = append(samples, fmt.Sprintf("Shard %d on %s: the members of %s aren't those that the log gives", d.Shard, d.Node, d.Feature))
+			continue
+		}
 		samples = append(samples, fmt.Sprintf("Shard %d on %s: %s of key %s at %s is %d, and the log gives %d",
 			d.Shard, d.Node, d.Feature, d.Key, time.UnixMilli(d.Start).UTC().Format(time.RFC3339), d.Stored, d.Recounted))
 	}

@@ -5,7 +5,6 @@ import (
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 )
 
@@ -37,20 +36,6 @@ func (s *Store) Snapshot() *Snapshot {
 
 // Release may be called from any thread.
 func (v *Snapshot) Release() { v.Runs.Release() }
-
-// Resident may be called from any thread. It calls done on the loop with the resident record of each key, which must equal
-// the sum of all the Runs in every bucket from horizon on. A record is nil if it is absent or has been touched since.
-func (v *Snapshot) Resident(keys []event.Hash, done func(records [][]byte, horizon int64, err error)) {
-	s := v.store
-	s.Host.After(0, func() {
-		if s.jobs.closed.Load() {
-			done(nil, 0, ErrClosed)
-			return
-		}
-		horizon := s.setting.Horizon
-		s.crew.Inspect(s.setting, keys, v.streamed, func(records [][]byte) { done(records, horizon, nil) })
-	})
-}
 
 // A HotKey is a key that has had many copies lately.
 type HotKey = inline.HotKey

@@ -110,7 +110,7 @@ func TestEveryBucketThatIsNotTheLogsIsFound(t *testing.T) {
 	auths := randomAuths(7, 2000)
 	r := newReplica(t, testDefs)
 	r.record(auths...)
-	s, stored := r.recompute(), model(testDefs, auths)
+	s, stored := r.recompute(), modelClosed(testDefs, auths, audit.OpenBucketsToo)
 	for name, change := range map[string]func(*auth){
 		"amount": func(a *auth) { a.amount++ },
 		"time":   func(a *auth) { a.time -= feature.Hour },
@@ -127,7 +127,7 @@ func TestEveryBucketThatIsNotTheLogsIsFound(t *testing.T) {
 		for some := range slices.Chunk(logged, 50) {
 			r.log.entries = append(r.log.entries, rowsOf(some...))
 		}
-		want := countDifferences(stored, model(testDefs, logged))
+		want := countDifferences(stored, modelClosed(testDefs, logged, audit.OpenBucketsToo))
 		for _, s.Memory = range memories {
 			if got := r.check(s); want == 0 || got.Differences != want || len(got.Samples) != min(int(want), 16) {
 				t.Errorf("%s in %d bytes: %d differences and %d samples, want %d", name, s.Memory, got.Differences, len(got.Samples), want)
@@ -182,7 +182,7 @@ func TestADifferenceNamesItsBucketAndBothValues(t *testing.T) {
 	}
 }
 
-func TestEveryWrongResidentIsFoundInStepsUnlessItIsTouchedSince(t *testing.T) {
+func TestEveryWrongResidentIsFoundInStepsEvenIfItIsTouchedSince(t *testing.T) {
 	const cards = 2000
 	r := newReplica(t, parse(cardFeatures))
 	var logged, counted []auth
@@ -194,11 +194,49 @@ func TestEveryWrongResidentIsFoundInStepsUnlessItIsTouchedSince(t *testing.T) {
 	}
 	r.apply(rowsOf(logged...), rowsOf(counted...))
 	s := r.recompute()
-	r.record(auth{id: cards, card: 0, time: payment.time, amount: 1})
+	for card := 0; card < cards; card += 2 {
+		r.record(auth{id: cards + card, card: card, time: payment.time, amount: 1})
+	}
 	for _, s.Memory = range memories {
-		if got := r.check(s); got.Differences != 2*(cards-1) {
+		if got := r.check(s); got.Differences != 2*cards {
 			t.Errorf("%d differences in %d bytes", got.Differences, s.Memory)
 		}
+	}
+}
+
+// Another card is the one member either way, so no bucket of the key differs until either card comes again.
+func TestAWrongMemberIsFound(t *testing.T) {
+	defs, other := parse("  - { name: cards, events: [auth], by: [device], window: 7d, distinct: card }\n"), payment
+	other.card++
+	r := newReplica(t, defs)
+	r.record(payment)
+	s := r.recompute()
+	right := must.Get(audit.Digest(s, now))
+	r.log.entries[0] = rowsOf(other)
+	if got := r.check(s); got.Differences != 1 || got.Samples[0] != (audit.Difference{Feature: "cards", Members: true}) {
+		t.Errorf("in a run: %+v", got)
+	}
+	r = newReplica(t, defs)
+	if r.record(other); must.Get(audit.Digest(r.recompute(), now)) == right {
+		t.Error("the digests are the same")
+	}
+	again := payment
+	again.id++
+	r = newReplica(t, defs)
+	r.apply(rowsOf(payment), rowsOf(payment, again))
+	if got := r.check(r.recompute()); got.Differences != 1 || got.Resident != 1 {
+		t.Errorf("in a resident record: %+v", got)
+	}
+}
+
+func TestAKeyThatTheWorkersHaveMislaidIsFound(t *testing.T) {
+	r := newReplica(t, parse(cardFeatures))
+	r.apply(rowsOf(payment), nil)
+	want := audit.Difference{Feature: "card_spend", Start: hour, Recounted: 10, Resident: true}
+	s := r.recompute()
+	want.Key = keyOf(s, "card_spend", payment).String()
+	if got := r.check(s); got.Differences != 1 || got.Samples[0] != want {
+		t.Errorf("got %+v", got)
 	}
 }
 

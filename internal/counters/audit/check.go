@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
@@ -15,7 +16,7 @@ const mostSamples = 16
 // A Result says how the counters compare with a recount of the log.
 type Result struct {
 	Position    uint64           `json:"position"`           // the last log entry covered
-	Compared    map[string]int64 `json:"compared"`           // buckets, by feature
+	Compared    map[string]int64 `json:"compared"`           // closed buckets, by feature
 	Differences int64            `json:"differences"`        // buckets that differ
 	Resident    int64            `json:"resident,omitempty"` // those of them that are in resident records
 	Samples     []Difference     `json:"samples,omitempty"`  // the first few of them
@@ -31,6 +32,8 @@ type Difference struct {
 	Recounted int64  `json:"recounted"`
 	// Resident says that Stored is a resident record's value, and Recounted that of the runs.
 	Resident bool `json:"resident,omitempty"`
+	// Members says that the records of some of the feature's distinct members differ. It comes with no key or bucket.
+	Members bool `json:"members,omitempty"`
 }
 
 func difference(f *feature.Feature, at place, stored, recounted figure) Difference {
@@ -43,17 +46,17 @@ func (r *Result) note(d Difference) {
 	}
 }
 
-// Check compares the exact runs' closed buckets with a recount of the log, and the resident records with all the runs.
+// Check compares the exact runs with a recount of the log, and the resident records with all the runs.
 // It repairs nothing. It may be called from any thread, works in jobs of the store's host, and calls done on the loop.
 func Check(h host.Host, snapshot *counters.Snapshot, asOf, closeAfter int64, done func(Result, error)) {
 	if asOf < snapshot.Horizon {
 		h.After(0, func() { done(Result{}, ErrExpired) })
 		return
 	}
-	c := &check{host: h, done: done, residents: residentCheck{host: h, Snapshot: snapshot}, running: 3}
+	c := &check{host: h, done: done, closedBy: asOf - closeAfter, residents: residentCheck{host: h, Snapshot: snapshot}, running: 3}
 	rest := *snapshot
 	rest.Memory -= c.residents.memory()
-	c.scope = newScope(&rest, asOf, closeAfter, shown)
+	c.scope = newScope(&rest, asOf, OpenBucketsToo, shown)
 	c.start(c.sumLog, c.join)
 	c.start(c.sumRuns, c.join)
 	c.residents.start(c.join)
@@ -70,7 +73,9 @@ type check struct {
 
 	residents residentCheck
 	recounted checksumLedger
-	stored    checksums
+	members   memberSums // as recounted
+	stored    storedSums
+	closedBy  int64
 	compared  [feature.MaxFamilies][feature.FamilySize]int64
 	result    Result
 }
@@ -85,7 +90,7 @@ func (c *check) start(job func() error, then func(error)) {
 func (c *check) join(err error) {
 	switch c.err, c.running = cmp.Or(c.err, err), c.running-1; {
 	case c.running > 0:
-	case c.err == nil && c.stored != c.recounted.totals:
+	case c.err == nil && c.stored.keys != c.recounted.totals:
 		c.start(c.findDifferences, c.finish)
 	default:
 		c.finish(c.err)
@@ -98,6 +103,11 @@ func (c *check) finish(err error) {
 		return
 	}
 	r, residents := c.result, c.residents.found
+	for _, f := range c.Rules.Defs.Features {
+		if c.result.Differences == 0 && c.stored.members[f.Slot][f.Bit] != c.members[f.Slot][f.Bit] { // or the buckets have said more
+			r.note(Difference{Feature: f.Name, Members: true})
+		}
+	}
 	r.Position, r.Digest, r.Compared = c.Position, c.stored.digest(), map[string]int64{}
 	for _, f := range c.Rules.Defs.Features {
 		r.Compared[f.Name] = c.compared[f.Slot][f.Bit]
@@ -110,26 +120,31 @@ func (c *check) finish(err error) {
 func (c *check) sumLog() error {
 	r := newRecount(c.scope)
 	defer r.free()
-	return r.run(&c.recounted, &c.recounted.totals)
+	err := r.run(&c.recounted, &c.recounted.totals)
+	c.members = r.members
+	return err
 }
 
 func (c *check) sumRuns() error {
-	return c.eachStored(everything, func(key event.Hash, b *record.Bucket) {
-		c.compared[b.Feature.Slot][b.Feature.Bit]++
-		c.stored.add(placeOf(key, b.Feature, b.Start), figureOf(b))
-	})
+	return c.stored.addAll(c.scope, func(b *record.Bucket) { c.noteCompared(b.Feature, b.Start) })
+}
+
+func (c *check) noteCompared(f *feature.Feature, start int64) {
+	if start+f.Bucket <= c.closedBy {
+		c.compared[f.Slot][f.Bit]++
+	}
 }
 
 func (c *check) findDifferences() error {
 	r := newRecount(c.scope)
 	defer r.free()
-	buckets := &bucketLedger{wanted: func(key event.Hash) bool { return c.stored[partOf(key)] != c.recounted.totals[partOf(key)] }}
+	buckets := &bucketLedger{wanted: func(key event.Hash) bool { return c.stored.keys[partOf(key)] != c.recounted.totals[partOf(key)] }}
 	buckets.settled = func(keys span) error { return c.compareBuckets(buckets, keys) }
 	return r.run(buckets, nil)
 }
 
 func (c *check) compareBuckets(buckets *bucketLedger, keys span) error {
-	err := c.eachStored(keys, func(key event.Hash, b *record.Bucket) {
+	err := c.eachStored(runs.Keys, keys, func(key event.Hash, b *record.Bucket) {
 		if !buckets.wants(key) {
 			return
 		}
@@ -143,7 +158,7 @@ func (c *check) compareBuckets(buckets *bucketLedger, keys span) error {
 	}
 	return buckets.each(keys, c.Pace, func(missing recounted) error {
 		if missing.figure != (figure{}) {
-			c.compared[missing.slot][missing.bit]++
+			c.noteCompared(missing.feature(c.Rules.Defs), missing.start)
 			c.result.note(difference(missing.feature(c.Rules.Defs), missing.place, figure{}, missing.figure))
 		}
 		return nil

@@ -16,14 +16,6 @@ func (c *checksums) add(at place, amount figure) {
 	*sum = sum.plus(amount.times(at.weight()))
 }
 
-func (c *checksums) digest() uint64 {
-	var total figure
-	for _, sum := range c {
-		total = total.plus(sum)
-	}
-	return total.low + total.high*spread
-}
-
 // A checksumLedger takes no memory, so the counts and sums of all the keys can be added to its totals at once.
 type checksumLedger struct {
 	checksums // of the round under way

@@ -16,6 +16,10 @@ type bucketName struct {
 
 // model works out the closed buckets as the manual defines them.
 func model(defs *feature.Set, auths []auth) map[bucketName]*big.Int {
+	return modelClosed(defs, auths, closeAfter)
+}
+
+func modelClosed(defs *feature.Set, auths []auth, closeAfter int64) map[bucketName]*big.Int {
 	buckets := map[bucketName]*big.Int{}
 	for _, f := range defs.Features {
 		type pair struct{ key, other int }

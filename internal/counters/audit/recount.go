@@ -28,6 +28,7 @@ type recount struct {
 	*scope
 	ledger    ledger
 	totals    *checksums // unless nil, it takes the counts and sums in place of the ledger
+	members   memberSums // with totals
 	repeats   repeats
 	leaders   leaders
 	contested contest
@@ -85,6 +86,9 @@ func (r *recount) plan(from int) {
 			r.onAll[f.Slot] |= 1 << f.Bit
 		default:
 			continue
+		}
+		if f.Kind == feature.Distinct && r.totals != nil && from == 0 { // for its members
+			r.onAll[f.Slot] |= 1 << f.Bit
 		}
 		for eventType := range uint8(feature.MaxTypes) {
 			if f.Takes(eventType) {
@@ -198,7 +202,12 @@ func (r *recount) count(c *record.Change) {
 		case feature.Sum:
 			r.add(at, int64(operand.Hi))
 		case feature.Distinct:
-			r.leaders.addMember(f, at, operand)
+			if r.onAll[f.Slot]>>f.Bit&1 != 0 {
+				r.members.add(placeOf(r.Rules.Member(c, f.Bit), f, at.start), number(1))
+			}
+			if r.keys.has(c.Key) {
+				r.leaders.addMember(f, at, operand)
+			}
 		case feature.Max:
 			r.leaders.addExtreme(f, at, int64(operand.Hi))
 		default:

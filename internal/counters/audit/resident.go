@@ -20,22 +20,32 @@ const (
 	bytesPerKey = 96
 )
 
-// A residentCheck compares the resident records with the sum of all the runs, in steps.
-// A job reads some keys' records from the runs, the loop asks the workers for theirs, and the next job compares them.
-// So no job ever waits for the loop.
+// Residents compares the resident records with the runs, and reads little of the log. Otherwise it is like Check.
+func Residents(h host.Host, snapshot *counters.Snapshot, done func(Result, error)) {
+	c := &residentCheck{host: h, Snapshot: snapshot}
+	c.start(func(err error) { done(c.found, err) })
+}
+
+// A residentCheck compares the resident records of members and keys with the sum of all the runs, in steps.
+// A job reads some records from the runs, the loop asks the workers for theirs, and the next job compares them.
+// So no job ever waits for the loop. Those that have been touched since the snapshot gather for a step of their own.
 type residentCheck struct {
 	*counters.Snapshot
 	host  host.Host
 	done  func(error)
 	found Result
 
+	table runs.Table
+	more  bool // next is the table's first key of another step
+	next  event.Hash
+
 	keys     []event.Hash
 	stored   []byte // their records, one after another
 	ends     []int
-	resident [][]byte
-	horizon  int64
-	more     bool // next is the first key of another step
-	next     event.Hash
+	resident counters.Residents
+
+	touched      []event.Hash
+	touchedBytes int
 
 	editor        record.Editor
 	served, right []record.Bucket
@@ -45,18 +55,29 @@ func (c *residentCheck) memory() int64 { return min(c.Memory/16, mostStepBytes) 
 
 // start calls done on the loop.
 func (c *residentCheck) start(done func(error)) {
-	c.done, c.more, c.horizon = done, true, c.Horizon
+	c.done, c.table, c.more, c.resident.Horizon = done, runs.Members, true, c.Horizon
 	c.host.Go(c.Priority, c.step)
 }
 
 func (c *residentCheck) step() {
 	err := c.compare()
-	c.keys, c.stored, c.ends, c.resident = c.keys[:0], c.stored[:0], c.ends[:0], c.resident[:0]
-	if err == nil && c.more {
-		err = c.read()
+	c.keys, c.stored, c.ends = c.keys[:0], c.stored[:0], c.ends[:0]
+	c.resident.Found, c.resident.Recount = c.resident.Found[:0], nil
+	for err == nil && len(c.keys) == 0 {
+		switch {
+		case len(c.touched) > 0 && (!c.more || int64(c.touchedBytes) > c.memory()):
+			c.askTouched()
+			return
+		case c.more:
+			err = c.read()
+		case c.table == runs.Members:
+			c.table, c.more, c.next = runs.Keys, true, event.Hash{}
+		default:
+			err = errEnough
+		}
 	}
-	if err != nil || len(c.keys) == 0 {
-		c.host.After(0, func() { c.done(err) })
+	if err != nil {
+		c.host.After(0, func() { c.done(ignoreEnough(err)) })
 		return
 	}
 	c.ask()
@@ -65,7 +86,7 @@ func (c *residentCheck) step() {
 func (c *residentCheck) read() error {
 	scan := c.Scan
 	scan.From, c.more = c.next, false
-	return ignoreEnough(c.Runs.EachRecord(&scan, runs.Keys, func(key event.Hash, _ *record.Shape, stored []byte) error {
+	return ignoreEnough(c.Runs.EachRecord(&scan, c.table, func(key event.Hash, _ *record.Shape, stored []byte) error {
 		if int64(2*len(c.stored)+bytesPerKey*len(c.keys)) > c.memory() {
 			c.next, c.more = key, true
 			return errEnough
@@ -77,13 +98,13 @@ func (c *residentCheck) read() error {
 }
 
 func (c *residentCheck) ask() {
-	rest := c.keys[len(c.resident):]
-	c.Resident(rest[:min(len(rest), keysPerQuestion)], func(records [][]byte, horizon int64, err error) {
-		c.resident, c.horizon = append(c.resident, records...), max(c.horizon, horizon)
+	rest := c.keys[len(c.resident.Found):]
+	c.Residents(c.table, rest[:min(len(rest), keysPerQuestion)], func(some counters.Residents, err error) {
+		c.resident.Found, c.resident.Horizon = append(c.resident.Found, some.Found...), max(c.resident.Horizon, some.Horizon)
 		switch {
 		case err != nil:
 			c.done(err)
-		case len(c.resident) < len(c.keys):
+		case len(c.resident.Found) < len(c.keys):
 			c.ask()
 		default:
 			c.host.Go(c.Priority, c.step)
@@ -91,13 +112,40 @@ func (c *residentCheck) ask() {
 	})
 }
 
-func (c *residentCheck) compare() error {
-	start := 0
-	for i, resident := range c.resident {
-		if stored := c.stored[start:c.ends[i]]; resident != nil && !bytes.Equal(resident, stored) {
-			c.compareKey(c.keys[i], resident, stored)
+// askTouched has one question for all, since each costs a sort of the rows that the runs lack.
+func (c *residentCheck) askTouched() {
+	c.keys, c.touched, c.touchedBytes = c.touched, nil, 0
+	c.TouchedResidents(c.table, c.keys, func(all counters.Residents, err error) {
+		if err != nil {
+			c.done(err)
+			return
 		}
-		if start = c.ends[i]; (i+1)%keysPerQuestion == 0 {
+		all.Horizon = max(all.Horizon, c.resident.Horizon)
+		c.resident = all
+		c.host.Go(c.Priority, c.step)
+	})
+}
+
+func (c *residentCheck) compare() (err error) {
+	var recounted map[event.Hash][]byte
+	if c.resident.Recount != nil {
+		if recounted, err = c.resident.Recount(); err != nil {
+			return err
+		}
+	}
+	start := 0
+	for i, found := range c.resident.Found {
+		right := recounted[c.keys[i]]
+		if recounted == nil {
+			right, start = c.stored[start:c.ends[i]], c.ends[i]
+		}
+		switch {
+		case found.Touched && recounted == nil:
+			c.touched, c.touchedBytes = append(c.touched, c.keys[i]), c.touchedBytes+2*len(right)+bytesPerKey
+		case (found.Unknown || found.Record != nil) && !bytes.Equal(found.Record, right):
+			c.compareKey(c.keys[i], found.Record, right)
+		}
+		if (i+1)%keysPerQuestion == 0 {
 			if err := c.Pace(); err != nil {
 				return err
 			}
@@ -106,13 +154,21 @@ func (c *residentCheck) compare() error {
 	return nil
 }
 
+// compareKey takes two records, of which one may be empty.
 func (c *residentCheck) compareKey(key event.Hash, resident, stored []byte) {
-	shape := c.Rules.ShapeOf(stored)
-	if c.Rules.ShapeOf(resident) != shape {
+	either := stored
+	if len(either) == 0 {
+		either = resident
+	}
+	shape := c.Rules.ShapeOf(either)
+	if shape == nil {
+		return
+	}
+	if resident != nil && c.Rules.ShapeOf(resident) != shape {
 		resident = nil // it has none of this key's buckets
 	}
-	c.served = c.editor.AppendBuckets(c.served[:0], resident, shape, c.horizon)
-	c.right = c.editor.AppendBuckets(c.right[:0], stored, shape, c.horizon)
+	c.served = c.editor.AppendBuckets(c.served[:0], resident, shape, c.resident.Horizon)
+	c.right = c.editor.AppendBuckets(c.right[:0], stored, shape, c.resident.Horizon)
 	for served, right := c.served, c.right; len(served)+len(right) > 0; {
 		var b *record.Bucket
 		var is, should figure
@@ -126,7 +182,7 @@ func (c *residentCheck) compareKey(key event.Hash, resident, stored []byte) {
 		}
 		if is != should && shown(b.Feature) && !unsure {
 			d := difference(b.Feature, placeOf(key, b.Feature, b.Start), is, should)
-			d.Resident = true
+			d.Resident, c.found.Resident = true, c.found.Resident+1
 			c.found.note(d)
 		}
 	}

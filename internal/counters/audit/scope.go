@@ -7,6 +7,7 @@ package audit
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/record"
@@ -61,6 +62,12 @@ func newScope(snapshot *counters.Snapshot, asOf, closeAfter int64, wanted func(*
 	return s
 }
 
+// Overtaken reports whether a log that has let the events before some time go may lack one that an audit as of a moment needs.
+func Overtaken(snapshot *counters.Snapshot, asOf, expiredBefore int64) bool {
+	s := newScope(snapshot, asOf, OpenBucketsToo, shown)
+	return slices.ContainsFunc(s.families[:], func(fs familyScope) bool { return fs.features != 0 && fs.earliest < expiredBefore })
+}
+
 // covers reports whether a time is in one of a feature's covered buckets.
 func (s *scope) covers(f *feature.Feature, time int64) bool {
 	fs := &s.families[f.Slot]
@@ -84,12 +91,12 @@ func (r *bucketReader) covered(s *scope, stored []byte, shape *record.Shape) []r
 	return kept
 }
 
-// eachStored visits the covered buckets that the exact runs have in some parts of the keys, in the order of the keys.
-func (s *scope) eachStored(in span, visit func(key event.Hash, b *record.Bucket)) error {
+// eachStored visits the covered buckets that the exact runs have in some parts of the keys or members, in their order.
+func (s *scope) eachStored(t runs.Table, in span, visit func(key event.Hash, b *record.Bucket)) error {
 	var reader bucketReader
 	scan := s.Scan
 	scan.From = firstOf(in.from)
-	return ignoreEnough(s.Runs.Exact().EachRecord(&scan, runs.Keys, func(key event.Hash, shape *record.Shape, stored []byte) error {
+	return ignoreEnough(s.Runs.Exact().EachRecord(&scan, t, func(key event.Hash, shape *record.Shape, stored []byte) error {
 		if !in.has(key) {
 			return errEnough
 		}

@@ -7,7 +7,6 @@ import (
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/platform/prefetch"
 )
 
 // A Correction replaces some resident records with what they should be after all the commands before it.
@@ -72,33 +71,4 @@ func (w *worker) correct(t *touch) {
 			w.table.put(s, key, corrected, w.stamp()|seenAgain)
 		}
 	}
-}
-
-// Inspect calls done with the resident record of each key, or nil. It leaves out those that were touched after an epoch.
-func (c *Crew) Inspect(s *Setting, keys []event.Hash, through Epoch, done func(records [][]byte)) {
-	records, then := make([][]byte, len(keys)), Setting{Epoch: s.Epoch, Streamed: through}
-	c.onEach(s, func(w *worker) {
-		var lines prefetch.List
-		own := make([]int, 0, len(keys)/w.workers)
-		for i, key := range keys {
-			if w.owns(key) && w.queues.byKey[key] == nil {
-				own = append(own, i)
-				w.table.prefetchSlot(&lines, key)
-			}
-		}
-		lines.Issue()
-		for _, i := range own {
-			w.table.prefetchEntry(&lines, keys[i])
-		}
-		lines.Issue()
-		copies := make([]byte, 0, 64*len(own)) // most records are smaller
-		for _, i := range own {
-			if e := w.table.find(keys[i]).entry; e != nil && then.streamed(e.stamp()) {
-				if shape := w.Rules.ShapeOf(e.record()); shape != nil {
-					copies = append(copies[len(copies):], shape.Exact(e.record())...)
-					records[i] = slices.Clip(copies)
-				}
-			}
-		}
-	}, func() { done(records) })
 }

@@ -42,7 +42,7 @@ var (
 // Comparisons counts what came of the rounds since the process started.
 type Comparisons struct {
 	Rounds      int64 `json:"rounds"`      // in which it had a peer's digest
-	Differences int64 `json:"differences"` // rounds in which a peer's differed and no majority agreed with its own
+	Differences int64 `json:"differences"` // rounds in which a peer's differed and no majority agreed with its own, or its resident records did
 	Repairs     int64 `json:"repairs"`
 }
 
@@ -72,9 +72,11 @@ type Comparer struct {
 	judgeBy time.Duration
 	reports [cluster.MaxSeats]Digest
 
+	residents residentChecks
+
 	digesting, auditing bool
 	suspect             bool
-	rebuilding          bool // for being the odd one out
+	rebuilding          bool // for a difference
 	rebuilt             bool // its views were, and no majority has agreed with it since
 }
 
@@ -190,7 +192,9 @@ func (c *Comparer) judgeDigests(now time.Duration) {
 	} else if differing > 0 {
 		c.Differences++
 		c.distrustViews(index)
+		return
 	}
+	c.checkResidents()
 }
 
 // distrustViews follows a round in which no majority agreed with this replica, and some peer didn't.
@@ -227,9 +231,8 @@ func (c *Comparer) startCheckup() (started bool) {
 		case err != nil:
 			open.FailNow(files.ViewsFault, err)
 		case result.Differences > 0:
-			c.Log.Error("a replica's buckets differ from its log", "buckets", result.Differences, "samples", result.Samples)
-			c.fail(files.ViewsFault, errWrongViews)
-			c.rebuilding, c.suspect = true, false
+			c.Repair(result)
+			c.suspect = false
 		default:
 			c.suspect = false
 		}

@@ -11,6 +11,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
@@ -24,8 +25,8 @@ var ErrNotServing = errors.New("this node has no replica of the shard that has c
 var ErrErasing = errors.New("an erasure is under way on this replica; try again when it has ended")
 
 var (
-	errErasedMeanwhile = errors.New("an erasure began meanwhile; try again")
-	errWrongResidents  = errors.New("an audit found resident records that differ from the runs")
+	errErasedMeanwhile  = errors.New("an erasure began meanwhile; try again")
+	errExpiredMeanwhile = errors.New("the log let events go before they were recounted; try again")
 )
 
 // An Inspector opens views. It belongs to the loop.
@@ -76,17 +77,22 @@ func (in *Inspector) Close(v View, err error) error {
 	return err
 }
 
-// Audit recounts the buckets that were closed at asOf from the whole log, and compares them with the exact runs,
-// and the resident records with all the runs. If only those records are wrong, the replica opens its files again, which drops them all.
+// Audit recounts the buckets that are in their windows at asOf from the whole log, and compares them with the exact runs,
+// and the resident records with all the runs. The replica then repairs what differs.
 func (in *Inspector) Audit(asOf, closeAfter int64, done func(audit.Result, error)) {
 	v, err := in.Open(true)
 	if err != nil {
 		done(audit.Result{}, err)
 		return
 	}
+	first := v.open.Log.First()
 	audit.Check(in.Host, v.snapshot, asOf, closeAfter, func(result audit.Result, err error) {
-		if err = in.Close(v, err); err == nil && result.Resident > 0 && result.Resident == result.Differences {
-			v.open.FailNow(files.PassingFault, errWrongResidents)
+		switch err = in.Close(v, err); {
+		case err != nil || result.Differences == 0 || in.Files != v.open:
+		case v.open.Log.First() != first && audit.Overtaken(v.snapshot, asOf, entry.Horizon(in.Time)-in.Defs.Retention()):
+			err = errExpiredMeanwhile // and every replica would leave service for nothing
+		default:
+			in.comparer.Repair(result)
 		}
 		done(result, err)
 	})

@@ -99,11 +99,11 @@ func TestTwoReplicasThatDifferGiveNoWrongAnswer(t *testing.T) {
 	w.traffic.mustRecord(t, w.callers[0])
 }
 
-func TestAnAuditHasWrongResidentRecordsLoadedAgain(t *testing.T) {
-	w := busyWorld(t, 3, 1)
-	w.mustAwait("the end of all calls", func() bool { return len(w.traffic.open) == 0 })
-	odd := w.machines[0].node.Replica(0)
-	inspector, invented := odd.Inspector(), []byte(nil)
+// falsifyResidents has a machine count every event of shard 0 once more.
+func (m *machine) falsifyResidents(t *testing.T) {
+	t.Helper()
+	m.w.mustAwait("the end of all calls", func() bool { return len(m.w.traffic.open) == 0 })
+	inspector, invented := m.node.Replica(0).Inspector(), []byte(nil)
 	view := must.Get(inspector.Open(false))
 	must.Succeed(t, inspector.Close(view, view.Rows(func(row *event.Row) error {
 		encoded := bytes.Clone(row.Event.Bytes())
@@ -112,6 +112,41 @@ func TestAnAuditHasWrongResidentRecordsLoadedAgain(t *testing.T) {
 		return nil
 	})))
 	inspector.Counters.CountBulk(inspector.Applied, invented) // the recompute takes them out of the runs, and only those
+}
+
+func TestAComparisonHasWrongResidentRecordsLoadedAgain(t *testing.T) {
+	w := comparingWorld(t)
+	odd := w.machines[0]
+	odd.falsifyResidents(t)
+	odd.awaitDifferences(t, 0, 1)
+	w.awaitHealth("after the repair")
+	w.machines[1].kill()
+	odd.readWithoutRepair()
+}
+
+func TestAnAuditHasWrongRunsMadeAgain(t *testing.T) {
+	w := comparingWorld(t)
+	odd := w.machines[0]
+	id := odd.falsifyViews(t)
+	for _, m := range w.machines { // so that no comparison comes first
+		for kill(m)(); m.config.RecomputeEvery < time.Minute; {
+			kill(m)()
+		}
+	}
+	for _, wrong := range []bool{true, false} {
+		w.awaitHealth("before the audit")
+		if result := must.Get(w.examiner.auditReplica(odd.node.Replica(id), w.Wall())); result.Differences > 0 != wrong {
+			t.Fatalf("the audit gave %+v", result)
+		}
+	}
+	w.machines[1].kill()
+	odd.readWithoutRepair()
+}
+
+func TestAnAuditHasWrongResidentRecordsLoadedAgain(t *testing.T) {
+	w := busyWorld(t, 3, 1)
+	odd := w.machines[0].node.Replica(0)
+	w.machines[0].falsifyResidents(t)
 	w.Run(time.Second)
 	for _, wrong := range []bool{true, false} {
 		if result := must.Get(w.examiner.auditReplica(odd, w.Wall())); result.Differences > 0 != wrong {

@@ -1,0 +1,58 @@
+package inline
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/prefetch"
+)
+
+// A Sighting is what the workers have for a key or a member. The zero value says that they would load it from the runs.
+type Sighting struct {
+	Record []byte
+	// Unknown says that the key is absent, and that they take it to be in no run.
+	Unknown bool
+	// Touched says that it has changed since an epoch, or is about to. It then has no Record.
+	Touched bool
+}
+
+// Inspect calls done with a sighting of each key or member, unless it has been touched after an epoch.
+func (c *Crew) Inspect(s *Setting, t runs.Table, keys []event.Hash, through Epoch, done func([]Sighting)) {
+	found, then := make([]Sighting, len(keys)), Setting{Epoch: s.Epoch, Streamed: through}
+	c.onEach(s, func(w *worker) {
+		var lines prefetch.List
+		own := make([]int, 0, len(keys)/w.workers)
+		for i, key := range keys {
+			if t == runs.Members || w.owns(key) { // a member is with its key, which it doesn't name
+				own = append(own, i)
+				w.table.prefetchSlot(&lines, key)
+			}
+		}
+		lines.Issue()
+		for _, i := range own {
+			w.table.prefetchEntry(&lines, keys[i])
+		}
+		lines.Issue()
+		copies := make([]byte, 0, 64*len(own)) // most records are smaller
+		for _, i := range own {
+			switch e, waits := w.table.find(keys[i]).entry, w.mayWait(t, keys[i]); {
+			case e == nil && t == runs.Members:
+			case e == nil:
+				found[i].Unknown = !waits && !w.cold.runs.MayHave(t, keys[i], w.Horizon)
+			case waits || !then.streamed(e.stamp()):
+				found[i].Touched = true
+			default:
+				if shape := w.Rules.ShapeOf(e.record()); shape != nil {
+					copies = append(copies[len(copies):], shape.Exact(e.record())...)
+					found[i].Record = slices.Clip(copies)
+				}
+			}
+		}
+	}, func() { done(found) })
+}
+
+// mayWait reports whether a touch that waits may be for a key or a member.
+func (w *worker) mayWait(t runs.Table, key event.Hash) bool {
+	return t == runs.Members && len(w.queues.byKey) > 0 || w.queues.byKey[key] != nil
+}

@@ -1,0 +1,65 @@
+package counters
+
+import (
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+)
+
+// Residents are what the workers had for some keys or members. They must be right in every bucket from Horizon on.
+type Residents struct {
+	Found   []inline.Sighting
+	Horizon int64
+	// Recount, if it isn't nil, must be called once. It blocks, and returns what the records should be.
+	Recount func() (map[event.Hash][]byte, error)
+}
+
+// Residents may be called from any thread, and calls done on the loop. What it finds must equal the sum of all the Runs.
+func (v *Snapshot) Residents(t runs.Table, keys []event.Hash, done func(Residents, error)) {
+	v.onLoop(done, func(s *Store) {
+		then := s.setting
+		s.crew.Inspect(then, t, keys, v.streamed, func(found []inline.Sighting) {
+			for i := 0; i < len(found) && then.Rules != v.Rules; i++ {
+				found[i].Unknown = false // its family may be gone
+			}
+			done(Residents{Found: found, Horizon: then.Horizon}, nil)
+		})
+	})
+}
+
+// TouchedResidents is Residents for those that have been touched since. It takes them as they are now, with a Recount
+// from the runs and the rows that those lack. It finds none while there are more such rows than one sort takes.
+func (v *Snapshot) TouchedResidents(t runs.Table, keys []event.Hash, done func(Residents, error)) {
+	v.onLoop(done, func(s *Store) {
+		if s.stream.Lag(0).Bytes > s.budget().step {
+			done(Residents{}, nil)
+			return
+		}
+		then, tail, job := s.setting, s.tail(), s.foldJob(host.Batch, s.catalog.current.Retain())
+		recount := func() (map[event.Hash][]byte, error) {
+			defer job.Base.Release()
+			f, wanted := fold.New(job), map[event.Hash]runs.Table{}
+			defer f.Free()
+			for _, piece := range tail {
+				f.Add(piece.Index, piece.Rows)
+			}
+			for _, key := range keys {
+				wanted[key] = t
+			}
+			return f.Records(wanted)
+		}
+		s.crew.Inspect(then, t, keys, then.Epoch, func(found []inline.Sighting) { done(Residents{found, then.Horizon, recount}, nil) })
+	})
+}
+
+func (v *Snapshot) onLoop(done func(Residents, error), work func(*Store)) {
+	v.store.Host.After(0, func() {
+		if v.store.jobs.closed.Load() {
+			done(Residents{}, ErrClosed)
+		} else {
+			work(v.store)
+		}
+	})
+}
