@@ -16,4 +16,5 @@ A proof before each proposal was dropped too: a change that commits needs none, 
 **Cost.** A change of the map waits for a majority to save it. In one run an erasure's took 0.3 s. `import`, `accept-loss`, `features diff` and `erase` without arguments now need a control majority, and try for 10 s or `--wait`.
 
 **Tests.** `velocity.ANodeThatHasMissedChangesVouchesForNothing` and `admin.AToolLeavesANodeWhoseMapIsOld` fail without the proof. `velocity.DataCanBeReadWhileTheControlShardHasNoMajority` holds the way around the control shard.
-`sim.AProvenMapIsNeverOlderThanAnEarlierOne` passed 400 seeds, but it also passed them without the wait for a majority's save. That step rests on the argument above.
+`sim.AProvenMapIsNeverOlderThanAnEarlierOne` has random faults, and passed 400 seeds even without the wait for a majority's save. `sim.AChangeThatIsConfirmedIsInEveryLaterProof` cuts the leader off
+at the moment that it confirms, and does fail without it.

@@ -64,3 +64,28 @@ func TestAProvenMapIsNeverOlderThanAnEarlierOne(t *testing.T) {
 		}
 	})
 }
+
+// The leader applies a change before its followers know that it is committed.
+func TestAChangeThatIsConfirmedIsInEveryLaterProof(t *testing.T) {
+	eachSeed(t, 5, usualFeatures, func(w *world) {
+		w.Run(2 * time.Second)
+		seats := w.newestMap().Control.Seats
+		leader := w.machines[w.machines[seats[0]-1].node.Replica(cluster.Control).Leader()-1]
+		next, confirmed, proofs := leader.node.Map().Next(), false, 0
+		leader.node.Replica(cluster.Control).ProveMap(next.Version, recoverWithin, func(uint64, error) {
+			confirmed = true
+			isolate(leader)
+		})
+		w.Run(time.Second / 2)
+		_ = leader.node.ProposeMap(next) // it has a control seat
+		w.mustAwait("the confirmation", func() bool { return confirmed })
+		for _, id := range seats {
+			w.machines[id-1].node.Replica(cluster.Control).ProveMap(0, recoverWithin, func(version uint64, err error) {
+				if proofs++; err != nil || version < next.Version {
+					w.broke("version %d was proven after %d was confirmed: %v", version, next.Version, err)
+				}
+			})
+		}
+		w.mustAwait("the others' proofs", func() bool { return proofs == len(seats)-1 })
+	})
+}
