@@ -11,8 +11,11 @@ import (
 // MaxTerm is the highest term that a message may carry, so that no term ever wraps round.
 const MaxTerm = 1 << 62
 
-// mostJoined is the most entries that joinAppends puts in one message.
-const mostJoined = 128
+// The most entries that joinAppends puts in one message, and the most bytes of them, which a link must carry in one frame.
+const (
+	mostJoined      = 128
+	mostJoinedBytes = 4 << 20
+)
 
 // A Message passes between members. Any thread may encode or decode it.
 type Message struct{ decoded *raftpb.Message }
@@ -71,5 +74,13 @@ func lastTo(messages []*raftpb.Message, to uint64) *raftpb.Message {
 func continues(previous, m *raftpb.Message) bool {
 	entries := len(previous.GetEntries())
 	return previous.GetType() == raftpb.MsgApp && m.GetType() == raftpb.MsgApp && previous.GetTerm() == m.GetTerm() &&
-		previous.GetIndex()+uint64(entries) == m.GetIndex() && entries+len(m.GetEntries()) <= mostJoined
+		previous.GetIndex()+uint64(entries) == m.GetIndex() && entries+len(m.GetEntries()) <= mostJoined &&
+		dataBytes(previous)+dataBytes(m) <= mostJoinedBytes
+}
+
+func dataBytes(m *raftpb.Message) (size int) {
+	for _, e := range m.GetEntries() {
+		size += len(e.GetData())
+	}
+	return size
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/velocity/internal/transport/link"
 )
 
 func TestOnlyAppendsThatContinueEachOtherAreJoined(t *testing.T) {
@@ -25,5 +27,18 @@ func TestOnlyAppendsThatContinueEachOtherAreJoined(t *testing.T) {
 	want := []shape{{1, 1, 10, 5, 6}, {2, 1, 10, 2, 5}, {2, 1, 13, 1, 6}, {1, 2, 15, 1, 6}, {1, 2, 16, mostJoined, 6}}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestJoinedAppendsFitALinksFrame(t *testing.T) {
+	var messages []*raftpb.Message
+	data := make([]byte, maxMessageBytes/2)
+	for after := range uint64(mostJoined) {
+		messages = append(messages, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: &after, Entries: []*raftpb.Entry{{Data: data}}})
+	}
+	for _, m := range joinAppends(messages) {
+		if size := len(Message{m}.Append(nil)); size > link.MaxFrame {
+			t.Fatalf("a message has %d bytes", size)
+		}
 	}
 }
