@@ -38,13 +38,13 @@ func (fs *fileSystem) SyncDir(dir string) error {
 	return fs.once(func() error { return fs.FS.SyncDir(dir) })
 }
 
-// Remove unlinks a file, and then frees it in steps. Where freed blocks are discarded, a large file at once stalls the disk.
+// Remove unlinks a file, and then frees it in steps unless it has another name. Where freed blocks are discarded, a large file at once stalls the disk.
 func (fs *fileSystem) Remove(path string) error {
 	f, err := fs.Open(path)
 	if err != nil { // it is a folder, or Remove will say what is wrong
 		return fs.once(func() error { return fs.FS.Remove(path) })
 	}
-	if err = fs.once(func() error { return fs.FS.Remove(path) }); err == nil {
+	if err = fs.once(func() error { return fs.FS.Remove(path) }); err == nil && !f.Linked() {
 		err = f.Truncate(0)
 	}
 	return errors.Join(err, f.Close())

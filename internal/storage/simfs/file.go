@@ -9,6 +9,18 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
+// FailReads makes every read of a file give an error, such as EIO for a bad sector, or succeed again if that is nil.
+func (s *FS) FailReads(path string, with error) error {
+	return s.inspect("spoil", path, func() error {
+		n := s.find(path)
+		if n == nil {
+			return fs.ErrNotExist
+		}
+		n.readErr = with
+		return nil
+	})
+}
+
 type file struct {
 	fs     *FS
 	node   *node
@@ -35,13 +47,16 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
+		if f.node.readErr != nil {
+			return f.node.readErr
+		}
 		n = copy(p, f.node.data[min(offset, int64(len(f.node.data))):])
 		return nil
 	}))
 	if err == nil && n < len(p) {
 		err = io.EOF
 	}
-	return n, err
+	return n, vfs.ReadError(err)
 }
 
 func (f *file) ReadCachedAt(p []byte, offset int64) error {
@@ -111,6 +126,7 @@ func (f *file) Evict() {
 	}))
 }
 
+func (*file) Linked() bool              { return false }
 func (*file) ExpectRandomReads()        {}
 func (*file) WriteOut(_, _ int64) error { return nil }
 func (*file) Forget(_, _ int64)         {}

@@ -12,6 +12,7 @@ const sectorSize = 512
 type node struct {
 	data, storedData []byte
 	writes           []write
+	readErr          error
 
 	children, storedChildren map[string]*node // nil in a file
 	relinks                  [][]link         // each is atomic

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -89,4 +90,9 @@ func (f *osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f *osFile) Linked() bool {
+	info, err := f.Stat()
+	return err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0
 }

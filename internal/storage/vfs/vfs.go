@@ -3,6 +3,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"example.com/velocity/internal/platform/host"
@@ -11,6 +12,8 @@ import (
 var (
 	// ErrDamaged is wrapped by every error about stored bytes that fail a check, or that should exist and don't.
 	ErrDamaged = errors.New("stored data is damaged")
+	// ErrUnreadable is the damage that the disk or the file system reports itself. Unlike a wrong checksum, it may pass.
+	ErrUnreadable = fmt.Errorf("%w: the disk can't read it", ErrDamaged)
 	// ErrWouldBlock says that a read can't be served from memory.
 	ErrWouldBlock = errors.New("read would wait for the disk")
 )
@@ -58,4 +61,6 @@ type File interface {
 	Evict()
 	Truncate(size int64) error
 	Size() (int64, error)
+	// Linked reports whether a file that has been removed may still have another name.
+	Linked() bool
 }
