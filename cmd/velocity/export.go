@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/export"
 	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 type exportCommand struct {
@@ -116,5 +117,8 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return vfs.OS.SyncDir(filepath.Dir(path))
 }

@@ -50,7 +50,9 @@ func Join(m *cluster.Map, name, addr, zone string) (*cluster.Map, error) {
 func Depart(m *cluster.Map, health Health, name string, how cluster.Departure, heir string) (*cluster.Map, error) {
 	next := m.Next()
 	n := next.NodeNamed(name)
-	if n == nil {
+	if n == nil && how == cluster.Removing && slices.Contains(m.Removed, name) {
+		return nil, nil
+	} else if n == nil {
 		return nil, refuse("the cluster has no node named %q", name)
 	}
 	n.Leaving, n.Heir = how, 0

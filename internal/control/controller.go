@@ -41,7 +41,11 @@ func NewController(replaceAfter time.Duration) *Controller {
 }
 
 // Observe takes a node's report.
+// One under an older map than the node has just reported comes from a process that was given up, and hears nothing.
 func (c *Controller) Observe(now time.Duration, r Report) {
+	if last := c.nodes[r.Node]; last != nil && r.MapVersion < last.MapVersion && now-last.silentSince < awayAfter {
+		return
+	}
 	c.nodes[r.Node] = &witnessed{r, true, now}
 }
 

@@ -87,8 +87,15 @@ func blocked(m *cluster.Map, health Health, id cluster.ShardID) bool {
 
 // dropRemoved forgets the nodes that are being removed and hold nothing.
 func dropRemoved(m *cluster.Map) (changed bool) {
+	const remembered = 64
 	before, held := len(m.Nodes), SeatsHeld(m)
-	m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool { return n.Leaving == cluster.Removing && held[n.ID] == 0 })
+	m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool {
+		gone := n.Leaving == cluster.Removing && held[n.ID] == 0
+		if gone {
+			m.Removed = slices.Concat(m.Removed[max(len(m.Removed)+1-remembered, 0):], []string{n.Name})
+		}
+		return gone
+	})
 	return len(m.Nodes) < before
 }
 

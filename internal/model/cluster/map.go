@@ -104,6 +104,8 @@ type Map struct {
 	Resumed uint64 `json:"resumed,omitempty"`
 	// Upcoming is the definitions that shards are logging, and that become Features once all have. It is usually nil.
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
+	// Removed names the nodes that were removed last, so that repeating a removal can be told from a mistyped name.
+	Removed []string `json:"removed,omitempty"`
 	// Tombstones are those of all erased identifiers. Every shard copies them to its log.
 	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
 }

@@ -27,6 +27,7 @@ type elections struct {
 	*self
 	peers *peers
 	lag   *lag
+	clock *clock
 
 	ledAt    time.Duration // when a working leader was last seen
 	nextAt   time.Duration // no campaign before this
@@ -91,6 +92,9 @@ func (e *elections) checkLeader() {
 	if e.leader == e.id {
 		if e.canCommit() {
 			e.ledAt, e.failures = now, 0
+		}
+		if e.clock.disputed { // the log's time would stand still, and with it expiry and comparisons
+			e.yieldLeadTo(func(p *peer) bool { return p.timely })
 		}
 		if e.followerLags(now) || now < e.yieldUntil {
 			e.Group.Heartbeat()
@@ -164,10 +168,12 @@ func (e *elections) followerLags(now time.Duration) bool {
 }
 
 // yieldLead passes the lead to the serving voter that has most of the log.
-func (e *elections) yieldLead() {
+func (e *elections) yieldLead() { e.yieldLeadTo(func(*peer) bool { return true }) }
+
+func (e *elections) yieldLeadTo(fit func(*peer) bool) {
 	now, heir := e.Host.Now(), uint64(0)
 	for _, s := range e.state.Seats {
-		if p := e.peers.livePeer(s.Voter); p != nil && p.serving && e.Group.Matched(s.Voter) > e.Group.Matched(heir) {
+		if p := e.peers.livePeer(s.Voter); p != nil && p.serving && fit(p) && e.Group.Matched(s.Voter) > e.Group.Matched(heir) {
 			heir = s.Voter
 		}
 	}

@@ -90,7 +90,7 @@ func New(c *core.Core, state *State, w *witness.Witness, owner Owner) *Member {
 	m.clock = clock{self: s, peers: &m.peers}
 	m.lag = lag{self: s, peers: &m.peers}
 	m.proofs = proofs{self: s, peers: &m.peers}
-	m.elections = elections{self: s, peers: &m.peers, lag: &m.lag}
+	m.elections = elections{self: s, peers: &m.peers, lag: &m.lag, clock: &m.clock}
 	m.role = role{self: s, peers: &m.peers, proofs: &m.proofs, elections: &m.elections, announce: m.announceServing}
 	m.beats = beats{self: s, peers: &m.peers, elections: &m.elections}
 	m.seating = seating{self: s, peers: &m.peers, elections: &m.elections, announce: m.announce}

@@ -134,3 +134,29 @@ func TestAReplicaIsCompleteOnlyOnceAPeerHasLoggedItsWrites(t *testing.T) {
 		t.Error("one peer's proof isn't enough")
 	}
 }
+
+func TestALeaderWithAWrongClockPassesTheLeadOn(t *testing.T) {
+	s := newTestShard(t)
+	leader, _, _ := s.byRole()
+	leader.host.SetClockOffset(30 * time.Second)
+	s.Run(2 * disagreeFor)
+	if now, _, _ := s.byRole(); now == leader || now.View().AgreedTime() == 0 {
+		t.Errorf("n%d leads, and its agreed time is %d", now.id, now.View().AgreedTime())
+	}
+}
+
+func TestAProcessThatWasGivenUpDoesNotDisturbItsSuccessor(t *testing.T) {
+	s := newTestShard(t)
+	leader, n, _ := s.byRole()
+	former := *n // it goes on sending, and hears nothing
+	former.disk, former.witness = n.disk.Clone(), witness.InMemory()
+	n.wipe()
+	s.awaitServing(n)
+	former.start()
+	for range 100 {
+		s.Run(20 * time.Millisecond)
+		if !leader.View().Hears(n.id) || n.phase() != Serving {
+			t.Fatalf("at %v the leader has lost the successor, which is %s", s.Now(), n.phase())
+		}
+	}
+}

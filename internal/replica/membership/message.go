@@ -52,6 +52,14 @@ func (b *beat) receive(m *Member, from cluster.NodeID) (changed bool) {
 	if late := time.Duration(p.stamp - b.stamp); late > 0 && late < time.Minute {
 		return false // overtaken by a later beat
 	}
+	if m.peers.sentAt(b.echo) < p.echoedAt && p.alive(now) {
+		// Another process of that node has just started, or was given up and hears nothing. The first will answer this.
+		if other := *p; b.prompt {
+			other.stamp = b.stamp
+			m.beats.send(m.beats.describe(), &other)
+		}
+		return false
+	}
 	changed = p.id != b.id || p.serving != b.serving || m.peers.awaitsAnswer(p, now)
 	if !sameDisk(p.id, b.id) {
 		p.mostSaved = 0

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,10 @@ func Open(dataDir string, member Member) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
+	// One that had to go elsewhere stays there. A second, once the first folder has room again, would leave it behind.
+	if i := slices.IndexFunc(paths, inUse); i > 0 {
+		paths = paths[i:]
+	}
 	failures := []error{ErrUnavailable}
 	for _, path := range paths {
 		f, err := openVolatile(path, member)
@@ -44,7 +49,11 @@ func Open(dataDir string, member Member) (*Witness, error) {
 		}
 		w, err := mapFile(f)
 		if err != nil {
-			return nil, errors.Join(fmt.Errorf("witness %s: %w", path, err), f.Close())
+			failures = append(failures, fmt.Errorf("witness %s: %w", path, err), f.Close())
+			if errors.Is(err, unix.ENOSPC) {
+				continue
+			}
+			return nil, errors.Join(failures[1:]...)
 		}
 		if former := Member(w.memory.member.Load()); former != member && former != 0 && member != 0 {
 			w.Clear() // it is about another folder that was once at this path
@@ -55,6 +64,11 @@ func Open(dataDir string, member Member) (*Witness, error) {
 		return w, nil
 	}
 	return nil, errors.Join(failures...)
+}
+
+func inUse(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.Size() == int64(fileSize)
 }
 
 // openVolatile refuses a folder that is on a disk, as /run is in many containers. A witness that survived a power cut

@@ -130,7 +130,10 @@ func TestARemovedNodeIsNotReadyAndHandsOutNoMap(t *testing.T) {
 	succeed(t, reach(c, "node", "replace", "n1", "n5"))
 	awaitStatus(t, c, "removed from the cluster")
 	other := []string{"--addr", c.Nodes[1].Addr}
-	succeed(t, append([]string{"node", "remove", rejoining.Name}, other...))
+	for range 2 {
+		succeed(t, append([]string{"node", "remove", rejoining.Name}, other...))
+	}
+	fail(t, append([]string{"node", "remove", "mistyped"}, other...), "no node named")
 	empty(t, rejoining)
 	devtest.Restart(t, rejoining) // its first --join address is the removed node's
 	status := devtest.Run(t, append([]string{"status"}, other...)...)

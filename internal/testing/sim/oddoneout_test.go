@@ -46,7 +46,7 @@ func (m *machine) restartToCompareOften() {
 // falsifyViews gives a shard the unlabelled views of one with a shorter log, and what ties them to that, so that only a comparison can tell.
 func (m *machine) falsifyViews(t *testing.T) cluster.ShardID {
 	t.Helper()
-	m.w.mustAwait("the end of all calls", func() bool { return len(m.w.traffic.open) == 0 }) // nothing guards them until the comparison
+	m.w.traffic.awaitEnd() // nothing guards them until the comparison
 	var from, to cluster.ShardID = 0, 1
 	if m.node.Replica(from).Status().Applied > m.node.Replica(to).Status().Applied {
 		from, to = to, from
@@ -99,10 +99,18 @@ func TestTwoReplicasThatDifferGiveNoWrongAnswer(t *testing.T) {
 	w.traffic.mustRecord(t, w.callers[0])
 }
 
+// awaitEnd waits for the open calls, and for the reads that follow up to a second after each.
+func (tr *traffic) awaitEnd() {
+	for range 2 {
+		tr.mustAwait("the end of all calls", func() bool { return len(tr.open) == 0 })
+		tr.Run(time.Second)
+	}
+}
+
 // falsifyResidents has a machine count every event of shard 0 once more.
 func (m *machine) falsifyResidents(t *testing.T) {
 	t.Helper()
-	m.w.mustAwait("the end of all calls", func() bool { return len(m.w.traffic.open) == 0 })
+	m.w.traffic.awaitEnd()
 	inspector, invented := m.node.Replica(0).Inspector(), []byte(nil)
 	view := must.Get(inspector.Open(false))
 	must.Succeed(t, inspector.Close(view, view.Rows(func(row *event.Row) error {
