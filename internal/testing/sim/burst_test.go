@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -52,14 +54,19 @@ func TestNoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind(t *testing.T) 
 		}
 	}
 	w.Run(2 * time.Second)
-	applied := w.machines[0].node.Replica(0).Status().Applied
+	quick := w.machines[0].node.Replica(0)
+	logged := func() (rows int) { // its index moves with comparisons too
+		must.Succeed(t, withView(quick, func(v inspect.View) error { return v.Rows(func(*event.Row) error { rows++; return nil }) }))
+		return rows
+	}
+	before := logged()
 	for n := range 20 {
 		w.traffic.plainCall(w.callers[0], n, true, ignore)
 		w.Run(10 * time.Millisecond)
 	}
 	w.Run(2 * time.Second)
-	if status := w.machines[0].node.Replica(0).Status(); status.PendingRows > 0 || status.Applied != applied {
-		t.Errorf("n1 went from entry %d to %d, and holds %d rows besides", applied, status.Applied, status.PendingRows)
+	if pending, after := quick.Status().PendingRows, logged(); pending > 0 || after != before || before == 0 {
+		t.Errorf("n1 went from %d logged rows to %d, and holds %d besides", before, after, pending)
 	}
 	for _, m := range slow {
 		m.host.Release(host.Stream)
