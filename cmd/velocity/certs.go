@@ -18,7 +18,7 @@ type certsCommand struct {
 }
 
 func (*certsCommand) Help() string {
-	return `Without --caller, a new folder gets one token for each role. Run again on the same folder, it renews the certificates of --peers and keeps the authority, the hashing secret and the tokens. Nodes notice changed files without a restart.
+	return `Without --caller, a new folder gets one token for each role. Run again on the same folder, it renews the certificates of --peers and keeps their host names, the authority, the hashing secret and the tokens. Nodes notice changed files without a restart.
 
 Examples:
 

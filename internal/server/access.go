@@ -42,13 +42,21 @@ func (s *server) reloadCredentials(ctx context.Context) {
 			return
 		case <-tick:
 		}
-		before := s.Credentials.Expiry()
+		before, callers := s.Credentials.Expiry(), s.Credentials.Callers()
 		if err := s.Credentials.Reload(); err != nil {
 			s.quiet.warn("the credentials can't be reloaded, so the last good ones stay", "error", err)
-		} else if after := s.Credentials.Expiry(); !after.Equal(before) {
+		}
+		if after := s.Credentials.Expiry(); !after.Equal(before) {
 			s.Log.Info("loaded a new certificate", "expires", after)
 		}
+		if after := s.Credentials.Callers(); !slices.Equal(after, callers) {
+			s.Log.Info("loaded new tokens", "added", without(after, callers), "revoked", without(callers, after))
+		}
 	}
+}
+
+func without(all, others []security.Caller) []security.Caller {
+	return slices.DeleteFunc(slices.Clone(all), func(c security.Caller) bool { return slices.Contains(others, c) })
 }
 
 func (s *server) grpcAuthorizer() func(token string, write bool) error {

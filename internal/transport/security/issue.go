@@ -32,7 +32,7 @@ type Order struct {
 }
 
 // Issue fills a credentials folder. It renews the nodes' certificates and adds the callers that are new,
-// and keeps the authority, the hashing secret and the tokens that are there.
+// and keeps the authority, the hashing secret, the tokens and the host names that are there.
 func Issue(dir string, order Order) error {
 	if err := vfs.OS.MkdirAll(dir); err != nil {
 		return err
@@ -45,6 +45,7 @@ func Issue(dir string, order Order) error {
 		if err := CheckName(name); err != nil {
 			return err
 		}
+		hosts = slices.Concat(hosts, formerHosts(dir, name))
 		if err := issue(dir, name, nodeTemplate(name, hosts, order.Lifetime), &authority); err != nil {
 			return fmt.Errorf("making the certificate of %s: %w", name, err)
 		}
@@ -53,6 +54,24 @@ func Issue(dir string, order Order) error {
 		return err
 	}
 	return EnsureSecret(filepath.Join(dir, SecretFile))
+}
+
+// formerHosts returns the names in a node's present certificate, by which callers may be reaching it.
+func formerHosts(dir, name string) []string {
+	text, _ := os.ReadFile(filepath.Join(dir, name+CertSuffix)) // a certificate that is missing or spoiled has none
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil
+	}
+	former, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil
+	}
+	hosts := former.DNSNames
+	for _, ip := range former.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return hosts
 }
 
 func ensureAuthority(dir string) (tls.Certificate, error) {
@@ -87,7 +106,9 @@ func template(name string, lifetime time.Duration) *x509.Certificate {
 func nodeTemplate(name string, hosts []string, lifetime time.Duration) *x509.Certificate {
 	c := template(name, lifetime)
 	c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+	hosts = append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
 		if ip := net.ParseIP(host); ip != nil {
 			c.IPAddresses = append(c.IPAddresses, ip)
 		} else {
@@ -128,7 +149,7 @@ func addCallers(dir string, callers []Caller) error {
 	path := filepath.Join(dir, TokensFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		text = []byte("# Name, role and the SHA-256 of the token. Delete a line to revoke its token.")
+		text = []byte("# Name, role and the SHA-256 of the token. To revoke one, delete its line beside ca.key, and copy that file to every node.")
 		if len(callers) == 0 {
 			for _, role := range TokenRoles {
 				callers = append(callers, Caller{role.String(), role})

@@ -1,11 +1,16 @@
 package security
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -15,22 +20,26 @@ import (
 type Credentials struct {
 	dir, node string
 	current   atomic.Pointer[loaded]
+	tokens    atomic.Pointer[tokenTable]
 }
 
 type loaded struct {
 	certificate tls.Certificate
 	roots       *x509.CertPool
-	tokens      tokenTable
 }
 
 // Load reads a node's files from a credentials folder.
 func Load(dir, node string) (*Credentials, error) {
 	c := &Credentials{dir: dir, node: node}
+	c.tokens.Store(new(tokenTable))
 	return c, c.Reload()
 }
 
-// Reload reads the files again. If they don't fit together, as when half of them are replaced, nothing changes.
-func (c *Credentials) Reload() (err error) {
+// Reload reads the files again. The certificate and the authorities change only if they fit together, and the tokens only
+// if their file is whole. Neither waits for the other, so a bad certificate doesn't hold up a revocation.
+func (c *Credentials) Reload() error { return errors.Join(c.reloadCertificate(), c.reloadTokens()) }
+
+func (c *Credentials) reloadCertificate() (err error) {
 	var l loaded
 	if l.roots, err = readAuthorities(filepath.Join(c.dir, AuthorityFile)); err != nil {
 		return err
@@ -41,19 +50,51 @@ func (c *Credentials) Reload() (err error) {
 	if name := l.certificate.Leaf.Subject.CommonName; name != c.node {
 		return fmt.Errorf("the certificate of %s was made for %q", c.node, name)
 	}
-	text, err := os.ReadFile(filepath.Join(c.dir, TokensFile))
-	if err != nil {
-		return fmt.Errorf("reading the callers' tokens: %w", err)
+	chain, err := x509.ParseCertificates(bytes.Join(l.certificate.Certificate, nil))
+	if err == nil {
+		err = cmp.Or(verify(chain, l.roots, x509.ExtKeyUsageServerAuth), verify(chain, l.roots, x509.ExtKeyUsageClientAuth))
 	}
-	if l.tokens, err = parseTokens(string(text)); err != nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("%s doesn't vouch for the certificate of %s: %w", AuthorityFile, c.node, err)
 	}
 	c.current.Store(&l)
 	return nil
 }
 
+func verify(chain []*x509.Certificate, roots *x509.CertPool, use x509.ExtKeyUsage) error {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{use}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}
+
+func (c *Credentials) reloadTokens() error {
+	text, err := os.ReadFile(filepath.Join(c.dir, TokensFile))
+	if err != nil {
+		return fmt.Errorf("reading the callers' tokens: %w", err)
+	}
+	tokens, err := parseTokens(string(text))
+	if err != nil {
+		return err
+	}
+	if len(tokens) == 0 && len(c.Callers()) > 0 && !bytes.HasSuffix(text, []byte("\n")) {
+		return fmt.Errorf("%s is empty or cut short; to revoke every token, leave a whole line of comment in it", TokensFile)
+	}
+	c.tokens.Store(&tokens)
+	return nil
+}
+
+// Callers lists whom the tokens stand for, by name.
+func (c *Credentials) Callers() []Caller {
+	return slices.SortedFunc(maps.Values(*c.tokens.Load()), func(a, b Caller) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role))
+	})
+}
+
 // Caller returns whom a token stands for.
-func (c *Credentials) Caller(token string) Caller { return c.current.Load().tokens.lookUp(token) }
+func (c *Credentials) Caller(token string) Caller { return c.tokens.Load().lookUp(token) }
 
 // Expiry returns when the node's certificate ends.
 func (c *Credentials) Expiry() time.Time { return c.current.Load().certificate.Leaf.NotAfter }
@@ -91,12 +132,7 @@ func (c *Credentials) PeerTLS() *tls.Config {
 		},
 		InsecureSkipVerify: true, // the built-in check can't follow a reload, so VerifyConnection replaces it
 		VerifyConnection: func(state tls.ConnectionState) error {
-			options := x509.VerifyOptions{Roots: c.current.Load().roots, Intermediates: x509.NewCertPool()}
-			for _, intermediate := range state.PeerCertificates[1:] {
-				options.Intermediates.AddCert(intermediate)
-			}
-			_, err := state.PeerCertificates[0].Verify(options)
-			return err
+			return verify(state.PeerCertificates, c.current.Load().roots, x509.ExtKeyUsageServerAuth)
 		},
 	}
 }

@@ -146,3 +146,48 @@ func TestNamesCannotLeaveTheFolderOrReplaceTheAuthority(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewingKeepsHostNames(t *testing.T) {
+	dir := t.TempDir()
+	for _, hosts := range [][]string{{"counts.example", "192.0.2.1"}, {"n1.example"}, nil} {
+		must.Succeed(t, Issue(dir, Order{Nodes: map[string][]string{"n1": hosts}, Lifetime: time.Hour}))
+	}
+	leaf := must.Get(loadPair(dir, "n1")).Leaf
+	must.Succeed(t, errors.Join(leaf.VerifyHostname("counts.example"), leaf.VerifyHostname("192.0.2.1"), leaf.VerifyHostname("n1.example")))
+	if len(leaf.DNSNames)+len(leaf.IPAddresses) != 6 {
+		t.Errorf("names are repeated: %v and %v", leaf.DNSNames, leaf.IPAddresses)
+	}
+}
+
+func TestACertificateThatNobodyWouldAcceptIsNotLoadedAndHoldsUpNoRevocation(t *testing.T) {
+	for name, spoil := range map[string]func(dir string) error{
+		"expired": func(dir string) error { return Issue(dir, order(-time.Hour)) },
+		"of another authority": func(dir string) error {
+			other, _ := issued(t)
+			move := func(file string) error { return os.Rename(filepath.Join(other, file), filepath.Join(dir, file)) }
+			return errors.Join(move("n1"+CertSuffix), move("n1"+KeySuffix))
+		},
+	} {
+		dir, n1 := issued(t)
+		n2 := load(t, dir, "n2")
+		must.Succeed(t, errors.Join(spoil(dir), WritePrivate(filepath.Join(dir, TokensFile), []byte("# nobody\n"))))
+		reported := n1.Reload()
+		if _, err := handshake(t, n2.PeerTLS(), n1.ServerTLS()); err != nil || reported == nil {
+			t.Errorf("%s: Reload gave %v, and a handshake %v", name, reported, err)
+		}
+		if n1.Caller(token(t, dir, "admin")).Role != Nobody {
+			t.Errorf("%s: a revoked token still works", name)
+		}
+	}
+}
+
+func TestATokensFileThatIsBeingCopiedLocksNobodyOut(t *testing.T) {
+	dir, n1 := issued(t)
+	whole := must.Get(os.ReadFile(filepath.Join(dir, TokensFile)))
+	for _, size := range []int{0, 10, len(whole) - 10} {
+		must.Succeed(t, WritePrivate(filepath.Join(dir, TokensFile), whole[:size]))
+		if err := n1.Reload(); err == nil || n1.Caller(token(t, dir, "admin")).Role != Admin {
+			t.Errorf("with %d bytes of the file, Reload gave %v", size, err)
+		}
+	}
+}
