@@ -33,9 +33,12 @@ type Call struct {
 const ownBytes = unsafe.Offsetof(Call{}.sent)
 
 // StartRecord is [Client.Record] without the wait. It has finished with e when it returns.
-// An error is an [*Error] or [ErrReadOnly]: nothing was sent, and Done won't be called.
+// An error is an [*Error], [ErrReadOnly] or [ErrClosed]: nothing was sent, and Done won't be called.
 // An undeclared name or a time out of range is known only once the cluster has confirmed it, and comes as [Reply.Mistake].
 func (c *Client) StartRecord(call *Call, e *Event) error {
+	if c.closed.Load() {
+		return ErrClosed
+	}
 	if !c.cluster.MayWrite() {
 		return ErrReadOnly
 	}
@@ -53,6 +56,9 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 
 // StartCounts is [Client.Counts] without the wait, in the manner of [Client.StartRecord].
 func (c *Client) StartCounts(call *Call, q *Query) error {
+	if c.closed.Load() {
+		return ErrClosed
+	}
 	c.begin(call)
 	switch err := call.request.Read(call.sent.Map.Features, c.cluster.Hasher(), q); {
 	case err == nil:

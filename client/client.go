@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
@@ -45,6 +46,7 @@ type Options struct {
 type Client struct {
 	cluster backend
 	observe Observer
+	closed  atomic.Bool
 }
 
 // An Observer sees each reply and how long it took, for metrics. It must not block or keep the reply.
@@ -69,7 +71,13 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 }
 
 // Over is how a Velocity node makes a Client of the connections that it already has. Applications use [Dial].
-func Over(connections backend, observe Observer) *Client { return &Client{connections, observe} }
+func Over(connections backend, observe Observer) *Client {
+	return &Client{cluster: connections, observe: observe}
+}
 
-// Close ends the connections. Requests in flight get their replies, flagged. It must not be called from [Call.Done].
-func (c *Client) Close() { c.cluster.Close() }
+// Close ends the connections. Requests in flight get their replies, flagged, and later ones get [ErrClosed].
+// It must not be called from [Call.Done].
+func (c *Client) Close() {
+	c.closed.Store(true)
+	c.cluster.Close()
+}

@@ -40,6 +40,9 @@ type Warning = intake.Warning
 // ErrReadOnly is returned for an event when the client's token may only read.
 var ErrReadOnly = errors.New("velocity: the token's role doesn't allow recording events")
 
+// ErrClosed is returned for a request that is started after [Client.Close] was called.
+var ErrClosed = errors.New("velocity: the client is closed")
+
 // The errors for an event that wasn't acknowledged. Its Reply still holds the features that could be read.
 var (
 	ErrUnknown = errors.New("velocity: the event was not acknowledged and may yet count; send it again with the same id")

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -30,15 +31,20 @@ func (c *Coordinator) upgradeIfOutdated(call *Call, now time.Duration) {
 // AskForMapEvery is how often AskForMap should be called, so that a caller who has sent nothing lately still knows new names.
 const AskForMapEvery = 250 * time.Millisecond
 
-// AskForMap sends one node a frame, which it answers with its map if that is newer. It keeps to a node while that is reachable.
+// AskForMap sends one node a frame, which it answers with its map if that is newer. Any one node's may be old,
+// so it asks a different one each time. In a large cluster, where that would open a link to each, it keeps to one that it can reach.
 func (c *Coordinator) AskForMap() {
 	c.mu.Lock()
 	defer c.unlock()
 	if c.closed {
 		return
 	}
-	if c.nodes.informant == nil || !c.nodes.informant.reachable(c.config.Host.Now()) || c.layout.Node(c.nodes.informant.id) == nil {
-		c.nodes.informant = c.nodes.get(c.layout.Nodes[c.config.Host.Rand()%uint64(len(c.layout.Nodes))].ID)
+	all, last := c.layout.Nodes, c.nodes.informant
+	switch i := slices.IndexFunc(all, func(n cluster.Node) bool { return last != nil && n.ID == last.id }); {
+	case i < 0:
+		c.nodes.informant = c.nodes.get(all[c.config.Host.Rand()%uint64(len(all))].ID)
+	case !c.layout.Large() || !last.reachable(c.config.Host.Now()):
+		c.nodes.informant = c.nodes.get(all[(i+1)%len(all)].ID)
 	}
 	c.send(c.nodes.informant)
 }

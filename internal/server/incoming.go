@@ -91,7 +91,7 @@ func (c *coordinator) Handle(frame []byte) error {
 	}
 	if c.server.Credentials != nil && time.Since(c.checkedAt) > reloadEvery {
 		c.checkedAt = time.Now()
-		if !c.role().Includes(c.granted) {
+		if c.role() != c.granted { // the caller learns a new role by dialling again
 			return errUnauthenticated
 		}
 	}

@@ -14,7 +14,7 @@ func TestANodeDialsItsOwnAddressForAPeerWhateverItWasOffered(t *testing.T) {
 	p := &Pool{options: Options{From: 1, Own: func() *cluster.Map { return mapWith(ownAddr) }}}
 	p.current.Store(mapWith(offeredAddr))
 	p.welcomed.Store(mapWith(offeredAddr))
-	_, err := p.dial(t.Context(), 2)
+	_, err := p.dial(t.Context(), 2, 2)
 	if bad, ok := errors.AsType[*net.AddrError](err); !ok || bad.Addr != ownAddr {
 		t.Errorf("dialling gave %v", err)
 	}

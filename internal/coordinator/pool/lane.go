@@ -1,9 +1,7 @@
 package pool
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,12 +30,13 @@ type lane struct {
 
 	mu     sync.Mutex
 	links  map[cluster.NodeID]*link.Link // nil once closed
+	up     map[cluster.NodeID]bool       // whether each link that has been tried came up
 	queued []*link.Link                  // those that have frames to flush
 }
 
 func newLane(p *Pool, h host.Host) *lane {
 	l := &lane{
-		pool: p, links: map[cluster.NodeID]*link.Link{},
+		pool: p, links: map[cluster.NodeID]*link.Link{}, up: map[cluster.NodeID]bool{},
 		woken: make(chan struct{}, 1), stop: make(chan struct{}),
 	}
 	l.coordinator = coordinator.New(coordinator.Config{Host: h, Map: p.Map(), Send: l.send, Wake: l.wake, MapChanged: p.Adopt})
@@ -134,22 +133,72 @@ func (l *lane) linkLocked(id cluster.NodeID) *link.Link {
 	if existing := l.links[id]; existing != nil {
 		return existing
 	}
+	var attempts atomic.Uint32
 	config := link.Config{
-		Dial:    func(ctx context.Context) (*link.Conn, error) { return l.pool.dial(ctx, id) },
-		Receive: func(frame []byte) error { return l.coordinator.Receive(id, frame) },
-		Changed: func(down error) {
-			if down == nil {
-				l.coordinator.LinkUp(id)
-			} else {
-				l.coordinator.LinkDown(id)
-			}
-		},
+		Dial:         func(ctx context.Context) (*link.Conn, error) { return l.pool.dial(ctx, id, attempts.Add(1)) },
+		Receive:      func(frame []byte) error { return l.coordinator.Receive(id, frame) },
+		Changed:      func(down error) { l.linkChanged(id, down == nil) },
+		HeedRefusals: l.pool.options.From == 0,
 	}
 	if !l.pool.eager() {
 		config.IdleAfter = idleAfter
 	}
 	l.links[id] = link.New(config)
 	return l.links[id]
+}
+
+func (l *lane) linkChanged(id cluster.NodeID, up bool) {
+	l.mu.Lock()
+	l.up[id] = up
+	l.mu.Unlock()
+	if up {
+		l.coordinator.LinkUp(id)
+		return
+	}
+	if l.coordinator.LinkDown(id); l.pool.Map().Node(id) == nil {
+		go l.drop(id) // closing a link waits for this call
+	}
+}
+
+// drop ends the link to a node that has left the cluster. A frame for that node would make a new one.
+func (l *lane) drop(id cluster.NodeID) {
+	l.mu.Lock()
+	gone := l.links[id]
+	l.mu.Unlock()
+	if gone == nil {
+		return
+	}
+	gone.Close()
+	l.mu.Lock()
+	current := l.links[id] == gone
+	if current {
+		delete(l.links, id)
+		delete(l.up, id)
+	}
+	l.mu.Unlock()
+	if current {
+		l.coordinator.LinkUp(id) // as it takes any node to be that it hasn't tried
+	}
+}
+
+// connect starts a link, and reports whether it is up or the lane is closed.
+func (l *lane) connect(id cluster.NodeID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.links == nil || l.linkLocked(id).Connect()
+}
+
+// mostlyDown reports that at least half of the links that were tried have failed.
+func (l *lane) mostlyDown() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	down := 0
+	for _, up := range l.up {
+		if !up {
+			down++
+		}
+	}
+	return down > 0 && 2*down >= len(l.up)
 }
 
 func (l *lane) close() {
@@ -163,34 +212,4 @@ func (l *lane) close() {
 	for _, each := range links {
 		each.Close()
 	}
-}
-
-// dial connects to a node, and takes any newer map that it offers.
-func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) {
-	m := p.welcomed.Load()
-	if p.options.Own != nil {
-		m = p.options.Own()
-	}
-	node := cmp.Or(m.Node(id), p.Map().Node(id))
-	if node == nil {
-		return nil, fmt.Errorf("node %d is not in the cluster", id)
-	}
-	hello := link.NewHello(m, p.options.From, id)
-	hello.ClusterID, hello.Token = p.Map().ID, p.options.Token
-	conn, welcome, err := link.Dial(ctx, node.Addr, p.options.TLS, hello)
-	if err != nil {
-		return nil, err
-	}
-	if m.Large() {
-		conn.ExpectGaps()
-	}
-	if welcome.Map != nil {
-		p.Adopt(welcome.Map)
-		if !p.Map().MayBe(welcome.Map.ID) { // the pool has just learned its cluster from another node
-			conn.Close()
-			return nil, cluster.ErrAnother
-		}
-		p.welcomed.CompareAndSwap(m, welcome.Map)
-	}
-	return conn, nil
 }

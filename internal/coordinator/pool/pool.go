@@ -43,7 +43,7 @@ type Options struct {
 type Pool struct {
 	options  Options
 	hasher   *event.Hasher
-	readOnly bool
+	readOnly atomic.Bool // by the latest welcome
 	current  atomic.Pointer[cluster.Map]
 	welcomed atomic.Pointer[cluster.Map] // from a node's welcome, whose addresses follow its settings
 	lanes    []*lane
@@ -71,11 +71,11 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 		return nil, errors.New("the node's welcome lacks a cluster map that matches its secret")
 	}
 	p := New(options, welcome.Map, hasher)
-	p.readOnly = !welcome.MayWrite
+	p.readOnly.Store(!welcome.MayWrite)
 	return p, nil
 }
 
-// New returns a pool for a caller that knows the cluster already, as a node does. It ignores Options.Addrs.
+// New returns a pool for a caller that knows the cluster already, as a node does.
 // A node must pass its later maps to Adopt; any other caller's pool asks for them.
 func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	p := &Pool{options: options, hasher: hasher, host: realhost.New()}
@@ -94,6 +94,7 @@ func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	}
 	if options.From == 0 {
 		p.lanes[0].flusher.Go(p.lanes[0].watchMap)
+		p.lanes[0].flusher.Go(p.lanes[0].watchLinks)
 	}
 	return p
 }
@@ -105,7 +106,16 @@ func (p *Pool) Map() *cluster.Map { return p.current.Load() }
 func (p *Pool) Hasher() *event.Hasher { return p.hasher }
 
 // MayWrite reports whether the token's role allows recording. Nodes hang up on a caller that writes without it.
-func (p *Pool) MayWrite() bool { return !p.readOnly }
+func (p *Pool) MayWrite() bool { return !p.readOnly.Load() }
+
+// Connect opens every lane's link to a node, and waits for them until ctx ends.
+func (p *Pool) Connect(ctx context.Context, id cluster.NodeID) {
+	for _, l := range p.lanes {
+		for !l.connect(id) && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
 
 // Close ends the calls in progress and the links. It must not be called from a call's Done.
 func (p *Pool) Close() {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,8 @@ const (
 	maxRedial = 100 * time.Millisecond
 	// redialShare is the pause between dials as a share of the outage so far.
 	redialShare = 50
+	// A node that has said no is seldom about to say yes, and each dial costs it a handshake.
+	refusedShare, maxRefusedRedial = 2, 5 * time.Second
 	// staggerDials is how long a dial may hang before another is started beside it.
 	staggerDials = 500 * time.Millisecond
 	// maxWaiting bounds the bytes kept for a connection that isn't up yet.
@@ -27,6 +30,8 @@ type Config struct {
 	// IdleAfter, unless zero, is how long a link that nobody uses goes on. The next frame starts it again.
 	// Only a link that is up goes idle, and Changed isn't told.
 	IdleAfter time.Duration
+	// HeedRefusals makes the pauses between dials grow to seconds while the node turns them away.
+	HeedRefusals bool
 }
 
 // A Link keeps a connection to one node. It dials at the first frame, and again whenever the connection fails.
@@ -89,11 +94,13 @@ func (l *Link) Flush() {
 }
 
 // Connect dials before there is anything to send, or cuts short the pause before the next dial.
-func (l *Link) Connect() {
+// It reports whether the link is up already.
+func (l *Link) Connect() (up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.hurryLocked()
 	l.startLocked()
+	return l.conn != nil
 }
 
 func (l *Link) hurryLocked() {
@@ -146,12 +153,20 @@ func (l *Link) run() {
 		l.use(nil)
 		l.config.Changed(err)
 		select {
-		case <-time.After(min(max(time.Since(lost)/redialShare, minRedial), maxRedial)):
+		case <-time.After(l.pause(time.Since(lost), err)):
 		case <-l.hurry:
 		case <-l.ctx.Done():
 			return
 		}
 	}
+}
+
+// pause returns how long to wait before the next dial.
+func (l *Link) pause(outage time.Duration, cause error) time.Duration {
+	if l.config.HeedRefusals && errors.Is(cause, ErrRefused) {
+		return min(max(outage/refusedShare, minRedial), maxRefusedRedial)
+	}
+	return min(max(outage/redialShare, minRedial), maxRedial)
 }
 
 // dial returns the first result of overlapping attempts. A slow handshake thus gets all the time that it needs,

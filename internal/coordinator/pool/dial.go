@@ -1,0 +1,89 @@
+package pool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/link"
+)
+
+// How often a pool that has lost most of its nodes asks at one of the addresses that it was given.
+const (
+	searchEvery   = time.Second
+	searchRefused = 5 * time.Second
+)
+
+// dial connects to a node, and takes any newer map that it offers.
+func (p *Pool) dial(ctx context.Context, id cluster.NodeID, attempt uint32) (*link.Conn, error) {
+	m, latest := p.welcomed.Load(), p.Map().Node(id)
+	if p.options.Own != nil {
+		m = p.options.Own()
+	}
+	if latest == nil {
+		return nil, fmt.Errorf("node %d is not in the cluster", id)
+	}
+	node := cmp.Or(m.Node(id), latest)
+	if p.options.Own == nil && attempt%2 == 0 { // the node may have moved since the welcome
+		node = latest
+	}
+	hello := link.NewHello(m, p.options.From, id)
+	hello.ClusterID, hello.Token = p.Map().ID, p.options.Token
+	conn, welcome, err := link.Dial(ctx, node.Addr, p.options.TLS, hello)
+	if err != nil {
+		return nil, err
+	}
+	if m.Large() {
+		conn.ExpectGaps()
+	}
+	if welcome.Map != nil {
+		p.Adopt(welcome.Map)
+		if !p.Map().MayBe(welcome.Map.ID) { // the pool has just learned its cluster from another node
+			conn.Close()
+			return nil, cluster.ErrAnother
+		}
+		p.welcomed.CompareAndSwap(m, welcome.Map)
+	}
+	if p.options.From == 0 {
+		p.readOnly.Store(!welcome.MayWrite)
+	}
+	return conn, nil
+}
+
+// watchLinks goes back to the addresses that the pool was given while those in its map mostly fail, as when all nodes have moved.
+func (l *lane) watchLinks() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		<-l.stop
+		cancel()
+	}()
+	addrs := l.pool.options.Addrs
+	for turn, pause := 0, searchEvery; len(addrs) > 0; turn++ {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+		if pause = searchEvery; l.mostlyDown() && errors.Is(l.pool.search(ctx, addrs[turn%len(addrs)]), link.ErrRefused) {
+			pause = searchRefused
+		}
+	}
+}
+
+// search takes the map of the node at an address, if that is one of the pool's cluster.
+func (p *Pool) search(ctx context.Context, addr string) error {
+	welcome, err := link.Introduce(ctx, []string{addr}, p.options.TLS, link.Hello{Token: p.options.Token})
+	if err != nil {
+		return err
+	}
+	m, known := welcome.Map, p.Map()
+	if m != nil && !m.Provisional() && m.ID == known.ID && m.Fingerprint == known.Fingerprint && m.Version >= known.Version {
+		p.Adopt(m)
+		p.welcomed.Store(m)
+	}
+	return nil
+}

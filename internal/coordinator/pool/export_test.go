@@ -1,0 +1,11 @@
+package pool
+
+import "example.com/velocity/internal/model/cluster"
+
+// Links returns how many links the first lane has, and whether that to a node is up.
+func (p *Pool) Links(id cluster.NodeID) (count int, up bool) {
+	l := p.lanes[0]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.links), l.up[id]
+}

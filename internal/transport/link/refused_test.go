@@ -1,0 +1,15 @@
+package link
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+)
+
+func TestOnlyARefusalLengthensThePauseBetweenDials(t *testing.T) {
+	l, refusal := New(Config{HeedRefusals: true}), fmt.Errorf("%w: the token is revoked", ErrRefused)
+	if refused, failed := l.pause(time.Minute, refusal), l.pause(time.Minute, io.EOF); refused < time.Second || failed > maxRedial {
+		t.Errorf("after a minute the pause is %v for a refusal, and %v for a failure", refused, failed)
+	}
+}
