@@ -142,6 +142,15 @@ func TestAReadNeedsOnlyCoveredValues(t *testing.T) {
 	s.expect("", ok(7))
 }
 
+func TestAFigureThatIsUnsureHasNoValue(t *testing.T) {
+	s := newShard(t)
+	s.call.Write = false
+	reply := wire.Reply{Values: (&wire.Figures{Unsure: 1}).Append(nil, []int64{0})}
+	reply.Cover.Find(voice(2), []wire.Voice{voice(3)})
+	s.submit().reply(2, reply)
+	s.expect("", unavailable(answer.Correcting))
+}
+
 func TestAReplacedReplicasSyncCountsForNothing(t *testing.T) {
 	s := newShard(t).submit()
 	s.synced(1)

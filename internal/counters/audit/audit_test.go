@@ -344,6 +344,15 @@ func TestAnExpiredMoment(t *testing.T) {
 	}
 }
 
+func TestExpiryOvertakesAnAuditOnlyOnceItTakesACopyThatCouldHideAnother(t *testing.T) {
+	s := newReplica(t, testDefs).recompute()
+	longest := testDefs.Feature("card_spend")
+	oldest := longest.WindowStart(now) - idMemory(longest)
+	if audit.Overtaken(s, now, oldest) || !audit.Overtaken(s, now, oldest+1) || audit.Overtaken(s, now, now-testDefs.Retention()) {
+		t.Errorf("the audit needs other events than those from %d on", oldest)
+	}
+}
+
 func TestAnExportNoticesKeysThatTheLogLacks(t *testing.T) {
 	r := newReplica(t, testDefs)
 	r.record(payment)

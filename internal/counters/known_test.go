@@ -1,0 +1,41 @@
+package counters_test
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/knownbug"
+)
+
+// differs returns an error if a feature of a reply's first row has a value, and not the given one.
+func differs(x *reply, slot uint8, bit int, number int64) error {
+	if v := x.got[place{0, slot}]; v.numbers[bit] != number && v.Doubtful>>bit&1 == 0 {
+		return fmt.Errorf("it reads %d, not %d", v.numbers[bit], number)
+	}
+	return nil
+}
+
+// The counters are given another amount than the log has, as a fault in RAM or in them might.
+func TestKnownBugAWrongFigureIsServedUntilItIsCompared(t *testing.T) {
+	s := newStory(t, withoutOracle)
+	s.record(auth{id: 1, device: 1, time: start, amount: 6})
+	s.recompute()
+	s.log.entries[0].pieces[0] = s.frameOf([]auth{{id: 1, device: 1, time: start, amount: 7}}).Rows
+	knownbug.Shows(t, "a wrong resident record", differs(s.readDevice(1), longSlot, sumBit, 7))
+	s.restart()
+	knownbug.Shows(t, "a wrong run", differs(s.readDevice(1), longSlot, sumBit, 7))
+}
+
+func TestKnownBugAnErasedEventThatIsSentAgainWithoutItsTimeReturns(t *testing.T) {
+	s := newStory(t)
+	s.record(auth{id: 1, device: 1, time: start})
+	s.erase(erasure{"device", 1, start})
+	s.sync()
+	s.sweep()
+	s.await("the sweep", func() bool { return !s.rebuilding })
+	s.want(s.readDevice(1), longSlot, countBit, 0)
+	s.now += feature.Hour
+	s.record(auth{id: 1, device: 1, time: s.now})
+	knownbug.Shows(t, "an erased event returns", differs(s.readDevice(1), longSlot, countBit, 0))
+}
