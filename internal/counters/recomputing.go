@@ -20,9 +20,9 @@ const mostWaiting = 3 * mostProvisional
 type recomputing struct {
 	position uint64 // the last entry that the exact runs have
 	running  bool
-	claimed  uint64   // the last entry of the latest job
-	merging  runs.Set // provisional runs
-	waiters  []waiter // in the order of their entries
+	claimed  uint64     // the last entry of the latest job
+	merging  []runs.Set // provisional runs, in the order of the log
+	waiters  []waiter   // in the order of their entries
 	rebuild  *rebuild
 	// The oldest rows of the provisional runs came at these times: those of all, and those that no running job covers.
 	oldest, oldestLeft time.Duration
@@ -93,8 +93,8 @@ func (s *Store) answerWaiters() {
 // recomputeIfDue waits for erasures to be swept: exact runs would leave out the members by which a read notices them.
 func (s *Store) recomputeIfDue() {
 	r, replaced := &s.recomputing, s.catalog.current.Provisional()
-	if r.merging != nil {
-		replaced = replaced.Covering(r.merging[0].After)
+	if len(r.merging) > 0 {
+		replaced = replaced.Covering(r.merging[0][0].After)
 	}
 	if r.running || r.rebuild != nil || len(replaced) == 0 || s.setting.Doubts != nil {
 		return
@@ -123,20 +123,24 @@ func (s *Store) recomputeIfDue() {
 // mergeWaitingIfDue leaves alone the runs that a job has, and those that a waiter's snapshot must end among.
 func (s *Store) mergeWaitingIfDue() {
 	r, waiting := &s.recomputing, s.catalog.current.Provisional()
-	if r.merging != nil || len(waiting) < mostWaiting {
+	if len(waiting) < mostWaiting {
 		return
 	}
 	claimed := r.claimed
 	if len(r.waiters) > 0 {
 		claimed = max(claimed, r.waiters[len(r.waiters)-1].index)
 	}
+	if len(r.merging) > 0 {
+		claimed = max(claimed, r.merging[len(r.merging)-1].Through())
+	}
 	some, scan := waiting[len(waiting.Covering(claimed)):].Mergeable(s.setting.Rules.Defs.Retention()), s.scan(host.Stream)
-	if r.merging = some; some == nil {
+	if some == nil {
 		return
 	}
+	r.merging = append(r.merging, some)
 	s.jobs.start(host.Pressing, some, func() (runs.Set, error) { return setOf(some.Merge(scan)) }, func(made runs.Set) {
 		s.catalog.replace(some, made, func() {
-			r.merging = nil
+			r.merging = slices.DeleteFunc(r.merging, func(other runs.Set) bool { return other[0] == some[0] })
 			s.schedule()
 		})
 	})
