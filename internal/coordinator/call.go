@@ -65,6 +65,7 @@ type progress struct {
 	seats      []seat // in the frames that may still answer it
 	// mayBeStored counts the writes with its event that some replica may have accepted.
 	mayBeStored int
+	standsIn    bool // for a call that has ended; it has no event and takes no values
 }
 
 // A part is the call's business with one shard.

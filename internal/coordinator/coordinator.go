@@ -130,7 +130,7 @@ func (c *Coordinator) Start(calls ...*Call) {
 	}
 }
 
-// Finished counts the started calls that have ended.
+// Finished counts the started calls that have ended, and whose frames are no longer awaited.
 func (c *Coordinator) Finished() int64 { return c.ended.Load() }
 
 // finish flags whatever isn't resolved, and ends the call.
@@ -138,11 +138,10 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	stored := len(call.parts) > 0
 	for i := range call.parts {
 		p := &call.parts[i]
-		if stored = stored && p.stored; !p.resolved {
+		if stored = stored && p.stored; !p.resolved && !call.standsIn {
 			c.salvage(call, p, now)
 		}
 	}
-	c.leaveFrames(call, stored, now)
 	switch {
 	case !call.Write:
 		call.Outcome = ""
@@ -153,13 +152,15 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	default:
 		call.Outcome = answer.Refused
 	}
-	if call.started() {
-		c.deactivate(call)
-		if call.unresolved == 0 {
-			c.RoundTrips.note(now - call.startedAt)
-		}
+	if call.started() && !call.standsIn {
+		c.RoundTrips.note(call, now)
 	}
-	call.next, c.finished = c.finished, call
+	if call.next, c.finished = c.finished, call; c.linger(call, now) {
+		return
+	}
+	if c.leaveFrames(call, stored, now); call.started() {
+		c.deactivate(call)
+	}
 	c.endedCalls++
 }
 

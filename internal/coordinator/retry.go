@@ -109,6 +109,10 @@ func (c *Coordinator) checkCalls() {
 
 // retry reports false if the call should end instead.
 func (c *Coordinator) retry(call *Call, now time.Duration) bool {
+	if call.standsIn {
+		call.retryAt = now + longestPause
+		return c.awaitsAnswers(call, now)
+	}
 	c.upgradeIfOutdated(call, now)
 	if !c.hasHope(call, now) {
 		return false
@@ -139,7 +143,8 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 // which repeats would only lengthen. So it must have been overtaken, or be the one that finds out.
 func (c *Coordinator) seemsLost(p *part, now time.Duration) bool {
 	s := &c.shards[p.Shard]
-	if len(c.active) > manyCalls && s.answered < p.askedAt+askSilentAfter/2 && now-s.askedAgainAt < askSilentAfter {
+	queued := len(c.active) > manyCalls && c.nodes.canReachMajority(c.layout.Shard(p.Shard), now)
+	if queued && s.answered < p.askedAt+askSilentAfter/2 && now-s.askedAgainAt < askSilentAfter {
 		return false
 	}
 	s.askedAgainAt = now

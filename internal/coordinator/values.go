@@ -50,6 +50,9 @@ func (f *frame) takeValues(values []byte, age time.Duration) error {
 
 // record writes a family's values, each a copy of like with its figure.
 func (c *Call) record(family *feature.Family, figures *wire.Figures, numbers *[feature.FamilySize]int64, like answer.Value) {
+	if c.standsIn {
+		return
+	}
 	usual := like.Status == answer.OK && figures.Empty|figures.Doubtful|figures.Unsure|figures.Overflow == 0 && !figures.Gone
 	for bit, f := range family.Features {
 		number := numbers[bit%feature.FamilySize]

@@ -174,14 +174,17 @@ func (p *Pool) room(now time.Duration) int {
 	}
 	if now-q.window.resizedAt >= resizeEvery {
 		var quickest time.Duration
+		var wasted int64
 		for _, l := range p.lanes {
+			wasted += l.coordinator.RoundTrips.TakeWasted()
 			if took := l.coordinator.RoundTrips.TakeQuickest(); took != 0 && (quickest == 0 || took < quickest) {
 				quickest = took
 			}
 		}
+		q.window.review(now, wasted > 0)
 		q.window.resize(now, finished, quickest)
 	}
-	return max(q.window.size, leastBatches*p.fullBatch()) - int(q.started-finished)
+	return q.window.allows(p.fullBatch()) - int(q.started-finished)
 }
 
 // take removes the oldest calls, as many as there is room for, and notes whether that leaves a backlog.

@@ -1,6 +1,9 @@
 package pool
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// leastWindow calls keep a nearby cluster busy. More would only wait in its sockets, and starve its logs of time.
@@ -19,6 +22,24 @@ type window struct {
 	resizedAt time.Duration
 	finished  int64
 	rate      int // calls finished a second
+	// closed is the share of the window that isn't used, since calls have been timing out.
+	closed float64
+}
+
+// allows returns how many calls may be in flight, given the size of a batch.
+func (w *window) allows(batch int) int {
+	return max(int(float64(max(w.size, leastBatches*batch))*(1-w.closed)), batch)
+}
+
+// review halves the window if calls mostly time out: the cluster then works for callers who have left, and has to
+// deliver what they didn't confirm. It opens again within three seconds. resize must follow.
+func (w *window) review(now time.Duration, timingOut bool) {
+	const least, growth = 1. / 8, 1.08
+	if open := 1 - w.closed; timingOut {
+		w.closed = 1 - max(open/2, least)
+	} else {
+		w.closed = 1 - min(open*math.Pow(growth, float64(now-w.resizedAt)/float64(resizeEvery)), 1)
+	}
 }
 
 // resize takes the calls finished so far, and the quickest since it was last called, or zero.

@@ -48,3 +48,23 @@ func TestQueuesInTheClusterDoNotOpenTheWindowButALongerPathDoesInTheEnd(t *testi
 		t.Errorf("after one quick call the window is %d", w.size)
 	}
 }
+
+func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
+	var w window
+	step := func(span time.Duration, timingOut bool) int {
+		w.review(w.resizedAt+span, timingOut)
+		w.resize(w.resizedAt+span, 0, 0)
+		return w.allows(leastBatch)
+	}
+	for i, want := range []int{leastWindow / 2, leastWindow / 4, leastBatch, leastBatch} {
+		if got := step(resizeEvery, true); got != want {
+			t.Errorf("after %d reviews it allows %d, want %d", i+1, got, want)
+		}
+	}
+	if got := step(time.Second, false); got <= leastBatch || got >= leastWindow/2 {
+		t.Errorf("a second later it allows %d", got)
+	}
+	if got := step(2*time.Second, false); got != leastWindow {
+		t.Errorf("three seconds later it allows %d", got)
+	}
+}

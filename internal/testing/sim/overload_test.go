@@ -149,3 +149,27 @@ func TestAStreamThatRequestsStarveCatchesUpAtTheirPriority(t *testing.T) {
 		t.Errorf("%d of %d events were stored", stored, events)
 	}
 }
+
+func TestAnEventThatIsStoredAfterItsTimeoutNeedsNoDelivery(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Memory: 16 << 20})
+	defer w.network.hinderKind(hindrance{kind: offerMessage})()
+	events, _ := w.plainEvents(50)
+	c, late := w.callers[0], 0
+	for _, encoded := range events {
+		call := &coordinator.Call{Map: c.layout, Event: encoded, Write: true, Timeout: 150 * time.Microsecond}
+		call.Done = func() {
+			if call.Outcome == answer.Unknown {
+				late++
+			}
+		}
+		c.coordinator.Submit(call)
+		w.Run(10 * time.Millisecond)
+	}
+	w.Run(time.Second)
+	for _, s := range w.machines[0].node.Status().Shards {
+		if s.Forwarding || late < len(events)/2 {
+			t.Errorf("%d calls timed out, and shard %d has events to deliver: %v", late, s.Shard, s.Forwarding)
+		}
+	}
+}

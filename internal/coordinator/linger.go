@@ -1,0 +1,36 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+)
+
+// The cluster goes on working for a call whose time has run out. If that work counted for nothing, a caller with a short
+// timeout could queue any amount of it, and would confirm none. So a stand-in waits for the call's frames, and sends nothing.
+
+// lingerFor is how long after a call's start its stand-in gives up.
+const lingerFor = time.Second
+
+// linger has a stand-in take the place of a call that is ending, if answers may still come for all that it lacks.
+func (c *Coordinator) linger(call *Call, now time.Duration) bool {
+	if c.closed || !call.started() || call.unresolved == 0 || now-call.startedAt >= lingerFor || !c.awaitsAnswers(call, now) {
+		return false
+	}
+	standIn := &Call{Map: call.Map, Write: call.Write, Done: func() {}, progress: call.progress}
+	standIn.parts, standIn.seats, standIn.standsIn = slices.Clone(call.parts), slices.Clone(call.seats), true
+	standIn.deadline, standIn.retryAt = call.startedAt+lingerFor, now+longestPause
+	for _, s := range call.seats {
+		r := &s.frame.rows[s.row]
+		i := slices.IndexFunc(call.parts, func(p part) bool { return p.Shard == r.part.Shard })
+		*r = row{call: standIn, part: &standIn.parts[i]}
+	}
+	clear(call.seats)
+	c.active[call.position], call.seats = standIn, call.seats[:0]
+	return true
+}
+
+func (c *Coordinator) awaitsAnswers(call *Call, now time.Duration) bool {
+	return !slices.ContainsFunc(call.parts, func(p part) bool {
+		return !p.resolved && (p.askedAt == 0 || !c.nodes.canReachMajority(c.layout.Shard(p.Shard), now))
+	})
+}
