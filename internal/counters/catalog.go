@@ -95,11 +95,8 @@ func (s *Store) tidyIfDue() {
 		}})
 		return
 	}
-	if some := c.current.Exact().Mergeable(s.setting.Rules.Defs.Retention()); some != nil {
-		scan := s.scan(host.Batch)
+	if some := s.mergeable(c.current.Exact()); some != nil {
 		c.merging = true
-		s.jobs.start(host.Batch, some, func() (runs.Set, error) { return setOf(some.Merge(scan)) }, func(made runs.Set) {
-			c.replace(some, made, done)
-		})
+		s.merge(host.Batch, some, s.scan(host.Batch), done)
 	}
 }

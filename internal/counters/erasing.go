@@ -120,9 +120,9 @@ func (s *Store) finishRebuild(b *rebuild) {
 // Clean reports that no file of an earlier run is left.
 func (s *Store) Clean() bool { return s.Folder.Files() == len(s.catalog.current) }
 
-// keepSpares has files reused while more runs are to come. Whatever retires while purging may have an erased key:
-// the former runs, and also what a job that the rebuild has overtaken makes of them.
+// keepSpares has files reused while more runs are to come, and the disk has room. Whatever retires while purging
+// may have an erased key: the former runs, and also what a job that the rebuild has overtaken makes of them.
 func (s *Store) keepSpares() {
 	s.purging = s.purging && (s.recomputing.rebuild != nil || !s.Clean())
-	s.Folder.KeepSpares(len(s.stream.Pieces()) > 0 && !s.purging && !s.jobs.closed.Load())
+	s.Folder.KeepSpares(len(s.stream.Pieces()) > 0 && !s.purging && s.Folder.Space.Ample() && !s.jobs.closed.Load())
 }

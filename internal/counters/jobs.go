@@ -3,6 +3,8 @@ package counters
 import (
 	"errors"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/runs"
@@ -12,15 +14,22 @@ import (
 // ErrClosed ends the work of a store that has been closed.
 var ErrClosed = errors.New("the replica's counters were closed")
 
+// retryAfter is long enough for the free space to have been measured again.
+const retryAfter = 2 * time.Second
+
 // jobs are a store's work off the loop.
 type jobs struct {
 	host    host.Loop
 	failed  func(error)
 	running int
 	closed  atomic.Bool
+
+	waiting []func() // work that found the disk full
+	retryAt time.Duration
 }
 
 // start runs work with some runs retained. Unless that fails or the store is closed, done then takes over the runs that it made.
+// Work that finds the disk full is run again by retry, and the store serves from the runs that it has meanwhile.
 func (j *jobs) start(p host.Priority, using runs.Set, work func() (runs.Set, error), done func(made runs.Set)) {
 	j.running++
 	using.Retain()
@@ -28,6 +37,8 @@ func (j *jobs) start(p host.Priority, using runs.Set, work func() (runs.Set, err
 		made, err := work()
 		j.host.After(0, func() {
 			switch {
+			case errors.Is(err, syscall.ENOSPC) && !j.closed.Load():
+				j.putOff(p, using, work, done)
 			case err != nil:
 				j.fail(err)
 			case j.closed.Load():
@@ -39,6 +50,27 @@ func (j *jobs) start(p host.Priority, using runs.Set, work func() (runs.Set, err
 			j.running--
 		})
 	})
+}
+
+func (j *jobs) putOff(p host.Priority, using runs.Set, work func() (runs.Set, error), done func(made runs.Set)) {
+	using.Retain()
+	j.retryAt, j.waiting = j.host.Now()+retryAfter, append(j.waiting, func() {
+		if !j.closed.Load() {
+			j.start(p, using, work, done)
+		}
+		using.Release()
+	})
+}
+
+// retry starts the work that was put off, if that is due. A closed store's is dropped.
+func (j *jobs) retry() {
+	if j.host.Now() < j.retryAt && !j.closed.Load() {
+		return
+	}
+	for _, again := range j.waiting {
+		again()
+	}
+	j.waiting = nil
 }
 
 func (j *jobs) fail(err error) {

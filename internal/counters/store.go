@@ -11,6 +11,8 @@
 package counters
 
 import (
+	"cmp"
+	"log/slog"
 	"time"
 
 	"example.com/velocity/internal/counters/ids"
@@ -48,6 +50,7 @@ type Config struct {
 	Progress func()
 	// Failed reports damage or a disk error, after which some work never ends, so the store must be closed in time.
 	Failed func(error)
+	Logger *slog.Logger // may be nil
 }
 
 // A Store is not safe for concurrent use.
@@ -62,6 +65,7 @@ type Store struct {
 	stream   *stream.Stream
 	jobs     jobs
 	catalog  catalog
+	mergeAt  time.Duration // no merge starts before this
 
 	streaming   streaming
 	recomputing recomputing
@@ -86,6 +90,7 @@ type Start struct {
 
 // New starts a store in which no key is resident.
 func New(cfg Config, start Start) *Store {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
 	s.jobs.host, s.jobs.failed, s.suspects = cfg.Host, cfg.Failed, newSuspects()
 	s.catalog = catalog{folder: cfg.Folder, jobs: &s.jobs, current: start.Runs, changed: s.runsChanged}
@@ -225,6 +230,9 @@ func (s *Store) Tick() {
 		s.roomAt = now
 	}
 	s.keepSpares()
+	if !s.Folder.Space.NearlyFull() {
+		s.jobs.retry()
+	}
 	s.dropRecent()
 	s.schedule()
 	s.progress()
@@ -274,6 +282,7 @@ func (s *Store) Close() {
 	s.keepSpares()
 	s.recomputing.abandon()
 	s.catalog.abandon()
+	s.jobs.retry()
 	s.jobs.running++
 	s.crew.Stop(s.setting, func() {
 		s.jobs.running--

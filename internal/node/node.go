@@ -17,6 +17,7 @@ import (
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/storage/scheduler"
+	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 )
@@ -82,6 +83,7 @@ func (c *Config) fillDefaults() {
 type Node struct {
 	config Config
 	disk   *scheduler.Scheduler
+	space  space.Gauge
 	closed bool
 
 	layout      atomic.Pointer[layout]
@@ -119,7 +121,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n.journal, err = journal.Open(journal.Config{
 		Self: config.ID, Host: config.Host, FS: config.FS, Background: n.disk.For(host.Stream),
-		Dir: filepath.Join(config.Dir, walFolder), FileSize: config.WALFile,
+		Dir: filepath.Join(config.Dir, walFolder), FileSize: config.WALFile, Space: &n.space,
 		Witness: config.Witness, Logger: config.Log, Map: n.Map, Replicas: n.replicas, Synced: n.disk.NoteRequestWrite,
 	})
 	if err != nil {

@@ -35,7 +35,7 @@ func (l *lifecycle) init(r *Replica) {
 	cfg := &r.config
 	l.r, l.opener.Config = r, files.Config{
 		Shard: cfg.Shard, Self: cfg.Self, Host: r.core.Host, FS: cfg.FS, Scheduled: cfg.Scheduled, Dir: cfg.Dir, LogFile: cfg.Sizes.LogFile,
-		LongJob: cfg.LongJob, Logger: r.core.Log, Failed: l.failInBackground,
+		Space: cfg.Space, LongJob: cfg.LongJob, Logger: r.core.Log, Failed: l.failInBackground,
 	}
 }
 
@@ -124,7 +124,7 @@ func (l *lifecycle) startCounters(published runs.Set) {
 	c.Applied = max(published.Through(), open.Log.First()-1)
 	store := counters.New(counters.Config{
 		Host: c.Host, Folder: open.Runs, Log: open.RowLog(), Memory: r.config.Memory, RecomputeEvery: r.config.RecomputeEvery,
-		Progress: l.countersProgressed, Failed: func(err error) { l.countersFailed(open, err) },
+		Progress: l.countersProgressed, Failed: func(err error) { l.countersFailed(open, err) }, Logger: c.Log,
 	}, counters.Start{Runs: published, Position: c.Applied, LogTime: c.Time, Rules: machine{r}.rules(), Doubted: r.eraser.Flagged()})
 	c.Counters, open.Busy = store, func() bool { return !store.Closed() }
 }

@@ -35,6 +35,7 @@ import (
 	"example.com/velocity/internal/replica/rollout"
 	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/replica/upkeep"
+	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/transport/wire"
@@ -77,6 +78,7 @@ type Config struct {
 	FS             vfs.FS
 	Scheduled      func(host.Priority) vfs.FS // FS, through the node's scheduler
 	Dir            string
+	Space          *space.Gauge
 	Witness        *witness.Witness
 	Memory         func() int64 // the replica's share, for its counters
 	LongJob        *atomic.Bool // set while one of the node's replicas sweeps or repairs

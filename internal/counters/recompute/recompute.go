@@ -44,6 +44,7 @@ func displaces(r *runs.Run) bool { return len(r.Displaced) > 0 }
 // One that comes out the same, as most do, is confirmed and not written again. From one with a displaced extreme on,
 // all are written together, since each step that recounts an extreme reads the log back to its bucket.
 func (j *Job) Replace(provisional runs.Set) (exact runs.Set, err error) {
+	base := j.Base
 	for len(provisional) > 0 {
 		first, last := provisional[0], provisional[0]
 		var made runs.Set
@@ -59,6 +60,7 @@ func (j *Job) Replace(provisional runs.Set) (exact runs.Set, err error) {
 		}
 		if err != nil {
 			exact.Release()
+			j.Base = base // so that the job can be tried again
 			return nil, err
 		}
 		exact, j.Base = append(exact, made...), slices.Concat(j.Base, made)

@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -27,6 +28,7 @@ type Folder struct {
 	Paced func(host.Priority) vfs.FS
 	Dir   string
 	Host  host.Host
+	Space *space.Gauge
 	// Opening is the opening of the log in which the runs were published. Open sets it, and its caller may then replace it.
 	Opening uint64
 	// Outdated says that Open removed the runs of an earlier release, which counted by other rules.

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/storage/space"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 )
 
 // Mergeable returns some consecutive runs that are worth merging, or nil. None is over a quarter of them, or the largest
-// would be written again for little. Among many runs, half will do.
+// would be written again for little. Among many runs, half will do. Their merge leaves the disk its reserve.
 func (s Set) Mergeable(retention int64) Set {
 	share := int64(4)
 	if len(s) > manyRuns {
@@ -27,7 +28,7 @@ func (s Set) Mergeable(retention int64) Set {
 		some := s[end-mergedAtOnce : end]
 		first, last, total := some[0], some[len(some)-1], some.Sizes().Disk
 		balanced := !slices.ContainsFunc(some, func(r *Run) bool { return share*r.size > total })
-		if balanced && last.Made-first.Made <= retention/spansPerRetention {
+		if balanced && last.Made-first.Made <= retention/spansPerRetention && first.folder.Space.Fits(total, space.Reserve) {
 			return some
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/storage/owner"
+	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/wal"
 	"example.com/velocity/internal/storage/witness"
@@ -20,9 +21,8 @@ import (
 )
 
 const (
-	// Writes are refused while the log is this far behind, or the disk has less than diskReserve free.
+	// Writes are refused while the log is this far behind.
 	maxBacklogAge  = time.Second
-	diskReserve    = 256 << 20
 	checkDiskEvery = time.Second
 )
 
@@ -38,6 +38,7 @@ type Config struct {
 	Background vfs.FS
 	Dir        string
 	FileSize   int64
+	Space      *space.Gauge // the journal keeps it current
 	Witness    *witness.Witness
 	Logger     *slog.Logger
 	Map        func() *cluster.Map
@@ -53,7 +54,6 @@ type Journal struct {
 	synced uint64
 	head   []byte // scratch
 
-	free      int64
 	checking  bool
 	checkedAt time.Duration
 	closed    bool
@@ -65,10 +65,12 @@ type Journal struct {
 
 // Open gives the replicas the writes that the log holds for them. It blocks.
 func Open(config Config) (*Journal, error) {
-	j := &Journal{Config: config, free: diskReserve}
+	j := &Journal{Config: config}
 	if err := j.Claim(config.Map()); err != nil {
 		return nil, err
 	}
+	j.Space.Measured(space.Reserve) // until the disk says
+	j.noteFree(j.FS.Free(j.Dir))
 	var malformed error
 	log, found, err := j.openLog(func(version int, record []byte) { malformed = cmp.Or(malformed, j.restore(version, record)) })
 	if err = cmp.Or(err, malformed); err != nil {
@@ -169,12 +171,12 @@ func (j *Journal) Healthy() bool {
 func (j *Journal) Err() error { return j.log.Err() }
 
 // NearlyFull reports that the disk has too little room.
-func (j *Journal) NearlyFull() bool { return j.free < diskReserve }
+func (j *Journal) NearlyFull() bool { return j.Space.NearlyFull() }
 
 // Sizes returns the bytes of the log's files, of what waits to be synced, and that the disk has free.
 func (j *Journal) Sizes() (files int64, backlog int, free int64) {
 	backlog, _ = j.log.Backlog()
-	return j.log.Size(), backlog, j.free
+	return j.log.Size(), backlog, j.Space.Free()
 }
 
 // Tick does whatever is due.
@@ -194,17 +196,26 @@ func (j *Journal) checkDisk() {
 	j.Host.Go(host.Urgent, func() {
 		free, err := j.FS.Free(j.Dir)
 		j.Host.After(0, func() {
-			if err == nil {
-				if free < diskReserve && !j.NearlyFull() {
-					j.Logger.Error(ErrNearlyFull.Error(), "free_bytes", free, "reserve_bytes", diskReserve)
-				}
-				j.free = free
-			}
+			j.noteFree(free, err)
 			if j.checking = j.log.Err() != nil && !j.closed; j.checking {
 				j.log.Close(func(error) { j.Host.Go(host.Urgent, j.reopen) })
 			}
 		})
 	})
+}
+
+func (j *Journal) noteFree(free int64, err error) {
+	if err != nil {
+		return
+	}
+	wasFull, wasWanted := j.NearlyFull(), j.Space.Wanted()
+	j.Space.Measured(free)
+	if j.NearlyFull() && !wasFull {
+		j.Logger.Error(ErrNearlyFull.Error(), "free_bytes", free, "reserve_bytes", space.Reserve)
+	}
+	if j.Space.Wanted() && !wasWanted {
+		j.Logger.Warn("a merge of runs or a sweep of erasures waits for room on the disk", "free_bytes", free)
+	}
 }
 
 func (j *Journal) reopen() {

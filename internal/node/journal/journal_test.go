@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/wal"
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/transport/wire"
@@ -46,7 +47,7 @@ func newTestNode(t testing.TB) *testNode {
 	n := &testNode{Scheduler: simhost.New(1), disk: simfs.New(1)}
 	n.Config = Config{
 		Self: 1, FS: n.disk, Background: n.disk, Dir: "/wal", FileSize: fileSize, Logger: slog.New(slog.DiscardHandler),
-		Map: func() *cluster.Map { return layout }, Replicas: func() []*replica.Replica { return n.replicas }, Synced: func() {},
+		Map: func() *cluster.Map { return layout }, Replicas: func() []*replica.Replica { return n.replicas }, Synced: func() {}, Space: new(space.Gauge),
 	}
 	n.boot()
 	return n

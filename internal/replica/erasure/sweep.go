@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -77,6 +78,9 @@ func (r *Eraser) sweepIfDue(logDamaged bool) {
 	if s.busy || !r.Unswept() || !r.member.Serving() || logDamaged || r.Defs == nil || r.Saved < r.state.Index {
 		return
 	}
+	if !open.Space.Fits(r.roomForStep(), space.Floor) {
+		return
+	}
 	switch s.step {
 	case rollLog:
 		s.target = Swept{r.state.List.Len(), r.Applied}
@@ -95,6 +99,14 @@ func (r *Eraser) sweepIfDue(logDamaged bool) {
 			r.rewriteLog()
 		}
 	}
+}
+
+// roomForStep returns the size of the runs if the next step makes them again. The floor has room for one of the log's files.
+func (r *Eraser) roomForStep() int64 {
+	if s := r.sweep; s.step == rebuildRuns && s.flagged != nil {
+		return r.Counters.Stats().DiskBytes
+	}
+	return 0
 }
 
 func (r *Eraser) rebuildRuns() {

@@ -55,7 +55,7 @@ func (o *Opener) quiet() bool {
 func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(*Set, Fault, error)) {
 	previous, repair := o.latest, o.Repair
 	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, opening: o.Host.Rand(), claimedFor: m.ID}
-	s.Runs = &runs.Folder{FS: o.FS, Paced: o.Scheduled, Dir: o.RunsPath(), Host: o.Host}
+	s.Runs = &runs.Folder{FS: o.FS, Paced: o.Scheduled, Dir: o.RunsPath(), Host: o.Host, Space: o.Space}
 	s.Reader.Failed = func(err error) { s.Fail(LogFault, err) }
 	o.latest, o.opening, o.Repair = s, true, Repair{}
 	var kind Fault

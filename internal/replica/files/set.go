@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -41,6 +42,7 @@ type Config struct {
 	FS        vfs.FS
 	Scheduled func(host.Priority) vfs.FS // FS, through the node's scheduler
 	Dir       string
+	Space     *space.Gauge
 	LogFile   int64        // the size of one of the log's files
 	LongJob   *atomic.Bool // set while one of the node's replicas reads its whole log
 	Logger    *slog.Logger

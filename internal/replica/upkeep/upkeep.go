@@ -2,6 +2,8 @@
 package upkeep
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"example.com/velocity/internal/model/feature"
@@ -66,16 +68,18 @@ func (u *Upkeep) SaveForStream() {
 func (u *Upkeep) trimLog() {
 	open, before, keepFrom := u.Files, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
 	u.trimming = true
+	seals := func() bool { return open.Log.Sealable() && !open.Space.NearlyFull() }
 	open.Jobs.Run(host.Batch, func() error {
-		if err := open.Log.Expire(before, keepFrom); err != nil || !open.Log.Sealable() {
+		if err := open.Log.Expire(before, keepFrom); err != nil || !seals() {
 			return err
 		}
 		return open.Log.Seal(func() { open.Host.Pace(host.Batch) })
 	}, func(err error) {
-		u.trimming = false
-		if err != nil {
+		switch u.trimming = false; {
+		case errors.Is(err, syscall.ENOSPC): // if that has stopped the log, its next append says so
+		case err != nil:
 			open.FailNow(files.LogFault, err)
-		} else if open.Log.Sealable() {
+		case seals():
 			u.trimmedAt = 0
 		}
 	})

@@ -6,14 +6,18 @@ import (
 	"path/filepath"
 )
 
+// Plenty is the free space of a new disk.
+const Plenty = 1 << 40
+
 type faults struct {
 	lastOp    int // operations after this one fail
 	full      bool
+	free      int64
 	failSyncs bool
 	missRate  float64
 }
 
-var noFaults = faults{lastOp: math.MaxInt}
+var noFaults = faults{lastOp: math.MaxInt, free: Plenty}
 
 func (s *FS) locked(run func()) {
 	s.mu.Lock()
@@ -55,6 +59,9 @@ func (s *FS) Ops() (n int) {
 
 // SetFull makes creating or growing a file fail with ENOSPC. Overwriting still works.
 func (s *FS) SetFull(full bool) { s.locked(func() { s.full = full }) }
+
+// SetFree sets what Free reports, unless the disk is full. It stops no write.
+func (s *FS) SetFree(free int64) { s.locked(func() { s.free = free }) }
 
 // FailSyncs makes syncs fail with EIO.
 func (s *FS) FailSyncs(fail bool) { s.locked(func() { s.failSyncs = fail }) }

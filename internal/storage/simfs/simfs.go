@@ -190,7 +190,7 @@ func (s *FS) SyncDir(dir string) error {
 func (s *FS) Free(dir string) (free int64, err error) {
 	err = s.inspect("statfs", dir, func() error {
 		if !s.full {
-			free = 1 << 40
+			free = s.free
 		}
 		return nil
 	})
