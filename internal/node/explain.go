@@ -39,7 +39,7 @@ func (o Operator) explain(
 	if err != nil {
 		return nil, nil, err
 	}
-	err = o.read(id, false, func(v inspect.View) error {
+	err = o.read(ctx, id, false, func(v inspect.View) error {
 		report, err = v.Explain(ctx, figure, page)
 		return err
 	})

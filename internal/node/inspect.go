@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/inspect"
 )
 
@@ -44,9 +45,18 @@ func (o Operator) Recompute(ctx context.Context, id cluster.ShardID) error {
 	return o.awaitReplica(ctx, id, (*replica.Replica).Recompute)
 }
 
+type interruptKey struct{}
+
+// Interruptible returns a context for Rows or Buckets, which they cancel if the replica needs its files back.
+// A visitor that may block must then return.
+func Interruptible(ctx context.Context) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return context.WithValue(ctx, interruptKey{}, cancel), cancel
+}
+
 // read keeps a replica's files open while a thread of low priority reads them. That thread is the call's own, since
 // an export takes as long as its receiver likes. With swept, the views must match the log.
-func (o Operator) read(id cluster.ShardID, swept bool, read func(inspect.View) error) error {
+func (o Operator) read(ctx context.Context, id cluster.ShardID, swept bool, read func(inspect.View) error) error {
 	var owner *replica.Replica
 	var view inspect.View
 	err := o.awaitReplica(context.Background(), id, func(r *replica.Replica, done func(error)) {
@@ -58,7 +68,15 @@ func (o Operator) read(id cluster.ShardID, swept bool, read func(inspect.View) e
 	if err != nil {
 		return err
 	}
-	<-thread.Start("inspect", thread.Low, func() { err = read(view) })
+	done := thread.Start("inspect", thread.Low, func() { err = read(view) })
+	select {
+	case <-done:
+	case <-view.Ended():
+		if interrupt, ok := ctx.Value(interruptKey{}).(context.CancelCauseFunc); ok {
+			interrupt(entry.ErrClosed)
+		}
+		<-done
+	}
 	return host.Await(o.loop(), func() error { return owner.Inspector().Close(view, err) })
 }
 
@@ -67,7 +85,7 @@ func (o Operator) readLog(ctx context.Context, id cluster.ShardID, read func(ins
 	if err := o.complete(ctx, id); err != nil {
 		return err
 	}
-	return o.read(id, false, read)
+	return o.read(ctx, id, false, read)
 }
 
 // afterErasures repeats a step for as long as erasures are being swept.
@@ -100,7 +118,7 @@ func (o Operator) Audit(ctx context.Context, id cluster.ShardID, asOf int64) (au
 // Buckets visits the exact runs' buckets that were closed at asOf. Unless of is nil, it visits only those events' keys.
 func (o Operator) Buckets(ctx context.Context, id cluster.ShardID, asOf int64, of []event.Event, visit func(audit.Bucket) error) error {
 	return afterErasures(ctx, func() error {
-		return o.read(id, true, func(v inspect.View) error {
+		return o.read(ctx, id, true, func(v inspect.View) error {
 			return v.Buckets(asOf, o.node.config.CloseAfter.Milliseconds(), o.keysOf(of), visit)
 		})
 	})
@@ -125,7 +143,7 @@ func (o Operator) keysOf(events []event.Event) map[event.Hash]bool {
 
 // Expired reports whether the local replica's log has let any events go.
 func (o Operator) Expired(id cluster.ShardID) (expired bool, err error) {
-	err = o.read(id, false, func(v inspect.View) error {
+	err = o.read(context.Background(), id, false, func(v inspect.View) error {
 		expired = v.Expired()
 		return nil
 	})
@@ -134,5 +152,8 @@ func (o Operator) Expired(id cluster.ShardID) (expired bool, err error) {
 
 // Rows visits the local replica's log, which by then holds every acknowledged event.
 func (o Operator) Rows(ctx context.Context, id cluster.ShardID, visit func(*event.Row) error) error {
-	return o.readLog(ctx, id, func(v inspect.View) error { return v.Rows(visit) })
+	return o.readLog(ctx, id, func(v inspect.View) error {
+		v.ReleaseRuns()
+		return v.Rows(visit)
+	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.com/velocity/internal/counters"
@@ -21,8 +22,23 @@ func (o Operator) loop() host.Loop { return o.node.config.Host }
 // Map is the Node's.
 func (o Operator) Map() *cluster.Map { return o.node.Map() }
 
-// Ready is the Node's.
-func (o Operator) Ready() bool { return host.Await(o.loop(), o.node.Ready) }
+// readyPatience is as long as the other nodes rely on one that is silent, and less than a probe's usual timeout.
+const readyPatience = 750 * time.Millisecond
+
+var errNotReady = errors.New("not ready")
+
+// Ready is the Node's, and false while the loop is held up, as it is by a frozen file system.
+func (o Operator) Ready() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), readyPatience)
+	defer cancel()
+	return o.await(ctx, func(done func(error)) {
+		if o.node.Ready() {
+			done(nil)
+		} else {
+			done(errNotReady)
+		}
+	}) == nil
+}
 
 // Status is the Node's.
 func (o Operator) Status() Status { return host.Await(o.loop(), o.node.Status) }

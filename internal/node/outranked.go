@@ -20,7 +20,7 @@ func (o Operator) LogEnd(ctx context.Context, id cluster.ShardID) (end uint64, e
 // Outranked returns the positions of the events whose amount or member loses to a copy in the log up to an entry.
 func (o Operator) Outranked(ctx context.Context, id cluster.ShardID, through uint64, events []event.Event) (positions []int, err error) {
 	behind := false
-	err = o.read(id, false, func(v inspect.View) (err error) {
+	err = o.read(ctx, id, false, func(v inspect.View) (err error) {
 		if behind = v.LogEnd() < through; !behind {
 			positions, err = v.Outranked(ctx, through, events)
 		}

@@ -15,6 +15,9 @@ import (
 // ErrEnough is for a visitor to end a read with.
 var ErrEnough = errors.New("enough has been read")
 
+// ErrClosed ends a read whose replica has closed its files, and can't open them again before that.
+var ErrClosed = errors.New("the replica went out of service meanwhile; try again")
+
 // A LogError is a failure of the log, wherever it has been passed since.
 type LogError struct{ error }
 
@@ -24,6 +27,8 @@ func (e LogError) Unwrap() error { return e.error }
 type Reader struct {
 	Log    *shardlog.Log
 	Failed func(error) // is called by the job that meets a LogError
+	// Closed is closed when the replica gives up its files.
+	Closed chan struct{}
 
 	erasures atomic.Pointer[event.Erasures]
 	defs     atomic.Pointer[feature.Set]
@@ -66,6 +71,12 @@ func (l *Reader) read(next *uint64, visit func(uint64, *Frame) error, read func(
 	for {
 		*next = max(*next, l.Log.First())
 		err := read(func(stored shardlog.Entry) error {
+			select {
+			case <-l.Closed:
+				visitErr = ErrClosed
+				return visitErr
+			default:
+			}
 			e, err := raft.DecodeEntry(stored)
 			if err == nil && e.Change == nil {
 				_, err = EachFrame(e.Data, func(f *Frame) error {

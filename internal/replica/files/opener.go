@@ -57,6 +57,7 @@ func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(
 	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, opening: o.Host.Rand(), claimedFor: m.ID}
 	s.Runs = &runs.Folder{FS: o.FS, Paced: o.Scheduled, Dir: o.RunsPath(), Host: o.Host, Space: o.Space}
 	s.Reader.Failed = func(err error) { s.Fail(LogFault, err) }
+	s.Reader.Closed = make(chan struct{})
 	o.latest, o.opening, o.Repair = s, true, Repair{}
 	var kind Fault
 	var setAside bool
@@ -117,8 +118,9 @@ func (s *Set) repairFolders(repair Repair) error {
 
 // Close gives up the open files. They are closed once their jobs have ended.
 func (o *Opener) Close() {
-	if o.latest != nil {
-		o.latest.closed = true
+	if s := o.latest; s != nil && !s.closed {
+		s.closed = true
+		close(s.Closed)
 	}
 }
 

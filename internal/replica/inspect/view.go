@@ -98,6 +98,15 @@ func (in *Inspector) Audit(asOf, closeAfter int64, done func(audit.Result, error
 	})
 }
 
+// Ended is closed once the replica has given up its files. It stays out of service until the view is closed too.
+func (v View) Ended() <-chan struct{} { return v.open.Closed }
+
+// ReleaseRuns is for a long read that needs only Rows, so that it keeps no former runs on the disk.
+func (v View) ReleaseRuns() {
+	v.snapshot.Release()
+	v.snapshot.Runs = nil
+}
+
 // Buckets visits the exact runs' buckets that were closed at asOf, of some keys or with nil of all.
 func (v View) Buckets(asOf, closeAfter int64, keys map[event.Hash]bool, visit func(audit.Bucket) error) error {
 	return audit.Buckets(v.snapshot, asOf, closeAfter, keys, visit)

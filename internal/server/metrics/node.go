@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/velocity/internal/model/cluster"
@@ -36,9 +38,11 @@ type nodeCollector struct{ node Node }
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
-	status := c.node.Status()
+	status, answered := askLoop(c.node.Status)
 	t, g := admin.Total(status), gauges(out)
-	g.set("ready", "1 if every replica on this node serves.", boolean(t.Ready))
+	if g.set("ready", "1 if /readyz passes.", boolean(t.Ready)); !answered {
+		return
+	}
 	g.set("map_version", "The version of this node's cluster map.", float64(status.MapVersion))
 	g.set("pending_rows", "Stored rows that their shard's log has yet to order.", float64(t.PendingRows))
 	g.set("stream_lag_seconds", "Age of the oldest row that the streaming path has yet to put in a run.", seconds(t.StreamLagMS))
@@ -69,6 +73,21 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 		silent += boolean(!peer.Alive)
 	}
 	g.set("peers_silent", "Nodes that share a shard with this one, and aren't heard from.", silent)
+}
+
+// loopPatience leaves most of a scrape's usual timeout.
+const loopPatience = 3 * time.Second
+
+// askLoop gives up on a node whose loop is held up, as it is by a frozen file system, so that the other metrics are still served.
+func askLoop[T any](read func() T) (none T, answered bool) {
+	result := make(chan T, 1)
+	go func() { result <- read() }()
+	select {
+	case value := <-result:
+		return value, true
+	case <-time.After(loopPatience):
+		return none, false
+	}
 }
 
 type gauges chan<- prometheus.Metric

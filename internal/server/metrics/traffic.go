@@ -32,7 +32,11 @@ func (read trafficCollector) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (read trafficCollector) Collect(out chan<- prometheus.Metric) {
-	traffic, buckets, calls := read(), map[float64]uint64{}, uint64(0)
+	traffic, answered := askLoop(read)
+	if !answered {
+		return
+	}
+	buckets, calls := map[float64]uint64{}, uint64(0)
 	for bucket, n := range traffic.Latencies {
 		calls += n
 		bound := node.LatencyBound(bucket)

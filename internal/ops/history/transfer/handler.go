@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/server/httpapi"
 )
@@ -97,8 +98,10 @@ func (h *handler) stream(produce producer) http.HandlerFunc {
 		case shardErr != nil || nodeErr != nil || int(shard) >= len(m.Shards) || holder == nil:
 			httpapi.WriteError(w, http.StatusBadRequest, "invalid_request", "shard and node must be numbers from the cluster map")
 		case holder.ID == h.self:
-			writeStream(promptWriter{w}, func(emit func([]byte) error) error {
-				return produce(r, cluster.ShardID(shard), emit)
+			ctx, cancel := node.Interruptible(r.Context())
+			defer cancel(nil)
+			writeStream(ctx, promptWriter{w}, func(emit func([]byte) error) error {
+				return produce(r.WithContext(ctx), cluster.ShardID(shard), emit)
 			})
 		case r.Form.Has("relayed"):
 			httpapi.WriteError(w, http.StatusBadGateway, "wrong_node", "another node answers at the address of "+holder.Name)
@@ -199,7 +202,7 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), importLimit)
 	defer cancel()
-	writeStream(promptWriter{w}, func(func([]byte) error) error { return h.node.Import(ctx, events) })
+	writeStream(ctx, promptWriter{w}, func(func([]byte) error) error { return h.node.Import(ctx, events) })
 }
 
 func checkedEvents(m *cluster.Map, clock current.Clock, records []byte) (events [][]byte, err error) {

@@ -9,6 +9,7 @@
 package transfer
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ const (
 	maxFrame        = 8 << 20
 
 	heartbeatEvery = time.Second
-	// slowReaderLimit is how long a node waits for a reader to take one frame. A stream pins files until it ends.
+	// slowReaderLimit is how long a node waits for a reader to take one frame. A stream pins files until it ends, or its replica closes.
 	slowReaderLimit = 10 * time.Minute
 )
 
@@ -42,27 +43,31 @@ func checksum(kind byte, payload []byte) uint32 {
 	return vfs.Checksum(vfs.Checksum(0, []byte{kind}), payload)
 }
 
-// A streamWriter batches records into frames.
+// A streamWriter batches records into frames. Only writeStream's own goroutine waits for the reader.
 type streamWriter struct {
-	out io.Writer
+	out  io.Writer
+	full chan struct{}
 
 	mu      sync.Mutex
 	records []byte
+	sending []byte
 }
 
-// writeStream sends the records that produce emits, and signs of life while it emits none.
-func writeStream(out io.Writer, produce func(emit func(record []byte) error) error) {
-	s := &streamWriter{out: out}
+// writeStream sends the records that produce emits, and signs of life while it emits none. Once ctx ends, emit no longer waits.
+func writeStream(ctx context.Context, out io.Writer, produce func(emit func(record []byte) error) error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s := &streamWriter{out: out, full: make(chan struct{})}
 	result := make(chan error, 1)
-	go func() { result <- produce(s.add) }()
+	go func() { result <- produce(func(record []byte) error { return s.add(ctx, record) }) }()
 	heartbeat := time.NewTicker(heartbeatEvery)
 	defer heartbeat.Stop()
 	for {
-		// Write errors need no handling here: the request's context ends, and the reader misses the end frame.
 		select {
 		case <-heartbeat.C:
-			_ = s.flush()
+		case <-s.full:
 		case err := <-result:
+			// Write errors need no handling here: the reader misses the end frame.
 			if err != nil {
 				_ = writeFrame(out, failureFrame, []byte(err.Error()))
 			} else if s.flush() == nil {
@@ -70,29 +75,35 @@ func writeStream(out io.Writer, produce func(emit func(record []byte) error) err
 			}
 			return
 		}
+		if err := s.flush(); err != nil {
+			cancel(err)
+			<-result
+			return
+		}
 	}
 }
 
-func (s *streamWriter) add(record []byte) error {
+func (s *streamWriter) add(ctx context.Context, record []byte) error {
 	s.mu.Lock()
 	s.records = codec.AppendBytes(s.records, record)
 	full := len(s.records) >= frameTarget
 	s.mu.Unlock()
-	if full {
-		return s.flush()
+	if !full {
+		return nil
 	}
-	return nil
+	select {
+	case s.full <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
-// flush keeps the records if it fails, so that a later flush can't end the stream without them.
 func (s *streamWriter) flush() error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err := writeFrame(s.out, recordsFrame, s.records); err != nil {
-		return err
-	}
-	s.records = s.records[:0]
-	return nil
+	s.sending, s.records = s.records, s.sending[:0]
+	s.mu.Unlock()
+	return writeFrame(s.out, recordsFrame, s.sending)
 }
 
 func appendHeader(dst []byte, kind byte, payload []byte) []byte {

@@ -18,7 +18,7 @@ func skip([]byte) error { return nil }
 
 func TestOnlyAWholeStreamReadsWithoutError(t *testing.T) {
 	var stream bytes.Buffer
-	writeStream(&stream, func(emit func([]byte) error) error { return errors.Join(emit([]byte("one")), emit([]byte("two"))) })
+	writeStream(t.Context(), &stream, func(emit func([]byte) error) error { return errors.Join(emit([]byte("one")), emit([]byte("two"))) })
 	whole := stream.Bytes()
 	var got []string
 	err := readStream(&stream, func(record []byte) error {
@@ -63,7 +63,7 @@ func TestASilentNodeIsGivenUpOn(t *testing.T) {
 func TestASlowNodeIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := clientOf(func(w io.Writer) {
-			writeStream(w, func(emit func([]byte) error) error {
+			writeStream(t.Context(), w, func(emit func([]byte) error) error {
 				time.Sleep(10 * silenceLimit)
 				return emit(appendBucket(nil, audit.Bucket{Value: -7}))
 			})
