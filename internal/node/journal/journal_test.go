@@ -214,3 +214,47 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+// stick restores writes to shard 0, has other shards' records follow, and returns where those end.
+func (n *testNode) stick(j *Journal, writes, rows int) (end uint64) {
+	large := writeOf(0, 5)
+	large.Rows = bytes.Repeat(large.Rows, rows)
+	for i := range 4 * max(writes, 2*fileSize/len(large.Rows)) {
+		if i < writes {
+			large.ID.Number++
+			n.replicas[0].Path().Restore(large.Frame, large.After)
+			j.Append(0, large)
+		} else {
+			j.Append(movedAway, large)
+		}
+		n.Run(10 * time.Millisecond)
+	}
+	return j.log.End()
+}
+
+func (n *testNode) mustKeepOnlyTheStuck(t *testing.T, j *Journal, writes int, end uint64) {
+	t.Helper()
+	if n.tickFor(j, 2*releasePatience); j.released < end {
+		t.Errorf("of %d bytes, %d are released", end, j.released)
+	}
+	j.Append(movedAway, writeOf(0, 1)) // the next write records the release
+	if n.reboot(t); len(n.unlogged(0)) != writes {
+		t.Errorf("the stuck shard holds %d of its %d writes", len(n.unlogged(0)), writes)
+	}
+}
+
+func TestAClosedReplicaKeepsWhatItAppliedButDidNotSave(t *testing.T) {
+	n := newTestNode(t)
+	j := n.reboot(t)
+	end := n.stick(j, 2, 10)
+	n.replicas[0].Path().Orderer().Logged(n.unlogged(0)[0], 6)
+	n.mustKeepOnlyTheStuck(t, j, 2, end)
+}
+
+func TestAStuckReplicaMayHoldMoreThanTheLogTakesAtOnce(t *testing.T) {
+	const writes = 24
+	n := newTestNode(t)
+	n.FileSize = 1 << 20
+	j := n.reboot(t)
+	n.mustKeepOnlyTheStuck(t, j, writes, n.stick(j, writes, witness.BufferSize/16/len(writeOf(0, 0).Rows)))
+}

@@ -5,14 +5,19 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/storage/wal"
+	"example.com/velocity/internal/storage/witness"
 )
 
 const (
 	releaseEvery = 250 * time.Millisecond
 	// releasePatience is how long a shard may hold up a release before its unlogged writes are appended again instead.
 	releasePatience = 3 * time.Second
+	// They are appended while the log's backlog has no more bytes than this.
+	mostRewritten = witness.BufferSize / 4
 )
 
 // A release waits for every replica to log the records before a position.
@@ -20,7 +25,13 @@ type release struct {
 	position  uint64
 	startedAt time.Duration
 	waiting   []*replica.Replica
-	rewritten uint64 // where the writes end that were appended again for it
+	rewriting []stuckWrite // those that are still to be appended again for it
+	rewritten uint64       // where the others end
+}
+
+type stuckWrite struct {
+	shard cluster.ShardID
+	*ordering.Write
 }
 
 // overdue returns the replicas that have held the release up for too long.
@@ -37,6 +48,10 @@ func (r *release) holdsBack(now time.Duration) bool {
 }
 
 func (j *Journal) releaseIfDue() {
+	if j.release != nil && len(j.release.rewriting) > 0 {
+		j.continueRewriting()
+		return
+	}
 	now := j.Host.Now()
 	overdue := j.release.overdue(now)
 	if len(overdue) == 0 && (j.release.holdsBack(now) || j.log.End() == j.released) || j.log.Err() != nil {
@@ -58,29 +73,43 @@ func (j *Journal) releaseIfDue() {
 			r.WhenLogged(releasePatience, logged)
 		}
 	}
-	j.releaseIfDone()
+	j.continueRewriting()
 }
 
-// rewrite appends a stuck replica's unlogged writes again, so that it doesn't keep the other shards' records. It reports
-// false if that would free little, or if some of its applied writes aren't yet safe from a restart.
+// rewrite has a stuck replica's writes appended again, so that it doesn't keep the other shards' records.
+// It reports false if that would free little.
 func (j *Journal) rewrite(r *replica.Replica) bool {
-	path := r.Path()
-	kept := uint64(path.Orderer().Bytes())
-	if j.release.position-j.released <= 2*(kept+uint64(cmp.Or(j.FileSize, wal.DefaultFileSize))) || !path.AppliedIsSaved() {
+	writes, kept := r.Path().Orderer().Unsaved(), cmp.Or(j.FileSize, wal.DefaultFileSize)
+	for _, w := range writes {
+		kept += int64(len(w.Rows))
+	}
+	if j.release.position-j.released <= 2*uint64(kept) {
 		return false
 	}
-	for w := range path.Orderer().Writes() {
-		if !j.log.Room(len(w.Rows) + mostHead) {
-			return false
-		}
-		j.release.rewritten = j.Append(r.Shard(), w)
+	for _, w := range writes {
+		j.release.rewriting = append(j.release.rewriting, stuckWrite{r.Shard(), w})
 	}
 	return true
 }
 
+// continueRewriting leaves room in the log's backlog for new writes.
+func (j *Journal) continueRewriting() {
+	r := j.release
+	for ; len(r.rewriting) > 0; r.rewriting = r.rewriting[1:] {
+		if backlog, _ := j.log.Backlog(); backlog > mostRewritten || j.log.Err() != nil {
+			return
+		}
+		if w := r.rewriting[0]; w.Rows != nil { // or else the saved log has it by now
+			r.rewritten = j.Append(w.shard, w.Write)
+		}
+	}
+	r.rewriting = nil
+	j.releaseIfDone()
+}
+
 func (j *Journal) releaseIfDone() {
 	r := j.release
-	if r != nil && len(r.waiting) == 0 && r.rewritten <= j.synced && r.position > j.released && j.log.Err() == nil {
+	if r != nil && len(r.waiting)+len(r.rewriting) == 0 && r.rewritten <= j.synced && r.position > j.released && j.log.Err() == nil {
 		j.released = r.position
 		j.Witness.SetWALStart(r.position)
 		j.log.Release(r.position)

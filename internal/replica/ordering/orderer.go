@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -61,7 +62,19 @@ func (o *Orderer) Add(w *Write) {
 }
 
 // Logged says that an entry with the write has been applied. Advance must follow, once all of that entry is.
-func (o *Orderer) Logged(w *Write) { o.queue.markLogged(w) }
+func (o *Orderer) Logged(w *Write, index uint64) {
+	o.queue.markLogged(w, index)
+	o.queue.forget(o.Saved)
+}
+
+// LogLost says that the entries which were applied are gone.
+func (o *Orderer) LogLost() { o.queue.forget(entry.NoIndex) }
+
+// Unsaved returns the writes that a restart might not find in the log: the unlogged ones, and those that were applied just now.
+func (o *Orderer) Unsaved() []*Write {
+	o.queue.forget(o.Saved)
+	return slices.AppendSeq(slices.Clone(o.queue.unsaved), o.Writes())
+}
 
 // Advance ends the waits for the writes that are logged now.
 func (o *Orderer) Advance() {
@@ -87,11 +100,14 @@ func (o *Orderer) Bytes() int { return o.queue.bytes }
 // Rows returns their number.
 func (o *Orderer) Rows() int { return o.queue.rows }
 
-// Scrub takes the identifiers that the replica knows to be erased out of them.
+// Scrub takes the identifiers that the replica knows to be erased out of the unsaved writes.
 func (o *Orderer) Scrub() {
-	for w := range o.Writes() {
+	for _, w := range o.Unsaved() {
 		if scrubbed := entry.Scrubbed(o.Erasures, w.Rows); scrubbed != nil {
-			o.queue.bytes, w.Rows = o.queue.bytes-len(w.Rows)+len(scrubbed), scrubbed
+			if !w.logged {
+				o.queue.bytes += len(scrubbed) - len(w.Rows)
+			}
+			w.Rows = scrubbed
 		}
 	}
 }
@@ -128,6 +144,7 @@ func (o *Orderer) GroupRestarted() { o.term = 0 }
 
 // Tick does whatever is due.
 func (o *Orderer) Tick() {
+	o.queue.forget(o.Saved)
 	o.queue.expireBarriers(o.Host.Now())
 	o.hand()
 }

@@ -81,7 +81,7 @@ func (r *replica) Apply(e raft.Entry) bool {
 	var numbers []uint64
 	must.Get(entry.EachFrame(e.Data, func(f *entry.Frame) error {
 		if w := r.held[f.ID]; w != nil && r.indexOf[f.ID] == 0 {
-			r.Logged(w)
+			r.Logged(w, e.Index)
 		}
 		r.indexOf[f.ID], numbers = e.Index, append(numbers, f.ID.Number)
 		return nil

@@ -11,7 +11,7 @@ import (
 	"example.com/velocity/internal/replica/entry"
 )
 
-// A Write is a frame that the replica holds, and that the log has yet to bring.
+// A Write is a frame that the replica holds, and that the log has yet to bring. It loses its rows once the saved log has them.
 type Write struct {
 	entry.Frame
 	Count   int // of its rows
@@ -20,6 +20,7 @@ type Write struct {
 	After uint64
 
 	logged bool
+	index  uint64 // of the entry, once it is logged
 }
 
 // A queue is the writes in order of arrival. Those that are logged leave it from the front. Places count up for good.
@@ -29,6 +30,7 @@ type queue struct {
 	rows, bytes int    // of the writes that aren't logged
 	newest      time.Duration
 	barriers    []barrier
+	unsaved     []*Write // logged, in entries that a restart might not find applied
 }
 
 // A barrier waits until every write before a place is logged.
@@ -47,11 +49,19 @@ func (q *queue) add(w *Write) {
 	q.writes, q.bytes, q.rows, q.newest = append(q.writes, w), q.bytes+len(w.Rows), q.rows+w.Count, w.Arrived
 }
 
-func (q *queue) markLogged(w *Write) {
+func (q *queue) markLogged(w *Write, index uint64) {
 	q.bytes, q.rows = q.bytes-len(w.Rows), q.rows-w.Count
-	w.logged, w.Rows = true, nil
+	w.logged, w.index, q.unsaved = true, index, append(q.unsaved, w)
 	for len(q.writes) > 0 && q.writes[0].logged {
 		q.writes[0], q.writes, q.first = nil, q.writes[1:], q.first+1
+	}
+}
+
+// forget drops the rows of the writes that are logged up to an index.
+func (q *queue) forget(through uint64) {
+	for len(q.unsaved) > 0 && q.unsaved[0].index <= through {
+		q.unsaved[0].Rows = nil
+		q.unsaved[0], q.unsaved = nil, q.unsaved[1:]
 	}
 }
 

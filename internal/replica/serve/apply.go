@@ -49,7 +49,7 @@ func (p *Path) applyFrame(logged *entry.Frame, index uint64) error {
 		return nil
 	case f != nil && f.Data != nil:
 		swept = len(logged.Rows) < len(f.Data.Rows)
-		p.orderer.Logged(&f.Data.Write)
+		p.orderer.Logged(&f.Data.Write, index)
 		p.tracker.Logged(f, index, now)
 		batch, f.Data, p.lastApplied = f.Data.batch, nil, max(p.lastApplied, index)
 	case logged.ID != wire.FrameID{} && p.Group != nil:
@@ -131,7 +131,7 @@ func (p *Path) Closed() {
 }
 
 // LogLost says that the entries which were applied are gone.
-func (p *Path) LogLost() { p.lastApplied = 0 }
-
-// AppliedIsSaved reports that every write which has ceased to be unlogged would still be applied after a restart.
-func (p *Path) AppliedIsSaved() bool { return p.Saved >= p.lastApplied }
+func (p *Path) LogLost() {
+	p.lastApplied = 0
+	p.orderer.LogLost()
+}
