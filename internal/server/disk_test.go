@@ -92,6 +92,7 @@ func TestAStalledExportDoesNotKeepAReplicaClosed(t *testing.T) {
 		transfer.NewHandler(1, n.operator, nil, nil).ServeHTTP(receiver, request)
 	}()
 	<-stalled
+	time.Sleep(time.Second) // so that the reading of the log comes to wait too
 
 	n.disk.SetFull(true)
 	go func() { _ = n.operator.Import(t.Context(), n.eventsOf("b", 1)) }()
