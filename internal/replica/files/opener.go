@@ -57,7 +57,7 @@ func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(
 	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, opening: o.Host.Rand(), claimedFor: m.ID}
 	s.Runs = &runs.Folder{FS: o.FS, Paced: o.Scheduled, Dir: o.RunsPath(), Host: o.Host, Space: o.Space}
 	s.Reader.Failed = func(err error) { s.Fail(LogFault, err) }
-	s.Reader.Closed = make(chan struct{})
+	s.Closed = make(chan struct{})
 	o.latest, o.opening, o.Repair = s, true, Repair{}
 	var kind Fault
 	var setAside bool

@@ -69,16 +69,15 @@ func writeStream(ctx context.Context, out io.Writer, produce func(emit func(reco
 		case err := <-result:
 			// Write errors need no handling here: the reader misses the end frame.
 			if err != nil {
-				_ = writeFrame(out, failureFrame, []byte(err.Error()))
+				_ = writeFrame(s.out, failureFrame, []byte(err.Error()))
 			} else if s.flush() == nil {
-				_ = writeFrame(out, endFrame, nil)
+				_ = writeFrame(s.out, endFrame, nil)
 			}
 			return
 		}
 		if err := s.flush(); err != nil {
 			cancel(err)
-			<-result
-			return
+			s.out = io.Discard // so that no end frame follows
 		}
 	}
 }
