@@ -84,6 +84,10 @@ func connectionOf(r *http.Request) *connection {
 	return r.Context().Value(connectionKey{}).(*connection)
 }
 
+func (s *server) callerOf(r *http.Request) security.Caller {
+	return s.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization")))
+}
+
 // claims are what an HTTP request's headers say of who sent it.
 type claims struct {
 	host, authorization string
@@ -117,6 +121,12 @@ func (s *server) require(role security.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		refused := s.judge(connectionOf(r), role, claims{r.Host, r.Header.Get("Authorization"), isFromAnotherSite(r)})
 		if refused == nil {
+			if role != security.Nobody {
+				if err := connectionOf(r).port.places.claim(connectionOf(r), s.callerOf(r).Name); err != nil {
+					s.refuseAsBusy(w, r, err.Error())
+					return
+				}
+			}
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/velocity/internal/platform/poller"
 	"example.com/velocity/internal/transport/link"
@@ -18,19 +19,29 @@ type connection struct {
 	port     *port
 	secure   bool
 	nodeName string // in the dialer's certificate, if it has one
-	counted  atomic.Bool
+	place
+	unsettled atomic.Bool
+	readBy    time.Time // replaces the next read deadline, for a request that began before net/http had the connection
 }
 
-// countAsCaller takes one of the port's places for callers, if there is one.
-func (c *connection) countAsCaller() bool {
-	c.counted.Store(true)
-	return c.port.callers.Add(1) <= c.port.maxCallers
+// settle notes that a connection isn't, or is no longer, an HTTP caller's.
+func (c *connection) settle() {
+	if c.unsettled.Swap(false) {
+		c.port.unsettled.Add(-1)
+	}
+}
+
+// SetReadDeadline is first called by the goroutine that net/http starts for the connection.
+func (c *connection) SetReadDeadline(at time.Time) error {
+	if !c.readBy.IsZero() {
+		at, c.readBy = c.readBy, time.Time{}
+	}
+	return c.replay.SetReadDeadline(at)
 }
 
 func (c *connection) Close() error {
-	if c.counted.Swap(false) {
-		c.port.callers.Add(-1)
-	}
+	c.settle()
+	c.port.places.leave(c)
 	c.port.forget(c)
 	return c.replay.Close()
 }

@@ -33,13 +33,15 @@ type webServer struct {
 func (s *server) newWebServer(requests *client.Client, others *admin.Client) webServer {
 	express, err := httpapi.NewExpress(requests, httpapi.ExpressOptions{
 		Caller:      func(c net.Conn) httpapi.Caller { return expressCaller{c.(*connection), s} },
-		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, FrameGap: pool.Gap,
+		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, FrameGap: pool.Gap, Rejected: s.noteRejected,
 	})
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		s.Log.Warn("HTTP requests will cost more than they should", "error", err)
 	}
+	api := httpapi.New(requests, express)
+	api.Rejected = s.noteRejected
 	return webServer{express: express, Server: &http.Server{
-		Handler:        s.routes(httpapi.New(requests, express), others),
+		Handler:        s.limited(s.routes(api, others)),
 		ConnContext:    withConnection,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,
@@ -49,12 +51,31 @@ func (s *server) newWebServer(requests *client.Client, others *admin.Client) web
 	}}
 }
 
-// drain closes each connection once it is idle.
+// limited holds requests to maxHeaderBytes, which net/http lets them pass by some KiB, and ends connections while the node drains.
+func (s *server) limited(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.draining.Load() {
+			w.Header().Set("Connection", "close")
+		}
+		size := len(r.RequestURI) + len(r.Host)
+		for name, values := range r.Header {
+			for _, value := range values {
+				size += len(name) + len(": \r\n") + len(value)
+			}
+		}
+		if size > maxHeaderBytes {
+			httpapi.WriteError(w, http.StatusRequestHeaderFieldsTooLarge, "too_large", "the headers are over 16 KiB")
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// drain ends each connection with its next reply. Closing an idle one would lose a request that is on its way.
 func (w webServer) drain() {
 	if w.express != nil {
 		w.express.Drain()
 	}
-	w.SetKeepAlivesEnabled(false)
 }
 
 // shutdown lets the requests in progress finish until ctx ends, and then cuts them off.
@@ -82,7 +103,8 @@ func (c expressCaller) May(host, authorization string, write bool) bool {
 	return c.server.judge(c.conn, role, claims{host: host, authorization: authorization}) == nil
 }
 
-func (c expressCaller) Return(unread []byte) {
+func (c expressCaller) Return(unread []byte, readBy time.Time) {
+	c.conn.readBy = readBy
 	c.conn.unread = append(unread, c.conn.unread...)
 	c.conn.port.http.give(c.conn)
 }

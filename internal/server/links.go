@@ -21,6 +21,7 @@ func (s *server) serveLink(c *connection) {
 		}
 		return s.admit(c, h)
 	})
+	c.port.places.greeted(c)
 	if errors.Is(err, link.ErrRefused) {
 		s.quiet.warn("refused a link", "from", c.RemoteAddr().String(), "error", err)
 	}
@@ -71,8 +72,13 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	if s.node.Removed() {
 		return link.Welcome{}, fmt.Errorf("%s was %w", s.Name, link.ErrRemoved)
 	}
-	if c.nodeName == "" && !c.countAsCaller() {
-		return link.Welcome{}, errTooManyConnections
+	if fromNode := c.nodeName != "" || s.Credentials == nil && h.From != 0; !fromNode {
+		if err := c.port.places.admit(c); err != nil {
+			return link.Welcome{}, err
+		}
+		if err := c.port.places.claim(c, caller.Name); err != nil {
+			return link.Welcome{}, err
+		}
 	}
 	welcome := link.Welcome{MayWrite: role.Includes(security.Record)}
 	if h.MapVersion < v.Version {

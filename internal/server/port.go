@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -15,10 +16,7 @@ import (
 	"example.com/velocity/internal/transport/security"
 )
 
-// The limits on connections. Other nodes' links don't count as callers, so a crowd of callers can't keep them out.
 const (
-	maxCallers      = 16384
-	maxGreeting     = 4096 // connections that have yet to show their protocol
 	greetingTimeout = 10 * time.Second
 	acceptPause     = 50 * time.Millisecond
 )
@@ -30,8 +28,6 @@ const (
 	tlsHandshake = 0x16
 )
 
-var errTooManyConnections = errors.New("this node has as many connections as it allows; reuse connections, or try another node")
-
 // A port shares one listener between HTTP, gRPC and links, with or without TLS.
 type port struct {
 	listener    net.Listener
@@ -40,17 +36,18 @@ type port struct {
 	quiet       *quietLog
 	http, grpc  *handoff
 
-	maxCallers        int64
-	callers, greeting atomic.Int64
-	handlers          sync.WaitGroup
+	places *places
+	// unsettled counts the connections that speak HTTP/1, or may yet.
+	unsettled atomic.Int64
+	handlers  sync.WaitGroup
 
 	mu          sync.Mutex
 	connections map[*connection]struct{} // nil once closed
 }
 
-func newPort(listener net.Listener, credentials *security.Credentials, serveLink func(*connection), quiet *quietLog) *port {
+func newPort(listener net.Listener, credentials *security.Credentials, places *places, serveLink func(*connection), quiet *quietLog) *port {
 	return &port{
-		listener: listener, credentials: credentials, serveLink: serveLink, quiet: quiet, maxCallers: maxCallers,
+		listener: listener, credentials: credentials, serveLink: serveLink, quiet: quiet, places: places,
 		http: newHandoff(listener.Addr()), grpc: newHandoff(listener.Addr()), connections: map[*connection]struct{}{},
 	}
 }
@@ -66,50 +63,69 @@ func (p *port) run() {
 		case err != nil:
 			p.quiet.warn("can't accept a connection", "error", err)
 			time.Sleep(acceptPause)
-		case p.greeting.Load() >= maxGreeting:
-			p.quiet.warn("too many connections have yet to say anything", "limit", maxGreeting)
-			_ = tcp.Close()
 		default:
-			p.greeting.Add(1)
-			p.handlers.Go(func() { p.route(tcp) })
+			c := p.newConnection(tcp)
+			for !p.places.arrive(c) {
+				p.quiet.warn("too many connections have yet to say anything", "limit", p.places.maxGreeting)
+				time.Sleep(time.Millisecond)
+			}
+			p.unsettled.Add(1)
+			c.unsettled.Store(true)
+			p.handlers.Go(func() { p.route(c) })
 		}
 	}
 }
 
-func (p *port) route(tcp net.Conn) {
-	c, err := p.greet(tcp)
-	p.greeting.Add(-1)
+func (p *port) newConnection(tcp net.Conn) *connection {
+	socket := link.NewSocket(tcp)
+	polled := poller.NewSocket(socket, tcp.(syscall.Conn))
+	return &connection{replay: &replay{Conn: polled}, socket: socket, polled: polled, port: p}
+}
+
+func (p *port) route(c *connection) {
+	err := p.greet(c)
 	switch protocol := string(c.unread); {
 	case err != nil:
 	case protocol == link.Magic:
+		c.settle()
 		p.serveLink(c)
-	case !c.countAsCaller():
-		p.quiet.warn("refused a connection", "error", errTooManyConnections, "limit", p.maxCallers)
+	case !p.admit(c):
 		_, _ = io.WriteString(c, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"+errTooManyConnections.Error()+"\n")
 	case protocol != http2Preface:
 		p.http.give(c)
 		return
 	case c.secure || p.credentials == nil:
-		p.grpc.give(c)
+		p.grpc.give(grpcConnection{c})
+		c.settle()
 		return
 	}
 	_ = c.Close()
 }
 
+// admit finds a place for an HTTP or gRPC connection.
+func (p *port) admit(c *connection) bool {
+	defer p.places.greeted(c)
+	if c.nodeName != "" {
+		return true
+	}
+	err := p.places.admit(c)
+	if err != nil {
+		p.quiet.warn("refused a connection", "error", err, "limit", p.places.maxCallers)
+	}
+	return err == nil
+}
+
 // greet reads far enough to tell the protocol, inside TLS if the dialer starts with that.
-func (p *port) greet(tcp net.Conn) (*connection, error) {
-	socket := link.NewSocket(tcp)
-	polled := poller.NewSocket(socket, tcp.(syscall.Conn))
-	c := &connection{replay: &replay{Conn: polled}, socket: socket, polled: polled, port: p}
-	if err := errors.Join(p.track(c), tcp.SetDeadline(time.Now().Add(greetingTimeout)), c.sniff()); err != nil {
-		return c, err
+func (p *port) greet(c *connection) error {
+	if err := errors.Join(p.track(c), c.socket.SetDeadline(time.Now().Add(greetingTimeout)), c.sniff()); err != nil {
+		return err
 	}
 	if c.unread[0] == tlsHandshake {
 		if err := p.secure(c); err != nil {
-			return c, err
+			return err
 		}
 	}
-	return c, tcp.SetDeadline(time.Time{})
+	return c.socket.SetDeadline(time.Time{})
 }
 
 func (p *port) secure(c *connection) error {
@@ -147,6 +163,14 @@ func (p *port) open() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return len(p.connections)
+}
+
+// stopAccepting refuses new connections, and waits until ctx ends for HTTP callers to leave, which each does after its next reply.
+func (p *port) stopAccepting(ctx context.Context) {
+	_ = p.listener.Close()
+	for waiting := true; waiting; waiting = p.unsettled.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // close stops accepting, and cuts every connection.

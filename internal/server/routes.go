@@ -31,11 +31,11 @@ func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
 	mount(httpapi.OpenAPIPath, security.Nobody, api)
 	mount("/", security.Nobody, http.HandlerFunc(reportNotFound))
 
-	mount(httpapi.CountsPath, security.Read, api)
+	mount(httpapi.CountsPath, security.Read, s.buffered(api))
 	mount("/metrics", security.Read, s.metrics.Handler())
 
-	mount(httpapi.EventsPath, security.Record, api)
-	mount(httpapi.BatchPath, security.Record, api)
+	mount(httpapi.EventsPath, security.Record, s.buffered(api))
+	mount(httpapi.BatchPath, security.Record, s.buffered(api))
 
 	page := statuspage.New(statuspage.Config{Self: s.id, Version: s.Version, Node: local, Others: others})
 	mount(statuspage.IndexPattern, security.Nobody, statuspage.Files())
@@ -47,7 +47,7 @@ func (s *server) routes(api http.Handler, others *admin.Client) http.Handler {
 		Self: s.id, Version: s.Version, Node: local, Others: others, ChangeMap: local.ChangeMap, Audited: s.metrics.ObserveAudit,
 		Explainer: s.operator, Hasher: event.NewHasher(s.Secret), Log: s.Log,
 	})
-	mount(admin.ExplainPath, security.Read, s.adminAction(operations))
+	mount(admin.ExplainPath, security.Read, s.buffered(s.adminAction(operations)))
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))
 	prover := admin.Prover{Self: s.id, Node: local, Others: others}
 	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, prover, others.Call)))
@@ -84,7 +84,7 @@ func (n shownNode) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cl
 // adminAction logs who asked for what, checks that it is for this cluster, and lets it take as long as it needs.
 func (s *server) adminAction(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller := s.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization"))).Name
+		caller := s.callerOf(r).Name
 		about := []any{"caller", caller, "from", r.RemoteAddr, "method", r.Method, "url", r.URL.RequestURI()}
 		switch {
 		case admin.IsRoutine(r.URL.Path):

@@ -26,6 +26,7 @@ import (
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/server/grpcapi"
 	"example.com/velocity/internal/server/metrics"
+	"example.com/velocity/internal/server/quota"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/transport/security"
@@ -34,6 +35,8 @@ import (
 const (
 	// drainTimeout is how long requests in progress may take to finish at shutdown.
 	drainTimeout = 5 * time.Second
+	// lastCall is how long idle HTTP connections stay open at shutdown, and how long the last replies get to leave.
+	lastCall = time.Second
 	// fixedMemory is what a busy process takes whatever its bound: its code, and connections' and Raft's buffers.
 	fixedMemory = 128 << 20
 	// Garbage doesn't grow with the bound, so past roomyMemory the tables get a larger share.
@@ -85,6 +88,7 @@ type server struct {
 	operator node.Operator
 	pool     atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
 	quiet    *quietLog
+	buffers  *quota.Quota // the memory for callers' requests
 }
 
 // Run serves until ctx ends, and then drains.
@@ -101,7 +105,10 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newServer(config Config) *server {
-	return &server{Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log}}
+	return &server{
+		Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log},
+		buffers: newBuffers(config.Memory, config.Credentials != nil),
+	}
 }
 
 func (s *server) run(ctx context.Context) error {
@@ -245,9 +252,9 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
 	web := s.newWebServer(requests, others)
-	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready})
+	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready, Memory: s.grpcShare, Rejected: s.noteRejected})
 
-	port := newPort(listener, s.Credentials, s.serveLink, s.quiet)
+	port := newPort(listener, s.Credentials, newPlaces(descriptorLimit(), s.Memory, s.Credentials != nil), s.serveLink, s.quiet)
 	s.metrics.WatchConnections(port.open)
 	var serving sync.WaitGroup
 	serving.Go(port.run)
@@ -256,24 +263,34 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	s.Log.Info("serving", "listen", listener.Addr().String(), "version", s.Version, "tls", s.Credentials != nil)
 
 	<-ctx.Done()
-	s.drain(web, rpc)
-	requests.Close()
+	s.drain(port, web, rpc)
+	coordinators.Close()
 	others.Close()
 	port.close()
 	serving.Wait()
 }
 
 // drain gives load balancers time to notice, and then lets the requests in progress finish.
-func (s *server) drain(web webServer, rpc *grpcapi.Server) {
+func (s *server) drain(port *port, web webServer, rpc *grpcapi.Server) {
 	s.Log.Info("draining")
 	s.draining.Store(true)
 	web.drain()
 	time.Sleep(s.DrainDelay)
 
-	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	coordinators := s.pool.Load()
+	briefly(func(ctx context.Context) { coordinators.Connect(ctx, s.id) }) // while the port is open
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout+lastCall)
 	defer cancel()
+	defer time.AfterFunc(drainTimeout, coordinators.Close).Stop() // which answers the requests that are left, flagged
 	var stopping sync.WaitGroup
 	stopping.Go(func() { rpc.Shutdown(ctx) })
+	briefly(port.stopAccepting)
 	web.shutdown(ctx)
 	stopping.Wait()
+}
+
+func briefly(wait func(context.Context)) {
+	ctx, cancel := context.WithTimeout(context.Background(), lastCall)
+	defer cancel()
+	wait(ctx)
 }

@@ -134,8 +134,7 @@ func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Succeed(t, err)
 	greet := func(c *connection) { _, _ = io.WriteString(c, "a link") }
-	p := newPort(listener, nil, greet, &quietLog{log: slog.New(slog.DiscardHandler)})
-	p.maxCallers = 1
+	p := newPort(listener, nil, newPlaces(1024, memoryPerCaller, false), greet, &quietLog{log: slog.New(slog.DiscardHandler)})
 	go p.run()
 	defer p.close()
 	addr := listener.Addr().String()
@@ -143,6 +142,7 @@ func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {
 	connect(t, addr, http2Preface)
 	first, err := p.grpc.Accept()
 	must.Succeed(t, err)
+	must.Succeed(t, p.places.claim(first.(grpcConnection).connection, "a caller"))
 	if status := readStatus(t, bufio.NewReader(connect(t, addr, "GET "))); status != http.StatusServiceUnavailable {
 		t.Errorf("a second caller got %d", status)
 	}

@@ -11,6 +11,10 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 )
 
+// wayBack is kept from a caller's deadline, since timers are up to a millisecond late, and the deadline was
+// set before the request travelled. A reply that misses it is thrown away.
+const wayBack = 2 * time.Millisecond
+
 // An exchange holds all that one request needs, and is reused for the next.
 type exchange struct {
 	call     client.Call
@@ -21,6 +25,7 @@ type exchange struct {
 
 	// On a stream only:
 	tag     uint64
+	write   bool
 	mistake error
 }
 
@@ -74,6 +79,7 @@ func (x *exchange) prepare(ctx context.Context, request anyRequest) {
 	x.call.Strict = request.GetStrict()
 	x.call.Timeout = cmp.Or(time.Duration(request.GetTimeoutMs())*time.Millisecond, client.DefaultTimeout)
 	if deadline, ok := ctx.Deadline(); ok {
-		x.call.Timeout = min(x.call.Timeout, max(time.Until(deadline), 1))
+		left := time.Until(deadline)
+		x.call.Timeout = min(x.call.Timeout, max(left-min(left/2, wayBack), 1))
 	}
 }

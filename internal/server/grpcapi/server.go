@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	_ "google.golang.org/grpc/encoding/gzip" // for callers and proxies that compress
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -18,6 +20,7 @@ import (
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/client"
+	"example.com/velocity/internal/server/quota"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -27,6 +30,7 @@ const (
 	maxHeaders       = 16 << 10
 	maxCalls         = 4096 // at once
 	flowWindow       = 1 << 20
+	streamWindow     = 2 * maxMessage
 	handshakeTimeout = 10 * time.Second
 	idleTimeout      = 15 * time.Minute
 	pingAfter        = time.Minute
@@ -47,13 +51,18 @@ type Options struct {
 	Authorize func(token string, write bool) error
 	// Ready feeds the health service. Nil is always ready.
 	Ready func() bool
+	// Memory returns what a call with a token is charged to, or refuses it for now. Nil sets no limit.
+	Memory func(ctx context.Context, token string) (quota.Share, error)
+	// Rejected, unless nil, is told of each event (write) or read that is turned down as a mistake.
+	Rejected func(mistake error, write bool)
 }
 
 // A Server serves VelocityService, and the standard health and reflection services.
 type Server struct {
-	rpc    *grpc.Server
-	health *health.Server
-	ready  func() bool
+	rpc        *grpc.Server
+	health     *health.Server
+	ready      func() bool
+	endStreams func()
 }
 
 // New returns a server that coordinates requests through cluster.
@@ -63,14 +72,17 @@ func New(cluster *client.Client, o Options) *Server {
 		grpc.MaxRecvMsgSize(maxMessage),
 		grpc.MaxHeaderListSize(maxHeaders),
 		grpc.MaxConcurrentStreams(maxCalls),
-		grpc.StaticStreamWindowSize(flowWindow),
+		grpc.StaticStreamWindowSize(streamWindow),
 		grpc.StaticConnWindowSize(flowWindow),
+		grpc.InTapHandle(o.charge),
 		grpc.NumStreamWorkers(workers),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: pingAfter}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)}
-	pb.RegisterVelocityServiceServer(s.rpc, &service{cluster: cluster, authorizer: o.Authorize})
+	stopping := make(chan struct{})
+	s.endStreams = sync.OnceFunc(func() { close(stopping) })
+	pb.RegisterVelocityServiceServer(s.rpc, &service{cluster: cluster, authorizer: o.Authorize, rejected: o.Rejected, stopping: stopping})
 	grpc_health_v1.RegisterHealthServer(s.rpc, s.health)
 	reflection.Register(s.rpc)
 	return s
@@ -85,9 +97,10 @@ func (s *Server) Serve(l net.Listener) error {
 	return s.rpc.Serve(l)
 }
 
-// Shutdown lets calls and streams finish until ctx ends, and then cuts them off.
+// Shutdown lets calls finish, and streams answer what they have taken, until ctx ends. Then it cuts them off.
 func (s *Server) Shutdown(ctx context.Context) {
 	s.health.Shutdown()
+	s.endStreams()
 	defer context.AfterFunc(ctx, s.rpc.Stop)()
 	s.rpc.GracefulStop()
 }
@@ -119,11 +132,7 @@ func (check authorizer) authorize(ctx context.Context, write bool) error {
 	if check == nil {
 		return nil
 	}
-	var token string
-	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
-		token = security.BearerToken(values[0])
-	}
-	switch err := check(token, write); {
+	switch err := check(tokenOf(ctx), write); {
 	case err == nil:
 		return nil
 	case errors.Is(err, ErrForbidden):
@@ -131,4 +140,11 @@ func (check authorizer) authorize(ctx context.Context, write bool) error {
 	default:
 		return status.Error(codes.Unauthenticated, err.Error())
 	}
+}
+
+func tokenOf(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
+		return security.BearerToken(values[0])
+	}
+	return ""
 }

@@ -3,39 +3,84 @@ package grpcapi
 import (
 	"errors"
 	"io"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/internal/coordinator/intake"
 )
 
-// maxUnanswered bounds a stream's requests in flight. Past it the server stops reading, and flow control holds the caller.
-const maxUnanswered = 1024
+// A stream has a slot for each request in flight. Without a free one the server stops reading, and flow control holds the caller.
+// It starts with slotsAtOnce, and gets as many more whenever it runs out and the node has memory to spare.
+const (
+	slotsAtOnce   = 16
+	maxUnanswered = 1024
+)
 
-var errNoRequest = intake.Errorf(intake.InvalidRequest, "request", "request must be a record or counts")
+var (
+	errNoRequest = intake.Errorf(intake.InvalidRequest, "request", "request must be a record or counts")
+	errStopping  = status.Error(codes.Unavailable, "this node is stopping; requests that have no reply were not started, so send them to another")
+)
 
 // A stream reads requests on one goroutine and writes replies on another, so a slow key holds up no other.
 type stream struct {
 	*service
-	rpc        pb.VelocityService_StreamServer
-	unanswered chan struct{}
-	answered   chan *exchange
+	rpc      pb.VelocityService_StreamServer
+	slots    int
+	free     chan struct{}
+	answered chan *exchange
+
+	mu         sync.Mutex
+	ended      bool
+	unanswered sync.WaitGroup
 }
 
-func (s *service) Stream(rpc pb.VelocityService_StreamServer) error {
+func (s *service) Stream(rpc pb.VelocityService_StreamServer) (err error) {
 	if err := s.authorizeAny(rpc); err != nil {
 		return err
 	}
-	st := &stream{s, rpc, make(chan struct{}, maxUnanswered), make(chan *exchange, maxUnanswered)}
+	st := &stream{service: s, rpc: rpc, free: make(chan struct{}, maxUnanswered), answered: make(chan *exchange, maxUnanswered)}
+	st.addSlots()
 	go st.reply()
-	err := st.receive()
-	for range maxUnanswered { // once it holds every slot, all replies are out
-		st.unanswered <- struct{}{}
+	received := make(chan error, 1)
+	go func() { received <- st.receive() }()
+	select {
+	case err = <-received:
+	case <-s.stopping:
+		err = errStopping
 	}
+	st.mu.Lock()
+	st.ended = true
+	st.mu.Unlock()
+	st.unanswered.Wait()
 	close(st.answered)
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err
+}
+
+func (s *stream) addSlots() {
+	s.slots += slotsAtOnce
+	for range slotsAtOnce {
+		s.free <- struct{}{}
+	}
+}
+
+// begin waits for a slot, and reports false if the stream takes no more requests.
+func (s *stream) begin() bool {
+	if len(s.free) == 0 && s.slots < maxUnanswered && chargeSpare(s.rpc.Context(), slotsAtOnce*requestBytes) {
+		s.addSlots()
+	}
+	<-s.free
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.ended {
+		s.unanswered.Add(1)
+	}
+	return !s.ended
 }
 
 // authorizeAny keeps a caller who may do nothing from holding a stream open.
@@ -56,9 +101,11 @@ func (s *stream) receive() error {
 		if err := s.authorize(ctx, request.GetRecord() != nil); err != nil {
 			return err
 		}
-		s.unanswered <- struct{}{}
+		if !s.begin() {
+			return errStopping
+		}
 		x := newExchange(s.answered)
-		x.tag, x.mistake = request.GetTag(), nil
+		x.tag, x.write, x.mistake = request.GetTag(), request.GetRecord() != nil, nil
 		switch r := request.GetRequest().(type) {
 		case *pb.StreamRequest_Record:
 			err = x.startRecord(ctx, s.cluster, r.Record)
@@ -80,9 +127,9 @@ func (s *stream) reply() {
 		response := &pb.StreamResponse{Tag: x.tag}
 		switch reply := &x.call.Reply; {
 		case x.mistake != nil:
-			response.Response = &pb.StreamResponse_Error{Error: errorMessage(x.mistake)}
+			response.Response = &pb.StreamResponse_Error{Error: s.reject(x.mistake, x.write)}
 		case reply.Mistake != nil:
-			response.Response = &pb.StreamResponse_Error{Error: errorMessage(reply.Mistake)}
+			response.Response = &pb.StreamResponse_Error{Error: s.reject(reply.Mistake, x.write)}
 		case reply.Outcome != "":
 			response.Response = &pb.StreamResponse_Record{Record: r.recordResponse(x.id, reply)}
 		default:
@@ -90,6 +137,7 @@ func (s *stream) reply() {
 		}
 		x.release()
 		_ = s.rpc.Send(response) // a broken stream fails Recv too, which reports it
-		<-s.unanswered
+		s.free <- struct{}{}
+		s.unanswered.Done()
 	}
 }

@@ -13,7 +13,17 @@ import (
 type service struct {
 	pb.UnimplementedVelocityServiceServer
 	authorizer
-	cluster *client.Client
+	cluster  *client.Client
+	rejected func(mistake error, write bool)
+	stopping <-chan struct{}
+}
+
+// reject reports a mistake to the node, and words it for the caller.
+func (s *service) reject(mistake error, write bool) *pb.Error {
+	if s.rejected != nil {
+		s.rejected(mistake, write)
+	}
+	return errorMessage(mistake)
 }
 
 func (s *service) Record(ctx context.Context, request *pb.RecordRequest) (*pb.RecordResponse, error) {
@@ -23,10 +33,10 @@ func (s *service) Record(ctx context.Context, request *pb.RecordRequest) (*pb.Re
 	x := newExchange(nil)
 	defer x.release()
 	if err := x.startRecord(ctx, s.cluster, request); err != nil {
-		return nil, invalidArgument(err)
+		return nil, s.invalidArgument(err, true)
 	}
 	if <-x.answered; x.call.Reply.Mistake != nil {
-		return nil, invalidArgument(x.call.Reply.Mistake)
+		return nil, s.invalidArgument(x.call.Reply.Mistake, true)
 	}
 	return new(responder).recordResponse(x.id, &x.call.Reply), nil
 }
@@ -38,16 +48,16 @@ func (s *service) Counts(ctx context.Context, request *pb.CountsRequest) (*pb.Co
 	x := newExchange(nil)
 	defer x.release()
 	if err := x.startCounts(ctx, s.cluster, request); err != nil {
-		return nil, invalidArgument(err)
+		return nil, s.invalidArgument(err, false)
 	}
 	if <-x.answered; x.call.Reply.Mistake != nil {
-		return nil, invalidArgument(x.call.Reply.Mistake)
+		return nil, s.invalidArgument(x.call.Reply.Mistake, false)
 	}
 	return new(responder).countsResponse(&x.call.Reply), nil
 }
 
-func invalidArgument(mistake error) error {
-	detailed, err := status.New(codes.InvalidArgument, mistake.Error()).WithDetails(errorMessage(mistake))
+func (s *service) invalidArgument(mistake error, write bool) error {
+	detailed, err := status.New(codes.InvalidArgument, mistake.Error()).WithDetails(s.reject(mistake, write))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,22 @@ func (r route) maxBody() int64 {
 		return maxBatchBody
 	}
 	return jsonbody.MaxSize
+}
+
+// MemoryFor returns the most that serving a request may take, or zero for one that is small or will be refused unread.
+func MemoryFor(r *http.Request) int64 {
+	const leastEvent, callBytes = 32, 3 << 10
+	route, size := routeOf(r.URL.Path), r.ContentLength
+	switch {
+	case size < 0:
+		size = route.maxBody()
+	case size <= maxPlainBody || size > route.maxBody():
+		return 0
+	}
+	if route != batchRoute {
+		return 2 * size
+	}
+	return 2*size + min(size/leastEvent, maxBatchEvents)*callBytes
 }
 
 // An exchange turns the body of one request into that of its reply, and is reused for the next.
@@ -113,8 +130,12 @@ func (x *exchange) endOne() {
 }
 
 // finish appends the reply, and ends the exchange.
-func (x *exchange) finish(dst []byte) (body []byte, status int) {
+func (x *exchange) finish(dst []byte, rejected Rejected) (body []byte, status int) {
 	defer x.release()
+	rejected.note(x.mistake, x.route)
+	for _, it := range x.items {
+		rejected.note(cmp.Or(it.mistake, it.call.Reply.Mistake), x.route)
+	}
 	switch {
 	case x.mistake != nil:
 		dst, status = appendMistake(dst, x.mistake)

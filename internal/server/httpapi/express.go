@@ -21,7 +21,8 @@ type Caller interface {
 	// May reports whether a request with these headers may read, or also write.
 	May(host, authorization string, write bool) bool
 	// Return gives the connection back to net/http, with the bytes that were read from it and not served.
-	Return(unread []byte)
+	// The request that they begin must be whole by readBy.
+	Return(unread []byte, readBy time.Time)
 }
 
 // ExpressOptions connect Express to the server whose connections it takes.
@@ -30,6 +31,7 @@ type ExpressOptions struct {
 	ReadTimeout, IdleTimeout time.Duration
 	// FrameGap is how long the client gathers calls for a frame. Requests wait that long in their sockets instead.
 	FrameGap time.Duration
+	Rejected Rejected
 }
 
 // Express serves kept-alive connections for as long as their requests are plain, at about half of net/http's cost.
@@ -41,6 +43,7 @@ type Express struct {
 	poller   *poller.Poller
 	clock    atomic.Pointer[second]
 	draining atomic.Bool
+	closing  atomic.Bool
 	open     sync.WaitGroup
 	stop     context.CancelFunc
 
@@ -68,16 +71,17 @@ func NewExpress(cluster *client.Client, o ExpressOptions) (*Express, error) {
 	return e, nil
 }
 
-// Drain closes each connection as soon as it has no request in progress, and takes no more.
-func (e *Express) Drain() {
-	e.draining.Store(true)
+// Drain ends each connection with its next reply, and takes no more.
+func (e *Express) Drain() { e.draining.Store(true) }
+
+// Shutdown follows Drain. It closes the idle connections, waits for the requests in progress until ctx ends, and then cuts them off.
+func (e *Express) Shutdown(ctx context.Context) {
+	e.mu.Lock()
+	e.closing.Store(true)
+	e.mu.Unlock()
 	for _, s := range e.all() {
 		s.wake()
 	}
-}
-
-// Shutdown follows Drain. It waits for the requests in progress until ctx ends, and then cuts them off.
-func (e *Express) Shutdown(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() {
 		for _, s := range e.all() {
 			s.close()
@@ -112,7 +116,7 @@ func (e *Express) takeOver(w http.ResponseWriter) {
 func (e *Express) remember(s *session) (ok bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.draining.Load() {
+	if e.closing.Load() {
 		return false
 	}
 	e.sessions[s] = struct{}{}

@@ -43,7 +43,7 @@ func (c *rigConn) May(_, authorization string, write bool) bool {
 	return authorization != "reader" || !write
 }
 
-func (c *rigConn) Return(unread []byte) {
+func (c *rigConn) Return(unread []byte, _ time.Time) {
 	c.unread = append(unread, c.unread...)
 	c.rig.accepted <- c
 }
@@ -230,7 +230,7 @@ func TestIdleAndSlowCallersAreCutOff(t *testing.T) {
 	slow.expectEnd()
 }
 
-func TestDrainingClosesIdleConnectionsAndAnswersTheOthers(t *testing.T) {
+func TestDrainingEndsEachConnectionWithItsNextReply(t *testing.T) {
 	var holding atomic.Bool
 	held := make(chan *coordinator.Call, 2)
 	r := newRig(t, &apitest.Cluster{Answer: func(call *coordinator.Call) {
@@ -240,7 +240,7 @@ func TestDrainingClosesIdleConnectionsAndAnswersTheOthers(t *testing.T) {
 			call.Done()
 		}
 	}}, time.Minute)
-	idle, busy, stuck := r.connect(t), r.connect(t), r.connect(t)
+	idle, resting, busy, stuck := r.connect(t), r.connect(t), r.connect(t), r.connect(t)
 	holding.Store(true)
 	busy.send(event("e1"))
 	call := <-held
@@ -248,14 +248,17 @@ func TestDrainingClosesIdleConnectionsAndAnswersTheOthers(t *testing.T) {
 	<-held
 
 	r.express.Drain()
-	idle.expectEnd()
+	holding.Store(false)
+	resting.send(event("e3"))
 	call.Done()
-	if !busy.expect(http.StatusOK, "e1") {
+	if !busy.expect(http.StatusOK, "e1") || !resting.expect(http.StatusOK, "e3") {
 		t.Error("the last reply doesn't say that it is")
 	}
 	busy.expectEnd()
+	resting.expectEnd()
 	late, cancel := context.WithCancel(t.Context())
 	cancel()
 	r.express.Shutdown(late)
+	idle.expectEnd()
 	stuck.expectEnd()
 }

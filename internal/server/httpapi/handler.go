@@ -23,12 +23,24 @@ const (
 
 // A Handler coordinates requests through a cluster.
 type Handler struct {
-	cluster *client.Client
-	express *Express
+	cluster  *client.Client
+	express  *Express
+	Rejected Rejected
+}
+
+// Rejected, unless nil, is told of each event (write) or read that is turned down as a mistake.
+type Rejected func(mistake error, write bool)
+
+func (tell Rejected) note(mistake error, route route) {
+	if tell != nil && mistake != nil {
+		tell(mistake, route != countsRoute)
+	}
 }
 
 // New returns a handler. Unless express is nil, it takes over each connection that has made a plain request.
-func New(cluster *client.Client, express *Express) Handler { return Handler{cluster, express} }
+func New(cluster *client.Client, express *Express) Handler {
+	return Handler{cluster: cluster, express: express}
+}
 
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch route := routeOf(r.URL.Path); {
@@ -54,6 +66,7 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 		err = readBody(&scratch.request, w, r, route.maxBody())
 	}
 	if err != nil {
+		h.Rejected.note(err, route)
 		body, status := appendMistake(nil, err)
 		writeJSON(w, status, append(body, '\n'))
 		return
@@ -62,7 +75,7 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 	h.cluster.Together(func() { x.start(h.cluster, route, parameters, scratch.request.Bytes(), func() { close(answered) }) })
 	<-answered
 	var status int
-	scratch.body, status = x.finish(scratch.body[:0])
+	scratch.body, status = x.finish(scratch.body[:0], h.Rejected)
 	writeJSON(w, status, scratch.body)
 	if h.express != nil && isPlain(r) {
 		h.express.takeOver(w)

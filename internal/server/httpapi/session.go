@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"net/http"
@@ -48,6 +49,7 @@ func newSession(e *Express, conn net.Conn, unread []byte) *session {
 	s := &session{express: e, conn: conn, caller: e.Caller(conn), input: slices.Clone(unread)}
 	s.socket, s.onAnswer = s.caller.Socket(), s.reply
 	s.wakes.Store(1)
+	s.skipEmptyLines()
 	s.awaitRequest()
 	return s
 }
@@ -72,7 +74,7 @@ func (s *session) serve() {
 		case verdict == plain && len(s.input) >= h.size+h.bodySize:
 			s.served, s.exchange = h.size+h.bodySize, newExchange()
 			s.exchange.start(s.express.cluster, h.route, s.parameters, s.input[h.size:s.served], s.onAnswer)
-		case s.ended, s.isOverdue(), len(s.input) == 0 && s.express.draining.Load():
+		case s.ended, s.isOverdue(), len(s.input) == 0 && s.express.closing.Load():
 			s.close()
 		case !s.letGo():
 			continue
@@ -87,6 +89,7 @@ func (s *session) read() {
 		s.input = slices.Grow(s.input, leastRead)
 		n, err := s.conn.Read(s.input[len(s.input):cap(s.input)])
 		s.input = s.input[:len(s.input)+n]
+		s.skipEmptyLines()
 		if errors.Is(err, poller.ErrDrained) {
 			break
 		}
@@ -94,6 +97,13 @@ func (s *session) read() {
 	}
 	if idle && len(s.input) > 0 {
 		s.awaitRequest()
+	}
+}
+
+// skipEmptyLines drops the line ends that some callers send after a body.
+func (s *session) skipEmptyLines() {
+	if rest := bytes.TrimLeft(s.input, "\r\n"); len(rest) < len(s.input) {
+		s.input = append(s.input[:0], rest...)
 	}
 }
 
@@ -120,6 +130,7 @@ func (s *session) reply() {
 	last := s.express.draining.Load()
 	err := s.write(last)
 	s.input, s.exchange = append(s.input[:0], s.input[s.served:]...), nil
+	s.skipEmptyLines()
 	s.awaitRequest()
 	switch {
 	case err != nil:
@@ -137,7 +148,7 @@ func (s *session) write(last bool) error {
 	scratch := newScratch()
 	defer scratch.release()
 	var status int
-	scratch.body, status = s.exchange.finish(scratch.body[:0])
+	scratch.body, status = s.exchange.finish(scratch.body[:0], s.express.Rejected)
 	scratch.response = appendResponse(scratch.response[:0], status, s.express.clock.Load().date, last, scratch.body)
 	_, err := s.conn.Write(scratch.response)
 	return err
@@ -176,7 +187,8 @@ func (s *session) leave() {
 }
 
 func (s *session) returnToNetHTTP() {
-	s.caller.Return(s.input)
+	left := min(time.Duration(s.deadline.Load())-s.express.clock.Load().age, s.express.ReadTimeout)
+	s.caller.Return(s.input, time.Now().Add(left))
 	s.express.forget(s)
 }
 

@@ -16,6 +16,7 @@ type requests struct {
 	flagged    *prometheus.CounterVec
 	duplicates prometheus.Counter
 	invalid    *prometheus.CounterVec
+	rejected   *prometheus.CounterVec
 }
 
 func newRequests(factory promauto.Factory) requests {
@@ -36,11 +37,19 @@ func newRequests(factory promauto.Factory) requests {
 		invalid: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "velocity_invalid_fields_total", Help: "Bad values of declared fields, from HTTP and gRPC callers.",
 		}, []string{"field"}),
+		rejected: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "velocity_rejected_total", Help: "Events and reads from HTTP and gRPC callers that were turned down as mistakes.",
+		}, []string{"kind", "code"}),
 	}
 	for _, outcome := range []client.Outcome{client.Stored, client.Unknown, client.Refused} {
 		r.latency[outcome] = latency.WithLabelValues(string(outcome))
 	}
 	return r
+}
+
+// ObserveRejection records an event or a read that was turned down as a mistake.
+func (r *Registry) ObserveRejection(kind, code string) {
+	r.requests.rejected.WithLabelValues(kind, code).Inc()
 }
 
 // ObserveReply records one answered request.

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"google.golang.org/grpc/peer"
+
+	"example.com/velocity/internal/server/httpapi"
+	"example.com/velocity/internal/server/quota"
+	"example.com/velocity/internal/transport/security"
+)
+
+// newBuffers returns the memory for callers' requests in progress, out of a node's bound.
+func newBuffers(memory int64, hasTokens bool) *quota.Quota {
+	return quota.New(max(memory/8, 32<<20), hasTokens)
+}
+
+// buffered has a large request wait, unread, until its caller has memory for it.
+func (s *server) buffered(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if need := httpapi.MemoryFor(r); need > 0 {
+			share := s.buffers.For(s.callerOf(r).Name)
+			ctx, cancel := context.WithTimeout(r.Context(), readTimeout/2)
+			defer cancel()
+			if !share.Await(ctx, need) {
+				s.refuseAsBusy(w, r, "this caller's requests in progress take all the memory that it may have; try again")
+				return
+			}
+			defer share.Return(need)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *server) refuseAsBusy(w http.ResponseWriter, r *http.Request, why string) {
+	s.quiet.warn("a caller is at its limit", "caller", s.callerOf(r).Name, "from", r.RemoteAddr, "error", why)
+	w.Header().Set("Connection", "close")
+	httpapi.WriteError(w, http.StatusServiceUnavailable, "overloaded", why)
+}
+
+// A grpcConnection can be found from its calls, to which gRPC shows only its addresses.
+type grpcConnection struct{ *connection }
+
+type grpcAddr struct {
+	net.Addr
+	conn *connection
+}
+
+func (c grpcConnection) LocalAddr() net.Addr { return grpcAddr{c.connection.LocalAddr(), c.connection} }
+
+// grpcShare returns the memory of a call's sender, or an error if its token has too many connections.
+func (s *server) grpcShare(ctx context.Context, token string) (quota.Share, error) {
+	from, _ := peer.FromContext(ctx)
+	c := from.LocalAddr.(grpcAddr).conn
+	caller := s.identify(c, token)
+	if caller.Role == security.Nobody {
+		return s.buffers.For(caller.Name), nil
+	}
+	return s.buffers.For(caller.Name), c.port.places.claim(c, caller.Name)
+}

@@ -1,0 +1,143 @@
+package server
+
+import (
+	"container/list"
+	"errors"
+	"math"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/velocity/internal/server/quota"
+)
+
+// The limits on connections. Other nodes' don't count as callers', so a crowd of callers can't keep them out.
+const (
+	maxCallers  = 16384
+	maxGreeting = 4096 // connections that have yet to show their protocol, or to finish a link's handshake
+	// memoryPerCaller of a node's bound allows one connection, whose buffers take a fraction of that.
+	memoryPerCaller = 128 << 10
+	// greetingGrace is how long a connection may be silent before it has to make room for a new one.
+	greetingGrace = time.Second
+)
+
+var (
+	errTooManyConnections = errors.New("this node has as many connections as it allows; reuse connections, or try another node")
+	errTokensConnections  = errors.New("this token has its share of the node's connections; reuse connections, or try another node")
+)
+
+// places decide which connections a port keeps.
+type places struct {
+	maxCallers, maxGreeting int
+	byToken                 *quota.Quota
+
+	mu        sync.Mutex
+	callers   int
+	greeting  list.List // of *connection, oldest first
+	strangers list.List // the callers that have yet to show a good token, likewise
+}
+
+// A place is what places know of one connection, under their lock.
+type place struct {
+	since              time.Time
+	greeting, stranger *list.Element
+	counted            bool
+	share              *quota.Share
+}
+
+// newPlaces leaves half of the process's descriptors to storage and to other nodes.
+func newPlaces(descriptors int, memory int64, hasTokens bool) *places {
+	greeting := max(min(maxGreeting, descriptors/8), 1)
+	callers := max(min(maxCallers, descriptors/2-greeting, int(memory/memoryPerCaller)), 1)
+	return &places{maxCallers: callers, maxGreeting: greeting, byToken: quota.New(int64(callers), hasTokens)}
+}
+
+func descriptorLimit() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
+// arrive gives a new connection a place among those that greet, and reports false if it has to wait for one.
+func (p *places) arrive(c *connection) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.greeting.Len() >= p.maxGreeting {
+		oldest := p.greeting.Front().Value.(*connection)
+		if time.Since(oldest.since) < greetingGrace {
+			return false
+		}
+		p.evictLocked(oldest)
+	}
+	c.since, c.greeting = time.Now(), p.greeting.PushBack(c)
+	return true
+}
+
+func (p *places) greeted(c *connection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	unlist(&p.greeting, &c.greeting)
+}
+
+func unlist(from *list.List, entry **list.Element) {
+	if *entry != nil {
+		from.Remove(*entry)
+		*entry = nil
+	}
+}
+
+// admit counts a connection as a caller's. If there is no room, the oldest stranger gives up its place.
+func (p *places) admit(c *connection) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.callers >= p.maxCallers {
+		if p.strangers.Len() == 0 {
+			return errTooManyConnections
+		}
+		p.evictLocked(p.strangers.Front().Value.(*connection))
+	}
+	p.callers++
+	c.counted, c.stranger = true, p.strangers.PushBack(c)
+	return nil
+}
+
+// claim has a connection count against the first caller who shows a good token on it.
+func (p *places) claim(c *connection, caller string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c.stranger == nil {
+		return nil
+	}
+	share := p.byToken.For(caller)
+	if !share.Take(1) {
+		return errTokensConnections
+	}
+	c.share = &share
+	unlist(&p.strangers, &c.stranger)
+	return nil
+}
+
+func (p *places) evictLocked(c *connection) {
+	p.leaveLocked(c)
+	go c.polled.Close() //nolint:errcheck // whoever serves it finds it closed
+}
+
+func (p *places) leave(c *connection) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.leaveLocked(c)
+}
+
+func (p *places) leaveLocked(c *connection) {
+	unlist(&p.greeting, &c.greeting)
+	unlist(&p.strangers, &c.stranger)
+	if c.counted {
+		p.callers--
+	}
+	if c.share != nil {
+		c.share.Return(1)
+	}
+	c.counted, c.share = false, nil
+}

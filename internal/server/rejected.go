@@ -1,0 +1,23 @@
+package server
+
+import (
+	"errors"
+	"log/slog"
+
+	"example.com/velocity/internal/coordinator/intake"
+)
+
+// noteRejected counts and logs a request that was turned down as a mistake. A message may repeat a value, so it isn't logged.
+func (s *server) noteRejected(err error, write bool) {
+	mistake, ok := errors.AsType[*intake.Error](err)
+	if !ok {
+		return
+	}
+	kind := "read"
+	if write {
+		kind = "event"
+	}
+	s.metrics.ObserveRejection(kind, string(mistake.Code))
+	s.quiet.logOnce("rejected "+kind+string(mistake.Code), slog.LevelWarn, "rejected a caller's "+kind,
+		"code", mistake.Code, "field", intake.Mention(mistake.Field))
+}
