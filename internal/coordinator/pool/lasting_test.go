@@ -63,3 +63,23 @@ func TestAClientFollowsItsTokensRole(t *testing.T) {
 		})
 	}
 }
+
+func TestTogetherHoldsUpNoOtherCall(t *testing.T) {
+	t.Parallel()
+	caller := dial(t, devtest.Start(t, devcluster.Options{Nodes: 1}).Addrs())
+	expectReply := func(when string) {
+		done := make(chan struct{})
+		must.Succeed(t, caller.StartCounts(&client.Call{Done: func(*client.Call) { close(done) }}, &aQuery))
+		select {
+		case <-done:
+		case <-devtest.Context(t).Done():
+			t.Fatalf("a call hangs %s", when)
+		}
+	}
+	caller.Together(func() { expectReply("while a Together lasts") })
+	func() {
+		defer func() { _ = recover() }()
+		caller.Together(func() { panic("in the caller's code") })
+	}()
+	expectReply("after a Together has panicked")
+}

@@ -15,7 +15,9 @@ import (
 const (
 	// timerGrace lets a caller find a flush due before the timer has to wake a goroutine for it.
 	timerGrace = 30 * time.Microsecond
-	mostHeld   = 64 // so that a long Together doesn't hold up other callers
+	// Together holds every goroutine's calls, so it may hold only so many, for so long.
+	mostHeld    = 64
+	longestHold = 500 * time.Microsecond
 
 	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
 	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
@@ -70,7 +72,10 @@ func (p *Pool) Submit(call *coordinator.Call) {
 	q.mu.Lock()
 	first := q.length() == 0
 	q.add(call, now)
-	if q.holding > 0 && q.length() < mostHeld {
+	if q.holding > 0 && q.length() < mostHeld && !q.closed {
+		if first {
+			q.timer.Set(longestHold)
+		}
 		q.mu.Unlock()
 		return
 	}
@@ -83,8 +88,13 @@ func (p *Pool) Together(submit func()) {
 	q.mu.Lock()
 	q.holding++
 	q.mu.Unlock()
+	defer p.release()
 	submit()
-	now := p.host.Now()
+}
+
+// release ends a Together, even one that panics.
+func (p *Pool) release() {
+	now, q := p.host.Now(), &p.queue
 	q.mu.Lock()
 	q.holding--
 	if q.dueAt-now < Gap/2 { // these calls have gathered already

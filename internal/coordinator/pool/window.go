@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -45,9 +46,8 @@ func (w *window) review(now time.Duration, timingOut bool) {
 // resize takes the calls finished so far, and the quickest since it was last called, or zero.
 func (w *window) resize(now time.Duration, finished int64, quickest time.Duration) {
 	const creep = 256
-	w.roundTrip += w.roundTrip / creep
-	if quickest != 0 && (w.roundTrip == 0 || quickest < w.roundTrip) {
-		w.roundTrip = quickest
+	if quickest != 0 {
+		w.roundTrip = min(cmp.Or(w.roundTrip+w.roundTrip/creep, quickest), quickest)
 	}
 	w.rate = int(time.Duration(finished-w.finished) * time.Second / (now - w.resizedAt))
 	w.size = max(leastWindow, headroom*int(time.Duration(w.rate)*w.roundTrip/time.Second))

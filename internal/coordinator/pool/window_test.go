@@ -68,3 +68,13 @@ func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
 		t.Errorf("three seconds later it allows %d", got)
 	}
 }
+
+func TestALongOutageLeavesTheWindowAsItWas(t *testing.T) {
+	var w window
+	w.run(time.Second, 100_000, time.Millisecond)
+	for minute := range 30 {
+		if w.run(time.Minute, 100_000, 0); w.size != leastWindow {
+			t.Fatalf("after %d minutes without an answer the window is %d", minute+1, w.size)
+		}
+	}
+}

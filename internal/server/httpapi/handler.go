@@ -28,7 +28,7 @@ type Handler struct {
 	Rejected Rejected
 }
 
-// Rejected, unless nil, is told of each event (write) or read that is turned down as a mistake.
+// Rejected is told of each event (write) or read that is turned down as a mistake. It may be nil.
 type Rejected func(mistake error, write bool)
 
 func (tell Rejected) note(mistake error, route route) {
