@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/grpc/peer"
 
+	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/server/httpapi"
-	"example.com/velocity/internal/server/quota"
 	"example.com/velocity/internal/transport/security"
 )
 

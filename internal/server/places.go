@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/velocity/internal/server/quota"
+	"example.com/velocity/internal/platform/quota"
 )
 
 // The limits on connections. Other nodes' don't count as callers', so a crowd of callers can't keep them out.

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/internal/server/quota"
+	"example.com/velocity/internal/platform/quota"
 )
 
 // What calls are charged against their caller's memory.

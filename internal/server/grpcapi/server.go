@@ -20,7 +20,7 @@ import (
 
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/client"
-	"example.com/velocity/internal/server/quota"
+	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/transport/security"
 )
 
