@@ -70,6 +70,9 @@ func (p *Path) open(a *answer) {
 	}
 	if a.overdue = a.frame == nil || !p.member.InMajority(a.began); a.frame != nil {
 		a.frame.Waiter = a.progress
+		if a.overdue && !a.owesSynced { // a read, which its coordinator would otherwise wait for until its deadline
+			a.to.Reply(&wire.Reply{Number: a.number, Refusal: wire.NoMajority})
+		}
 	}
 	a.advance()
 	p.task.Wake()

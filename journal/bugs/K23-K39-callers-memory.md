@@ -1,0 +1,20 @@
+# K23, K39: callers could take any amount of memory, and one token all of it
+
+**Found by** the list of known bugs.
+
+**Cause.** Each stream and upload had a limit, but their number had none that followed `--memory`. Nothing was counted by token.
+
+**Fix.** gRPC calls, streams and HTTP bodies over 16 KiB are charged, before they are read, to an eighth of `--memory`. A stream starts with 16 requests in flight and grows to 1,024 only while memory is spare, since charging its worst case would allow a small node 16 streams. Connections are bounded by `--memory` too. Of both, a token gets no more than it leaves free (`platform/quota`), which needs no setting.
+
+Peak resident memory of one of three nodes with `--memory 512MiB`, one run each:
+
+| | `fcd9a36` | now |
+| --- | --- | --- |
+| 400 streams that aren't read | 829 MiB | 152 MiB |
+| 2,000 stalled uploads of 1 MB | 2,306 MiB | 129 MiB |
+
+**Cost.** A stream's flow window is 128 KiB, not 1 MiB. Each gRPC call takes three more locks. Throughput wasn't measured.
+
+**Tests.** `server.OneTokensStreamsAreBoundedAndLeaveRoomForOthers`, `server.StalledUploadsAreBounded`, `server.OneTokenCannotTakeAllConnections`.
+
+**Still open.** The charges are estimates, and batches of up to 16 KiB are bounded only through their connections. A token that sends more than the cluster can serve still has others' calls shed with its own: neither the pool's queue nor a replica knows whose a call is. A pool for each token would part the queues but not the replicas' admission, so it wasn't built. `pool.OneCallersFloodGetsNoOtherCallersCallRefused` shows it.
