@@ -30,10 +30,11 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/EventReply" }
         "503":
-          description: The event was not acknowledged. Features that are ok can still be used.
+          description: The event was not acknowledged. Features that are ok can still be used. A caller that is at its limit gets an error, and may try again.
           content:
             application/json:
-              schema: { $ref: "#/components/schemas/EventReply" }
+              schema:
+                oneOf: [{ $ref: "#/components/schemas/EventReply" }, { $ref: "#/components/schemas/Error" }]
         4XX: { $ref: "#/components/responses/Mistake" }
 
   /v1/events/batch:
@@ -68,6 +69,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/BatchReply" }
         4XX: { $ref: "#/components/responses/Mistake" }
+        "503": { $ref: "#/components/responses/Busy" }
 
   /v1/counts:
     post:
@@ -89,6 +91,7 @@ paths:
             application/json:
               schema: { $ref: "#/components/schemas/QueryReply" }
         4XX: { $ref: "#/components/responses/Mistake" }
+        "503": { $ref: "#/components/responses/Busy" }
 
   /v1/explain:
     post:
@@ -158,6 +161,11 @@ components:
       schema: { type: integer, minimum: 1, default: 1000 }
 
   responses:
+    Busy:
+      description: The caller has all the connections or memory that it may. Nothing was stored, so try again.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
     Mistake:
       description: A mistake in the request, which stored nothing.
       content:
