@@ -80,3 +80,24 @@ func TestManySlowCallsAreSentAgainOnlyOnceTheyAreOvertaken(t *testing.T) {
 		t.Error("calls whose frames were lost weren't sent again")
 	}
 }
+
+func TestWritesThatAShardCannotStoreDoNotPileUpThoughItAnswersReads(t *testing.T) {
+	s := newShard(t)
+	var last *coordinator.Call
+	open := 0
+	for range 500 {
+		s.declines = [4]wire.Refusal{1: wire.DiskFailure, wire.DiskFailure, wire.DiskFailure}
+		write := &coordinator.Call{Map: s.call.Map, Event: s.call.Event, Write: true, Timeout: time.Second}
+		write.Done = func() { open, last = open-1, write }
+		open++
+		s.coordinator.Submit(write)
+		s.Run(time.Millisecond)
+		s.coordinator.Submit(&coordinator.Call{Map: s.call.Map, Event: s.call.Event, Families: 1, Timeout: time.Second, Done: func() {}})
+		s.declines = [4]wire.Refusal{}
+		s.coordinator.Flush()
+		s.covered(1, 2, 7)
+	}
+	if last == nil || open > 150 || last.Values.At(0).Reason != answer.DiskFailure {
+		t.Errorf("%d writes are in flight, and the last to end was %+v", open, last)
+	}
+}

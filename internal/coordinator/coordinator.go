@@ -52,11 +52,13 @@ type Coordinator struct {
 
 // A shard is what the coordinator has lately seen of one.
 type shard struct {
-	troubleSince time.Duration        // zero while its last call went well
-	filling      [wire.Confirm]*frame // by kind
-	overload     overload
-	answered     time.Duration // when the latest frame that has resolved a part was made
-	askedAgainAt time.Duration // when it was last sent a part that it had left unanswered
+	troubleSince time.Duration // zero while its last call went well
+	// unwritableSince is zero while its last write went well. A shard that can't store may still answer reads.
+	unwritableSince time.Duration
+	filling         [wire.Confirm]*frame // by kind
+	overload        overload
+	answered        time.Duration // when the latest frame that has resolved a part was made
+	askedAgainAt    time.Duration // when it was last sent a part that it had left unanswered
 }
 
 // troubleFor returns how long the shard's calls have gone badly, or zero.

@@ -51,6 +51,7 @@ func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Re
 		progressed = !f.stored && wire.HasMajority(f.synced)
 		if f.stored = f.stored || progressed; progressed {
 			c.shards[f.Shard].overload.noteStored(f.madeAt)
+			c.shards[f.Shard].unwritableSince = 0
 		}
 	}
 	usable := func(cover *wire.Majority) bool { return f.Kind != wire.Write || f.stored && f.confirms(cover) }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,8 +29,9 @@ const (
 
 // giveUpOnFrame follows finding that a part's latest frame can bring no more than stale values, which get a moment to come.
 func (c *Coordinator) giveUpOnFrame(call *Call, p *part, now time.Duration) {
-	if s := &c.shards[p.Shard]; s.troubleSince == 0 {
-		s.troubleSince = now
+	s := &c.shards[p.Shard]
+	if s.troubleSince = cmp.Or(s.troubleSince, now); call.Write {
+		s.unwritableSince = cmp.Or(s.unwritableSince, now)
 	}
 	p.askedAt = 0
 	switch {
@@ -52,7 +54,11 @@ func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
 	if p.refusal == wire.Overloaded {
 		return p.askedAt == 0 && call.hurried(now)
 	}
-	trouble := c.shards[p.Shard].troubleFor(now)
+	s := &c.shards[p.Shard]
+	trouble := s.troubleFor(now)
+	if call.Write && s.unwritableSince != 0 {
+		trouble = max(trouble, now-s.unwritableSince)
+	}
 	crowdsOut := len(c.active) > manyCalls && trouble > outagePatience
 	outage := trouble > outageAfter && now-call.began > outagePatience
 	return p.askedAt == 0 && (crowdsOut || outage)
