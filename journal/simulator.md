@@ -76,6 +76,6 @@ attempts on a card read 1, while the nodes were cut from each other. Checked for
 102,400 fresh seeds at `a7cce56` had one failure: a backfill filled all three streams, and live writes were declined. Smaller offers cured that, and made another.
 About 100,000 more at `9854114` had eight, none with a wrong answer:
 
-- **Not fixed yet:** seven of `cramped5`, such as 93000010, in which a backfill on replicas of about 16 KB didn't end in time. The first search had none, so the smaller offers are the likely cause. Searches of 400 seeds had passed: the rate is about one in 900.
+- **[Fixed later](bugs/K27-offers-time-out-in-the-queue.md):** seven of `cramped5`, such as 93000010, in which a backfill on replicas of about 16 KB didn't end in time. The first search had none, so the smaller offers are the likely cause. Searches of 400 seeds had passed: the rate is about one in 900.
 - `handover3` 93072025, in which a shard never recovered. A founder lost power, and a move made its new id the learner of another seat. The other founders couldn't drain until it took its own back, and the move
   couldn't end until they had. Now such a node is wanted only for its own seat. Switching that rule on after the shard was stuck freed it, so the seed doesn't pass by having shifted.
