@@ -123,11 +123,12 @@ func (f *Fold) restate() error {
 			return cmp.Or(cmp.Compare(a.bit, b.bit), cmp.Compare(a.time, b.time), cmp.Compare(b.value, a.value))
 		})
 		var b *bucket
+		paged := f.editor.Page(earlier, places[0].shape, 0)
 		for _, at := range places {
 			if of := at.shape.Family.Features[at.bit]; at.time < of.WindowStart(f.Horizon) {
 				continue
 			} else if b == nil || !b.holds(at.extreme) {
-				b = &bucket{shape: at.shape, of: of, start: of.BucketStart(at.time), Ranking: f.editor.Ranking(earlier, at.shape, at.bit, at.time)}
+				b = &bucket{shape: at.shape, of: of, start: of.BucketStart(at.time), Ranking: f.editor.Ranking(paged, at.bit, at.time)}
 				f.restated[key] = append(f.restated[key], b)
 			}
 			b.Remove(at.value)
@@ -141,12 +142,21 @@ func (f *Fold) restate() error {
 
 // withRestated returns what the fold's rows add to a key, given the sum of their changes.
 func (f *Fold) withRestated(key event.Hash, sum []byte) []byte {
+	var before, after [][]byte
 	for _, b := range f.restated[key] {
-		earlier, later := f.editor.Replacement(nil, b.shape, b.of.Bit, b.Ranking), sum
-		if b.recounted {
-			earlier, later = later, earlier
+		if replacement := f.editor.Replacement(nil, b.shape, b.of.Bit, b.Ranking); b.recounted {
+			after = append(after, replacement)
+		} else {
+			before = append(before, replacement)
 		}
-		sum = f.editor.Merge(nil, earlier, later, b.shape, f.Horizon)
 	}
-	return sum
+	return f.mergeAll(slices.Concat(before, [][]byte{sum}, after), f.Rules.ShapeOf(sum))
+}
+
+// mergeAll goes by halves, so that no bucket is decoded more than a few times.
+func (f *Fold) mergeAll(records [][]byte, shape *record.Shape) []byte {
+	if half := len(records) / 2; half > 0 {
+		return f.editor.Merge(nil, f.mergeAll(records[:half], shape), f.mergeAll(records[half:], shape), shape, f.Horizon)
+	}
+	return records[0]
 }

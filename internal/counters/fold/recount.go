@@ -43,7 +43,8 @@ func (f *Fold) recountUnsure(through uint64) error {
 	for _, key := range f.displacedKeys() {
 		for _, b := range f.restated[key] {
 			if b.Unsure() {
-				b.Ranking, b.recounted = f.editor.Ranking(nil, b.shape, b.of.Bit, b.start), true
+				b.Clear()
+				b.recounted = true
 				r.contests[key] = append(r.contests[key], &contest{bucket: b, key: key})
 				after = min(after, f.Log.Before(b.start, through))
 			}

@@ -100,16 +100,29 @@ func (f *Fold) writeIDs(w *runs.Writer) error {
 type visitor func(key event.Hash, shape *record.Shape, sum []byte) error
 
 // sum returns the record of one key's items, which is valid until the next call.
-func (f *Fold) sum(group []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte) {
+func (f *Fold) sum(group []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte, err error) {
 	shape = f.Rules.Numbered(uint64(group[0].head))
-	for i := range group {
+	var paged *record.Paged
+	for i := 0; i < len(group) && err == nil; i++ {
 		if group[i].read(e); undone != nil {
 			leaveOutUndone(e, shape, undone)
 		}
-		f.room[i&1] = f.editor.Apply(f.room[i&1][:0], sum, shape, e, f.Horizon)
-		sum = f.room[i&1]
+		if paged != nil {
+			f.editor.ApplyPaged(paged, e, f.Horizon)
+		} else {
+			f.room[i&1] = f.editor.Apply(f.room[i&1][:0], sum, shape, e, f.Horizon)
+			if sum = f.room[i&1]; len(sum) >= record.Long {
+				paged = f.editor.Page(sum, shape, f.Horizon)
+			}
+		}
+		if (i+1)%rowsPerStep == 0 {
+			err = f.Pace()
+		}
 	}
-	return shape, sum
+	if paged != nil {
+		sum = f.editor.Join(sum[:0], paged, f.Horizon)
+	}
+	return shape, sum, err
 }
 
 // eachMember also sorts the moves of those that aren't simply new, so it comes before eachKey.
@@ -117,7 +130,10 @@ func (f *Fold) eachMember(visit visitor) error {
 	var e record.Edit
 	var whole []byte
 	return f.members.each(f.Pace, func(group []item) error {
-		shape, sum := f.sum(group, &e, nil)
+		shape, sum, err := f.sum(group, &e, nil)
+		if err != nil {
+			return err
+		}
 		earlier, err := f.earlier.Record(runs.Members, group[0].key())
 		if err != nil {
 			return err
@@ -137,7 +153,10 @@ func (f *Fold) eachKey(visit visitor) error {
 		if len(f.undone) > 0 {
 			undone = f.undone[group[0].key()]
 		}
-		shape, sum := f.sum(group, &e, undone)
+		shape, sum, err := f.sum(group, &e, undone)
+		if err != nil {
+			return err
+		}
 		if undone != nil {
 			sum = f.withRestated(group[0].key(), sum)
 		}

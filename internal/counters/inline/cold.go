@@ -141,7 +141,7 @@ func (w *worker) installLoaded() {
 			if r.record == nil { // a filter was wrong, and an empty record keeps it from being asked again
 				r.record, stamp = w.editor.Merge(nil, nil, nil, r.shape, w.Horizon), w.stamp()
 			}
-			w.table.put(w.table.find(r.key), r.key, r.record, stamp)
+			w.put(w.table.find(r.key), r.key, r.record, stamp)
 			waiting := w.cold.loading[r.key]
 			delete(w.cold.loading, r.key)
 			for _, key := range waiting {

@@ -42,7 +42,7 @@ func (c class) size() int {
 	return (steps%4 + 5) << (steps/4 + 4) * unit
 }
 
-// A heap holds one worker's records, outside the garbage collector's sight. Places never move.
+// A heap holds one worker's records, outside the garbage collector's sight.
 type heap struct {
 	chunks     [][]byte
 	large      [][]byte
@@ -50,6 +50,16 @@ type heap struct {
 	next, end  ref         // the unused part of the newest chunk
 	free       [1 << 8]ref // by class, a list through the places' first bytes
 	bytes      int64       // in places that are in use
+	unused     int64       // the rest of the chunks
+
+	uses        []chunkUse // by chunk
+	spareChunks []ref
+	emptying    int // chunks
+}
+
+type chunkUse struct {
+	bytes    int32
+	emptying bool // its records are being moved out, and its free places are on no list
 }
 
 func (h *heap) at(r ref) []byte {
@@ -59,16 +69,27 @@ func (h *heap) at(r ref) []byte {
 	return h.chunks[r>>chunkBits][r%(1<<chunkBits)*unit:]
 }
 
-func (h *heap) addChunk() ref {
+func (h *heap) addChunk() (r ref) {
 	if len(h.chunks) == 0 {
-		h.chunks = append(h.chunks, nil)
+		h.chunks, h.uses = append(h.chunks, nil), append(h.uses, chunkUse{})
 	}
-	r := ref(len(h.chunks)) << chunkBits
-	if r == firstLarge {
+	if last := len(h.spareChunks) - 1; last >= 0 {
+		r, h.spareChunks = h.spareChunks[last], h.spareChunks[:last]
+	} else if r = ref(len(h.chunks)) << chunkBits; r == firstLarge {
 		panic("a worker's records have outgrown their references")
+	} else {
+		h.chunks, h.uses = append(h.chunks, nil), append(h.uses, chunkUse{})
 	}
-	h.chunks = append(h.chunks, offheap.Make[byte](offheap.ForRequests, chunkSize))
+	h.chunks[r>>chunkBits], h.unused = offheap.Make[byte](offheap.ForRequests, chunkSize), h.unused+chunkSize
 	return r
+}
+
+func (h *heap) freeIfEmptied(chunk ref) {
+	if h.uses[chunk].bytes == 0 {
+		offheap.Free(h.chunks[chunk])
+		h.chunks[chunk], h.uses[chunk], h.spareChunks = nil, chunkUse{}, append(h.spareChunks, chunk<<chunkBits)
+		h.unused, h.emptying = h.unused-chunkSize, h.emptying-1
+	}
 }
 
 func (h *heap) addLarge(size int) (r ref) {
@@ -90,12 +111,15 @@ func (h *heap) take(c class) (r ref) {
 	case h.free[c] != 0:
 		r = h.free[c]
 		h.free[c] = ref(binary.LittleEndian.Uint32(h.at(r)))
-		return r
 	case h.end-h.next < ref(size/unit):
 		h.next = h.addChunk()
 		h.end = h.next + chunkSize/unit
+		fallthrough
+	default:
+		r, h.next = h.next, h.next+ref(size/unit)
 	}
-	r, h.next = h.next, h.next+ref(size/unit)
+	h.uses[r>>chunkBits].bytes += int32(size)
+	h.unused -= int64(size)
 	return r
 }
 
@@ -103,6 +127,11 @@ func (h *heap) give(r ref, c class) {
 	if h.bytes -= int64(c.size()); c.size() > largestShared {
 		offheap.Free(h.at(r))
 		h.large[r-firstLarge], h.spareLarge = nil, append(h.spareLarge, r)
+		return
+	}
+	use := &h.uses[r>>chunkBits]
+	if use.bytes, h.unused = use.bytes-int32(c.size()), h.unused+int64(c.size()); use.emptying {
+		h.freeIfEmptied(r >> chunkBits)
 		return
 	}
 	binary.LittleEndian.PutUint32(h.at(r), uint32(h.free[c]))

@@ -36,14 +36,17 @@ func (c *Crew) Inspect(s *Setting, t runs.Table, keys []event.Hash, through Epoc
 		lines.Issue()
 		copies := make([]byte, 0, 64*len(own)) // most records are smaller
 		for _, i := range own {
-			switch e, waits := w.table.find(keys[i]).entry, w.mayWait(t, keys[i]); {
+			at := w.table.find(keys[i])
+			switch e, waits := at.entry, w.mayWait(t, keys[i]); {
 			case e == nil && t == runs.Members:
 			case e == nil:
 				found[i].Unknown = !waits && !w.cold.runs.MayHave(t, keys[i], w.Horizon)
 			case waits || !then.streamed(e.stamp()):
 				found[i].Touched = true
 			default:
-				if shape := w.Rules.ShapeOf(e.record()); shape != nil {
+				if shape, p := w.Rules.ShapeOf(e.record()), w.table.paged(at); shape != nil && p != nil {
+					found[i].Record = w.editor.Join(nil, p, w.Horizon)
+				} else if shape != nil {
 					copies = append(copies[len(copies):], shape.Exact(e.record())...)
 					found[i].Record = slices.Clip(copies)
 				}

@@ -19,9 +19,9 @@ const (
 
 // A sweeper goes round a table a few slots at a time, and removes what has expired or must make room.
 type sweeper struct {
-	part, slot int
-	sweptAt    time.Duration
-	owed       float64 // slots
+	place
+	sweptAt time.Duration
+	owed    float64 // slots
 }
 
 // streamed reports whether the runs have every row that touched a record.
@@ -30,7 +30,7 @@ func (s *Setting) streamed(stamp uint16) bool {
 }
 
 func (w *worker) overfull() bool {
-	return w.table.bytes() > min(w.Memory/int64(w.workers), mostHeapBytes)
+	return w.table.needs() > min(w.Memory/int64(w.workers), mostHeapBytes)
 }
 
 // sweep follows a command with so many rows.
@@ -42,15 +42,11 @@ func (w *worker) sweep(rows int, now time.Duration) {
 		swept := w.sweepSome()
 		most, s.owed = most-swept, max(s.owed-float64(swept), 0)
 	}
+	w.table.compact(slotsPerRow * rows)
 }
 
 func (w *worker) sweepSome() (slots int) {
-	s := &w.sweeper
-	for s.slot >= len(w.table.parts[s.part].slots) || w.table.parts[s.part].keys == 0 {
-		s.part, s.slot = (s.part+1)%len(w.table.parts), 0
-	}
-	p := &w.table.parts[s.part]
-	from, to := s.slot, min(s.slot+slotsAtOnce, len(p.slots))
+	p, from, to := w.sweeper.next(&w.table)
 	var lines prefetch.List
 	for _, each := range p.slots[from:to] {
 		if each != 0 {
@@ -58,11 +54,11 @@ func (w *worker) sweepSome() (slots int) {
 		}
 	}
 	lines.Issue()
-	for s.slot < to {
-		if each := p.slots[s.slot]; each != 0 && w.canGo(w.table.heap.at(each.ref())) {
-			w.table.remove(spot{p, s.slot, w.table.heap.at(each.ref())}) // another key may take the slot
+	for at := from; at < to; {
+		if each := p.slots[at]; each != 0 && w.canGo(w.table.heap.at(each.ref())) {
+			w.table.remove(spot{p, at, w.table.heap.at(each.ref())}) // another key may take the slot
 		} else {
-			s.slot++
+			at++
 		}
 	}
 	return to - from

@@ -43,6 +43,8 @@ func (e entry) record() []byte {
 type table struct {
 	parts      [1 << partBits]part
 	heap       heap
+	long       longRecords
+	compacted  place // how far compacting has come
 	slotBytes  int64
 	keys, once int // once counts the keys that aren't seenAgain
 }
@@ -59,7 +61,13 @@ type spot struct {
 	entry entry // nil if the key is absent
 }
 
-func (t *table) bytes() int64 { return t.heap.bytes + t.slotBytes }
+// bytes returns the memory that the table has.
+func (t *table) bytes() int64 { return t.heap.bytes + t.heap.unused + t.long.bytes + t.slotBytes }
+
+// needs returns the most that its records can come to. Unlike bytes, that falls as soon as one is removed.
+func (t *table) needs() int64 {
+	return t.heap.bytes + t.heap.bytes/unusedShare + t.long.bytes + t.slotBytes
+}
 
 func (t *table) partOf(key event.Hash) *part { return &t.parts[key.Hi>>(64-partBits)] }
 
@@ -124,6 +132,7 @@ func (t *table) find(key event.Hash) spot {
 // put stores a key's record. It moves only when it has outgrown its place, or uses under half of it.
 func (t *table) put(s spot, key event.Hash, record []byte, stamp uint16) {
 	size := recordAt + len(record)
+	t.takePaged(s)
 	if s.entry == nil {
 		if s.part.keys++; 4*s.part.keys > 3*len(s.part.slots) {
 			t.grow(s.part, key.Hi>>(64-partBits))
@@ -173,6 +182,7 @@ func (t *table) grow(p *part, number uint64) {
 // remove takes a key out, and moves back those that had been pushed past it.
 func (t *table) remove(s spot) {
 	p, hole := s.part, s.at
+	t.takePaged(s)
 	t.forget(s.entry)
 	t.heap.give(p.slots[hole].ref(), s.entry.class())
 	t.keys, p.keys = t.keys-1, p.keys-1

@@ -37,6 +37,7 @@ func TestATableHoldsWhatAMapDoes(t *testing.T) {
 		}
 		model[key] = bytes.Repeat([]byte{byte(random.Uint32())}, 1+random.IntN(4*largestShared)>>random.IntN(30))
 		table.put(s, key, model[key], uint16(random.Uint32()))
+		table.compact(slotsPerRow)
 	}
 	for key := range model {
 		table.remove(table.find(key))
@@ -55,5 +56,29 @@ func TestStampsKeepTheirOrderWhenEpochsCountRound(t *testing.T) {
 				t.Errorf("a stamp %d after epoch %d is streamed: %v", ahead, streamed, w.streamed(stamp))
 			}
 		}
+	}
+}
+
+func TestRecordsThatGrowTogetherLeaveLittleUnused(t *testing.T) {
+	const keys, longest = 20_000, 500
+	var table table
+	defer table.release()
+	keyOf := func(n int) event.Hash { return event.Hash{Hi: uint64(n) * 0x9e3779b97f4a7c15} }
+	for size := 10; size <= longest; size += 10 {
+		for n := range keys {
+			s := table.find(keyOf(n))
+			if s.entry != nil && !bytes.HasPrefix(s.entry.record(), bytes.Repeat([]byte{byte(n)}, size-10)) {
+				t.Fatalf("record %d has changed", n)
+			}
+			table.put(s, keyOf(n), bytes.Repeat([]byte{byte(n)}, size), 0)
+			table.compact(slotsPerRow / 8) // as if a row had eight keys
+		}
+	}
+	var taken int64
+	for _, chunk := range table.heap.chunks {
+		taken += int64(len(chunk))
+	}
+	if taken > 2*keys*longest || taken+table.slotBytes != table.bytes() {
+		t.Errorf("%d bytes of records take %d, and the table owns up to %d", keys*longest, taken, table.bytes())
 	}
 }

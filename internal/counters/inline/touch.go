@@ -54,7 +54,7 @@ func (w *worker) do(dst []byte, t *touch) []byte {
 		return appendGone(dst, t.row, t.Shape.Family.Slot)
 	}
 	if current == nil {
-		current = w.table.find(t.Key).entry.record()
+		current = w.view(w.table.find(t.Key), t.command.AsOf, &w.edited)
 	}
 	return w.read(dst, t, verdict, current)
 }
@@ -63,7 +63,7 @@ func appendGone(dst []byte, row int, slot uint8) []byte {
 	return (&wire.Figures{Row: row, Slot: slot, Gone: true}).Append(dst, nil)
 }
 
-// apply makes a change, and returns the key's record if that changed. own is the touch whose change it is, if any.
+// apply makes a change, and may return the key's record. own is the touch whose change it is, if any.
 func (w *worker) apply(c *record.Change, own *touch) []byte {
 	if c.Features == 0 || c.Shape.Until(c.Time) <= w.Horizon {
 		return nil
@@ -83,8 +83,11 @@ func (w *worker) apply(c *record.Change, own *touch) []byte {
 			member = w.Rules.Member(c, bit)
 		}
 		s := w.table.find(member)
-		from := shape.LastBucket(s.entry.record(), w.Horizon)
+		from := shape.LastBucket(w.view(s, w.Horizon, &w.member), w.Horizon)
 		if edited := w.edit(s, member, shape, &e); s.entry != nil || c.Undo {
+			if edited == nil {
+				edited = w.view(w.table.find(member), w.Horizon, &w.member)
+			}
 			e.Move(bit, record.Move{From: from, To: shape.LastBucket(edited, w.Horizon)})
 		}
 	}
@@ -97,14 +100,19 @@ func (w *worker) trace(c *record.Change) {
 	})
 }
 
-// edit returns the new record, which is valid until the next call.
+// edit returns the new record, which is valid until the next call, or nil if it was in pages.
 func (w *worker) edit(s spot, key event.Hash, shape *record.Shape, e *record.Edit) []byte {
-	w.edited = w.editor.Apply(w.edited[:0], s.entry.record(), shape, e, w.Horizon)
 	stamp := w.stamp()
 	if s.entry != nil && record.Newest(s.entry.record()) != 0 {
 		stamp |= seenAgain
 	}
-	w.table.put(s, key, w.edited, stamp)
+	if p := w.table.takePaged(s); p != nil {
+		w.editor.ApplyPaged(p, e, w.Horizon)
+		w.putPaged(s, key, p, stamp)
+		return nil
+	}
+	w.edited = w.editor.Apply(w.edited[:0], s.entry.record(), shape, e, w.Horizon)
+	w.put(s, key, w.edited, stamp)
 	return w.edited
 }
 
@@ -143,7 +151,7 @@ func (w *worker) findUnseen(unseen *record.Edit, t *touch, verdict *ids.Verdict)
 	unseen.Features = features &^ t.Shape.Distinct
 	for m := features & t.Shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		if t.Shape.Members[bit].LastBucket(w.table.find(t.member(bit)).entry.record(), t.command.AsOf) == 0 {
+		if t.Shape.Members[bit].LastBucket(w.view(w.table.find(t.member(bit)), t.command.AsOf, &w.member), t.command.AsOf) == 0 {
 			unseen.Features |= 1 << bit
 		}
 	}

@@ -43,10 +43,10 @@ type worker struct {
 		shape *record.Shape
 		key   event.Hash
 	}
-	groups [3]group
-	output []byte
-	editor record.Editor
-	edited []byte
+	groups         [3]group
+	output         []byte
+	editor         record.Editor
+	edited, member []byte // room for records
 
 	_      [prefetch.LineSize]byte
 	shared struct {

@@ -63,6 +63,7 @@ type Editor struct {
 	rankings               [3][]Ranking
 	single                 Edit
 	room                   [2][]byte
+	pages                  []page
 }
 
 // Apply appends a record with an edit made. The record may be empty, or have other bytes after it.

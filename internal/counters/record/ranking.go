@@ -181,19 +181,8 @@ func appendMergedRankings(dst, earlier, later []Ranking) []Ranking {
 	return append(append(dst, earlier...), later...)
 }
 
-// Ranking returns a copy of the bucket that holds a time, in one of a record's extremes. The record may be empty.
-func (x *Editor) Ranking(record []byte, shape *Shape, bit uint8, time int64) (found Ranking) {
-	newest, rest := x.seriesOf(record, shape, 0, &x.room[0])
-	for i := range shape.series {
-		var body []byte
-		if body, rest = nextSeries(rest); shape.series[i].bit == bit {
-			s, list := &shape.series[i], &x.rankings[0]
-			*list = s.appendRankings((*list)[:0], body, s.bucketOf(seconds(newest)), 0)
-			found = *s.rankingIn(list, s.bucketOf(seconds(time)))
-		}
-	}
-	return found
-}
+// Clear empties the bucket.
+func (r *Ranking) Clear() { *r = Ranking{bucket: r.bucket, flip: r.flip} }
 
 // Replacement appends a record that, merged as the later one, sets an extreme's bucket whatever it was.
 func (x *Editor) Replacement(dst []byte, shape *Shape, bit uint8, r Ranking) []byte {

@@ -54,7 +54,7 @@ func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen
 	}
 }
 
-func (v *Values) setExtreme(s *series, rankings []Ranking, unseen *Edit) {
+func (s *series) bestOf(rankings []Ranking) Ranking {
 	all := s.newRanking(0)
 	for i := range rankings {
 		// A bucket that is unsure matters only if its bound beats all that is known.
@@ -62,6 +62,11 @@ func (v *Values) setExtreme(s *series, rankings []Ranking, unseen *Edit) {
 			all = *r
 		}
 	}
+	return all
+}
+
+func (v *Values) setExtreme(s *series, rankings []Ranking, unseen *Edit) {
+	all := s.bestOf(rankings)
 	if unseen.Features>>s.bit&1 != 0 {
 		all.Add(s.value(unseen))
 	}

@@ -20,8 +20,8 @@ type Scan struct {
 	From event.Hash
 }
 
-// keysPerStep take about 100 µs.
-const keysPerStep = 1024
+// bytesPerStep of values take about 100 µs, with a key counted as bytesPerKey more.
+const bytesPerStep, bytesPerKey = 64 << 10, 48
 
 // each visits a table's keys in order, with the cursors that are at each, oldest run first.
 func (s Set) each(scan *Scan, t Table, visit func(key event.Hash, at []*cursor) error) error {
@@ -36,7 +36,7 @@ func (s Set) each(scan *Scan, t Table, visit func(key event.Hash, at []*cursor) 
 		c.block = max(c.table.blocksUpTo(scan.From)-1, 0)
 		open, at = append(open, c), append(at, c)
 	}
-	for keys := 1; ; keys++ {
+	for unpaced := 0; ; {
 		for _, c := range at {
 			if more, err := c.next(); err != nil {
 				return err
@@ -51,8 +51,11 @@ func (s Set) each(scan *Scan, t Table, visit func(key event.Hash, at []*cursor) 
 			continue
 		}
 		err := visit(at[0].key, at)
-		if err == nil && keys%keysPerStep == 0 {
-			err = scan.Pace()
+		for _, c := range at {
+			unpaced += bytesPerKey + len(c.value)
+		}
+		if err == nil && unpaced >= bytesPerStep {
+			unpaced, err = 0, scan.Pace()
 		}
 		if err != nil {
 			return err

@@ -1,0 +1,67 @@
+package inline
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
+)
+
+// longRecords are those of a table that are kept in pages, by their entries. Such an entry has only its record's head.
+type longRecords struct {
+	byEntry map[ref]*record.Paged
+	bytes   int64
+}
+
+func (s spot) ref() ref { return s.part.slots[s.at].ref() }
+
+// paged returns nil unless a spot has a long record.
+func (t *table) paged(s spot) *record.Paged {
+	if len(t.long.byEntry) == 0 || s.entry == nil {
+		return nil
+	}
+	return t.long.byEntry[s.ref()]
+}
+
+// takePaged is paged, and leaves the entry without its pages.
+func (t *table) takePaged(s spot) *record.Paged {
+	p := t.paged(s)
+	if p != nil {
+		delete(t.long.byEntry, s.ref())
+		t.long.bytes -= p.Bytes()
+	}
+	return p
+}
+
+func (t *table) attach(r ref, p *record.Paged) {
+	if t.long.byEntry == nil {
+		t.long.byEntry = map[ref]*record.Paged{}
+	}
+	t.long.byEntry[r], t.long.bytes = p, t.long.bytes+p.Bytes()
+}
+
+// put stores a record, in pages if it is long.
+func (w *worker) put(s spot, key event.Hash, whole []byte, stamp uint16) {
+	if len(whole) >= record.Long {
+		if shape := w.Rules.ShapeOf(whole); shape != nil {
+			w.putPaged(s, key, w.editor.Page(whole, shape, w.Horizon), stamp)
+			return
+		}
+	}
+	w.table.put(s, key, whole, stamp)
+}
+
+func (w *worker) putPaged(s spot, key event.Hash, p *record.Paged, stamp uint16) {
+	var head [2 * binary.MaxVarintLen64]byte
+	w.table.put(s, key, p.AppendHead(head[:0]), stamp)
+	w.table.attach(w.table.find(key).ref(), p)
+}
+
+// view returns a record that can be read as of one time, or nil. It is valid until the next call with the same room.
+func (w *worker) view(s spot, asOf int64, room *[]byte) []byte {
+	if p := w.table.paged(s); p != nil {
+		*room = w.editor.Summary((*room)[:0], p, asOf)
+		return *room
+	}
+	return s.entry.record()
+}

@@ -1,0 +1,223 @@
+package record
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+
+	"example.com/velocity/internal/model/feature"
+)
+
+const (
+	// Long is the size from which a record is edited in pages. Few with the default buckets reach it.
+	Long = 4 << 10
+	// bucketsPerPage take about a microsecond to decode and encode.
+	bucketsPerPage = 64
+)
+
+// Paged is a record whose series are cut into pages, so that an edit or a read decodes one or two of them, and not all.
+type Paged struct {
+	shape  *Shape
+	newest int64
+	series [][]page // each oldest first
+	bytes  int64    // of the pages' bodies
+}
+
+// A page is a short series of its own, counted back from its last bucket. None is empty.
+type page struct {
+	body   []byte
+	figure int64 // its total, or its best score
+	last   uint32
+	unsure bool // the best score is only a bound
+	vacant bool // there is none
+}
+
+// Page cuts up a record, without the buckets that have expired by the horizon.
+func (x *Editor) Page(record []byte, shape *Shape, horizon int64) *Paged {
+	newest, rest := x.seriesOf(record, shape, horizon, &x.room[0])
+	p := &Paged{shape: shape, newest: newest, series: make([][]page, len(shape.series))}
+	for i := range shape.series {
+		s := &shape.series[i]
+		var body []byte
+		body, rest = nextSeries(rest)
+		x.decode(s, []page{{body: body, last: s.bucketOf(seconds(newest))}}, s.first(seconds(horizon)))
+		x.replace(p, i, 0, 0)
+	}
+	return p
+}
+
+// Bytes returns the memory that it takes.
+func (p *Paged) Bytes() int64 {
+	size := unsafe.Sizeof(*p)
+	for _, pages := range p.series {
+		size += unsafe.Sizeof(pages) + uintptr(cap(pages))*unsafe.Sizeof(page{})
+	}
+	return p.bytes + int64(size)
+}
+
+// AppendHead appends as much of the record as ShapeOf and Newest read.
+func (p *Paged) AppendHead(dst []byte) []byte { return appendHead(dst, p.shape, p.newest) }
+
+// decode puts the buckets of some pages in x.earlier, or those of an extreme in x.rankings[0].
+func (x *Editor) decode(s *series, pages []page, first uint32) {
+	x.earlier, x.rankings[0] = x.earlier[:0], x.rankings[0][:0]
+	for i := range pages {
+		if p := &pages[i]; s.additive() {
+			x.earlier = appendCells(x.earlier, p.body, p.last, first)
+		} else {
+			x.rankings[0] = s.appendRankings(x.rankings[0], p.body, p.last, first)
+		}
+	}
+}
+
+// appendDecoded appends what decode has left as one series of a record.
+func (x *Editor) appendDecoded(dst []byte, s *series, newest int64) []byte {
+	start, now := len(dst), s.bucketOf(seconds(newest))
+	return endSeries(s.appendExtremes(appendBody(append(dst, 0), x.earlier, now), x.rankings[0], now), start)
+}
+
+// replace puts what decode has left in the place of some pages of a series.
+func (x *Editor) replace(p *Paged, series, from, to int) {
+	s, former := &p.shape.series[series], p.series[series][from:to]
+	var room []byte
+	for i := range former {
+		room, p.bytes = former[i].body[:0], p.bytes-int64(cap(former[i].body))
+	}
+	made := x.pages[:0]
+	add := func(next page) {
+		made, room, p.bytes = append(made, next), nil, p.bytes+int64(cap(next.body))
+	}
+	cells := slices.DeleteFunc(x.earlier, func(c cell) bool { return c.value == 0 })
+	for some := range slices.Chunk(cells, perPage(len(cells))) {
+		next := page{last: some[len(some)-1].bucket}
+		for _, c := range some {
+			next.figure += c.value
+		}
+		x.room[1] = appendBody(x.room[1][:0], some, next.last)
+		next.body = stored(room, x.room[1])
+		add(next)
+	}
+	rankings := slices.DeleteFunc(x.rankings[0], func(r Ranking) bool { return r.vacant() && !r.replaces })
+	for some := range slices.Chunk(rankings, perPage(len(rankings))) {
+		best, last := s.bestOf(some), some[len(some)-1].bucket
+		x.room[1] = s.appendExtremes(x.room[1][:0], some, last)
+		add(page{body: stored(room, x.room[1]), figure: best.scores[0], last: last, unsure: best.Unsure(), vacant: best.vacant()})
+	}
+	p.series[series] = slices.Replace(p.series[series], from, to, made...)
+	clear(made)
+	x.pages = made
+}
+
+// perPage divides buckets evenly, so that a page which has outgrown its size leaves two with room.
+func perPage(buckets int) int { return buckets/(buckets/bucketsPerPage+1) + 1 }
+
+// stored copies a body into some room, or else to a place that is no larger than it needs.
+func stored(room, body []byte) []byte {
+	if len(body) > cap(room) {
+		room = nil
+	}
+	return append(room, body...)
+}
+
+// pageFrom returns the first page with a bucket or a later one.
+func pageFrom(pages []page, bucket uint32) int {
+	at, _ := slices.BinarySearchFunc(pages, bucket, func(p page, bucket uint32) int { return cmp.Compare(p.last, bucket) })
+	return at
+}
+
+// open decodes the page where a bucket belongs, and returns its place.
+func (x *Editor) open(p *Paged, series int, bucket, first uint32) (from, to int) {
+	pages := p.series[series]
+	to = min(pageFrom(pages, bucket)+1, len(pages))
+	from = max(to-1, 0)
+	x.decode(&p.shape.series[series], pages[from:to], first)
+	return from, to
+}
+
+// ApplyPaged is Apply in place.
+func (x *Editor) ApplyPaged(p *Paged, e *Edit, horizon int64) {
+	p.newest = max(p.newest, e.Time) &^ singleBit
+	for i := range p.shape.series {
+		s := &p.shape.series[i]
+		first, bucket := s.first(seconds(horizon)), s.bucketOf(seconds(e.Time))
+		if pages := p.series[i]; len(pages) > 0 && pages[0].last < first {
+			x.decode(s, nil, first)
+			x.replace(p, i, 0, pageFrom(pages, first))
+		}
+		switch {
+		case s.kind == feature.Distinct && e.Moved>>s.bit&1 != 0:
+			x.addPaged(p, i, cell{e.Moves[s.bit].To, 1}, first)
+			x.addPaged(p, i, cell{e.Moves[s.bit].From, -1}, first)
+		case e.Features>>s.bit&1 == 0:
+		case s.additive():
+			x.addPaged(p, i, cell{bucket, s.value(e)}, first)
+		case bucket >= max(first, 1):
+			from, to := x.open(p, i, bucket, first)
+			x.edited(s, x.rankings[0], e, true)
+			x.replace(p, i, from, to)
+		}
+	}
+}
+
+func (x *Editor) addPaged(p *Paged, series int, c cell, first uint32) {
+	if c.value != 0 && c.bucket >= max(first, 1) {
+		from, to := x.open(p, series, c.bucket, first)
+		x.earlier = addCell(x.earlier, c)
+		x.replace(p, series, from, to)
+	}
+}
+
+// Join appends the record in one piece, as Apply would have made it.
+func (x *Editor) Join(dst []byte, p *Paged, horizon int64) []byte {
+	dst = p.AppendHead(dst)
+	for i, pages := range p.series {
+		s := &p.shape.series[i]
+		x.decode(s, pages, s.first(seconds(horizon)))
+		dst = x.appendDecoded(dst, s, p.newest)
+	}
+	return dst
+}
+
+// Summary appends a short record of which Read and LastBucket say the same, as of one time.
+func (x *Editor) Summary(dst []byte, p *Paged, asOf int64) []byte {
+	dst = p.AppendHead(dst)
+	for i, pages := range p.series {
+		s := &p.shape.series[i]
+		first := s.first(seconds(asOf))
+		pages = pages[pageFrom(pages, first):]
+		if x.decode(s, pages[:min(len(pages), 1)], first); len(pages) > 1 {
+			x.summarize(s, pages[1:])
+		}
+		dst = x.appendDecoded(dst, s, p.newest)
+	}
+	return dst
+}
+
+// summarize adds one bucket, which stands for some later pages, to what decode has left.
+func (x *Editor) summarize(s *series, pages []page) {
+	all := page{last: pages[len(pages)-1].last, vacant: true}
+	for i := range pages {
+		if p := &pages[i]; s.additive() {
+			all.figure += p.figure
+		} else if !p.vacant && (all.vacant || p.figure > all.figure || p.figure == all.figure && all.unsure) {
+			all.figure, all.unsure, all.vacant = p.figure, p.unsure, false
+		}
+	}
+	if s.additive() {
+		x.earlier = append(x.earlier, cell{all.last, all.figure})
+	} else if !all.vacant {
+		best := s.newRanking(all.last)
+		if best.scores[0], best.more = all.figure, true; !all.unsure {
+			best.count = 1
+		}
+		x.rankings[0] = append(x.rankings[0], best)
+	}
+}
+
+// Ranking returns a copy of the bucket that holds a time, in one of a record's extremes.
+func (x *Editor) Ranking(p *Paged, bit uint8, time int64) Ranking {
+	i := slices.IndexFunc(p.shape.series, func(s series) bool { return s.bit == bit })
+	s := &p.shape.series[i]
+	x.open(p, i, s.bucketOf(seconds(time)), 0)
+	return *s.rankingIn(&x.rankings[0], s.bucketOf(seconds(time)))
+}
