@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/velocity/internal/counters/ids"
@@ -10,14 +11,20 @@ import (
 	"example.com/velocity/internal/platform/prefetch"
 )
 
-// idsTogether bounds the older copies that are in memory at once.
-const idsTogether = 1 << 16
+// copiesTogether bounds the histories and the older copies that are in memory at once, but for those of one id.
+const copiesTogether = 1 << 11
 
 // copies are the rows whose ids have other copies. Sorting the ids finds them, and only they go through an id index.
 type copies struct {
-	rows     []uint64   // a bit for each of the fold's rows
-	index    *ids.Index // nil if there are none
-	verdicts []ids.Verdict
+	rows   []uint64    // a bit for each of the fold's rows
+	places []copyPlace // an id's are together
+}
+
+// A copyPlace is where a row is among the fold's pieces.
+type copyPlace struct {
+	piece, at uint32
+	older     uint64 // a log entry that the earlier runs list for its id, or zero
+	first     bool   // of its id
 }
 
 func (c *copies) has(row int64) bool { return c.rows[row/64]>>(row%64)&1 != 0 }
@@ -31,14 +38,14 @@ func (olderIDs) Prefetch(*prefetch.List, event.Hash, int64, int64) {}
 func (f *Fold) findCopies() error {
 	f.ids.start(f.bytes / usualRow)
 	defer f.ids.free()
-	err := f.eachRow(func(_ []byte, index uint64, row *event.Row) {
-		f.ids.add(row.Event.Copy.ID(), 0, index, uint32(f.ids.items))
+	err := f.eachRow(func(piece, at int, row *event.Row) {
+		f.ids.add(row.Event.Copy.ID(), 0, uint64(piece)<<32|uint64(at), uint32(f.ids.items))
 		f.first, f.last = min(f.first, row.Event.Time), max(f.last, row.Event.Time)
 	})
 	if err != nil {
 		return err
 	}
-	older, memory := olderIDs{}, f.Rules.IDMemory
+	memory := f.Rules.IDMemory
 	f.count = f.ids.items
 	f.copies = copies{rows: make([]uint64, f.count/64+1)}
 	var indexes []uint64
@@ -47,17 +54,16 @@ func (f *Fold) findCopies() error {
 		if len(group) == 1 && !runs.IDFilter(f.Base).MayHave(id, f.first-memory, f.last+memory) {
 			return nil
 		}
-		if indexes, err = f.earlier.Indexes(indexes, id); len(indexes) > 0 {
-			older[id] = true
-		} else if len(group) == 1 {
+		if indexes, err = f.earlier.Indexes(indexes, id); len(indexes) == 0 && len(group) == 1 {
 			return err
 		}
-		if f.copies.index == nil {
-			f.copies.index = ids.New(older, offheap.ForJobs)
-			f.copies.index.Keep, f.copies.index.Fleeting = f.keep, true
+		var older uint64
+		if len(indexes) > 0 {
+			older = max(indexes[0], 1)
 		}
-		for i := range group {
-			f.copies.rows[group[i].narrow/64] |= 1 << (group[i].narrow % 64)
+		for i, it := range group {
+			f.copies.rows[it.narrow/64] |= 1 << (it.narrow % 64)
+			f.copies.places = append(f.copies.places, copyPlace{uint32(it.wide >> 32), uint32(it.wide), older, i == 0})
 		}
 		return err
 	})
@@ -66,40 +72,62 @@ func (f *Fold) findCopies() error {
 // keep has the run list a log entry for an id or a name.
 func (f *Fold) keep(id event.Hash, index uint64) { f.ids.add(id, 0, index, 0) }
 
-// judge reports whether a row among the copies has a verdict, which then takes its place.
-func (f *Fold) judge(row []byte, index uint64) bool {
-	c := &f.copies
-	if c.verdicts = c.index.Add(c.verdicts[:0], &ids.Batch{Rows: row, Index: index}, f.Rules, 0); len(c.verdicts) == 0 {
-		return false
+// judgeCopies deals what the copies add, a few ids at a time. Those whose older copies share a log entry go together.
+func (f *Fold) judgeCopies() error {
+	slices.SortStableFunc(f.copies.places, func(a, b copyPlace) int { return cmp.Compare(a.older, b.older) })
+	for places := f.copies.places; len(places) > 0; {
+		n := min(copiesTogether, len(places))
+		for n < len(places) && !places[n].first {
+			n++
+		}
+		if err := f.judge(places[:n]); err != nil {
+			return err
+		}
+		places = places[n:]
 	}
-	f.addChanges(c.verdicts[0].Changes)
-	return true
+	return nil
+}
+
+// judge takes all the copies of some ids. A verdict takes its row's place.
+func (f *Fold) judge(places []copyPlace) error {
+	older := olderIDs{}
+	index := ids.New(older, offheap.ForJobs)
+	defer index.Free()
+	index.Keep, index.Fleeting = f.keep, true
+	var row event.Row
+	var verdicts []ids.Verdict
+	for i, place := range places {
+		piece := f.pieces[place.piece]
+		size, _ := row.Decode(piece.rows[place.at:]) // it has been decoded before
+		older[row.Event.Copy.ID()] = place.older != 0
+		if verdicts = index.Add(verdicts[:0], &ids.Batch{Rows: piece.rows[place.at:][:size], Index: piece.index}, f.Rules, 0); len(verdicts) == 0 {
+			f.addRow(&row)
+		} else {
+			f.addChanges(verdicts[0].Changes)
+		}
+		if i%rowsPerStep == 0 {
+			if err := f.Pace(); err != nil {
+				return err
+			}
+		}
+	}
+	return f.resolve(index)
 }
 
 // resolve judges the rows whose ids are in the earlier runs.
-func (f *Fold) resolve() error {
-	index := f.copies.index
-	if index == nil {
-		return nil
-	}
+func (f *Fold) resolve(index *ids.Index) error {
 	wanted, extremes := index.Wanted(), balance{}
-	slices.SortFunc(wanted, func(a, b *ids.Lookup) int { return a.ID.Compare(b.ID) })
-	for lookups := range slices.Chunk(wanted, idsTogether) {
-		older, err := f.earlier.Copies(f.Log, SoughtBy(lookups))
-		if err != nil {
-			return err
-		}
-		for _, l := range lookups {
-			index.Resolve(l, older[l.ID], func(v *ids.Verdict) {
-				f.addChanges(v.Changes)
-				extremes.note(v.Changes, f.Horizon)
-			})
-			f.noteDisplaced(extremes)
-			index.End(l.ID)
-		}
-		if err := f.Pace(); err != nil {
-			return err
-		}
+	older, err := f.earlier.Copies(f.Log, SoughtBy(wanted))
+	if err != nil {
+		return err
+	}
+	for _, l := range wanted {
+		index.Resolve(l, older[l.ID], func(v *ids.Verdict) {
+			f.addChanges(v.Changes)
+			extremes.note(v.Changes, f.Horizon)
+		})
+		f.noteDisplaced(extremes)
+		index.End(l.ID)
 	}
 	index.EndAll()
 	return nil

@@ -75,9 +75,6 @@ func New(job Job) *Fold {
 
 // Free gives back the fold's memory.
 func (f *Fold) Free() {
-	if f.copies.index != nil {
-		f.copies.index.Free()
-	}
 	f.copied.free()
 	for _, s := range []*sorter{&f.ids, &f.members, &f.keys} {
 		s.free()
@@ -102,16 +99,16 @@ func (f *Fold) AddCopy(index uint64, rows []byte) error {
 // Rows counts those of a fold that has its result.
 func (f *Fold) Rows() int64 { return f.count }
 
-func (f *Fold) eachRow(visit func(encoded []byte, index uint64, row *event.Row)) error {
+func (f *Fold) eachRow(visit func(piece, at int, row *event.Row)) error {
 	var row event.Row
 	unpaced := 0
-	for _, p := range f.pieces {
+	for i, p := range f.pieces {
 		for rows := p.rows; len(rows) > 0; unpaced++ {
 			size, err := row.Decode(rows)
 			if err != nil {
 				return err
 			}
-			visit(rows[:size], p.index, &row)
+			visit(i, len(p.rows)-len(rows), &row)
 			rows = rows[size:]
 		}
 		if unpaced >= rowsPerStep {
@@ -133,22 +130,24 @@ func (f *Fold) deal() error {
 	f.members.start(f.count)
 	f.keys.start(f.count * int64(len(f.Rules.Defs.Families)))
 	var dealt int64
-	err := f.eachRow(func(encoded []byte, index uint64, row *event.Row) {
+	err := f.eachRow(func(piece, _ int, row *event.Row) {
 		if dealt++; !f.copies.has(dealt - 1) {
-			f.keep(row.Event.Copy.ID(), index)
-		} else if f.judge(encoded, index) {
-			return
+			f.keep(row.Event.Copy.ID(), f.pieces[piece].index)
+			f.addRow(row)
 		}
-		f.changes = f.Rules.AppendChanges(f.changes[:0], row)
-		f.addChanges(f.changes)
 	})
 	if err == nil {
-		err = f.resolve()
+		err = f.judgeCopies()
 	}
 	if err != nil {
 		return err
 	}
 	return f.restate()
+}
+
+func (f *Fold) addRow(row *event.Row) {
+	f.changes = f.Rules.AppendChanges(f.changes[:0], row)
+	f.addChanges(f.changes)
 }
 
 func (f *Fold) addChanges(changes []record.Change) {

@@ -171,7 +171,7 @@ func (r *recount) rivals(sought []ids.Sought) (map[event.Hash][]rival, error) {
 	for _, s := range sought {
 		rivals[s.ID] = nil
 	}
-	note := func(_ []byte, _ uint64, row *event.Row) {
+	note := func(_, _ int, row *event.Row) {
 		id := row.Event.Copy.ID()
 		if _, isSought := rivals[id]; isSought {
 			r.eachContested(row, func(c *record.Change, x extreme) { rivals[id] = append(rivals[id], rival{c.Key, x}) })
@@ -185,7 +185,7 @@ func (r *recount) rivals(sought []ids.Sought) (map[event.Hash][]rival, error) {
 	for _, copies := range older {
 		for _, c := range copies {
 			_, _ = row.Decode(c.Row) // it has been decoded before
-			note(c.Row, c.Index, &row)
+			note(0, 0, &row)
 		}
 	}
 	return rivals, r.eachRow(note)

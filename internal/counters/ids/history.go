@@ -37,6 +37,9 @@ type history struct {
 	listing  int        // of Older, when the copies under the id were last sought
 	waiting  []*Pending // the first awaits a Lookup
 	usedAt   uint64     // a position
+
+	charged int // the keys that batches have in their Extra
+	gone    int // the rows that have gone into the keys, and aren't held
 }
 
 // onKey is a history's part of one key.
@@ -51,32 +54,6 @@ type onKey struct {
 type Lookup struct {
 	Sought
 	history *history
-}
-
-// histories last until the rows that used them have been dropped.
-type histories struct {
-	byID map[event.Hash]*history
-	uses []use // oldest first
-}
-
-type use struct {
-	history  *history
-	position uint64
-}
-
-func (hs *histories) use(h *history, position uint64) {
-	if h.usedAt != position {
-		h.usedAt, hs.uses = position, append(hs.uses, use{h, position})
-	}
-}
-
-func (hs *histories) expire(oldest uint64) {
-	for len(hs.uses) > 0 && hs.uses[0].position < oldest {
-		if h := hs.uses[0].history; h.usedAt < oldest && hs.byID[h.id] == h {
-			delete(hs.byID, h.id)
-		}
-		hs.uses[0], hs.uses = use{}, hs.uses[1:]
-	}
 }
 
 func (h *history) stale(x *Index, q *question) bool {
@@ -172,11 +149,13 @@ func (x *Index) Resolve(l *Lookup, older []Copy, visit func(*Verdict)) {
 			return
 		}
 		v := h.decide(x, &q)
+		x.waiting--
 		if h.waiting[0].verdict.Store(&v); visit != nil {
 			visit(&v)
 		}
 	}
 	h.waiting = nil
+	x.shrink(h)
 }
 
 // End is for an index that takes no more rows of an id, and tells Keep of the names in its history.
@@ -207,15 +186,19 @@ func (x *Index) EndAll() {
 }
 
 func (x *Index) consult(h *history, q *question) Verdict {
-	x.histories.use(h, x.table.end)
 	if h.waiting == nil {
 		if !h.lacksOlder(x, q) {
-			return h.decide(x, q)
+			v := h.decide(x, q)
+			h.charge(q, len(h.keys))
+			x.shrink(h)
+			return v
 		}
 		x.want(h)
 	}
 	p := &Pending{question: *q, at: q.row.at}
 	p.question.row, h.waiting = nil, append(h.waiting, p)
+	x.waiting++
+	h.charge(q, max(h.charged, len(h.keys))+bits.OnesCount64(uint64(q.row.Families)))
 	return Verdict{Row: q.ordinal, Pending: p}
 }
 
@@ -223,10 +206,9 @@ func (x *Index) consult(h *history, q *question) Verdict {
 func (h *history) decide(x *Index, q *question) Verdict {
 	v := h.judge(x, q)
 	if q.adds {
-		for len(h.held) > 0 && h.held[0].position < x.table.oldest {
-			h.held = h.held[1:]
-		}
 		h.held = append(h.held, heldCopy{position: q.position()})
+	} else {
+		h.gone++
 	}
 	return v
 }

@@ -21,6 +21,8 @@ type Batch struct {
 
 	// Count is the number of rows, once they have been added.
 	Count int
+	// Extra is about the memory that their ids' histories take.
+	Extra int64
 
 	position uint64 // counts the bytes of the batches before it, from 1
 	erasures *event.Erasures
@@ -48,6 +50,8 @@ type Index struct {
 	wanted    []*Lookup
 	renewals  int
 	listing   int
+	waiting   int   // rows
+	extra     int64 // of the batches
 	scratch   scratch
 }
 
@@ -78,7 +82,9 @@ func (x *Index) Add(dst []Verdict, b *Batch, rules *record.Rules, asOf int64) []
 	b.position, b.erasures = x.table.end, rules.Erasures
 	x.batches, x.starts = append(x.batches, b), append(x.starts, b.position)
 	x.table.end += uint64(len(b.Rows))
-	return x.judgeAll(dst, question{batch: b, rules: rules, asOf: asOf, adds: true})
+	dst = x.judgeAll(dst, question{batch: b, rules: rules, asOf: asOf, adds: true})
+	x.extra += b.Extra
+	return dst
 }
 
 // Check is Add for a batch that was added before, or that won't be. Its verdicts change nothing, and a row without one
@@ -128,15 +134,16 @@ func (x *Index) rowAt(position uint64, row *located) *Batch {
 // Drop forgets the oldest batch. Older must stand for it before the index is used again.
 func (x *Index) Drop() {
 	x.table.oldest += uint64(len(x.batches[0].Rows))
+	x.extra -= x.batches[0].Extra
 	x.batches[0], x.batches, x.starts = nil, x.batches[1:], x.starts[1:]
-	x.histories.expire(x.table.oldest)
+	x.expire()
 }
 
 // Bytes returns about how much memory the index holds.
-func (x *Index) Bytes() int64 {
-	const perHistory = 1 << 10
-	return int64(x.table.end-x.table.oldest) + x.table.bytes + int64(len(x.histories.byID))*perHistory
-}
+func (x *Index) Bytes() int64 { return int64(x.table.end-x.table.oldest) + x.table.bytes + x.extra }
+
+// Waiting returns about how much more it holds for the rows whose verdicts are Pending.
+func (x *Index) Waiting() int64 { return int64(x.waiting) * waitingBytes }
 
 // Free gives back the index's memory.
 func (x *Index) Free() { x.table.free() }

@@ -81,6 +81,7 @@ func (x *Index) judge(dst []Verdict, q *question) []Verdict {
 	for _, s := range found {
 		if h := x.histories.byID[id]; s.kind() == withHistory && h != nil {
 			*s = newSlot(id, withHistory, x.table.end)
+			x.histories.use(h, x.table.end)
 			return append(dst, x.consult(h, q))
 		}
 	}
@@ -110,9 +111,12 @@ func (x *Index) compare(q *question, found []*slot, free *slot) Verdict {
 		}
 	}
 	if shared || len(held) >= fewCopies || x.Older.MayHave(id, math.MinInt64, math.MaxInt64) {
-		x.table.take(free, id, withHistory, x.table.end)
 		h := &history{id: id, held: slices.Clone(held)}
-		x.histories.byID[id] = h
+		if q.adds { // otherwise it ends with the verdict
+			x.table.take(free, id, withHistory, x.table.end)
+			x.histories.byID[id], q.batch.Extra = h, q.batch.Extra+historyBytes
+			x.histories.use(h, x.table.end)
+		}
 		return x.consult(h, q)
 	}
 	if q.adds {

@@ -1,0 +1,71 @@
+package ids
+
+import (
+	"slices"
+	"unsafe"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
+
+// These are sizes in memory, with their share of the maps and slices that hold them.
+const (
+	historyBytes = int64(unsafe.Sizeof(history{})) + 64
+	copyBytes    = int64(unsafe.Sizeof(heldCopy{})+unsafe.Sizeof(use{})) * 3 / 2
+	keyBytes     = int64(unsafe.Sizeof(onKey{})) * 3
+	chainBytes   = int64(unsafe.Sizeof(chain{}))
+	waitingBytes = 1280 // a Pending, its Lookup, and the first keys of its history
+)
+
+// histories last until the rows that used them have been dropped.
+type histories struct {
+	byID map[event.Hash]*history
+	uses []use // oldest first
+}
+
+type use struct {
+	history  *history
+	position uint64
+}
+
+func (hs *histories) use(h *history, position uint64) {
+	if h.usedAt != position {
+		h.usedAt, hs.uses = position, append(hs.uses, use{h, position})
+	}
+}
+
+func (x *Index) expire() {
+	for hs := &x.histories; len(hs.uses) > 0 && hs.uses[0].position < x.table.oldest; {
+		if h := hs.uses[0].history; h.usedAt >= x.table.oldest {
+			x.shrink(h)
+		} else if hs.byID[h.id] == h {
+			delete(hs.byID, h.id)
+		}
+		hs.uses[0], hs.uses = use{}, hs.uses[1:]
+	}
+}
+
+// charge adds to a batch what one of its rows costs a history, which then has so many keys.
+func (h *history) charge(q *question, keys int) {
+	if !q.adds {
+		return
+	}
+	if q.batch.Extra += copyBytes; len(h.held)+len(h.waiting) > fewCopies && keys > h.charged {
+		chains := int64(len(q.rules.Defs.Features)/max(len(q.rules.Defs.Families), 1) + 2)
+		q.batch.Extra, h.charged = q.batch.Extra+int64(keys-h.charged)*(keyBytes+chains*chainBytes), keys
+	}
+}
+
+// shrink forgets a history's keys if gathering them again is cheap, or if many are those of rows that have gone.
+// An index that writes an id file needs them until End.
+func (x *Index) shrink(h *history) {
+	if x.Keep != nil || h.waiting != nil {
+		return
+	}
+	for len(h.held) > 0 && h.held[0].position < x.table.oldest {
+		h.held, h.gone = h.held[1:], h.gone+1
+	}
+	if len(h.held) <= fewCopies || 2*h.gone > len(h.held) && len(h.keys) > feature.MaxFamilies {
+		h.keys, h.held, h.charged, h.gone = nil, slices.Clone(h.held), 0, 0
+	}
+}
