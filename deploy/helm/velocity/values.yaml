@@ -32,7 +32,7 @@ storage:
   storageClass: "" # without zones; default: the cluster's
 
 # A node takes half of the memory limit, which leaves the rest to the page cache.
-# There is no CPU limit, since throttling pauses a process for far longer than a request takes.
+# It sizes its threads for the CPU request. There is no CPU limit, since throttling pauses a process for far longer than a request takes.
 resources:
   requests: { cpu: "6", memory: 32Gi }
   limits: { memory: 32Gi }

@@ -23,9 +23,9 @@ const (
 	// Go collects every two minutes in any case, and then gives the system what a quiet process has stopped using.
 	quietAfter = 100 * time.Second
 
-	// The limit is never under limitPercent of the live heap, and runtimeOverhead for stacks and the collector's own data.
-	limitPercent    = 125
-	runtimeOverhead = 16 << 20
+	// The limit leaves room for limitPercent of the live heap, and leastGarbage more.
+	limitPercent = 125
+	leastGarbage = 8 << 20
 )
 
 // LeastMemory is the smallest bound that a node can keep to.
@@ -64,10 +64,20 @@ func liveHeap() int64 {
 	return int64(live[0].Value.Uint64())
 }
 
+// overhead returns what else counts against the limit, and no collection frees: stacks, the runtime's own data, and gaps between objects.
+func overhead() int64 {
+	classes := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(classes)
+	return int64(classes[0].Value.Uint64() - classes[1].Value.Uint64() - classes[2].Value.Uint64() - classes[3].Value.Uint64())
+}
+
 // fitHeap sets the collector's limit to what the tables leave. While live data comes near that it leaves room above
 // the data: collecting all the time wouldn't keep the bound, and would slow the work that frees memory.
 func fitHeap(limit int64) {
-	debug.SetMemoryLimit(max(limit-offheap.Resident(), liveHeap()/100*limitPercent+runtimeOverhead))
+	debug.SetMemoryLimit(max(limit-offheap.Resident(), liveHeap()/100*limitPercent+leastGarbage+overhead()))
 }
 
 // afterEachCollection also calls f now.

@@ -3,12 +3,9 @@ package machine
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
-	"path"
 	"runtime"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,24 +14,7 @@ import (
 func Memory() int64 {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // fails only for a bad pointer
-	least := min(int64(info.Totalram)*int64(info.Unit), readLimit("/sys/fs/cgroup/memory/memory.limit_in_bytes"))
-	membership, _ := os.ReadFile("/proc/self/cgroup")
-	_, group, _ := strings.Cut(string(membership), "0::")
-	for group = path.Clean("/" + strings.TrimSpace(group)); ; group = path.Dir(group) {
-		least = min(least, readLimit(path.Join("/sys/fs/cgroup", group, "memory.max")))
-		if group == "/" {
-			return least
-		}
-	}
-}
-
-func readLimit(file string) int64 {
-	text, _ := os.ReadFile(file)
-	limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
-	if err != nil {
-		return math.MaxInt64
-	}
-	return limit
+	return min(int64(info.Totalram)*int64(info.Unit), groupLimit(os.DirFS("/")))
 }
 
 // Pin confines the process to some CPUs.

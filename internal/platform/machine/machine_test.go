@@ -3,7 +3,9 @@ package machine
 import (
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"slices"
+	"sync"
 	"testing"
 )
 
@@ -39,6 +41,22 @@ func TestTheLimitMakesRoomForLiveDataAndComesBack(t *testing.T) {
 	collectUntil(func(limit int64) bool { return limit > 2*LeastMemory })
 	runtime.KeepAlive(live)
 	collectUntil(func(limit int64) bool { return limit < LeastMemory })
+}
+
+func TestStacksLeaveTheHeapRoomForGarbage(t *testing.T) {
+	var stacks sync.WaitGroup
+	defer stacks.Wait()
+	release := make(chan struct{})
+	defer close(release)
+	for range 30_000 {
+		stacks.Go(func() { <-release })
+	}
+	runtime.GC()
+	fitHeap(LeastMemory)
+	goal := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	if metrics.Read(goal); int64(goal[0].Value.Uint64()-goal[1].Value.Uint64()) < liveHeap()/100*limitPercent {
+		t.Errorf("the limit is %d bytes, with %d of stacks and %d of live data", goal[0].Value.Uint64(), goal[1].Value.Uint64(), liveHeap())
+	}
 }
 
 func TestTheHeapsRoomStaysUntilLiveDataFillsHalf(t *testing.T) {

@@ -64,6 +64,7 @@ spec:
             {{- if .Values.features }}
             - --features=/etc/velocity/features/features.yaml
             {{- end }}
+            - --cores=$(REQUESTED_CORES)
             - --drain-delay=5s
             - --log-format=json
             {{- range .Values.extraArgs }}
@@ -74,6 +75,11 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.name
+            # Rounded up to whole cores. Without a request it is 0, which stands for all.
+            - name: REQUESTED_CORES
+              valueFrom:
+                resourceFieldRef:
+                  resource: requests.cpu
           ports:
             - name: velocity
               containerPort: 7400
