@@ -17,7 +17,23 @@ func (v View) LogEnd() uint64 { return v.through }
 
 // Outranked returns the positions, in order, of the events that bring some feature a new amount or member in vain:
 // the log up to an entry has a copy with their id and time on that counter, and with a lesser one.
-func (v View) Outranked(ctx context.Context, through uint64, events []event.Event) ([]int, error) {
+func (v View) Outranked(ctx context.Context, through uint64, events []event.Event) (positions []int, _ error) {
+	const bytesPerEvent, least = 4 << 10, 256 // in a contest, with its earlier copy
+	first := 0
+	for some := range slices.Chunk(events, int(max(v.snapshot.Memory/bytesPerEvent, least))) {
+		losers, err := v.outranked(ctx, through, some)
+		if err != nil {
+			return nil, err
+		}
+		for _, i := range losers {
+			positions = append(positions, first+i)
+		}
+		first += len(some)
+	}
+	return positions, nil
+}
+
+func (v View) outranked(ctx context.Context, through uint64, events []event.Event) ([]int, error) {
 	c, through := newContest(v.snapshot.Rules, events), min(through, v.through)
 	set := v.snapshot.Runs.Covering(through)
 	reader := set.NewReader(v.snapshot.Rules, v.snapshot.Horizon)

@@ -24,6 +24,8 @@ const Prefix = "/v1/admin/history/"
 const (
 	// concurrentImports bounds the memory that chunks take on a node.
 	concurrentImports = 16
+	// concurrentQuestions does so for the comparisons with earlier copies.
+	concurrentQuestions = 2
 	// importLimit is how long a node tries to store a chunk. Beside many requests, chunks wait long for their turn.
 	importLimit = 2 * time.Minute
 	readLimit   = time.Minute
@@ -48,16 +50,16 @@ type Node interface {
 type Caller func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error)
 
 type handler struct {
-	self    cluster.NodeID
-	node    Node
-	cluster current.Source
-	peers   Caller
-	imports chan struct{}
+	self               cluster.NodeID
+	node               Node
+	cluster            current.Source
+	peers              Caller
+	imports, questions chan struct{}
 }
 
 // NewHandler serves exports and imports. It limits the size of requests and the duration of writes itself.
 func NewHandler(self cluster.NodeID, node Node, source current.Source, peers Caller) http.Handler {
-	h := &handler{self, node, source, peers, make(chan struct{}, concurrentImports)}
+	h := &handler{self, node, source, peers, make(chan struct{}, concurrentImports), make(chan struct{}, concurrentQuestions)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
 	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))

@@ -72,6 +72,12 @@ func (h *handler) outranked(r *http.Request, shard cluster.ShardID, emit func([]
 	if err != nil {
 		return fmt.Errorf("through must be an entry of the log: %w", err)
 	}
+	select {
+	case h.questions <- struct{}{}:
+		defer func() { <-h.questions }()
+	case <-r.Context().Done():
+		return r.Context().Err()
+	}
 	events, err := readChunk(r.Body)
 	if err != nil {
 		return fmt.Errorf("reading the events to compare: %w", err)
