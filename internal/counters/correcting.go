@@ -21,14 +21,16 @@ import (
 type suspects struct {
 	keys    map[event.Hash]bool       // true if by an erasure
 	members map[event.Hash]event.Hash // each with its key
-	// ids have had a copy that was erased, so the member of another may count in its place. Each has its names on those keys.
-	ids map[event.Hash][]event.Hash
+	ids     suspectIDs
 	// searched are those of them whose every copy has been sought in the log.
 	searched map[event.Hash]bool
 }
 
 func newSuspects() *suspects {
-	return &suspects{map[event.Hash]bool{}, map[event.Hash]event.Hash{}, map[event.Hash][]event.Hash{}, map[event.Hash]bool{}}
+	return &suspects{
+		keys: map[event.Hash]bool{}, members: map[event.Hash]event.Hash{},
+		ids: suspectIDs{named: map[event.Hash][]event.Hash{}}, searched: map[event.Hash]bool{},
+	}
 }
 
 func (x *suspects) noteVerdict(v *ids.Verdict) {
@@ -63,7 +65,8 @@ func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures) func
 			}
 			for _, c := range rules.AppendChanges(nil, row) {
 				if doubted.Fields(e)&c.Shape.Family.Needs != 0 || doubted.TimesIn(e, c.Shape.Family.ByMask) != nil {
-					x.keys[c.Key], x.ids[e.Copy.ID()] = true, append(x.ids[e.Copy.ID()], ids.Name(e, &c))
+					x.keys[c.Key] = true
+					x.ids.add(e.Copy.ID(), ids.Name(e, &c))
 					x.noteMembers(rules, c, e)
 				}
 			}
@@ -83,7 +86,7 @@ func (x *suspects) noteMembers(rules *record.Rules, c record.Change, e *event.Ev
 
 // noteCopy notes a row's members, if both its id and their key are suspect.
 func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
-	if x.ids[row.Event.Copy.ID()] == nil {
+	if !x.ids.mayHave(row.Event.Copy.ID()) {
 		return
 	}
 	for _, c := range rules.AppendChanges(nil, row) {
@@ -93,21 +96,22 @@ func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
 	}
 }
 
-// noteUnlisted searches the log for the suspect ids that have more copies than the runs list. While an erased one was
-// doubted, any of the others may have been taken for the one that counts. It blocks.
+// noteUnlisted searches the log for the suspect ids that have no names, or more copies than the runs list.
+// While an erased one was doubted, any of the others may have been taken for the one that counts. It blocks.
 func (x *suspects) noteUnlisted(job fold.Job) (err error) {
 	reader, before := job.Base.NewReader(job.Rules, job.Horizon), len(x.searched)
 	var listed []uint64
-	for _, id := range slices.SortedFunc(maps.Keys(x.ids), event.Hash.Compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(x.ids.named), event.Hash.Compare) {
 		if listed, err = reader.Indexes(listed, id); err != nil {
 			return err
 		} else if slices.Contains(listed, ids.ByKey) {
 			x.searched[id] = true
 		}
 	}
-	if len(x.searched) == before {
+	if len(x.searched) == before && !x.ids.unsearched {
 		return nil
 	}
+	x.ids.unsearched = false
 	return job.Log.Scan(job.Log.First(), job.Base.Through(), func(_ uint64, rows []byte) error {
 		return cmp.Or(job.Pace(), event.EachRow(rows, func(row *event.Row) error {
 			x.noteCopy(job.Rules, row)
@@ -170,17 +174,9 @@ func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []*st
 			rows = rows[size:]
 		}
 	}
-	var sought []ids.Sought
-	for id, names := range x.ids {
-		sought = append(sought, ids.Sought{ID: id, Names: names})
-	}
-	older, err := job.Base.NewReader(job.Rules, job.Horizon).Copies(job.Log, sought)
+	err := x.noteListed(job)
 	if err != nil {
 		return err
-	}
-	for _, c := range slices.Concat(slices.Collect(maps.Values(older))...) {
-		_, _ = row.Decode(c.Row) // it has been decoded before
-		x.noteCopy(job.Rules, &row)
 	}
 	wanted := map[event.Hash]runs.Table{}
 	for key := range x.keys {
@@ -193,4 +189,28 @@ func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []*st
 	}
 	corrected.Records, err = f.Records(wanted)
 	return err
+}
+
+// idsTogether bounds the older copies that are in memory at once.
+const idsTogether = 1 << 13
+
+// noteListed notes the copies of the named ids that the runs list.
+func (x *suspects) noteListed(job fold.Job) error {
+	reader := job.Base.NewReader(job.Rules, job.Horizon)
+	var row event.Row
+	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(x.ids.named), event.Hash.Compare), idsTogether) {
+		sought := make([]ids.Sought, len(some))
+		for i, id := range some {
+			sought[i] = ids.Sought{ID: id, Names: x.ids.named[id]}
+		}
+		older, err := reader.Copies(job.Log, sought)
+		if err != nil {
+			return err
+		}
+		for _, c := range slices.Concat(slices.Collect(maps.Values(older))...) {
+			_, _ = row.Decode(c.Row) // it has been decoded before
+			x.noteCopy(job.Rules, &row)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"runtime"
 	"strconv"
 	"testing"
 
@@ -28,9 +29,11 @@ type nothingOlder struct{}
 func (nothingOlder) MayHave(event.Hash, int64, int64) bool             { return false }
 func (nothingOlder) Prefetch(*prefetch.List, event.Hash, int64, int64) {}
 
-func batchOf(id int, time int64, sender event.Sender) *Batch {
+func batchOf(id int, time int64, sender event.Sender) *Batch { return onCard(0, id, time, sender) }
+
+func onCard(card, id int, time int64, sender event.Sender) *Batch {
 	var b event.Builder
-	b.SetIdentifier(0, event.Hash{Hi: 1})
+	b.SetIdentifier(0, event.Hash{Hi: 1 + uint64(card)})
 	encoded := b.Append(nil, hasher, event.Head{ID: strconv.Itoa(id), Time: time, Version: 1})
 	sender.Mark(encoded)
 	return &Batch{Rows: event.AppendRow(nil, 0, 1, encoded)}
@@ -117,5 +120,70 @@ func TestARetryStaysADuplicateAfterACopyThatDiffers(t *testing.T) {
 	}
 	if x.Check(nil, retry, rules, now)[0].Duplicate == 0 || x.Check(nil, other, rules, now)[0].Duplicate != 0 {
 		t.Fatal("only the retry is a duplicate")
+	}
+}
+
+type allOlder struct{ nothingOlder }
+
+func (allOlder) MayHave(event.Hash, int64, int64) bool { return true }
+
+// heldBy returns what an index really holds after some work, and what it owns up to.
+func heldBy(older Older, work func(*Index)) (taken, owned int64) {
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	x := New(older, offheap.ForJobs)
+	before := live()
+	work(x)
+	return live() - before, x.Bytes()
+}
+
+func resolveAll(x *Index, older ...Copy) {
+	for _, l := range x.Wanted() {
+		x.Resolve(l, older, nil)
+	}
+}
+
+func TestScoringStoredEventsLeavesNothingBehind(t *testing.T) {
+	taken, _ := heldBy(allOlder{}, func(x *Index) {
+		for id := range 20_000 {
+			verdicts := x.Check(nil, batchOf(id, now, 2), rules, now)
+			if resolveAll(x, Copy{batchOf(id, now, 1).Rows, 1}); verdicts[0].Pending.Verdict().Duplicate == 0 {
+				t.Fatalf("id %d is taken for new", id)
+			}
+		}
+	})
+	if taken > 200_000 {
+		t.Errorf("the index holds %d bytes", taken)
+	}
+}
+
+func TestTheIndexOwnsUpToItsHistories(t *testing.T) {
+	const frames, rows = 200, 100
+	for name, copyOf := range map[string]func(n int) (id, card int){
+		"ids that were stored before": func(n int) (int, int) { return n, 1 },
+		"one id on many cards":        func(n int) (int, int) { return 0, n },
+	} {
+		for _, held := range []int{frames, frames / 10} {
+			taken, owned := heldBy(allOlder{}, func(x *Index) {
+				for frame := range frames {
+					b := new(Batch)
+					for n := range rows {
+						id, card := copyOf(frame*rows + n)
+						b.Rows = append(b.Rows, onCard(card, id, now, 0).Rows...)
+					}
+					x.Add(nil, b, rules, now)
+					if resolveAll(x); frame >= held {
+						x.Drop()
+					}
+				}
+			})
+			if taken > owned*5/4 || taken > int64(held)*rows*1000 {
+				t.Errorf("%s: %d rows take %d bytes, of which it owns up to %d", name, held*rows, taken, owned)
+			}
+		}
 	}
 }
