@@ -36,6 +36,9 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 // LoggedWithout is Logged for a batch whose entry has other rows, without some identifiers whose erasure SetRules has yet to bring.
 // The runs follow the log. So no rebuild can find what the batch added to the resident records, and SetRules must.
 func (s *Store) LoggedWithout(b *Batch, index uint64, rows []byte) {
+	if s.retired {
+		return
+	}
 	s.recent.logged(b, index)
 	s.stream.Add(index, rows, b.Count, b.heldAt)
 	s.unscrubbed = append(s.unscrubbed, &stream.Piece{Rows: b.Rows})

@@ -22,6 +22,7 @@ type jobs struct {
 	host    host.Loop
 	failed  func(error)
 	running int
+	broken  bool // one has failed
 	closed  atomic.Bool
 
 	waiting []func() // work that found the disk full
@@ -75,6 +76,7 @@ func (j *jobs) retry() {
 
 func (j *jobs) fail(err error) {
 	if !j.closed.Load() {
+		j.broken = true
 		j.failed(err)
 	}
 }

@@ -77,6 +77,7 @@ type Store struct {
 	durable     uint64 // the last entry that a restart would find applied
 	durableTime int64
 	bulk        int
+	retired     bool
 }
 
 // A Start is where a Store begins.
@@ -133,6 +134,9 @@ type Query struct {
 
 // Count counts well-formed rows, which must never change, and reads their keys in the same touch. Logged must follow in time.
 func (s *Store) Count(b *Batch, q Query) *inline.Command {
+	if s.retired {
+		return inline.Skipped()
+	}
 	b.heldAt = s.Host.Now()
 	cmd := s.command(b, q)
 	cmd.Counts, cmd.Verdicts = true, s.recent.add(b, s.setting, q.AsOf)
@@ -146,6 +150,9 @@ func (s *Store) Count(b *Batch, q Query) *inline.Command {
 
 // CountBulk is Count and Logged for rows that only the log has brought.
 func (s *Store) CountBulk(index uint64, rows []byte) {
+	if s.retired {
+		return
+	}
 	b, passed := &Batch{Batch: ids.Batch{Rows: rows}}, false
 	s.bulk += len(rows)
 	s.Count(b, Query{Progress: func() {
@@ -159,6 +166,9 @@ func (s *Store) CountBulk(index uint64, rows []byte) {
 
 // Read reads the keys of rows, whether they have been counted or not.
 func (s *Store) Read(b *Batch, q Query) *inline.Command {
+	if s.retired {
+		return inline.Skipped()
+	}
 	cmd := s.command(b, q)
 	if q.Reading == inline.ScoredValues {
 		cmd.Verdicts = s.recent.index.Check(nil, &b.Batch, s.setting.Rules, q.AsOf)
@@ -184,12 +194,18 @@ func (s *Store) progress() {
 
 // Logged says which entry has a batch that was counted. Entries come in order.
 func (s *Store) Logged(b *Batch, index uint64) {
+	if s.retired {
+		return
+	}
 	s.recent.logged(b, index)
 	s.stream.Add(index, b.Rows, b.Count, b.heldAt)
 }
 
 // Applied says that all the rows of the entries up to an index are Logged, and gives the log's time there.
 func (s *Store) Applied(index uint64, logTime int64) {
+	if s.retired {
+		return
+	}
 	s.applied = max(s.applied, index)
 	if logTime-readSlack >= s.setting.Horizon+feature.Second {
 		s.change(func(next *inline.Setting) { next.Horizon = logTime - readSlack })
@@ -206,21 +222,22 @@ func (s *Store) Durable(index uint64, logTime int64) {
 func (s *Store) Horizon() int64 { return s.setting.Horizon }
 
 // Busy reports that the workers are too far behind to take more requests.
-func (s *Store) Busy() bool { return s.crew.Unfinished() > mostUnfinished }
+func (s *Store) Busy() bool { return !s.retired && s.crew.Unfinished() > mostUnfinished }
 
 // Full reports that the stream is too far behind for more writes.
-func (s *Store) Full() bool { return s.streamIsFull() }
+func (s *Store) Full() bool { return !s.retired && s.streamIsFull() }
 
 // StaysFull reports that it has been Full for longer than it takes peers to hear of that, and of its end.
 func (s *Store) StaysFull() bool { return s.Full() && s.Host.Now()-s.roomAt > time.Second }
 
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
-	return s.bulk < mostBulk && s.crew.Unfinished() < mostUnfinished/2 && !s.streamIsFull()
+	return s.retired || s.bulk < mostBulk && s.crew.Unfinished() < mostUnfinished/2 && !s.streamIsFull()
 }
 
 // Tick does whatever is due. It should be called about every tenth of a second.
 func (s *Store) Tick() {
+	s.retireIfStuck()
 	now := s.Host.Now()
 	if now-s.epochAt >= epochLength {
 		s.epochAt = now
@@ -248,7 +265,7 @@ func (s *Store) nextEpoch() {
 }
 
 func (s *Store) schedule() {
-	if !s.jobs.closed.Load() {
+	if !s.jobs.closed.Load() && !s.retired {
 		s.streamIfDue()
 		s.recomputeIfDue()
 		s.rebuildIfDue()

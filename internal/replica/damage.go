@@ -9,18 +9,27 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// A replica rebuilds a damaged log from its peers, and is out of service meanwhile. Answers come from the views, so one whose
-// background work finds the damage goes on serving until the shard can spare it.
+// A replica rebuilds a damaged log from its peers, or damaged views from its log, and is out of service meanwhile. One that finds
+// the damage while it serves goes on until the shard can spare it. Without its views it gives no values, but still stores
+// events, and covers the values of a peer.
 
 // damagedLeadFor is how long such a replica tries to pass the lead on. If nobody takes it, they need what it can't read.
 const damagedLeadFor = 5 * time.Second
 
-// logDamage is what a serving replica has found, and has yet to repair.
-type logDamage struct {
+// damage is what a serving replica has found, and has yet to repair.
+type damage struct {
 	err     error // nil if there is none
+	kind    files.Fault
 	foundAt time.Duration
 	applied uint64        // when it was found
 	ledAt   time.Duration // since when it has led without a break
+}
+
+func (d *damage) what() string {
+	if d.kind == files.ViewsFault {
+		return "run"
+	}
+	return "log"
 }
 
 // failInBackground is fail for work that the shard can go on answering without.
@@ -28,13 +37,20 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 	if errors.As(err, new(entry.LogError)) {
 		kind = files.LogFault
 	}
-	switch c := &l.r.core; {
-	case kind != files.LogFault || !errors.Is(err, vfs.ErrDamaged) || !l.r.member.View().Serving():
+	c, d := &l.r.core, &l.damage
+	if kind == files.PassingFault || !errors.Is(err, vfs.ErrDamaged) || !l.r.member.View().Serving() {
 		l.fail(kind, err)
-	case l.damage.err == nil:
-		c.Log.Error("a replica's log is damaged, and will be rebuilt once the others can serve without it", "error", err)
+		return
+	}
+	if kind == files.ViewsFault && !l.opener.Repair.DropViews {
+		c.Counters.Retire()
+		l.planRepair(kind, err)
+		l.opener.NoteRepair()
+	}
+	if d.err == nil || kind == files.LogFault && d.kind != kind {
 		now := c.Host.Now()
-		l.damage = logDamage{err, now, c.Applied, now}
+		*d = damage{err, kind, now, c.Applied, now}
+		c.Log.Error("a replica's "+d.what()+" is damaged, and will be rebuilt once the others can serve without it", "error", err)
 	}
 }
 
@@ -48,7 +64,8 @@ func (l *lifecycle) reviewDamage() {
 	if !l.r.member.YieldLead() {
 		d.ledAt = now
 	}
-	if !member.Serving() || member.CanBeSpared(d.foundAt, d.applied) && !c.Group.Leading() || now-d.ledAt > damagedLeadFor {
-		l.fail(files.LogFault, d.err)
+	inVain := !member.Serving() || now-d.ledAt > damagedLeadFor || d.kind == files.ViewsFault && !member.HasSoundPeer()
+	if inVain || member.CanBeSpared(d.foundAt, d.applied) && !c.Group.Leading() {
+		l.fail(d.kind, d.err)
 	}
 }

@@ -19,16 +19,18 @@ const defaultLogTail = 1 << 20
 
 var (
 	errDiverged   = fmt.Errorf("%w: the shard was resumed without this replica, whose log differs", vfs.ErrDamaged)
+	errLogStopped = errors.New("the log can't go on")
 	errViewsAhead = fmt.Errorf("%w: the views are ahead of the log", vfs.ErrDamaged)
 )
 
 // A lifecycle takes a replica from closed, through opening and replaying, to running, and back after a fault.
 type lifecycle struct {
-	r       *Replica
-	opener  files.Opener
-	replay  *files.Replay // nil unless the log is being replayed
-	damage  logDamage
-	problem error // why the files were last closed, until the replica runs again
+	r          *Replica
+	opener     files.Opener
+	replay     *files.Replay // nil unless the log is being replayed
+	damage     damage
+	unreadable *unreadableLog // nil unless the files are closed for that
+	problem    error          // why the files were last closed, until the replica runs again
 }
 
 func (l *lifecycle) init(r *Replica) {
@@ -41,11 +43,12 @@ func (l *lifecycle) init(r *Replica) {
 
 // loaded is what the job that opens the files reads from them.
 type loaded struct {
-	state state
-	group *raft.Group
-	swept erasure.Swept
-	runs  runs.Set
-	lost  bool // the folder was marked as having lost data
+	state   state
+	group   *raft.Group
+	swept   erasure.Swept
+	runs    runs.Set
+	doubted bool // the views were in doubt when they were last open
+	lost    bool // the folder was marked as having lost data
 }
 
 // awaitsCluster reports that a data shard's files stay closed, since the node can't yet tell whose they are.
@@ -54,10 +57,13 @@ func (l *lifecycle) awaitsCluster() bool {
 }
 
 func (l *lifecycle) openIfDue() {
-	if !l.opener.Due() || l.awaitsCluster() {
+	if l.unreadable != nil && l.opener.Due() {
+		l.reviewUnreadable()
+	}
+	if l.unreadable != nil || !l.opener.Due() || l.awaitsCluster() {
 		return
 	}
-	if l.opener.Repair.SetLogAside {
+	if repair := l.opener.Repair; repair.SetLogAside || repair.KeepLog != nil {
 		l.r.path.LogLost()
 	}
 	found, m := new(loaded), l.r.config.Node.Map()
@@ -85,6 +91,9 @@ func (l *lifecycle) load(open *files.Set, found *loaded) (_ files.Fault, err err
 	if found.swept, err = erasure.LoadSwept(open, found.state.Tombstones); err != nil {
 		return files.ViewsFault, err
 	}
+	if found.doubted, err = open.Doubted(); err != nil {
+		return files.ViewsFault, err
+	}
 	if found.runs, err = open.OpenRuns(); err == nil && found.runs.Through() > saved.Commit {
 		err = errViewsAhead
 	}
@@ -106,6 +115,7 @@ func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err
 	r.state, c.StateIndex, c.Time = found.state, found.state.Index, saved.Time
 	r.saving.loaded(&r.state, c.Host.Now())
 	r.eraser.Opened(found.swept)
+	r.comparer.Opened(found.doubted)
 	machine{r}.adoptTombstones()
 	if err := (machine{r}).adoptDocument(); err != nil {
 		l.fail(files.PassingFault, err)
@@ -129,7 +139,7 @@ func (l *lifecycle) startCounters(published runs.Set) {
 	c.Counters, open.Busy = store, func() bool { return !store.Closed() }
 }
 
-// countersFailed may leave the counters open with a damaged log. What needed that entry then waits, and another replica answers for it.
+// countersFailed may leave the counters open with damaged files. What needed those then waits, and another replica answers for it.
 func (l *lifecycle) countersFailed(open *files.Set, err error) {
 	if l.r.core.Files == open {
 		l.failInBackground(files.ViewsFault, err)
@@ -162,27 +172,42 @@ func (l *lifecycle) countersProgressed() {
 
 // fail takes the replica out of service. It keeps its unlogged writes, and opens its files again by itself.
 func (l *lifecycle) fail(kind files.Fault, err error) {
-	member, repair := l.r.member, &l.opener.Repair
 	if err != nil && !l.opener.Stopped() {
 		l.r.core.Log.Error("a replica is out of service, and will recover from its log or its peers", "error", err)
 		l.problem = err
 	}
-	switch damaged := errors.Is(err, vfs.ErrDamaged); {
-	case kind == files.ViewsFault:
-		repair.DropViews = repair.DropViews || damaged
-	case kind == files.LogFault && !errors.Is(err, syscall.ENOSPC) && err != nil:
-		member.GiveUpProof() // whatever a failed sync left behind proves nothing
-		repair.SetLogAside = repair.SetLogAside || damaged
-	}
-	if l.damage.err != nil {
-		member.GiveUpProof()
-		repair.SetLogAside, l.damage = true, logDamage{}
-	}
-	if repair.SetLogAside && !errors.Is(err, errDiverged) { // the resume itself gives up a log that differs
-		member.ForgetAcceptedRisk()
-	}
+	l.planRepair(kind, err)
+	l.planRepair(l.damage.kind, l.damage.err)
+	l.damage = damage{}
+	l.opener.NoteRepair()
 	l.close()
 	l.opener.Pause()
+}
+
+func (l *lifecycle) planRepair(kind files.Fault, err error) {
+	repair, damaged := &l.opener.Repair, errors.Is(err, vfs.ErrDamaged)
+	if kind != files.LogFault || err == nil {
+		repair.DropViews = repair.DropViews || kind == files.ViewsFault && damaged
+		return
+	}
+	if !vfs.FailedToRead(err) && !errors.Is(err, syscall.ENOSPC) {
+		l.r.member.GiveUpProof() // whatever a failed sync left behind proves nothing
+	}
+	switch {
+	case errors.Is(err, errDiverged): // the resume itself gives up this log, so an acceptance of risk still holds
+		repair.SetLogAside = true
+	case errors.Is(err, vfs.ErrUnreadable):
+		l.unreadable = &unreadableLog{closedAt: l.r.core.Host.Now()}
+	case damaged:
+		l.giveUpLog()
+	}
+}
+
+// giveUpLog has the next opening set the log aside.
+func (l *lifecycle) giveUpLog() {
+	l.r.member.GiveUpProof()
+	l.r.member.ForgetAcceptedRisk()
+	l.opener.Repair.SetLogAside = true
 }
 
 func (l *lifecycle) rebase(m files.Rebase) {

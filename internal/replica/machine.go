@@ -202,7 +202,9 @@ func (r machine) SendRebase(to, index, term uint64) {
 	c.Send(core.NodeOf(to), files.Rebase{LeaderTerm: c.Group.Term(), Index: index, Term: term, Time: c.Time, State: r.state.encode(c.StateIndex)})
 }
 
-func (r machine) Failed(err error)     { r.lifecycle.fail(files.LogFault, err) }
+func (r machine) Failed(err error) {
+	r.lifecycle.fail(files.LogFault, fmt.Errorf("%w: %w", errLogStopped, err))
+}
 func (r machine) ReadFailed(err error) { r.lifecycle.failInBackground(files.LogFault, err) }
 func (r machine) Stalled() bool        { return r.member.View().Stalled() }
 

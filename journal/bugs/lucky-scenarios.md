@@ -12,3 +12,7 @@
 A third, `NoReplicaTakesWritesWhileTheOthersStreamsAreTooFarBehind`, demanded that the log's index stand still, and failed when a comparison happened to be logged. It now counts the log's rows.
 
 Our first guess was that the new calls had slowed a restart. The failing answer came 12 ms into a fault that restarts nothing.
+
+Two more failed when openings stopped drawing a number. `AMajorityThatCannotStoreGivesItsCountsAsStale` needed its event's keys to be resident, since a hung disk loads none,
+and failed on the code before with only that draw taken out. It now sends the event once before the fault. `MostOfWhatAnOverloadedLogTakesIsAcknowledged` audited
+while entries were still arriving, and compared position 216 with 220. It now waits until the replicas are level.

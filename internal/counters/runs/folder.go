@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// The manifest is its version, the Opening, and for each run its number, its checksum, and whether it is exact.
+// The manifest is its version, its Mark, and for each run its number, its checksum, and whether it is exact.
 const (
 	manifestName    = "manifest"
 	manifestVersion = 4
@@ -29,8 +30,11 @@ type Folder struct {
 	Dir   string
 	Host  host.Host
 	Space *space.Gauge
-	// Opening is the opening of the log in which the runs were published. Open sets it, and its caller may then replace it.
-	Opening uint64
+	// Mark is a hash of the runs that the manifest lists. In one from an earlier release, it is a random number.
+	Mark uint64
+	// Announce, if set, is called before a manifest is written, with its mark, and the mark and reach of the one before.
+	// Without it the mark stays as it is.
+	Announce func(files vfs.FS, next, former, formerThrough uint64) error
 	// Outdated says that Open removed the runs of an earlier release, which counted by other rules.
 	Outdated bool
 
@@ -73,7 +77,7 @@ func (f *Folder) Open() (set Set, err error) {
 	} else if f.Outdated = manifest != nil && version < manifestVersion; f.Outdated {
 		in, kept = codec.NewReader(nil), nil
 	}
-	for f.Opening = in.Uvarint(); in.Len() > 0; {
+	for f.Mark = in.Uvarint(); in.Len() > 0; {
 		r := &Run{contents: &contents{folder: f, number: in.Uvarint(), checksum: in.Uint32()}}
 		r.Exact = in.Bool()
 		r.listed.Store(true)
@@ -107,18 +111,28 @@ func (r *Run) open() (err error) {
 
 // Publish makes next the runs that Open returns, in one step. The others go once nothing retains them. It blocks.
 func (f *Folder) Publish(former, next Set) error {
-	manifest := binary.AppendUvarint([]byte{manifestVersion}, f.Opening)
+	var list []byte
 	for _, r := range next {
-		manifest = codec.AppendBool(binary.LittleEndian.AppendUint32(binary.AppendUvarint(manifest, r.number), r.checksum), r.Exact)
+		list = codec.AppendBool(binary.LittleEndian.AppendUint32(binary.AppendUvarint(list, r.number), r.checksum), r.Exact)
 		r.listed.Store(true) // a failure may leave either manifest
 	}
 	files := f.Paced(host.Stream)
 	if err := files.SyncDir(f.Dir); err != nil {
 		return err
 	}
+	mark := f.Mark
+	if f.Announce != nil {
+		hash := sha256.Sum256(list)
+		mark = binary.LittleEndian.Uint64(hash[:])
+		if err := f.Announce(files, mark, f.Mark, former.Through()); err != nil {
+			return err
+		}
+	}
+	manifest := append(binary.AppendUvarint([]byte{manifestVersion}, mark), list...)
 	if err := vfs.WriteAtomic(files, filepath.Join(f.Dir, manifestName), manifest); err != nil {
 		return err
 	}
+	f.Mark = mark
 	for _, r := range former {
 		r.listed.Store(slices.ContainsFunc(next, func(kept *Run) bool { return kept.contents == r.contents }))
 	}

@@ -14,6 +14,7 @@ import (
 
 // A Stream is the logged rows that no run has yet. It belongs to the loop.
 type Stream struct {
+	stopped  bool
 	position uint64
 	pieces   []*Piece
 	total    sizes // of all pieces so far
@@ -50,12 +51,15 @@ type Lag struct {
 
 // Lag returns how far the stream is behind the log.
 func (s *Stream) Lag(now time.Duration) Lag {
-	if len(s.pieces) == 0 {
+	if len(s.pieces) == 0 || s.stopped {
 		return Lag{}
 	}
 	oldest := s.pieces[0]
 	return Lag{s.total.bytes - oldest.before.bytes, s.total.rows - oldest.before.rows, now - oldest.loggedAt}
 }
+
+// Stop says that no more steps will be taken, so that there is no lag to make up.
+func (s *Stream) Stop() { s.stopped = true }
 
 // Pieces returns all that the runs lack. Nothing changes them afterwards.
 func (s *Stream) Pieces() []*Piece { return s.pieces }

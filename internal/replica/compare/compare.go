@@ -88,6 +88,9 @@ func New(c *core.Core, member membership.View, eraser *erasure.Eraser, recompute
 // Suspect reports that the views may be wrong, so that the replica must answer nothing.
 func (c *Comparer) Suspect() bool { return c.suspect }
 
+// Opened follows an opening of the files, whose views may have been left in doubt.
+func (c *Comparer) Opened(doubted bool) { c.suspect = c.suspect || doubted }
+
 // Receive takes a peer's digest.
 func (c *Comparer) Receive(from cluster.NodeID, m Digest) {
 	for seat := range c.member.State().Seats {
@@ -104,7 +107,7 @@ func (c *Comparer) comparisonPeriod() time.Duration {
 // Tick does whatever is due.
 func (c *Comparer) Tick() {
 	now := c.Host.Now()
-	if c.Counters == nil || c.Defs == nil || !c.member.Serving() {
+	if c.Counters == nil || c.Counters.Retired() || c.Defs == nil || !c.member.Serving() {
 		return
 	}
 	if c.rebuilding && c.member.CaughtUp() {
@@ -129,7 +132,7 @@ func (c *Comparer) Tick() {
 // Apply applies the body of an entry.Comparison.
 func (c *Comparer) Apply(index uint64, body *codec.Reader) {
 	asOf := int64(body.Uvarint())
-	if c.Counters == nil || !c.member.Serving() || c.eraser.Unswept() || c.digesting || c.Applied != index {
+	if c.Counters == nil || c.Counters.Retired() || !c.member.Serving() || c.eraser.Unswept() || c.digesting || c.Applied != index {
 		return
 	}
 	c.digesting = true
@@ -154,7 +157,7 @@ func (c *Comparer) Apply(index uint64, body *codec.Reader) {
 			switch {
 			case c.Files != open || c.Erasures != erasures || errors.Is(err, audit.ErrExpired):
 			case err != nil:
-				c.fail(files.ViewsFault, err)
+				open.FailNow(files.ViewsFault, err)
 			default:
 				c.shareDigest(own)
 			}
@@ -206,6 +209,7 @@ func (c *Comparer) distrustViews(index uint64) {
 	if !outvoted {
 		c.Log.Error("a replica's buckets differ from another's, so it answers nothing until it has recounted its log", "position", index)
 		c.suspect = true
+		c.Files.NoteDoubt()
 		return
 	}
 	if c.rebuilt {
@@ -234,7 +238,8 @@ func (c *Comparer) startCheckup() (started bool) {
 			c.Repair(result)
 			c.suspect = false
 		default:
-			c.suspect = false
+			c.auditing = true
+			open.EndDoubt(func() { c.auditing, c.suspect = false, false })
 		}
 	})
 	return true

@@ -127,10 +127,16 @@ func (r *Eraser) Status() Status {
 		r.sweep.logged = r.state.List.Len()
 	}
 	s := Status{Logged: min(r.sweep.logged, r.state.List.Len())}
-	s.Swept = min(r.sweep.done.tombstones, s.Logged)
-	if r.Unswept() {
-		s.Swept = max(min(s.Swept, r.state.List.Len()-1), 0)
-	}
+	s.Swept = min(r.SweptFor().Len(), s.Logged)
 	c := r.coverage()
 	return Status{c.Count(s.Logged), c.Count(s.Swept)}
+}
+
+// SweptFor returns the tombstones whose identifiers are in none of the replica's files. It may be called while those are closed.
+func (r *Eraser) SweptFor() event.TombstoneList {
+	most := r.state.List.Len()
+	if r.Unswept() {
+		most = max(most-1, 0)
+	}
+	return r.state.List.First(min(r.sweep.done.tombstones, most))
 }

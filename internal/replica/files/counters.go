@@ -24,7 +24,9 @@ const recounting = "replacing an earlier release's views by counting the whole l
 // OpenRuns returns the counters' runs, retained once, even with an error. It removes the views of earlier releases, which the log replaces. It blocks.
 func (s *Set) OpenRuns() (runs.Set, error) {
 	names, err := s.FS.List(s.Path(ViewsFolder))
-	names = slices.DeleteFunc(names, func(name string) bool { return name == runsFolder || name == SweptFile || name == owner.File })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return slices.Contains([]string{runsFolder, SweptFile, doubtNote, owner.File}, name)
+	})
 	if slices.ContainsFunc(names, func(name string) bool { return !strings.HasSuffix(name, vfs.TempSuffix) }) {
 		s.Logger.Info(recounting)
 	}

@@ -2,9 +2,6 @@ package files
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -21,16 +18,10 @@ const (
 	maxReopenPause  = 10 * time.Second
 )
 
-// A Repair is what must be done to the folders before they are opened again.
-type Repair struct {
-	DropViews, SetLogAside bool
-	Rebase                 *Rebase
-}
-
 // An Opener has at most one Set open at a time. After a fault it opens the next, with ever longer pauses.
 type Opener struct {
 	Config
-	// Repair is carried out by the next opening.
+	// Repair is carried out by the next opening that gets so far.
 	Repair Repair
 
 	latest           *Set
@@ -54,22 +45,28 @@ func (o *Opener) quiet() bool {
 // After an error, or if the opener has been stopped, done must call Close.
 func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(*Set, Fault, error)) {
 	previous, repair := o.latest, o.Repair
-	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, opening: o.Host.Rand(), claimedFor: m.ID}
+	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, claimedFor: m.ID}
 	s.Runs = &runs.Folder{FS: o.FS, Paced: o.Scheduled, Dir: o.RunsPath(), Host: o.Host, Space: o.Space}
 	s.Reader.Failed = func(err error) { s.Fail(LogFault, err) }
 	s.Closed = make(chan struct{})
 	o.latest, o.opening, o.Repair = s, true, Repair{}
 	var kind Fault
-	var setAside bool
+	var repaired, setAside bool
 	s.Jobs.Run(host.Urgent, func() (err error) {
 		previous.closeLog()
-		if setAside, kind, err = s.openLog(m, repair); err == nil {
+		if err := cmp.Or(s.FS.MkdirAll(s.Dir), s.repairFolders(repair)); err != nil {
+			return err
+		}
+		repaired = true
+		if setAside, kind, err = s.openLog(m, repair.Rebase); err == nil {
 			kind, err = load(s)
 		}
 		return err
 	}, func(err error) {
 		if o.opening, s.opened = false, true; err == nil {
 			o.setAside = setAside
+		} else if !repaired {
+			o.Repair.putBack(repair)
 		}
 		done(s, kind, err)
 	})
@@ -81,10 +78,7 @@ func (s *Set) closeLog() {
 	}
 }
 
-func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ error) {
-	if err := cmp.Or(s.FS.MkdirAll(s.Dir), s.repairFolders(repair)); err != nil {
-		return false, PassingFault, err
-	}
+func (s *Set) openLog(m *cluster.Map, rebase *Rebase) (setAside bool, _ Fault, _ error) {
 	if kind, err := s.claim(m); err != nil {
 		return false, kind, err
 	}
@@ -93,27 +87,10 @@ func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ 
 		return false, PassingFault, err
 	}
 	s.Log, err = shardlog.Open(s.FS, s.Path(LogFolder), shardlog.Options{FileSize: s.LogFile, SealAfter: sealAfter, Scheduled: s.Scheduled})
-	if err == nil && repair.Rebase != nil {
-		err = repair.Rebase.reset(s.Log)
+	if err == nil && rebase != nil {
+		err = rebase.reset(s.Log)
 	}
 	return slices.Contains(names, string(SetAsideFolder)), LogFault, err
-}
-
-func (s *Set) repairFolders(repair Repair) error {
-	if repair != (Repair{}) {
-		if err := s.FS.RemoveAll(s.Path(ViewsFolder)); err != nil {
-			return err
-		}
-	}
-	if repair.SetLogAside {
-		if err := s.FS.RemoveAll(s.Path(SetAsideFolder)); err != nil {
-			return err
-		}
-		if err := s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return s.FS.SyncDir(s.Dir)
 }
 
 // Close gives up the open files. They are closed once their jobs have ended.
@@ -134,7 +111,7 @@ func (o *Opener) Pause() {
 	o.reopenPause = min(2*o.reopenPause+reopenPauseStep, maxReopenPause)
 }
 
-// HasSetAside reports that a damaged log is being kept.
+// HasSetAside reports that the replica has given up a log, and hasn't served since.
 func (o *Opener) HasSetAside() bool { return o.setAside }
 
 // DiscardSetAside removes that log, once the replica serves again.
@@ -164,8 +141,3 @@ func (o *Opener) Stop() (closed bool) {
 
 // Stopped reports whether Stop has been called.
 func (o *Opener) Stopped() bool { return o.stopped }
-
-// Delete removes the files that Stop has closed. It blocks.
-func (c *Config) Delete() error {
-	return cmp.Or(c.FS.RemoveAll(c.Dir), c.FS.SyncDir(filepath.Dir(c.Dir)))
-}

@@ -21,7 +21,7 @@ type Folder string
 const (
 	LogFolder      Folder = "log"
 	ViewsFolder    Folder = "views"
-	SetAsideFolder Folder = "log.set-aside" // a damaged log, until the replica serves again
+	SetAsideFolder Folder = "log.set-aside" // a damaged log, or nothing in place of a kept one, until the replica serves again
 )
 
 // A Fault says where an error came from.
@@ -42,6 +42,7 @@ type Config struct {
 	FS        vfs.FS
 	Scheduled func(host.Priority) vfs.FS // FS, through the node's scheduler
 	Dir       string
+	Kept      *Kept // the node's
 	Space     *space.Gauge
 	LogFile   int64        // the size of one of the log's files
 	LongJob   *atomic.Bool // set while one of the node's replicas reads its whole log
@@ -99,7 +100,6 @@ type Set struct {
 	Busy func() bool
 
 	opened, closed bool
-	opening        uint64 // a random number
 	claimedFor     string // the cluster id that the folders were last checked against
 }
 

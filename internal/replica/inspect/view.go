@@ -56,7 +56,7 @@ type View struct {
 // Open returns a view, which must be passed to Close. With swept, it is for a reader that expects the views to match the log.
 func (in *Inspector) Open(swept bool) (View, error) {
 	switch {
-	case !in.member.Serving() || in.Counters == nil || in.comparer.Suspect():
+	case !in.member.Serving() || in.Counters == nil || in.Counters.Retired() || in.comparer.Suspect():
 		return View{}, ErrNotServing
 	case swept && !in.eraser.Finished():
 		return View{}, ErrErasing

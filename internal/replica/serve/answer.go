@@ -63,6 +63,9 @@ func (p *Path) open(a *answer) {
 	if a.command == nil {
 		a.read()
 	}
+	if !a.owesSynced && p.Counters.Retired() { // no values will follow, and silence would pass for a node that is down
+		a.to.Reply(&wire.Reply{Number: a.number})
+	}
 	owed := &p.answers
 	owed.recent, owed.count = append(owed.recent, a), owed.count+1
 	if a.journalEnd > p.synced {

@@ -23,10 +23,14 @@ func (osFS) Create(path string) (File, error) {
 	return openFile(path, os.O_CREATE|os.O_EXCL)
 }
 
-func (osFS) Open(path string) (File, error) { return openFile(path, 0) }
-func (osFS) Remove(path string) error       { return os.Remove(path) }
-func (osFS) RemoveAll(path string) error    { return os.RemoveAll(path) }
-func (osFS) Rename(from, to string) error   { return os.Rename(from, to) }
+func (osFS) Open(path string) (File, error) {
+	f, err := openFile(path, 0)
+	return f, ReadError(err)
+}
+
+func (osFS) Remove(path string) error     { return os.Remove(path) }
+func (osFS) RemoveAll(path string) error  { return os.RemoveAll(path) }
+func (osFS) Rename(from, to string) error { return os.Rename(from, to) }
 
 func (o osFS) MkdirAll(dir string) error {
 	dir = filepath.Clean(dir)
@@ -90,6 +94,11 @@ func (f *osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	return n, ReadError(err)
 }
 
 func (f *osFile) Linked() bool {

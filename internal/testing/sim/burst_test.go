@@ -94,6 +94,7 @@ func TestMostOfWhatAnOverloadedLogTakesIsAcknowledged(t *testing.T) {
 		w.Run(500 * time.Microsecond)
 	}
 	w.Run(3 * time.Second)
+	w.awaitQuiet() // the audit compares the replicas, which must be at one position
 	must.Succeed(t, w.examiner.audit())
 	logged := w.machines[0].node.Replica(0).Status().Counts.RecomputedCopies
 	t.Logf("%d events were acknowledged, and %d rows logged", acknowledged, logged)

@@ -98,6 +98,21 @@ func TestOldDamageFoundWhileAnotherNodeIsDownFlagsNothing(t *testing.T) {
 	})
 }
 
+func (tr *traffic) retry(g *group, a *attempt) *request {
+	r := &request{group: g, keys: a.keys, attempt: a}
+	r.Write, r.Strict = true, g.strict
+	b, head := tr.describe(r, tr.Wall())
+	return tr.call(tr.callers[0], r, b, head)
+}
+
+func (w *world) retryAll() {
+	for _, g := range w.ledger.groups {
+		for _, a := range g.attempts {
+			w.traffic.retry(g, a)
+		}
+	}
+}
+
 // The damaged replica can't judge the retries, or recompute them. Its notices and syncs still let the other one answer.
 func TestRetriesThatMeetOldDamageWhileAnotherNodeIsDownFlagNothing(t *testing.T) {
 	for first := range 3 {
@@ -106,14 +121,7 @@ func TestRetriesThatMeetOldDamageWhileAnotherNodeIsDownFlagNothing(t *testing.T)
 		damaged, away := holders[first], holders[(first+1)%3]
 		damaged.damageLogAt(t, w.hash(0, 0, 0).Append(nil)) // a card of the first group
 		bringBack := kill(away)
-		for _, g := range w.ledger.groups {
-			for _, a := range g.attempts {
-				r := &request{group: g, keys: a.keys, attempt: a}
-				r.Write, r.Strict = true, g.strict
-				b, head := w.traffic.describe(r, w.Wall())
-				w.traffic.call(w.callers[0], r, b, head)
-			}
-		}
+		w.retryAll()
 		w.traffic.sendTraffic(w.Now() + 4*time.Second)
 		if w.Run(4 * time.Second); damaged.node.Ready() {
 			t.Error("no retry met the damage")

@@ -321,12 +321,13 @@ func TestAMajorityThatCannotStoreGivesItsCountsAsStale(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := busyWorld(t, 3, 1)
+			first := w.traffic.record(w.callers[0]) // so that its keys are resident, since a hung disk loads none
 			w.awaitQuiet()
 			for _, m := range w.machines[:c.disks] {
 				defer c.strike(m)()
 			}
 			w.Run(c.after)
-			r := w.traffic.record(w.callers[0])
+			r := w.traffic.retry(first.group, first.attempt)
 			for _, v := range r.Values.All() {
 				if r.Outcome != c.outcome || v.Status != answer.Stale || v.Reason != c.reason {
 					t.Fatalf("an event was %s, with %+v", r.Outcome, v)

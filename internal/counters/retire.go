@@ -1,0 +1,20 @@
+package counters
+
+// A store that has met damage can't count for long. Its replica may still be needed to store events and to cover a peer's
+// values, which takes no counts. So a retired store stays open, takes any rows without keeping them, and gives no values.
+
+// Retire ends the counting. What was counted stays as it is until Close.
+func (s *Store) Retire() {
+	s.retired = true
+	s.stream.Stop()
+}
+
+// Retired reports that the counts are out of date.
+func (s *Store) Retired() bool { return s.retired }
+
+// retireIfStuck keeps work that will never end from filling the memory, and so from stopping the replica's log.
+func (s *Store) retireIfStuck() {
+	if s.jobs.broken && (s.NearlyFull() || s.crew.Unfinished() >= mostUnfinished/2) {
+		s.Retire()
+	}
+}

@@ -1,0 +1,104 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"path/filepath"
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+)
+
+// A restart mustn't trust what the process before it had found wrong. So each finding leaves a note, which is an empty file.
+const (
+	wrongViewsNote = "views.wrong" // in the replica's folder, until the repair
+	wrongLogNote   = "log.wrong"   // likewise
+	doubtNote      = "doubted"     // among the views, until they pass an audit
+)
+
+// A Repair is what must be done to the folders before they are opened again.
+type Repair struct {
+	DropViews, SetLogAside bool
+	// KeepLog, if set, sends the log to the node's Kept ones. It lists the tombstones that the log has been swept for.
+	KeepLog *event.TombstoneList
+	Rebase  *Rebase
+}
+
+// putBack takes on a repair that has failed, but for its Rebase, which a leader sends again.
+func (r *Repair) putBack(failed Repair) {
+	r.DropViews, r.SetLogAside = r.DropViews || failed.DropViews, r.SetLogAside || failed.SetLogAside
+	r.KeepLog = cmp.Or(r.KeepLog, failed.KeepLog)
+}
+
+// NoteRepair has the pending repair outlast the process. The next opening waits for that.
+func (o *Opener) NoteRepair() {
+	s, note := o.latest, wrongViewsNote
+	if s == nil || o.opening || !o.Repair.DropViews && !o.Repair.SetLogAside {
+		return
+	} else if o.Repair.SetLogAside && o.Repair.KeepLog == nil {
+		note = wrongLogNote
+	}
+	s.Jobs.Go(host.Urgent, func() { s.leaveNote(s.Dir, note) })
+}
+
+// NoteDoubt has the views stay in doubt over a restart.
+func (s *Set) NoteDoubt() {
+	s.Jobs.Go(host.Urgent, func() { s.leaveNote(s.Path(ViewsFolder), doubtNote) })
+}
+
+// Doubted reports whether the views have such a note. It blocks.
+func (s *Set) Doubted() (bool, error) {
+	names, err := s.FS.List(s.Path(ViewsFolder))
+	return slices.Contains(names, doubtNote), err
+}
+
+// EndDoubt removes the note, and then calls done on the loop. One that stays costs only another audit.
+func (s *Set) EndDoubt(done func()) {
+	s.Jobs.Run(host.Urgent, func() error { return s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), doubtNote)) }, func(error) { done() })
+}
+
+func (s *Set) leaveNote(dir, name string) {
+	file, err := s.FS.Create(filepath.Join(dir, name))
+	if err == nil {
+		err = errors.Join(file.Close(), s.FS.SyncDir(dir))
+	}
+	if err != nil {
+		s.Logger.Warn("can't note what was found wrong with a replica's files, so a restart would forget it", "error", err)
+	}
+}
+
+// repairFolders carries out a repair, and any that has been noted. It may be repeated after a failure at any step. It blocks.
+func (s *Set) repairFolders(repair Repair) error {
+	names, err := s.FS.List(s.Dir)
+	if err != nil {
+		return err
+	}
+	notes := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name != wrongViewsNote && name != wrongLogNote })
+	if repair == (Repair{}) && len(notes) == 0 {
+		return s.FS.SyncDir(s.Dir)
+	}
+	switch err = s.FS.RemoveAll(s.Path(ViewsFolder)); {
+	case err != nil || !slices.Contains(names, string(LogFolder)):
+	case repair.KeepLog != nil:
+		if err = s.FS.MkdirAll(s.Path(SetAsideFolder)); err == nil { // which says that the replica has started afresh
+			err = s.KeepLog(*repair.KeepLog)
+		}
+	case repair.SetLogAside || slices.Contains(notes, wrongLogNote):
+		if err = s.FS.RemoveAll(s.Path(SetAsideFolder)); err == nil {
+			err = s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder))
+		}
+	}
+	if err := cmp.Or(err, s.FS.SyncDir(s.Dir)); err != nil || len(notes) == 0 {
+		return err
+	}
+	for _, note := range notes {
+		err = errors.Join(err, s.FS.Remove(filepath.Join(s.Dir, note)))
+	}
+	return errors.Join(err, s.FS.SyncDir(s.Dir))
+}
+
+// Delete removes the files that Stop has closed. It blocks.
+func (c *Config) Delete() error {
+	return cmp.Or(c.FS.RemoveAll(c.Dir), c.FS.SyncDir(filepath.Dir(c.Dir)))
+}

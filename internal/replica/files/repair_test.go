@@ -1,0 +1,60 @@
+package files
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
+)
+
+// failingRemovals is a disk on which no repair gets far.
+type failingRemovals struct{ vfs.FS }
+
+func (failingRemovals) RemoveAll(string) error { return errors.New("too many open files") }
+
+func TestARepairOutlastsAnOpeningThatFails(t *testing.T) {
+	f := newFixture(t, 1)
+	disk := f.opener.FS
+	f.opener.Close()
+	f.opener.Repair.SetLogAside, f.opener.FS = true, failingRemovals{disk}
+	f.opener.Open(&cluster.Map{ID: "test"}, nil, func(*Set, Fault, error) { f.opener.Close() })
+	f.Run(time.Second)
+	f.opener.FS = disk
+	if f.open(); f.set.Log.Last() != 0 {
+		t.Error("the log that was to be set aside is open again")
+	}
+}
+
+// newClone returns one of several machines that draw the same random numbers, and has it publish a run with one id.
+func newClone(t *testing.T, disk vfs.FS, dir string, id uint64) *fixture {
+	f := &fixture{Scheduler: simhost.New(1), t: t}
+	f.opener.Config = Config{Host: f.NewHost(), FS: disk, Dir: dir, Scheduled: func(host.Priority) vfs.FS { return disk }}
+	f.open()
+	must.Get(f.set.OpenRuns())
+	w := f.set.Runs.NewWriter(host.Batch, runs.Info{Through: 1}, 0)
+	w.Begin(runs.IDs, 1)
+	w.Add(event.Hash{Hi: id}, runs.AppendIndexes(nil, 0, []uint64{1}), 1)
+	w.Begin(runs.Members, 0)
+	w.Begin(runs.Keys, 0)
+	must.Succeed(t, f.set.Runs.Publish(nil, runs.Set{must.Get(w.Finish(nil))}))
+	return f
+}
+
+func TestTheRunsOfAMachinesCloneAreNotTaken(t *testing.T) {
+	disk := simfs.New(1)
+	f := newClone(t, disk, "original", 1)
+	clone := newClone(t, disk, "clone", 2)
+	must.Succeed(t, errors.Join(disk.RemoveAll(f.opener.RunsPath()), disk.Rename(clone.opener.RunsPath(), f.opener.RunsPath())))
+	f.open()
+	if _, err := f.set.OpenRuns(); !errors.Is(err, errForeignRuns) {
+		t.Errorf("opening the clone's runs gave %v", err)
+	}
+}

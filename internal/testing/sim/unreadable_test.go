@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/testing/must"
+)
+
+// failReads makes shard 0's files of one kind give an error, and returns the undoing of that.
+func (m *machine) failReads(t *testing.T, suffix string, with error) (mend func()) {
+	t.Helper()
+	var paths []string
+	for _, path := range m.disk.Files(dataDir + "/shards/0") {
+		if strings.HasSuffix(path, suffix) {
+			must.Succeed(t, m.disk.FailReads(path, with))
+			paths = append(paths, path)
+		}
+	}
+	if paths == nil {
+		t.Fatal("there is no such file")
+	}
+	return func() {
+		for _, path := range paths {
+			_ = m.disk.FailReads(path, nil) // it may have gone since
+		}
+	}
+}
+
+// failFirstLogFile spares the active file, which is the one that a start reads.
+func (m *machine) failFirstLogFile(t *testing.T, with error) (mend func()) {
+	t.Helper()
+	m.kill()
+	log := must.Get(shardlog.Open(m.disk, dataDir+"/shards/0/log", shardlog.Options{}))
+	must.Get(log.Roll())
+	must.Succeed(t, log.Close())
+	m.w.awaitHealth("after a restart")
+	return m.failReads(t, m.disk.Files(dataDir + "/shards/0/log")[0], with)
+}
+
+func TestUnreadableFilesAreMadeAgain(t *testing.T) {
+	for _, suffix := range []string{".run", "manifest", ".log", "MANIFEST", "opening", "owner"} {
+		w := calmWorld(t, 3, 1)
+		m := w.withHistory(t)[0]
+		m.failReads(t, suffix, syscall.EIO)
+		w.traffic.sendTraffic(w.Now() + 2*time.Second)
+		kill(m)()
+		w.mustRebuildLogs(t, m)
+	}
+}
+
+func TestAnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withHistory(t)
+		first := w.rng.IntN(3)
+		damaged, away := holders[first], holders[(first+1)%3]
+		damaged.failFirstLogFile(t, syscall.EIO)
+		w.traffic.sendTraffic(w.Now() + 5*time.Second)
+		bringBack := pick(w, kill, cutPower)(away)
+		w.Run(time.Second)
+		if damaged.readLog() == nil {
+			t.Fatal("the log can be read")
+		}
+		w.Run(4 * time.Second)
+		bringBack()
+		w.mustRebuildLogs(t, damaged)
+	})
+}
+
+func TestAPassingReadErrorCostsAReplicaNeitherItsProofNorItsLog(t *testing.T) {
+	w := calmWorld(t, 3, 1)
+	holders := w.withHistory(t)
+	w.gentle = false
+	holders[1].kill()
+	mend := holders[0].failReads(t, ".log", syscall.EMFILE)
+	if holders[0].readLog() == nil {
+		t.Fatal("the log can be read")
+	}
+	w.Run(time.Second)
+	mend()
+	w.Run(3 * time.Second)
+	w.traffic.mustRecord(t, w.callers[0])
+}
+
+func TestReadErrorsOnAllDisksAtOnceLoseNoLog(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withHistory(t)
+		w.gentle = false
+		var mends []func()
+		for _, m := range holders {
+			mends = append(mends, m.failReads(t, ".log", syscall.EIO))
+			kill(m)()
+			w.Run(w.upTo(100 * time.Millisecond))
+		}
+		w.Run(3 * time.Second)
+		for _, mend := range mends {
+			mend()
+		}
+		w.mustRebuildLogs(t, holders...)
+	})
+}
+
+func TestAnUnreadableLogDoesNotHoldUpAResume(t *testing.T) {
+	w := calmWorld(t, 3, 1)
+	holders := w.withHistory(t)
+	w.gentle = false
+	for _, m := range holders {
+		m.cutPower()
+	}
+	holders[0].failReads(t, ".log", syscall.EIO)
+	w.mustRebuildLogs(t, holders...)
+}
+
+// The replica gives no values from then on. Its notices and syncs still let the other one answer.
+func TestAnUnreadableRunFlagsNothingWhileAnotherNodeIsDown(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withHistory(t)
+		first := w.rng.IntN(3)
+		damaged, away := holders[first], holders[(first+1)%3]
+		bringBack := kill(away)
+		damaged.failReads(t, ".run", syscall.EIO)
+		damaged.host.Hold(host.Batch)
+		damaged.host.Hold(host.Stream) // so that a recount would last
+		for range 4 {
+			w.traffic.readAllSoon()
+			w.traffic.sendTraffic(w.Now() + time.Second)
+			w.Run(time.Second)
+		}
+		for range 20 { // a caller that only reads has no syncs to tell it that the replica is there
+			w.traffic.read(w.callers[0], w.ledger.groups[0], [keyFields]int{}, nil)
+			w.Run(100 * time.Millisecond)
+		}
+		w.traffic.mustRecord(t, w.callers[0])
+		if status := damaged.status(); !strings.Contains(status.WaitingFor, "to serve without it") {
+			t.Errorf("the replica says %+v", status)
+		}
+		damaged.host.Release(host.Batch)
+		damaged.host.Release(host.Stream)
+		bringBack()
+	})
+}
+
+// What waits for the entry fills the counters' memory, and a returning peer needs this replica to apply its log further.
+func TestARetryThatMeetsOldDamageDoesNotStopTheLog(t *testing.T) {
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 256 << 10})
+	holders := w.withHistory(t)
+	damaged, away := holders[1], holders[2]
+	damaged.damageLogAt(t, w.hash(0, 0, 0).Append(nil))
+	away.cutPower()
+	w.retryAll()
+	w.traffic.sendTraffic(w.Now() + 20*time.Second)
+	if w.Run(20 * time.Second); damaged.node.Ready() {
+		t.Error("no retry met the damage")
+	}
+	w.traffic.mustRecord(t, w.callers[0])
+	w.mustRebuildLogs(t, damaged)
+}

@@ -1,0 +1,22 @@
+# An unreadable file was never remade, and a failed read cost a replica its proof
+
+**Found by** an earlier tester for runs (storage-2), and by a tester of this round for the shard log (s1-core-2).
+
+**How it showed.** With a bad sector in a run or in the active log file, the replica opened the same file every 10 s for ever. With one in an old log file while another node was dead,
+the leader gave up its proof, and the shard stopped until an operator accepted the risk.
+
+**Cause.** Only a wrong checksum counted as damage. Any other error from the log was taken for a failed sync.
+
+**Fix.** `EIO`, `EBADMSG` and `EUCLEAN` from opening or reading a file are damage, named in one place in `vfs`. An error that comes only from opening or reading leaves the proof alone.
+A failed append or sync still ends it. `EMFILE` and the like only make the replica open its files again.
+
+**A wrong first step.** Calling `EIO` damage, and nothing more, lost the whole shard in the simulator. Three disks gave read errors for three seconds, as shared storage may, and all three replicas set their logs aside.
+A wrong checksum stays wrong, but a read error may pass. So a replica with an unreadable log now listens for half a second with its files closed, and gives the log up only if
+a majority of other seats has intact logs open. They needn't serve, or a bad sector would block the resume after a power cut. Runs are dropped without asking, since the log has all that they hold.
+
+**Cost.** A read error that would have passed can cost a copy of the log, or a recount.
+
+**What is left.** A node with an unreadable block in its write-ahead log doesn't start, and names the file. Treating that as a hole would write over it, and has the same danger on shared storage.
+
+**Tests.** In the simulator: `APassingReadErrorCostsAReplicaNeitherItsProofNorItsLog` failed before the fix, and `ReadErrorsOnAllDisksAtOnceLoseNoLog` after the first step. `UnreadableFilesAreMadeAgain`,
+`AnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown` and `AnUnreadableLogDoesNotHoldUpAResume` cover the rest.
