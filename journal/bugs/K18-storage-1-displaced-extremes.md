@@ -22,7 +22,8 @@ The audit can now compare resident extremes while there are provisional runs, wh
 **What went wrong on the way.** Applying a fold's undos to its own ranking would depend on the order of the rows, and wear the ranking down for nothing. So a copy that is displaced within a fold is still left out,
 and what is in the earlier runs is found by the balance of each id's verdicts.
 
-**Cost.** Up to two more values in each bucket of an extreme, which every touch of the key decodes; that wasn't timed. Run format 3, a fifth mask in a reply's figures, and a new reason.
+**Cost.** Up to two more values in each bucket of an extreme, which every touch of the key decodes. With four extremes beside the reference features, at 5,000 events a second for 30 s,
+each of three nodes took 18 to 19 s of CPU before and after, in one run each. Run format 3, a fifth mask in a reply's figures, and a new reason.
 The tester's scene now stays at 97 MiB. With the three largest amounts corrected, it read `correcting` for 7 s at `--recompute-every 6s`, and stayed at 98 MiB.
 
 **Tests.** These failed before: `counters.EveryKindMovesToTheWinningCopyAtOnce`, `AProvisionalRunTakesADisplacedCopyOutOfAnExtreme`, `AnExtremeThatHasLostAllItsRankedCopiesIsUnsureUntilTheRecompute`,

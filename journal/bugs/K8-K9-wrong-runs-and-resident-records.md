@@ -25,5 +25,5 @@ They differ only in the log and on the peers, so a read could tell them apart on
 which takes up to one more sort's memory. None of that was timed. A replica with a wrong run is now out of service after an audit, for as long as it counts its log.
 
 **Tests.** `sim.AnAuditHasWrongRunsMadeAgain`, `sim.AComparisonHasWrongResidentRecordsLoadedAgain`, `audit.AWrongMemberIsFound`, `AKeyThatTheWorkersHaveMislaidIsFound`, `EveryWrongResidentIsFoundInStepsEvenIfItIsTouchedSince` and
-`EveryBucketThatIsNotTheLogsIsFound` failed before. Against false alarms, 4,000 seeds of the property test passed, and audits of real nodes under overload found nothing.
+`EveryBucketThatIsNotTheLogsIsFound` failed before. Against false alarms, 4,000 seeds of the property test passed, audits of real nodes under overload found nothing, and nor did three comparisons under load.
 `counters.KnownBugAWrongFigureIsServedUntilItIsCompared` shows the rest.
