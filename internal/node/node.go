@@ -20,6 +20,7 @@ import (
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
+	"example.com/velocity/internal/transport/wire"
 )
 
 const (
@@ -156,14 +157,17 @@ func (n *Node) tick() {
 // Map returns the newest cluster map that the node has seen.
 func (n *Node) Map() *cluster.Map { return n.layout.Load().Map }
 
-// Ready reports whether every replica that should serve here does.
+// Ready reports whether every replica that should serve here does. A node that stores nothing is ready only if one of its shards
+// has no majority that does, so that reads go on when all disks are nearly full.
 func (n *Node) Ready() bool {
+	useful := n.journal.Refusal(0) != wire.DiskFailure
 	for _, r := range n.replicas() {
 		if !r.Ready() {
 			return false
 		}
+		useful = useful || !r.OthersStore()
 	}
-	return n.problem() == "" && n.journal.Err() == nil
+	return useful && n.problem() == "" && n.journal.Err() == nil
 }
 
 // stop is called until it reports that the replicas' files are closed.

@@ -180,6 +180,8 @@ func (r *Replica) act() {
 	}
 }
 
+func (r *Replica) storesNothing() bool { return r.config.Node.JournalRefusal(0) == wire.DiskFailure }
+
 func (r *Replica) erase()         { r.eraser.Tick(r.lifecycle.damage.err != nil) }
 func (r *Replica) expireWaiters() { r.core.Waiters.Expire(r.core.Host.Now()) }
 
@@ -249,7 +251,7 @@ func (o memberOwner) Condition() membership.Condition {
 	l := &o.r.lifecycle
 	return membership.Condition{
 		LogSetAside: l.opener.HasSetAside(), LogDamaged: l.damage.err != nil,
-		ShortOfMemory: o.r.inbox.ShortOfMemory(), Shed: o.r.path.Shed(),
+		ShortOfMemory: o.r.inbox.ShortOfMemory(), Shed: o.r.path.Shed(), StoresNothing: o.r.storesNothing(),
 	}
 }
 

@@ -83,6 +83,9 @@ func (r *Replica) Ready() bool {
 	return phase == membership.Serving && !member.AwaitsVote() && r.lifecycle.damage.err == nil || member.Excused()
 }
 
+// OthersStore reports that the shard stores writes without this replica.
+func (r *Replica) OthersStore() bool { return r.member.View().OthersStore() }
+
 // Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.
 func (r *Replica) Released() bool { return r.member.View().Released() }
 

@@ -56,12 +56,13 @@ type beat struct {
 	accepted               bool // it has an operator's acceptance of risk
 	unconfirmed            bool // it has restarted, and neither votes nor serves until its peers have confirmed its seat
 	timely                 bool // a majority agrees with its clock
+	storesNothing          bool // as in a Condition
 }
 
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.held, &b.seated, &b.serving, &b.voter, &b.leading, &b.follows, &b.led, &b.blank, &b.damaged, &b.releases, &b.prompt,
-		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely,
+		&b.shortOfMemory, &b.summons, &b.handedOver, &b.accepted, &b.unconfirmed, &b.timely, &b.storesNothing,
 	}
 }
 
@@ -141,7 +142,7 @@ func (b *beats) describe() beat {
 		follows: position.Leader != 0, led: b.elections.led(now),
 		blank: position.Term == 0 || condition.LogSetAside || b.disk.lost(), damaged: condition.LogSetAside || condition.LogDamaged,
 		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.disk.unconfirmed(),
-		timely: b.elections.clock.trusted(now, b.Host.Wall()),
+		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
 	}
 }
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -95,6 +96,8 @@ func (e *elections) checkLeader() {
 		}
 		if e.clock.disputed { // the log's time would stand still, and with it expiry and comparisons
 			e.yieldLeadTo(func(p *peer) bool { return p.timely })
+		} else if e.owner.Condition().StoresNothing && e.peers.othersStore(now) { // it holds no frames to propose
+			e.yieldLeadTo(func(p *peer) bool { return p.timely && !p.damaged && !p.storesNothing })
 		}
 		if e.followerLags(now) || now < e.yieldUntil {
 			e.Group.Heartbeat()
@@ -171,14 +174,19 @@ func (e *elections) followerLags(now time.Duration) bool {
 func (e *elections) yieldLead() { e.yieldLeadTo(func(*peer) bool { return true }) }
 
 func (e *elections) yieldLeadTo(fit func(*peer) bool) {
-	now, heir := e.Host.Now(), uint64(0)
-	for _, s := range e.state.Seats {
-		if p := e.peers.livePeer(s.Voter); p != nil && p.serving && fit(p) && e.Group.Matched(s.Voter) > e.Group.Matched(heir) {
-			heir = s.Voter
-		}
-	}
+	stores := func(p *peer) bool { return fit(p) && !p.storesNothing } // or it may hand the lead back
+	now, heir := e.Host.Now(), cmp.Or(e.mostAdvanced(stores), e.mostAdvanced(fit))
 	if heir != 0 && now >= e.yieldUntil {
 		e.yieldUntil = now + leaderTimeout
 		e.Group.TransferLead(heir)
 	}
+}
+
+func (e *elections) mostAdvanced(fit func(*peer) bool) (voter uint64) {
+	for _, s := range e.state.Seats {
+		if p := e.peers.livePeer(s.Voter); p != nil && p.serving && fit(p) && e.Group.Matched(s.Voter) > e.Group.Matched(voter) {
+			voter = s.Voter
+		}
+	}
+	return voter
 }

@@ -40,6 +40,7 @@ type Condition struct {
 	LogSetAside   bool // it started afresh, and hasn't served since
 	LogDamaged    bool // it is about to
 	ShortOfMemory bool // it has no room for an import
+	StoresNothing bool // its disk is nearly full, hangs or fails
 	// Shed is the share of all writes that it has no room for, in 255ths.
 	Shed uint8
 }

@@ -159,6 +159,26 @@ func (ps *peers) servesInMajority(now time.Duration) bool {
 	return ps.serving && ps.inMajority(now)
 }
 
+// storing counts the serving peers that take writes, and those that say that they don't.
+func (ps *peers) storing(now time.Duration) (do, dont int) {
+	for _, p := range ps.list {
+		switch {
+		case !p.serving || !p.alive(now):
+		case p.storesNothing:
+			dont++
+		default:
+			do++
+		}
+	}
+	return do, dont
+}
+
+// othersStore reports that the shard stores writes without this replica.
+func (ps *peers) othersStore(now time.Duration) bool {
+	do, _ := ps.storing(now)
+	return do >= ps.Majority()
+}
+
 // slowestOfMajority returns the last of the peers that make a majority and have applied most, or nil if too few serve.
 func (ps *peers) slowestOfMajority(now time.Duration) *peer {
 	serving := make([]*peer, 0, cluster.MaxSeats)

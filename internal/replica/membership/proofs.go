@@ -18,7 +18,7 @@ type proofs struct {
 	proving bool
 	// completeAt is a time before which it holds them all. Zero is unknown.
 	completeAt time.Duration
-	caughtUp   bool // completeAt has been recent since the replica began to serve
+	caughtUp   bool // completeAt has been recent since the replica began to serve, and since it was last paused or cut off
 }
 
 // prove starts the next proof for each peer. Proofs date the peers' stale answers.
@@ -63,7 +63,7 @@ func (f *proofs) update() {
 		return onlyIf(current && p.proven.index <= f.Applied, f.peers.sentAt(p.proven.stamp))
 	})
 	f.completeAt = max(f.completeAt, complete)
-	f.caughtUp = f.caughtUp || complete != 0 && now-complete < caughtUpWithin
+	f.caughtUp = f.caughtUp && f.peers.inMajority(now) || complete != 0 && now-complete < caughtUpWithin
 }
 
 // forget drops the proofs to and from a replica that no longer serves.

@@ -52,7 +52,7 @@ func (v View) AgreedTime() int64 { return v.m.clock.agreed() }
 // CompleteAt returns a time before which this replica holds every acknowledged event, or zero.
 func (v View) CompleteAt() time.Duration { return v.m.proofs.completeAt }
 
-// CaughtUp reports that CompleteAt has been recent since the replica began to serve.
+// CaughtUp reports that CompleteAt has been recent since the replica began to serve in a majority.
 func (v View) CaughtUp() bool { return v.m.proofs.caughtUp }
 
 // Led reports that a working leader has been seen lately.
@@ -108,6 +108,15 @@ func (v View) MajorityShortOfMemory() bool {
 		}
 	}
 	return others+1 < v.m.self.Majority() && v.PeerShortOfMemory()
+}
+
+// OthersStore reports that the shard stores writes without this replica.
+func (v View) OthersStore() bool { return v.m.peers.othersStore(v.m.self.Host.Now()) }
+
+// TooFewStore reports that so many peers' disks take no writes that the rest are no majority.
+func (v View) TooFewStore(now time.Duration) bool {
+	_, dont := v.m.peers.storing(now)
+	return dont > 0 && v.m.self.Seats()-dont < v.m.self.Majority()
 }
 
 // Released reports that the map has no place for this replica, and that a serving one has said that the shard is whole without it.

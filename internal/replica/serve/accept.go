@@ -111,6 +111,8 @@ func (p *Path) cannotStore(size int, now time.Duration) wire.Refusal {
 	switch {
 	case !p.member.InMajority(now):
 		return wire.NoMajority
+	case p.member.TooFewStore(now): // the log would bring the write to them all the same, and fill their disks
+		return wire.DiskFailure
 	case p.orderer.Bytes() >= p.config.MostUnlogged || p.Counters.Full():
 		return wire.Overloaded
 	}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/space"
+)
+
+// leaveFree sets what some disks have free, and gives their nodes time to act on it.
+func (w *world) leaveFree(bytes int64, machines ...*machine) {
+	for _, m := range machines {
+		m.disk.SetFree(bytes)
+	}
+	w.Run(3 * time.Second)
+}
+
+func TestANearlyFullNodeGivesUpTheLeadAndIsNotReady(t *testing.T) {
+	w := calmWorld(t, 3, 1)
+	defer w.leaveFree(simfs.Plenty, w.machines...)
+	for range 3 {
+		full := w.machines[w.someReplica(0).Leader()-1]
+		w.traffic.sendTraffic(w.Now() + 3*time.Second)
+		w.leaveFree(space.Reserve-1, full)
+		if leader := w.someReplica(0).Leader(); leader == 0 || leader == full.id {
+			t.Errorf("n%d is nearly full, and n%d leads", full.id, leader)
+		}
+		for _, m := range w.machines {
+			if m.node.Ready() == (m == full) {
+				t.Errorf("n%d is nearly full, and n%d's readiness is %v", full.id, m.id, m.node.Ready())
+			}
+		}
+		w.leaveFree(simfs.Plenty, full)
+	}
+}
+
+func TestANearlyFullMajorityStaysReadyAndItsLogsDoNotGrow(t *testing.T) {
+	w := busyWorld(t, 3, 1)
+	defer w.leaveFree(simfs.Plenty, w.machines...)
+	for _, full := range [][]*machine{w.machines[1:], w.machines} {
+		w.leaveFree(space.Reserve-1, full...)
+		rows, leader := rowsKept(t, w.machines[1]), w.someReplica(0).Leader()
+		for range 10 {
+			if r := w.traffic.record(w.callers[0]); r.Outcome != answer.Refused {
+				t.Errorf("with %d disks nearly full, an event was %s", len(full), r.Outcome)
+			}
+			w.Run(300 * time.Millisecond)
+			if !w.everyMachine(func(m *machine) bool { return m.node.Ready() && m.node.Replica(0).Leader() == leader }) {
+				t.Fatalf("with %d disks nearly full, a node isn't ready, or the lead has moved", len(full))
+			}
+		}
+		if after := rowsKept(t, w.machines[1]); after != rows {
+			t.Errorf("a nearly full node's log went from %d rows to %d", rows, after)
+		}
+	}
+}
+
+func TestANodeWhoseWriteAheadLogHangsIsNotReady(t *testing.T) {
+	w := busyWorld(t, 3, 1)
+	w.Run(time.Second)
+	m := w.machines[0]
+	defer hangDisk(m)()
+	defer w.network.hinderKind(hindrance{kind: raftMessage})() // or its lag would tell
+	w.traffic.mustRecord(t, w.callers[0])
+	if w.Run(2 * time.Second); m.node.Ready() {
+		t.Errorf("it is ready, with %d bytes unsynced for 2 s", m.node.Status().WALBacklogBytes)
+	}
+}
+
+func TestANodeThatWakesIsReadyOnlyOnceItHasCaughtUp(t *testing.T) {
+	for name, away := range map[string]fault{"paused": pause, "cut off": isolate} {
+		w := busyWorld(t, 3, 1)
+		leader := w.someReplica(0).Leader()
+		m := w.machines[leader%3]
+		wake := away(m)
+		w.traffic.sendTraffic(w.Now() + 3*time.Second)
+		w.Run(5 * time.Second)
+		missed := w.machines[leader-1].node.Replica(0).Status().Applied
+		undo := w.network.hinderKind(hindrance{kind: raftMessage, delay: 300 * time.Millisecond})
+		w.machines[(leader+1)%3].kill()
+		wake()
+		w.mustAwait("readiness", m.node.Ready)
+		if applied := m.node.Replica(0).Status().Applied; applied < missed-2 {
+			t.Errorf("a node that was %s is ready at entry %d of %d", name, applied, missed)
+		}
+		undo()
+	}
+}
+
+func TestASweepWaitsForRoom(t *testing.T) {
+	x := newErasure(calmWorld(t, 3, 1))
+	m := x.machines[0]
+	x.recomputeAll()
+	x.leaveFree(space.Floor+1, m)
+	x.erase()
+	x.Run(30 * time.Second)
+	if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != 0 {
+		t.Errorf("without room for a second copy of the runs, the erasures are at %+v", s)
+	}
+	x.leaveFree(space.Reserve-1, m)
+	x.awaitOffDisk()
+	x.leaveFree(simfs.Plenty, m)
+}
