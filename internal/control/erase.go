@@ -7,7 +7,7 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
-// MaxTombstones keeps the map, and a shard's state, within their limit.
+// MaxTombstones keeps the map and each shard's state small, since every erasure has them stored and sent again.
 const MaxTombstones = 8000
 
 // Erase returns the map that adds some tombstones, or nil if m has them already.

@@ -8,7 +8,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// maxDefinitionsBytes keeps a map that holds two versions within what a shard's state may be.
+// maxDefinitionsBytes keeps a map small, even while it holds two versions.
 const maxDefinitionsBytes = 384 << 10
 
 // ErrRollingOut says that a change of features must wait until the shards have taken in the one before.

@@ -58,6 +58,9 @@ func (o Operator) ChangeMap(ctx context.Context, change func(*cluster.Map) (*clu
 	for current := false; ; {
 		m := o.Map()
 		next, verdict := change(m)
+		if verdict == nil && next != nil {
+			verdict = control.CheckSize(m, next)
+		}
 		switch {
 		case verdict != nil && !errors.Is(verdict, control.ErrRefused):
 			return verdict

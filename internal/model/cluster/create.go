@@ -14,6 +14,11 @@ const (
 	MaxShards = 4096
 	// largeCluster is the size from which the control shard has five seats.
 	largeCluster = 9
+
+	// MaxBytes is the most that an operator's change may take a map's JSON to. The cluster's own changes can double that,
+	// by announcing the definitions again, and it must still fit in a shard's state.
+	MaxBytes      = 3 << 20
+	maxFirstBytes = 1 << 20
 )
 
 // NewMap lays out a new cluster. Every node computes the same map from the same settings.
@@ -29,10 +34,15 @@ func NewMap(name, fingerprint string, nodes []Node, seats, shards int, defs *fea
 	if seats == MaxSeats || len(nodes) >= largeCluster {
 		controlSeats = MaxSeats
 	}
-	return &Map{
+	m := &Map{
 		Cluster: name, Version: 1, Fingerprint: fingerprint, Nodes: nodes, LastNode: nodes[len(nodes)-1].ID,
 		Shards: layOut(nodes, shards, seats), Control: layOut(nodes, 1, controlSeats)[0], Features: defs,
-	}, nil
+	}
+	if size := len(m.Encode()); size > maxFirstBytes {
+		return nil, fmt.Errorf("the features and nodes would make a cluster map of %d KiB, and the limit is %d; shorten the where lists",
+			size>>10, maxFirstBytes>>10)
+	}
+	return m, nil
 }
 
 func layOut(nodes []Node, count, seats int) []Shard {

@@ -17,7 +17,7 @@ import (
 )
 
 // MaxMeta is the longest State.Meta.
-const MaxMeta = 1 << 20
+const MaxMeta = 8 << 20
 
 var (
 	// ErrExpired says that an index is before First.

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+)
+
+// mustChangeMap returns once a node has the changed map.
+func (w *world) mustChangeMap(m *machine, edit func(*cluster.Map)) {
+	next := m.node.Map().Next()
+	edit(next)
+	w.mustAwait("a change of the map", func() bool {
+		if m.node.Map().Version < next.Version {
+			_ = m.node.ProposeMap(next) // it has a control seat
+			w.Run(300 * time.Millisecond)
+		}
+		return m.node.Map().Version >= next.Version
+	})
+}
+
+func TestErasuresDoNotPileUpInTheControlLog(t *testing.T) {
+	const erasures, each = 60, 100
+	w := calmWorld(t, 3, 1)
+	w.gentle = false
+	away := w.machines[2]
+	away.kill()
+	for _, m := range w.machines[:2] {
+		for m.config.Sizes.LogFile > 16<<10 {
+			m.kill()
+			m.start()
+		}
+	}
+	w.Run(3 * time.Second)
+	m := w.machines[0]
+	for n := range erasures {
+		w.mustChangeMap(m, func(next *cluster.Map) {
+			for i := range each {
+				next.Tombstones = next.Tombstones.With(event.Tombstone{Mark: w.hash("erased", n, i), At: 1})
+			}
+		})
+	}
+	w.Run(15 * time.Second)
+	if log, one := m.node.Replica(cluster.Control).Status().LogBytes, int64(len(m.node.Map().Encode())); log > 6*one {
+		t.Errorf("the control log has %d bytes, and the map %d", log, one)
+	}
+	away.start()
+	w.awaitHealth("after the control log was trimmed")
+	m.kill() // the one that was away must now vote, and have the whole map
+	w.Run(3 * time.Second)
+	w.mustChangeMap(away, func(*cluster.Map) {})
+	for _, each := range w.machines {
+		each.cutPower()
+		each.start()
+	}
+	w.awaitHealth("after a power cut")
+	if got := m.node.Map().Tombstones.Len(); got != erasures*each {
+		t.Errorf("%d tombstones are left", got)
+	}
+}
+
+func TestTheControlShardOutlastsTheLargestMap(t *testing.T) {
+	w := calmWorld(t, 3, 1)
+	m := w.machines[0]
+	w.mustChangeMap(m, func(next *cluster.Map) { next.Nodes[0].Addr = strings.Repeat("a", 2*cluster.MaxBytes) })
+	w.mustChangeMap(m, func(next *cluster.Map) { next.Nodes[0].Addr = "" })
+}
