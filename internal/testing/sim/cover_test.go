@@ -368,7 +368,8 @@ func TestRuleACallThatOneReplicaAcceptedIsNotRefused(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
 	defer fillDisk(a)()
 	defer fillDisk(b)()
-	s.Run(2 * time.Second)
+	s.RunUntil(func() bool { return a.node.Status().WALError != "" && b.node.Status().WALError != "" }, 2*time.Second)
+	defer s.network.hinderKind(hindrance{to: s.leader, kind: beatMessage, delay: 300 * time.Millisecond})() // or it would decline too
 	write := s.attempt(now(s.leader), now(a), now(b))
 	if s.mustAwait("the answer", func() bool { return write.done }); write.Outcome != answer.Unknown {
 		t.Errorf("it was %s", write.Outcome)
