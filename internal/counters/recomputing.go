@@ -133,16 +133,14 @@ func (s *Store) mergeWaitingIfDue() {
 	if len(r.merging) > 0 {
 		claimed = max(claimed, r.merging[len(r.merging)-1].Through())
 	}
-	some, scan := waiting[len(waiting.Covering(claimed)):].Mergeable(s.setting.Rules.Defs.Retention()), s.scan(host.Stream)
+	some := s.mergeable(waiting[len(waiting.Covering(claimed)):])
 	if some == nil {
 		return
 	}
 	r.merging = append(r.merging, some)
-	s.jobs.start(host.Pressing, some, func() (runs.Set, error) { return setOf(some.Merge(scan)) }, func(made runs.Set) {
-		s.catalog.replace(some, made, func() {
-			r.merging = slices.DeleteFunc(r.merging, func(other runs.Set) bool { return other[0] == some[0] })
-			s.schedule()
-		})
+	s.merge(host.Pressing, some, s.scan(host.Stream), func() {
+		r.merging = slices.DeleteFunc(r.merging, func(other runs.Set) bool { return other[0] == some[0] })
+		s.schedule()
 	})
 }
 
