@@ -9,6 +9,9 @@ Each erasure logs the whole map, with every earlier tombstone, and saves it agai
 It now drops all but its last full file, since the state has the latest map. A seat that is further behind starts from the leader's state, as on a shard whose log has expired.
 An entry with only the new tombstones was the obvious fix, and would have halved the growth at best: the state is whole each time too.
 
+**What it uncovered.** `sim.AnAbandonedMapDoesNotReturn` then never ended. A replica whose applied entry had left the leader's log was taken to share its history, since it would start afresh anyway.
+But the leader still had those entries in memory, sent them, and the two rejected each other for good. The check now looks there too. A quiet data shard could have met the same after expiry.
+
 **Cost.** The disk is bounded, but an erasure still writes and sends the whole map, of up to 210 KiB of tombstones.
 
 **Test.** `sim.ErasuresDoNotPileUpInTheControlLog`: without trimming, 9 MB for a map of 162 KB. The simulator's small files have its seeds trim too.

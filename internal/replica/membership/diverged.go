@@ -12,7 +12,7 @@ func (m diverged) Append(dst []byte) []byte {
 // sharesHistory checks that what a joiner has applied is a prefix of this log. It isn't after an operator resumed the
 // shard without it, and then the joiner must start afresh.
 func (l *seating) sharesHistory(p *peer) bool {
-	term, known := l.Files.Log.Term(p.applied)
+	term, known := l.Group.TermOf(p.applied)
 	if p.applied > l.Applied {
 		if p.appliedTerm >= l.Group.Term() {
 			return false // this leader has yet to apply as far
@@ -29,7 +29,7 @@ func (l *seating) sharesHistory(p *peer) bool {
 func (roll rollCall) turnAwayDiverged() (found bool) {
 	own := roll.present[0]
 	for _, p := range roll.present[1:] {
-		term, known := roll.Files.Log.Term(p.applied)
+		term, known := roll.Group.TermOf(p.applied)
 		if p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
 			roll.Send(p.node, diverged(p.id))
 			found = true

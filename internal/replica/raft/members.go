@@ -53,6 +53,15 @@ func (g *Group) TransferLead(to uint64) {
 	g.takeReady()
 }
 
+// TermOf returns the term of a stored entry, or of one that has expired but that a member could still be sent from memory.
+func (g *Group) TermOf(index uint64) (term uint64, known bool) {
+	if term, known = g.Log.Term(index); known || index >= g.Log.First() {
+		return term, known
+	}
+	term, err := g.tail.Term(index)
+	return term, err == nil
+}
+
 // Matched returns how much of a leader's log a member is known to hold.
 func (g *Group) Matched(member uint64) (index uint64) {
 	g.raft.WithProgress(func(id uint64, _ etcd.ProgressType, progress tracker.Progress) {
