@@ -2,19 +2,18 @@
 
 **Found** in the list of known bugs, and the last two shown by an earlier tester.
 
-## The control log grew quadratically (K25)
+## The control log grows quadratically (K25, open)
 
 Each erasure logs the whole map, with every earlier tombstone, and saves it again as the state. Logs expire by their time, and the control shard's has none.
+An entry with only the new tombstones would halve the growth at best, since the state is whole each time too.
 
-It now drops all but its last full file, since the state has the latest map. A seat that is further behind starts from the leader's state, as on a shard whose log has expired.
-An entry with only the new tombstones was the obvious fix, and would have halved the growth at best: the state is whole each time too.
+**Tried.** Dropping all but the last full file, with a seat that is further behind starting from the leader's state, as after expiry. That bounded the log, and was taken back for what it uncovered:
 
-**What it uncovered.** `sim.AnAbandonedMapDoesNotReturn` then never ended. A replica whose applied entry had left the leader's log was taken to share its history, since it would start afresh anyway.
-But the leader still had those entries in memory, sent them, and the two rejected each other for good. The check now looks there too. A quiet data shard could have met the same after expiry.
+- `sim.AnAbandonedMapDoesNotReturn` never ended. A replica whose applied entry had left the leader's log was taken to share its history, since it would start afresh anyway.
+  But the leader still had those entries in memory, sent them, and the two rejected each other for good. The check now looks there too, as a quiet data shard could meet the same after expiry. No test holds that without the trimming.
+- In 9 of 60 seeds of `risks3` and `risks6`, the cluster didn't recover from an accepted risk. In the two that were read, an emptied control replica had to start from the founder's state, and the resume never ended.
 
-**Cost.** The disk is bounded, but an erasure still writes and sends the whole map, of up to 210 KiB of tombstones.
-
-**Test.** `sim.ErasuresDoNotPileUpInTheControlLog`: without trimming, 9 MB for a map of 162 KB. The simulator's small files have its seeds trim too.
+**Test.** `sim.ErasuresDoNotPileUpInTheControlLog` is expected to fail: 9 MB of log for a map of 162 KB.
 
 ## A large map stopped the control shard (K26)
 

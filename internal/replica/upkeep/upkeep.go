@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
@@ -52,13 +51,8 @@ func (u *Upkeep) Tick() {
 	if agreed := u.member.AgreedTime(); u.Group.Leading() && u.Time != 0 && agreed-u.Time > stampEvery {
 		u.Group.Propose(entry.BeginRows(agreed))
 	}
-	switch open := u.Files; {
-	case u.Shard == cluster.Control: // each entry has a whole map, and the state has the latest
-		keepFrom := u.needed()
-		u.trimLog(func() error { return open.Log.Trim(keepFrom) })
-	case u.Defs != nil:
-		before, keepFrom := entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
-		u.trimLog(func() error { return open.Log.Expire(before, keepFrom) })
+	if u.Defs != nil {
+		u.trimLog()
 	}
 }
 
@@ -70,13 +64,13 @@ func (u *Upkeep) SaveForStream() {
 	}
 }
 
-// trimLog has a job drop what is no longer needed, and seal a file that is due.
-func (u *Upkeep) trimLog(drop func() error) {
-	open := u.Files
+// trimLog drops what can no longer affect a figure, and seals a file that is due.
+func (u *Upkeep) trimLog() {
+	open, before, keepFrom := u.Files, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
 	u.trimming = true
 	seals := func() bool { return open.Log.Sealable() && !open.Space.NearlyFull() }
 	open.Jobs.Run(host.Batch, func() error {
-		if err := drop(); err != nil || !seals() {
+		if err := open.Log.Expire(before, keepFrom); err != nil || !seals() {
 			return err
 		}
 		return open.Log.Seal(func() { open.Host.Pace(host.Batch) })

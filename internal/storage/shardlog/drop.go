@@ -29,19 +29,10 @@ func (l *Log) Reset(index, term uint64, s State) error {
 // Expire drops the oldest files that are known to be older than a log time, and whose entries are all committed and
 // below keepFrom. It never drops the active file.
 func (l *Log) Expire(before int64, keepFrom uint64) error {
-	return l.drop(keepFrom, func(v *view, i int) bool { return v.full[i].time < before })
-}
-
-// Trim is Expire for a log whose state says all that its entries did. It keeps the last full file, for members that lag a little.
-func (l *Log) Trim(keepFrom uint64) error {
-	return l.drop(keepFrom, func(v *view, i int) bool { return i < len(v.full)-1 })
-}
-
-func (l *Log) drop(keepFrom uint64, unwanted func(v *view, i int) bool) error {
 	var obsolete []file
 	err := l.change(func(v view) error {
 		n := 0
-		for n < len(v.full) && unwanted(&v, n) && v.end(n) <= min(keepFrom, v.state.Commit+1) {
+		for n < len(v.full) && v.full[n].time < before && v.end(n) <= min(keepFrom, v.state.Commit+1) {
 			n++
 		}
 		if n == 0 {
