@@ -80,16 +80,22 @@ func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.
 	if err != nil {
 		return nil, err
 	}
-	return nil, cmp.Or(c.print(preview, func() { printLosses(preview.Losses) }), errUnconfirmedErasure)
+	return nil, cmp.Or(c.print(preview, func() { printPreview(preview) }), errUnconfirmedErasure)
 }
 
-func printLosses(losses []admin.Loss) {
-	if len(losses) == 0 {
+func printPreview(preview *admin.ErasePreview) {
+	if len(preview.Losses) == 0 {
 		fmt.Println("No stored event would lose anything.")
 	}
-	for _, loss := range losses {
+	for _, loss := range preview.Losses {
 		fmt.Printf("%s would go from %s, dated %s to %s.\n",
 			loss.Field, english.Plural(int(loss.Copies), "logged event", ""), timeText(loss.Oldest), timeText(loss.Newest))
+	}
+	for _, log := range preview.KeptLogs {
+		fmt.Printf("%s would delete all of %s, a log that it keeps from before an accepted risk.\n", log.Node, log.Folder)
+	}
+	for _, node := range preview.Unasked {
+		fmt.Printf("%s didn't answer. If it has a log from before an accepted risk, it would delete all of that.\n", node)
 	}
 }
 

@@ -75,6 +75,10 @@ func printNodes(nodes []admin.NodeStatus) {
 		if problem := cmp.Or(n.Error, n.DiskError, n.Problem); problem != "" {
 			problems = append(problems, n.Name+": "+problem)
 		}
+		if len(n.KeptLogs) > 0 {
+			problems = append(problems, fmt.Sprintf("%s: keeps %s from before an accepted risk, perhaps the last copy of lost events. "+
+				"Delete what you no longer need.", n.Name, english.WordSeries(n.KeptLogs, "and")))
+		}
 		if !n.Up {
 			rows = append(rows, []any{n.Name, n.Addr, "down", "-", "-", "-", "-", "-"})
 			continue

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/node/journal"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/raft"
 	"example.com/velocity/internal/storage/scheduler"
 	"example.com/velocity/internal/storage/space"
@@ -85,6 +86,7 @@ type Node struct {
 	config Config
 	disk   *scheduler.Scheduler
 	space  space.Gauge
+	kept   *files.Kept
 	closed bool
 
 	layout      atomic.Pointer[layout]
@@ -115,6 +117,10 @@ func Open(config Config) (*Node, error) {
 	n.offers, n.importer, n.steering = newOffers(n), newImporter(n), steering{node: n}
 	first, err := n.loadMap()
 	if err != nil {
+		return nil, err
+	}
+	n.kept = &files.Kept{FS: config.FS, Dir: filepath.Join(config.Dir, shardsFolder, keptFolder), Host: config.Host, Logger: config.Log}
+	if err := n.kept.Load(); err != nil {
 		return nil, err
 	}
 	if err := n.createReplicas(first); err != nil {
@@ -151,6 +157,7 @@ func (n *Node) tick() {
 	n.offers.tick()
 	n.importer.pace.tick(&n.traffic, n.config.Host.Busy())
 	n.retireReplicas()
+	n.kept.Tick(n.Map())
 	n.config.Host.After(next, n.tick)
 }
 

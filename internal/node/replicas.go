@@ -18,6 +18,7 @@ import (
 const (
 	shardsFolder  = "shards"
 	controlFolder = "control"
+	keptFolder    = "kept"
 )
 
 // A layout is a map and the replicas that the node has under it. It is replaced whole, so any thread may read its map.
@@ -67,7 +68,7 @@ func (n *Node) newReplica(id cluster.ShardID) *replica.Replica {
 	return replica.New(c.Host, replica.Config{
 		Shard: id, Self: c.ID, Node: shardHost{n}, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
 		Witness: c.Witness, Memory: n.memoryShare, RecomputeEvery: c.RecomputeEvery, Sizes: c.Sizes, Log: c.Log,
-		LongJob: c.LongJob, Pacer: n.pacer, Marker: c.Marker, Scheduled: n.disk.For, Space: &n.space,
+		Kept: n.kept, LongJob: c.LongJob, Pacer: n.pacer, Marker: c.Marker, Scheduled: n.disk.For, Space: &n.space,
 	})
 }
 

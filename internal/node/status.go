@@ -26,6 +26,10 @@ type Status struct {
 	DiskFreeBytes   int64  `json:"disk_free_bytes"`
 	WALErasures     int    `json:"wal_erasures"` // the tombstones whose identifiers have left the write-ahead log
 
+	// KeptLogs are the folders of logs from before an accepted risk, which may have the last copies of events.
+	KeptLogs     []string `json:"kept_logs,omitempty"`
+	KeptErasures int      `json:"kept_erasures"` // the tombstones whose identifiers are in none of them
+
 	Cache Cache `json:"cache"`
 	// Background is what the disk's scheduler has done since the start, by host.Priority.
 	Background [host.Batch + 1]DiskWork `json:"-"`
@@ -45,7 +49,7 @@ type Cache struct {
 func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.journal.Purged(m)}
-	s.Problem = n.problem()
+	s.Problem, s.KeptLogs, s.KeptErasures = n.problem(), n.kept.Paths(), n.kept.Clean(m)
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.journal.Sizes()
 	if err := n.journal.Err(); err != nil {
 		s.WALError = err.Error()
@@ -73,7 +77,7 @@ func (n *Node) Status() Status {
 
 // ErasuresOffDisk counts the tombstones, from the oldest, whose identifiers are in none of the node's files.
 func (s *Status) ErasuresOffDisk() int {
-	clean := s.WALErasures
+	clean := min(s.WALErasures, s.KeptErasures)
 	for _, replica := range s.Shards {
 		if replica.Shard != cluster.Control {
 			clean = min(clean, replica.Erasures.Swept)

@@ -78,6 +78,7 @@ type Config struct {
 	FS             vfs.FS
 	Scheduled      func(host.Priority) vfs.FS // FS, through the node's scheduler
 	Dir            string
+	Kept           *files.Kept
 	Space          *space.Gauge
 	Witness        *witness.Witness
 	Memory         func() int64 // the replica's share, for its counters
@@ -114,6 +115,7 @@ func New(loop host.Loop, cfg Config) *Replica {
 	r.core = core.Core{Shard: cfg.Shard, Self: cfg.Self, Host: loop, Node: cfg.Node, Log: cfg.Log.With("shard", cfg.Shard), Vouched: entry.NoIndex}
 	c, s := &r.core, &r.state
 	r.lifecycle.init(r)
+	r.lifecycle.opener.Kept = cfg.Kept
 	r.member = membership.New(c, &s.State, cfg.Witness, memberOwner{r})
 	member := r.member.View()
 	r.forwarder = delivery.NewForwarder(c, &s.Delivery, cfg.Node)
@@ -141,7 +143,7 @@ func (r *Replica) Stop() (closed bool) { return r.lifecycle.stop() }
 // Delete removes the files of a replica that Stop has closed. It blocks, so a job calls it.
 func (r *Replica) Delete() error {
 	r.config.Witness.SetStanding(membership.WitnessSlot(r.config.Shard), witness.Unknown)
-	return r.lifecycle.opener.Delete()
+	return r.lifecycle.delete()
 }
 
 // Tick does whatever is due, and returns how soon it must be called again.
@@ -226,7 +228,7 @@ func (r *Replica) WhenComplete(patience time.Duration, done func()) error {
 
 // Recompute brings the exact runs up to the saved log.
 func (r *Replica) Recompute(done func(error)) {
-	if !r.member.View().Serving() || r.core.Counters == nil {
+	if !r.member.View().Serving() || r.core.Counters == nil || r.core.Counters.Retired() {
 		done(inspect.ErrNotServing)
 		return
 	}
@@ -245,7 +247,7 @@ func (o memberOwner) DiskHealthy() bool { return o.r.config.Node.DiskHealthy() }
 func (o memberOwner) KnownNew() bool    { return o.r.config.Node.KnownNew(o.r.config.Shard) }
 func (o memberOwner) BeganServing()     { o.r.lifecycle.opener.DiscardSetAside() }
 func (o memberOwner) GroupRestarted()   { o.r.path.Orderer().GroupRestarted() }
-func (o memberOwner) Diverged()         { o.r.lifecycle.fail(files.LogFault, errDiverged) }
+func (o memberOwner) Diverged()         { o.r.lifecycle.diverged() }
 
 func (o memberOwner) Condition() membership.Condition {
 	l := &o.r.lifecycle

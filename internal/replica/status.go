@@ -71,7 +71,7 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	case r.comparer.Suspect():
 		return membership.Joining, "a recount of its log, since its buckets differ from another replica's"
 	case r.lifecycle.damage.err != nil:
-		waitingFor = "the others to serve without it, so that it can rebuild its damaged log"
+		waitingFor = "the others to serve without it, so that it can rebuild its damaged " + r.lifecycle.damage.what()
 	}
 	return phase, waitingFor
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/server/httpapi"
@@ -55,6 +56,16 @@ type EraseRequest struct {
 // An ErasePreview says what an erasure would take. It lists only the fields that would lose something.
 type ErasePreview struct {
 	Losses []Loss `json:"losses"`
+	// KeptLogs are from before an accepted risk. Any erasure deletes them whole.
+	KeptLogs []KeptLog `json:"kept_logs,omitempty"`
+	// Unasked names the nodes that didn't answer, and may have such logs too. It is empty unless a risk was ever accepted.
+	Unasked []string `json:"unasked,omitempty"`
+}
+
+// A KeptLog is a folder on a node.
+type KeptLog struct {
+	Node   string `json:"node"`
+	Folder string `json:"folder"`
 }
 
 // A Loss sums up the stored events that would lose one field.
@@ -97,7 +108,20 @@ func (h *handler) previewErasure(r *http.Request, view current.View) (*ErasePrev
 			preview.Losses = append(preview.Losses, Loss{name, s.Copies, time.UnixMilli(s.Oldest).UTC(), time.UnixMilli(s.Newest).UTC()})
 		}
 	}
+	h.previewKeptLogs(r.Context(), view.Map, preview)
 	return preview, nil
+}
+
+func (h *handler) previewKeptLogs(ctx context.Context, m *cluster.Map, preview *ErasePreview) {
+	locals, errs := AskAll(ctx, h.Others, m, h.Self, localStatusPath, h.ownStatus)
+	for i, n := range m.Nodes {
+		if errs[i] != nil && m.Risks() != (cluster.Risks{}) {
+			preview.Unasked = append(preview.Unasked, n.Name)
+		}
+		for _, folder := range slices.DeleteFunc(locals[i].Status.KeptLogs, files.OfControlShard) {
+			preview.KeptLogs = append(preview.KeptLogs, KeptLog{n.Name, folder})
+		}
+	}
 }
 
 func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {

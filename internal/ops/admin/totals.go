@@ -27,11 +27,14 @@ type Totals struct {
 	DiskError     string `json:"disk_error,omitempty"`
 	Problem       string `json:"problem,omitempty"` // with its being a member
 	ClockSkewMS   int64  `json:"clock_skew_ms"`     // the most by which a live peer's clock differs
+
+	KeptLogs []string `json:"kept_logs,omitempty"` // folders of logs from before an accepted risk
 }
 
 // Total adds up a node's status.
 func Total(s node.Status) Totals {
 	t := Totals{Ready: s.Ready, DiskBytes: s.WALBytes, DiskFreeBytes: s.DiskFreeBytes, DiskError: s.WALError, Problem: s.Problem}
+	t.KeptLogs = s.KeptLogs
 	for _, replica := range s.Shards {
 		if replica.Shard != cluster.Control {
 			t.add(replica)

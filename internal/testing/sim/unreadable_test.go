@@ -135,7 +135,7 @@ func TestAnUnreadableRunFlagsNothingWhileAnotherNodeIsDown(t *testing.T) {
 			w.Run(100 * time.Millisecond)
 		}
 		w.traffic.mustRecord(t, w.callers[0])
-		if status := damaged.status(); !strings.Contains(status.WaitingFor, "to serve without it") {
+		if status := damaged.status(); !strings.Contains(status.WaitingFor, "damaged run") {
 			t.Errorf("the replica says %+v", status)
 		}
 		damaged.host.Release(host.Batch)
