@@ -17,6 +17,7 @@ a majority of other seats has intact logs open. They needn't serve, or a bad sec
 **Cost.** A read error that would have passed can cost a copy of the log, or a recount.
 
 **What is left.** A node with an unreadable block in its write-ahead log doesn't start, and names the file. Treating that as a hole would write over it, and has the same danger on shared storage.
+`sim.ANodeWithAnUnreadableWriteAheadLogRebuildsFromTheOthers` shows it.
 
 **Tests.** In the simulator: `APassingReadErrorCostsAReplicaNeitherItsProofNorItsLog` failed before the fix, and `ReadErrorsOnAllDisksAtOnceLoseNoLog` after the first step. `UnreadableFilesAreMadeAgain`,
 `AnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown` and `AnUnreadableLogDoesNotHoldUpAResume` cover the rest.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -158,4 +160,18 @@ func TestARetryThatMeetsOldDamageDoesNotStopTheLog(t *testing.T) {
 	}
 	w.traffic.mustRecord(t, w.callers[0])
 	w.mustRebuildLogs(t, damaged)
+}
+
+func TestANodeWithAnUnreadableWriteAheadLogRebuildsFromTheOthers(t *testing.T) {
+	w := busyWorld(t, 3, 1)
+	m := w.machines[0]
+	m.kill()
+	paths := m.disk.Files(dataDir + "/wal")
+	must.Succeed(t, m.disk.FailReads(paths[0], syscall.EIO))
+	var down error
+	if m.start(); !m.up() {
+		down = errors.New("the node doesn't start")
+	}
+	knownbug.Shows(t, "an unreadable write-ahead log stops its node", down)
+	must.Succeed(t, m.disk.FailReads(paths[0], nil))
 }
