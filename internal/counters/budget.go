@@ -4,9 +4,10 @@ import "example.com/velocity/internal/counters/fold"
 
 // A budget divides a store's memory.
 type budget struct {
-	recent   int64 // the rows that the id index has in RAM, which include all that the stream has yet to do
-	step     int64 // the rows that the stream or the recompute sorts at once
-	resident int64
+	recent     int64 // the rows that the id index has in RAM, which include all that the stream has yet to do
+	step       int64 // the rows that the stream or the recompute sorts at once
+	resident   int64
+	suspectIDs int64 // of an erasure's sweep
 }
 
 // mostSorting is where sorting more at once stops paying.
@@ -15,7 +16,30 @@ const mostSorting = 1280 << 20
 func (s *Store) budget() budget {
 	total := s.Memory()
 	sorting, perByte := min(total/24*5, mostSorting), 2*fold.MemoryPerByte(s.setting.Rules)+1 // both fold, and the recompute copies its rows
-	b := budget{recent: total / 8, step: sorting / perByte}
+	b := budget{recent: total / 8, step: sorting / perByte, suspectIDs: total/32 + 1}
 	b.resident = max(total-b.recent-sorting-s.catalog.current.Sizes().Memory, total/8)
 	return b
+}
+
+// FilterRoom returns how much of a store's memory may hold copies of its runs' filters. Resident records get what those leave.
+func FilterRoom(memory int64) int64 { return memory / 8 * 3 }
+
+// leastWaiting is room for a few frames whose keys are all cold.
+const leastWaiting = 2 << 20
+
+// workersBehind reports that the rows which the workers have yet to finish pass one part of their bounds.
+// One that waits for the disk takes many times its own size.
+func (s *Store) workersBehind(parts int64) bool {
+	waiting := parts * (s.crew.Waiting() + s.recent.index.Waiting())
+	return parts*int64(s.crew.Unfinished()) > mostUnfinished || waiting > leastWaiting && waiting > s.Memory()/4
+}
+
+// backlog returns the memory that only the stream's steps can free: its rows, their ids' histories, and the records
+// that have no room, but can't be evicted yet.
+func (s *Store) backlog() int64 {
+	rows := s.stream.Lag(0).Bytes
+	if rows == 0 {
+		return 0
+	}
+	return rows + s.recent.unstreamedExtra + s.crew.Excess()
 }

@@ -59,6 +59,7 @@ type rebuild struct {
 // It calls done at once after that, since those erasures need no longer be doubted. It doesn't if the store is closed first.
 func (s *Store) Rebuild(done func()) {
 	s.recomputing.rebuild = &rebuild{through: s.Log.First() - 1, mustPass: s.applied, erased: newSuspects(), done: done}
+	s.recomputing.rebuild.erased.ids.memory = s.budget().suspectIDs
 	s.purging = true
 	s.keepSpares()
 	s.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far

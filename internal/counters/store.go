@@ -222,7 +222,7 @@ func (s *Store) Durable(index uint64, logTime int64) {
 func (s *Store) Horizon() int64 { return s.setting.Horizon }
 
 // Busy reports that the workers are too far behind to take more requests.
-func (s *Store) Busy() bool { return !s.retired && s.crew.Unfinished() > mostUnfinished }
+func (s *Store) Busy() bool { return !s.retired && s.workersBehind(1) }
 
 // Full reports that the stream is too far behind for more writes.
 func (s *Store) Full() bool { return !s.retired && s.streamIsFull() }
@@ -232,7 +232,7 @@ func (s *Store) StaysFull() bool { return s.Full() && s.Host.Now()-s.roomAt > ti
 
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
-	return s.retired || s.bulk < mostBulk && s.crew.Unfinished() < mostUnfinished/2 && !s.streamIsFull()
+	return s.retired || s.bulk < mostBulk && !s.workersBehind(2) && !s.streamIsFull()
 }
 
 // Tick does whatever is due. It should be called about every tenth of a second.
@@ -250,6 +250,7 @@ func (s *Store) Tick() {
 	if !s.Folder.Space.NearlyFull() {
 		s.jobs.retry()
 	}
+	s.Folder.Filters.Set(FilterRoom(s.Memory()))
 	s.dropRecent()
 	s.schedule()
 	s.progress()

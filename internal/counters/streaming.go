@@ -35,18 +35,18 @@ func (st *streaming) afterStep(then func()) {
 	}
 }
 
-func (s *Store) streamIsFull() bool { return s.stream.Lag(0).Bytes > s.Memory()/8 }
+func (s *Store) streamIsFull() bool { return s.backlog() > s.Memory()/8 }
 
 // NearlyFull reports that more rows in bulk could soon make the store Full.
 func (s *Store) NearlyFull() bool { return s.RoomForBulk() < 0 }
 
 // RoomForBulk returns how many more bytes of rows leave the store short of NearlyFull. The rest is kept for live writes.
-func (s *Store) RoomForBulk() int64 { return s.Memory()/12 - s.stream.Lag(0).Bytes }
+func (s *Store) RoomForBulk() int64 { return s.Memory()/12 - s.backlog() }
 
 // streamPriority is that of the jobs which end the stream's lag. Rows in bulk alone don't take it past a tenth of the memory.
 func (s *Store) streamPriority() host.Priority {
 	st, now := &s.streaming, s.Host.Now()
-	if s.stream.Lag(0).Bytes > s.Memory()/10 {
+	if s.backlog() > s.Memory()/10 {
 		st.pressedUntil = now + pressedFor
 	}
 	if now < st.pressedUntil {
@@ -61,10 +61,10 @@ func (s *Store) streamIfDue() {
 		return
 	}
 	lag, most := s.stream.Lag(s.Host.Now()), s.budget().step
-	through := min(s.durable, s.applied)
+	through, large := min(s.durable, s.applied), lag.Bytes >= most || s.backlog() > s.Memory()/24
 	if wanted := s.recomputing.firstWantedAfter(position); wanted != 0 {
 		through = min(through, wanted)
-	} else if lag.Age < s.RecomputeEvery/streamsPerRecompute-st.early && lag.Bytes < most && s.durableTime-st.logTime < quietStep {
+	} else if lag.Age < s.RecomputeEvery/streamsPerRecompute-st.early && !large && s.durableTime-st.logTime < quietStep {
 		return
 	}
 	step := s.stream.Next(min(through, s.recent.countedThrough()), most)

@@ -67,6 +67,7 @@ func (l *lifecycle) openIfDue() {
 		l.r.path.LogLost()
 	}
 	found, m := new(loaded), l.r.config.Node.Map()
+	l.opener.FilterRoom = counters.FilterRoom(l.r.config.Memory())
 	l.opener.Open(m,
 		func(open *files.Set) (files.Fault, error) { return l.load(open, found) },
 		func(open *files.Set, kind files.Fault, err error) { l.opened(open, found, kind, err) },

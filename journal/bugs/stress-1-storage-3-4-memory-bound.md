@@ -36,7 +36,9 @@ This covers stress-1, stress-3, storage-3 and storage-4, which earlier testers f
 | storage-3 | 512 | 993 | 233 |
 | storage-4 | 256 | killed at 450 | 109 |
 | K29 | 256 | over 320 | 169 |
-RESULTS
+| K55, lasting overload | 128 | 187 | 156, of which about 25 are the program's own file |
+
+The last still fails its script, which allows 141 and counts the pages of files. So small a bound is mostly the process's fixed needs.
 
 ## What went wrong on the way
 
@@ -54,6 +56,6 @@ RESULTS
 
 ## Tests
 
-`cmd/velocity/memory_linux_test.go` holds real processes to 1.1 times a bound of 128 MiB. `ErasingAMemberOfManyKeysStaysWithinTheMemoryBound` is expected to fail.
+`cmd/velocity/memory_linux_test.go` holds real processes to 1.1 times their bounds. `ErasingAMemberOfManyKeysStaysWithinTheMemoryBound` is expected to fail.
 The parts have `inline.RecordsThatGrowTogetherLeaveLittleUnused`, `ids.ScoringStoredEventsLeavesNothingBehind`, `ids.TheIndexOwnsUpToItsHistories`,
 `runs.FiltersWithoutRoomAreTheSameAndStayInTheirFiles` and `counters.ASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit`.

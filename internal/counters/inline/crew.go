@@ -7,6 +7,7 @@ package inline
 
 import (
 	"sync/atomic"
+	"unsafe"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
@@ -114,6 +115,22 @@ func (c *Crew) Wake() {
 
 // Unfinished returns the bytes of the rows whose commands aren't complete.
 func (c *Crew) Unfinished() int { return c.unfinished }
+
+// Waiting returns about the memory of the touches that wait in their keys' queues.
+func (c *Crew) Waiting() (bytes int64) {
+	for _, w := range c.workers {
+		bytes += w.pressure.waiting.Load() * 2 * int64(unsafe.Sizeof(touch{})) // as much again for the queue and the load
+	}
+	return bytes
+}
+
+// Excess returns the memory of the records that there is no room for, and that haven't been evicted yet.
+func (c *Crew) Excess() (bytes int64) {
+	for _, w := range c.workers {
+		bytes += w.pressure.excess.Load()
+	}
+	return bytes
+}
 
 // Resident returns how many records are in RAM, and the bytes that they take.
 func (c *Crew) Resident() (records, bytes int64) {

@@ -8,7 +8,8 @@ import (
 
 // queues hold the touches that wait, and all that came after them on the same key.
 type queues struct {
-	byKey map[event.Hash]*queue
+	byKey   map[event.Hash]*queue
+	touches int64 // in all of them
 	// told has the keys whose first touch waits for word from the loop, which comes with no more than a wake-up.
 	told []event.Hash
 }
@@ -59,6 +60,7 @@ func (w *worker) enqueue(t *touch) {
 		w.queues.byKey[t.Key] = q
 	}
 	t.command.queued.Add(1)
+	w.queues.touches++
 	t.members = slices.Clone(t.members)
 	if q.touches = append(q.touches, *t); len(q.touches) > 1 {
 		w.gather(t) // its members are loaded beside the others'
@@ -107,6 +109,7 @@ func (w *worker) drain(key event.Hash) {
 			late = &lateValues{command: t.command}
 		}
 		late.touches, late.values = late.touches+1, w.do(late.values, t)
+		w.queues.touches--
 	}
 	if w.handOver(late); len(q.touches) == 0 {
 		delete(w.queues.byKey, key)

@@ -21,6 +21,7 @@ const (
 type sweeper struct {
 	place
 	sweptAt time.Duration
+	untried int64   // slots to look at before all that can go has gone
 	owed    float64 // slots
 }
 
@@ -29,8 +30,27 @@ func (s *Setting) streamed(stamp uint16) bool {
 	return (uint16(s.Epoch)-stamp)%seenAgain >= uint16(s.Epoch-s.Streamed)
 }
 
-func (w *worker) overfull() bool {
-	return w.table.needs() > min(w.Memory/int64(w.workers), mostHeapBytes)
+func (w *worker) room() int64 { return min(w.Memory/int64(w.workers), mostHeapBytes) }
+
+func (w *worker) overfull() bool { return w.table.needs() > w.room() }
+
+// excess returns by how much the records have outgrown their room, beyond the ups and downs of the sweep.
+func (w *worker) excess() int64 {
+	return max(w.table.heap.bytes+w.table.long.bytes-w.room()-leastUnused, 0)
+}
+
+// evictExcess doesn't wait for rows, as those may be declined until it has made room.
+func (w *worker) evictExcess() {
+	const slotsPerTurn = 64 * slotsAtOnce
+	s := &w.sweeper
+	if s.untried <= 0 || w.excess() == 0 {
+		return
+	}
+	for until := s.untried - slotsPerTurn; s.untried > until && w.excess() > 0; {
+		s.untried -= int64(w.sweepSome())
+	}
+	w.table.compact(slotsPerTurn)
+	w.task.Wake()
 }
 
 // sweep follows a command with so many rows.

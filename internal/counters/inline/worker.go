@@ -55,6 +55,9 @@ type worker struct {
 		keys, bytes, hits, loads, evictions atomic.Int64
 	}
 	_ [prefetch.LineSize]byte
+	// The loop reads these for each frame, so they are written only when they change.
+	pressure struct{ waiting, excess atomic.Int64 }
+	_        [prefetch.LineSize]byte
 }
 
 // A touch is what one row means to one key.
@@ -107,6 +110,11 @@ func (w *worker) work() {
 			w.done.Wake()
 		}
 	}
+	w.evictExcess()
+	if p := &w.pressure; p.waiting.Load() != w.queues.touches || p.excess.Load() != w.excess() {
+		p.waiting.Store(w.queues.touches)
+		p.excess.Store(w.excess())
+	}
 	w.shared.hits.Store(w.hits)
 	w.shared.keys.Store(int64(w.table.keys))
 	w.shared.bytes.Store(w.table.bytes())
@@ -114,6 +122,9 @@ func (w *worker) work() {
 
 func (w *worker) carryOut(cmd *Command) {
 	if cmd.Setting != w.Setting {
+		if cmd.Streamed != w.Streamed || cmd.Memory < w.Memory {
+			w.sweeper.untried = 2 * w.table.slotBytes / 8 // a key that was seen again goes in the second lap
+		}
 		w.Setting, w.cold.runs = cmd.Setting, cmd.Runs.Covering(w.cold.evictedThrough)
 	}
 	if cmd.each != nil {

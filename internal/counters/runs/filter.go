@@ -19,18 +19,29 @@ type filter []byte
 
 func linesFor(t Table, keys int64) int { return int(keys*bitsPerKey[t]/(8*prefetch.LineSize)) + 1 }
 
-// newFilter has room for some keys, and can be halved a few times if there turn out to be fewer.
-func newFilter(t Table, mostKeys int64) filter {
+// filterSize has room for some keys, and can be halved a few times if there turn out to be fewer.
+func filterSize(t Table, mostKeys int64) int64 {
 	const halvings = 6
 	lines := linesFor(t, mostKeys)
 	unit := 1 << min(halvings, bits.Len(uint(lines))/2)
-	return offheap.Zeroed[byte](offheap.ForJobs, (lines+unit-1)/unit*unit*prefetch.LineSize)
+	return int64((lines + unit - 1) / unit * unit * prefetch.LineSize)
 }
 
-func (f filter) offset(key event.Hash) uint64 {
-	line, _ := bits.Mul64(key.Hi, uint64(len(f))/prefetch.LineSize)
+// fittedSize halves a size for as long as that leaves room for some keys.
+func fittedSize(t Table, size, keys int64) int64 {
+	for size%(2*prefetch.LineSize) == 0 && size/2 >= int64(linesFor(t, keys)*prefetch.LineSize) {
+		size /= 2
+	}
+	return size
+}
+
+// lineAt returns where a key's line is in a filter of some size.
+func lineAt(key event.Hash, size int64) uint64 {
+	line, _ := bits.Mul64(key.Hi, uint64(size)/prefetch.LineSize)
 	return line * prefetch.LineSize
 }
+
+func (f filter) offset(key event.Hash) uint64 { return lineAt(key, int64(len(f))) }
 
 // pattern gives six bits for each word, from those of the key that don't choose the line.
 func pattern(key event.Hash) uint64 { return (key.Hi<<32 | uint64(key.Lo)) * 0x9e3779b97f4a7c15 >> 16 }
@@ -60,9 +71,9 @@ func (f filter) prefetch(lines *prefetch.List, key event.Hash) {
 	lines.Read(prefetch.Address(&f[0]) + uintptr(f.offset(key)))
 }
 
-// fitted returns the filter with pairs of lines joined, for as long as that leaves room for its keys.
-func (f filter) fitted(t Table, keys int64) filter {
-	for len(f)%(2*prefetch.LineSize) == 0 && len(f)/2 >= linesFor(t, keys)*prefetch.LineSize {
+// fitted returns the filter with pairs of lines joined, down to its fittedSize.
+func (f filter) fitted(size int64) filter {
+	for int64(len(f)) > size {
 		half := filter(offheap.Make[byte](offheap.ForJobs, len(f)/2))
 		for at := 0; at < len(half); at += 8 {
 			from := 2*at - at%prefetch.LineSize

@@ -37,6 +37,7 @@ type Folder struct {
 	Announce func(files vfs.FS, next, former, formerThrough uint64) error
 	// Outdated says that Open removed the runs of an earlier release, which counted by other rules.
 	Outdated bool
+	Filters  FilterRoom
 
 	lastNumber atomic.Uint64
 	open       atomic.Int64

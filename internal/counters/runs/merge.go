@@ -51,6 +51,7 @@ func (s Set) Merge(scan Scan) (*Run, error) {
 		}
 	}
 	w := s[0].folder.NewWriter(scan.Priority, info, s.Sizes().Disk)
+	w.Pace = scan.Pace
 	var indexes []uint64
 	var value []byte
 	w.Begin(IDs, counts[IDs])

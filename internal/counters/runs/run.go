@@ -11,7 +11,6 @@ import (
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -65,7 +64,11 @@ type table struct {
 	until   int64    // no read as of this time or later needs any of its records
 	firsts  []uint64 // the high bits of each block's first key
 	offsets []int64  // where each block starts, and then the filter
-	filter  filter
+
+	filter     filter
+	filterSize int64
+	filterSum  uint32
+	unmap      func() // nil if the filter is a copy in RAM
 }
 
 // Confirmed returns the run as an exact one, retained once.
@@ -90,7 +93,7 @@ func (r *Run) appendFooter(dst []byte) []byte {
 	}
 	for i := range r.tables {
 		t := &r.tables[i]
-		dst = codec.AppendUvarints(dst, uint64(t.count), uint64(t.until), uint64(len(t.filter)), uint64(vfs.Checksum(0, t.filter)))
+		dst = codec.AppendUvarints(dst, uint64(t.count), uint64(t.until), uint64(t.filterSize), uint64(t.filterSum))
 		dst = codec.AppendUvarints(dst, uint64(t.offsets[0]), uint64(len(t.firsts)))
 		for block, first := range t.firsts {
 			dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, first), uint64(t.offsets[block+1]-t.offsets[block]))
@@ -124,14 +127,14 @@ func (r *Run) load(f vfs.File) (err error) {
 	}
 	for i := range r.tables {
 		t := &r.tables[i]
-		t.count, t.until, t.filter = int64(in.Uvarint()), int64(in.Uvarint()), offheap.Make[byte](offheap.ForJobs, int(in.Uvarint()))
-		checksum, at := uint32(in.Uvarint()), int64(in.Uvarint())
+		t.count, t.until, t.filterSize, t.filterSum = int64(in.Uvarint()), int64(in.Uvarint()), int64(in.Uvarint()), uint32(in.Uvarint())
+		at := int64(in.Uvarint())
 		for range in.Count() {
 			t.firsts, t.offsets = append(t.firsts, in.Uint64()), append(t.offsets, at)
 			at += int64(in.Uvarint())
 		}
 		t.offsets = append(t.offsets, at)
-		if err := r.readChecked(f, t.filter, at, checksum); err != nil {
+		if err := r.loadFilter(f, t); err != nil {
 			return err
 		}
 	}
@@ -163,11 +166,4 @@ func (r *Run) path() string { return r.folder.pathOf(r.number) }
 
 func (r *Run) damaged(format string, args ...any) error {
 	return vfs.Damaged(r.path(), format, args...)
-}
-
-func (r *Run) freeFilters() {
-	for i := range r.tables {
-		offheap.Free(r.tables[i].filter)
-		r.tables[i].filter = nil
-	}
 }

@@ -58,15 +58,55 @@ func TestEveryKeyIsFoundAfterMergingAndReopening(t *testing.T) {
 	}
 }
 
+func TestFiltersWithoutRoomAreTheSameAndStayInTheirFiles(t *testing.T) {
+	random, indexes := rand.New(rand.NewPCG(1, 1)), map[event.Hash][]uint64{}
+	for range 100_000 {
+		indexes[event.Hash{Hi: random.Uint64(), Lo: random.Uint32()}] = []uint64{1}
+	}
+	var digests []uint64
+	for _, room := range []int64{0, 1 << 30} {
+		dir := t.TempDir()
+		open := func() (*Folder, Set) {
+			f := newFolder(vfs.OS)
+			f.Dir = dir
+			f.Filters.Set(room)
+			return f, must.Get(f.Open())
+		}
+		folder, _ := open()
+		written := Set{writeIDs(folder, Info{Through: 1}, indexes)}
+		must.Succeed(t, folder.Publish(nil, written))
+		_, reopened := open()
+		for _, set := range []Set{written, reopened} {
+			if inRAM := set.Sizes().Memory; (inRAM > int64(len(indexes))) != (room > 0) {
+				t.Errorf("with room for %d bytes, the run takes %d", room, inRAM)
+			}
+			for id := range indexes {
+				if !IDFilter(set).MayHave(id, 0, 0) {
+					t.Fatalf("with room for %d bytes, the filter lacks %v", room, id)
+				}
+			}
+			digests = append(digests, set[0].digest)
+			set[0].freeFilters()
+			must.Succeed(t, set[0].file.Close())
+		}
+		if used := folder.Filters.used.Load(); used != 0 {
+			t.Errorf("%d bytes of room stay in use", used)
+		}
+	}
+	if len(slices.Compact(digests)) > 1 {
+		t.Error("the files differ")
+	}
+}
+
 func TestAFilterIsSeldomWrongAlsoAfterItIsFitted(t *testing.T) {
 	const keys, tries = 1 << 16, 1 << 20
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, room := range []int64{keys, 16 * keys} {
-		f, wrong := newFilter(Keys, room), 0
+		f, wrong := make(filter, filterSize(Keys, room)), 0
 		for range keys {
 			f.add(event.Hash{Hi: random.Uint64(), Lo: random.Uint32()})
 		}
-		f = f.fitted(Keys, keys)
+		f = f.fitted(fittedSize(Keys, int64(len(f)), keys))
 		for range tries {
 			if f.mayHave(event.Hash{Hi: random.Uint64(), Lo: random.Uint32()}) {
 				wrong++

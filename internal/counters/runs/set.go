@@ -112,7 +112,10 @@ func (s Set) Sizes() (total Sizes) {
 		total.Disk += r.size
 		total.Records += r.tables[Keys].count + r.tables[Members].count
 		for i := range r.tables {
-			total.Memory += int64(len(r.tables[i].filter) + 16*len(r.tables[i].firsts))
+			t := &r.tables[i]
+			if total.Memory += 8 * int64(cap(t.firsts)+cap(t.offsets)); t.unmap == nil {
+				total.Memory += t.filterSize
+			}
 		}
 	}
 	return total

@@ -30,6 +30,9 @@ var writeBuffers = sync.Pool{New: func() any { return new([stepSize]byte) }}
 // After an error it does nothing, and Finish reports that.
 type Writer struct {
 	*Info
+	// Pace, if set, is called while a table is read back for its filter.
+	Pace func() error
+
 	run   *Run
 	fs    vfs.FS
 	file  vfs.File
@@ -79,7 +82,9 @@ func (c *contents) sameIndex(r *Run) bool {
 func (w *Writer) Begin(t Table, mostKeys int64) {
 	w.endTable()
 	w.table, w.begun = &w.run.tables[t], t
-	w.table.filter = newFilter(t, mostKeys)
+	if w.table.filterSize = filterSize(t, mostKeys); w.run.folder == nil || w.run.folder.Filters.fits(w.table.filterSize) {
+		w.run.keepInRAM(w.table, w.table.filterSize)
+	}
 }
 
 // Add appends a key's value, which no read as of until or later needs.
@@ -96,7 +101,9 @@ func (w *Writer) Add(key event.Hash, value []byte, until int64) {
 	w.block = binary.LittleEndian.AppendUint64(binary.AppendUvarint(w.block, uint64(len(value)<<3|(gapSize-1))), gap)
 	w.block = binary.LittleEndian.AppendUint32(w.block[:len(w.block)-8+gapSize], key.Lo)
 	w.block, w.lastKey = append(w.block, value...), key.Hi
-	t.filter.add(key)
+	if t.filter != nil {
+		t.filter.add(key)
+	}
 	t.count, t.until = t.count+1, max(t.until, until)
 }
 
@@ -112,8 +119,8 @@ func (w *Writer) endBlock() {
 func (w *Writer) endTable() {
 	if t := w.table; t != nil {
 		w.endBlock()
-		t.offsets, t.filter = append(t.offsets, w.offset()), t.filter.fitted(w.begun, t.count)
-		w.write(t.filter)
+		t.offsets = append(t.offsets, w.offset())
+		w.writeFilter(t)
 	}
 }
 
@@ -166,6 +173,14 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 		r.freeFilters()
 		_ = w.fs.Remove(r.path()) // or else the next Open does
 		return nil, err
+	}
+	for i := range r.tables {
+		if t := &r.tables[i]; t.filter == nil {
+			if err := r.mapFilter(t); err != nil {
+				Set{r}.Release()
+				return nil, err
+			}
+		}
 	}
 	return r, nil
 }

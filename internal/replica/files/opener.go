@@ -23,6 +23,8 @@ type Opener struct {
 	Config
 	// Repair is carried out by the next opening that gets so far.
 	Repair Repair
+	// FilterRoom is that of the next opening's runs.
+	FilterRoom int64
 
 	latest           *Set
 	opening, stopped bool
@@ -47,6 +49,7 @@ func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(
 	previous, repair := o.latest, o.Repair
 	s := &Set{Config: &o.Config, Jobs: Jobs{Loop: o.Host}, claimedFor: m.ID}
 	s.Runs = &runs.Folder{FS: o.FS, Paced: o.Scheduled, Dir: o.RunsPath(), Host: o.Host, Space: o.Space}
+	s.Runs.Filters.Set(o.FilterRoom)
 	s.Reader.Failed = func(err error) { s.Fail(LogFault, err) }
 	s.Closed = make(chan struct{})
 	o.latest, o.opening, o.Repair = s, true, Repair{}

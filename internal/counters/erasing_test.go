@@ -1,0 +1,26 @@
+package counters_test
+
+import "testing"
+
+func TestASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit(t *testing.T) {
+	const events = 300
+	s := newStory(t, withoutOracle, func(r *replica) { r.now, r.memory = r.now+100, 512<<10 })
+	for _, bot := range []bool{false, true} { // the copies that don't count come first in the log
+		var copies []auth
+		for id := range events {
+			if copies = append(copies, auth{id: id, device: 1, card: 2 + id, time: start + 20}); bot {
+				copies[id].card, copies[id].time = 1, start+10
+			}
+		}
+		s.record(copies...)
+	}
+	s.recompute()
+	s.want(s.readDevice(1), longSlot, distinctBit, 1)
+	s.erase(erasure{"card", 1, s.now})
+	s.sync()
+	s.sweep()
+	s.await("the sweep", func() bool { return !s.rebuilding })
+	for id := range events {
+		s.want(s.record(auth{id: events + id, device: 1, card: 2 + id, time: s.now}), longSlot, distinctBit, events)
+	}
+}
