@@ -20,3 +20,4 @@ The one node with room took writes that could never be acknowledged, the log bro
 
 **Tests.** `counters.AMergeWaitsUntilItLeavesTheReserve`, `counters.AMergeThatFailsIsPutOff`, `counters.TheStreamAndTheRecomputeOutlastAFullDisk`, `counters.SparesGoWhenRoomIsShort` and `sim.ASweepWaitsForRoom`. Each fails with its rule taken out. Sealing has none.
 The tester's script for the merge now has every read `ok`, and ends with "no merge ran out of room".
+The one for the spares sends until the nodes refuse, which they now do at 1.2 GiB of live data, not 915 MiB. It still reports its bug, since no later write is stored, but the 221 MiB that are free no longer grow when the callers stop.
