@@ -167,6 +167,7 @@ func streamStretch(folder *runs.Folder, base runs.Set) runs.Set {
 
 func BenchmarkAnEvent(b *testing.B) {
 	folder := newFolder(new(directHost), vfs.OS)
+	folder.Filters.Set(16 << 30)
 	folder.Dir = b.TempDir()
 	var all runs.Set
 	for range stretches {

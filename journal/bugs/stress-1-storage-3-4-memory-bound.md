@@ -40,6 +40,8 @@ This covers stress-1, stress-3, storage-3 and storage-4, which earlier testers f
 
 The last still fails its script, which allows 141 and counts the pages of files. So small a bound is mostly the process's fixed needs.
 
+In a shortened run of K22's script, a node of 64 MiB had 39 MiB of its own after a restart, and 64 MiB of files' pages.
+
 ## What went wrong on the way
 
 - The scripts passed while the new test of the real process still took 300 to 670 MiB of 128. Its features have amounts, so `import` asked about earlier copies, and that check was new and unbounded. A heap profile showed it at once.
@@ -52,6 +54,7 @@ The last still fails its script, which allows 141 and counts the pages of files.
 - Records get a fifth less room, for their unused places. Taking or giving a place updates its chunk's count.
 - A third copy of an old id reads the log again, where it used to find the history.
 - A mapped filter's line may straddle two cache lines, and a look-up waits for the disk if the system has dropped the page. It is checked when its run is opened, and not again. If its page can't be read, the process ends.
+- `BenchmarkAnEvent` shows no change beyond its noise on a busy machine. With every filter mapped, checking an id took about 460 ns instead of 320.
 - An erasure with more events than its map holds reads the log once more.
 
 ## Tests
