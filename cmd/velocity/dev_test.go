@@ -74,7 +74,7 @@ func startDev(t *testing.T, dir string, args ...string) *devRun {
 func devFolder(t *testing.T) string {
 	dir := filepath.Join(t.TempDir(), "it's a cluster")
 	t.Cleanup(func() {
-		for _, name := range []string{"n1", "n2", "n3"} {
+		for _, name := range []string{"n1", "n2", "n3", "n4"} {
 			must.Succeed(t, witness.Remove(filepath.Join(dir, name)))
 		}
 	})
@@ -141,4 +141,21 @@ func TestDevKeepsItsDataThroughKillsAndRestarts(t *testing.T) {
 		t.Errorf("the first node is at %s, not on port %s", moved.Nodes[0].HTTP, port)
 	}
 	moved.expectCount(t, "d", 4)
+}
+
+func TestDevResumesWithoutARemovedNode(t *testing.T) {
+	t.Parallel()
+	dir := devFolder(t)
+	run := startDev(t, dir, "--port=0", "--nodes=4")
+	run.expectCount(t, "a", 1)
+	if removal := devtest.Run(t, "node", "remove", "n1", "--addr", run.Nodes[1].HTTP); removal.Code != 0 {
+		t.Fatalf("got %+v", removal)
+	}
+	run.stop(t, os.Interrupt)
+
+	again := startDev(t, dir, "--port=0")
+	again.expectCount(t, "b", 2)
+	if len(again.Nodes) != 3 || again.Nodes[0].Name != "n2" {
+		t.Errorf("the nodes are %+v", again.Nodes)
+	}
 }

@@ -17,7 +17,7 @@ func (c *Cluster) AddNode(zone string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := c.newNode(len(c.Nodes))
+	n := c.newNode(len(c.layout.Ports))
 	n.Addr, c.layout.Ports, c.Nodes = loopback(port), append(c.layout.Ports, port), append(c.Nodes, n)
 	c.JoinAtStart(len(c.Nodes)-1, zone)
 	return n, cmp.Or(n.ForgetWitness(), c.issueCertificates(n))

@@ -14,7 +14,9 @@ import (
 	"strings"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/platform/dirlock"
 	"example.com/velocity/internal/platform/machine"
@@ -53,6 +55,7 @@ func (c *Cluster) prepare(o Options) error {
 	if err := c.assignArguments(); err != nil {
 		return err
 	}
+	c.dropRemoved()
 	c.Admin = admin.NewClient(c.Nodes[0].Addr, c.TLS, c.Token)
 	if err := removeIfThere(filepath.Join(c.Dir, ManifestFile)); err != nil {
 		return err
@@ -79,6 +82,24 @@ func (c *Cluster) addNodes(count int, isNew bool) error {
 		c.Nodes = append(c.Nodes, n)
 	}
 	return nil
+}
+
+// dropRemoved leaves out the nodes that the newest stored map lacks, since the members would turn them away.
+func (c *Cluster) dropRemoved() {
+	var newest *cluster.Map
+	for _, n := range c.Nodes {
+		m, _ := node.StoredMap(vfs.OS, n.DataDir) // the node reports a map that it can't read
+		if m != nil && (newest == nil || m.Version > newest.Version) {
+			newest = m
+		}
+	}
+	if newest == nil {
+		return
+	}
+	members := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return newest.NodeNamed(n.Name) == nil })
+	if len(members) > 0 { // or else all its members joined by hand
+		c.Nodes = members
+	}
 }
 
 // keepFeatures copies a new cluster's feature file into its folder, so that later edits change no node's arguments.
