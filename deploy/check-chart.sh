@@ -31,4 +31,5 @@ flags=$(printf '%s\n' "$six" | sed -n 's/^ *- \(--[a-z-]*\)=.*/\1/p' && sed -n '
 for flag in $flags; do
 	has "$help" "$flag="
 done
+go test -count=1 -tags helm .
 echo "ok: chart and settings"

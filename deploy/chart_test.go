@@ -1,0 +1,134 @@
+//go:build helm
+
+// These tests need helm, so check-chart.sh runs them.
+package deploy
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
+)
+
+// An object is a Kubernetes object, or a part of one.
+type object = map[string]any
+
+func at(value any, path ...string) any {
+	for _, name := range path {
+		parent, _ := value.(object)
+		value = parent[name]
+	}
+	return value
+}
+
+// serveAPI stands in for a Kubernetes cluster that has a StatefulSet, or none, and returns the path of its kubeconfig.
+func serveAPI(t *testing.T, installed object) string {
+	t.Helper()
+	kinds := map[string][]string{
+		"v1": {"Service", "ConfigMap", "PersistentVolumeClaim"}, "apps/v1": {"StatefulSet"}, "policy/v1": {"PodDisruptionBudget"},
+	}
+	replies, groups := object{"/version": object{"gitVersion": "v1.34.0", "major": "1", "minor": "34"}}, []object{}
+	for groupVersion, names := range kinds {
+		path, resources := "/api/v1", []object{}
+		if group, version, named := strings.Cut(groupVersion, "/"); named {
+			path = "/apis/" + groupVersion
+			groups = append(groups, object{"name": group, "versions": []object{{"groupVersion": groupVersion, "version": version}}})
+		}
+		for _, kind := range names {
+			resources = append(resources, object{"name": strings.ToLower(kind) + "s", "kind": kind, "namespaced": true})
+		}
+		replies[path] = object{"groupVersion": groupVersion, "resources": resources}
+	}
+	replies["/api"], replies["/apis"] = object{"versions": []string{"v1"}}, object{"groups": groups}
+	if installed != nil {
+		replies["/apis/apps/v1/namespaces/fraud/statefulsets/counts"] = installed
+	}
+	api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if replies[r.URL.Path] == nil {
+			w.WriteHeader(http.StatusNotFound)
+		} else if err := json.NewEncoder(w).Encode(replies[r.URL.Path]); err != nil {
+			t.Error(err)
+		}
+	}))
+	t.Cleanup(api.Close)
+	path := filepath.Join(t.TempDir(), "kubeconfig")
+	must.Succeed(t, os.WriteFile(path, fmt.Appendf(nil,
+		"{current-context: c, clusters: [{name: c, cluster: {server: %q}}], contexts: [{name: c, context: {cluster: c}}]}", api.URL), 0o600))
+	return path
+}
+
+// render returns the StatefulSet that would replace the installed one, or Helm's refusal.
+func render(t *testing.T, installed object, settings ...string) (object, error) {
+	t.Helper()
+	helm := exec.CommandContext(t.Context(), "helm", "template", "counts", "helm/velocity", "--namespace", "fraud",
+		"--dry-run=server", "--is-upgrade", "--disable-openapi-validation", "--kubeconfig", serveAPI(t, installed),
+		"--set", strings.Join(append(settings, "image.repository=velocity", "zoneSpread=false"), ","))
+	helm.Env = []string{"HOME=" + t.TempDir()}
+	output, err := helm.Output()
+	if refusal, ok := errors.AsType[*exec.ExitError](err); ok {
+		return nil, errors.New(string(refusal.Stderr))
+	}
+	must.Succeed(t, err)
+	for documents := yaml.NewDecoder(bytes.NewReader(output)); ; {
+		var next object
+		if err := documents.Decode(&next); errors.Is(err, io.EOF) || next["kind"] == "StatefulSet" {
+			return next, err
+		}
+	}
+}
+
+func mustRender(t *testing.T, installed object, settings ...string) object {
+	t.Helper()
+	set, err := render(t, installed, settings...)
+	must.Succeed(t, err)
+	return set
+}
+
+func TestAPodCanReadOnlyItsOwnKey(t *testing.T) {
+	t.Parallel()
+	pod := at(mustRender(t, nil), "spec", "template", "spec")
+	var broken error
+	for _, volume := range at(pod, "volumes").([]any) {
+		for _, mount := range at(at(pod, "containers").([]any)[0], "volumeMounts").([]any) {
+			if at(mount, "name") == at(volume, "name") && at(volume, "secret", "secretName") == "counts-credentials" &&
+				at(volume, "secret", "items") == nil && at(mount, "subPathExpr") == nil {
+				broken = fmt.Errorf("every node has the whole Secret at %s", at(mount, "mountPath"))
+			}
+		}
+	}
+	knownbug.Shows(t, "each pod can read every node's key", broken)
+}
+
+// Under the Parallel policy a rolling update deletes the last pod whatever the state of the others, and asks no disruption budget.
+func TestAnUpgradeTakesNoPodOutWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	spec := at(mustRender(t, nil), "spec")
+	var broken error
+	if at(spec, "podManagementPolicy") == "Parallel" && at(spec, "updateStrategy", "type") != "OnDelete" {
+		broken = errors.New("the pods get a rolling update under the Parallel policy")
+	}
+	knownbug.Shows(t, "helm upgrade takes out a second pod", broken)
+}
+
+func TestAnUpgradeRefusesPodsThatCouldNeverJoin(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if _, err := render(t, mustRender(t, nil), "nodes=6"); err == nil {
+		broken = errors.New("a release of 3 nodes was raised to 6")
+	}
+	knownbug.Shows(t, "pods that an upgrade adds never become ready", broken)
+}
