@@ -10,8 +10,10 @@ import (
 )
 
 // A node that lost its folder, or was down while the seats moved, may know nobody who is still there. So somebody must call it.
-// Once a second each member calls the next nodes in the map's order, up to the first that answers, and sends its map to those
-// that don't. That costs a node one more link however large the cluster, and needs no control shard.
+// Once a second each member calls the next nodes in the map's order, until two answer, and sends its map to those that don't.
+// So no one failure leaves a node uncalled. That costs two links however large the cluster, and needs no control shard.
+
+const answersWanted = 2
 
 type calls struct {
 	node     *Node
@@ -30,11 +32,7 @@ func (c *calls) tick() {
 	if m.Provisional() || n.Removed() || c.called != nil && now-c.calledAt < control.ReportEvery {
 		return
 	}
-	count := slices.IndexFunc(c.called, func(id cluster.NodeID) bool { return slices.Contains(c.answered, id) }) + 1
-	if count == 0 {
-		count = max(2*len(c.called), 1)
-	}
-	next := following(m, n.config.ID, count)
+	next := following(m, n.config.ID, c.reach())
 	for _, id := range next {
 		n.outbox.send(id, func(dst []byte) []byte { return append(dst, callItem) })
 		if slices.Contains(c.called, id) && !slices.Contains(c.answered, id) {
@@ -42,6 +40,19 @@ func (c *calls) tick() {
 		}
 	}
 	c.calledAt, c.called, c.answered = now, next, nil
+}
+
+// reach returns how many nodes to call: as many as it took last time, or twice as many if too few answered.
+func (c *calls) reach() int {
+	answers := 0
+	for i, id := range c.called {
+		if slices.Contains(c.answered, id) {
+			if answers++; answers == answersWanted {
+				return i + 1
+			}
+		}
+	}
+	return max(2*len(c.called), answersWanted)
 }
 
 // following returns up to count of the nodes after one, going round the map's list.

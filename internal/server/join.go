@@ -150,7 +150,8 @@ func (s *server) warnOfIgnoredSettings() {
 // A view is the node's map as other processes are shown it: with the addresses from this node's settings.
 type view struct {
 	*cluster.Map
-	digest string // of all but the addresses
+	digest string       // of all but the addresses
+	logged *cluster.Map // as the control shard has it
 }
 
 // mapChanged ignores a map that a newer one has overtaken.
@@ -164,7 +165,7 @@ func (s *server) mapChanged(m *cluster.Map) {
 		}
 		names = append(names, n.Name)
 	}
-	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features)}
+	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features), m}
 	for old := s.view.Load(); old == nil || old.Version <= m.Version; old = s.view.Load() {
 		if s.view.CompareAndSwap(old, next) {
 			learnedID := old != nil && old.ID != m.ID

@@ -84,6 +84,9 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	if h.MapVersion < v.Version {
 		welcome.Map = v.Map
 	}
+	if h.Introductory() && h.From != 0 { // a starting node stores it, and reports its address if that differs
+		welcome.Map = v.logged
+	}
 	if h.Introductory() {
 		welcome.Secret = s.Secret
 		from := c.RemoteAddr().String()

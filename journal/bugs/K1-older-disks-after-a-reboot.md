@@ -1,6 +1,6 @@
 # K1: a majority's disks go back to older copies, and their machines reboot
 
-**Found** by reasoning. **Partly fixed, and the rest can't be.**
+**Found** by reasoning. **Partly fixed. Some of the rest can be, and some can't.**
 
 **What a present node can tell.** Each beat now reminds the holder of a seat how far its disk is known to have been saved. A replica that falls short marks itself lost, so two of them make the shard wait.
 
@@ -13,6 +13,9 @@
 beside a replica that was merely down, and that is within the promise. Only evidence about one particular disk will do.
 
 A second: "a voter that holds its seat has served". A seat that is handed back goes to a replica that votes already, and it would have condemned itself while it caught up. The index is noted at the promotion instead.
+
+**Still to try (trust-2).** A tester of this fix restarted the third replica, and got `ok` 25 for 35: what it had heard was only in memory, and ordinary writes don't raise what the log knows.
+The leader could log each holder's saved index now and then. That needs a new kind of entry that doesn't save the whole state again.
 
 **What no node can tell.** Take two histories of nodes A, B and C:
 

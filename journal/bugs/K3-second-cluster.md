@@ -7,7 +7,7 @@ answered `unavailable` for good, behind a passing `/readyz`.
 
 **Fix.**
 
-- Each member calls the next nodes in the map's order once a second, up to the first that answers, and sends its map to those that don't.
+- Each member calls the next nodes in the map's order once a second, until two answer, and sends its map to those that don't.
 - A link from an unknown member with a later map is admitted, for maps only. So an emptied node joins its cluster by itself, where it used to log that it needed `--join`.
 - A node with only its settings takes part in nothing for its first 400 ms, or once it knows of a later map. Before, only the founder waited, and it needn't be the node that was called.
 - If the call comes after the founding, from a node that the new cluster doesn't have, the called node answers nothing for as long as such calls come.
@@ -23,7 +23,10 @@ answered `unavailable` for good, behind a passing `/readyz`.
 
 **What is left.** Members that are all down or cut off can't be told from members that never existed, so the second cluster answers from zero until one of them calls.
 
-**Cost.** One more link for each node. A node of a former cluster that is started by mistake, and whose name the restored cluster lacks, stops the nodes that it calls until it is stopped.
+The first version stopped at one answer. A tester (trust-4) killed that one caller just before the emptied nodes started, and they founded a cluster in the two seconds that the next took to notice.
+Two callers that fail together still leave that gap.
 
-**Tests.** In `growth`: `EmptiedFirstNodesAreCalledBackIntoTheirCluster`, `ASecondClusterStopsAnsweringWhenTheFirstCalls`, `AStandbyThatWasDownWhileEverySeatMovedIsFound`, and
+**Cost.** Two more links for each node. A node of a former cluster that is started by mistake, and whose name the restored cluster lacks, stops the nodes that it calls until it is stopped.
+
+**Tests.** `sim.ANodeThatIsDownIsCalledByTwoMembers`, and in `growth`: `EmptiedFirstNodesAreCalledBackIntoTheirCluster`, `ASecondClusterStopsAnsweringWhenTheFirstCalls`, `AStandbyThatWasDownWhileEverySeatMovedIsFound`, and
 `KnownBugEmptiedFirstNodesCountFromZeroUntilAMemberCalls`. `TheFirstNodesFoundNothingAfterLosingTheirFolders` looked for the advice to use `--join`; it now demands that they find the cluster and wait for an operator.

@@ -6,4 +6,6 @@
 
 **Fix.** A node reports its own address from `--peers` when the map has another, and the control shard writes it in. Only a node's word about itself counts, so two nodes' flags can't make the map swing.
 
+A tester of that fix (trust-1) emptied the node too. It then started from a peer's *view*, which had the new address under the old version, and so saw nothing to report. A starting node now gets the map as it was logged.
+
 **Test.** `growth.AChangedAddressIsWrittenIntoTheMap`.

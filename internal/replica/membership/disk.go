@@ -83,7 +83,14 @@ func (s *self) reminderFor(p *peer) (r reminder) {
 	return r
 }
 
-// fallsShortOf reports whether a reminder is about this replica's log, and shows that it was once longer.
-func (s *self) fallsShortOf(r reminder) bool {
+// fallsShortOf reports whether a beat's reminder is about this replica's log, and shows that it was once longer.
+// A peer that has missed this disk's latest incarnation may speak of a history that an operator has since given up.
+func (s *self) fallsShortOf(b *beat) bool {
+	for seat, held := range s.state.Seats {
+		if sameDisk(held.Holder, s.id) && b.known[seat] < held.Incarnation {
+			return false
+		}
+	}
+	r := b.reminder
 	return sameDisk(r.holder, s.id) && (s.Saved < r.Index || s.Files.Log.State().Term < r.Term)
 }

@@ -73,7 +73,7 @@ func (r *role) confirm() {
 func (r *role) heed(b *beat) {
 	copied := r.disk.unconfirmed() && r.seat != noSeat && b.known[r.seat] > r.state.Seats[r.seat].Incarnation &&
 		b.reminder.holder != r.id && sameDisk(b.reminder.holder, r.id)
-	if copied || r.fallsShortOf(b.reminder) {
+	if copied || r.fallsShortOf(b) {
 		r.Log.Warn("a replica's log is older than a peer has known it to be; catching up from the other replicas")
 		r.distrust(true, "the disk has lost data")
 	}

@@ -171,16 +171,28 @@ func TestAnEmptiedNodeGetsItsIDByItsName(t *testing.T) {
 
 func TestAChangedAddressIsWrittenIntoTheMap(t *testing.T) {
 	t.Parallel()
+	t.Run("with its folder", func(t *testing.T) { changeAddress(t, (*devcluster.Node).Kill) })
+	t.Run("emptied", func(t *testing.T) { changeAddress(t, func(n *devcluster.Node) { empty(t, n) }) })
+}
+
+func changeAddress(t *testing.T, stop func(*devcluster.Node)) {
+	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{})
 	joined, moved := join(t, c, ""), c.Nodes[2]
-	moved.Kill()
+	stop(moved)
 	_, port, _ := net.SplitHostPort(moved.Addr)
 	moved.Addr = net.JoinHostPort("127.0.0.2", port)
 	setFlag(moved, "--listen", moved.Addr)
 	for _, n := range c.Nodes[:3] {
 		setFlag(n, "--peers", peersOf(c.Nodes[:3]...))
 	}
-	devtest.Restart(t, c.Nodes[:3]...)
+	for _, n := range c.Nodes[:2] {
+		n.Kill()
+		must.Succeed(t, os.Remove(n.LogFile))
+		start(t, n)
+		awaitLog(t, n, "serving")
+	}
+	devtest.Restart(t, moved)
 	devtest.Eventually(t, func() error {
 		if result := devtest.Run(t, "status", "--addr", joined.Addr); !strings.Contains(result.Stdout, moved.Addr) {
 			return fmt.Errorf("the joined node's status is %+v", result)

@@ -213,3 +213,26 @@ func TestKnownBugOlderDisksAfterARebootThatNoPeerSaw(t *testing.T) {
 	s.report.Broken = nil
 	s.ledger.forfeitFrom(0)
 }
+
+// The absent replica knows both disks to have been further, in a history that the operator has given up.
+func TestAReturningNodeDoesNotCondemnDisksWhoseRiskWasAccepted(t *testing.T) {
+	s := newStageOfThree(t)
+	s.network.hindered = nil
+	for _, m := range s.followers {
+		m.backups = []*simfs.FS{m.disk.Clone()}
+	}
+	s.traffic.lengthenLog()
+	s.Run(longestRequest)
+	wake := pause(s.leader)
+	for _, m := range s.followers {
+		m.rollBack()
+		cutPower(m)()
+	}
+	s.ledger.forfeitFrom(0)
+	s.ledger.addGroup()
+	s.operator.accept(s.followers[0])
+	wake()
+	if s.RunUntil(func() bool { return !s.followers[0].serves() || !s.followers[1].serves() }, 10*time.Second) {
+		t.Errorf("the resumed replicas are now %+v and %+v", s.followers[0].status(), s.followers[1].status())
+	}
+}
