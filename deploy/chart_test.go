@@ -117,18 +117,21 @@ func TestAPodCanReadOnlyItsOwnKey(t *testing.T) {
 func TestAnUpgradeTakesNoPodOutWhileAnotherIsDown(t *testing.T) {
 	t.Parallel()
 	spec := at(mustRender(t, nil), "spec")
-	var broken error
 	if at(spec, "podManagementPolicy") == "Parallel" && at(spec, "updateStrategy", "type") != "OnDelete" {
-		broken = errors.New("the pods get a rolling update under the Parallel policy")
+		t.Error("the pods get a rolling update under the Parallel policy")
 	}
-	knownbug.Shows(t, "helm upgrade takes out a second pod", broken)
 }
 
 func TestAnUpgradeRefusesPodsThatCouldNeverJoin(t *testing.T) {
 	t.Parallel()
-	var broken error
-	if _, err := render(t, mustRender(t, nil), "nodes=6"); err == nil {
-		broken = errors.New("a release of 3 nodes was raised to 6")
+	installed, ofEarlierChart := mustRender(t, nil, "nodes=4"), mustRender(t, nil, "nodes=4")
+	delete(at(ofEarlierChart, "metadata").(object), "annotations")
+	for name, set := range map[string]object{
+		"as installed": installed, "of an earlier chart": ofEarlierChart, "lowered": mustRender(t, installed, "nodes=3"),
+	} {
+		if _, err := render(t, set, "nodes=5"); !strings.Contains(fmt.Sprint(err), "can't rise above the 4") {
+			t.Errorf("raising a release that is %s gave %v", name, err)
+		}
+		mustRender(t, set, "nodes=4")
 	}
-	knownbug.Shows(t, "pods that an upgrade adds never become ready", broken)
 }

@@ -5,7 +5,7 @@ image:
   pullSecrets: []
 
 # The number of nodes. A cluster takes its members from it when it is first installed, and has a shard for every three.
-# Any that are left over stand by. To grow later, install with more shards, as in extraArgs: [--shards=4].
+# Any that are left over stand by. An upgrade can't raise the number.
 nodes: 3
 
 # Whether pods must spread evenly over zones. Turn it off on a Kubernetes cluster with fewer than three.

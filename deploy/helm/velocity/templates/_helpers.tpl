@@ -26,3 +26,17 @@ app.kubernetes.io/managed-by: {{ .Release.Service }}
 {{- end }}
 {{- join "," $peers }}
 {{- end }}
+
+{{/* How many nodes the release was installed with. A StatefulSet of an earlier chart tells it only through --peers. */}}
+{{- define "velocity.firstNodes" -}}
+{{- $nodes := .Values.nodes }}
+{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+  {{- range (first .spec.template.spec.containers).args }}
+    {{- if hasPrefix "--peers=" . }}
+      {{- $nodes = len (splitList "," .) }}
+    {{- end }}
+  {{- end }}
+  {{- $nodes = dig "metadata" "annotations" "velocity/first-nodes" $nodes . }}
+{{- end }}
+{{- $nodes }}
+{{- end }}

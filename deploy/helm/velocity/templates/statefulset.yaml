@@ -1,16 +1,26 @@
 {{- if and .Values.zoneSpread (gt (int .Values.nodes) 3) (not .Values.zones) }}
 {{- fail "with more than 3 nodes, set zones (or zoneSpread=false): otherwise two replicas of a shard can share a zone" }}
 {{- end }}
+{{- $firstNodes := include "velocity.firstNodes" . }}
+{{- if gt (int .Values.nodes) (int $firstNodes) }}
+{{- fail (printf "nodes can't rise above the %s that this release was installed with: the added pods wouldn't be members, and would never become ready. To grow, restore a backup into a larger release" $firstNodes) }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ .Release.Name }}
   labels: {{- include "velocity.labels" . | nindent 4 }}
+  annotations:
+    velocity/first-nodes: {{ quote $firstNodes }}
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ .Values.nodes }}
-  # No node is ready before its peers run, so they must start together. Updates still go one pod at a time.
+  # No node is ready before its peers run, so they must start together.
   podManagementPolicy: Parallel
+  # Under that policy a rolling update would take out a pod while another is down. Evictions respect the disruption budget.
+  updateStrategy:
+    type: OnDelete
+    rollingUpdate: null # clears the default that an earlier chart was given
   minReadySeconds: 10
   selector:
     matchLabels: {{- include "velocity.selector" . | nindent 6 }}
