@@ -11,5 +11,7 @@ An export with neither events nor tombstones stays empty.
 
 **Still open.** A backup, or copies of all the folders, from before the erasure: nothing that is restored can know of it. `importer.AnErasureOutlastsARestoreFromAnEarlierBackup` shows it.
 And an erasure names a field, so the same value in a field of another name is another identifier, unless it was erased with `--every-field`.
+`importer.AnErasureFollowsItsFieldToAnotherName` shows that for a restore with `--column`. A mark is the identifier's second hash plus an offset for the field's name, so an import could shift it to the new name.
+But nothing says which field a tombstone is for. It would have to add a shifted copy of every one for each renamed column, out of the 8,000 that a cluster takes, and we didn't build that.
 
 **Test.** `importer.TombstonesTravelWithoutAnEvent`.

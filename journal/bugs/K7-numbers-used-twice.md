@@ -22,3 +22,5 @@ Neither has given a wrong answer in a run.
 - **Node ids.** Two resumes from one map skip to the same id. With 16 bits and nothing in common they can't be kept apart. A link needs id and name together, and a seat needs the disk's tag, so the two nodes aren't taken for each other.
 - **Incarnations.** They jump to the clock in seconds, and by at least 1,000. So a second resume within 17 minutes goes past the clock, and a third from the same log repeats it. A finer clock doesn't fit in 32 bits: at eight a second they would
   run out in ten years. The fix is 64 bits in every notice and reply. It takes a replica that has kept running, cut off, since the second resume, since a restarted one is no longer confirmed.
+
+`cluster.TwoResumesFromOneMapGiveNodesDifferentIDs` and `membership.AThirdResumePassesTheIncarnationsOfALostSecond` show that the numbers repeat, and are expected to fail.

@@ -1,0 +1,10 @@
+# K54: a cluster takes 64 fields in its life (open)
+
+**Found** in the list of known bugs. A feature file that never has more than two fields is refused once it has gone through 64 names. Event types have the same limit.
+
+**Cause.** An event names its fields by the bits of a 64-bit mask. [Fields are never removed](../changing-features.md), so that old callers and stored events stay valid.
+
+**Why it stays.** A wider mask changes every stored event and message. A number can be used again only once no log, and no caller, has it in its old meaning, and
+[a number that was used twice](K7-numbers-used-twice.md) has already given a wrong answer. We tried neither. The refusal is clear, and changes nothing.
+
+**Test.** `feature.ADroppedFieldMakesRoomForAnother` is expected to fail.
