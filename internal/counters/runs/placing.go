@@ -3,6 +3,7 @@ package runs
 import (
 	"sync/atomic"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/storage/vfs"
@@ -31,17 +32,40 @@ func (r *Run) charge(bytes int64) {
 
 // mapFilter follows opening the run.
 func (r *Run) mapFilter(t *table) (err error) {
-	t.filter, t.unmap, err = r.file.Map(t.filterAt(), t.filterSize)
+	t.mapped.bytes, t.mapped.unmap, err = r.file.Map(t.filterAt(), t.filterSize)
 	return err
 }
 
 func (t *table) filterAt() int64 { return t.offsets[len(t.firsts)] }
+
+// askFilter reports whether the table may have a key. A damaged filter may have any, and gives an error too.
+func (t *table) askFilter(key event.Hash) (bool, error) {
+	if t.mapped != nil {
+		return t.mapped.mayHave(key)
+	}
+	return t.filter.mayHave(key), nil
+}
+
+// mayHave leaves damage to the Reader that then seeks the key.
+func (t *table) mayHave(key event.Hash) bool {
+	may, _ := t.askFilter(key)
+	return may
+}
+
+func (t *table) prefetch(lines *prefetch.List, key event.Hash) {
+	if t.mapped != nil {
+		t.mapped.prefetch(lines, key)
+	} else {
+		t.filter.prefetch(lines, key)
+	}
+}
 
 func (r *Run) loadFilter(f vfs.File, t *table) error {
 	if r.folder.Filters.fits(t.filterSize) {
 		r.keepInRAM(t, t.filterSize)
 		return r.readChecked(f, t.filter, t.filterAt(), t.filterSum)
 	}
+	t.mapped = newMappedFilter(t.filterSize)
 	var sum uint32
 	buffer := make([]byte, min(stepSize, t.filterSize))
 	for at := int64(0); at < t.filterSize; at += stepSize {
@@ -50,6 +74,7 @@ func (r *Run) loadFilter(f vfs.File, t *table) error {
 			return err
 		}
 		sum = vfs.Checksum(sum, part)
+		t.mapped.expect(part)
 	}
 	if sum != t.filterSum {
 		return r.damaged("wrong checksum at offset %d", t.filterAt())
@@ -60,13 +85,13 @@ func (r *Run) loadFilter(f vfs.File, t *table) error {
 func (r *Run) freeFilters() {
 	for i := range r.tables {
 		t := &r.tables[i]
-		if t.unmap != nil {
-			t.unmap()
-		} else {
+		if t.mapped == nil {
 			r.charge(-int64(len(t.filter)))
 			offheap.Free(t.filter)
+		} else if t.mapped.unmap != nil {
+			t.mapped.unmap()
 		}
-		t.filter, t.unmap = nil, nil
+		t.filter, t.mapped = nil, nil
 	}
 }
 
@@ -82,11 +107,12 @@ func (w *Writer) writeFilter(t *table) {
 	w.write(t.filter)
 }
 
-// writeFilterFromBlocks reads the keys back, and so makes one line after another.
+// writeFilterFromBlocks reads the keys back, and so makes one piece after another.
 func (w *Writer) writeFilterFromBlocks(t *table) {
 	w.flush()
 	w.run.size = w.written
-	keys, line := cursor{run: w.run, table: t, file: w.file, readAhead: stepSize}, make(filter, prefetch.LineSize)
+	t.mapped = newMappedFilter(t.filterSize)
+	keys, room := cursor{run: w.run, table: t, file: w.file, readAhead: stepSize}, make(filter, pieceSize)
 	more := false
 	next := func() {
 		if w.err == nil {
@@ -94,12 +120,14 @@ func (w *Writer) writeFilterFromBlocks(t *table) {
 		}
 	}
 	next()
-	for at := int64(0); at < t.filterSize && w.err == nil; at += prefetch.LineSize {
-		for clear(line); w.err == nil && more && lineAt(keys.key, t.filterSize) == uint64(at); next() {
-			line.add(keys.key)
+	for at := int64(0); at < t.filterSize && w.err == nil; at += pieceSize {
+		piece := room[:min(pieceSize, t.filterSize-at)]
+		for clear(piece); w.err == nil && more && lineAt(keys.key, t.filterSize) < uint64(at+pieceSize); next() {
+			piece[lineAt(keys.key, t.filterSize)%pieceSize:][:prefetch.LineSize].add(keys.key)
 		}
-		t.filterSum = vfs.Checksum(t.filterSum, line)
-		if w.write(line); w.err == nil && w.Pace != nil && at%(bytesPerStep/8) == 0 {
+		t.filterSum = vfs.Checksum(t.filterSum, piece)
+		t.mapped.expect(piece)
+		if w.write(piece); w.err == nil && w.Pace != nil && at%(bytesPerStep/8) == 0 {
 			w.err = w.Pace()
 		}
 	}

@@ -65,10 +65,10 @@ type table struct {
 	firsts  []uint64 // the high bits of each block's first key
 	offsets []int64  // where each block starts, and then the filter
 
-	filter     filter
+	filter     filter        // in RAM, or else
+	mapped     *mappedFilter // in the file
 	filterSize int64
 	filterSum  uint32
-	unmap      func() // nil if the filter is a copy in RAM
 }
 
 // Confirmed returns the run as an exact one, retained once.

@@ -62,7 +62,7 @@ func (s Set) With(newer Set) Set {
 // MayHave reports false only if no run has a record of the key that a read as of the horizon or later needs.
 func (s Set) MayHave(t Table, key event.Hash, horizon int64) bool {
 	for _, r := range s {
-		if table := &r.tables[t]; table.until > horizon && table.filter.mayHave(key) {
+		if table := &r.tables[t]; table.until > horizon && table.mayHave(key) {
 			return true
 		}
 	}
@@ -73,7 +73,7 @@ func (s Set) MayHave(t Table, key event.Hash, horizon int64) bool {
 func (s Set) Prefetch(lines *prefetch.List, t Table, key event.Hash, horizon int64) {
 	for _, r := range s {
 		if table := &r.tables[t]; table.until > horizon {
-			table.filter.prefetch(lines, key)
+			table.prefetch(lines, key)
 		}
 	}
 }
@@ -84,7 +84,7 @@ type IDFilter Set
 // MayHave implements ids.Older.
 func (s IDFilter) MayHave(id event.Hash, first, last int64) bool {
 	for _, r := range s {
-		if r.First <= last && first <= r.Last && r.tables[IDs].filter.mayHave(id) {
+		if r.First <= last && first <= r.Last && r.tables[IDs].mayHave(id) {
 			return true
 		}
 	}
@@ -95,7 +95,7 @@ func (s IDFilter) MayHave(id event.Hash, first, last int64) bool {
 func (s IDFilter) Prefetch(lines *prefetch.List, id event.Hash, first, last int64) {
 	for _, r := range s {
 		if r.First <= last && first <= r.Last {
-			r.tables[IDs].filter.prefetch(lines, id)
+			r.tables[IDs].prefetch(lines, id)
 		}
 	}
 }
@@ -113,8 +113,10 @@ func (s Set) Sizes() (total Sizes) {
 		total.Records += r.tables[Keys].count + r.tables[Members].count
 		for i := range r.tables {
 			t := &r.tables[i]
-			if total.Memory += 8 * int64(cap(t.firsts)+cap(t.offsets)); t.unmap == nil {
+			if total.Memory += 8 * int64(cap(t.firsts)+cap(t.offsets)); t.mapped == nil {
 				total.Memory += t.filterSize
+			} else {
+				total.Memory += 4 * int64(cap(t.mapped.sums))
 			}
 		}
 	}

@@ -175,7 +175,7 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 		return nil, err
 	}
 	for i := range r.tables {
-		if t := &r.tables[i]; t.filter == nil {
+		if t := &r.tables[i]; t.mapped != nil {
 			if err := r.mapFilter(t); err != nil {
 				Set{r}.Release()
 				return nil, err
