@@ -53,7 +53,7 @@ In a shortened run of K22's script, a node of 64 MiB had 39 MiB of its own after
 
 - Records get a fifth less room, for their unused places. Taking or giving a place updates its chunk's count.
 - A third copy of an old id reads the log again, where it used to find the history.
-- A mapped filter's line may straddle two cache lines, and a look-up waits for the disk if the system has dropped the page. It is checked when its run is opened, and not again. If its page can't be read, the process ends.
+- A mapped filter's line may straddle two cache lines, and a look-up waits for the disk if the system has dropped the page. At first it was checked only when its run was opened, and an unreadable page ended the process. [Both were then fixed](K22-damaged-mapped-filters.md).
 - `BenchmarkAnEvent` shows no change beyond its noise on a busy machine. With every filter mapped, checking an id took about 460 ns instead of 320.
 - An erasure with more events than its map holds reads the log once more.
 
