@@ -5,6 +5,11 @@ Each entry records one decision: the problem, the options, what failed, and why 
 The first engine (`b4ade62`) merged two replicas' lists of events for each key. The second answers from one replica's covered values. An entry that it
 supersedes says so at its top. Figures are of the engine at the time of writing.
 
+## Bugs
+
+[bugs/](bugs) has a file for each bug of the last round, fixed or open: who found it, its cause, the fix, its cost and its test. A `K` number is from the list of bugs that were known
+when the round began, and other names are testers' finds. The decisions behind them are [one verdict on a disk](disk-trust.md) and [what the fixes cost](cost-of-the-fixes.md).
+
 ## The second engine
 
 | about | entries |

@@ -15,3 +15,10 @@ An event still ends up whole: a cursor moves only on acknowledgements, as before
 **Cost.** An offer to a shard that is down is repeated every 4 s, not every second, so its delivery can begin that much later.
 
 **Tests.** `sim.ASlowImportEndsAndIsLoggedOnce` and `sim.ABackfillWhoseOffersWaitLongEnds`, which is the seed, failed before.
+
+## A second cause
+
+A later search failed `cramped5` 27200364 in the same way. That backfill never stalled: it ended after about 60 simulated seconds, and the limit is 45. The stream's lag was 237 ms at nearly every look, which is the 250 ms after which
+an idle replica saves its applied index. The stream takes only what is saved, and the leader takes rows only while the stream has room. So each 2.7 KB of rows waited for that timer.
+
+A replica that is nearly full now saves at its next tick. In `sim.ABackfillWithLittleMemoryDoesNotWaitForIdleSaves` the backfill took 37 simulated seconds before, and 19 after. The seed passes too, but any change moves a seed.

@@ -41,7 +41,8 @@ func New(c *core.Core, member membership.View, needed func() uint64) *Upkeep {
 // Tick does whatever is due.
 func (u *Upkeep) Tick() {
 	now := u.Host.Now()
-	if u.Saved < u.Applied && now-u.SavedAt > saveIdleAfter && u.Group.WriteAge() == 0 {
+	streamWaits := u.Counters != nil && u.Counters.NearlyFull() // and no rows in bulk come until it has made room
+	if u.Saved < u.Applied && (now-u.SavedAt > saveIdleAfter || streamWaits) && u.Group.WriteAge() == 0 {
 		u.Group.Save()
 	}
 	if u.trimming || now-u.trimmedAt < trimEvery {
