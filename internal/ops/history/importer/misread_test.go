@@ -58,6 +58,7 @@ func TestAnAmountThatCouldMeanTwoThingsIsRefusedWithAnyScale(t *testing.T) {
 		"a mark in two uses": {content: amounts + "250.000\nb;auth;NOW;19.99", reading: germanPoints.scaled(2), want: "can't be --thousands"},
 		"a JSON string":      {content: line("a", `"amount":"3.000"`), reading: inCents, want: "as a JSON number"},
 		"a narrow column":    {content: amounts + "1.2346E+11", want: "rounded"},
+		"a longer exponent":  {content: amounts + "1.2346E+011", want: "rounded"},
 		"a narrower one":     {content: amounts + "1E+11", want: "rounded"},
 		"a scientific cell":  {content: amounts + "1,23E+05", want: "rounded"},
 		"printf":             {content: amounts + "1.2346e+07", want: "rounded"},
@@ -92,6 +93,23 @@ func TestRowsThatAreNoHeaderAreOnlyRejected(t *testing.T) {
 		test := valueCase{content: "id,type,time,card,merchant\na,auth,NOW,c,m\n" + row + "\nb,auth,NOW,c,m\n"}
 		if stored, messages := test.run(t); len(stored) != 2 || !strings.Contains(messages, "part:3") {
 			t.Errorf("around %s, %d events were stored: %s", row, len(stored), messages)
+		}
+	}
+}
+
+func TestABadRowOfWordsDoesNotStopTheImport(t *testing.T) {
+	const inFolder, noted = "id,time,card\nx,NULL,tok\na,NOW,c\n", "id,type,time,card,notes\nx,auth,NOW,c,stolen, card\na,auth,NOW,c,\n"
+	notes := Reading{Source: source.Options{Ignore: []string{"notes"}}}
+	nulls := func(null string) Reading { return Reading{Cells: spelling.Cells{Null: []string{null}}} }
+	for name, test := range map[string]valueCase{
+		"a null for a time":      {folder: "type=auth", content: inFolder, reading: nulls("NULL")},
+		"a null without --null":  {folder: "type=auth", content: inFolder},
+		"a null of its own":      {folder: "type=auth", content: strings.Replace(inFolder, "NULL", "void", 1), reading: nulls("void")},
+		"a note with a field":    {content: noted, reading: notes},
+		"a note with two fields": {content: strings.Replace(noted, "stolen,", "stolen, device,", 1), reading: notes},
+	} {
+		if stored, messages := test.run(t); len(stored) != 1 || !strings.Contains(messages, "part:2") {
+			t.Errorf("after %s, %d events were stored: %s", name, len(stored), messages)
 		}
 	}
 }

@@ -86,7 +86,7 @@ features:
 	}
 }
 
-// expiredRow is inside a window of 90 days, and older than any that the cluster has.
+// expiredRow is older than the cluster's longest window, its bucket and its id memory together.
 func expiredRow() string {
 	return fmt.Sprintf("id,type,time\nold,auth,%d\n", time.Now().UnixMilli()-90*feature.Day)
 }

@@ -65,20 +65,20 @@ func (o Options) isHeader(cells []string, width int) bool {
 	} else if slices.ContainsFunc(cells, o.isType) {
 		return false
 	}
-	return len(roles) > 1 || len(cells) == width && areNames(cells)
+	return len(roles) > 1 || len(cells) == width && o.areNames(cells)
 }
 
 func (o Options) isType(cell string) bool { return slices.Contains(o.Types, strings.TrimSpace(cell)) }
 
 // areNames reports whether the cells are words, but for one at an end: that of row numbers, or after a last separator.
-func areNames(cells []string) bool {
+func (o Options) areNames(cells []string) bool {
 	if len(cells) > 0 && !hasText(cells[0]) {
 		cells = cells[1:]
 	} else if len(cells) > 0 && !hasText(cells[len(cells)-1]) {
 		cells = cells[:len(cells)-1]
 	}
 	return len(cells) > 1 && !slices.ContainsFunc(cells, func(cell string) bool {
-		return !strings.ContainsFunc(cell, unicode.IsLetter) || mayBeTime(cell)
+		return !strings.ContainsFunc(cell, unicode.IsLetter) || mayBeTime(cell) || o.Cells.MayBeAbsent(cell)
 	})
 }
 
@@ -89,7 +89,21 @@ func (o Options) endsInHeader(cells []string, width int) bool {
 	}
 	names := slices.Clone(cells[width-1:])
 	names[0] = "name" // what it was can't be told from the row's last value
-	return o.isHeader(names, width) || len(o.knownRoles(names)) > 0 && areNames(names)
+	if len(names) != width && !o.haveRoomForHeader(names) {
+		return false
+	}
+	return o.isHeader(names, width) || len(o.knownRoles(names)) > 0 && o.areNames(names)
+}
+
+// haveRoomForHeader reports whether enough of the names are unknown to stand for the required columns that the others lack.
+func (o Options) haveRoomForHeader(names []string) bool {
+	roles := o.knownRoles(names)
+	for range len(names) - len(roles) {
+		if name := o.missing(roles); name != "" {
+			roles = append(roles, namedRoles[name])
+		}
+	}
+	return o.missing(roles) == ""
 }
 
 func splitNames(line []byte, separator rune) []string {

@@ -17,8 +17,8 @@ var ErrMarks = errors.New("the marks in the number are unclear")
 var (
 	thousandsMarks = []string{",", ".", " ", "'", "\u2019", "\u00a0", "\u202f"}
 	decimals       = regexp.MustCompile(`[.,]\d+$`)
-	// Spreadsheets and printf give an exponent a sign and two digits.
-	abridged = regexp.MustCompile(`^[+-]?\d(?:\.(\d+))?([eE])\+(\d\d)$`)
+	// Spreadsheets and printf give an exponent a sign and two digits, or on Windows three.
+	abridged = regexp.MustCompile(`^[+-]?\d(?:\.(\d+))?([eE])\+(\d{2,3})$`)
 )
 
 // Amount rewrites a clean value as JSON would write its number. It leaves other text for the caller to refuse.
@@ -53,7 +53,7 @@ func mayBeRounded(number string) bool {
 		return false
 	}
 	places := len(match[1])
-	exponent, _ := strconv.Atoi(match[3]) // it is two digits
+	exponent, _ := strconv.Atoi(match[3]) // it is a few digits
 	return places < exponent && (match[2] == "E" || places > 0 && exponent >= 6)
 }
 
