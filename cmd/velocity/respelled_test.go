@@ -60,6 +60,23 @@ func TestAnEmailThatTheFirstReleaseHashedOtherwiseIsFlaggedAndCanBeErased(t *tes
 	expectOutput(t, c, "erase --yes email=m\xfcller@example.com", 0) // only the first release took this
 }
 
+func TestAKeyThatEarlierReleasesHashedOtherwiseCanBeErased(t *testing.T) {
+	t.Parallel()
+	c, _ := restoreFirstRelease(t)
+	for sent, former := range map[string]string{`"M\/` + "\xfc\xfc" + `"`: "M/\ufffd\ufffd", "-0": "-0"} {
+		sendEvent(t, c, "former"+former, "login", time.Now(), `"text": "`+former+`"`) // which has the hash that they gave it
+		body := `{"fields": {"text": ` + sent + `}}`
+		if reply := call(t, c, c.Nodes[0], http.MethodPost, "/v1/admin/erase/preview", body); !strings.Contains(reply, `"field":"text"`) {
+			t.Errorf("an erasure of %q would take %s", sent, reply)
+		}
+		call(t, c, c.Nodes[0], http.MethodPost, "/v1/admin/erase", body)
+	}
+	expectOutput(t, c, "erase --wait", 0)
+	if kept := expectOutput(t, c, "export events", 0); strings.Count(kept, `"text":"`) != 1 {
+		t.Errorf("more than the sample's key is left: %s", kept)
+	}
+}
+
 // No request in one spelling tells which others the first release has seen.
 func TestAnotherSpellingOfAnEmailFindsItsEventsFromTheFirstRelease(t *testing.T) {
 	t.Parallel()

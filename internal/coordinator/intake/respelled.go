@@ -13,10 +13,27 @@ import (
 
 // FormerEmail returns the spelling in which the first release hashed a field as an email. It is empty if that took none.
 func FormerEmail(f Field) string {
-	if email := strings.TrimSpace(f.text); f.form == textForm && len(email) <= MaxValue {
+	if email := strings.TrimSpace(f.formerText()); f.form == textForm && len(email) <= MaxValue {
 		return cases.Fold().String(email)
 	}
 	return ""
+}
+
+// FormerKey returns the spelling in which earlier releases hashed a field as a key. It is empty unless that was another than today's.
+func FormerKey(f Field) string {
+	if f.respelledAsKey() && len(f.formerText()) <= MaxValue {
+		return f.formerText()
+	}
+	return ""
+}
+
+func (f *Field) respelledAsKey() bool { return f.mended || f.form == numberForm && f.text == "-0" }
+
+func (f *Field) formerText() string {
+	if f.mended {
+		return string([]rune(f.text)) // which has U+FFFD for each stray byte
+	}
+	return f.text
 }
 
 // Respelled returns the fields that the first release hashed otherwise, if the cluster may have events from it.
@@ -35,7 +52,7 @@ func OnceMended(name, value string) Field {
 }
 
 func (r *Request) noteRespelledKey(number uint8, f *Field) {
-	if r.defs.Respelled != 0 && (f.mended || f.form == numberForm && f.text == "-0") {
+	if r.defs.Respelled != 0 && f.respelledAsKey() {
 		r.respelled |= 1 << number
 	}
 }

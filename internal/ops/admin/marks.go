@@ -24,9 +24,9 @@ func (h *handler) readMarks(r *http.Request, defs *feature.Set) (marks []event.H
 	}
 	slices.SortFunc(fields, func(a, b intake.Field) int { return strings.Compare(a.Name(), b.Name()) })
 	for _, field := range fields {
-		former := h.formerEmailMarks(defs, field, everyField)
+		former := h.formerMarks(defs, field, everyField)
 		switch identifier, err := h.identifier(defs, field); {
-		case err != nil && defs.Respelled != 0 && h.formerEmailMarks(defs, field, false) != nil: // only the first release took it
+		case err != nil && defs.Respelled != 0 && h.formerMarks(defs, field, false) != nil: // only the first release took it
 		case err != nil:
 			return nil, err
 		case everyField:
@@ -39,20 +39,31 @@ func (h *handler) readMarks(r *http.Request, defs *feature.Set) (marks []event.H
 	return marks, nil
 }
 
-// formerEmailMarks covers a value as the first release hashed it, where that differs: in its own field if that is an email,
-// or in all such fields. Any cluster may come to hold such hashes, from a backup.
-func (h *handler) formerEmailMarks(defs *feature.Set, value intake.Field, everyField bool) (marks []event.Hash) {
-	spelling := intake.FormerEmail(value)
-	former := h.Hasher.Identifier([]byte(spelling))
+// formerMarks covers a value as earlier releases hashed it, where that differs: in its own field, or in all.
+func (h *handler) formerMarks(defs *feature.Set, value intake.Field, everyField bool) (marks []event.Hash) {
 	for _, field := range defs.Fields {
-		if spelling == "" || field.Type != feature.Email || !everyField && field.Name != value.Name() {
+		spelling := formerSpelling(defs, field, value)
+		if spelling == "" || !everyField && field.Name != value.Name() {
 			continue
 		}
+		former := h.Hasher.Identifier([]byte(spelling))
 		if present, err := h.identifier(defs, value.Renamed(field.Name)); err != nil || present != former {
 			marks = append(marks, h.Hasher.Marker().MarkIn(field.Name, former))
 		}
 	}
 	return marks
+}
+
+// formerSpelling gives an email's in any cluster, which may come to hold its hash from a backup.
+// A key's is another key today, so it is given only where there may be events from an earlier release.
+func formerSpelling(defs *feature.Set, field feature.Field, value intake.Field) string {
+	switch {
+	case field.Type == feature.Email:
+		return intake.FormerEmail(value)
+	case field.Type == feature.Key && defs.Respelled != 0:
+		return intake.FormerKey(value)
+	}
+	return ""
 }
 
 // marksInEveryField covers the identifier that a value is in its own field, and whatever each other field makes of the value.
