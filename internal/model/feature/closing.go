@@ -12,19 +12,20 @@ import (
 // The rest remains, for features that are added later.
 func (s *Set) WithoutGaps(now int64) *Set {
 	next, additions := s.clone(), s.additionsByName()
-	next.FieldsByType, next.Unrestored = nil, 0
+	next.FieldsByType, next.Unrestored, next.UnrestoredAsOf = nil, 0, 0
 	fields, types := additions[:len(s.Fields)], additions[len(s.Fields):]
+	missing := slices.Clone(types) // an event that is missing lacks every field
 	for t := range types {
 		types[t].At = min(types[t].At, s.readFrom(t, 0, now))
 	}
 	for i, field := range s.Fields {
 		left := make([]int64, len(s.Types))
 		for t, name := range s.Types {
-			left[t] = min(max(fields[i].At, s.FieldsByType[name][field.Name]), s.readFrom(t, 1<<i, now))
+			left[t] = min(max(fields[i].At, missing[t].At, s.FieldsByType[name][field.Name]), s.readFrom(t, 1<<i, now))
 		}
 		fields[i].At = slices.Min(append(left, fields[i].At))
 		for t, name := range s.Types {
-			if left[t] > fields[i].At {
+			if left[t] > max(fields[i].At, types[t].At) {
 				next.FieldsByType.Raise(name, field.Name, left[t])
 			}
 		}

@@ -20,11 +20,15 @@ func TestClosingAGapVouchesOnlyForWhatFeaturesRead(t *testing.T) {
 		added string
 		whole bool
 	}{
-		{types, "events: [auth], by: [shop], window: 1h", true},
-		{types, "events: [login], by: [card], window: 30d", true},
+		{types, "events: [auth], by: [card], window: 1h", true},
+		{types, "events: [login], by: [device], window: 30d", true},
+		{types, "events: [auth], by: [card, device], window: 10m", true},
+		{types, "events: [auth], by: [device], window: 1h", false},
+		{types, "events: [auth], by: [shop], window: 1h", false},
+		{types, "events: [login], by: [card], window: 30d", false},
 		{types, "events: [auth], by: [card], window: 2h", false},
 		{types, "events: [auth, login], by: [card], window: 30d", false},
-		{types, "events: [login], by: [card], window: 31d", false},
+		{types, "events: [login], by: [device], window: 31d", false},
 		{fields, "events: [auth], by: [card], window: 90d", true},
 		{fields, "events: [auth, login], by: [device], window: 10m", true},
 		{fields, "events: [login], by: [card], window: 30d, distinct: device", true},

@@ -30,6 +30,8 @@ type Set struct {
 	FieldsByType TimesByType `json:"fields_by_type,omitempty"`
 	// Unrestored is the end of the gap of a restore that isn't known to have had all its backup's rows, or zero.
 	Unrestored int64 `json:"unrestored_ms,omitempty"`
+	// UnrestoredAsOf is how recent the newest such backup is known to be. No older one has its rows.
+	UnrestoredAsOf int64 `json:"unrestored_as_of_ms,omitempty"`
 	// Backfilling says that shards have yet to stop taking events under earlier versions,
 	// and to replay their logs for new families.
 	Backfilling bool  `json:"backfilling,omitempty"`
