@@ -8,12 +8,15 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/history/transfer"
 )
 
-// noteGap does what a control seat does for a restore, and returns when that would.
-func (h *history) noteGap() {
+func (h *history) noteGap() { h.noteGapUntil(h.callers[0].host.Wall()) }
+
+// noteGapUntil does what a control seat does for a restore, and returns when that would.
+func (h *history) noteGapUntil(end int64) {
 	now := h.callers[0].host.Wall()
-	note := control.Note{Gaps: h.newestMap().Features.GapsOfAll(now)}
+	note := control.Note{Gaps: h.newestMap().Features.GapsOfAll(end)}
 	if !h.await(func() bool {
 		next, err := control.TakeNote(h.newestMap(), note, 0, now)
 		if next != nil {
@@ -39,4 +42,16 @@ func TestACoordinatorThatHasNotHeardOfAGapGivesNoValue(t *testing.T) {
 	if got := r.Values.At(spend); got.Status != answer.Unavailable || got.Reason != answer.Backfilling {
 		t.Errorf("the sum is %+v", got)
 	}
+}
+
+func TestTheGapOfARestoreEndsOnceTheWindowHasPassedIt(t *testing.T) {
+	h := newHistory(t, feature.Hour)
+	h.noteGapUntil(h.callers[0].host.Wall() + transfer.DatedAhead)
+	h.skip(time.Hour)
+	h.spend(2)
+	if got := h.sum(); got.Status != answer.Unavailable || got.Reason != answer.Backfilling {
+		t.Errorf("a window after the restore, the sum is %+v", got)
+	}
+	h.skip(3 * time.Minute)
+	h.expectSum(answer.Value{Status: answer.OK, Value: 2})
 }
