@@ -243,7 +243,9 @@ func TestRuleAPeerThatCanNoLongerSendAFrameStartsAgain(t *testing.T) {
 	catchUp := s.network.hinderKind(hindrance{to: b, kind: raftMessage})
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a), now(b)), promptly)
 	s.Run(7 * time.Second)
-	kill(b)() // its new streams list the frame
+	b.kill()
+	s.Run(time.Second) // its peers drop its streams, and the new ones list the frame
+	b.start()
 	s.awaitServing(t, b)
 	s.Run(time.Second)
 	catchUp()
@@ -285,6 +287,12 @@ func (s *stage) supplantUnheard(t *testing.T, holder *machine, unaware ...*machi
 	s.moveToSpare(holder)
 	for _, m := range unaware {
 		s.network.hinderKind(hindrance{to: m, kind: raftMessage})
+		s.network.hinderKind(hindrance{to: m, kind: otherItem}) // a new map would have the holder delete its replica
+		for _, other := range s.machines {
+			if other != s.leader && !slices.Contains(unaware, other) { // behind a majority, it would step aside
+				s.network.hinderKind(hindrance{from: other, to: m, kind: beatMessage})
+			}
+		}
 	}
 	s.awaitServing(t, s.spare)
 }
@@ -294,7 +302,7 @@ func TestRuleAReplacedHolderNeitherCoversNorIsCovered(t *testing.T) {
 	zombie := s.followers[0]
 	s.supplantUnheard(t, zombie, zombie)
 	s.storeOn(t, s.spare, s.followers[1])
-	s.readFrom(500*time.Millisecond, s.leader, zombie)
+	s.readUnawareFrom(s.leader, zombie)
 }
 
 func TestRuleOnePeerCanOutdateAnother(t *testing.T) {
@@ -302,7 +310,7 @@ func TestRuleOnePeerCanOutdateAnother(t *testing.T) {
 	zombie, unaware := s.followers[0], s.followers[1]
 	s.supplantUnheard(t, zombie, zombie, unaware)
 	s.storeOn(t, s.spare, s.followers[2], s.followers[3])
-	s.readFrom(500*time.Millisecond, s.leader, zombie, unaware)
+	s.readUnawareFrom(s.leader, zombie, unaware)
 }
 
 // In the next four, two attempts must not both see a count of one.
@@ -345,11 +353,14 @@ func TestRuleACoverDiesWithItsIncarnations(t *testing.T) {
 
 func TestRuleAReplicaThatDeclinesCoversNothing(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
-	defer fillDisk(s.leader)()
+	s.network.hinderKind(hindrance{to: b, kind: raftMessage}) // an entry that it can't write would put it out of service
+	defer fillDisk(b)()
 	s.Run(2 * time.Second)
+	s.awaitServing(t, b)
 	const crossing = 20 * time.Millisecond
-	s.attempt(now(a), now(s.leader), late(b, crossing))
-	s.attempt(now(b), now(s.leader), late(a, crossing))
+	s.network.hinderKind(hindrance{to: a, kind: raftMessage, delay: crossing})
+	s.attempt(now(a), now(b), late(s.leader, crossing))
+	s.attempt(now(s.leader), now(b), late(a, crossing))
 	s.Run(promptly)
 }
 

@@ -216,7 +216,7 @@ func TestRuleAResumeUsesTheLogOfAHolderThatHasJustHandedOver(t *testing.T) {
 // The new holder keeps the seat in a resume, while only the old one's log has what the leader delivered to another shard.
 func TestRuleAResumeUsesTheLogOfAVoterWithoutASeat(t *testing.T) {
 	s := handOverWithoutAVote(t)
-	s.network.hinderKind(hindrance{from: s.leader, to: s.spare, kind: raftMessage})
+	s.network.hinderKind(hindrance{to: s.spare, kind: raftMessage})
 	s.deliverAndLoseTheLeadersDisk()
 }
 
@@ -255,7 +255,7 @@ func (s *stage) writeThroughTheLeader() {
 
 // deliverAndLoseTheLeadersDisk has the leader commit events without the second follower, and deliver them to the other shard.
 func (s *stage) deliverAndLoseTheLeadersDisk() {
-	s.network.hinderKind(hindrance{from: s.leader, to: s.followers[1], kind: raftMessage})
+	s.network.hinderKind(hindrance{to: s.followers[1], kind: raftMessage}) // whoever comes to lead
 	s.writeThroughTheLeader()
 	for _, m := range s.machines {
 		m.cutPower()

@@ -91,6 +91,15 @@ func (s *stage) readFrom(length time.Duration, machines ...*machine) {
 	}
 }
 
+// readUnawareFrom reads for half a second through ever new callers. One that has heard of a seat's new holder
+// would itself turn down the old one's values.
+func (s *stage) readUnawareFrom(machines ...*machine) {
+	for range 10 {
+		s.reader = newCaller(s.world)
+		s.readFrom(50*time.Millisecond, machines...)
+	}
+}
+
 func (m *machine) loseDisk() {
 	m.kill()
 	m.wipe()
@@ -179,7 +188,7 @@ func TestRuleAReplacedHolderCountsForNothing(t *testing.T) {
 		}
 		s.awaitServing(t, s.spare)
 		s.storeOn(t, s.spare, s.followers[1])
-		s.readFrom(500*time.Millisecond, s.leader, zombie)
+		s.readUnawareFrom(s.leader, zombie)
 	}
 }
 
