@@ -359,8 +359,12 @@ func TestRuleAReplicaThatDeclinesCoversNothing(t *testing.T) {
 	s.awaitServing(t, b)
 	const crossing = 20 * time.Millisecond
 	s.network.hinderKind(hindrance{to: a, kind: raftMessage, delay: crossing})
-	s.attempt(now(a), now(b), late(s.leader, crossing))
-	s.attempt(now(s.leader), now(b), late(a, crossing))
+	for range 12 { // a coordinator may get the late replica's values in time, and those count both
+		s.ledger.addGroup()
+		s.attempt(now(a), now(b), late(s.leader, crossing))
+		s.attempt(now(s.leader), now(b), late(a, crossing))
+		s.Run(crossing + 5*time.Millisecond)
+	}
 	s.Run(promptly)
 }
 

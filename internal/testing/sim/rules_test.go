@@ -183,6 +183,7 @@ func TestRuleAReplacedHolderCountsForNothing(t *testing.T) {
 		s := newStage(t, 3)
 		zombie := s.followers[0]
 		s.moveToSpare(zombie)
+		s.network.hinderKind(hindrance{to: zombie, kind: otherItem}) // a new map would have it delete its replica
 		if unaware {
 			isolate(zombie)
 		}
