@@ -25,6 +25,12 @@ func (s *Set) idMemoryOf(f *Feature) int64 {
 	return max(leastIDMemory, f.Window+f.Bucket) + idMemorySlack
 }
 
+// HasDefaultIDMemory reports that each feature has its own.
+func (s *Set) HasDefaultIDMemory() bool { return !s.idMemoryIsSet() }
+
+// SetsIgnorableIDMemory reports the one setting that a cluster with the default takes in its file, and ignores.
+func (s *Set) SetsIgnorableIDMemory() bool { return s.SetsIDMemory && s.IDMemory == leastIDMemory }
+
 // keepsIDMemory refuses another id memory. A file may still say 24h to a cluster that has none, as it did to earlier releases.
 func (s *Set) keepsIDMemory(wanted *Set) error {
 	if wanted.IDMemory == s.IDMemory && (wanted.idMemoryIsSet() || !s.idMemoryIsSet()) {

@@ -122,6 +122,9 @@ func isUnknownType(err error) bool {
 // takeNote takes an export's note, even from a row that is rejected.
 func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.ExportNote, error) {
 	exported, err := readNote(from, e.hasher)
+	if err == nil {
+		err = exported.Fits(e.defs)
+	}
 	if err != nil {
 		return exported, err
 	}

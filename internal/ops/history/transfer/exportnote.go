@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"maps"
 	"time"
 
@@ -17,6 +18,8 @@ type ExportNote struct {
 	AsOf      int64             `json:"as_of"`
 	Kinds     map[string]string `json:"kinds"` // of the fields
 	control.Note
+	// DefaultIDMemory says that each of the source's features had its own id memory, whatever its feature file said.
+	DefaultIDMemory bool `json:"default_id_memory,omitempty"`
 
 	// Counted promises a Total on the last row. Older exports have neither.
 	Counted   bool   `json:"counted,omitempty"`
@@ -37,6 +40,7 @@ func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 		kinds[field.Name] = field.Kind()
 	}
 	note := ExportNote{ClusterID: m.ID, AsOf: asOf, Kinds: kinds, Note: control.Note{Gaps: gaps, Tombstones: m.Tombstones}, Counted: true}
+	note.DefaultIDMemory = defs.HasDefaultIDMemory()
 	note.AddGapsOf(m, asOf, expired)
 	return note
 }
@@ -49,6 +53,16 @@ func (n *ExportNote) AddGapsOf(m *cluster.Map, now int64, expired bool) {
 
 // Alone reports that the note's row has no event, as the export had none.
 func (n *ExportNote) Alone() bool { return n.Total != nil && n.Total.Rows == 0 }
+
+// Fits refuses definitions that may be from the source's own feature file, and yet would count replays that it didn't.
+func (n *ExportNote) Fits(defs *feature.Set) error {
+	if n.DefaultIDMemory && defs.SetsIgnorableIDMemory() {
+		return errors.New("this cluster has id_memory: 24h, but the export's source had the default, which ignores that line, " +
+			"so replays that counted once there would count twice here. " +
+			"Take id_memory out of the feature file, start a new cluster with it in empty folders, and import there")
+	}
+	return nil
+}
 
 // For returns the note for a cluster with these definitions. A name is lacking until the export if the source hadn't
 // declared it, or as another kind, or if the import ignores it.
