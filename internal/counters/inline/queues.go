@@ -6,17 +6,24 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
+// touchesPerTurn bounds what queues do at a stretch, so that a long one doesn't hold up the other keys.
+const touchesPerTurn = 256
+
 // queues hold the touches that wait, and all that came after them on the same key.
 type queues struct {
 	byKey   map[event.Hash]*queue
 	touches int64 // in all of them
 	// told has the keys whose first touch waits for word from the loop, which comes with no more than a wake-up.
 	told []event.Hash
+	// paused has the keys that have had their share of a turn, in the order in which they go on.
+	paused []event.Hash
+	spent  int // the touches that queues have done in this turn
 }
 
 type queue struct {
 	touches []touch
 	told    bool
+	paused  bool
 }
 
 // lateValues are those of touches that have waited. They make a list, newest first.
@@ -95,14 +102,33 @@ func (w *worker) retryWaiting() {
 	w.startLoads()
 }
 
-// drain does a key's touches for as long as they are ready.
-func (w *worker) drain(key event.Hash) {
+// resumePaused shares a turn among the keys that have been paused the longest.
+func (w *worker) resumePaused() {
+	if len(w.queues.paused) == 0 {
+		return
+	}
+	keys := w.queues.paused[:min(len(w.queues.paused), touchesPerTurn)]
+	w.queues.paused = w.queues.paused[len(keys):]
+	for _, key := range keys {
+		if q := w.queues.byKey[key]; q != nil && q.paused {
+			q.paused = false
+			w.drainUpTo(key, touchesPerTurn/len(keys))
+		}
+	}
+	w.startLoads()
+}
+
+// drain follows the end of a key's wait. It does one touch even in a turn that is spent, while the records are at hand.
+func (w *worker) drain(key event.Hash) { w.drainUpTo(key, max(1, touchesPerTurn-w.queues.spent)) }
+
+// drainUpTo does a key's touches for as long as they are ready, and pauses the key after some.
+func (w *worker) drainUpTo(key event.Hash, most int) {
 	q := w.queues.byKey[key]
 	if q == nil {
 		return
 	}
 	var late *lateValues
-	for ; len(q.touches) > 0 && w.ready(&q.touches[0]); q.touches = q.touches[1:] {
+	for ; most > 0 && len(q.touches) > 0 && w.ready(&q.touches[0]); q.touches = q.touches[1:] {
 		t := &q.touches[0]
 		if late == nil || late.command != t.command {
 			w.handOver(late)
@@ -110,11 +136,16 @@ func (w *worker) drain(key event.Hash) {
 		}
 		late.touches, late.values = late.touches+1, w.do(late.values, t)
 		w.queues.touches--
+		w.queues.spent++
+		most--
 	}
-	if w.handOver(late); len(q.touches) == 0 {
+	switch w.handOver(late); {
+	case len(q.touches) == 0:
 		delete(w.queues.byKey, key)
-	} else {
+	case most > 0:
 		w.listen(key, q)
+	case !q.paused:
+		q.paused, w.queues.paused = true, append(w.queues.paused, key)
 	}
 }
 

@@ -94,8 +94,12 @@ func (w *worker) work() {
 	if w.stopped {
 		return
 	}
+	w.queues.spent = 0
 	w.installLoaded()
 	w.retryWaiting()
+	if w.resumePaused(); len(w.queues.paused) > 0 {
+		w.task.Wake()
+	}
 	for turn := 0; ; {
 		cmd := w.last.next.Load()
 		if cmd == nil || w.stopped {
