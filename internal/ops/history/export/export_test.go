@@ -60,7 +60,7 @@ func TestEventLines(t *testing.T) {
 	summary, err := Events(t.Context(), &out, Options{Client: c.Client})
 	note := fmt.Sprintf(`{"cluster_id":%q,"as_of":%d,"kinds":{"account":"key","amount":"integer","card":"key","country":"label",`+
 		`"device":"key","email":"email","ip":"ip","merchant":"key"},"types":{"auth":0,"login":0},`+
-		`"counted":true,"total":{"rows":1,"sum":"%d"}}`, c.Map.ID, summary.AsOf.UnixMilli(), xxhash.Sum64String(`a"b`)*247)
+		`"default_id_memory":true,"counted":true,"total":{"rows":1,"sum":"%d"}}`, c.Map.ID, summary.AsOf.UnixMilli(), xxhash.Sum64String(`a"b`)*247)
 	want := `{"id":"a\"b","type":"auth","time":"1970-01-01T00:00:00.123Z",` +
 		`"fields":{"card":"00000000000000000000000a","amount":-5,"country":"é\n"},"hashed":"` + c.Map.Fingerprint +
 		fmt.Sprintf(`","export_note":%q}`, note) + "\n"
