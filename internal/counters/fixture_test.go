@@ -177,10 +177,10 @@ func (l *memoryLog) Before(time int64, through uint64) (index uint64) {
 	return index
 }
 
-// A countingFS knows how many files are open.
+// A countingFS knows how many files are open, and how often they were read.
 type countingFS struct {
 	vfs.FS
-	open atomic.Int64
+	open, reads atomic.Int64
 }
 
 type countedFile struct {
@@ -198,6 +198,16 @@ func (c *countingFS) count(f vfs.File, err error) (vfs.File, error) {
 
 func (c *countingFS) Create(path string) (vfs.File, error) { return c.count(c.FS.Create(path)) }
 func (c *countingFS) Open(path string) (vfs.File, error)   { return c.count(c.FS.Open(path)) }
+
+func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.fs.reads.Add(1)
+	return f.File.ReadAt(p, offset)
+}
+
+func (f countedFile) ReadCachedAt(p []byte, offset int64) error {
+	f.fs.reads.Add(1)
+	return f.File.ReadCachedAt(p, offset)
+}
 
 func (f countedFile) Close() error {
 	f.fs.open.Add(-1)

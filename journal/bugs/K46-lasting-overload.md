@@ -16,7 +16,10 @@
 **What is left.** The script wants the last seconds to serve half as much as the first, and they don't: 42,800 fell to 20,400, and on slower cores 35,700 to 10,200.
 Most of that isn't overload's doing. With 15 MiB for resident records, the first seconds evict nothing and ask few runs. A steady 18,000 a second was served for 26 s, and then 14,000.
 With 2 GiB, the same overload was served at about 60,000 a second, with no sag and no `unknown`. The rest is the cost of eviction and of asking 20 to 40 runs, which is work on speed.
-No test shows it, since it is a ratio of two timings.
+
+The rate itself is a ratio of two timings, and the simulator charges no time for CPU. So `counters.KnownBugWithLittleMemoryAnEventCostsMoreAsALoadLasts`, which is expected to fail, counts one part of the work.
+Under a steady load on 10,000 devices and as many cards, with 1 MiB, the second 5,000 events took 4,638 reads of runs, and the eighth 22,757. With 64 MiB they took 37 and 67.
+With 2,000 of each, the reads didn't rise.
 
 **Cost.** A stream that is late competes with requests, so their latency rises before any is refused.
 

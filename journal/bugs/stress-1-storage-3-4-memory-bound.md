@@ -62,3 +62,8 @@ In a shortened run of K22's script, a node of 64 MiB had 39 MiB of its own after
 `cmd/velocity/memory_linux_test.go` holds real processes to 1.1 times their bounds. `ErasingAMemberOfManyKeysStaysWithinTheMemoryBound` is expected to fail.
 The parts have `inline.RecordsThatGrowTogetherLeaveLittleUnused`, `ids.ScoringStoredEventsLeavesNothingBehind`, `ids.TheIndexOwnsUpToItsHistories`,
 `runs.FiltersWithoutRoomAreTheSameAndStayInTheirFiles` and `counters.ASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit`.
+
+Two more are expected to fail:
+
+- `counters.KnownBugTheRunsIndexesOutgrowTheMemory` gives a store 32 KiB, since a real node's share would need many GB of runs. Restarted and idle, with 9.6 MB of runs, it takes 59,624 bytes by its own count.
+- `velocity.KnownBugImportChunksAreOutsideTheMemoryBound` sends a node of 80 MiB sixteen chunks of 4 MiB at once. It peaked at about 135 MiB, and at 37 when they came one after another.

@@ -42,3 +42,6 @@ While a node is saturated, `cover.Missing` goes through all waiting notices each
 **Tests.** These failed before: `sim.AShardLogsNoDeliveryOfAnEventThatItHas` (846 and 5,452 rows for 482), `sim.DeliveriesLeaveRoomForLiveWrites`, `sim.AnEventThatIsStoredAfterItsTimeoutNeedsNoDelivery`,
 `coordinator.OnlyProbesGoToAnOverloadedShardUntilOneIsStored`, `coordinator.ManySlowCallsAreSentAgainOnlyOnceTheyAreOvertaken` and `coordinator.ACallThatTimedOutIsInFlightUntilItIsAnsweredOrGivenUp`.
 `pool.TheWindowClosesWhileCallsTimeOutAndOpensAgain` tests new code.
+
+`sim.KnownBugASeventeenthNodeSlowsDeliveries` is expected to fail. After 6,000 unconfirmed events on 64 shards, deliveries go on for 0.4 s of simulated time with 16 nodes, and for 3.9 s with 17.
+With the rest set to zero that was 1.3 s, and the bug no longer showed. The minutes that hundreds of shards would take aren't simulated.

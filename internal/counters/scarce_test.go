@@ -1,0 +1,76 @@
+package counters_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/testing/knownbug"
+)
+
+// A steadyLoad is new events on a fixed number of devices and cards.
+type steadyLoad struct {
+	*story
+	random    *rand.Rand
+	keys, ids int
+}
+
+func newSteadyLoad(t *testing.T, memory int64, keys int) *steadyLoad {
+	return &steadyLoad{story: newStory(t, withoutOracle, func(r *replica) { r.memory = memory }), random: rand.New(rand.NewPCG(1, 1)), keys: keys}
+}
+
+// send returns how often the runs' files were read meanwhile.
+func (l *steadyLoad) send(events int) (reads int64) {
+	before, batch := l.files.reads.Load(), make([]auth, 500)
+	for range events / len(batch) {
+		for i := range batch {
+			l.ids++
+			batch[i] = auth{id: l.ids, device: 1 + l.random.IntN(l.keys), card: 1 + l.random.IntN(l.keys), time: l.now}
+		}
+		l.record(batch...)
+		l.streamAtOnce()
+	}
+	return l.files.reads.Load() - before
+}
+
+// A restart leaves nothing in RAM but the runs' block indexes, and the filters that have room.
+func TestKnownBugTheRunsIndexesOutgrowTheMemory(t *testing.T) {
+	t.Parallel()
+	const memory = 32 << 10
+	l := newSteadyLoad(t, memory, 1<<30)
+	fits := func(events int) error {
+		l.send(events)
+		l.recompute()
+		l.restart()
+		if s := l.Stats(); s.MemoryBytes-s.ResidentBytes-counters.FilterRoom(memory) > memory {
+			return fmt.Errorf("an idle store with %d bytes of runs takes %d of its %d bytes", s.DiskBytes, s.MemoryBytes, memory)
+		}
+		return nil
+	}
+	if err := fits(5000); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "the runs' block indexes are outside the memory bound", fits(55_000))
+}
+
+// A node that is overloaded serves as many events as it can do the work for. This counts one part of that work.
+func TestKnownBugWithLittleMemoryAnEventCostsMoreAsALoadLasts(t *testing.T) {
+	t.Parallel()
+	const keys, stretch = 10_000, 5000
+	steady := func(memory int64) error {
+		l := newSteadyLoad(t, memory, keys)
+		l.send(stretch) // which fills the little memory
+		early := l.send(stretch)
+		l.send(5 * stretch)
+		late := l.send(stretch)
+		if late > 2*early && late > stretch {
+			return fmt.Errorf("%d events took %d reads of runs at first, and %d later", stretch, early, late)
+		}
+		return nil
+	}
+	if err := steady(roomy); err != nil {
+		t.Fatal("with room for every key,", err)
+	}
+	knownbug.Shows(t, "with little memory, the rate sags under lasting overload", steady(1<<20))
+}
