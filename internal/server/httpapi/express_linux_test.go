@@ -262,3 +262,11 @@ func TestDrainingEndsEachConnectionWithItsNextReply(t *testing.T) {
 	idle.expectEnd()
 	stuck.expectEnd()
 }
+
+func TestShutdownClosesAnIdleConnectionWithoutWaiting(t *testing.T) {
+	r := newRig(t, &apitest.Cluster{Answer: func(call *coordinator.Call) { call.Done() }}, time.Hour)
+	idle := r.connect(t)
+	r.express.Drain()
+	r.express.Shutdown(t.Context())
+	idle.expectEnd()
+}

@@ -321,13 +321,17 @@ func TestAMajorityThatCannotStoreGivesItsCountsAsStale(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := busyWorld(t, 3, 1)
-			first := w.traffic.record(w.callers[0]) // so that its keys are resident, since a hung disk loads none
+			w.ledger.addGroup()
+			g, first := w.ledger.newAttempt()
+			w.traffic.retry(g, first) // so that its keys are resident, since a hung disk loads none
 			w.awaitQuiet()
 			for _, m := range w.machines[:c.disks] {
 				defer c.strike(m)()
 			}
 			w.Run(c.after)
-			r := w.traffic.retry(first.group, first.attempt)
+			_, next := w.ledger.newAttempt()
+			next.keys, next.member = first.keys, first.member
+			r := w.traffic.retry(g, next)
 			for _, v := range r.Values.All() {
 				if r.Outcome != c.outcome || v.Status != answer.Stale || v.Reason != c.reason {
 					t.Fatalf("an event was %s, with %+v", r.Outcome, v)
