@@ -15,6 +15,8 @@ type Note struct {
 	feature.Gaps
 	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
 	Restore    Restore             `json:"restore,omitempty"`
+	// BackupAsOf goes with Restore. It is how recent the backup is known to be.
+	BackupAsOf int64 `json:"backup_as_of,omitempty"`
 }
 
 // A Restore says how far the import of a backup has come.
@@ -48,9 +50,11 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 	}
 	switch defs = defs.WithGaps(note.Gaps, now); note.Restore {
 	case RestoreBegun:
-		defs.Unrestored = max(defs.Unrestored, note.End())
+		defs.Unrestored, defs.UnrestoredAsOf = max(defs.Unrestored, note.End()), max(defs.UnrestoredAsOf, note.BackupAsOf)
 	case RestoreWhole:
-		defs.Unrestored = 0
+		if note.BackupAsOf >= defs.UnrestoredAsOf {
+			defs.Unrestored, defs.UnrestoredAsOf = 0, 0
+		}
 	}
 	holdsBack := defs.ReachesInto(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)

@@ -74,6 +74,8 @@ func TestOnlyAWholeBackupClosesItsGap(t *testing.T) {
 		"beside an earlier one":  {[]string{older, whole}, ""},
 		"without its end":        {[]string{pick(0, 1, 2)}, "last row is missing"},
 		"cut, beside an earlier": {[]string{older, pick(0, 1, 2)}, "last row is missing"},
+		"holed, beside another":  {[]string{older, pick(0, 1), pick(4, 5)}, "with 6 rows, and 4 came"},
+		"joined to an earlier":   {[]string{older + pick(0, 1, 4, 5)}, "earlier release"},
 		"without its start":      {[]string{pick(3, 4, 5)}, "with 6 rows, and 3 came"},
 		"without its middle":     {[]string{pick(0, 1, 4, 5)}, "with 6 rows, and 4 came"},
 		"without either end":     {[]string{pick(2, 3)}, "first and last rows are missing"},

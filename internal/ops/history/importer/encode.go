@@ -109,6 +109,9 @@ func (j *job) countExported(e *intake.Event, rejection error) {
 	if rejection == nil || isUnknownType(rejection) {
 		j.tally.Read.Count(e.ID, e.Time.UnixMilli())
 	}
+	if rejection == nil {
+		j.tally.LatestRow = max(j.tally.LatestRow, e.Time.UnixMilli())
+	}
 	if isUnknownType(rejection) {
 		j.droppedTypes++
 	}
@@ -133,6 +136,9 @@ func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.Export
 	j.gaps.Add(note.Gaps)
 	j.origin = max(j.origin, originOf(exported, e.clusterID))
 	j.tally.add(tallyOf(exported))
+	if originOf(exported, e.clusterID).restores() {
+		j.tally.AsOf = max(j.tally.AsOf, exported.AsOf)
+	}
 	return exported, nil
 }
 

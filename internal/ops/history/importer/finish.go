@@ -17,15 +17,21 @@ var (
 	errFeaturesChanged   = errors.New("the history isn't marked complete, since the features changed during the import; run it again")
 	errPartialBackup     = errors.New("the history isn't marked complete, since the backup isn't whole")
 	errPartialRestore    = errors.New("the history isn't marked complete, since an earlier restore was stopped or lacked rows. " +
-		`Import a whole backup, with all its parts in one command, or see "velocity accept-loss"`)
+		`Import that backup whole or a later one, with all its parts in one command, or see "velocity accept-loss"`)
 	errRiskAccepted = errors.New("a risk was accepted during the import, so rows that were loaded may be lost; run it again")
 )
 
 // noteGapsSoFar covers the expired rows that a stopped import reports as done, since the user may not import them again.
-func (r *run) noteGapsSoFar(ended context.Context, book *ledger) error {
+// The gap of a restore lasts until it stopped.
+func (r *run) noteGapsSoFar(ended context.Context, book *ledger, restores bool) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
 	defer cancel()
-	if err := r.sendNote(ctx, control.Note{Gaps: book.Gaps}, 0); err != nil {
+	var note control.Note
+	if restores {
+		note = r.unfinishedRestore(book.Tallies.sum().backupAsOf())
+	}
+	note.Add(book.Gaps)
+	if err := r.sendNote(ctx, note, 0); err != nil {
 		return fmt.Errorf("the cluster wasn't told what the rows so far leave out, so keep all the files in the next run: %w", err)
 	}
 	return nil
@@ -36,7 +42,7 @@ func (r *run) noteGapsSoFar(ended context.Context, book *ledger) error {
 func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	refusal = r.settleBlankFiles(book)
 	completes := r.Complete && book.Totals.Problems() == 0
-	switch flaw := book.Tally.flaw(); {
+	switch flaw := book.Tallies.flaw(); {
 	case completes && book.Totals.Loaded == 0:
 		completes, refusal = false, errNothingToComplete
 	case completes && flaw != "":
@@ -72,8 +78,10 @@ func (r *run) lastNote(book *ledger, completes bool) (note control.Note) {
 	if !completes {
 		note.Add(r.timeSinceExport())
 	}
-	if book.Tally.flaw() == "" {
-		note.Restore = control.RestoreWhole
+	if all := book.Tallies.sum(); book.Tallies.flaw() == "" {
+		note.Restore, note.BackupAsOf = control.RestoreWhole, all.AsOf
+	} else {
+		note.Restore, note.BackupAsOf = control.RestoreBegun, all.backupAsOf()
 	}
 	return note
 }

@@ -51,6 +51,8 @@ type Options struct {
 
 	Progress  func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
 	Surveying func(path string, rows int64)      // likewise, while the amounts are checked
+
+	renewEvery time.Duration // in place of renewGapEvery, for tests
 }
 
 // Totals count rows. Each is loaded, expired or rejected.
@@ -135,12 +137,16 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	book.LogEnds = r.earlier.logEnds
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
-	go r.read(ctx, book.checkpoint, workers, ordered)
+	notes := &announcer{run: r, origin: book.Origin}
+	stopRenewing := notes.renewGap(ctx)
+	go r.read(ctx, book.Next, notes, workers, ordered)
 	var refusal error
 	if err = r.collect(ctx, ordered, book); err != nil {
 		cancel()
-		err = errors.Join(err, r.noteGapsSoFar(ctx, book))
+		stopRenewing()
+		err = errors.Join(err, r.noteGapsSoFar(ctx, book, notes.restores.Load()))
 	} else {
+		stopRenewing()
 		refusal, err = r.finish(ctx, book)
 	}
 	report, err := book.close(err)
@@ -167,7 +173,7 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 		return nil, err
 	}
 	for _, path := range o.Files {
-		in, err := inspect(path, r.Reading.Source)
+		in, err := r.inspect(path)
 		if err != nil {
 			return nil, err
 		}
@@ -177,13 +183,13 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 }
 
 // read starts a job for each batch after a checkpoint. A file that can't be read ends the sequence with a failed job.
-func (r *run) read(ctx context.Context, from checkpoint, workers int, ordered chan<- *job) {
+func (r *run) read(ctx context.Context, from position, notes *announcer, workers int, ordered chan<- *job) {
 	defer close(ordered)
 	work := make(chan *job)
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	defer close(work)
-	notes, turn := &announcer{run: r, origin: from.Origin}, make(chan struct{})
+	turn := make(chan struct{})
 	close(turn)
 	for range workers {
 		wg.Go(func() { r.work(ctx, work, notes) })
@@ -204,7 +210,7 @@ func (r *run) read(ctx context.Context, from checkpoint, workers int, ordered ch
 			return ctx.Err()
 		}
 	}
-	for at := from.Next; at.File < len(r.inputs); at = (position{File: at.File + 1}) {
+	for at := from; at.File < len(r.inputs); at = (position{File: at.File + 1}) {
 		if err := r.readFile(at, submit); err != nil {
 			_ = submit(&job{err: err}) // it fails only if the import has stopped anyway
 			return

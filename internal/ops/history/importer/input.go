@@ -16,11 +16,11 @@ type input struct {
 	*source.Input
 	info   fs.FileInfo // nil for a pipe, which can be read only once
 	empty  bool
-	export bool // as far as its columns tell
+	origin origin // as far as its start tells
 }
 
 // inspect checks that a file can be opened and has a usable header.
-func inspect(path string, o source.Options) (input, error) {
+func (r *run) inspect(path string) (input, error) {
 	in := &source.Input{Path: path}
 	if path == source.Stdin {
 		return input{Input: in}, nil
@@ -34,16 +34,38 @@ func inspect(path string, o source.Options) (input, error) {
 	case !info.Mode().IsRegular():
 		return input{Input: in}, nil
 	}
-	file, err := in.Open(o)
+	file, err := in.Open(r.Reading.Source)
 	if err != nil {
 		return input{}, err
 	}
 	defer file.Close()
 	batch, err := file.Next() // any other error comes again in its turn
-	for err == nil && len(batch.Rows()) == 0 {
-		batch, err = file.Next()
+	for ; err == nil; batch, err = file.Next() {
+		if rows := batch.Rows(); len(rows) > 0 {
+			return input{Input: in, info: info, origin: r.originOfFirst(batch, rows)}, nil
+		}
 	}
-	return input{in, info, errors.Is(err, io.EOF), file.HasNoteColumn()}, nil
+	found := input{Input: in, info: info, empty: errors.Is(err, io.EOF)}
+	if found.empty && file.HasNoteColumn() {
+		found.origin = unnamedExport
+	} else if file.Blank() && r.Empty == EmptyIsBackup {
+		found.origin = anotherCluster
+	}
+	return found, nil
+}
+
+// originOfFirst goes by the first row that can be read.
+func (r *run) originOfFirst(batch source.Batch, rows []source.Row) origin {
+	reader := newRowReader(r)
+	reader.begin(batch)
+	for i := range rows {
+		if _, from, err := reader.read(&rows[i]); from.Fingerprint == r.Hasher.Fingerprint() {
+			return unnamedExport
+		} else if err == nil {
+			break
+		}
+	}
+	return ownRecords
 }
 
 func allRegular(inputs []input) bool {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches differently.
-	checkpointVersion = 5
+	checkpointVersion = 6
 	maxExamples       = 5
 )
 
@@ -26,7 +26,7 @@ type checkpoint struct {
 	RejectsSize int64
 	Gaps        feature.Gaps // that these rows leave
 	Origin      origin
-	Tally       tally
+	Tallies     tallies
 	LogEnds     []uint64 // by shard, before the first row was sent
 }
 
@@ -51,9 +51,7 @@ func openLedger(r *run) (*ledger, error) {
 		if in.empty {
 			book.note(in.Path + " has no rows")
 		}
-		if in.empty && in.export {
-			book.Origin = max(book.Origin, unnamedExport)
-		}
+		book.Origin = max(book.Origin, in.origin)
 	}
 	book.rejects = rejectsFile{path: r.Rejects, size: book.RejectsSize}
 	return book, book.rejects.checkApartFrom(r.inputs)
@@ -100,7 +98,7 @@ func (l *ledger) enter(j *job) error {
 	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
 	l.Gaps.Add(j.gaps)
 	l.Origin = max(l.Origin, j.origin)
-	l.Tally.add(j.tally)
+	l.Tallies.add(j.at.File, j.tally)
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded
 	l.Totals.Incomplete += j.totals.Incomplete
@@ -137,7 +135,7 @@ func (l *ledger) close(stopped error) (Report, error) {
 	}
 	report := Report{Totals: l.Totals, Resumed: l.resumed, Examples: l.examples, Resumable: stopped != nil && l.saved}
 	if stopped == nil {
-		report.PartialBackup = l.Tally.flaw()
+		report.PartialBackup = l.Tallies.flaw()
 	}
 	return report, errors.Join(stopped, l.rejects.close())
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -35,17 +36,22 @@ func readNote(from jsonbody.Provenance, hasher *event.Hasher) (note transfer.Exp
 	return note, nil
 }
 
-// searchOrigin looks ahead for the first note, as in an export that was sorted. A pipe can't be searched.
-func (r *run) searchOrigin(ctx context.Context) origin {
+// searchOrigin looks ahead for each export's first note, and returns the time of one that is another cluster's.
+// If no file starts as an export does, it looks in all. A pipe can't be searched.
+func (r *run) searchOrigin(ctx context.Context) (found origin, asOf int64) {
+	someExport := slices.ContainsFunc(r.inputs, func(in input) bool { return in.origin != ownRecords })
+	found = unnamedExport
 	for _, in := range r.inputs {
-		if in.info == nil {
+		if in.info == nil || someExport && in.origin == ownRecords {
 			continue
 		}
-		if note, err := readNote(r.firstNote(ctx, in.Path), r.Hasher); err == nil {
-			return originOf(note, r.cluster.Map.ID)
+		if note, err := readNote(r.firstNote(ctx, in.Path), r.Hasher); err != nil {
+			continue
+		} else if found = originOf(note, r.cluster.Map.ID); found.restores() {
+			return found, note.AsOf
 		}
 	}
-	return unnamedExport
+	return found, 0
 }
 
 // firstNote leaves a file's errors for the reading that loads it.

@@ -12,6 +12,46 @@ type tally struct {
 	Starts, Ends  int  // notes without a total, and with one
 	Uncounted     bool // some export is of a release that wrote no totals
 	Selection     bool
+	AsOf          int64 // of the newest export of another cluster
+	LatestRow     int64 // its time
+}
+
+// tallies has those of the files with exported rows, by their place in the command.
+type tallies map[int]tally
+
+func (t *tallies) add(file int, more tally) {
+	if more == (tally{}) {
+		return
+	} else if *t == nil {
+		*t = tallies{}
+	}
+	more.add((*t)[file])
+	(*t)[file] = more
+}
+
+func (t tallies) sum() (all tally) {
+	for _, file := range t {
+		all.add(file)
+	}
+	return all
+}
+
+// flaw leaves out the files of releases that wrote no totals, if others have some. Their rows would stand in for missing ones.
+func (t tallies) flaw() string {
+	all, counted := t.sum(), tally{}
+	if !all.counted() {
+		return all.flaw()
+	}
+	for _, file := range t {
+		if file.counted() || !file.Uncounted {
+			counted.add(file)
+		}
+	}
+	flaw := counted.flaw()
+	if flaw != "" && all.Uncounted {
+		flaw += " (unless an earlier release's backup is split or joined to it, and needs a command of its own)"
+	}
+	return flaw
 }
 
 func tallyOf(note transfer.ExportNote) tally {
@@ -29,6 +69,17 @@ func (t *tally) add(more tally) {
 	t.Written.Add(more.Written)
 	t.Starts, t.Ends = t.Starts+more.Starts, t.Ends+more.Ends
 	t.Uncounted, t.Selection = t.Uncounted || more.Uncounted, t.Selection || more.Selection
+	t.AsOf, t.LatestRow = max(t.AsOf, more.AsOf), max(t.LatestRow, more.LatestRow)
+}
+
+func (t *tally) counted() bool { return t.Starts+t.Ends > 0 }
+
+// backupAsOf returns how recent the backup is known to be: by its notes, or without any by its rows.
+func (t tally) backupAsOf() int64 {
+	if t.AsOf != 0 {
+		return t.AsOf
+	}
+	return max(t.LatestRow-transfer.DatedAhead, 0)
 }
 
 // flaw says why the rows aren't all those of their backups, or is empty.
@@ -38,11 +89,13 @@ func (t *tally) flaw() string {
 		return "it is a selection by --id-prefix"
 	case t.Starts > t.Ends:
 		return "its last row is missing, as when an export or a copy is cut short"
-	case t.Read.Rows > 0 && t.Ends == 0 && !t.Uncounted:
+	case t.Uncounted && !t.counted():
+		return ""
+	case t.Read.Rows > 0 && t.Ends == 0:
 		return "its first and last rows are missing, which have its export_note"
-	case t.Read.Rows < t.Written.Rows || t.Read.Rows > t.Written.Rows && !t.Uncounted:
+	case t.Read.Rows != t.Written.Rows:
 		return fmt.Sprintf("it was written with %d rows, and %d came", t.Written.Rows, t.Read.Rows)
-	case t.Read != t.Written && !t.Uncounted:
+	case t.Read != t.Written:
 		return "some of its rows are missing or changed, though their number is right"
 	}
 	return ""
