@@ -11,3 +11,4 @@
 **Limit.** A part that has lost both notes is dated by its latest row, less the 61 s that events may be ahead. A backup from between then and its true time still clears the mark.
 
 **Test.** `importer.AnOlderBackupDoesNotMakeUpForAPartialOne`.
+`importer.AnOlderBackupDoesNotMakeUpForAPartWithoutNotes` shows the limit.

@@ -11,3 +11,4 @@
 **Limit.** A backup in a pipe, or joined on below other rows, is still noticed only when its rows come.
 
 **Test.** `importer.ARestoreFlagsBeforeTheFilesThatAreNamedFirst`.
+`importer.ABackupInAPipeFlagsTheFilesBeforeIt` shows the limit.
