@@ -57,6 +57,7 @@ type shard struct {
 	unwritableSince time.Duration
 	filling         [wire.Confirm]*frame // by kind
 	overload        overload
+	slowness        slowness
 	answered        time.Duration // when the latest frame that has resolved a part was made
 	askedAgainAt    time.Duration // when it was last sent a part that it had left unanswered
 }
@@ -154,11 +155,13 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	default:
 		call.Outcome = answer.Refused
 	}
+	call.next, c.finished = c.finished, call
 	if call.started() && !call.standsIn {
-		c.RoundTrips.note(call, now)
-	}
-	if call.next, c.finished = c.finished, call; c.linger(call, now) {
-		return
+		if c.noteSlowness(call, now); !c.othersKeepUp(call, now) {
+			if c.RoundTrips.note(call, now); c.linger(call, now) {
+				return
+			}
+		}
 	}
 	if c.leaveFrames(call, stored, now); call.started() {
 		c.deactivate(call)

@@ -2,8 +2,6 @@ package pool
 
 import (
 	"math"
-	"slices"
-	"sort"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
@@ -21,13 +19,13 @@ const (
 
 	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
 	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
-	// A call with time to spare is refused only once it is in a coordinator.Hurry.
+	// Calls with time to spare have a line of their own, which is no sign of overload, until they are in a coordinator.Hurry.
 	burstFor     = 500 * time.Millisecond
 	sheddingWait = 5 * time.Millisecond
 	calmAfter    = time.Second
 	mostWaiting  = 1 << 17
 	sweepEvery   = time.Millisecond
-	sparedGrain  = 50 * time.Millisecond // lets spared calls expire together
+	patientGrain = 50 * time.Millisecond // lets patient calls change lines together
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -37,30 +35,23 @@ const (
 type queue struct {
 	timer *shorttimer.Timer
 
-	mu      spin.Mutex
-	waiting []waitingCall // from head on
-	head    int
-	spare   [][]*coordinator.Call
-	dueAt   time.Duration // of the next flush
-	turn    int
-	sending int // bounds how deep calls that are started from Done can nest
-	holding int // calls of Together in progress
-	closed  bool
+	mu               spin.Mutex
+	hurried, patient line
+	patientWentLast  bool
+	spare            [][]*coordinator.Call
+	dueAt            time.Duration // of the next flush
+	turn             int
+	sending          int // bounds how deep calls that are started from Done can nest
+	holding          int // calls of Together in progress
+	closed           bool
 
 	window    window
 	started   int64         // calls given to the lanes
-	fullSince time.Duration // zero unless the window has held calls back ever since
-	expiresAt time.Duration // no waiting call's deadline is earlier
+	fullSince time.Duration // zero unless the window has held hurried calls back ever since
 	shedAt    time.Duration
 }
 
-type waitingCall struct {
-	call            *coordinator.Call
-	since, deadline time.Duration
-	spared          bool // by shedding; these are the first in the queue
-}
-
-func (q *queue) length() int { return len(q.waiting) - q.head }
+func (q *queue) length() int { return q.hurried.length() + q.patient.length() }
 
 // Submit starts a call. It may write to sockets, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
@@ -121,8 +112,17 @@ func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
 }
 
 func (q *queue) add(call *coordinator.Call, now time.Duration) {
-	q.waiting = append(q.waiting, waitingCall{call: call, since: now, deadline: now + call.Timeout})
-	q.expiresAt = min(q.expiresAt, now+call.Timeout)
+	w := waitingCall{call: call, since: now, deadline: now + call.Timeout}
+	if w.limit = (w.deadline - coordinator.Hurry - sheddingWait).Truncate(patientGrain); call.Timeout > coordinator.Hurry && w.limit > now {
+		q.patient.add(w)
+	} else {
+		q.hurry(w, now)
+	}
+}
+
+func (q *queue) hurry(w waitingCall, now time.Duration) {
+	w.since, w.limit = now, w.deadline
+	q.hurried.add(w)
 }
 
 func (p *Pool) sendOverdue() {
@@ -197,68 +197,74 @@ func (p *Pool) room(now time.Duration) int {
 	return q.window.allows(p.fullBatch()) - int(q.started-finished)
 }
 
-// take removes the oldest calls, as many as there is room for, and notes whether that leaves a backlog.
+// take removes as many calls as there is room for, and notes whether that leaves a backlog of hurried ones.
 // If those make two batches it takes one, and reports that more can follow at once.
 func (q *queue) take(room, batch int, now time.Duration) (calls []*coordinator.Call, more bool) {
 	if last := len(q.spare) - 1; last >= 0 {
 		calls, q.spare = q.spare[last], q.spare[:last]
 	}
-	if q.length() <= room {
+	if share := max(room-q.patient.length(), (room+1)/2, 0); q.hurried.length() <= share {
 		q.fullSince = 0
 	} else if q.fullSince == 0 {
 		q.fullSince = now
 	}
-	count := min(q.length(), room)
+	count, allFit := min(q.length(), room), q.length() <= room
 	if more = count >= 2*batch; more {
 		count = batch
 	}
-	for ; len(calls) < count; q.head++ {
-		calls = append(calls, q.waiting[q.head].call)
+	for len(calls) < count {
+		calls = append(calls, q.nextLine(allFit).takeFirst())
 	}
 	q.started += int64(len(calls))
-	if q.head > len(q.waiting)/2 {
-		q.waiting, q.head = slices.Delete(q.waiting, 0, q.head), 0
-	}
+	q.hurried.compact()
+	q.patient.compact()
 	return calls, more
 }
 
-// expire removes the calls that the window has held back until their deadline, or all once the queue is closed.
-func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
-	if !q.closed && (q.fullSince == 0 || now+sweepEvery < q.expiresAt) {
-		return nil
+// nextLine has the lines take turns while room is short, so that neither starves the other. Otherwise calls keep their order.
+func (q *queue) nextLine(allFit bool) *line {
+	if allFit || q.hurried.length() == 0 || q.patient.length() == 0 {
+		q.patientWentLast = q.patient.since() < q.hurried.since()
+	} else {
+		q.patientWentLast = !q.patientWentLast
 	}
-	q.expiresAt = never
-	kept := slices.DeleteFunc(q.waiting[q.head:], func(w waitingCall) bool {
-		if q.closed || w.deadline <= now+2*sweepEvery {
-			refused = append(refused, w.call)
-			return true
-		}
-		q.expiresAt = min(q.expiresAt, w.deadline)
-		return false
-	})
-	q.waiting = q.waiting[:q.head+len(kept)]
+	if q.patientWentLast {
+		return &q.patient
+	}
+	return &q.hurried
+}
+
+// expire moves the calls that have no more time to spare to the hurried line.
+// It removes those that the window has held back until their deadline, or all once the queue is closed.
+func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
+	refuse := func(w waitingCall) { refused = append(refused, w.call) }
+	if q.closed {
+		q.hurried.sweep(never, refuse)
+		q.patient.sweep(never, refuse)
+		return refused
+	}
+	if q.patient.limit <= now {
+		q.patient.sweep(now, func(w waitingCall) { q.hurry(w, now) })
+	}
+	if q.fullSince != 0 && q.hurried.limit <= now+sweepEvery {
+		q.hurried.sweep(now+2*sweepEvery, refuse)
+	}
 	return refused
 }
 
 // shed moves the excess to refused, if the backlog is more than a burst.
 func (q *queue) shed(refused []*coordinator.Call, now time.Duration) []*coordinator.Call {
 	tooMany := q.length() > mostWaiting
-	if overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || tooMany; q.fullSince == 0 || !overloaded {
-		return refused
-	}
-	first := q.head + sort.Search(q.length(), func(i int) bool { return !q.waiting[q.head+i].spared })
-	kept, next := first, first
-	for ; next < len(q.waiting) && now-q.waiting[next].since > sheddingWait; next++ {
-		w := q.waiting[next]
-		w.deadline, w.spared, q.shedAt = (w.deadline - coordinator.Hurry).Truncate(sparedGrain), true, now
-		if tooMany || w.deadline <= now {
-			refused = append(refused, w.call)
-			continue
+	if overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || tooMany; q.fullSince != 0 && overloaded {
+		for q.hurried.since() < now-sheddingWait {
+			refused, q.shedAt = append(refused, q.hurried.takeFirst()), now
 		}
-		q.waiting[kept], q.expiresAt = w, min(q.expiresAt, w.deadline)
-		kept++
 	}
-	q.waiting = slices.Delete(q.waiting, kept, next)
+	if l := &q.patient; q.length() > mostWaiting { // those that have waited for longer than a burst keep their places
+		for l.length() > 0 && now-l.waiting[len(l.waiting)-1].since <= burstFor {
+			refused = append(refused, l.takeLast())
+		}
+	}
 	return refused
 }
 

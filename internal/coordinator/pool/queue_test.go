@@ -70,7 +70,7 @@ func TestLastingOverloadShedsTheExcessAndKeepsTheWaitShort(t *testing.T) {
 	if len(q.sent) != 20_000 || len(q.sent)+len(q.refused)+q.length() != 40_000 {
 		t.Errorf("%d calls were sent, %d refused, and %d wait", len(q.sent), len(q.refused), q.length())
 	}
-	if waited := q.now - q.waiting[q.head].since; waited > sheddingWait {
+	if waited := q.now - q.hurried.since(); waited > sheddingWait {
 		t.Errorf("the oldest call has waited %v", waited)
 	}
 

@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+)
+
+// A caller has one window for all shards. So calls that time out may fill it, or close it, only if no shard on other nodes
+// keeps up. Otherwise the slow shard is left to decline what it has no room for.
+
+const (
+	// A shard is slow while more than one in missWeight+1 of its latest calls have ended without its answer.
+	missWeight = 4
+	// mostMisses bounds how long a shard's past counts, for it or against it.
+	mostMisses = 64
+)
+
+// slowness is how well one shard has lately kept up with a coordinator's calls.
+type slowness struct {
+	misses   int // weighted, less the answers
+	missedAt time.Duration
+}
+
+func (s *slowness) lasts(now time.Duration) bool { return s.misses > 0 && now-s.missedAt < lingerFor }
+
+// noteSlowness takes a call that is ending.
+func (c *Coordinator) noteSlowness(call *Call, now time.Duration) {
+	for i := range call.parts {
+		if p, s := &call.parts[i], &c.shards[call.parts[i].Shard].slowness; p.resolved {
+			s.misses = max(s.misses-1, -mostMisses)
+		} else {
+			s.misses, s.missedAt = min(s.misses+missWeight, mostMisses), now
+		}
+	}
+}
+
+// othersKeepUp reports that a call lacks a shard's answer, while a shard on other nodes isn't slow.
+func (c *Coordinator) othersKeepUp(call *Call, now time.Duration) bool {
+	i := slices.IndexFunc(call.parts, func(p part) bool { return !p.resolved })
+	if i < 0 {
+		return false
+	}
+	late := c.layout.Shard(call.parts[i].Shard).Seats
+	elsewhere := func(id cluster.NodeID) bool { return !slices.Contains(late, id) }
+	for id := range c.shards {
+		if !c.shards[id].slowness.lasts(now) && slices.ContainsFunc(c.layout.Shard(cluster.ShardID(id)).Seats, elsewhere) {
+			return true
+		}
+	}
+	return false
+}
