@@ -6,7 +6,7 @@
 [The manual](../docs/performance.md#this-release) has every run, the warm-ups too.
 
 **Result.** The median p99 was 1.62 ms against 1.65, and the CPU for an event 15.8 µs against 15.9: no difference that three runs can show. The p99.9 was worse in all three pairs, 3.5 to 3.7 ms against 2.7 to 3.4.
-We didn't look for the cause.
+A second series, of `2363ddd`, had a p99 of 1.58 against 1.52, and a *better* p99.9 in all three pairs. So both differences are probably noise.
 
 **What it doesn't show.** A fresh cluster has few runs, so it hardly pays for [the longer id memory](bugs/K19-an-id-counts-twice.md), which doubles the log and the filters that a new id asks.
 HTTP, gRPC and five minutes at the peak weren't timed.

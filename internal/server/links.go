@@ -40,6 +40,7 @@ func (s *server) serveLink(c *connection) {
 	case hello.Prompt:
 		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return promptPeer{in} })
 	default:
+		s.noteAddress(hello)
 		s.peers.heardFrom(hello.From)
 		err = in.receiveBulk(conn)
 	}

@@ -177,6 +177,17 @@ func (o *outage) changed(down error) {
 	}
 }
 
+// A move is a change of address that a peer has told of, and that the map lacks.
+type move struct{ from, to string }
+
+// noteAddress lets a node that has only the map reach a peer that has moved, without which the control shard may be unable to record that.
+func (s *server) noteAddress(h *link.Hello) {
+	v := s.view.Load()
+	if peer := v.memberFor(h); peer != nil && h.Addr != "" && h.MapVersion >= v.Version && s.Map.NodeNamed(h.Name) == nil {
+		s.moved.Store(h.From, move{peer.Addr, h.Addr})
+	}
+}
+
 func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (*link.Conn, error) {
 	v := s.view.Load()
 	peer := v.Node(id)
@@ -185,7 +196,14 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	}
 	hello := link.NewHello(v.Map, s.id, id)
 	hello.Peer, hello.Prompt, hello.Name, hello.ToName, hello.MapDigest = true, prompt, s.Name, peer.Name, v.digest
-	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, hello)
+	if self := v.Node(s.id); self != nil && len(s.Join) == 0 {
+		hello.Addr = self.Addr
+	}
+	addr := peer.Addr
+	if moved, heard := s.moved.Load(id); heard && moved.(move).from == addr {
+		addr = moved.(move).to
+	}
+	conn, _, err := link.Dial(ctx, addr, s.peerTLS, hello)
 	if errors.Is(err, link.ErrRemoved) {
 		s.node.NoteRemoved()
 	}

@@ -82,6 +82,7 @@ type server struct {
 	draining atomic.Bool
 	metrics  *metrics.Registry
 	peers    *peers
+	moved    sync.Map // a move for each cluster.NodeID
 	loop     *realhost.Loop
 	witness  *witness.Witness
 	node     *node.Node // the loop's

@@ -21,3 +21,5 @@ a majority of other seats has intact logs open. They needn't serve, or a bad sec
 
 **Tests.** In the simulator: `APassingReadErrorCostsAReplicaNeitherItsProofNorItsLog` failed before the fix, and `ReadErrorsOnAllDisksAtOnceLoseNoLog` after the first step. `UnreadableFilesAreMadeAgain`,
 `AnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown` and `AnUnreadableLogDoesNotHoldUpAResume` cover the rest.
+
+The tester's script fails reads by a file's name, and a run that is made again may get the same name, so it still reports its bug in some runs. With the fault ended once the file is deleted, it passed 3 of 3.

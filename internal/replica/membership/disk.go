@@ -1,8 +1,11 @@
 package membership
 
 import (
+	"slices"
+
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/witness"
 )
 
@@ -72,9 +75,11 @@ type reminder struct {
 
 // reminderFor returns what this replica's log and the peer's earlier beats show.
 func (s *self) reminderFor(p *peer) (r reminder) {
-	for _, seat := range s.state.Seats {
+	for i, seat := range s.state.Seats {
+		// A founder's entry can be committed before its own disk has the term. Its marker comes only after that.
+		marked := slices.ContainsFunc(s.state.Seats, func(other Seat) bool { return other.Marked>>i&1 != 0 })
 		if core.NodeOf(seat.Holder) == p.node {
-			r = reminder{seat.Holder, seat.Reached}
+			r = reminder{seat.Holder, Progress{Term: seat.Reached.Term * entry.Flag(marked), Index: seat.Reached.Index}}
 		}
 	}
 	if sameDisk(r.holder, p.id) {

@@ -180,12 +180,7 @@ func changeAddress(t *testing.T, stop func(*devcluster.Node)) {
 	c := devtest.Start(t, devcluster.Options{})
 	joined, moved := join(t, c, ""), c.Nodes[2]
 	stop(moved)
-	_, port, _ := net.SplitHostPort(moved.Addr)
-	moved.Addr = net.JoinHostPort("127.0.0.2", port)
-	setFlag(moved, "--listen", moved.Addr)
-	for _, n := range c.Nodes[:3] {
-		setFlag(n, "--peers", peersOf(c.Nodes[:3]...))
-	}
+	giveNewAddress(c, moved)
 	for _, n := range c.Nodes[:2] {
 		n.Kill()
 		must.Succeed(t, os.Remove(n.LogFile))
@@ -220,4 +215,34 @@ func TestAFormerClustersWriteAheadLogIsRefusedOnceTheClusterIsFound(t *testing.T
 	empty(t, n)
 	start(t, n)
 	awaitCount(t, n, 2)
+}
+
+// The map can't change before the control shard serves, and its joined seats can't serve before they have reached the moved one.
+func TestANodeMayChangeItsAddressWhileAllAreStopped(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	record(t, dial(t, c.Nodes[0]), 5)
+	for _, n := range c.Nodes[:2] {
+		successor := join(t, c, "")
+		devtest.Eventually(t, func() error { // it is refused until the last move has been reported
+			if result := devtest.Run(t, reach(c, "node", "drain", n.Name)...); result.Code != 0 {
+				return fmt.Errorf("%s didn't take over: %+v", successor.Name, result)
+			}
+			return nil
+		})
+	}
+	killAll(c)
+	giveNewAddress(c, c.Nodes[2])
+	start(t, c.Nodes...)
+	awaitCount(t, c.Nodes[2], 5)
+}
+
+// giveNewAddress moves one of the first nodes, in all their flags.
+func giveNewAddress(c *devcluster.Cluster, moved *devcluster.Node) {
+	_, port, _ := net.SplitHostPort(moved.Addr)
+	moved.Addr = net.JoinHostPort("127.0.0.2", port)
+	setFlag(moved, "--listen", moved.Addr)
+	for _, n := range c.Nodes[:3] {
+		setFlag(n, "--peers", peersOf(c.Nodes[:3]...))
+	}
 }

@@ -236,3 +236,27 @@ func TestAReturningNodeDoesNotCondemnDisksWhoseRiskWasAccepted(t *testing.T) {
 		t.Errorf("the resumed replicas are now %+v and %+v", s.followers[0].status(), s.followers[1].status())
 	}
 }
+
+// The other two can elect a founder, and commit its entry, before its own disk has saved the term.
+func TestAFounderWhoseDiskHangsIsNotTakenForAnOlderOne(t *testing.T) {
+	for founder := range 2 {
+		s := newStageOfThree(t)
+		s.network.hindered = nil
+		s.traffic.mustRecord(t, s.callers[0])
+		s.Run(time.Second)
+		release := s.network.hinderKind(hindrance{kind: grantMessage})
+		for _, m := range s.machines {
+			m.cutPower()
+		}
+		s.machines[2].wipe()
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.Run(time.Second)
+		hangDisk(s.machines[founder])
+		release()
+		s.Run(time.Second)
+		cutPower(s.machines[founder])()
+		s.awaitHealth("with one disk lost")
+	}
+}

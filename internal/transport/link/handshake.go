@@ -39,6 +39,7 @@ type Hello struct {
 	Peer        bool           `json:"peer,omitempty"`   // replicas' traffic, as opposed to requests
 	Prompt      bool           `json:"prompt,omitempty"` // a peer's link for small frames, which the loop reads
 	Name        string         `json:"name,omitempty"`   // a peer's
+	Addr        string         `json:"addr,omitempty"`   // a peer's own, by its settings
 	To          cluster.NodeID `json:"to,omitempty"`
 	ToName      string         `json:"to_name,omitempty"` // from a peer
 	Cluster     string         `json:"cluster,omitempty"`
