@@ -260,3 +260,39 @@ func TestAFounderWhoseDiskHangsIsNotTakenForAnOlderOne(t *testing.T) {
 		s.awaitHealth("with one disk lost")
 	}
 }
+
+// A hole is reported until it is released, and a write behind it that the leader never gets holds that up.
+func TestKnownBugAHoleThatWasRecoveredFromCountsAgainAfterAReboot(t *testing.T) {
+	s := newStageOfThree(t)
+	healed, other := s.followers[0], s.followers[1]
+	var first []byte
+	for range 2 {
+		s.event = nil
+		s.ledger.addGroup()
+		s.send(func(*request) {}, healed)
+		if s.Run(20 * time.Millisecond); first == nil {
+			first = s.builder.Append(nil, s.hasher, s.head)[:8]
+		}
+	}
+	healed.cutPower()
+	spoilFirstWrite(t, healed, first)
+	healed.start()
+	s.awaitServing(t, healed)
+	s.Run(time.Second)
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	right := other.disk
+	other.wipe()
+	s.network.hindered = nil
+	for _, m := range s.machines {
+		m.start()
+	}
+	var waits error
+	if !s.RunUntil(s.leader.serves, 10*time.Second) {
+		waits = fmt.Errorf("with one disk lost, the shard waits for %s", s.leader.status().WaitingFor)
+	}
+	knownbug.Shows(t, "a hole counts again after a reboot", waits)
+	other.cutPower()
+	other.disk = right
+}
