@@ -16,7 +16,7 @@ import (
 // It belongs to the coordinator from Submit until Done, and can then be reused.
 type Call struct {
 	Map   *cluster.Map // whose definitions encoded Event
-	Event []byte       // the coordinator writes the call's event.Sender into it
+	Event []byte       // the coordinator writes the call's event.Call into it
 	// Write records the event. Without it, Families are read with Event's fields as their keys.
 	Write    bool
 	Families event.FamilyMask
@@ -58,7 +58,7 @@ type progress struct {
 	asOfAt          time.Duration // when AsOf was taken
 	retryAt, pause  time.Duration // the pause is before the next retry
 
-	sender     event.Sender
+	marks      event.Call
 	version    uint32 // of Event's definitions
 	parts      []part
 	unresolved int
@@ -95,7 +95,7 @@ func (c *Call) Begin(h host.Host) time.Duration {
 	c.AsOf, c.Duplicate = h.Wall(), false
 	c.progress = progress{
 		began: now, deadline: now + c.Timeout, asOfAt: now, retryAt: now + askSilentAfter, pause: firstPause,
-		position: -1, parts: c.parts, seats: c.seats[:0], sender: max(event.Sender(h.Rand()>>33), 1),
+		position: -1, parts: c.parts, seats: c.seats[:0], marks: event.NewCall(h.Rand()),
 	}
 	c.divide()
 	return now
@@ -118,7 +118,7 @@ func (c *Call) Refuse(reason answer.Reason) {
 // divide empties the call's values, and gives it a part for each of its shards. A malformed event has none.
 func (c *Call) divide() {
 	c.Values.Reset(len(c.Map.Features.Features))
-	c.sender.Mark(c.Event)
+	c.marks.Mark(c.Event)
 	var room [8]cluster.Part
 	var split []cluster.Part
 	var e event.Event

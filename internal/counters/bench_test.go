@@ -52,7 +52,7 @@ var referenceFrames = sync.OnceValue(func() (frames [][]byte) {
 			encoded = referenceEvent(defs, generator, n)
 			recent[n%len(recent)] = encoded
 		}
-		event.Sender(n).Mark(encoded)
+		event.Call{Sender: event.Sender(n), Variant: 1}.Mark(encoded)
 		var e event.Event
 		_ = e.Decode(encoded) // it was just encoded
 		var families event.FamilyMask

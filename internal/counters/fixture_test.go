@@ -103,7 +103,7 @@ func (a auth) appendRow(dst []byte, defs *feature.Set) []byte {
 		b.SetLabel(outcomeField, "declined")
 	}
 	encoded := b.Append(nil, hasher, event.Head{ID: fmt.Sprint(a.id), Time: a.time, Version: a.version})
-	a.sender.Mark(encoded)
+	event.Call{Sender: a.sender, Variant: 1}.Mark(encoded)
 	return event.AppendRow(dst, 0, a.families(defs), encoded)
 }
 

@@ -35,7 +35,7 @@ func onCard(card, id int, time int64, sender event.Sender) *Batch {
 	var b event.Builder
 	b.SetIdentifier(0, event.Hash{Hi: 1 + uint64(card)})
 	encoded := b.Append(nil, hasher, event.Head{ID: strconv.Itoa(id), Time: time, Version: 1})
-	sender.Mark(encoded)
+	event.Call{Sender: sender, Variant: 1}.Mark(encoded)
 	return &Batch{Rows: event.AppendRow(nil, 0, 1, encoded)}
 }
 

@@ -52,7 +52,6 @@ func (b *Builder) Append(dst []byte, hasher *Hasher, head Head) []byte {
 	start := len(dst)
 	dst = append(dst, make([]byte, prefixSize)...)
 	dst = binary.AppendUvarint(dst, uint64(head.Version))
-	content := len(dst)
 	dst = appendHead(dst, head.Time, head.Type, b.identifiers, b.integers, b.labels)
 	for m := b.identifiers; m != 0; m &= m - 1 {
 		dst = b.hashes[m.first()].Append(dst)
@@ -63,9 +62,7 @@ func (b *Builder) Append(dst []byte, hasher *Hasher, head Head) []byte {
 	for m := b.labels; m != 0; m &= m - 1 {
 		dst = codec.AppendBytes(dst, b.texts[m.first()])
 	}
-	variant := hasher.copies.hash(dst[content:]).Lo
 	dst = codec.AppendBytes(dst, head.ID)
 	hasher.ID(dst[len(dst)-len(head.ID):]).Append(dst[:start])
-	binary.LittleEndian.PutUint32(dst[start+HashSize:], variant)
 	return dst
 }

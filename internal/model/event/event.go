@@ -20,7 +20,8 @@ import (
 const MaxFields = 64
 
 const (
-	senderAt   = HashSize + 4
+	variantAt  = HashSize
+	senderAt   = variantAt + 4
 	prefixSize = senderAt + 4
 
 	timeAndTypeSize = 9
@@ -39,8 +40,7 @@ func (m FieldMask) count() int { return bits.OnesCount64(uint64(m)) }
 
 func (m FieldMask) first() uint8 { return uint8(bits.TrailingZeros64(uint64(m))) }
 
-// A CopyID is the hash of an event's id, and a 32-bit checksum of its type, time and fields as they were sent.
-// Among many copies of one id some share a CopyID, so it names a copy only together with a Sender other than zero.
+// A CopyID is the hash of an event's id, and its Call's variant. That is zero in an import.
 type CopyID struct {
 	Hi          uint64
 	Lo, Variant uint32
@@ -48,17 +48,6 @@ type CopyID struct {
 
 // ID returns the hash of the event id.
 func (c CopyID) ID() Hash { return Hash{c.Hi, c.Lo} }
-
-// A Sender is a random number below 1<<31 that marks one call's copy, so that a call which is sent again can tell that
-// copy from an equal one of an earlier call. It is zero in an import.
-type Sender uint32
-
-// Mark writes the sender into an encoded event, if that is long enough to be one.
-func (s Sender) Mark(raw []byte) {
-	if len(raw) >= prefixSize {
-		binary.LittleEndian.PutUint32(raw[senderAt:], uint32(s))
-	}
-}
 
 // An Event is a decoded view of encoded bytes, which it doesn't copy.
 type Event struct {
@@ -83,7 +72,7 @@ func (e *Event) Decode(raw []byte) error {
 	if len(raw) < prefixSize || at+timeAndTypeSize > len(raw) {
 		return codec.ErrMalformed
 	}
-	e.raw, e.Copy, e.Sender = raw, ReadCopyID(raw), Sender(binary.LittleEndian.Uint32(raw[senderAt:]))
+	e.raw, e.Copy, e.Sender = raw, ReadCopyID(raw), Sender(binary.LittleEndian.Uint32(raw[senderAt:])&^randomVariant)
 	e.Version, e.Time, e.Type = uint32(version), int64(binary.LittleEndian.Uint64(raw[at:])), raw[at+timeAndTypeSize-1]
 	identifiers, at := uvarintAt(raw, at+timeAndTypeSize)
 	integers, at := uvarintAt(raw, at)
@@ -129,7 +118,7 @@ func skipBytes(data []byte, at int) (end int) {
 // ReadCopyID returns the CopyID of an encoded event that is known to be well formed.
 func ReadCopyID(raw []byte) CopyID {
 	id := ReadHash(raw)
-	return CopyID{id.Hi, id.Lo, binary.LittleEndian.Uint32(raw[HashSize:])}
+	return CopyID{id.Hi, id.Lo, binary.LittleEndian.Uint32(raw[variantAt:])}
 }
 
 // Bytes returns the encoding.
@@ -185,10 +174,9 @@ func (e *Event) Digest(field uint8) Hash {
 	}
 }
 
-// AppendSlim appends the event with only the fields in keep. Its CopyID stays the same.
+// AppendSlim appends the event with only the fields in keep, and without a checksum of the others.
 func (e *Event) AppendSlim(dst []byte, keep FieldMask) []byte {
-	dst = append(dst, e.raw[:prefixSize]...)
-	dst = binary.AppendUvarint(dst, uint64(e.Version))
+	dst = binary.AppendUvarint(e.appendPrefix(dst), uint64(e.Version))
 	dst = appendHead(dst, e.Time, e.Type, e.Identifiers&keep, e.Integers&keep, e.Labels&keep)
 	for m := e.Identifiers & keep; m != 0; m &= m - 1 {
 		dst = append(dst, e.raw[e.identifiersAt+HashSize*e.Identifiers.rank(m.first()):][:HashSize]...)

@@ -34,20 +34,6 @@ func TestAnEventDecodesToWhatWasBuilt(t *testing.T) {
 	}
 }
 
-func TestCopiesOfAnIDDifferByTheirContentAlone(t *testing.T) {
-	original := ReadCopyID(sample(Head{ID: "a", Time: 1, Version: 1}, 5))
-	if other := ReadCopyID(sample(Head{ID: "a", Time: 1, Version: 2}, 5)); other != original {
-		t.Error("the definitions' version made another copy")
-	}
-	for _, raw := range [][]byte{
-		sample(Head{ID: "a", Time: 2}, 5), sample(Head{ID: "a", Time: 1}, 6), sample(Head{ID: "a", Time: 1, Type: 1}, 5),
-	} {
-		if other := ReadCopyID(raw); other == original || other.ID() != original.ID() {
-			t.Errorf("copies %v and %v", original, other)
-		}
-	}
-}
-
 func TestEveryCutOfAnEventIsRefused(t *testing.T) {
 	raw := sample(Head{ID: "a"}, 1)
 	for size := range raw {
@@ -77,7 +63,8 @@ func FuzzRows(f *testing.F) {
 		_ = EachRow(data, func(row *Row) error {
 			e := &row.Event
 			slim := decode(t, e.AppendSlim(nil, FieldMask(keep)))
-			if slim.Copy != e.Copy || slim.Time != e.Time || slim.Present() != e.Present()&FieldMask(keep) || len(slim.ID()) != 0 {
+			if slim.Copy != e.Copy && !e.HasChecksum() || slim.Copy.ID() != e.Copy.ID() || slim.HasChecksum() ||
+				slim.Time != e.Time || slim.Present() != e.Present()&FieldMask(keep) || len(slim.ID()) != 0 {
 				t.Fatalf("%+v became %+v", e, slim)
 			}
 			for m := slim.Present(); m != 0; m &= m - 1 {

@@ -77,9 +77,9 @@ func (k sipKey) hash(b []byte) Hash {
 
 // A Hasher turns identifiers and event ids into hashes under a cluster's secret.
 type Hasher struct {
-	identifiers, ids, copies sipKey
-	marker                   Marker
-	fingerprint              string
+	identifiers, ids sipKey
+	marker           Marker
+	fingerprint      string
 }
 
 // NewHasher derives a separate SipHash key for each use from secret.
@@ -92,9 +92,7 @@ func NewHasher(secret []byte) *Hasher {
 		b := derive(use)
 		return sipKey{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])}
 	}
-	return &Hasher{
-		key("identifier"), key("id"), key("copy"), Marker{key("tombstone")}, hex.EncodeToString(derive("fingerprint")[:8]),
-	}
+	return &Hasher{key("identifier"), key("id"), Marker{key("tombstone")}, hex.EncodeToString(derive("fingerprint")[:8])}
 }
 
 // Identifier hashes a field's value, which must be in canonical form.

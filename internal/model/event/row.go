@@ -34,7 +34,7 @@ type Row struct {
 // Includes reports whether another row is the same call's copy of the event, and asks no more of the shard than this one.
 func (row *Row) Includes(other *Row) bool {
 	a, b := &row.Event, &other.Event
-	return a.Sender != 0 && a.Sender == b.Sender && a.Copy == b.Copy && a.Time == b.Time && a.Version == b.Version &&
+	return a.Sender != 0 && a.Copy.Variant != 0 && a.Sender == b.Sender && a.Copy == b.Copy && a.Time == b.Time && a.Version == b.Version &&
 		other.Families&^row.Families == 0 && other.Flags&^row.Flags&Home == 0
 }
 

@@ -169,7 +169,7 @@ func (x *Erasures) fields(e *Event) (erased FieldMask) {
 	return erased
 }
 
-// Scrubbed returns e's encoding without the fields that it must lose, or nil if there are none. Its CopyID stays the same.
+// Scrubbed returns e's encoding without the fields that it must lose, or nil if there are none.
 func (x *Erasures) Scrubbed(e *Event) []byte {
 	if erased := x.Fields(e); erased != 0 {
 		return e.without(erased)

@@ -2,7 +2,7 @@ package event
 
 import "encoding/binary"
 
-// Drop points e at a copy without some fields, if it has any of them. Its CopyID stays the same.
+// Drop points e at a copy without some fields, if it has any of them.
 func (e *Event) Drop(fields FieldMask) {
 	if e.Present()&fields != 0 {
 		_ = e.Decode(e.without(fields)) // it was just encoded

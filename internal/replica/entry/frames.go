@@ -62,17 +62,22 @@ func EachFrame(data []byte, visit func(*Frame) error) (logTime int64, err error)
 }
 
 // Scrubbed returns well-formed rows without the erased identifiers, or nil if they have none.
-func Scrubbed(erasures *event.Erasures, rows []byte) (scrubbed []byte) {
+func Scrubbed(erasures *event.Erasures, rows []byte) []byte {
 	if erasures == nil {
 		return nil
 	}
+	return edited(rows, erasures.Scrubbed)
+}
+
+// edited returns rows with the events that edit returns in the place of theirs, or nil if it returns none.
+func edited(rows []byte, edit func(*event.Event) []byte) (scrubbed []byte) {
 	var row event.Row
 	for at := 0; at < len(rows); {
 		size, err := row.Decode(rows[at:])
 		if err != nil {
 			return nil
 		}
-		if without := erasures.Scrubbed(&row.Event); without != nil {
+		if without := edit(&row.Event); without != nil {
 			if scrubbed == nil {
 				scrubbed = append(make([]byte, 0, len(rows)), rows[:at]...)
 			}

@@ -61,16 +61,23 @@ func Owes(data []byte, fence uint32) (owes bool) {
 	return owes
 }
 
-// Scrub returns a stored entry's data without the erased identifiers, or nil if it has none.
+// Scrub returns a stored entry's data without the erased identifiers, or nil if it has none. It takes the checksums of
+// earlier releases from all events, since a slim one doesn't show which identifiers went into its own.
 func Scrub(erasures *event.Erasures, stored shardlog.Entry) []byte {
 	e, err := raft.DecodeEntry(stored)
 	if err != nil || e.Change != nil {
 		return nil
 	}
+	scrub := func(e *event.Event) []byte {
+		if scrubbed := erasures.Scrubbed(e); scrubbed != nil || !e.HasChecksum() {
+			return scrubbed
+		}
+		return e.WithoutChecksum()
+	}
 	var frames []Frame
 	var changed bool
 	logTime, err := EachFrame(e.Data, func(f *Frame) error {
-		if scrubbed := Scrubbed(erasures, f.Rows); scrubbed != nil {
+		if scrubbed := edited(f.Rows, scrub); scrubbed != nil {
 			f.Rows, changed = scrubbed, true
 		}
 		frames = append(frames, *f)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -47,4 +48,23 @@ func FuzzRows(f *testing.F) {
 			t.Fatal("an entry with rows to forward owes nothing")
 		}
 	})
+}
+
+func TestASweepTakesAnEarlierReleasesChecksumFromAnEventThatShowsNoIdentifier(t *testing.T) {
+	hasher := event.NewHasher(nil)
+	erasures := event.NewErasures(hasher.Marker(), event.TombstoneList{}.With(event.Tombstone{At: 1}), nil)
+	imported := new(event.Builder).Append(nil, hasher, event.Head{})
+	called, earlier := bytes.Clone(imported), bytes.Clone(imported)
+	event.Call{Sender: 7, Variant: 9}.Mark(called)
+	earlier[event.HashSize] = 9
+	entryOf := func(first []byte) []byte {
+		return event.AppendRow(event.AppendRow(BeginRows(1), 0, 1, first), 0, 1, called)
+	}
+	scrubbed := Scrub(erasures, shardlog.Entry{Data: entryOf(earlier)})
+	if want := entryOf(imported); !bytes.Equal(scrubbed, want) {
+		t.Errorf("got %x, want %x", scrubbed, want)
+	}
+	if again := Scrub(erasures, shardlog.Entry{Data: scrubbed}); again != nil {
+		t.Errorf("a second sweep made %x", again)
+	}
 }

@@ -10,10 +10,10 @@ import (
 
 func TestDeduperPassesEachCopyOnceWithinItsLimit(t *testing.T) {
 	const copies, limit = 3000, 20 // two levels of temporary files
-	hasher, emitted := event.NewHasher(nil), map[event.CopyID]int{}
+	hasher, emitted := event.NewHasher(nil), map[string]int{}
 	var d *deduper
 	d = newDeduper(limit, func(e *event.Event) error {
-		emitted[e.Copy]++
+		emitted[string(e.Bytes())]++
 		if len(d.seen) > limit {
 			t.Fatalf("%d copies are in memory", len(d.seen))
 		}
@@ -34,7 +34,7 @@ func TestDeduperPassesEachCopyOnceWithinItsLimit(t *testing.T) {
 	}
 	for id, times := range emitted {
 		if times != 1 {
-			t.Fatalf("%v came out %d times", id, times)
+			t.Fatalf("%x came out %d times", id, times)
 		}
 	}
 }
