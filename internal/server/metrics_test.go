@@ -15,24 +15,28 @@ import (
 	"example.com/velocity/internal/testing/must"
 )
 
-// expectMetric waits until the series that start with prefix add up to a value that is wanted.
+// checkMetric returns an error unless the series that start with prefix add up to a value that is wanted.
+func (w web) checkMetric(t *testing.T, prefix string, wanted func(float64) bool) error {
+	t.Helper()
+	var sum float64
+	var series []string
+	for line := range strings.Lines(w.expect(t, "/metrics", "", http.StatusOK)) {
+		if strings.HasPrefix(line, "velocity_"+prefix) {
+			value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndex(line, " "):]), 64)
+			must.Succeed(t, err)
+			sum, series = sum+value, append(series, line)
+		}
+	}
+	if len(series) == 0 || !wanted(sum) {
+		return fmt.Errorf("%s is %q", prefix, series)
+	}
+	return nil
+}
+
+// expectMetric waits until checkMetric passes.
 func (w web) expectMetric(t *testing.T, prefix string, wanted func(float64) bool) {
 	t.Helper()
-	devtest.Eventually(t, func() error {
-		var sum float64
-		var series []string
-		for line := range strings.Lines(w.expect(t, "/metrics", "", http.StatusOK)) {
-			if strings.HasPrefix(line, "velocity_"+prefix) {
-				value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndex(line, " "):]), 64)
-				must.Succeed(t, err)
-				sum, series = sum+value, append(series, line)
-			}
-		}
-		if len(series) == 0 || !wanted(sum) {
-			return fmt.Errorf("%s is %q", prefix, series)
-		}
-		return nil
-	})
+	devtest.Eventually(t, func() error { return w.checkMetric(t, prefix, wanted) })
 }
 
 func is(want float64) func(float64) bool { return func(got float64) bool { return got == want } }
@@ -53,8 +57,16 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 	n1.expectMetric(t, `invalid_fields_total{field="ip"}`, is(1))
 	n1.expectMetric(t, "sync_duration_seconds_count", positive)
 
-	n1.expectMetric(t, "recompute_lag_seconds", positive)
-	for _, name := range []string{"live_keys", "cache_bytes", "cache_hits_total", "counters_memory_bytes", "stream_behind_rows"} {
+	sent := 0
+	sendAnother := func() {
+		sent++
+		n1.expect(t, eventsPath, fmt.Sprintf(`{"id": "more-%d", "type": "auth", "fields": {"card": "tok_1"}}`, sent), http.StatusOK)
+	}
+	devtest.Eventually(t, func() error { // a new shard streams its first rows at once, and only later ones wait
+		sendAnother()
+		return n1.checkMetric(t, "stream_behind_rows", positive)
+	})
+	for _, name := range []string{"recompute_lag_seconds", "live_keys", "cache_bytes", "cache_hits_total", "counters_memory_bytes"} {
 		n1.expectMetric(t, name, positive)
 	}
 	n1.expect(t, "/v1/admin/audit", "{}", http.StatusOK)
@@ -63,8 +75,8 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 	for _, path := range []string{"applied", "stream", "recompute"} {
 		n1.expectMetric(t, `log_position{path="`+path, positive)
 	}
-	for i := range 8 { // a recompute confirms a run without writing it, so these make enough for a merge
-		n1.expect(t, eventsPath, fmt.Sprintf(`{"id": "more-%d", "type": "auth", "fields": {"card": "tok_1"}}`, i), http.StatusOK)
+	for range 8 { // a recompute confirms a run without writing it, so these make enough for a merge
+		sendAnother()
 		n1.expect(t, "/v1/admin/audit", "{}", http.StatusOK)
 	}
 	for _, work := range []string{"log", "stream", "batch"} {

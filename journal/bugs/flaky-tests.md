@@ -1,0 +1,13 @@
+# Tests that failed now and then
+
+**Found** by CI, and then by running each of its steps many times, on few cores and on many, idle and loaded.
+
+## The stream's lag in `TestFaultsMoveTheMetrics`
+
+CI ended with `stream_behind_rows is 0`, under the race detector. The test sent three events, and expected that they would wait 20 minutes for the stream.
+
+**Cause.** A shard makes a run whenever its log's time has moved by an hour. A new log's time is zero until its first rows, so those are streamed as soon as
+they are on disk. The test passed only if it read the metric within that tenth of a second, or if an event came after the step. With a pause of a second before the reading, it failed 8 times of 8.
+The early run is harmless, so the product is unchanged.
+
+**Fix.** The test sends events until the metric shows that some wait. The audit must then bring it to zero, as before.
