@@ -184,6 +184,10 @@ func printRollout(r admin.Rollout) {
 		lines = append(lines, "The shards are taking in a change of features.")
 	}
 	for _, u := range r.Uncovered {
+		if u.Restoring {
+			lines = append(lines, "Every feature is unavailable until a restore has ended. If its import was killed, run it again.")
+			break
+		}
 		lines = append(lines, fmt.Sprintf("%s is unavailable until %s: the log has its events only from %s on.",
 			u.Feature, u.OKAt.Format(time.RFC3339), u.From.Format(time.RFC3339)))
 	}

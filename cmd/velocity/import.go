@@ -77,7 +77,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, line)
 	}
 	options.Surveying = func(path string, rows int64) {
-		fmt.Fprintf(os.Stderr, "%s: checked the amounts of %d rows of %s\n", time.Since(began).Round(time.Second), rows, path)
+		fmt.Fprintf(os.Stderr, "%s: checked %d rows of %s\n", time.Since(began).Round(time.Second), rows, path)
 	}
 	report, err := importer.Run(ctx, options)
 	if err != nil && report.Rows == 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -15,18 +16,46 @@ type Note struct {
 	feature.Gaps
 	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
 	Restore    Restore             `json:"restore,omitempty"`
-	// BackupAsOf goes with Restore. It is how recent the backup is known to be.
-	BackupAsOf int64 `json:"backup_as_of,omitempty"`
+
+	// These go with Restore.
+	Import     uint64 `json:"import,omitempty"`       // names the command
+	BackupAsOf int64  `json:"backup_as_of,omitempty"` // by the backup's note
+	Undated    bool   `json:"undated,omitempty"`      // some rows may be of a later backup than that
 }
 
 // A Restore says how far the import of a backup has come.
 type Restore string
 
-// Between these two, the cluster may lack rows of the backup.
+// After the first, the gap has no end until the same import says the second, or any says the third.
 const (
-	RestoreBegun Restore = "begun"
-	RestoreWhole Restore = "whole"
+	RestoreBegun   Restore = "begun"
+	RestorePartial Restore = "partial" // it was stopped, or the backup lacked rows
+	RestoreWhole   Restore = "whole"
 )
+
+// after returns what there is to remember of restores once the note is taken.
+func (n *Note) after(r feature.Restores) feature.Restores {
+	switch n.Restore {
+	case RestoreBegun:
+		if !slices.Contains(r.Restoring, n.Import) {
+			r.Restoring = append(slices.Clip(r.Restoring), n.Import)
+		}
+	case RestorePartial:
+		r.Restoring = slices.DeleteFunc(slices.Clone(r.Restoring), func(other uint64) bool { return other == n.Import })
+	case RestoreWhole:
+		if r.Restoring = nil; n.BackupAsOf >= max(r.UnrestoredAsOf, r.UndatedBy) {
+			return feature.Restores{}
+		}
+		return r
+	default:
+		return r
+	}
+	r.Unrestored, r.UnrestoredAsOf = max(r.Unrestored, n.End()), max(r.UnrestoredAsOf, n.BackupAsOf)
+	if n.Undated {
+		r.UndatedBy = max(r.UndatedBy, n.End())
+	}
+	return r
+}
 
 // Empty reports whether there is nothing to know.
 func (n *Note) Empty() bool { return n.Gaps.Empty() && n.Tombstones.Len() == 0 && n.Restore == "" }
@@ -48,14 +77,7 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		}
 		defs = defs.WithoutGaps(now)
 	}
-	switch defs = defs.WithGaps(note.Gaps, now); note.Restore {
-	case RestoreBegun:
-		defs.Unrestored, defs.UnrestoredAsOf = max(defs.Unrestored, note.End()), max(defs.UnrestoredAsOf, note.BackupAsOf)
-	case RestoreWhole:
-		if note.BackupAsOf >= defs.UnrestoredAsOf {
-			defs.Unrestored, defs.UnrestoredAsOf = 0, 0
-		}
-	}
+	defs = defs.WithGaps(note.Gaps, now).WithRestores(note.after(defs.Restores))
 	holdsBack := defs.ReachesInto(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)
 	switch {
@@ -68,7 +90,8 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 	case next == nil:
 		next = m.Next()
 	}
-	if next.Features = defs; holdsBack && defs.WaitsLongerThan(m.Features) {
+	allFlagged := len(m.Features.Restoring) > 0 // and every coordinator has had to hear of that
+	if next.Features = defs; holdsBack && !allFlagged && (len(defs.Restoring) > 0 || defs.WaitsLongerThan(m.Features)) {
 		next.Upcoming = defs.Fencing()
 	}
 	return next, nil

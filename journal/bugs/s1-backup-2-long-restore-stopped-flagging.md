@@ -6,12 +6,15 @@
 
 **Cause.** The gap was noted as ending 61 s after the start, and moved only at the end.
 
-**Fix.** The import moves it on every 30 s, and once more if it stops with an error.
+**First fix, since removed.** The import moved the gap's end on every 30 s. That is a lease which fails open: a frozen import, an outage of the control shard or a backfill, which holds every note back, let it run out.
+We had rejected a gap without an end because a killed import would leave it for good. But a killed restore is unfinished, and its operator has to come back to it anyway.
 
-**Not done.** A gap without an end would need no renewal, but an import that is killed would then leave even the shortest window unavailable for good. So an import that is killed or frozen,
-or whose note can't be taken for 30 s, still lets the gap end 61 s after its last note.
+**Fix.** The definitions list the imports that have begun a restore, and no feature is whole while the list has one. An import takes its own name out when it ends or stops, and dates the gap in the same change.
+Its name comes from its files, so running it again makes up for one that was killed. A whole backup or `accept-loss` empties the list. With a flag in place of the list, the first of several parts that load side by side would have ended the others' gap.
 
-**Cost.** Each renewal is rolled out like a change of features, so an export of the new cluster that overlaps one fails.
+**A sibling.** With `--rate 1000` the flag came after 16 s. The reader slept for a batch's 16,384 rows before it handed the batch on. The wait now comes after the batch's notes.
 
-**Tests.** `importer.ARestoreMovesItsGapOnWhileItRuns` and `importer.TheGapOfARestoreThatStopsLastsUntilThen`.
-That the gap does end is in `importer.TheGapOfARestoreEndsByItself` and `sim.TheGapOfARestoreEndsOnceTheWindowHasPassedIt`.
+**Cost.** After a killed restore, short windows too stay `unavailable` until the operator acts. A restore makes one change of the features in place of one every 30 s.
+
+**Tests.** `importer.ARestoreFlagsHoweverLongItIsSilent`, `importer.TheGapOfAKilledRestoreLastsUntilItIsMadeUpFor` and `importer.ARateDoesNotDelayARestoresGap` failed before. The first replaces the test of the renewal.
+That the gap does end is in `importer.TheGapOfARestoreThatStopsLastsUntilThen`, `importer.TheGapOfARestoreEndsByItself` and `sim.TheGapOfARestoreEndsOnceTheWindowHasPassedIt`.

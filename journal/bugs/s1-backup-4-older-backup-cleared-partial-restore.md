@@ -8,7 +8,10 @@
 
 **Fix.** The definitions keep the partial backup's `as_of`, and only a backup that is as recent clears the mark.
 
-**Limit.** A part that has lost both notes is dated by its latest row, less the 61 s that events may be ahead. A backup from between then and its true time still clears the mark.
+**Wrong guess.** A part that had lost both notes was first dated by its latest row. That is the earliest that its backup can be, and the mark needs the latest.
+The middle of Tuesday's backup can equal the middle of Monday's byte for byte, so nothing in it tells. It is now dated by its import, and so are surplus rows beside another backup's notes.
 
-**Test.** `importer.AnOlderBackupDoesNotMakeUpForAPartialOne`.
-`importer.AnOlderBackupDoesNotMakeUpForAPartWithoutNotes` shows the limit.
+**Cost.** The part's own backup is older than that, so importing it no longer clears the mark. Named in the command that has `--complete`, it does, since the operator then vouches for those very files.
+A time on every exported row would have spared that, at about 40 bytes a row.
+
+**Tests.** `importer.AnOlderBackupDoesNotMakeUpForAPartialOne`, and `importer.AnOlderBackupDoesNotMakeUpForAPartWithoutNotes`, which took over its case without notes and failed before.

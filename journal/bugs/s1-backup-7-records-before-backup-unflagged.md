@@ -6,9 +6,12 @@
 
 **Cause.** The import knew that it was a restore only from the rows so far.
 
-**Fix.** The first row of every file is looked at beforehand. If any is an export's, the notes are searched before a row is stored, past those of the cluster's own exports too.
+**First fix, since removed.** The first row of every file was looked at, and a second search went for notes. That missed a backup in a pipe, and one that was joined on below other rows.
 
-**Limit.** A backup in a pipe, or joined on below other rows, is still noticed only when its rows come.
+**Fix.** The survey of the amounts already read everything before a row was stored. It now also tells where the rows come from, and both searches are gone.
 
-**Test.** `importer.ARestoreFlagsBeforeTheFilesThatAreNamedFirst`.
-`importer.ABackupInAPipeFlagsTheFilesBeforeIt` shows the limit.
+**Cost.** With `--scale`, text is read twice up to the first note of a backup, or to its end, though only rows that mention the secret's fingerprint are parsed. A pipe beside other inputs waits in `$TMPDIR`.
+
+**Limit.** A pipe alone, with no amounts to check, [loads as it comes](K63-import-waits-for-its-pipe.md). Its restore begins when its backup does, as it would in a second command.
+
+**Tests.** `importer.ARestoreFlagsBeforeTheFilesThatAreNamedFirst`, and `importer.ABackupAnywhereInTheInputFlagsTheRowsBeforeIt`, which failed under the first fix.

@@ -11,8 +11,8 @@ import (
 // A gap moves back only as far as some feature now reads its event type, or its field on an event type.
 // The rest remains, for features that are added later.
 func (s *Set) WithoutGaps(now int64) *Set {
-	next, additions := s.clone(), s.additionsByName()
-	next.FieldsByType, next.Unrestored, next.UnrestoredAsOf = nil, 0, 0
+	next, additions := s.WithRestores(Restores{}), s.additionsByName()
+	next.FieldsByType = nil
 	fields, types := additions[:len(s.Fields)], additions[len(s.Fields):]
 	missing := slices.Clone(types) // an event that is missing lacks every field
 	for t := range types {
@@ -46,9 +46,4 @@ func (s *Set) readFrom(eventType int, fields event.FieldMask, now int64) int64 {
 		}
 	}
 	return from
-}
-
-// LacksBackupRows reports whether some window reaches into a backup that isn't known to have been restored whole.
-func (s *Set) LacksBackupRows(now int64) bool {
-	return s.Unrestored != 0 && slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.WindowStart(now) < s.Unrestored })
 }

@@ -85,6 +85,8 @@ type Feature struct {
 	// IDMemory is how far apart two copies of an id may be and still be one event.
 	IDMemory int64 `json:"-"`
 
+	restoring bool // as its Set is
+
 	types uint64
 	of    event.FieldMask
 }

@@ -97,7 +97,9 @@ func (s *Set) Gaps(now int64, expired bool) (gaps Gaps) {
 			gaps.Fields.Raise(s.Fields[i].Name, at)
 			continue
 		}
-		if expired {
+		if len(s.Restoring) > 0 {
+			at = now + derivedSlack
+		} else if expired {
 			at = max(at, s.loggedFrom(uint8(a.FirstType), now))
 		}
 		gaps.Types.Raise(s.Types[a.FirstType], at)

@@ -103,7 +103,7 @@ func (f *Feature) AwaitsBackfill() bool { return f.WholeFrom == notYet }
 
 // Whole reports whether the feature has every event of its window at asOf.
 func (f *Feature) Whole(asOf int64) bool {
-	return f.WholeFrom == 0 || f.WindowStart(asOf) >= f.WholeFrom
+	return !f.restoring && (f.WholeFrom == 0 || f.WindowStart(asOf) >= f.WholeFrom)
 }
 
 // WholeAt returns the first as_of at which a feature that no longer awaits its backfill is Whole.
@@ -114,6 +114,8 @@ func (f *Feature) WholeAt() int64 { return f.BucketStart(f.WholeFrom+f.Bucket-1)
 func (s *Set) Percent(f *Feature, asOf int64) uint8 {
 	if f.AwaitsBackfill() {
 		return s.Progress
+	} else if f.restoring {
+		return 0
 	}
 	return uint8(min(max(100*(asOf-f.WholeFrom)/(f.WholeAt()-f.WholeFrom), 0), 99))
 }

@@ -28,10 +28,7 @@ type Set struct {
 	Additions []Addition `json:"additions,omitempty"`
 	// FieldsByType has the gaps that Additions can't hold, as in Gaps.
 	FieldsByType TimesByType `json:"fields_by_type,omitempty"`
-	// Unrestored is the end of the gap of a restore that isn't known to have had all its backup's rows, or zero.
-	Unrestored int64 `json:"unrestored_ms,omitempty"`
-	// UnrestoredAsOf is how recent the newest such backup is known to be. No older one has its rows.
-	UnrestoredAsOf int64 `json:"unrestored_as_of_ms,omitempty"`
+	Restores
 	// Backfilling says that shards have yet to stop taking events under earlier versions,
 	// and to replay their logs for new families.
 	Backfilling bool  `json:"backfilling,omitempty"`
@@ -130,7 +127,7 @@ func (s *Set) link(f *Feature) (err error) {
 			f.types |= 1 << number
 		}
 	}
-	f.IDMemory = s.idMemoryOf(f)
+	f.IDMemory, f.restoring = s.idMemoryOf(f), len(s.Restoring) > 0
 	family.join(f)
 	return err
 }

@@ -87,6 +87,8 @@ type Uncovered struct {
 	Feature string    `json:"feature"`
 	From    time.Time `json:"history_from"`
 	OKAt    time.Time `json:"ok_at"`
+	// Restoring says that both times will move on, since a restore hasn't ended.
+	Restoring bool `json:"restoring,omitempty"`
 }
 
 // DescribeRollout reads a Rollout from a map.
@@ -112,7 +114,8 @@ func FindUncovered(defs *feature.Set, now time.Time) []Uncovered {
 	uncovered := []Uncovered{}
 	for _, f := range defs.Features {
 		if !f.AwaitsBackfill() && !f.Whole(now.UnixMilli()) {
-			uncovered = append(uncovered, Uncovered{f.Name, time.UnixMilli(f.WholeFrom).UTC(), time.UnixMilli(f.WholeAt()).UTC()})
+			from, okAt := time.UnixMilli(f.WholeFrom).UTC(), time.UnixMilli(f.WholeAt()).UTC()
+			uncovered = append(uncovered, Uncovered{f.Name, from, okAt, len(defs.Restoring) > 0})
 		}
 	}
 	return uncovered

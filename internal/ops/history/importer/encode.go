@@ -109,9 +109,6 @@ func (j *job) countExported(e *intake.Event, rejection error) {
 	if rejection == nil || isUnknownType(rejection) {
 		j.tally.Read.Count(e.ID, e.Time.UnixMilli())
 	}
-	if rejection == nil {
-		j.tally.LatestRow = max(j.tally.LatestRow, e.Time.UnixMilli())
-	}
 	if isUnknownType(rejection) {
 		j.droppedTypes++
 	}
@@ -134,11 +131,9 @@ func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.Export
 	note := exported.For(e.defs, e.source.Ignores)
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
-	j.origin = max(j.origin, originOf(exported, e.clusterID))
+	by := provenanceBy(exported, e.clusterID)
 	j.tally.add(tallyOf(exported))
-	if originOf(exported, e.clusterID).restores() {
-		j.tally.AsOf = max(j.tally.AsOf, exported.AsOf)
-	}
+	j.origin, j.tally.AsOf = max(j.origin, by.Origin), max(j.tally.AsOf, by.AsOf)
 	return exported, nil
 }
 

@@ -17,7 +17,7 @@ var (
 	errFeaturesChanged   = errors.New("the history isn't marked complete, since the features changed during the import; run it again")
 	errPartialBackup     = errors.New("the history isn't marked complete, since the backup isn't whole")
 	errPartialRestore    = errors.New("the history isn't marked complete, since an earlier restore was stopped or lacked rows. " +
-		`Import that backup whole or a later one, with all its parts in one command, or see "velocity accept-loss"`)
+		`Name that backup whole or a later one in this command too, with all its parts, or see "velocity accept-loss"`)
 	errRiskAccepted = errors.New("a risk was accepted during the import, so rows that were loaded may be lost; run it again")
 )
 
@@ -28,7 +28,7 @@ func (r *run) noteGapsSoFar(ended context.Context, book *ledger, restores bool) 
 	defer cancel()
 	var note control.Note
 	if restores {
-		note = r.unfinishedRestore(book.Tallies.sum().backupAsOf())
+		note = r.restoreNote(control.RestorePartial, book.AsOf)
 	}
 	note.Add(book.Gaps)
 	if err := r.sendNote(ctx, note, 0); err != nil {
@@ -48,7 +48,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	case completes && flaw != "":
 		completes, refusal = false, fmt.Errorf("%w: %s", errPartialBackup, flaw)
 	}
-	if err := r.sendNote(ctx, r.lastNote(book, completes), 0); err != nil || r.DryRun {
+	if err := r.sendNote(ctx, r.lastNote(book), 0); err != nil || r.DryRun {
 		return refusal, err
 	}
 	view, err := r.sender.view(ctx)
@@ -62,27 +62,24 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		return refusal, nil
 	case !defs.Matches(r.cluster.Map.Features):
 		return errFeaturesChanged, nil
-	case defs.LacksBackupRows(view.Clock.Millis()):
+	case defs.LacksBackupRows(view.Clock.Millis()) && (book.AsOf == 0 || book.AsOf < defs.UnrestoredAsOf): // or it vouches for its own backup
 		return errPartialRestore, nil
 	default:
 		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps}, defs.Version)
 	}
 }
 
-// lastNote has the gaps of all the rows. Unless the import completes the history, that of a restore lasts until its end.
-func (r *run) lastNote(book *ledger, completes bool) (note control.Note) {
+// lastNote has the gaps of all the rows. That of a restore lasts until its end.
+func (r *run) lastNote(book *ledger) (note control.Note) {
+	switch {
+	case !book.Origin.restores():
+	case book.Tallies.flaw() == "":
+		note = r.restoreNote(control.RestoreWhole, book.AsOf)
+	default:
+		note = r.restoreNote(control.RestorePartial, book.AsOf)
+		note.Undated = book.Tallies.undated()
+	}
 	note.Add(book.Gaps)
-	if !book.Origin.restores() {
-		return note
-	}
-	if !completes {
-		note.Add(r.timeSinceExport())
-	}
-	if all := book.Tallies.sum(); book.Tallies.flaw() == "" {
-		note.Restore, note.BackupAsOf = control.RestoreWhole, all.AsOf
-	} else {
-		note.Restore, note.BackupAsOf = control.RestoreBegun, all.backupAsOf()
-	}
 	return note
 }
 

@@ -1,6 +1,6 @@
 // Package importer loads files of past events into a cluster.
 //
-// A survey of the amounts comes first. Then one goroutine reads batches of rows. Workers check, hash, encode and send them,
+// A survey of the input comes first. Then one goroutine reads batches of rows. Workers check, hash, encode and send them,
 // in any order. Results are then taken in the order of the files, so that the totals, the rejects file and the checkpoint always
 // describe the same prefix of the input. Sending an event twice changes nothing, so retrying and resuming need no further care.
 package importer
@@ -50,9 +50,7 @@ type Options struct {
 	Resume     bool          // go on from the checkpoint of the same import, if there is one
 
 	Progress  func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
-	Surveying func(path string, rows int64)      // likewise, while the amounts are checked
-
-	renewEvery time.Duration // in place of renewGapEvery, for tests
+	Surveying func(path string, rows int64)      // likewise, during the survey
 }
 
 // Totals count rows. Each is loaded, expired or rejected.
@@ -87,7 +85,8 @@ type position struct{ File, Batch int }
 type job struct {
 	at        position
 	batch     source.Batch
-	bytesRead int64 // of all files
+	bytesRead int64     // of all files
+	due       time.Time // when the rate lets it be sent
 
 	turn, nextTurn chan struct{} // closed once the job before has been announced, and this one
 
@@ -107,6 +106,7 @@ type run struct {
 	Options
 	cluster current.View
 	inputs  []input
+	name    uint64 // the same if the command is run again
 	sender  *sender
 	earlier *earlierCopies
 
@@ -127,7 +127,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if book.resumed == 0 { // or else the same files have passed it
-		if err := r.survey(ctx); err != nil {
+		if err := r.survey(ctx, &book.provenance); err != nil {
 			return Report{}, fmt.Errorf("%w\nNothing was loaded", err)
 		}
 	}
@@ -137,16 +137,13 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	book.LogEnds = r.earlier.logEnds
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
-	notes := &announcer{run: r, origin: book.Origin}
-	stopRenewing := notes.renewGap(ctx)
+	notes := &announcer{run: r, source: book.provenance}
 	go r.read(ctx, book.Next, notes, workers, ordered)
 	var refusal error
 	if err = r.collect(ctx, ordered, book); err != nil {
 		cancel()
-		stopRenewing()
 		err = errors.Join(err, r.noteGapsSoFar(ctx, book, notes.restores.Load()))
 	} else {
-		stopRenewing()
 		refusal, err = r.finish(ctx, book)
 	}
 	report, err := book.close(err)
@@ -179,6 +176,7 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 		}
 		r.inputs = append(r.inputs, in)
 	}
+	r.name = nameOf(r)
 	return r, nil
 }
 
@@ -198,7 +196,7 @@ func (r *run) read(ctx context.Context, from position, notes *announcer, workers
 	submit := func(j *job) error {
 		rows += j.batch.Size
 		if r.Rate > 0 {
-			time.Sleep(time.Until(began.Add(time.Duration(float64(rows) / float64(r.Rate) * float64(time.Second)))))
+			j.due = began.Add(time.Duration(float64(rows) / float64(r.Rate) * float64(time.Second)))
 		}
 		j.done, j.turn, j.nextTurn = make(chan struct{}), turn, make(chan struct{})
 		select {
@@ -250,7 +248,13 @@ func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 		if j.err == nil {
 			chunks, j.err = rows.encodeBatch(ctx, j, r.inputs[j.at.File].Path)
 		}
-		j.err = notes.announce(ctx, j)
+		if j.err = notes.announce(ctx, j); j.err == nil {
+			select {
+			case <-time.After(time.Until(j.due)):
+			case <-ctx.Done():
+				j.err = ctx.Err()
+			}
+		}
 		for _, chunk := range chunks {
 			if j.err == nil && !r.DryRun && chunk.Size() > 0 {
 				j.err = r.sender.send(ctx, chunk)

@@ -14,9 +14,9 @@ import (
 // An input is one of the files to import.
 type input struct {
 	*source.Input
-	info   fs.FileInfo // nil for a pipe, which can be read only once
-	empty  bool
-	origin origin // as far as its start tells
+	info        fs.FileInfo // nil for a pipe, which can be read only once
+	empty       bool
+	emptyExport bool // in Parquet, which shows by its columns
 }
 
 // inspect checks that a file can be opened and has a usable header.
@@ -40,32 +40,11 @@ func (r *run) inspect(path string) (input, error) {
 	}
 	defer file.Close()
 	batch, err := file.Next() // any other error comes again in its turn
-	for ; err == nil; batch, err = file.Next() {
-		if rows := batch.Rows(); len(rows) > 0 {
-			return input{Input: in, info: info, origin: r.originOfFirst(batch, rows)}, nil
-		}
+	for err == nil && len(batch.Rows()) == 0 {
+		batch, err = file.Next()
 	}
-	found := input{Input: in, info: info, empty: errors.Is(err, io.EOF)}
-	if found.empty && file.HasNoteColumn() {
-		found.origin = unnamedExport
-	} else if file.Blank() && r.Empty == EmptyIsBackup {
-		found.origin = anotherCluster
-	}
-	return found, nil
-}
-
-// originOfFirst goes by the first row that can be read.
-func (r *run) originOfFirst(batch source.Batch, rows []source.Row) origin {
-	reader := newRowReader(r)
-	reader.begin(batch)
-	for i := range rows {
-		if _, from, err := reader.read(&rows[i]); from.Fingerprint == r.Hasher.Fingerprint() {
-			return unnamedExport
-		} else if err == nil {
-			break
-		}
-	}
-	return ownRecords
+	empty := errors.Is(err, io.EOF)
+	return input{Input: in, info: info, empty: empty, emptyExport: empty && file.HasNoteColumn()}, nil
 }
 
 func allRegular(inputs []input) bool {

@@ -2,10 +2,12 @@ package importer
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -25,7 +27,7 @@ type checkpoint struct {
 	Totals      Totals
 	RejectsSize int64
 	Gaps        feature.Gaps // that these rows leave
-	Origin      origin
+	provenance               // of all the input, as far as it is known
 	Tallies     tallies
 	LogEnds     []uint64 // by shard, before the first row was sent
 }
@@ -51,17 +53,26 @@ func openLedger(r *run) (*ledger, error) {
 		if in.empty {
 			book.note(in.Path + " has no rows")
 		}
-		book.Origin = max(book.Origin, in.origin)
+		if in.emptyExport {
+			book.add(provenance{Origin: unnamedExport})
+		}
 	}
 	book.rejects = rejectsFile{path: r.Rejects, size: book.RejectsSize}
 	return book, book.rejects.checkApartFrom(r.inputs)
 }
 
-// checkpointPath names the file after everything that decides what the rows mean and where they go.
-// After an accepted risk, that is no longer the cluster that acknowledged them.
 func checkpointPath(r *run) string {
 	if r.StateDir == "" || r.DryRun || !allRegular(r.inputs) {
 		return ""
+	}
+	return filepath.Join(r.StateDir, fmt.Sprintf("import-%016x", r.name))
+}
+
+// nameOf names an import after everything that decides what the rows mean and where they go.
+// After an accepted risk, that is no longer the cluster that acknowledged them. No two pipes are known to be alike.
+func nameOf(r *run) uint64 {
+	if !allRegular(r.inputs) {
+		return rand.Uint64()
 	}
 	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
 	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, m.Risks(), r.Rejects, r.RawRejects)
@@ -71,7 +82,7 @@ func checkpointPath(r *run) string {
 		path, _ := filepath.Abs(in.Path) // without it, the size and time still tell files apart
 		fmt.Fprintln(name, path, in.info.Size(), in.info.ModTime().UnixNano())
 	}
-	return filepath.Join(r.StateDir, fmt.Sprintf("import-%x", name.Sum(nil)[:12]))
+	return binary.BigEndian.Uint64(name.Sum(nil))
 }
 
 func (l *ledger) load() error {
@@ -97,7 +108,7 @@ func (l *ledger) enter(j *job) error {
 	}
 	l.Next, l.RejectsSize = position{j.at.File, j.at.Batch + 1}, l.rejects.size
 	l.Gaps.Add(j.gaps)
-	l.Origin = max(l.Origin, j.origin)
+	l.add(provenance{j.origin, j.tally.AsOf})
 	l.Tallies.add(j.at.File, j.tally)
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -114,35 +113,4 @@ func TestRowsFromAPipeLoadBeforeItEnds(t *testing.T) {
 	}
 	<-checked
 	knownbug.Shows(t, "an import waits for the end of its pipe", broken)
-}
-
-func TestABackupInAPipeFlagsTheFilesBeforeIt(t *testing.T) {
-	t.Parallel()
-	c := historytest.Start(t, "secret")
-	o := optionsFor(t, c, sampleCSV, foreignExport) // it stops before the backup's turn
-	o.Files = append(o.Files, pipeOf(t, exported(t, startWithRows(t, 1), export.Options{})))
-	if report, err := Run(t.Context(), o); err == nil || report.Loaded == 0 {
-		t.Fatalf("got %+v, %v", report, err)
-	}
-	var broken error
-	if !waits(t, c) {
-		broken = errors.New("rows were stored, and nothing is flagged")
-	}
-	knownbug.Shows(t, "a backup in a pipe is noticed only in its turn", broken)
-}
-
-func TestAnOlderBackupDoesNotMakeUpForAPartWithoutNotes(t *testing.T) {
-	t.Parallel()
-	source, c := startWithRows(t, 3), historytest.Start(t, "secret")
-	older := exported(t, source, export.Options{})
-	source.Ahead = time.Minute
-	middle := strings.SplitAfter(exported(t, source, export.Options{}), "\n")[1]
-	for _, backup := range []string{middle, older} {
-		must.Get(Run(t.Context(), optionsFor(t, c, backup)))
-	}
-	var broken error
-	if !c.Map.Features.LacksBackupRows(time.Now().UnixMilli()) {
-		broken = errors.New("the restore passes for whole")
-	}
-	knownbug.Shows(t, "a part without notes is dated only by its rows", broken)
 }

@@ -1,14 +1,14 @@
 package importer
 
 import (
-	"context"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/source"
 	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/server/jsonbody"
@@ -36,48 +36,43 @@ func readNote(from jsonbody.Provenance, hasher *event.Hasher) (note transfer.Exp
 	return note, nil
 }
 
-// searchOrigin looks ahead for each export's first note, and returns the time of one that is another cluster's.
-// If no file starts as an export does, it looks in all. A pipe can't be searched.
-func (r *run) searchOrigin(ctx context.Context) (found origin, asOf int64) {
-	someExport := slices.ContainsFunc(r.inputs, func(in input) bool { return in.origin != ownRecords })
-	found = unnamedExport
-	for _, in := range r.inputs {
-		if in.info == nil || someExport && in.origin == ownRecords {
-			continue
-		}
-		if note, err := readNote(r.firstNote(ctx, in.Path), r.Hasher); err != nil {
-			continue
-		} else if found = originOf(note, r.cluster.Map.ID); found.restores() {
-			return found, note.AsOf
-		}
-	}
-	return found, 0
+// A provenance is what is known of where some rows come from.
+type provenance struct {
+	Origin origin
+	AsOf   int64 // of the newest export of another cluster
 }
 
-// firstNote leaves a file's errors for the reading that loads it.
-func (r *run) firstNote(ctx context.Context, path string) (none jsonbody.Provenance) {
-	file, err := (&source.Input{Path: path}).Open(r.Reading.Source)
-	if err != nil {
-		return none
-	}
-	defer file.Close()
-	reader := newRowReader(r)
-	for batch, err := file.Next(); err == nil && ctx.Err() == nil; batch, err = file.Next() {
-		reader.begin(batch)
-		for _, row := range batch.Rows() {
-			if _, from, _ := reader.read(&row); from.Note != "" {
-				return from
-			}
-		}
-	}
-	return none
+func (p *provenance) add(more provenance) {
+	p.Origin, p.AsOf = max(p.Origin, more.Origin), max(p.AsOf, more.AsOf)
 }
 
-func originOf(note transfer.ExportNote, clusterID string) origin {
+// provenanceOf reads only the rows that could tell more. It leaves their errors for the reading that loads them.
+func (r *run) provenanceOf(reader *rowReader, rows []source.Row) (found provenance) {
+	ours := r.Hasher.Fingerprint()
+	for i := range rows {
+		if !mentions(&rows[i], "as_of") && (found.Origin != ownRecords || !mentions(&rows[i], ours)) {
+			continue
+		}
+		_, from, _ := reader.read(&rows[i])
+		if from.Fingerprint == ours {
+			found.add(provenance{Origin: unnamedExport})
+		}
+		if note, err := readNote(from, r.Hasher); err == nil {
+			found.add(provenanceBy(note, r.cluster.Map.ID))
+		}
+	}
+	return found
+}
+
+func mentions(row *source.Row, text string) bool {
+	return bytes.Contains(row.JSON, []byte(text)) || slices.ContainsFunc(row.Cells, func(cell string) bool { return strings.Contains(cell, text) })
+}
+
+func provenanceBy(note transfer.ExportNote, clusterID string) provenance {
 	if note.ClusterID == clusterID {
-		return thisCluster
+		return provenance{Origin: thisCluster}
 	}
-	return anotherCluster
+	return provenance{anotherCluster, note.AsOf}
 }
 
 // An EmptyFile says what a blank file stands for. An export without events is one, and can't be told from any other.
@@ -101,9 +96,4 @@ func (r *run) settleBlankFiles(book *ledger) error {
 		return errMayBeBackup
 	}
 	return nil
-}
-
-// timeSinceExport is the gap of a restore: until now the source may have taken events, and some may be dated ahead.
-func (r *run) timeSinceExport() feature.Gaps {
-	return feature.Gaps{Types: r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis() + transfer.DatedAhead).Types}
 }

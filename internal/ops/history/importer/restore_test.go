@@ -1,13 +1,17 @@
 package importer
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/export"
 	"example.com/velocity/internal/ops/history/historytest"
@@ -42,7 +46,7 @@ func TestAnOlderBackupDoesNotMakeUpForAPartialOne(t *testing.T) {
 	source.Ahead = 0
 	newer := exported(t, source, export.Options{})
 	lines := strings.SplitAfter(newer, "\n")
-	for _, partial := range lines[:3] {
+	for _, partial := range []string{lines[0], lines[2]} {
 		c := historytest.Start(t, "secret")
 		since := optionsFor(t, c, sampleCSV)
 		since.Complete = true
@@ -68,20 +72,139 @@ func minuteFrom(t *testing.T, c *historytest.Cluster) int64 {
 	return view.Map.Features.Feature("card_auths_1m").WholeFrom
 }
 
-func TestARestoreMovesItsGapOnWhileItRuns(t *testing.T) {
-	t.Parallel()
-	restored, moved := historytest.Start(t, "secret"), new(atomic.Bool)
-	restored.Fault = func(cluster.NodeID) error { // the rows wait for the gap to move
-		first := minuteFrom(t, restored)
-		for end := time.Now().Add(20 * time.Second); !moved.Load() && time.Now().Before(end); time.Sleep(time.Millisecond) {
-			moved.CompareAndSwap(false, minuteFrom(t, restored) > first)
-		}
-		return nil
+// whileRestoring restores a backup, and returns the map as it was while the rows were stored. An import that is killed leaves that one.
+func whileRestoring(t *testing.T, c *historytest.Cluster, o Options) *cluster.Map {
+	t.Helper()
+	var during atomic.Pointer[cluster.Map]
+	c.Fault = func(cluster.NodeID) error {
+		view, err := c.Client.Cluster(t.Context(), current.ToRead)
+		during.Store(view.Map)
+		return err
 	}
-	o := optionsFor(t, restored, exported(t, startWithRows(t, 1), export.Options{}))
-	o.Complete, o.renewEvery = true, 5*time.Millisecond
-	if _, err := Run(t.Context(), o); err != nil || !moved.Load() || waits(t, restored) {
-		t.Errorf("got %v; the gap moved: %v, and is still there: %v", err, moved.Load(), waits(t, restored))
+	must.Get(Run(t.Context(), o))
+	c.Fault = func(cluster.NodeID) error { return nil }
+	return during.Load()
+}
+
+func minuteIsWholeTomorrow(m *cluster.Map) bool {
+	return m.Features.Feature("card_auths_1m").Whole(time.Now().UnixMilli() + feature.Day)
+}
+
+// The import may be frozen, or unable to change the map during an outage or a backfill.
+func TestARestoreFlagsHoweverLongItIsSilent(t *testing.T) {
+	t.Parallel()
+	c := historytest.Start(t, "secret")
+	during := whileRestoring(t, c, optionsFor(t, c, exported(t, startWithRows(t, 1), export.Options{})))
+	if minuteIsWholeTomorrow(during) || !minuteIsWholeTomorrow(c.Map) {
+		t.Errorf("the gap ends while it runs: %v, and after it: %v", minuteIsWholeTomorrow(during), minuteIsWholeTomorrow(c.Map))
+	}
+	now := time.Now().UnixMilli() + feature.Day
+	if lacks := during.Features.Gaps(now, false); lacks.Types["auth"] < now {
+		t.Errorf("an export meanwhile would note only %v", lacks)
+	}
+}
+
+func TestTheGapOfAKilledRestoreLastsUntilItIsMadeUpFor(t *testing.T) {
+	t.Parallel()
+	whole, c := exported(t, startWithRows(t, 3), export.Options{}), historytest.Start(t, "secret")
+	lines := strings.SplitAfter(whole, "\n")
+	part := optionsFor(t, c, lines[0])
+	killed := whileRestoring(t, c, part)
+	run := func(o Options) func() { return func() { must.Get(Run(t.Context(), o)) } }
+	for name, then := range map[string]struct {
+		do   func()
+		ends bool
+	}{
+		"the same command": {run(part), true},
+		"the whole backup": {run(optionsFor(t, c, whole)), true},
+		"accept-loss":      {func() { must.Get(c.Client.TakeNote(t.Context(), control.Note{}, killed.Features.Version)) }, true},
+		"another part":     {run(optionsFor(t, c, lines[2])), false}, // which may as well run beside the first
+		"other records":    {run(optionsFor(t, c, sampleCSV)), false},
+	} {
+		c.EditMap(func(m *cluster.Map) { m.Features = killed.Features })
+		if then.do(); minuteIsWholeTomorrow(c.Map) != then.ends {
+			t.Errorf("after %s, the gap has an end: %v", name, !then.ends)
+		}
+	}
+}
+
+func TestARateDoesNotDelayARestoresGap(t *testing.T) {
+	t.Parallel()
+	c := historytest.Start(t, "secret")
+	o := optionsFor(t, c, exported(t, startWithRows(t, 1000), export.Options{}))
+	o.Rate = 1
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute) // long before its one batch is due
+	var running sync.WaitGroup
+	running.Go(func() { _, _ = Run(ctx, o) })
+	for !waits(t, c) && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	if ctx.Err() != nil || len(c.Log()) > 0 {
+		t.Errorf("got %v, and %d events are stored", ctx.Err(), len(c.Log()))
+	}
+	stop()
+	running.Wait()
+}
+
+func TestABackupAnywhereInTheInputFlagsTheRowsBeforeIt(t *testing.T) {
+	t.Parallel()
+	backup := exported(t, startWithRows(t, 1), export.Options{})
+	records := strings.Repeat(`{"id":"a","type":"auth","time":"`+stamp+`"}`+"\n", 20_000) // more than a batch
+	for _, scale := range []map[string]int{nil, {"amount": 0}} {
+		for name, files := range map[string]func(*historytest.Cluster) []string{
+			"in a pipe": func(c *historytest.Cluster) []string {
+				return append(optionsFor(t, c, sampleCSV, foreignExport).Files, pipeOf(t, backup))
+			},
+			"joined on": func(c *historytest.Cluster) []string {
+				return optionsFor(t, c, sampleCSV, foreignExport, records+backup).Files
+			},
+		} {
+			c := historytest.Start(t, "secret")
+			o := optionsFor(t, c)
+			o.Files, o.Reading.Scale = files(c), scale // it stops before the backup's turn
+			if report, err := Run(t.Context(), o); err == nil || report.Loaded == 0 || !waits(t, c) {
+				t.Errorf("%s, with the scale %v: got %+v, %v, and the hour waits: %v", name, scale, report.Totals, err, waits(t, c))
+			}
+		}
+	}
+}
+
+// Such a part may be of any backup that was made before it came.
+func TestAnOlderBackupDoesNotMakeUpForAPartWithoutNotes(t *testing.T) {
+	t.Parallel()
+	source := startWithRows(t, 3)
+	source.Ahead = -2 * time.Minute
+	older := exported(t, source, export.Options{})
+	source.Ahead = -time.Minute
+	newer := exported(t, source, export.Options{})
+	source.Ahead = 2 * time.Minute
+	later, middle := exported(t, source, export.Options{}), strings.SplitAfter(newer, "\n")[1]
+	for _, partial := range [][]string{{middle}, {older, middle}, {older + middle}} {
+		for _, remedy := range []string{newer, later} {
+			c := historytest.Start(t, "secret")
+			complete := func(files ...string) error {
+				o := optionsFor(t, c, append(files, sampleCSV)...)
+				o.Complete, o.Empty = true, EmptyIsBackup
+				_, err := Run(t.Context(), o)
+				return err
+			}
+			must.Get(Run(t.Context(), optionsFor(t, c, partial...)))
+			must.Get(Run(t.Context(), optionsFor(t, c, older)))
+			for _, files := range [][]string{nil, {""}} {
+				if err := complete(files...); !errors.Is(err, errPartialRestore) || !waits(t, c) {
+					t.Fatalf("after %q and an older backup, got %v, and the hour waits: %v", partial, err, waits(t, c))
+				}
+			}
+			if remedy == later {
+				must.Get(Run(t.Context(), optionsFor(t, c, later)))
+				must.Succeed(t, complete())
+			} else {
+				must.Succeed(t, complete(newer))
+			}
+			if waits(t, c) {
+				t.Errorf("after %q, the gap stays", partial)
+			}
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/coordinator/intake"
@@ -16,29 +17,34 @@ import (
 	"example.com/velocity/internal/ops/history/spelling"
 )
 
-// survey reads all amounts that have no scale, before anything is loaded. One 19.99 shows that its column's 500 is no
-// number of cents either, and a stored amount can't be taken back. Likewise, it shows that --thousands is wrong about 250.000.
-func (r *run) survey(ctx context.Context) error {
+// survey reads the input before anything is loaded, for two things.
+//
+// One is all amounts that have no scale. One 19.99 shows that its column's 500 is no number of cents either, and a stored amount
+// can't be taken back. Likewise, it shows that --thousands is wrong about 250.000.
+// The other is a backup, which makes the whole command a restore.
+func (r *run) survey(ctx context.Context, found *provenance) error {
 	if err := r.checkRenames(ctx); err != nil {
 		return err
 	}
-	open := false
+	s := &surveyor{run: r}
 	for field := range r.cluster.Map.Features.Fields {
-		open = open || r.needsSurvey(source.Role(field))
+		s.amounts = s.amounts || r.needsSurvey(source.Role(field))
 	}
-	if !open {
+	if !s.amounts && len(r.inputs) == 1 && !allRegular(r.inputs) { // a pipe alone loads as it comes
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ordered := make(chan *job, runtime.GOMAXPROCS(0))
-	go r.startSurveys(ctx, ordered)
+	go s.start(ctx, ordered)
 	reported, rows := time.Now(), make([]int64, len(r.inputs))
 	for {
 		j, err := nextFinished(ctx, ordered)
 		if j == nil {
 			return err
 		}
+		found.add(provenance{j.origin, j.tally.AsOf})
+		s.foundBackup.Store(found.Origin == anotherCluster)
 		rows[j.at.File] += j.totals.Rows
 		if r.Surveying != nil && time.Since(reported) >= reportEvery {
 			reported = time.Now()
@@ -56,8 +62,14 @@ func (r *run) lacksScale(role source.Role) bool {
 	return !scaled && isAmount(r.cluster.Map.Features, role)
 }
 
-// startSurveys starts a job for each batch that may have a fraction. The room in ordered limits how many run at once.
-func (r *run) startSurveys(ctx context.Context, ordered chan<- *job) {
+type surveyor struct {
+	*run
+	amounts     bool // some need a look
+	foundBackup atomic.Bool
+}
+
+// start starts a job for each batch that may tell something. The room in ordered limits how many run at once.
+func (s *surveyor) start(ctx context.Context, ordered chan<- *job) {
 	defer close(ordered)
 	start := func(j *job) error {
 		j.done = make(chan struct{})
@@ -69,52 +81,61 @@ func (r *run) startSurveys(ctx context.Context, ordered chan<- *job) {
 		go func() {
 			defer close(j.done)
 			if j.err == nil {
-				j.err = r.surveyBatch(j)
+				j.err = s.surveyBatch(j)
 			}
 		}()
 		return nil
 	}
-	for i := range r.inputs {
-		if err := r.surveyFile(i, start); err != nil {
+	for i := range s.inputs {
+		if err := s.surveyFile(i, start); err != nil {
 			_ = start(&job{err: err}) // it fails only if the survey has stopped anyway
 			return
 		}
 	}
 }
 
-func (r *run) surveyFile(number int, start func(*job) error) error {
-	in := r.inputs[number]
-	file, err := in.Look(r.Reading.Source)
+func (s *surveyor) surveyFile(number int, start func(*job) error) error {
+	in := s.inputs[number]
+	file, err := in.Look(s.Reading.Source)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if columns := file.FixedColumns(); columns != nil &&
-		!slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && r.needsSurvey(c.Role) }) {
-		return nil
+	if file.Blank() && s.Empty == EmptyIsBackup {
+		return start(&job{at: position{File: number}, origin: anotherCluster})
 	}
-	for {
+	amounts, exported := s.amounts, true
+	if columns := file.FixedColumns(); columns != nil {
+		amounts = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && s.needsSurvey(c.Role) })
+		exported = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Role == source.Hashed })
+	}
+	for amounts || exported && !s.foundBackup.Load() {
 		batch, err := file.Next()
-		if errors.Is(err, io.EOF) {
-			return nil
+		if errors.Is(err, io.EOF) || err != nil && !amounts { // damage then stops the import in its turn
+			break
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", in.Path, err)
 		} else if err := start(&job{at: position{File: number}, batch: batch}); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-func (r *run) surveyBatch(j *job) error {
-	reader := newRowReader(r)
+func (s *surveyor) surveyBatch(j *job) error {
+	if j.batch.Size == 0 {
+		return nil
+	}
+	reader, rows := newRowReader(s.run), j.batch.Rows()
 	reader.json.ParseTime = func(string) (time.Time, error) { return time.Time{}, nil }
 	reader.begin(j.batch)
-	for _, row := range j.batch.Rows() {
-		if err := r.surveyRow(reader, &row); err != nil {
-			return fmt.Errorf("%s:%d: %w", r.inputs[j.at.File].Path, row.Number, err)
+	for i := 0; s.amounts && i < len(rows); i++ {
+		if err := s.surveyRow(reader, &rows[i]); err != nil {
+			return fmt.Errorf("%s:%d: %w", s.inputs[j.at.File].Path, rows[i].Number, err)
 		}
-		j.totals.Rows++
 	}
+	found := s.provenanceOf(reader, rows)
+	j.totals.Rows, j.origin, j.tally.AsOf = int64(len(rows)), found.Origin, found.AsOf
 	return nil
 }
 

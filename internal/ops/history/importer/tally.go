@@ -13,7 +13,6 @@ type tally struct {
 	Uncounted     bool // some export is of a release that wrote no totals
 	Selection     bool
 	AsOf          int64 // of the newest export of another cluster
-	LatestRow     int64 // its time
 }
 
 // tallies has those of the files with exported rows, by their place in the command.
@@ -54,6 +53,16 @@ func (t tallies) flaw() string {
 	return flaw
 }
 
+// undated reports that some file has rows which its own notes don't account for. Unless all adds up, they may be any backup's.
+func (t tallies) undated() bool {
+	for _, file := range t {
+		if !file.Uncounted && file.Starts <= file.Ends && file.Read.Rows > file.Written.Rows {
+			return true
+		}
+	}
+	return false
+}
+
 func tallyOf(note transfer.ExportNote) tally {
 	switch {
 	case note.Total != nil:
@@ -69,18 +78,10 @@ func (t *tally) add(more tally) {
 	t.Written.Add(more.Written)
 	t.Starts, t.Ends = t.Starts+more.Starts, t.Ends+more.Ends
 	t.Uncounted, t.Selection = t.Uncounted || more.Uncounted, t.Selection || more.Selection
-	t.AsOf, t.LatestRow = max(t.AsOf, more.AsOf), max(t.LatestRow, more.LatestRow)
+	t.AsOf = max(t.AsOf, more.AsOf)
 }
 
 func (t *tally) counted() bool { return t.Starts+t.Ends > 0 }
-
-// backupAsOf returns how recent the backup is known to be: by its notes, or without any by its rows.
-func (t tally) backupAsOf() int64 {
-	if t.AsOf != 0 {
-		return t.AsOf
-	}
-	return max(t.LatestRow-transfer.DatedAhead, 0)
-}
 
 // flaw says why the rows aren't all those of their backups, or is empty.
 func (t *tally) flaw() string {

@@ -1,0 +1,28 @@
+package feature
+
+import "slices"
+
+// Restores is what the definitions remember of restores that haven't ended with a whole backup.
+type Restores struct {
+	// Restoring names the imports that have begun one, and not said that it is over. Meanwhile no feature is Whole.
+	Restoring []uint64 `json:"restoring,omitempty"`
+	// Unrestored is the end of their gap.
+	Unrestored int64 `json:"unrestored_ms,omitempty"`
+	// UnrestoredAsOf is the time of the newest of their backups. No older one has its rows.
+	UnrestoredAsOf int64 `json:"unrestored_as_of_ms,omitempty"`
+	// UndatedBy is how recent a backup may be of which rows came without its note.
+	UndatedBy int64 `json:"undated_by_ms,omitempty"`
+}
+
+// WithRestores returns the same version of the definitions with other Restores.
+func (s *Set) WithRestores(r Restores) *Set {
+	changed := *s
+	changed.Restores = r
+	return changed.clone()
+}
+
+// LacksBackupRows reports whether some window reaches into a backup that isn't known to have been restored whole.
+func (s *Set) LacksBackupRows(now int64) bool {
+	return len(s.Restoring) > 0 ||
+		s.Unrestored != 0 && slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.WindowStart(now) < s.Unrestored })
+}
