@@ -62,6 +62,9 @@ func printSummary(s *admin.Status) {
 	for _, each := range s.Shards {
 		states[each.State]++
 	}
+	if s.Removed {
+		fmt.Print("The node at --addr was removed from the cluster, so what follows may be out of date. Ask a member.\n\n")
+	}
 	fmt.Printf("Cluster %s, %s, map version %d\n", s.Cluster, english.Plural(s.Features, "feature", ""), s.MapVersion)
 	fmt.Printf("Nodes:  %d of %d up\n", up, len(s.Nodes))
 	fmt.Printf("Shards: %d ok, %d degraded, %d unavailable\n",

@@ -11,3 +11,12 @@ they are on disk. The test passed only if it read the metric within that tenth o
 The early run is harmless, so the product is unchanged.
 
 **Fix.** The test sends events until the metric shows that some wait. The audit must then bring it to zero, as before.
+
+## `status` through a removed node
+
+`growth.ARemovedNodeIsNotReadyAndHandsOutNoMap` failed in the second whole run: the removed node's `status` never said that it was removed.
+
+**Cause,** in the product. Usually the members drop a node before it sees the map that lacks it, and its own line in `status` then says so.
+If it does get that map, it has no line, and showed a healthy cluster without a word about itself.
+
+**Fix.** `status` begins by saying so, and its JSON has `removed`. `admin.ANodeWhoseOwnMapLacksItSaysThatItWasRemoved` has that order for certain.

@@ -174,6 +174,19 @@ func TestStatusAndRecomputeAsNodesGoDown(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseOwnMapLacksItSaysThatItWasRemoved(t *testing.T) {
+	client, fakes := startFakes(t)
+	if must.Get(client.Status(t.Context())).Removed {
+		t.Error("a member says that it was removed")
+	}
+	successors := slices.Clone(fakes[0].m.Nodes)
+	successors[0].ID, successors[0].Addr = 4, successors[1].Addr
+	fakes[0].m = must.Get(cluster.NewMap("test", "f", successors, 3, 1, featurefile.Reference()))
+	if status := must.Get(client.Status(t.Context())); !status.Removed {
+		t.Errorf("got %+v", status)
+	}
+}
+
 func TestRiskIsAcceptedOnlyForNamedShardsThatWait(t *testing.T) {
 	client, fakes := startFakes(t)
 	accepted := func(names ...string) int { return len(must.Get(client.AcceptRisk(t.Context(), names)).Shards) }

@@ -22,7 +22,8 @@ type Status struct {
 	Cluster    string        `json:"cluster"`
 	MapVersion uint64        `json:"map_version"`
 	Features   int           `json:"features"`
-	Healthy    bool          `json:"healthy"` // every node is up and can write, and every seat is served
+	Healthy    bool          `json:"healthy"`           // every node is up and can write, and every seat is served
+	Removed    bool          `json:"removed,omitempty"` // the node that was asked isn't among Nodes, which are those of its last map
 	Nodes      []NodeStatus  `json:"nodes"`
 	Shards     []ShardStatus `json:"shards"`
 	Control    ShardStatus   `json:"control"` // holds the cluster map, and is never on the request path
@@ -94,7 +95,9 @@ func (h *handler) localStatus(r *http.Request) (LocalStatus, error) {
 func (h *handler) status(ctx context.Context) *Status {
 	m := h.Node.Map()
 	locals, errs := AskAll(ctx, h.Others, m, h.Self, localStatusPath, h.ownStatus)
-	return Summarize(m, locals, errs)
+	s := Summarize(m, locals, errs)
+	s.Removed = m.Node(h.Self) == nil
+	return s
 }
 
 // AskAll gets a path from all the other nodes at once, and returns a reply or an error for each of the map's nodes.
