@@ -4,11 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/velocity/internal/counters/inline"
-	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/knownbug"
-	"example.com/velocity/internal/testing/must"
 )
 
 // differs returns an error if a feature of a reply's first row has a value, and not the given one.
@@ -41,25 +38,4 @@ func TestKnownBugAnErasedEventThatIsSentAgainWithoutItsTimeReturns(t *testing.T)
 	s.now += feature.Hour
 	s.record(auth{id: 1, device: 1, time: s.now})
 	knownbug.Shows(t, "an erased event returns", differs(s.readDevice(1), longSlot, countBit, 0))
-}
-
-// An import gives a row only the families that it can affect, which earlier releases judged by an id memory of a day.
-func TestKnownBugACopyThatWasImportedBeforeTheUpgradeHidesNothingInAShorterWindow(t *testing.T) {
-	const weekSlot = 2 // declines by device and card
-	importedUnder := func(idMemory int64) error {
-		s := newStory(t, withoutOracle)
-		a := auth{id: 1, device: 1, card: 1, declined: true}
-		for _, days := range []int64{9, 3} {
-			a.time = start - days*feature.Day
-			f := s.frameOf([]auth{a})
-			var row event.Row
-			must.Get(row.Decode(f.Rows))
-			f.Rows = event.AppendRow(nil, 0, row.Families&testDefs(feature.Day, idMemory).Affected(&row.Event, start), row.Event.Bytes())
-			s.apply(f)
-		}
-		s.recompute()
-		return differs(s.answer(s.read(s.frameOf([]auth{a}), inline.KeyValues, s.now)), weekSlot, 0, 0)
-	}
-	must.Succeed(t, importedUnder(feature.DefaultIDMemory))
-	knownbug.Shows(t, "a copy from before the upgrade hides nothing", importedUnder(feature.Day))
 }

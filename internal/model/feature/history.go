@@ -79,10 +79,22 @@ func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
 }
 
 // Affected returns the families in which an event, or another copy that it hides, may count in a read as of horizon or later.
-func (s *Set) Affected(e *event.Event, horizon int64) (families event.FamilyMask) {
+func (s *Set) Affected(e *event.Event, horizon int64) event.FamilyMask {
+	return s.affected(e, horizon, math.MaxInt64)
+}
+
+// FormerlyAffected is Affected as earlier releases had it, with one id memory for all features.
+func (s *Set) FormerlyAffected(e *event.Event, horizon int64) event.FamilyMask {
+	return s.affected(e, horizon, s.IDMemory)
+}
+
+// MayLackOldCopies reports that the two differ, and that an earlier release may have logged events.
+func (s *Set) MayLackOldCopies() bool { return s.Respelled != 0 && s.HasDefaultIDMemory() }
+
+func (s *Set) affected(e *event.Event, horizon, mostIDMemory int64) (families event.FamilyMask) {
 	for _, family := range s.Families {
 		for _, f := range family.Features {
-			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-f.IDMemory {
+			if f.Takes(e.Type) && e.Time >= horizon-f.Window-f.Bucket-min(f.IDMemory, mostIDMemory) {
 				families |= 1 << family.Slot
 				break
 			}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
@@ -32,6 +33,7 @@ const (
 type replayer struct {
 	term     uint64
 	version  uint32
+	step     uint64 // that logs it
 	begun    bool
 	from     uint64 // where the part of the log that matters starts
 	through  uint64 // what has been taken
@@ -43,20 +45,21 @@ type replayer struct {
 	loggedAt time.Duration
 }
 
-func (r *Rollout) replayForBackfill() {
+// replay goes on with a backfill or a refill, which has been logged to be done through an entry.
+func (r *Rollout) replay(step, logged, end uint64) {
 	if !r.Group.Leading() {
 		return
 	}
-	if p := r.replayer; p == nil || p.term != r.Group.Term() || p.version != r.Defs.Version {
-		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version}
+	if p := r.replayer; p == nil || p.term != r.Group.Term() || p.version != r.Defs.Version || p.step != step {
+		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version, step: step}
 	}
-	p, logged, now := r.replayer, r.backfill, r.Host.Now()
-	p.through, p.read = max(p.through, logged.Through), max(p.read, logged.Through)
-	if p.through > logged.Through && now-p.loggedAt >= recordEvery {
+	p, now := r.replayer, r.Host.Now()
+	p.through, p.read = max(p.through, logged), max(p.read, logged)
+	if p.through > logged && now-p.loggedAt >= recordEvery {
 		p.loggedAt = now
-		r.Group.Propose(r.stepEntry(replayedStep, p.through, entry.Flag(p.gap)))
+		r.Group.Propose(r.stepEntry(step, p.through, entry.Flag(p.gap)))
 	}
-	if p.reading || p.read >= logged.End || now < p.dueAt || r.Saved < logged.End {
+	if p.reading || p.read >= end || now < p.dueAt || r.Saved < end {
 		return
 	}
 	layout := r.Layout()
@@ -64,7 +67,7 @@ func (r *Rollout) replayForBackfill() {
 	if len(p.offered)*seats < mostPasses {
 		every := passEvery * time.Duration(seats)
 		p.reading, p.dueAt = true, now+every/2+r.Jitter(every)
-		r.startPass(p)
+		r.startPass(p, end)
 	}
 }
 
@@ -72,21 +75,46 @@ func (r *Rollout) replayForBackfill() {
 type pass struct {
 	after, through uint64
 	layout         cluster.Map
-	families       event.FamilyMask
-	oldest         int64 // earlier events can't matter
-	maxRows        int
-	gap            bool
-	step           int                 // the size of a full list
-	rows           []delivery.RowLists // by shard
-	unanswered     int
+	rowRule
+	maxRows    int
+	gap        bool
+	step       int                 // the size of a full list
+	rows       []delivery.RowLists // by shard
+	unanswered int
 }
 
-func (r *Rollout) startPass(p *replayer) {
-	layout := r.Layout()
-	families, retention := r.Defs.Unfilled()
+// A rowRule says which rows a replay offers.
+type rowRule struct {
+	oldest int64 // earlier events can't matter
+	// missed returns the families that may lack a row's event. If it is nil, none does.
+	missed func(*event.Row) event.FamilyMask
+}
+
+// backfillRule asks for the new families that didn't exist for an event.
+func backfillRule(defs *feature.Set, logTime int64) rowRule {
+	families, retention := defs.Unfilled()
+	rule := rowRule{oldest: entry.Horizon(logTime) - retention}
+	if families == 0 {
+		return rule
+	}
+	rule.missed = func(row *event.Row) (missed event.FamilyMask) {
+		for m := families; m != 0; m &= m - 1 {
+			if f := defs.Family(m.First()); row.Event.Version < f.Since {
+				missed |= 1 << f.Slot
+			}
+		}
+		return missed
+	}
+	return rule
+}
+
+func (r *Rollout) startPass(p *replayer, end uint64) {
+	layout, rule := r.Layout(), backfillRule(r.Defs, r.Time)
+	if p.step == refilledStep {
+		rule = refillRule(r.Defs, r.member.AgreedTime())
+	}
 	next := &pass{
-		after: p.read, through: r.backfill.End, layout: layout, families: families,
-		oldest: r.Time - retention - entry.ExpirySlack, maxRows: cmp.Or(r.PassRows, passRows),
+		after: p.read, through: end, layout: layout, rowRule: rule, maxRows: cmp.Or(r.PassRows, passRows),
 		step: delivery.BulkStep(r.Counters.Memory()), rows: make([]delivery.RowLists, len(layout.Shards)),
 	}
 	open, first := r.Files, !p.begun
@@ -108,7 +136,7 @@ func (r *Rollout) startPass(p *replayer) {
 
 // gather reads the pass's rows, and lowers through if there are too many for one.
 func (p *pass) gather(log *entry.Reader, pace func()) error {
-	if p.families == 0 {
+	if p.missed == nil {
 		return nil
 	}
 	var parts []cluster.Part
@@ -124,7 +152,7 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 			pace()
 		}
 		e := row.Event
-		parts = p.layout.SplitFamilies(parts[:0], &e, p.missed(row))
+		parts = p.layout.SplitFamilies(parts[:0], &e, p.toOffer(row))
 		e.Version = p.layout.Features.Version
 		for _, part := range parts {
 			slim = e.AppendSlim(slim[:0], p.layout.Features.Needs(part.Families))
@@ -140,14 +168,14 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 	return err
 }
 
-// missed returns the new families that count a row's event and didn't exist for it. Forward rows may have no Home row yet.
-func (p *pass) missed(row *event.Row) (missed event.FamilyMask) {
+// toOffer returns the families that count a row's event and may lack it. Forward rows may have no Home row yet.
+func (p *pass) toOffer(row *event.Row) (missed event.FamilyMask) {
 	e := &row.Event
 	if row.Flags&(event.Home|event.Forward) == 0 || e.Time < p.oldest {
 		return 0
 	}
-	for m := p.families; m != 0; m &= m - 1 {
-		if f := p.layout.Features.Family(m.First()); e.Version < f.Since && f.Applies(e) && f.Fact(e).Counts != 0 {
+	for m := p.missed(row); m != 0; m &= m - 1 {
+		if f := p.layout.Features.Family(m.First()); f.Applies(e) && f.Fact(e).Counts != 0 {
 			missed |= 1 << f.Slot
 		}
 	}

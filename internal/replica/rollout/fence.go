@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	fenceStep    = iota + 1 // nothing
 	drainedStep             // seat, its incarnation
 	replayedStep            // index, whether entries had expired
+	refillStep              // nothing
+	refilledStep            // as replayedStep
 )
 
 const (
@@ -43,6 +46,8 @@ type Backfill struct {
 	End     uint64 `json:"end,omitempty"`    // the entry that made those a majority
 	Through uint64 `json:"through,omitempty"`
 	Gap     bool   `json:"gap,omitempty"` // the replay found entries missing
+
+	Refill Refill `json:"refill,omitzero"`
 }
 
 func (b *Backfill) done() bool { return b.End != 0 && b.Through >= b.End }
@@ -50,7 +55,7 @@ func (b *Backfill) done() bool { return b.End != 0 && b.Through >= b.End }
 // restartBackfill comes just before new definitions replace r.Defs.
 func (r *Rollout) restartBackfill() {
 	b := r.backfill
-	*b = Backfill{Fence: b.Fence, KeptFrom: b.KeptFrom}
+	*b = Backfill{Fence: b.Fence, KeptFrom: b.KeptFrom, Refill: b.Refill}
 	if r.Defs != nil { // not by its Retention, which a log from an earlier release may fall short of
 		b.KeptFrom = max(b.KeptFrom, r.Time-r.Defs.Reach()-entry.ExpirySlack+keptSlack)
 	}
@@ -92,6 +97,10 @@ func (r *Rollout) ApplyBackfill(index uint64, body *codec.Reader) {
 	case replayedStep:
 		through, gap := body.Uvarint(), body.Uvarint() != 0
 		b.Through, b.Gap = max(b.Through, through), b.Gap || gap
+	case refillStep:
+		b.Refill.End = cmp.Or(b.Refill.End, index)
+	case refilledStep:
+		b.Refill.Through = max(b.Refill.Through, body.Uvarint())
 	}
 }
 
@@ -100,6 +109,7 @@ func (r *Rollout) Tick() {
 	m := r.Node.Map()
 	if m.Upcoming == nil && !m.Features.Backfilling {
 		r.dateUpgrade(m)
+		r.refill(m)
 		return
 	}
 	if r.Shard == cluster.Control {
@@ -113,7 +123,7 @@ func (r *Rollout) Tick() {
 	switch {
 	case !r.backfilling() || r.Defs.Version != m.Features.Version:
 	case b.End != 0:
-		r.replayForBackfill()
+		r.replay(replayedStep, b.Through, b.End)
 	case now-r.triedAt < core.ProposeAgainAfter:
 	case b.Fence == r.Defs.Version:
 		r.markDrained(now)
