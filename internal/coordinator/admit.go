@@ -53,7 +53,9 @@ func (c *Coordinator) admits(call *Call, now time.Duration) bool {
 		case admitted && needs(p):
 			c.shards[p.Shard].overload.probedAt = now
 		case !admitted && !p.resolved && p.askedAt == 0:
-			p.noteRefusal(wire.Overloaded)
+			if p.noteRefusal(wire.Overloaded); needs(p) {
+				c.beginWait(call, p)
+			}
 		}
 	}
 	return admitted

@@ -23,6 +23,8 @@ type Call struct {
 	// Strict reads a write's values only once it is stored.
 	Strict  bool
 	Timeout time.Duration
+	// Caller tells apart those who share a coordinator. They are numbered from zero.
+	Caller int
 	// Done is called with no lock held, and must not block.
 	Done func()
 	// DoneChanges names memory that is worth prefetching for Done.
@@ -75,6 +77,7 @@ type part struct {
 	stale    event.FamilyMask // those that have stale ones
 	stored   bool             // a majority has the event on disk
 	resolved bool             // and nothing is lacking
+	waits    bool             // it counts in Coordinator.waits
 	refusal  wire.Refusal
 	askedAt  time.Duration // when its latest frame was made; zero if that can't answer any more
 }

@@ -36,6 +36,7 @@ type Coordinator struct {
 	hasUnsent  atomic.Bool
 	ended      atomic.Int64 // endedCalls, as of the last unlock
 	RoundTrips RoundTrips
+	waits      waits
 
 	mu     spin.Mutex
 	closed bool
@@ -163,6 +164,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 			}
 		}
 	}
+	c.endWaits(call)
 	if c.leaveFrames(call, stored, now); call.started() {
 		c.deactivate(call)
 	}

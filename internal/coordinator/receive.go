@@ -112,6 +112,7 @@ func (c *Coordinator) advanceRows(f *frame, now time.Duration) {
 		case p.stored && p.lacking == 0:
 			s := &c.shards[p.Shard]
 			p.resolved, s.troubleSince, s.answered = true, 0, max(s.answered, f.madeAt)
+			c.endWait(call, p)
 			if call.unresolved--; call.unresolved == 0 {
 				c.finish(call, now)
 			}

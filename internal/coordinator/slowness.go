@@ -19,24 +19,28 @@ const (
 
 // slowness is how well one shard has lately kept up with a coordinator's calls.
 type slowness struct {
-	misses   int // weighted, less the answers
-	missedAt time.Duration
+	misses               int // weighted, less the answers
+	missedAt, answeredAt time.Duration
 }
 
-func (s *slowness) lasts(now time.Duration) bool { return s.misses > 0 && now-s.missedAt < lingerFor }
+// keepsUp is false for an idle shard, which says nothing of the cluster's load.
+func (s *slowness) keepsUp(now time.Duration) bool {
+	slow := s.misses > 0 && now-s.missedAt < lingerFor
+	return !slow && s.answeredAt != 0 && now-s.answeredAt < lingerFor
+}
 
 // noteSlowness takes a call that is ending.
 func (c *Coordinator) noteSlowness(call *Call, now time.Duration) {
 	for i := range call.parts {
 		if p, s := &call.parts[i], &c.shards[call.parts[i].Shard].slowness; p.resolved {
-			s.misses = max(s.misses-1, -mostMisses)
+			s.misses, s.answeredAt = max(s.misses-1, -mostMisses), now
 		} else {
 			s.misses, s.missedAt = min(s.misses+missWeight, mostMisses), now
 		}
 	}
 }
 
-// othersKeepUp reports that a call lacks a shard's answer, while a shard on other nodes isn't slow.
+// othersKeepUp reports that a call lacks a shard's answer, while a shard on other nodes keeps up.
 func (c *Coordinator) othersKeepUp(call *Call, now time.Duration) bool {
 	i := slices.IndexFunc(call.parts, func(p part) bool { return !p.resolved })
 	if i < 0 {
@@ -45,7 +49,7 @@ func (c *Coordinator) othersKeepUp(call *Call, now time.Duration) bool {
 	late := c.layout.Shard(call.parts[i].Shard).Seats
 	elsewhere := func(id cluster.NodeID) bool { return !slices.Contains(late, id) }
 	for id := range c.shards {
-		if !c.shards[id].slowness.lasts(now) && slices.ContainsFunc(c.layout.Shard(cluster.ShardID(id)).Seats, elsewhere) {
+		if c.shards[id].slowness.keepsUp(now) && slices.ContainsFunc(c.layout.Shard(cluster.ShardID(id)).Seats, elsewhere) {
 			return true
 		}
 	}

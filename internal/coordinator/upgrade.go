@@ -25,6 +25,7 @@ func (c *Coordinator) upgradeIfOutdated(call *Call, now time.Duration) {
 	call.Map = c.layout
 	call.Upgrade()
 	c.leaveFrames(call, false, now)
+	c.endWaits(call)
 	call.divide()
 }
 

@@ -11,13 +11,17 @@ import (
 	"strings"
 	"time"
 
+	"example.com/velocity/client"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/server/grpcapi"
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/transport/security"
 )
 
-const reloadEvery = 2 * time.Second
+const (
+	reloadEvery = 2 * time.Second
+	anonymous   = "anonymous" // every caller's name, without TLS
+)
 
 var (
 	errNeedsTLS        = errors.New("this node speaks only TLS: use https, or give the command --ca")
@@ -28,7 +32,7 @@ var (
 func (s *server) identify(c *connection, token string) security.Caller {
 	switch {
 	case s.Credentials == nil:
-		return security.Caller{Name: "anonymous", Role: security.Admin}
+		return security.Caller{Name: anonymous, Role: security.Admin}
 	case c.nodeName != "" && s.view.Load().NodeNamed(c.nodeName) != nil:
 		return security.Caller{Name: c.nodeName, Role: security.Admin}
 	}
@@ -59,18 +63,19 @@ func without(all, others []security.Caller) []security.Caller {
 	return slices.DeleteFunc(slices.Clone(all), func(c security.Caller) bool { return slices.Contains(others, c) })
 }
 
-func (s *server) grpcAuthorizer() func(token string, write bool) error {
+func (s *server) grpcAuthorizer() func(token string, write bool) (*client.Client, error) {
 	if s.Credentials == nil {
 		return nil
 	}
-	return func(token string, write bool) error {
-		switch role := s.Credentials.Caller(token).Role; {
-		case role == security.Nobody:
-			return errUnauthenticated
-		case write && !role.Includes(security.Record):
-			return grpcapi.ErrForbidden
+	return func(token string, write bool) (*client.Client, error) {
+		switch caller := s.Credentials.Caller(token); {
+		case caller.Role == security.Nobody:
+			return nil, errUnauthenticated
+		case write && !caller.Role.Includes(security.Record):
+			return nil, grpcapi.ErrForbidden
+		default:
+			return s.clients.of(caller.Name), nil
 		}
-		return nil
 	}
 }
 
@@ -88,10 +93,10 @@ func (s *server) callerOf(r *http.Request) security.Caller {
 	return s.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization")))
 }
 
-// claims are what an HTTP request's headers say of who sent it.
+// claims are what an HTTP request's headers say of where it comes from.
 type claims struct {
-	host, authorization string
-	fromAnotherSite     bool
+	host            string
+	fromAnotherSite bool
 }
 
 type refusal struct {
@@ -100,8 +105,8 @@ type refusal struct {
 }
 
 // judge returns nil for a caller who has a role, unless a web page of another site has sent it.
-func (s *server) judge(c *connection, role security.Role, claimed claims) *refusal {
-	switch caller := s.identify(c, security.BearerToken(claimed.authorization)); {
+func (s *server) judge(c *connection, caller security.Caller, role security.Role, claimed claims) *refusal {
+	switch {
 	case s.Credentials != nil && !c.secure:
 		return &refusal{http.StatusBadRequest, "tls_required", errNeedsTLS.Error()}
 	case role == security.Nobody:
@@ -119,10 +124,11 @@ func (s *server) judge(c *connection, role security.Role, claimed claims) *refus
 
 func (s *server) require(role security.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		refused := s.judge(connectionOf(r), role, claims{r.Host, r.Header.Get("Authorization"), isFromAnotherSite(r)})
+		caller := s.callerOf(r)
+		refused := s.judge(connectionOf(r), caller, role, claims{r.Host, isFromAnotherSite(r)})
 		if refused == nil {
 			if role != security.Nobody {
-				if err := connectionOf(r).port.places.claim(connectionOf(r), s.callerOf(r).Name); err != nil {
+				if err := connectionOf(r).port.places.claim(connectionOf(r), caller.Name); err != nil {
 					s.refuseAsBusy(w, r, err.Error())
 					return
 				}

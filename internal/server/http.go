@@ -38,7 +38,7 @@ func (s *server) newWebServer(requests *client.Client, others *admin.Client) web
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		s.Log.Warn("HTTP requests will cost more than they should", "error", err)
 	}
-	api := httpapi.New(requests, express)
+	api := httpapi.New(func(r *http.Request) *client.Client { return s.clients.of(s.callerOf(r).Name) }, express)
 	api.Rejected = s.noteRejected
 	return webServer{express: express, Server: &http.Server{
 		Handler:        s.limited(s.routes(api, others)),
@@ -95,12 +95,16 @@ type expressCaller struct {
 
 func (c expressCaller) Socket() *poller.Socket { return c.conn.polled }
 
-func (c expressCaller) May(host, authorization string, write bool) bool {
+func (c expressCaller) Admit(host, authorization string, write bool) *client.Client {
 	role := security.Read
 	if write {
 		role = security.Record
 	}
-	return c.server.judge(c.conn, role, claims{host: host, authorization: authorization}) == nil
+	caller := c.server.identify(c.conn, security.BearerToken(authorization))
+	if c.server.judge(c.conn, caller, role, claims{host: host}) != nil {
+		return nil
+	}
+	return c.server.clients.of(caller.Name)
 }
 
 func (c expressCaller) Return(unread []byte, readBy time.Time) {

@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -88,6 +87,7 @@ type server struct {
 	node     *node.Node // the loop's
 	operator node.Operator
 	pool     atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
+	clients  *clients
 	quiet    *quietLog
 	buffers  *quota.Quota // the memory for callers' requests
 }
@@ -249,7 +249,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	coordinators := pool.New(pool.Options{Own: ownMap, TLS: s.peerTLS, From: s.id}, ownMap(), event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)
 	coordinators.Adopt(ownMap()) // one may have come just now
-	requests := client.Over(coordinators, s.metrics.ObserveReply)
+	s.clients = newClients(coordinators, s.metrics.ObserveReply)
+	requests := s.clients.of(anonymous)
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
 	web := s.newWebServer(requests, others)

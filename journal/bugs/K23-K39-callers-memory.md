@@ -17,4 +17,4 @@ Peak resident memory of one of three nodes with `--memory 512MiB`, one run each:
 
 **Tests.** `server.OneTokensStreamsAreBoundedAndLeaveRoomForOthers`, `server.StalledUploadsAreBounded`, `server.OneTokenCannotTakeAllConnections`.
 
-**Still open.** The charges are estimates, and batches of up to 16 KiB are bounded only through their connections. A token that sends more than the cluster can serve still has others' calls shed with its own: neither the pool's queue nor a replica knows whose a call is. A pool for each token would part the queues but not the replicas' admission, so it wasn't built. `pool.OneCallersFloodGetsNoOtherCallersCallRefused` shows it.
+**Still open.** The charges are estimates, and batches of up to 16 KiB are bounded only through their connections. [One token's flood of calls](late-2-slow-shard-fills-the-window.md) has its own entry.

@@ -15,7 +15,8 @@ type line struct {
 }
 
 type waitingCall struct {
-	call            *coordinator.Call
+	call *coordinator.Call
+	route
 	since, deadline time.Duration
 	limit           time.Duration // when it must leave its line
 }
@@ -34,16 +35,16 @@ func (l *line) since() time.Duration {
 	return l.waiting[l.head].since
 }
 
-func (l *line) takeFirst() *coordinator.Call {
+func (l *line) takeFirst() waitingCall {
 	l.head++
-	return l.waiting[l.head-1].call
+	return l.waiting[l.head-1]
 }
 
-func (l *line) takeLast() *coordinator.Call {
+func (l *line) takeLast() waitingCall {
 	last := len(l.waiting) - 1
-	call := l.waiting[last].call
+	w := l.waiting[last]
 	l.waiting = slices.Delete(l.waiting, last, last+1)
-	return call
+	return w
 }
 
 // compact reuses the places of the calls that were taken.

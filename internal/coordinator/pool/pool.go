@@ -48,6 +48,7 @@ type Pool struct {
 	welcomed atomic.Pointer[cluster.Map] // from a node's welcome, whose addresses follow its settings
 	lanes    []*lane
 	queue    queue
+	shares   atomic.Int32
 	host     *realhost.Host
 	closing  sync.Once
 }
@@ -87,7 +88,7 @@ func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
 	for range options.Lanes {
 		p.lanes = append(p.lanes, newLane(p, p.host))
 	}
-	p.queue.timer = shorttimer.New()
+	p.queue.timer, p.queue.backlog.inFlight = shorttimer.New(), p.inFlight
 	go p.sendOverdue()
 	for _, l := range p.lanes {
 		l.start()

@@ -17,16 +17,6 @@ const (
 	mostHeld    = 64
 	longestHold = 500 * time.Microsecond
 
-	// Calls that don't fit in the window wait here. That absorbs a burst or a pause, but a queue that stands for
-	// burstFor is overload: then whatever has waited for sheddingWait is refused, so that the rest are served in time.
-	// Calls with time to spare have a line of their own, which is no sign of overload, until they are in a coordinator.Hurry.
-	burstFor     = 500 * time.Millisecond
-	sheddingWait = 5 * time.Millisecond
-	calmAfter    = time.Second
-	mostWaiting  = 1 << 17
-	sweepEvery   = time.Millisecond
-	patientGrain = 50 * time.Millisecond // lets patient calls change lines together
-
 	never = time.Duration(math.MaxInt64)
 )
 
@@ -35,23 +25,21 @@ const (
 type queue struct {
 	timer *shorttimer.Timer
 
-	mu               spin.Mutex
-	hurried, patient line
-	patientWentLast  bool
-	spare            [][]*coordinator.Call
-	dueAt            time.Duration // of the next flush
-	turn             int
-	sending          int // bounds how deep calls that are started from Done can nest
-	holding          int // calls of Together in progress
-	closed           bool
+	mu      spin.Mutex
+	arrived line    // since the last flush, or in a burst that fits in the window
+	backlog backlog // those that have had to wait for the window
+	spare   [][]*coordinator.Call
+	dueAt   time.Duration // of the next flush
+	turn    int
+	sending int // bounds how deep calls that are started from Done can nest
+	holding int // calls of Together in progress
+	closed  bool
 
-	window    window
-	started   int64         // calls given to the lanes
-	fullSince time.Duration // zero unless the window has held hurried calls back ever since
-	shedAt    time.Duration
+	window  window
+	started int64 // calls given to the lanes
 }
 
-func (q *queue) length() int { return q.hurried.length() + q.patient.length() }
+func (q *queue) length() int { return q.arrived.length() + q.backlog.length }
 
 // Submit starts a call. It may write to sockets, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
@@ -113,16 +101,11 @@ func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
 
 func (q *queue) add(call *coordinator.Call, now time.Duration) {
 	w := waitingCall{call: call, since: now, deadline: now + call.Timeout}
-	if w.limit = (w.deadline - coordinator.Hurry - sheddingWait).Truncate(patientGrain); call.Timeout > coordinator.Hurry && w.limit > now {
-		q.patient.add(w)
-	} else {
-		q.hurry(w, now)
+	w.caller = call.Caller
+	for w.shard = range call.Shards {
+		break
 	}
-}
-
-func (q *queue) hurry(w waitingCall, now time.Duration) {
-	w.since, w.limit = now, w.deadline
-	q.hurried.add(w)
+	q.arrived.add(w)
 }
 
 func (p *Pool) sendOverdue() {
@@ -144,7 +127,7 @@ func (p *Pool) sendUnlocking(now time.Duration) {
 	q.sending++
 	l := p.nextLane()
 	if !more {
-		refused = q.shed(refused, now)
+		refused = q.backlog.shed(refused, now)
 	}
 	q.schedule(more, now)
 	q.mu.Unlock()
@@ -197,73 +180,41 @@ func (p *Pool) room(now time.Duration) int {
 	return q.window.allows(p.fullBatch()) - int(q.started-finished)
 }
 
-// take removes as many calls as there is room for, and notes whether that leaves a backlog of hurried ones.
-// If those make two batches it takes one, and reports that more can follow at once.
+// take removes as many calls as there is room for. If those make two batches it takes one, and reports that more can follow at once.
 func (q *queue) take(room, batch int, now time.Duration) (calls []*coordinator.Call, more bool) {
 	if last := len(q.spare) - 1; last >= 0 {
 		calls, q.spare = q.spare[last], q.spare[:last]
-	}
-	if share := max(room-q.patient.length(), (room+1)/2, 0); q.hurried.length() <= share {
-		q.fullSince = 0
-	} else if q.fullSince == 0 {
-		q.fullSince = now
 	}
 	count, allFit := min(q.length(), room), q.length() <= room
 	if more = count >= 2*batch; more {
 		count = batch
 	}
-	for len(calls) < count {
-		calls = append(calls, q.nextLine(allFit).takeFirst())
+	if b := &q.backlog; b.length == 0 && (allFit || q.length() == 0) {
+		for len(calls) < count {
+			calls = append(calls, q.arrived.takeFirst().call)
+		}
+	} else {
+		for q.arrived.length() > 0 {
+			b.add(q.arrived.takeFirst(), now)
+		}
+		if !allFit && !more {
+			calls = b.takeReserves(calls, q.window.allows(batch), now)
+		}
+		calls = b.takeInTurns(calls, count, allFit)
+		b.noteFlush(!more, now)
 	}
 	q.started += int64(len(calls))
-	q.hurried.compact()
-	q.patient.compact()
+	q.arrived.compact()
 	return calls, more
 }
 
-// nextLine has the lines take turns while room is short, so that neither starves the other. Otherwise calls keep their order.
-func (q *queue) nextLine(allFit bool) *line {
-	if allFit || q.hurried.length() == 0 || q.patient.length() == 0 {
-		q.patientWentLast = q.patient.since() < q.hurried.since()
-	} else {
-		q.patientWentLast = !q.patientWentLast
-	}
-	if q.patientWentLast {
-		return &q.patient
-	}
-	return &q.hurried
-}
-
-// expire moves the calls that have no more time to spare to the hurried line.
-// It removes those that the window has held back until their deadline, or all once the queue is closed.
+// expire removes the calls that the window has held back until their deadline, or all once the queue is closed.
 func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
-	refuse := func(w waitingCall) { refused = append(refused, w.call) }
-	if q.closed {
-		q.hurried.sweep(never, refuse)
-		q.patient.sweep(never, refuse)
-		return refused
+	if !q.closed {
+		return q.backlog.expire(nil, now)
 	}
-	if q.patient.limit <= now {
-		q.patient.sweep(now, func(w waitingCall) { q.hurry(w, now) })
-	}
-	if q.fullSince != 0 && q.hurried.limit <= now+sweepEvery {
-		q.hurried.sweep(now+2*sweepEvery, refuse)
-	}
-	return refused
-}
-
-// shed moves the excess to refused, if the backlog is more than a burst.
-func (q *queue) shed(refused []*coordinator.Call, now time.Duration) []*coordinator.Call {
-	tooMany := q.length() > mostWaiting
-	if overloaded := now-q.fullSince > burstFor || now-q.shedAt < calmAfter || tooMany; q.fullSince != 0 && overloaded {
-		for q.hurried.since() < now-sheddingWait {
-			refused, q.shedAt = append(refused, q.hurried.takeFirst()), now
-		}
-	}
-	if l := &q.patient; q.length() > mostWaiting { // those that have waited for longer than a burst keep their places
-		for l.length() > 0 && now-l.waiting[len(l.waiting)-1].since <= burstFor {
-			refused = append(refused, l.takeLast())
-		}
+	for refused = q.backlog.abandon(nil); q.arrived.length() > 0; {
+		refused = append(refused, q.arrived.takeFirst().call)
 	}
 	return refused
 }

@@ -15,7 +15,12 @@ type testQueue struct {
 	sent, refused []*coordinator.Call
 }
 
-func newTestQueue() *testQueue { return &testQueue{now: time.Second} }
+// newTestQueue returns a queue whose flows have all filled their reserves.
+func newTestQueue() *testQueue {
+	q := &testQueue{now: time.Second}
+	q.backlog.inFlight = func(route) int { return leastWindow }
+	return q
+}
 
 func (q *testQueue) add(count int, timeout time.Duration) (calls []*coordinator.Call) {
 	for range count {
@@ -34,7 +39,7 @@ func (q *testQueue) run(span time.Duration, arriving, room int) {
 		q.refused = append(q.refused, q.expire(q.now)...)
 		calls, _ := q.take(room, leastBatch, q.now)
 		q.sent = append(q.sent, calls...)
-		q.refused = q.shed(q.refused, q.now)
+		q.refused = q.backlog.shed(q.refused, q.now)
 	}
 }
 
@@ -70,7 +75,7 @@ func TestLastingOverloadShedsTheExcessAndKeepsTheWaitShort(t *testing.T) {
 	if len(q.sent) != 20_000 || len(q.sent)+len(q.refused)+q.length() != 40_000 {
 		t.Errorf("%d calls were sent, %d refused, and %d wait", len(q.sent), len(q.refused), q.length())
 	}
-	if waited := q.now - q.hurried.since(); waited > sheddingWait {
+	if waited := q.now - q.backlog.flow(route{}).hurried.since(); waited > sheddingWait {
 		t.Errorf("the oldest call has waited %v", waited)
 	}
 

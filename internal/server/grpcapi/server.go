@@ -47,8 +47,9 @@ var ErrForbidden = errors.New("the credential's role doesn't allow this")
 
 // Options connect the server to its node.
 type Options struct {
-	// Authorize checks a bearer token for each event (write) and read. Nil allows all. Health and reflection are open.
-	Authorize func(token string, write bool) error
+	// Authorize checks a bearer token for each event (write) and read, and returns the client that serves it.
+	// Nil allows all, through the server's own client. Health and reflection are open.
+	Authorize func(token string, write bool) (*client.Client, error)
 	// Ready feeds the health service. Nil is always ready.
 	Ready func() bool
 	// Memory returns what a call with a token is charged to, or refuses it for now. Nil sets no limit.
@@ -125,20 +126,18 @@ func (s *Server) reportHealth() {
 	s.health.SetServingStatus(pb.VelocityService_ServiceDesc.ServiceName, state)
 }
 
-type authorizer func(token string, write bool) error
-
-// authorize checks the call's bearer token, and returns a gRPC status.
-func (check authorizer) authorize(ctx context.Context, write bool) error {
-	if check == nil {
-		return nil
+// authorize checks the call's bearer token, and returns its client or a gRPC status.
+func (s *service) authorize(ctx context.Context, write bool) (*client.Client, error) {
+	if s.authorizer == nil {
+		return s.cluster, nil
 	}
-	switch err := check(tokenOf(ctx), write); {
+	switch cluster, err := s.authorizer(tokenOf(ctx), write); {
 	case err == nil:
-		return nil
+		return cluster, nil
 	case errors.Is(err, ErrForbidden):
-		return status.Error(codes.PermissionDenied, err.Error())
+		return nil, status.Error(codes.PermissionDenied, err.Error())
 	default:
-		return status.Error(codes.Unauthenticated, err.Error())
+		return nil, status.Error(codes.Unauthenticated, err.Error())
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "example.com/velocity/api/velocity/v1"
+	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/grpcapi"
@@ -49,14 +50,15 @@ func overStream(ctx context.Context, service pb.VelocityServiceClient, request *
 }
 
 func TestRoles(t *testing.T) {
-	service := pb.NewVelocityServiceClient(connect(t, new(apitest.Cluster), grpcapi.Options{Authorize: func(token string, write bool) error {
+	cluster := new(apitest.Cluster)
+	service := pb.NewVelocityServiceClient(connect(t, cluster, grpcapi.Options{Authorize: func(token string, write bool) (*client.Client, error) {
 		switch {
 		case token != "reader" && token != "writer":
-			return errors.New("unknown token")
+			return nil, errors.New("unknown token")
 		case write && token == "reader":
-			return grpcapi.ErrForbidden
+			return nil, grpcapi.ErrForbidden
 		}
-		return nil
+		return cluster.Client(), nil
 	}}))
 	for header, want := range map[string]struct{ write, read codes.Code }{
 		"Bearer writer": {codes.OK, codes.OK},

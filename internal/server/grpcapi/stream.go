@@ -85,10 +85,11 @@ func (s *stream) begin() bool {
 
 // authorizeAny keeps a caller who may do nothing from holding a stream open.
 func (s *service) authorizeAny(rpc pb.VelocityService_StreamServer) error {
-	if s.authorize(rpc.Context(), true) == nil {
-		return nil
+	_, err := s.authorize(rpc.Context(), true)
+	if err != nil {
+		_, err = s.authorize(rpc.Context(), false)
 	}
-	return s.authorize(rpc.Context(), false)
+	return err
 }
 
 func (s *stream) receive() error {
@@ -98,7 +99,8 @@ func (s *stream) receive() error {
 			return err
 		}
 		// Checked for each request, so that a withdrawn credential ends its streams.
-		if err := s.authorize(ctx, request.GetRecord() != nil); err != nil {
+		cluster, err := s.authorize(ctx, request.GetRecord() != nil)
+		if err != nil {
 			return err
 		}
 		if !s.begin() {
@@ -108,9 +110,9 @@ func (s *stream) receive() error {
 		x.tag, x.write, x.mistake = request.GetTag(), request.GetRecord() != nil, nil
 		switch r := request.GetRequest().(type) {
 		case *pb.StreamRequest_Record:
-			err = x.startRecord(ctx, s.cluster, r.Record)
+			err = x.startRecord(ctx, cluster, r.Record)
 		case *pb.StreamRequest_Counts:
-			err = x.startCounts(ctx, s.cluster, r.Counts)
+			err = x.startCounts(ctx, cluster, r.Counts)
 		default:
 			err = errNoRequest
 		}

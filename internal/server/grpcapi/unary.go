@@ -12,10 +12,10 @@ import (
 
 type service struct {
 	pb.UnimplementedVelocityServiceServer
-	authorizer
-	cluster  *client.Client
-	rejected func(mistake error, write bool)
-	stopping <-chan struct{}
+	authorizer func(token string, write bool) (*client.Client, error)
+	cluster    *client.Client
+	rejected   func(mistake error, write bool)
+	stopping   <-chan struct{}
 }
 
 // reject reports a mistake to the node, and words it for the caller.
@@ -27,12 +27,13 @@ func (s *service) reject(mistake error, write bool) *pb.Error {
 }
 
 func (s *service) Record(ctx context.Context, request *pb.RecordRequest) (*pb.RecordResponse, error) {
-	if err := s.authorize(ctx, true); err != nil {
+	cluster, err := s.authorize(ctx, true)
+	if err != nil {
 		return nil, err
 	}
 	x := newExchange(nil)
 	defer x.release()
-	if err := x.startRecord(ctx, s.cluster, request); err != nil {
+	if err := x.startRecord(ctx, cluster, request); err != nil {
 		return nil, s.invalidArgument(err, true)
 	}
 	if <-x.answered; x.call.Reply.Mistake != nil {
@@ -42,12 +43,13 @@ func (s *service) Record(ctx context.Context, request *pb.RecordRequest) (*pb.Re
 }
 
 func (s *service) Counts(ctx context.Context, request *pb.CountsRequest) (*pb.CountsResponse, error) {
-	if err := s.authorize(ctx, false); err != nil {
+	cluster, err := s.authorize(ctx, false)
+	if err != nil {
 		return nil, err
 	}
 	x := newExchange(nil)
 	defer x.release()
-	if err := x.startCounts(ctx, s.cluster, request); err != nil {
+	if err := x.startCounts(ctx, cluster, request); err != nil {
 		return nil, s.invalidArgument(err, false)
 	}
 	if <-x.answered; x.call.Reply.Mistake != nil {

@@ -18,8 +18,8 @@ import (
 type Caller interface {
 	// Socket returns the socket under the connection, and under its TLS.
 	Socket() *poller.Socket
-	// May reports whether a request with these headers may read, or also write.
-	May(host, authorization string, write bool) bool
+	// Admit returns the client that serves a request with these headers, or nil if it may not read, or also write.
+	Admit(host, authorization string, write bool) *client.Client
 	// Return gives the connection back to net/http, with the bytes that were read from it and not served.
 	// The request that they begin must be whole by readBy.
 	Return(unread []byte, readBy time.Time)
@@ -39,7 +39,6 @@ type ExpressOptions struct {
 // At any other request, or one that may not be allowed, the connection goes back to net/http.
 type Express struct {
 	ExpressOptions
-	cluster  *client.Client
 	poller   *poller.Poller
 	clock    atomic.Pointer[second]
 	draining atomic.Bool
@@ -64,7 +63,7 @@ func NewExpress(cluster *client.Client, o ExpressOptions) (*Express, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	e := &Express{ExpressOptions: o, cluster: cluster, poller: rounds, stop: stop, sessions: map[*session]struct{}{}}
+	e := &Express{ExpressOptions: o, poller: rounds, stop: stop, sessions: map[*session]struct{}{}}
 	began := time.Now()
 	e.setClock(began)
 	go e.keepTime(ctx, began)

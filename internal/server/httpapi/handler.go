@@ -23,7 +23,7 @@ const (
 
 // A Handler coordinates requests through a cluster.
 type Handler struct {
-	cluster  *client.Client
+	clientOf func(*http.Request) *client.Client
 	express  *Express
 	Rejected Rejected
 }
@@ -38,8 +38,8 @@ func (tell Rejected) note(mistake error, route route) {
 }
 
 // New returns a handler. Unless express is nil, it takes over each connection that has made a plain request.
-func New(cluster *client.Client, express *Express) Handler {
-	return Handler{cluster: cluster, express: express}
+func New(clientOf func(*http.Request) *client.Client, express *Express) Handler {
+	return Handler{clientOf: clientOf, express: express}
 }
 
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -71,8 +71,8 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 		writeJSON(w, status, append(body, '\n'))
 		return
 	}
-	x, answered := newExchange(), make(chan struct{})
-	h.cluster.Together(func() { x.start(h.cluster, route, parameters, scratch.request.Bytes(), func() { close(answered) }) })
+	cluster, x, answered := h.clientOf(r), newExchange(), make(chan struct{})
+	cluster.Together(func() { x.start(cluster, route, parameters, scratch.request.Bytes(), func() { close(answered) }) })
 	<-answered
 	var status int
 	scratch.body, status = x.finish(scratch.body[:0], h.Rejected)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"example.com/velocity/client"
 	"example.com/velocity/internal/platform/poller"
 )
 
@@ -38,6 +39,7 @@ type session struct {
 	ended    bool // nothing more will be read
 	served   int  // how much of input the exchange is for
 	exchange *exchange
+	cluster  *client.Client // for the request that was last admitted
 
 	// A caller nearly always repeats these.
 	query, host, authorization string
@@ -73,7 +75,7 @@ func (s *session) serve() {
 			go s.leave()
 		case verdict == plain && len(s.input) >= h.size+h.bodySize:
 			s.served, s.exchange = h.size+h.bodySize, newExchange()
-			s.exchange.start(s.express.cluster, h.route, s.parameters, s.input[h.size:s.served], s.onAnswer)
+			s.exchange.start(s.cluster, h.route, s.parameters, s.input[h.size:s.served], s.onAnswer)
 		case s.ended, s.isOverdue(), len(s.input) == 0 && s.express.closing.Load():
 			s.close()
 		case !s.letGo():
@@ -122,7 +124,8 @@ func (s *session) admit(h *head) bool {
 			return false
 		}
 	}
-	return s.caller.May(s.host, s.authorization, h.route != countsRoute)
+	s.cluster = s.caller.Admit(s.host, s.authorization, h.route != countsRoute)
+	return s.cluster != nil
 }
 
 // reply runs on a goroutine of the cluster's client, so it leaves anything more than one write to another.
