@@ -75,7 +75,8 @@ func (s *scene) play(t *testing.T, span time.Duration) {
 		}
 		s.answer(now)
 		refused := s.expire(now)
-		for calls, more := []*coordinator.Call(nil), true; more; {
+		for more := true; more; {
+			var calls []*coordinator.Call
 			calls, more = s.take(leastWindow-len(s.lacking), leastBatch, now)
 			for _, call := range calls {
 				s.send(call)
