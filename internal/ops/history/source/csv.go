@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -16,6 +17,8 @@ type csvReader struct {
 	limit   *io.LimitedReader
 	in      *bufio.Reader // records shares it, and never reads past the end of a row
 	records *csv.Reader
+	read    tail // as the file has it
+	lineEnd *regexp.Regexp
 	options Options
 	layout  *layout
 	failure error  // of a header that ended the last batch
@@ -34,9 +37,13 @@ type layout struct {
 }
 
 func openCSV(in *bufio.Reader, head []byte, o Options) (rowReader, error) {
+	r := &csvReader{limit: &io.LimitedReader{R: in}, options: o, lineEnd: lineEnd}
+	text := io.TeeReader(r.limit, &r.read)
+	if endsLinesInReturns(bytes.TrimSpace(head)) {
+		text, head, r.lineEnd = returnsToNewlines{text}, withNewlines(head), loneLineEnd
+	}
 	h := findHeader(head, o)
-	r := &csvReader{limit: &io.LimitedReader{R: in}, options: o, otherLines: h.linesAbove}
-	r.in = bufio.NewReaderSize(r.limit, peekSize)
+	r.in, r.otherLines = bufio.NewReaderSize(text, peekSize), h.linesAbove
 	r.records = newRecordReader(r.in, h.separator)
 	if err := r.follow(h.names, int64(h.linesAbove+1)); err != nil {
 		if above, _, found := bytes.Cut(head, []byte("\n{\"")); found && h.names == nil {
@@ -178,6 +185,7 @@ func (r *csvReader) readRecord() (Row, error) {
 		_, _ = r.in.Discard(len(mark)) // it is buffered
 	}
 	r.keepLine()
+	start := r.records.InputOffset()
 	record, err := r.records.Read()
 	var line int
 	if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -198,6 +206,10 @@ func (r *csvReader) readRecord() (Row, error) {
 	}
 	if r.limit.N == 0 {
 		return Row{}, fmt.Errorf("line %d: the row is longer than %d bytes", line, MaxRow)
+	}
+	if err == nil && r.recordLines+r.otherLines > line {
+		end := len(r.read) - r.in.Buffered()
+		restoreLineEnds(record, r.read[end-int(r.records.InputOffset()-start):end], r.lineEnd)
 	}
 	return Row{Number: int64(line), Cells: record, Err: err}, nil
 }

@@ -167,7 +167,7 @@ func openDecoded(decoded io.Reader, o Options) (rowReader, error) {
 	switch text := bytes.TrimSpace(head); {
 	case bytes.ContainsRune(text, 0):
 		return nil, errors.New("this has NUL bytes, so it is neither Parquet nor UTF-8 text; for UTF-16 without a byte order mark, pass --encoding utf-16le")
-	case endsLinesInReturns(text):
+	case endsLinesInReturns(text) && text[0] == '{':
 		return openDecoded(returnsToNewlines{in}, o)
 	case bytes.HasPrefix(text, []byte("[")):
 		return nil, errors.New("this is a JSON array; write one object on each line, as with jq -c '.[]'")
@@ -175,21 +175,6 @@ func openDecoded(decoded io.Reader, o Options) (rowReader, error) {
 		return &lineReader{in: in, blank: len(text) == 0 && len(head) < peekSize}, nil
 	}
 	return openCSV(in, head, o)
-}
-
-// endsLinesInReturns goes by the first line, since a line feed may still stand inside a quoted cell.
-func endsLinesInReturns(text []byte) bool {
-	first, _, _ := bytes.Cut(text, []byte("\n"))
-	return bytes.ContainsRune(bytes.TrimRight(first, "\r"), '\r')
-}
-
-// returnsToNewlines reads text whose lines end in a lone carriage return, as some spreadsheets on macOS save it.
-type returnsToNewlines struct{ io.Reader }
-
-func (r returnsToNewlines) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	copy(p, bytes.ReplaceAll(p[:n], []byte("\r"), []byte("\n")))
-	return n, err
 }
 
 // A countingReader adds up the bytes that are read from it.
