@@ -18,15 +18,15 @@ import (
 
 const decomposedEmail, composedEmail = "jose\u0301@example.com", "jos\u00e9@example.com"
 
-// restoreFirstRelease returns a cluster that has restored a backup of the first release, with one login of decomposedEmail.
-func restoreFirstRelease(t *testing.T) (c *devcluster.Cluster, formerHash string) {
+// restoreFirstRelease returns a cluster that has restored a backup of the first release, with one login of an email.
+func restoreFirstRelease(t *testing.T, email string) (c *devcluster.Cluster, formerHash string) {
 	t.Helper()
 	features, backup := filepath.Join(t.TempDir(), "features.yaml"), filepath.Join(t.TempDir(), "backup.jsonl")
 	must.Succeed(t, os.WriteFile(features, []byte(`
 fields: {email: email, text: key}
 features: [{name: logins, events: [login], by: [email], window: 24h}]`), 0o600))
 	c = devtest.Start(t, devcluster.Options{Nodes: 1, Features: features})
-	sendEvent(t, c, "sample", "login", time.Now(), fmt.Sprintf(`"text": %q`, decomposedEmail)) // a key is hashed as it is spelled
+	sendEvent(t, c, "sample", "login", time.Now(), fmt.Sprintf(`"text": "%s"`, email)) // a key is hashed as it is spelled
 	sample := regexp.MustCompile(`"text":"(\w+)".*"hashed":"(\w+)"`).FindStringSubmatch(expectOutput(t, c, "export events", 0))
 	now := time.Now().UnixMilli()
 	note := fmt.Sprintf(`{"as_of":%d,"kinds":{"email":"email","text":"key"},"types":{"login":0}}`, now)
@@ -44,9 +44,11 @@ func readEmail(t *testing.T, c *devcluster.Cluster, email string) string {
 
 func TestAnEmailThatTheFirstReleaseHashedOtherwiseIsFlaggedAndCanBeErased(t *testing.T) {
 	t.Parallel()
-	c, formerHash := restoreFirstRelease(t)
-	if reply := readEmail(t, c, decomposedEmail); !strings.Contains(reply, `"backfilling"`) {
-		t.Errorf("got %s", reply)
+	c, formerHash := restoreFirstRelease(t, decomposedEmail)
+	for _, spelling := range []string{decomposedEmail, composedEmail} {
+		if reply := readEmail(t, c, spelling); !strings.Contains(reply, `"backfilling"`) {
+			t.Errorf("%+q reads %s", spelling, reply)
+		}
 	}
 	expectOutput(t, c, "explain logins email="+decomposedEmail, 1, "history")
 	expectOutput(t, c, "explain logins email=ann@example.com", 0, "is 0")
@@ -62,7 +64,7 @@ func TestAnEmailThatTheFirstReleaseHashedOtherwiseIsFlaggedAndCanBeErased(t *tes
 
 func TestAKeyThatEarlierReleasesHashedOtherwiseCanBeErased(t *testing.T) {
 	t.Parallel()
-	c, _ := restoreFirstRelease(t)
+	c, _ := restoreFirstRelease(t, decomposedEmail)
 	for sent, former := range map[string]string{`"M\/` + "\xfc\xfc" + `"`: "M/\ufffd\ufffd", "-0": "-0"} {
 		sendEvent(t, c, "former"+former, "login", time.Now(), `"text": "`+former+`"`) // which has the hash that they gave it
 		body := `{"fields": {"text": ` + sent + `}}`
@@ -78,11 +80,11 @@ func TestAKeyThatEarlierReleasesHashedOtherwiseCanBeErased(t *testing.T) {
 }
 
 // No request in one spelling tells which others the first release has seen.
-func TestAnotherSpellingOfAnEmailFindsItsEventsFromTheFirstRelease(t *testing.T) {
+func TestAnASCIIEmailFindsItsOtherSpellingsFromTheFirstRelease(t *testing.T) {
 	t.Parallel()
-	c, _ := restoreFirstRelease(t)
+	c, _ := restoreFirstRelease(t, "\uff41nn@example.com")
 	var broken error
-	if reply := readEmail(t, c, composedEmail); strings.Contains(reply, `"status":"ok","value":0`) {
+	if reply := readEmail(t, c, "ann@example.com"); strings.Contains(reply, `"status":"ok","value":0`) {
 		broken = fmt.Errorf("an email with one login reads %s", reply)
 	}
 	knownbug.Shows(t, "other spellings from the first release", broken)

@@ -15,7 +15,9 @@ An import of the user's own records flags nothing. Its rows are ordinary writes,
 
 **Cost.** Every window waits a minute longer after a restore. A file whose note comes late is read twice up to there.
 
-**Still open.** Events that the source takes after the import has ended. The two clusters never talk, and a gap without an end would flag every restored cluster for good.
+**No fix is possible** for events that the source takes after the import has ended. Take two histories with one backup and one import. In the first the source is gone, and in the second it takes one more event an hour later.
+The restored cluster gets the same bytes at the same times in both, so it answers alike. In the first, the manual of the last release promises `ok` once a window has passed the restore. In the second that same answer lacks the event.
+Asking the source doesn't help, since one that is cut off looks like one that is gone, and that is when backups are restored. Only the operator knows, which is why the manual says to stop the source first.
 `importer.ARestoredClusterFlagsWhatItsSourceTakesLater` shows it. `--complete` with a file that isn't remains the operator's word.
 
 **Tests.** `importer.ARestoreNotesItsGapBeforeItsFirstRow`, `importer.TheGapOfARestoreCoversEventsThatAreDatedAhead` and `importer.APipeClosesNoGap`.

@@ -13,8 +13,14 @@ So every cluster from before this release is treated alike. That is right anyway
 
 **Cost.** Those rare keys are `unavailable` for one window after the upgrade, also in a cluster that never ran the first release, and neither `--complete` nor `accept-loss` ends that. An upgraded cluster scans each email once more.
 
-**Still open.** A request in the plain spelling can't tell which other spellings were stored, so it reads `ok` without their events, and its erasure misses them. A read of a `distinct` count can't tell that it holds one email under two hashes.
-Flagging every email and network would close this, by taking those features away from every upgraded cluster for up to 30 days.
+**A second step.** The composed spelling of an accented email read `ok` 0 beside events that were stored decomposed. Plain use gives both, as keyboards differ. So every email beyond ASCII is now flagged in the same way.
+
+**Still open.** An ASCII email may have been stored with an invisible or full-width character, and an IPv4 network's host behind a translator. Such a request reads `ok` without those events, and an erasure misses any spelling that it isn't given.
+A read of a `distinct` count can't tell that it holds one email under two hashes.
+
+The value can't be made right. The log has a keyed hash that nothing ties to the plain spelling, and it looks the same if that login was a stranger's. So a rule that flags this value must flag every email.
+We tried that. It is one line, and makes every email feature of every upgraded cluster `unavailable` for its whole window, also in clusters that never ran the first release: 24 hours with the reference features.
+That outage is certain, and the events that it would cover were acknowledged under a rule that made them another key's. We left it out.
 
 **Tests.** `intake.ARespelledKeyIsFlaggedWhileItsWindowReachesBeforeTheUpgrade`, `compat.AnUpgradeFlagsTheKeysThatTheFirstReleaseHashedOtherwise` and `velocity.AnEmailThatTheFirstReleaseHashedOtherwiseIsFlaggedAndCanBeErased` fail without the fix.
-`velocity.AnotherSpellingOfAnEmailFindsItsEventsFromTheFirstRelease` shows what is open.
+`velocity.AnASCIIEmailFindsItsOtherSpellingsFromTheFirstRelease` shows what is open.

@@ -39,9 +39,14 @@ func (f *Field) formerText() string {
 // Respelled returns the fields that the first release hashed otherwise, if the cluster may have events from it.
 func (r *Request) Respelled() event.FieldMask { return r.respelled }
 
+// noteRespelledEmail notes an email that the first release hashed otherwise, or that isn't ASCII.
+// Keyboards differ in how they compose such letters, so it may have been stored in a spelling that the request doesn't show.
 func (r *Request) noteRespelledEmail(number uint8, f *Field, canonical []byte) {
 	unusual := func(c rune) bool { return c < ' ' || c > '~' }
-	if r.defs.Respelled != 0 && strings.ContainsFunc(f.text, unusual) && FormerEmail(*f) != string(canonical) {
+	if r.defs.Respelled == 0 || !strings.ContainsFunc(f.text, unusual) {
+		return
+	}
+	if former := FormerEmail(*f); former != string(canonical) || strings.ContainsFunc(former, unusual) {
 		r.respelled |= 1 << number
 	}
 }

@@ -32,7 +32,8 @@ features:
 		{upgraded, feature.Hour, "\uff41nn@example.com", translated, []string{"email_24h", "net_24h"}},
 		{upgraded, feature.Hour, "ann\x7f@example.com", "2001:0:4136:e378:8000:63bf:3fff:fdd2", []string{"email_24h", "net_24h"}},
 		{upgraded, feature.Day, decomposed, translated, nil},
-		{upgraded, 0, "\tJOS\u00c9.Stra\u00dfe@example.com\n", "2001:db8::1", nil},
+		{upgraded, 0, "\tANN@example.com\u00a0\n", "2001:db8::1", nil},
+		{upgraded, feature.Hour, "jos\u00e9@example.com", "2001:db8::1", []string{"email_24h"}},
 		{upgraded, 0, "Ann@example.com", "::ffff:192.0.2.7", nil},
 		{0, 0, decomposed, translated, nil},
 	} {
