@@ -12,12 +12,11 @@ import (
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/testing/devcluster/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
 // The chunks are of the size at which import cuts one off, and have long ids so that they are quick to store.
-func TestKnownBugImportChunksAreOutsideTheMemoryBound(t *testing.T) {
+func TestImportChunksStayWithinTheMemoryBound(t *testing.T) {
 	n := startBounded(t, 80<<20)
 	ctx, addr := devtest.Context(t), n.Nodes[0].Addr
 	node := transfer.Client{Addr: addr, Call: admin.NewClient(addr, nil, "").Call}
@@ -32,7 +31,11 @@ func TestKnownBugImportChunksAreOutsideTheMemoryBound(t *testing.T) {
 		}
 		var sending sync.WaitGroup
 		for i, chunk := range chunks {
-			sending.Go(func() { errs[i] = node.Import(ctx, m.Fingerprint, chunk) })
+			sending.Go(func() { // as import does, it sends a chunk again that found no room
+				for errs[i] = node.Import(ctx, m.Fingerprint, chunk); errs[i] != nil && ctx.Err() == nil; {
+					errs[i] = node.Import(ctx, m.Fingerprint, chunk)
+				}
+			})
 		}
 		sending.Wait()
 		must.Succeed(t, errors.Join(errs...))
@@ -42,5 +45,5 @@ func TestKnownBugImportChunksAreOutsideTheMemoryBound(t *testing.T) {
 	}
 	must.Succeed(t, n.withinBound())
 	importAtOnce(16)
-	knownbug.Shows(t, "import chunks are outside the memory bound", n.withinBound())
+	must.Succeed(t, n.withinBound())
 }

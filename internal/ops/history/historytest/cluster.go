@@ -110,6 +110,8 @@ func (n node) Map() *cluster.Map {
 	return n.shared.Map
 }
 
+func (n node) Memory() int64 { return 1 << 30 }
+
 func (n node) View(ctx context.Context, _ current.Purpose) (current.View, error) {
 	clock, err := n.Clock(ctx)
 	return current.View{Map: n.Map(), Clock: clock}, err

@@ -26,8 +26,9 @@ type sender struct {
 	fingerprint string
 	patience    time.Duration
 
-	mu    sync.Mutex
-	nodes []*target
+	mu       sync.Mutex
+	nodes    []*target
+	storedAt time.Time // any chunk
 }
 
 type target struct {
@@ -52,7 +53,22 @@ func newSender(o Options, m *cluster.Map) *sender {
 }
 
 func (s *sender) send(ctx context.Context, chunk *transfer.Chunk) error {
-	return s.onAnyNode(ctx, "the events", func(node transfer.Client) error { return node.Import(ctx, s.fingerprint, chunk) })
+	return s.onAnyNode(ctx, "the events", func(node transfer.Client) error {
+		err := node.Import(ctx, s.fingerprint, chunk)
+		if err == nil {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.storedAt = time.Now()
+		}
+		return err
+	})
+}
+
+// outOfPatience counts from the last chunk that was stored, since a node with little memory turns the others away meanwhile.
+func (s *sender) outOfPatience(began time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return min(time.Since(began), time.Since(s.storedAt)) > s.patience
 }
 
 func (s *sender) sendNote(ctx context.Context, note control.Note, completes uint32) (m *cluster.Map, err error) {
@@ -72,7 +88,7 @@ func (s *sender) view(ctx context.Context) (view current.View, err error) {
 }
 
 func (s *sender) onAnyNode(ctx context.Context, what string, store func(transfer.Client) error) error {
-	for deadline := time.Now().Add(s.patience); ; time.Sleep(retryPause) {
+	for began := time.Now(); ; time.Sleep(retryPause) {
 		node := s.pick()
 		err := store(node.client)
 		s.release(node, err)
@@ -82,7 +98,7 @@ func (s *sender) onAnyNode(ctx context.Context, what string, store func(transfer
 		if refusal, ok := errors.AsType[*transfer.Error](err); ok && isFinal(refusal.Status) {
 			return fmt.Errorf("%s refused %s: %w", node.client.Addr, what, err)
 		}
-		if time.Now().After(deadline) {
+		if s.outOfPatience(began) {
 			return fmt.Errorf("no node took %s for %s; the last tried was %s: %w", what, s.patience, node.client.Addr, err)
 		}
 	}

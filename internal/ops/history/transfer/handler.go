@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -22,9 +24,10 @@ import (
 const Prefix = "/v1/admin/history/"
 
 const (
-	// concurrentImports bounds the memory that chunks take on a node.
-	concurrentImports = 16
-	// concurrentQuestions does so for the comparisons with earlier copies.
+	// A node takes so many chunks at once, if they fit in a share of its memory for counters, and one in any case.
+	// Their rows take two or three times as much again.
+	concurrentImports, memoryPerChunkByte = 16, 16
+	// concurrentQuestions bounds the memory for the comparisons with earlier copies.
 	concurrentQuestions = 2
 	// importLimit is how long a node tries to store a chunk. Beside many requests, chunks wait long for their turn.
 	importLimit = 2 * time.Minute
@@ -36,6 +39,7 @@ const (
 // A Node is what the handler needs of the node that it runs on.
 type Node interface {
 	Map() *cluster.Map
+	Memory() int64
 	Rows(ctx context.Context, shard cluster.ShardID, visit func(*event.Row) error) error
 	Expired(shard cluster.ShardID) (bool, error)
 	Recompute(ctx context.Context, shard cluster.ShardID) error
@@ -50,16 +54,19 @@ type Node interface {
 type Caller func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error)
 
 type handler struct {
-	self               cluster.NodeID
-	node               Node
-	cluster            current.Source
-	peers              Caller
-	imports, questions chan struct{}
+	self       cluster.NodeID
+	node       Node
+	cluster    current.Source
+	peers      Caller
+	importRoom int64
+	imports    *semaphore.Weighted
+	questions  chan struct{}
 }
 
 // NewHandler serves exports and imports. It limits the size of requests and the duration of writes itself.
 func NewHandler(self cluster.NodeID, node Node, source current.Source, peers Caller) http.Handler {
-	h := &handler{self, node, source, peers, make(chan struct{}, concurrentImports), make(chan struct{}, concurrentQuestions)}
+	room := node.Memory() / memoryPerChunkByte
+	h := &handler{self, node, source, peers, room, semaphore.NewWeighted(room), make(chan struct{}, concurrentQuestions)}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+Prefix+"cluster", h.describe)
 	mux.HandleFunc("GET "+Prefix+"events", h.stream(h.events))
@@ -174,13 +181,12 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, http.StatusConflict, "wrong_secret", "the events were hashed with another cluster's secret")
 		return
 	}
-	select {
-	case h.imports <- struct{}{}:
-		defer func() { <-h.imports }()
-	case <-time.After(silenceLimit / 2):
+	release, err := h.awaitRoom(r)
+	if err != nil {
 		httpapi.WriteError(w, http.StatusServiceUnavailable, "busy", "the node is busy with other imports")
 		return
 	}
+	defer release()
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readLimit)) // where the transport can
 	var records []byte
 	if _, err := readFrame(r.Body, &records); err != nil {
@@ -205,6 +211,18 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), importLimit)
 	defer cancel()
 	writeStream(ctx, promptWriter{w}, func(func([]byte) error) error { return h.node.Import(ctx, events) })
+}
+
+// awaitRoom gives up before the sender would take the node for silent.
+func (h *handler) awaitRoom(r *http.Request) (release func(), _ error) {
+	size := r.ContentLength
+	if size < 0 {
+		size = MaxChunk
+	}
+	size = min(max(size, h.importRoom/concurrentImports), h.importRoom)
+	ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
+	defer cancel()
+	return func() { h.imports.Release(size) }, h.imports.Acquire(ctx, size)
 }
 
 func checkedEvents(m *cluster.Map, clock current.Clock, records []byte) (events [][]byte, err error) {
