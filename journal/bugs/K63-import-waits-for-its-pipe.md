@@ -5,6 +5,9 @@
 **Cause.** Import [reads all amounts first](../reading-values.md), since one `19.99` shows that an earlier `500` wasn't cents, and a stored amount can't be taken back. So it waits for the pipe's end.
 With `--scale amount=0` it skips that, and the same test stores rows while the pipe is open. Even then it reads 64 KiB to tell the format, and sends rows in batches of up to 16,384.
 
-**Why it stays.** Loading before the survey ends would trade a delay for wrong sums. Sending part of a batch after a pause would make import a way of counting live events, which the APIs are for. We built neither.
+**No fix is possible** while the unit is unknown. Take two pipes that begin with the same rows of `500`. One ends there, and the other goes on to `19.99`.
+An import that stores a row before either ends stores 500 for both. For the second that is a wrong sum for good, since the least amount wins and 50000 can't replace it. Only the user knows the unit, and `--scale` is how to say it.
 
-**Test.** `importer.RowsFromAPipeLoadBeforeItEnds` is expected to fail.
+Rows without amounts could go ahead. But a later row may also be [a backup's](s1-backup-7-records-before-backup-unflagged.md), which should have flagged them, and a refusal could no longer say that nothing was loaded.
+
+**Test.** `importer.RowsFromAPipeLoadBeforeItEnds` is expected to fail, and holds that rows do load early with a scale.

@@ -128,7 +128,7 @@ func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.Export
 	if err != nil {
 		return exported, err
 	}
-	note := exported.For(e.defs, e.source.Ignores)
+	note := noteFor(exported, e.defs, e.source)
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
 	by := provenanceBy(exported, e.clusterID)

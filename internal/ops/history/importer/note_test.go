@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/history/export"
 	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/testing/must"
 )
 
 func backUp(t *testing.T, c *historytest.Cluster, format export.Format) string {
@@ -161,5 +162,45 @@ func TestABadNoteStopsTheImport(t *testing.T) {
 		if _, messages := load(t, `{"id":"a","type":"auth","time":"`+stamp+`",`+members+"}", Reading{}); !strings.Contains(messages, want) {
 			t.Errorf("want a message with %q, got %q", want, messages)
 		}
+	}
+}
+
+func TestAnErasureFollowsItsFieldToAnotherName(t *testing.T) {
+	t.Parallel()
+	source := startWithRows(t, 1)
+	before := exported(t, source, export.Options{Format: export.Parquet})
+	mark := source.Hasher.Marker().MarkIn("card", source.Hasher.Identifier([]byte("c0")))
+	source.Map.Tombstones = event.TombstoneList{}.With(event.Tombstone{Mark: mark, At: time.Now().UnixMilli()})
+	after := exported(t, source, export.Options{Format: export.Parquet})
+	erasedAs := func(field string) bool {
+		restored := historytest.Start(t, "secret")
+		o := optionsFor(t, restored, after, before)
+		o.Reading.Source.Rename = map[string]string{"card": field, field: "card"}
+		if report, err := Run(t.Context(), o); err != nil || report.Loaded != 2 {
+			t.Fatalf("got %+v, %v, and %d tombstones", report, err, restored.Map.Tombstones.Len())
+		}
+		erasures := event.NewErasures(restored.Hasher.Marker(), restored.Map.Tombstones, restored.Map.Features.FieldNames())
+		var e event.Event
+		must.Succeed(t, e.Decode(restored.Log()[0]))
+		erasures.Scrub(&e)
+		number, _ := restored.Map.Features.FieldNumber(field)
+		return !e.Present().Has(number)
+	}
+	for _, field := range []string{"card", "device"} {
+		if !erasedAs(field) {
+			t.Errorf("the card isn't erased as %s", field)
+		}
+	}
+}
+
+func TestAFieldThatTakesAnothersColumnIsNotWholeByItsOwnNote(t *testing.T) {
+	t.Parallel()
+	source, restored := startWithRows(t, 1), historytest.Start(t, "secret")
+	now := time.Now().UnixMilli()
+	source.Map.Features = source.Map.Features.WithGaps(feature.Gaps{Fields: feature.Times{"device": now}}, now)
+	o := optionsFor(t, restored, exported(t, source, export.Options{Format: export.Parquet}))
+	o.Complete, o.Reading.Source.Rename = true, map[string]string{"card": "device", "device": "card"}
+	if _, err := Run(t.Context(), o); err != nil || !waits(t, restored) {
+		t.Errorf("got %v, and the hour waits: %v", err, waits(t, restored))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,39 +56,9 @@ func TestARestoredClusterFlagsWhatItsSourceTakesLater(t *testing.T) {
 	knownbug.Shows(t, "a restored cluster lacks what its source takes after the restore", broken)
 }
 
-func TestAnErasureFollowsItsFieldToAnotherName(t *testing.T) {
-	t.Parallel()
-	source := startWithRows(t, 1)
-	before := exported(t, source, export.Options{Format: export.Parquet})
-	mark := source.Hasher.Marker().MarkIn("card", source.Hasher.Identifier([]byte("c0")))
-	source.Map.Tombstones = event.TombstoneList{}.With(event.Tombstone{Mark: mark, At: time.Now().UnixMilli()})
-	after := exported(t, source, export.Options{Format: export.Parquet})
-	erasedAs := func(field string) bool {
-		restored := historytest.Start(t, "secret")
-		o := optionsFor(t, restored, after, before)
-		o.Reading.Source.Rename = map[string]string{"card": field, field: "card"}
-		if report, err := Run(t.Context(), o); err != nil || report.Loaded != 2 || restored.Map.Tombstones.Len() != 1 {
-			t.Fatalf("got %+v, %v, and %d tombstones", report, err, restored.Map.Tombstones.Len())
-		}
-		erasures := event.NewErasures(restored.Hasher.Marker(), restored.Map.Tombstones, restored.Map.Features.FieldNames())
-		var e event.Event
-		must.Succeed(t, e.Decode(restored.Log()[0]))
-		erasures.Scrub(&e)
-		number, _ := restored.Map.Features.FieldNumber(field)
-		return !e.Present().Has(number)
-	}
-	if !erasedAs("card") {
-		t.Fatal("the card isn't erased under its own name")
-	}
-	var broken error
-	if !erasedAs("device") {
-		broken = errors.New("the restored cluster has the tombstone, and keeps the identifier")
-	}
-	knownbug.Shows(t, "an erasure misses a field that is loaded under another name", broken)
-}
-
-func TestRowsFromAPipeLoadBeforeItEnds(t *testing.T) {
-	t.Parallel()
+// loadsWhileOpen reports whether any row with an amount is stored within some time, while its pipe stays open.
+func loadsWhileOpen(t *testing.T, scale map[string]int, within time.Duration) (loaded bool) {
+	t.Helper()
 	const rows = 20_000 // several batches
 	c := historytest.Start(t, "secret")
 	pipe, writer, err := os.Pipe()
@@ -95,22 +66,33 @@ func TestRowsFromAPipeLoadBeforeItEnds(t *testing.T) {
 	defer pipe.Close()
 	o := optionsFor(t, c)
 	o.Files = []string{fmt.Sprint("/dev/fd/", pipe.Fd())}
-	var broken error
+	o.Reading.Scale = scale
+	text := strings.NewReplacer("country", "amount", ",GB", ",500").Replace(manyRows(rows))
 	checked := make(chan struct{})
 	go func() {
 		defer close(checked)
 		defer writer.Close()
-		_, _ = writer.WriteString(manyRows(rows)) // the report tells
-		for end := time.Now().Add(time.Second); len(c.Log()) == 0 && time.Now().Before(end); {
+		_, _ = writer.WriteString(text) // the report tells
+		for end := time.Now().Add(within); len(c.Log()) == 0 && time.Now().Before(end); {
 			time.Sleep(10 * time.Millisecond)
 		}
-		if len(c.Log()) == 0 {
-			broken = errors.New("no row was stored while the pipe was open")
-		}
+		loaded = len(c.Log()) > 0
 	}()
 	if report, err := Run(t.Context(), o); err != nil || report.Loaded != rows {
 		t.Fatalf("got %+v, %v", report, err)
 	}
 	<-checked
+	return loaded
+}
+
+func TestRowsFromAPipeLoadBeforeItEnds(t *testing.T) {
+	t.Parallel()
+	if !loadsWhileOpen(t, map[string]int{"amount": 0}, time.Minute) {
+		t.Error("with a scale, no row was stored while the pipe was open")
+	}
+	var broken error
+	if !loadsWhileOpen(t, nil, time.Second) {
+		broken = errors.New("no row was stored while the pipe was open")
+	}
 	knownbug.Shows(t, "an import waits for the end of its pipe", broken)
 }

@@ -6,9 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/source"
+	"example.com/velocity/internal/ops/history/transfer"
 )
 
 // checkRenames refuses a --column that names no column of any file. If it is misspelt, the column would load under its own name.
@@ -54,4 +58,21 @@ func columnsOf(ctx context.Context, in input, o source.Options, whole bool) ([]s
 		}
 	}
 	return columns, nil
+}
+
+// noteFor follows the fields of an export that are loaded under other names. Their erasures go with them.
+// What the note says of a name that another's column has taken no longer holds, so that field counts as new.
+func noteFor(exported transfer.ExportNote, defs *feature.Set, o source.Options) control.Note {
+	var taken []string
+	tombstones := exported.Tombstones
+	for _, from := range slices.Sorted(maps.Keys(exported.Kinds)) {
+		if role, _ := o.Role(from); role >= 0 && o.Name(role) != from {
+			taken = append(taken, o.Name(role))
+			if kind := defs.Fields[role].Type; kind != feature.Integer && kind != feature.Label {
+				tombstones = slices.Concat(tombstones, exported.Tombstones.Renamed(from, o.Name(role)))
+			}
+		}
+	}
+	exported.Tombstones = tombstones
+	return exported.For(defs, func(field string) bool { return o.Ignores(field) || slices.Contains(taken, field) })
 }
