@@ -11,7 +11,6 @@ import (
 
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -115,5 +114,6 @@ func TestErasingAMemberOfManyKeysStaysWithinTheMemoryBound(t *testing.T) {
 	n.load(n.file(500_000, func(i int) payment { return payment{i, 0, i, 0} }))
 	must.Succeed(t, n.withinBound())
 	n.eraseDevice()
-	knownbug.Shows(t, "an erasure corrects all its keys at once", n.withinBound())
+	must.Succeed(t, n.withinBound())
+	expectFigures(t, n.Cluster, map[string]int64{"card_devices card=c1": 0, "card_devices card=c499999": 0, "card_0 card=c1": 1})
 }

@@ -19,9 +19,10 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 	if !newErasures {
 		return
 	}
-	tail, erased := append(s.tail(), s.unscrubbed...), newSuspects()
+	tail, erased := append(s.tail(), s.unscrubbed...), newSuspects(s.budget().suspects)
 	notice := erased.noteErased(rules, doubted)
 	s.streaming.holds++
+	s.noting++
 	s.jobs.start(host.Urgent, nil, func() (runs.Set, error) {
 		for _, piece := range tail {
 			notice(piece.Rows)
@@ -29,7 +30,10 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 		return nil, nil
 	}, func(runs.Set) {
 		// A step that is under way goes by the former rules, so its rows must stay as they were counted.
-		s.streaming.afterStep(func() { s.correct(erased, func() { s.streaming.holds-- }) })
+		s.streaming.afterStep(func() {
+			s.noting--
+			s.correct(erased, func() { s.streaming.holds-- })
+		})
 	})
 }
 
@@ -58,8 +62,8 @@ type rebuild struct {
 // Rebuild makes every run again from the log, and corrects the resident records that the doubted erasures change.
 // It calls done at once after that, since those erasures need no longer be doubted. It doesn't if the store is closed first.
 func (s *Store) Rebuild(done func()) {
-	s.recomputing.rebuild = &rebuild{through: s.Log.First() - 1, mustPass: s.applied, erased: newSuspects(), done: done}
-	s.recomputing.rebuild.erased.ids.memory = s.budget().suspectIDs
+	s.recomputing.rebuild = &rebuild{through: s.Log.First() - 1, mustPass: s.applied, erased: newSuspects(s.budget().suspects), done: done}
+	s.recomputing.rebuild.erased.ids.memory = s.budget().suspects
 	s.purging = true
 	s.keepSpares()
 	s.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far

@@ -71,6 +71,7 @@ type Store struct {
 	recomputing recomputing
 	suspects    *suspects
 	unscrubbed  []*stream.Piece // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
+	noting      int             // the erasures for which SetRules has yet to start a correction
 	purging     bool            // from the start of a Rebuild until the store is Clean after it
 
 	applied     uint64
@@ -93,13 +94,13 @@ type Start struct {
 func New(cfg Config, start Start) *Store {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
-	s.jobs.host, s.jobs.failed, s.suspects = cfg.Host, cfg.Failed, newSuspects()
+	s.jobs.host, s.jobs.failed = cfg.Host, cfg.Failed
 	s.catalog = catalog{folder: cfg.Folder, jobs: &s.jobs, current: start.Runs, changed: s.runsChanged}
 	s.setting = &inline.Setting{
 		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, start.Rules.Defs), Horizon: start.LogTime - readSlack,
 		Runs: start.Runs, Epoch: 1,
 	}
-	s.setting.Memory = s.budget().resident
+	s.setting.Memory, s.suspects = s.budget().resident, newSuspects(s.budget().suspects)
 	s.recent = recent{index: ids.New(runs.IDFilter(start.Runs), offheap.ForRequests), droppedThrough: start.Position}
 	s.crew, s.dropping = inline.NewCrew(cfg.Host, s.setting, s.jobs.fail), cfg.Host.NewTask(host.OnLoop, s.dropRecent)
 	s.recomputing.position, s.streaming.logTime = start.Position, start.LogTime

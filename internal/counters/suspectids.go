@@ -1,10 +1,6 @@
 package counters
 
-import (
-	"math/bits"
-
-	"example.com/velocity/internal/model/event"
-)
+import "example.com/velocity/internal/model/event"
 
 // bytesPerSuspectID is what one takes in a map, with a name.
 const bytesPerSuspectID = 128
@@ -15,7 +11,7 @@ type suspectIDs struct {
 	named  map[event.Hash][]event.Hash // each with its names on the suspect keys
 	memory int64                       // for the map, and as much for the filter. Zero is no bound
 
-	filter     []uint64
+	filter     bloom
 	unsearched bool // the filter has some whose copies haven't been sought in the log
 }
 
@@ -24,25 +20,12 @@ func (s *suspectIDs) add(id, name event.Hash) {
 		return
 	}
 	if s.unsearched = true; s.filter == nil {
-		s.filter = make([]uint64, s.memory/8+1)
+		s.filter = newBloom(s.memory)
 	}
 	for id := range s.named {
-		word, mask := s.bitsOf(id)
-		*word |= mask
+		s.filter.add(id)
 	}
 	clear(s.named)
 }
 
-func (s *suspectIDs) bitsOf(id event.Hash) (word *uint64, mask uint64) {
-	at, _ := bits.Mul64(id.Hi, uint64(len(s.filter)))
-	return &s.filter[at], 1<<(id.Lo%64) | 1<<(id.Lo>>6%64) | 1<<(id.Lo>>12%64) | 1<<(id.Lo>>18%64)
-}
-
-func (s *suspectIDs) mayHave(id event.Hash) bool {
-	if s.filter != nil {
-		if word, mask := s.bitsOf(id); *word&mask == mask {
-			return true
-		}
-	}
-	return s.named[id] != nil
-}
+func (s *suspectIDs) mayHave(id event.Hash) bool { return s.filter.mayHave(id) || s.named[id] != nil }

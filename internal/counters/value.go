@@ -21,8 +21,8 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 	}
 	var values record.Values
 	var doubtful uint8
-	only, doubts := newSuspects(), s.setting.Doubts
-	only.noteKey(key)
+	only, doubts := newSuspects(0), s.setting.Doubts
+	only.noteKey(key, false)
 	s.jobs.start(host.Stream, job.Base, func() (_ runs.Set, err error) {
 		var found inline.Corrected
 		if err := only.recount(&found, job, tail); err != nil {

@@ -19,11 +19,11 @@ This covers stress-1, stress-3, storage-3 and storage-4, which earlier testers f
 | an erasure's ids (storage-4) | a map entry for each event, then all their rows at once | a map of 1/32 of the share, which spills into a Bloom filter. The log is then searched for the other copies |
 | the runs' filters (K22) | all in RAM | copies for up to 3/8 of the share. The others are mapped from their files, and written line by line from the table's blocks |
 | an import's question about earlier copies | twelve at once, each with 16,384 events | two at once, in parts that follow the share |
-| **an erasure's keys and members** | no bound | **still none**: about 750 bytes for each key that it changes |
+| an erasure's keys and members | no bound | a list of 1/32 of the share, and then [a filter](erasure-corrected-all-keys-at-once.md) |
 | **the runs' block indexes** | 16 bytes for each 4,000 on disk | the same. They are taken from the records' share until that is 1/8 |
 | **one id's copies within a fold** | a step's worth | the stream's backlog bounds them. An erasure's sweep still takes a whole step |
 | **imports' chunks** | up to 16 on a node | the same, whatever the bound |
-| **the keys whose extremes lost a copy** | noted until the next recompute | the same |
+| the keys whose extremes lost a copy | noted until the next recompute | as an erasure's |
 
 [Callers' buffers](../../docs/security.md) have bounds of their own.
 
@@ -59,7 +59,7 @@ In a shortened run of K22's script, a node of 64 MiB had 39 MiB of its own after
 
 ## Tests
 
-`cmd/velocity/memory_linux_test.go` holds real processes to 1.1 times their bounds. `ErasingAMemberOfManyKeysStaysWithinTheMemoryBound` is expected to fail.
+`cmd/velocity/memory_linux_test.go` holds real processes to 1.1 times their bounds.
 The parts have `inline.RecordsThatGrowTogetherLeaveLittleUnused`, `ids.ScoringStoredEventsLeavesNothingBehind`, `ids.TheIndexOwnsUpToItsHistories`,
 `runs.FiltersWithoutRoomAreTheSameAndStayInTheirFiles` and `counters.ASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit`.
 

@@ -23,6 +23,8 @@ type item struct {
 
 func (it *item) key() event.Hash { return event.Hash{Hi: it.hi, Lo: it.lo} }
 
+func (it *item) membersKey() event.Hash { return event.Hash{Hi: it.wide, Lo: it.narrow} }
+
 func (it *item) before(other *item) bool {
 	return it.hi < other.hi || it.hi == other.hi && it.lo < other.lo
 }
@@ -72,19 +74,23 @@ func (f *Fold) addChange(c *record.Change) {
 }
 
 // addTrace sorts an edit without features.
-func (f *Fold) addTrace(c *record.Change) {
+func (f *Fold) addTrace(c *record.Change) { f.addTraceIf(c, func(event.Hash) bool { return true }) }
+
+func (f *Fold) addTraceIf(c *record.Change, wanted func(event.Hash) bool) {
 	f.Rules.EachTraced(c, f.Horizon, func(shape *record.Shape, key event.Hash) {
 		to := &f.keys
 		if shape.IsMember() {
 			to = &f.members
 		}
-		to.add(key, newHead(shape, c.Time, 0, 0), c.Key.Hi, c.Key.Lo)
+		if wanted(key) {
+			to.add(key, newHead(shape, c.Time, 0, 0), c.Key.Hi, c.Key.Lo)
+		}
 	})
 }
 
 // addMove takes a member's events back from its key, which goes by the member's move instead.
 func (f *Fold) addMove(events []item, shape *record.Shape, m record.Move) {
-	key, newest := event.Hash{Hi: events[0].wide, Lo: events[0].narrow}, head(0)
+	key, newest := events[0].membersKey(), head(0)
 	for i := range events {
 		if h := events[i].head; h.features() != 0 {
 			f.keys.add(key, newHead(shape.Key(), h.time(), h.features(), ^h&undoes), 0, 0)

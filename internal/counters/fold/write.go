@@ -127,6 +127,10 @@ func (f *Fold) sum(group []item, e *record.Edit, undone map[extreme]int) (shape 
 
 // eachMember also sorts the moves of those that aren't simply new, so it comes before eachKey.
 func (f *Fold) eachMember(visit visitor) error {
+	return f.eachMemberOfKey(func(member, _ event.Hash, shape *record.Shape, sum []byte) error { return visit(member, shape, sum) })
+}
+
+func (f *Fold) eachMemberOfKey(visit func(member, key event.Hash, shape *record.Shape, sum []byte) error) error {
 	var e record.Edit
 	var whole []byte
 	return f.members.each(f.Pace, func(group []item) error {
@@ -142,7 +146,7 @@ func (f *Fold) eachMember(visit visitor) error {
 			whole = f.editor.Merge(whole[:0], earlier, sum, shape, f.Horizon)
 			f.addMove(group, shape, record.Move{From: shape.LastBucket(earlier, f.Horizon), To: shape.LastBucket(whole, f.Horizon)})
 		}
-		return visit(group[0].key(), shape, sum)
+		return visit(group[0].key(), group[0].membersKey(), shape, sum)
 	})
 }
 

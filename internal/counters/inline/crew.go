@@ -62,6 +62,7 @@ type Command struct {
 	Values []byte
 
 	each        func(*worker) // in place of rows
+	reset       *Reset        // which each finishes
 	next        atomic.Pointer[Command]
 	sections    [][]byte     // by worker
 	queued      atomic.Int32 // its touches that wait, or whose values the loop has yet to take
@@ -77,8 +78,9 @@ func (c *Command) Complete() bool { return c.passed && c.queued.Load() == 0 }
 
 // A Crew is a replica's workers, as the loop sees them. Only the loop may call it.
 type Crew struct {
-	workers []*worker
-	collect host.Task
+	workers  []*worker
+	collect  host.Task
+	stopping atomic.Bool
 
 	oldest, newest *Command // the last that has been passed, and the last issued
 	unfinished     int      // the bytes of the rows whose commands aren't complete
@@ -89,7 +91,7 @@ func NewCrew(h host.Loop, first *Setting, failed func(error)) *Crew {
 	c := &Crew{oldest: new(Command)}
 	c.newest, c.collect = c.oldest, h.NewTask(host.OnLoop, c.takeResults)
 	for number := range h.Workers() {
-		w := &worker{host: h, number: number, workers: h.Workers(), last: c.oldest, done: c.collect, failed: failed}
+		w := &worker{host: h, number: number, workers: h.Workers(), last: c.oldest, done: c.collect, failed: failed, stopping: &c.stopping}
 		w.init(first)
 		w.task = h.NewTask(number, w.work)
 		c.workers = append(c.workers, w)
@@ -191,17 +193,24 @@ func (c *Crew) report(cmd *Command) {
 
 // onEach has every worker call a function in its turn, and then the loop another.
 func (c *Crew) onEach(s *Setting, each func(*worker), then func()) {
+	c.Issue(eachCommand(s, each, then))
+}
+
+func eachCommand(s *Setting, each func(*worker), then func()) *Command {
 	cmd := &Command{Setting: s, each: each}
 	cmd.Progress = func() {
 		if cmd.Complete() && then != nil {
 			then()
 		}
 	}
-	c.Issue(cmd)
+	return cmd
 }
 
 // Adopt moves the workers to a setting, and calls then once none uses an earlier one's runs.
 func (c *Crew) Adopt(s *Setting, then func()) { c.onEach(s, func(*worker) {}, then) }
 
 // Stop frees the records. No command may follow, and the touches that wait are never done.
-func (c *Crew) Stop(s *Setting, then func()) { c.onEach(s, (*worker).stop, then) }
+func (c *Crew) Stop(s *Setting, then func()) {
+	c.stopping.Store(true)
+	c.onEach(s, (*worker).stop, then)
+}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
@@ -67,20 +66,7 @@ func (w *worker) sweep(rows int, now time.Duration) {
 
 func (w *worker) sweepSome() (slots int) {
 	p, from, to := w.sweeper.next(&w.table)
-	var lines prefetch.List
-	for _, each := range p.slots[from:to] {
-		if each != 0 {
-			lines.Read(prefetch.Address(&w.table.heap.at(each.ref())[0]))
-		}
-	}
-	lines.Issue()
-	for at := from; at < to; {
-		if each := p.slots[at]; each != 0 && w.canGo(w.table.heap.at(each.ref())) {
-			w.table.remove(spot{p, at, w.table.heap.at(each.ref())}) // another key may take the slot
-		} else {
-			at++
-		}
-	}
+	w.table.removeIf(p, from, to, func(_ slot, e entry) bool { return w.canGo(e) })
 	return to - from
 }
 

@@ -194,6 +194,24 @@ func (t *table) remove(s spot) {
 	p.slots[hole] = 0
 }
 
+// removeIf looks at the keys in a few slots of a part.
+func (t *table) removeIf(p *part, from, to int, goes func(slot, entry) bool) {
+	var lines prefetch.List
+	for _, each := range p.slots[from:to] {
+		if each != 0 {
+			lines.Read(prefetch.Address(&t.heap.at(each.ref())[0]))
+		}
+	}
+	lines.Issue()
+	for at := from; at < to; {
+		if each := p.slots[at]; each != 0 && goes(each, t.heap.at(each.ref())) {
+			t.remove(spot{p, at, t.heap.at(each.ref())}) // another key may take the slot
+		} else {
+			at++
+		}
+	}
+}
+
 func (t *table) release() {
 	for i := range t.parts {
 		offheap.Free(t.parts[i].slots)

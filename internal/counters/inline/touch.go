@@ -47,7 +47,7 @@ func (w *worker) do(dst []byte, t *touch) []byte {
 	if t.command.Counts {
 		w.hot.note(t.Shape, t.Key)
 	}
-	if t.command.Reading == NoValues || t.command.AsOf < w.Horizon {
+	if t.command.Reading == NoValues || t.command.AsOf < max(w.Horizon, w.resetAsOf) {
 		return dst
 	}
 	if t.command.Setting != w.Setting && w.Rules.Tagged(t.Shape.Tag()) == nil { // its family went while it waited

@@ -28,16 +28,19 @@ type worker struct {
 	number, workers int
 	task, done      host.Task
 	failed          func(error)
+	stopping        *atomic.Bool // the crew's
 
 	*Setting
-	last    *Command
-	table   table
-	cold    coldKeys
-	queues  queues
-	sweeper sweeper
-	hot     hotKeys
-	hits    int64
-	stopped bool
+	last       *Command
+	table      table
+	cold       coldKeys
+	queues     queues
+	sweeper    sweeper
+	hot        hotKeys
+	hits       int64
+	stopped    bool
+	resetParts int   // of the table, that the next command's reset has been through
+	resetAsOf  int64 // the latest one's Horizon
 
 	rowKeys [feature.MaxFamilies]struct {
 		shape *record.Shape
@@ -91,18 +94,12 @@ func (w *worker) owns(key event.Hash) bool {
 }
 
 func (w *worker) work() {
-	if w.stopped {
-		return
-	}
-	w.queues.spent = 0
-	w.installLoaded()
-	w.retryWaiting()
-	if w.resumePaused(); len(w.queues.paused) > 0 {
-		w.task.Wake()
+	if !w.stopped {
+		w.goOnWaiting()
 	}
 	for turn := 0; ; {
 		cmd := w.last.next.Load()
-		if cmd == nil || w.stopped {
+		if cmd == nil || cmd.reset != nil && !w.readyFor(cmd.reset) {
 			break
 		} else if turn >= bytesPerTurn {
 			w.task.Wake()
@@ -110,9 +107,7 @@ func (w *worker) work() {
 		}
 		w.last, turn = cmd, turn+len(cmd.Rows)
 		w.carryOut(cmd)
-		if cmd.workersLeft.Add(-1) == 0 {
-			w.done.Wake()
-		}
+		w.pass(cmd)
 	}
 	w.evictExcess()
 	if p := &w.pressure; p.waiting.Load() != w.queues.touches || p.excess.Load() != w.excess() {
@@ -124,7 +119,26 @@ func (w *worker) work() {
 	w.shared.bytes.Store(w.table.bytes())
 }
 
+// goOnWaiting does the queued touches whose wait has ended.
+func (w *worker) goOnWaiting() {
+	w.queues.spent = 0
+	w.installLoaded()
+	w.retryWaiting()
+	if w.resumePaused(); len(w.queues.paused) > 0 {
+		w.task.Wake()
+	}
+}
+
+func (w *worker) pass(cmd *Command) {
+	if cmd.workersLeft.Add(-1) == 0 {
+		w.done.Wake()
+	}
+}
+
 func (w *worker) carryOut(cmd *Command) {
+	if w.stopped {
+		return
+	}
 	if cmd.Setting != w.Setting {
 		if cmd.Streamed != w.Streamed || cmd.Memory < w.Memory {
 			w.sweeper.untried = 2 * w.table.slotBytes / 8 // a key that was seen again goes in the second lap

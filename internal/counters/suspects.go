@@ -1,0 +1,180 @@
+package counters
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/model/event"
+)
+
+// suspects are the resident records that may not give the exact figure: the keys in which an extreme has lost a copy,
+// and so may be unsure, and those that an erasure changes.
+type suspects struct {
+	keys    map[event.Hash]bool       // true if by an erasure
+	members map[event.Hash]event.Hash // each with its key
+	// Those that outgrow memory, unless that is zero, go into a filter. Its errors only have a few more records corrected.
+	memory int64
+	filter bloom
+
+	ids suspectIDs
+	// searched are those of them whose every copy has been sought in the log.
+	searched map[event.Hash]bool
+}
+
+// bytesPerSuspect is what a listed key or member takes until it has been corrected.
+const bytesPerSuspect = 400
+
+func newSuspects(memory int64) *suspects {
+	return &suspects{
+		keys: map[event.Hash]bool{}, members: map[event.Hash]event.Hash{}, memory: memory,
+		ids: suspectIDs{named: map[event.Hash][]event.Hash{}}, searched: map[event.Hash]bool{},
+	}
+}
+
+func (x *suspects) noteVerdict(v *ids.Verdict) {
+	for i := range v.Changes {
+		if change := &v.Changes[i]; change.Undo && change.Features&change.Shape.Extremes != 0 {
+			x.noteKey(change.Key, false)
+		}
+	}
+}
+
+func (x *suspects) noteKey(key event.Hash, erased bool) {
+	x.keys[key] = x.keys[key] || erased
+	x.keepWithinMemory()
+}
+
+func (x *suspects) keepWithinMemory() {
+	if x.memory != 0 && int64(len(x.keys)+len(x.members))*bytesPerSuspect > x.memory {
+		x.unlist()
+	}
+}
+
+// unlist moves the keys and members into the filter.
+func (x *suspects) unlist() {
+	if x.filter == nil {
+		x.filter = newBloom(x.memory)
+	}
+	for key := range x.keys {
+		x.filter.add(key)
+	}
+	for member := range x.members {
+		x.filter.add(member)
+	}
+	clear(x.keys)
+	clear(x.members)
+}
+
+func (x *suspects) noteDisplaced(set runs.Set) {
+	for _, run := range set {
+		for _, key := range run.Displaced {
+			x.noteKey(key, false)
+		}
+	}
+}
+
+// noteErased returns a function that notes the keys that count some rows differently after some erasures than before.
+func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures) func(rows []byte) {
+	return func(rows []byte) {
+		_ = event.EachRow(rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
+			e := &row.Event
+			if x.noteCopy(rules, row); doubted.TimesIn(e, e.Identifiers) == nil {
+				return nil
+			}
+			for _, c := range rules.AppendChanges(nil, row) {
+				if doubted.Fields(e)&c.Shape.Family.Needs != 0 || doubted.TimesIn(e, c.Shape.Family.ByMask) != nil {
+					x.noteKey(c.Key, true)
+					x.ids.add(e.Copy.ID(), ids.Name(e, &c))
+					x.noteMembers(rules, c, e)
+				}
+			}
+			return nil
+		})
+	}
+}
+
+// noteMembers notes those that an event has on the key of a change, erased or not.
+func (x *suspects) noteMembers(rules *record.Rules, c record.Change, e *event.Event) {
+	whole := c.Shape.Family.Fact(e)
+	c.Operands = whole.Operands
+	for m := whole.Counts & c.Shape.Distinct; m != 0; m &= m - 1 {
+		x.members[rules.Member(&c, uint8(bits.TrailingZeros8(m)))] = c.Key
+	}
+	x.keepWithinMemory()
+}
+
+// noteCopy notes a row's members, if both its id and their key are suspect.
+func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
+	if !x.ids.mayHave(row.Event.Copy.ID()) {
+		return
+	}
+	for _, c := range rules.AppendChanges(nil, row) {
+		if x.keys[c.Key] || x.filter.mayHave(c.Key) {
+			x.noteMembers(rules, c, &row.Event)
+		}
+	}
+}
+
+// noteUnlisted searches the log for the suspect ids that have no names, or more copies than the runs list.
+// While an erased one was doubted, any of the others may have been taken for the one that counts. It blocks.
+func (x *suspects) noteUnlisted(job fold.Job) (err error) {
+	reader, before := job.Base.NewReader(job.Rules, job.Horizon), len(x.searched)
+	var listed []uint64
+	for _, id := range slices.SortedFunc(maps.Keys(x.ids.named), event.Hash.Compare) {
+		if listed, err = reader.Indexes(listed, id); err != nil {
+			return err
+		} else if slices.Contains(listed, ids.ByKey) {
+			x.searched[id] = true
+		}
+	}
+	if len(x.searched) == before && !x.ids.unsearched {
+		return nil
+	}
+	x.ids.unsearched = false
+	return job.Log.Scan(job.Log.First(), job.Base.Through(), func(_ uint64, rows []byte) error {
+		return cmp.Or(job.Pace(), event.EachRow(rows, func(row *event.Row) error {
+			x.noteCopy(job.Rules, row)
+			return nil
+		}))
+	})
+}
+
+func (x *suspects) touchedBy(rules *record.Rules, row *event.Row) bool {
+	for m := row.Families; m != 0; m &= m - 1 {
+		_, key := rules.Key(m.First(), &row.Event)
+		if _, listed := x.keys[key]; listed {
+			return true
+		}
+	}
+	return false
+}
+
+// idsTogether bounds the older copies that are in memory at once.
+const idsTogether = 1 << 13
+
+// noteListed notes the copies of the named ids that the runs list.
+func (x *suspects) noteListed(job fold.Job) error {
+	reader := job.Base.NewReader(job.Rules, job.Horizon)
+	var row event.Row
+	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(x.ids.named), event.Hash.Compare), idsTogether) {
+		sought := make([]ids.Sought, len(some))
+		for i, id := range some {
+			sought[i] = ids.Sought{ID: id, Names: x.ids.named[id]}
+		}
+		older, err := reader.Copies(job.Log, sought)
+		if err != nil {
+			return err
+		}
+		for _, c := range slices.Concat(slices.Collect(maps.Values(older))...) {
+			_, _ = row.Decode(c.Row) // it has been decoded before
+			x.noteCopy(job.Rules, &row)
+		}
+	}
+	return nil
+}
