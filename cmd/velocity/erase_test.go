@@ -141,6 +141,7 @@ func TestAnErasedCardStaysGone(t *testing.T) {
 	c.Nodes[1].Kill()
 	must.Succeed(t, os.RemoveAll(c.Nodes[1].DataDir))
 	devtest.Restart(t, c.Nodes...)
+	pay(t, c, "order-7", "erased", 100) // which is stamped anew
 	expectGone()
 
 	pay(t, c, "new", "erased", 7)

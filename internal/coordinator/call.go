@@ -61,7 +61,8 @@ type progress struct {
 	retryAt, pause  time.Duration // the pause is before the next retry
 
 	marks      event.Call
-	version    uint32 // of Event's definitions
+	recall     *recall // nil unless the event has an identifier that was erased before its time
+	version    uint32  // of Event's definitions
 	parts      []part
 	unresolved int
 	seats      []seat // in the frames that may still answer it
@@ -78,6 +79,7 @@ type part struct {
 	stored   bool             // a majority has the event on disk
 	resolved bool             // and nothing is lacking
 	waits    bool             // it counts in Coordinator.waits
+	recalled bool             // the shard has said when it first saw the id
 	refusal  wire.Refusal
 	askedAt  time.Duration // when its latest frame was made; zero if that can't answer any more
 }
@@ -128,6 +130,7 @@ func (c *Call) divide() {
 	switch {
 	case e.Decode(c.Event) != nil:
 	case c.Write:
+		c.scrub(&e)
 		split = c.Map.Split(room[:0], &e)
 	default:
 		split = c.Map.SplitFamilies(room[:0], &e, c.Families)

@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/platform/spin"
@@ -21,6 +22,8 @@ import (
 type Config struct {
 	Host host.Host
 	Map  *cluster.Map
+	// Marker recognises the identifiers of the map's tombstones.
+	Marker event.Marker
 	// Send must copy the message, must not block, and may drop it. It is called with the coordinator's lock held.
 	Send func(to cluster.NodeID, message []byte)
 	// Wake asks for a call of Flush. Calls submitted until then share their frames.
@@ -34,7 +37,8 @@ type Coordinator struct {
 
 	// These are read without the lock.
 	hasUnsent  atomic.Bool
-	ended      atomic.Int64 // endedCalls, as of the last unlock
+	ended      atomic.Int64               // endedCalls, as of the last unlock
+	tombstones atomic.Pointer[tombstones] // the layout's
 	RoundTrips RoundTrips
 	waits      waits
 
@@ -56,7 +60,7 @@ type shard struct {
 	troubleSince time.Duration // zero while its last call went well
 	// unwritableSince is zero while its last write went well. A shard that can't store may still answer reads.
 	unwritableSince time.Duration
-	filling         [wire.Confirm]*frame // by kind
+	filling         [wire.Recall + 1]*frame // by kind
 	overload        overload
 	slowness        slowness
 	answered        time.Duration // when the latest frame that has resolved a part was made
@@ -73,10 +77,12 @@ func (s *shard) troubleFor(now time.Duration) time.Duration {
 
 // New returns a coordinator that takes every node to be reachable until it hears otherwise.
 func New(config Config) *Coordinator {
-	return &Coordinator{
+	c := &Coordinator{
 		config: config, layout: config.Map, shards: make([]shard, len(config.Map.Shards)),
 		frames: frames{coordinator: config.Host.Rand() | 1, sent: map[uint64]*frame{}},
 	}
+	c.tombstones.Store(c.tombstonesOf(config.Map))
+	return c
 }
 
 // unlock releases the lock, and then tells callers of the calls that have finished.
@@ -107,6 +113,11 @@ func (c *Coordinator) Start(calls ...*Call) {
 		lines.WriteSpan(prefetch.Head(call, SendingBytes))
 	}
 	lines.Issue()
+	if erasures := c.tombstones.Load().index; erasures != nil {
+		for _, call := range calls {
+			call.recallIfErased(erasures)
+		}
+	}
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
@@ -183,10 +194,12 @@ func (c *Coordinator) deactivate(call *Call) {
 
 // SetMap moves to a newer map.
 func (c *Coordinator) SetMap(m *cluster.Map) {
+	tombstones := c.tombstonesOf(m)
 	c.mu.Lock()
 	defer c.unlock()
 	if m.Follows(c.layout) {
 		c.layout = m
+		c.tombstones.Store(tombstones)
 		c.retrySoon()
 	}
 }

@@ -45,6 +45,12 @@ func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Re
 		t.declined = true
 		c.checkHope(f, reply.Refusal, now)
 	}
+	if f.Kind == wire.Recall {
+		if len(reply.Cover.Voices()) == 0 || len(reply.Values) == 0 {
+			return nil
+		}
+		return c.takeRecalled(f, reply.Values, now)
+	}
 	progressed := false
 	if reply.Synced && f.Kind == wire.Write {
 		f.synced = append(f.synced, reply.Voice)

@@ -120,6 +120,7 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 		return c.awaitsAnswers(call, now)
 	}
 	c.upgradeIfOutdated(call, now)
+	c.reviewRecall(call, now)
 	if !c.hasHope(call, now) {
 		return false
 	}

@@ -29,6 +29,8 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	kind, reachable := wire.Read, c.nodes.canReachMajority(c.layout.Shard(p.Shard), now)
 	switch {
+	case call.recalling() && reachable:
+		kind = wire.Recall
 	case call.Write && reachable:
 		kind = wire.Write
 	case call.Write: // a minority must store nothing, and may have stale values
@@ -50,7 +52,7 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 		f.Flags &^= wire.Alone
 	}
 	call.seats = append(call.seats, seat{f, len(f.rows)})
-	f.Rows = event.AppendRow(f.Rows, flags, p.Families, call.Event)
+	f.Rows = event.AppendRow(f.Rows, flags, p.Families, call.sentEvent())
 	f.rows, f.waiting = append(f.rows, row{call, p, kind == wire.Score || call.Strict && !p.stored}), f.waiting+1
 	if p.askedAt = now; !reachable {
 		p.noteRefusal(wire.NoMajority)

@@ -24,6 +24,11 @@ func (c *Coordinator) upgradeIfOutdated(call *Call, now time.Duration) {
 	}
 	call.Map = c.layout
 	call.Upgrade()
+	c.divideAgain(call, now)
+}
+
+// divideAgain forgets all that a call has asked and heard.
+func (c *Coordinator) divideAgain(call *Call, now time.Duration) {
 	c.leaveFrames(call, false, now)
 	c.endWaits(call)
 	call.divide()

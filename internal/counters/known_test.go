@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -25,17 +24,4 @@ func TestKnownBugAWrongFigureIsServedUntilItIsCompared(t *testing.T) {
 	knownbug.Shows(t, "a wrong resident record", differs(s.readDevice(1), longSlot, sumBit, 7))
 	s.restart()
 	knownbug.Shows(t, "a wrong run", differs(s.readDevice(1), longSlot, sumBit, 7))
-}
-
-func TestKnownBugAnErasedEventThatIsSentAgainWithoutItsTimeReturns(t *testing.T) {
-	s := newStory(t)
-	s.record(auth{id: 1, device: 1, time: start})
-	s.erase(erasure{"device", 1, start})
-	s.sync()
-	s.sweep()
-	s.await("the sweep", func() bool { return !s.rebuilding })
-	s.want(s.readDevice(1), longSlot, countBit, 0)
-	s.now += feature.Hour
-	s.record(auth{id: 1, device: 1, time: s.now})
-	knownbug.Shows(t, "an erased event returns", differs(s.readDevice(1), longSlot, countBit, 0))
 }

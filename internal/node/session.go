@@ -39,12 +39,13 @@ func (s *Session) End() { s.ended = true }
 // Handle serves a request, and has finished with it on return. After an error the connection must be closed.
 func (s *Session) Handle(request []byte) error {
 	in, l, h := codec.NewReader(request), s.node.layout.Load(), s.node.config.Host
-	if in.Uvarint() < l.Version && s.mapSent < l.Version {
+	behind := in.Uvarint() < l.Version
+	if behind && s.mapSent < l.Version {
 		s.mapSent = l.Version
 		s.send(append([]byte{wire.MapMessage}, l.Encode()...))
 	}
 	var f wire.Frame
-	q := serve.Request{Frame: &f, From: caller{s}, Now: h.Now(), Wall: h.Wall()}
+	q := serve.Request{Frame: &f, From: caller{s}, MapBehind: behind, Now: h.Now(), Wall: h.Wall()}
 	for in.Len() > 0 {
 		if f.Read(&in); in.Err() != nil {
 			break

@@ -39,7 +39,7 @@ func newLane(p *Pool, h host.Host) *lane {
 		pool: p, links: map[cluster.NodeID]*link.Link{}, up: map[cluster.NodeID]bool{},
 		woken: make(chan struct{}, 1), stop: make(chan struct{}),
 	}
-	l.coordinator = coordinator.New(coordinator.Config{Host: h, Map: p.Map(), Send: l.send, Wake: l.wake, MapChanged: p.Adopt})
+	l.coordinator = coordinator.New(coordinator.Config{Host: h, Map: p.Map(), Marker: p.hasher.Marker(), Send: l.send, Wake: l.wake, MapChanged: p.Adopt})
 	return l
 }
 

@@ -169,6 +169,19 @@ func (x *Erasures) fields(e *Event) (erased FieldMask) {
 	return erased
 }
 
+// ErasedBetween reports whether any of e's identifiers was erased from some time on, and before e's own.
+func (x *Erasures) ErasedBetween(from int64, e *Event) bool {
+	if x == nil || x.newest < from {
+		return false
+	}
+	for m := e.Identifiers; m != 0; m &= m - 1 {
+		if at := x.erasedAt(e, m.first()); at != 0 && from <= at && at < e.Time {
+			return true
+		}
+	}
+	return false
+}
+
 // Scrubbed returns e's encoding without the fields that it must lose, or nil if there are none.
 func (x *Erasures) Scrubbed(e *Event) []byte {
 	if erased := x.Fields(e); erased != 0 {

@@ -28,7 +28,7 @@ type answer struct {
 	journalEnd uint64
 
 	batch   *counters.Batch
-	reading inline.Reading
+	kind    wire.Kind
 	asOf    int64
 	command *inline.Command // the latest reading
 	readAt  uint64          // the position that it counts
@@ -45,18 +45,22 @@ type answer struct {
 func (p *Path) newAnswer(q *Request, voice wire.Voice) *answer {
 	a := &answer{
 		path: p, to: q.From, number: q.ID.Number, rows: q.Count, began: q.Now, voice: voice, complete: p.member.CompleteAt(),
-		reading: readingOf(q.Kind), asOf: q.AsOf,
+		kind: q.Kind, asOf: q.AsOf,
 	}
 	a.progress = a.advance
 	return a
 }
 
 func (a *answer) query() counters.Query {
-	return counters.Query{Reading: a.reading, AsOf: a.asOf, Progress: a.progress}
+	return counters.Query{Reading: readingOf(a.kind), AsOf: a.asOf, Progress: a.progress}
 }
 
 func (a *answer) read() {
-	a.readAt, a.sent, a.command = a.path.tracker.Position(), 0, a.path.Counters.Read(a.batch, a.query())
+	if a.readAt, a.sent = a.path.tracker.Position(), 0; a.kind == wire.Recall {
+		a.command = a.path.Counters.Recall(a.batch.Rows, a.progress)
+	} else {
+		a.command = a.path.Counters.Read(a.batch, a.query())
+	}
 }
 
 func (p *Path) open(a *answer) {

@@ -381,3 +381,41 @@ func TestASweepFlagsOnlyTheKeysThatHaveTheErasedMember(t *testing.T) {
 		})
 	}
 }
+
+// sendAgain sends a payment's id with another time, as a caller does who gave it none.
+func (x *erasure) sendAgain(amount int64) []answer.Value {
+	b, head := x.payment(x.card, amount)
+	head.Time = x.Wall()
+	return x.traffic.exchange(b, head)
+}
+
+func TestAnErasedEventThatIsSentAgainWithoutItsTimeStaysErased(t *testing.T) {
+	eachSeed(t, 3, usualFeatures, func(w *world) {
+		x := newErasure(w)
+		x.eraseWithoutSweeping()
+		if v := x.sendAgain(1); v[spend] != flaggedErasing || v[featuresPerKey+spend] != (answer.Value{Status: answer.OK, Value: 63}) {
+			w.broke("the reply to it has %+v", v)
+		}
+		x.expectSpends("before the sweep", 0, 63, 1)
+		w.holdSweeps(false)
+		x.awaitOffDisk()
+		for _, m := range w.machines {
+			m.cutPower()
+		}
+		w.awaitHealth("after a power cut")
+		for range 6 { // more copies than the runs list under an id
+			x.sendAgain(1)
+		}
+		x.sendAgain(2)
+		w.examiner.heal()
+		x.expect("after the sweep", 0, 63, 1)
+		x.expectGone("after the sweep")
+
+		for range 2 {
+			if v := x.sendAgain(64); v[spend] != (answer.Value{Status: answer.OK, Value: 64}) {
+				w.broke("a new event's reply has %+v", v[spend])
+			}
+		}
+		x.expect("after a new event", 64, 127, 2)
+	})
+}

@@ -32,6 +32,7 @@ const (
 	Score                   // read each event's keys as if it were stored
 	Read                    // read the keys
 	Confirm                 // every shard has stored the events of an earlier frame; only the shard and the id follow
+	Recall                  // say when each event's id was first seen
 )
 
 // Flags say more of a frame.
@@ -74,7 +75,7 @@ func (f *Frame) Read(in *codec.Reader) {
 	*f = Frame{Kind: Kind(in.Byte()), Shard: cluster.ShardID(in.Uvarint()), ID: ReadFrameID(in)}
 	switch f.Kind {
 	case Confirm:
-	case Write, Score, Read:
+	case Write, Score, Read, Recall:
 		f.Flags, f.Definitions, f.AsOf, f.Rows = Flags(in.Byte()), uint32(in.Uvarint()), in.Varint(), in.Bytes()
 	default:
 		in.Fail()

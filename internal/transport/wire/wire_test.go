@@ -54,7 +54,7 @@ func TestARequestsFramesReadBack(t *testing.T) {
 
 func TestAFrameThatIsCutShortOrOfNoKindIsMalformed(t *testing.T) {
 	whole := frames[0].Append(nil)
-	inputs := [][]byte{append([]byte{0}, whole[1:]...), append([]byte{byte(Confirm) + 1}, whole[1:]...)}
+	inputs := [][]byte{append([]byte{0}, whole[1:]...), append([]byte{byte(Recall) + 1}, whole[1:]...)}
 	for size := range whole {
 		inputs = append(inputs, whole[:size])
 	}

@@ -1,0 +1,122 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
+)
+
+// An erasure covers events by their time, and an old one that is sent again may be stamped anew. So a write with an identifier
+// that has been erased first asks its shards when they saw its id, and leaves out what was erased since.
+// Every shard then gets the same event, whatever it knows itself.
+
+// A recall is that part of a call.
+type recall struct {
+	erasures *event.Erasures
+	asking   bool
+	lost     event.FieldMask
+	scrubbed []byte // the event without those fields, if there are any
+}
+
+// note leaves to the replicas what the event loses by its own time.
+func (r *recall) note(e event.Event, firstSeen int64) {
+	anyway := r.erasures.Fields(&e)
+	e.Time = firstSeen
+	r.lost |= r.erasures.Fields(&e) &^ anyway
+}
+
+// tombstones are a map's, with their index.
+type tombstones struct {
+	list   event.TombstoneList
+	fields []string
+	index  *event.Erasures
+}
+
+// tombstonesOf takes no lock, as indexing can take a while.
+func (c *Coordinator) tombstonesOf(m *cluster.Map) *tombstones {
+	fields := m.Features.FieldNames()
+	if t := c.tombstones.Load(); t != nil && bytes.Equal(t.list, m.Tombstones) && slices.Equal(t.fields, fields) {
+		return t
+	}
+	return &tombstones{m.Tombstones, fields, event.NewErasures(c.config.Marker, m.Tombstones, fields)}
+}
+
+// recallIfErased passes over the erasures whose events have all left the logs.
+func (c *Call) recallIfErased(erasures *event.Erasures) {
+	var e event.Event
+	if c.Write && e.Decode(c.Event) == nil && erasures.ErasedBetween(c.AsOf-c.Map.Features.Retention(), &e) {
+		c.recall = &recall{erasures: erasures, asking: true}
+	}
+}
+
+func (c *Call) recalling() bool { return c.recall != nil && c.recall.asking }
+
+// sentEvent returns what the call's rows hold.
+func (c *Call) sentEvent() []byte {
+	if c.recall != nil && c.recall.scrubbed != nil {
+		return c.recall.scrubbed
+	}
+	return c.Event
+}
+
+// scrub takes the lost fields from the call's decoded event, and flags the keys that it no longer has.
+func (c *Call) scrub(e *event.Event) {
+	if c.recall == nil || c.recall.lost == 0 {
+		return
+	}
+	for _, family := range c.Map.Features.Families {
+		if family.ByMask&c.recall.lost != 0 {
+			c.flag(1<<family.Slot, answer.Value{Status: answer.Unavailable, Reason: answer.Erasing})
+		}
+	}
+	e.Drop(c.recall.lost)
+	c.recall.scrubbed = e.Bytes()
+}
+
+// takeRecalled takes a covered answer to a frame of the kind wire.Recall.
+func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) error {
+	in := codec.NewReader(values)
+	f.waiting++
+	for _, r := range f.rows {
+		var e event.Event
+		if firstSeen := in.Varint(); in.Err() == nil && r.call != nil && e.Decode(r.call.Event) == nil {
+			r.part.recalled = true
+			r.call.recall.note(e, firstSeen)
+			if c.endRecallIfDue(r.call, now) && c.admits(r.call, now) {
+				c.ask(r.call, now)
+			} else if !r.call.recalling() {
+				c.retryBy(r.call, now+r.call.pause, now)
+			}
+		}
+	}
+	if f.waiting--; f.waiting == 0 {
+		c.retire(f, now)
+	}
+	return in.Err()
+}
+
+// endRecallIfDue does without the shards that have failed or are silent, once another has answered. All had a plain replay's first copy.
+func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) bool {
+	answered := func(p part) bool { return p.recalled }
+	awaited := func(p part) bool { return !p.recalled && p.askedAt != 0 && now-p.askedAt < askSilentAfter }
+	if !call.recalling() || !slices.ContainsFunc(call.parts, answered) || call.recall.lost == 0 && slices.ContainsFunc(call.parts, awaited) {
+		return false
+	}
+	call.recall.asking = false
+	c.divideAgain(call, now)
+	return true
+}
+
+// reviewRecall comes before a retry. The map may have brought a tombstone since the call started.
+func (c *Coordinator) reviewRecall(call *Call, now time.Duration) {
+	if call.recall != nil {
+		c.endRecallIfDue(call, now)
+	} else if call.recallIfErased(c.tombstones.Load().index); call.recalling() {
+		c.divideAgain(call, now)
+	}
+}
