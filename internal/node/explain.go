@@ -55,12 +55,10 @@ func (o Operator) FindIDs(ctx context.Context, id cluster.ShardID, search explai
 	return texts, err
 }
 
-// Sight searches the local replica's log for what some tombstones' marks would erase from the events dated from since on.
-func (o Operator) Sight(
-	ctx context.Context, id cluster.ShardID, marks []event.Hash, fields []string, since int64,
-) (found inspect.Sightings, err error) {
+// Sight searches the local replica's log for what an erasure would take.
+func (o Operator) Sight(ctx context.Context, id cluster.ShardID, q *inspect.Query) (found *inspect.Found, err error) {
 	err = o.readLog(ctx, id, func(v inspect.View) error {
-		found, err = v.Sight(ctx, o.node.config.Marker, marks, fields, since)
+		found, err = v.Sight(ctx, o.node.config.Marker, q)
 		return err
 	})
 	return found, err

@@ -8,6 +8,9 @@ When the dead one's turn came, the home had moved, so no shard logged the event 
 **Fix.** Once homes can have moved, an export also takes the rows that a shard logged without a confirmation. Those are whole, and every counted event has one or a home. A backfill reads the same rows for the same reason.
 Mending delivery instead would have left out the events that are in logs already.
 
-**Cost.** Unconfirmed rows travel to the command once for each shard, which drops the repeats. An erasure's preview still counts only rows at home, so it can list too few copies of such events. The erasure takes them all.
+**Cost.** Unconfirmed rows travel to the command once for each shard, which drops the repeats.
+
+**A sibling.** An erasure's preview counted only rows at home, and so said that an identifier would go from 0 such events. Shards now also name their unconfirmed rows of the identifier.
+If there are any, a second search from the oldest on finds which have a home, and each of the others counts once. `admin.APreviewCountsAnEventWithoutAHomeOnce` shows it, on mock nodes.
 
 **Test.** `export.ACopyWhoseHomeMovedWhileItWasForwardedIsExportedOnce`, on a mock cluster. The tester's script passes on real processes, with either trigger.

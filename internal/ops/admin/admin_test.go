@@ -13,7 +13,6 @@ import (
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/replica"
@@ -33,7 +32,8 @@ type fakeNode struct {
 	ahead  time.Duration
 	// wrongClock says that no majority agrees with the node's clock.
 	wrongClock bool
-	changed    *cluster.Map // what its last change made of the map
+	changed    *cluster.Map               // what its last change made of the map
+	rows       map[cluster.ShardID][]byte // in its logs
 
 	mu       sync.Mutex
 	actions  []string
@@ -90,7 +90,7 @@ func startFakes(t *testing.T) (*Client, []*fakeNode) {
 		audited := func(_ cluster.ShardID, differences int64) { n.reported = differences }
 		n.server = httptest.NewServer(NewHandler(Config{
 			Self: id, Node: n, Others: others, Audited: audited,
-			Explainer: n, Hasher: event.NewHasher([]byte("secret")), Log: slog.New(slog.DiscardHandler), ChangeMap: n.changeMap,
+			Explainer: n, Hasher: fakeHasher, Log: slog.New(slog.DiscardHandler), ChangeMap: n.changeMap,
 		}))
 		t.Cleanup(n.server.Close)
 		fakes[i], members[i] = n, cluster.Node{ID: id, Name: "abc"[i : i+1], Addr: n.server.Listener.Addr().String()}

@@ -13,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/replica/files"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/serve"
 	"example.com/velocity/internal/server/httpapi"
@@ -98,7 +99,7 @@ func (h *handler) previewErasure(r *http.Request, view current.View) (*ErasePrev
 	if err != nil {
 		return nil, err
 	}
-	found, err := h.newFanout(view.Map).sight(r.Context(), marks, 0)
+	found, err := h.newFanout(view.Map).losses(r.Context(), marks)
 	if err != nil {
 		return nil, err
 	}
@@ -149,14 +150,14 @@ func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 // erasureTime returns a time that no stored event with one of the identifiers is dated after.
 func (h *handler) erasureTime(ctx context.Context, view current.View, marks []event.Hash) int64 {
 	began := view.Clock.Now()
-	found, err := h.newFanout(view.Map).sight(ctx, marks, began.UnixMilli())
+	found, err := h.newFanout(view.Map).sight(ctx, inspect.Query{Marks: marks, Since: began.UnixMilli()})
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
 	at := view.Clock.Now().Add(serve.MaxAhead).UnixMilli()
 	if err != nil {
 		h.Log.Warn("an erasure covers the next minute too, since a shard may hold events that are dated so far ahead", "error", err)
 		return max(at, began.Add(serve.MaxAhead+intake.MaxFuture).UnixMilli())
 	}
-	for _, sighting := range found {
+	for _, sighting := range found.Sightings {
 		at = max(at, sighting.Newest)
 	}
 	return at

@@ -38,7 +38,7 @@ var errExplaining = errors.New("this node is busy with other explanations; try a
 type Explainer interface {
 	Explain(ctx context.Context, shard cluster.ShardID, feature string, key event.Event, page explain.Page) (*explain.Report, error)
 	FindIDs(ctx context.Context, shard cluster.ShardID, search explain.Search) (map[string]string, error)
-	Sight(ctx context.Context, shard cluster.ShardID, marks []event.Hash, fields []string, since int64) (inspect.Sightings, error)
+	Sight(ctx context.Context, shard cluster.ShardID, q *inspect.Query) (*inspect.Found, error)
 }
 
 // An ExplainRequest names a feature, and gives the fields of its key.

@@ -9,13 +9,8 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/testing/must"
 )
-
-func (n *fakeNode) Sight(context.Context, cluster.ShardID, []event.Hash, []string, int64) (inspect.Sightings, error) {
-	return inspect.Sightings{}, nil
-}
 
 func (n *fakeNode) changeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) (err error) {
 	n.mu.Lock()

@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"net/http"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,40 +16,60 @@ import (
 
 const localSightPath = localPrefix + "sight"
 
-// A sightRequest asks a replica what some tombstones' marks would erase from the events that are dated from Since on.
-type sightRequest struct {
-	Marks  []event.Hash
-	Fields []string // the current map's, which the replica's node may lack
-	Since  int64
-}
+// callsPerQuery fit into maxLocalBody.
+const callsPerQuery = 1 << 15
 
 // sight adds up the answers of one replica of each shard. It asks all shards at once, as findIDs does.
-func (f *fanout) sight(ctx context.Context, marks []event.Hash, since int64) (inspect.Sightings, error) {
-	request := sightRequest{marks, f.m.LatestFeatures().FieldNames(), since}
-	found := make([]inspect.Sightings, len(f.m.Shards))
+func (f *fanout) sight(ctx context.Context, q inspect.Query) (*inspect.Found, error) {
+	q.Fields = f.m.LatestFeatures().FieldNames()
+	answers := make([]inspect.Found, len(f.m.Shards))
 	asking, ctx := errgroup.WithContext(ctx)
-	for id := range found {
+	for id := range answers {
 		asking.Go(func() error {
-			_, err := f.askAny(ctx, cluster.ShardID(id), localSightPath, request, &found[id])
+			_, err := f.askAny(ctx, cluster.ShardID(id), localSightPath, q, &answers[id])
 			return err
 		})
 	}
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	all := inspect.Sightings{}
-	for _, sightings := range found {
-		for field, sighting := range sightings {
+	all := &inspect.Found{Sightings: inspect.Sightings{}, Guests: map[uint64]inspect.Guest{}}
+	for _, found := range answers {
+		for field, sighting := range found.Sightings {
 			all.Add(field, sighting)
 		}
+		maps.Copy(all.Guests, found.Guests)
+		all.AtHome = append(all.AtHome, found.AtHome...)
 	}
 	return all, nil
 }
 
-func (h *handler) localSight(r *http.Request, id cluster.ShardID) (inspect.Sightings, error) {
-	var request sightRequest
-	if err := readLocal(r, &request); err != nil {
+// losses counts each event at its home, or once if it is only a guest on other shards.
+func (f *fanout) losses(ctx context.Context, marks []event.Hash) (inspect.Sightings, error) {
+	all, err := f.sight(ctx, inspect.Query{Marks: marks, WithGuests: true})
+	if err != nil {
 		return nil, err
 	}
-	return h.Explainer.Sight(r.Context(), id, request.Marks, request.Fields, request.Since)
+	oldestFirst := func(a, b uint64) int { return cmp.Compare(all.Guests[a].Time, all.Guests[b].Time) }
+	for calls := range slices.Chunk(slices.SortedFunc(maps.Keys(all.Guests), oldestFirst), callsPerQuery) {
+		found, err := f.sight(ctx, inspect.Query{Marks: marks, Since: all.Guests[calls[0]].Time, Calls: calls})
+		if err != nil {
+			return nil, err
+		}
+		for _, call := range found.AtHome {
+			delete(all.Guests, call)
+		}
+	}
+	for _, guest := range all.Guests {
+		all.AddEvent(guest.Fields, guest.Time, 1)
+	}
+	return all.Sightings, nil
+}
+
+func (h *handler) localSight(r *http.Request, id cluster.ShardID) (*inspect.Found, error) {
+	q := new(inspect.Query)
+	if err := readLocal(r, q); err != nil {
+		return nil, err
+	}
+	return h.Explainer.Sight(r.Context(), id, q)
 }

@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"math"
+	"slices"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -10,7 +11,7 @@ import (
 
 // A Sighting sums up the events that an erasure would take one field from. Its times are theirs, in Unix milliseconds.
 type Sighting struct {
-	Copies         int64 // those that the shard keeps whole, so that shards' counts add up
+	Copies         int64 // those whose home the shard is, so that shards' counts add up
 	Oldest, Newest int64
 }
 
@@ -28,27 +29,75 @@ func (s Sightings) Add(field uint8, more Sighting) {
 // loggedEarly is how long before its time an event can be logged: a minute by the intake's rule, and the rest for clocks that differ.
 const loggedEarly = 70 * feature.Second
 
-// Sight finds what some tombstones' marks would erase from the events that are dated from since on, however far ahead.
-func (v View) Sight(ctx context.Context, marker event.Marker, marks []event.Hash, fields []string, since int64) (Sightings, error) {
+// A Query asks what some tombstones' marks would erase from the events that are dated from Since on, however far ahead.
+type Query struct {
+	Marks  []event.Hash
+	Fields []string // the current map's, which the replica's node may lack
+	Since  int64
+	// WithGuests asks for the guests. Calls, if there are any, asks which of them are at home.
+	WithGuests bool
+	Calls      []uint64
+}
+
+// Found is one shard's answer to a Query.
+type Found struct {
+	Sightings
+	// Guests are the events, by call, that the shard logged without knowing their home to have them. If their home
+	// moved before it was delivered to, no shard has them as its own.
+	Guests map[uint64]Guest
+	AtHome []uint64 // of the query's calls
+}
+
+// A Guest is such an event.
+type Guest struct {
+	Fields event.FieldMask // that it would lose
+	Time   int64
+}
+
+// AddEvent takes in an event that would lose some fields.
+func (s Sightings) AddEvent(fields event.FieldMask, time, copies int64) {
+	for field := uint8(0); fields>>field != 0; field++ {
+		if fields.Has(field) {
+			s.Add(field, Sighting{copies, time, time})
+		}
+	}
+}
+
+// Search returns a function that adds a row to what is found.
+func (q *Query) Search(marker event.Marker) (*Found, func(*event.Row)) {
 	var list event.TombstoneList
-	for _, mark := range marks {
+	for _, mark := range q.Marks {
 		list = list.With(event.Tombstone{Mark: mark, At: math.MaxInt64})
 	}
-	found, wanted, step := Sightings{}, event.NewErasures(marker, list, fields), v.pacer(ctx)
-	return found, v.open.Rows(v.open.LastBefore(since-loggedEarly, 0, v.through)+1, v.through, func(_ uint64, row *event.Row) error {
+	found, wanted := &Found{Sightings: Sightings{}, Guests: map[uint64]Guest{}}, event.NewErasures(marker, list, q.Fields)
+	calls := slices.Sorted(slices.Values(q.Calls))
+	return found, func(row *event.Row) {
 		e := &row.Event
-		if e.Time < since {
-			return step()
+		if e.Time < q.Since {
+			return
 		}
-		one := Sighting{Oldest: e.Time, Newest: e.Time}
-		if row.Flags&event.Home != 0 {
-			one.Copies = 1
-		}
-		for field, erased := uint8(0), wanted.Fields(e); erased>>field != 0; field++ {
-			if erased.Has(field) {
-				found.Add(field, one)
+		erased, call := wanted.Fields(e), e.Copy.ID().Combine(event.Hash{Hi: uint64(e.Time)}).Combine(event.Hash{Hi: uint64(e.Sender)}).Hi
+		switch {
+		case erased == 0:
+		case row.Flags&event.Home != 0:
+			found.AddEvent(erased, e.Time, 1)
+			if _, sought := slices.BinarySearch(calls, call); sought {
+				found.AtHome = append(found.AtHome, call)
+			}
+		default:
+			if found.AddEvent(erased, e.Time, 0); q.WithGuests && row.Flags&event.Forward != 0 {
+				found.Guests[call] = Guest{erased, e.Time}
 			}
 		}
+	}
+}
+
+// Sight answers a query from the log.
+func (v View) Sight(ctx context.Context, marker event.Marker, q *Query) (*Found, error) {
+	found, note := q.Search(marker)
+	step := v.pacer(ctx)
+	return found, v.open.Rows(v.open.LastBefore(q.Since-loggedEarly, 0, v.through)+1, v.through, func(_ uint64, row *event.Row) error {
+		note(row)
 		return step()
 	})
 }
