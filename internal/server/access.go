@@ -127,13 +127,9 @@ func (s *server) require(role security.Role, next http.Handler) http.Handler {
 		caller := s.callerOf(r)
 		refused := s.judge(connectionOf(r), caller, role, claims{r.Host, isFromAnotherSite(r)})
 		if refused == nil {
-			if role != security.Nobody {
-				if err := connectionOf(r).port.places.claim(connectionOf(r), caller.Name); err != nil {
-					s.refuseAsBusy(w, r, err.Error())
-					return
-				}
+			if role == security.Nobody || s.claimPlace(w, r, caller) {
+				next.ServeHTTP(w, r)
 			}
-			next.ServeHTTP(w, r)
 			return
 		}
 		s.quiet.warn("refused a request", "from", r.RemoteAddr, "code", refused.code)
@@ -142,6 +138,15 @@ func (s *server) require(role security.Role, next http.Handler) http.Handler {
 		}
 		httpapi.WriteError(w, refused.status, refused.code, refused.message)
 	})
+}
+
+// claimPlace refuses a request whose token has too many connections, and then reports false.
+func (s *server) claimPlace(w http.ResponseWriter, r *http.Request, caller security.Caller) bool {
+	err := connectionOf(r).port.places.claim(connectionOf(r), caller.Name)
+	if err != nil {
+		s.refuseAsBusy(w, r, err.Error())
+	}
+	return err == nil
 }
 
 // isFromAnotherSite reads the headers that browsers add and pages can't change. Unlike the usual check

@@ -12,6 +12,8 @@ import (
 	"example.com/velocity/internal/transport/security"
 )
 
+const noMemory = "this caller's requests in progress take all the memory that it may have; try again"
+
 // newBuffers returns the memory for callers' requests in progress, out of a node's bound.
 func newBuffers(memory int64, hasTokens bool) *quota.Quota {
 	return quota.New(max(memory/8, 32<<20), hasTokens)
@@ -25,7 +27,7 @@ func (s *server) buffered(next http.Handler) http.Handler {
 			ctx, cancel := context.WithTimeout(r.Context(), readTimeout/2)
 			defer cancel()
 			if !share.Await(ctx, need) {
-				s.refuseAsBusy(w, r, "this caller's requests in progress take all the memory that it may have; try again")
+				s.refuseAsBusy(w, r, noMemory)
 				return
 			}
 			defer share.Return(need)
@@ -50,12 +52,18 @@ type grpcAddr struct {
 
 func (c grpcConnection) LocalAddr() net.Addr { return grpcAddr{c.connection.LocalAddr(), c.connection} }
 
+// relayed stands for the connection of a call that came through net/http, and has claimed its place there.
+var relayed connection
+
 // grpcShare returns the memory of a call's sender, or an error if its token has too many connections.
 func (s *server) grpcShare(ctx context.Context, token string) (quota.Share, error) {
 	from, _ := peer.FromContext(ctx)
-	c := from.LocalAddr.(grpcAddr).conn
+	c := &relayed
+	if addr, direct := from.LocalAddr.(grpcAddr); direct {
+		c = addr.conn
+	}
 	caller := s.identify(c, token)
-	if caller.Role == security.Nobody {
+	if caller.Role == security.Nobody || c == &relayed {
 		return s.buffers.For(caller.Name), nil
 	}
 	return s.buffers.For(caller.Name), c.port.places.claim(c, caller.Name)

@@ -30,7 +30,7 @@ type webServer struct {
 	express *httpapi.Express
 }
 
-func (s *server) newWebServer(requests *client.Client, others *admin.Client) webServer {
+func (s *server) newWebServer(requests *client.Client, others *admin.Client, rpc http.Handler) webServer {
 	express, err := httpapi.NewExpress(requests, httpapi.ExpressOptions{
 		Caller:      func(c net.Conn) httpapi.Caller { return expressCaller{c.(*connection), s} },
 		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, FrameGap: pool.Gap, Rejected: s.noteRejected,
@@ -40,15 +40,17 @@ func (s *server) newWebServer(requests *client.Client, others *admin.Client) web
 	}
 	api := httpapi.New(func(r *http.Request) *client.Client { return s.clients.of(s.callerOf(r).Name) }, express)
 	api.Rejected = s.noteRejected
-	return webServer{express: express, Server: &http.Server{
-		Handler:        s.limited(s.routes(api, others)),
+	web := &http.Server{
+		Handler:        s.limited(s.multiplexed(rpc, s.routes(api, others))),
 		ConnContext:    withConnection,
 		MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
 		ErrorLog:       slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
-	}}
+	}
+	allowHTTP2(web)
+	return webServer{web, express}
 }
 
 // limited holds requests to maxHeaderBytes, which net/http lets them pass by some KiB, and ends connections while the node drains.

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -24,7 +23,6 @@ import (
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
@@ -108,7 +106,10 @@ func TestOneTokenCannotTakeAllConnections(t *testing.T) {
 func TestOneTokensStreamsAreBoundedAndLeaveRoomForOthers(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Nodes: 1, TLS: true, Memory: 256 << 20})
-	service := grpcOf(t, c)
+	expectStreamsBounded(t, c, grpcOf(t, c))
+}
+
+func expectStreamsBounded(t *testing.T, c *devcluster.Cluster, service pb.VelocityServiceClient) {
 	open := func(ctx context.Context, role security.Role) error {
 		stream := must.Get(service.Stream(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+tokenOf(t, c, role))))
 		_ = stream.Send(&pb.StreamRequest{}) // Recv has the cause
@@ -252,18 +253,4 @@ func TestWhatCallersAndProxiesSend(t *testing.T) {
 		}
 		expectLog(t, c.Nodes[0], "code=unknown_field field=novel")
 	})
-}
-
-func TestAProxyThatOffersBothProtocolsCanCarryGRPC(t *testing.T) {
-	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{Nodes: 1, TLS: true})
-	config := c.TLS.Clone()
-	config.NextProtos = []string{"h2", "http/1.1"}
-	conn := must.Get(tls.Dial("tcp", c.Nodes[0].Addr, config))
-	defer conn.Close()
-	var broken error
-	if conn.ConnectionState().NegotiatedProtocol != "h2" {
-		broken = errors.New("the node chose HTTP/1.1, which can't carry gRPC")
-	}
-	knownbug.Shows(t, "a proxy must be told which protocol to use for each API", broken)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -37,7 +38,7 @@ type port struct {
 	http, grpc  *handoff
 
 	places *places
-	// unsettled counts the connections that speak HTTP/1, or may yet.
+	// unsettled counts the connections that net/http or Express serves, or may yet.
 	unsettled atomic.Int64
 	handlers  sync.WaitGroup
 
@@ -91,7 +92,7 @@ func (p *port) route(c *connection) {
 		p.serveLink(c)
 	case !p.admit(c):
 		_, _ = io.WriteString(c, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\n\r\n"+errTooManyConnections.Error()+"\n")
-	case protocol != http2Preface:
+	case protocol != http2Preface || c.offersHTTP1:
 		p.http.give(c)
 		return
 	case c.secure || p.credentials == nil:
@@ -133,7 +134,12 @@ func (p *port) secure(c *connection) error {
 		_, _ = io.WriteString(c, "HTTP/1.1 400 Bad Request\r\n\r\n") // which TLS clients report as plain HTTP
 		return errors.New("this node doesn't use TLS")
 	}
-	secured := tls.Server(c.replay, p.credentials.ServerTLS())
+	config := p.credentials.ServerTLS()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		c.offersHTTP1 = slices.Contains(hello.SupportedProtos, "http/1.1")
+		return config, nil
+	}
+	secured := tls.Server(c.replay, config)
 	if err := secured.Handshake(); err != nil {
 		p.quiet.warn("a TLS handshake failed", "from", c.RemoteAddr().String(), "error", err)
 		return err

@@ -253,8 +253,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	requests := s.clients.of(anonymous)
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
-	web := s.newWebServer(requests, others)
 	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready, Memory: s.grpcShare, Rejected: s.noteRejected})
+	web := s.newWebServer(requests, others, rpc)
 
 	port := newPort(listener, s.Credentials, newPlaces(descriptorLimit(), s.Memory, s.Credentials != nil), s.serveLink, s.quiet)
 	s.metrics.WatchConnections(port.open)

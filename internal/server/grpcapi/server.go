@@ -62,13 +62,14 @@ type Options struct {
 type Server struct {
 	rpc        *grpc.Server
 	health     *health.Server
+	relay      *relay
 	ready      func() bool
 	endStreams func()
 }
 
 // New returns a server that coordinates requests through cluster.
 func New(cluster *client.Client, o Options) *Server {
-	s := &Server{health: health.NewServer(), ready: o.Ready, rpc: grpc.NewServer(
+	s := &Server{health: health.NewServer(), relay: newRelay(), ready: o.Ready, rpc: grpc.NewServer(
 		grpc.ForceServerCodecV2(Codec),
 		grpc.MaxRecvMsgSize(maxMessage),
 		grpc.MaxHeaderListSize(maxHeaders),
@@ -95,6 +96,7 @@ func (s *Server) Serve(l net.Listener) error {
 	defer stop()
 	s.reportHealth()
 	go s.followReadiness(ctx)
+	go s.rpc.Serve(s.relay.listener) //nolint:errcheck // it fails only by being shut down
 	return s.rpc.Serve(l)
 }
 

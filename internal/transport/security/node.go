@@ -107,8 +107,8 @@ func (c *Credentials) ServerTLS() *tls.Config {
 		Certificates: []tls.Certificate{l.certificate},
 		ClientAuth:   tls.VerifyClientCertIfGiven,
 		ClientCAs:    l.roots,
-		// gRPC clients offer only HTTP/2, and everyone else then settles on HTTP/1.1.
-		NextProtos:                  []string{"http/1.1", "h2"},
+		// Only HTTP/2 carries both APIs.
+		NextProtos:                  []string{"h2", "http/1.1"},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}

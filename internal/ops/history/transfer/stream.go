@@ -174,6 +174,7 @@ type promptWriter struct{ response http.ResponseWriter }
 func (w promptWriter) Write(p []byte) (int, error) {
 	control := http.NewResponseController(w.response)
 	_ = control.SetWriteDeadline(time.Now().Add(slowReaderLimit)) // not every transport has deadlines
+	defer control.SetWriteDeadline(time.Time{})                   //nolint:errcheck // under HTTP/2 it would end the stream between writes too
 	n, err := w.response.Write(p)
 	if err != nil {
 		return n, err
