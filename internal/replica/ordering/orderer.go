@@ -165,6 +165,7 @@ func (o *Orderer) wakeBy(at time.Duration) {
 func (o *Orderer) hand() {
 	if term, leader := o.Group.Term(), o.Group.Leader(); term != o.term || leader != o.leader {
 		o.term, o.leader, o.handed, o.gathered, o.pushing = term, leader, 0, o.queue.bytes, pushing{since: o.Host.Now()}
+		o.queue.forgetProposals()
 	}
 	switch {
 	case len(o.queue.writes) == 0 || o.Defs == nil || o.leader == 0:
@@ -184,37 +185,46 @@ func (o *Orderer) readyAt(w *Write, place uint64) time.Duration {
 	return w.Arrived + delivery.ConfirmationWait(o.Node.Map())
 }
 
-// propose makes one entry, if one is due.
-func (o *Orderer) propose() {
-	now, first := o.Host.Now(), max(o.handed, o.queue.first)
-	writes, count, size, oldest := o.queue.from(first), 0, 0, now
-	for ; count < len(writes) && size < entryBytes; count++ {
-		if w := writes[count]; !w.logged {
-			if o.readyAt(w, first+uint64(count)) > now {
-				break
-			}
-			size, oldest = size+len(w.Rows)+frameRoom, min(oldest, w.Arrived)
+// ready returns about an entry's worth of the writes that may be proposed. It passes over those that wait for a
+// confirmation: if the rest waited behind a dead caller's, they would all reach the stream at once.
+func (o *Orderer) ready(now time.Duration) (writes []*Write, size int) {
+	for i, w := range o.queue.from(o.handed) {
+		if size >= entryBytes {
+			break
+		}
+		if !w.logged && !w.proposed && o.readyAt(w, o.handed+uint64(i)) <= now {
+			writes, size = append(writes, w), size+len(w.Rows)+frameRoom
 		}
 	}
-	if size < entryBytes && now-oldest < gatherFor && first >= o.urgentThrough {
-		if o.gathered = 0; len(writes) > 0 {
-			o.gathered = size
+	return writes, size
+}
+
+// propose makes one entry, if one is due.
+func (o *Orderer) propose() {
+	o.handed = o.queue.firstUnproposed(o.handed)
+	now := o.Host.Now()
+	writes, size := o.ready(now)
+	oldest := now
+	for _, w := range writes {
+		oldest = min(oldest, w.Arrived)
+	}
+	if size < entryBytes && now-oldest < gatherFor && o.handed >= o.urgentThrough {
+		if o.gathered = size; o.handed < o.queue.end() {
 			o.wakeBy(oldest + gatherFor)
 		}
 		return
 	}
 	data := entry.BeginFrames(o.member.AgreedTime(), size)
-	for _, w := range writes[:count] {
-		if !w.logged {
-			data = w.Append(data)
-		}
+	for _, w := range writes {
+		data = w.Append(data)
 	}
-	if size > 0 {
-		if _, proposed := o.Group.Propose(data); !proposed {
-			return
-		}
+	if _, proposed := o.Group.Propose(data); !proposed {
+		return
 	}
-	if o.handed, o.gathered = first+uint64(count), 0; count < len(writes) {
+	for _, w := range writes {
+		w.proposed = true
+	}
+	if o.handed, o.gathered = o.queue.firstUnproposed(o.handed), 0; o.handed < o.queue.end() {
 		o.task.Wake()
 	}
 }

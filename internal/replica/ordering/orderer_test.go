@@ -154,6 +154,13 @@ func TestAWriteWaitsForItsConfirmationButNotForGood(t *testing.T) {
 	leader.expectLog(t, commitWithin, []uint64{1})
 }
 
+func TestNoOtherWriteWaitsForThatConfirmation(t *testing.T) {
+	leader, _ := newPair(t)
+	leader.hold(1).Delivered = false
+	leader.hold(2)
+	leader.expectLog(t, 2*commitWithin, []uint64{2}, []uint64{1})
+}
+
 func TestAFollowerOffersAWriteThatIsOverdue(t *testing.T) {
 	_, follower := newPair(t)
 	follower.hold(1)

@@ -19,8 +19,9 @@ type Write struct {
 	// After is an index that the log had been applied to when the frame arrived.
 	After uint64
 
-	logged bool
-	index  uint64 // of the entry, once it is logged
+	proposed bool // by this replica, in the present term
+	logged   bool
+	index    uint64 // of the entry, once it is logged
 }
 
 // A queue is the writes in order of arrival. Those that are logged leave it from the front. Places count up for good.
@@ -44,6 +45,20 @@ func (q *queue) end() uint64 { return q.first + uint64(len(q.writes)) }
 
 // from returns the writes from a place on.
 func (q *queue) from(place uint64) []*Write { return q.writes[max(place, q.first)-q.first:] }
+
+// firstUnproposed returns the first place, from one on, whose write is neither proposed nor logged.
+func (q *queue) firstUnproposed(place uint64) uint64 {
+	if i := slices.IndexFunc(q.from(place), func(w *Write) bool { return !w.proposed && !w.logged }); i >= 0 {
+		return max(place, q.first) + uint64(i)
+	}
+	return q.end()
+}
+
+func (q *queue) forgetProposals() {
+	for _, w := range q.writes {
+		w.proposed = false
+	}
+}
 
 func (q *queue) add(w *Write) {
 	q.writes, q.bytes, q.rows, q.newest = append(q.writes, w), q.bytes+len(w.Rows), q.rows+w.Count, w.Arrived

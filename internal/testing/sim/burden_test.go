@@ -27,24 +27,24 @@ func (tr *traffic) plainCall(c *caller, n int, write bool, done func(*coordinato
 
 func ignore(*coordinator.Call) {}
 
+// The loads are ones that the stream has room for, unless a quarter of a second of them reaches it at once.
 func TestADeadCallersEventHoldsUpNoOtherWrites(t *testing.T) {
-	for _, shards := range []int{1, 3} {
-		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: shards, Memory: 128 << 20})
+	for _, c := range []struct{ shards, memoryMiB, eachMillisecond int }{{1, 1, 15}, {3, 1, 5}, {3, 16, 15}, {3, 16, 120}} {
+		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: c.shards, Memory: int64(c.memoryMiB) << 20})
 		for n := range 8 { // some have keys on two shards, and are never confirmed
 			w.traffic.plainCall(w.reader, -1-n, true, ignore)
 		}
 		w.reader.coordinator.Flush()
 		w.reader.host.Kill()
-		const events, eachMillisecond = 9000, 15
-		outcomes := map[answer.Outcome]int{}
+		events, outcomes := 600*c.eachMillisecond, map[answer.Outcome]int{}
 		for n := range events {
 			w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
-			if n%eachMillisecond == 0 {
+			if n%c.eachMillisecond == 0 {
 				w.Run(time.Millisecond)
 			}
 		}
 		if w.Run(time.Second); outcomes[answer.Stored] != events {
-			t.Errorf("with %d shards: %v", shards, outcomes)
+			t.Errorf("with %+v: %v", c, outcomes)
 		}
 	}
 }
