@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,8 @@ import (
 	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/server/metrics"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/witness"
@@ -41,14 +44,14 @@ func startLoneNode(t *testing.T) loneNode {
 		must.Succeed(t, n.operator.Close())
 		n.loop.Close()
 	})
-	n.awaitReady(t, true)
+	n.awaitReady(t)
 	return n
 }
 
-func (n loneNode) awaitReady(t *testing.T, want bool) {
+func (n loneNode) awaitReady(t *testing.T) {
 	t.Helper()
 	devtest.Eventually(t, func() error {
-		if status := n.operator.Status(); status.Ready != want {
+		if status := n.operator.Status(); !status.Ready {
 			return fmt.Errorf("the node's status is %+v", status)
 		}
 		return nil
@@ -94,11 +97,17 @@ func TestAStalledExportDoesNotKeepAReplicaClosed(t *testing.T) {
 	<-stalled
 	time.Sleep(time.Second) // so that the reading of the log comes to wait too
 
-	n.disk.SetFull(true)
+	n.disk.FailSyncs(true)
 	go func() { _ = n.operator.Import(t.Context(), n.eventsOf("b", 1)) }()
-	n.awaitReady(t, false)
-	n.disk.SetFull(false)
-	n.awaitReady(t, true)
+	devtest.Eventually(t, func() error { // the node may be unready for another reason before that
+		status := n.operator.Status()
+		if !slices.ContainsFunc(status.Shards, func(r replica.Status) bool { return r.Shard == 0 && r.Phase == membership.Opening }) {
+			return fmt.Errorf("the replica hasn't closed: %+v", status)
+		}
+		return nil
+	})
+	n.disk.FailSyncs(false)
+	n.awaitReady(t)
 
 	letGo()
 	if <-ended; !strings.Contains(receiver.Body.String(), "went out of service") {

@@ -20,3 +20,9 @@ The early run is harmless, so the product is unchanged.
 If it does get that map, it has no line, and showed a healthy cluster without a word about itself.
 
 **Fix.** `status` begins by saying so, and its JSON has `removed`. `admin.ANodeWhoseOwnMapLacksItSaysThatItWasRemoved` has that order for certain.
+
+## The stalled export
+
+`server.AStalledExportDoesNotKeepAReplicaClosed` failed once while its process was being paused at random: the export ended without a reason.
+It filled the disk, and took the node's being unready for a sign that the replica had closed. But a full disk makes a node unready before any write has failed, and
+the test could make room again first. It now makes syncs fail, and waits until that replica has closed. It still hangs without the interruption that it tests.
