@@ -19,10 +19,10 @@ func (s *story) wantRewritten(count int64) {
 }
 
 func TestARightProvisionalRunKeepsItsFileAndIsExactAfterARestart(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
+	for _, c := range []struct{ restarts, closes bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		s := withRuns(t)
 		files := s.disk.Files(runsDir)
-		if s.now += feature.Hour; restarts { // some of its buckets expire meanwhile
+		if s.now += feature.Hour; c.restarts { // some of its buckets expire meanwhile
 			s.restart()
 		}
 		s.apply()
@@ -34,8 +34,10 @@ func TestARightProvisionalRunKeepsItsFileAndIsExactAfterARestart(t *testing.T) {
 		if after.RewrittenRuns != 0 || after.RecomputedCopies != before.RecomputedCopies+1 || before.Batch == before.Stream {
 			t.Fatalf("before: %+v\nafter: %+v", before, after)
 		}
-		s.Close() // which removes what the manifest doesn't name
-		s.await("the end of the store", s.Closed)
+		if c.closes { // which removes the files that the store believes it has given up
+			s.Close()
+			s.await("the end of the store", s.Closed)
+		}
 		s.restart()
 		if left := s.disk.Files(runsDir); s.Recomputed() < before.Stream || slices.ContainsFunc(files, func(f string) bool { return !slices.Contains(left, f) }) {
 			t.Fatalf("%v became %v: %+v", files, left, s.Stats())

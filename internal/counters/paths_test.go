@@ -147,6 +147,12 @@ func TestARunIsTheSameBytesInWhateverOrderFramesWereHeld(t *testing.T) {
 // costOf counts some copies through all three paths, and returns the bytes that each allocated or read from the log.
 func costOf(t *testing.T, copies int, draw func(n int) auth) (bytes uint64) {
 	s := newStory(t, withoutOracle)
+	t.Chdir(t.TempDir())
+	restartOnRealFiles := func() { // the simulated disk's own allocations would hide a part of the difference
+		s.process.Kill()
+		must.Succeed(t, s.bootOn(vfs.OS))
+	}
+	restartOnRealFiles()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for n := 0; n < copies; {
@@ -156,7 +162,7 @@ func costOf(t *testing.T, copies int, draw func(n int) auth) (bytes uint64) {
 		}
 		if s.record(batch...); n%(copies/2) == 0 {
 			s.recompute()
-			s.restart()
+			restartOnRealFiles()
 		}
 	}
 	runtime.ReadMemStats(&after)

@@ -26,7 +26,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "the property test's first seed")
-	seeds     = flag.Uint64("seeds", 48, "how many seeds the property test tries")
+	seeds     = flag.Uint64("seeds", 100, "how many seeds the property test tries")
 )
 
 // ages straddle every window and every id memory.

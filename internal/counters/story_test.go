@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -43,10 +44,12 @@ func (s *story) streamAtOnce() {
 	s.RecomputeEvery = time.Hour
 }
 
-func (s *story) boot() error {
+func (s *story) boot() error { return s.bootOn(s.disk) }
+
+func (s *story) bootOn(files vfs.FS) error {
 	s.process = s.sim.NewHost()
 	s.process.SetWorkers(2)
-	return s.open(s.process, s.disk)
+	return s.open(s.process, files)
 }
 
 func (s *story) cutPower() {
