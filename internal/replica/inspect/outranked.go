@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/replica/entry"
 )
 
 // LogEnd returns the last entry of the saved log.
@@ -17,11 +18,12 @@ func (v View) LogEnd() uint64 { return v.through }
 
 // Outranked returns the positions, in order, of the events that bring some feature a new amount or member in vain:
 // the log up to an entry has a copy with their id and time on that counter, and with a lesser one.
-func (v View) Outranked(ctx context.Context, through uint64, events []event.Event) (positions []int, _ error) {
+// Like an import, it passes over the counters that an event is too old for at the agreed time, unless that is zero.
+func (v View) Outranked(ctx context.Context, through uint64, agreed int64, events []event.Event) (positions []int, _ error) {
 	const bytesPerEvent, least = 4 << 10, 256 // in a contest, with its earlier copy
 	first := 0
 	for some := range slices.Chunk(events, int(max(v.snapshot.Memory/bytesPerEvent, least))) {
-		losers, err := v.outranked(ctx, through, some)
+		losers, err := v.outranked(ctx, through, entry.Horizon(agreed), some)
 		if err != nil {
 			return nil, err
 		}
@@ -33,8 +35,8 @@ func (v View) Outranked(ctx context.Context, through uint64, events []event.Even
 	return positions, nil
 }
 
-func (v View) outranked(ctx context.Context, through uint64, events []event.Event) ([]int, error) {
-	c, through := newContest(v.snapshot.Rules, events), min(through, v.through)
+func (v View) outranked(ctx context.Context, through uint64, horizon int64, events []event.Event) ([]int, error) {
+	c, through := newContest(v.snapshot.Rules, horizon, events), min(through, v.through)
 	set := v.snapshot.Runs.Covering(through)
 	reader := set.NewReader(v.snapshot.Rules, v.snapshot.Horizon)
 	older, err := reader.Copies(v.snapshot.Log, c.sought())
@@ -97,14 +99,11 @@ type contest struct {
 	changes []record.Change
 }
 
-func newContest(rules *record.Rules, events []event.Event) *contest {
+func newContest(rules *record.Rules, horizon int64, events []event.Event) *contest {
 	c := &contest{rules: rules, names: map[event.Hash][]event.Hash{}, least: map[tie]event.Hash{}, met: map[bid]bool{}}
 	for _, e := range events {
-		row, id := event.Row{Event: e}, e.Copy.ID()
+		row, id := event.Row{Families: rules.Defs.Affected(&e, horizon), Event: e}, e.Copy.ID()
 		row.Event.Version = rules.Defs.Version
-		for _, family := range rules.Defs.Families {
-			row.Families |= 1 << family.Slot
-		}
 		c.bids = append(c.bids, c.bidsOf(&row))
 		for i := range c.changes {
 			c.names[id] = append(c.names[id], ids.Name(&row.Event, &c.changes[i]))
