@@ -9,9 +9,13 @@ An export with neither events nor tombstones stays empty.
 
 **Cost.** A reader of exports can meet one row without an event.
 
-**Still open.** A backup, or copies of all the folders, from before the erasure: nothing that is restored can know of it. `importer.AnErasureOutlastsARestoreFromAnEarlierBackup` shows it.
-And an erasure names a field, so the same value in a field of another name is another identifier, unless it was erased with `--every-field`.
-`importer.AnErasureFollowsItsFieldToAnotherName` shows that for a restore with `--column`. A mark is the identifier's second hash plus an offset for the field's name, so an import could shift it to the new name.
-But nothing says which field a tombstone is for. It would have to add a shifted copy of every one for each renamed column, out of the 8,000 that a cluster takes, and we didn't build that.
+**A field under another name.** An erasure names a field, so a restore with `--column` kept an identifier that the same backup's note erased.
+A mark is the identifier's second hash plus an offset for the field's name, so the import shifts it to the new name. Nothing says which field a tombstone is for, so it adds a shifted copy of every one, for each renamed identifier.
+Those count towards the cluster's limit, and a restore that passes it is refused. The originals stay, so if two fields swap names, a value is erased from both.
 
-**Test.** `importer.TombstonesTravelWithoutAnEvent`.
+Beside it, a field that took another's column kept the gap of its own name. After a swap it was `ok` where the source had lacked that column. It now waits like any new field.
+
+**No fix is possible** for a backup, or copies of all the folders, from before the erasure. Its bytes are the same whether or not the source erased anything later, and the source may be gone.
+Importing any later export as well brings the tombstones. `importer.AnErasureOutlastsARestoreFromAnEarlierBackup` shows it.
+
+**Tests.** `importer.TombstonesTravelWithoutAnEvent`, `importer.AnErasureFollowsItsFieldToAnotherName` and `importer.AFieldThatTakesAnothersColumnIsNotWholeByItsOwnNote` failed before.

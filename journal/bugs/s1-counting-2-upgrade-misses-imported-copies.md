@@ -19,6 +19,7 @@ A row that a family has already counts once, so nobody needs to know which were 
 **Cost.** Each leader reads its log once, in the background. Imported or backfilled events that are between a day and an id memory older than a window get one more slim row, whether they lacked it or not.
 A cluster that restores an earlier release's backup does the same, as its definitions look alike, and finds little or nothing.
 
-**Limit.** Until that replay has passed an event, its key keeps the count that it had before the upgrade. It is not flagged meanwhile.
+**Limit.** Until that replay has passed an event, its key keeps the count that it had before the upgrade. It is not flagged meanwhile, since the key's shard can't tell that another's log has a row for it.
+Flagging every key is the outage that the second option above has. `compat.KnownBugAnImportedCopyHidesNothingUntilItIsReplayed` shows it.
 
 **Tests.** `compat.ACopyThatWasImportedBeforeTheUpgradeHidesALaterOneInAShorterWindow` and `compat.ImportedCopiesAreMadeUpForAcrossKills` start from folders that the second release wrote, and failed before.

@@ -22,7 +22,7 @@ This covers stress-1, stress-3, storage-3 and storage-4, which earlier testers f
 | an erasure's keys and members | no bound | a list of 1/32 of the share, and then [a filter](erasure-corrected-all-keys-at-once.md) |
 | **the runs' block indexes** | 16 bytes for each 4,000 on disk | the same. They are taken from the records' share until that is 1/8 |
 | **one id's copies within a fold** | a step's worth | the stream's backlog bounds them. An erasure's sweep still takes a whole step |
-| **imports' chunks** | up to 16 on a node | the same, whatever the bound |
+| imports' chunks | up to 16 on a node | [as many as fit](import-chunks-outside-the-memory-bound.md) |
 | the keys whose extremes lost a copy | noted until the next recompute | as an erasure's |
 
 [Callers' buffers](../../docs/security.md) have bounds of their own.
@@ -63,7 +63,6 @@ In a shortened run of K22's script, a node of 64 MiB had 39 MiB of its own after
 The parts have `inline.RecordsThatGrowTogetherLeaveLittleUnused`, `ids.ScoringStoredEventsLeavesNothingBehind`, `ids.TheIndexOwnsUpToItsHistories`,
 `runs.FiltersWithoutRoomAreTheSameAndStayInTheirFiles` and `counters.ASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit`.
 
-Two more are expected to fail:
+One more is expected to fail:
 
 - `counters.KnownBugTheRunsIndexesOutgrowTheMemory` gives a store 32 KiB, since a real node's share would need many GB of runs. Restarted and idle, with 9.6 MB of runs, it takes 59,624 bytes by its own count.
-- `velocity.KnownBugImportChunksAreOutsideTheMemoryBound` sends a node of 80 MiB sixteen chunks of 4 MiB at once. It peaked at about 135 MiB, and at 37 when they came one after another.

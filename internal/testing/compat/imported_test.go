@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -64,4 +65,17 @@ func TestImportedCopiesAreMadeUpForAcrossKills(t *testing.T) {
 		start(t, disk, m, historyTakes).Run(after)
 		start(t, disk.Clone(), m, 2*historyTakes).checkImported()
 	}
+}
+
+func TestKnownBugAnImportedCopyHidesNothingUntilItIsReplayed(t *testing.T) {
+	t.Parallel()
+	disk, m := open(t, must.Get(os.ReadFile(importedArchive)))
+	c := start(t, disk, m, historyTakes)
+	var wrong error
+	for i := range 12 {
+		if count, ok := c.read(intake.Text("device", fmt.Sprint("device-", i)))["device_7d"]; ok && count != 1 {
+			wrong = fmt.Errorf("just after the upgrade, device %d reads %d", i, count)
+		}
+	}
+	knownbug.Shows(t, "a copy from before the upgrade hides nothing at first", wrong)
 }
