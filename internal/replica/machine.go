@@ -173,13 +173,13 @@ func (r machine) adoptRules(newErasures bool) {
 	}
 }
 
-func (r machine) Checkpoint() (logTime int64, encoded []byte) {
+func (r machine) Checkpoint(s *shardlog.State) {
 	c := &r.core
+	s.Time, s.Note = c.Time, r.member.Note()
 	if r.saving.changed {
-		encoded = r.state.encode(c.StateIndex)
+		s.Meta = r.state.encode(c.StateIndex)
 		r.saving.writing(&r.state, c.Host.Now())
 	}
-	return c.Time, encoded
 }
 
 func (r machine) Saved(saved shardlog.State) {

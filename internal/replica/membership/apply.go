@@ -98,7 +98,10 @@ func (s *State) applyMarker(index uint64, body *codec.Reader) {
 
 func (s *State) applyFounding(index, term uint64, body *codec.Reader) {
 	first, before := body.Uvarint(), s.Seats
-	s.Incarnations += uint32(first)
+	s.Incarnations += first & jumpMask
+	if first&clockBit != 0 {
+		s.Incarnations = max(s.Incarnations, term)
+	}
 	s.Seats = nil
 	for body.Len() > 0 && len(s.Seats) < cluster.MaxSeats {
 		id := body.Uvarint()
@@ -113,7 +116,7 @@ func (s *State) applyFounding(index, term uint64, body *codec.Reader) {
 		own.Former, own.Marked = diskOf(own.Holder), uint8(first>>drainedShift)&^(1<<seat)
 		switch { // a lost seat stays so until its founder has drained
 		case first>>lostShift>>seat&1 == 0 || seat >= len(before):
-		case uint32(first) != 0:
+		case first&jumpMask != 0:
 			own.Waived = true
 		default:
 			own.Former, own.Waived = before[seat].keeper(), before[seat].waived()

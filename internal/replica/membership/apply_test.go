@@ -22,7 +22,7 @@ func TestWhichMarkersDrainAHolder(t *testing.T) {
 		"a majority of founders":      {true, []marker{{9, 1, 2, 0}, {9, 2, 3, 0}, {9, 3, 4, 0}}, false},
 	} {
 		s := &State{Seats: []Seat{{Holder: 1, Incarnation: 9, Founder: c.founder}}}
-		for incarnation := uint32(2); incarnation <= 5; incarnation++ {
+		for incarnation := uint64(2); incarnation <= 5; incarnation++ {
 			s.Seats = append(s.Seats, Seat{Holder: uint64(incarnation), Incarnation: incarnation})
 		}
 		for _, m := range c.markers {

@@ -37,7 +37,7 @@ type beat struct {
 	seat                 uint8
 	reach                uint8 // how many of the shard's other nodes answer it
 	shed                 uint8 // as in a Condition
-	known                [cluster.MaxSeats]uint32
+	known                [cluster.MaxSeats]uint64
 	proven               proof
 	reminder             reminder
 
@@ -77,7 +77,7 @@ func (b *beat) Append(dst []byte) []byte {
 		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), uint64(b.shed), b.proven.stamp, b.proven.index,
 		b.reminder.holder, b.reminder.Term, b.reminder.Index)
 	for _, incarnation := range b.known {
-		dst = binary.AppendUvarint(dst, uint64(incarnation))
+		dst = binary.AppendUvarint(dst, incarnation)
 	}
 	return dst
 }
@@ -94,7 +94,7 @@ func decodeBeat(r *codec.Reader) *beat {
 		*flag = flags>>i&1 != 0
 	}
 	for seat := range b.known {
-		b.known[seat] = uint32(r.Uvarint())
+		b.known[seat] = r.Uvarint()
 	}
 	if b.seat >= cluster.MaxSeats {
 		r.Fail()

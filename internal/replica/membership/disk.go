@@ -82,8 +82,8 @@ func (s *self) reminderFor(p *peer) (r reminder) {
 			r = reminder{seat.Holder, Progress{Term: seat.Reached.Term * entry.Flag(marked), Index: seat.Reached.Index}}
 		}
 	}
-	if sameDisk(r.holder, p.id) {
-		r.Index = max(r.Index, p.mostSaved)
+	if sameDisk(r.holder, p.heard.id) {
+		r.Index = max(r.Index, p.heard.saved)
 	}
 	return r
 }

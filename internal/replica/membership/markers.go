@@ -10,7 +10,7 @@ import (
 
 // A marking is what a set of markers depends on. When it changes they are written again at once.
 type marking struct {
-	incarnations [cluster.MaxSeats]uint32
+	incarnations [cluster.MaxSeats]uint64
 	vouching     bool
 	leader       uint64 // whom they were sent to
 }
@@ -56,7 +56,7 @@ func (m *markers) owed() (markers [][]byte) {
 		owed := s.Founder && s.Marked&bit == 0 || m.serving && s.Vouched&bit == 0
 		if draining && owed {
 			markers = append(markers, entry.Encode(entry.Marker,
-				uint64(i), uint64(s.Incarnation), uint64(m.seat), uint64(ownIncarnation), entry.Flag(m.serving)))
+				uint64(i), s.Incarnation, uint64(m.seat), ownIncarnation, entry.Flag(m.serving)))
 		}
 	}
 	return markers
@@ -67,7 +67,7 @@ func (m *markers) owed() (markers [][]byte) {
 func (m *markers) handoversOwed() (markers [][]byte) {
 	for i, s := range m.state.Seats {
 		if s.Former == m.id && s.DrainedAt == 0 {
-			markers = append(markers, entry.Encode(entry.Handover, uint64(i), uint64(s.Incarnation)))
+			markers = append(markers, entry.Encode(entry.Handover, uint64(i), s.Incarnation))
 		}
 	}
 	return markers

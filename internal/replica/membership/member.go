@@ -4,7 +4,7 @@
 //	proofs.go               up to when this replica holds every acknowledged event
 //	elections.go            who leads
 //	role.go, raftid.go      this replica's seat and Raft id
-//	disk.go                 whether its files can be trusted
+//	disk.go                 whether its files can be trusted, with heard.go for its peers'
 //	seating.go, markers.go  replacing a replica, with handover.go
 //	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go and diverged.go
 //	state.go, apply.go      what the log says about the seats
@@ -102,6 +102,7 @@ func New(c *core.Core, state *State, w *witness.Witness, owner Owner) *Member {
 
 // Join starts taking part in the shard, once the core has its group.
 func (m *Member) Join() {
+	m.peers.recall(m.self.Files.Log.State().Note)
 	m.role.join()
 	m.announce()
 }

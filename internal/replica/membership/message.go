@@ -61,10 +61,8 @@ func (b *beat) receive(m *Member, from cluster.NodeID) (changed bool) {
 		return false
 	}
 	changed = p.id != b.id || p.serving != b.serving || m.peers.awaitsAnswer(p, now)
-	if !sameDisk(p.id, b.id) || b.known[b.seat] > p.known[b.seat] { // it may have resumed from an older log, as an operator asked
-		p.mostSaved = 0
-	}
-	p.beat, p.heardAt, p.echoedAt, p.mostSaved = *b, now, m.peers.sentAt(b.echo), max(p.mostSaved, b.saved)
+	p.beat, p.heardAt, p.echoedAt = *b, now, m.peers.sentAt(b.echo)
+	m.peers.hear(p, b)
 	m.role.heed(b)
 	m.role.confirm()
 	m.peers.updateMajority()

@@ -27,8 +27,7 @@ type peer struct {
 	agreedAt time.Duration // the same, for answers whose clock agreed
 	skew     time.Duration
 	proof    proof // what this replica has proven to the peer
-	// mostSaved is the highest index that it has said its present disk to have saved.
-	mostSaved uint64
+	heard    heard
 }
 
 func (p *peer) alive(now time.Duration) bool { return p.echoedAt != 0 && now-p.echoedAt < aliveFor }
@@ -40,6 +39,7 @@ type peers struct {
 	stampOrigin   uint64        // keeps this replica's stamps apart from an earlier process's
 	majorityUntil time.Duration // when the round trips to a serving majority run out
 	polledAt      time.Duration // when this leader asked its peers to answer at once, before it stops a holder
+	heardMore     bool          // since the last Note
 }
 
 func (ps *peers) find(node cluster.NodeID) *peer {

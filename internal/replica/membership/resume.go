@@ -27,13 +27,16 @@ const (
 	// leaderlessLimit is how long a majority of voters may fail to elect anyone before the shard is founded again.
 	leaderlessLimit = 10 * time.Second
 	// riskJump takes terms and incarnations past any that the absent replicas are likely to know. They also rise to the time,
-	// in milliseconds and seconds, and so pass those of an earlier resume that was lost in turn.
+	// in milliseconds, and so pass those of an earlier resume that was lost in turn.
 	riskJump = 1000
 	// A founding entry's first field is the jump, then a bit for each seat whose disk was lost, then for each that has drained.
 	lostShift    = 32
+	jumpMask     = 1<<lostShift - 1
 	drainedShift = 48
 	// riskBit asks for an entry.Renewal. Entries with a jump and without it are from before there were any.
 	riskBit = 1 << 56
+	// clockBit takes the incarnations up to the entry's term, which has risen to the time.
+	clockBit = 1 << 57
 )
 
 // resume is this replica's part in that.
@@ -210,7 +213,7 @@ func (r *resume) found(own *ownBallot) {
 	own.grants[r.Self] = grant{id: r.id}
 	fields, members := []uint64{own.firstField()}, raft.Members{}
 	if own.risk {
-		fields[0] |= riskBit | uint64(uint32(max(r.Host.Wall()/1000-int64(r.state.Incarnations), riskJump)))
+		fields[0] |= riskBit | clockBit | riskJump
 		r.Log.Warn("resuming without proof that every acknowledged event is here, as an operator asked")
 	}
 	for _, node := range own.holders {

@@ -1,15 +1,12 @@
 package membership
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 // resumeFrom empties every disk but one, accepts the risk, and returns the newest incarnation once all serve.
-func (s *testShard) resumeFrom(kept *testNode) uint32 {
+func (s *testShard) resumeFrom(kept *testNode) uint64 {
 	s.t.Helper()
 	for _, n := range s.nodes {
 		if n != kept {
@@ -34,9 +31,7 @@ func TestAThirdResumePassesTheIncarnationsOfALostSecond(t *testing.T) {
 	kept.kill()
 	kept.disk = afterFirst
 	kept.reboot()
-	var broken error
 	if third := s.resumeFrom(kept); third <= second {
-		broken = fmt.Errorf("the second resume reached incarnation %d, and the third %d", second, third)
+		t.Errorf("the second resume reached incarnation %d, and the third %d", second, third)
 	}
-	knownbug.Shows(t, "repeated resumes use an incarnation twice", broken)
 }

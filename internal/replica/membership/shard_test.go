@@ -143,7 +143,7 @@ func (n *testNode) phase() Phase {
 	return phase
 }
 
-func (n *testNode) incarnation() uint32 {
+func (n *testNode) incarnation() uint64 {
 	_, incarnation := n.View().Seat()
 	return incarnation
 }
@@ -212,10 +212,10 @@ func (m testMachine) Apply(e raft.Entry) bool {
 	return true
 }
 
-func (m testMachine) Checkpoint() (int64, []byte) {
+func (m testMachine) Checkpoint(s *shardlog.State) {
 	encoded, err := json.Marshal(savedState{*m.n.state, m.n.core.StateIndex})
 	m.n.shard.must(err)
-	return 0, encoded
+	s.Meta, s.Note = encoded, m.n.Note()
 }
 
 func (m testMachine) Saved(saved shardlog.State) {

@@ -11,7 +11,7 @@ import (
 // State is membership's part of what the log says besides events. It is a function of the applied entries.
 type State struct {
 	Seats        []Seat `json:"seats"`
-	Incarnations uint32 `json:"incarnations"` // the newest of any seat
+	Incarnations uint64 `json:"incarnations"` // the newest of any seat
 	MapVersion   uint64 `json:"map_version"`  // a leader with an older map leaves the seats alone
 	// Risk names an accepted risk that no entry.Renewal has followed, or is zero.
 	Risk uint64 `json:"risk,omitempty"`
@@ -28,7 +28,7 @@ type Seat struct {
 	// Retiring is a voter whose successor has been made one, and which is removed next.
 	Retiring uint64 `json:"retiring,omitempty"`
 
-	Incarnation uint32 `json:"incarnation"`
+	Incarnation uint64 `json:"incarnation"`
 	// Founder says that the holder came with a founding entry, so that markers from all other holders drain it.
 	Founder bool `json:"founder,omitempty"`
 	// Waived says that an operator accepted the loss of the seat's disk.
@@ -91,7 +91,7 @@ func (s *Seat) involves(node cluster.NodeID) bool {
 }
 
 // Known returns each seat's newest incarnation.
-func (s *State) Known() (known [cluster.MaxSeats]uint32) {
+func (s *State) Known() (known [cluster.MaxSeats]uint64) {
 	for i, seat := range s.Seats {
 		known[i] = seat.Incarnation
 	}
@@ -100,7 +100,7 @@ func (s *State) Known() (known [cluster.MaxSeats]uint32) {
 
 // IsCurrent reports whether a seat that an entry names exists, and is still in that incarnation.
 func (s *State) IsCurrent(seat, incarnation uint64) bool {
-	return seat < uint64(len(s.Seats)) && uint64(s.Seats[seat].Incarnation) == incarnation
+	return seat < uint64(len(s.Seats)) && s.Seats[seat].Incarnation == incarnation
 }
 
 func (s *State) allDrained() bool {

@@ -15,7 +15,7 @@ type View struct{ m *Member }
 func (v View) ID() uint64 { return v.m.self.id }
 
 // Seat returns the replica's seat and its incarnation, or -1 and zero.
-func (v View) Seat() (seat int, incarnation uint32) {
+func (v View) Seat() (seat int, incarnation uint64) {
 	s := &v.m.self
 	if s.seat == noSeat {
 		return noSeat, 0

@@ -66,7 +66,7 @@ func (r *replica) tick() {
 func (r *replica) ID() uint64                      { return uint64(r.Self) << core.NodeShift }
 func (r *replica) AgreedTime() int64               { return 0 }
 func (r *replica) AppliedBy(cluster.NodeID) uint64 { return r.peer.Applied }
-func (r *replica) Checkpoint() (int64, []byte)     { return 0, nil }
+func (r *replica) Checkpoint(*shardlog.State)      {}
 func (r *replica) Saved(shardlog.State)            {}
 func (r *replica) CanWait([]byte) bool             { return false }
 func (r *replica) Stalled() bool                   { return false }

@@ -37,8 +37,8 @@ type Entry struct {
 type Machine interface {
 	// Apply applies the next entry. If it returns false, the entry is offered again after Resume.
 	Apply(Entry) bool
-	// Checkpoint returns the agreed time as of the last applied entry, and the machine's state if that has changed.
-	Checkpoint() (logTime int64, state []byte)
+	// Checkpoint fills in the agreed time as of the last applied entry, a note, and the machine's state if that has changed.
+	Checkpoint(*shardlog.State)
 	// Saved reports a synced write, before anything that depends on it is sent.
 	Saved(shardlog.State)
 	// SendRaft sends a message to a member. It may be lost.

@@ -111,7 +111,7 @@ func (g *Group) write() {
 	}
 	entries := w.entries
 	state := shardlog.State{RaftID: g.id, Term: g.tail.term, Vote: g.tail.vote, Commit: g.tail.applied}
-	state.Time, state.Meta = g.Machine.Checkpoint()
+	g.Machine.Checkpoint(&state)
 	w.entries, w.dirty, w.startedAt = nil, false, g.Host.Now()
 	g.Host.Go(host.Urgent, func() {
 		err := g.Log.Append(entries, state)

@@ -143,7 +143,7 @@ func (r *Rollout) markDrained(now time.Duration) {
 		return
 	}
 	r.triedAt = now
-	id, marker := r.member.ID(), r.stepEntry(drainedStep, uint64(seat), uint64(incarnation))
+	id, marker := r.member.ID(), r.stepEntry(drainedStep, uint64(seat), incarnation)
 	r.WhenDrained(false, now+core.DrainTimeout, func() {
 		if r.member.ID() == id && r.member.Serving() {
 			r.Propose(marker)

@@ -78,7 +78,7 @@ type Path struct {
 
 	answers     answers
 	synced      uint64 // the write-ahead log's durable position
-	incarnation uint32 // under which the outgoing streams began
+	incarnation uint64 // under which the outgoing streams began
 	patrolling  bool
 	patrol      func()
 	vouching    vouching

@@ -42,7 +42,8 @@ func New(c *core.Core, member membership.View, needed func() uint64) *Upkeep {
 func (u *Upkeep) Tick() {
 	now := u.Host.Now()
 	streamWaits := u.Counters != nil && u.Counters.NearlyFull() // and no rows in bulk come until it has made room
-	if u.Saved < u.Applied && (now-u.SavedAt > saveIdleAfter || streamWaits) && u.Group.WriteAge() == 0 {
+	unsaved := u.Saved < u.Applied || u.member.HeardMore() && !u.Files.Space.NearlyFull()
+	if unsaved && (now-u.SavedAt > saveIdleAfter || streamWaits) && u.Group.WriteAge() == 0 {
 		u.Group.Save()
 	}
 	if u.trimming || now-u.trimmedAt < trimEvery {

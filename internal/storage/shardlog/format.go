@@ -29,15 +29,32 @@ const (
 	maxUnpacked = 128<<10 + maxEntrySize + 32
 )
 
+// A state's flags.
+const (
+	hasMeta = 1 << iota
+	hasNote
+)
+
 func appendState(dst []byte, s State) []byte {
 	dst = binary.AppendVarint(codec.AppendUvarints(dst, s.RaftID, s.Term, s.Vote, s.Commit), s.Time)
-	return codec.AppendBytes(codec.AppendBool(dst, s.Meta != nil), s.Meta)
+	var flags byte
+	if s.Meta != nil {
+		flags = hasMeta
+	}
+	if len(s.Note) == 0 {
+		return codec.AppendBytes(append(dst, flags), s.Meta)
+	}
+	return codec.AppendBytes(codec.AppendBytes(append(dst, flags|hasNote), s.Meta), s.Note)
 }
 
 func readState(r *codec.Reader) State {
 	s := State{RaftID: r.Uvarint(), Term: r.Uvarint(), Vote: r.Uvarint(), Commit: r.Uvarint(), Time: r.Varint()}
-	if present, meta := r.Bool(), r.Bytes(); present {
+	flags, meta := r.Byte(), r.Bytes()
+	if flags&hasMeta != 0 {
 		s.Meta = meta
+	}
+	if flags&hasNote != 0 {
+		s.Note = r.Bytes()
 	}
 	return s
 }

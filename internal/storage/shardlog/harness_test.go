@@ -202,6 +202,9 @@ func (h *harness) reset() error {
 func (h *harness) store(m model, change func(State) error) error {
 	m.seq++
 	m.state.Time++
+	if m.state.Note = nil; m.seq%3 != 0 {
+		m.state.Note = fmt.Append(nil, "note ", m.seq)
+	}
 	s := m.state
 	s.Meta = nil
 	if h.rand.IntN(8) == 0 {

@@ -42,6 +42,7 @@ type State struct {
 	RaftID, Term, Vote, Commit uint64
 	Time                       int64  // the agreed log time, in Unix milliseconds
 	Meta                       []byte // the owner's; nil in Append or Reset leaves it as it is
+	Note                       []byte // the owner's too, but short, and stored every time
 }
 
 // Options tune a log. Spans are in log time.
@@ -71,7 +72,7 @@ type Log struct {
 	err    error
 }
 
-// State returns the last state stored. The caller must not change its Meta.
+// State returns the last state stored. The caller must not change its Meta or Note.
 func (l *Log) State() State { return l.view.Load().state }
 
 // Seq counts the successful calls of Append and Reset, over the log's whole life.

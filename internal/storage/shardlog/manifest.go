@@ -12,7 +12,7 @@ import (
 
 const (
 	manifestName  = "MANIFEST"
-	formatVersion = 2
+	formatVersion = 3
 )
 
 var errVersion = errors.New("written in a format that this version doesn't read")

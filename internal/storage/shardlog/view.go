@@ -149,6 +149,7 @@ func (v *view) setState(s State) {
 	} else {
 		s.Meta = slices.Clone(s.Meta)
 	}
+	s.Note = slices.Clone(s.Note)
 	v.state = s
 }
 

@@ -169,6 +169,19 @@ func TestRuleARunningPeerRemembersHowFarRebootedFoldersWere(t *testing.T) {
 	s.mustAskAnOperator(t, right)
 }
 
+func TestRuleARebootedPeerRemembersHowFarRebootedFoldersWere(t *testing.T) {
+	s := newStageOfThree(t)
+	right := s.storeAndRollBack(t, func() {
+		s.traffic.mustRecord(t, s.callers[0])
+		s.Run(time.Second)
+		s.leader.cutPower()
+	})
+	for _, m := range s.followers {
+		m.cutPower()
+	}
+	s.mustAskAnOperator(t, right)
+}
+
 func TestKilledNodesKeepTheirSeatsOnceAllAreBackOrOneKeptRunning(t *testing.T) {
 	s := newStageOfThree(t)
 	before := s.leader.node.Replica(0).Status().Applied

@@ -11,7 +11,7 @@ import (
 // A Voice says which holder of a seat speaks, and the newest incarnation that it knows for each seat.
 type Voice struct {
 	Seat, Seats uint8
-	Known       [cluster.MaxSeats]uint32 // its own seat's is its own
+	Known       [cluster.MaxSeats]uint64 // its own seat's is its own
 }
 
 // Outdates reports that v knows the other to have been replaced.
@@ -67,7 +67,7 @@ func HasMajority(voices []Voice) bool {
 func (v Voice) Append(dst []byte) []byte {
 	dst = append(dst, v.Seat, v.Seats)
 	for _, incarnation := range v.Known[:v.Seats] {
-		dst = binary.AppendUvarint(dst, uint64(incarnation))
+		dst = binary.AppendUvarint(dst, incarnation)
 	}
 	return dst
 }
@@ -80,7 +80,7 @@ func ReadVoice(in *codec.Reader) Voice {
 		return Voice{}
 	}
 	for seat := range v.Seats {
-		v.Known[seat] = uint32(in.Uvarint())
+		v.Known[seat] = in.Uvarint()
 	}
 	return v
 }

@@ -9,7 +9,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 )
 
-func voice(seat uint8, known ...uint32) Voice {
+func voice(seat uint8, known ...uint64) Voice {
 	v := Voice{Seat: seat, Seats: uint8(len(known))}
 	copy(v.Known[:], known)
 	return v
