@@ -134,7 +134,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range n.replicas() {
+	for _, r := range n.startable() {
 		r.Start()
 	}
 	config.Host.After(replica.TickEvery, n.tick)
@@ -142,12 +142,20 @@ func Open(config Config) (*Node, error) {
 	return n, nil
 }
 
+// startable returns the replicas, once they have their writes from the write-ahead log. Until then they only listen.
+func (n *Node) startable() []*replica.Replica {
+	if !n.journal.Restored() {
+		return nil
+	}
+	return n.replicas()
+}
+
 func (n *Node) tick() {
 	if n.closed {
 		return
 	}
 	next := replica.RestingTickEvery
-	for _, r := range n.replicas() {
+	for _, r := range n.startable() {
 		next = min(next, r.Tick())
 	}
 	n.steering.tick()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/runs"
@@ -25,12 +26,13 @@ var (
 
 // A lifecycle takes a replica from closed, through opening and replaying, to running, and back after a fault.
 type lifecycle struct {
-	r          *Replica
-	opener     files.Opener
-	replay     *files.Replay // nil unless the log is being replayed
-	damage     damage
-	unreadable *unreadableLog // nil unless the files are closed for that
-	problem    error          // why the files were last closed, until the replica runs again
+	r            *Replica
+	opener       files.Opener
+	replay       *files.Replay // nil unless the log is being replayed
+	damage       damage
+	intact       intactSeats
+	listensUntil time.Duration // zero unless the files are closed because the log is unreadable
+	problem      error         // why the files were last closed, until the replica runs again
 }
 
 func (l *lifecycle) init(r *Replica) {
@@ -57,10 +59,10 @@ func (l *lifecycle) awaitsCluster() bool {
 }
 
 func (l *lifecycle) openIfDue() {
-	if l.unreadable != nil && l.opener.Due() {
+	if l.listensUntil != 0 && l.opener.Due() {
 		l.reviewUnreadable()
 	}
-	if l.unreadable != nil || !l.opener.Due() || l.awaitsCluster() {
+	if l.listensUntil != 0 || !l.opener.Due() || l.awaitsCluster() {
 		return
 	}
 	if repair := l.opener.Repair; repair.SetLogAside || repair.KeepLog != nil {
@@ -198,7 +200,7 @@ func (l *lifecycle) planRepair(kind files.Fault, err error) {
 	case errors.Is(err, errDiverged): // the resume itself gives up this log, so an acceptance of risk still holds
 		repair.SetLogAside = true
 	case errors.Is(err, vfs.ErrUnreadable):
-		l.unreadable = &unreadableLog{closedAt: l.r.core.Host.Now()}
+		l.listensUntil = l.r.core.Host.Now() + listenFor
 	case damaged:
 		l.giveUpLog()
 	}

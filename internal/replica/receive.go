@@ -50,9 +50,7 @@ func DecodeMessage(data []byte) (message.Message, error) {
 func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 	c := &r.core
 	if c.Group == nil {
-		if log := r.lifecycle.unreadable; log != nil {
-			log.hear(m, c.Host.Now())
-		}
+		r.lifecycle.intact.hear(m, c.Host.Now())
 		return
 	}
 	r.member.Heard(from)

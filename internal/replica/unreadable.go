@@ -17,34 +17,39 @@ const (
 	heardLately = 3 * membership.BeatEvery
 )
 
-// An unreadableLog is what such a replica has heard.
-type unreadableLog struct {
-	closedAt time.Duration
-	intactAt [cluster.MaxSeats]time.Duration
-}
+// intactSeats has when each seat was last heard to have its log open, by a replica whose own files are closed.
+type intactSeats [cluster.MaxSeats]time.Duration
 
-func (u *unreadableLog) hear(m message.Message, now time.Duration) {
+func (s *intactSeats) hear(m message.Message, now time.Duration) {
 	if seat, ok := membership.IntactSeat(m); ok {
-		u.intactAt[seat] = now
+		s[seat] = now
 	}
 }
 
-func (u *unreadableLog) intactSeats(now time.Duration) (count int) {
-	for _, at := range u.intactAt {
-		if now-at < heardLately {
+func (s *intactSeats) count(now time.Duration) (count int) {
+	for _, at := range s {
+		if at != 0 && now-at < heardLately {
 			count++
 		}
 	}
 	return count
 }
 
+// OthersAreIntact reports that a majority of the seats has its logs open without this replica.
+func (r *Replica) OthersAreIntact() bool {
+	if c := &r.core; c.Group == nil {
+		return r.lifecycle.intact.count(c.Host.Now()) >= c.Majority()
+	}
+	return r.OthersStore()
+}
+
 // reviewUnreadable ends the listening, once that has gone on long enough.
 func (l *lifecycle) reviewUnreadable() {
-	c, u := &l.r.core, l.unreadable
-	if now := c.Host.Now(); now-u.closedAt >= listenFor {
-		if l.unreadable = nil; u.intactSeats(now) >= c.Majority() {
-			l.giveUpLog()
-			l.opener.NoteRepair()
-		}
+	if l.r.core.Host.Now() < l.listensUntil {
+		return
+	}
+	if l.listensUntil = 0; l.r.OthersAreIntact() {
+		l.giveUpLog()
+		l.opener.NoteRepair()
 	}
 }

@@ -15,12 +15,13 @@ had issued can have left it earlier.
 
 **Test.** `feature.AFieldThatAnotherResumeDeclaredIsNotTakenForThisOnes`.
 
-## Still open
+## Incarnations
 
-Neither has given a wrong answer in a run.
+They jumped to the clock in seconds, and by at least 1,000. So a second resume within 17 minutes went past the clock, and a third from the same log repeated it. A finer clock didn't fit in 32 bits: at eight a second they would
+run out in ten years. They now have 64, and rise to the resume's term, which is the time in milliseconds. We had put this off as a change to every notice and reply, but those were varints all along.
+Only the founding entry needed a new bit. `membership.AThirdResumePassesTheIncarnationsOfALostSecond` failed before.
 
-- **Node ids.** Two resumes from one map skip to the same id. With 16 bits and nothing in common they can't be kept apart. A link needs id and name together, and a seat needs the disk's tag, so the two nodes aren't taken for each other.
-- **Incarnations.** They jump to the clock in seconds, and by at least 1,000. So a second resume within 17 minutes goes past the clock, and a third from the same log repeats it. A finer clock doesn't fit in 32 bits: at eight a second they would
-  run out in ten years. The fix is 64 bits in every notice and reply. It takes a replica that has kept running, cut off, since the second resume, since a restarted one is no longer confirmed.
+## Still open: node ids
 
-`cluster.TwoResumesFromOneMapGiveNodesDifferentIDs` and `membership.AThirdResumePassesTheIncarnationsOfALostSecond` show that the numbers repeat, and are expected to fail.
+Two resumes from one map skip to the same id. They have nothing in common but the clock, which doesn't fit in 16 bits, and those bits are part of every stored Raft id. A link needs id and name together, and a seat needs the disk's tag,
+so the two nodes aren't taken for each other, and no run has given a wrong answer. `cluster.TwoResumesFromOneMapGiveNodesDifferentIDs` is expected to fail.

@@ -16,3 +16,5 @@ Our first guess was that the new calls had slowed a restart. The failing answer 
 Two more failed when openings stopped drawing a number. `AMajorityThatCannotStoreGivesItsCountsAsStale` needed its event's keys to be resident, since a hung disk loads none,
 and failed on the code before with only that draw taken out. It now sends the event once before the fault. `MostOfWhatAnOverloadedLogTakesIsAcknowledged` audited
 while entries were still arriving, and compared position 216 with 220. It now waits until the replicas are level.
+
+`RuleAResumedSideStoresNothingWhileAShardServesUnderLostDefinitions` stopped catching its planted flaw when logs were written once more after a burst. We guessed that none of its 20 events had both keys on one shard, and it now sends until five have. But the cause was that its caller stood beside a random node, this time across the cut.

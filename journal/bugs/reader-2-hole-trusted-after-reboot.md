@@ -11,8 +11,10 @@ write, so a new hole in that time was excused too.
 **Fix.** The log reports where its last hole ends. Records are lost if that is past the witness's start, or if the log ends before the witness's end. Neither is true of a healthy log
 with an empty witness, so the replica needs no condition of its own. The release of a hole is written at once; otherwise an idle node would find it again at its next reboot.
 
-**Cost, and what is open.** A node that is rebooted after recovering from a hole, and before the hole is released, counts as lost once more. We took that for about a second. But a write that the node can't get logged holds the release up,
-and `handover3` 27400314, one seed of 7,200, lost another disk in that time: the shard asked for an operator with only one disk lost. No answer was wrong, which is why the fix stays.
-Still to try: note in the folder, once every replica has its mark, up to where holes have been dealt with. `sim.KnownBugAHoleThatWasRecoveredFromCountsAgainAfterAReboot` shows it.
+**The fix caused an outage of its own.** A node that was rebooted after recovering from a hole, and before the hole was released, counted as lost once more. We took that for about a second. But a write that the node can't get logged holds the release up,
+and `handover3` 27400314, one seed of 7,200, lost another disk in that time: the shard asked for an operator with only one disk lost.
 
-**Test.** `sim.AHoleInTheWriteAheadLogIsALostDiskAfterARebootToo`, which failed before.
+We first meant to add a record that says which holes have been dealt with. None was needed. Once every replica's folder has its mark, the hole has done its job, so the node appends the readable writes again and releases it,
+as it does for a stuck replica. With a full disk there is no mark, and the hole stays as evidence until the ordinary release.
+
+**Tests.** `sim.AHoleInTheWriteAheadLogIsALostDiskAfterARebootToo` and `sim.AHoleThatWasRecoveredFromDoesNotCountAgainAfterAReboot`, which each failed before.

@@ -16,8 +16,10 @@ a majority of other seats has intact logs open. They needn't serve, or a bad sec
 
 **Cost.** A read error that would have passed can cost a copy of the log, or a recount.
 
-**What is left.** A node with an unreadable block in its write-ahead log doesn't start, and names the file. Treating that as a hole would write over it, and has the same danger on shared storage.
-`sim.ANodeWithAnUnreadableWriteAheadLogRebuildsFromTheOthers` shows it.
+**The write-ahead log.** A node with an unreadable block there didn't start until its folder was emptied. Treating that as a hole would write over it, and has the same danger on shared storage. So the node now starts
+with its replicas closed and listening, and tries the log each second. Once each of its shards has a majority of intact seats elsewhere, it deletes the files, and leaves an empty one whose number reads as a hole. All that follows is the
+path of a hole. A running node whose log fails and can't be read again does the same. `sim.ANodeWithAnUnreadableWriteAheadLogRebuildsFromTheOthers` and `sim.ARunningNodeGivesUpAWriteAheadLogThatItCannotOpenAgain` show both.
+`sim.RuleAPassingReadErrorLosesNoWriteAheadLog` fails if the node doesn't ask first, and 600 seeds of each `unreadable` kind passed. Their first two failures were the simulator's: a trap dropped the fault's undoing, so that two disks stayed unreadable for good.
 
 **Tests.** In the simulator: `APassingReadErrorCostsAReplicaNeitherItsProofNorItsLog` failed before the fix, and `ReadErrorsOnAllDisksAtOnceLoseNoLog` after the first step. `UnreadableFilesAreMadeAgain`,
 `AnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown` and `AnUnreadableLogDoesNotHoldUpAResume` cover the rest.

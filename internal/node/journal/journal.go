@@ -3,7 +3,6 @@
 package journal
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/ordering"
-	"example.com/velocity/internal/storage/owner"
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/wal"
@@ -54,6 +52,7 @@ type Journal struct {
 	synced uint64
 	head   []byte // scratch
 
+	restored  bool
 	checking  bool
 	checkedAt time.Duration
 	closed    bool
@@ -61,70 +60,9 @@ type Journal struct {
 	released uint64
 	release  *release
 	purge    purge
-}
-
-// Open gives the replicas the writes that the log holds for them. It blocks.
-func Open(config Config) (*Journal, error) {
-	j := &Journal{Config: config}
-	if err := j.Claim(config.Map()); err != nil {
-		return nil, err
-	}
-	j.Space.Measured(space.Reserve) // until the disk says
-	j.noteFree(j.FS.Free(j.Dir))
-	var malformed error
-	log, found, err := j.openLog(func(version int, record []byte) { malformed = cmp.Or(malformed, j.restore(version, record)) })
-	if err = cmp.Or(err, malformed); err != nil {
-		return nil, err
-	}
-	if j.lostRecords(found) {
-		for _, r := range j.Replicas() {
-			err = errors.Join(err, r.MarkLost())
-		}
-	}
-	if err != nil {
-		log.Close(func(error) {})
-		return nil, err
-	}
-	j.use(log, found)
-	return j, nil
-}
-
-// Claim checks that the folder is this node's. Open does that too, but perhaps before the cluster's id is known. It blocks.
-func (j *Journal) Claim(m *cluster.Map) error {
-	return owner.NewLabel(m, j.Self, "the write-ahead log").Claim(j.FS, j.Dir)
-}
-
-func (j *Journal) openLog(replay func(version int, record []byte)) (*wal.Log, wal.Recovery, error) {
-	return wal.Open(wal.Config{
-		FS: j.FS, Background: j.Background, Dir: j.Dir, Host: j.Host, Witness: j.Witness, Version: recordVersion, FileSize: j.FileSize,
-		Synced: j.noteSynced, Failed: j.noteFailure,
-	}, replay)
-}
-
-// lostRecords reports whether the log lacks synced records. A hole that the witness saw released has been recovered from.
-func (j *Journal) lostRecords(found wal.Recovery) bool {
-	start, end := j.Witness.WAL()
-	return found.End < end || found.HoleEnd > start
-}
-
-// use takes away the replicas' proofs unless the log holds all that the witness saw appended. That comes before the witness
-// is told of this log, so that a process which is killed meanwhile leaves either the evidence or the verdict.
-func (j *Journal) use(log *wal.Log, found wal.Recovery) {
-	start, _ := j.Witness.WAL()
-	lost := j.lostRecords(found)
-	if lost || found.Forgot || found.Start > start {
-		for _, r := range j.Replicas() {
-			r.Distrust(lost) // first, or a running one could write its proof again
-		}
-		j.Witness.Distrust(lost)
-	}
-	if lost {
-		j.Logger.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
-	}
-	found.Start = max(found.Start, found.HoleEnd)
-	j.Witness.SetWALStart(found.Start)
-	j.Witness.SetWALEnd(found.End)
-	j.log, j.synced, j.released, j.release = log, found.End, 0, nil
+	// holeIsMarked says that the log has a hole which the replicas' folders know of. It is released at once, or it would count
+	// against them again after a reboot.
+	holeIsMarked bool
 }
 
 func (j *Journal) noteSynced(end uint64) {
@@ -198,7 +136,7 @@ func (j *Journal) checkDisk() {
 		j.Host.After(0, func() {
 			j.noteFree(free, err)
 			if j.checking = j.log.Err() != nil && !j.closed; j.checking {
-				j.log.Close(func(error) { j.Host.Go(host.Urgent, j.reopen) })
+				j.log.Close(func(error) { j.reopen() })
 			}
 		})
 	})
@@ -216,20 +154,6 @@ func (j *Journal) noteFree(free int64, err error) {
 	if j.Space.Wanted() && !wasWanted {
 		j.Logger.Warn("a merge of runs or a sweep of erasures waits for room on the disk", "free_bytes", free)
 	}
-}
-
-func (j *Journal) reopen() {
-	log, found, err := j.openLog(func(int, []byte) {})
-	j.Host.After(0, func() {
-		switch j.checking = false; {
-		case err != nil:
-			j.Logger.Error("the write-ahead log can't be opened again", "error", err)
-		case j.closed:
-			log.Close(func(error) {})
-		default:
-			j.use(log, found)
-		}
-	})
 }
 
 // Close syncs what has been appended, and calls done once the files are closed.

@@ -67,12 +67,13 @@ func (j *Journal) releaseIfDue() {
 			next.waiting = slices.DeleteFunc(next.waiting, func(other *replica.Replica) bool { return other == r })
 			j.releaseIfDone()
 		}
-		if slices.Contains(overdue, r) && j.rewrite(r) {
+		if (j.holeIsMarked || slices.Contains(overdue, r)) && j.rewrite(r) {
 			logged()
 		} else {
 			r.WhenLogged(releasePatience, logged)
 		}
 	}
+	j.holeIsMarked = false
 	j.continueRewriting()
 }
 
@@ -83,7 +84,7 @@ func (j *Journal) rewrite(r *replica.Replica) bool {
 	for _, w := range writes {
 		kept += int64(len(w.Rows))
 	}
-	if j.release.position-j.released <= 2*uint64(kept) {
+	if !j.holeIsMarked && j.release.position-j.released <= 2*uint64(kept) {
 		return false
 	}
 	for _, w := range writes {

@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"syscall"
 )
 
 // A node that finds its write-ahead log short can't yet write to its replicas' logs, and is about to write over the evidence.
@@ -15,7 +14,7 @@ const lostFile = "lost"
 // MarkLost notes in the replica's folder, if it has one, that the disk has lost data. It blocks.
 func (c *Config) MarkLost() error {
 	file, err := c.FS.Create(filepath.Join(c.Dir, lostFile))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOSPC) { // a full disk leaves it to the witness
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err

@@ -23,7 +23,7 @@ func TestWhichMarkersDrainAHolder(t *testing.T) {
 	} {
 		s := &State{Seats: []Seat{{Holder: 1, Incarnation: 9, Founder: c.founder}}}
 		for incarnation := uint64(2); incarnation <= 5; incarnation++ {
-			s.Seats = append(s.Seats, Seat{Holder: uint64(incarnation), Incarnation: incarnation})
+			s.Seats = append(s.Seats, Seat{Holder: incarnation, Incarnation: incarnation})
 		}
 		for _, m := range c.markers {
 			body := codec.NewReader(codec.AppendUvarints(nil, 0, m.incarnation, m.writer, m.writerIncarnation, m.vouched))

@@ -129,7 +129,7 @@ type claim struct{ rank, applied uint64 }
 func (roll rollCall) claimTo(seat int, p *peer) claim {
 	switch {
 	case int(p.seat) == seat && (p.held || p.handedOver):
-		return claim{2 + 2*uint64(p.known[seat]) + entry.Flag(p.held), p.applied}
+		return claim{2 + 2*p.known[seat] + entry.Flag(p.held), p.applied}
 	case p.node == roll.Placement().Seats[seat]:
 		return claim{rank: 1}
 	}

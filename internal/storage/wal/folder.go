@@ -25,6 +25,10 @@ type folder struct {
 	abandoned  atomic.Bool // the log has stopped, and needs no more files
 }
 
+func newFolder(cfg Config) *folder {
+	return &folder{fs: cfg.FS, direct: cfg.FS, dir: cfg.Dir, host: cfg.Host, version: cfg.Version}
+}
+
 func (d *folder) path(f *file) string { return filepath.Join(d.dir, f.name()) }
 
 // list returns the log's files in order, and removes half-made ones.

@@ -45,6 +45,10 @@ type Config struct {
 	Failed func(err error)
 }
 
+func (c Config) fileSize() int64 {
+	return int64(frame.Padded(int(cmp.Or(c.FileSize, DefaultFileSize))))
+}
+
 // A Log belongs to the loop.
 type Log struct {
 	cfg    Config
@@ -67,8 +71,8 @@ type Log struct {
 // Open calls replay with every readable record that wasn't released, in order, and returns the log ready for more.
 // The records are durable, and replay may keep them. Open waits for the disk, so it isn't called on the loop.
 func Open(cfg Config, replay func(version int, record []byte)) (*Log, Recovery, error) {
-	cfg.FileSize = int64(frame.Padded(int(cmp.Or(cfg.FileSize, DefaultFileSize))))
-	l := &Log{cfg: cfg, folder: &folder{fs: cfg.FS, direct: cfg.FS, dir: cfg.Dir, host: cfg.Host, version: cfg.Version}}
+	cfg.FileSize = cfg.fileSize()
+	l := &Log{cfg: cfg, folder: newFolder(cfg)}
 	found, err := l.recover(replay)
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open write-ahead log: %w", err)

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -139,6 +142,8 @@ func spoilDisk(m *machine) func() {
 	w, spoiled := m.w, 0
 	if w.Ruin {
 		return ruinDisk(m)
+	} else if w.Unreadable {
+		return failLogReads(m)
 	}
 	for _, other := range w.machines {
 		other.spoiled = other.spoiled && (other.flipped || !other.up() || !other.node.Ready() || !other.inPlace())
@@ -161,6 +166,24 @@ func spoilDisk(m *machine) func() {
 	default:
 		m.wipe()
 	}
+	return m.start
+}
+
+// failLogReads restarts a node whose disk can't read some files of its logs for a while.
+func failLogReads(m *machine) func() {
+	w, disk := m.w, m.disk
+	pick(w, m.kill, m.cutPower)()
+	suffix := pick(w, ".wal", ".wal", ".log")
+	paths := slices.DeleteFunc(disk.Files(dataDir), func(path string) bool { return !strings.HasSuffix(path, suffix) || w.chance(0.3) })
+	w.note("n%d can't read %v", m.id, paths)
+	fail := func(with error) {
+		for _, path := range paths {
+			_ = disk.FailReads(path, with) // it may have gone since
+		}
+	}
+	fail(syscall.EIO)
+	m.start()
+	w.After(w.upTo(4*time.Second), func() { fail(nil) })
 	return m.start
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/testing/knownbug"
@@ -152,6 +153,10 @@ func TestRuleAPeersLogShowsThatRebootedFoldersAreOlder(t *testing.T) {
 	for _, m := range s.machines {
 		m.cutPower()
 	}
+	log := must.Get(shardlog.Open(s.leader.disk, dataDir+"/shards/0/log", shardlog.Options{}))
+	state := log.State()
+	state.Note = nil // as if it had heard of them only through the log
+	must.Succeed(t, errors.Join(log.Append(nil, state), log.Close()))
 	s.mustAskAnOperator(t, right)
 }
 
@@ -275,7 +280,7 @@ func TestAFounderWhoseDiskHangsIsNotTakenForAnOlderOne(t *testing.T) {
 }
 
 // A hole is reported until it is released, and a write behind it that the leader never gets holds that up.
-func TestKnownBugAHoleThatWasRecoveredFromCountsAgainAfterAReboot(t *testing.T) {
+func TestAHoleThatWasRecoveredFromDoesNotCountAgainAfterAReboot(t *testing.T) {
 	s := newStageOfThree(t)
 	healed, other := s.followers[0], s.followers[1]
 	var first []byte
@@ -301,11 +306,9 @@ func TestKnownBugAHoleThatWasRecoveredFromCountsAgainAfterAReboot(t *testing.T) 
 	for _, m := range s.machines {
 		m.start()
 	}
-	var waits error
 	if !s.RunUntil(s.leader.serves, 10*time.Second) {
-		waits = fmt.Errorf("with one disk lost, the shard waits for %s", s.leader.status().WaitingFor)
+		t.Errorf("with one disk lost, the shard waits for %s", s.leader.status().WaitingFor)
 	}
-	knownbug.Shows(t, "a hole counts again after a reboot", waits)
 	other.cutPower()
 	other.disk = right
 }

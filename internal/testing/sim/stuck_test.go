@@ -84,11 +84,17 @@ func TestRuleAResumedSideStoresNothingWhileAShardServesUnderLostDefinitions(t *t
 	stop()
 
 	c := newCaller(w)
+	c.beside = side[2].id
 	c.reachOnly(side...)
-	for range 20 { // some have both keys on this side's shard
+	w.Run(time.Second)
+	for wholly := 0; wholly < 5; { // events with both keys on this side's shard
 		w.ledger.addGroup()
-		if r := w.traffic.record(c); r.Outcome == answer.Stored {
+		r := w.traffic.record(c)
+		if r.Outcome == answer.Stored {
 			t.Fatal("an event was stored that the other side's features miss")
+		}
+		if w.shardOf(r, 0) == 0 && w.shardOf(r, 1) == 0 {
+			wholly++
 		}
 	}
 	for _, undo := range mend {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,15 +8,14 @@ import (
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/shardlog"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
-// failReads makes shard 0's files of one kind give an error, and returns the undoing of that.
+// failReads makes shard 0's files of one kind, or the write-ahead log's, give an error, and returns the undoing of that.
 func (m *machine) failReads(t *testing.T, suffix string, with error) (mend func()) {
 	t.Helper()
 	var paths []string
-	for _, path := range m.disk.Files(dataDir + "/shards/0") {
+	for _, path := range append(m.disk.Files(dataDir+"/shards/0"), m.disk.Files(dataDir+"/wal")...) {
 		if strings.HasSuffix(path, suffix) {
 			must.Succeed(t, m.disk.FailReads(path, with))
 			paths = append(paths, path)
@@ -163,15 +161,52 @@ func TestARetryThatMeetsOldDamageDoesNotStopTheLog(t *testing.T) {
 }
 
 func TestANodeWithAnUnreadableWriteAheadLogRebuildsFromTheOthers(t *testing.T) {
-	w := busyWorld(t, 3, 1)
-	m := w.machines[0]
-	m.kill()
-	paths := m.disk.Files(dataDir + "/wal")
-	must.Succeed(t, m.disk.FailReads(paths[0], syscall.EIO))
-	var down error
-	if m.start(); !m.up() {
-		down = errors.New("the node doesn't start")
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		m := w.withHistory(t)[0]
+		w.traffic.sendTraffic(w.Now() + 3*time.Second)
+		w.Run(time.Second)
+		bringBack := pick(w, kill, cutPower)(m)
+		m.failReads(t, ".wal", syscall.EIO)
+		bringBack()
+		w.mustAwait("the node to be ready", m.node.Ready)
+	})
+}
+
+func TestARunningNodeGivesUpAWriteAheadLogThatItCannotOpenAgain(t *testing.T) {
+	w := calmWorld(t, 3, 1)
+	m := w.withHistory(t)[0]
+	m.failReads(t, ".wal", syscall.EIO)
+	mend := failSyncs(m)
+	w.traffic.mustRecord(t, w.callers[0])
+	w.mustAwait("the log to fail", func() bool { return m.node.Status().WALError != "" })
+	mend()
+	w.mustAwait("the node to be ready", m.node.Ready)
+}
+
+// The event is only in two write-ahead logs, and one node's word that it has its own open isn't enough for the other.
+func TestRuleAPassingReadErrorLosesNoWriteAheadLog(t *testing.T) {
+	for unreadable := 1; unreadable <= 2; unreadable++ {
+		s := newStageOfThree(t)
+		s.leader.kill()
+		s.network.hinderKind(hindrance{kind: raftMessage})
+		s.storeOn(t, s.followers...)
+		var mends []func()
+		for i, m := range s.followers {
+			if m.cutPower(); i < unreadable {
+				mends = append(mends, m.failReads(t, ".wal", syscall.EIO))
+			}
+			m.start()
+		}
+		s.network.hindered = nil
+		if unreadable == 2 {
+			s.leader.start()
+		}
+		s.Run(5 * time.Second)
+		for _, mend := range mends {
+			mend()
+		}
+		s.leader.start()
+		s.awaitHealth("once the disks read again")
+		s.readFrom(200*time.Millisecond, s.machines...)
 	}
-	knownbug.Shows(t, "an unreadable write-ahead log stops its node", down)
-	must.Succeed(t, m.disk.FailReads(paths[0], nil))
 }

@@ -34,6 +34,8 @@ type Options struct {
 	Ruin bool
 	// OlderDisks replaces the faults with older copies and folders left behind, on all nodes but the first. It needs Ruin.
 	OlderDisks bool
+	// Unreadable replaces the loss of disks with read errors that pass, on any number of nodes at once.
+	Unreadable bool
 	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until the stream catches up.
 	Cramped bool
 	// Risks replaces the faults with losses that an operator has to accept, among changes of features and erasures.

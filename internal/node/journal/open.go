@@ -1,0 +1,161 @@
+package journal
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/storage/owner"
+	"example.com/velocity/internal/storage/space"
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/storage/wal"
+)
+
+// An opening is a log that has just been read.
+type opening struct {
+	log     *wal.Log
+	found   wal.Recovery
+	records []storedRecord // unless the replicas have them already
+	marked  bool           // every replica's folder says that records were lost
+}
+
+type storedRecord struct {
+	version int
+	data    []byte
+}
+
+// Open gives the replicas the writes that the log holds for them. It blocks.
+// If the disk can't read the log, Restored reports false until it can, or until the log has been given up.
+func Open(config Config) (*Journal, error) {
+	j := &Journal{Config: config}
+	if err := j.Claim(config.Map()); err != nil {
+		return nil, err
+	}
+	j.Space.Measured(space.Reserve) // until the disk says
+	j.noteFree(j.FS.Free(j.Dir))
+	opened, err := j.read(true)
+	if errors.Is(err, vfs.ErrUnreadable) {
+		j.noteUnopened(err)
+		return j, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return j, j.adopt(opened)
+}
+
+// Claim checks that the folder is this node's. Open does that too, but perhaps before the cluster's id is known. It blocks.
+func (j *Journal) Claim(m *cluster.Map) error {
+	return owner.NewLabel(m, j.Self, "the write-ahead log").Claim(j.FS, j.Dir)
+}
+
+// Restored reports that the replicas have the writes that the log held at the start. They mustn't open their files before.
+func (j *Journal) Restored() bool { return j.restored }
+
+func (j *Journal) logConfig() wal.Config {
+	return wal.Config{
+		FS: j.FS, Background: j.Background, Dir: j.Dir, Host: j.Host, Witness: j.Witness, Version: recordVersion, FileSize: j.FileSize,
+		Synced: j.noteSynced, Failed: j.noteFailure,
+	}
+}
+
+// read opens the log, for the first time or again. It blocks.
+func (j *Journal) read(first bool) (o opening, err error) {
+	o.log, o.found, err = wal.Open(j.logConfig(), func(version int, record []byte) {
+		if first {
+			o.records = append(o.records, storedRecord{version, record})
+		}
+	})
+	if err != nil || !first || !j.lostRecords(o.found) {
+		return o, err
+	}
+	o.marked = true
+	for _, r := range j.Replicas() {
+		if failure := r.MarkLost(); errors.Is(failure, syscall.ENOSPC) { // a full disk leaves it to the witness
+			o.marked = false
+		} else {
+			err = errors.Join(err, failure)
+		}
+	}
+	return o, err
+}
+
+// lostRecords reports whether the log lacks synced records. A hole that the witness saw released has been recovered from.
+func (j *Journal) lostRecords(found wal.Recovery) bool {
+	start, end := j.Witness.WAL()
+	return found.End < end || found.HoleEnd > start
+}
+
+// adopt takes away the replicas' proofs unless the log holds all that the witness saw appended. That comes before the witness
+// is told of this log, so that a process which is killed meanwhile leaves either the evidence or the verdict.
+func (j *Journal) adopt(o opening) error {
+	for _, record := range o.records {
+		if err := j.restore(record.version, record.data); err != nil {
+			return err
+		}
+	}
+	start, _ := j.Witness.WAL()
+	lost := j.lostRecords(o.found)
+	if lost || o.found.Forgot || o.found.Start > start {
+		for _, r := range j.Replicas() {
+			r.Distrust(lost) // first, or a running one could write its proof again
+		}
+		j.Witness.Distrust(lost)
+	}
+	if lost {
+		j.Logger.Warn("the data folder is older than this node last left it, or damaged; catching up from the other replicas")
+	}
+	j.Witness.SetWALStart(max(o.found.Start, o.found.HoleEnd))
+	j.Witness.SetWALEnd(o.found.End)
+	j.log, j.synced, j.released, j.release = o.log, o.found.End, 0, nil
+	j.restored, j.holeIsMarked = true, o.marked && o.found.Damaged()
+	return nil
+}
+
+func (j *Journal) noteUnopened(err error) {
+	if j.log == nil || j.log.Err().Error() != err.Error() {
+		j.Logger.Error("the write-ahead log can't be opened, so this node refuses writes", "error", err)
+	}
+	j.log = wal.Unopened(j.logConfig(), err)
+}
+
+// reopen follows the closing of a log that has failed.
+func (j *Journal) reopen() {
+	first, discard := !j.restored, errors.Is(j.log.Err(), vfs.ErrUnreadable) && j.dispensable()
+	if discard {
+		j.Logger.Warn("giving up the unreadable write-ahead log, since the other replicas have what it held")
+	}
+	j.Host.Go(host.Urgent, func() {
+		var opened opening
+		var err error
+		if discard {
+			err = wal.Discard(j.logConfig())
+		}
+		if err == nil {
+			opened, err = j.read(first)
+		}
+		j.Host.After(0, func() { j.reopened(opened, err) })
+	})
+}
+
+func (j *Journal) reopened(opened opening, err error) {
+	if j.checking = false; err == nil && !j.closed {
+		err = j.adopt(opened)
+	}
+	if opened.log != nil && opened.log != j.log {
+		opened.log.Close(func(error) {})
+	}
+	if err != nil {
+		j.noteUnopened(err)
+	}
+}
+
+// dispensable reports that each of the node's shards has all that it acknowledged on other nodes. A read error may pass, and
+// may come to all nodes at once, so nothing less is a reason to give the log up.
+func (j *Journal) dispensable() bool {
+	return !slices.ContainsFunc(j.Replicas(), func(r *replica.Replica) bool {
+		return slices.Contains(j.Map().Shard(r.Shard()).Nodes(), j.Self) && !r.OthersAreIntact()
+	})
+}
