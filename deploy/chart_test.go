@@ -9,17 +9,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
 
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -98,19 +99,60 @@ func mustRender(t *testing.T, installed object, settings ...string) object {
 	return set
 }
 
-func TestAPodCanReadOnlyItsOwnKey(t *testing.T) {
-	t.Parallel()
-	pod := at(mustRender(t, nil), "spec", "template", "spec")
-	var broken error
-	for _, volume := range at(pod, "volumes").([]any) {
-		for _, mount := range at(at(pod, "containers").([]any)[0], "volumeMounts").([]any) {
-			if at(mount, "name") == at(volume, "name") && at(volume, "secret", "secretName") == "counts-credentials" &&
-				at(volume, "secret", "items") == nil && at(mount, "subPathExpr") == nil {
-				broken = fmt.Errorf("every node has the whole Secret at %s", at(mount, "mountPath"))
+// secretFiles returns the paths at which a pod's containers see the keys of a Secret.
+func secretFiles(pod any, name string, keys []string) map[string]string {
+	list := func(value any, path ...string) []any {
+		items, _ := at(value, path...).([]any)
+		return items
+	}
+	volumes := map[any]map[string]string{}
+	for _, volume := range list(pod, "volumes") {
+		files := map[string]string{}
+		for _, source := range append(list(volume, "projected", "sources"), volume) {
+			for _, item := range list(source, "secret", "items") {
+				files[at(item, "path").(string)] = at(item, "key").(string)
+			}
+			if at(source, "secret") != nil && list(source, "secret", "items") == nil {
+				for _, key := range keys {
+					files[key] = key
+				}
+			}
+		}
+		volumes[at(volume, "name")] = files
+	}
+	seen := map[string]string{}
+	for _, container := range append(list(pod, "initContainers"), list(pod, "containers")...) {
+		for _, mount := range list(container, "volumeMounts") {
+			subPath, _ := at(mount, "subPathExpr").(string)
+			for file, key := range volumes[at(mount, "name")] {
+				if path := at(mount, "mountPath").(string); subPath == "" {
+					seen[path+"/"+file] = key
+				} else if file == strings.ReplaceAll(subPath, "$(POD_NAME)", name) {
+					seen[path] = key
+				}
 			}
 		}
 	}
-	knownbug.Shows(t, "each pod can read every node's key", broken)
+	return seen
+}
+
+// What is in the folder follows the Secret, since no subpath mounts it.
+func TestAPodCanReadOnlyItsOwnKey(t *testing.T) {
+	t.Parallel()
+	const folder, keyFile = "/etc/velocity/credentials", "/etc/velocity/node.key"
+	shared := []string{"ca.pem", "secret", "tokens", "counts-0.pem", "counts-1.pem", "counts-2.pem"}
+	want := map[string]string{keyFile: "counts-1.key"}
+	for _, key := range shared {
+		want[folder+"/"+key] = key
+	}
+	pod := at(mustRender(t, nil), "spec", "template", "spec")
+	if got := secretFiles(pod, "counts-1", append(shared, "counts-0.key", "counts-1.key", "counts-2.key")); !maps.Equal(got, want) {
+		t.Errorf("the second pod sees %v", got)
+	}
+	args := at(at(pod, "containers").([]any)[0], "args").([]any)
+	if !slices.Contains(args, "--tls-dir="+folder) || !slices.Contains(args, "--tls-key="+keyFile) {
+		t.Errorf("the node is started with %v", args)
+	}
 }
 
 // Under the Parallel policy a rolling update deletes the last pod whatever the state of the others, and asks no disruption budget.

@@ -15,6 +15,7 @@ type certsCommand struct {
 	Hosts    []string      `help:"Further names by which callers reach any node, such as a load balancer's." placeholder:"NAME"`
 	Caller   []string      `help:"Add a token whose role is read or record (HTTP and gRPC), client-read or client (also the Go client), or admin." placeholder:"NAME=ROLE"`
 	Lifetime time.Duration `help:"How long the nodes' certificates last." default:"8760h"`
+	KeepKeys bool          `help:"Renew each certificate for the key that its node has, as the Helm chart needs."`
 }
 
 func (*certsCommand) Help() string {
@@ -31,7 +32,7 @@ func (c *certsCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	order := security.Order{Nodes: map[string][]string{}, Lifetime: c.Lifetime}
+	order := security.Order{Nodes: map[string][]string{}, Lifetime: c.Lifetime, KeepKeys: c.KeepKeys}
 	for _, n := range nodes {
 		host, _, _ := net.SplitHostPort(n.Addr) // parsePeers has checked it
 		order.Nodes[n.Name] = append([]string{host}, c.Hosts...)

@@ -42,6 +42,7 @@ type serveCommand struct {
 	Shards   int      `group:"The same on every node" help:"Shards of a new cluster (default: nodes divided by seats). A cluster can use at most shards times seats nodes." placeholder:"N"`
 
 	TLSDir       string   `group:"Security" help:"The folder that \"velocity certs\" made. Turns on TLS and tokens." type:"existingdir" placeholder:"DIR"`
+	TLSKey       string   `group:"Security" help:"This node's private key (default: the one in --tls-dir)." type:"existingfile" placeholder:"FILE"`
 	SecretFile   string   `group:"Security" help:"The cluster's hashing secret (default: the one in --tls-dir)." type:"existingfile" placeholder:"FILE"`
 	Insecure     bool     `group:"Security" help:"Listen beyond loopback without TLS. Whoever can connect is an admin."`
 	AllowedHosts []string `group:"Security" help:"Further host names that HTTP callers may use without TLS." placeholder:"NAME"`
@@ -113,9 +114,12 @@ func (c *serveCommand) logger() *slog.Logger {
 
 func (c *serveCommand) loadCredentials() (secret []byte, credentials *security.Credentials, err error) {
 	secretFile := c.SecretFile
+	if c.TLSKey != "" && c.TLSDir == "" {
+		return nil, nil, errors.New("--tls-key needs --tls-dir, which has the certificate")
+	}
 	if c.TLSDir != "" {
 		secretFile = cmp.Or(secretFile, filepath.Join(c.TLSDir, security.SecretFile))
-		if credentials, err = security.Load(c.TLSDir, c.Name); err != nil {
+		if credentials, err = security.LoadWithKey(c.TLSDir, c.Name, c.TLSKey); err != nil {
 			return nil, nil, err
 		}
 	}

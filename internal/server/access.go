@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/model/cluster"
@@ -18,10 +17,8 @@ import (
 	"example.com/velocity/internal/transport/security"
 )
 
-const (
-	reloadEvery = 2 * time.Second
-	anonymous   = "anonymous" // every caller's name, without TLS
-)
+// anonymous is every caller's name without TLS.
+const anonymous = "anonymous"
 
 var (
 	errNeedsTLS        = errors.New("this node speaks only TLS: use https, or give the command --ca")
@@ -37,30 +34,6 @@ func (s *server) identify(c *connection, token string) security.Caller {
 		return security.Caller{Name: c.nodeName, Role: security.Admin}
 	}
 	return s.Credentials.Caller(token)
-}
-
-func (s *server) reloadCredentials(ctx context.Context) {
-	for tick := time.Tick(reloadEvery); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
-		before, callers := s.Credentials.Expiry(), s.Credentials.Callers()
-		if err := s.Credentials.Reload(); err != nil {
-			s.quiet.warn("the credentials can't be reloaded, so the last good ones stay", "error", err)
-		}
-		if after := s.Credentials.Expiry(); !after.Equal(before) {
-			s.Log.Info("loaded a new certificate", "expires", after)
-		}
-		if after := s.Credentials.Callers(); !slices.Equal(after, callers) {
-			s.Log.Info("loaded new tokens", "added", without(after, callers), "revoked", without(callers, after))
-		}
-	}
-}
-
-func without(all, others []security.Caller) []security.Caller {
-	return slices.DeleteFunc(slices.Clone(all), func(c security.Caller) bool { return slices.Contains(others, c) })
 }
 
 func (s *server) grpcAuthorizer() func(token string, write bool) (*client.Client, error) {

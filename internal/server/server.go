@@ -118,7 +118,6 @@ func (s *server) run(ctx context.Context) error {
 	if s.Credentials != nil {
 		s.peerTLS = s.Credentials.PeerTLS()
 		s.metrics.WatchCertificate(s.Credentials.Expiry)
-		go s.reloadCredentials(ctx)
 	}
 	if err := vfs.OS.MkdirAll(s.DataDir); err != nil { // durably, or a power cut could take the whole folder
 		return err
@@ -130,6 +129,9 @@ func (s *server) run(ctx context.Context) error {
 	defer lock.Close()
 	if err := s.syncExistingFiles(); err != nil {
 		return fmt.Errorf("%s: %w", s.DataDir, err)
+	}
+	if s.Credentials != nil {
+		defer s.followCredentials(ctx)()
 	}
 	first, err := s.join(ctx)
 	if err != nil {

@@ -2,7 +2,9 @@ package server
 
 import (
 	"bytes"
+	"net/http"
 	"os"
+	"syscall"
 	"testing"
 
 	"example.com/velocity/internal/testing/devcluster"
@@ -11,13 +13,30 @@ import (
 	"example.com/velocity/internal/transport/security"
 )
 
-func TestTheLogNamesATokenThatIsRevokedOrComesBack(t *testing.T) {
+func TestARevokedTokenStaysRevokedUntilItIsRenamed(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{Nodes: 1, TLS: true})
-	file := c.CredentialsFile(security.TokensFile)
+	n, file, scorer := c.Nodes[0], c.CredentialsFile(security.TokensFile), bearer(c, 0, tokenOf(t, c, security.Record))
 	all := must.Get(os.ReadFile(file))
-	must.Succeed(t, security.WritePrivate(file, bytes.Replace(all, []byte("\nrecord "), []byte("\n# "), 1)))
-	expectLog(t, c.Nodes[0], `revoked="[{Name:record Role:record}]"`)
-	must.Succeed(t, security.WritePrivate(file, all))
-	expectLog(t, c.Nodes[0], `added="[{Name:record Role:record}]"`)
+	write := func(name string) {
+		must.Succeed(t, security.WritePrivate(file, bytes.Replace(all, []byte("\nrecord "), []byte("\n"+name+" "), 1)))
+	}
+	write("#")
+	expectLog(t, n, `revoked="[{Name:record Role:record}]"`)
+
+	write("record")
+	must.Succeed(t, security.Issue(c.CredentialsFile(""), security.Order{Callers: []security.Caller{{Name: "later", Role: security.Read}}}))
+	expectLog(t, n, `{Name:later Role:read}`)
+	if code, _ := scorer.call(t, eventsPath, anEvent); code != http.StatusUnauthorized {
+		t.Fatalf("with an older copy of the file, the token got %d", code)
+	}
+	expectLog(t, n, `allow them" node=n1 callers="[{Name:record Role:record}]"`)
+	n.Signal(syscall.SIGTERM)
+	<-n.Exited()
+	devtest.Restart(t, n)
+	scorer.expect(t, eventsPath, anEvent, http.StatusUnauthorized)
+
+	write("scorer")
+	expectLog(t, n, `added="[{Name:scorer Role:record}]"`)
+	scorer.expect(t, eventsPath, anEvent, http.StatusOK)
 }

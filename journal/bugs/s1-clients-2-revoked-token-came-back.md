@@ -4,8 +4,13 @@
 
 **Cause.** The manual revoked a token on the nodes, and added callers in the authority's folder, whose `tokens` still had the line and was then copied over the nodes'.
 
-**Fix.** The procedure: every change is made beside `ca.key`, and copied from there. The file's first line says so too, and a node logs whom each reload adds or revokes.
+**First attempt.** Only the procedure changed: every change is made beside `ca.key`. The former steps, and any stale copy of the file, still brought the token back.
 
-**Not done.** Nodes could remember revoked digests. But a wrong or half-copied file would then revoke good tokens for ever, and an emptied node would forget. So the former steps, which the tester's script takes, still bring the token back, now with a line in the log.
+**Fix.** A node keeps the digest and name of every token that it has accepted in its data folder, as `token-history`. One that leaves the file, even while the node is down, stays revoked when the same line returns. The script's token now gets 401 from all three nodes.
 
-**Test.** `server.TheLogNamesATokenThatIsRevokedOrComesBack`.
+**Cost.** A node can't tell a revocation from a wrong file, or from one that is cut exactly between two lines: it sees the same files in the same order. So those too revoke the tokens that they lack, and the right file doesn't undo that.
+The log names them, and renaming a line allows its token again, with no restart and no new token for the caller. A file that is empty or cut inside a line revokes nothing.
+
+**What stays.** A node with a new or emptied folder accepts whatever its file lists. Keeping revocations in the cluster map would cover that, but would let one node's wrong file revoke tokens on all.
+
+**Tests.** `server.ARevokedTokenStaysRevokedUntilItIsRenamed` failed before. It replaces a test that expected the token to come back, with a line in the log. `security.WhatANodeMakesOfTheTokensThatItFindsAtARestart` tests new code.

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -29,6 +30,7 @@ type Order struct {
 	Nodes    map[string][]string // the host names and addresses by which each node is reached
 	Callers  []Caller            // in a new folder, none means one for each role, named after it
 	Lifetime time.Duration       // of the nodes' certificates
+	KeepKeys bool                // renews a certificate for the key that its node has
 }
 
 // Issue fills a credentials folder. It renews the nodes' certificates and adds the callers that are new,
@@ -46,7 +48,7 @@ func Issue(dir string, order Order) error {
 			return err
 		}
 		hosts = slices.Concat(hosts, formerHosts(dir, name))
-		if err := issue(dir, name, nodeTemplate(name, hosts, order.Lifetime), &authority); err != nil {
+		if err := issue(dir, name, nodeTemplate(name, hosts, order.Lifetime), &authority, order.KeepKeys); err != nil {
 			return fmt.Errorf("making the certificate of %s: %w", name, err)
 		}
 	}
@@ -78,15 +80,15 @@ func ensureAuthority(dir string) (tls.Certificate, error) {
 	if _, err := os.Stat(filepath.Join(dir, AuthorityFile)); errors.Is(err, fs.ErrNotExist) {
 		authority := template("Velocity cluster authority", authorityLifetime)
 		authority.IsCA, authority.MaxPathLenZero, authority.KeyUsage = true, true, x509.KeyUsageCertSign
-		if err := issue(dir, authorityName, authority, nil); err != nil {
+		if err := issue(dir, authorityName, authority, nil, false); err != nil {
 			return tls.Certificate{}, fmt.Errorf("making the certificate authority: %w", err)
 		}
 	}
-	return loadPair(dir, authorityName)
+	return loadPair(dir, authorityName, filepath.Join(dir, authorityName+KeySuffix))
 }
 
-func loadPair(dir, name string) (tls.Certificate, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, name+CertSuffix), filepath.Join(dir, name+KeySuffix))
+func loadPair(dir, name, keyFile string) (tls.Certificate, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, name+CertSuffix), keyFile)
 	if err != nil {
 		return pair, fmt.Errorf("loading the certificate and key of %s: %w", name, err)
 	}
@@ -118,9 +120,15 @@ func nodeTemplate(name string, hosts []string, lifetime time.Duration) *x509.Cer
 	return c
 }
 
-// issue writes a new key and its certificate, which signs itself if there is no signer.
-func issue(dir, name string, certificate *x509.Certificate, signer *tls.Certificate) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+// issue writes a certificate, which signs itself if there is no signer.
+func issue(dir, name string, certificate *x509.Certificate, signer *tls.Certificate, keepKey bool) error {
+	path := filepath.Join(dir, name+KeySuffix)
+	if _, err := os.Stat(path); !keepKey || errors.Is(err, fs.ErrNotExist) {
+		if err := writeKey(path); err != nil {
+			return err
+		}
+	}
+	key, err := readKey(path)
 	if err != nil {
 		return err
 	}
@@ -131,14 +139,33 @@ func issue(dir, name string, certificate *x509.Certificate, signer *tls.Certific
 	if err != nil {
 		return err
 	}
+	return writePEM(filepath.Join(dir, name+CertSuffix), "CERTIFICATE", signed)
+}
+
+func writeKey(path string) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
 	private, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
 		return err
 	}
-	if err := writePEM(filepath.Join(dir, name+KeySuffix), "PRIVATE KEY", private); err != nil {
-		return err
+	return writePEM(path, "PRIVATE KEY", private)
+}
+
+func readKey(path string) (crypto.Signer, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
 	}
-	return writePEM(filepath.Join(dir, name+CertSuffix), "CERTIFICATE", signed)
+	if block, _ := pem.Decode(text); block != nil {
+		key, _ := x509.ParsePKCS8PrivateKey(block.Bytes) // nil is no signer
+		if signer, ok := key.(crypto.Signer); ok {
+			return signer, nil
+		}
+	}
+	return nil, fmt.Errorf("%s holds no PEM key in PKCS #8 that can sign", path)
 }
 
 func writePEM(path, kind string, der []byte) error {

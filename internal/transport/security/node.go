@@ -7,10 +7,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -18,9 +17,14 @@ import (
 // Credentials are one node's certificate, the authorities that it trusts and the tokens that it accepts.
 // The TLS settings that they hand out follow every Reload.
 type Credentials struct {
-	dir, node string
-	current   atomic.Pointer[loaded]
-	tokens    atomic.Pointer[tokenTable]
+	dir, node, keyFile string
+	current            atomic.Pointer[loaded]
+	tokens             atomic.Pointer[tokenTable] // those that are accepted
+
+	mu      sync.Mutex
+	listed  tokenTable // in the last whole file, if there has been one
+	revoked tokenTable // those of them that are refused
+	history history
 }
 
 type loaded struct {
@@ -29,8 +33,11 @@ type loaded struct {
 }
 
 // Load reads a node's files from a credentials folder.
-func Load(dir, node string) (*Credentials, error) {
-	c := &Credentials{dir: dir, node: node}
+func Load(dir, node string) (*Credentials, error) { return LoadWithKey(dir, node, "") }
+
+// LoadWithKey is Load for a node whose private key is elsewhere, unless keyFile is empty.
+func LoadWithKey(dir, node, keyFile string) (*Credentials, error) {
+	c := &Credentials{dir: dir, node: node, keyFile: cmp.Or(keyFile, filepath.Join(dir, node+KeySuffix)), history: history{}}
 	c.tokens.Store(new(tokenTable))
 	return c, c.Reload()
 }
@@ -44,7 +51,7 @@ func (c *Credentials) reloadCertificate() (err error) {
 	if l.roots, err = readAuthorities(filepath.Join(c.dir, AuthorityFile)); err != nil {
 		return err
 	}
-	if l.certificate, err = loadPair(c.dir, c.node); err != nil {
+	if l.certificate, err = loadPair(c.dir, c.node, c.keyFile); err != nil {
 		return err
 	}
 	if name := l.certificate.Leaf.Subject.CommonName; name != c.node {
@@ -79,19 +86,18 @@ func (c *Credentials) reloadTokens() error {
 	if err != nil {
 		return err
 	}
-	if len(tokens) == 0 && len(c.Callers()) > 0 && !bytes.HasSuffix(text, []byte("\n")) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(tokens) > 0 || bytes.HasSuffix(text, []byte("\n")) {
+		c.acceptLocked(tokens)
+	} else if len(c.listed) > 0 {
 		return fmt.Errorf("%s is empty or cut short; to revoke every token, leave a whole line of comment in it", TokensFile)
 	}
-	c.tokens.Store(&tokens)
 	return nil
 }
 
-// Callers lists whom the tokens stand for, by name.
-func (c *Credentials) Callers() []Caller {
-	return slices.SortedFunc(maps.Values(*c.tokens.Load()), func(a, b Caller) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role))
-	})
-}
+// Callers lists whom the accepted tokens stand for, by name.
+func (c *Credentials) Callers() []Caller { return c.tokens.Load().callers() }
 
 // Caller returns whom a token stands for.
 func (c *Credentials) Caller(token string) Caller { return c.tokens.Load().lookUp(token) }

@@ -152,7 +152,7 @@ func TestRenewingKeepsHostNames(t *testing.T) {
 	for _, hosts := range [][]string{{"counts.example", "192.0.2.1"}, {"n1.example"}, nil} {
 		must.Succeed(t, Issue(dir, Order{Nodes: map[string][]string{"n1": hosts}, Lifetime: time.Hour}))
 	}
-	leaf := must.Get(loadPair(dir, "n1")).Leaf
+	leaf := must.Get(loadPair(dir, "n1", filepath.Join(dir, "n1"+KeySuffix))).Leaf
 	must.Succeed(t, errors.Join(leaf.VerifyHostname("counts.example"), leaf.VerifyHostname("192.0.2.1"), leaf.VerifyHostname("n1.example")))
 	if len(leaf.DNSNames)+len(leaf.IPAddresses) != 6 {
 		t.Errorf("names are repeated: %v and %v", leaf.DNSNames, leaf.IPAddresses)

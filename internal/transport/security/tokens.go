@@ -1,9 +1,11 @@
 package security
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -71,6 +73,12 @@ func (t tokenTable) lookUp(token string) Caller {
 		return Caller{}
 	}
 	return t[sha256.Sum256([]byte(token))]
+}
+
+func (t tokenTable) callers() []Caller {
+	return slices.SortedFunc(maps.Values(t), func(a, b Caller) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role))
+	})
 }
 
 func tokenLine(caller Caller, token string) string {

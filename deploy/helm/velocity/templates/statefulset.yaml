@@ -71,6 +71,7 @@ spec:
             - --peers={{ include "velocity.peers" . }}
             - --data-dir=/var/lib/velocity/data
             - --tls-dir=/etc/velocity/credentials
+            - --tls-key=/etc/velocity/node.key
             {{- if .Values.features }}
             - --features=/etc/velocity/features/features.yaml
             {{- end }}
@@ -116,6 +117,8 @@ spec:
             - { name: data, mountPath: /var/lib/velocity }
             - { name: witness, mountPath: /dev/shm }
             - { name: credentials, mountPath: /etc/velocity/credentials, readOnly: true }
+            # Only a subpath can follow the pod's name. Kubernetes never updates one, so a renewal must keep the key.
+            - { name: keys, mountPath: /etc/velocity/node.key, subPathExpr: $(POD_NAME).key, readOnly: true }
             {{- if .Values.features }}
             - { name: features, mountPath: /etc/velocity/features, readOnly: true }
             {{- end }}
@@ -123,7 +126,25 @@ spec:
         # The witness must outlive the container, and never the machine.
         - name: witness
           emptyDir: { medium: Memory, sizeLimit: 32Mi }
+        # All but the private keys.
         - name: credentials
+          projected:
+            defaultMode: 0440
+            sources:
+              - secret:
+                  name: {{ include "velocity.credentials" . }}
+                  items:
+                    - { key: ca.pem, path: ca.pem }
+                    - { key: secret, path: secret }
+                    - { key: tokens, path: tokens }
+              - secret:
+                  name: {{ include "velocity.credentials" . }}
+                  optional: true # or deleting a removed node's certificate would end all updates, revocations too
+                  items:
+                    {{- range $i := until (int .Values.nodes) }}
+                    - { key: {{ $.Release.Name }}-{{ $i }}.pem, path: {{ $.Release.Name }}-{{ $i }}.pem }
+                    {{- end }}
+        - name: keys
           secret:
             secretName: {{ include "velocity.credentials" . }}
             defaultMode: 0440

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/transport/security"
+)
+
+const (
+	reloadEvery = 2 * time.Second
+	historyFile = "token-history"
+)
+
+// followCredentials keeps them current until stop, and their history in the data folder.
+func (s *server) followCredentials(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	path := filepath.Join(s.DataDir, historyFile)
+	saved, err := vfs.ReadChecked(vfs.OS, path)
+	if err == nil {
+		err = s.Credentials.Recall(saved)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.Log.Warn("this node has forgotten which tokens were revoked, and accepts all that the file lists", "error", err)
+	}
+	reloaded, ended := make(chan struct{}, 1), make(chan struct{})
+	go s.reloadCredentials(ctx, reloaded)
+	save := func() {
+		if history := s.Credentials.History(); !bytes.Equal(history, saved) {
+			if err := vfs.WriteAtomic(vfs.OS, path, history); err != nil {
+				s.quiet.warn("the tokens' history can't be saved", "error", err)
+				return
+			}
+			saved = history
+		}
+	}
+	save()
+	go func() { // apart, so that a slow disk holds up no revocation
+		defer close(ended)
+		for range reloaded {
+			save()
+		}
+	}()
+	return func() {
+		cancel()
+		<-ended
+	}
+}
+
+// reloadCredentials signals each reload, and closes the channel at its end.
+func (s *server) reloadCredentials(ctx context.Context, reloaded chan<- struct{}) {
+	defer close(reloaded)
+	for tick := time.Tick(reloadEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		before, callers := s.Credentials.Expiry(), s.Credentials.Callers()
+		if err := s.Credentials.Reload(); err != nil {
+			s.quiet.warn("the credentials can't be reloaded, so the last good ones stay", "error", err)
+		}
+		select {
+		case reloaded <- struct{}{}:
+		default:
+		}
+		if after := s.Credentials.Expiry(); !after.Equal(before) {
+			s.Log.Info("loaded a new certificate", "expires", after)
+		}
+		if after := s.Credentials.Callers(); !slices.Equal(after, callers) {
+			s.Log.Info("loaded new tokens", "added", without(after, callers), "revoked", without(callers, after))
+		}
+		if stale := s.Credentials.StillRevoked(); len(stale) > 0 {
+			s.quiet.warn("tokens that were revoked are listed again, and stay revoked; delete their lines, or rename them to allow them", "callers", stale)
+		}
+	}
+}
+
+func without(all, others []security.Caller) []security.Caller {
+	return slices.DeleteFunc(slices.Clone(all), func(c security.Caller) bool { return slices.Contains(others, c) })
+}
