@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 )
 
 // CallerTLS returns settings that trust only the certificate authorities in a PEM file.
@@ -18,7 +17,7 @@ func CallerTLS(caFile string) (*tls.Config, error) {
 }
 
 func readAuthorities(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
+	text, err := readText(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the certificate authority: %w", err)
 	}

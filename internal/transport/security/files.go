@@ -8,6 +8,10 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -49,6 +53,19 @@ func ReadSecret(path string) ([]byte, error) {
 	}
 	return text, nil
 }
+
+// readText reads a file as an editor or a shell may have saved it: with a byte order mark, and any line ends.
+// It isn't for the secret, whose bytes have made a cluster's hashes.
+func readText(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	return []byte(lineEnds.Replace(string(text))), err
+}
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // EnsureSecret makes a hashing secret unless the file exists.
 func EnsureSecret(path string) error {

@@ -155,7 +155,7 @@ func writeKey(path string) error {
 }
 
 func readKey(path string) (crypto.Signer, error) {
-	text, err := os.ReadFile(path)
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +174,7 @@ func writePEM(path, kind string, der []byte) error {
 
 func addCallers(dir string, callers []Caller) error {
 	path := filepath.Join(dir, TokensFile)
-	text, err := os.ReadFile(path)
+	text, err := readText(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		text = []byte("# Name, role and the SHA-256 of the token. To revoke one, delete its line beside ca.key, and copy that file to every node.")
 		if len(callers) == 0 {
@@ -216,7 +216,7 @@ func writeToken(dir, name string) (string, error) {
 
 // ReadToken returns the token in a file.
 func ReadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := readText(path)
 	if err != nil {
 		return "", fmt.Errorf("reading the token: %w", err)
 	}

@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -78,7 +77,7 @@ func verify(chain []*x509.Certificate, roots *x509.CertPool, use x509.ExtKeyUsag
 }
 
 func (c *Credentials) reloadTokens() error {
-	text, err := os.ReadFile(filepath.Join(c.dir, TokensFile))
+	text, err := readText(filepath.Join(c.dir, TokensFile))
 	if err != nil {
 		return fmt.Errorf("reading the callers' tokens: %w", err)
 	}
