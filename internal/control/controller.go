@@ -70,7 +70,7 @@ func (c *Controller) readdress(m *cluster.Map) (next *cluster.Map) {
 			if next == nil {
 				next = m.Next()
 			}
-			next.Nodes[i].Addr = r.Addr
+			next.Nodes[i].Addr, next.Nodes[i].AddrChanges = r.Addr, n.AddrChanges+1
 		}
 	}
 	return next

@@ -181,9 +181,10 @@ func (o *outage) changed(down error) {
 type move struct{ from, to string }
 
 // noteAddress lets a node that has only the map reach a peer that has moved, without which the control shard may be unable to record that.
+// A caller that has missed a change of its own address is a machine that was given up.
 func (s *server) noteAddress(h *link.Hello) {
 	v := s.view.Load()
-	if peer := v.memberFor(h); peer != nil && h.Addr != "" && h.MapVersion >= v.Version && s.Map.NodeNamed(h.Name) == nil {
+	if peer := v.memberFor(h); peer != nil && h.Addr != "" && h.AddrChanges >= peer.AddrChanges && s.Map.NodeNamed(h.Name) == nil {
 		s.moved.Store(h.From, move{peer.Addr, h.Addr})
 	}
 }
@@ -197,7 +198,7 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	hello := link.NewHello(v.Map, s.id, id)
 	hello.Peer, hello.Prompt, hello.Name, hello.ToName, hello.MapDigest = true, prompt, s.Name, peer.Name, v.digest
 	if self := v.Node(s.id); self != nil && len(s.Join) == 0 {
-		hello.Addr = self.Addr
+		hello.Addr, hello.AddrChanges = self.Addr, self.AddrChanges
 	}
 	addr := peer.Addr
 	if moved, heard := s.moved.Load(id); heard && moved.(move).from == addr {

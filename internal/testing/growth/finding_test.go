@@ -188,12 +188,7 @@ func changeAddress(t *testing.T, stop func(*devcluster.Node)) {
 		awaitLog(t, n, "serving")
 	}
 	devtest.Restart(t, moved)
-	devtest.Eventually(t, func() error {
-		if result := devtest.Run(t, "status", "--addr", joined.Addr); !strings.Contains(result.Stdout, moved.Addr) {
-			return fmt.Errorf("the joined node's status is %+v", result)
-		}
-		return nil
-	})
+	awaitAddress(t, joined, moved.Addr)
 }
 
 func TestAFormerClustersWriteAheadLogIsRefusedOnceTheClusterIsFound(t *testing.T) {
@@ -220,6 +215,17 @@ func TestAFormerClustersWriteAheadLogIsRefusedOnceTheClusterIsFound(t *testing.T
 // The map can't change before the control shard serves, and its joined seats can't serve before they have reached the moved one.
 func TestANodeMayChangeItsAddressWhileAllAreStopped(t *testing.T) {
 	t.Parallel()
+	t.Run("with the newest map", func(t *testing.T) { moveWhileAllAreStopped(t, func(*devcluster.Cluster) {}) })
+	t.Run("having missed a map", func(t *testing.T) {
+		moveWhileAllAreStopped(t, func(c *devcluster.Cluster) {
+			c.Nodes[2].Kill()
+			succeed(t, reach(c, "erase", "card=another", "--yes"))
+		})
+	})
+}
+
+func moveWhileAllAreStopped(t *testing.T, beforeTheStop func(*devcluster.Cluster)) {
+	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{})
 	record(t, dial(t, c.Nodes[0]), 5)
 	for _, n := range c.Nodes[:2] {
@@ -231,10 +237,50 @@ func TestANodeMayChangeItsAddressWhileAllAreStopped(t *testing.T) {
 			return nil
 		})
 	}
+	beforeTheStop(c)
 	killAll(c)
 	giveNewAddress(c, c.Nodes[2])
-	start(t, c.Nodes...)
+	for _, n := range slices.Backward(c.Nodes) { // so that it calls the joined nodes before anybody has given it a map
+		must.Succeed(t, os.Remove(n.LogFile))
+		start(t, n)
+		awaitLog(t, n, "serving")
+	}
 	awaitCount(t, c.Nodes[2], 5)
+}
+
+func TestAMachineThatWasGivenUpDoesNotTakeItsAddressBack(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{})
+	record(t, dial(t, c.Nodes[0]), 5)
+	joined, n := join(t, c, ""), c.Nodes[2]
+	n.Kill()
+	formerAddr, formerArgv := n.Addr, slices.Clone(n.Argv)
+	replaceFolder(t, n.DataDir+".former", n.DataDir)
+	empty(t, n)
+	giveNewAddress(c, n)
+	killAll(c)
+	devtest.Restart(t, c.Nodes...)
+	awaitAddress(t, joined, n.Addr)
+
+	n.Kill()
+	replaceFolder(t, n.DataDir, n.DataDir+".former")
+	n.Addr, n.Argv = formerAddr, formerArgv
+	for range 2 {
+		must.Succeed(t, errors.Join(os.Remove(n.LogFile), n.ForgetWitness()))
+		start(t, n)
+		awaitLog(t, n, "has since run at")
+		<-n.Exited()
+	}
+}
+
+func awaitAddress(t *testing.T, asked *devcluster.Node, addr string) {
+	t.Helper()
+	devtest.Eventually(t, func() error {
+		if result := devtest.Run(t, "status", "--addr", asked.Addr); !strings.Contains(result.Stdout, addr) {
+			return fmt.Errorf("the status of %s is %+v", asked.Name, result)
+		}
+		return nil
+	})
 }
 
 // giveNewAddress moves one of the first nodes, in all their flags.
