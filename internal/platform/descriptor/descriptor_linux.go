@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +42,12 @@ func (fd Socket) transfer(trap uintptr, b []byte) (int, error) {
 		return 0, errno
 	}
 	return int(n), nil
+}
+
+// Acknowledged reports that the other machine's TCP has acknowledged all that was sent to it, or else something lately.
+func (fd Socket) Acknowledged(within time.Duration) bool {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && (info.Unacked == 0 && info.Probes == 0 || time.Duration(info.Last_ack_recv)*time.Millisecond < within)
 }
 
 // Close closes the connection, unless it has another descriptor.

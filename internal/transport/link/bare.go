@@ -30,14 +30,13 @@ type bareConn struct {
 	flush    host.Task
 	activity activity // whose writing means that the loop waits for room
 	watch    watch
-	watched  bool
 }
 
 func (c *Conn) serveBare(loop host.Rounds, watcher host.Watcher, begin Begin) error {
 	ended := make(chan error, 1)
 	b := &bareConn{loop: loop, watcher: watcher, ended: ended, reader: c.reader, activity: activity{reads: 1}}
 	b.flush = loop.NewLastTask(b.endRound)
-	b.watched = c.stopWatching()
+	c.stopWatching()
 	err := c.socket.handOver(
 		func(fd descriptor.Socket) { loop.After(0, func() { b.start(fd, begin) }) },
 		func() { loop.After(0, func() { b.fail(net.ErrClosed) }) },
@@ -50,10 +49,9 @@ func (c *Conn) serveBare(loop host.Rounds, watcher host.Watcher, begin Begin) er
 
 func (b *bareConn) start(fd descriptor.Socket, begin Begin) {
 	b.fd, b.handler = fd, begin(b.send)
+	b.activity.acknowledged = fd.Acknowledged
 	b.fail(b.watcher.WatchSocket(int(fd), b.ready))
-	if b.watched {
-		b.loop.After(untilNextCheck(), b.check)
-	}
+	b.loop.After(untilNextCheck(), b.check)
 	b.handleFrames() // which may have come with the handshake
 }
 

@@ -5,20 +5,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/testing/must"
 )
 
-// bareAndSecure gives a test ends that wait for each other however slow the machine is, and send no keep-alives.
 func bareAndSecure(t *testing.T, test func(t *testing.T, dialled, accepted *Conn)) {
-	watchedBareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
-		dialled.stopWatching()
-		accepted.stopWatching()
-		test(t, dialled, accepted)
-	})
-}
-
-func watchedBareAndSecure(t *testing.T, test func(t *testing.T, dialled, accepted *Conn)) {
 	t.Parallel()
 	for _, secure := range []bool{false, true} {
 		t.Run(fmt.Sprint("tls=", secure), func(t *testing.T) {
@@ -75,7 +67,7 @@ func TestSendingToANonReaderClosesTheConnectionWithoutBlocking(t *testing.T) {
 }
 
 func TestAFrameIsAnsweredByAKeepAliveAndItsAbsenceIsNoticed(t *testing.T) {
-	watchedBareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
+	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
 		frames, _ := collect(dialled)
 		accepted.Send([]byte("first"))
 		receive(t, frames)
@@ -92,22 +84,25 @@ func TestAFrameIsAnsweredByAKeepAliveAndItsAbsenceIsNoticed(t *testing.T) {
 
 func TestWhatTheWatchGivesUpOn(t *testing.T) {
 	for name, c := range map[string]struct {
-		reads, writes     func(check uint64) uint64
-		writing, awaiting bool
-		want              error
-		after             uint64
+		reads, writes                   func(check uint64) uint64
+		writing, awaiting, acknowledged bool
+		want                            error
+		after                           uint64
 	}{
-		"a frame without an answer":    {constant(1), growing, false, true, ErrSilent, unansweredChecks},
-		"a quiet link that has died":   {constant(1), growing, false, false, ErrSilent, silentChecks},
-		"a handler that is busy":       {constant(2), growing, false, true, nil, 0},
-		"a write that never returns":   {growing, constant(1), true, true, ErrStalled, stalledChecks},
-		"a slow reader who gets along": {growing, growing, true, true, nil, 0},
+		"a frame that doesn't arrive":  {constant(1), growing, false, true, false, ErrSilent, lostChecks},
+		"a frame without an answer":    {constant(1), growing, false, true, true, ErrSilent, unansweredChecks},
+		"a quiet link that has died":   {constant(1), growing, false, false, true, ErrSilent, silentChecks},
+		"a handler that is busy":       {constant(2), growing, false, true, true, nil, 0},
+		"a write that never returns":   {growing, constant(1), true, true, true, ErrStalled, stalledChecks},
+		"a slow reader who gets along": {growing, growing, true, true, true, nil, 0},
 	} {
 		var w watch
 		var err error
 		var after uint64
 		for i := uint64(0); i < 2*silentChecks && err == nil; i++ {
-			if _, err = w.observe(activity{reads: c.reads(i), writes: c.writes(i), writing: c.writing, awaiting: c.awaiting}); err != nil {
+			a := activity{reads: c.reads(i), writes: c.writes(i), writing: c.writing, awaiting: c.awaiting}
+			a.acknowledged = func(time.Duration) bool { return c.acknowledged }
+			if _, err = w.observe(a); err != nil {
 				after = i
 			}
 		}

@@ -110,11 +110,7 @@ func TestWhyAConnectionOnALoopEnds(t *testing.T) {
 		}, ErrFrameTooLarge},
 	} {
 		t.Run(name, func(t *testing.T) {
-			connected := bareAndSecure
-			if errors.Is(c.want, ErrSilent) {
-				connected = watchedBareAndSecure
-			}
-			connected(t, func(t *testing.T, dialled, accepted *Conn) {
+			bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
 				ended := serve(t, accepted, c.answer)
 				c.act(dialled, accepted)
 				if err := receive(t, ended); !errors.Is(err, c.want) {
@@ -126,7 +122,7 @@ func TestWhyAConnectionOnALoopEnds(t *testing.T) {
 }
 
 func TestALoopAnswersAFrameWithAKeepAlive(t *testing.T) {
-	watchedBareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
+	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
 		serve(t, accepted, func([]byte, func([]byte)) error { return nil })
 		dialled.Send([]byte("frame"))
 		if frame, err := dialled.reader.next(MaxFrame); err != nil || len(frame) != 0 {

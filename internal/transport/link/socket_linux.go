@@ -5,7 +5,10 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"example.com/velocity/internal/platform/descriptor"
 )
 
 // tcpMinRetransmit is the socket option TCP_RTO_MIN_US of Linux 6.15.
@@ -86,6 +89,13 @@ func (d *direct) write(data []byte) int {
 	_ = d.raw.Write(t.attempt)
 	t.data = nil
 	return t.count
+}
+
+func (d *direct) acknowledged(within time.Duration) (is bool) {
+	if d.raw != nil { // the call fails only once the connection is closed
+		_ = d.raw.Control(func(fd uintptr) { is = descriptor.Socket(fd).Acknowledged(within) })
+	}
+	return is
 }
 
 // retransmitSooner keeps one lost packet from holding a link for 200 ms.

@@ -5,10 +5,14 @@ import "time"
 // An end that is sent a frame answers with something, if only a keep-alive, so a link in use finds out quickly that it is
 // dead. One that carries nothing costs next to nothing.
 //
+// While the other machine acknowledges what is sent, a late answer only shows that one of the processes is short of CPU time.
+// A new connection would be no quicker, and would lose the frames on their way, so this one is given longer.
+//
 // Patience is counted in checks, not by the clock, so that a process that was paused doesn't blame the other end.
 const (
 	checkEvery       = 200 * time.Millisecond
-	unansweredChecks = 6
+	lostChecks       = 6
+	unansweredChecks = 25
 	stalledChecks    = 25
 	quietChecks      = 25 // between the keep-alives of a link that carries nothing
 	silentChecks     = 3 * quietChecks
@@ -19,12 +23,13 @@ type activity struct {
 	reads, writes   uint64
 	writing         bool
 	awaiting, owing bool
+	acknowledged    func(within time.Duration) bool // as descriptor.Socket's
 }
 
 // A watch remembers a connection's counters from one check to the next.
 type watch struct {
-	reads, writes                      uint64
-	silent, unanswered, quiet, stalled int // checks in a row
+	reads, writes                            uint64
+	silent, unanswered, lost, quiet, stalled int // checks in a row
 }
 
 // observe returns whether a keep-alive is due, and any reason to give up.
@@ -32,11 +37,12 @@ func (w *watch) observe(a activity) (keepAlive bool, err error) {
 	listening, idle := a.reads%2 == 1, a.writes == w.writes
 	w.silent = extend(w.silent, listening && a.reads == w.reads)
 	w.unanswered = extend(w.unanswered, w.silent > 0 && a.awaiting)
+	w.lost = extend(w.lost, w.unanswered > 0 && !a.acknowledged(checkEvery))
 	w.quiet = extend(w.quiet, idle)
 	w.stalled = extend(w.stalled, idle && a.writing)
 	w.reads, w.writes = a.reads, a.writes
 	switch {
-	case w.unanswered >= unansweredChecks || w.silent >= silentChecks:
+	case w.lost >= lostChecks || w.unanswered >= unansweredChecks || w.silent >= silentChecks:
 		err = ErrSilent
 	case w.stalled >= stalledChecks:
 		err = ErrStalled
@@ -65,7 +71,7 @@ func (c *Conn) check() {
 		return
 	}
 	c.timer.Reset(untilNextCheck())
-	keepAlive, err := c.watch.observe(activity{c.reads.Load(), c.writes.Load(), c.writing, c.awaiting.Load(), c.owing.Load()})
+	keepAlive, err := c.watch.observe(activity{c.reads.Load(), c.writes.Load(), c.writing, c.awaiting.Load(), c.owing.Load(), c.socket.direct.acknowledged})
 	if err != nil {
 		c.failLocked(err)
 	}
@@ -75,10 +81,8 @@ func (c *Conn) check() {
 	}
 }
 
-// stopWatching reports whether the connection was being checked.
-func (c *Conn) stopWatching() (watched bool) {
+func (c *Conn) stopWatching() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	watched, c.timer = c.timer != nil, nil
-	return watched
+	c.timer = nil
 }
