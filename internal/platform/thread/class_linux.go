@@ -13,8 +13,7 @@ const (
 	lowSlice    = 2 * promptSlice
 )
 
-// become needs no privilege, though reverting from a low class does. Where a sandbox refuses a call, the thread
-// stays an ordinary one.
+// become needs no privilege. Where a sandbox refuses a call, the thread stays an ordinary one.
 func become(name string, class Class) (revert func()) {
 	var oldName, newName [16]byte
 	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_NAME, uintptr(unsafe.Pointer(&oldName)), 0)
@@ -29,9 +28,7 @@ func become(name string, class Class) (revert func()) {
 	case Prompt:
 		attr.Runtime, timerSlack = uint64(promptSlice), time.Microsecond
 	case Low:
-		attr.Policy, attr.Nice = unix.SCHED_BATCH, min(attr.Nice+10, 19)
-	case Lowest:
-		attr.Policy, attr.Nice = unix.SCHED_BATCH, 19
+		attr.Policy = unix.SCHED_BATCH
 	}
 	apply(&newName, &attr, timerSlack)
 	return func() { apply(&oldName, old, 0) }

@@ -14,10 +14,9 @@ const (
 	Prompt Class = iota
 	// Ordinary threads get an equal share.
 	Ordinary
-	// Low threads get about a tenth of a core that another thread wants.
+	// Low threads displace no other when they wake, and are meant to Yield often. They have no lower share of a core:
+	// each collection of garbage stops the whole process until every thread has had a turn.
 	Low
-	// Lowest threads get about a hundredth.
-	Lowest
 )
 
 var slots struct {

@@ -57,7 +57,7 @@ func newLoop(cores int) (*Loop, error) {
 	l := &Loop{Host: New(), waiter: waiter, ended: make(chan struct{}), threads: 1 + workers + 2*streamers + batchers}
 	l.vigil = thread.NewVigil(longestVigil)
 	thread.Reserve(l.threads)
-	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Lowest, batchers)
+	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Low, batchers)
 	l.pressing = newJobQueue("pressing", thread.Ordinary, streamers)
 	l.workers = startWorkers(workers, l.Now)
 	go l.run()

@@ -41,15 +41,19 @@ func TestADescriptorIsReportedWhileItIsWatchedAndReadable(t *testing.T) {
 	}
 }
 
-func TestBackgroundJobsRunAtALowPriority(t *testing.T) {
+func TestBackgroundJobsDisplaceNobodyAndKeepTheirShare(t *testing.T) {
 	l := startLoop(t, 1)
+	own, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
 	for priority, want := range map[host.Priority]uint32{host.Urgent: unix.SCHED_NORMAL, host.Stream: unix.SCHED_BATCH, host.Batch: unix.SCHED_BATCH} {
 		found := make(chan *unix.SchedAttr)
 		l.Go(priority, func() {
 			attr, _ := unix.SchedGetAttr(0, 0)
 			found <- attr
 		})
-		if attr := <-found; attr.Policy != want || want == unix.SCHED_BATCH && attr.Nice < 10 {
+		if attr := <-found; attr.Policy != want || attr.Nice != own.Nice {
 			t.Errorf("a job of priority %d ran with %+v", priority, attr)
 		}
 	}
