@@ -31,7 +31,7 @@ type progress struct {
 	rounds     []*round          // that have been offered
 	direct     []*directDelivery // in log order
 	recordedAt time.Duration
-	restUntil  time.Duration // no round starts before this
+	rest       rest
 
 	// Rounds go as far as ripe, which in a large cluster trails the log.
 	ripe, ripening uint64
@@ -80,9 +80,10 @@ func (f *Forwarder) Tick() {
 		c.cursors[shard] = max(c.cursors[shard], logged.cursor(cluster.ShardID(shard)))
 	}
 	c.ripen(logged.Owed, f.Node.Map(), f.Host.Now())
+	c.rest.noteOwed(logged.Owed, f.Host.Now())
 	through := min(c.ripe, c.beforeDirect(f.Host.Now()))
 	for shard, cursor := range c.cursors {
-		if !c.busy[shard] && cursor < through && f.Host.Now() >= c.restUntil {
+		if !c.busy[shard] && cursor < through && c.rest.end(f.Host.Now()) {
 			f.startRound(cursor, through)
 		}
 	}

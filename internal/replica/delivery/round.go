@@ -111,7 +111,7 @@ func (f *Forwarder) offerRound(d *round) {
 			}
 		}
 		if len(rows[shard]) > 0 && f.Node.Map().Large() {
-			c.restUntil = max(c.restUntil, f.Host.Now()) + restPerOffer
+			c.rest.noteOffer(f.Host.Now())
 		}
 		for _, list := range rows[shard] {
 			f.node.Offer(shard, Offer{Definitions: version, Rows: list}, wanted, done)

@@ -1,0 +1,37 @@
+package delivery
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHowOftenALeaderWithABacklogStartsARound(t *testing.T) {
+	const shards, tick, span = 600, 100 * time.Millisecond, 10 * time.Minute
+	const rested = int(span / (shards * restPerOffer))
+	for name, c := range map[string]struct {
+		unconfirmed func(sinceRound time.Duration) bool
+		least, most int
+	}{
+		"while the overload lasts":         {func(time.Duration) bool { return true }, rested, rested},
+		"when each round overloads others": {func(since time.Duration) bool { return since < time.Second }, rested, 2 * rested},
+		"when the overload is over":        {func(time.Duration) bool { return false }, int((span - calmAfter) / tick), int(span / tick)},
+	} {
+		var r rest
+		var last time.Duration
+		rounds, owed := 0, uint64(1)
+		for now := tick; now <= span; now += tick {
+			if c.unconfirmed(now - last) {
+				owed++
+			}
+			if r.noteOwed(owed, now); r.end(now) {
+				rounds, last = rounds+1, now
+				for range shards {
+					r.noteOffer(now)
+				}
+			}
+		}
+		if rounds < c.least || rounds > c.most {
+			t.Errorf("%s: %d rounds, want %d to %d", name, rounds, c.least, c.most)
+		}
+	}
+}
