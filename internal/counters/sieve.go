@@ -25,7 +25,7 @@ func (s *Store) Sieve(lists [][]byte) *Sieve {
 	index := s.recent.index
 	for i, rows := range lists {
 		_ = event.EachRow(rows, func(row *event.Row) error { // they are well formed
-			if index.HasLogged(row) {
+			if index.HasLogged(row, v.scan.Rules) {
 				return nil
 			}
 			v.lists[i] = append(v.lists[i], *row)
@@ -54,10 +54,10 @@ func (v *Sieve) Lacking() [][]byte {
 			includes := func(c ids.Copy) bool {
 				var other event.Row
 				_, err := other.Decode(c.Row)
-				return err == nil && other.Includes(row)
+				return err == nil && v.scan.Rules.Includes(&other, row)
 			}
 			earlier := taken[call{e.Copy, e.Sender}]
-			if earlier != nil && earlier.Includes(row) || slices.ContainsFunc(logged[e.Copy.ID()], includes) {
+			if earlier != nil && v.scan.Rules.Includes(earlier, row) || slices.ContainsFunc(logged[e.Copy.ID()], includes) {
 				continue
 			}
 			taken[call{e.Copy, e.Sender}], lacking[i] = row, event.AppendRow(lacking[i], row.Flags, row.Families, e.Bytes())

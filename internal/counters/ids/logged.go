@@ -1,14 +1,17 @@
 package ids
 
-import "example.com/velocity/internal/model/event"
+import (
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
+)
 
 // HasLogged reports whether a log entry has a row that makes another needless. It goes by the few latest copies in RAM,
 // so false proves nothing.
-func (x *Index) HasLogged(row *event.Row) bool {
+func (x *Index) HasLogged(row *event.Row, rules *record.Rules) bool {
 	id, other := row.Event.Copy.ID(), &x.scratch.waiting
 	includes := func(position uint64) bool {
 		b := x.rowAt(position, other)
-		return b != nil && b.Index != 0 && other.Includes(row)
+		return b != nil && b.Index != 0 && rules.Includes(&other.Row, row)
 	}
 	x.scratch.found, _ = x.table.find(x.scratch.found[:0], id)
 	for _, s := range x.scratch.found {

@@ -50,6 +50,20 @@ func (r *Rules) ShapeOf(record []byte) *Shape {
 	return r.Tagged(tag)
 }
 
+// Includes reports whether another row is the same call's copy of the event, and would add nothing to a row.
+func (r *Rules) Includes(row, other *event.Row) bool {
+	if !row.Includes(other) {
+		return false
+	}
+	a, b := row.Event.Version, other.Event.Version
+	for m := other.Families; m != 0 && a != b; m &= m - 1 {
+		if s := r.shapes[m.First()]; s == nil || s.Family.Since > min(a, b) {
+			return false
+		}
+	}
+	return true
+}
+
 // Key returns an event's key in the family of a slot. The shape is nil if that family is gone.
 func (r *Rules) Key(slot uint8, e *event.Event) (*Shape, event.Hash) {
 	s := r.shapes[slot%feature.MaxFamilies]

@@ -31,10 +31,11 @@ type Row struct {
 	Event    Event
 }
 
-// Includes reports whether another row is the same call's copy of the event, and asks no more of the shard than this one.
+// Includes reports whether another row is the same call's copy of the event, and asks no more of the shard than this one,
+// provided that its slots mean the same families under both rows' definitions.
 func (row *Row) Includes(other *Row) bool {
 	a, b := &row.Event, &other.Event
-	return a.Sender != 0 && a.Copy.Variant != 0 && a.Sender == b.Sender && a.Copy == b.Copy && a.Time == b.Time && a.Version == b.Version &&
+	return a.Sender != 0 && a.Copy.Variant != 0 && a.Sender == b.Sender && a.Copy == b.Copy && a.Time == b.Time &&
 		other.Families&^row.Families == 0 && other.Flags&^row.Flags&Home == 0
 }
 

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/testing/must"
 )
@@ -66,6 +67,28 @@ func TestAShardLogsNoDeliveryOfAnEventThatItHas(t *testing.T) {
 		if mend(); w.loggedRows(t) != rows {
 			t.Errorf("with offers %v late, %d rows were logged for %d", late, w.loggedRows(t), rows)
 		}
+	}
+}
+
+func TestAChangeOfFeaturesDoesNotHaveWaitingDeliveriesLoggedAgain(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{5 * time.Second, 90 * time.Second} {
+		w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Memory: 16 << 20})
+		mend := w.network.hinderKind(hindrance{kind: offerMessage, delay: late})
+		events, rows := w.plainEvents(300)
+		w.abandon(events, 0)
+		same := w.operator.edited(func(*feature.Feature) {})
+		added := &feature.Feature{Name: "of_no_event", Events: []string{"unused"}, By: same.Features[0].By, Window: feature.Hour, Bucket: feature.Minute}
+		wanted, err := feature.New(same.Fields, append(w.operator.edited(func(*feature.Feature) {}).Features, added), same.IDMemory)
+		must.Succeed(t, err)
+		w.operator.applyFeatures(wanted)
+		w.Run(late + 10*time.Second)
+		if mend(); w.loggedRows(t) != rows {
+			t.Errorf("with offers %v late, %d rows were logged for %d", late, w.loggedRows(t), rows)
+		}
+		w.operator.awaitRollout()
+		w.operator.applyFeatures(same) // which are all that the ledger knows
+		w.Run(5 * time.Second)
 	}
 }
 
