@@ -91,7 +91,11 @@ func (j *jobs) pace(p host.Priority) func() error {
 }
 
 func (s *Store) scan(p host.Priority) runs.Scan {
-	return runs.Scan{Priority: p, Rules: s.setting.Rules, Horizon: s.durableTime - auditSlack, Pace: s.jobs.pace(p)}
+	scan := runs.Scan{Priority: p, Rules: s.setting.Rules, Horizon: s.durableTime - auditSlack, Pace: s.jobs.pace(p)}
+	if p == host.Batch { // only such jobs merge exact runs
+		scan.Grain = s.catalog.current.Grain(s.Memory() / 8)
+	}
+	return scan
 }
 
 func (s *Store) foldJob(p host.Priority, base runs.Set) fold.Job {

@@ -35,7 +35,7 @@ func (l *steadyLoad) send(events int) (reads int64) {
 }
 
 // A restart leaves nothing in RAM but the runs' block indexes, and the filters that have room.
-func TestKnownBugTheRunsIndexesOutgrowTheMemory(t *testing.T) {
+func TestTheRunsIndexesStayWithinTheMemory(t *testing.T) {
 	t.Parallel()
 	const memory = 32 << 10
 	l := newSteadyLoad(t, memory, 1<<30)
@@ -51,7 +51,9 @@ func TestKnownBugTheRunsIndexesOutgrowTheMemory(t *testing.T) {
 	if err := fits(5000); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, "the runs' block indexes are outside the memory bound", fits(55_000))
+	if err := fits(55_000); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // A node that is overloaded serves as many events as it can do the work for. This counts one part of that work.

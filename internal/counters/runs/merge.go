@@ -51,7 +51,9 @@ func (s Set) Merge(scan Scan) (*Run, error) {
 		}
 	}
 	w := s[0].folder.NewWriter(scan.Priority, info, s.Sizes().Disk)
-	w.Pace = scan.Pace
+	if w.Pace = scan.Pace; info.Exact {
+		w.grain = max(scan.Grain, 1)
+	}
 	var indexes []uint64
 	var value []byte
 	w.Begin(IDs, counts[IDs])

@@ -65,7 +65,7 @@ func (r *Run) loadFilter(f vfs.File, t *table) error {
 		r.keepInRAM(t, t.filterSize)
 		return r.readChecked(f, t.filter, t.filterAt(), t.filterSum)
 	}
-	t.mapped = newMappedFilter(t.filterSize)
+	t.mapped = newMappedFilter(t.filterSize, t.grain())
 	var sum uint32
 	buffer := make([]byte, min(stepSize, t.filterSize))
 	for at := int64(0); at < t.filterSize; at += stepSize {
@@ -111,7 +111,7 @@ func (w *Writer) writeFilter(t *table) {
 func (w *Writer) writeFilterFromBlocks(t *table) {
 	w.flush()
 	w.run.size = w.written
-	t.mapped = newMappedFilter(t.filterSize)
+	t.mapped = newMappedFilter(t.filterSize, t.grain())
 	keys, room := cursor{run: w.run, table: t, file: w.file, readAhead: stepSize}, make(filter, pieceSize)
 	more := false
 	next := func() {

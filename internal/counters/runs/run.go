@@ -7,6 +7,7 @@ package runs
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 
 	"example.com/velocity/internal/model/codec"
@@ -71,6 +72,11 @@ type table struct {
 	filterSum  uint32
 }
 
+// endIndex takes the end of the last block, and gives up the index's spare room.
+func (t *table) endIndex(at int64) {
+	t.firsts, t.offsets = slices.Clone(t.firsts), slices.Concat(t.offsets, []int64{at})
+}
+
 // Confirmed returns the run as an exact one, retained once.
 func (r *Run) Confirmed() *Run {
 	exact := &Run{r.Info, r.contents}
@@ -133,7 +139,7 @@ func (r *Run) load(f vfs.File) (err error) {
 			t.firsts, t.offsets = append(t.firsts, in.Uint64()), append(t.offsets, at)
 			at += int64(in.Uvarint())
 		}
-		t.offsets = append(t.offsets, at)
+		t.endIndex(at)
 		if err := r.loadFilter(f, t); err != nil {
 			return err
 		}

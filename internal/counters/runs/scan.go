@@ -18,6 +18,8 @@ type Scan struct {
 	Pace func() error
 	// From is the least key that is visited.
 	From event.Hash
+	// Grain is that of a merge of exact runs. The recompute must be able to make a provisional one again just as it is.
+	Grain int
 }
 
 // bytesPerStep of values take about 100 µs, with a key counted as bytesPerKey more.

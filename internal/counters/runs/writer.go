@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// blockSize is where a block is closed, and so about what a look-up reads.
+	// blockSize is where a block of the finest grain is closed, and so about what a look-up reads.
 	blockSize = 4000
 	// stepSize is how much is written or scanned at once.
 	stepSize     = 256 << 10
@@ -40,6 +40,7 @@ type Writer struct {
 	begun Table
 	err   error
 
+	grain   int
 	block   []byte
 	lastKey uint64 // its high bits
 	buffer  []byte
@@ -60,7 +61,7 @@ func (f *Folder) NewWriter(p host.Priority, info Info, size int64) *Writer {
 // NewTrial starts a run that has no file. Matches takes the place of Finish.
 func NewTrial(info Info) *Writer {
 	r := &Run{info, new(contents)}
-	w := &Writer{Info: &r.Info, run: r}
+	w := &Writer{Info: &r.Info, run: r, grain: 1}
 	w.digest.Reset()
 	return w
 }
@@ -90,7 +91,7 @@ func (w *Writer) Begin(t Table, mostKeys int64) {
 // Add appends a key's value, which no read as of until or later needs.
 func (w *Writer) Add(key event.Hash, value []byte, until int64) {
 	t := w.table
-	if len(w.block) >= blockSize && key.Hi != w.lastKey {
+	if len(w.block) >= w.grain*blockSize && key.Hi != w.lastKey {
 		w.endBlock()
 	}
 	if len(w.block) == 0 {
@@ -119,7 +120,7 @@ func (w *Writer) endBlock() {
 func (w *Writer) endTable() {
 	if t := w.table; t != nil {
 		w.endBlock()
-		t.offsets = append(t.offsets, w.offset())
+		t.endIndex(w.offset())
 		w.writeFilter(t)
 	}
 }
