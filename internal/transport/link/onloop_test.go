@@ -34,11 +34,12 @@ func (s *script) End()                      { s.ends++ }
 // serve returns why the connection ended.
 func serve(tb testing.TB, c *Conn, answer func(frame []byte, send func([]byte)) error) <-chan error {
 	loop, s := startLoop(tb), &script{answer: answer}
-	ended, done := make(chan error, 1), make(chan struct{})
+	ended, begun, done := make(chan error, 1), make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
 		ended <- c.ServeOn(loop, func(send func([]byte)) Handler {
 			s.send = send
+			close(begun)
 			return s
 		})
 	}()
@@ -49,6 +50,7 @@ func serve(tb testing.TB, c *Conn, answer func(frame []byte, send func([]byte)) 
 			tb.Errorf("the handler was told of %d ends", ends)
 		}
 	})
+	receive(tb, begun)
 	return ended
 }
 

@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -37,8 +38,11 @@ func TestAConnectionWhosePacketsAreLostIsGivenUpSooner(t *testing.T) {
 		must.Succeed(t, dialled.socket.direct.raw.Control(func(fd uintptr) {
 			must.Succeed(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
 		}))
-		dialled.Send([]byte("frame"))
 		_, ended := collect(dialled)
+		for len(ended) == 0 { // a keep-alive from before may pass for the answer to the first
+			dialled.Send([]byte("frame"))
+			time.Sleep(checkEvery)
+		}
 		err := receive(t, ended)
 		dialled.mu.Lock()
 		defer dialled.mu.Unlock()
