@@ -301,6 +301,25 @@ func TestDamageToARunIsReportedAndGivesNoValue(t *testing.T) {
 	}
 }
 
+// An explanation can then ask another replica at once.
+func TestAValueThatIsSoughtInADamagedRunEndsWithTheError(t *testing.T) {
+	s := withRuns(t)
+	s.failed = func(error) {}
+	for _, path := range s.disk.Files(runsDir) {
+		must.Succeed(t, vfs.With(s.disk, path, func(f vfs.File) error {
+			_, err := f.WriteAt(slices.Repeat([]byte{1}, int(must.Get(f.Size()))), 0)
+			return err
+		}))
+	}
+	var row event.Row
+	must.Get(row.Decode(s.frameOf([]auth{{device: 1}}).Rows))
+	var failure error
+	s.LoggedValue(s.defs().Family(longSlot).Features[countBit], &row.Event, s.now, func(_ *int64, _ bool, err error) { failure = err })
+	if s.sim.Run(time.Second); !errors.Is(failure, vfs.ErrDamaged) {
+		t.Errorf("it ended with the error %v", failure)
+	}
+}
+
 func TestACrashAtAnyStepOfPublishingOpensWhole(t *testing.T) {
 	for steps, crashed := 0, true; crashed; steps++ {
 		for _, machineToo := range []bool{true, false} {

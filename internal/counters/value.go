@@ -11,12 +11,12 @@ import (
 
 // LoggedValue calls done with a feature's value over just the entries that are applied now, for the key of an event.
 // It is nil if it is empty or too large, if an erasure may have changed it, or if it is unsure until the next recompute.
-// done isn't called if the store is closed first.
-func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64, unsure bool)) {
+// done isn't called if the store is closed just as the value has been read.
+func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, done func(value *int64, unsure bool, err error)) {
 	job, tail := s.foldJob(host.Stream, s.catalog.current), s.stream.Pieces()
 	shape, key := job.Rules.Key(f.Slot, of)
 	if shape == nil {
-		done(nil, false)
+		done(nil, false, nil)
 		return
 	}
 	var values record.Values
@@ -24,6 +24,11 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 	only, doubts := newSuspects(0), s.setting.Doubts
 	only.noteKey(key, false)
 	s.jobs.start(host.Stream, job.Base, func() (_ runs.Set, err error) {
+		defer func() {
+			if err != nil {
+				s.Host.After(0, func() { done(nil, false, err) })
+			}
+		}()
 		var found inline.Corrected
 		if err := only.recount(&found, job, tail); err != nil {
 			return nil, err
@@ -35,13 +40,13 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 		return nil, err
 	}, func(runs.Set) {
 		if (values.Empty|values.Overflow|values.Unsure|doubtful)>>f.Bit&1 != 0 {
-			done(nil, values.Unsure>>f.Bit&1 != 0)
+			done(nil, values.Unsure>>f.Bit&1 != 0, nil)
 			return
 		}
 		value := values.Numbers[f.Bit]
 		if f.Kind >= feature.FirstSeen {
 			value = max(asOf-value, 0)
 		}
-		done(&value, false)
+		done(&value, false, nil)
 	})
 }

@@ -39,7 +39,7 @@ type Figure struct {
 // ReadFigure reads a feature's value over the applied log, and calls done once the log on disk reaches that far.
 // query has the fields of the key. It gives up silently after patience, or if the replica's files are closed.
 func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Duration, done func(*Figure, error)) {
-	if !in.member.Serving() || in.Defs == nil {
+	if !in.member.Serving() || in.Defs == nil || in.Counters.Retired() {
 		done(nil, ErrNotServing)
 		return
 	}
@@ -58,7 +58,11 @@ func (in *Inspector) ReadFigure(name string, query event.Event, patience time.Du
 		Feature: f, AsOf: asOf,
 		Positions: explain.Positions{Batch: stats.Batch, Stream: stats.Stream, Applied: stats.Applied},
 	}}
-	in.Counters.LoggedValue(f, &query, asOf, func(value *int64, unsure bool) {
+	in.Counters.LoggedValue(f, &query, asOf, func(value *int64, unsure bool, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
 		figure.Value, figure.Unsure = value, unsure
 		in.Waiters.Add(func() bool { return in.Saved >= stats.Applied }, expires, func() { done(figure, nil) })
 	})
