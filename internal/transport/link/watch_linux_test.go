@@ -33,7 +33,7 @@ func TestAnEndThatIsSlowToAnswerKeepsItsConnection(t *testing.T) {
 }
 
 func TestAConnectionWhosePacketsAreLostIsGivenUpSooner(t *testing.T) {
-	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
+	bareAndSecure(t, func(t *testing.T, dialled, _ *Conn) {
 		dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 		must.Succeed(t, dialled.socket.direct.raw.Control(func(fd uintptr) {
 			must.Succeed(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))

@@ -18,7 +18,8 @@ func threadTime() time.Duration {
 }
 
 func compute(d time.Duration) {
-	for end := threadTime() + d; threadTime() < end; {
+	for now, end := time.Duration(0), threadTime()+d; now < end; {
+		now = threadTime()
 	}
 }
 
