@@ -14,7 +14,7 @@ import (
 
 func TestAShortBenchmarkRecordsDrawsAndCleansUp(t *testing.T) {
 	if runtime.NumCPU() < 2 {
-		t.Skip("needs two cores")
+		t.Fatal("needs two cores")
 	}
 	data, out := t.TempDir(), t.TempDir()
 	bench := exec.CommandContext(t.Context(), "go", "run", ".", "ladder", "hot-key", "death", "priorities", "import", "state", "floor", "--dir", data, "--out", out,

@@ -51,7 +51,7 @@ The price is that a resume now depends on that replica's disk, as it does on eac
 
 A node trusted the files that it found at start, but `cp` doesn't sync. An outside checker rolled a folder back, started the node and later cut the power: the copy was torn
 under the running node, and counted as a lost disk. A start on an existing folder now syncs its file system, which is one call however many files there are.
-No test in the repository holds this, since the simulator's copies are durable.
+The simulator's copies are durable, so its test uses a real process.
 
 ## Telling a new shard from one that lost everything
 

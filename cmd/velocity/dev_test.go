@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
@@ -84,9 +85,7 @@ func devFolder(t *testing.T) string {
 // expectCount runs the printed curl command under an id, until it gets the count that is wanted.
 func (r *devRun) expectCount(t *testing.T, id string, want int) {
 	t.Helper()
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("curl isn't installed")
-	}
+	needs.Program(t, "curl")
 	devtest.Eventually(t, func() error {
 		reply, err := exec.Command("sh", "-c", strings.Replace(r.curl, "event-1", id, 1)).CombinedOutput()
 		must.Succeed(t, err)

@@ -12,11 +12,11 @@ import (
 func TestTheFunctionsAgreeWithARecount(t *testing.T) {
 	program, err := exec.LookPath("redis-server")
 	if err != nil {
-		t.Skip("needs redis-server on PATH")
+		t.Fatal("needs redis-server on PATH")
 	}
 	m, err := machine.Claim(t.Context(), 1)
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	f := &fleet{Options: Options{Machine: m, Program: program, Dir: t.TempDir()}}
 	defer func() { _ = f.stop() }() // the test removes the folder anyway

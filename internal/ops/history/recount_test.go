@@ -12,13 +12,12 @@ import (
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestDuckDBRecountsTheExportedBuckets(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("duckdb"); err != nil {
-		t.Skip("duckdb is not on the PATH; it is duckdb-cli on conda-forge")
-	}
+	needs.Program(t, "duckdb") // which is duckdb-cli on conda-forge
 	c := devtest.Start(t, devcluster.Options{Shards: 4, Nodes: 3, CloseAfter: 2 * time.Second})
 	n1, n2, n3 := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	live := traffic(1, 3000, liveAges...)

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"encoding/base64"
 	"fmt"
-	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -16,20 +15,14 @@ import (
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
 func findBrowser(t *testing.T) string {
 	t.Helper()
-	names := []string{"chromium", "chromium-browser", "google-chrome"}
-	for _, name := range names {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	t.Skipf("the page wasn't tested in a browser: none of %s is on PATH", strings.Join(names, ", "))
-	return ""
+	return needs.Program(t, "chromium", "chromium-browser", "google-chrome")
 }
 
 // A tab is a page in a headless browser of its own.

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/storage/simfs"
 	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // appendUnsynced leaves one group in a write that hangs, and another behind it.
@@ -171,7 +172,7 @@ func TestARealKillLosesNoRecord(t *testing.T) {
 	for round := range 5 {
 		w, err := witness.Open(dir, 0)
 		if errors.Is(err, witness.ErrUnavailable) {
-			t.Skip(err)
+			needs.Missing(t, err)
 		}
 		must.Succeed(t, err)
 		writer := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")

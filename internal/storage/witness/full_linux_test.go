@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 // The test runs itself again in namespaces of its own, where it can mount small file systems.
@@ -22,7 +24,7 @@ func TestAFullFolderIsPassedOver(t *testing.T) {
 			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 		}
 		if output, err := again.CombinedOutput(); again.ProcessState == nil {
-			t.Skip("this system gives no namespaces:", err)
+			needs.Missing(t, fmt.Errorf("this system gives no namespaces: %w", err))
 		} else if err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/needs"
 )
 
 func open(t *testing.T, dataDir string) *Witness { return openAs(t, dataDir, 0) }
@@ -15,7 +16,7 @@ func openAs(t *testing.T, dataDir string, member Member) *Witness {
 	t.Helper()
 	w, err := Open(dataDir, member)
 	if errors.Is(err, ErrUnavailable) {
-		t.Skip(err)
+		needs.Missing(t, err)
 	}
 	if err != nil {
 		t.Fatal(err)

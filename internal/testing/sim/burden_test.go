@@ -14,12 +14,16 @@ import (
 
 // plainCall makes a call that the ledger knows nothing of, on keys of its own.
 func (tr *traffic) plainCall(c *caller, n int, write bool, done func(*coordinator.Call)) {
+	tr.plainCallWithin(time.Second, c, n, write, done)
+}
+
+func (tr *traffic) plainCallWithin(timeout time.Duration, c *caller, n int, write bool, done func(*coordinator.Call)) {
 	b := new(event.Builder)
 	for field := range uint8(keyFields) {
 		b.SetIdentifier(field, tr.hash("plain", field, n))
 	}
 	b.SetInteger(amountField, 1)
-	call := &coordinator.Call{Map: c.layout, Write: write, Families: 1, Timeout: time.Second}
+	call := &coordinator.Call{Map: c.layout, Write: write, Families: 1, Timeout: timeout}
 	call.Event = b.Append(nil, tr.hasher, event.Head{ID: fmt.Sprint("plain", n), Time: tr.Wall(), Version: c.layout.Features.Version})
 	call.Done = func() { done(call) }
 	c.coordinator.Submit(call)

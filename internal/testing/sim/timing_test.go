@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+)
+
+// These judge simulated time, in which work takes none. So they hold the timers and the rounds of messages.
+
+func TestAReplyComesByItsTimeoutWhateverTheNodesDo(t *testing.T) {
+	for _, strike := range []fault{kill, pause, isolate, hangDisk} {
+		w := busyWorld(t, 3, 2)
+		w.awaitQuiet()
+		undo := []func(){strike(w.machines[0]), strike(w.machines[1])}
+		open, latest := 0, -time.Hour
+		for n := range 60 {
+			timeout, began := time.Millisecond<<(n%13), w.Now()
+			open++
+			w.traffic.plainCallWithin(timeout, w.callers[0], n, n%2 == 0, func(*coordinator.Call) {
+				open, latest = open-1, max(latest, w.Now()-began-timeout)
+			})
+			w.Run(50 * time.Millisecond)
+		}
+		if w.Run(5 * time.Second); open != 0 || latest < 0 || latest > time.Millisecond {
+			t.Errorf("%d calls are open, and the latest reply came %v after its timeout", open, latest)
+		}
+		for _, f := range undo {
+			f()
+		}
+	}
+}
+
+func TestAShardResumesWithinSecondsOfItsNodesReturn(t *testing.T) {
+	for name, strike := range map[string]func(*world){
+		"a power cut": func(w *world) {
+			for _, m := range w.machines {
+				m.cutPower()
+			}
+			w.Run(time.Minute)
+			for _, m := range w.machines {
+				m.start()
+			}
+		},
+		"an accepted risk": func(w *world) {
+			w.saboteur.loseDisks(w.machines[:2]...)
+			w.operator.acceptRisk(t, w.machines...)
+		},
+	} {
+		for seed := range uint64(4) {
+			w := calmWorldOf(t, Options{Seed: 1 + seed, Seats: 3, Nodes: 3, Shards: 1})
+			w.traffic.sendTraffic(w.Now() + time.Second)
+			w.Run(time.Second)
+			w.gentle = false
+			strike(w)
+			if !w.RunUntil(func() bool { return w.everyMachine(func(m *machine) bool { return m.node.Ready() }) }, 5*time.Second) {
+				t.Errorf("after %s, with seed %d, not every node is ready", name, w.Seed)
+			}
+		}
+	}
+}
