@@ -207,7 +207,7 @@ func (r *Replica) AcceptRisk() error { return r.member.AcceptRisk() }
 // ProposeDocument tries once to replace the shard's document.
 func (r *Replica) ProposeDocument(version uint64, document []byte) {
 	if r.core.Group != nil {
-		r.core.Propose(rollout.DocumentEntry(version, document))
+		r.core.Propose(r.state.Entry(version, document))
 	}
 }
 

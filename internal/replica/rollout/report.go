@@ -112,5 +112,5 @@ func (r *Rollout) advanceRollout(m *cluster.Map) {
 		return
 	}
 	r.proposedAt = now
-	r.Group.Propose(DocumentEntry(next.Version, next.Encode()))
+	r.Group.Propose(r.document.Entry(next.Version, next.Encode()))
 }

@@ -59,16 +59,11 @@ func New(c *core.Core, document *Document, backfill *Backfill, member *membershi
 	return &Rollout{Core: c, member: member.View(), leader: member, node: node, document: document, backfill: backfill}
 }
 
-// DocumentEntry returns an entry that replaces the shard's document.
-func DocumentEntry(version uint64, document []byte) []byte {
-	return append(entry.Encode(entry.Document, version), document...)
-}
-
 // ApplyDocument takes only a later version, so of two proposals made from one version the first wins.
 // After an accepted risk it takes only an entry.Renewal.
 // If it reports true, the owner must put the document into effect.
 func (r *Rollout) ApplyDocument(kind byte, body *codec.Reader) (replaced bool) {
-	version, document := body.Uvarint(), body.Rest()
+	version, document := body.Uvarint(), r.document.whole(body.Rest())
 	if version <= r.document.Version || !json.Valid(document) || kind != entry.Renewal && r.member.State().Risk != 0 {
 		return false
 	}

@@ -10,6 +10,6 @@ func (r *Rollout) dateUpgrade(m *cluster.Map) {
 	if now, agreed := r.Host.Now(), r.member.AgreedTime(); agreed != 0 && now-r.proposedAt >= reportEvery {
 		next := m.Next()
 		next.Features, r.proposedAt = m.Features.EndRespelling(agreed), now
-		r.Group.Propose(DocumentEntry(next.Version, next.Encode()))
+		r.Group.Propose(r.document.Entry(next.Version, next.Encode()))
 	}
 }

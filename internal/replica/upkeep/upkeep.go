@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
@@ -53,7 +54,7 @@ func (u *Upkeep) Tick() {
 	if agreed := u.member.AgreedTime(); u.Group.Leading() && u.Time != 0 && agreed-u.Time > stampEvery {
 		u.Group.Propose(entry.BeginRows(agreed))
 	}
-	if u.Defs != nil {
+	if u.Defs != nil || u.Shard == cluster.Control && u.Files.Log.Sealable() {
 		u.trimLog()
 	}
 }
@@ -66,13 +67,22 @@ func (u *Upkeep) SaveForStream() {
 	}
 }
 
-// trimLog drops what can no longer affect a figure, and seals a file that is due.
+// expiry returns a job that drops what can no longer affect a figure. The control shard keeps all its entries.
+func (u *Upkeep) expiry() func() error {
+	if u.Shard == cluster.Control {
+		return func() error { return nil }
+	}
+	log, before, keepFrom := u.Files.Log, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
+	return func() error { return log.Expire(before, keepFrom) }
+}
+
+// trimLog lets the log expire, and seals a file that is due.
 func (u *Upkeep) trimLog() {
-	open, before, keepFrom := u.Files, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
+	open, expire := u.Files, u.expiry()
 	u.trimming = true
 	seals := func() bool { return open.Log.Sealable() && !open.Space.NearlyFull() }
 	open.Jobs.Run(host.Batch, func() error {
-		if err := open.Log.Expire(before, keepFrom); err != nil || !seals() {
+		if err := expire(); err != nil || !seals() {
 			return err
 		}
 		return open.Log.Seal(func() { open.Host.Pace(host.Batch) })

@@ -15,9 +15,13 @@ func (l *Log) Sealable() bool {
 }
 
 // nextToSeal returns the oldest loose file, if it is committed and old enough. A busy log has none, and is written once.
+// In a log without a time, any age will do.
 func (l *Log) nextToSeal(v *view) (i int, ok bool) {
 	i = v.nextLoose
-	return i, i >= 0 && v.end(i) <= v.state.Commit+1 && v.full[i].time <= v.state.Time-l.options.SealAfter.Milliseconds()
+	if i < 0 || v.end(i) > v.state.Commit+1 {
+		return i, false
+	}
+	return i, v.state.Time == 0 || v.full[i].time <= v.state.Time-l.options.SealAfter.Milliseconds()
 }
 
 // Seal rewrites the oldest sealable file without its padding, states and overwritten entries.

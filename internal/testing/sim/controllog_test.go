@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 // mustChangeMap returns once a node has the changed map.
@@ -46,11 +44,9 @@ func TestErasuresDoNotPileUpInTheControlLog(t *testing.T) {
 		})
 	}
 	w.Run(15 * time.Second)
-	var piledUp error
 	if log, one := m.node.Replica(cluster.Control).Status().LogBytes, int64(len(m.node.Map().Encode())); log > 6*one {
-		piledUp = fmt.Errorf("the control log has %d bytes, and the map %d", log, one)
+		t.Errorf("the control log has %d bytes, and the map %d", log, one)
 	}
-	knownbug.Shows(t, "erasures grow the control log quadratically", piledUp)
 	away.start()
 	w.awaitHealth("after the erasures")
 	m.kill() // the one that was away must now vote, and have the whole map
