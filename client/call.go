@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -108,7 +109,7 @@ func (call *Call) upgrade() {
 
 func (call *Call) finish() {
 	sent, reply := &call.sent, &call.Reply
-	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: reply.Features[:0], Warnings: call.request.Warnings}
+	*reply = Reply{AsOf: time.UnixMilli(sent.AsOf), Features: slices.Grow(reply.Features[:0], call.request.AnswerCount()), Warnings: call.request.Warnings}
 	if sent.Write {
 		reply.Outcome, reply.Duplicate, reply.Time = sent.Outcome, sent.Duplicate, time.UnixMilli(call.request.Time)
 	}

@@ -13,8 +13,12 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// probeKeys is how many made-up keys the probes read: enough to spread over the shards, and too few to fill their memory.
-const probeKeys = 1024
+const (
+	// probeKeys is how many made-up keys the probes read: enough to spread over the shards, and too few to fill their memory.
+	probeKeys = 1024
+	// probeAgainAfter is the pause while the request's names are declared, and the shards are still taking them in.
+	probeAgainAfter = 20 * time.Millisecond
+)
 
 // A doubt is a request that is a mistake by this client's map or clock. A caller drops such a request, and the map may be old or
 // the clock wrong. So the client first reads a made-up key, which replicas answer only if both are right, and then judges again.
@@ -29,9 +33,13 @@ type doubt struct {
 }
 
 func (d *doubt) start() {
-	d.sent = coordinator.Call{Map: d.call.sent.Map, Timeout: clusterTimeout(d.call.Timeout), Done: d.judge, Upgrade: d.prepareProbe}
+	d.sent = coordinator.Call{Map: d.call.sent.Map, Timeout: d.timeLeft(), Done: d.judge, Upgrade: d.prepareProbe}
 	d.prepareProbe()
 	d.client.cluster.Submit(&d.sent)
+}
+
+func (d *doubt) timeLeft() time.Duration {
+	return max(clusterTimeout(d.call.Timeout)-time.Since(d.call.started), 1)
 }
 
 func (d *doubt) prepareProbe() {
@@ -41,24 +49,30 @@ func (d *doubt) prepareProbe() {
 
 // judge follows the probe's answer, which may have brought a newer map.
 func (d *doubt) judge() {
-	call, hasher := d.call, d.client.cluster.Hasher()
+	call := d.call
 	call.sent.Map = newer(d.sent.Map, d.client.cluster.Map())
 	if d.sent.Unanswered() {
-		d.refuse()
+		d.refuse(d.sent.Values.At(d.sent.Map.Features.Features[0].Index).Reason)
 		return
 	}
-	var err error
-	if d.event != nil {
-		err = call.request.Record(call.sent.Map.Features, hasher, d.event, d.sent.AsOf)
-	} else {
-		err = call.request.Read(call.sent.Map.Features, hasher, d.query)
-	}
-	if err != nil {
+	switch err, upcoming := d.prepare(call.sent.Map.Features), call.sent.Map.Upcoming; {
+	case err == nil:
+		d.client.submit(call, d.event != nil, d.timeLeft())
+	case upcoming == nil || d.prepare(upcoming) != nil:
 		call.Reply = Reply{Features: call.Reply.Features[:0], Mistake: err}
 		call.Done(call)
-		return
+	case d.timeLeft() > 2*probeAgainAfter:
+		time.AfterFunc(probeAgainAfter, d.start)
+	default:
+		d.refuse(answer.CatchingUp)
 	}
-	d.client.submit(call, d.event != nil, max(clusterTimeout(call.Timeout)-time.Since(call.started), 1))
+}
+
+func (d *doubt) prepare(defs *feature.Set) error {
+	if d.event != nil {
+		return d.call.request.Record(defs, d.client.cluster.Hasher(), d.event, d.sent.AsOf)
+	}
+	return d.call.request.Read(defs, d.client.cluster.Hasher(), d.query)
 }
 
 func newer(a, b *cluster.Map) *cluster.Map {
@@ -68,16 +82,15 @@ func newer(a, b *cluster.Map) *cluster.Map {
 	return a
 }
 
-// refuse gives the probe's reason for every feature that the request is known to concern.
-func (d *doubt) refuse() {
+// refuse gives a reason for every feature that the request is known to concern.
+func (d *doubt) refuse(reason answer.Reason) {
 	call, reply := d.call, &d.call.Reply
-	probed := d.sent.Values.At(d.sent.Map.Features.Features[0].Index)
 	*reply = Reply{AsOf: time.UnixMilli(d.sent.AsOf), Features: reply.Features[:0]}
 	if d.event != nil {
 		reply.Outcome, reply.Time = Refused, time.UnixMilli(cmp.Or(d.event.Time, reply.AsOf).UnixMilli())
 	}
 	for _, name := range d.features(call.sent.Map.Features) {
-		reply.Features = append(reply.Features, Feature{Name: name, Status: answer.Unavailable, Reason: probed.Reason})
+		reply.Features = append(reply.Features, Feature{Name: name, Status: answer.Unavailable, Reason: reason})
 	}
 	call.observe = d.client.observe
 	call.end()

@@ -146,6 +146,7 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	time.Sleep(mapSpreads)
 	report := struct {
 		*featuresPlan
 		admin.Rollout
@@ -172,7 +173,6 @@ func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map,
 			return nil, errors.New("another feature file was applied before this one's backfill had ended")
 		}
 	}
-	time.Sleep(mapSpreads)
 	return m, nil
 }
 

@@ -47,7 +47,7 @@ func (s *server) grpcAuthorizer() func(token string, write bool) (*client.Client
 		case write && !caller.Role.Includes(security.Record):
 			return nil, grpcapi.ErrForbidden
 		default:
-			return s.clients.of(caller.Name), nil
+			return s.accounts.of(caller.Name).Client, nil
 		}
 	}
 }

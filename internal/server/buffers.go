@@ -12,8 +12,6 @@ import (
 	"example.com/velocity/internal/transport/security"
 )
 
-const noMemory = "this caller's requests in progress take all the memory that it may have; try again"
-
 // newBuffers returns the memory for callers' requests in progress, out of a node's bound.
 func newBuffers(memory int64, hasTokens bool) *quota.Quota {
 	return quota.New(max(memory/8, 32<<20), hasTokens)
@@ -22,12 +20,12 @@ func newBuffers(memory int64, hasTokens bool) *quota.Quota {
 // buffered has a large request wait, unread, until its caller has memory for it.
 func (s *server) buffered(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if need := httpapi.MemoryFor(r); need > 0 {
-			share := s.buffers.For(s.callerOf(r).Name)
+		account := s.accountOf(r)
+		if need, share := account.MemoryFor(r), account.Memory; need > 0 {
 			ctx, cancel := context.WithTimeout(r.Context(), readTimeout/2)
 			defer cancel()
 			if !share.Await(ctx, need) {
-				s.refuseAsBusy(w, r, noMemory)
+				s.refuseAsBusy(w, r, httpapi.ErrNoMemory.Error())
 				return
 			}
 			defer share.Return(need)

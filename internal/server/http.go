@@ -38,7 +38,7 @@ func (s *server) newWebServer(requests *client.Client, others *admin.Client, rpc
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		s.Log.Warn("HTTP requests will cost more than they should", "error", err)
 	}
-	api := httpapi.New(func(r *http.Request) *client.Client { return s.clients.of(s.callerOf(r).Name) }, express)
+	api := httpapi.New(s.accountOf, express)
 	api.Rejected = s.noteRejected
 	web := &http.Server{
 		Handler:        s.limited(s.multiplexed(rpc, s.routes(api, others))),
@@ -97,7 +97,7 @@ type expressCaller struct {
 
 func (c expressCaller) Socket() *poller.Socket { return c.conn.polled }
 
-func (c expressCaller) Admit(host, authorization string, write bool) *client.Client {
+func (c expressCaller) Admit(host, authorization string, write bool) *httpapi.Account {
 	role := security.Read
 	if write {
 		role = security.Record
@@ -106,7 +106,7 @@ func (c expressCaller) Admit(host, authorization string, write bool) *client.Cli
 	if c.server.judge(c.conn, caller, role, claims{host: host}) != nil {
 		return nil
 	}
-	return c.server.clients.of(caller.Name)
+	return c.server.accounts.of(caller.Name)
 }
 
 func (c expressCaller) Return(unread []byte, readBy time.Time) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/server/grpcapi"
+	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -51,7 +52,7 @@ func (s *server) multiplexed(rpc, web http.Handler) http.Handler {
 		case share.Take(need):
 			defer share.Return(need)
 		default:
-			s.refuseAsBusy(w, r, noMemory)
+			s.refuseAsBusy(w, r, httpapi.ErrNoMemory.Error())
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -87,7 +87,7 @@ type server struct {
 	node     *node.Node // the loop's
 	operator node.Operator
 	pool     atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
-	clients  *clients
+	accounts *accounts
 	quiet    *quietLog
 	buffers  *quota.Quota // the memory for callers' requests
 }
@@ -251,11 +251,13 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	coordinators := pool.New(pool.Options{Own: ownMap, TLS: s.peerTLS, From: s.id}, ownMap(), event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)
 	coordinators.Adopt(ownMap()) // one may have come just now
-	s.clients = newClients(coordinators, s.metrics.ObserveReply)
-	requests := s.clients.of(anonymous)
+	s.accounts = newAccounts(coordinators, s.buffers, s.metrics.ObserveReply)
+	requests := s.accounts.of(anonymous).Client
 	others := admin.NewClient("", s.peerTLS, "")
 	others.ClusterID = func() string { return ownMap().ID }
-	rpc := grpcapi.New(requests, grpcapi.Options{Authorize: s.grpcAuthorizer(), Ready: s.ready, Memory: s.grpcShare, Rejected: s.noteRejected})
+	rpc := grpcapi.New(requests, grpcapi.Options{
+		Authorize: s.grpcAuthorizer(), Ready: s.ready, Memory: s.grpcShare, RequestBytes: s.accounts.requestBytes, Rejected: s.noteRejected,
+	})
 	web := s.newWebServer(requests, others, rpc)
 
 	port := newPort(listener, s.Credentials, newPlaces(descriptorLimit(), s.Memory, s.Credentials != nil), s.serveLink, s.quiet)

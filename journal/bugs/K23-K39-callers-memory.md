@@ -17,4 +17,4 @@ Peak resident memory of one of three nodes with `--memory 512MiB`, one run each:
 
 **Tests.** `server.OneTokensStreamsAreBoundedAndLeaveRoomForOthers`, `server.StalledUploadsAreBounded`, `server.OneTokenCannotTakeAllConnections`.
 
-**Still open.** The charges are estimates, and batches of up to 16 KiB are bounded only through their connections. [One token's flood of calls](late-2-slow-shard-fills-the-window.md) has its own entry.
+**Limits.** The charges are estimates. [Two kinds of batch](s2-clients-1-2-batches-passed-the-memory.md) escaped them at first. [One token's flood of calls](late-2-slow-shard-fills-the-window.md) has its own entry.

@@ -149,6 +149,9 @@ func (r *Request) planRead(names []string) {
 	}
 }
 
+// AnswerCount returns how many features Answers yields.
+func (r *Request) AnswerCount() int { return len(r.answers) }
+
 // Answers yields the features of the reply in the order of the definitions, given the cluster's values by Feature.Index.
 func (r *Request) Answers(values *answer.Values, asOf int64) iter.Seq2[*feature.Feature, answer.Value] {
 	return func(yield func(*feature.Feature, answer.Value) bool) {

@@ -11,15 +11,17 @@ type Quota struct {
 	size int64
 	fair bool
 
-	mu    sync.Mutex
-	free  int64
-	held  map[string]int64
-	freed chan struct{} // closed at the next Return; nil unless someone waits
+	mu        sync.Mutex
+	free      int64
+	held      map[string]int64
+	oversized map[string]bool          // whether a caller holds such an amount
+	turns     map[string]chan struct{} // held by the first of a caller's that wait
+	freed     chan struct{}            // closed at the next Return; nil unless someone waits
 }
 
 // New returns a quota. Of a fair one, nobody gets more than is left for the others: a lone caller half, and each of two a third.
 func New(size int64, fair bool) *Quota {
-	return &Quota{size: size, fair: fair, free: size, held: map[string]int64{}}
+	return &Quota{size: size, fair: fair, free: size, held: map[string]int64{}, oversized: map[string]bool{}, turns: map[string]chan struct{}{}}
 }
 
 // A Share is one caller's use of a quota.
@@ -40,13 +42,22 @@ func (s Share) Take(amount int64) bool {
 
 func (s Share) takeLocked(amount int64) bool {
 	q := s.quota
+	amount, oversized := q.counted(amount)
 	left := q.free - amount
-	if left < 0 || q.fair && q.held[s.caller]+amount > left {
+	if left < 0 || oversized && q.oversized[s.caller] || q.fair && q.held[s.caller]+amount > left {
 		return false
 	}
 	q.free = left
-	q.held[s.caller] += amount
+	if q.held[s.caller] += amount; oversized {
+		q.oversized[s.caller] = true
+	}
 	return true
+}
+
+// counted cuts an amount to a quarter of the quota, since more might never be free. A caller gets one such amount at a time.
+func (q *Quota) counted(amount int64) (_ int64, oversized bool) {
+	most := max(q.size/4, 1)
+	return min(amount, most), amount > most
 }
 
 // TakeSpare is Take for what the caller can do without. It leaves most of the quota for what callers need.
@@ -56,8 +67,15 @@ func (s Share) TakeSpare(amount int64) bool {
 	return s.quota.free-amount >= s.quota.size/4*3 && s.takeLocked(amount)
 }
 
-// Await is Take that waits for room until ctx ends.
+// Await is Take that waits for room until ctx ends. A caller's are served in the order of their coming.
 func (s Share) Await(ctx context.Context, amount int64) bool {
+	turn := s.turn()
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return false
+	}
 	for q := s.quota; ; {
 		q.mu.Lock()
 		if s.takeLocked(amount) {
@@ -77,12 +95,25 @@ func (s Share) Await(ctx context.Context, amount int64) bool {
 	}
 }
 
+func (s Share) turn() chan struct{} {
+	q := s.quota
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.turns[s.caller] == nil {
+		q.turns[s.caller] = make(chan struct{}, 1)
+	}
+	return q.turns[s.caller]
+}
+
 // Return gives back what was taken.
 func (s Share) Return(amount int64) {
 	q := s.quota
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.free += amount
+	amount, oversized := q.counted(amount)
+	if q.free += amount; oversized {
+		delete(q.oversized, s.caller)
+	}
 	if q.held[s.caller] -= amount; q.held[s.caller] == 0 {
 		delete(q.held, s.caller)
 	}

@@ -12,27 +12,32 @@ import (
 	"example.com/velocity/internal/platform/quota"
 )
 
-// What calls are charged against their caller's memory.
+// What calls are charged against their caller's memory, besides their requests.
 const (
-	callBytes    = 16 << 10
-	requestBytes = 4 << 10 // on a stream
-	// streamBytes covers a stream's unread input, its unwritten replies and its first requests.
-	streamBytes = streamWindow + 64<<10 + slotsAtOnce*requestBytes
+	callBytes   = 12 << 10
+	streamBytes = streamWindow + 64<<10 // its unread input and its unwritten replies
 )
 
 var errNoMemory = status.Error(codes.Unavailable, "this caller's calls and streams take all the memory that it may have; try again")
 
 type shareKey struct{}
 
+// A slotCharge is whom a stream's further slots are charged to, and how much for slotsAtOnce.
+type slotCharge struct {
+	share  quota.Share
+	amount int64
+}
+
 // charge admits a call before any of it is read, and holds its memory until it ends.
 func (o Options) charge(ctx context.Context, call *tap.Info) (context.Context, error) {
-	amount := int64(streamBytes)
-	switch call.FullMethodName {
-	case pb.VelocityService_Record_FullMethodName, pb.VelocityService_Counts_FullMethodName, grpc_health_v1.Health_Check_FullMethodName:
-		amount = callBytes
-	}
 	if o.Memory == nil {
 		return ctx, nil
+	}
+	slots := slotsAtOnce * o.RequestBytes()
+	amount := streamBytes + slots
+	switch call.FullMethodName {
+	case pb.VelocityService_Record_FullMethodName, pb.VelocityService_Counts_FullMethodName, grpc_health_v1.Health_Check_FullMethodName:
+		amount = callBytes + o.RequestBytes()
 	}
 	share, err := o.Memory(ctx, tokenOf(ctx))
 	switch {
@@ -42,18 +47,18 @@ func (o Options) charge(ctx context.Context, call *tap.Info) (context.Context, e
 		return ctx, errNoMemory
 	}
 	context.AfterFunc(ctx, func() { share.Return(amount) })
-	return context.WithValue(ctx, shareKey{}, share), nil
+	return context.WithValue(ctx, shareKey{}, slotCharge{share, slots}), nil
 }
 
-// chargeSpare takes more memory until the call ends, if there is plenty.
-func chargeSpare(ctx context.Context, amount int64) bool {
-	share, limited := ctx.Value(shareKey{}).(quota.Share)
+// chargeSlots takes the memory for more slots until the stream ends, if there is plenty.
+func chargeSlots(ctx context.Context) bool {
+	slots, limited := ctx.Value(shareKey{}).(slotCharge)
 	if !limited {
 		return true
 	}
-	if !share.TakeSpare(amount) {
+	if !slots.share.TakeSpare(slots.amount) {
 		return false
 	}
-	context.AfterFunc(ctx, func() { share.Return(amount) })
+	context.AfterFunc(ctx, func() { slots.share.Return(slots.amount) })
 	return true
 }

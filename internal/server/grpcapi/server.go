@@ -54,6 +54,8 @@ type Options struct {
 	Ready func() bool
 	// Memory returns what a call with a token is charged to, or refuses it for now. Nil sets no limit.
 	Memory func(ctx context.Context, token string) (quota.Share, error)
+	// RequestBytes goes with Memory, and returns what one request in flight and its reply take.
+	RequestBytes func() int64
 	// Rejected, unless nil, is told of each event (write) or read that is turned down as a mistake.
 	Rejected func(mistake error, write bool)
 }

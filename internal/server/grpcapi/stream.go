@@ -71,7 +71,7 @@ func (s *stream) addSlots() {
 
 // begin waits for a slot, and reports false if the stream takes no more requests.
 func (s *stream) begin() bool {
-	if len(s.free) == 0 && s.slots < maxUnanswered && chargeSpare(s.rpc.Context(), slotsAtOnce*requestBytes) {
+	if len(s.free) == 0 && s.slots < maxUnanswered && chargeSlots(s.rpc.Context()) {
 		s.addSlots()
 	}
 	<-s.free

@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -44,24 +46,10 @@ func (r route) maxBody() int64 {
 	return jsonbody.MaxSize
 }
 
-// MemoryFor returns the most that serving a request may take, or zero for one that is small or will be refused unread.
-func MemoryFor(r *http.Request) int64 {
-	const leastEvent, callBytes = 32, 3 << 10
-	route, size := routeOf(r.URL.Path), r.ContentLength
-	switch {
-	case size < 0:
-		size = route.maxBody()
-	case size <= maxPlainBody || size > route.maxBody():
-		return 0
-	}
-	if route != batchRoute {
-		return 2 * size
-	}
-	return 2*size + min(size/leastEvent, maxBatchEvents)*callBytes
-}
-
 // An exchange turns the body of one request into that of its reply, and is reused for the next.
 type exchange struct {
+	account  *Account
+	charged  int64 // of its memory
 	route    route
 	items    []*item
 	mistake  error // in a batch as a whole
@@ -94,28 +82,47 @@ func (x *exchange) release() {
 		it.exchange, it.id = nil, ""
 		items.Put(it)
 	}
+	if x.charged > 0 {
+		x.account.Memory.Return(x.charged)
+	}
 	clear(x.items)
-	x.items, x.mistake, x.answered = x.items[:0], nil, nil
+	x.items, x.mistake, x.answered, x.account, x.charged = x.items[:0], nil, nil, nil, 0
 	exchanges.Put(x)
 }
 
 // start calls answered, perhaps before it returns, once finish may be called. The body must not change until then.
-func (x *exchange) start(cluster *client.Client, route route, p parameters, body []byte, answered func()) {
+// A request that is paid for was charged before it was read.
+func (x *exchange) start(account *Account, route route, p parameters, body []byte, paid bool, answered func()) {
 	decoder := decoders.Get().(*jsonbody.Decoder)
-	x.route, x.answered = route, answered
+	x.account, x.route, x.answered = account, route, answered
 	x.pending.Store(1)
-	bodies := [][]byte{body}
-	if route == batchRoute {
-		if bodies, x.mistake = decoder.Batch(body, maxBatchEvents); x.mistake != nil {
-			bodies = nil
-		}
+	if route != batchRoute {
+		x.startItems(decoder, [][]byte{body}, p)
+		return
+	}
+	bodies, err := decoder.Batch(body, maxBatchEvents)
+	if x.mistake = err; err != nil || paid || x.charge(len(bodies)) {
+		x.startItems(decoder, bodies, p)
+		return
+	}
+	go x.startLater(decoder, bodies, p)
+}
+
+func (x *exchange) startLater(decoder *jsonbody.Decoder, bodies [][]byte, p parameters) {
+	p.timeout = x.awaitMemory(p.timeout)
+	x.account.Client.Together(func() { x.startItems(decoder, bodies, p) })
+}
+
+func (x *exchange) startItems(decoder *jsonbody.Decoder, bodies [][]byte, p parameters) {
+	if x.mistake != nil {
+		bodies = nil
 	}
 	for _, body := range bodies {
 		it := items.Get().(*item)
 		it.exchange, it.call.Strict, it.call.Timeout = x, p.strict, p.timeout
 		x.items = append(x.items, it)
 		x.pending.Add(1)
-		if it.mistake = it.start(cluster, decoder, body); it.mistake != nil {
+		if it.mistake = it.start(x.account.Client, decoder, body); it.mistake != nil {
 			x.endOne()
 		}
 	}
@@ -132,6 +139,9 @@ func (x *exchange) endOne() {
 // finish appends the reply, and ends the exchange.
 func (x *exchange) finish(dst []byte, rejected Rejected) (body []byte, status int) {
 	defer x.release()
+	if errors.Is(x.mistake, ErrNoMemory) {
+		return append(appendError(dst, "overloaded", "", ErrNoMemory.Error()), '\n'), http.StatusServiceUnavailable
+	}
 	rejected.note(x.mistake, x.route)
 	for _, it := range x.items {
 		rejected.note(cmp.Or(it.mistake, it.call.Reply.Mistake), x.route)
@@ -150,7 +160,10 @@ func (x *exchange) finish(dst []byte, rejected Rejected) (body []byte, status in
 // appendResults answers a batch, whose events are each stored or turned down on their own.
 func (x *exchange) appendResults(dst []byte) (body []byte, status int) {
 	dst, status = append(dst, `{"results":[`...), http.StatusOK
-	for _, it := range x.items {
+	for i, it := range x.items {
+		if i == 1 { // the rest are much like the first, and growing by steps would leave four times their size in garbage
+			dst = slices.Grow(dst, len(x.items)*len(dst)*9/8)
+		}
 		var own int
 		if dst, own = it.appendReply(appendComma(dst)); own != http.StatusOK {
 			status = http.StatusMultiStatus

@@ -18,8 +18,8 @@ import (
 type Caller interface {
 	// Socket returns the socket under the connection, and under its TLS.
 	Socket() *poller.Socket
-	// Admit returns the client that serves a request with these headers, or nil if it may not read, or also write.
-	Admit(host, authorization string, write bool) *client.Client
+	// Admit returns the account that serves a request with these headers, or nil if it may not read, or also write.
+	Admit(host, authorization string, write bool) *Account
 	// Return gives the connection back to net/http, with the bytes that were read from it and not served.
 	// The request that they begin must be whole by readBy.
 	Return(unread []byte, readBy time.Time)

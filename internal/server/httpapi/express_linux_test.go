@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/platform/poller"
 	"example.com/velocity/internal/server/apitest"
@@ -27,7 +26,7 @@ import (
 // A rig is net/http and Express, as a node joins them. It is their listener too.
 type rig struct {
 	net.Listener
-	caller   *client.Client
+	caller   *httpapi.Account
 	express  *httpapi.Express
 	accepted chan net.Conn
 	slowly   atomic.Int32 // requests that net/http served
@@ -41,7 +40,7 @@ type rigConn struct {
 
 func (c *rigConn) Socket() *poller.Socket { return c.Conn.(*poller.Socket) }
 
-func (c *rigConn) Admit(_, authorization string, write bool) *client.Client {
+func (c *rigConn) Admit(_, authorization string, write bool) *httpapi.Account {
 	if authorization == "reader" && write {
 		return nil
 	}
@@ -72,13 +71,13 @@ func (r *rig) Accept() (net.Conn, error) {
 func newRig(t *testing.T, cluster *apitest.Cluster, timeout time.Duration) *rig {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Succeed(t, err)
-	r := &rig{Listener: listener, caller: cluster.Client(), accepted: make(chan net.Conn)}
-	r.express, err = httpapi.NewExpress(r.caller, httpapi.ExpressOptions{
+	r := &rig{Listener: listener, caller: &httpapi.Account{Client: cluster.Client()}, accepted: make(chan net.Conn)}
+	r.express, err = httpapi.NewExpress(r.caller.Client, httpapi.ExpressOptions{
 		Caller: func(c net.Conn) httpapi.Caller { return c.(*rigConn) }, ReadTimeout: timeout, IdleTimeout: timeout,
 		FrameGap: time.Millisecond,
 	})
 	must.Succeed(t, err)
-	handler := httpapi.New(func(*http.Request) *client.Client { return r.caller }, r.express)
+	handler := httpapi.New(func(*http.Request) *httpapi.Account { return r.caller }, r.express)
 	go http.Serve(r, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) { //nolint:errcheck // ends with the test
 		r.slowly.Add(1)
 		handler.ServeHTTP(w, request)

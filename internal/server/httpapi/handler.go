@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"example.com/velocity/api"
-	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator/intake"
 )
 
@@ -23,9 +22,9 @@ const (
 
 // A Handler coordinates requests through a cluster.
 type Handler struct {
-	clientOf func(*http.Request) *client.Client
-	express  *Express
-	Rejected Rejected
+	accountOf func(*http.Request) *Account
+	express   *Express
+	Rejected  Rejected
 }
 
 // Rejected is told of each event (write) or read that is turned down as a mistake. It may be nil.
@@ -38,8 +37,8 @@ func (tell Rejected) note(mistake error, route route) {
 }
 
 // New returns a handler. Unless express is nil, it takes over each connection that has made a plain request.
-func New(clientOf func(*http.Request) *client.Client, express *Express) Handler {
-	return Handler{clientOf: clientOf, express: express}
+func New(accountOf func(*http.Request) *Account, express *Express) Handler {
+	return Handler{accountOf: accountOf, express: express}
 }
 
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -71,8 +70,9 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 		writeJSON(w, status, append(body, '\n'))
 		return
 	}
-	cluster, x, answered := h.clientOf(r), newExchange(), make(chan struct{})
-	cluster.Together(func() { x.start(cluster, route, parameters, scratch.request.Bytes(), func() { close(answered) }) })
+	account, x, answered := h.accountOf(r), newExchange(), make(chan struct{})
+	paid := r.ContentLength < 0 || r.ContentLength > maxPlainBody
+	account.Client.Together(func() { x.start(account, route, parameters, scratch.request.Bytes(), paid, func() { close(answered) }) })
 	<-answered
 	var status int
 	scratch.body, status = x.finish(scratch.body[:0], h.Rejected)

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"example.com/velocity/client"
 	"example.com/velocity/internal/platform/poller"
 )
 
@@ -39,7 +38,7 @@ type session struct {
 	ended    bool // nothing more will be read
 	served   int  // how much of input the exchange is for
 	exchange *exchange
-	cluster  *client.Client // for the request that was last admitted
+	account  *Account // for the request that was last admitted
 
 	// A caller nearly always repeats these.
 	query, host, authorization string
@@ -75,7 +74,7 @@ func (s *session) serve() {
 			go s.leave()
 		case verdict == plain && len(s.input) >= h.size+h.bodySize:
 			s.served, s.exchange = h.size+h.bodySize, newExchange()
-			s.exchange.start(s.cluster, h.route, s.parameters, s.input[h.size:s.served], s.onAnswer)
+			s.exchange.start(s.account, h.route, s.parameters, s.input[h.size:s.served], false, s.onAnswer)
 		case s.ended, s.isOverdue(), len(s.input) == 0 && s.express.closing.Load():
 			s.close()
 		case !s.letGo():
@@ -124,8 +123,8 @@ func (s *session) admit(h *head) bool {
 			return false
 		}
 	}
-	s.cluster = s.caller.Admit(s.host, s.authorization, h.route != countsRoute)
-	return s.cluster != nil
+	s.account = s.caller.Admit(s.host, s.authorization, h.route != countsRoute)
+	return s.account != nil
 }
 
 // reply runs on a goroutine of the cluster's client, so it leaves anything more than one write to another.
