@@ -22,4 +22,4 @@ The replay's reply has `erasing` for the erased key's features.
 
 **What it doesn't cover.** An import gives every row a time, and one that is dated after the erasure is a new event.
 
-**Tests.** `sim.AnErasedEventThatIsSentAgainWithoutItsTimeStaysErased`, whose callers start with an old map, and `velocity.AnErasedCardStaysGone`. They replace a test of the counters alone, which never see such a copy now.
+**Tests.** `sim.AnErasedEventThatIsSentAgainWithoutItsTimeStaysErased`, whose callers start with an old map, `sim.OneShardTellsAReplayFromANewEventWhileTheOtherIsDown` and `velocity.AnErasedCardStaysGone`. They replace a test of the counters alone, which never see such a copy now.

@@ -16,6 +16,7 @@ import (
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 // exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
@@ -418,4 +419,40 @@ func TestAnErasedEventThatIsSentAgainWithoutItsTimeStaysErased(t *testing.T) {
 		}
 		x.expect("after a new event", 64, 127, 2)
 	})
+}
+
+func TestOneShardTellsAReplayFromANewEventWhileTheOtherIsDown(t *testing.T) {
+	w := calmWorld(t, 6, 2)
+	x := newErasure(w)
+	x.erase()
+	x.awaitOffDisk()
+	layout := w.newestMap()
+	b, head := x.payment(x.card, 1)
+	var e event.Event
+	must.Succeed(t, e.Decode(b.Append(nil, w.hasher, head)))
+	parts := layout.Split(nil, &e)
+	if len(parts) != 2 {
+		t.Fatal("the card and the device are on one shard")
+	}
+	w.gentle = false
+	for _, id := range layout.Shard(parts[0].Shard).Seats[:2] {
+		w.machines[id-1].kill()
+	}
+	w.Run(2 * time.Second)
+	send := func(amount, deviceSpend int64, outcome answer.Outcome) {
+		r, done := new(request), false
+		b, head := x.payment(x.card, amount)
+		r.Map, r.Write, r.Timeout, r.Done, head.Time = layout, true, time.Second, func() { done = true }, w.Wall()
+		w.traffic.encode(r, b, head)
+		newCaller(w).coordinator.Submit(&r.Call)
+		w.mustAwait("the answer", func() bool { return done })
+		if got := r.Values.At(featuresPerKey + spend); r.Outcome != outcome || got != (answer.Value{Status: answer.OK, Value: deviceSpend}) {
+			t.Errorf("payment %d is %s, and its device has %+v", amount, r.Outcome, got)
+		}
+	}
+	send(1, 63, answer.Stored) // without the card, it doesn't need the card's shard
+	send(64, 127, answer.Unknown)
+	w.awaitHealth("after the outage")
+	w.examiner.heal()
+	x.expect("after the outage", 64, 127, 2)
 }
