@@ -1,12 +1,19 @@
 package membership
 
-import "example.com/velocity/internal/replica/message"
+import (
+	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/message"
+)
 
-// diverged tells the joiner with this Raft id that its log isn't the shard's.
-type diverged uint64
+// diverged tells the replica with a Raft id that its log isn't the shard's.
+type diverged struct {
+	id uint64
+	// founding says that the sender is about to resume the shard. No entry can then tell a holder that it has lost its seat.
+	founding bool
+}
 
 func (m diverged) Append(dst []byte) []byte {
-	return message.Append(dst, message.DivergedKind, uint64(m))
+	return message.Append(dst, message.DivergedKind, m.id, entry.Flag(m.founding))
 }
 
 // sharesHistory checks that what a joiner has applied is a prefix of this log. It isn't after an operator resumed the
@@ -20,7 +27,7 @@ func (l *seating) sharesHistory(p *peer) bool {
 	} else if !known || term == p.appliedTerm {
 		return true
 	}
-	l.Send(p.node, diverged(p.id))
+	l.Send(p.node, diverged{id: p.id})
 	return false
 }
 
@@ -31,7 +38,7 @@ func (roll rollCall) turnAwayDiverged() (found bool) {
 	for _, p := range roll.present[1:] {
 		term, known := roll.Group.TermOf(p.applied)
 		if p.end.before(own.end) && (known && term != p.appliedTerm || p.applied > own.end.index) {
-			roll.Send(p.node, diverged(p.id))
+			roll.Send(p.node, diverged{id: p.id, founding: true})
 			found = true
 		}
 	}

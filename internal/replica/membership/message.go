@@ -20,7 +20,7 @@ func Decode(kind byte, r *codec.Reader) Message {
 	case message.BeatKind:
 		return decodeBeat(r)
 	case message.DivergedKind:
-		return diverged(r.Uvarint())
+		return diverged{r.Uvarint(), r.Bool()}
 	case message.BallotKind:
 		return ballot{message.ReadTerm(r), logEnd{r.Uvarint(), r.Uvarint()}, r.Bool()}
 	case message.GrantKind:
@@ -92,7 +92,7 @@ func (g grant) receive(m *Member, from cluster.NodeID) bool {
 }
 
 func (d diverged) receive(m *Member, _ cluster.NodeID) bool {
-	if s := &m.self; uint64(d) == s.id && s.seat == noSeat {
+	if s := &m.self; d.id == s.id && (s.seat == noSeat || d.founding && !m.elections.led(s.Host.Now())) {
 		s.owner.Diverged()
 	}
 	return false

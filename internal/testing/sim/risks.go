@@ -25,12 +25,14 @@ func (sab *saboteur) runRisks() {
 	for round := 0; round < roundsOfRisk && len(sab.report.Broken) == 0; round++ {
 		sab.report.Faults++
 		sab.work()
+		sab.letLogsExpire()
 		if !sab.settle() {
 			return
 		}
 		behind, firstDoomed := pick(sab, sab.machines...), len(sab.ledger.groups)
 		behind.kill()
 		sab.work()
+		sab.letLogsExpire()
 		away := sab.strand(behind)
 		sab.Run(longestRequest)
 		sab.ledger.forfeitFrom(firstDoomed)
@@ -45,6 +47,17 @@ func (sab *saboteur) runRisks() {
 		sab.work()
 		sab.settle()
 		stop()
+	}
+}
+
+// letLogsExpire does so now and then, in a run with Leaps.
+func (sab *saboteur) letLogsExpire() {
+	if sab.Leaps && sab.chance(0.6) {
+		sab.Run(longestRequest)
+		sab.leap(3 * 26 * time.Hour)
+		sab.Run(3 * time.Second)
+		sab.work()
+		sab.Run(25 * time.Second) // logs are trimmed only every ten seconds
 	}
 }
 

@@ -37,6 +37,7 @@ func TestSeeds(t *testing.T) {
 		"ruin3": {Seats: 3, Moves: true, Ruin: true}, "ruin5": {Seats: 5, Ruin: true},
 		"older3": {Seats: 3, Ruin: true, OlderDisks: true}, "older5": {Seats: 5, Ruin: true, OlderDisks: true},
 		"risks3": {Seats: 3, Risks: true, Features: true}, "risks6": {Seats: 3, Nodes: 6, Risks: true, Features: true},
+		"expired3": {Seats: 3, Risks: true, Leaps: true, Features: true}, "expired6": {Seats: 3, Nodes: 6, Risks: true, Leaps: true, Features: true},
 		"unreadable3": {Seats: 3, Unreadable: true}, "unreadable5": {Seats: 5, Unreadable: true, Moves: true},
 		"cramped3": {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
 	} {
