@@ -10,6 +10,9 @@ Each erasure logged the whole map, with every earlier tombstone, and saved it ag
 That alone would only halve the growth. But the states are waste once their file is full, and sealing drops them, as on any quiet shard. The control log was never sealed, since that waited for a log time. No entry is dropped, so nothing changes for Raft or the resume.
 
 **Cost.** Each erasure still writes the whole state, and sends the whole map, so the active file holds up to 32 MiB of states. The entries that earlier releases logged stay.
+After 2,000 single erasures on three real nodes, a control folder had 27 MiB, and 131 with `fcd9a36`.
+
+**A wrong turn.** We also dropped a proposal whose version the replica had passed. Three scenarios failed, which looked like the luck of their seeds. But they use such a proposal as an entry that changes nothing.
 
 **Tried first.** Dropping all but the last full file, with a seat that is further behind starting from the leader's state, as after expiry. That bounded the log, and was taken back for what it uncovered:
 

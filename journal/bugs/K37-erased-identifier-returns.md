@@ -11,7 +11,7 @@ An export with neither events nor tombstones stays empty.
 
 **A field under another name.** An erasure names a field, so a restore with `--column` kept an identifier that the same backup's note erased.
 A mark is the identifier's second hash plus an offset for the field's name, so the import shifts it to the new name. Nothing says which field a tombstone is for, so it adds a shifted copy of every one, for each renamed identifier.
-Those count towards the cluster's limit, and a restore that passes it is refused. The originals stay, so if two fields swap names, a value is erased from both.
+Those count towards the cluster's limit, and a restore that passes it is refused. The originals stay, so [a name that the backup has is refused](s2-restore-2-3-renamed-fields.md).
 
 Beside it, a field that took another's column kept the gap of its own name. After a swap it was `ok` where the source had lacked that column. It now waits like any new field.
 

@@ -128,7 +128,10 @@ func (e *rowEncoder) takeNote(j *job, from jsonbody.Provenance) (transfer.Export
 	if err != nil {
 		return exported, err
 	}
-	note := noteFor(exported, e.defs, e.source)
+	note, err := noteFor(exported, e.defs, e.source)
+	if err != nil {
+		return exported, err
+	}
 	j.notes = append(j.notes, note)
 	j.gaps.Add(note.Gaps)
 	by := provenanceBy(exported, e.clusterID)

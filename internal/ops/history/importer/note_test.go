@@ -167,7 +167,11 @@ func TestABadNoteStopsTheImport(t *testing.T) {
 
 func TestAnErasureFollowsItsFieldToAnotherName(t *testing.T) {
 	t.Parallel()
-	source := startWithRows(t, 1)
+	source := historytest.Start(t, "secret")
+	source.Map.Features = must.Get(featurefile.Parse("features.yaml", []byte(`
+fields: {card: key, ip: ip, country: label}
+features: [{name: auths, events: [auth], by: [card], window: 1h}]`)))
+	must.Get(Run(t.Context(), optionsFor(t, source, manyRows(1))))
 	before := exported(t, source, export.Options{Format: export.Parquet})
 	mark := source.Hasher.Marker().MarkIn("card", source.Hasher.Identifier([]byte("c0")))
 	source.Map.Tombstones = event.TombstoneList{}.With(event.Tombstone{Mark: mark, At: time.Now().UnixMilli()})
@@ -175,7 +179,7 @@ func TestAnErasureFollowsItsFieldToAnotherName(t *testing.T) {
 	erasedAs := func(field string) bool {
 		restored := historytest.Start(t, "secret")
 		o := optionsFor(t, restored, after, before)
-		o.Reading.Source.Rename = map[string]string{"card": field, field: "card"}
+		o.Reading.Source.Rename = map[string]string{"card": field}
 		if report, err := Run(t.Context(), o); err != nil || report.Loaded != 2 {
 			t.Fatalf("got %+v, %v, and %d tombstones", report, err, restored.Map.Tombstones.Len())
 		}
@@ -190,6 +194,29 @@ func TestAnErasureFollowsItsFieldToAnotherName(t *testing.T) {
 		if !erasedAs(field) {
 			t.Errorf("the card isn't erased as %s", field)
 		}
+	}
+}
+
+func TestAColumnDoesNotTakeTheNameOfAFieldThatMayHaveErasures(t *testing.T) {
+	t.Parallel()
+	source, restored := startWithRows(t, 1), historytest.Start(t, "secret")
+	mark := source.Hasher.Marker().MarkIn("device", source.Hasher.Identifier([]byte("c0")))
+	source.Map.Tombstones = event.TombstoneList{}.With(event.Tombstone{Mark: mark, At: time.Now().UnixMilli()})
+	o := optionsFor(t, restored, exported(t, source, export.Options{Format: export.Parquet}))
+	o.Reading.Source.Rename = map[string]string{"card": "device", "device": "card"}
+	if _, err := Run(t.Context(), o); err == nil || !strings.Contains(err.Error(), "a name that the export doesn't have") || restored.Map.Tombstones.Len() > 0 {
+		t.Errorf("got %v, and %d tombstones", err, restored.Map.Tombstones.Len())
+	}
+}
+
+func TestAFieldWhoseColumnIsLoadedUnderAnotherNameWaits(t *testing.T) {
+	t.Parallel()
+	source, restored := startWithRows(t, 1), historytest.Start(t, "secret")
+	o := optionsFor(t, restored, exported(t, source, export.Options{Format: export.Parquet}))
+	o.Complete, o.Reading.Source.Rename = true, map[string]string{"card": "device", "device": "merchant"}
+	o.Reading.Source.Ignore = []string{"merchant"}
+	if _, err := Run(t.Context(), o); err != nil || !waits(t, restored) {
+		t.Errorf("got %v, and the card's hour waits: %v", err, waits(t, restored))
 	}
 }
 

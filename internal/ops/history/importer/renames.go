@@ -61,18 +61,30 @@ func columnsOf(ctx context.Context, in input, o source.Options, whole bool) ([]s
 }
 
 // noteFor follows the fields of an export that are loaded under other names. Their erasures go with them.
-// What the note says of a name that another's column has taken no longer holds, so that field counts as new.
-func noteFor(exported transfer.ExportNote, defs *feature.Set, o source.Options) control.Note {
-	var taken []string
+// What the note says of a name that a column has left or taken no longer holds, so that field counts as new.
+func noteFor(exported transfer.ExportNote, defs *feature.Set, o source.Options) (control.Note, error) {
+	var changed []string
 	tombstones := exported.Tombstones
 	for _, from := range slices.Sorted(maps.Keys(exported.Kinds)) {
-		if role, _ := o.Role(from); role >= 0 && o.Name(role) != from {
-			taken = append(taken, o.Name(role))
-			if kind := defs.Fields[role].Type; kind != feature.Integer && kind != feature.Label {
-				tombstones = slices.Concat(tombstones, exported.Tombstones.Renamed(from, o.Name(role)))
-			}
+		role, _ := o.Role(from)
+		if role < 0 || o.Name(role) == from {
+			continue
 		}
+		to := o.Name(role)
+		if changed = append(changed, from, to); tombstones.Len() == 0 || !isHashed(defs.Fields[role].Kind()) {
+			continue
+		}
+		if isHashed(exported.Kinds[to]) { // no tombstone says which field it is for, so those of that name can't be left out
+			return control.Note{}, fmt.Errorf("the export has erasures, and a field %s of its own, so %s would lose the values that were erased there. "+
+				"Load it under a name that the export doesn't have", to, from)
+		}
+		tombstones = slices.Concat(tombstones, exported.Tombstones.Renamed(from, to))
 	}
 	exported.Tombstones = tombstones
-	return exported.For(defs, func(field string) bool { return o.Ignores(field) || slices.Contains(taken, field) })
+	return exported.For(defs, func(field string) bool { return o.Ignores(field) || slices.Contains(changed, field) }), nil
+}
+
+// isHashed takes a field's kind, or nothing for no field.
+func isHashed(kind string) bool {
+	return kind != "" && kind != string(feature.Integer) && kind != string(feature.Label)
 }
