@@ -22,6 +22,8 @@ const (
 	outagePatience = 250 * time.Millisecond
 	// With more calls than this in flight, none waits for a shard that has been in trouble for outagePatience.
 	manyCalls = 96
+	// A replica that has stepped aside takes up to 300 ms to miss a peer and serve again, and a retry may come longestPause later.
+	stepBackWithin = 500 * time.Millisecond
 	// renewAfter is when a call takes a new as_of, before replicas refuse it as too old.
 	renewAfter = 3 * time.Second
 	timerGrain = time.Millisecond
@@ -59,7 +61,8 @@ func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
 	if call.Write && s.unwritableSince != 0 {
 		trouble = max(trouble, now-s.unwritableSince)
 	}
-	crowdsOut := len(c.active) > manyCalls && trouble > outagePatience
+	mayStepBack := p.refusal == wire.NotServing && trouble <= stepBackWithin
+	crowdsOut := len(c.active) > manyCalls && trouble > outagePatience && !mayStepBack
 	outage := trouble > outageAfter && now-call.began > outagePatience
 	return p.askedAt == 0 && (crowdsOut || outage)
 }

@@ -26,3 +26,23 @@ If it does get that map, it has no line, and showed a healthy cluster without a 
 `server.AStalledExportDoesNotKeepAReplicaClosed` failed once while its process was being paused at random: the export ended without a reason.
 It filled the disk, and took the node's being unready for a sign that the replica had closed. But a full disk makes a node unready before any write has failed, and
 the test could make room again first. It now makes syncs fail, and waits until that replica has closed. It still hangs without the interruption that it tests.
+
+## A rolling restart beside a replica that is behind
+
+`growth.RollingRestartFlagsNothing` failed twice while the machine's disk was slow. Each time five writes with a timeout of 5 s ended as `unknown` and `catching_up`, after about 400 ms.
+
+**Cause,** in the product. A replica that is half a second behind steps aside while the other two serve. When one of those stops, it takes up to 300 ms to miss it.
+But a caller with over 96 calls in flight gave a shard up after 250 ms. The simulator showed the same with disks that took up to 700 ms, and nothing with 400.
+
+**Fix.** A caller waits 500 ms for a shard of which a replica says that it is catching up. Our first version waited that long for any shard in trouble,
+and `coordinator.WritesThatAShardCannotStoreDoNotPileUpThoughItAnswersReads` failed. A replica could instead notice at once that a link has closed, but a frozen peer closes none.
+
+**Cost.** While a shard really is down and one of its replicas is catching up, a busy caller's calls for it wait 250 ms longer, once.
+
+**Test.** `sim.AStopBesideAReplicaThatIsBehindFailsNoCall` stops the peer at ten moments between two beats. Five of them failed before.
+
+## The fault test's 90 s
+
+`faulttest.ShortRun` takes 23 s alone, and took up to 76 s beside the other packages on a busy machine. With two suites at once, or a stalled disk, it was ended at its limit of 90 s.
+We first blamed the `syncfs` at each start, which took up to 11 s where an `fsync` took 0.07. But a build that synced only its own files took as long: 69 and 139 s, against 71 and 138.
+All this was before background threads got their share of a core.

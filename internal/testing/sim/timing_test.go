@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/model/answer"
 )
 
 // These judge simulated time, in which work takes none. So they hold the timers and the rounds of messages.
@@ -57,6 +58,31 @@ func TestAShardResumesWithinSecondsOfItsNodesReturn(t *testing.T) {
 			if !w.RunUntil(func() bool { return w.everyMachine(func(m *machine) bool { return m.node.Ready() }) }, 5*time.Second) {
 				t.Errorf("after %s, with seed %d, not every node is ready", name, w.Seed)
 			}
+		}
+	}
+}
+
+// The replica has stepped aside, and takes a moment to notice that it is needed. A busy caller must outwait that.
+func TestAStopBesideAReplicaThatIsBehindFailsNoCall(t *testing.T) {
+	for phase := time.Duration(0); phase < 100*time.Millisecond; phase += 10 * time.Millisecond { // against the beats
+		s := newStage(t, 3)
+		behind, outcomes, sent := s.followers[0], map[answer.Outcome]int{}, 0
+		sendFor := func(span time.Duration) {
+			for range span / time.Millisecond {
+				sent++
+				s.traffic.plainCallWithin(5*time.Second, s.callers[0], sent, true, func(c *coordinator.Call) { outcomes[c.Outcome]++ })
+				s.Run(time.Millisecond)
+			}
+		}
+		mend := s.network.hinderKind(hindrance{to: behind, kind: raftMessage})
+		if sendFor(time.Second + phase); behind.node.Ready() {
+			t.Fatal("the replica hasn't stepped aside")
+		}
+		s.followers[1].kill()
+		sendFor(time.Second)
+		mend()
+		if s.Run(5 * time.Second); outcomes[answer.Stored] != sent {
+			t.Errorf("with the stop %v later, %d calls ended as %v", phase, sent, outcomes)
 		}
 	}
 }
