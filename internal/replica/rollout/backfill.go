@@ -78,8 +78,8 @@ type pass struct {
 	rowRule
 	maxRows    int
 	gap        bool
-	step       int                 // the size of a full list
-	rows       []delivery.RowLists // by shard
+	step       int          // the size of a full list
+	rows       []rowsByKind // by shard
 	unanswered int
 }
 
@@ -108,6 +108,16 @@ func backfillRule(defs *feature.Set, logTime int64) rowRule {
 	return rule
 }
 
+type rowsByKind [delivery.Backfill + 1]delivery.RowLists
+
+// kindOf is Delivery for a call's unconfirmed event. Each of its shards offers that, and a leader logs only the deliveries that it lacks.
+func kindOf(row *event.Row) delivery.OfferKind {
+	if row.Flags&event.Forward != 0 && row.Event.Sender != 0 {
+		return delivery.Delivery
+	}
+	return delivery.Backfill
+}
+
 func (r *Rollout) startPass(p *replayer, end uint64) {
 	layout, rule := r.Layout(), backfillRule(r.Defs, r.Time)
 	if p.step == refilledStep {
@@ -115,7 +125,7 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 	}
 	next := &pass{
 		after: p.read, through: end, layout: layout, rowRule: rule, maxRows: cmp.Or(r.PassRows, passRows),
-		step: delivery.BulkStep(r.Counters.Memory()), rows: make([]delivery.RowLists, len(layout.Shards)),
+		step: delivery.BulkStep(r.Counters.Memory()), rows: make([]rowsByKind, len(layout.Shards)),
 	}
 	open, first := r.Files, !p.begun
 	open.Jobs.Run(host.Stream, func() error {
@@ -156,7 +166,7 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 		e.Version = p.layout.Features.Version
 		for _, part := range parts {
 			slim = e.AppendSlim(slim[:0], p.layout.Features.Needs(part.Families))
-			p.rows[part.Shard].Add(0, part.Families, slim, p.step, 0)
+			p.rows[part.Shard][kindOf(row)].Add(0, part.Families, slim, p.step, 0)
 		}
 		offered += len(parts)
 		return nil
@@ -203,10 +213,13 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 		}
 	}
 	next.unanswered = 1
-	for shard, lists := range next.rows {
-		for _, rows := range lists {
-			next.unanswered++
-			r.node.Offer(cluster.ShardID(shard), delivery.Offer{Definitions: p.version, Kind: delivery.Backfill, Rows: rows}, wanted, done)
+	for shard := range next.rows {
+		for kind, lists := range next.rows[shard] {
+			for _, rows := range lists {
+				next.unanswered++
+				offer := delivery.Offer{Definitions: p.version, Kind: delivery.OfferKind(kind), Rows: rows}
+				r.node.Offer(cluster.ShardID(shard), offer, wanted, done)
+			}
 		}
 	}
 	answered()

@@ -92,6 +92,25 @@ func TestAChangeOfFeaturesDoesNotHaveWaitingDeliveriesLoggedAgain(t *testing.T) 
 	}
 }
 
+func TestABackfillLogsAnUnconfirmedEventOnce(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 3, Memory: 16 << 20})
+	events, rows := w.plainEvents(300)
+	w.abandon(events, 0)
+	w.Run(5 * time.Second)
+	changed := false
+	w.operator.applyFeatures(w.operator.edited(func(f *feature.Feature) {
+		if !changed && f.Of == "" && len(f.Where) == 0 {
+			f.By, changed = slices.Repeat(f.By, 2), true
+		}
+	}))
+	w.mustAwait("the backfill", func() bool { return w.newestMap().Features.Backfilling })
+	w.operator.awaitRollout()
+	if added := w.loggedRows(t) - rows; added != int64(len(events)) {
+		t.Errorf("it logged %d rows for %d events", added, len(events))
+	}
+}
+
 func TestDeliveriesLeaveRoomForLiveWrites(t *testing.T) {
 	t.Parallel()
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 6, Shards: 2, Memory: 512 << 10})
