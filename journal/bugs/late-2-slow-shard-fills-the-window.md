@@ -28,9 +28,10 @@ A coordinator counts the calls that wait for each shard, by caller. A node gives
 | `--memory 384MiB`, both at one node | 80% | 100% |
 | `--memory 384MiB`, the scorer at another node | 100% | 87% |
 
-The script of late-2 stored all 1,600 events in two runs. Those of s1-callers-1 and 2, s1-clients-3 and 4 and stress-2 passed.
+The script of late-2 stored all 1,600 events in three runs. Those of s1-callers-1 and 2, s1-clients-3 and 4 and stress-2 passed.
 
-**Cost.** Two atomic additions for each shard of a call, and a map look-up for each HTTP or gRPC request. There is no new lock, and flows allocate only as a backlog grows. Throughput wasn't measured apart from these runs.
+**Cost.** Two atomic additions for each shard of a call, and a map look-up for each HTTP or gRPC request. There is no new lock, and flows allocate only as a backlog grows.
+With 25,000 events a second offered to three nodes with 8 shards, on a busy machine, the median of 17 runs stored 10,400 a second before and 10,700 after. Both had runs of under 5,000. Throughput below overload wasn't measured.
 Calls in flight can exceed the window by about a half. Under overload, calls for different shards may leave in another order than they came.
 
 **Tests.** `pool.OneCallersFloodGetsNoOtherCallersCallRefused` and `pool.CallsThatWaitForASlowShardGetNoOtherShardsCallRefused` fail with all calls in one flow, and the idle case of `coordinator.TimeoutsHoldACallerBackOnlyIfNoShardOnOtherNodesKeepsUp` failed before.
