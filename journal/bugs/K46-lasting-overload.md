@@ -21,6 +21,9 @@ The rate itself is a ratio of two timings, and the simulator charges no time for
 Under a steady load on 10,000 devices and as many cards, with 1 MiB, the second 5,000 events took 4,638 reads of runs, and the eighth 22,757. With 64 MiB they took 37 and 67.
 With 2,000 of each, the reads didn't rise.
 
+Once [background threads were no longer niced](K69-starved-threads-stopped-the-node.md), one run went from 33,400 to 12,700 a second, with 1,013 `unknown` and a peak of 137 MiB.
+The run just before it, without that change, went from 13,600 to 11,200, with 23,898 `unknown` and 144 MiB. So the sag is still there.
+
 **Cost.** A stream that is late competes with requests, so their latency rises before any is refused.
 
 **Tests.** `sim.AStreamThatRequestsStarveCatchesUpAtTheirPriority` (3,155 of 8,000 stored) and `coordinator.ACallIsRefusedThoughOneReplicaDeclinesLater` failed before.

@@ -63,6 +63,4 @@ In a shortened run of K22's script, a node of 64 MiB had 39 MiB of its own after
 The parts have `inline.RecordsThatGrowTogetherLeaveLittleUnused`, `ids.ScoringStoredEventsLeavesNothingBehind`, `ids.TheIndexOwnsUpToItsHistories`,
 `runs.FiltersWithoutRoomAreTheSameAndStayInTheirFiles` and `counters.ASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit`.
 
-One more is expected to fail:
-
-- `counters.KnownBugTheRunsIndexesOutgrowTheMemory` gives a store 32 KiB, since a real node's share would need many GB of runs. Restarted and idle, with 9.6 MB of runs, it takes 59,624 bytes by its own count.
+The runs' block indexes [were bounded later](K55-indexes-outgrew-the-memory.md).

@@ -43,5 +43,5 @@ While a node is saturated, `cover.Missing` goes through all waiting notices each
 `coordinator.OnlyProbesGoToAnOverloadedShardUntilOneIsStored`, `coordinator.ManySlowCallsAreSentAgainOnlyOnceTheyAreOvertaken` and `coordinator.ACallThatTimedOutIsInFlightUntilItIsAnsweredOrGivenUp`.
 `pool.TheWindowClosesWhileCallsTimeOutAndOpensAgain` tests new code.
 
-`sim.KnownBugASeventeenthNodeSlowsDeliveries` is expected to fail. After 6,000 unconfirmed events on 64 shards, deliveries go on for 0.4 s of simulated time with 16 nodes, and for 3.9 s with 17.
+The rests past 16 nodes [were shortened later](K20-large-clusters-rested-after-overload.md). After 6,000 unconfirmed events on 64 shards, deliveries went on for 0.4 s of simulated time with 16 nodes, and for 3.9 s with 17.
 With the rest set to zero that was 1.3 s, and the bug no longer showed. The minutes that hundreds of shards would take aren't simulated.
