@@ -34,7 +34,7 @@ A feature that stayed `correcting` for 137 s waited for the recompute, which was
 
 The fault test and the growth tests pass together on two cores, but that day they did without the fix too. With four busy processes on those cores, the short fault test timed out with and without it.
 In repeats, most of its stalls found nodes waiting for the disk, which other work had saturated. One was in the sync of the whole file system that a start makes.
-One of three such repeats never finished, and one of two runs of the growth tests failed, with no replica serving. I didn't rule out other causes than the disk.
+One of three such repeats gave up after 312 s, having failed `available`, and one of two runs of the growth tests failed, with no replica serving. I didn't rule out other causes than the disk.
 
 **Tests.** These failed before: `realhost.ABatchJobGetsOnBesideABusyThread` (6 ms of a core beside a rival's 500, now about 250),
 `sim.AChangeOfFeaturesDoesNotHaveWaitingDeliveriesLoggedAgain` (1,328 rows for 482) and `sim.ABackfillLogsAnUnconfirmedEventOnce` (482 for 300).
