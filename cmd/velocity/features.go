@@ -140,7 +140,7 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 		plan.printText()
 	}
 	m, err := plan.client.ApplyFeatures(ctx, plan.file, c.Yes)
-	if err == nil && !c.NoWait {
+	if err == nil {
 		m, err = c.awaitRollout(ctx, m, plan)
 	}
 	if err != nil {
@@ -160,20 +160,21 @@ func (c *featuresApplyCommand) Run(ctx context.Context) error {
 }
 
 func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map, plan *featuresPlan) (_ *cluster.Map, err error) {
-	var shown uint8
-	for rollout := admin.DescribeRollout(m, plan.clock.Now()); rollout.UnderWay; rollout = admin.DescribeRollout(m, plan.clock.Now()) {
+	maps := poller{flags: c.clusterFlags}
+	for shown := uint8(0); m.LatestFeatures().Matches(plan.wanted); {
+		rollout := admin.DescribeRollout(m, plan.clock.Now())
+		if !rollout.UnderWay || c.NoWait {
+			return m, nil
+		}
 		if rollout.Percent != shown && len(rollout.Backfilling) > 0 && !c.JSON {
 			fmt.Printf("Backfilling: %d%%\n", rollout.Percent)
 		}
 		shown = rollout.Percent
-		if m, err = c.awaitNewerMap(ctx, m); err != nil {
+		if m, err = maps.poll(ctx, m); err != nil {
 			return nil, err
 		}
-		if !m.LatestFeatures().Matches(plan.wanted) {
-			return nil, errors.New("another feature file was applied before this one's backfill had ended")
-		}
 	}
-	return m, nil
+	return nil, errors.New("another feature file was applied before this one's backfill had ended")
 }
 
 func printRollout(r admin.Rollout) {

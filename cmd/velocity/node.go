@@ -3,18 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
-	"time"
 
-	"github.com/dustin/go-humanize/english"
-
-	"example.com/velocity/internal/control"
-	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
-)
-
-const (
-	departurePoll = 250 * time.Millisecond
-	mapTimeout    = 2 * time.Second
 )
 
 type nodeCommand struct {
@@ -25,7 +15,7 @@ type nodeCommand struct {
 }
 
 func (*nodeCommand) Help() string {
-	return `A node joins with "velocity serve --join". A change that would cost a shard its majority, or put a majority in one zone, is refused. Once accepted, a change goes on even if the command is interrupted.
+	return `A node joins with "velocity serve --join". A change that would cost a shard its majority, or put a majority in one zone, is refused. Once accepted, a change goes on even if the command is interrupted. It exits 1 if another command calls the change off or takes its place.
 
 Examples:
 
@@ -56,78 +46,34 @@ func (c *undrainCommand) Run(ctx context.Context) error { return c.change(ctx, a
 func (c *removeCommand) Run(ctx context.Context) error  { return c.change(ctx, admin.Remove, "") }
 func (c *replaceCommand) Run(ctx context.Context) error { return c.change(ctx, admin.Replace, c.With) }
 
-// A nodeReport says how far a node's departure has got.
-type nodeReport struct {
-	Name    string            `json:"name"`
-	Member  bool              `json:"member"`
-	Leaving cluster.Departure `json:"leaving,omitempty"`
-	Seats   int               `json:"seats"`
-}
-
-func reportOn(m *cluster.Map, name string) nodeReport {
-	if n := m.NodeNamed(name); n != nil {
-		return nodeReport{name, true, n.Leaving, control.SeatsHeld(m)[n.ID]}
-	}
-	return nodeReport{Name: name}
-}
-
-func (r nodeReport) underWay() bool {
-	return r.Leaving == cluster.Removing || r.Leaving == cluster.Draining && r.Seats > 0
-}
-
-func (r nodeReport) String() string {
-	switch seats := english.Plural(r.Seats, "seat", ""); {
-	case !r.Member:
-		return r.Name + " is no longer a member. Stop its process, and delete its data folder."
-	case r.underWay():
-		return fmt.Sprintf("%s is leaving, and still holds %s.", r.Name, seats)
-	case r.Leaving == cluster.Draining:
-		return r.Name + " is drained, and can be stopped."
-	default:
-		return fmt.Sprintf("%s is staying, and holds %s.", r.Name, seats)
-	}
-}
-
 func (f *nodeFlags) change(ctx context.Context, action admin.NodeAction, with string) error {
 	client, err := f.admin()
 	if err != nil {
 		return err
 	}
-	m, err := client.ChangeNode(ctx, admin.NodeChange{Action: action, Name: f.Name, With: with})
+	change := admin.NodeChange{Action: action, Name: f.Name, With: with}
+	m, err := client.ChangeNode(ctx, change)
 	if err != nil {
 		return err
 	}
-	var shown nodeReport
-	report := reportOn(m, f.Name)
-	for ; report.underWay() && !f.NoWait; report = reportOn(m, f.Name) {
-		if report != shown && !f.JSON {
-			fmt.Println(report)
-		}
-		shown = report
-		if m, err = f.awaitNewerMap(ctx, m); err != nil {
+	leaver, maps, statuses := newLeaver(change, m), poller{flags: f.clusterFlags}, poller{flags: f.clusterFlags}
+	for shown := ""; ; {
+		report, err := leaver.report(m)
+		if err != nil {
 			return err
 		}
-	}
-	return f.print(report, func() { fmt.Println(report) })
-}
-
-// awaitNewerMap asks the nodes in turn, since the one at --addr may be the one that leaves.
-func (f *clusterFlags) awaitNewerMap(ctx context.Context, m *cluster.Map) (*cluster.Map, error) {
-	for turn, flags := 0, *f; ; turn++ {
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("stopped waiting, and the change goes on: %w", ctx.Err())
-		case <-time.After(departurePoll):
+		if report.emptied() {
+			report.Needed = leaver.isNeeded(m, statuses.status(ctx, m))
 		}
-		attempt, cancel := context.WithTimeout(ctx, mapTimeout)
-		newer, err := ask(attempt, &flags, (*admin.Client).Map)
-		cancel()
-		if err == nil && newer.Version > m.Version {
-			return newer, nil
+		if !report.underWay() || f.NoWait {
+			return f.print(report, func() { fmt.Println(report) })
 		}
-		flags.Addr = f.Addr
-		if turn%2 == 0 {
-			flags.Addr = m.Nodes[turn/2%len(m.Nodes)].Addr
+		if line := report.String(); line != shown && !f.JSON {
+			shown = line
+			fmt.Println(line)
+		}
+		if m, err = maps.poll(ctx, m); err != nil {
+			return err
 		}
 	}
 }

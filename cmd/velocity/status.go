@@ -39,7 +39,17 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var notice string
+	if status.Removed {
+		notice = "The node at --addr was removed from the cluster, so what follows is from a member.\n\n"
+		if members, err := ask(ctx, &c.clusterFlags, (*admin.Client).MembersStatus); err != nil {
+			notice = "The node at --addr was removed from the cluster, so what follows may be out of date. Ask a member.\n\n"
+		} else {
+			status, members.Removed = members, true
+		}
+	}
 	return c.print(status, func() {
+		fmt.Print(notice)
 		printSummary(status)
 		printNodes(status.Nodes)
 		printPlacement(status.Placement)
@@ -61,9 +71,6 @@ func printSummary(s *admin.Status) {
 	}
 	for _, each := range s.Shards {
 		states[each.State]++
-	}
-	if s.Removed {
-		fmt.Print("The node at --addr was removed from the cluster, so what follows may be out of date. Ask a member.\n\n")
 	}
 	fmt.Printf("Cluster %s, %s, map version %d\n", s.Cluster, english.Plural(s.Features, "feature", ""), s.MapVersion)
 	fmt.Printf("Nodes:  %d of %d up\n", up, len(s.Nodes))

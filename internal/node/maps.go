@@ -20,7 +20,8 @@ var mapFiles = []string{"map", "map.copy"}
 // maps is the state of keeping and spreading the cluster map. Every frame carries its sender's version, and gets a newer map back.
 type maps struct {
 	sentAt map[cluster.NodeID]time.Duration
-	saving bool
+	// onDisk is the stored map while a newer one is being saved, and otherwise nil.
+	onDisk *cluster.Map
 	// settling is the first map with the cluster's id, from when the folder is checked against it.
 	settling *cluster.Map
 }
@@ -112,9 +113,10 @@ func (n *Node) adoptMap(m *cluster.Map) {
 }
 
 func (n *Node) moveTo(m *cluster.Map) {
+	former := n.Map()
 	n.arrange(m)
-	if !n.maps.saving {
-		n.saveMap()
+	if n.maps.onDisk == nil {
+		n.saveMap(former)
 	}
 	if changed := n.config.MapChanged; changed != nil {
 		n.config.Host.Go(host.Urgent, func() { changed(m) })
@@ -122,16 +124,16 @@ func (n *Node) moveTo(m *cluster.Map) {
 }
 
 // saveMap writes the newest map, until no newer one has come meanwhile.
-func (n *Node) saveMap() {
+func (n *Node) saveMap(onDisk *cluster.Map) {
 	h, m := n.config.Host, n.Map()
-	n.maps.saving = true
+	n.maps.onDisk = onDisk
 	h.Go(host.Urgent, func() {
 		if err := n.writeMap(m); err != nil {
 			n.config.Log.Warn("can't save the cluster map", "error", err)
 		}
 		h.After(0, func() {
-			if n.maps.saving = false; m != n.Map() {
-				n.saveMap()
+			if n.maps.onDisk = nil; m != n.Map() {
+				n.saveMap(m)
 			}
 		})
 	})

@@ -17,6 +17,7 @@ type Status struct {
 	MapVersion uint64                  `json:"map_version"`
 	MapResumed uint64                  `json:"map_resumed,omitempty"`
 	Problem    string                  `json:"problem,omitempty"` // with its being a member
+	Removed    bool                    `json:"removed,omitempty"`
 	Shards     []replica.Status        `json:"shards"`
 	Peers      []membership.PeerStatus `json:"peers"`
 
@@ -50,6 +51,7 @@ func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.journal.Purged(m)}
 	s.Problem, s.KeptLogs, s.KeptErasures = n.problem(), n.kept.Paths(), n.kept.Clean(m)
+	s.Removed = n.Removed()
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.journal.Sizes()
 	if err := n.journal.Err(); err != nil {
 		s.WALError = err.Error()
@@ -62,6 +64,7 @@ func (n *Node) Status() Status {
 	}
 	for _, r := range n.replicas() {
 		status := r.Status()
+		status.ReliesOn = n.reliesOn(r)
 		s.Shards = append(s.Shards, status)
 		s.Cache = Cache{s.Cache.Bytes + status.Counts.ResidentBytes, s.Cache.Hits + status.Counts.Hits, s.Cache.Misses + status.Counts.Loads}
 		for _, p := range status.Peers {
@@ -73,6 +76,18 @@ func (n *Node) Status() Status {
 		}
 	}
 	return s
+}
+
+// reliesOn adds the nodes that the map gives a replica's shard to those that its log does.
+func (n *Node) reliesOn(r *replica.Replica) []cluster.NodeID {
+	nodes := r.ReliesOn()
+	for _, m := range []*cluster.Map{n.Map(), n.maps.onDisk} {
+		if m != nil && m.Shard(r.Shard()) != nil {
+			nodes = append(nodes, m.Shard(r.Shard()).Nodes()...)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // ErasuresOffDisk counts the tombstones, from the oldest, whose identifiers are in none of the node's files.

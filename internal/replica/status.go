@@ -19,6 +19,8 @@ type Status struct {
 	Leader     cluster.NodeID   `json:"leader,omitempty"`
 	// Holders are the nodes that hold the seats by this replica's log, and zero where one hasn't drained.
 	Holders []cluster.NodeID `json:"holders,omitempty"`
+	// ReliesOn are the nodes that the shard may wait for if all rebooted now. The replica's node fills it in.
+	ReliesOn []cluster.NodeID `json:"relies_on,omitempty"`
 	// Settled says that every holder has drained and votes.
 	Settled     bool                    `json:"settled"`
 	LiveSeats   int                     `json:"live_seats"` // serving replicas that it can reach, itself included

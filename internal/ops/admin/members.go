@@ -49,6 +49,9 @@ type NodeChange struct {
 	With       string // for Replace
 }
 
+// Departure returns what the action makes of a member.
+func (c NodeChange) Departure() cluster.Departure { return departures[c.Action] }
+
 func (c NodeChange) path(prefix string) string {
 	return prefix + string(c.Action) + "?" + url.Values{
 		"name": {c.Name}, "addr": {c.Addr}, "zone": {c.Zone}, "with": {c.With},

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -23,7 +24,7 @@ type Status struct {
 	MapVersion uint64        `json:"map_version"`
 	Features   int           `json:"features"`
 	Healthy    bool          `json:"healthy"`           // every node is up and can write, and every seat is served
-	Removed    bool          `json:"removed,omitempty"` // the node that was asked isn't among Nodes, which are those of its last map
+	Removed    bool          `json:"removed,omitempty"` // the node that was asked is no longer a member
 	Nodes      []NodeStatus  `json:"nodes"`
 	Shards     []ShardStatus `json:"shards"`
 	Control    ShardStatus   `json:"control"` // holds the cluster map, and is never on the request path
@@ -75,6 +76,25 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return fetch[Status](ctx, c, http.MethodGet, statusPath)
 }
 
+// MembersStatus is Status from the first node that answers as a member, of those in the map of the client's own node.
+// That one may have been removed, and its map is then out of date for good.
+func (c *Client) MembersStatus(ctx context.Context) (*Status, error) {
+	m, err := c.Map(ctx)
+	if err != nil {
+		return nil, err
+	}
+	others := &Client{scheme: c.scheme, token: c.token, http: c.http, ClusterID: func() string { return m.ID }}
+	for _, n := range m.Nodes {
+		attempt, cancel := context.WithTimeout(ctx, 2*statusTimeout)
+		s := new(Status)
+		err := others.decode(attempt, n.Addr, http.MethodGet, statusPath, s)
+		if cancel(); err == nil && !s.Removed && s.MapVersion >= m.Version {
+			return s, nil
+		}
+	}
+	return nil, errors.New("no member that it knows of answers")
+}
+
 // Map asks for the cluster's layout and definitions.
 func (c *Client) Map(ctx context.Context) (*cluster.Map, error) {
 	return fetch[cluster.Map](ctx, c, http.MethodGet, mapPath)
@@ -96,7 +116,8 @@ func (h *handler) status(ctx context.Context) *Status {
 	m := h.Node.Map()
 	locals, errs := AskAll(ctx, h.Others, m, h.Self, localStatusPath, h.ownStatus)
 	s := Summarize(m, locals, errs)
-	s.Removed = m.Node(h.Self) == nil
+	self := slices.IndexFunc(m.Nodes, func(n cluster.Node) bool { return n.ID == h.Self })
+	s.Removed = self < 0 || locals[self].Status.Removed
 	return s
 }
 
