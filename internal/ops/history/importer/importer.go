@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,12 +154,9 @@ func Run(ctx context.Context, o Options) (Report, error) {
 
 // prepare learns the definitions, and checks every file's header before anything is loaded.
 func prepare(ctx context.Context, o Options) (*run, error) {
-	view, err := o.Client.Cluster(ctx, current.ToChange)
+	view, err := firstView(ctx, o)
 	if err != nil {
 		return nil, err
-	}
-	if o.Complete && (view.Map.Upcoming != nil || view.Map.Features.Backfilling) {
-		return nil, errors.New("the features are being changed; wait for that to end before an import with --complete")
 	}
 	if o.Complete {
 		if err := checkNoPipe(o.Files); err != nil {
@@ -169,6 +167,7 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 	if err := r.Reading.resolve(view.Map.Features); err != nil {
 		return nil, err
 	}
+	r.Reading.Source.NotePartitions(o.Files)
 	for _, path := range o.Files {
 		in, err := r.inspect(path)
 		if err != nil {
@@ -178,6 +177,23 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 	}
 	r.name = nameOf(r)
 	return r, nil
+}
+
+// firstView has settled definitions if the import is to be Complete. It waits for a change that backfills nothing,
+// since an interrupted restore leaves one behind.
+func firstView(ctx context.Context, o Options) (current.View, error) {
+	for began := time.Now(); ; time.Sleep(retryPause) {
+		view, err := o.Client.Cluster(ctx, current.ToChange)
+		if err != nil || !o.Complete || view.Map.Upcoming == nil && !view.Map.Features.Backfilling {
+			return view, err
+		}
+		if slices.ContainsFunc(view.Map.LatestFeatures().Features, (*feature.Feature).AwaitsBackfill) {
+			return view, errors.New("the features are being changed; wait for that to end before an import with --complete")
+		}
+		if time.Since(began) > o.Patience {
+			return view, control.ErrNotYetNoted
+		}
+	}
 }
 
 // read starts a job for each batch after a checkpoint. A file that can't be read ends the sequence with a failed job.

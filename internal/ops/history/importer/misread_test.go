@@ -1,6 +1,9 @@
 package importer
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -196,4 +199,22 @@ func TestAPipeLosesNothingToTheLookForARenamedColumn(t *testing.T) {
 
 func TestTextAboveJSONLinesIsNamedAsTheCause(t *testing.T) {
 	storeNothing(t, map[string]valueCase{"a comment": {content: "# history\n" + line("a", ""), want: "JSON Lines begin at line 2"}})
+}
+
+func TestAnOptionThatOnePartitionNeedsPassesForItsTable(t *testing.T) {
+	for neighbour, passes := range map[string]bool{"card=c": true, "card=__HIVE_DEFAULT_PARTITION__": true, "device=d": false, "": false} {
+		c, dir := historytest.Start(t, "secret"), t.TempDir()
+		o := optionsFor(t, c)
+		o.Reading.Cells.Null = []string{"NA"}
+		for _, folder := range []string{neighbour, "card=NA"} {
+			path := filepath.Join(dir, folder, "part")
+			must.Succeed(t, os.MkdirAll(filepath.Dir(path), 0o700))
+			must.Succeed(t, os.WriteFile(path, []byte(parquetRow(t, "country", parquet.String(), "GB")), 0o600))
+			o.Files = append(o.Files, path)
+		}
+		report, err := Run(t.Context(), o)
+		if passes && (err != nil || report.Loaded != 2) || !passes && !strings.Contains(fmt.Sprint(err), "--null doesn't apply") {
+			t.Errorf("beside %q, got %+v, %v", neighbour, report, err)
+		}
+	}
 }

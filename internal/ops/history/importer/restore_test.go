@@ -3,6 +3,8 @@ package importer
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -234,5 +236,26 @@ func TestTheGapOfARestoreEndsByItself(t *testing.T) {
 		if whole := view.Map.Features.Feature("card_auths_1m").Whole(view.Clock.Millis()); whole != want || !waits(t, restored) {
 			t.Errorf("%s after the restore, the minute is whole: %v, and the hour waits: %v", ahead, whole, waits(t, restored))
 		}
+	}
+}
+
+func TestACompleteImportWaitsForTheChangeThatAnInterruptedRestoreLeft(t *testing.T) {
+	t.Parallel()
+	c := historytest.Start(t, "secret")
+	c.EditMap(func(m *cluster.Map) { m.Upcoming = m.Features.Fencing() })
+	o := optionsFor(t, c, sampleCSV)
+	o.Complete, o.Patience = true, time.Minute
+	var calls atomic.Int32
+	o.Client.Call = func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+		switch calls.Add(1) {
+		case 2:
+			c.EditMap(func(m *cluster.Map) { m.Features, m.Upcoming = m.Upcoming, nil })
+		case 3:
+			c.EditMap(func(m *cluster.Map) { m.Features = m.Features.Backfilled(0, time.Now().UnixMilli()) })
+		}
+		return c.Client.Call(ctx, addr, method, path, body)
+	}
+	if report, err := Run(t.Context(), o); err != nil || report.Loaded == 0 {
+		t.Errorf("got %+v, %v", report, err)
 	}
 }

@@ -7,14 +7,14 @@ import (
 )
 
 // checkOptions refuses an option that the file's format doesn't take, since its user expects other values than would load.
-// A folder's value is read like a CSV cell, so an option applies to any file that lies in a folder which needs it.
-func (f *File) checkOptions(o Options) error {
+// A folder's value is read like a CSV cell, so an option applies to any file that is partitioned by a column which needs it.
+func (f *File) checkOptions(o Options, table []Folder) error {
 	_, isParquet := f.rows.(*parquetReader)
 	_, isJSON := f.rows.(*lineReader)
 	if !isParquet && !isJSON || f.Blank() {
 		return nil
 	}
-	inFolder := func(needs func(Folder) bool) bool { return slices.ContainsFunc(f.folders, needs) }
+	inFolder := func(needs func(Folder) bool) bool { return slices.ContainsFunc(table, needs) }
 	isNull := func(f Folder) bool { return slices.Contains(o.Cells.Null, strings.TrimSpace(f.Value)) }
 	isPadded := func(f Folder) bool { return f.Value != strings.TrimSpace(f.Value) }
 	isGrouped := func(f Folder) bool { return strings.Contains(f.Value, o.Cells.Thousands) }

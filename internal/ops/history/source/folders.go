@@ -21,6 +21,37 @@ type Folder struct {
 
 // folders returns the columns in a file's path. Of two with one role, the inner counts.
 func (o Options) folders(path string) (found []Folder, err error) {
+	all, err := o.allFolders(path)
+	for _, f := range all {
+		if f.Value != noPartition && !hasFolder(found, f.Role) {
+			found = append(found, f)
+		}
+	}
+	return found, err
+}
+
+// NotePartitions takes the paths of all the command's files, so that an option which one folder needs passes for its neighbours too.
+func (o *Options) NotePartitions(paths []string) {
+	seen := map[Folder]bool{}
+	for _, path := range paths {
+		found, _ := o.folders(path) // opening the file reports that
+		for _, f := range found {
+			if !seen[f] {
+				seen[f], o.partitions = true, append(o.partitions, f)
+			}
+		}
+	}
+}
+
+// tableOf returns the folders of the file being read, and the command's others of the same columns.
+func (o Options) tableOf(path string) []Folder {
+	own, _ := o.allFolders(path) // opening the file reports that
+	others := slices.DeleteFunc(slices.Clone(o.partitions), func(f Folder) bool { return !hasFolder(own, f.Role) })
+	return append(others, o.Folders...)
+}
+
+// allFolders goes from the inner to the outer.
+func (o Options) allFolders(path string) (found []Folder, err error) {
 	if path == Stdin {
 		return nil, nil
 	} else if path, err = filepath.Abs(path); err != nil {
@@ -34,7 +65,7 @@ func (o Options) folders(path string) (found []Folder, err error) {
 		case !isColumn || !known && slices.Contains(calendar, fold(name)):
 		case !known:
 			return nil, o.undeclared("a folder of the path stands for the column", []string{name})
-		case role != Ignored && role != Unnamed && value != noPartition && !hasFolder(found, role):
+		case role != Ignored && role != Unnamed:
 			found = append(found, Folder{Column{Name: name, Role: role}, value})
 		}
 	}

@@ -44,7 +44,7 @@ func (in *Input) open(o Options, looking bool) (_ *File, err error) {
 	if f.rows, err = f.detect(raw, o); err != nil {
 		return nil, err
 	}
-	return f, f.checkOptions(o)
+	return f, f.checkOptions(o, o.tableOf(in.Path))
 }
 
 // rewind returns the input's bytes from their start, and gives f what it must close.

@@ -46,6 +46,8 @@ type Options struct {
 	AsNumber []Role
 
 	Folders []Folder // of the file being read; Open sets them
+
+	partitions []Folder // of all the command's files
 }
 
 // A Row is a JSON line or a row of a table.
