@@ -29,7 +29,7 @@ func (s *Store) Sieve(lists [][]byte) *Sieve {
 				return nil
 			}
 			v.lists[i] = append(v.lists[i], *row)
-			if e := &row.Event; e.Sender != 0 && index.Older.MayHave(e.Copy.ID(), e.Time, e.Time) {
+			if e := &row.Event; index.Older.MayHave(e.Copy.ID(), e.Time, e.Time) {
 				v.older = append(v.older, ids.Sought{ID: e.Copy.ID()})
 			}
 			return nil

@@ -11,7 +11,7 @@ until the leader has seen the new one serve. A resume calls every node that its 
 
 **Not changed.** The map still drops a removed node as soon as it holds nothing. If all reboot before the command has ended, a shard may wait for a node that is no longer a member.
 
-**Cost.** The commands ask for the status, and waited for one more poll or so in four of eight runs. They also wait while a holder is counting an old part of its log that names the node.
+**Cost.** The commands ask for the status, and waited for one more poll or so in three of eight runs. They also wait while a holder is counting an old part of its log that names the node.
 
 **Tests.** `sim.AShardResumesWithoutAFormerHolderThatNoReplicaReliesOn` cuts all power at that moment. Going by the map alone, three of its four seeds wait for the former holder.
 It passes without the saved states, so no test shows the need for those. `velocity.ANodeMayBeStoppedOnlyOnceNoReplicaReliesOnIt` has the commands.

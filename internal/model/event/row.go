@@ -1,6 +1,7 @@
 package event
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -32,10 +33,11 @@ type Row struct {
 }
 
 // Includes reports whether another row is the same call's copy of the event, and asks no more of the shard than this one,
-// provided that its slots mean the same families under both rows' definitions.
+// provided that its slots mean the same families under both rows' definitions. Imported copies have no call, and must be equal.
 func (row *Row) Includes(other *Row) bool {
 	a, b := &row.Event, &other.Event
-	return a.Sender != 0 && a.Copy.Variant != 0 && a.Sender == b.Sender && a.Copy == b.Copy && a.Time == b.Time &&
+	same := a.Sender != 0 && a.Copy.Variant != 0 || a.Sender == 0 && bytes.Equal(a.Content(), b.Content())
+	return same && a.Sender == b.Sender && a.Copy == b.Copy && a.Time == b.Time &&
 		other.Families&^row.Families == 0 && other.Flags&^row.Flags&Home == 0
 }
 

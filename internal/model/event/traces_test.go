@@ -54,3 +54,13 @@ func TestARowIncludesOnlyItsOwnCallsCopyWhetherScrubbedOrNot(t *testing.T) {
 		t.Error("a part of a call's marks was taken for the whole")
 	}
 }
+
+func TestAnImportedRowIncludesOnlyAnEqualOne(t *testing.T) {
+	rowOf := func(card string, families FamilyMask) *Row {
+		return &Row{Families: families, Event: *decode(t, withCard(NewHasher(nil), card))}
+	}
+	row := rowOf("4242", 1)
+	if !row.Includes(rowOf("4242", 1)) || row.Includes(rowOf("4243", 1)) || row.Includes(rowOf("4242", 3)) {
+		t.Error("an imported row should include its equal, and none with another value or more families")
+	}
+}

@@ -16,6 +16,7 @@ type round struct {
 	term, through uint64
 	unread        []stretch
 	layout        cluster.Map
+	horizon       int64
 	step          int                          // the size of a full list
 	rows          map[cluster.ShardID]RowLists // has a key for each shard of the round
 	shards        []cluster.ShardID
@@ -32,7 +33,7 @@ func (f *Forwarder) startRound(after, through uint64) {
 	c := &f.progress
 	next := &round{
 		term: c.term, through: through, unread: c.undelivered(stretch{after + 1, through}), layout: f.Layout(),
-		step: BulkStep(f.Counters.Memory()), rows: map[cluster.ShardID]RowLists{},
+		horizon: entry.Horizon(f.Time), step: BulkStep(f.Counters.Memory()), rows: map[cluster.ShardID]RowLists{},
 	}
 	for shard, cursor := range c.cursors {
 		if cursor == after && !c.busy[shard] {
@@ -72,9 +73,12 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 		e.Version = max(e.Version, d.layout.Features.Version)
 		parts = d.layout.Split(parts[:0], &e)
 		for _, part := range parts {
+			if e.Sender == 0 && !part.Home { // the same row as the import made, which a sieve can tell
+				part.Families &= d.layout.Features.Affected(&e, d.horizon)
+			}
 			lists, wanted := d.rows[part.Shard]
 			switch {
-			case !wanted || part.Shard == self && !outdated:
+			case !wanted || part.Shard == self && !outdated || part.Families == 0 && !part.Home:
 				continue
 			case part.Home:
 				encoded = e.AppendWhole(encoded[:0])
