@@ -245,10 +245,34 @@ func TestIDsAreNeverReused(t *testing.T) {
 	}
 }
 
+func TestAnAddressChangesOnlyIfAnotherNodeAgreesOrNoneCan(t *testing.T) {
+	moved := []Address{{1, "10.0.0.9:7400"}}
+	own := Report{Node: 1, HasAddrs: true, Moved: moved}
+	for name, test := range map[string]struct {
+		reports []Report
+		changes bool
+	}{
+		"another agrees":         {[]Report{own, {Node: 2, HasAddrs: true, Moved: moved}}, true},
+		"the others have joined": {[]Report{own, {Node: 2}, {Node: 3}}, true},
+		"another disagrees":      {[]Report{own, {Node: 2, HasAddrs: true}, {Node: 3}}, false},
+		"another has yet to say": {[]Report{own, {Node: 2}}, false},
+		"only the others say so": {[]Report{{Node: 1}, {Node: 2, HasAddrs: true, Moved: moved}, {Node: 3, HasAddrs: true, Moved: moved}}, false},
+	} {
+		m, c := newModel(t, 1, 3, 0, 3).m, NewController(DefaultReplaceAfter)
+		for _, report := range test.reports {
+			report.MapVersion = m.Version
+			c.Observe(time.Second, report)
+		}
+		if next := c.Next(time.Second, m); (next != nil && next.Node(1).Addr == moved[0].Addr) != test.changes {
+			t.Errorf("%s: the next map is %+v", name, next)
+		}
+	}
+}
+
 func TestReportsDecode(t *testing.T) {
-	sent := Report{300, 7, "10.0.0.1:7400", []Holding{{0, Serving}, {cluster.Control, Settled}}}
+	sent := Report{300, 7, true, []Address{{2, "10.0.0.1:7400"}}, []Holding{{0, Serving}, {cluster.Control, Settled}}}
 	encoded := sent.Append(nil)
-	if got, err := DecodeReport(encoded); err != nil || got.Node != sent.Node || !slices.Equal(got.Shards, sent.Shards) {
+	if got, err := DecodeReport(encoded); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 	if _, err := DecodeReport(encoded[:len(encoded)-1]); err == nil {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -66,14 +67,32 @@ func (c *Controller) Next(now time.Duration, m *cluster.Map) *cluster.Map {
 // readdress returns the map in which nodes have the addresses that they report under m, or nil if it has them.
 func (c *Controller) readdress(m *cluster.Map) (next *cluster.Map) {
 	for i, n := range m.Nodes {
-		if r := c.nodes[n.ID]; r.MapVersion == m.Version && r.Addr != "" && r.Addr != n.Addr {
+		for _, moved := range c.nodes[n.ID].Moved {
+			if moved.Node != n.ID || c.nodes[n.ID].MapVersion != m.Version || !c.seconded(m, moved) {
+				continue
+			}
 			if next == nil {
 				next = m.Next()
 			}
-			next.Nodes[i].Addr, next.Nodes[i].AddrChanges = r.Addr, n.AddrChanges+1
+			next.Nodes[i].Addr = moved.Addr
 		}
 	}
 	return next
+}
+
+// seconded reports that another node's settings agree with a node's word about itself, or that none is left to ask.
+// That word alone may come from a machine that was given up.
+func (c *Controller) seconded(m *cluster.Map, moved Address) bool {
+	alone := true
+	for _, other := range m.Nodes {
+		if r, presence := c.nodes[other.ID], c.Presence(other.ID); other.ID != moved.Node {
+			if presence == Up && slices.Contains(r.Moved, moved) {
+				return true
+			}
+			alone = alone && presence != Away && (presence != Up || !r.HasAddrs)
+		}
+	}
+	return alone
 }
 
 // Presence implements Health. The time to a node's death runs only outside outages.

@@ -8,9 +8,17 @@ import (
 // A Report is a node's sign of life.
 type Report struct {
 	Node       cluster.NodeID
-	MapVersion uint64    // the node's
-	Addr       string    // where its settings say that it is, if the map has it elsewhere
-	Shards     []Holding // those that it serves
+	MapVersion uint64 // the node's
+	// HasAddrs says that its settings give nodes' addresses. Moved has those that differ from the map's.
+	HasAddrs bool
+	Moved    []Address
+	Shards   []Holding // those that it serves
+}
+
+// An Address is where a node's settings say that a node is.
+type Address struct {
+	Node cluster.NodeID
+	Addr string
 }
 
 // A Holding is the condition of one replica.
@@ -19,9 +27,13 @@ type Holding struct {
 	Condition Condition
 }
 
-// Append appends the report's encoding: the node, its map's version, its address, and then each shard and its condition.
+// Append appends the report's encoding: the node, its map's version, the addresses, and then each shard and its condition.
 func (r *Report) Append(dst []byte) []byte {
-	dst = codec.AppendBytes(codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion), []byte(r.Addr))
+	dst = codec.AppendBool(codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion), r.HasAddrs)
+	dst = codec.AppendUvarints(dst, uint64(len(r.Moved)))
+	for _, moved := range r.Moved {
+		dst = codec.AppendBytes(codec.AppendUvarints(dst, uint64(moved.Node)), moved.Addr)
+	}
 	for _, h := range r.Shards {
 		dst = codec.AppendUvarints(dst, uint64(h.Shard), uint64(h.Condition))
 	}
@@ -31,7 +43,10 @@ func (r *Report) Append(dst []byte) []byte {
 // DecodeReport decodes what Append wrote.
 func DecodeReport(data []byte) (Report, error) {
 	r := codec.NewReader(data)
-	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint(), Addr: string(r.Bytes())}
+	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint(), HasAddrs: r.Bool()}
+	for range r.Count() {
+		report.Moved = append(report.Moved, Address{cluster.NodeID(r.Uvarint()), string(r.Bytes())})
+	}
 	for r.Len() > 0 {
 		report.Shards = append(report.Shards, Holding{cluster.ShardID(r.Uvarint()), Condition(r.Uvarint())})
 	}

@@ -69,23 +69,8 @@ func (n *Node) loadMap() (*cluster.Map, error) {
 			n.config.Log.Warn("can't save the cluster map", "error", err)
 		}
 		return stored, nil
-	case n.succeeded(stored, given):
-		return nil, n.succeededError(given)
 	}
 	return given, n.writeMap(given)
-}
-
-// succeeded reports that this node's name has moved to another address, while this folder stayed at the former one.
-// The folder must keep its map, or its next start would pass for a move back.
-func (n *Node) succeeded(own, next *cluster.Map) bool {
-	was, is := own.Node(n.config.ID), next.Node(n.config.ID)
-	return !own.Provisional() && was != nil && is != nil &&
-		is.AddrChanges > was.AddrChanges && was.Addr == n.config.Addr && is.Addr != n.config.Addr
-}
-
-func (n *Node) succeededError(m *cluster.Map) error {
-	successor := m.Node(n.config.ID)
-	return fmt.Errorf("%s has since run at %s, so this folder was given up; to bring that node back here, empty the folder", successor.Name, successor.Addr)
 }
 
 func (n shardHost) MapCommitted(encoded []byte) {
@@ -104,10 +89,7 @@ func (n *Node) adoptMap(m *cluster.Map) {
 	case n.closed:
 	case own.Provisional() && !m.Provisional():
 		n.settle(m)
-	case !m.Follows(own):
-	case n.succeeded(own, m):
-		n.config.Halt(n.succeededError(m))
-	default:
+	case m.Follows(own):
 		n.moveTo(m)
 	}
 }

@@ -78,9 +78,11 @@ func (s *steering) report(m *cluster.Map, now time.Duration) {
 	if n.journal.Refusal(0) == wire.DiskFailure || n.awaitsMap() {
 		return
 	}
-	report := control.Report{Node: n.config.ID, MapVersion: m.Version}
-	if self := m.Node(n.config.ID); self != nil && self.Addr != n.config.Addr {
-		report.Addr = n.config.Addr
+	report := control.Report{Node: n.config.ID, MapVersion: m.Version, HasAddrs: len(n.config.Addrs) > 0}
+	for _, member := range m.Nodes {
+		if addr, given := n.config.Addrs[member.Name]; given && addr != member.Addr {
+			report.Moved = append(report.Moved, control.Address{Node: member.ID, Addr: addr})
+		}
 	}
 	for _, r := range n.replicas() {
 		if status := r.Status(); status.Phase == membership.Serving && !servesAnotherSeat(n.config.ID, m.Shard(r.Shard()), status) {

@@ -50,7 +50,7 @@ func DecodeMessage(data []byte) (message.Message, error) {
 func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 	c := &r.core
 	if c.Group == nil {
-		r.lifecycle.intact.hear(m, c.Host.Now())
+		r.lifecycle.intact.hear(c, from, m)
 		return
 	}
 	r.member.Heard(from)

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/message"
 )
@@ -17,18 +19,32 @@ const (
 	heardLately = 3 * membership.BeatEvery
 )
 
-// intactSeats has when each seat was last heard to have its log open, by a replica whose own files are closed.
-type intactSeats [cluster.MaxSeats]time.Duration
+// intactSeats has the latest claim to each of the other seats that a replica has heard while its own files were closed.
+// A former holder's folder claims its seat too, so a claim counts only from a node that the map names, and unless another outdates it.
+type intactSeats [cluster.MaxSeats]struct {
+	membership.Claim
+	at time.Duration
+}
 
-func (s *intactSeats) hear(m message.Message, now time.Duration) {
-	if seat, ok := membership.IntactSeat(m); ok {
-		s[seat] = now
+func (s *intactSeats) hear(c *core.Core, from cluster.NodeID, m message.Message) {
+	claim, ok := membership.ClaimIn(m)
+	placed := c.Placement()
+	if !ok || claim.Seat >= len(placed.Seats) {
+		return
+	}
+	nodes := []cluster.NodeID{placed.Seats[claim.Seat], placed.Wanted(claim.Seat)}
+	if slices.Contains(nodes, from) && !slices.Contains(nodes, c.Self) {
+		s[claim.Seat].Claim, s[claim.Seat].at = claim, c.Host.Now()
 	}
 }
 
 func (s *intactSeats) count(now time.Duration) (count int) {
-	for _, at := range s {
-		if at != 0 && now-at < heardLately {
+	for seat, heard := range s {
+		current := heard.at != 0 && now-heard.at < heardLately
+		for _, other := range s {
+			current = current && other.Known[seat] <= heard.Known[seat]
+		}
+		if current {
 			count++
 		}
 	}

@@ -168,11 +168,10 @@ func (s *server) mapChanged(m *cluster.Map) {
 	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features), m}
 	for old := s.view.Load(); old == nil || old.Version <= m.Version; old = s.view.Load() {
 		if s.view.CompareAndSwap(old, next) {
-			learnedID := old != nil && old.ID != m.ID
-			if learnedID {
+			if old = cmp.Or(old, next); old.ID != m.ID {
 				s.claimWitness(m)
 			}
-			s.peers.follow(m, learnedID)
+			s.peers.follow(old.Map, next.Map)
 			if coordinators := s.pool.Load(); coordinators != nil {
 				coordinators.Adopt(s.view.Load().Map)
 			}

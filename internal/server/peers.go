@@ -120,9 +120,12 @@ func (p *peers) change(edit func(map[cluster.NodeID]*peerLink)) (open bool) {
 	return old != nil
 }
 
-// follow drops the links to nodes that have left, and any whose hello lacked the cluster's id.
-func (p *peers) follow(m *cluster.Map, learnedID bool) {
-	p.drop(func(id cluster.NodeID, _ *peerLink) bool { return learnedID || m.Node(id) == nil })
+// follow drops the links to nodes that have left or moved, and any whose hello lacked the cluster's id.
+func (p *peers) follow(old, next *cluster.Map) {
+	p.drop(func(id cluster.NodeID, _ *peerLink) bool {
+		was, is := old.Node(id), next.Node(id)
+		return old.ID != next.ID || is == nil || was != nil && was.Addr != is.Addr
+	})
 }
 
 func (p *peers) sweep() {
@@ -177,15 +180,17 @@ func (o *outage) changed(down error) {
 	}
 }
 
-// A move is a change of address that a peer has told of, and that the map lacks.
-type move struct{ from, to string }
-
 // noteAddress lets a node that has only the map reach a peer that has moved, without which the control shard may be unable to record that.
-// A caller that has missed a change of its own address is a machine that was given up.
+// The caller may be a machine that was given up, so its address is tried only second, and only until one at the map's calls.
 func (s *server) noteAddress(h *link.Hello) {
-	v := s.view.Load()
-	if peer := v.memberFor(h); peer != nil && h.Addr != "" && h.AddrChanges >= peer.AddrChanges && s.Map.NodeNamed(h.Name) == nil {
-		s.moved.Store(h.From, move{peer.Addr, h.Addr})
+	peer := s.view.Load().memberFor(h)
+	if peer == nil || h.Addr == "" || s.Map.NodeNamed(h.Name) != nil {
+		return
+	}
+	if h.Addr != peer.Addr {
+		s.moved.Store(h.From, h.Addr)
+	} else if _, had := s.moved.LoadAndDelete(h.From); had {
+		s.peers.drop(func(id cluster.NodeID, _ *peerLink) bool { return id == h.From })
 	}
 }
 
@@ -198,13 +203,12 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	hello := link.NewHello(v.Map, s.id, id)
 	hello.Peer, hello.Prompt, hello.Name, hello.ToName, hello.MapDigest = true, prompt, s.Name, peer.Name, v.digest
 	if self := v.Node(s.id); self != nil && len(s.Join) == 0 {
-		hello.Addr, hello.AddrChanges = self.Addr, self.AddrChanges
+		hello.Addr = self.Addr
 	}
-	addr := peer.Addr
-	if moved, heard := s.moved.Load(id); heard && moved.(move).from == addr {
-		addr = moved.(move).to
+	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, hello)
+	if moved, heard := s.moved.Load(id); err != nil && heard && moved != peer.Addr {
+		conn, _, err = link.Dial(ctx, moved.(string), s.peerTLS, hello)
 	}
-	conn, _, err := link.Dial(ctx, addr, s.peerTLS, hello)
 	if errors.Is(err, link.ErrRemoved) {
 		s.node.NoteRemoved()
 	}

@@ -81,7 +81,7 @@ type server struct {
 	draining atomic.Bool
 	metrics  *metrics.Registry
 	peers    *peers
-	moved    sync.Map // a move for each cluster.NodeID
+	moved    sync.Map // for a cluster.NodeID, the address that it has named where the map has another
 	loop     *realhost.Loop
 	witness  *witness.Witness
 	node     *node.Node // the loop's
@@ -225,7 +225,10 @@ func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) 
 		Marker: event.NewHasher(s.Secret).Marker(), Halt: halt,
 	}
 	if len(s.Join) == 0 {
-		config.Addr = s.Map.NodeNamed(s.Name).Addr
+		config.Addrs = map[string]string{}
+		for _, n := range s.Map.Nodes {
+			config.Addrs[n.Name] = n.Addr
+		}
 	}
 	err := host.Await(s.loop, func() (err error) {
 		s.node, err = node.Open(config)

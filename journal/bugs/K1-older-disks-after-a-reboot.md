@@ -22,6 +22,9 @@ A second: "a voter that holds its seat has served". A seat that is handed back g
 | The witness keeps it | Not built: a power cut of all three is the likeliest way into this bug |
 | **Each replica saves what it has heard beside its own term and vote** | Chosen. No entry and no message changes, and it is current to the replica's last write |
 
+Saving it also let it outlive an accepted risk (s2-disks-5). A returning node that learned of the resume, but heard no beat from the resumed disk, condemned that disk by the abandoned history. What a peer said now counts only while the log
+has no later incarnation for it. `sim.AReturningNodeDoesNotCondemnSuchADiskAcrossACut` failed before.
+
 **What no node can tell.** Take two histories of nodes A, B and C:
 
 1. At noon all three lose power.

@@ -15,11 +15,16 @@ A later tester broke it twice, on real processes.
 - A moved node that had missed any map, such as an erasure, wasn't believed, and the cluster stayed down (s2-core-1).
 - A machine that was given up *was* believed when it booted, since it first asked its peers for the newest map. It took its address back, and the map flipped between the two every few seconds (s2-core-2).
 
-The map's version says nothing about whose address is current. The map now counts each node's changes of address, and a hello is believed if it knows of all of its own. The former machine can tell by itself:
-its folder has it at the address where it runs, and a later map has moved it away. It exits without saving that map, so every later start ends the same way.
+**The second fix was worse.** The map counted each node's changes of address, and a folder that had stayed at the former one made its node exit. Its tester broke that within 20 minutes, both ways again:
 
-Our first thought was to compare only the two addresses. But an accepted risk can undo a change, and the last release stored a peer's flags in an emptied node's map, so both would have stopped a rightful node.
+- One start at a wrong address was written into the map, and the node then refused its only folder for good (s2-disks-1).
+- A former machine with an empty folder passed for a move, and so made its healthy successor exit (s2-disks-2).
 
-**Cost.** To bring a name back to a machine that it has left, that machine's folder must be emptied.
+No node can tell by itself which of two machines the operator means. But the operator has said so, in the other nodes' `--peers`.
 
-**Tests.** `growth.ANodeMayChangeItsAddressWhileAllAreStopped/having_missed_a_map` and `growth.AMachineThatWasGivenUpDoesNotTakeItsAddressBack`, which failed before.
+**Fix.** The count and the exit are gone. The map takes a node's address once another node's flag agrees, or when no other node with flags is running. A node that has only the map believes any hello, but tries its address only after the map's has failed,
+and drops that link when a node at the map's address calls. Links follow a change of the map.
+
+**Cost.** A move can take five seconds more to be reached, if the former address drops packets.
+
+**Tests.** `growth.ANodeMayChangeItsAddressWhileAllAreStopped/having_missed_a_map`, `growth.AMachineThatWasGivenUpDoesNotTakeItsAddressBack` and `control.AnAddressChangesOnlyIfAnotherNodeAgreesOrNoneCan`.

@@ -32,8 +32,6 @@ type Node struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"` // one port for HTTP, gRPC and the native protocol
 	Zone string `json:"zone,omitempty"`
-	// AddrChanges counts the times that it has reported another address.
-	AddrChanges uint32 `json:"addr_changes,omitempty"`
 
 	Leaving Departure `json:"leaving,omitempty"`
 	Heir    NodeID    `json:"heir,omitempty"` // is offered a leaving node's seats first

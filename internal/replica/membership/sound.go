@@ -1,14 +1,22 @@
 package membership
 
-import "example.com/velocity/internal/replica/message"
+import (
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/replica/message"
+)
 
-// IntactSeat returns the seat whose disk a message's sender has, if it is a beat, and that disk isn't known to have lost data.
-// It is for a replica whose files are closed, and which so has no peers.
-func IntactSeat(m message.Message) (seat int, ok bool) {
+// A Claim is a peer's word that it has a seat's disk, which isn't known to have lost data.
+type Claim struct {
+	Seat  int
+	Known [cluster.MaxSeats]uint64 // the incarnations that it knows of
+}
+
+// ClaimIn returns what a message claims, if it is such a beat. It is for a replica whose files are closed, and which so has no peers.
+func ClaimIn(m message.Message) (_ Claim, ok bool) {
 	if b, isBeat := m.(*beat); isBeat && b.held && !b.blank {
-		return int(b.seat), true
+		return Claim{int(b.seat), b.known}, true
 	}
-	return 0, false
+	return Claim{}, false
 }
 
 // HasSoundPeer reports that a live peer serves, and knows of no damage in its files.

@@ -1,9 +1,6 @@
 package wal
 
-import (
-	"cmp"
-	"fmt"
-)
+import "errors"
 
 // Unopened returns a log that is stopped and closed, to stand for one that Open has failed on.
 func Unopened(cfg Config, err error) *Log {
@@ -15,17 +12,21 @@ func Discard(cfg Config) error {
 	d := newFolder(cfg)
 	files, err := d.list()
 	if err != nil {
-		return fmt.Errorf("discard write-ahead log: %w", err)
+		return err
 	}
 	next, err := d.create(min(firstFileSize, cfg.fileSize()))
-	if err == nil {
-		err = next.handle.Close()
+	if err != nil {
+		return err
 	}
-	for i := 0; i < len(files) && err == nil; i++ {
-		err = d.remove(files[i])
+	if err := next.handle.Close(); err != nil {
+		return err
 	}
-	if err = cmp.Or(err, d.fs.SyncDir(d.dir)); err != nil {
-		return fmt.Errorf("discard write-ahead log: %w", err)
+	for i, f := range files {
+		if err := d.remove(f); err != nil && i == 0 { // nothing is missing, and each attempt would leave another file
+			return errors.Join(err, d.discard(next))
+		} else if err != nil {
+			return err
+		}
 	}
-	return nil
+	return d.fs.SyncDir(d.dir)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/testing/devcluster"
@@ -248,29 +249,32 @@ func moveWhileAllAreStopped(t *testing.T, beforeTheStop func(*devcluster.Cluster
 	awaitCount(t, c.Nodes[2], 5)
 }
 
+// It is also what a start with a mistaken address looks like, after which the node must come back.
 func TestAMachineThatWasGivenUpDoesNotTakeItsAddressBack(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{})
 	record(t, dial(t, c.Nodes[0]), 5)
 	joined, n := join(t, c, ""), c.Nodes[2]
-	n.Kill()
 	formerAddr, formerArgv := n.Addr, slices.Clone(n.Argv)
-	replaceFolder(t, n.DataDir+".former", n.DataDir)
-	empty(t, n)
 	giveNewAddress(c, n)
 	killAll(c)
 	devtest.Restart(t, c.Nodes...)
 	awaitAddress(t, joined, n.Addr)
 
 	n.Kill()
-	replaceFolder(t, n.DataDir, n.DataDir+".former")
+	addr, argv := n.Addr, n.Argv
 	n.Addr, n.Argv = formerAddr, formerArgv
-	for range 2 {
-		must.Succeed(t, errors.Join(os.Remove(n.LogFile), n.ForgetWitness()))
-		start(t, n)
-		awaitLog(t, n, "has since run at")
-		<-n.Exited()
+	start(t, n)
+	for range 30 { // it reports every second
+		time.Sleep(100 * time.Millisecond)
+		if result := devtest.Run(t, "status", "--addr", joined.Addr); strings.Contains(result.Stdout, formerAddr) {
+			t.Fatalf("the status is %+v", result)
+		}
 	}
+	n.Kill()
+	n.Addr, n.Argv = addr, argv
+	start(t, n)
+	awaitCount(t, n, 5)
 }
 
 func awaitAddress(t *testing.T, asked *devcluster.Node, addr string) {

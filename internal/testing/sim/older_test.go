@@ -255,6 +255,34 @@ func TestAReturningNodeDoesNotCondemnDisksWhoseRiskWasAccepted(t *testing.T) {
 	}
 }
 
+// It learns of the resume from one of them, and hears no beat from the other.
+func TestAReturningNodeDoesNotCondemnSuchADiskAcrossACut(t *testing.T) {
+	s := newStageOfThree(t)
+	s.network.hindered = nil
+	older, emptied := s.followers[0], s.followers[1]
+	older.backups = []*simfs.FS{older.disk.Clone()}
+	for range 3 {
+		s.traffic.lengthenLog()
+		s.Run(longestRequest)
+	}
+	s.leader.cutPower()
+	older.rollBack()
+	cutPower(older)()
+	s.ledger.forfeitFrom(0)
+	s.ledger.addGroup()
+	s.operator.accept(older, emptied)
+	for s.Run(time.Second); older.status().Leader != emptied.id; s.Run(3 * time.Second) {
+		wake := pause(older)
+		s.Run(2 * time.Second)
+		wake()
+	}
+	defer cutLinks(older, "can't reach the returning node", true, false, []*machine{s.leader})()
+	s.leader.start()
+	if s.RunUntil(func() bool { return !older.serves() }, 10*time.Second) {
+		t.Errorf("the resumed replica is now %+v", older.status())
+	}
+}
+
 // The other two can elect a founder, and commit its entry, before its own disk has saved the term.
 func TestAFounderWhoseDiskHangsIsNotTakenForAnOlderOne(t *testing.T) {
 	for founder := range 2 {

@@ -210,3 +210,34 @@ func TestRuleAPassingReadErrorLosesNoWriteAheadLog(t *testing.T) {
 		s.readFrom(200*time.Millisecond, s.machines...)
 	}
 }
+
+// Its folder still says that it holds the seat, and would make up a majority with the third holder.
+func TestAFormerHolderIsNoReasonToGiveUpAnUnreadableLog(t *testing.T) {
+	for _, suffix := range []string{".wal", ".log"} {
+		s := newStage(t, 3)
+		s.network.hindered = nil
+		former, holders := s.followers[0], []*machine{s.followers[1], s.spare}
+		former.cutPower()
+		s.moveToSpare(former)
+		s.awaitServing(t, s.spare)
+		s.Run(3 * time.Second)
+		s.leader.kill()
+		s.network.hinderKind(hindrance{kind: raftMessage})
+		s.storeOn(t, holders...)
+		var mends []func()
+		for _, m := range holders {
+			m.cutPower()
+			mends = append(mends, m.failReads(t, suffix, syscall.EIO))
+		}
+		s.network.hindered = nil
+		for _, m := range s.machines {
+			m.start()
+		}
+		s.Run(5 * time.Second)
+		for _, mend := range mends {
+			mend()
+		}
+		s.awaitHealth("once the disks read again")
+		s.readFrom(200*time.Millisecond, s.leader, s.spare)
+	}
+}

@@ -35,12 +35,11 @@ var ErrRemoved = errors.New("removed from the cluster")
 
 // A Hello says who is dialling, and whom it expects to reach. A caller that knows nothing yet sends only its token.
 type Hello struct {
-	From        cluster.NodeID `json:"-"`                      // the node whose process dials, or zero
-	Peer        bool           `json:"peer,omitempty"`         // replicas' traffic, as opposed to requests
-	Prompt      bool           `json:"prompt,omitempty"`       // a peer's link for small frames, which the loop reads
-	Name        string         `json:"name,omitempty"`         // a peer's
-	Addr        string         `json:"addr,omitempty"`         // a peer's own, by its settings
-	AddrChanges uint32         `json:"addr_changes,omitempty"` // as its map has them for itself
+	From        cluster.NodeID `json:"-"`                // the node whose process dials, or zero
+	Peer        bool           `json:"peer,omitempty"`   // replicas' traffic, as opposed to requests
+	Prompt      bool           `json:"prompt,omitempty"` // a peer's link for small frames, which the loop reads
+	Name        string         `json:"name,omitempty"`   // a peer's
+	Addr        string         `json:"addr,omitempty"`   // a peer's own, by its settings
 	To          cluster.NodeID `json:"to,omitempty"`
 	ToName      string         `json:"to_name,omitempty"` // from a peer
 	Cluster     string         `json:"cluster,omitempty"`
