@@ -23,8 +23,10 @@ const (
 type incoming struct {
 	from         cluster.NodeID
 	stream, next uint64 // stream is zero while there is none
+	heardOf      uint64 // the stream of the latest notice, followed or not
 	notices      []waitingNotice
 	frames       []listed // theirs, in order
+	held         int      // how many at the front of a start were found not to be lacking
 	latest       uint64   // the highest position that this replica gave to anything in the notices that are done
 	logged       logCover
 
@@ -55,13 +57,16 @@ func (t *Tracker[T]) streamFrom(node cluster.NodeID) *incoming {
 
 // replace forgets a stream, and all that was counted of it.
 func (s *incoming) replace(stream uint64) {
-	*s = incoming{from: s.from, stream: stream, queriedAt: s.queriedAt}
+	*s = incoming{from: s.from, stream: stream, heardOf: s.heardOf, queriedAt: s.queriedAt}
 }
 
 // TakeNotice takes what follows a NoticeKind. Follow should come soon.
 func (t *Tracker[T]) TakeNotice(from cluster.NodeID, in *codec.Reader, now time.Duration) {
 	s, n := t.streamFrom(from), waitingNotice{notice: readNotice(in), arrivedAt: now}
-	if n.number == 0 {
+	if s.heardOf == 0 {
+		s.queriedAt = 0 // its first query could name no stream
+	}
+	if s.heardOf = n.stream; n.number == 0 {
 		s.replace(n.stream)
 	}
 	for ; in.Len() > 0; n.frames++ {
@@ -88,7 +93,7 @@ func (t *Tracker[T]) Query(node cluster.NodeID, since, now time.Duration) {
 func (t *Tracker[T]) query(s *incoming, now time.Duration) {
 	if s.queriedAt == 0 || now-s.queriedAt >= askAgainAfter {
 		s.queriedAt = now
-		t.owner.Send(s.from, appendQuery(nil, s.stream))
+		t.owner.Send(s.from, appendQuery(nil, s.heardOf, s.stream != 0))
 	}
 }
 
@@ -123,7 +128,7 @@ func (t *Tracker[T]) followFirst(s *incoming, now time.Duration) bool {
 		t.position++ // whatever the log brought since a frame was read has it read again
 		s.latest = t.position
 	}
-	if n.number == 0 && slices.ContainsFunc(s.frames[:n.frames], t.lacks) {
+	if n.number == 0 && !t.holdsAll(s, s.frames[:n.frames]) {
 		return false
 	}
 	for ; n.frames > 0; n.frames, s.frames = n.frames-1, s.frames[1:] {
@@ -150,6 +155,18 @@ func (t *Tracker[T]) followFirst(s *incoming, now time.Duration) bool {
 	return true
 }
 
+// holdsAll goes on from where it last stopped, as a start lists a whole backlog. Those before may have been forgotten since.
+func (t *Tracker[T]) holdsAll(s *incoming, start []listed) bool {
+	for _, from := range [...]int{s.held, 0} {
+		if at := slices.IndexFunc(start[from:], t.lacks); at >= 0 {
+			s.held = from + at
+			return false
+		}
+	}
+	s.held = 0
+	return true
+}
+
 // lacks is false for any read, which adds nothing to the counts.
 func (t *Tracker[T]) lacks(l listed) bool {
 	if !l.write {
@@ -159,28 +176,28 @@ func (t *Tracker[T]) lacks(l listed) bool {
 	return f == nil || !f.write
 }
 
-// Missing calls fetch with the listed writes that each peer should now be asked for.
-func (t *Tracker[T]) Missing(now time.Duration, fetch func(from cluster.NodeID, ids []wire.FrameID)) {
+// Missing calls fetch with the listed writes that each peer should now be asked for, and the stream that listed them.
+func (t *Tracker[T]) Missing(now time.Duration, fetch func(from cluster.NodeID, stream uint64, ids []wire.FrameID)) {
 	for _, s := range t.in {
 		if len(s.notices) == 0 || now-s.fetchedAt < askAgainAfter || t.owner.Applied() < s.notices[0].logged {
 			continue
 		}
 		var ids []wire.FrameID
-		frames := s.frames
+		frames, held := s.frames, s.held
 		for _, n := range s.notices {
 			if now-n.arrivedAt < fetchAfter || len(ids) >= mostFetched {
 				break
 			}
-			for _, l := range frames[:n.frames] {
-				if t.lacks(l) && len(ids) < mostFetched {
-					ids = append(ids, l.id)
+			for i := held; i < n.frames && len(ids) < mostFetched; i++ {
+				if t.lacks(frames[i]) {
+					ids = append(ids, frames[i].id)
 				}
 			}
-			frames = frames[n.frames:]
+			frames, held = frames[n.frames:], 0
 		}
 		if ids != nil {
 			s.fetchedAt = now
-			fetch(s.from, ids)
+			fetch(s.from, s.stream, ids)
 		}
 	}
 }

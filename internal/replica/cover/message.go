@@ -12,7 +12,8 @@ const (
 	// A notice is its stream (8), its number in that, the sender's voice, a log index, and frames: each 1 for a write, and an id.
 	// The sender has counted the log up to the index. The first of a stream lists its frames in no order.
 	NoticeKind byte = iota + 1
-	// A query names the stream (8) that its sender follows, or zero. The reply is a notice of the current stream, or a start if either has none.
+	// A query names the latest stream (8) that its sender has heard of, and says whether it follows that.
+	// The reply is a start if it has lost the current stream or there is none, and otherwise an empty notice.
 	QueryKind
 	FirstOtherKind
 )
@@ -41,6 +42,6 @@ func readNotice(in *codec.Reader) notice {
 	return notice{in.Uint64(), in.Uvarint(), wire.ReadVoice(in), in.Uvarint()}
 }
 
-func appendQuery(dst []byte, stream uint64) []byte {
-	return binary.LittleEndian.AppendUint64(append(dst, QueryKind), stream)
+func appendQuery(dst []byte, stream uint64, follows bool) []byte {
+	return codec.AppendBool(binary.LittleEndian.AppendUint64(append(dst, QueryKind), stream), follows)
 }

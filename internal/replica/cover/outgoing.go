@@ -75,11 +75,25 @@ func (t *Tracker[T]) Restart(to cluster.NodeID, own wire.Voice) {
 // a start too. A query that names an earlier stream may only have crossed that start, so it doesn't cause another.
 func (t *Tracker[T]) AnswerQuery(from cluster.NodeID, in *codec.Reader, own wire.Voice) {
 	t.Flush(own)
-	if i := slices.IndexFunc(t.out.streams, func(s outStream) bool { return s.to == from }); i >= 0 && in.Uint64() != 0 {
-		t.notify(&t.out.streams[i], own, t.out.vouched, nil)
+	heardOf, follows := in.Uint64(), in.Bool()
+	if s := t.streamTo(from); s != nil && (follows || heardOf != s.id) {
+		t.notify(s, own, t.out.vouched, nil)
 	} else {
 		t.Restart(from, own)
 	}
+}
+
+// HasReplaced reports that a peer has been sent a later stream than this one.
+func (t *Tracker[T]) HasReplaced(to cluster.NodeID, stream uint64) bool {
+	s := t.streamTo(to)
+	return s != nil && s.id != stream
+}
+
+func (t *Tracker[T]) streamTo(node cluster.NodeID) *outStream {
+	if i := slices.IndexFunc(t.out.streams, func(s outStream) bool { return s.to == node }); i >= 0 {
+		return &t.out.streams[i]
+	}
+	return nil
 }
 
 // EndStreams stops notifying some peers.

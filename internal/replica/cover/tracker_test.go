@@ -94,7 +94,7 @@ func (r *replica) expectCover(t *testing.T, f *Frame[int], want bool) (position 
 }
 
 func (r *replica) missing() (ids []wire.FrameID) {
-	r.Missing(*r.now, func(_ cluster.NodeID, lacked []wire.FrameID) { ids = lacked })
+	r.Missing(*r.now, func(_ cluster.NodeID, _ uint64, lacked []wire.FrameID) { ids = lacked })
 	return ids
 }
 
@@ -189,6 +189,49 @@ func TestALostStartIsSentAgain(t *testing.T) {
 	own.expectCover(t, f, true)
 }
 
+// Each start lists the whole backlog, so on starved cores they would keep it from ever being worked off.
+func TestQueriesThatWaitForASlowPeerCauseOneStart(t *testing.T) {
+	own, peer := newPair()
+	peer.write(1)
+	peer.take() // it is lost
+	peer.write(2)
+	own.receive(peer, peer.take())
+	for range 10 {
+		own.query(peer)
+	}
+	peer.receive(own, own.take())
+	starts, sent := 0, peer.take()
+	for _, m := range sent {
+		if in := codec.NewReader(m[1:]); readNotice(&in).number == 0 {
+			starts++
+		}
+	}
+	if starts != 1 {
+		t.Errorf("the peer started %d streams", starts)
+	}
+	own.receive(peer, sent)
+	own.write(1)
+	f := own.write(2)
+	own.Follow(*own.now)
+	own.expectCover(t, f, true)
+}
+
+func TestAFrameOfAStartThatIsForgottenWhileOthersAreAwaitedIsMissedAgain(t *testing.T) {
+	own, peer := newPair()
+	own.Logged(own.write(1), 1, *own.now)
+	peer.write(1)
+	peer.write(2)
+	peer.Restart(own.node, peer.voice)
+	own.hear(peer)
+	*own.now += 2 * rememberWrites
+	own.Forget(*own.now)
+	f := own.write(2)
+	own.hear(peer)
+	if own.expectCover(t, f, false); !slices.Equal(own.missing(), []wire.FrameID{id(1)}) {
+		t.Error("the forgotten frame isn't fetched")
+	}
+}
+
 func TestAQueryThatCrossesAStartCausesNoOther(t *testing.T) {
 	own, peer := newPair()
 	own.query(peer)
@@ -265,7 +308,7 @@ func FuzzMessage(f *testing.F) {
 	peer.write(1)
 	peer.read(2)
 	peer.Restart(own.node, peer.voice)
-	for _, m := range append(peer.take(), appendQuery(nil, 0)) {
+	for _, m := range append(peer.take(), appendQuery(nil, 0, false)) {
 		f.Add(m)
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {

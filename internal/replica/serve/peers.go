@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"encoding/binary"
 	"time"
 
 	"example.com/velocity/internal/counters"
@@ -13,7 +14,7 @@ import (
 
 // The prompt messages besides those of package cover.
 const (
-	fetchKind   = cover.FirstOtherKind + iota // frame ids
+	fetchKind   = cover.FirstOtherKind + iota // a stream (8), the sender's applied index, and frame ids
 	fetchedKind                               // frames, as the log has them
 )
 
@@ -98,26 +99,32 @@ func (p *Path) reviewStreams() {
 	}
 }
 
-func (p *Path) fetch(from cluster.NodeID, ids []wire.FrameID) {
-	p.scratch = append(p.scratch[:0], fetchKind)
+func (p *Path) fetch(from cluster.NodeID, stream uint64, ids []wire.FrameID) {
+	p.scratch = binary.AppendUvarint(binary.LittleEndian.AppendUint64(append(p.scratch[:0], fetchKind), stream), p.Applied)
 	for _, id := range ids {
 		p.scratch = id.Append(p.scratch)
 	}
 	p.config.Node.SendPrompt(from, p.Shard, p.scratch)
 }
 
-// answerFetch starts the peer's stream again if it asks for a frame that the log has taken over, which names the log instead.
+// answerFetch leaves out the frames that the log will bring the peer. If it asks for any other that the log has taken over,
+// its stream starts again, and names the log instead. A start lists the whole backlog, so one that is on its way must do.
 func (p *Path) answerFetch(from cluster.NodeID, in *codec.Reader, voice wire.Voice) {
+	stream, applied := in.Uint64(), in.Uvarint()
 	p.scratch = append(p.scratch[:0], fetchedKind)
 	for in.Len() > 0 && len(p.scratch) < mostFetchedBytes {
-		f := p.tracker.Find(wire.ReadFrameID(in))
-		if f == nil || f.Data == nil {
+		switch f := p.tracker.Find(wire.ReadFrameID(in)); {
+		case f != nil && f.Data != nil:
+			p.scratch = f.Data.Append(p.scratch)
+		case f != nil && f.Index > applied:
+		case !p.tracker.HasReplaced(from, stream):
 			p.tracker.Restart(from, voice)
 			return
 		}
-		p.scratch = f.Data.Append(p.scratch)
 	}
-	p.config.Node.SendPrompt(from, p.Shard, p.scratch)
+	if len(p.scratch) > 1 {
+		p.config.Node.SendPrompt(from, p.Shard, p.scratch)
+	}
 }
 
 func (p *Path) takeFetched(from cluster.NodeID, in *codec.Reader, now time.Duration) {
