@@ -45,4 +45,20 @@ and `coordinator.WritesThatAShardCannotStoreDoNotPileUpThoughItAnswersReads` fai
 
 `faulttest.ShortRun` takes 23 s alone, and took up to 76 s beside the other packages on a busy machine. With two suites at once, or a stalled disk, it was ended at its limit of 90 s.
 We first blamed the `syncfs` at each start, which took up to 11 s where an `fsync` took 0.07. But a build that synced only its own files took as long: 69 and 139 s, against 71 and 138.
-All this was before background threads got their share of a core.
+Since [background threads have their share of a core](K69-starved-threads-stopped-the-node.md) it has taken 53 to 77 s, at nice 15 beside other work, and a build without any sync was 1 and 7 s quicker. The limit is unchanged.
+
+## The runs
+
+All were on a machine that others kept busy, and the whole ones at nice 15.
+
+| what | runs | with a failure |
+| --- | --- | --- |
+| every package but the simulator | 24 | 7: the removed node, the rolling restart with the fault test's limit, that limit again, two with a test that another change had just broken, and two that are described below |
+| the race detector's step | 8 | 0 |
+| the packages that use real time, with the test's process paused at random for up to 0.4, 1.2 or 1.5 s | 3 | 1: the stalled export |
+| chosen packages on one, three or four cores | 3 | 1: the rolling restart, and time limits while the disk stalled |
+| the packages that use real time, 4 or 15 times over | 2 | 0 |
+| the benchmark's tests, the TypeScript example, the chart and the installation | 2 | 0 |
+
+Two whole runs failed for causes that weren't traced. In one, before that change to background threads, `growth.DeadNodesAreReplaced` had 85 answers flagged `no_majority`.
+In the other the whole machine stood still for up to 2 s at a time, two separate runs stalled together, and several tests ran out of time.
