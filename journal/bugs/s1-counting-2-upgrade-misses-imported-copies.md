@@ -22,4 +22,16 @@ A cluster that restores an earlier release's backup does the same, as its defini
 **Limit.** Until that replay has passed an event, its key keeps the count that it had before the upgrade. It is not flagged meanwhile, since the key's shard can't tell that another's log has a row for it.
 Flagging every key is the outage that the second option above has. `compat.KnownBugAnImportedCopyHidesNothingUntilItIsReplayed` shows it.
 
+**A second look at flagging it.** The aim was a flag for only the clusters, features and time that are affected, so that an ordinary upgrade flags nothing. This was reasoned from both releases' code, and nothing was built.
+The features can be confined, to windows of over a day. So can the time, to the replay. The clusters can't.
+
+Take two clusters of the second release. Both took an id live, 3 days ago. One also imported its copy of 9 days ago, whose home is the card's shard. The device's shard got no row for it, and an import that leaves no gap writes nothing to the map.
+So the device's shard and the control shard hold the same data in both, and the right answer is 1 in one and 0 in the other. Until it has heard from every other shard, the device's shard must answer both alike. Either one is wrong, or the ordinary upgrade is flagged.
+
+| option | why not |
+| --- | --- |
+| Flag the long windows until every shard has reported that it has no such row | Every ordinary upgrade is flagged until the slowest shard has read its log, and on all keys for as long as one shard is down |
+| Flag from the first such row that a replay finds, to the replays' end | It leaves the ordinary upgrade alone, and would shorten the bug on a long log. But the time before that row stays wrong, so the test would still show it. And the rows that are found are all imported events of a certain age, with a second copy or not, so nearly every cluster that began with an import would be flagged for nothing |
+| Flag only keys whose own copy was imported | The later copy may be a live event |
+
 **Tests.** `compat.ACopyThatWasImportedBeforeTheUpgradeHidesALaterOneInAShorterWindow` and `compat.ImportedCopiesAreMadeUpForAcrossKills` start from folders that the second release wrote, and failed before.
