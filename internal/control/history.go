@@ -21,6 +21,7 @@ type Note struct {
 	Import     uint64 `json:"import,omitempty"`       // names the command
 	BackupAsOf int64  `json:"backup_as_of,omitempty"` // by the backup's note
 	Undated    bool   `json:"undated,omitempty"`      // some rows may be of a later backup than that
+	LatestRow  int64  `json:"latest_row,omitempty"`   // the time of the latest exported row so far
 }
 
 // A Restore says how far the import of a backup has come.
@@ -51,7 +52,7 @@ func (n *Note) after(r feature.Restores) feature.Restores {
 		return r
 	}
 	r.Unrestored, r.UnrestoredAsOf = max(r.Unrestored, n.End()), max(r.UnrestoredAsOf, n.BackupAsOf)
-	if n.Undated {
+	if r.UnrestoredRow = max(r.UnrestoredRow, n.LatestRow); n.Undated {
 		r.UndatedBy = max(r.UndatedBy, n.End())
 	}
 	return r
@@ -78,6 +79,7 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		defs = defs.WithoutGaps(now)
 	}
 	defs = defs.WithGaps(note.Gaps, now).WithRestores(note.after(defs.Restores))
+	defs.Settled = m.Features.Settled
 	holdsBack := defs.ReachesInto(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)
 	switch {
@@ -89,6 +91,9 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		return next, nil
 	case next == nil:
 		next = m.Next()
+	}
+	if completes != 0 || note.Restore == RestorePartial || note.Restore == RestoreWhole {
+		defs.Settled++
 	}
 	allFlagged := len(m.Features.Restoring) > 0 // and every coordinator has had to hear of that
 	if next.Features = defs; holdsBack && !allFlagged && (len(defs.Restoring) > 0 || defs.WaitsLongerThan(m.Features)) {

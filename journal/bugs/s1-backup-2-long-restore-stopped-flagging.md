@@ -10,7 +10,7 @@
 We had rejected a gap without an end because a killed import would leave it for good. But a killed restore is unfinished, and its operator has to come back to it anyway.
 
 **Fix.** The definitions list the imports that have begun a restore, and no feature is whole while the list has one. An import takes its own name out when it ends or stops, and dates the gap in the same change.
-Its name comes from its files, so running it again makes up for one that was killed. A whole backup or `accept-loss` empties the list. With a flag in place of the list, the first of several parts that load side by side would have ended the others' gap.
+Its name comes from [its first rows](s2-restore-5-killed-piped-restore.md), so running it again makes up for one that was killed. A whole backup or `accept-loss` empties the list. With a flag in place of the list, the first of several parts that load side by side would have ended the others' gap.
 
 **A sibling.** With `--rate 1000` the flag came after 16 s. The reader slept for a batch's 16,384 rows before it handed the batch on. The wait now comes after the batch's notes.
 

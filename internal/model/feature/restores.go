@@ -12,6 +12,15 @@ type Restores struct {
 	UnrestoredAsOf int64 `json:"unrestored_as_of_ms,omitempty"`
 	// UndatedBy is how recent a backup may be of which rows came without its note.
 	UndatedBy int64 `json:"undated_by_ms,omitempty"`
+	// UnrestoredRow is the time of the latest row that is known to have come. Its backup has it, and so does any later one until it expires.
+	UnrestoredRow int64 `json:"unrestored_row_ms,omitempty"`
+	// Settled counts the times that a restore has ended or gaps were closed. A note that was sent before one must not follow it.
+	Settled uint64 `json:"settled,omitempty"`
+}
+
+// MayBeMadeUpBy reports whether nothing shows a backup to be older than those that weren't restored whole.
+func (r *Restores) MayBeMadeUpBy(asOf, latestRow int64) bool {
+	return asOf != 0 && asOf >= r.UnrestoredAsOf && max(asOf, latestRow) >= r.UnrestoredRow
 }
 
 // WithRestores returns the same version of the definitions with other Restores.

@@ -13,7 +13,7 @@ import (
 type announcer struct {
 	*run
 	source   provenance  // by the survey, and by the rows so far
-	undated  bool        // exported rows have come, and no note is known
+	undated  int64       // the time of the latest exported row that has come while no note is known
 	restores atomic.Bool // the cluster has been told so
 	err      error
 }
@@ -34,10 +34,12 @@ func (a *announcer) announce(ctx context.Context, j *job) error {
 func (a *announcer) tell(ctx context.Context, j *job) error {
 	told, notes := a.source, j.notes
 	a.source.add(provenance{j.origin, j.tally.AsOf})
-	undated := a.source.Origin == unnamedExport && j.tally.Read.Rows > 0
-	if a.source.Origin.restores() && (!a.restores.Swap(true) || a.source.AsOf > told.AsOf || undated && !a.undated) {
+	undated := a.source.Origin == unnamedExport && j.tally.LatestRow > a.undated
+	if a.source.Origin.restores() && (!a.restores.Swap(true) || a.source.AsOf > told.AsOf || undated) {
 		begun := a.restoreNote(control.RestoreBegun, a.source.AsOf)
-		begun.Undated, a.undated = undated, undated
+		if undated {
+			begun.Undated, begun.LatestRow, a.undated = true, j.tally.LatestRow, j.tally.LatestRow
+		}
 		notes = append([]control.Note{begun}, notes...)
 	}
 	if a.restores.Load() {
@@ -53,7 +55,7 @@ func (a *announcer) tell(ctx context.Context, j *job) error {
 
 // restoreNote has the gap of a restore: until now the source may have taken events, and some may be dated ahead.
 func (r *run) restoreNote(stage control.Restore, backupAsOf int64) control.Note {
-	note := control.Note{Restore: stage, Import: r.name, BackupAsOf: backupAsOf}
+	note := control.Note{Restore: stage, Import: r.restoreName(), BackupAsOf: backupAsOf}
 	note.Types = r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis() + transfer.DatedAhead).Types
 	return note
 }

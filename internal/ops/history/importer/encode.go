@@ -109,6 +109,9 @@ func (j *job) countExported(e *intake.Event, rejection error) {
 	if rejection == nil || isUnknownType(rejection) {
 		j.tally.Read.Count(e.ID, e.Time.UnixMilli())
 	}
+	if rejection == nil {
+		j.tally.LatestRow = max(j.tally.LatestRow, e.Time.UnixMilli())
+	}
 	if isUnknownType(rejection) {
 		j.droppedTypes++
 	}

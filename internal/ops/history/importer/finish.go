@@ -28,7 +28,7 @@ func (r *run) noteGapsSoFar(ended context.Context, book *ledger, restores bool) 
 	defer cancel()
 	var note control.Note
 	if restores {
-		note = r.restoreNote(control.RestorePartial, book.AsOf)
+		note = r.partialNote(book)
 	}
 	note.Add(book.Gaps)
 	if err := r.sendNote(ctx, note, 0); err != nil {
@@ -62,7 +62,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		return refusal, nil
 	case !defs.Matches(r.cluster.Map.Features):
 		return errFeaturesChanged, nil
-	case defs.LacksBackupRows(view.Clock.Millis()) && (book.AsOf == 0 || book.AsOf < defs.UnrestoredAsOf): // or it vouches for its own backup
+	case defs.LacksBackupRows(view.Clock.Millis()) && !defs.MayBeMadeUpBy(book.AsOf, book.Tallies.latestRow()): // or it vouches for its own backup
 		return errPartialRestore, nil
 	default:
 		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps}, defs.Version)
@@ -76,10 +76,16 @@ func (r *run) lastNote(book *ledger) (note control.Note) {
 	case book.Tallies.flaw() == "":
 		note = r.restoreNote(control.RestoreWhole, book.AsOf)
 	default:
-		note = r.restoreNote(control.RestorePartial, book.AsOf)
+		note = r.partialNote(book)
 		note.Undated = book.Tallies.undated()
 	}
 	note.Add(book.Gaps)
+	return note
+}
+
+func (r *run) partialNote(book *ledger) control.Note {
+	note := r.restoreNote(control.RestorePartial, book.AsOf)
+	note.LatestRow = book.Tallies.latestRow()
 	return note
 }
 

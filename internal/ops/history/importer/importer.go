@@ -107,7 +107,6 @@ type run struct {
 	Options
 	cluster current.View
 	inputs  []input
-	name    uint64 // the same if the command is run again
 	sender  *sender
 	earlier *earlierCopies
 
@@ -175,7 +174,6 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 		}
 		r.inputs = append(r.inputs, in)
 	}
-	r.name = nameOf(r)
 	return r, nil
 }
 
@@ -233,7 +231,7 @@ func (r *run) read(ctx context.Context, from position, notes *announcer, workers
 }
 
 func (r *run) readFile(first position, submit func(*job) error) error {
-	in := r.inputs[first.File]
+	in := &r.inputs[first.File]
 	file, err := in.Open(r.Reading.Source)
 	if err != nil {
 		return err
@@ -242,7 +240,7 @@ func (r *run) readFile(first position, submit func(*job) error) error {
 	r.sawBlank = r.sawBlank || file.Blank()
 	before := totalSize(r.inputs[:first.File])
 	for at := (position{File: first.File}); ; at.Batch++ {
-		batch, err := file.Next()
+		batch, err := in.next(file, r.Hasher)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {

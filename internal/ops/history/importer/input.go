@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/history/source"
 )
 
@@ -15,6 +16,7 @@ import (
 type input struct {
 	*source.Input
 	info        fs.FileInfo // nil for a pipe, which can be read only once
+	start       event.Hash  // of its first rows, once they have been read
 	empty       bool
 	emptyExport bool // in Parquet, which shows by its columns
 }
@@ -39,13 +41,19 @@ func (r *run) inspect(path string) (input, error) {
 		return input{}, err
 	}
 	defer file.Close()
-	batch, err := file.Next() // any other error comes again in its turn
-	for err == nil && len(batch.Rows()) == 0 {
-		batch, err = file.Next()
+	found := input{Input: in, info: info}
+	for err == nil && !found.begun() {
+		_, err = found.next(file, r.Hasher)
 	}
-	empty := errors.Is(err, io.EOF)
-	return input{Input: in, info: info, empty: empty, emptyExport: empty && file.HasNoteColumn()}, nil
+	if mayNotRepeat(err) { // damage stops the import in its turn
+		return input{}, fmt.Errorf("%s: %w", path, err)
+	}
+	found.empty = errors.Is(err, io.EOF)
+	found.emptyExport = found.empty && file.HasNoteColumn()
+	return found, nil
 }
+
+func mayNotRepeat(err error) bool { return errors.As(err, &source.ReadError{}) }
 
 func allRegular(inputs []input) bool {
 	return !slices.ContainsFunc(inputs, func(in input) bool { return in.info == nil })

@@ -2,12 +2,10 @@ package importer
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -61,18 +59,11 @@ func openLedger(r *run) (*ledger, error) {
 	return book, book.rejects.checkApartFrom(r.inputs)
 }
 
+// checkpointPath names an import after everything that decides what the rows mean and where they go.
+// After an accepted risk, that is no longer the cluster that acknowledged them.
 func checkpointPath(r *run) string {
 	if r.StateDir == "" || r.DryRun || !allRegular(r.inputs) {
 		return ""
-	}
-	return filepath.Join(r.StateDir, fmt.Sprintf("import-%016x", r.name))
-}
-
-// nameOf names an import after everything that decides what the rows mean and where they go.
-// After an accepted risk, that is no longer the cluster that acknowledged them. No two pipes are known to be alike.
-func nameOf(r *run) uint64 {
-	if !allRegular(r.inputs) {
-		return rand.Uint64()
 	}
 	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
 	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, m.Risks(), r.Rejects, r.RawRejects)
@@ -82,7 +73,7 @@ func nameOf(r *run) uint64 {
 		path, _ := filepath.Abs(in.Path) // without it, the size and time still tell files apart
 		fmt.Fprintln(name, path, in.info.Size(), in.info.ModTime().UnixNano())
 	}
-	return binary.BigEndian.Uint64(name.Sum(nil))
+	return filepath.Join(r.StateDir, fmt.Sprintf("import-%x", name.Sum(nil)[:8]))
 }
 
 func (l *ledger) load() error {

@@ -95,7 +95,7 @@ func (s *surveyor) start(ctx context.Context, ordered chan<- *job) {
 }
 
 func (s *surveyor) surveyFile(number int, start func(*job) error) error {
-	in := s.inputs[number]
+	in := &s.inputs[number]
 	file, err := in.Look(s.Reading.Source)
 	if err != nil {
 		return err
@@ -109,9 +109,9 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 		amounts = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && s.needsSurvey(c.Role) })
 		exported = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Role == source.Hashed })
 	}
-	for amounts || exported && !s.foundBackup.Load() {
-		batch, err := file.Next()
-		if errors.Is(err, io.EOF) || err != nil && !amounts { // damage then stops the import in its turn
+	for amounts || exported && !s.foundBackup.Load() || !in.begun() {
+		batch, err := in.next(file, s.Hasher)
+		if errors.Is(err, io.EOF) || err != nil && !amounts && !mayNotRepeat(err) { // damage then stops the import in its turn
 			break
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", in.Path, err)

@@ -13,6 +13,7 @@ type tally struct {
 	Uncounted     bool // some export is of a release that wrote no totals
 	Selection     bool
 	AsOf          int64 // of the newest export of another cluster
+	LatestRow     int64 // its time
 }
 
 // tallies has those of the files with exported rows, by their place in the command.
@@ -63,6 +64,16 @@ func (t tallies) undated() bool {
 	return false
 }
 
+// latestRow leaves out the files whose notes are all this cluster's.
+func (t tallies) latestRow() (latest int64) {
+	for _, file := range t {
+		if file.AsOf != 0 || !file.counted() && !file.Uncounted {
+			latest = max(latest, file.LatestRow)
+		}
+	}
+	return latest
+}
+
 func tallyOf(note transfer.ExportNote) tally {
 	switch {
 	case note.Total != nil:
@@ -78,7 +89,7 @@ func (t *tally) add(more tally) {
 	t.Written.Add(more.Written)
 	t.Starts, t.Ends = t.Starts+more.Starts, t.Ends+more.Ends
 	t.Uncounted, t.Selection = t.Uncounted || more.Uncounted, t.Selection || more.Selection
-	t.AsOf = max(t.AsOf, more.AsOf)
+	t.AsOf, t.LatestRow = max(t.AsOf, more.AsOf), max(t.LatestRow, more.LatestRow)
 }
 
 func (t *tally) counted() bool { return t.Starts+t.Ends > 0 }

@@ -180,10 +180,7 @@ func (l *layout) split(read []csvRow, text string) []Row {
 }
 
 func (r *csvReader) readRecord() (Row, error) {
-	r.limit.N = MaxRow
-	if mark, _ := r.in.Peek(len(byteOrderMark)); string(mark) == byteOrderMark { // where another file was joined on
-		_, _ = r.in.Discard(len(mark)) // it is buffered
-	}
+	r.skipToRecord()
 	r.keepLine()
 	start := r.records.InputOffset()
 	record, err := r.records.Read()
@@ -214,11 +211,30 @@ func (r *csvReader) readRecord() (Row, error) {
 	return Row{Number: int64(line), Cells: record, Err: err}, nil
 }
 
-// keepLine copies the next line that isn't empty, since a record with a stray quote comes back without its cells.
+// skipToRecord passes empty lines, and the byte order mark where another file was joined on.
+// They must not use up the record's limit, whose end would pass for the file's.
+func (r *csvReader) skipToRecord() {
+	for skip := 1; skip > 0; {
+		r.limit.N = MaxRow
+		ahead, _ := r.in.Peek(len(byteOrderMark)) // an error comes again with the next read
+		switch {
+		case string(ahead) == byteOrderMark:
+			skip = len(ahead)
+		case bytes.HasPrefix(ahead, []byte("\n")), bytes.HasPrefix(ahead, []byte("\r\n")):
+			skip = bytes.IndexByte(ahead, '\n') + 1
+			r.otherLines, r.otherBytes = r.otherLines+1, r.otherBytes+int64(skip)
+		default:
+			skip = 0
+		}
+		_, _ = r.in.Discard(skip) // it is buffered
+	}
+}
+
+// keepLine copies the next line, since a record with a stray quote comes back without its cells.
 func (r *csvReader) keepLine() {
 	for size := r.in.Buffered(); ; size = r.in.Buffered() + 1 {
 		ahead, err := r.in.Peek(size) // any other error than a full buffer comes again with the next read
-		if line, _, whole := bytes.Cut(bytes.TrimLeft(ahead, "\r\n"), []byte("\n")); whole || err != nil {
+		if line, _, whole := bytes.Cut(ahead, []byte("\n")); whole || err != nil {
 			r.line = append(r.line[:0], line...)
 			return
 		}

@@ -50,6 +50,8 @@ func (in *Input) open(o Options, looking bool) (_ *File, err error) {
 // rewind returns the input's bytes from their start, and gives f what it must close.
 func (in *Input) rewind(f *File, looking bool) (io.Reader, error) {
 	switch {
+	case in.seen != nil && in.seen.failure != nil:
+		return nil, in.seen.failure
 	case in.seen != nil && looking:
 		return io.MultiReader(in.seen.reader(), io.TeeReader(in.held, in.seen)), nil
 	case in.seen != nil:
@@ -90,6 +92,7 @@ type spool struct {
 	key     cipher.Block
 	writing cipher.Stream
 	size    int64
+	failure error // of a write, whose bytes the pipe no longer has
 }
 
 func newSpool() (*spool, error) {
@@ -106,7 +109,7 @@ func newSpool() (*spool, error) {
 }
 
 func spoolError(err error) error {
-	return fmt.Errorf("a pipe waits in $TMPDIR while its amounts are checked: %w", err)
+	return fmt.Errorf("a pipe waits in $TMPDIR while it is checked for amounts and backups: %w", err)
 }
 
 func (s *spool) stream() cipher.Stream { return cipher.NewCTR(s.key, make([]byte, aes.BlockSize)) }
@@ -114,9 +117,9 @@ func (s *spool) stream() cipher.Stream { return cipher.NewCTR(s.key, make([]byte
 func (s *spool) Write(p []byte) (int, error) {
 	n, err := cipher.StreamWriter{S: s.writing, W: s.file}.Write(p)
 	if s.size += int64(n); err != nil {
-		return n, spoolError(err)
+		s.failure = spoolError(err)
 	}
-	return n, nil
+	return n, s.failure
 }
 
 func (s *spool) reader() io.Reader {

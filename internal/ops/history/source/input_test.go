@@ -2,10 +2,15 @@ package source
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestASpoolKeepsNothingReadableOnDisk(t *testing.T) {
@@ -23,6 +28,31 @@ func TestASpoolKeepsNothingReadableOnDisk(t *testing.T) {
 	readBack, _ := io.ReadAll(s.reader())
 	if left, _ := os.ReadDir(folder); len(left) > 0 || bytes.Equal(onDisk, card) || !bytes.Equal(readBack, card) {
 		t.Errorf("the folder has %v, the file %q, and it reads as %q", left, onDisk, readBack)
+	}
+}
+
+func TestAPipeIsNotReadAgainOnceItsSpoolHasFailed(t *testing.T) {
+	t.Parallel()
+	pipe, writer, err := os.Pipe()
+	must.Succeed(t, err)
+	defer pipe.Close()
+	go func() {
+		defer writer.Close()
+		_, _ = writer.WriteString(strings.Repeat(jsonRow, batchRows)) // it fails once the test has ended
+	}()
+	in := &Input{Path: fmt.Sprint("/dev/fd/", pipe.Fd())}
+	looked := must.Get(in.Look(Options{}))
+	disk := in.seen.file
+	defer disk.Close()
+	defer in.held.Close()
+	in.seen.file = must.Get(os.Open(os.DevNull)) // which can't be written to
+	defer in.seen.file.Close()
+	if _, err := looked.Next(); !errors.As(err, &ReadError{}) {
+		t.Errorf("the look got %v", err)
+	}
+	in.seen.file = disk
+	if _, err := in.Open(Options{}); err == nil || !strings.Contains(err.Error(), "$TMPDIR") {
+		t.Errorf("the next reading got %v", err)
 	}
 }
 

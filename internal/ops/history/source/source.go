@@ -129,7 +129,7 @@ func (f *File) Close() {
 }
 
 func (f *File) detect(raw io.Reader, o Options) (rowReader, error) {
-	in := bufio.NewReader(countingReader{raw, &f.read})
+	in := bufio.NewReader(countingReader{&failingForGood{in: raw}, &f.read})
 	magic, _ := in.Peek(4) // an error comes again with the next read
 	switch {
 	case string(magic) == "PAR1":

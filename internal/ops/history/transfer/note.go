@@ -29,11 +29,31 @@ const (
 type noteRequest struct {
 	control.Note
 	Completes uint32 `json:"completes,omitempty"`
+	// Settled must be that of the definitions. A request that its sender has given up on may arrive at any later time.
+	Settled uint64 `json:"settled,omitempty"`
 }
+
+const overtakenCode = "overtaken"
+
+var errOvertaken = fmt.Errorf("%w: a restore has ended or a gap was closed since the note was made, or the command is an earlier release's", control.ErrRefused)
 
 // TakeNote has the cluster's map take in a note, as control.TakeNote says, and returns that map. It is safe to repeat.
 func (c Client) TakeNote(ctx context.Context, note control.Note, completes uint32) (*cluster.Map, error) {
-	body, _ := json.Marshal(noteRequest{note, completes}) // it holds only names, numbers and bytes
+	for request := (noteRequest{Note: note, Completes: completes}); ; {
+		m, err := c.postNote(ctx, request)
+		if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != overtakenCode {
+			return m, err
+		}
+		view, err := c.Cluster(ctx, current.ToRead)
+		if err != nil {
+			return nil, err
+		}
+		request.Settled = view.Map.Features.Settled
+	}
+}
+
+func (c Client) postNote(ctx context.Context, request noteRequest) (*cluster.Map, error) {
+	body, _ := json.Marshal(request) // it holds only names, numbers and bytes
 	m := new(cluster.Map)
 	return m, c.exchange(ctx, http.MethodPost, "note", bytes.NewReader(body), func(reply io.Reader) error {
 		return json.NewDecoder(reply).Decode(m)
@@ -60,6 +80,8 @@ func (h *handler) takeNote(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
 	defer cancel()
 	switch err := h.putInForce(ctx, request, clock.Millis()); {
+	case errors.Is(err, errOvertaken):
+		httpapi.WriteError(w, http.StatusConflict, overtakenCode, err.Error())
 	case errors.Is(err, control.ErrRefused):
 		httpapi.WriteError(w, http.StatusConflict, "refused", err.Error())
 	case err != nil:
@@ -73,7 +95,11 @@ func (h *handler) takeNote(w http.ResponseWriter, r *http.Request) {
 func (h *handler) putInForce(ctx context.Context, request noteRequest, now int64) error {
 	for {
 		err := h.node.ChangeMap(ctx, func(m *cluster.Map) (*cluster.Map, error) {
-			return control.TakeNote(m, request.Note, request.Completes, now)
+			next, err := control.TakeNote(m, request.Note, request.Completes, now)
+			if next != nil && request.Settled != m.Features.Settled {
+				return nil, errOvertaken
+			}
+			return next, err
 		})
 		if !errors.Is(err, control.ErrNotYetNoted) || ctx.Err() != nil {
 			return err
