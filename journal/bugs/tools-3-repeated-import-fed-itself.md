@@ -9,7 +9,18 @@ So each delivery was logged, and made the next election likelier. A trace showed
 
 **Fix.** The sieve takes an imported row for needless if the log has an equal one. A leader leaves out the families that an imported event is too old for, as the import does, so that its rows are equal.
 
-**Wrong guess.** That a look-up reads more of the log for each copy that came before. The runs list only an id's first four entries, and those that decide on each key.
+**Result.** In four runs of five imports on one busy core, each import ended within 26 s. With a recompute at the end, two took 51 and 53 CPU-seconds, and the last release 56 and 63.
+That release's imports return sooner (1 to 16 s), and leave more of the work for later. An import's own offers are still logged again if their leader changes before it answers.
+
+**Wrong guess.** That counting grows with the square of an id's copies. The runs list only an id's first four entries, and those that decide on each key.
+A look-up does ask every run, and merges keep their number to about the logarithm of the rows. This was left as it is. An emptied node caught up with 40,000 events thus:
+
+| changes of features | rows | CPU-seconds | µs a row |
+| --- | --- | --- | --- |
+| 4 | 205,000 | 12 | 61 |
+| 8 | 346,000 | 32 | 93 |
+| 16 | 659,000 | 79 | 120 |
+| 32 | 1,666,000 | 266 | 160 |
 
 **Cost.** A leader looks imported rows up before it logs their delivery. Repeated imports still log every row again, and that stays several times dearer than the first.
 
