@@ -131,7 +131,9 @@ func (c *Call) divide() {
 	case e.Decode(c.Event) != nil:
 	case c.Write:
 		c.scrub(&e)
-		split = c.Map.Split(room[:0], &e)
+		if split = c.Map.Split(room[:0], &e); c.recalling() {
+			split = withShard(split, c.Map.ShardOf(e.Copy.ID()))
+		}
 	default:
 		split = c.Map.SplitFamilies(room[:0], &e, c.Families)
 	}

@@ -115,7 +115,9 @@ func (c *Coordinator) Start(calls ...*Call) {
 	lines.Issue()
 	if erasures := c.tombstones.Load().index; erasures != nil {
 		for _, call := range calls {
-			call.recallIfErased(erasures)
+			if call.recallIfErased(erasures); call.recalling() {
+				call.divide()
+			}
 		}
 	}
 	now := c.config.Host.Now()

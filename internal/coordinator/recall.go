@@ -56,6 +56,14 @@ func (c *Call) recallIfErased(erasures *event.Erasures) {
 
 func (c *Call) recalling() bool { return c.recall != nil && c.recall.asking }
 
+// withShard adds a part that is only asked. A backup's copy has lost its erased keys, and if it had no others, the id's shard has it.
+func withShard(parts []cluster.Part, shard cluster.ShardID) []cluster.Part {
+	if slices.ContainsFunc(parts, func(p cluster.Part) bool { return p.Shard == shard }) {
+		return parts
+	}
+	return append(parts, cluster.Part{Shard: shard})
+}
+
 // sentEvent returns what the call's rows hold.
 func (c *Call) sentEvent() []byte {
 	if c.recall != nil && c.recall.scrubbed != nil {
@@ -100,9 +108,10 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 	return in.Err()
 }
 
-// endRecallIfDue does without the shards that have failed or are silent, once another has answered. All had a plain replay's first copy.
+// endRecallIfDue does without the shards that have failed or are silent, once one has told of a loss, or one that would store the event
+// has answered. All of those had a plain replay's first copy, unless it came from a backup.
 func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) bool {
-	answered := func(p part) bool { return p.recalled }
+	answered := func(p part) bool { return p.recalled && (p.Home || p.Families != 0 || call.recall.lost != 0) }
 	awaited := func(p part) bool { return !p.recalled && p.askedAt != 0 && now-p.askedAt < askSilentAfter }
 	if !call.recalling() || !slices.ContainsFunc(call.parts, answered) || call.recall.lost == 0 && slices.ContainsFunc(call.parts, awaited) {
 		return false

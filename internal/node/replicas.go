@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/ordering"
@@ -26,6 +28,15 @@ type layout struct {
 	*cluster.Map
 	list    []*replica.Replica
 	byShard []*replica.Replica // the control shard's is last
+
+	indexed    sync.Once
+	tombstones *event.Erasures
+}
+
+// erasures indexes the map's tombstones at the first call. A replica's own come by its log, which may be far behind.
+func (l *layout) erasures(marker event.Marker) *event.Erasures {
+	l.indexed.Do(func() { l.tombstones = event.NewErasures(marker, l.Tombstones, l.Features.FieldNames()) })
+	return l.tombstones
 }
 
 func (l *layout) slot(id cluster.ShardID) int { return min(int(id), len(l.Shards)) }

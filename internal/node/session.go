@@ -45,7 +45,10 @@ func (s *Session) Handle(request []byte) error {
 		s.send(append([]byte{wire.MapMessage}, l.Encode()...))
 	}
 	var f wire.Frame
-	q := serve.Request{Frame: &f, From: caller{s}, MapBehind: behind, Now: h.Now(), Wall: h.Wall()}
+	q := serve.Request{Frame: &f, From: caller{s}, Now: h.Now(), Wall: h.Wall()}
+	if behind {
+		q.MayLack = l.erasures(s.node.config.Marker)
+	}
 	for in.Len() > 0 {
 		if f.Read(&in); in.Err() != nil {
 			break

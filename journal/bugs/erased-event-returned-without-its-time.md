@@ -21,5 +21,6 @@ A caller that was cut off during the erasure, as one with a queue to replay may 
 The replay's reply has `erasing` for the erased key's features.
 
 **What it doesn't cover.** An import gives every row a time, and one that is dated after the erasure is a new event.
+Testers found two more ways: [a replica that lags](s2-erase-1-lagging-replica-stored-replay.md) and [a restore](s2-erase-2-replay-after-restore.md).
 
 **Tests.** `sim.AnErasedEventThatIsSentAgainWithoutItsTimeStaysErased`, whose callers start with an old map, `sim.OneShardTellsAReplayFromANewEventWhileTheOtherIsDown` and `velocity.AnErasedCardStaysGone`. They replace a test of the counters alone, which never see such a copy now.

@@ -33,8 +33,8 @@ type Request struct {
 	Count int // of the rows
 	Now   time.Duration
 	Wall  int64
-	// MapBehind says that the caller's map is older than the node's.
-	MapBehind bool
+	// MayLack is the erasures in the node's map, if the caller's is older.
+	MayLack *event.Erasures
 }
 
 // Decline tells the caller that the frame isn't held on its word.
@@ -104,7 +104,7 @@ func (p *Path) cannotAnswer(q *Request) wire.Refusal {
 		return wire.NoMajority // to confirm the clock
 	case !trusted || skew > MaxAhead.Milliseconds() || skew < -MaxBehind.Milliseconds() || q.AsOf < p.Counters.Horizon():
 		return wire.ClockSkew
-	case q.MapBehind && q.Kind == wire.Write && p.mayBringBackErased(q):
+	case q.MayLack != nil && q.Kind == wire.Write && p.mayBringBackErased(q):
 		return wire.OutdatedDefinitions
 	case p.answers.count >= mostOpen || p.Counters.Busy():
 		return wire.Overloaded
@@ -114,12 +114,9 @@ func (p *Path) cannotAnswer(q *Request) wire.Refusal {
 
 // mayBringBackErased reports a row that a coordinator must check by a wire.Recall, which it can't without the tombstone.
 func (p *Path) mayBringBackErased(q *Request) (found bool) {
-	if p.Erasures == nil {
-		return false
-	}
 	from := q.AsOf - p.Defs.Retention()
 	_ = event.EachRow(q.Rows, func(row *event.Row) error { // they are well formed
-		found = found || p.Erasures.ErasedBetween(from, &row.Event)
+		found = found || q.MayLack.ErasedBetween(from, &row.Event)
 		return nil
 	})
 	return found
