@@ -36,7 +36,7 @@ type Options struct {
 	TLS *tls.Config
 	// Token is the caller's credential, for a cluster that asks for one.
 	Token string
-	// Lanes is the number of connections to each node. Zero picks a default. Raise it if one core limits the rate.
+	// Lanes is the most connections to each node that calls use. Zero picks a default. Raise it if one core limits the rate.
 	Lanes int
 	// Observe may be nil.
 	Observe Observer

@@ -19,7 +19,7 @@ type auditCommand struct {
 }
 
 func (*auditCommand) Help() string {
-	return `Every replica recomputes, recounts its closed buckets from its whole log, and compares the two. It changes no count, and requests go on. Exits 1 on any difference, or if a replica couldn't be compared.
+	return `Every replica recomputes, recounts its buckets from its whole log, and compares the two, while requests go on. Exits 1 on any difference, or if a replica couldn't be compared. A replica that differs leaves service and repairs itself, so run it again afterwards.
 
 Examples:
 

@@ -24,7 +24,7 @@ type devCommand struct {
 	Port           uint16        `help:"The first node's port. The others take the next free ones." default:"7400"`
 	Features       string        `help:"A new cluster's feature file (default: the reference features)." type:"existingfile" placeholder:"FILE"`
 	CloseAfter     time.Duration `help:"How long past its end a bucket closes." default:"1m"`
-	RecomputeEvery time.Duration `help:"How often closed buckets are recomputed." default:"30s"`
+	RecomputeEvery time.Duration `help:"About how long a logged event waits for the recompute." default:"30s"`
 	Seats          int           `help:"Replicas of each shard in a new cluster (default 3)." placeholder:"N"`
 	Shards         int           `help:"Shards of a new cluster (default: nodes divided by seats)." placeholder:"N"`
 	Memory         byteSize      `help:"Each node's memory bound (default: together, half of the machine's)." placeholder:"SIZE"`

@@ -21,7 +21,7 @@ type root struct {
 	Explain    explainCommand    `cmd:"" help:"List the buckets and events behind a value."`
 	Erase      eraseCommand      `cmd:"" help:"Erase an identifier from the counts and the disks."`
 	Recompute  recomputeCommand  `cmd:"" help:"Recompute closed buckets now, and wait for it."`
-	Audit      auditCommand      `cmd:"" help:"Recount closed buckets from the log on every replica, and compare."`
+	Audit      auditCommand      `cmd:"" help:"Recount the buckets from the log on every replica, and compare."`
 	AcceptRisk acceptRiskCommand `cmd:"" help:"Resume shards that can't prove that they lost nothing."`
 	AcceptLoss acceptLossCommand `cmd:"" help:"Serve features whose windows lack history, as after a restore."`
 	Load       loadCommand       `cmd:"" help:"Send made-up traffic, time it and check the answers."`

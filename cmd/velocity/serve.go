@@ -51,7 +51,7 @@ type serveCommand struct {
 	Cores          int           `group:"Tuning" help:"How many cores to size the threads for (default: all). Only --cpus is a hard limit." placeholder:"N"`
 	CPUs           string        `group:"Tuning" name:"cpus" help:"Pin the process to these CPUs, as in 0-5,8." placeholder:"SET"`
 	CloseAfter     time.Duration `group:"Tuning" help:"How long past its end a bucket closes." default:"1m"`
-	RecomputeEvery time.Duration `group:"Tuning" help:"How often closed buckets are recomputed." default:"30s"`
+	RecomputeEvery time.Duration `group:"Tuning" help:"About how long a logged event waits for the recompute." default:"30s"`
 	ReplaceAfter   time.Duration `group:"Tuning" help:"How long a node may be silent before its seats are rebuilt on others; at least 5s." default:"10m"`
 	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails." default:"0s"`
 

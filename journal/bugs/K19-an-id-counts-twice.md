@@ -1,6 +1,6 @@
 # K19: a replay after a day counts twice
 
-**Found** in the list of known bugs, and shown on real processes by an earlier tester. **Fixed**, but for the erased event below.
+**Found** in the list of known bugs, and shown on real processes by an earlier tester. **Fixed.**
 
 **How it showed.** With the default features, an event from 25 hours ago was sent again without a `time`. The 30-day count read `ok` 2.
 
@@ -37,8 +37,7 @@ Three nodes with 640,000 events were ready 1.4 s after the upgrade, on four core
 **Limits.** A copy can't hide another once it has left the log. So just after an upgrade, or in a much longer new window, a replay whose first copy had expired counts once, at its own time. No value holds it twice.
 Replicas expire their logs at slightly different moments, so by reasoning one of them could keep such a first copy across the upgrade and differ until it is compared. That wasn't seen.
 
-**Still open: an erased event that is sent again without its `time` brings the identifier back.** It is dated after the erasure, like any new event. To strip it, each of its shards would have to keep the ids of
-the erased events with the identifier's mark, which is the link that an erasure is there to remove, and consult them before the write-ahead log. That wasn't tried.
+An erased event that was sent again without its `time` also brought its identifier back. That was [fixed later](erased-event-returned-without-its-time.md).
 
 **Tests.** `counters.ByDefaultNoValueHoldsAnIDTwice`, `TheReplyToTheOldestLiveCopyHoldsItsIDOnce`, `TheRunsOfAnEarlierReleaseAreCountedAgain` and `history.AReplayCountsOnceAlsoInALongerWindowThatIsAddedLater` failed
-under the old rule. `counters.KnownBugAnErasedEventThatIsSentAgainWithoutItsTimeReturns` shows what is open.
+under the old rule.
