@@ -304,6 +304,9 @@ func TestHiddenAndUnfilledFeaturesAreLeftOut(t *testing.T) {
 	if _, listed := got.Compared["count"]; listed || got.Differences != 0 || got.Compared["added"] != 0 || got.Digest == before.Digest {
 		t.Errorf("%+v", got)
 	}
+	if got.Definitions != defs.Version {
+		t.Errorf("the digest is said to be under version %d", got.Definitions)
+	}
 	expectExport(t, export(t, s, nil), model(kept, auths))
 }
 

@@ -16,11 +16,12 @@ const mostSamples = 16
 // A Result says how the counters compare with a recount of the log.
 type Result struct {
 	Position    uint64           `json:"position"`           // the last log entry covered
+	Definitions uint32           `json:"definitions"`        // their version, which may be later than that entry's
 	Compared    map[string]int64 `json:"compared"`           // closed buckets, by feature
 	Differences int64            `json:"differences"`        // buckets that differ
 	Resident    int64            `json:"resident,omitempty"` // those of them that are in resident records
 	Samples     []Difference     `json:"samples,omitempty"`  // the first few of them
-	Digest      uint64           `json:"digest,string"`      // of the stored buckets; equal on replicas at one position
+	Digest      uint64           `json:"digest,string"`      // of the stored buckets; equal on replicas with the same Position and Definitions
 }
 
 // A Difference is a bucket whose stored value isn't the recounted one. A side that lacks the bucket has zero.
@@ -108,7 +109,8 @@ func (c *check) finish(err error) {
 			r.note(Difference{Feature: f.Name, Members: true})
 		}
 	}
-	r.Position, r.Digest, r.Compared = c.Position, c.stored.digest(), map[string]int64{}
+	r.Position, r.Definitions = c.Position, c.Rules.Defs.Version
+	r.Digest, r.Compared = c.stored.digest(), map[string]int64{}
 	for _, f := range c.Rules.Defs.Features {
 		r.Compared[f.Name] = c.compared[f.Slot][f.Bit]
 	}

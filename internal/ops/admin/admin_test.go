@@ -157,6 +157,14 @@ func TestAReplicaThatIsAheadMayHoldOtherBuckets(t *testing.T) {
 	}
 }
 
+func TestAReplicaUnderOtherDefinitionsMayHoldOtherBuckets(t *testing.T) {
+	client, fakes := startFakes(t)
+	fakes[1].result.Definitions, fakes[1].result.Digest = 2, 1
+	if report := must.Get(client.Audit(t.Context())); !report.OK {
+		t.Errorf("got %+v", report)
+	}
+}
+
 func TestStatusAndRecomputeAsNodesGoDown(t *testing.T) {
 	client, fakes := startFakes(t)
 	for down, want := range []ShardState{Whole, Degraded, Unavailable} {

@@ -24,7 +24,7 @@ type Audit struct {
 	// Differences counts the buckets whose stored value isn't the recounted one, and Samples has the first few.
 	Differences int64        `json:"differences"`
 	Samples     []Difference `json:"samples,omitempty"`
-	// Divergences are replicas that hold other buckets than a peer at the same position in the log.
+	// Divergences are replicas that hold other buckets than a peer at the same position in the log, and under the same definitions.
 	Divergences []Failure `json:"divergences,omitempty"`
 	// Failures are replicas that couldn't be compared.
 	Failures []Failure `json:"failures,omitempty"`
@@ -73,7 +73,11 @@ func (f *fanout) audit(ctx context.Context, shard cluster.ShardID, clock current
 
 func (a *Audit) add(shard cluster.ShardID, result shardAudit) {
 	a.Failures = append(a.Failures, result.failures...)
-	firstAt := map[uint64]answer[audit.Result]{}
+	type moment struct {
+		position    uint64
+		definitions uint32
+	}
+	firstAt := map[moment]answer[audit.Result]{}
 	for _, replica := range result.answers {
 		a.Replicas++
 		a.Differences += replica.reply.Differences
@@ -83,8 +87,9 @@ func (a *Audit) add(shard cluster.ShardID, result shardAudit) {
 		for _, sample := range replica.reply.Samples[:min(len(replica.reply.Samples), maxSamples-len(a.Samples))] {
 			a.Samples = append(a.Samples, Difference{shard, replica.node.Name, sample})
 		}
-		if peer, seen := firstAt[replica.reply.Position]; !seen {
-			firstAt[replica.reply.Position] = replica
+		at := moment{replica.reply.Position, replica.reply.Definitions}
+		if peer, seen := firstAt[at]; !seen {
+			firstAt[at] = replica
 		} else if peer.reply.Digest != replica.reply.Digest {
 			a.Divergences = append(a.Divergences, Failure{
 				shard, replica.node.Name, "its buckets aren't those of " + peer.node.Name,
