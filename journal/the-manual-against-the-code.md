@@ -27,7 +27,7 @@ At `fcd9a36`, the manual promised less than the brief in 23 places, and disagree
 | 18 | Triple load is partly refused | Stays, and the README names the miss. Overload [no longer feeds itself](bugs/stress-2-K20-overload-feeds-itself.md) |
 | 19 | Filters pass `--memory` | [Fixed](bugs/stress-1-storage-3-4-memory-bound.md): they are mapped from their files. They have doubled with the log, and a node slows once they pass the page cache |
 | 20 | Shards can't be split; tiny clusters; the 300-node run is old | All three stay. The first is one of the README's limits |
-| 21 | A power cut waits for every node; an upgrade stops the cluster; a restore flags for a month | All three stay, since each prevents a wrong answer |
+| 21 | A power cut waits for every node; an upgrade stops the cluster; a restore flags for a month | All three stay. The first and last prevent wrong answers, and the second follows from the new link and id memory |
 | 22 | `/readyz` passes on a nearly full disk | [Fixed](bugs/reader-3-K50-nearly-full-node.md) |
 | 23 | The unit, the image and the chart were never run | Stays. The chart's upgrades [were tried](bugs/K33-K57-helm-upgrades.md) against Kubernetes' controllers, without containers |
 
@@ -56,7 +56,7 @@ At `fcd9a36`, the manual promised less than the brief in 23 places, and disagree
 - `audit --help` said that an audit changes nothing, though a replica that differs now leaves service.
 - The Go client takes another connection for every 80,000 calls a second, not 50,000.
 
-Nearly all of these sat on another page than the one that the fix's author had edited. No page with a test behind it was wrong: the packages, the metrics and the SQL recount.
+Nothing that a test holds was wrong: the table of packages, the metrics' names and the SQL recount. The simulator's table of planted flaws was right too, but only repeated the patches' first lines, and is gone.
 
-**How it was checked.** Scripts followed every link and anchor, and looked up every test, conformance case, planted flaw and flag that a page names. The timeouts and thresholds of requests were read beside the code's constants, but not all of the counters' and the importer's.
+**How it was checked.** Scripts followed every link and anchor, and looked up every test, conformance case, planted flaw and flag that a page names. Timeouts, sizes and limits were read beside the code's named constants.
 The examples' commands ran on real nodes, the last of them across an upgrade from `fcd9a36`. No figure was measured again.
