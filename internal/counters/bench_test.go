@@ -113,6 +113,7 @@ func (l frameLog) Read(indexes []uint64, visit func(uint64, []byte) error) error
 type directHost struct {
 	host.Host
 	workers int
+	onLoop  bool
 	tasks   []*directTask
 }
 
@@ -125,6 +126,7 @@ func (t *directTask) Wake() { t.woken = true }
 
 func (*directHost) Now() time.Duration           { return time.Second }
 func (*directHost) Go(_ host.Priority, f func()) { f() }
+func (h *directHost) WorkersOnLoop() bool        { return h.onLoop }
 func (h *directHost) Workers() int               { return h.workers }
 
 func (h *directHost) NewTask(_ int, run func()) host.Task {
@@ -134,11 +136,15 @@ func (h *directHost) NewTask(_ int, run func()) host.Task {
 
 func (h *directHost) runTasks() {
 	for slices.ContainsFunc(h.tasks, func(t *directTask) bool { return t.woken }) {
-		for _, t := range h.tasks {
-			if t.woken {
-				t.woken = false
-				t.run()
-			}
+		h.runRound()
+	}
+}
+
+func (h *directHost) runRound() {
+	for _, t := range h.tasks {
+		if t.woken {
+			t.woken = false
+			t.run()
 		}
 	}
 }

@@ -29,3 +29,26 @@ func TestOtherKeysGoOnWhileABusyKeyCatchesUp(t *testing.T) {
 	s.answer(busy)
 	s.want(s.readDevice(1), longSlot, countBit, rows)
 }
+
+// A round is long when its thread is kept from its core, and then takes in all the requests of that time.
+func TestWorkersOnTheLoopKeepUpWithLongRounds(t *testing.T) {
+	t.Parallel()
+	const rounds, framesPerRound = 10, 2000
+	r, h := newReplica(t.Fatalf), &directHost{workers: 1, onLoop: true}
+	rules, _ := r.rules()
+	setting := &inline.Setting{Rules: rules, Horizon: start, Epoch: 1, Memory: 1 << 30}
+	crew := inline.NewCrew(h, setting, func(err error) { t.Error(err) })
+	for round := range rounds {
+		earlier := crew.Unfinished()
+		for n := range framesPerRound {
+			rows := r.frameOf([]auth{{id: round*framesPerRound + n, device: n, time: start}}).Rows
+			crew.Issue(&inline.Command{Setting: setting, Rows: rows, Counts: true, Reading: inline.ScoredValues, AsOf: start})
+		}
+		own := crew.Unfinished() - earlier
+		if h.runRound(); crew.Unfinished() > own {
+			t.Errorf("after round %d of %d bytes, %d are unfinished", round, own, crew.Unfinished())
+		}
+	}
+	crew.Stop(setting, nil)
+	h.runTasks()
+}

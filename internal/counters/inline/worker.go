@@ -17,7 +17,8 @@ import (
 const (
 	// touchesTogether have their cache misses overlapped.
 	touchesTogether = 16
-	// bytesPerTurn of rows take about 100 µs, after which the thread's other tasks get their turn.
+	// bytesPerTurn of rows take about 100 µs, after which the thread's other tasks get their turn. Not so on the loop:
+	// it would take in more requests meanwhile, and in long rounds always more than were counted.
 	bytesPerTurn = 16 << 10
 	outputRoom   = 32 << 10
 )
@@ -101,7 +102,7 @@ func (w *worker) work() {
 		cmd := w.last.next.Load()
 		if cmd == nil || cmd.reset != nil && !w.readyFor(cmd.reset) {
 			break
-		} else if turn >= bytesPerTurn {
+		} else if turn >= bytesPerTurn && !w.host.WorkersOnLoop() {
 			w.task.Wake()
 			break
 		}

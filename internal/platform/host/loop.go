@@ -9,8 +9,10 @@ const OnLoop = -1
 // loop's state: it is given what it needs, and hands its result back with After(0, ...).
 type Loop interface {
 	Host
-	// Workers is how many shares the keys are divided into. With few cores, the loop runs the workers' tasks itself.
+	// Workers is how many shares the keys are divided into.
 	Workers() int
+	// WorkersOnLoop reports that there are few cores, so that the loop runs the workers' tasks itself, once in each round.
+	WorkersOnLoop() bool
 	// NewTask ties run to the loop, or to the worker with that number, whose tasks never run side by side. It must not block.
 	NewTask(thread int, run func()) Task
 }

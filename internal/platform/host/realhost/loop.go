@@ -149,9 +149,12 @@ func (l *Loop) Go(p host.Priority, f func()) {
 // Workers implements host.Loop.
 func (l *Loop) Workers() int { return max(len(l.workers.shares), 1) }
 
+// WorkersOnLoop implements host.Loop.
+func (l *Loop) WorkersOnLoop() bool { return len(l.workers.shares) == 0 }
+
 // NewTask implements host.Loop.
 func (l *Loop) NewTask(thread int, run func()) host.Task {
-	if thread == host.OnLoop || len(l.workers.shares) == 0 {
+	if thread == host.OnLoop || l.WorkersOnLoop() {
 		return newTask(&l.tasks, l.ring, run)
 	}
 	return l.workers.newTask(thread, run)

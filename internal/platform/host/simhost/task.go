@@ -16,6 +16,9 @@ var _ host.Loop = (*Host)(nil)
 // Workers implements host.Loop.
 func (h *Host) Workers() int { return max(h.workers, 1) }
 
+// WorkersOnLoop implements host.Loop.
+func (h *Host) WorkersOnLoop() bool { return false }
+
 // SetWorkers sets what Workers reports.
 func (h *Host) SetWorkers(n int) { h.workers = n }
 
