@@ -172,9 +172,16 @@ func (o *Orderer) hand() {
 	case o.leader != o.member.ID():
 		o.gathered = 0
 		o.push()
-	case !o.Group.Congested():
+	case o.mayPropose():
 		o.propose()
 	}
+}
+
+// mayPropose has a new leader first apply what earlier ones proposed. Until then it can't tell which writes its log has,
+// and each election would add the whole backlog again.
+func (o *Orderer) mayPropose() bool {
+	at := o.Group.Position()
+	return at.AppliedTerm == at.Term && !o.Group.Congested()
 }
 
 // readyAt returns when a write may be logged. One that other shards may lack first waits for word that they have it.

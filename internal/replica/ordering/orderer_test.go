@@ -211,3 +211,16 @@ func TestAWaitEndsWithTheWritesBeforeItOrExpires(t *testing.T) {
 		t.Errorf("these ended: %q", ended)
 	}
 }
+
+func TestANewLeaderDoesNotProposeWhatItsLogHas(t *testing.T) {
+	leader, follower := newPair(t)
+	leader.hold(1)
+	follower.hold(1)
+	leader.deaf = true // so the entry reaches the follower, and isn't committed
+	follower.expectLog(t, commitWithin)
+	leader.deaf = false
+	follower.Group.TakeOver()
+	follower.RunUntil(follower.Group.Leading, commitWithin)
+	follower.Tick()
+	follower.expectLog(t, commitWithin, []uint64{1})
+}

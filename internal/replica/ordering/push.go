@@ -84,7 +84,7 @@ func (o *Orderer) push() {
 // Receive has a leader propose the writes that a follower won't otherwise see applied.
 // held says whether this replica holds a frame, and if it has applied it, in which entry.
 func (o *Orderer) Receive(m Push, held func(wire.FrameID) (index uint64, isHeld bool)) {
-	if !o.Group.Leading() || o.Group.Congested() {
+	if !o.Group.Leading() || !o.mayPropose() {
 		return
 	}
 	var entries [][]byte
