@@ -1,8 +1,11 @@
 package delivery
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 func TestHowOftenALeaderWithABacklogStartsARound(t *testing.T) {
@@ -34,4 +37,27 @@ func TestHowOftenALeaderWithABacklogStartsARound(t *testing.T) {
 			t.Errorf("%s: %d rounds, want %d to %d", name, rounds, c.least, c.most)
 		}
 	}
+}
+
+// One caller with too short a timeout is no overload, and shouldn't slow the delivery of what an overload has left.
+func TestKnownBugATrickleOfUnconfirmedFramesKeepsALargeClustersRests(t *testing.T) {
+	const shards, tick, backlog = 600, 100 * time.Millisecond, 20 // rounds
+	timeToDeliver := func(framesPerSecond uint64) (now time.Duration) {
+		var r rest
+		for rounds := 0; rounds < backlog; {
+			now += tick
+			if r.noteOwed(1+framesPerSecond*uint64(now/time.Second), now); r.end(now) {
+				rounds++
+				for range shards {
+					r.noteOffer(now)
+				}
+			}
+		}
+		return now
+	}
+	var broken error
+	if calm, trickle := timeToDeliver(0), timeToDeliver(1); trickle > calm+shards*restPerOffer {
+		broken = fmt.Errorf("a backlog takes %v to deliver, and %v with one more unconfirmed frame a second", calm, trickle)
+	}
+	knownbug.Shows(t, "a trickle of unconfirmed frames keeps the rests", broken)
 }
