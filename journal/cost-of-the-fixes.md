@@ -3,10 +3,21 @@
 **Question.** A dozen fixes touched the request path: longer id memories, ranked extremes, paged records, admission in the caller, and checks on disks and claims. None was timed alone.
 
 **Method.** `efaac28` against `fcd9a36`, in turn, on a 32-core machine that ran nothing else: three nodes of six cores, 2 million preloaded cards, and 45 s of the attack mix at 165,000 events/s.
-[The manual](../docs/performance.md#this-release) has every run, the warm-ups too.
+A second series timed `2363ddd`. Each build's warm-up is in brackets.
+
+| build | p99 | p99.9 | CPU µs | steal |
+| --- | --- | --- | --- | --- |
+| `efaac28` | (3.46) 1.75, 1.62, 1.56 | (6.34) 3.71, 3.66, 3.47 | (16.8) 16.3, 15.8, 15.7 | (20.5) 1.6, 0.9, 0.6 |
+| `fcd9a36` | (2.56) 1.67, 1.65, 1.50 | (7.94) 3.01, 3.42, 2.72 | (18.9) 16.4, 15.9, 15.7 | (5.7) 2.9, 1.3, 0.8 |
+| `2363ddd` | (1.68) 1.62, 1.58, 1.53 | (2.67) 2.51, 3.14, 2.59 | (16.2) 16.3, 15.7, 15.8 | (2.1) 1.0, 1.0, 0.8 |
+| `fcd9a36` | (2.35) 1.62, 1.48, 1.52 | (5.86) 3.02, 3.50, 2.78 | (18.1) 15.9, 15.4, 15.8 | (7.9) 1.2, 0.6, 0.9 |
 
 **Result.** The median p99 was 1.62 ms against 1.65, and the CPU for an event 15.8 µs against 15.9: no difference that three runs can show. The p99.9 was worse in all three pairs, 3.5 to 3.7 ms against 2.7 to 3.4.
-A second series, of `2363ddd`, had a p99 of 1.58 against 1.52, and a *better* p99.9 in all three pairs. So both differences are probably noise.
+The second series had a p99 of 1.58 against 1.52, and a *better* p99.9 in all three pairs. So both differences are probably noise.
+
+**Later fixes** stopped nicing background threads, and added reserves for callers, a check for erased identifiers, and a note in each log write. Niceness matters only once runs are merged, so `b1a08ae` was timed for 90 s over 30 million cards.
+[The manual](../docs/performance.md#this-release) has the runs. The median p99 was 2.11 ms against 1.94, inside the second release's range, and the CPU 18.1 µs for both. But two of its three runs had a worse tail than any timed run of the second release:
+a p99 of 7.4 ms with 10 s of steal, and one stall of 81 ms with hardly any. We don't know the stall's cause.
 
 **What it doesn't show.** A fresh cluster has few runs, so it hardly pays for [the longer id memory](bugs/K19-an-id-counts-twice.md), which doubles the log and the filters that a new id asks.
 HTTP, gRPC and five minutes at the peak weren't timed.

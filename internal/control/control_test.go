@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -269,8 +270,27 @@ func TestAnAddressChangesOnlyIfAnotherNodeAgreesOrNoneCan(t *testing.T) {
 	}
 }
 
+// A resume would wait for it, and a node that has been removed can't answer.
+func TestARemovedNodeStaysInTheMapWhileAShardMayNeedIt(t *testing.T) {
+	m, c := newModelWithShards(t, 1, 4, 0, 3, 1).m.Next(), NewController(DefaultReplaceAfter)
+	leaving := m.Nodes[slices.IndexFunc(m.Nodes, func(n cluster.Node) bool { return SeatsHeld(m)[n.ID] == 0 })].ID
+	m.Node(leaving).Leaving = cluster.Removing
+	stays := func() bool { return cmp.Or(c.Next(time.Second, m), m).Node(leaving) != nil }
+	if !stays() {
+		t.Error("it was dropped before anybody had reported")
+	}
+	for _, relied := range [][]cluster.NodeID{{leaving}, nil} {
+		for _, n := range m.Nodes {
+			c.Observe(time.Second, Report{Node: n.ID, MapVersion: m.Version, ReliesOn: relied})
+		}
+		if stays() != (relied != nil) {
+			t.Errorf("with shards that rely on %v, it stays: %v", relied, stays())
+		}
+	}
+}
+
 func TestReportsDecode(t *testing.T) {
-	sent := Report{300, 7, true, []Address{{2, "10.0.0.1:7400"}}, []Holding{{0, Serving}, {cluster.Control, Settled}}}
+	sent := Report{300, 7, true, []Address{{2, "10.0.0.1:7400"}}, []cluster.NodeID{4}, []Holding{{0, Serving}, {cluster.Control, Settled}}}
 	encoded := sent.Append(nil)
 	if got, err := DecodeReport(encoded); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)

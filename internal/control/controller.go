@@ -61,7 +61,15 @@ func (c *Controller) Next(now time.Duration, m *cluster.Map) *cluster.Map {
 	if Outage(m, c) {
 		c.outageAt = now
 	}
-	return cmp.Or(c.readdress(m), Plan(m, c))
+	return cmp.Or(c.readdress(m), Plan(m, c, c.reliedOn))
+}
+
+// reliedOn also waits a while for the nodes that this controller has yet to hear from.
+func (c *Controller) reliedOn(id cluster.NodeID) bool {
+	return slices.ContainsFunc(c.layout.Nodes, func(n cluster.Node) bool {
+		r, presence := c.nodes[n.ID], c.Presence(n.ID)
+		return n.ID != id && (presence == Up && slices.Contains(r.ReliesOn, id) || presence == Away && !r.heard)
+	})
 }
 
 // readdress returns the map in which nodes have the addresses that they report under m, or nil if it has them.

@@ -41,9 +41,10 @@ type Health interface {
 }
 
 // Plan returns the map that should follow m, or nil if nothing is to be done now.
-func Plan(m *cluster.Map, health Health) *cluster.Map {
+// reliedOn reports whether a shard may still need a node that the map gives no seat.
+func Plan(m *cluster.Map, health Health, reliedOn func(cluster.NodeID) bool) *cluster.Map {
 	next := m.Next()
-	ended, started, dropped := endMoves(next, health), startMoves(next, health), dropRemoved(next)
+	ended, started, dropped := endMoves(next, health), startMoves(next, health), dropRemoved(next, reliedOn)
 	next.Founded = m.Founded || allServe(m, health)
 	if !ended && !started && !dropped && next.Founded == m.Founded {
 		return nil
@@ -85,12 +86,12 @@ func blocked(m *cluster.Map, health Health, id cluster.ShardID) bool {
 	})
 }
 
-// dropRemoved forgets the nodes that are being removed and hold nothing.
-func dropRemoved(m *cluster.Map) (changed bool) {
+// dropRemoved forgets the nodes that are being removed and that no shard needs.
+func dropRemoved(m *cluster.Map, reliedOn func(cluster.NodeID) bool) (changed bool) {
 	const remembered = 64
 	before, held := len(m.Nodes), SeatsHeld(m)
 	m.Nodes = slices.DeleteFunc(m.Nodes, func(n cluster.Node) bool {
-		gone := n.Leaving == cluster.Removing && held[n.ID] == 0
+		gone := n.Leaving == cluster.Removing && held[n.ID] == 0 && !reliedOn(n.ID)
 		if gone {
 			m.Removed = slices.Concat(m.Removed[max(len(m.Removed)+1-remembered, 0):], []string{n.Name})
 		}

@@ -12,6 +12,8 @@ type Report struct {
 	// HasAddrs says that its settings give nodes' addresses. Moved has those that differ from the map's.
 	HasAddrs bool
 	Moved    []Address
+	// ReliesOn are the nodes that are being removed, and that a resume of its shards may still wait for.
+	ReliesOn []cluster.NodeID
 	Shards   []Holding // those that it serves
 }
 
@@ -27,12 +29,16 @@ type Holding struct {
 	Condition Condition
 }
 
-// Append appends the report's encoding: the node, its map's version, the addresses, and then each shard and its condition.
+// Append appends the report's encoding: the node, its map's version, the addresses, the nodes relied on, and then each shard and its condition.
 func (r *Report) Append(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion), r.HasAddrs)
 	dst = codec.AppendUvarints(dst, uint64(len(r.Moved)))
 	for _, moved := range r.Moved {
 		dst = codec.AppendBytes(codec.AppendUvarints(dst, uint64(moved.Node)), moved.Addr)
+	}
+	dst = codec.AppendUvarints(dst, uint64(len(r.ReliesOn)))
+	for _, node := range r.ReliesOn {
+		dst = codec.AppendUvarints(dst, uint64(node))
 	}
 	for _, h := range r.Shards {
 		dst = codec.AppendUvarints(dst, uint64(h.Shard), uint64(h.Condition))
@@ -46,6 +52,9 @@ func DecodeReport(data []byte) (Report, error) {
 	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint(), HasAddrs: r.Bool()}
 	for range r.Count() {
 		report.Moved = append(report.Moved, Address{cluster.NodeID(r.Uvarint()), string(r.Bytes())})
+	}
+	for range r.Count() {
+		report.ReliesOn = append(report.ReliesOn, cluster.NodeID(r.Uvarint()))
 	}
 	for r.Len() > 0 {
 		report.Shards = append(report.Shards, Holding{cluster.ShardID(r.Uvarint()), Condition(r.Uvarint())})

@@ -83,6 +83,9 @@ func (s *steering) report(m *cluster.Map, now time.Duration) {
 		if addr, given := n.config.Addrs[member.Name]; given && addr != member.Addr {
 			report.Moved = append(report.Moved, control.Address{Node: member.ID, Addr: addr})
 		}
+		if member.Leaving == cluster.Removing && s.reliesOn(m, member.ID) {
+			report.ReliesOn = append(report.ReliesOn, member.ID)
+		}
 	}
 	for _, r := range n.replicas() {
 		if status := r.Status(); status.Phase == membership.Serving && !servesAnotherSeat(n.config.ID, m.Shard(r.Shard()), status) {
@@ -101,6 +104,14 @@ func (s *steering) report(m *cluster.Map, now time.Duration) {
 	for _, seat := range m.Control.Seats { // any of them may be waiting to hear from this node
 		s.sendReport(seat, &report)
 	}
+}
+
+// reliesOn reports whether a resume of a shard that the map puts here may wait for another node.
+func (s *steering) reliesOn(m *cluster.Map, other cluster.NodeID) bool {
+	n := s.node
+	return slices.ContainsFunc(n.replicas(), func(r *replica.Replica) bool {
+		return slices.Contains(m.Shard(r.Shard()).Seats, n.config.ID) && slices.Contains(n.reliesOn(r), other)
+	})
 }
 
 // servesAnotherSeat reports that a seat is moving here, while the replica has yet to give up the one that it had.

@@ -33,8 +33,10 @@ func (in incoming) receiveBulk(conn *link.Conn) error {
 		if err := in.check(); err != nil {
 			return err
 		}
-		if in.server.view.Load().memberFor(in.hello) == nil { // it learns of its removal by dialling again
+		if peer := in.server.view.Load().memberFor(in.hello); peer == nil { // it learns of its removal by dialling again
 			return link.ErrRemoved
+		} else if peer.Addr == in.hello.Addr {
+			in.server.endDetour(peer.ID)
 		}
 		if ahead += len(frame); ahead > mostAhead {
 			ahead = host.Await(in.server.loop, func() int { return len(frame) })

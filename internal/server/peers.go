@@ -180,17 +180,26 @@ func (o *outage) changed(down error) {
 	}
 }
 
+// A detour is an address that a peer has named for itself, where the map has another.
+type detour struct {
+	addr  string
+	taken atomic.Bool
+}
+
 // noteAddress lets a node that has only the map reach a peer that has moved, without which the control shard may be unable to record that.
-// The caller may be a machine that was given up, so its address is tried only second, and only until one at the map's calls.
+// The caller may be a machine that was given up, so its address is tried only second.
 func (s *server) noteAddress(h *link.Hello) {
-	peer := s.view.Load().memberFor(h)
-	if peer == nil || h.Addr == "" || s.Map.NodeNamed(h.Name) != nil {
-		return
+	if peer := s.view.Load().memberFor(h); peer != nil && h.Addr != "" && h.Addr != peer.Addr && s.Map.NodeNamed(h.Name) == nil {
+		if known, _ := s.detours.Load(h.From); known == nil || known.(*detour).addr != h.Addr {
+			s.detours.Store(h.From, &detour{addr: h.Addr})
+		}
 	}
-	if h.Addr != peer.Addr {
-		s.moved.Store(h.From, h.Addr)
-	} else if _, had := s.moved.LoadAndDelete(h.From); had {
-		s.peers.drop(func(id cluster.NodeID, _ *peerLink) bool { return id == h.From })
+}
+
+// endDetour follows any word from a peer that is where the map says.
+func (s *server) endDetour(id cluster.NodeID) {
+	if known, _ := s.detours.LoadAndDelete(id); known != nil && known.(*detour).taken.Load() {
+		s.peers.drop(func(other cluster.NodeID, _ *peerLink) bool { return other == id })
 	}
 }
 
@@ -206,8 +215,10 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 		hello.Addr = self.Addr
 	}
 	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, hello)
-	if moved, heard := s.moved.Load(id); err != nil && heard && moved != peer.Addr {
-		conn, _, err = link.Dial(ctx, moved.(string), s.peerTLS, hello)
+	if known, _ := s.detours.Load(id); err != nil && known != nil {
+		way := known.(*detour)
+		way.taken.Store(true)
+		conn, _, err = link.Dial(ctx, way.addr, s.peerTLS, hello)
 	}
 	if errors.Is(err, link.ErrRemoved) {
 		s.node.NoteRemoved()

@@ -81,7 +81,7 @@ type server struct {
 	draining atomic.Bool
 	metrics  *metrics.Registry
 	peers    *peers
-	moved    sync.Map // for a cluster.NodeID, the address that it has named where the map has another
+	detours  sync.Map // a *detour for some cluster.NodeIDs
 	loop     *realhost.Loop
 	witness  *witness.Witness
 	node     *node.Node // the loop's

@@ -23,8 +23,11 @@ A later tester broke it twice, on real processes.
 No node can tell by itself which of two machines the operator means. But the operator has said so, in the other nodes' `--peers`.
 
 **Fix.** The count and the exit are gone. The map takes a node's address once another node's flag agrees, or when no other node with flags is running. A node that has only the map believes any hello, but tries its address only after the map's has failed,
-and drops that link when a node at the map's address calls. Links follow a change of the map.
+and drops that link at any frame from a node at the map's address. Links follow a change of the map.
+
+At first only a new hello dropped it. A third tester paused the successor for 12 s, which is long enough for its peers to turn to the former machine, and too short for its own links to end (s2-second-1).
 
 **Cost.** A move can take five seconds more to be reached, if the former address drops packets.
 
-**Tests.** `growth.ANodeMayChangeItsAddressWhileAllAreStopped/having_missed_a_map`, `growth.AMachineThatWasGivenUpDoesNotTakeItsAddressBack` and `control.AnAddressChangesOnlyIfAnotherNodeAgreesOrNoneCan`.
+**Tests.** `growth.ANodeMayChangeItsAddressWhileAllAreStopped/having_missed_a_map`, `growth.AMachineThatWasGivenUpDoesNotTakeItsAddressBack` `server.ADetourEndsAtAnyWordFromTheMapsAddress` and `control.AnAddressChangesOnlyIfAnotherNodeAgreesOrNoneCan`.
+Only the tester's script, which needs two mount namespaces, shows that every frame ends a detour.

@@ -249,13 +249,14 @@ func moveWhileAllAreStopped(t *testing.T, beforeTheStop func(*devcluster.Cluster
 	awaitCount(t, c.Nodes[2], 5)
 }
 
-// It is also what a start with a mistaken address looks like, after which the node must come back.
 func TestAMachineThatWasGivenUpDoesNotTakeItsAddressBack(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Options{})
 	record(t, dial(t, c.Nodes[0]), 5)
 	joined, n := join(t, c, ""), c.Nodes[2]
 	formerAddr, formerArgv := n.Addr, slices.Clone(n.Argv)
+	n.Kill()
+	replaceFolder(t, n.DataDir+".former", n.DataDir)
 	giveNewAddress(c, n)
 	killAll(c)
 	devtest.Restart(t, c.Nodes...)
@@ -263,15 +264,21 @@ func TestAMachineThatWasGivenUpDoesNotTakeItsAddressBack(t *testing.T) {
 
 	n.Kill()
 	addr, argv := n.Addr, n.Argv
+	replaceFolder(t, n.DataDir+".later", n.DataDir)
+	replaceFolder(t, n.DataDir, n.DataDir+".former")
 	n.Addr, n.Argv = formerAddr, formerArgv
+	must.Succeed(t, os.Remove(n.LogFile))
 	start(t, n)
+	awaitLog(t, n, "serving")
 	for range 30 { // it reports every second
 		time.Sleep(100 * time.Millisecond)
-		if result := devtest.Run(t, "status", "--addr", joined.Addr); strings.Contains(result.Stdout, formerAddr) {
-			t.Fatalf("the status is %+v", result)
-		}
+		awaitAddress(t, joined, addr)
+	}
+	if !n.Running() {
+		t.Error("the former machine didn't run throughout")
 	}
 	n.Kill()
+	replaceFolder(t, n.DataDir, n.DataDir+".later")
 	n.Addr, n.Argv = addr, argv
 	start(t, n)
 	awaitCount(t, n, 5)

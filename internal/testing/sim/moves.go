@@ -127,7 +127,9 @@ func (m *machine) inPlace() bool {
 }
 
 // atRest reports that the controller has nothing left to do.
-func (w *world) atRest() bool { return control.Plan(w.newestMap(), w) == nil }
+func (w *world) atRest() bool {
+	return control.Plan(w.newestMap(), w, func(cluster.NodeID) bool { return false }) == nil
+}
 
 // Presence implements control.Health.
 func (w *world) Presence(id cluster.NodeID) control.Presence {
