@@ -17,3 +17,35 @@ With this too, the patrol fell to a tenth of a node or less, but the script pass
 **Cost.** A replica that has restarted needs one more round trip to get a stream from a peer that still has its former one. Queries and fetches are a few bytes longer.
 
 **Test.** `cover.QueriesThatWaitForASlowPeerCauseOneStart`. No test holds the cost of going through a start; `cover.AFrameOfAStartThatIsForgottenWhileOthersAreAwaitedIsMissedAgain` holds that it stays right.
+
+## Why so few rows took so long
+
+The profile misled us: the counters' jobs were the largest part of it, but the log wasn't waiting for them, and the stream had room. A line from each replica every 2 s,
+with its term, indexes and queues, showed three causes. All come from rounds of the loop that take 200 to 500 ms.
+
+| cause | seen | state |
+| --- | --- | --- |
+| With three cores or fewer the loop counts, and counted 16 KiB a round however much the round had taken in. Answers and the log's rows waited in that queue, which declines nothing below 16 MiB | 1.6 MB unfinished and growing. Followers applied next to nothing, so the leader committed nothing for 25 s | fixed: a round counts all that has been issued |
+| A new leader proposed all its unlogged writes before it had applied its predecessors' entries | up to 7,800 frames applied a second time in 2 s | fixed: it first applies its term's opening entry |
+| 200 ms of silence, or any write older than 3 s, replaces a leader, and nothing slows that down when each leader fares alike | 40 terms in 40 s, and no entry applied for over 20 s | open |
+
+The backlog was within its bound of 4 MiB for a shard, so admitting it broke no rule.
+
+**Measured** with the tester's script, whose busy loops end at 115 s. Its faults differ from run to run.
+
+| build | unlogged rows on a node just after 115 s | the script says | all ready at |
+| --- | --- | --- | --- |
+| before | 49,000 to 58,000 | BUG, 1 run | not by 150 s |
+| both fixes | 41,000 to 67,000, but for one node that was joining | ok in 2 of 3 | 139 s, 145 s, not by 150 s |
+| hesitant elections and the second fix | 37,000 to 51,000 in one run | ok in 1 of 2 | 147 s in that one |
+| hesitant elections and both fixes | 7,000 to 14,000 | ok in 3 of 3 | 123 s, 126 s, 137 s |
+
+One of those three had ended its load by 135 s, so its verdict counts no writes. A fourth recovered by 121 s, and fell behind again while a compiler shared its cores.
+With hesitant elections, a reason must last twice as long for each term that hasn't ended the backlog, and a leader is stuck only if the oldest write stays the same for 3 s.
+
+**Cost.** After an election, frames reach the log one commit later. With three cores or fewer, a burst makes one long round in place of many short ones. Neither was timed.
+
+**Tests.** `counters.WorkersOnTheLoopKeepUpWithLongRounds` and `ordering.ANewLeaderDoesNotProposeWhatItsLogHas` failed before.
+`sim.KnownBugStarvedReplicasReplaceEachLeaderBeforeItHasCaughtUp` shows the open cause: a write waits 5.4 s for the log, and 2.3 s with hesitant elections.
+
+**Not looked into.** A long round still applies and proposes about one entry. A resent id's older copies are read from whole log entries, which took a quarter of the nodes' CPU in the script's last half minute.
