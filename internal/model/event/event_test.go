@@ -34,6 +34,22 @@ func TestAnEventDecodesToWhatWasBuilt(t *testing.T) {
 	}
 }
 
+func TestTheDefinitionsVersionIsNoPartOfTheContent(t *testing.T) {
+	original := decode(t, sample(Head{ID: "a", Time: 1, Version: 1}, 5)).Content()
+	for _, head := range []Head{{ID: "a", Time: 1, Version: 2}, {ID: "a", Time: 1, Version: 300}} { // of one byte and of two
+		if other := decode(t, sample(head, 5)); !bytes.Equal(other.Content(), original) {
+			t.Errorf("version %d changed the content", other.Version)
+		}
+	}
+	for _, raw := range [][]byte{
+		sample(Head{ID: "a", Time: 2, Version: 1}, 5), sample(Head{ID: "a", Time: 1, Version: 1}, 6), sample(Head{ID: "a", Time: 1, Type: 1, Version: 1}, 5),
+	} {
+		if other := decode(t, raw); bytes.Equal(other.Content(), original) {
+			t.Errorf("%+v has the same content", other)
+		}
+	}
+}
+
 func TestEveryCutOfAnEventIsRefused(t *testing.T) {
 	raw := sample(Head{ID: "a"}, 1)
 	for size := range raw {
