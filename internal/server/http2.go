@@ -36,25 +36,35 @@ func (s *server) multiplexed(rpc, web http.Handler) http.Handler {
 			web.ServeHTTP(w, r)
 			return
 		}
-		c, caller, next, need := connectionOf(r), s.callerOf(r), web, int64(streamBytes+streamWindow)
-		if r.ContentLength >= 0 {
-			need = streamBytes + min(r.ContentLength, streamWindow)
-		}
-		if grpcapi.IsCall(r) {
-			next, need = rpc, need+grpcapi.RelayBytes
+		c, caller, next := connectionOf(r), s.callerOf(r), web
+		// A caller's request counts as the connection that HTTP/1.1 would take, so it needs none of the memory that it may have to wait for.
+		// A large one counts as two, since its body waits in the process and not in the kernel.
+		from, need, lack := c.port.places.byToken, 1+streamMemory(r)/streamWindow, errTokensConnections
+		switch {
+		case grpcapi.IsCall(r):
+			next, from, need, lack = rpc, s.buffers, streamMemory(r)+grpcapi.RelayBytes, httpapi.ErrNoMemory
 			if caller.Role != security.Nobody && !s.claimPlace(w, r, caller) {
 				return
 			}
+		case caller.Role == security.Nobody: // strangers may keep no caller's connection out
+			from, need, lack = s.buffers, streamMemory(r), httpapi.ErrNoMemory
 		}
-		switch share := s.buffers.For(caller.Name); {
+		switch share := from.For(caller.Name); {
 		case c.serving.CompareAndSwap(false, true):
 			defer c.serving.Store(false)
 		case share.Take(need):
 			defer share.Return(need)
 		default:
-			s.refuseAsBusy(w, r, httpapi.ErrNoMemory.Error())
+			s.refuseAsBusy(w, r, lack.Error())
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+func streamMemory(r *http.Request) int64 {
+	if r.ContentLength < 0 {
+		return streamBytes + streamWindow
+	}
+	return streamBytes + min(r.ContentLength, streamWindow)
 }
