@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	reloadEvery = 2 * time.Second
+	reloadEvery = time.Second
 	historyFile = "token-history"
 )
 
@@ -77,7 +77,7 @@ func (s *server) reloadCredentials(ctx context.Context, reloaded chan<- struct{}
 			s.Log.Info("loaded new tokens", "added", without(after, callers), "revoked", without(callers, after))
 		}
 		if stale := s.Credentials.StillRevoked(); len(stale) > 0 {
-			s.quiet.warn("tokens that were revoked are listed again, and stay revoked; delete their lines, or rename them to allow them", "callers", stale)
+			s.quiet.warn("tokens that were revoked are listed again, and stay revoked; delete their lines, or give them new names to allow them", "callers", stale)
 		}
 	}
 }

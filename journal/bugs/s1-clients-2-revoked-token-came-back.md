@@ -10,6 +10,7 @@
 
 **Cost.** A node can't tell a revocation from a wrong file, or from one that is cut exactly between two lines: it sees the same files in the same order. So those too revoke the tokens that they lack, and the right file doesn't undo that.
 The log names them, and renaming a line allows its token again, with no restart and no new token for the caller. A file that is empty or cut inside a line revokes nothing.
+A copy in progress was [dealt with later](s2-second-2-renamed-token-came-back.md).
 
 **What stays.** A node with a new or emptied folder accepts whatever its file lists. Keeping revocations in the cluster map would cover that, but would let one node's wrong file revoke tokens on all.
 

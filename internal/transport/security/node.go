@@ -20,10 +20,11 @@ type Credentials struct {
 	current            atomic.Pointer[loaded]
 	tokens             atomic.Pointer[tokenTable] // those that are accepted
 
-	mu      sync.Mutex
-	listed  tokenTable // in the last whole file, if there has been one
-	revoked tokenTable // those of them that are refused
-	history history
+	mu       sync.Mutex
+	listed   tokenTable // in the last whole file, if there has been one
+	revoked  tokenTable // those of them that are refused
+	lastRead tokenTable // perhaps of a copy in progress
+	history  history
 }
 
 type loaded struct {
@@ -43,6 +44,7 @@ func LoadWithKey(dir, node, keyFile string) (*Credentials, error) {
 
 // Reload reads the files again. The certificate and the authorities change only if they fit together, and the tokens only
 // if their file is whole. Neither waits for the other, so a bad certificate doesn't hold up a revocation.
+// A revocation takes two Reloads.
 func (c *Credentials) Reload() error { return errors.Join(c.reloadCertificate(), c.reloadTokens()) }
 
 func (c *Credentials) reloadCertificate() (err error) {
@@ -88,7 +90,7 @@ func (c *Credentials) reloadTokens() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(tokens) > 0 || bytes.HasSuffix(text, []byte("\n")) {
-		c.acceptLocked(tokens)
+		c.readLocked(tokens)
 	} else if len(c.listed) > 0 {
 		return fmt.Errorf("%s is empty or cut short; to revoke every token, leave a whole line of comment in it", TokensFile)
 	}

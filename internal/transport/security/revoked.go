@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 )
 
 // A history is every token that a node has accepted, by the hexadecimal of its digest. With it a token whose line was
@@ -12,25 +13,37 @@ import (
 type history map[string]pastToken
 
 type pastToken struct {
-	Name    string `json:"name"`
-	Revoked bool   `json:"revoked,omitempty"`
+	Names   []string `json:"names"` // all that it was accepted under
+	Revoked bool     `json:"revoked,omitempty"`
 }
 
-// follow notes the tokens that a file lists, and parts them. Another name for a revoked token is a deliberate edit, and ends that.
+// follow notes the tokens that a file lists, and parts them. A name that a revoked token has never had is a deliberate edit, and ends that.
 func (h history) follow(listed tokenTable) (accepted, revoked tokenTable) {
 	accepted, revoked = tokenTable{}, tokenTable{}
-	before := maps.Clone(h)
-	for digest, past := range h {
-		h[digest] = pastToken{past.Name, true}
-	}
 	for digest, caller := range listed {
-		if key := hex.EncodeToString(digest[:]); before[key] == (pastToken{caller.Name, true}) {
+		key := hex.EncodeToString(digest[:])
+		if past := h[key]; !slices.Contains(past.Names, caller.Name) {
+			h[key] = pastToken{Names: append(past.Names, caller.Name)}
+		}
+		if h[key].Revoked {
 			revoked[digest] = caller
 		} else {
-			accepted[digest], h[key] = caller, pastToken{Name: caller.Name}
+			accepted[digest] = caller
 		}
 	}
 	return accepted, revoked
+}
+
+func (h history) revokeAllBut(listed tokenTable) {
+	kept := map[string]bool{}
+	for digest := range listed {
+		kept[hex.EncodeToString(digest[:])] = true
+	}
+	for key, past := range h {
+		if !kept[key] {
+			h[key] = pastToken{past.Names, true}
+		}
+	}
 }
 
 // History returns what a later process must Recall, so that revoked tokens stay so.
@@ -41,7 +54,8 @@ func (c *Credentials) History() []byte {
 	return text
 }
 
-// Recall takes an earlier process's History. Tokens that it accepted, and that the file no longer lists, are revoked.
+// Recall takes an earlier process's History. Tokens that it accepted, and that the file no longer lists, are revoked
+// by the next Reload that finds the same file.
 func (c *Credentials) Recall(text []byte) error {
 	earlier := history{}
 	if err := json.Unmarshal(text, &earlier); err != nil {
@@ -60,6 +74,18 @@ func (c *Credentials) StillRevoked() []Caller {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.revoked.callers()
+}
+
+// readLocked takes one reading of the file. A copy in progress lacks its last lines, so only two readings that agree revoke a token.
+func (c *Credentials) readLocked(listed tokenTable) {
+	steady := c.lastRead != nil && maps.Equal(listed, c.lastRead)
+	c.lastRead = listed
+	if steady {
+		c.history.revokeAllBut(listed)
+	}
+	if steady || listed.includes(c.listed) {
+		c.acceptLocked(listed)
+	}
 }
 
 func (c *Credentials) acceptLocked(listed tokenTable) {

@@ -2,8 +2,10 @@ package security
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"example.com/velocity/internal/testing/must"
@@ -26,10 +28,68 @@ func TestWhatANodeMakesOfTheTokensThatItFindsAtARestart(t *testing.T) {
 		must.Succeed(t, WritePrivate(path, c.found))
 		restarted := load(t, dir, "n1")
 		must.Succeed(t, restarted.Recall(n1.History()))
+		must.Succeed(t, restarted.Reload())
 		must.Succeed(t, WritePrivate(path, whole))
 		must.Succeed(t, restarted.Reload())
 		if got := restarted.Caller(token(t, dir, "admin")).Role; got != c.after {
 			t.Errorf("%s: the token has the role %v", name, got)
+		}
+	}
+}
+
+// settle gives a node a tokens file that stays as it is.
+func settle(t *testing.T, c *Credentials, text []byte) {
+	t.Helper()
+	must.Succeed(t, WritePrivate(filepath.Join(c.dir, TokensFile), text))
+	must.Succeed(t, errors.Join(c.Reload(), c.Reload()))
+}
+
+func TestNoNameThatARevokedTokenHasHadBringsItBack(t *testing.T) {
+	dir, n1 := issued(t)
+	whole := must.Get(os.ReadFile(filepath.Join(dir, TokensFile)))
+	for i, step := range []struct {
+		name string // "#" revokes it
+		want Role
+	}{
+		{"ops", Admin},
+		{"#", Nobody},
+		{"admin", Nobody},
+		{"ops", Nobody},
+		{"again", Admin},
+		{"admin", Admin},
+		{"#", Nobody},
+		{"again", Nobody},
+		{"ops", Nobody},
+	} {
+		settle(t, n1, bytes.Replace(whole, []byte("\nadmin "), []byte("\n"+step.name+" "), 1))
+		restarted := load(t, dir, "n1")
+		must.Succeed(t, restarted.Recall(n1.History()))
+		for _, node := range []*Credentials{n1, restarted} {
+			if got := node.Caller(token(t, dir, "admin")).Role; got != step.want {
+				t.Fatalf("step %d: as %q the token has the role %v", i, step.name, got)
+			}
+		}
+		n1 = restarted
+	}
+}
+
+func TestACopyThatIsReadBetweenItsLinesRevokesNothing(t *testing.T) {
+	dir, n1 := issued(t)
+	path, all := filepath.Join(dir, TokensFile), n1.Callers()
+	whole := must.Get(os.ReadFile(path))
+	var copied []byte
+	for line := range bytes.Lines(whole) {
+		copied = append(copied, line...)
+		must.Succeed(t, WritePrivate(path, copied))
+		restarted := load(t, dir, "n1")
+		must.Succeed(t, errors.Join(restarted.Recall(n1.History()), n1.Reload()))
+		if got := n1.Callers(); !slices.Equal(got, all) {
+			t.Fatalf("with %d bytes copied, the callers are %v", len(copied), got)
+		}
+		must.Succeed(t, WritePrivate(path, whole))
+		must.Succeed(t, restarted.Reload())
+		if got := restarted.Callers(); !slices.Equal(got, all) {
+			t.Fatalf("after a start with %d bytes copied, the callers are %v", len(copied), got)
 		}
 	}
 }

@@ -171,6 +171,7 @@ func TestACertificateThatNobodyWouldAcceptIsNotLoadedAndHoldsUpNoRevocation(t *t
 		dir, n1 := issued(t)
 		n2 := load(t, dir, "n2")
 		must.Succeed(t, errors.Join(spoil(dir), WritePrivate(filepath.Join(dir, TokensFile), []byte("# nobody\n"))))
+		_ = n1.Reload() // a revocation takes two
 		reported := n1.Reload()
 		if _, err := handshake(t, n2.PeerTLS(), n1.ServerTLS()); err != nil || reported == nil {
 			t.Errorf("%s: Reload gave %v, and a handshake %v", name, reported, err)

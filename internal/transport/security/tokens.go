@@ -75,6 +75,15 @@ func (t tokenTable) lookUp(token string) Caller {
 	return t[sha256.Sum256([]byte(token))]
 }
 
+func (t tokenTable) includes(other tokenTable) bool {
+	for digest := range other {
+		if _, found := t[digest]; !found {
+			return false
+		}
+	}
+	return true
+}
+
 func (t tokenTable) callers() []Caller {
 	return slices.SortedFunc(maps.Values(t), func(a, b Caller) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Role, b.Role))
