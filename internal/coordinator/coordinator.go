@@ -6,6 +6,7 @@
 package coordinator
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -113,16 +114,14 @@ func (c *Coordinator) Start(calls ...*Call) {
 		lines.WriteSpan(prefetch.Head(call, SendingBytes))
 	}
 	lines.Issue()
-	if erasures := c.tombstones.Load().index; erasures != nil {
-		for _, call := range calls {
-			if call.recallIfErased(erasures); call.recalling() {
-				call.divide()
-			}
-		}
-	}
+	checked := c.tombstones.Load()
+	checked.beginRecalls(calls)
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
+	if latest := c.tombstones.Load(); latest != checked {
+		latest.beginRecalls(calls)
+	}
 	for _, call := range calls {
 		if c.closed || call.unresolved == 0 {
 			for i := range call.parts {
@@ -200,6 +199,9 @@ func (c *Coordinator) SetMap(m *cluster.Map) {
 	c.mu.Lock()
 	defer c.unlock()
 	if m.Follows(c.layout) {
+		if tombstones != c.tombstones.Load() { // replicas go by a request's map to tell which erasures its rows were checked against
+			c.flushLocked(c.config.Host.Now(), math.MaxInt64)
+		}
 		c.layout = m
 		c.tombstones.Store(tombstones)
 		c.retrySoon()

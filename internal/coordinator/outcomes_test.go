@@ -24,6 +24,7 @@ type shard struct {
 	coordinator *coordinator.Coordinator
 	call        coordinator.Call
 	done        bool
+	mapVersion  uint64          // of the latest request
 	frames      [4][]wire.Frame // by node
 	declines    [4]wire.Refusal // what each answers every frame with
 }
@@ -52,7 +53,7 @@ func newShard(t *testing.T) *shard {
 
 func (s *shard) take(to cluster.NodeID, message []byte) {
 	in := codec.NewReader(message)
-	for in.Uvarint(); in.Len() > 0; {
+	for s.mapVersion = in.Uvarint(); in.Len() > 0; {
 		var f wire.Frame
 		f.Read(&in)
 		if s.frames[to] = append(s.frames[to], f); s.declines[to] != wire.NotRefused {
@@ -258,5 +259,17 @@ func TestValuesOfNoRowOrFamilyAreAnError(t *testing.T) {
 		if s.coordinator.Receive(1, reply.Append(nil)) == nil {
 			t.Errorf("%+v was taken", figures)
 		}
+	}
+}
+
+// Replicas check the rows of a request with an older map against the erasures that it may lack.
+func TestAFrameThatWasMadeBeforeAnErasureLeavesUnderTheFormerMap(t *testing.T) {
+	s := newShard(t)
+	next := s.call.Map.Next()
+	next.Tombstones = next.Tombstones.With(event.Tombstone{At: 1})
+	s.coordinator.Submit(&s.call)
+	s.coordinator.SetMap(next)
+	if s.Run(time.Millisecond); len(s.frames[1]) != 1 || s.mapVersion != s.call.Map.Version {
+		t.Errorf("%d frames left, under map %d", len(s.frames[1]), s.mapVersion)
 	}
 }

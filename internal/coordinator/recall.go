@@ -46,6 +46,18 @@ func (c *Coordinator) tombstonesOf(m *cluster.Map) *tombstones {
 	return &tombstones{m.Tombstones, fields, event.NewErasures(c.config.Marker, m.Tombstones, fields)}
 }
 
+// beginRecalls is for calls that have yet to ask anything.
+func (t *tombstones) beginRecalls(calls []*Call) {
+	if t.index == nil {
+		return
+	}
+	for _, call := range calls {
+		if call.recallIfErased(t.index); call.recalling() {
+			call.divide()
+		}
+	}
+}
+
 // recallIfErased passes over the erasures whose events have all left the logs.
 func (c *Call) recallIfErased(erasures *event.Erasures) {
 	var e event.Event

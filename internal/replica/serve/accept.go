@@ -104,6 +104,8 @@ func (p *Path) cannotAnswer(q *Request) wire.Refusal {
 		return wire.NoMajority // to confirm the clock
 	case !trusted || skew > MaxAhead.Milliseconds() || skew < -MaxBehind.Milliseconds() || q.AsOf < p.Counters.Horizon():
 		return wire.ClockSkew
+	case q.Kind == wire.Write && p.member.LacksErasures(q.Now): // it couldn't tell a replay of an erased event
+		return wire.UnknownDefinitions
 	case q.MayLack != nil && q.Kind == wire.Write && p.mayBringBackErased(q):
 		return wire.OutdatedDefinitions
 	case p.answers.count >= mostOpen || p.Counters.Busy():

@@ -135,8 +135,10 @@ func TestAReplicaWhoseLogLacksATombstoneStoresNoReplay(t *testing.T) {
 	}
 }
 
-func TestKnownBugANodeWhoseMapLacksATombstoneStoresAReplay(t *testing.T) {
+func TestANodeWhoseMapLacksATombstoneStoresNoReplay(t *testing.T) {
 	t.Parallel()
 	const forNoShard = 0 // as a map is
-	knownbug.Shows(t, "one node without the tombstone has a replay logged whole", replayPastALaggard(t, raftMessage, forNoShard))
+	if err := replayPastALaggard(t, raftMessage, forNoShard); err != nil {
+		t.Error(err)
+	}
 }
