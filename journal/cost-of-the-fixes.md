@@ -16,8 +16,16 @@ A second series timed `2363ddd`. Each build's warm-up is in brackets.
 The second series had a p99 of 1.58 against 1.52, and a *better* p99.9 in all three pairs. So both differences are probably noise.
 
 **Later fixes** stopped nicing background threads, and added reserves for callers, a check for erased identifiers, and a note in each log write. Niceness matters only once runs are merged, so `b1a08ae` was timed for 90 s over 30 million cards.
-[The manual](../docs/performance.md#this-release) has the runs. The median p99 was 2.11 ms against 1.94, inside the second release's range, and the CPU 18.1 µs for both. But two of its three runs had a worse tail than any timed run of the second release:
-a p99 of 7.4 ms with 10 s of steal, and one stall of 81 ms with hardly any. We don't know the stall's cause.
+
+| build | p99 | p99.9 | CPU µs | steal |
+| --- | --- | --- | --- | --- |
+| `b1a08ae` | (1.86) 2.11, 1.88, 7.39 | (3.57) 43.8, 3.68, 13.5 | (18.7) 18.0, 18.6, 18.1 | (2.3) 1.3, 3.1, 10.1 |
+| `fcd9a36` | (5.98) 1.94, 2.24, 1.66 | (12.7) 3.54, 4.22, 2.91 | (19.9) 18.2, 18.1, 17.9 | (104) 5.5, 5.7, 1.5 |
+
+[The manual](../docs/performance.md#this-release) has the same series for `bac642e`. The median p99 was 2.11 ms against 1.94, and then 2.42 against 1.75, which is outside the second release's range. The CPU was within 3%.
+
+**So these fixes probably cost tail latency.** Each series had one run with hardly any steal, in which answers took up to 71 or 81 ms, and none came for 41 ms. None of the second release's eight runs had that. We don't know the cause.
+The same 41 ms twice suggests a timer, such as TCP's delayed acknowledgement, and the threads that are no longer niced are the other suspect. Neither was tested.
 
 **What it doesn't show.** A fresh cluster has few runs, so it hardly pays for [the longer id memory](bugs/K19-an-id-counts-twice.md), which doubles the log and the filters that a new id asks.
 HTTP, gRPC and five minutes at the peak weren't timed.

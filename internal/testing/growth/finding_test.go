@@ -265,19 +265,23 @@ func TestAMachineThatWasGivenUpDoesNotTakeItsAddressBack(t *testing.T) {
 	n.Kill()
 	addr, argv := n.Addr, n.Argv
 	replaceFolder(t, n.DataDir+".later", n.DataDir)
-	replaceFolder(t, n.DataDir, n.DataDir+".former")
 	n.Addr, n.Argv = formerAddr, formerArgv
-	must.Succeed(t, os.Remove(n.LogFile))
-	start(t, n)
-	awaitLog(t, n, "serving")
-	for range 30 { // it reports every second
-		time.Sleep(100 * time.Millisecond)
-		awaitAddress(t, joined, addr)
+	for _, folder := range []string{".later", ".former"} { // the first is a start at a mistaken address
+		replaceFolder(t, n.DataDir, n.DataDir+folder)
+		must.Succeed(t, os.Remove(n.LogFile))
+		start(t, n)
+		awaitLog(t, n, "serving")
+		for range 30 { // it reports every second
+			time.Sleep(100 * time.Millisecond)
+			if result := devtest.Run(t, "status", "--addr", joined.Addr); strings.Contains(result.Stdout, formerAddr) {
+				t.Fatalf("the status is %+v", result)
+			}
+		}
+		if awaitAddress(t, joined, addr); !n.Running() {
+			t.Error("the former machine didn't run throughout")
+		}
+		n.Kill()
 	}
-	if !n.Running() {
-		t.Error("the former machine didn't run throughout")
-	}
-	n.Kill()
 	replaceFolder(t, n.DataDir, n.DataDir+".later")
 	n.Addr, n.Argv = addr, argv
 	start(t, n)

@@ -77,7 +77,6 @@ func (r *run) lastNote(book *ledger) (note control.Note) {
 		note = r.restoreNote(control.RestoreWhole, book.AsOf)
 	default:
 		note = r.partialNote(book)
-		note.Undated = book.Tallies.undated()
 	}
 	note.Add(book.Gaps)
 	return note
@@ -85,7 +84,7 @@ func (r *run) lastNote(book *ledger) (note control.Note) {
 
 func (r *run) partialNote(book *ledger) control.Note {
 	note := r.restoreNote(control.RestorePartial, book.AsOf)
-	note.LatestRow = book.Tallies.latestRow()
+	note.LatestRow, note.Undated = book.Tallies.latestRow(), book.Tallies.undated()
 	return note
 }
 
