@@ -26,7 +26,7 @@ func (in incoming) check() error {
 }
 
 // receiveBulk reads and decodes a peer's ordinary link off the loop, and gets no more than about mostAhead ahead of it.
-func (in incoming) receiveBulk(conn *link.Conn) error {
+func (in incoming) receiveBulk(conn *link.Conn, take func(from cluster.NodeID, frame []byte)) error {
 	const mostAhead = 256 << 10
 	ahead := 0
 	return conn.Receive(func(frame []byte) error {
@@ -41,7 +41,7 @@ func (in incoming) receiveBulk(conn *link.Conn) error {
 		if ahead += len(frame); ahead > mostAhead {
 			ahead = host.Await(in.server.loop, func() int { return len(frame) })
 		}
-		in.server.node.Receive(in.hello.From, frame)
+		take(in.hello.From, frame)
 		return nil
 	})
 }

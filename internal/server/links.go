@@ -42,7 +42,7 @@ func (s *server) serveLink(c *connection) {
 	default:
 		s.noteAddress(hello)
 		s.peers.heardFrom(hello.From)
-		err = in.receiveBulk(conn)
+		err = in.receiveBulk(conn, s.node.Receive)
 	}
 	s.Log.Debug("an incoming link ended", "from", c.RemoteAddr().String(), "error", err)
 }

@@ -26,6 +26,30 @@ func hangUp(t *testing.T, called chan<- string) string {
 	return listener.Addr().String()
 }
 
+// linkFrom serves a peer's ordinary link, and returns a function that has the server take one frame from it.
+func linkFrom(t *testing.T, s *server, hello *link.Hello) (speak func()) {
+	t.Helper()
+	listener := must.Get(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	taken := make(chan error, 1)
+	go func() {
+		socket := link.NewSocket(must.Get(listener.Accept()))
+		conn, err := link.Accept(socket, socket, false, func(*link.Hello) (link.Welcome, error) { return link.Welcome{}, nil })
+		if err == nil {
+			err = incoming{s, hello}.receiveBulk(conn, func(cluster.NodeID, []byte) { taken <- nil })
+		}
+		taken <- err
+	}()
+	conn, _, err := link.Dial(t.Context(), listener.Addr().String(), nil, *hello)
+	must.Succeed(t, err)
+	t.Cleanup(conn.Close)
+	return func() {
+		t.Helper()
+		conn.Send([]byte("word"))
+		must.Succeed(t, <-taken)
+	}
+}
+
 func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
 	t.Parallel()
 	called := make(chan string, 3)
@@ -51,10 +75,14 @@ func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
 		}
 	}
 
-	s.noteAddress(&link.Hello{From: 2, Name: "first", Addr: named})
+	former := &link.Hello{From: 2, Name: "first", Addr: named}
+	successorSpeaks, formerSpeaks := linkFrom(t, s, &link.Hello{From: 2, Name: "first", Addr: mapped}), linkFrom(t, s, former)
+	successorSpeaks()
+	s.noteAddress(former)
+	formerSpeaks()
 	expectDials(mapped, named)
 	s.peers.use(2)
-	if s.endDetour(2); s.peers.existing(2) != nil {
+	if successorSpeaks(); s.peers.existing(2) != nil {
 		t.Error("the link that may lead to the other address was kept")
 	}
 	expectDials(mapped)
