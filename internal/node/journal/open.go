@@ -37,6 +37,9 @@ func Open(config Config) (*Journal, error) {
 	j.Space.Measured(space.Reserve) // until the disk says
 	j.noteFree(j.FS.Free(j.Dir))
 	opened, err := j.read(true)
+	if err != nil && opened.log != nil {
+		opened.log.Close(func(error) {})
+	}
 	if errors.Is(err, vfs.ErrUnreadable) {
 		j.noteUnopened(err)
 		return j, nil

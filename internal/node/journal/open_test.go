@@ -1,0 +1,63 @@
+package journal
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// A countingFS knows how many of its files are open.
+type countingFS struct {
+	vfs.FS
+	open int
+}
+
+type countedFile struct {
+	vfs.File
+	fs *countingFS
+}
+
+func (c *countingFS) count(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	c.open++
+	return countedFile{f, c}, nil
+}
+
+func (c *countingFS) Create(path string) (vfs.File, error)     { return c.count(c.FS.Create(path)) }
+func (c *countingFS) Open(path string) (vfs.File, error)       { return c.count(c.FS.Open(path)) }
+func (c *countingFS) OpenDirect(path string) (vfs.File, error) { return c.count(c.FS.OpenDirect(path)) }
+
+func (f countedFile) Close() error {
+	f.fs.open--
+	return f.File.Close()
+}
+
+var errMarking = errors.New("no file can be made")
+
+type unmarkable struct{ vfs.FS }
+
+func (unmarkable) Create(string) (vfs.File, error) { return nil, errMarking }
+
+func TestAnOlderLogThatCannotBeMarkedIsClosedAndStaysOlder(t *testing.T) {
+	n := newTestNode(t)
+	j := n.reboot(t)
+	older := &countingFS{FS: n.disk.Clone()}
+	j.Append(0, writeOf(1, 5))
+	n.Run(time.Second)
+	n.FS, n.Background = older, older
+	for attempt := range 2 {
+		n.host.Kill()
+		n.host = n.NewHost()
+		n.Host = n.host
+		n.replicas = []*replica.Replica{replica.New(n.host, replica.Config{Self: 1, FS: unmarkable{}, Witness: n.Witness, Log: n.Logger})}
+		_, err := Open(n.Config)
+		if n.Run(time.Second); !errors.Is(err, errMarking) || older.open != 0 {
+			t.Fatalf("attempt %d gave %v, and left %d files open", attempt, err, older.open)
+		}
+	}
+}
