@@ -54,7 +54,7 @@ func (p *poller) status(ctx context.Context, m *cluster.Map) *admin.Status {
 	}
 	defer client.Close()
 	client.ClusterID = func() string { return m.ID }
-	if s, err := client.Status(ctx); err == nil && !s.Removed && s.MapVersion >= m.Version {
+	if s, err := client.Status(ctx); err == nil && s.FromCurrentMember(m) {
 		return s
 	}
 	return nil

@@ -76,6 +76,11 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return fetch[Status](ctx, c, http.MethodGet, statusPath)
 }
 
+// FromCurrentMember reports that the status came from a member that has m or a later map.
+func (s *Status) FromCurrentMember(m *cluster.Map) bool {
+	return !s.Removed && s.MapVersion >= m.Version
+}
+
 // MembersStatus is Status from the first node that answers as a member, of those in the map of the client's own node.
 // That one may have been removed, and its map is then out of date for good.
 func (c *Client) MembersStatus(ctx context.Context) (*Status, error) {
@@ -88,7 +93,7 @@ func (c *Client) MembersStatus(ctx context.Context) (*Status, error) {
 		attempt, cancel := context.WithTimeout(ctx, 2*statusTimeout)
 		s := new(Status)
 		err := others.decode(attempt, n.Addr, http.MethodGet, statusPath, s)
-		if cancel(); err == nil && !s.Removed && s.MapVersion >= m.Version {
+		if cancel(); err == nil && s.FromCurrentMember(m) {
 			return s, nil
 		}
 	}
