@@ -18,14 +18,10 @@ import (
 
 func backUp(t *testing.T, c *historytest.Cluster, format export.Format) string {
 	t.Helper()
-	var backup strings.Builder
 	if _, err := Run(t.Context(), optionsFor(t, c, sampleJSON)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := export.Events(t.Context(), &backup, export.Options{Client: c.Client, Format: format}); err != nil {
-		t.Fatal(err)
-	}
-	return backup.String()
+	return exported(t, c, export.Options{Format: format})
 }
 
 func TestAWindowThatIsLongerThanTheBackupWaits(t *testing.T) {
