@@ -57,7 +57,7 @@ func (s *Set) Diff(wanted *Set) (diff []Difference) {
 
 // Matches reports whether evolving s into wanted would change nothing.
 func (s *Set) Matches(wanted *Set) bool {
-	return s.keepsIDMemory(wanted) == nil && len(s.Diff(wanted)) == 0
+	return s.keepsIDMemory(&wanted.IDRule) == nil && len(s.Diff(wanted)) == 0
 }
 
 // Losses says in one phrase what evolving s into wanted would lose: features that callers may read, and history.

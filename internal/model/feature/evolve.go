@@ -15,7 +15,7 @@ import (
 // Whatever is stored keeps its meaning: fields and event types keep their numbers and are never removed, unchanged features
 // keep their families, and new or changed ones get new families.
 func (s *Set) Evolve(wanted *Set) (*Set, error) {
-	if err := s.keepsIDMemory(wanted); err != nil {
+	if err := s.keepsIDMemory(&wanted.IDRule); err != nil {
 		return nil, err
 	}
 	next := s.successor()

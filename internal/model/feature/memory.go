@@ -15,34 +15,41 @@ const (
 	idMemorySlack = 5 * Minute
 )
 
-// idMemoryIsSet goes by the duration too, since earlier releases stored only that.
-func (s *Set) idMemoryIsSet() bool { return s.SetsIDMemory || s.IDMemory != leastIDMemory }
+// An IDRule is the id memory that a feature file chose.
+type IDRule struct {
+	// IDMemory is the greatest age of a live event, and the least id memory of any feature.
+	IDMemory     int64 `json:"id_memory_ms"`
+	SetsIDMemory bool  `json:"sets_id_memory,omitempty"` // the feature file gave it, so it is every feature's
+}
 
-func (s *Set) idMemoryOf(f *Feature) int64 {
-	if s.idMemoryIsSet() {
-		return s.IDMemory
+// idMemoryIsSet goes by the duration too, since earlier releases stored only that.
+func (r *IDRule) idMemoryIsSet() bool { return r.SetsIDMemory || r.IDMemory != leastIDMemory }
+
+func (r *IDRule) idMemoryOf(f *Feature) int64 {
+	if r.idMemoryIsSet() {
+		return r.IDMemory
 	}
 	return max(leastIDMemory, f.Window+f.Bucket) + idMemorySlack
 }
 
 // HasDefaultIDMemory reports that each feature has its own.
-func (s *Set) HasDefaultIDMemory() bool { return !s.idMemoryIsSet() }
+func (r *IDRule) HasDefaultIDMemory() bool { return !r.idMemoryIsSet() }
 
 // SetsIgnorableIDMemory reports the one setting that a cluster with the default takes in its file, and ignores.
-func (s *Set) SetsIgnorableIDMemory() bool { return s.SetsIDMemory && s.IDMemory == leastIDMemory }
+func (r *IDRule) SetsIgnorableIDMemory() bool { return r.SetsIDMemory && r.IDMemory == leastIDMemory }
 
 // keepsIDMemory refuses another id memory. A file may still say 24h to a cluster that has none, as it did to earlier releases.
-func (s *Set) keepsIDMemory(wanted *Set) error {
-	if wanted.IDMemory == s.IDMemory && (wanted.idMemoryIsSet() || !s.idMemoryIsSet()) {
+func (r *IDRule) keepsIDMemory(wanted *IDRule) error {
+	if wanted.IDMemory == r.IDMemory && (wanted.idMemoryIsSet() || !r.idMemoryIsSet()) {
 		return nil
 	}
 	return fmt.Errorf("id_memory can't change from %s to %s, because it decided which stored copies are one event",
-		s.spellIDMemory(), wanted.spellIDMemory())
+		r.spellIDMemory(), wanted.spellIDMemory())
 }
 
-func (s *Set) spellIDMemory() string {
-	if s.idMemoryIsSet() {
-		return FormatDuration(s.IDMemory)
+func (r *IDRule) spellIDMemory() string {
+	if r.idMemoryIsSet() {
+		return FormatDuration(r.IDMemory)
 	}
 	return "the default"
 }

@@ -15,9 +15,7 @@ const MaxTypes = 64
 // A Set is one version of the definitions. It is read-only once built.
 type Set struct {
 	Version uint32 `json:"version"`
-	// IDMemory is the greatest age of a live event, and the least id memory of any feature.
-	IDMemory     int64 `json:"id_memory_ms"`
-	SetsIDMemory bool  `json:"sets_id_memory,omitempty"` // the feature file gave it, so it is every feature's
+	IDRule
 
 	Fields   []Field    `json:"fields"`
 	Types    []string   `json:"types"`
@@ -52,7 +50,7 @@ type Set struct {
 
 // New builds the first version of the definitions, grouping the features into families.
 func New(fields []Field, features []*Feature, idMemory int64) (*Set, error) {
-	s := &Set{Version: 1, IDMemory: cmp.Or(idMemory, leastIDMemory), SetsIDMemory: idMemory != DefaultIDMemory, Fields: fields}
+	s := &Set{Version: 1, IDRule: IDRule{cmp.Or(idMemory, leastIDMemory), idMemory != DefaultIDMemory}, Fields: fields}
 	for _, f := range features {
 		if err := s.add(f); err != nil {
 			return nil, err
