@@ -14,7 +14,7 @@ import (
 func (c *Coordinator) upgradeIfOutdated(call *Call, now time.Duration) {
 	current, used := c.layout.Features, call.Map.Features
 	outdated := call.Upgrade != nil && c.layout.Version > call.Map.Version && current.Version != used.Version
-	if !outdated || !slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) || !current.Extends(used) {
+	if !outdated || !slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) || !current.Extends(&used.Schema) {
 		return
 	}
 	for _, p := range call.parts {

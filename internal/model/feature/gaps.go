@@ -76,18 +76,6 @@ func (g *Gaps) Add(more Gaps) {
 	}
 }
 
-// GapsOfAll gives every field and event type the same time.
-func (s *Set) GapsOfAll(at int64) Gaps {
-	gaps := Gaps{Fields: Times{}, Types: Times{}}
-	for _, field := range s.Fields {
-		gaps.Fields[field.Name] = at
-	}
-	for _, name := range s.Types {
-		gaps.Types[name] = at
-	}
-	return gaps
-}
-
 // Gaps returns what a log under these definitions lacks now. expired says that it has let some events go.
 func (s *Set) Gaps(now int64, expired bool) (gaps Gaps) {
 	gaps.Add(Gaps{FieldsByType: s.FieldsByType, Respelled: s.EndRespelling(now).Respelled})

@@ -55,11 +55,6 @@ func (s *Set) DescendsFrom(version uint32) bool {
 	return version <= s.Version && s.Skipped(version) == nil
 }
 
-// Extends reports whether the fields and event types of other have the same numbers in s.
-func (s *Set) Extends(other *Set) bool {
-	return sharedStart(s.Fields, other.Fields) == len(other.Fields) && sharedStart(s.Types, other.Types) == len(other.Types)
-}
-
 // Inherit drops the fields that a stored event has only under abandoned definitions. It reports false if its type is one of theirs.
 func (s *Set) Inherit(e *event.Event) bool {
 	skip := s.Skipped(e.Version)

@@ -16,9 +16,8 @@ const MaxTypes = 64
 type Set struct {
 	Version uint32 `json:"version"`
 	IDRule
+	Schema
 
-	Fields   []Field    `json:"fields"`
-	Types    []string   `json:"types"`
 	Features []*Feature `json:"features"`
 	Families []*Family  `json:"families"`
 
@@ -50,7 +49,7 @@ type Set struct {
 
 // New builds the first version of the definitions, grouping the features into families.
 func New(fields []Field, features []*Feature, idMemory int64) (*Set, error) {
-	s := &Set{Version: 1, IDRule: IDRule{cmp.Or(idMemory, leastIDMemory), idMemory != DefaultIDMemory}, Fields: fields}
+	s := &Set{Version: 1, IDRule: IDRule{cmp.Or(idMemory, leastIDMemory), idMemory != DefaultIDMemory}, Schema: Schema{Fields: fields}}
 	for _, f := range features {
 		if err := s.add(f); err != nil {
 			return nil, err
@@ -175,16 +174,6 @@ func (s *Set) Needs(families event.FamilyMask) (fields event.FieldMask) {
 	return fields
 }
 
-// FieldNumber finds a declared field.
-func (s *Set) FieldNumber(name string) (uint8, bool) {
-	for i := range s.Fields {
-		if s.Fields[i].Name == name {
-			return uint8(i), true
-		}
-	}
-	return 0, false
-}
-
 // FieldNames returns the declared fields' names, by number. A nil Set has none.
 func (s *Set) FieldNames() (names []string) {
 	if s == nil {
@@ -194,12 +183,6 @@ func (s *Set) FieldNames() (names []string) {
 		names = append(names, s.Fields[i].Name)
 	}
 	return names
-}
-
-// TypeNumber finds an event type.
-func (s *Set) TypeNumber(name string) (uint8, bool) {
-	i := slices.Index(s.Types, name)
-	return uint8(max(i, 0)), i >= 0
 }
 
 // Feature finds a feature by name, or returns nil.
