@@ -21,6 +21,47 @@ type Skip struct {
 
 func (s *Skip) has(version uint32) bool { return s.After < version && version < s.Before }
 
+// A Lineage is the versions that a set doesn't descend from.
+type Lineage struct {
+	Skips []Skip `json:"skips,omitempty"`
+	// Forks are those of them that share fewer fields or types with the set than their skip says.
+	Forks []Skip `json:"forks,omitempty"`
+}
+
+// LastReissue returns the version with which these definitions last went on after a skip, or zero.
+func (l *Lineage) LastReissue() uint32 {
+	if len(l.Skips) == 0 {
+		return 0
+	}
+	return l.Skips[len(l.Skips)-1].Before
+}
+
+// Skipped returns the run that a version is in, or nil.
+func (l *Lineage) Skipped(version uint32) *Skip {
+	for i := range l.Skips {
+		if skip := &l.Skips[i]; skip.has(version) {
+			return skip
+		}
+	}
+	return nil
+}
+
+// Inherit drops the fields that a stored event has only under abandoned definitions. It reports false if its type is one of theirs.
+func (l *Lineage) Inherit(e *event.Event) bool {
+	skip := l.Skipped(e.Version)
+	if skip == nil {
+		return true
+	}
+	fields, types := skip.Fields, skip.Types
+	for i := range l.Forks {
+		if fork := &l.Forks[i]; fork.has(e.Version) {
+			fields, types = min(fields, fork.Fields), min(types, fork.Types)
+		}
+	}
+	e.Drop(^event.FieldMask(0) << fields)
+	return int(e.Type) < types
+}
+
 // Reissued returns the same definitions under a version that is past any which was issued before now.
 func (s *Set) Reissued(now int64) *Set {
 	next := s.successor()
@@ -29,46 +70,12 @@ func (s *Set) Reissued(now int64) *Set {
 	return next
 }
 
-// LastReissue returns the version with which these definitions last went on after a skip, or zero.
-func (s *Set) LastReissue() uint32 {
-	if len(s.Skips) == 0 {
-		return 0
-	}
-	return s.Skips[len(s.Skips)-1].Before
-}
-
 // AheadOfClock reports that the next version has to wait, or a later skip might not pass it.
 func (s *Set) AheadOfClock(now int64) bool { return s.Skips != nil && int64(s.Version) > now/Second }
-
-// Skipped returns the run that a version is in, or nil.
-func (s *Set) Skipped(version uint32) *Skip {
-	for i := range s.Skips {
-		if skip := &s.Skips[i]; skip.has(version) {
-			return skip
-		}
-	}
-	return nil
-}
 
 // DescendsFrom reports whether a version is this one, or led to it.
 func (s *Set) DescendsFrom(version uint32) bool {
 	return version <= s.Version && s.Skipped(version) == nil
-}
-
-// Inherit drops the fields that a stored event has only under abandoned definitions. It reports false if its type is one of theirs.
-func (s *Set) Inherit(e *event.Event) bool {
-	skip := s.Skipped(e.Version)
-	if skip == nil {
-		return true
-	}
-	fields, types := skip.Fields, skip.Types
-	for i := range s.Forks {
-		if fork := &s.Forks[i]; fork.has(e.Version) {
-			fields, types = min(fields, fork.Fields), min(types, fork.Types)
-		}
-	}
-	e.Drop(^event.FieldMask(0) << fields)
-	return int(e.Type) < types
 }
 
 // A skip takes its versions to descend from the one before it. Those that another resume issued may have left these definitions

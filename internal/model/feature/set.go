@@ -34,9 +34,7 @@ type Set struct {
 	// Respelled is the time before which events may have the first release's spellings of emails and networks, or zero.
 	Respelled int64 `json:"respelled_ms"`
 
-	Skips []Skip `json:"skips,omitempty"`
-	// Forks are those of them that share fewer fields or types with this set than their skip says.
-	Forks []Skip `json:"forks,omitempty"`
+	Lineage
 	// Fenced is a version before which calls are refused, although the families that needed that have been renewed.
 	Fenced uint32 `json:"fenced,omitempty"`
 	// RenewedFor names the shards' pleas that this version grants.
