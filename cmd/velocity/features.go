@@ -84,9 +84,9 @@ func (f *featuresFlags) plan(ctx context.Context) (plan *featuresPlan, err error
 	plan.clock, m.Features, m.Upcoming = view.Clock, m.LatestFeatures(), nil
 	next, err := control.ChangeFeatures(m, plan.wanted)
 	if next != nil {
-		plan.Changes = m.Features.Diff(plan.wanted)
-		plan.Notes = append(plan.Notes, m.Features.Caveats(next.Upcoming, plan.clock.Millis())...)
-		plan.Losses = m.Features.Losses(plan.wanted)
+		plan.Changes = feature.Compare(m.Features, plan.wanted).Diff()
+		plan.Notes = append(plan.Notes, feature.Compare(m.Features, next.Upcoming).Caveats(plan.clock.Millis())...)
+		plan.Losses = feature.Compare(m.Features, plan.wanted).Losses()
 	}
 	return plan, err
 }

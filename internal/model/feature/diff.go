@@ -26,45 +26,46 @@ type Difference struct {
 	After  string `json:"after,omitempty"`
 }
 
-// Diff lists what evolving s into wanted would change. Order in a file means nothing, and fields and event types are never dropped.
-func (s *Set) Diff(wanted *Set) (diff []Difference) {
-	for _, field := range wanted.Fields {
-		if number, known := s.FieldNumber(field.Name); !known {
+// A Comparison tells an operator what going from some definitions to others would do.
+type Comparison struct{ from, to *Set }
+
+// Compare takes the definitions in force, and those of a file or what Evolve made of them.
+func Compare(from, to *Set) Comparison { return Comparison{from, to} }
+
+// Diff lists what would change. Order in a file means nothing, and fields and event types are never dropped.
+func (c Comparison) Diff() (diff []Difference) {
+	for _, field := range c.to.Fields {
+		if number, known := c.from.FieldNumber(field.Name); !known {
 			diff = append(diff, Difference{Add, "field", field.Name, "", field.Kind()})
-		} else if s.Fields[number] != field {
-			diff = append(diff, Difference{Change, "field", field.Name, s.Fields[number].Kind(), field.Kind()})
+		} else if c.from.Fields[number] != field {
+			diff = append(diff, Difference{Change, "field", field.Name, c.from.Fields[number].Kind(), field.Kind()})
 		}
 	}
-	for _, name := range wanted.Types {
-		if !slices.Contains(s.Types, name) {
+	for _, name := range c.to.Types {
+		if !slices.Contains(c.from.Types, name) {
 			diff = append(diff, Difference{Action: Add, What: "event type", Name: name})
 		}
 	}
-	for _, f := range wanted.Features {
-		if old := s.Feature(f.Name); old == nil {
+	for _, f := range c.to.Features {
+		if old := c.from.Feature(f.Name); old == nil {
 			diff = append(diff, Difference{Add, "feature", f.Name, "", f.Rule()})
 		} else if !old.same(f) {
 			diff = append(diff, Difference{Change, "feature", f.Name, old.Rule(), f.Rule()})
 		}
 	}
-	for _, f := range s.Features {
-		if wanted.Feature(f.Name) == nil {
+	for _, f := range c.from.Features {
+		if c.to.Feature(f.Name) == nil {
 			diff = append(diff, Difference{Drop, "feature", f.Name, f.Rule(), ""})
 		}
 	}
 	return diff
 }
 
-// Matches reports whether evolving s into wanted would change nothing.
-func (s *Set) Matches(wanted *Set) bool {
-	return s.keepsIDMemory(&wanted.IDRule) == nil && len(s.Diff(wanted)) == 0
-}
-
-// Losses says in one phrase what evolving s into wanted would lose: features that callers may read, and history.
+// Losses says in one phrase what would be lost: features that callers may read, and history.
 // It is empty if there is nothing. A feature that only changes is counted afresh from the log, and so can be changed back.
-func (s *Set) Losses(wanted *Set) string {
+func (c Comparison) Losses() string {
 	var dropped, losses []string
-	for _, d := range s.Diff(wanted) {
+	for _, d := range c.Diff() {
 		if d.Action == Drop {
 			dropped = append(dropped, d.Name)
 		}
@@ -75,7 +76,7 @@ func (s *Set) Losses(wanted *Set) string {
 	if dropped != nil {
 		losses = append(losses, "drops "+strings.Join(dropped, ", "))
 	}
-	if before, after := s.longestWindow(), wanted.longestWindow(); after < before {
+	if before, after := longestWindow(c.from.Features), longestWindow(c.to.Features); after < before {
 		losses = append(losses, fmt.Sprintf("shortens the longest window from %s to %s, so that older events expire for good",
 			FormatDuration(before), FormatDuration(after)))
 	}
@@ -84,33 +85,33 @@ func (s *Set) Losses(wanted *Set) string {
 
 const namesInLosses = 10
 
-func (s *Set) longestWindow() (longest int64) {
-	for _, f := range s.Features {
+func longestWindow(features []*Feature) (longest int64) {
+	for _, f := range features {
 		longest = max(longest, f.Window)
 	}
 	return longest
 }
 
-// Caveats names the new features of next, which Evolve made of s, whose windows the log can't or may not cover,
-// and says if the log will keep less.
-func (s *Set) Caveats(next *Set, now int64) (caveats []string) {
-	for _, f := range next.Features {
-		switch kept := s.Reach(); {
+// Caveats names the new features whose windows the log can't or may not cover, and says if the log will keep less.
+// The later definitions must be Evolve's.
+func (c Comparison) Caveats(now int64) (caveats []string) {
+	for _, f := range c.to.Features {
+		switch kept := c.from.Reach(); {
 		case !f.AwaitsBackfill():
-		case next.declaredAt(f) == notYet:
+		case c.to.declaredAt(f) == notYet:
 			caveats = append(caveats, fmt.Sprintf("%s needs a field or event type that logged events lack, so it will be unavailable for its first %s.",
 				f.Name, FormatDuration(f.Window)))
-		case next.declaredAt(f) > f.WindowStart(now):
+		case c.to.declaredAt(f) > f.WindowStart(now):
 			caveats = append(caveats, fmt.Sprintf("The log has all that %s needs only from %s on, so it will be "+
-				"unavailable until its window starts there.", f.Name, time.UnixMilli(next.declaredAt(f)).UTC().Format(time.RFC3339)))
+				"unavailable until its window starts there.", f.Name, time.UnixMilli(c.to.declaredAt(f)).UTC().Format(time.RFC3339)))
 		case f.Window+f.Bucket > kept:
 			caveats = append(caveats, fmt.Sprintf("%s looks back further than the %s that the log keeps. If events have expired, it will be "+
 				"unavailable until the log covers its window.", f.Name, FormatDuration(kept)))
 		}
 	}
-	if next.Reach() < s.Reach() {
+	if c.to.Reach() < c.from.Reach() {
 		caveats = append(caveats, fmt.Sprintf("The log will keep %s of events instead of %s. Older ones expire for good.",
-			FormatDuration(next.Reach()), FormatDuration(s.Reach())))
+			FormatDuration(c.to.Reach()), FormatDuration(c.from.Reach())))
 	}
 	return caveats
 }

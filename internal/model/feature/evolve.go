@@ -38,6 +38,11 @@ func (s *Set) Evolve(wanted *Set) (*Set, error) {
 	return next.clone(), nil
 }
 
+// Matches reports whether evolving s into wanted would change nothing.
+func (s *Set) Matches(wanted *Set) bool {
+	return s.keepsIDMemory(&wanted.IDRule) == nil && len(Compare(s, wanted).Diff()) == 0
+}
+
 // clone returns a deep copy, linked afresh.
 func (s *Set) clone() *Set {
 	copied := new(Set)

@@ -82,7 +82,7 @@ func TestANameUsedAgainCarriesNothingOver(t *testing.T) {
 	if len(dropped.Families) != 1 || len(dropped.Fields) != len(first.Fields) {
 		t.Errorf("want one family and all fields, got %d and %v", len(dropped.Families), dropped.Fields)
 	}
-	caveats := first.Caveats(evolve(t, first, file(t, fields, byIP)), now)
+	caveats := feature.Compare(first, evolve(t, first, file(t, fields, byIP))).Caveats(now)
 	if len(caveats) != 1 || !strings.Contains(caveats[0], "61m of events instead of 25h") {
 		t.Errorf("dropping the longest window gave the caveats %q", caveats)
 	}
@@ -132,8 +132,8 @@ func TestWhenABackfilledFeatureIsWhole(t *testing.T) {
 			t.Errorf("%s: %+v should be whole after the backfill and %d ms", name, f, c.want)
 		}
 		if c.want > 0 && (f.Whole(okAt-1) || f.WholeAt() != okAt || filled.Percent(f, okAt-1) != 99 ||
-			len(old.Caveats(filling, now)) != 1) {
-			t.Errorf("%s: %+v is whole at %d, want %d; caveats: %q", name, f, f.WholeAt(), okAt, old.Caveats(filling, now))
+			len(feature.Compare(old, filling).Caveats(now)) != 1) {
+			t.Errorf("%s: %+v is whole at %d, want %d; caveats: %q", name, f, f.WholeAt(), okAt, feature.Compare(old, filling).Caveats(now))
 		}
 		if filled.Upgradable(1) == (c.feature == network) || !filled.Upgradable(2) || filled.Upgradable(4) {
 			t.Errorf("%s: only a new network should outdate encoded events", name)
@@ -195,7 +195,7 @@ func TestDiff(t *testing.T) {
 		},
 		{Action: feature.Drop, What: "feature", Name: "spend", Before: "events: [auth], by: [card], window: 24h, sum: amount"},
 	}
-	if got := file(t, fields, count, spend).Diff(wanted); !slices.Equal(got, want) {
+	if got := feature.Compare(file(t, fields, count, spend), wanted).Diff(); !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
 	}
 }

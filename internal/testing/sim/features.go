@@ -43,7 +43,7 @@ func (op *operator) edited(edit func(*feature.Feature)) *feature.Set {
 
 // applyFeatures has each control seat try once to announce definitions.
 func (op *operator) applyFeatures(wanted *feature.Set) {
-	op.note("features are applied: %v", op.newestMap().LatestFeatures().Diff(wanted))
+	op.note("features are applied: %v", feature.Compare(op.newestMap().LatestFeatures(), wanted).Diff())
 	op.changeMap(func(next *cluster.Map) {
 		if changed, _ := control.ChangeFeatures(next, wanted); changed != nil { // it is refused while another is announced
 			next.Upcoming = changed.Upcoming
