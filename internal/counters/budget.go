@@ -23,23 +23,3 @@ func (s *Store) budget() budget {
 
 // FilterRoom returns how much of a store's memory may hold copies of its runs' filters. Resident records get what those leave.
 func FilterRoom(memory int64) int64 { return memory / 8 * 3 }
-
-// leastWaiting is room for a few frames whose keys are all cold.
-const leastWaiting = 2 << 20
-
-// workersBehind reports that the rows which the workers have yet to finish pass one part of their bounds.
-// One that waits for the disk takes many times its own size.
-func (s *Store) workersBehind(parts int64) bool {
-	waiting := parts * (s.crew.Waiting() + s.recent.index.Waiting())
-	return parts*int64(s.crew.Unfinished()) > mostUnfinished || waiting > leastWaiting && waiting > s.Memory()/4
-}
-
-// backlog returns the memory that only the stream's steps can free: its rows, their ids' histories, and the records
-// that have no room, but can't be evicted yet.
-func (s *Store) backlog() int64 {
-	rows := s.stream.Lag(0).Bytes
-	if rows == 0 {
-		return 0
-	}
-	return rows + s.recent.unstreamedExtra + s.crew.Excess()
-}

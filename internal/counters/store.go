@@ -56,6 +56,7 @@ type Config struct {
 // A Store is not safe for concurrent use.
 type Store struct {
 	Config
+	gauge
 	setting  *inline.Setting
 	epochAt  time.Duration
 	roomAt   time.Duration // of the last tick at which it wasn't Full
@@ -103,6 +104,7 @@ func New(cfg Config, start Start) *Store {
 	s.setting.Memory, s.suspects = s.budget().resident, newSuspects(s.budget().suspects)
 	s.recent = recent{index: ids.New(runs.IDFilter(start.Runs), offheap.ForRequests), droppedThrough: start.Position}
 	s.crew, s.dropping = inline.NewCrew(cfg.Host, s.setting, s.jobs.fail), cfg.Host.NewTask(host.OnLoop, s.dropRecent)
+	s.gauge = gauge{memory: cfg.Memory, crew: s.crew, recent: &s.recent, stream: s.stream}
 	s.recomputing.position, s.streaming.logTime = start.Position, start.LogTime
 	if provisional := start.Runs.Provisional(); len(provisional) > 0 {
 		s.recomputing.position = provisional[0].After

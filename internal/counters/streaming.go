@@ -12,8 +12,6 @@ const (
 	streamsPerRecompute = 3
 	// A quiet shard makes a run whenever its log's time has moved so far, so that the ones before can expire.
 	quietStep = feature.Hour
-	// pressedFor outlasts the ups and downs of the stream's lag under a load that it can't keep up with.
-	pressedFor = 10 * time.Second
 )
 
 // streaming is when the stream takes its steps.
@@ -23,8 +21,6 @@ type streaming struct {
 	logTime int64         // at its last step
 	early   time.Duration // is random, so that replicas take their steps at different moments
 	waiting []func()      // for the step that is running
-	// Until then it doesn't give way to requests, or they would keep it from making room for them.
-	pressedUntil time.Duration
 }
 
 func (st *streaming) afterStep(then func()) {
@@ -35,28 +31,8 @@ func (st *streaming) afterStep(then func()) {
 	}
 }
 
-func (s *Store) streamIsFull() bool { return s.backlog() > s.Memory()/8 }
-
-// NearlyFull reports that more rows in bulk could soon make the store Full.
-func (s *Store) NearlyFull() bool { return s.RoomForBulk() < 0 }
-
-// RoomForBulk returns how many more bytes of rows leave the store short of NearlyFull. The rest is kept for live writes.
-func (s *Store) RoomForBulk() int64 { return s.Memory()/12 - s.backlog() }
-
-// streamPriority is that of the jobs which end the stream's lag. Rows in bulk alone don't take it past a tenth of the memory.
-func (s *Store) streamPriority() host.Priority {
-	st, now := &s.streaming, s.Host.Now()
-	if s.backlog() > s.Memory()/10 {
-		st.pressedUntil = now + pressedFor
-	}
-	if now < st.pressedUntil {
-		return host.Pressing
-	}
-	return host.Stream
-}
-
 func (s *Store) streamIfDue() {
-	st, position, priority := &s.streaming, s.stream.Position(), s.streamPriority()
+	st, position, priority := &s.streaming, s.stream.Position(), s.streamPriority(s.Host.Now())
 	if st.running || st.holds > 0 {
 		return
 	}

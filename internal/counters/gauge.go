@@ -1,0 +1,62 @@
+package counters
+
+import (
+	"time"
+
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/stream"
+	"example.com/velocity/internal/platform/host"
+)
+
+const (
+	// leastWaiting is room for a few frames whose keys are all cold.
+	leastWaiting = 2 << 20
+	// pressedFor outlasts the ups and downs of the stream's lag under a load that it can't keep up with.
+	pressedFor = 10 * time.Second
+)
+
+// A gauge tells how far a store's workers and its stream are behind, for the memory that it has.
+type gauge struct {
+	memory func() int64
+	crew   *inline.Crew
+	recent *recent
+	stream *stream.Stream
+	// Until then the stream doesn't give way to requests, or they would keep it from making room for them.
+	pressedUntil time.Duration
+}
+
+// workersBehind reports that the rows which the workers have yet to finish pass one part of their bounds.
+// One that waits for the disk takes many times its own size.
+func (g *gauge) workersBehind(parts int64) bool {
+	waiting := parts * (g.crew.Waiting() + g.recent.index.Waiting())
+	return parts*int64(g.crew.Unfinished()) > mostUnfinished || waiting > leastWaiting && waiting > g.memory()/4
+}
+
+// backlog returns the memory that only the stream's steps can free: its rows, their ids' histories, and the records
+// that have no room, but can't be evicted yet.
+func (g *gauge) backlog() int64 {
+	rows := g.stream.Lag(0).Bytes
+	if rows == 0 {
+		return 0
+	}
+	return rows + g.recent.unstreamedExtra + g.crew.Excess()
+}
+
+func (g *gauge) streamIsFull() bool { return g.backlog() > g.memory()/8 }
+
+// NearlyFull reports that more rows in bulk could soon make the store Full.
+func (g *gauge) NearlyFull() bool { return g.RoomForBulk() < 0 }
+
+// RoomForBulk returns how many more bytes of rows leave the store short of NearlyFull. The rest is kept for live writes.
+func (g *gauge) RoomForBulk() int64 { return g.memory()/12 - g.backlog() }
+
+// streamPriority is that of the jobs which end the stream's lag. Rows in bulk alone don't take it past a tenth of the memory.
+func (g *gauge) streamPriority(now time.Duration) host.Priority {
+	if g.backlog() > g.memory()/10 {
+		g.pressedUntil = now + pressedFor
+	}
+	if now < g.pressedUntil {
+		return host.Pressing
+	}
+	return host.Stream
+}
