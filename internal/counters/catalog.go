@@ -95,8 +95,8 @@ func (s *Store) tidyIfDue() {
 		}})
 		return
 	}
-	if some := s.mergeable(c.current.Exact()); some != nil {
+	if some := s.merger.mergeable(c.current.Exact(), s.setting.Rules.Defs.Retention()); some != nil {
 		c.merging = true
-		s.merge(host.Batch, some, s.scan(host.Batch), done)
+		s.merger.merge(host.Batch, some, s.scan(host.Batch), done)
 	}
 }

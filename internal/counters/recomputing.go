@@ -133,12 +133,12 @@ func (s *Store) mergeWaitingIfDue() {
 	if len(r.merging) > 0 {
 		claimed = max(claimed, r.merging[len(r.merging)-1].Through())
 	}
-	some := s.mergeable(waiting[len(waiting.Covering(claimed)):])
+	some := s.merger.mergeable(waiting[len(waiting.Covering(claimed)):], s.setting.Rules.Defs.Retention())
 	if some == nil {
 		return
 	}
 	r.merging = append(r.merging, some)
-	s.merge(host.Pressing, some, s.scan(host.Stream), func() {
+	s.merger.merge(host.Pressing, some, s.scan(host.Stream), func() {
 		r.merging = slices.DeleteFunc(r.merging, func(other runs.Set) bool { return other[0] == some[0] })
 		s.schedule()
 	})

@@ -66,7 +66,7 @@ type Store struct {
 	stream   *stream.Stream
 	jobs     jobs
 	catalog  catalog
-	mergeAt  time.Duration // no merge starts before this
+	merger   merger
 
 	streaming   streaming
 	recomputing recomputing
@@ -97,6 +97,7 @@ func New(cfg Config, start Start) *Store {
 	s := &Store{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
 	s.jobs.host, s.jobs.failed = cfg.Host, cfg.Failed
 	s.catalog = catalog{folder: cfg.Folder, jobs: &s.jobs, current: start.Runs, changed: s.runsChanged}
+	s.merger = merger{catalog: &s.catalog, jobs: &s.jobs, logger: cfg.Logger}
 	s.setting = &inline.Setting{
 		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, start.Rules.Defs), Horizon: start.LogTime - readSlack,
 		Runs: start.Runs, Epoch: 1,
