@@ -44,11 +44,7 @@ func (g *gauge) backlog() int64 {
 
 func (g *gauge) streamIsFull() bool { return g.backlog() > g.memory()/8 }
 
-// NearlyFull reports that more rows in bulk could soon make the store Full.
-func (g *gauge) NearlyFull() bool { return g.RoomForBulk() < 0 }
-
-// RoomForBulk returns how many more bytes of rows leave the store short of NearlyFull. The rest is kept for live writes.
-func (g *gauge) RoomForBulk() int64 { return g.memory()/12 - g.backlog() }
+func (g *gauge) roomForBulk() int64 { return g.memory()/12 - g.backlog() }
 
 // streamPriority is that of the jobs which end the stream's lag. Rows in bulk alone don't take it past a tenth of the memory.
 func (g *gauge) streamPriority(now time.Duration) host.Priority {

@@ -56,7 +56,6 @@ type Config struct {
 // A Store is not safe for concurrent use.
 type Store struct {
 	Config
-	gauge
 	setting  *inline.Setting
 	epochAt  time.Duration
 	roomAt   time.Duration // of the last tick at which it wasn't Full
@@ -66,6 +65,7 @@ type Store struct {
 	stream   *stream.Stream
 	jobs     jobs
 	catalog  catalog
+	gauge    gauge
 	merger   merger
 
 	streaming   streaming
@@ -226,17 +226,23 @@ func (s *Store) Durable(index uint64, logTime int64) {
 func (s *Store) Horizon() int64 { return s.setting.Horizon }
 
 // Busy reports that the workers are too far behind to take more requests.
-func (s *Store) Busy() bool { return !s.retired && s.workersBehind(1) }
+func (s *Store) Busy() bool { return !s.retired && s.gauge.workersBehind(1) }
 
 // Full reports that the stream is too far behind for more writes.
-func (s *Store) Full() bool { return !s.retired && s.streamIsFull() }
+func (s *Store) Full() bool { return !s.retired && s.gauge.streamIsFull() }
+
+// NearlyFull reports that more rows in bulk could soon make the store Full.
+func (s *Store) NearlyFull() bool { return s.RoomForBulk() < 0 }
+
+// RoomForBulk returns how many more bytes of rows leave the store short of NearlyFull. The rest is kept for live writes.
+func (s *Store) RoomForBulk() int64 { return s.gauge.roomForBulk() }
 
 // StaysFull reports that it has been Full for longer than it takes peers to hear of that, and of its end.
 func (s *Store) StaysFull() bool { return s.Full() && s.Host.Now()-s.roomAt > time.Second }
 
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
-	return s.retired || s.bulk < mostBulk && !s.workersBehind(2) && !s.streamIsFull()
+	return s.retired || s.bulk < mostBulk && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
 }
 
 // Tick does whatever is due. It should be called about every tenth of a second.

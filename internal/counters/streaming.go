@@ -32,12 +32,12 @@ func (st *streaming) afterStep(then func()) {
 }
 
 func (s *Store) streamIfDue() {
-	st, position, priority := &s.streaming, s.stream.Position(), s.streamPriority(s.Host.Now())
+	st, position, priority := &s.streaming, s.stream.Position(), s.gauge.streamPriority(s.Host.Now())
 	if st.running || st.holds > 0 {
 		return
 	}
 	lag, most := s.stream.Lag(s.Host.Now()), s.budget().step
-	through, large := min(s.durable, s.applied), lag.Bytes >= most || s.backlog() > s.Memory()/24
+	through, large := min(s.durable, s.applied), lag.Bytes >= most || s.gauge.backlog() > s.Memory()/24
 	if wanted := s.recomputing.firstWantedAfter(position); wanted != 0 {
 		through = min(through, wanted)
 	} else if lag.Age < s.RecomputeEvery/streamsPerRecompute-st.early && !large && s.durableTime-st.logTime < quietStep {
