@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
@@ -19,6 +20,7 @@ type Note struct {
 
 	// These go with Restore.
 	Import     uint64 `json:"import,omitempty"`       // names the command
+	Run        uint64 `json:"run,omitempty"`          // and this run of it
 	BackupAsOf int64  `json:"backup_as_of,omitempty"` // by the backup's note
 	Undated    bool   `json:"undated,omitempty"`      // some rows may be of a later backup than that
 	LatestRow  int64  `json:"latest_row,omitempty"`   // the time of the latest exported row so far
@@ -36,6 +38,10 @@ const (
 
 // after returns what there is to remember of restores once the note is taken.
 func (n *Note) after(r feature.Restores) feature.Restores {
+	if n.Restore == "" {
+		return r
+	}
+	r.Undated = n.undatedAfter(r.Undated)
 	switch n.Restore {
 	case RestoreBegun:
 		if !slices.Contains(r.Restoring, n.Import) {
@@ -44,18 +50,26 @@ func (n *Note) after(r feature.Restores) feature.Restores {
 	case RestorePartial:
 		r.Restoring = slices.DeleteFunc(slices.Clone(r.Restoring), func(other uint64) bool { return other == n.Import })
 	case RestoreWhole:
-		if r.Restoring = nil; n.BackupAsOf >= max(r.UnrestoredAsOf, r.UndatedBy) {
+		if r.Restoring = nil; r.IsMadeUpBy(n.BackupAsOf, n.LatestRow) {
 			return feature.Restores{}
 		}
 		return r
-	default:
-		return r
 	}
-	r.Unrestored, r.UnrestoredAsOf = max(r.Unrestored, n.End()), max(r.UnrestoredAsOf, n.BackupAsOf)
-	if r.UnrestoredRow = max(r.UnrestoredRow, n.LatestRow); n.Undated {
-		r.UndatedBy = max(r.UndatedBy, n.End())
-	}
+	r.Unrestored, r.UnrestoredAsOf, r.UnrestoredRow = max(r.Unrestored, n.End()), max(r.UnrestoredAsOf, n.BackupAsOf), max(r.UnrestoredRow, n.LatestRow)
 	return r
+}
+
+// undatedAfter lets a run's last word replace what it said while it had yet to read all its files.
+func (n *Note) undatedAfter(before map[uint64]int64) map[uint64]int64 {
+	undated, run := map[uint64]int64{}, n.Run
+	if maps.Copy(undated, before); n.Restore != RestoreBegun && run != 0 {
+		delete(undated, run)
+		run = 0
+	}
+	if n.Undated {
+		undated[run] = max(undated[run], n.End())
+	}
+	return undated
 }
 
 // Empty reports whether there is nothing to know.

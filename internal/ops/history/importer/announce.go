@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"maps"
 	"sync/atomic"
 
 	"example.com/velocity/internal/control"
@@ -13,9 +14,21 @@ import (
 type announcer struct {
 	*run
 	source   provenance  // by the survey, and by the rows so far
-	undated  int64       // the time of the latest exported row that has come while no note is known
+	tallies  tallies     // of the rows so far, which run ahead of the ledger's
+	told     backupAge   // what the cluster knows of them
 	restores atomic.Bool // the cluster has been told so
+	undated  atomic.Bool // as in told
 	err      error
+}
+
+// A backupAge is what some exported rows tell of how recent their backup is.
+type backupAge struct {
+	asOf, latestRow int64 // the second is no earlier than the first
+	undated         bool
+}
+
+func newAnnouncer(r *run, book *ledger) *announcer {
+	return &announcer{run: r, source: book.provenance, tallies: maps.Clone(book.Tallies)}
 }
 
 // announce returns an error for a job that must not be sent, since it or an earlier one has failed.
@@ -32,15 +45,14 @@ func (a *announcer) announce(ctx context.Context, j *job) error {
 }
 
 func (a *announcer) tell(ctx context.Context, j *job) error {
-	told, notes := a.source, j.notes
 	a.source.add(provenance{j.origin, j.tally.AsOf})
-	undated := a.source.Origin == unnamedExport && j.tally.LatestRow > a.undated
-	if a.source.Origin.restores() && (!a.restores.Swap(true) || a.source.AsOf > told.AsOf || undated) {
-		begun := a.restoreNote(control.RestoreBegun, a.source.AsOf)
-		if undated {
-			begun.Undated, begun.LatestRow, a.undated = true, j.tally.LatestRow, j.tally.LatestRow
-		}
-		notes = append([]control.Note{begun}, notes...)
+	a.tallies.add(j.at.File, j.tally)
+	notes := j.notes
+	age := backupAge{a.source.AsOf, max(a.told.latestRow, a.source.AsOf, a.tallies.latestRow()), a.told.undated || a.tallies.undated()}
+	if a.source.Origin.restores() && (!a.restores.Swap(true) || age != a.told) {
+		a.told = age
+		a.undated.Store(age.undated)
+		notes = append([]control.Note{a.restoreNote(control.RestoreBegun, age)}, notes...)
 	}
 	if a.restores.Load() {
 		j.origin = anotherCluster // whatever later notes say
@@ -54,8 +66,8 @@ func (a *announcer) tell(ctx context.Context, j *job) error {
 }
 
 // restoreNote has the gap of a restore: until now the source may have taken events, and some may be dated ahead.
-func (r *run) restoreNote(stage control.Restore, backupAsOf int64) control.Note {
-	note := control.Note{Restore: stage, Import: r.restoreName(), BackupAsOf: backupAsOf}
+func (r *run) restoreNote(stage control.Restore, age backupAge) control.Note {
+	note := control.Note{Restore: stage, Import: r.restoreName(), Run: r.id, BackupAsOf: age.asOf, LatestRow: age.latestRow, Undated: age.undated}
 	note.Types = r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis() + transfer.DatedAhead).Types
 	return note
 }

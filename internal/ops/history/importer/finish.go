@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/feature"
 )
 
 // lastWordsFor is how long an import that has stopped tries to note its gaps.
@@ -23,12 +24,12 @@ var (
 
 // noteGapsSoFar covers the expired rows that a stopped import reports as done, since the user may not import them again.
 // The gap of a restore lasts until it stopped.
-func (r *run) noteGapsSoFar(ended context.Context, book *ledger, restores bool) error {
+func (r *run) noteGapsSoFar(ended context.Context, book *ledger, told *announcer) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
 	defer cancel()
 	var note control.Note
-	if restores {
-		note = r.partialNote(book)
+	if told.restores.Load() {
+		note = r.restoreNote(control.RestorePartial, book.age(told.undated.Load()))
 	}
 	note.Add(book.Gaps)
 	if err := r.sendNote(ctx, note, 0); err != nil {
@@ -62,11 +63,16 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		return refusal, nil
 	case !defs.Matches(r.cluster.Map.Features):
 		return errFeaturesChanged, nil
-	case defs.LacksBackupRows(view.Clock.Millis()) && !defs.MayBeMadeUpBy(book.AsOf, book.Tallies.latestRow()): // or it vouches for its own backup
+	case defs.LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs):
 		return errPartialRestore, nil
 	default:
 		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps}, defs.Version)
 	}
+}
+
+// vouches reports that a complete import names a backup, which may be the one that wasn't restored whole.
+func vouches(book *ledger, defs *feature.Set) bool {
+	return book.AsOf != 0 && defs.MayBeMadeUpBy(book.AsOf, book.Tallies.latestRow())
 }
 
 // lastNote has the gaps of all the rows. That of a restore lasts until its end.
@@ -74,18 +80,16 @@ func (r *run) lastNote(book *ledger) (note control.Note) {
 	switch {
 	case !book.Origin.restores():
 	case book.Tallies.flaw() == "":
-		note = r.restoreNote(control.RestoreWhole, book.AsOf)
+		note = r.restoreNote(control.RestoreWhole, book.age(false))
 	default:
-		note = r.partialNote(book)
+		note = r.restoreNote(control.RestorePartial, book.age(book.Tallies.undated()))
 	}
 	note.Add(book.Gaps)
 	return note
 }
 
-func (r *run) partialNote(book *ledger) control.Note {
-	note := r.restoreNote(control.RestorePartial, book.AsOf)
-	note.LatestRow, note.Undated = book.Tallies.latestRow(), book.Tallies.undated()
-	return note
+func (l *ledger) age(undated bool) backupAge {
+	return backupAge{l.AsOf, max(l.AsOf, l.Tallies.latestRow()), undated}
 }
 
 func (r *run) sendNote(ctx context.Context, note control.Note, completes uint32) error {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -105,6 +106,7 @@ type job struct {
 
 type run struct {
 	Options
+	id      uint64 // random, and not zero
 	cluster current.View
 	inputs  []input
 	sender  *sender
@@ -137,12 +139,12 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	book.LogEnds = r.earlier.logEnds
 	workers := min(max(runtime.GOMAXPROCS(0), chunksPerNode*len(r.cluster.Map.Nodes)), maxWorkers)
 	ordered := make(chan *job, 2*workers)
-	notes := &announcer{run: r, source: book.provenance}
+	notes := newAnnouncer(r, book)
 	go r.read(ctx, book.Next, notes, workers, ordered)
 	var refusal error
 	if err = r.collect(ctx, ordered, book); err != nil {
 		cancel()
-		err = errors.Join(err, r.noteGapsSoFar(ctx, book, notes.restores.Load()))
+		err = errors.Join(err, r.noteGapsSoFar(ctx, book, notes))
 	} else {
 		refusal, err = r.finish(ctx, book)
 	}
@@ -162,7 +164,7 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 			return nil, err
 		}
 	}
-	r := &run{Options: o, cluster: view, sender: newSender(o, view.Map)}
+	r := &run{Options: o, id: rand.Uint64() | 1, cluster: view, sender: newSender(o, view.Map)}
 	if err := r.Reading.resolve(view.Map.Features); err != nil {
 		return nil, err
 	}

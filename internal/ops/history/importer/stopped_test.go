@@ -1,8 +1,12 @@
 package importer
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +14,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/history/export"
 	"example.com/velocity/internal/ops/history/historytest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -43,10 +46,76 @@ func TestAStoppedImportRemembersItsRowsWithoutNotes(t *testing.T) {
 	}))
 }
 
-func TestKnownBugAKilledImportForgetsItsRowsWithoutNotes(t *testing.T) {
+func TestAKilledImportRemembersItsRowsWithoutNotes(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "an older backup makes up for a killed import's part without notes", olderMakesUp(t, func(c *historytest.Cluster, files ...string) {
-		killed := whileRestoring(t, c, optionsFor(t, c, files...))
-		c.EditMap(func(m *cluster.Map) { m.Features = killed.Features })
+	must.Succeed(t, olderMakesUp(t, func(c *historytest.Cluster, files ...string) { kill(t, c, files...) }))
+}
+
+// kill leaves the map as it was before the last note of an import.
+func kill(t *testing.T, c *historytest.Cluster, files ...string) {
+	t.Helper()
+	killed := whileRestoring(t, c, optionsFor(t, c, files...))
+	c.EditMap(func(m *cluster.Map) { m.Features = killed.Features })
+}
+
+// The part is stored, but the ledger never gets past the file before it.
+func TestAStoppedImportRemembersThePartThatOvertookAnotherFile(t *testing.T) {
+	t.Parallel()
+	must.Succeed(t, olderMakesUp(t, func(c *historytest.Cluster, files ...string) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		o := optionsFor(t, c, files...)
+		o.Client.Call = func(call context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+			if !strings.Contains(path, "events?fingerprint") {
+				return c.Client.Call(call, addr, method, path, body)
+			}
+			chunk := must.Get(io.ReadAll(body))
+			if bytes.Contains(chunk, []byte("e0")) && bytes.Contains(chunk, []byte("e1")) && bytes.Contains(chunk, []byte("e2")) {
+				<-call.Done()
+				return nil, call.Err()
+			}
+			defer stop()
+			return c.Client.Call(call, addr, method, path, bytes.NewReader(chunk))
+		}
+		if _, err := Run(ctx, o); !errors.Is(err, errInterrupted) || len(c.Log()) != 1 {
+			t.Fatalf("got %v, with %d events stored", err, len(c.Log()))
+		}
 	}))
+}
+
+func TestASplitBackupThatAddsUpLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	parts, c := strings.SplitAfterN(exported(t, startWithRows(t, 3), export.Options{}), "\n", 3), historytest.Start(t, "secret")
+	must.Get(Run(t.Context(), optionsFor(t, c, parts...)))
+	since := optionsFor(t, c, sampleCSV)
+	since.Complete = true
+	if _, err := Run(t.Context(), since); err != nil || waits(t, c) {
+		t.Errorf("got %v, and the hour waits: %v", err, waits(t, c))
+	}
+}
+
+// Joined on below an older backup's first row, the later rows seem to be that one's until their times are looked at.
+func TestABackupThatEndsBeforeARestoredRowMakesUpForNothing(t *testing.T) {
+	t.Parallel()
+	source := startWithRows(t, 3)
+	source.Ahead = -2 * time.Minute
+	older := exported(t, source, export.Options{})
+	source.Ahead = 0
+	ahead := time.Now().Add(50 * time.Second).UTC().Format(time.RFC3339)
+	must.Get(Run(t.Context(), optionsFor(t, source, strings.ReplaceAll(manyRows(30), stamp, ahead))))
+	newer := strings.SplitAfter(exported(t, source, export.Options{}), "\n")
+	joined := strings.SplitAfter(older, "\n")[0] + strings.Join(newer[1:len(newer)-2], "")
+	for _, killed := range []bool{false, true} {
+		c := historytest.Start(t, "secret")
+		if killed {
+			kill(t, c, joined)
+		} else {
+			must.Get(Run(t.Context(), optionsFor(t, c, joined)))
+		}
+		o := optionsFor(t, c, older, sampleCSV)
+		o.Complete = true
+		if _, err := Run(t.Context(), o); !errors.Is(err, errPartialRestore) || !waits(t, c) {
+			t.Errorf("killed: %v. Got %v, and the hour waits: %v", killed, err, waits(t, c))
+		}
+	}
 }
