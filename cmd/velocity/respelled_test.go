@@ -62,6 +62,22 @@ func TestAnEmailThatTheFirstReleaseHashedOtherwiseIsFlaggedAndCanBeErased(t *tes
 	expectOutput(t, c, "erase --yes email=m\xfcller@example.com", 0) // only the first release took this
 }
 
+func TestACherokeeEmailThatTheSecondReleaseKeptInItsCaseIsFlaggedAndCanBeErased(t *testing.T) {
+	t.Parallel()
+	const typed, capitals = "\u13a0\uab71@example.com", "\u13a0\u13a1@example.com"
+	c, formerHash := restoreFirstRelease(t, typed) // the second's note is the same
+	for _, spelling := range []string{typed, capitals} {
+		if reply := readEmail(t, c, spelling); !strings.Contains(reply, `"backfilling"`) {
+			t.Errorf("%+q reads %s", spelling, reply)
+		}
+	}
+	sendEvent(t, c, "new", "login", time.Now(), `"email": "`+capitals+`"`)
+	expectOutput(t, c, "erase --yes --wait email="+typed, 0)
+	if kept := expectOutput(t, c, "export events", 0, `"text":"`+formerHash); strings.Contains(kept, `"fields":{"email":"`) {
+		t.Errorf("an email is still there: %s", kept)
+	}
+}
+
 func TestAKeyThatEarlierReleasesHashedOtherwiseCanBeErased(t *testing.T) {
 	t.Parallel()
 	c, _ := restoreFirstRelease(t, decomposedEmail)

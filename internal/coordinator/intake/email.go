@@ -25,12 +25,23 @@ func appendEmail(dst []byte, email string) (_ []byte, ok bool) {
 }
 
 // foldUnicode drops what can't be seen, and then follows Unicode's compatibility caseless match.
-// That folds twice, since a character such as ™ turns into capitals only when it is normalised.
-func foldUnicode(text string) string {
+func foldUnicode(text string) string { return strings.Map(capitalCherokee, foldButCherokee(text)) }
+
+// foldButCherokee folds twice, since a character such as ™ turns into capitals only when it is normalised.
+// The library swaps the cases of Cherokee letters, so each ends as it was.
+func foldButCherokee(text string) string {
 	fold := cases.Fold()
 	text = norm.NFD.String(strings.Map(dropInvisible, text))
 	text = norm.NFKD.String(fold.String(text))
 	return strings.TrimSpace(norm.NFKC.String(fold.String(text)))
+}
+
+// capitalCherokee follows Unicode, which folds that script to its capitals.
+func capitalCherokee(r rune) rune {
+	if unicode.Is(unicode.Cherokee, r) {
+		return unicode.ToUpper(r)
+	}
+	return r
 }
 
 func dropInvisible(r rune) rune {

@@ -1,16 +1,21 @@
 package intake
 
 import (
-	"fmt"
 	"testing"
-
-	"example.com/velocity/internal/testing/knownbug"
+	"unicode"
 )
 
-func TestKnownBugTheCasesOfACherokeeLetterMakeTwoEmails(t *testing.T) {
-	var broken error
-	if capital, small := foldUnicode("\u13a0@example.com"), foldUnicode("\uab70@example.com"); capital != small {
-		broken = fmt.Errorf("they fold to %+q and %+q", capital, small)
+func TestTheCasesOfALetterMakeOneEmail(t *testing.T) {
+	for r := range unicode.MaxRune {
+		other := unicode.SimpleFold(r)
+		if other == r {
+			continue
+		}
+		if one, another := foldUnicode(string(r)+"@example.com"), foldUnicode(string(other)+"@example.com"); one != another {
+			t.Errorf("%U and %U fold to %+q and %+q", r, other, one, another)
+		}
 	}
-	knownbug.Shows(t, "Cherokee letters aren't case-folded", broken)
+	if got := foldUnicode("\uab70\u13f8"); got != "\u13a0\u13f0" {
+		t.Errorf("Cherokee's small letters fold to %+q", got)
+	}
 }

@@ -2,7 +2,9 @@ package intake
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/cases"
 
@@ -11,8 +13,16 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// FormerEmail returns the spelling in which the first release hashed a field as an email. It is empty if that took none.
-func FormerEmail(f Field) string {
+// FormerEmails returns the spellings in which the first release and the second hashed a field as an email. One that took none gives an empty one.
+func FormerEmails(f Field) []string {
+	first, second := firstReleaseEmail(f), ""
+	if first != "" && !strings.ContainsRune(first, unicode.ReplacementChar) {
+		second = foldButCherokee(f.text)
+	}
+	return slices.Compact([]string{first, second})
+}
+
+func firstReleaseEmail(f Field) string {
 	if email := strings.TrimSpace(f.formerText()); f.form == textForm && len(email) <= MaxValue {
 		return cases.Fold().String(email)
 	}
@@ -46,7 +56,7 @@ func (r *Request) noteRespelledEmail(number uint8, f *Field, canonical []byte) {
 	if r.defs.Respelled == 0 || !strings.ContainsFunc(f.text, unusual) {
 		return
 	}
-	if former := FormerEmail(*f); former != string(canonical) || strings.ContainsFunc(former, unusual) {
+	if former := firstReleaseEmail(*f); former != string(canonical) || strings.ContainsFunc(former, unusual) {
 		r.respelled |= 1 << number
 	}
 }

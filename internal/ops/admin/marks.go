@@ -42,28 +42,29 @@ func (h *handler) readMarks(r *http.Request, defs *feature.Set) (marks []event.H
 // formerMarks covers a value as earlier releases hashed it, where that differs: in its own field, or in all.
 func (h *handler) formerMarks(defs *feature.Set, value intake.Field, everyField bool) (marks []event.Hash) {
 	for _, field := range defs.Fields {
-		spelling := formerSpelling(defs, field, value)
-		if spelling == "" || !everyField && field.Name != value.Name() {
-			continue
-		}
-		former := h.Hasher.Identifier([]byte(spelling))
-		if present, err := h.identifier(defs, value.Renamed(field.Name)); err != nil || present != former {
-			marks = append(marks, h.Hasher.Marker().MarkIn(field.Name, former))
+		for _, spelling := range formerSpellings(defs, field, value) {
+			if spelling == "" || !everyField && field.Name != value.Name() {
+				continue
+			}
+			former := h.Hasher.Identifier([]byte(spelling))
+			if present, err := h.identifier(defs, value.Renamed(field.Name)); err != nil || present != former {
+				marks = append(marks, h.Hasher.Marker().MarkIn(field.Name, former))
+			}
 		}
 	}
 	return marks
 }
 
-// formerSpelling gives an email's in any cluster, which may come to hold its hash from a backup.
+// formerSpellings gives an email's in any cluster, which may come to hold its hash from a backup.
 // A key's is another key today, so it is given only where there may be events from an earlier release.
-func formerSpelling(defs *feature.Set, field feature.Field, value intake.Field) string {
+func formerSpellings(defs *feature.Set, field feature.Field, value intake.Field) []string {
 	switch {
 	case field.Type == feature.Email:
-		return intake.FormerEmail(value)
+		return intake.FormerEmails(value)
 	case field.Type == feature.Key && defs.Respelled != 0:
-		return intake.FormerKey(value)
+		return []string{intake.FormerKey(value)}
 	}
-	return ""
+	return nil
 }
 
 // marksInEveryField covers the identifier that a value is in its own field, and whatever each other field makes of the value.
