@@ -93,7 +93,9 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		defs = defs.WithoutGaps(now)
 	}
 	defs = defs.WithGaps(note.Gaps, now).WithRestores(note.after(defs.Restores))
-	defs.Settled = m.Features.Settled
+	if defs.Settled = m.Features.Settled; note.Restore != "" {
+		defs.Restored = max(defs.Restored, note.End())
+	}
 	holdsBack := defs.ReachesInto(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)
 	switch {

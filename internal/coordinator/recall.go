@@ -105,7 +105,9 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 	for _, r := range f.rows {
 		var e event.Event
 		if firstSeen := in.Varint(); in.Err() == nil && r.call != nil && e.Decode(r.call.Event) == nil {
-			r.part.recalled = true
+			if !r.part.recalled { // if the recall lasts, a retry asks the shard for values
+				r.part.recalled, r.part.askedAt = true, 0
+			}
 			r.call.recall.note(e, firstSeen)
 			if c.endRecallIfDue(r.call, now) && c.admits(r.call, now) {
 				c.ask(r.call, now)
@@ -120,17 +122,25 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 	return in.Err()
 }
 
-// endRecallIfDue does without the shards that have failed or are silent, once one has told of a loss, or one that would store the event
-// has answered. All of those had a plain replay's first copy, unless it came from a backup.
+// endRecallIfDue ends a recall once a shard has told of a loss, or enough have told of none.
 func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) bool {
-	answered := func(p part) bool { return p.recalled && (p.Home || p.Families != 0 || call.recall.lost != 0) }
-	awaited := func(p part) bool { return !p.recalled && p.askedAt != 0 && now-p.askedAt < askSilentAfter }
-	if !call.recalling() || !slices.ContainsFunc(call.parts, answered) || call.recall.lost == 0 && slices.ContainsFunc(call.parts, awaited) {
+	if !call.recalling() || call.recall.lost == 0 && !call.heardEnough(now) {
 		return false
 	}
 	call.recall.asking = false
 	c.divideAgain(call, now)
 	return true
+}
+
+// heardEnough does without the shards that have failed or are silent, once one that would store the event has answered.
+// All of those had a plain replay's first copy. But one from a backup may be on any one of them alone.
+func (c *Call) heardEnough(now time.Duration) bool {
+	needsAll := c.Map.Features.MayKeepRestored(c.AsOf)
+	answered := func(p part) bool { return p.recalled && (p.Home || p.Families != 0) }
+	awaited := func(p part) bool {
+		return !p.recalled && (needsAll || p.askedAt != 0 && now-p.askedAt < askSilentAfter)
+	}
+	return slices.ContainsFunc(c.parts, answered) && !slices.ContainsFunc(c.parts, awaited)
 }
 
 // reviewRecall comes before a retry. The map may have brought a tombstone since the call started.

@@ -68,7 +68,7 @@ func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
 }
 
 func (c *Coordinator) hasHope(call *Call, now time.Duration) bool {
-	return slices.ContainsFunc(call.parts, func(p part) bool { return !p.resolved && !c.hopeless(call, &p, now) })
+	return slices.ContainsFunc(call.parts, func(p part) bool { return !p.resolved && !p.recalled && !c.hopeless(call, &p, now) })
 }
 
 // retrySoon follows a change that may let the parts whose frames have failed succeed.

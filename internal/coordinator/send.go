@@ -29,6 +29,8 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	kind, reachable := wire.Read, c.nodes.canReachMajority(c.layout.Shard(p.Shard), now)
 	switch {
+	case p.recalled: // the write waits for another shard's answer
+		kind = wire.Score
 	case call.recalling() && reachable:
 		kind = wire.Recall
 	case call.Write && reachable:

@@ -109,6 +109,9 @@ func (a *answer) advance() {
 		a.to.Reply(&reply)
 	}
 	if a.command.Complete() && !a.owesSynced && (a.covered || a.frame == nil) {
+		if a.kind == wire.Score && len(a.command.Values) == 0 { // its rows have no keys, and silence would pass for a node that is down
+			a.to.Reply(&wire.Reply{Number: a.number})
+		}
 		a.end()
 	}
 }

@@ -5,10 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/model/feature"
 )
 
 // cardPayment has no key but the card.
@@ -97,16 +98,87 @@ func (x *erasure) returned() error {
 	return nil
 }
 
-func TestKnownBugARestoredEventReturnsWhileItsOnlyShardIsSilent(t *testing.T) {
+// noteRestore tells the cluster of a whole backup that has no event after some time, and accepts the loss of later ones.
+func (x *erasure) noteRestore(end int64) {
+	for _, completes := range []bool{false, true} {
+		note, now := control.Note{Gaps: x.newestMap().Features.GapsOfAll(end), Restore: control.RestoreWhole}, x.Wall()
+		x.mustAwait("the note", func() bool {
+			m, version := x.newestMap(), uint32(0)
+			if completes {
+				note, version = control.Note{}, m.Features.Version
+			}
+			next, err := control.TakeNote(m, note, version, now)
+			if next != nil {
+				_ = x.machines[0].node.ProposeMap(next) // like any proposal, it may be lost
+			}
+			return next == nil && err == nil
+		})
+	}
+	x.awaitHealth("after the restore")
+}
+
+// payOnce makes one call with the card.
+func (x *erasure) payOnce(id string, timeout time.Duration) *request {
+	r, done := new(request), false
+	r.Map, r.Write, r.Timeout, r.Done = x.newestMap(), true, timeout, func() { done = true }
+	b, head := x.cardPayment(id, x.Wall())
+	x.traffic.encode(r, b, head)
+	newCaller(x.world).coordinator.Submit(&r.Call)
+	x.mustAwait("the answer", func() bool { return done })
+	return r
+}
+
+func (x *erasure) killMajority(shard *cluster.Shard) {
+	x.gentle = false
+	for _, id := range shard.Seats[:2] {
+		x.machines[id-1].kill()
+	}
+	x.Run(2 * time.Second)
+}
+
+func TestARestoredEventStaysErasedWhileItsOnlyShardIsAway(t *testing.T) {
 	t.Parallel()
 	x := newErasure(calmWorld(t, 6, 2))
 	x.erase()
 	x.awaitOffDisk()
 	id, ofID, _ := x.splitByID()
 	x.restoreWithoutCard(t, id)
+	x.noteRestore(x.Wall())
+	expectRefused := func(when string) {
+		r := x.payOnce(id, time.Second)
+		if got := r.Values.At(spend); r.Outcome != answer.Refused || got.Status != answer.Stale || got.Value != 1 {
+			t.Errorf("while the shard is %s, the replay is %s, and its card has %+v", when, r.Outcome, got)
+		}
+	}
 	x.pauseMajority(ofID, 3*time.Second)
+	expectRefused("silent")
+	x.Run(3 * time.Second)
+	x.awaitHealth("after the pause")
+	x.killMajority(ofID)
+	expectRefused("down")
+	x.awaitHealth("after the outage")
 	x.traffic.exchange(x.cardPayment(id, x.Wall()))
-	knownbug.Shows(t, "a replay returns if the one shard that has its first copy is silent", x.returned())
+	if err := x.returned(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnIdentifierThatComesBackNeedsItsIDsShardOnlyWhileRestoredEventsAreKept(t *testing.T) {
+	t.Parallel()
+	for _, restored := range []bool{false, true} {
+		x := newErasure(calmWorld(t, 6, 2))
+		x.erase()
+		x.awaitOffDisk()
+		if restored {
+			x.noteRestore(x.Wall() - x.newestMap().Features.Retention() - feature.Minute)
+		}
+		id, ofID, _ := x.splitByID()
+		x.killMajority(ofID)
+		if r := x.payOnce(id, time.Second); r.Outcome != answer.Stored {
+			t.Errorf("restored long ago: %v. A new event is %s", restored, r.Outcome)
+		}
+		x.awaitHealth("after the outage")
+	}
 }
 
 // replayPastALaggard has a caller with an old map replay an erased event, while one of three nodes gets no messages of some kinds.
