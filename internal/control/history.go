@@ -21,6 +21,7 @@ type Note struct {
 	// These go with Restore.
 	Import     uint64 `json:"import,omitempty"`       // names the command
 	Run        uint64 `json:"run,omitempty"`          // and this run of it
+	Again      bool   `json:"again,omitempty"`        // that run's first note is in force
 	BackupAsOf int64  `json:"backup_as_of,omitempty"` // by the backup's note
 	Undated    bool   `json:"undated,omitempty"`      // some rows may be of a later backup than that
 	LatestRow  int64  `json:"latest_row,omitempty"`   // the time of the latest exported row so far
@@ -96,7 +97,8 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 	if defs.Settled = m.Features.Settled; note.Restore != "" {
 		defs.Restored = max(defs.Restored, note.End())
 	}
-	holdsBack := defs.ReachesInto(note.Gaps, now)
+	goesOn := note.Again && slices.Contains(m.Features.Restoring, note.Import) // so every coordinator flags all already
+	holdsBack := !goesOn && defs.ReachesInto(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)
 	switch {
 	case err != nil:

@@ -49,10 +49,11 @@ func (a *announcer) tell(ctx context.Context, j *job) error {
 	a.tallies.add(j.at.File, j.tally)
 	notes := j.notes
 	age := backupAge{a.source.AsOf, max(a.told.latestRow, a.source.AsOf, a.tallies.latestRow()), a.told.undated || a.tallies.undated()}
-	if a.source.Origin.restores() && (!a.restores.Swap(true) || age != a.told) {
-		a.told = age
+	if a.source.Origin.restores() && (!a.restores.Load() || age != a.told) {
+		begun := a.restoreNote(control.RestoreBegun, age)
+		a.told, begun.Again = age, a.restores.Swap(true)
 		a.undated.Store(age.undated)
-		notes = append([]control.Note{a.restoreNote(control.RestoreBegun, age)}, notes...)
+		notes = append([]control.Note{begun}, notes...)
 	}
 	if a.restores.Load() {
 		j.origin = anotherCluster // whatever later notes say

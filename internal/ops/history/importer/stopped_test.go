@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,5 +120,46 @@ func TestABackupThatEndsBeforeARestoredRowMakesUpForNothing(t *testing.T) {
 		if _, err := Run(t.Context(), o); !errors.Is(err, errPartialRestore) || !waits(t, c) {
 			t.Errorf("killed: %v. Got %v, and the hour waits: %v", killed, err, waits(t, c))
 		}
+	}
+}
+
+// Each batch has a later row than the last, which the cluster must be told of.
+func TestABackfillHoldsBackNoRowsOfARestoreThatHasBegun(t *testing.T) {
+	t.Parallel()
+	source, c := startWithRows(t, 3), historytest.Start(t, "secret")
+	ahead := time.Now().Add(50 * time.Second).UTC().Format(time.RFC3339)
+	must.Get(Run(t.Context(), optionsFor(t, source, strings.ReplaceAll(manyRows(30), stamp, ahead))))
+	rows := strings.SplitAfter(exported(t, source, export.Options{}), "\n")
+	early := slices.IndexFunc(rows, func(row string) bool {
+		return !strings.Contains(row, ahead[:19]) && !strings.Contains(row, "export_note")
+	})
+	late := slices.IndexFunc(rows, func(row string) bool {
+		return strings.Contains(row, ahead[:19]) && !strings.Contains(row, "export_note")
+	})
+	o := optionsFor(t, c, rows[early], rows[late])
+	backfill := func(runs bool) {
+		c.EditMap(func(m *cluster.Map) {
+			if m.Features = m.Features.Fencing(); !runs {
+				m.Features = m.Features.Backfilled(0, time.Now().UnixMilli())
+			}
+		})
+	}
+	var begin sync.Once
+	o.Client.Call = func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+		response, err := c.Client.Call(ctx, addr, method, path, body)
+		if strings.HasSuffix(path, "note") {
+			begin.Do(func() { backfill(true) })
+		}
+		return response, err
+	}
+	var chunks atomic.Int32
+	c.Fault = func(cluster.NodeID) error {
+		if chunks.Add(1) == 2 {
+			backfill(false)
+		}
+		return nil
+	}
+	if report, err := Run(t.Context(), o); err != nil || report.Loaded != 2 {
+		t.Errorf("got %+v, %v", report.Totals, err)
 	}
 }

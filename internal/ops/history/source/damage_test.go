@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"github.com/parquet-go/parquet-go"
 
 	"example.com/velocity/internal/testing/must"
 )
@@ -68,6 +71,23 @@ func TestAReadThatFailsOnceFailsTheFile(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The survey of an import passes over damage, which it will meet again. It must not pass over this.
+func TestAFailedReadOfAParquetFileIsNotTakenForDamage(t *testing.T) {
+	t.Parallel()
+	type row struct {
+		ID   string `parquet:"id"`
+		Type string `parquet:"type"`
+		Time int64  `parquet:"time"`
+	}
+	in := &Input{Path: filepath.Join(t.TempDir(), "rows.parquet")}
+	must.Succeed(t, parquet.WriteFile(in.Path, []row{{"a", "auth", 1800000000000}}))
+	f := must.Get(in.Look(Options{}))
+	f.Close() // so that its reads fail
+	if _, err := f.Next(); !errors.As(err, &ReadError{}) || !errors.Is(err, os.ErrClosed) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 // A parquetReader reads the columns of a batch side by side, and renders their values as text.
 type parquetReader struct {
+	file    *countingFile
 	table   *Table
 	columns []*columnReader
 	groups  []parquet.RowGroup // those not yet begun
@@ -43,7 +44,8 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 	if err != nil || !info.Mode().IsRegular() {
 		return nil, errParquetPipe
 	}
-	file, err := parquet.OpenFile(countingFile{raw, read}, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true),
+	counted := &countingFile{file: raw, read: read}
+	file, err := parquet.OpenFile(counted, info.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true),
 		parquet.ReadBufferSize(256<<10), codecs)
 	if err == nil {
 		err = checkRowCounts(file.Metadata())
@@ -64,7 +66,7 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 		return nil, err
 	}
 	leaves := slices.DeleteFunc(slices.Clone(file.Metadata().Schema), func(e format.SchemaElement) bool { return !e.Type.Valid })
-	r := &parquetReader{table: &Table{}, groups: file.RowGroups()}
+	r := &parquetReader{file: counted, table: &Table{}, groups: file.RowGroups()}
 	for i, column := range columns {
 		if column.Role == Ignored {
 			continue
@@ -102,7 +104,9 @@ func (r *parquetReader) next() (Batch, error) {
 		wg.Go(func() { columns[i], errs[i] = column.read(size) })
 	}
 	wg.Wait()
-	if err := errors.Join(errs...); err != nil {
+	if failure := r.file.failure.Load(); failure != nil {
+		return Batch{}, *failure
+	} else if err := errors.Join(errs...); err != nil {
 		return Batch{}, fmt.Errorf("after row %d: %w", r.read, err)
 	}
 	first := r.read + 1

@@ -191,14 +191,17 @@ func (c countingReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// A countingFile does the same for reads at an offset.
+// A countingFile does the same for reads at an offset. It keeps the first that fails, which the Parquet library would take for damage.
 type countingFile struct {
-	file *os.File
-	read *atomic.Int64
+	file    *os.File
+	read    *atomic.Int64
+	failure atomic.Pointer[ReadError]
 }
 
-func (c countingFile) ReadAt(p []byte, offset int64) (int, error) {
+func (c *countingFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := c.file.ReadAt(p, offset)
-	c.read.Add(int64(n))
+	if c.read.Add(int64(n)); err != nil && !errors.Is(err, io.EOF) {
+		c.failure.CompareAndSwap(nil, &ReadError{err})
+	}
 	return n, err
 }
