@@ -19,5 +19,12 @@ Refusing at once and only remembering later was rejected: a token that had been 
 
 **What stays.** A copy that stalls exactly between two lines for two readings looks just like the deletion of the last lines, and revokes them. So do two copies that are each caught at the same line:
 the script's first form, which began a copy every 1.3 s, still showed that after the fix. With a copy every 2.3 s, it fails before the fix and passes after it.
+`security.KnownBugACopyThatStallsBetweenItsLinesRevokesTheRest` shows it. The mistake refuses callers, and lets nobody in. These ways out were weighed and not built, since each can let a revoked token in:
+
+| option | why not |
+| --- | --- |
+| A last line that marks the file as whole | An editor that deletes it with the last token would revoke nothing |
+| Not remembering a deletion of the last lines | The newest token, which is last, would return with any older copy |
+| Not remembering while a lease shows that the file is open for writing | Only its owner may ask, and a network file system may refuse every lease, which would end all remembering |
 
 **Tests.** `security.NoNameThatARevokedTokenHasHadBringsItBack` and `security.ACopyThatIsReadBetweenItsLinesRevokesNothing` failed before. Two older tests of that package now read the file once more before they expect a revocation.

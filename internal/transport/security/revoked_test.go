@@ -3,11 +3,13 @@ package security
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -92,4 +94,21 @@ func TestACopyThatIsReadBetweenItsLinesRevokesNothing(t *testing.T) {
 			t.Fatalf("after a start with %d bytes copied, the callers are %v", len(copied), got)
 		}
 	}
+}
+
+func TestKnownBugACopyThatStallsBetweenItsLinesRevokesTheRest(t *testing.T) {
+	dir, n1 := issued(t)
+	path, all := filepath.Join(dir, TokensFile), n1.Callers()
+	whole := must.Get(os.ReadFile(path))
+	lastLine := bytes.LastIndexByte(bytes.TrimSpace(whole), '\n') + 1
+	copying := must.Get(os.Create(path))
+	must.Get(copying.Write(whole[:lastLine]))
+	must.Succeed(t, errors.Join(n1.Reload(), n1.Reload()))
+	must.Get(copying.Write(whole[lastLine:]))
+	must.Succeed(t, errors.Join(copying.Close(), n1.Reload(), n1.Reload()))
+	var broken error
+	if got := n1.Callers(); !slices.Equal(got, all) {
+		broken = fmt.Errorf("after an unchanged file was copied, the callers are %v", got)
+	}
+	knownbug.Shows(t, "a copy of the tokens that stalls between two lines revokes the rest", broken)
 }
