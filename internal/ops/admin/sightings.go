@@ -46,7 +46,7 @@ func (f *fanout) sight(ctx context.Context, q inspect.Query) (*inspect.Found, er
 
 // losses counts each event at its home, or once if it is only a guest on other shards.
 func (f *fanout) losses(ctx context.Context, marks []event.Hash) (inspect.Sightings, error) {
-	all, err := f.sight(ctx, inspect.Query{Marks: marks, WithGuests: true})
+	all, err := f.sight(ctx, inspect.Query{Marks: marks, WithGuests: true, RenewedIn: f.m.LatestFeatures().RenewedIn})
 	if err != nil {
 		return nil, err
 	}

@@ -24,11 +24,12 @@ func TestAPreviewCountsAnEventWithoutAHomeOnce(t *testing.T) {
 	t.Parallel()
 	client, fakes := startFakes(t)
 	m, rows := fakes[0].m, map[cluster.ShardID][]byte{}
-	m.Shards = append(m.Shards, m.Shards[0], m.Shards[0])
+	m.Shards, m.Features = append(m.Shards, m.Shards[0], m.Shards[0]), m.Features.Renewed(0, nil)
 	for i, flagsByShard := range [][3]event.RowFlags{
 		{event.Home, 0, 0},
 		{event.Forward, event.Home, event.Forward},
 		{event.Forward, 0, event.Forward}, // its home moved before it was delivered to
+		{0, 0, 0},                         // its home was lost
 	} {
 		var b event.Builder
 		b.SetIdentifier(0, fakeHasher.Identifier([]byte("c")))
@@ -42,7 +43,7 @@ func TestAPreviewCountsAnEventWithoutAHomeOnce(t *testing.T) {
 		n.rows = rows
 	}
 	request := EraseRequest{Fields: Fields{m.Features.Fields[0].Name: "c"}}
-	if losses := must.Get(client.PreviewErasure(t.Context(), request)).Losses; len(losses) != 1 || losses[0].Copies != 3 {
+	if losses := must.Get(client.PreviewErasure(t.Context(), request)).Losses; len(losses) != 1 || losses[0].Copies != 4 {
 		t.Errorf("got %+v", losses)
 	}
 }

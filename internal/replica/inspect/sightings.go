@@ -37,13 +37,14 @@ type Query struct {
 	// WithGuests asks for the guests. Calls, if there are any, asks which of them are at home.
 	WithGuests bool
 	Calls      []uint64
+	RenewedIn  uint32 // as in the current map
 }
 
 // Found is one shard's answer to a Query.
 type Found struct {
 	Sightings
-	// Guests are the events, by call, that the shard logged without knowing their home to have them. If their home
-	// moved before it was delivered to, no shard has them as its own.
+	// Guests are the events, by call, that the shard has without knowing their home to have them. If their home
+	// moved before it was delivered to, or has lost its disks, no shard has them as its own.
 	Guests map[uint64]Guest
 	AtHome []uint64 // of the query's calls
 }
@@ -85,7 +86,7 @@ func (q *Query) Search(marker event.Marker) (*Found, func(*event.Row)) {
 				found.AtHome = append(found.AtHome, call)
 			}
 		default:
-			if found.AddEvent(erased, e.Time, 0); q.WithGuests && row.Flags&event.Forward != 0 {
+			if found.AddEvent(erased, e.Time, 0); q.WithGuests && row.MayLackHome(q.RenewedIn) {
 				found.Guests[call] = Guest{erased, e.Time}
 			}
 		}

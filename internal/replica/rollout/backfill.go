@@ -178,10 +178,10 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 	return err
 }
 
-// toOffer returns the families that count a row's event and may lack it. Forward rows may have no Home row yet.
+// toOffer returns the families that count a row's event and may lack it.
 func (p *pass) toOffer(row *event.Row) (missed event.FamilyMask) {
 	e := &row.Event
-	if row.Flags&(event.Home|event.Forward) == 0 || e.Time < p.oldest {
+	if row.Flags&event.Home == 0 && !row.MayLackHome(p.layout.Features.RenewedIn) || e.Time < p.oldest {
 		return 0
 	}
 	for m := p.missed(row); m != 0; m &= m - 1 {

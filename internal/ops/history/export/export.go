@@ -87,7 +87,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 			}
 			return checkNoneExpired(ctx, o.Client, from)
 		})
-		if err == nil && !x.selection.Forwarded && x.width == 1 { // no other shard has these copies
+		if err == nil && !x.selection.Guests && x.width == 1 { // no other shard has these copies
 			return distinct.finish()
 		}
 		return err
@@ -203,7 +203,9 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 	}
 	x := &exporter{patience: o.Patience, layout: view.Map, width: 1, failures: map[cluster.NodeID]int{}, summary: summary}
 	// New definitions and erased keys move a copy's home. It may then have two, or none if it was being forwarded at the time.
-	x.selection = transfer.Selection{IDPrefix: o.IDPrefix, Forwarded: view.Map.LatestFeatures().Version > 1 || view.Map.Tombstones.Len() > 0}
+	// An accepted risk, which leads to new definitions too, may have lost it.
+	defs := view.Map.LatestFeatures()
+	x.selection = transfer.Selection{IDPrefix: o.IDPrefix, Guests: defs.Version > 1 || view.Map.Tombstones.Len() > 0, RenewedIn: defs.RenewedIn}
 	if o.IDPrefix != "" { // the replicas then have much to search, and little to send
 		x.width = len(view.Map.Nodes)
 	}

@@ -85,11 +85,21 @@ func TestACopyWhoseHomeMovedWhileItWasForwardedIsExportedOnce(t *testing.T) {
 	} {
 		c := historytest.Start(t, "secret")
 		store(t, c, "a", "b")
-		c.NoHomes = true
+		c.NoHomes, c.Guest = true, event.Forward
 		c.EditMap(edit)
 		if summary, err := Events(t.Context(), io.Discard, Options{Client: c.Client}); err != nil || summary.Rows != 2 {
 			t.Errorf("after %s, %d rows were exported: %v", change, summary.Rows, err)
 		}
+	}
+}
+
+func TestACopyWhoseHomeWasLostIsExportedOnce(t *testing.T) {
+	c := historytest.Start(t, "secret")
+	store(t, c, "a", "b")
+	c.NoHomes = true
+	c.EditMap(func(m *cluster.Map) { m.Features = m.Features.Renewed(0, nil) })
+	if summary, err := Events(t.Context(), io.Discard, Options{Client: c.Client}); err != nil || summary.Rows != 2 {
+		t.Errorf("%d rows were exported: %v", summary.Rows, err)
 	}
 }
 

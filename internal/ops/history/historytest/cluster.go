@@ -36,8 +36,9 @@ type Cluster struct {
 	Buckets []audit.Bucket // what shard 0 exports
 	// ManyHomes makes every shard the home of every event.
 	ManyHomes bool
-	// NoHomes leaves every event on every shard only as a row to forward.
+	// NoHomes leaves every event on every shard only as a row with the flags of a Guest.
 	NoHomes bool
+	Guest   event.RowFlags
 	// Expired says whether the log has let events go.
 	Expired func() bool
 	// Ahead is how far the cluster's time is ahead of this machine's.
@@ -166,7 +167,7 @@ func (n node) Rows(_ context.Context, shard cluster.ShardID, visit func(*event.R
 			row.Flags = event.Home
 		}
 		if n.shared.NoHomes {
-			row.Flags = event.Forward
+			row.Flags = n.shared.Guest
 		}
 		if err := visit(&row); err != nil {
 			return err

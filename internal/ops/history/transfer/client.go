@@ -55,15 +55,16 @@ func (c Client) Cluster(ctx context.Context, purpose current.Purpose) (view curr
 // A Selection is some of a shard's events: those whose home it is, and whose ids start with IDPrefix.
 type Selection struct {
 	IDPrefix  string
-	Forwarded bool // also those that it took without knowing their home to have them
+	Guests    bool   // also those that may lack a home
+	RenewedIn uint32 // as in the current map
 }
 
 // Events visits the selected events of the replica's shard.
 // Copies may repeat. The event is valid only during visit.
 func (c Client) Events(ctx context.Context, from Replica, which Selection, visit func(*event.Event) error) error {
 	var e event.Event
-	path := fmt.Sprintf("events?shard=%d&node=%d&id_prefix=%s&forwarded=%t",
-		from.Shard, from.Node, url.QueryEscape(which.IDPrefix), which.Forwarded)
+	path := fmt.Sprintf("events?shard=%d&node=%d&id_prefix=%s&guests=%t&renewed_in=%d",
+		from.Shard, from.Node, url.QueryEscape(which.IDPrefix), which.Guests, which.RenewedIn)
 	return c.stream(ctx, path, nil, func(record []byte) error {
 		if err := e.Decode(record); err != nil {
 			return err

@@ -132,12 +132,11 @@ func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node
 }
 
 func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
-	prefix, wanted := []byte(r.FormValue("id_prefix")), event.Home
-	if r.FormValue("forwarded") == "true" {
-		wanted |= event.Forward
-	}
+	prefix, guests := []byte(r.FormValue("id_prefix")), r.FormValue("guests") == "true"
+	renewedIn, _ := strconv.ParseUint(r.FormValue("renewed_in"), 10, 32) // earlier releases send none
 	return h.node.Rows(r.Context(), shard, func(row *event.Row) error {
-		if row.Flags&wanted == 0 || !bytes.HasPrefix(row.Event.ID(), prefix) {
+		wanted := row.Flags&event.Home != 0 || guests && row.MayLackHome(uint32(renewedIn))
+		if !wanted || !bytes.HasPrefix(row.Event.ID(), prefix) {
 			return nil
 		}
 		return emit(row.Event.Bytes())
