@@ -46,6 +46,8 @@ type machine struct {
 	node    *node.Node
 	config  node.Config
 	imports int // under way
+
+	received int // frames from peers
 }
 
 func newMachine(w *world, id cluster.NodeID) *machine {
@@ -85,6 +87,7 @@ func (m *machine) start() {
 		config.Memory, config.Sizes.Unlogged = pick[int64](w, 32<<10, 128<<10, config.Memory), pick(w, 600, 3000, 0)
 	}
 	config.Sizes.Unlogged = cmp.Or(w.Unlogged, config.Sizes.Unlogged)
+	config.RecomputeEvery = cmp.Or(w.RecomputeEvery, config.RecomputeEvery)
 	opened, err := node.Open(config)
 	m.node, m.config = opened, config
 	if err != nil {

@@ -100,6 +100,7 @@ func (n *network) arrive(at cluster.NodeID, delay time.Duration, receive func(*n
 	n.w.After(delay, func() {
 		if target := n.w.machines[at-1]; target.up() {
 			receiver := target.node
+			target.received++
 			target.host.After(0, func() { receive(receiver) })
 		}
 	})

@@ -45,6 +45,8 @@ type Options struct {
 	// Memory and Unlogged, unless zero, fix each node's memory and its bound on unlogged rows.
 	Memory   int64
 	Unlogged int
+	// RecomputeEvery, unless zero, is that of every node.
+	RecomputeEvery time.Duration
 	// Story, if set, receives the faults, the nodes' logs and the answers.
 	Story io.Writer
 }

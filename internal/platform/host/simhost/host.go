@@ -18,6 +18,7 @@ type Host struct {
 	clockOffset time.Duration
 	killed      bool
 	busy        bool
+	turns       int
 	workers     int
 	workerLag   time.Duration
 	paused      gate
@@ -96,6 +97,7 @@ func (h *Host) run(f func()) {
 		h.paused.waiting = append(h.paused.waiting, f)
 		return
 	}
+	h.turns++
 	defer func() {
 		if !h.killed {
 			return
@@ -106,6 +108,9 @@ func (h *Host) run(f func()) {
 	}()
 	f()
 }
+
+// Turns counts the timers, jobs and other functions that the process has run.
+func (h *Host) Turns() int { return h.turns }
 
 // Kill ends the process: none of its timers or jobs runs again.
 func (h *Host) Kill() { h.killed = true }
