@@ -1,0 +1,156 @@
+//go:build helm
+
+package deploy
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.com/velocity/internal/testing/devcluster"
+	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
+)
+
+// These tests run the packages' command lines as plain processes. Only their paths and addresses are changed.
+
+func TestMain(m *testing.M) { devtest.Main(m) }
+
+const featureFile = "../internal/model/feature/featurefile/tallowmere.yaml"
+
+func read(path string) string { return string(must.Get(os.ReadFile(path))) }
+
+// setting returns the words that follow a prefix at the start of a line.
+func setting(file, prefix string) []string {
+	return strings.Fields(regexp.MustCompile(`(?m)^` + prefix + `(.*)$`).FindStringSubmatch(read(file))[1])
+}
+
+// A host stands in for a machine or a pod.
+type host struct {
+	addr  string
+	local *strings.Replacer // turns its paths and addresses into the test's
+}
+
+// newHosts takes each node as NAME=HOST:PORT, and returns the folder with their credentials too.
+func newHosts(t *testing.T, dataDir string, peers ...string) (hosts []host, credentials string) {
+	t.Helper()
+	places := must.Get(devcluster.New(devcluster.Options{Nodes: len(peers), Dir: t.TempDir(), Binary: devtest.Binary(t)}))
+	t.Cleanup(func() { must.Succeed(t, places.Destroy()) })
+	var addrs []string
+	for i, peer := range peers {
+		_, addr, _ := strings.Cut(peer, "=")
+		addrs = append(addrs, addr, places.Nodes[i].Addr)
+	}
+	for _, n := range places.Nodes {
+		own := []string{":7400", n.Addr, dataDir, n.DataDir, "/etc/velocity", t.TempDir(), "/var/lib", t.TempDir()}
+		hosts = append(hosts, host{n.Addr, strings.NewReplacer(append(own, addrs...)...)})
+	}
+	credentials = filepath.Join(t.TempDir(), "creds")
+	if made := devtest.Run(t, "certs", "--dir", credentials, "--peers", hosts[0].local.Replace(strings.Join(peers, ","))); made.Code != 0 {
+		t.Fatal(made.Stderr)
+	}
+	return hosts, credentials
+}
+
+func (h host) install(t *testing.T, path, content string) {
+	t.Helper()
+	path = h.local.Replace(path)
+	must.Succeed(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	must.Succeed(t, os.WriteFile(path, []byte(content), 0o440))
+}
+
+func (h host) start(t *testing.T, env, args []string) {
+	t.Helper()
+	command, output := exec.CommandContext(t.Context(), devtest.Binary(t)), new(bytes.Buffer)
+	command.Env, command.Stdout, command.Stderr = []string{"VELOCITY_MEMORY=512MiB"}, output, output
+	for _, variable := range env {
+		command.Env = append(command.Env, h.local.Replace(variable))
+	}
+	for _, arg := range args {
+		command.Args = append(command.Args, h.local.Replace(arg))
+	}
+	must.Succeed(t, command.Start())
+	t.Cleanup(func() {
+		if err := command.Wait(); t.Failed() {
+			t.Logf("%v ended with %v:\n%s", command.Args, err, output)
+		}
+	})
+}
+
+// await probes as the kubelet does, with no token and no check of the certificate.
+func (h host) await(t *testing.T, scheme, path string) {
+	t.Helper()
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
+	request := must.Get(http.NewRequestWithContext(devtest.Context(t), http.MethodGet, scheme+"://"+h.addr+path, nil))
+	devtest.Eventually(t, func() error {
+		reply, err := client.Do(request)
+		if err != nil {
+			return err
+		}
+		if reply.StatusCode != http.StatusOK {
+			err = fmt.Errorf("%s gave %s", request.URL, reply.Status)
+		}
+		return cmp.Or(err, reply.Body.Close())
+	})
+}
+
+func TestTheUnitsAndTheImagesCommandsMakeACluster(t *testing.T) {
+	t.Parallel()
+	hosts, credentials := newHosts(t, "/var/lib/velocity", "n1=10.0.1.10:7400", "n2=10.0.2.10:7400", "n3=10.0.3.10:7400")
+	for i, h := range hosts {
+		name := fmt.Sprint("n", i+1)
+		for _, file := range []string{"ca.pem", "secret", "tokens", name + ".pem", name + ".key"} {
+			h.install(t, "/etc/velocity/credentials/"+file, read(filepath.Join(credentials, file)))
+		}
+		h.install(t, "/etc/velocity/features.yaml", read(featureFile))
+		h.install(t, "/etc/velocity/node.yaml", h.local.Replace(strings.Replace(read("systemd/node.yaml"), "name: n1", "name: "+name, 1)))
+	}
+	fromUnit := setting("systemd/velocity.service", "ExecStart=")[1:]
+	hosts[0].start(t, nil, fromUnit)
+	hosts[1].start(t, nil, fromUnit)
+	hosts[2].start(t, setting("Dockerfile", "ENV "), setting("../docs/deploy.md", "  -v .* velocity:1.0.0 "))
+	for _, h := range hosts {
+		h.await(t, "https", "/readyz")
+	}
+}
+
+func TestTheChartsPodsPassTheirProbes(t *testing.T) {
+	t.Parallel()
+	pod := at(mustRender(t, nil), "spec", "template", "spec")
+	container := at(pod, "containers").([]any)[0]
+	var peers, keys []string
+	for i := range 3 {
+		peers = append(peers, fmt.Sprintf("counts-%d=counts-%[1]d.counts-nodes.fraud.svc:7400", i))
+	}
+	hosts, credentials := newHosts(t, "/var/lib/velocity/data", peers...)
+	for _, file := range must.Get(os.ReadDir(credentials)) {
+		keys = append(keys, file.Name())
+	}
+	await := func(h host, probe string) {
+		h.await(t, strings.ToLower(at(container, probe, "httpGet", "scheme").(string)), at(container, probe, "httpGet", "path").(string))
+	}
+	for i, h := range hosts {
+		name := fmt.Sprint("counts-", i)
+		for path, key := range secretFiles(pod, name, keys) {
+			h.install(t, path, read(filepath.Join(credentials, key)))
+		}
+		var args []string
+		for _, arg := range at(container, "args").([]any) {
+			args = append(args, strings.NewReplacer("$(POD_NAME)", name, "$(REQUESTED_CORES)", "2").Replace(arg.(string)))
+		}
+		h.start(t, setting("Dockerfile", "ENV "), args)
+		await(h, "startupProbe") // the first has no peer yet
+		await(h, "livenessProbe")
+	}
+	for _, h := range hosts {
+		await(h, "readinessProbe")
+	}
+}
