@@ -1,5 +1,5 @@
 #!/bin/sh
-# Lints and renders the Helm chart, and checks that it and the systemd settings use only flags that serve has.
+# Lints and renders the Helm chart, and checks that it and the systemd settings use only flags that serve has, and start a cluster.
 set -eu
 cd "$(dirname "$0")"
 chart=helm/velocity

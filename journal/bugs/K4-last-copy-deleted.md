@@ -22,4 +22,4 @@ set it aside as it would a damaged one, and deleted it seconds later. If its sea
 to differ is set aside as damaged. Entries that the returning node had stored but not yet applied are overwritten by Raft, if nothing before them differs.
 
 **Tests.** `sim.ALogThatDiffersIsKeptUntilAnOperatorRemovesIt`, `sim.ALogThatDiffersOutlastsItsSeat` and `sim.OnlyALaterErasureRemovesAKeptLog` found the events in no log before the fix.
-`growth.AnOperatorIsToldOfAKeptLogBeforeAnErasureRemovesIt` runs the commands.
+`growth.AnOperatorIsToldOfAKeptLogBeforeAnErasureRemovesIt` runs the commands. With the kept logs left out of the preview, it fails for lack of the folder's name.

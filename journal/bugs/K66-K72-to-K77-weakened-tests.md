@@ -27,5 +27,30 @@ Six tests or helpers skipped without curl, DuckDB, a browser, a tmpfs or namespa
 | A copied folder outlasts a power cut | `server.AFolderThatWasCopiedIntoPlaceIsOnTheDiskBeforeItsNodeServes` asks the kernel for a file's unwritten pages. Without the sync it failed 4 times of 5, since any other program's sync also writes them |
 | `--memory` bounds the process | It has had tests since [the memory bound](stress-1-storage-3-4-memory-bound.md) was mended |
 
-Simulated time leaves out the work itself. Idle CPU still has no test: the aim is 2%, nodes [took 1.7 to 2.4%](../loop.md#idle-cost), and a busy machine moves that by more than the difference.
-Nothing runs the systemd unit, the image or the chart, which need systemd, a container runtime and Kubernetes.
+Simulated time leaves out the work itself.
+
+## Idle CPU
+
+The aim is 2% of a core, and a busy machine moves the figure by more than its margin. So `sim.AnIdleNodeDoesLittleWork` counts instead, over five minutes after some traffic.
+
+| cluster | the busiest node's timers and jobs a second | frames a second |
+| --- | --- | --- |
+| 3 nodes, 1 shard | 96 | 22 |
+| 3 nodes, 10 shards | 191 | 22 |
+| 30 nodes, 10 shards | 160 | 57 |
+
+It failed when replicas never rested, when they beat every 70 ms, and when an idle log was stamped every 10 s. It can't see what a turn costs, or the real loop and links.
+In each of three real clusters with TLS and one shard, a node took 1.4 to 1.6% over 20 s, while all nine shared a core.
+
+At first the idle disks seemed to change hundreds of times a minute. That followed the simulator's recompute interval of 0.3 or 3 s, by which replicas are compared. At the default it is under 100 in ten minutes for a shard.
+
+## The unit, the image and the chart
+
+Each one's exact command line and environment ran on three nodes, in network namespaces with the documented addresses and names. Each node was process 1 in a read-only root with only its own files,
+an unprivileged user, no capabilities and 32 MiB of `/dev/shm`. The unit's nodes had a seccomp filter of `@system-service` that kills. The binary was built from only what `Dockerfile.dockerignore` lets in.
+
+Nothing was broken. A lone node passed `/healthz` and failed `/readyz`, SIGTERM drained a node in 5 s with exit code 0, and the count was right after a restart and after two kills.
+`status`, `import --timezone` and `export` worked inside the image's root. `deploy.TheUnitsAndTheImagesCommandsMakeACluster` and `deploy.TheChartsPodsPassTheirProbes` keep the start and the probes, with other paths and ports.
+They failed with a bad value in `node.yaml`, and with the pod's key mounted elsewhere.
+
+**What is left.** systemd, a container runtime and a kubelet have still started nothing. So the unit's other restrictions and limits, cgroups, the cluster's DNS and real volumes are untried.

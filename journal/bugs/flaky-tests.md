@@ -47,6 +47,14 @@ and `coordinator.WritesThatAShardCannotStoreDoNotPileUpThoughItAnswersReads` fai
 We first blamed the `syncfs` at each start, which took up to 11 s where an `fsync` took 0.07. But a build that synced only its own files took as long: 69 and 139 s, against 71 and 138.
 Since [background threads have their share of a core](K69-starved-threads-stopped-the-node.md) it has taken 53 to 77 s, at nice 15 beside other work, and a build without any sync was 1 and 7 s quicker. The limit is unchanged.
 
+The limit is a timed assertion on work that the CPU bounds, and we found no stall behind it. The fault test allows each of its 27 waits two minutes, and the Go test allows 90 s for all of them and the checks.
+The requests come at a fixed rate, so a slow run also has more to catch up on and to check. With the three nodes and the callers on one core, and the same seed, one run each:
+
+| requests a second | the run | its CPU time | the longest wait | promises |
+| --- | --- | --- | --- | --- |
+| 500, as in the test | 141 s, about 15 of them for the checks | 136 s | 12.6 s | all kept |
+| 150 | 34 s | 30 s | under 2 s | all kept |
+
 ## The runs
 
 All were on a machine that others kept busy, and the whole ones at nice 15.

@@ -30,4 +30,6 @@ At first only a new hello dropped it. A third tester paused the successor for 12
 **Cost.** A move can take five seconds more to be reached, if the former address drops packets.
 
 **Tests.** `growth.ANodeMayChangeItsAddressWhileAllAreStopped/having_missed_a_map`, `growth.AMachineThatWasGivenUpDoesNotTakeItsAddressBack` `server.ADetourEndsAtAnyWordFromTheMapsAddress` and `control.AnAddressChangesOnlyIfAnotherNodeAgreesOrNoneCan`.
-Only the tester's script, which needs two mount namespaces, shows that every frame ends a detour.
+Without the need for a second node's word, the last one moves the address when another node disagrees or has yet to say.
+The detour's test at first called `endDetour` itself, and passed with the fix taken out. It now sends frames over links that were made before the detour.
+It fails if a frame ends no detour, and also if one from the former machine does.

@@ -16,7 +16,7 @@ With this too, the patrol fell to a tenth of a node or less, but the script pass
 
 **Cost.** A replica that has restarted needs one more round trip to get a stream from a peer that still has its former one. Queries and fetches are a few bytes longer.
 
-**Test.** `cover.QueriesThatWaitForASlowPeerCauseOneStart`. No test holds the cost of going through a start; `cover.AFrameOfAStartThatIsForgottenWhileOthersAreAwaitedIsMissedAgain` holds that it stays right.
+**Test.** `cover.QueriesThatWaitForASlowPeerCauseOneStart`, which counts 11 starts without the fix. No test holds the cost of going through a start; `cover.AFrameOfAStartThatIsForgottenWhileOthersAreAwaitedIsMissedAgain` holds that it stays right.
 
 ## Why so few rows took so long
 

@@ -24,7 +24,7 @@ path of a hole. A running node whose log fails and can't be read again does the 
 **That fix lost events (s2-disks-3).** Its tester booted a replaced node on its old folder, which still claimed its seat. With the third holder that made a majority, so two holders with passing read errors both deleted their logs: `ok` 0 for 10, after an `accept-risk`.
 The shard log's rule had the same flaw. A claim now counts only from a node that the map names for another seat than the listener's, and not if another claim knows a later incarnation. `sim.AFormerHolderIsNoReasonToGiveUpAnUnreadableLog` failed before.
 
-The same tester damaged a file's inode, so that it couldn't be removed, and each attempt left another empty file (s2-disks-4). An attempt that removes nothing now takes its own back, which `wal.DiscardsThatFailLeaveNoMoreFiles` holds. That node stays out until its file system is repaired.
+The same tester damaged a file's inode, so that it couldn't be removed, and each attempt left another empty file (s2-disks-4). An attempt that removes nothing now takes its own back, which `wal.DiscardsThatFailLeaveNoMoreFiles` holds: without that, its second attempt leaves one more file than its first. That node stays out until its file system is repaired.
 
 **Tests.** In the simulator: `APassingReadErrorCostsAReplicaNeitherItsProofNorItsLog` failed before the fix, and `ReadErrorsOnAllDisksAtOnceLoseNoLog` after the first step. `UnreadableFilesAreMadeAgain`,
 `AnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown` and `AnUnreadableLogDoesNotHoldUpAResume` cover the rest.

@@ -13,3 +13,5 @@ Both commands took a map with a higher version from any cluster that answered at
 **Cost.** None.
 
 **Tests.** `velocity.ADepartureThatAnotherChangeOvertakesFails` and `velocity.AChangeThatIsOvertakenBeforeItsReplyFails`. On five real nodes the first case exited 0 before, and 1 after.
+With the comparison taken out again, the first test's `remove` said "n3 is staying" and didn't exit 1, and a later case waited until it was ended.
+In the second, `undrain` and `remove` exited 0, and so did `features apply` without its own check.

@@ -10,7 +10,7 @@ until the leader has seen the new one serve. A resume calls every node that its 
 `drain`, `remove` and `replace` end only once no seat's holder that answers lists the node, and a majority of each shard that it held has answered.
 
 **Sibling.** The map dropped a removed node as soon as it held nothing, so after such a reboot a shard would wait for a node that members refuse. Reports now name the leaving nodes that their shards rely on, and the map keeps those.
-Ending a move only once its shard is settled looked simpler, but a shard with a vacancy never is. `control.ARemovedNodeStaysInTheMapWhileAShardMayNeedIt` holds the rule; the outage itself was only reasoned.
+Ending a move only once its shard is settled looked simpler, but a shard with a vacancy never is. `control.ARemovedNodeStaysInTheMapWhileAShardMayNeedIt` holds the rule, and without it sees the node dropped before any report and while a shard relies on it. The outage itself was only reasoned.
 
 **Cost.** The commands ask for the status, and waited for one more poll or so in three of eight runs. They also wait while a holder is counting an old part of its log that names the node.
 
