@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/erasure"
@@ -75,7 +74,7 @@ func (v *stateSaving) loaded(s *state, now time.Duration) {
 
 func (v *stateSaving) writing(s *state, now time.Duration) {
 	v.changed, v.written, v.writtenAt = false, entry.NoIndex, now
-	v.writtenNodes = s.nodes()
+	v.writtenNodes = s.Nodes()
 	if !s.Delivery.Done() {
 		v.written = s.Index + 1
 	}
@@ -85,24 +84,9 @@ func (v *stateSaving) saved()           { v.durable, v.durableNodes = v.written,
 func (v *stateSaving) deliveryChanged() { v.changed = v.changed || v.written == entry.NoIndex }
 func (v *stateSaving) needs() uint64    { return min(v.written, v.durable) }
 
-// nodes lists those that have a part in a seat, some more than once.
-func (s *state) nodes() (nodes []cluster.NodeID) {
-	for _, seat := range s.Seats {
-		if seat.DrainedAt != 0 {
-			seat.Former = 0
-		}
-		for _, id := range [...]uint64{seat.Holder, seat.Former, seat.Learner, seat.Voter, seat.Retiring} {
-			if id != 0 {
-				nodes = append(nodes, core.NodeOf(id))
-			}
-		}
-	}
-	return nodes
-}
-
-// ReliesOn lists the nodes that a resume may wait for by the replica's state, as it is now and as a reboot would find it.
+// ReliesOn lists the nodes that the shard may need by the replica's state, as it is now and as a reboot would find it.
 func (r *Replica) ReliesOn() []cluster.NodeID {
-	return slices.Concat(r.state.nodes(), r.saving.writtenNodes, r.saving.durableNodes)
+	return slices.Concat(r.state.Nodes(), r.saving.writtenNodes, r.saving.durableNodes)
 }
 
 // refreshState saves the state again if a replay of deliveries would otherwise grow long.

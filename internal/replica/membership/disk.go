@@ -76,11 +76,11 @@ type reminder struct {
 // reminderFor returns what this replica's log and the peer's earlier beats show.
 func (s *self) reminderFor(p *peer) (r reminder) {
 	for i, seat := range s.state.Seats {
-		// A founder's entry can be committed before its own disk has the term. Its marker comes only after that.
-		marked := slices.ContainsFunc(s.state.Seats, func(other Seat) bool { return other.Marked>>i&1 != 0 })
 		if core.NodeOf(seat.Holder) != p.node {
 			continue
 		}
+		// A founder's entry can be committed before its own disk has the term. Its marker comes only after that.
+		marked := slices.ContainsFunc(s.state.Seats, func(other Seat) bool { return other.Marked>>i&1 != 0 })
 		r = reminder{seat.Holder, Progress{Term: seat.Reached.Term * entry.Flag(marked), Index: seat.Reached.Index}}
 		// What it said in an earlier incarnation may be of a history that an operator has given up.
 		if sameDisk(seat.Holder, p.heard.id) && p.heard.incarnation >= seat.Incarnation {

@@ -12,7 +12,7 @@ const (
 	// A leader is given up after silence, which is noticed sooner while writes wait, or when its beats say that it can't lead.
 	busySilence   = 200 * time.Millisecond
 	leaderTimeout = time.Second
-	// stuckAfter is how long a write may be unlogged under a leader that seems well.
+	// stuckAfter is how long the same write may be the oldest unlogged one, under a leader that seems well.
 	stuckAfter = 3 * time.Second
 	// outreachFor is how long a follower must reach more of the shard than its leader does before it takes over.
 	outreachFor = 200 * time.Millisecond
@@ -29,6 +29,8 @@ type elections struct {
 	peers *peers
 	lag   *lag
 	clock *clock
+
+	backlog backlog
 
 	ledAt    time.Duration // when a working leader was last seen
 	nextAt   time.Duration // no campaign before this
@@ -84,6 +86,9 @@ func (e *elections) noteLeader(p *peer) {
 
 func (e *elections) checkLeader() {
 	now := e.Host.Now()
+	if isNewTerm := e.backlog.note(e.Unlogged, e.Group.Term(), now); isNewTerm && e.backlog.hesitation() > 0 {
+		e.nextAt = 0
+	}
 	if leader := e.Group.Leader(); leader != e.leader {
 		e.leader, e.since, e.matchedAt = leader, now, now
 	}
@@ -110,6 +115,9 @@ func (e *elections) checkLeader() {
 	}
 	if e.nextAt == 0 { // seats take turns to go first, which also spreads the leaders over the nodes
 		e.nextAt = now + time.Duration((e.seat+int(e.Shard))%e.Seats())*core.TickEvery
+		if wait := e.backlog.hesitation(); wait > 0 {
+			e.nextAt += wait + e.Jitter(wait)
+		}
 	}
 	switch {
 	case now < e.nextAt:
@@ -136,7 +144,7 @@ func (e *elections) wantsElection(now time.Duration) bool {
 	if !e.isVoter() || e.disk.unconfirmed() || e.Applied < e.StateIndex || !e.healthy() || e.lag.aside {
 		return false
 	}
-	oldest, waiting := e.Unlogged.Oldest()
+	_, waiting := e.Unlogged.Oldest()
 	if e.leader == 0 {
 		return !e.led(now) || e.failures > 0 || waiting && now-e.ledAt > busySilence+core.TickEvery
 	}
@@ -152,7 +160,7 @@ func (e *elections) wantsElection(now time.Duration) bool {
 	case !waiting:
 		return false
 	}
-	stuck := now-oldest > stuckAfter && followedFor > stuckAfter && e.Applied >= p.applied
+	stuck := now-e.backlog.movedAt > stuckAfter && followedFor > stuckAfter && e.Applied >= p.applied
 	return stuck || now-p.heardAt > busySilence
 }
 

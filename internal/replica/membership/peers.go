@@ -89,11 +89,9 @@ func (ps *peers) holdersPresent(now time.Duration) bool {
 // involved returns the other nodes that the map or the log gives a part in the shard.
 func (ps *peers) involved() []cluster.NodeID {
 	nodes := slices.Clone(ps.Placement().Nodes())
-	for _, s := range ps.state.Seats {
-		for _, id := range [...]uint64{s.Holder, s.keeper(), s.Learner, s.Voter} {
-			if id != 0 && !slices.Contains(nodes, core.NodeOf(id)) {
-				nodes = append(nodes, core.NodeOf(id))
-			}
+	for _, node := range ps.state.awaited() {
+		if !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
 		}
 	}
 	return slices.DeleteFunc(nodes, func(n cluster.NodeID) bool { return n == ps.Self })

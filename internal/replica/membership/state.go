@@ -90,6 +90,27 @@ func (s *Seat) involves(node cluster.NodeID) bool {
 	return core.NodeOf(s.Learner) == node || core.NodeOf(s.Voter) == node || core.NodeOf(s.Retiring) == node
 }
 
+// awaited lists the nodes that a resume waits for, some more than once.
+func (s *State) awaited() (nodes []cluster.NodeID) {
+	for _, seat := range s.Seats {
+		for _, id := range [...]uint64{seat.Holder, seat.keeper(), seat.Learner, seat.Voter} {
+			if id != 0 {
+				nodes = append(nodes, core.NodeOf(id))
+			}
+		}
+	}
+	return nodes
+}
+
+// Nodes lists those that a resume waits for or whose votes count, some more than once.
+func (s *State) Nodes() []cluster.NodeID {
+	nodes := s.awaited()
+	for _, id := range s.members().Voters {
+		nodes = append(nodes, core.NodeOf(id))
+	}
+	return nodes
+}
+
 // Known returns each seat's newest incarnation.
 func (s *State) Known() (known [cluster.MaxSeats]uint64) {
 	for i, seat := range s.Seats {

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
 // starve lets each node run for only a moment at a time, with pauses of up to longest, until a time.
@@ -42,16 +40,14 @@ func starvedWait(t *testing.T, seed uint64, longestPause time.Duration) (wait ti
 	return wait / time.Duration(len(events))
 }
 
-func TestKnownBugStarvedReplicasReplaceEachLeaderBeforeItHasCaughtUp(t *testing.T) {
+func TestStarvedReplicasLetALeaderCatchUp(t *testing.T) {
 	t.Parallel()
 	const seeds, longestPause = 8, 450 * time.Millisecond
 	var wait time.Duration
 	for seed := range uint64(seeds) {
 		wait += starvedWait(t, seed+1, longestPause) / seeds
 	}
-	var broken error
 	if wait > 8*longestPause {
-		broken = fmt.Errorf("with pauses of up to %v, a write waits %v for the log", longestPause, wait)
+		t.Errorf("with pauses of up to %v, a write waits %v for the log", longestPause, wait)
 	}
-	knownbug.Shows(t, "starved replicas keep electing", broken)
 }
