@@ -14,11 +14,8 @@ import (
 	"example.com/velocity/internal/ops/admin"
 )
 
-const (
-	erasurePoll = 200 * time.Millisecond
-	// erasureNoteEvery is how often a long wait says what it waits for.
-	erasureNoteEvery = 10 * time.Second
-)
+// erasureNoteEvery is how often a long wait says what it waits for.
+const erasureNoteEvery = 10 * time.Second
 
 type eraseCommand struct {
 	clusterFlags
@@ -74,6 +71,9 @@ func (c *eraseCommand) erase(ctx context.Context, client *admin.Client) (*admin.
 	}
 	request := admin.EraseRequest{Fields: fields, EveryField: c.EveryField}
 	if c.Yes {
+		defer time.AfterFunc(erasureNoteEvery, func() {
+			fmt.Fprintln(os.Stderr, "Waiting for every shard; \"velocity status\" names any that is down. If you stop this command, run it again.")
+		}).Stop()
 		return client.Erase(ctx, request)
 	}
 	preview, err := client.PreviewErasure(ctx, request)
@@ -109,7 +109,7 @@ func (c *eraseCommand) await(ctx context.Context, client *admin.Client, erasure 
 		}
 		erasure = cmp.Or(erasure, &admin.Erasure{Resumed: progress.MapResumed})
 		if progress.MapResumed > erasure.Resumed {
-			return nil, errors.New("a risk was accepted meanwhile, which may have lost the latest erasures; repeat them")
+			return nil, fmt.Errorf("%w; repeat them", admin.ErrErasuresResumed)
 		}
 		current := progress.MapResumed == erasure.Resumed
 		if number = max(number, erasure.Number); first && c.Wait && current {
@@ -123,7 +123,7 @@ func (c *eraseCommand) await(ctx context.Context, client *admin.Client, erasure 
 			fmt.Fprintf(os.Stderr, "Waiting for %s. The erasure goes on if you stop this command.\n",
 				strings.Join(progress.WaitingFor, ", "))
 		}
-		time.Sleep(erasurePoll)
+		time.Sleep(admin.ErasurePoll)
 	}
 }
 

@@ -120,12 +120,16 @@ func TestAnErasedCardStaysGone(t *testing.T) {
 	}
 
 	c.Nodes[2].Kill()
-	expectOutput(t, c, "erase card=erased --yes", 0, "1 in effect, 0 gone", "n3")
+	stored := 1
+	if strings.Contains(expectOutput(t, c, "erase card=erased --yes", 0, "n3"), "2 stored") { // the dead node led the control shard
+		stored = 2
+	}
+	expectOutput(t, c, "erase", 0, fmt.Sprint(stored, " in effect, 0 gone"))
 	expectOutput(t, c, "explain card_auths_30d card=erased", 0, "is 0")
 	devtest.Restart(t, c.Nodes[2])
 	expectGone := func() {
 		t.Helper()
-		expectOutput(t, c, "erase --wait", 0, "1 gone from every disk")
+		expectOutput(t, c, "erase --wait", 0, fmt.Sprint(stored, " gone from every disk"))
 		paths := filesWith(t, c, hash)
 		if paths != nil || strings.Contains(expectOutput(t, c, "export events", 0, "order-7"), hash) {
 			t.Fatalf("the hash is in the export, or in %v", paths)

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -16,6 +18,7 @@ import (
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/testing/must"
 )
@@ -35,13 +38,20 @@ type fakeNode struct {
 	changed    *cluster.Map               // what its last change made of the map
 	rows       map[cluster.ShardID][]byte // in its logs
 
-	mu       sync.Mutex
-	actions  []string
-	asOf     int64
-	reported int64
+	mu      sync.Mutex
+	actions []string
+	// The replica has no tombstone for so many reports of its status, and then has other rows.
+	lagsFor      int
+	rowsAfterLag map[cluster.ShardID][]byte
+	asOf         int64
+	reported     int64
 }
 
-func (n *fakeNode) Map() *cluster.Map { return n.m }
+func (n *fakeNode) Map() *cluster.Map {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return cmp.Or(n.changed, n.m)
+}
 
 func (n *fakeNode) ProveMap(context.Context, cluster.ShardID) (uint64, error) { return n.newest, nil }
 
@@ -60,7 +70,15 @@ func (n *fakeNode) AgreedTime() int64 {
 }
 
 func (n *fakeNode) Status() node.Status {
-	return node.Status{Shards: []replica.Status{{Phase: n.phase}, {Shard: cluster.Control, Phase: membership.Serving}}}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	logged := erasure.Status{Logged: math.MaxInt}
+	if n.lagsFor > 0 {
+		if n.lagsFor, logged.Logged = n.lagsFor-1, 0; n.lagsFor == 0 {
+			n.rows = n.rowsAfterLag
+		}
+	}
+	return node.Status{Shards: []replica.Status{{Phase: n.phase, Erasures: logged}, {Shard: cluster.Control, Phase: membership.Serving}}}
 }
 
 func (n *fakeNode) did(action string) error {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"testing"
@@ -15,7 +16,7 @@ import (
 func (n *fakeNode) changeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) (err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.changed, err = change(n.m)
+	n.changed, err = change(cmp.Or(n.changed, n.m))
 	return err
 }
 
