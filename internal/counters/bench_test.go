@@ -127,6 +127,7 @@ func (t *directTask) Wake() { t.woken = true }
 func (*directHost) Now() time.Duration           { return time.Second }
 func (*directHost) Go(_ host.Priority, f func()) { f() }
 func (h *directHost) WorkersOnLoop() bool        { return h.onLoop }
+func (*directHost) TurnEnds() time.Duration      { return 0 }
 func (h *directHost) Workers() int               { return h.workers }
 
 func (h *directHost) NewTask(_ int, run func()) host.Task {

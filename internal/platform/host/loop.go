@@ -1,5 +1,7 @@
 package host
 
+import "time"
+
 // OnLoop names the loop's own thread in NewTask.
 const OnLoop = -1
 
@@ -15,6 +17,9 @@ type Loop interface {
 	WorkersOnLoop() bool
 	// NewTask ties run to the loop, or to the worker with that number, whose tasks never run side by side. It must not block.
 	NewTask(thread int, run func()) Task
+	// TurnEnds is when the loop's tasks have had as much of this round as what it took in. One with a backlog goes on until then,
+	// since a fixed share of each round would fall ever further behind as rounds grow. Only the loop may call it.
+	TurnEnds() time.Duration
 }
 
 // A Task is a function that one thread runs whenever there may be work for it.

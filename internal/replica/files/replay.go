@@ -44,7 +44,7 @@ func (p *Replay) Resume() { p.task.Wake() }
 
 func (p *Replay) applyForATurn() {
 	h := p.files.Host
-	for turnEnds := h.Now() + raft.ApplyTurn; !p.files.closed && p.done != nil && !p.reading; {
+	for turnEnds := raft.ApplyUntil(h); !p.files.closed && p.done != nil && !p.reading; {
 		switch {
 		case len(p.read) == 0 && p.next > p.through:
 			p.end(nil)

@@ -172,8 +172,10 @@ func (o *Orderer) hand() {
 	case o.leader != o.member.ID():
 		o.gathered = 0
 		o.push()
-	case o.mayPropose():
-		o.propose()
+	default:
+		for more := true; more && o.mayPropose(); {
+			more = o.propose() && o.Host.Now() < o.Host.TurnEnds()
+		}
 	}
 }
 
@@ -206,8 +208,8 @@ func (o *Orderer) ready(now time.Duration) (writes []*Write, size int) {
 	return writes, size
 }
 
-// propose makes one entry, if one is due.
-func (o *Orderer) propose() {
+// propose makes one entry, if one is due, and reports whether another may be.
+func (o *Orderer) propose() (more bool) {
 	o.handed = o.queue.firstUnproposed(o.handed)
 	now := o.Host.Now()
 	writes, size := o.ready(now)
@@ -219,21 +221,23 @@ func (o *Orderer) propose() {
 		if o.gathered = size; o.handed < o.queue.end() {
 			o.wakeBy(oldest + gatherFor)
 		}
-		return
+		return false
 	}
 	data := entry.BeginFrames(o.member.AgreedTime(), size)
 	for _, w := range writes {
 		data = w.Append(data)
 	}
 	if _, proposed := o.Group.Propose(data); !proposed {
-		return
+		return false
 	}
 	for _, w := range writes {
 		w.proposed = true
 	}
-	if o.handed, o.gathered = o.queue.firstUnproposed(o.handed), 0; o.handed < o.queue.end() {
+	o.handed, o.gathered = o.queue.firstUnproposed(o.handed), 0
+	if more = o.handed < o.queue.end(); more {
 		o.task.Wake()
 	}
+	return more
 }
 
 // frameRoom is enough for all of a frame but its rows.

@@ -4,10 +4,15 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/velocity/internal/platform/host"
 )
 
-// ApplyTurn is how long entries are applied before the loop's other work has a turn.
-const ApplyTurn = 100 * time.Microsecond
+// leastTurn is what each replica has of a round, however short that is.
+const leastTurn = 100 * time.Microsecond
+
+// ApplyUntil says how long entries are applied before the loop's other work has a turn.
+func ApplyUntil(h host.Loop) time.Duration { return max(h.Now()+leastTurn, h.TurnEnds()) }
 
 // Resume makes the group act on whatever is due, such as an entry that the machine turned down before.
 func (g *Group) Resume() {
@@ -18,7 +23,7 @@ func (g *Group) Resume() {
 }
 
 func (g *Group) applyForATurn() {
-	for turnEnds := g.Host.Now() + ApplyTurn; g.applying; {
+	for turnEnds := ApplyUntil(g.Host); g.applying; {
 		if g.Host.Now() > turnEnds {
 			g.applier.Wake()
 			return

@@ -34,10 +34,11 @@ type Loop struct {
 	posted, tasks, lastTasks inbox
 	asleep                   atomic.Bool
 
-	tenancy tenancy
-	vigil   thread.Vigil
-	timers  timers
-	stopped bool
+	tenancy  tenancy
+	vigil    thread.Vigil
+	timers   timers
+	stopped  bool
+	turnEnds time.Duration
 }
 
 var _ host.Rounds = (*Loop)(nil)
@@ -81,11 +82,13 @@ func (l *Loop) run() {
 	defer l.tenancy.end()
 	for !l.stopped {
 		l.await()
+		began := l.Now()
 		l.serveReady()
 		l.posted.drain(l.timers.take)
 		now := l.Now()
 		l.tenancy.noteRound(now)
 		l.timers.runDue(now)
+		l.turnEnds = 2*l.Now() - began
 		l.tasks.drain(runTask)
 		l.lastTasks.drain(runTask)
 	}
@@ -159,6 +162,9 @@ func (l *Loop) NewTask(thread int, run func()) host.Task {
 	}
 	return l.workers.newTask(thread, run)
 }
+
+// TurnEnds implements host.Loop.
+func (l *Loop) TurnEnds() time.Duration { return l.turnEnds }
 
 // NewLastTask implements host.Rounds.
 func (l *Loop) NewLastTask(run func()) host.Task { return newTask(&l.lastTasks, l.ring, run) }

@@ -19,6 +19,9 @@ func (h *Host) Workers() int { return max(h.workers, 1) }
 // WorkersOnLoop implements host.Loop.
 func (h *Host) WorkersOnLoop() bool { return false }
 
+// TurnEnds implements host.Loop. Nothing takes time here.
+func (h *Host) TurnEnds() time.Duration { return h.Now() }
+
 // SetWorkers sets what Workers reports.
 func (h *Host) SetWorkers(n int) { h.workers = n }
 
