@@ -55,8 +55,8 @@ type Config struct {
 	MapChanged func(*cluster.Map)
 	// Halt is called on the loop if the node can't go on with the cluster that it has found. It must then be closed.
 	Halt func(error)
-	// Addrs are where the node's settings say that nodes are, by their names. The cluster writes changes into the map.
-	Addrs map[string]string
+	// AddrOf says where a node is, if this one's settings have addresses. The cluster writes changes into the map.
+	AddrOf func(*cluster.Node) string
 	// Marker is the cluster's, and recognises erased identifiers.
 	Marker event.Marker
 

@@ -78,10 +78,10 @@ func (s *steering) report(m *cluster.Map, now time.Duration) {
 	if n.journal.Refusal(0) == wire.DiskFailure || n.awaitsMap() {
 		return
 	}
-	report := control.Report{Node: n.config.ID, MapVersion: m.Version, HasAddrs: len(n.config.Addrs) > 0}
+	report := control.Report{Node: n.config.ID, MapVersion: m.Version, HasAddrs: n.config.AddrOf != nil}
 	for _, member := range m.Nodes {
-		if addr, given := n.config.Addrs[member.Name]; given && addr != member.Addr {
-			report.Moved = append(report.Moved, control.Address{Node: member.ID, Addr: addr})
+		if report.HasAddrs && n.config.AddrOf(&member) != member.Addr {
+			report.Moved = append(report.Moved, control.Address{Node: member.ID, Addr: n.config.AddrOf(&member)})
 		}
 		if member.Leaving == cluster.Removing && s.reliesOn(m, member.ID) {
 			report.ReliesOn = append(report.ReliesOn, member.ID)

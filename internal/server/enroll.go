@@ -65,7 +65,10 @@ func (s *server) askToJoin(ctx context.Context, addr string) (*cluster.Map, erro
 	}
 	client := admin.NewClient(addr, s.peerTLS, s.JoinToken)
 	defer client.Close()
-	return client.ChangeNode(ctx, admin.NodeChange{Action: admin.Join, Name: self.Name, Addr: self.Addr, Zone: self.Zone})
+	if _, err := client.ChangeNode(ctx, admin.NodeChange{Action: admin.Join, Name: self.Name, Addr: self.Addr, Zone: self.Zone}); err != nil {
+		return nil, err
+	}
+	return s.askToJoin(ctx, addr) // the reply has the addresses that the node uses, and only a welcome has the map's own
 }
 
 // introduce returns the map of the first node to answer, if that is of this node's cluster.

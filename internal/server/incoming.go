@@ -33,10 +33,8 @@ func (in incoming) receiveBulk(conn *link.Conn, take func(from cluster.NodeID, f
 		if err := in.check(); err != nil {
 			return err
 		}
-		if peer := in.server.view.Load().memberFor(in.hello); peer == nil { // it learns of its removal by dialling again
+		if !in.server.noteWord(in.hello) { // it learns of its removal by dialling again
 			return link.ErrRemoved
-		} else if peer.Addr == in.hello.Addr {
-			in.server.endDetour(peer.ID)
 		}
 		if ahead += len(frame); ahead > mostAhead {
 			ahead = host.Await(in.server.loop, func() int { return len(frame) })

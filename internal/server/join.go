@@ -3,21 +3,17 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/storage/witness"
 	"example.com/velocity/internal/transport/link"
 )
 
@@ -57,6 +53,9 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	if self == nil {
 		return nil, fmt.Errorf("the running cluster has no node named %s; a new node needs --join", s.Name)
 	}
+	if err := s.checkMove(cmp.Or(stored, first)); err != nil {
+		return nil, err
+	}
 	own := identity{self.ID, s.Name, first.Cluster, first.Fingerprint}
 	if s.id, err = claimFolder(s.DataDir, own); err != nil || first.Provisional() || s.id == self.ID {
 		return first, err
@@ -67,6 +66,17 @@ func (s *server) join(ctx context.Context) (*cluster.Map, error) {
 	}
 	s.id = self.ID
 	return first, own.write(s.DataDir)
+}
+
+// checkMove refuses an address that the node's certificate lacks, if it has the former one. Other nodes wouldn't mind,
+// so all would seem well while no caller could reach this one.
+func (s *server) checkMove(m *cluster.Map) error {
+	was, is := m.NodeNamed(s.Name), s.Map.NodeNamed(s.Name)
+	if s.Credentials == nil || was == nil || len(s.Join) > 0 || s.Credentials.Covers(hostOf(is.Addr)) || !s.Credentials.Covers(hostOf(was.Addr)) {
+		return nil
+	}
+	return fmt.Errorf("%s moves from %s to %s, which its certificate doesn't name, so callers couldn't reach it: "+
+		`run "velocity certs" with the new --peers, and copy its files`, s.Name, was.Addr, is.Addr)
 }
 
 // isOurs checks a peer's map against this node's settings and folder. A difference isn't fatal, as the peer may be the wrong one.
@@ -145,49 +155,4 @@ func (s *server) warnOfIgnoredSettings() {
 			s.Log.Warn("--peers names a node that isn't in the cluster, whose nodes stay as they are", "peer", n.Name)
 		}
 	}
-}
-
-// A view is the node's map as other processes are shown it: with the addresses from this node's settings.
-type view struct {
-	*cluster.Map
-	digest string       // of all but the addresses
-	logged *cluster.Map // as the control shard has it
-}
-
-// mapChanged ignores a map that a newer one has overtaken.
-func (s *server) mapChanged(m *cluster.Map) {
-	shown := *m
-	shown.Nodes = slices.Clone(m.Nodes)
-	var names []string
-	for i, n := range m.Nodes {
-		if given := s.Map.NodeNamed(n.Name); given != nil {
-			shown.Nodes[i].Addr = given.Addr
-		}
-		names = append(names, n.Name)
-	}
-	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features), m}
-	for old := s.view.Load(); old == nil || old.Version <= m.Version; old = s.view.Load() {
-		if s.view.CompareAndSwap(old, next) {
-			if old = cmp.Or(old, next); old.ID != m.ID {
-				s.claimWitness(m)
-			}
-			s.peers.follow(old.Map, next.Map)
-			if coordinators := s.pool.Load(); coordinators != nil {
-				coordinators.Adopt(s.view.Load().Map)
-			}
-			return
-		}
-	}
-}
-
-func (s *server) claimWitness(m *cluster.Map) {
-	if err := s.witness.Claim(witness.MemberOf(m.ID, s.id)); err != nil {
-		s.Log.Error("a witness may still vouch for a former folder of this node, which must not be started again", "error", err)
-	}
-}
-
-func digest(parts ...any) string {
-	hash := sha256.New()
-	_ = json.NewEncoder(hash).Encode(parts) // a map's parts always encode
-	return hex.EncodeToString(hash.Sum(nil)[:8])
 }

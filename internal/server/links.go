@@ -40,7 +40,7 @@ func (s *server) serveLink(c *connection) {
 	case hello.Prompt:
 		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return promptPeer{in} })
 	default:
-		s.noteAddress(hello)
+		s.noteWord(hello)
 		s.peers.heardFrom(hello.From)
 		err = in.receiveBulk(conn, s.node.Receive)
 	}
@@ -68,7 +68,7 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 		return link.Welcome{}, err
 	}
 	if h.Peer {
-		return link.Welcome{}, s.admitPeer(c, h, v)
+		return link.Welcome{Addr: s.ownAddr()}, s.admitPeer(c, h, v)
 	}
 	if s.node.Removed() {
 		return link.Welcome{}, fmt.Errorf("%s was %w", s.Name, link.ErrRemoved)
@@ -83,13 +83,10 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 	}
 	welcome := link.Welcome{MayWrite: role.Includes(security.Record)}
 	if h.MapVersion < v.Version {
-		welcome.Map = v.Map
-	}
-	if h.Introductory() && h.From != 0 { // a starting node stores it, and reports its address if that differs
 		welcome.Map = v.logged
 	}
 	if h.Introductory() {
-		welcome.Secret = s.Secret
+		welcome.Map, welcome.Addrs, welcome.Secret = v.logged, v.otherAddrs(), s.Secret
 		from := c.RemoteAddr().String()
 		s.quiet.logOnce("secret "+caller.Name+" "+hostOf(from), slog.LevelInfo, "handed out the hashing secret", "caller", caller.Name, "from", from)
 	}
@@ -117,7 +114,7 @@ func (s *server) claimsThisNode(c *connection, h *link.Hello, v *view) bool {
 
 // memberFor returns the node that has both the dialer's id and its name, or nil.
 func (v *view) memberFor(h *link.Hello) *cluster.Node {
-	if n := v.Node(h.From); n != nil && n.Name == h.Name {
+	if n := v.logged.Node(h.From); n != nil && n.Name == h.Name {
 		return n
 	}
 	return nil

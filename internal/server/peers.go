@@ -180,46 +180,16 @@ func (o *outage) changed(down error) {
 	}
 }
 
-// A detour is an address that a peer has named for itself, where the map has another.
-type detour struct {
-	addr  string
-	taken atomic.Bool
-}
-
-// noteAddress lets a node that has only the map reach a peer that has moved, without which the control shard may be unable to record that.
-// The caller may be a machine that was given up, so its address is tried only second.
-func (s *server) noteAddress(h *link.Hello) {
-	if peer := s.view.Load().memberFor(h); peer != nil && h.Addr != "" && h.Addr != peer.Addr && s.Map.NodeNamed(h.Name) == nil {
-		if known, _ := s.detours.Load(h.From); known == nil || known.(*detour).addr != h.Addr {
-			s.detours.Store(h.From, &detour{addr: h.Addr})
-		}
-	}
-}
-
-// endDetour follows any word from a peer that is where the map says.
-func (s *server) endDetour(id cluster.NodeID) {
-	if known, _ := s.detours.LoadAndDelete(id); known != nil && known.(*detour).taken.Load() {
-		s.peers.drop(func(other cluster.NodeID, _ *peerLink) bool { return other == id })
-	}
-}
-
 func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (*link.Conn, error) {
 	v := s.view.Load()
-	peer := v.Node(id)
+	peer := v.logged.Node(id)
 	if peer == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
 	}
 	hello := link.NewHello(v.Map, s.id, id)
 	hello.Peer, hello.Prompt, hello.Name, hello.ToName, hello.MapDigest = true, prompt, s.Name, peer.Name, v.digest
-	if self := v.Node(s.id); self != nil && len(s.Join) == 0 {
-		hello.Addr = self.Addr
-	}
-	conn, _, err := link.Dial(ctx, peer.Addr, s.peerTLS, hello)
-	if known, _ := s.detours.Load(id); err != nil && known != nil {
-		way := known.(*detour)
-		way.taken.Store(true)
-		conn, _, err = link.Dial(ctx, way.addr, s.peerTLS, hello)
-	}
+	hello.Addr = s.ownAddr()
+	conn, err := s.dialAny(ctx, peer, hello)
 	if errors.Is(err, link.ErrRemoved) {
 		s.node.NoteRemoved()
 	}
@@ -230,4 +200,35 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 		conn.ExpectGaps()
 	}
 	return conn, nil
+}
+
+// dialAny tries a peer's addresses in turn, and keeps to the one that answers.
+func (s *server) dialAny(ctx context.Context, peer *cluster.Node, hello link.Hello) (conn *link.Conn, err error) {
+	for _, addr := range s.addresses.toTry(peer) {
+		var welcome *link.Welcome
+		if conn, welcome, err = link.Dial(ctx, addr, s.peerTLS, hello); err == nil {
+			if s.addresses.reached(peer, addr, welcome.Addr) {
+				s.addressChanged()
+			}
+			break
+		}
+	}
+	return conn, err
+}
+
+// ownAddr returns this node's address in its --peers, if it has that flag.
+func (s *server) ownAddr() string {
+	if len(s.Join) > 0 {
+		return ""
+	}
+	return s.Map.NodeNamed(s.Name).Addr
+}
+
+// noteWord follows a peer's hello, and each frame on that link. It reports whether the peer is still a member.
+func (s *server) noteWord(h *link.Hello) (isMember bool) {
+	peer := s.view.Load().memberFor(h)
+	if peer != nil && s.addresses.heard(peer, h.Addr) {
+		s.addressChanged()
+	}
+	return peer != nil
 }

@@ -56,13 +56,13 @@ func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
 	mapped, named := hangUp(t, called), hangUp(t, called)
 	loop := must.Get(realhost.NewLoop())
 	defer loop.Close()
-	s := &server{Config: Config{Map: &cluster.Map{}}, id: 1}
-	s.view.Store(&view{Map: &cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "joined"}, {ID: 2, Name: "first", Addr: mapped}}}})
+	s := &server{Config: Config{Join: []string{mapped}}, id: 1, addresses: newAddresses("joined", nil)}
 	s.peers = newPeers(loop, func(ctx context.Context, _ cluster.NodeID, _ bool) (*link.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}, slog.New(slog.DiscardHandler))
 	defer s.peers.close()
+	s.mapChanged(&cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "joined"}, {ID: 2, Name: "first", Addr: mapped}}})
 	expectDials := func(want ...string) {
 		t.Helper()
 		if _, err := s.dialPeer(t.Context(), 2, false); err == nil || len(called) != len(want) {
@@ -78,9 +78,11 @@ func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
 	former := &link.Hello{From: 2, Name: "first", Addr: named}
 	successorSpeaks, formerSpeaks := linkFrom(t, s, &link.Hello{From: 2, Name: "first", Addr: mapped}), linkFrom(t, s, former)
 	successorSpeaks()
-	s.noteAddress(former)
 	formerSpeaks()
 	expectDials(mapped, named)
+	s.addresses.reached(s.view.Load().logged.Node(2), named, named)
+	s.addressChanged()
+	expectDials(named, mapped)
 	s.peers.use(2)
 	if successorSpeaks(); s.peers.existing(2) != nil {
 		t.Error("the link that may lead to the other address was kept")

@@ -74,22 +74,23 @@ type Config struct {
 
 type server struct {
 	Config
-	found    *cluster.Map // by an earlier run, whose settings were wrong
-	id       cluster.NodeID
-	peerTLS  *tls.Config
-	view     atomic.Pointer[view]
-	draining atomic.Bool
-	metrics  *metrics.Registry
-	peers    *peers
-	detours  sync.Map // a *detour for some cluster.NodeIDs
-	loop     *realhost.Loop
-	witness  *witness.Witness
-	node     *node.Node // the loop's
-	operator node.Operator
-	pool     atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
-	accounts *accounts
-	quiet    *quietLog
-	buffers  *quota.Quota // the memory for callers' requests
+	found     *cluster.Map // by an earlier run, whose settings were wrong
+	id        cluster.NodeID
+	peerTLS   *tls.Config
+	view      atomic.Pointer[view]
+	viewing   sync.Mutex // for changes of the view
+	draining  atomic.Bool
+	metrics   *metrics.Registry
+	peers     *peers
+	addresses *addresses
+	loop      *realhost.Loop
+	witness   *witness.Witness
+	node      *node.Node // the loop's
+	operator  node.Operator
+	pool      atomic.Pointer[pool.Pool] // for HTTP and gRPC callers; nil until the node serves
+	accounts  *accounts
+	quiet     *quietLog
+	buffers   *quota.Quota // the memory for callers' requests
 }
 
 // Run serves until ctx ends, and then drains.
@@ -108,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 func newServer(config Config) *server {
 	return &server{
 		Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log},
-		buffers: newBuffers(config.Memory, config.Credentials != nil),
+		buffers: newBuffers(config.Memory, config.Credentials != nil), addresses: newAddresses(config.Name, config.Map.Nodes),
 	}
 }
 
@@ -225,10 +226,7 @@ func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) 
 		Marker: event.NewHasher(s.Secret).Marker(), Halt: halt,
 	}
 	if len(s.Join) == 0 {
-		config.Addrs = map[string]string{}
-		for _, n := range s.Map.Nodes {
-			config.Addrs[n.Name] = n.Addr
-		}
+		config.AddrOf = s.addresses.usual
 	}
 	err := host.Await(s.loop, func() (err error) {
 		s.node, err = node.Open(config)

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,21 +17,14 @@ const (
 )
 
 // dial connects to a node, and takes any newer map that it offers.
-func (p *Pool) dial(ctx context.Context, id cluster.NodeID, attempt uint32) (*link.Conn, error) {
-	m, latest := p.welcomed.Load(), p.Map().Node(id)
-	if p.options.Own != nil {
-		m = p.options.Own()
-	}
-	if latest == nil {
+func (p *Pool) dial(ctx context.Context, id cluster.NodeID, attempt int) (*link.Conn, error) {
+	m, addrs := p.Map(), p.routes.of(id)
+	if addrs == nil {
 		return nil, fmt.Errorf("node %d is not in the cluster", id)
 	}
-	node := cmp.Or(m.Node(id), latest)
-	if p.options.Own == nil && attempt%2 == 0 { // the node may have moved since the welcome
-		node = latest
-	}
 	hello := link.NewHello(m, p.options.From, id)
-	hello.ClusterID, hello.Token = p.Map().ID, p.options.Token
-	conn, welcome, err := link.Dial(ctx, node.Addr, p.options.TLS, hello)
+	hello.Token = p.options.Token
+	conn, welcome, err := link.Dial(ctx, addrs[attempt%len(addrs)], p.options.TLS, hello)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +37,6 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, attempt uint32) (*li
 			conn.Close()
 			return nil, cluster.ErrAnother
 		}
-		p.welcomed.CompareAndSwap(m, welcome.Map)
 	}
 	if p.options.From == 0 {
 		p.readOnly.Store(!welcome.MayWrite)
@@ -83,7 +74,7 @@ func (p *Pool) search(ctx context.Context, addr string) error {
 	m, known := welcome.Map, p.Map()
 	if m != nil && !m.Provisional() && m.ID == known.ID && m.Fingerprint == known.Fingerprint && m.Version >= known.Version {
 		p.Adopt(m)
-		p.welcomed.Store(m)
+		p.reroute(welcome.Addrs)
 	}
 	return nil
 }

@@ -13,8 +13,8 @@ func TestANodeDialsItsOwnAddressForAPeerWhateverItWasOffered(t *testing.T) {
 	mapWith := func(addr string) *cluster.Map { return &cluster.Map{Nodes: []cluster.Node{{ID: 2, Addr: addr}}} }
 	p := &Pool{options: Options{From: 1, Own: func() *cluster.Map { return mapWith(ownAddr) }}}
 	p.current.Store(mapWith(offeredAddr))
-	p.welcomed.Store(mapWith(offeredAddr))
-	_, err := p.dial(t.Context(), 2, 2)
+	p.reroute(nil)
+	_, err := p.dial(t.Context(), 2, 1)
 	if bad, ok := errors.AsType[*net.AddrError](err); !ok || bad.Addr != ownAddr {
 		t.Errorf("dialling gave %v", err)
 	}

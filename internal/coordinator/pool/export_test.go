@@ -9,3 +9,6 @@ func (p *Pool) Links(id cluster.NodeID) (count int, up bool) {
 	defer l.mu.Unlock()
 	return len(l.links), l.up[id]
 }
+
+// Linked reports whether the first lane's link to a node has a connection, and has it dial if not.
+func (p *Pool) Linked(id cluster.NodeID) bool { return p.lanes[0].connect(id) }

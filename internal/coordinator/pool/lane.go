@@ -135,7 +135,7 @@ func (l *lane) linkLocked(id cluster.NodeID) *link.Link {
 	}
 	var attempts atomic.Uint32
 	config := link.Config{
-		Dial:         func(ctx context.Context) (*link.Conn, error) { return l.pool.dial(ctx, id, attempts.Add(1)) },
+		Dial:         func(ctx context.Context) (*link.Conn, error) { return l.pool.dial(ctx, id, int(attempts.Add(1)-1)) },
 		Receive:      func(frame []byte) error { return l.coordinator.Receive(id, frame) },
 		Changed:      func(down error) { l.linkChanged(id, down == nil) },
 		HeedRefusals: l.pool.options.From == 0,
@@ -160,7 +160,7 @@ func (l *lane) linkChanged(id cluster.NodeID, up bool) {
 	}
 }
 
-// drop ends the link to a node that has left the cluster. A frame for that node would make a new one.
+// drop ends the link to a node. A frame for that node would make a new one.
 func (l *lane) drop(id cluster.NodeID) {
 	l.mu.Lock()
 	gone := l.links[id]
@@ -177,7 +177,15 @@ func (l *lane) drop(id cluster.NodeID) {
 	}
 	l.mu.Unlock()
 	if current {
-		l.coordinator.LinkUp(id) // as it takes any node to be that it hasn't tried
+		l.coordinator.LinkDown(id) // its frames are lost
+		l.coordinator.LinkUp(id)   // as it takes any node to be that it hasn't tried
+	}
+}
+
+// redial ends the link to a node that has moved, since the machine at its former address may still answer.
+func (l *lane) redial(id cluster.NodeID) {
+	if l.drop(id); l.pool.eager() {
+		l.connect(id)
 	}
 }
 

@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -46,6 +47,18 @@ func TestAPoolFollowsNodesThatMoveOrLeave(t *testing.T) {
 	t.Run("only the addresses given lead to it", func(t *testing.T) {
 		old := changed(m, m.Version, former)
 		expectLinks(t, pool.Options{Addrs: slices.Concat([]string{nowhere}, c.Addrs())}, old, old)
+	})
+	t.Run("the machine at a former address is left, though it answers", func(t *testing.T) {
+		p := pool.New(pool.Options{}, m, first.Hasher())
+		defer p.Close()
+		p.Connect(devtest.Context(t), here.ID)
+		p.Adopt(changed(m, m.Version+1, former))
+		devtest.Eventually(t, func() error {
+			if p.Linked(here.ID) {
+				return errors.New("the link is still up")
+			}
+			return nil
+		})
 	})
 	t.Run("a removed node is no longer dialled", func(t *testing.T) {
 		expectLinks(t, pool.Options{}, changed(m, m.Version, here, cluster.Node{ID: 9, Name: "gone", Addr: nowhere}), changed(m, m.Version+1, here))

@@ -45,7 +45,7 @@ type Pool struct {
 	hasher   *event.Hasher
 	readOnly atomic.Bool // by the latest welcome
 	current  atomic.Pointer[cluster.Map]
-	welcomed atomic.Pointer[cluster.Map] // from a node's welcome, whose addresses follow its settings
+	routes   routes
 	lanes    []*lane
 	queue    queue
 	shares   atomic.Int32
@@ -71,7 +71,7 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 	if welcome.Map == nil || welcome.Map.Features == nil || welcome.Map.Fingerprint != hasher.Fingerprint() {
 		return nil, errors.New("the node's welcome lacks a cluster map that matches its secret")
 	}
-	p := New(options, welcome.Map, hasher)
+	p := start(options, welcome.Map, welcome.Addrs, hasher)
 	p.readOnly.Store(!welcome.MayWrite)
 	return p, nil
 }
@@ -79,9 +79,13 @@ func Dial(ctx context.Context, options Options) (*Pool, error) {
 // New returns a pool for a caller that knows the cluster already, as a node does.
 // A node must pass its later maps to Adopt; any other caller's pool asks for them.
 func New(options Options, m *cluster.Map, hasher *event.Hasher) *Pool {
+	return start(options, m, nil, hasher)
+}
+
+func start(options Options, m *cluster.Map, offered map[cluster.NodeID]string, hasher *event.Hasher) *Pool {
 	p := &Pool{options: options, hasher: hasher, host: realhost.New()}
 	p.current.Store(m)
-	p.welcomed.Store(m)
+	p.routes.update(p.addressMap, offered)
 	if options.Lanes <= 0 {
 		options.Lanes = min(max(thread.Cores()/coresPerLane, 1), maxLanes)
 	}
@@ -137,4 +141,5 @@ func (p *Pool) Adopt(m *cluster.Map) {
 			}
 		}
 	}
+	p.reroute(nil)
 }

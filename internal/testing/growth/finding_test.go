@@ -3,13 +3,11 @@ package growth
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/testing/devcluster"
@@ -170,28 +168,6 @@ func TestAnEmptiedNodeGetsItsIDByItsName(t *testing.T) {
 	awaitCount(t, n, 5)
 }
 
-func TestAChangedAddressIsWrittenIntoTheMap(t *testing.T) {
-	t.Parallel()
-	t.Run("with its folder", func(t *testing.T) { changeAddress(t, (*devcluster.Node).Kill) })
-	t.Run("emptied", func(t *testing.T) { changeAddress(t, func(n *devcluster.Node) { empty(t, n) }) })
-}
-
-func changeAddress(t *testing.T, stop func(*devcluster.Node)) {
-	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
-	joined, moved := join(t, c, ""), c.Nodes[2]
-	stop(moved)
-	giveNewAddress(c, moved)
-	for _, n := range c.Nodes[:2] {
-		n.Kill()
-		must.Succeed(t, os.Remove(n.LogFile))
-		start(t, n)
-		awaitLog(t, n, "serving")
-	}
-	devtest.Restart(t, moved)
-	awaitAddress(t, joined, moved.Addr)
-}
-
 func TestAFormerClustersWriteAheadLogIsRefusedOnceTheClusterIsFound(t *testing.T) {
 	t.Parallel()
 	c := withFormerCluster(t)
@@ -211,99 +187,4 @@ func TestAFormerClustersWriteAheadLogIsRefusedOnceTheClusterIsFound(t *testing.T
 	empty(t, n)
 	start(t, n)
 	awaitCount(t, n, 2)
-}
-
-// The map can't change before the control shard serves, and its joined seats can't serve before they have reached the moved one.
-func TestANodeMayChangeItsAddressWhileAllAreStopped(t *testing.T) {
-	t.Parallel()
-	t.Run("with the newest map", func(t *testing.T) { moveWhileAllAreStopped(t, func(*devcluster.Cluster) {}) })
-	t.Run("having missed a map", func(t *testing.T) {
-		moveWhileAllAreStopped(t, func(c *devcluster.Cluster) {
-			c.Nodes[2].Kill()
-			succeed(t, reach(c, "erase", "card=another", "--yes"))
-		})
-	})
-}
-
-func moveWhileAllAreStopped(t *testing.T, beforeTheStop func(*devcluster.Cluster)) {
-	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
-	record(t, dial(t, c.Nodes[0]), 5)
-	for _, n := range c.Nodes[:2] {
-		successor := join(t, c, "")
-		devtest.Eventually(t, func() error { // it is refused until the last move has been reported
-			if result := devtest.Run(t, reach(c, "node", "drain", n.Name)...); result.Code != 0 {
-				return fmt.Errorf("%s didn't take over: %+v", successor.Name, result)
-			}
-			return nil
-		})
-	}
-	beforeTheStop(c)
-	killAll(c)
-	giveNewAddress(c, c.Nodes[2])
-	for _, n := range slices.Backward(c.Nodes) { // so that it calls the joined nodes before anybody has given it a map
-		must.Succeed(t, os.Remove(n.LogFile))
-		start(t, n)
-		awaitLog(t, n, "serving")
-	}
-	awaitCount(t, c.Nodes[2], 5)
-}
-
-func TestAMachineThatWasGivenUpDoesNotTakeItsAddressBack(t *testing.T) {
-	t.Parallel()
-	c := devtest.Start(t, devcluster.Options{})
-	record(t, dial(t, c.Nodes[0]), 5)
-	joined, n := join(t, c, ""), c.Nodes[2]
-	formerAddr, formerArgv := n.Addr, slices.Clone(n.Argv)
-	n.Kill()
-	replaceFolder(t, n.DataDir+".former", n.DataDir)
-	giveNewAddress(c, n)
-	killAll(c)
-	devtest.Restart(t, c.Nodes...)
-	awaitAddress(t, joined, n.Addr)
-
-	n.Kill()
-	addr, argv := n.Addr, n.Argv
-	replaceFolder(t, n.DataDir+".later", n.DataDir)
-	n.Addr, n.Argv = formerAddr, formerArgv
-	for _, folder := range []string{".later", ".former"} { // the first is a start at a mistaken address
-		replaceFolder(t, n.DataDir, n.DataDir+folder)
-		must.Succeed(t, os.Remove(n.LogFile))
-		start(t, n)
-		awaitLog(t, n, "serving")
-		for range 30 { // it reports every second
-			time.Sleep(100 * time.Millisecond)
-			if result := devtest.Run(t, "status", "--addr", joined.Addr); strings.Contains(result.Stdout, formerAddr) {
-				t.Fatalf("the status is %+v", result)
-			}
-		}
-		if awaitAddress(t, joined, addr); !n.Running() {
-			t.Error("the former machine didn't run throughout")
-		}
-		n.Kill()
-	}
-	replaceFolder(t, n.DataDir, n.DataDir+".later")
-	n.Addr, n.Argv = addr, argv
-	start(t, n)
-	awaitCount(t, n, 5)
-}
-
-func awaitAddress(t *testing.T, asked *devcluster.Node, addr string) {
-	t.Helper()
-	devtest.Eventually(t, func() error {
-		if result := devtest.Run(t, "status", "--addr", asked.Addr); !strings.Contains(result.Stdout, addr) {
-			return fmt.Errorf("the status of %s is %+v", asked.Name, result)
-		}
-		return nil
-	})
-}
-
-// giveNewAddress moves one of the first nodes, in all their flags.
-func giveNewAddress(c *devcluster.Cluster, moved *devcluster.Node) {
-	_, port, _ := net.SplitHostPort(moved.Addr)
-	moved.Addr = net.JoinHostPort("127.0.0.2", port)
-	setFlag(moved, "--listen", moved.Addr)
-	for _, n := range c.Nodes[:3] {
-		setFlag(n, "--peers", peersOf(c.Nodes[:3]...))
-	}
 }

@@ -83,11 +83,14 @@ func (h *Hello) Introductory() bool { return !h.Peer && h.Fingerprint == "" }
 
 // A Welcome answers a Hello.
 type Welcome struct {
-	Refusal  string       `json:"refusal,omitempty"`
-	Removed  bool         `json:"removed,omitempty"` // the refusal is ErrRemoved
-	Map      *cluster.Map `json:"map,omitempty"`     // for a caller whose own is older
-	Secret   []byte       `json:"secret,omitempty"`  // for an introductory hello
-	MayWrite bool         `json:"may_write,omitempty"`
+	Refusal string       `json:"refusal,omitempty"`
+	Removed bool         `json:"removed,omitempty"` // the refusal is ErrRemoved
+	Map     *cluster.Map `json:"map,omitempty"`     // for a caller whose own is older
+	Secret  []byte       `json:"secret,omitempty"`  // for an introductory hello
+	// Addr answers a peer's. Addrs, for an introductory hello, are those that the node uses in place of the map's.
+	Addr     string                    `json:"addr,omitempty"`
+	Addrs    map[cluster.NodeID]string `json:"addrs,omitempty"`
+	MayWrite bool                      `json:"may_write,omitempty"`
 }
 
 // Sender returns the node id in a connection's first bytes, and false if they aren't a preamble.

@@ -129,6 +129,11 @@ func NodeName(state tls.ConnectionState) string {
 	return state.VerifiedChains[0][0].Subject.CommonName
 }
 
+// Covers reports whether callers accept the node's certificate for a host.
+func (c *Credentials) Covers(host string) bool {
+	return c.current.Load().certificate.Leaf.VerifyHostname(host) == nil
+}
+
 // PeerTLS returns the settings with which this node dials others. Any node of the cluster's authority passes,
 // whatever its address: the link's handshake checks that it is the one that was meant.
 func (c *Credentials) PeerTLS() *tls.Config {

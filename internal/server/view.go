@@ -1,0 +1,71 @@
+package server
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/storage/witness"
+)
+
+// A view is the node's map with the addresses that it uses. Only the logged map is ever handed on to be kept.
+type view struct {
+	*cluster.Map
+	digest string       // of all but the addresses
+	logged *cluster.Map // as the control shard has it
+}
+
+// otherAddrs returns the addresses that differ from the logged map's.
+func (v *view) otherAddrs() map[cluster.NodeID]string {
+	addrs := map[cluster.NodeID]string{}
+	for i, n := range v.Nodes {
+		if n.Addr != v.logged.Nodes[i].Addr {
+			addrs[n.ID] = n.Addr
+		}
+	}
+	return addrs
+}
+
+// addressChanged makes the view again, and has the links follow.
+func (s *server) addressChanged() { s.mapChanged(nil) }
+
+// mapChanged ignores a map that a newer one has overtaken.
+func (s *server) mapChanged(m *cluster.Map) {
+	s.viewing.Lock()
+	defer s.viewing.Unlock()
+	old := s.view.Load()
+	if m == nil || old != nil && old.Version > m.Version {
+		m = old.logged
+	}
+	s.addresses.settle(m)
+	shown := *m
+	shown.Nodes = slices.Clone(m.Nodes)
+	var names []string
+	for i, n := range m.Nodes {
+		shown.Nodes[i].Addr, names = s.addresses.toTry(&n)[0], append(names, n.Name)
+	}
+	next := &view{&shown, digest(names, m.Shards, m.Control, m.Features), m}
+	s.view.Store(next)
+	if old = cmp.Or(old, next); old.ID != m.ID {
+		s.claimWitness(m)
+	}
+	s.peers.follow(old.Map, next.Map)
+	if coordinators := s.pool.Load(); coordinators != nil {
+		coordinators.Adopt(next.Map)
+	}
+}
+
+func (s *server) claimWitness(m *cluster.Map) {
+	if err := s.witness.Claim(witness.MemberOf(m.ID, s.id)); err != nil {
+		s.Log.Error("a witness may still vouch for a former folder of this node, which must not be started again", "error", err)
+	}
+}
+
+func digest(parts ...any) string {
+	hash := sha256.New()
+	_ = json.NewEncoder(hash).Encode(parts) // a map's parts always encode
+	return hex.EncodeToString(hash.Sum(nil)[:8])
+}
