@@ -45,14 +45,14 @@ func TestAPoolFollowsNodesThatMoveOrLeave(t *testing.T) {
 		expectLinks(t, pool.Options{}, changed(m, m.Version, former), changed(m, m.Version+1, here))
 	})
 	t.Run("only the addresses given lead to it", func(t *testing.T) {
-		old := changed(m, m.Version, former)
+		old := changed(m, m.Version-1, former)
 		expectLinks(t, pool.Options{Addrs: slices.Concat([]string{nowhere}, c.Addrs())}, old, old)
 	})
 	t.Run("the machine at a former address is left, though it answers", func(t *testing.T) {
 		p := pool.New(pool.Options{}, m, first.Hasher())
 		defer p.Close()
 		p.Connect(devtest.Context(t), here.ID)
-		p.Adopt(changed(m, m.Version+1, former))
+		p.Adopt(changed(m, m.Version+100, former)) // past any that the node has
 		devtest.Eventually(t, func() error {
 			if p.Linked(here.ID) {
 				return errors.New("the link is still up")
