@@ -94,9 +94,7 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		defs = defs.WithoutGaps(now)
 	}
 	defs = defs.WithGaps(note.Gaps, now).WithRestores(note.after(defs.Restores))
-	if defs.Settled = m.Features.Settled; note.Restore != "" {
-		defs.Restored = max(defs.Restored, note.End())
-	}
+	defs.Settled = m.Features.Settled
 	goesOn := note.Again && slices.Contains(m.Features.Restoring, note.Import) // so every coordinator flags all already
 	holdsBack := !goesOn && defs.ReachesInto(note.Gaps, now)
 	next, err := Erase(m, note.Tombstones)

@@ -132,7 +132,7 @@ func (c *Call) divide() {
 	case c.Write:
 		c.scrub(&e)
 		if split = c.Map.Split(room[:0], &e); c.recalling() {
-			split = withShard(split, c.Map.ShardOf(e.Copy.ID()))
+			split = withAllShards(split, c.Map)
 		}
 	default:
 		split = c.Map.SplitFamilies(room[:0], &e, c.Families)

@@ -12,7 +12,7 @@ import (
 )
 
 // An erasure covers events by their time, and an old one that is sent again may be stamped anew. So a write with an identifier
-// that has been erased first asks its shards when they saw its id, and leaves out what was erased since.
+// that has been erased first asks the shards when they saw its id, and leaves out what was erased since.
 // Every shard then gets the same event, whatever it knows itself.
 
 // A recall is that part of a call.
@@ -68,12 +68,16 @@ func (c *Call) recallIfErased(erasures *event.Erasures) {
 
 func (c *Call) recalling() bool { return c.recall != nil && c.recall.asking }
 
-// withShard adds a part that is only asked. A backup's copy has lost its erased keys, and if it had no others, the id's shard has it.
-func withShard(parts []cluster.Part, shard cluster.ShardID) []cluster.Part {
-	if slices.ContainsFunc(parts, func(p cluster.Part) bool { return p.Shard == shard }) {
-		return parts
+// withAllShards adds parts that are only asked. The first copy may be on any one shard: the keys may have changed since,
+// and a backup's or an import's copy lacks some.
+func withAllShards(parts []cluster.Part, m *cluster.Map) []cluster.Part {
+	own := parts
+	for id := range cluster.ShardID(len(m.Shards)) {
+		if !slices.ContainsFunc(own, func(p cluster.Part) bool { return p.Shard == id }) {
+			parts = append(parts, cluster.Part{Shard: id})
+		}
 	}
-	return append(parts, cluster.Part{Shard: shard})
+	return parts
 }
 
 // sentEvent returns what the call's rows hold.
@@ -122,9 +126,9 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 	return in.Err()
 }
 
-// endRecallIfDue ends a recall once a shard has told of a loss, or enough have told of none.
+// endRecallIfDue ends a recall once a shard has told of a loss, or all have told of none.
 func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) bool {
-	if !call.recalling() || call.recall.lost == 0 && !call.heardEnough(now) {
+	if !call.recalling() || call.recall.lost == 0 && slices.ContainsFunc(call.parts, func(p part) bool { return !p.recalled }) {
 		return false
 	}
 	call.recall.asking = false
@@ -132,22 +136,12 @@ func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) bool {
 	return true
 }
 
-// heardEnough does without the shards that have failed or are silent, once one that would store the event has answered.
-// All of those had a plain replay's first copy. But one from a backup may be on any one of them alone.
-func (c *Call) heardEnough(now time.Duration) bool {
-	needsAll := c.Map.Features.MayKeepRestored(c.AsOf)
-	answered := func(p part) bool { return p.recalled && (p.Home || p.Families != 0) }
-	awaited := func(p part) bool {
-		return !p.recalled && (needsAll || p.askedAt != 0 && now-p.askedAt < askSilentAfter)
-	}
-	return slices.ContainsFunc(c.parts, answered) && !slices.ContainsFunc(c.parts, awaited)
-}
-
 // reviewRecall comes before a retry. The map may have brought a tombstone since the call started.
 func (c *Coordinator) reviewRecall(call *Call, now time.Duration) {
 	if call.recall != nil {
-		c.endRecallIfDue(call, now)
-	} else if call.recallIfErased(c.tombstones.Load().index); call.recalling() {
+		return
+	}
+	if call.recallIfErased(c.tombstones.Load().index); call.recalling() {
 		c.divideAgain(call, now)
 	}
 }

@@ -41,11 +41,6 @@ func (s *Set) WithRestores(r Restores) *Set {
 	return changed.clone()
 }
 
-// MayKeepRestored reports whether the log may still have events from a backup. Earlier releases didn't note their restores.
-func (s *Set) MayKeepRestored(now int64) bool {
-	return max(s.Restored, s.Respelled) > max(0, now-s.Retention())
-}
-
 // LacksBackupRows reports whether some window reaches into a backup that isn't known to have been restored whole.
 func (s *Set) LacksBackupRows(now int64) bool {
 	return len(s.Restoring) > 0 ||

@@ -26,8 +26,6 @@ type Set struct {
 	// FieldsByType has the gaps that Additions can't hold, as in Gaps.
 	FieldsByType TimesByType `json:"fields_by_type,omitempty"`
 	Restores
-	// Restored is the time before which events may have come from a backup, or zero.
-	Restored int64 `json:"restored_ms,omitempty"`
 	// Backfilling says that shards have yet to stop taking events under earlier versions,
 	// and to replay their logs for new families.
 	Backfilling bool  `json:"backfilling,omitempty"`

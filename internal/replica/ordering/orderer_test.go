@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
@@ -40,11 +41,16 @@ type replica struct {
 
 func newPair(t *testing.T) (leader, follower *replica) {
 	t.Helper()
+	return newPairOn(t, func(h *simhost.Host) host.Loop { return h })
+}
+
+func newPairOn(t *testing.T, loop func(*simhost.Host) host.Loop) (leader, follower *replica) {
+	t.Helper()
 	scheduler := simhost.New(1)
 	leader, follower = new(replica), new(replica)
 	leader.peer, follower.peer = follower, leader
 	for i, r := range []*replica{leader, follower} {
-		h := scheduler.NewHost()
+		h := loop(scheduler.NewHost())
 		r.Scheduler, r.held, r.indexOf = scheduler, map[wire.FrameID]*Write{}, map[wire.FrameID]uint64{}
 		r.Orderer = New(&core.Core{Self: cluster.NodeID(i + 1), Host: h, Node: node{r}, Defs: new(feature.Set)}, r)
 		log := must.Get(shardlog.Open(simfs.New(1), "log", shardlog.Options{}))
@@ -223,4 +229,48 @@ func TestANewLeaderDoesNotProposeWhatItsLogHas(t *testing.T) {
 	follower.RunUntil(follower.Group.Leading, commitWithin)
 	follower.Tick()
 	follower.expectLog(t, commitWithin, []uint64{1})
+}
+
+// A slowLoop has long rounds. What an entry costs in them is that each look at the clock takes a while.
+type slowLoop struct {
+	*simhost.Host
+	spent time.Duration // in this turn
+}
+
+const slowRound = 100 * time.Millisecond
+
+func (l *slowLoop) Now() time.Duration {
+	l.spent += 200 * time.Microsecond
+	return l.Host.Now() + l.spent
+}
+
+func (l *slowLoop) TurnEnds() time.Duration { return l.Host.Now() + slowRound/2 }
+
+func (l *slowLoop) NewTask(_ int, run func()) host.Task { return &slowTask{loop: l, run: run} }
+
+type slowTask struct {
+	loop  *slowLoop
+	run   func()
+	woken bool
+}
+
+func (t *slowTask) Wake() {
+	if !t.woken {
+		t.woken = true
+		t.loop.After(slowRound, func() {
+			t.woken, t.loop.spent = false, 0
+			t.run()
+		})
+	}
+}
+
+func TestALongRoundLogsMoreThanOneEntry(t *testing.T) {
+	const entries = 60
+	leader, _ := newPairOn(t, func(h *simhost.Host) host.Loop { return &slowLoop{Host: h} })
+	for number := range entries * entryBytes / (len(row) + frameRoom) {
+		leader.hold(uint64(number))
+	}
+	if leader.Run(entries * slowRound / 3); leader.Rows() != 0 {
+		t.Errorf("%d entries are logged, and %d rows are left", len(leader.entries), leader.Rows())
+	}
 }

@@ -421,7 +421,7 @@ func TestAnErasedEventThatIsSentAgainWithoutItsTimeStaysErased(t *testing.T) {
 	})
 }
 
-func TestOneShardTellsAReplayFromANewEventWhileTheOtherIsDown(t *testing.T) {
+func TestOneShardTellsOfAReplayButNotOfANewEventWhileTheOtherIsDown(t *testing.T) {
 	w := calmWorld(t, 6, 2)
 	x := newErasure(w)
 	x.erase()
@@ -439,20 +439,23 @@ func TestOneShardTellsAReplayFromANewEventWhileTheOtherIsDown(t *testing.T) {
 		w.machines[id-1].kill()
 	}
 	w.Run(2 * time.Second)
-	send := func(amount, deviceSpend int64, outcome answer.Outcome) {
+	send := func(amount int64, deviceSpend answer.Value, outcome answer.Outcome) {
 		r, done := new(request), false
 		b, head := x.payment(x.card, amount)
 		r.Map, r.Write, r.Timeout, r.Done, head.Time = layout, true, time.Second, func() { done = true }, w.Wall()
 		w.traffic.encode(r, b, head)
 		newCaller(w).coordinator.Submit(&r.Call)
 		w.mustAwait("the answer", func() bool { return done })
-		if got := r.Values.At(featuresPerKey + spend); r.Outcome != outcome || got != (answer.Value{Status: answer.OK, Value: deviceSpend}) {
+		if got := r.Values.At(featuresPerKey + spend); r.Outcome != outcome || got.Status != deviceSpend.Status || got.Value != deviceSpend.Value {
 			t.Errorf("payment %d is %s, and its device has %+v", amount, r.Outcome, got)
 		}
 	}
-	send(1, 63, answer.Stored) // without the card, it doesn't need the card's shard
-	send(64, 127, answer.Unknown)
+	send(1, answer.Value{Status: answer.OK, Value: 63}, answer.Stored) // without the card, it doesn't need the card's shard
+	// The other shard may have the only copy of any id.
+	send(64, answer.Value{Status: answer.Stale, Value: 127}, answer.Refused)
 	w.awaitHealth("after the outage")
 	w.examiner.heal()
-	x.expect("after the outage", 64, 127, 2)
+	x.expect("after the outage", 0, 63, 1)
+	send(64, answer.Value{Status: answer.OK, Value: 127}, answer.Stored)
+	x.expect("after the retry", 64, 127, 2)
 }

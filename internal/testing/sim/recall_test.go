@@ -2,10 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -98,25 +98,6 @@ func (x *erasure) returned() error {
 	return nil
 }
 
-// noteRestore tells the cluster of a whole backup that has no event after some time, and accepts the loss of later ones.
-func (x *erasure) noteRestore(end int64) {
-	for _, completes := range []bool{false, true} {
-		note, now := control.Note{Gaps: x.newestMap().Features.GapsOfAll(end), Restore: control.RestoreWhole}, x.Wall()
-		x.mustAwait("the note", func() bool {
-			m, version := x.newestMap(), uint32(0)
-			if completes {
-				note, version = control.Note{}, m.Features.Version
-			}
-			next, err := control.TakeNote(m, note, version, now)
-			if next != nil {
-				_ = x.machines[0].node.ProposeMap(next) // like any proposal, it may be lost
-			}
-			return next == nil && err == nil
-		})
-	}
-	x.awaitHealth("after the restore")
-}
-
 // payOnce makes one call with the card.
 func (x *erasure) payOnce(id string, timeout time.Duration) *request {
 	r, done := new(request), false
@@ -143,7 +124,6 @@ func TestARestoredEventStaysErasedWhileItsOnlyShardIsAway(t *testing.T) {
 	x.awaitOffDisk()
 	id, ofID, _ := x.splitByID()
 	x.restoreWithoutCard(t, id)
-	x.noteRestore(x.Wall())
 	expectRefused := func(when string) {
 		r := x.payOnce(id, time.Second)
 		if got := r.Values.At(spend); r.Outcome != answer.Refused || got.Status != answer.Stale || got.Value != 1 {
@@ -160,24 +140,6 @@ func TestARestoredEventStaysErasedWhileItsOnlyShardIsAway(t *testing.T) {
 	x.traffic.exchange(x.cardPayment(id, x.Wall()))
 	if err := x.returned(); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestAnIdentifierThatComesBackNeedsItsIDsShardOnlyWhileRestoredEventsAreKept(t *testing.T) {
-	t.Parallel()
-	for _, restored := range []bool{false, true} {
-		x := newErasure(calmWorld(t, 6, 2))
-		x.erase()
-		x.awaitOffDisk()
-		if restored {
-			x.noteRestore(x.Wall() - x.newestMap().Features.Retention() - feature.Minute)
-		}
-		id, ofID, _ := x.splitByID()
-		x.killMajority(ofID)
-		if r := x.payOnce(id, time.Second); r.Outcome != answer.Stored {
-			t.Errorf("restored long ago: %v. A new event is %s", restored, r.Outcome)
-		}
-		x.awaitHealth("after the outage")
 	}
 }
 
@@ -212,5 +174,30 @@ func TestANodeWhoseMapLacksATombstoneStoresNoReplay(t *testing.T) {
 	const forNoShard = 0 // as a map is
 	if err := replayPastALaggard(t, raftMessage, forNoShard); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAReplayStaysErasedAfterItsKeysHaveChanged(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 3, 8))
+	ids := []string{"a", "b", "c", "d"}
+	for _, id := range ids {
+		x.traffic.exchange(x.cardPayment(id, x.began))
+	}
+	x.erase()
+	x.awaitOffDisk()
+	for repeats := 2; repeats <= 3; repeats++ { // each makes other keys, on other shards
+		wanted := x.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By[:1], repeats) })
+		x.mustAwait("the change", func() bool {
+			x.operator.applyFeatures(wanted)
+			return x.newestMap().LatestFeatures().Matches(wanted)
+		})
+		x.operator.awaitRollout()
+		for _, id := range ids {
+			x.payOnce(id, time.Second)
+		}
+		if x.awaitHealth("after the replays"); x.holders(x.card) != nil {
+			t.Fatalf("the hash is in %v", x.holders(x.card))
+		}
 	}
 }
