@@ -13,7 +13,7 @@
 | Have the coordinator ask first | Chosen. All shards get one event, and the log stays the only truth |
 
 **Fix.** A write with an identifier that was erased before its time, and within the time that logs are kept, first sends a frame of the new kind *recall*. A covered answer says when the shard first saw the id.
-The coordinator drops the fields that were erased since, and writes the rest. It waits for all the event's shards, but for those that fail, since any of them had a plain replay's first copy.
+The coordinator drops the fields that were erased since, and writes the rest. At first it asked only the event's shards, and did without those that failed.
 
 A caller that was cut off during the erasure, as one with a queue to replay may well have been, lacks the tombstone. So a replica declines such a row from a caller whose map is older than its node's, and the retry asks.
 
@@ -23,4 +23,4 @@ The replay's reply has `erasing` for the erased key's features.
 **What it doesn't cover.** An import gives every row a time, and one that is dated after the erasure is a new event.
 Testers found two more ways: [a replica that lags](s2-erase-1-lagging-replica-stored-replay.md) and [a restore](s2-erase-2-replay-after-restore.md).
 
-**Tests.** `sim.AnErasedEventThatIsSentAgainWithoutItsTimeStaysErased`, whose callers start with an old map, `sim.OneShardTellsAReplayFromANewEventWhileTheOtherIsDown` and `velocity.AnErasedCardStaysGone`. They replace a test of the counters alone, which never see such a copy now.
+**Tests.** `sim.AnErasedEventThatIsSentAgainWithoutItsTimeStaysErased`, whose callers start with an old map, `sim.OneShardTellsOfAReplayButNotOfANewEventWhileTheOtherIsDown` and `velocity.AnErasedCardStaysGone`. They replace a test of the counters alone, which never see such a copy now.

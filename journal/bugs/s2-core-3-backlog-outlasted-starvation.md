@@ -21,13 +21,14 @@ With this too, the patrol fell to a tenth of a node or less, but the script pass
 ## Why so few rows took so long
 
 The profile misled us: the counters' jobs were the largest part of it, but the log wasn't waiting for them, and the stream had room. A line from each replica every 2 s,
-with its term, indexes and queues, showed three causes. All come from rounds of the loop that take 200 to 500 ms.
+with its term, indexes and queues, showed four causes. All come from rounds of the loop that take 200 to 500 ms.
 
 | cause | seen | state |
 | --- | --- | --- |
 | With three cores or fewer the loop counts, and counted 16 KiB a round however much the round had taken in. Answers and the log's rows waited in that queue, which declines nothing below 16 MiB | 1.6 MB unfinished and growing. Followers applied next to nothing, so the leader committed nothing for 25 s | fixed: a round counts all that has been issued |
 | A new leader proposed all its unlogged writes before it had applied its predecessors' entries | up to 7,800 frames applied a second time in 2 s | fixed: it first applies its term's opening entry |
-| 200 ms of silence, or any write older than 3 s, replaces a leader, and nothing slows that down when each leader fares alike | 40 terms in 40 s, and no entry applied for over 20 s | open |
+| 200 ms of silence, or any write older than 3 s, replaces a leader, and nothing slows that down when each leader fares alike | 40 terms in 40 s, and no entry applied for over 20 s | fixed: hesitant elections |
+| A round applied for 100 µs and proposed one entry, however long the rest of it took | five rounds a second, each applying one or two entries, with 1 MB unapplied throughout | fixed: both go on for as long as the round spent on what came in |
 
 The backlog was within its bound of 4 MiB for a shard, so admitting it broke no rule.
 
@@ -43,9 +44,18 @@ The backlog was within its bound of 4 MiB for a shard, so admitting it broke no 
 One of those three had ended its load by 135 s, so its verdict counts no writes. A fourth recovered by 121 s, and fell behind again while a compiler shared its cores.
 With hesitant elections, a reason must last twice as long for each term that hasn't ended the backlog, and a leader is stuck only if the oldest write stays the same for 3 s.
 
-**Cost.** After an election, frames reach the log one commit later. With three cores or fewer, a burst makes one long round in place of many short ones. Neither was timed.
+The hesitation ends at 3.2 s, so that two elections fit in the 10 s after which voters resume.
 
-**Tests.** `counters.WorkersOnTheLoopKeepUpWithLongRounds` and `ordering.ANewLeaderDoesNotProposeWhatItsLogHas` failed before.
-`sim.KnownBugStarvedReplicasReplaceEachLeaderBeforeItHasCaughtUp` shows the open cause: a write waits 5.4 s for the log, and 2.3 s with hesitant elections.
+**That wasn't the end.** We took hesitant elections for the last cause. On a busier machine the script then failed in 3 runs of 5, and a profile was flat: the stream, the collector and the loop had a third each.
+That looked like plain lack of CPU, and we nearly left it there. The same line from each replica showed that the log moved by rounds, and not by time.
 
-**Not looked into.** A long round still applies and proposes about one entry. A resent id's older copies are read from whole log entries, which took a quarter of the nodes' CPU in the script's last half minute.
+The first idea was a turn as long as the task had waited. With many replicas on a node, each one's wait includes the others' turns, so the rounds would grow without bound. All tasks share one deadline instead.
+With that the script passed 3 runs of 3. Within 5 s of the starvation's end one stored 1,861 writes and left 198 `unknown`, where the failing runs stored at most 876.
+
+**Cost.** After an election, frames reach the log one commit later. With three cores or fewer, a burst makes one long round in place of many short ones. A round with a backlog is up to twice as long.
+
+**Tests.** `counters.WorkersOnTheLoopKeepUpWithLongRounds`, `ordering.ANewLeaderDoesNotProposeWhatItsLogHas` and `sim.StarvedReplicasLetALeaderCatchUp` failed before. In the last, a write waited 5.4 s for the log, and now waits 2.3 s.
+`ordering.ALongRoundLogsMoreThanOneEntry` fails without either half of the last fix.
+
+**What is left.** These five nodes use all four cores until the stream and a backfill have caught up, and two of those runs still had 39 and 44% of their writes `unknown` 20 to 35 s later.
+A resent id's older copies are read from whole log entries, which is about a tenth of that CPU. That is work on speed.

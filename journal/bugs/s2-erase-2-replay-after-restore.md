@@ -11,18 +11,21 @@
 **A trap.** A recall does without silent shards once any has answered. With only the shard added, its "never seen" ended the recall while the key's shard was paused, and the identifier returned in a cluster that was never restored. That answer now ends a recall only if it tells of a loss.
 
 **A second step.** In a restored cluster, the first copy may be on one shard alone. If that was down or silent for 400 ms while the erased key's shard answered, the replay was still stored whole.
-The definitions now keep the time of the last restore. While the log reaches back to it, a recall that has heard of no loss needs every shard that it asked. An upgrade counts as a restore, since earlier releases noted none.
+So the definitions kept the time of the last restore, and while the log reached back to it, a recall needed every shard that it asked.
+
+**A third (s3-operator-2).** Within the hour a tester brought the identifier back with no fault and no restore: erase an email, change a feature's key from `[email, merchant]` to `[email]`, and replay. The email read `ok` 12 to 14 of 20.
+The first copy was on the dropped key's shard, and the backfill gave the new key no row, as the field was gone. An imported event that is too old for a key isn't on that key's shard either.
+
+Three exceptions showed that "the event's shards had its first copy" is no rule. **A recall now asks every shard, and needs them all** unless one tells of a loss. The id's shard, the time of the restore and the 400 ms are gone.
 
 | option | why not |
 | --- | --- |
-| Only after backups that have tombstones | A part without its note lacks erased fields too, and a restored event that is older than a key's windows isn't on that key's shard |
-| In every cluster | A shard that has none of an event's keys would stop it, where that shard can't have the only copy |
-| Have the backup say where the erased key was | That is a trace of the key |
+| All shards only after a restore or a change of features | That is nearly every cluster, and leaves out plain imports |
+| Have the backup or the backfill say where the erased key was | That is a trace of the key |
 
 **Another bug on the way.** A replica sent nothing for a frame that is only to be scored and has no keys. Its coordinator took the nodes for silent, and so sent them only more such frames. They now get an empty reply.
 
-**Cost.** A write with an identifier that was erased asks up to one more shard, and waits up to 400 ms if that one is silent.
-For the log's retention after a restore or an upgrade, it is `refused` while one of the shards is away, and the others give it `stale` values. Before, it was `stored` or `unknown`, with `ok` values.
+**Cost.** For the log's retention after its erasure, each event with the identifier asks every shard. While any is down it is `refused`, and the others give it `stale` values. Before, it was `stored` or `unknown`, with `ok` values.
 
-**Tests.** `sim.ARestoredEventThatLostItsOnlyKeyStaysErased` and `sim.ARestoredEventStaysErasedWhileItsOnlyShardIsAway` failed before. `sim.ARecallWaitsForAKeysShardThoughTheIDsHasAnswered` failed with the trap, and without the empty reply.
-`sim.AnIdentifierThatComesBackNeedsItsIDsShardOnlyWhileRestoredEventsAreKept` holds the cost's bounds.
+**Tests.** `sim.ARestoredEventThatLostItsOnlyKeyStaysErased`, `sim.ARestoredEventStaysErasedWhileItsOnlyShardIsAway` and `sim.AReplayStaysErasedAfterItsKeysHaveChanged` failed before. `sim.ARecallWaitsForAKeysShardThoughTheIDsHasAnswered` failed with the trap, and without the empty reply.
+`sim.OneShardTellsOfAReplayButNotOfANewEventWhileTheOtherIsDown` replaces a test which demanded that one shard's "never seen" be enough. It now demands a refusal that stores nothing, and that the retry counts.

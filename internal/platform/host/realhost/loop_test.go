@@ -161,3 +161,19 @@ func TestLongJobsHoldUpNoOthers(t *testing.T) {
 	}
 	short.Wait()
 }
+
+func TestTasksHaveAsMuchOfARoundAsWhatCameIn(t *testing.T) {
+	const intake = 20 * time.Millisecond
+	l := startLoop(t, 2)
+	var intakeEnded time.Duration
+	turn := make(chan time.Duration)
+	task := l.NewTask(host.OnLoop, func() { turn <- l.TurnEnds() - intakeEnded })
+	l.After(0, func() {
+		time.Sleep(intake)
+		intakeEnded = l.Now()
+		task.Wake()
+	})
+	if got := <-turn; got < intake {
+		t.Errorf("they have %v", got)
+	}
+}
