@@ -35,13 +35,14 @@ const description = `Velocity stores an event and returns its sliding-window cou
 Start with "velocity dev". Most flags can also come from the environment (--data-dir is VELOCITY_DATA_DIR) or from --config.`
 
 func newParser(options ...kong.Option) *kong.Kong {
+	settings := &fallbacks{}
 	return kong.Must(&root{}, append(options,
 		kong.Name("velocity"),
 		kong.Description(description),
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeText)),
 		kong.DefaultEnvars("VELOCITY"),
-		kong.Resolvers(kong.ResolverFunc(packagedDefault)),
-		kong.Configuration(loadSettings),
+		kong.Resolvers(settings),
+		kong.Configuration(settings.load),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"version": "velocity " + buildVersion()},
 	)...)

@@ -17,13 +17,7 @@ import (
 )
 
 func parseServe(t *testing.T, settings string, args ...string) (*serveCommand, error) {
-	file := filepath.Join(t.TempDir(), "node.yaml")
-	must.Succeed(t, os.WriteFile(file, []byte(settings), 0o600))
-	parsed, err := newParser().Parse(append([]string{"serve", "--config", file}, args...))
-	if err != nil {
-		return nil, err
-	}
-	return parsed.Selected().Target.Addr().Interface().(*serveCommand), nil
+	return parseWith[serveCommand](t, settings, append([]string{"serve"}, args...)...)
 }
 
 func TestFlagsBeatTheEnvironmentWhichBeatsTheFile(t *testing.T) {
