@@ -145,9 +145,9 @@ func (d *Decoder) member(key string) (err error) {
 	case "time":
 		d.event.Time, err = d.time()
 	case "hashed":
-		d.provenance.Fingerprint, err = d.text(key)
+		d.provenance.Fingerprint, err = d.optionalText(key)
 	case "export_note":
-		d.provenance.Note, err = d.text(key)
+		d.provenance.Note, err = d.optionalText(key)
 	case "fields":
 		err = d.each('{', key, d.field)
 	case "features":
@@ -247,6 +247,15 @@ func (d *Decoder) text(key string) (string, error) {
 	}
 	text, _ := unquote(raw) // with escapes left in, it names nothing
 	return text, nil
+}
+
+// optionalText takes null for an empty string.
+func (d *Decoder) optionalText(key string) (string, error) {
+	if d.tokens.PeekKind() != 'n' {
+		return d.text(key)
+	}
+	_, err := d.value()
+	return "", err
 }
 
 // value returns the next value as it was written.

@@ -34,10 +34,13 @@ func (n *notedRows) add(e *event.Event) error {
 	return n.event.Decode(n.held)
 }
 
-// finish writes the last row, whose note has the total. Without events, only tombstones are worth a row.
+// finish writes the last row, whose note has the total. Without events, only tombstones are worth a row,
+// but Parquet has room for the note elsewhere.
 func (n *notedRows) finish() (err error) {
 	if n.note.Total = &n.total; n.total.Rows > 0 || n.note.Tombstones.Len() > 0 {
 		err = n.write(true)
+	} else if file, isParquet := n.rows.(*eventParquet); isParquet {
+		file.noteInFooter(n.encodedNote())
 	}
 	return errors.Join(err, n.rows.close())
 }
@@ -48,7 +51,12 @@ func (n *notedRows) write(noted bool) error {
 		row.event = &n.event
 	}
 	if noted {
-		row.note, _ = json.Marshal(n.note) // it holds only names, numbers and bytes
+		row.note = n.encodedNote()
 	}
 	return n.rows.write(row)
+}
+
+func (n *notedRows) encodedNote() []byte {
+	note, _ := json.Marshal(n.note) // it holds only names, numbers and bytes
+	return note
 }

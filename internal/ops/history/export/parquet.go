@@ -31,7 +31,7 @@ func (p bucketParquet) close() error { return p.writer.Close() }
 // eventParquet writes events in the shape of their JSON: the fields are a group of optional columns.
 type eventParquet struct {
 	out    io.Writer
-	writer *parquet.GenericWriter[any] // nil until the first row
+	writer *parquet.GenericWriter[any] // nil until the first row, or the note in its place
 	layout *cluster.Map
 
 	id, eventType, time, hashed, note int   // column numbers
@@ -122,9 +122,11 @@ func (p *eventParquet) setEvent(e *event.Event) {
 	}
 }
 
-func (p *eventParquet) close() error {
-	if p.writer == nil {
-		p.begin(false)
-	}
-	return p.writer.Close()
+// noteInFooter is for the file without rows.
+func (p *eventParquet) noteInFooter(note []byte) {
+	p.begin(false)
+	p.writer.SetKeyValueMetadata("hashed", p.layout.Fingerprint)
+	p.writer.SetKeyValueMetadata("export_note", string(note))
 }
+
+func (p *eventParquet) close() error { return p.writer.Close() }

@@ -18,7 +18,7 @@ type input struct {
 	info        fs.FileInfo // nil for a pipe, which can be read only once
 	start       event.Hash  // of its first rows, once they have been read
 	empty       bool
-	emptyExport bool // in Parquet, which shows by its columns
+	emptyExport bool // in Parquet, which shows by its columns even without a note
 }
 
 // inspect checks that a file can be opened and has a usable header.

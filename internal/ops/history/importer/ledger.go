@@ -51,7 +51,7 @@ func openLedger(r *run) (*ledger, error) {
 		if in.empty {
 			book.note(in.Path + " has no rows")
 		}
-		if in.emptyExport {
+		if in.emptyExport && r.Empty != EmptyIsSkipped {
 			book.add(provenance{Origin: unnamedExport})
 		}
 	}

@@ -39,7 +39,11 @@ func (r *run) checkRenames(ctx context.Context) error {
 
 // columnsOf returns the columns of a file's first header or, with whole, of all its headers.
 func columnsOf(ctx context.Context, in input, o source.Options, whole bool) ([]source.Column, error) {
-	file, err := in.Look(o)
+	open := in.Glance
+	if whole {
+		open = in.Look
+	}
+	file, err := open(o)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +70,7 @@ func noteFor(exported transfer.ExportNote, defs *feature.Set, o source.Options) 
 	var changed []string
 	tombstones := exported.Tombstones
 	for _, from := range slices.Sorted(maps.Keys(exported.Kinds)) {
-		role, _ := o.Role(from)
+		role, _ := o.FieldRole(from)
 		if role < 0 || o.Name(role) == from {
 			continue
 		}
@@ -81,7 +85,7 @@ func noteFor(exported transfer.ExportNote, defs *feature.Set, o source.Options) 
 		tombstones = slices.Concat(tombstones, exported.Tombstones.Renamed(from, to))
 	}
 	exported.Tombstones = tombstones
-	return exported.For(defs, func(field string) bool { return o.Ignores(field) || slices.Contains(changed, field) }), nil
+	return exported.For(defs, func(field string) bool { return o.IgnoresField(field) || slices.Contains(changed, field) }), nil
 }
 
 // isHashed takes a field's kind, or nothing for no field.

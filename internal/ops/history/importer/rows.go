@@ -89,7 +89,7 @@ func (r *rowReader) readJSON(line []byte) error {
 	parsed, from, err := r.json.Import(line)
 	r.event, r.from = *parsed, from
 	if o := &r.reading.Source; len(o.Ignore) > 0 {
-		r.event.Fields = slices.DeleteFunc(r.event.Fields, func(f intake.Field) bool { return o.Ignores(f.Name()) })
+		r.event.Fields = slices.DeleteFunc(r.event.Fields, func(f intake.Field) bool { return o.IgnoresField(f.Name()) })
 	}
 	if from.Fingerprint != "" && r.encoding != "" && !strings.HasPrefix(r.encoding, source.UTF16) {
 		return errRecodedExport

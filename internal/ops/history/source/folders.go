@@ -19,23 +19,22 @@ type Folder struct {
 	Value string
 }
 
-// folders returns the columns in a file's path. Of two with one role, the inner counts.
-func (o Options) folders(path string) (found []Folder, err error) {
-	all, err := o.allFolders(path)
+// withValues returns the folders that give a file's rows a value. Of two with one role, the inner counts.
+func withValues(all []Folder) (found []Folder) {
 	for _, f := range all {
 		if f.Value != noPartition && !hasFolder(found, f.Role) {
 			found = append(found, f)
 		}
 	}
-	return found, err
+	return found
 }
 
 // NotePartitions takes the paths of all the command's files, so that an option which one folder needs passes for its neighbours too.
 func (o *Options) NotePartitions(paths []string) {
 	seen := map[Folder]bool{}
 	for _, path := range paths {
-		found, _ := o.folders(path) // opening the file reports that
-		for _, f := range found {
+		found, _ := o.allFolders(path) // opening the file reports that
+		for _, f := range withValues(found) {
 			if !seen[f] {
 				seen[f], o.partitions = true, append(o.partitions, f)
 			}
@@ -44,13 +43,12 @@ func (o *Options) NotePartitions(paths []string) {
 }
 
 // tableOf returns the folders of the file being read, and the command's others of the same columns.
-func (o Options) tableOf(path string) []Folder {
-	own, _ := o.allFolders(path) // opening the file reports that
+func (o Options) tableOf(own []Folder) []Folder {
 	others := slices.DeleteFunc(slices.Clone(o.partitions), func(f Folder) bool { return !hasFolder(own, f.Role) })
-	return append(others, o.Folders...)
+	return append(others, own...)
 }
 
-// allFolders goes from the inner to the outer.
+// allFolders returns the columns in a path, from the inner to the outer.
 func (o Options) allFolders(path string) (found []Folder, err error) {
 	if path == Stdin {
 		return nil, nil

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
@@ -14,18 +15,31 @@ import (
 type Input struct {
 	Path string
 
-	held  *os.File // standard input or a named pipe; a file is opened anew each time
-	start int64    // of standard input that is a file
-	seen  *spool   // what a look has taken from a pipe
+	held  *os.File  // standard input or a named pipe; a file is opened anew each time
+	start int64     // of standard input that is a file
+	seen  *spool    // what a look has taken from a pipe
+	pipe  io.Reader // what comes after that
 }
 
+// A reading says what becomes of the bytes that it takes from a pipe.
+type reading int
+
+const (
+	glance  reading = iota // they stay in memory
+	look                   // they go to a spool
+	forGood                // they are gone
+)
+
+// Glance is Look for a caller that needs only the header.
+func (in *Input) Glance(o Options) (*File, error) { return in.open(o, glance) }
+
 // Look opens the input for a reading that Open can repeat.
-func (in *Input) Look(o Options) (*File, error) { return in.open(o, true) }
+func (in *Input) Look(o Options) (*File, error) { return in.open(o, look) }
 
 // Open tells the input's format and compression from its content, and reads its header.
-func (in *Input) Open(o Options) (*File, error) { return in.open(o, false) }
+func (in *Input) Open(o Options) (*File, error) { return in.open(o, forGood) }
 
-func (in *Input) open(o Options, looking bool) (_ *File, err error) {
+func (in *Input) open(o Options, how reading) (_ *File, err error) {
 	f := &File{}
 	defer func() {
 		if err != nil {
@@ -33,30 +47,26 @@ func (in *Input) open(o Options, looking bool) (_ *File, err error) {
 			err = fmt.Errorf("%s: %w", in.Path, err)
 		}
 	}()
-	if o.Folders, err = o.folders(in.Path); err != nil {
+	if f.inPath, err = o.allFolders(in.Path); err != nil {
 		return nil, err
 	}
-	raw, err := in.rewind(f, looking)
+	raw, err := in.rewind(f, how)
 	if err != nil {
 		return nil, err
 	}
-	f.folders = o.Folders
+	f.folders = withValues(f.inPath)
+	o.Folders = f.folders
 	if f.rows, err = f.detect(raw, o); err != nil {
 		return nil, err
 	}
-	return f, f.checkOptions(o, o.tableOf(in.Path))
+	return f, f.checkOptions(o, o.tableOf(f.inPath))
 }
 
 // rewind returns the input's bytes from their start, and gives f what it must close.
-func (in *Input) rewind(f *File, looking bool) (io.Reader, error) {
+func (in *Input) rewind(f *File, how reading) (io.Reader, error) {
 	switch {
-	case in.seen != nil && in.seen.failure != nil:
-		return nil, in.seen.failure
-	case in.seen != nil && looking:
-		return io.MultiReader(in.seen.reader(), io.TeeReader(in.held, in.seen)), nil
-	case in.seen != nil:
-		f.closers = append(f.closers, in.seen.file, in.held)
-		return io.MultiReader(in.seen.reader(), in.held), nil
+	case in.pipe != nil:
+		return in.rewindPipe(f, how)
 	case in.held != nil:
 		_, err := in.held.Seek(in.start, io.SeekStart)
 		return in.held, err
@@ -70,19 +80,40 @@ func (in *Input) rewind(f *File, looking bool) (io.Reader, error) {
 	}
 	info, err := file.Stat()
 	switch {
-	case err == nil && looking && !info.Mode().IsRegular():
-		in.held = file
-		if in.seen, err = newSpool(); err != nil {
-			return nil, err
-		}
-		return io.TeeReader(file, in.seen), nil
-	case err == nil && looking && in.Path == Stdin:
+	case err == nil && how != forGood && !info.Mode().IsRegular():
+		in.held, in.pipe = file, file
+		return in.rewindPipe(f, how)
+	case err == nil && how != forGood && in.Path == Stdin:
 		in.held = file
 		in.start, err = file.Seek(0, io.SeekCurrent)
 	case in.Path != Stdin:
 		f.closers = append(f.closers, file)
 	}
 	return file, err
+}
+
+func (in *Input) rewindPipe(f *File, how reading) (_ io.Reader, err error) {
+	if in.seen == nil && how == look {
+		if in.seen, err = newSpool(); err != nil {
+			return nil, err
+		}
+	}
+	rest := in.pipe
+	switch how {
+	case glance:
+		taken := new(bytes.Buffer)
+		rest, in.pipe = io.TeeReader(rest, taken), io.MultiReader(taken, rest)
+	case look:
+		rest = io.TeeReader(rest, in.seen)
+	case forGood:
+		f.closers = append(f.closers, in.held)
+	}
+	if in.seen == nil {
+		return rest, nil
+	} else if how == forGood {
+		f.closers = append(f.closers, in.seen.file)
+	}
+	return io.MultiReader(in.seen.reader(), rest), in.seen.failure
 }
 
 // A spool keeps bytes in a temporary file without a name. They may be raw identifiers, so they are encrypted under a key

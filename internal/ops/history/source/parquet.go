@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ type parquetReader struct {
 	groups  []parquet.RowGroup // those not yet begun
 	left    int64              // rows in the current group
 	read    int64
+	footer  []Row // the note of an export without rows, until it has been read
 }
 
 type columnReader struct {
@@ -75,10 +77,7 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 		if leaf.MaxRepetitionLevel > 0 || strings.Join(paths[i], ".") != column.Name {
 			return nil, fmt.Errorf("the column %q holds lists, maps or records, not one value a row", column.Name)
 		}
-		if _, half := leaves[i].LogicalType.Value.(*format.Float16Type); half { // the library shows it as two bytes
-			return nil, fmt.Errorf("the column %q holds 16-bit floats, which keep three digits; export it as text, a decimal or an integer", column.Name)
-		}
-		if err := checkColumn(raw, file.Metadata(), i, &leaves[i], leaf.MaxDefinitionLevel); err != nil {
+		if err := cmp.Or(checkType(file.Metadata(), i, &leaves[i]), checkColumn(raw, file.Metadata(), i, &leaves[i], leaf.MaxDefinitionLevel)); err != nil {
 			return nil, fmt.Errorf("the column %q %w", column.Name, err)
 		}
 		column.Form = formOf(leaf.Node.Type())
@@ -86,10 +85,15 @@ func openParquet(in io.Reader, read *atomic.Int64, o Options) (_ rowReader, err 
 		r.table.Columns = append(r.table.Columns, column)
 		r.columns = append(r.columns, &columnReader{name: column.Name, index: i, render: render})
 	}
+	r.footer = noteInFooter(file, r.table)
 	return r, nil
 }
 
 func (r *parquetReader) next() (Batch, error) {
+	if rows := r.footer; rows != nil {
+		r.footer = nil
+		return Batch{Table: r.table, Size: len(rows), Rows: func() []Row { return rows }}, nil
+	}
 	for r.left <= 0 {
 		if len(r.groups) == 0 {
 			return Batch{}, io.EOF

@@ -78,6 +78,7 @@ type rowReader interface {
 type File struct {
 	rows     rowReader
 	folders  []Folder
+	inPath   []Folder // also those that give no value
 	encoding string
 	read     atomic.Int64
 	closers  []io.Closer
@@ -106,7 +107,7 @@ func (f *File) Columns() (columns []Column) {
 	case *csvReader:
 		columns = slices.Clone(r.layout.Columns)
 	}
-	for _, folder := range f.folders {
+	for _, folder := range f.inPath {
 		columns = append(columns, folder.Column)
 	}
 	return columns
@@ -142,15 +143,24 @@ func (f *File) detect(raw io.Reader, o Options) (rowReader, error) {
 			return nil, err
 		}
 		return f.openText(unpacked, o)
-	case string(magic) == "\x28\xb5\x2f\xfd":
+	case startsZstd(magic):
 		unpacked, err := zstd.NewReader(in)
 		if err != nil {
 			return nil, err
 		}
 		f.closers = append(f.closers, unpacked.IOReadCloser())
-		return f.openText(unpacked, o)
+		rows, err := f.openText(unpacked, o)
+		if errors.Is(err, zstd.ErrWindowSizeExceeded) {
+			err = errors.New("this was packed with a window of over 512 MiB; unpack it with zstd -d --long=31")
+		}
+		return rows, err
 	}
 	return f.openText(in, o)
+}
+
+// startsZstd knows a frame of data, and the 16 kinds that a reader skips. pzstd puts one of those first.
+func startsZstd(magic []byte) bool {
+	return string(magic) == "\x28\xb5\x2f\xfd" || len(magic) == 4 && magic[0]>>4 == 5 && string(magic[1:]) == "\x2a\x4d\x18"
 }
 
 func (f *File) openText(raw io.Reader, o Options) (_ rowReader, err error) {
@@ -168,7 +178,8 @@ func openDecoded(decoded io.Reader, o Options) (rowReader, error) {
 	}
 	switch text := bytes.TrimSpace(head); {
 	case bytes.ContainsRune(text, 0):
-		return nil, errors.New("this has NUL bytes, so it is neither Parquet nor UTF-8 text; for UTF-16 without a byte order mark, pass --encoding utf-16le")
+		return nil, errors.New("this has NUL bytes, so it is neither Parquet nor UTF-8 text; if it is an archive, packed Parquet, " +
+			"or packed with anything but gzip or zstd, unpack it; for UTF-16 without a byte order mark, pass --encoding utf-16le")
 	case endsLinesInReturns(text) && text[0] == '{':
 		return openDecoded(returnsToNewlines{in}, o)
 	case bytes.HasPrefix(text, []byte("[")):

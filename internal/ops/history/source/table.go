@@ -57,14 +57,19 @@ func fold(name string) string { return nameFolder.Replace(strings.ToLower(string
 // fieldName folds a name, and drops the group in which an export's fields stand.
 func fieldName(name string) string { return strings.TrimPrefix(fold(name), "fields.") }
 
-// Ignores reports whether a column or field is to be left out.
-func (o Options) Ignores(name string) bool {
-	return slices.ContainsFunc(o.Ignore, func(ignored string) bool { return fieldName(ignored) == fieldName(name) })
+// IgnoresField reports whether a field is to be left out. Its own name may begin like the group's.
+func (o Options) IgnoresField(name string) bool { return o.ignores(fold(name)) }
+
+func (o Options) ignores(field string) bool {
+	return slices.ContainsFunc(o.Ignore, func(ignored string) bool { return fieldName(ignored) == field })
 }
+
+// FieldRole says what an export's field of that name is loaded as.
+func (o Options) FieldRole(name string) (role Role, known bool) { return o.Role("fields." + name) }
 
 // Role says what a column of that name holds.
 func (o Options) Role(name string) (role Role, known bool) {
-	if o.Ignores(name) {
+	if o.ignores(fieldName(name)) {
 		return Ignored, true
 	}
 	exact := slices.Index(o.Fields, strings.TrimPrefix(name, "fields.")) // two fields may fold alike
