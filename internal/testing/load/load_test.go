@@ -49,7 +49,8 @@ func TestEveryFlawIsCaughtOnAClusterWithHistory(t *testing.T) {
 			config.HotField, config.CheckEvents = traffic.Account, 100
 			cluster := newModel(schema.Definitions)
 			Run(t.Context(), cluster, schema, config)
-			cluster.flaw = flaw
+			// A loss shows only to a request that follows an answer, and a starved model would answer after the last.
+			cluster.flaw, cluster.slots = flaw, make(chan struct{}, 32)
 			if r := Run(t.Context(), cluster, schema, config); r.Wrong == 0 {
 				t.Errorf("nothing was wrong:\n%s", r)
 			}

@@ -28,6 +28,7 @@ const (
 type model struct {
 	definitions *feature.Set
 	flaw        flaw
+	slots       chan struct{} // if set, a sender waits while so many are unanswered
 
 	mu       sync.Mutex
 	counters map[string]map[string]modelEvent // by feature and key, then by id
@@ -47,9 +48,17 @@ func (m *model) Close() {}
 func (m *model) Bind(x *driver.Exchange) func() {
 	later := func(do func()) { time.AfterFunc(rand.N(3*time.Millisecond), do) }
 	return func() {
+		done := x.Done
+		if slots := m.slots; slots != nil {
+			slots <- struct{}{}
+			done = func() {
+				x.Done()
+				<-slots
+			}
+		}
 		later(func() {
 			x.Reply = m.answer(&x.Request)
-			later(x.Done)
+			later(done)
 		})
 	}
 }
