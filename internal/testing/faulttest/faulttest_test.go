@@ -11,6 +11,8 @@ import (
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/faulttest/check"
+	"example.com/velocity/internal/testing/faulttest/record"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
@@ -32,8 +34,15 @@ func requirePass(t *testing.T, result devtest.Result, mayBeUnexercised ...string
 // chancy lists the promises that a short run on a slow machine may not happen to exercise.
 var chancy = []string{"stale", "limit", "strict"}
 
+// The whole run lasts as long as the CPU needs for its requests and checks, so only each wait for the cluster has a limit.
 func TestShortRun(t *testing.T) {
-	requirePass(t, devtest.Run(t, "fault-test", "--short", "--seed", "1", "--json", "--dir", t.TempDir()), chancy...)
+	dir := t.TempDir()
+	requirePass(t, devtest.RunUntil(t.Context(), t, "fault-test", "--short", "--seed", "1", "--json", "--dir", dir), chancy...)
+	for _, wait := range must.Get(record.Load(filepath.Join(dir, "record.jsonl"))).Waits {
+		if took := wait.End - wait.Start; took > time.Minute {
+			t.Errorf("it waited %v for %s", took, wait.For)
+		}
+	}
 }
 
 func TestRecordThenCheck(t *testing.T) {

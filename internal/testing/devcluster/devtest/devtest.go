@@ -130,12 +130,18 @@ type Result struct {
 	Code           int
 }
 
-// Run runs velocity to its end.
+// Run runs velocity to its end, or for Patience.
 func Run(tb testing.TB, args ...string) Result {
 	tb.Helper()
+	Binary(tb) // its build doesn't count
+	return RunUntil(Context(tb), tb, args...)
+}
+
+// RunUntil runs velocity to its end, or to that of ctx.
+func RunUntil(ctx context.Context, tb testing.TB, args ...string) Result {
+	tb.Helper()
 	var stdout, stderr bytes.Buffer
-	binary := Binary(tb)
-	command := exec.CommandContext(Context(tb), binary, args...)
+	command := exec.CommandContext(ctx, Binary(tb), args...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); command.ProcessState == nil {
 		tb.Fatal(err)
