@@ -45,15 +45,24 @@ and `coordinator.WritesThatAShardCannotStoreDoNotPileUpThoughItAnswersReads` fai
 
 `faulttest.ShortRun` takes 23 s alone, and took up to 76 s beside the other packages on a busy machine. With two suites at once, or a stalled disk, it was ended at its limit of 90 s.
 We first blamed the `syncfs` at each start, which took up to 11 s where an `fsync` took 0.07. But a build that synced only its own files took as long: 69 and 139 s, against 71 and 138.
-Since [background threads have their share of a core](K69-starved-threads-stopped-the-node.md) it has taken 53 to 77 s, at nice 15 beside other work, and a build without any sync was 1 and 7 s quicker. The limit is unchanged.
+Since [background threads have their share of a core](K69-starved-threads-stopped-the-node.md) it has taken 53 to 77 s, at nice 15 beside other work, and a build without any sync was 1 and 7 s quicker.
 
-The limit is a timed assertion on work that the CPU bounds, and we found no stall behind it. The fault test allows each of its 27 waits two minutes, and the Go test allows 90 s for all of them and the checks.
+The limit was a timed assertion on work that the CPU bounds, and we found no stall behind it. The fault test allows each of its 27 waits two minutes, and the Go test allowed 90 s for all of them and the checks.
 The requests come at a fixed rate, so a slow run also has more to catch up on and to check. With the three nodes and the callers on one core, and the same seed, one run each:
 
 | requests a second | the run | its CPU time | the longest wait | promises |
 | --- | --- | --- | --- | --- |
 | 500, as in the test | 141 s, about 15 of them for the checks | 136 s | 12.6 s | all kept |
 | 150 | 34 s | 30 s | under 2 s | all kept |
+
+It was ended once more beside the growth tests on two cores, 41 s after its last fault. That run left no record, and the first one above needed 45 s from there.
+Now each wait in the record has a minute, and the whole has only the limit of `go test`. The 90 s had left one stall 67 s, so no single stall passes that failed before. Several shorter ones now do.
+
+## A lost event that nobody could notice
+
+`load.EveryFlawIsCaughtOnAClusterWithHistory/loses_events` found nothing wrong on two busy cores. It sends for half a second, and the starved model's answers took one or two.
+A loss shows only to a request that follows an acknowledgement, and hardly any did. The flawed model now makes the sender wait while 32 requests are unanswered.
+Beside six busy loops on its core, the test failed 1 run of 6 before, and none of 26 after.
 
 ## The runs
 
