@@ -8,7 +8,7 @@ import (
 )
 
 // An event that one shard declines and another stores is delivered to the first all the same, at a higher cost. So once a
-// shard has declined a write as overloaded, writes that need it go to no shard at all, but for a few that probe it.
+// shard has declined a write as overloaded, that caller's writes that need it go to no shard at all, but for a few that probe it.
 
 const (
 	// Hurry is the time left at which a call stops waiting for an overloaded cluster. One that never had more is refused at once.
@@ -19,7 +19,7 @@ const (
 	forgetOverloadAfter = 250 * time.Millisecond
 )
 
-// overload is what a coordinator knows of one shard's.
+// overload is what a coordinator knows of one shard's, for one caller.
 type overload struct {
 	declinedAt time.Duration // zero once the shard has stored a write that was made since
 	since      time.Duration
@@ -45,13 +45,14 @@ func (o *overload) lasts(now time.Duration) bool {
 
 // admits reports whether the parts of a call that have no frame may be sent now.
 func (c *Coordinator) admits(call *Call, now time.Duration) bool {
-	needs := func(p *part) bool { return !p.stored && p.askedAt == 0 && c.shards[p.Shard].overload.lasts(now) }
-	tooSoon := func(p part) bool { return needs(&p) && now-c.shards[p.Shard].overload.probedAt < probeEvery }
+	overloadOf := func(p *part) *overload { return &c.shards[p.Shard].of(call.Caller).overload }
+	needs := func(p *part) bool { return !p.stored && p.askedAt == 0 && overloadOf(p).lasts(now) }
+	tooSoon := func(p part) bool { return needs(&p) && now-overloadOf(&p).probedAt < probeEvery }
 	admitted := !slices.ContainsFunc(call.parts, tooSoon)
 	for i := range call.parts {
 		switch p := &call.parts[i]; {
 		case admitted && needs(p):
-			c.shards[p.Shard].overload.probedAt = now
+			overloadOf(p).probedAt = now
 		case !admitted && !p.resolved && p.askedAt == 0:
 			if p.noteRefusal(wire.Overloaded); needs(p) {
 				c.beginWait(call, p)

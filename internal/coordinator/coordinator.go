@@ -61,11 +61,23 @@ type shard struct {
 	troubleSince time.Duration // zero while its last call went well
 	// unwritableSince is zero while its last write went well. A shard that can't store may still answer reads.
 	unwritableSince time.Duration
-	filling         [wire.Recall + 1]*frame // by kind
-	overload        overload
+	byCaller        []callerAtShard
 	slowness        slowness
 	answered        time.Duration // when the latest frame that has resolved a part was made
 	askedAgainAt    time.Duration // when it was last sent a part that it had left unanswered
+}
+
+// A callerAtShard keeps callers' frames apart, since a shard may decline one's and take another's.
+type callerAtShard struct {
+	filling  [wire.Recall + 1]*frame // by kind
+	overload overload
+}
+
+func (s *shard) of(caller int) *callerAtShard {
+	for caller >= len(s.byCaller) {
+		s.byCaller = append(s.byCaller, callerAtShard{})
+	}
+	return &s.byCaller[caller]
 }
 
 // troubleFor returns how long the shard's calls have gone badly, or zero.

@@ -9,9 +9,10 @@ import (
 	"example.com/velocity/internal/transport/wire"
 )
 
-// A frame is some calls' rows for one shard, and what has come back for them. It lasts until all those calls have left it.
+// A frame is some of one caller's rows for one shard, and what has come back for them. It lasts until all their calls have left it.
 type frame struct {
 	wire.Frame
+	caller  int
 	defs    *feature.Set
 	rows    []row
 	madeAt  time.Duration
@@ -57,15 +58,18 @@ type frames struct {
 // mostUnused frames are kept for their memory.
 const mostUnused = 256
 
-func (fs *frames) begin(head wire.Frame, defs *feature.Set, now time.Duration) (f *frame) {
+func (fs *frames) begin(head wire.Frame, first *Call, now time.Duration) (f *frame) {
 	if last := len(fs.unused) - 1; last >= 0 {
 		f, fs.unused = fs.unused[last], fs.unused[:last]
 	} else {
 		f = new(frame)
 	}
 	fs.lastNumber++
-	head.ID, head.Rows = wire.FrameID{Coordinator: fs.coordinator, Number: fs.lastNumber}, f.Rows[:0]
-	*f = frame{Frame: head, defs: defs, madeAt: now, rows: f.rows[:0], targets: f.targets[:0], synced: f.synced[:0], covered: f.covered[:0], delivered: true}
+	head.ID, head.Rows = wire.FrameID{Coordinator: fs.coordinator + 2*uint64(first.Caller), Number: fs.lastNumber}, f.Rows[:0]
+	*f = frame{
+		Frame: head, caller: first.Caller, defs: first.Map.Features, madeAt: now, delivered: true,
+		rows: f.rows[:0], targets: f.targets[:0], synced: f.synced[:0], covered: f.covered[:0],
+	}
 	fs.unsent = append(fs.unsent, f)
 	return f
 }

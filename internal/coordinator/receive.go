@@ -56,7 +56,7 @@ func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Re
 		f.synced = append(f.synced, reply.Voice)
 		progressed = !f.stored && wire.HasMajority(f.synced)
 		if f.stored = f.stored || progressed; progressed {
-			c.shards[f.Shard].overload.noteStored(f.madeAt)
+			c.shards[f.Shard].of(f.caller).overload.noteStored(f.madeAt)
 			c.shards[f.Shard].unwritableSince = 0
 		}
 	}
@@ -139,7 +139,7 @@ func (c *Coordinator) checkHope(f *frame, refusal wire.Refusal, now time.Duratio
 	refused := f.Kind == wire.Write && declined == len(f.targets) && (refusal != wire.NotRefused || declined == 0)
 	f.refusal = weightier(f.refusal, refusal)
 	if fails && f.Kind == wire.Write && f.refusal == wire.Overloaded {
-		c.shards[f.Shard].overload.noteDeclined(now)
+		c.shards[f.Shard].of(f.caller).overload.noteDeclined(now)
 	}
 	if !f.failed && refusal == wire.NotRefused {
 		return

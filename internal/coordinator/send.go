@@ -64,10 +64,10 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 
 // filling returns the frame that takes a part's next row.
 func (c *Coordinator) filling(call *Call, p *part, kind wire.Kind, now time.Duration) *frame {
-	filling := &c.shards[p.Shard].filling[kind]
+	filling := &c.shards[p.Shard].of(call.Caller).filling[kind]
 	f := *filling
 	if f == nil || len(f.Rows) >= frameBytes || f.Definitions != call.version || f.AsOf/feature.Second != call.AsOf/feature.Second {
-		f = c.frames.begin(wire.Frame{Kind: kind, Shard: p.Shard, Flags: wire.Alone, Definitions: call.version, AsOf: call.AsOf}, call.Map.Features, now)
+		f = c.frames.begin(wire.Frame{Kind: kind, Shard: p.Shard, Flags: wire.Alone, Definitions: call.version, AsOf: call.AsOf}, call, now)
 		if *filling = f; !c.hasUnsent.Swap(true) {
 			c.config.Wake()
 		}
@@ -90,7 +90,7 @@ func (c *Coordinator) HasUnsent() bool { return c.hasUnsent.Load() }
 func (c *Coordinator) flushLocked(now, confirmationsDueBy time.Duration) {
 	c.hasUnsent.Store(false)
 	for _, f := range c.frames.unsent {
-		c.shards[f.Shard].filling[f.Kind] = nil
+		c.shards[f.Shard].of(f.caller).filling[f.Kind] = nil
 		c.sendFrame(f, now)
 	}
 	c.frames.unsent = c.frames.unsent[:0]

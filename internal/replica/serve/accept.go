@@ -58,8 +58,8 @@ func (p *Path) Accept(q *Request) {
 	a := p.newAnswer(q, voice)
 	var refusal wire.Refusal
 	if q.Kind == wire.Write && f == nil {
-		refusal = p.cannotStore(len(q.Rows), q.Now)
-		if refusal == wire.NotRefused && p.sheds(q.ID) {
+		refusal = p.cannotStore(q.ID, len(q.Rows), q.Now)
+		if refusal == wire.NotRefused && p.sheds(q.ID) && !p.spares(q.ID, len(q.Rows)) {
 			refusal = wire.Overloaded
 		}
 	}
@@ -108,7 +108,7 @@ func (p *Path) cannotAnswer(q *Request) wire.Refusal {
 		return wire.UnknownDefinitions
 	case q.MayLack != nil && q.Kind == wire.Write && p.mayBringBackErased(q):
 		return wire.OutdatedDefinitions
-	case p.answers.count >= mostOpen || p.Counters.Busy():
+	case p.answers.count >= mostOpen || p.Counters.Busy() && (q.Kind != wire.Write || !p.spares(q.ID, len(q.Rows))):
 		return wire.Overloaded
 	}
 	return wire.NotRefused
@@ -124,13 +124,13 @@ func (p *Path) mayBringBackErased(q *Request) (found bool) {
 	return found
 }
 
-func (p *Path) cannotStore(size int, now time.Duration) wire.Refusal {
+func (p *Path) cannotStore(id wire.FrameID, size int, now time.Duration) wire.Refusal {
 	switch {
 	case !p.member.InMajority(now):
 		return wire.NoMajority
 	case p.member.TooFewStore(now): // the log would bring the write to them all the same, and fill their disks
 		return wire.DiskFailure
-	case p.orderer.Bytes() >= p.config.MostUnlogged || p.Counters.Full():
+	case p.full() && !p.spares(id, size):
 		return wire.Overloaded
 	}
 	return p.config.Node.JournalRefusal(size)
@@ -142,6 +142,7 @@ func (p *Path) hold(f entry.Frame, count int, batch *counters.Batch, now time.Du
 		f.Rows = scrubbed
 	}
 	h := &held{Write: ordering.Write{Frame: f, Count: count, Arrived: now, After: p.Applied}, batch: batch}
+	p.shares.note(f.ID.Coordinator, len(f.Rows), p.full())
 	h.journalEnd = p.config.Node.Journal(p.Shard, &h.Write)
 	return p.add(h)
 }

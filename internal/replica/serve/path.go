@@ -1,6 +1,7 @@
 // Package serve is a replica's request path: it holds coordinators' frames, has them counted, and answers them.
 //
 //	accept.go    which frames are held, and which declined
+//	shed.go      declining the same writes as the other replicas, and sparing light callers, whom shares.go knows
 //	answer.go    SYNCED once a frame is on the disk, and its values once they are covered
 //	owed.go      the answers that are still open, and giving them up
 //	peers.go     notices to and from the other replicas, and fetching what they list
@@ -83,6 +84,7 @@ type Path struct {
 	patrol      func()
 	vouching    vouching
 	crowding    crowding
+	shares      shares
 	lastApplied uint64
 	replayFrom  uint64
 	scratch     []byte
@@ -104,6 +106,7 @@ func (p *Path) Orderer() *ordering.Orderer { return p.orderer }
 func (p *Path) Tick() {
 	p.orderer.Tick()
 	p.crowding.tick(p.unloggedShare())
+	p.reviewShares()
 	p.vouch()
 	p.reviewStreams()
 	p.task.Wake()

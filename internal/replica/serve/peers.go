@@ -137,7 +137,7 @@ func (p *Path) takeFetched(from cluster.NodeID, in *codec.Reader, now time.Durat
 		if p.tracker.Find(f.ID) != nil {
 			continue
 		}
-		if p.config.Replica.Refusal(f.Definitions) == wire.UnknownDefinitions || p.Counters.Busy() || p.cannotStore(len(f.Rows), now) != wire.NotRefused {
+		if p.config.Replica.Refusal(f.Definitions) == wire.UnknownDefinitions || p.cannotStore(f.ID, len(f.Rows), now) != wire.NotRefused {
 			return
 		}
 		batch := newBatch(f.Rows)

@@ -20,6 +20,25 @@ func (p *Path) sheds(id wire.FrameID) bool {
 	return shed > 0 && xxhash.Sum64(id.Append(make([]byte, 0, 32)))%math.MaxUint8 < shed
 }
 
+// full reports that the replica has reached one of its bounds on memory.
+func (p *Path) full() bool { return p.unloggedShare() >= 1 || p.Counters.Full() || p.Counters.Busy() }
+
+// spares reports whether a write is taken even while others are declined. Light callers have a reserve, which is a quarter
+// of the lesser bound on rows. It is counted apart, since a flood's rows pass the bounds as they move from one to the next.
+func (p *Path) spares(id wire.FrameID, size int) bool {
+	return p.shares.light(id.Coordinator, size, min(int64(p.config.MostUnlogged), p.Counters.Memory()/8)/4)
+}
+
+// reviewShares remembers a flood for as long as it keeps other writes out altogether.
+func (p *Path) reviewShares() {
+	if p.Counters != nil && p.full() {
+		return
+	}
+	if p.shares.pastBounds = 0; p.member.ShedByMajority(p.Shed()) < math.MaxUint8 {
+		p.shares.fade(p.Host.Now())
+	}
+}
+
 // Shed returns the replica's own membership.Condition.Shed.
 func (p *Path) Shed() uint8 {
 	if p.Counters != nil && p.Counters.StaysFull() {

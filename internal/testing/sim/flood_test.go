@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,32 +8,61 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/testing/knownbug"
 )
 
-func TestKnownBugReplicasThatOneCallerHasFilledDeclineEveryCallersWrites(t *testing.T) {
+func TestReplicasThatAFloodHasFilledStoreALightCallersWrites(t *testing.T) {
 	t.Parallel()
-	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 512 << 10})
-	w.gentle = false
+	floods := map[string]func(w *world, events [][]byte){
+		"from callers that come and go": func(w *world, events [][]byte) { w.abandon(events, 0) },
+		"from another caller":           func(w *world, events [][]byte) { w.reader.flood(events, 0) },
+		"from another token of a node":  func(w *world, events [][]byte) { w.callers[0].flood(events, 1) },
+	}
+	bounds := map[string]func(w *world) (undo func()){
+		"the stream": (*world).holdStreams,
+		"the log":    func(w *world) func() { return w.network.hinderKind(hindrance{kind: raftMessage}) },
+	}
+	for source, flood := range floods {
+		for bound, stop := range bounds {
+			t.Run(bound+" "+source, func(t *testing.T) {
+				t.Parallel()
+				w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, Memory: 512 << 10, Unlogged: 64 << 10})
+				w.gentle = false
+				defer stop(w)()
+				events, _ := w.plainEvents(4000)
+				light, n := map[answer.Outcome]int{}, 0
+				for some := range slices.Chunk(events, 400) {
+					for few := range slices.Chunk(some, 100) {
+						flood(w, few)
+						w.Run(100 * time.Millisecond)
+					}
+					n++
+					w.traffic.plainCall(w.callers[0], n, true, func(c *coordinator.Call) { light[c.Outcome]++ })
+				}
+				if w.Run(time.Second); light[answer.Stored] != n {
+					t.Errorf("the light caller's %d writes ended as %v", n, light)
+				}
+				status := w.machines[0].node.Replica(0).Status()
+				if held := status.PendingRows + int(status.Counts.StreamBehind); held > len(events)/2 {
+					t.Errorf("the replica holds %d of the flood's %d rows", held, len(events))
+				}
+			})
+		}
+	}
+}
+
+func (w *world) holdStreams() (release func()) {
 	for _, m := range w.machines {
 		m.host.Hold(host.Stream)
-		defer m.host.Release(host.Stream)
 	}
-	events, _ := w.plainEvents(4000)
-	for some := range slices.Chunk(events, 100) {
-		w.abandon(some, 0)
-		w.Run(100 * time.Millisecond)
+	return func() {
+		for _, m := range w.machines {
+			m.host.Release(host.Stream)
+		}
 	}
-	var outcome answer.Outcome
-	w.traffic.plainCall(w.callers[0], 0, true, func(c *coordinator.Call) { outcome = c.Outcome })
-	w.Run(2 * time.Second)
-	var broken error
-	switch outcome {
-	case answer.Refused:
-		broken = fmt.Errorf("another caller's only event was %s", outcome)
-	case answer.Stored:
-	default:
-		t.Fatalf("the event ended as %q", outcome)
+}
+
+func (c *caller) flood(events [][]byte, token int) {
+	for _, encoded := range events {
+		c.coordinator.Submit(&coordinator.Call{Map: c.layout, Event: encoded, Write: true, Caller: token, Timeout: time.Second, Done: func() {}})
 	}
-	knownbug.Shows(t, "replicas decline all callers' writes alike", broken)
 }
