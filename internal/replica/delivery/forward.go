@@ -11,6 +11,7 @@ import (
 
 // An event that reached one shard's log must reach all its shards. Rows marked Forward may not have, so the leader reads
 // them back from the log and offers each other shard its share, keeping a cursor for each so that a dead one stalls nobody.
+// A shard gets no other round until it has taken the last, and it takes one only while it has room. That sets the pace.
 
 // recordEvery is how often the cursors are logged while they move.
 const recordEvery = time.Second
@@ -31,7 +32,6 @@ type progress struct {
 	rounds     []*round          // that have been offered
 	direct     []*directDelivery // in log order
 	recordedAt time.Duration
-	rest       rest
 
 	// Rounds go as far as ripe, which in a large cluster trails the log.
 	ripe, ripening uint64
@@ -80,10 +80,9 @@ func (f *Forwarder) Tick() {
 		c.cursors[shard] = max(c.cursors[shard], logged.cursor(cluster.ShardID(shard)))
 	}
 	c.ripen(logged.Owed, f.Node.Map(), f.Host.Now())
-	c.rest.noteOwed(logged.Owed, f.Host.Now())
 	through := min(c.ripe, c.beforeDirect(f.Host.Now()))
 	for shard, cursor := range c.cursors {
-		if !c.busy[shard] && cursor < through && c.rest.end(f.Host.Now()) {
+		if !c.busy[shard] && cursor < through {
 			f.startRound(cursor, through)
 		}
 	}

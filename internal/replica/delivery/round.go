@@ -114,9 +114,6 @@ func (f *Forwarder) offerRound(d *round) {
 				f.roundAnswered(d, shard, allTaken)
 			}
 		}
-		if len(rows[shard]) > 0 && f.Node.Map().Large() {
-			c.rest.noteOffer(f.Host.Now())
-		}
 		for _, list := range rows[shard] {
 			f.node.Offer(shard, Offer{Definitions: version, Rows: list}, wanted, done)
 		}
