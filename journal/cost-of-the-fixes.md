@@ -24,8 +24,8 @@ The second series had a p99 of 1.58 against 1.52, and a *better* p99.9 in all th
 
 [The manual](../docs/performance.md#this-release) has the same series for `bac642e`. The median p99 was 2.11 ms against 1.94, and then 2.42 against 1.75, which is outside the second release's range. The CPU was within 3%.
 
-**So these fixes probably cost tail latency.** Each series had one run with hardly any steal, in which answers took up to 71 or 81 ms, and none came for 41 ms. None of the second release's eight runs had that. We don't know the cause.
-The same 41 ms twice suggests a timer, such as TCP's delayed acknowledgement, and the threads that are no longer niced are the other suspect. Neither was tested.
+**The stalls weren't the fixes'.** Each series had one run with hardly any steal, in which answers took up to 71 or 81 ms, and none came for 41 ms. [The machine was writing out the builds' files](bugs/stall-of-41-ms.md),
+and the second release stalls alike in that place of a series. Whether the fixes cost any tail latency is more than these runs can show.
 
 **What it doesn't show.** A fresh cluster has few runs, so it hardly pays for [the longer id memory](bugs/K19-an-id-counts-twice.md), which doubles the log and the filters that a new id asks.
 HTTP, gRPC and five minutes at the peak weren't timed.

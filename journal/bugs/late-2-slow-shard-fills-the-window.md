@@ -37,6 +37,5 @@ Calls in flight can exceed the window by about a half. Under overload, calls for
 **Tests.** `pool.OneCallersFloodGetsNoOtherCallersCallRefused` and `pool.CallsThatWaitForASlowShardGetNoOtherShardsCallRefused` fail with all calls in one flow, and the idle case of `coordinator.TimeoutsHoldACallerBackOnlyIfNoShardOnOtherNodesKeepsUp` failed before.
 `pool.TwoFloodsGetEqualShares` and `coordinator.ACallCountsAsItsCallersWaitForAsLongAsItIsInFlight` test new code. Only the runs above show that a node tells its tokens apart.
 
-**Still open.** A replica whose memory is full declines every caller's writes. That is the likely cause of the last row, where the scorer's node had no backlog, and the flood had stored more in that run.
-Frames mix callers' rows and name no token, and all replicas must decline the same ones, so a fair share there needs a change of the protocol. Having light callers retry instead would turn a refusal within milliseconds into a second's wait. Neither was built.
-`sim.KnownBugReplicasThatOneCallerHasFilledDeclineEveryCallersWrites` shows it.
+**Left for later.** A replica whose memory was full declined every caller's writes. That is the likely cause of the last row, where the scorer's node had no backlog, and the flood had stored more in that run.
+We thought that a fair share there needed a change of the protocol. [It didn't](K39-a-flood-filled-the-replicas.md).

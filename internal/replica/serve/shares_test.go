@@ -42,8 +42,8 @@ func TestSharesForgetOldCallersAndKeepAFloodAmongMany(t *testing.T) {
 	if len(s.bytes) > mostCallers || s.light(0, 100, 1<<20) || !s.light(1, 100, 1<<20) {
 		t.Errorf("%d callers are known, and the flood has %v bytes", len(s.bytes), s.bytes[0])
 	}
-	for second := range time.Duration(40) {
-		s.fade(second * time.Second)
+	for second := range 40 {
+		s.fade(time.Duration(second) * time.Second)
 	}
 	if len(s.bytes) != 0 {
 		t.Errorf("%d callers are still known", len(s.bytes))
