@@ -49,7 +49,7 @@ func (r route) maxBody() int64 {
 // An exchange turns the body of one request into that of its reply, and is reused for the next.
 type exchange struct {
 	account  *Account
-	charged  int64 // of its memory
+	held     hold
 	route    route
 	items    []*item
 	mistake  error // in a batch as a whole
@@ -82,11 +82,8 @@ func (x *exchange) release() {
 		it.exchange, it.id = nil, ""
 		items.Put(it)
 	}
-	if x.charged > 0 {
-		x.account.Memory.Return(x.charged)
-	}
 	clear(x.items)
-	x.items, x.mistake, x.answered, x.account, x.charged = x.items[:0], nil, nil, nil, 0
+	x.items, x.mistake, x.answered, x.account, x.held = x.items[:0], nil, nil, nil, hold{}
 	exchanges.Put(x)
 }
 
@@ -136,11 +133,11 @@ func (x *exchange) endOne() {
 	}
 }
 
-// finish appends the reply, and ends the exchange.
-func (x *exchange) finish(dst []byte, rejected Rejected) (body []byte, status int) {
+// finish appends the reply, and ends the exchange. What it held is to be ended once the reply has left.
+func (x *exchange) finish(dst []byte, rejected Rejected) (body []byte, status int, held hold) {
 	defer x.release()
 	if errors.Is(x.mistake, ErrNoMemory) {
-		return append(appendError(dst, "overloaded", "", ErrNoMemory.Error()), '\n'), http.StatusServiceUnavailable
+		return append(appendError(dst, "overloaded", "", ErrNoMemory.Error()), '\n'), http.StatusServiceUnavailable, x.held
 	}
 	rejected.note(x.mistake, x.route)
 	for _, it := range x.items {
@@ -154,7 +151,7 @@ func (x *exchange) finish(dst []byte, rejected Rejected) (body []byte, status in
 	default:
 		dst, status = x.items[0].appendReply(dst)
 	}
-	return append(dst, '\n'), status
+	return append(dst, '\n'), status, x.held
 }
 
 // appendResults answers a batch, whose events are each stored or turned down on their own.

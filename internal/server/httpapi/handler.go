@@ -74,9 +74,10 @@ func (h Handler) post(w http.ResponseWriter, r *http.Request, route route) {
 	paid := r.ContentLength < 0 || r.ContentLength > maxPlainBody
 	account.Client.Together(func() { x.start(account, route, parameters, scratch.request.Bytes(), paid, func() { close(answered) }) })
 	<-answered
-	var status int
-	scratch.body, status = x.finish(scratch.body[:0], h.Rejected)
-	writeJSON(w, status, scratch.body)
+	body, status, held := x.finish(scratch.body[:0], h.Rejected)
+	scratch.body = body
+	writeJSON(w, status, body)
+	held.end()
 	if h.express != nil && isPlain(r) {
 		h.express.takeOver(w)
 	}

@@ -43,12 +43,25 @@ func (a *Account) MemoryFor(r *http.Request) int64 {
 	return 2*size + min(size/leastEvent, maxBatchEvents)*a.EventBytes()
 }
 
+// A hold is memory that a small batch has taken.
+type hold struct {
+	share  *quota.Share
+	amount int64
+}
+
+func (h *hold) end() {
+	if h.amount > 0 {
+		h.share.Return(h.amount)
+		*h = hold{}
+	}
+}
+
 // charge takes the memory for a small batch's events, if its caller has that now.
 func (x *exchange) charge(events int) (ok bool) {
 	if a := x.account; a.Memory != nil {
 		if need := int64(events) * a.EventBytes(); need > freeBytes {
-			x.charged = need
-			return a.Memory.Take(x.charged)
+			x.held = hold{a.Memory, need}
+			return a.Memory.Take(need)
 		}
 	}
 	return true
@@ -59,8 +72,8 @@ func (x *exchange) awaitMemory(timeout time.Duration) (left time.Duration) {
 	began, timeout := time.Now(), min(cmp.Or(timeout, client.DefaultTimeout), client.MaxTimeout)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout-min(timeout/2, coordinator.Hurry))
 	defer cancel()
-	if !x.account.Memory.Await(ctx, x.charged) {
-		x.charged, x.mistake = 0, ErrNoMemory
+	if !x.account.Memory.Await(ctx, x.held.amount) {
+		x.held, x.mistake = hold{}, ErrNoMemory
 	}
 	return max(timeout-time.Since(began), 1)
 }

@@ -38,6 +38,7 @@ type session struct {
 	ended    bool // nothing more will be read
 	served   int  // how much of input the exchange is for
 	exchange *exchange
+	held     hold     // for a reply that has yet to leave
 	account  *Account // for the request that was last admitted
 
 	// A caller nearly always repeats these.
@@ -131,6 +132,10 @@ func (s *session) admit(h *head) bool {
 func (s *session) reply() {
 	last := s.express.draining.Load()
 	err := s.write(last)
+	behind := s.socket.Behind()
+	if !behind {
+		s.held.end()
+	}
 	s.input, s.exchange = append(s.input[:0], s.input[s.served:]...), nil
 	s.skipEmptyLines()
 	s.awaitRequest()
@@ -139,7 +144,7 @@ func (s *session) reply() {
 		s.close()
 	case last:
 		go s.closeOnceSent()
-	case s.socket.Behind():
+	case behind:
 		go s.leave()
 	case len(s.input) > 0 || s.ended || !s.letGo():
 		go s.serve()
@@ -150,7 +155,7 @@ func (s *session) write(last bool) error {
 	scratch := newScratch()
 	defer scratch.release()
 	var status int
-	scratch.body, status = s.exchange.finish(scratch.body[:0], s.express.Rejected)
+	scratch.body, status, s.held = s.exchange.finish(scratch.body[:0], s.express.Rejected)
 	scratch.response = appendResponse(scratch.response[:0], status, s.express.clock.Load().date, last, scratch.body)
 	_, err := s.conn.Write(scratch.response)
 	return err
@@ -178,7 +183,10 @@ func (s *session) awaitRequest() {
 
 func (s *session) isOverdue() bool { return int64(s.express.clock.Load().age) >= s.deadline.Load() }
 
-func (s *session) release() error { return s.socket.Release(time.Now().Add(s.express.ReadTimeout)) }
+func (s *session) release() error {
+	defer s.held.end()
+	return s.socket.Release(time.Now().Add(s.express.ReadTimeout))
+}
 
 func (s *session) leave() {
 	if s.release() != nil {
@@ -201,5 +209,6 @@ func (s *session) closeOnceSent() {
 
 func (s *session) close() {
 	_ = s.conn.Close()
+	s.held.end()
 	s.express.forget(s)
 }
