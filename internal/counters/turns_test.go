@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestOtherKeysGoOnWhileABusyKeyCatchesUp(t *testing.T) {
@@ -48,6 +50,39 @@ func TestWorkersOnTheLoopKeepUpWithLongRounds(t *testing.T) {
 		if h.runRound(); crew.Unfinished() > own {
 			t.Errorf("after round %d of %d bytes, %d are unfinished", round, own, crew.Unfinished())
 		}
+	}
+	crew.Stop(setting, nil)
+	h.runTasks()
+}
+
+// Rows in bulk come many hundreds to a round, for as long as a backfill or an import lasts.
+func TestABusyKeysQueueEndsWhileItsRowsKeepComing(t *testing.T) {
+	t.Parallel()
+	const rounds, rowsPerRound = 30, 1000
+	r, h := newReplica(t.Fatalf), &directHost{workers: 1, onLoop: true}
+	rules, _ := r.rules()
+	setting := &inline.Setting{Rules: rules, Horizon: start, Epoch: 1, Memory: 1 << 30}
+	crew := inline.NewCrew(h, setting, func(err error) { t.Error(err) })
+	var row event.Row
+	must.Get(row.Decode(r.frameOf([]auth{{device: 1, time: start}}).Rows))
+	_, key := rules.Key(longSlot, &row.Event)
+	wait := &inline.Correction{Keys: map[event.Hash]bool{key: false}}
+	crew.Correct(setting, wait, nil)
+
+	var rows []byte
+	for round := range rounds {
+		copies := make([]auth, rowsPerRound)
+		for n := range copies {
+			copies[n] = auth{id: round*rowsPerRound + n, device: 1, time: start}
+		}
+		rows = r.frameOf(copies).Rows
+		crew.Issue(&inline.Command{Setting: setting, Rows: rows, Counts: true})
+		if h.runRound(); round == 1 {
+			crew.Give(wait, new(inline.Corrected))
+		}
+	}
+	if crew.Unfinished() > len(rows) {
+		t.Errorf("a key waited for two rounds, and long afterwards it is %d rounds behind", crew.Unfinished()/len(rows))
 	}
 	crew.Stop(setting, nil)
 	h.runTasks()

@@ -24,6 +24,8 @@ type queue struct {
 	touches []touch
 	told    bool
 	paused  bool
+	// joined is how many touches have come while it was paused. They add to its next share, or it could grow faster than it is done.
+	joined int
 }
 
 // lateValues are those of touches that have waited. They make a list, newest first.
@@ -65,6 +67,9 @@ func (w *worker) enqueue(t *touch) {
 	if q == nil {
 		q = new(queue)
 		w.queues.byKey[t.Key] = q
+	}
+	if q.paused {
+		q.joined++
 	}
 	t.command.queued.Add(1)
 	w.queues.touches++
@@ -111,8 +116,9 @@ func (w *worker) resumePaused() {
 	w.queues.paused = w.queues.paused[len(keys):]
 	for _, key := range keys {
 		if q := w.queues.byKey[key]; q != nil && q.paused {
-			q.paused = false
-			w.drainUpTo(key, touchesPerTurn/len(keys))
+			share := touchesPerTurn/len(keys) + q.joined
+			q.paused, q.joined = false, 0
+			w.drainUpTo(key, share)
 		}
 	}
 	w.startLoads()
