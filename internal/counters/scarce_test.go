@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/velocity/internal/counters"
+	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/testing/knownbug"
 )
 
@@ -75,4 +76,31 @@ func TestKnownBugWithLittleMemoryAnEventCostsMoreAsALoadLasts(t *testing.T) {
 		t.Fatal("with room for every key,", err)
 	}
 	knownbug.Shows(t, "with little memory, the rate sags under lasting overload", steady(1<<20))
+}
+
+func TestRecordsThatWereOnlyReadGoWhileAWriteCannotBeLogged(t *testing.T) {
+	t.Parallel()
+	const memory, keys, together = 1 << 20, 40_000, 500
+	s := newStory(t, withoutOracle)
+	batch := func(first int) (copies []auth) {
+		for n := first; n < first+together; n++ {
+			copies = append(copies, auth{id: n, device: n, card: n, time: s.now, amount: 2})
+		}
+		return copies
+	}
+	for first := 1; first < keys; first += together {
+		s.load(batch(first))
+	}
+	s.recompute()
+	s.memory = memory
+	s.restart()
+
+	s.score(auth{id: -1, device: -1, time: s.now})
+	for first := 1; first < keys; first += together {
+		s.want(s.answer(s.read(s.frameOf(batch(first)), inline.ScoredValues, s.now)), longSlot, sumBit, 2)
+	}
+	if stats := s.Stats(); stats.LiveKeys > stats.Loads/4 {
+		t.Errorf("%d of the %d records that reads loaded are still in RAM, in %d bytes", stats.LiveKeys, stats.Loads, stats.ResidentBytes)
+	}
+	s.want(s.readDevice(-1), longSlot, countBit, 1)
 }

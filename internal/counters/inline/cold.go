@@ -22,6 +22,7 @@ type coldKeys struct {
 	evictedThrough uint64
 	runs           runs.Set                    // those up to there
 	loading        map[event.Hash][]event.Hash // by record, the keys whose queues wait for it
+	awaited        map[event.Hash]bool         // the loads of touches that wait; a touch that needs several could otherwise never have them all
 	wanted         []loadedRecord
 	jobs           int
 }
@@ -92,9 +93,18 @@ func (w *worker) atHand(t *touch, shape *record.Shape, key event.Hash) bool {
 		return false
 	case w.cold.runs.MayHave(table, key, w.Horizon):
 		w.cold.loading[key], w.cold.wanted = []event.Hash{t.Key}, append(w.cold.wanted, loadedRecord{table: table, key: key, shape: shape})
+		w.cold.awaited[key], t.loads = true, append(t.loads, key)
 		return false
 	}
 	return true
+}
+
+// releaseLoads lets the records go that were loaded for a touch, which is done.
+func (w *worker) releaseLoads(t *touch) {
+	for _, key := range t.loads {
+		delete(w.cold.awaited, key)
+		w.sweeper.untried = min(max(w.sweeper.untried, 0)+slotsPerRow, w.twoLaps())
+	}
 }
 
 func (w *worker) startLoads() {
@@ -141,7 +151,7 @@ func (w *worker) installLoaded() {
 			if r.record == nil { // a filter was wrong, and an empty record keeps it from being asked again
 				r.record, stamp = w.editor.Merge(nil, nil, nil, r.shape, w.Horizon), w.stamp()
 			}
-			w.put(w.table.find(r.key), r.key, r.record, stamp)
+			w.put(w.table.find(r.key), r.key, r.record, stamp|asLoaded)
 			waiting := w.cold.loading[r.key]
 			delete(w.cold.loading, r.key)
 			for _, key := range waiting {

@@ -19,7 +19,7 @@ import (
 type Epoch uint16
 
 const (
-	epochBits = 15
+	epochBits = 14
 	// MostOpenEpochs is how far Setting.Epoch may be ahead of Setting.Streamed.
 	MostOpenEpochs = 1 << (epochBits - 1)
 )

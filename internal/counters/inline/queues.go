@@ -75,7 +75,7 @@ func (w *worker) enqueue(t *touch) {
 	w.queues.touches++
 	t.members = slices.Clone(t.members)
 	if q.touches = append(q.touches, *t); len(q.touches) > 1 {
-		w.gather(t) // its members are loaded beside the others'
+		w.gather(&q.touches[len(q.touches)-1]) // its members are loaded beside the others'
 	} else {
 		w.listen(t.Key, q)
 	}
@@ -141,6 +141,7 @@ func (w *worker) drainUpTo(key event.Hash, most int) {
 			late = &lateValues{command: t.command}
 		}
 		late.touches, late.values = late.touches+1, w.do(late.values, t)
+		w.releaseLoads(t)
 		w.queues.touches--
 		w.queues.spent++
 		most--

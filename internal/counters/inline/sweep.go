@@ -26,7 +26,7 @@ type sweeper struct {
 
 // streamed reports whether the runs have every row that touched a record.
 func (s *Setting) streamed(stamp uint16) bool {
-	return (uint16(s.Epoch)-stamp)%seenAgain >= uint16(s.Epoch-s.Streamed)
+	return (uint16(s.Epoch)-stamp)&epochMask >= uint16(s.Epoch-s.Streamed)
 }
 
 func (w *worker) room() int64 { return min(w.Memory/int64(w.workers), mostHeapBytes) }
@@ -37,6 +37,9 @@ func (w *worker) overfull() bool { return w.table.needs() > w.room() }
 func (w *worker) excess() int64 {
 	return max(w.table.heap.bytes+w.table.long.bytes-w.room()-leastUnused, 0)
 }
+
+// twoLaps returns the slots in which all that can go does. A key that was seen again goes in the second.
+func (w *worker) twoLaps() int64 { return 2 * w.table.slotBytes / 8 }
 
 // evictExcess doesn't wait for rows, as those may be declined until it has made room.
 func (w *worker) evictExcess() {
@@ -66,12 +69,20 @@ func (w *worker) sweep(rows int, now time.Duration) {
 
 func (w *worker) sweepSome() (slots int) {
 	p, from, to := w.sweeper.next(&w.table)
-	w.table.removeIf(p, from, to, func(_ slot, e entry) bool { return w.canGo(e) })
+	w.table.removeIf(p, from, to, w.canGo)
 	return to - from
 }
 
-func (w *worker) canGo(e entry) bool {
-	if !w.streamed(e.stamp()) {
+// pinned reports that the runs lack some of a record, or that the touch which had it loaded has yet to use it.
+func (w *worker) pinned(s slot, e entry) bool {
+	if e.stamp()&asLoaded != 0 {
+		return w.cold.awaited[keyOf(s, e)]
+	}
+	return !w.streamed(e.stamp())
+}
+
+func (w *worker) canGo(s slot, e entry) bool {
+	if w.pinned(s, e) {
 		return false
 	}
 	shape := w.Rules.ShapeOf(e.record())

@@ -21,8 +21,12 @@ type entry []byte
 
 const (
 	classAt, stampAt, recordAt = 8, 9, 11
-	// seenAgain marks a stamp whose key has been touched more than once. The other bits are the Epoch of its last touch.
+	// A stamp's low bits are the Epoch in which its record was last changed or loaded.
+	epochMask = 1<<epochBits - 1
+	// seenAgain marks a stamp whose key has been touched more than once.
 	seenAgain = 1 << epochBits
+	// asLoaded marks one whose record hasn't changed since it came from the runs.
+	asLoaded = seenAgain << 1
 )
 
 func keyRest(key event.Hash) uint64 { return key.Hi>>32<<32 | uint64(key.Lo) }

@@ -52,7 +52,7 @@ func TestStampsKeepTheirOrderWhenEpochsCountRound(t *testing.T) {
 		w := worker{Setting: &Setting{Streamed: streamed, Epoch: streamed + 5}}
 		for ahead := -5; ahead <= 5; ahead++ {
 			stamp := (&worker{Setting: &Setting{Epoch: streamed + Epoch(ahead)}}).stamp()
-			if w.streamed(stamp) != (ahead <= 0) || w.streamed(stamp|seenAgain) != (ahead <= 0) {
+			if w.streamed(stamp) != (ahead <= 0) || w.streamed(stamp|seenAgain|asLoaded) != (ahead <= 0) {
 				t.Errorf("a stamp %d after epoch %d is streamed: %v", ahead, streamed, w.streamed(stamp))
 			}
 		}

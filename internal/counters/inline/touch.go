@@ -116,7 +116,7 @@ func (w *worker) edit(s spot, key event.Hash, shape *record.Shape, e *record.Edi
 	return w.edited
 }
 
-func (w *worker) stamp() uint16 { return uint16(w.Epoch) % seenAgain }
+func (w *worker) stamp() uint16 { return uint16(w.Epoch) & epochMask }
 
 func (w *worker) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte) []byte {
 	asOf, family := t.command.AsOf, t.Shape.Family

@@ -74,6 +74,7 @@ type touch struct {
 
 	withMembers uint8        // the distinct features whose members it needs
 	members     []event.Hash // their keys
+	loads       []event.Hash // the records that it has had loaded
 	erased      *erasedKey
 	overtaken   bool        // it has waited until the runs may no longer show what an erasure did to its key
 	correction  *Correction // in place of a row
@@ -88,6 +89,7 @@ type group struct {
 func (w *worker) init(first *Setting) {
 	w.Setting, w.cold.evictedThrough = first, first.Runs.Through()
 	w.cold.runs, w.cold.loading, w.queues.byKey = first.Runs, map[event.Hash][]event.Hash{}, map[event.Hash]*queue{}
+	w.cold.awaited = map[event.Hash]bool{}
 }
 
 func (w *worker) owns(key event.Hash) bool {
@@ -142,7 +144,7 @@ func (w *worker) carryOut(cmd *Command) {
 	}
 	if cmd.Setting != w.Setting {
 		if cmd.Streamed != w.Streamed || cmd.Memory < w.Memory {
-			w.sweeper.untried = 2 * w.table.slotBytes / 8 // a key that was seen again goes in the second lap
+			w.sweeper.untried = w.twoLaps()
 		}
 		w.Setting, w.cold.runs = cmd.Setting, cmd.Runs.Covering(w.cold.evictedThrough)
 	}
