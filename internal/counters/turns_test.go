@@ -2,9 +2,11 @@ package counters_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -86,4 +88,27 @@ func TestABusyKeysQueueEndsWhileItsRowsKeepComing(t *testing.T) {
 	}
 	crew.Stop(setting, nil)
 	h.runTasks()
+}
+
+func TestCorrectionsOfABusyKeyLoadTheirFormerMembersTogether(t *testing.T) {
+	t.Parallel()
+	const rows, slowRead = 1000, time.Second
+	sentAt := func(time int64, firstCard int) (copies []auth) {
+		for id := range rows {
+			copies = append(copies, auth{id: id, device: 1, card: firstCard + id, time: time})
+		}
+		return copies
+	}
+	s := newStory(t, withoutOracle)
+	s.load(sentAt(start, 1))
+	s.recompute()
+	s.restart()
+
+	s.process.Delay(host.Urgent, slowRead)
+	s.load(sentAt(start-1, 1+rows))
+	began := s.sim.Now()
+	s.want(s.readDevice(1), longSlot, distinctBit, rows)
+	if reads := (s.sim.Now() - began) / slowRead; reads > rows/20 {
+		t.Errorf("a request on the key waited for %d reads of the disk, one after another", reads)
+	}
 }

@@ -26,6 +26,8 @@ type queue struct {
 	paused  bool
 	// joined is how many touches have come while it was paused. They add to its next share, or it could grow faster than it is done.
 	joined int
+	// gathered is how many of the first touches have had their verdicts' records loaded.
+	gathered int
 }
 
 // lateValues are those of touches that have waited. They make a list, newest first.
@@ -142,6 +144,7 @@ func (w *worker) drainUpTo(key event.Hash, most int) {
 		}
 		late.touches, late.values = late.touches+1, w.do(late.values, t)
 		w.releaseLoads(t)
+		q.gathered = max(q.gathered-1, 0)
 		w.queues.touches--
 		w.queues.spent++
 		most--
@@ -150,9 +153,19 @@ func (w *worker) drainUpTo(key event.Hash, most int) {
 	case len(q.touches) == 0:
 		delete(w.queues.byKey, key)
 	case most > 0:
+		w.gatherAhead(q)
 		w.listen(key, q)
 	case !q.paused:
 		q.paused, w.queues.paused = true, append(w.queues.paused, key)
+	}
+}
+
+// gatherAhead loads the members that only verdicts name, such as those of displaced copies. Each would otherwise be a wait of its own.
+func (w *worker) gatherAhead(q *queue) {
+	for ; q.gathered < min(len(q.touches), touchesPerTurn) && !q.touches[q.gathered].awaitsWord(); q.gathered++ {
+		if t := &q.touches[q.gathered]; t.verdict != nil {
+			w.gather(t)
+		}
 	}
 }
 
