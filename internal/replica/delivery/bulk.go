@@ -2,9 +2,22 @@ package delivery
 
 import "example.com/velocity/internal/model/event"
 
+const (
+	// bulkGrowth is how many times its size a row may take in the counters. The most is for a slim copy of an id that has
+	// left RAM, which gets a history. Every row of a backfill is one.
+	bulkGrowth = 6
+	// leastStep is taken as if it didn't grow, since fewer bytes cost as much to log and to stream.
+	leastStep = 4 << 10
+)
+
+// growthOf returns the memory that so many bytes of rows may take beyond their size.
+func growthOf(bytes int) int { return (bulkGrowth - 1) * max(bytes-leastStep, 0) }
+
 // BulkStep returns about the most bytes in one offer, given a replica's memory for counters.
-// A leader takes an offer whole, so it must be a small part of what lies between counters.Store's NearlyFull and Full.
-func BulkStep(memory int64) int { return int(min(memory/96, ImportStep)) }
+// A leader takes an offer whole, so even with its growth it must fit between counters.Store's NearlyFull and Full.
+func BulkStep(memory int64) int {
+	return int(min(memory/96, max(memory/32/bulkGrowth, leastStep), ImportStep))
+}
 
 // RowLists are the rows for one shard, in a list for each offer.
 type RowLists [][]byte

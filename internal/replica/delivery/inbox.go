@@ -40,6 +40,22 @@ type taking struct {
 	term         uint64
 	expires      map[ticket]time.Duration
 	lastDelivery uint64 // the last entry that was proposed for one
+	unapplied    []proposal
+}
+
+// A proposal is the entries of one step.
+type proposal struct {
+	last  uint64
+	bytes int
+}
+
+// bytesAfter returns the size of the steps that end after an entry, and forgets the others.
+func (t *taking) bytesAfter(applied uint64) (bytes int) {
+	t.unapplied = slices.DeleteFunc(t.unapplied, func(p proposal) bool { return p.last <= applied })
+	for _, p := range t.unapplied {
+		bytes += p.bytes
+	}
+	return bytes
 }
 
 // NewInbox returns an empty one.
@@ -158,7 +174,11 @@ func (q *Inbox) propose(step []queuedOffer, packer *entry.Packer) {
 	if step[0].Kind == Delivery {
 		q.underWay().lastDelivery = last
 	}
-	index := last - uint64(len(packer.Entries))
+	index, proposed := last-uint64(len(packer.Entries)), proposal{last: last}
+	for _, data := range packer.Entries {
+		proposed.bytes += len(data)
+	}
+	q.underWay().unapplied = append(q.underWay().unapplied, proposed)
 	for _, m := range step {
 		first := index + 1
 		index += uint64(m.entries)
@@ -192,7 +212,8 @@ func (q *Inbox) logShowsWhatIsHeld(since time.Duration) bool {
 // roomForBulk reports that one more offer wouldn't make this replica decline live writes.
 // The counters have yet to see the rows that have been taken for this step, and those that wait to be applied.
 func (q *Inbox) roomForBulk(taken int) bool {
-	return int64(taken+q.Group.Unapplied()) <= max(q.Counters.RoomForBulk(), 0) && !q.ShortOfMemory()
+	growth := growthOf(taken + q.underWay().bytesAfter(q.Applied))
+	return int64(taken+q.Group.Unapplied()+growth) <= max(q.Counters.RoomForBulk(), 0) && !q.ShortOfMemory()
 }
 
 func (q *Inbox) nextOffers() (step []queuedOffer) {
