@@ -46,7 +46,7 @@ type Config struct {
 	Memory func() int64
 	// RecomputeEvery is about how long a logged row waits for the recompute. It waits a third of that for the stream.
 	RecomputeEvery time.Duration
-	// Progress is called when TakesBulk may have turned true.
+	// Progress is called when TakesBulk may have turned true, or QueuedBulk has fallen.
 	Progress func()
 	// Failed reports damage or a disk error, after which some work never ends, so the store must be closed in time.
 	Failed func(error)
@@ -78,7 +78,8 @@ type Store struct {
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
 	durableTime int64
-	bulk        int
+	bulk        int // the bytes of CountBulk's rows that the workers have yet to pass
+	queuedBulk  int // and of those that they have passed, and not completed
 	retired     bool
 }
 
@@ -159,9 +160,13 @@ func (s *Store) CountBulk(index uint64, rows []byte) {
 	}
 	b, passed := &Batch{Batch: ids.Batch{Rows: rows}}, false
 	s.bulk += len(rows)
-	s.Count(b, Query{Progress: func() {
+	var cmd *inline.Command
+	cmd = s.Count(b, Query{Progress: func() {
 		if !passed {
-			s.bulk, passed = s.bulk-len(rows), true
+			s.bulk, s.queuedBulk, passed = s.bulk-len(rows), s.queuedBulk+len(rows), true
+		}
+		if cmd.Complete() {
+			s.queuedBulk -= len(rows)
 		}
 		s.progress()
 	}})
@@ -243,6 +248,15 @@ func (s *Store) StaysFull() bool { return s.Full() && s.Host.Now()-s.roomAt > ti
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
 	return s.retired || s.bulk < mostBulk && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
+}
+
+// QueuedBulk returns about the bytes of CountBulk's rows that wait in their keys' queues, and so hold up requests on those keys.
+// It leaves out those that will never be done.
+func (s *Store) QueuedBulk() int {
+	if s.retired || s.jobs.broken {
+		return 0
+	}
+	return s.queuedBulk
 }
 
 // Tick does whatever is due. It should be called about every tenth of a second.

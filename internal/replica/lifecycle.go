@@ -168,6 +168,7 @@ func (l *lifecycle) startReplay(group *raft.Group) {
 func (l *lifecycle) countersProgressed() {
 	if group := l.r.core.Group; group != nil {
 		group.Resume()
+		l.r.inbox.CountersProgressed()
 	} else if l.replay != nil {
 		l.replay.Resume()
 	}

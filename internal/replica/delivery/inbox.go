@@ -24,6 +24,7 @@ type Inbox struct {
 	list          []queuedOffer
 	backfillSince time.Duration // when the oldest Backfill came, or zero
 	packing       bool
+	keysBehind    bool // the offers wait for the keys' queues
 	taking        taking
 
 	shortSince time.Duration // since when the views have been short of memory, or zero
@@ -145,6 +146,13 @@ func (q *Inbox) TakeIfDue() {
 	})
 }
 
+// CountersProgressed follows a fall in the counters' QueuedBulk.
+func (q *Inbox) CountersProgressed() {
+	if q.keysBehind {
+		q.TakeIfDue()
+	}
+}
+
 // deliveredRows returns the rows of each Delivery, which are a step's first offers.
 func deliveredRows(step []queuedOffer) (lists [][]byte) {
 	for _, m := range step {
@@ -218,6 +226,11 @@ func (q *Inbox) roomForBulk(taken int) bool {
 
 func (q *Inbox) nextOffers() (step []queuedOffer) {
 	if !q.Group.Leading() {
+		return nil
+	}
+	// Rows that wait for the disk have been applied, but a request on their key is still behind them.
+	queued := q.Counters.QueuedBulk()
+	if q.keysBehind = queued > 0 && queued+q.Group.Unapplied() >= ImportStep; q.keysBehind {
 		return nil
 	}
 	size := 0
