@@ -12,17 +12,17 @@ import (
 // A replica rebuilds a damaged log from its peers, or damaged views from its log, and is out of service meanwhile. One that finds
 // the damage while it serves goes on until the shard can spare it. Without its views it gives no values, but still stores
 // events, and covers the values of a peer.
-
-// damagedLeadFor is how long such a replica tries to pass the lead on. If nobody takes it, they need what it can't read.
-const damagedLeadFor = 5 * time.Second
+//
+// A log that still opens is never given up sooner, since the rest of it may be the last copy. Replicas that are damaged in different
+// entries rebuild another between them: each passes on the lead when it comes to one that it can't read.
 
 // damage is what a serving replica has found, and has yet to repair.
 type damage struct {
-	err     error // nil if there is none
-	kind    files.Fault
-	foundAt time.Duration
-	applied uint64        // when it was found
-	ledAt   time.Duration // since when it has led without a break
+	err      error // nil if there is none
+	kind     files.Fault
+	foundAt  time.Duration
+	applied  uint64 // when it was found
+	inTheWay bool   // it leads, and a member needs what it can't read
 }
 
 func (d *damage) what() string {
@@ -38,7 +38,7 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 		kind = files.LogFault
 	}
 	c, d := &l.r.core, &l.damage
-	if kind == files.PassingFault || !errors.Is(err, vfs.ErrDamaged) || !l.r.member.View().Serving() {
+	if kind == files.PassingFault || !errors.Is(err, vfs.ErrDamaged) || c.Group == nil || kind == files.ViewsFault && !l.r.member.View().Serving() {
 		l.fail(kind, err)
 		return
 	}
@@ -48,24 +48,41 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 		l.opener.NoteRepair()
 	}
 	if d.err == nil || kind == files.LogFault && d.kind != kind {
-		now := c.Host.Now()
-		*d = damage{err, kind, now, c.Applied, now}
+		*d = damage{err: err, kind: kind, foundAt: c.Host.Now(), applied: c.Applied}
 		c.Log.Error("a replica's "+d.what()+" is damaged, and will be rebuilt once the others can serve without it", "error", err)
 	}
 }
 
-// reviewDamage starts the repair once that costs no answer, or once waiting no longer saves any.
+// cannotSend follows a failure to read old entries for a member.
+func (l *lifecycle) cannotSend(err error) {
+	l.failInBackground(files.LogFault, err)
+	l.damage.inTheWay = l.damage.err != nil
+}
+
+// reviewDamage starts the repair once that costs no answer. That of the views also starts once waiting no longer saves any.
 func (l *lifecycle) reviewDamage() {
 	c, d := &l.r.core, &l.damage
 	if d.err == nil || c.Group == nil {
 		return
 	}
-	member, now := l.r.member.View(), c.Host.Now()
-	if !l.r.member.YieldLead() {
-		d.ledAt = now
+	member := l.r.member.View()
+	spared := member.CanBeSpared(d.foundAt, d.applied)
+	d.inTheWay = d.inTheWay && c.Group.Leading()
+	l.r.member.YieldLead(spared || d.inTheWay)
+	if inVain := d.kind == files.ViewsFault && !(member.Serving() && member.HasSoundPeer()); inVain || spared && !c.Group.Leading() {
+		l.repairDamage()
 	}
-	inVain := !member.Serving() || now-d.ledAt > damagedLeadFor || d.kind == files.ViewsFault && !member.HasSoundPeer()
-	if inVain || member.CanBeSpared(d.foundAt, d.applied) && !c.Group.Leading() {
-		l.fail(d.kind, d.err)
+}
+
+func (l *lifecycle) repairDamage() {
+	d := l.damage
+	l.damage = damage{}
+	l.fail(d.kind, d.err)
+}
+
+// reviewClosing forgets the damage that a repair which is planned anyway will mend. That of the views always is.
+func (l *lifecycle) reviewClosing() {
+	if l.damage.kind == files.ViewsFault || l.opener.Repair.SetLogAside {
+		l.damage = damage{}
 	}
 }

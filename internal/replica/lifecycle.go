@@ -181,8 +181,7 @@ func (l *lifecycle) fail(kind files.Fault, err error) {
 		l.problem = err
 	}
 	l.planRepair(kind, err)
-	l.planRepair(l.damage.kind, l.damage.err)
-	l.damage = damage{}
+	l.reviewClosing()
 	l.opener.NoteRepair()
 	l.close()
 	l.opener.Pause()

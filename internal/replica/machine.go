@@ -205,7 +205,7 @@ func (r machine) SendRebase(to, index, term uint64) {
 func (r machine) Failed(err error) {
 	r.lifecycle.fail(files.LogFault, fmt.Errorf("%w: %w", errLogStopped, err))
 }
-func (r machine) ReadFailed(err error) { r.lifecycle.failInBackground(files.LogFault, err) }
+func (r machine) ReadFailed(err error) { r.lifecycle.cannotSend(err) }
 func (r machine) Stalled() bool        { return r.member.View().Stalled() }
 
 // CanWait reports that no request waits for the entry, and that the stream, which takes only what is saved, has room to wait.

@@ -72,6 +72,8 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 		return membership.Draining, "every other shard to take note of the control shard's accepted risk"
 	case r.comparer.Suspect():
 		return membership.Joining, "a recount of its log, since its buckets differ from another replica's"
+	case r.lifecycle.damage.inTheWay:
+		waitingFor = "another replica to send the entries that are damaged in its own log. If none has them, empty its folder, and restore a backup"
 	case r.lifecycle.damage.err != nil:
 		waitingFor = "the others to serve without it, so that it can rebuild its damaged " + r.lifecycle.damage.what()
 	}

@@ -164,13 +164,16 @@ func (m *Member) AcceptRisk() error { return m.resume.acceptRisk() }
 // ForgetAcceptedRisk follows the loss of data that the operator counted on.
 func (m *Member) ForgetAcceptedRisk() { m.self.acceptedWith = nil }
 
-// YieldLead tries to pass the lead on, and reports whether this replica is a working leader.
-func (m *Member) YieldLead() bool {
-	leads := m.self.Group.Leading() && m.elections.canCommit()
-	if leads {
-		m.elections.yieldLead()
+// YieldLead has a leader pass the lead to a peer that knows of no damage. Failing that it picks any at random, if told to.
+func (m *Member) YieldLead(toAny bool) {
+	if !m.self.Group.Leading() || !m.elections.canCommit() {
+		return
 	}
-	return leads
+	m.elections.yieldLeadTo(func(p *peer) bool { return !p.damaged })
+	if others := m.peers.list; toAny && len(others) > 0 {
+		heir := others[m.self.Host.Rand()%uint64(len(others))]
+		m.elections.yieldLeadTo(func(p *peer) bool { return p == heir })
+	}
 }
 
 // ProposeInTurn has a leader propose a change of the state. Changing reports true until that is applied.

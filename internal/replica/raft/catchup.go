@@ -147,7 +147,7 @@ func (g *Group) sendRead(m *raftpb.Message, next uint64, err error) {
 	from := m.GetIndex() + 1
 	switch {
 	case g.stopped || from < g.Log.First(): // the entries expired meanwhile
-	case err != nil && !errors.Is(err, errMessageFull):
+	case err != nil && !errors.Is(err, errMessageFull) && m.Entries == nil: // or else those before the damage go first
 		g.laggards[m.GetTo()].endTurn()
 		g.Machine.ReadFailed(err)
 	case g.id == m.GetFrom() && g.Leading() && g.Term() == m.GetTerm():

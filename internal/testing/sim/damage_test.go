@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -219,5 +220,64 @@ func TestADamagedLogIsRebuiltThoughNothingMoreIsWritten(t *testing.T) {
 		if err := damaged.readLog(); err != nil {
 			t.Errorf("the log is still unreadable: %v", err)
 		}
+	})
+}
+
+// withOldDamage flips a byte in another early entry of each of the first holders' logs. Those entries are in different pieces.
+func (w *world) withOldDamage(t *testing.T, damaged int) (holders []*machine) {
+	t.Helper()
+	for i := range damaged {
+		b := new(event.Builder)
+		b.SetIdentifier(0, w.hash("damaged", i))
+		w.traffic.exchange(b, event.Head{ID: fmt.Sprint("damaged ", i), Time: w.Wall(), Version: 1})
+		w.Run(time.Second)
+	}
+	holders = w.withHistory(t)
+	w.rng.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	for i, m := range holders[:damaged] {
+		m.damageLogAt(t, w.hash("damaged", i).Append(nil))
+	}
+	return holders
+}
+
+func TestTwoDamagedLogsServeForAsLongAsTheThirdNodeIsDown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := calmWorldOf(t, Options{Seed: seed, Seats: 3, Nodes: 3, Shards: 1})
+		holders := w.withOldDamage(t, 2)
+		bringBack := kill(holders[2])
+		w.Run(2 * time.Second)
+		w.traffic.sendTraffic(w.Now() + 9*time.Second)
+		for _, m := range holders[:2] {
+			m.findDamage(t)
+		}
+		w.Run(9 * time.Second)
+		bringBack()
+		w.mustRebuildLogs(t, holders...)
+	}
+}
+
+func TestLogsThatAreAllDamagedInDifferentEntriesAreRebuiltFromEachOther(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withOldDamage(t, 3)
+		for _, m := range holders[:1+w.rng.IntN(3)] { // the others find theirs as they send their logs
+			m.findDamage(t)
+		}
+		w.mustRebuildLogs(t, holders...)
+	})
+}
+
+func TestAPassingFaultDoesNotCostADamagedLogThatCannotBeSpared(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withOldDamage(t, 1)
+		w.gentle = false
+		holders[1].cutPower()
+		holders[1].wipe()
+		holders[0].findDamage(t)
+		mend := failSyncs(holders[0])
+		w.traffic.sendTraffic(w.Now() + time.Second)
+		w.Run(2 * time.Second)
+		mend()
+		w.mustRebuildLogs(t, holders[0])
 	})
 }
