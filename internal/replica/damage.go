@@ -74,6 +74,12 @@ func (l *lifecycle) reviewDamage() {
 	}
 }
 
+// awaitsRepair is false for damage while no sound peer serves and the replica has to stay, since callers then have nowhere else to go.
+func (l *lifecycle) awaitsRepair() bool {
+	d, member := &l.damage, l.r.member.View()
+	return d.err != nil && (member.HasSoundPeer() || member.CanBeSpared(d.foundAt, d.applied))
+}
+
 func (l *lifecycle) repairDamage() {
 	d := l.damage
 	l.damage = damage{}

@@ -73,7 +73,7 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	case r.comparer.Suspect():
 		return membership.Joining, "a recount of its log, since its buckets differ from another replica's"
 	case r.lifecycle.damage.inTheWay:
-		waitingFor = "another replica to send the entries that are damaged in its own log. If none has them, empty its folder, and restore a backup"
+		waitingFor = "another replica to send the entries that are damaged in its own log"
 	case r.lifecycle.damage.err != nil:
 		waitingFor = "the others to serve without it, so that it can rebuild its damaged " + r.lifecycle.damage.what()
 	}
@@ -84,7 +84,7 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 func (r *Replica) Ready() bool {
 	phase, _ := r.phase()
 	member := r.member.View()
-	return phase == membership.Serving && !member.AwaitsVote() && r.lifecycle.damage.err == nil || member.Excused()
+	return phase == membership.Serving && !member.AwaitsVote() && !r.lifecycle.awaitsRepair() || member.Excused()
 }
 
 // OthersStore reports that the shard stores writes without this replica.

@@ -251,7 +251,13 @@ func TestTwoDamagedLogsServeForAsLongAsTheThirdNodeIsDown(t *testing.T) {
 		for _, m := range holders[:2] {
 			m.findDamage(t)
 		}
-		w.Run(9 * time.Second)
+		leader := holders[0].node.Replica(0).Leader()
+		if w.RunUntil(func() bool { return holders[0].node.Replica(0).Leader() != leader }, 9*time.Second) {
+			t.Error("the lead was passed to a replica that is no better off")
+		}
+		if !holders[0].node.Ready() || !holders[1].node.Ready() {
+			t.Error("callers are sent away from the only nodes that serve")
+		}
 		bringBack()
 		w.mustRebuildLogs(t, holders...)
 	}
