@@ -56,22 +56,9 @@ func (o Operator) AwaitMap(ctx context.Context, version uint64) error {
 // Nil and a refusal stand only for a map that is proven current, and that every later proof will reach.
 func (o Operator) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
 	for current := false; ; {
-		m := o.Map()
-		next, verdict := change(m)
-		if verdict == nil && next != nil {
-			verdict = control.CheckSize(m, next)
-		}
-		switch {
-		case verdict != nil && !errors.Is(verdict, control.ErrRefused):
+		m, verdict := o.proposeUntilNeedless(ctx, change)
+		if verdict != nil && !errors.Is(verdict, control.ErrRefused) {
 			return verdict
-		case ctx.Err() != nil:
-			return errUncommitted
-		case verdict == nil && next != nil:
-			if err := host.Await(o.loop(), func() error { return o.node.ProposeMap(next) }); err != nil {
-				return err
-			}
-			time.Sleep(proposeAgainAfter)
-			continue
 		}
 		proven, err := o.proveMap(ctx, cluster.Control, m.Version)
 		switch {
@@ -81,5 +68,33 @@ func (o Operator) ChangeMap(ctx context.Context, change func(*cluster.Map) (*clu
 			return verdict
 		}
 		current = true
+	}
+}
+
+// proposeUntilNeedless returns the map for which change gave nil or an error. Calls take turns, since only one proposal for a version can win.
+func (o Operator) proposeUntilNeedless(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) (*cluster.Map, error) {
+	select {
+	case o.node.proposing <- struct{}{}:
+		defer func() { <-o.node.proposing }()
+	case <-ctx.Done():
+		return nil, errUncommitted
+	}
+	for {
+		m := o.Map()
+		next, verdict := change(m)
+		if verdict == nil && next != nil {
+			verdict = control.CheckSize(m, next)
+		}
+		if verdict != nil || next == nil {
+			return m, verdict
+		} else if ctx.Err() != nil {
+			return nil, errUncommitted
+		}
+		if err := host.Await(o.loop(), func() error { return o.node.ProposeMap(next) }); err != nil {
+			return nil, err
+		}
+		attempt, cancel := context.WithTimeout(ctx, proposeAgainAfter)
+		_ = o.AwaitMap(attempt, next.Version) // or else it is proposed again
+		cancel()
 	}
 }

@@ -93,6 +93,7 @@ type Node struct {
 	leaving     []*replica.Replica // being deleted
 	definitions atomic.Pointer[definitions]
 	maps        maps
+	proposing   chan struct{} // holds a value while an operator's change of the map is proposed
 	founding    founding
 	calls       calls
 	journal     *journal.Journal
@@ -109,7 +110,7 @@ type Node struct {
 // It is the one call that blocks the loop, which serves nothing yet.
 func Open(config Config) (*Node, error) {
 	config.fillDefaults()
-	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}}
+	n := &Node{config: config, pacer: &raft.Pacer{Host: config.Host}, proposing: make(chan struct{}, 1)}
 	n.disk = scheduler.New(config.FS, config.Host)
 	n.founding.since, n.calls.node = config.Host.Now(), n
 	n.maps.sentAt = map[cluster.NodeID]time.Duration{}

@@ -33,7 +33,13 @@ func (d *Document) Entry(version uint64, document []byte) []byte {
 	before, after := cutAtTombstones(document)
 	// Base64's last group changes when more follows.
 	shared := logged[:max(min(bytes.IndexByte(logged, '"'), bytes.IndexByte(after, '"'))-4, 0)]
-	if len(shared) == 0 || !bytes.HasPrefix(after, shared) {
+	for i := range shared {
+		if shared[i] != after[i] { // as in a map that another erasure has overtaken
+			shared = shared[:i]
+			break
+		}
+	}
+	if len(shared) == 0 {
 		return append(entry.Encode(entry.Document, version), document...)
 	}
 	head := entry.Encode(entry.Document, version, abridged, uint64(len(shared)), uint64(crc32.ChecksumIEEE(shared)))

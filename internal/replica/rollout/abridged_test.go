@@ -2,11 +2,13 @@ package rollout
 
 import (
 	"bytes"
+	"encoding/json"
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/testing/must"
 )
 
 // mapWith returns a map whose tombstones depend on a history's number.
@@ -50,5 +52,16 @@ func TestAnAbridgedMapIsNotCompletedFromOtherTombstones(t *testing.T) {
 		if got := other.after(other.Entry(next.Version, next.JSON)); !bytes.Equal(got, next.JSON) {
 			t.Errorf("%s made %s of its own entry", other.JSON, got)
 		}
+	}
+}
+
+func TestAMapThatHasLostToAnotherIsAbridgedToo(t *testing.T) {
+	const before = 1000
+	var m cluster.Map
+	must.Succeed(t, json.Unmarshal(mapWith(before, 0).JSON, &m))
+	m.Tombstones = m.Tombstones.With(event.Tombstone{Mark: event.Hash{Lo: 1}, At: 1})
+	winner, loser := mapWith(before+1, 0), m.Encode()
+	if data := winner.Entry(winner.Version, loser); len(data) > len(loser)/10 || !bytes.Equal(winner.after(data), loser) {
+		t.Errorf("the entry has %d bytes of %d", len(data), len(loser))
 	}
 }
