@@ -74,10 +74,14 @@ func (l *lifecycle) reviewDamage() {
 	}
 }
 
-// awaitsRepair is false for damage while no sound peer serves and the replica has to stay, since callers then have nowhere else to go.
+// awaitsRepair is false while a bare majority serves and none of it is sound, since callers then have nowhere else to go.
 func (l *lifecycle) awaitsRepair() bool {
-	d, member := &l.damage, l.r.member.View()
-	return d.err != nil && (member.HasSoundPeer() || member.CanBeSpared(d.foundAt, d.applied))
+	if l.damage.err == nil {
+		return false
+	}
+	member := l.r.member.View()
+	_, serving := member.Peers()
+	return member.HasSoundPeer() || serving > l.r.core.Majority()
 }
 
 func (l *lifecycle) repairDamage() {

@@ -251,8 +251,9 @@ func TestTwoDamagedLogsServeForAsLongAsTheThirdNodeIsDown(t *testing.T) {
 		for _, m := range holders[:2] {
 			m.findDamage(t)
 		}
+		w.Run(2 * time.Second) // each hears of the other's
 		leader := holders[0].node.Replica(0).Leader()
-		if w.RunUntil(func() bool { return holders[0].node.Replica(0).Leader() != leader }, 9*time.Second) {
+		if w.RunUntil(func() bool { return holders[0].node.Replica(0).Leader() != leader }, 7*time.Second) {
 			t.Error("the lead was passed to a replica that is no better off")
 		}
 		if !holders[0].node.Ready() || !holders[1].node.Ready() {
