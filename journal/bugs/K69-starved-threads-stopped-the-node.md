@@ -39,3 +39,15 @@ One of three such repeats gave up after 312 s, having failed `available`, and on
 **Tests.** These failed before: `realhost.ABatchJobGetsOnBesideABusyThread` (6 ms of a core beside a rival's 500, now about 250),
 `sim.AChangeOfFeaturesDoesNotHaveWaitingDeliveriesLoggedAgain` (1,328 rows for 482) and `sim.ABackfillLogsAnUnconfirmedEventOnce` (482 for 300).
 `realhost.BackgroundJobsDisplaceNobodyAndKeepTheirShare` replaces a test that asked for the nice values.
+
+## CI runs the README's command
+
+`.ci/run` still ran half as many packages at once as `go test ./...` does, and ran the simulator apart, with an hour's limit. So nothing showed whether the README's command passes. On two cores it didn't.
+
+| run on two cores | took | failed |
+| --- | --- | --- |
+| first | 19 min | the simulator, at `go test`'s ten minutes for a package. Its 30 seeds of each kind need about 24 minutes of CPU time, going by 5 of each, and its scenarios 3.5 |
+| with 2 seeds of each kind | 12 min | `faulttest.ShortRun` and `load.EveryFlawIsCaughtOnAClusterWithHistory`, [both by their timing](flaky-tests.md#the-fault-tests-90-s). Other work shared one of the cores during the second |
+| with those mended | 11.5 min | nothing. The simulator took 173 s |
+
+CI now runs plain `go test ./...`, and the 30 seeds beside it, so it tries all that it did. Whoever runs only `go test` gets fewer seeds than before.
