@@ -290,7 +290,7 @@ func TestARemovedNodeStaysInTheMapWhileAShardMayNeedIt(t *testing.T) {
 }
 
 func TestReportsDecode(t *testing.T) {
-	sent := Report{300, 7, true, []Address{{2, "10.0.0.1:7400"}}, []cluster.NodeID{4}, []Holding{{0, Serving}, {cluster.Control, Settled}}}
+	sent := Report{300, 7, true, true, []Address{{2, "10.0.0.1:7400"}}, []cluster.NodeID{4}, []Holding{{0, Serving}, {cluster.Control, Settled}}}
 	encoded := sent.Append(nil)
 	if got, err := DecodeReport(encoded); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)

@@ -32,9 +32,14 @@ type Controller struct {
 
 type witnessed struct {
 	Report
-	heard       bool
+	heard      bool
+	reportedAt time.Duration
+	// silentSince leaves out reports of a nearly full disk, so that such a node gets no seats and in time loses its own.
 	silentSince time.Duration
 }
+
+// reports says that the Report is recent.
+func (w *witnessed) reports(now time.Duration) bool { return w.heard && now-w.reportedAt < awayAfter }
 
 // NewController returns a controller that gives away the seats of a node that has been silent for replaceAfter.
 func NewController(replaceAfter time.Duration) *Controller {
@@ -44,10 +49,13 @@ func NewController(replaceAfter time.Duration) *Controller {
 // Observe takes a node's report.
 // One under an older map than the node has just reported comes from a process that was given up, and hears nothing.
 func (c *Controller) Observe(now time.Duration, r Report) {
-	if last := c.nodes[r.Node]; last != nil && r.MapVersion < last.MapVersion && now-last.silentSince < awayAfter {
+	last := cmp.Or(c.nodes[r.Node], &witnessed{silentSince: now})
+	if r.MapVersion < last.MapVersion && last.reports(now) {
 		return
 	}
-	c.nodes[r.Node] = &witnessed{r, true, now}
+	if c.nodes[r.Node] = (&witnessed{r, true, now, now}); r.NearlyFull {
+		c.nodes[r.Node].silentSince = last.silentSince
+	}
 }
 
 // Next returns the map that should follow m, or nil.
@@ -67,8 +75,8 @@ func (c *Controller) Next(now time.Duration, m *cluster.Map) *cluster.Map {
 // reliedOn also waits a while for the nodes that this controller has yet to hear from.
 func (c *Controller) reliedOn(id cluster.NodeID) bool {
 	return slices.ContainsFunc(c.layout.Nodes, func(n cluster.Node) bool {
-		r, presence := c.nodes[n.ID], c.Presence(n.ID)
-		return n.ID != id && (presence == Up && slices.Contains(r.ReliesOn, id) || presence == Away && !r.heard)
+		r := c.nodes[n.ID]
+		return n.ID != id && (r.reports(c.now) && slices.Contains(r.ReliesOn, id) || c.Presence(n.ID) == Away && !r.heard)
 	})
 }
 
@@ -94,10 +102,10 @@ func (c *Controller) seconded(m *cluster.Map, moved Address) bool {
 	alone := true
 	for _, other := range m.Nodes {
 		if r, presence := c.nodes[other.ID], c.Presence(other.ID); other.ID != moved.Node {
-			if presence == Up && slices.Contains(r.Moved, moved) {
+			if r.reports(c.now) && slices.Contains(r.Moved, moved) {
 				return true
 			}
-			alone = alone && presence != Away && (presence != Up || !r.HasAddrs)
+			alone = alone && presence != Away && (!r.reports(c.now) || !r.HasAddrs)
 		}
 	}
 	return alone
@@ -107,7 +115,7 @@ func (c *Controller) seconded(m *cluster.Map, moved Address) bool {
 func (c *Controller) Presence(id cluster.NodeID) Presence {
 	n := c.nodes[id]
 	switch silence := c.now - n.silentSince; {
-	case silence < awayAfter && n.heard:
+	case n.reports(c.now) && !n.NearlyFull:
 		return Up
 	case min(silence, c.now-c.outageAt) > c.replaceAfter:
 		return Dead
@@ -120,8 +128,11 @@ func (c *Controller) Presence(id cluster.NodeID) Presence {
 // Condition implements Health. A move's target must have reported under the present map, since it may have served an earlier seat.
 func (c *Controller) Condition(id cluster.NodeID, shard cluster.ShardID) Condition {
 	move := c.layout.Shard(shard).Move
-	if c.Presence(id) != Up || move != nil && move.To == id && c.nodes[id].MapVersion < c.layout.Version {
+	if !c.nodes[id].reports(c.now) || move != nil && move.To == id && c.nodes[id].MapVersion < c.layout.Version {
 		return Absent
+	}
+	if c.nodes[id].NearlyFull { // so that no seat of its shards moves for balance
+		return min(c.nodes[id].Condition(shard), Serving)
 	}
 	return c.nodes[id].Condition(shard)
 }

@@ -9,6 +9,8 @@ import (
 type Report struct {
 	Node       cluster.NodeID
 	MapVersion uint64 // the node's
+	// NearlyFull says that it takes no writes. It can still hand its seats over.
+	NearlyFull bool
 	// HasAddrs says that its settings give nodes' addresses. Moved has those that differ from the map's.
 	HasAddrs bool
 	Moved    []Address
@@ -29,9 +31,10 @@ type Holding struct {
 	Condition Condition
 }
 
-// Append appends the report's encoding: the node, its map's version, the addresses, the nodes relied on, and then each shard and its condition.
+// Append appends the report's encoding: the node, its map's version, two flags, the addresses, the nodes relied on, and then each shard and its condition.
 func (r *Report) Append(dst []byte) []byte {
-	dst = codec.AppendBool(codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion), r.HasAddrs)
+	dst = codec.AppendUvarints(dst, uint64(r.Node), r.MapVersion)
+	dst = codec.AppendBool(codec.AppendBool(dst, r.NearlyFull), r.HasAddrs)
 	dst = codec.AppendUvarints(dst, uint64(len(r.Moved)))
 	for _, moved := range r.Moved {
 		dst = codec.AppendBytes(codec.AppendUvarints(dst, uint64(moved.Node)), moved.Addr)
@@ -49,7 +52,7 @@ func (r *Report) Append(dst []byte) []byte {
 // DecodeReport decodes what Append wrote.
 func DecodeReport(data []byte) (Report, error) {
 	r := codec.NewReader(data)
-	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint(), HasAddrs: r.Bool()}
+	report := Report{Node: cluster.NodeID(r.Uvarint()), MapVersion: r.Uvarint(), NearlyFull: r.Bool(), HasAddrs: r.Bool()}
 	for range r.Count() {
 		report.Moved = append(report.Moved, Address{cluster.NodeID(r.Uvarint()), string(r.Bytes())})
 	}

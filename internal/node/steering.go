@@ -11,7 +11,6 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
-	"example.com/velocity/internal/transport/wire"
 )
 
 // Each node reports to one control seat, its relay, which acknowledges that and passes it to the control shard's leader.
@@ -72,13 +71,13 @@ func (s *steering) hasMove() bool {
 	return slices.ContainsFunc(l.list, func(r *replica.Replica) bool { return l.Shard(r.Shard()).Move != nil })
 }
 
-// report says nothing while the disk can't take writes, so that such a node gets no seats and in time loses its own.
+// report says nothing while the disk fails or hangs, so that such a node gets no seats and in time loses its own.
 func (s *steering) report(m *cluster.Map, now time.Duration) {
 	n := s.node
-	if n.journal.Refusal(0) == wire.DiskFailure || n.awaitsMap() {
+	if !n.journal.Healthy() || n.awaitsMap() {
 		return
 	}
-	report := control.Report{Node: n.config.ID, MapVersion: m.Version, HasAddrs: n.config.AddrOf != nil}
+	report := control.Report{Node: n.config.ID, MapVersion: m.Version, NearlyFull: n.journal.NearlyFull(), HasAddrs: n.config.AddrOf != nil}
 	for _, member := range m.Nodes {
 		if report.HasAddrs && n.config.AddrOf(&member) != member.Addr {
 			report.Moved = append(report.Moved, control.Address{Node: member.ID, Addr: n.config.AddrOf(&member)})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -102,4 +103,25 @@ func TestASweepWaitsForRoom(t *testing.T) {
 	x.leaveFree(space.Reserve-1, m)
 	x.awaitOffDisk()
 	x.leaveFree(simfs.Plenty, m)
+}
+
+// Replicas hold the same data, so disks of one size fill together.
+func TestNodesThatAreAllNearlyFullCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	w := busyWorld(t, 6, 1)
+	w.gentle = false
+	seats := w.newestMap().Shards[0].Seats
+	var full []*machine
+	for _, id := range seats {
+		full = append(full, w.machines[id-1])
+	}
+	defer w.leaveFree(simfs.Plenty, full...)
+	w.leaveFree(space.Reserve-1, full...)
+	w.Run(5 * time.Second)
+	for _, m := range full {
+		defer drain(m)()
+		w.mustAwait("the move", func() bool { return !slices.Contains(w.newestMap().Shards[0].Nodes(), m.id) })
+		w.Run(time.Second)
+	}
+	w.traffic.mustRecord(t, w.callers[0])
 }
