@@ -22,7 +22,8 @@ type chain struct {
 	first, last link
 	operand     event.Hash // the first copy's
 
-	between   []link    // just enough copies to keep the chain whole
+	between   []link    // enough copies to keep the chain whole, in no order
+	memory    int64     // the longest gap that they may leave
 	witnesses [2]uint64 // the log entries that show it to be shared
 }
 
@@ -31,9 +32,6 @@ type link struct {
 	time  int64
 	index uint64
 }
-
-// chains are those of one id on one key, in no order.
-type chains []chain
 
 // An arrival is a copy on its way into the chains of one key.
 type arrival struct {
@@ -53,24 +51,20 @@ func (a *arrival) memory(bit uint8) int64 {
 	return a.Shape.Family.Features[bit].IDMemory
 }
 
-func (c *chain) reaches(bit uint8, a *arrival) bool {
-	return c.bit == bit && c.first.time-a.memory(bit) <= a.Time && a.Time <= c.last.time+a.memory(bit)
+// near returns the latest chain that a copy belongs to, or nil.
+func (list chains) near(bit uint8, a *arrival) *chain {
+	return a.reached(list.latest(bit, a.Time+a.memory(bit)))
 }
 
-// near returns the latest chain that a copy belongs to, or nil.
-func (list chains) near(bit uint8, a *arrival) (latest *chain) {
-	for i := range list {
-		if c := &list[i]; c.reaches(bit, a) && (latest == nil || c.first.time > latest.first.time) {
-			latest = c
-		}
+// reached returns a chain unless that is nil, or ends too long before the copy.
+func (a *arrival) reached(c *chain) *chain {
+	if c == nil || a.Time > c.last.time+a.memory(c.bit) {
+		return nil
 	}
-	return latest
+	return c
 }
 
 func (list chains) add(a *arrival) chains {
-	if list == nil {
-		list = make(chains, 0, bits.OnesCount8(a.Features)+1)
-	}
 	for m := uint(a.Features) | 1<<anyCopy; m != 0; m &= m - 1 {
 		list = list.addTo(uint8(bits.TrailingZeros(m)), a)
 	}
@@ -85,14 +79,19 @@ func (list chains) addTo(bit uint8, a *arrival) chains {
 	c := list.near(bit, a)
 	if c == nil {
 		a.count(&own, false)
-		return append(list, own)
+		return list.with(&own, bits.OnesCount8(a.Features)+1)
 	}
-	// A copy between two chains joins them, and the earlier one stands for both.
-	if i := slices.IndexFunc(list, func(e chain) bool { return e.first.time < c.first.time && e.reaches(bit, a) }); i >= 0 {
-		a.count(c, true)
-		a.absorb(c, &list[i])
-		a.absorb(c, &own)
-		return slices.Delete(list, i, i+1)
+	// A copy between chains joins them, and the earliest stands for all.
+	for {
+		earlier := a.reached(list.latest(bit, c.first.time-1))
+		if earlier == nil {
+			break
+		}
+		joined := *c
+		list = list.without(c)
+		a.count(&joined, true)
+		a.absorb(&joined, earlier)
+		*earlier, c = joined, earlier
 	}
 	if a.beats(&own, c) {
 		a.count(c, true)
@@ -119,17 +118,32 @@ func (a *arrival) absorb(c, other *chain) {
 	if other.last.time > c.last.time {
 		c.last = other.last
 	}
-	if memory := a.memory(c.bit); c.last.time-c.first.time > memory {
-		c.between = fewest(slices.Concat(ends[:], c.between, other.between), memory)
+	if c.memory = a.memory(c.bit); c.last.time-c.first.time > c.memory {
+		c.addLinks(other.between, ends[:])
 	}
 }
 
-// fewest returns as few of some links as leave no gap longer than the id memory between the earliest and the latest.
-func fewest(links []link, memory int64) []link {
+// addLinks takes over another chain's links, and some ends. It thins them only once half can go, so each costs little.
+func (c *chain) addLinks(links, ends []link) {
+	if len(links) > len(c.between) {
+		links, c.between = c.between, links
+	}
+	c.between = append(append(c.between, links...), ends...)
+	if int64(len(c.between))*c.memory > 4*(c.last.time-c.first.time) { // two for each id memory are always enough
+		c.between = c.fewestLinks()
+	}
+}
+
+// fewestLinks returns as few of the links as leave no gap longer than the id memory from the first copy to the last.
+func (c *chain) fewestLinks() []link {
+	if len(c.between) == 0 {
+		return nil
+	}
+	links := slices.Concat([]link{c.first}, c.between, []link{c.last})
 	slices.SortStableFunc(links, func(a, b link) int { return cmp.Compare(a.time, b.time) })
 	kept, reached := links[:0], links[0].time
 	for i := 1; i+1 < len(links); i++ {
-		if links[i+1].time-reached > memory {
+		if links[i+1].time-reached > c.memory {
 			kept, reached = append(kept, links[i]), links[i].time
 		}
 	}
@@ -138,11 +152,13 @@ func fewest(links []link, memory int64) []link {
 
 // appendEntries appends the log entries from which the chains can be made again. A zero stands for none.
 func (list chains) appendEntries(dst []uint64) []uint64 {
-	for i := range list {
-		c := &list[i]
-		dst = append(dst, c.first.index, c.last.index, c.witnesses[0], c.witnesses[1])
-		for _, l := range c.between {
-			dst = append(dst, l.index)
+	for _, block := range list {
+		for i := range block {
+			c := &block[i]
+			dst = append(dst, c.first.index, c.last.index, c.witnesses[0], c.witnesses[1])
+			for _, l := range c.fewestLinks() {
+				dst = append(dst, l.index)
+			}
 		}
 	}
 	return dst

@@ -12,7 +12,7 @@ import (
 const (
 	historyBytes = int64(unsafe.Sizeof(history{})) + 64
 	copyBytes    = int64(unsafe.Sizeof(heldCopy{})+unsafe.Sizeof(use{})) * 3 / 2
-	keyBytes     = int64(unsafe.Sizeof(onKey{})) * 3
+	keyBytes     = int64(unsafe.Sizeof(onKey{})*3 + unsafe.Sizeof([]chain{}))
 	chainBytes   = int64(unsafe.Sizeof(chain{}))
 	waitingBytes = 1280 // a Pending, its Lookup, and the first keys of its history
 )
