@@ -108,7 +108,10 @@ func (s *FS) Remove(path string) error {
 // RemoveAll implements vfs.FS. A crash may bring back any part of what it removed.
 func (s *FS) RemoveAll(path string) error {
 	return s.change("remove", path, func() error {
-		if s.find(path) != nil {
+		if n := s.find(path); n != nil {
+			if n.readErr != nil && len(n.children) > 0 { // it can't be emptied
+				return n.readErr
+			}
 			folder, name := s.parent(path)
 			folder.removeAll(name)
 		}
@@ -164,6 +167,9 @@ func (s *FS) List(dir string) (names []string, err error) {
 		folder := s.find(dir)
 		if !folder.isFolder() {
 			return fs.ErrNotExist
+		}
+		if folder.readErr != nil {
+			return folder.readErr
 		}
 		names = folder.names()
 		return nil

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/shardlog"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -49,6 +51,24 @@ func TestUnreadableFilesAreMadeAgain(t *testing.T) {
 		m.failReads(t, suffix, syscall.EIO)
 		w.traffic.sendTraffic(w.Now() + 2*time.Second)
 		kill(m)()
+		w.mustRebuildLogs(t, m)
+	}
+}
+
+func TestKnownBugAFolderThatCannotBeListedIsNotMadeAgain(t *testing.T) {
+	for _, folder := range []string{"views", "log"} {
+		w := calmWorld(t, 3, 1)
+		m := w.withHistory(t)[0]
+		path := dataDir + "/shards/0/" + folder
+		must.Succeed(t, m.disk.FailReads(path, syscall.EIO))
+		m.kill()
+		m.start()
+		var broken error
+		if w.Run(time.Minute); !m.whole() {
+			broken = fmt.Errorf("the replica is still out of service, for its %s", folder)
+		}
+		knownbug.Shows(t, "a folder that can't be listed isn't made again", broken)
+		must.Succeed(t, m.disk.FailReads(path, nil))
 		w.mustRebuildLogs(t, m)
 	}
 }
