@@ -126,11 +126,14 @@ func (s *Store) finishRebuild(b *rebuild) {
 }
 
 // Clean reports that no file of an earlier run is left.
-func (s *Store) Clean() bool { return s.Folder.Files() == len(s.catalog.current) }
+func (s *Store) Clean() bool { return s.Folder.HasOnly(s.catalog.current) }
 
 // keepSpares has files reused while more runs are to come, and the disk has room. Whatever retires while purging
 // may have an erased key: the former runs, and also what a job that the rebuild has overtaken makes of them.
 func (s *Store) keepSpares() {
 	s.purging = s.purging && (s.recomputing.rebuild != nil || !s.Clean())
 	s.Folder.KeepSpares(len(s.stream.Pieces()) > 0 && !s.purging && s.Folder.Space.Ample() && !s.jobs.closed.Load())
+	if !s.jobs.closed.Load() { // the next store may give their names to other runs
+		s.Folder.RemoveLeftovers()
+	}
 }

@@ -42,6 +42,7 @@ type Folder struct {
 	lastNumber atomic.Uint64
 	open       atomic.Int64
 	spares     spares
+	leftovers  leftovers
 }
 
 func (f *Folder) pathOf(number uint64) string {
@@ -143,19 +144,22 @@ func (f *Folder) Publish(former, next Set) error {
 func (f *Folder) retire(r *Run) {
 	f.Host.Go(host.Stream, func() {
 		r.freeFilters()
-		_ = r.file.Close() // it was only read
+		linked := r.file.HasMoreNamesThan(1) // such as a backup's, which a new run mustn't overwrite
+		_ = r.file.Close()                   // it was only read
 		if r.listed.Load() {
 			f.open.Add(-1)
+		} else if linked {
+			f.remove(r.path())
 		} else if surplus := f.spares.keep(r); surplus != nil {
-			f.remove(surplus)
+			f.remove(surplus.path())
 		}
 	})
 }
 
-func (f *Folder) remove(r *Run) {
-	_ = f.Paced(host.Stream).Remove(r.path()) // or else the next Open does
+func (f *Folder) remove(path string) {
+	f.discard(f.Paced(host.Stream), path)
 	f.open.Add(-1)
 }
 
-// Files counts the runs that are in use, or still to be removed.
+// Files counts the runs that are in use, or being removed.
 func (f *Folder) Files() int { return int(f.open.Load()) - f.spares.count() }

@@ -27,7 +27,7 @@ func (f *Folder) KeepSpares(wanted bool) {
 		return
 	}
 	for _, r := range s.runs {
-		f.Host.Go(host.Stream, func() { f.remove(r) })
+		f.Host.Go(host.Stream, func() { f.remove(r.path()) })
 	}
 	s.runs = nil
 }
@@ -73,6 +73,7 @@ func (f *Folder) create(files vfs.FS, path string, size int64) (_ vfs.File, fill
 	}
 	defer f.open.Add(-1)
 	if err := files.Rename(spare.path(), path); err != nil {
+		f.discard(files, spare.path())
 		return nil, 0, err
 	}
 	file, err := files.Open(path)

@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -124,5 +125,17 @@ func TestACrashAtAnyStepOfReusingFilesLeavesAWholeRun(t *testing.T) {
 				t.Fatalf("after %d steps, %v are left", steps, left)
 			}
 		}
+	}
+}
+
+func TestARunWithAHardLinkIsNotWrittenOver(t *testing.T) {
+	t.Chdir(t.TempDir())
+	r := newRelay(vfs.OS)
+	must.Succeed(t, r.publishNext())
+	must.Succeed(t, os.Link(r.current[0].path(), "backup"))
+	before := must.Get(os.ReadFile("backup"))
+	must.Succeed(t, r.publishAll())
+	if !slices.Equal(must.Get(os.ReadFile("backup")), before) {
+		t.Fatal("the link's bytes have changed")
 	}
 }

@@ -172,7 +172,7 @@ func (w *Writer) Finish(cause error) (*Run, error) {
 	}
 	if err != nil {
 		r.freeFilters()
-		_ = w.fs.Remove(r.path()) // or else the next Open does
+		r.folder.discard(w.fs, r.path())
 		return nil, err
 	}
 	for i := range r.tables {

@@ -44,7 +44,7 @@ func (fs *fileSystem) Remove(path string) error {
 	if err != nil { // it is a folder, or Remove will say what is wrong
 		return fs.once(func() error { return fs.FS.Remove(path) })
 	}
-	if err = fs.once(func() error { return fs.FS.Remove(path) }); err == nil && !f.Linked() {
+	if err = fs.once(func() error { return fs.FS.Remove(path) }); err == nil && !f.HasMoreNamesThan(0) {
 		err = f.Truncate(0)
 	}
 	return errors.Join(err, f.Close())

@@ -9,7 +9,7 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// FailReads makes every read of a file give an error, such as EIO for a bad sector, or succeed again if that is nil.
+// FailReads makes every read of a file, or listing of a folder, give an error, such as EIO for a bad sector, or succeed again if that is nil.
 func (s *FS) FailReads(path string, with error) error {
 	return s.inspect("spoil", path, func() error {
 		n := s.find(path)
@@ -132,7 +132,7 @@ func (f *file) Evict() {
 	}))
 }
 
-func (*file) Linked() bool              { return false }
+func (*file) HasMoreNamesThan(int) bool { return false }
 func (*file) ExpectRandomReads()        {}
 func (*file) WriteOut(_, _ int64) error { return nil }
 func (*file) Forget(_, _ int64)         {}

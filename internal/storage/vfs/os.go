@@ -101,7 +101,7 @@ func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
 	return n, ReadError(err)
 }
 
-func (f *osFile) Linked() bool {
+func (f *osFile) HasMoreNamesThan(n int) bool {
 	info, err := f.Stat()
-	return err != nil || info.Sys().(*syscall.Stat_t).Nlink > 0
+	return err != nil || int(info.Sys().(*syscall.Stat_t).Nlink) > n
 }

@@ -64,6 +64,6 @@ type File interface {
 	Evict()
 	Truncate(size int64) error
 	Size() (int64, error)
-	// Linked reports whether a file that has been removed may still have another name.
-	Linked() bool
+	// HasMoreNamesThan tells of hard links: a file has one name, and none once it is removed. In doubt it reports true.
+	HasMoreNamesThan(n int) bool
 }

@@ -1,0 +1,54 @@
+package runs
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+const removeAgainAfter = 2 * time.Second
+
+// leftovers are the files that the disk has refused to remove. They may have an erased key.
+type leftovers struct {
+	mu      sync.Mutex
+	paths   []string
+	retryAt time.Duration
+}
+
+// discard removes a file, or else notes it as a leftover. It blocks.
+func (f *Folder) discard(files vfs.FS, path string) {
+	if err := files.Remove(path); err == nil || errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	l := &f.leftovers
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.paths, l.retryAt = append(l.paths, path), f.Host.Now()+removeAgainAfter
+}
+
+// RemoveLeftovers tries again to remove the files that have stayed, if that is due. Open removes them too. It doesn't block.
+func (f *Folder) RemoveLeftovers() {
+	l := &f.leftovers
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if f.Host.Now() < l.retryAt {
+		return
+	}
+	for _, path := range l.paths {
+		f.open.Add(1)
+		f.Host.Go(host.Stream, func() { f.remove(path) })
+	}
+	l.paths = nil
+}
+
+// HasOnly reports that no file of a run is left but those of a set, and the spares.
+func (f *Folder) HasOnly(set Set) bool {
+	l := &f.leftovers
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.paths) == 0 && f.Files() == len(set)
+}
