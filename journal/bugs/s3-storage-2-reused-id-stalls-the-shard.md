@@ -21,7 +21,8 @@ A chain's links are thinned only once half of them can go, and when an id file l
 | one long event | 30 s | 0.18 s |
 | separate events, which later copies join | 39 s | 0.23 s |
 
-The tester's script now stores every other write: 1,762 during the import, and 660 around the live event.
+The tester's script now stores every other write: 1,762 during the import, and 660 around the live event. So it did with 21,000 stored before the live one, with 21,000 imported newest first,
+and with 40,000 imported as one long event. The counters' property test passed 3,000 seeds, and 2,000 others with blocks of two chains.
 
 **Cost.** A key's history takes one more small allocation, a chain 8 more bytes, and a long chain up to four links for each id memory, where it had up to two.
 
