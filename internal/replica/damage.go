@@ -69,7 +69,8 @@ func (l *lifecycle) reviewDamage() {
 	spared := member.CanBeSpared(d.foundAt, d.applied)
 	d.inTheWay = d.inTheWay && c.Group.Leading()
 	l.r.member.YieldLead(spared || d.inTheWay)
-	if inVain := d.kind == files.ViewsFault && !(member.Serving() && member.HasSoundPeer()); inVain || spared && !c.Group.Leading() {
+	inVain := d.kind == files.ViewsFault && (!member.Serving() || !member.HasSoundPeer())
+	if inVain || spared && !c.Group.Leading() {
 		l.repairDamage()
 	}
 }
