@@ -21,11 +21,16 @@ The second series had a p99 of 1.58 against 1.52, and a *better* p99.9 in all th
 | --- | --- | --- | --- | --- |
 | `b1a08ae` | (1.86) 2.11, 1.88, 7.39 | (3.57) 43.8, 3.68, 13.5 | (18.7) 18.0, 18.6, 18.1 | (2.3) 1.3, 3.1, 10.1 |
 | `fcd9a36` | (5.98) 1.94, 2.24, 1.66 | (12.7) 3.54, 4.22, 2.91 | (19.9) 18.2, 18.1, 17.9 | (104) 5.5, 5.7, 1.5 |
+| `bac642e` | (1.70) 2.42, 1.84, 3.01 | (3.23) 54.8, 3.82, 6.24 | (18.1) 17.5, 18.2, 18.3 | (1.3) 1.3, 2.5, 9.1 |
+| `fcd9a36` | (4.48) 2.21, 1.75, 1.74 | (8.13) 4.19, 3.94, 3.23 | (20.2) 18.6, 17.8, 17.8 | (62) 9.3, 2.2, 2.1 |
 
-[The manual](../docs/performance.md#this-release) has the same series for `bac642e`. The median p99 was 2.11 ms against 1.94, and then 2.42 against 1.75, which is outside the second release's range. The CPU was within 3%.
+The last two rows are a second series. The median p99 was 2.11 ms against 1.94, and then 2.42 against 1.75, which is outside the second release's range. The CPU was within 3%.
 
 **The stalls weren't the fixes'.** Each series had one run with hardly any steal, in which answers took up to 71 or 81 ms, and none came for 41 ms. [The machine was writing out the builds' files](bugs/stall-of-41-ms.md),
-and the second release stalls alike in that place of a series. Whether the fixes cost any tail latency is more than these runs can show.
+and the second release stalls alike in that place of a series.
+
+**On a quiet host, after a `sync`,** [the manual's series](../docs/performance.md#this-release) timed `530e44c`, which has the reserve for light callers, longer turns for the log and the changes to keys' queues.
+The median p99 was 1.81 ms against 1.58, with no overlap, and the CPU for an event 17.8 µs against 17.4. So the round's fixes cost about 0.2 ms at the p99.
 
 **What it doesn't show.** A fresh cluster has few runs, so it hardly pays for [the longer id memory](bugs/K19-an-id-counts-twice.md), which doubles the log and the filters that a new id asks.
 HTTP, gRPC and five minutes at the peak weren't timed.

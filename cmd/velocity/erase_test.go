@@ -120,11 +120,12 @@ func TestAnErasedCardStaysGone(t *testing.T) {
 	}
 
 	c.Nodes[2].Kill()
-	stored := 1
-	if strings.Contains(expectOutput(t, c, "erase card=erased --yes", 0, "n3"), "2 stored") { // the dead node led the control shard
-		stored = 2
+	var stored int
+	report := expectOutput(t, c, "erase card=erased --yes", 0, "n3") // it takes more tombstones if the dead node led the control shard
+	must.Get(fmt.Sscanf(report[strings.Index(report, "Erasures:"):], "Erasures: %d stored", &stored))
+	if stored == 0 || !strings.Contains(report, fmt.Sprint(stored, " in effect, 0 gone")) {
+		t.Errorf("it said %s", report)
 	}
-	expectOutput(t, c, "erase", 0, fmt.Sprint(stored, " in effect, 0 gone"))
 	expectOutput(t, c, "explain card_auths_30d card=erased", 0, "is 0")
 	devtest.Restart(t, c.Nodes[2])
 	expectGone := func() {

@@ -17,17 +17,17 @@ import (
 
 // A recall is that part of a call.
 type recall struct {
-	erasures *event.Erasures
-	asking   bool
-	lost     event.FieldMask
-	scrubbed []byte // the event without those fields, if there are any
+	erasures      *event.Erasures
+	asking        bool
+	atStake, lost event.FieldMask
+	scrubbed      []byte // the event without those fields, if there are any
 }
 
-// note leaves to the replicas what the event loses by its own time.
-func (r *recall) note(e event.Event, firstSeen int64) {
+// lostIfSeenAt leaves to the replicas what the event loses by its own time.
+func (r *recall) lostIfSeenAt(e event.Event, firstSeen int64) event.FieldMask {
 	anyway := r.erasures.Fields(&e)
 	e.Time = firstSeen
-	r.lost |= r.erasures.Fields(&e) &^ anyway
+	return r.erasures.Fields(&e) &^ anyway
 }
 
 // tombstones are a map's, with their index.
@@ -61,8 +61,9 @@ func (t *tombstones) beginRecalls(calls []*Call) {
 // recallIfErased passes over the erasures whose events have all left the logs.
 func (c *Call) recallIfErased(erasures *event.Erasures) {
 	var e event.Event
-	if c.Write && e.Decode(c.Event) == nil && erasures.ErasedBetween(c.AsOf-c.Map.Features.Retention(), &e) {
+	if from := c.AsOf - c.Map.Features.Retention(); c.Write && e.Decode(c.Event) == nil && erasures.ErasedBetween(from, &e) {
 		c.recall = &recall{erasures: erasures, asking: true}
+		c.recall.atStake = c.recall.lostIfSeenAt(e, from)
 	}
 }
 
@@ -111,8 +112,9 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 		if firstSeen := in.Varint(); in.Err() == nil && r.call != nil && e.Decode(r.call.Event) == nil {
 			if !r.part.recalled { // if the recall lasts, a retry asks the shard for values
 				r.part.recalled, r.part.askedAt = true, 0
+				c.endWait(r.call, r.part)
 			}
-			r.call.recall.note(e, firstSeen)
+			r.call.recall.lost |= r.call.recall.lostIfSeenAt(e, firstSeen)
 			if c.endRecallIfDue(r.call, now) && c.admits(r.call, now) {
 				c.ask(r.call, now)
 			} else if !r.call.recalling() {
@@ -126,9 +128,9 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 	return in.Err()
 }
 
-// endRecallIfDue ends a recall once a shard has told of a loss, or all have told of none.
+// endRecallIfDue ends a recall once all shards have answered, or every field that is at stake is lost.
 func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) bool {
-	if !call.recalling() || call.recall.lost == 0 && slices.ContainsFunc(call.parts, func(p part) bool { return !p.recalled }) {
+	if !call.recalling() || call.recall.atStake&^call.recall.lost != 0 && slices.ContainsFunc(call.parts, func(p part) bool { return !p.recalled }) {
 		return false
 	}
 	call.recall.asking = false

@@ -38,7 +38,9 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	case call.Write: // a minority must store nothing, and may have stale values
 		kind = wire.Score
 	}
-	c.beginWait(call, p)
+	if !p.recalled {
+		c.beginWait(call, p)
+	}
 	f := c.filling(call, p, kind, now)
 	var flags event.RowFlags
 	if p.Home {

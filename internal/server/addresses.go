@@ -7,27 +7,30 @@ import (
 	"example.com/velocity/internal/model/cluster"
 )
 
-// addresses says where this node finds the others. A node's usual address is that in --peers, or else the map's.
-// While it fails, one that the node has named for itself is a detour, without which the control shard may be unable to record a move.
+// addresses says where this node finds the others. A node's usual address is that in --peers, or else the map's. While it fails, there may be a detour:
+//
+//   - With --peers, it is the map's address, until the given one has answered: the node may have yet to move.
+//   - Without, it is one that the node has named for itself, or the control shard may be unable to record a move.
+//     That caller may be a machine that was given up, which only --peers can tell.
 type addresses struct {
-	mu      sync.Mutex
-	self    string
-	given   map[string]string // by name
-	settled bool              // given has been compared with the cluster's map
-	others  map[cluster.NodeID]*whereabouts
+	mu       sync.Mutex
+	self     string
+	hasPeers bool
+	given    map[string]string // by name
+	settled  bool              // given has been compared with the cluster's map
+	others   map[cluster.NodeID]*whereabouts
 }
 
-// whereabouts is what another node has said of its address.
+// whereabouts is what is known of another node.
 type whereabouts struct {
-	named string // in a call, if that isn't the usual one. The caller may be a machine that was given up
-	alias string // when it answered at the usual one, which may be a proxy's
-	// detour is in use for as long as the usual address is the one that had failed.
-	detour, failed string
+	named    string // in a call, if that isn't the usual address
+	answered bool   // at the usual one
+	detour   string // the one in use, if any
 }
 
-func newAddresses(self string, given []cluster.Node) *addresses {
-	a := &addresses{self: self, given: map[string]string{}, others: map[cluster.NodeID]*whereabouts{}}
-	for _, n := range given {
+func newAddresses(config *Config) *addresses {
+	a := &addresses{self: config.Name, hasPeers: len(config.Join) == 0, given: map[string]string{}, others: map[cluster.NodeID]*whereabouts{}}
+	for _, n := range config.Map.Nodes {
 		a.given[n.Name] = n.Addr
 	}
 	return a
@@ -52,58 +55,66 @@ func (a *addresses) settle(m *cluster.Map) {
 func (a *addresses) usual(n *cluster.Node) string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	usual, _ := a.lookUp(n)
+	usual, _, _ := a.lookUp(n)
 	return usual
 }
 
-func (a *addresses) lookUp(n *cluster.Node) (usual string, w *whereabouts) {
-	usual = cmp.Or(a.given[n.Name], n.Addr)
+// lookUp ends a detour that is no longer one.
+func (a *addresses) lookUp(n *cluster.Node) (usual, other string, w *whereabouts) {
 	if a.others[n.ID] == nil {
 		a.others[n.ID] = new(whereabouts)
 	}
-	if w = a.others[n.ID]; w.failed != usual {
+	usual, w = cmp.Or(a.given[n.Name], n.Addr), a.others[n.ID]
+	if !a.hasPeers {
+		other = w.named
+	} else if !w.answered {
+		other = n.Addr
+	}
+	if other == usual {
+		other = ""
+	}
+	if w.detour != other {
 		w.detour = ""
 	}
-	return usual, w
+	return usual, other, w
 }
 
 // toTry returns the address that is in use, and then any other.
 func (a *addresses) toTry(n *cluster.Node) []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	switch usual, w := a.lookUp(n); {
+	switch usual, other, w := a.lookUp(n); {
 	case w.detour != "":
-		return []string{w.detour, usual}
-	case w.named != "" && w.named != usual && w.named != w.alias:
-		return []string{usual, w.named}
+		return []string{other, usual}
+	case other != "":
+		return []string{usual, other}
 	default:
 		return []string{usual}
 	}
 }
 
-// heard follows any word from a node that names an address. It and reached report whether another is in use now.
+// heard follows any word from a node. One that names no address is where the map says.
+// It and reached report whether another address is in use now.
 func (a *addresses) heard(n *cluster.Node, named string) (changed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	usual, w := a.lookUp(n)
-	if named == "" || named != usual && named != w.alias {
-		w.named = named
-		return false
+	usual, _, w := a.lookUp(n)
+	before := w.detour
+	if w.named = cmp.Or(named, n.Addr); w.named == usual {
+		w.detour = ""
 	}
-	changed, w.named, w.detour = w.detour != "", "", ""
-	return changed
+	a.lookUp(n)
+	return w.detour != before
 }
 
 // reached follows a node's welcome at an address.
-func (a *addresses) reached(n *cluster.Node, at, named string) (changed bool) {
+func (a *addresses) reached(n *cluster.Node, at string) (changed bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	usual, w := a.lookUp(n)
+	usual, _, w := a.lookUp(n)
 	before := w.detour
-	if at == usual {
-		w.alias, w.detour = named, ""
-	} else {
-		w.detour, w.failed = at, usual
+	if w.detour = at; at == usual {
+		w.answered, w.detour = true, ""
 	}
 	return w.detour != before
 }

@@ -68,7 +68,7 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 		return link.Welcome{}, err
 	}
 	if h.Peer {
-		return link.Welcome{Addr: s.ownAddr()}, s.admitPeer(c, h, v)
+		return link.Welcome{}, s.admitPeer(c, h, v)
 	}
 	if s.node.Removed() {
 		return link.Welcome{}, fmt.Errorf("%s was %w", s.Name, link.ErrRemoved)
@@ -86,7 +86,7 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 		welcome.Map = v.logged
 	}
 	if h.Introductory() {
-		welcome.Map, welcome.Addrs, welcome.Secret = v.logged, v.otherAddrs(), s.Secret
+		welcome.Map, welcome.Addrs, welcome.Secret = v.logged, s.givenAddrs(v), s.Secret
 		from := c.RemoteAddr().String()
 		s.quiet.logOnce("secret "+caller.Name+" "+hostOf(from), slog.LevelInfo, "handed out the hashing secret", "caller", caller.Name, "from", from)
 	}

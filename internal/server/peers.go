@@ -188,8 +188,10 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	}
 	hello := link.NewHello(v.Map, s.id, id)
 	hello.Peer, hello.Prompt, hello.Name, hello.ToName, hello.MapDigest = true, prompt, s.Name, peer.Name, v.digest
-	hello.Addr = s.ownAddr()
-	conn, err := s.dialAny(ctx, peer, hello)
+	if len(s.Join) == 0 {
+		hello.Addr = s.Map.NodeNamed(s.Name).Addr
+	}
+	conn, _, err := s.dialMember(ctx, hello)
 	if errors.Is(err, link.ErrRemoved) {
 		s.node.NoteRemoved()
 	}
@@ -202,26 +204,21 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	return conn, nil
 }
 
-// dialAny tries a peer's addresses in turn, and keeps to the one that answers.
-func (s *server) dialAny(ctx context.Context, peer *cluster.Node, hello link.Hello) (conn *link.Conn, err error) {
-	for _, addr := range s.addresses.toTry(peer) {
-		var welcome *link.Welcome
+// dialMember tries a node's addresses in turn, and keeps to the one that answers.
+func (s *server) dialMember(ctx context.Context, hello link.Hello) (conn *link.Conn, welcome *link.Welcome, err error) {
+	member := s.view.Load().logged.Node(hello.To)
+	if member == nil {
+		return nil, nil, fmt.Errorf("node %d is not in the cluster", hello.To)
+	}
+	for _, addr := range s.addresses.toTry(member) {
 		if conn, welcome, err = link.Dial(ctx, addr, s.peerTLS, hello); err == nil {
-			if s.addresses.reached(peer, addr, welcome.Addr) {
+			if s.addresses.reached(member, addr) {
 				s.addressChanged()
 			}
 			break
 		}
 	}
-	return conn, err
-}
-
-// ownAddr returns this node's address in its --peers, if it has that flag.
-func (s *server) ownAddr() string {
-	if len(s.Join) > 0 {
-		return ""
-	}
-	return s.Map.NodeNamed(s.Name).Addr
+	return conn, welcome, err
 }
 
 // noteWord follows a peer's hello, and each frame on that link. It reports whether the peer is still a member.

@@ -56,7 +56,8 @@ func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
 	mapped, named := hangUp(t, called), hangUp(t, called)
 	loop := must.Get(realhost.NewLoop())
 	defer loop.Close()
-	s := &server{Config: Config{Join: []string{mapped}}, id: 1, addresses: newAddresses("joined", nil)}
+	s := &server{Config: Config{Join: []string{mapped}, Map: new(cluster.Map)}, id: 1}
+	s.addresses = newAddresses(&s.Config)
 	s.peers = newPeers(loop, func(ctx context.Context, _ cluster.NodeID, _ bool) (*link.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -80,7 +81,7 @@ func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
 	successorSpeaks()
 	formerSpeaks()
 	expectDials(mapped, named)
-	s.addresses.reached(s.view.Load().logged.Node(2), named, named)
+	s.addresses.reached(s.view.Load().logged.Node(2), named)
 	s.addressChanged()
 	expectDials(named, mapped)
 	s.peers.use(2)

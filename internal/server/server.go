@@ -109,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 func newServer(config Config) *server {
 	return &server{
 		Config: config, metrics: metrics.New(config.Version), quiet: &quietLog{log: config.Log},
-		buffers: newBuffers(config.Memory, config.Credentials != nil), addresses: newAddresses(config.Name, config.Map.Nodes),
+		buffers: newBuffers(config.Memory, config.Credentials != nil), addresses: newAddresses(&config),
 	}
 }
 
@@ -219,9 +219,15 @@ func (s *server) openWitness(first *cluster.Map) error {
 
 func (s *server) openNode(first *cluster.Map, parcels sender, halt func(error)) error {
 	s.mapChanged(first)
+	mapChanged := func(m *cluster.Map) {
+		s.mapChanged(m)
+		if err := s.checkMove(m); err != nil { // an empty node may have started before its peers
+			s.loop.After(0, func() { halt(err) })
+		}
+	}
 	config := node.Config{
 		ID: s.id, Host: s.loop, FS: s.metrics.TimeSyncs(vfs.OS), Dir: s.DataDir, Witness: s.witness,
-		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: s.mapChanged, Memory: nodeMemory(s.Memory),
+		Map: first, Send: parcels.add, SendPrompt: s.peers.sendPrompt, MapChanged: mapChanged, Memory: nodeMemory(s.Memory),
 		CloseAfter: s.CloseAfter, RecomputeEvery: s.RecomputeEvery, ReplaceAfter: s.ReplaceAfter, Log: s.Log,
 		Marker: event.NewHasher(s.Secret).Marker(), Halt: halt,
 	}
@@ -249,7 +255,7 @@ func (s *server) ready() bool { return !s.draining.Load() && s.operator.Ready() 
 func (s *server) serve(ctx context.Context, listener net.Listener) {
 	// Requests go through the cluster, like any caller's, so they don't depend on this node's replicas.
 	ownMap := func() *cluster.Map { return s.view.Load().Map }
-	coordinators := pool.New(pool.Options{Own: ownMap, TLS: s.peerTLS, From: s.id}, ownMap(), event.NewHasher(s.Secret))
+	coordinators := pool.New(pool.Options{Own: ownMap, DialOwn: s.dialMember, From: s.id}, ownMap(), event.NewHasher(s.Secret))
 	s.pool.Store(coordinators)
 	coordinators.Adopt(ownMap()) // one may have come just now
 	s.accounts = newAccounts(coordinators, s.buffers, s.metrics.ObserveReply)

@@ -18,12 +18,12 @@ type view struct {
 	logged *cluster.Map // as the control shard has it
 }
 
-// otherAddrs returns the addresses that differ from the logged map's.
-func (v *view) otherAddrs() map[cluster.NodeID]string {
+// givenAddrs returns the addresses in this node's settings that differ from the logged map's.
+func (s *server) givenAddrs(v *view) map[cluster.NodeID]string {
 	addrs := map[cluster.NodeID]string{}
-	for i, n := range v.Nodes {
-		if n.Addr != v.logged.Nodes[i].Addr {
-			addrs[n.ID] = n.Addr
+	for _, n := range v.logged.Nodes {
+		if addr := s.addresses.usual(&n); addr != n.Addr {
+			addrs[n.ID] = addr
 		}
 	}
 	return addrs

@@ -29,3 +29,12 @@ Three exceptions showed that "the event's shards had its first copy" is no rule.
 
 **Tests.** `sim.ARestoredEventThatLostItsOnlyKeyStaysErased`, `sim.ARestoredEventStaysErasedWhileItsOnlyShardIsAway` and `sim.AReplayStaysErasedAfterItsKeysHaveChanged` failed before. `sim.ARecallWaitsForAKeysShardThoughTheIDsHasAnswered` failed with the trap, and without the empty reply.
 `sim.OneShardTellsOfAReplayButNotOfANewEventWhileTheOtherIsDown` replaces a test which demanded that one shard's "never seen" be enough. It now demands a refusal that stores nothing, and that the retry counts.
+
+## What the tester of that found
+
+| find | cause | fix |
+| --- | --- | --- |
+| s3-erase-1: erase an email, replay, erase the device, replay. The email read `ok` 26 to 48 of 500 | The first loss of any field ended the recall, and the first replay's shard knew only of the device's | It ends early only once every field at stake is lost. `sim.AShardThatTellsOfOneLossDoesNotEndARecallOfTwo` |
+| s3-erase-3: with one shard paused, a busy erased identifier had a healthy shard's other events refused | A shard that had answered still counted as waited for | It no longer does. `sim.ARecallThatWaitsForOneShardTakesNoRoomAtAnother` |
+
+With 128 shards, the tester's batches with an erased identifier took about 13 times as long as others. A tombstone that arrives during a recall doesn't restart it, which nobody has tried.

@@ -22,3 +22,9 @@ A search sees only what a majority has. So a tombstone that was stored late whil
 **Cost.** The API's call waits while a shard is down, as the command always did. An identifier with events dated ahead takes two tombstones, and a call that is stopped between them must be repeated.
 
 **Tests.** `admin.AnErasureCoversWhatAShardStoredBeforeItKnewOfIt`. `velocity.AnErasedCardStaysGone` erases with a node down, and so now allows for a second tombstone.
+
+## The second tombstone had the same window (s3-erase-2)
+
+"The first keeps further replays out" is false for the events that only the second covers, and a tester brought those back while the second waited 8 s for the same paused seat.
+A tombstone that is stored late is now followed by another search. The next is dated ahead by what the last took to store, so that this ends. A node also asks its own control seat first.
+`admin.AnErasureCoversAReplayThatCameWhileItsSecondTombstoneWasStored` shows it. A shard that gets the map late only for a later tombstone is still not searched again.

@@ -18,13 +18,10 @@ const (
 
 // dial connects to a node, and takes any newer map that it offers.
 func (p *Pool) dial(ctx context.Context, id cluster.NodeID, attempt int) (*link.Conn, error) {
-	m, addrs := p.Map(), p.routes.of(id)
-	if addrs == nil {
-		return nil, fmt.Errorf("node %d is not in the cluster", id)
-	}
+	m := p.Map()
 	hello := link.NewHello(m, p.options.From, id)
 	hello.Token = p.options.Token
-	conn, welcome, err := link.Dial(ctx, addrs[attempt%len(addrs)], p.options.TLS, hello)
+	conn, welcome, err := p.greet(ctx, hello, attempt)
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +39,17 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, attempt int) (*link.
 		p.readOnly.Store(!welcome.MayWrite)
 	}
 	return conn, nil
+}
+
+func (p *Pool) greet(ctx context.Context, hello link.Hello, attempt int) (*link.Conn, *link.Welcome, error) {
+	if p.options.DialOwn != nil {
+		return p.options.DialOwn(ctx, hello)
+	}
+	addrs := p.routes.of(hello.To)
+	if addrs == nil {
+		return nil, nil, fmt.Errorf("node %d is not in the cluster", hello.To)
+	}
+	return link.Dial(ctx, addrs[attempt%len(addrs)], p.options.TLS, hello)
 }
 
 // watchLinks goes back to the addresses that the pool was given while those in its map mostly fail, as when all nodes have moved.

@@ -1,17 +1,21 @@
 package pool
 
 import (
+	"context"
 	"errors"
 	"net"
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/transport/link"
 )
 
 func TestANodeDialsItsOwnAddressForAPeerWhateverItWasOffered(t *testing.T) {
 	const ownAddr, offeredAddr = "own-without-a-port", "offered-without-a-port" // so neither is ever connected to
 	mapWith := func(addr string) *cluster.Map { return &cluster.Map{Nodes: []cluster.Node{{ID: 2, Addr: addr}}} }
-	p := &Pool{options: Options{From: 1, Own: func() *cluster.Map { return mapWith(ownAddr) }}}
+	p := &Pool{options: Options{From: 1, DialOwn: func(ctx context.Context, hello link.Hello) (*link.Conn, *link.Welcome, error) {
+		return link.Dial(ctx, ownAddr, nil, hello)
+	}}}
 	p.current.Store(mapWith(offeredAddr))
 	p.reroute(nil)
 	_, err := p.dial(t.Context(), 2, 1)

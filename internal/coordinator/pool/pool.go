@@ -35,8 +35,9 @@ type Options struct {
 	Token string
 	Lanes int            // zero for a number that suits the cores
 	From  cluster.NodeID // set when a node dials for its own HTTP and gRPC callers
-	// Own returns that node's map. Its addresses follow the node's settings, and so outrank those that peers offer.
-	Own func() *cluster.Map
+	// Own returns that node's map, with the addresses that it uses. DialOwn connects to a hello's node as its peers' links do.
+	Own     func() *cluster.Map
+	DialOwn func(context.Context, link.Hello) (*link.Conn, *link.Welcome, error)
 }
 
 // A Pool runs calls against one cluster. It is safe for concurrent use.

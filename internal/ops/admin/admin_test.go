@@ -36,6 +36,7 @@ type fakeNode struct {
 	// wrongClock says that no majority agrees with the node's clock.
 	wrongClock bool
 	changed    *cluster.Map               // what its last change made of the map
+	changing   func()                     // unless nil, it comes before each
 	rows       map[cluster.ShardID][]byte // in its logs
 
 	mu      sync.Mutex

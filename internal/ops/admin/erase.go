@@ -45,7 +45,7 @@ func (c *Client) Erase(ctx context.Context, request EraseRequest) (*Erasure, err
 }
 
 // erase stores tombstones, and then looks for what they came too early for: events that are dated ahead, and replays that a shard
-// stamped anew before it knew of them. Those need a second set, by when the first keeps further replays out.
+// stamped anew before it knew of them. Those need another set, which needs the same search if it is stored late in turn.
 func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 	marks, err := h.readMarks(r, view.Map.Features)
 	if err != nil {
@@ -55,11 +55,7 @@ func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 	if err := e.store(r.Context(), 0); err != nil {
 		return nil, err
 	}
-	newest, err := e.newestMissed(r.Context())
-	if err == nil && newest != 0 {
-		err = e.store(r.Context(), newest)
-	}
-	if err != nil {
+	if err := e.coverMissed(r.Context()); err != nil {
 		return nil, fmt.Errorf("the erasure is stored, but may have missed events, so repeat it: %w", err)
 	}
 	// The caller's next event must count, also through a node whose clock is a little behind.
@@ -75,12 +71,29 @@ type eraser struct {
 
 	stored Erasure
 	m      *cluster.Map // has that
+	late   bool         // it was stored after its own time
+	// lead is how much further ahead the next is dated, so that a control shard which stays slow is in time at last.
+	lead time.Duration
+}
+
+func (e *eraser) coverMissed(ctx context.Context) error {
+	for searched := false; !searched || e.late; searched = true {
+		newest, err := e.newestMissed(ctx)
+		if err != nil || newest == 0 {
+			return err
+		}
+		if err := e.store(ctx, newest); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // store adds tombstones for the events up to now, or to a later time.
 func (e *eraser) store(ctx context.Context, through int64) (err error) {
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
-	at := max(through, e.clock.Now().Add(serve.MaxAhead).UnixMilli())
+	began := e.clock.Now()
+	at := max(through, began.Add(serve.MaxAhead+e.lead).UnixMilli())
 	e.stored = Erasure{At: time.UnixMilli(at).UTC()}
 	var added event.TombstoneList
 	for _, mark := range e.marks {
@@ -91,6 +104,9 @@ func (e *eraser) store(ctx context.Context, through int64) (err error) {
 		return err
 	}
 	e.stored.Number, e.stored.Resumed = e.m.Tombstones.Len(), e.m.Resumed
+	if e.late = e.clock.Millis() > at; e.late {
+		e.lead = e.clock.Now().Sub(began)
+	}
 	e.Log.Info("erasing identifiers", "number", e.stored.Number, "at", e.stored.At, "marks", e.stored.Marks)
 	return nil
 }
@@ -98,7 +114,6 @@ func (e *eraser) store(ctx context.Context, through int64) (err error) {
 // newestMissed waits until the tombstones are in effect. It returns a time that no event which they missed is dated after, or zero for none.
 func (e *eraser) newestMissed(ctx context.Context) (newest int64, err error) {
 	missedFrom := e.stored.At.UnixMilli() + 1
-	storedLate := e.clock.Millis() >= missedFrom
 	for ; ctx.Err() == nil; time.Sleep(ErasurePoll) {
 		if own := e.Node.Map(); own.Follows(e.m) {
 			e.m = own
@@ -114,7 +129,7 @@ func (e *eraser) newestMissed(ctx context.Context) (newest int64, err error) {
 		if err != nil {
 			continue
 		}
-		if storedLate && !allAnswered { // a silent node may hold a replay that it has yet to pass on
+		if e.late && !allAnswered { // a silent node may hold a replay that it has yet to pass on
 			newest = missedFrom
 		}
 		for _, sighting := range found.Sightings {

@@ -92,7 +92,9 @@ func (h *handler) changeNode(r *http.Request) (*cluster.Map, error) {
 // askControlSeats posts a change to the control seats in turn, since only they can propose a map.
 func (h *handler) askControlSeats(ctx context.Context, path string, body []byte) (_ *cluster.Map, err error) {
 	m, changed := h.Node.Map(), new(cluster.Map)
-	for _, id := range m.Control.Nodes() {
+	seats := m.Control.Nodes()
+	own := max(slices.Index(seats, h.Self), 0) // first, as it isn't silent
+	for _, id := range slices.Concat(seats[own:], seats[:own]) {
 		attempt, cancel := context.WithTimeout(ctx, statusTimeout+2*commitTimeout)
 		err = h.Others.exchange(attempt, m.Node(id).Addr, http.MethodPost, path, body, changed)
 		cancel()

@@ -14,6 +14,9 @@ import (
 )
 
 func (n *fakeNode) changeMap(_ context.Context, change func(*cluster.Map) (*cluster.Map, error)) (err error) {
+	if n.changing != nil {
+		n.changing()
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.changed, err = change(cmp.Or(n.changed, n.m))

@@ -20,7 +20,7 @@ import (
 
 func TestTheOthersAnswerWhileEachNodeRestartsForAChangeOfAddress(t *testing.T) {
 	t.Parallel()
-	for _, order := range [][]int{{0, 1, 2}, {2, 0, 1}} {
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}} {
 		t.Run(fmt.Sprint(order), func(t *testing.T) {
 			t.Parallel()
 			c := devtest.Start(t, devcluster.Options{})
@@ -92,6 +92,15 @@ func TestANodeDoesNotMoveToWhereItsCertificateShutsCallersOut(t *testing.T) {
 	moved.Kill()
 	giveNewAddress(c, moved)
 	start(t, moved)
+	awaitLog(t, moved, "which its certificate doesn't name")
+	<-moved.Exited()
+
+	killAll(c)
+	empty(t, moved)
+	must.Succeed(t, os.Remove(moved.LogFile))
+	start(t, moved)
+	awaitLog(t, moved, "serving") // with no map but its own
+	start(t, c.Nodes[:2]...)
 	awaitLog(t, moved, "which its certificate doesn't name")
 	<-moved.Exited()
 }
@@ -180,6 +189,9 @@ func TestAMachineThatWasGivenUpDoesNotTakeItsAddressBack(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			if stored := storedAddress(joined, n); stored != addr {
 				t.Fatalf("the map has %s", stored)
+			}
+			if result := devtest.Run(t, "status", "--addr", c.Nodes[0].Addr); strings.Contains(result.Stdout, formerAddr) {
+				t.Fatalf("the status is %+v", result)
 			}
 		}
 		if !n.Running() {

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // withHistory gives shard 0 a log that routine work has finished with, and returns its leader and then its followers.
@@ -287,4 +288,23 @@ func TestAPassingFaultDoesNotCostADamagedLogThatCannotBeSpared(t *testing.T) {
 		mend()
 		w.mustRebuildLogs(t, holders[0])
 	})
+}
+
+func TestKnownBugTheOnlyCopyOfAnEntryIsSetAsideBesideTwoDamagedOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(told(Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1}), usualFeatures())
+	for i := range w.callers {
+		w.callers[i] = newCaller(w)
+	}
+	w.awaitHealth("starting")
+	holders := w.withOldDamage(t, 2)
+	// The first two have different damage. The third gets that of the second, so the first has that entry alone.
+	holders[2].damageLogAt(t, w.hash("damaged", 1).Append(nil))
+	holders[0].findDamage(t)
+	w.Run(30 * time.Second)
+	var broken error
+	if !holders[0].serves() {
+		broken = errors.New("the first replica has left, and can't be rebuilt")
+	}
+	knownbug.Shows(t, "the only copy of an entry is set aside", broken)
 }

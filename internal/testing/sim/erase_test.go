@@ -130,7 +130,7 @@ func (x *erasure) awaitOffDisk() {
 			return false
 		}
 		status := m.node.Status()
-		return status.ErasuresOffDisk() == 1
+		return status.ErasuresOffDisk() == max(x.newestMap().Tombstones.Len(), 1)
 	}
 	if !x.await(func() bool { return x.everyMachine(swept) }) {
 		x.broke("the erasure never ended")

@@ -92,8 +92,9 @@ func TestARecallWaitsForAKeysShardThoughTheIDsHasAnswered(t *testing.T) {
 
 func (x *erasure) returned() error {
 	x.awaitHealth("after the replay")
-	if got := x.figures()[0]; got.Status == answer.OK && got.Value != 0 {
-		return fmt.Errorf("the erased card has spent %d", got.Value)
+	x.awaitOffDisk()
+	if got := x.figures()[0]; got != (answer.Value{Status: answer.OK}) {
+		return fmt.Errorf("the erased card has spent %+v", got)
 	}
 	return nil
 }
@@ -200,4 +201,51 @@ func TestAReplayStaysErasedAfterItsKeysHaveChanged(t *testing.T) {
 			t.Fatalf("the hash is in %v", x.holders(x.card))
 		}
 	}
+}
+
+func TestAShardThatTellsOfOneLossDoesNotEndARecallOfTwo(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 6, 2))
+	id, _, ofCard := x.splitByID()
+	member := x.hash("erased later")
+	send := func(time int64) {
+		b, head := x.cardPayment(id, time)
+		b.SetIdentifier(memberField, member)
+		x.traffic.exchange(b, head)
+	}
+	send(x.began)
+	x.erase()
+	x.awaitOffDisk()
+	send(x.Wall()) // without its key, this copy goes to the id's shard
+	second := event.Tombstone{Mark: event.Marker{}.Mark(member), At: x.Wall()}
+	x.mustAwait("the second tombstone", func() bool {
+		x.operator.changeMap(func(next *cluster.Map) { next.Tombstones = event.TombstoneList{}.With(x.tombstone).With(second) })
+		return x.newestMap().Tombstones.Len() == 2
+	})
+	x.Run(2 * time.Second)
+	x.pauseMajority(ofCard, time.Second)
+	send(x.Wall())
+	if err := x.returned(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARecallThatWaitsForOneShardTakesNoRoomAtAnother(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 6, 2))
+	x.erase()
+	x.awaitOffDisk()
+	id, ofID, _ := x.splitByID()
+	x.pauseMajority(ofID, time.Second)
+	r, caller := new(request), newCaller(x.world)
+	r.Map, r.Write, r.Timeout, r.Done = x.newestMap(), true, 3*time.Second, func() {}
+	b, head := x.cardPayment(id, x.Wall())
+	x.traffic.encode(r, b, head)
+	caller.coordinator.Submit(&r.Call)
+	x.Run(600 * time.Millisecond)
+	if waits := caller.coordinator.Waiting(0, 0) + caller.coordinator.Waiting(0, 1); waits != 1 {
+		t.Errorf("it waits for %d shards", waits)
+	}
+	x.Run(3 * time.Second)
+	x.awaitHealth("after the pause")
 }

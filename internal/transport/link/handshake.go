@@ -87,8 +87,7 @@ type Welcome struct {
 	Removed bool         `json:"removed,omitempty"` // the refusal is ErrRemoved
 	Map     *cluster.Map `json:"map,omitempty"`     // for a caller whose own is older
 	Secret  []byte       `json:"secret,omitempty"`  // for an introductory hello
-	// Addr answers a peer's. Addrs, for an introductory hello, are those that the node uses in place of the map's.
-	Addr     string                    `json:"addr,omitempty"`
+	// Addrs, for an introductory hello, are those in the node's settings that differ from the map's.
 	Addrs    map[cluster.NodeID]string `json:"addrs,omitempty"`
 	MayWrite bool                      `json:"may_write,omitempty"`
 }
