@@ -122,7 +122,8 @@ func TestAnErasedCardStaysGone(t *testing.T) {
 	c.Nodes[2].Kill()
 	var stored int
 	report := expectOutput(t, c, "erase card=erased --yes", 0, "n3") // it takes more tombstones if the dead node led the control shard
-	must.Get(fmt.Sscanf(report[strings.Index(report, "Erasures:"):], "Erasures: %d stored", &stored))
+	_, counts, _ := strings.Cut(report, "Erasures: ")
+	must.Get(fmt.Sscanf(counts, "%d stored", &stored))
 	if stored == 0 || !strings.Contains(report, fmt.Sprint(stored, " in effect, 0 gone")) {
 		t.Errorf("it said %s", report)
 	}
