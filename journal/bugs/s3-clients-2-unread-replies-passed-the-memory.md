@@ -1,17 +1,20 @@
-# Replies that waited for a slow caller took a node to several times its memory
+# Replies that wait for a slow caller take a node to several times its memory
+
+**Fixed for HTTP. Open for unary gRPC calls**, where a fix was tried and undone.
 
 **Found by** a tester of this round, on real processes: one node of 256 MiB with 400 features, and callers that read slowly. It peaked at 1,343 MiB with small HTTP batches, and at 876 with unary gRPC calls.
 We had just tried gRPC with 300 features and callers that read at once, and had seen no more than 338 MiB of 512.
 
 **Cause.** A request's charge against its caller's memory ended when its reply was made, not when that had left.
 
-**Fix.** A small batch keeps its charge until the write returns, in both HTTP servers. A unary call's charge lasts until gRPC frees the reply's buffer, or the connection ends.
+**Fix for HTTP.** A small batch keeps its charge until the write returns, in both HTTP servers. The tester's script then peaked at 79 MiB, in one run. The batches had a timeout of 0.3 s, since each one that is refused now waits for most of the script's 10 s.
 
-**What we dropped.** By its source, gRPC may not free what is queued when a connection fails. At first the garbage collector ended those charges, but an idle node collects only every two minutes.
+**Cost.** An HTTP caller that doesn't read gets `overloaded`, and so do others with its token, or all without TLS, until its write times out or its connection ends.
 
-**Measured** with the tester's script, one run each: 79 MiB for HTTP, and 76 for gRPC. The batches had a timeout of 0.3 s, since each one that is refused now waits for most of the script's 10 s.
+**What we tried for gRPC.** A unary call's charge lasted until gRPC freed the reply's buffer, or the connection ended. The script peaked at 76 MiB.
+By its source, gRPC may not free what is queued when a connection fails. At first the garbage collector ended those charges, but an idle node collects only every two minutes.
 
-**Cost.** A caller that doesn't read gets `overloaded` or `UNAVAILABLE`, and so do others with its token, or all without TLS, until its write times out or its connection ends. A gRPC call allocates a little more, which wasn't timed.
-A gRPC reply of up to 1 KiB isn't followed, and a compressed one only until it is compressed.
+**Why it was undone.** We assumed that gRPC frees every buffer while the connection lives, and it doesn't. [Calls that timed out leaked their charges](s3-load-1-timed-out-grpc-calls-leaked-memory.md) until the node refused every call.
+That takes only plain use, while this bug takes long replies and a caller that goes on sending without reading. Another try needs a sign that a reply is gone which also comes for a stream that was reset.
 
-**Tests.** `server.ABatchKeepsItsMemoryUntilItsReplyHasLeft` and `server.AUnaryCallKeepsItsMemoryUntilItsReplyHasLeft` failed before.
+**Tests.** `server.ABatchKeepsItsMemoryUntilItsReplyHasLeft` failed before the fix. `server.KnownBugAnUnreadUnaryReplyIsChargedToNobody` shows what is open.

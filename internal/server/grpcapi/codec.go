@@ -23,9 +23,6 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 		return c.CodecV2.Marshal(value)
 	}
 	data, err := message.MarshalVT()
-	if reply, charged := value.(chargedReply); charged && err == nil {
-		return mem.BufferSlice{reply.buffer(data)}, nil
-	}
 	return mem.BufferSlice{mem.SliceBuffer(data)}, err
 }
 

@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"context"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -23,21 +22,10 @@ var errNoMemory = status.Error(codes.Unavailable, "this caller's calls and strea
 
 type shareKey struct{}
 
-// A callCharge is the memory that a call has taken.
-type callCharge struct {
-	share   quota.Share
-	amount  int64
-	slots   int64 // what a stream's further slotsAtOnce take
-	holders atomic.Int32
-}
-
-// hold adds the reply to the holders, unless the call has ended, and so will send none.
-func (c *callCharge) hold() bool { return c.holders.CompareAndSwap(1, 2) }
-
-func (c *callCharge) release() {
-	if c.holders.Add(-1) == 0 {
-		c.share.Return(c.amount)
-	}
+// A slotCharge is whom a stream's further slots are charged to, and how much for slotsAtOnce.
+type slotCharge struct {
+	share  quota.Share
+	amount int64
 }
 
 // charge admits a call before any of it is read, and holds its memory until it ends.
@@ -58,21 +46,19 @@ func (o Options) charge(ctx context.Context, call *tap.Info) (context.Context, e
 	case !share.Take(amount):
 		return ctx, errNoMemory
 	}
-	c := &callCharge{share: share, amount: amount, slots: slots}
-	c.holders.Store(1)
-	context.AfterFunc(ctx, c.release)
-	return context.WithValue(ctx, shareKey{}, c), nil
+	context.AfterFunc(ctx, func() { share.Return(amount) })
+	return context.WithValue(ctx, shareKey{}, slotCharge{share, slots}), nil
 }
 
 // chargeSlots takes the memory for more slots until the stream ends, if there is plenty.
 func chargeSlots(ctx context.Context) bool {
-	c, limited := ctx.Value(shareKey{}).(*callCharge)
+	slots, limited := ctx.Value(shareKey{}).(slotCharge)
 	if !limited {
 		return true
 	}
-	if !c.share.TakeSpare(c.slots) {
+	if !slots.share.TakeSpare(slots.amount) {
 		return false
 	}
-	context.AfterFunc(ctx, func() { c.share.Return(c.slots) })
+	context.AfterFunc(ctx, func() { slots.share.Return(slots.amount) })
 	return true
 }

@@ -79,8 +79,6 @@ func New(cluster *client.Client, o Options) *Server {
 		grpc.StaticStreamWindowSize(streamWindow),
 		grpc.StaticConnWindowSize(flowWindow),
 		grpc.InTapHandle(o.charge),
-		grpc.UnaryInterceptor(chargeReply),
-		grpc.StatsHandler(lives{}),
 		grpc.NumStreamWorkers(workers),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: pingAfter}),
