@@ -29,6 +29,9 @@ func isTyped(ctx *kong.Context, flag *kong.Flag) bool {
 
 // BeforeReset keeps kong from reading a variable that is empty, or whose setting is on the command line.
 func (*root) BeforeReset(ctx *kong.Context) error { //nolint:unparam // kong's hooks return an error
+	if slices.ContainsFunc(ctx.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "help" }) {
+		return nil // the help comes next, and names the variables
+	}
 	for _, flag := range ctx.Flags() {
 		if !inEnvironment(flag) || isTyped(ctx, flag) {
 			flag.Tag.Envs = nil
