@@ -5,7 +5,7 @@
 | How it showed | Cause and fix | Test in `importer`, which failed before |
 | --- | --- | --- |
 | With the fields `x` and `fields.x`, a restore left both `unavailable`. We also found that `--ignore x` dropped both from JSON Lines | We looked a field's name up as if it were a column's, and so took off `fields.`. Fields have lookups of their own | `AFieldThatIsNamedLikeAnothersColumnIsRestored` |
-| A row of column types under a CSV header stopped the import | It passed for a header with unknown names. A row right under a header that repeats a word, and has at most one known name, is only rejected | `ARowOfTypesUnderAHeaderIsOnlyRejected` |
+| A row of column types under a CSV header stopped the import | It passed for a header with unknown names. We let it pass for a while, and [took that back](s3-import.md). The message says to delete the row | `ARowOfUnknownNamesUnderAHeaderStopsTheImport` |
 | `"export_note": null` was rejected | Only a string was taken. Null is absent, also for `hashed` | `FilesLoadAsOtherToolsWriteThem` |
 
 **Still so.** The bad row `abc,refund,pending,tok` stops the import. Nothing tells it from the header `txn,kind,at,shop`, under which the rows have a valid type and time and may have

@@ -48,13 +48,11 @@ func TestARefusalSaysWhatToDo(t *testing.T) {
 	})
 }
 
-func TestARowOfTypesUnderAHeaderIsOnlyRejected(t *testing.T) {
-	const header, types, row = "id,type,time,card\n", "string,string,timestamp,string\n", "a,auth,NOW,c\n"
-	joined := valueCase{content: header + types + row + header + types + "b" + row}
-	if stored, messages := joined.run(t); len(stored) != 2 || !strings.Contains(messages, "part:2") || !strings.Contains(messages, "part:5") {
-		t.Errorf("%d events were stored: %s", len(stored), messages)
-	}
+func TestARowOfUnknownNamesUnderAHeaderStopsTheImport(t *testing.T) {
+	const header, row = "id,type,time,card\n", "a,auth,NOW,c\n"
 	storeNothing(t, map[string]valueCase{
+		"a row of types":                 {content: header + "string,string,timestamp,string\n" + row, want: "if it is a bad row, delete it"},
+		"unknown names that repeat":      {content: header + "ref,kind,at,ref\n" + row, want: "line 2: there is no column"},
 		"a header under a header":        {content: header + "txn,kind,at,shop\n" + row, want: "line 2: there is no column"},
 		"a header with one name twice":   {content: header + row + "name,kind,at,name\n" + row, want: "line 3: there is no column"},
 		"the same, under another header": {content: header + "name,type,time,name\n" + row, want: "line 2: there is no column"},

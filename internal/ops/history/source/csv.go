@@ -23,7 +23,6 @@ type csvReader struct {
 	layout  *layout
 	failure error  // of a header that ended the last batch
 	line    []byte // the first of the last record
-	header  int64  // the line of the last one
 
 	recordLines int // read by records
 	otherLines  int
@@ -45,8 +44,8 @@ func openCSV(in *bufio.Reader, head []byte, o Options) (rowReader, error) {
 	}
 	h := findHeader(head, o)
 	r.in, r.otherLines = bufio.NewReaderSize(text, peekSize), h.linesAbove
-	r.records, r.header = newRecordReader(r.in, h.separator), int64(h.linesAbove+1)
-	if err := r.follow(h.names); err != nil {
+	r.records = newRecordReader(r.in, h.separator)
+	if err := r.follow(h.names, int64(h.linesAbove+1)); err != nil {
 		if above, _, found := bytes.Cut(head, []byte("\n{\"")); found && h.names == nil {
 			return nil, fmt.Errorf("JSON Lines begin at line %d; remove the text above them", bytes.Count(above, []byte("\n"))+2)
 		}
@@ -62,10 +61,10 @@ func openCSV(in *bufio.Reader, head []byte, o Options) (rowReader, error) {
 }
 
 // follow reads the next rows by the given header.
-func (r *csvReader) follow(names []string) error {
+func (r *csvReader) follow(names []string, line int64) error {
 	columns, err := r.options.columns(names)
 	if err != nil {
-		return fmt.Errorf("line %d: %w", r.header, err)
+		return fmt.Errorf("line %d: %w", line, err)
 	}
 	padded := r.records.TrimLeadingSpace
 	for i := 1; i < len(names); i++ {
@@ -126,13 +125,10 @@ func (r *csvReader) takeHeader(row Row) bool {
 	}
 	isHeader := (at < 0 || at >= len(cells) || !mayBeTime(cells[at])) && r.options.isHeader(cells, width)
 	switch {
-	case isHeader && row.Number == r.header+1 && r.options.areTypes(cells):
-		return false
 	case isHeader && row.Err == nil:
-		r.header = row.Number
 		if slices.EqualFunc(cells, r.layout.Columns, func(cell string, c Column) bool { return cell == c.Name }) {
 			break
-		} else if err := r.follow(cells); err != nil {
+		} else if err := r.follow(cells, row.Number); err != nil {
 			r.failure = fmt.Errorf("%w. That line has names and no event, so it may be the header of the rows below; if it is a bad row, delete it", err)
 		}
 	case isHeader || r.options.endsInHeader(cells, width):

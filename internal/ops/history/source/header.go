@@ -82,11 +82,6 @@ func (o Options) areNames(cells []string) bool {
 	})
 }
 
-// areTypes recognises the row in which some tools give each column's type, under the header. Unlike names, types repeat.
-func (o Options) areTypes(cells []string) bool {
-	return len(o.knownRoles(cells)) < 2 && len(slices.Compact(slices.Sorted(slices.Values(cells)))) < len(cells)
-}
-
 // endsInHeader recognises a header that has run on from the last cell of a row, as when a joined file had no last line end.
 func (o Options) endsInHeader(cells []string, width int) bool {
 	if len(cells) <= width {
