@@ -42,6 +42,7 @@ func (r *run) noteGapsSoFar(ended context.Context, book *ledger, told *announcer
 // After a refusal there is nothing to resume.
 func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	refusal = r.settleBlankFiles(book)
+	book.checkAgainst(book.Tallies)
 	completes := r.Complete && book.Totals.Problems() == 0
 	switch flaw := book.Tallies.flaw(); {
 	case completes && book.Totals.Loaded == 0:

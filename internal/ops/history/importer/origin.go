@@ -46,22 +46,38 @@ func (p *provenance) add(more provenance) {
 	p.Origin, p.AsOf = max(p.Origin, more.Origin), max(p.AsOf, more.AsOf)
 }
 
-// provenanceOf reads only the rows that could tell more. It leaves their errors for the reading that loads them.
-func (r *run) provenanceOf(reader *rowReader, rows []source.Row) (found provenance) {
+// checkAgainst keeps this cluster's own notes from speaking for rows that they don't account for.
+func (p *provenance) checkAgainst(rows tallies) {
+	if p.Origin == thisCluster && rows.unaccounted() {
+		p.Origin = anotherCluster
+	}
+}
+
+// provenanceOf reads only the rows that could tell more, so its tally has no checksums. It leaves their errors for the reading that loads them.
+func (r *run) provenanceOf(reader *rowReader, rows []source.Row) (found provenance, count tally) {
 	ours := r.Hasher.Fingerprint()
 	for i := range rows {
-		if !mentions(&rows[i], "as_of") && (found.Origin != ownRecords || !mentions(&rows[i], ours)) {
+		exported := mentions(&rows[i], ours)
+		if exported {
+			count.Read.Rows++
+		}
+		if !mentions(&rows[i], "as_of") && (found.Origin != ownRecords || !exported) {
 			continue
 		}
-		_, from, _ := reader.read(&rows[i])
+		parsed, from, _ := reader.read(&rows[i])
 		if from.Fingerprint == ours {
 			found.add(provenance{Origin: unnamedExport})
 		}
 		if note, err := readNote(from, r.Hasher); err == nil {
 			found.add(provenanceBy(note, r.cluster.Map.ID))
+			count.add(tallyOf(note))
+			if exported && note.Alone() && parsed.ID == "" {
+				count.Read.Rows--
+			}
 		}
 	}
-	return found
+	count.Written.Sum, count.AsOf = 0, found.AsOf
+	return found, count
 }
 
 func mentions(row *source.Row, text string) bool {

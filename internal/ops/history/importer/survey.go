@@ -38,11 +38,14 @@ func (r *run) survey(ctx context.Context, found *provenance) error {
 	ordered := make(chan *job, runtime.GOMAXPROCS(0))
 	go s.start(ctx, ordered)
 	reported, rows := time.Now(), make([]int64, len(r.inputs))
+	var counts tallies
 	for {
 		j, err := nextFinished(ctx, ordered)
 		if j == nil {
+			found.checkAgainst(counts)
 			return err
 		}
+		counts.add(j.at.File, j.tally)
 		found.add(provenance{j.origin, j.tally.AsOf})
 		s.foundBackup.Store(found.Origin == anotherCluster)
 		rows[j.at.File] += j.totals.Rows
@@ -134,8 +137,8 @@ func (s *surveyor) surveyBatch(j *job) error {
 			return fmt.Errorf("%s:%d: %w", s.inputs[j.at.File].Path, rows[i].Number, err)
 		}
 	}
-	found := s.provenanceOf(reader, rows)
-	j.totals.Rows, j.origin, j.tally.AsOf = int64(len(rows)), found.Origin, found.AsOf
+	found, count := s.provenanceOf(reader, rows)
+	j.totals.Rows, j.origin, j.tally = int64(len(rows)), found.Origin, count
 	return nil
 }
 

@@ -39,7 +39,9 @@ func (t tallies) sum() (all tally) {
 // flaw leaves out the files of releases that wrote no totals, if others have some. Their rows would stand in for missing ones.
 func (t tallies) flaw() string {
 	all, counted := t.sum(), tally{}
-	if !all.counted() {
+	if all.Uncounted && !all.counted() && t.hasPartAfter(all.AsOf+transfer.DatedAhead) {
+		return "a file without an export_note has rows that the earlier release's note doesn't account for; if they are that export's, join its parts"
+	} else if !all.counted() {
 		return all.flaw()
 	}
 	for _, file := range t {
@@ -52,6 +54,22 @@ func (t tallies) flaw() string {
 		flaw += " (unless an earlier release's backup is split or joined to it, and needs a command of its own)"
 	}
 	return flaw
+}
+
+// hasPartAfter looks only at files without a note, since a long export may have rows that came after it began.
+func (t tallies) hasPartAfter(time int64) bool {
+	for _, file := range t {
+		if !file.counted() && !file.Uncounted && file.LatestRow > time {
+			return true
+		}
+	}
+	return false
+}
+
+// unaccounted reports rows for which neither their file's notes account, nor the totals of all.
+func (t tallies) unaccounted() bool {
+	all := t.sum()
+	return t.undated() && (all.Uncounted || all.Starts > all.Ends || all.Read != all.Written)
 }
 
 // undated reports that some file has rows which its own notes don't account for. Unless all adds up, they may be any backup's.

@@ -1,0 +1,158 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/ops/history/export"
+	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/testing/knownbug"
+	"example.com/velocity/internal/testing/must"
+)
+
+func exportedLines(t *testing.T, c *historytest.Cluster) []string {
+	t.Helper()
+	return slices.Collect(strings.Lines(exported(t, c, export.Options{})))
+}
+
+// complete imports some files and later records with --complete.
+func complete(t *testing.T, c *historytest.Cluster, files ...string) error {
+	t.Helper()
+	o := optionsFor(t, c, append(files, sampleCSV)...)
+	o.Complete = true
+	_, err := Run(t.Context(), o)
+	if err != nil && !errors.Is(err, errPartialRestore) {
+		t.Fatal(err)
+	}
+	return err
+}
+
+func TestAClustersOwnExportHidesNoOtherRows(t *testing.T) {
+	t.Parallel()
+	part := exportedLines(t, startWithRows(t, 6))[2]
+	for name, files := range map[string]func(own []string) []string{
+		"before them":           func(own []string) []string { return []string{strings.Join(own, ""), part} },
+		"after them":            func(own []string) []string { return []string{part, strings.Join(own, "")} },
+		"joined to them":        func(own []string) []string { return []string{strings.Join(own, "") + part} },
+		"cut short":             func(own []string) []string { return []string{own[0], part} },
+		"of an earlier release": func(own []string) []string { return []string{totals.ReplaceAllString(own[0], ""), part} },
+		"empty":                 nil,
+	} {
+		c, early := historytest.Start(t, "secret"), new(atomic.Int64)
+		inputs := []string{exported(t, c, export.Options{Format: export.Parquet}), part}
+		if files != nil {
+			c = startWithRows(t, 3)
+			inputs = files(exportedLines(t, c))
+		}
+		c.Fault = func(cluster.NodeID) error {
+			if !waits(t, c) {
+				early.Add(1)
+			}
+			return nil
+		}
+		must.Get(Run(t.Context(), optionsFor(t, c, inputs...)))
+		if early.Load() > 0 || complete(t, c) == nil || !waits(t, c) {
+			t.Errorf("with an export that is %s, %d chunks came before the gap, and the hour waits: %v", name, early.Load(), waits(t, c))
+		}
+	}
+}
+
+func TestOtherRowsAreNoticedInAPipeOrInPlaceOfOwnOnes(t *testing.T) {
+	t.Parallel()
+	other := strings.Replace(exportedLines(t, startWithRows(t, 3))[1], `"id":"e`, `"id":"other`, 1)
+	for _, piped := range []bool{false, true} {
+		c := startWithRows(t, 3)
+		own := exportedLines(t, c)
+		o := optionsFor(t, c, own[0], other, own[2])
+		if piped {
+			o.Files = []string{pipeOf(t, strings.Join(own, "")+other)}
+		}
+		if must.Get(Run(t.Context(), o)); complete(t, c) == nil || !waits(t, c) {
+			t.Errorf("piped: %v; the hour waits: %v", piped, waits(t, c))
+		}
+	}
+}
+
+func TestAClustersOwnExportInPartsIsNoRestore(t *testing.T) {
+	t.Parallel()
+	c := startWithRows(t, 3)
+	own := exportedLines(t, c)
+	for _, parts := range [][]string{own, {own[1], own[2], own[0]}, {own[0] + own[1]}, {own[1] + own[2]}} {
+		if must.Get(Run(t.Context(), optionsFor(t, c, parts...))); waits(t, c) {
+			t.Fatalf("the hour waits after %q", parts)
+		}
+	}
+}
+
+func TestABackupWithoutTotalsVouchesForNoLaterPart(t *testing.T) {
+	t.Parallel()
+	source := startWithRows(t, 3)
+	older := slices.Collect(strings.Lines(totals.ReplaceAllString(exported(t, source, export.Options{}), "")))
+	source.Ahead = 5 * time.Minute
+	later := time.Now().Add(source.Ahead).UTC().Format(time.RFC3339)
+	must.Get(Run(t.Context(), optionsFor(t, source, strings.ReplaceAll(manyRows(30), stamp, later))))
+	newer := exportedLines(t, source)
+	for part, whole := range map[string]bool{older[1] + older[2]: true, strings.Join(newer[1:len(newer)-1], ""): false} {
+		c := historytest.Start(t, "secret")
+		c.Ahead = source.Ahead
+		report := must.Get(Run(t.Context(), optionsFor(t, c, older[0], part)))
+		if err := complete(t, c); (err == nil) != whole || (report.PartialBackup == "") != whole || waits(t, c) == whole {
+			t.Errorf("whole: %v; got %+v, %v, and the hour waits: %v", whole, report, err, waits(t, c))
+		}
+	}
+}
+
+func TestAWholeOwnExportClosesTheGapOfItsPart(t *testing.T) {
+	t.Parallel()
+	c := startWithRows(t, 3)
+	own := exportedLines(t, c)
+	must.Get(Run(t.Context(), optionsFor(t, c, own[1])))
+	knownbug.Shows(t, "a cluster's own rows without their note leave a gap that no import closes", complete(t, c, strings.Join(own, "")))
+}
+
+func TestASplitBackupThatAddsUpAfterAStopLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	rows, c := exportedLines(t, startWithRows(t, 20_000)), historytest.Start(t, "secret")
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	o := optionsFor(t, c, rows[0], strings.Join(rows[1:], ""))
+	o.Client.Call = func(call context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+		if strings.HasSuffix(path, "note") {
+			note := must.Get(io.ReadAll(body))
+			if body = bytes.NewReader(note); bytes.Contains(note, []byte(`"undated":true`)) { // the second part has begun
+				defer stop()
+			}
+		}
+		return c.Client.Call(call, addr, method, path, body)
+	}
+	if _, err := Run(ctx, o); !errors.Is(err, errInterrupted) {
+		t.Fatalf("got %v", err)
+	}
+	o.Resume = true
+	if report := must.Get(Run(t.Context(), o)); report.PartialBackup != "" {
+		t.Fatal(report.PartialBackup)
+	}
+	knownbug.Shows(t, "after a stopped restore of a backup in parts, --complete needs the backup again", complete(t, c))
+}
+
+func TestABackupWithoutTotalsVouchesForNoRowsThatAreJoinedToIt(t *testing.T) {
+	t.Parallel()
+	source, c := startWithRows(t, 3), historytest.Start(t, "secret")
+	older := totals.ReplaceAllString(exported(t, source, export.Options{}), "")
+	must.Get(Run(t.Context(), optionsFor(t, source, manyRows(30))))
+	must.Get(Run(t.Context(), optionsFor(t, c, older+strings.Join(exportedLines(t, source)[1:10], ""))))
+	var broken error
+	if complete(t, c) == nil {
+		broken = errors.New("the history is marked complete")
+	}
+	knownbug.Shows(t, "a backup without totals vouches for another's rows in its file, or of its time", broken)
+}

@@ -1,0 +1,45 @@
+# s3-import-1 to 5: notes that spoke for other rows, and three smaller finds
+
+**Found by** a tester who read the latest changes to the import.
+
+## 1 and 3: a note spoke for rows that weren't its own
+
+**How it showed.** A cluster's own export, named beside 40 middle rows of another's backup of 100, flagged nothing, and the card read `ok` 40.
+An earlier release's backup, beside a later backup's middle part, passed for whole. After `--complete`, a card with 1,015 events read `ok` 55.
+
+**Cause.** A command had one origin and one sum of totals, so one note covered every row without a note.
+
+**Fix.** An own note covers rows beyond its file or its count only if all the totals add up. The survey counts rows and notes, so that the gap precedes the first row,
+and the checksums are compared at the end. A note without totals covers a file without a note only if no row there is dated after the export could have taken it.
+An own note without totals covers no other file.
+
+**Cost.** The survey searches every row for the fingerprint, where it stopped at the first in each batch. We didn't time that.
+An own export in parts is now a partial restore if a part or a row is missing and some part has rows that its notes don't count, which makes 4 easier to meet.
+An earlier release's export in parts must be joined if it is the cluster's own, or has rows from over 61 seconds after it began.
+
+**Still open.** Rows in the same file as a note without totals pass for that export's, and so does a part whose rows are all old enough.
+We didn't apply the date to the note's own file: nothing that we read keeps a long export from holding later rows, and a whole backup must restore.
+`ABackupWithoutTotalsVouchesForNoRowsThatAreJoinedToIt` shows it. By the code, rows that are joined to an own export without its last row pass too.
+
+**Tests.** `importer.AClustersOwnExportHidesNoOtherRows`, `OtherRowsAreNoticedInAPipeOrInPlaceOfOwnOnes` and `ABackupWithoutTotalsVouchesForNoLaterPart` failed before.
+`AClustersOwnExportInPartsIsNoRestore` guards the other side.
+
+## 2: `--help` named no variables
+
+The hook that hides empty variables from the parser ran before the help, which prints the same list. It now does nothing when help is asked for.
+`TheHelpNamesVariablesThatAreNotSet` failed before.
+
+## A header that passed for a row of types
+
+A row right under a header was only rejected if it repeated a word and had at most one known name. `ref,kind,at,ref` passed for such a row, and the row below it
+was stored by the columns of the header above. We took the rule out, so a row of types stops the import again, with a message that says to delete it.
+`ARowOfUnknownNamesUnderAHeaderStopsTheImport` failed before. It replaces `ARowOfTypesUnderAHeaderIsOnlyRejected`, and keeps its three refusals.
+
+## 4 and 5: open, and not tried
+
+Both refuse `--complete` where it would be right.
+
+- **4.** A cluster's own rows without their note begin a restore. An own export has no date as a backup, so it never makes up for them, and only `accept-loss` ends the gap.
+  `AWholeOwnExportClosesTheGapOfItsPart` shows it.
+- **5.** A restore that is stopped before a later part's note leaves a mark that its rows may be any backup's. The resumed run can't take that back, though its totals add up.
+  Naming the backup with `--complete` works. `ASplitBackupThatAddsUpAfterAStopLeavesNoDoubt` shows it.
