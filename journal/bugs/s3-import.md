@@ -23,6 +23,8 @@ We didn't apply the date to the note's own file: nothing that we read keeps a lo
 
 **Tests.** `importer.AClustersOwnExportHidesNoOtherRows`, `OtherRowsAreNoticedInAPipeOrInPlaceOfOwnOnes` and `ABackupWithoutTotalsVouchesForNoLaterPart` failed before.
 `AClustersOwnExportInPartsIsNoRestore` guards the other side.
+`history.AClustersOwnBackupLeavesItNoGap` had required the bug: it named a copy without notes beside own exports, and expected no flag. Nothing tells such a copy from another cluster's rows.
+It now expects no flag with the notes, and a flag without them.
 
 ## 2: `--help` named no variables
 

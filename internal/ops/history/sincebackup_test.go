@@ -150,6 +150,8 @@ func TestABackupOfARestoredClusterKeepsItsGap(t *testing.T) {
 func TestAClustersOwnBackupLeavesItNoGap(t *testing.T) {
 	t.Parallel()
 	c := startLostCluster(t)
-	velocity(t, c.Nodes[0], "import", c.edited(t, `,"export_note":".*"`), c.empty, c.parquet, c.selection)
+	velocity(t, c.Nodes[0], "import", c.lines, c.empty, c.parquet, c.selection)
 	expectHour(t, "after the import", c.Nodes[0], "50")
+	velocity(t, c.Nodes[0], "import", c.edited(t, `,"export_note":".*"`), c.empty, c.parquet, c.selection)
+	expectHour(t, "with rows that no note counts, and so may be another's", c.Nodes[0], "backfilling")
 }
