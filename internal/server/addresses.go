@@ -23,7 +23,7 @@ type addresses struct {
 
 // whereabouts is what is known of another node.
 type whereabouts struct {
-	named    string // in a call, if that isn't the usual address
+	named    string // the address in its latest call
 	answered bool   // at the usual one
 	detour   string // the one in use, if any
 }

@@ -191,7 +191,7 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 	if len(s.Join) == 0 {
 		hello.Addr = s.Map.NodeNamed(s.Name).Addr
 	}
-	conn, _, err := s.dialMember(ctx, hello)
+	answer, err := s.dialMember(ctx, hello)
 	if errors.Is(err, link.ErrRemoved) {
 		s.node.NoteRemoved()
 	}
@@ -199,26 +199,22 @@ func (s *server) dialPeer(ctx context.Context, id cluster.NodeID, prompt bool) (
 		return nil, fmt.Errorf("%s: %w", peer.Name, err)
 	}
 	if v.Large() {
-		conn.ExpectGaps()
+		answer.Conn.ExpectGaps()
 	}
-	return conn, nil
+	return answer.Conn, nil
 }
 
-// dialMember tries a node's addresses in turn, and keeps to the one that answers.
-func (s *server) dialMember(ctx context.Context, hello link.Hello) (conn *link.Conn, welcome *link.Welcome, err error) {
+// dialMember keeps to the address at which a node answers.
+func (s *server) dialMember(ctx context.Context, hello link.Hello) (link.Answer, error) {
 	member := s.view.Load().logged.Node(hello.To)
 	if member == nil {
-		return nil, nil, fmt.Errorf("node %d is not in the cluster", hello.To)
+		return link.Answer{}, fmt.Errorf("node %d is not in the cluster", hello.To)
 	}
-	for _, addr := range s.addresses.toTry(member) {
-		if conn, welcome, err = link.Dial(ctx, addr, s.peerTLS, hello); err == nil {
-			if s.addresses.reached(member, addr) {
-				s.addressChanged()
-			}
-			break
-		}
+	answer, err := link.DialAny(ctx, s.addresses.toTry(member), s.peerTLS, hello)
+	if err == nil && s.addresses.reached(member, answer.Addr) {
+		s.addressChanged()
 	}
-	return conn, welcome, err
+	return answer, err
 }
 
 // noteWord follows a peer's hello, and each frame on that link. It reports whether the peer is still a member.

@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host/realhost"
@@ -50,20 +52,28 @@ func linkFrom(t *testing.T, s *server, hello *link.Hello) (speak func()) {
 	}
 }
 
-func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
-	t.Parallel()
-	called := make(chan string, 3)
-	mapped, named := hangUp(t, called), hangUp(t, called)
+// serverWithoutLinks returns node 1 of a map. It dials only when the test does.
+func serverWithoutLinks(t *testing.T, config Config, m *cluster.Map) *server {
+	t.Helper()
 	loop := must.Get(realhost.NewLoop())
-	defer loop.Close()
-	s := &server{Config: Config{Join: []string{mapped}, Map: new(cluster.Map)}, id: 1}
+	t.Cleanup(loop.Close)
+	s := &server{Config: config, id: 1}
 	s.addresses = newAddresses(&s.Config)
 	s.peers = newPeers(loop, func(ctx context.Context, _ cluster.NodeID, _ bool) (*link.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}, slog.New(slog.DiscardHandler))
-	defer s.peers.close()
-	s.mapChanged(&cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "joined"}, {ID: 2, Name: "first", Addr: mapped}}})
+	t.Cleanup(s.peers.close)
+	s.mapChanged(m)
+	return s
+}
+
+func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
+	t.Parallel()
+	called := make(chan string, 3)
+	mapped, named := hangUp(t, called), hangUp(t, called)
+	s := serverWithoutLinks(t, Config{Join: []string{mapped}, Map: new(cluster.Map)},
+		&cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "joined"}, {ID: 2, Name: "first", Addr: mapped}}})
 	expectDials := func(want ...string) {
 		t.Helper()
 		if _, err := s.dialPeer(t.Context(), 2, false); err == nil || len(called) != len(want) {
@@ -89,4 +99,42 @@ func TestADetourEndsAtAnyWordFromTheMapsAddress(t *testing.T) {
 		t.Error("the link that may lead to the other address was kept")
 	}
 	expectDials(mapped)
+}
+
+func TestTheMapsAddressIsTriedWhileANewOneIsStillSilent(t *testing.T) {
+	t.Parallel()
+	listen := func() net.Listener {
+		listener := must.Get(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { _ = listener.Close() })
+		return listener
+	}
+	silent, mapped := listen(), listen()
+	peerAt := func(l net.Listener) *cluster.Map {
+		return &cluster.Map{Nodes: []cluster.Node{{ID: 1, Name: "restarted"}, {ID: 2, Name: "moving", Addr: l.Addr().String()}}}
+	}
+	s := serverWithoutLinks(t, Config{Name: "restarted", Map: peerAt(silent)}, peerAt(mapped))
+	dialled := make(chan *link.Conn)
+	go func() {
+		conn, _ := s.dialPeer(t.Context(), 2, false)
+		dialled <- conn
+	}()
+
+	unanswered := must.Get(silent.Accept())
+	defer unanswered.Close()
+	socket := link.NewSocket(must.Get(mapped.Accept()))
+	must.Succeed(t, unanswered.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	if _, err := io.ReadAll(unanswered); err == nil {
+		t.Error("the map's address was tried only once the silent one was given up")
+	}
+	defer must.Get(link.Accept(socket, socket, false, func(*link.Hello) (link.Welcome, error) { return link.Welcome{}, nil })).Close()
+	conn := <-dialled
+	if conn == nil {
+		t.Fatal("the dial failed")
+	}
+	defer conn.Close()
+	if inUse := s.view.Load().Node(2).Addr; inUse != mapped.Addr().String() {
+		t.Errorf("the address in use is %s", inUse)
+	}
+	must.Succeed(t, unanswered.SetReadDeadline(time.Time{}))
+	_, _ = io.ReadAll(unanswered) // it ends once the other dial has been given up
 }

@@ -17,14 +17,15 @@ const (
 )
 
 // dial connects to a node, and takes any newer map that it offers.
-func (p *Pool) dial(ctx context.Context, id cluster.NodeID, attempt int) (*link.Conn, error) {
+func (p *Pool) dial(ctx context.Context, id cluster.NodeID) (*link.Conn, error) {
 	m := p.Map()
 	hello := link.NewHello(m, p.options.From, id)
 	hello.Token = p.options.Token
-	conn, welcome, err := p.greet(ctx, hello, attempt)
+	answer, err := p.greet(ctx, hello)
 	if err != nil {
 		return nil, err
 	}
+	conn, welcome := answer.Conn, answer.Welcome
 	if m.Large() {
 		conn.ExpectGaps()
 	}
@@ -41,15 +42,15 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, attempt int) (*link.
 	return conn, nil
 }
 
-func (p *Pool) greet(ctx context.Context, hello link.Hello, attempt int) (*link.Conn, *link.Welcome, error) {
+func (p *Pool) greet(ctx context.Context, hello link.Hello) (link.Answer, error) {
 	if p.options.DialOwn != nil {
 		return p.options.DialOwn(ctx, hello)
 	}
 	addrs := p.routes.of(hello.To)
 	if addrs == nil {
-		return nil, nil, fmt.Errorf("node %d is not in the cluster", hello.To)
+		return link.Answer{}, fmt.Errorf("node %d is not in the cluster", hello.To)
 	}
-	return link.Dial(ctx, addrs[attempt%len(addrs)], p.options.TLS, hello)
+	return link.DialAny(ctx, addrs, p.options.TLS, hello)
 }
 
 // watchLinks goes back to the addresses that the pool was given while those in its map mostly fail, as when all nodes have moved.

@@ -13,12 +13,12 @@ import (
 func TestANodeDialsItsOwnAddressForAPeerWhateverItWasOffered(t *testing.T) {
 	const ownAddr, offeredAddr = "own-without-a-port", "offered-without-a-port" // so neither is ever connected to
 	mapWith := func(addr string) *cluster.Map { return &cluster.Map{Nodes: []cluster.Node{{ID: 2, Addr: addr}}} }
-	p := &Pool{options: Options{From: 1, DialOwn: func(ctx context.Context, hello link.Hello) (*link.Conn, *link.Welcome, error) {
-		return link.Dial(ctx, ownAddr, nil, hello)
+	p := &Pool{options: Options{From: 1, DialOwn: func(ctx context.Context, hello link.Hello) (link.Answer, error) {
+		return link.DialAny(ctx, []string{ownAddr}, nil, hello)
 	}}}
 	p.current.Store(mapWith(offeredAddr))
 	p.reroute(nil)
-	_, err := p.dial(t.Context(), 2, 1)
+	_, err := p.dial(t.Context(), 2)
 	if bad, ok := errors.AsType[*net.AddrError](err); !ok || bad.Addr != ownAddr {
 		t.Errorf("dialling gave %v", err)
 	}

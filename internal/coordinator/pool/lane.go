@@ -133,9 +133,8 @@ func (l *lane) linkLocked(id cluster.NodeID) *link.Link {
 	if existing := l.links[id]; existing != nil {
 		return existing
 	}
-	var attempts atomic.Uint32
 	config := link.Config{
-		Dial:         func(ctx context.Context) (*link.Conn, error) { return l.pool.dial(ctx, id, int(attempts.Add(1)-1)) },
+		Dial:         func(ctx context.Context) (*link.Conn, error) { return l.pool.dial(ctx, id) },
 		Receive:      func(frame []byte) error { return l.coordinator.Receive(id, frame) },
 		Changed:      func(down error) { l.linkChanged(id, down == nil) },
 		HeedRefusals: l.pool.options.From == 0,

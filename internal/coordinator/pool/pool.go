@@ -37,7 +37,7 @@ type Options struct {
 	From  cluster.NodeID // set when a node dials for its own HTTP and gRPC callers
 	// Own returns that node's map, with the addresses that it uses. DialOwn connects to a hello's node as its peers' links do.
 	Own     func() *cluster.Map
-	DialOwn func(context.Context, link.Hello) (*link.Conn, *link.Welcome, error)
+	DialOwn func(context.Context, link.Hello) (link.Answer, error)
 }
 
 // A Pool runs calls against one cluster. It is safe for concurrent use.
