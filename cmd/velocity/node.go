@@ -85,7 +85,7 @@ func printPlacement(p admin.Placement) {
 	}
 	printSome(moves)
 	if p.Outage {
-		fmt.Println("\nToo many nodes are down for any to be replaced. If they are gone for good, use \"velocity node remove\".")
+		fmt.Println("\nToo many nodes are down or can't store for any to be replaced unasked. Use \"velocity node remove\" on those that won't recover.")
 	}
 	if p.LimitedByShards {
 		fmt.Println("\nThe shard count limits growth: there are too few shards to load these nodes within 15% of the mean.\n" +

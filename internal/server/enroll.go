@@ -17,6 +17,8 @@ const (
 	enrollAgainAfter = time.Second
 )
 
+var errNotInMap = errors.New("its map has yet to list this node")
+
 // enroll returns a map of the running cluster that has this node, and adds the node if need be. It never founds a cluster.
 func (s *server) enroll(ctx context.Context, stored *cluster.Map) (*cluster.Map, error) {
 	if stored != nil {
@@ -55,20 +57,28 @@ func (s *server) rejoin(ctx context.Context, stored *cluster.Map) (*cluster.Map,
 }
 
 func (s *server) askToJoin(ctx context.Context, addr string) (*cluster.Map, error) {
+	if m, err := s.mapWithSelf(ctx, addr); !errors.Is(err, errNotInMap) {
+		return m, err // a member that lost its folder needs no new map, and so no control majority
+	}
+	client, self := admin.NewClient(addr, s.peerTLS, s.JoinToken), s.Map.NodeNamed(s.Name)
+	defer client.Close()
+	if _, err := client.ChangeNode(ctx, admin.NodeChange{Action: admin.Join, Name: self.Name, Addr: self.Addr, Zone: self.Zone}); err != nil {
+		return nil, err
+	}
+	return s.mapWithSelf(ctx, addr) // the reply has the addresses that the node uses, and only a welcome has the map's own
+}
+
+// mapWithSelf returns a member's map if that has this node.
+func (s *server) mapWithSelf(ctx context.Context, addr string) (*cluster.Map, error) {
 	m, err := s.introduce(ctx, []string{addr})
 	if err != nil {
 		return nil, err
 	}
 	self := s.Map.NodeNamed(s.Name)
 	if next, err := control.Join(m, self.Name, self.Addr, self.Zone); next == nil {
-		return m, err // a member that lost its folder needs no new map, and so no control majority
+		return m, err
 	}
-	client := admin.NewClient(addr, s.peerTLS, s.JoinToken)
-	defer client.Close()
-	if _, err := client.ChangeNode(ctx, admin.NodeChange{Action: admin.Join, Name: self.Name, Addr: self.Addr, Zone: self.Zone}); err != nil {
-		return nil, err
-	}
-	return s.askToJoin(ctx, addr) // the reply has the addresses that the node uses, and only a welcome has the map's own
+	return nil, fmt.Errorf("%s: %w", addr, errNotInMap)
 }
 
 // introduce returns the map of the first node to answer, if that is of this node's cluster.

@@ -201,6 +201,17 @@ func TestStatusAndRecomputeAsNodesGoDown(t *testing.T) {
 	}
 }
 
+func TestStatusNamesAnOutageOfNodesThatAreUpButCannotStore(t *testing.T) {
+	_, fakes := startFakes(t)
+	locals := make([]LocalStatus, len(fakes))
+	for i := range locals {
+		locals[i].Status.WALError = "the disk is nearly full"
+		if s := Summarize(fakes[0].m, locals, make([]error, len(locals))); s.Outage != (i > 0) {
+			t.Errorf("with %d such nodes, outage is %v", i+1, s.Outage)
+		}
+	}
+}
+
 func TestANodeWhoseOwnMapLacksItSaysThatItWasRemoved(t *testing.T) {
 	client, fakes := startFakes(t)
 	if must.Get(client.Status(t.Context())).Removed {

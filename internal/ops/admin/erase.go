@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -55,7 +56,9 @@ func (h *handler) erase(r *http.Request, view current.View) (*Erasure, error) {
 	if err := e.store(r.Context(), 0); err != nil {
 		return nil, err
 	}
-	if err := e.coverMissed(r.Context()); err != nil {
+	if err := e.coverMissed(r.Context()); errors.Is(err, control.ErrRefused) {
+		return nil, fmt.Errorf("%w; the erasure is stored, but events dated after %s keep the identifiers", err, e.stored.At.Format(time.RFC3339))
+	} else if err != nil {
 		return nil, fmt.Errorf("the erasure is stored, but may have missed events, so repeat it: %w", err)
 	}
 	// The caller's next event must count, also through a node whose clock is a little behind.
@@ -90,20 +93,22 @@ func (e *eraser) coverMissed(ctx context.Context) error {
 }
 
 // store adds tombstones for the events up to now, or to a later time.
-func (e *eraser) store(ctx context.Context, through int64) (err error) {
+func (e *eraser) store(ctx context.Context, through int64) error {
 	// A caller whose clock is ahead may be stamping an event with a time that is still to come.
 	began := e.clock.Now()
 	at := max(through, began.Add(serve.MaxAhead+e.lead).UnixMilli())
-	e.stored = Erasure{At: time.UnixMilli(at).UTC()}
+	erasure := Erasure{At: time.UnixMilli(at).UTC()}
 	var added event.TombstoneList
 	for _, mark := range e.marks {
 		added = added.With(event.Tombstone{Mark: mark, At: at})
-		e.stored.Marks = append(e.stored.Marks, mark.String())
+		erasure.Marks = append(erasure.Marks, mark.String())
 	}
-	if e.m, err = e.askControlSeats(ctx, localErasePath, added); err != nil {
+	m, err := e.askControlSeats(ctx, localErasePath, added)
+	if err != nil {
 		return err
 	}
-	e.stored.Number, e.stored.Resumed = e.m.Tombstones.Len(), e.m.Resumed
+	erasure.Number, erasure.Resumed = m.Tombstones.Len(), m.Resumed
+	e.stored, e.m = erasure, m
 	if e.late = e.clock.Millis() > at; e.late {
 		e.lead = e.clock.Now().Sub(began)
 	}
@@ -113,7 +118,7 @@ func (e *eraser) store(ctx context.Context, through int64) (err error) {
 
 // newestMissed waits until the tombstones are in effect. It returns a time that no event which they missed is dated after, or zero for none.
 func (e *eraser) newestMissed(ctx context.Context) (newest int64, err error) {
-	missedFrom := e.stored.At.UnixMilli() + 1
+	missedFrom, warned := e.stored.At.UnixMilli()+1, false
 	for ; ctx.Err() == nil; time.Sleep(ErasurePoll) {
 		if own := e.Node.Map(); own.Follows(e.m) {
 			e.m = own
@@ -127,6 +132,10 @@ func (e *eraser) newestMissed(ctx context.Context) (newest int64, err error) {
 		}
 		found, err := e.newFanout(e.m).sight(ctx, inspect.Query{Marks: e.marks, Since: missedFrom})
 		if err != nil {
+			if !warned {
+				e.Log.Warn("an erasure can't yet search for events that it missed", "number", e.stored.Number, "error", err)
+			}
+			warned = true
 			continue
 		}
 		if e.late && !allAnswered { // a silent node may hold a replay that it has yet to pass on

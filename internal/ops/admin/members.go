@@ -149,7 +149,7 @@ func (s *Status) Condition(id cluster.NodeID, shard cluster.ShardID) control.Con
 // Placement says how the seats are spread, and what is being done about it.
 type Placement struct {
 	Moves []MoveStatus `json:"moves"`
-	// Outage says that too many nodes are down for any to be replaced.
+	// Outage says that too many nodes are down or can't store for any to be replaced.
 	Outage bool `json:"outage"`
 	// LimitedByShards says that there are too few shards to keep the busiest node within 15% of the mean.
 	LimitedByShards bool `json:"limited_by_shards"`
@@ -162,8 +162,18 @@ type MoveStatus struct {
 	To    string          `json:"to"`
 }
 
-func describePlacement(m *cluster.Map, health control.Health) Placement {
-	p := Placement{Moves: []MoveStatus{}, Outage: control.Outage(m, health), LimitedByShards: control.LimitedByShards(m)}
+// storing is the health by which seats are placed: a node that can't store counts as silent.
+type storing struct{ *Status }
+
+func (s storing) Presence(id cluster.NodeID) control.Presence {
+	if slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.ID == id && n.DiskError != "" }) {
+		return control.Away
+	}
+	return s.Status.Presence(id)
+}
+
+func describePlacement(m *cluster.Map, status *Status) Placement {
+	p := Placement{Moves: []MoveStatus{}, Outage: control.Outage(m, storing{status}), LimitedByShards: control.LimitedByShards(m)}
 	for id, s := range m.AllShards() {
 		if s.Move != nil {
 			p.Moves = append(p.Moves, MoveStatus{id, m.Node(s.Seats[s.Move.Seat]).Name, m.Node(s.Move.To).Name})
