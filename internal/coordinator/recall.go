@@ -20,7 +20,7 @@ type recall struct {
 	erasures      *event.Erasures
 	asking        bool
 	atStake, lost event.FieldMask
-	scrubbed      []byte // the event without those fields, if there are any
+	scrubbed      []byte // the event without the lost fields, if there are any
 }
 
 // lostIfSeenAt leaves to the replicas what the event loses by its own time.
@@ -52,19 +52,22 @@ func (t *tombstones) beginRecalls(calls []*Call) {
 		return
 	}
 	for _, call := range calls {
-		if call.recallIfErased(t.index); call.recalling() {
+		if call.recallIfErased(t.index) {
 			call.divide()
 		}
 	}
 }
 
-// recallIfErased passes over the erasures whose events have all left the logs.
-func (c *Call) recallIfErased(erasures *event.Erasures) {
+// recallIfErased begins a recall, unless the call has had one under the same erasures. It passes over those whose events have all left the logs.
+func (c *Call) recallIfErased(erasures *event.Erasures) (begun bool) {
 	var e event.Event
-	if from := c.AsOf - c.Map.Features.Retention(); c.Write && e.Decode(c.Event) == nil && erasures.ErasedBetween(from, &e) {
-		c.recall = &recall{erasures: erasures, asking: true}
-		c.recall.atStake = c.recall.lostIfSeenAt(e, from)
+	from, judged := c.AsOf-c.Map.Features.Retention(), c.recall != nil && c.recall.erasures == erasures
+	if judged || !c.Write || e.Decode(c.Event) != nil || !erasures.ErasedBetween(from, &e) {
+		return false
 	}
+	c.recall = &recall{erasures: erasures, asking: true}
+	c.recall.atStake = c.recall.lostIfSeenAt(e, from)
+	return true
 }
 
 func (c *Call) recalling() bool { return c.recall != nil && c.recall.asking }
@@ -115,11 +118,7 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 				c.endWait(r.call, r.part)
 			}
 			r.call.recall.lost |= r.call.recall.lostIfSeenAt(e, firstSeen)
-			if c.endRecallIfDue(r.call, now) && c.admits(r.call, now) {
-				c.ask(r.call, now)
-			} else if !r.call.recalling() {
-				c.retryBy(r.call, now+r.call.pause, now)
-			}
+			c.endRecallIfDue(r.call, now)
 		}
 	}
 	if f.waiting--; f.waiting == 0 {
@@ -128,22 +127,23 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 	return in.Err()
 }
 
-// endRecallIfDue ends a recall once all shards have answered, or every field that is at stake is lost.
-func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) bool {
+// endRecallIfDue goes on with a call once all shards have answered, or every field that is at stake is lost.
+func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) {
 	if !call.recalling() || call.recall.atStake&^call.recall.lost != 0 && slices.ContainsFunc(call.parts, func(p part) bool { return !p.recalled }) {
-		return false
+		return
 	}
 	call.recall.asking = false
 	c.divideAgain(call, now)
-	return true
+	if c.reviewRecall(call, now); c.admits(call, now) {
+		c.ask(call, now)
+	} else {
+		c.retryBy(call, now+call.pause, now)
+	}
 }
 
-// reviewRecall comes before a retry. The map may have brought a tombstone since the call started.
+// reviewRecall comes before a call asks again. Its frames leave under the present map, which may have brought a tombstone meanwhile.
 func (c *Coordinator) reviewRecall(call *Call, now time.Duration) {
-	if call.recall != nil {
-		return
-	}
-	if call.recallIfErased(c.tombstones.Load().index); call.recalling() {
+	if call.recallIfErased(c.tombstones.Load().index) {
 		c.divideAgain(call, now)
 	}
 }

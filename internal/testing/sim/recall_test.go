@@ -203,6 +203,42 @@ func TestAReplayStaysErasedAfterItsKeysHaveChanged(t *testing.T) {
 	}
 }
 
+// eraseAlso adds a second tombstone.
+func (x *erasure) eraseAlso(identifier event.Hash) {
+	second := event.Tombstone{Mark: event.Marker{}.Mark(identifier), At: x.Wall()}
+	x.mustAwait("the second tombstone", func() bool {
+		x.operator.changeMap(func(next *cluster.Map) { next.Tombstones = event.TombstoneList{}.With(x.tombstone).With(second) })
+		return x.newestMap().Tombstones.Len() == 2
+	})
+	x.Run(2 * time.Second)
+}
+
+func TestARecallBeginsAgainWhenItsMapGainsATombstone(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{0, time.Second} { // so that it learns the map with an answer, or before a retry
+		x := newErasure(calmWorld(t, 3, 1))
+		x.erase()
+		x.awaitOffDisk()
+		x.traffic.exchange(x.cardPayment("returned", x.Wall()))
+		caller, former := newCaller(x.world), x.newestMap()
+		caller.coordinator.SetMap(former)
+		x.eraseAlso(x.card)
+
+		r, done := new(request), false
+		r.Map, r.Write, r.Timeout, r.Done = former, true, 3*time.Second, func() { done = true }
+		b, head := x.cardPayment("returned", x.Wall())
+		x.traffic.encode(r, b, head)
+		if pause > 0 {
+			x.pauseMajority(&former.Shards[0], pause)
+		}
+		caller.coordinator.Submit(&r.Call)
+		x.mustAwait("the answer", func() bool { return done })
+		if err := x.returned(); err != nil || r.Outcome != answer.Stored {
+			t.Errorf("after a pause of %v the replay is %s: %v", pause, r.Outcome, err)
+		}
+	}
+}
+
 func TestAShardThatTellsOfOneLossDoesNotEndARecallOfTwo(t *testing.T) {
 	t.Parallel()
 	x := newErasure(calmWorld(t, 6, 2))
@@ -217,12 +253,7 @@ func TestAShardThatTellsOfOneLossDoesNotEndARecallOfTwo(t *testing.T) {
 	x.erase()
 	x.awaitOffDisk()
 	send(x.Wall()) // without its key, this copy goes to the id's shard
-	second := event.Tombstone{Mark: event.Marker{}.Mark(member), At: x.Wall()}
-	x.mustAwait("the second tombstone", func() bool {
-		x.operator.changeMap(func(next *cluster.Map) { next.Tombstones = event.TombstoneList{}.With(x.tombstone).With(second) })
-		return x.newestMap().Tombstones.Len() == 2
-	})
-	x.Run(2 * time.Second)
+	x.eraseAlso(member)
 	x.pauseMajority(ofCard, time.Second)
 	send(x.Wall())
 	if err := x.returned(); err != nil {
