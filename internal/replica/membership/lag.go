@@ -3,7 +3,7 @@ package membership
 import "time"
 
 // A replica that is far behind its peers harms the requests that it answers, and offers the leader writes that the log has
-// already. So while the others make a majority without it, it declines requests and only follows the log.
+// already. So while the others take writes without it, it declines requests and only follows the log.
 
 const (
 	// Beats and ticks alone make a level replica look up to 250 ms behind.
@@ -24,7 +24,7 @@ type lag struct {
 
 func (l *lag) update() {
 	now := l.Host.Now()
-	others := l.peers.slowestOfMajority(now)
+	others := l.peers.slowestOfMajority(now, (*peer).takesWrites)
 	if others == nil {
 		l.aside = false
 		return

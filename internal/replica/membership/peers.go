@@ -32,6 +32,9 @@ type peer struct {
 
 func (p *peer) alive(now time.Duration) bool { return p.echoedAt != 0 && now-p.echoedAt < aliveFor }
 
+// takesWrites is more than serving: a replica with a full disk or a wrong clock still follows the log.
+func (p *peer) takesWrites() bool { return p.serving && p.timely && !p.storesNothing }
+
 // peers is what a replica knows of the others from their beats.
 type peers struct {
 	*self
@@ -177,11 +180,16 @@ func (ps *peers) othersStore(now time.Duration) bool {
 	return do >= ps.Majority()
 }
 
-// slowestOfMajority returns the last of the peers that make a majority and have applied most, or nil if too few serve.
-func (ps *peers) slowestOfMajority(now time.Duration) *peer {
+// othersServe reports that a majority serves without this replica.
+func (ps *peers) othersServe(now time.Duration) bool {
+	return ps.slowestOfMajority(now, func(p *peer) bool { return p.serving }) != nil
+}
+
+// slowestOfMajority returns the last of the fit peers that make a majority and have applied most, or nil if there are too few.
+func (ps *peers) slowestOfMajority(now time.Duration, fit func(*peer) bool) *peer {
 	serving := make([]*peer, 0, cluster.MaxSeats)
 	for _, p := range ps.list {
-		if p.serving && p.alive(now) && now-p.heardAt < reliedOnFor {
+		if fit(p) && p.alive(now) && now-p.heardAt < reliedOnFor {
 			serving = append(serving, p)
 		}
 	}

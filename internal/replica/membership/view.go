@@ -141,14 +141,14 @@ func (v View) AwaitsVote() bool {
 	return own.Voter != s.id && (own.Voter == 0 || own.rejoined() || s.state.noVacancy())
 }
 
-// CanBeSpared reports whether a majority of the other seats has served and voted since this replica found its log damaged,
+// CanBeSpared reports whether a majority of the other seats has taken writes and voted since this replica found its log damaged,
 // and has saved what this one had applied by then: a peer whose disk hangs still serves, but stores nothing.
 // Of several damaged replicas, the first seat goes first.
 func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 	own, others := &v.m.self, 0
 	for seat, s := range own.state.Seats {
 		p := v.m.peers.livePeer(s.Holder)
-		if p != nil && p.echoedAt >= since && p.saved >= applied && p.serving && s.settled() && (!p.damaged || seat > own.seat) {
+		if p != nil && p.echoedAt >= since && p.saved >= applied && p.takesWrites() && s.settled() && (!p.damaged || seat > own.seat) {
 			others++
 		}
 	}

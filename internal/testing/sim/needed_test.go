@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/storage/simfs"
+	"example.com/velocity/internal/storage/space"
+)
+
+// eachRefusal has the faults with which a replica serves and follows the log, but takes no writes.
+func eachRefusal(t *testing.T, test func(*testing.T, func(*machine) (mend func()))) {
+	t.Helper()
+	for name, fault := range map[string]func(*machine) func(){
+		"wrong clock": skewClock,
+		"nearly full": func(m *machine) func() {
+			m.disk.SetFree(space.Reserve - 1)
+			return func() { m.disk.SetFree(simfs.Plenty) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, fault)
+		})
+	}
+}
+
+func TestADamagedReplicaStaysBesideAPeerThatTakesNoWrites(t *testing.T) {
+	eachRefusal(t, func(t *testing.T, fault func(*machine) func()) {
+		w := calmWorld(t, 3, 1)
+		holders := w.withHistory(t)
+		damaged := holders[1]
+		damaged.damageLog(t)
+		mend := fault(holders[2])
+		w.Run(3 * time.Second)
+		w.traffic.sendTraffic(w.Now() + 5*time.Second)
+		damaged.findDamage(t)
+		if w.RunUntil(func() bool { return !damaged.serves() }, 5*time.Second) {
+			t.Error("it left the shard with one replica that stores")
+		}
+		mend()
+		w.mustRebuildLogs(t, damaged)
+	})
+}
+
+func TestAReplicaThatIsFarBehindStoresBesideAPeerThatTakesNoWrites(t *testing.T) {
+	eachRefusal(t, func(t *testing.T, fault func(*machine) func()) {
+		s := newStage(t, 3)
+		defer s.network.hinderKind(hindrance{to: s.followers[0], kind: raftMessage})()
+		s.storeOn(t, s.leader, s.followers[1])
+		s.Run(time.Second)
+		defer fault(s.followers[1])()
+		s.Run(3 * time.Second)
+		caller := newCaller(s.world)
+		caller.beside = 0 // or it might share the wrong clock
+		if r := s.traffic.record(caller); r.Outcome != answer.Stored {
+			t.Errorf("an event is %s, with %+v", r.Outcome, r.Values.All()[0])
+		}
+	})
+}
