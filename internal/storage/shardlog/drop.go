@@ -38,10 +38,14 @@ func (l *Log) Expire(before int64, keepFrom uint64) error {
 		if n == 0 {
 			return nil
 		}
+		l.expiring.Add(1)
 		obsolete, v.full = v.full[:n], v.full[n:]
 		v.terms = v.terms[v.runsBefore(v.first())-1:]
 		return l.commit(v)
 	})
+	if obsolete != nil {
+		defer l.expiring.Add(-1)
+	}
 	if err != nil {
 		return err
 	}
@@ -49,19 +53,21 @@ func (l *Log) Expire(before int64, keepFrom uint64) error {
 }
 
 // remove frees files that the manifest no longer lists. Appends wait only for the unlinking.
-func (l *Log) remove(p host.Priority, pace func(), obsolete ...file) error {
+// A file that stays stops the log, so that the next Open removes it.
+func (l *Log) remove(p host.Priority, pace func(), obsolete ...file) (unfreed error) {
 	for _, f := range obsolete {
 		path := l.path(f.name())
-		err := vfs.With(l.options.Scheduled(p), path, func(handle vfs.File) error {
-			// After Close, the folder may belong to another Log.
-			if err := l.change(func(view) error { return l.plain.Remove(path) }); err != nil {
-				return err
-			}
-			return vfs.Shrink(handle, pace)
-		})
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		handle, err := l.options.Scheduled(p).Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return l.change(func(view) error { return err })
 		}
+		// After Close, the folder may belong to another Log.
+		if err := l.change(func(view) error { return l.plain.Remove(path) }); err != nil {
+			return errors.Join(err, handle.Close())
+		}
+		unfreed = errors.Join(unfreed, vfs.Shrink(handle, pace), handle.Close())
 	}
-	return nil
+	return unfreed
 }

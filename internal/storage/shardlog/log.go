@@ -67,6 +67,8 @@ type Log struct {
 	sealing atomic.Bool
 	indexes indexCache
 
+	expiring atomic.Int32 // calls of Expire whose files are off the manifest, and may still be on disk
+
 	mu     sync.Mutex // held for the whole of a change
 	active vfs.File
 	err    error

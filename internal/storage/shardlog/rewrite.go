@@ -24,6 +24,7 @@ func (l *Log) Roll() (number uint64, err error) {
 // Rewrite passes every entry of the files before a number through edit, and leaves no other entries of those files on disk.
 // It seals the loose ones, which may hold overwritten entries, and those others that edit changes.
 // It does nothing and reports false while they have uncommitted entries, or a Seal is running.
+// It also reports false if an Expire has yet to remove its files.
 func (l *Log) Rewrite(before uint64, edit Edit, pace func()) (done bool, err error) {
 	v := l.view.Load()
 	for i := range v.full {
@@ -39,7 +40,7 @@ func (l *Log) Rewrite(before uint64, edit Edit, pace func()) (done bool, err err
 		v = l.view.Load()
 		i := slices.IndexFunc(v.full, func(f file) bool { return f.number >= next })
 		if i < 0 || v.full[i].number >= before {
-			return true, nil
+			return l.hasOnlyListedFiles()
 		}
 		clean, err := l.rewriteFile(v, i, edit, pace)
 		if err != nil {
@@ -49,6 +50,14 @@ func (l *Log) Rewrite(before uint64, edit Edit, pace func()) (done bool, err err
 			next = v.full[i].number + 1
 		}
 	}
+}
+
+func (l *Log) hasOnlyListedFiles() (only bool, err error) {
+	err = l.change(func(view) error { // a stopped log may have left some
+		only = l.expiring.Load() == 0
+		return nil
+	})
+	return only, err
 }
 
 var errEdited = errors.New("the edit changes an entry")

@@ -2,8 +2,13 @@ package shardlog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"syscall"
 	"testing"
+
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 const secretEntries = 60
@@ -64,5 +69,72 @@ func TestARewriteWaitsForTheCommitAndSurvivesACrashAtAnyStep(t *testing.T) {
 		if files, listed := h.disk.Files(testDir), len(h.log.view.Load().full); len(files) != listed+2 {
 			t.Fatalf("after a crash at step %d, the log lists %d full files, and the folder has %v", step, listed, files)
 		}
+	}
+}
+
+// A meddlingFS calls a function before a file is opened or cut, which then fails if that does.
+type meddlingFS struct {
+	vfs.FS
+	before func(step string) error
+}
+
+func (m meddlingFS) Open(path string) (vfs.File, error) {
+	if err := m.before("open"); err != nil {
+		return nil, err
+	}
+	f, err := m.FS.Open(path)
+	return meddledFile{f, m}, err
+}
+
+type meddledFile struct {
+	vfs.File
+	fs meddlingFS
+}
+
+func (f meddledFile) Truncate(size int64) error {
+	if err := f.fs.before("cut"); err != nil {
+		return err
+	}
+	return f.File.Truncate(size)
+}
+
+func TestARewriteIsNotDoneWhileAnExpiredFileIsOnDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		step string
+		err  error
+	}{"slow": {"open", nil}, "can't be opened": {"open", syscall.EMFILE}, "can't be cut": {"cut", syscall.ENOSPC}} {
+		t.Run(name, func(t *testing.T) {
+			h := logWithSecrets(t, 1)
+			h.must(h.log.Append(nil, State{Term: 1, Commit: secretEntries, Time: secretEntries}))
+			before, err := h.log.Roll()
+			h.must(err)
+			rewrite := func() (done bool) {
+				done, _ = h.log.Rewrite(before, redact, func() {})
+				if files, listed := h.disk.Files(testDir), len(h.log.view.Load().full); done && len(files) != listed+2 {
+					t.Errorf("the log lists %d full files, and the folder has %v", listed, files)
+				}
+				return done
+			}
+			met := false
+			h.log.options.Scheduled = func(host.Priority) vfs.FS {
+				return meddlingFS{h.disk, func(step string) error {
+					if met || step != test.step {
+						return nil
+					}
+					met = true
+					rewrite()
+					return test.err
+				}}
+			}
+			if err := h.log.Expire(secretEntries+1, secretEntries+1); !met || !errors.Is(err, test.err) {
+				t.Fatalf("the expiry gave %v; it was meddled with: %v", err, met)
+			}
+			if !rewrite() {
+				h.must(h.open())
+				if !rewrite() {
+					t.Error("the rewrite never ends")
+				}
+			}
+		})
 	}
 }

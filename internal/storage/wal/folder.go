@@ -93,33 +93,46 @@ func (d *folder) reuse(free *file, size int64) (*file, error) {
 	if free.size >= size {
 		return d.makeSpare(d.path(free), free.size)
 	}
-	return d.build(free.size, size, func(temp string) (vfs.File, error) {
-		if err := d.fs.Rename(d.path(free), temp); err != nil {
-			return nil, err
-		}
-		return d.fs.Open(temp)
-	})
-}
-
-func (d *folder) create(size int64) (*file, error) {
-	return d.build(0, size, d.fs.Create)
-}
-
-// build makes a spare of the file that open puts at a temporary path, by filling it with zeros from one offset to another.
-// Only real writes give it blocks that a later sync needn't record as used.
-func (d *folder) build(from, size int64, open func(temp string) (vfs.File, error)) (spare *file, err error) {
-	temp := filepath.Join(d.dir, fmt.Sprintf("%016x%s", d.host.Rand(), vfs.TempSuffix))
-	f, err := open(temp)
+	temp := d.tempPath()
+	if err := d.fs.Rename(d.path(free), temp); err != nil {
+		return nil, err
+	}
+	f, err := d.fs.Open(temp)
 	if err != nil {
 		return nil, err
 	}
-	if err = errors.Join(d.fill(f, from, size), f.Close()); err == nil {
-		spare, err = d.makeSpare(temp, size)
-	}
+	return d.build(f, temp, free.size, size)
+}
+
+func (d *folder) create(size int64) (*file, error) {
+	temp := d.tempPath()
+	f, err := d.fs.Create(temp)
 	if err != nil {
-		_ = d.fs.Remove(temp) // if this fails too, the next Open removes it
+		return nil, unbuiltError{err}
 	}
-	return spare, err
+	return d.build(f, temp, 0, size)
+}
+
+func (d *folder) tempPath() string {
+	return filepath.Join(d.dir, fmt.Sprintf("%016x%s", d.host.Rand(), vfs.TempSuffix))
+}
+
+// An unbuiltError says that no spare was made, and that no file is left of the attempt.
+type unbuiltError struct{ error }
+
+func (e unbuiltError) Unwrap() error { return e.error }
+
+// build makes a spare of a temporary file, by filling it with zeros from one offset to another.
+// Only real writes give it blocks that a later sync needn't record as used.
+func (d *folder) build(f vfs.File, temp string, from, size int64) (*file, error) {
+	err := errors.Join(d.fill(f, from, size), f.Close())
+	if err == nil {
+		return d.makeSpare(temp, size)
+	}
+	if failure := d.fs.Remove(temp); failure != nil {
+		return nil, errors.Join(err, failure)
+	}
+	return nil, unbuiltError{err}
 }
 
 func (d *folder) fill(f vfs.File, from, size int64) error {

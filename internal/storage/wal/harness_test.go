@@ -129,11 +129,14 @@ func (h *harness) whole(found Recovery) bool {
 
 // append adds a record that starts with its own position, unless the log has stopped.
 func (h *harness) append(size int) {
-	if h.log.Err() != nil {
-		return
+	if h.log.Err() == nil {
+		h.appendBytes(bytes.Repeat([]byte{byte(h.rand.Uint32())}, size))
 	}
-	pos := h.log.End()
-	head, rest := binary.LittleEndian.AppendUint64(nil, pos), bytes.Repeat([]byte{byte(h.rand.Uint32())}, size)
+}
+
+func (h *harness) appendBytes(rest []byte) {
+	pos, size := h.log.End(), len(rest)
+	head := binary.LittleEndian.AppendUint64(nil, pos)
 	h.records[pos] = record{h.version, slices.Concat(head, rest)}
 	if h.appended = h.log.Append(head, rest); h.appended != pos+uint64(len(head)+size) {
 		h.t.Fatalf("%d bytes at %d end at %d", len(head)+size, pos, h.appended)

@@ -59,9 +59,9 @@ func (l *Log) endChore(spare *file, err error) {
 	s := &l.files
 	switch {
 	case errors.Is(err, ErrClosed):
-	case errors.Is(err, syscall.ENOSPC): // the files that exist still work
+	case errors.Is(err, syscall.ENOSPC) && errors.As(err, new(unbuiltError)): // the files that exist still work
 		s.fullUntil = l.cfg.Host.Now() + fullDiskPause
-	case err != nil:
+	case err != nil: // a file may be left that a purge would miss, and only Open finds it again
 		l.fail(fmt.Errorf("write-ahead log: prepare a file: %w", err))
 	case spare != nil:
 		s.spare = append(s.spare, spare)

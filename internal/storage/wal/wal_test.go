@@ -217,14 +217,8 @@ func TestPurgeLeavesNoReleasedRecordInFilesOrMemory(t *testing.T) {
 	for h.log.Purge(); !h.log.Purged(); {
 		h.settle()
 	}
-	for _, path := range h.disk.Files(testDir) {
-		must.Succeed(t, vfs.With(h.disk, path, func(f vfs.File) error {
-			data, err := vfs.ReadAll(f)
-			if bytes.Contains(data, secret) {
-				t.Errorf("it is still in %s", path)
-			}
-			return err
-		}))
+	if left := h.filesWith(secret); len(left) > 0 {
+		t.Errorf("it is still in %v", left)
 	}
 	for _, buffer := range h.witness.Buffers() {
 		if bytes.Contains(buffer.Grow(0), secret) {
