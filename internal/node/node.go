@@ -91,6 +91,7 @@ type Node struct {
 
 	layout      atomic.Pointer[layout]
 	leaving     []*replica.Replica // being deleted
+	undeleted   []*replica.Replica // waiting for another try
 	definitions atomic.Pointer[definitions]
 	maps        maps
 	proposing   chan struct{} // holds a value while an operator's change of the map is proposed

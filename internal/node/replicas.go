@@ -11,7 +11,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/ordering"
 	"example.com/velocity/internal/transport/wire"
@@ -74,7 +73,9 @@ func folderOf(id cluster.ShardID) string {
 	return strconv.Itoa(int(id))
 }
 
+// newReplica takes over whatever the shard's folder holds, as after a restart.
 func (n *Node) newReplica(id cluster.ShardID) *replica.Replica {
+	n.undeleted = slices.DeleteFunc(n.undeleted, func(r *replica.Replica) bool { return r.Shard() == id })
 	c := &n.config
 	return replica.New(c.Host, replica.Config{
 		Shard: id, Self: c.ID, Node: shardHost{n}, FS: c.FS, Dir: filepath.Join(c.Dir, shardsFolder, folderOf(id)),
@@ -149,36 +150,6 @@ func (n *Node) answerSummons(id cluster.ShardID) {
 	if l := n.layout.Load(); l.Shard(id) != nil && n.lacks(id) {
 		n.layout.Store(newLayout(l.Map, append(slices.Clone(l.list), n.newReplica(id))))
 	}
-}
-
-// retireReplicas deletes the replicas whose seats have moved away for good.
-func (n *Node) retireReplicas() {
-	l := n.layout.Load()
-	for _, r := range l.list {
-		if slices.Contains(l.Shard(r.Shard()).Nodes(), n.config.ID) || !r.Released() {
-			continue
-		}
-		n.layout.Store(newLayout(l.Map, without(n.replicas(), r)))
-		n.leaving = append(n.leaving, r)
-		n.remove(r)
-	}
-}
-
-func (n *Node) remove(r *replica.Replica) {
-	h := n.config.Host
-	if !r.Stop() {
-		h.After(replica.TickEvery, func() { n.remove(r) })
-		return
-	}
-	h.Go(host.Stream, func() {
-		if err := r.Delete(); err != nil {
-			n.config.Log.Warn("can't delete a replica that has moved away", "shard", r.Shard(), "error", err)
-		}
-		h.After(0, func() {
-			n.leaving = without(n.leaving, r)
-			n.arrange(n.Map())
-		})
-	})
 }
 
 // AcceptRisk lets the local replica resume a shard without proof that it is complete.

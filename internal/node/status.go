@@ -29,7 +29,7 @@ type Status struct {
 
 	// KeptLogs are the folders of logs from before an accepted risk, which may have the last copies of events.
 	KeptLogs     []string `json:"kept_logs,omitempty"`
-	KeptErasures int      `json:"kept_erasures"` // the tombstones whose identifiers are in none of them
+	KeptErasures int      `json:"kept_erasures"` // the tombstones whose identifiers are in none of them, and in no replica that has yet to be deleted
 
 	Cache Cache `json:"cache"`
 	// Background is what the disk's scheduler has done since the start, by host.Priority.
@@ -50,7 +50,7 @@ type Cache struct {
 func (n *Node) Status() Status {
 	m := n.Map()
 	s := Status{ID: n.config.ID, Ready: n.Ready(), MapVersion: m.Version, MapResumed: m.Resumed, WALErasures: n.journal.Purged(m)}
-	s.Problem, s.KeptLogs, s.KeptErasures = n.problem(), n.kept.Paths(), n.kept.Clean(m)
+	s.Problem, s.KeptLogs, s.KeptErasures = n.problem(), n.kept.Paths(), min(n.kept.Clean(m), n.sweptByLeavers())
 	s.Removed = n.Removed()
 	s.WALBytes, s.WALBacklogBytes, s.DiskFreeBytes = n.journal.Sizes()
 	if err := n.journal.Err(); err != nil {

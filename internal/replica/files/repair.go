@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -98,7 +99,15 @@ func (s *Set) repairFolders(repair Repair) error {
 	return errors.Join(err, s.FS.SyncDir(s.Dir))
 }
 
-// Delete removes the files that Stop has closed. It blocks.
+// Delete removes the files that Stop has closed. It may be repeated after a failure at any step. It blocks.
+//
+// What is left at any step must not pass for more than it is. So the record of sweeps goes before the log that it vouches for.
+// The log shows by itself that a part is missing, and goes before the notes that speak against it or the views.
 func (c *Config) Delete() error {
-	return cmp.Or(c.FS.RemoveAll(c.Dir), c.FS.SyncDir(filepath.Dir(c.Dir)))
+	for _, path := range []string{filepath.Join(c.Path(ViewsFolder), SweptFile), c.Path(LogFolder), c.Dir} {
+		if err := cmp.Or(c.FS.RemoveAll(path), c.FS.SyncDir(filepath.Dir(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }

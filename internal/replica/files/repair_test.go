@@ -1,7 +1,11 @@
 package files
 
 import (
+	"cmp"
 	"errors"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -56,5 +60,45 @@ func TestTheRunsOfAMachinesCloneAreNotTaken(t *testing.T) {
 	f.open()
 	if _, err := f.set.OpenRuns(); !errors.Is(err, errForeignRuns) {
 		t.Errorf("opening the clone's runs gave %v", err)
+	}
+}
+
+// keepingFS removes all that it can, as the system does, but for the files under one path.
+type keepingFS struct {
+	*simfs.FS
+	kept string
+}
+
+func (k keepingFS) RemoveAll(path string) (err error) {
+	for _, file := range k.Files(path) {
+		if strings.HasPrefix(file, k.kept) {
+			err = syscall.EIO
+		} else {
+			err = cmp.Or(err, k.Remove(file))
+		}
+	}
+	return err
+}
+
+func TestAHalfDeletedReplicaDoesNotPassForMoreThanItIs(t *testing.T) {
+	for _, kept := range []Folder{LogFolder, ViewsFolder} {
+		f := newFixture(t, 1)
+		c, disk := f.opener.Config, f.opener.FS.(*simfs.FS)
+		f.set.leaveNote(c.Dir, wrongLogNote)
+		f.set.leaveNote(c.Path(ViewsFolder), SweptFile)
+		has := func(path ...string) bool { return len(disk.Files(filepath.Join(path...))) > 0 }
+		if c.FS = (keepingFS{disk, c.Path(kept)}); c.Delete() == nil {
+			t.Fatalf("keeping the %s, the deletion succeeded", kept)
+		}
+		if has(c.Path(LogFolder)) && !has(c.Dir, wrongLogNote) {
+			t.Errorf("keeping the %s, a wrong log has lost its note", kept)
+		}
+		if has(c.Path(ViewsFolder), SweptFile) && !has(c.Path(LogFolder)) {
+			t.Errorf("keeping the %s, the next log would count as swept", kept)
+		}
+		c.FS = disk
+		if err := cmp.Or(c.Delete(), c.Delete()); err != nil || has(c.Dir) {
+			t.Errorf("deleting it again gave %v, and left %v", err, disk.Files(c.Dir))
+		}
 	}
 }
