@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// Recall finds when each row's id was first seen: the earliest time of the row and of the id's first few copies, whatever
+// Recall finds when each row's id was first seen: the earliest time of the row and of the id's copies, whatever
 // their keys. Those times are the command's values, as signed varints. progress is called if they come later.
 func (s *Store) Recall(rows []byte, progress func()) *inline.Command {
 	if s.retired {

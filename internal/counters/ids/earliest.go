@@ -2,7 +2,7 @@ package ids
 
 import "example.com/velocity/internal/model/event"
 
-// Earliest returns the earliest time among before and the first few copies of an id that are in RAM.
+// Earliest returns the earliest time among before and the copies of an id that are in RAM.
 func (x *Index) Earliest(id event.Hash, before int64) int64 {
 	var row located
 	note := func(position uint64) {
@@ -17,8 +17,11 @@ func (x *Index) Earliest(id event.Hash, before int64) int64 {
 		}
 	}
 	if h := x.histories.byID[id]; h != nil {
-		for _, c := range h.held[:min(len(h.held), fewCopies)] {
-			note(c.position)
+		before = min(before, h.earliest)
+		for _, p := range h.waiting {
+			if q := p.decoded(&row); q.adds {
+				before = min(before, q.row.Event.Time)
+			}
 		}
 	}
 	return before

@@ -28,6 +28,9 @@ type history struct {
 	keys   map[event.Hash]onKey // nil until they are gathered
 	copies int                  // how many have gone into them
 
+	earliest int64  // the time of any of those
+	unlisted uint64 // the log entry that has that copy, if the id file must yet list it
+
 	// An erasure changes which copies decide, so the chains are then made again from these and the older ones.
 	held     []heldCopy
 	erasures *event.Erasures
@@ -66,6 +69,7 @@ func (h *history) gather(x *Index, rules *record.Rules, held []heldCopy) {
 		h.keys = map[event.Hash]onKey{}
 	}
 	clear(h.keys)
+	h.earliest = math.MaxInt64
 	var row located
 	for _, c := range held {
 		if c.position >= x.table.oldest {
@@ -77,7 +81,7 @@ func (h *history) gather(x *Index, rules *record.Rules, held []heldCopy) {
 
 // addCounted takes in a copy that has been counted already. Doing so twice changes no chain.
 func (h *history) addCounted(x *Index, rules *record.Rules, row *event.Row, a arrival) {
-	h.copies++
+	h.copies, h.earliest = h.copies+1, min(h.earliest, row.Event.Time)
 	a.sender = row.Event.Sender
 	for i := range x.changesOf(rules, row) {
 		a.Change = &x.scratch.changes[i]
@@ -158,11 +162,14 @@ func (x *Index) Resolve(l *Lookup, older []Copy, visit func(*Verdict)) {
 	x.shrink(h)
 }
 
-// End is for an index that takes no more rows of an id, and tells Keep of the names in its history.
+// End is for an index that takes no more rows of an id, and tells Keep of its earliest copy and of the names in its history.
 func (x *Index) End(id event.Hash) {
 	h := x.histories.byID[id]
 	if h == nil {
 		return
+	}
+	if h.unlisted != 0 {
+		x.keep(id, h.unlisted)
 	}
 	var entries []uint64
 	for _, k := range h.keys {
@@ -221,6 +228,11 @@ func (h *history) judge(x *Index, q *question) Verdict {
 			x.keep(q.id(), ByKey)
 		} else {
 			x.keep(q.id(), q.batch.Index)
+		}
+		if q.row.Event.Time < h.earliest {
+			if h.earliest = q.row.Event.Time; byKey {
+				h.unlisted = q.batch.Index
+			}
 		}
 	}
 	for i := range x.changesOf(q.rules, &q.row.Row) {

@@ -23,11 +23,16 @@ func (x *erasure) cardPayment(id string, time int64) (*event.Builder, event.Head
 // restoreWithoutCard imports some ids as a backup has them that was taken after the erasure.
 func (x *erasure) restoreWithoutCard(t *testing.T, ids ...string) {
 	t.Helper()
+	x.restoreAt(t, x.began, ids...)
+}
+
+func (x *erasure) restoreAt(t *testing.T, time int64, ids ...string) {
+	t.Helper()
 	var events [][]byte
 	for _, id := range ids {
 		b := new(event.Builder)
 		b.SetInteger(amountField, 1)
-		events = append(events, b.Append(nil, x.hasher, event.Head{ID: id, Time: x.began, Version: 1}))
+		events = append(events, b.Append(nil, x.hasher, event.Head{ID: id, Time: time, Version: 1}))
 	}
 	var outcome []error
 	m := x.machines[0]
@@ -54,6 +59,36 @@ func TestARestoredEventThatLostItsOnlyKeyStaysErased(t *testing.T) {
 	x.expect("after the replays", 0, 63, 1)
 	x.traffic.exchange(x.cardPayment("new", x.Wall()))
 	x.expect("after a new event", 1, 63, 1)
+}
+
+// A backup's rows are in no order.
+func TestAReplayStaysErasedIfItsFirstCopyWasRestoredAfterManyOthers(t *testing.T) {
+	t.Parallel()
+	for where, recomputes := range map[string][2]bool{"RAM": {}, "one run": {false, true}, "two runs": {true, true}, "a run and RAM": {true, false}} {
+		x := newErasure(calmWorld(t, 3, 1))
+		x.erase()
+		x.awaitOffDisk()
+		x.Run(5 * time.Second)
+		leaveRAM := func(due bool) {
+			if due {
+				x.recomputeAll()
+				for _, m := range x.machines {
+					kill(m)()
+				}
+				x.awaitHealth("after a restart")
+			}
+		}
+		for range 6 {
+			x.restoreAt(t, x.Wall(), "a")
+		}
+		leaveRAM(recomputes[0])
+		x.restoreWithoutCard(t, "a")
+		leaveRAM(recomputes[1])
+		x.traffic.exchange(x.cardPayment("a", x.Wall()))
+		if err := x.returned(); err != nil {
+			t.Errorf("with the copies in %s, %v", where, err)
+		}
+	}
 }
 
 // splitByID returns an id whose shard isn't the card's, and those two shards.
