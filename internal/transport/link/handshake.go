@@ -109,9 +109,10 @@ func Dial(ctx context.Context, addr string, config *tls.Config, hello Hello) (*C
 		return nil, nil, err
 	}
 	socket := NewSocket(tcp)
+	socket.dialled, _, _ = net.SplitHostPort(addr)
 	c := newConn(socket, socket, false)
 	if config != nil {
-		c.stream, c.secure = tls.Client(socket, clientTLS(config, addr)), true
+		c.stream, c.secure = tls.Client(socket, clientTLS(config, socket.dialled)), true
 	}
 	keep := context.AfterFunc(ctx, c.Close)
 	welcome, err := c.greet(hello)
@@ -125,11 +126,11 @@ func Dial(ctx context.Context, addr string, config *tls.Config, hello Hello) (*C
 	return c, welcome, nil
 }
 
-func clientTLS(config *tls.Config, addr string) *tls.Config {
+func clientTLS(config *tls.Config, host string) *tls.Config {
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(addr)
+		config.ServerName = host
 	}
 	return config
 }

@@ -38,6 +38,7 @@ type Config struct {
 type Link struct {
 	config  Config
 	receive func(*Conn) error // until the connection ends
+	names   *nameWatch
 	ctx     context.Context
 	cancel  context.CancelFunc
 	hurry   chan struct{}
@@ -66,7 +67,7 @@ func (b *backlog) keep(frame []byte) {
 func New(config Config) *Link {
 	ctx, cancel := context.WithCancel(context.Background())
 	receive := func(conn *Conn) error { return conn.Receive(config.Receive) }
-	return &Link{config: config, receive: receive, ctx: ctx, cancel: cancel, hurry: make(chan struct{}, 1)}
+	return &Link{config: config, receive: receive, names: hostNames, ctx: ctx, cancel: cancel, hurry: make(chan struct{}, 1)}
 }
 
 // Send copies a frame and starts writing it. It never blocks, and the frame may be lost.
@@ -205,6 +206,7 @@ func (l *Link) serve(conn *Conn) error {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, conn.Close)
+	l.names.add(ctx, conn)
 	l.use(conn)
 	l.config.Changed(nil)
 	if l.config.IdleAfter > 0 {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 
@@ -12,7 +13,8 @@ import (
 // It lets the link collect what TLS writes, so that encrypting never waits for the network.
 type Socket struct {
 	net.Conn
-	direct direct
+	direct  direct
+	dialled string // the host, if this end dialled
 
 	mu         sync.Mutex
 	collecting bool
@@ -35,6 +37,11 @@ func (s *Socket) Write(b []byte) (int, error) {
 	s.records = append(s.records, b...)
 	s.mu.Unlock()
 	return len(b), nil
+}
+
+func (s *Socket) leadsTo(addr netip.Addr) bool {
+	remote, isTCP := s.RemoteAddr().(*net.TCPAddr)
+	return isTCP && remote.IP.Equal(addr.AsSlice())
 }
 
 func (s *Socket) takeOver() {

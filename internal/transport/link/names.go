@@ -1,0 +1,85 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// ErrRepointed is why a link leaves a machine that still answers.
+var ErrRepointed = errors.New("the node's name no longer leads to this machine")
+
+// hostNames is shared, so that a process asks its resolver no more often for more links or nodes.
+var hostNames = &nameWatch{pause: 2 * time.Second, lookUp: net.DefaultResolver.LookupNetIP}
+
+// A nameWatch looks up the host names of open connections in turn, and ends those that lead elsewhere now.
+// A machine that was given up may come back and take a dial, while resolvers still have its address.
+type nameWatch struct {
+	pause  time.Duration // before each look-up
+	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
+
+	mu      sync.Mutex
+	conns   map[string][]*Conn // by name
+	running bool
+}
+
+// add watches a connection that was dialled by name, until ctx ends.
+func (w *nameWatch) add(ctx context.Context, conn *Conn) {
+	name := conn.socket.dialled
+	if _, err := netip.ParseAddr(name); err == nil || name == "" {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.running {
+		w.running, w.conns = true, map[string][]*Conn{}
+		go w.run()
+	}
+	w.conns[name] = append(w.conns[name], conn)
+	context.AfterFunc(ctx, func() { w.remove(name, conn) })
+}
+
+func (w *nameWatch) remove(name string, conn *Conn) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.conns[name] = slices.DeleteFunc(w.conns[name], func(other *Conn) bool { return other == conn }); len(w.conns[name]) == 0 {
+		delete(w.conns, name)
+	}
+}
+
+func (w *nameWatch) run() {
+	for name := ""; ; {
+		time.Sleep(w.pause)
+		var conns []*Conn
+		if name, conns = w.after(name); conns == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+		addrs, err := w.lookUp(ctx, "ip", name)
+		if cancel(); err != nil { // a resolver that fails says nothing of the node
+			continue
+		}
+		for _, conn := range conns {
+			if !slices.ContainsFunc(addrs, conn.socket.leadsTo) {
+				_ = conn.fail(ErrRepointed)
+			}
+		}
+	}
+}
+
+// after returns the next name and its connections. With none, the run has ended.
+func (w *nameWatch) after(last string) (string, []*Conn) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.running = len(w.conns) > 0; !w.running {
+		return "", nil
+	}
+	names := slices.Sorted(maps.Keys(w.conns))
+	next := names[max(slices.IndexFunc(names, func(name string) bool { return name > last }), 0)]
+	return next, slices.Clone(w.conns[next])
+}
