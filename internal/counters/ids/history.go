@@ -169,7 +169,8 @@ func (x *Index) End(id event.Hash) {
 		return
 	}
 	if h.unlisted != 0 {
-		x.keep(id, h.unlisted)
+		x.keep(EarliestName(id), Complete)
+		x.keep(EarliestName(id), h.unlisted)
 	}
 	var entries []uint64
 	for _, k := range h.keys {

@@ -7,8 +7,8 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
-// An id file lists the log entries that have an id's first few copies, and its earliest, under the id. Any more are listed
-// for each key, under a Name, so that one more copy has no reason to read those on other keys. These two stand among the entries.
+// An id file lists the log entries that have an id's first few copies under the id. Any more are listed for each key,
+// under a Name, so that one more copy has no reason to read those on other keys. These two stand among the entries.
 const (
 	// ByKey says that the id has such names.
 	ByKey = math.MaxUint64
@@ -20,6 +20,9 @@ const (
 func Name(e *event.Event, c *record.Change) event.Hash {
 	return e.Copy.ID().Combine(c.Shape.Family.KeyAfter(e, 0))
 }
+
+// EarliestName returns the name for the copy of an id with the earliest time, if that isn't among the first few.
+func EarliestName(id event.Hash) event.Hash { return id.Combine(id) }
 
 // Sought is an id whose older copies are needed on some keys.
 type Sought struct {

@@ -34,7 +34,7 @@ func (r *Reader) Copies(log Log, sought []ids.Sought) (copies map[event.Hash][]i
 			copies[s.ID], indexes = nil, append(indexes, listed...)
 		}
 		if slices.Contains(listed, ids.ByKey) {
-			names = append(names, s.Names...)
+			names = append(append(names, ids.EarliestName(s.ID)), s.Names...)
 		}
 	}
 	slices.SortFunc(names, event.Hash.Compare)
