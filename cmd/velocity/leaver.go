@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/replica/membership"
 )
 
 // A nodeReport says how far a node's departure has got.
@@ -92,8 +93,11 @@ func (l leaver) isNeeded(m *cluster.Map, s *admin.Status) bool {
 	isLeaver := func(id cluster.NodeID) bool { return id == l.id || l.id == 0 && id <= m.LastNode && m.Node(id) == nil }
 	for _, shard := range s.AllShards() {
 		holders := slices.DeleteFunc(shard.Replicas, func(r admin.ReplicaStatus) bool { return !slices.Contains(shard.Seats, r.Node) })
-		if slices.ContainsFunc(holders, func(r admin.ReplicaStatus) bool { return slices.ContainsFunc(r.ReliesOn, isLeaver) }) ||
-			slices.Contains(l.held, shard.ID) && len(holders) < cluster.Majority(len(shard.Seats)) {
+		if slices.ContainsFunc(holders, func(r admin.ReplicaStatus) bool { return slices.ContainsFunc(r.ReliesOn, isLeaver) }) {
+			return true
+		}
+		open := slices.DeleteFunc(holders, func(r admin.ReplicaStatus) bool { return r.Phase == membership.Opening })
+		if slices.Contains(l.held, shard.ID) && len(open) < cluster.Majority(len(shard.Seats)) {
 			return true
 		}
 	}

@@ -122,6 +122,21 @@ func TestANodeMayBeStoppedOnlyOnceNoReplicaReliesOnIt(t *testing.T) {
 	}
 }
 
+func TestOnlyOpenReplicasShowThatANodeIsNotNeeded(t *testing.T) {
+	t.Parallel()
+	m := departing(newScriptedCluster(t).first, 5, cluster.Draining, 0)
+	l := leaver{NodeChange: admin.NodeChange{Name: "n5", Action: "drain"}, id: 5, held: []cluster.ShardID{0}}
+	for closed, want := range []bool{false, false, true} {
+		status := statusUnder(m)
+		for i := range closed {
+			status.Shards[0].Replicas[i].Phase = membership.Opening
+		}
+		if got := l.isNeeded(m, status); got != want {
+			t.Errorf("with %d of 3 replicas closed, needed is %v", closed, got)
+		}
+	}
+}
+
 func TestStatusThroughARemovedNodeIsAMembers(t *testing.T) {
 	t.Parallel()
 	members, removed := newScriptedCluster(t), newScriptedCluster(t)

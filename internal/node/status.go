@@ -79,7 +79,11 @@ func (n *Node) Status() Status {
 }
 
 // reliesOn adds the nodes that the map gives a replica's shard to those that its log does.
+// One that has failed names none, like a node that is down, since it can't learn that the shard has let a node go.
 func (n *Node) reliesOn(r *replica.Replica) []cluster.NodeID {
+	if r.Failed() {
+		return nil
+	}
 	nodes := r.ReliesOn()
 	for _, m := range []*cluster.Map{n.Map(), n.maps.onDisk} {
 		if m != nil && m.Shard(r.Shard()) != nil {

@@ -57,7 +57,7 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	switch l := &r.lifecycle; {
 	case l.awaitsCluster():
 		return membership.Opening, "its node to find its cluster"
-	case r.core.Group == nil && l.problem != nil:
+	case r.Failed():
 		return membership.Opening, "its files to open after an error: " + l.problem.Error()
 	case l.replay != nil:
 		return membership.Opening, fmt.Sprintf("its log to be counted, %d%% done", l.replay.Percent())
@@ -79,6 +79,9 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	}
 	return phase, waitingFor
 }
+
+// Failed reports that an error has closed the replica's files, and that it doesn't run again yet.
+func (r *Replica) Failed() bool { return r.core.Group == nil && r.lifecycle.problem != nil }
 
 // Ready reports whether the replica serves, or is only on its way to or from a seat that another node serves.
 func (r *Replica) Ready() bool {

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
+	"example.com/velocity/internal/testing/must"
 )
 
 // "velocity node drain" ends at the same moment.
@@ -47,5 +50,36 @@ func TestAShardResumesWithoutAFormerHolderThatNoReplicaReliesOn(t *testing.T) {
 			t.Errorf("seed %d: the shard waits for %s", seed, s.leader.node.Replica(0).Status().WaitingFor)
 		}
 		former.start()
+	}
+}
+
+// A replica whose files are closed learns nothing, so it is no more waited for than a node that is down.
+func TestANodeIsRemovedWhileAnotherHoldersFilesAreClosed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(told(Options{Seed: 1, Seats: 5, Nodes: 6, Shards: 1}), usualFeatures()) // a calm one would expect all its nodes back
+	w.awaitHealth("starting")
+	seats := w.layout.Shards[0].Seats
+	closed, leaver := w.machines[seats[1]-1], w.machines[seats[2]-1]
+	manifest := firstLog + "/MANIFEST"
+	must.Succeed(t, closed.disk.FailReads(manifest, syscall.EMFILE))
+	closed.disk.FailSyncs(true)
+	w.traffic.record(newCaller(w))
+	w.mustAwait("the failure", func() bool { return closed.node.Replica(0).Status().Phase == membership.Opening })
+	closed.disk.FailSyncs(false)
+	w.Run(3 * time.Second)
+	w.operator.changeMap(func(next *cluster.Map) { next.Node(leaver.id).Leaving = cluster.Removing })
+	if !w.RunUntil(func() bool { return w.newestMap().Node(leaver.id) == nil }, 30*time.Second) {
+		t.Error("the node stays in the map")
+	}
+	if phase := closed.node.Replica(0).Status().Phase; phase != membership.Opening {
+		t.Errorf("the closed replica is %s", phase)
+	}
+	must.Succeed(t, closed.disk.FailReads(manifest, nil))
+	leaver.kill()
+	if !w.RunUntil(closed.node.Ready, 30*time.Second) {
+		t.Errorf("the replica that was closed waits for %s", closed.node.Replica(0).Status().WaitingFor)
+	}
+	if len(w.report.Broken) > 0 {
+		t.Error(w.report.Broken)
 	}
 }
