@@ -160,6 +160,9 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 	if r.PartialBackup != "" {
 		fmt.Fprintf(os.Stderr, "This is not a whole backup, so it can't close a gap: %s. "+
 			"If it was split, name all its parts in one command.\n", r.PartialBackup)
+	} else if r.UncheckedBackup && !c.Complete {
+		fmt.Fprintln(os.Stderr, "An earlier release wrote this backup without totals, so nothing shows whether it is whole. "+
+			"If it is one whole export, name it in the command that has --complete.")
 	}
 	return c.print(struct {
 		importer.Report

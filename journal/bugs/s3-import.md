@@ -17,11 +17,9 @@ An own note without totals covers no other file.
 An own export in parts is now a partial restore if a part or a row is missing and some part has rows that its notes don't count, which makes 4 easier to meet.
 An earlier release's export in parts must be joined if it is the cluster's own, or has rows from over 61 seconds after it began.
 
-**Still open.** Rows in the same file as a note without totals pass for that export's, and so does a part whose rows are all old enough.
-We didn't apply the date to the note's own file: nothing that we read keeps a long export from holding later rows, and a whole backup must restore.
-`ABackupWithoutTotalsVouchesForNoRowsThatAreJoinedToIt` shows it. By the code, rows that are joined to an own export without its last row pass too.
+That left three forms open, and [a later fix](s4-import-1-notes-without-totals.md) replaced these rules.
 
-**Tests.** `importer.AClustersOwnExportHidesNoOtherRows`, `OtherRowsAreNoticedInAPipeOrInPlaceOfOwnOnes` and `ABackupWithoutTotalsVouchesForNoLaterPart` failed before.
+**Tests.** `importer.AClustersOwnExportHidesNoOtherRows` and `OtherRowsAreNoticedInAPipeOrInPlaceOfOwnOnes` failed before.
 `AClustersOwnExportInPartsIsNoRestore` guards the other side.
 `history.AClustersOwnBackupLeavesItNoGap` had required the bug: it named a copy without notes beside own exports, and expected no flag. Nothing tells such a copy from another cluster's rows.
 It now expects no flag with the notes, and a flag without them.

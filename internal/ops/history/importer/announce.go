@@ -45,11 +45,11 @@ func (a *announcer) announce(ctx context.Context, j *job) error {
 }
 
 func (a *announcer) tell(ctx context.Context, j *job) error {
+	if j.origin == thisCluster && a.source.Origin != thisCluster { // no survey has found its totals to add up
+		j.origin = anotherCluster
+	}
 	a.source.add(provenance{j.origin, j.tally.AsOf})
 	a.tallies.add(j.at.File, j.tally)
-	if file := a.tallies[0]; len(a.inputs) == 1 && !allRegular(a.inputs) && file.counted() { // a pipe alone may have had no survey
-		a.source.checkAgainst(a.tallies)
-	}
 	notes := j.notes
 	age := backupAge{a.source.AsOf, max(a.told.latestRow, a.source.AsOf, a.tallies.latestRow()), a.told.undated || a.tallies.undated()}
 	if a.source.Origin.restores() && (!a.restores.Load() || age != a.told) {

@@ -131,6 +131,7 @@ func TestARestoreNotesItsGapBeforeItsFirstRow(t *testing.T) {
 			t.Errorf("with %s, %d chunks came before the gap: %v", name, early.Load(), err)
 		}
 	}
+	first, rest, _ = strings.Cut(lines, "\n")
 	if _, err := Run(t.Context(), optionsFor(t, source, rest+first)); err != nil || waits(t, source) {
 		t.Errorf("a cluster took its own export with a late note for a restore: %v", err)
 	}

@@ -17,7 +17,8 @@ var (
 	errNothingToComplete = errors.New("no row was loaded, so the history isn't marked complete")
 	errFeaturesChanged   = errors.New("the history isn't marked complete, since the features changed during the import; run it again")
 	errPartialBackup     = errors.New("the history isn't marked complete, since the backup isn't whole")
-	errPartialRestore    = errors.New("the history isn't marked complete, since an earlier restore was stopped or lacked rows. " +
+	errPartialRestore    = errors.New("the history isn't marked complete, since an earlier restore was stopped, lacked rows, " +
+		"or was of an earlier release's backup, which has no totals to check. " +
 		`Name that backup whole or a later one in this command too, with all its parts, or see "velocity accept-loss"`)
 	errRiskAccepted = errors.New("a risk was accepted during the import, so rows that were loaded may be lost; run it again")
 )
@@ -42,7 +43,6 @@ func (r *run) noteGapsSoFar(ended context.Context, book *ledger, told *announcer
 // After a refusal there is nothing to resume.
 func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	refusal = r.settleBlankFiles(book)
-	book.checkAgainst(book.Tallies)
 	completes := r.Complete && book.Totals.Problems() == 0
 	switch flaw := book.Tallies.flaw(); {
 	case completes && book.Totals.Loaded == 0:
@@ -80,7 +80,7 @@ func vouches(book *ledger, defs *feature.Set) bool {
 func (r *run) lastNote(book *ledger) (note control.Note) {
 	switch {
 	case !book.Origin.restores():
-	case book.Tallies.flaw() == "":
+	case book.Tallies.whole():
 		note = r.restoreNote(control.RestoreWhole, book.age(false))
 	default:
 		note = r.restoreNote(control.RestorePartial, book.age(book.Tallies.undated()))

@@ -203,7 +203,7 @@ features:
 	hash := strings.Repeat("a", 24)
 	backup := strings.NewReplacer("NEW", stamp, "OLD", anHourAgo.Add(-2*time.Hour).Format(time.RFC3339),
 		"HASH", hash, "SECRET", c.Map.Fingerprint, "KIND", defs.Fields[1].Kind()).Replace(`id,type,time,ip,net,hashed,export_note
-lacking,auth,NEW,HASH,,SECRET,"{""kinds"":{""ip"":""ip"",""net"":""KIND""},""types"":{""auth"":0}}"
+lacking,auth,NEW,HASH,,SECRET,"{""as_of"":1,""kinds"":{""ip"":""ip"",""net"":""KIND""},""types"":{""auth"":0}}"
 whole,auth,NEW,HASH,HASH,SECRET,
 outside,auth,OLD,HASH,,SECRET,
 no-address,auth,NEW,,,SECRET,

@@ -52,7 +52,7 @@ func openLedger(r *run) (*ledger, error) {
 			book.note(in.Path + " has no rows")
 		}
 		if in.emptyExport && r.Empty != EmptyIsSkipped {
-			book.add(provenance{Origin: unnamedExport})
+			book.add(provenance{Origin: anotherCluster})
 		}
 	}
 	book.rejects = rejectsFile{path: r.Rejects, size: book.RejectsSize}
@@ -137,7 +137,7 @@ func (l *ledger) close(stopped error) (Report, error) {
 	}
 	report := Report{Totals: l.Totals, Resumed: l.resumed, Examples: l.examples, Resumable: stopped != nil && l.saved}
 	if stopped == nil {
-		report.PartialBackup = l.Tallies.flaw()
+		report.PartialBackup, report.UncheckedBackup = l.Tallies.flaw(), l.Tallies.sum().Uncounted
 	}
 	return report, errors.Join(stopped, l.rejects.close())
 }

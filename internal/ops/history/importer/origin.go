@@ -18,10 +18,10 @@ import (
 type origin uint8
 
 const (
-	ownRecords    origin = iota // the user's, and no export
-	unnamedExport               // rows that are hashed already, or an export without rows, and so far no note
-	thisCluster
-	anotherCluster // or one that the note doesn't name
+	ownRecords     origin = iota // the user's, and no export
+	unnamedExport                // rows that are hashed already, and so far no note
+	thisCluster                  // by a note, whose totals the survey must find to add up
+	anotherCluster               // or one that nothing shows to be this
 )
 
 // restores reports whether the rows are a backup's. Only an export that is known to be this cluster's own is none.
@@ -46,37 +46,28 @@ func (p *provenance) add(more provenance) {
 	p.Origin, p.AsOf = max(p.Origin, more.Origin), max(p.AsOf, more.AsOf)
 }
 
-// checkAgainst keeps this cluster's own notes from speaking for rows that they don't account for.
-func (p *provenance) checkAgainst(rows tallies) {
-	if p.Origin == thisCluster && rows.unaccounted() {
-		p.Origin = anotherCluster
-	}
-}
-
-// provenanceOf reads only the rows that could tell more, so its tally has no checksums. It leaves their errors for the reading that loads them.
-func (r *run) provenanceOf(reader *rowReader, rows []source.Row) (found provenance, count tally) {
-	ours := r.Hasher.Fingerprint()
+// provenanceOf leaves the rows' errors for the reading that loads them. Unless it counts, it reads only the rows that may have a note.
+func (r *run) provenanceOf(batch source.Batch, rows []source.Row, counts bool) (found provenance, count tally) {
+	reader, ours := newRowReader(r), r.Hasher.Fingerprint()
+	reader.begin(batch)
 	for i := range rows {
-		exported := mentions(&rows[i], ours)
-		if exported {
-			count.Read.Rows++
-		}
-		if !mentions(&rows[i], "as_of") && (found.Origin != ownRecords || !exported) {
+		if !mentions(&rows[i], "as_of") && (!counts || !mentions(&rows[i], ours)) {
 			continue
 		}
 		parsed, from, _ := reader.read(&rows[i])
-		if from.Fingerprint == ours {
-			found.add(provenance{Origin: unnamedExport})
+		if from.Fingerprint != ours {
+			continue
 		}
+		found.add(provenance{Origin: unnamedExport})
 		if note, err := readNote(from, r.Hasher); err == nil {
 			found.add(provenanceBy(note, r.cluster.Map.ID))
-			count.add(tallyOf(note))
-			if exported && note.Alone() && parsed.ID == "" {
-				count.Read.Rows--
+			if count.add(tallyOf(note)); note.Alone() && parsed.ID == "" {
+				continue
 			}
 		}
+		count.Read.Count(parsed.ID, parsed.Time.UnixMilli())
 	}
-	count.Written.Sum, count.AsOf = 0, found.AsOf
+	count.AsOf = found.AsOf
 	return found, count
 }
 
@@ -84,8 +75,9 @@ func mentions(row *source.Row, text string) bool {
 	return bytes.Contains(row.JSON, []byte(text)) || slices.ContainsFunc(row.Cells, func(cell string) bool { return strings.Contains(cell, text) })
 }
 
+// provenanceBy takes a note without totals for another cluster's, since nothing shows which rows it speaks for.
 func provenanceBy(note transfer.ExportNote, clusterID string) provenance {
-	if note.ClusterID == clusterID {
+	if note.ClusterID == clusterID && note.Counted {
 		return provenance{Origin: thisCluster}
 	}
 	return provenance{anotherCluster, note.AsOf}

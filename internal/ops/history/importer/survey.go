@@ -21,7 +21,7 @@ import (
 //
 // One is all amounts that have no scale. One 19.99 shows that its column's 500 is no number of cents either, and a stored amount
 // can't be taken back. Likewise, it shows that --thousands is wrong about 250.000.
-// The other is a backup, which makes the whole command a restore.
+// The other is a backup, which makes the whole command a restore. This cluster's own exports are none if their totals add up.
 func (r *run) survey(ctx context.Context, found *provenance) error {
 	if err := r.checkRenames(ctx); err != nil {
 		return err
@@ -30,22 +30,21 @@ func (r *run) survey(ctx context.Context, found *provenance) error {
 	for field := range r.cluster.Map.Features.Fields {
 		s.amounts = s.amounts || r.needsSurvey(source.Role(field))
 	}
-	if !s.amounts && len(r.inputs) == 1 && !allRegular(r.inputs) { // a pipe alone loads as it comes
-		return nil
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ordered := make(chan *job, runtime.GOMAXPROCS(0))
 	go s.start(ctx, ordered)
 	reported, rows := time.Now(), make([]int64, len(r.inputs))
-	var counts tallies
+	var count tally
 	for {
 		j, err := nextFinished(ctx, ordered)
 		if j == nil {
-			found.checkAgainst(counts)
+			if found.Origin == thisCluster && count.Read != count.Written {
+				found.Origin = anotherCluster
+			}
 			return err
 		}
-		counts.add(j.at.File, j.tally)
+		count.add(j.tally)
 		found.add(provenance{j.origin, j.tally.AsOf})
 		s.foundBackup.Store(found.Origin == anotherCluster)
 		rows[j.at.File] += j.totals.Rows
@@ -99,6 +98,11 @@ func (s *surveyor) start(ctx context.Context, ordered chan<- *job) {
 
 func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 	in := &s.inputs[number]
+	if !s.amounts && len(s.inputs) == 1 && !allRegular(s.inputs) { // a pipe alone loads as it comes, unless it has totals to check
+		if own, err := s.beginsWithOwnExport(in); err != nil || !own {
+			return err
+		}
+	}
 	file, err := in.Look(s.Reading.Source)
 	if err != nil {
 		return err
@@ -125,6 +129,22 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 	return nil
 }
 
+func (s *surveyor) beginsWithOwnExport(in *input) (bool, error) {
+	file, err := in.Glance(s.Reading.Source)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	batch, err := file.Next()
+	if mayNotRepeat(err) {
+		return false, fmt.Errorf("%s: %w", in.Path, err)
+	} else if err != nil || batch.Size == 0 {
+		return false, nil //nolint:nilerr // damage stops the import in its turn
+	}
+	found, _ := s.provenanceOf(batch, batch.Rows(), false)
+	return found.Origin == thisCluster, nil
+}
+
 func (s *surveyor) surveyBatch(j *job) error {
 	if j.batch.Size == 0 {
 		return nil
@@ -137,7 +157,7 @@ func (s *surveyor) surveyBatch(j *job) error {
 			return fmt.Errorf("%s:%d: %w", s.inputs[j.at.File].Path, rows[i].Number, err)
 		}
 	}
-	found, count := s.provenanceOf(reader, rows)
+	found, count := s.provenanceOf(j.batch, rows, !s.foundBackup.Load())
 	j.totals.Rows, j.origin, j.tally = int64(len(rows)), found.Origin, count
 	return nil
 }

@@ -36,46 +36,28 @@ func (t tallies) sum() (all tally) {
 	return all
 }
 
-// flaw leaves out the files of releases that wrote no totals, if others have some. Their rows would stand in for missing ones.
+// flaw leaves out the files of releases that wrote no totals. Nothing shows what they lack, and their rows would stand in for missing ones.
 func (t tallies) flaw() string {
-	all, counted := t.sum(), tally{}
-	if all.Uncounted && !all.counted() && t.hasPartAfter(all.AsOf+transfer.DatedAhead) {
-		return "a file without an export_note has rows that the earlier release's note doesn't account for; if they are that export's, join its parts"
-	} else if !all.counted() {
-		return all.flaw()
-	}
+	var checked tally
 	for _, file := range t {
 		if file.counted() || !file.Uncounted {
-			counted.add(file)
+			checked.add(file)
 		}
 	}
-	flaw := counted.flaw()
-	if flaw != "" && all.Uncounted {
-		flaw += " (unless an earlier release's backup is split or joined to it, and needs a command of its own)"
+	flaw := checked.flaw()
+	if flaw != "" && t.sum().Uncounted {
+		flaw += " (an earlier release's backup must be in one file, with no other rows)"
 	}
 	return flaw
 }
 
-// hasPartAfter looks only at files without a note, since a long export may have rows that came after it began.
-func (t tallies) hasPartAfter(time int64) bool {
-	for _, file := range t {
-		if !file.counted() && !file.Uncounted && file.LatestRow > time {
-			return true
-		}
-	}
-	return false
-}
+// whole reports that totals show the rows to be all those of their backups.
+func (t tallies) whole() bool { return t.flaw() == "" && !t.sum().Uncounted }
 
-// unaccounted reports rows for which neither their file's notes account, nor the totals of all.
-func (t tallies) unaccounted() bool {
-	all := t.sum()
-	return t.undated() && (all.Uncounted || all.Starts > all.Ends || all.Read != all.Written)
-}
-
-// undated reports that some file has rows which its own notes don't account for. Unless all adds up, they may be any backup's.
+// undated reports that some file has rows which its own notes don't account for. Unless all is whole, they may be any backup's.
 func (t tallies) undated() bool {
 	for _, file := range t {
-		if !file.Uncounted && file.Starts <= file.Ends && file.Read.Rows > file.Written.Rows {
+		if file.undated() {
 			return true
 		}
 	}
@@ -112,6 +94,16 @@ func (t *tally) add(more tally) {
 
 func (t *tally) counted() bool { return t.Starts+t.Ends > 0 }
 
+func (t *tally) undated() bool {
+	switch {
+	case t.Uncounted:
+		return true
+	case t.AsOf == 0: // it has no note, or this cluster's
+		return t.Read != t.Written
+	}
+	return t.Starts <= t.Ends && t.Read.Rows > t.Written.Rows
+}
+
 // flaw says why the rows aren't all those of their backups, or is empty.
 func (t *tally) flaw() string {
 	switch {
@@ -119,8 +111,6 @@ func (t *tally) flaw() string {
 		return "it is a selection by --id-prefix"
 	case t.Starts > t.Ends:
 		return "its last row is missing, as when an export or a copy is cut short"
-	case t.Uncounted && !t.counted():
-		return ""
 	case t.Read.Rows > 0 && t.Ends == 0:
 		return "its first and last rows are missing, which have its export_note"
 	case t.Read.Rows != t.Written.Rows:

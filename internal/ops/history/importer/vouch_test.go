@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/history/export"
@@ -86,29 +85,52 @@ func TestAClustersOwnExportInPartsIsNoRestore(t *testing.T) {
 	t.Parallel()
 	c := startWithRows(t, 3)
 	own := exportedLines(t, c)
-	for _, parts := range [][]string{own, {own[1], own[2], own[0]}, {own[0] + own[1]}, {own[1] + own[2]}} {
+	for _, parts := range [][]string{own, {own[1], own[2], own[0]}, {own[0] + own[1], own[2]}, {own[1] + own[2], own[0]}} {
 		if must.Get(Run(t.Context(), optionsFor(t, c, parts...))); waits(t, c) {
 			t.Fatalf("the hour waits after %q", parts)
 		}
 	}
 }
 
-func TestABackupWithoutTotalsVouchesForNoLaterPart(t *testing.T) {
+func TestRejectedRowsDoNotMakeAnOwnExportARestore(t *testing.T) {
 	t.Parallel()
-	source := startWithRows(t, 3)
-	older := slices.Collect(strings.Lines(totals.ReplaceAllString(exported(t, source, export.Options{}), "")))
-	source.Ahead = 5 * time.Minute
-	later := time.Now().Add(source.Ahead).UTC().Format(time.RFC3339)
-	must.Get(Run(t.Context(), optionsFor(t, source, strings.ReplaceAll(manyRows(30), stamp, later))))
-	newer := exportedLines(t, source)
-	for part, whole := range map[string]bool{older[1] + older[2]: true, strings.Join(newer[1:len(newer)-1], ""): false} {
-		c := historytest.Start(t, "secret")
-		c.Ahead = source.Ahead
-		report := must.Get(Run(t.Context(), optionsFor(t, c, older[0], part)))
-		if err := complete(t, c); (err == nil) != whole || (report.PartialBackup == "") != whole || waits(t, c) == whole {
-			t.Errorf("whole: %v; got %+v, %v, and the hour waits: %v", whole, report, err, waits(t, c))
+	c := startWithRows(t, 3)
+	own := strings.Replace(exported(t, c, export.Options{}), `"card":`, `"dropped":`, 1)
+	if report := must.Get(Run(t.Context(), optionsFor(t, c, own))); report.Rejected != 1 || waits(t, c) {
+		t.Errorf("got %+v, and the hour waits: %v", report, waits(t, c))
+	}
+}
+
+func TestAnOwnExportIsCheckedAlsoFarIntoAPipe(t *testing.T) {
+	t.Parallel()
+	c := startWithRows(t, 20_000) // more than a batch
+	own := exportedLines(t, c)
+	before, whole := c.Map.Features, strings.Join(own, "")
+	records := strings.Repeat(`{"id":"a","type":"auth","time":"`+stamp+`"}`+"\n", len(own))
+	for name, pipe := range map[string]string{
+		"whole":         whole,
+		"with another":  strings.Replace(whole, `"id":"e19990"`, `"id":"other"`, 1),
+		"after records": records + own[0] + own[1],
+	} {
+		c.EditMap(func(m *cluster.Map) { m.Features = before })
+		o := optionsFor(t, c)
+		o.Files, o.Reading.Scale = []string{pipeOf(t, pipe)}, map[string]int{"amount": 0}
+		if report := must.Get(Run(t.Context(), o)); report.Loaded != int64(strings.Count(pipe, "\n")) || waits(t, c) == (pipe == whole) {
+			t.Errorf("%s: got %+v, and the hour waits: %v", name, report, waits(t, c))
 		}
 	}
+}
+
+func TestABackupWithoutTotalsVouchesForNoOtherFile(t *testing.T) {
+	t.Parallel()
+	older := slices.Collect(strings.Lines(totals.ReplaceAllString(exported(t, startWithRows(t, 3), export.Options{}), "")))
+	c := historytest.Start(t, "secret")
+	o := optionsFor(t, c, older[0], older[1]+older[2])
+	o.Complete = true
+	if _, err := Run(t.Context(), o); !errors.Is(err, errPartialBackup) || !strings.Contains(err.Error(), "in one file") || !waits(t, c) {
+		t.Errorf("got %v, and the hour waits: %v", err, waits(t, c))
+	}
+	must.Succeed(t, complete(t, c, strings.Join(older, "")))
 }
 
 func TestAWholeOwnExportClosesTheGapOfItsPart(t *testing.T) {
@@ -144,15 +166,37 @@ func TestASplitBackupThatAddsUpAfterAStopLeavesNoDoubt(t *testing.T) {
 	knownbug.Shows(t, "after a stopped restore of a backup in parts, --complete needs the backup again", complete(t, c))
 }
 
-func TestABackupWithoutTotalsVouchesForNoRowsThatAreJoinedToIt(t *testing.T) {
-	t.Parallel()
-	source, c := startWithRows(t, 3), historytest.Start(t, "secret")
+// notQuiteOlderBackups returns files that have a note without totals, and aren't the whole backup of that note.
+func notQuiteOlderBackups(t *testing.T) map[string]string {
+	t.Helper()
+	source := startWithRows(t, 3)
 	older := totals.ReplaceAllString(exported(t, source, export.Options{}), "")
 	must.Get(Run(t.Context(), optionsFor(t, source, manyRows(30))))
-	must.Get(Run(t.Context(), optionsFor(t, c, older+strings.Join(exportedLines(t, source)[1:10], ""))))
-	var broken error
-	if complete(t, c) == nil {
-		broken = errors.New("the history is marked complete")
+	selection := strings.ReplaceAll(exported(t, source, export.Options{IDPrefix: "e1"}), `,\"selection\":true`, "")
+	return map[string]string{
+		"joined to another's rows": older + strings.Join(exportedLines(t, source)[1:10], ""),
+		"cut short":                strings.SplitAfter(older, "\n")[0],
+		"a selection":              totals.ReplaceAllString(selection, ""),
 	}
-	knownbug.Shows(t, "a backup without totals vouches for another's rows in its file, or of its time", broken)
+}
+
+func TestABackupWithoutTotalsVouchesForNoRowsThatAreJoinedToIt(t *testing.T) {
+	t.Parallel()
+	for name, backup := range notQuiteOlderBackups(t) {
+		c := historytest.Start(t, "secret")
+		if report := must.Get(Run(t.Context(), optionsFor(t, c, backup))); !report.UncheckedBackup || complete(t, c) == nil || !waits(t, c) {
+			t.Errorf("%s: got %+v, and the hour waits: %v", name, report, waits(t, c))
+		}
+	}
+}
+
+func TestKnownBugCompleteCannotCheckABackupWithoutTotals(t *testing.T) {
+	t.Parallel()
+	for name, backup := range notQuiteOlderBackups(t) {
+		var broken error
+		if complete(t, historytest.Start(t, "secret"), backup) == nil {
+			broken = errors.New("the history is marked complete")
+		}
+		knownbug.Shows(t, "--complete takes the operator's word for a backup without totals that is "+name, broken)
+	}
 }
