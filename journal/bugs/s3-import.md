@@ -35,11 +35,20 @@ A row right under a header was only rejected if it repeated a word and had at mo
 was stored by the columns of the header above. We took the rule out, so a row of types stops the import again, with a message that says to delete it.
 `ARowOfUnknownNamesUnderAHeaderStopsTheImport` failed before. It replaces `ARowOfTypesUnderAHeaderIsOnlyRejected`, and keeps its three refusals.
 
-## 4 and 5: open, and not tried
+## 4: an own export doesn't close the gap of its part (open)
 
-Both refuse `--complete` where it would be right.
+A cluster's own rows without their note begin a restore. An own export never makes up for them, so only `accept-loss` ends the gap. `AWholeOwnExportClosesTheGapOfItsPart` shows it.
 
-- **4.** A cluster's own rows without their note begin a restore. An own export has no date as a backup, so it never makes up for them, and only `accept-loss` ends the gap.
-  `AWholeOwnExportClosesTheGapOfItsPart` shows it.
-- **5.** A restore that is stopped before a later part's note leaves a mark that its rows may be any backup's. The resumed run can't take that back, though its totals add up.
-  Naming the backup with `--complete` works. `ASplitBackupThatAddsUpAfterAStopLeavesNoDoubt` shows it.
+**No safe fix.** Import one middle row of the cluster's own export, or one of another cluster's backup with the same time. Rows don't name their cluster, and the map keeps only their time, so the two leave the same state.
+Letting a whole own export close the first would close the second, which is find 1 in two commands.
+
+## 5: a resumed restore couldn't take back its doubt
+
+**How it showed.** A restore of a backup in parts was stopped, and resumed to its end. `--complete` was refused unless it named the backup again.
+
+**Cause.** The mark that some rows may be any backup's was kept under a random number of the run, and a stop made it final.
+
+**Fix.** The number comes from what names the checkpoint, and from the first rows: the files' paths, sizes and times, the options and the declared fields. A stop leaves the mark under it, as a kill does.
+So the same command takes it back if the files add up, with or without `--resume`. A command with a pipe keeps its random number.
+
+**Tests.** `ASplitBackupThatAddsUpAfterAStopLeavesNoDoubt` failed before. `OtherFilesDoNotTakeBackTheDoubtOfAStoppedRestore` guards the other side.

@@ -31,6 +31,9 @@ func (r *run) noteGapsSoFar(ended context.Context, book *ledger, told *announcer
 	var note control.Note
 	if told.restores.Load() {
 		note = r.restoreNote(control.RestorePartial, book.age(told.undated.Load()))
+		if allRegular(r.inputs) { // the doubt that was announced stays, until a later run has read these files
+			note.Run, note.Undated = 0, false
+		}
 	}
 	note.Add(book.Gaps)
 	if err := r.sendNote(ctx, note, 0); err != nil {

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -108,7 +107,7 @@ type job struct {
 
 type run struct {
 	Options
-	id      uint64 // random, and not zero
+	id      uint64 // see runID
 	cluster current.View
 	inputs  []input
 	sender  *sender
@@ -166,7 +165,7 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 			return nil, err
 		}
 	}
-	r := &run{Options: o, id: rand.Uint64() | 1, cluster: view, sender: newSender(o, view.Map)}
+	r := &run{Options: o, cluster: view, sender: newSender(o, view.Map)}
 	if err := r.Reading.resolve(view.Map.Features); err != nil {
 		return nil, err
 	}
@@ -178,6 +177,7 @@ func prepare(ctx context.Context, o Options) (*run, error) {
 		}
 		r.inputs = append(r.inputs, in)
 	}
+	r.id = r.runID()
 	return r, nil
 }
 

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,21 +58,11 @@ func openLedger(r *run) (*ledger, error) {
 	return book, book.rejects.checkApartFrom(r.inputs)
 }
 
-// checkpointPath names an import after everything that decides what the rows mean and where they go.
-// After an accepted risk, that is no longer the cluster that acknowledged them.
 func checkpointPath(r *run) string {
 	if r.StateDir == "" || r.DryRun || !allRegular(r.inputs) {
 		return ""
 	}
-	name, m, times := sha256.New(), r.cluster.Map, r.Reading.Times
-	fmt.Fprintln(name, checkpointVersion, m.Cluster, m.ID, m.Fingerprint, m.Risks(), r.Rejects, r.RawRejects)
-	fmt.Fprintln(name, r.Reading.Source, r.Reading.Cells, times.Zone, times.DateOrder, times.Unit)
-	fmt.Fprintln(name, r.Reading.AsText, r.Reading.AsNumber)
-	for _, in := range r.inputs {
-		path, _ := filepath.Abs(in.Path) // without it, the size and time still tell files apart
-		fmt.Fprintln(name, path, in.info.Size(), in.info.ModTime().UnixNano())
-	}
-	return filepath.Join(r.StateDir, fmt.Sprintf("import-%x", name.Sum(nil)[:8]))
+	return filepath.Join(r.StateDir, fmt.Sprintf("import-%x", r.commandName()))
 }
 
 func (l *ledger) load() error {

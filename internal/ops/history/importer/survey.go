@@ -139,7 +139,7 @@ func (s *surveyor) beginsWithOwnExport(in *input) (bool, error) {
 	if mayNotRepeat(err) {
 		return false, fmt.Errorf("%s: %w", in.Path, err)
 	} else if err != nil || batch.Size == 0 {
-		return false, nil //nolint:nilerr // damage stops the import in its turn
+		return false, nil // damage stops the import in its turn
 	}
 	found, _ := s.provenanceOf(batch, batch.Rows(), false)
 	return found.Origin == thisCluster, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -141,29 +142,58 @@ func TestAWholeOwnExportClosesTheGapOfItsPart(t *testing.T) {
 	knownbug.Shows(t, "a cluster's own rows without their note leave a gap that no import closes", complete(t, c, strings.Join(own, "")))
 }
 
-func TestASplitBackupThatAddsUpAfterAStopLeavesNoDoubt(t *testing.T) {
-	t.Parallel()
-	rows, c := exportedLines(t, startWithRows(t, 20_000)), historytest.Start(t, "secret")
+// stopAtUndatedRows runs an import until it has announced rows that no note dates.
+func stopAtUndatedRows(t *testing.T, o Options) {
+	t.Helper()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	o := optionsFor(t, c, rows[0], strings.Join(rows[1:], ""))
+	client := o.Client
 	o.Client.Call = func(call context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
 		if strings.HasSuffix(path, "note") {
 			note := must.Get(io.ReadAll(body))
-			if body = bytes.NewReader(note); bytes.Contains(note, []byte(`"undated":true`)) { // the second part has begun
+			if body = bytes.NewReader(note); bytes.Contains(note, []byte(`"undated":true`)) {
 				defer stop()
 			}
 		}
-		return c.Client.Call(call, addr, method, path, body)
+		return client.Call(call, addr, method, path, body)
 	}
 	if _, err := Run(ctx, o); !errors.Is(err, errInterrupted) {
 		t.Fatalf("got %v", err)
 	}
-	o.Resume = true
-	if report := must.Get(Run(t.Context(), o)); report.PartialBackup != "" {
-		t.Fatal(report.PartialBackup)
+}
+
+func TestASplitBackupThatAddsUpAfterAStopLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	rows := exportedLines(t, startWithRows(t, 3))
+	for _, killed := range []bool{false, true} {
+		for _, resume := range []bool{false, true} {
+			c := historytest.Start(t, "secret")
+			o := optionsFor(t, c, rows...)
+			if killed {
+				left := whileRestoring(t, c, o)
+				c.EditMap(func(m *cluster.Map) { m.Features = left.Features })
+			} else {
+				stopAtUndatedRows(t, o)
+			}
+			o.Resume = resume
+			if must.Get(Run(t.Context(), o)); complete(t, c) != nil || waits(t, c) {
+				t.Errorf("killed: %v, resumed: %v; the hour waits: %v", killed, resume, waits(t, c))
+			}
+		}
 	}
-	knownbug.Shows(t, "after a stopped restore of a backup in parts, --complete needs the backup again", complete(t, c))
+}
+
+// The files keep their names, and the first rows of each.
+func TestOtherFilesDoNotTakeBackTheDoubtOfAStoppedRestore(t *testing.T) {
+	t.Parallel()
+	rows, c := exportedLines(t, startWithRows(t, 20_000)), historytest.Start(t, "secret")
+	other := strings.Replace(rows[1], `"id":"e`, `"id":"other`, 1)
+	o := optionsFor(t, c, strings.Join(rows, "")+other)
+	stopAtUndatedRows(t, o)
+	must.Succeed(t, os.WriteFile(o.Files[0], []byte(strings.Join(rows, "")), 0o600))
+	if must.Get(Run(t.Context(), o)); complete(t, c) == nil || !waits(t, c) {
+		t.Errorf("the hour waits: %v", waits(t, c))
+	}
 }
 
 // notQuiteOlderBackups returns files that have a note without totals, and aren't the whole backup of that note.
