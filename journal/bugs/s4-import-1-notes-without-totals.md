@@ -1,6 +1,6 @@
 # s4-import-1: a note without totals spoke for any rows
 
-**Found by** the tester of [s3-import](s3-import.md), whose fix left three forms open. Two more came up while fixing them.
+**Found by** the tester of [s3-import](s3-import.md), whose fix left three forms open. Two more came up while fixing them, and the tester of the operator's tools found the last as well (s4-operator-2).
 
 **How it showed.** Each of these left a low value `ok`:
 
@@ -19,7 +19,6 @@
 - A backup without totals is a partial restore of rows that may be any backup's. As after any other, `--complete` must name it. A file without a note beside it is refused.
 - An export is the cluster's own only if the survey finds that all totals add up, checksums included. That is settled once, before any row is stored, where it was checked in three places.
   So a pipe that begins with an own note is read ahead, and an own note that comes later in a pipe counts as another's.
-- An empty Parquet backup without a note is a restore also beside an own export.
 
 **What can't be fixed.** Both releases write the same rows, with one note on the first, and nothing about the others. Take a cluster with the events `a` and `b`, and one with only `a`.
 The first line of the former's backup, or its `--id-prefix a`, has the same rows and the same kind of note as the whole backup of the latter. Likewise, the latter's backup with a row `b` joined on is the former's.

@@ -25,8 +25,9 @@ func TestAParquetExportWithoutRowsIsKnownByItsNote(t *testing.T) {
 	}
 }
 
-func TestAParquetExportWithoutRowsOrNoteIsABackupUnlessSkipped(t *testing.T) {
-	t.Parallel()
+// emptyOlderBackup has an export's column of notes, and neither a row nor a note.
+func emptyOlderBackup(t *testing.T) string {
+	t.Helper()
 	type row struct {
 		ID   string `parquet:"id"`
 		Type string `parquet:"type"`
@@ -35,12 +36,25 @@ func TestAParquetExportWithoutRowsOrNoteIsABackupUnlessSkipped(t *testing.T) {
 	}
 	var backup strings.Builder
 	must.Succeed(t, parquet.Write(&backup, []row{}))
+	return backup.String()
+}
+
+func TestAParquetExportWithoutRowsOrNoteIsABackupUnlessSkipped(t *testing.T) {
+	t.Parallel()
 	for _, empty := range []EmptyFile{"", EmptyIsBackup, EmptyIsSkipped} {
 		c := historytest.Start(t, "secret")
-		o := optionsFor(t, c, backup.String())
+		o := optionsFor(t, c, emptyOlderBackup(t))
 		o.Empty = empty
 		if _, err := Run(t.Context(), o); err != nil || waits(t, c) == (empty == EmptyIsSkipped) {
 			t.Errorf("with --empty %q, got %v, and the hour waits: %v", empty, err, waits(t, c))
 		}
+	}
+}
+
+func TestAnOwnExportHidesNoEmptyBackupWithoutANote(t *testing.T) {
+	t.Parallel()
+	c := startWithRows(t, 3)
+	if must.Get(Run(t.Context(), optionsFor(t, c, emptyOlderBackup(t), exported(t, c, export.Options{})))); !waits(t, c) {
+		t.Error("the time since the backup is no gap")
 	}
 }

@@ -1,9 +1,11 @@
 package importer
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/history/export"
+	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/ops/history/source"
 	"example.com/velocity/internal/ops/history/transfer"
 )
 
@@ -51,5 +55,29 @@ func TestAnyEventThatIsAcknowledgedCanBeRestored(t *testing.T) {
 		if err != nil || !reflect.DeepEqual(restored.Distinct(), source.Distinct()) {
 			t.Errorf("%s: got %+v, %q, %v", format, report.Totals, report.Examples, err)
 		}
+	}
+}
+
+func TestNoOptionTakesAwayTheColumnsThatMarkAnExport(t *testing.T) {
+	t.Parallel()
+	origin := startWithRows(t, 3)
+	backup := exported(t, origin, export.Options{Format: export.Parquet})
+	for _, options := range []source.Options{
+		{Ignore: []string{"hashed", "export_note"}},
+		{Ignore: []string{"fields.hashed"}},
+		{Ignore: []string{"export_note"}},
+		{Ignore: []string{"export_note", "merchant"}, Rename: map[string]string{"hashed": "merchant"}},
+	} {
+		c := historytest.Start(t, "secret")
+		o := optionsFor(t, c, backup)
+		o.Reading.Source = options
+		report, err := Run(t.Context(), o)
+		if err != nil || report.PartialBackup != "" || !waits(t, c) || !slices.EqualFunc(c.Distinct(), origin.Distinct(), bytes.Equal) {
+			t.Errorf("with %+v, got %+v, %v, and the hour waits: %v", options, report, err, waits(t, c))
+		}
+	}
+	records := "id,type,time,hashed\na,auth," + stamp + ",true\n"
+	if events, messages := load(t, records, Reading{Source: source.Options{Ignore: []string{"hashed"}}}); len(events) != 1 {
+		t.Errorf("a column of that name in other records can't be ignored: %s", messages)
 	}
 }

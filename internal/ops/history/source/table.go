@@ -113,8 +113,12 @@ func (o Options) columns(names []string) ([]Column, error) {
 	var columns []Column
 	var unknown []string
 	taken := map[Role]string{}
+	exported := hasRole(names, Hashed) && hasRole(names, Note)
 	for i, name := range names {
 		role, known := o.Role(name)
+		if named := namedRoles[fold(name)]; exported && (named == Hashed || named == Note) { // an option can only mean a field of that name
+			role, known = named, true
+		}
 		if !known {
 			unknown = append(unknown, name)
 		} else if role == Unnamed && i == 0 {
@@ -132,6 +136,11 @@ func (o Options) columns(names []string) ([]Column, error) {
 		return nil, o.undeclared("the file has the columns", unknown)
 	}
 	return columns, nil
+}
+
+// hasRole goes by the names alone, whatever the options say.
+func hasRole(names []string, role Role) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return namedRoles[fold(name)] == role })
 }
 
 // missing names a column that every event needs, and that neither these roles nor the folders give.
