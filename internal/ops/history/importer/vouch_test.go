@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/history/export"
@@ -140,6 +141,18 @@ func TestAWholeOwnExportClosesTheGapOfItsPart(t *testing.T) {
 	own := exportedLines(t, c)
 	must.Get(Run(t.Context(), optionsFor(t, c, own[1])))
 	knownbug.Shows(t, "a cluster's own rows without their note leave a gap that no import closes", complete(t, c, strings.Join(own, "")))
+}
+
+func TestKnownBugASplitOwnExportOutdatesTheBackupBesideIt(t *testing.T) {
+	t.Parallel()
+	source, c := startWithRows(t, 3), historytest.Start(t, "secret")
+	source.Ahead = -time.Minute
+	backup := exported(t, source, export.Options{})
+	later := strings.ReplaceAll(manyRows(20_000), stamp, time.Now().UTC().Format(time.RFC3339)) // more than a batch
+	must.Get(Run(t.Context(), optionsFor(t, c, later)))
+	own := exportedLines(t, c)
+	must.Succeed(t, complete(t, c, backup, strings.Join(own, "")))
+	knownbug.Shows(t, "a whole backup closes no gap beside an own export in parts", complete(t, c, backup, own[0], strings.Join(own[1:], "")))
 }
 
 // stopAtUndatedRows runs an import until it has announced rows that no note dates.
