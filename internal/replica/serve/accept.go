@@ -44,7 +44,7 @@ func (q *Request) Decline(why wire.Refusal) {
 
 // Accept holds a frame and answers it in time, or declines it.
 func (p *Path) Accept(q *Request) {
-	p.answers.makeRoom()
+	p.makeRoom()
 	if refusal := p.cannotAnswer(q); refusal != wire.NotRefused {
 		q.Decline(refusal)
 		return
@@ -108,7 +108,7 @@ func (p *Path) cannotAnswer(q *Request) wire.Refusal {
 		return wire.UnknownDefinitions
 	case q.MayLack != nil && q.Kind == wire.Write && p.mayBringBackErased(q):
 		return wire.OutdatedDefinitions
-	case p.answers.count >= mostOpen || p.Counters.Busy() && (q.Kind != wire.Write || !p.spares(q.ID, len(q.Rows))):
+	case p.owesTooMuch() || p.Counters.Busy() && (q.Kind != wire.Write || !p.spares(q.ID, len(q.Rows))):
 		return wire.Overloaded
 	}
 	return wire.NotRefused

@@ -33,6 +33,7 @@ type answer struct {
 	command *inline.Command // the latest reading
 	readAt  uint64          // the position that it counts
 	sent    int             // of its values
+	bytes   int             // its part of answers.bytes
 	cover   wire.Majority
 	covered bool
 	overdue bool // its values go as stale ones until they are covered
@@ -113,7 +114,14 @@ func (a *answer) advance() {
 			a.to.Reply(&wire.Reply{Number: a.number})
 		}
 		a.end()
+	} else if a.command.Complete() {
+		a.weigh(len(a.batch.Rows) + len(a.command.Values))
 	}
+}
+
+func (a *answer) weigh(bytes int) {
+	a.path.answers.bytes += bytes - a.bytes
+	a.bytes = bytes
 }
 
 // seekCover has the frame read again if its cover rests on anything that was counted after it was read.
@@ -141,6 +149,7 @@ func (a *answer) end() {
 	if a.path.answers.count--; a.late != nil {
 		a.path.answers.late.Remove(a.late)
 	}
+	a.weigh(0)
 	a.to.Answered(a.rows, a.began)
 	*a = answer{done: true}
 }

@@ -6,13 +6,18 @@ import (
 	"time"
 )
 
-// mostOpen bounds the frames that are owed an answer.
-const mostOpen = 1 << 15
+const (
+	// mostOpen bounds the frames that are owed an answer.
+	mostOpen = 1 << 15
+	// Their rows and values may take twice the bound on unlogged rows, so that writes meet that one first, and at least leastOwedBytes.
+	leastOwedBytes = 8 << 20
+)
 
 // answers are those that a path owes. One that is never covered stays for seconds, so nothing goes through them all.
 // Each list is oldest first, and the slices also have some that are done.
 type answers struct {
 	count    int
+	bytes    int       // of their rows and values, once the workers have finished with them
 	recent   []*answer // younger than staleAfter
 	late     list.List // the others
 	unsynced []*answer
@@ -28,12 +33,17 @@ func (owed *answers) oldestLate() *answer {
 	return nil
 }
 
-// makeRoom gives up the oldest answer if it lacks only its cover. No peer lists the frames of a caller that reaches none.
-func (owed *answers) makeRoom() {
-	if owed.count < mostOpen {
-		return
-	}
-	if a := owed.oldestLate(); a != nil && !a.covered && !a.owesSynced {
+func (p *Path) owesTooMuch() bool {
+	return p.answers.count >= mostOpen || p.answers.bytes >= max(2*p.config.MostUnlogged, leastOwedBytes)
+}
+
+// makeRoom gives up the oldest answers while they lack only their cover. No peer lists the frames of a caller that reaches none.
+func (p *Path) makeRoom() {
+	for p.owesTooMuch() {
+		a := p.answers.oldestLate()
+		if a == nil || a.covered || a.owesSynced {
+			return
+		}
 		a.end()
 	}
 }

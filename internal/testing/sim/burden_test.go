@@ -72,6 +72,30 @@ func TestACallerThatReachesOneReplicaCrowdsOutNobody(t *testing.T) {
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a)), promptly)
 }
 
+// These frames are far too few to reach the bound on their number.
+func TestUncoveredAnswersAreGivenUpOnceTheyTakeTooMuchMemory(t *testing.T) {
+	const callers, each, bytesOfEach = 10, 20_000, 80
+	s, a, b, _ := newCoverStage(t)
+	s.network.hindered = nil
+	defer kill(b)()
+	for range callers {
+		stray := s.freshCaller()
+		stray.reachOnly(a)
+		for n := range each {
+			if s.traffic.plainCall(stray, n, false, ignore); n%1000 == 0 {
+				s.Run(time.Millisecond)
+			}
+		}
+		s.Run(10 * time.Millisecond)
+		stray.host.Kill()
+	}
+	traffic := a.node.Traffic()
+	if open := callers*each - traffic.Latencies.Calls(); open*bytesOfEach > 9<<20 {
+		t.Errorf("%d reads wait for a cover, and take well over 8 MiB", open)
+	}
+	s.mustBeOK(t, s.attempt(now(s.leader), now(a)), promptly)
+}
+
 // A query is repeated long before it can be answered. The starts that follow must not set off more, each of which waits for the log.
 func TestStreamsSettleBetweenDistantNodes(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
