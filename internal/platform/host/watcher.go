@@ -4,7 +4,7 @@ package host
 type Watcher interface {
 	// WatchSocket calls ready in each round for as long as fd can be read, or has failed.
 	WatchSocket(fd int, ready func()) error
-	// AwaitRoom says whether a watched socket's function is also called for as long as it can be written.
+	// AwaitRoom says whether a watched socket's function is called for as long as it can be written, in place of read.
 	AwaitRoom(fd int, wanted bool)
 	// Unwatch comes before fd is closed. Unless it is called on the loop, one more call of ready may follow.
 	Unwatch(fd int)

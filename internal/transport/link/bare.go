@@ -28,7 +28,7 @@ type bareConn struct {
 	queue    []byte
 	written  int // of the queue
 	flush    host.Task
-	activity activity // whose writing means that the loop waits for room
+	activity activity // whose writing means that the loop waits for room, and doesn't read
 	watch    watch
 }
 
@@ -58,6 +58,7 @@ func (b *bareConn) start(fd descriptor.Socket, begin Begin) {
 func (b *bareConn) ready() {
 	if b.activity.writing {
 		b.flush.Wake()
+		return
 	}
 	r := &b.reader
 	r.makeRoom(b.need)
@@ -122,6 +123,9 @@ func (b *bareConn) write() {
 	if b.fail(err); n > 0 {
 		b.activity.writes++
 		b.activity.owing = false
+		if b.activity.writing { // nothing is heard meanwhile, so this is the other end's sign of life
+			b.activity.reads += 2
+		}
 	}
 	if b.written += n; b.written >= len(b.queue)-b.written {
 		b.queue, b.written = b.queue[:copy(b.queue, b.queue[b.written:])], 0

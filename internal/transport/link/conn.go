@@ -43,7 +43,8 @@ type Conn struct {
 	mu      sync.Mutex
 	queue   []byte
 	spare   []byte
-	writing bool // some goroutine has the turn to write, and will see the queue
+	emptied sync.Cond // the queue
+	writing bool      // some goroutine has the turn to write, and will see the queue
 	err     error
 	watch   watch
 	timer   *time.Timer // of the next check; nil if there is none
@@ -51,7 +52,7 @@ type Conn struct {
 
 func newConn(socket *Socket, stream net.Conn, secure bool) *Conn {
 	c := &Conn{socket: socket, stream: stream, secure: secure}
-	c.reader.source = countedReads{c}
+	c.reader.source, c.emptied.L = countedReads{c}, &c.mu
 	return c
 }
 
@@ -125,7 +126,17 @@ func (c *Conn) takeQueueLocked() []byte {
 	c.owing.Store(false)
 	batch := c.queue
 	c.queue, c.spare, c.writing = c.spare[:0], nil, true
+	c.emptied.Signal()
 	return batch
+}
+
+// awaitWrites holds the goroutine that receives while more is queued than one write takes.
+func (c *Conn) awaitWrites() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.queue) > writeStep {
+		c.emptied.Wait()
+	}
 }
 
 // nextBatch recycles a written batch. It returns what was queued meanwhile, or gives up the turn to write.
@@ -205,6 +216,7 @@ func (c *Conn) failLocked(err error) {
 	}
 	c.err, c.queue = err, nil
 	c.timer = nil
+	c.emptied.Signal()
 	// Closing waits for reads and writes to notice, and a sender must not.
 	go func() { _ = c.socket.Close() }()
 }

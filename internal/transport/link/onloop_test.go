@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
@@ -154,4 +155,28 @@ func TestAPromptKeepsItsFirstFramesAndDialsAgain(t *testing.T) {
 			t.Errorf("it sent %q", got)
 		}
 	}
+}
+
+func TestALoopReadsNoFasterThanItsRepliesLeave(t *testing.T) {
+	request, reply := make([]byte, readStep), make([]byte, 1<<20)
+	bareAndSecure(t, func(t *testing.T, dialled, accepted *Conn) {
+		count := 4 * MaxBacklog / len(reply)
+		for range count {
+			dialled.Send(request)
+		}
+		ended := serve(t, accepted, func(_ []byte, send func([]byte)) error {
+			send(reply)
+			return nil
+		})
+		_ = dialled.Receive(func([]byte) error {
+			time.Sleep(5 * time.Millisecond) // a slow reader
+			if count--; count == 0 {
+				return io.EOF
+			}
+			return nil
+		})
+		if err := receive(t, ended); count > 0 {
+			t.Errorf("with %d replies to come, it ended: %v", count, err)
+		}
+	})
 }

@@ -32,6 +32,7 @@ func (c *Conn) relayTo(loop host.Rounds, begin Begin) error {
 		r.deliver()
 	})
 	err := c.Receive(func(frame []byte) error {
+		c.awaitWrites()
 		r.add(frame, deliver)
 		return nil
 	})

@@ -115,15 +115,15 @@ func (w *waiter) serveReady() {
 
 func (w *waiter) add(fd int, mode uint32, ready func()) error {
 	w.watched.Store(int32(fd), ready)
-	err := w.control(unix.EPOLL_CTL_ADD, fd, mode)
+	err := w.control(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN|mode)
 	if err != nil {
 		w.watched.Delete(int32(fd))
 	}
 	return err
 }
 
-func (w *waiter) control(operation, fd int, mode uint32) error {
-	return unix.EpollCtl(w.epoll, operation, fd, &unix.EpollEvent{Events: unix.EPOLLIN | mode, Fd: int32(fd)})
+func (w *waiter) control(operation, fd int, events uint32) error {
+	return unix.EpollCtl(w.epoll, operation, fd, &unix.EpollEvent{Events: events, Fd: int32(fd)})
 }
 
 // WatchSocket implements host.Watcher.
@@ -131,11 +131,11 @@ func (w *waiter) WatchSocket(fd int, ready func()) error { return w.add(fd, 0, r
 
 // AwaitRoom implements host.Watcher.
 func (w *waiter) AwaitRoom(fd int, wanted bool) {
-	var mode uint32
+	var events uint32 = unix.EPOLLIN
 	if wanted {
-		mode = unix.EPOLLOUT
+		events = unix.EPOLLOUT
 	}
-	_ = w.control(unix.EPOLL_CTL_MOD, fd, mode) // fails only for a descriptor that isn't watched
+	_ = w.control(unix.EPOLL_CTL_MOD, fd, events) // fails only for a descriptor that isn't watched
 }
 
 // Unwatch implements host.Watcher.
