@@ -20,7 +20,6 @@ import (
 	pb "example.com/velocity/api/velocity/v1"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -72,7 +71,7 @@ func TestABatchKeepsItsMemoryUntilItsReplyHasLeft(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnUnreadUnaryReplyIsChargedToNobody(t *testing.T) {
+func TestAUnaryCallKeepsItsMemoryUntilItsReplyHasLeft(t *testing.T) {
 	t.Parallel()
 	const calls = 1000 // over twice what the node has memory for
 	addr, request := nodeWithLongReplies(t), &pb.CountsRequest{Fields: map[string]string{"card": "c"}}
@@ -80,14 +79,11 @@ func TestKnownBugAnUnreadUnaryReplyIsChargedToNobody(t *testing.T) {
 	framer := http2.NewFramer(conn, conn)
 	must.Succeed(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0}))
 	must.Succeed(t, framer.WriteSettingsAck())
-	var broken error
 	for id := uint32(1); !isRefusedUnread(t, framer, id, request); id += 2 {
 		if id > 2*calls {
-			broken = fmt.Errorf("%d replies wait for a caller who reads none", calls)
-			break
+			t.Fatalf("%d replies wait for a caller who reads none", calls)
 		}
 	}
-	knownbug.Shows(t, "a unary call's unread reply is charged to nobody", broken)
 	must.Succeed(t, conn.Close())
 
 	reader := must.Get(grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials())))

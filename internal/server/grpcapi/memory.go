@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/tap"
 
 	pb "example.com/velocity/api/velocity/v1"
-	"example.com/velocity/internal/platform/quota"
 )
 
 // What calls are charged against their caller's memory, besides their requests.
@@ -20,16 +19,11 @@ const (
 
 var errNoMemory = status.Error(codes.Unavailable, "this caller's calls and streams take all the memory that it may have; try again")
 
-type shareKey struct{}
+// slotsKey finds the charge for each further slotsAtOnce of a stream.
+type slotsKey struct{}
 
-// A slotCharge is whom a stream's further slots are charged to, and how much for slotsAtOnce.
-type slotCharge struct {
-	share  quota.Share
-	amount int64
-}
-
-// charge admits a call before any of it is read, and holds its memory until it ends.
-func (o Options) charge(ctx context.Context, call *tap.Info) (context.Context, error) {
+// admit charges a call before any of it is read, until its replies have left.
+func (o Options) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if o.Memory == nil {
 		return ctx, nil
 	}
@@ -46,19 +40,19 @@ func (o Options) charge(ctx context.Context, call *tap.Info) (context.Context, e
 	case !share.Take(amount):
 		return ctx, errNoMemory
 	}
-	context.AfterFunc(ctx, func() { share.Return(amount) })
-	return context.WithValue(ctx, shareKey{}, slotCharge{share, slots}), nil
+	connectionOf(ctx).keep(charge{share, amount})
+	return context.WithValue(ctx, slotsKey{}, charge{share, slots}), nil
 }
 
 // chargeSlots takes the memory for more slots until the stream ends, if there is plenty.
 func chargeSlots(ctx context.Context) bool {
-	slots, limited := ctx.Value(shareKey{}).(slotCharge)
+	slots, limited := ctx.Value(slotsKey{}).(charge)
 	if !limited {
 		return true
 	}
 	if !slots.share.TakeSpare(slots.amount) {
 		return false
 	}
-	context.AfterFunc(ctx, func() { slots.share.Return(slots.amount) })
+	context.AfterFunc(ctx, slots.end)
 	return true
 }
