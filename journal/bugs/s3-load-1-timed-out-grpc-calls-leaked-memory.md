@@ -10,6 +10,6 @@ That happened to about one timed-out call in 300.
 
 **Fix.** A unary call's charge ends with the call again. In one run of the tester's script, the node admitted 1,502 calls before and after about 19,000 timeouts.
 
-**Cost.** Unread gRPC replies are again charged to nobody, as in fcd9a36.
+**Cost.** Unread gRPC replies were again charged to nobody, until [a second fix](s3-clients-2-unread-replies-passed-the-memory.md) that doesn't rely on gRPC's buffers.
 
-**Test.** The leak has no Go test, since it takes a race inside gRPC. `server.KnownBugAnUnreadUnaryReplyIsChargedToNobody` fails if replies are charged again, and whoever does that should also try calls that time out.
+**Test.** `grpcapi.ACallThatTimesOutAtAnyMomentLeavesNoCharge` guards the second fix. It was never run against the first, whose leak takes a race inside gRPC.

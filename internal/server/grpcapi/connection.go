@@ -8,37 +8,27 @@ import (
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
-
-	"example.com/velocity/internal/platform/quota"
 )
 
 const readBuffer = 32 << 10
 
-// A connection keeps each call's charge until its stream ends on the wire: with the server's last frame, the caller's
+// A connection holds each call's charge until its stream ends on the wire: with the server's last frame, the caller's
 // reset, or the connection's close. gRPC itself ends a call once its replies are queued, and doesn't tell when they leave.
 //
-// gRPC must read it without a buffer of its own. It admits a call before it reads on, so the latest frame is that call's.
+// gRPC must read it without a buffer of its own. It admits a call before it reads on, so the latest headers are that call's.
 type connection struct {
 	net.Conn
 	reader        *bufio.Reader
 	read, written frameScanner
-	latest        uint32 // the stream of the frame that was read last
+	latest        frameHeader // of the headers that were read last
 
 	mu      sync.Mutex
-	charges map[uint32]charge // by stream; nil once it is closed
+	charges map[uint32]*charge // by stream; nil once it is closed
 }
-
-// A charge is memory that has been taken, or is to be.
-type charge struct {
-	share  quota.Share
-	amount int64
-}
-
-func (c charge) end() { c.share.Return(c.amount) }
 
 func newConnection(conn net.Conn) *connection {
 	return &connection{
-		Conn: conn, reader: bufio.NewReaderSize(conn, readBuffer), read: frameScanner{skip: prefaceBytes}, charges: map[uint32]charge{},
+		Conn: conn, reader: bufio.NewReaderSize(conn, readBuffer), read: frameScanner{skip: prefaceBytes}, charges: map[uint32]*charge{},
 	}
 }
 
@@ -48,14 +38,23 @@ func connectionOf(call context.Context) *connection {
 }
 
 // keep takes over the charge of the call that is being admitted.
-func (c *connection) keep(taken charge) {
+func (c *connection) keep(taken *charge) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.charges == nil {
-		taken.end()
+		taken.release()
 		return
 	}
-	c.charges[c.latest] = taken
+	c.charges[c.latest.stream()] = taken
+	taken.receive(0, c.latest.isLast())
+}
+
+func (c *connection) receive(data *frameHeader) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if taken, open := c.charges[data.stream()]; open {
+		taken.receive(data.length(), data.isLast())
+	}
 }
 
 func (c *connection) endStream(id uint32) {
@@ -63,21 +62,26 @@ func (c *connection) endStream(id uint32) {
 	defer c.mu.Unlock()
 	if taken, open := c.charges[id]; open {
 		delete(c.charges, id)
-		taken.end()
+		taken.release()
 	}
 }
 
 func (c *connection) Read(data []byte) (int, error) {
 	n, err := c.reader.Read(data)
 	c.read.scan(data[:n], func(frame *frameHeader) {
-		if c.latest = frame.stream(); frame.resets() {
+		switch frame.kind() {
+		case headersFrame:
+			c.latest = *frame
+		case dataFrame:
+			c.receive(frame)
+		case resetFrame:
 			c.endStream(frame.stream())
 		}
 	})
 	return n, err
 }
 
-// Write ends charges first, so that a caller who has a reply has its memory back.
+// Write releases charges first, so that a caller who has a reply has its memory back.
 func (c *connection) Write(data []byte) (int, error) {
 	c.written.scan(data, func(frame *frameHeader) {
 		if frame.isLast() {
@@ -90,7 +94,7 @@ func (c *connection) Write(data []byte) (int, error) {
 func (c *connection) Close() error {
 	c.mu.Lock()
 	for _, taken := range c.charges {
-		taken.end()
+		taken.release()
 	}
 	c.charges = nil
 	c.mu.Unlock()

@@ -110,8 +110,10 @@ func TestAnUnreadReplyIsChargedUntilItsStreamEnds(t *testing.T) {
 	for name, end := range map[string]func(slowCaller) error{
 		"it is read":           func(c slowCaller) error { return c.framer.WriteWindowUpdate(1, 1<<15) },
 		"the caller resets it": func(c slowCaller) error { return c.framer.WriteRSTStream(1, http2.ErrCodeCancel) },
-		"the server resets it": func(c slowCaller) error { return c.framer.WriteRawFrame(http2.FrameWindowUpdate, 0, 1, make([]byte, 4)) },
-		"the connection ends":  func(c slowCaller) error { return c.conn.Close() },
+		"the server resets it": func(c slowCaller) error {
+			return c.framer.WriteRawFrame(http2.FrameWindowUpdate, 0, 1, make([]byte, 4))
+		},
+		"the connection ends": func(c slowCaller) error { return c.conn.Close() },
 	} {
 		for _, method := range bothKindsOfCall {
 			t.Run(name+method, func(t *testing.T) {

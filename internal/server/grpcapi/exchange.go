@@ -18,7 +18,7 @@ const wayBack = 2 * time.Millisecond
 // An exchange holds all that one request needs, and is reused for the next.
 type exchange struct {
 	call     client.Call
-	fields   []client.Field
+	fields   []client.Field // only until the call has started, since they can take more than it is charged
 	id       string
 	answered chan *exchange // gets the exchange when its reply is ready
 	own      chan *exchange
@@ -49,6 +49,7 @@ func (x *exchange) release() {
 
 func (x *exchange) startRecord(ctx context.Context, cluster *client.Client, request *pb.RecordRequest) (err error) {
 	x.prepare(ctx, request)
+	defer clear(x.fields)
 	e := client.Event{ID: request.GetId(), Type: request.GetType(), Fields: x.fields}
 	if request.TimeMs != nil {
 		if e.Time, err = intake.FromMillis(request.GetTimeMs()); err != nil {
@@ -56,11 +57,15 @@ func (x *exchange) startRecord(ctx context.Context, cluster *client.Client, requ
 		}
 	}
 	x.id = e.ID
-	return cluster.StartRecord(&x.call, &e)
+	if err = cluster.StartRecord(&x.call, &e); err != nil {
+		x.id = "" // it may be as long as the message
+	}
+	return err
 }
 
 func (x *exchange) startCounts(ctx context.Context, cluster *client.Client, request *pb.CountsRequest) error {
 	x.prepare(ctx, request)
+	defer clear(x.fields)
 	return cluster.StartCounts(&x.call, &client.Query{Fields: x.fields, Features: request.GetFeatures()})
 }
 

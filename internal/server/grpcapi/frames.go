@@ -17,12 +17,12 @@ const (
 type frameHeader [frameHeaderBytes]byte
 
 func (h *frameHeader) length() int    { return int(binary.BigEndian.Uint32(h[:]) >> 8) }
+func (h *frameHeader) kind() byte     { return h[3] }
 func (h *frameHeader) stream() uint32 { return binary.BigEndian.Uint32(h[5:]) &^ (1 << 31) }
-func (h *frameHeader) resets() bool   { return h[3] == resetFrame }
 
 // isLast reports that the frame's sender has no more to say on its stream.
 func (h *frameHeader) isLast() bool {
-	return h.resets() || (h[3] == dataFrame || h[3] == headersFrame) && h[4]&endStreamFlag != 0
+	return h.kind() == resetFrame || (h.kind() == dataFrame || h.kind() == headersFrame) && h[4]&endStreamFlag != 0
 }
 
 // A frameScanner finds the frames in one direction of a connection, however its bytes are cut.

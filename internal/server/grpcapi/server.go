@@ -89,8 +89,8 @@ func New(cluster *client.Client, o Options) *Server {
 	)}
 	stopping := make(chan struct{})
 	s.endStreams = sync.OnceFunc(func() { close(stopping) })
-	pb.RegisterVelocityServiceServer(s.rpc, &service{cluster: cluster, authorizer: o.Authorize, rejected: o.Rejected, stopping: stopping})
-	grpc_health_v1.RegisterHealthServer(s.rpc, s.health)
+	pb.RegisterVelocityServiceServer(charging{s.rpc}, &service{cluster: cluster, authorizer: o.Authorize, rejected: o.Rejected, stopping: stopping})
+	grpc_health_v1.RegisterHealthServer(charging{s.rpc}, s.health)
 	reflection.Register(s.rpc)
 	return s
 }

@@ -41,6 +41,11 @@ func (s *service) Stream(rpc pb.VelocityService_StreamServer) (err error) {
 	if err := s.authorizeAny(rpc); err != nil {
 		return err
 	}
+	release, err := holdCharge(rpc.Context())
+	if err != nil {
+		return err
+	}
+	defer release()
 	st := &stream{service: s, rpc: rpc, free: make(chan struct{}, maxUnanswered), answered: make(chan *exchange, maxUnanswered)}
 	st.addSlots()
 	go st.reply()

@@ -1,0 +1,100 @@
+package grpcapi_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	pb "example.com/velocity/api/velocity/v1"
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/platform/quota"
+	"example.com/velocity/internal/server/apitest"
+	"example.com/velocity/internal/server/grpcapi"
+)
+
+func TestALargeMessageCountsAgainstItsCallersMemory(t *testing.T) {
+	const memory = 1 << 20
+	share, started := quota.New(memory, false).For(""), make(chan *coordinator.Call)
+	service := pb.NewVelocityServiceClient(connect(t, &apitest.Cluster{Answer: func(call *coordinator.Call) { started <- call }}, grpcapi.Options{
+		Memory:       func(context.Context, string) (quota.Share, error) { return share, nil },
+		RequestBytes: func() int64 { return 0 },
+	}))
+	// fill makes calls until one fails, and then lets the others finish.
+	fill := func(size int) (admitted int, failure codes.Code) {
+		request := &pb.RecordRequest{Id: "a", Type: "auth", Fields: map[string]string{"card": "c", "device": strings.Repeat("d", size)}}
+		var held []*coordinator.Call
+		ended := make(chan error)
+		for failure == codes.OK {
+			go func() {
+				_, err := service.Record(t.Context(), request)
+				ended <- err
+			}()
+			select {
+			case call := <-started:
+				held = append(held, call)
+			case err := <-ended:
+				failure = status.Code(err)
+			}
+		}
+		for _, call := range held {
+			if call.Done(); <-ended != nil {
+				t.Errorf("an admitted call of %d bytes failed", size)
+			}
+		}
+		return len(held), failure
+	}
+	small, _ := fill(100)
+	for _, size := range []int{15_000, 60_000} {
+		if admitted, failure := fill(size); admitted == 0 || admitted*2*size > memory || failure != codes.Unavailable {
+			t.Errorf("%d calls of %d bytes were admitted, and then came %v", admitted, size, failure)
+		}
+	}
+	if admitted, failure := fill(1 << 20); admitted > 0 || failure != codes.ResourceExhausted {
+		t.Errorf("%d calls that are too large were admitted, and then came %v", admitted, failure)
+	}
+	if again, _ := fill(100); again != small {
+		t.Errorf("there was room for %d small calls, and now for %d", small, again)
+	}
+}
+
+func TestACancelledCallIsChargedUntilItsWorkIsDone(t *testing.T) {
+	const requestBytes = 1 << 30 // more than a quota gives a caller twice
+	for name, call := range map[string]func(context.Context, pb.VelocityServiceClient) error{
+		"unary": func(ctx context.Context, service pb.VelocityServiceClient) error {
+			_, err := service.Record(ctx, auth)
+			return err
+		},
+		"stream": func(ctx context.Context, service pb.VelocityServiceClient) error {
+			return overStream(ctx, service, &pb.StreamRequest{Request: record})
+		},
+	} {
+		share, started := quota.New(requestBytes, false).For(""), make(chan *coordinator.Call, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		conn := connect(t, &apitest.Cluster{Answer: func(call *coordinator.Call) {
+			started <- call
+			cancel()
+		}}, grpcapi.Options{
+			Memory:       func(context.Context, string) (quota.Share, error) { return share, nil },
+			RequestBytes: func() int64 { return requestBytes },
+		})
+		if err := call(ctx, pb.NewVelocityServiceClient(conn)); status.Code(err) != codes.Canceled {
+			t.Fatalf("%s: got %v", name, err)
+		}
+		for range 10 {
+			if _, err := healthpb.NewHealthClient(conn).Check(t.Context(), new(healthpb.HealthCheckRequest)); status.Code(err) != codes.Unavailable {
+				t.Errorf("%s: beside the cancelled call's work, another got %v", name, err)
+			}
+		}
+		(<-started).Done()
+		patience, stop := context.WithTimeout(t.Context(), time.Minute)
+		if !share.Await(patience, requestBytes) {
+			t.Errorf("%s: the charge outlasts the work", name)
+		}
+		stop()
+	}
+}
