@@ -80,6 +80,8 @@ type Core struct {
 
 	Defs     *feature.Set    // nil until the log has named them
 	Erasures *event.Erasures // nil while it has no tombstones
+	// Recounted is how many of those the counters have been rebuilt for. The others flag some values.
+	Recounted int
 }
 
 // Placement returns where the newest map puts the shard.

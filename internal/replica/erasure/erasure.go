@@ -39,7 +39,7 @@ func New(c *core.Core, state *State, marker event.Marker, member membership.View
 }
 
 // Opened follows an opening of the files. Adopt must come next.
-func (r *Eraser) Opened(last Swept) { r.sweep = &sweeper{done: last} }
+func (r *Eraser) Opened(last Swept) { r.sweep, r.Recounted = &sweeper{done: last}, last.tombstones }
 
 // Closed follows the closing of the files.
 func (r *Eraser) Closed() { r.sweep.endLongJob() }
@@ -100,8 +100,7 @@ func (r *Eraser) Adopt() {
 
 // flagErasures finds the tombstones that the counters haven't been rebuilt for.
 func (r *Eraser) flagErasures() {
-	s := r.sweep
-	s.flagged = event.NewErasures(r.marker, r.state.List.From(max(s.recounted, s.done.tombstones)), r.Defs.FieldNames())
+	r.sweep.flagged = event.NewErasures(r.marker, r.state.List.From(r.Recounted), r.Defs.FieldNames())
 }
 
 // Flagged returns the erasures that the counters haven't been rebuilt for, or nil.

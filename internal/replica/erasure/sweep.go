@@ -43,8 +43,7 @@ type sweeper struct {
 	coverageOf  [3]uint64
 
 	done, target Swept
-	recounted    int             // the tombstones that the counters have been rebuilt for, unless done has more
-	flagged      *event.Erasures // the others, or nil
+	flagged      *event.Erasures // the tombstones that the counters haven't been rebuilt for, or nil
 	step         sweepStep
 	busy         bool
 	longJob      *atomic.Bool // the node's, while the runs are rebuilt
@@ -116,7 +115,7 @@ func (r *Eraser) rebuildRuns() {
 	case r.Files.LongJob.CompareAndSwap(false, true):
 		s.busy, s.longJob = true, r.Files.LongJob
 		r.Counters.Rebuild(func() {
-			s.recounted = s.target.tombstones
+			r.Recounted = s.target.tombstones
 			s.endLongJob()
 			s.endStep(true)
 			r.flagErasures()

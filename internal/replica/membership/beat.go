@@ -41,6 +41,7 @@ type beat struct {
 	proven                 proof
 	reminder               reminder
 	mapVersion, tombstones uint64 // of its node's map
+	recounted              uint64 // as in a Core
 
 	held                   bool // by its log, its disk is that of the seat's keeper, perhaps under an id that it has given up
 	handedOver             bool // its disk is that of the keeper before, which still votes for the seat
@@ -76,7 +77,7 @@ func (b *beat) Append(dst []byte) []byte {
 	}
 	dst = message.Append(dst, message.BeatKind, flags, b.id, b.stamp, b.echo, uint64(b.wall), b.term, b.applied, b.appliedTerm,
 		b.saved, b.end.term, b.end.index, uint64(b.seat), uint64(b.reach), uint64(b.shed), b.proven.stamp, b.proven.index,
-		b.reminder.holder, b.reminder.Term, b.reminder.Index, b.mapVersion, b.tombstones)
+		b.reminder.holder, b.reminder.Term, b.reminder.Index, b.mapVersion, b.tombstones, b.recounted)
 	for _, incarnation := range b.known {
 		dst = binary.AppendUvarint(dst, incarnation)
 	}
@@ -90,6 +91,7 @@ func decodeBeat(r *codec.Reader) *beat {
 		applied: r.Uvarint(), appliedTerm: r.Uvarint(), saved: r.Uvarint(), end: logEnd{r.Uvarint(), r.Uvarint()},
 		seat: uint8(r.Uvarint()), reach: uint8(r.Uvarint()), shed: uint8(r.Uvarint()), proven: proof{r.Uvarint(), r.Uvarint()},
 		reminder: reminder{r.Uvarint(), Progress{r.Uvarint(), r.Uvarint()}}, mapVersion: r.Uvarint(), tombstones: r.Uvarint(),
+		recounted: r.Uvarint(),
 	}
 	for i, flag := range b.flags() {
 		*flag = flags>>i&1 != 0
@@ -144,7 +146,7 @@ func (b *beats) describe() beat {
 		blank: position.Term == 0 || condition.LogSetAside || b.disk.lost(), damaged: condition.LogSetAside || condition.LogDamaged,
 		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.disk.unconfirmed(),
 		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
-		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Tombstones.Len()),
+		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Tombstones.Len()), recounted: uint64(b.Recounted),
 	}
 }
 

@@ -155,6 +155,13 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 	return others >= own.Majority()
 }
 
+// OthersDoubtLess reports that a majority without this replica has recounted for more erasures, and can give values.
+// The order is strict, so replicas never all leave the values to each other.
+func (v View) OthersDoubtLess(now time.Duration) bool {
+	own := uint64(v.m.self.Recounted)
+	return v.m.peers.slowestOfMajority(now, func(p *peer) bool { return p.recounted > own && p.serving && p.timely && !p.damaged }) != nil
+}
+
 // ShedByMajority returns the least Condition.Shed with which a majority of the serving replicas has room, or else all of them.
 func (v View) ShedByMajority(own uint8) uint8 {
 	now, all := v.m.self.Host.Now(), append(make([]uint8, 0, cluster.MaxSeats), own)

@@ -37,6 +37,7 @@ type answer struct {
 	cover   wire.Majority
 	covered bool
 	overdue bool // its values go as stale ones until they are covered
+	mute    bool // its values are left to the others, since a caller takes the first and these may be flagged
 	done    bool
 
 	late      *list.Element // its place among the late answers, if it has one
@@ -46,7 +47,7 @@ type answer struct {
 func (p *Path) newAnswer(q *Request, voice wire.Voice) *answer {
 	a := &answer{
 		path: p, to: q.From, number: q.ID.Number, rows: q.Count, began: q.Now, voice: voice, complete: p.member.CompleteAt(),
-		kind: q.Kind, asOf: q.AsOf,
+		kind: q.Kind, asOf: q.AsOf, mute: q.Kind != wire.Recall && p.member.OthersDoubtLess(q.Now),
 	}
 	a.progress = a.advance
 	return a
@@ -68,7 +69,7 @@ func (p *Path) open(a *answer) {
 	if a.command == nil {
 		a.read()
 	}
-	if !a.owesSynced && p.Counters.Retired() { // no values will follow, and silence would pass for a node that is down
+	if !a.owesSynced && (a.mute || p.Counters.Retired()) { // no values will follow, and silence would pass for a node that is down
 		a.to.Reply(&wire.Reply{Number: a.number})
 	}
 	owed := &p.answers
@@ -100,7 +101,7 @@ func (a *answer) advance() {
 		reply.Synced, reply.Voice, a.owesSynced = true, a.voice, false
 	}
 	switch {
-	case !a.command.Passed():
+	case !a.command.Passed() || a.mute:
 	case a.covered && (synced || a.overdue):
 		reply.Cover, reply.Values = a.cover, a.command.Values[a.sent:]
 	case !a.covered && a.overdue && a.complete != 0:

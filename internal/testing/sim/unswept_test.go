@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/event"
+)
+
+// expectOKBeside reads and writes through a replica that has yet to sweep and each of the others in turn, and then through all three.
+func (x *erasure) expectOKBeside(t *testing.T, unswept *machine) {
+	t.Helper()
+	for i := range 30 {
+		caller := newCaller(x.world)
+		if other := x.machines[i%3]; other != unswept {
+			caller.reachOnly(unswept, other)
+		}
+		b, head := x.payment(x.bystander, 32)
+		r, done := new(request), false
+		r.Map, r.Write, r.Timeout, r.Done = x.newestMap(), i%2 == 0, time.Second, func() { done = true }
+		x.traffic.encode(r, b, head)
+		caller.coordinator.Submit(&r.Call)
+		x.mustAwait("the answer", func() bool { return done })
+		if got := r.Values.At(featuresPerKey + members); got != (answer.Value{Status: answer.OK, Value: 1}) {
+			t.Fatalf("call %d got %+v for the device's members", i, got)
+		}
+	}
+}
+
+func TestOneReplicaThatCannotSweepFlagsNothing(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 3, 1))
+	unswept := x.machines[0]
+	x.eraseWithoutSweeping()
+	x.expect("before any sweep", 0, 63, erasing)
+	for _, m := range x.machines[1:] {
+		m.config.LongJob.Store(false)
+	}
+	x.Run(5 * time.Second)
+	x.expectOKBeside(t, unswept)
+
+	defer kill(x.machines[1])()
+	x.expectSpends("just as another dies", 0, 63, 1)
+	x.Run(time.Second)
+	x.expectSpends("while it is needed", 0, 63, 1)
+	x.holdSweeps(false)
+}
+
+func TestOldErasuresFlagNothingWhileAReplicaIsRebuilt(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 3, 1))
+	many := event.TombstoneList{}.With(x.tombstone)
+	for i := range 200 {
+		many = many.With(event.Tombstone{Mark: x.hash("never used", i), At: x.began})
+	}
+	x.mustAwait("the tombstones", func() bool {
+		x.operator.changeMap(func(next *cluster.Map) { next.Tombstones = many })
+		return x.newestMap().Tombstones.Len() > 0
+	})
+	x.awaitOffDisk()
+	x.machines[0].loseDisk()
+	x.holdSweeps(true)
+	x.awaitHealth("after the rebuild")
+	x.expectOKBeside(t, x.machines[0])
+	x.holdSweeps(false)
+}
