@@ -39,12 +39,20 @@ func (g *gauge) backlog() int64 {
 	if rows == 0 {
 		return 0
 	}
-	return rows + g.recent.unstreamedExtra + g.crew.Excess()
+	return rows + g.recent.extra.bytes + g.crew.Excess()
 }
 
 func (g *gauge) streamIsFull() bool { return g.backlog() > g.memory()/8 }
 
-func (g *gauge) roomForBulk() int64 { return g.memory()/12 - g.backlog() }
+// fullForWrites leaves out what offered rows take beyond their share. Only the leader can hold those back, and it hears late of a
+// follower's backlog, so they may take all the room.
+func (g *gauge) fullForWrites() bool {
+	return g.backlog()-max(g.recent.offered.bytes-g.bulkShare(), 0) > g.memory()/8
+}
+
+func (g *gauge) bulkShare() int64 { return g.memory() / 12 }
+
+func (g *gauge) roomForBulk() int64 { return g.bulkShare() - g.backlog() }
 
 // streamPriority is that of the jobs which end the stream's lag. Rows in bulk alone don't take it past a tenth of the memory.
 func (g *gauge) streamPriority(now time.Duration) host.Priority {

@@ -30,8 +30,8 @@ type recent struct {
 	epochs         []*epoch // those with a batch that the runs lack
 	counting       []counting
 
-	withExtra       []*Batch // the logged ones that the runs lack, and that have some
-	unstreamedExtra int64    // theirs
+	// Of the logged batches that the runs lack: their ids' histories, and all that the offered ones take.
+	extra, offered unstreamed
 
 	wanted  []*ids.Lookup
 	lookups int
@@ -59,17 +59,13 @@ func (r *recent) add(b *Batch, s *inline.Setting, asOf int64) []ids.Verdict {
 
 func (r *recent) logged(b *Batch, index uint64) {
 	b.Index, b.epoch.unlogged, b.epoch.lastIndex = index, b.epoch.unlogged-1, index
-	if b.Extra > 0 {
-		r.withExtra, r.unstreamedExtra = append(r.withExtra, b), r.unstreamedExtra+b.Extra
-	}
+	r.extra.add(index, b.Extra)
 }
 
 // streamed returns the last epoch all of whose batches are in the runs.
 func (r *recent) streamed(position uint64, current inline.Epoch) inline.Epoch {
-	for len(r.withExtra) > 0 && r.withExtra[0].Index <= position {
-		r.unstreamedExtra -= r.withExtra[0].Extra
-		r.withExtra[0], r.withExtra = nil, r.withExtra[1:]
-	}
+	r.extra.dropThrough(position)
+	r.offered.dropThrough(position)
 	for len(r.epochs) > 0 && r.epochs[0].unlogged == 0 && r.epochs[0].lastIndex <= position {
 		r.epochs = r.epochs[1:]
 	}

@@ -53,6 +53,7 @@ type replica struct {
 type frame struct {
 	counters.Batch
 	copies []*sent
+	missed bool // it is a caller's write, even if only the log brings it
 }
 
 func newReplica(errorf func(string, ...any)) *replica {
@@ -100,7 +101,7 @@ func (r *replica) open(h host.Loop, files vfs.FS) error {
 	}, from)
 	for index := from.Position + 1; index <= r.applied(); index++ {
 		for _, rows := range r.log.entries[index-1].pieces {
-			r.CountBulk(index, rows)
+			r.CountBulk(index, rows, true)
 		}
 	}
 	r.Applied(r.applied(), r.now)
@@ -175,7 +176,7 @@ func (r *replica) apply(frames ...*frame) {
 			r.Logged(&f.Batch, index)
 		} else {
 			r.copies = append(r.copies, f.copies...)
-			r.CountBulk(index, f.Rows)
+			r.CountBulk(index, f.Rows, !f.missed)
 		}
 		for _, c := range f.copies {
 			c.index = index

@@ -153,8 +153,9 @@ func (s *Store) Count(b *Batch, q Query) *inline.Command {
 	return cmd
 }
 
-// CountBulk is Count and Logged for rows that only the log has brought.
-func (s *Store) CountBulk(index uint64, rows []byte) {
+// CountBulk is Count and Logged for rows that only the log has brought. They were offered to the leader, as by an import,
+// or are a caller's write that this replica has missed.
+func (s *Store) CountBulk(index uint64, rows []byte, offered bool) {
 	if s.retired {
 		return
 	}
@@ -170,7 +171,9 @@ func (s *Store) CountBulk(index uint64, rows []byte) {
 		}
 		s.progress()
 	}})
-	s.Logged(b, index)
+	if s.Logged(b, index); offered {
+		s.recent.offered.add(index, int64(len(rows))+b.Extra)
+	}
 }
 
 // Read reads the keys of rows, whether they have been counted or not.
@@ -234,7 +237,7 @@ func (s *Store) Horizon() int64 { return s.setting.Horizon }
 func (s *Store) Busy() bool { return !s.retired && s.gauge.workersBehind(1) }
 
 // Full reports that the stream is too far behind for more writes.
-func (s *Store) Full() bool { return !s.retired && s.gauge.streamIsFull() }
+func (s *Store) Full() bool { return !s.retired && s.gauge.fullForWrites() }
 
 // NearlyFull reports that more rows in bulk could soon make the store Full.
 func (s *Store) NearlyFull() bool { return s.RoomForBulk() < 0 }

@@ -205,7 +205,7 @@ func (r *replica) apply(logged, counted []byte) {
 
 func (r *replica) count(index uint64, rows []byte) {
 	r.await(func(done func()) {
-		r.CountBulk(index, rows)
+		r.CountBulk(index, rows, true)
 		r.Applied(index, now)
 		r.Durable(index, now)
 		done()

@@ -64,7 +64,7 @@ func (p *Path) applyFrame(logged *entry.Frame, index uint64) error {
 	case entry.CountRows(logged.Rows) == 0:
 		return codec.ErrMalformed
 	default:
-		p.Counters.CountBulk(index, logged.Rows)
+		p.Counters.CountBulk(index, logged.Rows, logged.ID == wire.FrameID{})
 	}
 	if f != nil && f.Waiter != nil {
 		f.Waiter()

@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -30,7 +29,7 @@ func TestABackfillWithLittleMemoryDoesNotWaitForIdleSaves(t *testing.T) {
 	}
 }
 
-func TestKnownBugABackfillOnSmallSharesOfMemoryFailsLiveWrites(t *testing.T) {
+func TestABackfillOnSmallSharesOfMemoryLeavesRoomForLiveWrites(t *testing.T) {
 	t.Parallel()
 	const writes = 200
 	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 4, Memory: 256 << 10})
@@ -55,6 +54,6 @@ func TestKnownBugABackfillOnSmallSharesOfMemoryFailsLiveWrites(t *testing.T) {
 	must.Succeed(t, writeFrom(0))
 	w.operator.applyFeatures(w.operator.edited(func(f *feature.Feature) { f.By = slices.Repeat(f.By, 2) }))
 	w.mustAwait("the backfill", func() bool { return w.newestMap().Features.Backfilling })
-	knownbug.Shows(t, "a backfill on small shares of memory fails live writes", writeFrom(writes))
+	must.Succeed(t, writeFrom(writes))
 	w.operator.awaitRollout()
 }

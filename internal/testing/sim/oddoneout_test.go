@@ -119,7 +119,7 @@ func (m *machine) falsifyResidents(t *testing.T) {
 		invented = event.AppendRow(invented, row.Flags, row.Families, encoded)
 		return nil
 	})))
-	inspector.Counters.CountBulk(inspector.Applied, invented) // the recompute takes them out of the runs, and only those
+	inspector.Counters.CountBulk(inspector.Applied, invented, true) // the recompute takes them out of the runs, and only those
 }
 
 func TestAComparisonHasWrongResidentRecordsLoadedAgain(t *testing.T) {
