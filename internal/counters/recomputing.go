@@ -138,7 +138,9 @@ func (s *Store) mergeWaitingIfDue() {
 		return
 	}
 	r.merging = append(r.merging, some)
-	s.merger.merge(host.Pressing, some, s.scan(host.Stream), func() {
+	scan := s.scan(host.Stream)
+	scan.Pace = s.jobs.pace(host.Pressing)
+	s.merger.merge(host.Pressing, some, scan, func() {
 		r.merging = slices.DeleteFunc(r.merging, func(other runs.Set) bool { return other[0] == some[0] })
 		s.schedule()
 	})

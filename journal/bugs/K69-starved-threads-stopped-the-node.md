@@ -28,6 +28,7 @@ Raising a starved thread's priority needs privilege, and a goroutine can't leave
 
 **Cost.** Where cores are shared, requests wait more often for background work. Three nodes and a generator on four cores, at 8,000 events a second, had a p99 of 17, 17 and 25 ms before, and 27, 29 and 64 after.
 The median was 2.3 to 2.7 ms, and is 2.3 to 3.7. Nodes with cores of their own weren't measured.
+With many shards the jobs then starved the loop, so [they now rest while it is late](s3-load-2-backfill-with-many-shards.md).
 
 **What is left.** While deliveries take all the CPU, the slowest replica of a shard can be over 0.5 s behind, and its node is then not ready.
 A feature that stayed `correcting` for 137 s waited for the recompute, which was one of the starved jobs. I didn't reproduce that.

@@ -1,31 +1,46 @@
-# With many shards on few cores, a backfill leaves live events `unknown`
+# With many shards on few cores, a backfill left live events `unknown`
 
-**Open.** It is a regression since fcd9a36. No count was seen to be wrong.
+**Found** by a tester, on real processes. It was a regression since fcd9a36. No count was seen to be wrong. **Fixed.**
 
-**Found by** a tester of this round, on real processes. The figures are the tester's.
+**How it showed.** Three nodes with `--memory 512MiB --cores 2` share three cores, and have 20 shards, as an upgraded cluster does. They hold 150,000 imported events.
+While `features apply` adds two features, 30 events a second come with the default timeout. About a quarter were `unknown`, with `stale` values (`no_majority`), though nothing had failed.
+With 192 MiB, 100,000 events and three callers that each wait for their reply, the flag was `overloaded` instead. Those were two bugs.
 
-**How it shows.** Three nodes with `--memory 512MiB --cores 2` share three cores, and have 20 shards, as an upgraded cluster does. They hold 150,000 imported events under the reference features.
-While `features apply` adds two features, 30 events a second come with the default timeout. About a fifth are `unknown`, with values that are `stale` (`no_majority`), though nothing has failed.
+## `no_majority`: background jobs starved the loop
 
-| build and scene | live events not stored | median reply | apply |
-| --- | --- | --- | --- |
-| as above | 136 of 721, and 113 of 731 | 0.5 s | not done in 30 s, nor in about 60 s in two other runs |
-| fcd9a36 | 0 of 417 | 22 ms | 15 s |
-| 8 shards | 23 of 416 | 182 ms | 16 s |
-| one shard | 0 of 240 | 44 ms | 9 s |
-| `--memory 2GiB` | 0 of 177 | 4 ms | 6 s |
-| the same, 22 s after the import | 0 of 217 | 17 ms | 8 s |
-| six cores | 0 of 267 | 102 ms | 10 s |
+**Cause.** [K69](K69-starved-threads-stopped-the-node.md) took the nice values away. A yield leaves one job a third of a core, but 20 replicas keep all of a node's nine background threads busy.
+The loop had about 15% of a core, and spent 16 s of 18 in rounds of over 20 ms, the longest of 619 ms. Replicas fell half a second behind, and declined requests.
+With only the nice values put back, all 600 events were stored. Look-ups of ids took 0 to 30 ms to run, and then waited up to 300 ms for the loop.
 
-With 192 MiB, 100,000 events and three callers that each wait for their reply, the flag was `overloaded` instead: 22 of 688 and 52 of 701 got 503, against 0 of 1,321 on fcd9a36.
-So [the earlier bug](s3-clients-3-backfill-fills-small-node.md) remains for small shares of memory. The changes made for it didn't cause this one: a build from before them failed 162 of 731.
+**Fix.** Once a round is late and a job's yield has let another thread run, Stream and Batch jobs sleep after each step until the round ends. A sleeping thread holds up no collection.
+Pressing jobs don't sleep. A fold's search for older copies, which was a quarter of the profile and never yielded, now goes in steps too.
 
-**Cause, not established.** The cores are full, and half of a profile is in `counters.jobs`: folds that judge copies, and `lookUpIDs`. A replica's share is about 11 MiB, so its stream steps often.
-The bounds on look-ups (`mostLookups`, urgent jobs) and on queued bulk are each replica's, so a node has 20 times as much ahead of its requests. Nothing paces a backfill by the node's cores or latency, as an import is paced.
-`no_majority` suggests that beats or notices are held up for over 750 ms.
+**What failed.** One thread for Batch jobs, in place of five, left 25 of 600 `unknown`. Resting only after the job's own yield had lost the core left 13 of 1,166 in one of four runs.
+Resting whenever the loop is late did as well as the fix, but would slow the jobs of a node that has cores to spare.
 
-**What was tried.** No fix, for lack of time. More memory or more cores avoided it in the runs above.
+## `overloaded`: rows in bulk took the room of writes
 
-**Test.** `sim.KnownBugABackfillOnSmallSharesOfMemoryFailsLiveWrites` has four shards on nodes of 256 KiB. Every live write is stored before the backfill, and some are `unknown` or `refused` during it.
-In trials of that scene, 29 of 300 failed during a backfill, and none of 300 without one. With 8,000 events, 6 failed on nodes of 1 MiB, and none on nodes of 16 MB. One shard on 256 KiB failed 50, nearly all `refused`.
-So in the simulator, little memory is enough. The test starves no cores, and we haven't shown that its cause is that of the real `no_majority`: check a fix on real processes too.
+**Cause.** A leader admits rows in bulk up to 1/12 of its memory, but it hears of a follower's backlog only by beats, and a small replica's offers are large for it.
+So those rows reached 1/8, which was both where a replica stops applying them and where it declines writes.
+
+**Fix.** Against writes, offered rows count only up to their 1/12. A caller's write that only the log brings counts in full, so replicas shed an overload as before.
+
+## Measured
+
+Other work ran on the same machine, so times varied by half from run to run.
+
+| scene | build | live events not stored | median reply | apply |
+| --- | --- | --- | --- | --- |
+| 512 MiB | fcd9a36 | 0 of 422 and 338 | 22 and 34 ms | 14 and 11 s |
+| | before | 227 of 900 | 547 ms | not done in 30 s |
+| | after | 0 of 655, 471 and 508 | 22 to 45 ms | 16 to 22 s |
+| 192 MiB | before | 135 of 12,497 | 4 ms | 33 s |
+| | after | 0 of 4,084 and 2,438 | 11 and 19 ms | 29 and 28 s |
+
+**Cost.** On crowded cores a job may get only a twentieth of a core. A replica's backlog may take 1/24 more of its memory. In the first scene the p99 is 420 to 580 ms, against about 300 on fcd9a36.
+Under plain overload of four shards on two cores, 5,900 to 10,700 events a second were stored, against 5,100 to 6,300 before, in three runs each.
+On three cores, with a generator that fell a second behind, it was 3,600 and 11,500, against 11,100 and 10,700. Nodes with cores of their own weren't measured.
+
+**Tests.** These fail without their part of the fix: `realhost.JobsRestWhileTheLoopIsLateOnTheirCore`, `counters.AFoldTakesStepsThroughOlderCopies`, `counters.AStreamThatIsLateDoesNotGiveWay`,
+`counters.AMergeForAStarvedRecomputeDoesNotGiveWay`, `counters.OfferedRowsLeaveAThirdOfTheBacklogToWrites` and `sim.ABackfillOnSmallSharesOfMemoryLeavesRoomForLiveWrites`.
+The last was the test of the known bug. The simulator starves no cores, so it showed only the second cause.

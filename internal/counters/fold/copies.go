@@ -11,8 +11,13 @@ import (
 	"example.com/velocity/internal/platform/prefetch"
 )
 
-// copiesTogether bounds the histories and the older copies that are in memory at once, but for those of one id.
-const copiesTogether = 1 << 11
+const (
+	// copiesTogether bounds the histories and the older copies that are in memory at once, but for those of one id.
+	copiesTogether = 1 << 11
+	// Resolving idsPerStep takes about 100 µs, and so does searching bytesPerStep of the log for their copies.
+	idsPerStep   = 32
+	bytesPerStep = 16 << 10
+)
 
 // copies are the rows whose ids have other copies. Sorting the ids finds them, and only they go through an id index.
 type copies struct {
@@ -117,20 +122,42 @@ func (f *Fold) judge(places []copyPlace) error {
 // resolve judges the rows whose ids are in the earlier runs.
 func (f *Fold) resolve(index *ids.Index) error {
 	wanted, extremes := index.Wanted(), balance{}
-	older, err := f.earlier.Copies(f.Log, SoughtBy(wanted))
+	older, err := f.earlier.Copies(pacedLog{f.Log, f.Pace}, SoughtBy(wanted))
 	if err != nil {
 		return err
 	}
-	for _, l := range wanted {
+	for i, l := range wanted {
 		index.Resolve(l, older[l.ID], func(v *ids.Verdict) {
 			f.addChanges(v.Changes)
 			extremes.note(v.Changes, f.Horizon)
 		})
 		f.noteDisplaced(extremes)
 		index.End(l.ID)
+		if (i+1)%idsPerStep == 0 {
+			if err := f.Pace(); err != nil {
+				return err
+			}
+		}
 	}
 	index.EndAll()
 	return nil
+}
+
+// A pacedLog is read in steps.
+type pacedLog struct {
+	runs.Log
+	pace func() error
+}
+
+func (l pacedLog) Read(indexes []uint64, visit func(index uint64, rows []byte) error) error {
+	unpaced := 0
+	return l.Log.Read(indexes, func(index uint64, rows []byte) error {
+		err := visit(index, rows)
+		if unpaced += len(rows); err == nil && unpaced >= bytesPerStep {
+			unpaced, err = 0, l.pace()
+		}
+		return err
+	})
 }
 
 // SoughtBy returns what some look-ups ask for.

@@ -28,7 +28,7 @@ type Host interface {
 	After(d time.Duration, f func())
 	// Go calls f, which may block on the disk.
 	Go(p Priority, f func())
-	// Pace is called by a Stream or Batch job between steps of about 100 µs, with no lock held. It may pause the job.
+	// Pace is called by a job between steps of about 100 µs, with no lock held. It may pause the job, and a Pressing one only for its equals.
 	// An Urgent job is never paused; its call only marks where the simulator may let other things happen.
 	Pace(p Priority)
 	// Busy reports whether the process has lately left its cores little spare time, so that work which can wait should.

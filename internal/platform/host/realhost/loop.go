@@ -33,6 +33,7 @@ type Loop struct {
 
 	posted, tasks, lastTasks inbox
 	asleep                   atomic.Bool
+	round                    round
 
 	tenancy  tenancy
 	vigil    thread.Vigil
@@ -83,6 +84,7 @@ func (l *Loop) run() {
 	for !l.stopped {
 		l.await()
 		began := l.Now()
+		l.round.begin(began)
 		l.serveReady()
 		l.posted.drain(l.timers.take)
 		now := l.Now()
@@ -91,6 +93,7 @@ func (l *Loop) run() {
 		l.turnEnds = 2*l.Now() - began
 		l.tasks.drain(runTask)
 		l.lastTasks.drain(runTask)
+		l.round.end()
 	}
 }
 

@@ -1,6 +1,7 @@
 package realhost
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,10 +24,8 @@ func compute(d time.Duration) {
 	}
 }
 
-// Both sides count only the CPU time that they get, so other load slows them alike.
-func TestABatchJobGetsOnBesideABusyThread(t *testing.T) {
-	const rivalry, step = 500 * time.Millisecond, 100 * time.Microsecond
-	var allowed, one unix.CPUSet
+// cores returns those that the test may use, and one of them.
+func cores(t *testing.T) (allowed, one unix.CPUSet) {
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		t.Fatal(err)
 	}
@@ -35,21 +34,57 @@ func TestABatchJobGetsOnBesideABusyThread(t *testing.T) {
 			one.Set(cpu)
 		}
 	}
-	l := startLoop(t, 1)
-	var steps atomic.Int64
-	var over atomic.Bool
-	defer over.Store(true)
-	began := make(chan error)
-	l.Go(host.Batch, func() {
-		began <- unix.SchedSetaffinity(0, &one)
-		for ; !over.Load(); steps.Add(1) {
-			compute(step)
-			l.Pace(host.Batch)
+	return allowed, one
+}
+
+const step = 100 * time.Microsecond
+
+// keepBusy runs jobs on a core until the test ends, and counts their steps.
+func keepBusy(t *testing.T, l *Loop, core unix.CPUSet, jobs ...host.Priority) *atomic.Int64 {
+	steps, began := new(atomic.Int64), make(chan error)
+	for _, p := range jobs {
+		l.Go(p, func() {
+			began <- unix.SchedSetaffinity(0, &core)
+			for ; t.Context().Err() == nil; steps.Add(1) {
+				compute(step)
+				l.Pace(p)
+			}
+		})
+		if err := <-began; err != nil {
+			t.Fatal(err)
+		}
+	}
+	return steps
+}
+
+// Other load can only lower the jobs' rate.
+func TestJobsRestWhileTheLoopIsLateOnTheirCore(t *testing.T) {
+	allowed, one := cores(t)
+	l, done := startLoop(t, 1), make(chan struct{})
+	jobs := []host.Priority{host.Stream, host.Stream, host.Batch, host.Batch}
+	steps := keepBusy(t, l, one, jobs...)
+	l.After(0, func() {
+		defer close(done)
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		_ = unix.SchedSetaffinity(0, &one) // as it just was for the jobs
+		defer func() { _ = unix.SchedSetaffinity(0, &allowed) }()
+		compute(50 * time.Millisecond)
+		began := l.Now()
+		steps.Store(0)
+		compute(200 * time.Millisecond)
+		if got, took := int(steps.Load()), l.Now()-began; got > len(jobs)*int(took/jobRest+2) {
+			t.Errorf("%d jobs took %d steps in %v of a late round", len(jobs), got, took)
 		}
 	})
-	if err := <-began; err != nil {
-		t.Fatal(err)
-	}
+	<-done
+}
+
+// Both sides count only the CPU time that they get, so other load slows them alike.
+func TestABatchJobGetsOnBesideABusyThread(t *testing.T) {
+	const rivalry = 500 * time.Millisecond
+	_, one := cores(t)
+	steps := keepBusy(t, startLoop(t, 1), one, host.Batch)
 	<-thread.Start("rival", thread.Ordinary, func() {
 		_ = unix.SchedSetaffinity(0, &one) // as it just was for the job
 		steps.Store(0)

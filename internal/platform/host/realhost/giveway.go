@@ -1,0 +1,48 @@
+package realhost
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/platform/host"
+)
+
+const (
+	// lateAfter is longer than the rounds of a loop that keeps up.
+	lateAfter = 2 * time.Millisecond
+	// A yield that takes lostCore has let another thread run.
+	lostCore = 50 * time.Microsecond
+	// jobRest after each step leaves a job about a twentieth of a core.
+	jobRest = 2 * time.Millisecond
+)
+
+// A round tells jobs how the loop is getting on.
+type round struct {
+	began   atomic.Int64 // zero between rounds
+	crowded atomic.Int64 // when the last one began in which a job found its core wanted
+}
+
+func (r *round) begin(now time.Duration) { r.began.Store(int64(now)) }
+func (r *round) end()                    { r.began.Store(0) }
+
+// starved reports that the round is late on crowded cores. It takes the start and the end of a job's yield.
+func (r *round) starved(yielded, now time.Duration) bool {
+	began := r.began.Load()
+	if began == 0 || now-time.Duration(began) < lateAfter {
+		return false
+	}
+	if now-yielded > lostCore {
+		r.crowded.Store(began)
+	}
+	return r.crowded.Load() == began
+}
+
+// Pace implements host.Host. Yielding alone would leave the loop one of many like shares of crowded cores, so Stream and Batch jobs
+// also rest while it is starved. Unlike a niced thread, one that rests holds up no collection of garbage.
+func (l *Loop) Pace(p host.Priority) {
+	yielded := l.Now()
+	l.Host.Pace(p)
+	if (p == host.Stream || p == host.Batch) && l.round.starved(yielded, l.Now()) {
+		time.Sleep(jobRest)
+	}
+}
