@@ -1,6 +1,6 @@
 # With many shards on few cores, a backfill left live events `unknown`
 
-**Found** by a tester, on real processes. It was a regression since fcd9a36. No count was seen to be wrong. **Fixed.**
+**Found** by a tester, on real processes. It was a regression since fcd9a36. No count was seen to be wrong. **Fixed, but for [its first seconds](#what-is-left).**
 
 **How it showed.** Three nodes with `--memory 512MiB --cores 2` share three cores, and have 20 shards, as an upgraded cluster does. They hold 150,000 imported events.
 While `features apply` adds two features, 30 events a second come with the default timeout. About a quarter were `unknown`, with `stale` values (`no_majority`), though nothing had failed.
@@ -33,14 +33,19 @@ Other work ran on the same machine, so times varied by half from run to run.
 | --- | --- | --- | --- | --- |
 | 512 MiB | fcd9a36 | 0 of 422 and 338 | 22 and 34 ms | 14 and 11 s |
 | | before | 227 of 900 | 547 ms | not done in 30 s |
-| | after | 0 of 655, 471 and 508 | 22 to 45 ms | 16 to 22 s |
+| | after | 0 of 655, 471, 508 and 671; 20 of 920; 15 of 728 | 22 to 63 ms | 16 to 31 s |
 | 192 MiB | before | 135 of 12,497 | 4 ms | 33 s |
-| | after | 0 of 4,084 and 2,438 | 11 and 19 ms | 29 and 28 s |
+| | after | 0 of 4,084, 2,438 and 10,650 | 6 to 19 ms | 28 to 43 s |
 
-**Cost.** On crowded cores a job may get only a twentieth of a core. A replica's backlog may take 1/24 more of its memory. In the first scene the p99 is 420 to 580 ms, against about 300 on fcd9a36.
+**Cost.** On crowded cores a job may get only a twentieth of a core. A replica's backlog may take 1/24 more of its memory.
 Under plain overload of four shards on two cores, 5,900 to 10,700 events a second were stored, against 5,100 to 6,300 before, in three runs each.
 On three cores, with a generator that fell a second behind, it was 3,600 and 11,500, against 11,100 and 10,700. Nodes with cores of their own weren't measured.
 
 **Tests.** These fail without their part of the fix: `realhost.JobsRestWhileTheLoopIsLateOnTheirCore`, `counters.AFoldTakesStepsThroughOlderCopies`, `counters.AStreamThatIsLateDoesNotGiveWay`,
 `counters.AMergeForAStarvedRecomputeDoesNotGiveWay`, `counters.OfferedRowsLeaveAThirdOfTheBacklogToWrites` and `sim.ABackfillOnSmallSharesOfMemoryLeavesRoomForLiveWrites`.
 The last was the test of the known bug. The simulator starves no cores, so it showed only the second cause.
+
+## What is left
+
+The failures after the fix all came in the third and fourth second, when every shard takes its first rows at once. Two of four further runs of 6 s left 3 of 180 `unknown`, and two of fcd9a36 left none.
+The loops' rounds then last 150 to 390 ms, and a request needs several. The likely cause is that the bound on rows in bulk is each replica's, so a node takes 20 times as much at once. That isn't established.
