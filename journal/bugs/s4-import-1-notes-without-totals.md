@@ -17,7 +17,7 @@
 **Fix.** Only totals that add up show anything, and the rule about 61 s is gone.
 
 - A backup without totals is a partial restore of rows that may be any backup's. As after any other, `--complete` must name it. A file without a note beside it is refused.
-- An export is the cluster's own only if the survey finds that all totals add up, checksums included. That is settled once, before any row is stored, where it was checked in three places.
+- An export is the cluster's own only if the survey finds that all totals add up, checksums included. That is settled before any row is stored.
   So a pipe that begins with an own note is read ahead, and an own note that comes later in a pipe counts as another's.
 
 **What can't be fixed.** Both releases write the same rows, with one note on the first, and nothing about the others. Take a cluster with the events `a` and `b`, and one with only `a`.

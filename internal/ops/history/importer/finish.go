@@ -46,6 +46,9 @@ func (r *run) noteGapsSoFar(ended context.Context, book *ledger, told *announcer
 // After a refusal there is nothing to resume.
 func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	refusal = r.settleBlankFiles(book)
+	if all := book.Tallies.sum(); book.Origin == thisCluster && all.Read.Rows > all.Written.Rows { // some that the survey didn't see
+		book.Origin = anotherCluster
+	}
 	completes := r.Complete && book.Totals.Problems() == 0
 	switch flaw := book.Tallies.flaw(); {
 	case completes && book.Totals.Loaded == 0:

@@ -50,8 +50,9 @@ func (p *provenance) add(more provenance) {
 func (r *run) provenanceOf(batch source.Batch, rows []source.Row, counts bool) (found provenance, count tally) {
 	reader, ours := newRowReader(r), r.Hasher.Fingerprint()
 	reader.begin(batch)
+	inFolder := slices.ContainsFunc(batch.Folders, func(f source.Folder) bool { return f.Role == source.Hashed })
 	for i := range rows {
-		if !mentions(&rows[i], "as_of") && (!counts || !mentions(&rows[i], ours)) {
+		if wanted := mentions(&rows[i], "as_of") || counts && (inFolder || mentions(&rows[i], ours)); !wanted {
 			continue
 		}
 		parsed, from, _ := reader.read(&rows[i])

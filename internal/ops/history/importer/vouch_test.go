@@ -7,8 +7,10 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,6 +82,46 @@ func TestOtherRowsAreNoticedInAPipeOrInPlaceOfOwnOnes(t *testing.T) {
 		if must.Get(Run(t.Context(), o)); complete(t, c) == nil || !waits(t, c) {
 			t.Errorf("piped: %v; the hour waits: %v", piped, waits(t, c))
 		}
+	}
+}
+
+func TestAnOwnExportHidesNoRowsWhoseFingerprintIsInTheirFolder(t *testing.T) {
+	t.Parallel()
+	c := startWithRows(t, 3)
+	before, own := c.Map.Features, exported(t, c, export.Options{})
+	part := filepath.Join(t.TempDir(), "hashed="+c.Map.Fingerprint, "part.csv")
+	must.Succeed(t, os.Mkdir(filepath.Dir(part), 0o700))
+	must.Succeed(t, os.WriteFile(part, []byte("id,type,time\nother,auth,"+stamp+"\n"), 0o600))
+	c.Fault = func(cluster.NodeID) error {
+		if !waits(t, c) {
+			t.Error("a chunk came before the gap")
+		}
+		return nil
+	}
+	for _, place := range []int{0, 1} {
+		c.EditMap(func(m *cluster.Map) { m.Features = before })
+		o := optionsFor(t, c, own)
+		o.Files = slices.Insert(o.Files, place, part)
+		if report := must.Get(Run(t.Context(), o)); report.Loaded != 4 || !waits(t, c) {
+			t.Errorf("got %+v, and the hour waits: %v", report, waits(t, c))
+		}
+	}
+}
+
+func TestRowsThatAreAddedToAnOwnExportAfterTheSurveyMakeItARestore(t *testing.T) {
+	t.Parallel()
+	c := startWithRows(t, 3)
+	own := exportedLines(t, c)
+	o := optionsFor(t, c, strings.Join(own, ""))
+	var grow sync.Once
+	o.Client.Call = func(ctx context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
+		if strings.Contains(path, "log-end") { // this is asked between the survey and the loading
+			grow.Do(func() { _ = os.WriteFile(o.Files[0], []byte(strings.Join(own, "")+own[1]), 0o600) })
+		}
+		return c.Client.Call(ctx, addr, method, path, body)
+	}
+	if report := must.Get(Run(t.Context(), o)); report.Loaded != 4 || !waits(t, c) {
+		t.Errorf("got %+v, and the hour waits: %v", report, waits(t, c))
 	}
 }
 
