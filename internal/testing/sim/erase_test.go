@@ -16,7 +16,6 @@ import (
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/must"
 )
 
 // exchange sends an event, or a read if it has no id, that the ledger doesn't know of.
@@ -427,15 +426,8 @@ func TestOneShardTellsOfAReplayButNotOfANewEventWhileTheOtherIsDown(t *testing.T
 	x.erase()
 	x.awaitOffDisk()
 	layout := w.newestMap()
-	b, head := x.payment(x.card, 1)
-	var e event.Event
-	must.Succeed(t, e.Decode(b.Append(nil, w.hasher, head)))
-	parts := layout.Split(nil, &e)
-	if len(parts) != 2 {
-		t.Fatal("the card and the device are on one shard")
-	}
 	w.gentle = false
-	for _, id := range layout.Shard(parts[0].Shard).Seats[:2] {
+	for _, id := range x.homeSeats(t)[:2] {
 		w.machines[id-1].kill()
 	}
 	w.Run(2 * time.Second)
