@@ -70,6 +70,7 @@ func (ex *examiner) heal() {
 	ex.gentle = false
 	for attempt := 0; ex.awaitHealth("after the faults") && ex.operator.awaitRollout() && ex.awaitQuiet(); attempt++ {
 		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.
+		ex.await(ex.swept) // a replica that was rebuilt for one refuses audits until it has swept
 		if problem := ex.audit(); problem == nil {
 			ex.gentle = true
 			ex.reader = newCaller(ex.world) // the first was kept from hearing of maps
@@ -81,6 +82,13 @@ func (ex *examiner) heal() {
 			return
 		}
 	}
+}
+
+// swept reports that no replica has a tombstone to sweep for.
+func (w *world) swept() bool {
+	return w.everyMachine(func(m *machine) bool {
+		return !slices.ContainsFunc(m.node.Status().Shards, func(s replica.Status) bool { return s.Erasures.Swept < s.Erasures.Logged })
+	})
 }
 
 // awaitQuiet waits until nothing is pending or owed to another shard, and each shard's replicas have applied the same.
