@@ -12,18 +12,24 @@ import (
 // leave over. Priorities alone don't protect them: an import at full speed fills every core's queue, and the disk's.
 
 const (
-	leastImportRate = 2 << 20 // bytes a second, which is about 13,000 events
+	firstImportRate = 2 << 20 // bytes a second, which is about 13,000 events
+	leastImportRate = firstImportRate / 8
 	reviewEvery     = 500 * time.Millisecond
 	speedUp         = 1.25
 	slowDown        = 0.7
 	// mostSlowed is how many times longer than before the import a request may take on average.
 	mostSlowed = 2
+	// Only overload, or requests that take this long on average, hold an import below its first rate, so that it ends beside steady traffic.
+	harmfulWait = 10 * time.Millisecond
+	// Whatever requests take, the queue leaves within this time, or its chunks would time out and be sent again.
+	longestQueue = 40 * time.Second
 )
 
 // An importPace queues offers.
 type importPace struct {
 	loop       host.Loop
 	rest, home []pacedOffer // what has been begun goes first
+	queued     int          // their bytes
 	running    bool
 	rate       importRate
 }
@@ -37,21 +43,26 @@ type pacedOffer struct {
 type importRate struct {
 	bytesPerSecond float64 // zero for no limit
 	reviewedAt     time.Duration
-	calls          uint64 // the node's totals at that time
-	waited         time.Duration
+	totals         Traffic       // the node's, at that time
 	usualWait      time.Duration // zero if unknown
 	importing      bool          // an offer has gone out since
 }
 
-// review takes the node's totals. The rate rises only while it is what holds offers back.
-func (r *importRate) review(t *Traffic, busy, holdingBack bool) {
-	calls, waited, importing := t.Latencies.Calls()-r.calls, t.Waited-r.waited, r.importing
-	r.calls, r.waited, r.importing = r.calls+calls, t.Waited, false
-	if calls == 0 {
+// review takes the node's totals. The rate rises past the first only while it is what holds offers back.
+func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
+	calls, waited, importing := t.Latencies.Calls()-r.totals.Latencies.Calls(), t.Waited-r.totals.Waited, r.importing
+	declined, overloaded := t.declined > r.totals.declined, t.overloaded > r.totals.overloaded
+	if r.totals, r.importing = *t, false; calls == 0 && !declined {
 		r.bytesPerSecond = 0
 		return
 	}
-	switch wait := waited / time.Duration(calls); {
+	wait, least := waited/time.Duration(max(calls, 1)), cmp.Or(r.bytesPerSecond*speedUp, firstImportRate)
+	harmed := (importing || holdingBack) && (overloaded || wait > max(harmfulWait, mostSlowed*r.usualWait))
+	switch {
+	case harmed:
+		r.bytesPerSecond, least = r.bytesPerSecond*slowDown, leastImportRate
+	case calls == 0: // it is catching up, and can't tell how the others fare
+		r.bytesPerSecond *= slowDown
 	case !importing:
 		// It falls at once and rises slowly, so that a bad moment doesn't become the standard.
 		r.usualWait = min(wait, cmp.Or(r.usualWait+r.usualWait/16, wait))
@@ -61,7 +72,8 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool) {
 	case holdingBack:
 		r.bytesPerSecond *= speedUp
 	}
-	r.bytesPerSecond = max(r.bytesPerSecond, leastImportRate)
+	least = max(least, float64(queued)/longestQueue.Seconds())
+	r.bytesPerSecond = max(r.bytesPerSecond, min(least, firstImportRate))
 }
 
 // spend returns how long to wait after an offer.
@@ -76,7 +88,7 @@ func (r *importRate) spend(bytes int) time.Duration {
 func (p *importPace) tick(traffic *Traffic, busy bool) {
 	if now := p.loop.Now(); now-p.rate.reviewedAt >= reviewEvery {
 		p.rate.reviewedAt = now
-		p.rate.review(traffic, busy, p.running)
+		p.rate.review(traffic, busy, p.running, p.queued)
 	}
 }
 
@@ -86,7 +98,7 @@ func (p *importPace) add(offer delivery.Offer, send func()) {
 	if offer.Kind == delivery.ImportRest {
 		queue = &p.rest
 	}
-	*queue = append(*queue, pacedOffer{len(offer.Rows), send})
+	*queue, p.queued = append(*queue, pacedOffer{len(offer.Rows), send}), p.queued+len(offer.Rows)
 	if !p.running {
 		p.running = true
 		p.loop.After(0, p.sendNext)
@@ -102,7 +114,7 @@ func (p *importPace) sendNext() {
 		return
 	}
 	next := (*queue)[0]
-	(*queue)[0], *queue = pacedOffer{}, (*queue)[1:]
+	(*queue)[0], *queue, p.queued = pacedOffer{}, (*queue)[1:], p.queued-next.bytes
 	p.loop.After(p.rate.spend(next.bytes), p.sendNext)
 	next.send()
 }

@@ -3,6 +3,8 @@ package node
 import (
 	"testing"
 	"time"
+
+	"example.com/velocity/internal/transport/wire"
 )
 
 func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
@@ -13,7 +15,7 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 		what            string
 		wait            time.Duration // zero for no requests
 		importing, busy bool
-		want            float64 // times the least rate
+		want            float64 // times the first rate
 	}{
 		{"a slow start", time.Second, false, false, 1},
 		{"requests alone", time.Millisecond, false, false, 1},
@@ -31,9 +33,39 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 			traffic.Latencies[0] += calls
 			traffic.Waited += calls * step.wait
 		}
-		r.review(&traffic, step.busy, step.importing)
-		if int(r.bytesPerSecond) != int(step.want*leastImportRate) {
-			t.Errorf("%s: %.2f times the least rate, want %.2f", step.what, r.bytesPerSecond/leastImportRate, step.want)
+		r.review(&traffic, step.busy, step.importing, 0)
+		if int(r.bytesPerSecond) != int(step.want*firstImportRate) {
+			t.Errorf("%s: %.2f times the first rate, want %.2f", step.what, r.bytesPerSecond/firstImportRate, step.want)
+		}
+	}
+}
+
+func TestAnImportGivesWayToRequestsThatItHarms(t *testing.T) {
+	var r importRate
+	var traffic Traffic
+	quick := func() { traffic.noteAnswered(100, time.Millisecond) }
+	slow := func() { traffic.noteAnswered(100, 100*time.Millisecond) }
+	quick()
+	r.review(&traffic, false, false, 0)
+	for _, step := range []struct {
+		what     string
+		requests func()
+		queued   int
+		want     float64
+	}{
+		{"slow requests", slow, 0, leastImportRate},
+		{"quick ones", quick, 0, firstImportRate},
+		{"overload", func() { quick(); traffic.noteRefusal(wire.Overloaded) }, 0, leastImportRate},
+		{"a long queue", slow, firstImportRate / 2 * int(longestQueue.Seconds()), firstImportRate / 2},
+		{"a node that is catching up", func() { traffic.noteRefusal(wire.NotServing) }, 0, firstImportRate},
+	} {
+		for range 20 {
+			r.spend(1)
+			step.requests()
+			r.review(&traffic, true, true, step.queued)
+		}
+		if r.bytesPerSecond != step.want {
+			t.Errorf("after %s, the rate is %.0f, and not %.0f", step.what, r.bytesPerSecond, step.want)
 		}
 	}
 }

@@ -106,6 +106,9 @@ func check(q *serve.Request) (homes int, _ error) {
 type caller struct{ *Session }
 
 func (c caller) Reply(r *wire.Reply) {
+	if r.Refusal != wire.NotRefused {
+		c.node.traffic.noteRefusal(r.Refusal)
+	}
 	if !c.ended {
 		c.reply = r.Append(c.reply[:0])
 		c.send(c.reply)

@@ -58,6 +58,8 @@ type Traffic struct {
 	Waited     time.Duration `json:"waited_ns"` // by all calls together
 	// LateCalls were read over lateAfter after they were made, by their caller's clock. Overload shows here first.
 	LateCalls uint64 `json:"late_calls"`
+
+	declined, overloaded uint64 // frames, and those of them that there was no room for
 }
 
 const lateAfter = 500 * time.Millisecond
@@ -68,6 +70,12 @@ func (t *Traffic) note(q *serve.Request, homes int) {
 	}
 	if q.Kind == wire.Write && q.Flags&wire.Again == 0 {
 		t.HomeEvents += uint64(homes)
+	}
+}
+
+func (t *Traffic) noteRefusal(why wire.Refusal) {
+	if t.declined++; why == wire.Overloaded {
+		t.overloaded++
 	}
 }
 
