@@ -56,16 +56,34 @@ func (s *server) rejoin(ctx context.Context, stored *cluster.Map) (*cluster.Map,
 	return newest, nil
 }
 
+// askToJoin asks the control shard even if the member's map has this node, since it may have been removed just now.
 func (s *server) askToJoin(ctx context.Context, addr string) (*cluster.Map, error) {
-	if m, err := s.mapWithSelf(ctx, addr); !errors.Is(err, errNotInMap) {
-		return m, err // a member that lost its folder needs no new map, and so no control majority
+	listed, err := s.mapWithSelf(ctx, addr)
+	if err != nil && !errors.Is(err, errNotInMap) {
+		return nil, err
+	}
+	joined, err := s.sendJoin(ctx, addr, listed != nil)
+	if err != nil && listed != nil && !errors.Is(err, control.ErrRefused) {
+		return listed, nil // a member that lost its folder may be needed for a control majority
+	} else if err != nil {
+		return nil, err
+	}
+	m, err := s.mapWithSelf(ctx, addr) // the reply has the addresses that the node uses, and only a welcome has the map's own
+	if self := joined.NodeNamed(s.Name); err == nil && (self == nil || m.Node(self.ID) == nil) {
+		return nil, fmt.Errorf("%s: %w", addr, errNotInMap)
+	}
+	return m, err
+}
+
+func (s *server) sendJoin(ctx context.Context, addr string, isListed bool) (*cluster.Map, error) {
+	if isListed {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, introduceTimeout)
+		defer cancel()
 	}
 	client, self := admin.NewClient(addr, s.peerTLS, s.JoinToken), s.Map.NodeNamed(s.Name)
 	defer client.Close()
-	if _, err := client.ChangeNode(ctx, admin.NodeChange{Action: admin.Join, Name: self.Name, Addr: self.Addr, Zone: self.Zone}); err != nil {
-		return nil, err
-	}
-	return s.mapWithSelf(ctx, addr) // the reply has the addresses that the node uses, and only a welcome has the map's own
+	return client.ChangeNode(ctx, admin.NodeChange{Action: admin.Join, Name: self.Name, Addr: self.Addr, Zone: self.Zone})
 }
 
 // mapWithSelf returns a member's map if that has this node.
@@ -75,10 +93,12 @@ func (s *server) mapWithSelf(ctx context.Context, addr string) (*cluster.Map, er
 		return nil, err
 	}
 	self := s.Map.NodeNamed(s.Name)
-	if next, err := control.Join(m, self.Name, self.Addr, self.Zone); next == nil {
-		return m, err
+	if next, err := control.Join(m, self.Name, self.Addr, self.Zone); err != nil {
+		return nil, err
+	} else if next != nil {
+		return nil, fmt.Errorf("%s: %w", addr, errNotInMap)
 	}
-	return nil, fmt.Errorf("%s: %w", addr, errNotInMap)
+	return m, nil
 }
 
 // introduce returns the map of the first node to answer, if that is of this node's cluster.

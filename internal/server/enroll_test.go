@@ -24,8 +24,8 @@ type peeked struct {
 
 func (p peeked) Read(into []byte) (int, error) { return p.buffered.Read(into) }
 
-// laggingMember returns the address of a node that confirms every change, and goes on welcoming with the same map.
-func laggingMember(t *testing.T, m *cluster.Map, changed func()) string {
+// memberWith returns the address of a node that goes on welcoming with one map. change makes its reply to a join, or nil for none.
+func memberWith(t *testing.T, m *cluster.Map, change func() *cluster.Map) string {
 	t.Helper()
 	listener := must.Get(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { _ = listener.Close() })
@@ -36,8 +36,9 @@ func laggingMember(t *testing.T, m *cluster.Map, changed func()) string {
 		if start, _ := stream.buffered.Peek(len(link.Magic)); string(start) == link.Magic {
 			_, _ = link.Accept(socket, stream, false, func(*link.Hello) (link.Welcome, error) { return link.Welcome{Map: m}, nil })
 		} else if _, err := http.ReadRequest(stream.buffered); err == nil {
-			changed()
-			_, _ = io.WriteString(stream, "HTTP/1.0 200 OK\r\n\r\n"+string(m.Encode()))
+			if changed := change(); changed != nil {
+				_, _ = io.WriteString(stream, "HTTP/1.0 200 OK\r\n\r\n"+string(changed.Encode()))
+			}
 		}
 	}
 	go func() {
@@ -48,26 +49,46 @@ func laggingMember(t *testing.T, m *cluster.Map, changed func()) string {
 	return listener.Addr().String()
 }
 
+// mapWithNew has three nodes, and unless id is zero a fourth with the name "new".
+func mapWithNew(id cluster.NodeID) *cluster.Map {
+	nodes := []cluster.Node{{ID: 1, Name: "a", Addr: "a:1"}, {ID: 2, Name: "b", Addr: "b:1"}, {ID: 3, Name: "c", Addr: "c:1"}}
+	m := must.Get(cluster.NewMap("test", "f", nodes, 3, 1, featurefile.Reference()))
+	if m.ID = "one"; id != 0 {
+		m.Nodes, m.LastNode = append(m.Nodes, cluster.Node{ID: id, Name: "new", Addr: "new:1"}), id
+	}
+	return m
+}
+
+func enrollNew(ctx context.Context, through ...string) (*cluster.Map, error) {
+	config := Config{Name: "new", Listen: "127.0.0.1:0", Join: through, Map: mapWithNew(1000)}
+	s := &server{Config: config, quiet: &quietLog{log: slog.New(slog.DiscardHandler)}}
+	return s.enroll(ctx, nil)
+}
+
 func TestAJoiningNodeLeavesAMemberWhoseMapLags(t *testing.T) {
 	t.Parallel()
-	nodes := []cluster.Node{{ID: 1, Name: "a", Addr: "a:1"}, {ID: 2, Name: "b", Addr: "b:1"}, {ID: 3, Name: "c", Addr: "c:1"}, {ID: 4, Name: "new", Addr: "new:1"}}
-	mapOf := func(nodes []cluster.Node) *cluster.Map {
-		m := must.Get(cluster.NewMap("test", "f", nodes, 3, 1, featurefile.Reference()))
-		m.ID = "one"
-		return m
-	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var changes atomic.Int32
-	lagging := laggingMember(t, mapOf(nodes[:3]), func() {
-		if changes.Add(1) > 1 {
-			cancel()
+	const id = 5
+	for name, old := range map[string]*cluster.Map{"lacks it": mapWithNew(0), "has it from before its removal": mapWithNew(id - 1)} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var changes atomic.Int32
+		lagging := memberWith(t, old, func() *cluster.Map {
+			if changes.Add(1) > 1 {
+				cancel()
+			}
+			return mapWithNew(id)
+		})
+		current := memberWith(t, mapWithNew(id), func() *cluster.Map { return mapWithNew(id) })
+		if m, err := enrollNew(ctx, lagging, current); err != nil || m.NodeNamed("new").ID != id {
+			t.Errorf("through a member that %s, joining took %d changes, and gave another id or the error %v", name, changes.Load(), err)
 		}
-	})
-	current := laggingMember(t, mapOf(nodes), func() { t.Error("a member was asked to add a node that it has") })
-	config := Config{Name: "new", Listen: "127.0.0.1:0", Join: []string{lagging, current}, Map: mapOf(nodes)}
-	s := &server{Config: config, quiet: &quietLog{log: slog.New(slog.DiscardHandler)}}
-	if m, err := s.enroll(ctx, nil); err != nil || m.NodeNamed("new") == nil || changes.Load() != 1 {
-		t.Errorf("after %d changes, joining gave %v", changes.Load(), err)
+		cancel()
+	}
+}
+
+func TestAnEmptiedMemberJoinsWithoutAControlMajority(t *testing.T) {
+	t.Parallel()
+	member := memberWith(t, mapWithNew(4), func() *cluster.Map { return nil })
+	if m, err := enrollNew(t.Context(), member); err != nil || m.NodeNamed("new").ID != 4 {
+		t.Errorf("joining gave another id, or the error %v", err)
 	}
 }
