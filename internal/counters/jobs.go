@@ -22,7 +22,8 @@ type jobs struct {
 	host    host.Loop
 	failed  func(error)
 	running int
-	broken  bool // one has failed
+	broken  bool  // one has failed
+	stalled error // of one that the runs wait for, which is any but a request's
 	closed  atomic.Bool
 
 	waiting []func() // work that found the disk full
@@ -41,6 +42,9 @@ func (j *jobs) start(p host.Priority, using runs.Set, work func() (runs.Set, err
 			case errors.Is(err, syscall.ENOSPC) && !j.closed.Load():
 				j.putOff(p, using, work, done)
 			case err != nil:
+				if p != host.Urgent {
+					j.stalled = err
+				}
 				j.fail(err)
 			case j.closed.Load():
 				made.Release()

@@ -55,13 +55,16 @@ func (r *recomputing) noteStreamed(oldest time.Duration) {
 	}
 }
 
-func (r *recomputing) abandon() {
+func (r *recomputing) failWaiters(err error) {
 	waiters := r.waiters
 	r.waiters = nil
 	for _, w := range waiters {
-		w.done(nil, ErrClosed)
+		w.done(nil, err)
 	}
-	if r.rebuild != nil {
+}
+
+func (r *recomputing) abandon() {
+	if r.failWaiters(ErrClosed); r.rebuild != nil {
 		r.rebuild.made.Release()
 		r.rebuild = nil
 	}

@@ -1,5 +1,12 @@
 package counters
 
+import (
+	"cmp"
+	"errors"
+)
+
+var errRetired = errors.New("the replica has met damage, and counts nothing until it is rebuilt")
+
 // A store that has met damage can't count for long. Its replica may still be needed to store events and to cover a peer's
 // values, which takes no counts. So a retired store stays open, takes any rows without keeping them, and gives no values.
 
@@ -16,5 +23,12 @@ func (s *Store) Retired() bool { return s.retired }
 func (s *Store) retireIfStuck() {
 	if s.jobs.broken && (s.NearlyFull() || s.crew.Unfinished() >= mostUnfinished/2) {
 		s.Retire()
+	}
+}
+
+// endVainWaits tells those who wait for a recompute that none will come. The store may stay open for as long as its replica is needed.
+func (s *Store) endVainWaits() {
+	if s.retired || s.jobs.stalled != nil {
+		s.recomputing.failWaiters(cmp.Or(s.jobs.stalled, errRetired))
 	}
 }

@@ -265,6 +265,7 @@ func (s *Store) QueuedBulk() int {
 // Tick does whatever is due. It should be called about every tenth of a second.
 func (s *Store) Tick() {
 	s.retireIfStuck()
+	s.endVainWaits()
 	now := s.Host.Now()
 	if now-s.epochAt >= epochLength {
 		s.epochAt = now

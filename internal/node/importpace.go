@@ -29,7 +29,7 @@ const (
 type importPace struct {
 	loop       host.Loop
 	rest, home []pacedOffer // what has been begun goes first
-	queued     int          // their bytes
+	queued     int          // their bytes, and those of the offers that are to follow them
 	running    bool
 	rate       importRate
 }
@@ -90,6 +90,16 @@ func (p *importPace) tick(traffic *Traffic, busy bool) {
 		p.rate.reviewedAt = now
 		p.rate.review(traffic, busy, p.running, p.queued)
 	}
+}
+
+// expect counts offers that will go ahead of the queue later, until they are withdrawn.
+func (p *importPace) expect(offers []addressedOffer) (withdraw func()) {
+	bytes := 0
+	for _, offer := range offers {
+		bytes += len(offer.Rows)
+	}
+	p.queued += bytes
+	return func() { p.queued -= bytes }
 }
 
 // add calls send in the offer's turn.

@@ -1,9 +1,15 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/platform/host/simhost"
+	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -67,5 +73,20 @@ func TestAnImportGivesWayToRequestsThatItHarms(t *testing.T) {
 		if r.bytesPerSecond != step.want {
 			t.Errorf("after %s, the rate is %.0f, and not %.0f", step.what, r.bytesPerSecond, step.want)
 		}
+	}
+}
+
+func TestAnImportsQueueCountsTheRowsThatWillGoAheadOfIt(t *testing.T) {
+	layout := must.Get(cluster.NewMap("test", "", []cluster.Node{{ID: 1}}, 1, 20, featurefile.Reference()))
+	events := [][]byte{authOnEveryKey(layout, 1)}
+	split := newImportSplit(layout, 0, delivery.ImportStep, events)
+	must.Succeed(t, split.addAll(events, nil))
+	rest, bytes := split.offers(delivery.ImportRest), 0
+	for _, offer := range slices.Concat(split.offers(delivery.ImportHome), rest) {
+		bytes += len(offer.Rows)
+	}
+	im := newImporter(&Node{config: Config{Host: simhost.New(1).NewHost()}})
+	if im.deliver(split, nil); len(rest) == 0 || im.pace.queued != bytes {
+		t.Errorf("with %d offers to follow, it counts %d bytes of %d", len(rest), im.pace.queued, bytes)
 	}
 }

@@ -12,18 +12,22 @@ import (
 	"example.com/velocity/internal/replica/delivery"
 )
 
-func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
-	const now = 1_800_000_000_000
-	layout, err := cluster.NewMap("test", "", []cluster.Node{{ID: 1}}, 1, 20, featurefile.Reference())
-	if err != nil {
-		t.Fatal(err)
-	}
+func authOnEveryKey(layout *cluster.Map, time int64) []byte {
 	hasher, b := event.NewHasher(nil), new(event.Builder)
 	for _, name := range []string{"card", "device", "ip", "email", "merchant"} {
 		field, _ := layout.Features.FieldNumber(name)
 		b.SetIdentifier(field, hasher.Identifier([]byte(name)))
 	}
 	auth, _ := layout.Features.TypeNumber("auth")
+	return b.Append(nil, hasher, event.Head{ID: "a", Type: auth, Time: time, Version: 1})
+}
+
+func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
+	const now = 1_800_000_000_000
+	layout, err := cluster.NewMap("test", "", []cluster.Node{{ID: 1}}, 1, 20, featurefile.Reference())
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, c := range []struct {
 		age, agreed int64
 		keys        int
@@ -35,7 +39,7 @@ func TestAnImportedEventGoesOnlyToTheKeysThatItCanStillAffect(t *testing.T) {
 		{15 * feature.Day, now, 1},
 		{15 * feature.Day, 0, 5},
 	} {
-		events := [][]byte{b.Append(nil, hasher, event.Head{ID: "a", Type: auth, Time: now - c.age, Version: 1})}
+		events := [][]byte{authOnEveryKey(layout, now-c.age)}
 		split := newImportSplit(layout, c.agreed, delivery.ImportStep, events)
 		if err := split.addAll(events, nil); err != nil {
 			t.Fatal(err)

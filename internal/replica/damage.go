@@ -75,14 +75,13 @@ func (l *lifecycle) reviewDamage() {
 	}
 }
 
-// awaitsRepair is false while a bare majority serves and none of it is sound, since callers then have nowhere else to go.
+// awaitsRepair is false while a bare majority stores and none of it is sound, since callers then have nowhere else to go.
 func (l *lifecycle) awaitsRepair() bool {
 	if l.damage.err == nil {
 		return false
 	}
 	member := l.r.member.View()
-	_, serving := member.Peers()
-	return member.HasSoundPeer() || serving > l.r.core.Majority()
+	return member.HasSoundPeer() || member.OthersStore()
 }
 
 func (l *lifecycle) repairDamage() {

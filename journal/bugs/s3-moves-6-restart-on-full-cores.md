@@ -28,3 +28,8 @@ No test shows that: the simulator charges no time for CPU.
 **Cost.** An import beside requests that suffer takes up to eight times as long.
 
 **Test.** `node.AnImportGivesWayToRequestsThatItHarms`. The former rate could be nothing between zero and its floor, which three of its five steps expect, and a node without calls had no limit.
+
+## The slower import timed out (s4-bulk2-2)
+
+The fix's tester imported into 20 shards beside slow batches, and the import exited 1 after four minutes. The queue that sets the floor had only the rows for home shards.
+Those for other shards, several times as many, join it later and go first. They now count from the start, so with many shards an import hardly slows. `node.AnImportsQueueCountsTheRowsThatWillGoAheadOfIt` failed before.

@@ -19,3 +19,9 @@ Everything looked healthy, and at the next fault 0 of 27 writes were stored. Go 
 The admin client's idle HTTP connections aren't watched.
 
 **Test.** `link.ALinkLeavesAMachineThatItsNameNoLongerLeadsTo` failed before.
+
+## Half an answer ended every link (s4-net2-1)
+
+"A failed look-up changes nothing" was false. The fix's tester had a name server fail A queries and answer AAAA. Go's resolver hides the failure of one family, so every IPv4 link looked repointed, and a healthy cluster refused all writes.
+The watch now asks for the link's own family alone, with strict errors, so that a failure under one search suffix doesn't fall through to the next either. The test checks the family.
+So a name that moves from IPv4 to IPv6 alone isn't followed while the former machine answers.

@@ -18,7 +18,9 @@ Any majority that takes a frame then has a replica that answers.
 | A new replica skips the doubt, since the log that it copied was swept | It would have to prove that, also over restarts, and does nothing for the full node |
 | It serves only once it has swept | A lost seat would take twice as long to make good |
 
-**What is left.** With another replica down, the one that has yet to sweep answers, and may be first.
+**What is left (s4-core2-1, open).** With another replica down or new as well, one that has yet to sweep answers, and may be first. The fix's tester drained all three nodes in a row, and 2 to 18 reads of 750 to 3,000 were flagged.
+A single better peer isn't enough to be silent for, since a caller may not reach it. Holding a shard's next move until its sweeps end would let a full disk, or steady erasures, block the drain of that very node.
+What should work is a new replica that needs no sweep. `sim.KnownBugOldErasuresFlagValuesWhileMostReplicasAreNew` shows it.
 
 **Cost.** One number in a beat, and a look at the peers for each frame. The last replica to finish a sweep gives no values until it has, so the shard's tail is that of two replicas.
 

@@ -13,3 +13,8 @@ We had met this with a hung disk, and had mended that case alone, by what the pe
 **Cost.** A damaged log waits for its repair until such a peer is mended or replaced, as it does beside a dead one.
 
 **Tests.** `sim.ADamagedReplicaStaysBesideAPeerThatTakesNoWrites` and `AReplicaThatIsFarBehindStoresBesideAPeerThatTakesNoWrites` failed before, with both faults.
+
+## The fix made two more waits
+
+Its tester read that two damaged replicas would now both stay beside such a peer. With damaged runs, no write got values. With damaged logs, no node was ready. Both went by "a sound peer serves", which now also means that it takes writes.
+`sim.TwoDamagedReplicasDoNotWaitForAPeerThatTakesNoWrites` and `DamagedLogsLeaveANodeReadyBesideAPeerThatStoresNothing` failed before.

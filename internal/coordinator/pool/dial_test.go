@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 
 	"example.com/velocity/internal/model/cluster"
@@ -20,6 +21,16 @@ func TestANodeDialsItsOwnAddressForAPeerWhateverItWasOffered(t *testing.T) {
 	p.reroute(nil)
 	_, err := p.dial(t.Context(), 2)
 	if bad, ok := errors.AsType[*net.AddrError](err); !ok || bad.Addr != ownAddr {
+		t.Errorf("dialling gave %v", err)
+	}
+}
+
+func TestAClientTriesTheOfferedAddressAndThenTheMaps(t *testing.T) {
+	p := new(Pool)
+	p.current.Store(&cluster.Map{Nodes: []cluster.Node{{ID: 2, Addr: "mapped-without-a-port"}}})
+	p.reroute(map[cluster.NodeID]string{2: "offered-without-a-port"})
+	_, err := p.dial(t.Context(), 2)
+	if _, after, _ := strings.Cut(err.Error(), "offered"); !strings.Contains(after, "mapped") {
 		t.Errorf("dialling gave %v", err)
 	}
 }

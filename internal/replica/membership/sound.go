@@ -19,7 +19,7 @@ func ClaimIn(m message.Message) (_ Claim, ok bool) {
 	return Claim{}, false
 }
 
-// HasSoundPeer reports that a live peer serves, and knows of no damage in its files.
+// HasSoundPeer reports that a live peer takes writes, and knows of no damage in its files.
 func (v View) HasSoundPeer() bool {
-	return v.m.peers.anyAlive(func(p *peer) bool { return p.serving && !p.damaged })
+	return v.m.peers.anyAlive(func(p *peer) bool { return p.takesWrites() && !p.damaged })
 }

@@ -70,7 +70,9 @@ func (ex *examiner) heal() {
 	ex.gentle = false
 	for attempt := 0; ex.awaitHealth("after the faults") && ex.operator.awaitRollout() && ex.awaitQuiet(); attempt++ {
 		// Reading a whole log can turn up a flipped byte, from which the replica then has to recover.
-		ex.await(ex.swept) // a replica that was rebuilt for one refuses audits until it has swept
+		if attempt > 0 { // a replica that was rebuilt for one refuses audits until it has swept
+			ex.await(ex.swept)
+		}
 		if problem := ex.audit(); problem == nil {
 			ex.gentle = true
 			ex.reader = newCaller(ex.world) // the first was kept from hearing of maps

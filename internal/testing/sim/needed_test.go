@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -58,4 +60,61 @@ func TestAReplicaThatIsFarBehindStoresBesideAPeerThatTakesNoWrites(t *testing.T)
 			t.Errorf("an event is %s, with %+v", r.Outcome, r.Values.All()[0])
 		}
 	})
+}
+
+func TestTwoDamagedReplicasDoNotWaitForAPeerThatTakesNoWrites(t *testing.T) {
+	eachRefusal(t, func(t *testing.T, fault func(*machine) func()) {
+		w := calmWorld(t, 3, 1)
+		holders := w.withHistory(t)
+		w.gentle = false
+		defer fault(holders[2])()
+		w.Run(3 * time.Second)
+		for _, m := range holders[:2] {
+			m.failReads(t, ".run", syscall.EIO)
+		}
+		for range 10 {
+			w.traffic.readAllSoon()
+			w.Run(time.Second)
+		}
+		caller := newCaller(w)
+		caller.beside = 0
+		w.traffic.mustRecord(t, caller)
+	})
+}
+
+func TestDamagedLogsLeaveANodeReadyBesideAPeerThatStoresNothing(t *testing.T) {
+	t.Parallel()
+	w := calmWorld(t, 3, 1)
+	holders := w.withOldDamage(t, 2)
+	w.leaveFree(space.Reserve-1, holders[2])
+	for _, m := range holders[:2] {
+		m.findDamage(t)
+	}
+	if w.Run(2 * time.Second); !holders[0].node.Ready() || !holders[1].node.Ready() {
+		t.Error("a balancer has no node left")
+	}
+	w.leaveFree(simfs.Plenty, holders[2])
+	w.mustRebuildLogs(t, holders[:2]...)
+}
+
+func TestARecomputeEndsWithDamageThatCannotBeRepairedYet(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, RecomputeEvery: time.Hour})
+	holders := w.withHistory(t)
+	damaged := holders[1]
+	defer kill(holders[2])()
+	w.Run(2 * time.Second)
+	w.traffic.mustRecord(t, w.callers[0])
+	w.Run(time.Second)
+	damaged.failReads(t, ".log", syscall.EIO)
+	for range 2 { // the first meets the damage, and the second comes after it
+		var ended []error
+		damaged.node.Replica(0).Recompute(func(err error) { ended = append(ended, err) })
+		if w.Run(3 * time.Second); len(ended) != 1 || ended[0] == nil {
+			t.Errorf("the recompute gave %v", ended)
+		}
+	}
+	if status := damaged.status(); !strings.Contains(status.WaitingFor, "damaged log") {
+		t.Errorf("the replica says %+v", status)
+	}
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/testing/knownbug"
 )
 
 // expectOKBeside reads and writes through a replica that has yet to sweep and each of the others in turn, and then through all three.
@@ -48,8 +50,9 @@ func TestOneReplicaThatCannotSweepFlagsNothing(t *testing.T) {
 	x.holdSweeps(false)
 }
 
-func TestOldErasuresFlagNothingWhileAReplicaIsRebuilt(t *testing.T) {
-	t.Parallel()
+// withOldErasures has more of them than a read looks for, all off the disks.
+func withOldErasures(t *testing.T) *erasure {
+	t.Helper()
 	x := newErasure(calmWorld(t, 3, 1))
 	many := event.TombstoneList{}.With(x.tombstone)
 	for i := range 200 {
@@ -60,6 +63,30 @@ func TestOldErasuresFlagNothingWhileAReplicaIsRebuilt(t *testing.T) {
 		return x.newestMap().Tombstones.Len() > 0
 	})
 	x.awaitOffDisk()
+	return x
+}
+
+func TestKnownBugOldErasuresFlagValuesWhileMostReplicasAreNew(t *testing.T) {
+	t.Parallel()
+	x := withOldErasures(t)
+	for _, m := range x.machines[:2] {
+		m.loseDisk()
+		x.holdSweeps(true)
+		x.awaitHealth("after a rebuild")
+	}
+	var flagged error
+	for range 30 {
+		if got := x.figures()[2]; got.Status != answer.OK {
+			flagged = fmt.Errorf("the device's members are %+v", got)
+		}
+	}
+	x.holdSweeps(false)
+	knownbug.Shows(t, "old erasures flag values while most of a shard's replicas are new", flagged)
+}
+
+func TestOldErasuresFlagNothingWhileAReplicaIsRebuilt(t *testing.T) {
+	t.Parallel()
+	x := withOldErasures(t)
 	x.machines[0].loseDisk()
 	x.holdSweeps(true)
 	x.awaitHealth("after the rebuild")

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -15,7 +16,7 @@ import (
 var ErrRepointed = errors.New("the node's name no longer leads to this machine")
 
 // hostNames is shared, so that a process asks its resolver no more often for more links or nodes.
-var hostNames = &nameWatch{pause: 2 * time.Second, lookUp: net.DefaultResolver.LookupNetIP}
+var hostNames = &nameWatch{pause: 2 * time.Second, lookUp: (&net.Resolver{StrictErrors: true}).LookupNetIP}
 
 // A nameWatch looks up the host names of open connections in turn, and ends those that lead elsewhere now.
 // A machine that was given up may come back and take a dial, while resolvers still have its address.
@@ -24,16 +25,19 @@ type nameWatch struct {
 	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
 	mu      sync.Mutex
-	conns   map[string][]*Conn // by name
+	conns   map[string][]*Conn // by family and name, as in "ip4 n1.example"
 	running bool
 }
 
 // add watches a connection that was dialled by name, until ctx ends.
 func (w *nameWatch) add(ctx context.Context, conn *Conn) {
-	name := conn.socket.dialled
-	if _, err := netip.ParseAddr(name); err == nil || name == "" {
+	host, family := conn.socket.dialled, "ip6" // a look-up for both would hide a failure of the connection's own
+	if _, err := netip.ParseAddr(host); err == nil || host == "" {
 		return
+	} else if conn.socket.remoteIP().To4() != nil {
+		family = "ip4"
 	}
+	name := family + " " + host
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.running {
@@ -60,12 +64,13 @@ func (w *nameWatch) run() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-		addrs, err := w.lookUp(ctx, "ip", name)
+		family, host, _ := strings.Cut(name, " ")
+		addrs, err := w.lookUp(ctx, family, host)
 		if cancel(); err != nil { // a resolver that fails says nothing of the node
 			continue
 		}
 		for _, conn := range conns {
-			if !slices.ContainsFunc(addrs, conn.socket.leadsTo) {
+			if !slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return conn.socket.remoteIP().Equal(addr.AsSlice()) }) {
 				_ = conn.fail(ErrRepointed)
 			}
 		}

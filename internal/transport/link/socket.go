@@ -2,7 +2,6 @@ package link
 
 import (
 	"net"
-	"net/netip"
 	"sync"
 	"syscall"
 
@@ -39,10 +38,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-func (s *Socket) leadsTo(addr netip.Addr) bool {
-	remote, isTCP := s.RemoteAddr().(*net.TCPAddr)
-	return isTCP && remote.IP.Equal(addr.AsSlice())
-}
+func (s *Socket) remoteIP() net.IP { return s.RemoteAddr().(*net.TCPAddr).IP }
 
 func (s *Socket) takeOver() {
 	s.direct.attach(s.Conn)
