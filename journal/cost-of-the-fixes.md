@@ -29,8 +29,17 @@ The last two rows are a second series. The median p99 was 2.11 ms against 1.94, 
 **The stalls weren't the fixes'.** Each series had one run with hardly any steal, in which answers took up to 71 or 81 ms, and none came for 41 ms. [The machine was writing out the builds' files](bugs/stall-of-41-ms.md),
 and the second release stalls alike in that place of a series.
 
-**On a quiet host, after a `sync`,** [the manual's series](../docs/performance.md#this-release) timed `530e44c`, which has the reserve for light callers, longer turns for the log and the changes to keys' queues.
-The median p99 was 1.81 ms against 1.58, with no overlap, and the CPU for an event 17.8 µs against 17.4. So the round's fixes cost about 0.2 ms at the p99.
+**On a quiet host, after a `sync`,** a series timed `530e44c`, which has the reserve for light callers, longer turns for the log and the changes to keys' queues.
+
+| build | p99 | p99.9 | CPU µs | steal |
+| --- | --- | --- | --- | --- |
+| `530e44c` | (2.10) 1.85, 1.81, 1.78 | (4.35) 3.62, 5.38, 3.58 | (18.5) 18.0, 17.7, 17.8 | (3.3) 1.1, 2.6, 1.2 |
+| `fcd9a36` | (5.34) 1.58, 1.59, 1.56 | (10.3) 2.78, 2.99, 3.26 | (20.3) 17.4, 17.5, 17.1 | (85) 0.9, 0.9, 0.7 |
+
+The median p99 was 1.81 ms against 1.58, with no overlap. In `530e44c`'s worst run no answer came for 25 ms, and we don't know why.
+
+[The manual's series](../docs/performance.md#this-release) timed `662c557`, which adds answers that are bounded by bytes, links that aren't read while their writes are behind, background jobs that rest, and a look at the peers for each frame.
+The median p99 was 1.75 ms against 1.72, and the CPU for an event 18.0 µs against 17.9. One of the second release's runs had 5.82 ms. So the round's fixes cost at most about 0.2 ms at the p99.
 
 **What it doesn't show.** A fresh cluster has few runs, so it hardly pays for [the longer id memory](bugs/K19-an-id-counts-twice.md), which doubles the log and the filters that a new id asks.
 HTTP, gRPC and five minutes at the peak weren't timed.
