@@ -2,6 +2,7 @@ package ids
 
 import (
 	"runtime"
+	"fmt"
 	"strconv"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/offheap"
 	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -110,6 +112,28 @@ func TestAnIDFileNamesOnlyTheCopiesThatKeepAChainWhole(t *testing.T) {
 	if !named[0] || last != hours-1 || len(named) > fewCopies+hours/24+1 {
 		t.Fatalf("named %v", named)
 	}
+}
+
+// A look-up reads every entry that the id file names, and adds those copies on the loop.
+func TestKnownBugALookUpGrowsWithTheEventsThatHaveReusedItsID(t *testing.T) {
+	namedFor := func(events int64) int {
+		x, named := New(nothingOlder{}, offheap.ForJobs), map[uint64]bool{}
+		defer x.Free()
+		x.Keep = func(_ event.Hash, index uint64) { named[index] = true }
+		for n := range events {
+			b := batchOf(1, now+2*n*rules.IDMemory, 0)
+			if b.Index = uint64(1 + n); counts(x, b) != 1 {
+				t.Fatal("the copies aren't separate events")
+			}
+		}
+		x.EndAll()
+		return len(named)
+	}
+	var grows error
+	if few, many := namedFor(100), namedFor(1000); many > 2*few {
+		grows = fmt.Errorf("it reads %d entries after 100 events, and %d after 1,000", few, many)
+	}
+	knownbug.Shows(t, "a look-up grows with the events that have reused its id", grows)
 }
 
 func TestARetryStaysADuplicateAfterACopyThatDiffers(t *testing.T) {
