@@ -14,6 +14,7 @@ import (
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/ops/history/source"
 	"example.com/velocity/internal/ops/history/spelling"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -80,19 +81,38 @@ func TestAHeaderThatCannotBeFollowedStopsTheImport(t *testing.T) {
 	tests := map[string]valueCase{}
 	for _, header := range []string{
 		"id,type,time,merchant,card", "\uFEFFid,type,time,merchant,card", `"id","type","time","merchant","card"`,
-		"id,kind,created_at,merchant,card", "txn,kind,created_at,shop,pan",
+		"id,kind,created_at,merchant,card", "txn,kind,created_at,shop,pan", "txn,kind,at,auth,pan",
 	} {
 		tests["no line end, and "+header] = valueCase{content: first + header + below, want: "line 2: a header seems to"}
 	}
-	for _, header := range []string{"id,kind,created_at,merchant,card", "txn,kind,created_at,shop,pan", `txn,"kind",at,shop 2,pan`} {
+	for _, header := range []string{
+		"id,kind,created_at,merchant,card", "txn,kind,created_at,shop,pan", `txn,"kind",at,shop 2,pan`,
+		"txn,kind,at,,pan", "txn,kind,at,NA,pan", "txn,kind,at,2027-01-05,pan", "txn,kind,at,auth,pan", "txn,kind,at,auth,card",
+	} {
 		tests[header] = valueCase{content: first + "\n" + header + below, want: "line 3: there is no column"}
 	}
 	tests["a quote in a header"] = valueCase{content: first + "\n\"id\" ,type,time,merchant,card" + below, want: "line 3: a header seems to"}
 	storeNothing(t, tests)
 }
 
+func TestKnownBugAHeaderThatLooksLikeABadRowIsOnlyRejected(t *testing.T) {
+	for name, test := range map[string]valueCase{
+		"a blank, in a partition": {folder: "type=auth", content: "id,time,card,merchant\na,NOW,c,m\ntxn,at,,pan\nb,NOW,m,c\n"},
+		"a number":                {content: "id,type,time,card,merchant\na,auth,NOW,c,m\ntxn,kind,at,12,pan\nb,auth,NOW,m,c\n"},
+	} {
+		var broken error
+		if stored, messages := test.run(t); len(stored) > 1 {
+			broken = fmt.Errorf("%d events were stored: %s", len(stored), messages)
+		}
+		knownbug.Shows(t, "rows load by the earlier header below one whose unknown names include "+name, broken)
+	}
+}
+
 func TestRowsThatAreNoHeaderAreOnlyRejected(t *testing.T) {
-	for _, row := range []string{"x,auth,never,card,email", "Total,,,,12", "(2 rows)", "x,auth,NOW,c,Acme,Inc,Leeds", `x,auth,NOW,5" tall,m`} {
+	for _, row := range []string{
+		"x,auth,never,card,email", "Total,,,,12", "(2 rows)", "x,auth,NOW,c,Acme,Inc,Leeds", `x,auth,NOW,5" tall,m`,
+		"x,refund,NULL,c,m", "x,NULL,never,c,m", "x,y,auth,NOW,c", "x,refund,never,c,12",
+	} {
 		test := valueCase{content: "id,type,time,card,merchant\na,auth,NOW,c,m\n" + row + "\nb,auth,NOW,c,m\n"}
 		if stored, messages := test.run(t); len(stored) != 2 || !strings.Contains(messages, "part:3") {
 			t.Errorf("around %s, %d events were stored: %s", row, len(stored), messages)

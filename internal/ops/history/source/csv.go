@@ -119,19 +119,19 @@ func (r *csvReader) next() (Batch, error) {
 
 // takeHeader reports whether a row is a header, and if it is another than the last, follows it.
 func (r *csvReader) takeHeader(row Row) bool {
-	cells, width, at := row.Cells, len(r.layout.Columns), r.layout.timeColumn
+	cells, above, at := row.Cells, r.layout.Columns, r.layout.timeColumn
 	if row.Err != nil {
 		cells = splitNames(bytes.ReplaceAll(r.line, []byte(`"`), nil), r.records.Comma)
 	}
-	isHeader := (at < 0 || at >= len(cells) || !mayBeTime(cells[at])) && r.options.isHeader(cells, width)
+	isHeader := (at < 0 || at >= len(cells) || !mayBeTime(cells[at])) && r.options.isHeader(cells, above)
 	switch {
 	case isHeader && row.Err == nil:
-		if slices.EqualFunc(cells, r.layout.Columns, func(cell string, c Column) bool { return cell == c.Name }) {
+		if slices.EqualFunc(cells, above, func(cell string, c Column) bool { return cell == c.Name }) {
 			break
 		} else if err := r.follow(cells, row.Number); err != nil {
 			r.failure = fmt.Errorf("%w. That line has names and no event, so it may be the header of the rows below; if it is a bad row, delete it", err)
 		}
-	case isHeader || r.options.endsInHeader(cells, width):
+	case isHeader || r.options.endsInHeader(cells, above):
 		r.failure = fmt.Errorf("line %d: a header seems to be part of this line, so the columns of the rows below it are unknown; "+
 			"if files were joined, import them apart, or put each header on a line of its own", row.Number)
 	default:

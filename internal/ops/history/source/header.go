@@ -56,16 +56,33 @@ func (o Options) knownRoles(names []string) (roles []Role) {
 	return roles
 }
 
-// isHeader recognises a header among rows of the given width, even one that lacks a column. If it has that width too, it needs
+// isHeader recognises a header among rows with the given columns, even one that lacks a column. If it has their width, it needs
 // no known name, since the rows below it would otherwise pass for more of those above.
-func (o Options) isHeader(cells []string, width int) bool {
+func (o Options) isHeader(cells []string, above []Column) bool {
 	roles := o.knownRoles(cells)
-	if len(roles) > 1 && (slices.Contains(roles, Type) || slices.Contains(roles, Time)) {
+	if len(roles) > 1 && (slices.Contains(roles, Type) || slices.Contains(roles, Time)) || o.namesTypeAndTime(cells, above) {
 		return true
 	} else if slices.ContainsFunc(cells, o.isType) {
 		return false
 	}
-	return len(roles) > 1 || len(cells) == width && o.areNames(cells)
+	return len(roles) > 1 || len(cells) == len(above) && o.areNames(cells)
+}
+
+// namesTypeAndTime reports whether names stand where the rows above have their type and their time, and no cell looks like an amount.
+func (o Options) namesTypeAndTime(cells []string, above []Column) bool {
+	names := func(role Role) bool {
+		at := slices.IndexFunc(above, func(c Column) bool { return c.Role == role })
+		return at >= 0 && o.isWord(cells[at]) && !o.isType(cells[at])
+	}
+	return len(cells) == len(above) && names(Type) && names(Time) && !slices.ContainsFunc(cells, isShortNumber)
+}
+
+func isShortNumber(cell string) bool {
+	return strings.ContainsFunc(cell, unicode.IsDigit) && !strings.ContainsFunc(cell, unicode.IsLetter) && !mayBeTime(cell)
+}
+
+func (o Options) isWord(cell string) bool {
+	return strings.ContainsFunc(cell, unicode.IsLetter) && !mayBeTime(cell) && !o.Cells.MayBeAbsent(cell)
 }
 
 func (o Options) isType(cell string) bool { return slices.Contains(o.Types, strings.TrimSpace(cell)) }
@@ -77,13 +94,12 @@ func (o Options) areNames(cells []string) bool {
 	} else if len(cells) > 0 && !hasText(cells[len(cells)-1]) {
 		cells = cells[:len(cells)-1]
 	}
-	return len(cells) > 1 && !slices.ContainsFunc(cells, func(cell string) bool {
-		return !strings.ContainsFunc(cell, unicode.IsLetter) || mayBeTime(cell) || o.Cells.MayBeAbsent(cell)
-	})
+	return len(cells) > 1 && !slices.ContainsFunc(cells, func(cell string) bool { return !o.isWord(cell) })
 }
 
 // endsInHeader recognises a header that has run on from the last cell of a row, as when a joined file had no last line end.
-func (o Options) endsInHeader(cells []string, width int) bool {
+func (o Options) endsInHeader(cells []string, above []Column) bool {
+	width := len(above)
 	if len(cells) <= width {
 		return false
 	}
@@ -92,7 +108,7 @@ func (o Options) endsInHeader(cells []string, width int) bool {
 	if len(names) != width && !o.haveRoomForHeader(names) {
 		return false
 	}
-	return o.isHeader(names, width) || len(o.knownRoles(names)) > 0 && o.areNames(names)
+	return o.isHeader(names, above) || len(o.knownRoles(names)) > 0 && o.areNames(names)
 }
 
 // haveRoomForHeader reports whether enough of the names are unknown to stand for the required columns that the others lack.
