@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches differently.
-	checkpointVersion = 6
+	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches or tallied differently.
+	checkpointVersion = 7
 	maxExamples       = 5
 )
 

@@ -9,8 +9,9 @@ import (
 // A tally compares the exported rows that an import has read with what their notes say was written.
 type tally struct {
 	Read, Written transfer.Total
-	Starts, Ends  int  // notes without a total, and with one
-	Uncounted     bool // some export is of a release that wrote no totals
+	Starts, Ends  int   // notes without a total, and with one
+	Unpaired      int64 // the as_of of first notes, less that of the last notes which follow one
+	Uncounted     bool  // some export is of a release that wrote no totals
 	Selection     bool
 	AsOf          int64 // of the newest export of another cluster
 	LatestRow     int64 // its time
@@ -76,10 +77,12 @@ func (t tallies) latestRow() (latest int64) {
 
 func tallyOf(note transfer.ExportNote) tally {
 	switch {
-	case note.Total != nil:
+	case note.Total != nil && note.Total.Rows <= 1: // it has no other note
 		return tally{Written: *note.Total, Ends: 1, Selection: note.Selection}
+	case note.Total != nil:
+		return tally{Written: *note.Total, Ends: 1, Unpaired: -note.AsOf, Selection: note.Selection}
 	case note.Counted:
-		return tally{Starts: 1, Selection: note.Selection}
+		return tally{Starts: 1, Unpaired: note.AsOf, Selection: note.Selection}
 	}
 	return tally{Uncounted: true}
 }
@@ -87,7 +90,7 @@ func tallyOf(note transfer.ExportNote) tally {
 func (t *tally) add(more tally) {
 	t.Read.Add(more.Read)
 	t.Written.Add(more.Written)
-	t.Starts, t.Ends = t.Starts+more.Starts, t.Ends+more.Ends
+	t.Starts, t.Ends, t.Unpaired = t.Starts+more.Starts, t.Ends+more.Ends, t.Unpaired+more.Unpaired
 	t.Uncounted, t.Selection = t.Uncounted || more.Uncounted, t.Selection || more.Selection
 	t.AsOf, t.LatestRow = max(t.AsOf, more.AsOf), max(t.LatestRow, more.LatestRow)
 }
@@ -117,6 +120,8 @@ func (t *tally) flaw() string {
 		return fmt.Sprintf("it was written with %d rows, and %d came", t.Written.Rows, t.Read.Rows)
 	case t.Read != t.Written:
 		return "some of its rows are missing or changed, though their number is right"
+	case t.Unpaired != 0: // a newer export begins with an older one's rows, so the totals don't show this
+		return "its first and last rows don't have the notes of the same export"
 	}
 	return ""
 }

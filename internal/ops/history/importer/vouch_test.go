@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -284,4 +285,42 @@ func TestKnownBugCompleteCannotCheckABackupWithoutTotals(t *testing.T) {
 		}
 		knownbug.Shows(t, "--complete takes the operator's word for a backup without totals that is "+name, broken)
 	}
+}
+
+// An export is in the order of the log, so a newer one begins with an older one's rows.
+func TestTheFirstPartOfANewerBackupDoesNotDateAnOlderOne(t *testing.T) {
+	t.Parallel()
+	source := startWithRows(t, 3)
+	source.Ahead = -time.Minute
+	older := exportedLines(t, source)
+	source.Ahead = 0
+	must.Get(Run(t.Context(), optionsFor(t, source, manyRows(6))))
+	newer, rest := exportedLines(t, source), strings.Join(older[1:], "")
+	another := exported(t, startWithRows(t, 2), export.Options{})
+	for name, files := range map[string][]string{
+		"in parts":                        {newer[0], rest},
+		"joined":                          {newer[0] + rest},
+		"beside another cluster's backup": {rest, another, newer[0]},
+	} {
+		c := historytest.Start(t, "secret")
+		report := must.Get(Run(t.Context(), optionsFor(t, c, files...)))
+		if !strings.Contains(report.PartialBackup, "same export") || complete(t, c) == nil || !waits(t, c) {
+			t.Errorf("%s: got %+v, and the hour waits: %v", name, report, waits(t, c))
+		}
+		must.Succeed(t, complete(t, c, strings.Join(newer, ""), another))
+	}
+}
+
+func TestKnownBugABackupWithoutAFieldPassesForWhole(t *testing.T) {
+	t.Parallel()
+	backup, c := exported(t, startWithRows(t, 3), export.Options{}), historytest.Start(t, "secret")
+	stripped := regexp.MustCompile(`"card":"\w+",?`).ReplaceAllString(backup, "")
+	if report := must.Get(Run(t.Context(), optionsFor(t, c, stripped))); stripped == backup || report.Loaded != 3 {
+		t.Fatalf("got %+v from %s", report, stripped)
+	}
+	var broken error
+	if complete(t, c) == nil {
+		broken = errors.New("the history is marked complete")
+	}
+	knownbug.Shows(t, "a backup whose cards were removed passes for whole", broken)
 }
