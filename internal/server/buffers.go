@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"example.com/velocity/internal/platform/quota"
+	"example.com/velocity/internal/server/grpcapi"
 	"example.com/velocity/internal/server/httpapi"
 	"example.com/velocity/internal/transport/security"
 )
@@ -36,7 +37,13 @@ func (s *server) buffered(next http.Handler) http.Handler {
 
 func (s *server) refuseAsBusy(w http.ResponseWriter, r *http.Request, why string) {
 	s.quiet.warn("a caller is at its limit", "caller", s.callerOf(r).Name, "from", r.RemoteAddr, "error", why)
-	w.Header().Set("Connection", "close")
+	if grpcapi.IsCall(r) {
+		grpcapi.WriteUnavailable(w, why)
+		return
+	}
+	if r.ProtoMajor == 1 { // under HTTP/2, it would fail the other requests that a proxy has just sent there
+		w.Header().Set("Connection", "close")
+	}
 	httpapi.WriteError(w, http.StatusServiceUnavailable, "overloaded", why)
 }
 

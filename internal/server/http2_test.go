@@ -60,3 +60,30 @@ func TestRequestsThatShareAConnectionWaitForMemoryAsIfEachHadItsOwn(t *testing.T
 		}
 	})
 }
+
+func TestARefusalLeavesASharedConnectionOpenAndSpeaksItsCallersProtocol(t *testing.T) {
+	t.Parallel()
+	s := &server{quiet: &quietLog{log: slog.New(slog.DiscardHandler)}}
+	type answer struct {
+		status                 int
+		connection, grpcStatus string
+		hasBody                bool
+	}
+	for _, request := range []struct {
+		version     int
+		contentType string
+		want        answer
+	}{
+		{1, "application/json", answer{http.StatusServiceUnavailable, "close", "", true}},
+		{2, "application/json", answer{http.StatusServiceUnavailable, "", "", true}},
+		{2, "application/grpc", answer{http.StatusOK, "", "14", false}},
+	} {
+		r, w := httptest.NewRequestWithContext(withConnection(t.Context(), new(connection)), http.MethodPost, "/", nil), httptest.NewRecorder()
+		r.ProtoMajor = request.version
+		r.Header.Set("Content-Type", request.contentType)
+		s.refuseAsBusy(w, r, "no room")
+		if got := (answer{w.Code, w.Header().Get("Connection"), w.Header().Get("Grpc-Status"), w.Body.Len() > 0}); got != request.want {
+			t.Errorf("%s over HTTP/%d: got %+v, want %+v", request.contentType, request.version, got, request.want)
+		}
+	}
+}

@@ -28,6 +28,13 @@ func IsCall(r *http.Request) bool {
 	return r.ProtoMajor == 2 && strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 }
 
+// WriteUnavailable refuses a call that came through net/http, with headers alone. why must be printable ASCII without a percent sign.
+func WriteUnavailable(w http.ResponseWriter, why string) {
+	w.Header().Set("Content-Type", "application/grpc")
+	w.Header().Set(statusField, strconv.Itoa(int(codes.Unavailable)))
+	w.Header().Set("Grpc-Message", why)
+}
+
 // A relay takes calls that came through net/http to the gRPC server, over connections in memory.
 // That server's own ServeHTTP would read a stream without flow control, and apply none of its limits.
 type relay struct {
