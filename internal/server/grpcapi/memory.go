@@ -63,6 +63,10 @@ func (s charging) RegisterService(service *grpc.ServiceDesc, implementation any)
 				return nil, err
 			}
 			defer release()
+			if isCompressed(ctx) {
+				replyPlainly(ctx)
+				read = chargeInflated(ctx, read)
+			}
 			return method.Handler(server, ctx, read, next)
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding/gzip"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
@@ -25,13 +27,13 @@ func TestALargeMessageCountsAgainstItsCallersMemory(t *testing.T) {
 		RequestBytes: func() int64 { return 0 },
 	}))
 	// fill makes calls until one fails, and then lets the others finish.
-	fill := func(size int) (admitted int, failure codes.Code) {
+	fill := func(size int, how ...grpc.CallOption) (admitted int, failure codes.Code) {
 		request := &pb.RecordRequest{Id: "a", Type: "auth", Fields: map[string]string{"card": "c", "device": strings.Repeat("d", size)}}
 		var held []*coordinator.Call
 		ended := make(chan error)
 		for failure == codes.OK {
 			go func() {
-				_, err := service.Record(t.Context(), request)
+				_, err := service.Record(t.Context(), request, how...)
 				ended <- err
 			}()
 			select {
@@ -56,6 +58,16 @@ func TestALargeMessageCountsAgainstItsCallersMemory(t *testing.T) {
 	}
 	if admitted, failure := fill(1 << 20); admitted > 0 || failure != codes.ResourceExhausted {
 		t.Errorf("%d calls that are too large were admitted, and then came %v", admitted, failure)
+	}
+	zipped := grpc.UseCompressor(gzip.Name)
+	if admitted, failure := fill(60_000, zipped); admitted == 0 || admitted*2*60_000 > memory || failure != codes.Unavailable {
+		t.Errorf("%d large gzipped calls were admitted, and then came %v", admitted, failure)
+	}
+	if admitted, failure := fill(1<<20, zipped); admitted > 0 || failure != codes.ResourceExhausted {
+		t.Errorf("%d gzipped calls that are too large were admitted, and then came %v", admitted, failure)
+	}
+	if admitted, failure := fill(100, zipped); admitted != small || failure != codes.Unavailable {
+		t.Errorf("there was room for %d small calls, but for %d gzipped ones, and then came %v", small, admitted, failure)
 	}
 	if again, _ := fill(100); again != small {
 		t.Errorf("there was room for %d small calls, and now for %d", small, again)

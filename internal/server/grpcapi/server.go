@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	_ "google.golang.org/grpc/encoding/gzip" // for callers and proxies that compress
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -82,6 +81,7 @@ func New(cluster *client.Client, o Options) *Server {
 		grpc.Creds(handshaker{insecure.NewCredentials()}),
 		grpc.ReadBufferSize(0), // see connection
 		grpc.InTapHandle(o.admit),
+		grpc.StreamInterceptor(streamPlainly),
 		grpc.NumStreamWorkers(workers),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: pingAfter}),

@@ -31,10 +31,10 @@ var (
 	counts = &pb.StreamRequest_Counts{Counts: &pb.CountsRequest{}}
 )
 
-func connect(t *testing.T, cluster *apitest.Cluster, o grpcapi.Options) *grpc.ClientConn {
+func connect(t *testing.T, cluster *apitest.Cluster, o grpcapi.Options, how ...grpc.DialOption) *grpc.ClientConn {
 	server, listener := grpcapi.New(cluster.Client(), o), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }() // a failure shows as a failed call
-	conn := must.Get(grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	conn := must.Get(grpc.NewClient(listener.Addr().String(), append(how, grpc.WithTransportCredentials(insecure.NewCredentials()))...))
 	t.Cleanup(func() {
 		server.Shutdown(t.Context())
 		conn.Close()
