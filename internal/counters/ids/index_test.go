@@ -1,8 +1,8 @@
 package ids
 
 import (
-	"runtime"
 	"fmt"
+	"runtime"
 	"strconv"
 	"testing"
 
