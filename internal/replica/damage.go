@@ -81,7 +81,7 @@ func (l *lifecycle) awaitsRepair() bool {
 		return false
 	}
 	member := l.r.member.View()
-	return member.HasSoundPeer() || member.OthersStore()
+	return member.HasSoundPeer() || member.OthersTakeWrites()
 }
 
 func (l *lifecycle) repairDamage() {

@@ -25,3 +25,8 @@ The admin client's idle HTTP connections aren't watched.
 "A failed look-up changes nothing" was false. The fix's tester had a name server fail A queries and answer AAAA. Go's resolver hides the failure of one family, so every IPv4 link looked repointed, and a healthy cluster refused all writes.
 The watch now asks for the link's own family alone, with strict errors, so that a failure under one search suffix doesn't fall through to the next either. The test checks the family.
 So a name that moves from IPv4 to IPv6 alone isn't followed while the former machine answers.
+
+## So did a wildcard (s4-last1-4)
+
+Strict errors stop only at temporary failures. The next tester had the first search suffix refused, a later one had a wildcard, and every link ended again.
+Both finds had one cause: the resolver's word alone ended a link that worked. A link now ends only once its node has answered a new dial. The test has that case too.

@@ -17,4 +17,5 @@ We had met this with a hung disk, and had mended that case alone, by what the pe
 ## The fix made two more waits
 
 Its tester read that two damaged replicas would now both stay beside such a peer. With damaged runs, no write got values. With damaged logs, no node was ready. Both went by "a sound peer serves", which now also means that it takes writes.
-`sim.TwoDamagedReplicasDoNotWaitForAPeerThatTakesNoWrites` and `DamagedLogsLeaveANodeReadyBesideAPeerThatStoresNothing` failed before.
+`sim.TwoDamagedReplicasDoNotWaitForAPeerThatTakesNoWrites` and `DamagedLogsLeaveANodeReadyBesideAPeerThatTakesNoWrites` failed before.
+We first tested the second with a full disk alone, and the next tester found no node ready beside a wrong clock (s4-last1-1). It now has both.

@@ -113,6 +113,11 @@ func (v View) MajorityShortOfMemory() bool {
 // OthersStore reports that the shard stores writes without this replica.
 func (v View) OthersStore() bool { return v.m.peers.othersStore(v.m.self.Host.Now()) }
 
+// OthersTakeWrites is OthersStore without the peers whose clocks are wrong.
+func (v View) OthersTakeWrites() bool {
+	return v.m.peers.slowestOfMajority(v.m.self.Host.Now(), (*peer).takesWrites) != nil
+}
+
 // TooFewStore reports that so many peers' disks take no writes that the rest are no majority.
 func (v View) TooFewStore(now time.Duration) bool {
 	_, dont := v.m.peers.storing(now)

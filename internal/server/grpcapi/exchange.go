@@ -15,10 +15,9 @@ import (
 // set before the request travelled. A reply that misses it is thrown away.
 const wayBack = 2 * time.Millisecond
 
-// An exchange holds all that one request needs, and is reused for the next.
+// An exchange holds all that one request needs, and is reused for the next. Once its call has started, it belongs to whoever gets the answer.
 type exchange struct {
 	call     client.Call
-	fields   []client.Field // only until the call has started, since they can take more than it is charged
 	id       string
 	answered chan *exchange // gets the exchange when its reply is ready
 	own      chan *exchange
@@ -49,8 +48,7 @@ func (x *exchange) release() {
 
 func (x *exchange) startRecord(ctx context.Context, cluster *client.Client, request *pb.RecordRequest) (err error) {
 	x.prepare(ctx, request)
-	defer clear(x.fields)
-	e := client.Event{ID: request.GetId(), Type: request.GetType(), Fields: x.fields}
+	e := client.Event{ID: request.GetId(), Type: request.GetType(), Fields: fieldsOf(request)}
 	if request.TimeMs != nil {
 		if e.Time, err = intake.FromMillis(request.GetTimeMs()); err != nil {
 			return err
@@ -65,8 +63,7 @@ func (x *exchange) startRecord(ctx context.Context, cluster *client.Client, requ
 
 func (x *exchange) startCounts(ctx context.Context, cluster *client.Client, request *pb.CountsRequest) error {
 	x.prepare(ctx, request)
-	defer clear(x.fields)
-	return cluster.StartCounts(&x.call, &client.Query{Fields: x.fields, Features: request.GetFeatures()})
+	return cluster.StartCounts(&x.call, &client.Query{Fields: fieldsOf(request), Features: request.GetFeatures()})
 }
 
 // anyRequest is what events and reads have in common.
@@ -76,11 +73,16 @@ type anyRequest interface {
 	GetTimeoutMs() uint32
 }
 
-func (x *exchange) prepare(ctx context.Context, request anyRequest) {
-	x.fields = x.fields[:0]
+// fieldsOf isn't kept in an exchange, since fields can take more memory than a waiting call is charged.
+func fieldsOf(request anyRequest) []client.Field {
+	fields := make([]client.Field, 0, len(request.GetFields()))
 	for name, value := range request.GetFields() {
-		x.fields = append(x.fields, client.Text(name, value))
+		fields = append(fields, client.Text(name, value))
 	}
+	return fields
+}
+
+func (x *exchange) prepare(ctx context.Context, request anyRequest) {
 	x.call.Strict = request.GetStrict()
 	x.call.Timeout = cmp.Or(time.Duration(request.GetTimeoutMs())*time.Millisecond, client.DefaultTimeout)
 	if deadline, ok := ctx.Deadline(); ok {

@@ -82,19 +82,22 @@ func TestTwoDamagedReplicasDoNotWaitForAPeerThatTakesNoWrites(t *testing.T) {
 	})
 }
 
-func TestDamagedLogsLeaveANodeReadyBesideAPeerThatStoresNothing(t *testing.T) {
-	t.Parallel()
-	w := calmWorld(t, 3, 1)
-	holders := w.withOldDamage(t, 2)
-	w.leaveFree(space.Reserve-1, holders[2])
-	for _, m := range holders[:2] {
-		m.findDamage(t)
-	}
-	if w.Run(2 * time.Second); !holders[0].node.Ready() || !holders[1].node.Ready() {
-		t.Error("a balancer has no node left")
-	}
-	w.leaveFree(simfs.Plenty, holders[2])
-	w.mustRebuildLogs(t, holders[:2]...)
+func TestDamagedLogsLeaveANodeReadyBesideAPeerThatTakesNoWrites(t *testing.T) {
+	eachRefusal(t, func(t *testing.T, fault func(*machine) func()) {
+		w := calmWorld(t, 3, 1)
+		holders := w.withOldDamage(t, 2)
+		mend := fault(holders[2])
+		w.Run(3 * time.Second)
+		for _, m := range holders[:2] {
+			m.findDamage(t)
+		}
+		if w.Run(2 * time.Second); !holders[0].node.Ready() || !holders[1].node.Ready() {
+			t.Error("a balancer has no node left")
+		}
+		mend()
+		w.Run(3 * time.Second) // they look healthy until they have heard of that
+		w.mustRebuildLogs(t, holders[:2]...)
+	})
 }
 
 func TestARecomputeEndsWithDamageThatCannotBeRepairedYet(t *testing.T) {

@@ -206,7 +206,7 @@ func (l *Link) serve(conn *Conn) error {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, conn.Close)
-	l.names.add(ctx, conn)
+	l.names.add(ctx, conn, l.config.Dial)
 	l.use(conn)
 	l.config.Changed(nil)
 	if l.config.IdleAfter > 0 {

@@ -25,12 +25,28 @@ type nameWatch struct {
 	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
 	mu      sync.Mutex
-	conns   map[string][]*Conn // by family and name, as in "ip4 n1.example"
+	conns   map[string][]watched // by family and name, as in "ip4 n1.example"
 	running bool
 }
 
+// A watched connection is left only if its node answers a new dial, since a resolver in trouble can give any address.
+type watched struct {
+	*Conn
+	dial func() (*Conn, error)
+}
+
+func (c watched) leaveUnlessAt(addrs []netip.Addr) {
+	if slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return c.socket.remoteIP().Equal(addr.AsSlice()) }) {
+		return
+	}
+	if successor, err := c.dial(); err == nil {
+		successor.Close()
+		_ = c.fail(ErrRepointed)
+	}
+}
+
 // add watches a connection that was dialled by name, until ctx ends.
-func (w *nameWatch) add(ctx context.Context, conn *Conn) {
+func (w *nameWatch) add(ctx context.Context, conn *Conn, dial func(context.Context) (*Conn, error)) {
 	host, family := conn.socket.dialled, "ip6" // a look-up for both would hide a failure of the connection's own
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
 		return
@@ -41,17 +57,17 @@ func (w *nameWatch) add(ctx context.Context, conn *Conn) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.running {
-		w.running, w.conns = true, map[string][]*Conn{}
+		w.running, w.conns = true, map[string][]watched{}
 		go w.run()
 	}
-	w.conns[name] = append(w.conns[name], conn)
+	w.conns[name] = append(w.conns[name], watched{conn, func() (*Conn, error) { return dial(ctx) }})
 	context.AfterFunc(ctx, func() { w.remove(name, conn) })
 }
 
 func (w *nameWatch) remove(name string, conn *Conn) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.conns[name] = slices.DeleteFunc(w.conns[name], func(other *Conn) bool { return other == conn }); len(w.conns[name]) == 0 {
+	if w.conns[name] = slices.DeleteFunc(w.conns[name], func(other watched) bool { return other.Conn == conn }); len(w.conns[name]) == 0 {
 		delete(w.conns, name)
 	}
 }
@@ -59,7 +75,7 @@ func (w *nameWatch) remove(name string, conn *Conn) {
 func (w *nameWatch) run() {
 	for name := ""; ; {
 		time.Sleep(w.pause)
-		var conns []*Conn
+		var conns []watched
 		if name, conns = w.after(name); conns == nil {
 			return
 		}
@@ -69,16 +85,16 @@ func (w *nameWatch) run() {
 		if cancel(); err != nil { // a resolver that fails says nothing of the node
 			continue
 		}
+		var checks sync.WaitGroup
 		for _, conn := range conns {
-			if !slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return conn.socket.remoteIP().Equal(addr.AsSlice()) }) {
-				_ = conn.fail(ErrRepointed)
-			}
+			checks.Go(func() { conn.leaveUnlessAt(addrs) })
 		}
+		checks.Wait()
 	}
 }
 
 // after returns the next name and its connections. With none, the run has ended.
-func (w *nameWatch) after(last string) (string, []*Conn) {
+func (w *nameWatch) after(last string) (string, []watched) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.running = len(w.conns) > 0; !w.running {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -15,8 +16,12 @@ func TestALinkLeavesAMachineThatItsNameNoLongerLeadsTo(t *testing.T) {
 	_, port, _ := net.SplitHostPort(n.Addr().String())
 	changes, answers := make(chan error, 10), make(chan []netip.Addr)
 	defer close(answers)
+	var nobodyAnswers atomic.Bool
 	l := New(Config{
 		Dial: func(ctx context.Context) (*Conn, error) {
+			if nobodyAnswers.Swap(false) {
+				return nil, errors.New("the address is a wildcard's")
+			}
 			conn, _, err := Dial(ctx, "localhost:"+port, nil, Hello{})
 			return conn, err
 		},
@@ -39,7 +44,8 @@ func TestALinkLeavesAMachineThatItsNameNoLongerLeadsTo(t *testing.T) {
 	collect(receive(t, n.accepted))
 
 	here, elsewhere := netip.MustParseAddr("::ffff:127.0.0.1"), netip.MustParseAddr("127.0.0.2")
-	for _, addrs := range [][]netip.Addr{{here}, nil, {elsewhere, here}, {here}} { // each is asked for once the one before was judged
+	nobodyAnswers.Store(true)
+	for _, addrs := range [][]netip.Addr{{here}, nil, {elsewhere, here}, {elsewhere}, {here}} { // each is asked for once the one before was judged
 		select {
 		case answers <- addrs:
 		case err := <-changes:
