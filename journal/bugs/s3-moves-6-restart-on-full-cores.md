@@ -33,3 +33,6 @@ No test shows that: the simulator charges no time for CPU.
 
 The fix's tester imported into 20 shards beside slow batches, and the import exited 1 after four minutes. The queue that sets the floor had only the rows for home shards.
 Those for other shards, several times as many, join it later and go first. They now count from the start, so with many shards an import hardly slows. `node.AnImportsQueueCountsTheRowsThatWillGoAheadOfIt` failed before.
+
+**That fix isn't confirmed on real processes.** The tester saw the timeout on a healthy cluster only once. On four cores the script passes with and without the fix. With three nodes on two cores the import times out either way,
+and 25 to 56% of live events aren't stored. It also failed on crowded cores before imports slowed at all. Nobody ran that load without the import, so it may be plain overload.
