@@ -57,7 +57,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		if c.Shards {
 			printEveryShard(status.AllShards())
 		} else {
-			printTroubledShards(status.AllShards())
+			printSome(troubledShards(status.AllShards()))
 		}
 	})
 }
@@ -110,14 +110,18 @@ func printNodes(nodes []admin.NodeStatus) {
 	printSome(problems)
 }
 
-func printTroubledShards(shards []admin.ShardStatus) {
-	shards = slices.DeleteFunc(shards, func(s admin.ShardStatus) bool { return s.State == admin.Whole })
+// troubledShards describes the shards that aren't whole, or have a replica that serves while it waits for a repair.
+func troubledShards(shards []admin.ShardStatus) []string {
+	awaitsRepair := func(r admin.ReplicaStatus) bool { return r.Phase == membership.Serving && r.WaitingFor != "" }
+	shards = slices.DeleteFunc(shards, func(s admin.ShardStatus) bool {
+		return s.State == admin.Whole && !slices.ContainsFunc(s.Replicas, awaitsRepair)
+	})
 	trouble := func(s admin.ShardStatus) string { return fmt.Sprintf("%s (%s)", s.State, shardNotes(s)) }
 	var lines []string
 	for _, alike := range groupBy(shards, trouble) {
 		lines = append(lines, fmt.Sprintf("Shard %s: %s", shardAndOthers(alike[0].ID, len(alike)), trouble(alike[0])))
 	}
-	printSome(lines)
+	return lines
 }
 
 func printEveryShard(shards []admin.ShardStatus) {
