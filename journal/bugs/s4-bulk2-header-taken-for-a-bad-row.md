@@ -14,4 +14,7 @@ A blank, a date or an event type in place of `NA` did the same.
 **Still open.** A header with a number among its unknown names, or with any of those odd names in a partition folder that gives the type or the time. `txn,at,,pan` can't be told from a row with a bad time,
 and stopping at those would bring back [s1-backup-5](s1-backup-5-bad-row-taken-for-header.md).
 
+A later tester showed that the same holds without a partition folder, when the odd name stands under the earlier type or time: `txn,kind,,store,pan`, `txn,kind,NA,store,pan` or `txn,auth,at,store,pan`.
+Each looks like a row with a bad time, so the reader has no rule for them. The known issue had left them out, and now names them.
+
 **Tests.** `importer.AHeaderThatCannotBeFollowedStopsTheImport` and `importer.RowsThatAreNoHeaderAreOnlyRejected`. `importer.KnownBugAHeaderThatLooksLikeABadRowIsOnlyRejected` is expected to fail.

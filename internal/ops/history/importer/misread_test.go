@@ -97,8 +97,11 @@ func TestAHeaderThatCannotBeFollowedStopsTheImport(t *testing.T) {
 
 func TestKnownBugAHeaderThatLooksLikeABadRowIsOnlyRejected(t *testing.T) {
 	for name, test := range map[string]valueCase{
-		"a blank, in a partition": {folder: "type=auth", content: "id,time,card,merchant\na,NOW,c,m\ntxn,at,,pan\nb,NOW,m,c\n"},
-		"a number":                {content: "id,type,time,card,merchant\na,auth,NOW,c,m\ntxn,kind,at,12,pan\nb,auth,NOW,m,c\n"},
+		"a blank, in a partition":    {folder: "type=auth", content: "id,time,card,merchant\na,NOW,c,m\ntxn,at,,pan\nb,NOW,m,c\n"},
+		"a number":                   {content: "id,type,time,card,merchant\na,auth,NOW,c,m\ntxn,kind,at,12,pan\nb,auth,NOW,m,c\n"},
+		"a blank for the time":       {content: "id,type,time,card,merchant\na,auth,NOW,c,m\ntxn,kind,,store,pan\nb,auth,NOW,m,c\n"},
+		"a null for the time":        {content: "id,type,time,card,merchant\na,auth,NOW,c,m\ntxn,kind,NA,store,pan\nb,auth,NOW,m,c\n"},
+		"an event type for the type": {content: "id,type,time,card,merchant\na,auth,NOW,c,m\ntxn,auth,at,store,pan\nb,auth,NOW,m,c\n"},
 	} {
 		var broken error
 		if stored, messages := test.run(t); len(stored) > 1 {
