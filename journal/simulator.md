@@ -79,3 +79,16 @@ About 100,000 more at `9854114` had eight, none with a wrong answer:
 - **[Fixed later](bugs/K27-offers-time-out-in-the-queue.md):** seven of `cramped5`, such as 93000010, in which a backfill on replicas of about 16 KB didn't end in time. The first search had none, so the smaller offers are the likely cause. Searches of 400 seeds had passed: the rate is about one in 900.
 - `handover3` 93072025, in which a shard never recovered. A founder lost power, and a move made its new id the learner of another seat. The other founders couldn't drain until it took its own back, and the move
   couldn't end until they had. Now such a node is wanted only for its own seat. Switching that rule on after the shard was stuck freed it, so the seed doesn't pass by having shifted.
+
+## The last searches
+
+The costly kinds got fewer seeds: for 50 of most kinds, 30 of `aging5` and `cramped5`, and 15 of each with accepted risks. Each fix of simulated code began a new search, so **no one commit had 100,000**.
+
+| commit | seeds that passed | failed |
+| --- | --- | --- |
+| `e178ac2` | 30,460 | none |
+| `662c557` | 24,795 | none |
+| `490c765` | 41,750 | none |
+| `3e4706c`, the last to change simulated code | 43,439 | `older3` 70000984, with [a low `ok` value](bugs/s4-seed-older-folder-noticed-for-some-shards.md) |
+
+That seed fails on all four. The scenarios passed 200 fresh seeds at `3e4706c`.

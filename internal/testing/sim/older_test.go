@@ -232,6 +232,18 @@ func TestKnownBugOlderDisksAfterARebootThatNoPeerSaw(t *testing.T) {
 	s.ledger.forfeitFrom(0)
 }
 
+// In this run, two nodes return to folders that they left behind. One of them learns that for two of its shards, and trusts the third.
+func TestKnownBugAnOlderFolderIsNoticedOnlyForSomeOfItsShards(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if report := Run(told(Options{Seed: 70000984, Seats: 3, Ruin: true, OlderDisks: true})); len(report.Broken) > 0 {
+		if wrong = errors.New(report.Broken[0]); !strings.Contains(report.Broken[0], "too low") {
+			t.Fatal(wrong)
+		}
+	}
+	knownbug.Shows(t, "an older folder is noticed only for some of its shards", wrong)
+}
+
 // The absent replica knows both disks to have been further, in a history that the operator has given up.
 func TestAReturningNodeDoesNotCondemnDisksWhoseRiskWasAccepted(t *testing.T) {
 	s := newStageOfThree(t)
