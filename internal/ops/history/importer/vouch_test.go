@@ -239,6 +239,20 @@ func TestASplitBackupThatAddsUpAfterAStopLeavesNoDoubt(t *testing.T) {
 	}
 }
 
+func TestASplitBackupThatAddsUpAfterAStopWithinAPartLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	rows, c := exportedLines(t, startWithRows(t, 20_000)), historytest.Start(t, "secret") // more than a batch
+	o := optionsFor(t, c, rows[0], strings.Join(rows[1:], ""))
+	stopAtUndatedRows(t, o)
+	o.Resume = true
+	if report := must.Get(Run(t.Context(), o)); report.PartialBackup != "" {
+		t.Fatal(report.PartialBackup)
+	}
+	if err := complete(t, c); err != nil || waits(t, c) {
+		t.Errorf("got %v, and the hour waits: %v", err, waits(t, c))
+	}
+}
+
 // The files keep their names, and the first rows of each.
 func TestOtherFilesDoNotTakeBackTheDoubtOfAStoppedRestore(t *testing.T) {
 	t.Parallel()
