@@ -18,7 +18,7 @@ The simulator missed that loss, since its random traffic has no event without a 
 
 - While three shards went to one, about 60% of writes were `unknown` or `refused` for 75 s. In another run, 43% were refused during an erasure. The machine was busy both times.
 - If two of three folders are emptied about 0.15 s into `init`, the founding never ends.
-- A header with semicolons that runs on from a row with commas passes for part of that row, if the rows below it have commas too.
+- A header with semicolons that runs on from a row with commas passes for part of that row, if the rows below it have commas too. This was [fixed later](bugs/s4-bulk2-header-taken-for-a-bad-row.md).
 - Several runs stalled for 70 to 340 ms with no steal. The shared disk is a suspect.
 
 **A timing that failed.** The plan was three runs in turn with 0.3's engine, of 12 s for each case. The new build had two more cases, and ran into a limit of 260 s each time, so it gave no figure. These are the old engine's:

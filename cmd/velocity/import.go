@@ -82,6 +82,10 @@ func (c *importCommand) Run(ctx context.Context) error {
 	options.Surveying = func(path string, rows int64) {
 		fmt.Fprintf(os.Stderr, "%s: checked %d rows of %s\n", time.Since(began).Round(time.Second), rows, path)
 	}
+	options.AwaitsEnd = func(field string) {
+		fmt.Fprintf(os.Stderr, "Nothing loads until the pipe ends, since a later fraction may show that %s is in another unit than live events send. "+
+			"To load rows as they come, pass --scale %[1]s=0 if the unit is the same, or --scale %[1]s=2 to read 19.99 as 1999.\n", field)
+	}
 	report, err := importer.Run(ctx, options)
 	if err != nil && report.Rows == 0 {
 		return err

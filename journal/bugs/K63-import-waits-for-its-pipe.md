@@ -19,4 +19,14 @@ Rows without amounts could go ahead. But a later row may also be [a backup's](s1
 | Flag the field's features once the fraction comes | Not built: one bad row among cents would make every sum `unavailable`, and the values until then were `ok` anyway |
 | **Stop with exit 1, and say that the earlier rows are stored** | Chosen. The message used to advise only `--scale`, as if a second import would mend them |
 
-**Tests.** `importer.RowsFromAPipeLoadBeforeItEnds` passes, and `importer.KnownBugAPipeStoresWholeDollarsBeforeItsFirstFraction` shows what is open.
+**That was a wrong answer, and was turned round again.** The choice needn't be one for all pipes. Only an amount without a scale has to wait.
+
+| option | outcome |
+| --- | --- |
+| Refuse any pipe with such an amount | Not built: `zcat big.gz \| velocity import -` worked in 0.3, and is safe |
+| Refuse it once the pipe pauses | Not built: the same command would pass or fail by how busy the machine is |
+| **Read such a pipe to its end, and say at once which option loads it as it comes** | Chosen. Pipes without amounts, or with `--scale`, still count within a second |
+
+A pipe whose first amount comes after rows have loaded stops there, with the same advice. No amount of unknown unit is ever stored early.
+
+**Tests.** `importer.AmountsOfUnknownUnitWaitForTheEndOfTheirPipe` and `RowsFromAPipeLoadBeforeItEndsAndUntilAnAmountOfUnknownUnit` both failed before.

@@ -13,3 +13,11 @@ any gap, and exits 1 if they changed. So does an export, whose shards would be o
 **Cost.** One more request at the end of each import.
 
 **Tests.** `importer.ACheckpointDoesNotOutliveAnAcceptedRisk`, `importer.AnImportThatOutlastsAnAcceptedRiskFails` and `export.AnExportIsOfOneMomentOrFails`.
+
+**Three holes in that,** found by reading.
+
+- The map learns of a data shard's risk only when the control shard grants its plea. An import that ended before that saw nothing. Its last view is now proven by every data shard, and one that resumes proves none until the map says so. So an import can't succeed while a shard is down.
+- An import that was stopped, as one from a pipe always is, reported its rows as loaded without looking.
+- A restore said that its backup was whole before it looked. `restore` had the first and the third too.
+
+`importer.AnImportThatEndsBeforeTheMapHasAnAcceptedRiskFails` and `AnImportThatIsStoppedTellsOfAnAcceptedRisk` failed before.

@@ -45,3 +45,7 @@ Any rows below it were rejected, but nothing named this one. If the second file 
 
 A header with unknown names and no line below it still passes: the result is a valid file, with a cell such as `ctxn;kind;at`. A pipe's line below counts only if it has come already.
 All 15 cases of `importer.ARowThatRunsOnIntoAHeaderWithAnotherSeparatorIsRejected` stored the row before, 9 of them without any message.
+
+**That left two holes.** A line below with enough commas and any six digits cleared the cell, even one that named `id`, `type` and `time`. And a row that was rejected for its last cell
+was no suspect, since it had a time, so rows below it loaded. Now the names always reject the cell, the line below must have the exact width and its time in place, and a rejected row
+whose last cell has enough separators for a header stops the import. `OtherSeparatorsInALastCellAreText` had vouched for an unquoted `id;type;time`, and now has `a (b; c; d)` there.

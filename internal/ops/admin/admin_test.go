@@ -25,6 +25,7 @@ import (
 
 // A fakeNode has a replica of a cluster's only shard.
 type fakeNode struct {
+	resuming bool // its data shards, after an accepted risk
 	Founder
 	Explainer
 	server *httptest.Server
@@ -55,7 +56,12 @@ func (n *fakeNode) Map() *cluster.Map {
 	return cmp.Or(n.changed, n.m)
 }
 
-func (n *fakeNode) ProveMap(context.Context, cluster.ShardID) (uint64, error) { return n.newest, nil }
+func (n *fakeNode) ProveMap(_ context.Context, shard cluster.ShardID) (uint64, error) {
+	if n.resuming && shard != cluster.Control {
+		return 0, errors.New("the shard is resuming")
+	}
+	return n.newest, nil
+}
 
 func (n *fakeNode) AwaitMap(_ context.Context, version uint64) error {
 	if n.m.Version < version {

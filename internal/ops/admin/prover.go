@@ -52,11 +52,12 @@ func (c *Client) Current(ctx context.Context) (*current.View, error) {
 
 // View implements current.Source.
 func (p Prover) View(ctx context.Context, purpose current.Purpose) (current.View, error) {
-	err := p.catchUp(ctx, cluster.Control)
-	if err != nil && purpose == current.ToRead {
+	err := p.catchUp(ctx, p.Node.Map(), cluster.Control)
+	if err != nil && purpose == current.ToRead || purpose == current.ToConfirm {
 		var proofs errgroup.Group
-		for _, s := range p.Node.Map().Shards {
-			proofs.Go(func() error { return p.catchUp(ctx, s.ID) })
+		m := p.Node.Map()
+		for _, s := range m.Shards {
+			proofs.Go(func() error { return p.catchUp(ctx, m, s.ID) })
 		}
 		err = proofs.Wait()
 	}
@@ -68,10 +69,10 @@ func (p Prover) View(ctx context.Context, purpose current.Purpose) (current.View
 }
 
 // catchUp returns once this node's map has all that a shard's majority had confirmed.
-func (p Prover) catchUp(ctx context.Context, shard cluster.ShardID) error {
+func (p Prover) catchUp(ctx context.Context, m *cluster.Map, shard cluster.ShardID) error {
 	ctx, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
-	version, err := firstAnswer(ctx, p.Node.Map(), shard, func(ctx context.Context, n *cluster.Node) (version uint64, err error) {
+	version, err := firstAnswer(ctx, m, shard, func(ctx context.Context, n *cluster.Node) (version uint64, err error) {
 		if n.ID == p.Self {
 			return p.Node.ProveMap(ctx, shard)
 		}

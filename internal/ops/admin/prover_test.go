@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -65,5 +66,18 @@ func TestAToolLeavesANodeWhoseMapIsOld(t *testing.T) {
 	fakes[0].newest, fakes[1].newest, fakes[2].newest, fakes[2].m = newer.Version, newer.Version, newer.Version, newer
 	if got := must.Get(client.Erasures(t.Context())); got.Stored != 1 || client.Addr() != newer.Nodes[2].Addr {
 		t.Errorf("got %+v from %s", got, client.Addr())
+	}
+}
+
+func TestAShardThatResumesConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	_, fakes := startFakes(t)
+	for _, n := range fakes {
+		n.resuming = true
+	}
+	prover := Prover{Self: 1, Node: fakes[0], Others: NewClient("", nil, "")}
+	must.Get(prover.View(t.Context(), current.ToRead))
+	if _, err := prover.View(t.Context(), current.ToConfirm); err == nil || !strings.Contains(err.Error(), "resuming") {
+		t.Errorf("got %v", err)
 	}
 }

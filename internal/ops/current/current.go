@@ -23,6 +23,8 @@ const (
 	// ToRead takes that of every other shard's majority if the control shard has none, so that data can be read in its outage.
 	// Such a map has all that is in effect on any shard.
 	ToRead Purpose = "read"
+	// ToConfirm takes that of every shard but the control shard. One that has lost data gives it only once the map says so.
+	ToConfirm Purpose = "confirm"
 )
 
 // A Source gives views, or an error that wraps a DeclinedError.

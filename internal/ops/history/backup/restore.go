@@ -58,6 +58,9 @@ func (r *Restore) Run(ctx context.Context) (Report, *cluster.Map, error) {
 	} else if err := r.loadWave(ctx, r.backup.Round); err != nil {
 		return r.report, nil, err
 	}
+	if _, err := r.Cluster.Confirm(ctx, r.view.Map); err != nil {
+		return r.report, nil, err
+	}
 	m, err := r.tell(ctx, control.RestoreWhole)
 	r.loaded.Ended = err == nil
 	r.loaded.save()
@@ -98,9 +101,6 @@ func (r *Restore) tell(ctx context.Context, stage control.Restore) (*cluster.Map
 		}
 	}
 	view, err := r.Cluster.View(ctx)
-	if err == nil && view.Map.Risks() != r.view.Map.Risks() {
-		err = errors.New("a risk was accepted during the restore, so events that were loaded may be lost; run it again")
-	}
 	return view.Map, err
 }
 

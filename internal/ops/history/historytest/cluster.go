@@ -46,6 +46,8 @@ type Cluster struct {
 	Ahead time.Duration
 	// Fault is called before a node stores a chunk or emits a row, and its error becomes the node's.
 	Fault func(node cluster.NodeID) error
+	// AllShardsAsked is called before a view that every shard has to prove, if it isn't nil.
+	AllShardsAsked func()
 
 	mu  sync.Mutex
 	log [][]byte
@@ -114,7 +116,10 @@ func (n node) Map() *cluster.Map {
 
 func (n node) Memory() int64 { return 1 << 30 }
 
-func (n node) View(ctx context.Context, _ current.Purpose) (current.View, error) {
+func (n node) View(ctx context.Context, purpose current.Purpose) (current.View, error) {
+	if purpose == current.ToConfirm && n.shared.AllShardsAsked != nil {
+		n.shared.AllShardsAsked()
+	}
 	clock, err := n.Clock(ctx)
 	return current.View{Map: n.Map(), Clock: clock}, err
 }

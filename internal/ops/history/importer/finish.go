@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/history/transfer"
 )
 
 // lastWordsFor is how long an import that has stopped tries to note its gaps.
@@ -22,14 +23,31 @@ var (
 	errPartialRestore = errors.New("the history isn't marked complete, since an earlier restore was stopped, or its backup wasn't shown to be whole. " +
 		"Name that backup whole or a later one in this command too, with all its parts. " +
 		`If there is none, or an earlier release wrote it, see "velocity accept-loss"`)
-	errRiskAccepted = errors.New("a risk was accepted during the import, so rows that were loaded may be lost; run it again")
 )
+
+// lastWords ends an import that has stopped. Its rows so far count as loaded, unless the cluster says that they may be lost.
+func (r *run) lastWords(ended context.Context, book *ledger, told *announcer) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
+	defer cancel()
+	err := r.noteGapsSoFar(ctx, book, told)
+	if lost := r.confirm(ctx, book); errors.Is(lost, transfer.ErrRiskAccepted) {
+		return errors.Join(err, lost)
+	}
+	return err
+}
+
+// confirm returns nil if the cluster still has all the rows that it acknowledged.
+func (r *run) confirm(ctx context.Context, book *ledger) error {
+	if r.DryRun || book.Totals.Loaded == 0 {
+		return nil
+	}
+	_, err := r.sender.Confirm(ctx, r.cluster.Map)
+	return err
+}
 
 // noteGapsSoFar covers the expired rows that a stopped import reports as done, since the user may not import them again.
 // The gap of a restore lasts until it stopped.
-func (r *run) noteGapsSoFar(ended context.Context, book *ledger, told *announcer) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ended), lastWordsFor)
-	defer cancel()
+func (r *run) noteGapsSoFar(ctx context.Context, book *ledger, told *announcer) error {
 	var note control.Note
 	if told.restores.Load() {
 		note = r.restoreNote(control.RestorePartial, book.age(told.undated.Load()))
@@ -61,7 +79,13 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	case completes && all.Unchecked:
 		completes, refusal = false, errUncheckedBackup
 	}
-	if err := r.sendNote(ctx, r.lastNote(book), 0); err != nil || r.DryRun {
+	lost := r.confirm(ctx, book)
+	if errors.Is(lost, transfer.ErrRiskAccepted) {
+		completes, refusal = false, lost
+	} else if lost != nil {
+		return refusal, fmt.Errorf("the shards didn't confirm that they still have the rows: %w", lost)
+	}
+	if err := r.sendNote(ctx, r.lastNote(book, lost == nil), 0); err != nil || r.DryRun || !completes {
 		return refusal, err
 	}
 	view, err := r.sender.View(ctx)
@@ -70,9 +94,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	}
 	switch defs := view.Map.LatestFeatures(); {
 	case view.Map.Risks() != r.cluster.Map.Risks():
-		return errRiskAccepted, nil
-	case !completes:
-		return refusal, nil
+		return transfer.ErrRiskAccepted, nil
 	case !defs.Matches(r.cluster.Map.Features):
 		return errFeaturesChanged, nil
 	case defs.LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs):
@@ -88,10 +110,10 @@ func vouches(book *ledger, defs *feature.Set) bool {
 }
 
 // lastNote has the gaps of all the rows. That of a restore lasts until its end.
-func (r *run) lastNote(book *ledger) (note control.Note) {
+func (r *run) lastNote(book *ledger, kept bool) (note control.Note) {
 	switch {
 	case !book.Origin.restores():
-	case book.Tallies.sum().whole():
+	case kept && book.Tallies.sum().whole():
 		note = r.restoreNote(control.RestoreWhole, book.age(false))
 	default:
 		note = r.restoreNote(control.RestorePartial, book.age(book.Tallies.undated()))

@@ -53,6 +53,7 @@ type Options struct {
 
 	Progress  func(totals Totals, share float64) // called about once a second; share is 0 if the size is unknown
 	Surveying func(path string, rows int64)      // likewise, during the survey
+	AwaitsEnd func(field string)                 // says that a pipe loads only once it has ended, since this field lacks a scale
 }
 
 // Totals count rows. Each is loaded, expired or rejected.
@@ -150,7 +151,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	var refusal error
 	if err = r.collect(ctx, ordered, book); err != nil {
 		cancel()
-		err = errors.Join(err, r.noteGapsSoFar(ctx, book, notes))
+		err = errors.Join(err, r.lastWords(ctx, book, notes))
 	} else {
 		refusal, err = r.finish(ctx, book)
 	}
@@ -297,8 +298,8 @@ func (r *run) work(ctx context.Context, jobs <-chan *job, notes *announcer) {
 func (r *run) encode(ctx context.Context, encoder *rowEncoder, j *job) ([]*transfer.Chunk, error) {
 	in, rows := &r.inputs[j.at.File], j.batch.Rows()
 	if in.unsurveyed {
-		if err := r.surveyAmounts(j, rows); err != nil {
-			return nil, fmt.Errorf("%w\nThe pipe's earlier rows are stored with their amounts as they were read, and no later import raises those", err)
+		if err := r.checkLateAmounts(j, rows); err != nil {
+			return nil, err
 		}
 	}
 	return encoder.encodeBatch(ctx, j, in.Path, rows)

@@ -102,6 +102,7 @@ func TestNothingIsStoredBelowARejectedRowThatMayBeAHeader(t *testing.T) {
 	for _, row := range []string{
 		"txn,kind,at,12,pan", "txn,kind,,store,pan", "txn,kind,NA,store,pan", "txn,auth,at,store,pan", "txn,kind,2027-01-05,store,pan",
 		"txn,kind,at_20270105,store,pan", "0,1,2,3,4", "kind,at,store,pan", "x,auth,NOW,c,m0,1,2,3,4", `txn,kind,at,5" store,pan`,
+		"x,auth,NOW,cid;type;time;merchant;card", "x,auth,NOW,c,m,0;1;2", `x,auth,NOW,c,m"id";"type";"time"`, "x,refund,NOW,c,mtxn;kind;at",
 	} {
 		tests[row] = valueCase{content: "id,type,time,card,merchant\na,auth,NOW,c,m\n" + row + "\nb,auth,NOW,m,c\n", want: "--one-header"}
 	}
@@ -116,6 +117,7 @@ func TestARowThatRunsOnIntoAHeaderWithAnotherSeparatorIsRejected(t *testing.T) {
 		for _, joined := range []string{
 			"id;type;time;card\nb;auth;NOW;c\n", "id;type;time;card\n", "\uFEFFID\tType\tTime", "card|id|type|time\nid,type,time,card\n",
 			"txn;kind;at;total\r\nb;auth;NOW;19,99\r\n",
+			"id;type;time;card\nb,auth,NOW,m\n", "id;type;time;card\nb;auth;NOW;w,x,y,z\n", "txn;kind;at;note\nb;auth;NOW;w,x,y,z\n",
 		} {
 			tests[first+joined] = valueCase{content: first + joined, want: "another separator"}
 		}
@@ -124,7 +126,7 @@ func TestARowThatRunsOnIntoAHeaderWithAnotherSeparatorIsRejected(t *testing.T) {
 }
 
 func TestOtherSeparatorsInALastCellAreText(t *testing.T) {
-	const rows = "id,type,time,merchant,card\na,auth,NOW,m,x;y;z\nb,auth,NOW,\"m;\nn\",x|y|z\nc,auth,NOW,m,id;type;time\nd,auth,NOW,m,"
+	const rows = "id,type,time,merchant,card\na,auth,NOW,m,x;y;z\nb,auth,NOW,\"m;\nn\",x|y|z\nc,auth,NOW,m,a (b; c; d)\nd,auth,NOW,m,"
 	for _, last := range []string{"x;y;z", `"id;type;time"`} {
 		if stored, messages := (valueCase{content: rows + last + "\r\n"}).run(t); len(stored) != 4 || messages != "" {
 			t.Errorf("with %s, %d events were stored: %s", last, len(stored), messages)

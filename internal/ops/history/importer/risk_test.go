@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/history/historytest"
+	"example.com/velocity/internal/ops/history/transfer"
 )
 
 // resumes make the maps with which each kind of shard goes on after an accepted risk.
@@ -50,5 +52,26 @@ func TestAnImportThatOutlastsAnAcceptedRiskFails(t *testing.T) {
 		if report, err := Run(t.Context(), optionsFor(t, c, sampleCSV)); err == nil || !strings.Contains(err.Error(), "risk") || report.Resumable {
 			t.Errorf("%s: got %+v, %v", shard, report, err)
 		}
+	}
+}
+
+// The map learns of a risk some time after it was accepted. Until then only the shard itself knows.
+func TestAnImportThatEndsBeforeTheMapHasAnAcceptedRiskFails(t *testing.T) {
+	t.Parallel()
+	c, once := historytest.Start(t, "secret"), new(sync.Once)
+	c.AllShardsAsked = func() { once.Do(func() { c.EditMap(resumes["a data shard"]) }) }
+	if report, err := Run(t.Context(), optionsFor(t, c, sampleCSV)); !errors.Is(err, transfer.ErrRiskAccepted) || report.Resumable {
+		t.Errorf("got %+v, %v", report, err)
+	}
+}
+
+func TestAnImportThatIsStoppedTellsOfAnAcceptedRisk(t *testing.T) {
+	t.Parallel()
+	p := startPipe(t, Reading{})
+	p.write(write{line("a", `"card":"c"`), 1})
+	p.cluster.EditMap(resumes["a data shard"])
+	p.write(write{line("b", `"amount":19.99`), 1})
+	if _, err := p.end(); !errors.Is(err, transfer.ErrRiskAccepted) {
+		t.Errorf("got %v", err)
 	}
 }

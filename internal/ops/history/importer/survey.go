@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +72,8 @@ type surveyor struct {
 	*run
 	amounts     bool // some need a look
 	foundBackup atomic.Bool
+	unscaled    atomic.Pointer[string] // a field of the input that lacks a scale
+	running     sync.WaitGroup
 }
 
 // start starts a job for each batch that may tell something. The room in ordered limits how many run at once.
@@ -83,12 +86,12 @@ func (s *surveyor) start(ctx context.Context, ordered chan<- *job) {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		go func() {
+		s.running.Go(func() {
 			defer close(j.done)
 			if j.err == nil {
 				j.err = s.surveyBatch(j)
 			}
-		}()
+		})
 		return nil
 	}
 	for i := range s.inputs {
@@ -120,8 +123,8 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 		amounts = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && s.needsSurvey(c.Role) })
 		exported = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Role == source.Hashed })
 	}
-	until := time.Now().Add(pipeSurvey)
-	for amounts || exported && !s.foundBackup.Load() || !in.begun() {
+	mayLoadEarly, until := lonePipe && file.IsLive(), time.Now().Add(pipeSurvey)
+	for !in.unsurveyed && (amounts || exported && !s.foundBackup.Load() || !in.begun()) {
 		batch, err := in.next(file, s.Hasher)
 		if errors.Is(err, io.EOF) || err != nil && !amounts && !mayNotRepeat(err) { // damage then stops the import in its turn
 			break
@@ -130,12 +133,21 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 		} else if err := start(&job{at: position{File: number}, batch: batch}); err != nil {
 			return err
 		}
-		if lonePipe && file.IsLive() && in.begun() && (batch.Early || time.Now().After(until)) {
-			in.unsurveyed = true
-			break
+		if mayLoadEarly && in.begun() && (batch.Early || time.Now().After(until)) {
+			in.unsurveyed, mayLoadEarly = !s.needsPipesEnd(), false
 		}
 	}
 	return nil
+}
+
+// needsPipesEnd reports, also to the user, that the rows so far have an amount whose unit a later row may put in doubt.
+func (s *surveyor) needsPipesEnd() bool {
+	s.running.Wait()
+	field := s.unscaled.Load()
+	if field != nil && s.AwaitsEnd != nil {
+		s.AwaitsEnd(*field)
+	}
+	return field != nil
 }
 
 func (s *surveyor) beginsWithOwnExport(in *input) (bool, error) {
@@ -160,8 +172,11 @@ func (s *surveyor) surveyBatch(j *job) error {
 	}
 	rows := j.batch.Rows()
 	if s.amounts {
-		if err := s.surveyAmounts(j, rows); err != nil {
+		unscaled, err := s.surveyAmounts(j, rows)
+		if err != nil {
 			return err
+		} else if unscaled != "" {
+			s.unscaled.Store(&unscaled)
 		}
 	}
 	found, count := s.provenanceOf(j.batch, rows, !s.foundBackup.Load())
@@ -169,14 +184,50 @@ func (s *surveyor) surveyBatch(j *job) error {
 	return nil
 }
 
-func (r *run) surveyAmounts(j *job, rows []source.Row) error {
+// surveyAmounts also names a field that the rows have, and whose unit only the whole input can show.
+func (r *run) surveyAmounts(j *job, rows []source.Row) (unscaled string, _ error) {
 	reader := newRowReader(r)
 	reader.json.ParseTime = func(string) (time.Time, error) { return time.Time{}, nil }
 	reader.begin(j.batch)
 	for i := range rows {
 		if err := r.surveyRow(reader, &rows[i]); err != nil {
-			return fmt.Errorf("%s:%d: %w", r.inputs[j.at.File].Path, rows[i].Number, err)
+			return "", fmt.Errorf("%s:%d: %w", r.inputs[j.at.File].Path, rows[i].Number, err)
 		}
+		if unscaled == "" {
+			unscaled = r.unscaledField(reader)
+		}
+	}
+	return unscaled, nil
+}
+
+// unscaledField looks at the row that was just surveyed. An export is in the cluster's units.
+func (r *run) unscaledField(reader *rowReader) string {
+	if reader.from.Fingerprint != "" {
+		return ""
+	}
+	for _, c := range reader.columns {
+		if r.lacksScale(c.Role) {
+			return c.cells.Name
+		}
+	}
+	for _, f := range reader.event.Fields {
+		field, declared := reader.defs.FieldNumber(f.Name())
+		if declared && r.lacksScale(source.Role(field)) {
+			return reader.defs.Fields[field].Name
+		}
+	}
+	return ""
+}
+
+// checkLateAmounts takes a batch of a pipe whose earlier rows are stored, so that it is too late to wait for its end.
+func (r *run) checkLateAmounts(j *job, rows []source.Row) error {
+	field, err := r.surveyAmounts(j, rows)
+	if err == nil && field != "" {
+		err = fmt.Errorf("%s now has the field %s, and a pipe can't show its unit in time. "+
+			"Pass --scale %[2]s=0 if it is that of live events, or --scale %[2]s=2 to read 19.99 as 1999", r.inputs[j.at.File].Path, field)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nThe pipe's earlier rows are stored", err)
 	}
 	return nil
 }

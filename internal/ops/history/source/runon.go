@@ -16,11 +16,10 @@ func (r *csvReader) checkLastCell(cell string) error {
 		if strings.IndexByte(cell, byte(separator)) < 0 {
 			continue
 		}
-		below := r.lineBelow()
-		if r.layout.mayBeginRow(below) {
-			return nil
+		if r.options.endsInHeader(cell, separator) {
+			return errRunsOn
 		}
-		if bytes.ContainsRune(below, separator) || r.options.endsInHeader(cell, separator) {
+		if below := r.lineBelow(); bytes.ContainsRune(below, separator) && !r.layout.mayBeginRow(below) {
 			return errRunsOn
 		}
 	}
@@ -41,10 +40,20 @@ func (r *csvReader) endedInQuote() bool {
 	return bytes.HasSuffix(bytes.TrimRight(r.read[:len(r.read)-r.in.Buffered()], "\r\n"), []byte(`"`))
 }
 
-// mayBeginRow reports whether a line has enough cells and the digits of a time, or ends inside quotes.
+// mayBeginRow reports whether a line has the right number of cells and the digits of a time in their place, or ends inside quotes.
 func (l *layout) mayBeginRow(line []byte) bool {
-	wide := bytes.Count(line, []byte(l.separator)) >= len(l.Columns)-1
-	return wide && (l.timeColumn < 0 || mayBeTime(line)) || bytes.Count(line, []byte(`"`))%2 == 1
+	if quotes := bytes.Count(line, []byte(`"`)); quotes == 0 {
+		return bytes.Count(line, []byte(l.separator)) == len(l.Columns)-1 && (l.timeColumn < 0 || l.hasTime(line))
+	} else if quotes%2 == 1 {
+		return true
+	}
+	cells := splitNames(line, rune(l.separator[0]))
+	return len(cells) == len(l.Columns) && (l.timeColumn < 0 || mayBeTime(cells[l.timeColumn]))
+}
+
+// MayHoldNames reports whether a cell has enough of any separator to hold so many names.
+func MayHoldNames(cell string, names int) bool {
+	return strings.ContainsFunc(separators, func(separator rune) bool { return strings.Count(cell, string(separator)) >= names-1 })
 }
 
 // endsInHeader reports whether some end of a cell names id, type and time.
@@ -52,6 +61,11 @@ func (o Options) endsInHeader(cell string, separator rune) bool {
 	const longestName = 256
 	names := strings.Split(cell, string(separator))
 	first, others := names[0], o.knownRoles(names[1:])
+	if o.missing(others) == "" {
+		return true
+	} else if len(others) == 0 && len(o.Folders) < 2 { // as in most text, and the first can be only one name
+		return false
+	}
 	for start := max(0, len(first)-longestName); start <= len(first); start++ {
 		if role, _ := o.Role(first[start:]); o.missing(append(others, role)) == "" {
 			return true

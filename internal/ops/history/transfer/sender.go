@@ -88,10 +88,25 @@ func (s *Sender) TakeNote(ctx context.Context, note control.Note, completes uint
 	return m, err
 }
 
+// ErrRiskAccepted says that events which the cluster acknowledged may be gone.
+var ErrRiskAccepted = errors.New("a risk was accepted meanwhile, so events that were loaded may be lost; load them all again")
+
+// Confirm is View after loading events. It returns ErrRiskAccepted unless every shard still has all that it acknowledged
+// since the given map.
+func (s *Sender) Confirm(ctx context.Context, since *cluster.Map) (current.View, error) {
+	view, err := s.view(ctx, current.ToConfirm)
+	if err == nil && view.Map.Risks() != since.Risks() {
+		err = ErrRiskAccepted
+	}
+	return view, err
+}
+
 // View returns the cluster as it is now, whose nodes the Sender uses from then on.
-func (s *Sender) View(ctx context.Context) (view current.View, err error) {
+func (s *Sender) View(ctx context.Context) (current.View, error) { return s.view(ctx, current.ToRead) }
+
+func (s *Sender) view(ctx context.Context, purpose current.Purpose) (view current.View, err error) {
 	err = s.OnAnyNode(ctx, "the request for the cluster's map", func(node Client) (err error) {
-		view, err = node.Cluster(ctx, current.ToRead)
+		view, err = node.Cluster(ctx, purpose)
 		return err
 	})
 	if err == nil {
