@@ -305,6 +305,7 @@ components:
             batch: { type: integer, format: int64 }
             stream: { type: integer, format: int64 }
             applied: { type: integer, format: int64 }
+        reset: { $ref: "#/components/schemas/Explanation/properties/events/items", description: The last reset in the window. The events up to its time are left out. }
         buckets:
           type: array
           items:

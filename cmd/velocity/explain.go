@@ -80,6 +80,9 @@ func printExplanation(r *explain.Report) {
 	}
 	fmt.Printf("Its window holds %s from %s on, in buckets of %v.\n",
 		english.Plural(r.TotalEvents, "event", ""), timeText(r.WindowStart), milliseconds(r.BucketMS))
+	if r.Reset != nil {
+		fmt.Printf("That is without the events up to %s, when it was reset by the id %s.\n", timeText(r.Reset.Time), idText(r.Reset))
+	}
 	if len(r.Events) == 0 {
 		return
 	}
@@ -93,16 +96,19 @@ func printExplanation(r *explain.Report) {
 	printTable(buckets)
 	events := [][]any{{"TIME", "VALUE", "PATH", "ID"}}
 	for _, e := range r.Events {
-		id := "not found; its hash is " + e.IDHash
-		if e.ID != nil {
-			id = strconv.Quote(*e.ID) // a caller chose it, and it may hold control characters
-		}
-		events = append(events, []any{timeText(e.Time), e.Value, e.Path, id})
+		events = append(events, []any{timeText(e.Time), e.Value, e.Path, idText(&e)})
 	}
 	printTable(events)
 	if r.Next != "" {
 		fmt.Printf("\nFor older events, add --cursor %s\n", r.Next)
 	}
+}
+
+func idText(e *explain.Event) string {
+	if e.ID == nil {
+		return "not found; its hash is " + e.IDHash
+	}
+	return strconv.Quote(*e.ID) // a caller chose it, and it may hold control characters
 }
 
 func figureText(value *int64) string {

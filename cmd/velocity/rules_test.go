@@ -198,6 +198,47 @@ features:
 	pay("4", "a", 7, "shops=0 spread=0 usual=null")
 }
 
+func TestResetsOnACluster(t *testing.T) {
+	t.Parallel()
+	const before = `
+fields: {card: key, amount: integer, outcome: label}
+features:
+  - {name: tries, events: auth, by: card, window: 1h, bucket: 1s, reset_on: {events: [auth, clear], where: {outcome: [ok]}}}`
+	const after = before + `
+  - {name: spend, events: auth, by: card, window: week, sum: amount, exclude_current: true, reset_on: {events: clear}, reply_to: clear}`
+	c := devtest.Start(t, devcluster.Options{Nodes: 3, Shards: 3, Features: featureFile(t, before), CloseAfter: time.Second})
+	send := func(id, kind string, outcome any, amount int, want string) {
+		t.Helper()
+		time.Sleep(2 * time.Millisecond) // so that it is dated later than the last
+		expectEveryWay(t, c, sentEvent{id, kind, map[string]any{"outcome": outcome, "amount": amount}, nil}, want)
+	}
+	send("1", "auth", "bad", 1, "tries=1")
+	send("2", "clear", "ok", 0, "")
+	send("3", "auth", "bad", 20, "tries=1")
+	send("4", "auth", "ok", 300, "tries=0")
+	send("5", "auth", "bad", 4000, "tries=1")
+	send("3", "auth", "bad", 20, "tries=1")
+	send("4", "auth", "ok", 300, "tries=1")
+	expectOutput(t, c, "features apply "+featureFile(t, after), 0, "reset_on: {events: [clear]}")
+	send("6", "auth", strings.Repeat("x", 2000), 50_000, "!outcome spend=4320 tries is flagged")
+	expectOutput(t, c, "explain tries card=Go", 0, "tries is 2 ", `reset by the id "Go4"`)
+	expectOutput(t, c, "explain --json spend card=Go", 0, `"value": 54320,`, `"matches": true`)
+	past := time.Now().UTC().Format(time.RFC3339Nano)
+	send("7", "clear", "no", 0, "spend=54320")
+	send("8", "auth", "bad", 7, "spend=0 tries=3")
+	time.Sleep(2 * time.Second) // the buckets of tries close
+	expectOutput(t, c, "explain --json spend card=Go --at "+past, 0, `"value": 54320,`)
+	expectOutput(t, c, "audit", 0)
+	if buckets := expectOutput(t, c, "export buckets", 0, `"feature":"tries"`); strings.Contains(buckets, "resets") {
+		t.Errorf("the resets were exported:\n%s", buckets)
+	}
+	for card := range ways {
+		expectOutput(t, c, "erase --yes card="+card, 0)
+	}
+	expectOutput(t, c, "erase --wait", 0)
+	send("9", "auth", "bad", 7, "spend=0 tries=1")
+}
+
 func TestACalendarsWindowOnACluster(t *testing.T) {
 	t.Parallel()
 	name := fmt.Sprintf("Etc/GMT%+d", (time.Now().UTC().Hour()-12)|1) // where it is about noon, and buckets are short

@@ -53,7 +53,7 @@ var testZone = time.FixedZone("test", -15*60)
 var hasher = event.NewHasher([]byte("test"))
 
 // testDefs has two families by device, each with every kind, filters and mostly short or mostly long windows; one by device
-// and card; and one by card, with the given window. everyRule adds the rarer kinds, filters and options to the last two.
+// and card; and one by card, with the given window. everyRule adds the rarer kinds, filters and options.
 func testDefs(cardWindow, idMemory int64, everyRule bool) *feature.Set {
 	const minute, hour, day = feature.Minute, feature.Hour, feature.Day
 	declined := []feature.Filter{{Field: "outcome", Values: []string{"declined"}}}
@@ -94,6 +94,14 @@ func testDefs(cardWindow, idMemory int64, everyRule bool) *feature.Set {
 		add(feature.Feature{Kind: feature.LastSeen, ExcludeCurrent: true}, hour, "device", "card")
 		add(feature.Feature{Kind: feature.Max, Of: "amount", Where: declined, ExcludeCurrent: true}, day, "device", "card")
 		add(feature.Feature{Kind: feature.Stddev, Of: "amount", ExcludeCurrent: true}, hour, "device", "card")
+		onDecline := &feature.Reset{Events: []string{"auth"}, Where: declined}
+		onLarge := &feature.Reset{Events: []string{"auth"}, Where: []feature.Filter{{Field: "amount", Within: &feature.Range{Least: 1299, Most: 1299}}}}
+		add(feature.Feature{Kind: feature.Count, Where: declined, ResetOn: onLarge}, minute, "device")
+		add(feature.Feature{Kind: feature.Sum, Of: "amount", ResetOn: onLarge}, 7*day, "device")
+		add(feature.Feature{Kind: feature.Sum, Of: "amount", ResetOn: onLarge, ExcludeCurrent: true}, hour, "device")
+		add(feature.Feature{Kind: feature.Count, ResetOn: onDecline, ExcludeCurrent: true}, day, "device")
+		_ = features[len(features)-1].UseCalendar("day", testZone)
+		add(feature.Feature{Kind: feature.Sum, Of: "amount", ResetOn: onDecline}, cardWindow, "card")
 	}
 	return must.Get(feature.New([]feature.Field{
 		{Name: "card", Type: feature.Key}, {Name: "device", Type: feature.Key},

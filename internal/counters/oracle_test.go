@@ -209,17 +209,36 @@ type expectation struct {
 
 // expect works out a feature of the key that a copy has. If it is scored, the figure has its event once.
 func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x expectation) {
-	copies, start := o.onKey(f.Family, of), (asOf-f.Window)/f.Bucket*f.Bucket
-	if f.Calendar != nil {
-		year, month, day := time.UnixMilli(asOf).In(testZone).Date()
-		start = time.Date(year, month, day, 0, 0, 0, 0, testZone).UnixMilli()
-	}
-	swept := o.swept
+	swept, start := o.swept, windowStart(f, asOf)
 	x.mayDoubt = func() bool { return o.affected(o.erasures[swept:], f, of) }
-	events := eventsOf(f, o.memory(f), only(copies, func(c *sent) bool { return o.counts(f, c.auth) }))
+	if f.Clears != nil { // it has no value of its own
+		return x
+	}
+	winners, mayBeUnsure := o.winners(f, of, scored, start)
+	if f.ResetOn != nil {
+		var resets []auth
+		resets, mayBeUnsure = o.winners(f.Resets, of, scored, start)
+		winners = slices.DeleteFunc(winners, func(a auth) bool {
+			return slices.ContainsFunc(resets, func(reset auth) bool { return reset.time >= start && reset.time >= a.time })
+		})
+	}
+	x.figure, x.mayBeUnsure = figureOf(f, winners), mayBeUnsure
+	return x
+}
+
+func windowStart(f *feature.Feature, asOf int64) int64 {
+	if f.Calendar == nil {
+		return (asOf - f.Window) / f.Bucket * f.Bucket
+	}
+	year, month, day := time.UnixMilli(asOf).In(testZone).Date()
+	return time.Date(year, month, day, 0, 0, 0, 0, testZone).UnixMilli()
+}
+
+// winners returns the copies that a reply counts, before any reset.
+func (o *oracle) winners(f *feature.Feature, of auth, scored bool, start int64) (winners []auth, mayBeUnsure bool) {
+	events := eventsOf(f, o.memory(f), only(o.onKey(f.Family, of), func(c *sent) bool { return o.counts(f, c.auth) }))
 	own := eventOf(events, o.memory(f), of)
 	excludes := scored && f.ExcludeCurrent && own != nil && !o.erasures.cover(of, f.By...) // an erased copy is part of no event
-	var winners []auth
 	losers, unsettled := 0, false
 	for _, copies := range events {
 		if copies[0].time >= start && (!excludes || own[0] != copies[0]) {
@@ -232,11 +251,13 @@ func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x
 		}
 	}
 	if scored && !f.ExcludeCurrent && (o.erasures.cover(of, f.By...) && passes(f, of) || o.counts(f, of) && (own == nil || own[0].time < start)) {
+		if own != nil && !o.erasures.cover(of, f.By...) && (f.ResetOn != nil || f.Clears != nil) {
+			of.time = own[0].time // resets go by the copy that counts
+		}
 		winners = append(winners, of)
 	}
 	// It takes three displaced copies to leave a bucket unsure, or two and an excluded one.
-	x.figure, x.mayBeUnsure = figureOf(f, winners), f.Kind.IsExtreme() && (unsettled && losers >= 3 || excludes && losers >= 2)
-	return x
+	return winners, f.Kind.IsExtreme() && (unsettled && losers >= 3 || excludes && losers >= 2)
 }
 
 func (o *oracle) awaitsRecompute(id int) bool {

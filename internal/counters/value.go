@@ -33,7 +33,16 @@ func (s *Store) LoggedValue(f *feature.Feature, of *event.Event, asOf int64, don
 		if err := only.recount(&found, job, tail); err != nil {
 			return none, err
 		}
-		new(record.Editor).Read(&values, found.Records[key], shape, asOf, new(record.Edit))
+		var editor record.Editor
+		editor.Read(&values, found.Records[key], shape, asOf, new(record.Edit))
+		if reset, cleared := values.LastReset(f, asOf); cleared {
+			step := shape.Members[f.Bit].StepKey(key, reset)
+			only.members[step] = key
+			if err := only.recount(&found, job, tail); err != nil {
+				return none, err
+			}
+			editor.ReadAfter(&values, record.Held{Record: found.Records[key]}, record.Held{Record: found.Records[step]}, shape, f.Bit, reset, new(record.Edit))
+		}
 		if doubts != nil {
 			doubtful, err = doubts.InRuns(job.Base.Runs.NewReader(job.Rules, job.Horizon), job.Rules, f.Slot, of, asOf, found.Records[key], &values)
 		}

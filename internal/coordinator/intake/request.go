@@ -125,6 +125,9 @@ func (r *Request) planEvent(eventType uint8, names []string) {
 			needs = f.Needs
 			plainlyCounted = plainlyCounted || needs&absent == 0 && len(f.Where) == 0
 		}
+		if f.IsResetBy(eventType) {
+			needs |= f.Resets.Needs
+		}
 		if !r.named || slices.Contains(names, f.Name) {
 			r.plan(f, needs)
 		}

@@ -28,7 +28,7 @@ func (r *Request) Uncounted() (_ Warning, found bool) {
 	_ = e.Decode(r.Encoded) // it was encoded here
 	var lacking, lackingKeys event.FieldMask
 	var stopped *feature.Filter
-	for _, f := range r.defs.Features {
+	for f := range r.defs.Parts() {
 		if !f.Takes(e.Type) {
 			continue
 		}

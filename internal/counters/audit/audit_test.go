@@ -99,6 +99,28 @@ func TestStatisticsAreAuditedByAllTheirSums(t *testing.T) {
 	}
 }
 
+func TestResetsAreExportedAndAuditedToTheMillisecond(t *testing.T) {
+	defs := parse(`
+  - { name: spend, events: [auth], by: [card], window: 7d, sum: amount, reset_on: { events: [auth], where: { outcome: [declined] } } }
+  - { name: count, events: [auth], by: [card], window: 1h, reset_on: { events: [auth], where: { outcome: [declined] } } }`)
+	const at = now - 10*feature.Minute + 500
+	pair := []auth{{id: -1, card: 9999, time: at, declined: true}, {id: -2, card: 9999, time: at + 1, amount: 20}}
+	r, auths := newReplica(t, defs), randomAuths(1, 2000)
+	r.record(append(auths, pair...)...)
+	s := r.recompute()
+	expectExport(t, export(t, s, nil), model(defs, append(auths, pair...)))
+	for times, want := range map[[2]int64]int64{{at, at + 1}: 0, {at, at}: 2, {at + 1, at + 1}: 2} {
+		pair[0].time, pair[1].time = times[0], times[1]
+		r.log.entries = nil
+		for some := range slices.Chunk(append(auths, pair...), 50) {
+			r.log.entries = append(r.log.entries, rowsOf(some...))
+		}
+		if got := r.check(s); got.Differences != want {
+			t.Errorf("with %v in the log, got %+v", times, got)
+		}
+	}
+}
+
 func TestASoundStoreTakesTwoPassesIfMemoryAllows(t *testing.T) {
 	r := newReplica(t, testDefs)
 	r.record(randomAuths(1, 3000)...)

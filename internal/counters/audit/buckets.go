@@ -36,7 +36,8 @@ func Buckets(snapshot *counters.Snapshot, asOf, closeAfter int64, keys map[event
 	quarter := *snapshot
 	quarter.Memory /= 4
 	x := &export{scope: newScope(snapshot, asOf, closeAfter, shown), visit: visit, wanted: wanted, doubted: map[event.Hash][]string{}}
-	x.sums = newRecount(newScope(&quarter, asOf, closeAfter, func(f *feature.Feature) bool { return shown(f) && f.Kind == feature.Sum }))
+	x.sums = newRecount(newScope(&quarter, asOf, closeAfter, func(f *feature.Feature) bool { return shown(f) && f.Kind == feature.Sum && f.ResetOn == nil }))
+	x.steps = x.Runs.Exact().NewReader(x.Rules, x.Horizon)
 	defer x.sums.free()
 	defer x.gathered.free()
 	err := x.Runs.Exact().EachRecord(&x.Scan, runs.Keys, func(key event.Hash, shape *record.Shape, stored []byte) error {
@@ -66,6 +67,7 @@ type export struct {
 	visit  func(Bucket) error
 	wanted func(route event.Hash) bool
 	reader bucketReader
+	steps  *runs.Reader
 
 	gathered  table[gathered]
 	keys      span // that has them all
@@ -158,11 +160,13 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 	}
 	text := keyText(family, e)
 	for _, b := range x.reader.covered(x.scope, stored, c.Shape) {
-		if err := x.visit(Bucket{b.Feature.Name, text, b.Start, b.Value, b.Overflow}); err != nil {
+		if b.Feature.ResetOn != nil || b.Feature.Clears != nil {
+			continue
+		} else if err := x.visit(Bucket{b.Feature.Name, text, b.Start, b.Value, b.Overflow}); err != nil {
 			return err
 		}
 	}
-	return nil
+	return x.visitUncleared(c, stored, text)
 }
 
 // lacksSum reports whether a copy may be in a bucket that adds up to zero. Each of those has an amount that isn't positive.

@@ -33,7 +33,7 @@ type Difference struct {
 	Recounted int64  `json:"recounted"`
 	// Resident says that Stored is a resident record's value, and Recounted that of the runs.
 	Resident bool `json:"resident,omitempty"`
-	// Members says that the records of some of the feature's distinct members differ. It comes with no key or bucket.
+	// Members says that the records of some of the feature's distinct members or steps differ. It comes with no key or bucket.
 	Members bool `json:"members,omitempty"`
 }
 

@@ -34,6 +34,9 @@ func modelClosed(defs *feature.Set, auths []auth, closeAfter int64) map[bucketNa
 		for _, list := range copies {
 			events = append(events, winners(f, list)...)
 		}
+		if f.ResetOn != nil {
+			events = afterLastDecline(f, events, auths)
+		}
 		if f.Kind == feature.Distinct {
 			latest := map[pair]auth{}
 			for _, a := range events {
@@ -57,8 +60,27 @@ func modelClosed(defs *feature.Set, auths []auth, closeAfter int64) map[bucketNa
 		for name, list := range amounts {
 			buckets[name] = statisticOf(f.Kind, list)
 		}
+		maps.DeleteFunc(buckets, func(b bucketName, total *big.Int) bool {
+			return f.ResetOn != nil && b.feature == f.Name && total.Sign() == 0
+		})
 	}
 	return buckets
+}
+
+// afterLastDecline is for a feature by card.
+func afterLastDecline(f *feature.Feature, events, auths []auth) []auth {
+	declines, last := map[[2]int][]auth{}, map[int]int64{}
+	for _, a := range auths {
+		if a.declined {
+			declines[[2]int{a.card, a.id}] = append(declines[[2]int{a.card, a.id}], a)
+		}
+	}
+	for _, copies := range declines {
+		for _, a := range winners(f, copies) {
+			last[a.card] = max(last[a.card], a.time)
+		}
+	}
+	return slices.DeleteFunc(events, func(a auth) bool { return a.time <= last[a.card] })
 }
 
 func idMemory(f *feature.Feature) int64 {

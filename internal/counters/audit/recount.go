@@ -76,7 +76,7 @@ func (r *recount) run(l ledger, totals *checksums) error {
 func (r *recount) plan(from int) {
 	r.keys, r.onSome, r.onAll = span{from, parts}, [feature.MaxFamilies]uint8{}, [feature.MaxFamilies]uint8{}
 	clear(r.slotsByType[:])
-	for _, f := range r.Rules.Defs.Features {
+	for f := range r.Rules.Defs.Parts() {
 		switch {
 		case r.families[f.Slot].features>>f.Bit&1 == 0:
 			continue
@@ -185,6 +185,14 @@ func (r *recount) add(at place, amount figure) {
 	}
 }
 
+// addTotal is add for a count or a sum. One that can be reset also has each millisecond, in the records of its steps.
+func (r *recount) addTotal(c *record.Change, f *feature.Feature, at place, amount figure) {
+	r.add(at, amount)
+	if f.ResetOn != nil && r.totals != nil {
+		r.members.add(placeOf(r.Rules.Member(c, f.Bit), f, c.Time), amount)
+	}
+}
+
 // count takes a copy that stands for its event in each of its features.
 func (r *recount) count(c *record.Change) {
 	family := c.Shape.Family
@@ -195,12 +203,12 @@ func (r *recount) count(c *record.Change) {
 		if c.Time < first[f.Bit] || c.Time >= end[f.Bit] && f.Kind != feature.Distinct {
 			continue
 		}
-		at, operand := placeOf(c.Key, f, c.Time-c.Time%f.Bucket), c.Operands[f.Operand]
+		at, operand := placeOf(c.Key, f, c.Time-c.Time%f.Step), c.Operands[f.Operand]
 		switch f.Kind {
 		case feature.Count:
-			r.add(at, number(1))
+			r.addTotal(c, f, at, number(1))
 		case feature.Sum:
-			r.add(at, number(int64(operand.Hi)))
+			r.addTotal(c, f, at, number(int64(operand.Hi)))
 		case feature.Avg:
 			r.add(at, statistic(number(1), number(int64(operand.Hi)), figure{}))
 		case feature.Stddev:

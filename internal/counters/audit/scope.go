@@ -5,6 +5,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -44,7 +45,11 @@ type familyScope struct {
 	earliest   int64 // no older copy has any effect on them
 }
 
-func shown(f *feature.Feature) bool { return !f.Hidden && !f.AwaitsBackfill() }
+// shown reports whether replies rest on the feature.
+func shown(f *feature.Feature) bool {
+	f = cmp.Or(f.Clears, f)
+	return !f.Hidden && !f.AwaitsBackfill()
+}
 
 func newScope(snapshot *counters.Snapshot, asOf, closeAfter int64, wanted func(*feature.Feature) bool) *scope {
 	s := &scope{Snapshot: snapshot, asOf: asOf}

@@ -30,7 +30,7 @@ const (
 func MemoryPerByte(rules *record.Rules) int64 {
 	items := 1 + len(rules.Defs.Families)
 	for _, f := range rules.Defs.Features {
-		if f.Kind == feature.Distinct {
+		if f.Kind == feature.Distinct || f.ResetOn != nil {
 			items++
 		}
 	}

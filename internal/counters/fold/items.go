@@ -15,6 +15,7 @@ import (
 //	an event on a key      an edit    its amount         -
 //	a member's move        an edit    the bucket before  the bucket after
 //	an event of a member   an edit    the member's key, in both
+//	an event of a step     an edit    its amount         the low bits of the step's key, by which a worker owns it
 type item struct {
 	hi         uint64
 	lo, narrow uint32
@@ -66,10 +67,14 @@ func (l *lane) addChange(c *record.Change) {
 		features &^= second
 	}
 	l.keys.add(c.Key, newHead(shape, c.Time, features, flags), amount, 0)
-	for m := features & shape.Distinct; m != 0; m &= m - 1 {
+	for m := c.Features & shape.WithMembers; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		if shape := shape.Members[bit]; shape.Until(c.Time) > l.Horizon {
-			l.members.add(l.Rules.Member(c, bit), newHead(shape, c.Time, 1<<bit, flags), c.Key.Hi, c.Key.Lo)
+		members, wide := shape.Members[bit], c.Key.Hi
+		if members.IsStep() {
+			wide = c.Operands[shape.Family.Features[bit].Operand].Hi
+		}
+		if members.Until(c.Time) > l.Horizon {
+			l.members.add(l.Rules.Member(c, bit), newHead(members, c.Time, 1<<bit, flags), wide, c.Key.Lo)
 		}
 	}
 }

@@ -90,6 +90,8 @@ func (l *lane) sumMembers(part int, visit visitor) error {
 		s.hash, s.key = group[0].key(), group[0].membersKey()
 		if s.shape, s.record, err = l.sum(group, &e, nil); err != nil {
 			return err
+		} else if s.shape.IsStep() { // it has no moves
+			return visit(&s)
 		}
 		earlier, err := l.earlier.Record(runs.Members, s.hash)
 		if err != nil {

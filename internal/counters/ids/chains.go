@@ -235,6 +235,9 @@ func (a *arrival) trace(c, other *chain) {
 	case c.first.time == other.first.time && c.operand == other.operand:
 	case c.bit == anyCopy:
 		a.note(c, record.Change{Time: a.Time, Trace: true})
+	case a.Shape.Resettable>>c.bit&1 != 0: // each has the record of its step
+		a.note(c, record.Change{Time: c.first.time, Trace: true})
+		a.note(other, record.Change{Time: other.first.time, Trace: true})
 	case a.Shape.Distinct>>c.bit&1 == 0:
 	case c.operand == other.operand:
 		a.note(c, record.Change{Time: last, Trace: true})

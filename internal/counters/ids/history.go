@@ -168,11 +168,12 @@ func (v *Verdict) describe(list chains, a *arrival, asOf int64) {
 	}
 	for m := a.Features; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		if c := list.near(bit, a); c == nil || c.first.time < family.Features[bit].WindowStart(asOf) {
+		f, c := family.Features[bit], list.near(bit, a)
+		if c == nil || c.first.time < f.WindowStart(asOf) && f.Clears == nil { // a reset from before the window stays out
 			v.Unseen[family.Slot] |= 1 << bit
 		}
 	}
-	for m := a.Shape.Excluding; m != 0; m &= m - 1 {
+	for m := a.Shape.Excluding | a.Shape.Resettable; m != 0; m &= m - 1 {
 		f := family.Features[bits.TrailingZeros8(m)]
 		if c := list.near(f.Bit, a); c != nil {
 			counted := record.Change{Shape: a.Shape, Key: a.Key, Time: c.first.time, Features: 1 << f.Bit}

@@ -26,7 +26,7 @@ type Verdict struct {
 	// Unseen has, by family slot, the features whose window holds no counted copy of the event.
 	// It is nil if the row is as good as the counted copy.
 	Unseen *[feature.MaxFamilies]uint8
-	// Excluded goes with Unseen. It has the event's counted copies in the features that have exclude_current.
+	// Excluded goes with Unseen. It has the event's counted copies in the features that have exclude_current or reset_on.
 	Excluded []record.Change
 }
 

@@ -32,7 +32,7 @@ func (a *Alone) Score(dst []byte, c *record.Change, verdict *ids.Verdict, asOf i
 	w, t := &a.worker, &a.touch
 	w.Horizon, a.command.AsOf, a.command.Counts = asOf, asOf, true
 	a.sweep(c.Key != t.Key)
-	*t = touch{Change: *c, command: &a.command, verdict: verdict, stored: true, withMembers: c.Features & c.Shape.Distinct, members: t.members[:0]}
+	*t = touch{Change: *c, command: &a.command, verdict: verdict, stored: true, withMembers: c.Features & c.Shape.WithMembers, members: t.members[:0]}
 	for m := t.withMembers; m != 0; m &= m - 1 {
 		t.members = append(t.members, w.Rules.Member(c, uint8(bits.TrailingZeros8(m))))
 	}

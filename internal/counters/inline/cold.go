@@ -40,7 +40,7 @@ func (w *worker) loadFor(g *group) {
 	before := w.cold.loads
 	for i := range g.touches {
 		t := &g.touches[i]
-		t.provided = w.provide(t.Shape, t.Key)
+		t.provided = w.provide(t.Shape, t.Key) && t.Shape.Resettable == 0 // its record names the steps that a read needs
 		for m := t.withMembers; m != 0; m &= m - 1 {
 			bit := uint8(bits.TrailingZeros8(m))
 			t.provided = w.provide(t.Shape.Members[bit], t.member(bit)) && t.provided
@@ -72,7 +72,7 @@ func (w *worker) gather(t *touch) bool {
 	if t.correction != nil {
 		return !slices.ContainsFunc(t.replaced(), func(key event.Hash) bool { return w.awaitLoad(t, key) })
 	}
-	atHand := w.atHand(t, t.Shape, t.Key)
+	atHand := w.atHand(t, t.Shape, t.Key) && (t.Shape.Resettable == 0 || w.gatherSteps(t))
 	for m := t.withMembers; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		atHand = w.atHand(t, t.Shape.Members[bit], t.member(bit)) && atHand
@@ -92,7 +92,7 @@ func (w *worker) gatherMembers(t *touch, changes []record.Change) bool {
 	atHand := true
 	for i := range changes {
 		c := &changes[i]
-		for m := c.Features & c.Shape.Distinct; m != 0 && c.Key == t.Key; m &= m - 1 {
+		for m := c.Features & c.Shape.WithMembers; m != 0 && c.Key == t.Key; m &= m - 1 {
 			bit := uint8(bits.TrailingZeros8(m))
 			atHand = w.atHand(t, c.Shape.Members[bit], w.Rules.Member(c, bit)) && atHand
 		}

@@ -74,7 +74,7 @@ func (w *worker) apply(c *record.Change, own *touch) []byte {
 	}
 	var e record.Edit
 	e.Set(c)
-	for m := c.Features & c.Shape.Distinct; m != 0; m &= m - 1 {
+	for m := c.Features & c.Shape.WithMembers; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		shape := c.Shape.Members[bit]
 		if shape.Until(c.Time) <= w.Horizon {
@@ -87,6 +87,10 @@ func (w *worker) apply(c *record.Change, own *touch) []byte {
 			member = w.Rules.Member(c, bit)
 		}
 		s := w.table.find(member)
+		if shape.IsStep() {
+			w.edit(s, member, shape, &e)
+			continue
+		}
 		from := shape.LastBucket(w.view(s, w.Horizon, &w.member), w.Horizon)
 		if edited := w.edit(s, member, shape, &e); s.entry != nil || c.Undo {
 			if edited == nil {
@@ -135,6 +139,9 @@ func (w *worker) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte
 	}
 	if t.Shape.Excluding != 0 && t.command.Reading == ScoredValues {
 		w.exclude(&values, t, verdict)
+	}
+	if t.Shape.Resettable != 0 {
+		w.clear(&values, t, verdict, &unseen)
 	}
 	figures.Empty, figures.Overflow, figures.Unsure = values.Empty, values.Overflow, values.Unsure
 	return figures.Append(dst, values.Numbers[:len(family.Features)])

@@ -54,6 +54,7 @@ type worker struct {
 	output         []byte
 	editor         record.Editor
 	edited, member []byte // room for records
+	times          []int64
 
 	_      [prefetch.LineSize]byte
 	shared struct {
@@ -74,7 +75,7 @@ type touch struct {
 	verdict *ids.Verdict // nil for the only copy of an id
 	stored  bool         // false if the key has been erased since the event
 
-	withMembers uint8        // the distinct features whose members it needs
+	withMembers uint8        // the features whose members or steps it needs
 	members     []event.Hash // their keys
 	loads       []event.Hash // the records that it has had loaded
 	provided    bool         // in its group, the key's record and those members needed no load
@@ -249,7 +250,7 @@ func (w *worker) describe(lines *prefetch.List, g *group, t *touch, e *event.Eve
 	}
 	w.prefetchPart(lines, t.Key)
 	first := len(g.members)
-	for m := t.Features & shape.Distinct; m != 0; m &= m - 1 {
+	for m := t.Features & shape.WithMembers; m != 0; m &= m - 1 {
 		if bit := uint8(bits.TrailingZeros8(m)); cmd.Reading != NoValues || shape.Members[bit].Until(t.Time) > w.Horizon {
 			t.withMembers, g.members = t.withMembers|1<<bit, append(g.members, w.Rules.Member(&t.Change, bit))
 			w.prefetchPart(lines, g.members[len(g.members)-1])

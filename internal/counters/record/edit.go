@@ -70,6 +70,7 @@ type Editor struct {
 	moments                moments
 	room                   [2][]byte
 	pages                  []page
+	whole                  [1]page
 }
 
 // Apply appends a record with an edit made. The record may be empty, or have other bytes after it.
@@ -83,7 +84,7 @@ func (x *Editor) Apply(dst, record []byte, shape *Shape, e *Edit, horizon int64)
 
 // appendSeries appends the series of a record whose newest event was at some time, with an edit made.
 func (x *Editor) appendSeries(dst, rest []byte, was int64, shape *Shape, e *Edit, horizon int64) []byte {
-	wasSecond, newestSecond, second, horizonSecond := seconds(was), seconds(max(was, e.Time)), seconds(e.Time), seconds(horizon)
+	wasSecond, newestSecond, second, horizonSecond := shape.tick(was), shape.tick(max(was, e.Time)), shape.tick(e.Time), seconds(horizon)
 	for i := range shape.series {
 		s := &shape.series[i]
 		var body []byte
@@ -91,7 +92,7 @@ func (x *Editor) appendSeries(dst, rest []byte, was int64, shape *Shape, e *Edit
 		change, left := cell{bucket: s.bucketOf(second)}, uint32(0)
 		changes := e.Features>>s.bit&1 != 0
 		first := s.slidingFirst(horizonSecond)
-		if s.calendar != nil {
+		if s.irregular != nil {
 			first = s.first(horizonSecond)
 		}
 		switch {
@@ -158,7 +159,7 @@ func (x *Editor) Merge(dst, earlier, later []byte, shape *Shape, horizon int64) 
 		if dst = append(dst, 0); len(a)+len(b) == 0 {
 			continue
 		}
-		thenA, thenB, now := s.bucketOf(seconds(earlierTime)), s.bucketOf(seconds(laterTime)), s.bucketOf(seconds(newest))
+		thenA, thenB, now := s.bucketOf(shape.tick(earlierTime)), s.bucketOf(shape.tick(laterTime)), s.bucketOf(shape.tick(newest))
 		if s.additive() {
 			x.earlier, x.later = appendCells(x.earlier[:0], a, thenA, first), appendCells(x.later[:0], b, thenB, first)
 			x.merged = appendMerged(x.merged[:0], x.earlier, x.later)

@@ -40,7 +40,7 @@ func (x *Editor) Page(record []byte, shape *Shape, horizon int64) *Paged {
 		s := &shape.series[i]
 		var body []byte
 		body, rest = nextSeries(rest)
-		x.decode(s, []page{{body: body, last: s.bucketOf(seconds(newest))}}, s.first(seconds(horizon)))
+		x.decode(s, []page{{body: body, last: s.bucketOf(shape.tick(newest))}}, s.first(seconds(horizon)))
 		x.replace(p, i, 0, 0)
 	}
 	return p
@@ -71,8 +71,8 @@ func (x *Editor) decode(s *series, pages []page, first uint32) {
 }
 
 // appendDecoded appends what decode has left as one series of a record.
-func (x *Editor) appendDecoded(dst []byte, s *series, newest int64) []byte {
-	start, now := len(dst), s.bucketOf(seconds(newest))
+func (x *Editor) appendDecoded(dst []byte, s *series, p *Paged) []byte {
+	start, now := len(dst), s.bucketOf(p.shape.tick(p.newest))
 	return endSeries(s.appendExtremes(appendBody(append(dst, 0), x.earlier, now), x.rankings[0], now), start)
 }
 
@@ -139,7 +139,7 @@ func (x *Editor) ApplyPaged(p *Paged, e *Edit, horizon int64) {
 	p.newest = max(p.newest, e.Time) &^ singleBit
 	for i := range p.shape.series {
 		s := &p.shape.series[i]
-		first, bucket := s.first(seconds(horizon)), s.bucketOf(seconds(e.Time))
+		first, bucket := s.first(seconds(horizon)), s.bucketOf(p.shape.tick(e.Time))
 		if pages := p.series[i]; len(pages) > 0 && pages[0].last < first {
 			x.decode(s, nil, first)
 			x.replace(p, i, 0, pageFrom(pages, first))
@@ -173,7 +173,7 @@ func (x *Editor) Join(dst []byte, p *Paged, horizon int64) []byte {
 	for i, pages := range p.series {
 		s := &p.shape.series[i]
 		x.decode(s, pages, s.first(seconds(horizon)))
-		dst = x.appendDecoded(dst, s, p.newest)
+		dst = x.appendDecoded(dst, s, p)
 	}
 	return dst
 }
@@ -197,7 +197,7 @@ func (x *Editor) SummaryAround(dst []byte, p *Paged, asOf, time int64) []byte {
 			x.rankings[0], pages = s.appendRankings(x.rankings[0], pages[at].body, pages[at].last, first), pages[at+1:]
 		}
 		x.summarize(s, pages)
-		dst = x.appendDecoded(dst, s, p.newest)
+		dst = x.appendDecoded(dst, s, p)
 	}
 	return dst
 }
@@ -228,7 +228,7 @@ func (x *Editor) summarize(s *series, pages []page) {
 
 // Ranking returns a copy of the bucket that holds a time, in one of a record's extremes.
 func (x *Editor) Ranking(p *Paged, bit uint8, time int64) Ranking {
-	i := slices.IndexFunc(p.shape.series, func(s series) bool { return s.bit == bit })
+	i := p.shape.firstSeries(bit)
 	s := &p.shape.series[i]
 	x.open(p, i, s.bucketOf(seconds(time)), 0)
 	return *s.rankingIn(&x.rankings[0], s.bucketOf(seconds(time)))

@@ -43,7 +43,7 @@ func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen
 		var body []byte
 		body, rest = nextSeries(rest)
 		first := s.slidingFirst(second)
-		if s.calendar != nil {
+		if s.irregular != nil {
 			first = s.first(second)
 		}
 		if !s.additive() {
@@ -168,8 +168,15 @@ type Bucket struct {
 }
 
 // AppendBuckets appends the buckets of a key's record that a read as of some time counts, by feature and then by time.
-// It leaves out counts and sums of zero.
+// It leaves out counts and sums of zero. Those of a resettable feature are its steps, whether they are cleared or not.
 func (x *Editor) AppendBuckets(dst []Bucket, record []byte, shape *Shape, asOf int64) []Bucket {
+	if shape.IsStep() {
+		return x.appendMilliseconds(dst, record, shape, asOf)
+	}
+	return x.appendBuckets(dst, record, shape, asOf)
+}
+
+func (x *Editor) appendBuckets(dst []Bucket, record []byte, shape *Shape, asOf int64) []Bucket {
 	newest, rest := x.seriesOf(record, shape, asOf, &x.room[0])
 	var limbs [momentLimbs][]cell
 	for i := range shape.series {
@@ -185,7 +192,7 @@ func (x *Editor) AppendBuckets(dst []Bucket, record []byte, shape *Shape, asOf i
 			x.earlier = x.earlier[:0]
 		}
 		start := len(x.earlier)
-		x.earlier = appendCells(x.earlier, body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
+		x.earlier = appendCells(x.earlier, body, s.bucketOf(shape.tick(newest)), s.first(seconds(asOf)))
 		limbs[s.limb] = x.earlier[start:]
 		if all := limbsOf(s.kind); all == 1 {
 			dst = s.appendPlain(dst, shape.Family.Features[s.bit], x.earlier)

@@ -62,7 +62,7 @@ func TestLimbsAddUpToTheAmount(t *testing.T) {
 
 func TestMultiplyingFindsTheSameBucketAsDividing(t *testing.T) {
 	for _, size := range []uint32{1, 2, 7, 10, 3600, 86_400, 365 * 86_400} {
-		s := newSeries(&feature.Feature{Bucket: int64(size) * feature.Second}, feature.Count, 0)
+		s := newSeries(&feature.Feature{Step: int64(size) * feature.Second}, feature.Count, 0)
 		last := math.MaxUint32 / size * size
 		for _, second := range []uint32{0, size - 1, size, now / 1000, last - 1, last, math.MaxUint32} {
 			if got := s.bucketOf(second); got != second/size {

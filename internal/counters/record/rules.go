@@ -113,8 +113,11 @@ func (r *Rules) AppendChanges(dst []Change, row *event.Row) []Change {
 	return dst
 }
 
-// Member returns the key of the member that a change has for a distinct feature.
+// Member returns the key of the member that a change has for a distinct feature, or of its step in a resettable one.
 func (r *Rules) Member(c *Change, bit uint8) event.Hash {
+	if members := c.Shape.Members[bit]; members.IsStep() {
+		return members.StepKey(c.Key, c.Time)
+	}
 	return MemberKey(c.Key, bit, r.Marker.Mark(c.Operands[c.Shape.Family.Features[bit].Operand]))
 }
 

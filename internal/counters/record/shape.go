@@ -20,10 +20,12 @@ const (
 // A Shape says which series a record has.
 type Shape struct {
 	Family *feature.Family
-	// Members has the shape of each distinct feature's members, by the feature's bit.
+	// Members has, by bit, the shape of each distinct feature's members, and of each resettable one's steps.
 	Members [feature.FamilySize]*Shape
+	// WithMembers has a bit for each of those.
+	WithMembers uint8
 	// These have a bit for each feature of that sort. An extreme is a max, min, first_seen or last_seen.
-	Distinct, Extremes uint8
+	Distinct, Extremes, Resettable uint8
 	// Excluding has the features that leave an event out of its own reply.
 	Excluding uint8
 	// OfAmount has the features that read each operand as an amount.
@@ -33,23 +35,29 @@ type Shape struct {
 	key     *Shape // a member's
 	series  []series
 	longest int64 // the greatest window plus bucket
+	step    int64 // the length of a step, in its own shape
 }
 
 // A series is one row of buckets. Its times are in seconds, since every window and bucket is a whole number of those.
 type series struct {
-	kind     feature.Kind
-	bit      uint8
-	operand  uint8
-	limb     uint8
-	window   uint32
-	bucket   uint32
-	inverse  uint64 // of bucket, which makes a division a multiplication
-	calendar *feature.Calendar
+	kind    feature.Kind
+	bit     uint8
+	operand uint8
+	limb    uint8
+	window  uint32
+	bucket  uint32
+	inverse uint64 // of bucket, which makes a division a multiplication
+	// irregular is the feature, unless its window simply slides by the series' buckets.
+	irregular *feature.Feature
 }
 
 func newSeries(f *feature.Feature, kind feature.Kind, limb uint8) series {
-	bucket := uint64(f.Bucket / feature.Second)
-	return series{kind, f.Bit, f.Operand, limb, uint32(f.Window / feature.Second), uint32(bucket), 1<<63/bucket + 1, f.Calendar}
+	bucket := uint64(f.Step / feature.Second)
+	s := series{kind, f.Bit, f.Operand, limb, uint32(f.Window / feature.Second), uint32(bucket), 1<<63/bucket + 1, nil}
+	if f.Calendar != nil || f.Step != f.Bucket {
+		s.irregular = f
+	}
+	return s
 }
 
 func (s *series) additive() bool { return !s.kind.IsExtreme() }
@@ -61,13 +69,13 @@ func (s *series) bucketOf(second uint32) uint32 {
 
 // first returns the oldest bucket that a read at some second counts.
 func (s *series) first(second uint32) uint32 {
-	if s.calendar != nil {
-		return s.bucketOf(seconds(s.calendar.Start(int64(second) * feature.Second)))
+	if s.irregular != nil {
+		return s.bucketOf(seconds(s.irregular.WindowStart(int64(second) * feature.Second)))
 	}
 	return s.slidingFirst(second)
 }
 
-// slidingFirst is first for a series without a calendar. Unlike that, it is inlined.
+// slidingFirst is first for a series that isn't irregular. Unlike that, it is inlined.
 func (s *series) slidingFirst(second uint32) uint32 {
 	return s.bucketOf(max(second, s.window) - s.window)
 }
@@ -99,13 +107,19 @@ func newShape(family *feature.Family) *Shape {
 			s.Extremes |= 1 << f.Bit
 		case f.Kind.Input() == feature.OfMembers:
 			s.Distinct |= 1 << f.Bit
-			s.Members[f.Bit] = &Shape{
-				Family: family, tag: s.tag | uint64(f.Bit+1), key: s, longest: f.Window + f.Bucket,
-				series: []series{newSeries(f, feature.Count, 0)},
-			}
+			s.addMembers(f).series = []series{newSeries(f, feature.Count, 0)}
+		case f.ResetOn != nil:
+			s.Resettable |= 1 << f.Bit
+			s.addMembers(f).becomeSteps(f)
 		}
 	}
 	return s
+}
+
+func (s *Shape) addMembers(f *feature.Feature) *Shape {
+	s.WithMembers |= 1 << f.Bit
+	s.Members[f.Bit] = &Shape{Family: s.Family, tag: s.tag | uint64(f.Bit+1), key: s, longest: f.Window + f.Bucket}
+	return s.Members[f.Bit]
 }
 
 // Tag returns the number by which Rules.Tagged finds the shape.
@@ -125,7 +139,7 @@ func (s *Shape) Features() (features uint8) {
 	return features
 }
 
-// IsMember reports whether the shape is that of a distinct feature's members.
+// IsMember reports whether the shape is that of a distinct feature's members, or of a resettable one's steps.
 func (s *Shape) IsMember() bool { return s.key != nil }
 
 // Key returns the shape of a member's key.

@@ -3,7 +3,7 @@ package record
 import "encoding/binary"
 
 // Most records have one event, and such a record just states it: its features, and the amounts that those read.
-// A member's states neither. singleBit in the time tells it from a record of series.
+// A member's has only one feature, and doesn't state that. singleBit in the time tells it from a record of series.
 const singleBit = 1 << (8*timeSize - 1)
 
 // IsSingle reports that a record states a single event.
@@ -18,10 +18,10 @@ func (s *Shape) standsAlone(e *Edit) bool {
 }
 
 func appendSingle(dst []byte, s *Shape, e *Edit) []byte {
-	if dst = appendHead(dst, s, e.Time|singleBit); s.key != nil {
-		return dst
+	dst = appendHead(dst, s, e.Time|singleBit)
+	if s.key == nil {
+		dst = append(dst, e.Features)
 	}
-	dst = append(dst, e.Features)
 	for i, readers := range s.OfAmount {
 		if e.Features&readers != 0 {
 			dst = binary.AppendVarint(dst, e.Amounts[i])
@@ -32,12 +32,11 @@ func appendSingle(dst []byte, s *Shape, e *Edit) []byte {
 
 // readSingle fills in the event of a record that split has found to be single, and returns what follows the record.
 func (s *Shape) readSingle(e *Edit, time int64, body []byte) (rest []byte) {
-	if e.Time, e.Undo, e.Moved = time, false, 0; s.key != nil {
-		e.Features = 1 << s.series[0].bit
-		return body
+	at := 0
+	e.Time, e.Undo, e.Moved, e.Features = time, false, 0, 1<<s.series[0].bit
+	if s.key == nil {
+		at, e.Features = 1, body[0]
 	}
-	at := 1
-	e.Features = body[0]
 	for i, readers := range s.OfAmount {
 		if e.Features&readers != 0 {
 			var amount uint64

@@ -40,7 +40,7 @@ func (s *Set) WithoutGaps(now int64) *Set {
 // readFrom returns the earliest start of a window that reads some fields of an event type, or the end of time.
 func (s *Set) readFrom(eventType int, fields event.FieldMask, now int64) int64 {
 	from := int64(math.MaxInt64)
-	for _, f := range s.Features {
+	for f := range s.Parts() {
 		if f.Takes(uint8(eventType)) && f.Needs&fields == fields {
 			from = min(from, f.WindowStart(now))
 		}

@@ -167,15 +167,23 @@ func (f *Feature) countingRule() string {
 	if f.ExcludeCurrent { // replicas apply it, so it too must not change within a family
 		rule += ", exclude_current: true"
 	}
+	if f.ResetOn != nil {
+		rule += ", reset_on: " + f.ResetOn.String()
+	}
+	return rule + spellFilters(f.Where)
+}
+
+// spellFilters returns the last entry of a mapping, if there is any filter.
+func spellFilters(where []Filter) string {
+	if len(where) == 0 {
+		return ""
+	}
 	var filters []string
-	for _, filter := range f.Where {
+	for _, filter := range where {
 		filters = append(filters, filter.String())
 	}
 	slices.Sort(filters)
-	if filters != nil {
-		rule += ", where: {" + strings.Join(filters, ", ") + "}"
-	}
-	return rule
+	return ", where: {" + strings.Join(filters, ", ") + "}"
 }
 
 func (f *Feature) spellWindow() string {

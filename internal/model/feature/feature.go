@@ -55,9 +55,11 @@ type Feature struct {
 	Calendar *Calendar `json:"calendar,omitempty"`
 	// ExcludeCurrent leaves an event out of its own reply.
 	ExcludeCurrent bool `json:"exclude_current,omitempty"`
+	// ResetOn is nil for a feature that nothing clears.
+	ResetOn *Reset `json:"reset_on,omitempty"`
 	// WholeFrom is the earliest event time from which none is missing. It is zero if the feature has all of history.
 	WholeFrom int64 `json:"whole_from_ms,omitempty"`
-	// Hidden marks a dropped feature whose family lives on. It is still counted, and never shown.
+	// Hidden marks a feature that is counted and never shown, such as a dropped one whose family lives on.
 	Hidden bool `json:"hidden,omitempty"`
 
 	Family  *Family         `json:"-"`
@@ -66,6 +68,10 @@ type Feature struct {
 	Needs   event.FieldMask `json:"-"` // every field that it reads
 	// IDMemory is how far apart two copies of an id may be and still be one event.
 	IDMemory int64 `json:"-"`
+	// Step is what its totals are stored by. That is the Bucket, unless it has ResetOn.
+	Step int64 `json:"-"`
+	// Resets is a hidden last_seen of the events of ResetOn, which has the next Bit. Clears leads back from that.
+	Resets, Clears *Feature `json:"-"`
 
 	restoring   bool // as its Set is
 	refillUntil int64

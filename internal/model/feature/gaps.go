@@ -99,7 +99,7 @@ func (s *Set) Gaps(now int64, expired bool) (gaps Gaps) {
 func (s *Set) loggedFrom(eventType uint8, now int64) int64 {
 	from := now
 	for _, f := range s.Features {
-		if f.Takes(eventType) {
+		if f.Takes(eventType) || f.IsResetBy(eventType) {
 			from = min(from, max(f.WholeFrom, now-f.Window-f.Bucket))
 		}
 	}

@@ -48,6 +48,9 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 
 // declaredAt returns the time from which events have all the fields and types that a feature reads.
 func (s *Set) declaredAt(f *Feature) (at int64) {
+	if f.Resets != nil {
+		at = s.declaredAt(f.Resets)
+	}
 	fields, types := uint64(f.Needs), f.types
 	for _, a := range slices.Backward(s.Additions) {
 		if fields>>a.FirstField != 0 || types>>a.FirstType != 0 {

@@ -71,6 +71,9 @@ func (k Kind) KeepsLeast() bool { return kinds[k].combining == keepingLeast }
 // IsStatistic reports that Statistic gives the figure. There is none without an event.
 func (k Kind) IsStatistic() bool { return kinds[k].combining == describing }
 
+// CanBeReset reports whether the kind may have a Reset.
+func (k Kind) CanBeReset() bool { return k == Count || k == Sum }
+
 // Served returns the value that a reply as of some time gives for a stored figure.
 func (k Kind) Served(figure, asOf int64) int64 {
 	if k.Input() == OfTimes {

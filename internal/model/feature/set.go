@@ -63,7 +63,11 @@ func New(fields []Field, features []*Feature, idMemory int64) (*Set, error) {
 
 // add puts a new feature in a family of this version that has room, or else in a new one.
 func (s *Set) add(f *Feature) error {
-	for _, name := range slices.Concat(f.Events, f.ReplyTo) {
+	types := slices.Concat(f.Events, f.ReplyTo)
+	if f.ResetOn != nil {
+		types = append(types, f.ResetOn.Events...)
+	}
+	for _, name := range types {
 		if !slices.Contains(s.Types, name) {
 			s.Types = append(s.Types, name)
 		}
@@ -86,7 +90,7 @@ func (s *Set) add(f *Feature) error {
 
 func (s *Set) hasRoom(family *Family, f *Feature) bool {
 	field, _ := s.FieldNumber(f.Of)
-	return len(family.Features) < FamilySize && (f.Of == "" || len(family.Operands) < MaxOperands ||
+	return len(family.Features)+f.places() <= FamilySize && (f.Of == "" || len(family.Operands) < MaxOperands ||
 		slices.Contains(family.Operands, Operand{field, f.Kind == Distinct}))
 }
 
@@ -94,7 +98,7 @@ func (s *Set) hasRoom(family *Family, f *Feature) bool {
 func (s *Set) link(f *Feature) (err error) {
 	family := s.Family(f.Slot)
 	if family == nil || !s.hasRoom(family, f) || len(f.By) == 0 || f.Bucket <= 0 || f.Kind >= KindCount ||
-		f.Calendar != nil && (!f.Calendar.Period.Valid() || len(f.Calendar.Offsets) == 0) {
+		f.ResetOn != nil && !f.Kind.CanBeReset() || f.Calendar != nil && (!f.Calendar.Period.Valid() || len(f.Calendar.Offsets) == 0) {
 		return fmt.Errorf("feature %s is malformed", f.Name)
 	}
 	if len(s.Fields) > event.MaxFields || len(s.Types) > MaxTypes {
@@ -127,8 +131,13 @@ func (s *Set) link(f *Feature) (err error) {
 	f.replies = f.types | s.typeMask(f.ReplyTo)
 	f.IDMemory, f.restoring = s.idMemoryOf(f), len(s.Restoring) > 0
 	f.refillUntil = s.refillMattersUntil(f)
+	f.Step = f.step()
 	family.join(f)
-	return err
+	if f.ResetOn == nil || err != nil {
+		return err
+	}
+	f.Resets = f.newResets()
+	return s.link(f.Resets)
 }
 
 // UnmarshalJSON restores a Set that encoding/json wrote.

@@ -18,7 +18,7 @@ type Figure struct {
 	Positions Positions
 }
 
-// A Copy is a logged copy that the feature counts on the key.
+// A Copy is a logged copy that the feature counts on the key, or that resets it.
 type Copy struct {
 	feature.Fact
 	Index uint64 // of its log entry
@@ -41,11 +41,16 @@ func newestFirst(a, b place) int {
 
 // Explain recounts the figure from the key's copies, which it reorders.
 func (g *Figure) Explain(copies []Copy, page Page) *Report {
-	f, events := g.Feature, g.events(copies)
+	f := g.Feature
+	events, reset := g.unclearedEvents(copies)
 	r := &Report{
 		Feature: f.Name, AsOf: moment(g.AsOf), WindowStart: moment(f.WindowStart(g.AsOf)), BucketMS: f.Bucket,
 		Value: g.Value, Recounted: g.valueOf(events), Positions: g.Positions,
 		Buckets: g.buckets(events), TotalEvents: len(events), Events: []Event{},
+	}
+	if reset != nil {
+		r.Reset = new((&Figure{Feature: f.Resets, AsOf: g.AsOf, Positions: g.Positions}).describe(*reset))
+		r.Reset.Value = 0
 	}
 	r.Matches = r.Value == r.Recounted || r.Value != nil && r.Recounted != nil && *r.Value == *r.Recounted
 	events, r.Next = page.cut(events)
@@ -53,6 +58,23 @@ func (g *Figure) Explain(copies []Copy, page Page) *Report {
 		r.Events = append(r.Events, g.describe(c))
 	}
 	return r
+}
+
+// unclearedEvents is events, without those up to the window's last reset. It returns that too, or nil.
+func (g *Figure) unclearedEvents(copies []Copy) (events []counted, reset *counted) {
+	f := g.Feature
+	if f.Resets == nil {
+		return g.events(copies), nil
+	}
+	eventsOf := func(part *feature.Feature) []counted {
+		own := slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool { return c.Counts>>part.Bit&1 == 0 })
+		return (&Figure{Feature: part, AsOf: g.AsOf}).events(own)
+	}
+	events, resets := eventsOf(f), eventsOf(f.Resets)
+	if len(resets) == 0 {
+		return events, nil
+	}
+	return slices.DeleteFunc(events, func(c counted) bool { return c.Time <= resets[0].Time }), &resets[0]
 }
 
 // events returns the window's events, newest first. A distinct member counts on its newest.

@@ -35,7 +35,7 @@ func around(millis int64, margin time.Duration) Span {
 func (r *Report) FindIDs(search func(Search) map[string]string) {
 	for _, guess := range guesses {
 		var s Search
-		for _, e := range r.Events {
+		for _, e := range r.shownEvents() {
 			if e.ID == nil {
 				s.IDHashes = append(s.IDHashes, e.IDHash)
 				s.Spans = append(s.Spans, guess(e.Time.UnixMilli(), cmp.Or(e.LoggedAt, e.Time).UnixMilli()))
@@ -46,12 +46,22 @@ func (r *Report) FindIDs(search func(Search) map[string]string) {
 			return
 		}
 		texts := search(s)
-		for i := range r.Events {
-			if text, found := texts[r.Events[i].IDHash]; found {
-				r.Events[i].ID = &text
+		for _, e := range r.shownEvents() {
+			if text, found := texts[e.IDHash]; found {
+				e.ID = &text
 			}
 		}
 	}
+}
+
+func (r *Report) shownEvents() (events []*Event) {
+	for i := range r.Events {
+		events = append(events, &r.Events[i])
+	}
+	if r.Reset != nil {
+		events = append(events, r.Reset)
+	}
+	return events
 }
 
 func merge(spans []Span) (merged []Span) {

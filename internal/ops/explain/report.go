@@ -44,6 +44,8 @@ type Report struct {
 	Shard     uint16    `json:"shard"`
 	Positions Positions `json:"positions"`
 
+	Reset *Event `json:"reset,omitempty"` // the last in the window, which has cleared the events up to its time
+
 	Buckets     []Bucket `json:"buckets"` // newest first, like Events; empty ones are left out
 	TotalEvents int      `json:"total_events"`
 	LoggedLater int      `json:"logged_later,omitempty"` // events that an earlier time leaves out, and may have had

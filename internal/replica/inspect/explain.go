@@ -83,6 +83,14 @@ func (v View) Explain(ctx context.Context, figure *Figure, page explain.Page) (*
 	if err != nil {
 		return nil, err
 	}
+	if ofResets := *figure; figure.Feature.Resets != nil {
+		ofResets.Feature = figure.Feature.Resets
+		resets, err := v.copiesOf(ctx, &ofResets)
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, resets...)
+	}
 	figure.Erasing = figure.Erasing || v.open.Erasures() != figure.query.Erasures
 	report, applied := figure.Explain(copies, page), figure.Positions.Applied
 	for i := range report.Events {

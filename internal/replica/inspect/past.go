@@ -65,7 +65,7 @@ func (s *pastSearch) visit(index uint64, row *event.Row) error {
 		return s.step()
 	}
 	fact := family.Fact(e)
-	if fact.Counts>>s.feature.Bit&1 == 0 {
+	if fact.Counts&s.feature.Bits() == 0 {
 		return s.step()
 	}
 	if index != s.entry {

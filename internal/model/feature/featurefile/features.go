@@ -12,7 +12,7 @@ import (
 
 const maxFeatures = feature.MaxFamilies * feature.FamilySize
 
-var featureKeys = append([]string{"name", "events", "by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current"}, kindKeys()[feature.Count+1:]...)
+var featureKeys = append([]string{"name", "events", "by", "window", "bucket", "timezone", "where", "reply_to", "exclude_current", "reset_on"}, kindKeys()[feature.Count+1:]...)
 
 // kindKeys returns each kind's key, by its number.
 func kindKeys() (keys []string) {
@@ -97,8 +97,31 @@ func readFeature(node *yaml.Node, fields declared) (f feature.Feature, err error
 	if node := m.get("exclude_current"); node != nil && (isNull(node) || node.Decode(&f.ExcludeCurrent) != nil) {
 		return f, mistake(node, "exclude_current must be true or false")
 	}
-	f.Kind, f.Of, err = readKind(m, fields)
+	if f.Kind, f.Of, err = readKind(m, fields); err != nil {
+		return f, err
+	}
+	f.ResetOn, err = readReset(m.get("reset_on"), f.Kind, fields)
 	return f, err
+}
+
+func readReset(node *yaml.Node, kind feature.Kind, fields declared) (*feature.Reset, error) {
+	if node == nil {
+		return nil, nil
+	} else if !kind.CanBeReset() {
+		return nil, mistake(node, "reset_on goes only with a count or a sum, and not with %s", kind.Key())
+	}
+	m, err := readMapping(node, "reset_on", "events", "where")
+	if err != nil {
+		return nil, err
+	} else if err := m.require("events"); err != nil {
+		return nil, err
+	}
+	var reset feature.Reset
+	if reset.Events, err = readList(m.get("events"), "events", feature.MaxTypes, readName); err != nil {
+		return nil, err
+	}
+	reset.Where, err = readFilters(m.get("where"), fields)
+	return &reset, err
 }
 
 func readCalendar(f *feature.Feature, m *mapping, period feature.Period) error {

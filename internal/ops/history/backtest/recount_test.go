@@ -53,7 +53,7 @@ func (e sent) key(f *feature.Feature) (key [2]string, has bool) {
 
 func (e sent) countsIn(f *feature.Feature) bool {
 	return slices.Contains(f.Events, e.kind) && (f.Name != "declines" || e.outcome == "declined") && (f.Name != "least" || e.amount >= 100) &&
-		(f.Of != "card" || e.card != "")
+		(f.Of != "card" || e.card != "") && (f.Clears == nil || e.outcome == "approved")
 }
 
 // counted returns the copies that count in the reply to the last row.
@@ -81,9 +81,17 @@ func counted(f *feature.Feature, rows []sent) (copies []sent) {
 			case isOwn && f.ExcludeCurrent:
 			case rest[0].time >= f.WindowStart(own.arrived):
 				copies = append(copies, rest[0])
-			case isOwn && own.countsIn(f):
+			case isOwn && own.countsIn(f) && f.ResetOn != nil:
+				copies = append(copies, own)
+				copies[len(copies)-1].time = rest[0].time
+			case isOwn && own.countsIn(f) && f.Clears == nil:
 				copies = append(copies, own)
 			}
+		}
+	}
+	if f.ResetOn != nil {
+		for _, reset := range counted(f.Resets, rows) {
+			copies = slices.DeleteFunc(copies, func(e sent) bool { return e.time <= reset.time })
 		}
 	}
 	return copies

@@ -58,7 +58,10 @@ func (b *batch) takeFigures(r *reply, in *codec.Reader, served []byte, asOf int6
 	figures.Read(in)
 	lacking := figures.Empty | figures.Overflow | figures.Unsure
 	for bit, f := range b.defs.Family(figures.Slot).Features {
-		r.cells[f.Index] = cell{f.Kind.Served(in.Varint(), asOf), lacking>>bit&1 == 0 && served[f.Index/8]>>(f.Index%8)&1 != 0}
+		number := in.Varint()
+		if !f.Hidden {
+			r.cells[f.Index] = cell{f.Kind.Served(number, asOf), lacking>>bit&1 == 0 && served[f.Index/8]>>(f.Index%8)&1 != 0}
+		}
 	}
 }
 

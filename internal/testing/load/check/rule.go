@@ -26,7 +26,7 @@ type rule struct {
 // newRule reads a definition, and reports whether the checker can work out its values.
 func newRule(index int, f *feature.Feature, sent traffic.FieldSet) (rule, bool) {
 	r := rule{name: f.Name, index: index, window: f.Window, bucket: f.Bucket, kind: f.Kind, countries: ^uint64(0)}
-	known := len(f.ReplyTo) == 0 && !f.ExcludeCurrent && f.Calendar == nil &&
+	known := len(f.ReplyTo) == 0 && !f.ExcludeCurrent && f.Calendar == nil && f.ResetOn == nil &&
 		(f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct)
 	need := func(name string) traffic.Field {
 		field, generated := traffic.FieldNamed(name)

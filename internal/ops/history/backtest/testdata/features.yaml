@@ -12,4 +12,6 @@ features:
   - {name: cards, events: [auth, login], by: device, window: 10m, distinct: card}
   - {name: other_cards, events: auth, by: device, window: 1h, distinct: card, exclude_current: true}
   - {name: fine, events: auth, by: device, window: 24h, bucket: 10s, max: amount, exclude_current: true}
+  - {name: unverified, events: auth, by: card, window: 24h, sum: amount, reset_on: {events: login, where: {outcome: [approved]}}}
+  - {name: streak, events: [auth, login], by: card, window: 1h, exclude_current: true, reset_on: {events: login, where: {outcome: [approved]}}}
   - {name: pairs, events: login, by: [card, device], window: 7d}

@@ -1,0 +1,85 @@
+package inline
+
+import (
+	"math/bits"
+
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
+)
+
+func (w *worker) held(key event.Hash) record.Held {
+	s := w.table.find(key)
+	return record.Held{Record: s.entry.record(), Pages: w.table.paged(s)}
+}
+
+// gatherSteps is gather for the steps of the resets that a touch may read. Its key's record must be at hand.
+func (w *worker) gatherSteps(t *touch) bool {
+	verdict, known := t.final()
+	if !known || t.command.Reading == NoValues {
+		return true
+	}
+	atHand, key := true, w.held(t.Key)
+	for m := t.Shape.Resettable; m != 0; m &= m - 1 {
+		bit := uint8(bits.TrailingZeros8(m))
+		steps := t.Shape.Members[bit]
+		for _, time := range w.possibleResets(t, verdict, key, bit) {
+			atHand = w.atHand(t, steps, steps.StepKey(t.Key, time)) && atHand
+		}
+	}
+	return atHand
+}
+
+// possibleResets returns some times, among which is that of a feature's last reset once the touch has been counted.
+func (w *worker) possibleResets(t *touch, verdict *ids.Verdict, key record.Held, bit uint8) []int64 {
+	resets := uint8(2) << bit
+	times, latest := w.times[:0], 1+bits.OnesCount8(t.Shape.Excluding&resets)
+	if t.Features&resets != 0 {
+		times = append(times, t.Time)
+	}
+	for i := 0; verdict != nil && i < len(verdict.Changes); i++ {
+		switch c := &verdict.Changes[i]; {
+		case c.Key != t.Key || c.Features&resets == 0:
+		case c.Undo:
+			latest++
+		default:
+			times = append(times, c.Time)
+		}
+	}
+	w.times = w.editor.AppendResets(times, key, t.Shape, bit, t.command.AsOf, latest)
+	return w.times
+}
+
+// clear takes what the key's resets have cleared out of the values that were read with an unseen edit.
+func (w *worker) clear(values *record.Values, t *touch, verdict *ids.Verdict, unseen *record.Edit) {
+	for m := t.Shape.Resettable; m != 0; m &= m - 1 {
+		f := t.Shape.Family.Features[bits.TrailingZeros8(m)]
+		reset, found := values.LastReset(f, t.command.AsOf)
+		if !found {
+			continue
+		}
+		own := *unseen
+		if counted := t.countedCopy(verdict, f.Bit); counted != nil { // it says whether the event is cleared
+			own.Set(counted)
+			own.Undo, own.Features = true, t.Shape.Excluding
+		}
+		step := w.held(t.Shape.Members[f.Bit].StepKey(t.Key, reset))
+		w.editor.ReadAfter(values, w.held(t.Key), step, t.Shape, f.Bit, reset, &own)
+	}
+}
+
+// countedCopy returns the copy by which the records have a scored event in a feature, or nil.
+func (t *touch) countedCopy(verdict *ids.Verdict, bit uint8) *record.Change {
+	switch {
+	case t.command.Reading != ScoredValues:
+	case verdict != nil && verdict.Unseen != nil:
+		for i := range verdict.Excluded {
+			if c := &verdict.Excluded[i]; c.Key == t.Key && c.Features>>bit&1 != 0 {
+				return c
+			}
+		}
+	case t.stored && t.Features>>bit&1 != 0:
+		return &t.Change
+	}
+	return nil
+}
