@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/testing/load"
@@ -37,6 +39,8 @@ type loadCommand struct {
 	Connections int           `help:"Connections to each node; for grpc, calls in flight to each. The default suits --via." placeholder:"N" group:"Requests"`
 	Lanes       int           `help:"Goroutines that send, each on its own schedule. The default suits the rate and the cores." placeholder:"N" group:"Requests"`
 	MaxInFlight int           `help:"Past this many unanswered requests, new ones count as missed without being sent." default:"250000" group:"Requests"`
+	// ChildCallers makes this process one of a generator's children.
+	ChildCallers int `hidden:"" env:"-"`
 
 	CheckEvents int `help:"Check every answer of a run of up to this many requests, and a sample of keys beyond. Each takes about 600 bytes." default:"1000000" group:"Checking"`
 
@@ -99,10 +103,24 @@ func (c *loadCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.Lanes = cmp.Or(c.Lanes, load.SuitableLanes(plan.Rate(), c.Callers, c.Via))
-	way, definitions, err := driver.Dial(ctx, driver.Options{
+	options := driver.Options{
 		Addr: c.Addr, TLS: tlsConfig, Token: token, Via: c.Via, Callers: c.Callers, Lanes: c.Lanes, Through: c.Through,
 		Connections: c.Connections, Batch: c.Batch, Rate: c.Rate, Strict: c.Strict, Timeout: c.Timeout,
-	})
+	}
+	if c.ChildCallers > 0 {
+		options.Callers = c.ChildCallers
+		return driver.RunChild(ctx, options)
+	}
+	if load.WantsChildren(c.Callers, c.Via) && c.Callers >= c.Lanes*driver.ChildrenPerLane {
+		program, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		options.Child = func(callers int) *exec.Cmd {
+			return exec.Command(program, slices.Concat(os.Args[1:], []string{fmt.Sprint("--child-callers=", callers)})...)
+		}
+	}
+	way, definitions, err := driver.Dial(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/testing/load/check"
 	"example.com/velocity/internal/testing/load/driver"
-	"example.com/velocity/internal/testing/load/poller"
 	"example.com/velocity/internal/testing/load/report"
 	"example.com/velocity/internal/testing/load/traffic"
 )
@@ -22,8 +22,6 @@ const (
 	shortNap     = 25 * time.Microsecond
 	napWithin    = 500 * time.Microsecond
 	longestSleep = 2 * time.Millisecond // so that an idle lane counts its answers, and notices an interrupt
-	// A fleet's many lanes would spend much of their time on waking. Those that have no replies to read nap for longer.
-	fleetNap = 80 * time.Microsecond
 
 	// mostInRow is how many requests a lane that is behind sends before it reads replies.
 	mostInRow = 8
@@ -46,8 +44,9 @@ var (
 type lane struct {
 	*run
 	index      int
-	replies    *poller.Poller // nil unless the lane reads its own
-	nap        time.Duration
+	poll       func() // nil unless the lane takes its own replies
+	sleepless  bool
+	polled     atomic.Int64 // nanoseconds in which it found nothing to do
 	generator  *traffic.Generator
 	recorder   *report.Recorder
 	candidates [retryCandidates]*slot
@@ -79,16 +78,12 @@ func newLane(r *run, index int) *lane {
 	l := &lane{
 		run:       r,
 		index:     index,
-		nap:       shortNap,
 		generator: traffic.NewGenerator(&r.mix, index),
 		recorder:  r.collector.NewRecorder(),
 		unmade:    max(r.config.MaxInFlight/r.mix.Lanes, 1) + retryCandidates,
 	}
 	if fleet, is := r.driver.(*driver.Fleet); is {
-		l.replies = fleet.Poller(index)
-		if l.replies == nil {
-			l.nap = fleetNap
-		}
+		l.poll, l.sleepless = fleet.Poll(index), fleet.Polls
 	}
 	stalled := int(r.config.Plan.Rate()*readyFor.Seconds()) / r.mix.Lanes
 	for range min(readySlots+stalled, l.unmade) {
@@ -99,12 +94,14 @@ func newLane(r *run, index int) *lane {
 
 // pace sends until the run's end or an interrupt, and then waits for the replies.
 func (l *lane) pace(ctx context.Context) {
-	runtime.LockOSThread() // which ends with the goroutine
-	sharpenSleeps()
+	if !l.sleepless { // Go interrupts a goroutine every 10 ms, and a tied one then waits for two threads to wake
+		runtime.LockOSThread() // which ends with the goroutine
+		sharpenSleeps()
+	}
 	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
 		now := l.clock.now()
 		if due > now {
-			l.idle(due - now)
+			l.idle(now, due-now)
 			continue
 		}
 		if now-due > l.config.Timeout {
@@ -116,31 +113,34 @@ func (l *lane) pace(ctx context.Context) {
 		}
 		due += l.generator.Gap()
 		l.sentInRow++
-		if l.replies != nil && l.sentInRow >= mostInRow {
+		if l.poll != nil && l.sentInRow >= mostInRow {
 			l.collect()
 		}
 	}
 	for l.inFlight > 0 {
-		l.idle(longestSleep)
+		l.idle(l.clock.now(), longestSleep)
 	}
 }
 
 // idle takes replies, or else sleeps for some of the time until the next request.
-func (l *lane) idle(untilDue time.Duration) {
+func (l *lane) idle(now, untilDue time.Duration) {
 	switch {
 	case l.collect():
-	case l.replies != nil && l.inFlight > 0:
-		sleep(l.nap)
+	case l.sleepless:
+		thread.Yield()
+		l.polled.Add(int64(l.clock.now() - now))
+	case l.poll != nil && l.inFlight > 0:
+		sleep(shortNap)
 	default:
-		sleep(min(max(untilDue-napWithin, l.nap), longestSleep))
+		sleep(min(max(untilDue-napWithin, shortNap), longestSleep))
 	}
 }
 
 // collect counts the answered requests and frees their slots, and reports whether there were any.
 func (l *lane) collect() bool {
 	l.sentInRow = 0
-	if l.replies != nil {
-		l.replies.Poll()
+	if l.poll != nil {
+		l.poll()
 	}
 	first := l.answered.Swap(nil)
 	for s := first; s != nil; s = s.next {

@@ -24,7 +24,7 @@ import (
 
 const (
 	// A lane sends fewer for many callers, since each of their requests is a system call.
-	ratePerLane, callersRatePerLane = 25_000, 5000
+	ratePerLane, callersRatePerLane = 25_000, 10_000
 	// trackedRate is about how many events a second the checker can follow without making the generator late.
 	trackedRate      = 10_000
 	hottestShare     = 0.005 // the counters that the hottest keys bring, as a share of keys tracked
@@ -86,14 +86,26 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 		pacers.Go(func() { l.pace(ctx) })
 	}
 	r.waitUntil(ctx, 0)
-	cpuBefore := cpuTime()
+	ownBefore, childrenBefore := r.worked(lanes)
 	sending := r.watch(ctx)
-	cpu := cpuTime() - cpuBefore
+	own, children := r.worked(lanes)
 	pacers.Wait()
 	return r.collector.Finish(report.Run{
 		Seed: config.Seed, Offered: config.Plan.Rate(), Started: r.clock.zero,
 		TrackedShare: r.mix.Tracked, SkippedFeatures: r.checker.Skipped,
-	}, sending, cpu)
+	}, sending, own-ownBefore, children-childrenBefore)
+}
+
+// worked returns the CPU time of this process and of its children, less their idle polling.
+func (r *run) worked(lanes []*lane) (own, children time.Duration) {
+	own = driver.CPUTime()
+	for _, l := range lanes {
+		own -= time.Duration(l.polled.Load())
+	}
+	if fleet, is := r.driver.(*driver.Fleet); is {
+		children = fleet.ChildrenWorked()
+	}
+	return own, children
 }
 
 func newRun(d driver.Driver, schema *traffic.Schema, config Config) *run {
@@ -121,15 +133,18 @@ func newRun(d driver.Driver, schema *traffic.Schema, config Config) *run {
 // SuitableLanes returns how many lanes should send at a rate, for the driver's Callers and Via.
 func SuitableLanes(rate float64, callers int, via string) int {
 	cores := runtime.GOMAXPROCS(0)
-	if callers == 0 || via == "go" && callers < cores/2 {
+	switch {
+	case WantsChildren(callers, via):
+		const threads = 1 + driver.ChildrenPerLane
+		return max(min(int(math.Ceil(rate/ratePerLane)), cores/threads, callers/driver.ChildrenPerLane), 1)
+	case callers == 0 || via == "go": // the clients' own goroutines read the replies
 		return min(int(math.Ceil(rate/ratePerLane)), (cores+1)/2)
 	}
-	most := cores * 5 / 6 // the lanes do all the work
-	if via == "go" {
-		most = cores * 2 / 3 // the clients' own goroutines read the replies
-	}
-	return min(int(math.Ceil(rate/callersRatePerLane)), max(most, 1), callers)
+	return max(min(int(math.Ceil(rate/callersRatePerLane)), cores*5/6, callers), 1)
 }
+
+// WantsChildren reports whether callers should run in child processes. Fewer Go clients may be busy ones, which need several threads.
+func WantsChildren(callers int, via string) bool { return via == "go" && callers >= 16 }
 
 // watch ends each second but the last, which takes the stragglers too. It returns how long the lanes sent for.
 func (r *run) watch(ctx context.Context) time.Duration {

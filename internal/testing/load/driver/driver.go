@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"os/exec"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +36,15 @@ type Options struct {
 	Rate        float64 // about how many requests a second will come
 	Strict      bool
 	Timeout     time.Duration
+	// Child, if set, prepares a process that calls RunChild with these options and so many Callers. The Go clients then run there.
+	Child func(callers int) *exec.Cmd
 }
+
+// pollFrom is the rate from which a fleet's threads are worth a core each.
+const pollFrom = 20_000
+
+// Polls reports whether a fleet's threads poll, and never sleep.
+func (o *Options) Polls() bool { return o.Rate >= pollFrom }
 
 // An Exchange holds one request at a time, and its reply.
 type Exchange struct {
@@ -67,7 +76,7 @@ func Dial(ctx context.Context, o Options) (Driver, *feature.Set, error) {
 	}
 	var d Driver
 	if o.Callers > 0 && o.Callers >= o.Lanes {
-		d, err = newFleet(ctx, o, addrs, newNames(layout.Features))
+		d, err = newFleet(ctx, o, addrs, layout.Features)
 	} else {
 		d, err = newDriver(ctx, o, addrs, newNames(layout.Features), startPollers)
 	}

@@ -38,11 +38,10 @@ func New() (*Poller, error) {
 // Start makes rounds in the background, which begin at least gap apart.
 func (p *Poller) Start(gap time.Duration) { p.running.Go(func() { p.run(gap) }) }
 
-// Poll makes one round, and reports whether anything had arrived. Only one goroutine may call it.
-func (p *Poller) Poll() bool {
+// Poll makes one round. Only one goroutine may call it.
+func (p *Poller) Poll() {
 	p.polled = p.arrivals(p.polled[:0])
 	notify(p.polled)
-	return len(p.polled) > 0
 }
 
 // Close ends the rounds. Its sockets must be closed first.

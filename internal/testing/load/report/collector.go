@@ -51,8 +51,8 @@ func (c *Collector) EndSecond() Second {
 }
 
 // Finish ends the last second, once every request has finished, and sums up a run that sent for so long, and
-// used so much CPU meanwhile.
-func (c *Collector) Finish(run Run, sending, cpu time.Duration) *Report {
+// used so much CPU meanwhile, in the generator's process and in those of its Go clients.
+func (c *Collector) Finish(run Run, sending, cpu, clientsCPU time.Duration) *Report {
 	c.EndSecond()
 	t := c.total
 	r := &Report{
@@ -68,7 +68,8 @@ func (c *Collector) Finish(run Run, sending, cpu time.Duration) *Report {
 	r.EventsPerSecond = float64(t.outcomes[string(answer.Stored)]) / r.Seconds
 	r.OKPerSecond = float64(r.OKAnswers.Count) / r.Seconds
 	r.OKShare = float64(r.OKAnswers.Count) / float64(max(r.Count, 1))
-	r.LongestCall, r.CPUPerRequest = t.longestCall.Seconds()*1000, float64(cpu.Microseconds())/float64(max(r.Count, 1))
+	perRequest := func(cpu time.Duration) float64 { return float64(cpu.Microseconds()) / float64(max(r.Count, 1)) }
+	r.LongestCall, r.CPUPerRequest, r.ClientsCPU = t.longestCall.Seconds()*1000, perRequest(cpu+clientsCPU), perRequest(clientsCPU)
 	c.gaps.answered(sending)
 	r.LongestGap = time.Duration(c.gaps.longest.Load()).Seconds() * 1000
 	for class := range traffic.ClassCount {

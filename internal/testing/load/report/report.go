@@ -50,9 +50,10 @@ type Report struct {
 	OKPerSecond     float64 `json:"ok_per_s"`
 	Latency                 // from when a request was due; one that isn't ok takes at least the timeout
 	WorstSecondP99  float64 `json:"worst_second_p99_ms"`
-	LongestGap      float64 `json:"longest_gap_ms"`  // without an ok answer
-	LongestCall     float64 `json:"longest_call_ms"` // from sending to the answer, ok or not
-	CPUPerRequest   float64 `json:"caller_cpu_us"`   // all of the generator's process
+	LongestGap      float64 `json:"longest_gap_ms"`           // without an ok answer
+	LongestCall     float64 `json:"longest_call_ms"`          // from sending to the answer, ok or not
+	CPUPerRequest   float64 `json:"caller_cpu_us"`            // all of the generator's, but for idle polling
+	ClientsCPU      float64 `json:"clients_cpu_us,omitempty"` // the part of that in its child processes
 	OKShare         float64 `json:"ok_share"`
 
 	Checked       int64    `json:"checked"` // answers with a value that was held to both bounds

@@ -34,7 +34,7 @@ func twoSeconds() *report.Report {
 		lanes[i&1].Answered(&s, reply)
 		lanes[i&1].Record(&s)
 	}
-	return collector.Finish(report.Run{}, 2*time.Second, 30*time.Millisecond)
+	return collector.Finish(report.Run{}, 2*time.Second, 30*time.Millisecond, 0)
 }
 
 func TestAnAnswerAfterItsTimeoutIsNotOK(t *testing.T) {
@@ -45,7 +45,7 @@ func TestAnAnswerAfterItsTimeoutIsNotOK(t *testing.T) {
 		lane.Answered(&s, &traffic.Reply{Outcome: answer.Stored})
 		lane.Record(&s)
 	}
-	if r := collector.Finish(report.Run{}, time.Second, 0); r.OKShare != 0.5 || r.Flagged["late"] != 1 || r.LongestCall != 3 {
+	if r := collector.Finish(report.Run{}, time.Second, 0, 0); r.OKShare != 0.5 || r.Flagged["late"] != 1 || r.LongestCall != 3 {
 		t.Errorf("want one late answer, after a call of 3 ms:\n%s", r)
 	}
 }

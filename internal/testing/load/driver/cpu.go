@@ -1,12 +1,12 @@
-package load
+package driver
 
 import (
 	"syscall"
 	"time"
 )
 
-// cpuTime returns the user and system time that this process has used.
-func cpuTime() time.Duration {
+// CPUTime returns the user and system time that this process has used.
+func CPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -1,0 +1,29 @@
+package traffic
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/model/codec"
+)
+
+// Append appends a request, for another process of the same program.
+func (r *Request) Append(dst []byte) []byte {
+	for _, number := range [...]uint64{r.Namespace, r.ID, uint64(r.Time)} {
+		dst = binary.LittleEndian.AppendUint64(dst, number)
+	}
+	for _, value := range r.Values {
+		dst = binary.LittleEndian.AppendUint64(dst, value)
+	}
+	return append(dst, byte(r.Type), byte(r.Class), byte(r.Present), byte(r.Tracked), byte(r.Unique))
+}
+
+// ReadRequest is the inverse of Append, for a request that a Generator made.
+func (s *Schema) ReadRequest(r *Request, in *codec.Reader) {
+	r.Namespace, r.ID, r.Time = in.Uint64(), in.Uint64(), int64(in.Uint64())
+	for f := range r.Values {
+		r.Values[f] = in.Uint64()
+	}
+	r.Type, r.Class = Type(in.Byte())%TypeCount, Class(in.Byte())
+	r.Present, r.Tracked, r.Unique = FieldSet(in.Byte()), FieldSet(in.Byte()), FieldSet(in.Byte())
+	r.extras = &s.extras[r.Type]
+}
