@@ -11,7 +11,6 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/prefetch"
-	"example.com/velocity/internal/platform/spin"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -20,19 +19,15 @@ const MaxRequest = intake.MaxPlain + 1<<10
 
 // A Desk takes relayed calls on one of a node's threads.
 type Desk struct {
-	host    host.Host
-	hasher  *event.Hasher
-	layout  func() *cluster.Map
-	replier host.Task
+	host   host.Host
+	hasher *event.Hasher
+	layout func() *cluster.Map
+	done   *host.Mailbox[*job]
 
 	plain      intake.PlainReader
 	message    []byte
 	encodedMap []byte // a MapMessage
 	mapVersion uint64 // of that
-	replying   []*job
-
-	mu   spin.Mutex
-	done []*job // which any thread may add to
 }
 
 // A Thread is where a Desk runs.
@@ -44,7 +39,7 @@ type Thread interface {
 // NewDesk returns a desk for a thread. layout returns the node's newest map.
 func NewDesk(thread Thread, hasher *event.Hasher, layout func() *cluster.Map) *Desk {
 	d := &Desk{host: thread, hasher: hasher, layout: layout}
-	d.replier = thread.NewTask(host.OnLoop, d.reply)
+	d.done = host.NewMailbox(thread, d.reply)
 	return d
 }
 
@@ -210,24 +205,15 @@ func (s *Session) refuse(c *wire.Call, why wire.Refusal) {
 }
 
 // end runs on whichever thread finished the call.
-func (j *job) end() {
-	d := j.session.desk
-	d.mu.Lock()
-	d.done = append(d.done, j)
-	d.mu.Unlock()
-	d.replier.Wake()
-}
+func (j *job) end() { j.session.desk.done.Put(j) }
 
-func (d *Desk) reply() {
-	d.mu.Lock()
-	d.replying, d.done = d.done, d.replying[:0]
-	d.mu.Unlock()
+func (d *Desk) reply(done []*job) {
 	var lines prefetch.List
-	for _, j := range d.replying {
+	for _, j := range done {
 		lines.WriteSpan(prefetch.Value(j))
 	}
 	lines.Issue()
-	for _, j := range d.replying {
+	for _, j := range done {
 		s, call := j.session, &j.call
 		if s.send != nil {
 			a := wire.Answer{Number: j.number, Whole: !call.Unanswered(), Outcome: call.Outcome, Duplicate: call.Duplicate, AsOf: call.AsOf}
@@ -238,5 +224,4 @@ func (d *Desk) reply() {
 		j.session = nil
 		jobs.Put(j)
 	}
-	clear(d.replying)
 }

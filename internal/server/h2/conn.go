@@ -10,7 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"sync"
 
 	"golang.org/x/net/http2"
 
@@ -80,10 +79,7 @@ type Conn struct {
 	owesTableSize   bool
 	onSent          func()
 
-	runPosted host.Task
-	running   []func()
-	mu        sync.Mutex
-	posted    []func()
+	posted *host.Mailbox[func()]
 }
 
 // NewConn starts serving a connection from its first byte.
@@ -93,7 +89,7 @@ func NewConn(thread host.Rounds, wire *stream.Stream, o Options) *Conn {
 	}
 	c.framer = http2.NewFramer(writer{wire}, &c.frame)
 	c.heads.init()
-	c.runPosted = thread.NewTask(host.OnLoop, c.takePosted)
+	c.posted = host.NewMailbox(thread, c.runPosted)
 	c.onSent = func() {
 		c.hasRoom = true
 		c.settle()
@@ -112,21 +108,12 @@ func NewConn(thread host.Rounds, wire *stream.Stream, o Options) *Conn {
 func (c *Conn) Thread() host.Rounds { return c.thread }
 
 // Post has the connection's thread call f, even after the connection has ended. Any goroutine may call it.
-func (c *Conn) Post(f func()) {
-	c.mu.Lock()
-	c.posted = append(c.posted, f)
-	c.mu.Unlock()
-	c.runPosted.Wake()
-}
+func (c *Conn) Post(f func()) { c.posted.Put(f) }
 
-func (c *Conn) takePosted() {
-	c.mu.Lock()
-	c.posted, c.running = c.running[:0], c.posted
-	c.mu.Unlock()
-	for _, f := range c.running {
+func (c *Conn) runPosted(posted []func()) {
+	for _, f := range posted {
 		f()
 	}
-	clear(c.running)
 	c.settle()
 }
 

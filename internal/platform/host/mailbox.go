@@ -1,0 +1,33 @@
+package host
+
+import "example.com/velocity/internal/platform/spin"
+
+// A Mailbox takes things from any thread, and hands them to one thread in batches. It allocates only to grow.
+type Mailbox[T any] struct {
+	deliver Task
+	taken   []T
+
+	mu      spin.Mutex
+	arrived []T
+}
+
+// NewMailbox has a thread call take with what has arrived, oldest first. take may not keep the slice.
+func NewMailbox[T any](thread interface{ NewTask(int, func()) Task }, take func([]T)) *Mailbox[T] {
+	m := new(Mailbox[T])
+	m.deliver = thread.NewTask(OnLoop, func() {
+		m.mu.Lock()
+		m.taken, m.arrived = m.arrived, m.taken[:0]
+		m.mu.Unlock()
+		take(m.taken)
+		clear(m.taken)
+	})
+	return m
+}
+
+// Put may be called from any thread, and from take.
+func (m *Mailbox[T]) Put(item T) {
+	m.mu.Lock()
+	m.arrived = append(m.arrived, item)
+	m.mu.Unlock()
+	m.deliver.Wake()
+}
