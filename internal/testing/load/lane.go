@@ -54,6 +54,7 @@ type lane struct {
 	inFlight   int
 	sentInRow  int // since replies were last collected
 	free       []*slot
+	skipped    driver.Exchange // scratch
 
 	// answered is a list of the slots that are done. It is all that replies change of a lane, so it has its own cache line.
 	_        cpu.CacheLinePad
@@ -156,10 +157,11 @@ func (l *lane) collect() bool {
 
 // skip counts a request that can't be sent as a missed deadline.
 func (l *lane) skip(due, now time.Duration, why error) {
-	var request traffic.Request
-	l.generator.Next(&request, l.clock.unixMilli(due))
-	sample := report.Sample{Due: due, Sent: now, Done: now, Class: request.Class}
-	l.recorder.Answered(&sample, &traffic.Reply{Err: why})
+	x := &l.skipped
+	l.generator.Next(&x.Request, l.clock.unixMilli(due))
+	x.Reply.Err = why
+	sample := report.Sample{Due: due, Sent: now, Done: now, Class: x.Request.Class}
+	l.recorder.Answered(&sample, &x.Reply)
 	l.recorder.Record(&sample)
 }
 

@@ -50,20 +50,20 @@ type counter struct {
 // A ledger is the record of some keys. Its tables hold no pointers, so the garbage collector doesn't scan them.
 type ledger struct {
 	spin.Mutex
-	keys     map[uint64]int32 // the position of each one's first counter
+	keys     table[int32] // the position of each one's first counter
 	counters []counter
 	buckets  []bucket // the first is unused
 	free     int32
 
 	// A member that isn't touched for two turns has left every window, and goes with its generation.
-	members, oldMembers map[uint64]member
+	members, oldMembers table[member]
 	nextTurn            int64
 }
 
 func (l *ledger) init(counters int) {
-	l.keys = touchedMap[int32](counters / 2)
+	l.keys = newTable[int32](counters / 2)
 	l.counters, l.buckets = touched[counter](0, counters), touched[bucket](1, 1+counters)
-	l.members, l.oldMembers = touchedMap[member](counters/8), map[uint64]member{}
+	l.members, l.oldMembers = newTable[member](counters/8), newTable[member](0)
 }
 
 // touched makes a slice whose page faults are taken before the run.
@@ -73,25 +73,13 @@ func touched[T any](length, capacity int) []T {
 	return s[:length]
 }
 
-// touchedMap is likewise a map with room for so many entries.
-func touchedMap[V any](room int) map[uint64]V {
-	m := make(map[uint64]V, room)
-	var zero V
-	for key := range uint64(room / 8) {
-		m[key] = zero
-	}
-	clear(m)
-	return m
-}
-
 // place finds a key's counters, or makes so many.
 func (l *ledger) place(key uint64, counters int) int32 {
-	first, found := l.keys[key]
+	first, found := l.keys.add(key)
 	if !found {
-		first = int32(len(l.counters))
-		l.keys[key], l.counters = first, slices.Grow(l.counters, counters)[:len(l.counters)+counters]
+		*first, l.counters = int32(len(l.counters)), slices.Grow(l.counters, counters)[:len(l.counters)+counters]
 	}
-	return first
+	return *first
 }
 
 // warm fetches a key's counters side by side, and then their newest buckets. Another core is likely to have them.
@@ -152,10 +140,10 @@ func (l *ledger) sum(c *counter, first, keep int64) *sums {
 }
 
 func (l *ledger) member(name uint64) member {
-	if m, found := l.members[name]; found {
-		return m
+	if c := l.members.find(name); c.taken {
+		return c.value
 	}
-	return l.oldMembers[name]
+	return l.oldMembers.find(name).value
 }
 
 // raise moves a member of a counter up to the given buckets, where they are later than its own.
@@ -167,7 +155,8 @@ func (l *ledger) raise(c *counter, name uint64, to member) {
 	if to.acked > m.acked {
 		l.move(c, m.acked, to.acked, total{acked: 1})
 	}
-	l.members[name] = member{max(m.sent, to.sent), max(m.acked, to.acked)}
+	latest, _ := l.members.add(name)
+	*latest = member{max(m.sent, to.sent), max(m.acked, to.acked)}
 }
 
 // move takes an amount out of one bucket, unless that is 0, and puts it in another.
@@ -184,7 +173,7 @@ func (l *ledger) turn(now, period int64) {
 		return
 	}
 	if l.nextTurn != 0 {
-		clear(l.oldMembers)
+		l.oldMembers.clear()
 		l.members, l.oldMembers = l.oldMembers, l.members
 	}
 	l.nextTurn = now + period

@@ -14,7 +14,7 @@ func TestALedgerReusesWhatHasLeftEveryWindow(t *testing.T) {
 			t.Fatalf("at %d the window holds %d members", now, held.sent)
 		}
 	}
-	if members := len(l.members) + len(l.oldMembers); members > 3*window || len(l.buckets) > 2*window {
+	if members := l.members.used + l.oldMembers.used; members > 3*window || len(l.buckets) > 2*window {
 		t.Errorf("a window of %d takes %d members and %d buckets", window, members, len(l.buckets))
 	}
 }
