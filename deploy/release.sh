@@ -11,7 +11,7 @@ stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 mkdir -p "$stage/$name" "$folder"
 "$root/deploy/build.sh" "$version" "$stage/$name/velocity"
-git -C "$root" ls-files -z README.md CHANGELOG.md docs deploy/systemd deploy/helm '*.proto' '*openapi.yaml' '*alerts.y*ml' |
+git -C "$root" ls-files -z README.md CHANGELOG.md docs deploy/systemd deploy/helm deploy/grafana '*.proto' '*openapi.yaml' '*alerts.y*ml' |
 	tar -C "$root" --null -T - -cf - | tar -C "$stage/$name" -xf -
 
 # The same commit gives the same bytes.

@@ -113,7 +113,8 @@ func TestFaultsMoveTheMetrics(t *testing.T) {
 		return nil
 	})
 	metrics := n1.expect(t, "/metrics", "", http.StatusOK)
-	expectAlertsUseKnownMetrics(t, metrics)
+	expectOnlyKnownMetrics(t, metrics, "../../deploy/prometheus/alerts.yaml")
+	expectOnlyKnownMetrics(t, metrics, "../../deploy/grafana/dashboard.json")
 	expectMetricsAreDocumented(t, metrics)
 }
 
@@ -126,12 +127,12 @@ func expectMetricsAreDocumented(t *testing.T, metrics string) {
 	}
 }
 
-func expectAlertsUseKnownMetrics(t *testing.T, metrics string) {
-	rules, err := os.ReadFile("../../deploy/prometheus/alerts.yaml")
+func expectOnlyKnownMetrics(t *testing.T, metrics, path string) {
+	queries, err := os.ReadFile(path)
 	must.Succeed(t, err)
-	for _, name := range regexp.MustCompile(`\b(velocity|process)_[a-z_]+`).FindAllString(string(rules), -1) {
+	for _, name := range regexp.MustCompile(`\b(velocity|process)_[a-z_]+`).FindAllString(string(queries), -1) {
 		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(metrics) {
-			t.Errorf("an alert uses %s, which nodes don't report", name)
+			t.Errorf("%s uses %s, which nodes don't report", path, name)
 		}
 	}
 }
