@@ -183,3 +183,15 @@ func TestAnUpgradeRefusesPodsThatCouldNeverJoin(t *testing.T) {
 		mustRender(t, set, "nodes=4")
 	}
 }
+
+// The Job needs a working cluster, and the upgrade may be what mends it.
+func TestAnUpgradeWaitsForARemovalOnlyIfItDeletesPods(t *testing.T) {
+	t.Parallel()
+	installed := mustRender(t, nil, "nodes=6")
+	for nodes, want := range map[string]bool{"nodes=3": true, "nodes=6": false, "nodes=9": false} {
+		job, _ := renderKind(t, "Job", installed, "adminTokenSecret=admin", nodes) // without one, the error is the output's end
+		if (job != nil) != want {
+			t.Errorf("%s renders the Job %v", nodes, job)
+		}
+	}
+}

@@ -165,8 +165,7 @@ func (r release) prepare(t *testing.T, pod any, number int) (commands [][]string
 		must.Succeed(t, os.RemoveAll(r.hosts[number].local.Replace(path)))
 		r.hosts[number].install(t, path, read(filepath.Join(r.credentials, key)))
 	}
-	first, _ := at(pod, "initContainers").([]any)
-	for _, container := range append(first, at(pod, "containers").([]any)...) {
+	for _, container := range at(pod, "containers").([]any) {
 		var args []string
 		for _, arg := range at(container, "args").([]any) {
 			args = append(args, strings.NewReplacer("$(POD_NAME)", name, "$(REQUESTED_CORES)", "2").Replace(arg.(string)))
@@ -216,12 +215,10 @@ func TestAReleaseGrowsAndShrinks(t *testing.T) {
 			return nil
 		})
 	}
-	grown := mustRender(t, nil, append(settings, "adminTokenSecret=admin", "nodes=6")...) // as helm template does, it sees nothing
-	r.start(t, grown, 3, 6)
-	awaitStatus("6 of 6 up\nShards: 2 ok")
-
-	job := must.Get(renderKind(t, "Job", grown, "adminTokenSecret=admin", "nodes=3"))
-	for _, args := range r.prepare(t, at(job, "spec", "template", "spec"), 0) {
+	// As helm template does, these renderings see nothing of what is installed.
+	runJob := func(nodes string) {
+		job := must.Get(renderKind(t, "Job", nil, "adminTokenSecret=admin", nodes))
+		args := r.prepare(t, at(job, "spec", "template", "spec"), 0)[0]
 		for i, arg := range args {
 			args[i] = r.hosts[0].local.Replace(arg)
 		}
@@ -229,5 +226,9 @@ func TestAReleaseGrowsAndShrinks(t *testing.T) {
 			t.Fatalf("%v: %+v", args, result)
 		}
 	}
+	runJob("nodes=6")
+	r.start(t, mustRender(t, nil, append(settings, "adminTokenSecret=admin", "nodes=6")...), 3, 6)
+	awaitStatus("6 of 6 up\nShards: 2 ok")
+	runJob("nodes=3")
 	awaitStatus("3 of 3 up\nShards: 1 ok")
 }

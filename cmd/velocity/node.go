@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
 )
 
@@ -21,6 +23,7 @@ Examples:
 
 	velocity node drain n4
 	velocity node remove n4
+	velocity node remove n7 --onward
 	velocity node replace n2 n5 --no-wait`
 }
 
@@ -34,28 +37,54 @@ type nodeFlags struct {
 type (
 	drainCommand   struct{ nodeFlags }
 	undrainCommand struct{ nodeFlags }
-	removeCommand  struct{ nodeFlags }
+	removeCommand  struct {
+		nodeFlags
+		Onward bool `help:"Also remove the nodes whose names end in a higher number, all in one change. None need be a member." env:"-"`
+	}
 	replaceCommand struct {
 		nodeFlags
 		With string `arg:"" name:"new" help:"The name of the node that takes its place."`
 	}
 )
 
-func (c *drainCommand) Run(ctx context.Context) error   { return c.change(ctx, admin.Drain, "") }
-func (c *undrainCommand) Run(ctx context.Context) error { return c.change(ctx, admin.Undrain, "") }
-func (c *removeCommand) Run(ctx context.Context) error  { return c.change(ctx, admin.Remove, "") }
-func (c *replaceCommand) Run(ctx context.Context) error { return c.change(ctx, admin.Replace, c.With) }
+func (c *drainCommand) Run(ctx context.Context) error {
+	return c.change(ctx, admin.NodeChange{Action: admin.Drain, Name: c.Name})
+}
 
-func (f *nodeFlags) change(ctx context.Context, action admin.NodeAction, with string) error {
+func (c *undrainCommand) Run(ctx context.Context) error {
+	return c.change(ctx, admin.NodeChange{Action: admin.Undrain, Name: c.Name})
+}
+
+func (c *removeCommand) Run(ctx context.Context) error {
+	return c.change(ctx, admin.NodeChange{Action: admin.Remove, Name: c.Name, Onward: c.Onward})
+}
+
+func (c *replaceCommand) Run(ctx context.Context) error {
+	return c.change(ctx, admin.NodeChange{Action: admin.Replace, Name: c.Name, With: c.With})
+}
+
+func (f *nodeFlags) change(ctx context.Context, change admin.NodeChange) error {
 	client, err := f.admin()
 	if err != nil {
 		return err
 	}
-	change := admin.NodeChange{Action: action, Name: f.Name, With: with}
 	m, err := client.ChangeNode(ctx, change)
 	if err != nil {
 		return err
 	}
+	if !change.Onward {
+		return f.follow(ctx, change, m)
+	}
+	for _, name := range control.Onward(m, change.Name) {
+		if err := f.follow(ctx, admin.NodeChange{Action: admin.Remove, Name: name}, m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow reports on one node, from the map that accepted its change until it has ended.
+func (f *nodeFlags) follow(ctx context.Context, change admin.NodeChange, m *cluster.Map) error {
 	leaver, maps, statuses := newLeaver(change, m), poller{flags: f.clusterFlags}, poller{flags: f.clusterFlags}
 	for shown := ""; ; {
 		report, err := leaver.report(m)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"example.com/velocity/internal/control/placement"
 	"example.com/velocity/internal/model/cluster"
@@ -68,6 +70,48 @@ func Depart(m *cluster.Map, health Health, name string, how cluster.Departure, h
 	}
 	if how != cluster.Staying {
 		if err := checkDeparture(m, next, health, n); err != nil {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
+// Onward returns the members whose names differ from a name only by ending in a number that is no lower.
+func Onward(m *cluster.Map, name string) (names []string) {
+	stem, least := splitNumber(name)
+	for _, n := range m.Nodes {
+		otherStem, number := splitNumber(n.Name)
+		if otherStem == stem && number >= least {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// splitNumber returns -1 for a name that doesn't end in a number.
+func splitNumber(name string) (stem string, number int) {
+	stem = strings.TrimRight(name, "0123456789")
+	number, err := strconv.Atoi(name[len(stem):])
+	if err != nil {
+		return name, -1
+	}
+	return stem, number
+}
+
+// RemoveOnward removes those members in one map, so that their keys move only once. It returns nil if m says so already.
+func RemoveOnward(m *cluster.Map, health Health, name string) (*cluster.Map, error) {
+	if _, number := splitNumber(name); number < 0 {
+		return nil, refuse("the name %q doesn't end in a number", name)
+	}
+	next, leavers := m.Next(), Onward(m, name)
+	for _, leaver := range leavers {
+		next.NodeNamed(leaver).Leaving = cluster.Removing
+	}
+	if slices.Equal(next.Nodes, m.Nodes) {
+		return nil, nil
+	}
+	for _, leaver := range leavers {
+		if err := checkDeparture(m, next, health, next.NodeNamed(leaver)); err != nil {
 			return nil, err
 		}
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,5 +120,24 @@ func TestReshardingsAndChangesOfFeaturesTakeTurns(t *testing.T) {
 	c.m.Features = c.m.Features.Fencing()
 	if Reshard(c.m, c, Waits{true, true}) != nil {
 		t.Error("keys move during a backfill")
+	}
+}
+
+func TestRemovingOnwardIsOneChange(t *testing.T) {
+	c := newModelWithShards(t, 1, 12, 3, 3, 0)
+	c.settle()
+	for name, complaint := range map[string]string{"n2": "would be left", "n": "doesn't end in a number"} {
+		if _, err := RemoveOnward(c.m, c, name); !strings.Contains(fmt.Sprint(err), complaint) {
+			t.Errorf("from %s on: %v", name, err)
+		}
+	}
+	for _, name := range []string{"n13", "other1"} {
+		if next, err := RemoveOnward(c.m, c, name); next != nil || err != nil {
+			t.Errorf("from %s on: %v, %v", name, next, err)
+		}
+	}
+	next, err := RemoveOnward(c.m, c, "n7")
+	if err != nil || next.Version != c.m.Version+1 || staying(next) != 6 || len(Retiring(next)) != 2 {
+		t.Fatalf("%v, %v", next, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -47,6 +48,7 @@ type NodeChange struct {
 	Name       string
 	Addr, Zone string // for Join
 	With       string // for Replace
+	Onward     bool   // for Remove: as in control.Onward
 }
 
 // Departure returns what the action makes of a member.
@@ -54,13 +56,16 @@ func (c NodeChange) Departure() cluster.Departure { return departures[c.Action] 
 
 func (c NodeChange) path(prefix string) string {
 	return prefix + string(c.Action) + "?" + url.Values{
-		"name": {c.Name}, "addr": {c.Addr}, "zone": {c.Zone}, "with": {c.With},
+		"name": {c.Name}, "addr": {c.Addr}, "zone": {c.Zone}, "with": {c.With}, "onward": {strconv.FormatBool(c.Onward)},
 	}.Encode()
 }
 
 func parseNodeChange(r *http.Request) (NodeChange, error) {
 	query := r.URL.Query()
-	c := NodeChange{NodeAction(r.PathValue("action")), query.Get("name"), query.Get("addr"), query.Get("zone"), query.Get("with")}
+	c := NodeChange{
+		Action: NodeAction(r.PathValue("action")), Name: query.Get("name"), Addr: query.Get("addr"), Zone: query.Get("zone"),
+		With: query.Get("with"), Onward: query.Get("onward") == "true",
+	}
 	_, departs := departures[c.Action]
 	_, _, badAddr := net.SplitHostPort(c.Addr)
 	switch err := security.CheckName(c.Name); {
@@ -72,6 +77,8 @@ func parseNodeChange(r *http.Request) (NodeChange, error) {
 		return c, fmt.Errorf("%w: addr must be HOST:PORT, and it and zone at most %d bytes each", errInvalid, maxPlaceBytes)
 	case (c.Action == Replace) != (c.With != ""):
 		return c, fmt.Errorf("%w: replace, and only replace, needs with", errInvalid)
+	case c.Onward && c.Action != Remove:
+		return c, fmt.Errorf("%w: only remove takes onward", errInvalid)
 	}
 	return c, nil
 }
@@ -114,6 +121,9 @@ func (h *handler) localChangeNode(r *http.Request) (*cluster.Map, error) {
 	if c.Action != Join {
 		wasMember, health := h.Node.Map().NodeNamed(c.Name) != nil, h.status(r.Context())
 		edit = func(m *cluster.Map) (*cluster.Map, error) {
+			if c.Onward {
+				return control.RemoveOnward(m, health, c.Name)
+			}
 			if wasMember && m.NodeNamed(c.Name) == nil && departures[c.Action] == cluster.Removing {
 				return nil, nil // it held nothing, and is gone already
 			}

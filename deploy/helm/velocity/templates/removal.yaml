@@ -1,6 +1,6 @@
-{{- /* Before an upgrade deletes pods, this takes them out of the cluster. All are announced first, so that keys move only once or twice. */}}
-{{- $installed := dig "spec" "replicas" 0 (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name) | int }}
-{{- if and .Values.adminTokenSecret (lt (int .Values.nodes) $installed) }}
+{{- /* Before an upgrade deletes pods, this takes them out of the cluster. A rendering that can't see what is installed always has it. */}}
+{{- $installed := lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name }}
+{{- if and .Values.adminTokenSecret (or (not $installed) (lt (int .Values.nodes) (int $installed.spec.replicas))) }}
 apiVersion: batch/v1
 kind: Job
 metadata:
@@ -20,27 +20,21 @@ spec:
       nodeSelector: {{- toYaml .Values.nodeSelector | nindent 8 }}
       tolerations: {{- toYaml .Values.tolerations | nindent 8 }}
       securityContext: {{- include "velocity.podSecurity" . | nindent 8 }}
-      {{- range $kind, $flags := dict "initContainers" (list "--no-wait") "containers" list }}
-      {{ $kind }}:
-        {{- range $i := untilStep (int $.Values.nodes) $installed 1 }}
-        - name: {{ if $flags }}announce{{ else }}await{{ end }}-{{ $i }}
-          image: {{ include "velocity.image" $ }}
+      containers:
+        - name: remove
+          image: {{ include "velocity.image" . }}
           args:
             - node
             - remove
-            - {{ $.Release.Name }}-{{ $i }}
-            - --addr={{ include "velocity.addr" (list $ 0) }}
+            - {{ .Release.Name }}-{{ .Values.nodes }}
+            - --onward
+            - --addr={{ include "velocity.addr" (list . 0) }}
             - --ca=/etc/velocity/credentials/ca.pem
             - --token-file=/etc/velocity/admin/admin.token
-            {{- range $flags }}
-            - {{ . }}
-            {{- end }}
-          securityContext: {{- include "velocity.containerSecurity" $ | nindent 12 }}
+          securityContext: {{- include "velocity.containerSecurity" . | nindent 12 }}
           volumeMounts:
             - { name: credentials, mountPath: /etc/velocity/credentials, readOnly: true }
             - { name: admin, mountPath: /etc/velocity/admin, readOnly: true }
-        {{- end }}
-      {{- end }}
       volumes:
         - name: credentials
           secret:
