@@ -76,6 +76,7 @@ func (ex *examiner) heal() {
 		if problem := ex.audit(); problem == nil {
 			ex.gentle = true
 			ex.reader = newCaller(ex.world) // the first was kept from hearing of maps
+			ex.checkKeyless()
 			ex.checkFinalCounts()
 			ex.checkAllAnswered()
 			return

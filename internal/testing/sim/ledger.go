@@ -27,6 +27,7 @@ type group struct {
 	strict   bool
 	closed   bool // the clocks have leapt since it began, so it takes no more copies
 	attempts []*attempt
+	keyless  []event.Head // the acknowledged events of its time that have no key
 	// uneven says that an accepted risk may have left some of its events on only some keys.
 	uneven bool
 	// The tombstones of its cards, if they were proposed; whether they may no longer be lost; and whether they are in effect.
@@ -64,7 +65,7 @@ func (g *group) forfeit() {
 	for _, a := range g.attempts {
 		a.acknowledgedAt, a.declineAcknowledgedAt, a.recordedAt = never, never, never
 	}
-	g.closed = true
+	g.closed, g.keyless = true, nil
 }
 
 func (l *ledger) someGroup() *group {
@@ -77,12 +78,21 @@ func (l *ledger) someGroup() *group {
 	return l.groups[len(l.groups)-1]
 }
 
-func (l *ledger) newAttempt() (*group, *attempt) {
+// openGroup returns the one that takes new events.
+func (l *ledger) openGroup() *group {
+	if len(l.groups) == 0 {
+		l.addGroup()
+	}
 	g := l.groups[len(l.groups)-1]
 	if len(g.attempts) == groupSize || g.closed {
 		g = l.addGroup()
 		g.strict = l.chance(0.2)
 	}
+	return g
+}
+
+func (l *ledger) newAttempt() (*group, *attempt) {
+	g := l.openGroup()
 	a := &attempt{
 		bit: len(g.attempts), keys: [keyFields]int{l.rng.IntN(keysPerField), l.rng.IntN(keysPerField)},
 		member:         l.rng.IntN(groupSize / 3),

@@ -77,6 +77,7 @@ func (l *ledger) forfeitFrom(first int) {
 func (sab *saboteur) work() {
 	span := time.Second + sab.upTo(6*time.Second)
 	sab.traffic.sendTraffic(sab.Now() + span)
+	sab.traffic.sendKeyless(sab.Now() + span)
 	for range sab.rng.IntN(3) {
 		sab.After(sab.upTo(span), func() { sab.operator.applyFeatures(sab.operator.rebuilt()) })
 	}

@@ -7,8 +7,6 @@ import (
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/replica"
-	"example.com/velocity/internal/replica/inspect"
 )
 
 // A scenario stages one situation. The ledger checks its answers, and the end of the test heals and audits the cluster.
@@ -57,13 +55,4 @@ func (w *world) shardOf(r *request, field int) cluster.ShardID {
 	var e event.Event
 	_ = e.Decode(r.Event) // the coordinator has decoded it
 	return w.layout.ShardOf(w.layout.Features.Features[field*featuresPerKey].Family.Route(&e))
-}
-
-// withView has read look at a serving replica's files.
-func withView(r *replica.Replica, read func(inspect.View) error) error {
-	view, err := r.Inspector().Open(false)
-	if err != nil {
-		return err
-	}
-	return r.Inspector().Close(view, read(view))
 }

@@ -17,6 +17,7 @@ func (sab *saboteur) runFaults() {
 		end += faultsFor * 3 / 2 // logs are trimmed only every ten seconds, and keys take as long to move
 	}
 	sab.traffic.sendTraffic(end)
+	sab.traffic.sendKeyless(end)
 	if sab.Features {
 		sab.operator.changeFeatures(end)
 	}

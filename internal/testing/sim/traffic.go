@@ -116,16 +116,22 @@ func (tr *traffic) importEvents(m *machine) {
 }
 
 func (tr *traffic) startImport(m *machine, requests []*request, events [][]byte) {
+	tr.importThen(m, events, func(err error) {
+		for i := 0; i < len(requests) && err == nil; i++ {
+			requests[i].acknowledged(tr.Now())
+			tr.afterAcknowledgement(requests[i])
+		}
+	})
+}
+
+func (tr *traffic) importThen(m *machine, events [][]byte, then func(error)) {
 	importer := m.node
 	m.imports++
 	m.host.After(0, func() {
 		importer.StartImport(events, func(err error) {
 			m.imports--
 			tr.note("an import through n%d ends: %v", m.id, err)
-			for i := 0; i < len(requests) && err == nil; i++ {
-				requests[i].acknowledged(tr.Now())
-				tr.afterAcknowledgement(requests[i])
-			}
+			then(err)
 		})
 	})
 }
