@@ -10,7 +10,7 @@ import (
 	"example.com/velocity/internal/replica/delivery"
 )
 
-// mostOpenOffers of one kind may wait at a shard. With little memory, an import or a pass of a backfill is hundreds.
+// mostOpenOffers of one kind may wait at a shard. With little memory, an import is hundreds.
 const mostOpenOffers = 32
 
 // offers are the rows that this node has for other shards' leaders. Each is repeated until it is taken, or no longer wanted.
@@ -37,8 +37,13 @@ type lane struct {
 	offers []*openOffer
 }
 
-// open returns those that may be sent.
-func (l *lane) open() []*openOffer { return l.offers[:min(len(l.offers), mostOpenOffers)] }
+// open returns those that may be sent. A backfill keeps to a delivery.Window by itself.
+func (l *lane) open() []*openOffer {
+	if l.kind == delivery.Backfill {
+		return l.offers
+	}
+	return l.offers[:min(len(l.offers), mostOpenOffers)]
+}
 
 type openOffer struct {
 	delivery.Offer

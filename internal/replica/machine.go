@@ -33,6 +33,9 @@ func (r machine) Apply(e raft.Entry) bool {
 	}
 	r.applyRows(e)
 	kind := entry.KindOf(e)
+	if kind == entry.Rows {
+		r.upkeep.SaveSoon()
+	}
 	changesState := e.Change != nil || len(e.Data) > 0 && !entry.HasRows(e.Data)
 	if c.IsRunning() && changesState && e.Index > c.StateIndex {
 		r.applyToState(kind, e)

@@ -24,6 +24,20 @@ func BulkStep(memory int64) int {
 	return int(min(memory/96, max(memory/32/bulkGrowth, leastStep), ImportStep))
 }
 
+// An offer is taken only once a majority has saved it and said so, which lasts two or three beats. The window covers that.
+const (
+	leastWindow, mostWindow = 32 * leastStep, 16 << 20
+	offerOverhead           = 128
+)
+
+// Window returns how many bytes a replay may have under way, given a replica's memory for counters, and how many share a receiver.
+func Window(memory int64, sharers int) int {
+	return max(int(min(memory/8, mostWindow))/sharers, leastWindow)
+}
+
+// WindowTaken returns an offer's share of a Window.
+func WindowTaken(rows []byte) int { return len(rows) + offerOverhead }
+
 // RowLists are the rows for one shard, in a list for each offer.
 type RowLists [][]byte
 

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -19,14 +18,11 @@ import (
 // families of the whole events in it. Offers are idempotent, so a new leader just goes on from the logged index.
 
 const (
-	// A pass ends after so many rows offered, or read. To bound the extra load, a node's passes start passEvery apart on average.
-	passRows     = 4096
-	givingRows   = 4 * passRows // so that enough are under way to fill a taker that has nothing else to do
+	// A pass ends once it has a full offer for each shard, or has read so many rows.
 	passReadRows = 1 << 18
-	passEvery    = 20 * time.Millisecond
-	paceRows     = 512
-	// mostPasses of a node's may wait to be taken. That lasts a few beats, however idle the shards are.
-	mostPasses = 12
+	// To bound the extra load, a node rests for restPerStep after each delivery.ImportStep that it offers, and after any smaller pass.
+	restPerStep = 20 * time.Millisecond
+	paceRows    = 512
 	// recordEvery is how often progress is logged.
 	recordEvery = time.Second
 )
@@ -41,6 +37,7 @@ type replayer struct {
 	through  uint64 // what has been taken
 	read     uint64
 	offered  []*pass // between the two, in order
+	open     int     // their share of the window
 	gap      bool
 	reading  bool
 	dueAt    time.Duration
@@ -64,13 +61,32 @@ func (r *Rollout) replay(step, logged, end uint64) {
 	if p.reading || p.read >= end || now < p.dueAt || r.Saved < end {
 		return
 	}
-	layout := r.Layout()
-	seats := max(len(layout.Shards)*len(layout.Shard(r.Shard).Seats)/len(layout.Nodes), 1) // of a node
-	if len(p.offered)*seats < mostPasses {
-		every := passEvery * time.Duration(seats)
-		p.reading, p.dueAt = true, now+every/2+r.Jitter(every)
+	if p.open < r.window() {
+		p.reading = true
 		r.startPass(p, end)
 	}
+}
+
+// window returns how much the leader may have offered and not seen taken. Givers that outnumber their takers share one.
+func (r *Rollout) window() int {
+	sharers := 1
+	if routes := &r.Defs.Routing; routes.Retires(r.Shard) {
+		takers := len(routes.Target.Shares())
+		sharers = delivery.OldCopyCost * max(len(routes.Ranges.Shares())/takers-1, 1)
+	}
+	return delivery.Window(r.Counters.Memory(), sharers)
+}
+
+// restAfter returns the time from the start of a pass to that of the next.
+func (r *Rollout) restAfter(done *pass) time.Duration {
+	m, bytes := &done.layout, done.rows[delivery.Backfill].Bytes()+done.rows[delivery.Delivery].Bytes()
+	seats := max(len(m.Shards)*m.Seats()/len(m.Nodes), 1) // of a node
+	rest := restPerStep * time.Duration(seats*max(bytes, delivery.ImportStep)) / delivery.ImportStep
+	rest = rest/2 + r.Jitter(rest)
+	if done.giving != nil { // it goes faster while the node's requests allow
+		return min(rest, r.node.RestAfter(bytes))
+	}
+	return rest
 }
 
 // A pass is one stretch of the backfill.
@@ -80,11 +96,13 @@ type pass struct {
 	rowRule
 	giving     *giving // or nil
 	readFrom   int64   // the time of the oldest event that either wants
-	maxRows    int
+	maxRows    int     // unless it is zero
+	maxBytes   int
 	gap        bool
 	step       int // the size of a full list
 	rows       rowsByKind
 	unanswered int
+	open       int // its share of the window
 }
 
 // A rowRule says which rows a replay offers.
@@ -128,12 +146,12 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 		rule = refillRule(r.Defs, r.member.AgreedTime())
 	}
 	next := &pass{
-		after: p.read, through: end, layout: layout, rowRule: rule, readFrom: rule.oldest, maxRows: cmp.Or(r.PassRows, passRows),
-		step: delivery.BulkStep(r.Counters.Memory()), rows: rowsByKind{{}, {}},
+		after: p.read, through: end, layout: layout, rowRule: rule, readFrom: rule.oldest, maxRows: r.PassRows,
+		maxBytes: min(len(layout.Shards)*delivery.ImportStep, r.window()/4), step: delivery.BulkStep(r.Counters.Memory()), rows: rowsByKind{{}, {}},
 	}
 	next.giving = r.giving()
 	if next.giving != nil {
-		next.readFrom, next.maxRows = min(next.readFrom, next.giving.oldest()), cmp.Or(r.PassRows, givingRows)
+		next.readFrom = min(next.readFrom, next.giving.oldest())
 		if next.giving.retires {
 			next.step /= delivery.OldCopyCost // so that a request is behind one for no longer
 		}
@@ -145,17 +163,25 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 		}
 		return next.gather(&open.Reader, func() { r.Host.Pace(host.Stream) })
 	}, func(err error) {
-		if p.reading = false; err != nil || r.Files != open || r.Group == nil {
+		p.reading = false
+		if err != nil || r.Files != open || r.Group == nil {
 			return
 		}
 		if first {
 			p.begun, p.from = true, next.after
 		}
-		if next.giving != nil {
-			p.dueAt = began + min(r.node.RestAfter(next.rows[delivery.Backfill].Bytes()), (p.dueAt-began)*givingRows/passRows)
-		}
+		p.dueAt = began + r.restAfter(next)
 		r.offerPass(p, next)
 	})
+}
+
+// A tally is the size of some rows.
+type tally struct{ rows, bytes int }
+
+func (t *tally) add(encoded []byte) { t.rows, t.bytes = t.rows+1, t.bytes+len(encoded) }
+
+func (p *pass) isFull(t tally) bool {
+	return t.bytes >= p.maxBytes || p.maxRows > 0 && t.rows >= p.maxRows
 }
 
 // gather reads the pass's rows, and lowers through if there are too many for one.
@@ -165,9 +191,10 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 	}
 	var parts []cluster.Part
 	var slim []byte
-	offered, read, current := 0, 0, uint64(0)
+	var offered tally
+	read, current := 0, uint64(0)
 	err := log.Rows(p.after+1, p.through, func(index uint64, row *event.Row) error {
-		if index != current && (offered >= p.maxRows || read >= passReadRows) {
+		if index != current && (p.isFull(offered) || read >= passReadRows) {
 			p.through = index - 1
 			return entry.ErrEnough
 		}
@@ -176,7 +203,7 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 			pace()
 		}
 		if p.giving != nil {
-			offered += p.giving.add(p.rows[delivery.Backfill], index, row, p.step)
+			p.giving.add(p.rows[delivery.Backfill], index, row, p.step, &offered)
 		}
 		if p.missed == nil {
 			return nil
@@ -187,8 +214,8 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 		for _, part := range parts {
 			slim = e.AppendSlim(slim[:0], p.layout.Features.Needs(part.Families))
 			p.rows[kindOf(row)].Add(part.Shard, 0, part.Families, slim, p.step, 0)
+			offered.add(slim)
 		}
-		offered += len(parts)
 		return nil
 	})
 	p.gap = log.Log.First() > p.after+1
@@ -219,6 +246,7 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 		for len(p.offered) > 0 && p.offered[0].unanswered == 0 {
 			taken := p.offered[0]
 			p.through, p.gap, p.offered = max(p.through, taken.through), p.gap || taken.gap, slices.Delete(p.offered, 0, 1)
+			p.open -= taken.open
 			goOn()
 		}
 	}
@@ -236,12 +264,13 @@ func (r *Rollout) offerPass(p *replayer, next *pass) {
 	for kind, byShard := range next.rows {
 		for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 			for _, rows := range byShard[shard] {
-				next.unanswered++
+				next.unanswered, next.open = next.unanswered+1, next.open+delivery.WindowTaken(rows)
 				offer := delivery.Offer{Definitions: p.version, Kind: delivery.OfferKind(kind), Rows: rows}
 				r.node.Offer(shard, offer, wanted, done)
 			}
 		}
 	}
+	p.open += next.open
 	answered()
 }
 

@@ -41,9 +41,9 @@ func (g *giving) oldest() int64 {
 	return g.horizon - g.defs.Retention()
 }
 
-// add passes a row on to each shard that takes one of its keys, and returns their number. Every copy goes, with its call's marks,
+// add passes a row on to each shard that takes one of its keys. Every copy goes, with its call's marks,
 // so that a taker judges ids as the giver did. A whole event stays where it is, unless its shard retires.
-func (g *giving) add(to delivery.RowsByShard, index uint64, row *event.Row, step int) int {
+func (g *giving) add(to delivery.RowsByShard, index uint64, row *event.Row, step int, offered *tally) {
 	e, routes := &row.Event, &g.defs.Routing
 	g.parts = g.parts[:0]
 	for m := row.Families; m != 0; m &= m - 1 {
@@ -72,8 +72,8 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, row *event.Row, step
 			g.encoded = e.AppendSlim(g.encoded[:0], g.defs.Needs(part.Families))
 		}
 		to.Add(part.Shard, flags, part.Families, g.encoded, step, 0)
+		offered.add(g.encoded)
 	}
-	return len(g.parts)
 }
 
 // followRouting comes when r.Defs have replaced other definitions at an entry.

@@ -31,6 +31,7 @@ type Upkeep struct {
 
 	trimmedAt time.Duration
 	trimming  bool
+	awaited   uint64 // the last entry whose origin waits for it to be saved
 	stalledAt uint64 // the applied index at which memory last ran out
 }
 
@@ -44,7 +45,7 @@ func (u *Upkeep) Tick() {
 	now := u.Host.Now()
 	streamWaits := u.Counters != nil && u.Counters.NearlyFull() // and no rows in bulk come until it has made room
 	unsaved := u.Saved < u.Applied || u.member.HeardMore() && !u.Files.Space.NearlyFull()
-	if unsaved && (now-u.SavedAt > saveIdleAfter || streamWaits) && u.Group.WriteAge() == 0 {
+	if unsaved && (now-u.SavedAt > saveIdleAfter || streamWaits || u.Saved < u.awaited && now-u.SavedAt >= core.TickEvery/2) && u.Group.WriteAge() == 0 {
 		u.Group.Save()
 	}
 	if u.trimming || now-u.trimmedAt < trimEvery {
@@ -58,6 +59,9 @@ func (u *Upkeep) Tick() {
 		u.trimLog()
 	}
 }
+
+// SaveSoon follows the applying of offered rows, whose origin sends no more until they are saved.
+func (u *Upkeep) SaveSoon() { u.awaited = u.Applied }
 
 // SaveForStream follows running out of memory. The stream, which frees it, goes on only once the applied index is saved.
 func (u *Upkeep) SaveForStream() {

@@ -353,3 +353,20 @@ func TestRuleEventsWithoutKeysOutlastTheRetirementOfAShard(t *testing.T) {
 		t.Errorf("the shard that is left lacks %q", slices.Sorted(maps.Keys(missing)))
 	}
 }
+
+// Its offers are tiny, and each is taken only once it is saved. With 32 under way at a time, this took 37 s.
+func TestAShardWithLittleMemoryRetiresSoon(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 2, Memory: 1 << 20, Reshards: true})
+	events, _ := w.plainEvents(12000)
+	imported := false
+	w.traffic.importThen(w.machines[0], events, func(err error) { imported = err == nil })
+	w.mustAwait("the import", func() bool { return imported })
+	w.operator.fixShards(1)
+	w.mustAwait("the start", func() bool { return w.newestMap().Features.Resharding() })
+	began := w.Now()
+	w.mustAwait("the end", w.resharded)
+	if took := w.Now() - began; took > 20*time.Second {
+		t.Errorf("it took %v of simulated time", took)
+	}
+}
