@@ -66,14 +66,16 @@ func (m *Map) SplitWrite(dst []Part, e *event.Event, families event.FamilyMask) 
 	parts := dst[len(dst):]
 	for ; families != 0; families &= families - 1 {
 		slot := families.First()
-		route := m.Features.Family(slot).Route(e)
-		for _, table := range [...]routing.Table{routes.Target, routes.Ranges} {
-			part := Part{Shard: table.ShardOf(route.Hi), Families: 1 << slot}
-			if part.Shard != m.ShardOf(route) {
-				part.Unread = part.Families
-			}
-			parts = AddToPart(parts, part)
+		hash := m.Features.Family(slot).Route(e).Hi
+		taker, giver := Part{Shard: routes.Target.ShardOf(hash), Families: 1 << slot}, Part{Shard: routes.Ranges.ShardOf(hash), Families: 1 << slot}
+		switch {
+		case taker.Shard == giver.Shard:
+		case routes.ReadsTakers():
+			giver.Unread = giver.Families
+		default:
+			taker.Unread = taker.Families
 		}
+		parts = AddToPart(AddToPart(parts, taker), giver)
 	}
 	return append(dst, parts...)
 }

@@ -52,11 +52,14 @@ func (r *Routing) Valid() bool {
 
 // Reads returns the table by which keys are read.
 func (r *Routing) Reads() Table {
-	if r.Step >= Switched {
+	if r.ReadsTakers() {
 		return r.Target
 	}
 	return r.Ranges
 }
+
+// ReadsTakers reports that a moving key is read from its taker.
+func (r *Routing) ReadsTakers() bool { return r.Step >= Switched }
 
 // WritesTwice reports that a moving key's events go to its giver and to its taker.
 func (r *Routing) WritesTwice() bool { return r.Step >= Copying && r.Step <= Switched }

@@ -56,6 +56,17 @@ func eachShard[T any](f *fanout, work func(cluster.ShardID) T) []T {
 	return results
 }
 
+// askEach makes a call for each of some nodes, all at once, and returns the replies and the errors in their order.
+func askEach[N, T any](nodes []N, ask func(node N, reply *T) error) ([]T, []error) {
+	replies, errs := make([]T, len(nodes)), make([]error, len(nodes))
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		asking.Go(func() { errs[i] = ask(n, &replies[i]) })
+	}
+	asking.Wait()
+	return replies, errs
+}
+
 // An answer is one replica's reply.
 type answer[T any] struct {
 	node  *cluster.Node
@@ -66,14 +77,9 @@ type answer[T any] struct {
 func askReplicas[T any](
 	ctx context.Context, f *fanout, shard cluster.ShardID, nodes []cluster.NodeID, path, query string,
 ) (answers []answer[T], failures []Failure) {
-	replies, errs := make([]T, len(nodes)), make([]error, len(nodes))
-	var asking sync.WaitGroup
-	for i, id := range nodes {
-		asking.Go(func() {
-			errs[i] = f.post(ctx, f.m.Node(id), fmt.Sprintf("%s?node=%d&shard=%d%s", path, id, shard, query), &replies[i])
-		})
-	}
-	asking.Wait()
+	replies, errs := askEach(nodes, func(id cluster.NodeID, reply *T) error {
+		return f.post(ctx, f.m.Node(id), fmt.Sprintf("%s?node=%d&shard=%d%s", path, id, shard, query), reply)
+	})
 	for i, id := range nodes {
 		if errs[i] == nil {
 			answers = append(answers, answer[T]{f.m.Node(id), replies[i]})

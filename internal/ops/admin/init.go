@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -129,12 +128,7 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 func askAll[T any](ctx context.Context, c *Client, m *cluster.Map, method string) (replies []*T, silent string) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	replies, errs := make([]*T, len(m.Nodes)), make([]error, len(m.Nodes))
-	var asking sync.WaitGroup
-	for i, n := range m.Nodes {
-		asking.Go(func() { errs[i] = c.decode(ctx, n.Addr, method, localInitPath, &replies[i]) })
-	}
-	asking.Wait()
+	replies, errs := askEach(m.Nodes, func(n cluster.Node, reply **T) error { return c.decode(ctx, n.Addr, method, localInitPath, reply) })
 	var names []string
 	for i, err := range errs {
 		if err != nil {

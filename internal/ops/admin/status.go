@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -138,19 +137,13 @@ func (h *handler) status(ctx context.Context) *Status {
 func AskAll[T any](ctx context.Context, c *Client, m *cluster.Map, self cluster.NodeID, path string, own func() T) ([]T, []error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	replies, errs := make([]T, len(m.Nodes)), make([]error, len(m.Nodes))
-	var asking sync.WaitGroup
-	for i, n := range m.Nodes {
+	return askEach(m.Nodes, func(n cluster.Node, reply *T) error {
 		if n.ID == self {
-			replies[i] = own()
-			continue
+			*reply = own()
+			return nil
 		}
-		asking.Go(func() {
-			errs[i] = c.decode(ctx, n.Addr, http.MethodGet, fmt.Sprintf("%s?node=%d", path, n.ID), &replies[i])
-		})
-	}
-	asking.Wait()
-	return replies, errs
+		return c.decode(ctx, n.Addr, http.MethodGet, fmt.Sprintf("%s?node=%d", path, n.ID), reply)
+	})
 }
 
 // Summarize describes the cluster from what AskAll returned.

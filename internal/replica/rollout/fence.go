@@ -124,7 +124,7 @@ func (r *Rollout) Tick() {
 		r.triedAt = now
 		r.Group.Propose(r.stepEntry(fenceStep))
 	}
-	r.reportRollout(m, now)
+	r.reportRollout(m)
 }
 
 func (r *Rollout) markDrained(now time.Duration) {

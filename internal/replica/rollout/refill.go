@@ -29,9 +29,7 @@ func (r *Rollout) refill(m *cluster.Map) {
 	case r.Shard == cluster.Control:
 		r.endRefill(m, now)
 	case logged.End != 0 && logged.Through >= logged.End:
-		if now-r.reportedAt >= reportEvery {
-			r.sendReport(m, Report{shard: uint64(r.Shard), refilled: true})
-		}
+		r.sendReport(m, Report{shard: uint64(r.Shard), refilled: true})
 	case r.Defs == nil || r.Defs.Version != m.Features.Version:
 	case r.member.AgreedTime() == 0:
 	case logged.End != 0:

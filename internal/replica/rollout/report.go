@@ -21,7 +21,8 @@ import (
 // Reports state facts that stay true, short of an accepted risk (publish.go), so they may be late, lost or repeated.
 
 const (
-	reportEvery = 100 * time.Millisecond
+	// A new report is sent within reportEvery. It is repeated ever more seldom, in case it was lost or the control shard has a new leader.
+	reportEvery, repeatEvery = 100 * time.Millisecond, time.Second
 	// progressEvery is the least time between maps that only tell of progress.
 	progressEvery = 2 * time.Second
 )
@@ -46,8 +47,8 @@ func DecodeReport(r *codec.Reader) Report {
 	return Report{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Bool(), r.Bool()}
 }
 
-func (r *Rollout) reportRollout(m *cluster.Map, now time.Duration) {
-	if !r.Group.Leading() || r.Defs == nil || now-r.reportedAt < reportEvery {
+func (r *Rollout) reportRollout(m *cluster.Map) {
+	if !r.Group.Leading() || r.Defs == nil {
 		return
 	}
 	if r.version != r.Defs.Version {
@@ -67,9 +68,16 @@ func (r *Rollout) reportRollout(m *cluster.Map, now time.Duration) {
 	r.sendReport(m, report)
 }
 
-// sendReport tells any control seat, which passes it on.
+// sendReport tells any control seat, which passes it on, if that is due.
 func (r *Rollout) sendReport(m *cluster.Map, report Report) {
-	r.reportedAt = r.Host.Now()
+	now := r.Host.Now()
+	if report != r.reported {
+		r.reported, r.newsAt = report, now
+	}
+	if now-r.reportedAt < min(max((now-r.newsAt)/4, reportEvery), repeatEvery) {
+		return
+	}
+	r.reportedAt = now
 	to := m.Control.Seats[r.Host.Rand()%uint64(len(m.Control.Seats))]
 	r.Node.Send(to, cluster.Control, report)
 }

@@ -45,6 +45,8 @@ type Rollout struct {
 	// Its reports:
 	version    uint32 // of the definitions that it reports
 	appliedBy  uint64 // an entry at or after theirs
+	reported   Report
+	newsAt     time.Duration // when that changed
 	reportedAt time.Duration
 	pleadedAt  time.Duration
 
