@@ -168,8 +168,12 @@ func (p *Pool) sendUnlocking(l *lane, now time.Duration) {
 		call.Refuse(answer.Overloaded)
 	}
 
+	ended := p.host.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if !more && l != p.relay {
+		q.dueAt = max(q.dueAt, ended+p.restAfter(ended-now))
+	}
 	q.sending--
 	q.spare = append(q.spare, calls[:0])
 }
