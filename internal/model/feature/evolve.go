@@ -13,7 +13,7 @@ import (
 // Evolve returns the definitions that follow s and have the fields and features of wanted. They are Backfilling.
 //
 // Whatever is stored keeps its meaning: fields and event types keep their numbers and are never removed, features that count
-// as before keep their families, and the others get new families.
+// as before keep their counts, and the others get new families.
 func (s *Set) Evolve(wanted *Set) (*Set, error) {
 	if err := s.keepsIDMemory(&wanted.IDRule); err != nil {
 		return nil, err
@@ -35,7 +35,9 @@ func (s *Set) Evolve(wanted *Set) (*Set, error) {
 			return nil, fmt.Errorf("%w, counting those that this change frees: drop features first, and add the new ones afterwards", err)
 		}
 	}
-	next.dropEmptyFamilies()
+	next.regroup()
+	// This comes last, so that a slot never means two families in versions that are in use together.
+	next.dropFamilies(func(f *Family) bool { return !f.Replaced && !next.shows(f) })
 	return next.clone(), nil
 }
 
@@ -96,15 +98,6 @@ func (s *Set) dropAllBut(wanted *Set) (kept []*Feature) {
 	}
 	s.Features = nil
 	return kept
-}
-
-// dropEmptyFamilies comes last, so that a slot never means two families in versions that are in use together.
-func (s *Set) dropEmptyFamilies() {
-	empty := func(family *Family) bool {
-		return !slices.ContainsFunc(family.Features, func(f *Feature) bool { return !f.Hidden })
-	}
-	s.Dropped = slices.DeleteFunc(s.Dropped, func(f *Feature) bool { return empty(f.Family) })
-	s.Families = slices.DeleteFunc(s.Families, empty)
 }
 
 // same reports whether two features have one name and count the same.

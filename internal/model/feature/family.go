@@ -14,6 +14,8 @@ const (
 type Family struct {
 	Slot  uint8  `json:"slot"`
 	Since uint32 `json:"since"` // the definitions version that made it; older rows don't count on it
+	// Replaced says that only calls under earlier definitions still read it (regroup.go).
+	Replaced bool `json:"replaced,omitempty"`
 
 	Features []*Feature      `json:"-"`
 	By       []uint8         `json:"-"` // field numbers

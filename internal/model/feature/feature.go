@@ -61,6 +61,8 @@ type Feature struct {
 	WholeFrom int64 `json:"whole_from_ms,omitempty"`
 	// Hidden marks a feature that is counted and never shown, such as a dropped one whose family lives on.
 	Hidden bool `json:"hidden,omitempty"`
+	// Understudy marks a hidden one that is to take the place of the feature with its name (regroup.go).
+	Understudy bool `json:"understudy,omitempty"`
 
 	Family  *Family         `json:"-"`
 	Index   int             `json:"-"` // position in Set.Features, unless Hidden

@@ -30,7 +30,9 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 		next.Routing.Advance(next.Version)
 		next.Fenced = s.Version
 	}
-	next.Backfilling, next.Progress = next.Resharding(), 0
+	if next.dropFamilies((*Family).isReplaced) {
+		next.Fenced = s.Version
+	}
 	for i := range next.Additions {
 		if a := &next.Additions[i]; a.At == notYet && a.Derives {
 			a.At = now + derivedSlack
@@ -43,7 +45,8 @@ func (s *Set) Backfilled(logFrom, now int64) *Set {
 			f.WholeFrom = max(logFrom, next.declaredAt(f))
 		}
 	}
-	return next
+	next.Backfilling, next.Progress = next.endRegrouping(now) || next.Resharding(), 0
+	return next.clone()
 }
 
 // declaredAt returns the time from which events have all the fields and types that a feature reads.
@@ -79,7 +82,7 @@ func (s *Set) WithProgress(percent uint8) *Set {
 func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
 	for _, f := range s.Features {
 		if f.AwaitsBackfill() {
-			families, retention = families|1<<f.Slot, max(retention, f.Family.Longest+f.Family.IDMemory)
+			families, retention = families|1<<f.Slot, max(retention, f.Family.retention())
 		}
 	}
 	return families, retention

@@ -88,10 +88,16 @@ func (s *Set) add(f *Feature) error {
 	return s.link(f)
 }
 
-func (s *Set) hasRoom(family *Family, f *Feature) bool {
-	field, _ := s.FieldNumber(f.Of)
-	return len(family.Features)+f.places() <= FamilySize && (f.Of == "" || len(family.Operands) < MaxOperands ||
-		slices.Contains(family.Operands, Operand{field, f.Kind == Distinct}))
+func (s *Set) hasRoom(family *Family, more ...*Feature) bool {
+	places, operands := len(family.Features), slices.Clone(family.Operands)
+	for _, f := range more {
+		field, _ := s.FieldNumber(f.Of)
+		if operand := (Operand{field, f.Kind == Distinct}); f.Of != "" && !slices.Contains(operands, operand) {
+			operands = append(operands, operand)
+		}
+		places += f.places()
+	}
+	return places <= FamilySize && len(operands) <= MaxOperands
 }
 
 // link resolves a feature's names and adds it to its family.

@@ -1,0 +1,110 @@
+package feature
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A family never changes, so features that are added one at a time would each have their own record on a key.
+// A new family therefore takes in the key's older ones that fit, in three versions of the definitions:
+//
+//  1. It has a hidden understudy for each of their features, which the backfill fills with the new ones.
+//  2. The features change places with their understudies. Their former families are Replaced, and still counted.
+//  3. Once shards refuse calls that would read those, they are dropped.
+//
+// So the features stay ok throughout, and each change has its own slot, Since, chains of copies and retention.
+
+const (
+	// mostLonger bounds how many times more of the log a backfill may read for the sake of understudies.
+	mostLonger = 3
+	// earliestRead covers calls whose as_of is behind the cluster's time.
+	earliestRead = Minute
+)
+
+func (f *Family) retention() int64 { return f.Longest + f.IDMemory }
+
+func (f *Family) shown() []*Feature {
+	return slices.DeleteFunc(slices.Clone(f.Features), func(each *Feature) bool { return each.Hidden })
+}
+
+// regroup gives the families of this version understudies for as many older ones as they have room for, smallest first.
+func (s *Set) regroup() {
+	// An accepted risk may have lost the home of an event that a family from before it still counts.
+	older := slices.DeleteFunc(slices.Clone(s.Families), func(f *Family) bool {
+		return f.Since == s.Version || f.Since < s.RenewedIn || len(f.shown()) == 0
+	})
+	slices.SortStableFunc(older, func(a, b *Family) int { return cmp.Compare(len(a.shown()), len(b.shown())) })
+	for _, family := range s.Families {
+		if family.Since == s.Version {
+			reach := mostLonger * family.retention()
+			older = slices.DeleteFunc(older, func(other *Family) bool { return s.takeIn(family, other.shown(), reach) })
+		}
+	}
+}
+
+// takeIn adds understudies for all of some features, or reports false.
+func (s *Set) takeIn(family *Family, features []*Feature, reach int64) bool {
+	tooLong := func(f *Feature) bool { return f.retention() > reach && !f.AwaitsBackfill() }
+	if !slices.Equal(family.Features[0].By, features[0].By) || !s.hasRoom(family, features...) || slices.ContainsFunc(features, tooLong) {
+		return false
+	}
+	for _, f := range features {
+		understudy := *f
+		understudy.Slot, understudy.WholeFrom, understudy.ReplyTo = family.Slot, notYet, nil
+		understudy.Hidden, understudy.Understudy = true, true
+		s.Dropped = append(s.Dropped, &understudy)
+		_ = s.link(&understudy) // as the feature itself was
+		if f.AwaitsBackfill() { // nobody reads it yet
+			f.changePlaces(&understudy)
+		}
+	}
+	return true
+}
+
+// changePlaces leaves the set to be linked afresh.
+func (f *Feature) changePlaces(understudy *Feature) {
+	f.Slot, understudy.Slot = understudy.Slot, f.Slot
+	f.Bit, understudy.Bit = understudy.Bit, f.Bit
+	f.Family, understudy.Family = understudy.Family, f.Family
+	f.WholeFrom, understudy.Understudy = understudy.WholeFrom, false
+}
+
+// endRegrouping follows a backfill, and reports whether it has replaced any family. An understudy that lacks more of its
+// window than its feature does stays hidden for good.
+func (s *Set) endRegrouping(now int64) (replaced bool) {
+	for _, understudy := range s.Dropped {
+		f := s.Feature(understudy.Name)
+		if understudy.Understudy && f != nil && f.same(understudy) && f.Family.Since < understudy.Family.Since &&
+			understudy.WholeFrom <= max(f.WholeFrom, f.WindowStart(now-earliestRead)) {
+			f.changePlaces(understudy)
+		}
+		understudy.Understudy = false
+	}
+	for _, family := range s.Families {
+		family.Replaced = !s.shows(family)
+		replaced = replaced || family.Replaced
+	}
+	return replaced
+}
+
+// abandonRegrouping follows an accepted risk, after which neither an understudy nor a replaced family can be trusted.
+func (s *Set) abandonRegrouping() {
+	s.dropFamilies((*Family).isReplaced)
+	for _, f := range s.Dropped {
+		f.Understudy = false
+	}
+}
+
+func (s *Set) shows(family *Family) bool {
+	return slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.Family == family })
+}
+
+// dropFamilies reports whether it has dropped any. They must have no feature that is shown.
+func (s *Set) dropFamilies(which func(*Family) bool) bool {
+	before := len(s.Families)
+	s.Dropped = slices.DeleteFunc(s.Dropped, func(f *Feature) bool { return which(f.Family) })
+	s.Families = slices.DeleteFunc(s.Families, which)
+	return len(s.Families) < before
+}
+
+func (f *Family) isReplaced() bool { return f.Replaced }
