@@ -26,19 +26,26 @@ func (op *operator) rebuilt() *feature.Set {
 // edited returns what a file would hold that has the latest features, each after an edit.
 func (op *operator) edited(edit func(*feature.Feature)) *feature.Set {
 	latest := op.newestMap().LatestFeatures()
-	var all []*feature.Feature
-	for _, f := range latest.Features {
-		all = append(all, &feature.Feature{
-			Name: f.Name, Events: f.Events, By: f.By, Window: f.Window, Bucket: f.Bucket,
-			Where: slices.Clone(f.Where), Kind: f.Kind, Of: f.Of,
-		})
-		edit(all[len(all)-1])
+	all := unlinked(latest.Features)
+	for _, f := range all {
+		edit(f)
 	}
 	wanted, err := feature.New(latest.Fields, all, latest.IDMemory)
 	if err != nil {
 		panic(err)
 	}
 	return wanted
+}
+
+// unlinked returns copies of some features, as a file would give them.
+func unlinked(features []*feature.Feature) (copies []*feature.Feature) {
+	for _, f := range features {
+		copies = append(copies, &feature.Feature{
+			Name: f.Name, Events: f.Events, By: f.By, Window: f.Window, Bucket: f.Bucket, Calendar: f.Calendar,
+			Where: slices.Clone(f.Where), Kind: f.Kind, Of: f.Of, ExcludeCurrent: f.ExcludeCurrent, ResetOn: f.ResetOn,
+		})
+	}
+	return copies
 }
 
 // applyFeatures has each control seat try once to announce definitions.
@@ -100,6 +107,7 @@ func (l *ledger) flaggedByChange(r *request, index int, v answer.Value) bool {
 		l.report.Backfilling++
 		return f.AwaitsBackfill()
 	}
-	return v.Reason == answer.CatchingUp && v.Age == 0 &&
-		l.newestMap().LatestFeatures().Features[index].Family.Since != f.Family.Since
+	latest := l.newestMap().LatestFeatures().Features[index]
+	onlyMoved := !l.Features && latest.Rule() == f.Rule() // with several changes it may have been changed and changed back
+	return v.Reason == answer.CatchingUp && v.Age == 0 && latest.Family.Since != f.Family.Since && !onlyMoved
 }

@@ -158,7 +158,11 @@ func (l *ledger) check(r *request) {
 		l.broke("an answer took %v, past its timeout of %v", l.Now()-r.began, r.Timeout)
 	}
 	for i, v := range r.Values.All() {
-		l.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
+		if i < others {
+			l.checkValue(r, i/featuresPerKey, i%featuresPerKey, v)
+		} else {
+			l.checkRule(r, i, v)
+		}
 		l.report.Trace = l.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(l.Now())
 	}
 	if r.Write {
@@ -177,11 +181,12 @@ func (l *ledger) check(r *request) {
 	}
 }
 
-func (l *ledger) checkValue(r *request, field, kind int, v answer.Value) {
-	if v.Status != answer.OK && !l.flaggedByChange(r, field*featuresPerKey+kind, v) && l.gentle && r.gentle {
+// cutoffOf checks a value's status, and returns the time by which an event must have been acknowledged to be in it.
+func (l *ledger) cutoffOf(r *request, index int, v answer.Value) (cutoff time.Duration, hasValue bool) {
+	if v.Status != answer.OK && !l.flaggedByChange(r, index, v) && l.gentle && r.gentle {
 		l.broke("an answer was flagged while only one node was faulty: %+v", v)
 	}
-	cutoff := r.began
+	cutoff = r.began
 	switch v.Status {
 	case answer.OK:
 		l.report.OK++
@@ -193,6 +198,14 @@ func (l *ledger) checkValue(r *request, field, kind int, v answer.Value) {
 		if v.Status != answer.Unavailable || v.Value != 0 || v.Reason == "" {
 			l.broke("a malformed value: %+v", v)
 		}
+		return 0, false
+	}
+	return cutoff, true
+}
+
+func (l *ledger) checkValue(r *request, field, kind int, v answer.Value) {
+	cutoff, hasValue := l.cutoffOf(r, field*featuresPerKey+kind, v)
+	if !hasValue {
 		return
 	}
 	f := l.layout.Features.Features[kind]

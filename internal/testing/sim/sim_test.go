@@ -55,7 +55,9 @@ func TestSeeds(t *testing.T) {
 		"reshard3": {Seats: 3, Reshards: true}, "reshard5": {Seats: 5, Reshards: true, Moves: true, Features: true},
 		"reshard6":     {Seats: 3, Nodes: 6, Reshards: true, Leaps: true, Relays: true},
 		"reshardrisks": {Seats: 3, Reshards: true, Risks: true, Features: true},
-		"cramped3":     {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
+		"rules3":       {Seats: 3, Rules: true, Leaps: true, Features: true}, "rules5": {Seats: 5, Rules: true, Cramped: true, Moves: true},
+		"rulesreshard": {Seats: 3, Rules: true, Reshards: true, Relays: true}, "rulesrisks": {Seats: 3, Rules: true, Risks: true, Features: true},
+		"cramped3": {Seats: 3, Cramped: true}, "cramped5": {Seats: 5, Cramped: true, Moves: true, Features: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,8 @@ type Options struct {
 	Moves bool
 	// Features changes the features during the faults.
 	Features bool
+	// Rules adds a feature of each rarer kind, filter and option.
+	Rules bool
 	// Reshards adds and retires shards during the faults.
 	Reshards bool
 	// Leaps moves every clock forward by hours at a time, so that windows pass and logs expire.
@@ -99,7 +101,11 @@ const foundedVersion = 2
 
 // Run runs one seed.
 func Run(options Options) (report Report) {
-	w := newWorld(options, features(feature.Hour, feature.DefaultIDMemory))
+	defs := features(feature.Hour, feature.DefaultIDMemory)
+	if options.Rules {
+		defs = withRules(defs)
+	}
+	w := newWorld(options, defs)
 	defer func() {
 		if failure := recover(); failure != nil {
 			w.broke("panic: %v\n%s", failure, debug.Stack())
