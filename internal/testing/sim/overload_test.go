@@ -78,7 +78,7 @@ func TestAChangeOfFeaturesDoesNotHaveWaitingDeliveriesLoggedAgain(t *testing.T) 
 		events, rows := w.plainEvents(300)
 		w.abandon(events, 0)
 		same := w.operator.edited(func(*feature.Feature) {})
-		added := &feature.Feature{Name: "of_no_event", Events: []string{"unused"}, By: same.Features[0].By, Window: feature.Hour, Bucket: feature.Minute}
+		added := &feature.Feature{Name: "of_no_event", Events: []string{"unused"}, By: []string{"member"}, Window: feature.Hour, Bucket: feature.Minute}
 		wanted, err := feature.New(same.Fields, append(w.operator.edited(func(*feature.Feature) {}).Features, added), same.IDMemory)
 		must.Succeed(t, err)
 		w.operator.applyFeatures(wanted)
