@@ -121,6 +121,38 @@ paths:
         4XX: { $ref: "#/components/responses/Mistake" }
         "503": { $ref: "#/components/responses/Mistake" }
 
+  /v1/top:
+    get:
+      operationId: top
+      summary: List the busiest keys
+      description: Samples the last few seconds of the log, so it is for people, not for scoring.
+      parameters:
+        - { name: field, in: query, description: Only the keys that have this field., schema: { type: string } }
+        - { name: limit, in: query, description: How many keys of each kind., schema: { type: integer, minimum: 1, maximum: 100, default: 5 } }
+      responses:
+        "200":
+          description: The keys, busiest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [over_ms, keys, missing_shards]
+                properties:
+                  over_ms: { type: integer }
+                  missing_shards: { type: array, items: { type: integer }, description: The shards for which no leader answered. }
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      required: [by, key, per_second, ids]
+                      properties:
+                        by: { type: array, items: { type: string } }
+                        key: { type: array, items: { type: string }, description: "For each field, a label or an identifier's hash." }
+                        per_second: { type: number }
+                        ids: { type: array, items: { type: string }, description: Those of a few of its events. }
+        4XX: { $ref: "#/components/responses/Mistake" }
+        "503": { $ref: "#/components/responses/Mistake" }
+
   /healthz:
     get:
       operationId: health

@@ -24,6 +24,7 @@ type root struct {
 	Upgrade    upgradeCommand    `cmd:"" help:"Finish a rolling upgrade."`
 	Shards     shardsCommand     `cmd:"" help:"Fix the number of shards, or have it follow the nodes."`
 	Features   featuresCommand   `cmd:"" help:"Check a feature file, or change the features of a running cluster."`
+	Top        topCommand        `cmd:"" help:"Show the busiest keys."`
 	Explain    explainCommand    `cmd:"" help:"List the buckets and events behind a value."`
 	Erase      eraseCommand      `cmd:"" help:"Erase an identifier from the counts and the disks."`
 	Recompute  recomputeCommand  `cmd:"" help:"Recompute closed buckets now, and wait for it."`

@@ -260,7 +260,6 @@ func (w *world) audit() {
 }
 
 func (w *world) look() {
-	w.HotKeys(3, func([]counters.HotKey) {})
 	if stats := w.Stats(); stats.Batch > stats.Stream || stats.Stream > stats.Applied {
 		w.errorf("the paths are out of order: %+v", stats)
 	}

@@ -43,12 +43,6 @@ func (v *Snapshot) Release() {
 	v.Runs, v.IDs = nil, nil
 }
 
-// A HotKey is a key that has had many copies lately.
-type HotKey = inline.HotKey
-
-// HotKeys calls done with the n busiest keys, busiest first.
-func (s *Store) HotKeys(n int, done func([]HotKey)) { s.crew.HotKeys(s.setting, n, done) }
-
 // Stats describes a store. Batch ≤ Stream ≤ Applied are the log positions that divide the paths.
 type Stats struct {
 	Applied      uint64 `json:"applied"`

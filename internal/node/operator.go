@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
@@ -48,19 +47,6 @@ func (o Operator) Status() Status { return host.Await(o.loop(), o.node.Status) }
 
 // Traffic is the Node's.
 func (o Operator) Traffic() Traffic { return host.Await(o.loop(), o.node.Traffic) }
-
-// HotKeys returns up to perReplica of the busiest keys of each serving replica.
-func (o Operator) HotKeys(perReplica int) (keys []counters.HotKey) {
-	for _, r := range o.node.replicas() {
-		_ = o.await(context.Background(), func(done func(error)) {
-			r.HotKeys(perReplica, func(found []counters.HotKey) {
-				keys = append(keys, found...)
-				done(nil)
-			})
-		})
-	}
-	return keys
-}
 
 // AcceptRisk is the Node's.
 func (o Operator) AcceptRisk(id cluster.ShardID) error {

@@ -119,12 +119,3 @@ func (r *Replica) AgreedTime() int64 {
 
 // Erasures says how far the tombstones have come.
 func (r *Replica) Erasures() erasure.Status { return r.eraser.Status() }
-
-// HotKeys calls done with the n busiest keys. A replica that is catching up has none, since it applies faster than events came.
-func (r *Replica) HotKeys(n int, done func([]counters.HotKey)) {
-	if !r.member.View().Serving() || !r.core.HasCounters() {
-		done(nil)
-		return
-	}
-	r.core.Counters.HotKeys(n, done)
-}

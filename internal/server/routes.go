@@ -37,6 +37,7 @@ func (s *server) routes(others *admin.Client) *http.ServeMux {
 		Explainer: s.operator, Hasher: event.NewHasher(s.Secret), Log: s.Log,
 	})
 	mount(admin.ExplainPath, security.Read, s.buffered(s.adminAction(operations)))
+	mount(admin.TopPath, security.Read, operations) // it isn't logged, since its field could be an identifier by mistake
 	mount(admin.Prefix, security.Admin, s.adminAction(operations))
 	prover := admin.Prover{Self: s.id, Node: local, Others: others}
 	mount(transfer.Prefix, security.Admin, s.adminAction(transfer.NewHandler(s.id, local, prover, others.Call)))

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"strconv"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/record"
@@ -149,7 +148,7 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 	family, stored := c.Shape.Family, c.Shape.Exact(x.records[g.start:])
 	wanted := x.wanted(family.Route(e))
 	if wanted && x.lacksSum(stored, c) {
-		x.doubted[c.Key] = keyText(family, e)
+		x.doubted[c.Key] = family.KeyText(e)
 	}
 	if !g.unvisited {
 		return nil
@@ -158,7 +157,7 @@ func (x *export) meet(c *record.Change, e *event.Event) error {
 	if !wanted {
 		return nil
 	}
-	text := keyText(family, e)
+	text := family.KeyText(e)
 	for _, b := range x.reader.covered(x.scope, stored, c.Shape) {
 		if b.Feature.ResetOn != nil || b.Feature.Clears != nil {
 			continue
@@ -200,19 +199,4 @@ func (x *export) visitZeroSums() error {
 		})
 	}
 	return x.sums.run(buckets, nil)
-}
-
-func keyText(family *feature.Family, e *event.Event) []string {
-	text := make([]string, len(family.By))
-	for i, field := range family.By {
-		switch {
-		case e.Identifiers.Has(field):
-			text[i] = e.Identifier(field).String()
-		case e.Labels.Has(field):
-			text[i] = string(e.Label(field))
-		default:
-			text[i] = strconv.FormatInt(e.Integer(field), 10)
-		}
-	}
-	return text
 }

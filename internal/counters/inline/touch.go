@@ -43,9 +43,6 @@ func (w *worker) do(dst []byte, t *touch) []byte {
 			}
 		}
 	}
-	if t.command.Counts {
-		w.hot.note(t.Shape, t.Key)
-	}
 	if t.command.Reading == NoValues || t.command.AsOf < max(w.Horizon, w.latestHorizon.Load()) {
 		return dst
 	}

@@ -39,7 +39,6 @@ type worker struct {
 	evicted    evictedKeys
 	queues     queues
 	sweeper    sweeper
-	hot        hotKeys
 	hits       int64
 	stopped    bool
 	resetParts int // of the table, that the next command's reset has been through
@@ -170,7 +169,6 @@ func (w *worker) carryOut(cmd *Command) {
 		w.output = make([]byte, 0, max(outputRoom, len(cmd.Rows)))
 	}
 	now := w.host.Now()
-	w.hot.renew(now)
 	rows := unread{command: cmd, rows: cmd.Rows, verdicts: cmd.Verdicts}
 	prefetchRows(rows.rows)
 	// One group's slots, and the records of the one before, are on their way while the one before that is done.

@@ -1,6 +1,10 @@
 package feature
 
-import "example.com/velocity/internal/model/event"
+import (
+	"strconv"
+
+	"example.com/velocity/internal/model/event"
+)
 
 // The limits of one family. Features beyond them start another family on the same fields.
 const (
@@ -93,6 +97,22 @@ func (f *Family) Key(e *event.Event) event.Hash { return f.KeyAfter(e, e.LastEra
 // KeyAfter is Key as it was while one erasure of the key, or with zero none, was the last.
 func (f *Family) KeyAfter(e *event.Event, erasedAt int64) event.Hash {
 	return f.seed.Plus(f.Route(e)).Combine(event.Hash{Hi: uint64(erasedAt)})
+}
+
+// KeyText spells each field of e's key: a label as it is, and an identifier's hash in hexadecimal.
+func (f *Family) KeyText(e *event.Event) []string {
+	text := make([]string, len(f.By))
+	for i, field := range f.By {
+		switch {
+		case e.Identifiers.Has(field):
+			text[i] = e.Identifier(field).String()
+		case e.Labels.Has(field):
+			text[i] = string(e.Label(field))
+		default:
+			text[i] = strconv.FormatInt(e.Integer(field), 10)
+		}
+	}
+	return text
 }
 
 // Fact works out which features count e, which must have the family's key.

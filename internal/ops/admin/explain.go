@@ -41,6 +41,7 @@ type Explainer interface {
 	FindIDs(ctx context.Context, shard cluster.ShardID, search explain.Search) (map[string]string, error)
 	Past(ctx context.Context, shard cluster.ShardID, q inspect.PastQuery) (explain.Past, error)
 	AuditSample(ctx context.Context, shard cluster.ShardID, keys int, asOf int64) (audit.Result, error)
+	BusyKeys(ctx context.Context, q inspect.BusyQuery) BusyKeys
 	Sight(ctx context.Context, shard cluster.ShardID, q *inspect.Query) (*inspect.Found, error)
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/coordinator/intake"
@@ -45,7 +46,7 @@ const (
 func IsRoutine(path string) bool {
 	switch path {
 	case mapPath, statusPath, erasuresPath, localStatusPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath,
-		localPastPath, localSightPath, currentPath, localProofPath, localClockPath, initPath, localInitPath:
+		localPastPath, localSightPath, localTopPath, currentPath, localProofPath, localClockPath, initPath, localInitPath:
 		return true
 	}
 	return false
@@ -96,11 +97,12 @@ type handler struct {
 	Config
 	prover     Prover
 	explaining chan struct{}
+	sampling   sync.Mutex // held while the cluster is asked for its busiest keys
 }
 
-// NewHandler serves the paths under Prefix, and ExplainPath. Authentication is the server's job.
+// NewHandler serves the paths under Prefix, ExplainPath and TopPath. Authentication is the server's job.
 func NewHandler(config Config) http.Handler {
-	h := &handler{config, Prover{config.Self, config.Node, config.Others}, make(chan struct{}, explainsAtOnce)}
+	h := &handler{Config: config, prover: Prover{config.Self, config.Node, config.Others}, explaining: make(chan struct{}, explainsAtOnce)}
 	mux := http.NewServeMux()
 	mux.Handle("GET "+mapPath, reply(func(*http.Request) (*cluster.Map, error) { return h.Node.Map(), nil }))
 	mux.Handle("GET "+statusPath, reply(func(r *http.Request) (*Status, error) { return h.status(r.Context()), nil }))
@@ -117,6 +119,8 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+erasePreviewPath, withView(h, current.ToRead, h.previewErasure))
 	mux.Handle("GET "+erasuresPath, withView(h, current.ToChange, h.erasures))
 	mux.Handle("POST "+ExplainPath, withView(h, current.ToRead, h.explain))
+	mux.Handle("GET "+TopPath, reply(h.top))
+	mux.Handle("GET "+localTopPath, reply(h.localTop))
 
 	mux.Handle("GET "+localStatusPath, reply(h.localStatus))
 	mux.Handle("GET "+localInitPath, reply(h.describeStart))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
@@ -137,12 +138,13 @@ func (h *handler) status(ctx context.Context) *Status {
 func AskAll[T any](ctx context.Context, c *Client, m *cluster.Map, self cluster.NodeID, path string, own func() T) ([]T, []error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
+	path, query, _ := strings.Cut(path, "?")
 	return askEach(m.Nodes, func(n cluster.Node, reply *T) error {
 		if n.ID == self {
 			*reply = own()
 			return nil
 		}
-		return c.decode(ctx, n.Addr, http.MethodGet, fmt.Sprintf("%s?node=%d", path, n.ID), reply)
+		return c.decode(ctx, n.Addr, http.MethodGet, fmt.Sprintf("%s?node=%d&%s", path, n.ID, query), reply)
 	})
 }
 

@@ -2,16 +2,19 @@
 //
 // The page's files hold no data. Its script polls OverviewPath, and the node that is asked gathers a sample from
 // every node's SamplePath, at most once a round however many are watching. With nobody watching, nothing runs.
+//
+// The files are served as they are. "npm run check" checks the scripts' types, and the tests need chromium on the PATH.
 package statuspage
 
 import (
+	"context"
 	"embed"
 	"net/http"
 
-	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/server/httpapi"
 )
 
@@ -47,7 +50,7 @@ type Node interface {
 	Map() *cluster.Map
 	Status() node.Status
 	Traffic() node.Traffic
-	HotKeys(perReplica int) []counters.HotKey
+	BusyKeys(context.Context, inspect.BusyQuery) admin.BusyKeys
 }
 
 // Config connects the page to its node.
@@ -64,7 +67,9 @@ func (p *Page) ServeOverview(w http.ResponseWriter, r *http.Request) {
 }
 
 // ServeSample describes this node to another.
-func (p *Page) ServeSample(w http.ResponseWriter, _ *http.Request) { writeJSON(w, p.sample()) }
+func (p *Page) ServeSample(w http.ResponseWriter, r *http.Request) {
+	writeJSON(w, p.sample(r.Context()))
+}
 
 func writeJSON(w http.ResponseWriter, body any) {
 	w.Header().Set("Cache-Control", "no-store")

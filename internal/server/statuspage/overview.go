@@ -24,7 +24,7 @@ type overview struct {
 	Nodes   []nodeRow        `json:"nodes"`
 	Shards  []shardCell      `json:"shards"`
 	Control admin.ShardState `json:"control"`
-	HotKeys []hotKey         `json:"hot_keys"`
+	Top     *admin.Top       `json:"top"`
 	Keys    [][]string       `json:"keys"` // the sets of fields that can be looked up
 }
 
@@ -45,16 +45,16 @@ type shardCell struct {
 // describeCluster takes a sample or an error for each of the map's nodes.
 func describeCluster(m *cluster.Map, samples []sample, errs []error, measured intervals) *overview {
 	var locals []admin.LocalStatus
-	var hotKeys []hotKey
+	var busy []admin.BusyKeys
 	for i := range samples {
 		locals = append(locals, samples[i].LocalStatus)
 		if errs[i] == nil {
-			hotKeys = append(hotKeys, samples[i].HotKeys...)
+			busy = append(busy, samples[i].BusyKeys)
 		}
 	}
 	status, latencies := admin.Summarize(m, locals, errs), measured.latencies()
 	o := &overview{
-		Cluster: m.Cluster, Control: status.Control.State, HotKeys: hottest(hotKeys), Keys: lookupKeys(m.Features),
+		Cluster: m.Cluster, Control: status.Control.State, Top: admin.TopOf(m, busy, busyKeysOfAKind), Keys: lookupKeys(m.Features),
 		EventsPerSecond: measured.eventsPerSecond(m), MedianMS: quantileMillis(latencies, 0.5),
 		P99MS: quantileMillis(latencies, 0.99),
 	}

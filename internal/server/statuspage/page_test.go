@@ -60,7 +60,7 @@ func TestAnAttackShowsAndKillingANodeChangesNoAnswer(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{})
 	page := openTab(t, browser, "http://"+c.Nodes[0].Addr)
 	page.expect("#verdict", "All nodes and replicas serve")
-	page.expect("#hot-keys", "No key is busy")
+	page.expect("#busy-keys", "No key is busy")
 
 	record(t, c, "a", map[string]any{"card": card, "amount": 1 << 53})
 	record(t, c, "b", map[string]any{"card": card, "amount": 1})
@@ -70,7 +70,7 @@ func TestAnAttackShowsAndKillingANodeChangesNoAnswer(t *testing.T) {
 	page.expect("#watching", regexp.QuoteMeta(card))
 
 	startAttack(t, c)
-	page.expect("#hot-keys", `^device [0-9a-f]{24} \d{3} `)
+	page.expect("#busy-keys", `device [0-9a-f]{24} \d{3} \S+ \S+ `)
 	page.expect("#rate", `^[12]\d\d$`)
 	page.expect("#latency", `s p99 .*s median`)
 
@@ -130,7 +130,7 @@ func TestOnlyThePagesFilesAreOpenToAllAndNoIdentifierShows(t *testing.T) {
 	expectStatus(t, reader, addr, SamplePath, "", http.StatusForbidden)
 	devtest.Eventually(t, func() error {
 		reply := expectStatus(t, reader, addr, OverviewPath, "", http.StatusOK)
-		if strings.Contains(reply, card) || !strings.Contains(reply, `"kind":"card"`) {
+		if strings.Contains(reply, card) || !strings.Contains(reply, `"by":["card"]`) {
 			return fmt.Errorf("the overview should list the card, and only by its hash: %s", reply)
 		}
 		return nil
@@ -179,5 +179,5 @@ func TestInALargeClusterTroubleComesFirst(t *testing.T) {
 	page.expect("#node-summary", "299 of 300 up")
 	page.expect("#nodes", `^n250 \S+ down`)
 	page.expect("#shard-summary", "100 of 100 have a majority")
-	page.expect("#hot-keys", "No key is busy")
+	page.expect("#busy-keys", "No key is busy")
 }

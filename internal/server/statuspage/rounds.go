@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/replica/inspect"
 )
 
 // A round asks every node. Large clusters get fewer rounds, so that watching costs a node at most nodesPerSecond requests.
@@ -21,13 +22,15 @@ func roundEvery(nodes int) time.Duration {
 	return max(shortestRound, time.Duration(nodes)*time.Second/nodesPerSecond)
 }
 
+const busyKeysOfAKind = 2
+
 // A sample is what one node says of itself.
 type sample struct {
 	admin.LocalStatus
-	Started int64         `json:"started_ns"` // tells one run of the node from the next
-	Uptime  time.Duration `json:"uptime_ns"`
-	Traffic node.Traffic  `json:"traffic"`
-	HotKeys []hotKey      `json:"hot_keys"`
+	Started  int64          `json:"started_ns"` // tells one run of the node from the next
+	Uptime   time.Duration  `json:"uptime_ns"`
+	Traffic  node.Traffic   `json:"traffic"`
+	BusyKeys admin.BusyKeys `json:"busy_keys"`
 }
 
 // A Page gathers the data of one node's status page. It is safe for concurrent use.
@@ -44,12 +47,12 @@ type Page struct {
 // New returns a page that has yet to ask anybody.
 func New(config Config) *Page { return &Page{config: config, started: time.Now()} }
 
-func (p *Page) sample() sample {
+func (p *Page) sample(ctx context.Context) sample {
 	n := p.config.Node
 	return sample{
 		Started: p.started.UnixNano(), Uptime: time.Since(p.started), Traffic: n.Traffic(),
 		LocalStatus: admin.LocalStatus{Version: p.config.Version, Status: n.Status()},
-		HotKeys:     hottest(describeKeys(n.HotKeys(hotKeysPerReplica))),
+		BusyKeys:    n.BusyKeys(ctx, inspect.BusyQuery{Limit: busyKeysOfAKind}),
 	}
 }
 
@@ -63,7 +66,8 @@ func (p *Page) overview(ctx context.Context) *overview {
 		return p.latest
 	}
 	p.began = time.Now()
-	samples, errs := admin.AskAll(context.WithoutCancel(ctx), p.config.Others, m, p.config.Self, SamplePath, p.sample)
+	ctx = context.WithoutCancel(ctx)
+	samples, errs := admin.AskAll(ctx, p.config.Others, m, p.config.Self, SamplePath, func() sample { return p.sample(ctx) })
 	earlier := p.samples
 	p.samples = map[cluster.NodeID]*sample{}
 	for i, n := range m.Nodes {

@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -11,12 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/node"
 	"example.com/velocity/internal/ops/admin"
 	"example.com/velocity/internal/replica"
+	"example.com/velocity/internal/replica/inspect"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/testing/must"
 )
@@ -53,9 +54,9 @@ type fakeNode struct {
 	id      cluster.NodeID
 }
 
-func (n fakeNode) Map() *cluster.Map           { return n.cluster.layout }
-func (fakeNode) Traffic() node.Traffic         { return node.Traffic{} }
-func (fakeNode) HotKeys(int) []counters.HotKey { return nil }
+func (n fakeNode) Map() *cluster.Map                                        { return n.cluster.layout }
+func (fakeNode) Traffic() node.Traffic                                      { return node.Traffic{} }
+func (fakeNode) BusyKeys(context.Context, inspect.BusyQuery) admin.BusyKeys { return nil }
 
 func (n fakeNode) Status() node.Status {
 	n.cluster.sampled.Add(1)
@@ -112,23 +113,6 @@ func TestTheRateCountsAnEventOnceWhicheverNodesWereMeasured(t *testing.T) {
 		if got := *measured.eventsPerSecond(m); math.Abs(got-1000) > 1e-6 {
 			t.Errorf("with the third node %s the rate is %v, want 1000", name, got)
 		}
-	}
-}
-
-func TestHotKeysShowOnceAndLeaveRoomForOtherKinds(t *testing.T) {
-	keys := []hotKey{
-		{Kind: "ip", Hash: "ip", OverMS: 1000, PerSecond: 900}, // from a replica that has just caught up
-		{Kind: "ip", Hash: "ip", OverMS: 20_000, PerSecond: 10},
-	}
-	for i := range 20 {
-		keys = append(keys, hotKey{Kind: "device", Hash: fmt.Sprint(i), PerSecond: float64(50 + i)})
-	}
-	var got []string
-	for _, k := range hottest(keys) {
-		got = append(got, k.Hash)
-	}
-	if want := []string{"19", "18", "17", "16", "ip"}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

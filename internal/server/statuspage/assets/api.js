@@ -13,7 +13,7 @@
  * @property {NodeRow[]} nodes
  * @property {Shard[]} shards
  * @property {ShardState} control
- * @property {HotKey[]} hot_keys
+ * @property {{keys: BusyKey[]}} top
  * @property {string[][]} keys
  */
 
@@ -40,7 +40,7 @@
 
 /** @typedef {"ok" | "degraded" | "unavailable"} ShardState */
 /** @typedef {{state: ShardState, seats: string[], serving: number, leader: string}} Shard */
-/** @typedef {{kind: string, hash: string, events: number, over_ms: number, per_second: number}} HotKey */
+/** @typedef {{by: string[], key: string[], per_second: number, ids: string[]}} BusyKey */
 /** @typedef {{status: "ok" | "stale" | "unavailable", value?: number | bigint | null, reason?: string}} Count */
 /** @typedef {{features: Record<string, Count>, warnings?: {message: string}[]}} Counts */
 

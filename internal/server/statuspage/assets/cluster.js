@@ -14,7 +14,7 @@ export function showCluster(o) {
   document.title = `${o.cluster} · Velocity`;
   show(byId("about"), [`cluster ${o.cluster}, as ${o.served_by} sees it every ${elapsed(o.every_ms)}`]);
   showVerdict(...verdict(o));
-  showHotKeys(o.hot_keys);
+  showBusyKeys(o.top.keys);
   showNodes(o.nodes);
   showShards(o);
 }
@@ -42,19 +42,22 @@ function verdict(o) {
   return ["good", "All nodes and replicas serve"];
 }
 
-/** @param {import("./api.js").HotKey[]} keys */
-function showHotKeys(keys) {
+/** @param {string[]} texts */
+const lines = (texts) => html("code", { class: "texts muted" }, ...texts.map((text) => html("span", {}, `${text} `)));
+
+/** @param {import("./api.js").BusyKey[]} keys */
+function showBusyKeys(keys) {
   const rows = keys.map((k) => {
     const bar = html("span", { class: "bar" });
-    bar.style.width = `${(100 * k.per_second) / keys[0].per_second}%`;
+    bar.style.width = `${(40 * k.per_second) / keys[0].per_second}px`;
     return html("tr", {},
-      cell(k.kind), cell(html("code", { class: "hash muted" }, k.hash)), cell(bar),
+      cell(k.by.join(" + ")), cell(lines(k.key)), cell(bar),
       numberCell(html("b", {}, k.per_second.toFixed(k.per_second < 100 ? 1 : 0))),
-      numberCell(whole(k.events), html("span", { class: "muted" }, ` in ${elapsed(k.over_ms)}`)));
+      cell(lines(k.ids.slice(0, 2))));
   });
   const none = html("tr", {}, html("td", { colspan: 5, class: "muted" },
     "No key is busy. To see an attack on a test cluster, run ", html("code", {}, "velocity load --scenario attacks --duration 1m")));
-  show(byId("hot-keys"), rows.length > 0 ? rows : [none]);
+  show(byId("busy-keys"), rows.length > 0 ? rows : [none]);
 }
 
 /** @type {(n: NodeRow) => [Tone, string]} */
