@@ -79,7 +79,7 @@ func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) {
 	t.Helper()
 	log := must.Get(shardlog.Open(vfs.OS, filepath.Join(n.DataDir, "shards", "0", "log"), shardlog.Options{}))
 	defer log.Close()
-	must.Get(log.Rewrite(must.Get(log.Roll()), func(e shardlog.Entry) []byte {
+	rewriting := &shardlog.Rewriting{Before: must.Get(log.Roll()), Edit: func(e shardlog.Entry) []byte {
 		data := bytes.Clone(e.Data)
 		_, _ = entry.EachFrame(data, func(f *entry.Frame) error { // an entry without rows stays as it is
 			return event.EachRow(f.Rows, func(row *event.Row) error {
@@ -88,5 +88,7 @@ func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) {
 			})
 		})
 		return data
-	}, func() {}))
+	}}
+	for !must.Get(log.Rewrite(rewriting, func() {})) {
+	}
 }

@@ -43,7 +43,7 @@ func doubleRecords(t *testing.T, n *devcluster.Node) {
 	if doubled.Sizes().Records == 0 {
 		t.Fatal("there was nothing to damage")
 	}
-	must.Succeed(t, folder.Publish(sound, sound.With(doubled), folder.IDs))
+	must.Succeed(t, folder.Publish(sound, sound.With(doubled), folder.Amended, folder.IDs))
 }
 
 func TestADamagedBucketIsFoundAndRepaired(t *testing.T) {

@@ -15,6 +15,7 @@ type catalog struct {
 	jobs    *jobs
 	current runs.Set  // retained once
 	ids     tiers.Set // likewise
+	amended int       // the tombstones that the exact runs are counted with
 	// changed follows each step, and takes over the former runs.
 	changed func(former runs.Set, first func())
 
@@ -31,6 +32,7 @@ type edit struct {
 	// These are the same for the tiers. Without nextIDs they stay as they are.
 	nextIDs func(current tiers.Set) tiers.Set
 	madeIDs tiers.Set
+	amended int // zero leaves it as it is
 }
 
 func (e *edit) release() {
@@ -74,6 +76,7 @@ func (c *catalog) edit(e edit) {
 func (c *catalog) publishFirst() {
 	e, former := c.queue[0], c.current
 	next, formerIDs, nextIDs := e.next(former), c.ids, c.ids
+	amended := max(c.amended, e.amended)
 	if next != nil && e.nextIDs != nil {
 		nextIDs = e.nextIDs(formerIDs)
 	}
@@ -81,10 +84,10 @@ func (c *catalog) publishFirst() {
 		if next == nil {
 			return none, nil
 		}
-		return none, tiers.Publish(formerIDs, nextIDs, func(ids []byte) error { return c.folder.Publish(former, next, ids) })
+		return none, tiers.Publish(formerIDs, nextIDs, func(ids []byte) error { return c.folder.Publish(former, next, amended, ids) })
 	}, func(fold.Files) {
 		if next != nil {
-			c.current, c.ids = next.Retain(), nextIDs.Retain()
+			c.current, c.ids, c.amended = next.Retain(), nextIDs.Retain(), amended
 			c.changed(former, e.first)
 			formerIDs.Release()
 		}

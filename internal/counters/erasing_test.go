@@ -3,7 +3,12 @@ package counters_test
 import (
 	"testing"
 
+	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/tiers"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit(t *testing.T) {
@@ -48,4 +53,56 @@ func TestASweepCorrectsMoreKeysThanItCanList(t *testing.T) {
 	s.want(s.readDevice(1), longSlot, distinctBit, 1)
 	s.want(s.readDevice(devices), longSlot, distinctBit, 0)
 	s.record(onEachDevice(2*devices, 2)...)
+}
+
+func TestAnErasureCountsOnlyItsOwnRowsAgain(t *testing.T) {
+	s := newStory(t, withoutOracle)
+	for id := range 2000 {
+		s.record(auth{id: id, device: 1 + id%2, card: 1 + id%500, time: s.now})
+	}
+	s.recompute()
+	before := s.Stats().RecomputedCopies
+	s.erase(erasure{"card", 1, s.now})
+	s.sweep()
+	s.await("the purge", func() bool { return !s.rebuilding && s.Purged() })
+	if again := s.Stats().RecomputedCopies - before; again != 0 || len(s.filesWithCard()) > 0 {
+		t.Errorf("%d rows were counted again, and the card is in %v", again, s.filesWithCard())
+	}
+	s.want(s.readDevice(1), longSlot, distinctBit, 249)
+	s.restart()
+	s.want(s.readDevice(1), longSlot, distinctBit, 249)
+	s.want(s.readDevice(1), longSlot, countBit, 1000)
+}
+
+func TestAnErasureTakesItsKeysNamesOutOfTheIDFiles(t *testing.T) {
+	s := newStory(t)
+	a := auth{id: 1, device: 1, card: 1, version: 1}
+	for i := range int64(8) {
+		a.time = s.now - 100 + i
+		s.record(a)
+	}
+	s.recompute()
+	var row event.Row
+	must.Get(row.Decode(a.appendRow(nil, s.defs())))
+	rules, _ := s.rules()
+	var c record.Change
+	c.Shape, c.Key = rules.Key(cardSlot, &row.Event)
+	isListed := func() bool {
+		snapshot, queries := s.Snapshot(), []tiers.Query{{Key: ids.NameOf(&row.Event, &c), Need: ids.AllCopies}}
+		defer snapshot.Release()
+		must.Succeed(t, snapshot.IDs.List(queries))
+		return len(queries[0].Indexes) > 0
+	}
+	if !isListed() {
+		t.Fatal("the id has no name on the card's key")
+	}
+	s.erase(erasure{"card", 1, s.now})
+	s.sweep()
+	s.await("the amendment", func() bool { return !s.rebuilding })
+	if isListed() {
+		t.Error("the name is still there")
+	}
+	s.restart()
+	s.record(a)
+	s.want(s.readDevice(1), longSlot, countBit, 1)
 }

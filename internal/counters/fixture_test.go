@@ -2,6 +2,7 @@ package counters_test
 
 import (
 	"fmt"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -178,6 +179,24 @@ func (l *memoryLog) Scan(from, to uint64, visit func(uint64, []byte) error) (err
 		err = l.Read([]uint64{index}, visit)
 	}
 	return err
+}
+
+// search visits no entry that it needn't.
+func (l *memoryLog) search(marks iter.Seq[event.Hash], from, to uint64, visit func(uint64, []byte) error) error {
+	sought := slices.Collect(marks)
+	return l.Scan(from, to, func(index uint64, rows []byte) error {
+		found := false
+		_ = event.EachRow(rows, func(row *event.Row) error {
+			for field := range uint8(event.MaxFields) {
+				found = found || row.Event.Identifiers.Has(field) && slices.Contains(sought, hasher.Marker().Mark(row.Event.Identifier(field)))
+			}
+			return nil
+		})
+		if !found {
+			return nil
+		}
+		return visit(index, rows)
+	})
 }
 
 func (l *memoryLog) Read(indexes []uint64, visit func(uint64, []byte) error) error {

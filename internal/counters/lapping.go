@@ -31,7 +31,7 @@ func (s *Store) policy() runs.Policy {
 
 func (s *Store) canBeginLap() bool {
 	underWay, _, _ := s.catalog.current.Lap()
-	return underWay == 0 && s.lapping.next == 0 && s.recomputing.rebuild == nil && !s.retired
+	return underWay == 0 && s.lapping.next == 0 && !s.retired
 }
 
 // LapDue reports that it is time to call Lap.
@@ -39,7 +39,7 @@ func (s *Store) LapDue() bool {
 	return s.canBeginLap() && s.policy().LapsDue(s.catalog.current, s.durableTime) > 0
 }
 
-// Lap has the runs merged into the base up to the entry that is applied now, unless another lap or a Rebuild is under way.
+// Lap has the runs merged into the base up to the entry that is applied now, unless another lap is under way.
 // If watch isn't nil, it is given a snapshot that ends there, for the length of its call, and may return a watcher.
 func (s *Store) Lap(watch func(*Snapshot) *LapWatcher) {
 	if !s.canBeginLap() {
@@ -68,22 +68,22 @@ func (s *Store) beginLap(through uint64, watcher *LapWatcher) {
 	}})
 }
 
-// lapIfDue writes a lap's next slice. A Rebuild would throw that away.
+// lapIfDue writes a lap's next slice.
 func (s *Store) lapIfDue() {
 	l, set := &s.lapping, s.catalog.current
-	if l.writing || s.recomputing.rebuild != nil || s.merger.isPutOff() {
+	if l.writing || s.merger.isPutOff() {
 		return
 	}
 	if through, _, _ := set.Lap(); through != 0 {
 		s.writeSlice(set, through)
-	} else if s.canBeginLap() && s.policy().LapsDue(set, s.durableTime) >= overdue {
+	} else if s.canBeginLap() && (s.purgeWantsLap() && set.HasRoomForLap(s.lapLeaves()) || s.policy().LapsDue(set, s.durableTime) >= overdue) {
 		s.beginLap(set.Exact().Through(), nil)
 	}
 }
 
 func (s *Store) writeSlice(set runs.Set, through uint64) {
 	l, scan, taken := &s.lapping, s.scan(host.Batch), set.Covering(through)
-	if !s.merger.hasRoom(taken.SliceSize()) {
+	if !s.Folder.Space.Fits(taken.SliceSize(), s.lapLeaves()) {
 		return
 	}
 	var see runs.Visitor

@@ -8,7 +8,6 @@ import (
 
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -25,8 +24,6 @@ type merger struct {
 }
 
 func (m *merger) isPutOff() bool { return m.jobs.host.Now() < m.putOffUntil }
-
-func (m *merger) hasRoom(size int64) bool { return m.catalog.folder.Space.Fits(size, space.Reserve) }
 
 // write has a job make a file of about some size. done takes it over, or gets nil if that has been put off.
 func (m *merger) write(p host.Priority, from runs.Set, size int64, work func() (*runs.Run, error), done func(made runs.Set)) {

@@ -86,6 +86,9 @@ func newWorld(seed uint64, errorf func(string, ...any)) *world {
 	if w.oneIn(2) {
 		w.actions = append(w.actions, w.rarely(w.eraseAny), w.rarely(w.sweep), w.findMembers)
 	}
+	if seed%5 == 0 { // so that amendments meet exact runs, each other, and ids with names
+		w.actions = append(w.actions, w.rarely(w.eraseAny), w.sweep, w.recompute, w.rarely(w.audit))
+	}
 	return w
 }
 

@@ -18,12 +18,12 @@ const mostWaiting = 3 * mostProvisional
 
 // recomputing is when the recompute runs, and who waits for it.
 type recomputing struct {
-	position uint64 // the last entry that the exact runs have
-	running  bool
-	claimed  uint64     // the last entry of the latest job
-	merging  []runs.Set // provisional runs, in the order of the log
-	waiters  []waiter   // in the order of their entries
-	rebuild  *rebuild
+	position  uint64 // the last entry that the exact runs have
+	running   bool
+	claimed   uint64     // the last entry of the latest job
+	merging   []runs.Set // provisional runs, in the order of the log
+	waiters   []waiter   // in the order of their entries
+	amendment *amendment
 	// The oldest rows of the provisional runs came at these times: those of all, and those that no running job covers.
 	oldest, oldestLeft time.Duration
 
@@ -64,9 +64,10 @@ func (r *recomputing) failWaiters(err error) {
 }
 
 func (r *recomputing) abandon() {
-	if r.failWaiters(ErrClosed); r.rebuild != nil {
-		r.rebuild.made.Release()
-		r.rebuild = nil
+	r.failWaiters(ErrClosed)
+	if r.amendment != nil {
+		r.amendment.made.Release()
+		r.amendment = nil
 	}
 }
 
@@ -93,13 +94,13 @@ func (s *Store) answerWaiters() {
 	}
 }
 
-// recomputeIfDue waits for erasures to be swept: exact runs would leave out the members by which a read notices them.
+// recomputeIfDue waits for erasures to be amended, since all exact runs must be counted with the same ones.
 func (s *Store) recomputeIfDue() {
 	r, replaced := &s.recomputing, s.catalog.current.Provisional()
 	if len(r.merging) > 0 {
 		replaced = replaced.Covering(r.merging[0][0].After)
 	}
-	if r.running || r.rebuild != nil || len(replaced) == 0 || s.setting.Doubts != nil {
+	if r.running || len(replaced) == 0 || s.setting.Doubts != nil {
 		return
 	}
 	wanted := r.firstWantedAfter(r.position)
@@ -150,7 +151,7 @@ func (s *Store) recompute(base, others fold.Files, work func(*recompute.Job) (fo
 	r, began := &s.recomputing, s.Host.Now()
 	job := &recompute.Job{Job: s.foldJob(host.Batch, base), LogTime: s.durableTime, StepBytes: s.budget().step}
 	job.Policy.Room = max(job.Policy.Room-s.IDFolder.Memory(), s.Memory()/8) // for the tiers that it has yet to publish
-	if behind := r.rebuild != nil || len(s.catalog.current.Provisional()) > mostProvisional; behind && !s.Host.Busy() {
+	if behind := r.amendment != nil || len(s.catalog.current.Provisional()) > mostProvisional; behind && !s.Host.Busy() {
 		job.Helpers = s.jobs.helpers(host.Batch)
 	}
 	startJob(&s.jobs, host.Batch, base.Then(others), func() (fold.Files, error) { return work(job) }, func(made fold.Files) {

@@ -104,9 +104,14 @@ func (r *replica) open(h host.Loop, files vfs.FS) error {
 		return err
 	}
 	from := counters.Start{Runs: set, IDs: listed, Position: set.Through(), LogTime: r.now}
+	r.swept = folder.Amended
+	if len(set) == 0 {
+		r.swept = len(r.erasures)
+	}
+	from.Amended = r.swept
 	from.Rules, from.Doubted = r.rules()
 	r.Store = counters.New(counters.Config{
-		Host: h, Folder: folder, IDFolder: idFolder, Log: &r.log, Memory: func() int64 { return r.memory }, RecomputeEvery: r.recomputeEvery,
+		Host: h, Folder: folder, IDFolder: idFolder, Log: &r.log, Search: r.log.search, Memory: func() int64 { return r.memory }, RecomputeEvery: r.recomputeEvery,
 		StartsCold: !r.warms, Progress: func() {}, Failed: func(err error) { r.failed(err) },
 	}, from)
 	for index := from.Position + 1; index <= r.applied(); index++ {
@@ -220,6 +225,7 @@ func (r *replica) setRules(newErasures bool) {
 }
 
 func (r *replica) erase(e erasure) {
+	r.apply() // the tombstone's entry
 	r.erasures = append(r.erasures, e)
 	r.tombstones = r.tombstones.With(event.Tombstone{Mark: hasher.Marker().MarkIn(e.field, identifier(e.value)), At: e.at})
 	r.erased = r.tombstonesFrom(0)
@@ -237,13 +243,15 @@ func (r *replica) findMembers() {
 	}
 }
 
-// sweep rebuilds the runs, unless that is under way.
+// sweep amends and purges the runs, unless that is under way.
 func (r *replica) sweep() {
-	if covered := len(r.erasures); !r.rebuilding {
+	if covered := len(r.erasures); !r.rebuilding && covered > r.swept {
 		r.rebuilding, r.rebuilds = true, r.rebuilds+1
-		r.Rebuild(func() {
+		r.sync()
+		r.Amend(func() {
 			r.rebuilding, r.swept = false, covered
 			r.setRules(false)
+			r.Purge()
 		})
 	}
 }

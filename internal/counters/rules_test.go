@@ -137,7 +137,7 @@ func TestAnErasedCardFlagsOnlyItsDevicesCardsUntilTheSweep(t *testing.T) {
 		t.Fatalf("the doubtful features are %b", doubtful)
 	}
 	s.sweep()
-	s.await("the sweep", func() bool { return !s.rebuilding && s.Clean() })
+	s.await("the sweep", func() bool { return !s.rebuilding && s.Purged() })
 	s.everywhere(longSlot, distinctBit, 1)
 }
 

@@ -91,7 +91,7 @@ func TestNoSpareKeepsAnErasedKey(t *testing.T) {
 			s.sweep()
 			s.await("the rebuild", func() bool { return !s.rebuilding })
 			s.keepBusy()
-			s.await("the removal of the former runs", s.Clean)
+			s.await("the removal of the former runs", s.Purged)
 			if left := s.filesWithCard(); len(left) > 0 {
 				t.Fatalf("the card is still in %v", left)
 			}
@@ -148,11 +148,11 @@ func TestARunThatTheDiskKeepsHoldsUpAnErasureUntilItIsGone(t *testing.T) {
 			s.sync()
 			s.sweep()
 			s.await("the rebuild", func() bool { return !s.rebuilding })
-			if s.sim.RunUntil(s.Clean, time.Minute) && len(s.filesWithCard()) > 0 {
+			if s.sim.RunUntil(s.Purged, time.Minute) && len(s.filesWithCard()) > 0 {
 				t.Fatalf("the store is clean, but the card is in %v", s.filesWithCard())
 			}
 			files.refuses = nil
-			s.await("the removal of the former runs", s.Clean)
+			s.await("the removal of the former runs", s.Purged)
 			if left := s.filesWithCard(); len(left) > 0 {
 				t.Fatalf("the card is still in %v", left)
 			}

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"time"
 
+	"example.com/velocity/internal/counters/amend"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/judge"
@@ -44,6 +45,7 @@ type Config struct {
 	Folder   *runs.Folder
 	IDFolder *tiers.Folder
 	Log      runs.Log
+	Search   amend.Search // in that log
 	// Memory returns the store's share of its node's.
 	Memory func() int64
 	// RecomputeEvery is about how long a logged row waits for the recompute. It waits a third of that for the stream.
@@ -80,9 +82,9 @@ type Store struct {
 	suspects      *suspects
 	unscrubbed    []*stream.Piece // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
 	erasedMembers inline.ErasedMembers
-	uncorrected   int  // the erasures whose correction has yet to end
-	noting        int  // the erasures for which SetRules has yet to start a correction
-	purging       bool // from the start of a Rebuild until the store is Clean after it
+	uncorrected   int // the erasures whose correction has yet to end
+	noting        int // the erasures for which SetRules has yet to start a correction
+	purging       purging
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
@@ -99,7 +101,8 @@ type Start struct {
 	Position uint64    // the entry after which the log must be applied: their last, if there are any
 	LogTime  int64
 	Rules    *record.Rules
-	Doubted  *event.Erasures // as for SetRules
+	Amended  int             // the tombstones that the exact runs are counted with
+	Doubted  *event.Erasures // the others, as for SetRules
 }
 
 // New starts a store in which no key is resident yet.
@@ -108,6 +111,7 @@ func New(cfg Config, start Start) *Store {
 	s := &Store{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
 	s.jobs.host, s.jobs.failed = cfg.Host, cfg.Failed
 	s.catalog = catalog{folder: cfg.Folder, jobs: &s.jobs, current: start.Runs, ids: start.IDs, changed: s.runsChanged}
+	s.catalog.amended = start.Amended
 	s.merger = merger{catalog: &s.catalog, jobs: &s.jobs, logger: cfg.Logger}
 	s.setting = &inline.Setting{
 		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, inline.ErasedMembers{}, start.Rules.Defs), Horizon: start.LogTime - readSlack,
@@ -309,7 +313,7 @@ func (s *Store) schedule() {
 	if !s.jobs.closed.Load() && !s.retired {
 		s.streamIfDue()
 		s.recomputeIfDue()
-		s.rebuildIfDue()
+		s.amendIfDue()
 		s.mergeWaitingIfDue()
 		s.lapIfDue()
 		s.mergeIfDue()

@@ -1,16 +1,15 @@
 package counters
 
 import (
-	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
 
+	"example.com/velocity/internal/counters/amend"
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 )
 
@@ -23,9 +22,10 @@ type suspects struct {
 	memory int64
 	filter bloom
 
-	ids suspectIDs
-	// searched are those of them whose every copy has been sought in the log.
-	searched map[event.Hash]bool
+	// These ids have had a copy that was erased, so the member of another may count in its place.
+	// The named ones have older copies that have yet to be noted. The others are only in a filter, which is nil while there are none.
+	named   map[event.Hash][]ids.Names
+	settled bloom
 }
 
 // bytesPerSuspect is what a listed key or member takes until it has been corrected.
@@ -33,8 +33,7 @@ const bytesPerSuspect = 400
 
 func newSuspects(memory int64) *suspects {
 	return &suspects{
-		keys: map[event.Hash]bool{}, members: map[event.Hash]event.Hash{}, memory: memory,
-		ids: suspectIDs{named: map[event.Hash][]ids.Names{}}, searched: map[event.Hash]bool{},
+		keys: map[event.Hash]bool{}, members: map[event.Hash]event.Hash{}, memory: memory, named: map[event.Hash][]ids.Names{},
 	}
 }
 
@@ -83,7 +82,7 @@ func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures) func
 			for _, c := range rules.AppendChanges(nil, row) {
 				if doubted.Fields(e)&c.Shape.Family.Needs != 0 || doubted.TimesIn(e, c.Shape.Family.ByMask) != nil {
 					x.noteKey(c.Key, true)
-					x.ids.add(e.Copy.ID(), ids.NamesNear(e, &c))
+					x.named[e.Copy.ID()] = append(x.named[e.Copy.ID()], ids.NamesNear(e, &c))
 					x.noteMembers(rules, c, e)
 				}
 			}
@@ -104,7 +103,7 @@ func (x *suspects) noteMembers(rules *record.Rules, c record.Change, e *event.Ev
 
 // noteCopy notes a row's members, if both its id and their key are suspect.
 func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
-	if !x.ids.mayHave(row.Event.Copy.ID()) {
+	if id := row.Event.Copy.ID(); x.named[id] == nil && !x.settled.mayHave(id) {
 		return
 	}
 	for _, c := range rules.AppendChanges(nil, row) {
@@ -114,29 +113,41 @@ func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
 	}
 }
 
-// noteUnlisted searches the log for the suspect ids that have no names, or more copies than the tiers list.
-// While an erased one was doubted, any of the others may have been taken for the one that counts. It blocks.
-func (x *suspects) noteUnlisted(job fold.Job) error {
-	named, before := slices.SortedFunc(maps.Keys(x.ids.named), event.Hash.Compare), len(x.searched)
-	queries := tiers.QueriesFor(named, ids.AllCopies)
-	if err := job.Base.IDs.List(queries); err != nil {
-		return err
+// noteAllCopies is noteErased for rows that are all the copies of their ids so far.
+func (x *suspects) noteAllCopies(rules *record.Rules, doubted *event.Erasures) func(rows []byte) {
+	note := x.noteErased(rules, doubted)
+	return func(rows []byte) {
+		note(rows)
+		note(rows) // for the copies before the erased one
+		x.settle()
 	}
-	for i, id := range named {
-		if slices.Contains(queries[i].Indexes, ids.ByKey) {
-			x.searched[id] = true
+}
+
+// noteOlderCopies notes all that a job's base has of the named ids. While an erased one was doubted, any of the others
+// may have been taken for the one that counts. It blocks.
+func (x *suspects) noteOlderCopies(job fold.Job) error {
+	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(x.named), event.Hash.Compare), idsTogether) {
+		older, err := amend.Copies(job, some)
+		if err != nil {
+			return err
+		}
+		for i := range older {
+			older[i].EachRow(func(row *event.Row) { x.noteCopy(job.Rules, row) })
 		}
 	}
-	if len(x.searched) == before && !x.ids.unsearched {
-		return nil
+	x.settle()
+	return nil
+}
+
+// settle moves the named ids into their filter, whose errors only have a few more members corrected.
+func (x *suspects) settle() {
+	if x.settled == nil && len(x.named) > 0 {
+		x.settled = newBloom(x.memory / 8)
 	}
-	x.ids.unsearched = false
-	return job.Log.Scan(job.Log.First(), job.Base.Runs.Through(), func(_ uint64, rows []byte) error {
-		return cmp.Or(job.Pace(), event.EachRow(rows, func(row *event.Row) error {
-			x.noteCopy(job.Rules, row)
-			return nil
-		}))
-	})
+	for id := range x.named {
+		x.settled.add(id)
+	}
+	clear(x.named)
 }
 
 func (x *suspects) touchedBy(rules *record.Rules, row *event.Row) bool {
@@ -154,10 +165,10 @@ const idsTogether = 1 << 13
 
 // noteListed notes the copies of the named ids that the tiers list.
 func (x *suspects) noteListed(job fold.Job) error {
-	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(x.ids.named), event.Hash.Compare), idsTogether) {
+	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(x.named), event.Hash.Compare), idsTogether) {
 		sought := make([]ids.Sought, len(some))
 		for i, id := range some {
-			sought[i] = ids.SoughtNear(id, x.ids.named[id]...)
+			sought[i] = ids.SoughtNear(id, x.named[id]...)
 		}
 		older, err := job.Base.IDs.Copies(job.Log, sought)
 		if err != nil {

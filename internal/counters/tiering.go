@@ -33,6 +33,9 @@ func (s *Store) tendTiers() {
 	t, policy, files := &s.tiering, s.idPolicy(), s.catalog.files()
 	s.fitFiltersIfDue(&policy)
 	exact, first := files.Exact().IDs, s.Log.First()
+	if s.recomputing.amendment != nil { // it has its own copy of those
+		exact = nil
+	}
 	if !t.editsExact && len(exact.Unexpired(first)) < len(exact) {
 		t.editsExact = true
 		s.editTiers(&t.editsExact, nil, func(current tiers.Set) tiers.Set { return current.Unexpired(first) })

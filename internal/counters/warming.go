@@ -53,7 +53,7 @@ func (s *Store) warm() {
 }
 
 func (s *Store) canWarm(since *inline.Setting) bool {
-	return s.setting.Rules == since.Rules && s.setting.Doubts == nil && s.recomputing.rebuild == nil && !s.retired && !s.jobs.closed.Load()
+	return s.setting.Rules == since.Rules && s.setting.Doubts == nil && s.recomputing.amendment == nil && !s.retired && !s.jobs.closed.Load()
 }
 
 // offer hands the workers a few records at a time, which were read under some setting.

@@ -127,7 +127,7 @@ func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err
 	saved := open.Log.State()
 	r.state, c.StateIndex, c.Time = found.state, found.state.Index, saved.Time
 	r.saving.loaded(&r.state, c.Host.Now())
-	r.eraser.Opened(found.swept)
+	r.eraser.Opened(found.swept, found.counted.Runs)
 	r.comparer.Opened(found.doubted)
 	machine{r}.adoptTombstones()
 	if err := (machine{r}).adoptDocument(); err != nil {
@@ -148,9 +148,11 @@ func (l *lifecycle) startCounters(published fold.Files) {
 	r, c, open := l.r, &l.r.core, l.r.core.Files
 	c.Applied = max(published.Runs.Through(), open.Log.First()-1)
 	store := counters.New(counters.Config{
-		Host: c.Host, Folder: open.Runs, IDFolder: open.IDs, Log: open.RowLog(), Memory: r.config.Memory, RecomputeEvery: r.config.RecomputeEvery,
+		Host: c.Host, Folder: open.Runs, IDFolder: open.IDs, Log: open.RowLog(), Search: open.Search, Memory: r.config.Memory, RecomputeEvery: r.config.RecomputeEvery,
 		Progress: l.countersProgressed, Failed: func(err error) { l.countersFailed(open, err) }, Logger: c.Log, StartsCold: r.config.Sizes.StartsCold,
-	}, counters.Start{Runs: published.Runs, IDs: published.IDs, Position: c.Applied, LogTime: c.Time, Rules: machine{r}.rules(), Doubted: r.eraser.Flagged()})
+	}, counters.Start{
+		Runs: published.Runs, IDs: published.IDs, Position: c.Applied, LogTime: c.Time, Rules: machine{r}.rules(), Amended: c.Recounted, Doubted: r.eraser.Flagged(),
+	})
 	c.Counters, open.Busy = store, func() bool { return !store.Closed() }
 }
 

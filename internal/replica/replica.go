@@ -177,7 +177,7 @@ func (r *Replica) Tick() time.Duration {
 	}
 	for _, step := range [...]func(){
 		r.member.Tick, r.act, r.path.Tick, r.forwarder.Tick, r.rollout.Tick, r.erase, r.inbox.Tick,
-		r.expireWaiters, r.refreshState, r.upkeep.Tick, r.pack, r.comparer.Tick,
+		r.expireWaiters, r.refreshState, r.upkeep.Tick, r.packer.Tick, r.comparer.Tick,
 	} {
 		if step(); !c.IsRunning() { // it met a fault
 			return TickEvery
@@ -202,7 +202,6 @@ func (r *Replica) storesNothing() bool { return r.config.Node.JournalRefusal(0) 
 // segmentSize gives about a thirtieth of the memory to the keys of the segment under way.
 func (r *Replica) segmentSize() int64 { return cmp.Or(r.config.Sizes.Segment, r.config.Memory()/4) }
 
-func (r *Replica) pack()          { r.packer.Tick(r.eraser.AwaitsLog()) }
 func (r *Replica) erase()         { r.eraser.Tick(r.lifecycle.damage.err != nil) }
 func (r *Replica) expireWaiters() { r.core.Waiters.Expire(r.core.Host.Now()) }
 

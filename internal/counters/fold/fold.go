@@ -185,12 +185,7 @@ func (f *Fold) deal() error {
 	if err := f.findCopies(); err != nil {
 		return err
 	}
-	f.byListing, f.byMember, f.byKey = newSorter(f.count), newSorter(f.count), newSorter(f.count*int64(len(f.Rules.Defs.Families)))
-	for _, l := range f.lanes {
-		l.ids.start(f.byListing)
-		l.members.start(f.byMember)
-		l.keys.start(f.byKey)
-	}
+	f.startSorters(f.count, f.count*int64(len(f.Rules.Defs.Families)))
 	if err := f.divide(len(f.pieces), func(number, from, to int) error { return f.lanes[number].dealNew(from, to) }); err != nil {
 		return err
 	}
@@ -200,6 +195,15 @@ func (f *Fold) deal() error {
 	}
 	f.collect()
 	return f.own().restate()
+}
+
+func (f *Fold) startSorters(rows, changes int64) {
+	f.byListing, f.byMember, f.byKey = newSorter(rows), newSorter(rows), newSorter(changes)
+	for _, l := range f.lanes {
+		l.ids.start(f.byListing)
+		l.members.start(f.byMember)
+		l.keys.start(f.byKey)
+	}
 }
 
 // collect takes what the lanes have dealt, in their order.

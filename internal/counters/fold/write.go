@@ -22,8 +22,7 @@ func (f *Fold) Write(info runs.Info) (Files, error) {
 	}
 	var made Files
 	err := f.both(func() error {
-		w := f.RunFolder.NewWriter(f.Priority, info, (f.byMember.items+f.byKey.items)*usualEntry)
-		run, err := w.Finish(f.fill(w))
+		run, err := f.writeRun(info)
 		if err == nil {
 			made.Runs = runs.Set{run}
 		}
@@ -37,6 +36,11 @@ func (f *Fold) Write(info runs.Info) (Files, error) {
 		return Files{}, err
 	}
 	return made, nil
+}
+
+func (f *Fold) writeRun(info runs.Info) (*runs.Run, error) {
+	w := f.RunFolder.NewWriter(f.Priority, info, (f.byMember.items+f.byKey.items)*usualEntry)
+	return w.Finish(f.fill(w))
 }
 
 // both works on the run and on the tier, side by side if the fold has a helper.

@@ -47,6 +47,12 @@ func (s stem) name(stretch int64) event.Hash {
 	return asName(s.hash.Plus(event.Hash{Hi: uint64(stretch)}).Combine(event.Hash{}))
 }
 
+// NameOf returns the name that may list an event, on the key of one of its changes.
+func NameOf(e *event.Event, c *record.Change) event.Hash {
+	s := stemOf(e, c)
+	return s.name(s.stretchAt(e.Time))
+}
+
 // Names are those of some consecutive stretches.
 type Names struct {
 	stem

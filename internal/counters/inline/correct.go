@@ -72,3 +72,8 @@ func (w *worker) correct(t *touch) {
 		}
 	}
 }
+
+// AskAllRuns follows the publishing of runs with records that no row has touched. Absent keys are then sought in those too.
+func (c *Crew) AskAllRuns(s *Setting) {
+	c.onEach(s, func(w *worker) { w.evicted.forgottenThrough = w.Runs.Through() }, nil)
+}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/counters/tiers"
 )
 
 // A Job makes the exact runs that follow those of Base. It blocks, and publishes nothing.
@@ -17,8 +18,11 @@ type Job struct {
 	LogTime int64
 	// StepBytes is about how much of the log is sorted at once.
 	StepBytes int64
-	// Notice, if set, is shown all the rows.
-	Notice func(rows []byte)
+	// Notice, if set, is shown all the rows that Write takes, and Stepped then a job whose base has them too.
+	Notice  func(rows []byte)
+	Stepped func(fold.Job) error
+	// Provisional has Write make runs that must be recomputed in their turn.
+	Provisional bool
 
 	// Rows counts those that it has recomputed, and Rewritten the provisional runs that it has found to differ.
 	Rows, Rewritten int64
@@ -110,12 +114,16 @@ func (j *Job) step(made *fold.Files, after, through uint64) (err error) {
 	if through, err = j.read(f, after, through); err != nil {
 		return err
 	}
-	next, err := f.Write(runs.Info{After: after, Through: through, Exact: true, Made: j.LogTime})
+	next, err := f.Write(runs.Info{After: after, Through: through, Exact: !j.Provisional, Made: j.LogTime})
 	if err != nil {
 		return err
 	}
 	*made, j.Rows = made.Then(next), j.Rows+f.Rows()
-	return nil
+	if j.Stepped == nil {
+		return nil
+	}
+	job.Base = j.Base.Then(*made)
+	return j.Stepped(job)
 }
 
 // read gives a fold the entries after an index, and returns how far they go. It ends a step where the stream does.
@@ -155,7 +163,7 @@ func (j *Job) mergeRuns(made *fold.Files) error {
 
 // tidyIDs does that for its tiers, and keeps their filters within the policy's room.
 func (j *Job) tidyIDs(made *fold.Files) error {
-	for m := j.Policy.Due(made.IDs); m != nil && m.Fits(); m = j.Policy.Due(made.IDs) {
+	for m := j.dueAmong(made); m != nil && m.Fits(); m = j.dueAmong(made) {
 		merged, err := m.Run(j.ForTiers())
 		if err != nil {
 			return err
@@ -165,4 +173,15 @@ func (j *Job) tidyIDs(made *fold.Files) error {
 	}
 	_, err := made.IDs.Fit(j.ForTiers(), j.Policy.Plan(made.IDs))
 	return err
+}
+
+// dueAmong lets no tier cross the ends of a provisional run.
+func (j *Job) dueAmong(made *fold.Files) (m *tiers.Merge) {
+	if !j.Provisional {
+		return j.Policy.Due(made.IDs)
+	}
+	for i := 0; i < len(made.Runs) && m == nil; i++ {
+		m = j.Policy.Due(made.Part(made.Runs[i : i+1]).IDs)
+	}
+	return m
 }

@@ -25,6 +25,13 @@ func NewRules(defs *feature.Set, erasures *event.Erasures, marker event.Marker) 
 	return r
 }
 
+// WithErasures returns the same rules with other erasures.
+func (r *Rules) WithErasures(erasures *event.Erasures) *Rules {
+	other := *r
+	other.Erasures = erasures
+	return &other
+}
+
 // Tagged returns the shape with a tag, or nil if its family is gone.
 func (r *Rules) Tagged(tag uint64) *Shape {
 	s := r.shapes[tag>>memberBits%feature.MaxFamilies]

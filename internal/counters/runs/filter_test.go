@@ -27,7 +27,7 @@ func publishKeys(t *testing.T, f *Folder, keys []event.Hash) Set {
 	t.Helper()
 	must.Get(f.Open())
 	set := Set{must.Get(writeKeys(f, Info{Through: 1}, keys))}
-	must.Succeed(t, f.Publish(nil, set, nil))
+	must.Succeed(t, f.Publish(nil, set, 0, nil))
 	return set
 }
 

@@ -17,12 +17,12 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// The manifest is its version, its Mark, what it says of the id files and of the base, and for each run its number,
+// The manifest is its version, its Mark, Amended, what it says of the id files and of the base, and for each run its number,
 // its checksum, and whether it is exact.
 const (
 	manifestName = "manifest"
-	// Manifests before this version name no id files.
-	leastVersion = 5
+	// Manifests before this version don't say which erasures their runs are counted with.
+	leastVersion = 6
 	// IDFileSuffix ends the names of the id files, which Open leaves to their owner.
 	IDFileSuffix = ".ids"
 )
@@ -42,6 +42,8 @@ type Folder struct {
 	Announce func(files vfs.FS, next, former, formerThrough uint64) error
 	// IDs is what the manifest that Open found says of the id files.
 	IDs []byte
+	// Amended is how many tombstones that manifest's exact runs are counted with.
+	Amended int
 	// Outdated says that Open removed the runs of an earlier release, which counted by other rules.
 	Outdated bool
 	Filters  FilterRoom
@@ -89,7 +91,7 @@ func (f *Folder) Open() (set Set, err error) {
 	if f.Outdated {
 		in, kept = codec.NewReader(nil), nil
 	}
-	f.Mark, f.IDs = in.Uvarint(), in.Bytes()
+	f.Mark, f.Amended, f.IDs = in.Uvarint(), int(in.Uvarint()), in.Bytes()
 	set, err = f.openBase(in.Bytes())
 	if err != nil {
 		return set, err
@@ -146,13 +148,19 @@ func (r *Run) open() (err error) {
 	return err
 }
 
-// Publish makes next the runs that Open returns, and ids its IDs, in one step. The other runs go once nothing retains them. It blocks.
-func (f *Folder) Publish(former, next Set, ids []byte) error {
-	b, later := next.split()
-	list, kept := codec.AppendBytes(codec.AppendBytes(nil, ids), b.appendTo(nil)), map[*contents]bool{}
+// list returns what a manifest has after its mark.
+func (s Set) list(amended int, ids []byte) []byte {
+	b, later := s.split()
+	list := codec.AppendBytes(codec.AppendBytes(codec.AppendUvarints(nil, uint64(amended)), ids), b.appendTo(nil))
 	for _, r := range later {
 		list = codec.AppendBool(r.appendName(list), r.Exact)
 	}
+	return list
+}
+
+// Publish makes next the runs that Open returns, with its Amended and IDs, in one step. The other runs go once nothing retains them. It blocks.
+func (f *Folder) Publish(former, next Set, amended int, ids []byte) error {
+	list, kept := next.list(amended, ids), map[*contents]bool{}
 	for _, r := range next.files() {
 		r.listed.Store(true) // a failure may leave either manifest
 		kept[r.contents] = true

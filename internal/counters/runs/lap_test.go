@@ -44,7 +44,7 @@ func (k *track) open(disk *simfs.FS) {
 }
 
 func (k *track) publish(next, made Set) error {
-	if err := k.Publish(k.set, next, nil); err != nil {
+	if err := k.Publish(k.set, next, 0, nil); err != nil {
 		return err
 	}
 	former := k.set

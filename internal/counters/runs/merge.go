@@ -1,6 +1,8 @@
 package runs
 
 import (
+	"math"
+
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/model/event"
 )
@@ -22,7 +24,7 @@ func (s Set) Merge(scan Scan) (*Run, error) {
 	var err error
 	for t := Table(0); t < tableCount && err == nil; t++ {
 		w.Begin(t, s.count(t, scan.Horizon))
-		err = s.EachRecord(&scan, t, w.AddRecord)
+		err = s.eachSum(math.MaxUint64, &scan, t, w.addSum)
 	}
 	return w.Finish(err)
 }

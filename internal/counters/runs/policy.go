@@ -43,10 +43,16 @@ func (p Policy) LapsDue(s Set, logTime int64) int64 {
 	}
 	size, longest := later.Sizes().Disk, min(feature.Day, p.Retention/lapsPerRetention+1)
 	due := max(size/p.lapSize(b), (logTime-later[0].Made)/longest)
-	if due == 0 || !later[0].folder.Space.Fits(size+min(b.sizes.Disk, mostPerSlice), space.Reserve) {
+	if due == 0 || !s.HasRoomForLap(space.Reserve) {
 		return 0
 	}
 	return due
+}
+
+// HasRoomForLap reports whether one would leave so many bytes free. The set must have exact runs after its base.
+func (s Set) HasRoomForLap(leaving int64) bool {
+	b, later := s.Exact().split()
+	return later[0].folder.Space.Fits(later.Sizes().Disk+min(b.sizes.Disk, mostPerSlice), leaving)
 }
 
 // NextMerge returns the exact runs to merge now, or nil. nextLap is where a lap is about to begin, or zero.

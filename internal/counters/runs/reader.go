@@ -43,14 +43,19 @@ type adder struct {
 	editor  record.Editor
 	room    [2][]byte
 
-	shape  *record.Shape
-	record []byte // nil while there is none
+	shape     *record.Shape
+	record    []byte // nil while there is none
+	voidUntil int64  // zero unless a part was a void
 }
 
-func (a *adder) reset() { a.record = nil }
+func (a *adder) reset() { a.record, a.voidUntil = nil, 0 }
 
 func (a *adder) add(part []byte) {
 	if part == nil {
+		return
+	}
+	if part[0] == voidMark {
+		a.addVoid(part)
 		return
 	}
 	shape := a.rules.ShapeOf(part)

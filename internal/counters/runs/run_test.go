@@ -113,7 +113,7 @@ func TestEveryKeyIsFoundAfterMergingAndReopening(t *testing.T) {
 	if blocks, before := len(merged.tables[Keys].firsts), len(fine.tables[Keys].firsts); blocks > before/3 {
 		t.Errorf("a coarse run has %d blocks, and a fine one %d", blocks, before)
 	}
-	must.Succeed(t, folder.Publish(nil, set.With(Set{merged}), nil))
+	must.Succeed(t, folder.Publish(nil, set.With(Set{merged}), 0, nil))
 	disk.Crash()
 	disk.SetCacheMisses(0.5)
 	want.check(t, must.Get(newFolder(disk).Open()))

@@ -99,6 +99,15 @@ func (s Set) EachRecord(scan *Scan, t Table, visit Visitor) error {
 
 // EachRecordUpTo is EachRecord for the keys up to some high bits. It goes through one slice's range after another.
 func (s Set) EachRecordUpTo(last uint64, scan *Scan, t Table, visit Visitor) error {
+	return s.eachSum(last, scan, t, func(key event.Hash, sum *adder) error {
+		if sum.record == nil {
+			return nil
+		}
+		return visit(key, sum.shape, sum.record)
+	})
+}
+
+func (s Set) eachSum(last uint64, scan *Scan, t Table, visit func(event.Hash, *adder) error) error {
 	rest, sum := *scan, adder{rules: scan.Rules, horizon: scan.Horizon}
 	for {
 		parts, end := s.partsFrom(rest.From)
@@ -108,10 +117,7 @@ func (s Set) EachRecordUpTo(last uint64, scan *Scan, t Table, visit Visitor) err
 			for _, c := range at {
 				sum.add(c.value)
 			}
-			if sum.record == nil {
-				return nil
-			}
-			return visit(key, sum.shape, sum.record)
+			return visit(key, &sum)
 		})
 		if err != nil || end >= last {
 			return err

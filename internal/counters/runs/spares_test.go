@@ -40,7 +40,7 @@ func (r *relay) publishNext() error {
 	}
 	run, err := writeKeys(r.Folder, Info{Through: through}, keys)
 	if err == nil {
-		err = r.Publish(r.current, Set{run}, nil)
+		err = r.Publish(r.current, Set{run}, 0, nil)
 	}
 	if err == nil {
 		r.current.Release()

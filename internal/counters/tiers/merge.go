@@ -180,7 +180,7 @@ func (c *cursor) turnPage() bool {
 		c.closeFile()
 		c.part, c.page = c.part+1, 0
 	}
-	if c.part == c.tier.parts {
+	if c.part == uint64(len(c.tier.files)) {
 		return false
 	}
 	f := c.tier.files[c.part]

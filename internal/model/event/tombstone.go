@@ -112,6 +112,15 @@ func (x *Erasures) From(position int) *Erasures {
 	return &later
 }
 
+// Earlier returns those that the sequence has before these, or nil.
+func (x *Erasures) Earlier() *Erasures {
+	earlier := x.sequence.First(x.from).Erasures(x.marker, 0, nil)
+	if earlier != nil {
+		earlier.offsets = x.offsets
+	}
+	return earlier
+}
+
 // MarksIn yields what Marker.Mark gives for each identifier that was erased from some fields, among hashes that stand for nothing.
 func (x *Erasures) MarksIn(fields FieldMask) iter.Seq[Hash] {
 	return func(yield func(Hash) bool) {

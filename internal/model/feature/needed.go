@@ -53,3 +53,13 @@ func (s *Set) ErasableMembers() (fields event.FieldMask, retention int64) {
 	}
 	return fields, retention
 }
+
+// Identifiers returns the fields that can be erased.
+func (s *Set) Identifiers() (fields event.FieldMask) {
+	for number, field := range s.Fields {
+		if field.Type != Integer && field.Type != Label {
+			fields |= 1 << number
+		}
+	}
+	return fields
+}

@@ -47,7 +47,7 @@ var spoken = []Formats{
 		LostRecord: 1,
 
 		Run:         4,
-		RunManifest: 5,
+		RunManifest: 6,
 
 		IDFile: 1,
 	},

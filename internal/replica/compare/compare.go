@@ -24,7 +24,7 @@ import (
 // Now and then the leader logs a comparison. Each replica recomputes to exactly that entry, and sends the others a digest
 // of its exact runs. One that a majority agrees against leaves service, and rebuilds its views from its log. If there is no
 // majority either way, each answers nothing until it has audited itself, and been repaired if that finds a difference.
-// A replica that is behind, busy or sweeping sits the round out, and so does one whose message is lost.
+// A replica that is behind, busy or amending its runs sits the round out, and so does one whose message is lost.
 
 const (
 	// recomputesPerComparison sets the usual time between rounds.
@@ -142,13 +142,13 @@ func (c *Comparer) Tick() {
 	c.proposeLapIfDue(now)
 	c.judge(&c.scans, now)
 	c.judge(&c.laps.round, now)
-	if c.suspect && !c.auditing && !c.eraser.Unswept() {
+	if c.suspect && !c.auditing && c.eraser.Flagged() == nil {
 		c.auditing = c.startCheckup()
 	}
 }
 
 func (c *Comparer) takesPartAt(index uint64) bool {
-	return c.HasCounters() && !c.Counters.Retired() && c.member.Serving() && !c.eraser.Unswept() && c.Applied == index
+	return c.HasCounters() && !c.Counters.Retired() && c.member.Serving() && c.eraser.Flagged() == nil && c.Applied == index
 }
 
 // Apply applies the body of an entry.Comparison.

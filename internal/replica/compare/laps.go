@@ -24,7 +24,7 @@ type laps struct {
 
 func (c *Comparer) proposeLapIfDue(now time.Duration) {
 	asOf := c.member.AgreedTime()
-	if now < c.laps.proposeAt || asOf == 0 || !c.Group.Leading() || c.eraser.Unswept() || !c.Counters.LapDue() {
+	if now < c.laps.proposeAt || asOf == 0 || !c.Group.Leading() || c.eraser.Flagged() != nil || !c.Counters.LapDue() {
 		return
 	}
 	if now-c.lastRound < c.usualPeriod()/2 { // a small base has many laps, and a digest costs more than the lap itself

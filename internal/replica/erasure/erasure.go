@@ -2,10 +2,17 @@
 //
 // The cluster map names a sequence of tombstones, and each shard's leader copies them to its log. From that entry on, a replica
 // drops the erased identifiers from every older event that it admits, applies or reads back, and stores their keys under
-// new hashes, so they read zero at once. A sweep then takes what is left off the disk.
+// new hashes, so they read zero at once. Three steps follow, while it serves:
+//
+//	members.go  finds the keys that had an erased member, so that only those are flagged
+//	amend.go    corrects the counters, which ends the flags
+//	sweep.go    takes what is left off the disk
 package erasure
 
 import (
+	"time"
+
+	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
@@ -21,41 +28,62 @@ type Eraser struct {
 	marker    event.Marker
 	state     *State
 	recounted func()
-	sweep     *sweeper // a new one for each opening of the files
+
+	logged      int // so many tombstones are in effect
+	publishedAt time.Duration
+	flagged     *event.Erasures // those that the counters haven't been amended for, or nil
+
+	// Each opening of the files has new ones.
+	finder  *finder
+	amender *amender
+	sweep   *sweeper
 }
 
 // New returns an Eraser. Its owner loads and saves the state, and only the Eraser changes it.
 // recounted is called when Flagged has shrunk.
 func New(c *core.Core, state *State, marker event.Marker, member membership.View, recounted func()) *Eraser {
-	return &Eraser{Core: c, member: member, marker: marker, state: state, recounted: recounted, sweep: new(sweeper)}
+	return &Eraser{Core: c, member: member, marker: marker, state: state, recounted: recounted, amender: new(amender), sweep: new(sweeper)}
 }
 
-// Opened follows an opening of the files. Adopt must come next.
-func (r *Eraser) Opened(last Swept) { r.sweep, r.Recounted = &sweeper{done: last}, last.tombstones }
+// Opened follows an opening of the files, which have some runs. Adopt must come next.
+func (r *Eraser) Opened(last Swept, found runs.Set) {
+	r.finder, r.amender, r.sweep = new(finder), new(amender), &sweeper{done: last}
+	r.logged, r.flagged, r.Recounted = 0, nil, 0
+	switch {
+	case r.Shard == cluster.Control:
+	case len(found) == 0: // so all will be counted with every tombstone
+		r.Recounted = r.state.sequence.Len()
+	default:
+		r.Recounted = min(r.Files.Runs.Amended, r.state.sequence.Len())
+	}
+}
 
 // Closed follows the closing of the files.
-func (r *Eraser) Closed() { r.sweep.endLongJob() }
+func (r *Eraser) Closed() { r.amender.end() }
 
-// Tick does whatever is due. A damaged log isn't swept.
+// Tick does whatever is due. A damaged log isn't searched.
 func (r *Eraser) Tick(logDamaged bool) {
 	r.publishTombstones()
 	r.findMembersIfDue()
-	r.sweepIfDue(logDamaged)
+	if !logDamaged && r.Defs != nil && r.Saved >= r.state.Index {
+		r.amendIfDue()
+		r.sweepIfDue()
+	}
 }
 
 // publishTombstones makes a leader bring the log up to the map's tombstones, and give back any that the map has lost.
 func (r *Eraser) publishTombstones() {
 	now := r.Host.Now()
-	if r.Shard == cluster.Control || !r.Group.Leading() || now-r.sweep.publishedAt < core.ProposeAgainAfter {
+	if r.Shard == cluster.Control || !r.Group.Leading() || now-r.publishedAt < core.ProposeAgainAfter {
 		return
 	}
 	m, logged := r.Node.Map(), r.state.sequence
 	if missing := m.Tombstones.Without(logged); missing != nil {
-		r.sweep.publishedAt = now
+		r.publishedAt = now
 		r.Group.Propose(append(entry.Encode(entry.Tombstones, uint64(logged.Len())), missing...))
 	}
 	if m.Resumed != 0 && m.HasTombstones() && !logged.Within(m.Tombstones) {
-		r.sweep.publishedAt = now
+		r.publishedAt = now
 		r.Node.Plead(cluster.Plea{Tombstones: logged.Without(m.Tombstones)})
 	}
 }
@@ -70,7 +98,7 @@ func (r *Eraser) Apply(index uint64, body *codec.Reader) (changed bool) {
 	added := list.From(t.sequence.Len() - int(first))
 	if added.Len() > 0 {
 		t.Set(t.sequence.With(added))
-		t.Index, r.sweep.publishedAt = index, 0
+		t.Index, r.publishedAt = index, 0
 	}
 	return added.Len() > 0
 }
@@ -87,21 +115,22 @@ func (r *Eraser) Adopt() {
 	}
 }
 
-// flagErasures finds the tombstones that the counters haven't been rebuilt for.
+// flagErasures finds the tombstones that the counters haven't been amended for.
 func (r *Eraser) flagErasures() {
-	r.sweep.flagged = r.state.sequence.Erasures(r.marker, r.Recounted, r.Defs.FieldNames())
+	r.flagged = r.state.sequence.Erasures(r.marker, r.Recounted, r.Defs.FieldNames())
+	r.Files.Amended.Store(r.state.sequence.First(r.Recounted).Erasures(r.marker, 0, r.Defs.FieldNames()))
 }
 
-// Flagged returns the erasures that the counters haven't been rebuilt for, or nil.
-func (r *Eraser) Flagged() *event.Erasures { return r.sweep.flagged }
+// Flagged returns the erasures that the counters haven't been amended for, or nil.
+func (r *Eraser) Flagged() *event.Erasures { return r.flagged }
 
 // NoteErased follows an entry that held an erased identifier when it was applied.
 func (r *Eraser) NoteErased(index uint64) { r.sweep.erasedAt = index }
 
-// Finished reports that all the map's tombstones have been swept, so that the counters match a recount of the log.
+// Finished reports that the counters have been amended for all the map's tombstones, and so match a recount of the log.
 func (r *Eraser) Finished() bool {
 	m := r.Node.Map()
-	return !r.Unswept() && m.HasTombstones() && m.Tombstones.Within(r.state.sequence)
+	return r.flagged == nil && m.HasTombstones() && m.Tombstones.Within(r.state.sequence)
 }
 
 // Status counts the map's tombstones, from the oldest, that have reached each stage on a replica.
@@ -113,9 +142,9 @@ type Status struct {
 // Status says how far the tombstones have come. It may be called while the files are closed.
 func (r *Eraser) Status() Status {
 	if r.Group != nil && r.InEffect() >= r.state.Index {
-		r.sweep.logged = r.state.sequence.Len()
+		r.logged = r.state.sequence.Len()
 	}
-	s := Status{Logged: min(r.sweep.logged, r.state.sequence.Len())}
+	s := Status{Logged: min(r.logged, r.state.sequence.Len())}
 	s.Swept = min(r.swept(), s.Logged)
 	ofMap := r.Node.Map().Tombstones
 	return Status{ofMap.CountIn(r.state.sequence, s.Logged), ofMap.CountIn(r.state.sequence, s.Swept)}
@@ -126,7 +155,7 @@ func (r *Eraser) SweptFor() event.TombstoneList { return r.state.sequence.List(0
 
 func (r *Eraser) swept() int {
 	most := r.state.sequence.Len()
-	if r.Unswept() {
+	if r.unswept() {
 		most = max(most-1, 0)
 	}
 	return min(r.sweep.done.tombstones, most)

@@ -7,7 +7,6 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
-	"example.com/velocity/internal/storage/shardlog"
 )
 
 const (
@@ -18,45 +17,37 @@ const (
 	paceBytes           = 16 << 10
 )
 
-// A finder searches the log for the keys that have erased members, so that only those are flagged until the sweep.
+// A finder searches the log for the keys that have erased members, so that only those are flagged until the counters are amended.
 type finder struct {
 	found     inline.ErasedMembers
 	handedOn  bool // to the counters
 	busy      bool
-	gaveUpFor int // a search for so many tombstones has failed, so the next waits for their sweep
+	gaveUpFor int // a search for so many tombstones has failed, so the next waits until those are amended
 }
 
 func (r *Eraser) findMembersIfDue() {
-	f := &r.sweep.finder
+	f := r.finder
 	if f.found.Through > 0 && !f.handedOn {
 		f.handedOn = r.Counters.Narrow(f.found)
 	}
 	unsearched := r.state.sequence.Len() - max(f.found.Through, r.Recounted)
-	if f.busy || r.sweep.flagged == nil || unsearched <= mostUnsearched || f.gaveUpFor > r.Recounted || r.Defs == nil || r.Saved < r.state.Index {
+	if f.busy || r.flagged == nil || unsearched <= mostUnsearched || f.gaveUpFor > r.Recounted || r.Defs == nil || r.Saved < r.state.Index {
 		return
 	}
-	open, rules, doubted, memory := r.Files, record.NewRules(r.Defs, r.Erasures, r.marker), r.sweep.flagged, r.Counters.Memory()
+	open, rules, doubted, memory := r.Files, record.NewRules(r.Defs, r.Erasures, r.marker), r.flagged, r.Counters.Memory()
 	fields, retention := r.Defs.ErasableMembers()
 	since, through, found := entry.Horizon(r.Time)-retention-entry.ExpirySlack, r.state.Index, f.found
-	pace := func() error {
-		open.Host.Pace(host.Batch)
-		return open.CheckOpen()
-	}
 	f.busy = true
 	open.Jobs.Run(host.Batch, func() error {
-		within := shardlog.Span{From: open.LastBefore(since, 0, through) + 1, To: through}
-		spans, err := open.Find(doubted.From(found.Through).MarksIn(fields), within, pace)
 		search, unpaced := found.Search(rules, doubted, memory/memoryPerMemberByte), 0
-		for ; len(spans) > 0 && err == nil; spans = spans[1:] {
-			err = open.RowLog().Scan(spans[0].From, spans[0].To, func(_ uint64, rows []byte) error {
-				unpaced += len(rows)
-				if unpaced >= paceBytes {
-					unpaced = 0
-					open.Host.Pace(host.Batch)
-				}
-				return search.Note(rows)
-			})
-		}
+		err := open.Search(doubted.From(found.Through).MarksIn(fields), open.LastBefore(since, 0, through)+1, through, func(_ uint64, rows []byte) error {
+			unpaced += len(rows)
+			if unpaced >= paceBytes {
+				unpaced = 0
+				open.Host.Pace(host.Batch)
+			}
+			return search.Note(rows)
+		})
 		found = search.Found()
 		return err
 	}, func(err error) {
@@ -67,7 +58,7 @@ func (r *Eraser) findMembersIfDue() {
 		}
 		f.gaveUpFor = found.Through
 		if !errors.Is(err, entry.ErrClosed) {
-			r.Log.Warn("distinct counts may be flagged until the erasures are swept", "error", err)
+			r.Log.Warn("distinct counts may be flagged until the erasures are corrected for", "error", err)
 		}
 	})
 }

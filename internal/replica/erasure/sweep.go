@@ -5,26 +5,32 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/model/codec"
-	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
+	"example.com/velocity/internal/replica/entry/columns"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/shardlog"
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
 )
 
+// A sweep may write much of the log again, and all the runs. So the next rests for as long as the log would take at restRate,
+// and the erasures that come meanwhile share it.
+const (
+	restRate    = 100 << 20 // bytes a second
+	longestRest = 12 * time.Hour
+)
+
 // A sweepStep is what a sweep does next. The replica serves throughout, and after a restart it begins again.
 type sweepStep uint8
 
 const (
-	rollLog     sweepStep = iota // so that the entries up to the target are in full files
-	rebuildRuns                  // from the log, whose rows are read without the identifiers
-	rewriteLog                   // and record the sweep
+	rollLog    sweepStep = iota // so that the entries up to the target are in full files
+	rewriteLog                  // where its index names the identifiers. The counters purge their runs meanwhile
+	awaitRuns                   // and record the sweep
 )
 
 // Swept says that no file holds an identifier of so many tombstones in the entries up to an index.
@@ -33,26 +39,24 @@ type Swept struct {
 	through    uint64
 }
 
-// A sweeper takes erased identifiers off a replica's disk. One sweep covers all the tombstones that it finds.
+// A sweeper takes erased identifiers off a replica's disk. One sweep covers all the tombstones that the counters have been amended for.
+// It leaves the identifiers of later ones, since their own amendment finds its rows by them.
 type sweeper struct {
-	logged      int
-	publishedAt time.Duration
-	erasedAt    uint64 // the last entry that held an erased identifier when it was applied
-
-	finder finder
-
+	erasedAt     uint64 // the last entry that held an erased identifier when it was applied
 	done, target Swept
-	flagged      *event.Erasures // the tombstones that the counters haven't been rebuilt for, or nil
 	step         sweepStep
 	busy         bool
-	longJob      *atomic.Bool // the node's, while the runs are rebuilt
-	logFile      uint64       // the files before this one hold the target's entries
+	restsUntil   time.Duration
+	rewriting    *shardlog.Rewriting
 }
 
-// Unswept reports whether the files may hold an erased identifier. The counters then differ from a recount of the log.
-func (r *Eraser) Unswept() bool {
-	return max(r.state.Index, r.sweep.erasedAt) > r.sweep.done.through
+// unswept reports whether the files may hold an erased identifier.
+func (r *Eraser) unswept() bool {
+	return r.state.Index != 0 && r.sweep.done.tombstones < r.state.sequence.Len() || r.sweep.erasedAt > r.sweep.done.through
 }
+
+// Hurry ends the rest before the next sweep, for an operator who waits.
+func (r *Eraser) Hurry() { r.sweep.restsUntil = 0 }
 
 func sweptPath(open *files.Set) string {
 	return filepath.Join(open.Path(files.ViewsFolder), files.SweptFile)
@@ -71,97 +75,70 @@ func LoadSwept(open *files.Set, s State) (last Swept, _ error) {
 	return Swept{int(fields.Uvarint()), fields.Uvarint()}, nil
 }
 
-func (r *Eraser) sweepIfDue(logDamaged bool) {
-	s, open := r.sweep, r.Files
-	if s.busy || !r.Unswept() || !r.member.Serving() || logDamaged || r.Defs == nil || r.Saved < r.state.Index {
-		return
-	}
-	if !open.Space.Fits(r.roomForStep(), space.Floor) {
-		return
-	}
-	switch s.step {
-	case rollLog:
-		s.target = Swept{r.state.sequence.Len(), r.Applied}
-		var logFile uint64
-		s.busy = open.RunLong(files.LogFault, func() (err error) {
-			logFile, err = open.Log.Roll()
-			return err
-		}, func(ok bool) {
-			s.logFile = logFile
-			s.endStep(ok)
-		})
-	case rebuildRuns:
-		r.rebuildRuns()
-	case rewriteLog:
-		if r.Counters.Clean() {
+func (r *Eraser) sweepIfDue() {
+	s := r.sweep
+	switch {
+	case s.busy || !r.unswept() || !r.member.Serving():
+	case s.step == rollLog:
+		if r.Host.Now() >= s.restsUntil && (r.flagged == nil || r.Recounted > s.done.tombstones) && r.Files.Space.Fits(0, space.Floor) {
+			r.beginSweep()
+		}
+	case s.step == rewriteLog:
+		if r.Files.Space.Fits(r.Files.Log.LargestSegment(), space.Floor) { // the floor has room for any other file
 			r.rewriteLog()
 		}
+	case r.Counters.Purged():
+		r.endSweep()
 	}
 }
 
-// roomForStep returns the size of what the next step makes again. The floor has room for any of the log's files but a segment.
-func (r *Eraser) roomForStep() int64 {
-	switch s := r.sweep; {
-	case s.step == rebuildRuns && s.flagged != nil:
-		return r.Counters.Stats().DiskBytes
-	case s.step == rewriteLog:
-		return r.Files.Log.LargestSegment()
-	}
-	return 0
-}
-
-// AwaitsLog reports that the sweep is rewriting the log, or will as soon as nothing else is.
-func (r *Eraser) AwaitsLog() bool { return r.sweep.step == rewriteLog }
-
-func (r *Eraser) rebuildRuns() {
-	switch s := r.sweep; {
-	case s.flagged == nil: // only the log has the identifiers
-		s.endStep(true)
-	case r.Files.LongJob.CompareAndSwap(false, true):
-		s.busy, s.longJob = true, r.Files.LongJob
-		r.Counters.Rebuild(func() {
-			r.Recounted = s.target.tombstones
-			s.endLongJob()
-			s.endStep(true)
-			r.flagErasures()
-			r.recounted()
-		})
-	}
-}
-
-// rewriteLog leaves the identifiers of later tombstones, since by them their own rebuild finds the keys to correct.
-func (r *Eraser) rewriteLog() {
+func (r *Eraser) beginSweep() {
 	s, open := r.sweep, r.Files
-	rewritten, logFile, target := false, s.logFile, s.target
-	erasures := r.state.sequence.First(target.tombstones).Erasures(r.marker, 0, r.Defs.FieldNames())
+	target, erasures := Swept{r.Recounted, r.Applied}, open.Amended.Load()
+	marks := erasures.From(s.done.tombstones).MarksIn(r.Defs.Identifiers())
+	rewriting := &shardlog.Rewriting{Edit: func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }}
 	s.busy = open.RunLong(files.LogFault, func() (err error) {
-		edit := func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }
-		rewritten, err = open.Log.Rewrite(logFile, edit, func() { open.Host.Pace(host.Batch) })
-		if !rewritten {
-			return err
+		rewriting.Keys = files.KeysOf(marks)
+		if rewriting.Keys != nil {
+			rewriting.Keys = append(rewriting.Keys, columns.ChecksumKey)
 		}
-		return recordSweep(open, target)
+		rewriting.Before, err = open.Log.Roll()
+		return err
 	}, func(ok bool) {
 		s.busy = false
-		if ok && rewritten {
-			s.done, s.step = s.target, rollLog
-			r.Log.Debug("swept the erased identifiers from a replica", "erasures", s.done.tombstones)
+		if !ok || r.Files != open {
+			return
+		}
+		s.target, s.rewriting, s.step = target, rewriting, rewriteLog
+		if target.tombstones > s.done.tombstones {
+			r.Counters.Purge()
 		}
 	})
 }
 
-func (s *sweeper) endLongJob() {
-	if s.longJob != nil {
-		s.longJob.Store(false)
-		s.longJob = nil
-	}
+func (r *Eraser) rewriteLog() {
+	s, open, rewritten := r.sweep, r.Files, false
+	s.busy = open.RunLong(files.LogFault, func() (err error) {
+		rewritten, err = open.Log.Rewrite(s.rewriting, func() { open.Host.Pace(host.Batch) })
+		return err
+	}, func(ok bool) {
+		s.busy = false
+		if ok && rewritten {
+			s.rewriting, s.step = nil, awaitRuns
+		}
+	})
 }
 
-func (s *sweeper) endStep(ok bool) {
-	s.busy = false
-	if ok {
-		s.step++
-	}
+func (r *Eraser) endSweep() {
+	s, open, target := r.sweep, r.Files, r.sweep.target
+	rest := min(time.Duration(open.Log.Size()/restRate)*time.Second, longestRest)
+	s.busy = open.RunLong(files.LogFault, func() error { return recordSweep(open, target) }, func(ok bool) {
+		s.busy = false
+		if ok {
+			s.done, s.step, s.restsUntil = target, rollLog, r.Host.Now()+rest
+			r.Log.Debug("swept the erased identifiers from a replica", "erasures", target.tombstones)
+		}
+	})
 }
 
 // recordSweep first removes the files that no step has replaced. It blocks.

@@ -47,7 +47,7 @@ func newClone(t *testing.T, disk vfs.FS, dir string, id uint64) *fixture {
 	w.Begin(runs.Members, 1)
 	w.Add(event.Hash{Hi: id}, []byte{1}, 1)
 	w.Begin(runs.Keys, 0)
-	must.Succeed(t, f.set.Runs.Publish(nil, runs.Set{must.Get(w.Finish(nil))}, nil))
+	must.Succeed(t, f.set.Runs.Publish(nil, runs.Set{must.Get(w.Finish(nil))}, 0, nil))
 	return f
 }
 

@@ -49,7 +49,7 @@ type Config struct {
 	Kept      *Kept // the node's
 	Space     *space.Gauge
 	LogFile   int64        // the size of one of the log's files
-	LongJob   *atomic.Bool // set while one of the node's replicas reads its whole log
+	LongJob   *atomic.Bool // set while one of the node's replicas reads much of its log
 	Logger    *slog.Logger
 	// Failed reports, on the loop, a fault that a job has met in the files that are open.
 	Failed func(Fault, error)
@@ -103,6 +103,8 @@ type Set struct {
 	IDs  *tiers.Folder // nil until OpenRuns
 	// Tombstones has those that the log's state lacks. Whoever saves that may use it.
 	Tombstones tombstones.File
+	// Amended are the erasures that the runs no longer need to find in the log, or nil.
+	Amended atomic.Pointer[event.Erasures]
 	// Audits counts those that are under way, on the loop.
 	Audits int
 	// Busy, if set, reports that something besides Jobs and Runs may still use the files.
@@ -122,7 +124,7 @@ func (s *Set) FailNow(kind Fault, err error) {
 	}
 }
 
-// RunLong runs work that reads the whole log, unless another of the node's replicas is doing such work.
+// RunLong runs work that reads much of the log, unless another of the node's replicas is doing such work.
 // Its error is a fault of the given kind.
 func (s *Set) RunLong(kind Fault, work func() error, ended func(ok bool)) (started bool) {
 	if !s.LongJob.CompareAndSwap(false, true) {

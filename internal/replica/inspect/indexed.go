@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/storage/shardlog"
 )
 
@@ -22,7 +23,7 @@ func (s spans) entries() (count uint64) {
 }
 
 func (v View) find(ctx context.Context, marks iter.Seq[event.Hash], within shardlog.Span) (spans, error) {
-	return v.open.Find(marks, within, func() error { return v.pace(ctx) })
+	return v.open.Log.Find(files.KeysOf(marks), within, func() error { return v.pace(ctx) })
 }
 
 // rowsOfKey visits at least the rows of a span that have all of some fields of an event. It goes by the rarest identifier.

@@ -48,8 +48,8 @@ type Packer struct {
 	freeAt  time.Duration
 }
 
-// Tick takes the next step, if one is due. With yield, it takes none but to make room.
-func (p *Packer) Tick(yield bool) {
+// Tick takes the next step, if one is due.
+func (p *Packer) Tick() {
 	p.freeIfDue()
 	if p.busy || p.Defs == nil {
 		return
@@ -58,7 +58,7 @@ func (p *Packer) Tick(yield bool) {
 	switch ample, now := space.Ample(), p.Host.Now(); {
 	case !ample && log.Packing():
 		p.run(func() error { return log.StopPacking(!space.NearlyFull(), p.pace) })
-	case !ample || yield:
+	case !ample:
 	case now >= p.pruneAt && p.pruneAt <= p.packAt: // so that they take turns
 		p.pruneAt = now + p.prune()
 	case now >= p.packAt:
@@ -101,7 +101,7 @@ func (p *Packer) packing() shardlog.Packing {
 	return shardlog.Packing{
 		Before: p.Counters.Recomputed() + 1, Since: entry.Horizon(p.Time) - retention + 2*span,
 		Size: p.SegmentSize(), Span: time.Duration(span) * time.Millisecond,
-		Edit: entry.NewUnmarker(), EditedAge: cmp.Or(p.MarkedFor, markedFor),
+		Edit: packingEdit(p.Files), EditedAge: cmp.Or(p.MarkedFor, markedFor),
 	}
 }
 
@@ -119,4 +119,21 @@ func (p *Packer) run(step func() error) {
 			open.FailNow(files.LogFault, err)
 		}
 	})
+}
+
+// packingEdit takes out calls' marks and erased identifiers. So a sweep needn't search later segments for earlier erasures.
+func packingEdit(open *files.Set) shardlog.Edit {
+	unmark := entry.NewUnmarker()
+	return func(e shardlog.Entry) (edited []byte) {
+		if erasures := open.Amended.Load(); erasures != nil {
+			edited = entry.Scrub(erasures, e)
+		}
+		if edited != nil {
+			e.Data = edited
+		}
+		if unmarked := unmark(e); unmarked != nil {
+			return unmarked
+		}
+		return edited
+	}
 }

@@ -1,9 +1,11 @@
 package shardlog
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"example.com/velocity/internal/storage/keyindex"
 	"example.com/velocity/internal/storage/vfs"
@@ -12,30 +14,58 @@ import (
 // A Span is the entries from one index to another, both included.
 type Span = keyindex.Span
 
-// Find returns the parts of a span that may have one of the Codec's keys, in order and apart.
+// Keys are some of a Codec's. Nil stands for too many to be worth a search.
+type Keys []uint64
+
+// bytesPerKey of a segment take about as long to read as one key takes to seek, with the spans that its index names in vain.
+const bytesPerKey = 32 << 10
+
+// worthSeekingIn allows for the many keys of a few identifiers, however small the segment.
+func (k Keys) worthSeekingIn(size int64) bool {
+	return k != nil && int64(len(k)) <= max(size/bytesPerKey, 64)
+}
+
+// Find returns the parts of a span that may have any of some keys, in order and apart.
 // They include all of it that is neither packed nor expired. It calls step between reads, and stops at its error.
-func (l *Log) Find(key uint64, within Span, step func() error) ([]Span, error) {
+func (l *Log) Find(keys Keys, within Span, step func() error) ([]Span, error) {
 	d, waiting, v := l.draft.Load(), l.waitingDrafts(), l.view.Load()
 	f := finding{rest: Span{From: max(within.From, v.first()), To: within.To}}
 	for _, segment := range v.indexed(waiting, f.rest) {
-		spans, err := l.search(segment, key)
-		switch {
-		case err == nil:
-			f.narrow(segment.Span, spans)
-		case errors.Is(err, vfs.ErrDamaged), errors.Is(err, fs.ErrNotExist): // the entries can do without their index
-		default:
+		spans, err := l.search(segment, keys, step)
+		if err != nil {
 			return nil, err
 		}
-		if err := step(); err != nil {
-			return nil, err
-		}
+		f.narrow(segment.Span, spans)
 	}
-	if d != nil && d.files(v) != nil {
-		spans, known := d.keys.Search(key)
-		f.narrow(known, spans)
+	if d != nil && d.files(v) != nil && keys.worthSeekingIn(sizeOf(d.files(v))) {
+		f.narrow(d.search(keys))
 	}
 	f.keep(f.rest)
 	return f.found, nil
+}
+
+func sizeOf(files []file) (size int64) {
+	for i := range files {
+		size += files[i].size
+	}
+	return size
+}
+
+// search returns the entries that the index knew of for all the keys, since it may grow meanwhile.
+func (d *draft) search(keys Keys) (known Span, all []Span) {
+	for i, key := range keys {
+		spans, sought := d.keys.Search(key)
+		if i == 0 || sought.To < known.To {
+			known = sought
+		}
+		all = append(all, spans...)
+	}
+	return known, inOrder(all)
+}
+
+func inOrder(spans []Span) []Span {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	return spans
 }
 
 // An indexedSegment has its index of keys on disk.
@@ -60,14 +90,27 @@ func (v *view) indexed(waiting []*draft, within Span) (all []indexedSegment) {
 	return all
 }
 
-func (l *Log) search(segment indexedSegment, key uint64) (spans []Span, _ error) {
-	err := vfs.With(l.plain, l.path(segment.name()+segment.suffix), func(handle vfs.File) (err error) {
+// search returns spans in the order of their starts. They may overlap.
+func (l *Log) search(segment indexedSegment, keys Keys, step func() error) (all []Span, _ error) {
+	if !keys.worthSeekingIn(segment.size) {
+		return []Span{segment.Span}, nil
+	}
+	err := vfs.With(l.plain, l.path(segment.name()+segment.suffix), func(handle vfs.File) error {
 		handle.ExpectRandomReads()
 		section := io.NewSectionReader(handle, segment.keysOffset, segment.indexOffset-segment.keysOffset)
-		spans, err = keyindex.Stored{Bytes: section, Pages: segment.keyPages, Salt: segment.salt}.Search(key)
-		return err
+		for _, key := range keys {
+			spans, err := keyindex.Stored{Bytes: section, Pages: segment.keyPages, Salt: segment.salt}.Search(key)
+			if err := cmp.Or(err, step()); err != nil {
+				return err
+			}
+			all = append(all, spans...)
+		}
+		return nil
 	})
-	return spans, err
+	if errors.Is(err, vfs.ErrDamaged) || errors.Is(err, fs.ErrNotExist) { // the entries can do without their index
+		return []Span{segment.Span}, nil
+	}
+	return inOrder(all), err
 }
 
 // A finding works through a span from its start.

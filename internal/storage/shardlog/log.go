@@ -102,11 +102,7 @@ func (l *Log) Term(index uint64) (uint64, bool) { return l.view.Load().term(inde
 // Size returns the bytes in the log's files.
 func (l *Log) Size() int64 {
 	v := l.view.Load()
-	size := v.active.size
-	for i := range v.full {
-		size += v.full[i].size
-	}
-	return size
+	return v.active.size + sizeOf(v.full)
 }
 
 // Close waits for a change that is under way, and refuses later ones.

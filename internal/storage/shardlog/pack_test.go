@@ -42,7 +42,7 @@ func (testCodec) Unpack(block []byte, visit func(Entry)) error {
 var testPacking = Packing{Before: math.MaxUint64, Size: 40 << 10, Span: 20 * time.Millisecond}
 
 func (h *harness) find(data []byte, within Span) []Span {
-	return must.Get(h.log.Find(xxhash.Sum64(data), within, func() error { return nil }))
+	return must.Get(h.log.Find(Keys{xxhash.Sum64(data)}, within, func() error { return nil }))
 }
 
 func (h *harness) verifyFind(m *model) {

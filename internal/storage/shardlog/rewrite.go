@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"errors"
 
 	"example.com/velocity/internal/platform/host"
@@ -22,41 +23,45 @@ func (l *Log) Roll() (number uint64, err error) {
 	return l.view.Load().active.number, err
 }
 
-// Rewrite passes every entry of the files before a number through edit, and leaves no other entries of those files on disk.
-// It seals the loose ones, which may hold overwritten entries, and those others that edit changes.
-// It does nothing and reports false while they have uncommitted entries, or a Seal or Pack is running.
-// It also reports false if an Expire has yet to remove its files.
-func (l *Log) Rewrite(before uint64, edit Edit, pace func()) (done bool, err error) {
+// A Rewriting passes the entries of some files through an edit, and leaves no other entries of those files on disk.
+// It seals the loose ones, which may hold overwritten entries, and those others that the edit changes.
+// Once it has begun, Pack must make the same changes.
+type Rewriting struct {
+	Before uint64 // the number of the first file that it leaves alone
+	Edit   Edit
+	// Keys are what a segment's entry has if the edit changes it.
+	Keys Keys
+
+	begun bool
+	next  uint64 // the least number of a file that it has yet to do
+}
+
+// filesInStep is about how many files' worth one call of Rewrite reads.
+const filesInStep = filesInSegment / 4
+
+// Rewrite takes a step, and reports whether all is done. It does nothing while the files have uncommitted entries, or a Seal or Pack is running.
+func (l *Log) Rewrite(r *Rewriting, pace func()) (done bool, _ error) {
 	v := l.view.Load()
-	for i := range v.full {
-		if v.full[i].number < before && v.end(i) > v.state.Commit+1 {
-			return false, nil
-		}
-	}
-	if !l.sealing.CompareAndSwap(false, true) {
+	if before := v.position(r.Before); before > 0 && v.end(before-1) > v.state.Commit+1 {
 		return false, nil
 	}
-	defer l.sealing.Store(false)
-	if err := l.dropDrafts(pace); err != nil {
-		return false, err
-	}
-	for next := uint64(0); ; {
-		if err := l.freeAll(); err != nil {
-			return false, err
+	err := l.alone(func() (err error) {
+		if !r.begun {
+			err = l.dropDrafts(pace)
+			r.begun = err == nil
 		}
-		v = l.view.Load()
-		i := v.position(next)
-		if i == len(v.full) || v.full[i].number >= before {
-			return l.hasOnlyListedFiles()
+		for left := filesInStep * l.options.FileSize; left > 0 && err == nil; {
+			v = l.view.Load()
+			i := v.position(r.next)
+			if i >= v.position(r.Before) {
+				done, err = l.hasOnlyListedFiles()
+				return err
+			}
+			err = l.rewriteFile(v, i, r, &left, pace)
 		}
-		clean, err := l.rewriteFile(v, i, edit, pace)
-		if err != nil {
-			return false, err
-		}
-		if clean {
-			next = v.full[i].number + 1
-		}
-	}
+		return err
+	})
+	return done, err
 }
 
 // LargestSegment returns the room that a Rewrite may need for a segment.
@@ -68,38 +73,61 @@ func (l *Log) LargestSegment() (size int64) {
 	return size
 }
 
-func (l *Log) hasOnlyListedFiles() (only bool, err error) {
-	err = l.change(func(view) error { // a stopped log may have left some
+// hasOnlyListedFiles reports false if an Expire has yet to remove its files.
+func (l *Log) hasOnlyListedFiles() (only bool, _ error) {
+	err := l.change(func(view) error { // a stopped log may have left some
 		only = l.expiring.Load() == 0
 		return nil
 	})
-	return only, err
+	return only, cmp.Or(err, l.freeAll())
+}
+
+// rewriteFile takes what it reads off left. It stays at the file if the log changed in a way that calls for another look.
+func (l *Log) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace func()) (err error) {
+	f, clean := &v.full[i], false
+	if !f.loose {
+		clean, err = l.staysAsItIs(Span{From: f.first, To: v.end(i) - 1}, r, left, pace)
+	}
+	if err == nil && !clean {
+		*left -= f.size
+		err = cmp.Or(l.dropPruned(nil, pace), l.freeAll()) // the first may be a copy of it
+	}
+	if err == nil && !clean {
+		clean, err = l.writeAgain(v, i, r.Edit, pace)
+	}
+	if clean {
+		r.next = f.number + 1
+	}
+	if overtaken(err) {
+		return nil
+	}
+	return err
 }
 
 var errEdited = errors.New("the edit changes an entry")
 
-// rewriteFile reports false if the log changed in a way that calls for another look at the file.
-func (l *Log) rewriteFile(v *view, i int, edit Edit, pace func()) (clean bool, err error) {
-	if v.full[i].loose {
-		return l.writeAgain(v, i, edit, pace)
-	}
-	unpaced := 0
-	switch err := l.ScanAs(host.Batch, v.full[i].first, v.end(i)-1, func(e Entry) error {
-		unpaced += len(e.Data)
-		if unpaced >= pieceSize {
-			unpaced = 0
-			pace()
-		}
-		if edit(e) != nil {
-			return errEdited
-		}
+func (l *Log) staysAsItIs(entries Span, r *Rewriting, left *int64, pace func()) (bool, error) {
+	spans, err := l.Find(r.Keys, entries, func() error {
+		*left -= min(bytesPerKey, l.options.FileSize/filesInSegment)
+		pace()
 		return nil
-	}); {
-	case errors.Is(err, errEdited):
-		return l.writeAgain(v, i, edit, pace)
-	case overtaken(err):
-		return false, nil
-	default:
-		return err == nil, err
+	})
+	unpaced := 0
+	for ; len(spans) > 0 && err == nil; spans = spans[1:] {
+		err = l.ScanAs(host.Batch, spans[0].From, spans[0].To, func(e Entry) error {
+			*left, unpaced = *left-int64(len(e.Data)), unpaced+len(e.Data)
+			if unpaced >= pieceSize {
+				unpaced = 0
+				pace()
+			}
+			if r.Edit(e) != nil {
+				return errEdited
+			}
+			return nil
+		})
 	}
+	if errors.Is(err, errEdited) {
+		return false, nil
+	}
+	return err == nil, err
 }

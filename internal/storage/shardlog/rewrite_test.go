@@ -41,7 +41,7 @@ func (h *harness) rewriteAll() (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	return h.log.Rewrite(before, redact, func() {})
+	return rewriteAll(h.log, before)
 }
 
 func TestARewriteWaitsForTheCommitAndSurvivesACrashAtAnyStep(t *testing.T) {
@@ -109,7 +109,7 @@ func TestARewriteIsNotDoneWhileAnExpiredFileIsOnDisk(t *testing.T) {
 			before, err := h.log.Roll()
 			h.must(err)
 			rewrite := func() (done bool) {
-				done, _ = h.log.Rewrite(before, redact, func() {})
+				done, _ = rewriteAll(h.log, before)
 				if files, listed := h.disk.Files(testDir), len(h.log.view.Load().full); done && len(files) != listed+2 {
 					t.Errorf("the log lists %d full files, and the folder has %v", listed, files)
 				}
@@ -137,4 +137,14 @@ func TestARewriteIsNotDoneWhileAnExpiredFileIsOnDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+// rewriteAll takes steps for as long as they lead anywhere.
+func rewriteAll(l *Log, before uint64) (done bool, err error) {
+	r := &Rewriting{Before: before, Edit: redact}
+	for last := uint64(1); !done && err == nil && r.next != last; {
+		last = r.next
+		done, err = l.Rewrite(r, func() {})
+	}
+	return done, err
 }

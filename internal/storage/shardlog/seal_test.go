@@ -51,7 +51,7 @@ func TestOverwrittenEntriesLeaveABusyLog(t *testing.T) {
 	secret := noise[1<<20:][:1000]
 	cleanups := map[string]func(*Log){
 		"seal":    func(l *Log) { sealedFiles(t, l) },
-		"rewrite": func(l *Log) { must.Get(l.Rewrite(must.Get(l.Roll()), redact, func() {})) },
+		"rewrite": func(l *Log) { must.Get(rewriteAll(l, must.Get(l.Roll()))) },
 	}
 	for name, cleanUp := range cleanups {
 		for _, rolled := range []bool{false, true} { // between the entry and its replacement
@@ -96,7 +96,7 @@ func TestARewriteReplacesOnlyTheBusyFilesThatItChanges(t *testing.T) {
 	must.Succeed(t, l.Append([]Entry{{Index: 41, Term: 1, Data: []byte("a secret")}}, l.State()))
 	appendNoise(t, l, 40, 30_000)
 	appendNoise(t, l, 40, 30_000)
-	must.Get(l.Rewrite(must.Get(l.Roll()), redact, func() {}))
+	must.Get(rewriteAll(l, must.Get(l.Roll())))
 	if got := sealedFiles(t, l); !slices.Equal(got, []uint64{2}) || holds(disk, []byte("secret")) {
 		t.Errorf("sealed %v, and left %s", got, strings.Join(disk.Files(testDir), " "))
 	}

@@ -176,8 +176,7 @@ func TestAReplicaWhoseLogIsTheOddOneOutCopiesTheOthers(t *testing.T) {
 	before, err := log.Roll()
 	must.Succeed(t, err)
 	approveAll := func(e shardlog.Entry) []byte { return bytes.ReplaceAll(e.Data, []byte("declined"), []byte("approved")) }
-	if done, err := log.Rewrite(before, approveAll, func() {}); !done {
-		t.Fatalf("the log wasn't rewritten: %v", err)
+	for rewriting := (&shardlog.Rewriting{Before: before, Edit: approveAll}); !must.Get(log.Rewrite(rewriting, func() {})); {
 	}
 	must.Succeed(t, errors.Join(log.Close(), odd.disk.RemoveAll(dataDir+"/shards/0/views")))
 	odd.restartToCompareOften()

@@ -98,7 +98,7 @@ func TestASweepWaitsForRoom(t *testing.T) {
 	x.erase()
 	x.Run(30 * time.Second)
 	if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != 0 {
-		t.Errorf("without room for a second copy of the runs, the erasures are at %+v", s)
+		t.Errorf("without room for a lap, the erasures are at %+v", s)
 	}
 	x.leaveFree(space.Reserve-1, m)
 	x.awaitOffDisk()

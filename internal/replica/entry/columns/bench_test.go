@@ -130,7 +130,7 @@ func BenchmarkSegment(b *testing.B) {
 			measureReads(b, log, s.sent, "packed")
 			b.ReportMetric(cpuOf(func() {
 				for _, card := range s.cards {
-					must.Get(log.Find(Key(hasher.Marker().Mark(card)), shardlog.Span{To: log.Last()}, func() error { return nil }))
+					must.Get(log.Find(shardlog.Keys{Key(hasher.Marker().Mark(card))}, shardlog.Span{To: log.Last()}, func() error { return nil }))
 				}
 			})/1000/float64(len(s.cards)), "find-µs")
 		})

@@ -55,6 +55,9 @@ func New(hasher *event.Hasher) Codec { return Codec{hasher} }
 // Key returns what a log's index has for the identifier with this mark, which is from event.Marker.Mark.
 func Key(mark event.Hash) uint64 { return mark.Hi }
 
+// ChecksumKey is what it has for an event with the checksum of an earlier release, which any erasure removes.
+const ChecksumKey = 0
+
 var (
 	packers   = sync.Pool{New: func() any { return new(packer) }}
 	unpackers = sync.Pool{New: func() any { return new(unpacker) }}
@@ -71,6 +74,9 @@ func (c Codec) Pack(dst []byte, keys []uint64, entries []shardlog.Entry) ([]byte
 	marker := c.hasher.Marker()
 	for hashes := p.columns[identifierColumn]; len(hashes) > 0; hashes = hashes[event.HashSize:] {
 		keys = append(keys, Key(marker.Mark(event.ReadHash(hashes))))
+	}
+	if p.hasChecksum {
+		keys = append(keys, ChecksumKey)
 	}
 	for number, column := range p.columns {
 		if len(column) > 0 {

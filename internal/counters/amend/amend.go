@@ -1,0 +1,138 @@
+// Package amend brings exact runs up to some new erasures, without counting their log again.
+//
+// An erasure changes only the counters of the rows that have its identifier. So a Job finds those rows by the log's index,
+// and writes runs that cover no entry, in two passes:
+//
+//  1. voids.go takes back every record that is of the identifier: its keys, with all their members, and itself as a member of other keys.
+//  2. rejudge.go judges those rows' ids again. It adds what still counts in the records that were taken back,
+//     and lets other copies' members take the place of an erased one.
+//
+// journal/erasing-by-key.md has the reasons.
+package amend
+
+import (
+	"iter"
+	"slices"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/model/event"
+)
+
+// A Search visits a range of the log, or at least those of its entries that have an identifier with one of some marks.
+// It blocks, and is otherwise like runs.Log's Scan.
+type Search func(marks iter.Seq[event.Hash], from, to uint64, visit func(index uint64, rows []byte) error) error
+
+// A Job amends Base. Its Rules have the new erasures too. It blocks, and publishes nothing.
+type Job struct {
+	fold.Job
+	Search Search
+	// Through is the last entry that Base has.
+	Through uint64
+	// Added are the new erasures. Base was counted with all before them.
+	Added   *event.Erasures
+	LogTime int64
+	// Memory is about how much it may use.
+	Memory int64
+	// Notice is shown all the copies of each id that is judged again, together.
+	Notice func(rows []byte)
+
+	formerRules *record.Rules
+	made        fold.Files
+}
+
+// bytesPerRow is about what a row that has been found takes, with its copies and changes.
+const bytesPerRow = 4 << 10
+
+// bytesPerStep of rows take about 100 µs to search.
+const bytesPerStep = 16 << 10
+
+// Run returns, retained once, the runs that must follow Base's, and the tiers that take the place of Base's.
+// Those runs cover no entry, so they can be published only once they are merged with one that does.
+func (j *Job) Run() (fold.Files, error) {
+	j.formerRules, j.made = j.Rules.WithErasures(j.Added.Earlier()), fold.Files{IDs: j.Base.IDs.Retain()}
+	entries, err := j.voidAll()
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = j.rejudge(entries[i])
+	}
+	if err != nil {
+		j.made.Release()
+		return fold.Files{}, err
+	}
+	return j.made, nil
+}
+
+// concerns reports whether an event has an identifier that has been erased anew, however it is dated.
+func (j *Job) concerns(e *event.Event) bool { return j.Added.TimesIn(e, e.Identifiers) != nil }
+
+// voidAll returns the entries that it has found, in batches whose rows fit in memory.
+func (j *Job) voidAll() (batches [][]uint64, _ error) {
+	var batch []uint64
+	v, rows, unpaced := newVoids(), int64(0), 0
+	endBatch := func() error {
+		if batch == nil {
+			return nil
+		}
+		err := j.add(j.writeVoids(v))
+		batches, batch, v, rows = append(batches, batch), nil, newVoids(), 0
+		return err
+	}
+	err := j.Search(j.Added.MarksIn(j.Rules.Defs.Identifiers()), j.Log.First(), j.Through, func(index uint64, some []byte) error {
+		if rows*bytesPerRow > j.Memory && index != batch[len(batch)-1] {
+			if err := endBatch(); err != nil {
+				return err
+			}
+		}
+		err := event.EachRow(some, func(row *event.Row) error {
+			if j.concerns(&row.Event) {
+				j.noteVoids(v, row)
+				batch, rows = append(batch, index), rows+1
+			}
+			return nil
+		})
+		unpaced += len(some)
+		if err == nil && unpaced >= bytesPerStep {
+			unpaced, err = 0, j.Pace()
+		}
+		return err
+	})
+	if err == nil {
+		err = endBatch()
+	}
+	for i := range batches {
+		batches[i] = slices.Compact(batches[i])
+	}
+	return batches, err
+}
+
+// current returns the job with all that it has made so far in its base.
+func (j *Job) current() fold.Job {
+	job := j.Job
+	job.Base = fold.Files{Runs: slices.Concat(j.Base.Runs, j.made.Runs), IDs: j.made.IDs}
+	return job
+}
+
+func (j *Job) info() runs.Info {
+	return runs.Info{After: j.Through, Through: j.Through, Exact: true, Made: j.LogTime, Horizon: j.Horizon}
+}
+
+// add takes over a run, and keeps those that have been made few.
+func (j *Job) add(r *runs.Run, err error) error {
+	if err != nil {
+		return err
+	}
+	j.made.Runs = append(j.made.Runs, r)
+	some := j.made.Runs.Mergeable()
+	if some == nil {
+		return nil
+	}
+	merged, err := some.Merge(j.Scan)
+	if err != nil {
+		return err
+	}
+	at := slices.Index(j.made.Runs, some[0])
+	j.made.Runs = slices.Concat(j.made.Runs[:at], runs.Set{merged}, j.made.Runs[at+len(some):])
+	some.Release()
+	return nil
+}
