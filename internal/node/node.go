@@ -44,6 +44,7 @@ type Config struct {
 	Host    host.Loop
 	FS      vfs.FS
 	Dir     string
+	Place   trust.Place
 	Witness *witness.Witness
 	// Map is the first map. A newer one on disk or from a peer replaces it.
 	Map *cluster.Map
@@ -129,6 +130,9 @@ func Open(config Config) (*Node, error) {
 	}
 	n.folder, err = trust.Open(config.FS, config.Dir, config.Witness, config.Log)
 	if err != nil {
+		return nil, err
+	}
+	if err := n.folder.StartAt(config.Place); err != nil {
 		return nil, err
 	}
 	if err := n.createReplicas(first); err != nil {

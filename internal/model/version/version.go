@@ -24,6 +24,7 @@ type Formats struct {
 	LastEntry   byte // the highest kind of log entry
 	ShardState  byte
 	LostRecord  byte
+	Homes       byte
 	Run         byte
 	RunManifest byte
 	IDFile      byte
@@ -45,6 +46,7 @@ var spoken = []Formats{
 
 		ShardState: 6,
 		LostRecord: 1,
+		Homes:      1,
 
 		Run:         4,
 		RunManifest: 6,

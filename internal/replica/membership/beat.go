@@ -40,6 +40,7 @@ type beat struct {
 	known                  [cluster.MaxSeats]uint64
 	proven                 proof
 	reminders              []trust.Reminder
+	homes                  trust.Homes
 	mapVersion, tombstones uint64 // of its node's map
 	recounted              uint64 // as in a Core
 
@@ -83,6 +84,11 @@ func (b *beat) Append(dst []byte) []byte {
 	for _, r := range b.reminders {
 		dst = codec.AppendUvarints(dst, uint64(r.Shard), r.Holder, r.Stranger, r.Term, r.Index)
 		dst = codec.AppendUvarints(dst, r.Known[:]...)
+		dst = codec.AppendUvarints(dst, r.Move.Log, r.Move.Incarnation, uint64(r.Move.To))
+	}
+	dst = codec.AppendUvarints(dst, uint64(len(b.homes)))
+	for _, home := range b.homes {
+		dst = codec.AppendUvarints(dst, uint64(home))
 	}
 	return dst
 }
@@ -101,8 +107,11 @@ func decodeBeat(r *codec.Reader) *beat {
 	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
 		b.reminders = append(b.reminders, trust.Reminder{
 			Shard: cluster.ShardID(r.Uvarint()), Holder: r.Uvarint(), Stranger: r.Uvarint(), Term: r.Uvarint(), Index: r.Uvarint(),
-			Known: readIncarnations(r),
+			Known: readIncarnations(r), Move: trust.Move{Log: r.Uvarint(), Incarnation: r.Uvarint(), To: trust.Home(r.Uvarint())},
 		})
+	}
+	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
+		b.homes = append(b.homes, trust.Home(r.Uvarint()))
 	}
 	if b.seat >= cluster.MaxSeats {
 		r.Fail()
@@ -150,7 +159,7 @@ func (b *beats) describe() beat {
 	return beat{
 		id: b.id, stamp: b.peers.stampOrigin + uint64(now), wall: b.Host.Wall(), term: position.Term,
 		applied: position.Applied, appliedTerm: position.AppliedTerm, saved: b.InEffect(), end: endOf(position),
-		seat: uint8(max(seat, 0)), reach: b.peers.reach(now), known: b.state.Known(),
+		seat: uint8(max(seat, 0)), reach: b.peers.reach(now), known: b.state.Known(), homes: b.disk.Folder().Homes(),
 		held: seat != noSeat && keeps(b.state.Seats[seat]), handedOver: seat != noSeat && handedOver(b.state.Seats[seat]),
 		seated: b.seat != noSeat, serving: b.serving, voter: b.isVoter(),
 		leading: position.Leader == b.id && b.elections.healthy(),

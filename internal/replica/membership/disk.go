@@ -43,11 +43,15 @@ func (u diskUser) Distrusted(why trust.Verdict) {
 
 // reminderFor returns what this replica's log and the node's earlier beats show.
 func (ps *peers) reminderFor(node cluster.NodeID) (r trust.Reminder) {
+	if !ps.IsOpen() {
+		return r
+	}
+	r.Shard, r.Move = ps.Shard, ps.savedMoveOf(node)
 	for i, seat := range ps.state.Seats {
-		if !ps.IsOpen() || core.NodeOf(seat.Holder) != node {
+		if core.NodeOf(seat.Holder) != node {
 			continue
 		}
-		r = trust.Reminder{Shard: ps.Shard, Holder: seat.Holder, Known: ps.state.Known()}
+		r = trust.Reminder{Shard: r.Shard, Move: r.Move, Holder: seat.Holder, Known: ps.state.Known()}
 		// A founder's entry can be committed before its own disk has the term. Its marker comes only after that.
 		marked := slices.ContainsFunc(ps.state.Seats, func(other Seat) bool { return other.Marked>>i&1 != 0 })
 		r.Term, r.Index = seat.Reached.Term*entry.Flag(marked), seat.Reached.Index

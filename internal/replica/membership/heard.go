@@ -1,24 +1,34 @@
 package membership
 
 import (
+	"slices"
+
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/storage/trust"
 )
 
-// heard is how far a peer has said its present disk to be. It is saved with each write of this replica's log, so that
+// heard is how far a peer has said its present disk to be, and where. It is saved with each write of this replica's log, so that
 // a disk that has gone back in time is found out even after every machine has rebooted. Its id is the holder's, or that of a
 // stranger that has since run on the same log.
-type heard struct{ id, incarnation, saved uint64 }
+type heard struct {
+	id, incarnation, saved uint64
+	home                   trust.Home
+}
 
 // with returns what is known after another beat.
 func (h heard) with(b *beat) heard {
-	latest := heard{b.id, b.known[b.seat], b.saved}
+	latest := heard{b.id, b.known[b.seat], b.saved, b.homes.Present()}
 	if !sameDisk(h.id, b.id) || latest.incarnation > h.incarnation { // it may have resumed from an older log, as an operator asked
 		return latest
 	}
 	h.saved = max(h.saved, b.saved)
 	if !b.seated && latest.incarnation == h.incarnation {
 		h.id = b.id
+	}
+	if h.home == 0 || slices.Contains(b.homes, h.home) { // or else the beat is from a folder that was left behind
+		h.home = latest.home
 	}
 	return h
 }
@@ -28,25 +38,76 @@ func (ps *peers) hear(p *peer, b *beat) {
 	p.heard, ps.heardMore = next, ps.heardMore || next != p.heard
 }
 
-// recall takes back what Note has saved, unless this process knows better.
-func (ps *peers) recall(note []byte) {
-	for in := codec.NewReader(note); in.Len() > 0 && in.Err() == nil; {
-		h := heard{in.Uvarint(), in.Uvarint(), in.Uvarint()}
-		if p := ps.get(core.NodeOf(h.id)); p.heard.id == 0 {
+// A note is what a log saves beside its term and vote.
+type note struct {
+	knownAt trust.Home // of this replica's own folder; see moved.go
+	heard   []heard
+}
+
+// withHomes starts a note. Those of release 0.3 have no homes, and start with a Raft id.
+const withHomes = 0
+
+func (n note) encode() []byte {
+	data := codec.AppendUvarints(nil, withHomes, uint64(n.knownAt))
+	for _, h := range n.heard {
+		data = codec.AppendUvarints(data, h.id, h.incarnation, h.saved, uint64(h.home))
+	}
+	return data
+}
+
+func decodeNote(data []byte) (n note) {
+	in, hasHomes := codec.NewReader(data), len(data) > 0 && data[0] == withHomes
+	if hasHomes {
+		in.Byte()
+		n.knownAt = trust.Home(in.Uvarint())
+	}
+	for in.Len() > 0 && in.Err() == nil {
+		h := heard{id: in.Uvarint(), incarnation: in.Uvarint(), saved: in.Uvarint()}
+		if hasHomes {
+			h.home = trust.Home(in.Uvarint())
+		}
+		n.heard = append(n.heard, h)
+	}
+	return n
+}
+
+func (s *self) savedNote() note { return decodeNote(s.Files.Log.State().Note) }
+
+// savedMoveOf returns where the log has saved a node's folder to be, if that has ever moved.
+func (s *self) savedMoveOf(node cluster.NodeID) trust.Move {
+	for _, h := range s.savedNote().heard {
+		if core.NodeOf(h.id) == node && h.home != 0 {
+			return trust.Move{Log: trust.Tag(h.id), Incarnation: h.incarnation, To: h.home}
+		}
+	}
+	return trust.Move{}
+}
+
+// Recall takes back what a log that was just opened has noted, unless this process knows better. It comes before Join.
+func (m *Member) Recall() {
+	s := &m.self
+	saved := s.savedNote()
+	for _, h := range saved.heard {
+		if p := m.peers.get(core.NodeOf(h.id)); p.heard.id == 0 {
 			p.heard = h
 		}
 	}
+	s.knownAt = saved.knownAt
+	if s.SavedID == 0 { // no other folder has this log
+		s.knownAt = s.home()
+	}
 }
 
-// Note returns what the log's next write must save of the peers.
-func (m *Member) Note() (note []byte) {
+// Note returns what the log's next write must save.
+func (m *Member) Note() []byte {
 	m.peers.heardMore = false
+	n := note{knownAt: m.self.knownAt}
 	for _, p := range m.peers.list {
-		if h := p.heard; h.saved != 0 {
-			note = codec.AppendUvarints(note, h.id, h.incarnation, h.saved)
+		if p.heard.saved != 0 || p.heard.home != 0 {
+			n.heard = append(n.heard, p.heard)
 		}
 	}
-	return note
+	return n.encode()
 }
 
 // HeardMore reports that Note has something new to save.

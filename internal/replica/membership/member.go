@@ -5,7 +5,7 @@
 //	proofs.go               up to when this replica holds every acknowledged event
 //	elections.go            who leads
 //	role.go, raftid.go      this replica's seat and Raft id
-//	disk.go                 what its files show of its own disk and its peers', with heard.go
+//	disk.go                 what its files show of its own disk and its peers', with heard.go and moved.go
 //	seating.go, markers.go  replacing a replica, with handover.go
 //	resume.go, rollcall.go  restarting a shard that lost its majority, with risk.go and diverged.go
 //	state.go, apply.go      what the log says about the seats
@@ -57,6 +57,7 @@ type self struct {
 	seat     int    // noSeat unless the log names this id as a seat's holder
 	serving  bool
 	disk     *trust.Disk
+	knownAt  trust.Home // where its peers know its folder to be; see moved.go
 	joinedAt time.Duration
 
 	// foundingAt is the founding entry that this replica appended and has yet to apply. Its members are in effect already.
@@ -109,9 +110,6 @@ func New(c *core.Core, state *State, folder *trust.Folder, owner Owner) *Member 
 // Disk returns the replica's part of its node's folder. It may be called at any time.
 func (m *Member) Disk() *trust.Disk { return m.self.disk }
 
-// Recall takes back what a log that was just opened has saved of the peers. It comes before Join.
-func (m *Member) Recall() { m.peers.recall(m.self.Files.Log.State().Note) }
-
 // Join starts taking part in the shard, once the core has its group.
 func (m *Member) Join() {
 	m.role.join()
@@ -134,6 +132,7 @@ func (m *Member) Tick() {
 	m.proofs.update()
 	m.lag.update()
 	m.role.reviewRetirement()
+	m.role.reviewMove()
 	m.elections.checkLeader()
 }
 

@@ -65,6 +65,9 @@ func (b *beat) receive(m *Member, from cluster.NodeID) (changed bool) {
 	m.peers.hear(p, b)
 	m.self.disk.Folder().Heed(b.reminders)
 	m.role.confirm()
+	if m.self.moved() {
+		m.role.update()
+	}
 	m.peers.updateMajority()
 	m.clock.compareWith(p)
 	if !m.resume.ballots.recent(now) {

@@ -82,7 +82,7 @@ func (r *role) update() {
 	r.seat = seat
 	wasServing := r.serving
 	drained := seat != noSeat && r.state.Seats[seat].DrainedAt != 0
-	if !r.serving && drained && !r.unconfirmed() && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
+	if !r.serving && drained && !r.unconfirmed() && r.peers.unaware() == nil && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
 		// The replica must come back from a restart knowing that it has drained.
 		r.serving = r.Saved >= r.state.Seats[seat].DrainedAt && r.SavedID == r.id
 		if !r.serving && r.Group.WriteAge() == 0 {
@@ -91,6 +91,7 @@ func (r *role) update() {
 	}
 	r.disk.Note(r.SavedID, r.Files.Log.Seq(), r.serving)
 	if r.serving && !wasServing {
+		r.peers.heardMore, r.knownAt = r.peers.heardMore || r.knownAt != r.home(), r.home()
 		r.Log.Debug("serving", "seat", seat, "incarnation", r.state.Seats[seat].Incarnation)
 		r.owner.BeganServing()
 		r.announce()

@@ -18,6 +18,7 @@ type Folder struct {
 	witness *witness.Witness
 	logger  *slog.Logger
 	record  record
+	homes   Homes
 	disks   []*Disk
 	waiting []func() // for the logs to be read
 }
@@ -95,7 +96,7 @@ func (f *Folder) carryOut(v Verdict, named *Disk) error {
 // RemindersFor returns what the node's open logs know of another node's.
 func (f *Folder) RemindersFor(node cluster.NodeID) (reminders []Reminder) {
 	for _, d := range f.disks {
-		if r := d.replica.ReminderFor(node); r.Holder != 0 {
+		if r := d.replica.ReminderFor(node); r.Holder != 0 || r.Move.To != 0 {
 			reminders = append(reminders, r)
 		}
 	}
@@ -111,7 +112,7 @@ func (f *Folder) Heed(reminders []Reminder) {
 		}
 		d := f.disks[i]
 		if log, open := d.replica.SavedLog(); open {
-			f.judge(Evidence{Log: log, State: d.State(), Reminder: r}, d)
+			f.judge(Evidence{Homes: f.homes, Log: log, State: d.State(), Reminder: r}, d)
 		}
 	}
 }

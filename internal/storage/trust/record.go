@@ -38,20 +38,12 @@ type recordFile struct {
 func (r *record) load() error {
 	file := recordFile{Tags: map[cluster.ShardID]uint64{}}
 	r.tags = file.Tags
-	text, err := vfs.ReadChecked(r.files, r.path)
-	r.damaged = errors.Is(err, vfs.ErrDamaged)
-	if r.damaged || errors.Is(err, fs.ErrNotExist) {
+	damaged, err := readJSON(r.files, r.path, &file, &file.Format, version.Newest().LostRecord)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	if err := json.Unmarshal(text, &file); err != nil {
-		return fmt.Errorf("%s: %w", r.path, err)
-	}
-	if file.Format > version.Newest().LostRecord {
-		return fmt.Errorf("%s has format %d, and this version reads up to %d", r.path, file.Format, version.Newest().LostRecord)
-	}
-	return nil
+	r.damaged = damaged
+	return err
 }
 
 func (r *record) names(shard cluster.ShardID, tag uint64) bool {
@@ -76,10 +68,31 @@ func (r *record) save() error {
 	if !r.unsaved {
 		return nil
 	}
-	text, _ := json.Marshal(recordFile{version.Newest().LostRecord, r.tags}) // numbers always encode
-	err := vfs.WriteAtomic(r.files, r.path, text)
+	err := writeJSON(r.files, r.path, recordFile{version.Newest().LostRecord, r.tags})
 	if err == nil {
 		r.unsaved, r.damaged = false, false
 	}
 	return err
+}
+
+// readJSON fills file, of which format is a member, unless the checksum fails.
+func readJSON(files vfs.FS, path string, file any, format *byte, newest byte) (damaged bool, _ error) {
+	text, err := vfs.ReadChecked(files, path)
+	if errors.Is(err, vfs.ErrDamaged) {
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	if err := json.Unmarshal(text, file); err != nil {
+		return false, fmt.Errorf("%s: %w", path, err)
+	}
+	if *format > newest {
+		return false, fmt.Errorf("%s has format %d, and this version reads up to %d", path, *format, newest)
+	}
+	return false, nil
+}
+
+func writeJSON(files vfs.FS, path string, file any) error {
+	text, _ := json.Marshal(file) // numbers always encode
+	return vfs.WriteAtomic(files, path, text)
 }

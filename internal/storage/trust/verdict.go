@@ -5,6 +5,8 @@
 package trust
 
 import (
+	"slices"
+
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/storage/witness"
 )
@@ -17,7 +19,8 @@ func Tag(raftID uint64) uint64 { return raftID >> TagShift << TagShift }
 
 // Evidence is what can speak against a folder. A part that is left out says nothing.
 type Evidence struct {
-	WAL WAL
+	WAL   WAL
+	Homes Homes
 	// The rest are about one replica.
 	Log       Log
 	State     State
@@ -50,6 +53,14 @@ type Reminder struct {
 	Known       [cluster.MaxSeats]uint64 // the newest incarnations that the peer knows of
 	// Stranger is a later Raft id of the holder's log, if the peer has heard one and may have let the shard resume with it.
 	Stranger uint64
+	Move     Move
+}
+
+// A Move is the latest home that a peer has saved for a log.
+type Move struct {
+	Log         uint64 // its tag
+	Incarnation uint64 // the newest that the log had for its seat
+	To          Home
 }
 
 // A Verdict is what evidence shows.
@@ -78,7 +89,7 @@ func Judge(e Evidence) Verdict {
 	switch {
 	case w.End < w.WitnessedEnd || w.HoleEnd > w.WitnessedStart: // a hole that the witness saw released has been recovered from
 		return WALLost
-	case e.fallsShort() || e.ranFromACopy():
+	case e.fallsShort() || e.ranFromACopy() || e.leftBehind():
 		return BehindPeer
 	case watched && Tag(e.Log.ID) == Tag(seen.RaftID) && e.Log.Seq < seen.Seq:
 		return BehindWitness
@@ -112,6 +123,13 @@ func (e *Evidence) ranFromACopy() bool {
 		}
 	}
 	return r.Holder == log.ID && isCopy(r.Stranger)
+}
+
+// leftBehind reports that the log has gone on in a home that this folder never had. One that has had a seat since then has made
+// up for that, or an operator has given it up.
+func (e *Evidence) leftBehind() bool {
+	move := e.Reminder.Move
+	return move.To != 0 && move.Log == Tag(e.Log.ID) && !slices.Contains(e.Homes, move.To) && slices.Max(e.Log.Held[:]) <= move.Incarnation
 }
 
 // A suspect is what a verdict needs to know of one of the folder's disks.

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"example.com/velocity/internal/storage/trust"
 	"example.com/velocity/internal/storage/witness"
 )
 
@@ -53,12 +54,12 @@ func (m *machine) rollBack() {
 func (m *machine) moveElsewhere() (moveBack func()) {
 	m.kill()
 	m.w.note("n%d moves to another machine", m.id)
-	disk, left := m.disk, m.witness
-	m.disk, m.witness = disk.Clone(), witness.InMemory()
+	disk, place, left := m.disk, m.place, m.witness
+	m.disk, m.place, m.witness = disk.Clone(), trust.Place(m.w.rng.Uint64()), witness.InMemory()
 	return func() {
 		m.kill()
 		m.w.note("n%d returns to the folder that it left behind", m.id)
-		m.disk, m.witness = disk, left
+		m.disk, m.place, m.witness = disk, place, left
 	}
 }
 

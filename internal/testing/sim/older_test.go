@@ -220,8 +220,8 @@ func TestKnownBugOlderDisksAfterARebootThatNoPeerSaw(t *testing.T) {
 	s.showsLostEvent(t, "older disks after a reboot")
 }
 
-// The copy rejoins through the leader, whose disk is then lost. The third replica never hears it, and misses its promotion.
-func TestKnownBugAFolderLeftBeforeItRejoinedARunningShard(t *testing.T) {
+// The copy rejoins through the leader, whose disk is then lost. The third replica is cut from it, and misses its promotion.
+func TestRuleAFolderLeftBeforeItRejoinedARunningShardIsFoundOut(t *testing.T) {
 	s := newStageOfThree(t)
 	moved, third := s.followers[0], s.followers[1]
 	s.Run(time.Second)
@@ -232,14 +232,16 @@ func TestKnownBugAFolderLeftBeforeItRejoinedARunningShard(t *testing.T) {
 	mend()
 	mend = cutLinks(moved, "can't reach one node", true, true, []*machine{third})
 	moved.start()
-	s.awaitServing(t, moved)
+	s.awaitServingOrMend(t, moved)
 	third.kill()
 	s.storeOn(t, moved, s.leader)
+	right := []*simfs.FS{moved.disk, s.leader.disk}
 	moveBack()
 	s.leader.kill()
 	s.leader.wipe()
 	mend()
-	s.showsLostEvent(t, "a folder that was left before it had rejoined")
+	s.leader, s.followers = third, []*machine{moved, s.leader}
+	s.mustAskAnOperator(t, right)
 }
 
 // showsLostEvent starts the stopped nodes, and expects a known bug to give a value that is too low.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,9 +110,7 @@ func (s *stage) resumeElsewhere(t *testing.T, beforeTheMove func()) (right []*si
 		m.start()
 	}
 	s.leader.start()
-	for _, m := range s.followers {
-		s.awaitServing(t, m)
-	}
+	s.awaitServingOrMend(t, s.followers...)
 	s.leader.kill()
 	s.ledger.addGroup().closed = true
 	s.storeOn(t, s.followers...)
@@ -122,27 +121,89 @@ func (s *stage) resumeElsewhere(t *testing.T, beforeTheMove func()) (right []*si
 	return right
 }
 
+// awaitServingOrMend lets machines serve across cut links if they will, and otherwise mends those.
+func (s *stage) awaitServingOrMend(t *testing.T, machines ...*machine) {
+	t.Helper()
+	for _, m := range machines {
+		if !s.RunUntil(m.serves, 3*time.Second) {
+			clear(s.network.cut)
+		}
+		s.awaitServing(t, m)
+	}
+}
+
 func TestRuleAGrantShowsThatFoldersWereLeftBehind(t *testing.T) {
 	s := newStageOfThree(t)
 	s.mustAskAnOperator(t, s.resumeElsewhere(t, func() {}))
 }
 
 // The folders have no proof, so an id that they never had may as well be from before their reboot.
-func TestKnownBugFoldersLeftBeforeTheyHadRejoined(t *testing.T) {
+func TestRuleFoldersLeftBeforeTheyHadRejoinedAreFoundOut(t *testing.T) {
 	s := newStageOfThree(t)
-	s.resumeElsewhere(t, func() {
+	s.mustAskAnOperator(t, s.resumeElsewhere(t, func() {
 		for _, m := range s.followers {
 			cutPower(m)()
 		}
 		s.Run(time.Second)
-	})
-	s.showsLostEvent(t, "folders that were left before they had rejoined")
+	}))
 }
 
 // The third node grants to the founder alone.
-func TestKnownBugAFolderWhoseCopyTheThirdNodeNeverHeard(t *testing.T) {
+func TestRuleACopyServesOnlyOnceTheThirdNodeHasHeardOfIt(t *testing.T) {
 	s := newStageOfThree(t)
-	s.resumeElsewhere(t, func() { cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:]) })
+	right := s.resumeElsewhere(t, func() { cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:]) })
 	clear(s.network.cut)
-	s.showsLostEvent(t, "a folder whose copy the third node never heard")
+	s.mustAskAnOperator(t, right)
+}
+
+// No witness is left, and the third node has only what it had saved when the copies began to serve.
+func TestRuleFoldersThatWereLeftBehindAreFoundOutAfterEveryMachineHasRebooted(t *testing.T) {
+	s := newStageOfThree(t)
+	right := s.resumeElsewhere(t, func() {})
+	for _, m := range s.machines {
+		m.cutPower()
+	}
+	s.mustAskAnOperator(t, right)
+}
+
+// The third node is cut from a copy that the resume has seated, and is then gone for good.
+func TestAnOperatorCanEndTheWaitOfAMovedFolder(t *testing.T) {
+	s := newStageOfThree(t)
+	s.network.hindered = nil
+	s.traffic.mustRecord(t, s.callers[0])
+	s.Run(time.Second)
+	s.leader.kill()
+	s.traffic.mustRecord(t, s.callers[0])
+	s.Run(3 * time.Second)
+	mend := cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:])
+	for _, m := range s.followers {
+		m.moveElsewhere()
+	}
+	for _, m := range s.machines {
+		m.start()
+	}
+	s.Run(3 * time.Second)
+	if waits := s.followers[1].status().WaitingFor; !strings.Contains(waits, "folder has moved") {
+		t.Errorf("the copy waits for %q", waits)
+	}
+	s.leader.kill()
+	if !s.RunUntil(s.followers[1].asksForOperator, 10*time.Second) {
+		t.Fatalf("without the third node, the copy waits for %q", s.followers[1].status().WaitingFor)
+	}
+	s.operator.accept(s.followers[0], s.followers[1])
+	s.traffic.mustRecord(t, s.callers[0])
+	mend()
+}
+
+// Only the first service after a move needs a link to each of the others.
+func TestAFolderThatHasServedSinceItMovedRejoinsAcrossACut(t *testing.T) {
+	s := newStageOfThree(t)
+	s.network.hindered = nil
+	moved := s.followers[0]
+	moved.moveElsewhere()
+	s.awaitHealth("on the other machine")
+	s.Run(time.Second)
+	defer cutLinks(moved, "can't reach one node", true, true, s.followers[1:])()
+	cutPower(moved)()
+	s.awaitServing(t, moved)
 }
