@@ -38,6 +38,8 @@ type Options struct {
 	Ruin bool
 	// OlderDisks replaces the faults with older copies and folders left behind, on all nodes but the first. It needs Ruin.
 	OlderDisks bool
+	// MovedFolders replaces the faults with copies of folders that go on elsewhere, reboots and cut links.
+	MovedFolders bool
 	// Unreadable replaces the loss of disks with read errors that pass, on any number of nodes at once.
 	Unreadable bool
 	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until the stream catches up.
@@ -119,6 +121,8 @@ func Run(options Options) (report Report) {
 		switch {
 		case options.Risks:
 			w.saboteur.runRisks()
+		case options.MovedFolders:
+			w.saboteur.runMovedFolders()
 		case options.OlderDisks:
 			w.saboteur.runOlderDisks()
 		default:
@@ -134,7 +138,7 @@ func newWorld(options Options, defs *feature.Set) *world {
 	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
 	w.traffic, w.ledger = traffic{world: w, open: map[*request]*caller{}}, ledger{world: w}
 	w.operator, w.saboteur, w.examiner = operator{w}, saboteur{w}, examiner{w}
-	w.gentle = w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped && !options.Risks
+	w.gentle = w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped && !options.Risks && !options.MovedFolders
 	var nodes []cluster.Node
 	spares := pick(w, 0, 0, 1)
 	if options.Moves {
