@@ -54,12 +54,13 @@ func (m *machine) rollBack() {
 func (m *machine) moveElsewhere() (moveBack func()) {
 	m.kill()
 	m.w.note("n%d moves to another machine", m.id)
-	disk, place, left := m.disk, m.place, m.witness
+	disk, place, left, owed := m.disk, m.place, m.witness, m.debts
+	m.incurDebts()
 	m.disk, m.place, m.witness = disk.Clone(), trust.Place(m.w.rng.Uint64()), witness.InMemory()
 	return func() {
 		m.kill()
 		m.w.note("n%d returns to the folder that it left behind", m.id)
-		m.disk, m.place, m.witness = disk, place, left
+		m.disk, m.place, m.witness, m.debts = disk, place, left, owed
 	}
 }
 
