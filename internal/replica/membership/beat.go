@@ -84,7 +84,7 @@ func (b *beat) Append(dst []byte) []byte {
 	for _, r := range b.reminders {
 		dst = codec.AppendUvarints(dst, uint64(r.Shard), r.Holder, r.Stranger, r.Term, r.Index)
 		dst = codec.AppendUvarints(dst, r.Known[:]...)
-		dst = codec.AppendUvarints(dst, r.Move.Log, r.Move.Incarnation, uint64(r.Move.To))
+		dst = codec.AppendUvarints(dst, r.Move.Log, r.Move.Incarnation, uint64(r.Move.To), r.Replaced.Log, r.Replaced.Incarnation)
 	}
 	dst = codec.AppendUvarints(dst, uint64(len(b.homes)))
 	for _, home := range b.homes {
@@ -107,7 +107,7 @@ func decodeBeat(r *codec.Reader) *beat {
 	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
 		b.reminders = append(b.reminders, trust.Reminder{
 			Shard: cluster.ShardID(r.Uvarint()), Holder: r.Uvarint(), Stranger: r.Uvarint(), Term: r.Uvarint(), Index: r.Uvarint(),
-			Known: readIncarnations(r), Move: trust.Move{Log: r.Uvarint(), Incarnation: r.Uvarint(), To: trust.Home(r.Uvarint())},
+			Known: readIncarnations(r), Move: trust.Move{Tenure: readTenure(r), To: trust.Home(r.Uvarint())}, Replaced: readTenure(r),
 		})
 	}
 	for left := r.Uvarint(); left > 0 && r.Err() == nil; left-- {
@@ -117,6 +117,10 @@ func decodeBeat(r *codec.Reader) *beat {
 		r.Fail()
 	}
 	return b
+}
+
+func readTenure(r *codec.Reader) trust.Tenure {
+	return trust.Tenure{Log: r.Uvarint(), Incarnation: r.Uvarint()}
 }
 
 func readIncarnations(r *codec.Reader) (known [cluster.MaxSeats]uint64) {

@@ -47,11 +47,16 @@ func (ps *peers) reminderFor(node cluster.NodeID) (r trust.Reminder) {
 		return r
 	}
 	r.Shard, r.Move = ps.Shard, ps.savedMoveOf(node)
+	for _, t := range ps.replaced {
+		if core.NodeOf(t.Log) == node {
+			r.Replaced = t
+		}
+	}
 	for i, seat := range ps.state.Seats {
 		if core.NodeOf(seat.Holder) != node {
 			continue
 		}
-		r = trust.Reminder{Shard: r.Shard, Move: r.Move, Holder: seat.Holder, Known: ps.state.Known()}
+		r = trust.Reminder{Shard: r.Shard, Move: r.Move, Replaced: r.Replaced, Holder: seat.Holder, Known: ps.state.Known()}
 		// A founder's entry can be committed before its own disk has the term. Its marker comes only after that.
 		marked := slices.ContainsFunc(ps.state.Seats, func(other Seat) bool { return other.Marked>>i&1 != 0 })
 		r.Term, r.Index = seat.Reached.Term*entry.Flag(marked), seat.Reached.Index

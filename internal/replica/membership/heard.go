@@ -38,17 +38,39 @@ func (ps *peers) hear(p *peer, b *beat) {
 	p.heard, ps.heardMore = next, ps.heardMore || next != p.heard
 }
 
+// noteReplaced precedes a grant or a founding entry. The resume may seat the nodes' present logs and go on, before this log shows that they have served.
+func (ps *peers) noteReplaced() {
+	for _, seat := range ps.state.Seats {
+		former := trust.Tenure{Log: trust.Tag(seat.keeper()), Incarnation: seat.Incarnation}
+		p := ps.find(core.NodeOf(former.Log))
+		if p != nil && p.heard.id != 0 && !sameDisk(p.heard.id, former.Log) {
+			ps.replaced = append(slices.DeleteFunc(ps.replaced, func(t trust.Tenure) bool { return core.NodeOf(t.Log) == p.node }), former)
+		}
+	}
+}
+
+// logShowsFateOf reports that a later holder of the seat has drained.
+func (ps *peers) logShowsFateOf(t trust.Tenure) bool {
+	return !slices.ContainsFunc(ps.state.Seats, func(s Seat) bool {
+		return sameDisk(s.keeper(), t.Log) && (s.DrainedAt == 0 || s.Incarnation <= t.Incarnation)
+	})
+}
+
 // A note is what a log saves beside its term and vote.
 type note struct {
-	knownAt trust.Home // of this replica's own folder; see moved.go
-	heard   []heard
+	knownAt  trust.Home // of this replica's own folder; see moved.go
+	replaced []trust.Tenure
+	heard    []heard
 }
 
 // withHomes starts a note. Those of release 0.3 have no homes, and start with a Raft id.
 const withHomes = 0
 
 func (n note) encode() []byte {
-	data := codec.AppendUvarints(nil, withHomes, uint64(n.knownAt))
+	data := codec.AppendUvarints(nil, withHomes, uint64(n.knownAt), uint64(len(n.replaced)))
+	for _, t := range n.replaced {
+		data = codec.AppendUvarints(data, t.Log, t.Incarnation)
+	}
 	for _, h := range n.heard {
 		data = codec.AppendUvarints(data, h.id, h.incarnation, h.saved, uint64(h.home))
 	}
@@ -60,6 +82,9 @@ func decodeNote(data []byte) (n note) {
 	if hasHomes {
 		in.Byte()
 		n.knownAt = trust.Home(in.Uvarint())
+		for left := in.Uvarint(); left > 0 && in.Err() == nil; left-- {
+			n.replaced = append(n.replaced, readTenure(&in))
+		}
 	}
 	for in.Len() > 0 && in.Err() == nil {
 		h := heard{id: in.Uvarint(), incarnation: in.Uvarint(), saved: in.Uvarint()}
@@ -77,7 +102,7 @@ func (s *self) savedNote() note { return decodeNote(s.Files.Log.State().Note) }
 func (s *self) savedMoveOf(node cluster.NodeID) trust.Move {
 	for _, h := range s.savedNote().heard {
 		if core.NodeOf(h.id) == node && h.home != 0 {
-			return trust.Move{Log: trust.Tag(h.id), Incarnation: h.incarnation, To: h.home}
+			return trust.Move{Tenure: trust.Tenure{Log: trust.Tag(h.id), Incarnation: h.incarnation}, To: h.home}
 		}
 	}
 	return trust.Move{}
@@ -92,7 +117,7 @@ func (m *Member) Recall() {
 			p.heard = h
 		}
 	}
-	s.knownAt = saved.knownAt
+	s.knownAt, m.peers.replaced = saved.knownAt, saved.replaced
 	if s.SavedID == 0 { // no other folder has this log
 		s.knownAt = s.home()
 	}
@@ -101,7 +126,8 @@ func (m *Member) Recall() {
 // Note returns what the log's next write must save.
 func (m *Member) Note() []byte {
 	m.peers.heardMore = false
-	n := note{knownAt: m.self.knownAt}
+	m.peers.replaced = slices.DeleteFunc(m.peers.replaced, m.peers.logShowsFateOf)
+	n := note{knownAt: m.self.knownAt, replaced: m.peers.replaced}
 	for _, p := range m.peers.list {
 		if p.heard.saved != 0 || p.heard.home != 0 {
 			n.heard = append(n.heard, p.heard)

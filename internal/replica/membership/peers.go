@@ -7,6 +7,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/replica/core"
+	"example.com/velocity/internal/storage/trust"
 )
 
 const (
@@ -34,10 +35,11 @@ func (p *peer) alive(now time.Duration) bool { return p.echoedAt != 0 && now-p.e
 type peers struct {
 	*self
 	list          []*peer
-	stampOrigin   uint64        // keeps this replica's stamps apart from an earlier process's
-	majorityUntil time.Duration // when the round trips to a serving majority run out
-	polledAt      time.Duration // when this leader asked its peers to answer at once, before it stops a holder
-	heardMore     bool          // since the last Note
+	stampOrigin   uint64         // keeps this replica's stamps apart from an earlier process's
+	majorityUntil time.Duration  // when the round trips to a serving majority run out
+	polledAt      time.Duration  // when this leader asked its peers to answer at once, before it stops a holder
+	replaced      []trust.Tenure // see noteReplaced
+	heardMore     bool           // since the last Note
 }
 
 func (ps *peers) find(node cluster.NodeID) *peer {

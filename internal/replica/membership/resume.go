@@ -174,6 +174,7 @@ func (r *resume) considerBallot(m ballot, from cluster.NodeID) {
 		if m.term <= position.Term || m.end.before(endOf(position)) || r.elections.led(now) || m.accepted && r.acceptedWith == nil {
 			return
 		}
+		r.peers.noteReplaced()
 		r.Group.Promise(m.term, nil)
 		r.role.abandon("the shard is resuming")
 		drained := endOf(position).before(m.end) && r.AllLogged()
@@ -227,6 +228,7 @@ func (r *resume) found(own *ownBallot) {
 	if !slices.Contains(members.Voters, r.id) {
 		members.Voters = append(members.Voters, r.id)
 	}
+	r.peers.noteReplaced()
 	r.Group.Promise(own.term, entry.Encode(entry.Founding, fields...))
 	r.role.restartGroup(members)
 	r.foundingAt, r.founders, r.ballots.at = r.Group.Position().Last, members.Voters, r.Host.Now()

@@ -27,7 +27,7 @@ const (
 type Replica interface {
 	// SavedLog describes the replica's log, if that is open.
 	SavedLog() (_ Log, open bool)
-	// ReminderFor returns what the open log knows of a node's, or else one with neither a holder nor a move.
+	// ReminderFor returns what the open log knows of a node's, which may be nothing but the shard.
 	ReminderFor(cluster.NodeID) Reminder
 	// Distrusted has the replica go on as a stranger.
 	Distrusted(Verdict)

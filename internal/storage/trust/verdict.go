@@ -54,13 +54,20 @@ type Reminder struct {
 	// Stranger is a later Raft id of the holder's log, if the peer has heard one and may have let the shard resume with it.
 	Stranger uint64
 	Move     Move
+	// Replaced is a log that the peer has let the shard resume without, beside another of the same node.
+	Replaced Tenure
+}
+
+// A Tenure is a log's time in a seat.
+type Tenure struct {
+	Log         uint64 // its tag
+	Incarnation uint64
 }
 
 // A Move is the latest home that a peer has saved for a log.
 type Move struct {
-	Log         uint64 // its tag
-	Incarnation uint64 // the newest that the log had for its seat
-	To          Home
+	Tenure
+	To Home
 }
 
 // A Verdict is what evidence shows.
@@ -125,11 +132,15 @@ func (e *Evidence) ranFromACopy() bool {
 	return r.Holder == log.ID && isCopy(r.Stranger)
 }
 
-// leftBehind reports that the log has gone on in a home that this folder never had. One that has had a seat since then has made
-// up for that, or an operator has given it up.
+// leftBehind reports that the node has gone on from another log, or in a home that this folder never had.
 func (e *Evidence) leftBehind() bool {
-	move := e.Reminder.Move
-	return move.To != 0 && move.Log == Tag(e.Log.ID) && !slices.Contains(e.Homes, move.To) && slices.Max(e.Log.Held[:]) <= move.Incarnation
+	r := &e.Reminder
+	return e.Log.isIn(r.Replaced) || r.Move.To != 0 && e.Log.isIn(r.Move.Tenure) && !slices.Contains(e.Homes, r.Move.To)
+}
+
+// isIn is false once the log has had a seat again. It has then made up for what it lacked, or an operator has given that up.
+func (l *Log) isIn(t Tenure) bool {
+	return t.Log != 0 && t.Log == Tag(l.ID) && slices.Max(l.Held[:]) <= t.Incarnation
 }
 
 // A suspect is what a verdict needs to know of one of the folder's disks.

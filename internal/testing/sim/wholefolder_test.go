@@ -207,3 +207,44 @@ func TestAFolderThatHasServedSinceItMovedRejoinsAcrossACut(t *testing.T) {
 	cutPower(moved)()
 	s.awaitServing(t, moved)
 }
+
+// resumeWithAnEmptyFolder has a follower go on from an empty folder on another machine, and store an event with the other one.
+// The first is stopped on the folder that it left, and the other loses its disk. The third node logs none of the resume.
+func (s *stage) resumeWithAnEmptyFolder(t *testing.T, beforeTheResume func()) (right []*simfs.FS) {
+	t.Helper()
+	replaced, other := s.followers[1], s.followers[0]
+	s.network.hindered = nil
+	s.network.hinderKind(hindrance{to: s.leader, kind: raftMessage})
+	mend := isolate(s.leader)
+	s.Run(3 * time.Second) // the others elect a leader, whose first entry puts the third node behind
+	moveBack := replaced.moveElsewhere()
+	replaced.wipe()
+	other.cutPower()
+	mend()
+	beforeTheResume()
+	replaced.start()
+	other.start()
+	s.awaitServingOrMend(t, s.followers...)
+	s.leader.kill()
+	s.ledger.addGroup().closed = true
+	s.storeOn(t, s.followers...)
+	right = []*simfs.FS{other.disk, replaced.disk}
+	moveBack()
+	other.loseDisk()
+	clear(s.network.cut)
+	return right
+}
+
+func TestRuleAGrantShowsThatAFolderWasReplacedByAnEmptyOne(t *testing.T) {
+	s := newStageOfThree(t)
+	right := s.resumeWithAnEmptyFolder(t, func() {})
+	s.leader.cutPower()
+	s.mustAskAnOperator(t, right)
+}
+
+// The third node grants to the founder alone, and a ballot doesn't say whom it seats.
+func TestKnownBugAFolderWhoseEmptySuccessorTheThirdNodeNeverHeard(t *testing.T) {
+	s := newStageOfThree(t)
+	s.resumeWithAnEmptyFolder(t, func() { cutLinks(s.leader, "can't reach one node", true, true, s.followers[1:]) })
+	s.showsLostEvent(t, "a folder whose empty successor the third node never heard")
+}
