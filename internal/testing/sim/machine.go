@@ -16,8 +16,8 @@ import (
 	"example.com/velocity/internal/platform/host/simhost"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/storage/simfs"
-	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/trust"
+	"example.com/velocity/internal/storage/vfs"
 	"example.com/velocity/internal/storage/witness"
 )
 
