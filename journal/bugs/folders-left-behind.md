@@ -16,9 +16,9 @@ Unlike [K1](K1-older-disks-after-a-reboot.md), the third replica took part in se
 Every earlier idea looked for evidence in the folder that was left, or in the third replica. But **the copy knows that it is a copy**, and a rebooted folder knows that it isn't. So the copy alone can be made to pay.
 
 A folder records its *place*: the machine, and its own inode and birth. At another place it takes a new *home*. Beats carry the homes, each peer saves the latest with its log, and reminds the node of it.
-A folder that lacks that home is condemned. A moved replica gets its seat as before, but serves only once a majority of the seats, not counting its own, have saved its home.
+A folder that lacks that home is condemned. A moved replica takes no part in Raft, like a restarted one that is unconfirmed, until a majority of the seats, not counting its own, have saved its home.
 
-Ballots, grants, the roll call and the founding entry are as they were. One rule ends a wait: a moved voter gives up its vote if a node that it waits for is silent for 5 s while too few serve. Without it `accept-risk` said that nothing waits.
+Ballots, grants, the roll call and the founding entry are as they were. After `accept-risk` it doesn't wait for the absent nodes.
 
 For an empty successor, the write that saves a grant also saves which of the seats' logs the replica has heard to be replaced.
 
@@ -32,10 +32,11 @@ For an empty successor, the write that saves a grant also saves which of the sea
 | A moved folder counts as lost until it is noted | Our first guess, and unsound: one lost disk doesn't stop a resume, and the roll call doesn't ask whom a serving replica reaches |
 | A moved folder is silent until it is noted | Not built: two moved folders beside a dead node could never be given `accept-risk` |
 | Count the moves | Not built: the old folder catches up by moving too |
-| **Homes, and no service until they are saved** | Chosen |
+| Homes, and no service until they are saved | Built first. It lost no event, but the copy still voted: `left3` 2082 and 2195 lost entries that it had helped to commit, which in the control shard could be a map. It also needed a timer, to end a vote that kept the shard from asking an operator |
+| **Homes, and no part in Raft until they are saved** | Chosen |
 
 **Cost.** A power cut or a restart does nothing more, but for reading one small file. Without moves a beat has 1 more byte and a reminder 5. A first start writes one more file.
-A moved replica serves about a third of a second later at most, by the timers, and not at all while it is cut from either peer. Where each start has a new host name, each counts as a move, unless the witness is still there.
+A moved replica serves about a third of a second later at most, by the timers, and not at all while it is cut from either peer. A resume that needs its marker waits as long. Where each start has a new host name, each counts as a move, unless the witness is still there.
 If two copies were started and stored nothing, their originals now ask for `accept-risk`, which then loses nothing.
 
 **Limits.** A snapshot of a volume on a clone with the same machine id and name has the same place. So has a copy that was made before 0.4 first ran on the folder. Those are caught only as before.

@@ -57,7 +57,7 @@ type beat struct {
 	shortOfMemory          bool // its counters have no room for an import
 	summons                bool // the shard can't resume until the receiver has a replica that answers
 	accepted               bool // it has an operator's acceptance of risk
-	unconfirmed            bool // it has restarted, and neither votes nor serves until its peers have confirmed its seat
+	unconfirmed            bool // it has restarted or moved, and neither votes nor serves until its peers have answered
 	timely                 bool // a majority agrees with its clock
 	storesNothing          bool // as in a Condition
 }
@@ -169,7 +169,7 @@ func (b *beats) describe() beat {
 		leading: position.Leader == b.id && b.elections.healthy(),
 		follows: position.Leader != 0, led: b.elections.led(now),
 		blank: position.Term == 0 || condition.LogSetAside || b.disk.State() == trust.Lost, damaged: condition.LogSetAside || condition.LogDamaged,
-		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.unconfirmed(),
+		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.peers.awaitsPeers(),
 		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
 		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Recounted),
 	}

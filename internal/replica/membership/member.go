@@ -132,7 +132,6 @@ func (m *Member) Tick() {
 	m.proofs.update()
 	m.lag.update()
 	m.role.reviewRetirement()
-	m.role.reviewMove()
 	m.elections.checkLeader()
 }
 

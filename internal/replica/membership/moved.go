@@ -8,31 +8,34 @@ import (
 	"example.com/velocity/internal/storage/trust"
 )
 
-// A replica whose folder has moved serves only once enough peers have saved its new home. So whatever it acknowledges, some
-// intact disk can tell that the folder which it left lacks it. It gets its seat as any stranger does.
+// A replica whose folder has moved neither takes part in Raft nor serves until enough peers have saved its new home.
+// So whatever it then acknowledges, some intact disk can tell that the folder which it left lacks it.
 
 func (s *self) home() trust.Home { return s.disk.Folder().Homes().Present() }
 
 // moved reports that the folder has moved since the replica last served. A witness knows the folders of its own machine.
 func (s *self) moved() bool { return s.knownAt != s.home() && !s.hasProof() }
 
+// awaitsPeers reports that the replica must take no part in Raft yet, after a restart or a move.
+func (ps *peers) awaitsPeers() bool { return ps.unconfirmed() || ps.unaware() != nil }
+
 // unaware returns the holders that have yet to save this replica's home, unless a majority of the seats have.
-// After an accepted risk there may be fewer holders than that.
+// It leaves out those that an operator has given up.
 func (ps *peers) unaware() (nodes []cluster.NodeID) {
 	if !ps.moved() {
 		return nil
 	}
-	hasSaved := func(r trust.Reminder) bool {
-		return r.Shard == ps.Shard && sameDisk(r.Move.Log, ps.id) && r.Move.To == ps.home()
+	for _, s := range ps.state.Seats {
+		node := core.NodeOf(s.Holder)
+		if s.Holder != 0 && node != ps.Self && !ps.knowsHome(node) && (ps.acceptedWith == nil || slices.Contains(ps.acceptedWith, node)) {
+			nodes = append(nodes, node)
+		}
 	}
 	aware := 0
-	for _, s := range ps.state.Seats {
-		switch node := core.NodeOf(s.Holder); {
-		case s.Holder == 0 || node == ps.Self:
-		case slices.ContainsFunc(ps.get(node).reminders, hasSaved):
+	for _, p := range ps.list {
+		seated := p.seated || slices.Contains(ps.Placement().Seats, p.node) // this log may be too old to show its seat
+		if seated && ps.knowsHome(p.node) {
 			aware++
-		default:
-			nodes = append(nodes, node)
 		}
 	}
 	if aware >= ps.Majority() {
@@ -41,14 +44,9 @@ func (ps *peers) unaware() (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// reviewMove ends the vote of a moved replica that waits for a silent node, while too few others serve.
-// Its vote would keep the shard from asking an operator.
-func (r *role) reviewMove() {
-	now := r.Host.Now()
-	silent := func(node cluster.NodeID) bool {
-		return now-max(r.peers.get(node).echoedAt, r.joinedAt) > retiredPatience
-	}
-	if r.seat != noSeat && r.isVoter() && slices.ContainsFunc(r.peers.unaware(), silent) && !r.peers.othersCan(now, serves) {
-		r.abandon("too few replicas have noted that the folder has moved")
-	}
+func (ps *peers) knowsHome(node cluster.NodeID) bool {
+	p := ps.find(node)
+	return p != nil && slices.ContainsFunc(p.reminders, func(r trust.Reminder) bool {
+		return r.Shard == ps.Shard && sameDisk(r.Move.Log, ps.id) && r.Move.To == ps.home()
+	})
 }

@@ -82,7 +82,7 @@ func (r *role) update() {
 	r.seat = seat
 	wasServing := r.serving
 	drained := seat != noSeat && r.state.Seats[seat].DrainedAt != 0
-	if !r.serving && drained && !r.unconfirmed() && r.peers.unaware() == nil && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
+	if !r.serving && drained && !r.peers.awaitsPeers() && r.Applied >= max(r.StateIndex, r.Unlogged.LastApplied()) {
 		// The replica must come back from a restart knowing that it has drained.
 		r.serving = r.Saved >= r.state.Seats[seat].DrainedAt && r.SavedID == r.id
 		if !r.serving && r.Group.WriteAge() == 0 {

@@ -29,8 +29,8 @@ func (v View) State() *State { return v.m.self.state }
 // Serving reports that the replica holds a seat, and has drained.
 func (v View) Serving() bool { return v.m.self.serving }
 
-// Unconfirmed reports that the replica has restarted, and must take no part in Raft until its peers have confirmed its seat.
-func (v View) Unconfirmed() bool { return v.m.self.unconfirmed() }
+// Unconfirmed reports that the replica must take no part in Raft until its peers have confirmed its seat, or noted that it has moved.
+func (v View) Unconfirmed() bool { return v.m.peers.awaitsPeers() }
 
 // Lagging reports that the replica is far behind a majority, and should leave requests to them.
 func (v View) Lagging() bool { return v.m.lag.aside }
