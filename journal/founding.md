@@ -25,3 +25,7 @@ The permission is void once the node has a cluster's id, and is lost at a restar
 **What stays.** `init` on emptied nodes, while the other members are down, still makes a second cluster. That is now an operator's act, and the second cluster still stops answering when a member calls.
 
 **Cost.** One more step for a new cluster. `velocity dev` does it while its folder has the mark `unfounded`, so a first run that was interrupted still ends in a cluster, and emptied nodes in an old folder don't.
+
+**Disks lost during `init`.** With two folders emptied 0.15 or 0.3 s in, `init` waited until its timeout. The third node's log had begun, so the shard counted as one that had lost its majority.
+Starting it again by itself isn't safe: the lost two may have ended the founding and taken events. `accept-risk` can't work before the cluster has an id. So `init` now fails after 3 s, and says to empty all the folders.
+`growth.InitEndsThoughDisksAreLostMeanwhile` failed before.

@@ -54,6 +54,9 @@ type serveCommand struct {
 	ReplaceAfter   time.Duration `group:"Tuning" help:"How long a node may be silent before its seats are rebuilt on others; at least 5s." default:"10m"`
 	DrainDelay     time.Duration `group:"Tuning" help:"After SIGTERM, how long to go on serving while /readyz fails." default:"0s"`
 
+	// It is off since nothing can check it. trust.Folder.NeverCopied and journal/restarted-majority.md say what it gains, and when to use it.
+	FoldersNeverCopied bool `group:"Tuning" help:"After all nodes were killed, serve once a majority is back. Counts can be low if a node ever goes back to a folder that it left."`
+
 	logFlags
 }
 
@@ -83,7 +86,7 @@ func (c *serveCommand) Run(ctx context.Context) (err error) {
 	config := server.Config{
 		Name: c.Name, Listen: c.Listen, DataDir: c.DataDir, Insecure: c.Insecure, AllowedHosts: c.AllowedHosts,
 		CloseAfter: c.CloseAfter, RecomputeEvery: c.RecomputeEvery, DrainDelay: c.DrainDelay,
-		ReplaceAfter: c.ReplaceAfter, Join: c.Join,
+		ReplaceAfter: c.ReplaceAfter, Join: c.Join, FoldersNeverCopied: c.FoldersNeverCopied,
 		FeaturesFile: c.Features, Version: buildVersion(), Log: log.With("node", c.Name), DroppedLines: lines.Dropped,
 	}
 	if config.Secret, config.Credentials, err = c.loadCredentials(); err != nil {

@@ -65,6 +65,7 @@ type Config struct {
 	Memory                     int64 // for the counters
 	CloseAfter, RecomputeEvery time.Duration
 	ReplaceAfter               time.Duration // how long a node may be silent before its seats go to others
+	FoldersNeverCopied         bool          // as in a trust.Folder
 	Log                        *slog.Logger
 
 	// The rest are for tests. LongJob is set while a replica reads its whole log, which one does at a time.
@@ -132,6 +133,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.folder.NeverCopied = config.FoldersNeverCopied
 	if err := n.folder.StartAt(config.Place); err != nil {
 		return nil, err
 	}

@@ -13,15 +13,21 @@ import (
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/version"
+	"example.com/velocity/internal/replica/membership"
 )
 
 const (
 	initPath      = Prefix + "init"
 	localInitPath = localPrefix + "init"
 	initEvery     = 100 * time.Millisecond
+	// lostFor is how long a founding must have seemed lost. Replicas judge by each other's last beats, which may be a second old.
+	lostFor = 3 * time.Second
 )
 
 var errBeingFounded = errors.New(`the cluster is still being founded; "velocity status" says what its shards wait for`)
+
+var errFoundingLost = errors.New("most of a shard's disks were lost during the founding: " +
+	"stop the cluster, empty every node's folder, start them and run init again")
 
 // A Founder is a node's part in founding a cluster.
 type Founder interface {
@@ -39,13 +45,15 @@ type Init struct {
 	// WaitsFor is empty once the cluster is founded.
 	WaitsFor  string `json:"waits_for,omitempty"`
 	ClusterID string `json:"cluster_id,omitempty"`
+	// Lost says that a founding has begun, and that a shard lacks the disks to end it.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // Init founds a cluster once all its nodes run, unless it is founded already. It returns when the client's node is ready to
 // take requests. Until then it keeps calling waiting, whose error ends it.
 func (c *Client) Init(ctx context.Context, waiting func(forWhat string) error) (*Init, error) {
 	var last Init
-	for {
+	for hopefulAt := time.Now(); ; {
 		step, err := fetch[Init](ctx, c, http.MethodPost, initPath)
 		failed, _ := errors.AsType[*net.OpError](err)
 		switch {
@@ -56,7 +64,12 @@ func (c *Client) Init(ctx context.Context, waiting func(forWhat string) error) (
 		case err != nil:
 			return nil, err
 		}
-		last = Init{last.New || step.New, step.WaitsFor, step.ClusterID}
+		if !step.Lost {
+			hopefulAt = time.Now()
+		} else if time.Since(hopefulAt) > lostFor {
+			return nil, errFoundingLost
+		}
+		last = Init{New: last.New || step.New, WaitsFor: step.WaitsFor, ClusterID: step.ClusterID}
 		if last.WaitsFor == "" {
 			if last.New && version.Oldest() != version.Newest() { // empty nodes start with the older of their versions, in case their cluster is being upgraded
 				_, err = c.FinishUpgrade(ctx)
@@ -96,7 +109,7 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 	if m.Founded {
 		return &Init{ClusterID: m.ID}, nil
 	} else if !m.Provisional() {
-		return &Init{WaitsFor: "every shard to start"}, nil
+		return &Init{WaitsFor: "every shard to start", Lost: h.foundingIsLost(r.Context())}, nil
 	}
 	starts, silent := askAll[start](r.Context(), h.Others, m, http.MethodGet)
 	for i, s := range starts {
@@ -121,7 +134,21 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 		}
 	}
 	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost)
-	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start")}, nil
+	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start"), Lost: h.foundingIsLost(r.Context())}, nil
+}
+
+// foundingIsLost reports a shard that init can't start. Going on by itself wouldn't be safe, since the lost nodes may have
+// finished the founding, and taken events, without this one's knowing.
+func (h *handler) foundingIsLost(ctx context.Context) bool {
+	hasID := !h.Node.Map().Provisional()
+	for _, s := range h.status(ctx).AllShards() {
+		for _, r := range s.Replicas {
+			if r.WaitingFor == membership.TooManyLost || r.WaitingFor == membership.AwaitsInit && s.ID == cluster.Control && hasID {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // askAll calls localInitPath on every node. The reply of one that fails is nil, and silent names those.

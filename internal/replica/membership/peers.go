@@ -31,6 +31,11 @@ type peer struct {
 
 func (p *peer) alive(now time.Duration) bool { return p.echoedAt != 0 && now-p.echoedAt < aliveFor }
 
+// keptSeat reports that the peer has the id under which a log shows it to have drained. After a restart that takes proof of its disk.
+func (p *peer) keptSeat(log *State) bool {
+	return p.seated && slices.ContainsFunc(log.Seats, func(s Seat) bool { return s.Holder == p.id && s.DrainedAt != 0 })
+}
+
 // peers is what a replica knows of the others from their beats.
 type peers struct {
 	*self

@@ -58,7 +58,8 @@ func (r *role) confirm() {
 		return
 	}
 	current := func(p *peer) time.Duration {
-		return onlyIf(p.serving && p.alive(now) && p.known[p.seat] >= known[p.seat], now)
+		counts := p.serving || r.disk.Folder().NeverCopied && p.keptSeat(r.state)
+		return onlyIf(counts && p.alive(now) && p.known[p.seat] >= known[p.seat], now)
 	}
 	if r.peers.majorityTime(now, current) != 0 || r.peers.holdersPresent(now) {
 		r.disk.Confirm()

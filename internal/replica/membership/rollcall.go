@@ -68,24 +68,39 @@ func (roll rollCall) founder(holders []cluster.NodeID) (best *peer) {
 	return best
 }
 
+// What a shard waits for when all its nodes are present, and their disks won't do.
+const (
+	AwaitsInit  = "a node that has the cluster's data, or `velocity init` if the cluster is new"
+	TooManyLost = "`velocity accept-risk`: too many replicas have lost their data to prove that every acknowledged event is here"
+)
+
 // obstacle says what keeps a stuck shard from resuming with every acknowledged event, or returns "".
 func (roll rollCall) obstacle() string {
-	if len(roll.absent) > 0 && roll.Node.Map().Provisional() {
-		return roll.names(roll.absent) + " to start: this node has yet to find its cluster"
-	} else if len(roll.absent) > 0 {
-		return roll.names(roll.absent) + " to return, or `velocity accept-risk`: the others can't prove that their disks are complete"
+	if len(roll.absent) > 0 {
+		return roll.names(roll.absent) + roll.whyAllAreNeeded()
 	}
 	allEmpty := roll.count(func(p *peer) bool { return p.end.index != 0 || p.damaged }) == 0
+	intact, unreached, minority := roll.intactSeats(), roll.unreached(), roll.Seats()-roll.Majority()
 	switch {
 	case allEmpty && roll.owner.KnownNew():
 	case allEmpty && !roll.Node.Map().Founded:
-		return "a node that has the cluster's data, or `velocity init` if the cluster is new"
-	case allEmpty || roll.intactSeats() <= roll.Seats()-roll.Majority():
-		return "`velocity accept-risk`: too many replicas have lost their data to prove that every acknowledged event is here"
-	case roll.intactSeats() < roll.Seats() && roll.intactSeats()-len(roll.unreached()) <= roll.Seats()-roll.Majority():
-		return roll.names(roll.unreached()) + " to reach all of the shard's nodes, which may know of another lost disk"
+		return AwaitsInit
+	case allEmpty || intact <= minority:
+		return TooManyLost
+	case intact < roll.Seats() && intact-len(unreached) <= minority:
+		return roll.names(unreached) + " to reach all of the shard's nodes, which may know of another lost disk"
 	}
 	return ""
+}
+
+func (roll rollCall) whyAllAreNeeded() string {
+	switch {
+	case roll.Node.Map().Provisional():
+		return " to start: this node has yet to find its cluster"
+	case roll.count(func(p *peer) bool { return p.keptSeat(roll.state) }) >= roll.Majority():
+		return " to return, or `velocity accept-risk`: that loses nothing, unless one of the others has run from another folder since it stopped"
+	}
+	return " to return, or `velocity accept-risk`: the others can't prove that their disks are complete"
 }
 
 // unreached returns the nodes whose disks pass for intact, although they have yet to hear what some peer knows against them.

@@ -15,6 +15,12 @@ import (
 // A replica that acts on a verdict destroys the evidence, so the record is written first. That blocks the loop, but only
 // in a node that has lost data.
 type Folder struct {
+	// NeverCopied is an operator's word that no node ever runs from a second folder. After all of a shard's processes were killed,
+	// any majority of them then serves again, where otherwise it takes all or `accept-risk`. It is off because nothing can check it:
+	// two folders that were left behind would give low counts. Turn it on where each node has one volume for life.
+	// journal/restarted-majority.md has the reasons.
+	NeverCopied bool
+
 	witness *witness.Witness
 	logger  *slog.Logger
 	record  record

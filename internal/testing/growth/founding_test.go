@@ -131,3 +131,38 @@ func TestDevFoundsOnlyANewFolder(t *testing.T) {
 		t.Error("the emptied nodes serve a new cluster, whose counts are all 0")
 	}
 }
+
+// Wherever the loss falls, init either founds the cluster or says how to.
+func TestInitEndsThoughDisksAreLostMeanwhile(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{50 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond} {
+		t.Run(after.String(), func(t *testing.T) {
+			t.Parallel()
+			c := devtest.Start(t, devcluster.Options{})
+			startEmpty := func(nodes ...*devcluster.Node) {
+				empty(t, nodes...)
+				start(t, nodes...)
+			}
+			startEmpty(c.Nodes...)
+			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+			defer cancel()
+			lost := false
+			_, err := c.Admin.Init(ctx, func(forWhat string) error {
+				if !lost && forWhat == "every shard to start" {
+					lost = true
+					time.Sleep(after)
+					startEmpty(c.Nodes[1:]...)
+				}
+				return nil
+			})
+			if err == nil {
+				return
+			} else if !strings.Contains(err.Error(), "empty every node's folder") {
+				t.Fatal(err)
+			}
+			t.Log(err)
+			startEmpty(c.Nodes...)
+			succeed(t, reach(c, "init"))
+		})
+	}
+}

@@ -40,6 +40,8 @@ type Options struct {
 	OlderDisks bool
 	// MovedFolders replaces the faults with copies of folders that go on elsewhere, reboots and cut links.
 	MovedFolders bool
+	// NeverCopied lets a majority of killed nodes serve without the rest.
+	NeverCopied bool
 	// Unreadable replaces the loss of disks with read errors that pass, on any number of nodes at once.
 	Unreadable bool
 	// Cramped gives nodes so little memory that they refuse writes, and stop applying their logs until the stream catches up.
