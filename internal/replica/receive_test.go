@@ -11,7 +11,7 @@ import (
 var sampleMessages = [][]byte{
 	{message.RaftKind, 8, 3},
 	message.Append(nil, message.BeatKind, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 0, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23,
-		1, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33),
+		1, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 1, 39),
 	append(message.Append(nil, message.PushKind, 2, 1), "rows"...),
 	append(message.Append(nil, message.ProposalKind), "entry"...),
 	append(message.Append(nil, message.OfferKind, 4, 5, 6, 3), "rows"...),

@@ -51,7 +51,7 @@ func TestSeeds(t *testing.T) {
 		"moved3": {Seats: 3, MovedFolders: true}, "moved5": {Seats: 5, MovedFolders: true},
 		"left3": {Seats: 3, Ruin: true, MovedFolders: true}, "left5": {Seats: 5, Ruin: true, MovedFolders: true},
 		"uncopied3": {Seats: 3, NeverCopied: true, Moves: true},
-		"risks3": {Seats: 3, Risks: true, Features: true}, "risks6": {Seats: 3, Nodes: 6, Risks: true, Features: true},
+		"risks3":    {Seats: 3, Risks: true, Features: true}, "risks6": {Seats: 3, Nodes: 6, Risks: true, Features: true},
 		"expired3": {Seats: 3, Risks: true, Leaps: true, Features: true}, "expired6": {Seats: 3, Nodes: 6, Risks: true, Leaps: true, Features: true},
 		"unreadable3": {Seats: 3, Unreadable: true}, "unreadable5": {Seats: 5, Unreadable: true, Moves: true},
 		"relayed3": {Seats: 3, Relays: true, Features: true}, "relayed5": {Seats: 5, Relays: true, Moves: true},

@@ -14,7 +14,7 @@ func restartTwoOfThree(t *testing.T, neverCopied bool, stop func(*machine)) *sta
 	s.leader.kill()
 	s.followers[1].kill()
 	stop(s.followers[0])
-	s.network.hindered = nil
+	s.network.hindered, s.callers[0].avoids = nil, 0
 	for _, m := range s.followers {
 		m.start()
 	}
