@@ -63,7 +63,7 @@ func (w *worker) correct(t *touch) {
 	for _, key := range t.replaced() {
 		s, corrected := w.table.find(key), records[key]
 		if s.entry != nil { // it stays for as long as it would have, since it may be pinned
-			if shape := w.Rules.ShapeOf(s.entry.record()); shape != nil {
+			if shape := w.Rules.ShapeOf(s.record()); shape != nil {
 				corrected = w.editor.Apply(nil, corrected, shape, &record.Edit{Time: record.Newest(s.entry.record())}, w.Horizon)
 			}
 		}

@@ -147,7 +147,7 @@ func (w *worker) doubtful(t *touch, own []byte, values *record.Values) uint8 {
 	r := t.reading()
 	doubtful := r.unsearched(own, values)
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
-		if t.overtaken || r.confirms(shape, w.table.find(key).entry.record()) || !shape.IsMember() && w.queues.newest(key) > t.erased.at {
+		if t.overtaken || r.confirms(shape, w.table.find(key).record()) || !shape.IsMember() && w.queues.newest(key) > t.erased.at {
 			doubtful |= features
 		}
 	})

@@ -41,7 +41,7 @@ func (w *worker) readWithout(values *record.Values, t *touch, c *record.Change) 
 		return
 	}
 	s := w.table.find(t.Key)
-	current := s.entry.record()
+	current := s.record()
 	if p := w.table.paged(s); p != nil {
 		w.member = w.editor.SummaryAround(w.member[:0], p, asOf, c.Time)
 		current = w.member

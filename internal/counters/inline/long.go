@@ -63,5 +63,5 @@ func (w *worker) view(s spot, asOf int64, room *[]byte) []byte {
 		*room = w.editor.Summary((*room)[:0], p, asOf)
 		return *room
 	}
-	return s.entry.record()
+	return s.record()
 }

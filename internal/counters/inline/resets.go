@@ -10,7 +10,7 @@ import (
 
 func (w *worker) held(key event.Hash) record.Held {
 	s := w.table.find(key)
-	return record.Held{Record: s.entry.record(), Pages: w.table.paged(s)}
+	return record.Held{Record: s.record(), Pages: w.table.paged(s)}
 }
 
 // gatherSteps is gather for the steps of the resets that a touch may read. Its key's record must be at hand.

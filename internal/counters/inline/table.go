@@ -50,7 +50,7 @@ func (p *part) keyOf(s slot, e entry) event.Hash {
 }
 
 func (e entry) class() class          { return class(e[classAt]) }
-func (e entry) stamp() uint16         { return binary.LittleEndian.Uint16(e[stampAt:]) }
+func (e entry) stamp() uint16         { return binary.LittleEndian.Uint16(e[stampAt:]) &^ evenBit }
 func (e entry) setStamp(stamp uint16) { binary.LittleEndian.PutUint16(e[stampAt:], stamp) }
 
 // record returns nil for no entry.
@@ -154,9 +154,11 @@ func (t *table) find(key event.Hash) spot {
 			return spot{p, i, nil}
 		}
 		if s.tag() == tagOf(key) {
-			if e := t.heap.at(s.ref()); binary.LittleEndian.Uint64(e) == keyRest(key) {
+			e := entry(t.heap.at(s.ref()))
+			if binary.LittleEndian.Uint64(e) == keyRest(key) {
 				return spot{p, i, e}
 			}
+			e.check() // it may be this key's after all
 		}
 	}
 }
@@ -183,6 +185,7 @@ func (t *table) put(s spot, key event.Hash, record []byte, stamp uint16) spot {
 	}
 	s.entry.setStamp(stamp)
 	copy(s.entry[recordAt:], record)
+	s.entry.seal()
 	return s
 }
 

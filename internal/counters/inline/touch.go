@@ -115,7 +115,7 @@ func (w *worker) edit(s spot, key event.Hash, shape *record.Shape, e *record.Edi
 		w.putPaged(s, key, p, w.stamp())
 		return nil
 	}
-	w.edited = w.editor.Apply(w.edited[:0], s.entry.record(), shape, e, w.Horizon)
+	w.edited = w.editor.Apply(w.edited[:0], s.record(), shape, e, w.Horizon)
 	w.put(s, key, w.edited, w.stamp())
 	return w.edited
 }
