@@ -38,7 +38,13 @@ var chancy = []string{"stale", "limit", "strict"}
 func TestShortRun(t *testing.T) {
 	dir := t.TempDir()
 	requirePass(t, devtest.RunUntil(t.Context(), t, "fault-test", "--short", "--seed", "1", "--json", "--dir", dir), chancy...)
-	for _, wait := range must.Get(record.Load(filepath.Join(dir, "record.jsonl"))).Waits {
+	recorded := must.Get(record.Load(filepath.Join(dir, "record.jsonl")))
+	for _, way := range []string{record.Relayed, record.Direct, record.Proxied, record.HTTP, record.GRPC} {
+		if !slices.ContainsFunc(recorded.Ops, func(op *record.Op) bool { return op.Way == way && op.Outcome == record.Stored }) {
+			t.Errorf("nothing was stored by the way %q", way)
+		}
+	}
+	for _, wait := range recorded.Waits {
 		if took := wait.End - wait.Start; took > time.Minute {
 			t.Errorf("it waited %v for %s", took, wait.For)
 		}

@@ -7,6 +7,7 @@ package record
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -50,6 +51,15 @@ type Event struct {
 // GoClient is the Caller of requests made through the Go client. Any other is a node's name.
 const GoClient = "go"
 
+// The ways in which a caller reaches the cluster. The first three are the Go client's.
+const (
+	Relayed = "relayed"
+	Direct  = "direct" // as when it is busy
+	Proxied = "proxy"  // it runs in `velocity proxy`, which is called over HTTP
+	HTTP    = "http"
+	GRPC    = "grpc"
+)
+
 // The outcomes of a write. It has none when the reply was lost, which promises as little as Unknown.
 const (
 	Stored  = "stored"
@@ -62,6 +72,7 @@ const (
 type Op struct {
 	Event                 // a read has only Fields
 	Caller  string        `json:"caller"`
+	Way     string        `json:"way,omitempty"`
 	Strict  bool          `json:"strict,omitempty"`
 	Hurried bool          `json:"hurried,omitempty"` // its timeout was so short that it may fail at any time
 	Burst   int           `json:"burst,omitempty"`   // numbers simultaneous attempts on fresh keys
@@ -123,7 +134,7 @@ func (o *Op) String() string {
 	if o.IsWrite() {
 		what = "write " + o.ID
 	}
-	return fmt.Sprintf("%s via %s at %.3f-%.3fs", what, o.Caller, o.Start.Seconds(), o.End.Seconds())
+	return fmt.Sprintf("%s via %s at %.3f-%.3fs", what, strings.TrimSpace(o.Caller+" "+o.Way), o.Start.Seconds(), o.End.Seconds())
 }
 
 // A Fault is a period in which some nodes weren't healthy.

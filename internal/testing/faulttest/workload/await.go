@@ -42,8 +42,10 @@ func (w *Workload) AwaitReady(ctx context.Context, nodes []string) error {
 func (w *Workload) AwaitServing(ctx context.Context, callers []string) error {
 	return w.awaitEach(ctx, "writes to succeed again", callers, func(ctx context.Context, caller string) error {
 		for range servingStreak {
-			if op := w.write(ctx, caller, false); op.Trouble() != "" {
-				return fmt.Errorf("%v: %s", op, op.Trouble())
+			for _, way := range waysOf(caller) {
+				if op := w.write(ctx, route{caller, way}, false); op.Trouble() != "" {
+					return fmt.Errorf("%v: %s", op, op.Trouble())
+				}
 			}
 		}
 		return nil
@@ -53,7 +55,7 @@ func (w *Workload) AwaitServing(ctx context.Context, callers []string) error {
 // AwaitRefusing waits until each of some nodes has refused a write.
 func (w *Workload) AwaitRefusing(ctx context.Context, nodes []string) error {
 	return w.awaitEach(ctx, "the minority to refuse writes", nodes, func(ctx context.Context, node string) error {
-		if op := w.write(ctx, node, true); op.Outcome != record.Refused {
+		if op := w.write(ctx, route{node, record.HTTP}, true); op.Outcome != record.Refused {
 			return fmt.Errorf("%v: %s", op, op.Trouble())
 		}
 		return nil
@@ -80,9 +82,9 @@ func (w *Workload) awaitEach(ctx context.Context, what string, names []string, t
 }
 
 // write sends a new event through a caller, and returns it with its reply.
-func (w *Workload) write(ctx context.Context, caller string, hurried bool) *record.Op {
+func (w *Workload) write(ctx context.Context, by route, hurried bool) *record.Op {
 	w.mu.Lock()
-	op := &record.Op{Event: w.generator.event(time.Now()), Caller: caller, Hurried: hurried}
+	op := &record.Op{Event: w.generator.event(time.Now()), Caller: by.caller, Way: by.way, Hurried: hurried}
 	w.mu.Unlock()
 	w.perform(ctx, op)
 	return op

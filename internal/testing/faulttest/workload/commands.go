@@ -16,14 +16,19 @@ import (
 	"example.com/velocity/internal/testing/faulttest/record"
 )
 
-// Command runs a velocity command against a node, and returns its output.
-func (t *Target) Command(ctx context.Context, node string, args ...string) ([]byte, error) {
+func (t *Target) command(ctx context.Context, addrs []string, args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, t.Binary, args...)
-	command.Args = append(command.Args, "--addr", t.node(node).Addr)
+	command.Args = append(command.Args, "--addr", strings.Join(addrs, ","))
 	if t.CAFile != "" {
 		command.Args = append(command.Args, "--ca", t.CAFile)
 	}
 	command.Env = append(os.Environ(), "VELOCITY_TOKEN="+t.Token)
+	return command
+}
+
+// Command runs a velocity command against a node, and returns its output.
+func (t *Target) Command(ctx context.Context, node string, args ...string) ([]byte, error) {
+	command := t.command(ctx, []string{t.node(node).Addr}, args...)
 	var output, complaints bytes.Buffer
 	command.Stdout, command.Stderr = &output, &complaints
 	if err := command.Run(); err != nil {

@@ -116,6 +116,8 @@ func (w *Workload) coveringReads() (reads []*record.Op) {
 	type counter struct{ feature, key string }
 	covered := map[counter]bool{}
 	callers := w.Callers()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for _, op := range w.recorder.Record().Ops {
 		if !op.IsWrite() {
 			continue
@@ -127,7 +129,8 @@ func (w *Workload) coveringReads() (reads []*record.Op) {
 			}
 		}
 		if len(covered) > before {
-			reads = append(reads, &record.Op{Event: record.Event{Fields: op.Fields}, Caller: callers[len(reads)%len(callers)]})
+			caller := callers[len(reads)%len(callers)]
+			reads = append(reads, &record.Op{Event: record.Event{Fields: op.Fields}, Caller: caller, Way: w.nextWayLocked(caller)})
 		}
 	}
 	return reads

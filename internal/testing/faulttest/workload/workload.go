@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/velocity/client"
 	"example.com/velocity/internal/testing/faulttest/record"
 	"example.com/velocity/internal/testing/faulttest/rules"
 )
@@ -54,11 +53,13 @@ type caller interface {
 	call(ctx context.Context, op *record.Op, timeout time.Duration) record.Reply
 }
 
-// A lane is one caller's patient or hurried requests.
+// A lane is one route's patient or hurried requests.
 type lane struct {
-	caller  string
+	route
 	hurried bool
 }
+
+func laneOf(op *record.Op) lane { return lane{route{op.Caller, op.Way}, op.Hurried} }
 
 // A Workload is the callers of one cluster.
 type Workload struct {
@@ -66,13 +67,15 @@ type Workload struct {
 	rules    *rules.Set
 	recorder *record.Recorder
 	http     *http.Client
-	goClient *client.Client
+	routes   map[route]caller
+	closers  []func()
 
 	mu        sync.Mutex
 	generator *generator
 	entries   []string                     // the nodes that get HTTP requests
 	inFlight  map[*record.Op]chan struct{} // closed once the op is recorded
 	waiting   map[lane]int
+	turns     map[string]int // by caller
 }
 
 // Dial waits for every node to be ready, and connects the callers. The features and the seed are those
@@ -89,34 +92,25 @@ func Dial(ctx context.Context, target Target, recorder *record.Recorder) (*Workl
 	w := &Workload{
 		target: target, rules: set, recorder: recorder, http: &http.Client{Transport: transport},
 		generator: newGenerator(set, header.Seed), inFlight: map[*record.Op]chan struct{}{}, waiting: map[lane]int{},
+		routes: map[route]caller{}, turns: map[string]int{},
 	}
 	w.Focus(nil)
 	if err := w.AwaitReady(ctx, target.Names()); err != nil {
 		return nil, err
 	}
-	options := client.Options{TLS: target.TLS, Token: target.Token, Lanes: 1}
-	for _, node := range target.Nodes {
-		options.Addrs = append(options.Addrs, node.Addr)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patientTimeout)
-	defer cancel()
-	if w.goClient, err = client.Dial(ctx, options); err != nil {
+	if err := w.connect(ctx); err != nil {
+		w.Close()
 		return nil, err
 	}
 	return w, nil
 }
 
-// Close ends the connections.
+// Close ends the connections, and the proxy.
 func (w *Workload) Close() {
-	w.goClient.Close()
-	w.http.CloseIdleConnections()
-}
-
-func (w *Workload) caller(name string) caller {
-	if name == record.GoClient {
-		return goCaller{w.goClient}
+	for _, end := range w.closers {
+		end()
 	}
-	return w.node(name)
+	w.http.CloseIdleConnections()
 }
 
 func (w *Workload) node(name string) *httpCaller {
@@ -186,7 +180,8 @@ func (w *Workload) admitNext() (admitted []*record.Op) {
 	defer w.mu.Unlock()
 	for _, op := range w.generator.next(time.Now()) {
 		op.Caller = w.anyCallerLocked()
-		if w.waiting[lane{op.Caller, op.Hurried}] < maxWaiting {
+		op.Way = w.nextWayLocked(op.Caller)
+		if w.waiting[laneOf(op)] < maxWaiting {
 			admitted = append(admitted, op)
 		}
 	}
@@ -194,7 +189,7 @@ func (w *Workload) admitNext() (admitted []*record.Op) {
 }
 
 func (w *Workload) perform(ctx context.Context, op *record.Op) {
-	done, opLane := make(chan struct{}), lane{op.Caller, op.Hurried}
+	done, opLane := make(chan struct{}), laneOf(op)
 	w.mu.Lock()
 	w.inFlight[op] = done
 	w.waiting[opLane]++
@@ -205,7 +200,7 @@ func (w *Workload) perform(ctx context.Context, op *record.Op) {
 		timeout = time.Millisecond + rand.N(hurriedTimeout)
 	}
 	op.Start = w.recorder.Now()
-	op.Reply = w.caller(op.Caller).call(ctx, op, timeout)
+	op.Reply = w.routes[opLane.route].call(ctx, op, timeout)
 	op.End = w.recorder.Now()
 	op.Hurried = op.Hurried || ctx.Err() != nil // the run gave up on it
 	w.recorder.AddOp(op)
