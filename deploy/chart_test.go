@@ -39,7 +39,7 @@ func at(value any, path ...string) any {
 func serveAPI(t *testing.T, installed object) string {
 	t.Helper()
 	kinds := map[string][]string{
-		"v1": {"Service", "ConfigMap", "PersistentVolumeClaim"}, "apps/v1": {"StatefulSet"}, "batch/v1": {"Job"},
+		"v1": {"Service", "ConfigMap", "PersistentVolumeClaim"}, "apps/v1": {"StatefulSet", "Deployment"}, "batch/v1": {"Job"},
 		"policy/v1": {"PodDisruptionBudget"},
 	}
 	replies, groups := object{"/version": object{"gitVersion": "v1.34.0", "major": "1", "minor": "34"}}, []object{}

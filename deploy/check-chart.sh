@@ -27,7 +27,7 @@ done
 has "$(render --set nodes=6 2>&1 || true)" 'set zones'
 
 help=$(go run ../cmd/velocity serve --help)
-flags=$(printf '%s\n' "$six" | sed -n 's/^ *- \(--[a-z-]*\)=.*/\1/p' && sed -n 's/^\([a-z-]*\):.*/--\1/p' systemd/node.yaml)
+flags=$(printf '%s\n' "$six" | sed -n '/^kind: StatefulSet/,/^---/s/^ *- \(--[a-z-]*\)=.*/\1/p' && sed -n 's/^\([a-z-]*\):.*/--\1/p' systemd/node.yaml)
 for flag in $flags; do
 	has "$help" "$flag="
 done

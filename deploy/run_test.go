@@ -232,3 +232,30 @@ func TestAReleaseGrowsAndShrinks(t *testing.T) {
 	runJob("nodes=3")
 	awaitStatus("3 of 3 up\nShards: 1 ok")
 }
+
+func TestTheSentinelIsReadyOnlyWhileEveryNodeIs(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Options{TLS: true})
+	pod := at(must.Get(renderKind(t, "Deployment", nil)), "spec", "template", "spec")
+	container, addr := at(pod, "containers").([]any)[0], newRelease(t, 1).hosts[0].addr
+	local := []string{":7401", addr, "/etc/velocity/credentials/ca.pem", c.CredentialsFile("ca.pem")}
+	for i, n := range c.Nodes {
+		local = append(local, fmt.Sprintf("counts-%d.counts-nodes.fraud.svc:7400", i), n.Addr)
+	}
+	var args []string
+	for _, arg := range at(container, "args").([]any) {
+		args = append(args, arg.(string))
+	}
+	sentinel, path := host{addr, strings.NewReplacer(local...)}, at(container, "readinessProbe", "httpGet", "path").(string)
+	sentinel.start(t, nil, args)
+	sentinel.await(t, "http", path)
+
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+	host{addr: c.Nodes[0].Addr}.await(t, "https", "/routez")
+	reply := must.Get(http.DefaultClient.Do(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+addr+path, nil))))
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the sentinel gave %s", reply.Status)
+	}
+}

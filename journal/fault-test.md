@@ -35,3 +35,8 @@ the design, without reading the counting, shard, node or coordinator code.
 | duplicate | False for a retry just after a restart, and true for a first copy that was resent after a reconnect | any seed |
 | available | With one node cut off from only some others, callers of a healthy node timed out for as long as the cut lasted | `--seed 15 --faults cut-some --shards 8` |
 | available | One node killed while a seat moved left that shard refusing writes until the node returned | `--seed 16 --nodes 4 --shards 8 --faults drain` |
+
+## Five ways in
+
+Once quiet clients relayed, the test's Go client no longer used the direct path, and gRPC and the proxy had never been under faults. Each caller now takes its ways in turn: the Go client's third is relayed, direct or through `velocity proxy`, and a node's share is HTTP or gRPC.
+The checks still go by the caller, so all ways are held to the same promises. The turn draws nothing from the seed, so a seed's requests are as before. Each way has its own bound on waiting calls, and an outage ends once every way serves.

@@ -1,8 +1,8 @@
 # What no node can tell
 
 Three known wrong answers stay open because their entries argue that no node can notice them. Each argument shows two histories that look the same.
-We tried to break each by looking for evidence that it leaves out. All three claim too much, but no part that gave way has a fix that is both small and free on the request path.
-So nothing was changed, and the designs below are not built. Only the figures marked as measured come from a run; the rest is from reading the code.
+We tried to break each by looking for evidence that it leaves out. All three claim too much. Two fixes came of that: [a copy notices that it is one](bugs/folders-left-behind.md), and [records have parity](bad-ram.md).
+The other designs below are not built. Only the figures marked as measured come from a run; the rest is from reading the code.
 
 ## Most disks go back unseen
 
@@ -19,7 +19,7 @@ So nothing was changed, and the designs below are not built. Only the figures ma
 
 **The fix that exists.** Each node tells two nodes outside its shards how far its logs are saved, and they keep that as peers do now. A resume after a reboot waits for one of them.
 It adds nothing to a request. It changes the resume protocol, makes a shard's return depend on other shards' machines, and does nothing for three nodes.
-There the only keepers are clients, which a resume can't wait for, or a store outside the cluster, such as the backup's.
+The resume's conditions were not open to change, so it isn't built. Without the wait it would only race the resume. With three nodes the only keepers are clients, which a resume can't wait for, or a store outside the cluster, such as the backup's.
 
 **What holds:** three nodes alone, with disks that go back by snapshot.
 
@@ -31,7 +31,7 @@ There the only keepers are clients, which a resume can't wait for, or a store ou
 | --- | --- |
 | in the coordinator, before the frame is made | Nobody, ever: all logs agree. Only the caller has the right amount |
 | as a replica counts | Only another replica, or a recount of the log |
-| while a record rests in RAM | **That replica.** Resident records have no checksum. One would have to be checked and renewed at every touch, which is the request path's inner loop |
+| while a record rests in RAM | **That replica.** It now [finds one flipped bit](bad-ram.md) in a record |
 
 The argument also says that no request waits for a second replica. But a write waits for two to sync, and each sends values once they are covered, so the coordinator often has two sets and drops one.
 Comparing them looks free, and was our first guess at a fix. It fails because two right sets can differ: each counts whichever concurrent events it has seen.
@@ -53,5 +53,8 @@ Memory with error correction covers all three moments at no cost in the code.
 
 **The fix that exists,** for addresses only: after the upgrade, a job collects the hashes of `ip` from the events in a translator's former network, inverts them in one pass over the prefix, and backfills those events under their hosts' networks.
 It needs a new kind of backfill, and puts a tool for reversing hashes into the product. It would mend counts that become right by themselves one window after the upgrade.
+
+A flag alone would end the wrong `ok`: at the upgrade, look up the translators' former networks on every shard, and if one has events, flag all IPv4 networks for a window.
+That needs a step in which the control shard's leader reads other shards, and one more field in the definitions and in backups. Neither is built. Only a cluster that ran 0.1 within its longest window, behind such a translator, is affected.
 
 **What holds:** emails.

@@ -18,6 +18,7 @@ type root struct {
 	Serve      serveCommand      `cmd:"" help:"Run one node."`
 	Init       initCommand       `cmd:"" help:"Found a new cluster, once all its nodes run."`
 	Proxy      proxyCommand      `cmd:"" help:"Serve HTTP and gRPC beside a scorer, and hide any one node's failure from it."`
+	Sentinel   sentinelCommand   `cmd:"" help:"Pass a probe only while every node is ready."`
 	Certs      certsCommand      `cmd:"" help:"Make a cluster's certificates, hashing secret and tokens."`
 	Status     statusCommand     `cmd:"" help:"Show nodes, shards, stream lag and the last recompute."`
 	Node       nodeCommand       `cmd:"" help:"Drain, remove or replace a node."`

@@ -3,6 +3,11 @@ app.kubernetes.io/name: velocity
 app.kubernetes.io/instance: {{ .Release.Name }}
 {{- end }}
 
+{{- define "velocity.sentinelSelector" -}}
+app.kubernetes.io/name: velocity-sentinel
+app.kubernetes.io/instance: {{ .Release.Name }}
+{{- end }}
+
 {{- define "velocity.labels" -}}
 {{ include "velocity.selector" . }}
 app.kubernetes.io/version: {{ .Chart.AppVersion | quote }}

@@ -4,6 +4,11 @@ metadata:
   name: {{ .Release.Name }}
   labels: {{- include "velocity.labels" . | nindent 4 }}
 spec:
-  maxUnavailable: 1
+  # That is all but one of the nodes and the sentinel.
+  minAvailable: {{ .Values.nodes }}
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
-    matchLabels: {{- include "velocity.selector" . | nindent 6 }}
+    matchLabels:
+      app.kubernetes.io/instance: {{ .Release.Name }}
+    matchExpressions:
+      - { key: app.kubernetes.io/name, operator: In, values: [velocity, velocity-sentinel] }

@@ -72,10 +72,11 @@ func (w *Workload) startProxy(ctx context.Context, addrs []string) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	command := w.target.command(running, addrs, "proxy", "--listen", listen)
 	command.SysProcAttr = machine.ChildAttributes()
-	ended := make(chan error, 1)
+	var why error
+	ended := make(chan struct{})
 	go func() {
 		runtime.LockOSThread() // Linux kills the child when this thread ends
-		ended <- command.Run()
+		why = command.Run()
 		close(ended)
 	}()
 	w.closers = append(w.closers, func() {
@@ -89,8 +90,8 @@ func (w *Workload) startProxy(ctx context.Context, addrs []string) error {
 			return nil
 		}
 		select {
-		case err := <-ended:
-			return fmt.Errorf("the proxy has ended: %w", err)
+		case <-ended:
+			return fmt.Errorf("the proxy has ended: %w", why)
 		case <-ctx.Done():
 			return fmt.Errorf("waiting for the proxy: %w", ctx.Err())
 		case <-time.After(20 * time.Millisecond):
