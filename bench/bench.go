@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/velocity/bench/internal/chart"
@@ -41,7 +42,7 @@ func run(ctx context.Context, s *settings) (err error) {
 			return fmt.Errorf("%w; install Redis, name it with --redis, or list the other pieces", err)
 		}
 	}
-	if slices.Contains(s.Pieces, "network") {
+	if slices.Contains(s.Pieces, "network") || slices.ContainsFunc(s.Cases, cutsOff) {
 		if err := loopback.Claim(ctx); err != nil {
 			return err
 		}
@@ -73,6 +74,11 @@ func run(ctx context.Context, s *settings) (err error) {
 	err = errors.Join(err, os.RemoveAll(b.scratch), b.draw())
 	fmt.Print(results.Summary(b.summary))
 	return err
+}
+
+func cutsOff(name string) bool {
+	words, _, _ := strings.Cut(name, "@")
+	return slices.Contains(strings.Split(words, "+"), "cut")
 }
 
 // runPieces does Velocity's pieces first, so that they can share a preloaded cluster that is gone before the peers run.

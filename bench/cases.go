@@ -2,38 +2,33 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"example.com/velocity/bench/internal/floor"
 	"example.com/velocity/bench/internal/results"
-	"example.com/velocity/bench/internal/velocity"
 )
 
-const (
-	floorTime    = 2 * time.Second
-	longestPause = 7 // seconds
-	victim       = 2 // the node that a case kills or pauses
-)
+const floorTime = 2 * time.Second
 
-// A benchCase is a trial on a set-up, perhaps with a fault.
+// A benchCase is a trial on a set-up, perhaps with faults.
 type benchCase struct {
 	trial
-	proxied bool
-	fault   syscall.Signal // zero for none
+	proxied, thenPeak bool
+	schedule          func(seconds int) []spell // nil without faults
 }
 
 // loadWords are the words of a case that are just a flag of velocity load.
 var loadWords = map[string]string{
 	"go": "--via=go", "http": "--via=http", "grpc": "--via=grpc", "grpc-stream": "--via=grpc-stream",
-	"1000": "--callers=1000", "batch": "--batch=100", "strict": "--strict",
+	"batch": "--batch=100", "strict": "--strict",
 }
 
 // scenarioWords add a scenario at this rate.
-var scenarioWords = map[string]int{"cold-reads": 20_000, "fresh-devices": 25_000, "wide-ip": 17_000}
+var scenarioWords = map[string]int{"hot-key": 50_000, "cold-reads": 20_000, "fresh-devices": 25_000, "wide-ip": 17_000}
 
 // parseCase reads words joined by +, and an optional @RATE, as in http+1000+tls@80000.
 func (s *subject) parseCase(name string) (c benchCase, err error) {
@@ -57,17 +52,34 @@ func (s *subject) parseCase(name string) (c benchCase, err error) {
 			c.setup.tls = true
 		case word == "proxy":
 			c.proxied = true
-		case word == "kill":
-			c.fault = syscall.SIGKILL
-		case word == "pause":
-			c.fault = syscall.SIGSTOP
+		case isNumber(word):
+			c.args = append(c.args, "--callers="+word)
+		case word == "burst" && !hasRate:
+			c.rate = s.peak * burstRate / peakRate
+			fallthrough
+		case word == "burst":
+			c.args = append(c.args, "--callers=4", "--lanes=4")
+		case word == "then-peak":
+			c.thenPeak = true
+		case word == "alone":
+			c.setup.alone = true
+		case schedules[word] != nil:
+			c.schedule = schedules[word]
 		case state(word) == full, state(word).isAged():
 			c.setup.state = state(word)
 		default:
 			return c, fmt.Errorf("the case %q has the unknown word %q; README.md lists them", name, word)
 		}
 	}
+	if c.schedule != nil && (c.setup.alone || c.thenPeak) {
+		return c, fmt.Errorf("the case %q can't have faults with alone or then-peak", name)
+	}
 	return c, nil
+}
+
+func isNumber(word string) bool {
+	_, err := strconv.ParseUint(word, 10, 32)
+	return err == nil
 }
 
 func (s *subject) parseCases() (cases []benchCase, err error) {
@@ -111,56 +123,55 @@ func (s *subject) measureCase(ctx context.Context, c benchCase) error {
 	if err != nil {
 		return err
 	}
-	measure := s.loadAndSettle
-	if c.fault != 0 {
-		measure = s.loadThroughFault
-	}
-	run, err := measure(ctx, c)
+	runs, err := s.loadCase(ctx, c)
 	if err != nil {
 		return err
 	}
-	run.Floor = lowest.P99
-	s.summary = append(s.summary, run)
-	return s.record(run)
+	for _, run := range runs {
+		run.Floor = lowest.P99
+		s.summary = append(s.summary, run)
+		err = errors.Join(err, s.record(run))
+	}
+	return err
 }
 
-// loadAndSettle also measures the work that a run leaves for later.
-func (s *subject) loadAndSettle(ctx context.Context, c benchCase) (*results.Run, error) {
+func (s *subject) loadCase(ctx context.Context, c benchCase) ([]*results.Run, error) {
+	if c.schedule != nil {
+		run, err := s.loadThroughFaults(ctx, c.trial, c.schedule(int(c.duration.Seconds())))
+		return []*results.Run{run}, err
+	}
+	trials := []trial{c.trial}
+	if c.thenPeak {
+		after := s.newTrial("afterwards", s.peak)
+		after.warmup = min(after.warmup, time.Second)
+		trials = append(trials, after)
+	}
+	return s.loadAndSettle(ctx, trials)
+}
+
+// loadAndSettle runs trials with no rest between them, and also measures the work that they leave for later.
+func (s *subject) loadAndSettle(ctx context.Context, trials []trial) (runs []*results.Run, _ error) {
 	before, err := s.cluster.Work(ctx)
 	if err != nil {
 		return nil, err
 	}
-	run, err := s.load(ctx, c.trial)
-	if err != nil {
-		return nil, err
+	var events float64
+	for _, t := range trials {
+		run, err := s.load(ctx, t)
+		if err != nil {
+			return nil, err
+		}
+		runs, events = append(runs, run), events+run.EventsPerSecond*(run.Seconds+t.warmup.Seconds())
+	}
+	if !s.Paid {
+		return runs, nil
 	}
 	if err := s.cluster.Settle(ctx); err != nil {
 		return nil, err
 	}
 	after, err := s.cluster.Work(ctx)
-	events := run.EventsPerSecond * (run.Seconds + c.warmup.Seconds())
-	run.Cost.SettledCPU = float64((after - before).Microseconds()) / max(events, 1)
-	return run, err
-}
-
-// loadThroughFault kills or pauses a node after a third of the run.
-func (s *subject) loadThroughFault(ctx context.Context, c benchCase) (*results.Run, error) {
-	signalAt := func(second int, what string, signal syscall.Signal) {
-		c.actions = append(c.actions, velocity.Action{Second: second, Do: func(mark func(string)) error {
-			mark(what)
-			return s.node(victim).Signal(signal)
-		}})
+	for _, run := range runs {
+		run.Cost.SettledCPU = float64((after - before).Microseconds()) / max(events, 1)
 	}
-	third := int(c.duration.Seconds()) / 3
-	if c.fault == syscall.SIGSTOP {
-		signalAt(third, "paused", syscall.SIGSTOP)
-		signalAt(third+min(third, longestPause), "resumed", syscall.SIGCONT)
-		return s.load(ctx, c.trial)
-	}
-	signalAt(third, "killed", syscall.SIGKILL)
-	run, err := s.load(ctx, c.trial)
-	if err != nil {
-		return nil, err
-	}
-	return run, s.revive(victim)(ctx)
+	return runs, err
 }

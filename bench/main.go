@@ -18,7 +18,7 @@ import (
 
 // settings are the command line. Default rates and sizes are for 18 server cores, and shrink with fewer.
 type settings struct {
-	Pieces []string `arg:"" optional:"" enum:"ladder,death,network,cases,age,hot-key,overload,priorities,tail,import,cold,floor,redis,draw" help:"What to run, of ${enum}. The default is all but tail and network."`
+	Pieces []string `arg:"" optional:"" enum:"touch,ladder,death,network,cases,age,hot-key,overload,priorities,tail,import,cold,floor,redis,draw" help:"What to run, of ${enum}. The default is all but touch, tail and network."`
 
 	Out         string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
 	Merge       []string      `type:"existingfile" placeholder:"FILE" help:"Add the runs of another machine: its results.json, or a copy of what it printed. Alone, this only draws."`
@@ -35,14 +35,15 @@ type settings struct {
 	Port       int           `group:"Velocity" default:"7500" help:"The first node's port."`
 	DevArg     []string      `group:"Velocity" sep:"none" placeholder:"FLAG" help:"Pass a flag to velocity dev, as in --dev-arg=--memory=2GiB."`
 	LoadArg    []string      `group:"Velocity" sep:"none" placeholder:"FLAG" help:"Pass a flag to every measured velocity load."`
-	Cards      *int          `group:"Velocity" placeholder:"N" help:"Cards to preload, on a fifth as many devices (default 3000000)."`
+	Cards      *int          `group:"Velocity" placeholder:"N" help:"Cards to preload, on a fifth as many devices (default 30000000)."`
 	Peak       int           `group:"Velocity" placeholder:"N" help:"Events a second for death, cases, overload and tail (default 165000)."`
 	Saturation int           `group:"Velocity" placeholder:"N" help:"The rate that overload doubles. The default is the highest that a ladder in the results reached."`
 	Duration   time.Duration `group:"Velocity" default:"30s" help:"Measured length of a run. Tail takes ten times as long."`
 	Warmup     time.Duration `group:"Velocity" default:"3s" help:"Unmeasured start of a run."`
-	Cases      []string      `group:"Velocity" default:"go,go+reads,go+1000,http+1000,grpc+1000,grpc-stream+1000,go+1000+kill,go+1000+pause,go+1000+tls,http+1000+tls,full,aged" placeholder:"CASE" help:"The cases to run, each as words joined by + and an optional @RATE. README.md lists the words. The default is ${default}."`
+	Cases      []string      `group:"Velocity" default:"go,go+reads,go+1000,http+1000,grpc+1000,grpc-stream+1000,go+1000+kill,go+1000+pause,go+1000+tls,http+1000+tls,burst+then-peak,burst+kill,full,aged,burst+aged" placeholder:"CASE" help:"The cases to run, each as words joined by + and an optional @RATE. README.md lists the words. The default is ${default}."`
 	Features   string        `group:"Velocity" type:"existingfile" placeholder:"FILE" help:"A feature file to use in place of the reference features."`
 	FullMemory string        `group:"Velocity" default:"5GiB" help:"Each node's memory bound in the full state."`
+	Paid       bool          `group:"Velocity" default:"true" negatable:"" help:"After a case, wait for the work that it has left, and measure that too."`
 	Audit      bool          `group:"Velocity" default:"true" negatable:"" help:"Audit each cluster before it is removed."`
 
 	AgedDir    string `group:"Aged" default:"aged" type:"path" help:"Where aged clusters are made, and kept for later runs. It must be on the disk to be measured."`

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/bench/internal/machine"
+	"example.com/velocity/bench/internal/results"
 	"example.com/velocity/bench/internal/velocity"
 )
 
@@ -31,6 +32,7 @@ func (s state) isAged() bool { return s == aged || s == agedTenth }
 type setup struct {
 	state state
 	tls   bool
+	alone bool // one node has all the servers' cores
 }
 
 // prepare provides a cluster of that kind, with room for that many more events.
@@ -69,7 +71,10 @@ func (s *subject) replaceCluster(ctx context.Context, wanted setup) (err error) 
 
 func (s *subject) clusterOptions(wanted setup) velocity.Options {
 	var args []string
-	options := velocity.Options{Machine: s.machine, Program: s.program, Dir: s.scratch, Port: s.Port}
+	options := velocity.Options{Machine: s.machine, Program: s.program, Dir: s.scratch, Port: s.Port, Nodes: results.Nodes}
+	if wanted.alone {
+		options.Nodes, args = 1, append(args, "--seats=1")
+	}
 	if wanted.state.isAged() {
 		args, options.Kept = append(args, "--memory="+s.AgedMemory), s.agedFolder(wanted.state).cluster()
 	}

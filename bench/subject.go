@@ -15,12 +15,17 @@ import (
 	"strings"
 	"time"
 
+	"example.com/velocity/bench/internal/machine"
 	"example.com/velocity/bench/internal/results"
 	"example.com/velocity/bench/internal/velocity"
 )
 
-// idleRate is the rate up to which a trial has no attacks, which would outweigh it.
-const idleRate = 100
+const (
+	// idleRate is the rate up to which a trial has no attacks, which would outweigh it.
+	idleRate  = 100
+	peakRate  = 165_000
+	burstRate = 500_000
+)
 
 // A subject is the Velocity under test. Its runs share a preloaded cluster for as long as the disk has room.
 type subject struct {
@@ -33,11 +38,11 @@ type subject struct {
 }
 
 func (b *bench) measureVelocity(ctx context.Context) (err error) {
-	s := &subject{bench: b, program: b.Velocity, peak: cmp.Or(b.Peak, b.machine.Scale(165_000)[0])}
+	s := &subject{bench: b, program: b.Velocity, peak: cmp.Or(b.Peak, b.machine.Scale(peakRate)[0])}
 	s.cards = *cmp.Or(b.Cards, &b.machine.Scale(30_000_000)[0])
 	pieces := map[string]func(context.Context) error{
 		"ladder": s.ladder, "death": s.death, "network": s.network, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
-		"hot-key": s.hotKey, "cold": s.cold, "age": s.age, "priorities": s.priorities,
+		"hot-key": s.hotKey, "cold": s.cold, "age": s.age, "touch": machine.TouchMemory, "priorities": s.priorities,
 	}
 	defer func() { err = errors.Join(err, s.removeCluster()) }()
 	for _, name := range b.Pieces {

@@ -19,7 +19,7 @@ const (
 	preamble = "u32 0xa7564c4b 0xffffffff at 52 match u16 %#x 0xffff at 58"
 )
 
-var errShared = errors.New("the network piece drops packets, so it needs a network namespace of its own: run it under `unshare -rn`")
+var errShared = errors.New("dropping packets needs a network namespace of its own: run this under `unshare -rn`")
 
 // Claim brings up the loopback interface of a fresh namespace, and refuses any namespace that is in use.
 func Claim(ctx context.Context) error {

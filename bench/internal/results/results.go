@@ -21,7 +21,7 @@ const (
 	Network = "network"
 )
 
-// Nodes is the size of every Velocity cluster that is measured.
+// Nodes is the usual size of a Velocity cluster.
 const Nodes = 3
 
 // Figures are what every system reports. The names are those of `velocity load --json`.
@@ -65,6 +65,7 @@ type Cost struct {
 	SettledCPU      float64 `json:"settled_cpu_us_per_event,omitempty"` // from idle before the run to idle after it
 	KeyLoads        float64 `json:"key_loads_per_event,omitempty"`      // on each node
 	Runs            float64 `json:"runs,omitempty"`                     // the most on any node, at the end
+	Collections     float64 `json:"collections,omitempty"`              // of garbage, on each node
 }
 
 // NewCost divides the usage between two moments among the events served between them.
@@ -118,6 +119,8 @@ type Run struct {
 	Machine    *machine.Machine `json:"machine"`
 	MergedFrom string           `json:"merged_from,omitempty"`
 	Figures
+	Nodes   int             `json:"nodes,omitempty"`
+	Threads Threads         `json:"threads,omitempty"`
 	Floor   float64         `json:"floor_p99_ms,omitempty"` // just before the run
 	Steal   float64         `json:"stolen_cores,omitempty"`
 	Cost    Cost            `json:"cost,omitzero"`
@@ -144,8 +147,8 @@ func (r *Run) Series() ([]Second, error) {
 	return report.Series, err
 }
 
-// HasTimeline reports whether the run is drawn second by second.
-func (r *Run) HasTimeline() bool { return r.Case == Death || r.Case == Network }
+// HasTimeline reports whether the run is drawn second by second. Cases are, and only they have a floor.
+func (r *Run) HasTimeline() bool { return r.Case == Death || r.Case == Network || r.Floor > 0 }
 
 const version = 1
 

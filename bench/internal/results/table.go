@@ -73,6 +73,9 @@ func (r *Run) String() string {
 	if r.State != nil {
 		lines = append(lines, r.State.String())
 	}
+	if r.Threads != nil {
+		lines = append(lines, r.Threads.String())
+	}
 	for _, phase := range r.Phases() {
 		lines = append(lines, phase.String())
 	}

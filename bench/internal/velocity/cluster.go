@@ -1,4 +1,4 @@
-// Package velocity runs and measures a three-node cluster, with only the commands and files that any user has.
+// Package velocity runs and measures a cluster, with only the commands and files that any user has.
 package velocity
 
 import (
@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"example.com/velocity/bench/internal/machine"
-	"example.com/velocity/bench/internal/results"
 )
 
 const (
@@ -33,6 +32,7 @@ type Options struct {
 	Kept    string   // unless empty, a folder to use in its place, which may have a cluster already, and is not removed
 	Env     []string // further variables for the nodes and their callers
 	Port    int
+	Nodes   int
 	DevArgs []string // further flags for `velocity dev`
 }
 
@@ -82,11 +82,11 @@ func (c *Cluster) manifest() string { return filepath.Join(c.dir, "cluster.json"
 func (c *Cluster) start(ctx context.Context) error {
 	o := c.options
 	var cores []string
-	for i := range results.Nodes {
-		cores = append(cores, o.Machine.Servers.Part(i, results.Nodes).String())
+	for i := range o.Nodes {
+		cores = append(cores, o.Machine.Servers.Part(i, o.Nodes).String())
 	}
 	argv := []string{
-		o.Program, "dev", "--dir", c.dir, "--port", strconv.Itoa(o.Port), "--cpus", strings.Join(cores, "/"),
+		o.Program, "dev", "--dir", c.dir, "--nodes", strconv.Itoa(o.Nodes), "--port", strconv.Itoa(o.Port), "--cpus", strings.Join(cores, "/"),
 		"--close-after", "10s", // so that an audit finds closed buckets in the one-minute windows too
 	}
 	dev, _, err := c.spawn(append(argv, o.DevArgs...))
@@ -164,6 +164,14 @@ func (c *Cluster) Stop() error {
 // Signal sends a signal to a node.
 func (n *Node) Signal(signal syscall.Signal) error { return syscall.Kill(n.PID, signal) }
 
+// Stop sends a signal that ends a node, and waits until it has.
+func (n *Node) Stop(ctx context.Context, signal syscall.Signal) error {
+	if err := n.Signal(signal); err != nil {
+		return err
+	}
+	return poll(ctx, new(process), func() bool { return n.Signal(0) != nil })
+}
+
 // Wipe gives a node that was killed an empty folder. It moves the old one aside, since deleting it would stall the
 // other nodes' syncs, as a lost disk on another machine wouldn't.
 func (n *Node) Wipe() error {
@@ -185,12 +193,13 @@ func (c *Cluster) Revive(ctx context.Context, n *Node) error {
 }
 
 // Usage adds up the nodes' usage.
-func (c *Cluster) Usage() (machine.Usage, error) {
-	var pids []int
+func (c *Cluster) Usage() (machine.Usage, error) { return machine.Measure(c.pids()...) }
+
+func (c *Cluster) pids() (pids []int) {
 	for _, n := range c.Nodes {
 		pids = append(pids, n.PID)
 	}
-	return machine.Measure(pids...)
+	return pids
 }
 
 // command prepares a command that reports on the cluster.

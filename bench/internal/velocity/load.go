@@ -33,7 +33,7 @@ type Load struct {
 
 // Load runs the generator to its end. A wrong answer is not an error here: it shows in the run's figures.
 func (c *Cluster) Load(ctx context.Context, l Load) (*results.Run, error) {
-	run := &results.Run{Command: append([]string{"load"}, l.Args...)}
+	run := &results.Run{Command: append([]string{"load"}, l.Args...), Nodes: len(c.Nodes)}
 	cmd := c.command(ctx, run.Command...)
 	var report bytes.Buffer
 	cmd.Stdout = &report
@@ -78,8 +78,9 @@ type watcher struct {
 	measures bool
 
 	started time.Time
-	usage   []machine.Usage // at the end of each second
-	first   metrics         // at the end of the first second
+	usage   []machine.Usage           // at the end of each second
+	threads map[string]machine.Thread // at the end of the latest
+	first   metrics                   // at the end of the first second
 	err     error
 }
 
@@ -101,6 +102,7 @@ func (w *watcher) secondEnded(ctx context.Context, second int) error {
 	if w.measures {
 		usage, err := w.cluster.Usage()
 		w.usage = append(w.usage, usage)
+		w.noteThreads()
 		if second == 1 && err == nil {
 			w.first, err = w.cluster.metrics(ctx)
 		}
@@ -112,6 +114,17 @@ func (w *watcher) secondEnded(ctx context.Context, second int) error {
 		}
 	}
 	return nil
+}
+
+// noteThreads adds the last second to the run's account of threads. Those that change their names count under the later one.
+func (w *watcher) noteThreads() {
+	threads := machine.Threads(w.cluster.pids()...)
+	for id, is := range threads {
+		if was, known := w.threads[id]; known {
+			w.run.Threads.Add(is.Name, is.Ran-was.Ran, is.Waited-was.Waited)
+		}
+	}
+	w.threads = threads
 }
 
 func (w *watcher) mark(what string) {
@@ -132,12 +145,14 @@ func (w *watcher) finish(ctx context.Context) error {
 	for _, usage := range w.usage {
 		w.run.Cost.Memory = max(w.run.Cost.Memory, usage.Memory)
 	}
+	w.run.Threads.Divide(float64(w.run.Nodes * (len(w.usage) - 1)))
 	last, err := w.cluster.metrics(ctx)
 	if err != nil {
 		return err
 	}
-	const loads = "velocity_cache_misses_total"
+	const loads, collections = "velocity_cache_misses_total", "go_gc_duration_seconds_count"
 	events := max(w.run.EventsPerSecond*(w.run.Seconds-1), 1)
-	w.run.Cost.KeyLoads, w.run.Cost.Runs = (last.sum(loads)-w.first.sum(loads))/results.Nodes/events, last.most("velocity_runs")
+	w.run.Cost.KeyLoads, w.run.Cost.Runs = (last.sum(loads)-w.first.sum(loads))/float64(w.run.Nodes)/events, last.most("velocity_runs")
+	w.run.Cost.Collections = (last.sum(collections) - w.first.sum(collections)) / float64(w.run.Nodes)
 	return nil
 }

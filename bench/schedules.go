@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+
+	"example.com/velocity/bench/internal/loopback"
+	"example.com/velocity/bench/internal/results"
+	"example.com/velocity/bench/internal/velocity"
+)
+
+const (
+	victim = 2 // the node that a case with one fault takes
+
+	// In seconds:
+	faultLasts = 7
+	faultEvery = 12
+)
+
+// An outage takes a node away, and brings it back.
+type outage struct {
+	began, ended string // its marks
+	begin, end   func(s *subject, ctx context.Context, id int) error
+}
+
+var (
+	killing  = outage{"killed", "ready", stopWith(syscall.SIGKILL), (*subject).bringBack}
+	stopping = outage{"stopped", "ready", stopWith(syscall.SIGTERM), (*subject).bringBack}
+	pausing  = outage{"paused", "resumed", signalWith(syscall.SIGSTOP), signalWith(syscall.SIGCONT)}
+	cutting  = outage{
+		"cut off", "reconnected",
+		func(s *subject, ctx context.Context, id int) error {
+			return loopback.CutOff(ctx, s.node(id).PID, uint8(id))
+		},
+		func(_ *subject, ctx context.Context, _ int) error { return loopback.Mend(ctx) },
+	}
+)
+
+func signalWith(signal syscall.Signal) func(*subject, context.Context, int) error {
+	return func(s *subject, ctx context.Context, id int) error { return s.signal(id, signal)(ctx) }
+}
+
+func stopWith(signal syscall.Signal) func(*subject, context.Context, int) error {
+	return func(s *subject, ctx context.Context, id int) error { return s.node(id).Stop(ctx, signal) }
+}
+
+func (s *subject) bringBack(ctx context.Context, id int) error { return s.revive(id)(ctx) }
+
+// A spell is one outage in a run. It begins once the one before has ended, and one that lasts past the run ends after it.
+type spell struct {
+	outage
+	node, from, to int
+}
+
+// schedules are the words of a case that add faults to a run of so many seconds.
+var schedules = map[string]func(seconds int) []spell{
+	"kill":  func(seconds int) []spell { return []spell{{killing, victim, seconds / 3, seconds}} },
+	"pause": func(seconds int) []spell { return briefly(pausing, seconds) },
+	"cut":   func(seconds int) []spell { return briefly(cutting, seconds) },
+	"away":  func(seconds int) []spell { return []spell{{killing, victim, 1, 1 + seconds/2}} },
+	"restarts": func(int) (spells []spell) {
+		for node := 1; node <= results.Nodes; node++ {
+			spells = append(spells, spell{stopping, node, 1, 1})
+		}
+		return spells
+	},
+	"faults": func(seconds int) (spells []spell) {
+		for from := 1; from+faultEvery <= seconds; from += faultEvery {
+			turn := len(spells)
+			spells = append(spells, spell{[]outage{killing, pausing}[turn%2], 1 + turn%results.Nodes, from, from + faultLasts})
+		}
+		return spells
+	},
+}
+
+func briefly(o outage, seconds int) []spell {
+	third := seconds / 3
+	return []spell{{o, victim, third, third + min(third, faultLasts)}}
+}
+
+// loadThroughFaults runs a trial, and leaves every node ready.
+func (s *subject) loadThroughFaults(ctx context.Context, t trial, spells []spell) (*results.Run, error) {
+	var unended *spell
+	for _, each := range spells {
+		t.actions = append(t.actions, velocity.Action{Second: each.from, Do: func(mark func(string)) error {
+			unended = &each
+			mark(fmt.Sprintf("n%d %s", each.node, each.began))
+			return each.begin(s, ctx, each.node)
+		}})
+		if time.Duration(each.to)*time.Second < t.duration {
+			t.actions = append(t.actions, velocity.Action{Second: each.to, Do: func(mark func(string)) error {
+				unended = nil
+				defer mark(fmt.Sprintf("n%d %s", each.node, each.ended))
+				return each.end(s, ctx, each.node)
+			}})
+		}
+	}
+	run, err := s.load(ctx, t)
+	if err == nil && unended != nil {
+		err = unended.end(s, ctx, unended.node)
+	}
+	return run, err
+}
