@@ -5,7 +5,6 @@
 package judge
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"example.com/velocity/internal/counters/ids"
@@ -14,6 +13,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/platform/spin"
 )
 
 // Config is what a Judge needs.
@@ -124,7 +124,7 @@ func (j *Judge) LookedUp() int64 { return j.lookedUp.Load() }
 
 // A mailbox passes items to one thread, in order.
 type mailbox[T any] struct {
-	mu     sync.Mutex
+	mu     spin.Mutex
 	items  []T
 	filled atomic.Bool
 	_      [prefetch.LineSize]byte

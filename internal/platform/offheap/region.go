@@ -1,9 +1,10 @@
 package offheap
 
 import (
-	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"example.com/velocity/internal/platform/spin"
 )
 
 const (
@@ -24,7 +25,7 @@ type region struct {
 	touched atomic.Int64
 	grew    chan struct{}
 
-	mu       sync.Mutex
+	mu       spin.Mutex
 	fromHeap int
 	free     gaps
 }

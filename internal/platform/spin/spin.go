@@ -1,33 +1,47 @@
 // Package spin is a lock for sections of microseconds that requests wait on.
 //
-// A sync.Mutex parks its waiter almost at once, and waking it costs more than the section did.
+// A sync.Mutex parks its waiter almost at once. One that is tied to its thread then needs two others to wake it, which took
+// 3 to 8 ms on a busy node. See journal/own-cores.md.
 package spin
 
 import (
 	"runtime"
 	"sync"
+	"time"
+
+	"example.com/velocity/internal/platform/thread"
 )
 
-// tries is about 50 µs of polling. With few cores the holder may need this one, so waiters park at once.
-var tries = func() int {
-	const leastCores = 4
-	if runtime.NumCPU() < leastCores {
-		return 0
-	}
-	return 40_000
-}()
+const (
+	// tries is a few microseconds of polling.
+	tries = 2000
+	// A holder that takes longer than patience has probably been stopped by Go's scheduler, and may need the waiter's slot there.
+	patience = 500 * time.Microsecond
+	// With fewer than leastCores the holder is likely to need this one, so waiters park at once.
+	leastCores = 4
+)
+
+var polls = runtime.NumCPU() >= leastCores
 
 // A Mutex must not be copied. The zero value is unlocked.
 type Mutex struct{ mu sync.Mutex }
 
 // Lock polls for a moment before it parks.
 func (m *Mutex) Lock() {
-	for range tries {
-		if m.mu.TryLock() {
-			return
+	if !m.mu.TryLock() && !m.poll() {
+		m.mu.Lock()
+	}
+}
+
+func (m *Mutex) poll() (locked bool) {
+	for began := time.Now(); polls && time.Since(began) < patience; thread.Yield() { // the holder may be waiting for this core
+		for range tries {
+			if m.mu.TryLock() {
+				return true
+			}
 		}
 	}
-	m.mu.Lock()
+	return false
 }
 
 // Unlock releases the lock.
