@@ -137,7 +137,7 @@ func (t *Tracker[T]) followFirst(s *incoming, now time.Duration) bool {
 		}
 		f, isNew := t.get(s.frames[0].id)
 		if isNew {
-			t.reads = append(t.reads, remembered[T]{f, now})
+			t.reads.Add(remembered[T]{f, now})
 		} else if f.write {
 			s.latest = max(s.latest, f.Position)
 		}
@@ -172,7 +172,7 @@ func (t *Tracker[T]) lacks(l listed) bool {
 	if !l.write {
 		return false
 	}
-	f := t.frames[l.id]
+	f := t.known(l.id)
 	return f == nil || !f.write
 }
 

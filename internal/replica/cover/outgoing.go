@@ -60,8 +60,8 @@ func (t *Tracker[T]) Restart(to cluster.NodeID, own wire.Voice) {
 	for _, id := range t.owner.Unlogged() {
 		frames = appendListed(frames, id, true)
 	}
-	for _, r := range t.reads {
-		if f := r.frame; f.Position != 0 && !f.write {
+	for i := range t.reads.Len() {
+		if f := t.reads.At(i).frame; f.Position != 0 && !f.write {
 			frames = appendListed(frames, f.ID, false)
 		}
 	}

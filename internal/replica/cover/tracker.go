@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/slab"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -19,7 +20,9 @@ import (
 const (
 	// A write is remembered for as long as its coordinator's own copy may still be accepted, which would log it again.
 	rememberWrites = 6 * time.Second
-	rememberReads  = time.Second
+	// By putAwayAfter its logging, the peers have nearly always listed it.
+	putAwayAfter  = 100 * time.Millisecond
+	rememberReads = time.Second
 )
 
 // An Owner is the replica of a Tracker.
@@ -56,7 +59,8 @@ type Tracker[T any] struct {
 	position uint64
 	made     slab.Of[Frame[T]]
 	// Each is oldest first. Frames that only peers hold are among the reads.
-	writes, reads []remembered[T]
+	writes, reads fifo.Queue[remembered[T]]
+	past          past
 
 	out outgoing
 	in  []*incoming
@@ -76,19 +80,23 @@ func New[T any](owner Owner, origin uint64) *Tracker[T] {
 
 // Find returns a frame that the replica holds, or nil.
 func (t *Tracker[T]) Find(id wire.FrameID) *Frame[T] {
-	if f := t.frames[id]; f != nil && f.Position != 0 {
+	if f := t.known(id); f != nil && f.Position != 0 {
 		return f
 	}
 	return nil
 }
 
 func (t *Tracker[T]) get(id wire.FrameID) (f *Frame[T], isNew bool) {
-	if f = t.frames[id]; f != nil {
+	if f = t.known(id); f != nil {
 		return f, false
 	}
-	f = t.made.New()
+	return t.make(id), true
+}
+
+func (t *Tracker[T]) make(id wire.FrameID) *Frame[T] {
+	f := t.made.New()
 	f.ID, f.covers, t.frames[id] = id, f.room[:0], f
-	return f, true
+	return f
 }
 
 // Position returns the latest that has been given out. Values that are read now count every frame up to it.
@@ -100,7 +108,7 @@ func (t *Tracker[T]) Hold(id wire.FrameID, write bool, now time.Duration) *Frame
 	if f.write = write; write {
 		t.position++
 	} else if isNew {
-		t.reads = append(t.reads, remembered[T]{f, now})
+		t.reads.Add(remembered[T]{f, now})
 	}
 	f.Position = max(t.position, 1)
 	t.out.list(id, write)
@@ -117,9 +125,11 @@ func (t *Tracker[T]) HoldLogged(id wire.FrameID, index uint64, now time.Duration
 	return f
 }
 
-// Logged says that an entry with a held write has been applied. The frame is forgotten some time later.
+// Logged says that an entry with a held write has been applied. The frame is forgotten some time later. Unless it has a
+// Waiter, Find may before that return a copy in its place.
 func (t *Tracker[T]) Logged(f *Frame[T], index uint64, now time.Duration) {
-	f.Index, t.writes = index, append(t.writes, remembered[T]{f, now})
+	f.Index = index
+	t.writes.Add(remembered[T]{f, now})
 }
 
 // Covered finds the majority that covers a frame, with this replica's voice first.
@@ -142,14 +152,15 @@ func (t *Tracker[T]) Forget(now time.Duration) (more bool) {
 	const atOnce = 512
 	for range atOnce {
 		switch {
-		case len(t.reads) > 0 && now-t.reads[0].since > rememberReads:
-			if f := t.reads[0].frame; !f.write {
+		case t.reads.Len() > 0 && now-t.reads.At(0).since > rememberReads:
+			if f := t.reads.TakeFirst().frame; !f.write {
 				delete(t.frames, f.ID)
 			}
-			t.reads[0], t.reads = remembered[T]{}, t.reads[1:]
-		case len(t.writes) > 0 && now-t.writes[0].since > rememberWrites:
-			delete(t.frames, t.writes[0].frame.ID)
-			t.writes[0], t.writes = remembered[T]{}, t.writes[1:]
+		case t.writes.Len() > 0 && now-t.writes.At(0).since > putAwayAfter:
+			w := t.writes.TakeFirst()
+			t.putAway(w.frame, w.since)
+		case t.past.writes.Len() > 0 && now-t.past.writes.At(0).loggedAt > rememberWrites:
+			delete(t.frames, t.past.dropOldest())
 		default:
 			return false
 		}
@@ -164,6 +175,7 @@ func (t *Tracker[T]) Reset() {
 		f := t.frames[id]
 		f.covers, f.latest, f.Waiter, kept[id] = nil, 0, nil, f
 	}
-	t.frames, t.writes, t.reads, t.in = kept, nil, nil, nil
+	t.frames, t.past, t.in = kept, past{}, nil
+	t.writes, t.reads = fifo.Queue[remembered[T]]{}, fifo.Queue[remembered[T]]{}
 	t.out = outgoing{lastStream: t.out.lastStream}
 }

@@ -284,9 +284,35 @@ func TestAWriteIsRememberedUntilWellAfterItIsLogged(t *testing.T) {
 		after time.Duration
 		want  int
 	}{{0, 3}, {rememberReads + 1, 2}, {rememberWrites + 1, 1}} {
-		if own.Forget(*own.now + step.after); len(own.frames) != step.want || own.Find(id(1)) == nil {
+		if own.Forget(*own.now + step.after); len(own.frames)+len(own.past.places) != step.want || own.Find(id(1)) == nil {
 			t.Errorf("after %v it has %v", step.after, own.frames)
 		}
+	}
+}
+
+func TestAWriteThatWasPutAwayIsFoundAsItWas(t *testing.T) {
+	own, peer := newPair()
+	f, awaited := own.write(2), own.write(3)
+	peer.write(1)
+	peer.write(2)
+	earlier := own.write(1)
+	own.hear(peer)
+	woken := false
+	awaited.Waiter = func() { woken = true }
+	own.Logged(f, 7, *own.now)
+	own.Logged(awaited, 7, *own.now)
+	own.Forget(*own.now + putAwayAfter + 1)
+	if own.frames[id(2)] != nil {
+		t.Fatal("it wasn't put away")
+	}
+	peer.write(3)
+	own.hear(peer)
+	found := own.Find(id(2))
+	if position := own.expectCover(t, found, true); position != earlier.Position || found.Index != 7 || found.Position != f.Position || !woken {
+		t.Errorf("found %+v, to be read at %d; the awaited one was woken: %v", found, position, woken)
+	}
+	if own.Forget(*own.now + rememberWrites + 1); own.Find(id(2)) != nil || own.Find(id(3)) != nil {
+		t.Error("they are remembered for good")
 	}
 }
 
