@@ -4,7 +4,7 @@ package fifo
 // chunkItems is how many items are allocated at once.
 const chunkItems = 128
 
-// A Queue's zero value is empty.
+// A Queue is empty while it is zero.
 type Queue[T any] struct {
 	chunks      []*[chunkItems]T
 	spare       *[chunkItems]T
