@@ -19,6 +19,7 @@ import (
 	"example.com/velocity/internal/coordinator/pool"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
 const (
@@ -66,9 +67,14 @@ type backend interface {
 }
 
 // Dial connects to a cluster. The context bounds only the wait for the first node.
-func Dial(ctx context.Context, o Options) (*Client, error) {
+func Dial(ctx context.Context, o Options) (*Client, error) { return DialOn(ctx, o, nil) }
+
+// DialOn is how a Velocity proxy makes a Client whose connections one of its threads serves. Applications use [Dial].
+func DialOn(ctx context.Context, o Options, thread host.Rounds) (*Client, error) {
 	counted := new(totals)
-	p, err := pool.Dial(ctx, pool.Options{Addrs: o.Addrs, TLS: o.TLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: counted.take})
+	p, err := pool.Dial(ctx, pool.Options{
+		Addrs: o.Addrs, TLS: o.TLS, Token: o.Token, Lanes: o.Lanes, Zone: o.Zone, TakeTotals: counted.take, Thread: thread,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("velocity: %w", err)
 	}

@@ -7,45 +7,60 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/server/account"
 )
 
 // accounts give each caller a share of the node's pool and of its buffers, so that one's flood doesn't crowd out another's requests.
 type accounts struct {
-	open func(caller string) *account.Account
+	open func(accountKey) *account.Account
 
 	adding sync.Mutex
-	byName atomic.Pointer[map[string]*account.Account] // never changed in place
+	byKey  atomic.Pointer[map[accountKey]*account.Account] // never changed in place
+}
+
+// A caller has an account on each front thread, since a proxy has a client on each. They share the caller's memory.
+type accountKey struct {
+	caller string
+	front  host.Rounds
 }
 
 // openAccounts is told how to get a caller's client, and how many features there are.
-func (e *entrance) openAccounts(clientOf func(caller string) *client.Client, features func() int) {
+func (e *entrance) openAccounts(clientOf func(caller string, front host.Rounds) *client.Client, features func() int) {
 	const callBytes, featureBytes = 2 << 10, 160 // what a request takes in flight, with its values and its reply
-	e.accounts = &accounts{open: func(caller string) *account.Account {
+	e.accounts = &accounts{open: func(key accountKey) *account.Account {
 		return &account.Account{
-			Client: clientOf(caller), Memory: new(e.buffers.For(caller)),
+			Client: clientOf(key.caller, key.front), Memory: new(e.buffers.For(key.caller)),
 			EventBytes: func() int64 { return callBytes + featureBytes*int64(features()) },
-			Rejected:   func(mistake error, write bool) { e.noteRejected(caller, mistake, write) },
+			Rejected:   func(mistake error, write bool) { e.noteRejected(key.caller, mistake, write) },
 		}
 	}}
-	e.accounts.byName.Store(&map[string]*account.Account{})
+	e.accounts.byKey.Store(&map[accountKey]*account.Account{})
 }
 
 // of takes a lock only for a caller's first request.
-func (a *accounts) of(caller string) *account.Account {
-	if known := (*a.byName.Load())[caller]; known != nil {
+func (a *accounts) of(key accountKey) *account.Account {
+	if known := (*a.byKey.Load())[key]; known != nil {
 		return known
 	}
 	a.adding.Lock()
 	defer a.adding.Unlock()
-	all := maps.Clone(*a.byName.Load())
-	if all[caller] == nil {
-		all[caller] = a.open(caller)
-		a.byName.Store(&all)
+	all := maps.Clone(*a.byKey.Load())
+	if all[key] == nil {
+		all[key] = a.open(key)
+		a.byKey.Store(&all)
 	}
-	return all[caller]
+	return all[key]
 }
 
 func (e *entrance) accountOf(r *http.Request) *account.Account {
-	return e.accounts.of(e.callerOf(r).Name)
+	return e.accounts.of(accountKey{e.callerOf(r).Name, e.frontOf(connectionOf(r))})
+}
+
+// frontOf returns the thread that serves a connection's usual requests. Whoever has the connection first chooses it.
+func (e *entrance) frontOf(c *connection) host.Rounds {
+	if c.front == nil {
+		c.front = e.fronts.Next()
+	}
+	return c.front
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/transport/link"
 )
 
@@ -16,7 +17,8 @@ type connection struct {
 	socket   *link.Socket
 	port     *port
 	secure   bool
-	nodeName string // in the dialer's certificate, if it has one
+	nodeName string      // in the dialer's certificate, if it has one
+	front    host.Rounds // nil until frontOf
 	place
 	unsettled atomic.Bool
 	readBy    time.Time // replaces the next read deadline, for a request that began before net/http had the connection

@@ -22,7 +22,7 @@ const (
 func (e *entrance) startWeb(routes *http.ServeMux) {
 	e.express = httpapi.NewExpress(httpapi.ExpressOptions{
 		Caller: func(c net.Conn) httpapi.Caller { return &visitor{entrance: e, conn: c.(*connection)} },
-		Thread: e.fronts.Next, Age: account.ConnectionAge, ReadTimeout: account.ReadTimeout, IdleTimeout: idleTimeout,
+		Age:    account.ConnectionAge, ReadTimeout: account.ReadTimeout, IdleTimeout: idleTimeout,
 	})
 	e.addCallersRoutes(routes, httpapi.New(e.accountOf, e.express))
 	handler, log := e.limited(routes), e.quiet.log

@@ -28,7 +28,7 @@ type multiplexer struct {
 
 // serveHTTP2 gives a connection to a front thread.
 func (e *entrance) serveHTTP2(c *connection) error {
-	m, thread := multiplexer{&visitor{entrance: e, conn: c}, quota.New(1, false).For("")}, e.fronts.Next()
+	m, thread := multiplexer{&visitor{entrance: e, conn: c}, quota.New(1, false).For("")}, e.frontOf(c)
 	return m.Socket().Serve(thread, c, nil, func(wire *stream.Stream) stream.Handler {
 		return h2.NewConn(thread, wire, h2.Options{Open: m.open, Stopping: e.stopping, Ended: func() { _ = c.Close() }})
 	})

@@ -11,6 +11,7 @@ import (
 
 	"example.com/velocity/client"
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/server/apitest"
 	"example.com/velocity/internal/server/httpapi"
@@ -23,7 +24,7 @@ func openEntrance(t *testing.T, memory int64, standIn *apitest.Cluster) (_ *entr
 	e, listener := newEntrance(nil, nil, memory, "", slog.New(slog.DiscardHandler)), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	e.fronts = must.Get(realhost.StartFronts())
 	t.Cleanup(e.fronts.Close)
-	e.openAccounts(func(string) *client.Client { return standIn.Client() }, func() int { return 0 })
+	e.openAccounts(func(string, host.Rounds) *client.Client { return standIn.Client() }, func() int { return 0 })
 	e.open(listener, http.NewServeMux(), func() bool { return true }, nil)
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)

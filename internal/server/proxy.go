@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/transport/link"
 	"example.com/velocity/internal/transport/security"
@@ -33,7 +34,7 @@ type ProxyConfig struct {
 	DroppedLines func() int64
 }
 
-// RunProxy serves HTTP and gRPC callers through a Go client until ctx ends, and then drains.
+// RunProxy serves HTTP and gRPC callers until ctx ends, and then drains. Each front thread has a Go client of its own.
 // It listens only once it has reached the cluster.
 func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 	e := newEntrance(nil, config.AllowedHosts, config.Memory, config.Version, config.Log)
@@ -53,16 +54,25 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 		}
 		e.metrics.ObserveReply(reply, took)
 	}
-	calls := e.awaitCluster(ctx, config.Cluster)
-	if calls == nil {
-		return nil
+	clients := map[host.Rounds]*client.Client{}
+	closeClients := func() {
+		for _, c := range clients {
+			c.Close()
+		}
 	}
-	defer calls.Close()
+	defer closeClients()
+	for _, front := range e.fronts.All() {
+		c := e.awaitCluster(ctx, config.Cluster, front)
+		if c == nil {
+			return nil
+		}
+		clients[front] = c
+	}
 	listener, err := listen(addr)
 	if err != nil {
 		return err
 	}
-	e.openAccounts(func(string) *client.Client { return calls }, func() int { return int(features.Load()) })
+	e.openAccounts(func(_ string, front host.Rounds) *client.Client { return clients[front] }, func() int { return int(features.Load()) })
 	e.metrics.WatchLog(config.DroppedLines)
 
 	routes, serving := http.NewServeMux(), func() bool { return !e.draining.Load() }
@@ -72,15 +82,15 @@ func RunProxy(ctx context.Context, config ProxyConfig) (err error) {
 	config.Log.Info("serving", "listen", listener.Addr().String(), "version", config.Version)
 
 	<-ctx.Done()
-	e.drain(config.DrainDelay, calls.Close)
+	e.drain(config.DrainDelay, closeClients)
 	e.close()
 	return nil
 }
 
 // awaitCluster returns nil if ctx ends first.
-func (e *entrance) awaitCluster(ctx context.Context, options client.Options) *client.Client {
+func (e *entrance) awaitCluster(ctx context.Context, options client.Options, front host.Rounds) *client.Client {
 	for {
-		calls, err := client.Dial(ctx, options)
+		calls, err := client.DialOn(ctx, options, front)
 		if err == nil {
 			return calls
 		}

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/transport/security"
 	"example.com/velocity/internal/transport/stream"
@@ -13,8 +14,12 @@ type visitor struct {
 	entrance *entrance
 	conn     *connection
 	hasPlace bool
-	goodHost string // the last that was admitted
+	goodHost string           // the last that was admitted
+	name     string           // of the last caller
+	account  *account.Account // that caller's
 }
+
+func (v *visitor) Thread() host.Rounds { return v.entrance.frontOf(v.conn) }
 
 func (v *visitor) Socket() *stream.Socket { return v.conn.socket.Socket }
 
@@ -27,14 +32,17 @@ func (v *visitor) Identify(token string) (*account.Account, security.Role, error
 		}
 		v.hasPlace = true
 	}
-	return v.entrance.accounts.of(caller.Name), caller.Role, nil
+	if v.account == nil || v.name != caller.Name {
+		v.name, v.account = caller.Name, v.entrance.accounts.of(accountKey{caller.Name, v.Thread()})
+	}
+	return v.account, caller.Role, nil
 }
 
-func (v *visitor) Admit(host, authorization string, write bool) *account.Account {
-	if host != v.goodHost && !v.entrance.isOwnHost(host) {
+func (v *visitor) Admit(hostName, authorization string, write bool) *account.Account {
+	if hostName != v.goodHost && !v.entrance.isOwnHost(hostName) {
 		return nil
 	}
-	v.goodHost = host
+	v.goodHost = hostName
 	needed := security.Read
 	if write {
 		needed = security.Record

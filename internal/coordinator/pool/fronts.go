@@ -14,11 +14,19 @@ import (
 func (l *lane) runOn(thread host.Rounds) {
 	l.thread = thread
 	l.rouse = thread.NewTask(host.OnLoop, func() { l.flush(nil) }).Wake
-	thread.AroundInput(l.pool.hold, l.endRound)
 }
 
-func (l *lane) endRound() {
-	p, q, now := l.pool, &l.pool.queue, l.thread.Now()
+// runClientOn gives all of a client's lanes to a thread.
+func (p *Pool) runClientOn(thread host.Rounds) {
+	for _, l := range p.allLanes() {
+		l.runOn(thread)
+	}
+	thread.AroundInput(p.hold, func() { p.endRound(thread, nil) })
+}
+
+// endRound sends the queue if it is due: on the thread's lane, or without one on the lane that suits the calls.
+func (p *Pool) endRound(thread host.Rounds, l *lane) {
+	q, now := &p.queue, thread.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.holding--
@@ -29,7 +37,7 @@ func (l *lane) endRound() {
 	}
 	if q.length() > 0 && q.roundAt != q.dueAt {
 		q.roundAt = q.dueAt
-		l.thread.After(q.dueAt-now, func() {})
+		thread.After(q.dueAt-now, func() {})
 	}
 }
 

@@ -51,7 +51,7 @@ type lane struct {
 	flushing   atomic.Int32                // goroutines that are about to write the queued links
 	rouse      func()                      // has the lane flushed
 
-	thread host.Rounds // nil in a client
+	thread host.Rounds // nil in most clients
 
 	woken   chan struct{}
 	stop    chan struct{}
@@ -86,7 +86,9 @@ func newDirectLane(p *Pool, h host.Host) *lane {
 }
 
 // eager reports that the lane keeps a link to every node, as a busy client of a small cluster does.
-func (l *lane) eager() bool { return l != l.pool.relay && l.thread == nil && !l.pool.Map().Large() }
+func (l *lane) eager() bool {
+	return l != l.pool.relay && l.pool.options.Fronts == nil && !l.pool.Map().Large()
+}
 
 // start is for a client's lanes.
 func (l *lane) start() {
@@ -101,7 +103,9 @@ func (l *lane) start() {
 			l.linkLocked(n.ID).Connect()
 		}
 	}
-	l.flusher.Go(l.run)
+	if l.thread == nil {
+		l.flusher.Go(l.run)
+	}
 }
 
 // keepInTouch keeps the map of an idle pool current, and reports a client's totals.
@@ -116,10 +120,14 @@ func (l *lane) keepInTouch() {
 		case <-l.stop:
 			return
 		}
-		if take := l.pool.options.TakeTotals; relays && take != nil && tick%ticksPerReport == 0 {
-			r.Report(take)
-		}
-		l.engine.AskForMap()
+		take := l.pool.options.TakeTotals
+		reports := relays && take != nil && tick%ticksPerReport == 0
+		l.within(func() {
+			if reports {
+				r.Report(take)
+			}
+			l.engine.AskForMap()
+		})
 	}
 }
 

@@ -43,6 +43,9 @@ type Options struct {
 	// Direct sends even a lone call straight to the replicas. That saves it a hop, and is off because it costs the cluster
 	// ten times the packets. It is for tests of that way, and needs the secret. See journal/quiet-callers.md.
 	Direct bool
+	// Thread, if set, reads and writes a client's links, so that a call which begins and ends there wakes no goroutine.
+	// No other pool may have it.
+	Thread host.Rounds
 
 	// The rest are for a node's own pool.
 	From cluster.NodeID
@@ -66,7 +69,7 @@ type Pool struct {
 	routes              routes
 	lanes               []*lane           // to the replicas
 	relay               *lane             // through a node; only a client has one
-	timer               *shorttimer.Timer // likewise
+	timer               *shorttimer.Timer // only a client without a thread has one
 	queue               queue
 	host                host.Host
 	closing             sync.Once
@@ -118,20 +121,33 @@ func start(options Options, m *cluster.Map, offered map[cluster.NodeID]string, h
 	}
 	p.queue.inUse, p.gap = p.lanes, nodeGap
 	for i, thread := range options.Fronts {
-		p.lanes[i].runOn(thread)
+		l := p.lanes[i]
+		l.runOn(thread)
+		thread.AroundInput(p.hold, func() { p.endRound(thread, l) })
 	}
 	return p
 }
 
 func (p *Pool) startAsClient() {
-	p.host, p.timer, p.gap = realhost.New(), shorttimer.New(), Gap
-	for range cmp.Or(max(p.options.Lanes, 0), min(max(thread.Cores()/coresPerLane, 1), maxLanes)) {
+	lanes, own := 1, p.options.Thread
+	p.host, p.gap = own, Gap
+	if own == nil {
+		lanes = cmp.Or(max(p.options.Lanes, 0), min(max(thread.Cores()/coresPerLane, 1), maxLanes))
+		p.host, p.timer = realhost.New(), shorttimer.New()
+		go p.sendOverdue()
+	}
+	for range lanes {
 		p.lanes = append(p.lanes, newDirectLane(p, p.host))
 	}
 	p.queue.inUse = p.lanes
 	if !p.options.Direct {
 		p.relay = newRelayLane(p)
 		p.queue.inUse = []*lane{p.relay}
+	}
+	if own != nil {
+		p.runClientOn(own)
+	}
+	if p.relay != nil {
 		p.relay.engine.(relaying).Open()
 	}
 	for _, l := range p.queue.inUse {
@@ -140,7 +156,6 @@ func (p *Pool) startAsClient() {
 	first := p.queue.inUse[0]
 	first.flusher.Go(first.keepInTouch)
 	first.flusher.Go(first.watchLinks)
-	go p.sendOverdue()
 }
 
 func (p *Pool) allLanes() []*lane {

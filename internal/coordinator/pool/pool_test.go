@@ -8,8 +8,11 @@ import (
 	"testing"
 
 	"example.com/velocity/client"
+	"example.com/velocity/internal/coordinator/pool"
+	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 )
 
 func TestMain(m *testing.M) { devtest.Main(m) }
@@ -43,6 +46,25 @@ func TestAPoolStartsWithANodeDownAndUsesItWhenItIsBack(t *testing.T) {
 	// This needs n1, which was down at the dial, and n3, which only the map named.
 	if second := record(devtest.Context(t), t, caller, "b", "card"); first != 1 || second != 2 {
 		t.Errorf("the counts were %d and %d", first, second)
+	}
+}
+
+func TestAClientOnAThreadDependsOnNoNode(t *testing.T) {
+	c := devtest.Start(t, devcluster.Options{})
+	for _, direct := range []bool{false, true} {
+		fronts := must.Get(realhost.StartFronts())
+		t.Cleanup(fronts.Close)
+		caller := client.Over(must.Get(pool.Dial(devtest.Context(t), pool.Options{Addrs: c.Addrs(), Direct: direct, Thread: fronts.Next()})), nil)
+		t.Cleanup(caller.Close)
+		for i, n := range c.Nodes {
+			card := fmt.Sprint(direct, i)
+			record(devtest.Context(t), t, caller, card+"-before", card)
+			n.Pause()
+			if count := record(devtest.Context(t), t, caller, card+"-during", card); count != 2 {
+				t.Errorf("direct: %v; with node %d paused, the count is %d", direct, i, count)
+			}
+			n.Resume()
+		}
 	}
 }
 

@@ -72,19 +72,17 @@ type relaying struct{ *relay.Relay }
 
 func newRelayLane(p *Pool) *lane {
 	l := newLane(p)
-	var alarm *time.Timer
-	r := relay.New(relay.Config{
+	ring := func() { l.engine.(relaying).Ring() }
+	var setAlarm func(at time.Duration)
+	if p.options.Thread == nil {
+		setAlarm = newTimerAlarm(p.host, ring)
+	} else {
+		setAlarm = (&threadAlarm{thread: p.options.Thread, ring: ring, timerAt: relay.Never}).set
+	}
+	l.engine = relaying{relay.New(relay.Config{
 		Host: p.host, Map: p.Map(), Zone: p.options.Zone, Send: l.send, MapChanged: p.Adopt,
-		Connect: func(id cluster.NodeID) { l.connect(id) },
-		SetAlarm: func(at time.Duration) {
-			if at == relay.Never {
-				alarm.Stop()
-			} else {
-				alarm.Reset(at - p.host.Now())
-			}
-		},
-	})
-	l.engine, alarm = relaying{r}, time.AfterFunc(relay.Never, r.Ring)
+		Connect: func(id cluster.NodeID) { l.connect(id) }, SetAlarm: setAlarm,
+	})}
 	return l
 }
 

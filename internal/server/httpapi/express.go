@@ -19,6 +19,8 @@ import (
 type Caller interface {
 	// Socket returns the socket under the connection, and under its TLS.
 	Socket() *stream.Socket
+	// Thread returns the front thread that is to serve it.
+	Thread() host.Rounds
 	// Admit returns the account that serves a request with these headers, or nil if it may not read, or also write.
 	Admit(host, authorization string, write bool) *account.Account
 	// Return gives the connection back to net/http, with the bytes that were read from it and not served.
@@ -29,8 +31,7 @@ type Caller interface {
 // ExpressOptions connect Express to the server whose connections it takes.
 type ExpressOptions struct {
 	Caller func(net.Conn) Caller
-	// Thread returns the front thread for a new connection, and Age how long that may last.
-	Thread                   func() host.Rounds
+	// Age returns how long a new connection may last.
 	Age                      func() time.Duration
 	ReadTimeout, IdleTimeout time.Duration
 }
@@ -94,7 +95,8 @@ func (e *Express) serve(conn net.Conn, unread []byte) error {
 	if e.closing.Load() {
 		return net.ErrClosed
 	}
-	s := &session{express: e, conn: conn, caller: e.Caller(conn), thread: e.Thread()}
+	caller := e.Caller(conn)
+	s := &session{express: e, conn: conn, caller: caller, thread: caller.Thread()}
 	if err := s.caller.Socket().Serve(s.thread, conn, unread, s.begin); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/host/realhost"
 	"example.com/velocity/internal/server/account"
 	"example.com/velocity/internal/server/apitest"
@@ -29,6 +30,7 @@ type rig struct {
 	net.Listener
 	caller   *account.Account
 	express  *httpapi.Express
+	fronts   *realhost.Fronts
 	accepted chan net.Conn
 	slowly   atomic.Int32 // requests that net/http served
 }
@@ -40,6 +42,8 @@ type rigConn struct {
 }
 
 func (c *rigConn) Socket() *stream.Socket { return c.Conn.(*stream.Socket) }
+
+func (c *rigConn) Thread() host.Rounds { return c.rig.fronts.Next() }
 
 func (c *rigConn) Admit(_, authorization string, write bool) *account.Account {
 	if authorization == "reader" && write {
@@ -73,11 +77,11 @@ func newRig(t *testing.T, cluster *apitest.Cluster, timeout time.Duration) *rig 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Succeed(t, err)
 	r := &rig{Listener: listener, caller: &account.Account{Client: cluster.Client()}, accepted: make(chan net.Conn)}
-	fronts := must.Get(realhost.StartFronts())
-	t.Cleanup(fronts.Close)
+	r.fronts = must.Get(realhost.StartFronts())
+	t.Cleanup(r.fronts.Close)
 	r.express = httpapi.NewExpress(httpapi.ExpressOptions{
 		Caller: func(c net.Conn) httpapi.Caller { return c.(*rigConn) }, ReadTimeout: timeout, IdleTimeout: timeout,
-		Thread: fronts.Next, Age: account.ConnectionAge,
+		Age: account.ConnectionAge,
 	})
 	handler := httpapi.New(func(*http.Request) *account.Account { return r.caller }, r.express)
 	go http.Serve(r, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) { //nolint:errcheck // ends with the test
