@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/testing/load/check"
+	"example.com/velocity/internal/testing/load/cores"
 	"example.com/velocity/internal/testing/load/driver"
 	"example.com/velocity/internal/testing/load/report"
 	"example.com/velocity/internal/testing/load/traffic"
@@ -46,6 +47,7 @@ type lane struct {
 	index      int
 	poll       func() // nil unless the lane takes its own replies
 	sleepless  bool
+	place      cores.Keeper // of one that is
 	polled     atomic.Int64 // nanoseconds in which it found nothing to do
 	generator  *traffic.Generator
 	recorder   *report.Recorder
@@ -84,7 +86,7 @@ func newLane(r *run, index int) *lane {
 		unmade:    max(r.config.MaxInFlight/r.mix.Lanes, 1) + retryCandidates,
 	}
 	if fleet, is := r.driver.(*driver.Fleet); is {
-		l.poll, l.sleepless = fleet.Poll(index), fleet.Polls
+		l.poll, l.sleepless, l.place.Set = fleet.Poll(index), fleet.Polls, fleet.Cores(index)
 	}
 	stalled := int(r.config.Plan.Rate()*readyFor.Seconds()) / r.mix.Lanes
 	for range min(readySlots+stalled, l.unmade) {
@@ -95,7 +97,8 @@ func newLane(r *run, index int) *lane {
 
 // pace sends until the run's end or an interrupt, and then waits for the replies.
 func (l *lane) pace(ctx context.Context) {
-	if !l.sleepless { // Go interrupts a goroutine every 10 ms, and a tied one then waits for two threads to wake
+	defer l.place.Release()
+	if !l.sleepless {
 		runtime.LockOSThread() // which ends with the goroutine
 		sharpenSleeps()
 	}
@@ -128,6 +131,7 @@ func (l *lane) idle(now, untilDue time.Duration) {
 	switch {
 	case l.collect():
 	case l.sleepless:
+		l.place.Keep()
 		thread.Yield()
 		l.polled.Add(int64(l.clock.now() - now))
 	case l.poll != nil && l.inFlight > 0:

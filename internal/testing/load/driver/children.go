@@ -15,10 +15,11 @@ import (
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/descriptor"
+	"example.com/velocity/internal/testing/load/cores"
 )
 
-// ChildrenPerLane is how many processes share a lane's Go clients. A client's part of a request takes about twice the lane's.
-const ChildrenPerLane = 2
+// ChildrenPerLane is how many processes share a lane's Go clients. A client's part of a request takes over three times the lane's.
+const ChildrenPerLane = 3
 
 var errChildEnded = errors.New("a process with some of the Go clients has ended")
 
@@ -42,11 +43,11 @@ type child struct {
 	ended    bool
 }
 
-func startChildren(o Options, definitions *feature.Set) (*children, error) {
+func startChildren(o Options, definitions *feature.Set, places []cores.Set) (*children, error) {
 	group := new(children)
 	for i := range group {
 		var err error
-		group[i], err = startChild(o.Child((o.Callers+i)/len(group)), definitions)
+		group[i], err = startChild(o.Child((o.Callers+i)/len(group)), definitions, places[i])
 		if err != nil {
 			group.Close()
 			return nil, err
@@ -56,15 +57,17 @@ func startChildren(o Options, definitions *feature.Set) (*children, error) {
 }
 
 // startChild returns once the child's clients are connected.
-func startChild(process *exec.Cmd, definitions *feature.Set) (*child, error) {
+func startChild(process *exec.Cmd, definitions *feature.Set, place cores.Set) (*child, error) {
 	requests, inErr := process.StdinPipe()
 	replies, outErr := process.StdoutPipe()
 	process.Env, process.Stderr = append(process.Environ(), "GOMAXPROCS=1"), os.Stderr
-	if err := errors.Join(inErr, outErr, process.Start()); err != nil {
+	var err error
+	place.During(func() { err = process.Start() })
+	if err := errors.Join(inErr, outErr, err); err != nil {
 		return nil, err
 	}
 	c := &child{process: process, features: len(definitions.Features), requests: -1, replies: -1}
-	err := c.awaitReady(replies, definitions.Version)
+	err = c.awaitReady(replies, definitions.Version)
 	if err == nil {
 		c.requests, inErr = descriptor.Duplicate(requests.(syscall.Conn))
 		c.replies, outErr = descriptor.Duplicate(replies.(syscall.Conn))

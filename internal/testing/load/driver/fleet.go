@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/testing/load/cores"
 	"example.com/velocity/internal/testing/load/poller"
 )
 
@@ -19,28 +20,37 @@ type Fleet struct {
 
 type share struct {
 	Driver
-	poll func() // nil if replies come by themselves
+	poll  func()    // nil if replies come by themselves
+	cores cores.Set // the lane's
 }
 
 func newFleet(ctx context.Context, o Options, addrs []string, definitions *feature.Set) (Driver, error) {
-	f := &Fleet{}
+	f, threads := &Fleet{}, 1
+	if o.Child != nil {
+		threads += ChildrenPerLane
+	}
+	places := make([]cores.Set, o.Lanes*threads)
+	if o.Polls() {
+		places = cores.Divide(len(places))
+	}
 	for lane := range o.Lanes {
 		own, first := o, lane%len(addrs)
 		own.Callers = (o.Callers + lane) / o.Lanes
-		added, err := newShare(ctx, own, slices.Concat(addrs[first:], addrs[:first]), definitions)
+		added, err := newShare(ctx, own, slices.Concat(addrs[first:], addrs[:first]), definitions, places[lane*threads+1:])
 		if err != nil {
 			f.Close()
 			return nil, err
 		}
+		added.cores = places[lane*threads]
 		f.shares, f.Polls = append(f.shares, added), added.poll != nil && o.Polls()
 	}
 	return f, nil
 }
 
-func newShare(ctx context.Context, o Options, addrs []string, definitions *feature.Set) (share, error) {
+func newShare(ctx context.Context, o Options, addrs []string, definitions *feature.Set, forChildren []cores.Set) (share, error) {
 	if o.Child != nil {
-		group, err := startChildren(o, definitions)
-		return share{group, group.Poll}, err
+		group, err := startChildren(o, definitions, forChildren)
+		return share{Driver: group, poll: group.Poll}, err
 	}
 	if o.Via == "go" {
 		clients, err := newGoDriver(ctx, o, newNames(definitions))
@@ -51,7 +61,7 @@ func newShare(ctx context.Context, o Options, addrs []string, definitions *featu
 		return share{}, err
 	}
 	d, err := newDriver(ctx, o, addrs, newNames(definitions), func() pollers { return pollers{p} })
-	return share{d, p.Poll}, err
+	return share{Driver: d, poll: p.Poll}, err
 }
 
 // Bind implements Driver.
@@ -66,6 +76,9 @@ func (f *Fleet) Close() {
 
 // Poll returns what a lane must call to take its replies, or nil if they come by themselves.
 func (f *Fleet) Poll(lane int) func() { return f.shares[lane].poll }
+
+// Cores returns where a lane that polls should run.
+func (f *Fleet) Cores(lane int) cores.Set { return f.shares[lane].cores }
 
 // ChildrenWorked returns the CPU time of the fleet's other processes, less their idle polling.
 func (f *Fleet) ChildrenWorked() (sum time.Duration) {
