@@ -67,6 +67,12 @@ func (r *replay) Read(b []byte) (int, error) {
 	return n, nil
 }
 
+// Unwrap implements stream.Wrapper.
+func (r *replay) Unwrap() (_ io.ReadWriter, unread []byte) {
+	unread, r.unread = r.unread, nil
+	return r.Conn, unread
+}
+
 // A handoff is a net.Listener for the connections of one protocol.
 type handoff struct {
 	addr        net.Addr

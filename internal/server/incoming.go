@@ -124,11 +124,15 @@ type roleGuard struct {
 	identify  func() security.Caller
 	granted   security.Caller
 	checkedAt time.Time
+	checked   *view // the last that the link was checked against
 }
 
 func (g *roleGuard) Handle(frame []byte) error {
-	if err := g.check(); err != nil {
-		return err
+	if v := g.server.view.Load(); v != g.checked {
+		if err := g.check(); err != nil {
+			return err
+		}
+		g.checked = v
 	}
 	if g.server.Credentials != nil && time.Since(g.checkedAt) > reloadEvery {
 		g.checkedAt = time.Now()

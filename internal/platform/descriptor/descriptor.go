@@ -26,8 +26,12 @@ func Duplicate(conn syscall.Conn) (Socket, error) {
 }
 
 // Write returns how much the kernel took.
-func (fd Socket) Write(b []byte) (int, error) {
-	n, err := fd.write(b)
+func (fd Socket) Write(b []byte) (int, error) { return unlessFull(fd.write(b)) }
+
+// Send is Write for a socket alone.
+func (fd Socket) Send(b []byte) (int, error) { return unlessFull(fd.send(b)) }
+
+func unlessFull(n int, err error) (int, error) {
 	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
 	}

@@ -1,6 +1,7 @@
 package descriptor
 
 import (
+	"strings"
 	"time"
 	"unsafe"
 
@@ -12,13 +13,26 @@ func (fd Socket) Read(b []byte) (int, error) { return fd.transfer(unix.SYS_READ,
 
 func (fd Socket) write(b []byte) (int, error) { return fd.transfer(unix.SYS_WRITE, b) }
 
+// Receive is Read for a socket alone. It skips the checks on files, which take half a microsecond.
+func (fd Socket) Receive(b []byte) (int, error) { return fd.transfer(unix.SYS_RECVFROM, b) }
+
+func (fd Socket) send(b []byte) (int, error) { return fd.transfer(unix.SYS_SENDTO, b) }
+
 // transfer doesn't tell the scheduler of a call that can't block, which would wake its monitor and risk the core.
 func (fd Socket) transfer(trap uintptr, b []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+	n, _, errno := unix.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
 	return int(n), nil
+}
+
+// AvoidPacing is for a connection of requests and replies, which gain nothing by BBR and cost half a microsecond more with it.
+// Reno is the one other control of congestion that every process may choose.
+func (fd Socket) AvoidPacing() {
+	if control, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(control, "bbr") {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // it works either way
+	}
 }
 
 // Acknowledged reports that the other machine's TCP has acknowledged all that was sent to it, or else something lately.

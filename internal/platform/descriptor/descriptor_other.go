@@ -19,5 +19,13 @@ func (fd Socket) write(b []byte) (int, error) {
 	return max(n, 0), err
 }
 
+// Receive is Read for a socket alone.
+func (fd Socket) Receive(b []byte) (int, error) { return fd.Read(b) }
+
+func (fd Socket) send(b []byte) (int, error) { return fd.write(b) }
+
+// AvoidPacing does nothing, since only Linux paces by default.
+func (Socket) AvoidPacing() {}
+
 // Acknowledged is always false, since only Linux says.
 func (Socket) Acknowledged(time.Duration) bool { return false }

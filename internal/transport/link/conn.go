@@ -68,7 +68,7 @@ func (c *Conn) start() error {
 
 // ExpectGaps gives up the short retransmission timeout. That also hurries TCP's acknowledgements, so where frames are
 // further apart than it, each costs a second packet. Both ends should call it, or neither.
-func (c *Conn) ExpectGaps() { c.socket.direct.retransmitAsUsual() }
+func (c *Conn) ExpectGaps() { c.socket.direct.expectGaps() }
 
 // Limit lowers the size of the frames that the connection takes. It comes before Receive or ServeOn.
 func (c *Conn) Limit(bytes int) { c.limit = bytes }

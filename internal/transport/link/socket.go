@@ -1,6 +1,7 @@
 package link
 
 import (
+	"io"
 	"net"
 	"sync"
 
@@ -42,6 +43,9 @@ func (s *Socket) Write(b []byte) (int, error) {
 	s.mu.Unlock()
 	return len(b), nil
 }
+
+// Unwrap implements stream.Wrapper.
+func (s *Socket) Unwrap() (io.ReadWriter, []byte) { return s.Socket, nil }
 
 func (s *Socket) remoteIP() net.IP { return s.RemoteAddr().(*net.TCPAddr).IP }
 

@@ -1,12 +1,12 @@
 package link
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"example.com/velocity/internal/platform/descriptor"
 )
@@ -27,15 +27,7 @@ type transfer struct {
 	attempt func(fd uintptr) (done bool) // made once, so that a call allocates nothing
 	data    []byte
 	count   int
-	errno   syscall.Errno
-}
-
-func (t *transfer) call(trap, fd uintptr) {
-	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
-		var count uintptr
-		count, _, t.errno = syscall.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(t.data))), uintptr(len(t.data)))
-		t.count = max(int(count), 0)
-	}
+	err     error
 }
 
 func (d *direct) attach(conn net.Conn) {
@@ -50,11 +42,11 @@ func (d *direct) attach(conn net.Conn) {
 	_ = raw.Control(retransmitSooner)
 	d.raw = raw
 	d.reading.attempt = func(fd uintptr) bool {
-		d.reading.call(syscall.SYS_READ, fd)
-		return d.reading.errno != syscall.EAGAIN
+		d.reading.count, d.reading.err = descriptor.Socket(fd).Receive(d.reading.data)
+		return !errors.Is(d.reading.err, syscall.EAGAIN)
 	}
 	d.writing.attempt = func(fd uintptr) bool {
-		d.writing.call(syscall.SYS_WRITE, fd)
+		d.writing.count, _ = descriptor.Socket(fd).Send(d.writing.data)
 		return true
 	}
 }
@@ -71,8 +63,8 @@ func (d *direct) read(conn net.Conn, data []byte) (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case t.errno != 0:
-		return 0, os.NewSyscallError("read", t.errno)
+	case t.err != nil:
+		return 0, os.NewSyscallError("read", t.err)
 	case t.count == 0:
 		return 0, io.EOF
 	}
@@ -108,11 +100,12 @@ func retransmitSooner(fd uintptr) {
 	}
 }
 
-func (d *direct) retransmitAsUsual() {
+func (d *direct) expectGaps() {
 	const usualMicroseconds = 200_000
 	if d.raw != nil { // where either call fails, the shorter timeout wasn't set
 		_ = d.raw.Control(func(fd uintptr) {
 			_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, tcpMinRetransmit, usualMicroseconds)
+			descriptor.Socket(fd).AvoidPacing()
 		})
 	}
 }

@@ -18,4 +18,4 @@ func (*direct) write([]byte) int { return 0 }
 
 func (*direct) acknowledged(time.Duration) bool { return false }
 
-func (*direct) retransmitAsUsual() {}
+func (*direct) expectGaps() {}

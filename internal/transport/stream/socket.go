@@ -42,7 +42,7 @@ func (s *Socket) Read(b []byte) (int, error) {
 		return 0, errDrained
 	}
 	s.readable = false // if there is more, the next round says so
-	n, err := s.fd.Read(b[:min(len(b), ReadStep)])
+	n, err := s.fd.Receive(b[:min(len(b), ReadStep)])
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -59,7 +59,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 	defer s.mu.Unlock()
 	rest := b
 	if s.unsentLocked() == 0 {
-		sent, err := s.fd.Write(b)
+		sent, err := s.fd.Send(b)
 		if err != nil {
 			return 0, err
 		}
@@ -76,7 +76,7 @@ func (s *Socket) catchUp() (sent int, err error) {
 	if len(s.sending) == 0 {
 		s.sending = s.backlog.Take()
 	}
-	sent, err = s.fd.Write(s.sending)
+	sent, err = s.fd.Send(s.sending)
 	s.sending = s.sending[sent:]
 	if len(s.sending) == 0 {
 		s.sending = nil
@@ -106,6 +106,7 @@ func (s *Socket) attach(stream *Stream, start func()) (err error) {
 	}
 	_ = s.ordinary.Close() // the duplicate keeps the connection open
 	s.stream = stream
+	s.fd.AvoidPacing()
 	stream.thread.After(0, start) // under the lock, so that it comes before any Close
 	return nil
 }

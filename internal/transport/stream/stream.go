@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/velocity/internal/platform/host"
@@ -18,10 +19,22 @@ const (
 	// ReadStep bounds what one connection can add to a round.
 	ReadStep = 64 << 10
 
-	leastInput = 1 << 10
+	leastRead = 1 << 10
 	// keptBuffer is the largest buffer that outlives the burst that needed it.
 	keptBuffer = 256 << 10
 )
+
+// A stream has buffers of its own only for input that its handler has left. The others are borrowed, so they are in the core's cache.
+var (
+	inputs  = sync.Pool{New: func() any { return new([ReadStep]byte) }}
+	outputs = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// A Wrapper passes bytes on unchanged, so a served stream can go round it.
+type Wrapper interface {
+	// Unwrap returns what it wraps, and gives up any bytes that it would have had read first.
+	Unwrap() (inner io.ReadWriter, unread []byte)
+}
 
 // A Handler takes a stream's plain text, on its thread.
 type Handler interface {
@@ -41,12 +54,14 @@ type Stream struct {
 	handler Handler
 	flush   host.Task
 
-	input, output []byte
-	kept          int // bytes that the kernel has refused so far; nothing is read while there are any
-	awaits        interest
-	paused        bool
-	progress      Progress
-	whenSent      func()
+	input    []byte // what the handler has left
+	output   []byte
+	lent     *[]byte // where output goes back to
+	kept     int     // bytes that the kernel has refused so far; nothing is read while there are any
+	awaits   interest
+	paused   bool
+	progress Progress
+	whenSent func()
 
 	err    error
 	ending func() // ends the stream
@@ -75,8 +90,13 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 	if !watches {
 		return errors.ErrUnsupported
 	}
-	stream := &Stream{thread: thread, watcher: watcher, socket: s, text: text}
-	stream.input, stream.flush = append(make([]byte, 0, leastInput), unread...), thread.NewLastTask(stream.endRound)
+	input := slices.Clone(unread)
+	for wrapper, wraps := text.(Wrapper); wraps; wrapper, wraps = text.(Wrapper) {
+		text, unread = wrapper.Unwrap()
+		input = append(input, unread...)
+	}
+	stream := &Stream{thread: thread, watcher: watcher, socket: s, text: text, input: input}
+	stream.flush = thread.NewLastTask(stream.endRound)
 	return s.attach(stream, func() {
 		stream.handler = begin(stream)
 		stream.goOn()
@@ -88,7 +108,9 @@ func (s *Stream) Write(data []byte) {
 	if !s.open() {
 		return
 	}
-	if len(s.output) == 0 {
+	if s.lent == nil {
+		s.lent = outputs.Get().(*[]byte)
+		s.output = *s.lent
 		s.flush.Wake()
 	}
 	s.output = append(s.output, data...)
@@ -162,7 +184,7 @@ func (s *Stream) goOn() {
 		s.await(arrivals)
 	}
 	if s.receiving() && len(s.input) > 0 {
-		s.deliver()
+		s.deliver(s.input)
 	}
 	s.read()
 }
@@ -181,18 +203,18 @@ func (s *Stream) ready() {
 
 // read takes all that TLS holds, since the socket won't be ready for that again.
 func (s *Stream) read() {
+	borrowed := inputs.Get().(*[ReadStep]byte)
+	defer inputs.Put(borrowed)
 	for s.receiving() {
-		if len(s.input) == cap(s.input) {
-			s.input = slices.Grow(s.input, cap(s.input))
+		input := borrowed[:0]
+		if len(s.input) > 0 {
+			s.input = slices.Grow(s.input, min(len(s.input)+leastRead, ReadStep)) // only by what has arrived
+			input = s.input
 		}
-		n, err := s.text.Read(s.input[len(s.input):cap(s.input)])
-		s.input = s.input[:len(s.input)+n]
-		if len(s.input) == cap(s.input) && cap(s.input) < ReadStep { // a busy connection gets longer reads
-			s.input = slices.Grow(s.input, cap(s.input))
-		}
+		n, err := s.text.Read(input[len(input):cap(input)])
 		if n > 0 {
 			s.progress.Heard++
-			s.deliver()
+			s.deliver(input[:len(input)+n])
 		}
 		if errors.Is(err, errDrained) {
 			return
@@ -203,14 +225,17 @@ func (s *Stream) read() {
 	}
 }
 
-func (s *Stream) deliver() {
-	used, err := s.handler.Receive(s.input)
+// deliver is given all the unused input, in the stream's own buffer unless that was empty.
+func (s *Stream) deliver(input []byte) {
+	used, err := s.handler.Receive(input)
 	s.Fail(err)
-	switch rest := s.input[used:]; {
+	switch rest := input[used:]; {
 	case cap(s.input) > keptBuffer && len(rest) < ReadStep:
-		s.input = append(make([]byte, 0, ReadStep), rest...)
-	case used > 0:
-		s.input = s.input[:copy(s.input, rest)]
+		s.input = slices.Clone(rest)
+	case used == 0 && len(s.input) > 0:
+		s.input = input
+	default:
+		s.input = append(s.input[:0], rest...)
 	}
 }
 
@@ -260,10 +285,11 @@ func (s *Stream) write() error {
 	if len(s.output) > 0 {
 		_, err = s.text.Write(s.output)
 	}
-	s.output, s.kept = s.output[:0], s.socket.unsent()
-	if cap(s.output) > keptBuffer {
-		s.output = nil
+	if s.lent != nil && cap(s.output) <= keptBuffer {
+		*s.lent = s.output[:0]
+		outputs.Put(s.lent)
 	}
+	s.output, s.lent, s.kept = nil, nil, s.socket.unsent()
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 	"time"
 	"unsafe"
 
@@ -28,7 +27,7 @@ type waiter struct {
 	bell         *os.File // an eventfd; a File, since a late job may ring it after it is closed
 	ringBell     func()
 	lookout      *descriptor.Lookout // where an idle loop waits
-	watched      sync.Map            // from a descriptor to its function
+	watched      watchList
 
 	events [mostReady]unix.EpollEvent
 	ready  int
@@ -107,17 +106,17 @@ func (w *waiter) collect(timeout time.Duration) (timedOut bool) {
 
 func (w *waiter) serveReady() {
 	for _, e := range w.events[:w.ready] {
-		if ready, ok := w.watched.Load(e.Fd); ok {
-			ready.(func())()
+		if ready := w.watched.get(int(e.Fd)); ready != nil {
+			ready()
 		}
 	}
 }
 
 func (w *waiter) add(fd int, mode uint32, ready func()) error {
-	w.watched.Store(int32(fd), ready)
+	w.watched.set(fd, ready)
 	err := w.control(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN|mode)
 	if err != nil {
-		w.watched.Delete(int32(fd))
+		w.watched.set(fd, nil)
 	}
 	return err
 }
@@ -141,5 +140,5 @@ func (w *waiter) AwaitRoom(fd int, wanted bool) {
 // Unwatch implements host.Watcher.
 func (w *waiter) Unwatch(fd int) {
 	_ = w.control(unix.EPOLL_CTL_DEL, fd, 0)
-	w.watched.Delete(int32(fd))
+	w.watched.set(fd, nil)
 }

@@ -83,7 +83,7 @@ func (s *Socket) Read(b []byte) (int, error) {
 	case !s.readable:
 		return 0, ErrDrained
 	}
-	n, err := s.fd.Read(b)
+	n, err := s.fd.Receive(b)
 	s.readable = n == len(b) || s.ending // after a short read, asking again would be a system call for nothing
 	if n == 0 && err == nil {
 		return 0, io.EOF
@@ -101,7 +101,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 	if s.closed {
 		return 0, net.ErrClosed
 	}
-	sent, err := s.fd.Write(b)
+	sent, err := s.fd.Send(b)
 	if err == nil && sent < len(b) {
 		err = ErrFull
 	}
