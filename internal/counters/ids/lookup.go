@@ -39,7 +39,7 @@ func (h *history) lacksOlder(x *Index, q *question) bool {
 		h.gather(x, q.rules, h.held)
 	}
 	if need := h.older.met.With(h.needOf(x, q)); need != h.older.met {
-		if x.MayHave(h.id, need) {
+		if q.mayHaveOlder && h.older.met == noCopies || x.MayHave(h.id, need) {
 			return true
 		}
 		h.older.met = need

@@ -3,92 +3,121 @@ package ribbon
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"example.com/velocity/internal/platform/prefetch"
 )
 
-// probesTogether have lines that fit a core's first cache.
-const probesTogether = 128
+const (
+	// MostKeys are told apart in a Batch.
+	MostKeys = 64
+	// probesTogether have lines that fit a core's first cache.
+	probesTogether = 256
+	wholeStride    = planesPerBand * wordSize
+)
 
-// A Batch asks any filters for any keys, a band at a time, so that the cache misses overlap. The zero value is empty.
+// Keys are named by the bits of a word.
+type Keys [MostKeys]uint64
+
+// A Batch asks any filters for some keys, a band at a time, so that the cache misses overlap. The zero value is empty.
 type Batch struct {
-	lines   prefetch.List
+	passed  uint64
 	started uint
 	probes  [probesTogether]probe
+	lines   [2 * probesTogether]uintptr
 }
 
 type probe struct {
-	filter    *Filter
-	passed    *bool
-	own, next uint64 // the slots that the key picks in its block, and in the one after
-	block     int
-	band      int
+	filter *Filter
+	picks  uint64
+	slot   uint64 // the first that it picks, among all the filter's
+	key    uint8
 }
 
-const wholeStride = planesPerBand * wordSize
-
-// Ask sets passed, by the time that Finish returns, if the filter may have the key.
-func (b *Batch) Ask(f *Filter, key uint64, passed *bool) {
-	for b.started >= probesTogether {
-		b.step()
+// Ask has Finish report those of some keys that the filter may have.
+func (b *Batch) Ask(f *Filter, keys *Keys, which uint64) {
+	if b.started+uint(bits.OnesCount64(which)) > probesTogether {
+		b.settle()
 	}
-	piece, slot, picks := f.place(key)
-	p := &b.probes[b.started]
-	p.filter, p.passed, p.block, p.band = f, passed, int(piece*f.Blocks+slot/slotsPerBlock), 0
-	p.own, p.next = picks<<(slot%slotsPerBlock), picks>>1>>(^slot%slotsPerBlock)
+	at, band, stride := b.started, prefetch.Address(&f.bands[0][0]), uintptr(f.stride(0))
+	for ; which != 0; which, at = which&(which-1), at+1 {
+		key := bits.TrailingZeros64(which)
+		piece, slot, picks := f.place(keys[key%MostKeys])
+		p := &b.probes[at%probesTogether]
+		p.filter, p.picks, p.slot, p.key = f, picks, piece*f.Blocks*slotsPerBlock+slot, uint8(key)
+		b.wantBlocks(at, band+uintptr(p.slot/slotsPerBlock)*stride, stride)
+	}
+	prefetch.Lines(b.lines[2*b.started : 2*at])
+	b.started = at
+}
+
+// wantBlocks lists the ends of a probe's two blocks, even if they are in one line: that is quicker than a branch which can't be foreseen.
+func (b *Batch) wantBlocks(probe uint, address, stride uintptr) {
+	b.lines[probe%probesTogether*2], b.lines[probe%probesTogether*2+1] = address, address+2*stride-wordSize
+}
+
+// Finish empties the batch, and returns the keys that have passed any filter.
+func (b *Batch) Finish() (passed uint64) {
+	b.settle()
+	passed, b.passed = b.passed, 0
+	return passed
+}
+
+func (b *Batch) settle() {
+	for band := 0; b.started > 0; band++ {
+		started := b.probes[:b.started]
+		b.started = 0
+		for some := range slices.Chunk(started, 64) {
+			for even := evenAmong(some, band); even != 0; even &= even - 1 {
+				b.advance(some[bits.TrailingZeros64(even)], band+1)
+			}
+		}
+		prefetch.Lines(b.lines[:2*b.started])
+	}
+}
+
+// advance takes a probe that has passed all the bands before one.
+func (b *Batch) advance(p probe, band int) {
+	if band == bandsFor(p.filter.Planes) {
+		b.passed |= 1 << p.key
+		return
+	}
+	stride := uintptr(p.filter.stride(band))
+	b.wantBlocks(b.started, prefetch.Address(&p.filter.bands[band][0])+uintptr(p.slot/slotsPerBlock)*stride, stride)
+	b.probes[b.started] = p
 	b.started++
-	b.lines.ReadEnds(p.blocks())
 }
 
-// blocks returns where the probe's two blocks lie in the band in hand.
-func (p *probe) blocks() (address, bytes uintptr) {
-	stride := p.filter.stride(p.band)
-	return prefetch.Address(&p.filter.bands[p.band][p.block*stride]), uintptr(2 * stride)
-}
-
-// Finish empties the batch.
-func (b *Batch) Finish() {
-	for b.started > 0 {
-		b.step()
-	}
-}
-
-// step takes each probe one band further.
-func (b *Batch) step() {
-	b.lines.Issue()
-	var left uint
-	for i := range b.probes[:b.started] {
-		p := &b.probes[i]
-		if !p.even() {
-			continue
+// evenAmong has a bit for each probe whose slots have an even parity in all planes of a band.
+// No branch and no store's address depends on which those are, so the CPU works on several at once.
+func evenAmong(probes []probe, band int) (even uint64) {
+	for i := range probes {
+		p := &probes[i]
+		own, next := p.picks<<(p.slot%slotsPerBlock), p.picks>>1>>(^p.slot%slotsPerBlock)
+		var odd uint64
+		if stride, block := p.filter.stride(band), int(p.slot/slotsPerBlock); stride == wholeStride {
+			odd = oddInFour((*[2 * wholeStride]byte)(p.filter.bands[band][block*wholeStride:]), own, next)
+		} else {
+			odd = oddInAny(p.filter.bands[band][block*stride:][:2*stride], own, next)
 		}
-		p.band++
-		if p.band == bandsFor(p.filter.Planes) {
-			*p.passed = true
-			continue
-		}
-		b.lines.ReadEnds(p.blocks())
-		b.probes[left] = *p
-		left++
+		even |= (odd ^ 1) << (i & 63)
 	}
-	b.started = left
+	return even
 }
 
-// even reports whether the key's slots have an even parity in all planes of the band in hand.
-func (p *probe) even() bool {
-	stride, odd := p.filter.stride(p.band), 0
-	words := p.filter.bands[p.band][p.block*stride:]
-	if stride == wholeStride {
-		w := (*[2 * wholeStride]byte)(words)
-		return (p.picked(w[0:], w[32:])|p.picked(w[8:], w[40:])|p.picked(w[16:], w[48:])|p.picked(w[24:], w[56:]))&1 == 0
+// oddInAny returns 1 if the slots that are picked in two blocks have an odd parity in any plane, and otherwise 0.
+func oddInAny(blocks []byte, own, next uint64) (odd uint64) {
+	for at, stride := 0, len(blocks)/2; at < stride; at += wordSize {
+		odd |= uint64(bits.OnesCount64(word(blocks[at:])&own ^ word(blocks[stride+at:])&next))
 	}
-	for at := 0; at < stride; at += wordSize {
-		odd |= p.picked(words[at:], words[stride+at:])
-	}
-	return odd&1 == 0
+	return odd & 1
 }
 
-// picked counts the set bits among the key's slots in one plane.
-func (p *probe) picked(own, next []byte) int {
-	return bits.OnesCount64(binary.LittleEndian.Uint64(own)&p.own ^ binary.LittleEndian.Uint64(next)&p.next)
+// oddInFour is oddInAny for a whole band.
+func oddInFour(w *[2 * wholeStride]byte, own, next uint64) uint64 {
+	a, b := word(w[0:])&own^word(w[32:])&next, word(w[8:])&own^word(w[40:])&next
+	c, d := word(w[16:])&own^word(w[48:])&next, word(w[24:])&own^word(w[56:])&next
+	return uint64(bits.OnesCount64(a)|bits.OnesCount64(b)|bits.OnesCount64(c)|bits.OnesCount64(d)) & 1
 }
+
+func word(b []byte) uint64 { return binary.LittleEndian.Uint64(b) }

@@ -33,11 +33,10 @@ func narrowed(whole *Filter, planes int) *Filter {
 	return f
 }
 
-func passes(f *Filter, key uint64) (passed bool) {
+func passes(f *Filter, key uint64) bool {
 	var b Batch
-	b.Ask(f, key, &passed)
-	b.Finish()
-	return passed
+	b.Ask(f, &Keys{5: key}, 1<<5)
+	return b.Finish() == 1<<5
 }
 
 func TestEveryKeyPassesWithAnyPlanesAndAnyRoom(t *testing.T) {

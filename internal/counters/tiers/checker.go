@@ -15,7 +15,7 @@ const mostChecks = 128
 type Checker struct {
 	reader   *vfs.Reader
 	prober   Prober
-	probe    [1]ids.Probe
+	passed   Set
 	waiting  []*check
 	underWay []*check
 	spare    []*pageRead
@@ -87,16 +87,9 @@ func (c *Checker) read() {
 }
 
 func (c *Checker) begin(k *check) {
-	for i, t := range k.set {
-		if !t.mayMeet(&k.lookup.Need) {
-			continue
-		}
-		c.probe[0] = ids.Probe{ID: k.lookup.ID, Need: k.lookup.Need}
-		c.prober.Use(k.set[i : i+1])
-		c.prober.Probe(c.probe[:])
-		if !c.probe[0].Maybe {
-			continue
-		}
+	c.passed = c.prober.passing(c.passed[:0], k.set, k.lookup.ID, &k.lookup.Need)
+	defer clear(c.passed)
+	for _, t := range c.passed {
 		f, place := t.fileOf(k.lookup.ID.Hi)
 		r := c.newRead()
 		r.check, r.tier, r.file = k, t, f
@@ -121,7 +114,7 @@ func (r *pageRead) mayList() bool {
 		return true
 	}
 	key := ids.Key(r.check.lookup.ID)
-	for entries.next() {
+	for entries.skipBelow(key.Hi); entries.next(); {
 		if !entries.Key.Less(key) {
 			return entries.Key == key
 		}

@@ -119,7 +119,7 @@ func (s seek) scan() error {
 		if err := r.enter(s.tier, s.file, number, p); err != nil {
 			return err
 		}
-		for r.next() {
+		for r.skipBelow(q.Key.Hi); r.next(); {
 			switch {
 			case r.Key.Less(q.Key):
 			case r.Key != q.Key:

@@ -106,4 +106,21 @@ func (r *pageReader) next() bool {
 	return true
 }
 
+// skipBelow passes over the entries with lesser high bits, for less than next takes. That must follow.
+func (r *pageReader) skipBelow(high uint64) {
+	at, reached := r.at, r.Key.Hi
+	for at < r.end {
+		entry := (*[1 + 8]byte)(r.page[at:])
+		next := reached + lowBytes(binary.LittleEndian.Uint64(entry[1:]), int(entry[0]&7)+1)
+		if next >= high {
+			break
+		}
+		at, reached = at+int(entry[0]&7+entry[0]>>3&7)+3, next
+		if entry[0] >= isName {
+			at += 4
+		}
+	}
+	r.at, r.Key.Hi = at, reached
+}
+
 func lowBytes(word uint64, count int) uint64 { return word & (math.MaxUint64 >> ((64 - 8*count) & 63)) }

@@ -30,12 +30,6 @@ func (l *List) ReadAll(address, bytes uintptr) {
 	}
 }
 
-// ReadEnds adds the first and the last line of some bytes, even if they are one: that is quicker than a branch which can't be foreseen.
-func (l *List) ReadEnds(address, bytes uintptr) {
-	l.Read(address)
-	l.Read(address + bytes - 1)
-}
-
 // ReadBytes adds the lines of a slice.
 func (l *List) ReadBytes(b []byte) { l.ReadAll(Address(unsafe.SliceData(b)), uintptr(len(b))) }
 
@@ -54,6 +48,9 @@ func (l *List) Issue() {
 	issue(l.addresses[:l.count])
 	l.count = 0
 }
+
+// Lines starts loading lines that will be read. Their addresses must be even.
+func Lines(addresses []uintptr) { issue(addresses) }
 
 // Address returns where something is. Don't take that of a field of a cold struct: Go's nil check waits for the struct.
 func Address[T any](p *T) uintptr { return uintptr(unsafe.Pointer(p)) }
