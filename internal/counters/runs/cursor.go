@@ -47,22 +47,36 @@ func (c *cursor) enter(block int) error {
 	return nil
 }
 
-// nearBy is how close look-ups must come for one read to serve several.
-const nearBy = 64 << 10
+const (
+	// nearBy is how close look-ups must come for one read of the disk to serve several.
+	nearBy = 64 << 10
+	// A call of the kernel costs as much as copying so many bytes from the page cache.
+	bytesPerCall = 8 << 10
+)
 
 // read fills the window with a block, and with those after it if they will probably be wanted.
+// While look-ups keep coming closer than a call is worth, each read is twice the last.
 func (c *cursor) read(from, to int64) error {
-	ahead, near := c.readAhead, len(c.window) > 0 && from > c.windowAt && from < c.windowAt+int64(len(c.window))+nearBy
-	c.window, c.windowAt, c.block = slices.Grow(c.window[:0], int(to-from))[:to-from], from, 0
+	last, gap := int64(len(c.window)), from-c.windowAt-int64(len(c.window))
+	ahead, near := c.readAhead, last > 0 && from > c.windowAt && gap < nearBy
 	if ahead == 0 && near {
+		if gap < bytesPerCall/2 {
+			ahead = min(2*last, nearBy)
+		}
+		c.moveWindow(from, to, ahead)
 		if c.file.ReadCachedAt(c.window, from) == nil {
 			return nil
 		}
 		ahead = nearBy
 	}
-	size := int(max(to, min(from+ahead, c.table.offsets[len(c.table.firsts)])) - from)
-	c.window = slices.Grow(c.window[:0], size)[:size]
+	c.moveWindow(from, to, ahead)
 	return c.run.read(c.file, c.window, from)
+}
+
+// moveWindow makes room for a block, and for more of the table if that takes up to some bytes in all.
+func (c *cursor) moveWindow(from, to, bytes int64) {
+	size := int(max(to, min(from+bytes, c.table.offsets[len(c.table.firsts)])) - from)
+	c.window, c.windowAt, c.block = slices.Grow(c.window[:0], size)[:size], from, 0
 }
 
 // lengthsAt decodes the start of an entry. Values of one and of two bytes are both common, so it doesn't branch between those.
