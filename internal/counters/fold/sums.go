@@ -1,9 +1,12 @@
 package fold
 
 import (
+	"encoding/binary"
+
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/offheap"
 )
 
 // summed is what a fold's rows add to a key or a member.
@@ -38,12 +41,18 @@ func (f *Fold) inOrder(parts int, sum func(l *lane, part int, visit visitor) err
 		return f.share(parts, func(_, part int) error { return sum(f.own(), part, visit) })
 	}
 	most := partsPerRound * len(f.lanes)
-	ready, next := make([]sums, 0, most), make([]sums, 0, most)
+	all := make([]sums, 2*most)
+	defer func() {
+		for i := range all {
+			offheap.Free(all[i].encoded)
+		}
+	}()
+	ready, next := all[:0:most], all[most:]
 	for first := 0; first < parts || len(ready) > 0; first += len(ready) {
 		next = next[:min(most, parts-first)]
 		err := f.share(1+len(next), func(lane, task int) error {
 			if task == 0 {
-				return visitAll(ready, visit)
+				return f.visitAll(ready, visit)
 			}
 			return sum(f.lanes[lane], first+task-1, next[task-1].add)
 		})
@@ -55,29 +64,45 @@ func (f *Fold) inOrder(parts int, sum func(l *lane, part int, visit visitor) err
 	return nil
 }
 
-// sums are those of one part, which wait for their visits.
+// sums are those of one part, which wait for their visits. Each is a sumHead and its record.
 type sums struct {
-	list    []summed
-	records []byte
+	encoded []byte   // off the heap
 	_       [64]byte // so that no two lanes write to one cache line
 }
 
+// A sumHead is the hash, the key, the shape's number (2) and the record's length (4).
+const (
+	shapeAt, lengthAt = 2 * event.HashSize, 2*event.HashSize + 2
+	sumHead           = lengthAt + 4
+)
+
 func (s *sums) add(one *summed) error {
-	s.list, s.records = append(s.list, *one), append(s.records, one.record...)
-	s.list[len(s.list)-1].record = s.records[len(s.records)-len(one.record):]
+	if size := len(s.encoded) + sumHead + len(one.record); size > cap(s.encoded) {
+		larger := append(offheap.Make[byte](offheap.ForJobs, 2*size+rowsPage)[:0], s.encoded...)
+		offheap.Free(s.encoded)
+		s.encoded = larger
+	}
+	head := binary.LittleEndian.AppendUint16(one.key.Append(one.hash.Append(s.encoded)), uint16(one.shape.Number()))
+	s.encoded = append(binary.LittleEndian.AppendUint32(head, uint32(len(one.record))), one.record...)
 	return nil
 }
 
 // visitAll empties the parts.
-func visitAll(parts []sums, visit visitor) error {
+func (f *Fold) visitAll(parts []sums, visit visitor) error {
+	var one summed
 	for p := range parts {
-		part := &parts[p]
-		for i := range part.list {
-			if err := visit(&part.list[i]); err != nil {
+		for rest := parts[p].encoded; len(rest) > 0; rest = rest[sumHead+len(one.record):] {
+			one.hash, one.key = event.ReadHash(rest), event.ReadHash(rest[event.HashSize:])
+			one.shape = f.Rules.Numbered(uint64(binary.LittleEndian.Uint16(rest[shapeAt:])))
+			one.record = rest[sumHead:][:binary.LittleEndian.Uint32(rest[lengthAt:])]
+			if err := visit(&one); err != nil {
 				return err
 			}
 		}
-		part.list, part.records = part.list[:0], part.records[:0]
+		parts[p].encoded = parts[p].encoded[:0]
+		if err := f.Pace(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
