@@ -8,14 +8,34 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 )
 
-// coldKeys is a worker's loading of absent records.
+// coldKeys load the absent records that touches need.
 type coldKeys struct {
 	*runs.Loader
+	residents *residents
+	evicted   *evictedKeys
+	came      func(waiting event.Hash) // is told of each key whose queue has waited for a record
+	failed    func(error)
+
 	loading map[event.Hash][]event.Hash // by record, the keys whose queues wait for it
 	awaited map[event.Hash]bool         // the loads of touches that wait; a touch that needs several could otherwise never have them all
 	loads   int64
+}
+
+func (c *coldKeys) init(rs *residents, evicted *evictedKeys, h host.Loop, wake func(), came func(event.Hash), failed func(error)) {
+	*c = coldKeys{
+		Loader: runs.NewLoader(h, wake, c.install), residents: rs, evicted: evicted, came: came,
+		failed:  func(err error) { h.After(0, func() { failed(err) }) },
+		loading: map[event.Hash][]event.Hash{}, awaited: map[event.Hash]bool{},
+	}
+}
+
+func (c *coldKeys) abandon() {
+	c.Close()
+	clear(c.loading)
+	clear(c.awaited)
 }
 
 func tableOf(shape *record.Shape) runs.Table {
@@ -26,128 +46,113 @@ func tableOf(shape *record.Shape) runs.Table {
 }
 
 // sought says where an absent key or member may be.
-func (w *worker) sought(t runs.Table, key event.Hash) runs.Sought {
-	through := w.evicted.forgottenThrough
-	if w.evicted.mayHave(key) {
+func (c *coldKeys) sought(t runs.Table, key event.Hash) runs.Sought {
+	through := c.evicted.forgottenThrough
+	if c.evicted.mayHave(key) {
 		through = math.MaxUint64
 	}
-	return runs.Sought{Table: t, Key: key, Horizon: w.Horizon, Through: through}
+	return runs.Sought{Table: t, Key: key, Horizon: c.residents.Horizon, Through: through}
 }
 
-// loadFor loads a group's own records in one batch. Those whose blocks are cached are resident before their touches
-// are done, which so never wait in a queue. Nothing is evicted in between.
-func (w *worker) loadFor(g *group) {
-	before := w.cold.loads
-	for i := range g.touches {
-		t := &g.touches[i]
-		t.provided = w.provide(t.Shape, t.Key) && t.Shape.Resettable == 0 // its record names the steps that a read needs
-		for m := t.withMembers; m != 0; m &= m - 1 {
-			bit := uint8(bits.TrailingZeros8(m))
-			t.provided = w.provide(t.Shape.Members[bit], t.member(bit)) && t.provided
-		}
-	}
-	if w.cold.loads > before {
-		w.collectLoads()
-	}
-}
-
-// provide reports that a record is resident, or is known not to exist. Otherwise it is being loaded.
-func (w *worker) provide(shape *record.Shape, key event.Hash) bool {
-	if w.table.find(key).entry != nil {
-		return true
-	}
-	if _, isLoading := w.cold.loading[key]; isLoading {
+// lacks reports that an absent record is in no run either. Otherwise it is being loaded.
+func (c *coldKeys) lacks(shape *record.Shape, key event.Hash) bool {
+	if c.isLoading(key) {
 		return false
 	}
-	if !w.cold.Ask(w.sought(tableOf(shape), key), shape, w.Rules) {
+	if !c.Ask(c.sought(tableOf(shape), key), shape, c.residents.Rules) {
 		return true
 	}
-	w.cold.loading[key] = nil
-	w.cold.loads++
+	c.loading[key] = nil
+	c.loads++
 	return false
 }
 
-// gather reports whether all the records that a touch needs are at hand, and has the others loaded.
-func (w *worker) gather(t *touch) bool {
-	if t.correction != nil {
-		return !slices.ContainsFunc(t.replaced(), func(key event.Hash) bool { return w.awaitLoad(t, key) })
+func (c *coldKeys) isLoading(key event.Hash) (found bool) {
+	if len(c.loading) > 0 {
+		_, found = c.loading[key]
 	}
-	atHand := w.atHand(t, t.Shape, t.Key) && (t.Shape.Resettable == 0 || w.gatherSteps(t))
-	for m := t.withMembers; m != 0; m &= m - 1 {
-		bit := uint8(bits.TrailingZeros8(m))
-		atHand = w.atHand(t, t.Shape.Members[bit], t.member(bit)) && atHand
+	return found
+}
+
+// ready reports whether a touch can be done now, and otherwise starts loading what it lacks.
+func (c *coldKeys) ready(t *touch) bool {
+	awaitsWord := t.awaitsWord()
+	return c.gather(t) && !awaitsWord
+}
+
+// gather reports whether all the records that a touch needs are at hand, and has the others loaded.
+func (c *coldKeys) gather(t *touch) bool {
+	if t.correction != nil {
+		return !slices.ContainsFunc(t.replaced(), func(key event.Hash) bool { return c.awaitLoad(t, key) })
+	}
+	atHand := c.atHand(t, t.Shape, t.Key) && (t.Shape.Resettable == 0 || c.gatherSteps(t))
+	for _, member := range t.targets[1:] {
+		atHand = c.atHand(t, member.shape, member.key) && atHand
 	}
 	if verdict, _ := t.final(); verdict != nil {
-		atHand = w.gatherMembers(t, verdict.Changes) && atHand
-		atHand = w.gatherMembers(t, verdict.Excluded) && atHand
+		atHand = c.gatherMembers(t, verdict.Changes) && atHand
+		atHand = c.gatherMembers(t, verdict.Excluded) && atHand
 	}
 	if t.command.Doubts != nil && t.command.Reading != NoValues {
-		t.reading().eachSuspect(func(shape *record.Shape, key event.Hash, _ uint8) { atHand = w.atHand(t, shape, key) && atHand })
+		t.reading().eachSuspect(func(shape *record.Shape, key event.Hash, _ uint8) { atHand = c.atHand(t, shape, key) && atHand })
 	}
 	return atHand
 }
 
 // gatherMembers is gather for the members that some changes name on the touch's key.
-func (w *worker) gatherMembers(t *touch, changes []record.Change) bool {
+func (c *coldKeys) gatherMembers(t *touch, changes []record.Change) bool {
 	atHand := true
 	for i := range changes {
-		c := &changes[i]
-		for m := c.Features & c.Shape.WithMembers; m != 0 && c.Key == t.Key; m &= m - 1 {
+		change := &changes[i]
+		for m := change.Features & change.Shape.WithMembers; m != 0 && change.Key == t.Key; m &= m - 1 {
 			bit := uint8(bits.TrailingZeros8(m))
-			atHand = w.atHand(t, c.Shape.Members[bit], w.Rules.Member(c, bit)) && atHand
+			atHand = c.atHand(t, change.Shape.Members[bit], c.residents.Rules.Member(change, bit)) && atHand
 		}
 	}
 	return atHand
 }
 
 // awaitLoad reports whether a record is being loaded, and if so has the touch's queue told when it has come.
-func (w *worker) awaitLoad(t *touch, key event.Hash) bool {
-	if len(w.cold.loading) == 0 {
+func (c *coldKeys) awaitLoad(t *touch, key event.Hash) bool {
+	if len(c.loading) == 0 {
 		return false
 	}
-	waiting, isLoading := w.cold.loading[key]
+	waiting, isLoading := c.loading[key]
 	if isLoading && !slices.Contains(waiting, t.Key) {
-		w.cold.loading[key] = append(waiting, t.Key)
+		c.loading[key] = append(waiting, t.Key)
 	}
 	return isLoading
 }
 
-// atHand is provide for a touch that will wait for the record.
-func (w *worker) atHand(t *touch, shape *record.Shape, key event.Hash) bool {
-	if w.provide(shape, key) {
+// atHand reports that a record is resident, or is known not to exist. Otherwise the touch will wait for its load.
+func (c *coldKeys) atHand(t *touch, shape *record.Shape, key event.Hash) bool {
+	if c.residents.table.find(key).entry != nil || c.lacks(shape, key) {
 		return true
 	}
-	w.awaitLoad(t, key)
-	if !w.cold.awaited[key] {
-		w.cold.awaited[key], t.loads = true, append(t.loads, key)
+	c.awaitLoad(t, key)
+	if !c.awaited[key] {
+		c.awaited[key], t.loads = true, append(t.loads, key)
 	}
 	return false
 }
 
-// releaseLoads lets the records go that were loaded for a touch, which is done.
-func (w *worker) releaseLoads(t *touch) {
-	for _, key := range t.loads {
-		delete(w.cold.awaited, key)
-		w.sweeper.untried = min(max(w.sweeper.untried, 0)+slotsAtOnce, w.slotsToEvictAll())
+// collect starts the loads that are wanted, and installs the records that have come.
+func (c *coldKeys) collect() {
+	if err := c.Collect(); err != nil {
+		c.failed(err)
 	}
 }
 
-// collectLoads starts the loads that are wanted, and installs the records that have come.
-func (w *worker) collectLoads() {
-	if err := w.cold.Collect(); err != nil {
-		w.host.After(0, func() { w.failed(err) })
-	}
-}
-
-func (w *worker) install(key event.Hash, shape *record.Shape, found []byte) {
+func (c *coldKeys) install(key event.Hash, shape *record.Shape, found []byte) {
+	rs := c.residents
 	if found == nil { // a filter was wrong, and an empty record keeps it from being asked again
-		w.edited = w.editor.Merge(w.edited[:0], nil, nil, shape, w.Horizon)
-		found = w.edited
+		rs.edited = rs.editor.Merge(rs.edited[:0], nil, nil, shape, rs.Horizon)
+		found = rs.edited
 	}
-	w.put(w.table.find(key), key, found, w.stamp()|asLoaded)
-	waiting := w.cold.loading[key]
-	delete(w.cold.loading, key)
+	rs.put(rs.table.find(key), key, found, rs.stamp()|asLoaded)
+	waiting := c.loading[key]
+	delete(c.loading, key)
 	for _, key := range waiting {
-		w.drain(key)
+		c.came(key)
 	}
 }

@@ -38,7 +38,7 @@ func (c *Crew) Correct(s *Setting, correction *Correction, done func()) {
 			}
 			t := touch{command: w.last, correction: correction}
 			t.Key = key
-			w.enqueue(&t)
+			w.queues.add(&t)
 		}
 		w.task.Wake() // the records may have been given already
 	}, done)
@@ -58,17 +58,17 @@ func (t *touch) replaced() []event.Hash {
 	return nil
 }
 
-func (w *worker) correct(t *touch) {
+func (rs *residents) correct(t *touch) {
 	records := t.correction.given.Load().Records
 	for _, key := range t.replaced() {
-		s, corrected := w.table.find(key), records[key]
+		s, corrected := rs.table.find(key), records[key]
 		if s.entry != nil { // it stays for as long as it would have, since it may be pinned
-			if shape := w.Rules.ShapeOf(s.record()); shape != nil {
-				corrected = w.editor.Apply(nil, corrected, shape, &record.Edit{Time: record.Newest(s.entry.record())}, w.Horizon)
+			if shape := rs.Rules.ShapeOf(s.record()); shape != nil {
+				corrected = rs.editor.Apply(nil, corrected, shape, &record.Edit{Time: record.Newest(s.entry.record())}, rs.Horizon)
 			}
 		}
 		if corrected != nil {
-			w.put(s, key, corrected, w.stamp()).seenAgain()
+			rs.put(s, key, corrected, rs.stamp()).seenAgain()
 		}
 	}
 }

@@ -13,13 +13,14 @@ import (
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/slab"
 )
 
 // An Epoch is a stretch of a replica's time. It counts round, in epochBits.
 type Epoch uint16
 
 const (
-	epochBits = 14
+	epochBits = 13
 	// MostOpenEpochs is how far Setting.Epoch may be ahead of Setting.Streamed.
 	MostOpenEpochs = 1 << (epochBits - 1)
 )
@@ -61,6 +62,7 @@ type Command struct {
 	// Values is a sequence of wire.Figures, in no order.
 	Values []byte
 
+	number      uint64
 	each        func(*worker) // in place of rows
 	reset       *Reset        // which each finishes
 	next        atomic.Pointer[Command]
@@ -82,9 +84,12 @@ type Crew struct {
 	workers  []*worker
 	collect  host.Task
 	stopping atomic.Bool
+	taken    atomic.Uint64 // the number of the last command whose values have been copied from the workers
 
 	oldest, newest *Command // the last that has been passed, and the last issued
 	unfinished     int      // the bytes of the rows whose commands aren't complete
+	sections       slab.Of[[]byte]
+	values         slab.Of[byte]
 }
 
 // NewCrew starts the workers. Every key is absent. failed is called on the loop if a record can't be read from the runs.
@@ -92,9 +97,9 @@ func NewCrew(h host.Loop, first *Setting, failed func(error)) *Crew {
 	c := &Crew{oldest: new(Command)}
 	c.newest, c.collect = c.oldest, h.NewTask(host.OnLoop, c.takeResults)
 	for number := range h.Workers() {
-		w := &worker{host: h, number: number, workers: h.Workers(), last: c.oldest, done: c.collect, failed: failed, stopping: &c.stopping}
+		w := &worker{share: share{number, h.Workers()}, host: h, last: c.oldest, done: c.collect, stopping: &c.stopping}
 		w.task = h.NewTask(number, w.work)
-		w.init(first)
+		w.init(first, &c.taken, failed)
 		c.workers = append(c.workers, w)
 	}
 	return c
@@ -121,7 +126,7 @@ func (c *Crew) Release(commands []*Command) {
 }
 
 func (c *Crew) append(cmd *Command) {
-	cmd.sections = make([][]byte, len(c.workers))
+	cmd.number, cmd.sections = c.newest.number+1, c.sections.Make(len(c.workers))
 	cmd.workersLeft.Store(int32(len(c.workers)))
 	c.newest.next.Store(cmd)
 	c.newest, c.unfinished = cmd, c.unfinished+len(cmd.Rows)
@@ -189,23 +194,31 @@ func (c *Crew) takeResults() {
 	for cmd := c.oldest.next.Load(); cmd != nil && cmd.workersLeft.Load() == 0; cmd = cmd.next.Load() {
 		c.oldest.next.Store(nil) // or whoever keeps a command would keep all the later ones
 		c.oldest = cmd
-		for _, section := range cmd.sections {
-			if cmd.Values == nil {
-				cmd.Values = section
-			} else {
-				cmd.Values = append(cmd.Values, section...)
-			}
-		}
-		cmd.passed, cmd.sections = true, nil
+		cmd.Values, cmd.passed = c.join(cmd.Values, cmd.sections), true
+		cmd.sections = nil
+		c.taken.Store(cmd.number)
 		c.report(cmd)
 	}
 	for _, w := range c.workers {
-		for late := w.shared.late.Swap(nil); late != nil; late = late.next {
+		for late := w.queues.late.Swap(nil); late != nil; late = late.next {
 			late.command.Values = append(late.command.Values, late.values...)
 			late.command.queued.Add(-late.touches)
 			c.report(late.command)
 		}
 	}
+}
+
+// join takes the values that have come late, and yet first. It empties the sections.
+func (c *Crew) join(late []byte, sections [][]byte) []byte {
+	size := len(late)
+	for _, section := range sections {
+		size += len(section)
+	}
+	values := append(c.values.Make(size)[:0], late...)
+	for i, section := range sections {
+		values, sections[i] = append(values, section...), nil
+	}
+	return values
 }
 
 func (c *Crew) report(cmd *Command) {

@@ -143,11 +143,11 @@ func (r reading) unsearched(own []byte, values *record.Values) (doubtful uint8) 
 	return doubtful
 }
 
-func (w *worker) doubtful(t *touch, own []byte, values *record.Values) uint8 {
+func (rs *residents) doubtful(t *touch, own []byte, values *record.Values) uint8 {
 	r := t.reading()
 	doubtful := r.unsearched(own, values)
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
-		if t.overtaken || r.confirms(shape, w.table.find(key).record()) || !shape.IsMember() && w.queues.newest(key) > t.erased.at {
+		if t.overtaken || r.confirms(shape, rs.table.find(key).record()) || !shape.IsMember() && rs.newestWaiting(key) > t.erased.at {
 			doubtful |= features
 		}
 	})

@@ -8,22 +8,22 @@ import (
 )
 
 // exclude takes the scored event out of the values of the features that have exclude_current.
-func (w *worker) exclude(values *record.Values, t *touch, verdict *ids.Verdict) {
+func (rs *residents) exclude(values *record.Values, t *touch, verdict *ids.Verdict) {
 	if verdict == nil || verdict.Unseen == nil {
 		if t.stored {
-			w.readWithout(values, t, &t.Change)
+			rs.readWithout(values, t, &t.Change)
 		}
 		return
 	}
 	for i := range verdict.Excluded {
 		if c := &verdict.Excluded[i]; c.Key == t.Key {
-			w.readWithout(values, t, c)
+			rs.readWithout(values, t, c)
 		}
 	}
 }
 
 // readWithout reads the features again in whose windows a copy is counted, as if it were taken back.
-func (w *worker) readWithout(values *record.Values, t *touch, c *record.Change) {
+func (rs *residents) readWithout(values *record.Values, t *touch, c *record.Change) {
 	asOf, shape := t.command.AsOf, t.Shape
 	var undo record.Edit
 	undo.Set(c)
@@ -31,8 +31,8 @@ func (w *worker) readWithout(values *record.Values, t *touch, c *record.Change) 
 	var without record.Values
 	for m := undo.Features & shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		member := w.view(w.table.find(w.Rules.Member(c, bit)), asOf, &w.member)
-		w.editor.Read(&without, member, shape.Members[bit], asOf, new(record.Edit))
+		member := rs.view(rs.table.find(rs.Rules.Member(c, bit)), asOf, &rs.member)
+		rs.editor.Read(&without, member, shape.Members[bit], asOf, new(record.Edit))
 		if without.Numbers[bit] > 1 { // another event has the member too
 			undo.Features &^= 1 << bit
 		}
@@ -40,12 +40,12 @@ func (w *worker) readWithout(values *record.Values, t *touch, c *record.Change) 
 	if undo.Features == 0 {
 		return
 	}
-	s := w.table.find(t.Key)
+	s := rs.table.find(t.Key)
 	current := s.record()
-	if p := w.table.paged(s); p != nil {
-		w.member = w.editor.SummaryAround(w.member[:0], p, asOf, c.Time)
-		current = w.member
+	if p := rs.table.paged(s); p != nil {
+		rs.member = rs.editor.SummaryAround(rs.member[:0], p, asOf, c.Time)
+		current = rs.member
 	}
-	w.editor.Read(&without, current, shape, asOf, &undo)
+	rs.editor.Read(&without, current, shape, asOf, &undo)
 	values.Take(&without, undo.Features)
 }

@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"example.com/velocity/internal/platform/offheap"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
@@ -113,6 +115,9 @@ func (h *heap) take(c class) (r ref) {
 	case h.free[c] != 0:
 		r = h.free[c]
 		h.free[c] = ref(binary.LittleEndian.Uint32(h.at(r)))
+		if next := h.free[c]; next != 0 {
+			prefetch.ForWriting(prefetch.Address(unsafe.SliceData(h.at(next))))
+		}
 	case h.end-h.next < ref(size/unit):
 		h.next = h.addChunk()
 		h.end = h.next + chunkSize/unit

@@ -22,7 +22,7 @@ func (c *Crew) Inspect(s *Setting, t runs.Table, keys []event.Hash, through Epoc
 	found, then := make([]Sighting, len(keys)), Setting{Epoch: s.Epoch, Streamed: through}
 	c.onEach(s, func(w *worker) {
 		var lines prefetch.List
-		own := make([]int, 0, len(keys)/w.workers)
+		own := make([]int, 0, len(keys)/w.of)
 		for i, key := range keys {
 			if t == runs.Members || w.owns(key) { // a member is with its key, which it doesn't name
 				own = append(own, i)
@@ -37,10 +37,10 @@ func (c *Crew) Inspect(s *Setting, t runs.Table, keys []event.Hash, through Epoc
 		copies := make([]byte, 0, 64*len(own)) // most records are smaller
 		for _, i := range own {
 			at := w.table.find(keys[i])
-			switch e, waits := at.entry, w.mayWait(t, keys[i]); {
+			switch e, waits := at.entry, w.queues.mayWait(t, keys[i]); {
 			case e == nil && t == runs.Members:
 			case e == nil:
-				found[i].Unknown = !waits && !w.cold.MayHave(w.sought(t, keys[i]))
+				found[i].Unknown = !waits && !w.cold.MayHave(w.cold.sought(t, keys[i]))
 			case waits || !then.streamed(e.stamp()):
 				found[i].Touched = true
 			default:
@@ -56,6 +56,6 @@ func (c *Crew) Inspect(s *Setting, t runs.Table, keys []event.Hash, through Epoc
 }
 
 // mayWait reports whether a touch that waits may be for a key or a member.
-func (w *worker) mayWait(t runs.Table, key event.Hash) bool {
-	return t == runs.Members && len(w.queues.byKey) > 0 || w.queues.byKey[key] != nil
+func (qs *queues) mayWait(t runs.Table, key event.Hash) bool {
+	return t == runs.Members && len(qs.byKey) > 0 || qs.byKey[key] != nil
 }

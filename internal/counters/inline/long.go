@@ -15,9 +15,11 @@ type longRecords struct {
 
 func (s spot) ref() ref { return s.part.slots[s.at].ref() }
 
+func (e entry) isPaged() bool { return e != nil && e[stampAt+1]&(inPages>>8) != 0 }
+
 // paged returns nil unless a spot has a long record.
 func (t *table) paged(s spot) *record.Paged {
-	if len(t.long.byEntry) == 0 || s.entry == nil {
+	if !s.entry.isPaged() {
 		return nil
 	}
 	return t.long.byEntry[s.ref()]
@@ -25,7 +27,14 @@ func (t *table) paged(s spot) *record.Paged {
 
 // takePaged is paged, and leaves the entry without its pages.
 func (t *table) takePaged(s spot) *record.Paged {
-	p := t.paged(s)
+	if !s.entry.isPaged() {
+		return nil
+	}
+	return t.detach(s)
+}
+
+func (t *table) detach(s spot) *record.Paged {
+	p := t.long.byEntry[s.ref()]
 	if p != nil {
 		delete(t.long.byEntry, s.ref())
 		t.long.bytes -= p.Bytes()
@@ -41,26 +50,26 @@ func (t *table) attach(r ref, p *record.Paged) {
 }
 
 // put stores a record, in pages if it is long.
-func (w *worker) put(s spot, key event.Hash, whole []byte, stamp uint16) spot {
+func (rs *residents) put(s spot, key event.Hash, whole []byte, stamp uint16) spot {
 	if len(whole) >= record.Long {
-		if shape := w.Rules.ShapeOf(whole); shape != nil {
-			return w.putPaged(s, key, w.editor.Page(whole, shape, w.Horizon), stamp)
+		if shape := rs.Rules.ShapeOf(whole); shape != nil {
+			return rs.putPaged(s, key, rs.editor.Page(whole, shape, rs.Horizon), stamp)
 		}
 	}
-	return w.table.put(s, key, whole, stamp)
+	return rs.table.put(s, key, whole, stamp)
 }
 
-func (w *worker) putPaged(s spot, key event.Hash, p *record.Paged, stamp uint16) spot {
+func (rs *residents) putPaged(s spot, key event.Hash, p *record.Paged, stamp uint16) spot {
 	var head [2 * binary.MaxVarintLen64]byte
-	s = w.table.put(s, key, p.AppendHead(head[:0]), stamp)
-	w.table.attach(s.ref(), p)
+	s = rs.table.put(s, key, p.AppendHead(head[:0]), stamp|inPages)
+	rs.table.attach(s.ref(), p)
 	return s
 }
 
 // view returns a record that can be read as of one time, or nil. It is valid until the next call with the same room.
-func (w *worker) view(s spot, asOf int64, room *[]byte) []byte {
-	if p := w.table.paged(s); p != nil {
-		*room = w.editor.Summary((*room)[:0], p, asOf)
+func (rs *residents) view(s spot, asOf int64, room *[]byte) []byte {
+	if p := rs.table.paged(s); p != nil {
+		*room = rs.editor.Summary((*room)[:0], p, asOf)
 		return *room
 	}
 	return s.record()

@@ -26,19 +26,19 @@ func (c *Crew) Offer(s *Setting, records []Stored, through uint64, done func()) 
 		var lines prefetch.List
 		for _, r := range records {
 			if w.owns(r.Key) {
-				w.prefetchSlot(&lines, r.Key)
+				w.table.prefetchSlot(&lines, r.Key)
+				w.evicted.prefetchCell(&lines, r.Key)
 			}
 		}
 		lines.Issue()
 		for _, r := range records {
-			if w.owns(r.Key) && !w.overfull() && w.absentSince(r.Key, through) {
+			if w.owns(r.Key) && !w.sweeper.overfull() && w.cold.absentSince(r.Key, through) {
 				w.put(w.table.find(r.Key), r.Key, r.Record, w.stamp()|asLoaded).seenAgain()
 			}
 		}
 	}, done)
 }
 
-func (w *worker) absentSince(key event.Hash, index uint64) bool {
-	_, isLoading := w.cold.loading[key]
-	return !isLoading && w.table.find(key).entry == nil && w.sought(runs.Keys, key).Through <= index
+func (c *coldKeys) absentSince(key event.Hash, index uint64) bool {
+	return !c.isLoading(key) && c.residents.table.find(key).entry == nil && c.sought(runs.Keys, key).Through <= index
 }

@@ -10,7 +10,7 @@ import (
 // journal/bad-ram.md has what that costs and what it misses.
 
 // evenBit is the bit of a stamp that makes up the number.
-const evenBit = asLoaded << 1
+const evenBit = inPages << 1
 
 // errFlipped stops the process, since nothing else in such memory can be trusted either. A restart loads the records again.
 var errFlipped = errors.New("a record in RAM has changed by itself: test this machine's memory")

@@ -2,8 +2,11 @@ package inline
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 // touchesPerTurn bounds what queues do at a stretch, so that a long one doesn't hold up the other keys.
@@ -11,6 +14,10 @@ const touchesPerTurn = 256
 
 // queues hold the touches that wait, and all that came after them on the same key.
 type queues struct {
+	cold    *coldKeys
+	sweeper *sweeper
+	done    host.Task // takes the late values
+
 	byKey   map[event.Hash]*queue
 	touches int64 // in all of them
 	// told has the keys whose first touch waits for word from the loop, which comes with no more than a wake-up.
@@ -18,6 +25,10 @@ type queues struct {
 	// paused has the keys that have had their share of a turn, in the order in which they go on.
 	paused []event.Hash
 	spent  int // the touches that queues have done in this turn
+
+	_    [prefetch.LineSize]byte
+	late atomic.Pointer[lateValues]
+	_    [prefetch.LineSize]byte
 }
 
 type queue struct {
@@ -50,128 +61,134 @@ func (qs *queues) newest(key event.Hash) (time int64) {
 	return time
 }
 
-func (t *touch) awaitsWord() bool {
-	_, known := t.final()
-	return !known || t.correction != nil && t.correction.given.Load() == nil
+func (qs *queues) init(cold *coldKeys, sweeper *sweeper, done host.Task) {
+	qs.cold, qs.sweeper, qs.done, qs.byKey = cold, sweeper, done, map[event.Hash]*queue{}
 }
 
-// ready reports whether a touch can be done now, and otherwise starts loading what it lacks.
-func (w *worker) ready(t *touch) bool {
-	awaitsWord := t.awaitsWord()
-	return w.gather(t) && !awaitsWord
+func (qs *queues) abandon() { qs.byKey, qs.touches, qs.told, qs.paused = nil, 0, nil, nil }
+
+// goOn begins a turn, and does the touches whose wait has ended.
+func (qs *queues) goOn() {
+	qs.spent = 0
+	qs.cold.collect()
+	qs.retryWaiting()
+	qs.resumePaused()
 }
 
-func (w *worker) enqueue(t *touch) {
-	q := w.queues.byKey[t.Key]
+func (qs *queues) add(t *touch) {
+	q := qs.byKey[t.Key]
 	if q == nil {
 		q = new(queue)
-		w.queues.byKey[t.Key] = q
+		qs.byKey[t.Key] = q
 	}
 	if q.paused {
 		q.joined++
 	}
 	t.command.queued.Add(1)
-	w.queues.touches++
-	t.members = slices.Clone(t.members)
+	qs.touches++
+	t.targets = slices.Clone(t.targets)
+	for i := range t.targets {
+		t.targets[i].hint = hint{}
+	}
 	if q.touches = append(q.touches, *t); len(q.touches) > 1 {
-		w.gather(&q.touches[len(q.touches)-1]) // its members are loaded beside the others'
+		qs.cold.gather(&q.touches[len(q.touches)-1]) // its members are loaded beside the others'
 	} else {
-		w.listen(t.Key, q)
+		qs.listen(t.Key, q)
 	}
 }
 
 // listen follows finding a queue's first touch not ready. Word may have come since, so it goes by what can be awaited.
-func (w *worker) listen(key event.Hash, q *queue) {
+func (qs *queues) listen(key event.Hash, q *queue) {
 	if t := &q.touches[0]; !q.told && (t.correction != nil || t.verdict != nil && t.verdict.Pending != nil) {
-		q.told, w.queues.told = true, append(w.queues.told, key)
+		q.told, qs.told = true, append(qs.told, key)
 	}
 }
 
-func (w *worker) retryWaiting() {
-	if len(w.queues.told) == 0 {
+func (qs *queues) retryWaiting() {
+	if len(qs.told) == 0 {
 		return
 	}
-	told := w.queues.told
-	w.queues.told = nil
+	told := qs.told
+	qs.told = nil
 	for _, key := range told {
-		switch q := w.queues.byKey[key]; {
+		switch q := qs.byKey[key]; {
 		case q == nil || !q.told:
 		case q.touches[0].awaitsWord():
-			w.queues.told = append(w.queues.told, key)
+			qs.told = append(qs.told, key)
 		default:
 			q.told = false
-			w.drain(key)
+			qs.drain(key)
 		}
 	}
-	w.collectLoads()
+	qs.cold.collect()
 }
 
 // resumePaused shares a turn among the keys that have been paused the longest.
-func (w *worker) resumePaused() {
-	if len(w.queues.paused) == 0 {
+func (qs *queues) resumePaused() {
+	if len(qs.paused) == 0 {
 		return
 	}
-	keys := w.queues.paused[:min(len(w.queues.paused), touchesPerTurn)]
-	w.queues.paused = w.queues.paused[len(keys):]
+	keys := qs.paused[:min(len(qs.paused), touchesPerTurn)]
+	qs.paused = qs.paused[len(keys):]
 	for _, key := range keys {
-		if q := w.queues.byKey[key]; q != nil && q.paused {
+		if q := qs.byKey[key]; q != nil && q.paused {
 			share := touchesPerTurn/len(keys) + q.joined
 			q.paused, q.joined = false, 0
-			w.drainUpTo(key, share)
+			qs.drainUpTo(key, share)
 		}
 	}
-	w.collectLoads()
+	qs.cold.collect()
 }
 
 // drain follows the end of a key's wait. It does one touch even in a turn that is spent, while the records are at hand.
-func (w *worker) drain(key event.Hash) { w.drainUpTo(key, max(1, touchesPerTurn-w.queues.spent)) }
+func (qs *queues) drain(key event.Hash) { qs.drainUpTo(key, max(1, touchesPerTurn-qs.spent)) }
 
 // drainUpTo does a key's touches for as long as they are ready, and pauses the key after some.
-func (w *worker) drainUpTo(key event.Hash, most int) {
-	q := w.queues.byKey[key]
+func (qs *queues) drainUpTo(key event.Hash, most int) {
+	q := qs.byKey[key]
 	if q == nil {
 		return
 	}
 	var late *lateValues
-	for ; most > 0 && len(q.touches) > 0 && w.ready(&q.touches[0]); q.touches = q.touches[1:] {
+	for ; most > 0 && len(q.touches) > 0 && qs.cold.ready(&q.touches[0]); q.touches = q.touches[1:] {
 		t := &q.touches[0]
 		if late == nil || late.command != t.command {
-			w.handOver(late)
+			qs.handOver(late)
 			late = &lateValues{command: t.command}
 		}
-		late.touches, late.values = late.touches+1, w.do(late.values, t)
-		w.releaseLoads(t)
+		late.touches, late.values = late.touches+1, qs.cold.residents.do(late.values, t)
+		qs.sweeper.release(t.loads)
 		q.gathered = max(q.gathered-1, 0)
-		w.queues.touches--
-		w.queues.spent++
+		qs.touches--
+		qs.spent++
 		most--
 	}
-	switch w.handOver(late); {
+	switch qs.handOver(late); {
 	case len(q.touches) == 0:
-		delete(w.queues.byKey, key)
+		delete(qs.byKey, key)
 	case most > 0:
-		w.gatherAhead(q)
-		w.listen(key, q)
+		qs.gatherAhead(q)
+		qs.listen(key, q)
 	case !q.paused:
-		q.paused, w.queues.paused = true, append(w.queues.paused, key)
+		q.paused, qs.paused = true, append(qs.paused, key)
 	}
 }
 
 // gatherAhead loads the members that only verdicts name, such as those of displaced copies. Each would otherwise be a wait of its own.
-func (w *worker) gatherAhead(q *queue) {
+func (qs *queues) gatherAhead(q *queue) {
 	for ; q.gathered < min(len(q.touches), touchesPerTurn) && !q.touches[q.gathered].awaitsWord(); q.gathered++ {
 		if t := &q.touches[q.gathered]; t.verdict != nil {
-			w.gather(t)
+			qs.cold.gather(t)
 		}
 	}
 }
 
-func (w *worker) handOver(late *lateValues) {
+func (qs *queues) handOver(late *lateValues) {
 	if late == nil {
 		return
 	}
-	for late.next = w.shared.late.Load(); !w.shared.late.CompareAndSwap(late.next, late); {
-		late.next = w.shared.late.Load()
+	for late.next = qs.late.Load(); !qs.late.CompareAndSwap(late.next, late); {
+		late.next = qs.late.Load()
 	}
-	w.done.Wake()
+	qs.done.Wake()
 }

@@ -8,32 +8,32 @@ import (
 	"example.com/velocity/internal/model/event"
 )
 
-func (w *worker) held(key event.Hash) record.Held {
-	s := w.table.find(key)
-	return record.Held{Record: s.record(), Pages: w.table.paged(s)}
+func (rs *residents) held(key event.Hash) record.Held {
+	s := rs.table.find(key)
+	return record.Held{Record: s.record(), Pages: rs.table.paged(s)}
 }
 
 // gatherSteps is gather for the steps of the resets that a touch may read. Its key's record must be at hand.
-func (w *worker) gatherSteps(t *touch) bool {
+func (c *coldKeys) gatherSteps(t *touch) bool {
 	verdict, known := t.final()
 	if !known || t.command.Reading == NoValues {
 		return true
 	}
-	atHand, key := true, w.held(t.Key)
+	atHand, key := true, c.residents.held(t.Key)
 	for m := t.Shape.Resettable; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		steps := t.Shape.Members[bit]
-		for _, time := range w.possibleResets(t, verdict, key, bit) {
-			atHand = w.atHand(t, steps, steps.StepKey(t.Key, time)) && atHand
+		for _, time := range c.residents.possibleResets(t, verdict, key, bit) {
+			atHand = c.atHand(t, steps, steps.StepKey(t.Key, time)) && atHand
 		}
 	}
 	return atHand
 }
 
 // possibleResets returns some times, among which is that of a feature's last reset once the touch has been counted.
-func (w *worker) possibleResets(t *touch, verdict *ids.Verdict, key record.Held, bit uint8) []int64 {
+func (rs *residents) possibleResets(t *touch, verdict *ids.Verdict, key record.Held, bit uint8) []int64 {
 	resets := uint8(2) << bit
-	times, latest := w.times[:0], 1+bits.OnesCount8(t.Shape.Excluding&resets)
+	times, latest := rs.times[:0], 1+bits.OnesCount8(t.Shape.Excluding&resets)
 	if t.Features&resets != 0 {
 		times = append(times, t.Time)
 	}
@@ -46,12 +46,12 @@ func (w *worker) possibleResets(t *touch, verdict *ids.Verdict, key record.Held,
 			times = append(times, c.Time)
 		}
 	}
-	w.times = w.editor.AppendResets(times, key, t.Shape, bit, t.command.AsOf, latest)
-	return w.times
+	rs.times = rs.editor.AppendResets(times, key, t.Shape, bit, t.command.AsOf, latest)
+	return rs.times
 }
 
 // clear takes what the key's resets have cleared out of the values that were read with an unseen edit.
-func (w *worker) clear(values *record.Values, t *touch, verdict *ids.Verdict, unseen *record.Edit) {
+func (rs *residents) clear(values *record.Values, t *touch, verdict *ids.Verdict, unseen *record.Edit) {
 	for m := t.Shape.Resettable; m != 0; m &= m - 1 {
 		f := t.Shape.Family.Features[bits.TrailingZeros8(m)]
 		reset, found := values.LastReset(f, t.command.AsOf)
@@ -63,8 +63,8 @@ func (w *worker) clear(values *record.Values, t *touch, verdict *ids.Verdict, un
 			own.Set(counted)
 			own.Undo, own.Features = true, t.Shape.Excluding
 		}
-		step := w.held(t.Shape.Members[f.Bit].StepKey(t.Key, reset))
-		w.editor.ReadAfter(values, w.held(t.Key), step, t.Shape, f.Bit, reset, &own)
+		step := rs.held(t.Shape.Members[f.Bit].StepKey(t.Key, reset))
+		rs.editor.ReadAfter(values, rs.held(t.Key), step, t.Shape, f.Bit, reset, &own)
 	}
 }
 

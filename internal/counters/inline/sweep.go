@@ -24,6 +24,11 @@ const (
 // A sweeper goes round a table a few slots at a time, with one hand for what has expired and one for what must make room.
 // That one reads only the records that have no credit, so it passes over the others without a cache miss.
 type sweeper struct {
+	*residents
+	evicted *evictedKeys
+	awaited map[event.Hash]bool // loads that can't go yet
+	room    int64               // its share of the Setting's Memory
+
 	expiring, evicting place
 
 	goal      int64 // the room, or on its way down to that
@@ -38,55 +43,64 @@ func (s *Setting) streamed(stamp uint16) bool {
 	return (uint16(s.Epoch)-stamp)&epochMask >= uint16(s.Epoch-s.Streamed)
 }
 
-func (w *worker) overfull() bool {
-	return w.table.needs()+w.evicted.bytes > max(w.room, w.sweeper.goal)
+func (s *sweeper) overfull() bool {
+	return s.table.needs()+s.evicted.bytes > max(s.room, s.goal)
 }
 
 // excess returns by how much the records have outgrown their room, beyond the ups and downs of the sweep.
-func (w *worker) excess() int64 {
-	return max(w.table.heap.bytes+w.table.long.bytes-w.room-leastUnused, 0)
+func (s *sweeper) excess() int64 {
+	return max(s.table.heap.bytes+s.table.long.bytes-s.room-leastUnused, 0)
 }
 
 // slotsToEvictAll returns the slots in which evictExcess takes all that can go.
-func (w *worker) slotsToEvictAll() int64 {
-	return int64(mostCredit/oneCredit+1) * w.table.slotBytes / 8
+func (s *sweeper) slotsToEvictAll() int64 {
+	return int64(mostCredit/oneCredit+1) * s.table.slotBytes / 8
 }
 
-// evictExcess doesn't wait for rows, as those may be declined until it has made room.
-func (w *worker) evictExcess() {
+// tryAll follows a change after which more may go.
+func (s *sweeper) tryAll() { s.untried = s.slotsToEvictAll() }
+
+// release lets the records go that were loaded for a touch, which is done.
+func (s *sweeper) release(loads []event.Hash) {
+	for _, key := range loads {
+		delete(s.awaited, key)
+		s.untried = min(max(s.untried, 0)+slotsAtOnce, s.slotsToEvictAll())
+	}
+}
+
+// evictExcess doesn't wait for rows, as those may be declined until it has made room. It reports whether it wants another turn.
+func (s *sweeper) evictExcess() bool {
 	const slotsPerTurn = 16 * slotsAtOnce
-	s := &w.sweeper
-	if s.untried <= 0 || w.excess() == 0 {
-		return
+	if s.untried <= 0 || s.excess() == 0 {
+		return false
 	}
-	for until := s.untried - slotsPerTurn; s.untried > until && w.excess() > 0; {
-		s.untried -= int64(w.evictSome(1))
+	for until := s.untried - slotsPerTurn; s.untried > until && s.excess() > 0; {
+		s.untried -= int64(s.evictSome(1))
 	}
-	w.table.compact(slotsPerTurn / slotsPerTouch)
-	w.task.Wake()
+	s.table.compact(slotsPerTurn / slotsPerTouch)
+	return true
 }
 
 // sweep follows a command with so many touches.
-func (w *worker) sweep(touches int, now time.Duration) {
-	s := &w.sweeper
-	s.owed = min(s.owed+float64(w.table.slotBytes/8)*float64(now-s.sweptAt)/float64(expiryRound), slotsAtOnce)
-	s.sweptAt, s.goal = now, max(w.room, min(s.goal, w.room+w.room/8)-int64(shrinkPerTouch*touches))
-	for s.owed > 0 && w.table.keys > 0 {
-		p, from, to := s.expiring.next(&w.table)
-		w.table.removeIf(p, from, to, mostCredit, w.hasExpired)
+func (s *sweeper) sweep(touches int, now time.Duration) {
+	s.owed = min(s.owed+float64(s.table.slotBytes/8)*float64(now-s.sweptAt)/float64(expiryRound), slotsAtOnce)
+	s.sweptAt, s.goal = now, max(s.room, min(s.goal, s.room+s.room/8)-int64(shrinkPerTouch*touches))
+	for s.owed > 0 && s.table.keys > 0 {
+		p, from, to := s.expiring.next(&s.table)
+		s.table.removeIf(p, from, to, mostCredit, s.hasExpired)
 		s.owed -= float64(to - from)
 	}
-	for most := slotsPerTouch * touches; most > 0 && w.table.keys > 0 && w.overfull(); {
-		most -= w.evictSome(roundsPerCredit)
+	for most := slotsPerTouch * touches; most > 0 && s.table.keys > 0 && s.overfull(); {
+		most -= s.evictSome(roundsPerCredit)
 	}
-	w.table.compact(touches)
+	s.table.compact(touches)
 }
 
 // evictSome ages the keys that stay, in one of so many rounds.
-func (w *worker) evictSome(rounds int) (slots int) {
-	hand := &w.sweeper.evicting
-	p, from, to := hand.next(&w.table)
-	w.table.removeIf(p, from, to, 0, w.evicts)
+func (s *sweeper) evictSome(rounds int) (slots int) {
+	hand := &s.evicting
+	p, from, to := hand.next(&s.table)
+	s.table.removeIf(p, from, to, 0, s.evicts)
 	if (hand.round+hand.part)%rounds == 0 {
 		age(p.slots[from:to])
 	}
@@ -94,24 +108,24 @@ func (w *worker) evictSome(rounds int) (slots int) {
 }
 
 // evicts is canGo for a record that then must.
-func (w *worker) evicts(key event.Hash, e entry) bool {
-	if !w.canGo(key, e) {
+func (s *sweeper) evicts(key event.Hash, e entry) bool {
+	if !s.canGo(key, e) {
 		return false
 	}
-	w.evicted.add(key, w.Runs.Through(), w.room/evictedShare)
-	w.sweeper.evictions++
+	s.evicted.add(key, s.Runs.Through(), s.room/evictedShare)
+	s.evictions++
 	return true
 }
 
 // canGo reports false if the runs lack some of a record, or if the touch which had it loaded has yet to use it.
-func (w *worker) canGo(key event.Hash, e entry) bool {
+func (s *sweeper) canGo(key event.Hash, e entry) bool {
 	if e.stamp()&asLoaded != 0 {
-		return !w.cold.awaited[key]
+		return !s.awaited[key]
 	}
-	return w.streamed(e.stamp())
+	return s.streamed(e.stamp())
 }
 
-func (w *worker) hasExpired(key event.Hash, e entry) bool {
-	shape := w.Rules.ShapeOf(e.record())
-	return (shape == nil || shape.Until(record.Newest(e.record())) <= w.Horizon) && w.canGo(key, e)
+func (s *sweeper) hasExpired(key event.Hash, e entry) bool {
+	shape := s.Rules.ShapeOf(e.record())
+	return (shape == nil || shape.Until(record.Newest(e.record())) <= s.Horizon) && s.canGo(key, e)
 }

@@ -3,6 +3,7 @@ package inline
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
@@ -36,6 +37,8 @@ const (
 	epochMask = 1<<epochBits - 1
 	// asLoaded marks a stamp whose record hasn't changed since it came from the runs.
 	asLoaded = 1 << epochBits
+	// inPages marks that of a long record.
+	inPages = asLoaded << 1
 )
 
 // keyRest has the bits that the tag lacks in place of the key's first ones, which its part tells.
@@ -50,7 +53,7 @@ func (p *part) keyOf(s slot, e entry) event.Hash {
 }
 
 func (e entry) class() class          { return class(e[classAt]) }
-func (e entry) stamp() uint16         { return binary.LittleEndian.Uint16(e[stampAt:]) &^ evenBit }
+func (e entry) stamp() uint16         { return binary.LittleEndian.Uint16(e[stampAt:]) &^ (evenBit | inPages) }
 func (e entry) setStamp(stamp uint16) { binary.LittleEndian.PutUint16(e[stampAt:], stamp) }
 
 // record returns nil for no entry.
@@ -112,43 +115,59 @@ func (p *part) distance(from, to int) int {
 	return to - from
 }
 
-// prefetchPart is the first of three steps that bring a key into the CPU's cache.
+// prefetchPart is the first of four steps that bring a key into the CPU's cache.
 func (t *table) prefetchPart(lines *prefetch.List, key event.Hash) {
 	lines.Read(prefetch.Address(t.partOf(key)))
 }
 
 // prefetchSlot is the second.
 func (t *table) prefetchSlot(lines *prefetch.List, key event.Hash) {
-	if p := t.partOf(key); p.slots != nil {
-		address := prefetch.Address(&p.slots[0]) + 8*uintptr(p.home(tagOf(key)))
-		lines.Write(address)
-		lines.Read(address + 48)
-	}
+	p := t.partOf(key)
+	address := prefetch.Address(unsafe.SliceData(p.slots)) + 8*uintptr(p.home(tagOf(key)))
+	lines.Write(address)
+	lines.Read(address + 48)
 }
+
+// A hint is where a search for a key can begin, as long as no key is removed, and its part has so many slots. The zero value is none.
+type hint struct{ at, slots int32 }
 
 // prefetchEntry is the third. It reports whether the key seems to be resident.
-func (t *table) prefetchEntry(lines *prefetch.List, key event.Hash) bool {
+func (t *table) prefetchEntry(lines *prefetch.List, key event.Hash) (_ hint, resident bool) {
 	p := t.partOf(key)
 	if p.slots == nil {
-		return false
+		return hint{}, false
 	}
-	for i := p.home(tagOf(key)); p.slots[i] != 0; i = p.after(i) {
+	i := p.home(tagOf(key))
+	for ; p.slots[i] != 0; i = p.after(i) {
 		if s := p.slots[i]; s.tag() == tagOf(key) {
-			address := prefetch.Address(&t.heap.at(s.ref())[0])
+			address := prefetch.Address(unsafe.SliceData(t.heap.at(s.ref())))
 			lines.Write(address)
 			lines.Write(address + prefetch.LineSize)
-			return true
+			return hint{int32(i), int32(len(p.slots))}, true
 		}
 	}
-	return false
+	return hint{int32(i), int32(len(p.slots))}, false
 }
 
-func (t *table) find(key event.Hash) spot {
-	p := t.partOf(key)
+// prefetchRest is the last, for an entry that is longer than the third takes.
+func (e entry) prefetchRest(lines *prefetch.List) {
+	const most = 16 * prefetch.LineSize
+	address := prefetch.Address(&e[0])
+	for at, end := address&^(prefetch.LineSize-1)+2*prefetch.LineSize, address+uintptr(min(e.class().size(), most)); at < end; at += prefetch.LineSize {
+		lines.Write(at)
+	}
+}
+
+func (t *table) find(key event.Hash) spot { return t.findFrom(key, hint{}) }
+
+func (t *table) findFrom(key event.Hash, h hint) spot {
+	p, i := t.partOf(key), int(h.at)
 	if p.slots == nil {
 		return spot{part: p}
+	} else if int(h.slots) != len(p.slots) {
+		i = p.home(tagOf(key))
 	}
-	for i := p.home(tagOf(key)); ; i = p.after(i) {
+	for ; ; i = p.after(i) {
 		s := p.slots[i]
 		if s == 0 {
 			return spot{p, i, nil}

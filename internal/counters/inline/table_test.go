@@ -53,9 +53,9 @@ func TestATableHoldsWhatAMapDoes(t *testing.T) {
 
 func TestStampsKeepTheirOrderWhenEpochsCountRound(t *testing.T) {
 	for _, streamed := range []Epoch{0, epochMask - 1, 1<<16 - 2} {
-		w := worker{Setting: &Setting{Streamed: streamed, Epoch: streamed + 5}}
+		w := residents{Setting: &Setting{Streamed: streamed, Epoch: streamed + 5}}
 		for ahead := -5; ahead <= 5; ahead++ {
-			stamp := (&worker{Setting: &Setting{Epoch: streamed + Epoch(ahead)}}).stamp()
+			stamp := (&residents{Setting: &Setting{Epoch: streamed + Epoch(ahead)}}).stamp()
 			if w.streamed(stamp) != (ahead <= 0) || w.streamed(stamp|asLoaded) != (ahead <= 0) {
 				t.Errorf("a stamp %d after epoch %d is streamed: %v", ahead, streamed, w.streamed(stamp))
 			}

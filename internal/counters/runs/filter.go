@@ -62,25 +62,35 @@ func (p place) among(parts uint64) uint64 {
 }
 
 // keyBits are the bit that a key sets in each word of its line.
-type keyBits [lineWords]uint64
+type keyBits struct {
+	first  [4]uint64
+	places uint64 // six bits for each word
+}
 
-// bitsOf goes by those of the key's own that don't choose the line.
-func bitsOf(key event.Hash) keyBits {
-	p := (key.Hi<<32 | uint64(key.Lo)) * 0x9e3779b97f4a7c15 >> 16
-	return keyBits{
-		1 << (p & 63), 1 << (p >> 6 & 63), 1 << (p >> 12 & 63), 1 << (p >> 18 & 63),
-		1 << (p >> 24 & 63), 1 << (p >> 30 & 63), 1 << (p >> 36 & 63), 1 << (p >> 42 & 63),
-	}
+// placesOf goes by those of the key's own bits that don't choose the line.
+func placesOf(key event.Hash) uint64 { return (key.Hi<<32 | uint64(key.Lo)) * 0x9e3779b97f4a7c15 >> 16 }
+
+func (b *keyBits) set(key event.Hash) {
+	p := placesOf(key)
+	b.first[0], b.first[1], b.first[2], b.first[3], b.places = 1<<(p&63), 1<<(p>>6&63), 1<<(p>>12&63), 1<<(p>>18&63), p
 }
 
 func (f *filter) offset(p place) uint64 { return p.among(f.lines) * 8 * f.words }
 
 // add needs a filter that has all its words.
 func (f *filter) add(p place, key event.Hash) {
-	line, set := (*[prefetch.LineSize]byte)(f.bytes[f.offset(p):]), bitsOf(key)
-	for n := range set {
-		binary.LittleEndian.PutUint64(line[8*n:], binary.LittleEndian.Uint64(line[8*n:])|set[n])
+	line, places := (*[prefetch.LineSize]byte)(f.bytes[f.offset(p):]), placesOf(key)
+	set := func(n int) {
+		binary.LittleEndian.PutUint64(line[8*n:], binary.LittleEndian.Uint64(line[8*n:])|1<<(places>>(6*n)&63))
 	}
+	set(0)
+	set(1)
+	set(2)
+	set(3)
+	set(4)
+	set(5)
+	set(6)
+	set(7)
 }
 
 // mayHave asks four words together, which nearly always settles it with no branch that the CPU could guess wrong.
@@ -88,22 +98,22 @@ func (f *filter) mayHave(p place, set *keyBits) bool {
 	line := f.bytes[f.offset(p):]
 	if f.words >= 4 {
 		first := (*[32]byte)(line)
-		lacks := func(n int) uint64 { return set[n] &^ binary.LittleEndian.Uint64(first[8*n:]) }
+		lacks := func(n int) uint64 { return set.first[n] &^ binary.LittleEndian.Uint64(first[8*n:]) }
 		if lacks(0)|lacks(1)|lacks(2)|lacks(3) != 0 {
 			return false
 		}
 	}
 	for n := range f.words {
-		if set[n]&^binary.LittleEndian.Uint64(line[8*n:]) != 0 {
+		if binary.LittleEndian.Uint64(line[8*n:])>>(set.places>>(6*n)&63)&1 == 0 {
 			return false
 		}
 	}
 	return true
 }
 
-// prefetch lists the four words that mayHave asks first.
-func (f *filter) prefetch(lines *prefetch.List, p place) {
-	lines.ReadAll(prefetch.Address(unsafe.SliceData(f.bytes))+uintptr(f.offset(p)), uintptr(8*min(f.words, 4)))
+// address returns where a line begins.
+func (f *filter) address(p place) uintptr {
+	return prefetch.Address(unsafe.SliceData(f.bytes)) + uintptr(f.offset(p))
 }
 
 // take copies its words from the stored filter's bytes at some offset.

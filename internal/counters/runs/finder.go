@@ -1,6 +1,8 @@
 package runs
 
 import (
+	"math"
+
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/prefetch"
 )
@@ -13,18 +15,25 @@ type Sought struct {
 	Through uint64
 }
 
-// A finder tells which files of a set may have a record. It lists their filters side by side, since every absent key asks a dozen.
+// A finder tells which files of a set may have a record. It lists their filters side by side, since every absent key asks several.
 type finder struct {
-	set    Set
-	base   *base
-	tables [tableCount][]listing
-	found  []candidate
+	set  Set
+	base *base
+	// Nearly all searches go through all the runs, or as far as the last one did that didn't.
+	all, older view
+	found      []candidate
+}
+
+// A view lists the runs that can have a part of what is sought, for the keys of each layer of the base.
+type view struct {
+	made       bool
+	horizon    int64
+	through    uint64
+	whole, lap [tableCount][]listing
 }
 
 type listing struct {
 	filter
-	after uint64
-	until int64
 	candidate
 }
 
@@ -37,25 +46,38 @@ type candidate struct {
 func (s Set) newFinder() finder {
 	f := finder{set: s}
 	f.base, _ = s.split()
-	for position, r := range s {
-		for t := range r.tables {
-			if table := &r.tables[t]; table.count > 0 {
-				f.tables[t] = append(f.tables[t], listing{table.filter, r.After, table.until, candidate{r, position}})
-			}
-		}
-	}
 	return f
 }
 
-// parts returns the slice, or nil, and the runs whose parts add up to a record. Some of the runs' may have expired.
-func (f *finder) parts(x *Sought) (slice *Run, later []listing) {
-	l := f.base.layerOf(x.Key)
-	slice, later = l.sliceOf(x.Key), f.tables[x.Table]
-	for len(later) > 0 && later[0].after < l.through {
-		later = later[1:]
+func (f *finder) list(dst []listing, x *Sought, t Table, l *layer) []listing {
+	for position, r := range f.set {
+		if r.tables[t].neededAt(x.Horizon) && r.After >= l.through && r.After < x.Through {
+			dst = append(dst, listing{r.tables[t].filter, candidate{r, position}})
+		}
 	}
-	for len(later) > 0 && later[len(later)-1].after >= x.Through {
-		later = later[:len(later)-1]
+	return dst
+}
+
+func (f *finder) renew(v *view, x *Sought) {
+	v.made, v.horizon, v.through = true, x.Horizon, x.Through
+	for t := range tableCount {
+		v.whole[t], v.lap[t] = f.list(v.whole[t][:0], x, t, &f.base.whole), f.list(v.lap[t][:0], x, t, &f.base.lap)
+	}
+}
+
+// parts returns the slice, or nil, and the runs whose parts add up to a record.
+func (f *finder) parts(x *Sought) (slice *Run, later []listing) {
+	v := &f.older
+	if x.Through == math.MaxUint64 {
+		v = &f.all
+	}
+	if !v.made || v.horizon != x.Horizon || v.through != x.Through {
+		f.renew(v, x)
+	}
+	l := f.base.layerOf(x.Key)
+	slice, later = l.sliceOf(x.Key), v.whole[x.Table]
+	if l == &f.base.lap {
+		later = v.lap[x.Table]
 	}
 	if slice == nil || x.Through == 0 || !slice.tables[x.Table].neededAt(x.Horizon) {
 		return nil, later
@@ -66,12 +88,17 @@ func (f *finder) parts(x *Sought) (slice *Run, later []listing) {
 // candidates returns the files whose filters may have a record, oldest first. They are valid until its next call.
 func (f *finder) candidates(x *Sought) []candidate {
 	slice, later := f.parts(x)
-	found, bits := f.found[:0], bitsOf(x.Key)
+	if slice == nil && len(later) == 0 {
+		return nil
+	}
+	var bits keyBits
+	bits.set(x.Key)
+	found := f.found[:0]
 	if slice != nil && slice.tables[x.Table].filter.mayHave(slice.placeOf(x.Key), &bits) {
 		found = append(found, candidate{slice, 0})
 	}
 	for i := range later {
-		if l := &later[i]; l.until > x.Horizon && l.mayHave(place(x.Key.Hi), &bits) {
+		if l := &later[i]; l.mayHave(place(x.Key.Hi), &bits) {
 			found = append(found, l.candidate)
 		}
 	}
@@ -88,11 +115,9 @@ func (f *finder) MayHave(x Sought) bool { return len(f.candidates(&x)) > 0 }
 func (f *finder) Prefetch(lines *prefetch.List, x Sought) {
 	slice, later := f.parts(&x)
 	if slice != nil {
-		slice.tables[x.Table].filter.prefetch(lines, slice.placeOf(x.Key))
+		lines.Read(slice.tables[x.Table].filter.address(slice.placeOf(x.Key)))
 	}
 	for i := range later {
-		if l := &later[i]; l.until > x.Horizon {
-			l.prefetch(lines, place(x.Key.Hi))
-		}
+		lines.Read(later[i].address(place(x.Key.Hi)))
 	}
 }

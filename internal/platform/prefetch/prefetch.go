@@ -52,5 +52,8 @@ func (l *List) Issue() {
 // Lines starts loading lines that will be read. Their addresses must be even.
 func Lines(addresses []uintptr) { issue(addresses) }
 
+// ForWriting starts loading one line that will be changed.
+func ForWriting(address uintptr) { issue([]uintptr{address | forWriting}) }
+
 // Address returns where something is. Don't take that of a field of a cold struct: Go's nil check waits for the struct.
 func Address[T any](p *T) uintptr { return uintptr(unsafe.Pointer(p)) }

@@ -1,0 +1,177 @@
+package inline
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/prefetch"
+	"example.com/velocity/internal/transport/wire"
+)
+
+// residents are the records of one share that are in RAM. They count and read a touch whose records are all at hand.
+type residents struct {
+	*Setting
+	table table
+	// newestWaiting returns the time of the newest event that waits on a key, or zero.
+	newestWaiting func(event.Hash) int64
+
+	editor         record.Editor
+	change, unseen record.Edit
+	values         record.Values
+	edited, member []byte // room for records
+	times          []int64
+
+	_             [prefetch.LineSize]byte
+	latestHorizon atomic.Int64 // the loop's, which may be past the Setting's
+}
+
+// do counts and reads a touch that is ready, and appends its values.
+func (rs *residents) do(dst []byte, t *touch) []byte {
+	if t.correction != nil {
+		rs.correct(t)
+		return dst
+	}
+	var current []byte
+	verdict, _ := t.final()
+	switch {
+	case !t.command.Counts || !t.stored:
+	case verdict == nil:
+		current = rs.apply(&t.Change, t)
+	default:
+		for i := range verdict.Changes {
+			if c := &verdict.Changes[i]; c.Key == t.Key && c.Trace {
+				rs.trace(c)
+			} else if c.Key == t.Key {
+				rs.apply(c, nil)
+			}
+		}
+	}
+	if t.command.Reading == NoValues || t.command.AsOf < max(rs.Horizon, rs.latestHorizon.Load()) {
+		return dst
+	}
+	if t.command.Setting != rs.Setting && rs.Rules.Tagged(t.Shape.Tag()) == nil { // its family went while it waited
+		return appendGone(dst, t.row, t.Shape.Family.Slot)
+	}
+	if current == nil {
+		s := rs.table.findFrom(t.Key, t.targets[0].hint)
+		// A write's own keys may be read again, which doesn't make fresh ones regular.
+		if !t.command.Counts && s.entry != nil && (s.credit() != 0 || s.entry.stamp()&asLoaded != 0) {
+			s.seenAgain()
+		}
+		current = rs.view(s, t.command.AsOf, &rs.edited)
+	}
+	return rs.read(dst, t, verdict, current)
+}
+
+func appendGone(dst []byte, row int, slot uint8) []byte {
+	return (&wire.Figures{Row: row, Slot: slot, Gone: true}).Append(dst, nil)
+}
+
+// apply makes a change, and may return the key's record. own is the touch whose change it is, if any.
+func (rs *residents) apply(c *record.Change, own *touch) []byte {
+	if c.Features == 0 || c.Shape.Until(c.Time) <= rs.Horizon {
+		return nil
+	}
+	e, key := &rs.change, target{key: c.Key}
+	e.Set(c)
+	if own != nil {
+		key = own.targets[0]
+	}
+	for m := c.Features & c.Shape.WithMembers; m != 0; m &= m - 1 {
+		bit := uint8(bits.TrailingZeros8(m))
+		shape := c.Shape.Members[bit]
+		if shape.Until(c.Time) <= rs.Horizon {
+			continue
+		}
+		var member target
+		if own != nil {
+			member = *own.member(bit)
+		} else {
+			member.key = rs.Rules.Member(c, bit)
+		}
+		s := rs.table.findFrom(member.key, member.hint)
+		if shape.IsStep() {
+			rs.edit(s, member.key, shape, e)
+			continue
+		}
+		from := shape.LastBucket(rs.view(s, rs.Horizon, &rs.member), rs.Horizon)
+		if edited := rs.edit(s, member.key, shape, e); s.entry != nil || c.Undo {
+			if edited == nil {
+				edited = rs.view(rs.table.find(member.key), rs.Horizon, &rs.member)
+			}
+			e.Move(bit, record.Move{From: from, To: shape.LastBucket(edited, rs.Horizon)})
+		}
+	}
+	return rs.edit(rs.table.findFrom(c.Key, key.hint), c.Key, c.Shape, e)
+}
+
+func (rs *residents) trace(c *record.Change) {
+	rs.Rules.EachTraced(c, rs.Horizon, func(shape *record.Shape, key event.Hash) {
+		rs.edit(rs.table.find(key), key, shape, &record.Edit{Time: c.Time})
+	})
+}
+
+// edit returns the new record, which is valid until the next call, or nil if it was in pages.
+func (rs *residents) edit(s spot, key event.Hash, shape *record.Shape, e *record.Edit) []byte {
+	if s.entry != nil && record.Newest(s.entry.record()) != 0 {
+		s.seenAgain()
+	}
+	if p := rs.table.takePaged(s); p != nil {
+		rs.editor.ApplyPaged(p, e, rs.Horizon)
+		rs.putPaged(s, key, p, rs.stamp())
+		return nil
+	}
+	rs.edited = rs.editor.Apply(rs.edited[:0], s.record(), shape, e, rs.Horizon)
+	rs.put(s, key, rs.edited, rs.stamp())
+	return rs.edited
+}
+
+func (rs *residents) stamp() uint16 { return uint16(rs.Epoch) & epochMask }
+
+func (rs *residents) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte) []byte {
+	asOf, family := t.command.AsOf, t.Shape.Family
+	figures := wire.Figures{Row: t.row, Slot: family.Slot, Duplicate: verdict != nil && verdict.Duplicate>>family.Slot&1 != 0}
+	unseen, values := &rs.unseen, &rs.values
+	unseen.Features = 0
+	if t.command.Reading == ScoredValues {
+		rs.findUnseen(unseen, t, verdict)
+	}
+	rs.editor.Read(values, current, t.Shape, asOf, unseen)
+	if t.command.Doubts != nil {
+		figures.Doubtful = rs.doubtful(t, current, values)
+	}
+	if t.Shape.Excluding != 0 && t.command.Reading == ScoredValues {
+		rs.exclude(values, t, verdict)
+	}
+	if t.Shape.Resettable != 0 {
+		rs.clear(values, t, verdict, unseen)
+	}
+	figures.Empty, figures.Overflow, figures.Unsure = values.Empty, values.Overflow, values.Unsure
+	return figures.Append(dst, values.Numbers[:len(family.Features)])
+}
+
+// findUnseen works out where the scored event must be added to the record's figures, so that each has it once.
+func (rs *residents) findUnseen(unseen *record.Edit, t *touch, verdict *ids.Verdict) {
+	features := t.Features &^ t.Shape.Excluding
+	switch {
+	case !t.stored:
+	case verdict != nil && verdict.Unseen != nil:
+		features &= verdict.Unseen[t.Shape.Family.Slot]
+	default:
+		features &= t.Shape.Before(t.Time, t.command.AsOf)
+	}
+	if features == 0 {
+		return
+	}
+	unseen.Set(&t.Change)
+	unseen.Features = features &^ t.Shape.Distinct
+	for m := features & t.Shape.Distinct; m != 0; m &= m - 1 {
+		bit := uint8(bits.TrailingZeros8(m))
+		if t.Shape.Members[bit].LastBucket(rs.view(rs.table.find(t.member(bit).key), t.command.AsOf, &rs.member), t.command.AsOf) == 0 {
+			unseen.Features |= 1 << bit
+		}
+	}
+}
