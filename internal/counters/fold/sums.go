@@ -78,7 +78,8 @@ const (
 
 func (s *sums) add(one *summed) error {
 	if size := len(s.encoded) + sumHead + len(one.record); size > cap(s.encoded) {
-		larger := append(offheap.Make[byte](offheap.ForJobs, 2*size+rowsPage)[:0], s.encoded...)
+		larger := offheap.Make[byte](offheap.ForJobs, 2*size+rowsPage)[:len(s.encoded)]
+		copy(larger, s.encoded)
 		offheap.Free(s.encoded)
 		s.encoded = larger
 	}

@@ -214,7 +214,8 @@ func (c *Crew) join(late []byte, sections [][]byte) []byte {
 	for _, section := range sections {
 		size += len(section)
 	}
-	values := append(c.values.Make(size)[:0], late...)
+	values := c.values.Make(size)[:len(late)]
+	copy(values, late)
 	for i, section := range sections {
 		values, sections[i] = append(values, section...), nil
 	}
