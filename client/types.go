@@ -89,6 +89,7 @@ const (
 	Erasing      = answer.Erasing      // an erasure changes the value, which has yet to be recounted
 	Correcting   = answer.Correcting   // an extreme has lost its best events to other copies, and has yet to be recounted
 	Overflow     = answer.Overflow     // the sum doesn't fit in 64 bits
+	Standby      = answer.Standby      // the cluster takes no events, and follows another's backup
 	InvalidField = answer.InvalidField // a field that the feature needs had a bad value
 	MissingField = intake.MissingField // a query named the feature without giving its whole key
 )

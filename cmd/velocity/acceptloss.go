@@ -20,7 +20,7 @@ type acceptLossCommand struct {
 }
 
 func (*acceptLossCommand) Help() string {
-	return `A feature whose window reaches into a gap in its history, such as the time between a backup and its restore, is unavailable until the window has passed the gap. If you have the missing events, load them with "velocity import --complete". If they are gone for good, this serves those features with what the cluster has: counts may then be too low, and are no longer flagged. Without --yes it only lists them.
+	return `A feature whose window reaches into a gap in its history, such as the time between a backup and its restore, is flagged until the window has passed the gap. If you have the missing events, load them with "velocity import --complete". If they are gone for good, this serves those features with what the cluster has: counts may then be too low, and are no longer flagged. Without --yes it only lists them.
 
 Examples:
 
@@ -36,7 +36,7 @@ func (c *acceptLossCommand) Run(ctx context.Context) error {
 	report := struct {
 		Uncovered []admin.Uncovered `json:"uncovered"`
 		Accepted  bool              `json:"accepted"`
-	}{Uncovered: admin.FindUncovered(view.Map.Features, view.Clock.Now())}
+	}{Uncovered: admin.FindUncovered(view.Map, view.Clock.Now())}
 	switch {
 	case len(report.Uncovered) == 0:
 		return c.print(report, func() { fmt.Println("No feature waits for a gap to pass.") })

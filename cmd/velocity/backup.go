@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,29 +13,27 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/ops/admin"
-	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/backup"
 	"example.com/velocity/internal/ops/history/export"
 	"example.com/velocity/internal/ops/history/objects"
-	"example.com/velocity/internal/ops/history/transfer"
 )
 
 type backupFlags struct {
-	URL  string        `arg:"" help:"A folder, or s3://BUCKET/PREFIX."`
-	Wait time.Duration `default:"2m" help:"How long to keep trying when the cluster or the store fails."`
+	URL    string        `arg:"" help:"A folder, or s3://BUCKET/PREFIX."`
+	Follow bool          `env:"-" help:"Go on as events come, through any outage."`
+	Wait   time.Duration `default:"2m" help:"How long to keep trying when the cluster or the store fails."`
 	clusterFlags
+	metricsFlags
 	reportFlags
 	logFlags
 }
 
-type backupCommand struct {
-	backupFlags
-	Follow bool `env:"-" help:"Go on adding to it every second, through any outage."`
-	metricsFlags
-}
-
-type restoreCommand struct{ backupFlags }
+type (
+	backupCommand  struct{ backupFlags }
+	restoreCommand struct{ backupFlags }
+)
 
 func (*backupCommand) Help() string {
 	return `It adds all that has been logged since the last time, with the erasures and the features. It never holds the hashing secret, which a restore needs too. For S3, set the usual AWS_ variables.
@@ -45,53 +45,65 @@ Examples:
 }
 
 func (*restoreCommand) Help() string {
-	return `The cluster may have any size, and must have the source's secret. Features are unavailable while their windows reach into the time since the backup, until "velocity import --complete" or "velocity accept-loss". Run again, it goes on where it was.
+	return `It loads what the cluster lacks. The cluster may have any size, and must have the source's secret. A standby also takes the source's features. On any other cluster, values are stale while their windows reach into the time since the backup, until "velocity import --complete" or "velocity accept-loss".
 
 Examples:
 
-	velocity restore s3://backups/velocity/london`
+	velocity restore /mnt/backups/london
+	velocity restore s3://backups/velocity/london --follow --metrics-listen :9400`
 }
 
-func (f *backupFlags) options(ctx context.Context, log *slog.Logger) (o backup.Options, addr string, err error) {
-	if o.Store, err = objects.Open(f.URL); err != nil {
-		return o, "", err
-	}
-	client, view, err := f.historyClient(ctx, current.ToRead, f.Wait)
+// options also serves a gauge of the reports' AsOf.
+func (f *backupFlags) options(ctx context.Context, log *slog.Logger, gauge prometheus.GaugeOpts) (o backup.Options, addr string, err error) {
+	registry, err := f.serveMetrics()
 	if err != nil {
 		return o, "", err
 	}
-	o.Cluster, o.Patience, o.Log = transfer.NewSender(client, view.Map, view.Map.Fingerprint, f.Wait), max(f.Wait, 1), log
-	logged := time.Now()
-	o.Progress = func(r backup.Report) {
+	if o.Store, err = objects.Open(f.URL); err != nil {
+		return o, "", err
+	}
+	if !f.Follow {
+		o.Patience = max(f.Wait, 1)
+	}
+	asOf, logged := promauto.With(registry).NewGauge(gauge), time.Now()
+	o.Log, o.Progress = log, func(r backup.Report) {
+		asOf.Set(float64(max(r.AsOf.UnixMilli(), 0)) / 1000)
 		if time.Since(logged) > 10*time.Second {
 			log.Info("copying", "events", r.Events, "as_of", r.AsOf)
 			logged = time.Now()
 		}
 	}
-	return o, client.Addr, nil
+	err = f.connect(ctx, &o, func() (err error) {
+		o.Cluster, addr, err = f.sender(ctx, f.Wait)
+		return err
+	})
+	return o, addr, err
+}
+
+// connect has a command that follows wait for a node that has yet to start.
+func (f *backupFlags) connect(ctx context.Context, o *backup.Options, dial func() error) (err error) {
+	_ = o.Persist(ctx, func() error { // it returns err, or nil
+		err = dial()
+		if _, unreachable := errors.AsType[*net.OpError](err); unreachable && f.Follow {
+			return err
+		}
+		return nil
+	})
+	return err
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	log, queue := c.openLog()
 	defer queue.Close()
-	o, _, err := c.options(ctx, log)
-	if err != nil {
-		return err
-	}
-	registry, err := c.serveMetrics()
-	if err != nil {
-		return err
-	}
-	asOf, progress := promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+	o, _, err := c.options(ctx, log, prometheus.GaugeOpts{
 		Name: "velocity_backup_as_of_timestamp_seconds", Help: "The backup has every event that was acknowledged by then.",
-	}), o.Progress
-	o.Progress = func(r backup.Report) {
-		asOf.Set(float64(max(r.AsOf.UnixMilli(), 0)) / 1000)
-		progress(r)
+	})
+	if err != nil {
+		return err
 	}
 	run := (*backup.Writer).CatchUp
 	if c.Follow {
-		run, o.Patience = (*backup.Writer).Follow, 0
+		run = (*backup.Writer).Follow
 	}
 	writer, err := backup.Open(ctx, o)
 	if err != nil {
@@ -103,7 +115,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	}
 	return c.print(report, func() {
 		fmt.Printf("Added %s.\n", english.Plural(int(report.Events), "event", ""))
-		if !report.AsOf.IsZero() {
+		if report.Final {
+			fmt.Println("The backup is final: the cluster is a standby, and the backup has all that it took.")
+		} else if !report.AsOf.IsZero() {
 			fmt.Printf("The backup has all that were acknowledged by %s.\n", report.AsOf.Format(export.TimeLayout))
 		}
 	})
@@ -112,26 +126,45 @@ func (c *backupCommand) Run(ctx context.Context) error {
 func (c *restoreCommand) Run(ctx context.Context) error {
 	log, queue := c.openLog()
 	defer queue.Close()
-	o, addr, err := c.options(ctx, log)
+	o, addr, err := c.options(ctx, log, prometheus.GaugeOpts{
+		Name: "velocity_restore_as_of_timestamp_seconds", Help: "The cluster has every event that the backup's source had by then.",
+	})
 	if err != nil {
 		return err
 	}
-	secretHolder, err := c.dialPool(ctx, addr, 1)
+	restore := &backup.Restore{Options: o}
+	err = o.Persist(ctx, func() error {
+		secretHolder, err := c.dialPool(ctx, addr, 1)
+		if err == nil {
+			restore.Hasher = secretHolder.Hasher()
+			secretHolder.Close()
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	defer secretHolder.Close()
-	report, m, err := (&backup.Restore{Options: o, Hasher: secretHolder.Hasher(), StateDir: stateDir()}).Run(ctx)
-	if err != nil {
-		return err
-	}
-	time.Sleep(mapSpreads)
-	uncovered := admin.FindUncovered(m.Features, time.Now())
-	return c.print(struct {
+	var report struct {
 		backup.Report
 		Uncovered []admin.Uncovered `json:"uncovered,omitempty"`
-	}{report, uncovered}, func() {
-		fmt.Printf("Loaded %s. The cluster has all that the source had acknowledged by %s.\n", english.Plural(int(report.Events), "event", ""), report.AsOf.Format(export.TimeLayout))
-		printUncovered(uncovered)
+	}
+	var m *cluster.Map
+	if c.Follow {
+		report.Report, err = restore.Follow(ctx)
+	} else {
+		report.Report, m, err = restore.Run(ctx)
+	}
+	if err != nil {
+		return err
+	} else if m != nil {
+		time.Sleep(mapSpreads)
+		report.Uncovered = admin.FindUncovered(m, time.Now())
+	}
+	return c.print(report, func() {
+		fmt.Printf("Loaded %s.\n", english.Plural(int(report.Events), "event", ""))
+		if !report.AsOf.IsZero() {
+			fmt.Printf("The cluster has all that the source had by %s.\n", report.AsOf.Format(export.TimeLayout))
+		}
+		printUncovered(report.Uncovered)
 	})
 }

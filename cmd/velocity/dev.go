@@ -29,6 +29,7 @@ type devCommand struct {
 	Shards         int           `help:"Shards of a new cluster (default: nodes divided by seats)." placeholder:"N"`
 	Memory         byteSize      `help:"Each node's memory bound (default: together, half of the machine's)." placeholder:"SIZE"`
 	CPUs           []string      `name:"cpus" help:"Pin each node to its own CPUs, as in 0-5/6-11/12-17." sep:"/" placeholder:"SET"`
+	Standby        bool          `help:"Found a new cluster as a standby." env:"-"`
 	TLS            bool          `help:"Use TLS and tokens, as in production."`
 }
 
@@ -43,7 +44,7 @@ Examples:
 
 func (c *devCommand) Run(ctx context.Context) error {
 	cluster, err := devcluster.New(devcluster.Options{
-		Dir: c.Dir, Nodes: c.Nodes, Port: int(c.Port), Features: c.Features, Seats: c.Seats, Shards: c.Shards, TLS: c.TLS,
+		Dir: c.Dir, Nodes: c.Nodes, Port: int(c.Port), Features: c.Features, Seats: c.Seats, Shards: c.Shards, TLS: c.TLS, Standby: c.Standby,
 		Memory: int64(c.Memory), CPUs: c.CPUs,
 		Args: []string{"--close-after=" + c.CloseAfter.String(), "--recompute-every=" + c.RecomputeEvery.String()},
 	})

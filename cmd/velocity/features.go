@@ -216,8 +216,13 @@ func printRollout(r admin.Rollout) {
 	}
 	for _, u := range r.Uncovered {
 		if u.Restoring {
-			lines = append(lines, "Every feature is unavailable until a restore has ended. If its import was killed, run it again.")
+			lines = append(lines, "Every feature is flagged until a restore has ended. If its command was killed, run it again.")
 			break
+		}
+		if !u.StaleSince.IsZero() {
+			lines = append(lines, fmt.Sprintf("%s is stale until %s: it may lack another cluster's events since %s.",
+				u.Feature, u.OKAt.Format(time.RFC3339), u.StaleSince.Format(time.RFC3339)))
+			continue
 		}
 		lines = append(lines, fmt.Sprintf("%s is unavailable until %s: the log has its events only from %s on.",
 			u.Feature, u.OKAt.Format(time.RFC3339), u.From.Format(time.RFC3339)))

@@ -170,7 +170,7 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 	rate := int64(float64(r.Rows-r.Resumed) / took.Seconds())
 	var uncovered []admin.Uncovered
 	if r.Noted != nil {
-		uncovered = admin.FindUncovered(r.Noted.Features, clock.Now())
+		uncovered = admin.FindUncovered(r.Noted, clock.Now())
 	}
 	for _, example := range r.Examples {
 		fmt.Fprintln(os.Stderr, example)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -10,6 +11,7 @@ import (
 type initCommand struct {
 	clusterFlags
 	reportFlags
+	Standby bool          `help:"Found it as a standby, which takes no events, and waits for velocity restore." env:"-"`
 	Timeout time.Duration `help:"How long to wait for the nodes." default:"5m" env:"-"`
 }
 
@@ -29,7 +31,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	var said string
-	report, err := client.Init(ctx, func(forWhat string) error {
+	report, err := client.Init(ctx, c.Standby, func(forWhat string) error {
 		if forWhat != said {
 			said = forWhat
 			fmt.Fprintf(os.Stderr, "Waiting for %s.\n", forWhat)
@@ -39,8 +41,19 @@ func (c *initCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if report.New && c.Standby {
+		m, err := client.Map(ctx)
+		if err == nil && m.Coverage.Standby == nil {
+			err = errors.New(`a node restarted during the founding, so the cluster is no standby; run "velocity demote" before any caller reaches it`)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return c.print(report, func() {
-		if report.New {
+		if report.New && c.Standby {
+			fmt.Println(`Founded a standby. Its values are unavailable until "velocity restore" has loaded a backup.`)
+		} else if report.New {
 			fmt.Println("Founded a new cluster.")
 		} else {
 			fmt.Println("The cluster is founded already. Nothing was changed.")

@@ -35,7 +35,9 @@ type root struct {
 	Load       loadCommand       `cmd:"" help:"Send made-up traffic, time it and check the answers."`
 	FaultTest  faultTestCommand  `cmd:"" help:"Inject faults under load, and check every promise."`
 	Backup     backupCommand     `cmd:"" help:"Add what is new to a backup in a folder or S3."`
-	Restore    restoreCommand    `cmd:"" help:"Load a backup."`
+	Restore    restoreCommand    `cmd:"" help:"Load a backup, or keep a standby up to date."`
+	Demote     demoteCommand     `cmd:"" help:"Make a cluster a standby."`
+	Promote    promoteCommand    `cmd:"" help:"Make a standby take events."`
 	Import     importCommand     `cmd:"" help:"Load history from JSON Lines, CSV or Parquet."`
 	Backtest   backtestCommand   `cmd:"" help:"Work out the replies that past events would have had, without a cluster."`
 	Consume    consumeCommand    `cmd:"" help:"Record events from Kafka."`

@@ -51,6 +51,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return c.print(status, func() {
 		fmt.Print(notice)
 		printSummary(status)
+		printStandby(status.Standby)
 		printNodes(status.Nodes)
 		printPlacement(status.Placement)
 		printRollout(status.Rollout)
@@ -77,6 +78,18 @@ func printSummary(s *admin.Status) {
 	fmt.Printf("Nodes:  %d of %d up\n", up, len(s.Nodes))
 	fmt.Printf("Shards: %d ok, %d degraded, %d unavailable\n",
 		states[admin.Whole], states[admin.Degraded], states[admin.Unavailable])
+}
+
+func printStandby(s *admin.Standby) {
+	switch {
+	case s == nil:
+	case s.AsOf.IsZero():
+		fmt.Println("Standby: it has yet to restore a whole backup")
+	case s.Final:
+		fmt.Printf("Standby: it has all of the final backup at %s\n", s.Backup)
+	default:
+		fmt.Printf("Standby: it has the events up to %s, %s ago\n", s.AsOf.Format(time.RFC3339), time.Since(s.AsOf).Round(100*time.Millisecond))
+	}
 }
 
 func printNodes(nodes []admin.NodeStatus) {

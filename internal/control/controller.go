@@ -89,7 +89,7 @@ func (c *Controller) Next(now time.Duration, m *cluster.Map) *cluster.Map {
 		Members:  c.members.age(now, [2]int{int(m.LastNode), staying(m)}) >= min(GrowAfter, c.replaceAfter),
 		Founding: c.founding.age(now, [2]int{int(m.LastShard), len(m.Founding)}) >= goneAfter,
 	}
-	return cmp.Or(c.readdress(m), Plan(m, c, c.reliedOn), Reshard(m, c, waited))
+	return cmp.Or(c.readdress(m), advanceFence(m), Plan(m, c, c.reliedOn), Reshard(m, c, waited))
 }
 
 // reliedOn also waits a while for the nodes that this controller has yet to hear from.

@@ -91,7 +91,7 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		if completes != m.LatestFeatures().Version || defs.Backfilling {
 			return nil, refuse("the features were being changed, so the gaps remain; run the command again once that has ended")
 		}
-		defs = defs.WithoutGaps(now)
+		defs = defs.WithGaps(feature.Gaps{Types: defs.GapsOfAll(m.Coverage.GapsEnd()).Types}, now).WithoutGaps(now)
 	}
 	defs = defs.WithGaps(note.Gaps, now).WithRestores(note.after(defs.Restores))
 	defs.Settled = m.Features.Settled
@@ -103,10 +103,14 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		return nil, err
 	case m.Upcoming != nil, holdsBack && defs.Backfilling: // the first was made of the definitions as they are
 		return nil, ErrNotYetNoted
-	case sameDefinitions(defs, m.Features.WithGaps(feature.Gaps{}, now)):
+	case sameDefinitions(defs, m.Features.WithGaps(feature.Gaps{}, now)) && (completes == 0 || m.Coverage.GapsEnd() == 0):
 		return next, nil
 	case next == nil:
 		next = m.Next()
+	}
+	if completes != 0 {
+		next.Coverage = m.Coverage.Clone()
+		next.Coverage.CloseGaps()
 	}
 	if completes != 0 || note.Restore == RestorePartial || note.Restore == RestoreWhole {
 		defs.Settled++
@@ -116,6 +120,12 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		next.Upcoming = defs.Fencing()
 	}
 	return next, nil
+}
+
+// HasGaps reports whether a note of some gaps would add nothing to the latest definitions.
+func HasGaps(m *cluster.Map, gaps feature.Gaps, now int64) bool {
+	defs := m.LatestFeatures()
+	return gaps.Empty() || sameDefinitions(defs.WithGaps(gaps, now), defs.WithGaps(feature.Gaps{}, now))
 }
 
 func sameDefinitions(a, b *feature.Set) bool {

@@ -132,6 +132,8 @@ func (c *Call) divide() {
 	var e event.Event
 	switch {
 	case e.Decode(c.Event) != nil:
+	case c.onStandby():
+		c.recall, split = nil, c.Map.Split(room[:0], &e)
 	case c.Write:
 		c.scrub(&e)
 		if split = c.Map.Split(room[:0], &e); c.recalling() {
@@ -142,7 +144,7 @@ func (c *Call) divide() {
 	}
 	c.version, c.parts, c.unresolved = e.Version, c.parts[:0], len(split)
 	for _, p := range split {
-		c.parts = append(c.parts, part{Part: p, lacking: p.Families &^ p.Unread, stored: !c.Write})
+		c.parts = append(c.parts, part{Part: p, lacking: p.Families &^ p.Unread, stored: !c.stores()})
 	}
 }
 

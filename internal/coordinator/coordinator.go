@@ -182,12 +182,15 @@ func (c *Coordinator) Finished() int64 { return c.ended.Load() }
 
 // finish flags whatever isn't resolved, and ends the call.
 func (c *Coordinator) finish(call *Call, now time.Duration) {
-	stored := len(call.parts) > 0
+	stored := len(call.parts) > 0 && call.stores()
 	for i := range call.parts {
 		p := &call.parts[i]
 		if stored = stored && p.stored; !p.resolved && !call.standsIn {
 			c.salvage(call, p, now)
 		}
+	}
+	if !call.standsIn {
+		call.flagLacking(now)
 	}
 	switch {
 	case !call.Write:

@@ -45,7 +45,7 @@ func (t *tombstones) beginRecalls(calls []*Call) {
 func (c *Call) recallIfErased(erasures *event.Erasures) (begun bool) {
 	var e event.Event
 	from, judged := c.AsOf-c.Map.Features.Retention(), c.recall != nil && c.recall.erasures == erasures
-	if judged || !c.Write || e.Decode(c.Event) != nil || !erasures.ErasedBetween(from, &e) {
+	if judged || !c.stores() || e.Decode(c.Event) != nil || !erasures.ErasedBetween(from, &e) {
 		return false
 	}
 	c.recall = &recall{erasures: erasures, asking: true}

@@ -29,7 +29,7 @@ func (c *Coordinator) ask(call *Call, now time.Duration) {
 func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	kind, reachable := wire.Read, c.nodes.canReachMajority(c.placement(p.Shard), now)
 	switch {
-	case p.recalled: // the write waits for another shard's answer
+	case p.recalled, call.onStandby(): // in the first case, the write waits for another shard's answer
 		kind = wire.Score
 	case call.recalling() && reachable:
 		kind = wire.Recall
@@ -57,7 +57,7 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	}
 	call.seats = append(call.seats, seat{f, len(f.rows)})
 	f.Rows = event.AppendRow(f.Rows, flags, p.Families, call.sentEvent())
-	f.rows, f.waiting = append(f.rows, row{call, p, kind == wire.Score || call.readsLater(p)}), f.waiting+1
+	f.rows, f.waiting = append(f.rows, row{call, p, kind == wire.Score && call.stores() || call.readsLater(p)}), f.waiting+1
 	if p.askedAt = now; !reachable {
 		p.noteRefusal(wire.NoMajority)
 		c.giveUpOnFrame(call, p, now)

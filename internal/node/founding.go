@@ -20,6 +20,7 @@ const claimedFor = 5 * time.Second
 // founding is what a node has heard since it started. Other threads use it too.
 type founding struct {
 	allowed      atomic.Bool   // by an operator
+	standby      atomic.Bool   // it is to be founded as one
 	newestMap    atomic.Uint64 // the latest version that a peer has
 	control      atomic.Bool   // that the control shard has a leader
 	claimedUntil atomic.Int64  // a time.Duration
@@ -35,6 +36,9 @@ func (n *Node) AllowFounding() {
 
 // AllowFounding is the Node's.
 func (o Operator) AllowFounding() { o.node.AllowFounding() }
+
+// FoundAsStandby says what the cluster is to be, if this node is the one to draw its id.
+func (o Operator) FoundAsStandby(standby bool) { o.node.founding.standby.Store(standby) }
 
 // HasBelonged reports whether the node knows of its cluster, or its folder has anything of one.
 func (o Operator) HasBelonged() (bool, error) {

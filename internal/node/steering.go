@@ -8,6 +8,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica"
 	"example.com/velocity/internal/replica/membership"
@@ -178,7 +179,7 @@ func (s *steering) startPlanning() {
 	if s.controller == nil {
 		s.controller = control.NewController(cmp.Or(n.config.ReplaceAfter, control.DefaultReplaceAfter))
 	}
-	p := plan{s.controller, h.Now(), n.Map(), s.inbox, s.pleas}
+	p := plan{s.controller, h.Now(), n.Map(), s.inbox, s.pleas, n.founding.standby.Load()}
 	s.planning, s.inbox, s.pleas = true, nil, nil
 	h.Go(host.Stream, func() {
 		next := p.nextMap(h)
@@ -197,6 +198,7 @@ type plan struct {
 	layout     *cluster.Map
 	reports    []control.Report
 	pleas      []cluster.Plea
+	standby    bool // what a cluster that has no id yet is to be
 }
 
 // nextMap returns nil if nothing should change.
@@ -209,6 +211,9 @@ func (p plan) nextMap(h host.Host) *cluster.Map {
 	if m.Provisional() {
 		next = cmp.Or(next, m.Next())
 		next.ID = fmt.Sprintf("%016x", h.Rand())
+		if p.standby {
+			next.Coverage = coverage.NewStandby()
+		}
 	}
 	return next
 }

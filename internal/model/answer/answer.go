@@ -38,6 +38,7 @@ const (
 	Erasing      Reason = "erasing"       // an erasure changes the value, which has yet to be recounted
 	Correcting   Reason = "correcting"    // an extreme has lost its best events to other copies, and has yet to be recounted
 	Overflow     Reason = "overflow"      // the sum doesn't fit in 64 bits
+	Standby      Reason = "standby"       // the cluster takes no events, and follows another's backup
 	InvalidField Reason = "invalid_field" // a field that the feature needs had a bad value
 )
 

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
@@ -121,6 +122,8 @@ type Map struct {
 	Upcoming *feature.Set `json:"upcoming,omitempty"`
 	// Removed names the nodes that were removed last, so that repeating a removal can be told from a mistyped name.
 	Removed []string `json:"removed,omitempty"`
+	// Coverage says whether the cluster is a standby, and what it lacks of other clusters' events.
+	Coverage coverage.Table `json:"coverage,omitzero"`
 	// Erased is where the sequence of the cluster's tombstones ends. Every shard copies them to its log.
 	Erased event.Place `json:"erased,omitzero"`
 	// Tombstones is as much of that sequence as this process has.

@@ -1,5 +1,11 @@
 package cluster
 
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
 // Risks changes whenever a shard goes on after an accepted risk, and so may have lost what it had acknowledged.
 type Risks struct {
 	Control uint64
@@ -8,3 +14,6 @@ type Risks struct {
 
 // Risks returns a value that is equal in two maps only if no shard has gone on between them.
 func (m *Map) Risks() Risks { return Risks{m.Resumed, m.LatestFeatures().RenewedIn} }
+
+// Life names the cluster between two accepted risks. Within one life it keeps all that it has logged.
+func (m *Map) Life() uint64 { return xxhash.Sum64(fmt.Append(nil, m.ID, " ", m.Risks())) }

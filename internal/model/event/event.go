@@ -6,7 +6,7 @@
 //	three uvarint field masks: identifiers, integers, labels
 //	identifiers (12 each) | integers (varint each) | labels (length and bytes each) | id (length and bytes)
 //
-// Values are in field order. A slim event keeps only some fields, and has no id text.
+// Values are in field order. A slim event keeps only some fields, and has no id text. A whole one may end in a Stamp.
 package event
 
 import (
@@ -89,7 +89,7 @@ func (e *Event) Decode(raw []byte) error {
 		at = skipBytes(raw, at)
 	}
 	e.idAt = at
-	if skipBytes(raw, at) != len(raw) {
+	if at = skipBytes(raw, at); at != len(raw) && !endsInStamp(raw, at) {
 		return codec.ErrMalformed
 	}
 	return nil

@@ -11,14 +11,17 @@ type Form struct {
 	Identifiers, Integers, Labels FieldMask
 	Version                       uint32
 	Type                          uint8
+	Stamped                       bool
+	Origin                        Origin
 }
 
 // Parts are an encoded event taken apart, so that like parts of many can be stored together.
 type Parts struct {
-	Form   Form
-	IDHash Hash
-	Call   uint64 // the variant and the sender, as they are encoded
-	Time   int64
+	Form    Form
+	IDHash  Hash
+	Call    uint64 // the variant and the sender, as they are encoded
+	Time    int64
+	Arrived int64 // if the form is Stamped
 	// The values of each type of field, as they are encoded.
 	Identifiers, Integers, Labels []byte
 	ID                            []byte
@@ -26,7 +29,8 @@ type Parts struct {
 
 // Split points p at the event's parts.
 func (e *Event) Split(p *Parts) {
-	p.Form = Form{e.Identifiers, e.Integers, e.Labels, e.Version, e.Type}
+	stamp, stamped := e.Stamp()
+	p.Form, p.Arrived = Form{e.Identifiers, e.Integers, e.Labels, e.Version, e.Type, stamped, stamp.Origin}, stamp.Arrived
 	p.IDHash, p.Call, p.Time, p.ID = e.Copy.ID(), binary.LittleEndian.Uint64(e.raw[variantAt:]), e.Time, e.ID()
 	p.Identifiers, p.Integers, p.Labels = e.raw[e.identifiersAt:e.integersAt], e.raw[e.integersAt:e.labelsAt], e.raw[e.labelsAt:e.idAt]
 }
@@ -36,5 +40,9 @@ func (p *Parts) Join(dst []byte) []byte {
 	f := &p.Form
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(p.IDHash.Append(dst), p.Call), uint64(f.Version))
 	dst = appendHead(dst, p.Time, f.Type, f.Identifiers, f.Integers, f.Labels)
-	return codec.AppendBytes(append(append(append(dst, p.Identifiers...), p.Integers...), p.Labels...), p.ID)
+	dst = codec.AppendBytes(append(append(append(dst, p.Identifiers...), p.Integers...), p.Labels...), p.ID)
+	if f.Stamped {
+		return Stamp{p.Arrived, f.Origin}.Append(dst, p.Time)
+	}
+	return dst
 }

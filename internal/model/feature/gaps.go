@@ -95,6 +95,18 @@ func (s *Set) Gaps(now int64, expired bool) (gaps Gaps) {
 	return gaps
 }
 
+// SettledGaps is Gaps for a log that has let nothing go, without those of the names that a backfill is still declaring.
+func (s *Set) SettledGaps(now int64) Gaps {
+	settled := *s
+	settled.Additions = slices.Clone(s.Additions)
+	for i := range settled.Additions {
+		if a := &settled.Additions[i]; a.At == notYet {
+			a.At = 0
+		}
+	}
+	return settled.Gaps(now, false)
+}
+
 // loggedFrom returns a time from which the log has every event of a type: at least what the type's features have.
 func (s *Set) loggedFrom(eventType uint8, now int64) int64 {
 	from := now

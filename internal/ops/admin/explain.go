@@ -131,6 +131,8 @@ func (h *handler) readExplainRequest(r *http.Request, view current.View) (reques
 		return request, 0, fmt.Errorf("%w: the key of %s is %s", errInvalid, f.Name, strings.Join(f.By, " and "))
 	case !f.Whole(asOf), key.respelled&f.Family.ByMask != 0 && !m.Features.ForRespelledKey(f).Whole(asOf):
 		return request, 0, fmt.Errorf("%s has no value until its history is whole", f.Name)
+	case m.Coverage.HasUntil(f.WindowStart(asOf)) <= at: // also without at, if it can vouch for nothing
+		return request, 0, fmt.Errorf("%s may lack events that another cluster had taken by then", f.Name)
 	}
 	return figureRequest{f.Name, key.Bytes(), sent.Page, at}, m.ShardOf(f.Family.Route(&key.Event)), nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 )
@@ -82,11 +83,13 @@ type Rollout struct {
 	Backfilling []string `json:"backfilling"`
 }
 
-// An Uncovered is a feature that is unavailable until its window lies within its history.
+// An Uncovered is a feature that is flagged until its window lies within its history.
 type Uncovered struct {
 	Feature string    `json:"feature"`
 	From    time.Time `json:"history_from"`
 	OKAt    time.Time `json:"ok_at"`
+	// StaleSince is set if it is only stale, since all that it lacks is another cluster's events from then on.
+	StaleSince time.Time `json:"stale_since,omitzero"`
 	// Restoring says that both times will move on, since a restore hasn't ended.
 	Restoring bool `json:"restoring,omitempty"`
 }
@@ -94,7 +97,7 @@ type Uncovered struct {
 // DescribeRollout reads a Rollout from a map.
 func DescribeRollout(m *cluster.Map, now time.Time) Rollout {
 	r := Rollout{Version: m.Features.Version, UnderWay: m.Upcoming != nil || m.Features.Backfilling, Percent: 100}
-	r.Uncovered, r.Backfilling = FindUncovered(m.LatestFeatures(), now), []string{}
+	r.Uncovered, r.Backfilling = FindUncovered(m, now), []string{}
 	filling := m.Features
 	if latest := m.LatestFeatures(); latest.Backfilling {
 		filling, r.Percent = latest, latest.Progress
@@ -115,13 +118,45 @@ func DescribeRollout(m *cluster.Map, now time.Time) Rollout {
 }
 
 // FindUncovered lists the backfilled features that still lack part of their window.
-func FindUncovered(defs *feature.Set, now time.Time) []Uncovered {
-	uncovered := []Uncovered{}
+func FindUncovered(m *cluster.Map, now time.Time) []Uncovered {
+	uncovered, defs, asOf := []Uncovered{}, m.LatestFeatures(), now.UnixMilli()
+	gaps := coverage.Table{Gaps: m.Coverage.Gaps} // a standby's lag doesn't pass with time
 	for _, f := range defs.Features {
-		if !f.AwaitsBackfill() && !f.AwaitsRefill(now.UnixMilli()) && !f.Whole(now.UnixMilli()) {
-			from, okAt := time.UnixMilli(f.WholeFrom).UTC(), time.UnixMilli(f.WholeAt()).UTC()
-			uncovered = append(uncovered, Uncovered{f.Name, from, okAt, len(defs.Restoring) > 0})
+		until, whole := gaps.HasUntil(f.WindowStart(asOf)), f.Whole(asOf)
+		if f.AwaitsBackfill() || f.AwaitsRefill(asOf) || whole && until == coverage.Whole {
+			continue
 		}
+		waiting := *f
+		waiting.WholeFrom = max(f.WholeFrom, gaps.GapsEnd())
+		u := Uncovered{Feature: f.Name, From: utc(waiting.WholeFrom), OKAt: utc(waiting.WholeAt()), Restoring: len(defs.Restoring) > 0 || gaps.IsRestoring()}
+		if whole && until != 0 {
+			u.StaleSince = utc(until)
+		}
+		uncovered = append(uncovered, u)
 	}
 	return uncovered
+}
+
+func utc(millis int64) time.Time { return time.UnixMilli(millis).UTC() }
+
+// A Standby says how far a cluster that takes no events has followed the active one.
+type Standby struct {
+	// AsOf is a time by which it has every acknowledged event. It is zero until it has restored a backup.
+	AsOf   time.Time `json:"as_of,omitzero"`
+	Backup string    `json:"backup,omitempty"` // the active cluster's
+	// Final says that it has a final backup, which it may be the first to claim.
+	Final bool `json:"final"`
+}
+
+// describeStandby returns nil for an active cluster.
+func describeStandby(m *cluster.Map) *Standby {
+	s := m.Coverage.Standby
+	if s == nil {
+		return nil
+	}
+	standby := &Standby{Backup: s.Backup.URL, Final: s.Final}
+	if s.AsOf != 0 {
+		standby.AsOf = utc(s.AsOf)
+	}
+	return standby
 }

@@ -35,6 +35,8 @@ type Founder interface {
 	HasBelonged() (bool, error)
 	// MapDigest is equal on nodes that were given the same settings for a new cluster.
 	MapDigest() string
+	// FoundAsStandby comes before AllowFounding.
+	FoundAsStandby(bool)
 	AllowFounding()
 }
 
@@ -51,10 +53,10 @@ type Init struct {
 
 // Init founds a cluster once all its nodes run, unless it is founded already. It returns when the client's node is ready to
 // take requests. Until then it keeps calling waiting, whose error ends it.
-func (c *Client) Init(ctx context.Context, waiting func(forWhat string) error) (*Init, error) {
+func (c *Client) Init(ctx context.Context, standby bool, waiting func(forWhat string) error) (*Init, error) {
 	var last Init
 	for hopefulAt := time.Now(); ; {
-		step, err := fetch[Init](ctx, c, http.MethodPost, initPath)
+		step, err := fetch[Init](ctx, c, http.MethodPost, initPath+standbyQuery(standby))
 		failed, _ := errors.AsType[*net.OpError](err)
 		switch {
 		case ctx.Err() != nil:
@@ -83,6 +85,10 @@ func (c *Client) Init(ctx context.Context, waiting func(forWhat string) error) (
 	}
 }
 
+func standbyQuery(standby bool) string { return fmt.Sprint("?standby=", standby) }
+
+func asksForStandby(r *http.Request) bool { return r.URL.Query().Get("standby") == "true" }
+
 // A start is what a node says about the settings and the folder that it began with.
 type start struct {
 	Name        string `json:"name"`
@@ -98,7 +104,8 @@ func (h *handler) describeStart(*http.Request) (start, error) {
 	return start{cmp.Or(m.Node(h.Self), &cluster.Node{}).Name, m.Cluster, m.Fingerprint, h.Node.MapDigest(), belonged}, err
 }
 
-func (h *handler) allowFounding(*http.Request) (done, error) {
+func (h *handler) allowFounding(r *http.Request) (done, error) {
+	h.Node.FoundAsStandby(asksForStandby(r))
 	h.Node.AllowFounding()
 	return done{}, nil
 }
@@ -111,7 +118,7 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 	} else if !m.Provisional() {
 		return &Init{WaitsFor: "every shard to start", Lost: h.foundingIsLost(r.Context())}, nil
 	}
-	starts, silent := askAll[start](r.Context(), h.Others, m, http.MethodGet)
+	starts, silent := askAll[start](r.Context(), h.Others, m, http.MethodGet, localInitPath)
 	for i, s := range starts {
 		switch n := m.Nodes[i]; {
 		case s == nil:
@@ -133,7 +140,7 @@ func (h *handler) init(r *http.Request) (*Init, error) {
 				control.ErrRefused, m.Nodes[0].Name, n.Name)
 		}
 	}
-	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost)
+	_, silent = askAll[done](r.Context(), h.Others, m, http.MethodPost, localInitPath+standbyQuery(asksForStandby(r)))
 	return &Init{New: true, WaitsFor: cmp.Or(silent, "every shard to start"), Lost: h.foundingIsLost(r.Context())}, nil
 }
 
@@ -151,11 +158,11 @@ func (h *handler) foundingIsLost(ctx context.Context) bool {
 	return false
 }
 
-// askAll calls localInitPath on every node. The reply of one that fails is nil, and silent names those.
-func askAll[T any](ctx context.Context, c *Client, m *cluster.Map, method string) (replies []*T, silent string) {
+// askAll calls a path on every node. The reply of one that fails is nil, and silent names those.
+func askAll[T any](ctx context.Context, c *Client, m *cluster.Map, method, path string) (replies []*T, silent string) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	replies, errs := askEach(m.Nodes, func(n cluster.Node, reply **T) error { return c.decode(ctx, n.Addr, method, localInitPath, reply) })
+	replies, errs := askEach(m.Nodes, func(n cluster.Node, reply **T) error { return c.decode(ctx, n.Addr, method, path, reply) })
 	var names []string
 	for i, err := range errs {
 		if err != nil {

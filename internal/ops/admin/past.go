@@ -43,7 +43,8 @@ type pastReply struct {
 // explainPast asks every shard, since any may be the home of the key's events.
 func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysShard cluster.ShardID) (*explain.Report, error) {
 	query := inspect.PastQuery{
-		Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: int(f.m.LastShard) >= len(f.m.Shards)+len(f.m.Founding),
+		Feature: request.Feature, Key: request.Key, At: request.at,
+		HomesHaveMoved: int(f.m.LastShard) >= len(f.m.Shards)+len(f.m.Founding) || f.m.Coverage.HasRestored(),
 	}
 	var shards []explain.Past
 	for _, reply := range eachShard(f, func(id cluster.ShardID) (reply pastReply) {

@@ -30,6 +30,7 @@ type Status struct {
 	Shards     []ShardStatus `json:"shards"`
 	Control    ShardStatus   `json:"control"` // holds the cluster map, and is never on the request path
 	Rollout    Rollout       `json:"rollout"`
+	Standby    *Standby      `json:"standby,omitempty"`
 	Placement
 
 	ClusterVersion version.Cluster `json:"cluster_version"` // the active one
@@ -168,6 +169,7 @@ func Summarize(m *cluster.Map, locals []LocalStatus, errs []error) *Status {
 	}
 	s.Control = describeShard(m, cluster.Control, replicas[cluster.Control])
 	s.Placement, s.Rollout = describePlacement(m, s), DescribeRollout(m, time.Now())
+	s.Standby = describeStandby(m)
 	s.Healthy = s.Healthy && !slices.ContainsFunc(s.AllShards(), func(each ShardStatus) bool { return each.State != Whole })
 	return s
 }

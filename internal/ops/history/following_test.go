@@ -91,11 +91,13 @@ func awaitBackup(t *testing.T, place string) {
 	now := time.Now().UnixMilli()
 	devtest.Eventually(t, func() error {
 		var manifest struct {
-			Backup struct{ Note transfer.ExportNote }
+			Backup struct {
+				Whole struct{ Note transfer.ExportNote }
+			}
 		}
 		text, err := os.ReadFile(filepath.Join(place, "manifest.json"))
-		if err != nil || json.Unmarshal(text, &manifest) != nil || manifest.Backup.Note.AsOf <= now {
-			return fmt.Errorf("the backup is %d ms behind", now-manifest.Backup.Note.AsOf)
+		if err != nil || json.Unmarshal(text, &manifest) != nil || manifest.Backup.Whole.Note.AsOf <= now {
+			return fmt.Errorf("the backup is %d ms behind", now-manifest.Backup.Whole.Note.AsOf)
 		}
 		return nil
 	})

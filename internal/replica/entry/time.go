@@ -15,9 +15,7 @@ func Horizon(agreed int64) int64 { return agreed - ExpirySlack }
 // TimeAt returns the first log time in a range of entries, or zero if none has one or they can't be read. It blocks.
 func (l *Reader) TimeAt(from, to uint64) (logTime int64) {
 	visit := func(stored shardlog.Entry) error {
-		if e, err := raft.DecodeEntry(stored); err == nil && e.Change == nil {
-			logTime, _ = EachFrame(e.Data, func(*Frame) error { return ErrEnough })
-		}
+		logTime = timeOf(stored)
 		if logTime != 0 {
 			return ErrEnough
 		}
@@ -26,6 +24,14 @@ func (l *Reader) TimeAt(from, to uint64) (logTime int64) {
 	_ = l.Log.Read([]uint64{from}, visit) // it takes one read of the disk, and nearly always finds a time
 	if logTime == 0 {
 		_ = l.Log.Scan(from, to, visit)
+	}
+	return logTime
+}
+
+// timeOf returns an entry's log time, or zero.
+func timeOf(stored shardlog.Entry) (logTime int64) {
+	if e, err := raft.DecodeEntry(stored); err == nil && e.Change == nil {
+		logTime, _ = EachFrame(e.Data, func(*Frame) error { return ErrEnough })
 	}
 	return logTime
 }

@@ -8,18 +8,16 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/explain"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/storage/shardlog"
 )
-
-// A live event is logged a moment after it was answered. One that is logged within loggedPromptly of its own time arrived then.
-const loggedPromptly = feature.Second
 
 // A PastQuery asks for a key's copies as of an earlier time.
 type PastQuery struct {
 	Feature string
 	Key     []byte // an event with its fields
 	At      int64
-	// HomesHaveMoved says that a retired shard has handed its events on, so they may be anywhere later in the log.
+	// HomesHaveMoved says that a retired shard has handed its events on, or that some were restored, so they may be anywhere later in the log.
 	HomesHaveMoved bool
 }
 
@@ -44,7 +42,7 @@ func (v View) Past(ctx context.Context, q PastQuery) (explain.Past, error) {
 	}
 	s := pastSearch{View: v, feature: f, key: f.Family.Key(&query), start: f.WindowStart(q.At), at: q.At, step: v.pacer(ctx)}
 	after := v.open.LastBefore(s.start-f.IDMemory-loggedEarly, 0, v.through)
-	within := shardlog.Span{From: after + 1, To: v.open.LastBefore(q.At+loggedPromptly+1, after, v.through)}
+	within := shardlog.Span{From: after + 1, To: v.open.LastBefore(q.At+entry.LoggedPromptly+1, after, v.through)}
 	if q.HomesHaveMoved || within.To == 0 { // so a restored cluster says what it leaves out
 		within.To = v.through
 	}
@@ -71,7 +69,7 @@ func (s *pastSearch) visit(index uint64, row *event.Row) error {
 	if index != s.entry {
 		s.entry, s.logged = index, cmp.Or(s.open.TimeAt(index, s.through), s.open.Log.State().Time)
 	}
-	if arrival(e, s.logged) <= s.at {
+	if entry.Arrival(e, s.logged) <= s.at {
 		s.Copies = append(s.Copies, explain.Copy{Fact: fact, Text: string(e.ID()), LoggedAt: time.UnixMilli(s.logged).UTC()})
 	} else if s.start <= e.Time && e.Time <= s.at {
 		s.Later = append(s.Later, fact.ID)
@@ -80,11 +78,4 @@ func (s *pastSearch) visit(index uint64, row *event.Row) error {
 		return ErrTooManyEvents
 	}
 	return s.step()
-}
-
-func arrival(e *event.Event, logged int64) int64 {
-	if logged-e.Time > loggedPromptly {
-		return logged
-	}
-	return min(e.Time, logged)
 }

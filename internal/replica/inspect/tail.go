@@ -22,11 +22,12 @@ type TailEnd struct {
 	Expired bool   `json:"expired"` // it has let some entries go
 }
 
-// Tail emits the events whose home the shard is, and those that may lack one.
+// Tail emits the events whose home the shard is, and those that may lack one. Each has a stamp.
 func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) error) (TailEnd, error) {
 	end, pace := TailEnd{Through: max(v.through, q.After)}, v.pacer(ctx)
 	size, current := 0, q.After
-	err := v.open.Rows(q.After+1, v.through, func(index uint64, row *event.Row) error {
+	var stamped []byte
+	err := v.open.DatedRows(q.After+1, v.through, func(index uint64, logged int64, row *event.Row) error {
 		if index != current && size > q.Bytes {
 			end.Through, end.More = index-1, true
 			return entry.ErrEnough
@@ -35,8 +36,9 @@ func (v View) Tail(ctx context.Context, q TailQuery, emit func(encoded []byte) e
 		if err := pace(); err != nil || row.Flags&event.Home == 0 && !row.MayLackHome(q.RenewedIn) {
 			return err
 		}
-		size += len(row.Event.Bytes())
-		return emit(row.Event.Bytes())
+		stamped = row.Event.AppendArrived(stamped[:0], entry.Arrival(&row.Event, logged))
+		size += len(stamped)
+		return emit(stamped)
 	})
 	if errors.Is(err, entry.ErrEnough) {
 		err = nil

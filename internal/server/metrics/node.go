@@ -64,6 +64,7 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	g.set("wal_failed", "1 while the write-ahead log can't be written.", boolean(t.DiskError != ""))
 	g.set("clock_skew_seconds", "The most by which a live peer's clock differs from this node's.", seconds(t.ClockSkewMS))
 	g.setShards(c.node.Map(), status.Shards)
+	g.setCoverage(c.node.Map())
 	g.setComparisons(status.Shards)
 	g.set("erasures_on_disk", "Erased identifiers that may still be in this node's files.",
 		float64(max(c.node.Map().Erased.Count-status.ErasuresOffDisk(), 0)))
@@ -139,6 +140,15 @@ func (g gauges) setComparisons(replicas []replica.Status) {
 	g.count("digest_differences_total",
 		"Comparisons in which a replica on this node differed, with no majority on its side.", differences)
 	g.count("digest_repairs_total", "Replicas on this node whose buckets differed from their log, and were rebuilt.", repairs)
+}
+
+func (g gauges) setCoverage(m *cluster.Map) {
+	var asOf int64
+	if s := m.Coverage.Standby; s != nil {
+		asOf = s.AsOf
+	}
+	g.set("standby", "1 while the cluster takes no events.", boolean(m.Coverage.Standby != nil))
+	g.set("standby_as_of_timestamp_seconds", "A standby has every event that was acknowledged by then; 0 until it has restored a backup.", seconds(asOf))
 }
 
 func (g gauges) setShards(m *cluster.Map, replicas []replica.Status) {

@@ -36,7 +36,8 @@ type Options struct {
 	Seats    int
 	Shards   int
 	TLS      bool
-	Zones    int // spreads the nodes over this many zones, named z1 and up
+	Standby  bool // for a new cluster
+	Zones    int  // spreads the nodes over this many zones, named z1 and up
 
 	CloseAfter     time.Duration
 	RecomputeEvery time.Duration
@@ -106,7 +107,7 @@ func (c *Cluster) FoundIfNew(ctx context.Context) error {
 	if _, err := os.Stat(mark); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if _, err := c.Admin.Init(ctx, func(string) error { return checkRunning(c.Nodes) }); err != nil {
+	if _, err := c.Admin.Init(ctx, c.options.Standby, func(string) error { return checkRunning(c.Nodes) }); err != nil {
 		return err
 	}
 	return errors.Join(os.Remove(mark), vfs.OS.SyncDir(c.Dir))

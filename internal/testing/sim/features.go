@@ -70,7 +70,8 @@ func (op *operator) changeFeatures(until time.Duration) {
 
 // awaitRollout waits until no change of features is under way, and gives every caller the result.
 func (op *operator) awaitRollout() bool {
-	if !op.await(op.resharded) {
+	promoted := func() bool { return op.newestMap().Coverage.Standby == nil }
+	if !op.await(op.resharded) || !op.await(func() bool { return promoted() && op.resharded() }) {
 		op.broke("a change of features didn't end: %s", op.newestMap().Encode())
 		op.noteStatus()
 		return false
@@ -79,7 +80,7 @@ func (op *operator) awaitRollout() bool {
 		c.coordinator.SetMap(op.newestMap())
 		c.mapChanged(op.newestMap())
 	}
-	if op.Features || op.Reshards {
+	if op.Features || op.Reshards || op.Demotions {
 		op.reader.coordinator.SetMap(op.newestMap()) // it ignores maps, so its last reads would never be upgraded
 	}
 	return !op.Reshards || op.awaitHealth("after the resharding")

@@ -19,6 +19,7 @@ const (
 type ledger struct {
 	*world
 	groups []*group
+	stops  []stop
 }
 
 // A group is up to groupSize attempts on a few keys of their own, so that a set of them fits in one number.
@@ -165,6 +166,7 @@ func (l *ledger) check(r *request) {
 		}
 		l.report.Trace = l.report.Trace*1099511628211 ^ uint64(v.Value) ^ uint64(l.Now())
 	}
+	l.checkStopped(r)
 	if r.Write {
 		l.checkLimits(r)
 	}

@@ -21,6 +21,9 @@ func (sab *saboteur) runFaults() {
 	if sab.Features {
 		sab.operator.changeFeatures(end)
 	}
+	if sab.Demotions {
+		sab.operator.takeTurns(end)
+	}
 	if sab.Reshards {
 		sab.operator.reshard(end)
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	Cramped bool
 	// Risks replaces the faults with losses that an operator has to accept, among changes of features and erasures.
 	Risks bool
+	// Demotions has the cluster take turns with another, which takes no events, during the faults.
+	Demotions bool
 	// Relays sends most calls through a node, with hedges.
 	Relays bool
 	// Nodes and Shards, unless zero, fix the cluster's size.
@@ -140,7 +142,7 @@ func newWorld(options Options, defs *feature.Set) *world {
 	w := &world{Options: options, Scheduler: scheduler, rng: scheduler.Rand(), hasher: event.NewHasher([]byte("simulator"))}
 	w.traffic, w.ledger = traffic{world: w, open: map[*request]*caller{}}, ledger{world: w}
 	w.operator, w.saboteur, w.examiner = operator{w}, saboteur{w}, examiner{w}
-	w.gentle = w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped && !options.Risks && !options.MovedFolders
+	w.gentle = w.chance(0.25) && !options.Handovers && !options.Ruin && !options.Cramped && !options.Risks && !options.MovedFolders && !options.Demotions
 	var nodes []cluster.Node
 	spares := pick(w, 0, 0, 1)
 	if options.Moves {

@@ -38,10 +38,12 @@ type Report struct {
 	Events int64 `json:"events"` // that it has copied
 	// AsOf is a time by which the backup has every acknowledged event. It is zero until the first backup has ended.
 	AsOf time.Time `json:"as_of,omitzero"`
+	// Final says that the backup is of a standby, and has every event that it ever took.
+	Final bool `json:"final,omitempty"`
 }
 
-// persist repeats a step that fails, unless it was refused.
-func (o *Options) persist(ctx context.Context, step func() error) error {
+// Persist repeats a step that fails, unless it was refused.
+func (o *Options) Persist(ctx context.Context, step func() error) error {
 	for began, warned := time.Now(), (time.Time{}); ; time.Sleep(retryPause) {
 		err := step()
 		answer, _ := errors.AsType[*transfer.Error](err)
@@ -72,17 +74,20 @@ type Writer struct {
 // Open finds the backup, or prepares a new one.
 func Open(ctx context.Context, o Options) (w *Writer, err error) {
 	w = &Writer{Options: o, id: rand.Text(), roundBytes: usualRoundBytes, unsure: true, known: new(cluster.Map)}
-	w.last, w.tag, err = readManifest(ctx, o.Store)
-	if errors.Is(err, fs.ErrNotExist) {
-		w.last.ID, err = rand.Text(), nil
-	}
+	err = o.Persist(ctx, func() (err error) {
+		w.last, w.tag, err = readManifest(ctx, o.Store)
+		if errors.Is(err, fs.ErrNotExist) {
+			w.last.ID, err = rand.Text(), nil
+		}
+		return err
+	})
 	return w, err
 }
 
 // CatchUp adds all that the cluster has logged since the last time.
 func (w *Writer) CatchUp(ctx context.Context) (_ Report, err error) {
 	for more := true; more && err == nil; {
-		err = w.persist(ctx, func() (err error) {
+		err = w.Persist(ctx, func() (err error) {
 			more, err = w.step(ctx)
 			w.unsure = err != nil
 			return err
@@ -93,19 +98,28 @@ func (w *Writer) CatchUp(ctx context.Context) (_ Report, err error) {
 
 // Follow catches up again and again until ctx ends, which is no error.
 func (w *Writer) Follow(ctx context.Context) (Report, error) {
-	for tick := time.Tick(followEvery); ; {
-		if _, err := w.CatchUp(ctx); err != nil && ctx.Err() == nil {
-			return w.report, err
+	err := repeat(ctx, followEvery, func() error {
+		_, err := w.CatchUp(ctx)
+		return err
+	})
+	return w.report, err
+}
+
+// repeat runs a step until it fails, or ctx ends.
+func repeat(ctx context.Context, every time.Duration, step func() error) error {
+	for tick := time.Tick(every); ; {
+		if err := step(); err != nil && ctx.Err() == nil {
+			return err
 		}
 		select {
 		case <-ctx.Done():
-			return w.report, nil
+			return nil
 		case <-tick:
 		}
 	}
 }
 
-// step does one round, and reports whether some log goes on beyond it.
+// step does one round, and reports whether another should follow at once.
 func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	if w.unsure {
 		if err := w.reload(ctx); err != nil {
@@ -124,14 +138,14 @@ func (w *Writer) step(ctx context.Context) (more bool, err error) {
 	}
 	w.last, w.tag = r.manifest, tag
 	w.report.Events += r.events
-	if w.last.Note != nil {
-		w.report.AsOf = time.UnixMilli(w.last.Note.AsOf).UTC()
+	if whole := w.last.Whole; whole != nil {
+		w.report.AsOf, w.report.Final = time.UnixMilli(whole.Note.AsOf).UTC(), whole.Coverage.Stopped()
 	}
 	w.Progress(w.report)
 	if w.unsure || len(w.last.Dropped) > 0 {
 		err = w.last.tidy(ctx, w.Store)
 	}
-	return r.more, err
+	return r.more || r.demoting, err
 }
 
 func (w *Writer) reload(ctx context.Context) error {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/history/historytest"
@@ -29,15 +30,15 @@ const day = 24 * time.Hour
 // A site is a cluster and the folder of its backup.
 type site struct {
 	*historytest.Cluster
-	t          *testing.T
-	dir, state string
-	store      objects.Store
-	ids        int
+	t     *testing.T
+	dir   string
+	store objects.Store
+	ids   int
 }
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	s := &site{Cluster: historytest.Start(t, "secret"), t: t, dir: t.TempDir(), state: t.TempDir()}
+	s := &site{Cluster: historytest.Start(t, "secret"), t: t, dir: t.TempDir()}
 	s.store = must.Get(objects.Open(s.dir))
 	return s
 }
@@ -67,7 +68,7 @@ func (s *site) writer() *Writer { return must.Get(Open(s.t.Context(), s.options(
 func (s *site) backUp() Report { return must.Get(s.writer().CatchUp(s.t.Context())) }
 
 func (s *site) restore(c *historytest.Cluster) (Report, error) {
-	report, _, err := (&Restore{Options: s.options(c), Hasher: c.Hasher, StateDir: s.state}).Run(s.t.Context())
+	report, _, err := (&Restore{Options: s.options(c), Hasher: c.Hasher}).Run(s.t.Context())
 	return report, err
 }
 
@@ -112,7 +113,8 @@ func (s *site) files() []string { return must.Get(filepath.Glob(filepath.Join(s.
 func isWhole(c *historytest.Cluster, after time.Duration) bool {
 	whole := false
 	c.EditMap(func(m *cluster.Map) {
-		whole = m.Features.Feature("card_auths_1m").Whole(time.Now().Add(after).UnixMilli())
+		f, asOf := m.Features.Feature("card_auths_1m"), time.Now().Add(after).UnixMilli()
+		whole = f.Whole(asOf) && m.Coverage.HasUntil(f.WindowStart(asOf)) == coverage.Whole
 	})
 	return whole
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/history/objects"
 )
 
@@ -23,7 +24,7 @@ type file struct {
 	Name   string `json:"name"`
 	SHA256 string `json:"sha256"`
 	Level  int    `json:"level,omitempty"` // zero unless it is a list
-	Round  uint64 `json:"round"`           // that added it, or the last that is in it
+	Round  int64  `json:"round"`           // that added it, or the last that is in it
 	span
 }
 
@@ -32,19 +33,35 @@ type span struct {
 	Events   int64 `json:"events,omitempty"`
 	Earliest int64 `json:"earliest_ms,omitempty"`
 	Latest   int64 `json:"latest_ms,omitempty"`
+	// Origins has one for each life and backup that they come from, with its latest round. A cluster that has those needn't read the events.
+	Origins []event.Origin `json:"origins,omitempty"`
 }
 
-func (s *span) add(more span) {
+func (s *span) add(events, earliest, latest int64) {
 	if s.Events == 0 {
-		*s = more
-	} else if more.Events > 0 {
-		*s = span{s.Events + more.Events, min(s.Earliest, more.Earliest), max(s.Latest, more.Latest)}
+		s.Earliest, s.Latest = earliest, latest
 	}
+	if events > 0 {
+		s.Events, s.Earliest, s.Latest = s.Events+events, min(s.Earliest, earliest), max(s.Latest, latest)
+	}
+}
+
+func (s *span) addOrigin(o event.Origin) {
+	for i := range s.Origins {
+		if known := &s.Origins[i]; known.Life == o.Life && known.Backup == o.Backup {
+			known.Round = max(known.Round, o.Round)
+			return
+		}
+	}
+	s.Origins = append(s.Origins, o)
 }
 
 func spanOf(files []file) (all span) {
 	for _, f := range files {
-		all.add(f.span)
+		all.add(f.Events, f.Earliest, f.Latest)
+		for _, o := range f.Origins {
+			all.addOrigin(o)
+		}
 	}
 	return all
 }
@@ -81,8 +98,8 @@ func (f file) readList(ctx context.Context, store objects.Store) (files []file, 
 }
 
 // prefixOf starts the names of a round's files.
-func prefixOf(round uint64) string {
-	return fmt.Sprintf("files/%06d/%04d-", round/10_000, round%10_000)
+func prefixOf(serial uint64) string {
+	return fmt.Sprintf("files/%06d/%04d-", serial/10_000, serial%10_000)
 }
 
 // An edit writes one round's files, and notes them in its manifest.
@@ -94,7 +111,7 @@ type edit struct {
 
 func (e *edit) write(ctx context.Context, content []byte) (file, error) {
 	data := packer.EncodeAll(content, nil)
-	f := file{Name: prefixOf(e.Round) + rand.Text(), SHA256: hashOf(data), Round: e.Round}
+	f := file{Name: prefixOf(e.Serial) + rand.Text(), SHA256: hashOf(data), Round: e.Round}
 	e.mu.Lock()
 	e.Added = append(e.Added, f.Name)
 	e.mu.Unlock()
@@ -149,7 +166,7 @@ func (e *edit) pruneList(ctx context.Context, list file) ([]file, error) {
 		return nil, err
 	}
 	after, err := e.prune(ctx, before)
-	if err != nil || slices.Equal(before, after) {
+	if err != nil || slices.EqualFunc(before, after, func(a, b file) bool { return a.Name == b.Name }) {
 		return []file{list}, err
 	}
 	e.Dropped = append(e.Dropped, list.Name)
@@ -162,7 +179,7 @@ func (e *edit) pruneList(ctx context.Context, list file) ([]file, error) {
 
 // tidy deletes what the manifest's round has dropped, and what other attempts at that round have left.
 func (m *manifest) tidy(ctx context.Context, store objects.Store) error {
-	found, err := store.List(ctx, prefixOf(m.Round))
+	found, err := store.List(ctx, prefixOf(m.Serial))
 	for _, name := range slices.Concat(m.Dropped, found) {
 		if err == nil && !slices.Contains(m.Added, name) {
 			err = store.Delete(ctx, name)

@@ -10,13 +10,17 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/ops/history/transfer"
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	manifestName = "manifest.json"
 	// FeaturesName is a copy of the source's feature file, for whoever starts the next cluster.
@@ -28,12 +32,14 @@ type manifest struct {
 	ID          string `json:"id"`
 	ClusterID   string `json:"cluster_id"`
 	Fingerprint string `json:"fingerprint"` // of the secret
-	Round       uint64 `json:"round"`
-	Writer      string `json:"writer"` // the run that wrote this round
+	// Round rises with each, and is at least the time. So it also does if the backup is replaced by an older copy of itself.
+	Round    int64  `json:"round"`
+	Serial   uint64 `json:"serial"`   // counts the rounds, and is in the names of their files
+	Writer   string `json:"writer"`   // the run that wrote this round
+	Features string `json:"features"` // the source's feature file
 
-	// Note is that of the last round which reached the end of every log, or nil if none has.
-	// The backup has every event that was acknowledged by its AsOf.
-	Note *transfer.ExportNote `json:"note"`
+	// Whole is of the last round that reached the end of every log, or nil if none has.
+	Whole *whole `json:"whole"`
 
 	Positions map[cluster.ShardID]uint64 `json:"positions"` // the last entry of each log that it has
 	Risks     cluster.Risks              `json:"risks"`     // which those hold for
@@ -46,6 +52,39 @@ type manifest struct {
 	PrunedTo int64    `json:"pruned_to_ms"` // parts with no later event have been dropped
 	Added    []string `json:"added"`        // by this round; any other file of its number is a leftover
 	Dropped  []string `json:"dropped"`      // by this round, and perhaps not yet deleted
+}
+
+// A whole describes the source as a round began. The backup has every event that it had by the note's AsOf.
+type whole struct {
+	Note transfer.ExportNote `json:"note"`
+	// Lasting is the note's gaps without those of expiry, or of names that were still being declared.
+	Lasting  feature.Gaps   `json:"lasting_gaps"`
+	Life     uint64         `json:"life,string"`
+	Coverage coverage.Table `json:"coverage"`
+}
+
+// tag stands for the backup in events' origins and in clusters' positions.
+func (m *manifest) tag() uint64 { return xxhash.Sum64String(m.ID) }
+
+// An opened backup is its manifest, and its mark as of a later moment.
+type opened struct {
+	manifest
+	mark markFile
+}
+
+func openBackup(ctx context.Context, store objects.Store) (b opened, err error) {
+	if b.manifest, _, err = readManifest(ctx, store); err == nil {
+		b.mark, err = readMark(ctx, store, b.ID)
+	}
+	return b, err
+}
+
+func (b *opened) source(store objects.Store) *coverage.Source {
+	s := &coverage.Source{Cluster: b.ClusterID, Backup: coverage.Place{URL: store.URL(), ID: b.ID}, Mark: b.mark.Mark}
+	if b.Whole != nil {
+		s.AsOf, s.Table = b.Whole.Note.AsOf, b.Whole.Coverage
+	}
+	return s
 }
 
 // An envelope is a manifest as it is stored.
@@ -69,8 +108,8 @@ func readManifest(ctx context.Context, store objects.Store) (m manifest, tag str
 	}
 	var stored envelope
 	err = json.Unmarshal(data, &stored)
-	if stored.Version > formatVersion {
-		return m, "", refuse("the backup has format %d, which takes a later release", stored.Version)
+	if err == nil && stored.Version != formatVersion {
+		return m, "", refuse("the backup has format %d, and this release reads format %d", stored.Version, formatVersion)
 	} else if err != nil || hashOf(stored.Backup) != stored.SHA256 || json.Unmarshal(stored.Backup, &m) != nil {
 		return m, "", refuse("the backup's %s is cut short or altered", manifestName)
 	}

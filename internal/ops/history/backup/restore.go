@@ -1,209 +1,246 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
-	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/current"
-	"example.com/velocity/internal/ops/history/transfer"
 )
 
-const (
-	// A wave is the parts that are loaded between two checkpoints.
-	waveEvents, waveParts = 4 << 20, 1024
-	chunkBytes            = 2 << 20
-	chunksPerNode         = 12 // in flight
-)
+// restoreEvery is how often a following restore looks at the backup.
+const restoreEvery = 200 * time.Millisecond
 
-// A Restore loads a backup into a cluster.
+// A Restore loads a backup into a cluster, which keeps how far that has come.
 type Restore struct {
 	Options
-	Hasher   *event.Hasher
-	StateDir string // the folder for checkpoints; empty for none
+	Hasher *event.Hasher
 
-	backup manifest
-	view   current.View
-	oldest int64 // the time of the earliest event that can still count
-	loaded checkpoint
-	report Report
-
-	wave   []file
-	inWave span
+	follows bool
+	report  Report
+	// reached is ahead of the cluster's positions while rounds bring nothing that it lacks.
+	reached coverage.Positions
+	file    string       // the source's feature file
+	wanted  *feature.Set // and what it says
 }
 
-// Run loads what no earlier run has. It returns the cluster's map, which says what its history still lacks.
-func (r *Restore) Run(ctx context.Context) (Report, *cluster.Map, error) {
-	if err := r.prepare(ctx); err != nil {
-		return r.report, nil, err
-	} else if r.loaded.Ended && r.loaded.Round == r.backup.Round {
-		return r.report, r.view.Map, nil
-	}
-	if _, err := r.tell(ctx, control.RestoreBegun); err != nil {
-		return r.report, nil, err
-	} else if err := r.each(ctx, r.backup.Tombstones, r.erase); err != nil {
-		return r.report, nil, err
-	} else if err := r.each(ctx, r.backup.Parts, r.addToWave); err != nil {
-		return r.report, nil, err
-	} else if err := r.loadWave(ctx, r.backup.Round); err != nil {
-		return r.report, nil, err
-	}
-	if _, err := r.Cluster.Confirm(ctx, r.view.Map); err != nil {
-		return r.report, nil, err
-	}
-	m, err := r.tell(ctx, control.RestoreWhole)
-	r.loaded.Ended = err == nil
-	r.loaded.save()
+// Run loads what the cluster lacks. It returns the cluster's map, which says what it still does.
+func (r *Restore) Run(ctx context.Context) (_ Report, m *cluster.Map, err error) {
+	err = r.Persist(ctx, func() (err error) {
+		m, err = r.catchUp(ctx)
+		return err
+	})
 	return r.report, m, err
 }
 
-func (r *Restore) prepare(ctx context.Context) (err error) {
-	r.backup, _, err = readManifest(ctx, r.Store)
+// Follow runs again and again until ctx ends, which is no error. It also waits for a first backup.
+func (r *Restore) Follow(ctx context.Context) (Report, error) {
+	r.follows = true
+	err := repeat(ctx, restoreEvery, func() error {
+		_, _, err := r.Run(ctx)
+		return err
+	})
+	return r.report, err
+}
+
+// A pass loads one state of the backup.
+type pass struct {
+	*Restore
+	backup opened
+	source *coverage.Source
+	view   current.View
+}
+
+func (r *Restore) catchUp(ctx context.Context) (*cluster.Map, error) {
+	p := &pass{Restore: r}
+	if err := p.begin(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.followFeatures(ctx); err != nil {
+		return nil, err
+	}
+	l := newLoader(p)
+	err := l.load(ctx)
+	r.report.Events += l.events
+	if errors.As(err, new(refusalError)) && p.wasPruned(ctx) {
+		return nil, errors.New("the backup let old files go while it was read")
+	} else if err != nil {
+		return nil, err
+	}
+	if err := p.end(ctx, l); err != nil {
+		return nil, err
+	}
+	r.report.AsOf = time.UnixMilli(p.source.AsOf).UTC()
+	r.Progress(r.report)
+	return p.view.Map, nil
+}
+
+// notYet is a refusal, unless the restore follows.
+func (p *pass) notYet(format string, args ...any) error {
+	if p.follows {
+		return fmt.Errorf(format, args...)
+	}
+	return refuse(format, args...)
+}
+
+// begin returns once the cluster flags what the backup shows it to lack.
+func (p *pass) begin(ctx context.Context) (err error) {
+	p.backup, err = openBackup(ctx, p.Store)
 	if errors.Is(err, fs.ErrNotExist) {
-		return refuse(`there is no backup there, or it lacks its %s. An export is loaded by "velocity import"`, manifestName)
+		return p.notYet(`there is no backup there, or it lacks its %s. An export is loaded by "velocity import"`, manifestName)
 	} else if err != nil {
 		return err
 	}
-	switch r.view, err = r.Cluster.View(ctx); {
+	p.view, err = p.Cluster.View(ctx)
+	switch p.source = p.backup.source(p.Store); {
 	case err != nil:
 		return err
-	case r.backup.Fingerprint != r.view.Map.Fingerprint:
+	case p.backup.Fingerprint != p.view.Map.Fingerprint:
 		return refuse("the backup comes from a cluster with another secret, so its keys would match nothing here")
-	case r.backup.Note == nil:
-		return refuse(`the first "velocity backup" to that place hasn't ended`)
+	case p.backup.Whole == nil:
+		return p.notYet(`the first "velocity backup" to that place hasn't ended`)
+	case p.source.IsBlank():
+		return p.notYet("the backup is of a standby that had yet to restore anything")
 	}
-	r.report.AsOf = time.UnixMilli(r.backup.Note.AsOf).UTC()
-	r.oldest = r.view.Clock.Millis() - max(r.view.Map.Features.Retention(), r.view.Map.LatestFeatures().Retention())
-	r.loaded = findCheckpoint(r.StateDir, &r.backup, r.view.Map)
-	return r.backup.Note.Fits(r.view.Map.Features)
-}
-
-// tell has the cluster flag what the backup doesn't cover: all of it until the restore ends, and then the time since the backup.
-// A cluster's own backup lacks nothing that it didn't.
-func (r *Restore) tell(ctx context.Context, stage control.Restore) (*cluster.Map, error) {
-	source, defs := r.backup.Note, r.view.Map.Features
-	if r.backup.ClusterID != r.view.Map.ID {
-		note := source.For(defs, func(string) bool { return false })
-		note.Restore, note.Import, note.BackupAsOf, note.LatestRow = stage, xxhash.Sum64String(r.backup.ID), source.AsOf, source.AsOf
-		note.Add(feature.Gaps{Types: defs.GapsOfAll(r.view.Clock.Millis() + transfer.DatedAhead).Types})
-		if _, err := r.Cluster.TakeNote(ctx, note, 0); err != nil {
-			return nil, err
-		}
+	if err := p.backup.Whole.Note.Fits(p.view.Map.Features); err != nil {
+		return refusalError{err}
 	}
-	view, err := r.Cluster.View(ctx)
-	return view.Map, err
-}
-
-// each visits the files under some that an earlier run hasn't loaded, but for lists and expired parts.
-func (r *Restore) each(ctx context.Context, files []file, visit func(context.Context, file) error) (err error) {
-	for i := 0; i < len(files) && err == nil; i++ {
-		switch f := files[i]; {
-		case f.Round <= r.loaded.Round || f.Events > 0 && f.Latest < r.oldest:
-		case f.Level == 0:
-			err = visit(ctx, f)
-		default:
-			var listed []file
-			err = r.persist(ctx, func() (err error) {
-				listed, err = f.readList(ctx, r.Store)
-				return err
-			})
-			err = cmp.Or(err, r.each(ctx, listed, visit))
-		}
+	p.markIfOwed(ctx)
+	changed, err := p.change(ctx, control.CoverageChange{Begin: p.source})
+	if changed && err == nil {
+		p.view, err = awaitMap(ctx, p.Cluster, isFenced)
 	}
 	return err
 }
 
-func (r *Restore) read(ctx context.Context, f file) (content []byte, err error) {
-	err = r.persist(ctx, func() (err error) {
-		content, err = f.read(ctx, r.Store)
-		return err
-	})
-	return content, err
+// markIfOwed makes up for a promotion that couldn't reach the backup.
+func (p *pass) markIfOwed(ctx context.Context) {
+	m := p.view.Map
+	if t := &m.Coverage; t.Standby == nil && t.PromotedPast == p.backup.ID && p.backup.mark.Term < t.Term {
+		if err := p.backup.mark.replace(ctx, p.Store, coverage.Mark{By: m.ID, Term: t.Term, At: t.PromotedAt}); err != nil {
+			p.Log.Warn(`the backup can't be told of this cluster's promotion, so run "velocity demote" on its source`, "error", err)
+		}
+	}
 }
 
-func (r *Restore) erase(ctx context.Context, f file) error {
-	tombstones, err := r.read(ctx, f)
+// change spares the cluster one that would change nothing.
+func (p *pass) change(ctx context.Context, c control.CoverageChange) (changed bool, _ error) {
+	c.Term, c.Life = p.view.Map.Coverage.Term, p.view.Map.Life()
+	if next, err := control.ChangeCoverage(p.view.Map, c, p.view.Clock.Millis()); next == nil {
+		return false, err
+	}
+	m, err := p.Cluster.ChangeCoverage(ctx, p.view.Map, c)
 	if err == nil {
-		_, err = r.Cluster.TakeNote(ctx, control.Note{Tombstones: tombstones}, 0)
+		p.view.Map = m
+	}
+	return true, err
+}
+
+// followFeatures gives a standby its source's features whenever those change. It waits only if events would be left out without them.
+func (p *pass) followFeatures(ctx context.Context) (err error) {
+	if p.file != p.backup.Features {
+		if p.wanted, err = featurefile.Parse("the backup's feature file", []byte(p.backup.Features)); err != nil {
+			return refusalError{err}
+		}
+		p.file = p.backup.Features
+	}
+	before := p.view.Map
+	if !before.Coverage.TakesFeaturesOf(before.ID, p.source) {
+		return nil
+	}
+	if digest := digestOf(p.file); before.Coverage.Standby.Features != digest {
+		if _, err := before.LatestFeatures().Evolve(p.wanted); err != nil {
+			return refuse("this standby can't take its source's features: %w", err)
+		}
+		if (before.Upcoming != nil || before.Features.Resharding()) && keepsAll(before.Features, p.wanted) {
+			return nil // a later pass will
+		}
+		if p.view.Map, err = p.Cluster.FollowFeatures(ctx, before, p.file, digest); err != nil {
+			return err
+		}
+		if isUntouched(before, p.view.Clock.Millis()) && !before.Features.Matches(p.wanted) {
+			return p.startWithFeatures(ctx)
+		}
+	}
+	if !keepsAll(p.view.Map.Features, p.wanted) {
+		p.view, err = awaitMap(ctx, p.Cluster, func(m *cluster.Map) bool { return m.Upcoming == nil })
 	}
 	return err
 }
 
-func (r *Restore) addToWave(ctx context.Context, part file) (err error) {
-	if r.inWave.Events >= waveEvents || len(r.wave) >= waveParts {
-		err = r.loadWave(ctx, part.Round-1)
+// isUntouched reports that a standby has restored nothing, and knows of no gap.
+func isUntouched(m *cluster.Map, now int64) bool {
+	gaps := m.LatestFeatures().Gaps(now, false)
+	return m.Coverage.Standby.AsOf == 0 && len(m.Coverage.Positions.Backups) == 0 && m.Coverage.GapsEnd() == 0 && gaps.Empty()
+}
+
+// startWithFeatures closes the gaps of the names that were just declared, since every event is still to come.
+func (p *pass) startWithFeatures(ctx context.Context) (err error) {
+	p.view, err = awaitMap(ctx, p.Cluster, func(m *cluster.Map) bool { return m.Upcoming == nil && !m.Features.Backfilling })
+	if err == nil {
+		p.view.Map, err = p.Cluster.TakeNote(ctx, control.Note{}, p.view.Map.Features.Version)
 	}
-	r.wave = append(r.wave, part)
-	r.inWave.add(part.span)
 	return err
 }
 
-// loadWave stores the parts that have gathered, with which the cluster has all of those up to a round.
-func (r *Restore) loadWave(ctx context.Context, round uint64) error {
-	sends, ctx := errgroup.WithContext(ctx)
-	sends.SetLimit(min(chunksPerNode*len(r.view.Map.Nodes), 64))
-	chunks := chunker{send: func(c *transfer.Chunk) { sends.Go(func() error { return r.Cluster.Import(ctx, c) }) }}
-	reads, reading := errgroup.WithContext(ctx)
-	reads.SetLimit(transfers)
-	for _, part := range r.wave {
-		reads.Go(func() error {
-			if reading.Err() != nil {
-				return reading.Err()
-			}
-			content, err := r.read(reading, part)
-			if err != nil {
-				return err
-			}
-			return translatePart(content, r.view.Map.Features, r.Hasher, r.oldest, chunks.add)
-		})
-	}
-	err := reads.Wait()
-	chunks.flush()
-	if err := cmp.Or(sends.Wait(), err); err != nil {
-		return err
-	}
-	r.wave, r.inWave, r.report.Events = nil, span{}, r.report.Events+chunks.events
-	r.loaded.Round, r.loaded.Ended = round, false
-	r.loaded.save()
-	r.Progress(r.report)
-	return nil
+// keepsAll reports whether a cluster with some definitions would keep all that others need of an event.
+func keepsAll(defs, other *feature.Set) bool {
+	return defs.Retention() >= other.Retention() && hasAll(defs.Types, other.Types) && hasAll(defs.Fields, other.Fields)
 }
 
-// A chunker gathers events into chunks, since a following backup's parts may be tiny.
-type chunker struct {
-	send func(*transfer.Chunk)
-
-	mu     sync.Mutex
-	chunk  *transfer.Chunk
-	events int64
+func (p *pass) wasPruned(ctx context.Context) bool {
+	now, _, err := readManifest(ctx, p.Store)
+	return err == nil && now.PrunedTo != p.backup.PrunedTo
 }
 
-func (c *chunker) add(encoded []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.chunk == nil {
-		c.chunk = transfer.NewChunk(chunkBytes / 150)
+// end tells the cluster what it has now, and first what the source itself lacked.
+func (p *pass) end(ctx context.Context, l *loader) error {
+	if !p.follows {
+		if _, err := p.Cluster.Confirm(ctx, p.view.Map); err != nil {
+			return err
+		}
 	}
-	c.chunk.Add(encoded)
-	c.events++
-	if c.chunk.Size() >= chunkBytes {
-		c.flush()
+	change := control.CoverageChange{End: p.source}
+	if l.events > 0 || p.view.Map.Coverage.Standby != nil || l.from == 0 {
+		if err := p.noteGaps(ctx, l.from); err != nil {
+			return err
+		}
+		change.Positions = l.positions()
 	}
+	_, err := p.change(ctx, change)
+	if err == nil {
+		p.reached.Advance(l.life, l.position(p.backup.Round))
+	}
+	return err
 }
 
-func (c *chunker) flush() {
-	if c.chunk != nil {
-		c.send(c.chunk)
+// noteGaps takes those of the source. What had expired there doesn't matter to a cluster that has restored it since.
+func (p *pass) noteGaps(ctx context.Context, from int64) (err error) {
+	source, m := p.backup.Whole.Note, p.view.Map
+	goesOn := from > source.End()
+	if goesOn {
+		source.Gaps = p.backup.Whole.Lasting
 	}
-	c.chunk = nil
+	note := source.For(m.Features, func(string) bool { return false })
+	if goesOn && m.Coverage.TakesFeaturesOf(m.ID, p.source) { // no feature reads the names that only this cluster has
+		note.Gaps = source.Gaps
+	}
+	if p.backup.ClusterID != m.ID && !control.HasGaps(m, note.Gaps, p.view.Clock.Millis()) {
+		_, err = p.Cluster.TakeNote(ctx, note, 0)
+	}
+	return err
+}
+
+func digestOf(file string) string { return hashOf([]byte(file))[:16] }
+
+func retentionOf(m *cluster.Map) int64 {
+	return max(m.Features.Retention(), m.LatestFeatures().Retention())
 }

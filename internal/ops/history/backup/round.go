@@ -7,11 +7,14 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
@@ -33,8 +36,11 @@ var errClusterChanged = errors.New("the cluster declared new names or accepted a
 type round struct {
 	edit
 	defs   *feature.Set
-	header []byte // of its parts
-	writes errgroup.Group
+	header []byte       // of its parts
+	origin event.Origin // of the cluster's own events
+	// demoting says that a round in the next moments will be final.
+	demoting bool
+	writes   errgroup.Group
 
 	filling sync.Mutex // for what follows, and Positions
 	part    []byte
@@ -46,13 +52,12 @@ type round struct {
 
 // gather writes the next round's files, and returns it with its manifest.
 func (w *Writer) gather(ctx context.Context) (*round, error) {
-	start, err := w.Cluster.View(ctx)
+	start, err := w.look(ctx)
 	if err != nil {
 		return nil, err
-	} else if w.last.ClusterID != "" && w.last.ClusterID != start.Map.ID {
-		return nil, refuse("this is the backup of another cluster; give each cluster a place of its own")
 	}
-	r, asOf := w.newRound(start.Map), start.Clock.Millis()
+	asOf := start.Clock.Millis()
+	r := w.newRound(start.Map, asOf)
 	if err := w.copyLogs(ctx, r, start.Map); err != nil {
 		return nil, err
 	}
@@ -63,20 +68,63 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 		return nil, errClusterChanged
 	}
 	if !r.more {
-		note := transfer.NewExportNote(start.Map, asOf, r.expired)
-		note.AddGapsOf(end.Map, end.Clock.Millis(), r.expired)
-		note.Tombstones, r.Note = nil, &note
+		r.Whole = describe(start.Map, asOf, end, r.expired)
 	}
-	return r, errors.Join(w.copyTombstones(ctx, r, end.Map), w.copyFeatures(ctx, r.defs), r.arrange(ctx, end))
+	return r, errors.Join(w.copyTombstones(ctx, r, end.Map), w.copyFeatures(ctx, r.Features), r.arrange(ctx, end))
 }
 
-func (w *Writer) newRound(m *cluster.Map) *round {
+// look returns the cluster as a round begins, once it has heard of any promotion, and has named its final backup if that is due.
+func (w *Writer) look(ctx context.Context) (current.View, error) {
+	view, err := w.Cluster.View(ctx)
+	if err != nil || w.last.ClusterID == "" {
+		return view, err
+	}
+	m := view.Map
+	if w.last.ClusterID != m.ID {
+		return view, refuse("this is the backup of another cluster; give each cluster a place of its own")
+	}
+	var change control.CoverageChange
+	switch mark, err := readMark(ctx, w.Store, w.last.ID); {
+	case err != nil:
+		return view, err
+	case mark.By != m.ID && m.Coverage.IsOvertakenBy(mark.Mark):
+		w.Log.Warn("another cluster has been promoted, so this one is a standby", "cluster", mark.By, "since", time.UnixMilli(mark.At).UTC())
+		change.Yield = &mark.Mark
+	case m.Coverage.AwaitsFinalBackup(m.ID):
+		change.FinalBackup = &coverage.Place{URL: w.Store.URL(), ID: w.last.ID}
+	default:
+		return view, nil
+	}
+	if _, err := w.Cluster.ChangeCoverage(ctx, m, change); err != nil {
+		return view, err
+	}
+	return w.Cluster.View(ctx)
+}
+
+// describe takes the maps from before and after a round that has reached the end of every log.
+func describe(start *cluster.Map, asOf int64, end current.View, expired bool) *whole {
+	latest := *start
+	latest.Features = start.LatestFeatures() // which the manifest has
+	w := &whole{Note: transfer.NewExportNote(&latest, asOf, expired), Life: start.Life(), Coverage: start.Coverage}
+	w.Note.AddGapsOf(start, asOf, expired)
+	w.Note.AddGapsOf(end.Map, end.Clock.Millis(), expired)
+	w.Note.Tombstones = nil
+	w.Lasting.Types = latest.Features.GapsOfAll(0).Types
+	w.Lasting.Add(end.Map.LatestFeatures().SettledGaps(end.Clock.Millis()))
+	return w
+}
+
+func (w *Writer) newRound(m *cluster.Map, now int64) *round {
 	r := &round{edit: edit{manifest: w.last, store: w.Store}, defs: m.LatestFeatures()}
-	r.ClusterID, r.Fingerprint, r.Round, r.Writer, r.Risks = m.ID, m.Fingerprint, r.Round+1, w.id, m.Risks()
+	r.ClusterID, r.Fingerprint, r.Writer, r.Risks, r.Features = m.ID, m.Fingerprint, w.id, m.Risks(), r.defs.File()
+	r.Round, r.Serial = max(r.Round+1, now), r.Serial+1
+	r.origin = event.Origin{Life: m.Life(), Backup: r.tag(), Round: r.Round}
+	t := &m.Coverage
+	r.demoting = t.AwaitsFinalBackup(m.ID) || t.Standby != nil && t.Fence.Wanted && (t.Fence.Version != 0 || !r.defs.Backfilling)
 	r.Positions, r.Added, r.Dropped = map[cluster.ShardID]uint64{}, nil, nil
 	r.Parts, r.Tombstones = slices.Clip(r.Parts), slices.Clip(r.Tombstones)
-	schema, _ := json.Marshal(r.defs.Schema) // names and numbers always encode
-	r.header = codec.AppendBytes(nil, schema)
+	head, _ := json.Marshal(partHead{r.defs.Schema, r.origin}) // names and numbers always encode
+	r.header = codec.AppendBytes(nil, head)
 	r.writes.SetLimit(transfers)
 	return r
 }
@@ -124,7 +172,9 @@ func (r *round) add(ctx context.Context, e *event.Event) error {
 		r.part = append(r.part, r.header...)
 	}
 	r.part = codec.AppendBytes(r.part, e.Bytes())
-	r.inPart.add(span{1, e.Time, e.Time})
+	stamp, _ := e.Stamp()
+	r.inPart.add(1, e.Time, e.Time)
+	r.inPart.addOrigin(cmp.Or(stamp.Origin, r.origin))
 	if len(r.part) >= partBytes {
 		r.endPart(ctx)
 		r.part = make([]byte, 0, partBytes+partBytes/16)
@@ -168,8 +218,7 @@ func (w *Writer) copyTombstones(ctx context.Context, r *round, m *cluster.Map) e
 	return err
 }
 
-func (w *Writer) copyFeatures(ctx context.Context, defs *feature.Set) error {
-	text := defs.File()
+func (w *Writer) copyFeatures(ctx context.Context, text string) error {
 	if text == w.wrote {
 		return nil
 	} else if err := w.Store.Put(ctx, FeaturesName, []byte(text)); err != nil {
@@ -181,8 +230,7 @@ func (w *Writer) copyFeatures(ctx context.Context, defs *feature.Set) error {
 
 // arrange drops the parts that the log would, and folds the rest into lists.
 func (r *round) arrange(ctx context.Context, view current.View) (err error) {
-	retention := max(view.Map.Features.Retention(), view.Map.LatestFeatures().Retention())
-	if horizon := view.Clock.Millis() - retention - pruneEvery; horizon >= r.PrunedTo+pruneEvery {
+	if horizon := view.Clock.Millis() - retentionOf(view.Map) - pruneEvery; horizon >= r.PrunedTo+pruneEvery {
 		r.PrunedTo = horizon
 		if r.Parts, err = r.prune(ctx, r.Parts); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -15,28 +16,41 @@ type translator struct {
 	builder       event.Builder
 }
 
-// translatePart visits a part's events from some time on, as an import would have encoded them. Each is valid only during visit.
-func translatePart(content []byte, defs *feature.Set, hasher *event.Hasher, oldest int64, visit func(encoded []byte)) error {
-	in := codec.NewReader(content)
-	var from feature.Schema
-	if err := json.Unmarshal(in.Bytes(), &from); err != nil {
+// A partHead is a part's first record.
+type partHead struct {
+	feature.Schema
+	Origin event.Origin `json:"origin"` // of the events whose stamps have none
+}
+
+// translatePart visits those of a part's events that the cluster lacks and can still count, as an import would have encoded them,
+// and with a stamp of their origin. Each is valid only during visit.
+func (l *loader) translatePart(content []byte, visit func(encoded []byte)) error {
+	in, defs := codec.NewReader(content), l.view.Map.Features
+	var head partHead
+	if err := json.Unmarshal(in.Bytes(), &head); err != nil {
 		return err
 	}
-	t := translator{types: placesIn(defs.Types, from.Types), fields: placesIn(defs.Fields, from.Fields)}
+	t := translator{types: placesIn(defs.Types, head.Types), fields: placesIn(defs.Fields, head.Fields)}
 	var e event.Event
 	var encoded []byte
 	for in.Len() > 0 {
 		if err := e.Decode(in.Bytes()); err != nil || int(e.Type) >= len(t.types) {
 			return codec.ErrMalformed
-		} else if t.types[e.Type] < 0 || e.Time < oldest {
+		}
+		stamp, _ := e.Stamp()
+		stamp.Origin = cmp.Or(stamp.Origin, head.Origin)
+		if t.types[e.Type] < 0 || e.Time < l.oldest || l.has(stamp.Origin) {
 			continue
 		}
 		t.copyFields(&e)
-		encoded = t.builder.Append(encoded[:0], hasher, event.Head{ID: string(e.ID()), Type: uint8(t.types[e.Type]), Time: e.Time, Version: defs.Version})
+		encoded = t.builder.Append(encoded[:0], l.Hasher, event.Head{ID: string(e.ID()), Type: uint8(t.types[e.Type]), Time: e.Time, Version: defs.Version})
+		encoded = stamp.Append(encoded, e.Time)
 		visit(encoded)
 	}
 	return nil
 }
+
+func hasAll[T comparable](list, items []T) bool { return !slices.Contains(placesIn(list, items), -1) }
 
 func placesIn[T comparable](list, items []T) (places []int) {
 	for _, item := range items {

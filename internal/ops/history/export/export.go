@@ -16,6 +16,7 @@ import (
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
@@ -73,6 +74,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	}
 	rows := notedRows{rows: newEventLines(out, x.layout), defs: x.layout.Features}
 	rows.note = transfer.NewExportNote(x.layout, x.summary.AsOf.UnixMilli(), expired)
+	rows.note.AddLackOfOthers(x.layout)
 	rows.note.Selection = o.IDPrefix != ""
 	if o.Format == Parquet {
 		rows.rows = newEventParquet(out, x.layout)
@@ -203,7 +205,7 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 	}
 	summary := Summary{AsOf: view.Clock.Now().Truncate(time.Millisecond)}
 	for _, f := range view.Map.Features.Features {
-		if !f.Whole(summary.AsOf.UnixMilli()) {
+		if asOf := summary.AsOf.UnixMilli(); !f.Whole(asOf) || view.Map.Coverage.HasUntil(f.WindowStart(asOf)) != coverage.Whole {
 			summary.Partial = append(summary.Partial, f.Name)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"example.com/velocity/internal/counters/audit"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/current"
@@ -135,6 +136,9 @@ func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.M
 		return errors.New("this node has no control seat")
 	}
 	next, err := change(n.shared.Map)
+	if next != nil {
+		next.Coverage.Fence = coverage.Fence{}
+	}
 	if next != nil && next.Upcoming != nil { // its shards take in a change at once
 		next.Features, next.Upcoming = next.Upcoming.Backfilled(0, time.Now().UnixMilli()), nil
 	}
@@ -207,7 +211,7 @@ func (n node) Tail(ctx context.Context, shard cluster.ShardID, q inspect.TailQue
 			return nil
 		}
 		size += len(row.Event.Bytes())
-		return emit(row.Event.Bytes())
+		return emit(row.Event.AppendArrived(nil, row.Event.Time))
 	})
 	end.Through = max(end.Through, q.After)
 	end.Expired, _ = n.Expired(shard)

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"example.com/velocity/internal/control"
-	"example.com/velocity/internal/ops/history/transfer"
+	"example.com/velocity/internal/model/coverage"
 )
 
 // An announcer tells the cluster of a restore, and of what exports' notes say, before any of their rows is stored.
@@ -75,6 +75,6 @@ func (a *announcer) tell(ctx context.Context, j *job) error {
 // restoreNote has the gap of a restore: until now the source may have taken events, and some may be dated ahead.
 func (r *run) restoreNote(stage control.Restore, age backupAge) control.Note {
 	note := control.Note{Restore: stage, Import: r.restoreName(), Run: r.id, BackupAsOf: age.asOf, LatestRow: age.latestRow, Undated: age.undated}
-	note.Types = r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis() + transfer.DatedAhead).Types
+	note.Types = r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis() + coverage.DatedAhead).Types
 	return note
 }

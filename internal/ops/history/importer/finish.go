@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/transfer"
 )
 
@@ -97,7 +99,7 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 		return transfer.ErrRiskAccepted, nil
 	case !defs.Matches(r.cluster.Map.Features):
 		return errFeaturesChanged, nil
-	case defs.LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs):
+	case defs.LacksBackupRows(view.Clock.Millis()) && !vouches(book, defs), lacksBackup(view):
 		return errPartialRestore, nil
 	default:
 		return refusal, r.sendNote(ctx, control.Note{Gaps: book.Gaps}, defs.Version)
@@ -135,4 +137,11 @@ func (r *run) sendNote(ctx context.Context, note control.Note, completes uint32)
 		r.noted.Store(m)
 	}
 	return err
+}
+
+// lacksBackup reports that some window reaches into a backup that "velocity restore" hasn't loaded to its end.
+func lacksBackup(view current.View) bool {
+	return slices.ContainsFunc(view.Map.Features.Features, func(f *feature.Feature) bool {
+		return view.Map.Coverage.HasUntil(f.WindowStart(view.Clock.Millis())) == 0
+	})
 }

@@ -13,11 +13,11 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/ops/current"
 	"example.com/velocity/internal/ops/history/export"
 	"example.com/velocity/internal/ops/history/historytest"
-	"example.com/velocity/internal/ops/history/transfer"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -232,7 +232,7 @@ func TestTheGapOfARestoreEndsByItself(t *testing.T) {
 	source, restored := startWithRows(t, 1), historytest.Start(t, "secret")
 	source.Ahead = -time.Minute
 	must.Get(Run(t.Context(), optionsFor(t, restored, exported(t, source, export.Options{}))))
-	passed := time.Duration(transfer.DatedAhead)*time.Millisecond + time.Minute + 2*time.Second // the gap, the window and its bucket
+	passed := time.Duration(coverage.DatedAhead)*time.Millisecond + time.Minute + 2*time.Second // the gap, the window and its bucket
 	for ahead, want := range map[time.Duration]bool{0: false, passed: true} {
 		restored.Ahead = ahead
 		view := must.Get(restored.Client.Cluster(t.Context(), current.ToRead))

@@ -18,6 +18,13 @@ import (
 
 type folder string
 
+func openFolder(path string) (Store, error) {
+	absolute, err := filepath.Abs(path)
+	return folder(absolute), err
+}
+
+func (f folder) URL() string { return string(f) }
+
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.Clean("/"+name)) }
 
 func tagOf(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
@@ -54,7 +61,7 @@ func (f folder) Swap(ctx context.Context, name, tag string, data []byte) (string
 	if err := vfs.OS.MkdirAll(string(f)); err != nil {
 		return "", err
 	}
-	lock, err := os.OpenFile(f.path("LOCK"), os.O_CREATE|os.O_RDWR, 0o600)
+	lock, err := os.OpenFile(f.path(name+".lock"), os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return "", err
 	}

@@ -10,6 +10,8 @@ import (
 
 // A Store holds files whose names may have slashes. What a call has written is durable, and no reader sees half of it.
 type Store interface {
+	// URL returns what opens the store from any working folder.
+	URL() string
 	// Get returns fs.ErrNotExist for a missing file. The tag is for Swap.
 	Get(ctx context.Context, name string) (data []byte, tag string, err error)
 	Put(ctx context.Context, name string, data []byte) error
@@ -29,9 +31,9 @@ func Open(url string) (Store, error) {
 	scheme, rest, isURL := strings.Cut(url, "://")
 	switch {
 	case !isURL && url != "":
-		return folder(url), nil
+		return openFolder(url)
 	case scheme == "file" && rest != "":
-		return folder(rest), nil
+		return openFolder(rest)
 	case scheme == "s3":
 		return openBucket(rest)
 	}

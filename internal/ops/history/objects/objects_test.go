@@ -4,17 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
-	"github.com/minio/minio-go/v7"
-
-	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/testing/must"
-	"example.com/velocity/internal/testing/needs"
 )
 
 func TestFolder(t *testing.T) {
@@ -22,21 +16,8 @@ func TestFolder(t *testing.T) {
 }
 
 func TestS3(t *testing.T) {
-	program, free := needs.Program(t, "minio"), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	console := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	must.Succeed(t, errors.Join(free.Close(), console.Close()))
-	server := exec.CommandContext(t.Context(), program, "server", "--address", free.Addr().String(), "--console-address", console.Addr().String(), t.TempDir())
-	server.Env = append(os.Environ(), "HOME="+t.TempDir(), "MINIO_ROOT_USER=tester", "MINIO_ROOT_PASSWORD=only-for-tests", "MINIO_UPDATE=off", "MINIO_BROWSER=off")
-	must.Succeed(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() }) // the test's end has killed it
-	t.Setenv("AWS_ENDPOINT_URL_S3", "http://"+free.Addr().String())
-	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "only-for-tests")
-	store := must.Get(Open("s3://backups/a/b/"))
-	devtest.Eventually(t, func() error {
-		return store.(bucket).client.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{})
-	})
-	checkStore(t, store)
+	historytest.StartS3(t)
+	checkStore(t, must.Get(Open("s3://backups/a/b/")))
 	checkStore(t, must.Get(Open("s3://backups")))
 }
 

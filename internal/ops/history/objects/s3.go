@@ -40,6 +40,8 @@ func openBucket(place string) (Store, error) {
 	return bucket{client, name, prefix}, err
 }
 
+func (b bucket) URL() string { return "s3://" + path.Join(b.name, b.prefix) }
+
 func (b bucket) explain(name string, err error) error {
 	switch code := minio.ToErrorResponse(err).Code; {
 	case err == nil:

@@ -3,11 +3,10 @@ package transfer
 import (
 	"errors"
 	"maps"
-	"time"
 
 	"example.com/velocity/internal/control"
-	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/feature"
 )
 
@@ -32,10 +31,6 @@ type ExportNote struct {
 	Selection bool   `json:"selection,omitempty"` // of ids, so it is no backup
 }
 
-// DatedAhead is how many milliseconds after a moment an event that was acknowledged by then may be dated,
-// by a node whose clock is as far ahead as others accept.
-const DatedAhead = int64((intake.MaxFuture + time.Second) / time.Millisecond)
-
 // NewExportNote describes a log at some time, by a map that HasTombstones. expired says that it has let some events go.
 func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 	defs := m.Features
@@ -54,6 +49,15 @@ func NewExportNote(m *cluster.Map, asOf int64, expired bool) ExportNote {
 func (n *ExportNote) AddGapsOf(m *cluster.Map, now int64, expired bool) {
 	n.Add(m.Features.Gaps(now, expired))
 	n.Add(m.LatestFeatures().Gaps(now, expired)) // shards may let events go by these already
+}
+
+// AddLackOfOthers widens the gaps by what a cluster lacks of other clusters' events, since an export doesn't carry its coverage.
+func (n *ExportNote) AddLackOfOthers(m *cluster.Map) {
+	end := m.Coverage.GapsEnd()
+	if m.Coverage.Standby != nil {
+		end = n.AsOf + coverage.DatedAhead
+	}
+	n.Add(feature.Gaps{Types: m.Features.GapsOfAll(end).Types})
 }
 
 // Alone reports that the note's row has no event, as the export had none.
@@ -75,7 +79,7 @@ func (n *ExportNote) Fits(defs *feature.Set) error {
 // For returns the note for a cluster with these definitions. A name is lacking until the export if the source hadn't
 // declared it, or as another kind, or if the import ignores it.
 func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) control.Note {
-	gaps := defs.GapsOfAll(n.AsOf + DatedAhead)
+	gaps := defs.GapsOfAll(n.AsOf + coverage.DatedAhead)
 	for _, field := range defs.Fields {
 		if n.Kinds[field.Name] == field.Kind() && !ignores(field.Name) {
 			gaps.Fields[field.Name] = n.Fields[field.Name]
@@ -84,7 +88,7 @@ func (n *ExportNote) For(defs *feature.Set, ignores func(field string) bool) con
 	maps.Copy(gaps.Types, n.Types)
 	gaps.FieldsByType, gaps.Respelled = n.FieldsByType, n.Respelled
 	if !n.Counted { // an earlier release wrote the note, and didn't say
-		gaps.Respelled = n.AsOf + DatedAhead
+		gaps.Respelled = n.AsOf + coverage.DatedAhead
 	}
 	note := control.Note{Tombstones: n.Tombstones}
 	note.Add(gaps) // without the complete names

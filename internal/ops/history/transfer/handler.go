@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -80,7 +81,8 @@ func NewHandler(self cluster.NodeID, node Node, source current.Source, peers Cal
 	mux.HandleFunc("GET "+Prefix+"log-end", h.fromAnyReplica(h.logEnd))
 	mux.HandleFunc("POST "+Prefix+"outranked", h.fromAnyReplica(h.outranked))
 	mux.HandleFunc("GET "+Prefix+"tombstones", h.tombstones)
-	mux.HandleFunc("POST "+Prefix+"note", h.takeNote)
+	mux.HandleFunc("POST "+Prefix+"note", h.onControlSeat(h.takeNote))
+	mux.HandleFunc("POST "+Prefix+"coverage", h.onControlSeat(h.changeCoverage))
 	return mux
 }
 
@@ -213,9 +215,35 @@ func (h *handler) load(w http.ResponseWriter, r *http.Request) {
 		httpapi.WriteError(w, http.StatusConflict, "invalid_event", err.Error())
 		return
 	}
+	if h.refusesAsStandby(events) {
+		httpapi.WriteError(w, http.StatusConflict, StandbyCode, ErrStandby.Error())
+		return
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), importLimit)
 	defer cancel()
-	writeStream(ctx, promptWriter{w}, func(func([]byte) error) error { return h.node.Import(ctx, events) })
+	writeStream(ctx, promptWriter{w}, func(func([]byte) error) error {
+		err := h.node.Import(ctx, events)
+		if err == nil && h.refusesAsStandby(events) { // they may have come too late for the final backup
+			return ErrStandby
+		}
+		return err
+	})
+}
+
+// StandbyCode is that of an Error for ErrStandby.
+const StandbyCode = "standby"
+
+// ErrStandby is the refusal of events that don't come from a backup.
+var ErrStandby = errors.New("this cluster is a standby, and takes events only from a backup; send them to the active cluster")
+
+// refusesAsStandby takes well-formed events.
+func (h *handler) refusesAsStandby(events [][]byte) bool {
+	var e event.Event
+	return h.node.Map().Coverage.Standby != nil && slices.ContainsFunc(events, func(encoded []byte) bool {
+		_ = e.Decode(encoded)
+		stamp, _ := e.Stamp()
+		return stamp.Origin == event.Origin{}
+	})
 }
 
 // awaitRoom gives up before the sender would take the node for silent.

@@ -66,26 +66,38 @@ func (c Client) postNote(ctx context.Context, request noteRequest) (*cluster.Map
 	})
 }
 
-func (h *handler) takeNote(w http.ResponseWriter, r *http.Request) {
-	r.Body = http.MaxBytesReader(w, r.Body, maxNote)
-	m := h.node.Map()
-	if seats := m.Control.Seats; !slices.Contains(seats, h.self) && !r.URL.Query().Has("relayed") {
-		h.relay(w, r, m.Node(seats[rand.IntN(len(seats))]))
-		return
+// onControlSeat passes a request to change the map on to a node that can. That one serves it with the cluster's time.
+func (h *handler) onControlSeat(serve func(ctx context.Context, w http.ResponseWriter, body io.Reader, now int64)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		r.Body = http.MaxBytesReader(w, r.Body, maxNote)
+		m := h.node.Map()
+		if seats := m.Control.Seats; !slices.Contains(seats, h.self) && !r.URL.Query().Has("relayed") {
+			h.relay(w, r, m.Node(seats[rand.IntN(len(seats))]))
+			return
+		}
+		clock, err := h.cluster.Clock(r.Context())
+		if err != nil {
+			current.WriteUnavailable(w, err)
+			return
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
+		defer cancel()
+		serve(ctx, w, r.Body, clock.Millis())
 	}
-	clock, err := h.cluster.Clock(r.Context())
-	if err != nil {
-		current.WriteUnavailable(w, err)
-		return
-	}
-	request, err := readNote(r.Body, clock)
+}
+
+func (h *handler) takeNote(ctx context.Context, w http.ResponseWriter, body io.Reader, now int64) {
+	request, err := readNote(body, now)
 	if err != nil {
 		httpapi.WriteError(w, http.StatusBadRequest, "invalid_note", err.Error())
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), silenceLimit/2)
-	defer cancel()
-	switch err := h.putInForce(ctx, request, clock.Millis()); {
+	h.replyWithMap(w, h.putInForce(ctx, request, now))
+}
+
+// replyWithMap follows a change of the map.
+func (h *handler) replyWithMap(w http.ResponseWriter, err error) {
+	switch {
 	case errors.Is(err, errOvertaken):
 		httpapi.WriteError(w, http.StatusConflict, overtakenCode, err.Error())
 	case errors.Is(err, control.ErrRefused):
@@ -115,11 +127,11 @@ func (h *handler) putInForce(ctx context.Context, request noteRequest, now int64
 }
 
 // readNote refuses times that would keep a feature unavailable, or an identifier uncounted, far into the future.
-func readNote(body io.Reader, clock current.Clock) (request noteRequest, err error) {
+func readNote(body io.Reader, now int64) (request noteRequest, err error) {
 	if err := json.NewDecoder(body).Decode(&request); err != nil {
 		return request, fmt.Errorf("the note doesn't decode: %w", err)
 	}
-	if max(request.End(), request.Tombstones.Newest()) > clock.Now().Add(noteSlack).UnixMilli() {
+	if max(request.End(), request.Tombstones.Newest()) > now+noteSlack.Milliseconds() {
 		return request, errors.New("the note has a time in the future")
 	}
 	return request, nil

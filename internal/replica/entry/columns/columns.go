@@ -32,6 +32,7 @@ const (
 	identifierColumn
 	idBytesColumn // UUIDs, and the hashes of ids that have no text
 	callColumn
+	arrivalColumn // for each row with a stamp: its arrival, less its time
 
 	columnCount
 )

@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/replica/entry"
 )
 
 // A shape is the parts of a row that take few values.
@@ -16,16 +17,25 @@ type shape struct {
 	hasCall  bool
 }
 
+// What a stored shape's rows may have.
+const withCall, withStamp, withOrigin = 1, 2, 4
+
 func (s *shape) hash() uint64 {
 	f := &s.form
-	return uint64(f.Identifiers^f.Integers^f.Labels)<<20 ^ uint64(s.families)<<8 ^ uint64(f.Type)<<4 ^ uint64(s.flags)<<2 ^ uint64(s.idForm) ^ uint64(f.Version)<<40
+	return uint64(f.Identifiers^f.Integers^f.Labels)<<20 ^ uint64(s.families)<<8 ^ uint64(f.Type)<<4 ^ uint64(s.flags)<<2 ^ uint64(s.idForm) ^ uint64(f.Version)<<40 ^
+		uint64(f.Origin.Round)<<28
 }
 
 func (s *shape) append(dst []byte) []byte {
 	f := &s.form
 	dst = codec.AppendUvarints(dst, uint64(f.Identifiers), uint64(f.Integers), uint64(f.Labels), uint64(f.Version))
 	dst = binary.AppendUvarint(append(dst, f.Type), uint64(s.families))
-	return codec.AppendBool(append(dst, byte(s.flags), byte(s.idForm)), s.hasCall)
+	restored := f.Origin != event.Origin{}
+	dst = append(dst, byte(s.flags), byte(s.idForm), byte(entry.Flag(s.hasCall)*withCall|entry.Flag(f.Stamped)*withStamp|entry.Flag(restored)*withOrigin))
+	if restored {
+		return f.Origin.Append(dst)
+	}
+	return dst
 }
 
 func readShape(r *codec.Reader) shape {
@@ -33,7 +43,12 @@ func readShape(r *codec.Reader) shape {
 		Identifiers: event.FieldMask(r.Uvarint()), Integers: event.FieldMask(r.Uvarint()), Labels: event.FieldMask(r.Uvarint()),
 		Version: uint32(r.Uvarint()), Type: r.Byte(),
 	}
-	return shape{form, event.FamilyMask(r.Uvarint()), event.RowFlags(r.Byte()), idForm(r.Byte()), r.Bool()}
+	s, with := shape{form: form, families: event.FamilyMask(r.Uvarint()), flags: event.RowFlags(r.Byte()), idForm: idForm(r.Byte())}, r.Byte()
+	s.hasCall, s.form.Stamped = with&withCall != 0, with&withStamp != 0
+	if with&withOrigin != 0 {
+		s.form.Origin = event.ReadOrigin(r)
+	}
+	return s
 }
 
 // A source is what one coordinator's frames have in common.

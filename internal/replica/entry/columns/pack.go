@@ -111,6 +111,9 @@ func (p *packer) addRow(row *event.Row) {
 	if s.hasCall {
 		p.columns[callColumn] = binary.LittleEndian.AppendUint64(p.columns[callColumn], parts.Call)
 	}
+	if parts.Form.Stamped {
+		p.putVarint(arrivalColumn, parts.Arrived-parts.Time)
+	}
 	p.putVarint(timeColumn, parts.Time-p.time)
 	p.time = parts.Time
 	p.put(integerColumn, parts.Integers)

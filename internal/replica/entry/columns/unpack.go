@@ -110,6 +110,9 @@ func (u *unpacker) appendRows(dst []byte) []byte {
 		if s.hasCall {
 			p.Call = u.columns[callColumn].Uint64()
 		}
+		if s.form.Stamped {
+			p.Arrived = p.Time + u.columns[arrivalColumn].Varint()
+		}
 		u.readID(s.idForm)
 		u.readValues()
 		u.event = p.Join(u.event[:0])

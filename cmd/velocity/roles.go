@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"example.com/velocity/internal/ops/admin"
+	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/history/backup"
+	"example.com/velocity/internal/ops/history/objects"
+	"example.com/velocity/internal/ops/history/transfer"
+)
+
+type demoteCommand struct {
+	clusterFlags
+	reportFlags
+}
+
+type promoteCommand struct {
+	Yes    bool   `env:"-" help:"Go on without a final backup. Stop the source first, or callers must no longer reach it."`
+	Backup string `env:"-" placeholder:"URL" help:"Where this machine finds the source's backup. The default is where it was last restored from."`
+	clusterFlags
+	reportFlags
+}
+
+func (*demoteCommand) Help() string {
+	return `It returns once no event can still be stored. The cluster's next backup is final, and lets one cluster be promoted with nothing lost. Until then it refuses events, and its values are stale.
+
+Examples:
+
+	velocity demote --addr london:7400`
+}
+
+func (*promoteCommand) Help() string {
+	return `It leaves a mark in the source's backup, so for S3 set the usual AWS_ variables. A source whose "velocity backup" sees the mark demotes itself. Unless this cluster is the first to claim a final backup that it has restored, it needs --yes. Values whose windows reach into the gap are then stale until the source's final backup is restored, or "velocity accept-loss".
+
+Examples:
+
+	velocity promote --addr dublin:7400
+	velocity promote --addr dublin:7400 --yes`
+}
+
+// sender returns what reaches any node of the cluster at --addr, and the address of one.
+func (f *clusterFlags) sender(ctx context.Context, patience time.Duration) (_ *transfer.Sender, addr string, _ error) {
+	client, view, err := f.historyClient(ctx, current.ToRead, patience)
+	if err != nil {
+		return nil, "", err
+	}
+	return transfer.NewSender(client, view.Map, view.Map.Fingerprint, patience), client.Addr, nil
+}
+
+func (c *demoteCommand) Run(ctx context.Context) error {
+	sender, _, err := c.sender(ctx, admin.DefaultPatience)
+	if err != nil {
+		return err
+	}
+	changed, err := backup.Demote(ctx, sender, func() {
+		fmt.Fprintln(os.Stderr, "Waiting for a backfill or a move of keys to end. The cluster takes events until then.")
+	})
+	if err != nil {
+		return fmt.Errorf("%w\nIf the cluster has heard of the demotion, it ends that by itself. Run this again to wait for it", err)
+	}
+	return c.print(map[string]bool{"changed": changed}, func() {
+		if changed {
+			fmt.Println("The cluster is a standby, and can store no more events. Its next backup is final.")
+		} else {
+			fmt.Println("The cluster is a standby already.")
+		}
+	})
+}
+
+func (c *promoteCommand) Run(ctx context.Context) error {
+	sender, _, err := c.sender(ctx, admin.DefaultPatience)
+	if err != nil {
+		return err
+	}
+	promotion := backup.Promotion{Cluster: sender, Open: objects.Open, Force: c.Yes}
+	if c.Backup != "" {
+		promotion.Open = func(string) (objects.Store, error) { return objects.Open(c.Backup) }
+	}
+	report, err := promotion.Run(ctx)
+	if errors.As(err, new(backup.UnclaimedError)) {
+		return fmt.Errorf(`%w. Run "velocity demote" on the active cluster, and let its backup be restored here. If it is lost, add --yes`, err)
+	} else if err != nil {
+		return err
+	}
+	time.Sleep(mapSpreads)
+	uncovered := admin.FindUncovered(report.Map, time.Now())
+	return c.print(struct {
+		backup.Promoted
+		Uncovered []admin.Uncovered `json:"uncovered,omitempty"`
+	}{report, uncovered}, func() {
+		printPromotion(report)
+		printUncovered(uncovered)
+	})
+}
+
+func printPromotion(p backup.Promoted) {
+	switch {
+	case !p.Changed:
+		fmt.Println("The cluster takes events already.")
+	case p.Claimed:
+		fmt.Println("The cluster takes events. It has claimed the final backup, so none was lost.")
+	default:
+		fmt.Printf("The cluster takes events. The promotion was forced, since %s.\n", p.Unclaimed)
+	}
+	if p.Changed && !p.Marked {
+		fmt.Println(`No backup was marked. If the source returns, run "velocity demote" on it before callers reach it.`)
+	}
+}

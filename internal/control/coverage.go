@@ -1,0 +1,96 @@
+package control
+
+import (
+	"reflect"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+)
+
+// A CoverageChange is one step of a demotion, a promotion or a restore. It is safe to repeat, and may arrive at any later time.
+type CoverageChange struct {
+	// Term and Life are those of the map that the sender went by.
+	Term uint64 `json:"term"`
+	Life uint64 `json:"life,string"`
+
+	Demote      bool            `json:"demote,omitempty"`
+	FinalBackup *coverage.Place `json:"final_backup,omitempty"`
+	Yield       *coverage.Mark  `json:"yield,omitempty"` // comes before a promotion that is forced past it
+	Promote     bool            `json:"promote,omitempty"`
+	Claimed     bool            `json:"claimed,omitempty"` // goes with Promote
+
+	Begin     *coverage.Source    `json:"begin,omitempty"`
+	Features  string              `json:"features,omitempty"` // as in a coverage.Standby
+	Positions []coverage.Position `json:"positions,omitempty"`
+	End       *coverage.Source    `json:"end,omitempty"`
+}
+
+// ChangeCoverage returns the map that has a change, or nil if m has it already.
+func ChangeCoverage(m *cluster.Map, c CoverageChange, now int64) (*cluster.Map, error) {
+	t := m.Coverage.InLife(m.ID, m.Life())
+	changesRole := c.Demote || c.Promote || c.FinalBackup != nil
+	switch {
+	case c.Life != m.Life():
+		return nil, refuse("a risk was accepted meanwhile; run the command again")
+	case c.Promote && t.Standby == nil && t.Term > c.Term:
+		return nil, nil
+	case changesRole && t.Term != c.Term:
+		return nil, refuse("some cluster was promoted meanwhile; run the command again if you still mean it")
+	}
+	c.changeRole(&t, m.ID, now)
+	c.restore(&t, m, now)
+	loadedAt := t.LoadedAt
+	if t.LoadedAt = m.Coverage.LoadedAt; reflect.DeepEqual(t, m.Coverage) {
+		return nil, nil
+	}
+	next := m.Next()
+	next.Coverage = t
+	next.Coverage.LoadedAt = loadedAt
+	return next, nil
+}
+
+func (c *CoverageChange) changeRole(t *coverage.Table, self string, now int64) {
+	if c.Demote {
+		t.Demote(self, now)
+	}
+	if c.FinalBackup != nil {
+		t.NameFinalBackup(self, *c.FinalBackup)
+	}
+	if c.Yield != nil {
+		t.Yield(self, *c.Yield, now)
+	}
+	if c.Promote {
+		t.Promote(self, c.Claimed, now)
+	}
+}
+
+func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
+	if c.Begin != nil {
+		t.BeginRestore(m.ID, c.Begin, now)
+	}
+	if c.Features != "" && t.Standby != nil {
+		t.Standby.Features = c.Features
+	}
+	for _, p := range c.Positions {
+		t.Positions.Advance(c.Life, p)
+	}
+	if c.End != nil {
+		t.EndRestore(m.ID, c.End, now)
+	}
+}
+
+// advanceFence returns the map that begins or ends the fence that the coverage wants, or nil.
+func advanceFence(m *cluster.Map) *cluster.Map {
+	fence, defs := m.Coverage.Fence, m.LatestFeatures()
+	if !fence.Wanted || defs.Backfilling || fence.Version == 0 && m.Upcoming != nil {
+		return nil
+	}
+	next := m.Next()
+	if fence.Version == 0 {
+		next.Upcoming = defs.Fencing()
+		next.Coverage.Fence.Version = next.Upcoming.Version
+	} else {
+		next.Coverage.Fence = coverage.Fence{}
+	}
+	return next
+}

@@ -1,0 +1,46 @@
+package coordinator
+
+import (
+	"time"
+
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/coverage"
+)
+
+// Replicas know nothing of other clusters. What this one lacks of them is in each call's map, and is flagged here.
+// An earlier map only makes values seem older, but for the changes that a coverage.Fence follows.
+
+// onStandby reports that the call is a write which must only be scored.
+func (c *Call) onStandby() bool { return c.Write && c.Map.Coverage.Standby != nil }
+
+// stores reports that the call is to store its event.
+func (c *Call) stores() bool { return c.Write && c.Map.Coverage.Standby == nil }
+
+// flagLacking comes last, and flags the values whose windows may lack another cluster's events.
+func (c *Call) flagLacking(now time.Duration) {
+	t := &c.Map.Coverage
+	if t.Standby == nil && len(t.Gaps) == 0 {
+		return
+	}
+	reason, wall := answer.Backfilling, c.AsOf+(now-c.asOfAt).Milliseconds()
+	if t.Standby != nil {
+		reason = answer.Standby
+	}
+	for i, f := range c.Map.Features.Features {
+		until := t.HasUntil(f.WindowStart(c.AsOf))
+		if until == coverage.Whole && !c.Unanswered() {
+			continue
+		}
+		switch v := c.Values.At(i); {
+		case v.Status == "", v.Status == answer.Unavailable:
+		case until == 0:
+			c.Values.Set(i, answer.Value{Status: answer.Unavailable, Reason: reason})
+		case v.Status == answer.Stale && wall-v.Age.Milliseconds() < t.LoadedAt+coverage.ClocksAgree: // its replica may lack the last restore
+			c.Values.Set(i, answer.Value{Status: answer.Unavailable, Reason: v.Reason})
+		case until != coverage.Whole:
+			lacks := time.Duration(max(wall-until, 0)+coverage.ClocksAgree) * time.Millisecond
+			v.Status, v.Reason, v.Age = answer.Stale, reason, max(v.Age, lacks)
+			c.Values.Set(i, v)
+		}
+	}
+}

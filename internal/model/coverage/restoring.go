@@ -1,0 +1,187 @@
+package coverage
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Source is the cluster that a backup is of, as of the backup's last whole round.
+type Source struct {
+	Cluster string `json:"cluster"`
+	Backup  Place  `json:"backup"`
+	AsOf    int64  `json:"as_of_ms"` // the backup has all that the cluster had by then
+	Table   Table  `json:"table"`    // the cluster's own, at that time
+	Mark    Mark   `json:"mark"`     // as it was found after the backup was read
+}
+
+// A lead is what a source tells of the term that it knows of.
+type lead struct {
+	Standby
+	term uint64
+	// stopped says that the backup has every event that the source itself took, up to that term.
+	stopped bool
+}
+
+func (s *Source) lead() lead {
+	l := lead{Standby{Active: s.Cluster, AsOf: s.AsOf}, s.Table.Term, s.Table.Stopped()}
+	if s.Table.Standby != nil {
+		l.Standby = *s.Table.Standby
+	}
+	if l.Active == s.Cluster && (!l.Final || l.Backup.ID == s.Backup.ID) {
+		l.Backup = s.Backup // this is how the reader finds it
+	}
+	if m := s.Mark; m.By == s.Cluster && m.Term > l.term { // it has been promoted since the round
+		l.Standby, l.term, l.stopped = Standby{Active: m.By, AsOf: min(l.AsOf, m.At), Backup: s.Backup}, m.Term, false
+	} else if m.By != s.Cluster && s.Table.IsOvertakenBy(m) {
+		l.Standby, l.term = Standby{Active: m.By, AsOf: min(l.AsOf, m.At)}, m.Term
+	}
+	return l
+}
+
+// IsBlank reports that the source is a standby which has yet to restore anything.
+func (s *Source) IsBlank() bool { return s.lead().Active == "" }
+
+// LatestPromotion returns the mark of the latest term that the source or its backup knows of.
+func (s *Source) LatestPromotion() Mark {
+	l := s.lead()
+	return Mark{l.Active, l.term, l.AsOf}
+}
+
+// follows reports that this is a standby, and that a lead is neither behind in terms nor of its own promotion, which is yet to end.
+func (t *Table) follows(self string, l lead) bool {
+	return t.Standby != nil && (l.term == t.Term || l.term > t.Term && l.Active != self)
+}
+
+// TakesFeaturesOf reports that this is a standby, and that the source has the features of another cluster whose term it is.
+func (t *Table) TakesFeaturesOf(self string, s *Source) bool {
+	return t.follows(self, s.lead()) && s.lead().Active != self
+}
+
+// InLife returns a Clone that claims nothing which was restored in an earlier life.
+func (t *Table) InLife(self string, life uint64) Table {
+	c := t.Clone()
+	if c.Positions.Life == life || len(c.Positions.Backups) == 0 {
+		return c
+	}
+	c.Positions = Positions{}
+	if s := c.Standby; s != nil && s.Active != self {
+		c.Fence.renewIf(s.AsOf != 0)
+		s.AsOf, s.Final = 0, false
+	}
+	return c
+}
+
+// BeginRestore notes what a backup shows to be lacking, before any of its events is loaded.
+func (t *Table) BeginRestore(self string, s *Source, now int64) {
+	l := s.lead()
+	if t.Standby != nil {
+		if line := cmp.Or(s.Table.Line, s.Cluster); line != cmp.Or(t.Line, self) { // it has nothing of that history
+			t.Fence.renewIf(t.Standby.AsOf != 0)
+			t.Line, t.Term, t.Standby = line, l.term, &Standby{Active: l.Active, Backup: l.Backup}
+		}
+		return
+	}
+	if l.Active == self {
+		return
+	}
+	if unknown := t.findGap(""); unknown != nil && unknown.AsOf == 0 && t.findGap(l.Active) == nil {
+		unknown.Cluster = l.Active // it was promoted before it had restored anything
+	}
+	g := t.gap(l.Active)
+	if g.Until == 0 || l.AsOf > g.Until || l.AsOf > g.AsOf && t.PromotedAt == 0 { // nothing says that the other cluster has stopped
+		t.Fence.renewIf(!g.Restoring && (!g.Open() || g.End() < now+ClocksAgree))
+		g.Term, g.Until, g.Restoring = l.term, max(g.Until, now, l.AsOf+1), true
+	}
+}
+
+func (f *Fence) renewIf(needed bool) {
+	if needed {
+		*f = Fence{Wanted: true}
+	}
+}
+
+// EndRestore notes that the cluster has all that a backup has. It still lacks what both lacked.
+func (t *Table) EndRestore(self string, s *Source, now int64) {
+	l := s.lead()
+	for _, cluster := range []string{s.Cluster, l.Active} {
+		if g := t.findGap(cluster); g != nil && g.Restoring {
+			g.Until, g.Restoring = max(g.Until, now), false
+		}
+	}
+	for _, theirs := range s.Table.Gaps {
+		if theirs.Restoring {
+			theirs.Until = max(theirs.Until, now)
+		}
+		if theirs.Cluster != self {
+			g := t.gap(theirs.Cluster)
+			g.Term, g.AsOf, g.Until = max(g.Term, theirs.Term), max(g.AsOf, theirs.AsOf), max(g.Until, theirs.Until)
+		}
+	}
+	theirs := s.Table.findGap(l.Active) // if that is open, the source lacks events of an earlier term of the same cluster
+	if g := t.findGap(l.Active); g != nil && l.Active != s.Cluster && (theirs == nil || !theirs.Open()) {
+		g.advance(l.AsOf)
+	}
+	if g := t.findGap(s.Cluster); g != nil && l.stopped && s.Table.Term >= g.Term {
+		g.close()
+	} else if g != nil && s.Table.Term >= g.Term {
+		g.advance(s.AsOf)
+	}
+	if t.follows(self, l) {
+		t.follow(l)
+	}
+	t.LoadedAt = now
+}
+
+// advance leaves a gap open, since its cluster may have gone on.
+func (g *Gap) advance(asOf int64) {
+	if g.Open() {
+		g.AsOf, g.Until = max(g.AsOf, asOf), max(g.Until, asOf+1)
+	}
+}
+
+func (t *Table) follow(l lead) {
+	s := t.Standby
+	if l.term > t.Term || !s.Final { // or else the source may only be slow to hear of the demotion
+		s.Active, s.Backup, s.Final = l.Active, l.Backup, l.Final
+	}
+	t.Term, s.AsOf = l.term, max(s.AsOf, l.AsOf)
+}
+
+// Positions say how much of each backup a cluster has.
+type Positions struct {
+	// Life is the cluster's. They are void in any other, since an accepted risk may have lost what was loaded.
+	Life    uint64     `json:"life,string"`
+	Backups []Position `json:"backups"`
+}
+
+// A Position says that the cluster has the events of a backup's rounds up to one.
+type Position struct {
+	Backup  uint64 `json:"backup,string"` // a hash of its id
+	Through int64  `json:"through"`
+	// Partial is a digest of the cluster's feature file, if that left some of the events out. Under any other file the position is void.
+	Partial string `json:"partial,omitempty"`
+}
+
+// Of returns a backup's position, or zero.
+func (p *Positions) Of(backup, life uint64, features string) int64 {
+	for _, each := range p.Backups {
+		if each.Backup == backup && p.Life == life && (each.Partial == "" || each.Partial == features) {
+			return each.Through
+		}
+	}
+	return 0
+}
+
+// Advance takes a position that was reached in a life.
+func (p *Positions) Advance(life uint64, to Position) {
+	if p.Life != life {
+		*p = Positions{Life: life}
+	}
+	i := slices.IndexFunc(p.Backups, func(each Position) bool { return each.Backup == to.Backup })
+	switch {
+	case i < 0:
+		p.Backups = append(p.Backups, to)
+	case to.Through > p.Backups[i].Through || p.Backups[i].Partial != "" && to.Partial != p.Backups[i].Partial:
+		p.Backups[i] = to
+	}
+}

@@ -1,0 +1,75 @@
+package event
+
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/model/codec"
+)
+
+// A whole event that is logged again, after a move or a restore, has a stamp behind its id:
+//
+//	stampArrived (1) | arrival less the event's time (varint)
+//	stampRestored (1) | the same | the origin's life (8), backup (8) and round (uvarint)
+const stampArrived, stampRestored = 0xa1, 0xa2
+
+// A Stamp says when and where a copy was first logged.
+type Stamp struct {
+	Arrived int64  // Unix milliseconds
+	Origin  Origin // zero unless it was restored
+}
+
+// An Origin is the cluster that first logged a copy, and the round of that cluster's backup in which it left.
+type Origin struct {
+	Life   uint64 `json:"life,string"`   // as by cluster.Map.Life
+	Backup uint64 `json:"backup,string"` // a hash of its id
+	Round  int64  `json:"round"`
+}
+
+// Append appends the origin's encoding.
+func (o Origin) Append(dst []byte) []byte {
+	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, o.Life), o.Backup), uint64(o.Round))
+}
+
+// ReadOrigin is the inverse of Append.
+func ReadOrigin(r *codec.Reader) Origin { return Origin{r.Uint64(), r.Uint64(), int64(r.Uvarint())} }
+
+// Append appends the stamp to an encoded event that has this time, and no stamp.
+func (s Stamp) Append(encoded []byte, time int64) []byte {
+	if s.Origin == (Origin{}) {
+		return binary.AppendVarint(append(encoded, stampArrived), s.Arrived-time)
+	}
+	return s.Origin.Append(binary.AppendVarint(append(encoded, stampRestored), s.Arrived-time))
+}
+
+func readStamp(encoded []byte, time int64) (s Stamp, wellFormed bool) {
+	r := codec.NewReader(encoded)
+	kind := r.Byte()
+	s.Arrived = time + r.Varint()
+	if kind == stampRestored {
+		s.Origin = ReadOrigin(&r)
+	}
+	return s, (kind == stampArrived || kind == stampRestored) && r.Err() == nil && r.Len() == 0
+}
+
+// endsInStamp reports whether what follows an id is one.
+func endsInStamp(raw []byte, idEnd int) bool {
+	_, wellFormed := readStamp(raw[min(idEnd, len(raw)):], 0)
+	return wellFormed
+}
+
+// Stamp returns the event's stamp, if it has one.
+func (e *Event) Stamp() (_ Stamp, found bool) {
+	if end := skipBytes(e.raw, e.idAt); end < len(e.raw) {
+		return readStamp(e.raw[end:], e.Time)
+	}
+	return Stamp{}, false
+}
+
+// AppendArrived is AppendWhole, with a stamp of this arrival unless the event has one.
+func (e *Event) AppendArrived(dst []byte, arrived int64) []byte {
+	dst = e.AppendWhole(dst)
+	if skipBytes(e.raw, e.idAt) < len(e.raw) {
+		return dst
+	}
+	return Stamp{Arrived: arrived}.Append(dst, e.Time)
+}

@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/ops/history/transfer"
+)
+
+const (
+	// A wave is the parts that are loaded before the cluster is told how far it has come.
+	waveEvents, waveParts = 4 << 20, 1024
+	chunkBytes            = 2 << 20
+	chunksPerNode         = 12 // in flight
+)
+
+// A loader stores the erasures and events of one pass that the cluster lacks.
+type loader struct {
+	*pass
+	life     uint64
+	features string             // the digest of the cluster's feature file
+	had      coverage.Positions // as the pass began
+	from     int64              // this backup's, among those
+	oldest   int64              // the time of the earliest event that can still count
+
+	wave   []file
+	inWave int64
+	events int64
+}
+
+func newLoader(p *pass) *loader {
+	m := p.view.Map
+	l := &loader{pass: p, life: m.Life(), features: digestOf(m.Features.File()), had: m.Coverage.Positions}
+	l.from = max(l.had.Of(p.backup.tag(), l.life, l.features), p.reached.Of(p.backup.tag(), l.life, l.features))
+	l.oldest = p.view.Clock.Millis() - retentionOf(m)
+	return l
+}
+
+// has reports whether the cluster has the events of an origin already: it logged them first, or has restored them before.
+func (l *loader) has(o event.Origin) bool {
+	return o.Life == l.life || o.Round <= l.had.Of(o.Backup, l.life, l.features)
+}
+
+func (l *loader) position(round int64) coverage.Position {
+	p := coverage.Position{Backup: l.backup.tag(), Through: round}
+	if !keepsAll(l.view.Map.Features, l.wanted) {
+		p.Partial = l.features
+	}
+	return p
+}
+
+// positions returns those of a cluster that has loaded everything. It has what the source had of other backups too.
+func (l *loader) positions() []coverage.Position {
+	all, theirs := []coverage.Position{l.position(l.backup.Round)}, l.source.Table.Positions
+	for _, p := range theirs.Backups {
+		if all[0].Partial == "" && p.Partial == "" && theirs.Life == l.backup.Whole.Life {
+			all = append(all, p)
+		}
+	}
+	return all
+}
+
+// load applies the erasures first, so that no erased identifier is ever stored.
+func (l *loader) load(ctx context.Context) error {
+	if err := l.each(ctx, l.backup.Tombstones, l.erase); err != nil {
+		return err
+	}
+	if err := l.each(ctx, l.backup.Parts, l.addToWave); err != nil {
+		return err
+	}
+	return l.loadWave(ctx)
+}
+
+// each visits the files under some that may have anything new, but for lists.
+func (l *loader) each(ctx context.Context, files []file, visit func(context.Context, file) error) (err error) {
+	lacks := func(o event.Origin) bool { return !l.has(o) }
+	for i := 0; i < len(files) && err == nil; i++ {
+		switch f := files[i]; {
+		case f.Round <= l.from || f.Events > 0 && (f.Latest < l.oldest || !slices.ContainsFunc(f.Origins, lacks)):
+		case f.Level == 0:
+			err = visit(ctx, f)
+		default:
+			var listed []file
+			listed, err = f.readList(ctx, l.Store)
+			err = cmp.Or(err, l.each(ctx, listed, visit))
+		}
+	}
+	return err
+}
+
+func (l *loader) read(ctx context.Context, f file) (content []byte, err error) {
+	err = l.Persist(ctx, func() (err error) {
+		content, err = f.read(ctx, l.Store)
+		return err
+	})
+	return content, err
+}
+
+func (l *loader) erase(ctx context.Context, f file) error {
+	tombstones, err := l.read(ctx, f)
+	if err == nil {
+		_, err = l.Cluster.TakeNote(ctx, control.Note{Tombstones: tombstones}, 0)
+	}
+	return err
+}
+
+func (l *loader) addToWave(ctx context.Context, part file) error {
+	if l.inWave >= waveEvents || len(l.wave) >= waveParts {
+		if err := l.loadWave(ctx); err != nil {
+			return err
+		}
+		if _, err := l.change(ctx, control.CoverageChange{Positions: []coverage.Position{l.position(part.Round - 1)}}); err != nil {
+			return err
+		}
+		l.Progress(Report{Events: l.report.Events + l.events, AsOf: l.report.AsOf})
+	}
+	l.wave, l.inWave = append(l.wave, part), l.inWave+part.Events
+	return nil
+}
+
+func (l *loader) loadWave(ctx context.Context) error {
+	sends, ctx := errgroup.WithContext(ctx)
+	sends.SetLimit(min(chunksPerNode*len(l.view.Map.Nodes), 64))
+	chunks := chunker{send: func(c *transfer.Chunk) { sends.Go(func() error { return l.Cluster.Import(ctx, c) }) }}
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(transfers)
+	for _, part := range l.wave {
+		reads.Go(func() error {
+			if reading.Err() != nil {
+				return reading.Err()
+			}
+			content, err := l.read(reading, part)
+			if err != nil {
+				return err
+			}
+			return l.translatePart(content, chunks.add)
+		})
+	}
+	err := reads.Wait()
+	chunks.flush()
+	if err := cmp.Or(sends.Wait(), err); err != nil {
+		return err
+	}
+	l.wave, l.inWave, l.events = nil, 0, l.events+chunks.events
+	return nil
+}
+
+// A chunker gathers events into chunks, since a following backup's parts may be tiny.
+type chunker struct {
+	send func(*transfer.Chunk)
+
+	mu     sync.Mutex
+	chunk  *transfer.Chunk
+	events int64
+}
+
+func (c *chunker) add(encoded []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.chunk == nil {
+		c.chunk = transfer.NewChunk(chunkBytes / 150)
+	}
+	c.chunk.Add(encoded)
+	c.events++
+	if c.chunk.Size() >= chunkBytes {
+		c.flush()
+	}
+}
+
+func (c *chunker) flush() {
+	if c.chunk != nil {
+		c.send(c.chunk)
+	}
+	c.chunk = nil
+}

@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/ops/history/objects"
+)
+
+// markName is the file with the mark of the latest promotion. It is replaced only by a conditional write.
+const markName = "promotion.json"
+
+// A markFile is that file, as it was read.
+type markFile struct {
+	Backup string `json:"backup"` // its id, so that the file means nothing to a later backup in the same place
+	coverage.Mark
+	tag string
+}
+
+// readMark returns a zero Mark if no cluster has been promoted past a backup.
+func readMark(ctx context.Context, store objects.Store, backupID string) (markFile, error) {
+	data, tag, err := store.Get(ctx, markName)
+	var stored markFile
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return stored, err
+	case json.Unmarshal(data, &stored) != nil || stored.By == "":
+		return stored, refuse("the backup's %s is cut short or altered. It says which cluster was promoted, so delete it only if you know that none was", markName)
+	case stored.Backup != backupID:
+		stored.Mark = coverage.Mark{}
+	}
+	return markFile{backupID, stored.Mark, tag}, nil
+}
+
+// replace returns objects.ErrChanged if another promotion has come first.
+func (f markFile) replace(ctx context.Context, store objects.Store, mark coverage.Mark) error {
+	f.Mark = mark
+	data, _ := json.Marshal(f) // names and numbers always encode
+	_, err := store.Swap(ctx, markName, f.tag, append(data, '\n'))
+	return err
+}

@@ -1,0 +1,192 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/velocity/internal/control"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/coverage"
+	"example.com/velocity/internal/ops/current"
+	"example.com/velocity/internal/ops/history/objects"
+	"example.com/velocity/internal/ops/history/transfer"
+)
+
+const (
+	lookEvery = 50 * time.Millisecond
+	// finalWithin is how long a promotion waits for a final backup that may be on its way.
+	finalWithin = 8 * time.Second
+	// markWithin is how long a forced promotion waits for a store that may have gone with its region.
+	markWithin = 2 * time.Second
+)
+
+// awaitMap returns a current view for which done is true.
+func awaitMap(ctx context.Context, c *transfer.Sender, done func(*cluster.Map) bool) (current.View, error) {
+	for ; ; time.Sleep(lookEvery) {
+		view, err := c.View(ctx)
+		if err != nil || done(view.Map) {
+			return view, err
+		}
+	}
+}
+
+func isFenced(m *cluster.Map) bool { return !m.Coverage.Fence.Wanted }
+
+// Demote makes a cluster a standby, and returns once no event can still be stored. If that must wait for a backfill, it calls waiting first.
+func Demote(ctx context.Context, c *transfer.Sender, waiting func()) (changed bool, _ error) {
+	view, err := c.View(ctx)
+	if err != nil {
+		return false, err
+	}
+	ready := func(m *cluster.Map) bool {
+		return m.Coverage.Standby != nil || m.Upcoming == nil && !m.Features.Backfilling
+	}
+	if !ready(view.Map) { // it would refuse events for all that time
+		waiting()
+		view, err = awaitMap(ctx, c, ready)
+	}
+	if err == nil {
+		_, err = c.ChangeCoverage(ctx, view.Map, control.CoverageChange{Demote: true})
+	}
+	if err != nil {
+		return false, err
+	}
+	end, err := awaitMap(ctx, c, isFenced)
+	if err == nil && end.Map.Coverage.Standby == nil {
+		err = errors.New("the cluster was promoted again meanwhile")
+	}
+	return view.Map.Coverage.Standby == nil, err
+}
+
+// A Promotion makes a standby take events.
+type Promotion struct {
+	Cluster *transfer.Sender
+	// Open reaches the backup that the cluster names.
+	Open func(url string) (objects.Store, error)
+	// Force goes on without a claim.
+	Force bool
+}
+
+// Promoted reports on a Promotion.
+type Promoted struct {
+	Changed bool `json:"changed"`
+	// Claimed says that the cluster was the first to claim a final backup, so that it lacks nothing.
+	Claimed bool `json:"claimed"`
+	// Marked says that the backup now tells its source to stop. If it doesn't, Unclaimed says why.
+	Marked    bool   `json:"marked"`
+	Unclaimed string `json:"unclaimed,omitempty"`
+
+	Map *cluster.Map `json:"-"`
+}
+
+// An UnclaimedError says why a promotion would have to be forced.
+type UnclaimedError struct{ error }
+
+// Run leaves its mark before it changes the cluster. If it is killed between the two, it can be run again.
+func (p Promotion) Run(ctx context.Context) (Promoted, error) {
+	view, err := p.Cluster.View(ctx)
+	if err == nil && !p.Force {
+		view, err = p.awaitFinal(ctx, view)
+	}
+	if err != nil || view.Map.Coverage.Standby == nil {
+		return Promoted{Map: view.Map}, err
+	}
+	found := p.markInTime(ctx, view)
+	if found.unclaimed != nil && !p.Force {
+		return Promoted{}, UnclaimedError{found.unclaimed}
+	}
+	report := Promoted{Changed: true, Claimed: found.unclaimed == nil, Marked: found.marked}
+	if found.unclaimed != nil {
+		report.Unclaimed = found.unclaimed.Error()
+	}
+	report.Map, err = p.Cluster.ChangeCoverage(ctx, view.Map, control.CoverageChange{Yield: found.overtaken, Promote: true, Claimed: report.Claimed})
+	return report, err
+}
+
+// awaitFinal gives up at once when the standby hears that its source has been active since.
+func (p Promotion) awaitFinal(ctx context.Context, start current.View) (current.View, error) {
+	began, deadline := start.Clock.Millis(), time.Now().Add(finalWithin)
+	return awaitMap(ctx, p.Cluster, func(m *cluster.Map) bool {
+		s := m.Coverage.Standby
+		return s == nil || s.Final || s.Active == "" || s.AsOf > began+coverage.ClocksAgree || time.Now().After(deadline)
+	})
+}
+
+// A marking is what came of trying to leave a mark.
+type marking struct {
+	marked    bool
+	unclaimed error          // why the cluster may lack events
+	overtaken *coverage.Mark // a promotion that it hadn't heard of
+}
+
+// markInTime doesn't wait for a folder that hangs.
+func (p Promotion) markInTime(ctx context.Context, view current.View) marking {
+	limit := finalWithin
+	if p.Force {
+		limit = markWithin
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	done := make(chan marking, 1)
+	go func() {
+		found := p.mark(ctx, view)
+		for errors.Is(found.unclaimed, objects.ErrChanged) && ctx.Err() == nil {
+			found = p.mark(ctx, view)
+		}
+		done <- found
+	}()
+	select {
+	case found := <-done:
+		return found
+	case <-ctx.Done():
+		return marking{unclaimed: fmt.Errorf("the backup at %s didn't answer within %s", view.Map.Coverage.Standby.Backup.URL, limit)}
+	}
+}
+
+func (p Promotion) mark(ctx context.Context, view current.View) (found marking) {
+	m, standby := view.Map, view.Map.Coverage.Standby
+	if standby.Backup.URL == "" {
+		return marking{unclaimed: whyNotFinal(m)}
+	}
+	store, err := p.Open(standby.Backup.URL)
+	var b opened
+	if err == nil {
+		b, err = openBackup(ctx, store)
+	}
+	if err == nil && b.ID != standby.Backup.ID {
+		err = errors.New("it is not the backup that this cluster knows")
+	}
+	if err != nil {
+		return marking{unclaimed: fmt.Errorf("the backup at %s can't be read: %w", standby.Backup.URL, err)}
+	}
+	ours := coverage.Mark{By: m.ID, Term: m.Coverage.Term + 1, At: view.Clock.Millis()}
+	found.unclaimed = whyNotFinal(m)
+	if latest := b.source(store).LatestPromotion(); latest.By != m.ID && latest.Term > m.Coverage.Term {
+		found.overtaken, ours.Term = &latest, latest.Term+1
+		found.unclaimed = fmt.Errorf("cluster %s has been promoted since", latest.By)
+	}
+	if found.unclaimed != nil && !p.Force {
+		return found
+	}
+	err = b.mark.replace(ctx, store, ours)
+	if found.marked = err == nil; err != nil {
+		found.unclaimed = fmt.Errorf("the backup at %s can't be marked: %w", standby.Backup.URL, err)
+	}
+	return found
+}
+
+func whyNotFinal(m *cluster.Map) error {
+	switch t := m.Coverage.InLife(m.ID, m.Life()); {
+	case t.Standby.Final:
+		return nil
+	case t.Standby.Active == m.ID:
+		return errors.New(`this cluster has had no "velocity backup" since it was demoted`)
+	case t.Standby.AsOf == 0:
+		return errors.New("this standby has yet to restore a whole backup")
+	default:
+		return fmt.Errorf("this standby has restored no final backup, and may lack the events since %s",
+			time.UnixMilli(t.Standby.AsOf).UTC().Format(time.RFC3339))
+	}
+}
