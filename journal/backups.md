@@ -25,8 +25,7 @@ Files carry their round's number. So what a killed round left is found by one sh
 
 ## Restoring
 
-It uses the import's path and its notes of gaps, so a restored cluster flags just what it did after an export. It keeps how far it has come in a file on its own machine, since losing that only costs time.
-A standby will need that position in the cluster, with values that are `stale` in place of `unavailable`. Until then there is no `restore --follow`, and the importer still has to tell whether rows are an export.
+It uses the import's path. At first it used its notes of gaps too, and kept how far it had come in a file. [The standby](standby.md) moved both into the cluster map.
 
 ## What the first test found
 

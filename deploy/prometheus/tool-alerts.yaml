@@ -1,4 +1,4 @@
-# Alerts for `velocity backup --follow` and `velocity consume`. Scrape their --metrics-listen as the job velocity-tools.
+# Alerts for `velocity backup --follow`, `velocity restore --follow` and `velocity consume`. Scrape their --metrics-listen as the job velocity-tools.
 groups:
   - name: velocity-tools
     rules:
@@ -7,7 +7,7 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "The backup or consumer on {{ $labels.instance }} is down"
+          summary: "The backup, restore or consumer on {{ $labels.instance }} is down"
           action: The end of its log says why it exited. Started again, it goes on where it was.
       - alert: VelocityBackupBehind
         expr: time() - velocity_backup_as_of_timestamp_seconds > 60
@@ -18,6 +18,13 @@ groups:
           action: >-
             Events since then would be lost with the cluster. The command's log says whether the store or a shard is failing.
             A first backup is behind until it has read every log.
+      - alert: VelocityRestoreBehind
+        expr: time() - velocity_restore_as_of_timestamp_seconds > 60
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The restore on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
+          action: The other region's backup has stopped, or this command's log says what fails. A first restore is behind until it has ended.
       - alert: VelocityConsumerBehind
         expr: sum by (topic) (max by (topic, partition) (velocity_consume_lag_records)) > 60 * scalar(sum(rate(velocity_consume_records_total[5m])))
         for: 5m

@@ -1,0 +1,54 @@
+# A standby that is only a restore
+
+**Problem.** There was no second site. A restored cluster had no 30-day value for a month unless its operator accepted low counts, and it couldn't stop its source.
+
+Regions never talk. A standby reads its source's backup, and a promotion writes one small file there. Only the options marked as chosen were built.
+
+## Where a cluster keeps what it lacks
+
+| option | verdict |
+| --- | --- |
+| In the definitions, as imports' gaps are | Every second would be a new set of definitions to link in every client, and a gap there has an end but no start, so no age |
+| In each shard's log, and in replies | The truest, since a replica would date its own values. But it changes frames, entries and replies, for a cluster that mostly isn't asked |
+| **One table in the map, read by the coordinator when a call ends** | Chosen. An active cluster pays two comparisons a call. An old map only makes values seem older |
+
+Two changes make an old map wrong, and not just old: a demotion, and a new gap. Both set a flag, and the controller then runs a change of features that changes nothing. That fences and drains every shard, with code that the simulator had long tested.
+So a demotion takes about 2 s, ends by itself if its command is killed, and waits for any backfill.
+
+The cost is a map a second on a standby, which is why the control shard's log is now trimmed. A replica without a majority can't say whether it had the last restore, so such values are `unavailable`.
+
+## Echoes
+
+Each cluster's backup must have the rows that it restored, or a third couldn't be made from it. So a restore has to know them again.
+
+| option | verdict |
+| --- | --- |
+| A flag on restored rows | The source can't tell its own from a third cluster's |
+| The cluster that a row came from last | Enough for two, but a row goes round a ring of three for ever |
+| Its arrival, against the time up to which the cluster is whole | An unacknowledged event may be logged before that time and be in a later round |
+| **The first cluster's life, and the round of its backup** | Chosen. It is a stamp behind the id, which live events don't have. Lists name their origins, so a cluster that fails back reads none of its own parts |
+
+A life ends with an accepted risk, so a cluster then takes its own rows back. Rounds are numbered by the time: with a count, a backup that was replaced by an older copy would reuse numbers that a standby had passed.
+
+## Who may be promoted
+
+A demoted cluster names one backup as final, and the claim is a conditional write there. If each of its backups could be claimed, two standbys could both win. A standby that follows another backup inherits the place.
+
+A forced promotion writes the same file, gives the store 2 s, and otherwise leaves it to the next restore. A plain restore never marks: a copy for testing would stop production.
+
+## What the checks found
+
+`backup.RegionsNeverVouchForAnEventThatTheyLack` runs the real commands in random order on two and three clusters, and checks each one's claim after every step. Real processes had passed the whole drill before it found these:
+
+- A cluster restored a backup that told of a later term of the cluster that it had a gap for, and shortened that gap. The backup's source had the same gap.
+- A standby took a backup for another history's if that didn't name its active cluster, as an old one of its predecessor doesn't. It went back a term, and could have claimed that term twice. Clusters that take turns now share a name.
+
+Two old tests failed on the first version, rightly. It fixed a gap's end when the restore began, so a killed restore's windows would have passed it.
+
+The simulator's kinds `demoted3` and `demoted5` demote and promote under faults, and check that nothing is stored or `ok` from the end of a fence.
+
+## What is left
+
+- A source that is cut off from its own backup, and not from its callers, goes on after `promote --yes`. Nothing can tell it.
+- A returning source serves until its `backup` has run once, since nodes don't read the store.
+- A standby doesn't follow its source's closing of a gap in the definitions. Its own log may have let more go.
