@@ -173,6 +173,13 @@ groups:
         annotations:
           summary: "Syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99"
           action: One slow node costs no latency until a second joins it. Look for another user of the disk, or a cap on its operations.
+      - alert: VelocityStandbyBehind
+        expr: time() - velocity_standby_as_of_timestamp_seconds > 60 and velocity_standby == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The standby of {{ $labels.instance }} is {{ $value | humanizeDuration }} behind"
+          action: See that the active cluster's `velocity backup` and this one's `velocity restore` run. If that cluster is lost, promote this one.
       - alert: VelocityClockSkew
         expr: velocity_clock_skew_seconds > 0.5
         for: 5m

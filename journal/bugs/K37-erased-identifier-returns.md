@@ -19,3 +19,5 @@ Beside it, a field that took another's column kept the gap of its own name. Afte
 Importing any later export as well brings the tombstones. `importer.AnErasureOutlastsARestoreFromAnEarlierBackup` shows it.
 
 **Tests.** `importer.TombstonesTravelWithoutAnEvent`, `importer.AnErasureFollowsItsFieldToAnotherName` and `importer.AFieldThatTakesAnothersColumnIsNotWholeByItsOwnNote` failed before.
+
+**Since then,** `backup --follow` takes each erasure within a second, and regions learn each other's: `backup.RegionsLearnEachOthersErasures`. That replaced the test above. An export is still a file of one moment, and the manual says so.

@@ -147,7 +147,7 @@ func TestInitEndsThoughDisksAreLostMeanwhile(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 			defer cancel()
 			lost := false
-			_, err := c.Admin.Init(ctx, func(forWhat string) error {
+			_, err := c.Admin.Init(ctx, false, func(forWhat string) error {
 				if !lost && forWhat == "every shard to start" {
 					lost = true
 					time.Sleep(after)
