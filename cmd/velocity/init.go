@@ -51,11 +51,12 @@ func (c *initCommand) Run(ctx context.Context) error {
 		}
 	}
 	return c.print(report, func() {
-		if report.New && c.Standby {
+		switch {
+		case report.New && c.Standby:
 			fmt.Println(`Founded a standby. Its values are unavailable until "velocity restore" has loaded a backup.`)
-		} else if report.New {
+		case report.New:
 			fmt.Println("Founded a new cluster.")
-		} else {
+		default:
 			fmt.Println("The cluster is founded already. Nothing was changed.")
 		}
 	})

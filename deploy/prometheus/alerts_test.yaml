@@ -34,3 +34,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples: [{ labels: '{alertname="VelocityClientsNotStoring"}', value: 1 }]
+  - name: a standby stops following, beside an active cluster
+    interval: 1m
+    input_series:
+      - { series: 'velocity_standby{instance="a"}', values: "0+0x30" }
+      - { series: 'velocity_standby_as_of_timestamp_seconds{instance="a"}', values: "0+0x30" }
+      - { series: 'velocity_standby{instance="b"}', values: "1+0x30" }
+      - { series: 'velocity_standby_as_of_timestamp_seconds{instance="b"}', values: "0+60x15 900+0x14" }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 15m, exp_samples: [] }
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{alertname="VelocityStandbyBehind", instance="b"}', value: 1 }]

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/s3test"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -132,7 +132,7 @@ func TestTwoRegionsTakeTurnsThroughAFolder(t *testing.T) {
 }
 
 func TestTwoRegionsTakeTurnsThroughS3(t *testing.T) {
-	server := historytest.StartS3(t)
+	server := s3test.Start(t)
 	takeTurns(t, "s3://backups", func() {
 		must.Succeed(t, server.Signal(syscall.SIGSTOP))
 		time.Sleep(3 * time.Second)

@@ -31,9 +31,7 @@ func (op *operator) takeTurns(end time.Duration) {
 			term, promoteAt = t.Term, never
 		}
 		switch now := op.Now(); {
-		case t.Standby == nil && now > end:
-			return
-		case t.Standby == nil && op.chance(0.1) && now < end-time.Second:
+		case t.Standby == nil && op.chance(0.1) && now < end: // a paused node may propose it much later
 			change(control.CoverageChange{Term: term, Demote: true})
 		case t.Stopped() && promoteAt == never:
 			promoteAt = now + op.upTo(3*time.Second)

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/testing/must"
+	"example.com/velocity/internal/testing/s3test"
 )
 
 func TestFolder(t *testing.T) {
@@ -16,7 +16,7 @@ func TestFolder(t *testing.T) {
 }
 
 func TestS3(t *testing.T) {
-	historytest.StartS3(t)
+	s3test.Start(t)
 	checkStore(t, must.Get(Open("s3://backups/a/b/")))
 	checkStore(t, must.Get(Open("s3://backups")))
 }

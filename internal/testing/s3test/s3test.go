@@ -1,4 +1,5 @@
-package historytest
+// Package s3test runs a real S3 server for tests.
+package s3test
 
 import (
 	"errors"
@@ -15,8 +16,8 @@ import (
 	"example.com/velocity/internal/testing/needs"
 )
 
-// StartS3 runs MinIO with the bucket "backups" until the test ends, and points the AWS variables at it.
-func StartS3(t *testing.T) *os.Process {
+// Start runs MinIO with the bucket "backups" until the test ends, and points the AWS variables at it.
+func Start(t *testing.T) *os.Process {
 	t.Helper()
 	const user, password = "tester", "only-for-tests"
 	program, free := needs.Program(t, "minio"), must.Get(net.Listen("tcp", "127.0.0.1:0"))
