@@ -67,6 +67,7 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 		if s := p.node.find(p.number); !s.overdue && now-s.at >= s.patience {
 			s.overdue = true
 			p.node.overdue++
+			r.tail.noteLate(s.doublings)
 		}
 	}
 	left, n := e.deadline()-now, r.choose(e.tried, now)
@@ -79,7 +80,7 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 	case left <= 0, len(e.pending) == 0 && (hedge || r.isStranded(e, now)):
 		r.finish(e, now)
 	case n != nil:
-		r.lookAgain(e, now+r.tail.patience())
+		r.lookAgain(e, now+r.tail.usual())
 	default: // after a pause, it may try any node again that doesn't have it
 		e.tried = e.tried[:0]
 		for _, p := range e.pending {
@@ -119,7 +120,7 @@ func (r *Relay) send(e *errand, n *node, hedge bool, now time.Duration) {
 	if len(call.Plain) > 0 {
 		sent.Flags, sent.Body = sent.Flags|wire.Plain, call.Plain
 	}
-	sent.Number = n.add(send{errand: e, definitions: sent.Definitions, at: now, patience: patience, open: true, hedge: hedge})
+	sent.Number = n.add(send{errand: e, definitions: sent.Definitions, at: now, patience: patience, doublings: r.tail.doublings, open: true, hedge: hedge})
 	e.tried, e.pending = append(e.tried, n), append(e.pending, pending{n, sent.Number})
 	e.mayBeStored++
 	r.sendCall(n, &sent)
@@ -174,7 +175,7 @@ func (r *Relay) judgeNode(n *node, s *send, a *wire.Answer, now time.Duration) {
 		r.strandedSince = 0
 	}
 	if a.Whole {
-		r.tail.note(now-s.at, s.patience)
+		r.tail.note(now-s.at, s.patience>>s.doublings)
 	}
 	switch {
 	case a.Whole && !s.overdue:

@@ -6,26 +6,41 @@ import "time"
 type tail struct {
 	mean, deviation time.Duration
 	samples         time.Duration // up to tailMemory
+	doublings       int           // of the patience, since the last prompt answer
 }
 
 const (
-	tailMemory = 64
+	tailMemory    = 64
+	mostDoublings = 5
 	// firstPatience is for a caller that has had no answer yet. Sooner than leastPatience, a hedge would seldom win.
 	firstPatience = 5 * time.Millisecond
 	leastPatience = 2 * time.Millisecond
 )
 
-func (t *tail) patience() time.Duration {
+// patience doubles while one send after another is late. The whole cluster is slow then, and a crowd's hedges would keep it so.
+func (t *tail) patience() time.Duration { return t.usual() << t.doublings }
+
+// noteLate takes the doublings with which a send was made. Sends that are late together count once.
+func (t *tail) noteLate(doublings int) {
+	t.doublings = max(t.doublings, min(doublings+1, mostDoublings))
+}
+
+// usual is how long a prompt answer may take.
+func (t *tail) usual() time.Duration {
 	if t.samples == 0 {
 		return firstPatience
 	}
 	return max(2*t.mean+4*t.deviation, leastPatience)
 }
 
-// note takes an answer's time. A late one counts as just late, so that one pause doesn't make the caller slow to notice the next.
-func (t *tail) note(took, patience time.Duration) {
+// note takes an answer's time, and what was usual when it was asked for.
+// A late one counts as just late, so that one pause doesn't make the caller slow to notice the next.
+func (t *tail) note(took, usual time.Duration) {
+	if took < usual {
+		t.doublings = 0
+	}
 	t.samples = min(t.samples+1, tailMemory)
-	off := min(took, patience) - t.mean
+	off := min(took, usual) - t.mean
 	t.mean += off / t.samples
 	if t.samples > 1 {
 		t.deviation += (off.Abs() - t.deviation) / t.samples

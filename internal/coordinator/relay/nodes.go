@@ -45,6 +45,7 @@ type send struct {
 	errand        *errand // nil once the call has ended
 	definitions   uint32
 	at, patience  time.Duration
+	doublings     int // of its patience
 	open, overdue bool
 	hedge         bool
 }
