@@ -89,6 +89,7 @@ func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) {
 		})
 		return data
 	}}
-	for !must.Get(log.Rewrite(rewriting, func() {})) {
+	for done := false; !done; {
+		done = must.Get(log.Rewrite(rewriting, func() {}))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/replica/copying"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
@@ -50,8 +51,11 @@ type loaded struct {
 	group   *raft.Group
 	swept   erasure.Swept
 	counted fold.Files
-	doubted bool // the views were in doubt when they were last open
-	lost    bool // the folder was marked as having lost data
+	notes   files.Notes
+	// An earlier opening may have gathered some of a peer's files.
+	lender   cluster.NodeID
+	gathered bool
+	lost     bool // the folder was marked as having lost data
 }
 
 // awaitsCluster reports that a data shard's files stay closed, since the node can't yet tell whose they are.
@@ -107,8 +111,11 @@ func (l *lifecycle) load(open *files.Set, found *loaded) (_ files.Fault, err err
 	if found.swept, err = erasure.LoadSwept(open, found.state.Tombstones); err != nil {
 		return files.ViewsFault, err
 	}
-	if found.doubted, err = open.Doubted(); err != nil {
+	if found.notes, err = open.ReadNotes(); err != nil {
 		return files.ViewsFault, err
+	}
+	if found.lender, found.gathered, err = open.Gathered(); err != nil {
+		return files.PassingFault, err
 	}
 	if found.counted, err = open.OpenRuns(); err == nil && found.counted.Runs.Through() > saved.Commit {
 		err = errViewsAhead
@@ -128,7 +135,8 @@ func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err
 	r.state, c.StateIndex, c.Time = found.state, found.state.Index, saved.Time
 	r.saving.loaded(&r.state, c.Host.Now())
 	r.eraser.Opened(found.swept, found.counted.Runs)
-	r.comparer.Opened(found.doubted)
+	r.comparer.Opened(found.notes)
+	r.borrower = copying.NewBorrower(c, r.member.View(), copyOwner{r}, found.lender, found.gathered)
 	machine{r}.adoptTombstones()
 	if err := (machine{r}).adoptDocument(); err != nil {
 		l.fail(files.PassingFault, err)
@@ -259,6 +267,8 @@ func (l *lifecycle) close() {
 	if c.HasCounters() {
 		c.Counters.Close()
 	}
+	r.lender.Closed()
+	r.borrower.Closed()
 	l.opener.Close()
 	c.Files, c.Counters, c.Group, l.replay = nil, nil, nil, nil
 	if stage := c.Stage(); stage != core.Closed && stage != core.Stopped {

@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/compare"
+	"example.com/velocity/internal/replica/copying"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
@@ -38,6 +39,8 @@ func DecodeMessage(data []byte) (message.Message, error) {
 		m = rollout.DecodeReport(&r)
 	case message.DigestKind:
 		m = compare.DecodeDigest(&r)
+	case message.CopyingKind:
+		m = copying.Decode(&r)
 	default:
 		if m = membership.Decode(kind, &r); m == nil {
 			return nil, fmt.Errorf("unknown kind of shard message: %d", kind)
@@ -56,9 +59,7 @@ func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 	r.member.Heard(from)
 	switch m := m.(type) {
 	case message.Raft:
-		if !r.member.View().Unconfirmed() {
-			c.Group.Step(m.Message)
-		}
+		r.step(m.Message)
 	case message.Proposal:
 		c.Group.Propose(m)
 	case membership.Message:
@@ -66,7 +67,12 @@ func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 			r.act()
 		}
 	case files.Rebase:
-		r.lifecycle.rebase(m)
+		if !r.borrower.Copying() {
+			r.lifecycle.rebase(m)
+		}
+	case copying.Message:
+		r.lender.Receive(from, m)
+		r.borrower.Receive(from, m)
 	case ordering.Push:
 		r.path.ReceivePush(m)
 	case delivery.Offer:
@@ -77,5 +83,17 @@ func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 		r.rollout.Receive(m)
 	case compare.Digest:
 		r.comparer.Receive(from, m)
+	}
+}
+
+// step passes over entries while the replica copies the files that have them.
+func (r *Replica) step(m raft.Message) {
+	leaderHas, isAppend := m.Reach()
+	if r.member.View().Unconfirmed() || isAppend && r.borrower.Copying() {
+		return
+	}
+	r.core.Group.Step(m)
+	if isAppend && r.core.IsRunning() {
+		r.borrower.LeaderHas(leaderHas)
 	}
 }

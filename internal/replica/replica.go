@@ -3,6 +3,7 @@
 //	core, waiters          what the parts have in common
 //	entry, message         what the log and the replicas can say
 //	raft, files, upkeep    the shard log: agreeing on it, opening and repairing it, and trimming and packing it
+//	copying                rebuilding a replica from a peer's files
 //	membership             who the replicas are, who leads, and whether this one may serve
 //	serve, cover, ordering the request path: answering frames, knowing when values are exact, and logging the frames
 //	delivery               getting events to their other shards, and taking in theirs
@@ -26,6 +27,7 @@ import (
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/invariant"
 	"example.com/velocity/internal/replica/compare"
+	"example.com/velocity/internal/replica/copying"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/delivery"
 	"example.com/velocity/internal/replica/entry"
@@ -114,6 +116,8 @@ type Replica struct {
 	eraser    *erasure.Eraser
 	comparer  *compare.Comparer
 	inspector *inspect.Inspector
+	lender    *copying.Lender
+	borrower  *copying.Borrower // nil until the files have been opened
 	upkeep    *upkeep.Upkeep
 	packer    upkeep.Packer
 }
@@ -133,7 +137,8 @@ func New(loop host.Loop, cfg Config) *Replica {
 	r.rollout.PassRows, r.rollout.Tombstones = cfg.Sizes.PassRows, &s.Tombstones
 	r.eraser = erasure.New(c, &s.Tombstones, cfg.Hasher.Marker(), member, func() { machine{r}.adoptRules(false) })
 	r.comparer = compare.New(c, member, r.eraser, cfg.RecomputeEvery, r.lifecycle.fail)
-	needed := func() uint64 { return min(s.Delivery.Oldest(), r.rollout.Needs(), r.saving.needs()) }
+	r.lender = copying.NewLender(c, member, copyOwner{r})
+	needed := func() uint64 { return min(s.Delivery.Oldest(), r.rollout.Needs(), r.saving.needs(), r.lender.Needs()) }
 	r.upkeep = upkeep.New(c, member, needed)
 	r.packer = upkeep.Packer{Core: c, SegmentSize: r.segmentSize, SpreadOver: cfg.RecomputeEvery / 2, MarkedFor: cfg.Sizes.MarkedFor, Needed: needed}
 	r.path = serve.New(c, serve.Config{Node: cfg.Node, Replica: pathOwner{r}, Member: member, Witness: cfg.Witness, MostUnlogged: cfg.Sizes.Unlogged})
@@ -177,7 +182,7 @@ func (r *Replica) Tick() time.Duration {
 	}
 	for _, step := range [...]func(){
 		r.member.Tick, r.act, r.path.Tick, r.forwarder.Tick, r.rollout.Tick, r.erase, r.inbox.Tick,
-		r.expireWaiters, r.refreshState, r.upkeep.Tick, r.packer.Tick, r.comparer.Tick,
+		r.expireWaiters, r.refreshState, r.upkeep.Tick, r.packer.Tick, r.comparer.Tick, r.lender.Tick, r.borrower.Tick,
 	} {
 		if step(); !c.IsRunning() { // it met a fault
 			return TickEvery

@@ -40,7 +40,7 @@ func (r *Replica) Status() Status {
 	c := &r.core
 	s := Status{Shard: c.Shard, Applied: c.Applied, PendingRows: r.path.Orderer().Rows(), Definitions: r.state.Version}
 	s.Phase, s.WaitingFor = r.phase()
-	s.Erasures, s.Comparisons = r.eraser.Status(), r.comparer.Comparisons
+	s.Erasures, s.Comparisons = r.Erasures(), r.comparer.Comparisons
 	if !c.IsRunning() {
 		return s
 	}
@@ -64,7 +64,10 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 	case !r.core.IsRunning():
 		return membership.Opening, ""
 	}
+	lender, copied := r.borrower.Progress()
 	switch phase, waitingFor = r.member.View().Phase(); {
+	case lender != 0:
+		waitingFor = fmt.Sprintf("a copy of the files of %s, %d%% done", r.member.View().NameOf(lender), copied)
 	case phase != membership.Serving:
 	case r.state.Risk != 0:
 		return membership.Draining, "the control shard to take note of the accepted risk"
@@ -118,4 +121,10 @@ func (r *Replica) AgreedTime() int64 {
 }
 
 // Erasures says how far the tombstones have come.
-func (r *Replica) Erasures() erasure.Status { return r.eraser.Status() }
+func (r *Replica) Erasures() erasure.Status {
+	s := r.eraser.Status()
+	if r.borrower.HasFiles() {
+		s.Swept = 0
+	}
+	return s
+}

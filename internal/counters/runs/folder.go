@@ -1,7 +1,6 @@
 package runs
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -171,14 +170,12 @@ func (f *Folder) Publish(former, next Set, amended int, ids []byte) error {
 	}
 	mark := f.Mark
 	if f.Announce != nil {
-		hash := sha256.Sum256(list)
-		mark = binary.LittleEndian.Uint64(hash[:])
+		mark = markOf(list)
 		if err := f.Announce(files, mark, f.Mark, former.Through()); err != nil {
 			return err
 		}
 	}
-	manifest := append(binary.AppendUvarint([]byte{version.Newest().RunManifest}, mark), list...)
-	if err := vfs.WriteAtomic(files, filepath.Join(f.Dir, manifestName), manifest); err != nil {
+	if err := (Manifest{mark, list}).Write(files, f.Dir); err != nil {
 		return err
 	}
 	f.Mark = mark

@@ -67,7 +67,7 @@ func Publish(former, next Set, write func(manifest []byte) error) error {
 			f.listed.Store(true) // a failure may leave either manifest
 		}
 	}
-	if err := write(next.encode()); err != nil {
+	if err := write(next.Encode()); err != nil {
 		return err
 	}
 	for _, t := range former {
@@ -78,7 +78,8 @@ func Publish(former, next Set, write func(manifest []byte) error) error {
 	return nil
 }
 
-func (s Set) encode() (dst []byte) {
+// Encode returns what a manifest says of the set.
+func (s Set) Encode() (dst []byte) {
 	for _, t := range s {
 		dst = codec.AppendUvarints(dst, t.After, t.Through, uint64(t.First), uint64(t.Last), uint64(t.Clock), uint64(t.Version))
 		dst = codec.AppendUvarints(dst, t.parts, t.pages, t.filter.Pieces, t.filter.Blocks, uint64(t.filter.Planes))

@@ -101,7 +101,7 @@ func TestAHundredDaysAtFullSizeWithADailyBurst(t *testing.T) {
 		files.add(float64(count))
 		disk.add(float64(bytes) / (62 * daily))
 	}
-	manifest.add(float64(len(d.set.encode())))
+	manifest.add(float64(len(d.set.Encode())))
 	writes := float64(d.written) / float64(d.added)
 	for _, figure := range []struct {
 		name string

@@ -48,15 +48,18 @@ type Comparisons struct {
 }
 
 // A Digest is a replica's digest of its exact runs at an entry.
-type Digest struct{ index, digest uint64 }
+type Digest struct {
+	index, digest uint64
+	copied        bool // the runs come from a peer's, so this is no second opinion
+}
 
 // Append implements message.Message.
 func (m Digest) Append(dst []byte) []byte {
-	return message.Append(dst, message.DigestKind, m.index, m.digest)
+	return message.Append(dst, message.DigestKind, m.index, m.digest, entry.Flag(m.copied))
 }
 
 // DecodeDigest reads what follows the message's kind.
-func DecodeDigest(r *codec.Reader) Digest { return Digest{r.Uvarint(), r.Uvarint()} }
+func DecodeDigest(r *codec.Reader) Digest { return Digest{r.Uvarint(), r.Uvarint(), r.Uvarint() != 0} }
 
 // A round is the replicas' digests at one entry.
 type round struct {
@@ -84,6 +87,8 @@ type Comparer struct {
 
 	digesting, auditing bool
 	suspect             bool
+	copied              bool // as in its digests, until independent ones or an audit have borne its runs out
+	auditsCopy          bool // too few of the others' are independent for that
 	rebuilding          bool // for a difference
 	rebuilt             bool // its views were, and no majority has agreed with it since
 }
@@ -97,7 +102,9 @@ func New(c *core.Core, member membership.View, eraser *erasure.Eraser, recompute
 func (c *Comparer) Suspect() bool { return c.suspect }
 
 // Opened follows an opening of the files, whose views may have been left in doubt.
-func (c *Comparer) Opened(doubted bool) { c.suspect, c.laps.own = c.suspect || doubted, Digest{} }
+func (c *Comparer) Opened(notes files.Notes) {
+	c.suspect, c.copied, c.auditsCopy, c.laps.own = c.suspect || notes.Doubted, notes.Copied, false, Digest{}
+}
 
 // Receive takes a peer's digest.
 func (c *Comparer) Receive(from cluster.NodeID, m Digest) {
@@ -142,7 +149,7 @@ func (c *Comparer) Tick() {
 	c.proposeLapIfDue(now)
 	c.judge(&c.scans, now)
 	c.judge(&c.laps.round, now)
-	if c.suspect && !c.auditing && c.eraser.Flagged() == nil {
+	if (c.suspect || c.auditsCopy) && !c.auditing && c.eraser.Flagged() == nil {
 		c.auditing = c.startCheckup()
 	}
 }
@@ -188,6 +195,7 @@ func (c *Comparer) Apply(index uint64, body *codec.Reader) {
 }
 
 func (c *Comparer) share(r *round, own Digest, patience time.Duration) {
+	own.copied = c.copied
 	r.own, r.judgeBy = own, c.Host.Now()+patience
 	for _, node := range c.member.Others() {
 		c.Send(node, own)
@@ -199,18 +207,11 @@ func (c *Comparer) judge(r *round, now time.Duration) {
 	if r.own.index == 0 || !c.HasCounters() || !c.member.Serving() { // another round may just have ended its service
 		return
 	}
-	agreeing, differing := 1, 0
-	for _, report := range r.reports {
-		if report == r.own {
-			agreeing++
-		} else if report.index == r.own.index {
-			differing++
-		}
-	}
-	if agreeing < c.Majority() && agreeing+differing < c.Seats() && now < r.judgeBy {
+	agreeing, differing, reported := r.count()
+	if agreeing < c.Majority() && reported < c.Seats() && now < r.judgeBy {
 		return
 	}
-	if agreeing+differing > 1 {
+	if reported > 1 {
 		c.Rounds++
 		if r == &c.laps.round {
 			c.LapRounds++
@@ -218,21 +219,48 @@ func (c *Comparer) judge(r *round, now time.Duration) {
 	}
 	index := r.own.index
 	r.own = Digest{}
-	if agreeing >= c.Majority() {
+	switch {
+	case agreeing >= c.Majority():
 		c.rebuilt = false
-	} else if differing > 0 {
+		c.trustCopy()
+	case differing > 0:
 		c.Differences++
 		c.distrustViews(r, index)
 		return
+	default:
+		c.auditsCopy = c.copied && reported == c.Seats()
 	}
 	c.checkResidents()
+}
+
+// count includes the replica's own digest. One of copied runs can differ, but its agreeing proves nothing.
+func (r *round) count() (agreeing, differing, reported int) {
+	for _, report := range append(r.reports[:], r.own) {
+		if report.index != r.own.index {
+			continue
+		}
+		reported++
+		if report.digest != r.own.digest {
+			differing++
+		} else if !report.copied {
+			agreeing++
+		}
+	}
+	return agreeing, differing, reported
+}
+
+func (c *Comparer) trustCopy() {
+	if c.copied && !c.suspect {
+		c.copied, c.auditsCopy = false, false
+		c.Files.EndDoubt(func() {})
+	}
 }
 
 // distrustViews follows a round in which no majority agreed with this replica, and some peer didn't.
 func (c *Comparer) distrustViews(r *round, index uint64) {
 	outvoted := slices.ContainsFunc(r.reports[:], func(report Digest) bool {
 		others := slices.DeleteFunc(slices.Clone(r.reports[:]), func(other Digest) bool { return other != report })
-		return report.index == index && len(others) >= c.Majority()
+		return report.index == index && !report.copied && len(others) >= c.Majority()
 	})
 	if !outvoted {
 		c.Log.Error("a replica's buckets differ from another's, so it answers nothing until it has recounted its log", "position", index)
@@ -250,8 +278,8 @@ func (c *Comparer) distrustViews(r *round, index uint64) {
 
 // startCheckup audits the counters, and has them made again if they differ from the log. It is tried again until it succeeds.
 func (c *Comparer) startCheckup() (started bool) {
-	open := c.Files
-	if !open.LongJob.CompareAndSwap(false, true) {
+	open, erasures, takesTurn := c.Files, c.Erasures, c.suspect // an audit of a copy holds up no erasure, and starts again after one
+	if takesTurn && !open.LongJob.CompareAndSwap(false, true) {
 		return false
 	}
 	snapshot := c.Counters.Snapshot()
@@ -259,9 +287,12 @@ func (c *Comparer) startCheckup() (started bool) {
 	audit.Check(c.Host, snapshot, c.Time, audit.OpenBucketsToo, func(result audit.Result, err error) {
 		open.Audits--
 		snapshot.Release()
-		open.LongJob.Store(false)
-		switch c.auditing = false; {
-		case c.Files != open || errors.Is(err, audit.ErrExpired):
+		if takesTurn {
+			open.LongJob.Store(false)
+		}
+		c.auditing = false
+		switch {
+		case c.Files != open || !takesTurn && (c.Erasures != erasures || c.suspect) || errors.Is(err, audit.ErrExpired):
 		case err != nil:
 			open.FailNow(files.ViewsFault, err)
 		case result.Differences > 0:
@@ -269,7 +300,7 @@ func (c *Comparer) startCheckup() (started bool) {
 			c.suspect = false
 		default:
 			c.auditing = true
-			open.EndDoubt(func() { c.auditing, c.suspect = false, false })
+			open.EndDoubt(func() { c.auditing, c.suspect, c.copied, c.auditsCopy = false, false, false, false })
 		}
 	})
 	return true

@@ -50,7 +50,7 @@ func (c *Comparer) ApplyLap(index uint64, body *codec.Reader) {
 	c.Counters.Lap(func(snapshot *counters.Snapshot) *counters.LapWatcher {
 		return audit.WatchLap(snapshot, asOf, func(digest uint64) {
 			if c.Files == open && c.Defs == defs && c.Erasures == erasures { // a peer's lap may well take twice as long
-				c.share(&c.laps.round, Digest{index, digest}, c.usualPeriod()/4+c.Host.Now()-began)
+				c.share(&c.laps.round, Digest{index: index, digest: digest}, c.usualPeriod()/4+c.Host.Now()-began)
 			}
 		})
 	})

@@ -148,5 +148,15 @@ func recordSweep(open *files.Set, done Swept) error {
 	if err != nil {
 		return err
 	}
-	return vfs.WriteAtomic(open.FS, sweptPath(open), codec.AppendUvarints(nil, uint64(done.tombstones), done.through))
+	return vfs.WriteAtomic(open.FS, sweptPath(open), done.encode())
+}
+
+func (s Swept) encode() []byte { return codec.AppendUvarints(nil, uint64(s.tombstones), s.through) }
+
+// SweptRecord returns what the record of the last sweep says, or nil if an entry has brought an identifier back since.
+func (r *Eraser) SweptRecord() []byte {
+	if r.sweep.erasedAt > r.sweep.done.through {
+		return nil
+	}
+	return r.sweep.done.encode()
 }

@@ -27,7 +27,7 @@ const recounting = "replacing an earlier release's views by counting the whole l
 func (s *Set) OpenRuns() (found fold.Files, _ error) {
 	names, err := s.FS.List(s.Path(ViewsFolder))
 	names = slices.DeleteFunc(names, func(name string) bool {
-		return slices.Contains([]string{runsFolder, SweptFile, doubtNote, owner.File}, name)
+		return slices.Contains([]string{runsFolder, SweptFile, doubtNote, copiedNote, owner.File}, name)
 	})
 	if slices.ContainsFunc(names, func(name string) bool { return !strings.HasSuffix(name, vfs.TempSuffix) }) {
 		s.Logger.Info(recounting)

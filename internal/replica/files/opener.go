@@ -65,7 +65,7 @@ func (o *Opener) Open(m *cluster.Map, load func(*Set) (Fault, error), done func(
 			return err
 		}
 		repaired = true
-		if setAside, kind, err = s.openLog(m, repair.Rebase); err == nil {
+		if setAside, kind, err = s.openLog(m, repair); err == nil {
 			kind, err = load(s)
 		}
 		return err
@@ -85,7 +85,7 @@ func (s *Set) closeLog() {
 	}
 }
 
-func (s *Set) openLog(m *cluster.Map, rebase *Rebase) (setAside bool, _ Fault, _ error) {
+func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ error) {
 	if kind, err := s.claim(m); err != nil {
 		return false, kind, err
 	}
@@ -97,8 +97,10 @@ func (s *Set) openLog(m *cluster.Map, rebase *Rebase) (setAside bool, _ Fault, _
 		FileSize: s.LogFile, SealAfter: sealAfter, Scheduled: s.Scheduled, Codec: columns.New(s.Hasher), FreeLater: true,
 	})
 	s.Tombstones = tombstones.File{FS: s.FS, Path: filepath.Join(s.Path(LogFolder), tombstonesFile)}
-	if err == nil && rebase != nil {
-		err = rebase.reset(s.Log, &s.Tombstones)
+	if err == nil && repair.Rebase != nil {
+		err = repair.Rebase.reset(s.Log, &s.Tombstones)
+	} else if err == nil && repair.Copy != nil {
+		err = s.install(repair.Copy)
 	}
 	return slices.Contains(names, string(SetAsideFolder)), LogFault, err
 }

@@ -31,8 +31,10 @@ func (s *Set) adopt(found runs.Set) error {
 	if len(found) > 0 && published != last && (published != former || found.Through() > formerThrough) {
 		return errForeignRuns
 	}
-	s.Runs.Announce = func(files vfs.FS, next, former, formerThrough uint64) error {
-		return vfs.WriteAtomic(files, path, codec.AppendUvarints(nil, next, former, formerThrough))
-	}
+	s.Runs.Announce = s.announce
 	return nil
+}
+
+func (s *Set) announce(files vfs.FS, next, former, formerThrough uint64) error {
+	return vfs.WriteAtomic(files, filepath.Join(s.Path(LogFolder), openingFile), codec.AppendUvarints(nil, next, former, formerThrough))
 }

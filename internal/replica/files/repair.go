@@ -16,6 +16,7 @@ const (
 	wrongViewsNote = "views.wrong" // in the replica's folder, until the repair
 	wrongLogNote   = "log.wrong"   // likewise
 	doubtNote      = "doubted"     // among the views, until they pass an audit
+	copiedNote     = "copied"      // among the views, while nothing but a peer vouches for them
 )
 
 // A Repair is what must be done to the folders before they are opened again.
@@ -24,9 +25,10 @@ type Repair struct {
 	// KeepLog, if set, sends the log to the node's Kept ones. It lists the tombstones that the log has been swept for.
 	KeepLog *event.TombstoneList
 	Rebase  *Rebase
+	Copy    *Copy
 }
 
-// putBack takes on a repair that has failed, but for its Rebase, which a leader sends again.
+// putBack takes on a repair that has failed, but for its Rebase or Copy, which a peer sends again.
 func (r *Repair) putBack(failed Repair) {
 	r.DropViews, r.SetLogAside = r.DropViews || failed.DropViews, r.SetLogAside || failed.SetLogAside
 	r.KeepLog = cmp.Or(r.KeepLog, failed.KeepLog)
@@ -48,15 +50,20 @@ func (s *Set) NoteDoubt() {
 	s.Jobs.Go(host.Urgent, func() { s.leaveNote(s.Path(ViewsFolder), doubtNote) })
 }
 
-// Doubted reports whether the views have such a note. It blocks.
-func (s *Set) Doubted() (bool, error) {
+// Notes are what is known against a replica's views.
+type Notes struct{ Doubted, Copied bool }
+
+// ReadNotes blocks.
+func (s *Set) ReadNotes() (Notes, error) {
 	names, err := s.FS.List(s.Path(ViewsFolder))
-	return slices.Contains(names, doubtNote), err
+	return Notes{slices.Contains(names, doubtNote), slices.Contains(names, copiedNote)}, err
 }
 
-// EndDoubt removes the note, and then calls done on the loop. One that stays costs only another audit.
+// EndDoubt removes the views' notes, and then calls done on the loop. One that stays costs only another audit.
 func (s *Set) EndDoubt(done func()) {
-	s.Jobs.Run(host.Urgent, func() error { return s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), doubtNote)) }, func(error) { done() })
+	s.Jobs.Run(host.Urgent, func() error {
+		return errors.Join(s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), doubtNote)), s.FS.RemoveAll(filepath.Join(s.Path(ViewsFolder), copiedNote)))
+	}, func(error) { done() })
 }
 
 func (s *Set) leaveNote(dir, name string) {

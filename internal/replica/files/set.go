@@ -24,6 +24,7 @@ type Folder string
 const (
 	LogFolder      Folder = "log"
 	ViewsFolder    Folder = "views"
+	CopyFolder     Folder = "copy"          // a peer's files, until they are all there
 	SetAsideFolder Folder = "log.set-aside" // a damaged log, or nothing in place of a kept one, until the replica serves again
 )
 

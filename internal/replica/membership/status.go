@@ -93,3 +93,6 @@ func (s *self) names(nodes []cluster.NodeID) string {
 	}
 	return strings.Join(names, ", ")
 }
+
+// NameOf returns a node's name, as an operator knows it.
+func (v View) NameOf(node cluster.NodeID) string { return v.m.self.names([]cluster.NodeID{node}) }

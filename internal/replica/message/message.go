@@ -26,6 +26,7 @@ const (
 	RolloutKind
 	DigestKind
 	DeliveredKind
+	CopyingKind
 )
 
 // Append appends a message's kind and some varints.

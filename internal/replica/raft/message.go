@@ -84,3 +84,8 @@ func dataBytes(m *raftpb.Message) (size int) {
 	}
 	return size
 }
+
+// Reach returns, for a message that brings entries, an index that its sender's log has.
+func (m Message) Reach() (index uint64, isAppend bool) {
+	return max(m.decoded.GetIndex(), m.decoded.GetCommit()), m.decoded.GetType() == raftpb.MsgApp
+}

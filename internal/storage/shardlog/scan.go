@@ -81,15 +81,16 @@ var errReplaced = errors.New("file was replaced")
 
 type scanner struct {
 	*scratch
-	log    *Log
-	fs     vfs.FS
-	view   *view
-	next   uint64   // the index to visit next
-	only   []uint64 // what is left of a Read's indexes; nil in a Scan
-	sought []byte   // as in ScanFor, or nil
-	visit  func(Entry) error
-	ahead  bool // it only starts the reads
-	last   bool // it is packing its files, so nothing will read them again
+	log        *Log
+	fs         vfs.FS
+	view       *view
+	next       uint64   // the index to visit next
+	only       []uint64 // what is left of a Read's indexes; nil in a Scan
+	sought     []byte   // as in ScanFor, or nil
+	visit      func(Entry) error
+	paceBlocks func() // may be nil
+	ahead      bool   // it only starts the reads
+	last       bool   // it is packing its files, so nothing will read them again
 
 	file   *file
 	handle vfs.File
@@ -210,6 +211,9 @@ func (s *scanner) scanMarks(marks []mark, end uint64) (err error) {
 		}
 		if m.offset+m.size > windowAt+int64(len(window)) {
 			windowAt = m.offset
+			if s.paceBlocks != nil {
+				s.paceBlocks()
+			}
 			if window, err = s.read(m.offset, windowEnd(marks[i:], m.offset+reach)); err != nil {
 				return err
 			}

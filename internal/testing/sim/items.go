@@ -20,6 +20,10 @@ const (
 	divergedMessage
 	ballotMessage
 	grantMessage
+	rolloutMessage
+	digestMessage
+	deliveredMessage
+	copyingMessage
 )
 
 // The kinds of prompt message, which have numbers of their own. Here they follow promptKinds.

@@ -176,7 +176,8 @@ func TestAReplicaWhoseLogIsTheOddOneOutCopiesTheOthers(t *testing.T) {
 	before, err := log.Roll()
 	must.Succeed(t, err)
 	approveAll := func(e shardlog.Entry) []byte { return bytes.ReplaceAll(e.Data, []byte("declined"), []byte("approved")) }
-	for rewriting := (&shardlog.Rewriting{Before: before, Edit: approveAll}); !must.Get(log.Rewrite(rewriting, func() {})); {
+	for rewriting, done := (&shardlog.Rewriting{Before: before, Edit: approveAll}), false; !done; {
+		done = must.Get(log.Rewrite(rewriting, func() {}))
 	}
 	must.Succeed(t, errors.Join(log.Close(), odd.disk.RemoveAll(dataDir+"/shards/0/views")))
 	odd.restartToCompareOften()

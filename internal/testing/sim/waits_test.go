@@ -44,6 +44,7 @@ func TestAResumeAfterAnAcceptedRiskTakesNoLongerForALongerLog(t *testing.T) {
 		}
 		w.saboteur.loseDisks(w.machines[:2]...)
 		w.network.hinderKind(hindrance{kind: raftMessage, delay: 100 * time.Millisecond})
+		w.network.hinderKind(hindrance{kind: copyingMessage, delay: 100 * time.Millisecond})
 		began := w.Now()
 		w.operator.acceptRisk(t, w.machines...)
 		w.mustAwait("the resume", w.machines[2].serves)
