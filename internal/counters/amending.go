@@ -60,7 +60,8 @@ func (s *Store) amendIfDue() {
 		}
 	case a.holding && (s.streaming.running || s.streaming.holds > 1):
 	case a.holding && a.through == s.stream.Position():
-		s.finishAmendment(a)
+		a.running = true
+		s.prepareBatching(a.erased, func(residents *batching) { s.finishAmendment(a, residents) })
 	default:
 		s.takePass(a)
 	}
@@ -135,26 +136,37 @@ func (s *Store) endPass(a *amendment, made fold.Files, through uint64) {
 	s.schedule()
 }
 
-func (s *Store) finishAmendment(a *amendment) {
+// finishAmendment publishes the runs. Those no longer show which resident records are stale, so these are flagged by their keys until they are corrected.
+func (s *Store) finishAmendment(a *amendment, residents *batching) {
 	made := a.made
-	a.made, a.running = fold.Files{}, true
+	a.made = fold.Files{}
+	steps := 2 // of publishing and of correcting
+	end := func() {
+		steps--
+		if steps == 0 && !s.jobs.closed.Load() {
+			s.recomputing.amendment, s.staleKeys, s.streaming.holds = nil, nil, s.streaming.holds-1
+			a.done()
+			s.schedule()
+		}
+	}
 	s.catalog.edit(edit{made: made.Runs, madeIDs: made.IDs, amended: a.added.Through(), next: func(current runs.Set) runs.Set {
-		a.erased.noteDisplaced(current)
+		s.suspects.noteDisplaced(current)
 		return slices.Concat(current.Exact(), made.Runs)
 	}, nextIDs: func(tiers.Set) tiers.Set {
 		return made.IDs
 	}, first: func() {
+		s.staleKeys = residents.stale
+		s.SetRules(s.setting.Rules, s.setting.Doubts.Erasures, false)
 		s.judge.Renew()
-		s.crew.AskAllRuns(s.setting)
-		s.correct(a.erased, nil)
+		s.crew.Amended(s.setting)
+		residents.correct(end)
 	}, done: func() {
 		r := &s.recomputing
-		r.amendment, r.oldest, r.oldestLeft = nil, 0, 0
+		r.oldest, r.oldestLeft = 0, 0
 		if len(s.catalog.current.Provisional()) > 0 {
 			r.noteStreamed(s.Host.Now())
 		}
-		s.streaming.holds--
-		a.done()
 		s.recomputed()
+		end()
 	}})
 }

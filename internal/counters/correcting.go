@@ -14,7 +14,10 @@ import (
 
 // tail returns the rows that have been counted, and that the runs lack.
 func (s *Store) tail() []*stream.Piece {
-	pieces := slices.Clip(s.stream.Pieces())
+	return append(slices.Clip(s.stream.Pieces()), s.unloggedPieces()...)
+}
+
+func (s *Store) unloggedPieces() (pieces []*stream.Piece) {
 	for _, b := range s.recent.unlogged() {
 		pieces = append(pieces, &stream.Piece{Rows: b.Rows})
 	}
@@ -25,19 +28,19 @@ func (s *Store) tail() []*stream.Piece {
 func (s *Store) correctSuspects() {
 	s.takeNotices()
 	if len(s.suspects.keys) > 0 || s.suspects.filter != nil {
-		s.correct(s.suspects, nil)
+		s.correct(s.suspects, s.tail(), nil)
 		s.suspects = newSuspects(s.budget().suspects)
 	}
 }
 
-// correct resets some records to the runs' figures plus the tail. What is counted meanwhile waits, and follows.
-func (s *Store) correct(x *suspects, done func()) {
+// correct resets some records to the runs' figures plus the tail, or at least its rows on their keys. What is counted meanwhile waits, and follows.
+func (s *Store) correct(x *suspects, tail []*stream.Piece, done func()) {
 	if x.filter != nil {
 		s.reset(x, done)
 		return
 	}
 	x.memory = 0 // the workers have its keys now
-	correction, tail, job := &inline.Correction{Keys: x.keys}, s.tail(), s.foldJob(host.Urgent, s.catalog.files())
+	correction, job := &inline.Correction{Keys: x.keys}, s.foldJob(host.Urgent, s.catalog.files())
 	s.crew.Correct(s.setting, correction, done)
 	var corrected inline.Corrected
 	startJob(&s.jobs, host.Urgent, job.Base, func() (fold.Files, error) {
@@ -48,7 +51,7 @@ func (s *Store) correct(x *suspects, done func()) {
 // reset is correct for suspects that aren't listed. It drops their records, and replaces those that the tail touches.
 func (s *Store) reset(x *suspects, done func()) {
 	afresh := &inline.Afresh{Drops: x.filter.mayHave}
-	if s.noting > 0 { // or the filter could take an erased member, by which a key that isn't corrected yet is flagged
+	if s.uncorrected > 1 || s.uncorrected > 0 && !x.ofTail { // or the filter could take an erased member, by which a key that isn't corrected yet is flagged
 		afresh.Drops = func(event.Hash) bool { return true }
 	}
 	tail, job, give := s.tail(), s.foldJob(host.Urgent, s.catalog.files()), s.crew.Reset(s.setting, done)

@@ -16,17 +16,17 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 		s.erasedMembers = inline.ErasedMembers{}
 	}
 	s.change(func(next *inline.Setting) {
-		next.Rules, next.Doubts = rules, inline.NewDoubts(doubted, s.erasedMembers, rules.Defs)
+		next.Rules, next.Doubts = rules, inline.NewDoubts(doubted, s.erasedMembers, s.staleKeys, rules.Defs)
 	})
 	if !newErasures {
 		return
 	}
 	tail, erased := append(s.tail(), s.unscrubbed...), newSuspects(s.budget().suspects)
+	erased.ofTail = true
 	notice := erased.noteErased(rules, doubted)
 	s.streaming.holds++
-	s.noting++
 	s.uncorrected++
-	s.jobs.start(host.Urgent, nil, func() (runs.Set, error) {
+	s.jobs.start(host.Pressing, nil, func() (runs.Set, error) {
 		for _, piece := range tail {
 			notice(piece.Rows)
 		}
@@ -34,8 +34,9 @@ func (s *Store) SetRules(rules *record.Rules, doubted *event.Erasures, newErasur
 	}, func(runs.Set) {
 		// A step that is under way goes by the former rules, so its rows must stay as they were counted.
 		s.streaming.afterStep(func() {
-			s.noting--
-			s.correct(erased, func() { s.streaming.holds, s.uncorrected = s.streaming.holds-1, s.uncorrected-1 })
+			s.prepareBatching(erased, func(g *batching) {
+				g.correct(func() { s.streaming.holds, s.uncorrected = s.streaming.holds-1, s.uncorrected-1 })
+			})
 		})
 	})
 }

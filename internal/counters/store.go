@@ -80,10 +80,10 @@ type Store struct {
 	streaming     streaming
 	recomputing   recomputing
 	suspects      *suspects
-	unscrubbed    []*stream.Piece // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
+	unscrubbed    []*stream.Piece     // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
+	staleKeys     map[event.Hash]bool // as in inline.NewDoubts
 	erasedMembers inline.ErasedMembers
 	uncorrected   int // the erasures whose correction has yet to end
-	noting        int // the erasures for which SetRules has yet to start a correction
 	purging       purging
 
 	applied     uint64
@@ -114,7 +114,7 @@ func New(cfg Config, start Start) *Store {
 	s.catalog.amended = start.Amended
 	s.merger = merger{catalog: &s.catalog, jobs: &s.jobs, logger: cfg.Logger}
 	s.setting = &inline.Setting{
-		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, inline.ErasedMembers{}, start.Rules.Defs), Horizon: start.LogTime - readSlack,
+		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, inline.ErasedMembers{}, nil, start.Rules.Defs), Horizon: start.LogTime - readSlack,
 		Runs: start.Runs, Epoch: 1,
 	}
 	s.setting.Memory, s.suspects = s.budget().resident, newSuspects(s.budget().suspects)

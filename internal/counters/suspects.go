@@ -16,8 +16,10 @@ import (
 // suspects are the resident records that may not give the exact figure: the keys in which an extreme has lost a copy,
 // and so may be unsure, and those that an erasure changes.
 type suspects struct {
-	keys    map[event.Hash]bool       // true if by an erasure
-	members map[event.Hash]event.Hash // each with its key
+	keys     map[event.Hash]bool       // true if by an erasure
+	members  map[event.Hash]event.Hash // each with its key
+	returned map[event.Hash]bool       // the keys that have been erased, and have a later event
+	ofTail   bool                      // they are those of one SetRules
 	// Those that outgrow memory, unless that is zero, go into a filter. Its errors only have a few more records corrected.
 	memory int64
 	filter bloom
@@ -33,7 +35,7 @@ const bytesPerSuspect = 400
 
 func newSuspects(memory int64) *suspects {
 	return &suspects{
-		keys: map[event.Hash]bool{}, members: map[event.Hash]event.Hash{}, memory: memory, named: map[event.Hash][]ids.Names{},
+		keys: map[event.Hash]bool{}, members: map[event.Hash]event.Hash{}, returned: map[event.Hash]bool{}, memory: memory, named: map[event.Hash][]ids.Names{},
 	}
 }
 
@@ -61,6 +63,7 @@ func (x *suspects) unlist() {
 	}
 	clear(x.keys)
 	clear(x.members)
+	clear(x.returned)
 }
 
 func (x *suspects) noteDisplaced(set runs.Set) {
@@ -80,7 +83,11 @@ func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures) func
 				return nil
 			}
 			for _, c := range rules.AppendChanges(nil, row) {
-				if doubted.Fields(e)&c.Shape.Family.Needs != 0 || doubted.TimesIn(e, c.Shape.Family.ByMask) != nil {
+				returned := doubted.TimesIn(e, c.Shape.Family.ByMask) != nil
+				if returned {
+					x.returned[c.Key] = true
+				}
+				if returned || doubted.Fields(e)&c.Shape.Family.Needs != 0 {
 					x.noteKey(c.Key, true)
 					x.named[e.Copy.ID()] = append(x.named[e.Copy.ID()], ids.NamesNear(e, &c))
 					x.noteMembers(rules, c, e)

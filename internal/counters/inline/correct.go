@@ -32,9 +32,7 @@ func (c *Crew) Correct(s *Setting, correction *Correction, done func()) {
 				continue
 			}
 			if q := w.queues.byKey[key]; q != nil && correction.Keys[key] {
-				for i := range q.touches {
-					q.touches[i].overtaken = true
-				}
+				q.overtake()
 			}
 			t := touch{command: w.last, correction: correction}
 			t.Key = key
@@ -73,7 +71,21 @@ func (rs *residents) correct(t *touch) {
 	}
 }
 
-// AskAllRuns follows the publishing of runs with records that no row has touched. Absent keys are then sought in those too.
-func (c *Crew) AskAllRuns(s *Setting) {
-	c.onEach(s, func(w *worker) { w.evicted.forgottenThrough = w.Runs.Through() }, nil)
+// Amended follows the publishing of runs that an erasure has changed. They have records that no row has touched, so absent keys
+// are sought in all of them. They no longer show why a stale key is doubtful, which the touches that wait don't know either.
+func (c *Crew) Amended(s *Setting) {
+	c.onEach(s, func(w *worker) {
+		w.evicted.forgottenThrough = w.Runs.Through()
+		for key, q := range w.queues.byKey {
+			if _, stale := s.Doubts.stale[key]; stale {
+				q.overtake()
+			}
+		}
+	}, nil)
+}
+
+func (q *queue) overtake() {
+	for i := range q.touches {
+		q.touches[i].overtaken = true
+	}
 }

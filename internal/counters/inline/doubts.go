@@ -21,15 +21,17 @@ const mostMarks = 128
 type Doubts struct {
 	Erasures *event.Erasures
 	found    ErasedMembers
+	stale    map[event.Hash]bool
 	marks    [event.MaxFields][]event.Hash // of the other erasures, for each field that is some feature's members
 }
 
-// NewDoubts returns nil if there are no erasures.
-func NewDoubts(erasures *event.Erasures, found ErasedMembers, defs *feature.Set) *Doubts {
+// NewDoubts returns nil if there are no erasures. stale has the keys whose resident records await a correction that
+// the runs have had: of all their features if true, and otherwise of the distinct ones.
+func NewDoubts(erasures *event.Erasures, found ErasedMembers, stale map[event.Hash]bool, defs *feature.Set) *Doubts {
 	if erasures == nil {
 		return nil
 	}
-	d := &Doubts{Erasures: erasures, found: found}
+	d := &Doubts{Erasures: erasures, found: found, stale: stale}
 	members, _ := defs.ErasableMembers()
 	for field := range uint8(event.MaxFields) {
 		if members.Has(field) {
@@ -146,6 +148,11 @@ func (r reading) unsearched(own []byte, values *record.Values) (doubtful uint8) 
 func (rs *residents) doubtful(t *touch, own []byte, values *record.Values) uint8 {
 	r := t.reading()
 	doubtful := r.unsearched(own, values)
+	if wholly, stale := r.stale[t.Key]; wholly {
+		return t.Shape.Features()
+	} else if stale {
+		doubtful |= t.Shape.Distinct
+	}
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
 		if t.overtaken || r.confirms(shape, rs.table.find(key).record()) || !shape.IsMember() && rs.newestWaiting(key) > t.erased.at {
 			doubtful |= features
