@@ -20,8 +20,10 @@ var sampleMessages = [][]byte{
 	message.Append(nil, message.BallotKind, 2, 3, 4, 1),
 	message.Append(nil, message.GrantKind, 2, 3, 1),
 	message.Append(nil, message.RolloutKind, 2, 3, 4, 5, 0, 1),
-	message.Append(nil, message.DigestKind, 1, 2),
+	message.Append(nil, message.DigestKind, 1, 2, 1),
 	message.Append(nil, message.DeliveredKind, 1, 2),
+	message.Append(nil, message.CopyingKind, 1, 2, 3, 4),
+	append(message.Append(nil, message.CopyingKind, 5, 2, 3, 4, 5), "bytes"...),
 }
 
 func TestEveryKindOfMessageDecodesToWhatWasSent(t *testing.T) {
