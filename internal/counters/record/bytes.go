@@ -8,16 +8,11 @@ const timeSize = 6
 
 // uvarint returns a varint and where it ends. Records are checked when they are read from a disk, so this trusts them.
 func uvarint(b []byte, at int) (v uint64, end int) {
-	if b[at] < 0x80 {
-		return uint64(b[at]), at + 1
-	}
-	return longUvarint(b, at)
-}
-
-func longUvarint(b []byte, at int) (v uint64, end int) {
 	for shift := 0; ; shift += 7 {
-		v |= uint64(b[at]&0x7f) << (shift & 63)
-		if at++; b[at-1] < 0x80 {
+		next := b[at]
+		at++
+		v |= uint64(next&0x7f) << (shift & 63)
+		if next < 0x80 {
 			return v, at
 		}
 	}
@@ -28,7 +23,7 @@ func tagOf(record []byte) (tag uint64, end int) {
 	if record[0] >= 0x80 && record[1] < 0x80 {
 		return uint64(record[0]&0x7f) | uint64(record[1])<<7, 2
 	}
-	return longUvarint(record, 0)
+	return uvarint(record, 0)
 }
 
 func zigzag(v int64) uint64   { return uint64(v<<1) ^ uint64(v>>63) }
@@ -50,7 +45,8 @@ func nextSeries(series []byte) (body, rest []byte) {
 		return nil, nil
 	}
 	size, at := uvarint(series, 0)
-	return series[at : at+int(size)], series[at+int(size):]
+	end := at + int(size)
+	return series[at:end], series[end:]
 }
 
 func appendHead(dst []byte, s *Shape, time int64) []byte {
@@ -60,11 +56,15 @@ func appendHead(dst []byte, s *Shape, time int64) []byte {
 
 // endSeries fills in the size of a series, for which one byte was left at start.
 func endSeries(dst []byte, start int) []byte {
-	size := len(dst) - start - 1
-	if size < 0x80 {
+	if size := len(dst) - start - 1; size < 0x80 {
 		dst[start] = byte(size)
 		return dst
 	}
+	return endLongSeries(dst, start)
+}
+
+func endLongSeries(dst []byte, start int) []byte {
+	size := len(dst) - start - 1
 	var room [binary.MaxVarintLen32]byte
 	prefix := binary.AppendUvarint(room[:0], uint64(size))
 	dst = append(dst, prefix[1:]...)

@@ -11,7 +11,13 @@ type cell struct {
 // appendCells decodes the buckets from first on, oldest first.
 func appendCells(dst []cell, body []byte, now, first uint32) []cell {
 	var t totals
-	for t.decode(body, now, first); len(t.entries) > 0; {
+	t.decode(body, now, first)
+	return t.appendCells(dst)
+}
+
+// appendCells takes all the entries.
+func (t *totals) appendCells(dst []cell) []cell {
+	for len(t.entries) > 0 {
 		bucket := t.oldest
 		dst = append(dst, cell{bucket, t.takeOldest()})
 	}
@@ -23,16 +29,23 @@ func appendCells(dst []cell, body []byte, now, first uint32) []cell {
 
 // appendBody is the inverse of appendCells. It may reorder the cells' memory.
 func appendBody(dst []byte, cells []cell, now uint32) []byte {
+	return appendBodyAfter(dst, nil, cell{}, cells, now)
+}
+
+// appendBodyAfter is appendBody for cells that may follow some entries, whose last gap leads to the first cell.
+// Those come to a cell of their own: their oldest bucket, and their total.
+func appendBodyAfter(dst, entries []byte, before cell, cells []cell, now uint32) []byte {
 	cells = slices.DeleteFunc(cells, func(c cell) bool { return c.value == 0 })
 	if len(cells) == 0 {
 		return dst
+	} else if len(entries) == 0 {
+		before = cell{bucket: cells[0].bucket}
 	}
 	older, newest := cells[:len(cells)-1], cells[len(cells)-1]
-	t := totals{newest: newest.bucket, oldest: cells[0].bucket, head: newest.value}
 	for _, c := range older {
-		t.older += c.value
+		before.value += c.value
 	}
-	dst = t.appendHeader(dst, now)
+	dst = append(appendHeader(dst, now-newest.bucket, newest.value, before.value, newest.bucket-before.bucket), entries...)
 	for i, c := range older {
 		dst = appendEntry(dst, c.value, cells[i+1].bucket-c.bucket)
 	}

@@ -1,6 +1,10 @@
 package record
 
-import "example.com/velocity/internal/model/feature"
+import (
+	"encoding/binary"
+
+	"example.com/velocity/internal/model/feature"
+)
 
 // An Edit is what one event does to one record.
 type Edit struct {
@@ -35,19 +39,16 @@ func (e *Edit) Move(bit uint8, m Move) {
 
 // value returns what an edit that the series' feature counts puts in its bucket.
 func (s *series) value(e *Edit) (value int64) {
-	switch s.kind.Input() {
-	case feature.OfEvents, feature.OfMembers:
+	switch amount := e.Amounts[s.operand%feature.MaxOperands]; s.holds {
+	case ones:
 		value = 1
-	case feature.OfAmounts:
-		switch amount := e.Amounts[s.operand]; {
-		case s.kind.IsExtreme():
-			return amount
-		case s.kind.IsStatistic():
-			value = momentLimb(amount, s.limb)
-		default:
-			value = limb(amount, s.limb)
-		}
-	case feature.OfTimes:
+	case amountLimbs:
+		value = limb(amount, s.part)
+	case squareLimbs:
+		value = squareLimb(amount, s.part)
+	case rankedAmounts:
+		return amount
+	case rankedTimes:
 		return e.Time
 	}
 	if e.Undo {
@@ -57,17 +58,20 @@ func (s *series) value(e *Edit) (value int64) {
 }
 
 // limb returns one of the parts that add up to an amount, each shifted by limbBits more. All have the amount's sign.
-func limb(amount int64, n uint8) int64 { return amount / (1 << (n * limbBits)) % (1 << limbBits) }
+func limb(amount int64, n uint8) int64 {
+	sign := amount >> 63
+	return int64(uint64(amount^sign-sign)>>(n*limbBits&63)%(1<<limbBits)) ^ sign - sign
+}
 
 // An Editor writes records. It only holds scratch space, and the zero value is ready.
 //
 // Each method appends its result to dst, which must not overlap its input, and leaves out the buckets that no read as of
 // the horizon or later counts.
 type Editor struct {
+	parts                  [2]part
 	earlier, later, merged []cell
-	rankings               [3][]Ranking
-	single                 Edit
-	moments                moments
+	rankings               []Ranking
+	totals                 [mostSeries]int64 // of the series that are being read
 	room                   [2][]byte
 	pages                  []page
 	whole                  [1]page
@@ -75,102 +79,112 @@ type Editor struct {
 
 // Apply appends a record with an edit made. The record may be empty, or have other bytes after it.
 func (x *Editor) Apply(dst, record []byte, shape *Shape, e *Edit, horizon int64) []byte {
+	return x.Count(dst, nil, record, shape, e, horizon, 0)
+}
+
+// Count is Apply. Unless v is nil, it is also Read of the result with no unseen event, as of the horizon or later.
+func (x *Editor) Count(dst []byte, v *Values, record []byte, shape *Shape, e *Edit, horizon, asOf int64) []byte {
 	if len(record) == 0 && shape.standsAlone(e) {
+		if v != nil {
+			v.setSingle(shape, e, e.Features&^shape.Before(e.Time, asOf))
+		}
 		return appendSingle(dst, shape, e)
 	}
-	was, series := x.seriesOf(record, shape, horizon, &x.room[0])
-	return x.appendSeries(appendHead(dst, shape, max(was, e.Time)&^singleBit), series, was, shape, e, horizon)
-}
-
-// appendSeries appends the series of a record whose newest event was at some time, with an edit made.
-func (x *Editor) appendSeries(dst, rest []byte, was int64, shape *Shape, e *Edit, horizon int64) []byte {
-	wasSecond, newestSecond, second, horizonSecond := shape.tick(was), shape.tick(max(was, e.Time)), shape.tick(e.Time), seconds(horizon)
-	for i := range shape.series {
-		s := &shape.series[i]
-		var body []byte
-		body, rest = nextSeries(rest)
-		change, left := cell{bucket: s.bucketOf(second)}, uint32(0)
-		changes := e.Features>>s.bit&1 != 0
-		first := s.slidingFirst(horizonSecond)
-		if s.irregular != nil {
-			first = s.first(horizonSecond)
-		}
-		switch {
-		case s.kind == feature.Distinct && e.Moved>>s.bit&1 != 0:
-			change, left, changes = cell{bucket: e.Moves[s.bit].To, value: 1}, e.Moves[s.bit].From, true
-		case changes:
-			change.value = s.value(e)
-		case len(body) == 0:
-			dst = append(dst, 0)
-			continue
-		}
-		if changes = changes && change.bucket >= max(first, 1); !changes {
-			change.value = 0
-		}
-		leaves := left >= max(first, 1)
-		start, then, now, done := len(dst), s.bucketOf(wasSecond), s.bucketOf(newestSecond), false
-		dst = append(dst, 0)
-		if !s.additive() {
-			dst, done = s.appendExtremes(dst, x.edited(s, s.appendRankings(x.rankings[0][:0], body, then, first), e, changes), now), true
-		} else if !leaves {
-			var t totals
-			t.decode(body, then, first)
-			dst, done = t.appendWith(dst, now, change.bucket, change.value)
-		}
-		if !done {
-			x.earlier = appendCells(x.earlier[:0], body, then, first)
-			if changes {
-				x.earlier = addCell(x.earlier, change)
-			}
-			if leaves {
-				x.earlier = addCell(x.earlier, cell{bucket: left, value: -1})
-			}
-			dst = appendBody(dst, x.earlier, now)
-		}
-		dst = endSeries(dst, start)
-	}
-	return dst
-}
-
-// edited returns an extreme's rankings, with an edit made if it changes them.
-func (x *Editor) edited(s *series, rankings []Ranking, e *Edit, changes bool) []Ranking {
-	switch x.rankings[0] = rankings; {
-	case !changes:
-	case e.Undo:
-		s.rankingIn(&x.rankings[0], s.bucketOf(seconds(e.Time))).Remove(s.value(e))
-	default:
-		s.rankingIn(&x.rankings[0], s.bucketOf(seconds(e.Time))).Add(s.value(e))
-	}
-	return x.rankings[0]
+	x.parts[0].open(record, shape)
+	x.parts[1].state(e, shape)
+	return x.appendSum(dst, v, shape, horizon, asOf)
 }
 
 // Merge appends the sum of the records of an earlier and a later part of the log. Either may be empty.
 func (x *Editor) Merge(dst, earlier, later []byte, shape *Shape, horizon int64) []byte {
-	earlierTime, earlierRest := x.seriesOf(earlier, shape, horizon, &x.room[0])
-	laterTime, laterRest := x.seriesOf(later, shape, horizon, &x.room[1])
-	newest := max(earlierTime, laterTime)
+	x.parts[0].open(earlier, shape)
+	x.parts[1].open(later, shape)
+	return x.appendSum(dst, nil, shape, horizon, 0)
+}
+
+// A part is one of two things that are added up, series by series: a record of series, or else an edit.
+type part struct {
+	time   int64
+	tick   uint32
+	series []byte // those that are left
+	edit   *Edit  // with no features if there are series
+
+	single Edit
+	room   [2 * binary.MaxVarintLen64]byte
+}
+
+func (p *part) open(record []byte, shape *Shape) {
+	var single bool
+	p.time, p.series, single = split(record)
+	p.tick, p.edit, p.single.Features = shape.tick(p.time), &p.single, 0
+	if single {
+		shape.readSingle(p.edit, p.time, p.series)
+		p.series = nil
+	}
+}
+
+func (p *part) state(e *Edit, shape *Shape) {
+	p.time, p.tick, p.series, p.edit = e.Time, shape.tick(e.Time), nil, e
+}
+
+// appendSum appends the sum of the two parts, and reads that into v unless it is nil.
+func (x *Editor) appendSum(dst []byte, v *Values, shape *Shape, horizon, asOf int64) []byte {
+	a, b := &x.parts[0], &x.parts[1]
+	newest := max(a.time, b.time) &^ singleBit
+	tick, horizonSecond, asOfSecond := shape.tick(newest), seconds(horizon), seconds(asOf)
 	dst = appendHead(dst, shape, newest)
+	if v != nil {
+		v.Empty, v.Overflow, v.Unsure = 0, 0, 0
+	}
 	for i := range shape.series {
 		s := &shape.series[i]
-		var a, b []byte
-		a, earlierRest = nextSeries(earlierRest)
-		b, laterRest = nextSeries(laterRest)
-		start, first := len(dst), s.first(seconds(horizon))
-		if dst = append(dst, 0); len(a)+len(b) == 0 {
+		start := len(dst)
+		dst = append(dst, 0)
+		var bodyA, bodyB []byte
+		bodyA, a.series = nextSeries(a.series)
+		bodyB, b.series = nextSeries(b.series)
+		if !s.additive() {
+			now := s.bucketOf(tick)
+			dst = x.appendSumOfExtremes(dst, s, bodyA, bodyB, now, s.first(horizonSecond))
+			if v != nil {
+				v.setExtreme(s, s.bestIn(dst[start+1:], now, s.first(asOfSecond)))
+			}
+			dst = endSeries(dst, start)
 			continue
 		}
-		thenA, thenB, now := s.bucketOf(shape.tick(earlierTime)), s.bucketOf(shape.tick(laterTime)), s.bucketOf(shape.tick(newest))
-		if s.additive() {
-			x.earlier, x.later = appendCells(x.earlier[:0], a, thenA, first), appendCells(x.later[:0], b, thenB, first)
-			x.merged = appendMerged(x.merged[:0], x.earlier, x.later)
-			dst = appendBody(dst, x.merged, now)
+		var ta, tb totals
+		if a.edit.Features>>s.bit&1 != 0 {
+			ta.head = s.value(a.edit)
+		}
+		if b.edit.Features>>s.bit&1 != 0 {
+			tb.head = s.value(b.edit)
+		}
+		moved := b.edit.Moved>>s.bit&1 != 0 && s.kind == feature.Distinct
+		x.totals[i] = 0
+		if len(bodyA)+len(bodyB) == 0 && ta.head|tb.head == 0 && !moved {
+			continue
+		}
+		now, first := s.bucketOf(tick), s.slidingFirst(horizonSecond)
+		if s.irregular != nil {
+			first = s.first(horizonSecond)
+		}
+		ta.decode(bodyA, s.bucketOf(a.tick), first)
+		if moved {
+			tb.move(b.edit.Moves[s.bit], first, b.room[:0])
 		} else {
-			r := &x.rankings
-			r[0], r[1] = s.appendRankings(r[0][:0], a, thenA, first), s.appendRankings(r[1][:0], b, thenB, first)
-			r[2] = appendMergedRankings(r[2][:0], r[0], r[1])
-			dst = s.appendExtremes(dst, r[2], now)
+			tb.decode(bodyB, s.bucketOf(b.tick), first)
+		}
+		dst = x.appendSumOfTotals(dst, &ta, &tb, now)
+		if v != nil {
+			x.totals[i] = ta.head + ta.older + tb.head + tb.older
+			if first = s.first(asOfSecond); ta.reachesBefore(first) || tb.reachesBefore(first) {
+				x.totals[i] = totalOf(dst[start+1:], now, first)
+			}
 		}
 		dst = endSeries(dst, start)
+	}
+	if v != nil {
+		x.setTotals(v, shape)
 	}
 	return dst
 }

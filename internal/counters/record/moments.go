@@ -32,15 +32,10 @@ func limbsOf(kind feature.Kind) uint8 {
 	return 1
 }
 
-// momentLimb returns what an amount adds to one of the series.
-func momentLimb(amount int64, n uint8) int64 {
-	if n < firstOfSum {
-		return 1
-	} else if n < firstOfSquares {
-		return limb(amount, n-firstOfSum)
-	}
+// squareLimb is limb for an amount's square.
+func squareLimb(amount int64, n uint8) int64 {
 	high, low := bits.Mul64(sizeOf(amount), sizeOf(amount))
-	shift := uint(n-firstOfSquares) * limbBits
+	shift := uint(n) * limbBits
 	return int64((low>>shift | high<<(64-shift) | high>>(shift-64)) % (1 << limbBits)) // a shift that wraps gives zero
 }
 
@@ -92,14 +87,10 @@ func joinBig(limbs []int64) *big.Int {
 	return &total
 }
 
-// takeMoment takes the totals of a feature's series in turn, and sets its value at the last.
-func (x *Editor) takeMoment(v *Values, s *series, total int64) {
-	m := &x.moments
-	m[s.limb] = total
-	if s.limb < limbsOf(s.kind)-1 {
-		return
-	}
-	clear(m[s.limb+1:])
+// setStatistic takes the totals of a feature's series.
+func (v *Values) setStatistic(s *series, totals []int64) {
+	var m moments
+	copy(m[:], totals[:limbsOf(s.kind)])
 	v.Numbers[s.bit] = 0
 	if m[0] <= 0 {
 		v.Empty |= 1 << s.bit

@@ -59,19 +59,7 @@ func TestQuickStatisticsAgreeWithBigIntegers(t *testing.T) {
 	}
 }
 
-// BenchmarkTouch counts an event on a busy key, and reads it back.
-func BenchmarkTouch(b *testing.B) {
-	for _, kind := range []feature.Kind{feature.Sum, feature.Min, feature.Avg, feature.Stddev} {
-		b.Run(kind.Key(), func(b *testing.B) {
-			shape := newShape(&feature.Family{Features: []*feature.Feature{{Kind: kind, Window: feature.Day, Bucket: feature.Hour}}})
-			var x Editor
-			var values Values
-			var record, room []byte
-			for e := (Edit{Time: 1000 * feature.Day, Features: 1}); b.Loop(); e.Time += 100 {
-				e.Amounts[0] = e.Time % 50_000
-				record, room = x.Apply(room[:0], record, shape, &e, e.Time), record
-				x.Read(&values, record, shape, e.Time, new(Edit))
-			}
-		})
-	}
+func momentLimb(amount int64, n uint8) int64 {
+	s := newSeries(&feature.Feature{Step: feature.Second}, feature.Stddev, n)
+	return s.value(&Edit{Amounts: [2]int64{amount}})
 }

@@ -58,14 +58,14 @@ func (p *Paged) Bytes() int64 {
 // AppendHead appends as much of the record as ShapeOf and Newest read.
 func (p *Paged) AppendHead(dst []byte) []byte { return appendHead(dst, p.shape, p.newest) }
 
-// decode puts the buckets of some pages in x.earlier, or those of an extreme in x.rankings[0].
+// decode puts the buckets of some pages in x.earlier, or those of an extreme in x.rankings.
 func (x *Editor) decode(s *series, pages []page, first uint32) {
-	x.earlier, x.rankings[0] = x.earlier[:0], x.rankings[0][:0]
+	x.earlier, x.rankings = x.earlier[:0], x.rankings[:0]
 	for i := range pages {
 		if p := &pages[i]; s.additive() {
 			x.earlier = appendCells(x.earlier, p.body, p.last, first)
 		} else {
-			x.rankings[0] = s.appendRankings(x.rankings[0], p.body, p.last, first)
+			x.rankings = s.appendRankings(x.rankings, p.body, p.last, first)
 		}
 	}
 }
@@ -73,7 +73,7 @@ func (x *Editor) decode(s *series, pages []page, first uint32) {
 // appendDecoded appends what decode has left as one series of a record.
 func (x *Editor) appendDecoded(dst []byte, s *series, p *Paged) []byte {
 	start, now := len(dst), s.bucketOf(p.shape.tick(p.newest))
-	return endSeries(s.appendExtremes(appendBody(append(dst, 0), x.earlier, now), x.rankings[0], now), start)
+	return endSeries(s.appendExtremes(appendBody(append(dst, 0), x.earlier, now), x.rankings, now), start)
 }
 
 // replace puts what decode has left in the place of some pages of a series.
@@ -97,7 +97,7 @@ func (x *Editor) replace(p *Paged, series, from, to int) {
 		next.body = stored(room, x.room[1])
 		add(next)
 	}
-	rankings := slices.DeleteFunc(x.rankings[0], func(r Ranking) bool { return r.vacant() && !r.replaces })
+	rankings := slices.DeleteFunc(x.rankings, func(r Ranking) bool { return r.vacant() && !r.replaces })
 	for some := range slices.Chunk(rankings, perPage(len(rankings))) {
 		best, last := s.bestOf(some), some[len(some)-1].bucket
 		x.room[1] = s.appendExtremes(x.room[1][:0], some, last)
@@ -153,7 +153,7 @@ func (x *Editor) ApplyPaged(p *Paged, e *Edit, horizon int64) {
 			x.addPaged(p, i, cell{bucket, s.value(e)}, first)
 		case bucket >= max(first, 1):
 			from, to := x.open(p, i, bucket, first)
-			x.edited(s, x.rankings[0], e, true)
+			s.rankingIn(&x.rankings, bucket).edit(s.value(e), e.Undo)
 			x.replace(p, i, from, to)
 		}
 	}
@@ -194,7 +194,7 @@ func (x *Editor) SummaryAround(dst []byte, p *Paged, asOf, time int64) []byte {
 		pages = pages[min(len(pages), 1):]
 		if at := pageFrom(pages, s.bucketOf(seconds(time))); time != 0 && !s.additive() && at < len(pages) {
 			x.summarize(s, pages[:at])
-			x.rankings[0], pages = s.appendRankings(x.rankings[0], pages[at].body, pages[at].last, first), pages[at+1:]
+			x.rankings, pages = s.appendRankings(x.rankings, pages[at].body, pages[at].last, first), pages[at+1:]
 		}
 		x.summarize(s, pages)
 		dst = x.appendDecoded(dst, s, p)
@@ -222,7 +222,7 @@ func (x *Editor) summarize(s *series, pages []page) {
 		if best.scores[0], best.more = all.figure, true; !all.unsure {
 			best.count = 1
 		}
-		x.rankings[0] = append(x.rankings[0], best)
+		x.rankings = append(x.rankings, best)
 	}
 }
 
@@ -231,5 +231,5 @@ func (x *Editor) Ranking(p *Paged, bit uint8, time int64) Ranking {
 	i := p.shape.firstSeries(bit)
 	s := &p.shape.series[i]
 	x.open(p, i, s.bucketOf(seconds(time)), 0)
-	return *s.rankingIn(&x.rankings[0], s.bucketOf(seconds(time)))
+	return *s.rankingIn(&x.rankings, s.bucketOf(seconds(time)))
 }

@@ -40,12 +40,16 @@ func TestARecordInPagesIsTheSameAsInOnePiece(t *testing.T) {
 		} else if made = append(made, e); i%3 == 0 {
 			e.Move(3, Move{From: uint32(min(past(), e.Time) / feature.Minute), To: uint32(e.Time / feature.Minute)})
 		}
-		whole = x.Apply(nil, whole, shape, &e, horizon)
+		var counted, read Values
+		asOf := horizon + random.Int64N(7*feature.Hour)>>random.IntN(8)
+		whole = x.Count(nil, &counted, whole, shape, &e, horizon, asOf)
+		if x.Read(&read, whole, shape, asOf, new(Edit)); counted != read {
+			t.Fatalf("edit %d gave %+v, and a read %+v", i, counted, read)
+		}
 		if x.ApplyPaged(paged, &e, horizon); i > 0 && !bytes.Equal(x.Join(nil, paged, horizon), whole) {
 			t.Fatalf("they differ after edit %d, %+v", i, e)
 		}
 		var got, want Values
-		asOf := horizon + random.Int64N(7*feature.Hour)>>random.IntN(8)
 		unseen := Edit{Time: asOf, Features: uint8(random.IntN(64)), Amounts: e.Amounts}
 		x.Read(&got, x.Summary(nil, paged, asOf), shape, asOf, &unseen)
 		if x.Read(&want, whole, shape, asOf, &unseen); got != want {
@@ -68,7 +72,7 @@ func TestAnEditOfPagesDecodesFewBuckets(t *testing.T) {
 		x.ApplyPaged(paged, &Edit{Time: now - random.Int64N(feature.Day), Features: 7, Amounts: [2]int64{5}}, now)
 		x.Summary(nil, paged, now)
 	}
-	if most := max(cap(x.earlier), cap(x.rankings[0])); most > 4*bucketsPerPage {
+	if most := max(cap(x.earlier), cap(x.rankings)); most > 4*bucketsPerPage {
 		t.Errorf("room was made for %d buckets", most)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-
-	"example.com/velocity/internal/model/feature"
 )
 
 // ranked is how many values a bucket of an extreme keeps, so that the next can step in when a copy is taken back.
@@ -89,6 +87,14 @@ func (r *Ranking) Remove(value int64) {
 	}
 }
 
+func (r *Ranking) edit(value int64, undo bool) {
+	if undo {
+		r.Remove(value)
+	} else {
+		r.Add(value)
+	}
+}
+
 // merge takes in the same bucket of a later record.
 func (r *Ranking) merge(later *Ranking) {
 	if later.replaces {
@@ -107,26 +113,53 @@ func (r *Ranking) merge(later *Ranking) {
 
 // origin is what an extreme's value is stored as a difference from.
 func (s *series) origin(bucket uint32) int64 {
-	if s.kind.Input() != feature.OfTimes {
+	if s.holds != rankedTimes {
 		return 0
 	}
 	return s.start(bucket)
 }
 
+// A storedRanking is one bucket of an extreme, of which only the head is decoded.
+type storedRanking struct {
+	bucket uint32
+	flags  uint64 // with the count
+	values []byte
+}
+
+// next takes the first ranking off a series whose record's newest event is in the bucket now.
+func (r *storedRanking) next(body []byte, now uint32) (rest []byte) {
+	packed, at := uvarint(body, 0)
+	end, left := at, packed%(1<<rankingBits)>>countAt
+	if left == 0 && packed&moreFlag != 0 {
+		left = 1
+	}
+	for ; left > 0; end++ {
+		left -= uint64(^body[end] >> 7)
+	}
+	r.bucket, r.flags, r.values = now-uint32(packed>>rankingBits), packed%(1<<rankingBits), body[at:end]
+	return body[end:]
+}
+
+func (r *storedRanking) appendTo(dst []byte, now uint32) []byte {
+	return append(binary.AppendUvarint(dst, uint64(now-r.bucket)<<rankingBits|r.flags), r.values...)
+}
+
+func (s *series) decodeRanking(stored *storedRanking) Ranking {
+	r := s.newRanking(stored.bucket)
+	r.replaces, r.more, r.count = stored.flags&replacesFlag != 0, stored.flags&moreFlag != 0, uint8(stored.flags>>countAt)
+	for i, at := 0, 0; at < len(stored.values); i++ {
+		var value uint64
+		value, at = uvarint(stored.values, at)
+		r.scores[i] = (unzigzag(value) + s.origin(r.bucket)) ^ r.flip
+	}
+	return r
+}
+
 // appendRankings decodes an extreme's buckets from first on, oldest first.
 func (s *series) appendRankings(dst []Ranking, body []byte, now, first uint32) []Ranking {
-	for at := 0; at < len(body); {
-		var packed, value uint64
-		packed, at = uvarint(body, at)
-		dst = append(dst, s.newRanking(now-uint32(packed>>rankingBits)))
-		r := &dst[len(dst)-1]
-		r.replaces, r.more, r.count = packed&replacesFlag != 0, packed&moreFlag != 0, uint8(packed%(1<<rankingBits)>>countAt)
-		for i := range r.stored() {
-			value, at = uvarint(body, at)
-			r.scores[i] = (unzigzag(value) + s.origin(r.bucket)) ^ r.flip
-		}
-		if r.bucket < first {
-			dst = dst[:len(dst)-1]
+	for stored := (storedRanking{}); len(body) > 0; {
+		if body = stored.next(body, now); stored.bucket >= first {
+			dst = append(dst, s.decodeRanking(&stored))
 		}
 	}
 	return dst
@@ -135,20 +168,24 @@ func (s *series) appendRankings(dst []Ranking, body []byte, now, first uint32) [
 // appendExtremes is the inverse of appendRankings.
 func (s *series) appendExtremes(dst []byte, rankings []Ranking, now uint32) []byte {
 	for i := range rankings {
-		r := &rankings[i]
-		packed := uint64(now-r.bucket)<<rankingBits | uint64(r.count)<<countAt
-		if r.more {
-			packed |= moreFlag
-		}
-		if r.replaces {
-			packed |= replacesFlag
-		} else if r.vacant() {
-			continue
-		}
-		dst = binary.AppendUvarint(dst, packed)
-		for _, score := range r.scores[:r.stored()] {
-			dst = binary.AppendVarint(dst, (score^r.flip)-s.origin(r.bucket))
-		}
+		dst = s.appendRanking(dst, &rankings[i], now)
+	}
+	return dst
+}
+
+func (s *series) appendRanking(dst []byte, r *Ranking, now uint32) []byte {
+	packed := uint64(now-r.bucket)<<rankingBits | uint64(r.count)<<countAt
+	if r.more {
+		packed |= moreFlag
+	}
+	if r.replaces {
+		packed |= replacesFlag
+	} else if r.vacant() {
+		return dst
+	}
+	dst = binary.AppendUvarint(dst, packed)
+	for _, score := range r.scores[:r.stored()] {
+		dst = binary.AppendVarint(dst, (score^r.flip)-s.origin(r.bucket))
 	}
 	return dst
 }
@@ -163,22 +200,6 @@ func (s *series) rankingIn(rankings *[]Ranking, bucket uint32) *Ranking {
 		*rankings = slices.Insert(*rankings, at, s.newRanking(bucket))
 	}
 	return &(*rankings)[at]
-}
-
-// appendMergedRankings appends the sum of two lists that are in order.
-func appendMergedRankings(dst, earlier, later []Ranking) []Ranking {
-	for len(earlier) > 0 && len(later) > 0 {
-		if later[0].bucket < earlier[0].bucket {
-			dst, later = append(dst, later[0]), later[1:]
-			continue
-		}
-		if later[0].bucket == earlier[0].bucket {
-			earlier[0].merge(&later[0])
-			later = later[1:]
-		}
-		dst, earlier = append(dst, earlier[0]), earlier[1:]
-	}
-	return append(append(dst, earlier...), later...)
 }
 
 // Clear empties the bucket.

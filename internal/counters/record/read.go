@@ -28,48 +28,69 @@ func (v *Values) Take(other *Values, features uint8) {
 // With its Undo set, they leave out an event that they count.
 func (x *Editor) Read(v *Values, record []byte, shape *Shape, asOf int64, unseen *Edit) {
 	newest, rest, single := split(record)
-	if single && unseen.Features == 0 {
-		shape.readSingle(&x.single, newest, rest)
-		x.single.Features &^= shape.Before(newest, asOf)
-		rest, unseen = nil, &x.single
+	if e := &x.parts[0].single; single && unseen.Features == 0 {
+		shape.readSingle(e, newest, rest)
+		v.setSingle(shape, e, e.Features&^shape.Before(newest, asOf))
+		return
 	} else if single {
 		newest, rest = x.seriesOf(record, shape, asOf, &x.room[0])
 	}
-	newestSecond, second := seconds(newest), seconds(asOf)
+	tick, second := seconds(newest), seconds(asOf)
 	v.Empty, v.Overflow, v.Unsure = 0, 0, 0
-	var limbs [sumLimbs]int64
 	for i := range shape.series {
 		s := &shape.series[i]
 		var body []byte
 		body, rest = nextSeries(rest)
-		first := s.slidingFirst(second)
-		if s.irregular != nil {
-			first = s.first(second)
-		}
 		if !s.additive() {
-			x.rankings[0] = s.appendRankings(x.rankings[0][:0], body, s.bucketOf(newestSecond), first)
-			v.setExtreme(s, x.rankings[0], unseen)
+			v.setExtreme(s, x.bestWith(s, body, s.bucketOf(tick), s.first(second), unseen))
 			continue
 		}
-		var total int64
-		if len(body) > 0 {
-			var t totals
-			t.decode(body, s.bucketOf(newestSecond), first)
-			total = t.head + t.older
+		if x.totals[i] = 0; len(body) > 0 {
+			x.totals[i] = totalOf(body, s.bucketOf(tick), s.first(second))
 		}
 		if unseen.Features>>s.bit&1 != 0 {
-			total += s.value(unseen)
+			x.totals[i] += s.value(unseen)
 		}
-		if s.kind.IsStatistic() {
-			x.takeMoment(v, s, total)
-			continue
+	}
+	x.setTotals(v, shape)
+}
+
+// setTotals works out the features that aren't extremes, from the totals of their series.
+func (x *Editor) setTotals(v *Values, shape *Shape) {
+	for i := 0; i < len(shape.series); i++ {
+		switch s := &shape.series[i]; {
+		case s.kind == feature.Sum:
+			v.setSum(s.bit, (*[sumLimbs]int64)(x.totals[i:]))
+			i += sumLimbs - 1
+		case shape.counts>>s.bit&1 != 0:
+			v.Numbers[s.bit%feature.FamilySize] = x.totals[i]
+		case s.additive():
+			v.setStatistic(s, x.totals[i:])
+			i += int(limbsOf(s.kind)) - 1
 		}
-		v.Numbers[s.bit%feature.FamilySize], limbs[s.limb%sumLimbs] = total, total
-		if s.limb == sumLimbs-1 {
-			var overflows bool
-			if v.Numbers[s.bit], overflows = joinLimbs(&limbs); overflows {
-				v.Overflow |= 1 << s.bit
-			}
+	}
+}
+
+func (v *Values) setSum(bit uint8, limbs *[sumLimbs]int64) {
+	var overflows bool
+	v.Overflow &^= 1 << bit
+	if v.Numbers[bit%feature.FamilySize], overflows = joinLimbs(limbs); overflows {
+		v.Overflow |= 1 << bit
+	}
+}
+
+// setSingle gives the values of one event, which some features count.
+func (v *Values) setSingle(shape *Shape, e *Edit, features uint8) {
+	*v = Values{Empty: shape.nullable &^ features}
+	for m := features & shape.counts; m != 0; m &= m - 1 {
+		v.Numbers[bits.TrailingZeros8(m)%feature.FamilySize] = 1
+	}
+	for m := features & (shape.amounts | shape.times); m != 0; m &= m - 1 {
+		switch bit := bits.TrailingZeros8(m) % feature.FamilySize; {
+		case shape.times>>bit&1 != 0:
+			v.Numbers[bit] = e.Time
+		default:
+			v.Numbers[bit] = e.Amounts[shape.OfAmount[1]>>bit&1]
 		}
 	}
 }
@@ -85,15 +106,21 @@ func (s *series) bestOf(rankings []Ranking) Ranking {
 	return all
 }
 
-func (v *Values) setExtreme(s *series, rankings []Ranking, unseen *Edit) {
+// bestWith is bestIn with an unseen event.
+func (x *Editor) bestWith(s *series, body []byte, now, first uint32, unseen *Edit) Ranking {
 	changes := unseen.Features>>s.bit&1 != 0
 	if changes && unseen.Undo {
-		s.rankingIn(&rankings, s.bucketOf(seconds(unseen.Time))).Remove(s.value(unseen))
+		x.room[1] = s.appendWithout(x.room[1][:0], body, now, now, first, unseen)
+		body = x.room[1]
 	}
-	all := s.bestOf(rankings)
+	best := s.bestIn(body, now, first)
 	if changes && !unseen.Undo {
-		all.Add(s.value(unseen))
+		best.Add(s.value(unseen))
 	}
+	return best
+}
+
+func (v *Values) setExtreme(s *series, all Ranking) {
 	switch v.Numbers[s.bit] = 0; {
 	case all.vacant():
 		v.Empty |= 1 << s.bit
@@ -126,10 +153,13 @@ func wideSum(limbs []int64) (low, high int64) {
 
 // Before returns the features whose windows, as of some time, start after an event's.
 func (s *Shape) Before(time, asOf int64) (features uint8) {
-	second, asOfSecond := seconds(time), seconds(asOf)
-	if second >= asOfSecond {
+	if time >= asOf-s.shortest {
 		return 0
 	}
+	return s.windowsAfter(seconds(time), seconds(asOf))
+}
+
+func (s *Shape) windowsAfter(second, asOfSecond uint32) (features uint8) {
 	for i := range s.series {
 		if each := &s.series[i]; each.bucketOf(second) < each.first(asOfSecond) {
 			features |= 1 << each.bit
@@ -184,8 +214,8 @@ func (x *Editor) appendBuckets(dst []Bucket, record []byte, shape *Shape, asOf i
 		var body []byte
 		body, rest = nextSeries(rest)
 		if !s.additive() {
-			x.rankings[0] = s.appendRankings(x.rankings[0][:0], body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
-			dst = s.appendBest(dst, shape.Family.Features[s.bit], x.rankings[0])
+			x.rankings = s.appendRankings(x.rankings[:0], body, s.bucketOf(seconds(newest)), s.first(seconds(asOf)))
+			dst = s.appendBest(dst, shape.Family.Features[s.bit], x.rankings)
 			continue
 		}
 		if s.limb == 0 {

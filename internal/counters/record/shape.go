@@ -15,6 +15,8 @@ import (
 const (
 	sumLimbs = 3
 	limbBits = 22
+
+	mostSeries = feature.FamilySize * momentLimbs
 )
 
 // A Shape says which series a record has.
@@ -31,36 +33,69 @@ type Shape struct {
 	// OfAmount has the features that read each operand as an amount.
 	OfAmount [feature.MaxOperands]uint8
 
-	tag     uint64
-	key     *Shape // a member's
-	series  []series
-	longest int64 // the greatest window plus bucket
-	step    int64 // the length of a step, in its own shape
+	tag      uint64
+	key      *Shape // a member's
+	series   []series
+	longest  int64 // the greatest window plus bucket
+	shortest int64 // the least that any window reaches back
+	// These have a bit for each feature of that sort.
+	counts, amounts, times, nullable uint8
+	step                             int64 // the length of a step, in its own shape
+}
+
+// A content is what a series holds of each event.
+type content uint8
+
+const (
+	ones content = iota
+	amountLimbs
+	squareLimbs
+	rankedAmounts
+	rankedTimes
+)
+
+// contentOf returns that of one of a kind's series, and which limb of it.
+func contentOf(kind feature.Kind, limb uint8) (_ content, part uint8) {
+	switch {
+	case kind.Input() == feature.OfTimes:
+		return rankedTimes, 0
+	case kind.IsExtreme():
+		return rankedAmounts, 0
+	case kind == feature.Sum:
+		return amountLimbs, limb
+	case limb >= firstOfSquares:
+		return squareLimbs, limb - firstOfSquares
+	case limb >= firstOfSum:
+		return amountLimbs, limb - firstOfSum
+	}
+	return ones, 0
 }
 
 // A series is one row of buckets. Its times are in seconds, since every window and bucket is a whole number of those.
 type series struct {
-	kind    feature.Kind
-	bit     uint8
-	operand uint8
-	limb    uint8
-	window  uint32
-	bucket  uint32
-	inverse uint64 // of bucket, which makes a division a multiplication
+	kind       feature.Kind
+	bit        uint8
+	operand    uint8
+	holds      content
+	limb, part uint8 // its place among the feature's series, and among those that hold the same
+	window     uint32
+	bucket     uint32
+	inverse    uint64 // of bucket, which makes a division a multiplication
 	// irregular is the feature, unless its window simply slides by the series' buckets.
 	irregular *feature.Feature
 }
 
 func newSeries(f *feature.Feature, kind feature.Kind, limb uint8) series {
 	bucket := uint64(f.Step / feature.Second)
-	s := series{kind, f.Bit, f.Operand, limb, uint32(f.Window / feature.Second), uint32(bucket), 1<<63/bucket + 1, nil}
+	s := series{kind: kind, bit: f.Bit, operand: f.Operand, limb: limb, window: uint32(f.Window / feature.Second), bucket: uint32(bucket), inverse: 1<<63/bucket + 1}
+	s.holds, s.part = contentOf(kind, limb)
 	if f.Calendar != nil || f.Step != f.Bucket {
 		s.irregular = f
 	}
 	return s
 }
 
-func (s *series) additive() bool { return !s.kind.IsExtreme() }
+func (s *series) additive() bool { return s.holds < rankedAmounts }
 
 func (s *series) bucketOf(second uint32) uint32 {
 	bucket, _ := bits.Mul64(s.inverse, uint64(second)<<1)
@@ -91,8 +126,9 @@ const (
 )
 
 func newShape(family *feature.Family) *Shape {
-	s := &Shape{Family: family, tag: (uint64(family.Since)<<slotBits | uint64(family.Slot)) << memberBits, longest: family.Longest}
+	s := &Shape{Family: family, tag: (uint64(family.Since)<<slotBits | uint64(family.Slot)) << memberBits, longest: family.Longest, shortest: family.Longest}
 	for _, f := range family.Features {
+		s.noteReading(f)
 		for limb := range limbsOf(f.Kind) {
 			s.series = append(s.series, newSeries(f, f.Kind, limb))
 		}
@@ -116,9 +152,27 @@ func newShape(family *feature.Family) *Shape {
 	return s
 }
 
+// noteReading works out what Before and setSingle need to know of a feature.
+func (s *Shape) noteReading(f *feature.Feature) {
+	if s.shortest = min(s.shortest, f.Window); f.Calendar != nil {
+		s.shortest = 0
+	}
+	switch bit := uint8(1) << f.Bit; {
+	case f.Kind.Input() == feature.OfTimes:
+		s.times |= bit
+	case f.Kind.Input() != feature.OfAmounts:
+		s.counts |= bit
+	case f.Kind != feature.Stddev:
+		s.amounts |= bit
+	}
+	if f.Kind.IsExtreme() || f.Kind.IsStatistic() {
+		s.nullable |= 1 << f.Bit
+	}
+}
+
 func (s *Shape) addMembers(f *feature.Feature) *Shape {
 	s.WithMembers |= 1 << f.Bit
-	s.Members[f.Bit] = &Shape{Family: s.Family, tag: s.tag | uint64(f.Bit+1), key: s, longest: f.Window + f.Bucket}
+	s.Members[f.Bit] = &Shape{Family: s.Family, tag: s.tag | uint64(f.Bit+1), key: s, longest: f.Window + f.Bucket, counts: 1 << f.Bit}
 	return s.Members[f.Bit]
 }
 

@@ -51,9 +51,8 @@ func (s *Shape) readSingle(e *Edit, time int64, body []byte) (rest []byte) {
 func (x *Editor) seriesOf(record []byte, shape *Shape, horizon int64, room *[]byte) (newest int64, series []byte) {
 	newest, series, single := split(record)
 	if single {
-		shape.readSingle(&x.single, newest, series)
-		*room = x.appendSeries((*room)[:0], nil, newest, shape, &x.single, horizon)
-		return newest, *room
+		*room = x.Merge((*room)[:0], record, nil, shape, horizon)
+		_, series, _ = split(*room)
 	}
 	return newest, series
 }

@@ -15,7 +15,9 @@ import (
 func (s *Shape) becomeSteps(f *feature.Feature) {
 	s.step = f.Step
 	for limb := range limbsOf(f.Kind) {
-		s.series = append(s.series, series{kind: f.Kind, bit: f.Bit, operand: f.Operand, limb: limb, window: math.MaxUint32, bucket: 1, inverse: 1<<63 + 1})
+		each := newSeries(f, f.Kind, limb)
+		each.window, each.bucket, each.inverse, each.irregular = math.MaxUint32, 1, 1<<63+1, nil
+		s.series = append(s.series, each)
 	}
 	if f.Kind.Input() == feature.OfAmounts {
 		s.OfAmount[f.Operand] = 1 << f.Bit
@@ -81,8 +83,8 @@ func (x *Editor) AppendResets(dst []int64, key Held, shape *Shape, bit uint8, as
 	s, end := &shape.series[at], len(dst)+most
 	first := s.first(seconds(asOf))
 	for _, p := range slices.Backward(x.pagesOf(key, shape, at)) {
-		x.rankings[0] = s.appendRankings(x.rankings[0][:0], p.body, p.last, first)
-		for _, r := range slices.Backward(x.rankings[0]) {
+		x.rankings = s.appendRankings(x.rankings[:0], p.body, p.last, first)
+		for _, r := range slices.Backward(x.rankings) {
 			dst = append(dst, r.scores[:r.count]...)
 			if len(dst) >= end {
 				return dst[:end]
@@ -120,11 +122,7 @@ func (x *Editor) ReadAfter(v *Values, key, step Held, shape *Shape, bit uint8, r
 			limbs[limb] += s.value(unseen)
 		}
 	}
-	total, overflows := joinLimbs(&limbs)
-	v.Numbers[bit], v.Overflow = total, v.Overflow&^(1<<bit)
-	if overflows {
-		v.Overflow |= 1 << bit
-	}
+	v.setSum(bit, &limbs)
 }
 
 // totalFrom adds up an additive series from some bucket on.
@@ -133,9 +131,7 @@ func totalFrom(pages []page, first uint32) int64 {
 	if len(pages) == 0 {
 		return 0
 	}
-	var t totals
-	t.decode(pages[0].body, pages[0].last, first)
-	total := t.head + t.older
+	total := totalOf(pages[0].body, pages[0].last, first)
 	for i := range pages[1:] {
 		total += pages[1+i].figure
 	}

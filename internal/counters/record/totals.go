@@ -15,26 +15,55 @@ type totals struct {
 }
 
 // decode reads a series whose record's newest event is in the bucket now, without the buckets before first.
+// The totals must be empty. But if there is no body, they may have a head for that bucket.
 func (t *totals) decode(body []byte, now, first uint32) {
-	*t = totals{}
 	if len(body) == 0 {
+		if t.newest, t.oldest = now, now; now < max(first, 1) {
+			t.head = 0
+		}
 		return
 	}
 	back, at := uvarint(body, 0)
-	if t.newest = now - uint32(back); t.newest < first {
+	newest := now - uint32(back)
+	if newest < first {
 		return
 	}
 	head, at := uvarint(body, at)
-	t.head, t.oldest = unzigzag(head), t.newest
+	t.head, t.newest, t.oldest = unzigzag(head), newest, newest
 	if at == len(body) {
 		return
 	}
 	older, at := uvarint(body, at)
 	span, at := uvarint(body, at)
-	t.older, t.oldest, t.entries = unzigzag(older), t.newest-uint32(span), body[at:]
+	t.older, t.oldest, t.entries = unzigzag(older), newest-uint32(span), body[at:]
 	for t.oldest < first {
 		t.takeOldest()
 	}
+}
+
+// move makes empty totals those of a member's move, from first on. They may use some room.
+func (t *totals) move(m Move, first uint32, room []byte) {
+	t.newest, t.head = max(m.From, m.To), 1
+	if m.From > m.To {
+		t.head = -1
+	}
+	switch t.oldest = min(m.From, m.To); {
+	case t.newest < max(first, 1):
+		t.head = 0
+	case t.oldest < max(first, 1):
+		t.oldest = t.newest
+	default:
+		t.older, t.entries = -t.head, appendEntry(room, -t.head, t.newest-t.oldest)
+	}
+}
+
+func (t *totals) reachesBefore(bucket uint32) bool { return t.head != 0 && t.oldest < bucket }
+
+// totalOf adds up a series from some bucket on.
+func totalOf(body []byte, now, first uint32) int64 {
+	var t totals
+	t.decode(body, now, first)
+	return t.head + t.older
 }
 
 func (t *totals) takeOldest() (value int64) {
@@ -55,30 +84,43 @@ func appendEntry(dst []byte, value int64, gap uint32) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(dst, zigzag(value)<<1|1), uint64(gap))
 }
 
-func (t *totals) appendHeader(dst []byte, now uint32) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(now-t.newest)), zigzag(t.head))
-	if t.oldest != t.newest {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, zigzag(t.older)), uint64(t.newest-t.oldest))
+func appendHeader(dst []byte, back uint32, head, older int64, span uint32) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(back)), zigzag(head))
+	if span != 0 {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, zigzag(older)), uint64(span))
 	}
 	return dst
 }
 
-// appendWith appends the series with a value added at its newest end. It reports false if that isn't where it belongs.
-func (t *totals) appendWith(dst []byte, now, bucket uint32, value int64) (_ []byte, ok bool) {
+// appendSumOfTotals copies the entries as they are if b begins where a ends, or later, as it nearly always does.
+func (x *Editor) appendSumOfTotals(dst []byte, a, b *totals, now uint32) []byte {
 	switch {
-	case t.head == 0 && value == 0:
-		return dst, true
-	case t.head == 0:
-		t.newest, t.oldest, t.head = bucket, bucket, value
-	case value == 0:
-	case bucket == t.newest && t.head+value != 0:
-		t.head += value
-	case bucket > t.newest:
-		former, gap := t.head, bucket-t.newest
-		t.newest, t.head, t.older = bucket, value, t.older+former
-		return appendEntry(append(t.appendHeader(dst, now), t.entries...), former, gap), true
-	default:
-		return dst, false
+	case a.head == 0 && b.head == 0:
+		return dst
+	case a.head == 0:
+		return append(appendHeader(dst, now-b.newest, b.head, b.older, b.newest-b.oldest), b.entries...)
+	case b.head == 0:
+		return append(appendHeader(dst, now-a.newest, a.head, a.older, a.newest-a.oldest), a.entries...)
+	case b.oldest > a.newest:
+		dst = append(appendHeader(dst, now-b.newest, b.head, a.older+a.head+b.older, b.newest-a.oldest), a.entries...)
+		return append(appendEntry(dst, a.head, b.oldest-a.newest), b.entries...)
+	case b.oldest == a.newest && b.newest == a.newest && a.head+b.head != 0:
+		return append(appendHeader(dst, now-a.newest, a.head+b.head, a.older, a.newest-a.oldest), a.entries...)
 	}
-	return append(t.appendHeader(dst, now), t.entries...), true
+	return x.appendSumOfOverlapping(dst, *a, *b, now)
+}
+
+// appendSumOfOverlapping decodes only the entries of a from where b begins, and the one before.
+func (x *Editor) appendSumOfOverlapping(dst []byte, a, b totals, now uint32) []byte {
+	whole, rest := a, a
+	for len(rest.entries) > 0 {
+		if rest.takeOldest(); rest.oldest >= b.oldest {
+			break
+		}
+		a = rest
+	}
+	entries, before := whole.entries[:len(whole.entries)-len(a.entries)], cell{whole.oldest, whole.older - a.older}
+	x.earlier, x.later = a.appendCells(x.earlier[:0]), b.appendCells(x.later[:0])
+	x.merged = appendMerged(x.merged[:0], x.earlier, x.later)
+	return appendBodyAfter(dst, entries, before, x.merged, now)
 }
