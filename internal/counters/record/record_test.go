@@ -40,12 +40,17 @@ func TestARecordIsTheSameBytesHoweverItsEventsAreOrderedAndDivided(t *testing.T)
 			edits[i] = Edit{Time: now - random.Int64N(25*feature.Hour), Features: uint8(random.IntN(8))}
 			edits[i].Amounts[0] = int64(random.Uint64()) >> random.IntN(64)
 		}
+		var sum Sum
+		sum.Begin(shape, now)
+		for i := range edits {
+			sum.Add(&edits[i])
+		}
 		whole, cut := applyAll(shape, edits), 1+random.IntN(len(edits)-1)
 		slices.SortFunc(edits, func(a, b Edit) int { return int(a.Time - b.Time) })
 		inOrder := applyAll(shape, edits)
 		random.Shuffle(len(edits), func(i, j int) { edits[i], edits[j] = edits[j], edits[i] })
 		merged := new(Editor).Merge(nil, applyAll(shape, edits[:cut]), applyAll(shape, edits[cut:]), shape, now)
-		if !bytes.Equal(whole, inOrder) || !bytes.Equal(whole, merged) || !bytes.Equal(whole, shape.Exact(append(merged, 1, 2, 3))) {
+		if !bytes.Equal(whole, inOrder) || !bytes.Equal(whole, sum.Append(nil)) || !bytes.Equal(whole, merged) || !bytes.Equal(whole, shape.Exact(append(merged, 1, 2, 3))) {
 			t.Fatalf("in any order %x\nin order of time %x\nmerged %x", whole, inOrder, merged)
 		}
 	}
