@@ -31,7 +31,8 @@ type lane struct {
 	earlier *runs.Reader
 	changes []record.Change
 	editor  record.Editor
-	room    [2][]byte
+	edits   record.Sum
+	room    []byte
 }
 
 func (l *lane) free() {

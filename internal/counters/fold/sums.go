@@ -153,25 +153,16 @@ func (l *lane) sumKeys(part int, visit visitor) error {
 // sum returns the record of one key's items, which is valid until the next call.
 func (l *lane) sum(group []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte, err error) {
 	shape = l.Rules.Numbered(uint64(group[0].head))
-	var paged *record.Paged
+	l.edits.Begin(shape, l.Horizon)
 	for i := 0; i < len(group) && err == nil; i++ {
 		if group[i].read(e); undone != nil {
 			leaveOutUndone(e, shape, undone)
 		}
-		if paged != nil {
-			l.editor.ApplyPaged(paged, e, l.Horizon)
-		} else {
-			l.room[i&1] = l.editor.Apply(l.room[i&1][:0], sum, shape, e, l.Horizon)
-			if sum = l.room[i&1]; len(sum) >= record.Long {
-				paged = l.editor.Page(sum, shape, l.Horizon)
-			}
-		}
+		l.edits.Add(e)
 		if (i+1)%rowsPerStep == 0 {
 			err = l.Pace()
 		}
 	}
-	if paged != nil {
-		sum = l.editor.Join(sum[:0], paged, l.Horizon)
-	}
-	return shape, sum, err
+	l.room = l.edits.Append(l.room[:0])
+	return shape, l.room, err
 }

@@ -55,7 +55,8 @@ func (rs *residents) do(dst []byte, t *touch) []byte {
 	if t.command.Setting != rs.Setting && rs.Rules.Tagged(t.Shape.Tag()) == nil { // its family went while it waited
 		return appendGone(dst, t.row, t.Shape.Family.Slot)
 	}
-	if current == nil {
+	counted := current != nil
+	if !counted {
 		s := rs.table.findFrom(t.Key, t.targets[0].hint)
 		// A write's own keys may be read again, which doesn't make fresh ones regular.
 		if !t.command.Counts && s.entry != nil && (s.credit() != 0 || s.entry.stamp()&asLoaded != 0) {
@@ -63,14 +64,14 @@ func (rs *residents) do(dst []byte, t *touch) []byte {
 		}
 		current = rs.view(s, t.command.AsOf, &rs.edited)
 	}
-	return rs.read(dst, t, verdict, current)
+	return rs.read(dst, t, verdict, current, counted)
 }
 
 func appendGone(dst []byte, row int, slot uint8) []byte {
 	return (&wire.Figures{Row: row, Slot: slot, Gone: true}).Append(dst, nil)
 }
 
-// apply makes a change, and may return the key's record. own is the touch whose change it is, if any.
+// apply makes a change. own is the touch whose change it is, if any. If that reads, apply may return the key's record, and has then read it.
 func (rs *residents) apply(c *record.Change, own *touch) []byte {
 	if c.Features == 0 || c.Shape.Until(c.Time) <= rs.Horizon {
 		return nil
@@ -105,7 +106,12 @@ func (rs *residents) apply(c *record.Change, own *touch) []byte {
 			e.Move(bit, record.Move{From: from, To: shape.LastBucket(edited, rs.Horizon)})
 		}
 	}
-	return rs.edit(rs.table.findFrom(c.Key, key.hint), c.Key, c.Shape, e)
+	s := rs.table.findFrom(c.Key, key.hint)
+	if own == nil || own.command.Reading == NoValues {
+		rs.edit(s, c.Key, c.Shape, e)
+		return nil
+	}
+	return rs.editAndRead(s, c.Key, c.Shape, e, &rs.values, own.command.AsOf)
 }
 
 func (rs *residents) trace(c *record.Change) {
@@ -116,6 +122,11 @@ func (rs *residents) trace(c *record.Change) {
 
 // edit returns the new record, which is valid until the next call, or nil if it was in pages.
 func (rs *residents) edit(s spot, key event.Hash, shape *record.Shape, e *record.Edit) []byte {
+	return rs.editAndRead(s, key, shape, e, nil, 0)
+}
+
+// editAndRead is edit, and also reads a record that it returns, unless values is nil.
+func (rs *residents) editAndRead(s spot, key event.Hash, shape *record.Shape, e *record.Edit, values *record.Values, asOf int64) []byte {
 	if s.entry != nil && record.Newest(s.entry.record()) != 0 {
 		s.seenAgain()
 	}
@@ -124,14 +135,15 @@ func (rs *residents) edit(s spot, key event.Hash, shape *record.Shape, e *record
 		rs.putPaged(s, key, p, rs.stamp())
 		return nil
 	}
-	rs.edited = rs.editor.Apply(rs.edited[:0], s.record(), shape, e, rs.Horizon)
+	rs.edited = rs.editor.Count(rs.edited[:0], values, s.record(), shape, e, rs.Horizon, asOf)
 	rs.put(s, key, rs.edited, rs.stamp())
 	return rs.edited
 }
 
 func (rs *residents) stamp() uint16 { return uint16(rs.Epoch) & epochMask }
 
-func (rs *residents) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte) []byte {
+// read appends a touch's figures. With counted, rs.values has those of the record already.
+func (rs *residents) read(dst []byte, t *touch, verdict *ids.Verdict, current []byte, counted bool) []byte {
 	asOf, family := t.command.AsOf, t.Shape.Family
 	figures := wire.Figures{Row: t.row, Slot: family.Slot, Duplicate: verdict != nil && verdict.Duplicate>>family.Slot&1 != 0}
 	unseen, values := &rs.unseen, &rs.values
@@ -139,7 +151,9 @@ func (rs *residents) read(dst []byte, t *touch, verdict *ids.Verdict, current []
 	if t.command.Reading == ScoredValues {
 		rs.findUnseen(unseen, t, verdict)
 	}
-	rs.editor.Read(values, current, t.Shape, asOf, unseen)
+	if !counted || unseen.Features != 0 {
+		rs.editor.Read(values, current, t.Shape, asOf, unseen)
+	}
 	if t.command.Doubts != nil {
 		figures.Doubtful = rs.doubtful(t, current, values)
 	}

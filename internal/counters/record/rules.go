@@ -102,9 +102,7 @@ func (r *Rules) Describe(c *Change, e *event.Event) (stored bool) {
 		r.Erasures.Scrub(&scrubbed)
 		e = &scrubbed
 	}
-	var fact feature.Fact
-	family.PutFact(&fact, e)
-	c.Time, c.Operands, c.Features, c.Undo, c.Trace = fact.Time, fact.Operands, fact.Counts, false, false
+	c.Time, c.Features, c.Undo, c.Trace = e.Time, family.Count(&c.Operands, e), false, false
 	return stored
 }
 

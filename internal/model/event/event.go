@@ -146,20 +146,21 @@ func (e *Event) Identifier(field uint8) Hash {
 
 // Integer returns a field that is in e.Integers.
 func (e *Event) Integer(field uint8) int64 {
-	r := codec.NewReader(e.raw[e.integersAt:])
+	value, at := uvarintAt(e.raw, e.integersAt)
 	for range e.Integers.rank(field) {
-		r.Uvarint()
+		value, at = uvarintAt(e.raw, at)
 	}
-	return r.Varint()
+	return int64(value>>1) ^ -int64(value&1)
 }
 
 // Label returns a field that is in e.Labels.
 func (e *Event) Label(field uint8) []byte {
-	r := codec.NewReader(e.raw[e.labelsAt:])
+	at := e.labelsAt
 	for range e.Labels.rank(field) {
-		r.Bytes()
+		at = skipBytes(e.raw, at)
 	}
-	return r.Bytes()
+	size, at := uvarintAt(e.raw, at)
+	return e.raw[at:][:size:size]
 }
 
 // Digest stands for a present field of any type, as a key or as a distinct member.

@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"slices"
 	"strconv"
 
 	"example.com/velocity/internal/model/event"
@@ -31,9 +32,16 @@ type Family struct {
 
 	replies uint64 // a bit for each event type that some feature replies to
 	// What follows is worked out in advance, for Key and Fact.
-	seed   event.Hash
-	plain  [MaxTypes]uint8 // by event type, the features that count every such event and read no value
-	choosy []*Feature      // the rest
+	seed    event.Hash
+	taking  [MaxTypes]uint8    // by event type, the features that list it
+	readers [MaxOperands]uint8 // likewise by operand
+	tests   []test
+}
+
+// A test is a filter, and all the features that have it.
+type test struct {
+	*Filter
+	features uint8
 }
 
 // join adds a feature whose names are resolved.
@@ -45,14 +53,22 @@ func (f *Family) join(feature *Feature) {
 	f.Longest = max(f.Longest, feature.Window+feature.Bucket)
 	f.IDMemory = max(f.IDMemory, feature.IDMemory)
 	f.seed = event.Hash{Hi: uint64(f.Since), Lo: uint32(f.Slot)}.Combine(event.Hash{})
-	if feature.of != 0 || len(feature.Where) > 0 {
-		f.choosy = append(f.choosy, feature)
-		return
-	}
+	bit := uint8(1) << feature.Bit
 	for eventType := range uint8(MaxTypes) {
 		if feature.Takes(eventType) {
-			f.plain[eventType] |= 1 << feature.Bit
+			f.taking[eventType] |= bit
 		}
+	}
+	if feature.of != 0 {
+		f.readers[feature.Operand] |= bit
+	}
+	for i := range feature.Where {
+		filter := &feature.Where[i]
+		at := slices.IndexFunc(f.tests, func(t test) bool { return t.String() == filter.String() })
+		if at < 0 {
+			at, f.tests = len(f.tests), append(f.tests, test{Filter: filter})
+		}
+		f.tests[at].features |= bit
 	}
 }
 
@@ -117,29 +133,32 @@ func (f *Family) KeyText(e *event.Event) []string {
 
 // Fact works out which features count e, which must have the family's key.
 func (f *Family) Fact(e *event.Event) (fact Fact) {
-	f.PutFact(&fact, e)
+	fact.ID, fact.Time = e.Copy.ID(), e.Time
+	fact.Counts = f.Count(&fact.Operands, e)
 	return fact
 }
 
-// PutFact is Fact in place, which spares a hot path the copy.
-func (f *Family) PutFact(fact *Fact, e *event.Event) {
-	*fact = Fact{}
-	fact.ID, fact.Time = e.Copy.ID(), e.Time
+// Count is Fact for only its Operands and Counts.
+func (f *Family) Count(operands *[MaxOperands]event.Hash, e *event.Event) (counts uint8) {
 	if e.Type < MaxTypes {
-		fact.Counts = f.plain[e.Type]
+		counts = f.taking[e.Type]
 	}
-	for _, feature := range f.choosy {
-		if !feature.counts(e) {
-			continue
-		}
-		fact.Counts |= 1 << feature.Bit
-		if feature.of == 0 {
-			continue
-		}
-		if operand := f.Operands[feature.Operand]; operand.Member {
-			fact.Operands[feature.Operand] = e.Digest(operand.Field)
-		} else if e.Integers.Has(operand.Field) {
-			fact.Operands[feature.Operand].Hi = uint64(e.Integer(operand.Field))
+	for _, t := range f.tests {
+		if counts&t.features != 0 && !t.passes(e) {
+			counts &^= t.features
 		}
 	}
+	*operands = [MaxOperands]event.Hash{}
+	for i, operand := range f.Operands {
+		switch readers := f.readers[i]; {
+		case counts&readers == 0:
+		case !e.Present().Has(operand.Field):
+			counts &^= readers
+		case operand.Member:
+			operands[i] = e.Digest(operand.Field)
+		case e.Integers.Has(operand.Field):
+			operands[i].Hi = uint64(e.Integer(operand.Field))
+		}
+	}
+	return counts
 }

@@ -115,11 +115,6 @@ func (f *Feature) Takes(eventType uint8) bool { return f.types>>eventType&1 != 0
 // RepliesTo reports whether the reply to an event of the type has the feature, given that the event has its key.
 func (f *Feature) RepliesTo(eventType uint8) bool { return f.replies>>eventType&1 != 0 }
 
-// counts reports whether the feature counts e, given that e has the feature's key.
-func (f *Feature) counts(e *event.Event) bool {
-	return f.Takes(e.Type) && e.Present()&f.of == f.of && (len(f.Where) == 0 || f.FilterStopping(e) == nil)
-}
-
 // FilterStopping returns the first filter that e doesn't pass, or nil.
 func (f *Feature) FilterStopping(e *event.Event) *Filter {
 	for i := range f.Where {
