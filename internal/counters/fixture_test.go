@@ -103,6 +103,9 @@ func testDefs(cardWindow, idMemory int64, everyRule bool) *feature.Set {
 		add(feature.Feature{Kind: feature.Count, ResetOn: onDecline, ExcludeCurrent: true}, day, "device")
 		_ = features[len(features)-1].UseCalendar("day", testZone)
 		add(feature.Feature{Kind: feature.Sum, Of: "amount", ResetOn: onDecline}, cardWindow, "card")
+		for _, window := range []int64{minute, 30 * day, hour} { // they share their members
+			add(feature.Feature{Kind: feature.Distinct, Of: "device", ExcludeCurrent: window == hour}, window, "card")
+		}
 	}
 	return must.Get(feature.New([]feature.Field{
 		{Name: "card", Type: feature.Key}, {Name: "device", Type: feature.Key},

@@ -102,7 +102,7 @@ func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures) func
 func (x *suspects) noteMembers(rules *record.Rules, c record.Change, e *event.Event) {
 	whole := c.Shape.Family.Fact(e)
 	c.Operands = whole.Operands
-	for m := whole.Counts & c.Shape.WithMembers; m != 0; m &= m - 1 {
+	for m := c.Shape.Leads(whole.Counts); m != 0; m &= m - 1 {
 		x.members[rules.Member(&c, uint8(bits.TrailingZeros8(m)))] = c.Key
 	}
 	x.keepWithinMemory()

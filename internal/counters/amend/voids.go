@@ -16,10 +16,9 @@ type voids struct {
 	members map[event.Hash]membership
 }
 
-// A membership is a member's key and feature.
+// A membership is a member's key.
 type membership struct {
 	key     event.Hash
-	bit     uint8
 	keyGoes bool
 }
 
@@ -44,10 +43,10 @@ func (j *Job) noteVoids(v voids, row *event.Row) {
 		if keyGoes {
 			v.keys[c.Key] = true
 		}
-		for m := c.Features; m != 0; m &= m - 1 {
+		for m := c.Shape.Leads(c.Features); m != 0; m &= m - 1 {
 			bit := uint8(bits.TrailingZeros8(m))
-			if c.Shape.Members[bit] != nil && (keyGoes || j.hasErasedMember(&c, bit)) {
-				v.members[j.Rules.Member(&c, bit)] = membership{c.Key, bit, keyGoes}
+			if keyGoes || j.hasErasedMember(&c, bit) {
+				v.members[j.Rules.Member(&c, bit)] = membership{c.Key, keyGoes}
 			}
 		}
 	}
@@ -109,13 +108,13 @@ func (w *voidWriter) writeMembers(members map[event.Hash]membership) error {
 
 func (w *voidWriter) leave(m membership, member []byte) {
 	shape := w.Rules.ShapeOf(member)
-	bucket := shape.LastBucket(member, w.Horizon)
-	if bucket == 0 {
-		return
+	for bit, bucket := range shape.LastBuckets(member, w.Horizon) {
+		if bucket != 0 {
+			e := record.Edit{Time: int64(bucket) * shape.Family.Features[bit].Bucket}
+			e.Move(uint8(bit), record.Move{From: bucket})
+			w.leavers[m.key] = w.editor.Apply(nil, w.leavers[m.key], shape.Key(), &e, w.Horizon)
+		}
 	}
-	e := record.Edit{Time: int64(bucket) * shape.Family.Features[m.bit].Bucket}
-	e.Move(m.bit, record.Move{From: bucket})
-	w.leavers[m.key] = w.editor.Apply(nil, w.leavers[m.key], shape.Key(), &e, w.Horizon)
 }
 
 func (w *voidWriter) writeKeys(gone map[event.Hash]bool) (err error) {

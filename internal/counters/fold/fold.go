@@ -15,7 +15,6 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature"
 )
 
 const (
@@ -28,12 +27,7 @@ const (
 
 // MemoryPerByte is about the most that a fold needs for each byte of its rows, besides the rows.
 func MemoryPerByte(rules *record.Rules) int64 {
-	items := 1 + len(rules.Defs.Families)
-	for _, f := range rules.Defs.Features {
-		if f.Kind == feature.Distinct || f.ResetOn != nil {
-			items++
-		}
-	}
+	items := 1 + rules.RecordsPerEvent()
 	return max(int64(items)*int64(unsafe.Sizeof(item{}))/usualRow, 2)
 }
 

@@ -67,14 +67,14 @@ func (l *lane) addChange(c *record.Change) {
 		features &^= second
 	}
 	l.keys.add(c.Key, newHead(shape, c.Time, features, flags), amount, 0)
-	for m := c.Features & shape.WithMembers; m != 0; m &= m - 1 {
+	for m := shape.Leads(c.Features); m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		members, wide := shape.Members[bit], c.Key.Hi
 		if members.IsStep() {
 			wide = c.Operands[shape.Family.Features[bit].Operand].Hi
 		}
 		if members.Until(c.Time) > l.Horizon {
-			l.members.add(l.Rules.Member(c, bit), newHead(members, c.Time, 1<<bit, flags), wide, c.Key.Lo)
+			l.members.add(l.Rules.Member(c, bit), newHead(members, c.Time, c.Features&members.Features(), flags), wide, c.Key.Lo)
 		}
 	}
 }
@@ -94,17 +94,19 @@ func (l *lane) addTraceIf(c *record.Change, wanted func(event.Hash) bool) {
 	})
 }
 
-// addMove takes a member's events back from its key, which goes by the member's move instead.
-func (l *lane) addMove(events []item, shape *record.Shape, m record.Move) {
-	key, newest := events[0].membersKey(), head(0)
+// addMoves takes a member's events back from its key, which goes by the member's moves instead.
+func (l *lane) addMoves(events []item, shape *record.Shape, from, to record.LastBuckets) {
+	key, newest := events[0].membersKey(), int64(0)
 	for i := range events {
 		if h := events[i].head; h.features() != 0 {
 			l.keys.add(key, newHead(shape.Key(), h.time(), h.features(), ^h&undoes), 0, 0)
-			newest = max(newest, h)
+			newest = max(newest, h.time())
 		}
 	}
-	if m.From != m.To {
-		l.keys.add(key, newHead(shape.Key(), newest.time(), newest.features(), moves), uint64(m.From), m.To)
+	for m := shape.Features(); m != 0; m &= m - 1 {
+		if bit := bits.TrailingZeros8(m); from[bit] != to[bit] {
+			l.keys.add(key, newHead(shape.Key(), newest, 1<<bit, moves), uint64(from[bit]), to[bit])
+		}
 	}
 }
 

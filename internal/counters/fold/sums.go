@@ -125,7 +125,7 @@ func (l *lane) sumMembers(part int, visit visitor) error {
 		}
 		if earlier != nil || len(group) > 1 || e.Undo {
 			whole = l.editor.Merge(whole[:0], earlier, s.record, s.shape, l.Horizon)
-			l.addMove(group, s.shape, record.Move{From: s.shape.LastBucket(earlier, l.Horizon), To: s.shape.LastBucket(whole, l.Horizon)})
+			l.addMoves(group, s.shape, s.shape.LastBuckets(earlier, l.Horizon), s.shape.LastBuckets(whole, l.Horizon))
 		}
 		return visit(&s)
 	})

@@ -47,7 +47,7 @@ func (f *Fold) Touched(wanted func(event.Hash) bool) (touched []Touched, _ error
 func (l *lane) traceRow(row *event.Row, wanted func(event.Hash) bool) {
 	l.changes = l.Rules.AppendChanges(l.changes[:0], row)
 	for _, c := range l.changes {
-		if c.Features &= c.Shape.WithMembers; c.Features != 0 {
+		if c.Features = c.Shape.Leads(c.Features); c.Features != 0 {
 			l.addTraceIf(&c, wanted)
 		}
 		c.Features = 0

@@ -32,7 +32,7 @@ func (a *Alone) Score(dst []byte, c *record.Change, verdict *ids.Verdict, asOf i
 	rs, t := &a.residents, &a.touch
 	rs.Horizon, a.command.AsOf, a.command.Counts = asOf, asOf, true
 	a.sweep(c.Key != t.Key)
-	*t = touch{Change: *c, command: &a.command, verdict: verdict, stored: true, withMembers: c.Features & c.Shape.WithMembers, targets: t.targets[:0]}
+	*t = touch{Change: *c, command: &a.command, verdict: verdict, stored: true, withMembers: c.Shape.Leads(c.Features), targets: t.targets[:0]}
 	t.targets = append(t.targets, target{shape: c.Shape, key: c.Key})
 	for m := t.withMembers; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))

@@ -115,7 +115,7 @@ func (r reading) eachSuspect(visit func(shape *record.Shape, key event.Hash, fea
 		bit := bits.TrailingZeros8(m)
 		marks, _ := r.marksOf(bit)
 		for _, mark := range marks {
-			visit(r.shape.Members[bit], record.MemberKey(r.key, uint8(bit), mark), 1<<bit)
+			visit(r.shape.Members[bit], r.shape.Members[bit].MemberKey(r.key, mark), 1<<bit)
 		}
 	}
 }
@@ -125,10 +125,10 @@ func (r reading) reaches(shape *record.Shape, found []byte) uint8 {
 	return shape.Features() &^ shape.Before(record.Newest(found), r.asOf)
 }
 
-// confirms reports whether a suspect's record does so.
-func (r reading) confirms(shape *record.Shape, found []byte) bool {
+// confirms reports whether a suspect's record makes its features doubtful.
+func (r reading) confirms(shape *record.Shape, found []byte, features uint8) bool {
 	if shape.IsMember() {
-		return r.reaches(shape, found) != 0
+		return r.reaches(shape, found)&features != 0
 	}
 	return record.Newest(found) > r.erased.at
 }
@@ -154,7 +154,7 @@ func (rs *residents) doubtful(t *touch, own []byte, values *record.Values) uint8
 		doubtful |= t.Shape.Distinct
 	}
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
-		if t.overtaken || r.confirms(shape, rs.table.find(key).record()) || !shape.IsMember() && rs.newestWaiting(key) > t.erased.at {
+		if t.overtaken || r.confirms(shape, rs.table.find(key).record(), features) || !shape.IsMember() && rs.newestWaiting(key) > t.erased.at {
 			doubtful |= features
 		}
 	})
@@ -167,7 +167,7 @@ func (d *Doubts) InRuns(from *runs.Reader, rules *record.Rules, slot uint8, e *e
 	r := reading{d, shape, key, d.erasedKey(rules, shape.Family, e), asOf}
 	r.eachSuspect(func(shape *record.Shape, key event.Hash, features uint8) {
 		found, readErr := from.Record(tableOf(shape), key)
-		if err = errors.Join(err, readErr); r.confirms(shape, found) {
+		if err = errors.Join(err, readErr); r.confirms(shape, found, features) {
 			doubtful |= features
 		}
 	})

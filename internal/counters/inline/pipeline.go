@@ -107,7 +107,7 @@ func (p *pipeline) describe(g *group, t *touch, e *event.Event) {
 	}
 	first := len(g.targets)
 	g.targets = append(g.targets, target{shape: shape, key: t.Key})
-	for m := t.Features & shape.WithMembers; m != 0; m &= m - 1 {
+	for m := shape.Leads(t.Features); m != 0; m &= m - 1 {
 		if bit := uint8(bits.TrailingZeros8(m)); cmd.Reading != NoValues || shape.Members[bit].Until(t.Time) > p.Horizon {
 			t.withMembers, g.targets = t.withMembers|1<<bit, append(g.targets, target{shape: shape.Members[bit], key: rules.Member(&t.Change, bit)})
 		}

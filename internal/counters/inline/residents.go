@@ -81,7 +81,7 @@ func (rs *residents) apply(c *record.Change, own *touch) []byte {
 	if own != nil {
 		key = own.targets[0]
 	}
-	for m := c.Features & c.Shape.WithMembers; m != 0; m &= m - 1 {
+	for m := c.Shape.Leads(c.Features); m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
 		shape := c.Shape.Members[bit]
 		if shape.Until(c.Time) <= rs.Horizon {
@@ -98,12 +98,13 @@ func (rs *residents) apply(c *record.Change, own *touch) []byte {
 			rs.edit(s, member.key, shape, e)
 			continue
 		}
-		from := shape.LastBucket(rs.view(s, rs.Horizon, &rs.member), rs.Horizon)
+		from := shape.LastBuckets(rs.view(s, rs.Horizon, &rs.member), rs.Horizon)
 		if edited := rs.edit(s, member.key, shape, e); s.entry != nil || c.Undo {
 			if edited == nil {
 				edited = rs.view(rs.table.find(member.key), rs.Horizon, &rs.member)
 			}
-			e.Move(bit, record.Move{From: from, To: shape.LastBucket(edited, rs.Horizon)})
+			to := shape.LastBuckets(edited, rs.Horizon)
+			e.MoveAll(c.Features&shape.Features(), &from, &to)
 		}
 	}
 	s := rs.table.findFrom(c.Key, key.hint)
@@ -184,7 +185,8 @@ func (rs *residents) findUnseen(unseen *record.Edit, t *touch, verdict *ids.Verd
 	unseen.Features = features &^ t.Shape.Distinct
 	for m := features & t.Shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		if t.Shape.Members[bit].LastBucket(rs.view(rs.table.find(t.member(bit).key), t.command.AsOf, &rs.member), t.command.AsOf) == 0 {
+		member := t.member(uint8(bits.TrailingZeros8(t.Shape.Leads(1 << bit))))
+		if member.shape.LastBuckets(rs.view(rs.table.find(member.key), t.command.AsOf, &rs.member), t.command.AsOf)[bit] == 0 {
 			unseen.Features |= 1 << bit
 		}
 	}

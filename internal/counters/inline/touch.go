@@ -16,7 +16,7 @@ type touch struct {
 	verdict *ids.Verdict // nil for the only copy of an id
 	stored  bool         // false if the key has been erased since the event
 
-	withMembers uint8        // the features whose members or steps it needs
+	withMembers uint8        // the Leads whose members or steps it needs
 	provided    bool         // in its group, none of its targets needed a load
 	overtaken   bool         // it has waited until the runs may no longer show what an erasure did to its key
 	targets     []target     // its key, and then those members

@@ -178,7 +178,7 @@ func (x *Editor) Join(dst []byte, p *Paged, horizon int64) []byte {
 	return dst
 }
 
-// Summary appends a short record of which Read and LastBucket say the same, as of one time.
+// Summary appends a short record of which Read and LastBuckets say the same, as of one time.
 func (x *Editor) Summary(dst []byte, p *Paged, asOf int64) []byte {
 	return x.SummaryAround(dst, p, asOf, 0)
 }

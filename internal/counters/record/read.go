@@ -168,23 +168,6 @@ func (s *Shape) windowsAfter(second, asOfSecond uint32) (features uint8) {
 	return features
 }
 
-// LastBucket returns the newest bucket in which a member has an event that a read as of some time counts, or zero.
-func (s *Shape) LastBucket(member []byte, asOf int64) uint32 {
-	var back uint64
-	newest, rest, single := split(member)
-	if !single {
-		body, _ := nextSeries(rest)
-		if len(body) == 0 {
-			return 0
-		}
-		back, _ = uvarint(body, 0)
-	}
-	if only := &s.series[0]; only.bucketOf(seconds(newest))-uint32(back) >= only.first(seconds(asOf)) {
-		return only.bucketOf(seconds(newest)) - uint32(back)
-	}
-	return 0
-}
-
 // A Bucket is one feature's figure for one stretch of time. That of a distinct feature is the members last seen in it.
 type Bucket struct {
 	Feature  *feature.Feature

@@ -32,6 +32,16 @@ func (r *Rules) WithErasures(erasures *event.Erasures) *Rules {
 	return &other
 }
 
+// RecordsPerEvent returns how many an event with every key and member touches.
+func (r *Rules) RecordsPerEvent() (records int) {
+	for _, s := range r.shapes {
+		if s != nil {
+			records += 1 + bits.OnesCount8(s.Leads(s.features))
+		}
+	}
+	return records
+}
+
 // Tagged returns the shape with a tag, or nil if its family is gone.
 func (r *Rules) Tagged(tag uint64) *Shape {
 	s := r.shapes[tag>>memberBits%feature.MaxFamilies]
@@ -120,10 +130,11 @@ func (r *Rules) AppendChanges(dst []Change, row *event.Row) []Change {
 
 // Member returns the key of the member that a change has for a distinct feature, or of its step in a resettable one.
 func (r *Rules) Member(c *Change, bit uint8) event.Hash {
-	if members := c.Shape.Members[bit]; members.IsStep() {
+	members := c.Shape.Members[bit]
+	if members.IsStep() {
 		return members.StepKey(c.Key, c.Time)
 	}
-	return MemberKey(c.Key, bit, r.Marker.Mark(c.Operands[c.Shape.Family.Features[bit].Operand]))
+	return members.MemberKey(c.Key, r.Marker.Mark(c.Operands[members.series[0].operand]))
 }
 
 // EachTraced visits the records that a Trace dates, unless it has expired for them by the horizon.
@@ -131,14 +142,9 @@ func (r *Rules) EachTraced(c *Change, horizon int64, visit func(*Shape, event.Ha
 	if c.Features == 0 && c.Shape.Until(c.Time) > horizon {
 		visit(c.Shape, c.Key)
 	}
-	for m := c.Features; m != 0; m &= m - 1 {
+	for m := c.Shape.Leads(c.Features); m != 0; m &= m - 1 {
 		if bit := uint8(bits.TrailingZeros8(m)); c.Shape.Members[bit].Until(c.Time) > horizon {
 			visit(c.Shape.Members[bit], r.Member(c, bit))
 		}
 	}
-}
-
-// MemberKey goes by the member's mark, so that a tombstone finds it.
-func MemberKey(key event.Hash, bit uint8, mark event.Hash) event.Hash {
-	return key.Combine(event.Hash{Hi: uint64(bit)}).Combine(mark)
 }

@@ -1,6 +1,6 @@
 // Package record is the bytes that a key's buckets are kept in, in RAM and in runs alike, and the arithmetic on them.
 //
-// A key has one record for each family. Each member of a distinct feature has a record of its own, which counts its
+// A key has one record for each family. Each member of a distinct count has a record of its own, which counts its
 // events by bucket, and the key's record counts the members by their newest bucket. Records add up: that of a whole log
 // is the Merge of those of its parts. docs/formats/runs.md has the layout.
 package record
@@ -24,8 +24,6 @@ type Shape struct {
 	Family *feature.Family
 	// Members has, by bit, the shape of each distinct feature's members, and of each resettable one's steps.
 	Members [feature.FamilySize]*Shape
-	// WithMembers has a bit for each of those.
-	WithMembers uint8
 	// These have a bit for each feature of that sort. An extreme is a max, min, first_seen or last_seen.
 	Distinct, Extremes, Resettable uint8
 	// Excluding has the features that leave an event out of its own reply.
@@ -35,12 +33,14 @@ type Shape struct {
 
 	tag      uint64
 	key      *Shape // a member's
+	lead     uint8  // likewise
 	series   []series
 	longest  int64 // the greatest window plus bucket
 	shortest int64 // the least that any window reaches back
 	// These have a bit for each feature of that sort.
-	counts, amounts, times, nullable uint8
-	step                             int64 // the length of a step, in its own shape
+	features, counts, amounts, times, nullable uint8
+	step                                       int64 // the length of a step, in its own shape
+	leads                                      [1 << feature.FamilySize]uint8
 }
 
 // A content is what a series holds of each event.
@@ -128,6 +128,7 @@ const (
 func newShape(family *feature.Family) *Shape {
 	s := &Shape{Family: family, tag: (uint64(family.Since)<<slotBits | uint64(family.Slot)) << memberBits, longest: family.Longest, shortest: family.Longest}
 	for _, f := range family.Features {
+		s.features |= 1 << f.Bit
 		s.noteReading(f)
 		for limb := range limbsOf(f.Kind) {
 			s.series = append(s.series, newSeries(f, f.Kind, limb))
@@ -143,7 +144,8 @@ func newShape(family *feature.Family) *Shape {
 			s.Extremes |= 1 << f.Bit
 		case f.Kind.Input() == feature.OfMembers:
 			s.Distinct |= 1 << f.Bit
-			s.addMembers(f).series = []series{newSeries(f, feature.Count, 0)}
+			members := s.addMembers(f)
+			members.series = append(members.series, newSeries(f, feature.Count, 0))
 		case f.ResetOn != nil:
 			s.Resettable |= 1 << f.Bit
 			s.addMembers(f).becomeSteps(f)
@@ -170,12 +172,6 @@ func (s *Shape) noteReading(f *feature.Feature) {
 	}
 }
 
-func (s *Shape) addMembers(f *feature.Feature) *Shape {
-	s.WithMembers |= 1 << f.Bit
-	s.Members[f.Bit] = &Shape{Family: s.Family, tag: s.tag | uint64(f.Bit+1), key: s, longest: f.Window + f.Bucket, counts: 1 << f.Bit}
-	return s.Members[f.Bit]
-}
-
 // Tag returns the number by which Rules.Tagged finds the shape.
 func (s *Shape) Tag() uint64 { return s.tag }
 
@@ -186,12 +182,7 @@ const NumberBits = slotBits + memberBits
 func (s *Shape) Number() uint64 { return s.tag % (1 << NumberBits) }
 
 // Features has a bit for each feature that the shape has a series of.
-func (s *Shape) Features() (features uint8) {
-	for i := range s.series {
-		features |= 1 << s.series[i].bit
-	}
-	return features
-}
+func (s *Shape) Features() uint8 { return s.features }
 
 // IsMember reports whether the shape is that of a distinct feature's members, or of a resettable one's steps.
 func (s *Shape) IsMember() bool { return s.key != nil }

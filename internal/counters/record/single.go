@@ -3,7 +3,7 @@ package record
 import "encoding/binary"
 
 // Most records have one event, and such a record just states it: its features, and the amounts that those read.
-// A member's has only one feature, and doesn't state that. singleBit in the time tells it from a record of series.
+// A member's that can have only one feature doesn't state that. singleBit in the time tells it from a record of series.
 const singleBit = 1 << (8*timeSize - 1)
 
 // IsSingle reports that a record states a single event.
@@ -14,13 +14,15 @@ func IsSingle(record []byte) bool {
 
 // standsAlone reports whether an edit of an empty record can be stated as a single event.
 func (s *Shape) standsAlone(e *Edit) bool {
-	return !e.Undo && e.Moved == 0 && uint64(e.Time) < singleBit && (s.key == nil || e.Features>>s.series[0].bit&1 != 0)
+	return !e.Undo && uint64(e.Time) < singleBit && (s.key == nil && e.Moved == 0 || s.key != nil && e.Features&s.features != 0)
 }
+
+func (s *Shape) statesFeatures() bool { return s.key == nil || s.features != 1<<s.lead }
 
 func appendSingle(dst []byte, s *Shape, e *Edit) []byte {
 	dst = appendHead(dst, s, e.Time|singleBit)
-	if s.key == nil {
-		dst = append(dst, e.Features)
+	if s.statesFeatures() {
+		dst = append(dst, e.Features&s.features)
 	}
 	for i, readers := range s.OfAmount {
 		if e.Features&readers != 0 {
@@ -33,8 +35,8 @@ func appendSingle(dst []byte, s *Shape, e *Edit) []byte {
 // readSingle fills in the event of a record that split has found to be single, and returns what follows the record.
 func (s *Shape) readSingle(e *Edit, time int64, body []byte) (rest []byte) {
 	at := 0
-	e.Time, e.Undo, e.Moved, e.Features = time, false, 0, 1<<s.series[0].bit
-	if s.key == nil {
+	e.Time, e.Undo, e.Moved, e.Features = time, false, 0, s.features
+	if s.statesFeatures() {
 		at, e.Features = 1, body[0]
 	}
 	for i, readers := range s.OfAmount {

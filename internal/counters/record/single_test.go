@@ -81,7 +81,7 @@ func TestASingleEventReadsAndAddsUpAsItsSeriesDo(t *testing.T) {
 			"values":                     read(single, new(Edit)) == read(series, new(Edit)),
 			"values with a scored event": read(single, scored) == read(series, scored),
 			"buckets":                    slices.Equal(x.AppendBuckets(nil, single, shape, later), x.AppendBuckets(nil, series, shape, later)),
-			"last buckets":               !shape.IsMember() || shape.LastBucket(single, later) == shape.LastBucket(series, later),
+			"last buckets":               !shape.IsMember() || shape.LastBuckets(single, later) == shape.LastBuckets(series, later),
 			"sums":                       bytes.Equal(x.Merge(nil, single, otherSingle, shape, later), x.Merge(nil, series, otherSeries, shape, later)),
 			"edits":                      read(x.Apply(nil, single, shape, next, later), scored) == read(x.Apply(nil, series, shape, next, later), scored),
 		} {

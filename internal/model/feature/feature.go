@@ -115,6 +115,11 @@ func (f *Feature) Takes(eventType uint8) bool { return f.types>>eventType&1 != 0
 // RepliesTo reports whether the reply to an event of the type has the feature, given that the event has its key.
 func (f *Feature) RepliesTo(eventType uint8) bool { return f.replies>>eventType&1 != 0 }
 
+// DiffersOnlyInWindow reports whether two features of a family take the same from the same events.
+func (f *Feature) DiffersOnlyInWindow(other *Feature) bool {
+	return f.Kind == other.Kind && f.Of == other.Of && f.types == other.types && spellFilters(f.Where) == spellFilters(other.Where)
+}
+
 // FilterStopping returns the first filter that e doesn't pass, or nil.
 func (f *Feature) FilterStopping(e *event.Event) *Filter {
 	for i := range f.Where {

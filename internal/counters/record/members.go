@@ -1,0 +1,76 @@
+package record
+
+import (
+	"math/bits"
+
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+)
+
+// A family's distinct features that differ only in their windows share each member's record, which has a series for each of them.
+// The first of them leads: its bit names the record's shape, and is in its key.
+
+// addMembers returns the shape that a feature's members or steps have, without a series for it yet.
+func (s *Shape) addMembers(f *feature.Feature) *Shape {
+	lead := f.Bit
+	for _, other := range s.Family.Features[:f.Bit] {
+		if f.Kind == feature.Distinct && f.DiffersOnlyInWindow(other) {
+			lead = min(lead, other.Bit)
+		}
+	}
+	if lead == f.Bit {
+		s.Members[lead] = &Shape{Family: s.Family, tag: s.tag | uint64(lead+1), key: s, lead: lead}
+	}
+	members := s.Members[lead]
+	s.Members[f.Bit], members.longest = members, max(members.longest, f.Window+f.Bucket)
+	members.features, members.counts = members.features|1<<f.Bit, members.counts|1<<f.Bit
+	for features := range s.leads {
+		s.leads[features] |= uint8(features) >> f.Bit & 1 << lead
+	}
+	return members
+}
+
+// Leads returns a bit for each of the Members that some features have.
+func (s *Shape) Leads(features uint8) uint8 { return s.leads[features] }
+
+// MemberKey returns the key of a member with the shape. It goes by the member's mark, so that a tombstone finds it.
+func (s *Shape) MemberKey(key, mark event.Hash) event.Hash {
+	return key.Combine(event.Hash{Hi: uint64(s.lead)}).Combine(mark)
+}
+
+// LastBuckets are, by feature, the newest bucket in which a member has an event. Zero is none.
+type LastBuckets [feature.FamilySize]uint32
+
+// LastBuckets returns those that a read as of some time counts.
+func (s *Shape) LastBuckets(member []byte, asOf int64) (last LastBuckets) {
+	if len(member) == 0 {
+		return last
+	}
+	newest, rest, single := split(member)
+	features := s.features
+	if single && s.statesFeatures() {
+		features = rest[0]
+	}
+	for i := range s.series {
+		each, back := &s.series[i], uint64(0)
+		if !single {
+			var body []byte
+			if body, rest = nextSeries(rest); len(body) == 0 {
+				continue
+			}
+			back, _ = uvarint(body, 0)
+		}
+		if bucket := each.bucketOf(seconds(newest)) - uint32(back); features>>each.bit&1 != 0 && bucket >= each.first(seconds(asOf)) {
+			last[each.bit%feature.FamilySize] = bucket
+		}
+	}
+	return last
+}
+
+// MoveAll is Move for some features of one member.
+func (e *Edit) MoveAll(features uint8, from, to *LastBuckets) {
+	for m := features; m != 0; m &= m - 1 {
+		bit := uint8(bits.TrailingZeros8(m)) % feature.FamilySize
+		e.Move(bit, Move{from[bit], to[bit]})
+	}
+}
