@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	mostWorkers     = 8
-	defaultRunBytes = 16 << 20
+	mostWorkers = 16
+	// allRunsBytes are shared by the workers' runs of one sorter.
+	allRunsBytes, mostRunBytes = 128 << 20, 16 << 20
 )
 
 // A Backtest is run once.
@@ -72,7 +73,7 @@ func (b *Backtest) Run(ctx context.Context, out io.Writer) (report importer.Repo
 	b.workers, b.rules = min(runtime.GOMAXPROCS(0), mostWorkers), record.NewRules(b.Features, nil, hasher.Marker())
 	var copies, repeats, touches, figures, packs sorter
 	for _, s := range []*sorter{&copies, &repeats, &touches, &figures, &packs} {
-		if err := s.open(b.TempDir, cmp.Or(b.runBytes, defaultRunBytes)); err != nil {
+		if err := s.open(b.TempDir, cmp.Or(b.runBytes, min(allRunsBytes/b.workers, mostRunBytes))); err != nil {
 			return report, err
 		}
 		defer s.close()

@@ -1,7 +1,6 @@
 package backtest
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/cipher"
@@ -25,9 +24,22 @@ type merger struct {
 	heap     []next
 }
 
+// A cursor reads one part of a run.
 type cursor struct {
-	in   *bufio.Reader
-	size int // of the body that comes next
+	in     io.Reader
+	room   []byte
+	unread []byte // in room; it starts with the item that comes next
+}
+
+// fill has so many bytes unread, unless the part ends first.
+func (c *cursor) fill(size int) error {
+	if size > len(c.room) {
+		c.room = make([]byte, size)
+	}
+	kept := copy(c.room, c.unread)
+	n, err := io.ReadAtLeast(c.in, c.room[kept:], size-kept)
+	c.unread = c.room[:kept+n]
+	return err
 }
 
 type next struct {
@@ -35,30 +47,36 @@ type next struct {
 	cursor *cursor
 }
 
-// advance reads the head of a run's next item.
+// advance reads a run's next item.
 func (n *next) advance() (found bool, _ error) {
-	head, err := n.cursor.in.Peek(headSize)
-	if len(head) == 0 && errors.Is(err, io.EOF) {
-		return false, nil
-	} else if err != nil {
-		return false, diskError(err)
+	c := n.cursor
+	if len(c.unread) < headSize {
+		if err := c.fill(headSize); len(c.unread) == 0 && errors.Is(err, io.EOF) {
+			return false, nil
+		} else if err != nil {
+			return false, diskError(err)
+		}
 	}
-	n.order, n.cursor.size = orderOf(head), sizeOf(head)-headSize
-	_, err = n.cursor.in.Discard(headSize)
-	return true, err
+	if size := sizeOf(c.unread); len(c.unread) < size {
+		if err := c.fill(size); err != nil {
+			return false, diskError(err)
+		}
+	}
+	n.order = orderOf(c.unread)
+	return true, nil
 }
 
 func (m *merger) start(part int) error {
 	s := m.sorter
 	for len(m.cursors) < len(s.runs) {
-		m.cursors = append(m.cursors, cursor{in: bufio.NewReaderSize(nil, min(max(mergeBytes/len(s.runs), leastBuffer), mostBuffer))})
+		m.cursors = append(m.cursors, cursor{room: make([]byte, min(max(mergeBytes/len(s.runs), leastBuffer), mostBuffer))})
 	}
 	for i, r := range s.runs {
 		if r[part] == r[part+1] {
 			continue
 		}
 		n := next{cursor: &m.cursors[i]}
-		n.cursor.in.Reset(cipher.StreamReader{S: s.stream(r[part]), R: io.NewSectionReader(s.file, r[part], r[part+1]-r[part])})
+		n.cursor.in = cipher.StreamReader{S: s.stream(r[part]), R: io.NewSectionReader(s.file, r[part], r[part+1]-r[part])}
 		if found, err := n.advance(); !found {
 			return errors.Join(err, io.ErrUnexpectedEOF)
 		}
@@ -70,17 +88,15 @@ func (m *merger) start(part int) error {
 
 // each visits a part's items in order. A body is valid during its visit.
 func (m *merger) each(ctx context.Context, part int, visit func(order, []byte) error) error {
-	var body []byte
 	var items int64
 	err := m.start(part)
 	for err == nil && len(m.heap) > 0 {
 		first := m.heap[0]
-		body = slices.Grow(body[:0], first.cursor.size)[:first.cursor.size]
-		if _, err := io.ReadFull(first.cursor.in, body); err != nil {
-			return diskError(err)
-		} else if err := visit(first.order, body); err != nil {
+		c, size := first.cursor, sizeOf(first.cursor.unread)
+		if err := visit(first.order, c.unread[headSize:size:size]); err != nil {
 			return err
 		}
+		c.unread = c.unread[size:]
 		var found bool
 		if found, err = first.advance(); !found {
 			first, m.heap = m.heap[len(m.heap)-1], m.heap[:len(m.heap)-1]

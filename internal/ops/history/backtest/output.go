@@ -118,21 +118,18 @@ type csvOutput struct{ textOutput }
 
 func (o *csvOutput) encode(b *batch) func() error {
 	text := bytes.NewBuffer(make([]byte, 0, 2*len(b.items)))
-	records := csv.NewWriter(text)
-	var record []string
-	var room []byte
+	ids := csv.NewWriter(text) // no other cell needs quotes
 	b.each(func(r *reply) {
-		room = appendTime(room[:0], r.time)
-		record = append(record[:0], spelling.AsText(string(r.id)), string(room))
+		_ = ids.Write([]string{spelling.AsText(string(r.id))}) // a buffer doesn't fail
+		ids.Flush()
+		text.Truncate(text.Len() - len("\n"))
+		rest := appendTime(append(text.AvailableBuffer(), ','), r.time)
 		for _, c := range r.cells {
-			value := ""
-			if c.known {
-				value = strconv.FormatInt(c.value, 10)
+			if rest = append(rest, ','); c.known {
+				rest = strconv.AppendInt(rest, c.value, 10)
 			}
-			record = append(record, value)
 		}
-		_ = records.Write(record) // a buffer doesn't fail
+		text.Write(append(rest, '\n'))
 	})
-	records.Flush()
 	return o.commit(text.Bytes())
 }

@@ -93,17 +93,17 @@ func (s *sorter) stream(offset int64) cipher.Stream {
 	return cipher.NewCTR(s.key, counter[:])
 }
 
-// An inlet is one goroutine's way into a sorter.
+// An inlet is one goroutine's way into a sorter. It keeps each part's items together, so that sorting them stays in the cache.
 type inlet struct {
 	sorter    *sorter
-	items     []byte
-	starts    [parts][]uint32 // in items
+	items     [parts][]byte
+	size      int
 	count     int64
 	lastPlace uint64
 
-	keys   []uint64
-	tied   []placedOrder
-	sorted []byte
+	keys, spare []uint64
+	tied        []placedOrder
+	sorted      []byte
 }
 
 type placedOrder struct {
@@ -114,14 +114,15 @@ type placedOrder struct {
 func (s *sorter) inlet() *inlet { return &inlet{sorter: s} }
 
 func (in *inlet) add(o order, body []byte) (err error) {
-	if size := len(in.items) + headSize + len(body); size > in.sorter.runBytes {
+	if in.size+headSize+len(body) > in.sorter.runBytes {
 		err = in.flush()
-	} else if size > cap(in.items) { // in few steps, since each leaves garbage
-		in.items = append(make([]byte, 0, min(16*size, in.sorter.runBytes)), in.items...)
 	}
-	starts := &in.starts[o.part()]
-	*starts = append(*starts, uint32(len(in.items)))
-	in.items, in.count, in.lastPlace = appendItem(in.items, o, body), in.count+1, max(in.lastPlace, o.place)
+	items := &in.items[o.part()]
+	if cap(*items)-len(*items) < headSize+len(body) { // in few steps, since each leaves garbage
+		*items = slices.Grow(*items, max(headSize+len(body), len(*items), in.sorter.runBytes/parts*5/4))
+	}
+	*items = appendItem(*items, o, body)
+	in.size, in.count, in.lastPlace = in.size+headSize+len(body), in.count+1, max(in.lastPlace, o.place)
 	return err
 }
 
@@ -132,44 +133,83 @@ func (in *inlet) flush() error {
 	}
 	s, r := in.sorter, new(run)
 	s.mu.Lock()
-	r[0], s.size, s.runs = s.size, s.size+int64(len(in.items)), append(s.runs, r)
+	r[0], s.size, s.runs = s.size, s.size+int64(in.size), append(s.runs, r)
 	s.items, s.lastPlace = s.items+in.count, max(s.lastPlace, in.lastPlace)
 	s.mu.Unlock()
-	for part, starts := range in.starts {
-		in.sort(starts)
-		r[part+1], in.starts[part] = r[part]+int64(len(in.sorted)), starts[:0]
-		if len(starts) == 0 {
-			continue
-		} else if cap(starts) > s.runBytes/parts/4 { // a busy key fills one part after another
-			in.starts[part] = nil
+	for part, items := range in.items {
+		r[part+1], in.items[part] = r[part]+int64(len(items)), items[:0]
+		if cap(items) > 4*len(items) { // a busy key fills one part after another
+			in.items[part] = nil
 		}
+		if len(items) == 0 {
+			continue
+		}
+		in.sort(items)
 		s.stream(r[part]).XORKeyStream(in.sorted, in.sorted)
 		if _, err := s.file.WriteAt(in.sorted, r[part]); err != nil {
 			return diskError(err)
 		}
 	}
-	in.items, in.count = in.items[:0], 0
+	in.size, in.count = 0, 0
 	return nil
 }
 
 // sort puts one part's items in sorted. It sorts plain numbers, with 32 bits of the group in each, and compares whole orders only where those tie.
-func (in *inlet) sort(starts []uint32) {
+func (in *inlet) sort(items []byte) {
 	in.keys, in.sorted = in.keys[:0], in.sorted[:0]
-	for _, start := range starts {
-		in.keys = append(in.keys, event.ReadHash(in.items[start:]).Hi<<partBits>>32<<32|uint64(start))
+	for start := 0; start < len(items); start += sizeOf(items[start:]) {
+		in.keys = append(in.keys, event.ReadHash(items[start:]).Hi<<partBits>>32<<32|uint64(start))
 	}
-	slices.Sort(in.keys)
-	for keys := in.keys; len(keys) > 0; keys = keys[len(in.tied):] {
-		in.tied = in.tied[:0]
-		for i := 0; i < len(keys) && keys[i]>>32 == keys[0]>>32; i++ {
-			in.tied = append(in.tied, placedOrder{orderOf(in.items[uint32(keys[i]):]), uint32(keys[i])})
+	in.sortKeys()
+	for keys := in.keys; len(keys) > 0; {
+		ties := 1
+		for ties < len(keys) && keys[ties]>>32 == keys[0]>>32 {
+			ties++
 		}
-		if len(in.tied) > 1 {
-			slices.SortFunc(in.tied, func(a, b placedOrder) int { return a.compare(&b.order) })
+		if ties > 1 {
+			in.orderTies(keys[:ties], items)
 		}
-		for i := range in.tied {
-			item := in.items[in.tied[i].start:]
+		for _, key := range keys[:ties] {
+			item := items[uint32(key):]
 			in.sorted = append(in.sorted, item[:sizeOf(item)]...)
 		}
+		keys = keys[ties:]
+	}
+}
+
+// sortKeys deals the keys by their first bits, which are even, and leaves only a few at a time to be compared.
+func (in *inlet) sortKeys() {
+	const pileBits = 9
+	var ends [1 << pileBits]uint32
+	for _, key := range in.keys {
+		ends[key>>(64-pileBits)]++
+	}
+	total := uint32(0)
+	for pile, size := range ends {
+		ends[pile], total = total, total+size
+	}
+	dealt := slices.Grow(in.spare[:0], len(in.keys))[:len(in.keys)]
+	for _, key := range in.keys {
+		dealt[ends[key>>(64-pileBits)]] = key
+		ends[key>>(64-pileBits)]++
+	}
+	start := uint32(0)
+	for _, end := range ends {
+		if end-start > 1 {
+			slices.Sort(dealt[start:end])
+		}
+		start = end
+	}
+	in.keys, in.spare = dealt, in.keys
+}
+
+func (in *inlet) orderTies(keys []uint64, items []byte) {
+	in.tied = in.tied[:0]
+	for _, key := range keys {
+		in.tied = append(in.tied, placedOrder{orderOf(items[uint32(key):]), uint32(key)})
+	}
+	slices.SortFunc(in.tied, func(a, b placedOrder) int { return a.compare(&b.order) })
+	for i := range keys {
+		keys[i] = uint64(in.tied[i].start)
 	}
 }
