@@ -37,3 +37,13 @@ func TestAResetAmongABusyKeysEventsIsExactAtOnce(t *testing.T) {
 	}
 	s.record(auth{id: -6, device: 1, time: start - 9_000, declined: true}) // an earlier copy of the last reset
 }
+
+func TestAResetThatIsMovedEarlierUncoversTheOneBeforeItOnAColdKey(t *testing.T) {
+	s := newStory(t, resetByDeclines)
+	s.record(auth{id: 1, device: 1, time: start - feature.Hour + 1, declined: true})
+	s.record(auth{id: 2, device: 1, time: start - feature.Hour + 2, amount: 7})
+	s.record(auth{id: 3, device: 1, time: start - feature.Minute, declined: true})
+	s.recompute()
+	s.evictAll()
+	s.want(s.record(auth{id: 3, device: 1, time: start - 2*feature.Hour, declined: true}), 0, 2, 7)
+}
