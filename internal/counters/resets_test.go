@@ -44,6 +44,6 @@ func TestAResetThatIsMovedEarlierUncoversTheOneBeforeItOnAColdKey(t *testing.T) 
 	s.record(auth{id: 2, device: 1, time: start - feature.Hour + 2, amount: 7})
 	s.record(auth{id: 3, device: 1, time: start - feature.Minute, declined: true})
 	s.recompute()
-	s.evictAll()
+	s.restart()
 	s.want(s.record(auth{id: 3, device: 1, time: start - 2*feature.Hour, declined: true}), 0, 2, 7)
 }

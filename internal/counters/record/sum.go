@@ -33,10 +33,11 @@ func (u *Sum) Begin(shape *Shape, horizon int64) { u.shape, u.horizon, u.edits =
 // Add takes in an edit.
 func (u *Sum) Add(e *Edit) {
 	u.edits++
-	if u.edits == 1 {
+	switch u.edits {
+	case 1:
 		u.first = *e
 		return
-	} else if u.edits == 2 {
+	case 2:
 		u.clear()
 		u.gather(&u.first)
 	}
