@@ -27,6 +27,25 @@ So the aim is missed, also without a fault. Each run had a collection of 10 to 2
 
 One busy client at 165,000/s went 77 to 110 ms without an answer when a node was paused, while it copied a growing queue. With the queue in chunks, the longest gap was 13 ms for a pause and 11 for a kill, with the lease.
 
+## A crowd's hedges made stalls longer
+
+With a generator that kept up, 1,000 Go clients had episodes of 30 to 100 ms about once in five seconds, with the collector off too. HTTP callers, who don't hedge, had 9 ms at most.
+The cap of a tenth is counted over a second or two, so a quiet client could hedge 20 to 37 calls in a row. After a stall that every node felt, the crowd doubled its load for over 100 ms, and the fronts can't carry that.
+
+`crowd_test.go` shows it in simulated time, with 1,000 real relays and three queues that are 57% busy. Calls over 2 ms, and the longest in ms:
+
+| what stalls | before | **patience doubles** | and a node is avoided only if the hedge was prompt |
+| --- | --- | --- | --- |
+| every disk, 3 ms | 487; 4.9 | 345; 4.8 | 345; 4.8 |
+| every disk, 5 ms | 30,280; 43 | 2,069; 7.9 | 2,173; 7.9 |
+| every disk, 10 ms | 17,490; 15 | 6,134; 16 | 5,998; 16 |
+| one node, 200 ms | 819; 19 | 429; 3.5 | 429; 3.5 |
+| every disk 3 ms, and one node 10 | 46,580; 68 | 4,156; 8.0 | 3,768; 7.7 |
+
+The first column's rows ran in turn on one crowd, so some began with allowances partly spent. The others each had a new one.
+As with TCP's retransmissions, each late send doubles the patience of those after it, and one prompt answer resets it. A paused node is still left after 2 ms, since the first hedge is prompt.
+The last column gained too little for its rule. A smaller allowance wasn't tried: it would be empty when a real pause came.
+
 ## Wrong guesses
 
 - **A resumed node is well.** It was avoided for 10 ms after its late answers, and every client came back while it caught up. That second's p99 was 34 ms. It is now avoided for as long as it was away, up to 2 s.
