@@ -48,8 +48,8 @@ func (c *Client) StartRecord(call *Call, e *Event) error {
 	switch err := c.prepareEvent(call, call.sent.Map.Features, e, call.started.UnixMilli()); {
 	case err == nil:
 		c.submit(call, true, clusterTimeout(call.Timeout))
-	case intake.Doubtful(err):
-		(&doubt{client: c, call: call, event: e.Clone()}).start()
+	case intake.NeedsRecheck(err):
+		(&recheck{client: c, call: call, event: e.Clone()}).start()
 	default:
 		c.totals.noteMistake()
 		return err
@@ -66,8 +66,8 @@ func (c *Client) StartCounts(call *Call, q *Query) error {
 	switch err := c.prepareQuery(call, call.sent.Map.Features, q); {
 	case err == nil:
 		c.submit(call, false, clusterTimeout(call.Timeout))
-	case intake.Doubtful(err):
-		(&doubt{client: c, call: call, query: q.Clone()}).start()
+	case intake.NeedsRecheck(err):
+		(&recheck{client: c, call: call, query: q.Clone()}).start()
 	default:
 		c.totals.noteMistake()
 		return err

@@ -50,8 +50,8 @@ func (e *entrance) callerOf(r *http.Request) security.Caller {
 	return e.identify(connectionOf(r), security.BearerToken(r.Header.Get("Authorization")))
 }
 
-// claims are what an HTTP request's headers say of where it comes from.
-type claims struct {
+// An origin is what an HTTP request's headers say of where it comes from.
+type origin struct {
 	host            string
 	fromAnotherSite bool
 }
@@ -62,14 +62,14 @@ type refusal struct {
 }
 
 // judge returns nil for a caller who has a role, unless a web page of another site has sent it.
-func (e *entrance) judge(c *connection, caller security.Caller, role security.Role, claimed claims) *refusal {
+func (e *entrance) judge(c *connection, caller security.Caller, role security.Role, from origin) *refusal {
 	switch {
 	case e.lacksTLS(c):
 		return &refusal{http.StatusBadRequest, "tls_required", errNeedsTLS.Error()}
 	case role == security.Nobody:
-	case claimed.fromAnotherSite:
+	case from.fromAnotherSite:
 		return &refusal{http.StatusForbidden, "cross_origin", "a web page from another origin may not call this node"}
-	case !e.isOwnHost(claimed.host):
+	case !e.isOwnHost(from.host):
 		return &refusal{http.StatusForbidden, "unknown_host", "this node doesn't go by that host name; add it to --allowed-hosts"}
 	case caller.Role == security.Nobody:
 		return &refusal{http.StatusUnauthorized, "unauthenticated", errUnauthenticated.Error()}
@@ -82,9 +82,9 @@ func (e *entrance) judge(c *connection, caller security.Caller, role security.Ro
 func (e *entrance) require(role security.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := e.callerOf(r)
-		refused := e.judge(connectionOf(r), caller, role, claims{r.Host, isFromAnotherSite(r)})
+		refused := e.judge(connectionOf(r), caller, role, origin{r.Host, isFromAnotherSite(r)})
 		if refused == nil {
-			if role == security.Nobody || e.claimPlace(w, r, caller) {
+			if role == security.Nobody || e.chargePlace(w, r, caller) {
 				next.ServeHTTP(w, r)
 			}
 			return
@@ -97,9 +97,9 @@ func (e *entrance) require(role security.Role, next http.Handler) http.Handler {
 	})
 }
 
-// claimPlace refuses a request whose token has too many connections, and then reports false.
-func (e *entrance) claimPlace(w http.ResponseWriter, r *http.Request, caller security.Caller) bool {
-	err := connectionOf(r).port.places.claim(connectionOf(r), caller.Name)
+// chargePlace refuses a request whose token has too many connections, and then reports false.
+func (e *entrance) chargePlace(w http.ResponseWriter, r *http.Request, caller security.Caller) bool {
+	err := connectionOf(r).port.places.charge(connectionOf(r), caller.Name)
 	if err != nil {
 		e.refuseAsBusy(w, r, err)
 	}

@@ -76,7 +76,7 @@ func (s *server) admit(c *connection, h *link.Hello) (link.Welcome, error) {
 		if err := c.port.places.admit(c); err != nil {
 			return link.Welcome{}, err
 		}
-		if err := c.port.places.claim(c, caller.Name); err != nil {
+		if err := c.port.places.charge(c, caller.Name); err != nil {
 			return link.Welcome{}, err
 		}
 	}

@@ -103,8 +103,8 @@ func (p *places) admit(c *connection) error {
 	return nil
 }
 
-// claim has a connection count against the first caller who shows a good token on it.
-func (p *places) claim(c *connection, caller string) error {
+// charge has a connection count against the first caller who shows a good token on it.
+func (p *places) charge(c *connection, caller string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.stranger == nil {

@@ -149,7 +149,7 @@ func TestCallersPastTheLimitAreRefusedAndLinksAreNot(t *testing.T) {
 
 	connect(t, addr, http2Preface)
 	first := <-multiplexed
-	must.Succeed(t, p.places.claim(first, "a caller"))
+	must.Succeed(t, p.places.charge(first, "a caller"))
 	if status := readStatus(t, bufio.NewReader(connect(t, addr, "GET "))); status != http.StatusServiceUnavailable {
 		t.Errorf("a second caller got %d", status)
 	}

@@ -27,7 +27,7 @@ func (v *visitor) Socket() *stream.Socket { return v.conn.socket.Socket }
 func (v *visitor) Identify(token string) (*account.Account, security.Role, error) {
 	caller := v.entrance.identify(v.conn, token)
 	if !v.hasPlace && caller.Role != security.Nobody {
-		if err := v.conn.port.places.claim(v.conn, caller.Name); err != nil {
+		if err := v.conn.port.places.charge(v.conn, caller.Name); err != nil {
 			return nil, caller.Role, err
 		}
 		v.hasPlace = true

@@ -80,7 +80,7 @@ func TestAReplyHasTheFeaturesThatApplyAndAreWanted(t *testing.T) {
 		}
 	}
 	e.Features = []string{"declnies"}
-	if err := r.Record(rules, hasher, e, now); !intake.Doubtful(err) {
+	if err := r.Record(rules, hasher, e, now); !intake.NeedsRecheck(err) {
 		t.Errorf("a misspelt feature gave %v", err)
 	}
 }

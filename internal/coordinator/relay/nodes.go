@@ -89,8 +89,8 @@ func (n *node) avoid(away, now time.Duration) {
 	}
 }
 
-// doubt orders the nodes that a call could go to. It is zero for one that has been prompt.
-func (n *node) doubt(now time.Duration) time.Duration {
+// penalty orders the nodes that a call could go to. It is zero for one that has been prompt.
+func (n *node) penalty(now time.Duration) time.Duration {
 	if n.overdue > 0 {
 		return mostAvoidance + now - n.heardAt
 	}
@@ -102,9 +102,9 @@ func (r *Relay) choose(tried []*node, now time.Duration) (best *node) {
 	for _, n := range r.nodes {
 		switch {
 		case n.link != up || slices.Contains(tried, n):
-		case n.doubt(now) == 0:
+		case n.penalty(now) == 0:
 			return n
-		case best == nil || n.doubt(now) < best.doubt(now):
+		case best == nil || n.penalty(now) < best.penalty(now):
 			best = n
 		}
 	}

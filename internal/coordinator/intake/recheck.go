@@ -10,8 +10,8 @@ import (
 	"example.com/velocity/internal/model/feature"
 )
 
-// Doubtful reports that a Request's error would be none under later definitions, or by another clock.
-func Doubtful(err error) bool {
+// NeedsRecheck reports that a Request's error would be none under later definitions, or by another clock.
+func NeedsRecheck(err error) bool {
 	mistake, ok := errors.AsType[*Error](err)
 	return ok && slices.Contains([]Code{UnknownField, UnknownType, UnknownFeature, InvalidTime}, mistake.Code)
 }

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/intake"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/model/feature"
+)
+
+const (
+	// probeKeys is how many made-up keys the probes read: enough to spread over the shards, and too few to fill their memory.
+	probeKeys = 1024
+	// probeAgainAfter is the pause while the request's names are declared, and the shards are still taking them in.
+	probeAgainAfter = 20 * time.Millisecond
+)
+
+// A recheck is of a request that is a mistake by this client's map or clock. A caller drops such a request, and the map may be old or
+// the clock wrong. So the client first reads a made-up key, which replicas answer only if both are right, and then judges again.
+type recheck struct {
+	client *Client
+	call   *Call
+	event  *Event // or else
+	query  *Query
+
+	probe intake.Request
+	sent  coordinator.Call
+}
+
+func (r *recheck) start() {
+	r.sent = coordinator.Call{Map: r.call.sent.Map, Timeout: r.timeLeft(), Done: r.judge, Upgrade: r.prepareProbe}
+	r.prepareProbe()
+	r.client.cluster.Submit(&r.sent)
+}
+
+func (r *recheck) timeLeft() time.Duration {
+	return max(clusterTimeout(r.call.Timeout)-time.Since(r.call.started), 1)
+}
+
+func (r *recheck) prepareProbe() {
+	r.probe.Probe(r.sent.Map.Features, r.client.cluster.Hasher(), rand.IntN(probeKeys))
+	r.sent.Event, r.sent.Families = r.probe.Encoded, r.probe.Families
+}
+
+// judge follows the probe's answer, which may have brought a newer map.
+func (r *recheck) judge() {
+	call := r.call
+	call.sent.Map = newer(r.sent.Map, r.client.cluster.Map())
+	if r.sent.Unanswered() {
+		r.refuse(r.sent.Values.At(r.sent.Map.Features.Features[0].Index).Reason)
+		return
+	}
+	switch err, upcoming := r.prepare(call.sent.Map.Features), call.sent.Map.Upcoming; {
+	case err == nil:
+		r.client.submit(call, r.event != nil, r.timeLeft())
+	case upcoming == nil || r.prepare(upcoming) != nil:
+		call.Reply = Reply{Features: call.Reply.Features[:0], Mistake: err}
+		r.client.totals.noteMistake()
+		call.Done(call)
+	case r.timeLeft() > 2*probeAgainAfter:
+		time.AfterFunc(probeAgainAfter, r.start)
+	default:
+		r.refuse(answer.CatchingUp)
+	}
+}
+
+func (r *recheck) prepare(defs *feature.Set) error {
+	if r.event != nil {
+		return r.client.prepareEvent(r.call, defs, r.event, r.sent.AsOf)
+	}
+	return r.client.prepareQuery(r.call, defs, r.query)
+}
+
+func newer(a, b *cluster.Map) *cluster.Map {
+	if b.Version > a.Version {
+		return b
+	}
+	return a
+}
+
+// refuse gives a reason for every feature that the request is known to concern.
+func (r *recheck) refuse(reason answer.Reason) {
+	call, reply := r.call, &r.call.Reply
+	*reply = Reply{AsOf: time.UnixMilli(r.sent.AsOf), Features: reply.Features[:0]}
+	if r.event != nil {
+		reply.Outcome, reply.Time = Refused, time.UnixMilli(cmp.Or(r.event.Time, reply.AsOf).UnixMilli())
+	}
+	for _, name := range r.features(call.sent.Map.Features) {
+		reply.Features = append(reply.Features, Feature{Name: name, Status: answer.Unavailable, Reason: reason})
+	}
+	call.end()
+}
+
+func (r *recheck) features(defs *feature.Set) (names []string) {
+	var fields []Field
+	switch {
+	case r.event != nil:
+		fields = r.event.Fields
+	case len(r.query.Features) > 0:
+		return slices.Compact(slices.Sorted(slices.Values(r.query.Features)))
+	default:
+		fields = r.query.Fields
+	}
+	lacks := func(name string) bool {
+		number, _ := defs.FieldNumber(name)
+		name = cmp.Or(defs.Fields[number].From, name)
+		return !slices.ContainsFunc(fields, func(f Field) bool { return f.Name() == name })
+	}
+	for _, f := range defs.Features {
+		if (r.event == nil || wants(r.event, f)) && !slices.ContainsFunc(f.By, lacks) {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}
+
+func wants(e *Event, f *feature.Feature) bool {
+	return (slices.Contains(f.Events, e.Type) || slices.Contains(f.ReplyTo, e.Type)) && (len(e.Features) == 0 || slices.Contains(e.Features, f.Name))
+}
