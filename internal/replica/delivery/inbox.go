@@ -75,7 +75,7 @@ func (q *Inbox) Receive(from cluster.NodeID, m Offer) {
 		}
 		return
 	}
-	malformed := m.Kind == Delivery && entry.CountRows(m.Rows) == 0 // the other kinds are checked as they are packed
+	malformed := m.Kind > ImportHome || m.Kind == Delivery && entry.CountRows(m.Rows) == 0 // the other kinds are checked as they are packed
 	if q.member.Defined() && m.Definitions <= q.Defs.Version && !q.misrouted(m) && q.HasCounters() && !malformed {
 		q.queue(queuedOffer{Offer: m, arrived: q.Host.Now(), expires: q.Host.Now() + m.Kind.keptFor()})
 		q.TakeIfDue()
@@ -253,8 +253,10 @@ func (q *Inbox) nextOffers() (step []queuedOffer) {
 		return nil
 	}
 	size := 0
+	var waits [ImportHome + 1]bool // the rest of a kind wait behind its first
 	q.list = slices.DeleteFunc(q.list, func(m queuedOffer) bool {
-		if size >= ImportStep || !q.mayTake(m, size) {
+		if size >= ImportStep || waits[m.Kind] || !q.mayTake(m, size) {
+			waits[m.Kind] = true
 			return false
 		}
 		step, size = append(step, m), size+len(m.Rows)
@@ -267,12 +269,18 @@ func (q *Inbox) nextOffers() (step []queuedOffer) {
 	return step
 }
 
-// restAfter paces the rows of retiring shards. Many givers may be offering them, none of which can see how requests fare here.
+// restAfter paces the rows of moving keys. Many givers may be offering them, none of which can see how requests fare here.
 func (q *Inbox) restAfter(m Offer) {
-	retires := func(s cluster.Shard) bool { return q.Defs.Routing.Retires(s.ID) }
-	if m.Kind == Backfill && slices.ContainsFunc(q.Node.Map().Shards, retires) {
-		q.restsUntil = max(q.restsUntil, q.Host.Now()-core.TickEvery) + q.node.RestAfter(OldCopyCost*len(m.Rows))
+	if m.Kind != Backfill || !q.Defs.Resharding() {
+		return
 	}
+	cost, retires := len(m.Rows), func(s cluster.Shard) bool { return q.Defs.Routing.Retires(s.ID) }
+	if slices.ContainsFunc(q.Node.Map().Shards, retires) {
+		cost *= OldCopyCost
+	} else if !q.Defs.Routing.WritesTwice() { // a new shard has no requests yet
+		return
+	}
+	q.restsUntil = max(q.restsUntil, q.Host.Now()-core.TickEvery) + q.node.RestAfter(cost)
 }
 
 // packOffers gives each offer at least one entry of its own, and returns those that are well formed.

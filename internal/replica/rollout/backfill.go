@@ -42,6 +42,7 @@ type replayer struct {
 	reading  bool
 	dueAt    time.Duration
 	loggedAt time.Duration
+	pursuit  pursuit
 }
 
 // replay goes on with a backfill or a refill, which has been logged to be done through an entry.
@@ -49,10 +50,7 @@ func (r *Rollout) replay(step, logged, end uint64) {
 	if !r.Group.Leading() {
 		return
 	}
-	if p := r.replayer; p == nil || p.term != r.Group.Term() || p.version != r.Defs.Version || p.step != step {
-		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version, step: step}
-	}
-	p, now := r.replayer, r.Host.Now()
+	p, now := r.replayerOf(step), r.Host.Now()
 	p.through, p.read = max(p.through, logged), max(p.read, logged)
 	if p.through > logged && now-p.loggedAt >= recordEvery {
 		p.loggedAt = now
@@ -65,6 +63,14 @@ func (r *Rollout) replay(step, logged, end uint64) {
 		p.reading = true
 		r.startPass(p, end)
 	}
+}
+
+// replayerOf starts afresh in a new term, version or step.
+func (r *Rollout) replayerOf(step uint64) *replayer {
+	if p := r.replayer; p == nil || p.term != r.Group.Term() || p.version != r.Defs.Version || p.step != step {
+		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version, step: step}
+	}
+	return r.replayer
 }
 
 // window returns how much the leader may have offered and not seen taken. Givers that outnumber their takers share one.
@@ -152,8 +158,8 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 	next.giving = r.giving()
 	if next.giving != nil {
 		next.readFrom = min(next.readFrom, next.giving.oldest())
-		if next.giving.retires {
-			next.step /= delivery.OldCopyCost // so that a request is behind one for no longer
+		if next.giving.retires || r.Defs.Routing.WritesTwice() { // the taker's requests wait behind each offer
+			next.step /= delivery.OldCopyCost
 		}
 	}
 	open, first, began := r.Files, !p.begun, r.Host.Now()

@@ -114,7 +114,10 @@ func (r *Rollout) Tick() {
 		r.inUse, r.since = m.Features.Version, now
 	}
 	switch {
-	case !r.backfilling() || r.Defs.Version != m.Features.Version:
+	case r.Defs == nil || r.Defs.Version != m.Features.Version:
+	case r.pursues():
+		r.pursue()
+	case !r.backfilling():
 	case b.End != 0:
 		r.replay(replayedStep, b.Through, b.End)
 	case now-r.triedAt < core.ProposeAgainAfter:

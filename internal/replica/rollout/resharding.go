@@ -89,10 +89,13 @@ func (r *Rollout) followRouting(former *feature.Set, before *Backfill, index uin
 }
 
 // mayEndStep holds a step of a resharding until the events that only this shard had under the one before are on all their shards,
-// and until a taker has corrected for the erasures from before its time.
+// and until a taker has corrected for the erasures from before its time. A giver must have caught up with its log.
 func (r *Rollout) mayEndStep() bool {
 	if !r.Defs.Resharding() {
 		return true
+	}
+	if r.pursues() && !r.replayerOf(replayedStep).pursuit.level {
+		return false
 	}
 	isNew := r.Defs.Routing.Step == routing.Sending && !r.Defs.Routing.Ranges.Has(r.Shard)
 	return r.replica.DeliveredThrough(r.backfill.End) && (!isNew || r.replica.ErasuresFinished())

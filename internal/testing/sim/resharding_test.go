@@ -370,3 +370,18 @@ func TestAShardWithLittleMemoryRetiresSoon(t *testing.T) {
 		t.Errorf("it took %v of simulated time", took)
 	}
 }
+
+func TestWhatComesDuringTheCopyIsSentBeforeDoubleWritesBegin(t *testing.T) {
+	r := beginResharding(t, 1, 2, false)
+	r.Run(3 * time.Second) // the giver has drained
+	r.store()
+	r.Run(3 * time.Second)
+	rows := 0
+	must.Succeed(t, withView(r.holders(r.taker)[0].node.Replica(r.taker), func(v inspect.View) error {
+		return v.Rows(func(*event.Row) error { rows++; return nil })
+	}))
+	if rows != 2 {
+		t.Errorf("the taker has %d rows", rows)
+	}
+	r.finish()
+}

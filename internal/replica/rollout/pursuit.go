@@ -1,0 +1,49 @@
+package rollout
+
+import (
+	"time"
+
+	"example.com/velocity/internal/model/routing"
+)
+
+// Calls wait for a taker once double writes begin, so little should be left to copy by then. During routing.Sending a giver therefore
+// goes on past its drain, in rounds. Each offers what was logged during the one before.
+
+// shortRound is how often a giver that has caught up offers what is new.
+const shortRound = time.Second
+
+// A pursuit is a leader's rounds.
+type pursuit struct {
+	goal    uint64 // the last entry of the present round
+	beganAt time.Duration
+	ended   bool
+	former  time.Duration // what the round before took, or zero
+	// level says that a round was short, or that rounds no longer get shorter. They go on until all givers are level.
+	level bool
+}
+
+// next returns the goal, given how far the rows have been taken, and how far the log is saved.
+func (p *pursuit) next(now time.Duration, taken, saved uint64) uint64 {
+	if p.goal != 0 && taken >= p.goal && !p.ended {
+		took := now - p.beganAt
+		p.level = p.level || took <= shortRound || p.former != 0 && took > p.former*3/4
+		p.former, p.ended = took, true
+	}
+	if p.goal == 0 || p.ended && now-p.beganAt >= shortRound {
+		p.goal, p.beganAt, p.ended = saved, now, false
+	}
+	return p.goal
+}
+
+func (r *Rollout) pursues() bool {
+	routes := &r.Defs.Routing
+	return routes.Step == routing.Sending && r.backfill.End != 0 && (routes.Retires(r.Shard) || routes.Gives(r.Shard))
+}
+
+func (r *Rollout) pursue() {
+	b := r.backfill
+	if r.Group.Leading() && r.Saved >= b.End {
+		p := r.replayerOf(replayedStep)
+		r.replay(replayedStep, b.Through, p.pursuit.next(r.Host.Now(), max(p.through, b.Through), r.Saved))
+	}
+}
