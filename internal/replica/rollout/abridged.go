@@ -8,8 +8,8 @@ import (
 	"example.com/velocity/internal/model/codec"
 )
 
-// Up to 0.3, a map's JSON had the tombstones, and its entry left out those that the log had already. The control shard's log is
-// never trimmed, so a new replica still reads such entries.
+// Up to 0.3, a map's JSON had the tombstones, and its entry left out those that the log had already. A new replica
+// of the control shard may still read such entries.
 
 // abridged comes first in such a document, where JSON has a brace. Then:
 //

@@ -21,6 +21,8 @@ const (
 	trimEvery     = 10 * time.Second
 	// stampEvery keeps the log's time moving, and with it expiry, on a shard without events.
 	stampEvery = feature.Hour
+	// keptMaps entries stay in the control shard's log, so that a replica which is a little behind needn't start from a peer's state.
+	keptMaps = 16
 )
 
 // An Upkeep looks after one replica's log.
@@ -55,7 +57,7 @@ func (u *Upkeep) Tick() {
 	if agreed := u.member.AgreedTime(); u.Group.Leading() && u.Time != 0 && agreed-u.Time > stampEvery {
 		u.Group.Propose(entry.BeginRows(agreed))
 	}
-	if u.Defs != nil || u.Shard == cluster.Control && u.Files.Log.Sealable() {
+	if u.Defs != nil || u.Shard == cluster.Control {
 		u.trimLog()
 	}
 }
@@ -71,10 +73,11 @@ func (u *Upkeep) SaveForStream() {
 	}
 }
 
-// expiry returns a job that drops what can no longer affect a figure. The control shard keeps all its entries.
+// expiry returns a job that drops what can no longer affect a figure. The control shard's state has all that its entries say.
 func (u *Upkeep) expiry() func() error {
 	if u.Shard == cluster.Control {
-		return func() error { return nil }
+		log, keepFrom := u.Files.Log, u.Saved-min(u.Saved, keptMaps)
+		return func() error { return log.Trim(keepFrom) }
 	}
 	log, before, keepFrom := u.Files.Log, entry.Horizon(u.Time)-u.Defs.Retention(), min(u.Counters.Recomputed()+1, u.needed())
 	return func() error { return log.Expire(before, keepFrom) }

@@ -29,10 +29,17 @@ func (l *Log) Reset(index, term uint64, s State) error {
 // Expire drops the oldest files that are known to be older than a log time, and whose entries are all committed and
 // below keepFrom. It never drops the active file.
 func (l *Log) Expire(before int64, keepFrom uint64) error {
+	return l.drop(func(f *file) bool { return f.time < before }, keepFrom)
+}
+
+// Trim is Expire for files of any age.
+func (l *Log) Trim(keepFrom uint64) error { return l.drop(func(*file) bool { return true }, keepFrom) }
+
+func (l *Log) drop(isOld func(*file) bool, keepFrom uint64) error {
 	var obsolete []file
 	err := l.change(func(v view) error {
 		n := 0
-		for n < len(v.full) && v.full[n].time < before && v.end(n) <= min(keepFrom, v.state.Commit+1) {
+		for n < len(v.full) && isOld(&v.full[n]) && v.end(n) <= min(keepFrom, v.state.Commit+1) {
 			n++
 		}
 		if n == 0 {

@@ -68,3 +68,37 @@ func TestTheControlShardOutlastsTheLargestMap(t *testing.T) {
 	w.mustChangeMap(m, func(next *cluster.Map) { next.Nodes[0].Addr = strings.Repeat("a", 2*cluster.MaxBytes) })
 	w.mustChangeMap(m, func(next *cluster.Map) { next.Nodes[0].Addr = "" })
 }
+
+// A standby's map changes every second.
+func TestTheControlLogKeepsOnlyItsLatestMaps(t *testing.T) {
+	t.Parallel()
+	const maps, erasures = 150, 1500
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, LogFile: 16 << 10})
+	w.gentle = false
+	m, away, emptied := w.machines[0], w.machines[2], w.machines[1]
+	away.kill()
+	w.Run(3 * time.Second)
+	w.mustChangeMap(m, func(next *cluster.Map) { next.SetTombstones(next.Tombstones.With(w.strangers(erasures))) })
+	for range maps {
+		w.mustChangeMap(m, func(*cluster.Map) {})
+	}
+	w.Run(25 * time.Second)
+	if log, all := m.node.Replica(cluster.Control).Status().LogBytes, int64(maps*len(m.node.Map().Encode())); log > all/3 {
+		t.Errorf("the control log has %d bytes, and its maps had %d", log, all)
+	}
+	away.start()
+	w.awaitHealth("after a node was away")
+	emptied.cutPower()
+	emptied.wipe()
+	w.awaitHealth("after a node was emptied")
+	m.kill() // the two that started from a state must now vote, and have the whole map
+	w.Run(3 * time.Second)
+	w.mustChangeMap(away, func(*cluster.Map) {})
+	for _, each := range w.machines {
+		each.cutPower()
+	}
+	w.awaitHealth("after a power cut")
+	if got := emptied.node.Map().Tombstones.Len(); got != erasures {
+		t.Errorf("%d tombstones are left", got)
+	}
+}
