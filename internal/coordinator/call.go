@@ -69,6 +69,7 @@ type progress struct {
 	recall     *recall // nil unless the event has an identifier that was erased before its time
 	version    uint32  // of Event's definitions
 	parts      []part
+	both       bothSides
 	unresolved int
 	seats      []seat // in the frames that may still answer it
 	// mayBeStored counts the writes with its event that some replica may have accepted.
@@ -146,6 +147,7 @@ func (c *Call) divide() {
 	for _, p := range split {
 		c.parts = append(c.parts, part{Part: p, lacking: p.Families &^ p.Unread, stored: !c.stores()})
 	}
+	c.both = bothSidesOf(c.parts)
 }
 
 func (p *part) noteRefusal(refusal wire.Refusal) { p.refusal = weightier(p.refusal, refusal) }

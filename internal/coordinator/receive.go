@@ -128,9 +128,6 @@ func (c *Coordinator) advanceRows(f *frame, now time.Duration) {
 		call, p := r.call, r.part
 		becameStored := f.stored && !p.stored
 		p.stored = p.stored || f.stored
-		if becameStored && p.Unread != 0 {
-			c.readMovingKeys(call, p, now)
-		}
 		switch {
 		case p.stored && p.lacking == 0:
 			s := c.shard(p.Shard)
@@ -139,7 +136,7 @@ func (c *Coordinator) advanceRows(f *frame, now time.Duration) {
 			if call.unresolved--; call.unresolved == 0 {
 				c.finish(call, now)
 			}
-		case becameStored && r.early && !call.readsLater(p): // a strict write is read in a second frame, which sees all that were stored before it
+		case becameStored && r.early: // a strict write is read in a second frame, which sees all that were stored before it
 			c.askPart(call, p, now)
 		}
 	}

@@ -57,7 +57,7 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	}
 	call.seats = append(call.seats, seat{f, len(f.rows)})
 	f.Rows = event.AppendRow(f.Rows, flags, p.Families, call.sentEvent())
-	f.rows, f.waiting = append(f.rows, row{call, p, kind == wire.Score && call.stores() || call.readsLater(p)}), f.waiting+1
+	f.rows, f.waiting = append(f.rows, row{call, p, kind == wire.Score && call.stores() || call.Strict && !p.stored}), f.waiting+1
 	if p.askedAt = now; !reachable {
 		p.noteRefusal(wire.NoMajority)
 		c.giveUpOnFrame(call, p, now)

@@ -1,37 +1,69 @@
 package coordinator
 
-import "time"
+import (
+	"slices"
 
-// While reads switch from a key's giver to its taker, some calls read one and some the other. Attempts could then miss each other,
-// and more would pass a limit than is promised. So such a key is read as in a strict write, once both shards have stored the event.
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/transport/wire"
+)
 
-// readsLater reports that a part's values are exact only in a frame that leaves once more has been stored.
-func (c *Call) readsLater(p *part) bool {
-	if c.Strict && !p.stored {
-		return true
-	}
-	if !c.Map.Features.Routing.Switching() {
-		return false
-	}
-	for i := range c.parts {
-		if other := &c.parts[i]; p.readsFor(other) && (!p.stored || !other.stored) {
-			return true
-		}
-	}
-	return false
+// An attempt that reads a key from its giver could miss one that reads it from its taker, and be missed by it. More would then
+// pass a limit than is promised. So between those steps comes routing.Ready, whose writes read both, and keep the greater counts.
+
+// bothSides are the families that a write reads from two shards.
+type bothSides struct {
+	families event.FamilyMask
+	halfRead event.FamilyMask // one has given its exact values, which are as good as stale ones until the other has
 }
 
-// readsFor reports that the part reads a key which another only writes.
-func (p *part) readsFor(other *part) bool { return other.Unread&p.Families&^p.Unread != 0 }
+func bothSidesOf(parts []part) (both bothSides) {
+	var read event.FamilyMask
+	for i := range parts {
+		both.families, read = both.families|read&parts[i].lacking, read|parts[i].lacking
+	}
+	return both
+}
 
-// readMovingKeys asks again for the parts that have waited only for one that is stored now.
-func (c *Coordinator) readMovingKeys(call *Call, stored *part, now time.Duration) {
-	if !call.Map.Features.Routing.Switching() || call.standsIn {
+// recordSide takes one shard's exact values of such a family.
+func (c *Call) recordSide(family *feature.Family, figures *wire.Figures, numbers *[feature.FamilySize]int64) {
+	if slot := event.FamilyMask(1) << family.Slot; c.both.halfRead&slot == 0 || c.standsIn {
+		c.both.halfRead |= slot
+		for i := range c.parts {
+			c.parts[i].stale |= slot
+		}
+		c.record(family, figures, numbers, answer.Value{Status: answer.Stale, Age: coveredValuesOnly})
 		return
 	}
-	for i := range call.parts {
-		if p := &call.parts[i]; !p.resolved && p.readsFor(stored) && !call.readsLater(p) {
-			c.askPart(call, p, now)
+	first := c.valuesOf(family)
+	c.record(family, figures, numbers, answer.Value{Status: answer.OK})
+	second, firstHasMore := c.valuesOf(family), false
+	for i, f := range slices.Backward(family.Features) { // so that an average goes with the first sum that differs
+		if f.Kind == feature.Sum && first[i].Value != second[i].Value {
+			firstHasMore = first[i].Value > second[i].Value
 		}
 	}
+	for i, f := range family.Features {
+		keepsFirst := firstHasMore
+		if f.Kind == feature.Count || f.Kind == feature.Sum || f.Kind == feature.Distinct {
+			keepsFirst = first[i].Value > second[i].Value
+		}
+		if first[i].Status == answer.Unavailable {
+			c.Values.Set(f.Index, first[i])
+		} else if keepsFirst && second[i].Status == answer.OK {
+			first[i].Status = answer.OK
+			c.Values.Set(f.Index, first[i])
+		}
+	}
+}
+
+// valuesOf leaves those of hidden features without a Status.
+func (c *Call) valuesOf(family *feature.Family) (values [feature.FamilySize]answer.Value) {
+	for i, f := range family.Features {
+		if !f.Hidden {
+			values[i] = c.Values.At(f.Index)
+		}
+	}
+	return values
 }

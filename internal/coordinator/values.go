@@ -37,9 +37,13 @@ func (f *frame) takeValues(values []byte, age time.Duration) error {
 			continue
 		}
 		switch r.call.Duplicate = r.call.Duplicate || figures.Duplicate; {
+		case age == exactValues && !r.early && r.call.both.families&slot != 0:
+			r.part.lacking &^= slot
+			r.call.recordSide(family, &figures, &numbers)
 		case age == exactValues && !r.early:
 			r.part.lacking &^= slot
 			r.call.record(family, &figures, &numbers, answer.Value{Status: answer.OK})
+		case r.call.both.halfRead&slot != 0:
 		case r.part.stale&slot == 0 || age <= 0:
 			r.part.stale |= slot
 			r.call.record(family, &figures, &numbers, answer.Value{Status: answer.Stale, Age: max(age, coveredValuesOnly)})

@@ -69,7 +69,7 @@ func (m *Map) SplitWrite(dst []Part, e *event.Event, families event.FamilyMask) 
 		hash := m.Features.Family(slot).Route(e).Hi
 		taker, giver := Part{Shard: routes.Target.ShardOf(hash), Families: 1 << slot}, Part{Shard: routes.Ranges.ShardOf(hash), Families: 1 << slot}
 		switch {
-		case taker.Shard == giver.Shard:
+		case taker.Shard == giver.Shard || routes.ReadsBoth():
 		case routes.ReadsTakers():
 			giver.Unread = giver.Families
 		default:

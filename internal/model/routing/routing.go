@@ -14,9 +14,9 @@ const (
 	Sending
 	// Copying has calls write to both. Givers offer the rows that they logged during Sending.
 	Copying
-	// Ready still reads from the giver, but only once both have stored the event.
+	// Ready has writes read from both. So any two attempts that overlap read on one side at least, and one sees the other.
 	Ready
-	// Switched reads from the taker in the same way. So of two attempts that read on different sides, one sees the other.
+	// Switched reads from the taker.
 	Switched
 	// Leaving writes only to the taker. A shard that has no range left is retired at its end.
 	Leaving
@@ -64,8 +64,8 @@ func (r *Routing) ReadsTakers() bool { return r.Step >= Switched }
 // WritesTwice reports that a moving key's events go to its giver and to its taker.
 func (r *Routing) WritesTwice() bool { return r.Step >= Copying && r.Step <= Switched }
 
-// Switching reports that a write reads a moving key only once both have stored it.
-func (r *Routing) Switching() bool { return r.Step == Ready || r.Step == Switched }
+// ReadsBoth reports that a write reads a moving key from its giver and from its taker.
+func (r *Routing) ReadsBoth() bool { return r.Step == Ready }
 
 // OffersRows reports that givers replay their logs.
 func (r *Routing) OffersRows() bool { return r.Step == Sending || r.Step == Copying }
