@@ -267,11 +267,7 @@ func TestRowsDoNotDoubleWhenKeysComeAndGo(t *testing.T) {
 		r.Run(time.Second)
 		r.finish()
 	}
-	rows := 0
-	must.Succeed(t, withView(r.holders(r.giver)[0].node.Replica(r.giver), func(v inspect.View) error {
-		return v.Rows(func(*event.Row) error { rows++; return nil })
-	}))
-	if rows != 4 {
+	if rows := r.rowsOf(r.giver); rows != 4 {
 		t.Errorf("after three returns, one event has %d rows", rows)
 	}
 }
@@ -376,11 +372,7 @@ func TestWhatComesDuringTheCopyIsSentBeforeDoubleWritesBegin(t *testing.T) {
 	r.Run(3 * time.Second) // the giver has drained
 	r.store()
 	r.Run(3 * time.Second)
-	rows := 0
-	must.Succeed(t, withView(r.holders(r.taker)[0].node.Replica(r.taker), func(v inspect.View) error {
-		return v.Rows(func(*event.Row) error { rows++; return nil })
-	}))
-	if rows != 2 {
+	if rows := r.rowsOf(r.taker); rows != 2 {
 		t.Errorf("the taker has %d rows", rows)
 	}
 	r.finish()
