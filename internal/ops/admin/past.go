@@ -42,10 +42,7 @@ type pastReply struct {
 
 // explainPast asks every shard, since any may be the home of the key's events.
 func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysShard cluster.ShardID) (*explain.Report, error) {
-	query := inspect.PastQuery{
-		Feature: request.Feature, Key: request.Key, At: request.at,
-		HomesHaveMoved: int(f.m.LastShard) >= len(f.m.Shards)+len(f.m.Founding) || f.m.Coverage.HasRestored(),
-	}
+	query := inspect.PastQuery{Feature: request.Feature, Key: request.Key, At: request.at, HomesHaveMoved: mayHaveRelogged(f.m)}
 	var shards []explain.Past
 	for _, reply := range eachShard(f, func(id cluster.ShardID) (reply pastReply) {
 		_, reply.err = f.askAny(ctx, id, localPastPath, query, &reply)
@@ -64,6 +61,12 @@ func (f *fanout) explainPast(ctx context.Context, request figureRequest, keysSha
 	}
 	report.Shard = uint16(keysShard)
 	return report, nil
+}
+
+// mayHaveRelogged reports that a shard has retired, or that a backup or an export may have been loaded.
+func mayHaveRelogged(m *cluster.Map) bool {
+	retired := int(m.LastShard) >= len(m.Shards)+len(m.Founding)
+	return retired || m.Coverage.HasRestored() || m.Features.Settled > 0 || m.Risks() != cluster.Risks{}
 }
 
 func (h *handler) localPast(r *http.Request, id cluster.ShardID) (pastReply, error) {

@@ -244,3 +244,45 @@ func TestAnImportSurvivesLosingANode(t *testing.T) {
 		t.Errorf("%d of %d events were exported", exported, events)
 	}
 }
+
+func TestAnArrivalOutlastsAMoveAndEveryKindOfRestore(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	file := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(features))
+	source := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 3, Features: file})
+	node := source.Nodes[0]
+	late := func(id string) body {
+		return body{id, "auth", time.Now().Add(-time.Hour).UnixMilli(), map[string]any{"card": "late"}}
+	}
+	first := late("first")
+	record(t, node, append(traffic(1, 100, liveAges...), first))
+	time.Sleep(1200 * time.Millisecond) // so that the log has them
+	between := fmt.Sprint(time.Now().UnixMilli())
+	time.Sleep(10 * time.Millisecond)
+	record(t, node, []body{first, late("second")})
+	arrivals := func(n *devcluster.Node) []string {
+		if report := velocity(t, n, "explain", "card_auths", "card=late", "--at", between, "--json").Stdout; !strings.Contains(report, `"first"`) || strings.Contains(report, `"second"`) {
+			t.Errorf("between the two events, the card had %s", report)
+		}
+		rows := regexp.MustCompile(`(?m)^.*"arrived":"[^"]+"`).FindAllString(velocity(t, n, "export", "events", "--arrived").Stdout, -1)
+		slices.Sort(rows)
+		return rows
+	}
+	want := arrivals(node)
+	velocity(t, node, "shards", "1")
+	if got := arrivals(node); len(want) < 50 || !slices.Equal(got, want) {
+		t.Errorf("after the move, %d arrivals are not the %d from before", len(got), len(want))
+	}
+	for _, way := range [][2]string{{"backup", "restore"}, {"export events --arrived -o", "import --complete"}} {
+		for _, name := range []string{"copy.jsonl", "copy.parquet"} {
+			place, home := filepath.Join(t.TempDir(), name), t.TempDir()
+			velocity(t, node, append(strings.Fields(way[0]), place)...)
+			writeFile(t, filepath.Join(home, "credentials", security.SecretFile), readFile(t, source.CredentialsFile(security.SecretFile)))
+			restored := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 2, Features: file, Dir: home}).Nodes[0]
+			velocity(t, restored, append(strings.Fields(way[1]), place)...)
+			if got := arrivals(restored); !slices.Equal(got, want) {
+				t.Errorf("after %s of %s, %d arrivals are not the source's %d", way[1], name, len(got), len(want))
+			}
+		}
+	}
+}

@@ -61,7 +61,7 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 	var parts []cluster.Part
 	var encoded []byte
 	size, current := 0, uint64(0)
-	visit := func(index uint64, row *event.Row) error {
+	visit := func(index uint64, logged int64, row *event.Row) error {
 		if index != current && size > roundBytes {
 			d.through = index - 1
 			return entry.ErrEnough
@@ -84,7 +84,7 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 			case !wanted || part.Shard == self && !outdated || part.Families == 0 && !part.Home:
 				continue
 			case part.Home:
-				encoded = e.AppendWhole(encoded[:0])
+				encoded = e.AppendArrived(encoded[:0], entry.Arrival(&e, logged))
 				d.rows.Add(part.Shard, event.Home, part.Families, encoded, d.step, 0)
 			default:
 				encoded = e.AppendSlim(encoded[:0], d.layout.Features.Needs(part.Families))
@@ -94,7 +94,7 @@ func (d *round) gather(log *entry.Reader, self cluster.ShardID) error {
 		return nil
 	}
 	for _, s := range d.unread {
-		if err := log.Rows(s.from, s.to, visit); errors.Is(err, entry.ErrEnough) {
+		if err := log.DatedRows(s.from, s.to, visit); errors.Is(err, entry.ErrEnough) {
 			break
 		} else if err != nil {
 			return err

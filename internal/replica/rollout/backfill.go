@@ -199,7 +199,7 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 	var slim []byte
 	var offered tally
 	read, current := 0, uint64(0)
-	err := log.Rows(p.after+1, p.through, func(index uint64, row *event.Row) error {
+	err := log.DatedRows(p.after+1, p.through, func(index uint64, logged int64, row *event.Row) error {
 		if index != current && (p.isFull(offered) || read >= passReadRows) {
 			p.through = index - 1
 			return entry.ErrEnough
@@ -209,7 +209,7 @@ func (p *pass) gather(log *entry.Reader, pace func()) error {
 			pace()
 		}
 		if p.giving != nil {
-			p.giving.add(p.rows[delivery.Backfill], index, row, p.step, &offered)
+			p.giving.add(p.rows[delivery.Backfill], index, logged, row, p.step, &offered)
 		}
 		if p.missed == nil {
 			return nil

@@ -43,7 +43,7 @@ func (g *giving) oldest() int64 {
 
 // add passes a row on to each shard that takes one of its keys. Every copy goes, with its call's marks,
 // so that a taker judges ids as the giver did. A whole event stays where it is, unless its shard retires.
-func (g *giving) add(to delivery.RowsByShard, index uint64, row *event.Row, step int, offered *tally) {
+func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *event.Row, step int, offered *tally) {
 	e, routes := &row.Event, &g.defs.Routing
 	g.parts = g.parts[:0]
 	for m := row.Families; m != 0; m &= m - 1 {
@@ -67,7 +67,7 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, row *event.Row, step
 	for i, part := range g.parts {
 		var flags event.RowFlags
 		if whole && i == 0 {
-			flags, g.encoded = kept.Flags, kept.Event.AppendWhole(g.encoded[:0])
+			flags, g.encoded = kept.Flags, kept.Event.AppendArrived(g.encoded[:0], entry.Arrival(e, logged))
 		} else {
 			g.encoded = e.AppendSlim(g.encoded[:0], g.defs.Needs(part.Families))
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	copiesInMemory = 3 << 20 // about 100 MB
+	copiesInMemory = 3 << 20 // about 130 MB
 	spillFiles     = 64
 )
 
@@ -23,16 +23,19 @@ const (
 // passes those on at once. Once that memory is full, unknown copies wait in temporary files, split by a hash so that
 // equal ones share a file, and finish treats each file the same way.
 type deduper struct {
-	limit   int
-	emit    func(*event.Event) error
-	seen    map[copyDigest]struct{}
-	seed    maphash.Seed // splits the files, anew at each level
-	spills  [spillFiles]*spill
-	scratch []byte
+	limit int
+	emit  func(*event.Event) error
+	// earliest has it pass on the copy with the earliest stamp, so that those it remembers wait too, in held.
+	earliest bool
+	held     *spill
+	seen     map[copyDigest]int64 // with the earliest arrival
+	seed     maphash.Seed         // splits the files, anew at each level
+	spills   [spillFiles]*spill
+	scratch  []byte
 }
 
 func newDeduper(limit int, emit func(*event.Event) error) *deduper {
-	return &deduper{limit: limit, emit: emit, seen: map[copyDigest]struct{}{}, seed: maphash.MakeSeed()}
+	return &deduper{limit: limit, emit: emit, seen: map[copyDigest]int64{}, seed: maphash.MakeSeed()}
 }
 
 // A copyDigest stands for a copy's row: its id, its time and type, and the fields that erasures have left it.
@@ -44,26 +47,57 @@ func (d *deduper) identify(e *event.Event) copyDigest {
 	return copyDigest(sum[:])
 }
 
-func (d *deduper) add(e *event.Event) (err error) {
+func (d *deduper) add(e *event.Event) error {
 	id := d.identify(e)
-	if _, seen := d.seen[id]; seen {
+	arrived := arrivalOf(e)
+	switch first, seen := d.seen[id]; {
+	case seen && (!d.earliest || first <= arrived):
 		return nil
+	case !seen && len(d.seen) >= d.limit:
+		return spillTo(&d.spills[maphash.Comparable(d.seed, id)%spillFiles], e)
 	}
-	if len(d.seen) < d.limit {
-		d.seen[id] = struct{}{}
-		return d.emit(e)
+	d.seen[id] = arrived
+	if d.earliest {
+		return spillTo(&d.held, e)
 	}
-	i := maphash.Comparable(d.seed, id) % spillFiles
-	if d.spills[i] == nil {
-		if d.spills[i], err = newSpill(); err != nil {
+	return d.emit(e)
+}
+
+func arrivalOf(e *event.Event) int64 {
+	stamp, _ := e.Stamp()
+	return stamp.Arrived
+}
+
+// spillTo makes the file if it is the first event for it.
+func spillTo(s **spill, e *event.Event) (err error) {
+	if *s == nil {
+		if *s, err = newSpill(); err != nil {
 			return err
 		}
 	}
-	return d.spills[i].add(e)
+	return (*s).add(e)
+}
+
+func (d *deduper) emitHeld() error {
+	held := d.held
+	d.held = nil
+	if held == nil {
+		return nil
+	}
+	defer closeSpills([]*spill{held})
+	return held.each(func(e *event.Event) error {
+		if d.seen[d.identify(e)] != arrivalOf(e) {
+			return nil
+		}
+		return d.emit(e)
+	})
 }
 
 // finish passes on the copies that wait, and forgets all.
 func (d *deduper) finish() error {
+	if err := d.emitHeld(); err != nil {
+		return err
+	}
 	waiting := d.spills
 	defer closeSpills(waiting[:])
 	d.spills, d.seed = [spillFiles]*spill{}, maphash.MakeSeed()
@@ -83,7 +117,7 @@ func (d *deduper) finish() error {
 }
 
 // discard frees the temporary files of an export that failed.
-func (d *deduper) discard() { closeSpills(d.spills[:]) }
+func (d *deduper) discard() { closeSpills(append(d.spills[:], d.held)) }
 
 // A spill is a temporary file of events. It has no name, so it goes with the process.
 type spill struct {

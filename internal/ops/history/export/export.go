@@ -40,6 +40,8 @@ type Options struct {
 	Patience time.Duration // how long to keep asking when no replica of a shard answers
 	// IDPrefix, unless it is empty, selects the events whose ids start with it, or the buckets of their keys.
 	IDPrefix string
+	// Arrived adds a column that says when each copy was first logged.
+	Arrived bool
 }
 
 // A Summary describes a complete export.
@@ -72,12 +74,12 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 	if err != nil {
 		return x.summary, err
 	}
-	rows := notedRows{rows: newEventLines(out, x.layout), defs: x.layout.Features}
+	rows := notedRows{rows: newEventLines(out, x.layout, o.Arrived), defs: x.layout.Features}
 	rows.note = transfer.NewExportNote(x.layout, x.summary.AsOf.UnixMilli(), expired)
 	rows.note.AddLackOfOthers(x.layout)
 	rows.note.Selection = o.IDPrefix != ""
 	if o.Format == Parquet {
-		rows.rows = newEventParquet(out, x.layout)
+		rows.rows = newEventParquet(out, x.layout, o.Arrived)
 	}
 	write := func(e *event.Event) error {
 		if !transfer.Describes(x.layout.Features, e) {
@@ -87,6 +89,7 @@ func Events(ctx context.Context, out io.Writer, o Options) (Summary, error) {
 		return rows.add(e)
 	}
 	distinct := newDeduper(copiesInMemory, write)
+	distinct.earliest = o.Arrived
 	defer distinct.discard()
 	err = x.eachShard(ctx, func(ctx context.Context, shard cluster.ShardID) error {
 		err := x.fromOneReplica(ctx, shard, func(from transfer.Replica) error {
@@ -214,6 +217,7 @@ func start(ctx context.Context, o Options) (*exporter, error) {
 	// An accepted risk, which leads to new definitions too, may have lost it.
 	defs := view.Map.LatestFeatures()
 	x.selection = transfer.Selection{IDPrefix: o.IDPrefix, Guests: defs.Version > 1 || view.Map.Erased.Count > 0, RenewedIn: defs.RenewedIn}
+	x.selection.Arrived, x.selection.Guests = o.Arrived, x.selection.Guests || o.Arrived
 	if o.IDPrefix != "" { // the replicas then have much to search, and little to send
 		x.width = len(view.Map.Nodes)
 	}

@@ -33,10 +33,13 @@ func (l lines[Row]) write(row Row) error {
 
 func (l lines[Row]) close() error { return l.out.Flush() }
 
-func newEventLines(out io.Writer, m *cluster.Map) encoder[eventRow] {
+func newEventLines(out io.Writer, m *cluster.Map, arrived bool) encoder[eventRow] {
 	return newLines(out, func(dst []byte, row eventRow) []byte {
 		if dst = append(dst, '{'); row.event != nil {
 			dst = appendEvent(dst, m.Features, row.event)
+		}
+		if arrived && row.event != nil {
+			dst = append(appendTime(append(dst, `"arrived":`...), arrivalOf(row.event)), ',')
 		}
 		dst = appendText(append(dst, `"hashed":`...), m.Fingerprint)
 		if row.note != nil {

@@ -30,12 +30,13 @@ func (p bucketParquet) close() error { return p.writer.Close() }
 
 // eventParquet writes events in the shape of their JSON: the fields are a group of optional columns.
 type eventParquet struct {
-	out    io.Writer
-	writer *parquet.GenericWriter[any] // nil until the first row, or the note in its place
-	layout *cluster.Map
+	out        io.Writer
+	writer     *parquet.GenericWriter[any] // nil until the first row, or the note in its place
+	layout     *cluster.Map
+	hasArrived bool
 
-	id, eventType, time, hashed, note int   // column numbers
-	fields                            []int // column numbers, by field number
+	id, eventType, time, arrived, hashed, note int   // column numbers
+	fields                                     []int // column numbers, by field number
 
 	row    parquet.Row
 	hashes [event.MaxFields][2 * event.HashSize]byte
@@ -44,26 +45,27 @@ type eventParquet struct {
 // Definition levels.
 const required, absent, present = 0, 0, 1
 
-func newEventParquet(out io.Writer, m *cluster.Map) encoder[eventRow] {
-	return &eventParquet{out: out, layout: m}
+func newEventParquet(out io.Writer, m *cluster.Map, arrived bool) encoder[eventRow] {
+	return &eventParquet{out: out, layout: m, hasArrived: arrived}
 }
 
 // begin makes the writer. onlyNote is for the file whose one row has no event.
 func (p *eventParquet) begin(onlyNote bool) {
-	schema := eventSchema(p.layout.Features, onlyNote)
+	schema := eventSchema(p.layout.Features, p.hasArrived, onlyNote)
 	column := func(path ...string) int {
-		leaf, _ := schema.Lookup(path...) // the schema has them all
+		leaf, _ := schema.Lookup(path...) // one that it lacks isn't used
 		return leaf.ColumnIndex
 	}
 	p.writer = parquet.NewGenericWriter[any](p.out, append([]parquet.WriterOption{schema}, parquetOptions...)...)
 	p.id, p.eventType, p.time, p.hashed, p.note = column("id"), column("type"), column("time"), column("hashed"), column("export_note")
+	p.arrived = column("arrived")
 	p.row = make(parquet.Row, len(schema.Columns()))
 	for _, field := range p.layout.Features.Fields {
 		p.fields = append(p.fields, column("fields", field.Name))
 	}
 }
 
-func eventSchema(defs *feature.Set, onlyNote bool) *parquet.Schema {
+func eventSchema(defs *feature.Set, arrived, onlyNote bool) *parquet.Schema {
 	fields := parquet.Group{}
 	for _, field := range defs.Fields {
 		fields[field.Name] = parquet.Optional(parquet.String())
@@ -75,6 +77,9 @@ func eventSchema(defs *feature.Set, onlyNote bool) *parquet.Schema {
 	columns := parquet.Group{
 		"id": parquet.String(), "type": repetitive, "time": parquet.Timestamp(parquet.Millisecond),
 		"fields": fields, "hashed": repetitive, "export_note": parquet.Optional(parquet.String()),
+	}
+	if arrived {
+		columns["arrived"] = parquet.Optional(parquet.Timestamp(parquet.Millisecond))
 	}
 	if onlyNote {
 		for _, name := range []string{"id", "type", "time"} {
@@ -110,6 +115,9 @@ func (p *eventParquet) setEvent(e *event.Event) {
 	p.set(p.id, required, parquet.ByteArrayValue(e.ID()))
 	p.set(p.eventType, required, parquet.ByteArrayValue([]byte(p.layout.Features.Types[e.Type])))
 	p.set(p.time, required, parquet.Int64Value(e.Time))
+	if p.hasArrived {
+		p.set(p.arrived, present, parquet.Int64Value(arrivalOf(e)))
+	}
 	for number, column := range p.fields {
 		switch field := uint8(number); {
 		case e.Identifiers.Has(field):

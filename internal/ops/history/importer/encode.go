@@ -57,7 +57,7 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 			return nil, fmt.Errorf("%s:%d: this export comes from a cluster with another secret (this cluster's is %s), "+
 				"so its keys would match nothing here", path, row.Number, e.hasher.Fingerprint())
 		} else if err == nil {
-			err = e.request.Import(e.defs, e.hasher, parsed, fingerprint, now)
+			err = e.prepare(parsed, fingerprint, now)
 		}
 		if from.Note != "" {
 			if note, err := e.takeNote(j, from); err != nil {
@@ -105,6 +105,19 @@ func (e *rowEncoder) encodeBatch(ctx context.Context, j *job, path string, rows 
 	}
 	slices.SortStableFunc(j.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
 	return append(chunks, chunk), err
+}
+
+// prepare fills the request, and stamps its event if an export says when it arrived.
+func (e *rowEncoder) prepare(parsed *intake.Event, fingerprint string, now int64) error {
+	if err := e.request.Import(e.defs, e.hasher, parsed, fingerprint, now); err != nil || fingerprint == "" || e.rows.arrived == "" {
+		return err
+	}
+	arrived, err := e.rows.arrival()
+	if err == nil && arrived.UnixMilli() > now+intake.MaxFuture.Milliseconds() {
+		return fmt.Errorf("%s is in the future", source.ArrivedName)
+	}
+	e.request.Encoded = event.Stamp{Arrived: arrived.UnixMilli()}.Append(e.request.Encoded, e.request.Time)
+	return err
 }
 
 func (j *job) noteIfUncounted(r *intake.Request) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"example.com/velocity/internal/coordinator/intake"
@@ -91,6 +92,18 @@ func (r *rowReader) read(row *source.Row) (_ *intake.Event, _ jsonbody.Provenanc
 		r.scaleAmounts()
 	}
 	return &r.event, r.from, err
+}
+
+// arrival returns when the last row was sent, which is its event's time unless it says otherwise.
+func (r *rowReader) arrival() (time.Time, error) {
+	if r.arrived == "" {
+		return r.event.Time, nil
+	}
+	at, err := r.times.Parse(r.arrived)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", source.ArrivedName, err)
+	}
+	return at, err
 }
 
 // decodeJSON reads a request's body, or else a line of another shape.

@@ -43,7 +43,7 @@ type Scanned struct {
 // Run reports the rows, and has an example if some are incomplete.
 func (s *Scan) Run(ctx context.Context) (report Report, _ error) {
 	r := &run{Options: Options{Files: s.Files, Reading: s.Reading, Hasher: s.Hasher, Progress: s.Progress}}
-	r.cluster.Map, r.Reading.Source.Arrived = &cluster.Map{Features: s.Features}, true
+	r.cluster.Map = &cluster.Map{Features: s.Features}
 	if err := r.inspectAll(); err != nil {
 		return report, err
 	} else if err := r.checkRenames(ctx); err != nil {
@@ -155,11 +155,9 @@ func (s *Scan) prepare(r *run, e *rowEncoder, parsed *intake.Event, fingerprint 
 	if err := r.checkAmounts(parsed.Fields); err != nil {
 		return 0, err
 	}
-	at := parsed.Time
-	if e.rows.arrived != "" {
-		if at, err = e.rows.times.Parse(e.rows.arrived); err != nil {
-			return 0, fmt.Errorf("%s: %w", source.ArrivedName, err)
-		}
+	at, err := e.rows.arrival()
+	if err != nil {
+		return 0, err
 	}
 	for _, t := range [...]time.Time{parsed.Time, at} {
 		if year := t.UTC().Year(); year < firstYear || year > lastYear {

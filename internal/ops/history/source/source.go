@@ -43,7 +43,6 @@ type Options struct {
 	Type        string            // of rows that have none
 	Backslashes bool              // they escape quotes in CSV
 	HasZone     bool              // the user has named that of times without an offset
-	Arrived     bool              // a column may say when each row was sent
 
 	// The importer applies these. They are here to be refused for a file that doesn't take them.
 	Cells    spelling.Cells

@@ -21,7 +21,7 @@ const (
 	Note
 	Ignored
 	Unnamed // must stay empty, as after a separator at the end of each line
-	Arrived // only with Options.Arrived
+	Arrived
 )
 
 // ArrivedName is that of the column which says when a row was sent.
@@ -96,7 +96,7 @@ func (o Options) Role(name string) (role Role, known bool) {
 		return role, true
 	} else if name == "" {
 		return Unnamed, true
-	} else if o.Arrived && name == ArrivedName && !slices.Contains(o.Fields, name) {
+	} else if name == ArrivedName && !slices.Contains(o.Fields, name) {
 		return Arrived, true
 	}
 	name = fieldName(name)

@@ -57,14 +57,15 @@ type Selection struct {
 	IDPrefix  string
 	Guests    bool   // also those that may lack a home
 	RenewedIn uint32 // as in the current map
+	Arrived   bool   // each has a stamp. It implies Guests
 }
 
 // Events visits the selected events of the replica's shard.
 // Copies may repeat. The event is valid only during visit.
 func (c Client) Events(ctx context.Context, from Replica, which Selection, visit func(*event.Event) error) error {
 	var e event.Event
-	path := fmt.Sprintf("events?shard=%d&node=%d&id_prefix=%s&guests=%t&renewed_in=%d",
-		from.Shard, from.Node, url.QueryEscape(which.IDPrefix), which.Guests, which.RenewedIn)
+	path := fmt.Sprintf("events?shard=%d&node=%d&id_prefix=%s&guests=%t&renewed_in=%d&arrived=%t",
+		from.Shard, from.Node, url.QueryEscape(which.IDPrefix), which.Guests, which.RenewedIn, which.Arrived)
 	return c.stream(ctx, path, nil, func(record []byte) error {
 		if err := e.Decode(record); err != nil {
 			return err

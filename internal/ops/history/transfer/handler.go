@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -142,6 +143,16 @@ func (h *handler) relay(w http.ResponseWriter, r *http.Request, to *cluster.Node
 func (h *handler) events(r *http.Request, shard cluster.ShardID, emit func([]byte) error) error {
 	prefix, guests := []byte(r.FormValue("id_prefix")), r.FormValue("guests") == "true"
 	renewedIn, _ := strconv.ParseUint(r.FormValue("renewed_in"), 10, 32) // earlier releases send none
+	if r.FormValue("arrived") == "true" {
+		var e event.Event
+		_, err := h.node.Tail(r.Context(), shard, inspect.TailQuery{Bytes: math.MaxInt, RenewedIn: uint32(renewedIn)}, func(stamped []byte) error {
+			if err := e.Decode(stamped); err != nil || !bytes.HasPrefix(e.ID(), prefix) {
+				return err
+			}
+			return emit(stamped)
+		})
+		return err
+	}
 	return h.node.Rows(r.Context(), shard, func(row *event.Row) error {
 		wanted := row.Flags&event.Home != 0 || guests && row.MayLackHome(uint32(renewedIn))
 		if !wanted || !bytes.HasPrefix(row.Event.ID(), prefix) {
