@@ -52,3 +52,11 @@ The simulator's kinds `demoted3` and `demoted5` demote and promote under faults,
 - A source that is cut off from its own backup, and not from its callers, goes on after `promote --yes`. Nothing can tell it.
 - A returning source serves until its `backup` has run once, since nodes don't read the store.
 - A standby doesn't follow its source's closing of a gap in the definitions. Its own log may have let more go.
+
+## What the importer could forget
+
+Exports still restore, as the manual of 0.3 says, so the importer still has to notice them. What went is its guessing at *which* export some rows are of: naming a restore by a hash of its first rows,
+a tally for each file, and dating the rows that no note accounts for. An import that wasn't shown whole now simply stays on record, until the same files prove whole, or a whole export is named with `--complete`. That also ended a known issue.
+
+A first try deleted the check of the latest row too, and let any import end another's open gap. Four tests of earlier finds then passed a history that they had been written to refuse, so both stayed.
+The search for an export among the files stayed for the same reason: it flags before the first row, and spares a cluster's own export.

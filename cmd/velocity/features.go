@@ -216,7 +216,7 @@ func printRollout(r admin.Rollout) {
 	}
 	for _, u := range r.Uncovered {
 		if u.Restoring {
-			lines = append(lines, "Every feature is flagged until a restore has ended. If its command was killed, run it again.")
+			lines = append(lines, "Every feature is flagged until a restore has ended. If its command was killed, run the same one again, or see accept-loss.")
 			break
 		}
 		if !u.StaleSince.IsZero() {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"maps"
 	"slices"
 
 	"example.com/velocity/internal/model/cluster"
@@ -20,10 +19,9 @@ type Note struct {
 
 	// These go with Restore.
 	Import     uint64 `json:"import,omitempty"`       // names the command
-	Run        uint64 `json:"run,omitempty"`          // and this run of it
-	Again      bool   `json:"again,omitempty"`        // that run's first note is in force
-	BackupAsOf int64  `json:"backup_as_of,omitempty"` // by the backup's note
-	Undated    bool   `json:"undated,omitempty"`      // some rows may be of a later backup than that
+	Run        uint64 `json:"run,omitempty"`          // and the rows that it reads
+	Again      bool   `json:"again,omitempty"`        // its first note is in force
+	BackupAsOf int64  `json:"backup_as_of,omitempty"` // by the export's note
 	LatestRow  int64  `json:"latest_row,omitempty"`   // the time of the latest exported row so far
 }
 
@@ -42,35 +40,32 @@ func (n *Note) after(r feature.Restores) feature.Restores {
 	if n.Restore == "" {
 		return r
 	}
-	r.Undated = n.undatedAfter(r.Undated)
+	if r.Unrestored != 0 && r.Unproven == nil {
+		r.Unproven = []uint64{0}
+	}
+	r.Restoring, r.Unproven = without(r.Restoring, n.Import), without(r.Unproven, n.Run)
 	switch n.Restore {
 	case RestoreBegun:
-		if !slices.Contains(r.Restoring, n.Import) {
-			r.Restoring = append(slices.Clip(r.Restoring), n.Import)
-		}
+		r.Restoring, r.Unproven = with(r.Restoring, n.Import), with(r.Unproven, n.Run)
 	case RestorePartial:
-		r.Restoring = slices.DeleteFunc(slices.Clone(r.Restoring), func(other uint64) bool { return other == n.Import })
+		r.Unproven = with(r.Unproven, n.Run)
 	case RestoreWhole:
-		if r.Restoring = nil; r.IsMadeUpBy(n.BackupAsOf, n.LatestRow) {
+		r.Restoring = nil
+		if len(r.Unproven) == 0 {
 			return feature.Restores{}
 		}
-		return r
 	}
 	r.Unrestored, r.UnrestoredAsOf, r.UnrestoredRow = max(r.Unrestored, n.End()), max(r.UnrestoredAsOf, n.BackupAsOf), max(r.UnrestoredRow, n.LatestRow)
 	return r
 }
 
-// undatedAfter lets a run's last word replace what it said while it had yet to read all its files.
-func (n *Note) undatedAfter(before map[uint64]int64) map[uint64]int64 {
-	undated, run := map[uint64]int64{}, n.Run
-	if maps.Copy(undated, before); n.Restore != RestoreBegun && run != 0 {
-		delete(undated, run)
-		run = 0
-	}
-	if n.Undated {
-		undated[run] = max(undated[run], n.End())
-	}
-	return undated
+// with keeps names in order, so that a note which is taken again changes nothing.
+func with(names []uint64, name uint64) []uint64 {
+	return slices.Sorted(slices.Values(append(names, name)))
+}
+
+func without(names []uint64, name uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(names), func(other uint64) bool { return other == name })
 }
 
 // Empty reports whether there is nothing to know.

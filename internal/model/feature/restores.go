@@ -10,28 +10,12 @@ type Restores struct {
 	Unrestored int64 `json:"unrestored_ms,omitempty"`
 	// UnrestoredAsOf is the time of the newest of their backups. No older one has its rows.
 	UnrestoredAsOf int64 `json:"unrestored_as_of_ms,omitempty"`
-	// Undated is how recent a backup may be of which rows came without its note. It is kept by the run of an import that has yet
-	// to say whether its files add up, and under zero for those that have said that they don't.
-	Undated map[uint64]int64 `json:"undated_ms,omitempty"`
-	// UnrestoredRow is the time of the latest row that is known to have come. Its backup has it, and so does any later one until it expires.
+	// UnrestoredRow is the time of the latest row that has come. Its backup has it, and so does any later one until it expires.
 	UnrestoredRow int64 `json:"unrestored_row_ms,omitempty"`
+	// Unproven names their runs. One that reads the same files again, and finds them whole, is taken out. Zero is any of an earlier release.
+	Unproven []uint64 `json:"unproven,omitempty"`
 	// Settled counts the times that a restore has ended or gaps were closed. A note that was sent before one must not follow it.
 	Settled uint64 `json:"settled,omitempty"`
-}
-
-// MayBeMadeUpBy reports whether nothing shows a backup to be older than those that weren't restored whole.
-func (r *Restores) MayBeMadeUpBy(asOf, latestRow int64) bool {
-	return asOf >= r.UnrestoredAsOf && max(asOf, latestRow) >= r.UnrestoredRow
-}
-
-// IsMadeUpBy reports whether a backup is known to be as recent as they are.
-func (r *Restores) IsMadeUpBy(asOf, latestRow int64) bool {
-	for _, by := range r.Undated {
-		if asOf < by {
-			return false
-		}
-	}
-	return r.MayBeMadeUpBy(asOf, latestRow)
 }
 
 // WithRestores returns the same version of the definitions with other Restores.

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"maps"
 	"sync/atomic"
 
 	"example.com/velocity/internal/control"
@@ -15,22 +14,17 @@ import (
 type announcer struct {
 	*run
 	source   provenance  // by the survey, and by the rows so far
-	tallies  tallies     // of the rows so far, which run ahead of the ledger's
-	told     backupAge   // what the cluster knows of them
+	told     backupAge   // what the cluster knows of that
 	restores atomic.Bool // the cluster has been told so
-	undated  atomic.Bool // as in told
 	suspect  suspect     // among the rows so far
 	err      error
 }
 
 // A backupAge is what some exported rows tell of how recent their backup is.
-type backupAge struct {
-	asOf, latestRow int64 // the second is no earlier than the first
-	undated         bool
-}
+type backupAge struct{ asOf, latestRow int64 }
 
 func newAnnouncer(r *run, book *ledger) *announcer {
-	return &announcer{run: r, source: book.provenance, tallies: maps.Clone(book.Tallies), suspect: book.Suspect}
+	return &announcer{run: r, source: book.provenance, suspect: book.Suspect}
 }
 
 // announce returns an error for a job that must not be sent, since it or an earlier one has failed.
@@ -52,13 +46,11 @@ func (a *announcer) tell(ctx context.Context, j *job) error {
 		j.origin = anotherCluster
 	}
 	a.source.add(provenance{j.origin, j.tally.AsOf})
-	a.tallies.add(j.at.File, j.tally)
 	notes := j.notes
-	age := backupAge{a.source.AsOf, max(a.told.latestRow, a.source.AsOf, a.tallies.latestRow()), a.told.undated || a.tallies.undated()}
+	age := backupAge{a.source.AsOf, max(a.told.latestRow, a.source.AsOf, j.tally.LatestRow)}
 	if a.source.Origin.restores() && (!a.restores.Load() || age != a.told) {
 		begun := a.restoreNote(control.RestoreBegun, age)
 		a.told, begun.Again = age, a.restores.Swap(true)
-		a.undated.Store(age.undated)
 		notes = append([]control.Note{begun}, notes...)
 	}
 	if a.restores.Load() {
@@ -74,7 +66,7 @@ func (a *announcer) tell(ctx context.Context, j *job) error {
 
 // restoreNote has the gap of a restore: until now the source may have taken events, and some may be dated ahead.
 func (r *run) restoreNote(stage control.Restore, age backupAge) control.Note {
-	note := control.Note{Restore: stage, Import: r.restoreName(), Run: r.id, BackupAsOf: age.asOf, LatestRow: age.latestRow, Undated: age.undated}
+	note := control.Note{Restore: stage, Import: r.restoreName(), Run: r.id, BackupAsOf: age.asOf, LatestRow: age.latestRow}
 	note.Types = r.cluster.Map.Features.GapsOfAll(r.cluster.Clock.Millis() + coverage.DatedAhead).Types
 	return note
 }

@@ -106,6 +106,9 @@ func TestLaterRecordsDoNotCloseTheGapOfAPartialRestore(t *testing.T) {
 	since := optionsFor(t, c, sampleCSV)
 	since.Complete = true
 	for _, backup := range []string{cut, strings.Replace(whole, `"card":`, `"undeclared":`, 1), whole} {
+		if backup == whole {
+			since.Files = append(since.Files, optionsFor(t, c, whole).Files...)
+		}
 		if report, err := Run(t.Context(), optionsFor(t, c, backup)); err != nil || (report.PartialBackup == "") != (backup == whole) {
 			t.Fatalf("got %+v, %v", report, err)
 		}

@@ -52,10 +52,7 @@ func (r *run) confirm(ctx context.Context, book *ledger) error {
 func (r *run) noteGapsSoFar(ctx context.Context, book *ledger, told *announcer) error {
 	var note control.Note
 	if told.restores.Load() {
-		note = r.restoreNote(control.RestorePartial, book.age(told.undated.Load()))
-		if allRegular(r.inputs) { // the doubt that was announced stays, until a later run has read these files
-			note.Run, note.Undated = 0, false
-		}
+		note = r.restoreNote(control.RestorePartial, book.age())
 	}
 	note.Add(book.Gaps)
 	if err := r.sendNote(ctx, note, 0); err != nil {
@@ -68,7 +65,7 @@ func (r *run) noteGapsSoFar(ctx context.Context, book *ledger, told *announcer) 
 // After a refusal there is nothing to resume.
 func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	refusal = r.settleBlankFiles(book)
-	all := book.Tallies.sum()
+	all := book.Tally
 	if book.Origin == thisCluster && all.Read.Rows > all.Written.Rows { // some that the survey didn't see
 		book.Origin = anotherCluster
 	}
@@ -106,27 +103,25 @@ func (r *run) finish(ctx context.Context, book *ledger) (refusal, err error) {
 	}
 }
 
-// vouches reports that a complete import names a backup, which may be the one that wasn't restored whole.
+// vouches reports that a complete import names a whole backup, and that no other restore has had a later note or row.
 func vouches(book *ledger, defs *feature.Set) bool {
-	return book.AsOf != 0 && defs.MayBeMadeUpBy(book.AsOf, book.Tallies.latestRow())
+	return book.AsOf != 0 && book.AsOf >= defs.UnrestoredAsOf && book.age().latestRow >= defs.UnrestoredRow
 }
 
 // lastNote has the gaps of all the rows. That of a restore lasts until its end.
 func (r *run) lastNote(book *ledger, kept bool) (note control.Note) {
 	switch {
 	case !book.Origin.restores():
-	case kept && book.Tallies.sum().whole():
-		note = r.restoreNote(control.RestoreWhole, book.age(false))
+	case kept && book.Tally.whole():
+		note = r.restoreNote(control.RestoreWhole, book.age())
 	default:
-		note = r.restoreNote(control.RestorePartial, book.age(book.Tallies.undated()))
+		note = r.restoreNote(control.RestorePartial, book.age())
 	}
 	note.Add(book.Gaps)
 	return note
 }
 
-func (l *ledger) age(undated bool) backupAge {
-	return backupAge{l.AsOf, max(l.AsOf, l.Tallies.latestRow()), undated}
-}
+func (l *ledger) age() backupAge { return backupAge{l.AsOf, max(l.AsOf, l.Tally.LatestRow)} }
 
 func (r *run) sendNote(ctx context.Context, note control.Note, completes uint32) error {
 	if r.DryRun || note.Empty() && completes == 0 {

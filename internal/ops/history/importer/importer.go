@@ -257,7 +257,7 @@ func (r *run) readFile(first position, submit func(*job) error) error {
 	r.sawBlank = r.sawBlank || file.Blank()
 	before := totalSize(r.inputs[:first.File])
 	for at := (position{File: first.File}); ; at.Batch++ {
-		batch, err := in.next(file, r.Hasher)
+		batch, err := file.Next()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 
-	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/ops/history/source"
 )
 
@@ -16,7 +15,6 @@ import (
 type input struct {
 	*source.Input
 	info        fs.FileInfo // nil for a pipe, which can be read only once
-	start       event.Hash  // of its first rows, once they have been read
 	unsurveyed  bool        // the survey didn't wait for its end, so each batch's amounts are checked before it loads
 	empty       bool
 	emptyExport bool // in Parquet, which shows by its columns even without a note
@@ -43,8 +41,8 @@ func (r *run) inspect(path string) (input, error) {
 	}
 	defer file.Close()
 	found := input{Input: in, info: info}
-	for err == nil && !found.begun() {
-		_, err = found.next(file, r.Hasher)
+	for batch := (source.Batch{}); err == nil && (batch.Size == 0 || len(batch.Rows()) == 0); {
+		batch, err = file.Next()
 	}
 	if mayNotRepeat(err) { // damage stops the import in its turn
 		return input{}, fmt.Errorf("%s: %w", path, err)

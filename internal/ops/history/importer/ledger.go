@@ -14,7 +14,7 @@ import (
 
 const (
 	// checkpointVersion is part of a checkpoint's name. It must change whenever files are cut into batches or tallied differently.
-	checkpointVersion = 8
+	checkpointVersion = 9
 	maxExamples       = 5
 )
 
@@ -26,7 +26,7 @@ type checkpoint struct {
 	RejectsSize int64
 	Gaps        feature.Gaps // that these rows leave
 	provenance               // of all the input, as far as it is known
-	Tallies     tallies
+	Tally       tally
 	Suspect     suspect
 	LogEnds     []uint64 // by shard, before the first row was sent
 }
@@ -92,7 +92,7 @@ func (l *ledger) enter(j *job) error {
 	l.Gaps.Add(j.gaps)
 	l.Suspect = l.Suspect.or(j.suspect)
 	l.add(provenance{j.origin, j.tally.AsOf})
-	l.Tallies.add(j.at.File, j.tally)
+	l.Tally.add(j.tally)
 	l.Uncounted += j.uncounted
 	l.Totals.Rows += j.totals.Rows
 	l.Totals.Loaded += j.totals.Loaded
@@ -130,8 +130,7 @@ func (l *ledger) close(stopped error) (Report, error) {
 	}
 	report := Report{Totals: l.Totals, Uncounted: l.Uncounted, Resumed: l.resumed, Examples: l.examples, Resumable: stopped != nil && l.saved}
 	if stopped == nil {
-		all := l.Tallies.sum()
-		report.PartialBackup, report.UncheckedBackup = all.flaw(), all.Unchecked
+		report.PartialBackup, report.UncheckedBackup = l.Tally.flaw(), l.Tally.Unchecked
 	}
 	return report, errors.Join(stopped, l.rejects.close())
 }

@@ -44,30 +44,23 @@ func TestCompleteRefusesABackupThatIsOlderThanARowOfThePartWithoutNotes(t *testi
 	}
 }
 
-func TestTheSameRowsEndTheGapOfAKilledRestoreHoweverTheyCome(t *testing.T) {
+func TestAPipeEndsTheGapOfAKilledRestoreFromAPipe(t *testing.T) {
 	t.Parallel()
-	lines := strings.SplitAfter(exported(t, startWithRows(t, 4), export.Options{}), "\n")
-	part, other := lines[0]+lines[1], lines[0]+lines[2]
-	for name, way := range map[string]func(o *Options, rows string){
-		"in a copy of the file": func(*Options, string) {},
-		"in a pipe":             func(o *Options, rows string) { o.Files[1] = pipeOf(t, rows) },
-		"in a pipe alone":       func(o *Options, rows string) { o.Files = []string{pipeOf(t, rows)} },
-	} {
-		for _, scale := range []map[string]int{nil, {"amount": 0}} {
-			c := historytest.Start(t, "secret")
-			options := func(rows string) Options {
-				o := optionsFor(t, c, sampleCSV, rows)
-				o.Reading.Scale = scale
-				way(&o, rows)
-				return o
-			}
-			killed := whileRestoring(t, c, options(part))
-			c.EditMap(func(m *cluster.Map) { m.Features = killed.Features })
-			for _, rows := range []string{other, part} {
-				if must.Get(Run(t.Context(), options(rows))); minuteIsWholeTomorrow(c.Map) != (rows == part) {
-					t.Errorf("%s, with the scale %v and the same rows: %v, the gap has an end: %v", name, scale, rows == part, rows != part)
-				}
-			}
+	part := strings.SplitAfter(exported(t, startWithRows(t, 4), export.Options{}), "\n")[0]
+	for _, scale := range []map[string]int{nil, {"amount": 0}} {
+		c := historytest.Start(t, "secret")
+		piped := func() Options {
+			o := optionsFor(t, c)
+			o.Files, o.Reading.Scale = []string{pipeOf(t, part)}, scale
+			return o
+		}
+		killed := whileRestoring(t, c, piped())
+		c.EditMap(func(m *cluster.Map) { m.Features = killed.Features })
+		must.Get(Run(t.Context(), optionsFor(t, c, part)))
+		before := minuteIsWholeTomorrow(c.Map)
+		must.Get(Run(t.Context(), piped()))
+		if before || !minuteIsWholeTomorrow(c.Map) || complete(t, c) == nil {
+			t.Errorf("with the scale %v, the gap has an end after a file: %v, and after a pipe: %v", scale, before, minuteIsWholeTomorrow(c.Map))
 		}
 	}
 }

@@ -50,12 +50,15 @@ func TestAnOlderBackupDoesNotMakeUpForAPartialOne(t *testing.T) {
 	lines := strings.SplitAfter(newer, "\n")
 	for _, partial := range []string{lines[0], lines[2]} {
 		c := historytest.Start(t, "secret")
-		since := optionsFor(t, c, sampleCSV)
-		since.Complete = true
 		for _, backup := range []string{partial, older, "", newer} {
 			o := optionsFor(t, c, backup)
 			o.Empty = EmptyIsBackup
 			must.Get(Run(t.Context(), o))
+			since := optionsFor(t, c, sampleCSV, backup)
+			since.Complete, since.Empty = true, EmptyIsBackup
+			if backup == partial {
+				since.Files = since.Files[:1]
+			}
 			if _, err := Run(t.Context(), since); errors.Is(err, errPartialRestore) == (backup == newer) || waits(t, c) == (backup == newer) {
 				t.Fatalf("after %s and then %s, got %v, and the hour waits: %v", partial, backup, err, waits(t, c))
 			}
@@ -200,12 +203,7 @@ func TestAnOlderBackupDoesNotMakeUpForAPartWithoutNotes(t *testing.T) {
 					t.Fatalf("after %q and an older backup, got %v, and the hour waits: %v", partial, err, waits(t, c))
 				}
 			}
-			if remedy == later {
-				must.Get(Run(t.Context(), optionsFor(t, c, later)))
-				must.Succeed(t, complete())
-			} else {
-				must.Succeed(t, complete(newer))
-			}
+			must.Succeed(t, complete(remedy))
 			if waits(t, c) {
 				t.Errorf("after %q, the gap stays", partial)
 			}

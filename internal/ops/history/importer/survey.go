@@ -124,8 +124,8 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 		exported = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Role == source.Hashed })
 	}
 	mayLoadEarly, until := lonePipe && file.IsLive(), time.Now().Add(pipeSurvey)
-	for !in.unsurveyed && (amounts || exported && !s.foundBackup.Load() || !in.begun()) {
-		batch, err := in.next(file, s.Hasher)
+	for begun := false; !in.unsurveyed && (amounts || exported && !s.foundBackup.Load()); {
+		batch, err := file.Next()
 		if errors.Is(err, io.EOF) || err != nil && !amounts && !mayNotRepeat(err) { // damage then stops the import in its turn
 			break
 		} else if err != nil {
@@ -133,7 +133,8 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 		} else if err := start(&job{at: position{File: number}, batch: batch}); err != nil {
 			return err
 		}
-		if mayLoadEarly && in.begun() && (batch.Early || time.Now().After(until)) {
+		begun = begun || batch.Size > 0
+		if mayLoadEarly && begun && (batch.Early || time.Now().After(until)) {
 			in.unsurveyed, mayLoadEarly = !s.needsPipesEnd(), false
 		}
 	}

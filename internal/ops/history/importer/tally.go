@@ -25,46 +25,6 @@ type tally struct {
 	LatestRow     int64 // its time
 }
 
-// tallies has those of the files with exported rows, by their place in the command.
-type tallies map[int]tally
-
-func (t *tallies) add(file int, more tally) {
-	if more == (tally{}) {
-		return
-	} else if *t == nil {
-		*t = tallies{}
-	}
-	more.add((*t)[file])
-	(*t)[file] = more
-}
-
-func (t tallies) sum() (all tally) {
-	for _, file := range t {
-		all.add(file)
-	}
-	return all
-}
-
-// undated reports that some file has rows which its own notes don't account for. Unless all is whole, they may be any backup's.
-func (t tallies) undated() bool {
-	for _, file := range t {
-		if file.undated() {
-			return true
-		}
-	}
-	return false
-}
-
-// latestRow leaves out the files whose notes are all this cluster's.
-func (t tallies) latestRow() (latest int64) {
-	for _, file := range t {
-		if file.AsOf != 0 || !file.counted() && !file.Uncounted {
-			latest = max(latest, file.LatestRow)
-		}
-	}
-	return latest
-}
-
 func tallyOf(note transfer.ExportNote, o source.Options) tally {
 	t := tally{Selection: note.Selection, Unchecked: !note.CoversContent()}
 	switch {
@@ -110,18 +70,6 @@ func (t *tally) add(more tally) {
 	t.Uncounted, t.Selection = t.Uncounted || more.Uncounted, t.Selection || more.Selection
 	t.Unchecked, t.Altered = t.Unchecked || more.Unchecked, t.Altered || more.Altered
 	t.AsOf, t.LatestRow = max(t.AsOf, more.AsOf), max(t.LatestRow, more.LatestRow)
-}
-
-func (t *tally) counted() bool { return t.Starts+t.Ends > 0 }
-
-func (t *tally) undated() bool {
-	switch {
-	case t.Uncounted:
-		return true
-	case t.AsOf == 0: // it has no note, or this cluster's
-		return !t.Read.SameIDs(t.Written)
-	}
-	return t.Starts <= t.Ends && t.Read.Rows > t.Written.Rows
 }
 
 // whole reports that totals show the rows to be those of their backups, all and unchanged.

@@ -175,7 +175,7 @@ func TestAWholeOwnExportClosesTheGapOfItsPart(t *testing.T) {
 	knownbug.Shows(t, "a cluster's own rows without their note leave a gap that no import closes", complete(t, c, strings.Join(own, "")))
 }
 
-func TestKnownBugASplitOwnExportOutdatesTheBackupBesideIt(t *testing.T) {
+func TestASplitOwnExportDoesNotOutdateTheBackupBesideIt(t *testing.T) {
 	t.Parallel()
 	source, c := startWithRows(t, 3), historytest.Start(t, "secret")
 	source.Ahead = -time.Minute
@@ -184,11 +184,11 @@ func TestKnownBugASplitOwnExportOutdatesTheBackupBesideIt(t *testing.T) {
 	must.Get(Run(t.Context(), optionsFor(t, c, later)))
 	own := exportedLines(t, c)
 	must.Succeed(t, complete(t, c, backup, strings.Join(own, "")))
-	knownbug.Shows(t, "a whole backup closes no gap beside an own export in parts", complete(t, c, backup, own[0], strings.Join(own[1:], "")))
+	must.Succeed(t, complete(t, c, backup, own[0], strings.Join(own[1:], "")))
 }
 
-// stopAtUndatedRows runs an import until it has announced rows that no note dates.
-func stopAtUndatedRows(t *testing.T, o Options) {
+// stopAtItsFirstNote runs an import until it has announced its restore.
+func stopAtItsFirstNote(t *testing.T, o Options) {
 	t.Helper()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -196,7 +196,7 @@ func stopAtUndatedRows(t *testing.T, o Options) {
 	o.Client.Call = func(call context.Context, addr, method, path string, body io.Reader) (*http.Response, error) {
 		if strings.HasSuffix(path, "note") {
 			note := must.Get(io.ReadAll(body))
-			if body = bytes.NewReader(note); bytes.Contains(note, []byte(`"undated":true`)) {
+			if body = bytes.NewReader(note); bytes.Contains(note, []byte(`"restore":"begun"`)) {
 				defer stop()
 			}
 		}
@@ -218,7 +218,7 @@ func TestASplitBackupThatAddsUpAfterAStopLeavesNoDoubt(t *testing.T) {
 				left := whileRestoring(t, c, o)
 				c.EditMap(func(m *cluster.Map) { m.Features = left.Features })
 			} else {
-				stopAtUndatedRows(t, o)
+				stopAtItsFirstNote(t, o)
 			}
 			o.Resume = resume
 			if must.Get(Run(t.Context(), o)); complete(t, c) != nil || waits(t, c) {
@@ -232,7 +232,7 @@ func TestASplitBackupThatAddsUpAfterAStopWithinAPartLeavesNoDoubt(t *testing.T) 
 	t.Parallel()
 	rows, c := exportedLines(t, startWithRows(t, 20_000)), historytest.Start(t, "secret") // more than a batch
 	o := optionsFor(t, c, rows[0], strings.Join(rows[1:], ""))
-	stopAtUndatedRows(t, o)
+	stopAtItsFirstNote(t, o)
 	o.Resume = true
 	if report := must.Get(Run(t.Context(), o)); report.PartialBackup != "" {
 		t.Fatal(report.PartialBackup)
@@ -248,7 +248,7 @@ func TestOtherFilesDoNotTakeBackTheDoubtOfAStoppedRestore(t *testing.T) {
 	rows, c := exportedLines(t, startWithRows(t, 20_000)), historytest.Start(t, "secret")
 	other := strings.Replace(rows[1], `"id":"e`, `"id":"other`, 1)
 	o := optionsFor(t, c, strings.Join(rows, "")+other)
-	stopAtUndatedRows(t, o)
+	stopAtItsFirstNote(t, o)
 	must.Succeed(t, os.WriteFile(o.Files[0], []byte(strings.Join(rows, "")), 0o600))
 	if must.Get(Run(t.Context(), o)); complete(t, c) == nil || !waits(t, c) {
 		t.Errorf("the hour waits: %v", waits(t, c))
