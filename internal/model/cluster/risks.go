@@ -1,9 +1,9 @@
 package cluster
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Risks changes whenever a shard goes on after an accepted risk, and so may have lost what it had acknowledged.
@@ -16,4 +16,7 @@ type Risks struct {
 func (m *Map) Risks() Risks { return Risks{m.Resumed, m.LatestFeatures().RenewedIn} }
 
 // Life names the cluster between two accepted risks. Within one life it keeps all that it has logged.
-func (m *Map) Life() uint64 { return xxhash.Sum64(fmt.Append(nil, m.ID, " ", m.Risks())) }
+func (m *Map) Life() uint64 {
+	sum := sha256.Sum256(fmt.Append(nil, m.ID, " ", m.Risks()))
+	return binary.LittleEndian.Uint64(sum[:])
+}
