@@ -135,6 +135,9 @@ func (c *eraseCommand) await(ctx context.Context, client *admin.Client, erasure 
 		if current && progress.InEffect >= number && (!c.Wait || progress.OffDisk >= number) {
 			return progress, nil
 		}
+		if c.Wait && (first || time.Since(noted) >= erasureNoteEvery) {
+			_ = client.HurryErasures(ctx) // without it, the wait is only longer
+		}
 		if time.Since(noted) >= erasureNoteEvery {
 			noted = time.Now()
 			fmt.Fprintf(os.Stderr, "Waiting for %s. The erasure goes on if you stop this command.\n",

@@ -46,12 +46,27 @@ func (s *Store) Narrow(found inline.ErasedMembers) bool {
 	if s.uncorrected > 0 {
 		return false
 	}
-	if doubts := s.setting.Doubts; doubts != nil {
+	if doubts := s.setting.Doubts; doubts != nil && found.Through > s.erasedMembers.Through {
 		s.erasedMembers = found
 		s.SetRules(s.setting.Rules, doubts.Erasures, false)
 	}
 	return true
 }
+
+// Watch shows a search all the rows that are counted from now on, or with nil no longer. It returns those so far that the runs lack.
+func (s *Store) Watch(search *inline.MemberSearch) (tail [][]byte) {
+	s.watch = search
+	if search == nil {
+		return nil
+	}
+	for _, piece := range append(s.tail(), s.unscrubbed...) {
+		tail = append(tail, piece.Rows)
+	}
+	return tail
+}
+
+// Foreseen takes what a search has found in all the rows that were ever counted, for the erasures that SetRules is about to bring.
+func (s *Store) Foreseen(found inline.ErasedMembers) { s.erasedMembers = found }
 
 // LoggedWithout is Logged for a batch whose entry has other rows, without some identifiers whose erasure SetRules has yet to bring.
 // The runs follow the log. So no rebuild can find what the batch added to the resident records, and SetRules must.

@@ -80,8 +80,9 @@ type Store struct {
 	streaming     streaming
 	recomputing   recomputing
 	suspects      *suspects
-	unscrubbed    []*stream.Piece     // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
-	staleKeys     map[event.Hash]bool // as in inline.NewDoubts
+	unscrubbed    []*stream.Piece      // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
+	staleKeys     map[event.Hash]bool  // as in inline.NewDoubts
+	watch         *inline.MemberSearch // may be nil
 	erasedMembers inline.ErasedMembers
 	uncorrected   int // the erasures whose correction has yet to end
 	purging       purging
@@ -164,6 +165,9 @@ func (s *Store) Count(b *Batch, q Query) *inline.Command {
 	b.HeldAt, b.Follows, b.count = s.Host.Now(), s.applied, event.CountRows(b.Rows)
 	cmd := s.command(b, q)
 	cmd.Counts = true
+	if s.watch != nil {
+		_ = s.watch.Note(b.Rows) // it remembers its failure
+	}
 	s.recent.add(b, s.setting)
 	s.recent.noteCounting(b, cmd)
 	s.judge.Issue(cmd, &b.Batch)

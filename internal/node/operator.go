@@ -53,6 +53,18 @@ func (o Operator) AcceptRisk(id cluster.ShardID) error {
 	return host.Await(o.loop(), func() error { return o.node.AcceptRisk(id) })
 }
 
+// HurryErasures is that of the node's replica of a shard.
+func (o Operator) HurryErasures(id cluster.ShardID) error {
+	return host.Await(o.loop(), func() error {
+		r := o.node.Replica(id)
+		if r == nil {
+			return ErrNotHere
+		}
+		r.HurryErasures()
+		return nil
+	})
+}
+
 // Import logs encoded events of any age, and returns once every one of their keys has them.
 func (o Operator) Import(ctx context.Context, events [][]byte) error {
 	return o.await(ctx, func(done func(error)) { o.node.StartImport(events, done) })

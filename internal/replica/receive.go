@@ -9,6 +9,7 @@ import (
 	"example.com/velocity/internal/replica/compare"
 	"example.com/velocity/internal/replica/copying"
 	"example.com/velocity/internal/replica/delivery"
+	"example.com/velocity/internal/replica/erasure"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/membership"
 	"example.com/velocity/internal/replica/message"
@@ -39,6 +40,8 @@ func DecodeMessage(data []byte) (message.Message, error) {
 		m = rollout.DecodeReport(&r)
 	case message.DigestKind:
 		m = compare.DecodeDigest(&r)
+	case message.SearchedKind:
+		m = erasure.DecodeSearched(&r)
 	case message.CopyingKind:
 		m = copying.Decode(&r)
 	default:
@@ -70,6 +73,8 @@ func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 		if !r.borrower.Copying() {
 			r.lifecycle.rebase(m)
 		}
+	case erasure.Searched:
+		r.eraser.Receive(from, m)
 	case copying.Message:
 		r.lender.Receive(from, m)
 		r.borrower.Receive(from, m)

@@ -22,6 +22,7 @@ var sampleMessages = [][]byte{
 	message.Append(nil, message.RolloutKind, 2, 3, 4, 5, 0, 1),
 	message.Append(nil, message.DigestKind, 1, 2, 1),
 	message.Append(nil, message.DeliveredKind, 1, 2),
+	message.Append(nil, message.SearchedKind, 1),
 	message.Append(nil, message.CopyingKind, 1, 2, 3, 4),
 	append(message.Append(nil, message.CopyingKind, 5, 2, 3, 4, 5), "bytes"...),
 }

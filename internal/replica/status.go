@@ -128,3 +128,6 @@ func (r *Replica) Erasures() erasure.Status {
 	}
 	return s
 }
+
+// HurryErasures has those that are stored swept without a rest.
+func (r *Replica) HurryErasures() { r.eraser.Hurry() }

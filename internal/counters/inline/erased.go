@@ -16,8 +16,8 @@ import (
 // It never changes, and the zero value knows of no tombstone.
 type ErasedMembers struct {
 	// Through is how many of the sequence's tombstones it is for.
-	Through int
-	list    []erasedMember // sorted
+	Through    int
+	list, late []erasedMember // each sorted
 }
 
 type erasedMember struct {
@@ -29,14 +29,25 @@ func (a erasedMember) compare(b erasedMember) int {
 	return cmp.Or(a.key.Compare(b.key), a.mark.Compare(b.mark), cmp.Compare(a.bit, b.bit))
 }
 
-// of returns a key's, but at most one more than a read looks for.
+// of returns a key's, but not many more than a read looks for.
 func (m ErasedMembers) of(key event.Hash) []erasedMember {
-	from := sort.Search(len(m.list), func(i int) bool { return !m.list[i].key.Less(key) })
+	return append(membersOf(key, m.list), membersOf(key, m.late)...)
+}
+
+func membersOf(key event.Hash, list []erasedMember) []erasedMember {
+	from := sort.Search(len(list), func(i int) bool { return !list[i].key.Less(key) })
 	to := from
-	for to < len(m.list) && m.list[to].key == key && to-from <= mostMarks {
+	for to < len(list) && list[to].key == key && to-from <= mostMarks {
 		to++
 	}
-	return m.list[from:to]
+	return list[from:to:to]
+}
+
+// With returns them together with what a short search for the same tombstones has found so far, and reports whether that has missed nothing.
+func (m ErasedMembers) With(late *MemberSearch) (_ ErasedMembers, whole bool) {
+	late.compact()
+	m.late = slices.Clone(late.list)
+	return m, !late.outgrown
 }
 
 // ErrTooManyMembers ends a search that has outgrown its memory.
@@ -44,28 +55,29 @@ var ErrTooManyMembers = errors.New("too many keys have an erased member")
 
 // A MemberSearch finds them in the rows that were logged before the tombstones. One job at a time may use it.
 type MemberSearch struct {
-	rules   *record.Rules
-	sought  *event.Erasures
-	members event.FieldMask
-	most    int
-	list    []erasedMember
+	rules    *record.Rules
+	sought   *event.Erasures
+	members  event.FieldMask
+	most     int
+	list     []erasedMember
+	outgrown bool
 }
 
 // Search begins one for the doubted erasures that m doesn't cover. It takes over what m knows of the others.
 func (m ErasedMembers) Search(rules *record.Rules, doubted *event.Erasures, memory int64) *MemberSearch {
 	members, _ := rules.Defs.ErasableMembers()
-	list := slices.DeleteFunc(slices.Clone(m.list), func(e erasedMember) bool { return doubted.TimesOfMark(e.field, e.mark) == nil })
-	return &MemberSearch{rules, doubted.From(m.Through), members, int(memory / int64(unsafe.Sizeof(erasedMember{}))), list}
+	list := slices.DeleteFunc(slices.Concat(m.list, m.late), func(e erasedMember) bool { return doubted.TimesOfMark(e.field, e.mark) == nil })
+	return &MemberSearch{rules, doubted.From(m.Through), members, int(memory / int64(unsafe.Sizeof(erasedMember{}))), list, false}
 }
 
 // Note takes rows as the log has them.
 func (s *MemberSearch) Note(rows []byte) error {
 	return event.EachRow(rows, func(row *event.Row) error {
-		if s.sought.TimesIn(&row.Event, s.members) == nil {
-			return nil
+		if !s.outgrown && s.sought.TimesIn(&row.Event, s.members) != nil {
+			s.noteRow(row)
+			s.outgrown = len(s.list) > s.most && s.compact() > s.most/2
 		}
-		s.noteRow(row)
-		if len(s.list) > s.most && s.compact() > s.most/2 {
+		if s.outgrown {
 			return ErrTooManyMembers
 		}
 		return nil
@@ -75,14 +87,18 @@ func (s *MemberSearch) Note(rows []byte) error {
 func (s *MemberSearch) noteRow(row *event.Row) {
 	e := &row.Event
 	for slots := row.Families; slots != 0; slots &= slots - 1 {
-		shape, key := s.rules.Key(slots.First(), e)
+		shape, _ := s.rules.Key(slots.First(), e)
 		if shape == nil {
 			continue
 		}
 		for m := shape.Distinct; m != 0; m &= m - 1 {
 			bit := bits.TrailingZeros8(m)
-			if field := memberField(shape.Family, bit); s.sought.TimesIn(e, 1<<field) != nil {
-				s.list = append(s.list, erasedMember{key, s.rules.Marker.Mark(e.Identifier(field)), uint8(bit), field})
+			field := memberField(shape.Family, bit)
+			if s.sought.TimesIn(e, 1<<field) == nil {
+				continue
+			}
+			for _, at := range append(s.rules.Erasures.TimesIn(e, shape.Family.ByMask), 0) { // the key's own erasures may have yet to come
+				s.list = append(s.list, erasedMember{shape.Family.KeyAfter(e, at), s.rules.Marker.Mark(e.Identifier(field)), uint8(bit), field})
 			}
 		}
 	}
@@ -97,5 +113,5 @@ func (s *MemberSearch) compact() int {
 // Found ends the search.
 func (s *MemberSearch) Found() ErasedMembers {
 	s.compact()
-	return ErasedMembers{s.sought.Through(), s.list}
+	return ErasedMembers{Through: s.sought.Through(), list: s.list}
 }

@@ -98,6 +98,8 @@ func (n *fakeNode) did(action string) error {
 
 func (n *fakeNode) Recompute(context.Context, cluster.ShardID) error { return n.did("recompute") }
 
+func (n *fakeNode) HurryErasures(id cluster.ShardID) error { return n.did("hurry " + ShardName(id)) }
+
 func (n *fakeNode) AcceptRisk(id cluster.ShardID) error { return n.did("accept " + ShardName(id)) }
 
 func (n *fakeNode) Audit(_ context.Context, _ cluster.ShardID, asOf int64) (audit.Result, error) {

@@ -45,7 +45,7 @@ const (
 // IsRoutine reports whether a path only looks, or is a step of an action that another node was asked for.
 func IsRoutine(path string) bool {
 	switch path {
-	case mapPath, statusPath, erasuresPath, localStatusPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath,
+	case mapPath, statusPath, erasuresPath, localStatusPath, hurryPath, localHurryPath, localRecomputePath, localAuditPath, localExplainPath, localIDsPath,
 		localPastPath, localSightPath, localTopPath, currentPath, localProofPath, localClockPath, initPath, localInitPath:
 		return true
 	}
@@ -76,6 +76,7 @@ type Node interface {
 	Recompute(ctx context.Context, shard cluster.ShardID) error
 	Audit(ctx context.Context, shard cluster.ShardID, asOf int64) (audit.Result, error)
 	AcceptRisk(shard cluster.ShardID) error
+	HurryErasures(shard cluster.ShardID) error
 }
 
 // Config connects a handler to its node.
@@ -117,6 +118,7 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+featuresPath, reply(h.applyFeatures))
 	mux.Handle("POST "+erasePath, withView(h, current.ToChange, h.erase))
 	mux.Handle("POST "+erasePreviewPath, withView(h, current.ToRead, h.previewErasure))
+	mux.Handle("POST "+hurryPath, withView(h, current.ToRead, h.hurry))
 	mux.Handle("GET "+erasuresPath, withView(h, current.ToChange, h.erasures))
 	mux.Handle("POST "+ExplainPath, withView(h, current.ToRead, h.explain))
 	mux.Handle("GET "+TopPath, reply(h.top))
@@ -140,6 +142,9 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("POST "+localIDsPath, onReplica(h, h.localIDs))
 	mux.Handle("POST "+localRecomputePath, onReplica(h, func(r *http.Request, shard cluster.ShardID) (done, error) {
 		return done{}, h.Node.Recompute(r.Context(), shard)
+	}))
+	mux.Handle("POST "+localHurryPath, onReplica(h, func(_ *http.Request, shard cluster.ShardID) (done, error) {
+		return done{}, h.Node.HurryErasures(shard)
 	}))
 	mux.Handle("POST "+localAuditPath, onReplica(h, h.localAudit))
 	mux.Handle("POST "+localAcceptRiskPath, onReplica(h, func(_ *http.Request, shard cluster.ShardID) (done, error) {

@@ -4,7 +4,7 @@
 // drops the erased identifiers from every older event that it admits, applies or reads back, and stores their keys under
 // new hashes, so they read zero at once. Three steps follow, while it serves:
 //
-//	members.go  finds the keys that had an erased member, so that only those are flagged
+//	members.go  finds the keys that had an erased member, so that only those are flagged. foresee.go does so beforehand
 //	amend.go    corrects the counters, which ends the flags
 //	sweep.go    takes what is left off the disk
 package erasure
@@ -63,6 +63,9 @@ func (r *Eraser) Closed() { r.amender.end() }
 
 // Tick does whatever is due. A damaged log isn't searched.
 func (r *Eraser) Tick(logDamaged bool) {
+	if r.HasCounters() {
+		r.foreseeIfDue()
+	}
 	r.publishTombstones()
 	r.findMembersIfDue()
 	if !logDamaged && r.Defs != nil && r.Saved >= r.state.Index {
@@ -78,7 +81,7 @@ func (r *Eraser) publishTombstones() {
 		return
 	}
 	m, logged := r.Node.Map(), r.state.sequence
-	if missing := m.Tombstones.Without(logged); missing != nil {
+	if missing := r.loggable(m.Tombstones).Without(logged); missing != nil {
 		r.publishedAt = now
 		r.Group.Propose(append(entry.Encode(entry.Tombstones, uint64(logged.Len())), missing...))
 	}
@@ -97,7 +100,9 @@ func (r *Eraser) Apply(index uint64, body *codec.Reader) (changed bool) {
 	}
 	added := list.From(t.sequence.Len() - int(first))
 	if added.Len() > 0 {
-		t.Set(t.sequence.With(added))
+		next := t.sequence.With(added)
+		r.handOverForesight(next)
+		t.Set(next)
 		t.Index, r.publishedAt = index, 0
 	}
 	return added.Len() > 0

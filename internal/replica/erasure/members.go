@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/entry"
 )
@@ -22,7 +23,8 @@ type finder struct {
 	found     inline.ErasedMembers
 	handedOn  bool // to the counters
 	busy      bool
-	gaveUpFor int // a search for so many tombstones has failed, so the next waits until those are amended
+	foresight *foresight // nil unless the map has a long list that the log lacks
+	gaveUpFor int        // a search for so many tombstones has failed, so the next waits until those are amended
 }
 
 func (r *Eraser) findMembersIfDue() {
@@ -35,12 +37,31 @@ func (r *Eraser) findMembersIfDue() {
 		return
 	}
 	open, rules, doubted, memory := r.Files, record.NewRules(r.Defs, r.Erasures, r.marker), r.flagged, r.Counters.Memory()
-	fields, retention := r.Defs.ErasableMembers()
-	since, through, found := entry.Horizon(r.Time)-retention-entry.ExpirySlack, r.state.Index, f.found
+	found, searchLog := f.found, r.searchOfLog(doubted.From(f.found.Through), 0, r.state.Index)
 	f.busy = true
 	open.Jobs.Run(host.Batch, func() error {
-		search, unpaced := found.Search(rules, doubted, memory/memoryPerMemberByte), 0
-		err := open.Search(doubted.From(found.Through).MarksIn(fields), open.LastBefore(since, 0, through)+1, through, func(_ uint64, rows []byte) error {
+		search := found.Search(rules, doubted, memory/memoryPerMemberByte)
+		err := searchLog(search)
+		found = search.Found()
+		return err
+	}, func(err error) {
+		f.busy = false
+		if err != nil {
+			f.gaveUpFor = found.Through
+			r.warnOfSearch(err)
+		} else if found.Through > f.found.Through {
+			f.found, f.handedOn = found, r.Files == open && r.Counters.Narrow(found)
+		}
+	})
+}
+
+// searchOfLog returns a job's work, for the entries after one and through another that can still affect a distinct count.
+func (r *Eraser) searchOfLog(sought *event.Erasures, after, through uint64) func(*inline.MemberSearch) error {
+	fields, retention := r.Defs.ErasableMembers()
+	open, since := r.Files, entry.Horizon(r.Time)-retention-entry.ExpirySlack
+	return func(search *inline.MemberSearch) error {
+		unpaced := 0
+		return open.Search(sought.MarksIn(fields), max(open.LastBefore(since, 0, through), after)+1, through, func(_ uint64, rows []byte) error {
 			unpaced += len(rows)
 			if unpaced >= paceBytes {
 				unpaced = 0
@@ -48,17 +69,11 @@ func (r *Eraser) findMembersIfDue() {
 			}
 			return search.Note(rows)
 		})
-		found = search.Found()
-		return err
-	}, func(err error) {
-		f.busy = false
-		if err == nil {
-			f.found, f.handedOn = found, r.Files == open && r.Counters.Narrow(found)
-			return
-		}
-		f.gaveUpFor = found.Through
-		if !errors.Is(err, entry.ErrClosed) {
-			r.Log.Warn("distinct counts may be flagged until the erasures are corrected for", "error", err)
-		}
-	})
+	}
+}
+
+func (r *Eraser) warnOfSearch(err error) {
+	if !errors.Is(err, entry.ErrClosed) {
+		r.Log.Warn("distinct counts may be flagged until the erasures are corrected for", "error", err)
+	}
 }

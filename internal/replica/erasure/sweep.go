@@ -47,6 +47,7 @@ type sweeper struct {
 	step         sweepStep
 	busy         bool
 	restsUntil   time.Duration
+	hurriedFor   int
 	rewriting    *shardlog.Rewriting
 }
 
@@ -55,8 +56,8 @@ func (r *Eraser) unswept() bool {
 	return r.state.Index != 0 && r.sweep.done.tombstones < r.state.sequence.Len() || r.sweep.erasedAt > r.sweep.done.through
 }
 
-// Hurry ends the rest before the next sweep, for an operator who waits.
-func (r *Eraser) Hurry() { r.sweep.restsUntil = 0 }
+// Hurry has the tombstones that the map has now swept without a rest.
+func (r *Eraser) Hurry() { r.sweep.hurriedFor = r.Node.Map().Erased.Count }
 
 func sweptPath(open *files.Set) string {
 	return filepath.Join(open.Path(files.ViewsFolder), files.SweptFile)
@@ -80,7 +81,8 @@ func (r *Eraser) sweepIfDue() {
 	switch {
 	case s.busy || !r.unswept() || !r.member.Serving():
 	case s.step == rollLog:
-		if r.Host.Now() >= s.restsUntil && (r.flagged == nil || r.Recounted > s.done.tombstones) && r.Files.Space.Fits(0, space.Floor) {
+		rested := r.Host.Now() >= s.restsUntil || s.done.tombstones < s.hurriedFor
+		if rested && (r.flagged == nil || r.Recounted > s.done.tombstones) && r.Files.Space.Fits(0, space.Floor) {
 			r.beginSweep()
 		}
 	case s.step == rewriteLog:

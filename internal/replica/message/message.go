@@ -27,6 +27,7 @@ const (
 	DigestKind
 	DeliveredKind
 	CopyingKind
+	SearchedKind
 )
 
 // Append appends a message's kind and some varints.

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
@@ -128,4 +130,37 @@ func TestOldErasuresFlagNothingWhileAReplicaIsRebuilt(t *testing.T) {
 	x.awaitHealth("after the rebuild")
 	x.expectOKBeside(t, x.machines[0])
 	x.holdSweeps(false)
+}
+
+func TestALongListNeverFlagsAnotherKey(t *testing.T) {
+	t.Parallel()
+	x := newErasure(calmWorld(t, 3, 1))
+	x.gentle = false
+	elsewhere, head := x.payment(x.bystander, 64)
+	elsewhere.SetIdentifier(1, x.hash("another device"))
+	x.traffic.exchange(elsewhere, head)
+	x.holdSweeps(true)
+	for _, m := range x.machines {
+		m.host.Delay(host.Batch, 200*time.Millisecond) // as its searches are on a large log
+	}
+	list := x.tombstone.Append(x.strangers(manyTombstones))
+	for logged := 0; logged < list.Len() && x.Now() < time.Minute; logged = x.someReplica(0).Erasures().Logged {
+		x.operator.changeMap(func(next *cluster.Map) {
+			if erased, _ := control.Erase(next, list); erased != nil {
+				next.SetTombstones(erased.Tombstones)
+			}
+		})
+		if got := x.traffic.exchange(elsewhere, event.Head{})[featuresPerKey+members]; got != (answer.Value{Status: answer.OK, Value: 1}) {
+			t.Fatalf("with %d tombstones logged, the other device's members are %+v", logged, got)
+		}
+		x.Run(20 * time.Millisecond)
+	}
+	x.Run(time.Second)
+	x.expect("before the amendment", 0, 63, erasing)
+	for _, m := range x.machines {
+		m.host.Delay(host.Batch, 0)
+	}
+	x.holdSweeps(false)
+	x.awaitOffDisk()
+	x.expect("after it", 0, 63, 1)
 }
