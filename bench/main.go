@@ -18,7 +18,7 @@ import (
 
 // settings are the command line. Default rates and sizes are for 18 server cores, and shrink with fewer.
 type settings struct {
-	Pieces []string `arg:"" optional:"" enum:"touch,ladder,death,network,cases,age,hot-key,overload,priorities,tail,import,cold,floor,redis,draw" help:"What to run, of ${enum}. The default is all but touch, tail and network."`
+	Pieces []string `arg:"" optional:"" enum:"touch,ladder,death,network,cases,age,hot-key,erase,overload,priorities,tail,import,cold,floor,redis,draw" help:"What to run, of ${enum}. The default is all but erase, touch, tail and network."`
 
 	Out         string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
 	Merge       []string      `type:"existingfile" placeholder:"FILE" help:"Add the runs of another machine: its results.json, or a copy of what it printed. Alone, this only draws."`

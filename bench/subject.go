@@ -41,7 +41,7 @@ func (b *bench) measureVelocity(ctx context.Context) (err error) {
 	s := &subject{bench: b, program: b.Velocity, peak: cmp.Or(b.Peak, b.machine.Scale(peakRate)[0])}
 	s.cards = *cmp.Or(b.Cards, &b.machine.Scale(30_000_000)[0])
 	pieces := map[string]func(context.Context) error{
-		"ladder": s.ladder, "death": s.death, "network": s.network, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
+		"ladder": s.ladder, "death": s.death, "erase": s.erase, "network": s.network, "cases": s.cases, "overload": s.overload, "tail": s.tail, "import": s.imports,
 		"hot-key": s.hotKey, "cold": s.cold, "age": s.age, "touch": machine.TouchMemory, "priorities": s.priorities,
 	}
 	defer func() { err = errors.Join(err, s.removeCluster()) }()
