@@ -23,4 +23,4 @@ Asking the source doesn't help, since one that is cut off looks like one that is
 **Tests.** `importer.ARestoreNotesItsGapBeforeItsFirstRow`, `importer.TheGapOfARestoreCoversEventsThatAreDatedAhead` and `importer.APipeClosesNoGap`.
 `history.TheGapSinceABackupEnds` waited for a 1s window to pass a restore's gap, which now takes a minute. It waits for a gap that ends at once instead, and the second test above holds a restore's to its end.
 
-**Since then,** [a standby](../standby.md) stays `stale` until it is promoted, and a promotion stops its source. `backup.RegionsNeverVouchForAnEventThatTheyLack` replaced the test above. A cluster that imports an export, or restores without being a standby, is a copy that stands alone.
+**Since then,** [a standby](../standby.md) stays `stale` until it is promoted, and a promotion stops its source. A cluster that imports an export, or restores without being a standby, is a copy that stands alone, so the issue stays listed for that.

@@ -20,4 +20,4 @@ Importing any later export as well brings the tombstones. `importer.AnErasureOut
 
 **Tests.** `importer.TombstonesTravelWithoutAnEvent`, `importer.AnErasureFollowsItsFieldToAnotherName` and `importer.AFieldThatTakesAnothersColumnIsNotWholeByItsOwnNote` failed before.
 
-**Since then,** `backup --follow` takes each erasure within a second, and regions learn each other's: `backup.RegionsLearnEachOthersErasures`. That replaced the test above. An export is still a file of one moment, and the manual says so.
+**Since then,** `backup --follow` takes each erasure within a second, and regions learn each other's: `backup.RegionsLearnEachOthersErasures`. An export is still a file of one moment, so the issue stays listed for that.
