@@ -14,6 +14,22 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
+// An amender makes one amendment at a time.
+type amender struct {
+	*core
+	streamer   *streamer
+	recomputer *recomputer
+	corrector  *corrector
+	tierKeeper *tierKeeper
+}
+
+func (m *amender) abandonAmendment() {
+	if m.amendment != nil {
+		m.amendment.made.Release()
+		m.amendment = nil
+	}
+}
+
 // An amendment makes the runs again for some erasures, beside those that serve. Package amend does so for the exact ones.
 // The provisional ones rest on those, so their rows are then counted again, in passes until that is level with the stream.
 type amendment struct {
@@ -34,11 +50,11 @@ type amendment struct {
 
 // Amend brings the runs and the resident records up to the erasures that are doubted now, which the log on disk must have.
 // It calls done at once after that, since those need no longer be doubted. It doesn't if the store is closed first.
-func (s *Store) Amend(done func()) {
-	s.recomputing.amendment = &amendment{
-		rules: s.setting.Rules, added: s.setting.Doubts.Erasures, mustPass: s.applied, done: done, erased: newSuspects(s.budget().suspects),
+func (m *amender) Amend(done func()) {
+	m.amendment = &amendment{
+		rules: m.setting.Rules, added: m.setting.Doubts.Erasures, mustPass: m.applied, done: done, erased: newSuspects(m.budget().suspects),
 	}
-	s.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
+	m.recomputer.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
 		if err == nil {
 			snapshot.Release()
 		}
@@ -46,36 +62,36 @@ func (s *Store) Amend(done func()) {
 }
 
 // RoomToAmend returns about the disk that Amend needs, unless the erasures are of very many events.
-func (s *Store) RoomToAmend() int64 {
-	return s.catalog.current.Provisional().Sizes().Disk + vfs.BlockSize
+func (m *amender) RoomToAmend() int64 {
+	return m.catalog.current.Provisional().Sizes().Disk + vfs.BlockSize
 }
 
-func (s *Store) amendIfDue() {
-	a := s.recomputing.amendment
+func (m *amender) amendIfDue() {
+	a := m.amendment
 	switch {
-	case a == nil || a.running || s.stream.Position() < a.mustPass:
+	case a == nil || a.running || m.stream.Position() < a.mustPass:
 	case !a.begun:
-		if !s.recomputing.running && !s.tiering.editsExact {
-			s.beginAmendment(a)
+		if !m.recomputer.running && !m.tierKeeper.editsExact {
+			m.beginAmendment(a)
 		}
-	case a.holding && (s.streaming.running || s.streaming.holds > 1):
-	case a.holding && a.through == s.stream.Position():
+	case a.holding && (m.streamer.running || m.streamer.holds > 1):
+	case a.holding && a.through == m.stream.Position():
 		a.running = true
-		s.prepareBatching(a.erased, func(residents *batching) { s.finishAmendment(a, residents) })
+		m.corrector.prepareBatching(a.erased, func(residents *batching) { m.finishAmendment(a, residents) })
 	default:
-		s.takePass(a)
+		m.takePass(a)
 	}
 }
 
 // beginAmendment amends the exact runs, and counts the rows from there to the erasures.
-func (s *Store) beginAmendment(a *amendment) {
-	a.begun, a.running, a.after = true, true, s.recomputing.position
-	rules, doubted := s.setting.Rules, s.setting.Doubts.Erasures
+func (m *amender) beginAmendment(a *amendment) {
+	a.begun, a.running, a.after = true, true, m.recomputer.position
+	rules, doubted := m.setting.Rules, m.setting.Doubts.Erasures
 	exact := &amend.Job{
-		Search: s.Search, Through: a.after, Added: a.added, LogTime: s.durableTime,
-		Memory: s.Memory() / 16, Notice: a.erased.noteAllCopies(rules, doubted),
+		Search: m.Search, Through: a.after, Added: a.added, LogTime: m.durableTime,
+		Memory: m.Memory() / 16, Notice: a.erased.noteAllCopies(rules, doubted),
 	}
-	s.recompute(s.catalog.files().Exact(), fold.Files{}, func(job *recompute.Job) (fold.Files, error) {
+	m.recomputer.recompute(m.catalog.files().Exact(), fold.Files{}, func(job *recompute.Job) (fold.Files, error) {
 		job.Rules = rules.WithErasures(a.rules.Erasures)
 		exact.Job = job.Job
 		amended, err := exact.Run()
@@ -95,25 +111,25 @@ func (s *Store) beginAmendment(a *amendment) {
 			return fold.Files{}, err
 		}
 		return fold.Files{Runs: runs.Set{merged}}.Then(fold.Files{Runs: made.Runs[1:], IDs: slices.Concat(amended.IDs, made.IDs)}.Retain()), nil
-	}, func(made fold.Files) { s.endPass(a, made, a.mustPass) })
+	}, func(made fold.Files) { m.endPass(a, made, a.mustPass) })
 }
 
 // takePass counts the rows that the stream has done since the last. Exact runs must all be counted with the same erasures.
-func (s *Store) takePass(a *amendment) {
+func (m *amender) takePass(a *amendment) {
 	a.running = true
-	rules, doubted, after, through, holding := s.setting.Rules, s.setting.Doubts.Erasures, a.through, s.stream.Position(), a.holding
+	rules, doubted, after, through, holding := m.setting.Rules, m.setting.Doubts.Erasures, a.through, m.stream.Position(), a.holding
 	if after == through {
-		s.endPass(a, fold.Files{}, through)
+		m.endPass(a, fold.Files{}, through)
 		return
 	}
-	base := fold.Files{Runs: s.catalog.current.Exact()}.Then(a.made)
-	s.recompute(base, fold.Files{}, func(job *recompute.Job) (fold.Files, error) {
+	base := fold.Files{Runs: m.catalog.current.Exact()}.Then(a.made)
+	m.recomputer.recompute(base, fold.Files{}, func(job *recompute.Job) (fold.Files, error) {
 		job.Provisional = doubted.Through() > a.added.Through()
 		if holding {
-			job.Pace = s.jobs.pace(host.Pressing)
+			job.Pace = m.jobs.pace(host.Pressing)
 		}
 		return a.count(job, rules, doubted, after, through)
-	}, func(made fold.Files) { s.endPass(a, made, through) })
+	}, func(made fold.Files) { m.endPass(a, made, through) })
 }
 
 // count also notes the resident records that any of the doubted erasures change. It blocks.
@@ -126,47 +142,47 @@ func (a *amendment) count(job *recompute.Job, rules *record.Rules, doubted *even
 	return job.Write(after, through)
 }
 
-func (s *Store) endPass(a *amendment, made fold.Files, through uint64) {
+func (m *amender) endPass(a *amendment, made fold.Files, through uint64) {
 	a.made, a.through, a.running = a.made.Then(made), through, false
 	// The stream waits once little is left, as its next run would rest on the old ones.
-	left := slices.DeleteFunc(slices.Clone(s.catalog.current), func(r *runs.Run) bool { return r.Through <= through })
-	if !a.holding && left.Sizes().Disk <= s.budget().step {
-		a.holding, s.streaming.holds = true, s.streaming.holds+1
+	left := slices.DeleteFunc(slices.Clone(m.catalog.current), func(r *runs.Run) bool { return r.Through <= through })
+	if !a.holding && left.Sizes().Disk <= m.budget().step {
+		a.holding, m.streamer.holds = true, m.streamer.holds+1
 	}
-	s.schedule()
+	m.schedule()
 }
 
 // finishAmendment publishes the runs. Those no longer show which resident records are stale, so these are flagged by their keys until they are corrected.
-func (s *Store) finishAmendment(a *amendment, residents *batching) {
+func (m *amender) finishAmendment(a *amendment, residents *batching) {
 	made := a.made
 	a.made = fold.Files{}
 	steps := 2 // of publishing and of correcting
 	end := func() {
 		steps--
-		if steps == 0 && !s.jobs.closed.Load() {
-			s.recomputing.amendment, s.staleKeys, s.streaming.holds = nil, nil, s.streaming.holds-1
+		if steps == 0 && !m.jobs.closed.Load() {
+			m.amendment, m.corrector.staleKeys, m.streamer.holds = nil, nil, m.streamer.holds-1
 			a.done()
-			s.schedule()
+			m.schedule()
 		}
 	}
-	s.catalog.edit(edit{made: made.Runs, madeIDs: made.IDs, amended: a.added.Through(), next: func(current runs.Set) runs.Set {
-		s.suspects.noteDisplaced(current)
+	m.catalog.edit(edit{made: made.Runs, madeIDs: made.IDs, amended: a.added.Through(), next: func(current runs.Set) runs.Set {
+		m.corrector.suspects.noteDisplaced(current)
 		return slices.Concat(current.Exact(), made.Runs)
 	}, nextIDs: func(tiers.Set) tiers.Set {
 		return made.IDs
 	}, first: func() {
-		s.staleKeys = residents.stale
-		s.SetRules(s.setting.Rules, s.setting.Doubts.Erasures, false)
-		s.judge.Renew()
-		s.crew.Amended(s.setting)
+		m.corrector.staleKeys = residents.stale
+		m.corrector.SetRules(m.setting.Rules, m.setting.Doubts.Erasures, false)
+		m.judge.Renew()
+		m.crew.Amended(m.setting)
 		residents.correct(end)
 	}, done: func() {
-		r := &s.recomputing
+		r := m.recomputer
 		r.oldest, r.oldestLeft = 0, 0
-		if len(s.catalog.current.Provisional()) > 0 {
-			r.noteStreamed(s.Host.Now())
+		if len(m.catalog.current.Provisional()) > 0 {
+			r.noteStreamed(m.Host.Now())
 		}
-		s.recomputed()
+		m.recomputer.recomputed()
 		end()
 	}})
 }

@@ -22,7 +22,7 @@ const (
 // A batching corrects the resident records of an erasure's suspects, a few keys at a time, so that no request waits long.
 // It sifts the tail for each batch's rows beforehand. The stream must wait throughout.
 type batching struct {
-	s       *Store
+	c       *corrector
 	all     *suspects
 	batches []batch
 	batchOf map[event.Hash]int
@@ -37,14 +37,14 @@ type batch struct {
 }
 
 // prepareBatching holds up no request. It takes the suspects over.
-func (s *Store) prepareBatching(x *suspects, done func(*batching)) {
-	g := &batching{s: s, all: x, sifted: s.stream.Position()}
+func (c *corrector) prepareBatching(x *suspects, done func(*batching)) {
+	g := &batching{c: c, all: x, sifted: c.stream.Position()}
 	if x.filter != nil || len(x.keys) == 0 {
 		done(g)
 		return
 	}
-	job, size := s.foldJob(host.Pressing, s.catalog.files()), int(min(x.memory/bytesPerSuspect/8+1, mostInBatch))
-	startJob(&s.jobs, host.Pressing, job.Base, func() (none fold.Files, err error) {
+	job, size := c.foldJob(host.Pressing, c.catalog.files()), int(min(x.memory/bytesPerSuspect/8+1, mostInBatch))
+	startJob(&c.jobs, host.Pressing, job.Base, func() (none fold.Files, err error) {
 		if err = x.noteListed(job); err == nil && x.filter == nil {
 			x.settle()
 			g.split(size)
@@ -71,7 +71,7 @@ func (g *batching) split(size int) {
 }
 
 func (g *batching) unsifted() (pieces []*stream.Piece, bytes int) {
-	pieces = g.s.stream.Pieces()
+	pieces = g.c.stream.Pieces()
 	pieces = slices.Clip(pieces[sort.Search(len(pieces), func(i int) bool { return pieces[i].Index > g.sifted }):])
 	for _, p := range pieces {
 		bytes += len(p.Rows)
@@ -86,8 +86,8 @@ func (g *batching) sift(then func()) {
 		then()
 		return
 	}
-	rules, pace := g.s.setting.Rules, g.s.jobs.pace(host.Pressing)
-	g.s.jobs.start(host.Pressing, nil, func() (_ runs.Set, err error) {
+	rules, pace := g.c.setting.Rules, g.c.jobs.pace(host.Pressing)
+	g.c.jobs.start(host.Pressing, nil, func() (_ runs.Set, err error) {
 		for i := 0; i < len(pieces) && err == nil; i++ {
 			g.deal(rules, pieces[i])
 			err = pace()
@@ -129,7 +129,7 @@ func (g *batching) deal(rules *record.Rules, piece *stream.Piece) {
 // correct starts on the first batch at once, and calls done once the last has been made.
 func (g *batching) correct(done func()) {
 	if g.batches == nil {
-		g.s.correct(g.all, g.s.tail(), done)
+		g.c.correct(g.all, g.c.tail(), done)
 	} else {
 		g.correctFrom(0, done)
 	}
@@ -137,9 +137,9 @@ func (g *batching) correct(done func()) {
 
 func (g *batching) correctFrom(i int, done func()) {
 	unsifted, _ := g.unsifted()
-	g.s.correct(g.batches[i].suspects, slices.Concat(g.batches[i].rows, unsifted, g.s.unloggedPieces()), func() {
+	g.c.correct(g.batches[i].suspects, slices.Concat(g.batches[i].rows, unsifted, g.c.unloggedPieces()), func() {
 		switch {
-		case g.s.jobs.closed.Load():
+		case g.c.jobs.closed.Load():
 		case i+1 == len(g.batches):
 			done()
 		default:

@@ -13,11 +13,11 @@ type budget struct {
 // mostSorting is where sorting more at once stops paying.
 const mostSorting = 1280 << 20
 
-func (s *Store) budget() budget {
-	total := s.Memory()
-	sorting, perByte := sortingRoom(total), 2*fold.MemoryPerByte(s.setting.Rules)+1 // both fold, and the recompute copies its rows
+func (c *core) budget() budget {
+	total := c.Memory()
+	sorting, perByte := sortingRoom(total), 2*fold.MemoryPerByte(c.setting.Rules)+1 // both fold, and the recompute copies its rows
 	b := budget{recent: total / 8, step: sorting / perByte, suspects: total/32 + 1}
-	b.resident = max(total-b.recent-sorting-s.catalog.current.Sizes().Memory-s.IDFolder.Memory(), total/8)
+	b.resident = max(total-b.recent-sorting-c.catalog.current.Sizes().Memory-c.IDFolder.Memory(), total/8)
 	return b
 }
 
@@ -29,8 +29,8 @@ func allFiltersRoom(memory int64) int64 { return memory - memory/8 - sortingRoom
 // idFilterRoom is most of that, since every event asks those filters, and only one with a cold key asks the runs'.
 func idFilterRoom(memory int64) int64 { return allFiltersRoom(memory) / 6 * 5 }
 
-func (s *Store) runFilterRoom() int64 {
-	return min(FilterRoom(s.Memory()), allFiltersRoom(s.Memory())-min(s.IDFolder.Memory(), idFilterRoom(s.Memory())))
+func (c *core) runFilterRoom() int64 {
+	return min(FilterRoom(c.Memory()), allFiltersRoom(c.Memory())-min(c.IDFolder.Memory(), idFilterRoom(c.Memory())))
 }
 
 // FilterRoom returns how much of a store's memory may hold copies of its runs' filters. Resident records get what those leave.

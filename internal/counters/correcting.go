@@ -12,50 +12,51 @@ import (
 	"example.com/velocity/internal/platform/host"
 )
 
-// tail returns the rows that have been counted, and that the runs lack.
-func (s *Store) tail() []*stream.Piece {
-	return append(slices.Clip(s.stream.Pieces()), s.unloggedPieces()...)
-}
+// A corrector resets the resident records that an erasure has changed, or in which an extreme has lost a copy.
+type corrector struct {
+	*core
+	streamer *streamer
 
-func (s *Store) unloggedPieces() (pieces []*stream.Piece) {
-	for _, b := range s.recent.unlogged() {
-		pieces = append(pieces, &stream.Piece{Rows: b.Rows})
-	}
-	return pieces
+	suspects      *suspects
+	unscrubbed    []*stream.Piece      // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
+	staleKeys     map[event.Hash]bool  // as in inline.NewDoubts
+	watch         *inline.MemberSearch // may be nil
+	erasedMembers inline.ErasedMembers
+	uncorrected   int // the erasures whose correction has yet to end
 }
 
 // correctSuspects corrects what has been noted so far.
-func (s *Store) correctSuspects() {
-	s.takeNotices()
-	if len(s.suspects.keys) > 0 || s.suspects.filter != nil {
-		s.correct(s.suspects, s.tail(), nil)
-		s.suspects = newSuspects(s.budget().suspects)
+func (c *corrector) correctSuspects() {
+	c.takeNotices()
+	if len(c.suspects.keys) > 0 || c.suspects.filter != nil {
+		c.correct(c.suspects, c.tail(), nil)
+		c.suspects = newSuspects(c.budget().suspects)
 	}
 }
 
 // correct resets some records to the runs' figures plus the tail, or at least its rows on their keys. What is counted meanwhile waits, and follows.
-func (s *Store) correct(x *suspects, tail []*stream.Piece, done func()) {
+func (c *corrector) correct(x *suspects, tail []*stream.Piece, done func()) {
 	if x.filter != nil {
-		s.reset(x, done)
+		c.reset(x, done)
 		return
 	}
 	x.memory = 0 // the workers have its keys now
-	correction, job := &inline.Correction{Keys: x.keys}, s.foldJob(host.Urgent, s.catalog.files())
-	s.crew.Correct(s.setting, correction, done)
+	correction, job := &inline.Correction{Keys: x.keys}, c.foldJob(host.Urgent, c.catalog.files())
+	c.crew.Correct(c.setting, correction, done)
 	var corrected inline.Corrected
-	startJob(&s.jobs, host.Urgent, job.Base, func() (fold.Files, error) {
+	startJob(&c.jobs, host.Urgent, job.Base, func() (fold.Files, error) {
 		return fold.Files{}, x.recount(&corrected, job, tail)
-	}, func(fold.Files) { s.crew.Give(correction, &corrected) })
+	}, func(fold.Files) { c.crew.Give(correction, &corrected) })
 }
 
 // reset is correct for suspects that aren't listed. It drops their records, and replaces those that the tail touches.
-func (s *Store) reset(x *suspects, done func()) {
+func (c *corrector) reset(x *suspects, done func()) {
 	afresh := &inline.Afresh{Drops: x.filter.mayHave}
-	if s.uncorrected > 1 || s.uncorrected > 0 && !x.ofTail { // or the filter could take an erased member, by which a key that isn't corrected yet is flagged
+	if c.uncorrected > 1 || c.uncorrected > 0 && !x.ofTail { // or the filter could take an erased member, by which a key that isn't corrected yet is flagged
 		afresh.Drops = func(event.Hash) bool { return true }
 	}
-	tail, job, give := s.tail(), s.foldJob(host.Urgent, s.catalog.files()), s.crew.Reset(s.setting, done)
-	startJob(&s.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
+	tail, job, give := c.tail(), c.foldJob(host.Urgent, c.catalog.files()), c.crew.Reset(c.setting, done)
+	startJob(&c.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
 		f := fold.New(job)
 		defer f.Free()
 		for _, piece := range tail {
@@ -105,4 +106,15 @@ func (x *suspects) recount(corrected *inline.Corrected, job fold.Job, tail []*st
 	}
 	corrected.Records, err = f.Records(wanted)
 	return err
+}
+
+// takeNotices learns what the judge has found.
+func (c *corrector) takeNotices() {
+	for _, n := range c.judge.Notices() {
+		if n.Batch == nil {
+			c.suspects.noteKey(n.Displaced, false)
+		} else {
+			c.recent.charge(n.Batch)
+		}
+	}
 }

@@ -105,18 +105,6 @@ func (j *jobs) pace(p host.Priority) func() error {
 	}
 }
 
-func (s *Store) scan(p host.Priority) runs.Scan {
-	scan := runs.Scan{Priority: p, Rules: s.setting.Rules, Horizon: s.durableTime - auditSlack, Pace: s.jobs.pace(p)}
-	if p == host.Batch { // only such jobs merge exact runs
-		scan.Grain = s.catalog.current.Grain(s.Memory() / 8)
-	}
-	return scan
-}
-
-func (s *Store) foldJob(p host.Priority, base fold.Files) fold.Job {
-	return fold.Job{Scan: s.scan(p), Base: base, Log: s.Log, Policy: s.idPolicy(), RunFolder: s.Folder, IDFolder: s.IDFolder}
-}
-
 // helpers take a fold to two threads for every three workers, which is about its cost beside theirs.
 func (j *jobs) helpers(p host.Priority) fold.Helpers {
 	return fold.Helpers{

@@ -9,9 +9,14 @@ import (
 // or has made its runs again, begins a lap by itself once it is overdue: due so many times over.
 const overdue = 2
 
-// lapping is when the exact runs go into the base.
-type lapping struct {
-	next    uint64 // the entry through which a lap is about to begin
+// A lapper has the exact runs go into the base.
+type lapper struct {
+	*core
+	merger     *merger
+	recomputer *recomputer
+	purging    purging
+
+	nextLap uint64 // the entry through which a lap is about to begin
 	writing bool
 	watcher *LapWatcher
 	count   int64
@@ -25,65 +30,61 @@ type LapWatcher struct {
 	Done func()
 }
 
-func (s *Store) policy() runs.Policy {
-	return runs.Policy{Retention: s.setting.Rules.Defs.Retention(), Memory: s.Memory()}
-}
-
-func (s *Store) canBeginLap() bool {
-	underWay, _, _ := s.catalog.current.Lap()
-	return underWay == 0 && s.lapping.next == 0 && !s.retired
+func (l *lapper) canBeginLap() bool {
+	underWay, _, _ := l.catalog.current.Lap()
+	return underWay == 0 && l.nextLap == 0 && !l.retired
 }
 
 // LapDue reports that it is time to call Lap.
-func (s *Store) LapDue() bool {
-	return s.canBeginLap() && s.policy().LapsDue(s.catalog.current, s.durableTime) > 0
+func (l *lapper) LapDue() bool {
+	return l.canBeginLap() && l.policy().LapsDue(l.catalog.current, l.durableTime) > 0
 }
 
 // Lap has the runs merged into the base up to the entry that is applied now, unless another lap is under way.
 // If watch isn't nil, it is given a snapshot that ends there, for the length of its call, and may return a watcher.
-func (s *Store) Lap(watch func(*Snapshot) *LapWatcher) {
-	if !s.canBeginLap() {
+func (l *lapper) Lap(watch func(*Snapshot) *LapWatcher) {
+	if !l.canBeginLap() {
 		return
 	}
-	s.lapping.next = s.applied
-	s.Recompute(func(snapshot *Snapshot, err error) {
+	l.nextLap = l.applied
+	l.recomputer.Recompute(func(snapshot *Snapshot, err error) {
 		if err != nil {
-			s.lapping.next = 0
+			l.nextLap = 0
 			return
 		}
 		defer snapshot.Release()
 		var watcher *LapWatcher
-		if watch != nil && snapshot.Position == s.lapping.next {
+		if watch != nil && snapshot.Position == l.nextLap {
 			watcher = watch(snapshot)
 		}
-		s.beginLap(s.lapping.next, watcher)
+		l.beginLap(l.nextLap, watcher)
 	})
 }
 
-func (s *Store) beginLap(through uint64, watcher *LapWatcher) {
-	s.lapping.next, s.lapping.watcher = through, watcher
-	s.catalog.edit(edit{next: func(current runs.Set) runs.Set { return current.BeginLap(through, s.policy()) }, done: func() {
-		s.lapping.next = 0
-		s.schedule()
+func (l *lapper) beginLap(through uint64, watcher *LapWatcher) {
+	l.nextLap, l.watcher = through, watcher
+	l.catalog.edit(edit{next: func(current runs.Set) runs.Set { return current.BeginLap(through, l.policy()) }, done: func() {
+		l.nextLap = 0
+		l.schedule()
 	}})
 }
 
 // lapIfDue writes a lap's next slice.
-func (s *Store) lapIfDue() {
-	l, set := &s.lapping, s.catalog.current
-	if l.writing || s.merger.isPutOff() {
+func (l *lapper) lapIfDue() {
+	set := l.catalog.current
+	if l.writing || l.merger.isPutOff() {
 		return
 	}
 	if through, _, _ := set.Lap(); through != 0 {
-		s.writeSlice(set, through)
-	} else if s.canBeginLap() && (s.purgeWantsLap() && set.HasRoomForLap(s.lapLeaves()) || s.policy().LapsDue(set, s.durableTime) >= overdue) {
-		s.beginLap(set.Exact().Through(), nil)
+		l.writeSlice(set, through)
+	} else if l.canBeginLap() && (l.purgeWantsLap() && set.HasRoomForLap(l.lapLeaves()) || l.policy().LapsDue(set, l.durableTime) >= overdue) {
+		l.beginLap(set.Exact().Through(), nil)
 	}
 }
 
-func (s *Store) writeSlice(set runs.Set, through uint64) {
-	l, scan, taken := &s.lapping, s.scan(host.Batch), set.Covering(through)
-	if !s.Folder.Space.Fits(taken.SliceSize(), s.lapLeaves()) {
+func (l *lapper) writeSlice(set runs.Set, through uint64) {
+	scan, taken := l.scan(host.Batch), set.Covering(through)
+	if !l.Folder.Space.Fits(taken.SliceSize(), l.lapLeaves()) {
 		return
 	}
 	var see runs.Visitor
@@ -92,13 +93,13 @@ func (s *Store) writeSlice(set runs.Set, through uint64) {
 		see = watcher.See
 	}
 	l.writing, l.watcher = true, nil // it is back once the step has succeeded
-	s.merger.write(host.Batch, taken, taken.SliceSize(), func() (*runs.Run, error) { return taken.WriteSlice(scan, see) }, func(made runs.Set) {
+	l.merger.write(host.Batch, taken, taken.SliceSize(), func() (*runs.Run, error) { return taken.WriteSlice(scan, see) }, func(made runs.Set) {
 		if made == nil {
 			l.writing = false
 			return
 		}
 		var next runs.Set
-		s.catalog.edit(edit{made: made, next: func(current runs.Set) runs.Set {
+		l.catalog.edit(edit{made: made, next: func(current runs.Set) runs.Set {
 			next = current.WithSlice(taken, made[0])
 			return next
 		}, done: func() {
@@ -108,12 +109,12 @@ func (s *Store) writeSlice(set runs.Set, through uint64) {
 			} else if next != nil {
 				l.watcher = watcher
 			}
-			s.schedule()
+			l.schedule()
 		}})
 	})
 }
 
-func (l *lapping) ended(watcher *LapWatcher) {
+func (l *lapper) ended(watcher *LapWatcher) {
 	l.count++
 	if watcher != nil {
 		watcher.Done()

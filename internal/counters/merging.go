@@ -2,7 +2,6 @@ package counters
 
 import (
 	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -13,36 +12,40 @@ import (
 
 const mergeAgainAfter = 10 * time.Second
 
-// A merger writes what merges and laps make of a catalog's runs. No answer depends on that, so it waits until the disk
-// has room, and is put off if it fails.
+// startMerge is startJob for work on which no answer depends. Unless that meets damage, its failure only puts such work off until some time.
+func startMerge[T files[T]](c *core, putOffUntil *time.Duration, p host.Priority, from T, work func() (T, error), done func(made T, failed bool)) {
+	var failure error
+	startJob(&c.jobs, p, from, func() (made T, _ error) {
+		made, failure = work()
+		if errors.Is(failure, vfs.ErrDamaged) {
+			return made, failure
+		}
+		return made, nil
+	}, func(made T) {
+		if failure != nil {
+			c.Logger.Warn("a merge failed, and is put off", "error", failure)
+			*putOffUntil = c.Host.Now() + mergeAgainAfter
+		}
+		done(made, failure != nil)
+	})
+}
+
+// A merger writes what merges and laps make of the runs.
 type merger struct {
-	catalog     *catalog
-	jobs        *jobs
-	logger      *slog.Logger
+	*core
 	putOffUntil time.Duration
 	exact       []runs.Set // those that are being merged
 }
 
-func (m *merger) isPutOff() bool { return m.jobs.host.Now() < m.putOffUntil }
+func (m *merger) isPutOff() bool { return m.Host.Now() < m.putOffUntil }
 
 // write has a job make a file of about some size. done takes it over, or gets nil if that has been put off.
 func (m *merger) write(p host.Priority, from runs.Set, size int64, work func() (*runs.Run, error), done func(made runs.Set)) {
-	var failure error
-	endPromise := m.catalog.folder.Space.Promise(size)
-	m.jobs.start(p, from, func() (made runs.Set, _ error) {
+	endPromise := m.Folder.Space.Promise(size)
+	startMerge(m.core, &m.putOffUntil, p, from, func() (runs.Set, error) {
 		defer endPromise()
-		made, failure = setOf(work())
-		if errors.Is(failure, vfs.ErrDamaged) {
-			return nil, failure
-		}
-		return made, nil
-	}, func(made runs.Set) {
-		if failure != nil {
-			m.logger.Warn("a merge of runs failed, and is put off", "error", failure)
-			m.putOffUntil = m.jobs.host.Now() + mergeAgainAfter
-		}
-		done(made)
-	})
+		return setOf(work())
+	}, func(made runs.Set, _ bool) { done(made) })
 }
 
 // merge lists some runs among the merges under way, until they have been replaced or that has been put off. Then it calls done.
@@ -61,12 +64,12 @@ func (m *merger) merge(p host.Priority, some runs.Set, scan runs.Scan, underWay 
 	})
 }
 
-func (s *Store) mergeIfDue() {
-	m := &s.merger
+// mergeIfDue takes the entry through which a lap is about to begin, or zero.
+func (m *merger) mergeIfDue(nextLap uint64) {
 	if m.isPutOff() {
 		return
 	}
-	if some := s.policy().NextMerge(s.catalog.current, m.exact, s.lapping.next); some != nil {
-		m.merge(host.Batch, some, s.scan(host.Batch), &m.exact, s.schedule)
+	if some := m.policy().NextMerge(m.catalog.current, m.exact, nextLap); some != nil {
+		m.merge(host.Batch, some, m.scan(host.Batch), &m.exact, m.schedule)
 	}
 }

@@ -9,40 +9,40 @@ type purging struct {
 }
 
 // Purge has every file of runs written again, by a lap. So it also removes the records whose rows the log no longer has.
-func (s *Store) Purge() {
-	s.purging = purging{true, s.catalog.current.Exact().Through()}
-	s.keepSpares()
-	s.schedule()
+func (l *lapper) Purge() {
+	l.purging = purging{true, l.catalog.current.Exact().Through()}
+	l.keepSpares()
+	l.schedule()
 }
 
 // Purged reports that no file has a record which was voided before the last Purge.
-func (s *Store) Purged() bool { return !s.purging.active }
+func (l *lapper) Purged() bool { return !l.purging.active }
 
-func (s *Store) purgeWantsLap() bool {
-	return s.purging.active && s.catalog.current.Lapped() < s.purging.through
+func (l *lapper) purgeWantsLap() bool {
+	return l.purging.active && l.catalog.current.Lapped() < l.purging.through
 }
 
 // lapLeaves returns the room that a lap must leave free. A purge must be done, so it may use some of the reserve.
-func (s *Store) lapLeaves() int64 {
-	if s.purging.active {
+func (l *lapper) lapLeaves() int64 {
+	if l.purging.active {
 		return space.Floor
 	}
 	return space.Reserve
 }
 
 // Clean reports that no earlier run or id file is left.
-func (s *Store) Clean() bool {
-	idFiles, _ := s.catalog.ids.Disk()
-	return s.Folder.HasOnly(s.catalog.current, idFiles)
+func (l *lapper) Clean() bool {
+	idFiles, _ := l.catalog.ids.Disk()
+	return l.Folder.HasOnly(l.catalog.current, idFiles)
 }
 
 // keepSpares has files reused while more runs are to come, and the disk has room. Whatever retires during a purge may have an erased key.
-func (s *Store) keepSpares() {
-	s.Folder.KeepSpares(len(s.stream.Pieces()) > 0 && !s.purging.active && s.Folder.Space.Ample() && !s.jobs.closed.Load())
-	if s.purging.active && !s.purgeWantsLap() && s.Clean() {
-		s.purging.active = false
+func (l *lapper) keepSpares() {
+	l.Folder.KeepSpares(len(l.stream.Pieces()) > 0 && !l.purging.active && l.Folder.Space.Ample() && !l.jobs.closed.Load())
+	if l.purging.active && !l.purgeWantsLap() && l.Clean() {
+		l.purging.active = false
 	}
-	if !s.jobs.closed.Load() { // the next store may give their names to other runs
-		s.Folder.RemoveLeftovers()
+	if !l.jobs.closed.Load() { // the next store may give their names to other runs
+		l.Folder.RemoveLeftovers()
 	}
 }

@@ -87,17 +87,6 @@ func (r *recent) unlogged() (batches []*Batch) {
 	return batches
 }
 
-// takeNotices learns what the judge has found.
-func (s *Store) takeNotices() {
-	for _, n := range s.judge.Notices() {
-		if n.Batch == nil {
-			s.suspects.noteKey(n.Displaced, false)
-		} else {
-			s.recent.charge(n.Batch)
-		}
-	}
-}
-
 // charge counts a batch's Extra, from when both that and its entry are known.
 func (r *recent) charge(b *ids.Batch) {
 	b.Charged = b.Extra

@@ -29,6 +29,6 @@ func (s *Store) retireIfStuck() {
 // endVainWaits tells those who wait for a recompute that none will come. The store may stay open for as long as its replica is needed.
 func (s *Store) endVainWaits() {
 	if s.retired || s.jobs.stalled != nil {
-		s.recomputing.failWaiters(cmp.Or(s.jobs.stalled, errRetired))
+		s.failWaiters(cmp.Or(s.jobs.stalled, errRetired))
 	}
 }

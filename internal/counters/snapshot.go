@@ -31,7 +31,7 @@ type Snapshot struct {
 func (s *Store) Snapshot() *Snapshot {
 	s.nextEpoch()
 	return &Snapshot{
-		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.recomputing.position, Log: s.Log,
+		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.Recomputed(), Log: s.Log,
 		Memory: max(s.Memory()/8, leastJobMemory), store: s, streamed: s.setting.Streamed,
 	}
 }
@@ -82,7 +82,7 @@ type Stats struct {
 
 // Stats returns the store's figures.
 func (s *Store) Stats() Stats {
-	r, now, sizes := &s.recomputing, s.Host.Now(), s.catalog.current.Sizes()
+	r, now, sizes := &s.recomputer, s.Host.Now(), s.catalog.current.Sizes()
 	lag := s.stream.Lag(now)
 	stats := Stats{
 		Applied: s.applied, Stream: s.stream.Position(), Batch: r.position, StreamBehind: lag.Rows, StreamLag: lag.Age, RecomputeLag: lag.Age,
@@ -100,7 +100,7 @@ func (s *Store) Stats() Stats {
 	stats.MemoryBytes = stats.ResidentBytes + sizes.Memory + stats.IDFilterBytes + s.judge.Bytes()
 	stats.Loads, stats.LoadReads, stats.Evictions = s.crew.Loads()
 	_, written, slices := s.catalog.current.Lap()
-	stats.Laps, stats.SlicesLeft = s.lapping.count, slices-written
+	stats.Laps, stats.SlicesLeft = s.lapper.count, slices-written
 	stats.Hits = s.crew.Hits()
 	return stats
 }

@@ -18,10 +18,8 @@ import (
 	"example.com/velocity/internal/counters/amend"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
-	"example.com/velocity/internal/counters/judge"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
-	"example.com/velocity/internal/counters/stream"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -61,38 +59,20 @@ type Config struct {
 
 // A Store is not safe for concurrent use.
 type Store struct {
-	Config
-	setting *inline.Setting
-	epochAt time.Duration
-	roomAt  time.Duration // of the last tick at which it wasn't Full
-	crew    *inline.Crew
-	recent  recent
-	judge   *judge.Judge
-	stream  *stream.Stream
-	jobs    jobs
-	catalog catalog
-	gauge   gauge
-	merger  merger
-	lapping lapping
-	warming warming
-	tiering tiering
+	*core
+	merger     merger
+	streamer   streamer
+	tierKeeper tierKeeper
+	warmer     warmer
+	corrector
+	recomputer
+	amender
+	lapper
 
-	streaming     streaming
-	recomputing   recomputing
-	suspects      *suspects
-	unscrubbed    []*stream.Piece      // the batches of LoggedWithout, which are few: those that were held throughout a peer's sweep
-	staleKeys     map[event.Hash]bool  // as in inline.NewDoubts
-	watch         *inline.MemberSearch // may be nil
-	erasedMembers inline.ErasedMembers
-	uncorrected   int // the erasures whose correction has yet to end
-	purging       purging
-
-	applied     uint64
-	durable     uint64 // the last entry that a restart would find applied
-	durableTime int64
-	bulk        int // the bytes of CountBulk's rows that the workers have yet to pass
-	queuedBulk  int // and of those that they have passed, and not completed
-	retired     bool
+	epochAt    time.Duration
+	roomAt     time.Duration // of the last tick at which it wasn't Full
+	bulk       int           // the bytes of CountBulk's rows that the workers have yet to pass
+	queuedBulk int           // and of those that they have passed, and not completed
 }
 
 // A Start is where a Store begins.
@@ -109,36 +89,19 @@ type Start struct {
 // New starts a store in which no key is resident yet.
 func New(cfg Config, start Start) *Store {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
-	s.jobs.host, s.jobs.failed = cfg.Host, cfg.Failed
-	s.catalog = catalog{folder: cfg.Folder, jobs: &s.jobs, current: start.Runs, ids: start.IDs, changed: s.runsChanged}
-	s.catalog.amended = start.Amended
-	s.merger = merger{catalog: &s.catalog, jobs: &s.jobs, logger: cfg.Logger}
-	s.setting = &inline.Setting{
-		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, inline.ErasedMembers{}, nil, start.Rules.Defs), Horizon: start.LogTime - readSlack,
-		Runs: start.Runs, Epoch: 1,
-	}
-	s.setting.Memory, s.suspects = s.budget().resident, newSuspects(s.budget().suspects)
-	s.crew = inline.NewCrew(cfg.Host, s.setting, s.jobs.fail)
-	s.judge = judge.New(judge.Config{Host: cfg.Host, Crew: s.crew, Log: cfg.Log, Failed: s.jobs.fail}, start.Position)
-	s.judge.Follow(start.IDs, start.Position)
-	s.tiering.starting = len(start.IDs) > 0
-	s.gauge = gauge{memory: cfg.Memory, crew: s.crew, judge: s.judge, recent: &s.recent, stream: s.stream}
-	s.recomputing.position, s.streaming.logTime = start.Position, start.LogTime
-	if provisional := start.Runs.Provisional(); len(provisional) > 0 {
-		s.recomputing.position = provisional[0].After
-		s.recomputing.noteStreamed(cfg.Host.Now())
-	}
-	s.warming.active = len(start.Runs) > 0 && !cfg.StartsCold
-	s.warm()
+	s := &Store{core: newCore(cfg, start)}
+	s.schedule, s.tick, s.catalog.changed = s.startWhatIsDue, s.Tick, s.runsChanged
+	s.merger = merger{core: s.core}
+	s.tierKeeper = tierKeeper{core: s.core, starting: len(start.IDs) > 0}
+	s.streamer = streamer{core: s.core, recomputer: &s.recomputer, logTime: start.LogTime}
+	s.corrector = corrector{core: s.core, streamer: &s.streamer, suspects: newSuspects(s.budget().suspects)}
+	s.recomputer = recomputer{core: s.core, merger: &s.merger, corrector: &s.corrector, snapshot: s.Snapshot, position: start.Position}
+	s.amender = amender{core: s.core, streamer: &s.streamer, recomputer: &s.recomputer, corrector: &s.corrector, tierKeeper: &s.tierKeeper}
+	s.lapper = lapper{core: s.core, merger: &s.merger, recomputer: &s.recomputer}
+	s.warmer = warmer{core: s.core, active: len(start.Runs) > 0 && !cfg.StartsCold}
+	s.resumeRecompute()
+	s.warmer.warm()
 	return s
-}
-
-// change replaces the setting by an edited copy.
-func (s *Store) change(edit func(*inline.Setting)) {
-	next := *s.setting
-	edit(&next)
-	s.setting = &next
 }
 
 // A Batch is rows that the store has counted, or has only read.
@@ -304,24 +267,15 @@ func (s *Store) Tick() {
 	s.progress()
 }
 
-func (s *Store) nextEpoch() {
-	s.change(func(next *inline.Setting) {
-		if next.Epoch-next.Streamed < inline.MostOpenEpochs {
-			next.Epoch++
-		}
-		next.Streamed, next.Memory = s.recent.streamed(s.stream.Position(), next.Epoch), s.budget().resident
-	})
-}
-
-func (s *Store) schedule() {
+func (s *Store) startWhatIsDue() {
 	if !s.jobs.closed.Load() && !s.retired {
-		s.streamIfDue()
+		s.streamer.stepIfDue()
 		s.recomputeIfDue()
 		s.amendIfDue()
 		s.mergeWaitingIfDue()
 		s.lapIfDue()
-		s.mergeIfDue()
-		s.tendTiers()
+		s.merger.mergeIfDue(s.nextLap)
+		s.tierKeeper.tend()
 	}
 }
 
@@ -348,7 +302,8 @@ func (s *Store) Close() {
 	s.jobs.running++
 	s.judge.Stop(func() { s.jobs.running-- })
 	s.keepSpares()
-	s.recomputing.abandon()
+	s.failWaiters(ErrClosed)
+	s.abandonAmendment()
 	s.catalog.abandon()
 	s.jobs.retry()
 	s.jobs.running++

@@ -14,8 +14,11 @@ const (
 	quietStep = feature.Hour
 )
 
-// streaming is when the stream takes its steps.
-type streaming struct {
+// A streamer has the stream take its steps.
+type streamer struct {
+	*core
+	recomputer *recomputer
+
 	running bool
 	holds   int           // it takes no step while somebody needs its position to stay
 	logTime int64         // at its last step
@@ -24,7 +27,7 @@ type streaming struct {
 	waiting []func()      // for the step that is running
 }
 
-func (st *streaming) afterStep(then func()) {
+func (st *streamer) afterStep(then func()) {
 	if st.running {
 		st.waiting = append(st.waiting, then)
 	} else {
@@ -32,43 +35,43 @@ func (st *streaming) afterStep(then func()) {
 	}
 }
 
-func (s *Store) streamIfDue() {
-	st, position, priority := &s.streaming, s.stream.Position(), s.gauge.streamPriority(s.Host.Now())
+func (st *streamer) stepIfDue() {
+	position, priority := st.stream.Position(), st.gauge.streamPriority(st.Host.Now())
 	if st.running || st.holds > 0 {
 		return
 	}
-	lag, most := s.stream.Lag(s.Host.Now()), s.budget().step
-	through, large := min(s.durable, s.applied), lag.Bytes >= most || s.gauge.backlog() > s.Memory()/24
-	if wanted := s.recomputing.firstWantedAfter(position); wanted != 0 {
+	lag, most := st.stream.Lag(st.Host.Now()), st.budget().step
+	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24
+	if wanted := st.recomputer.firstWantedAfter(position); wanted != 0 {
 		through = min(through, wanted)
-	} else if lag.Age < s.RecomputeEvery/streamsPerRecompute-st.early && !large && s.durableTime-st.logTime < quietStep {
+	} else if lag.Age < st.RecomputeEvery/streamsPerRecompute-st.early && !large && st.durableTime-st.logTime < quietStep {
 		return
 	}
-	step := s.stream.Next(min(through, s.recent.countedThrough()), most)
+	step := st.stream.Next(min(through, st.recent.countedThrough()), most)
 	if step.Through <= position {
 		return
 	}
-	st.running, st.logTime = true, s.durableTime
-	st.early = time.Duration(s.Host.Rand() % uint64(s.RecomputeEvery/streamsPerRecompute/3+1))
-	job, logTime := s.foldJob(host.Stream, s.catalog.files()), s.durableTime
-	job.Pace = s.jobs.pace(priority)
-	began := s.Host.Now()
+	st.running, st.logTime = true, st.durableTime
+	st.early = time.Duration(st.Host.Rand() % uint64(st.RecomputeEvery/streamsPerRecompute/3+1))
+	job, logTime := st.foldJob(host.Stream, st.catalog.files()), st.durableTime
+	job.Pace = st.jobs.pace(priority)
+	began := st.Host.Now()
 	if large && 2*st.work > lag.Age || priority == host.Pressing { // one thread alone would be busy for over half the time
-		job.Helpers = s.jobs.helpers(priority)
+		job.Helpers = st.jobs.helpers(priority)
 	}
 	if lag.Bytes > 2*most { // the disk's scheduler sees only this step's writes, and not that another step waits
 		job.Priority = host.Urgent
 	}
-	startJob(&s.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
-		st.work = (s.Host.Now() - began) * time.Duration(1+job.Helpers.Count)
-		s.catalog.replaceFiles(nil, made, func() {
+	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
+		st.work = (st.Host.Now() - began) * time.Duration(1+job.Helpers.Count)
+		st.catalog.replaceFiles(nil, made, func() {
 			waiting := st.waiting
 			st.running, st.waiting = false, nil
 			for _, then := range waiting {
 				then()
 			}
-			s.recomputing.noteStreamed(s.Host.Now() - lag.Age)
-			s.Tick()
+			st.recomputer.noteStreamed(st.Host.Now() - lag.Age)
+			st.tick()
 		})
 	})
 }

@@ -19,51 +19,52 @@ const (
 	warmedAtOnce = 512
 )
 
-// warming loads the regular keys of a store that has just started, in one pass over its runs. Otherwise each would cost
+// A warmer loads the regular keys of a store that has just started, in one pass over its runs. Otherwise each would cost
 // a request a random read. A key is regular if it has more than one event, and where room is short the latest are taken.
-type warming struct {
+type warmer struct {
+	*core
 	active bool
 	from   uint64 // the high bits of the first key that is still to come
 }
 
 // Warming reports that the store is still loading its regular keys, or the filters of its ids. It serves meanwhile.
-func (s *Store) Warming() bool { return (s.warming.active || s.tiering.starting) && !s.jobs.broken }
+func (s *Store) Warming() bool { return (s.warmer.active || s.tierKeeper.starting) && !s.jobs.broken }
 
 // warm takes the next range of keys. It gives up during an erasure, which changes records outside the workers' sight.
-func (s *Store) warm() {
-	w, then, scan := &s.warming, s.setting, s.scan(host.Stream)
-	w.active = w.active && s.canWarm(then)
+func (w *warmer) warm() {
+	then, scan := w.setting, w.scan(host.Stream)
+	w.active = w.active && w.canWarm(then)
 	if !w.active {
 		return
 	}
-	steps := uint64(then.Runs.Sizes().Disk/max(min(s.Memory()/32, mostPerWarmStep), leastJobMemory)) + 1
+	steps := uint64(then.Runs.Sizes().Disk/max(min(w.Memory()/32, mostPerWarmStep), leastJobMemory)) + 1
 	last := w.from + min(math.MaxUint64/steps, math.MaxUint64-w.from)
 	room := then.Memory * 3 / 4 / int64(steps)
 	scan.From = event.Hash{Hi: w.from}
 	var regulars []inline.Stored
-	s.jobs.start(host.Stream, then.Runs, func() (_ runs.Set, err error) {
+	w.jobs.start(host.Stream, then.Runs, func() (_ runs.Set, err error) {
 		regulars, err = findRegulars(then.Runs, &scan, last, room)
 		return nil, err
 	}, func(runs.Set) {
-		s.offer(then, regulars, func() {
+		w.offer(then, regulars, func() {
 			w.from, w.active = last+1, last != math.MaxUint64
-			s.warm()
+			w.warm()
 		})
 	})
 }
 
-func (s *Store) canWarm(since *inline.Setting) bool {
-	return s.setting.Rules == since.Rules && s.setting.Doubts == nil && s.recomputing.amendment == nil && !s.retired && !s.jobs.closed.Load()
+func (w *warmer) canWarm(since *inline.Setting) bool {
+	return w.setting.Rules == since.Rules && w.setting.Doubts == nil && w.amendment == nil && !w.retired && !w.jobs.closed.Load()
 }
 
 // offer hands the workers a few records at a time, which were read under some setting.
-func (s *Store) offer(readIn *inline.Setting, records []inline.Stored, done func()) {
-	if len(records) == 0 || !s.canWarm(readIn) {
+func (w *warmer) offer(readIn *inline.Setting, records []inline.Stored, done func()) {
+	if len(records) == 0 || !w.canWarm(readIn) {
 		done()
 		return
 	}
 	some := records[:min(len(records), warmedAtOnce)]
-	s.crew.Offer(s.setting, some, readIn.Runs.Through(), func() { s.offer(readIn, records[len(some):], done) })
+	w.crew.Offer(w.setting, some, readIn.Runs.Through(), func() { w.offer(readIn, records[len(some):], done) })
 }
 
 // findRegulars returns those among a range of keys that fit in some room. It blocks.

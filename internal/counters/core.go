@@ -1,0 +1,100 @@
+package counters
+
+import (
+	"slices"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/judge"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/counters/stream"
+	"example.com/velocity/internal/counters/tiers"
+	"example.com/velocity/internal/platform/host"
+)
+
+// A core is what all the parts of a Store share.
+type core struct {
+	Config
+	setting *inline.Setting
+	crew    *inline.Crew
+	judge   *judge.Judge
+	recent  recent
+	stream  *stream.Stream
+	jobs    jobs
+	catalog catalog
+	gauge   gauge
+	// schedule has every part start what is due, and tick does so after all else that is.
+	schedule, tick func()
+
+	applied     uint64
+	durable     uint64 // the last entry that a restart would find applied
+	durableTime int64
+	retired     bool
+	amendment   *amendment // nil unless one is under way
+}
+
+func newCore(cfg Config, start Start) *core {
+	c := &core{Config: cfg, stream: stream.New(start.Position), applied: start.Position, durable: start.Position, durableTime: start.LogTime}
+	c.jobs.host, c.jobs.failed = cfg.Host, cfg.Failed
+	c.catalog = catalog{folder: cfg.Folder, jobs: &c.jobs, current: start.Runs, ids: start.IDs, amended: start.Amended}
+	c.setting = &inline.Setting{
+		Rules: start.Rules, Doubts: inline.NewDoubts(start.Doubted, inline.ErasedMembers{}, nil, start.Rules.Defs), Horizon: start.LogTime - readSlack,
+		Runs: start.Runs, Epoch: 1,
+	}
+	c.setting.Memory = c.budget().resident
+	c.crew = inline.NewCrew(cfg.Host, c.setting, c.jobs.fail)
+	c.judge = judge.New(judge.Config{Host: cfg.Host, Crew: c.crew, Log: cfg.Log, Failed: c.jobs.fail}, start.Position)
+	c.judge.Follow(start.IDs, start.Position)
+	c.gauge = gauge{memory: cfg.Memory, crew: c.crew, judge: c.judge, recent: &c.recent, stream: c.stream}
+	return c
+}
+
+// change replaces the setting by an edited copy.
+func (c *core) change(edit func(*inline.Setting)) {
+	next := *c.setting
+	edit(&next)
+	c.setting = &next
+}
+
+func (c *core) nextEpoch() {
+	c.change(func(next *inline.Setting) {
+		if next.Epoch-next.Streamed < inline.MostOpenEpochs {
+			next.Epoch++
+		}
+		next.Streamed, next.Memory = c.recent.streamed(c.stream.Position(), next.Epoch), c.budget().resident
+	})
+}
+
+// tail returns the rows that have been counted, and that the runs lack.
+func (c *core) tail() []*stream.Piece {
+	return append(slices.Clip(c.stream.Pieces()), c.unloggedPieces()...)
+}
+
+func (c *core) unloggedPieces() (pieces []*stream.Piece) {
+	for _, b := range c.recent.unlogged() {
+		pieces = append(pieces, &stream.Piece{Rows: b.Rows})
+	}
+	return pieces
+}
+
+func (c *core) policy() runs.Policy {
+	return runs.Policy{Retention: c.setting.Rules.Defs.Retention(), Memory: c.Memory()}
+}
+
+func (c *core) idPolicy() tiers.Policy {
+	policy := tiers.NewPolicy(c.setting.Rules.Defs, idFilterRoom(c.Memory()))
+	policy.Horizon = c.durableTime - auditSlack
+	return policy
+}
+
+func (c *core) scan(p host.Priority) runs.Scan {
+	scan := runs.Scan{Priority: p, Rules: c.setting.Rules, Horizon: c.durableTime - auditSlack, Pace: c.jobs.pace(p)}
+	if p == host.Batch { // only such jobs merge exact runs
+		scan.Grain = c.catalog.current.Grain(c.Memory() / 8)
+	}
+	return scan
+}
+
+func (c *core) foldJob(p host.Priority, base fold.Files) fold.Job {
+	return fold.Job{Scan: c.scan(p), Base: base, Log: c.Log, Policy: c.idPolicy(), RunFolder: c.Folder, IDFolder: c.IDFolder}
+}
