@@ -86,7 +86,7 @@ func decode(data []byte) (*yaml.Node, error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, fmt.Errorf("%s (this isn't valid YAML: look for tabs, no-break spaces and unclosed brackets)",
+			return nil, fmt.Errorf("%s (this isn't valid YAML: look for tabs, no-break spaces, code fences and unclosed brackets)",
 				strings.TrimPrefix(err.Error(), "yaml: "))
 		case isNull(document.Content[0]):
 		case root != nil:

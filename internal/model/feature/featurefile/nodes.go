@@ -87,7 +87,7 @@ var namePattern = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.:-]*$`)
 func readName(node *yaml.Node, what string) (string, error) {
 	name, err := readText(node, what)
 	if err == nil && (len(name) > maxName || !namePattern.MatchString(name)) {
-		err = mistake(node, "%s %q must be at most %d bytes of letters, digits and _ . : -", what, name, maxName)
+		err = mistake(node, "%s %q must be at most %d ASCII letters, digits and _ . : -", what, name, maxName)
 	}
 	return name, err
 }
