@@ -3,6 +3,7 @@ package record
 import (
 	"testing"
 
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/testing/must"
@@ -54,4 +55,25 @@ func BenchmarkMerge(b *testing.B) {
 			merged = x.Merge(merged[:0], record, later, shape, now)
 		}
 	})
+}
+
+// BenchmarkChanges finds and describes the five keys of an auth, and its member.
+func BenchmarkChanges(b *testing.B) {
+	hasher := event.NewHasher(nil)
+	rules := NewRules(featurefile.Reference(), nil, hasher.Marker())
+	var built event.Builder
+	for number, field := range rules.Defs.Fields {
+		if field.Type == feature.Integer {
+			built.SetInteger(uint8(number), 1299)
+		} else if field.Type != feature.Label {
+			built.SetIdentifier(uint8(number), hasher.Identifier([]byte(field.Name)))
+		}
+	}
+	row := event.Row{Families: 0b111101}
+	must.Succeed(b, row.Event.Decode(built.Append(nil, hasher, event.Head{ID: "a", Time: now, Version: 1})))
+	var changes []Change
+	for b.Loop() {
+		changes = rules.AppendChanges(changes[:0], &row)
+		rules.Member(&changes[1], 2)
+	}
 }
