@@ -29,7 +29,7 @@ func (s *Shape) IsStep() bool { return s.step != 0 }
 
 // StepKey returns the key of the step that holds a time.
 func (s *Shape) StepKey(key event.Hash, time int64) event.Hash {
-	return s.MemberKey(key, event.Hash{Hi: uint64(time / s.step)})
+	return s.MemberKey(key, event.Hash{Hi: uint64(time / s.step)}.Combine(event.Hash{}))
 }
 
 // tick returns what a series divides into buckets: the second, or in a step the millisecond from one on.
