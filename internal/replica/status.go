@@ -79,6 +79,8 @@ func (r *Replica) phase() (phase membership.Phase, waitingFor string) {
 		waitingFor = "another replica to send the entries that are damaged in its own log"
 	case r.lifecycle.damage.err != nil:
 		waitingFor = "the others to serve without it, so that it can rebuild its damaged " + r.lifecycle.damage.what()
+	case r.eraser.Inheriting():
+		waitingFor = "its counts to be corrected for earlier erasures"
 	case r.isWarming():
 		waitingFor = "its regular keys to be loaded"
 	}
@@ -94,7 +96,7 @@ func (r *Replica) Failed() bool { return !r.core.IsRunning() && r.lifecycle.prob
 func (r *Replica) Ready() bool {
 	phase, _ := r.phase()
 	member := r.member.View()
-	return phase == membership.Serving && !member.AwaitsVote() && !r.lifecycle.awaitsRepair() && !r.isWarming() || member.Excused() ||
+	return phase == membership.Serving && !member.AwaitsVote() && !r.lifecycle.awaitsRepair() && !r.isWarming() && !r.eraser.Inheriting() || member.Excused() ||
 		r.config.Node.Map().IsFounding(r.config.Shard)
 }
 

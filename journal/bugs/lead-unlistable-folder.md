@@ -1,13 +1,12 @@
-# A folder that can't be listed is never made again (open)
+# A folder that can't be listed was never made again
 
 **Found by** a tester, by reading. It was shown in the simulator, and not on real processes.
 
-**How it shows.** With `EIO` from listing a replica's `views` or `log`, the replica is still out of service a minute after its node starts. It comes back once the folder can be listed.
+**How it showed.** With `EIO` from listing a replica's `views` or `log`, the replica was still out of service a minute after its node started.
 
-**Cause.** `vfs.OS.List` doesn't call such an error damage, so no repair is planned.
+**Cause.** `vfs.OS.List` didn't call such an error damage, so no repair was planned. That alone was no fix: removing a folder needs the same listing,
+and each sweep of an erasure would have failed on a log that was set aside, at the cost of the replica's proof.
 
-**Why that isn't all.** By reading, calling it damage is no fix alone. The repair removes `views`, which needs the same listing. A log is set aside by a rename, which would work,
-but can then never be removed: each sweep of an erasure would fail on it, at the cost of the replica's proof, and so would the next setting aside.
-A fix has to rename the folder to a name of its own, and to keep erasures unfinished while it is there, since it may have their hashes.
+**Fix.** The error is damage, and a folder that can't be removed for it is renamed to `NAME.unreadable-N`. A sweep tries to remove those every 10 s, and isn't recorded until they have gone, since they may have its hashes.
 
-**Test.** `sim.KnownBugAFolderThatCannotBeListedIsNotMadeAgain`.
+**Test.** `sim.AFolderThatCannotBeListedIsMadeAgain`.

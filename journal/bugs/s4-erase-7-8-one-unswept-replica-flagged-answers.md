@@ -20,7 +20,7 @@ Any majority that takes a frame then has a replica that answers.
 
 **What is left (s4-core2-1, open).** With another replica down or new as well, one that has yet to sweep answers, and may be first. The fix's tester drained all three nodes in a row, and 2 to 18 reads of 750 to 3,000 were flagged.
 A single better peer isn't enough to be silent for, since a caller may not reach it. Holding a shard's next move until its sweeps end would let a full disk, or steady erasures, block the drain of that very node.
-What should work is a new replica that needs no sweep. `sim.KnownBugOldErasuresFlagValuesWhileMostReplicasAreNew` shows it.
+That has since been done: a new replica [copies](../rebuilding-by-copy.md) corrected runs, or corrects its own before it is ready (`sim.OldErasuresFlagNothingWhileMostReplicasAreNew`).
 
 **Cost.** One number in a beat, and a look at the peers for each frame. The last replica to finish a sweep gives no values until it has, so the shard's tail is that of two replicas.
 

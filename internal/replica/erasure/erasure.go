@@ -47,7 +47,7 @@ func New(c *core.Core, state *State, marker event.Marker, member membership.View
 
 // Opened follows an opening of the files, which have some runs. Adopt must come next.
 func (r *Eraser) Opened(last Swept, found runs.Set) {
-	r.finder, r.amender, r.sweep = new(finder), new(amender), &sweeper{done: last}
+	r.finder, r.amender, r.sweep = new(finder), &amender{inherits: r.Files.Log.Last() == 0}, &sweeper{done: last}
 	r.logged, r.flagged, r.Recounted = 0, nil, 0
 	switch {
 	case r.Shard == cluster.Control:

@@ -24,6 +24,9 @@ const (
 	longestRest = 12 * time.Hour
 )
 
+// recordAgainAfter is for a sweep that ends while a folder can't be removed.
+const recordAgainAfter = 10 * time.Second
+
 // A sweepStep is what a sweep does next. The replica serves throughout, and after a restart it begins again.
 type sweepStep uint8
 
@@ -89,7 +92,7 @@ func (r *Eraser) sweepIfDue() {
 		if r.Files.Space.Fits(r.Files.Log.LargestSegment(), space.Floor) { // the floor has room for any other file
 			r.rewriteLog()
 		}
-	case r.Counters.Purged():
+	case r.Counters.Purged() && r.Host.Now() >= s.restsUntil:
 		r.endSweep()
 	}
 }
@@ -111,7 +114,7 @@ func (r *Eraser) beginSweep() {
 		if !ok || r.Files != open {
 			return
 		}
-		s.target, s.rewriting, s.step = target, rewriting, rewriteLog
+		s.target, s.rewriting, s.step, s.restsUntil = target, rewriting, rewriteLog, 0
 		if target.tombstones > s.done.tombstones {
 			r.Counters.Purge()
 		}
@@ -134,9 +137,13 @@ func (r *Eraser) rewriteLog() {
 func (r *Eraser) endSweep() {
 	s, open, target := r.sweep, r.Files, r.sweep.target
 	rest := min(time.Duration(open.Log.Size()/restRate)*time.Second, longestRest)
-	s.busy = open.RunLong(files.LogFault, func() error { return recordSweep(open, target) }, func(ok bool) {
-		s.busy = false
-		if ok {
+	recorded := false
+	s.busy = open.RunLong(files.LogFault, func() (err error) {
+		recorded, err = recordSweep(open, target)
+		return err
+	}, func(ok bool) {
+		s.busy, s.restsUntil = false, r.Host.Now()+recordAgainAfter
+		if ok && recorded {
 			s.done, s.step, s.restsUntil = target, rollLog, r.Host.Now()+rest
 			r.Log.Debug("swept the erased identifiers from a replica", "erasures", target.tombstones)
 		}
@@ -144,13 +151,13 @@ func (r *Eraser) endSweep() {
 }
 
 // recordSweep first removes the files that no step has replaced. It blocks.
-func recordSweep(open *files.Set, done Swept) error {
-	err := cmp.Or(open.FS.RemoveAll(open.Path(files.SetAsideFolder)),
-		open.FS.SyncDir(open.Path(files.LogFolder)), open.FS.SyncDir(open.RunsPath()), open.FS.SyncDir(open.Dir))
-	if err != nil {
-		return err
+func recordSweep(open *files.Set, done Swept) (recorded bool, _ error) {
+	gone, err := open.RemoveLeftovers()
+	err = cmp.Or(err, open.FS.SyncDir(open.Path(files.LogFolder)), open.FS.SyncDir(open.RunsPath()))
+	if err != nil || !gone {
+		return false, err
 	}
-	return vfs.WriteAtomic(open.FS, sweptPath(open), done.encode())
+	return true, vfs.WriteAtomic(open.FS, sweptPath(open), done.encode())
 }
 
 func (s Swept) encode() []byte { return codec.AppendUvarints(nil, uint64(s.tombstones), s.through) }

@@ -156,7 +156,7 @@ func (s *Set) installViews(c *Copy) error {
 
 // RemoveCopy removes whatever has been gathered. It blocks.
 func (s *Set) RemoveCopy() error {
-	return cmp.Or(s.FS.RemoveAll(s.Path(CopyFolder)), s.FS.SyncDir(s.Dir))
+	return cmp.Or(s.discard(CopyFolder), s.FS.SyncDir(s.Dir))
 }
 
 // Gathered returns the peer whose files an earlier opening was copying, or zero. It blocks.
@@ -164,6 +164,8 @@ func (s *Set) Gathered() (from cluster.NodeID, exists bool, _ error) {
 	names, err := s.FS.List(s.Path(CopyFolder))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, false, nil
+	} else if errors.Is(err, vfs.ErrUnreadable) {
+		return 0, false, s.RemoveCopy()
 	}
 	if len(names) > 0 {
 		_, _ = fmt.Sscan(names[0], &from) // anything else is removed

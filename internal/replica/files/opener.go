@@ -134,7 +134,7 @@ func (o *Opener) DiscardSetAside() {
 	o.setAside = false
 	s := o.latest
 	s.Jobs.Go(host.Stream, func() {
-		if err := cmp.Or(s.FS.RemoveAll(s.Path(SetAsideFolder)), s.FS.SyncDir(s.Dir)); err != nil {
+		if _, err := s.RemoveLeftovers(); err != nil {
 			s.Logger.Warn("can't remove a damaged log", "error", err)
 		}
 	})

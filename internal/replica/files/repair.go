@@ -86,14 +86,14 @@ func (s *Set) repairFolders(repair Repair) error {
 	if repair == (Repair{}) && len(notes) == 0 {
 		return s.FS.SyncDir(s.Dir)
 	}
-	switch err = s.FS.RemoveAll(s.Path(ViewsFolder)); {
+	switch err = s.discard(ViewsFolder); {
 	case err != nil || !slices.Contains(names, string(LogFolder)):
 	case repair.KeepLog != nil:
 		if err = s.FS.MkdirAll(s.Path(SetAsideFolder)); err == nil { // which says that the replica has started afresh
 			err = s.KeepLog(*repair.KeepLog)
 		}
 	case repair.SetLogAside || slices.Contains(notes, wrongLogNote):
-		if err = s.FS.RemoveAll(s.Path(SetAsideFolder)); err == nil {
+		if err = s.discard(SetAsideFolder); err == nil {
 			err = s.FS.Rename(s.Path(LogFolder), s.Path(SetAsideFolder))
 		}
 	}

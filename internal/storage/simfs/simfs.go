@@ -163,7 +163,7 @@ func (d *disk) makeFolders(dir string) (*node, error) {
 
 // List implements vfs.FS.
 func (s *FS) List(dir string) (names []string, err error) {
-	err = s.inspect("list", dir, func() error {
+	err = s.inspect("readdirent", dir, func() error {
 		folder := s.find(dir)
 		if !folder.isFolder() {
 			return fs.ErrNotExist
@@ -174,7 +174,7 @@ func (s *FS) List(dir string) (names []string, err error) {
 		names = folder.names()
 		return nil
 	})
-	return names, err
+	return names, vfs.ReadError(err)
 }
 
 // SyncDir implements vfs.FS.

@@ -55,7 +55,7 @@ func (osFS) List(dir string) ([]string, error) {
 	for i, entry := range entries {
 		names[i] = entry.Name()
 	}
-	return names, err
+	return names, ReadError(err)
 }
 
 func (osFS) SyncDir(dir string) error {

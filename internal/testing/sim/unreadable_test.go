@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -54,21 +52,22 @@ func TestUnreadableFilesAreMadeAgain(t *testing.T) {
 	}
 }
 
-func TestKnownBugAFolderThatCannotBeListedIsNotMadeAgain(t *testing.T) {
-	for _, folder := range []string{"views", "log"} {
-		w := calmWorld(t, 3, 1)
-		m := w.withHistory(t)[0]
-		path := dataDir + "/shards/0/" + folder
-		must.Succeed(t, m.disk.FailReads(path, syscall.EIO))
-		m.kill()
-		m.start()
-		var broken error
-		if w.Run(time.Minute); !m.whole() {
-			broken = fmt.Errorf("the replica is still out of service, for its %s", folder)
+func TestAFolderThatCannotBeListedIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	for folder, aside := range map[string]string{"views": "views.unreadable-1", "log": "log.set-aside.unreadable-1"} {
+		x := newErasure(calmWorld(t, 3, 1))
+		m := x.withHistory(t)[0]
+		must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/"+folder, syscall.EIO))
+		kill(m)()
+		x.mustRebuildLogs(t, m)
+		x.erase()
+		x.Run(30 * time.Second)
+		if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != 0 || !m.whole() {
+			t.Errorf("beside its former %s, the replica has come to %+v", folder, s)
 		}
-		knownbug.Shows(t, "a folder that can't be listed isn't made again", broken)
-		must.Succeed(t, m.disk.FailReads(path, nil))
-		w.mustRebuildLogs(t, m)
+		must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/"+aside, nil))
+		x.awaitOffDisk()
+		x.expectGone("once the folder can be listed")
 	}
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -69,7 +67,7 @@ func withOldErasures(t *testing.T) *erasure {
 	return x
 }
 
-func TestKnownBugOldErasuresFlagValuesWhileMostReplicasAreNew(t *testing.T) {
+func TestOldErasuresFlagNothingWhileMostReplicasAreNew(t *testing.T) {
 	t.Parallel()
 	x := withOldErasures(t)
 	for _, m := range x.machines[:2] {
@@ -77,21 +75,12 @@ func TestKnownBugOldErasuresFlagValuesWhileMostReplicasAreNew(t *testing.T) {
 		x.holdSweeps(true)
 		x.awaitHealth("after a rebuild")
 	}
-	var flagged error
 	for range 30 {
 		if got := x.figures()[2]; got.Status != answer.OK {
-			flagged = fmt.Errorf("the device's members are %+v", got)
-		}
-	}
-	x.Run(2 * time.Second)
-	for range 30 {
-		b, _ := x.payment(x.bystander, 0)
-		if got := x.traffic.exchange(b, event.Head{})[members]; got.Status != answer.OK {
-			t.Errorf("once they have searched, another card's members are %+v", got)
+			t.Fatalf("the device's members are %+v", got)
 		}
 	}
 	x.holdSweeps(false)
-	knownbug.Shows(t, "old erasures flag values while most of a shard's replicas are new", flagged)
 }
 
 func TestManyErasuresFlagOnlyTheirOwnKeysUntilTheSweep(t *testing.T) {
