@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -158,6 +159,7 @@ func (r *Relay) takeAnswer(n *node, a *wire.Answer, values *codec.Reader, now ti
 		if s.hedge {
 			r.hedges.refund()
 		}
+		e.avoidOutdone(n, now)
 		e.call.NoteAnswered()
 		r.finish(e, now)
 	case e.call.IsOutdatedBy(r.layout):
@@ -180,9 +182,18 @@ func (r *Relay) judgeNode(n *node, s *send, a *wire.Answer, now time.Duration) {
 	switch {
 	case a.Whole && !s.overdue:
 		n.avoidance = 0
-	case a.Whole && s.errand != nil, a.Refusal == wire.OutdatedDefinitions: // no other node did better
+	case a.Refusal == wire.NotRefused && s.errand != nil, a.Refusal == wire.OutdatedDefinitions: // no other node has done better
 	default:
 		n.avoid(now-s.at, now)
+	}
+}
+
+// avoidOutdone follows a whole answer, which shows that any flagged ones before it were their nodes' fault, and not a shard's.
+func (e *errand) avoidOutdone(by *node, now time.Duration) {
+	for _, n := range e.tried {
+		if n != by && !slices.ContainsFunc(e.pending, func(p pending) bool { return p.node == n }) {
+			n.avoid(now-e.call.Began(), now)
+		}
 	}
 }
 

@@ -201,6 +201,25 @@ func TestAnEventIsRefusedOnlyIfEverySendWas(t *testing.T) {
 	}
 }
 
+func TestANodeThatFlagsAnAnswerIsAvoidedOnlyIfAnotherDoesBetter(t *testing.T) {
+	for _, othersDoBetter := range []bool{false, true} {
+		r := newRig(t, 3)
+		c := r.record()
+		for i := 0; !c.done; i++ {
+			if i > 0 && othersDoBetter {
+				r.taken[i].succeed()
+			} else {
+				r.taken[i].Refuse(answer.NoMajority)
+			}
+			r.Run(time.Millisecond)
+		}
+		r.record()
+		if first, next := r.taken[0].node, r.taken[len(r.taken)-1].node; (next != first) != othersDoBetter || r.nodes[1].avoidedUntil != 0 {
+			t.Errorf("others did better: %v; after n%d the next call went to n%d", othersDoBetter, first, next)
+		}
+	}
+}
+
 func TestABrokenLinksCallsAllGoElsewhereAtOnce(t *testing.T) {
 	r := newRig(t, 4)
 	r.recordMany(500)
