@@ -52,7 +52,7 @@ type amendment struct {
 // It calls done at once after that, since those need no longer be doubted. It doesn't if the store is closed first.
 func (m *amender) Amend(done func()) {
 	m.amendment = &amendment{
-		rules: m.setting.Rules, added: m.setting.Doubts.Erasures, mustPass: m.applied, done: done, erased: newSuspects(m.budget().suspects),
+		rules: m.setting.Rules, added: m.setting.Doubts.Erasures, mustPass: m.applied, done: done, erased: newSuspects(m.budget().erased),
 	}
 	m.recomputer.Recompute(func(snapshot *Snapshot, err error) { // this has the stream come as far
 		if err == nil {
@@ -89,7 +89,7 @@ func (m *amender) beginAmendment(a *amendment) {
 	rules, doubted := m.setting.Rules, m.setting.Doubts.Erasures
 	exact := &amend.Job{
 		Search: m.Search, Through: a.after, Added: a.added, LogTime: m.durableTime,
-		Memory: m.Memory() / 16, Notice: a.erased.noteAllCopies(rules, doubted),
+		Memory: m.Memory() / 16, Notice: a.erased.noteAllCopies(rules, doubted, m.setting.Horizon),
 	}
 	m.recomputer.recompute(m.catalog.files().Exact(), fold.Files{}, func(job *recompute.Job) (fold.Files, error) {
 		job.Rules = rules.WithErasures(a.rules.Erasures)
@@ -134,7 +134,7 @@ func (m *amender) takePass(a *amendment) {
 
 // count also notes the resident records that any of the doubted erasures change. It blocks.
 func (a *amendment) count(job *recompute.Job, rules *record.Rules, doubted *event.Erasures, after, through uint64) (fold.Files, error) {
-	job.Notice = a.erased.noteErased(rules, doubted)
+	job.Notice = a.erased.noteErased(rules, doubted, job.Horizon)
 	job.Stepped = func(stepped fold.Job) error {
 		stepped.Rules = rules
 		return a.erased.noteOlderCopies(stepped)

@@ -7,7 +7,8 @@ type budget struct {
 	recent   int64 // the rows that the id index has in RAM, which include all that the stream has yet to do
 	step     int64 // the rows that the stream or the recompute sorts at once
 	resident int64
-	suspects int64 // for each list or filter of what must be corrected
+	suspects int64 // for a list or filter of what must be corrected
+	erased   int64 // likewise, after an erasure
 }
 
 // mostSorting is where sorting more at once stops paying.
@@ -16,7 +17,7 @@ const mostSorting = 1280 << 20
 func (c *core) budget() budget {
 	total := c.Memory()
 	sorting, perByte := sortingRoom(total), 2*fold.MemoryPerByte(c.setting.Rules)+1 // both fold, and the recompute copies its rows
-	b := budget{recent: total / 8, step: sorting / perByte, suspects: total/32 + 1}
+	b := budget{recent: total / 8, step: sorting / perByte, suspects: total/32 + 1, erased: total/8 + 1}
 	b.resident = max(total-b.recent-sorting-c.catalog.current.Sizes().Memory-c.IDFolder.Memory(), total/8)
 	return b
 }

@@ -22,7 +22,9 @@ type corrector struct {
 	staleKeys     map[event.Hash]bool  // as in inline.NewDoubts
 	watch         *inline.MemberSearch // may be nil
 	erasedMembers inline.ErasedMembers
-	uncorrected   int // the erasures whose correction has yet to end
+	// The tail is being counted anew, for these erasures.
+	correctingTail bool
+	tailErasures   *event.Erasures
 }
 
 // correctSuspects corrects what has been noted so far.
@@ -52,7 +54,7 @@ func (c *corrector) correct(x *suspects, tail []*stream.Piece, done func()) {
 // reset is correct for suspects that aren't listed. It drops their records, and replaces those that the tail touches.
 func (c *corrector) reset(x *suspects, done func()) {
 	afresh := &inline.Afresh{Drops: x.filter.mayHave}
-	if c.uncorrected > 1 || c.uncorrected > 0 && !x.ofTail { // or the filter could take an erased member, by which a key that isn't corrected yet is flagged
+	if c.correctingTail && x.tailThrough < c.tailErasures.Through() { // or the filter could take an erased member, by which a key that isn't corrected yet is flagged
 		afresh.Drops = func(event.Hash) bool { return true }
 	}
 	tail, job, give := c.tail(), c.foldJob(host.Urgent, c.catalog.files()), c.crew.Reset(c.setting, done)

@@ -21,29 +21,40 @@ func (c *corrector) SetRules(rules *record.Rules, doubted *event.Erasures, newEr
 	if !newErasures {
 		return
 	}
-	tail, erased := append(c.tail(), c.unscrubbed...), newSuspects(c.budget().suspects)
-	erased.ofTail = true
-	notice := erased.noteErased(rules, doubted)
-	c.streamer.holds++
-	c.uncorrected++
-	c.jobs.start(host.Pressing, nil, func() (runs.Set, error) {
-		for _, piece := range tail {
-			notice(piece.Rows)
+	c.tailErasures = doubted
+	if !c.correctingTail {
+		c.correctingTail, c.streamer.holds = true, c.streamer.holds+1
+		c.correctTail(0)
+	}
+}
+
+// correctTail takes the tombstones from a position on. Any that come meanwhile share the next round.
+func (c *corrector) correctTail(from int) {
+	tail, erased, added := append(c.tail(), c.unscrubbed...), newSuspects(c.budget().erased), c.tailErasures.From(from)
+	erased.tailThrough = added.Through()
+	notice, pace := erased.noteErased(c.setting.Rules, added, c.setting.Horizon), c.jobs.pace(host.Pressing)
+	ended := func() {
+		if c.tailErasures.Through() > added.Through() {
+			c.correctTail(added.Through())
+		} else {
+			c.correctingTail, c.streamer.holds = false, c.streamer.holds-1
 		}
-		return nil, nil
+	}
+	c.jobs.start(host.Pressing, nil, func() (_ runs.Set, err error) {
+		for i := 0; i < len(tail) && err == nil; i++ {
+			notice(tail[i].Rows)
+			err = pace()
+		}
+		return nil, err
 	}, func(runs.Set) {
 		// A step that is under way goes by the former rules, so its rows must stay as they were counted.
-		c.streamer.afterStep(func() {
-			c.prepareBatching(erased, func(g *batching) {
-				g.correct(func() { c.streamer.holds, c.uncorrected = c.streamer.holds-1, c.uncorrected-1 })
-			})
-		})
+		c.streamer.afterStep(func() { c.prepareBatching(erased, func(g *batching) { g.correct(ended) }) })
 	})
 }
 
 // Narrow takes what a search of the log has found. It reports false while rows that the log may never have are still being counted anew.
 func (c *corrector) Narrow(found inline.ErasedMembers) bool {
-	if c.uncorrected > 0 {
+	if c.correctingTail {
 		return false
 	}
 	if doubts := c.setting.Doubts; doubts != nil && found.Through > c.erasedMembers.Through {

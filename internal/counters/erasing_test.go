@@ -13,7 +13,7 @@ import (
 
 func TestASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit(t *testing.T) {
 	const events = 300
-	s := newStory(t, withoutOracle, func(r *replica) { r.now, r.memory = r.now+100, 512<<10 })
+	s := newStory(t, withoutOracle, func(r *replica) { r.now, r.memory = r.now+100, 128 << 10 })
 	for _, bot := range []bool{false, true} { // the copies that don't count come first in the log
 		var copies []auth
 		for id := range events {
@@ -36,7 +36,7 @@ func TestASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit(t *testing.T) {
 
 func TestASweepCorrectsMoreKeysThanItCanList(t *testing.T) {
 	const devices = 200
-	s := newStory(t, func(r *replica) { r.memory = 512 << 10 })
+	s := newStory(t, func(r *replica) { r.memory = 128 << 10 })
 	onEachDevice := func(firstID, card int) (copies []auth) {
 		for device := range devices {
 			copies = append(copies, auth{id: firstID + device, device: 1 + device, card: card, time: s.now})

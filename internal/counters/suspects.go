@@ -16,10 +16,10 @@ import (
 // suspects are the resident records that may not give the exact figure: the keys in which an extreme has lost a copy,
 // and so may be unsure, and those that an erasure changes.
 type suspects struct {
-	keys     map[event.Hash]bool       // true if by an erasure
-	members  map[event.Hash]event.Hash // each with its key
-	returned map[event.Hash]bool       // the keys that have been erased, and have a later event
-	ofTail   bool                      // they are those of one SetRules
+	keys        map[event.Hash]bool       // true if by an erasure
+	members     map[event.Hash]event.Hash // each with its key
+	returned    map[event.Hash]bool       // the keys that have been erased, and have a later event
+	tailThrough int                       // the last tombstone for which they are all of the tail's, or zero
 	// Those that outgrow memory, unless that is zero, go into a filter. Its errors only have a few more records corrected.
 	memory int64
 	filter bloom
@@ -74,20 +74,25 @@ func (x *suspects) noteDisplaced(set runs.Set) {
 	}
 }
 
-// noteErased returns a function that notes the keys that count some rows differently after some erasures than before.
-func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures) func(rows []byte) {
+// noteErased returns a function that notes the keys that count some rows differently after some erasures than before, as of a horizon or later.
+func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures, horizon int64) func(rows []byte) {
+	_, membersLast := rules.Defs.ErasableMembers()
 	return func(rows []byte) {
 		_ = event.EachRow(rows, func(row *event.Row) error { // whoever counts them finds any that are malformed
 			e := &row.Event
 			if x.noteCopy(rules, row); doubted.TimesIn(e, e.Identifiers) == nil {
 				return nil
 			}
+			lost := doubted.Fields(e)
+			if e.Time+membersLast < horizon {
+				lost = 0
+			}
 			for _, c := range rules.AppendChanges(nil, row) {
 				returned := doubted.TimesIn(e, c.Shape.Family.ByMask) != nil
 				if returned {
 					x.returned[c.Key] = true
 				}
-				if returned || doubted.Fields(e)&c.Shape.Family.Needs != 0 {
+				if returned || lost&c.Shape.Family.Needs != 0 {
 					x.noteKey(c.Key, true)
 					x.named[e.Copy.ID()] = append(x.named[e.Copy.ID()], ids.NamesNear(e, &c))
 					x.noteMembers(rules, c, e)
@@ -121,8 +126,8 @@ func (x *suspects) noteCopy(rules *record.Rules, row *event.Row) {
 }
 
 // noteAllCopies is noteErased for rows that are all the copies of their ids so far.
-func (x *suspects) noteAllCopies(rules *record.Rules, doubted *event.Erasures) func(rows []byte) {
-	note := x.noteErased(rules, doubted)
+func (x *suspects) noteAllCopies(rules *record.Rules, doubted *event.Erasures, horizon int64) func(rows []byte) {
+	note := x.noteErased(rules, doubted, horizon)
 	return func(rows []byte) {
 		note(rows)
 		note(rows) // for the copies before the erased one
@@ -149,7 +154,7 @@ func (x *suspects) noteOlderCopies(job fold.Job) error {
 // settle moves the named ids into their filter, whose errors only have a few more members corrected.
 func (x *suspects) settle() {
 	if x.settled == nil && len(x.named) > 0 {
-		x.settled = newBloom(x.memory / 8)
+		x.settled = newBloom(x.memory / 32)
 	}
 	for id := range x.named {
 		x.settled.add(id)
