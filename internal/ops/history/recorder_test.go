@@ -16,7 +16,8 @@ const recordedCards = 4
 
 // A recorder sends events to any number of clusters, and holds every answer to all that any of them has acknowledged.
 type recorder struct {
-	t *testing.T
+	t       testing.TB
+	feature string // a long count of a card's auths
 
 	mu      sync.Mutex
 	sent    int
@@ -26,7 +27,7 @@ type recorder struct {
 	oldest  time.Duration              // of the standbys' ages, since it was last taken
 }
 
-// A reading is what a cluster said of card_auths.
+// A reading is what a cluster said of the feature.
 type reading struct {
 	Status, Reason string
 	Value          int
@@ -60,7 +61,7 @@ func (r *recorder) call(addr string, card int, writes bool) (got reading) {
 		Features map[string]reading
 	}
 	if json.NewDecoder(response.Body).Decode(&reply) == nil {
-		got = reply.Features["card_auths"]
+		got = reply.Features[r.feature]
 		got.outcome = reply.Outcome
 		r.check(card, got, began)
 	}

@@ -32,7 +32,7 @@ type region struct {
 // startRegions returns an active cluster, and a standby with more shards. Each follows the other, and has callers.
 func startRegions(t *testing.T, place string) (first, second *region) {
 	t.Helper()
-	dir, r := t.TempDir(), &recorder{t: t, checked: map[string]int{}}
+	dir, r := t.TempDir(), &recorder{t: t, feature: "card_auths", checked: map[string]int{}}
 	file := writeFile(t, filepath.Join(dir, "features.yaml"), []byte(features))
 	first = &region{Cluster: devtest.Start(t, devcluster.Options{Nodes: 3, Features: file}), t: t, url: place + "/first", recorder: r}
 	writeFile(t, filepath.Join(dir, "credentials", security.SecretFile), readFile(t, first.CredentialsFile(security.SecretFile)))

@@ -107,7 +107,7 @@ func writeLines(t *testing.T, bodies []body) string {
 	return writeFile(t, filepath.Join(t.TempDir(), "history.jsonl"), text.Bytes())
 }
 
-func writeFile(t *testing.T, path string, content []byte) string {
+func writeFile(t testing.TB, path string, content []byte) string {
 	t.Helper()
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		t.Fatal(err)
@@ -118,7 +118,7 @@ func writeFile(t *testing.T, path string, content []byte) string {
 	return path
 }
 
-func readFile(t *testing.T, path string) []byte {
+func readFile(t testing.TB, path string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(path)
 	if err != nil {
