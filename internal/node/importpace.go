@@ -86,8 +86,11 @@ func (r *importRate) spend(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / r.bytesPerSecond * float64(time.Second))
 }
 
-func (p *importPace) tick(traffic *Traffic, busy bool) {
-	if now := p.loop.Now(); now-p.rate.reviewedAt >= reviewEvery {
+// tick sets no limit on a standby, whose restore must keep up with another cluster's peak.
+func (p *importPace) tick(traffic *Traffic, busy, standby bool) {
+	if standby {
+		p.rate = importRate{totals: *traffic}
+	} else if now := p.loop.Now(); now-p.rate.reviewedAt >= reviewEvery {
 		p.rate.reviewedAt = now
 		p.rate.review(traffic, busy, p.running || p.giverRests, p.queued)
 		p.giverRests = false

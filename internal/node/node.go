@@ -177,7 +177,7 @@ func (n *Node) tick() {
 	n.outbox.tick()
 	n.journal.Tick()
 	n.offers.tick()
-	n.importer.pace.tick(&n.traffic, n.config.Host.Busy())
+	n.importer.pace.tick(&n.traffic, n.config.Host.Busy(), n.Map().Coverage.Standby != nil)
 	n.retireReplicas()
 	n.seekTombstones()
 	n.kept.Tick(n.Map())

@@ -35,6 +35,8 @@ type lane struct {
 	to     cluster.ShardID
 	kind   delivery.OfferKind
 	offers []*openOffer
+	// movedAt is when an offer was last taken at its first sending.
+	movedAt time.Duration
 }
 
 // open returns those that may be sent. A backfill keeps to a delivery.Window by itself.
@@ -45,10 +47,23 @@ func (l *lane) open() []*openOffer {
 	return l.offers[:min(len(l.offers), mostOpenOffers)]
 }
 
+// dueAt returns when to send an offer. Imports are repeated seldom, since they may wait long in a sound leader's queue.
+// But if the whole lane stands still, its oldest offer finds out as soon as any other kind whether the leader has gone.
+func (l *lane) dueAt(offer *openOffer) time.Duration {
+	if offer.sends == 0 {
+		return 0
+	}
+	due := offer.sentAt + l.kind.RepeatAfter(offer.sends-1)
+	if offer == l.offers[0] {
+		return min(due, max(offer.sentAt, l.movedAt)+delivery.Delivery.RepeatAfter(offer.sends-1))
+	}
+	return due
+}
+
 type openOffer struct {
 	delivery.Offer
 	sends  int
-	dueAt  time.Duration
+	sentAt time.Duration
 	wanted func() bool
 	done   func(takenOffer)
 }
@@ -80,13 +95,13 @@ func (o *offers) add(offer addressedOffer, wanted func() bool, done func(takenOf
 func (o *offers) sendDue(l *lane) {
 	now := o.node.config.Host.Now()
 	for _, offer := range l.open() {
-		if offer.dueAt > now || !offer.wanted() {
+		if l.dueAt(offer) > now || !offer.wanted() {
 			continue
 		}
 		if offer.sends > 0 {
 			delete(o.leaders, l.to)
 		}
-		offer.sends, offer.dueAt = offer.sends+1, now+l.kind.RepeatAfter(offer.sends)
+		offer.sends, offer.sentAt = offer.sends+1, now
 		shardHost{o.node}.Send(o.recipient(l.to, offer), l.to, offer.Offer)
 	}
 }
@@ -111,6 +126,9 @@ func (o *offers) taken(leader cluster.NodeID, token uint64) {
 	for _, l := range o.lanes {
 		if i := slices.IndexFunc(l.open(), func(offer *openOffer) bool { return offer.Token == token }); i >= 0 {
 			done := l.offers[i].done
+			if l.offers[i].sends == 1 {
+				l.movedAt = o.node.config.Host.Now()
+			}
 			l.offers, o.leaders[l.to] = slices.Delete(l.offers, i, i+1), leader
 			o.sendDue(l)
 			done(takenOffer{l.to, leader, token})
