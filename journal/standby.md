@@ -50,6 +50,7 @@ The simulator's kinds `demoted3` and `demoted5` demote and promote under faults,
 ## What is left
 
 - A source that is cut off from its own backup, and not from its callers, goes on after `promote --yes`. Nothing can tell it.
+- An erasure after a forced promotion can't tell a replay of the gap's events, sent without a time, from a new event. A recorder found that. `erase` says to repeat it.
 - A returning source serves until its `backup` has run once, since nodes don't read the store.
 - A standby doesn't follow its source's closing of a gap in the definitions. Its own log may have let more go.
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/ops/admin"
 )
 
@@ -60,7 +61,19 @@ func (c *eraseCommand) Run(ctx context.Context) (err error) {
 	if report.Erasures, err = c.await(ctx, client, report.Erasure); err != nil {
 		return err
 	}
+	if report.Erasure != nil {
+		warnOfLackingEvents(ctx, client)
+	}
 	return c.print(report, func() { printErasures(report) })
+}
+
+// warnOfLackingEvents is for the replays that a cluster can't know for old, since only another has their first copies.
+func warnOfLackingEvents(ctx context.Context, client *admin.Client) {
+	m, err := client.Map(ctx)
+	if err == nil && m.Coverage.HasUntil(time.Now().UnixMilli()-m.Features.IDMemory) != coverage.Whole {
+		fmt.Fprintln(os.Stderr, "This cluster lacks some of another's latest events. If one is sent again without its time, it brings its identifiers back. "+
+			"So repeat this erasure on the active cluster, once that has restored the other's final backup.")
+	}
 }
 
 var errUnconfirmedErasure = errors.New("nothing was erased. An erasure can't be undone; add --yes if you mean it")

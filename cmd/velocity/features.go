@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -209,6 +210,7 @@ func (c *featuresApplyCommand) awaitRollout(ctx context.Context, m *cluster.Map,
 
 func printRollout(r admin.Rollout) {
 	var lines []string
+	var stale []admin.Uncovered
 	if len(r.Backfilling) > 0 {
 		lines = append(lines, fmt.Sprintf("Backfilling, %d%% done: %s", r.Percent, strings.Join(r.Backfilling, ", ")))
 	} else if r.UnderWay {
@@ -220,12 +222,17 @@ func printRollout(r admin.Rollout) {
 			break
 		}
 		if !u.StaleSince.IsZero() {
-			lines = append(lines, fmt.Sprintf("%s is stale until %s: it may lack another cluster's events since %s.",
-				u.Feature, u.OKAt.Format(time.RFC3339), u.StaleSince.Format(time.RFC3339)))
+			stale = append(stale, u)
 			continue
 		}
 		lines = append(lines, fmt.Sprintf("%s is unavailable until %s: the log has its events only from %s on.",
 			u.Feature, u.OKAt.Format(time.RFC3339), u.From.Format(time.RFC3339)))
+	}
+	if len(stale) > 0 {
+		byTime := func(a, b admin.Uncovered) int { return a.OKAt.Compare(b.OKAt) }
+		first, last := slices.MinFunc(stale, byTime), slices.MaxFunc(stale, byTime)
+		fmt.Printf("%s may lack another cluster's events since %s. The first is stale until %s, and the last until %s.\n",
+			english.Plural(len(stale), "feature", ""), last.StaleSince.Format(time.RFC3339), first.OKAt.Format(time.RFC3339), last.OKAt.Format(time.RFC3339))
 	}
 	printSome(lines)
 }

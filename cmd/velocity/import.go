@@ -212,7 +212,7 @@ func (c *importCommand) printReport(r importer.Report, rejects string, took time
 func printUncovered(uncovered []admin.Uncovered) {
 	printRollout(admin.Rollout{Uncovered: uncovered})
 	if len(uncovered) > 0 {
-		fmt.Println("\nTo end the wait, import the missing events with --complete, or see \"velocity accept-loss\".")
+		fmt.Println("\nTo end the wait, restore the source's final backup, import the missing events with --complete, or see \"velocity accept-loss\".")
 	}
 }
 
