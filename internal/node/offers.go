@@ -35,8 +35,6 @@ type lane struct {
 	to     cluster.ShardID
 	kind   delivery.OfferKind
 	offers []*openOffer
-	// movedAt is when an offer was last taken at its first sending.
-	movedAt time.Duration
 }
 
 // open returns those that may be sent. A backfill keeps to a delivery.Window by itself.
@@ -47,23 +45,11 @@ func (l *lane) open() []*openOffer {
 	return l.offers[:min(len(l.offers), mostOpenOffers)]
 }
 
-// dueAt returns when to send an offer. Imports are repeated seldom, since they may wait long in a sound leader's queue.
-// But if the whole lane stands still, its oldest offer finds out as soon as any other kind whether the leader has gone.
-func (l *lane) dueAt(offer *openOffer) time.Duration {
-	if offer.sends == 0 {
-		return 0
-	}
-	due := offer.sentAt + l.kind.RepeatAfter(offer.sends-1)
-	if offer == l.offers[0] {
-		return min(due, max(offer.sentAt, l.movedAt)+delivery.Delivery.RepeatAfter(offer.sends-1))
-	}
-	return due
-}
-
 type openOffer struct {
 	delivery.Offer
 	sends  int
-	sentAt time.Duration
+	dueAt  time.Duration
+	leader cluster.NodeID // as this node's own replica knew it, when the offer was last sent
 	wanted func() bool
 	done   func(takenOffer)
 }
@@ -93,25 +79,33 @@ func (o *offers) add(offer addressedOffer, wanted func() bool, done func(takenOf
 }
 
 func (o *offers) sendDue(l *lane) {
-	now := o.node.config.Host.Now()
+	now, leader := o.node.config.Host.Now(), o.localLeader(l.to)
 	for _, offer := range l.open() {
-		if l.dueAt(offer) > now || !offer.wanted() {
+		// An import is repeated seldom, and may have gone with the last leader.
+		mayBeLost := l.kind >= delivery.ImportRest && leader != 0 && leader != offer.leader
+		if offer.dueAt > now && !mayBeLost || !offer.wanted() {
 			continue
 		}
+		offer.leader = leader
 		if offer.sends > 0 {
 			delete(o.leaders, l.to)
 		}
-		offer.sends, offer.sentAt = offer.sends+1, now
+		offer.sends, offer.dueAt = offer.sends+1, now+l.kind.RepeatAfter(offer.sends)
 		shardHost{o.node}.Send(o.recipient(l.to, offer), l.to, offer.Offer)
 	}
 }
 
+// localLeader returns zero unless this node has a replica of the shard that knows its leader.
+func (o *offers) localLeader(id cluster.ShardID) cluster.NodeID {
+	if local := o.node.Replica(id); local != nil {
+		return local.Leader()
+	}
+	return 0
+}
+
 // recipient tries a shard's nodes in turn unless its leader is known.
 func (o *offers) recipient(id cluster.ShardID, offer *openOffer) cluster.NodeID {
-	to, nodes := o.leaders[id], o.node.Map().Shard(id).Nodes()
-	if local := o.node.Replica(id); local != nil {
-		to = cmp.Or(local.Leader(), to)
-	}
+	to, nodes := cmp.Or(o.localLeader(id), o.leaders[id]), o.node.Map().Shard(id).Nodes()
 	if slices.Contains(nodes, to) {
 		return to
 	}
@@ -126,9 +120,6 @@ func (o *offers) taken(leader cluster.NodeID, token uint64) {
 	for _, l := range o.lanes {
 		if i := slices.IndexFunc(l.open(), func(offer *openOffer) bool { return offer.Token == token }); i >= 0 {
 			done := l.offers[i].done
-			if l.offers[i].sends == 1 {
-				l.movedAt = o.node.config.Host.Now()
-			}
 			l.offers, o.leaders[l.to] = slices.Delete(l.offers, i, i+1), leader
 			o.sendDue(l)
 			done(takenOffer{l.to, leader, token})
