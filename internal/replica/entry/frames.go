@@ -33,7 +33,12 @@ func ReadFrame(in *codec.Reader) Frame {
 
 // BeginFrames returns an entry to append about so many bytes of frames to.
 func BeginFrames(logTime int64, room int) []byte {
-	return binary.AppendUvarint(append(make([]byte, 0, room+2*binary.MaxVarintLen64), Frames), uint64(logTime))
+	return AppendFramesHead(make([]byte, 0, room+2*binary.MaxVarintLen64), logTime)
+}
+
+// AppendFramesHead appends what comes before an entry's frames.
+func AppendFramesHead(dst []byte, logTime int64) []byte {
+	return binary.AppendUvarint(append(dst, Frames), uint64(logTime))
 }
 
 // HasRows reports whether an entry is of a kind that holds rows.

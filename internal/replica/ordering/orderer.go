@@ -39,6 +39,7 @@ type Orderer struct {
 	urgentThrough uint64 // somebody waits for the writes before this place
 	timerAt       time.Duration
 	pushing       pushing
+	entry         []byte // scratch
 }
 
 // New returns an Orderer with no writes.
@@ -223,11 +224,13 @@ func (o *Orderer) propose() (more bool) {
 		}
 		return false
 	}
-	data := entry.BeginFrames(o.member.AgreedTime(), size)
+	o.entry = entry.AppendFramesHead(o.entry[:0], o.member.AgreedTime())
 	for _, w := range writes {
-		data = w.Append(data)
+		o.entry = w.Append(o.entry)
 	}
-	if _, proposed := o.Group.Propose(data); !proposed {
+	_, proposed := o.Group.Propose(o.entry)
+	clear(o.entry) // its rows may be erased later
+	if !proposed {
 		return false
 	}
 	for _, w := range writes {

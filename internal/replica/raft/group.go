@@ -188,7 +188,7 @@ func (g *Group) Heartbeat() {
 	}
 }
 
-// Propose appends entries if this replica leads, and returns the last one's index. They may still be lost.
+// Propose appends copies of entries if this replica leads, and returns the last one's index. They may still be lost.
 func (g *Group) Propose(entries ...[]byte) (index uint64, ok bool) {
 	if !g.Stage(entries...) {
 		return 0, false
