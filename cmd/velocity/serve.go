@@ -20,6 +20,7 @@ import (
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/platform/machine"
+	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/server"
 	"example.com/velocity/internal/transport/security"
 )
@@ -196,5 +197,6 @@ func limitProcess(cores int, memory int64) error {
 		runtime.GOMAXPROCS(cores)
 	}
 	machine.LimitMemory(memory)
+	thread.AllotCores()
 	return nil
 }

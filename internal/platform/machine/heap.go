@@ -16,7 +16,7 @@ const (
 	growthFactor = 3
 	// It is also set again once garbage fills it within half of collectEvery. A collection holds requests up for 10 ms or more,
 	// and through a node that coordinates them no other replica hides that.
-	collectEvery = 12 * time.Second
+	collectEvery = 40 * time.Second
 	// While new room is being touched, the heap may still grow by this share of all that is in use.
 	leastSpareShare = 8
 	// The room starts at a share of the bound, up to firstRoom. Past warmShare of the bound, it follows the live data.

@@ -42,10 +42,11 @@ func (b *Bell) Ring() {
 }
 
 // Await returns once the condition holds. A thread that has been idle for long gives up its slot.
-func (b *Bell) Await(condition func() bool) {
+func (b *Bell) Await(condition func() bool, beforeRest func()) {
 	for !condition() {
 		b.state.Store(dozing)
 		if !condition() && doze(&b.state) && b.state.CompareAndSwap(dozing, resting) {
+			beforeRest()
 			<-b.rung
 		}
 		b.state.Store(awake)

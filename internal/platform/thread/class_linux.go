@@ -1,6 +1,9 @@
 package thread
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 	"unsafe"
 
@@ -14,32 +17,51 @@ const (
 )
 
 // become needs no privilege. Where a sandbox refuses a call, the thread stays an ordinary one.
-func become(name string, class Class) (revert func()) {
-	var oldName, newName [16]byte
-	_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_GET_NAME, uintptr(unsafe.Pointer(&oldName)), 0)
-	copy(newName[:len(newName)-1], name)
-	old, err := unix.SchedGetAttr(0, 0)
-	if err != nil {
-		return func() {}
-	}
-	attr, timerSlack := *old, time.Duration(0) // which is the default
-	attr.Runtime = uint64(lowSlice)
+func become(name string, class Class) {
+	policy, slice := uint32(unix.SCHED_NORMAL), lowSlice
 	switch class {
 	case Prompt:
-		attr.Runtime, timerSlack = uint64(promptSlice), time.Microsecond
+		slice = promptSlice
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
 	case Low:
-		attr.Policy = unix.SCHED_BATCH
+		policy = unix.SCHED_BATCH
 	}
-	apply(&newName, &attr, timerSlack)
-	return func() { apply(&oldName, old, 0) }
+	schedule(threadID(), policy, slice)
+	rename(threadID(), name)
 }
 
-func apply(name *[16]byte, attr *unix.SchedAttr, timerSlack time.Duration) {
-	if unix.Gettid() != unix.Getpid() { // the first thread's name is the process's
-		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_NAME, uintptr(unsafe.Pointer(name)), 0)
+// makeOrdinary undoes become for any of the process's threads. Its timers stay exact, which does no harm.
+func makeOrdinary(thread int) {
+	schedule(thread, unix.SCHED_NORMAL, 0)
+	rename(thread, processName)
+}
+
+var processName = filepath.Base(os.Args[0])
+
+func threadID() int { return unix.Gettid() }
+
+// schedule keeps a thread's niceness, and any policy that the process was given.
+func schedule(thread int, policy uint32, slice time.Duration) {
+	attr, err := unix.SchedGetAttr(thread, 0)
+	if err != nil {
+		return
 	}
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
-	_ = unix.SchedSetAttr(0, attr, 0)
+	if attr.Runtime = uint64(slice); attr.Policy == unix.SCHED_NORMAL {
+		attr.Policy = policy
+	}
+	_ = unix.SchedSetAttr(thread, attr, 0)
+}
+
+func rename(thread int, name string) {
+	var text [16]byte
+	copy(text[:len(text)-1], name)
+	switch thread {
+	case unix.Getpid(): // the first thread's name is the process's
+	case threadID():
+		_, _, _ = unix.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_NAME, uintptr(unsafe.Pointer(&text)), 0)
+	default:
+		_ = os.WriteFile(fmt.Sprintf("/proc/self/task/%d/comm", thread), text[:], 0)
+	}
 }
 
 // Yield lets a thread that waits for this core have it now, and not at the kernel's next tick, 4 ms away.

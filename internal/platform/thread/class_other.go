@@ -4,7 +4,9 @@ package thread
 
 import "runtime"
 
-func become(string, Class) (revert func()) { return func() {} }
+func become(string, Class) {}
+func makeOrdinary(int)     {}
+func threadID() int        { return 1 }
 
 // Yield lets another goroutine run.
 func Yield() { runtime.Gosched() }

@@ -51,13 +51,3 @@ func Start(name string, class Class, run func()) (ended <-chan struct{}) {
 	}()
 	return done
 }
-
-// Tie makes the caller's thread a Prompt one of its own, until it calls untie.
-func Tie(name string) (untie func()) {
-	runtime.LockOSThread()
-	revert := become(name, Prompt)
-	return func() {
-		revert()
-		runtime.UnlockOSThread()
-	}
-}

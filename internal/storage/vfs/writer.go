@@ -81,7 +81,7 @@ func newThreadWriter(loop host.Loop, done func(error)) *threadWriter {
 func (w *threadWriter) run() {
 	defer thread.Reserve(-1)
 	for {
-		w.bell.Await(w.due.Load)
+		w.bell.Await(w.due.Load, func() {})
 		if w.closed.Load() {
 			return
 		}

@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -98,12 +97,13 @@ func newLane(r *run, index int) *lane {
 // pace sends until the run's end or an interrupt, and then waits for the replies.
 func (l *lane) pace(ctx context.Context) {
 	defer l.place.Release()
-	if !l.sleepless {
-		runtime.LockOSThread() // which ends with the goroutine
-		sharpenSleeps()
-	}
+	tie := thread.Tie{Name: "lane"}
+	defer tie.Loosen()
 	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
 		now := l.clock.now()
+		if !l.sleepless {
+			tie.Renew(now + l.config.Warmup)
+		}
 		if due > now {
 			l.idle(now, due-now)
 			continue

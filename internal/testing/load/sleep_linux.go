@@ -7,9 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sharpenSleeps keeps this thread's sleeps from ending up to 50 µs late.
-func sharpenSleeps() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0) }
-
 // sleep uses nanosleep, since Go's timers round short sleeps up to about a millisecond. It doesn't tell Go's scheduler,
 // which would give the lane's slot to the goroutines that read replies, and have the lane queue behind them.
 // Its entry is where Go can stop the thread.

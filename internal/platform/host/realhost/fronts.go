@@ -22,7 +22,7 @@ type Fronts struct {
 func StartFronts() (*Fronts, error) {
 	f, clock := new(Fronts), New()
 	for range min(max(thread.Cores()/coresPerFront, 1), mostFronts) {
-		t, err := startThread("front", clock, longestVigil)
+		t, err := startThread("front", clock)
 		if err != nil {
 			f.Close()
 			return nil, err

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// coresPerWorker leaves cores for the loop, the front ends and the background.
-	coresPerWorker   = 2
 	coresPerStreamer = 3
 	// On fewCores, the loop does the workers' part itself.
 	fewCores = 3
@@ -17,8 +15,11 @@ const (
 	mostWorkers = 8
 	// longJobs may all be running, and another Batch job still starts: a recompute, a merge and an audit's two.
 	longJobs = 4
+	// Jobs and goroutines share a slot in Go's scheduler for each core, and at least leastSlots. Each idle slot has a thread
+	// mark garbage, and a collection waits for them all.
+	leastSlots = 6
 	// longestVigil is about the time from one of a busy caller's frames to the next.
-	longestVigil = 150 * time.Microsecond
+	longestVigil = 300 * time.Microsecond
 )
 
 // A Loop is a node's threads: the loop itself, its workers, and those of low priority that run its jobs.
@@ -35,15 +36,15 @@ var _ host.Loop = (*Loop)(nil)
 func NewLoop() (*Loop, error) { return newLoop(thread.Cores()) }
 
 func newLoop(cores int) (*Loop, error) {
-	own, err := startThread("loop", New(), longestVigil)
+	own, err := startThread("loop", New())
 	if err != nil {
 		return nil, err
 	}
-	workers, streamers, batchers := min(cores/coresPerWorker, mostWorkers), max(cores/coresPerStreamer, 2), longJobs+1
+	workers, streamers, batchers := min(max(cores-1-thread.SharedCores(cores), 2), mostWorkers), max(cores/coresPerStreamer, 2), longJobs+1
 	if cores <= fewCores {
 		workers = 0
 	}
-	l := &Loop{Thread: own, threads: workers + 2*streamers + batchers}
+	l := &Loop{Thread: own, threads: workers + max(leastSlots-cores, 0)}
 	thread.Reserve(l.threads)
 	l.stream, l.batch = newJobQueue("stream", thread.Low, streamers), newJobQueue("batch", thread.Low, batchers)
 	l.pressing = newJobQueue("pressing", thread.Ordinary, streamers)

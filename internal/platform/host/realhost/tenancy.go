@@ -15,26 +15,25 @@ const (
 // A tenancy ties the loop to a thread while it is busy. A quiet loop is an ordinary goroutine, since waking a tied one
 // wakes two threads, and that would be much of an idle node's CPU time.
 type tenancy struct {
-	name   string
-	untie  func() // nil unless the loop is busy
+	tie    thread.Tie
 	since  time.Duration
 	rounds int
 }
 
-func (t *tenancy) busy() bool { return t.untie != nil }
+func (t *tenancy) busy() bool { return t.tie.Holds() }
 
 func (t *tenancy) noteRound(now time.Duration) {
 	if now-t.since > busySpan {
 		t.since, t.rounds = now, 0
 	}
-	if t.rounds++; t.rounds >= busyRounds && !t.busy() {
-		t.untie = thread.Tie(t.name)
+	if t.rounds++; t.rounds >= busyRounds || t.busy() {
+		t.tie.Renew(now)
 	}
 }
 
 func (t *tenancy) end() {
 	if t.busy() {
-		t.untie()
-		*t = tenancy{name: t.name}
+		t.tie.Loosen()
+		t.rounds = 0
 	}
 }

@@ -18,25 +18,43 @@ type Thread struct {
 	asleep                   atomic.Bool
 	round                    round
 
-	before, after func() // a round's input
-	tenancy       tenancy
-	vigil         thread.Vigil
-	timers        timers
-	stopped       bool
-	turnEnds      time.Duration
+	before, after    func() // a round's input
+	tenancy          tenancy
+	vigil            thread.Vigil
+	timers           timers
+	isGuest, stopped bool
+	turnEnds         time.Duration
 }
 
 var _ host.Rounds = (*Thread)(nil)
 
-func startThread(name string, h *Host, vigil time.Duration) (*Thread, error) {
+// StartGuest starts a thread in an application's process. It stays an ordinary goroutine, and has no slot of its own in Go's scheduler.
+func StartGuest(clock *Host) (*Thread, error) {
+	t, err := newThread(clock)
+	if err == nil {
+		t.isGuest = true
+		go t.run()
+	}
+	return t, err
+}
+
+func startThread(name string, clock *Host) (*Thread, error) {
+	t, err := newThread(clock)
+	if err == nil {
+		t.tenancy.tie.Name = name
+		thread.Reserve(1)
+		go t.run()
+	}
+	return t, err
+}
+
+func newThread(h *Host) (*Thread, error) {
 	waiter, err := newWaiter()
 	if err != nil {
 		return nil, err
 	}
-	t := &Thread{Host: h, waiter: waiter, ended: make(chan struct{}), tenancy: tenancy{name: name}, vigil: thread.NewVigil(vigil)}
+	t := &Thread{Host: h, waiter: waiter, ended: make(chan struct{}), vigil: thread.NewVigil(longestVigil)}
 	t.before, t.after = func() {}, func() {}
-	thread.Reserve(1)
-	go t.run()
 	return t, nil
 }
 
@@ -45,7 +63,9 @@ func (t *Thread) Close() {
 	t.After(0, func() { t.stopped = true })
 	<-t.ended
 	t.release()
-	thread.Reserve(-1)
+	if !t.isGuest {
+		thread.Reserve(-1)
+	}
 }
 
 func (t *Thread) run() {
@@ -60,13 +80,15 @@ func (t *Thread) run() {
 		t.serveReady()
 		t.posted.drain(t.timers.take)
 		now := t.Now()
-		t.tenancy.noteRound(now)
 		t.timers.runDue(now)
 		after()
 		t.turnEnds = 2*t.Now() - began
 		t.tasks.drain(runTask)
 		t.lastTasks.drain(runTask)
 		t.round.end()
+		if !t.isGuest {
+			t.tenancy.noteRound(now)
+		}
 	}
 }
 

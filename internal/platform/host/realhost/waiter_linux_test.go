@@ -1,7 +1,6 @@
 package realhost
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
@@ -60,20 +59,14 @@ func TestBackgroundJobsDisplaceNobodyAndKeepTheirShare(t *testing.T) {
 }
 
 func TestALoopHasAThreadOfItsOwnOnlyWhileItIsBusy(t *testing.T) {
-	timerSlack := func() int {
-		nanoseconds, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
-		return nanoseconds
-	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	var loop tenancy
-	usual, now := timerSlack(), time.Second
+	now := time.Second
 	run := func(gap time.Duration) (tied bool) {
 		for range 2 * busyRounds {
 			now += gap
 			loop.noteRound(now)
 		}
-		return timerSlack() != usual
+		return loop.busy()
 	}
 	quiet, busy := run(time.Millisecond), run(100*time.Microsecond)
 	loop.end()

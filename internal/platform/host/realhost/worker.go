@@ -2,23 +2,26 @@ package realhost
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/velocity/internal/platform/thread"
 )
 
-// helpAfter is how long a thread works before it wakes another for the shares that still wait. Waking takes half of that.
-const helpAfter = 100 * time.Microsecond
+// A thread that has worked for wakeAfter wakes another that is on duty, for the shares that still wait. Waking takes half of that.
+// One that is off duty shares a core with the jobs, where it may hold up the share that it takes. So it is woken only after helpAfter.
+const wakeAfter, helpAfter = 100 * time.Microsecond, time.Millisecond
 
 // workers run the tasks of each share on one thread at a time. A wake-up costs more than a small frame's work, so any
-// thread takes any share, and no more are awake than the load needs.
+// thread takes any share, and those that are on duty poll for a moment before they sleep.
 type workers struct {
 	shares  []share // one for each thread, and that of host.BesideWorkers
 	bells   []*thread.Bell
-	ended   []<-chan struct{}
+	running sync.WaitGroup
 	now     func() time.Duration
 	stopped atomic.Bool
+	duty    duty
 }
 
 type share struct {
@@ -33,8 +36,8 @@ func startWorkers(count int, now func() time.Duration) *workers {
 	for range count {
 		w.bells = append(w.bells, thread.NewBell())
 	}
-	for _, bell := range w.bells {
-		w.ended = append(w.ended, thread.Start("worker", thread.Prompt, func() { w.run(bell) }))
+	for number := range count {
+		w.running.Go(func() { w.run(number) })
 	}
 	return w
 }
@@ -48,33 +51,61 @@ func (w *workers) hasWork() bool {
 	return w.stopped.Load()
 }
 
-func (w *workers) run(bell *thread.Bell) {
+func (w *workers) run(number int) {
+	own, vigil := tenancy{tie: thread.Tie{Name: "worker"}}, thread.NewVigil(longestVigil)
+	defer own.end()
 	hasWork := w.hasWork
-	for bell.Await(hasWork); !w.stopped.Load(); bell.Await(hasWork) {
-		for i, since := 0, w.now(); w.hasWork() && !w.stopped.Load(); i = (i + 1) % len(w.shares) {
-			s := &w.shares[i]
-			if !s.waits() || s.taken.Swap(true) {
-				continue
-			}
-			if now := w.now(); now-since > helpAfter && w.hasWork() {
-				since = now
-				w.wakeAnother()
-			}
-			s.tasks.drain(runTask)
-			s.taken.Store(false)
+	sleep := func() { w.bells[number].Await(hasWork, own.end) }
+	for !w.stopped.Load() {
+		if number < w.duty.count() {
+			vigil.Wait(hasWork, sleep)
+		} else {
+			own.end()
+			sleep()
+		}
+		w.work(number, &own)
+	}
+}
+
+// work takes shares for as long as any waits.
+func (w *workers) work(number int, own *tenancy) {
+	began := w.now()
+	wokeAt := began
+	for i := number; w.hasWork() && !w.stopped.Load(); i = (i + 1) % len(w.shares) {
+		s := &w.shares[i]
+		if !s.waits() || s.taken.Swap(true) {
+			continue
+		}
+		since := w.now()
+		if since-wokeAt > wakeAfter && w.hasWork() {
+			wokeAt = since
+			w.wakeAnother(since-began > helpAfter)
+		}
+		s.tasks.drain(runTask)
+		s.taken.Store(false)
+		now := w.now()
+		w.duty.note(now-since, now)
+		if number < w.duty.count() {
+			own.noteRound(now)
 		}
 	}
 }
 
-func (w *workers) wakeAnother() {
-	if i := slices.IndexFunc(w.bells, (*thread.Bell).Asleep); i >= 0 {
-		w.bells[i].Ring()
+func (w *workers) onDuty() []*thread.Bell { return w.bells[:min(w.duty.count(), len(w.bells))] }
+
+func (w *workers) wakeAnother(evenOffDuty bool) {
+	bells := w.onDuty()
+	if evenOffDuty {
+		bells = w.bells
+	}
+	if i := slices.IndexFunc(bells, (*thread.Bell).Asleep); i >= 0 {
+		bells[i].Ring()
 	}
 }
 
-// ring leaves new work to a thread that is awake.
+// ring leaves new work to a thread that is on duty and awake.
 func (w *workers) ring() {
-	if !slices.ContainsFunc(w.bells, func(b *thread.Bell) bool { return !b.Asleep() }) {
+	if !slices.ContainsFunc(w.onDuty(), func(b *thread.Bell) bool { return !b.Asleep() }) {
 		w.bells[0].Ring()
 	}
 }
@@ -85,8 +116,8 @@ func (w *workers) newTask(share int, run func()) *task {
 
 func (w *workers) stop() {
 	w.stopped.Store(true)
-	for i, bell := range w.bells {
+	for _, bell := range w.bells {
 		bell.Ring()
-		<-w.ended[i]
 	}
+	w.running.Wait()
 }

@@ -1,0 +1,27 @@
+package realhost
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWorkersComeOnDutyAtOnceAndGoOffAfterAWhile(t *testing.T) {
+	var d duty
+	var now time.Duration
+	for _, step := range []struct {
+		load float64
+		span time.Duration
+		want int
+	}{
+		{0.7, time.Second, 1}, {2.5, 200 * time.Millisecond, 4}, {2.2, 5 * time.Second, 4},
+		{0.1, 500 * time.Millisecond, 4}, {0.9, time.Second, 2}, {0.1, 2 * time.Second, 1},
+	} {
+		for range step.span / time.Millisecond {
+			now += time.Millisecond
+			d.note(time.Duration(step.load*float64(time.Millisecond)), now)
+		}
+		if d.count() != step.want {
+			t.Errorf("after %v at a load of %v, %d are on duty, want %d", step.span, step.load, d.count(), step.want)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package thread
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A goroutine gets a core once it wants takeShare of one, and keeps it while it wants keepShare.
+	takeShare, keepShare = 0.25, 0.1
+	// One that waits for its own core for crowdedShare of the time, in two reviews in a row, has met another program there.
+	crowdedShare = 0.2
+	// After that, no core is given out for a pause that doubles.
+	firstPause, longestPause = time.Second, time.Minute
+)
+
+// SharedCores returns how many of a process's cores are never given out.
+func SharedCores(cores int) int { return max(cores/4, 2) }
+
+// A claim is what is known of a tied goroutine.
+type claim struct {
+	ranOn atomic.Int32 // a core, lately
+
+	own           []int   // its core, if it has one
+	wants, waited float64 // shares of the time before the last review
+	reviewed      int     // the number of that review
+	crowded       int     // in so many reviews in a row
+}
+
+// An allotter decides which goroutines have cores of their own.
+type allotter struct {
+	cores              []int
+	pausedUntil, pause time.Duration
+}
+
+// allot takes cores from claims and gives them to others, and reports whether it has.
+func (a *allotter) allot(claims []*claim, now time.Duration) (changed bool) {
+	if noteCrowding(claims) {
+		if now > a.pausedUntil+longestPause {
+			a.pause = 0
+		}
+		a.pause = min(max(2*a.pause, firstPause), longestPause)
+		a.pausedUntil = now + a.pause
+	}
+	for _, c := range claims {
+		if c.own != nil && (c.wants < keepShare || now < a.pausedUntil) {
+			c.own, changed = nil, true
+		}
+	}
+	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(b.wants, a.wants) })
+	for _, c := range claims {
+		free := a.shared(claims)
+		if c.own == nil && c.wants >= takeShare && now >= a.pausedUntil && len(free) > SharedCores(len(a.cores)) {
+			at := max(slices.Index(free, int(c.ranOn.Load())), 0) // where it is, it is least likely to meet another program
+			c.own, changed = free[at:at+1], true
+		}
+	}
+	return changed
+}
+
+func noteCrowding(claims []*claim) (lasts bool) {
+	for _, c := range claims {
+		c.crowded++
+		if c.own == nil || c.waited < crowdedShare {
+			c.crowded = 0
+		}
+		lasts = lasts || c.crowded > 1
+	}
+	return lasts
+}
+
+// shared returns the cores that no claim has for itself.
+func (a *allotter) shared(claims []*claim) []int {
+	return slices.DeleteFunc(slices.Clone(a.cores), func(core int) bool {
+		return slices.ContainsFunc(claims, func(c *claim) bool { return slices.Contains(c.own, core) })
+	})
+}

@@ -1,0 +1,51 @@
+package thread
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func owned(claims []*claim) (cores []int) {
+	for _, c := range claims {
+		cores = append(cores, c.own...)
+	}
+	slices.Sort(cores)
+	return cores
+}
+
+func TestTheBusiestGetCoresAndTwoAreLeftToTheRest(t *testing.T) {
+	a := allotter{cores: []int{4, 5, 6, 7}}
+	light, busy, busier, busiest := &claim{wants: 0.2}, &claim{wants: 0.5}, &claim{wants: 0.8}, &claim{wants: 1}
+	busier.ranOn.Store(6)
+	busiest.ranOn.Store(6)
+	claims := []*claim{light, busy, busier, busiest}
+	a.allot(claims, time.Second)
+	if !slices.Equal(busiest.own, []int{6}) || !slices.Equal(busier.own, []int{4}) || !slices.Equal(a.shared(claims), []int{5, 7}) {
+		t.Fatalf("they have %v and %v, and %v are left", busiest.own, busier.own, a.shared(claims))
+	}
+	if busier.wants = 0.2; a.allot(claims, 2*time.Second) {
+		t.Error("a core changed hands while it was in use")
+	}
+	busier.wants, busiest.wants = 0, 0
+	if !a.allot(claims, 3*time.Second) || busy.own == nil || len(owned(claims)) != 1 {
+		t.Errorf("%v are owned, and the one that is busy has %v", owned(claims), busy.own)
+	}
+}
+
+func TestCoresThatAnotherProgramUsesAreGivenUpForEverLonger(t *testing.T) {
+	a := allotter{cores: []int{0, 1, 2, 3}}
+	claims := []*claim{{wants: 1, waited: 0.5}, {wants: 1}}
+	var held, heldLate time.Duration
+	for now := reviewEvery; now <= 5*time.Minute; now += reviewEvery {
+		if a.allot(claims, now); owned(claims) != nil {
+			held += reviewEvery
+			if now > 2*time.Minute {
+				heldLate += reviewEvery
+			}
+		}
+	}
+	if held > 3*time.Second || heldLate == 0 {
+		t.Errorf("they were held for %v, of which %v in the last three minutes", held, heldLate)
+	}
+}

@@ -1,0 +1,146 @@
+package thread
+
+import (
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The kernel often wakes a thread on a core that a busy one is using, and may then keep that one waiting until its next tick,
+// 4 ms away. So the busiest tied goroutines get a core each, and all other threads keep to the rest. See journal/own-cores.md.
+
+const reviewEvery = 100 * time.Millisecond
+
+// AllotCores gives busy tied goroutines cores of their own from now on. It does nothing if the process may run on more cores
+// than it may use, as under a CPU quota, since those aren't its own.
+func AllotCores() {
+	if cores := ownCores(); len(cores) > SharedCores(len(cores)) && len(cores) <= Cores() {
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0)) // or Go would fit its slots to the cores that are left to its monitor
+		go tied.keepAllotting(&allotter{cores: cores})
+	}
+}
+
+// usage is what a thread has had of the cores so far.
+type usage struct{ ran, waited time.Duration }
+
+// ties are a process's tied goroutines.
+type ties struct {
+	idle atomic.Bool // the allotting waits for some
+	some chan struct{}
+
+	mu sync.Mutex
+	// byThread has each thread's latest, since one may take a thread before another knows that it has left.
+	byThread map[int]*claim
+	reviews  int
+	shared   []int // nil without AllotCores
+}
+
+var tied = ties{byThread: map[int]*claim{}, some: make(chan struct{}, 1)}
+
+// move reports whether the thread that is left now has no tie. Zero is no thread.
+func (ts *ties) move(c *claim, from, to int) (freed bool) {
+	ts.mu.Lock()
+	freed = ts.byThread[from] == c
+	if freed {
+		delete(ts.byThread, from)
+	}
+	if to == 0 || !freed && c.reviewed != ts.reviews { // a review that missed it may have given its core away
+		c.own, c.wants = nil, 0
+	}
+	if to != 0 {
+		ts.byThread[to] = c
+	}
+	ts.mu.Unlock()
+	if ts.idle.Swap(false) {
+		ts.some <- struct{}{}
+	}
+	return freed
+}
+
+// place confines a thread to where it belongs. It holds no lock meanwhile, since moving a running thread waits for that thread.
+func (ts *ties) place(thread int) {
+	for done, cores := []int(nil), ts.coresOf(thread); !slices.Equal(cores, done); cores = ts.coresOf(thread) {
+		confine(thread, cores)
+		done = cores
+	}
+}
+
+func (ts *ties) coresOf(thread int) []int {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if c := ts.byThread[thread]; c != nil && c.own != nil {
+		return c.own
+	}
+	return ts.shared
+}
+
+func (ts *ties) threads() []int {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return slices.Collect(maps.Keys(ts.byThread))
+}
+
+func (ts *ties) keepAllotting(a *allotter) {
+	began, placed := time.Now(), map[int]bool{}
+	for before := map[int]usage{}; ; {
+		since := time.Now()
+		time.Sleep(reviewEvery)
+		after := map[int]usage{}
+		for _, thread := range ts.threads() {
+			after[thread] = usageOf(thread)
+		}
+		ts.measure(before, after, time.Since(since))
+		before = after
+		if ts.review(a, time.Since(began)) {
+			clear(placed)
+		}
+		for _, thread := range allThreads() { // a new one has the cores of the one that made it
+			if !placed[thread] {
+				placed[thread] = true
+				ts.place(thread)
+			}
+		}
+		if len(after) == 0 {
+			ts.awaitSome()
+		}
+	}
+}
+
+// awaitSome spares an idle process the reviews.
+func (ts *ties) awaitSome() {
+	ts.idle.Store(true)
+	if len(ts.threads()) == 0 || !ts.idle.Swap(false) {
+		<-ts.some
+	}
+}
+
+// measure passes over the goroutines that have changed threads.
+func (ts *ties) measure(before, after map[int]usage, span time.Duration) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for thread, c := range ts.byThread {
+		was, wasTied := before[thread]
+		is, isTied := after[thread]
+		c.waited = 0
+		if wasTied && isTied {
+			c.waited = float64(is.waited-was.waited) / float64(span)
+			c.wants = float64(is.ran-was.ran)/float64(span) + c.waited
+		}
+	}
+}
+
+func (ts *ties) review(a *allotter, now time.Duration) (changed bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	claims, was := slices.Collect(maps.Values(ts.byThread)), ts.shared
+	ts.reviews++
+	for _, c := range claims {
+		c.reviewed = ts.reviews
+	}
+	changed = a.allot(claims, now)
+	ts.shared = a.shared(claims)
+	return changed || !slices.Equal(ts.shared, was)
+}

@@ -1,0 +1,58 @@
+package thread
+
+import (
+	"time"
+	_ "unsafe" // for goyield
+)
+
+// renewEvery and LongestDoze together are short of the 10 ms after which Go interrupts a goroutine.
+const renewEvery = 5 * time.Millisecond
+
+// A Tie keeps a busy goroutine on a Prompt thread, and on its own core if it has been given one. Only that goroutine may use it.
+//
+// It doesn't lock the goroutine to the thread. A locked one needs two other threads to wake it whenever Go has interrupted it,
+// as Go does every 10 ms, and several times in each collection of garbage. So the thread's class follows the goroutine instead.
+type Tie struct {
+	Name      string
+	thread    int // zero while it is loose
+	renewedAt time.Duration
+	claim     claim
+}
+
+// Holds reports whether the goroutine is tied.
+func (t *Tie) Holds() bool { return t.thread != 0 }
+
+// Renew ties the goroutine, or keeps it so. It should follow each short step, with no lock held.
+func (t *Tie) Renew(now time.Duration) {
+	if now-t.renewedAt >= renewEvery {
+		t.renewedAt = now
+		goyield() // or Go would interrupt it at a worse moment, and offer it to any thread
+		t.claim.ranOn.Store(int32(currentCore()))
+	}
+	t.moveTo(threadID())
+}
+
+// Loosen makes the goroutine and its thread ordinary ones.
+func (t *Tie) Loosen() { t.moveTo(0) }
+
+func (t *Tie) moveTo(thread int) {
+	if thread == t.thread {
+		return
+	}
+	left := t.thread
+	t.thread = thread
+	if tied.move(&t.claim, left, thread) {
+		makeOrdinary(left)
+		tied.place(left)
+	}
+	if thread != 0 {
+		become(t.Name, Prompt)
+		tied.place(thread)
+	}
+}
+
+// goyield is runtime.Gosched, but it keeps the goroutine in its own thread's queue, and wakes no other thread to take it.
+// The runtime keeps it for uses like this: see go.dev/issue/67401.
+//
+//go:linkname goyield runtime.goyield
+func goyield()
