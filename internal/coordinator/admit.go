@@ -1,65 +1,76 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
-	"example.com/velocity/internal/transport/wire"
+	"example.com/velocity/internal/coordinator/admission"
+	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/cluster"
 )
 
-// An event that one shard declines and another stores is delivered to the first all the same, at a higher cost. So once a
-// shard has declined a write as overloaded, that caller's writes that need it go to no shard at all, but for a few that probe it.
+type flow = admission.Flow[*Call]
 
-const (
-	// Hurry is the time left at which a call stops waiting for an overloaded cluster. One that never had more is refused at once.
-	Hurry = time.Second
+// A gateOwner is the coordinator as its gate sees it.
+type gateOwner struct{ *Coordinator }
 
-	probeEvery = 5 * time.Millisecond
-	// forgetOverloadAfter keeps old news from refusing a caller who has been idle.
-	forgetOverloadAfter = 250 * time.Millisecond
-)
-
-// overload is what a coordinator knows of one shard's, for one caller.
-type overload struct {
-	declinedAt time.Duration // zero once the shard has stored a write that was made since
-	since      time.Duration
-	probedAt   time.Duration
-}
-
-func (o *overload) noteDeclined(now time.Duration) {
-	if !o.lasts(now) {
-		o.since, o.probedAt = now, now
-	}
-	o.declinedAt = now
-}
-
-func (o *overload) noteStored(madeAt time.Duration) {
-	if madeAt > o.since {
-		o.declinedAt = 0
-	}
-}
-
-func (o *overload) lasts(now time.Duration) bool {
-	return o.declinedAt != 0 && now-o.declinedAt < forgetOverloadAfter
-}
-
-// admits reports whether the parts of a call that have no frame may be sent now.
-func (c *Coordinator) admits(call *Call, now time.Duration) bool {
-	overloadOf := func(p *part) *overload { return &c.shard(p.Shard).of(call.Caller).overload }
-	needs := func(p *part) bool { return !p.stored && p.askedAt == 0 && overloadOf(p).lasts(now) }
-	tooSoon := func(p part) bool { return needs(&p) && now-overloadOf(&p).probedAt < probeEvery }
-	admitted := !slices.ContainsFunc(call.parts, tooSoon)
+func (c gateOwner) AppendFlows(flows []*flow, call *Call) []*flow {
 	for i := range call.parts {
-		switch p := &call.parts[i]; {
-		case admitted && needs(p):
-			overloadOf(p).probedAt = now
-		case !admitted && !p.resolved && p.askedAt == 0:
-			if p.noteRefusal(wire.Overloaded); needs(p) {
-				c.beginWait(call, p)
-			}
+		flows = append(flows, c.flowOf(call, &call.parts[i]))
+	}
+	return flows
+}
+
+func (c gateOwner) Start(call *Call, now time.Duration) {
+	if c.tombstones.Load() != call.checked { // they came while it waited
+		c.reviewRecall(call, now)
+	}
+	call.position, call.startedAt, call.retryAt = len(c.active), now, now+askSilentAfter
+	c.active = append(c.active, call)
+	c.renewIfDue(call, now)
+	c.ask(call, now)
+	c.setTimer(min(call.deadline, call.retryAt), now)
+}
+
+func (c gateOwner) Refuse(call *Call, _ time.Duration) {
+	call.flagRefused(answer.Overloaded)
+	call.next, c.finished = c.finished, call
+}
+
+func (c *Coordinator) flowOf(call *Call, p *part) *flow {
+	return c.gate.Flow(admission.Route{Caller: call.Caller, Shard: p.Shard, Writes: call.Write})
+}
+
+// InFlight returns how many of a caller's started calls wait for a shard.
+func (c *Coordinator) InFlight(caller int, shard cluster.ShardID) (calls int) {
+	c.mu.Lock()
+	defer c.unlock()
+	for _, writes := range [...]bool{false, true} {
+		calls += c.gate.Flow(admission.Route{Caller: caller, Shard: shard, Writes: writes}).InFlight()
+	}
+	return calls
+}
+
+// leaveFlow gives up the part's place in its shard's window, if it has one.
+func (p *part) leaveFlow() {
+	if p.flow != nil {
+		p.flow.Leave()
+		p.flow = nil
+	}
+}
+
+func (c *Call) leaveFlows() {
+	for i := range c.parts {
+		c.parts[i].leaveFlow()
+	}
+}
+
+// noteTimeouts takes a call that is ending.
+func (c *Call) noteTimeouts(now time.Duration) {
+	for i := range c.parts {
+		if p := &c.parts[i]; p.flow != nil && p.askedAt != 0 && now >= c.deadline {
+			p.flow.NoteTimeout(now)
 		}
 	}
-	return admitted
 }
 
-func (c *Call) hurried(now time.Duration) bool { return c.deadline-now <= Hurry }
+func (c *Call) hurried(now time.Duration) bool { return c.deadline-now <= admission.Hurry }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -54,7 +55,7 @@ func TestOnlyProbesGoToAnOverloadedShardUntilOneIsStored(t *testing.T) {
 		t.Fatalf("%d writes were sent in 100 ms", sent)
 	}
 	s.declines = [4]wire.Refusal{}
-	s.Run(10 * time.Millisecond)
+	s.Run(20 * time.Millisecond) // until no earlier call waits to be the next probe
 	s.another()
 	s.answerLatest()
 	s.frames[1] = nil
@@ -63,6 +64,21 @@ func TestOnlyProbesGoToAnOverloadedShardUntilOneIsStored(t *testing.T) {
 	}
 	if len(s.frames[1]) != 10 {
 		t.Errorf("%d of 10 writes were sent after one was stored", len(s.frames[1]))
+	}
+}
+
+func TestACallThatHasWaitedForRoomHeedsATombstoneThatCameMeanwhile(t *testing.T) {
+	s := newShard(t)
+	s.declines = allOverloaded
+	s.another()
+	s.call.Timeout, s.declines, s.frames[1] = 5*time.Second, [4]wire.Refusal{}, nil
+	s.submit()
+	next, card := *s.call.Map, event.NewHasher([]byte("secret")).Identifier([]byte("card"))
+	next.Version++
+	next.SetTombstones(next.Tombstones.With(event.Tombstone{Mark: event.Marker{}.Mark(card), At: s.call.AsOf - 1}.Append(nil)))
+	s.coordinator.SetMap(&next)
+	if s.Run(10 * time.Millisecond); len(s.frames[1]) != 1 || s.frames[1][0].Kind != wire.Recall {
+		t.Errorf("it sent %+v", s.frames[1])
 	}
 }
 

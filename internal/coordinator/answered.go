@@ -19,6 +19,9 @@ func (c *Call) Marks() event.Call { return c.marks }
 // Began returns when the call began, by its Host's monotonic clock.
 func (c *Call) Began() time.Duration { return c.began }
 
+// Deadline returns when the call must end, by the same clock.
+func (c *Call) Deadline() time.Duration { return c.deadline }
+
 // NoteAnswered says that every shard's majority has answered.
 func (c *Call) NoteAnswered() { c.unresolved = 0 }
 

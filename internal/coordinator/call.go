@@ -66,8 +66,9 @@ type progress struct {
 	retryAt, pause  time.Duration // the pause is before the next retry
 
 	marks      event.Call
-	recall     *recall // nil unless the event has an identifier that was erased before its time
-	version    uint32  // of Event's definitions
+	checked    *tombstones // against which it was checked before it waited for room
+	recall     *recall     // nil unless the event has an identifier that was erased before its time
+	version    uint32      // of Event's definitions
 	parts      []part
 	both       bothSides
 	unresolved int
@@ -84,9 +85,9 @@ type part struct {
 	stale    event.FamilyMask // those that have stale ones
 	stored   bool             // a majority has the event on disk
 	resolved bool             // and nothing is lacking
-	waits    bool             // it counts in Coordinator.waits
 	recalled bool             // the shard has said when it first saw the id
 	refusal  wire.Refusal
+	flow     *flow         // in whose window it has a place, if any
 	askedAt  time.Duration // when its latest frame was made; zero if that can't answer any more
 }
 
@@ -105,7 +106,7 @@ func (c *Call) Begin(h host.Host) time.Duration {
 	}
 	c.AsOf, c.Duplicate = h.Wall(), false
 	c.progress = progress{
-		began: now, deadline: now + c.Timeout, asOfAt: now, retryAt: now + askSilentAfter, pause: FirstPause,
+		began: now, deadline: now + c.Timeout, asOfAt: now, pause: FirstPause,
 		position: -1, parts: c.parts, seats: c.seats[:0], marks: cmp.Or(c.Relayed, event.NewCall(h.Rand())),
 	}
 	c.divide()
@@ -116,12 +117,16 @@ func (c *Call) started() bool { return c.position >= 0 }
 
 // Refuse ends a call that has begun and will never start.
 func (c *Call) Refuse(reason answer.Reason) {
+	c.flagRefused(reason)
+	c.Done()
+}
+
+func (c *Call) flagRefused(reason answer.Reason) {
 	c.Outcome = ""
 	if c.Write {
 		c.Outcome = answer.Refused
 	}
 	c.FlagAll(reason, 0)
-	c.Done()
 }
 
 // divide empties the call's values, and gives it a part for each of its shards. A malformed event has none.

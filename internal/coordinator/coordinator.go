@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
@@ -31,6 +32,8 @@ type Config struct {
 	// Wake asks for a call of Flush. Calls submitted until then share their frames.
 	Wake       func()
 	MapChanged func(*cluster.Map)
+	// Waiting, unless nil, counts the calls that wait for room in all the coordinators that share one bound on them.
+	Waiting *atomic.Int64
 }
 
 // A Coordinator is safe for concurrent use.
@@ -39,10 +42,7 @@ type Coordinator struct {
 
 	// These are read without the lock.
 	hasUnsent  atomic.Bool
-	ended      atomic.Int64               // endedCalls, as of the last unlock
 	tombstones atomic.Pointer[tombstones] // the layout's
-	RoundTrips RoundTrips
-	waits      waits
 
 	mu        spin.Mutex
 	closed    bool
@@ -52,10 +52,10 @@ type Coordinator struct {
 	frames    frames
 	shards    []*shard // by id
 
-	active     []*Call
-	finished   *Call // a list of the calls whose Done is due
-	endedCalls int64
-	timerAt    time.Duration // of the one timer that counts, or zero
+	gate     *admission.Gate[*Call]
+	active   []*Call
+	finished *Call         // a list of the calls whose Done is due
+	timerAt  time.Duration // of the one timer that counts, or zero
 }
 
 // A shard is what the coordinator has lately seen of one.
@@ -63,10 +63,10 @@ type shard struct {
 	troubleSince time.Duration // zero while its last call went well
 	// unwritableSince is zero while its last write went well. A shard that can't store may still answer reads.
 	unwritableSince time.Duration
-	byCaller        []callerAtShard
-	slowness        slowness
-	answered        time.Duration // when the latest frame that has resolved a part was made
-	askedAgainAt    time.Duration // when it was last sent a part that it had left unanswered
+	// filling has the frames that take more rows, by caller and then by kind. A shard may decline one caller's and take another's.
+	filling      [][wire.Recall + 1]*frame
+	answered     time.Duration // when the latest frame that has resolved a part was made
+	askedAgainAt time.Duration // when it was last sent a part that it had left unanswered
 }
 
 func (c *Coordinator) shard(id cluster.ShardID) *shard {
@@ -86,17 +86,11 @@ func (c *Coordinator) placement(id cluster.ShardID) *cluster.Shard {
 	return cmp.Or(c.layout.Shard(id), &nowhere)
 }
 
-// A callerAtShard keeps callers' frames apart, since a shard may decline one's and take another's.
-type callerAtShard struct {
-	filling  [wire.Recall + 1]*frame // by kind
-	overload overload
-}
-
-func (s *shard) of(caller int) *callerAtShard {
-	for caller >= len(s.byCaller) {
-		s.byCaller = append(s.byCaller, callerAtShard{})
+func (s *shard) fillingOf(caller int) *[wire.Recall + 1]*frame {
+	for caller >= len(s.filling) {
+		s.filling = append(s.filling, [wire.Recall + 1]*frame{})
 	}
-	return &s.byCaller[caller]
+	return &s.filling[caller]
 }
 
 // troubleFor returns how long the shard's calls have gone badly, or zero.
@@ -113,17 +107,24 @@ func New(config Config) *Coordinator {
 		config: config, layout: config.Map,
 		frames: frames{coordinator: config.Host.Rand() | 1, sent: map[uint64]*frame{}},
 	}
+	c.gate = admission.New[*Call](gateOwner{c}, config.Host, c.tickGate, config.Waiting)
 	c.tombstones.Store(c.tombstonesOf(config.Map))
 	return c
 }
 
-// unlock releases the lock, and then tells callers of the calls that have finished.
+func (c *Coordinator) tickGate() {
+	c.mu.Lock()
+	defer c.unlock()
+	c.gate.Tick(c.config.Host.Now())
+}
+
+// unlock starts the calls that have got room, releases the lock, and then tells callers of the calls that have finished.
 func (c *Coordinator) unlock() {
+	if c.gate.IsDue() {
+		c.gate.Advance(c.config.Host.Now())
+	}
 	call := c.finished
 	c.finished = nil
-	if call != nil {
-		c.ended.Store(c.endedCalls)
-	}
 	c.mu.Unlock()
 	for call != nil {
 		next := call.next
@@ -150,9 +151,6 @@ func (c *Coordinator) Start(calls ...*Call) {
 	now := c.config.Host.Now()
 	c.mu.Lock()
 	defer c.unlock()
-	if latest := c.tombstones.Load(); latest != checked {
-		latest.beginRecalls(calls)
-	}
 	for _, call := range calls {
 		if c.closed || call.unresolved == 0 {
 			for i := range call.parts {
@@ -161,24 +159,10 @@ func (c *Coordinator) Start(calls ...*Call) {
 			c.finish(call, now)
 			continue
 		}
-		admitted := c.admits(call, now)
-		if !admitted && call.hurried(now) {
-			c.finish(call, now)
-			continue
-		}
-		call.position, call.startedAt = len(c.active), now
-		c.active = append(c.active, call)
-		if c.renewIfDue(call, now); admitted {
-			c.ask(call, now)
-		} else {
-			call.retryAt = now + call.pause
-		}
-		c.setTimer(min(call.deadline, call.retryAt), now)
+		call.checked = checked
+		c.gate.Offer(call, call.deadline, now)
 	}
 }
-
-// Finished counts the started calls that have ended, and whose frames are no longer awaited.
-func (c *Coordinator) Finished() int64 { return c.ended.Load() }
 
 // finish flags whatever isn't resolved, and ends the call.
 func (c *Coordinator) finish(call *Call, now time.Duration) {
@@ -204,18 +188,16 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	}
 	call.next, c.finished = c.finished, call
 	if call.started() && !call.standsIn {
-		if c.noteSlowness(call, now); !c.othersKeepUp(call, now) {
-			if c.RoundTrips.note(call, now); c.linger(call, now) {
-				return
-			}
+		call.noteTimeouts(now)
+		if c.linger(call, now) {
+			return
 		}
 	}
-	c.endWaits(call)
+	call.leaveFlows()
 	c.leaveFrames(call, now)
 	if call.started() {
 		c.deactivate(call)
 	}
-	c.endedCalls++
 }
 
 // deactivate moves the last active call into the place of this one.
@@ -253,6 +235,7 @@ func (c *Coordinator) Close() {
 	defer c.unlock()
 	c.closed = true
 	now := c.config.Host.Now()
+	c.gate.RefuseAll(now)
 	for len(c.active) > 0 {
 		c.finish(c.active[0], now)
 	}

@@ -29,6 +29,14 @@ func (c *Coordinator) linger(call *Call, now time.Duration) bool {
 	return true
 }
 
+// timeLeft is zero for a stand-in.
+func (c *Call) timeLeft(now time.Duration) time.Duration {
+	if c.standsIn {
+		return 0
+	}
+	return c.deadline - now
+}
+
 func (c *Coordinator) awaitsAnswers(call *Call, now time.Duration) bool {
 	return !slices.ContainsFunc(call.parts, func(p part) bool {
 		return !p.resolved && (p.askedAt == 0 || !c.nodes.canReachMajority(c.placement(p.Shard), now))

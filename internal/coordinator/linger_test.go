@@ -12,7 +12,7 @@ func TestACallThatTimedOutIsInFlightUntilItIsAnsweredOrGivenUp(t *testing.T) {
 		s := newShard(t)
 		s.call.Timeout = 5 * time.Millisecond
 		s.submit().expect(answer.Unknown, unavailable(answer.Timeout))
-		if s.Run(100 * time.Millisecond); s.coordinator.Finished() != 0 {
+		if s.Run(100 * time.Millisecond); s.coordinator.InFlight(0, 0) != 1 {
 			t.Error("its frame is no longer counted")
 		}
 		if answered {
@@ -20,8 +20,8 @@ func TestACallThatTimedOutIsInFlightUntilItIsAnsweredOrGivenUp(t *testing.T) {
 		} else {
 			s.Run(time.Second)
 		}
-		if s.coordinator.Finished() != 1 || len(s.frames[1]) != 1 {
-			t.Errorf("%d calls finished, and %d frames were sent", s.coordinator.Finished(), len(s.frames[1]))
+		if s.coordinator.InFlight(0, 0) != 0 || len(s.frames[1]) != 1 {
+			t.Errorf("%d calls are in flight, and %d frames were sent", s.coordinator.InFlight(0, 0), len(s.frames[1]))
 		}
 		s.expect(answer.Unknown, unavailable(answer.Timeout)) // the call itself is its caller's again
 	}

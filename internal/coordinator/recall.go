@@ -98,7 +98,7 @@ func (c *Coordinator) takeRecalled(f *frame, values []byte, now time.Duration) e
 		if firstSeen := in.Varint(); in.Err() == nil && r.call != nil && e.Decode(r.call.Event) == nil {
 			if !r.part.recalled { // if the recall lasts, a retry asks the shard for values
 				r.part.recalled, r.part.askedAt = true, 0
-				c.endWait(r.call, r.part)
+				r.part.leaveFlow()
 			}
 			r.call.recall.lost |= r.call.recall.lostIfSeenAt(e, firstSeen)
 			c.endRecallIfDue(r.call, now)
@@ -117,11 +117,8 @@ func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) {
 	}
 	call.recall.asking = false
 	c.divideAgain(call, now)
-	if c.reviewRecall(call, now); c.admits(call, now) {
-		c.ask(call, now)
-	} else {
-		c.retryBy(call, now+call.pause, now)
-	}
+	c.reviewRecall(call, now)
+	c.ask(call, now)
 }
 
 // reviewRecall comes before a call asks again. Its frames leave under the present map, which may have brought a tombstone meanwhile.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/platform/prefetch"
@@ -69,7 +70,6 @@ func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Re
 		f.synced = append(f.synced, reply.Voice)
 		progressed = !f.stored && wire.HasMajority(f.synced)
 		if f.stored = f.stored || progressed; progressed {
-			c.shard(f.Shard).of(f.caller).overload.noteStored(f.madeAt)
 			c.shard(f.Shard).unwritableSince = 0
 		}
 	}
@@ -132,7 +132,10 @@ func (c *Coordinator) advanceRows(f *frame, now time.Duration) {
 		case p.stored && p.lacking == 0:
 			s := c.shard(p.Shard)
 			p.resolved, s.troubleSince, s.answered = true, 0, max(s.answered, f.madeAt)
-			c.endWait(call, p)
+			if p.flow != nil {
+				p.flow.NoteAnswer(now-f.madeAt, call.timeLeft(now), now)
+			}
+			p.leaveFlow()
 			if call.unresolved--; call.unresolved == 0 {
 				c.finish(call, now)
 			}
@@ -152,8 +155,8 @@ func (c *Coordinator) checkHope(f *frame, refusal wire.Refusal, now time.Duratio
 	f.failed = f.failed || fails
 	refused := f.Kind == wire.Write && declined == len(f.targets) && (refusal != wire.NotRefused || declined == 0)
 	f.refusal = weightier(f.refusal, refusal)
-	if fails && f.Kind == wire.Write && f.refusal == wire.Overloaded {
-		c.shard(f.Shard).of(f.caller).overload.noteDeclined(now)
+	if fails && f.refusal == wire.Overloaded {
+		c.gate.Flow(admission.Route{Caller: f.caller, Shard: f.Shard, Writes: f.Kind != wire.Read}).NoteDeclined(f.madeAt, now)
 	}
 	if !f.failed && refusal == wire.NotRefused {
 		return

@@ -144,7 +144,7 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 			return false
 		}
 		c.leaveFrames(call, now)
-		c.endWaits(call)
+		call.leaveFlows()
 		call.UpgradeTo(c.layout)
 	}
 	c.reviewRecall(call, now)
@@ -156,14 +156,13 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 		return true
 	}
 	c.renewIfDue(call, now)
-	admitted := c.admits(call, now)
 	call.retryAt = now + askSilentAfter
 	for i := range call.parts {
 		switch p := &call.parts[i]; {
 		case p.resolved:
 		case p.askedAt != 0 && now-p.askedAt < askSilentAfter:
 			call.retryAt = min(call.retryAt, p.askedAt+askSilentAfter)
-		case p.askedAt == 0 && admitted, p.askedAt != 0 && c.seemsLost(p, now):
+		case p.askedAt == 0 || c.seemsLost(p, now):
 			c.askPart(call, p, now)
 		default:
 			call.retryAt = min(call.retryAt, now+call.pause)

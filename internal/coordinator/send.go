@@ -38,8 +38,9 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 	case call.Write: // a minority must store nothing, and may have stale values
 		kind = wire.Score
 	}
-	if !p.recalled {
-		c.beginWait(call, p)
+	if !p.recalled && p.flow == nil {
+		p.flow = c.flowOf(call, p)
+		p.flow.Enter(now)
 	}
 	f := c.filling(call, p, kind, now)
 	var flags event.RowFlags
@@ -66,7 +67,7 @@ func (c *Coordinator) askPart(call *Call, p *part, now time.Duration) {
 
 // filling returns the frame that takes a part's next row.
 func (c *Coordinator) filling(call *Call, p *part, kind wire.Kind, now time.Duration) *frame {
-	filling := &c.shard(p.Shard).of(call.Caller).filling[kind]
+	filling := &c.shard(p.Shard).fillingOf(call.Caller)[kind]
 	f := *filling
 	if f == nil || len(f.Rows) >= frameBytes || f.Definitions != call.version || f.AsOf/feature.Second != call.AsOf/feature.Second {
 		f = c.frames.begin(wire.Frame{Kind: kind, Shard: p.Shard, Flags: wire.Alone, Definitions: call.version, AsOf: call.AsOf}, call, now)
@@ -92,7 +93,7 @@ func (c *Coordinator) HasUnsent() bool { return c.hasUnsent.Load() }
 func (c *Coordinator) flushLocked(now, confirmationsDueBy time.Duration) {
 	c.hasUnsent.Store(false)
 	for _, f := range c.frames.unsent {
-		c.shard(f.Shard).of(f.caller).filling[f.Kind] = nil
+		c.shard(f.Shard).fillingOf(f.caller)[f.Kind] = nil
 		c.sendFrame(f, now)
 	}
 	c.frames.unsent = c.frames.unsent[:0]

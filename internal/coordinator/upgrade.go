@@ -41,7 +41,7 @@ func (c *Call) UpgradeTo(m *cluster.Map) {
 // divideAgain forgets all that a call has asked and heard.
 func (c *Coordinator) divideAgain(call *Call, now time.Duration) {
 	c.leaveFrames(call, now)
-	c.endWaits(call)
+	call.leaveFlows()
 	call.divide()
 }
 

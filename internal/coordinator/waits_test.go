@@ -24,7 +24,7 @@ func TestACallCountsAsItsCallersWaitForAsLongAsItIsInFlight(t *testing.T) {
 		s.call.Caller = 2
 		waiting := func() (byCaller [4]int) {
 			for caller := range byCaller {
-				byCaller[caller] = s.coordinator.Waiting(caller, cluster.ShardID(0))
+				byCaller[caller] = s.coordinator.InFlight(caller, cluster.ShardID(0))
 			}
 			return byCaller
 		}

@@ -13,15 +13,10 @@ import (
 // runOn gives the lane to a thread.
 func (l *lane) runOn(thread host.Rounds) {
 	l.thread = thread
-	l.rouse = thread.NewTask(host.OnLoop, func() { l.flush(nil) }).Wake
-}
-
-// runClientOn gives all of a client's lanes to a thread.
-func (p *Pool) runClientOn(thread host.Rounds) {
-	for _, l := range p.allLanes() {
-		l.runOn(thread)
-	}
-	thread.AroundInput(p.hold, func() { p.endRound(thread, nil) })
+	l.rouse = thread.NewTask(host.OnLoop, func() {
+		l.taken = l.takeHanded(l.taken)
+		l.flush(l.taken)
+	}).Wake
 }
 
 // endRound sends the queue if it is due: on the thread's lane, or without one on the lane that suits the calls.
@@ -31,11 +26,11 @@ func (p *Pool) endRound(thread host.Rounds, l *lane) {
 	defer q.mu.Unlock()
 	q.holding--
 	p.hurryFullBatch(now)
-	if q.length() > 0 && now >= q.dueAt {
+	if q.calls.Len() > 0 && now >= q.dueAt {
 		p.sendUnlocking(l, now)
 		q.mu.Lock()
 	}
-	if q.length() > 0 && q.roundAt != q.dueAt {
+	if q.calls.Len() > 0 && q.roundAt != q.dueAt {
 		q.roundAt = q.dueAt
 		thread.After(q.dueAt-now, func() {})
 	}

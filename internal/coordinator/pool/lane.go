@@ -12,6 +12,8 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/host/realhost"
+	"example.com/velocity/internal/platform/spin"
 	"example.com/velocity/internal/transport/link"
 )
 
@@ -23,8 +25,6 @@ type engine interface {
 	Start(...*coordinator.Call)
 	Flush()
 	HasUnsent() bool
-	Finished() int64
-	Waiting(caller int, shard cluster.ShardID) int
 	Receive(from cluster.NodeID, message []byte) error
 	SetMap(*cluster.Map)
 	AskForMap()
@@ -42,25 +42,27 @@ type carrier interface {
 	Close()
 }
 
-// A lane is one engine and its links. What no caller sends is sent by its front thread, or else by a goroutine of its own.
+// A lane is one engine and its links. What no caller sends is sent by its thread, or else by a goroutine of its own.
 type lane struct {
-	pool       *Pool
-	engine     engine
-	roundTrips *coordinator.RoundTrips     // nil for a relay
-	known      atomic.Pointer[cluster.Map] // what the engine was last given
-	flushing   atomic.Int32                // goroutines that are about to write the queued links
-	rouse      func()                      // has the lane flushed
+	pool     *Pool
+	engine   engine
+	known    atomic.Pointer[cluster.Map] // what the engine was last given
+	flushing atomic.Int32                // goroutines that are about to write the queued links
+	rouse    func()                      // has the lane flushed
 
-	thread host.Rounds // nil in most clients
+	thread host.Rounds         // nil for most relays
+	guest  *realhost.Thread    // the same, if the lane has started it for itself
+	taken  []*coordinator.Call // the thread's
 
 	woken   chan struct{}
 	stop    chan struct{}
 	flusher sync.WaitGroup
 
-	mu      sync.Mutex
+	mu      spin.Mutex
 	started bool
 	links   map[cluster.NodeID]carrier // nil once closed
 	up      map[cluster.NodeID]bool    // whether each link that has been tried came up
+	handed  []*coordinator.Call        // for a guest to start
 	queued  []carrier                  // those that have frames to flush
 }
 
@@ -78,10 +80,12 @@ func newLane(p *Pool) *lane {
 	return l
 }
 
-func newDirectLane(p *Pool, h host.Host) *lane {
+func newDirectLane(p *Pool, thread host.Rounds) *lane {
 	l := newLane(p)
-	c := coordinator.New(coordinator.Config{Host: h, Map: p.Map(), Marker: p.hasher.Marker(), Send: l.send, Wake: l.wake, MapChanged: p.Adopt})
-	l.engine, l.roundTrips = c, &c.RoundTrips
+	l.engine = coordinator.New(coordinator.Config{
+		Host: thread, Map: p.Map(), Marker: p.hasher.Marker(), Send: l.send, Wake: l.wake, MapChanged: p.Adopt, Waiting: &p.waiting,
+	})
+	l.runOn(thread)
 	return l
 }
 
@@ -113,7 +117,7 @@ func (l *lane) keepInTouch() {
 	const ticksPerReport = time.Second / coordinator.AskForMapEvery
 	ticker := time.NewTicker(coordinator.AskForMapEvery)
 	defer ticker.Stop()
-	r, relays := l.engine.(relaying)
+	r, relays := l.engine.(*relaying)
 	for tick := rand.N(ticksPerReport); ; tick++ {
 		select {
 		case <-ticker.C:
@@ -162,6 +166,33 @@ func (l *lane) run() {
 			return
 		}
 	}
+}
+
+// take has the lane start some calls. A guest does so on its own goroutine, where it will also end them.
+func (l *lane) take(calls []*coordinator.Call) {
+	if l.guest == nil {
+		l.flush(calls)
+		return
+	}
+	l.mu.Lock()
+	open := l.links != nil
+	if open {
+		l.handed = append(l.handed, calls...)
+	}
+	l.mu.Unlock()
+	if open {
+		l.rouse()
+	} else {
+		l.engine.Start(calls...) // which ends them at once
+	}
+}
+
+func (l *lane) takeHanded(spent []*coordinator.Call) (calls []*coordinator.Call) {
+	clear(spent)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls, l.handed = l.handed, spent[:0]
+	return calls
 }
 
 // flush starts calls, and writes all that the lane has to send.
@@ -301,9 +332,13 @@ func (l *lane) close() {
 	links := l.links
 	l.links = nil
 	l.mu.Unlock()
+	l.engine.Start(l.takeHanded(nil)...)
 	close(l.stop)
 	l.flusher.Wait()
 	for _, each := range links {
 		each.Close()
+	}
+	if l.guest != nil {
+		l.guest.Close()
 	}
 }

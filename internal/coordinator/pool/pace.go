@@ -8,12 +8,12 @@ const (
 	Gap = 100 * time.Microsecond
 	// A quiet client may save up gaps, so that a call which comes close behind another by chance doesn't wait either.
 	savedGaps = 3
+	// writeGap is a busy client's while it has no read to send. A write waits for a sync in any case.
+	writeGap = 5 * Gap / 2
 	// nodeGap is a node's. Several nodes coordinate at once, on cores that their replicas need too.
 	nodeGap = 2 * Gap
-	// restPerNode is more than a write to one takes, unless the thread has lost its core.
-	restPerNode = 20 * time.Microsecond
 
-	// A full batch leaves as soon as the window has room. Its size is what makes frames worth their cost on any network.
+	// A full batch leaves at once. Its size is what makes frames worth their cost on any network.
 	leastBatch   = 256
 	batchPerNode = 12
 
@@ -21,16 +21,21 @@ const (
 	callsPerLane = 80_000
 )
 
-// restAfter returns how long calls gather after a flush that took some time. One that writes to many nodes outlasts the gap,
-// so its caller would find the next due at once, and send each of its calls alone however far behind it fell.
-func (p *Pool) restAfter(took time.Duration) time.Duration {
-	return min(took, restPerNode*time.Duration(len(p.Map().Nodes)))
-}
-
 func (p *Pool) fullBatch() int { return max(leastBatch, batchPerNode*len(p.Map().Nodes)) }
 
-// passTurn has lanes take turns, so that replies are read side by side.
-func (p *Pool) passTurn() {
-	q := &p.queue
-	q.turn = (q.turn + 1) % min(len(p.lanes), 1+q.window.rate/callsPerLane)
+// turns has a client's lanes take turns, so that replies are read side by side.
+type turns struct {
+	last, extra int // the lanes in use besides the first
+	calls       int
+	since       time.Duration
+}
+
+func (t *turns) next(lanes []*lane, calls int, now time.Duration) *lane {
+	const countFor = 100 * time.Millisecond
+	if t.calls += calls; now-t.since >= countFor {
+		t.extra = int(time.Duration(t.calls) * time.Second / (now - t.since) / callsPerLane)
+		t.calls, t.since = 0, now
+	}
+	t.last = (t.last + 1) % min(len(lanes), 1+t.extra)
+	return lanes[t.last]
 }

@@ -1,6 +1,6 @@
 // Package pool connects coordinators, and a client's relay, to a cluster.
 //
-// A coordinator has one lock, so a pool runs a few of them side by side, each with links of its own.
+// Each coordinator runs on one thread, with links of its own, so a busy pool has a few of them side by side.
 package pool
 
 import (
@@ -62,14 +62,15 @@ type Options struct {
 type Pool struct {
 	options             Options
 	hasher              *event.Hasher
-	gap                 time.Duration
 	hasSecret           bool
 	readOnly, untrusted atomic.Bool // by the latest welcome
 	current             atomic.Pointer[cluster.Map]
 	routes              routes
-	lanes               []*lane           // to the replicas
-	relay               *lane             // through a node; only a client has one
-	timer               *shorttimer.Timer // only a client without a thread has one
+	lanes               atomic.Pointer[[]*lane] // to the replicas; a client has none until it is busy
+	waiting             atomic.Int64            // the calls that they hold back
+	relay               *lane                   // through a node; only a client has one
+	timer               *shorttimer.Timer       // only a client without a thread has one
+	clock               *realhost.Host          // likewise
 	queue               queue
 	host                host.Host
 	closing             sync.Once
@@ -111,58 +112,77 @@ func start(options Options, m *cluster.Map, offered map[cluster.NodeID]string, h
 	p := &Pool{options: options, hasher: hasher, hasSecret: m.Fingerprint == hasher.Fingerprint()}
 	p.current.Store(shared(m))
 	p.routes.update(p.addressMap, offered)
-	p.queue.backlog.inFlight = p.inFlight
+	p.lanes.Store(new([]*lane))
 	if len(options.Fronts) == 0 {
 		p.startAsClient()
 		return p
 	}
+	var lanes []*lane
 	for _, thread := range options.Fronts {
-		p.host, p.lanes = thread, append(p.lanes, newDirectLane(p, thread))
+		p.host, lanes = thread, append(lanes, newDirectLane(p, thread))
 	}
-	p.queue.inUse, p.gap = p.lanes, nodeGap
-	for i, thread := range options.Fronts {
-		l := p.lanes[i]
-		l.runOn(thread)
-		thread.AroundInput(p.hold, func() { p.endRound(thread, l) })
+	p.lanes.Store(&lanes)
+	for _, l := range lanes {
+		l.thread.AroundInput(p.hold, func() { p.endRound(l.thread, l) })
 	}
 	return p
 }
 
 func (p *Pool) startAsClient() {
-	lanes, own := 1, p.options.Thread
-	p.host, p.gap = own, Gap
-	if own == nil {
-		lanes = cmp.Or(max(p.options.Lanes, 0), min(max(thread.Cores()/coresPerLane, 1), maxLanes))
-		p.host, p.timer = realhost.New(), shorttimer.New()
-		go p.sendOverdue()
+	own := p.options.Thread
+	if p.host = own; own == nil {
+		p.clock, p.timer = realhost.New(), shorttimer.New()
+		p.host = p.clock
 	}
-	for range lanes {
-		p.lanes = append(p.lanes, newDirectLane(p, p.host))
-	}
-	p.queue.inUse = p.lanes
-	if !p.options.Direct {
+	if !p.options.Direct || !p.openDirectLanes() {
 		p.relay = newRelayLane(p)
-		p.queue.inUse = []*lane{p.relay}
+		p.relay.engine.(*relaying).Open()
+		p.relay.start()
 	}
-	if own != nil {
-		p.runClientOn(own)
+	if own == nil {
+		go p.sendOverdue()
+	} else {
+		own.AroundInput(p.hold, func() { p.endRound(own, nil) })
 	}
-	if p.relay != nil {
-		p.relay.engine.(relaying).Open()
-	}
-	for _, l := range p.queue.inUse {
-		l.start()
-	}
-	first := p.queue.inUse[0]
+	first := p.firstLane()
 	first.flusher.Go(first.keepInTouch)
 	first.flusher.Go(first.watchLinks)
 }
 
+// openDirectLanes reports whether a client has any. It may lack the descriptors for them.
+func (p *Pool) openDirectLanes() bool {
+	var lanes []*lane
+	if own := p.options.Thread; own != nil {
+		lanes = append(lanes, newDirectLane(p, own))
+	} else {
+		for range cmp.Or(max(p.options.Lanes, 0), min(max(thread.Cores()/coresPerLane, 1), maxLanes)) {
+			if guest, err := realhost.StartGuest(p.clock); err == nil {
+				l := newDirectLane(p, guest)
+				l.guest, lanes = guest, append(lanes, l)
+			}
+		}
+	}
+	p.lanes.Store(&lanes)
+	for _, l := range lanes {
+		l.start()
+	}
+	return len(lanes) > 0
+}
+
+func (p *Pool) directLanes() []*lane { return *p.lanes.Load() }
+
+func (p *Pool) firstLane() *lane {
+	if p.relay != nil {
+		return p.relay
+	}
+	return p.directLanes()[0]
+}
+
 func (p *Pool) allLanes() []*lane {
 	if p.relay == nil {
-		return p.lanes
+		return p.directLanes()
 	}
-	return append([]*lane{p.relay}, p.lanes...)
+	return append([]*lane{p.relay}, p.directLanes()...)
 }
 
 // Map returns the newest cluster map that the pool has seen.
@@ -186,10 +206,10 @@ func (p *Pool) noteRole(welcome *link.Welcome) {
 // Close ends the calls in progress and the links. It must not be called from a call's Done.
 func (p *Pool) Close() {
 	p.closing.Do(func() {
+		p.closeQueue()
 		for _, l := range p.allLanes() {
 			l.close()
 		}
-		p.closeQueue()
 	})
 }
 

@@ -1,11 +1,11 @@
 package pool
 
 import (
-	"math"
 	"time"
 
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/platform/fifo"
 	"example.com/velocity/internal/platform/spin"
 )
 
@@ -15,31 +15,24 @@ const (
 	// Together holds every goroutine's calls, so it may hold only so many, for so long.
 	mostHeld    = 64
 	longestHold = 500 * time.Microsecond
-
-	never = time.Duration(math.MaxInt64)
 )
 
 // A queue holds the calls of the next flush. The caller who finds it due sends it, which saves waking a goroutine.
 // A timer does so if no caller comes, or if the flush would hold one up for long. In a node, a front thread always does.
 type queue struct {
-	mu      spin.Mutex
-	arrived line    // since the last flush, or in a burst that fits in the window
-	backlog backlog // those that have had to wait for the window
-	spare   [][]*coordinator.Call
-	dueAt   time.Duration // of the next flush
-	roundAt time.Duration // for which a front thread has set a timer
-	turn    int
-	sending int // bounds how deep calls that are started from Done can nest
-	holding int // calls of Together, and front threads' rounds, in progress
-	closed  bool
+	mu         spin.Mutex
+	calls      fifo.Queue[*coordinator.Call]
+	spare      [][]*coordinator.Call
+	dueAt      time.Duration // of the next flush
+	roundAt    time.Duration // for which a front thread has set a timer
+	readsDueAt time.Duration // of the same, if it has a read
+	sending    int           // bounds how deep calls that are started from Done can nest
+	holding    int           // calls of Together, and front threads' rounds, in progress
+	closed     bool
 
-	inUse     []*lane
 	briskness briskness
-	window    window
-	started   int64 // calls given to the lanes
+	turns     turns
 }
-
-func (q *queue) length() int { return q.arrived.length() + q.backlog.length }
 
 // Submit starts a call. It may write to sockets, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
@@ -49,9 +42,12 @@ func (p *Pool) Submit(call *coordinator.Call) {
 		return
 	}
 	q.mu.Lock()
-	first := q.length() == 0
-	q.add(call, now)
-	if q.holding > 0 && q.length() < mostHeld && !q.closed {
+	first := q.calls.Len() == 0
+	q.calls.Add(call)
+	if !call.Write && q.readsDueAt < q.dueAt {
+		q.dueAt, first = q.readsDueAt, true
+	}
+	if q.holding > 0 && q.calls.Len() < mostHeld && !q.closed {
 		if first {
 			p.setAlarm(longestHold)
 		}
@@ -82,21 +78,21 @@ func (p *Pool) release() {
 	if q.dueAt-now < Gap/2 { // these calls have gathered already
 		q.dueAt = now
 	}
-	p.sendIfDueUnlocking(now, q.length() > 0)
+	p.sendIfDueUnlocking(now, q.calls.Len() > 0)
 }
 
 func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
 	q := &p.queue
 	if p.timer == nil && !q.closed {
 		if setTimer { // no front thread is in a round
-			p.lanes[0].rouse()
+			p.firstLane().rouse()
 		}
 		q.mu.Unlock()
 		return
 	}
 	setTimer = p.hurryFullBatch(now) || setTimer
-	wait, brief := q.dueAt-now, min(q.length(), p.fullBatch()) <= leastBatch
-	if wait <= 0 && brief && q.sending < len(p.lanes) || q.closed {
+	wait, brief := q.dueAt-now, q.calls.Len() <= leastBatch
+	if wait <= 0 && brief && q.sending < maxLanes || q.closed {
 		p.sendUnlocking(nil, now)
 		return
 	}
@@ -108,8 +104,8 @@ func (p *Pool) sendIfDueUnlocking(now time.Duration, setTimer bool) {
 
 // hurryFullBatch reports whether it has made the flush due early.
 func (p *Pool) hurryFullBatch(now time.Duration) bool {
-	q, batch := &p.queue, p.fullBatch()
-	full := q.dueAt > now && q.length() >= batch && p.room(now) >= batch
+	q := &p.queue
+	full := q.dueAt > now && q.calls.Len() >= p.fullBatch()
 	if full {
 		q.dueAt = now
 	}
@@ -123,15 +119,6 @@ func (p *Pool) setAlarm(after time.Duration) {
 	}
 }
 
-func (q *queue) add(call *coordinator.Call, now time.Duration) {
-	w := waitingCall{call: call, since: now, deadline: now + call.Timeout}
-	w.caller = call.Caller
-	for w.shard = range call.Shards {
-		break
-	}
-	q.arrived.add(w)
-}
-
 func (p *Pool) sendOverdue() {
 	for p.timer.Wait() {
 		p.queue.mu.Lock()
@@ -143,117 +130,62 @@ func (p *Pool) sendOverdue() {
 // A front thread names its own lane.
 func (p *Pool) sendUnlocking(l *lane, now time.Duration) {
 	q := &p.queue
-	if q.length() == 0 {
+	if q.calls.Len() == 0 {
 		q.mu.Unlock()
 		return
 	}
-	refused := q.expire(now)
-	calls, more := q.take(p.room(now), p.fullBatch(), now)
+	calls, closed := q.take(p.fullBatch()), q.closed
 	q.sending++
-	if l == nil {
+	if l == nil && !closed {
 		l = p.laneFor(calls, now)
 	}
-	p.passTurn()
-	if !more {
-		refused = q.backlog.shed(refused, now)
-	}
-	p.schedule(l, more, now)
+	p.schedule(l, now)
 	q.mu.Unlock()
 
-	if len(calls) > 0 {
-		l.flush(calls)
-		clear(calls)
+	if closed {
+		for _, call := range calls {
+			call.Refuse(answer.Overloaded)
+		}
+	} else {
+		l.take(calls)
 	}
-	for _, call := range refused {
-		call.Refuse(answer.Overloaded)
-	}
+	clear(calls)
 
-	ended := p.host.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !more && l != p.relay {
-		q.dueAt = max(q.dueAt, ended+p.restAfter(ended-now))
-	}
 	q.sending--
 	q.spare = append(q.spare, calls[:0])
 }
 
-// schedule sets the time of the next flush.
-func (p *Pool) schedule(l *lane, more bool, now time.Duration) {
-	q := &p.queue
-	if l == p.relay && q.length() == 0 {
-		q.dueAt = min(max(q.dueAt, now-savedGaps*p.gap), now) + p.gap
-		return
-	}
-	q.dueAt = now + p.gap
-	if q.length() == 0 {
-		return
-	}
-	if more {
+// schedule sets the time of the next flush, after one on some lane.
+func (p *Pool) schedule(l *lane, now time.Duration) {
+	switch q := &p.queue; {
+	case q.calls.Len() > 0:
 		q.dueAt = now
+		p.setAlarm(0)
+	case p.options.Fronts != nil:
+		q.dueAt, q.readsDueAt = now+nodeGap, now+nodeGap
+	case l == p.relay:
+		q.dueAt = min(max(q.dueAt, now-savedGaps*Gap), now) + Gap
+		q.readsDueAt = q.dueAt
+	default:
+		q.dueAt, q.readsDueAt = now+writeGap, now+Gap
 	}
-	p.setAlarm(q.dueAt - now)
 }
 
-// room returns how many more calls fit in the window.
-func (p *Pool) room(now time.Duration) int {
-	q := &p.queue
-	var finished int64
-	for _, l := range q.inUse {
-		finished += l.engine.Finished()
-	}
-	if now-q.window.resizedAt >= resizeEvery {
-		var quickest time.Duration
-		var wasted int64
-		for _, l := range p.lanes {
-			wasted += l.roundTrips.TakeWasted()
-			if took := l.roundTrips.TakeQuickest(); took != 0 && (quickest == 0 || took < quickest) {
-				quickest = took
-			}
-		}
-		q.window.review(now, wasted > 0)
-		q.window.resize(now, finished, quickest)
-	}
-	return q.window.allows(p.fullBatch()) - int(q.started-finished)
-}
-
-// take removes as many calls as there is room for. If those make two batches it takes one, and reports that more can follow at once.
-func (q *queue) take(room, batch int, now time.Duration) (calls []*coordinator.Call, more bool) {
+// take removes all the calls, but only one batch if they make two, so that other lanes can have the rest.
+func (q *queue) take(batch int) (calls []*coordinator.Call) {
 	if last := len(q.spare) - 1; last >= 0 {
 		calls, q.spare = q.spare[last], q.spare[:last]
 	}
-	count, allFit := min(q.length(), room), q.length() <= room
-	if more = count >= 2*batch; more {
+	count := q.calls.Len()
+	if count >= 2*batch && !q.closed {
 		count = batch
 	}
-	if b := &q.backlog; b.length == 0 && (allFit || q.length() == 0) {
-		for len(calls) < count {
-			calls = append(calls, q.arrived.takeFirst().call)
-		}
-	} else {
-		for q.arrived.length() > 0 {
-			b.add(q.arrived.takeFirst(), now)
-		}
-		if !allFit && !more {
-			calls = b.takeReserves(calls, q.window.allows(batch), now)
-		}
-		calls = b.takeInTurns(calls, count, allFit)
-		b.noteFlush(!more, now)
+	for range count {
+		calls = append(calls, q.calls.TakeFirst())
 	}
-	q.started += int64(len(calls))
-	q.arrived.compact()
-	return calls, more
-}
-
-// expire removes the calls that the window has held back until their deadline, or all once the queue is closed.
-func (q *queue) expire(now time.Duration) (refused []*coordinator.Call) {
-	if !q.closed {
-		return q.backlog.expire(nil, now)
-	}
-	for refused = q.backlog.abandon(nil); q.arrived.length() > 0; {
-		refused = append(refused, q.arrived.takeFirst().call)
-	}
-	return refused
+	return calls
 }
 
 // closeQueue refuses what is left, and whatever comes later.

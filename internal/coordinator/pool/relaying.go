@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator"
-	"example.com/velocity/internal/coordinator/relay"
-	"example.com/velocity/internal/model/cluster"
 )
 
 // A client relays its calls through a node, where they share frames with other callers'. It goes straight to the replicas
@@ -48,47 +46,17 @@ func (b *briskness) fillsFrames(now time.Duration) bool {
 // laneFor chooses a client's way for some calls. The queue's lock is held.
 func (p *Pool) laneFor(calls []*coordinator.Call, now time.Duration) *lane {
 	q := &p.queue
-	if p.relay == nil {
-		return p.lanes[q.turn]
-	}
-	if !p.MayHash() || slices.ContainsFunc(calls, func(c *coordinator.Call) bool { return len(c.Plain) > 0 }) {
-		return p.relay
-	}
-	q.briskness.note(len(calls), now)
-	if q.briskness.latest != 0 && len(q.inUse) == 1 {
-		q.inUse = append(q.inUse, p.lanes...)
-		for _, l := range p.lanes {
-			l.start()
+	if p.relay != nil {
+		if !p.MayHash() || slices.ContainsFunc(calls, func(c *coordinator.Call) bool { return len(c.Plain) > 0 }) {
+			return p.relay
+		}
+		q.briskness.note(len(calls), now)
+		if q.briskness.latest == now && len(p.directLanes()) == 0 {
+			p.openDirectLanes()
+		}
+		if !q.briskness.fillsFrames(now) || len(p.directLanes()) == 0 {
+			return p.relay
 		}
 	}
-	if q.briskness.fillsFrames(now) {
-		return p.lanes[q.turn]
-	}
-	return p.relay
+	return q.turns.next(p.directLanes(), len(calls), now)
 }
-
-// relaying is a Relay as a lane's engine.
-type relaying struct{ *relay.Relay }
-
-func newRelayLane(p *Pool) *lane {
-	l := newLane(p)
-	ring := func() { l.engine.(relaying).Ring() }
-	var setAlarm func(at time.Duration)
-	if p.options.Thread == nil {
-		setAlarm = newTimerAlarm(p.host, ring)
-	} else {
-		setAlarm = (&threadAlarm{thread: p.options.Thread, ring: ring, timerAt: relay.Never}).set
-	}
-	l.engine = relaying{relay.New(relay.Config{
-		Host: p.host, Map: p.Map(), Zone: p.options.Zone, Send: l.send, MapChanged: p.Adopt,
-		Connect: func(id cluster.NodeID) { l.connect(id) }, SetAlarm: setAlarm,
-	})}
-	return l
-}
-
-// Flush has nothing to do, since a relay queues each call as it starts.
-func (relaying) Flush()          {}
-func (relaying) HasUnsent() bool { return false }
-
-// Waiting counts every call against every shard. The node divides its own window among them.
-func (r relaying) Waiting(int, cluster.ShardID) int { return r.InFlight() }

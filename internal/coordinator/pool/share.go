@@ -27,10 +27,3 @@ func (s Share) Submit(call *coordinator.Call) {
 	call.Caller = s.caller
 	s.Pool.Submit(call)
 }
-
-func (p *Pool) inFlight(r route) (calls int) {
-	for _, l := range p.queue.inUse {
-		calls += l.engine.Waiting(r.caller, r.shard)
-	}
-	return calls
-}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/answer"
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/platform/prefetch"
@@ -95,7 +96,7 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 // isStranded reports that waiting for a node to take a call would only hold up its caller.
 func (r *Relay) isStranded(e *errand, now time.Duration) bool {
 	if e.refusal == wire.Overloaded {
-		return e.deadline()-now <= coordinator.Hurry
+		return e.deadline()-now <= admission.Hurry
 	}
 	r.strandedSince = cmp.Or(r.strandedSince, now)
 	return coordinator.IsOutage(now-r.strandedSince, now-e.call.Began())

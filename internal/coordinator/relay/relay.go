@@ -38,8 +38,8 @@ type Config struct {
 
 // A Relay is safe for concurrent use.
 type Relay struct {
-	config         Config
-	started, ended atomic.Int64
+	config Config
+	ended  atomic.Int64
 
 	mu       sync.Mutex
 	closed   bool
@@ -92,7 +92,6 @@ func (r *Relay) unlock() {
 // Start sends calls that have begun on this relay's Host.
 func (r *Relay) Start(calls ...*coordinator.Call) {
 	now := r.config.Host.Now()
-	r.started.Add(int64(len(calls)))
 	r.mu.Lock()
 	defer r.unlock()
 	r.hedges.earn(len(calls), now)
@@ -110,9 +109,6 @@ func (r *Relay) Start(calls ...*coordinator.Call) {
 
 // Finished counts the started calls that have ended.
 func (r *Relay) Finished() int64 { return r.ended.Load() }
-
-// InFlight counts the others.
-func (r *Relay) InFlight() int { return int(r.started.Load() - r.ended.Load()) }
 
 // Receive takes a node's message, and has finished with it on return. After an error the link must be closed.
 func (r *Relay) Receive(from cluster.NodeID, message []byte) error {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/velocity/client"
-	"example.com/velocity/internal/coordinator"
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/platform/quota"
 	"example.com/velocity/internal/server/account"
 )
@@ -45,7 +45,7 @@ func (x *exchange) charge(events int) (ok bool) {
 // awaitMemory follows a charge that failed. It leaves the batch half of its timeout, or a second if that is less, and returns what is left.
 func (x *exchange) awaitMemory(events int, timeout time.Duration) (left time.Duration) {
 	began, timeout := time.Now(), min(cmp.Or(timeout, client.DefaultTimeout), client.MaxTimeout)
-	ctx, cancel := context.WithTimeout(context.Background(), timeout-min(timeout/2, coordinator.Hurry))
+	ctx, cancel := context.WithTimeout(context.Background(), timeout-min(timeout/2, admission.Hurry))
 	defer cancel()
 	await := func(share quota.Share, amount int64) bool { return share.Await(ctx, amount) }
 	granted := x.held.Take(x.account.Memory, x.account.BytesFor(events), await)

@@ -58,23 +58,26 @@ func TestACallerThatReachesOneReplicaCrowdsOutNobody(t *testing.T) {
 	s, a, b, _ := newCoverStage(t)
 	s.network.hindered = nil
 	defer kill(b)()
-	stray := s.freshCaller()
-	stray.reachOnly(a)
-	for n := range 40_000 {
-		s.traffic.plainCall(stray, n, false, ignore)
-		stray.coordinator.Flush()
-		if n%200 == 0 {
-			s.Run(time.Millisecond)
+	for range 20 { // since one caller's window would hold back the rest
+		stray := s.freshCaller()
+		stray.reachOnly(a)
+		for n := range 2000 {
+			s.traffic.plainCall(stray, n, false, ignore)
+			stray.coordinator.Flush()
+			if n%200 == 0 {
+				s.Run(time.Millisecond)
+			}
 		}
+		s.Run(time.Millisecond)
+		stray.host.Kill()
 	}
-	stray.host.Kill()
 	s.Run(10 * time.Millisecond)
 	s.mustBeOK(t, s.attempt(now(s.leader), now(a)), promptly)
 }
 
 // These frames are far too few to reach the bound on their number.
 func TestUncoveredAnswersAreGivenUpOnceTheyTakeTooMuchMemory(t *testing.T) {
-	const callers, each, bytesOfEach = 10, 20_000, 80
+	const callers, each, bytesOfEach = 100, 2000, 80 // as many as a window lets through
 	s, a, b, _ := newCoverStage(t)
 	s.network.hindered = nil
 	defer kill(b)()
@@ -86,7 +89,7 @@ func TestUncoveredAnswersAreGivenUpOnceTheyTakeTooMuchMemory(t *testing.T) {
 				s.Run(time.Millisecond)
 			}
 		}
-		s.Run(10 * time.Millisecond)
+		s.Run(3 * time.Millisecond)
 		stray.host.Kill()
 	}
 	traffic := a.node.Traffic()

@@ -311,7 +311,7 @@ func TestARecallThatWaitsForOneShardTakesNoRoomAtAnother(t *testing.T) {
 	x.traffic.encode(r, b, head)
 	caller.coordinator.Submit(&r.Call)
 	x.Run(600 * time.Millisecond)
-	if waits := caller.coordinator.Waiting(0, 0) + caller.coordinator.Waiting(0, 1); waits != 1 {
+	if waits := caller.coordinator.InFlight(0, 0) + caller.coordinator.InFlight(0, 1); waits != 1 {
 		t.Errorf("it waits for %d shards", waits)
 	}
 	x.Run(3 * time.Second)

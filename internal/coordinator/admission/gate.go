@@ -1,0 +1,174 @@
+// Package admission is a caller's one rule against overload: a call leaves once each shard that it needs has room for it.
+//
+// Each route has its own window and its own lines. So neither a slow shard, nor one token's flood, nor writes that a shard
+// declines hold back any other call. A Gate has no lock of its own.
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
+)
+
+const (
+	tickEvery = time.Millisecond
+	// mostWaiting bounds the calls in all lines. Past it, the longer ones are cut.
+	mostWaiting = 1 << 17
+	// A call that has had its turn in one flow may fill overdraft times the window of another. Otherwise two full flows could
+	// pass it back and forth for good.
+	overdraft = 2
+)
+
+// A Route is one caller's reads of a shard, or its writes.
+type Route struct {
+	Caller int
+	Shard  cluster.ShardID
+	Writes bool
+}
+
+// An Owner has the calls. It must not call the Gate from these methods, but for Flow and a Flow's.
+type Owner[C any] interface {
+	// AppendFlows appends the flows that a call needs.
+	AppendFlows(flows []*Flow[C], call C) []*Flow[C]
+	// Start sends a call, which must Enter those flows.
+	Start(call C, now time.Duration)
+	// Refuse ends a call that was never started.
+	Refuse(call C, now time.Duration)
+}
+
+// A Gate holds calls back until there is room for them.
+type Gate[C any] struct {
+	owner   Owner[C]
+	host    host.Host
+	tick    func()
+	ticking bool
+	waiting *atomic.Int64
+	flows   [][]*[2]*Flow[C] // by caller, by shard, and by kind
+	listed  []*Flow[C]       // those that may have waiting calls
+	due     []*Flow[C]       // those of them that may have room
+	needed  []*Flow[C]       // scratch
+}
+
+// New returns a gate. While any calls wait, the host calls tick, which must call Tick.
+// Gates that share a count of those, which may be nil, share its bound.
+func New[C any](owner Owner[C], h host.Host, tick func(), waiting *atomic.Int64) *Gate[C] {
+	return &Gate[C]{owner: owner, host: h, tick: tick, waiting: cmp.Or(waiting, new(atomic.Int64))}
+}
+
+// Flow returns a route's.
+func (g *Gate[C]) Flow(r Route) *Flow[C] {
+	for r.Caller >= len(g.flows) {
+		g.flows = append(g.flows, nil)
+	}
+	byShard := &g.flows[r.Caller]
+	for int(r.Shard) >= len(*byShard) {
+		*byShard = append(*byShard, new([2]*Flow[C]))
+	}
+	flow := &(*byShard)[r.Shard][0]
+	if r.Writes {
+		flow = &(*byShard)[r.Shard][1]
+	}
+	if *flow == nil {
+		*flow = &Flow[C]{window: newWindow(), gate: g}
+	}
+	return *flow
+}
+
+// Offer starts a call, or has it wait.
+func (g *Gate[C]) Offer(call C, deadline, now time.Duration) {
+	g.needed = g.owner.AppendFlows(g.needed[:0], call)
+	for _, f := range g.needed {
+		if !f.hasRoom(1, now) || f.length() > 0 {
+			g.waiting.Add(1)
+			g.hold(f, waiting[C]{call: call, deadline: deadline}, now)
+			return
+		}
+	}
+	g.owner.Start(call, now)
+}
+
+func (g *Gate[C]) hold(f *Flow[C], w waiting[C], now time.Duration) {
+	f.add(w, now)
+	if !f.listed {
+		f.listed, g.listed = true, append(g.listed, f)
+		g.keepTicking()
+	}
+}
+
+func (g *Gate[C]) keepTicking() {
+	if !g.ticking && len(g.listed) > 0 {
+		g.ticking = true
+		g.host.After(tickEvery, g.tick)
+	}
+}
+
+// Advance starts the calls for which others have left room.
+func (g *Gate[C]) Advance(now time.Duration) {
+	for g.IsDue() {
+		last := len(g.due) - 1
+		f := g.due[last]
+		f.due, g.due = false, g.due[:last]
+		g.release(f, now)
+	}
+}
+
+// IsDue reports whether Advance may start any.
+func (g *Gate[C]) IsDue() bool { return len(g.due) > 0 }
+
+func (g *Gate[C]) release(f *Flow[C], now time.Duration) {
+	lacksRoom := func(other *Flow[C]) bool { return !other.hasRoom(overdraft, now) }
+	for f.length() > 0 && f.hasRoom(1, now) {
+		w := f.takeNext()
+		g.needed = g.owner.AppendFlows(g.needed[:0], w.call)
+		if i := slices.IndexFunc(g.needed, lacksRoom); i >= 0 { // it waits there, and holds up none that can go
+			g.hold(g.needed[i], w, now)
+			continue
+		}
+		g.waiting.Add(-1)
+		g.owner.Start(w.call, now)
+	}
+}
+
+// HoldsBack reports whether any call may be waiting.
+func (g *Gate[C]) HoldsBack() bool { return len(g.listed) > 0 }
+
+// Tick starts the calls that time has made room for, and refuses those that have waited too long.
+func (g *Gate[C]) Tick(now time.Duration) {
+	refuse, length := g.refuser(now), 0
+	for _, f := range g.listed {
+		f.expire(now, refuse)
+		g.release(f, now)
+		length += f.length()
+	}
+	tooMany := g.waiting.Load() > mostWaiting
+	for _, f := range g.listed {
+		f.shed(tooMany && f.length() >= length/len(g.listed), now, refuse)
+	}
+	g.listed = slices.DeleteFunc(g.listed, func(f *Flow[C]) bool {
+		f.listed = f.length() > 0
+		return !f.listed
+	})
+	g.ticking = false
+	g.keepTicking()
+}
+
+// RefuseAll refuses the calls that wait.
+func (g *Gate[C]) RefuseAll(now time.Duration) {
+	refuse := g.refuser(now)
+	for _, f := range g.listed {
+		for f.length() > 0 {
+			refuse(f.takeNext())
+		}
+	}
+}
+
+func (g *Gate[C]) refuser(now time.Duration) func(waiting[C]) {
+	return func(w waiting[C]) {
+		g.waiting.Add(-1)
+		g.owner.Refuse(w.call, now)
+	}
+}

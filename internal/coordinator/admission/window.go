@@ -1,0 +1,83 @@
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// usualWindow calls keep a nearby shard busy. More would only wait in its sockets, and starve its logs of time.
+	usualWindow = 1 << 11
+	// A shard that is far away gets headroom round trips' worth of calls.
+	headroom = 3
+	// leastWindow is as far as timeouts shrink a window, and where one starts that has been shut.
+	leastWindow = 16
+	// A window that is shut lets one call through every probeEvery.
+	probeEvery  = 5 * time.Millisecond
+	resizeEvery = 100 * time.Millisecond
+)
+
+// A window is how many calls may be with a shard at once. It grows with the distance to the shard, but not with its queues.
+// A call that is declined halves it, one that times out takes one place, and two that are prompt give one back.
+type window struct {
+	inFlight int
+	size     float64 // under 1 while it is shut
+	widest   int
+	cutAt    time.Duration // when it last shrank
+	halvedAt time.Duration
+	probedAt time.Duration
+
+	resizedAt time.Duration
+	roundTrip time.Duration // the shortest seen, which creeps up so that a longer path is learned in the end
+	quickest  time.Duration // since resizedAt
+	answers   int           // likewise
+}
+
+func newWindow() window { return window{size: usualWindow, widest: usualWindow} }
+
+// hasRoom reports whether a call may leave, if the window may be overdrawn by some factor.
+func (w *window) hasRoom(factor int, now time.Duration) bool {
+	if now-w.resizedAt >= resizeEvery {
+		w.resize(now)
+	}
+	if w.size < 1 {
+		return now-w.probedAt >= probeEvery
+	}
+	return w.inFlight < factor*int(w.size)
+}
+
+func (w *window) resize(now time.Duration) {
+	const creep = 256
+	if w.quickest != 0 {
+		w.roundTrip = min(cmp.Or(w.roundTrip+w.roundTrip/creep, w.quickest), w.quickest)
+	}
+	w.widest = max(usualWindow, int(headroom*time.Duration(w.answers)*w.roundTrip/(now-w.resizedAt)))
+	if now-w.cutAt > calmAfter || w.size > float64(w.widest) {
+		w.size = float64(w.widest)
+	}
+	w.resizedAt, w.quickest, w.answers = now, 0, 0
+}
+
+// NoteAnswer takes a call that the shard has answered, some time after it was sent and with some time left.
+func (w *window) NoteAnswer(took, left, now time.Duration) {
+	w.answers, w.quickest = w.answers+1, min(cmp.Or(w.quickest, took), took)
+	if now-took > w.halvedAt && (took < left || w.size < leastWindow) {
+		w.size = min(max(w.size+0.5, leastWindow), float64(w.widest))
+	}
+}
+
+// NoteTimeout takes a call whose time has run out while the shard had it.
+func (w *window) NoteTimeout(now time.Duration) {
+	if w.size > leastWindow {
+		w.size = max(min(w.size, float64(w.inFlight))-1, leastWindow)
+	}
+	w.cutAt = now
+}
+
+// halve follows a decline. The calls that were sent before the last one say nothing new.
+func (w *window) halve(sentAt, now time.Duration) {
+	if sentAt > w.halvedAt {
+		w.size, w.halvedAt, w.probedAt = min(w.size, float64(w.inFlight))/2, now, now
+	}
+	w.cutAt = now
+}

@@ -1,0 +1,117 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// run resizes a window for a while, at a steady rate of calls a second and a steady quickest round trip.
+func (w *window) run(span time.Duration, rate int, quickest time.Duration) {
+	for range span / resizeEvery {
+		w.answers, w.quickest = rate/int(time.Second/resizeEvery), quickest
+		w.resize(w.resizedAt + resizeEvery)
+	}
+}
+
+func TestTheWindowIsThreeRoundTripsOfCalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		rate      int
+		roundTrip time.Duration
+		size      int
+	}{
+		"idle":              {0, 0, usualWindow},
+		"near":              {100_000, time.Millisecond, usualWindow},
+		"near and fast":     {1_000_000, time.Millisecond, 3_000},
+		"far":               {100_000, 60 * time.Millisecond, 18_000},
+		"far and unhurried": {100, 60 * time.Millisecond, usualWindow},
+	} {
+		w := newWindow()
+		w.run(time.Second, c.rate, c.roundTrip)
+		if w.widest != c.size {
+			t.Errorf("%s: the window is %d, want %d", name, w.widest, c.size)
+		}
+	}
+}
+
+func TestQueuesInTheClusterDoNotOpenTheWindowButALongerPathDoesInTheEnd(t *testing.T) {
+	w := newWindow()
+	w.run(time.Second, 100_000, time.Millisecond)
+	w.run(10*time.Second, 100_000, 50*time.Millisecond)
+	if w.widest != usualWindow {
+		t.Errorf("after ten slow seconds the window is %d", w.widest)
+	}
+	w.run(2*time.Minute, 100_000, 50*time.Millisecond)
+	if w.widest != 15_000 {
+		t.Errorf("after two slow minutes the window is %d", w.widest)
+	}
+	w.run(resizeEvery, 100_000, time.Millisecond)
+	if w.widest != usualWindow {
+		t.Errorf("after one quick call the window is %d", w.widest)
+	}
+}
+
+// fill fills the window, and ends all its calls in one way. It returns how many there were.
+func (w *window) fill(now *time.Duration, took time.Duration, end func()) (calls int) {
+	for ; w.hasRoom(1, *now); w.inFlight++ {
+		w.probedAt = *now
+		calls++
+	}
+	for *now += took; w.inFlight > 0; w.inFlight-- {
+		end()
+	}
+	return calls
+}
+
+func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
+	const timeout = 30 * time.Millisecond
+	w, now := newWindow(), time.Second
+	late := func() { w.NoteTimeout(now) }
+	if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != leastWindow {
+		t.Errorf("%d calls timed out, and then %d", first, second)
+	}
+	for range 10 {
+		if calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, timeout/3, now) }); calls != leastWindow {
+			t.Fatalf("answers that were only just in time opened it to %d", calls)
+		}
+	}
+	prompt := func() { w.NoteAnswer(time.Millisecond, timeout, now) }
+	for range 13 {
+		w.fill(&now, time.Millisecond, prompt)
+	}
+	if calls := w.fill(&now, timeout, late); calls != usualWindow {
+		t.Errorf("after 13 prompt round trips it allows %d", calls)
+	}
+	now += calmAfter + resizeEvery
+	if calls := w.fill(&now, time.Millisecond, prompt); calls != usualWindow {
+		t.Errorf("after a rest it allows %d", calls)
+	}
+}
+
+func TestEachRoundOfDeclinesHalvesTheWindowUntilOnlyProbesLeave(t *testing.T) {
+	w, now := newWindow(), time.Second
+	declined := func() { w.halve(now-time.Millisecond+1, now) }
+	for want := usualWindow; want > 0; want /= 2 {
+		if calls := w.fill(&now, time.Millisecond, declined); calls != want {
+			t.Fatalf("it allows %d, want %d", calls, want)
+		}
+	}
+	probes := 0
+	for range 60 {
+		probes += w.fill(&now, time.Millisecond, declined)
+	}
+	now += probeEvery
+	w.fill(&now, time.Millisecond, func() { w.NoteAnswer(time.Millisecond, time.Second, now) })
+	if calls := w.fill(&now, time.Millisecond, declined); probes != 10 || calls != leastWindow {
+		t.Errorf("%d probes left in 60 ms, and %d calls after one was answered", probes, calls)
+	}
+}
+
+func TestALongOutageLeavesTheWindowAsItWas(t *testing.T) {
+	w := newWindow()
+	w.run(time.Second, 100_000, time.Millisecond)
+	for minute := range 30 {
+		if w.run(time.Minute, 100_000, 0); w.widest != usualWindow {
+			t.Fatalf("after %d minutes without an answer the window is %d", minute+1, w.widest)
+		}
+	}
+}
