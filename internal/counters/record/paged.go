@@ -10,9 +10,11 @@ import (
 
 const (
 	// Long is the size from which a record is edited in pages. Few with the default buckets reach it.
-	Long = 4 << 10
-	// bucketsPerPage take about a microsecond to decode and encode.
-	bucketsPerPage = 64
+	Long = 1 << 10
+	// These many take about a quarter of a microsecond to go through.
+	bucketsPerPage, rankingsPerPage = 64, 12
+	// A page of totals is edited without counting its buckets, while it has at most so many bytes.
+	pageBytes = 4 * bucketsPerPage
 )
 
 // Paged is a record whose series are cut into pages, so that an edit or a read decodes one or two of them, and not all.
@@ -70,12 +72,6 @@ func (x *Editor) decode(s *series, pages []page, first uint32) {
 	}
 }
 
-// appendDecoded appends what decode has left as one series of a record.
-func (x *Editor) appendDecoded(dst []byte, s *series, p *Paged) []byte {
-	start, now := len(dst), s.bucketOf(p.shape.tick(p.newest))
-	return endSeries(s.appendExtremes(appendBody(append(dst, 0), x.earlier, now), x.rankings, now), start)
-}
-
 // replace puts what decode has left in the place of some pages of a series.
 func (x *Editor) replace(p *Paged, series, from, to int) {
 	s, former := &p.shape.series[series], p.series[series][from:to]
@@ -88,7 +84,7 @@ func (x *Editor) replace(p *Paged, series, from, to int) {
 		made, room, p.bytes = append(made, next), nil, p.bytes+int64(cap(next.body))
 	}
 	cells := slices.DeleteFunc(x.earlier, func(c cell) bool { return c.value == 0 })
-	for some := range slices.Chunk(cells, perPage(len(cells))) {
+	for some := range slices.Chunk(cells, perPage(len(cells), bucketsPerPage)) {
 		next := page{last: some[len(some)-1].bucket}
 		for _, c := range some {
 			next.figure += c.value
@@ -98,7 +94,7 @@ func (x *Editor) replace(p *Paged, series, from, to int) {
 		add(next)
 	}
 	rankings := slices.DeleteFunc(x.rankings, func(r Ranking) bool { return r.vacant() && !r.replaces })
-	for some := range slices.Chunk(rankings, perPage(len(rankings))) {
+	for some := range slices.Chunk(rankings, perPage(len(rankings), rankingsPerPage)) {
 		best, last := s.bestOf(some), some[len(some)-1].bucket
 		x.room[1] = s.appendExtremes(x.room[1][:0], some, last)
 		add(page{body: stored(room, x.room[1]), figure: best.scores[0], last: last, unsure: best.Unsure(), vacant: best.vacant()})
@@ -109,7 +105,7 @@ func (x *Editor) replace(p *Paged, series, from, to int) {
 }
 
 // perPage divides buckets evenly, so that a page which has outgrown its size leaves two with room.
-func perPage(buckets int) int { return buckets/(buckets/bucketsPerPage+1) + 1 }
+func perPage(buckets, most int) int { return buckets/(buckets/most+1) + 1 }
 
 // stored copies a body into some room, or else to a place that is no larger than it needs.
 func stored(room, body []byte) []byte {
@@ -160,11 +156,28 @@ func (x *Editor) ApplyPaged(p *Paged, e *Edit, horizon int64) {
 }
 
 func (x *Editor) addPaged(p *Paged, series int, c cell, first uint32) {
-	if c.value != 0 && c.bucket >= max(first, 1) {
+	if c.value == 0 || c.bucket < max(first, 1) {
+		return
+	}
+	if pages := p.series[series]; len(pages) == 0 || !x.addToPage(p, &pages[min(pageFrom(pages, c.bucket), len(pages)-1)], c, first) {
 		from, to := x.open(p, series, c.bucket, first)
 		x.earlier = addCell(x.earlier, c)
 		x.replace(p, series, from, to)
 	}
+}
+
+// addToPage reports false if the page would have to be cut, or would lose its last bucket.
+func (x *Editor) addToPage(p *Paged, to *page, c cell, first uint32) bool {
+	var was totals
+	was.decode(to.body, to.last, first)
+	if len(to.body) > pageBytes || c.bucket == was.newest && was.head+c.value == 0 {
+		return false
+	}
+	to.last, to.figure, p.bytes = max(to.last, c.bucket), was.head+was.older+c.value, p.bytes-int64(cap(to.body))
+	x.room[1] = x.appendSumOfTotals(x.room[1][:0], &was, &totals{newest: c.bucket, oldest: c.bucket, head: c.value}, to.last)
+	to.body = stored(to.body[:0], x.room[1])
+	p.bytes += int64(cap(to.body))
+	return true
 }
 
 // Join appends the record in one piece, as Apply would have made it.
@@ -173,7 +186,8 @@ func (x *Editor) Join(dst []byte, p *Paged, horizon int64) []byte {
 	for i, pages := range p.series {
 		s := &p.shape.series[i]
 		x.decode(s, pages, s.first(seconds(horizon)))
-		dst = x.appendDecoded(dst, s, p)
+		start, now := len(dst), s.bucketOf(p.shape.tick(p.newest))
+		dst = endSeries(s.appendExtremes(appendBody(append(dst, 0), x.earlier, now), x.rankings, now), start)
 	}
 	return dst
 }
@@ -187,43 +201,47 @@ func (x *Editor) Summary(dst []byte, p *Paged, asOf int64) []byte {
 func (x *Editor) SummaryAround(dst []byte, p *Paged, asOf, time int64) []byte {
 	dst = p.AppendHead(dst)
 	for i, pages := range p.series {
-		s := &p.shape.series[i]
-		first := s.first(seconds(asOf))
-		pages = pages[pageFrom(pages, first):]
-		x.decode(s, pages[:min(len(pages), 1)], first)
-		pages = pages[min(len(pages), 1):]
-		if at := pageFrom(pages, s.bucketOf(seconds(time))); time != 0 && !s.additive() && at < len(pages) {
-			x.summarize(s, pages[:at])
-			x.rankings, pages = s.appendRankings(x.rankings, pages[at].body, pages[at].last, first), pages[at+1:]
+		s, start := &p.shape.series[i], len(dst)
+		first, now := s.first(seconds(asOf)), s.bucketOf(p.shape.tick(p.newest))
+		if dst, pages = append(dst, 0), pages[pageFrom(pages, first):]; len(pages) == 0 {
+			continue
 		}
-		x.summarize(s, pages)
-		dst = x.appendDecoded(dst, s, p)
+		if !s.additive() {
+			dst = s.appendExtremes(dst, x.summarize(s, pages, first, time), now)
+		} else if total := totalFrom(pages, first); total != 0 {
+			dst = appendHeader(dst, now-pages[len(pages)-1].last, total, 0, 0)
+		}
+		dst = endSeries(dst, start)
 	}
 	return dst
 }
 
-// summarize adds one bucket, which stands for some later pages, to what decode has left.
-func (x *Editor) summarize(s *series, pages []page) {
-	if len(pages) == 0 {
-		return
+// summarize returns the rankings of an extreme's first page, and of the one with a time unless that is zero.
+// One more stands for the pages between those, and one for the pages after them.
+func (x *Editor) summarize(s *series, pages []page, first uint32, time int64) []Ranking {
+	x.rankings, pages = s.appendRankings(x.rankings[:0], pages[0].body, pages[0].last, first), pages[1:]
+	if at := pageFrom(pages, s.bucketOf(seconds(time))); time != 0 && at < len(pages) {
+		x.rankings, pages = s.appendRankings(s.appendBestOf(x.rankings, pages[:at]), pages[at].body, pages[at].last, first), pages[at+1:]
 	}
-	all := page{last: pages[len(pages)-1].last, vacant: true}
+	x.rankings = s.appendBestOf(x.rankings, pages)
+	return x.rankings
+}
+
+func (s *series) appendBestOf(dst []Ranking, pages []page) []Ranking {
+	var best *page
 	for i := range pages {
-		if p := &pages[i]; s.additive() {
-			all.figure += p.figure
-		} else if !p.vacant && (all.vacant || p.figure > all.figure || p.figure == all.figure && all.unsure) {
-			all.figure, all.unsure, all.vacant = p.figure, p.unsure, false
+		if p := &pages[i]; !p.vacant && (best == nil || p.figure > best.figure || p.figure == best.figure && best.unsure) {
+			best = p
 		}
 	}
-	if s.additive() {
-		x.earlier = append(x.earlier, cell{all.last, all.figure})
-	} else if !all.vacant {
-		best := s.newRanking(all.last)
-		if best.scores[0], best.more = all.figure, true; !all.unsure {
-			best.count = 1
-		}
-		x.rankings = append(x.rankings, best)
+	if best == nil {
+		return dst
 	}
+	r := s.newRanking(best.last)
+	if r.scores[0], r.more = best.figure, true; !best.unsure {
+		r.count = 1
+	}
+	return append(dst, r)
 }
 
 // Ranking returns a copy of the bucket that holds a time, in one of a record's extremes.
