@@ -37,7 +37,7 @@ func (s *Set) Evolve(wanted *Set) (*Set, error) {
 	}
 	next.regroup()
 	// This comes last, so that a slot never means two families in versions that are in use together.
-	next.dropFamilies(func(f *Family) bool { return !f.Replaced && !next.shows(f) })
+	next.dropFamilies(func(f *Family) bool { return !f.Replaced && !next.needs(f) })
 	return next.clone(), nil
 }
 

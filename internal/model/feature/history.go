@@ -80,7 +80,7 @@ func (s *Set) WithProgress(percent uint8) *Set {
 
 // Unfilled returns the families that the backfill must fill, and how long after its time an event can matter to them.
 func (s *Set) Unfilled() (families event.FamilyMask, retention int64) {
-	for _, f := range s.Features {
+	for _, f := range s.shownOrToBe() {
 		if f.AwaitsBackfill() {
 			families, retention = families|1<<f.Slot, max(retention, f.Family.retention())
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 // A family never changes, so features that are added one at a time would each have their own record on a key.
-// A new family therefore takes in the key's older ones that fit, in three versions of the definitions:
+// A new family therefore takes in the key's older ones that aren't full, in three versions of the definitions:
 //
 //  1. It has a hidden understudy for each of their features, which the backfill fills with the new ones.
 //  2. The features change places with their understudies. Their former families are Replaced, and still counted.
@@ -27,38 +27,60 @@ func (f *Family) shown() []*Feature {
 	return slices.DeleteFunc(slices.Clone(f.Features), func(each *Feature) bool { return each.Hidden })
 }
 
-// regroup gives the families of this version understudies for as many older ones as they have room for, smallest first.
+// regroup fills the families of this version with understudies for older ones on their keys, smallest first.
 func (s *Set) regroup() {
 	// An accepted risk may have lost the home of an event that a family from before it still counts.
 	older := slices.DeleteFunc(slices.Clone(s.Families), func(f *Family) bool {
 		return f.Since == s.Version || f.Since < s.RenewedIn || len(f.shown()) == 0
 	})
-	slices.SortStableFunc(older, func(a, b *Family) int { return cmp.Compare(len(a.shown()), len(b.shown())) })
-	for _, family := range s.Families {
-		if family.Since == s.Version {
-			reach := mostLonger * family.retention()
-			older = slices.DeleteFunc(older, func(other *Family) bool { return s.takeIn(family, other.shown(), reach) })
+	slices.SortStableFunc(older, func(a, b *Family) int { return cmp.Compare(placesOf(a.shown()), placesOf(b.shown())) })
+	for _, family := range s.Families { // without those that it adds
+		if family.Since != s.Version {
+			continue
 		}
+		reach := mostLonger * family.retention()
+		older = slices.DeleteFunc(older, func(other *Family) bool {
+			return mayJoin(family, other.shown(), reach) && s.takeIn(family, other.shown())
+		})
 	}
 }
 
-// takeIn adds understudies for all of some features, or reports false.
-func (s *Set) takeIn(family *Family, features []*Feature, reach int64) bool {
+func mayJoin(family *Family, features []*Feature, reach int64) bool {
 	tooLong := func(f *Feature) bool { return f.retention() > reach && !f.AwaitsBackfill() }
-	if !slices.Equal(family.Features[0].By, features[0].By) || !s.hasRoom(family, features...) || slices.ContainsFunc(features, tooLong) {
-		return false
+	return slices.Equal(family.Features[0].By, features[0].By) && placesOf(features) < FamilySize && !slices.ContainsFunc(features, tooLong)
+}
+
+// takeIn adds an understudy for each of an older family's features, or reports false. Those that don't fit get a new family.
+func (s *Set) takeIn(family *Family, features []*Feature) bool {
+	var overflow *Family
+	if !s.hasRoom(family, features...) {
+		if !slices.ContainsFunc(features, func(f *Feature) bool { return s.hasRoom(family, f) }) || !slices.Contains(s.bySlot[:], nil) {
+			return false
+		}
+		overflow = s.addFamily()
 	}
 	for _, f := range features {
-		understudy := *f
-		understudy.Slot, understudy.WholeFrom, understudy.ReplyTo = family.Slot, notYet, nil
-		understudy.Hidden, understudy.Understudy = true, true
-		s.Dropped = append(s.Dropped, &understudy)
-		_ = s.link(&understudy) // as the feature itself was
-		if f.AwaitsBackfill() { // nobody reads it yet
-			f.changePlaces(&understudy)
+		if s.hasRoom(family, f) {
+			s.addUnderstudy(family, f)
+		} else {
+			s.addUnderstudy(overflow, f)
 		}
 	}
 	return true
+}
+
+func (s *Set) addUnderstudy(family *Family, f *Feature) {
+	for _, former := range s.Dropped {
+		former.Understudy = former.Understudy && former.Name != f.Name
+	}
+	understudy := *f
+	understudy.Slot, understudy.WholeFrom, understudy.ReplyTo = family.Slot, notYet, nil
+	understudy.Hidden, understudy.Understudy = true, true
+	s.Dropped = append(s.Dropped, &understudy)
+	_ = s.link(&understudy) // as the feature itself was
+	if f.AwaitsBackfill() { // nobody reads it yet
+		f.changePlaces(&understudy)
+	}
 }
 
 // changePlaces leaves the set to be linked afresh.
@@ -73,9 +95,7 @@ func (f *Feature) changePlaces(understudy *Feature) {
 // window than its feature does stays hidden for good.
 func (s *Set) endRegrouping(now int64) (replaced bool) {
 	for _, understudy := range s.Dropped {
-		f := s.Feature(understudy.Name)
-		if understudy.Understudy && f != nil && f.same(understudy) && f.Family.Since < understudy.Family.Since &&
-			understudy.WholeFrom <= max(f.WholeFrom, f.WindowStart(now-earliestRead)) {
+		if f := s.standsBehind(understudy); f != nil && understudy.WholeFrom <= max(f.WholeFrom, f.WindowStart(now-earliestRead)) {
 			f.changePlaces(understudy)
 		}
 		understudy.Understudy = false
@@ -89,7 +109,7 @@ func (s *Set) endRegrouping(now int64) (replaced bool) {
 
 // abandonRegrouping follows an accepted risk, after which neither an understudy nor a replaced family can be trusted.
 func (s *Set) abandonRegrouping() {
-	s.dropFamilies((*Family).isReplaced)
+	s.dropFamilies(func(f *Family) bool { return !s.shows(f) })
 	for _, f := range s.Dropped {
 		f.Understudy = false
 	}
@@ -97,6 +117,26 @@ func (s *Set) abandonRegrouping() {
 
 func (s *Set) shows(family *Family) bool {
 	return slices.ContainsFunc(s.Features, func(f *Feature) bool { return f.Family == family })
+}
+
+// shownOrToBe returns the features that are shown, and the understudies.
+func (s *Set) shownOrToBe() []*Feature {
+	return slices.DeleteFunc(slices.Concat(s.Features, s.Dropped), func(f *Feature) bool { return f.Hidden && !f.Understudy })
+}
+
+// needs reports whether a family has a feature that is shown, or an understudy for one.
+func (s *Set) needs(family *Family) bool {
+	return s.shows(family) || slices.ContainsFunc(family.Features, func(f *Feature) bool { return s.standsBehind(f) != nil })
+}
+
+// standsBehind returns the feature whose place another is to take, or nil.
+func (s *Set) standsBehind(understudy *Feature) *Feature {
+	if !understudy.Understudy {
+		return nil
+	} else if f := s.Feature(understudy.Name); f != nil && f.same(understudy) && f.Family.Since < understudy.Family.Since {
+		return f
+	}
+	return nil
 }
 
 // dropFamilies reports whether it has dropped any. They must have no feature that is shown.

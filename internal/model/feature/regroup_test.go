@@ -2,6 +2,7 @@ package feature_test
 
 import (
 	"fmt"
+	"math/bits"
 	"testing"
 
 	"example.com/velocity/internal/model/feature"
@@ -27,7 +28,7 @@ func TestFeaturesThatAreAddedOneAtATimeEndUpGroupedAsIfTogether(t *testing.T) {
 		lines := []string{byIP}
 		s := file(t, fields, lines...)
 		for i := range 100 {
-			lines = append(lines, fmt.Sprintf("name: f%d, events: [auth], by: [card], window: %dm%s", i, 1+i*7%60, []string{"", ", sum: amount"}[i%2]))
+			lines = append(lines, fmt.Sprintf("name: f%d, events: [auth], by: [card], window: %s%s", i, []string{"1m", "1h", "7d", "24h", "30d"}[i%5], []string{"", ", sum: amount"}[i%2]))
 			next := evolve(t, s, file(t, fields, lines...))
 			if waits {
 				next = settled(t, s, next, 0)
@@ -38,6 +39,29 @@ func TestFeaturesThatAreAddedOneAtATimeEndUpGroupedAsIfTogether(t *testing.T) {
 		if together := file(t, fields, lines...); len(s.Families) != len(together.Families) || len(s.Dropped) > 0 {
 			t.Errorf("%d families and %d hidden features, where %d and none would do", len(s.Families), len(s.Dropped), len(together.Families))
 		}
+	}
+}
+
+func TestChangesThatOvertakeEachOtherLeaveNoFamilyBehind(t *testing.T) {
+	var lines []string
+	add := func() *feature.Set {
+		lines = append(lines, fmt.Sprintf("name: f%d, events: [auth], by: [card], window: 1h", len(lines)))
+		return file(t, fields, lines...)
+	}
+	for range 6 {
+		add()
+	}
+	first := add()
+	s := first
+	for range 20 {
+		add()
+		s = evolve(t, s, add())
+		if unfilled, _ := s.Unfilled(); bits.OnesCount64(uint64(unfilled)) != len(s.Families)-1 || len(s.Families) > len(lines)/feature.FamilySize+3 {
+			t.Fatalf("%d features have %d families, of which %b are to be filled", len(lines), len(s.Families), unfilled)
+		}
+	}
+	if s = settled(t, first, s, 0); len(s.Families) > len(lines)/feature.FamilySize+2 {
+		t.Errorf("%d features end up in %d families", len(lines), len(s.Families))
 	}
 }
 

@@ -42,6 +42,13 @@ func (f *Feature) places() int {
 	return 2
 }
 
+func placesOf(features []*Feature) (places int) {
+	for _, f := range features {
+		places += f.places()
+	}
+	return places
+}
+
 // newResets returns the feature's Resets, yet to be linked.
 func (f *Feature) newResets() *Feature {
 	return &Feature{

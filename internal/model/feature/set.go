@@ -76,28 +76,33 @@ func (s *Set) add(f *Feature) error {
 		return family.Since == s.Version && slices.Equal(family.Features[0].By, f.By) && s.hasRoom(family, f)
 	})
 	if home < 0 {
-		slot := slices.Index(s.bySlot[:], nil)
-		if slot < 0 {
+		if !slices.Contains(s.bySlot[:], nil) {
 			return fmt.Errorf("feature %s: the features need more than %d groups of keys", f.Name, MaxFamilies)
 		}
-		home, s.bySlot[slot] = len(s.Families), &Family{Slot: uint8(slot), Since: s.Version}
-		s.Families = append(s.Families, s.bySlot[slot])
+		home = len(s.Families)
+		s.addFamily()
 	}
 	f.Slot, f.Index = s.Families[home].Slot, len(s.Features)
 	s.Features = append(s.Features, f)
 	return s.link(f)
 }
 
+// addFamily needs a free slot.
+func (s *Set) addFamily() *Family {
+	family := &Family{Slot: uint8(slices.Index(s.bySlot[:], nil)), Since: s.Version}
+	s.Families, s.bySlot[family.Slot] = append(s.Families, family), family
+	return family
+}
+
 func (s *Set) hasRoom(family *Family, more ...*Feature) bool {
-	places, operands := len(family.Features), slices.Clone(family.Operands)
+	operands := slices.Clone(family.Operands)
 	for _, f := range more {
 		field, _ := s.FieldNumber(f.Of)
 		if operand := (Operand{field, f.Kind == Distinct}); f.Of != "" && !slices.Contains(operands, operand) {
 			operands = append(operands, operand)
 		}
-		places += f.places()
 	}
-	return places <= FamilySize && len(operands) <= MaxOperands
+	return len(family.Features)+placesOf(more) <= FamilySize && len(operands) <= MaxOperands
 }
 
 // link resolves a feature's names and adds it to its family.
