@@ -14,16 +14,28 @@ const (
 	lostCore = 50 * time.Microsecond
 	// jobRest after each step leaves a job about a twentieth of a core.
 	jobRest = 2 * time.Millisecond
+	// A loop that has begun a round within busyWithin is taken to be serving requests.
+	busyWithin = time.Millisecond
 )
 
 // A round tells jobs how the loop is getting on.
 type round struct {
 	began   atomic.Int64 // zero between rounds
+	latest  atomic.Int64 // when the last one began
 	crowded atomic.Int64 // when the last one began in which a job found its core wanted
 }
 
-func (r *round) begin(now time.Duration) { r.began.Store(int64(now)) }
-func (r *round) end()                    { r.began.Store(0) }
+func (r *round) begin(now time.Duration) {
+	r.began.Store(int64(now))
+	r.latest.Store(int64(now))
+}
+
+func (r *round) end() { r.began.Store(0) }
+
+// contested reports that a job's core is wanted while the loop is busy. It takes the start and the end of the job's yield.
+func (r *round) contested(yielded, now time.Duration) bool {
+	return now-yielded > lostCore && now-time.Duration(r.latest.Load()) < busyWithin
+}
 
 // starved reports that the round is late on crowded cores. It takes the start and the end of a job's yield.
 func (r *round) starved(yielded, now time.Duration) bool {
@@ -38,11 +50,16 @@ func (r *round) starved(yielded, now time.Duration) bool {
 }
 
 // Pace implements host.Host. Yielding alone would leave the loop one of many like shares of crowded cores, so Stream and Batch jobs
-// also rest while it is starved. Unlike a niced thread, one that rests holds up no collection of garbage.
+// also rest while it is starved. Under load a Batch job rests whenever its core is wanted, and so leaves its work as debt.
+// Unlike a niced thread, one that rests holds up no collection of garbage.
 func (l *Loop) Pace(p host.Priority) {
 	yielded := l.Now()
 	l.Host.Pace(p)
-	if (p == host.Stream || p == host.Batch) && l.round.starved(yielded, l.Now()) {
+	if p != host.Stream && p != host.Batch {
+		return
+	}
+	now := l.Now()
+	if l.round.starved(yielded, now) || p == host.Batch && l.round.contested(yielded, now) {
 		time.Sleep(jobRest)
 	}
 }

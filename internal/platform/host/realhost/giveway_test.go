@@ -27,3 +27,18 @@ func TestARoundIsStarvedOnlyWhileItIsLateOnCrowdedCores(t *testing.T) {
 	now += lateAfter
 	want("in the next, on free cores", 0, false)
 }
+
+func TestACoreIsContestedOnlyIfItIsWantedUnderLoad(t *testing.T) {
+	var r round
+	const began = time.Second
+	r.begin(began)
+	r.end()
+	for _, c := range []struct {
+		after, yield time.Duration
+		contested    bool
+	}{{busyWithin / 2, 2 * lostCore, true}, {busyWithin / 2, 0, false}, {2 * busyWithin, 2 * lostCore, false}} {
+		if now := began + c.after; r.contested(now-c.yield, now) != c.contested {
+			t.Errorf("%+v is wrong", c)
+		}
+	}
+}
