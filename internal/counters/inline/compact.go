@@ -3,8 +3,6 @@ package inline
 import (
 	"cmp"
 	"slices"
-
-	"example.com/velocity/internal/platform/prefetch"
 )
 
 // A free place serves only records of its own class, so records that grow together leave their former places unused.
@@ -84,12 +82,12 @@ func (t *table) compact(touches int) {
 }
 
 func (t *table) moveOut(p *part, from, to int) {
-	var lines prefetch.List
+	lines := &t.lines
 	moving := make([]int, 0, slotsAtOnce)
 	for at := from; at < to; at++ {
 		if r := p.slots[at].ref(); r != 0 && r < firstLarge && t.heap.uses[r>>chunkBits].emptying {
 			moving = append(moving, at)
-			lines.Read(prefetch.Address(&t.heap.at(r)[0]))
+			lines.Add(&t.heap.at(r)[0])
 		}
 	}
 	lines.Issue()

@@ -93,15 +93,15 @@ func (e *evictedKeys) mayHave(key event.Hash) bool {
 }
 
 // prefetchPart comes a while before prefetchCell.
-func (e *evictedKeys) prefetchPart(lines *prefetch.List, key event.Hash) {
+func (e *evictedKeys) prefetchPart(lines *prefetch.Burst, key event.Hash) {
 	if e.parts != nil {
-		lines.Read(prefetch.Address(&e.parts[partNumber(key)]))
+		lines.Add(prefetch.First(&e.parts[partNumber(key)]))
 	}
 }
 
-func (e *evictedKeys) prefetchCell(lines *prefetch.List, key event.Hash) {
+func (e *evictedKeys) prefetchCell(lines *prefetch.Burst, key event.Hash) {
 	if c := e.cellOf(key); c != nil {
-		lines.Read(prefetch.Address(c))
+		lines.Add(prefetch.First(c))
 	}
 }
 

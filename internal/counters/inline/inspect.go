@@ -21,7 +21,7 @@ type Sighting struct {
 func (c *Crew) Inspect(s *Setting, t runs.Table, keys []event.Hash, through Epoch, done func([]Sighting)) {
 	found, then := make([]Sighting, len(keys)), Setting{Epoch: s.Epoch, Streamed: through}
 	c.onEach(s, func(w *worker) {
-		var lines prefetch.List
+		var lines prefetch.Burst
 		own := make([]int, 0, len(keys)/w.of)
 		for i, key := range keys {
 			if t == runs.Members || w.owns(key) { // a member is with its key, which it doesn't name

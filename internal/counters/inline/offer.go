@@ -23,7 +23,7 @@ func RoomFor(record []byte) int64 {
 // that went through some entry, so it passes over every key that may have changed since.
 func (c *Crew) Offer(s *Setting, records []Stored, through uint64, done func()) {
 	c.onEach(s, func(w *worker) {
-		var lines prefetch.List
+		var lines prefetch.Burst
 		for _, r := range records {
 			if w.owns(r.Key) {
 				w.table.prefetchSlot(&lines, r.Key)

@@ -11,10 +11,10 @@ import (
 )
 
 // touchesTogether have their cache misses overlapped.
-const touchesTogether = 16
+const touchesTogether = 32
 
 // A pipeline turns a command's rows into touches, and does those of one share. A key's cost is mostly cache misses, so they
-// go in groups: one group's slots, and the records of the one before, are on their way while the one before that is done.
+// go in groups: one group's slots are fetched together with the records of the one before.
 type pipeline struct {
 	share
 	*residents
@@ -26,8 +26,8 @@ type pipeline struct {
 		shape *record.Shape
 		key   event.Hash
 	}
-	groups [3]group
-	lines  prefetch.List
+	groups [2]group
+	lines  prefetch.Burst
 	output output
 }
 
@@ -46,20 +46,19 @@ type unread struct {
 
 // run returns the values of the touches that needn't wait, and how many records all of them name.
 func (p *pipeline) run(cmd *Command) (values []byte, records int) {
-	const firstRows = 3 << 10
+	const firstRows = 8 << 10
 	rows := unread{command: cmd, rows: cmd.Rows, verdicts: cmd.Verdicts}
-	p.lines.ReadBytes(cmd.Rows[:min(len(cmd.Rows), firstRows)]) // from the loop's cache
+	p.lines.AddAll(cmd.Rows[:min(len(cmd.Rows), firstRows)]) // from the loop's cache
 	p.lines.Issue()
 	values = p.output.begin(cmd)
-	fresh, located, fetched := &p.groups[0], &p.groups[1], &p.groups[2]
-	for len(rows.rows)+len(located.touches)+len(fetched.touches) > 0 {
+	for fresh, located := &p.groups[0], &p.groups[1]; len(rows.rows)+len(located.touches) > 0; fresh, located = located, fresh {
 		p.fill(fresh, &rows)
 		p.lines.Issue()
 		p.prefetchRecords(located)
 		p.prefetchSlots(fresh)
-		records += len(fetched.targets)
-		values = p.doTouches(values, fetched)
-		fresh, located, fetched = fetched, fresh, located
+		p.lines.Issue()
+		records += len(located.targets)
+		values = p.doTouches(values, located)
 	}
 	return p.output.end(values), records
 }
@@ -127,7 +126,6 @@ func (p *pipeline) prefetchSlots(g *group) {
 		p.table.prefetchSlot(&p.lines, g.targets[i].key)
 		p.cold.evicted.prefetchCell(&p.lines, g.targets[i].key)
 	}
-	p.lines.Issue()
 }
 
 func (p *pipeline) prefetchRecords(g *group) {

@@ -13,8 +13,8 @@ import (
 
 // residents are the records of one share that are in RAM. They count and read a touch whose records are all at hand.
 type residents struct {
+	table table // first, so that no part of it lies in two cache lines
 	*Setting
-	table table
 	// newestWaiting returns the time of the newest event that waits on a key, or zero.
 	newestWaiting func(event.Hash) int64
 

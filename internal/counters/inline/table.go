@@ -3,7 +3,6 @@ package inline
 import (
 	"encoding/binary"
 	"slices"
-	"unsafe"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
@@ -73,6 +72,7 @@ type table struct {
 	slotsDue  int   // for compacting
 	slotBytes int64
 	keys      int
+	lines     prefetch.Burst // room
 }
 
 type part struct {
@@ -116,23 +116,27 @@ func (p *part) distance(from, to int) int {
 }
 
 // prefetchPart is the first of four steps that bring a key into the CPU's cache.
-func (t *table) prefetchPart(lines *prefetch.List, key event.Hash) {
-	lines.Read(prefetch.Address(t.partOf(key)))
+func (t *table) prefetchPart(lines *prefetch.Burst, key event.Hash) {
+	lines.Add(prefetch.First(t.partOf(key)))
 }
 
 // prefetchSlot is the second.
-func (t *table) prefetchSlot(lines *prefetch.List, key event.Hash) {
-	p := t.partOf(key)
-	address := prefetch.Address(unsafe.SliceData(p.slots)) + 8*uintptr(p.home(tagOf(key)))
-	lines.Write(address)
-	lines.Read(address + 48)
+func (t *table) prefetchSlot(lines *prefetch.Burst, key event.Hash) {
+	if p := t.partOf(key); p.slots != nil {
+		home := p.home(tagOf(key))
+		lines.Add(prefetch.First(&p.slots[home]))
+		lines.Add(prefetch.First(&p.slots[min(home+6, len(p.slots)-1)]))
+	}
 }
 
 // A hint is where a search for a key can begin, as long as no key is removed, and its part has so many slots. The zero value is none.
 type hint struct{ at, slots int32 }
 
+// fetchedFirst is how far into an entry the third step reaches.
+const fetchedFirst = prefetch.LineSize - unit
+
 // prefetchEntry is the third. It reports whether the key seems to be resident.
-func (t *table) prefetchEntry(lines *prefetch.List, key event.Hash) (_ hint, resident bool) {
+func (t *table) prefetchEntry(lines *prefetch.Burst, key event.Hash) (_ hint, resident bool) {
 	p := t.partOf(key)
 	if p.slots == nil {
 		return hint{}, false
@@ -140,9 +144,9 @@ func (t *table) prefetchEntry(lines *prefetch.List, key event.Hash) (_ hint, res
 	i := p.home(tagOf(key))
 	for ; p.slots[i] != 0; i = p.after(i) {
 		if s := p.slots[i]; s.tag() == tagOf(key) {
-			address := prefetch.Address(unsafe.SliceData(t.heap.at(s.ref())))
-			lines.Write(address)
-			lines.Write(address + prefetch.LineSize)
+			e := t.heap.at(s.ref())
+			lines.Add(&e[0])
+			lines.Add(&e[min(fetchedFirst, len(e)-1)])
 			return hint{int32(i), int32(len(p.slots))}, true
 		}
 	}
@@ -150,11 +154,10 @@ func (t *table) prefetchEntry(lines *prefetch.List, key event.Hash) (_ hint, res
 }
 
 // prefetchRest is the last, for an entry that is longer than the third takes.
-func (e entry) prefetchRest(lines *prefetch.List) {
+func (e entry) prefetchRest(lines *prefetch.Burst) {
 	const most = 16 * prefetch.LineSize
-	address := prefetch.Address(&e[0])
-	for at, end := address&^(prefetch.LineSize-1)+2*prefetch.LineSize, address+uintptr(min(e.class().size(), most)); at < end; at += prefetch.LineSize {
-		lines.Write(at)
+	if size := min(e.class().size(), most, len(e)); size > fetchedFirst {
+		lines.AddAll(e[min(fetchedFirst+prefetch.LineSize, size-1):size])
 	}
 }
 
@@ -248,14 +251,14 @@ func (t *table) remove(s spot) {
 // removeIf looks at the keys in up to slotsAtOnce slots of a part, but only at those with no more than some credit.
 func (t *table) removeIf(p *part, from, to int, credit slot, goes func(event.Hash, entry) bool) {
 	var found [slotsAtOnce]int32
-	var lines prefetch.List
+	lines := &t.lines
 	count := 0
 	for i, each := range p.slots[from:to] { // which of them qualify is random, so this doesn't branch on it
 		found[count] = int32(from + i)
 		count += int((each.credit() - credit - 1) & -slot(each.ref()) >> 63)
 	}
 	for _, at := range found[:count] {
-		lines.Write(prefetch.Address(&t.heap.at(p.slots[at].ref())[0]))
+		lines.Add(&t.heap.at(p.slots[at].ref())[0])
 	}
 	lines.Issue()
 	for _, at := range slices.Backward(found[:count]) { // a removal moves later keys, and earlier ones only round the part's end

@@ -18,14 +18,13 @@ type share struct{ number, of int }
 func (s share) owns(key event.Hash) bool { return int(uint64(key.Lo)*uint64(s.of)>>32) == s.number }
 
 // A worker takes the commands for one share of the keys. All but shared and pressure belongs to its thread.
-// Each of its parts uses only those before it.
 type worker struct {
+	residents
 	share
 	host       host.Loop
 	task, done host.Task
 	stopping   *atomic.Bool // the crew's
 
-	residents
 	evicted  evictedKeys
 	cold     coldKeys
 	sweeper  sweeper

@@ -24,7 +24,7 @@ type Batch struct {
 	passed  uint64
 	started uint
 	probes  [probesTogether]probe
-	lines   [2 * probesTogether]uintptr
+	lines   prefetch.Burst
 }
 
 type probe struct {
@@ -39,21 +39,21 @@ func (b *Batch) Ask(f *Filter, keys *Keys, which uint64) {
 	if b.started+uint(bits.OnesCount64(which)) > probesTogether {
 		b.settle()
 	}
-	at, band, stride := b.started, prefetch.Address(&f.bands[0][0]), uintptr(f.stride(0))
+	at, band, stride := b.started, f.bands[0], f.stride(0)
 	for ; which != 0; which, at = which&(which-1), at+1 {
 		key := bits.TrailingZeros64(which)
 		piece, slot, picks := f.place(keys[key%MostKeys])
 		p := &b.probes[at%probesTogether]
 		p.filter, p.picks, p.slot, p.key = f, picks, piece*f.Blocks*slotsPerBlock+slot, uint8(key)
-		b.wantBlocks(at, band+uintptr(p.slot/slotsPerBlock)*stride, stride)
+		b.want(band[int(p.slot/slotsPerBlock)*stride:][:2*stride])
 	}
-	prefetch.Lines(b.lines[2*b.started : 2*at])
 	b.started = at
 }
 
-// wantBlocks lists the ends of a probe's two blocks, even if they are in one line: that is quicker than a branch which can't be foreseen.
-func (b *Batch) wantBlocks(probe uint, address, stride uintptr) {
-	b.lines[probe%probesTogether*2], b.lines[probe%probesTogether*2+1] = address, address+2*stride-wordSize
+// want lists the ends of a probe's two blocks, even if they are in one line: that is quicker than a branch which can't be foreseen.
+func (b *Batch) want(blocks []byte) {
+	b.lines.Add(&blocks[0])
+	b.lines.Add(&blocks[len(blocks)-1])
 }
 
 // Finish empties the batch, and returns the keys that have passed any filter.
@@ -65,6 +65,7 @@ func (b *Batch) Finish() (passed uint64) {
 
 func (b *Batch) settle() {
 	for band := 0; b.started > 0; band++ {
+		b.lines.Issue()
 		started := b.probes[:b.started]
 		b.started = 0
 		for some := range slices.Chunk(started, 64) {
@@ -72,7 +73,6 @@ func (b *Batch) settle() {
 				b.advance(some[bits.TrailingZeros64(even)], band+1)
 			}
 		}
-		prefetch.Lines(b.lines[:2*b.started])
 	}
 }
 
@@ -82,8 +82,8 @@ func (b *Batch) advance(p probe, band int) {
 		b.passed |= 1 << p.key
 		return
 	}
-	stride := uintptr(p.filter.stride(band))
-	b.wantBlocks(b.started, prefetch.Address(&p.filter.bands[band][0])+uintptr(p.slot/slotsPerBlock)*stride, stride)
+	stride := p.filter.stride(band)
+	b.want(p.filter.bands[band][int(p.slot/slotsPerBlock)*stride:][:2*stride])
 	b.probes[b.started] = p
 	b.started++
 }

@@ -3,7 +3,6 @@ package runs
 import (
 	"encoding/binary"
 	"math/bits"
-	"unsafe"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/offheap"
@@ -111,9 +110,10 @@ func (f *filter) mayHave(p place, set *keyBits) bool {
 	return true
 }
 
-// address returns where a line begins.
-func (f *filter) address(p place) uintptr {
-	return prefetch.Address(unsafe.SliceData(f.bytes)) + uintptr(f.offset(p))
+func (f *filter) prefetch(lines *prefetch.Burst, p place) {
+	if f.words > 0 {
+		lines.Add(&f.bytes[f.offset(p)])
+	}
 }
 
 // take copies its words from the stored filter's bytes at some offset.

@@ -112,12 +112,12 @@ func (f *finder) candidates(x *Sought) []candidate {
 func (f *finder) MayHave(x Sought) bool { return len(f.candidates(&x)) > 0 }
 
 // Prefetch lists what MayHave will read.
-func (f *finder) Prefetch(lines *prefetch.List, x Sought) {
+func (f *finder) Prefetch(lines *prefetch.Burst, x Sought) {
 	slice, later := f.parts(&x)
 	if slice != nil {
-		lines.Read(slice.tables[x.Table].filter.address(slice.placeOf(x.Key)))
+		slice.tables[x.Table].filter.prefetch(lines, slice.placeOf(x.Key))
 	}
 	for i := range later {
-		lines.Read(later[i].address(place(x.Key.Hi)))
+		later[i].prefetch(lines, place(x.Key.Hi))
 	}
 }

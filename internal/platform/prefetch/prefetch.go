@@ -49,9 +49,6 @@ func (l *List) Issue() {
 	l.count = 0
 }
 
-// Lines starts loading lines that will be read. Their addresses must be even.
-func Lines(addresses []uintptr) { issue(addresses) }
-
 // ForWriting starts loading one line that will be changed.
 func ForWriting(address uintptr) { issue([]uintptr{address | forWriting}) }
 
