@@ -37,32 +37,6 @@ func (e *Edit) Move(bit uint8, m Move) {
 	}
 }
 
-// value returns what an edit that the series' feature counts puts in its bucket.
-func (s *series) value(e *Edit) (value int64) {
-	switch amount := e.Amounts[s.operand%feature.MaxOperands]; s.holds {
-	case ones:
-		value = 1
-	case amountLimbs:
-		value = limb(amount, s.part)
-	case squareLimbs:
-		value = squareLimb(amount, s.part)
-	case rankedAmounts:
-		return amount
-	case rankedTimes:
-		return e.Time
-	}
-	if e.Undo {
-		return -value
-	}
-	return value
-}
-
-// limb returns one of the parts that add up to an amount, each shifted by limbBits more. All have the amount's sign.
-func limb(amount int64, n uint8) int64 {
-	sign := amount >> 63
-	return int64(uint64(amount^sign-sign)>>(n*limbBits&63)%(1<<limbBits)) ^ sign - sign
-}
-
 // An Editor writes records. It only holds scratch space, and the zero value is ready.
 //
 // Each method appends its result to dst, which must not overlap its input, and leaves out the buckets that no read as of

@@ -5,19 +5,7 @@
 // is the Merge of those of its parts. docs/formats/runs.md has the layout.
 package record
 
-import (
-	"math/bits"
-
-	"example.com/velocity/internal/model/feature"
-)
-
-// A sum is kept as three series of limbBits each, so that none can wrap. Ordinary amounts leave two of them empty.
-const (
-	sumLimbs = 3
-	limbBits = 22
-
-	mostSeries = feature.FamilySize * momentLimbs
-)
+import "example.com/velocity/internal/model/feature"
 
 // A Shape says which series a record has.
 type Shape struct {
@@ -32,92 +20,20 @@ type Shape struct {
 	OfAmount [feature.MaxOperands]uint8
 
 	tag      uint64
-	key      *Shape // a member's
-	lead     uint8  // likewise
 	series   []series
 	longest  int64 // the greatest window plus bucket
 	shortest int64 // the least that any window reaches back
-	// These have a bit for each feature of that sort.
-	features, counts, amounts, times, nullable uint8
-	step                                       int64 // the length of a step, in its own shape
-	leads                                      [1 << feature.FamilySize]uint8
+	features uint8
+	// These have the features whose value, with one event, is 1, its amount or its time, and with none is null.
+	counts, amounts, times, nullable uint8
+
+	// These are those of members and steps.
+	key  *Shape
+	lead uint8
+	step int64 // its length, or zero for a member
+
+	leads [1 << feature.FamilySize]uint8
 }
-
-// A content is what a series holds of each event.
-type content uint8
-
-const (
-	ones content = iota
-	amountLimbs
-	squareLimbs
-	rankedAmounts
-	rankedTimes
-)
-
-// contentOf returns that of one of a kind's series, and which limb of it.
-func contentOf(kind feature.Kind, limb uint8) (_ content, part uint8) {
-	switch {
-	case kind.Input() == feature.OfTimes:
-		return rankedTimes, 0
-	case kind.IsExtreme():
-		return rankedAmounts, 0
-	case kind == feature.Sum:
-		return amountLimbs, limb
-	case limb >= firstOfSquares:
-		return squareLimbs, limb - firstOfSquares
-	case limb >= firstOfSum:
-		return amountLimbs, limb - firstOfSum
-	}
-	return ones, 0
-}
-
-// A series is one row of buckets. Its times are in seconds, since every window and bucket is a whole number of those.
-type series struct {
-	kind       feature.Kind
-	bit        uint8
-	operand    uint8
-	holds      content
-	limb, part uint8 // its place among the feature's series, and among those that hold the same
-	window     uint32
-	bucket     uint32
-	inverse    uint64 // of bucket, which makes a division a multiplication
-	// irregular is the feature, unless its window simply slides by the series' buckets.
-	irregular *feature.Feature
-}
-
-func newSeries(f *feature.Feature, kind feature.Kind, limb uint8) series {
-	bucket := uint64(f.Step / feature.Second)
-	s := series{kind: kind, bit: f.Bit, operand: f.Operand, limb: limb, window: uint32(f.Window / feature.Second), bucket: uint32(bucket), inverse: 1<<63/bucket + 1}
-	s.holds, s.part = contentOf(kind, limb)
-	if f.Calendar != nil || f.Step != f.Bucket {
-		s.irregular = f
-	}
-	return s
-}
-
-func (s *series) additive() bool { return s.holds < rankedAmounts }
-
-func (s *series) bucketOf(second uint32) uint32 {
-	bucket, _ := bits.Mul64(s.inverse, uint64(second)<<1)
-	return uint32(bucket)
-}
-
-// first returns the oldest bucket that a read at some second counts.
-func (s *series) first(second uint32) uint32 {
-	if s.irregular != nil {
-		return s.bucketOf(seconds(s.irregular.WindowStart(int64(second) * feature.Second)))
-	}
-	return s.slidingFirst(second)
-}
-
-// slidingFirst is first for a series that isn't irregular. Unlike that, it is inlined.
-func (s *series) slidingFirst(second uint32) uint32 {
-	return s.bucketOf(max(second, s.window) - s.window)
-}
-
-func (s *series) start(bucket uint32) int64 { return int64(bucket) * int64(s.bucket) * feature.Second }
-
-func seconds(time int64) uint32 { return uint32(uint64(max(time, 0)) / uint64(feature.Second)) }
 
 // A tag names a shape for good: its family's version and slot, and one more than the feature's bit for a member.
 const (
