@@ -65,6 +65,11 @@ func (x *Editor) Count(dst []byte, v *Values, record []byte, shape *Shape, e *Ed
 		return appendSingle(dst, shape, e)
 	}
 	x.parts[0].open(record, shape)
+	if shape.plain && !e.Undo && e.Moved == 0 && e.Time >= max(x.parts[0].time, horizon) && e.Time < singleBit {
+		if edited := x.appendLatest(dst, v, shape, e, horizon, asOf); edited != nil {
+			return edited
+		}
+	}
 	x.parts[1].state(e, shape)
 	return x.appendSum(dst, v, shape, horizon, asOf)
 }

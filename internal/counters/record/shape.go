@@ -24,6 +24,7 @@ type Shape struct {
 	longest  int64 // the greatest window plus bucket
 	shortest int64 // the least that any window reaches back
 	features uint8
+	plain    bool
 	// These have the features whose value, with one event, is 1, its amount or its time, and with none is null.
 	counts, amounts, times, nullable uint8
 
@@ -62,11 +63,13 @@ func newShape(family *feature.Family) *Shape {
 			s.Distinct |= 1 << f.Bit
 			members := s.addMembers(f)
 			members.series = append(members.series, newSeries(f, feature.Count, 0))
+			members.plain = arePlain(members.series)
 		case f.ResetOn != nil:
 			s.Resettable |= 1 << f.Bit
 			s.addMembers(f).becomeSteps(f)
 		}
 	}
+	s.plain = arePlain(s.series)
 	return s
 }
 

@@ -1,0 +1,42 @@
+package record
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/model/feature/featurefile"
+	"example.com/velocity/internal/testing/must"
+)
+
+func TestTheUsualEditGivesWhatAnyOtherWould(t *testing.T) {
+	defs := must.Get(featurefile.Parse("", []byte(`{fields: {k: key, n: integer}, features: [{name: a, events: e, by: k, window: 1m},
+		{name: b, events: e, by: k, window: 1h, bucket: 1s, sum: n}, {name: c, events: e, by: k, window: 1h, stddev: n}]}`)))
+	d, plain := dice{rand.New(rand.NewPCG(1, 1))}, newShape(defs.Families[0])
+	general := *plain
+	general.plain = false
+	var x Editor
+	var record []byte
+	at, longest := int64(now), 0
+	for i := range 50_000 {
+		e := d.edit()
+		if at += d.span() >> (i / 5000 % 2 * (3 + d.IntN(9))); i%3 != 0 {
+			e.Amounts[0] = d.Int64N(5) - 2
+		}
+		if e.Time = at; i%10_000 < 200 && i%2 == 0 {
+			record = nil
+		}
+		horizon := at - d.Int64N(10*feature.Second)
+		asOf := horizon + d.span()
+		var got, want Values
+		wanted := x.Count([]byte{7}, &want, record, &general, e, horizon, asOf)
+		if made := x.Count([]byte{7}, &got, record, plain, e, horizon, asOf); !bytes.Equal(made, wanted) || got != want {
+			t.Fatalf("%+v on %x gave\n%x and %+v, not\n%x and %+v", e, record, made, got, wanted, want)
+		}
+		record, longest = wanted[1:], max(longest, len(wanted))
+	}
+	if !plain.plain || longest < Long {
+		t.Errorf("the longest record had %d bytes", longest)
+	}
+}
