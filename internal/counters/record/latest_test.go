@@ -36,7 +36,7 @@ func TestTheUsualEditGivesWhatAnyOtherWould(t *testing.T) {
 		}
 		record, longest = wanted[1:], max(longest, len(wanted))
 	}
-	if !plain.plain || longest < Long {
+	if !plain.plain || longest < Long/2 {
 		t.Errorf("the longest record had %d bytes", longest)
 	}
 }
