@@ -56,12 +56,16 @@ func (s *span) addOrigin(o event.Origin) {
 	s.Origins = append(s.Origins, o)
 }
 
+func (s *span) join(other span) {
+	s.add(other.Events, other.Earliest, other.Latest)
+	for _, o := range other.Origins {
+		s.addOrigin(o)
+	}
+}
+
 func spanOf(files []file) (all span) {
 	for _, f := range files {
-		all.add(f.Events, f.Earliest, f.Latest)
-		for _, o := range f.Origins {
-			all.addOrigin(o)
-		}
+		all.join(f.span)
 	}
 	return all
 }

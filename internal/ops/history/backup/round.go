@@ -41,13 +41,18 @@ type round struct {
 	// demoting says that a round in the next moments will be final.
 	demoting bool
 	writes   errgroup.Group
+	events   int64 // in its parts, under the edit's lock
 
 	filling sync.Mutex // for what follows, and Positions
-	part    []byte
-	inPart  span
-	events  int64
-	more    bool // some log goes on
-	expired bool // some has let events go
+	rest    part       // what is left of the shards' last ones
+	more    bool       // some log goes on
+	expired bool       // some has let events go
+}
+
+// A part is events on their way into a file.
+type part struct {
+	content []byte
+	span
 }
 
 // gather writes the next round's files, and returns it with its manifest.
@@ -140,8 +145,8 @@ func (w *Writer) copyLogs(ctx context.Context, r *round, m *cluster.Map) error {
 		readers.Go(func() error { return w.copyLog(ctx, r, shard.ID, q) })
 	}
 	err := readers.Wait()
-	if err == nil && r.inPart.Events > 0 {
-		r.endPart(ctx)
+	if err == nil && r.rest.Events > 0 {
+		r.writePart(ctx, &r.rest)
 	}
 	return errors.Join(err, r.writes.Wait())
 }
@@ -150,7 +155,8 @@ func (w *Writer) copyLogs(ctx context.Context, r *round, m *cluster.Map) error {
 func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q inspect.TailQuery) error {
 	from := transfer.AnyReplica{Shard: shard}
 	return w.Cluster.OnAnyNode(ctx, "the request for a shard's log", func(node transfer.Client) error {
-		end, err := node.Tail(ctx, from, q, func(e *event.Event) error { return r.add(ctx, e) })
+		var filling part
+		end, err := node.Tail(ctx, from, q, func(e *event.Event) error { return r.add(ctx, &filling, e) })
 		if err != nil {
 			from.Turn++
 			return err
@@ -158,39 +164,52 @@ func (w *Writer) copyLog(ctx context.Context, r *round, shard cluster.ShardID, q
 		r.filling.Lock()
 		defer r.filling.Unlock()
 		r.Positions[shard], r.more, r.expired = end.Through, r.more || end.More, r.expired || end.Expired
+		r.addRest(ctx, &filling)
 		return nil
 	})
 }
 
-func (r *round) add(ctx context.Context, e *event.Event) error {
+func (r *round) add(ctx context.Context, to *part, e *event.Event) error {
 	if !transfer.Describes(r.defs, e) {
 		return transfer.Final(errClusterChanged)
 	}
-	r.filling.Lock()
-	defer r.filling.Unlock()
-	if r.inPart.Events == 0 {
-		r.part = append(r.part, r.header...)
+	if to.Events == 0 {
+		to.content = append(to.content, r.header...)
 	}
-	r.part = codec.AppendBytes(r.part, e.Bytes())
+	to.content = codec.AppendBytes(to.content, e.Bytes())
 	stamp, _ := e.Stamp()
-	r.inPart.add(1, e.Time, e.Time)
-	r.inPart.addOrigin(cmp.Or(stamp.Origin, r.origin))
-	if len(r.part) >= partBytes {
-		r.endPart(ctx)
-		r.part = make([]byte, 0, partBytes+partBytes/16)
+	to.add(1, e.Time, e.Time)
+	to.addOrigin(cmp.Or(stamp.Origin, r.origin))
+	if len(to.content) >= partBytes {
+		r.writePart(ctx, to)
+		to.content = make([]byte, 0, partBytes+partBytes/16)
 	}
 	return nil
 }
 
-func (r *round) endPart(ctx context.Context) {
-	content, events := r.part, r.inPart
-	r.part, r.inPart, r.events = nil, span{}, r.events+events.Events
+// addRest joins the shards' last parts, which are tiny while the backup follows.
+func (r *round) addRest(ctx context.Context, last *part) {
+	if r.rest.Events == 0 {
+		r.rest = *last
+	} else if last.Events > 0 {
+		r.rest.content = append(r.rest.content, last.content[len(r.header):]...)
+		r.rest.join(last.span)
+	}
+	if len(r.rest.content) >= partBytes {
+		r.writePart(ctx, &r.rest)
+	}
+}
+
+// writePart empties a part. Its file is written in the background.
+func (r *round) writePart(ctx context.Context, p *part) {
+	full := *p
+	*p = part{}
 	r.writes.Go(func() error {
-		part, err := r.write(ctx, content)
-		part.span = events
+		written, err := r.write(ctx, full.content)
+		written.span = full.span
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.Parts = append(r.Parts, part)
+		r.Parts, r.events = append(r.Parts, written), r.events+full.Events
 		return err
 	})
 }
