@@ -49,15 +49,15 @@ type streamWriter struct {
 	full chan struct{}
 
 	mu      sync.Mutex
-	records []byte
-	sending []byte
+	records []byte // behind room for their frame's header
+	sending []byte // likewise
 }
 
 // writeStream sends the records that produce emits, and signs of life while it emits none. Once ctx ends, emit no longer waits.
 func writeStream(ctx context.Context, out io.Writer, produce func(emit func(record []byte) error) error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s := &streamWriter{out: out, full: make(chan struct{})}
+	s := &streamWriter{out: out, full: make(chan struct{}), records: make([]byte, frameHeaderSize), sending: make([]byte, frameHeaderSize)}
 	result := make(chan error, 1)
 	go func() { result <- produce(func(record []byte) error { return s.add(ctx, record) }) }()
 	heartbeat := time.NewTicker(heartbeatEvery)
@@ -100,9 +100,11 @@ func (s *streamWriter) add(ctx context.Context, record []byte) error {
 
 func (s *streamWriter) flush() error {
 	s.mu.Lock()
-	s.sending, s.records = s.records, s.sending[:0]
+	s.sending, s.records = s.records, s.sending[:frameHeaderSize]
 	s.mu.Unlock()
-	return writeFrame(s.out, recordsFrame, s.sending)
+	appendHeader(s.sending[:0], recordsFrame, s.sending[frameHeaderSize:])
+	_, err := s.out.Write(s.sending)
+	return err
 }
 
 func appendHeader(dst []byte, kind byte, payload []byte) []byte {
