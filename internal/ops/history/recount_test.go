@@ -60,8 +60,7 @@ func recount(t *testing.T, dir string, buckets devtest.Result) string {
 		t.Fatal(err)
 	}
 	writeFile(t, filepath.Join(dir, "buckets.jsonl"), []byte(buckets.Stdout))
-	_, query, _ := strings.Cut(string(readFile(t, "../../../docs/import-export.md")), "```sql\n")
-	query, _, _ = strings.Cut(query, "```")
+	query := string(readFile(t, "../../../examples/recount.sql"))
 	variables := fmt.Sprintf("SET VARIABLE as_of = '%s'; SET VARIABLE close_after = '2 seconds'", summary.AsOf)
 	duckdb := exec.CommandContext(devtest.Context(t), "duckdb", "-bail", "-csv", "-noheader", "-cmd", variables)
 	duckdb.Dir, duckdb.Stdin = dir, strings.NewReader(query)

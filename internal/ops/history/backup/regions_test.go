@@ -6,7 +6,9 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature/featurefile"
 	"example.com/velocity/internal/ops/history/historytest"
 	"example.com/velocity/internal/ops/history/objects"
 	"example.com/velocity/internal/testing/must"
@@ -279,5 +282,42 @@ func TestRegionsLearnEachOthersErasures(t *testing.T) {
 	r.exchange()
 	if first.Map.Erased.Count != 2 || second.Map.Erased.Count != 2 {
 		t.Errorf("the regions have %d and %d tombstones", first.Map.Erased.Count, second.Map.Erased.Count)
+	}
+}
+
+func TestAStandbyStaysAsOldAsItWasUntilADamagedPartIsBack(t *testing.T) {
+	r, first, second := following(t)
+	before := first.files()
+	r.step("record", r.record)
+	r.step("demote", func() { r.demote(first) })
+	r.step("back up", func() { first.backUp() })
+	added := slices.DeleteFunc(first.files(), func(path string) bool { return slices.Contains(before, path) })[0]
+	must.Succeed(t, os.Rename(added, added+".away"))
+	r.step("restore", func() {
+		if _, err := (&Restore{Options: first.options(second.Cluster), Hasher: second.Hasher}).Follow(t.Context()); !strings.Contains(fmt.Sprint(err), "lacks") {
+			t.Errorf("got %v", err)
+		}
+	})
+	if second.Map.Coverage.Standby.Final {
+		t.Error("it may claim a backup that it hasn't loaded")
+	}
+	must.Succeed(t, os.Rename(added+".away", added))
+	r.step("restore", func() { r.restore(second, first) })
+	r.step("promote", func() { r.promote(second, false) })
+	if r.active != second {
+		t.Error("it wasn't promoted")
+	}
+}
+
+func TestAStandbyTakesItsSourcesFeaturesWithoutAGap(t *testing.T) {
+	t.Parallel()
+	r := newRegions(t, 2)
+	first, second := r.sites[0], r.sites[1]
+	second.Map.Features = must.Get(featurefile.Parse("", []byte("fields: {till: key}\nfeatures: [{name: tills, events: sale, by: till, window: 1h}]")))
+	r.step("record", r.record)
+	r.exchange()
+	defs := second.Map.Features
+	if f := defs.Feature("card_auths_30d"); f == nil || !f.Whole(r.now()) || defs.Feature("tills") != nil || first.Map.Features.Version != 1 {
+		t.Errorf("the standby has %+v, of\n%s", f, defs.File())
 	}
 }
