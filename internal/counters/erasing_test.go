@@ -13,7 +13,7 @@ import (
 
 func TestASweepCorrectsTheOtherCopiesMembersWhenItsIDsDoNotFit(t *testing.T) {
 	const events = 300
-	s := newStory(t, withoutOracle, func(r *replica) { r.now, r.memory = r.now+100, 128 << 10 })
+	s := newStory(t, withoutOracle, func(r *replica) { r.now, r.memory = r.now+100, 128<<10 })
 	for _, bot := range []bool{false, true} { // the copies that don't count come first in the log
 		var copies []auth
 		for id := range events {
