@@ -14,6 +14,8 @@ import (
 // the damage while it serves goes on until the shard can spare it. Without its views it gives no values, but still stores
 // events, and covers the values of a peer.
 //
+// A damaged file of the log is first mended with its peers' entries. The replica then only opens its files again, for the work that met the damage.
+//
 // A log that still opens is never given up sooner, since the rest of it may be the last copy. Replicas that are damaged in different
 // entries rebuild another between them: each passes on the lead when it comes to one that it can't read.
 
@@ -22,8 +24,9 @@ type damage struct {
 	err      error // nil if there is none
 	kind     files.Fault
 	foundAt  time.Duration
-	applied  uint64 // when it was found
-	inTheWay bool   // it leads, and a member needs what it can't read
+	applied  uint64        // when it was found
+	neededAt time.Duration // when it last couldn't be spared
+	inTheWay bool          // it leads, and a member needs what it can't read
 }
 
 func (d *damage) what() string {
@@ -48,6 +51,9 @@ func (l *lifecycle) failInBackground(kind files.Fault, err error) {
 		l.planRepair(kind, err)
 		l.opener.NoteRepair()
 	}
+	if kind == files.LogFault {
+		l.r.mender.Take(err)
+	}
 	if d.err == nil || kind == files.LogFault && d.kind != kind {
 		*d = damage{err: err, kind: kind, foundAt: c.Host.Now(), applied: c.Applied}
 		c.Log.Error("a replica's "+d.what()+" is damaged, and will be rebuilt once the others can serve without it", "error", err)
@@ -71,7 +77,11 @@ func (l *lifecycle) reviewDamage() {
 	d.inTheWay = d.inTheWay && c.Group.Leading()
 	l.r.member.YieldLead(spared || d.inTheWay)
 	inVain := d.kind == files.ViewsFault && (!member.Serving() || !member.HasSoundPeer())
-	if inVain || spared && !c.Group.Leading() {
+	if !spared {
+		d.neededAt = c.Host.Now()
+	}
+	mends := d.kind == files.LogFault && l.r.mender.Mends(d.neededAt)
+	if inVain || spared && !mends && !c.Group.Leading() {
 		l.repairDamage()
 	}
 }
@@ -96,7 +106,11 @@ func (r *Replica) CheckSound() error {
 func (l *lifecycle) repairDamage() {
 	d := l.damage
 	l.damage = damage{}
-	l.fail(d.kind, d.err)
+	if d.kind == files.LogFault && l.r.mender.Mended() {
+		l.fail(files.PassingFault, nil)
+	} else {
+		l.fail(d.kind, d.err)
+	}
 }
 
 // reviewClosing forgets the damage that a repair which is planned anyway will mend. That of the views always is.

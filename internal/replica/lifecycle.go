@@ -136,6 +136,10 @@ func (l *lifecycle) opened(open *files.Set, found *loaded, kind files.Fault, err
 	r.saving.loaded(&r.state, c.Host.Now())
 	r.eraser.Opened(found.swept, found.counted.Runs)
 	r.comparer.Opened(found.notes)
+	r.mender = copying.NewMender(c, r.member.View())
+	if d := &l.damage; d.err != nil {
+		r.mender.Take(d.err)
+	}
 	r.borrower = copying.NewBorrower(c, r.member.View(), copyOwner{r}, found.lender, found.gathered)
 	machine{r}.adoptTombstones()
 	if err := (machine{r}).adoptDocument(); err != nil {

@@ -78,6 +78,7 @@ func (r *Replica) Receive(from cluster.NodeID, m message.Message) {
 	case copying.Message:
 		r.lender.Receive(from, m)
 		r.borrower.Receive(from, m)
+		r.mender.Receive(from, m)
 	case ordering.Push:
 		r.path.ReceivePush(m)
 	case delivery.Offer:

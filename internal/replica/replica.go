@@ -118,6 +118,7 @@ type Replica struct {
 	inspector *inspect.Inspector
 	lender    *copying.Lender
 	borrower  *copying.Borrower // nil until the files have been opened
+	mender    *copying.Mender   // likewise
 	upkeep    *upkeep.Upkeep
 	packer    upkeep.Packer
 }
@@ -182,7 +183,7 @@ func (r *Replica) Tick() time.Duration {
 	}
 	for _, step := range [...]func(){
 		r.member.Tick, r.act, r.path.Tick, r.forwarder.Tick, r.rollout.Tick, r.erase, r.inbox.Tick,
-		r.expireWaiters, r.refreshState, r.upkeep.Tick, r.packer.Tick, r.comparer.Tick, r.lender.Tick, r.borrower.Tick,
+		r.expireWaiters, r.refreshState, r.upkeep.Tick, r.packer.Tick, r.comparer.Tick, r.lender.Tick, r.borrower.Tick, r.mender.Tick,
 	} {
 		if step(); !c.IsRunning() { // it met a fault
 			return TickEvery

@@ -13,9 +13,8 @@ Two damaged replicas also passed the lead to and fro so quickly that each seemed
 - It first sends the entries before the damage. So leaders that take turns rebuild a copy entry by entry, with no new message. Without this, damage in the same 256 KiB stopped both.
 - Damaged replicas in a bare majority stay ready, or a balancer would have no node left.
 
-**What is left.** If two logs are damaged in the same entry, the third may leave although it had the only copy. The two go on serving, and the third keeps its former log aside, but can't be rebuilt until the entry expires.
-The tester's script with `--all` ends so, as it damages a first file that is nearly all one entry. Its counts stay right, with no outage. With a later file, all three logs were rebuilt within 2 s.
-Beats could name the damaged entries, but most damage is found only as it is copied. `sim.KnownBugTheOnlyCopyOfAnEntryIsSetAsideBesideTwoDamagedOnes` shows it.
+**What was left.** If two logs were damaged in the same entry, the third could leave although it had the only copy.
+A damaged file is now [mended in place](../rebuilding-by-copy.md#mending), so no log is given up for it (`sim.TheOnlyCopyOfAnEntryIsKeptBesideTwoDamagedOnes`).
 
 **Cost.** If the only log that is left after an accepted risk is damaged, the shard stays down until an operator empties that folder too. Before, it dropped that log by itself.
 

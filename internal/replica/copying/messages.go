@@ -4,23 +4,27 @@
 // checks them, and keeps them in a folder of their own. The lender's files change meanwhile, so the borrower asks for new loans,
 // until it has all of a recent one. It then opens its files again with those, and follows the log from there.
 // Nothing that it has gathered counts until then, so any fault costs only the files under way. journal/rebuilding-by-copy.md has more.
+//
+// A replica that lacks only the entries of a damaged file gets those alone, in mender.go.
 package copying
 
 import (
+	"bytes"
 	"sync"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/replica/files"
 	"example.com/velocity/internal/replica/message"
+	"example.com/velocity/internal/storage/shardlog"
 )
 
-// A Message passes between a Borrower and a Lender.
+// A Message passes between a Borrower and a Lender, or between Menders.
 type Message interface {
 	message.Message
 	isOfCopying()
 }
 
-// A message's second byte is one of these. Each then has the number that the borrower chose for the loan.
+// A message's second byte is one of these. Each then has the number that the borrower chose for the loan, or an entry's index.
 const (
 	askKind = iota + 1
 	offerKind
@@ -29,6 +33,8 @@ const (
 	chunkKind
 	complaintKind
 	returnKind
+	wantEntryKind
+	givenEntryKind
 )
 
 type head struct{ loan uint64 }
@@ -112,6 +118,21 @@ type returned struct{ head }
 
 func (m returned) Append(dst []byte) []byte { return m.append(dst, returnKind) }
 
+type wantEntry struct{ head }
+
+func (m wantEntry) Append(dst []byte) []byte { return m.append(dst, wantEntryKind) }
+
+// A givenEntry comes from a replica that has corrected its counts for so many tombstones.
+type givenEntry struct {
+	head
+	amended uint64
+	shardlog.Entry
+}
+
+func (m givenEntry) Append(dst []byte) []byte {
+	return append(m.append(dst, givenEntryKind, m.amended, m.Term, uint64(m.Type)), m.Data...)
+}
+
 // buffers has the borrower's, each of chunkSize.
 var buffers = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
@@ -135,6 +156,10 @@ func Decode(r *codec.Reader) Message {
 		return complaint{h, int(uint32(r.Uvarint()))}
 	case returnKind:
 		return returned{h}
+	case wantEntryKind:
+		return wantEntry{h}
+	case givenEntryKind:
+		return givenEntry{h, r.Uvarint(), shardlog.Entry{Index: h.loan, Term: r.Uvarint(), Type: uint8(r.Uvarint()), Data: bytes.Clone(r.Rest())}}
 	}
 	r.Fail()
 	return returned{}

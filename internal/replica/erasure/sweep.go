@@ -17,7 +17,7 @@ import (
 	"example.com/velocity/internal/storage/vfs"
 )
 
-// A sweep may write much of the log again, and all the runs. So the next rests for as long as the log would take at restRate,
+// A sweep may write much of the log again, and all the runs. So the next begins no sooner after it than the log would take at restRate,
 // and the erasures that come meanwhile share it.
 const (
 	restRate    = 100 << 20 // bytes a second
@@ -50,6 +50,7 @@ type sweeper struct {
 	step         sweepStep
 	busy         bool
 	restsUntil   time.Duration
+	beganAt      time.Duration
 	hurriedFor   int
 	rewriting    *shardlog.Rewriting
 }
@@ -99,6 +100,7 @@ func (r *Eraser) sweepIfDue() {
 
 func (r *Eraser) beginSweep() {
 	s, open := r.sweep, r.Files
+	s.beganAt = r.Host.Now()
 	target, erasures := Swept{r.Recounted, r.Applied}, open.Amended.Load()
 	marks := erasures.From(s.done.tombstones).MarksIn(r.Defs.Identifiers())
 	rewriting := &shardlog.Rewriting{Edit: func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }}
@@ -136,7 +138,7 @@ func (r *Eraser) rewriteLog() {
 
 func (r *Eraser) endSweep() {
 	s, open, target := r.sweep, r.Files, r.sweep.target
-	rest := min(time.Duration(open.Log.Size()/restRate)*time.Second, longestRest)
+	next := s.beganAt + min(time.Duration(open.Log.Size()/restRate)*time.Second, longestRest)
 	recorded := false
 	s.busy = open.RunLong(files.LogFault, func() (err error) {
 		recorded, err = recordSweep(open, target)
@@ -144,7 +146,7 @@ func (r *Eraser) endSweep() {
 	}, func(ok bool) {
 		s.busy, s.restsUntil = false, r.Host.Now()+recordAgainAfter
 		if ok && recorded {
-			s.done, s.step, s.restsUntil = target, rollLog, r.Host.Now()+rest
+			s.done, s.step, s.restsUntil = target, rollLog, next
 			r.Log.Debug("swept the erased identifiers from a replica", "erasures", target.tombstones)
 		}
 	})

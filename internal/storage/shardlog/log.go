@@ -73,6 +73,7 @@ type Log struct {
 	draft   atomic.Pointer[draft]
 	waiting atomic.Pointer[[]*draft]
 	pruned  atomic.Pointer[prunedDraft]
+	patch   atomic.Pointer[[]Entry] // of a Mend
 
 	indexes, chapters indexCache
 	unlinked          unlinked

@@ -67,7 +67,11 @@ func (s *scanner) run(to uint64) error {
 		if to > s.view.last {
 			return fmt.Errorf("%w: %d is after %d", ErrNotWritten, to, s.view.last)
 		}
-		if err := s.scanFile(s.view.locate(s.next), to); errors.Is(err, errReplaced) {
+		taken, readTo, err := s.takePatch(to)
+		if !taken {
+			err = s.scanFile(s.view.locate(s.next), readTo)
+		}
+		if errors.Is(err, errReplaced) {
 			s.view = s.log.view.Load()
 		} else if err != nil {
 			return err
@@ -104,7 +108,7 @@ func (s *scanner) scanFile(i int, to uint64) (err error) {
 		return s.damaged("missing")
 	}
 	if err != nil {
-		return err
+		return s.locate(err)
 	}
 	defer func() { _ = s.handle.Close() }() // it was only read
 	s.handle.ExpectRandomReads()
@@ -304,8 +308,16 @@ func (s *scanner) read(from, to int64) ([]byte, error) {
 	case errors.Is(err, io.EOF):
 		return nil, s.damaged("ends before offset %d", to)
 	default:
-		return nil, err
+		return nil, s.locate(err)
 	}
+}
+
+// locate says which file damage is in, unless that is the active one.
+func (s *scanner) locate(err error) error {
+	if s.file == &s.view.active || !errors.Is(err, vfs.ErrDamaged) {
+		return err
+	}
+	return FileError{err, *s.file}
 }
 
 // damaged reports a file that is gone or unreadable, which is damage only if the log still lists it.
@@ -313,5 +325,5 @@ func (s *scanner) damaged(format string, args ...any) error {
 	if !s.log.view.Load().lists(s.file) {
 		return errReplaced
 	}
-	return vfs.Damaged(s.log.path(s.file.name()), format, args...)
+	return s.locate(vfs.Damaged(s.log.path(s.file.name()), format, args...))
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,7 +16,6 @@ import (
 	"example.com/velocity/internal/storage/frame"
 	"example.com/velocity/internal/storage/space"
 	"example.com/velocity/internal/storage/vfs"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
@@ -281,7 +282,18 @@ func TestTwoDamagedLogsServeForAsLongAsTheThirdNodeIsDown(t *testing.T) {
 func TestLogsThatAreAllDamagedInDifferentEntriesAreRebuiltFromEachOther(t *testing.T) {
 	eachCalmSeed(t, func(t *testing.T, w *world) {
 		holders := w.withOldDamage(t, 3)
-		for _, m := range holders[:1+w.rng.IntN(3)] { // the others find theirs as they send their logs
+		w.network.hinderKind(hindrance{kind: copyingMessage}) // as if they had too much damage to mend
+		for _, m := range holders[:1+w.rng.IntN(3)] {         // the others find theirs as they send their logs
+			m.findDamage(t)
+		}
+		w.mustRebuildLogs(t, holders...)
+	})
+}
+
+func TestLogsThatAreAllDamagedInDifferentEntriesAreMendedFromEachOther(t *testing.T) {
+	eachCalmSeed(t, func(t *testing.T, w *world) {
+		holders := w.withOldDamage(t, 3)
+		for _, m := range holders {
 			m.findDamage(t)
 		}
 		w.mustRebuildLogs(t, holders...)
@@ -303,21 +315,35 @@ func TestAPassingFaultDoesNotCostADamagedLogThatCannotBeSpared(t *testing.T) {
 	})
 }
 
-func TestKnownBugTheOnlyCopyOfAnEntryIsSetAsideBesideTwoDamagedOnes(t *testing.T) {
+func TestTheOnlyCopyOfAnEntryIsKeptBesideTwoDamagedOnes(t *testing.T) {
 	t.Parallel()
-	w := newWorld(told(Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1}), usualFeatures())
-	for i := range w.callers {
-		w.callers[i] = newCaller(w)
-	}
-	w.awaitHealth("starting")
+	w := calmWorld(t, 3, 1)
 	holders := w.withOldDamage(t, 2)
 	// The first two have different damage. The third gets that of the second, so the first has that entry alone.
 	holders[2].damageLogAt(t, w.hash("damaged", 1).Append(nil))
-	holders[0].findDamage(t)
-	w.Run(30 * time.Second)
-	var broken error
-	if !holders[0].serves() {
-		broken = errors.New("the first replica has left, and can't be rebuilt")
+	for _, m := range holders {
+		m.findDamage(t)
+		w.Run(10 * time.Second)
+		w.mustRebuildLogs(t, m)
 	}
-	knownbug.Shows(t, "the only copy of an entry is set aside", broken)
+}
+
+func TestADamagedFileIsMendedInPlace(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(m *machine, path string) error{
+		"a block":      func(m *machine, path string) error { return m.disk.FlipByte(path, frame.HeaderSize) },
+		"its index":    func(m *machine, path string) error { return m.disk.FlipByte(path, int64(len(readAll(m.disk, path))-1)) },
+		"a bad sector": func(m *machine, path string) error { return m.disk.FailReads(path, syscall.EIO) },
+	} {
+		w, _ := packedWorld(t)
+		m := w.machines[0]
+		before := m.disk.Files(dataDir + "/shards/0/log")
+		must.Succeed(t, spoil(m, before[0]))
+		m.findDamage(t)
+		w.Run(5 * time.Second)
+		w.mustRebuildLogs(t, m)
+		if after := m.disk.Files(dataDir + "/shards/0/log"); slices.Contains(after, before[0]) || !slices.Contains(after, before[1]) || m.hasCopied() {
+			t.Errorf("after damage in %s of %s, the log has %v", name, before[0], after)
+		}
+	}
 }

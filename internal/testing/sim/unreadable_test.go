@@ -76,6 +76,7 @@ func TestAnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown(t *testing.T) 
 		holders := w.withHistory(t)
 		first := w.rng.IntN(3)
 		damaged, away := holders[first], holders[(first+1)%3]
+		letMend := w.network.hinderKind(hindrance{kind: copyingMessage})
 		damaged.failFirstLogFile(t, syscall.EIO)
 		w.traffic.sendTraffic(w.Now() + 5*time.Second)
 		bringBack := pick(w, kill, cutPower)(away)
@@ -85,6 +86,7 @@ func TestAnUnreadableOldLogFileFlagsNothingWhileAnotherNodeIsDown(t *testing.T) 
 		}
 		w.Run(4 * time.Second)
 		bringBack()
+		letMend()
 		w.mustRebuildLogs(t, damaged)
 	})
 }

@@ -1,0 +1,99 @@
+package shardlog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
+)
+
+// A FileError is damage in a full file, which Mend can repair with entries from elsewhere.
+type FileError struct {
+	error
+	file file
+}
+
+func (d FileError) Unwrap() error { return d.error }
+
+// InSameFile compares two.
+func (d FileError) InSameFile(other FileError) bool { return d.file.name() == other.file.name() }
+
+// Gaps returns the entries of a damaged file that can't be read, or false if there are more than so many. It blocks.
+// There are none if the log has replaced the file since.
+func (l *Log) Gaps(d FileError, most int, pace func()) (gaps []uint64, few bool, _ error) {
+	v := l.view.Load()
+	if !v.lists(&d.file) {
+		return nil, true, nil
+	}
+	end := v.end(v.position(d.file.number))
+	s := scanner{log: l, fs: l.options.Scheduled(host.Stream), next: d.file.first, paceBlocks: pace, visit: func(Entry) error { return nil }}
+	for s.next < end && len(gaps) <= most {
+		err := s.run(end - 1)
+		if errors.Is(err, vfs.ErrDamaged) { // a read of several pieces may have failed for a later one
+			err = l.Read([]uint64{s.next}, s.visit)
+			s.next++
+		}
+		switch {
+		case errors.Is(err, vfs.ErrDamaged):
+			gaps = append(gaps, s.next-1)
+		case overtaken(err):
+			return nil, true, nil
+		case err != nil:
+			return nil, false, err
+		}
+	}
+	return gaps, len(gaps) <= most, nil
+}
+
+// Mend writes a damaged file again, with some entries, in order, in the place of its Gaps. It blocks.
+// It reports false if it must be called again, as while another file is being replaced.
+func (l *Log) Mend(d FileError, entries []Entry, pace func()) (done bool, _ error) {
+	err := l.alone(func() error {
+		v := l.view.Load()
+		done = !v.lists(&d.file)
+		if done {
+			return nil
+		}
+		for _, e := range entries {
+			if term, _ := v.term(e.Index); term != e.Term {
+				return fmt.Errorf("%w: entry %d is of term %d, not %d", ErrRefused, e.Index, term, e.Term)
+			}
+		}
+		i := v.position(d.file.number)
+		if v.end(i) > v.state.Commit+1 {
+			return nil
+		}
+		l.patch.Store(&entries)
+		defer l.patch.Store(nil)
+		err := l.dropPruned(nil, pace) // it may have the name that the new file needs
+		if err == nil {
+			done, err = l.writeAgain(v, i, unedited, pace)
+		}
+		return err
+	})
+	return done, err
+}
+
+// takePatch visits the next entry if a Mend has it. Otherwise it returns how far the files can be read before one that does.
+func (s *scanner) takePatch(to uint64) (taken bool, readTo uint64, _ error) {
+	patch := s.log.patch.Load()
+	if patch == nil {
+		return false, to, nil
+	}
+	i, found := slices.BinarySearchFunc(*patch, s.next, func(e Entry, index uint64) int { return cmp.Compare(e.Index, index) })
+	switch {
+	case i == len(*patch) || s.ahead:
+		return false, to, nil
+	case !found:
+		return false, min(to, (*patch)[i].Index-1), nil
+	}
+	s.advance()
+	if !bytes.Contains((*patch)[i].Data, s.sought) {
+		return true, to, nil
+	}
+	return true, to, s.visit((*patch)[i])
+}
