@@ -90,6 +90,6 @@ func turnAuthsIntoLogins(t *testing.T, n *devcluster.Node) {
 		return data
 	}}
 	for done := false; !done; {
-		done = must.Get(log.Rewrite(rewriting, func() {}))
+		done = must.Get(log.Archive.Rewrite(rewriting, func() {}))
 	}
 }

@@ -97,7 +97,7 @@ var errManyGaps = errors.New("too many of its entries can't be read")
 func (m *Mender) findGaps() {
 	d, gaps := m.queue[0], []uint64{}
 	m.run(func() error {
-		found, few, err := m.open.Log.Gaps(d, mostGaps, m.pace)
+		found, few, err := m.open.Log.Archive.Gaps(d, mostGaps, m.pace)
 		gaps = append(gaps, found...)
 		if err == nil && !few {
 			return errManyGaps
@@ -164,7 +164,7 @@ func (m *Mender) mend() {
 				entries[i].Data = scrubbed
 			}
 		}
-		done, err = m.open.Log.Mend(d, entries, m.pace)
+		done, err = m.open.Log.Archive.Mend(d, entries, m.pace)
 		return err
 	}, func() {
 		m.movedAt = m.Host.Now()

@@ -90,7 +90,7 @@ func (r *Eraser) sweepIfDue() {
 			r.beginSweep()
 		}
 	case s.step == rewriteLog:
-		if r.Files.Space.Fits(r.Files.Log.LargestSegment(), space.Floor) { // the floor has room for any other file
+		if r.Files.Space.Fits(r.Files.Log.Archive.LargestSegment(), space.Floor) { // the floor has room for any other file
 			r.rewriteLog()
 		}
 	case r.Counters.Purged() && r.Host.Now() >= s.restsUntil:
@@ -126,7 +126,7 @@ func (r *Eraser) beginSweep() {
 func (r *Eraser) rewriteLog() {
 	s, open, rewritten := r.sweep, r.Files, false
 	s.busy = open.RunLong(files.LogFault, func() (err error) {
-		rewritten, err = open.Log.Rewrite(s.rewriting, func() { open.Host.Pace(host.Batch) })
+		rewritten, err = open.Log.Archive.Rewrite(s.rewriting, func() { open.Host.Pace(host.Batch) })
 		return err
 	}, func(ok bool) {
 		s.busy = false

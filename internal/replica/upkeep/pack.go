@@ -56,8 +56,8 @@ func (p *Packer) Tick() {
 	}
 	log, space := p.Files.Log, p.Files.Space
 	switch ample, now := space.Ample(), p.Host.Now(); {
-	case !ample && log.Packing():
-		p.run(func() error { return log.StopPacking(!space.NearlyFull(), p.pace) })
+	case !ample && log.Archive.Packing():
+		p.run(func() error { return log.Archive.StopPacking(!space.NearlyFull(), p.pace) })
 	case !ample:
 	case now >= p.pruneAt && p.pruneAt <= p.packAt: // so that they take turns
 		p.pruneAt = now + p.prune()
@@ -69,12 +69,12 @@ func (p *Packer) Tick() {
 // freeIfDue gives back the room of removed files: at once if that is short, and otherwise as evenly as it was taken.
 func (p *Packer) freeIfDue() {
 	open, now := p.Files, p.Host.Now()
-	steps := open.Log.Freeable()
+	steps := open.Log.Archive.Freeable()
 	if p.freeing || steps == 0 || now < p.freeAt && open.Space.Ample() {
 		return
 	}
 	p.freeing, p.freeAt = true, now+restAfter(steps, freedOver*p.SpreadOver)
-	open.Jobs.Run(host.Batch, open.Log.Free, func(error) { p.freeing = false }) // a file that can't be cut is closed, which frees it
+	open.Jobs.Run(host.Batch, open.Log.Archive.Free, func(error) { p.freeing = false }) // a file that can't be cut is closed, which frees it
 }
 
 func (p *Packer) pace() { p.Host.Pace(host.Batch) }
@@ -87,11 +87,11 @@ func restAfter(steps int, spreadOver time.Duration) time.Duration {
 // pack starts a step if there is one, and returns how long to rest.
 func (p *Packer) pack() time.Duration {
 	log, packing := p.Files.Log, p.packing()
-	steps := log.Packable(packing)
+	steps := log.Archive.Packable(packing)
 	if steps == 0 {
 		return 0
 	}
-	p.run(func() error { return log.Pack(packing, p.pace) })
+	p.run(func() error { return log.Archive.Pack(packing, p.pace) })
 	return restAfter(steps, p.SpreadOver)
 }
 

@@ -22,11 +22,11 @@ func (p *Packer) prune() time.Duration {
 		Before: min(packing.Before, p.Needed()), Now: horizon, Since: packing.Since, Ages: pruningAges(defs),
 		Edit: func(e shardlog.Entry) []byte { return entry.Prune(defs, horizon, e) },
 	}
-	steps, room := log.Prunable(pruning)
+	steps, room := log.Archive.Prunable(pruning)
 	if steps == 0 || !p.Files.Space.AmpleAfter(room) {
 		return longestRest
 	}
-	p.run(func() error { return log.Prune(pruning, p.pace) })
+	p.run(func() error { return log.Archive.Prune(pruning, p.pace) })
 	return restAfter(steps, prunedOver*p.SpreadOver)
 }
 

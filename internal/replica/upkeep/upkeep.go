@@ -87,12 +87,12 @@ func (u *Upkeep) expiry() func() error {
 func (u *Upkeep) trimLog() {
 	open, expire := u.Files, u.expiry()
 	u.trimming = true
-	seals := func() bool { return open.Log.Sealable() && !open.Space.NearlyFull() }
+	seals := func() bool { return open.Log.Archive.Sealable() && !open.Space.NearlyFull() }
 	open.Jobs.Run(host.Batch, func() error {
 		if err := expire(); err != nil || !seals() {
 			return err
 		}
-		return open.Log.Seal(func() { open.Host.Pace(host.Batch) })
+		return open.Log.Archive.Seal(func() { open.Host.Pace(host.Batch) })
 	}, func(err error) {
 		switch u.trimming = false; {
 		case errors.Is(err, syscall.ENOSPC): // if that has stopped the log, its next append says so

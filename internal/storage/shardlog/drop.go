@@ -83,7 +83,7 @@ func (l *Log) unlink(p host.Priority, pace func(), names ...string) (unfreed err
 		if err := l.change(func(view) error { return l.plain.Remove(path) }); err != nil {
 			return errors.Join(err, handle.Close())
 		}
-		if !l.freeLater(handle) {
+		if !l.Archive.freeLater(handle) {
 			unfreed = errors.Join(unfreed, vfs.Shrink(handle, pace), handle.Close())
 		}
 	}

@@ -28,7 +28,7 @@ func (k Keys) worthSeekingIn(size int64) bool {
 // Find returns the parts of a span that may have any of some keys, in order and apart.
 // They include all of it that is neither packed nor expired. It calls step between reads, and stops at its error.
 func (l *Log) Find(keys Keys, within Span, step func() error) ([]Span, error) {
-	d, waiting, v := l.draft.Load(), l.waitingDrafts(), l.view.Load()
+	d, waiting, v := l.Archive.draft.Load(), l.Archive.waitingDrafts(), l.view.Load()
 	f := finding{rest: Span{From: max(within.From, v.first()), To: within.To}}
 	for _, segment := range v.indexed(waiting, f.rest) {
 		spans, err := l.search(segment, keys, step)

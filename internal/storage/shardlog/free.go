@@ -10,6 +10,8 @@ import (
 // unlinked are files that have been removed, and keep their room until Free has cut them down.
 // A segment, or the files that it replaces, would otherwise keep the disk busy for seconds on end.
 type unlinked struct {
+	options *Options
+
 	mu     sync.Mutex
 	files  []unlinkedFile
 	bytes  int64
@@ -22,15 +24,14 @@ type unlinkedFile struct {
 }
 
 // freeLater reports false if the caller must free the file itself.
-func (l *Log) freeLater(handle vfs.File) bool {
-	if !l.options.FreeLater || handle.HasMoreNamesThan(0) {
+func (u *unlinked) freeLater(handle vfs.File) bool {
+	if !u.options.FreeLater || handle.HasMoreNamesThan(0) {
 		return false
 	}
 	size, err := handle.Size()
-	u := &l.unlinked
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if err != nil || size == 0 || u.closed || len(u.files) >= 2*filesInSegment || u.bytes >= filesInSegment*l.options.FileSize {
+	if err != nil || size == 0 || u.closed || len(u.files) >= 2*filesInSegment || u.bytes >= filesInSegment*u.options.FileSize {
 		return false
 	}
 	u.files, u.bytes = append(u.files, unlinkedFile{handle, size}), u.bytes+size
@@ -59,22 +60,22 @@ func (u *unlinked) close() {
 }
 
 // Freeable returns about how many calls of Free have something to do.
-func (l *Log) Freeable() int {
-	l.unlinked.mu.Lock()
-	defer l.unlinked.mu.Unlock()
-	return int((l.unlinked.bytes + l.options.FileSize - 1) / l.options.FileSize)
+func (u *unlinked) Freeable() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return int((u.bytes + u.options.FileSize - 1) / u.options.FileSize)
 }
 
 // Free gives the disk back a file's worth of what has been removed. A failure leaves the log usable.
-func (l *Log) Free() (err error) {
-	for left := l.options.FileSize; left > 0 && err == nil; {
-		f, found := l.unlinked.take()
+func (u *unlinked) Free() (err error) {
+	for left := u.options.FileSize; left > 0 && err == nil; {
+		f, found := u.take()
 		if !found {
 			break
 		}
 		err = f.Truncate(max(f.size-left, 0)) // the scheduler takes it in small steps
 		left -= f.size
-		if err != nil || !l.freeLater(f.File) {
+		if err != nil || !u.freeLater(f.File) {
 			err = errors.Join(err, f.Close())
 		}
 	}
@@ -82,9 +83,9 @@ func (l *Log) Free() (err error) {
 }
 
 // freeAll is for work that counts on the room of what it has removed.
-func (l *Log) freeAll() (err error) {
-	for err == nil && l.Freeable() > 0 {
-		err = l.Free()
+func (u *unlinked) freeAll() (err error) {
+	for err == nil && u.Freeable() > 0 {
+		err = u.Free()
 	}
 	return err
 }

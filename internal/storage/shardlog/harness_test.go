@@ -159,11 +159,11 @@ func (h *harness) work(steps int) (err error) {
 			h.expired = max(h.expired, keepFrom)
 			err = h.log.Expire(h.log.State().Time-h.rand.Int64N(10), keepFrom)
 		case n < 22:
-			err = h.log.Seal(func() {})
+			err = h.log.Archive.Seal(func() {})
 		case n < 40:
-			err = h.log.Pack(testPacking, func() {})
+			err = h.log.Archive.Pack(testPacking, func() {})
 		case n < 42:
-			err = h.log.StopPacking(n%2 == 0, func() {})
+			err = h.log.Archive.StopPacking(n%2 == 0, func() {})
 		default:
 			err = h.append()
 		}

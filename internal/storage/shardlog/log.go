@@ -64,19 +64,15 @@ type Options struct {
 
 // A Log is safe for concurrent use. After a failed write or sync every change fails, until the log is opened again.
 type Log struct {
+	Archive Archive
+
 	fs      vfs.FS // for changes, which hold mu
 	plain   vfs.FS // for what must not wait its turn
 	dir     string
 	options Options
 	view    atomic.Pointer[view]
-	sealing atomic.Bool // set while full files are being replaced
-	draft   atomic.Pointer[draft]
-	waiting atomic.Pointer[[]*draft]
-	pruned  atomic.Pointer[prunedDraft]
-	patch   atomic.Pointer[[]Entry] // of a Mend
 
 	indexes, chapters indexCache
-	unlinked          unlinked
 
 	expiring atomic.Int32 // calls of Expire whose files are off the manifest, and may still be on disk
 
@@ -108,8 +104,8 @@ func (l *Log) Size() int64 {
 
 // Close waits for a change that is under way, and refuses later ones.
 func (l *Log) Close() error {
-	defer l.unlinked.close()
-	defer l.closeDrafts()
+	defer l.Archive.unlinked.close()
+	defer l.Archive.closeDrafts()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	active := l.active

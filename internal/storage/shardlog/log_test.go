@@ -118,11 +118,11 @@ func TestSealingWaitsAndThenFreesSpace(t *testing.T) {
 	l := mustOpen(t, simfs.New(1), testDir, Options{FileSize: 1 << 20, SealAfter: time.Minute})
 	appendCommitted(t, l, 67, 16000, 0)
 	appendCommitted(t, l, 1, 10, 1)
-	if l.Sealable() {
+	if l.Archive.Sealable() {
 		t.Error("a fresh file is sealable")
 	}
 	appendCommitted(t, l, 1, 10, 60_001)
-	if err := l.Seal(func() {}); err != nil || l.Sealable() || l.Size() > 64<<10 {
+	if err := l.Archive.Seal(func() {}); err != nil || l.Archive.Sealable() || l.Size() > 64<<10 {
 		t.Errorf("%d bytes after sealing; %v", l.Size(), err)
 	}
 }
@@ -131,10 +131,10 @@ func TestChangesDuringASeal(t *testing.T) {
 	for seed := range uint64(100) {
 		h := newHarness(t, seed)
 		h.openWhole()
-		for !h.log.Sealable() {
+		for !h.log.Archive.Sealable() {
 			h.must(h.append())
 		}
-		h.must(h.log.Seal(func() { h.must(h.work(15)) }))
+		h.must(h.log.Archive.Seal(func() { h.must(h.work(15)) }))
 		h.must(h.verify())
 		if files := strings.Join(h.disk.Files(testDir), " "); strings.Contains(files, vfs.TempSuffix) {
 			t.Fatalf("left behind: %s", files)
@@ -154,7 +154,7 @@ func TestAScanOutlivesTheFileThatItReads(t *testing.T) {
 		if e.Index != visited || e.Data[0] != byte(visited) {
 			t.Fatalf("visit %d got entry %d", visited, e.Index)
 		}
-		return l.Seal(func() {})
+		return l.Archive.Seal(func() {})
 	})
 	if err != nil || visited != 70 {
 		t.Errorf("visited %d entries; %v", visited, err)
@@ -179,7 +179,7 @@ func TestScansBesideAWriterOnARealDisk(t *testing.T) {
 			}
 		})
 	}
-	repeat(func() error { return l.Seal(func() {}) })
+	repeat(func() error { return l.Archive.Seal(func() {}) })
 	repeat(func() error { return l.Expire(1, max(l.Last(), 40)-40) })
 	repeat(func() error {
 		return l.Scan(l.First(), l.Last(), func(e Entry) error {

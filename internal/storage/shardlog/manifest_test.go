@@ -33,7 +33,7 @@ func TestAVersion1FolderOpensWholeAndGoesOn(t *testing.T) {
 			t.Fatalf("%d visits, in a log of %d", visits, last)
 		}
 		appendCommitted(t, l, 10, 1000, int64(last))
-		must.Succeed(t, l.Seal(func() {}))
+		must.Succeed(t, l.Archive.Seal(func() {}))
 		must.Succeed(t, l.Close())
 	}
 	if sealed := sealedFiles(t, mustOpen(t, vfs.OS, dir, testOptions)); !slices.Equal(sealed[:4], []uint64{1, 2, 3, 4}) {

@@ -24,17 +24,17 @@ func (d FileError) InSameFile(other FileError) bool { return d.file.name() == ot
 
 // Gaps returns the entries of a damaged file that can't be read, or false if there are more than so many. It blocks.
 // There are none if the log has replaced the file since.
-func (l *Log) Gaps(d FileError, most int, pace func()) (gaps []uint64, few bool, _ error) {
-	v := l.view.Load()
+func (a *Archive) Gaps(d FileError, most int, pace func()) (gaps []uint64, few bool, _ error) {
+	v := a.log.view.Load()
 	if !v.lists(&d.file) {
 		return nil, true, nil
 	}
 	end := v.end(v.position(d.file.number))
-	s := scanner{log: l, fs: l.options.Scheduled(host.Stream), next: d.file.first, paceBlocks: pace, visit: func(Entry) error { return nil }}
+	s := scanner{log: a.log, fs: a.log.options.Scheduled(host.Stream), next: d.file.first, paceBlocks: pace, visit: func(Entry) error { return nil }}
 	for s.next < end && len(gaps) <= most {
 		err := s.run(end - 1)
 		if errors.Is(err, vfs.ErrDamaged) { // a read of several pieces may have failed for a later one
-			err = l.Read([]uint64{s.next}, s.visit)
+			err = a.log.Read([]uint64{s.next}, s.visit)
 			s.next++
 		}
 		switch {
@@ -51,9 +51,9 @@ func (l *Log) Gaps(d FileError, most int, pace func()) (gaps []uint64, few bool,
 
 // Mend writes a damaged file again, with some entries, in order, in the place of its Gaps. It blocks.
 // It reports false if it must be called again, as while another file is being replaced.
-func (l *Log) Mend(d FileError, entries []Entry, pace func()) (done bool, _ error) {
-	err := l.alone(func() error {
-		v := l.view.Load()
+func (a *Archive) Mend(d FileError, entries []Entry, pace func()) (done bool, _ error) {
+	err := a.alone(func() error {
+		v := a.log.view.Load()
 		done = !v.lists(&d.file)
 		if done {
 			return nil
@@ -67,11 +67,11 @@ func (l *Log) Mend(d FileError, entries []Entry, pace func()) (done bool, _ erro
 		if v.end(i) > v.state.Commit+1 {
 			return nil
 		}
-		l.patch.Store(&entries)
-		defer l.patch.Store(nil)
-		err := l.dropPruned(nil, pace) // it may have the name that the new file needs
+		a.patch.Store(&entries)
+		defer a.patch.Store(nil)
+		err := a.dropPruned(nil, pace) // it may have the name that the new file needs
 		if err == nil {
-			done, err = l.writeAgain(v, i, unedited, pace)
+			done, err = a.writeAgain(v, i, unedited, pace)
 		}
 		return err
 	})
@@ -80,7 +80,7 @@ func (l *Log) Mend(d FileError, entries []Entry, pace func()) (done bool, _ erro
 
 // takePatch visits the next entry if a Mend has it. Otherwise it returns how far the files can be read before one that does.
 func (s *scanner) takePatch(to uint64) (taken bool, readTo uint64, _ error) {
-	patch := s.log.patch.Load()
+	patch := s.log.Archive.patch.Load()
 	if patch == nil {
 		return false, to, nil
 	}

@@ -31,6 +31,7 @@ func Open(fsys vfs.FS, dir string, options Options) (*Log, error) {
 		options.Scheduled = func(host.Priority) vfs.FS { return fsys }
 	}
 	l := &Log{fs: options.Scheduled(host.Urgent), plain: fsys, dir: dir, options: options}
+	l.Archive.init(l)
 	if err := l.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open shard log: %w", err), l.Close())
 	}

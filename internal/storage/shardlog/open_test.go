@@ -109,7 +109,7 @@ func TestEveryMissingOrShortFileIsReportedByOpen(t *testing.T) {
 	h := newHarness(t, 1)
 	h.openWhole()
 	h.must(h.work(80))
-	h.must(h.log.StopPacking(true, func() {}))
+	h.must(h.log.Archive.StopPacking(true, func() {}))
 	pristine := h.disk
 	for _, path := range pristine.Files(testDir) {
 		h.disk = pristine.Clone()

@@ -33,10 +33,10 @@ type draft struct {
 }
 
 // Packable returns about how many calls of Pack have something to do.
-func (l *Log) Packable(p Packing) int {
-	v, d := l.view.Load(), l.draft.Load()
-	from, to := v.packable(l.newestDraft(), p)
-	if d != nil && (d.due(v, p) || d.files(v) == nil) || l.waitHasEnded(v) {
+func (a *packer) Packable(p Packing) int {
+	v, d := a.log.view.Load(), a.draft.Load()
+	from, to := v.packable(a.newestDraft(), p)
+	if d != nil && (d.due(v, p) || d.files(v) == nil) || a.waitHasEnded(v) {
 		return max(to-from, 1)
 	}
 	return to - from
@@ -77,39 +77,39 @@ func (d *draft) due(v *view, p Packing) bool {
 // Pack adds one file to the segment under way. Once that is full, it takes the place of its files.
 // Pack calls pace between steps, with no lock held, and returns at once if a Seal or Rewrite is running.
 // Unless it failed in changing the folder, a failure leaves the log as it was, and usable.
-func (l *Log) Pack(p Packing, pace func()) error {
-	return l.alone(func() error {
-		v, d := l.view.Load(), l.draft.Load()
-		if l.waitHasEnded(v) {
-			return l.endWaits(pace)
+func (a *packer) Pack(p Packing, pace func()) error {
+	return a.alone(func() error {
+		v, d := a.log.view.Load(), a.draft.Load()
+		if a.waitHasEnded(v) {
+			return a.endWaits(pace)
 		}
 		if d != nil && (d.due(v, p) || d.files(v) == nil) {
-			return l.finishDraft(pace)
+			return a.finishDraft(pace)
 		}
-		i, end := v.packable(l.newestDraft(), p)
+		i, end := v.packable(a.newestDraft(), p)
 		if i == end {
 			return nil
 		}
 		if d == nil {
-			w, err := l.newSegmentWriter(&v.full[i])
+			w, err := a.newSegmentWriter(&v.full[i])
 			if err != nil {
 				return err
 			}
 			d = &draft{segmentWriter: w, began: v.full[i].time}
 		}
-		if err := l.addToDraft(*d, v, i, p, pace); err != nil {
-			return l.dropDraft(err, pace)
+		if err := a.addToDraft(*d, v, i, p, pace); err != nil {
+			return a.dropDraft(err, pace)
 		}
-		if d.unpacked+l.options.FileSize > min(p.Size, filesInSegment*l.options.FileSize) {
-			return l.finishDraft(pace)
+		if d.unpacked+a.log.options.FileSize > min(p.Size, filesInSegment*a.log.options.FileSize) {
+			return a.finishDraft(pace)
 		}
 		return nil
 	})
 }
 
 // addToDraft stores a copy of the draft that has file i too, also if that fails.
-func (l *Log) addToDraft(d draft, v *view, i int, p Packing, pace func()) error {
-	defer l.draft.Store(&d)
+func (a *packer) addToDraft(d draft, v *view, i int, p Packing, pace func()) error {
+	defer a.draft.Store(&d)
 	d.last = v.full[i].number
 	return d.copy(v.end(i), func(e Entry) (edited []byte) {
 		if p.Edit != nil {
@@ -123,55 +123,55 @@ func (l *Log) addToDraft(d draft, v *view, i int, p Packing, pace func()) error 
 }
 
 // Packing reports whether a segment is under way. It takes about as much of the disk as its files do.
-func (l *Log) Packing() bool { return l.newestDraft() != nil || l.pruned.Load() != nil }
+func (a *Archive) Packing() bool { return a.newestDraft() != nil || a.pruned.Load() != nil }
 
 // StopPacking frees that room. With keep, it ends a new segment where it is, for which it first writes about a tenth more.
 // Any that would have to wait is deleted.
-func (l *Log) StopPacking(keep bool, pace func()) error {
-	return l.alone(func() error {
+func (a *Archive) StopPacking(keep bool, pace func()) error {
+	return a.alone(func() error {
 		if keep {
-			return errors.Join(l.dropPruned(nil, pace), l.finishDraft(pace), l.dropWaiting(pace))
+			return errors.Join(a.dropPruned(nil, pace), a.finishDraft(pace), a.dropWaiting(pace))
 		}
-		return l.dropDrafts(pace)
+		return a.dropDrafts(pace)
 	})
 }
 
-func (l *Log) finishDraft(pace func()) error {
-	d := l.draft.Load()
+func (a *packer) finishDraft(pace func()) error {
+	d := a.draft.Load()
 	if d == nil {
 		return nil
 	}
-	if d.files(l.view.Load()) == nil {
-		return l.dropDraft(nil, pace)
+	if d.files(a.log.view.Load()) == nil {
+		return a.dropDraft(nil, pace)
 	}
 	if err := d.finish(pace); err != nil {
-		return l.dropDraft(err, pace)
+		return a.dropDraft(err, pace)
 	}
-	l.waiting.Store(new(append(slices.Clip(l.waitingDrafts()), d)))
-	l.draft.Store(nil)
-	return l.endWaits(pace)
+	a.waiting.Store(new(append(slices.Clip(a.waitingDrafts()), d)))
+	a.draft.Store(nil)
+	return a.endWaits(pace)
 }
 
 // closeDrafts leaves the files to the next Open, which removes them.
-func (l *Log) closeDrafts() {
-	_ = l.alone(func() error { // nothing in them is needed
-		if d := l.draft.Swap(nil); d != nil {
+func (a *Archive) closeDrafts() {
+	_ = a.alone(func() error { // nothing in them is needed
+		if d := a.draft.Swap(nil); d != nil {
 			_ = d.close()
 		}
-		if d := l.pruned.Swap(nil); d != nil {
+		if d := a.pruned.Swap(nil); d != nil {
 			_ = d.close()
 		}
-		l.waiting.Store(nil)
+		a.waiting.Store(nil)
 		return nil
 	})
 }
 
-func (l *Log) dropDrafts(pace func()) error {
-	return errors.Join(l.dropPruned(nil, pace), l.dropDraft(nil, pace), l.dropWaiting(pace))
+func (a *Archive) dropDrafts(pace func()) error {
+	return errors.Join(a.dropPruned(nil, pace), a.dropDraft(nil, pace), a.dropWaiting(pace))
 }
 
-func (l *Log) dropDraft(cause error, pace func()) error {
-	d := l.draft.Swap(nil)
+func (a *packer) dropDraft(cause error, pace func()) error {
+	d := a.draft.Swap(nil)
 	if d == nil {
 		return nil
 	}

@@ -97,8 +97,8 @@ func (h *harness) appendEight() {
 }
 
 func (h *harness) packAll(p Packing) error {
-	for h.log.Packable(p) > 0 {
-		if err := h.log.Pack(p, func() {}); err != nil {
+	for h.log.Archive.Packable(p) > 0 {
+		if err := h.log.Archive.Pack(p, func() {}); err != nil {
 			return err
 		}
 	}
@@ -137,8 +137,8 @@ func TestASegmentKeepsToItsLimits(t *testing.T) {
 func TestFindNarrowsWhatIsPackedOrUnderWay(t *testing.T) {
 	h := busyLog(t, 1, 192)
 	h.must(h.packAll(Packing{Before: 177, Since: 5, Size: 70 << 10, Span: time.Hour}))
-	if h.segments() != 2 || !h.log.Packing() {
-		t.Fatalf("%d segments, and one under way: %v", h.segments(), h.log.Packing())
+	if h.segments() != 2 || !h.log.Archive.Packing() {
+		t.Fatalf("%d segments, and one under way: %v", h.segments(), h.log.Archive.Packing())
 	}
 	for _, index := range []uint64{50, 102, 154} {
 		want := []Span{{From: 3, To: 16}, {From: index - 1, To: index + 2}, {From: 177, To: 190}}
@@ -158,9 +158,9 @@ func TestASegmentOfManyChaptersReadsBack(t *testing.T) {
 			entries = append(entries, Entry{Index: index, Data: data(index)})
 		}
 		must.Succeed(t, l.Append(entries, State{Commit: l.Last() + 100, Time: int64(l.Last() + 1)}))
-		must.Succeed(t, l.Pack(Packing{Before: math.MaxUint64, Size: 1 << 30, Span: time.Hour}, func() {}))
+		must.Succeed(t, l.Archive.Pack(Packing{Before: math.MaxUint64, Size: 1 << 30, Span: time.Hour}, func() {}))
 	}
-	must.Succeed(t, l.StopPacking(true, func() {}))
+	must.Succeed(t, l.Archive.StopPacking(true, func() {}))
 	visits := 0
 	check := func(e Entry) error {
 		visits++
@@ -218,8 +218,8 @@ func TestPackingLosesNothingToAFaultAtAnyStep(t *testing.T) {
 			for at, steps := 1, 1; at <= steps; at++ {
 				h := busyLog(t, uint64(at), 96)
 				var err error
-				for steps = 0; err == nil && h.log.Packable(testPacking) > 0; {
-					err = h.log.Pack(testPacking, func() {
+				for steps = 0; err == nil && h.log.Archive.Packable(testPacking) > 0; {
+					err = h.log.Archive.Pack(testPacking, func() {
 						steps++
 						if steps == at {
 							fault.strike(h)
@@ -234,7 +234,7 @@ func TestPackingLosesNothingToAFaultAtAnyStep(t *testing.T) {
 				h.must(h.verify())
 				if !errors.Is(fault.want, ErrClosed) { // it is still usable
 					h.appendEight()
-					h.must(h.log.StopPacking(true, func() {}))
+					h.must(h.log.Archive.StopPacking(true, func() {}))
 					h.mustHaveOnlyListedFiles()
 				}
 				h.disk.Crash()
@@ -273,7 +273,7 @@ func TestARewriteLeavesNothingInSegmentsOrTheirKeys(t *testing.T) {
 	for ops, finished := 0, false; !finished; ops++ {
 		h := busyLog(t, uint64(ops), 96)
 		h.must(h.packAll(testPacking))
-		if !h.log.Packing() {
+		if !h.log.Archive.Packing() {
 			t.Fatal("no segment is under way")
 		}
 		h.disk.CrashAfter(ops)
@@ -303,7 +303,7 @@ func TestReadersDontNoticeThePacking(t *testing.T) {
 		reader := newHarness(t, seed)
 		reader.log, reader.history = h.log, h.history
 		readers.Go(func() {
-			for h.log.Packable(testPacking) > 0 {
+			for h.log.Archive.Packable(testPacking) > 0 {
 				if err := reader.verify(); err != nil {
 					t.Error(err)
 				}
@@ -323,8 +323,8 @@ func TestSegmentsDontOpenWithoutTheirCodec(t *testing.T) {
 }
 
 func (h *harness) pruneAll(p Pruning) (err error) {
-	for steps, _ := h.log.Prunable(p); steps > 0 && err == nil; steps, _ = h.log.Prunable(p) {
-		err = h.log.Prune(p, func() {})
+	for steps, _ := h.log.Archive.Prunable(p); steps > 0 && err == nil; steps, _ = h.log.Archive.Prunable(p) {
+		err = h.log.Archive.Prune(p, func() {})
 	}
 	return err
 }
@@ -365,15 +365,15 @@ func TestAnEditedSegmentWaitsForItsAgeAndCanBeSearchedMeanwhile(t *testing.T) {
 func TestARewriteOrALackOfRoomLeavesNoSegmentWaiting(t *testing.T) {
 	for _, end := range []func(*harness){
 		func(h *harness) { must.Get(h.rewriteAll()) },
-		func(h *harness) { h.must(h.log.StopPacking(true, func() {})) },
+		func(h *harness) { h.must(h.log.Archive.StopPacking(true, func() {})) },
 	} {
 		h, p := busyLog(t, 1, 96), testPacking
 		p.Edit, p.EditedAge = shorten, time.Hour
 		h.must(h.packAll(p))
 		end(h)
 		h.mustHaveOnlyListedFiles()
-		if h.segments() > 0 || h.log.Packing() {
-			t.Errorf("%d segments, and more under way: %v", h.segments(), h.log.Packing())
+		if h.segments() > 0 || h.log.Archive.Packing() {
+			t.Errorf("%d segments, and more under way: %v", h.segments(), h.log.Archive.Packing())
 		}
 	}
 }
@@ -416,7 +416,7 @@ func TestPruningSurvivesACrashAtEveryOperation(t *testing.T) {
 func TestARewriteEndsAPruningThatIsUnderWay(t *testing.T) {
 	h, p := busyLog(t, 1, 80), Pruning{Before: 99, Now: 200, Ages: []int64{100}, Edit: shorten}
 	h.must(h.packAll(testPacking))
-	h.must(h.log.Prune(p, func() {}))
+	h.must(h.log.Archive.Prune(p, func() {}))
 	must.Get(h.rewriteAll())
 	h.mustHaveOnlyListedFiles()
 	h.must(h.pruneAll(p))
@@ -438,13 +438,13 @@ func TestRemovedFilesAreFreedAStepAtATime(t *testing.T) {
 	}
 	h.must(h.packAll(testPacking))
 	h.mustHaveOnlyListedFiles()
-	steps := h.log.Freeable()
-	h.must(h.log.Free())
-	if steps < 4 || h.log.Freeable() != steps-1 || cuts != 1 {
-		t.Fatalf("%d of %d steps are left after %d cuts", h.log.Freeable(), steps, cuts)
+	steps := h.log.Archive.Freeable()
+	h.must(h.log.Archive.Free())
+	if steps < 4 || h.log.Archive.Freeable() != steps-1 || cuts != 1 {
+		t.Fatalf("%d of %d steps are left after %d cuts", h.log.Archive.Freeable(), steps, cuts)
 	}
 	must.Get(h.rewriteAll())
-	if h.log.Freeable() > 0 {
+	if h.log.Archive.Freeable() > 0 {
 		t.Error("a rewrite has left a removed file its contents")
 	}
 }

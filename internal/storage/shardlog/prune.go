@@ -26,66 +26,66 @@ type prunedDraft struct {
 }
 
 // pruningSteps returns how many calls of Prune a segment takes.
-func (l *Log) pruningSteps(f *file) uint64 { return uint64(f.size/l.options.FileSize + 1) }
+func (a *pruner) pruningSteps(f *file) uint64 { return uint64(f.size/a.log.options.FileSize + 1) }
 
 // Prunable returns about how many calls of Prune have something to do, and the room that they may need.
-func (l *Log) Prunable(p Pruning) (steps int, room int64) {
-	v := l.view.Load()
+func (a *pruner) Prunable(p Pruning) (steps int, room int64) {
+	v := a.log.view.Load()
 	for i := range v.packed {
 		if p.isDue(v, i) {
-			steps, room = steps+int(l.pruningSteps(&v.full[i])), max(room, v.full[i].size)
+			steps, room = steps+int(a.pruningSteps(&v.full[i])), max(room, v.full[i].size)
 		}
 	}
-	if l.pruned.Load() != nil {
+	if a.pruned.Load() != nil {
 		return max(steps, 1), 0
 	}
 	return steps, room
 }
 
 // Prune takes about a file's worth of the oldest segment that is due through the edit. Otherwise it is like Pack.
-func (l *Log) Prune(p Pruning, pace func()) error {
-	return l.alone(func() error {
-		d, err := l.beginPruning(&p)
+func (a *pruner) Prune(p Pruning, pace func()) error {
+	return a.alone(func() error {
+		d, err := a.beginPruning(&p)
 		if d == nil {
 			return err
 		}
-		if !l.view.Load().lists(&d.old) {
-			return l.dropPruned(nil, pace)
+		if !a.log.view.Load().lists(&d.old) {
+			return a.dropPruned(nil, pace)
 		}
-		err = d.copy(min(d.next+(d.end-d.old.first)/l.pruningSteps(&d.old)+1, d.end), p.Edit, pace)
+		err = d.copy(min(d.next+(d.end-d.old.first)/a.pruningSteps(&d.old)+1, d.end), p.Edit, pace)
 		if err == nil && d.next < d.end {
 			return nil
 		} else if err == nil {
 			err = d.finish(pace)
 		}
 		if err != nil {
-			return l.dropPruned(err, pace)
+			return a.dropPruned(err, pace)
 		}
-		l.pruned.Store(nil)
-		_, err = l.replace([]file{d.old}, d.file, pace)
+		a.pruned.Store(nil)
+		_, err = a.replace([]file{d.old}, d.file, pace)
 		return err
 	})
 }
 
 // beginPruning returns the draft that is under way, a new one, or nil.
-func (l *Log) beginPruning(p *Pruning) (*prunedDraft, error) {
-	v := l.view.Load()
-	for i := 0; i < v.packed && l.pruned.Load() == nil; i++ {
+func (a *pruner) beginPruning(p *Pruning) (*prunedDraft, error) {
+	v := a.log.view.Load()
+	for i := 0; i < v.packed && a.pruned.Load() == nil; i++ {
 		if !p.isDue(v, i) {
 			continue
 		}
-		w, err := l.newSegmentWriter(&v.full[i])
+		w, err := a.newSegmentWriter(&v.full[i])
 		if err != nil {
 			return nil, err
 		}
 		w.file.prunedAtAge = p.Now - w.file.time
-		l.pruned.Store(&prunedDraft{w, v.full[i], v.end(i)})
+		a.pruned.Store(&prunedDraft{w, v.full[i], v.end(i)})
 	}
-	return l.pruned.Load(), nil
+	return a.pruned.Load(), nil
 }
 
-func (l *Log) dropPruned(cause error, pace func()) error {
-	d := l.pruned.Swap(nil)
+func (a *pruner) dropPruned(cause error, pace func()) error {
+	d := a.pruned.Swap(nil)
 	if d == nil {
 		return nil
 	}

@@ -31,7 +31,7 @@ func TestReadingAnEntryCostsOneSmallReadInEveryKindOfFile(t *testing.T) {
 	for range 3 {
 		appendNoise(t, l, perFile, 40_000)
 	}
-	_, err := l.writeAgain(l.view.Load(), 0, func(Entry) []byte { return nil }, func() {})
+	_, err := l.Archive.writeAgain(l.view.Load(), 0, func(Entry) []byte { return nil }, func() {})
 	must.Succeed(t, err)
 	must.Succeed(t, l.Close())
 	l = mustOpen(t, counted.For(host.Urgent), testDir, options)

@@ -40,24 +40,24 @@ type Rewriting struct {
 const filesInStep = filesInSegment / 4
 
 // Rewrite takes a step, and reports whether all is done. It does nothing while the files have uncommitted entries, or a Seal or Pack is running.
-func (l *Log) Rewrite(r *Rewriting, pace func()) (done bool, _ error) {
-	v := l.view.Load()
+func (a *Archive) Rewrite(r *Rewriting, pace func()) (done bool, _ error) {
+	v := a.log.view.Load()
 	if before := v.position(r.Before); before > 0 && v.end(before-1) > v.state.Commit+1 {
 		return false, nil
 	}
-	err := l.alone(func() (err error) {
+	err := a.alone(func() (err error) {
 		if !r.begun {
-			err = l.dropDrafts(pace)
+			err = a.dropDrafts(pace)
 			r.begun = err == nil
 		}
-		for left := filesInStep * l.options.FileSize; left > 0 && err == nil; {
-			v = l.view.Load()
+		for left := filesInStep * a.log.options.FileSize; left > 0 && err == nil; {
+			v = a.log.view.Load()
 			i := v.position(r.next)
 			if i >= v.position(r.Before) {
-				done, err = l.hasOnlyListedFiles()
+				done, err = a.hasOnlyListedFiles()
 				return err
 			}
-			err = l.rewriteFile(v, i, r, &left, pace)
+			err = a.rewriteFile(v, i, r, &left, pace)
 		}
 		return err
 	})
@@ -65,8 +65,8 @@ func (l *Log) Rewrite(r *Rewriting, pace func()) (done bool, _ error) {
 }
 
 // LargestSegment returns the room that a Rewrite may need for a segment.
-func (l *Log) LargestSegment() (size int64) {
-	v := l.view.Load()
+func (a *Archive) LargestSegment() (size int64) {
+	v := a.log.view.Load()
 	for i := range v.packed {
 		size = max(size, v.full[i].size)
 	}
@@ -74,26 +74,26 @@ func (l *Log) LargestSegment() (size int64) {
 }
 
 // hasOnlyListedFiles reports false if an Expire has yet to remove its files.
-func (l *Log) hasOnlyListedFiles() (only bool, _ error) {
-	err := l.change(func(view) error { // a stopped log may have left some
-		only = l.expiring.Load() == 0
+func (a *Archive) hasOnlyListedFiles() (only bool, _ error) {
+	err := a.log.change(func(view) error { // a stopped log may have left some
+		only = a.log.expiring.Load() == 0
 		return nil
 	})
-	return only, cmp.Or(err, l.freeAll())
+	return only, cmp.Or(err, a.freeAll())
 }
 
 // rewriteFile takes what it reads off left. It stays at the file if the log changed in a way that calls for another look.
-func (l *Log) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace func()) (err error) {
+func (a *Archive) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace func()) (err error) {
 	f, clean := &v.full[i], false
 	if !f.loose {
-		clean, err = l.staysAsItIs(Span{From: f.first, To: v.end(i) - 1}, r, left, pace)
+		clean, err = a.staysAsItIs(Span{From: f.first, To: v.end(i) - 1}, r, left, pace)
 	}
 	if err == nil && !clean {
 		*left -= f.size
-		err = cmp.Or(l.dropPruned(nil, pace), l.freeAll()) // the first may be a copy of it
+		err = cmp.Or(a.dropPruned(nil, pace), a.freeAll()) // the first may be a copy of it
 	}
 	if err == nil && !clean {
-		clean, err = l.writeAgain(v, i, r.Edit, pace)
+		clean, err = a.writeAgain(v, i, r.Edit, pace)
 	}
 	if clean {
 		r.next = f.number + 1
@@ -106,15 +106,15 @@ func (l *Log) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace func()
 
 var errEdited = errors.New("the edit changes an entry")
 
-func (l *Log) staysAsItIs(entries Span, r *Rewriting, left *int64, pace func()) (bool, error) {
-	spans, err := l.Find(r.Keys, entries, func() error {
-		*left -= min(bytesPerKey, l.options.FileSize/filesInSegment)
+func (a *Archive) staysAsItIs(entries Span, r *Rewriting, left *int64, pace func()) (bool, error) {
+	spans, err := a.log.Find(r.Keys, entries, func() error {
+		*left -= min(bytesPerKey, a.log.options.FileSize/filesInSegment)
 		pace()
 		return nil
 	})
 	unpaced := 0
 	for ; len(spans) > 0 && err == nil; spans = spans[1:] {
-		err = l.ScanAs(host.Batch, spans[0].From, spans[0].To, func(e Entry) error {
+		err = a.log.ScanAs(host.Batch, spans[0].From, spans[0].To, func(e Entry) error {
 			*left, unpaced = *left-int64(len(e.Data)), unpaced+len(e.Data)
 			if unpaced >= pieceSize {
 				unpaced = 0

@@ -32,7 +32,7 @@ func logWithSecrets(t *testing.T, seed uint64) *harness {
 		h.must(h.log.Append([]Entry{{Index: index, Term: 1, Data: secretData(index)}},
 			State{Term: 1, Commit: index - 1, Time: int64(index)}))
 	}
-	h.must(h.log.Seal(func() {}))
+	h.must(h.log.Archive.Seal(func() {}))
 	return h
 }
 
@@ -144,7 +144,7 @@ func rewriteAll(l *Log, before uint64) (done bool, err error) {
 	r := &Rewriting{Before: before, Edit: redact}
 	for last := uint64(1); !done && err == nil && r.next != last; {
 		last = r.next
-		done, err = l.Rewrite(r, func() {})
+		done, err = l.Archive.Rewrite(r, func() {})
 	}
 	return done, err
 }

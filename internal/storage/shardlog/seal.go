@@ -9,75 +9,75 @@ import (
 )
 
 // Sealable reports whether Seal has a file to work on.
-func (l *Log) Sealable() bool {
-	_, ok := l.nextToSeal(l.view.Load())
+func (a *replacer) Sealable() bool {
+	_, ok := a.nextToSeal(a.log.view.Load())
 	return ok
 }
 
 // nextToSeal returns the oldest loose file, if it is committed and old enough. A busy log has none, and is written once.
 // In a log without a time, any age will do.
-func (l *Log) nextToSeal(v *view) (i int, ok bool) {
+func (a *replacer) nextToSeal(v *view) (i int, ok bool) {
 	i = v.nextLoose
 	if i < 0 || v.end(i) > v.state.Commit+1 {
 		return i, false
 	}
-	return i, v.state.Time == 0 || v.full[i].time <= v.state.Time-l.options.SealAfter.Milliseconds()
+	return i, v.state.Time == 0 || v.full[i].time <= v.state.Time-a.log.options.SealAfter.Milliseconds()
 }
 
 // Seal rewrites the oldest sealable file without its padding, states and overwritten entries.
 // It calls pace between steps, with no lock held, and returns at once if another Seal, a Pack or a Rewrite is running.
 // Unless it failed in storing the manifest, a failure leaves the log as it was, and usable.
-func (l *Log) Seal(pace func()) error {
-	return l.alone(func() (err error) {
-		v := l.view.Load()
-		if i, ok := l.nextToSeal(v); ok {
-			_, err = l.writeAgain(v, i, unedited, pace)
+func (a *replacer) Seal(pace func()) error {
+	return a.alone(func() (err error) {
+		v := a.log.view.Load()
+		if i, ok := a.nextToSeal(v); ok {
+			_, err = a.writeAgain(v, i, unedited, pace)
 		}
 		return err
 	})
 }
 
 // alone does work that replaces full files, unless other such work is under way.
-func (l *Log) alone(work func() error) error {
-	if !l.sealing.CompareAndSwap(false, true) {
+func (a *replacer) alone(work func() error) error {
+	if !a.sealing.CompareAndSwap(false, true) {
 		return nil
 	}
-	defer l.sealing.Store(false)
+	defer a.sealing.Store(false)
 	return work()
 }
 
 // writeAgain puts a sealed file of file i's entries in its place, unless the log has dropped or dated it meanwhile.
-func (l *Log) writeAgain(v *view, i int, edit Edit, pace func()) (replaced bool, err error) {
+func (a *replacer) writeAgain(v *view, i int, edit Edit, pace func()) (replaced bool, err error) {
 	old := v.full[i]
 	if old.segment {
-		return l.rewriteSegment(old, v.end(i), edit, pace)
+		return a.rewriteSegment(old, v.end(i), edit, pace)
 	}
 	sealed := old
 	sealed.loose, sealed.sealed, sealed.revision = false, true, old.rewritings()
-	if err = l.writeSealed(&sealed, v.end(i), edit, pace); overtaken(err) {
+	if err = a.writeSealed(&sealed, v.end(i), edit, pace); overtaken(err) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	return l.replace([]file{old}, sealed, pace)
+	return a.replace([]file{old}, sealed, pace)
 }
 
 // overtaken reports whether a scan failed because Expire or Reset came first.
 func overtaken(err error) bool { return errors.Is(err, ErrExpired) || errors.Is(err, ErrNotWritten) }
 
 // createTemp creates a file under its temporary name. A failure doesn't stop the log.
-func (l *Log) createTemp(f *file) (handle vfs.File, _ error) {
+func (a *replacer) createTemp(f *file) (handle vfs.File, _ error) {
 	var createErr error
-	err := l.change(func(view) error { // after Close, the folder may belong to another Log
-		handle, createErr = l.options.Scheduled(host.Batch).Create(l.path(f.name() + vfs.TempSuffix))
+	err := a.log.change(func(view) error { // after Close, the folder may belong to another Log
+		handle, createErr = a.log.options.Scheduled(host.Batch).Create(a.log.path(f.name() + vfs.TempSuffix))
 		return nil
 	})
 	return handle, errors.Join(err, createErr)
 }
 
 // writeSealed writes a sealed file under its temporary name, and sets its sizes.
-func (l *Log) writeSealed(f *file, end uint64, edit Edit, pace func()) error {
-	handle, err := l.createTemp(f)
+func (a *replacer) writeSealed(f *file, end uint64, edit Edit, pace func()) error {
+	handle, err := a.createTemp(f)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (l *Log) writeSealed(f *file, end uint64, edit Edit, pace func()) error {
 	defer out.release()
 	p := newPieceWriter(out)
 	defer p.release()
-	err = l.ScanAs(host.Batch, f.first, end-1, func(e Entry) error {
+	err = a.log.ScanAs(host.Batch, f.first, end-1, func(e Entry) error {
 		if edited := edit(e); edited != nil {
 			e.Data = edited
 		}
@@ -103,33 +103,33 @@ func (l *Log) writeSealed(f *file, end uint64, edit Edit, pace func()) error {
 		err = out.sync()
 	}
 	if err = errors.Join(err, handle.Close()); err != nil {
-		_ = l.unlink(host.Batch, pace, f.name()+vfs.TempSuffix) // if this fails too, the next Open removes it
+		_ = a.log.unlink(host.Batch, pace, f.name()+vfs.TempSuffix) // if this fails too, the next Open removes it
 	}
 	return err
 }
 
 // replace puts a file that has its temporary name in the place of consecutive ones, if those are still part of the log.
-func (l *Log) replace(old []file, sealed file, pace func()) (replaced bool, _ error) {
-	path := l.path(sealed.name())
-	err := l.change(func(v view) error {
+func (a *replacer) replace(old []file, sealed file, pace func()) (replaced bool, _ error) {
+	path := a.log.path(sealed.name())
+	err := a.log.change(func(v view) error {
 		i := v.position(old[0].number)
 		if !slices.Equal(v.full[i:min(i+len(old), len(v.full))], old) {
 			return nil
 		}
-		if err := l.fs.Rename(path+vfs.TempSuffix, path); err != nil {
+		if err := a.log.fs.Rename(path+vfs.TempSuffix, path); err != nil {
 			return err
 		}
-		if err := l.fs.SyncDir(l.dir); err != nil {
+		if err := a.log.fs.SyncDir(a.log.dir); err != nil {
 			return err
 		}
 		v.full, replaced = slices.Concat(v.full[:i], []file{sealed}, v.full[i+len(old):]), true
-		return l.commit(v)
+		return a.log.commit(v)
 	})
 	switch {
 	case err != nil:
 		return false, err
 	case !replaced:
-		return false, l.unlink(host.Batch, pace, sealed.name()+vfs.TempSuffix)
+		return false, a.log.unlink(host.Batch, pace, sealed.name()+vfs.TempSuffix)
 	}
-	return true, l.remove(host.Batch, pace, old...)
+	return true, a.log.remove(host.Batch, pace, old...)
 }

@@ -14,8 +14,8 @@ var busyOptions = Options{FileSize: 1 << 20}
 
 // sealedFiles seals all that is due, and returns the numbers of the sealed files.
 func sealedFiles(t *testing.T, l *Log) (numbers []uint64) {
-	for l.Sealable() {
-		must.Succeed(t, l.Seal(func() {}))
+	for l.Archive.Sealable() {
+		must.Succeed(t, l.Archive.Seal(func() {}))
 	}
 	for _, f := range l.view.Load().full {
 		if f.sealed {

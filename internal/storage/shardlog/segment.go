@@ -51,14 +51,14 @@ type segmentWriter struct {
 }
 
 // newSegmentWriter starts a segment that is to take the number and the place of a file.
-func (l *Log) newSegmentWriter(old *file) (*segmentWriter, error) {
+func (a *replacer) newSegmentWriter(old *file) (*segmentWriter, error) {
 	f := *old
 	f.loose, f.sealed, f.segment, f.revision = false, true, true, old.rewritings()
-	handle, err := l.createTemp(&f)
+	handle, err := a.createTemp(&f)
 	if err != nil {
 		return nil, err
 	}
-	w := &segmentWriter{log: l, file: f, out: newSpool(handle, 0), keys: keyindex.NewBuilder(f.salt, f.first), next: f.first, first: f.first}
+	w := &segmentWriter{log: a.log, file: f, out: newSpool(handle, 0), keys: keyindex.NewBuilder(f.salt, f.first), next: f.first, first: f.first}
 	w.spanEnd = w.spanSize()
 	return w, nil
 }
@@ -182,8 +182,8 @@ func (w *segmentWriter) discard(cause error, pace func()) error {
 }
 
 // rewriteSegment is writeAgain for a segment.
-func (l *Log) rewriteSegment(old file, end uint64, edit Edit, pace func()) (replaced bool, _ error) {
-	w, err := l.newSegmentWriter(&old)
+func (a *replacer) rewriteSegment(old file, end uint64, edit Edit, pace func()) (replaced bool, _ error) {
+	w, err := a.newSegmentWriter(&old)
 	if err != nil {
 		return false, err
 	}
@@ -193,7 +193,7 @@ func (l *Log) rewriteSegment(old file, end uint64, edit Edit, pace func()) (repl
 	if err != nil {
 		return false, w.discard(err, pace)
 	}
-	return l.replace([]file{old}, w.file, pace)
+	return a.replace([]file{old}, w.file, pace)
 }
 
 var errNoCodec = errors.New("the log has segments, and was opened without their codec")

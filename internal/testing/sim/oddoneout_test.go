@@ -177,7 +177,7 @@ func TestAReplicaWhoseLogIsTheOddOneOutCopiesTheOthers(t *testing.T) {
 	must.Succeed(t, err)
 	approveAll := func(e shardlog.Entry) []byte { return bytes.ReplaceAll(e.Data, []byte("declined"), []byte("approved")) }
 	for rewriting, done := (&shardlog.Rewriting{Before: before, Edit: approveAll}), false; !done; {
-		done = must.Get(log.Rewrite(rewriting, func() {}))
+		done = must.Get(log.Archive.Rewrite(rewriting, func() {}))
 	}
 	must.Succeed(t, errors.Join(log.Close(), odd.disk.RemoveAll(dataDir+"/shards/0/views")))
 	odd.restartToCompareOften()

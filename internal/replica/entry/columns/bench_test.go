@@ -102,10 +102,10 @@ func (s *sender) fill(b *testing.B, log *shardlog.Log) {
 
 func packAll(b *testing.B, log *shardlog.Log) {
 	all := shardlog.Packing{Before: math.MaxUint64, Size: math.MaxInt64, Span: time.Hour, Edit: entry.NewUnmarker()}
-	for log.Packable(all) > 0 {
-		must.Succeed(b, log.Pack(all, func() {}))
+	for log.Archive.Packable(all) > 0 {
+		must.Succeed(b, log.Archive.Pack(all, func() {}))
 	}
-	must.Succeed(b, log.StopPacking(true, func() {}))
+	must.Succeed(b, log.Archive.StopPacking(true, func() {}))
 }
 
 // cpuOf returns the processor time of some work, in nanoseconds, with the kernel's share.

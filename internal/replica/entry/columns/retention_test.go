@@ -50,8 +50,8 @@ func BenchmarkRetention(b *testing.B) {
 				byteDays, age = byteDays+log.Size()*(next-age)/feature.Day, next
 				p := shardlog.Pruning{Before: math.MaxUint64, Now: s.now() + 1 + age, Ages: []int64{age}}
 				p.Edit = func(e shardlog.Entry) []byte { return entry.Prune(reference, p.Now, e) }
-				for steps, _ := log.Prunable(p); steps > 0; steps, _ = log.Prunable(p) {
-					must.Succeed(b, log.Prune(p, func() {}))
+				for steps, _ := log.Archive.Prunable(p); steps > 0; steps, _ = log.Archive.Prunable(p) {
+					must.Succeed(b, log.Archive.Prune(p, func() {}))
 				}
 			}
 			perEvent := float64(shards) / float64(s.sent)
