@@ -83,16 +83,25 @@ func (a *Archive) hasOnlyListedFiles() (only bool, _ error) {
 }
 
 // rewriteFile takes what it reads off left. It stays at the file if the log changed in a way that calls for another look.
-func (a *Archive) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace func()) (err error) {
+func (a *Archive) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace func()) error {
 	f, clean := &v.full[i], false
-	if !f.loose {
-		clean, err = a.staysAsItIs(Span{From: f.first, To: v.end(i) - 1}, r, left, pace)
+	spans, err := a.log.Find(r.Keys, Span{From: f.first, To: v.end(i) - 1}, func() error {
+		*left -= min(bytesPerKey, a.log.options.FileSize/filesInSegment)
+		pace()
+		return nil
+	})
+	if err == nil && !f.loose {
+		clean, err = a.staysAsItIs(spans, r.Edit, left, pace)
 	}
 	if err == nil && !clean {
 		*left -= f.size
 		err = cmp.Or(a.dropPruned(nil, pace), a.freeAll()) // the first may be a copy of it
 	}
-	if err == nil && !clean {
+	switch {
+	case err != nil || clean:
+	case f.segment:
+		clean, err = a.rewriteSegment(*f, v.end(i), r.Edit, spans, pace)
+	default:
 		clean, err = a.writeAgain(v, i, r.Edit, pace)
 	}
 	if clean {
@@ -106,12 +115,7 @@ func (a *Archive) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace fu
 
 var errEdited = errors.New("the edit changes an entry")
 
-func (a *Archive) staysAsItIs(entries Span, r *Rewriting, left *int64, pace func()) (bool, error) {
-	spans, err := a.log.Find(r.Keys, entries, func() error {
-		*left -= min(bytesPerKey, a.log.options.FileSize/filesInSegment)
-		pace()
-		return nil
-	})
+func (a *Archive) staysAsItIs(spans []Span, edit Edit, left *int64, pace func()) (_ bool, err error) {
 	unpaced := 0
 	for ; len(spans) > 0 && err == nil; spans = spans[1:] {
 		err = a.log.ScanAs(host.Batch, spans[0].From, spans[0].To, func(e Entry) error {
@@ -120,7 +124,7 @@ func (a *Archive) staysAsItIs(entries Span, r *Rewriting, left *int64, pace func
 				unpaced = 0
 				pace()
 			}
-			if r.Edit(e) != nil {
+			if edit(e) != nil {
 				return errEdited
 			}
 			return nil

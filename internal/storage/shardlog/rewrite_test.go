@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/storage/vfs"
+	"example.com/velocity/internal/testing/must"
 )
 
 const secretEntries = 60
@@ -147,4 +151,33 @@ func rewriteAll(l *Log, before uint64) (done bool, err error) {
 		done, err = l.Archive.Rewrite(r, func() {})
 	}
 	return done, err
+}
+
+func TestARewritingByKeyUnpacksOnlyItsSpansAndKeepsTheIndex(t *testing.T) {
+	h := busyLog(t, 1, 200)
+	h.must(h.packAll(testPacking))
+	m := h.history[h.acked]
+	secret, before, shown := m.at(20).Data, h.log.view.Load().full, 0
+	r := &Rewriting{Before: before[h.segments()-1].number + 1, Keys: Keys{xxhash.Sum64(secret)}, Edit: func(e Entry) []byte {
+		shown++
+		if bytes.Equal(e.Data, secret) {
+			return []byte("erased")
+		}
+		return nil
+	}}
+	for done := false; !done; {
+		done = must.Get(h.log.Archive.Rewrite(r, func() {}))
+	}
+	changed := slices.DeleteFunc(slices.Clone(h.log.view.Load().full), func(f file) bool { return slices.Contains(before, f) })
+	if found := h.find(secret, Span{To: 30}); len(changed) != 1 || shown > 12 || len(found) > 0 {
+		t.Errorf("%d files were written again, %d entries were unpacked, and the index names %v", len(changed), shown, found)
+	}
+	m.entries[20-h.log.First()].Data = []byte("erased")
+	h.must(h.log.Scan(h.log.First(), h.log.Last(), func(e Entry) error {
+		if !bytes.Equal(e.Data, m.at(e.Index).Data) {
+			t.Errorf("entry %d has changed", e.Index)
+		}
+		return nil
+	}))
+	h.verifyFind(&m)
 }

@@ -85,13 +85,15 @@ var errReplaced = errors.New("file was replaced")
 
 type scanner struct {
 	*scratch
-	log        *Log
-	fs         vfs.FS
-	view       *view
-	next       uint64   // the index to visit next
-	only       []uint64 // what is left of a Read's indexes; nil in a Scan
-	sought     []byte   // as in ScanFor, or nil
-	visit      func(Entry) error
+	log    *Log
+	fs     vfs.FS
+	view   *view
+	next   uint64   // the index to visit next
+	only   []uint64 // what is left of a Read's indexes; nil in a Scan
+	sought []byte   // as in ScanFor, or nil
+	visit  func(Entry) error
+	// takeBlock, unless nil, is offered each whole block before it is unpacked. Its entries aren't visited if it is taken.
+	takeBlock  func(m mark, end uint64, data []byte) bool
 	paceBlocks func() // may be nil
 	ahead      bool   // it only starts the reads
 	last       bool   // it is packing its files, so nothing will read them again
@@ -237,7 +239,7 @@ func windowEnd(marks []mark, limit int64) int64 {
 }
 
 func (s *scanner) scanMark(data []byte, m mark, end uint64) error {
-	if s.lacksSought(data) {
+	if s.lacksSought(data) || s.takeBlock != nil && s.next == m.first && s.takeBlock(m, end, data) {
 		s.next = end
 		return nil
 	}

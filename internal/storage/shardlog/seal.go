@@ -50,7 +50,7 @@ func (a *replacer) alone(work func() error) error {
 func (a *replacer) writeAgain(v *view, i int, edit Edit, pace func()) (replaced bool, err error) {
 	old := v.full[i]
 	if old.segment {
-		return a.rewriteSegment(old, v.end(i), edit, pace)
+		return a.rewriteSegment(old, v.end(i), edit, nil, pace)
 	}
 	sealed := old
 	sealed.loose, sealed.sealed, sealed.revision = false, true, old.rewritings()

@@ -18,6 +18,8 @@ type Codec interface {
 	// Pack appends entries to dst as one block, and to keys those by which Find is to know them.
 	// The log uses a block only once Unpack has given back the same bytes.
 	Pack(dst []byte, keys []uint64, entries []Entry) ([]byte, []uint64)
+	// Keys appends those of a block that no Rewriting has sought, as Pack would.
+	Keys(keys []uint64, block []byte) ([]uint64, error)
 	// Unpack visits a block's entries, without their indexes.
 	Unpack(block []byte, visit func(Entry)) error
 }
@@ -35,6 +37,9 @@ type segmentWriter struct {
 	file file // its offsets and size are set by finish
 	out  *spool
 	keys *keyindex.Builder
+
+	// edited, unless nil, has the only entries that the edit may change. It is for a segment, whose other blocks are taken over as they are.
+	edited []Span
 
 	next     uint64 // the index of the next entry
 	unpacked int64  // the bytes of the entries so far
@@ -80,6 +85,9 @@ func (w *segmentWriter) copy(end uint64, edit Edit, pace func()) error {
 		w.encoded, w.next = appendEntry(w.encoded, e), e.Index+1
 		return w.out.err
 	}}
+	if w.edited != nil {
+		s.takeBlock = func(m mark, end uint64, data []byte) bool { return w.takeOver(m, end, data, pace) }
+	}
 	if err := s.run(end - 1); err != nil {
 		return err
 	}
@@ -94,8 +102,33 @@ func (w *segmentWriter) endBlock(pace func()) {
 		return
 	}
 	w.encodeBlock(pace)
-	w.blocks = append(w.blocks, w.write(w.first, w.block))
-	w.first, w.unpacked, w.encoded = w.next, w.unpacked+int64(len(w.encoded)), w.encoded[:0]
+	w.addBlock(w.block, int64(len(w.encoded)), pace)
+}
+
+// takeOver adds a block without unpacking it, if it is intact and has no entry to edit. That is about four times as quick.
+func (w *segmentWriter) takeOver(m mark, end uint64, data []byte, pace func()) (taken bool) {
+	for len(w.edited) > 0 && w.edited[0].To < m.first {
+		w.edited = w.edited[1:]
+	}
+	body, _ := frame.Body(data, w.file.salt)
+	r := codec.NewReader(body)
+	if len(w.edited) > 0 && w.edited[0].From < end || r.Byte() != kindColumns || r.Uvarint() != m.first {
+		return false
+	}
+	w.endBlock(pace)
+	r.Uint32()
+	keys, err := w.log.options.Codec.Keys(w.spanKeys, r.Rest())
+	if err != nil {
+		return false
+	}
+	w.spanKeys, w.next = keys, end
+	w.addBlock(data, int64(len(data))*4/3, pace) // a little less than it would be unpacked, so that the spans suffice
+	return true
+}
+
+func (w *segmentWriter) addBlock(finished []byte, unpacked int64, pace func()) {
+	w.blocks = append(w.blocks, w.write(w.first, finished))
+	w.first, w.unpacked, w.encoded = w.next, w.unpacked+unpacked, w.encoded[:0]
 	if len(w.blocks) == chapterBlocks {
 		w.endChapter()
 	}
@@ -181,12 +214,13 @@ func (w *segmentWriter) discard(cause error, pace func()) error {
 	return cmp.Or(cause, w.log.unlink(host.Batch, pace, w.file.name()+vfs.TempSuffix))
 }
 
-// rewriteSegment is writeAgain for a segment.
-func (a *replacer) rewriteSegment(old file, end uint64, edit Edit, pace func()) (replaced bool, _ error) {
+// rewriteSegment is writeAgain for a segment. edited is that of its writer.
+func (a *replacer) rewriteSegment(old file, end uint64, edit Edit, edited []Span, pace func()) (replaced bool, _ error) {
 	w, err := a.newSegmentWriter(&old)
 	if err != nil {
 		return false, err
 	}
+	w.edited = edited
 	if err = w.copy(end, edit, pace); err == nil {
 		err = w.finish(pace)
 	}

@@ -72,10 +72,7 @@ func (c Codec) Pack(dst []byte, keys []uint64, entries []shardlog.Entry) ([]byte
 	for _, e := range entries {
 		p.addEntry(e)
 	}
-	marker := c.hasher.Marker()
-	for hashes := p.columns[identifierColumn]; len(hashes) > 0; hashes = hashes[event.HashSize:] {
-		keys = append(keys, Key(marker.Mark(event.ReadHash(hashes))))
-	}
+	keys = c.appendKeys(keys, p.columns[identifierColumn])
 	if p.hasChecksum {
 		keys = append(keys, ChecksumKey)
 	}
@@ -85,6 +82,25 @@ func (c Codec) Pack(dst []byte, keys []uint64, entries []shardlog.Entry) ([]byte
 		}
 	}
 	return dst, keys
+}
+
+func (c Codec) appendKeys(keys []uint64, hashes []byte) []uint64 {
+	for marker := c.hasher.Marker(); len(hashes) >= event.HashSize; hashes = hashes[event.HashSize:] {
+		keys = append(keys, Key(marker.Mark(event.ReadHash(hashes))))
+	}
+	return keys
+}
+
+// Keys implements shardlog.Codec. It leaves out the ChecksumKey, which every sweep seeks.
+func (c Codec) Keys(keys []uint64, block []byte) ([]uint64, error) {
+	r := codec.NewReader(block)
+	for r.Len() > 0 {
+		number, _, _, stored := r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Bytes()
+		if number == identifierColumn { // which is stored as it is
+			keys = c.appendKeys(keys, stored)
+		}
+	}
+	return keys, r.Err()
 }
 
 // Unpack implements shardlog.Codec.
