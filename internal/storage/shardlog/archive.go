@@ -32,5 +32,5 @@ type pruner struct {
 }
 
 func (a *Archive) init(l *Log) {
-	a.log, a.packer.replacer, a.pruner.replacer, a.unlinked.options = l, &a.replacer, &a.replacer, &l.options
+	a.log, a.packer.replacer, a.pruner.replacer, a.options = l, &a.replacer, &a.replacer, &l.options
 }

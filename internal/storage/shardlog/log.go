@@ -104,7 +104,7 @@ func (l *Log) Size() int64 {
 
 // Close waits for a change that is under way, and refuses later ones.
 func (l *Log) Close() error {
-	defer l.Archive.unlinked.close()
+	defer l.Archive.close()
 	defer l.Archive.closeDrafts()
 	l.mu.Lock()
 	defer l.mu.Unlock()

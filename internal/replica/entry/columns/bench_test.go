@@ -133,14 +133,14 @@ func BenchmarkSegment(b *testing.B) {
 					must.Get(log.Find(shardlog.Keys{Key(hasher.Marker().Mark(card))}, shardlog.Span{To: log.Last()}, func() error { return nil }))
 				}
 			})/1000/float64(len(s.cards)), "find-µs")
-			b.ReportMetric(cpuOf(func() { sweep(b, log, s.cards[0], false) })/float64(s.sent), "sweep-ns/event")
-			b.ReportMetric(cpuOf(func() { sweep(b, log, s.cards[1], true) })/float64(s.sent), "sweep-unpacking-ns/event")
+			b.ReportMetric(cpuOf(func() { sweep(log, s.cards[0], false) })/float64(s.sent), "sweep-ns/event")
+			b.ReportMetric(cpuOf(func() { sweep(log, s.cards[1], true) })/float64(s.sent), "sweep-unpacking-ns/event")
 		})
 	}
 }
 
 // sweep erases a card, and so writes its segment again.
-func sweep(b *testing.B, log *shardlog.Log, card event.Hash, unpacksAll bool) {
+func sweep(log *shardlog.Log, card event.Hash, unpacksAll bool) {
 	mark := hasher.Marker().Mark(card)
 	erasures := event.NewErasures(hasher.Marker(), event.Tombstone{Mark: mark, At: math.MaxInt64}.Append(nil), nil)
 	r := &shardlog.Rewriting{Before: math.MaxUint64, Keys: shardlog.Keys{Key(mark)}, Edit: func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }}
