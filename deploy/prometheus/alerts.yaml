@@ -96,11 +96,11 @@ groups:
             It may have given wrong counts. It stops answering and repairs itself, which velocity_digest_repairs_total and its
             log show. Check the machine's memory and disk, and report it as a bug. If it goes on differing, empty its data folder.
       - alert: VelocityErasureUnfinished
-        expr: velocity_erasures_on_disk > 0
+        expr: velocity_erasures_on_disk > 0 and resets(velocity_erasures_on_disk[1h]) == 0
         for: 24h
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} has had erased identifiers on its disk for a day"
+          summary: "{{ $labels.instance }} has had erased identifiers on its disk for a day, and has ended no sweep"
           action: >-
             Run `velocity erase` and `velocity status`. A replica cleans its files only while it serves, and gives way to requests.
 
