@@ -200,6 +200,12 @@ func TestAStandbyFollowsThroughChangesAndKills(t *testing.T) {
 		func() { first.killCommands(); first.startCommands() },
 		func() { second.killCommands(); second.startCommands() },
 		func() { second.Nodes[0].Kill(); second.awaitFollowing(); devtest.Restart(t, second.Nodes[0]) },
+		func() {
+			first.Nodes[0].Pause()
+			second.awaitFollowing()
+			second.awaitFollowing()
+			first.Nodes[0].Resume()
+		},
 		func() { first.run("shards 1") },
 	} {
 		change()

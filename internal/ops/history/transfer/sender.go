@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,6 +107,8 @@ func (s *Sender) View(ctx context.Context) (current.View, error) { return s.view
 
 func (s *Sender) view(ctx context.Context, purpose current.Purpose) (view current.View, err error) {
 	err = s.OnAnyNode(ctx, "the request for the cluster's map", func(node Client) (err error) {
+		ctx, cancel := context.WithTimeoutCause(ctx, silenceLimit, errSilent)
+		defer cancel()
 		view, err = node.Cluster(ctx, purpose)
 		return err
 	})
@@ -149,7 +152,7 @@ func (s *Sender) pick() *target {
 		if a.failedAt.After(forgiven) || b.failedAt.After(forgiven) {
 			return a.failedAt.Compare(b.failedAt)
 		}
-		return a.inFlight - b.inFlight
+		return cmp.Or(a.inFlight-b.inFlight, a.failedAt.Compare(b.failedAt)) // so a lone caller doesn't keep going back to one that hangs
 	})
 	best.inFlight++
 	return best
