@@ -232,7 +232,7 @@ func (l *lane) linkLocked(id cluster.NodeID) carrier {
 	if l == l.pool.relay {
 		config.Spare = l.hasLink
 	} else if !l.eager() {
-		config.IdleAfter = idleAfter
+		config.IdleAfter, config.Spare = idleAfter, l.hasManyDown
 	}
 	if l.thread != nil {
 		l.links[id] = l.newFrontLink(id, config)
