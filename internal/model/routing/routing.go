@@ -81,6 +81,20 @@ func (r *Routing) Gives(shard ShardID) bool {
 	return slices.ContainsFunc(r.Ranges, goes) || slices.ContainsFunc(r.Target, goes)
 }
 
+// GiversPerTaker returns how many shards give keys for each that takes some, and at least 1.
+func (r *Routing) GiversPerTaker() int {
+	if r.Step == Still {
+		return 1
+	}
+	givers, takers := map[ShardID]bool{}, map[ShardID]bool{}
+	for _, cut := range r.cuts() {
+		if giver, taker := r.Ranges.ShardOf(cut.From), r.Target.ShardOf(cut.From); giver != taker {
+			givers[giver], takers[taker] = true, true
+		}
+	}
+	return max(len(givers)/max(len(takers), 1), 1)
+}
+
 // cuts returns the ranges within which neither table changes its shard.
 func (r *Routing) cuts() Table {
 	cuts := slices.Concat(r.Ranges, r.Target)

@@ -81,3 +81,16 @@ func TestATableStopsGrowing(t *testing.T) {
 		t.Error("that is too many")
 	}
 }
+
+func TestGiversAreCountedForEachTaker(t *testing.T) {
+	for _, c := range []struct{ from, to, want int }{{1, 2, 1}, {1, 10, 1}, {10, 1, 9}, {10, 9, 1}, {4, 5, 4}} {
+		r := Routing{Step: Sending, Ranges: Even(c.from)}
+		var staying []ShardID
+		for id := range ShardID(c.to) {
+			staying = append(staying, id)
+		}
+		if r.Target = r.Ranges.Spread(staying); r.GiversPerTaker() != c.want {
+			t.Errorf("%+v: %d", c, r.GiversPerTaker())
+		}
+	}
+}

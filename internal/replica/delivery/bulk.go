@@ -24,9 +24,9 @@ func BulkStep(memory int64) int {
 	return int(min(memory/96, max(memory/32/bulkGrowth, leastStep), ImportStep))
 }
 
-// An offer is taken only once a majority has saved it and said so, which lasts two or three beats. The window covers that.
+// An offer is taken only once a majority has saved it and said so, which lasts about three beats. The window covers that.
 const (
-	leastWindow, mostWindow = 32 * leastStep, 16 << 20
+	leastWindow, mostWindow = 32 * leastStep, 32 << 20
 	offerOverhead           = 128
 )
 

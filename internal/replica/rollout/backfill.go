@@ -38,6 +38,7 @@ type replayer struct {
 	read     uint64
 	offered  []*pass // between the two, in order
 	open     int     // their share of the window
+	window   int
 	gap      bool
 	reading  bool
 	dueAt    time.Duration
@@ -59,7 +60,7 @@ func (r *Rollout) replay(step, logged, end uint64) {
 	if p.reading || p.read >= end || now < p.dueAt || r.Saved < end {
 		return
 	}
-	if p.open < r.window() {
+	if p.open < p.window {
 		p.reading = true
 		r.startPass(p, end)
 	}
@@ -68,17 +69,17 @@ func (r *Rollout) replay(step, logged, end uint64) {
 // replayerOf starts afresh in a new term, version or step.
 func (r *Rollout) replayerOf(step uint64) *replayer {
 	if p := r.replayer; p == nil || p.term != r.Group.Term() || p.version != r.Defs.Version || p.step != step {
-		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version, step: step}
+		r.replayer = &replayer{term: r.Group.Term(), version: r.Defs.Version, step: step, window: r.window()}
 	}
 	return r.replayer
 }
 
 // window returns how much the leader may have offered and not seen taken. Givers that outnumber their takers share one.
 func (r *Rollout) window() int {
-	sharers := 1
-	if routes := &r.Defs.Routing; routes.Retires(r.Shard) {
-		takers := len(routes.Target.Shares())
-		sharers = delivery.OldCopyCost * max(len(routes.Ranges.Shares())/takers-1, 1)
+	routes := &r.Defs.Routing
+	sharers := routes.GiversPerTaker()
+	if routes.Retires(r.Shard) {
+		sharers *= delivery.OldCopyCost
 	}
 	return delivery.Window(r.Counters.Memory(), sharers)
 }
@@ -153,7 +154,7 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 	}
 	next := &pass{
 		after: p.read, through: end, layout: layout, rowRule: rule, readFrom: rule.oldest, maxRows: r.PassRows,
-		maxBytes: min(len(layout.Shards)*delivery.ImportStep, r.window()/4), step: delivery.BulkStep(r.Counters.Memory()), rows: rowsByKind{{}, {}},
+		maxBytes: min(len(layout.Shards)*delivery.ImportStep, p.window/4), step: delivery.BulkStep(r.Counters.Memory()), rows: rowsByKind{{}, {}},
 	}
 	next.giving = r.giving()
 	if next.giving != nil {
