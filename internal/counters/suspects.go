@@ -130,7 +130,9 @@ func (x *suspects) noteAllCopies(rules *record.Rules, doubted *event.Erasures, h
 	note := x.noteErased(rules, doubted, horizon)
 	return func(rows []byte) {
 		note(rows)
-		note(rows) // for the copies before the erased one
+		if event.CountRows(rows) > 1 {
+			note(rows) // for the copies before the erased one
+		}
 		x.settle()
 	}
 }

@@ -40,10 +40,11 @@ type Job struct {
 
 	formerRules *record.Rules
 	made        fold.Files
+	changes     []record.Change // scratch
 }
 
-// bytesPerRow is about what a row that has been found takes, with its copies and changes.
-const bytesPerRow = 4 << 10
+// These are about what a row that has been found takes, with its copies and changes, and what a record to void does.
+const bytesPerRow, bytesPerVoid = 2 << 10, 256
 
 // bytesPerStep of rows take about 100 µs to search.
 const bytesPerStep = 16 << 10
@@ -68,40 +69,35 @@ func (j *Job) concerns(e *event.Event) bool { return j.Added.TimesIn(e, e.Identi
 
 // voidAll returns the entries that it has found, in batches whose rows fit in memory.
 func (j *Job) voidAll() (batches [][]uint64, _ error) {
-	var batch []uint64
 	v, rows, unpaced := newVoids(), int64(0), 0
-	endBatch := func() error {
-		if batch == nil {
-			return nil
-		}
-		err := j.add(j.writeVoids(v))
-		batches, batch, v, rows = append(batches, batch), nil, newVoids(), 0
-		return err
-	}
+	var last uint64
 	err := j.Search(j.Added.MarksIn(j.Rules.Defs.Identifiers()), j.Log.First(), j.Through, func(index uint64, some []byte) error {
-		if rows*bytesPerRow > j.Memory && index != batch[len(batch)-1] {
-			if err := endBatch(); err != nil {
-				return err
-			}
-		}
 		err := event.EachRow(some, func(row *event.Row) error {
-			if j.concerns(&row.Event) {
-				j.noteVoids(v, row)
-				batch, rows = append(batch, index), rows+1
+			if !j.concerns(&row.Event) {
+				return nil
 			}
+			if index != last {
+				if batches == nil || rows*bytesPerRow > j.Memory {
+					batches, rows = append(batches, nil), 0
+				}
+				batches[len(batches)-1], last = append(batches[len(batches)-1], index), index
+			}
+			rows++
+			j.noteVoids(v, row)
 			return nil
 		})
+		if err == nil && int64(v.count())*bytesPerVoid > j.Memory {
+			err = j.add(j.writeVoids(v))
+			v = newVoids()
+		}
 		unpaced += len(some)
 		if err == nil && unpaced >= bytesPerStep {
 			unpaced, err = 0, j.Pace()
 		}
 		return err
 	})
-	if err == nil {
-		err = endBatch()
-	}
-	for i := range batches {
-		batches[i] = slices.Compact(batches[i])
+	if err == nil && v.count() > 0 {
+		err = j.add(j.writeVoids(v))
 	}
 	return batches, err
 }

@@ -2,7 +2,6 @@ package amend
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -22,7 +21,7 @@ const idsPerStep = 8
 type retrial struct {
 	*Job
 	former, present *ids.Index
-	changes         []record.Change
+	differences     []record.Change
 	// These are for the ids that are listed by name. Other copies of those may decide now, and a name is made of its key.
 	relisted []tiers.Entry
 	unnamed  map[event.Hash]bool
@@ -31,19 +30,11 @@ type retrial struct {
 
 // rejudge takes the ids of the erased rows in some entries, but for those that an earlier batch has had.
 func (j *Job) rejudge(entries []uint64) error {
-	sought := map[event.Hash]bool{}
-	err := j.Log.Read(entries, func(_ uint64, rows []byte) error {
-		return cmp.Or(j.Pace(), event.EachRow(rows, func(row *event.Row) error {
-			if j.matters(row) {
-				sought[row.Event.Copy.ID()] = true
-			}
-			return nil
-		}))
-	})
-	if err != nil {
+	sought, err := j.contested(entries)
+	if err != nil || len(sought) == 0 {
 		return err
 	}
-	all, err := Copies(j.Job, slices.SortedFunc(maps.Keys(sought), event.Hash.Compare))
+	all, err := Copies(j.Job, sought)
 	if err != nil {
 		return err
 	}
@@ -63,7 +54,7 @@ func (j *Job) rejudge(entries []uint64) error {
 			}
 		}
 	}
-	if err := j.add(fold.WriteChanges(j.current(), j.info(), r.changes)); err != nil {
+	if err := j.add(fold.WriteChanges(j.current(), j.info(), r.differences)); err != nil {
 		return err
 	}
 	return r.relist()
@@ -117,12 +108,12 @@ func (r *retrial) judge(id *ids.Found) {
 		switch {
 		case !fresh[c.Key] && c.Shape.Distinct&c.Features == 0:
 		case c.Trace:
-			r.changes = append(r.changes, c)
+			r.differences = append(r.differences, c)
 		default:
 			net.add(c)
 		}
 	})
-	r.changes = net.appendTo(r.changes)
+	r.differences = net.appendTo(r.differences)
 }
 
 // noteKeys notes those of a copy that the erasures give another hash: the former ones, and the ones that it has now.

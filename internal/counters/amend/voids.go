@@ -24,6 +24,8 @@ type membership struct {
 
 func newVoids() voids { return voids{map[event.Hash]bool{}, map[event.Hash]membership{}} }
 
+func (v voids) count() int { return len(v.keys) + len(v.members) }
+
 // keyGoes reports that an event's key in the family of a change has another hash from now on.
 func (j *Job) keyGoes(c *record.Change, e *event.Event) bool {
 	_, next := j.Rules.Key(c.Shape.Family.Slot, e)
@@ -38,7 +40,8 @@ func (j *Job) hasErasedMember(c *record.Change, bit uint8) bool {
 }
 
 func (j *Job) noteVoids(v voids, row *event.Row) {
-	for _, c := range j.formerRules.AppendChanges(nil, row) {
+	j.changes = j.formerRules.AppendChanges(j.changes[:0], row)
+	for _, c := range j.changes {
 		keyGoes := j.keyGoes(&c, &row.Event)
 		if keyGoes {
 			v.keys[c.Key] = true
@@ -69,7 +72,7 @@ type voidWriter struct {
 func (j *Job) writeVoids(v voids) (*runs.Run, error) {
 	const usualEntry = 20
 	w := voidWriter{
-		Job: j, out: j.RunFolder.NewWriter(j.Priority, j.info(), int64(len(v.keys)+len(v.members))*usualEntry),
+		Job: j, out: j.RunFolder.NewWriter(j.Priority, j.info(), int64(v.count())*usualEntry),
 		earlier: j.current().Base.Runs.NewReader(j.Rules, j.Horizon), leavers: map[event.Hash][]byte{},
 	}
 	err := w.writeMembers(v.members)
