@@ -21,7 +21,11 @@ whose version frames, fences and offers carried already. Each of the [five steps
 | --- | --- |
 | The taker refuses the old version as soon as it logs the new | Not built. Callers get the new one only when every shard has it, so an unrelated shard's outage would stop the moving keys |
 | Only the new version waits for both shards before it reads | Wrong: the old caller still reads the giver too early |
-| **One more step, so that both neighbouring versions wait** | Chosen. It costs the moving keys a second round trip for about three seconds |
+| One more step, so that both neighbouring versions wait | Chosen at first, and removed in "Read a moving key on both sides". Nearly every event has a moving key, so the giver's load doubled for four seconds. [Under load](#growing-under-load) that refused calls |
+| The same, with a second round that only reads | Wrong, as the planted flaw `second-round-anywhere` already showed. We had written it before we saw that |
+| **One more step, whose writes read both sides in one round, and keep the greater counts** | Chosen. Any two attempts that overlap then share a side |
+
+Our first version took an average from whichever side answered last, so it could disagree with the sum beside it. The simulator's `rulesreshard` caught that on five seeds of five. Statistics now come from the side with the greater sum.
 
 **Rows that are on their way.** Each of these left an event on only some of its keys, and has a planted flaw:
 
@@ -43,6 +47,10 @@ Without it the counters know nothing of ranges, and only the export of buckets h
 
 That has one trap. A range that returns is on its shard twice, and would be passed on twice, so rows would double with each round trip. A shard therefore notes the entry at which each range last arrived, and offers nothing older.
 After three returns one event has four rows, not eight.
+
+The design asked that a returning range's former rows neither count nor hide a copy. That rule is needed only with pruning. Here they are true copies, and count once.
+`sim.AKeyThatComesBackHasAllThatHappenedMeanwhile` has a key return after another event, an earlier copy, an erasure, a backfill and expiry, and all passed as the code stood.
+Pruning stays unbuilt. A record's key doesn't show its range, so it would take a rewrite of the log and a recount on every giver, to free a disk at most one retention sooner.
 
 **Ids are never used again.** A node that was down could bring back the folder and write-ahead records of an earlier shard of that number. There are 65,535, and the witness's slots are shared modulo 4,095.
 
@@ -69,7 +77,15 @@ Nearly every frame has some event of any one shard. A confirmation was one bit, 
 
 Our test passed on its one seed, and failed on 7 of 16. The dead shard's first round was shared with the live ones, which then got its frames too. A shard that lacks events now has rounds of its own.
 
-With 30 nodes at 15,000 events/s on a crowded machine, killing one shard raised the others' CPU by 25% before, in one run, and by 54%, 3%, −15%, 40% and 10% after. Those runs were too noisy to show a gain. In the profiled one, delivery wasn't among the differences.
+We killed one shard of ten for 15 s at a time, at 3,000 events/s on a crowded machine. The other 27 nodes' CPU, against the 15 s before:
+
+| caller | rise |
+| --- | --- |
+| a quiet Go client | 28%, 52% and 46% |
+| HTTP, through one node | 8% and 20% |
+| the Go client, once it stayed with a gateway whose flagged answers no other bettered | 1% and 22% |
+
+We had expected deliveries, and they weren't in the difference of the profiles. It was frames: 40% of the answers are flagged, and their hedges went through further gateways, in frames of their own.
 
 ## The first searches
 
@@ -88,8 +104,6 @@ All of these ran on a crowded machine. About three events in four have a row tha
 | the same, 6 million | an import's, which has no limit on an idle node | 14.0, 11.7 and 13.9 s, or 320,000 to 380,000. Each taker spent 2.5 to 3.9 µs on a row |
 | 9 to 1, over a million events, nodes of 380 MiB, at 3,000 events/s | the same | 136 s, and 75 s more for `copying`. The whole run's p99 was 148 ms |
 
-The aim is a million rows a second, and neither side was short of CPU. The 32 offers that a node keeps open at a shard are the first suspect, since each waits for a beat that says it is saved.
-
 **Shrinking is dear.** A taker has most of the events already, for their other keys. So nearly every row is an old copy, for which all three paths read the log. Each giver saw its own requests doing well, and together they swamped the taker.
 With 60,000 events, at 250 a second, on three nodes of two cores, old and new side by side:
 
@@ -100,8 +114,65 @@ With 60,000 events, at 250 a second, on three nodes of two cores, old and new si
 | **counts each byte 16 times, in offers a sixteenth the size** (beside the second) | 24 | 31 | 47 |
 
 Growing gave 12 to 26 ms there. The last row still had 0.13% of one step's answers later than 100 ms, against 0.04% beside it, so this only eases it.
-The cure is for the id index to say which families an id's copies are on, so that a row for others is new. A tester also found that each further return of the same keys costs more, since their earlier rows stay.
 
-**A seed fails for that slowness.** On 8b137698, `reshardrisks` 91000244 retires two shards and then a third, which takes about 56 s where the check allows 45. Given the time, it passes every other check.
-The taker logs about 90 offers a second: they are a sixteenth of the usual size, but a giver still keeps only 32 open. With 512 from the same moment, it took 25 s.
-That isn't adopted yet. The same limit holds back the load on a taker, which goes through all its waiting offers after each entry, so it needs timing under load first. The check stays as it is. Seed 91000453 fails likewise: it takes about 68 s, at 32 offers every 400 ms.
+### The window
+
+Two seeds of `reshardrisks`, 91000244 and 91000453, failed because a shard took 56 and 68 s to retire. Growth was slow for the same two reasons.
+A giver kept 32 offers open, however small. And a taker saves its applied index with its next write, so when the giver stopped for lack of answers, the last offers were saved only after 250 ms of idleness.
+
+The bound is now in bytes, and offered rows are saved at once. Both seeds pass, but any change makes a seed play out differently, so that proves little.
+`sim.AShardWithLittleMemoryRetiresSoon` stages it: 37 s before, and 12 after. We didn't time the two changes apart.
+
+On a quiet machine, with nodes of four cores, an idle shard gave 5.25 million rows of its 7 million events. Each time includes about 1.8 s in which no row moves.
+
+| window | the step `sending`, three runs in turn | rows a second |
+| --- | --- | --- |
+| 32 offers, or 8 MiB | 13.7, 14.9 and 15.2 s | 350,000 |
+| 16 MiB, saved at once | 9.2, 9.1 and 9.1 s | 577,000 |
+
+The giver reads a row in about 0.6 µs on one thread, and so was idle for almost half of that. The rate matches the window over a round trip of three beats, so the window is now 32 MiB. [That was timed](scaling.md) only on noisy machines.
+Past a million rows a second, the giver would have to read two passes at once.
+
+A pass used to end after a fixed number of rows, so with 100 shards each offer had 40. It now has a full offer for each shard, and rests for longer.
+
+### Growing under load
+
+Three nodes of four cores became six, at 130,000 events/s, with 2 million events before. All six shared one disk. These are the medians of each second's p99 in ms, for three runs in turn.
+
+| step | before the changes below | after |
+| --- | --- | --- |
+| three nodes | 1.25; 1.70; 1.25 | 1.23; 1.24; 1.33 |
+| `sending` | 1.48; 1.85; 1.65 | 1.90; 2.36; 2.02 |
+| `copying` | 5.0; 5.6; 3.5 | 2.9; 2.5; 4.4 |
+| `ready` | 31; 68; 36 | 2.6; 2.2; 2.5 |
+| `switched` | 7.2; 54,000 calls refused; 10 | 2.9; 2.0; 3.1 |
+| six nodes | 2.7; 5.0; 3.2 | 2.1; 2.3; 2.5 |
+| the whole run's p99 | 11; 1.1% not ok; 13 | 2.4; 2.6; 2.9 |
+
+- **Reading both sides** replaced the second round, in `ready` and `switched`.
+- **The giver catches up before double writes begin.** It used to stop at its first drain, so all that came during a long copy was sent while calls waited for the taker. On separate machines that step took 50 s after a copy of 67, at 2.8 times the p99.
+  The giver now goes on in rounds until one is short, or they stop getting shorter. The rest comes in small offers, at the pace of the taker's requests. That moved work into `sending`, whose p99 rose.
+
+The aim of 1.5 times the former p99 is missed. Most of the rest isn't the move's: a call that waits for two shards is slower than one that waits for one.
+
+### Writes that failed for a minute
+
+In some shrinks 60% to 95% of writes failed for up to 75 s. We looked for the cause in the taker's memory. When we caught the same symptom, at 15,000 events/s on nine nodes, the nodes were nearly idle, and it went on after the move had ended.
+
+It was the caller. Its next flush was due 100 µs after the last *began*. Writing to nine nodes takes longer than that, so a caller with one goroutine sent each call alone, fell a second behind, and stayed there.
+Double writes had merely raised the number of nodes. "Let calls gather after a flush that outlasts the gap" made it rest after a slow flush. A busy client's lanes then got goroutines of their own, which replaced that.
+We can't show that the earlier failures had the same cause.
+
+### Why retiring stays slow
+
+A taker spends about 40 µs on a row, and takes about 40,000 a second when idle. We had blamed the reads of the log. They are a tenth of the profile, since both logs are in about the same order.
+Most is reading and scanning pages of the id tiers: twice on the request path, and again in the stream and the recompute.
+
+| option | outcome |
+| --- | --- |
+| List each copy's families in the tiers | Not built. It saves the log's read, and not the page's. Keys that return have true copies anyway |
+| Ask no tier from before the range arrived, as a backfill does | Not built. It helps one giver's keys on their first visit, but another giver's rows have the same ids |
+| Hand the checker's page on to the look-up | Not built. It would save about a fifth |
+| Feed moved rows only to the stream | Not built. It would take them out of the requests' way, but a returning key's resident record must then be found and dropped |
+
+At a real size those pages are on disk, so retiring a full shard would take weeks. That is the main thing left to do here.
