@@ -170,6 +170,35 @@ func TestRuleAttemptsThatReadOnBothSidesSeeEachOther(t *testing.T) {
 	r.Run(time.Second)
 }
 
+func TestRuleAWriteThatReadsBothSidesKeepsTheGreaterCount(t *testing.T) {
+	r := beginResharding(t, 1, 2, false)
+	r.reach(routing.Ready)
+	r.Run(3 * time.Second)
+	write := func(c *caller) answer.Value {
+		sent, b, head := r.attempt()
+		return r.traffic.call(c, sent, b, head).Values.At(attempts)
+	}
+	for _, ahead := range []cluster.ShardID{r.giver, r.taker} {
+		for _, slow := range []cluster.ShardID{r.giver, r.taker} {
+			r.strand(r.holders(ahead)...)
+			c := r.caller()
+			for _, m := range r.holders(slow) {
+				c.connections[m.id-1].sentAt = r.Now() + 20*time.Millisecond
+			}
+			if got := write(c); got.Status != answer.OK || got.Value != int64(len(r.group.attempts)) {
+				t.Errorf("with shard %d ahead and %d slow, attempt %d saw %+v", ahead, slow, len(r.group.attempts), got)
+			}
+			r.Run(3 * time.Second) // the stranded event is delivered
+		}
+		c := r.caller()
+		c.reachOnly(r.holders(ahead)...)
+		if got := write(c); got.Status != answer.Stale {
+			t.Errorf("an attempt that reached only shard %d saw %+v", ahead, got)
+		}
+		r.Run(3 * time.Second)
+	}
+}
+
 func TestRuleARowThatIsLoggedAfterItsKeyHasMovedFollowsIt(t *testing.T) {
 	r := beginResharding(t, 1, 2, false)
 	undo := r.network.keepUnlogged()
