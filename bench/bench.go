@@ -47,7 +47,7 @@ func run(ctx context.Context, s *settings) (err error) {
 			return err
 		}
 	}
-	if b.machine, err = machine.Claim(ctx, s.ServerCores); err != nil {
+	if b.machine, err = machine.Claim(ctx, s.ServerCores, s.GeneratorCores); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(s.Out, 0o755); err != nil {

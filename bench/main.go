@@ -20,15 +20,16 @@ import (
 type settings struct {
 	Pieces []string `arg:"" optional:"" enum:"touch,ladder,death,network,cases,age,hot-key,erase,overload,priorities,tail,import,cold,floor,redis,draw" help:"What to run, of ${enum}. The default is all but erase, touch, tail and network."`
 
-	Out         string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
-	Merge       []string      `type:"existingfile" placeholder:"FILE" help:"Add the runs of another machine: its results.json, or a copy of what it printed. Alone, this only draws."`
-	Dir         string        `default:"." type:"existingdir" help:"Where the servers keep their files meanwhile. It must be on the disk to be measured."`
-	KeepFreeGB  int64         `name:"keep-free-gb" default:"8" help:"Stop if that disk has less than this free."`
-	ServerCores int           `placeholder:"N" help:"Cores for the servers; the generator gets up to 12 of the rest. The default is 18 of every 32, and at most 18."`
-	Rates       []int         `placeholder:"N" help:"Events a second of each step of the ladder, for all systems. By default each system has its own."`
-	Repeats     int           `default:"1" help:"Runs of each case, and at each step of a ladder."`
-	PeerTime    time.Duration `default:"8s" help:"Measured length of a run of Redis or the floor."`
-	Verbose     bool          `short:"v" help:"Show the generator's progress."`
+	Out            string        `default:"results" type:"path" help:"Folder for results.json, to which runs are added, and the plots."`
+	Merge          []string      `type:"existingfile" placeholder:"FILE" help:"Add the runs of another machine: its results.json, or a copy of what it printed. Alone, this only draws."`
+	Dir            string        `default:"." type:"existingdir" help:"Where the servers keep their files meanwhile. It must be on the disk to be measured."`
+	KeepFreeGB     int64         `name:"keep-free-gb" default:"8" help:"Stop if that disk has less than this free."`
+	ServerCores    int           `placeholder:"N" help:"Cores for the servers. The default is 18 of every 32, and at most 18."`
+	GeneratorCores int           `default:"12" help:"The most of the other cores that the generator gets."`
+	Rates          []int         `placeholder:"N" help:"Events a second of each step of the ladder, for all systems. By default each system has its own."`
+	Repeats        int           `default:"1" help:"Runs of each case, and at each step of a ladder."`
+	PeerTime       time.Duration `default:"8s" help:"Measured length of a run of Redis or the floor."`
+	Verbose        bool          `short:"v" help:"Show the generator's progress."`
 
 	Velocity   string        `group:"Velocity" type:"existingfile" placeholder:"FILE" help:"The binary. By default this repository's is built."`
 	Label      string        `group:"Velocity" default:"velocity" help:"Its name in the results."`

@@ -15,11 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// What the servers and the generator get on a machine of 32 cores or more.
-const (
-	FullServerCores    = 18
-	fullGeneratorCores = 12
-)
+// FullServerCores is what the servers get on a machine of 32 cores or more.
+const FullServerCores = 18
 
 // Cores is a set of CPU numbers.
 type Cores []int
@@ -54,9 +51,9 @@ type Machine struct {
 }
 
 // Claim divides the cores that this process may use, and moves it to the generator's.
-// With serverCores 0, the servers get 18 of every 32, and at most 18. The generator gets up to 12 of the rest,
+// With serverCores 0, the servers get 18 of every 32, and at most 18. The generator gets some of the rest,
 // and unless it has no other, not the last, which often takes the disk's interrupts.
-func Claim(ctx context.Context, serverCores int) (*Machine, error) {
+func Claim(ctx context.Context, serverCores, mostForGenerator int) (*Machine, error) {
 	var allowed unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, err
@@ -67,7 +64,7 @@ func Claim(ctx context.Context, serverCores int) (*Machine, error) {
 			all = append(all, core)
 		}
 	}
-	m, err := divide(all, serverCores)
+	m, err := divide(all, serverCores, mostForGenerator)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +79,7 @@ func Claim(ctx context.Context, serverCores int) (*Machine, error) {
 	return m, nil
 }
 
-func divide(all Cores, servers int) (*Machine, error) {
+func divide(all Cores, servers, mostForGenerator int) (*Machine, error) {
 	if servers == 0 {
 		servers = min(FullServerCores, len(all)*FullServerCores/32)
 		if servers > 3 {
@@ -92,7 +89,7 @@ func divide(all Cores, servers int) (*Machine, error) {
 	if servers < 1 || servers >= len(all) {
 		return nil, fmt.Errorf("of %d cores, the servers and the generator each need at least one", len(all))
 	}
-	generator := min(max(len(all)-servers-1, 1), fullGeneratorCores)
+	generator := min(max(len(all)-servers-1, 1), mostForGenerator)
 	return &Machine{Servers: all[:servers], Generator: all[servers:][:generator]}, nil
 }
 

@@ -8,12 +8,12 @@ import (
 
 func TestCoresAreDividedInProportion(t *testing.T) {
 	for total, want := range map[int][2]int{2: {1, 1}, 4: {2, 1}, 8: {3, 4}, 16: {9, 6}, 32: {18, 12}, 96: {18, 12}} {
-		m, err := divide(make(Cores, total), 0)
+		m, err := divide(make(Cores, total), 0, 12)
 		if err != nil || [2]int{len(m.Servers), len(m.Generator)} != want {
 			t.Errorf("%d cores gave %+v, %v; want %d for the servers and the generator", total, m, err, want)
 		}
 	}
-	if _, err := divide(Cores{0}, 0); err == nil {
+	if _, err := divide(Cores{0}, 0, 12); err == nil {
 		t.Error("one core was divided")
 	}
 }

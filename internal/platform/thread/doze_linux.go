@@ -14,6 +14,9 @@ const (
 
 // doze sleeps while the state is dozing, and reports whether nothing came of it.
 // The signal with which Go stops a thread ends a wait that has a timeout, so this holds up no collection.
+// Its entry is where Go can stop the thread, which a build with a profile would otherwise inline away.
+//
+//go:noinline
 func doze(state *atomic.Uint32) (idle bool) {
 	timeout := unix.NsecToTimespec(int64(LongestDoze))
 	_, _, errno := unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(state)), futexWait, uintptr(dozing), uintptr(unsafe.Pointer(&timeout)), 0, 0)

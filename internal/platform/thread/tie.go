@@ -5,18 +5,22 @@ import (
 	_ "unsafe" // for goyield
 )
 
-// renewEvery and LongestDoze together are short of the 10 ms after which Go interrupts a goroutine.
-const renewEvery = 5 * time.Millisecond
+const (
+	// renewEvery and LongestDoze together are short of the 10 ms after which Go interrupts a goroutine.
+	renewEvery = 5 * time.Millisecond
+	// followEvery spaces the system calls that find out which thread it is on.
+	followEvery = 100 * time.Microsecond
+)
 
 // A Tie keeps a busy goroutine on a Prompt thread, and on its own core if it has been given one. Only that goroutine may use it.
 //
 // It doesn't lock the goroutine to the thread. A locked one needs two other threads to wake it whenever Go has interrupted it,
 // as Go does every 10 ms, and several times in each collection of garbage. So the thread's class follows the goroutine instead.
 type Tie struct {
-	Name      string
-	thread    int // zero while it is loose
-	renewedAt time.Duration
-	claim     claim
+	Name                  string
+	thread                int // zero while it is loose
+	renewedAt, followedAt time.Duration
+	claim                 claim
 }
 
 // Holds reports whether the goroutine is tied.
@@ -24,6 +28,10 @@ func (t *Tie) Holds() bool { return t.thread != 0 }
 
 // Renew ties the goroutine, or keeps it so. It should follow each short step, with no lock held.
 func (t *Tie) Renew(now time.Duration) {
+	if t.Holds() && now-t.followedAt < followEvery {
+		return
+	}
+	t.followedAt = now
 	if now-t.renewedAt >= renewEvery {
 		t.renewedAt = now
 		goyield() // or Go would interrupt it at a worse moment, and offer it to any thread
