@@ -6,4 +6,4 @@ version=${1:?usage: build.sh VERSION OUTPUT}
 output=$(realpath -m "${2:?usage: build.sh VERSION OUTPUT}")
 
 cd "$(dirname "$0")/.."
-CGO_ENABLED=0 go build -trimpath -buildvcs=false -ldflags "-s -w -X main.release=$version" -o "$output" ./cmd/velocity
+CGO_ENABLED=0 go build -pgo=cmd/velocity/release.pgo -trimpath -buildvcs=false -ldflags "-s -w -X main.release=$version" -o "$output" ./cmd/velocity

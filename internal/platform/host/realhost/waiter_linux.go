@@ -95,6 +95,9 @@ func (w *waiter) rest() {
 	w.poll()
 }
 
+// collect must not be inlined, since its entry is where Go can stop a thread that dozes.
+//
+//go:noinline
 func (w *waiter) collect(timeout time.Duration) (timedOut bool) {
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epoll), uintptr(unsafe.Pointer(&w.events)), mostReady,
 		uintptr(timeout.Milliseconds()), 0, 0)
