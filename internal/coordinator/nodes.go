@@ -10,14 +10,19 @@ import (
 	"example.com/velocity/internal/transport/wire"
 )
 
-// silentAfter is how long a node may leave everything unanswered before it counts as unreachable.
-const silentAfter = 750 * time.Millisecond
+const (
+	// silentAfter is how long a node may leave everything unanswered before it counts as unreachable.
+	silentAfter = 750 * time.Millisecond
+	// askSilentEvery is how often such a node is still sent a frame, while the others make a majority.
+	askSilentEvery = 50 * time.Millisecond
+)
 
 // A node is the coordinator's side of one link.
 type node struct {
 	id           cluster.NodeID
 	down         bool
 	waitingSince time.Duration // since when it has owed an answer and sent nothing; zero if it hasn't
+	askedAt      time.Duration // when it was last sent a frame to answer
 
 	unsent []byte        // frames
 	sendBy time.Duration // when they must leave
@@ -25,6 +30,11 @@ type node struct {
 
 func (n *node) reachable(now time.Duration) bool {
 	return !n.down && (n.waitingSince == 0 || now-n.waitingSince < silentAfter)
+}
+
+// spares reports that a frame would only add to what a silent node has to work through when it returns.
+func (ns *nodes) spares(n *node, placement *cluster.Shard, now time.Duration) bool {
+	return !n.reachable(now) && now-n.askedAt < askSilentEvery && ns.canReachMajority(placement, now)
 }
 
 type nodes struct {

@@ -117,9 +117,10 @@ func (c *Coordinator) sendFrame(f *frame, now time.Duration) {
 	}
 	for _, id := range placement.Nodes() {
 		n := c.nodes.get(id)
-		if n.down {
+		if n.down || c.nodes.spares(n, placement, now) {
 			continue
 		}
+		n.askedAt = now
 		if f.targets = append(f.targets, target{node: id}); n.waitingSince == 0 {
 			n.waitingSince = now
 		}
