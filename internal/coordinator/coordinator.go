@@ -6,7 +6,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -40,72 +39,25 @@ type Config struct {
 type Coordinator struct {
 	config Config
 
-	// These are read without the lock.
-	hasUnsent  atomic.Bool
-	tombstones atomic.Pointer[tombstones] // the layout's
+	tombstones atomic.Pointer[tombstones] // the layout's; it is read without the lock
 
-	mu        spin.Mutex
-	closed    bool
-	gathering gathering
-	layout    *cluster.Map
-	nodes     nodes
-	frames    frames
-	shards    []*shard // by id
-
+	mu       spin.Mutex
+	closed   bool
+	view     view
+	outbox   outbox
 	gate     *admission.Gate[*Call]
 	active   []*Call
 	finished *Call         // a list of the calls whose Done is due
 	timerAt  time.Duration // of the one timer that counts, or zero
 }
 
-// A shard is what the coordinator has lately seen of one.
-type shard struct {
-	troubleSince time.Duration // zero while its last call went well
-	// unwritableSince is zero while its last write went well. A shard that can't store may still answer reads.
-	unwritableSince time.Duration
-	// filling has the frames that take more rows, by caller and then by kind. A shard may decline one caller's and take another's.
-	filling      [][wire.Recall + 1]*frame
-	answered     time.Duration // when the latest frame that has resolved a part was made
-	askedAgainAt time.Duration // when it was last sent a part that it had left unanswered
-}
-
-func (c *Coordinator) shard(id cluster.ShardID) *shard {
-	for int(id) >= len(c.shards) {
-		c.shards = append(c.shards, nil)
-	}
-	if c.shards[id] == nil {
-		c.shards[id] = new(shard)
-	}
-	return c.shards[id]
-}
-
-// nowhere is the placement of a shard that only a call's own map has. The call fails there, and goes on under a later map.
-var nowhere cluster.Shard
-
-func (c *Coordinator) placement(id cluster.ShardID) *cluster.Shard {
-	return cmp.Or(c.layout.Shard(id), &nowhere)
-}
-
-func (s *shard) fillingOf(caller int) *[wire.Recall + 1]*frame {
-	for caller >= len(s.filling) {
-		s.filling = append(s.filling, [wire.Recall + 1]*frame{})
-	}
-	return &s.filling[caller]
-}
-
-// troubleFor returns how long the shard's calls have gone badly, or zero.
-func (s *shard) troubleFor(now time.Duration) time.Duration {
-	if s.troubleSince == 0 {
-		return 0
-	}
-	return max(now-s.troubleSince, 0) // a caller may have read the clock before the trouble began
-}
-
 // New returns a coordinator that takes every node to be reachable until it hears otherwise.
 func New(config Config) *Coordinator {
-	c := &Coordinator{
-		config: config, layout: config.Map,
-		frames: frames{coordinator: config.Host.Rand() | 1, sent: map[uint64]*frame{}},
+	c := &Coordinator{config: config}
+	c.view = view{layout: config.Map, busy: func() bool { return len(c.active) > manyCalls }}
+	c.outbox = outbox{
+		view: &c.view, config: &c.config, frames: frames{coordinator: config.Host.Rand() | 1, sent: map[uint64]*frame{}},
+		left: func(f *frame, now time.Duration) { c.checkHope(f, wire.NotRefused, now) },
 	}
 	c.gate = admission.New[*Call](gateOwner{c}, config.Host, c.tickGate, config.Waiting)
 	c.tombstones.Store(c.tombstonesOf(config.Map))
@@ -170,7 +122,7 @@ func (c *Coordinator) finish(call *Call, now time.Duration) {
 	for i := range call.parts {
 		p := &call.parts[i]
 		if stored = stored && p.stored; !p.resolved && !call.standsIn {
-			c.salvage(call, p, now)
+			c.view.salvage(call, p, now)
 		}
 	}
 	if !call.standsIn {
@@ -214,16 +166,16 @@ func (c *Coordinator) deactivate(call *Call) {
 func (c *Coordinator) SetMap(m *cluster.Map) {
 	c.mu.Lock()
 	defer c.unlock()
-	m = m.Inheriting(c.layout)
-	if m.Follows(c.layout) {
+	m = m.Inheriting(c.view.layout)
+	if m.Follows(c.view.layout) {
 		tombstones := c.tombstonesOf(m)
 		if m.HasTombstones() {
-			c.gathering = gathering{}
+			c.outbox.gathering = gathering{}
 		}
 		if tombstones != c.tombstones.Load() { // a request says which ones its rows were checked against
-			c.flushLocked(c.config.Host.Now(), math.MaxInt64)
+			c.outbox.flush(c.config.Host.Now(), math.MaxInt64)
 		}
-		c.layout = m
+		c.view.layout = m
 		c.tombstones.Store(tombstones)
 		c.retrySoon()
 	}
@@ -239,5 +191,5 @@ func (c *Coordinator) Close() {
 	for len(c.active) > 0 {
 		c.finish(c.active[0], now)
 	}
-	c.flushLocked(now, now+confirmWithin)
+	c.outbox.flush(now, now+confirmWithin)
 }

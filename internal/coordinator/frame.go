@@ -148,11 +148,11 @@ func (c *Coordinator) retire(f *frame, now time.Duration) {
 	if f.awaitsConfirmation() {
 		confirmation := wire.Frame{Kind: wire.Confirm, Shard: f.Shard, ID: f.ID, Lacking: f.lacking}
 		for _, t := range f.targets {
-			if n := c.nodes.get(t.node); !n.down {
-				c.nodes.add(n, &confirmation, now+confirmWithin)
+			if n := c.view.nodes.get(t.node); !n.down {
+				c.view.nodes.add(n, &confirmation, now+confirmWithin)
 			}
 		}
 		c.setTimer(now+confirmWithin, now)
 	}
-	c.frames.end(f)
+	c.outbox.frames.end(f)
 }

@@ -13,7 +13,7 @@ const lingerFor = time.Second
 
 // linger has a stand-in take the place of a call that is ending, if answers may still come for all that it lacks.
 func (c *Coordinator) linger(call *Call, now time.Duration) bool {
-	if c.closed || call.unresolved == 0 || call.recalling() || now-call.startedAt >= lingerFor || !c.awaitsAnswers(call, now) {
+	if c.closed || call.unresolved == 0 || call.recalling() || now-call.startedAt >= lingerFor || !c.view.awaitsAnswers(call, now) {
 		return false
 	}
 	standIn := &Call{Map: call.Map, Write: call.Write, Caller: call.Caller, Done: func() {}, progress: call.progress}
@@ -35,10 +35,4 @@ func (c *Call) timeLeft(now time.Duration) time.Duration {
 		return 0
 	}
 	return c.deadline - now
-}
-
-func (c *Coordinator) awaitsAnswers(call *Call, now time.Duration) bool {
-	return !slices.ContainsFunc(call.parts, func(p part) bool {
-		return !p.resolved && (p.askedAt == 0 || !c.nodes.canReachMajority(c.placement(p.Shard), now))
-	})
 }

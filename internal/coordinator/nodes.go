@@ -87,13 +87,13 @@ func (c *Coordinator) LinkGone(id cluster.NodeID) {
 func (c *Coordinator) linkChanged(id cluster.NodeID, down bool) {
 	c.mu.Lock()
 	defer c.unlock()
-	n := c.nodes.get(id)
+	n := c.view.nodes.get(id)
 	if n.down == down {
 		return
 	}
 	n.down, n.waitingSince = down, 0
 	now := c.config.Host.Now()
-	for _, f := range slices.SortedFunc(maps.Values(c.frames.sent), func(a, b *frame) int { return cmp.Compare(a.ID.Number, b.ID.Number) }) {
+	for _, f := range slices.SortedFunc(maps.Values(c.outbox.frames.sent), func(a, b *frame) int { return cmp.Compare(a.ID.Number, b.ID.Number) }) {
 		if t := f.target(id); t != nil && down {
 			t.lost = true
 			c.checkHope(f, wire.NotRefused, now)

@@ -22,8 +22,8 @@ func (c *Coordinator) Receive(from cluster.NodeID, message []byte) error {
 		now := c.config.Host.Now()
 		c.mu.Lock()
 		defer c.unlock()
-		c.nodes.get(from).waitingSince = 0
-		if f := c.frames.sent[reply.Number]; f != nil {
+		c.view.nodes.get(from).waitingSince = 0
+		if f := c.outbox.frames.sent[reply.Number]; f != nil {
 			return c.receiveReply(f, from, &reply, now)
 		}
 		return nil
@@ -70,7 +70,7 @@ func (c *Coordinator) receiveReply(f *frame, from cluster.NodeID, reply *wire.Re
 		f.synced = append(f.synced, reply.Voice)
 		progressed = !f.stored && wire.HasMajority(f.synced)
 		if f.stored = f.stored || progressed; progressed {
-			c.shard(f.Shard).unwritableSince = 0
+			c.view.shard(f.Shard).unwritableSince = 0
 		}
 	}
 	usable := func(cover *wire.Majority) bool { return f.Kind != wire.Write || f.stored && f.confirms(cover) }
@@ -130,7 +130,7 @@ func (c *Coordinator) advanceRows(f *frame, now time.Duration) {
 		p.stored = p.stored || f.stored
 		switch {
 		case p.stored && p.lacking == 0:
-			s := c.shard(p.Shard)
+			s := c.view.shard(p.Shard)
 			p.resolved, s.troubleSince, s.answered = true, 0, max(s.answered, f.madeAt)
 			if p.flow != nil {
 				p.flow.NoteAnswer(now-f.madeAt, call.timeLeft(now), now)

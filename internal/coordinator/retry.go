@@ -35,13 +35,13 @@ const (
 
 // giveUpOnFrame follows finding that a part's latest frame can bring no more than stale values, which get a moment to come.
 func (c *Coordinator) giveUpOnFrame(call *Call, p *part, now time.Duration) {
-	s := c.shard(p.Shard)
+	s := c.view.shard(p.Shard)
 	if s.troubleSince = cmp.Or(s.troubleSince, now); call.Write {
 		s.unwritableSince = cmp.Or(s.unwritableSince, now)
 	}
 	p.askedAt = 0
 	switch {
-	case p.refusal != wire.Overloaded || c.hasHope(call, now):
+	case p.refusal != wire.Overloaded || c.view.hasHope(call, now):
 		c.retryBy(call, now+call.pause, now)
 	case call.mayBeStored > 0:
 		c.retryBy(call, now+lastWordWithin, now)
@@ -55,21 +55,6 @@ func (c *Coordinator) retryBy(call *Call, at, now time.Duration) {
 	c.setTimer(call.retryAt, now)
 }
 
-// hopeless reports that waiting for a part would only hold up its caller, or crowd out calls to other shards.
-func (c *Coordinator) hopeless(call *Call, p *part, now time.Duration) bool {
-	if p.refusal == wire.Overloaded {
-		return p.askedAt == 0 && call.hurried(now)
-	}
-	s := c.shard(p.Shard)
-	trouble := s.troubleFor(now)
-	if call.Write && s.unwritableSince != 0 {
-		trouble = max(trouble, now-s.unwritableSince)
-	}
-	mayStepBack := p.refusal == wire.NotServing && trouble <= stepBackWithin
-	crowdsOut := len(c.active) > manyCalls && trouble > outagePatience && !mayStepBack
-	return p.askedAt == 0 && (crowdsOut || IsOutage(trouble, now-call.began))
-}
-
 // IsOutage reports that trouble has lasted so long that a call has waited enough for it to pass.
 func IsOutage(trouble, waited time.Duration) bool {
 	return trouble > outageAfter && waited > outagePatience
@@ -81,10 +66,6 @@ func LastRetry(timeout time.Duration) time.Duration { return min(lastRetryBefore
 // LessWayBack shortens a timeout, so that a flagged reply still reaches its caller in time.
 func LessWayBack(timeout time.Duration) time.Duration {
 	return timeout - min(timeout/10, 10*time.Millisecond)
-}
-
-func (c *Coordinator) hasHope(call *Call, now time.Duration) bool {
-	return slices.ContainsFunc(call.parts, func(p part) bool { return !p.resolved && !p.recalled && !c.hopeless(call, &p, now) })
 }
 
 // retrySoon follows a change that may let the parts whose frames have failed succeed.
@@ -118,16 +99,16 @@ func (c *Coordinator) checkCalls() {
 			c.finish(call, now)
 		}
 	}
-	c.flushLocked(now, now+confirmWithin/2)
+	c.outbox.flush(now, now+confirmWithin/2)
 	c.timerAt = 0
 	earliest := time.Duration(1<<63 - 1)
-	for _, n := range c.nodes.unsent {
+	for _, n := range c.view.nodes.unsent {
 		earliest = min(earliest, n.sendBy)
 	}
 	for _, call := range c.active {
 		earliest = min(earliest, call.deadline, call.retryAt)
 	}
-	if len(c.active)+len(c.nodes.unsent) > 0 {
+	if len(c.active)+len(c.view.nodes.unsent) > 0 {
 		c.setTimer(max(earliest, now+timerGrain), now)
 	}
 }
@@ -136,19 +117,19 @@ func (c *Coordinator) checkCalls() {
 func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 	if call.standsIn {
 		call.retryAt = now + LongestPause
-		return c.awaitsAnswers(call, now)
+		return c.view.awaitsAnswers(call, now)
 	}
-	if c.refusedAsOutdated(call) {
-		c.excuseShards(call)
+	if c.view.refusedAsOutdated(call) {
+		c.view.excuseShards(call)
 		if call.Upgrade == nil { // whoever relayed it can upgrade it
 			return false
 		}
 		c.leaveFrames(call, now)
 		call.leaveFlows()
-		call.UpgradeTo(c.layout)
+		call.UpgradeTo(c.view.layout)
 	}
 	c.reviewRecall(call, now)
-	if !c.hasHope(call, now) {
+	if !c.view.hasHope(call, now) {
 		return false
 	}
 	if call.deadline-now < LastRetry(call.Timeout) {
@@ -162,25 +143,13 @@ func (c *Coordinator) retry(call *Call, now time.Duration) bool {
 		case p.resolved:
 		case p.askedAt != 0 && now-p.askedAt < askSilentAfter:
 			call.retryAt = min(call.retryAt, p.askedAt+askSilentAfter)
-		case p.askedAt == 0 || c.seemsLost(p, now):
+		case p.askedAt == 0 || c.view.seemsLost(p, now):
 			c.askPart(call, p, now)
 		default:
 			call.retryAt = min(call.retryAt, now+call.pause)
 		}
 	}
 	call.pause = min(2*call.pause, LongestPause)
-	return true
-}
-
-// seemsLost reports whether to send an unanswered part again. With many calls in flight it more likely waits in a queue,
-// which repeats would only lengthen. So it must have been overtaken, or be the one that finds out.
-func (c *Coordinator) seemsLost(p *part, now time.Duration) bool {
-	s := c.shard(p.Shard)
-	queued := len(c.active) > manyCalls && c.nodes.canReachMajority(c.placement(p.Shard), now)
-	if queued && s.answered < p.askedAt+askSilentAfter/2 && now-s.askedAgainAt < askSilentAfter {
-		return false
-	}
-	s.askedAgainAt = now
 	return true
 }
 

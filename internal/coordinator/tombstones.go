@@ -6,7 +6,6 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/transport/wire"
 )
 
 // askForTombstonesEvery is how long an answer is expected for.
@@ -33,21 +32,12 @@ type gathering struct {
 	askAgainAt time.Duration
 }
 
-// requestHead may ask for tombstones.
-func (c *Coordinator) requestHead() wire.RequestHead {
-	head := wire.RequestHead{MapVersion: c.layout.Version, Checked: c.layout.Tombstones.Place()}
-	if g := &c.gathering; !c.layout.HasTombstones() && c.config.Host.Now() >= g.askAgainAt {
-		head.Asks, head.After, g.askAgainAt = true, g.Place(c.layout), c.config.Host.Now()+askForTombstonesEvery
-	}
-	return head
-}
-
 // askForTombstones doesn't wait for a request that the question could ride on.
 func (c *Coordinator) askForTombstones(id cluster.NodeID) {
 	c.mu.Lock()
 	defer c.unlock()
-	if !c.closed && !c.layout.HasTombstones() && c.config.Host.Now() >= c.gathering.askAgainAt {
-		c.send(c.nodes.get(id))
+	if !c.closed && !c.view.layout.HasTombstones() && c.config.Host.Now() >= c.outbox.gathering.askAgainAt {
+		c.outbox.send(c.view.nodes.get(id))
 	}
 }
 
@@ -55,9 +45,9 @@ func (c *Coordinator) askForTombstones(id cluster.NodeID) {
 func (c *Coordinator) takeTombstones(d cluster.Difference) *cluster.Map {
 	c.mu.Lock()
 	defer c.unlock()
-	complete, goOn := c.gathering.Take(c.layout, d)
+	complete, goOn := c.outbox.gathering.Take(c.view.layout, d)
 	if goOn {
-		c.gathering.askAgainAt = 0
+		c.outbox.gathering.askAgainAt = 0
 	}
 	return complete
 }

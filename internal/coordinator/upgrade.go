@@ -6,23 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/transport/wire"
 )
-
-// refusedAsOutdated reports that a call should start again under later definitions. Any refusal will do, since a part
-// remembers only the last, which may come from a replica that knows nothing of them.
-func (c *Coordinator) refusedAsOutdated(call *Call) bool {
-	return slices.ContainsFunc(call.parts, func(p part) bool { return p.refusal != wire.NotRefused }) && call.IsOutdatedBy(c.layout)
-}
-
-// excuseShards follows finding that the trouble was the call's.
-func (c *Coordinator) excuseShards(call *Call) {
-	for _, p := range call.parts {
-		if p.refusal == wire.OutdatedDefinitions {
-			c.shard(p.Shard).troubleSince = 0
-		}
-	}
-}
 
 // IsOutdatedBy reports that a map has later definitions, which the call can take. One under abandoned definitions can't
 // if its fields would change their meaning.
@@ -56,12 +40,12 @@ func (c *Coordinator) AskForMap() {
 	if c.closed {
 		return
 	}
-	all, last := c.layout.Nodes, c.nodes.informant
+	all, last := c.view.layout.Nodes, c.view.nodes.informant
 	switch i := slices.IndexFunc(all, func(n cluster.Node) bool { return last != nil && n.ID == last.id }); {
 	case i < 0:
-		c.nodes.informant = c.nodes.get(all[c.config.Host.Rand()%uint64(len(all))].ID)
-	case !c.layout.Large() || !last.reachable(c.config.Host.Now()):
-		c.nodes.informant = c.nodes.get(all[(i+1)%len(all)].ID)
+		c.view.nodes.informant = c.view.nodes.get(all[c.config.Host.Rand()%uint64(len(all))].ID)
+	case !c.view.layout.Large() || !last.reachable(c.config.Host.Now()):
+		c.view.nodes.informant = c.view.nodes.get(all[(i+1)%len(all)].ID)
 	}
-	c.send(c.nodes.informant)
+	c.outbox.send(c.view.nodes.informant)
 }

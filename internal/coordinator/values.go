@@ -99,7 +99,7 @@ func (c *Call) flag(families event.FamilyMask, value answer.Value) {
 }
 
 // salvage gives an unresolved part the best values that its replies allow.
-func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
+func (seen *view) salvage(call *Call, p *part, now time.Duration) {
 	for _, s := range call.seats {
 		s.frame.takeKeptAsStale()
 	}
@@ -111,7 +111,7 @@ func (c *Coordinator) salvage(call *Call, p *part, now time.Duration) {
 		}
 	})
 	missing := p.lacking &^ p.stale
-	if s := c.shard(p.Shard); missing != 0 {
+	if s := seen.shard(p.Shard); missing != 0 {
 		if s.troubleSince == 0 && call.started() {
 			s.troubleSince = call.began
 		}
