@@ -12,7 +12,8 @@ const (
 	followEvery = 100 * time.Microsecond
 )
 
-// A Tie keeps a busy goroutine on a Prompt thread, and on its own core if it has been given one. Only that goroutine may use it.
+// A Tie keeps a busy goroutine on a Prompt thread, and on its own core if it has been given one. Only that goroutine may use it,
+// and a slot must be reserved for it, since it keeps the one that it has.
 //
 // It doesn't lock the goroutine to the thread. A locked one needs two other threads to wake it whenever Go has interrupted it,
 // as Go does every 10 ms, and several times in each collection of garbage. So the thread's class follows the goroutine instead.

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/testing/load/check"
 	"example.com/velocity/internal/testing/load/driver"
 	"example.com/velocity/internal/testing/load/report"
@@ -77,6 +78,8 @@ func Run(ctx context.Context, d driver.Driver, schema *traffic.Schema, config Co
 	for i := range lanes {
 		lanes[i] = newLane(r, i)
 	}
+	thread.Reserve(len(lanes)) // a lane never gives up its slot in Go's scheduler
+	defer thread.Reserve(-len(lanes))
 	// A collection takes a quarter of the cores for tens of milliseconds, which would pass for the cluster's latency.
 	defer debug.SetGCPercent(debug.SetGCPercent(garbagePercent))
 	runtime.GC()
