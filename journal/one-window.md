@@ -15,7 +15,7 @@ A call that finds a window full waits in that flow's line. What callers see unde
 | `leastBatches`, and the atomic table of `waits` | each shard's own window, under the coordinator's lock |
 | `restAfter` and `restPerNode` | a caller no longer writes to replicas itself |
 
-Seven constants went, and two came: the least window and the overdraft. The two structures that held waiting calls now grow by chunks.
+Seven constants went, and three came: two least windows and the overdraft. The two structures that held waiting calls now grow by chunks.
 The code is hardly shorter: the coordinator and its pool went from 3,588 lines to 3,534. That includes 115 for a relay's own gate, and the [lanes' goroutines](burst.md).
 
 | choice | why |
@@ -28,6 +28,9 @@ The code is hardly shorter: the coordinator and its pool went from 3,588 lines t
 
 **Wrong guess.** That 1,024 calls would do, since a client's lanes now have a window each. On a host that withheld a quarter of its cores, round trips of 30 ms then held a client to 34,000 calls a second.
 It had 75% to 92% of answers `ok` where the old 2,048 had 99.5%, in single runs. The window is 2,048 again.
+
+**A bug on the way.** A timeout at first also cut the window to the calls in flight. A trickle of calls with short timeouts then kept it near 16, and after one stall of 700 ms a lightly loaded cluster
+refused 15% of writes for as long as the load lasted. A reader's test of real processes found it within 20 minutes. Timeouts now take only their own places, and leave 256.
 
 **Cost.** While a shard stalls but isn't yet unreachable, a write that needs it waits or is refused whole. With a short timeout it used to get the other shards' values.
 A client with several lanes may have 2,048 calls in flight on each, so its latency at saturation is higher. A call that a shut window holds back is refused after 5 ms, not at once.

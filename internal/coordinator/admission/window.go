@@ -10,7 +10,9 @@ const (
 	usualWindow = 1 << 11
 	// A shard that is far away gets headroom round trips' worth of calls.
 	headroom = 3
-	// leastWindow is as far as timeouts shrink a window, and where one starts that has been shut.
+	// narrowWindow is as far as timeouts shrink one, since they may only be too short.
+	narrowWindow = usualWindow / 8
+	// leastWindow is where one starts again that has been shut.
 	leastWindow = 16
 	// A window that is shut lets one call through every probeEvery.
 	probeEvery  = 5 * time.Millisecond
@@ -68,10 +70,7 @@ func (w *window) NoteAnswer(took, left, now time.Duration) {
 
 // NoteTimeout takes a call whose time has run out while the shard had it.
 func (w *window) NoteTimeout(now time.Duration) {
-	if w.size > leastWindow {
-		w.size = max(min(w.size, float64(w.inFlight))-1, leastWindow)
-	}
-	w.cutAt = now
+	w.size, w.cutAt = max(w.size-1, min(w.size, narrowWindow)), now
 }
 
 // halve follows a decline. The calls that were sent before the last one say nothing new.

@@ -66,24 +66,39 @@ func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
 	const timeout = 30 * time.Millisecond
 	w, now := newWindow(), time.Second
 	late := func() { w.NoteTimeout(now) }
-	if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != leastWindow {
+	if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != narrowWindow {
 		t.Errorf("%d calls timed out, and then %d", first, second)
 	}
 	for range 10 {
-		if calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, timeout/3, now) }); calls != leastWindow {
+		if calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, timeout/3, now) }); calls != narrowWindow {
 			t.Fatalf("answers that were only just in time opened it to %d", calls)
 		}
 	}
 	prompt := func() { w.NoteAnswer(time.Millisecond, timeout, now) }
-	for range 13 {
+	for range 6 {
 		w.fill(&now, time.Millisecond, prompt)
 	}
 	if calls := w.fill(&now, timeout, late); calls != usualWindow {
-		t.Errorf("after 13 prompt round trips it allows %d", calls)
+		t.Errorf("after 6 prompt round trips it allows %d", calls)
 	}
 	now += calmAfter + resizeEvery
 	if calls := w.fill(&now, time.Millisecond, prompt); calls != usualWindow {
 		t.Errorf("after a rest it allows %d", calls)
+	}
+}
+
+func TestAFewCallsWithShortTimeoutsLeaveTheWindowOpen(t *testing.T) {
+	w := newWindow()
+	w.inFlight = 3
+	for now := time.Second; now < time.Minute; now += time.Millisecond {
+		if now%(10*time.Millisecond) == 0 {
+			w.NoteTimeout(now)
+		} else {
+			w.NoteAnswer(time.Millisecond, time.Second, now)
+		}
+		if !w.hasRoom(1, now) || w.size < usualWindow-1 {
+			t.Fatalf("after %v it allows %v", now, w.size)
+		}
 	}
 }
 
