@@ -163,6 +163,11 @@ It was the caller. Its next flush was due 100 µs after the last *began*. Writin
 Double writes had merely raised the number of nodes. "Let calls gather after a flush that outlasts the gap" made it rest after a slow flush. A busy client's lanes then got goroutines of their own, which replaced that.
 We can't show that the earlier failures had the same cause.
 
+### A move that never ended
+
+On a crowded machine, ten shards of a tiny cluster were to take 48 minutes to become one. The pace compares requests with how they fared before it began, and that standard was renewed only in a pause.
+So once they took over 10 ms for any other reason, the move stayed at its least rate for good. At that rate it can't be the cause, so the standard now rises to what requests take. Imports share the rule.
+
 ### Why retiring stays slow
 
 A taker spends about 40 µs on a row, and takes about 40,000 a second when idle. We had blamed the reads of the log. They are a tenth of the profile, since both logs are in about the same order.

@@ -58,6 +58,7 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 		return
 	}
 	wait, least := waited/time.Duration(max(calls, 1)), cmp.Or(r.bytesPerSecond*speedUp, firstImportRate)
+	r.followLastingWait(calls, wait)
 	harmed := (importing || holdingBack) && (overloaded || wait > max(harmfulWait, mostSlowed*r.usualWait))
 	switch {
 	case harmed:
@@ -75,6 +76,17 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 	}
 	least = max(least, float64(queued)/longestQueue.Seconds())
 	r.bytesPerSecond = max(r.bytesPerSecond, min(least, firstImportRate))
+}
+
+// followLastingWait keeps usualWait current while offers never pause. At the least rate they aren't what makes requests slow.
+func (r *importRate) followLastingWait(calls uint64, wait time.Duration) {
+	switch {
+	case calls == 0:
+	case r.usualWait > mostSlowed*wait:
+		r.usualWait = wait
+	case r.bytesPerSecond == leastImportRate:
+		r.usualWait = min(wait, max(r.usualWait+r.usualWait/16, harmfulWait/mostSlowed))
+	}
 }
 
 // spend returns how long to wait after an offer.

@@ -90,3 +90,25 @@ func TestAnImportsQueueCountsTheRowsThatWillGoAheadOfIt(t *testing.T) {
 		t.Errorf("with %d offers to follow, it counts %d bytes of %d", len(rest), im.pace.queued, bytes)
 	}
 }
+
+// A move of keys can last for days, in which requests get slower and quicker for reasons of their own.
+func TestBulkWorkIsNotHeldBackForGoodBySlownessThatItDoesNotCause(t *testing.T) {
+	var r importRate
+	var traffic Traffic
+	run := func(wait, span time.Duration) {
+		for range span / reviewEvery {
+			r.spend(1)
+			traffic.noteAnswered(100, wait)
+			r.review(&traffic, false, true, 0)
+		}
+	}
+	traffic.noteAnswered(100, time.Millisecond)
+	r.review(&traffic, false, false, 0)
+	if run(30*time.Millisecond, 30*time.Second); r.bytesPerSecond < firstImportRate {
+		t.Errorf("beside requests that stay slow, the rate is %.0f", r.bytesPerSecond)
+	}
+	run(time.Millisecond, reviewEvery)
+	if run(30*time.Millisecond, 15*time.Second); r.bytesPerSecond != leastImportRate {
+		t.Errorf("once they have been quick, slow ones leave the rate at %.0f", r.bytesPerSecond)
+	}
+}
