@@ -7,6 +7,7 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/storage/vfs"
 )
 
 // leastJobMemory is a quarter of what one scan takes for its buffer, so less would save nothing, and only multiply the passes.
@@ -22,6 +23,8 @@ type Snapshot struct {
 	Log      runs.Log
 	// Memory is about how much the job may use.
 	Memory int64
+	// Scratch returns a file without a name, unless the disk lacks room for so many bytes. It blocks, and may be nil.
+	Scratch func(size int64) (vfs.File, error)
 
 	store    *Store
 	streamed inline.Epoch
@@ -32,7 +35,7 @@ func (s *Store) Snapshot() *Snapshot {
 	s.nextEpoch()
 	return &Snapshot{
 		Scan: s.scan(host.Batch), Runs: s.catalog.current.Retain(), IDs: s.catalog.ids.Retain(), Position: s.Recomputed(), Log: s.Log,
-		Memory: max(s.Memory()/8, leastJobMemory), store: s, streamed: s.setting.Streamed,
+		Memory: max(s.Memory()/8, leastJobMemory), Scratch: s.Folder.Scratch, store: s, streamed: s.setting.Streamed,
 	}
 }
 

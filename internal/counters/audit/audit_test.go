@@ -134,6 +134,30 @@ func TestASoundStoreTakesTwoPassesIfMemoryAllows(t *testing.T) {
 	}
 }
 
+func TestThePassesOverTheIDsDoNotGrowWithTheLog(t *testing.T) {
+	defs := parse(`
+  - { name: count, events: [auth], by: [card], window: 7d }
+  - { name: spend, events: [auth], by: [device], window: 7d, sum: amount }`)
+	r, auths := newReplica(t, defs), randomAuths(1, 20_000)
+	for some := range slices.Chunk(auths, 2000) {
+		r.record(some...)
+	}
+	s := r.recompute()
+	s.Memory = memories[1]
+	passes := func() int64 {
+		r.log.scans.Store(0)
+		if got := r.check(s); got.Differences != 0 {
+			t.Errorf("it found %+v", got)
+		}
+		return r.log.scans.Load()
+	}
+	sorted := passes()
+	s.Scratch = nil
+	if without := passes(); sorted != 3 || without < 10 {
+		t.Errorf("%d passes with a scratch file, and %d without", sorted, without)
+	}
+}
+
 func TestAnIDWhoseCopiesOverflowTheMemoryAddsFewPasses(t *testing.T) {
 	r := newReplica(t, testDefs)
 	copies := make([]auth, 3000)

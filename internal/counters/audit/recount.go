@@ -22,7 +22,7 @@ type ledger interface {
 // A recount works out the covered buckets from the whole log, without grouping rows by key.
 //
 // Counts and sums need no memory. It holds only what a later row can displace: members, extremes, and the rows of ids whose
-// copies differ. Half of the memory is for ids, and what doesn't fit there is left to another pass. The keys have the
+// copies differ. Half of the memory is for ids, and more are sorted on the disk, or if that has no room are left to other passes. The keys have the
 // rest, and what doesn't fit there is left to another round of passes.
 type recount struct {
 	*scope
@@ -30,8 +30,10 @@ type recount struct {
 	totals    *checksums // unless nil, it takes the counts and sums in place of the ledger
 	members   memberSums // with totals
 	repeats   repeats
+	sorted    *sortedIDs // nil while repeats will do, or if the disk has no room
 	leaders   leaders
 	contested contest
+	change    record.Change // scratch
 
 	// A round counts some features on some of the keys, and some on all. Each has a mask for each slot.
 	keys          span
@@ -43,6 +45,7 @@ func newRecount(s *scope) *recount { return &recount{scope: s} }
 
 func (r *recount) free() {
 	r.repeats.ids.free()
+	r.sorted.free()
 	r.dropAll()
 }
 
@@ -98,9 +101,22 @@ func (r *recount) plan(from int) {
 	}
 }
 
-func (r *recount) round() error {
+func (r *recount) round() (err error) {
+	if r.repeats.span == (span{}) { // it is the first
+		err = r.repeats.find(r.scope, 0)
+	}
+	if err == nil && r.sorted == nil && r.repeats.span != everything && r.repeats.from == 0 {
+		if r.sorted, err = sortIDs(r.scope); r.sorted != nil {
+			r.repeats.ids.free()
+		}
+	}
+	if err != nil {
+		return err
+	} else if r.sorted != nil {
+		return r.sortedPass()
+	}
 	for from := 0; from < parts; from = r.repeats.to {
-		if r.repeats.span != everything {
+		if r.repeats.from != from || r.repeats.to == from {
 			if err := r.repeats.find(r.scope, from); err != nil {
 				return err
 			}
@@ -118,7 +134,6 @@ func (r *recount) round() error {
 // pass counts the contested ids that fit in memory, and may count the other ids that repeats covers.
 func (r *recount) pass(soleToo bool) error {
 	r.repeats.beginPass()
-	var c record.Change
 	err := r.eachRows(func(rows []event.Row) error {
 		r.repeats.prefetch(rows)
 		for i := range rows {
@@ -127,11 +142,7 @@ func (r *recount) pass(soleToo bool) error {
 			case role == contested && slots != 0:
 				r.contested.add(slots, e, r.Rules.Defs)
 			case role == sole && soleToo:
-				for ; slots != 0; slots &= slots - 1 {
-					if r.describe(&c, slots.First(), e) {
-						r.count(&c)
-					}
-				}
+				r.countSole(&rows[i])
 			}
 		}
 		r.makeRoom()
@@ -144,8 +155,16 @@ func (r *recount) pass(soleToo bool) error {
 	return err
 }
 
+// countSole takes a row that stands for its event everywhere.
+func (r *recount) countSole(row *event.Row) {
+	for slots := row.Families & r.slotsByType[row.Event.Type]; slots != 0; slots &= slots - 1 {
+		if r.describe(&r.change, slots.First(), &row.Event) {
+			r.count(&r.change)
+		}
+	}
+}
+
 func (r *recount) makeRoom() {
-	r.leaders.flush()
 	for r.repeats.ids.bytes+r.contested.bytes > r.Memory/2 && r.contested.shrink() {
 		r.contested.drop(r.contested.to)
 	}
@@ -153,6 +172,11 @@ func (r *recount) makeRoom() {
 	if r.repeats.span != everything {
 		room = r.Memory / 2 // the next ids' filter needs the rest
 	}
+	r.makeRoomForKeys(room)
+}
+
+func (r *recount) makeRoomForKeys(room int64) {
+	r.leaders.flush()
 	for r.leaders.bytes()+r.ledger.bytes() > room && r.keys.shrink() {
 		r.drop(r.keys.to)
 	}

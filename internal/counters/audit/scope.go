@@ -125,11 +125,16 @@ func ignoreEnough(err error) error {
 
 // eachRows visits the rows that the exact runs cover, a few at a time.
 func (s *scope) eachRows(visit func([]event.Row) error) error {
+	return s.eachRowsAt(func(_ uint64, rows []event.Row) error { return visit(rows) })
+}
+
+// eachRowsAt also gives their entry.
+func (s *scope) eachRowsAt(visit func(index uint64, rows []event.Row) error) error {
 	if s.Position == 0 {
 		return nil
 	}
 	rows, unpaced := make([]event.Row, rowsTogether), 0
-	return s.Log.Scan(1, s.Position, func(_ uint64, data []byte) error {
+	return s.Log.Scan(1, s.Position, func(index uint64, data []byte) error {
 		for len(data) > 0 {
 			n := 0
 			for ; n < len(rows) && len(data) > 0; n++ {
@@ -139,7 +144,7 @@ func (s *scope) eachRows(visit func([]event.Row) error) error {
 				}
 				data = data[size:]
 			}
-			err := visit(rows[:n])
+			err := visit(index, rows[:n])
 			if unpaced += n; err == nil && unpaced >= rowsPerStep {
 				unpaced, err = 0, s.Pace()
 			}

@@ -292,7 +292,7 @@ func (c *Comparer) startCheckup() (started bool) {
 		}
 		c.auditing = false
 		switch {
-		case c.Files != open || !takesTurn && (c.Erasures != erasures || c.suspect) || errors.Is(err, audit.ErrExpired):
+		case c.Files != open || !takesTurn && (c.Erasures != erasures || c.suspect) || errors.Is(err, audit.ErrExpired) || errors.Is(err, audit.ErrScratch):
 		case err != nil:
 			open.FailNow(files.ViewsFault, err)
 		case result.Differences > 0:
