@@ -19,8 +19,6 @@ const (
 	// callTimeout is long, so that calls wait their turn at a busy cluster.
 	callTimeout = 10 * time.Second
 	retryPause  = 250 * time.Millisecond
-	// A worker has up to callsAtOnce in flight, so that their memory stays in the CPU's cache, and starts startedTogether in one go.
-	callsAtOnce, startedTogether = 512, 64
 )
 
 // A worker stores one batch at a time, and reuses its memory.
@@ -29,9 +27,7 @@ type worker struct {
 	kafka *connection
 
 	decoder jsonbody.Decoder
-	calls   [callsAtOnce]client.Call
-	sent    []*kgo.Record // those of the calls
-	old     []oldEvent
+	items   []*item
 	waiting atomic.Int64 // calls without a reply, and one more while they are being started
 	replied chan struct{}
 
@@ -39,17 +35,16 @@ type worker struct {
 	letters []*kgo.Record
 }
 
-// An oldEvent is too old for a live call.
-type oldEvent struct {
+// An item is a record whose event has yet to be stored.
+type item struct {
 	record *kgo.Record
-	event  *intake.Event
+	event  intake.Event
+	old    bool
+	call   client.Call
 }
 
 func (w *worker) run(ctx context.Context, batches <-chan *batch) error {
 	w.replied = make(chan struct{}, 1)
-	for i := range w.calls {
-		w.calls[i] = client.Call{Timeout: callTimeout, Done: w.takeReply}
-	}
 	for b := range batches {
 		if err := w.store(ctx, b.records); err != nil {
 			return err
@@ -62,7 +57,7 @@ func (w *worker) run(ctx context.Context, batches <-chan *batch) error {
 // store returns once each record is acknowledged or set aside.
 func (w *worker) store(ctx context.Context, records []*kgo.Record) error {
 	w.counts, w.letters = counts{}, nil
-	for pending := w.try(ctx, records); len(pending) > 0; pending = w.try(ctx, pending) {
+	for pending := w.try(ctx, w.decode(records)); len(pending) > 0; pending = w.try(ctx, pending) {
 		w.Metrics.retries.Add(float64(len(pending)))
 		if err := pause(ctx, retryPause); err != nil {
 			return err
@@ -83,21 +78,29 @@ func pause(ctx context.Context, length time.Duration) error {
 	return ctx.Err()
 }
 
-// decode returns nil for a record that has no event, or is set aside. The event is valid until the next call.
-func (w *worker) decode(r *kgo.Record) *intake.Event {
-	if r.Attrs.IsControl() || r.Value == nil { // the end of a transaction, or the deletion of a key
-		return nil
+func (w *worker) decode(records []*kgo.Record) []*item {
+	for len(w.items) < len(records) {
+		w.items = append(w.items, &item{call: client.Call{Timeout: callTimeout, Done: w.takeReply}})
 	}
-	e, err := w.decoder.Event(r.Value)
-	if err == nil && e.Time.IsZero() {
-		e.Time, err = intake.FromMillis(r.Timestamp.UnixMilli())
+	items := make([]*item, 0, len(records))
+	for i, r := range records {
+		if r.Attrs.IsControl() || r.Value == nil { // the end of a transaction, or the deletion of a key
+			continue
+		}
+		e, err := w.decoder.Event(r.Value)
+		if err == nil && e.Time.IsZero() {
+			e.Time, err = intake.FromMillis(r.Timestamp.UnixMilli())
+		}
+		if err != nil {
+			w.reject(r, err)
+			continue
+		}
+		it := w.items[i]
+		it.record, it.old = r, time.Since(e.Time) > w.LiveFor
+		it.event = intake.Event{ID: e.ID, Type: e.Type, Time: e.Time, Fields: append(it.event.Fields[:0], e.Fields...)}
+		items = append(items, it)
 	}
-	if err != nil {
-		w.reject(r, err)
-		return nil
-	}
-	e.Features = nil // nobody reads the reply
-	return e
+	return items
 }
 
 func (w *worker) reject(r *kgo.Record, mistake error) {
@@ -105,59 +108,35 @@ func (w *worker) reject(r *kgo.Record, mistake error) {
 	w.letters = append(w.letters, w.kafka.deadLetter(r, mistake))
 }
 
-// try sends each record once, and returns those that are still to be stored.
-func (w *worker) try(ctx context.Context, records []*kgo.Record) (pending []*kgo.Record) {
-	w.old = w.old[:0]
-	for some := range slices.Chunk(records, callsAtOnce) {
-		w.start(some)
-		select {
-		case <-w.replied:
-		case <-ctx.Done():
-			return records
-		}
-		for i, r := range w.sent {
-			if !w.settle(r, &w.calls[i].Reply) {
-				pending = append(pending, r)
-			}
+// try sends each item once, and returns those that are still to be stored.
+func (w *worker) try(ctx context.Context, items []*item) (pending []*item) {
+	var old []*item
+	live := items[:0]
+	for _, it := range items {
+		if it.old {
+			old = append(old, it)
+		} else {
+			live = append(live, it)
 		}
 	}
-	return append(pending, w.loadOld(ctx)...)
+	return append(w.recordLive(ctx, live), w.loadOld(ctx, old)...)
 }
 
-// start makes a call for each live event, and keeps the old ones.
-func (w *worker) start(records []*kgo.Record) {
-	w.sent = w.sent[:0]
-	w.waiting.Store(int64(len(records)) + 1)
-	liveFrom, started := time.Now().Add(-w.LiveFor), 0
-	for some := range slices.Chunk(records, startedTogether) {
-		w.Live.Together(func() {
-			for _, r := range some {
-				switch e := w.decode(r); {
-				case e == nil:
-				case e.Time.Before(liveFrom):
-					w.keepOld(r, e)
-				case w.startCall(r, e):
-					started++
-				}
-			}
-		})
+func (w *worker) recordLive(ctx context.Context, items []*item) (pending []*item) {
+	w.waiting.Store(int64(len(items)) + 1)
+	for _, it := range items {
+		if err := w.Live.StartRecord(&it.call, &it.event); err != nil {
+			it.call.Reply = client.Reply{Mistake: err}
+			w.takeReply(nil)
+		}
 	}
-	w.waiting.Add(int64(started - len(records)))
 	w.takeReply(nil)
-}
-
-func (w *worker) startCall(r *kgo.Record, e *intake.Event) (started bool) {
-	call := &w.calls[len(w.sent)]
-	w.sent = append(w.sent, r)
-	err := w.Live.StartRecord(call, e)
-	if err != nil {
-		call.Reply = client.Reply{Mistake: err}
+	select {
+	case <-w.replied:
+		return slices.DeleteFunc(items, w.settle)
+	case <-ctx.Done():
+		return items
 	}
-	return err == nil
-}
-
-func (w *worker) keepOld(r *kgo.Record, e *intake.Event) {
-	w.old = append(w.old, oldEvent{r, &intake.Event{ID: e.ID, Type: e.Type, Time: e.Time, Fields: slices.Clone(e.Fields)}})
 }
 
 func (w *worker) takeReply(*client.Call) {
@@ -167,12 +146,14 @@ func (w *worker) takeReply(*client.Call) {
 }
 
 // settle takes a live event's reply, and reports whether that is the end of it.
-func (w *worker) settle(r *kgo.Record, reply *client.Reply) (settled bool) {
+func (w *worker) settle(it *item) (settled bool) {
+	reply := &it.call.Reply
 	switch mistake, isMistake := errors.AsType[*intake.Error](reply.Mistake); {
 	case isMistake && mistake.Code == intake.InvalidTime: // it may have grown too old meanwhile
-		w.keepOld(r, w.decode(r)) // it has decoded before
+		it.old = true
+		return false
 	case isMistake:
-		w.reject(r, mistake)
+		w.reject(it.record, mistake)
 	case reply.Outcome != client.Stored:
 		w.Metrics.noteTrouble(troubleOf(reply))
 		return false
@@ -197,23 +178,23 @@ func troubleOf(reply *client.Reply) error {
 	return reply.Err()
 }
 
-func (w *worker) loadOld(ctx context.Context) (pending []*kgo.Record) {
-	if len(w.old) == 0 {
+func (w *worker) loadOld(ctx context.Context, items []*item) (pending []*item) {
+	if len(items) == 0 {
 		return nil
 	}
-	events, records := make([]*intake.Event, len(w.old)), make([]*kgo.Record, len(w.old))
-	for i, old := range w.old {
-		events[i], records[i] = old.event, old.record
+	events := make([]*intake.Event, len(items))
+	for i, it := range items {
+		events[i] = &it.event
 	}
 	results, err := w.Old.Load(ctx, events)
 	if err != nil {
 		w.Metrics.noteTrouble(err)
-		return records
+		return items
 	}
 	for i, result := range results {
 		switch {
 		case result.Mistake != nil:
-			w.reject(records[i], result.Mistake)
+			w.reject(items[i].record, result.Mistake)
 		case result.Expired:
 			w.counts[expired]++
 		case result.Incomplete:
