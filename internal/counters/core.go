@@ -25,10 +25,13 @@ type core struct {
 	gauge   gauge
 	// schedule has every part start what is due, and tick does so after all else that is.
 	schedule, tick func()
+	// level ends any skimming, so that the commands and orders after it find all the rows.
+	level func()
 
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
 	durableTime int64
+	skimming    bool
 	retired     bool
 	amendment   *amendment // nil unless one is under way
 }

@@ -14,6 +14,8 @@ import (
 func (c *corrector) SetRules(rules *record.Rules, doubted *event.Erasures, newErasures bool) {
 	if doubted == nil {
 		c.erasedMembers = inline.ErasedMembers{}
+	} else {
+		c.level()
 	}
 	c.change(func(next *inline.Setting) {
 		next.Rules, next.Doubts = rules, inline.NewDoubts(doubted, c.erasedMembers, c.staleKeys, rules.Defs)
@@ -85,6 +87,7 @@ func (c *corrector) LoggedWithout(b *Batch, index uint64, rows []byte) {
 	if c.retired {
 		return
 	}
+	c.level()
 	c.recent.logged(b, index)
 	c.stream.Add(index, rows, b.count, b.HeldAt, nil)
 	c.unscrubbed = append(c.unscrubbed, &stream.Piece{Rows: b.Rows})

@@ -86,6 +86,9 @@ func newWorld(seed uint64, errorf func(string, ...any)) *world {
 	if w.oneIn(2) {
 		w.actions = append(w.actions, w.rarely(w.eraseAny), w.rarely(w.sweep), w.findMembers)
 	}
+	if seed%4 == 1 {
+		w.actions = append(w.actions, w.fallBehind, w.fallBehind)
+	}
 	if seed%5 == 0 { // so that amendments meet exact runs, each other, and ids with names
 		w.actions = append(w.actions, w.rarely(w.eraseAny), w.sweep, w.recompute, w.rarely(w.audit))
 	}
@@ -167,6 +170,22 @@ func (w *world) hold(f *frame) {
 
 func (w *world) send() { w.hold(w.newFrame()) }
 func (w *world) load() { w.apply(w.newFrame(), w.newFrame()) }
+
+// fallBehind has the store skim a stretch of the log. Only the steps that follow end that, at any point.
+func (w *world) fallBehind() {
+	w.Behind(time.Hour)
+	for range pick(w, 1, 3, 10) {
+		w.load()
+	}
+	store := w.Store
+	for i := range pick(w, 0, 3, 10) {
+		w.after(time.Duration(i)*pick(w, w.pauses...), func() {
+			if w.Store == store && w.steps >= 0 && !w.ended {
+				pick(w, w.load, w.load, w.order, w.sync, w.sync, w.recompute, w.lap, func() { w.Behind(0) })()
+			}
+		})
+	}
+}
 
 // resend brings a frame a second time, from a caller or in the log.
 func (w *world) resend() {

@@ -16,6 +16,7 @@ func (s *Store) Recall(rows []byte, progress func()) *inline.Command {
 	if s.retired {
 		return inline.Skipped()
 	}
+	s.level()
 	r, cmd := &recall{earliest: map[event.Hash]int64{}}, new(inline.Command)
 	finish := func(tiers.Set) {
 		cmd.Finish(r.values())

@@ -59,6 +59,7 @@ func (v *Snapshot) onLoop(done func(Residents, error), work func(*Store)) {
 		if v.store.jobs.closed.Load() {
 			done(Residents{}, ErrClosed)
 		} else {
+			v.store.level()
 			work(v.store)
 		}
 	})

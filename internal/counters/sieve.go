@@ -28,6 +28,7 @@ func (s *Store) Sieve(lists [][]byte, done func(*Sieve)) {
 		done(v)
 		return
 	}
+	s.level()
 	s.judge.Ask(func(index *ids.Index, older tiers.Set) {
 		v.lookInRAM(index, lists)
 		v.tiers = older.Retain()

@@ -68,6 +68,7 @@ type Store struct {
 	recomputer
 	amender
 	lapper
+	skimmer
 
 	epochAt    time.Duration
 	roomAt     time.Duration // of the last tick at which it wasn't Full
@@ -91,9 +92,10 @@ func New(cfg Config, start Start) *Store {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{core: newCore(cfg, start)}
 	s.schedule, s.tick, s.catalog.changed = s.startWhatIsDue, s.Tick, s.runsChanged
+	s.skimmer, s.level = skimmer{core: s.core}, s.levelNow
 	s.merger = merger{core: s.core}
 	s.tierKeeper = tierKeeper{core: s.core, starting: len(start.IDs) > 0}
-	s.streamer = streamer{core: s.core, recomputer: &s.recomputer, logTime: start.LogTime}
+	s.streamer = streamer{core: s.core, recomputer: &s.recomputer, skimmer: &s.skimmer, logTime: start.LogTime}
 	s.corrector = corrector{core: s.core, streamer: &s.streamer, suspects: newSuspects(s.budget().suspects)}
 	s.recomputer = recomputer{core: s.core, merger: &s.merger, corrector: &s.corrector, snapshot: s.Snapshot, position: start.Position}
 	s.amender = amender{core: s.core, streamer: &s.streamer, recomputer: &s.recomputer, corrector: &s.corrector, tierKeeper: &s.tierKeeper}
@@ -124,6 +126,7 @@ func (s *Store) Count(b *Batch, q Query) *inline.Command {
 	if s.retired {
 		return inline.Skipped()
 	}
+	s.level()
 	s.takeNotices()
 	b.HeldAt, b.Follows, b.count = s.Host.Now(), s.applied, event.CountRows(b.Rows)
 	cmd := s.command(b, q)
@@ -144,6 +147,9 @@ func (s *Store) CountBulk(index uint64, rows []byte, offered bool) {
 		return
 	}
 	b, passed := &Batch{Batch: ids.Batch{Rows: rows}}, false
+	if s.watch == nil && s.skim(b, index) {
+		return
+	}
 	s.bulk += len(rows)
 	var cmd *inline.Command
 	cmd = s.Count(b, Query{Progress: func() {
@@ -166,6 +172,7 @@ func (s *Store) Read(b *Batch, q Query) *inline.Command {
 	if s.retired {
 		return inline.Skipped()
 	}
+	s.level()
 	cmd := s.command(b, q)
 	if q.Reading == inline.ScoredValues {
 		s.judge.Issue(cmd, &b.Batch)
@@ -232,7 +239,7 @@ func (s *Store) StaysFull() bool { return s.Full() && s.Host.Now()-s.roomAt > ti
 
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
-	return s.retired || s.bulk < mostBulk && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
+	return s.retired || s.takesRows() && s.bulk < mostBulk && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
 }
 
 // QueuedBulk returns about the bytes of CountBulk's rows that wait in their keys' queues, and so hold up requests on those keys.
@@ -269,6 +276,7 @@ func (s *Store) Tick() {
 
 func (s *Store) startWhatIsDue() {
 	if !s.jobs.closed.Load() && !s.retired {
+		s.levelIfDue()
 		s.streamer.stepIfDue()
 		s.recomputeIfDue()
 		s.amendIfDue()

@@ -18,6 +18,7 @@ const (
 type streamer struct {
 	*core
 	recomputer *recomputer
+	skimmer    *skimmer
 
 	running bool
 	holds   int           // it takes no step while somebody needs its position to stay
@@ -40,8 +41,11 @@ func (st *streamer) stepIfDue() {
 	if st.running || st.holds > 0 {
 		return
 	}
+	if st.skimming {
+		priority = host.Pressing
+	}
 	lag, most := st.stream.Lag(st.Host.Now()), st.budget().step
-	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24
+	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
 	if wanted := st.recomputer.firstWantedAfter(position); wanted != 0 {
 		through = min(through, wanted)
 	} else if lag.Age < st.RecomputeEvery/streamsPerRecompute-st.early && !large && st.durableTime-st.logTime < quietStep {
@@ -59,7 +63,10 @@ func (st *streamer) stepIfDue() {
 	if large && 2*st.work > lag.Age || priority == host.Pressing { // one thread alone would be busy for over half the time
 		job.Helpers = st.jobs.helpers(priority)
 	}
-	if lag.Bytes > 2*most { // the disk's scheduler sees only this step's writes, and not that another step waits
+	if st.skimming { // the workers' cores are free
+		job.Helpers.Count = st.Host.Workers()
+	}
+	if lag.Bytes > 2*most || st.skimming { // the disk's scheduler sees only this step's writes, and not that another step waits
 		job.Priority = host.Urgent
 	}
 	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {

@@ -163,6 +163,14 @@ func (r *Replica) Delete() error {
 	return r.lifecycle.delete()
 }
 
+// behind returns the age of what the replica is applying while it leaves requests to the others, or else zero.
+func (r *Replica) behind() time.Duration {
+	if c := &r.core; c.IsRunning() && r.member.View().Lagging() {
+		return time.Duration(c.Host.Wall()-c.Time) * time.Millisecond
+	}
+	return 0
+}
+
 // Tick does whatever is due, and returns how soon it must be called again.
 func (r *Replica) Tick() time.Duration {
 	c := &r.core
@@ -175,6 +183,7 @@ func (r *Replica) Tick() time.Duration {
 		c.Files.ReclaimIfDue(c.Node.Map())
 	}
 	if c.HasCounters() {
+		c.Counters.Behind(r.behind())
 		c.Counters.Tick()
 	}
 	if !c.IsRunning() {

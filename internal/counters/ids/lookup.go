@@ -18,6 +18,7 @@ type olderCopies struct {
 type Lookup struct {
 	Sought
 	history *history
+	index   *Index
 }
 
 // needOf returns the copies that could be one event with a row, by way of any that the history has.
@@ -67,7 +68,7 @@ func (x *Index) Relist() { x.relists++ }
 func (x *Index) Renew() { x.renewals++ }
 
 func (x *Index) want(h *history) {
-	x.wanted = append(x.wanted, &Lookup{Sought{ID: h.id, Need: h.older.met}, h})
+	x.wanted = append(x.wanted, &Lookup{Sought{ID: h.id, Need: h.older.met}, h, x})
 }
 
 // Wanted returns the look-ups that have become necessary since it was last called. Each is for all the rows that wait by now.
@@ -104,6 +105,9 @@ func (l *Lookup) include(x *Index, q *question) {
 // It reports whether that was all of them. For any that need more, another look-up is Wanted.
 func (x *Index) Resolve(l *Lookup, found Found, visit func(*Verdict)) (all bool) {
 	h := l.history
+	if l.index != x { // that one has been replaced
+		return true
+	}
 	if len(found.Copies) == 0 && !found.HasNames && x.acquit(h) {
 		return true
 	}

@@ -18,6 +18,8 @@ type Reset struct{ given atomic.Pointer[Afresh] }
 type Afresh struct {
 	// Drops reports whether a key or a member is to be loaded from the runs again. Any thread may call it.
 	Drops func(event.Hash) bool
+	// ChangedAfter, unless it is nil, also drops the records that have been changed or loaded since that epoch.
+	ChangedAfter *Epoch
 	// Records are those of them for which the runs aren't complete.
 	Records []fold.Touched
 }
@@ -44,7 +46,11 @@ func (w *worker) readyFor(r *Reset) bool {
 	case given == nil || len(w.queues.byKey)+len(w.cold.loading) > 0:
 		return false
 	}
-	drops := func(key event.Hash, _ entry) bool { return given.Drops(key) }
+	then := Setting{Epoch: w.Epoch, Streamed: w.Epoch}
+	if given.ChangedAfter != nil {
+		then.Streamed = *given.ChangedAfter
+	}
+	drops := func(key event.Hash, e entry) bool { return !then.streamed(e.stamp()) || given.Drops(key) }
 	for slots := 0; w.resetParts < len(w.table.parts); w.resetParts++ {
 		if slots >= slotsPerResetTurn {
 			w.task.Wake()

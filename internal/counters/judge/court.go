@@ -72,6 +72,8 @@ func (c *court) obey() {
 			next.do(c)
 		} else {
 			c.judge(next.command, next.batch)
+		}
+		if next.batch != nil {
 			turn += len(next.batch.Rows)
 		}
 	}
@@ -114,6 +116,12 @@ func (c *court) follow(set tiers.Set, through uint64) {
 	c.published, c.streamed = set, through
 	c.findOlder()
 	c.index.Relist()
+}
+
+func (c *court) restart() {
+	c.index.Free()
+	c.index, c.droppedThrough = ids.New(&c.prober, offheap.ForRequests), c.streamed
+	c.findOlder()
 }
 
 func (c *court) findOlder() {

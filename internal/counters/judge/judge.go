@@ -9,6 +9,7 @@ import (
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
@@ -40,7 +41,7 @@ type Judge struct {
 	canDrop         atomic.Bool
 }
 
-// An order is a command with its batch, or else a function.
+// An order is a command with its batch, or else a function, which may work on a batch too.
 type order struct {
 	command *inline.Command
 	batch   *ids.Batch
@@ -75,6 +76,14 @@ func (j *Judge) Follow(set tiers.Set, through uint64) {
 
 // Renew says that those tiers were made again after an erasure.
 func (j *Judge) Renew() { j.order(order{do: func(c *court) { c.index.Renew() }}) }
+
+// Restart has the index forget all, and take in the batches that the published tiers lack. Their verdicts aren't wanted.
+func (j *Judge) Restart(batches []*ids.Batch, rules *record.Rules) {
+	j.order(order{do: (*court).restart})
+	for _, b := range batches {
+		j.order(order{batch: b, do: func(c *court) { c.index.Add(nil, b, rules, 0) }})
+	}
+}
 
 // Trim has the index drop the rows that have been in RAM long enough, or for which it has no room.
 func (j *Judge) Trim(room int64) {

@@ -1,6 +1,10 @@
 package runs
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/velocity/internal/model/event"
+)
 
 // A Set is consecutive runs, oldest first, of which the first may be the base. It never changes.
 type Set []*Run
@@ -50,6 +54,25 @@ func (s Set) Covering(index uint64) Set {
 
 // after returns the runs that Covering leaves out.
 func (s Set) after(index uint64) Set { return s[len(s.Covering(index)):] }
+
+// Since returns the runs that have any log entry after an index. Their first is the base if that has.
+func (s Set) Since(index uint64) Set {
+	return s[len(s.until(func(r *Run) bool { return r.Through > index })):]
+}
+
+// MayHave reports false only if no run has a key or a member, and none is the base. Any thread may call it.
+func (s Set) MayHave(key event.Hash) bool {
+	var bits keyBits
+	bits.set(key)
+	for _, r := range s {
+		for t := range r.tables {
+			if table := &r.tables[t]; r.base != nil || table.count > 0 && table.filter.mayHave(place(key.Hi), &bits) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // With returns the set in which some runs take the place of all that they overlap.
 func (s Set) With(newer Set) Set {

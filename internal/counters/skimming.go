@@ -1,0 +1,116 @@
+package counters
+
+import (
+	"time"
+
+	"example.com/velocity/internal/counters/fold"
+	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/host"
+)
+
+const (
+	// A replica skims from when it is skimFrom behind, and perResident more for each record that it will have to look at afterwards.
+	skimFrom    = 3 * time.Second
+	perResident = 200 * time.Nanosecond
+	// It stops while it is still skimUntil behind, so that the stream has caught up before requests come.
+	skimUntil = time.Second
+	// Its steps take about a second at most, since it falls behind again while it waits for the last.
+	skimStep   = 32 << 20
+	mostRounds = 10
+)
+
+// A skimmer has a replica that is far behind feed only the stream, which takes a row a third of the work, on more threads.
+// The resident records and the id index are out of date meanwhile. So whatever uses them calls level first.
+type skimmer struct {
+	*core
+	wanted bool
+	rounds int // since the replica fell behind. Each leaves it cold, and so makes the next wait twice as long
+
+	// These are from when it began.
+	from     uint64       // the stream's position
+	streamed inline.Epoch // the records of later epochs had rows that the runs lacked
+	resets   int          // that are under way
+}
+
+// Behind says how far a replica that takes no requests is behind its peers' log, or else zero.
+func (k *skimmer) Behind(by time.Duration) {
+	records, _ := k.crew.Resident()
+	k.wanted = by > skimFrom<<k.rounds+time.Duration(records)*perResident || k.wanted && by > skimUntil
+	if by == 0 {
+		k.rounds = 0
+	}
+}
+
+// maySkim leaves erasures to the request path, since their corrections rest on what it has counted.
+func (k *skimmer) maySkim() bool {
+	return k.wanted && k.resets == 0 && k.setting.Doubts == nil && k.amendment == nil && !k.jobs.broken
+}
+
+// takesRows is false while the workers finish before it skims, and whenever it then waits for the stream.
+func (k *skimmer) takesRows() bool {
+	if k.skimming {
+		return k.maySkim() && k.stream.Lag(0).Bytes < 2*skimStep
+	}
+	return !k.maySkim() || k.crew.Unfinished() == 0
+}
+
+// skim takes a logged batch in place of the request path, or reports false. A touch that waited could load rows that came after it, so none may.
+func (k *skimmer) skim(b *Batch, index uint64) bool {
+	if !k.skimming && k.maySkim() && k.crew.Unfinished() == 0 {
+		k.skimming, k.from, k.streamed = true, k.stream.Position(), k.setting.Streamed
+	}
+	if k.skimming {
+		b.HeldAt = k.Host.Now()
+		k.recent.add(b, k.setting)
+		k.recent.logged(b, index)
+		k.stream.Add(index, b.Rows, event.CountRows(b.Rows), b.HeldAt, nil)
+	}
+	return k.skimming
+}
+
+// wantsStep reports that the stream should take one now.
+func (k *skimmer) wantsStep() bool {
+	return k.skimming && (!k.maySkim() || k.stream.Lag(0).Bytes >= skimStep)
+}
+
+func (k *skimmer) levelIfDue() {
+	if k.skimming && !k.maySkim() && (k.stream.Lag(0).Bytes == 0 || k.jobs.broken) {
+		k.levelNow()
+	}
+}
+
+// levelNow gives the id index the rows that the runs lack. It drops the records that may be out of date, and replaces those that these rows touch.
+func (k *skimmer) levelNow() {
+	if !k.skimming || k.jobs.closed.Load() {
+		return
+	}
+	k.skimming, k.wanted, k.rounds = false, false, min(k.rounds+1, mostRounds)
+	var batches []*ids.Batch
+	for _, piece := range k.stream.Pieces() {
+		batches = append(batches, &ids.Batch{Rows: piece.Rows, Index: piece.Index, HeldAt: k.Host.Now()})
+	}
+	for _, b := range k.recent.unlogged() {
+		batches = append(batches, &b.Batch)
+	}
+	k.judge.Restart(batches, k.setting.Rules)
+
+	newer := k.catalog.current.Since(k.from).Retain()
+	afresh := &inline.Afresh{Drops: newer.MayHave, ChangedAfter: new(k.streamed)}
+	k.resets++
+	tail, job := k.tail(), k.foldJob(host.Urgent, k.catalog.files())
+	give := k.crew.Reset(k.setting, func() {
+		k.resets--
+		newer.Release()
+	})
+	startJob(&k.jobs, host.Urgent, job.Base, func() (none fold.Files, err error) {
+		f := fold.New(job)
+		defer f.Free()
+		for _, piece := range tail {
+			f.Add(piece.Index, piece.Rows)
+		}
+		afresh.Records, err = f.Touched(func(event.Hash) bool { return true })
+		return none, err
+	}, func(fold.Files) { give(afresh) })
+}
