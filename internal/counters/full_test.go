@@ -100,6 +100,23 @@ func TestRegularKeysStayResidentThroughALastingFlood(t *testing.T) {
 	}
 }
 
+func TestIdleRegularKeysOutlastAnyFloodWhileTheyLeaveItRoom(t *testing.T) {
+	t.Parallel()
+	const regulars, fresh, rounds = 2000, 1000, 600
+	y := newTally(t, 3<<20)
+	for range 2 {
+		y.send(regulars, func(n int) int { return -1 - n })
+	}
+	for range rounds {
+		y.send(fresh, func(int) int { return y.ids })
+	}
+	during := y.Stats()
+	y.send(regulars, func(n int) int { return -1 - n })
+	if cold := y.Stats().Loads - during.Loads; cold > regulars/100 || during.Evictions < 20*during.LiveKeys {
+		t.Errorf("%d of %d regular keys had gone: %+v", cold, regulars, during)
+	}
+}
+
 // BenchmarkWorkersThatEvict counts and scores the last stretch, with room for about a third of the keys. The runs are in the page cache.
 func BenchmarkWorkersThatEvict(b *testing.B) {
 	const framesPerRun = framesPerStretch / 2

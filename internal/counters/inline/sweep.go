@@ -16,7 +16,7 @@ const (
 	// Less room is followed at so many bytes for each touch, which adds about a quarter to the usual evictions.
 	shrinkPerTouch = 16
 	// Eviction takes a unit of each key's credit in one of roundsPerCredit rounds. So a key that was seen twice outlasts
-	// 8 to 16 generations of fresh ones, and a regular key about 50.
+	// at least 8 to 16 generations of fresh ones, and a regular key about 50.
 	roundsPerCredit = 8
 	creditPerTouch  = 2 * oneCredit
 )
@@ -36,6 +36,8 @@ type sweeper struct {
 	owed      float64 // slots, by the expiring hand
 	untried   int64   // slots to look at before all that can go has gone
 	evictions int64
+
+	met, metCredited int // keys, by the evicting hand
 }
 
 // streamed reports whether the runs have every row that touched a record.
@@ -96,12 +98,28 @@ func (s *sweeper) sweep(touches int, now time.Duration) {
 	s.table.compact(touches)
 }
 
-// evictSome ages the keys that stay, in one of so many rounds.
+// crowded reports whether a third of the keys that the hand has lately met had credit. It meets the others where they are
+// twice as dense as usual, so that is half of the table.
+func (s *sweeper) crowded(slots []slot) bool {
+	const lately = 1 << 12
+	var keys, credited slot
+	for _, each := range slots {
+		keys, credited = keys+-slot(each.ref())>>63, credited+-each.credit()>>63
+	}
+	s.met, s.metCredited = s.met+int(keys), s.metCredited+int(credited)
+	if s.met > lately {
+		s.met, s.metCredited = s.met/2, s.metCredited/2
+	}
+	return 3*s.metCredited > s.met
+}
+
+// evictSome ages the keys that stay, in one of so many rounds, and only while they crowd out the others.
 func (s *sweeper) evictSome(rounds int) (slots int) {
 	hand := &s.evicting
 	p, from, to := hand.next(&s.table)
+	ages := (hand.round+hand.part)%rounds == 0 && s.crowded(p.slots[from:to])
 	s.table.removeIf(p, from, to, 0, s.evicts)
-	if (hand.round+hand.part)%rounds == 0 {
+	if ages {
 		age(p.slots[from:to])
 	}
 	return to - from
