@@ -116,18 +116,43 @@ func TestOldFiltersComeBackWhileOldEventsAreImported(t *testing.T) {
 	}
 }
 
-func TestABackfilledRowIsNotTakenForACopyOfItsSource(t *testing.T) {
-	const days, daily = 10, 100
-	s := newStory(t, withoutOracle)
-	s.play(days, daily)
-	s.redefine(20 * feature.Day)
-	var old event.FamilyMask
+func (s *story) olderFamilies() (old event.FamilyMask) {
 	for _, f := range s.defs().Families {
 		if f.Since < s.defs().Version {
 			old |= 1 << f.Slot
 		}
 	}
-	before := s.Stats()
+	return old
+}
+
+func TestTheRowsJustBeforeAChangeOfFeaturesAreBackfilledWithoutLookUps(t *testing.T) {
+	const rows = 500
+	s := newStory(t, withoutOracle)
+	var sources []auth
+	for n := range rows {
+		sources = append(sources, auth{id: 1 + n, device: 1 + n%7, card: 1 + n%11, time: start})
+	}
+	s.apply(s.frameOf(sources))
+	s.redefine(20 * feature.Day)
+	s.record(auth{id: -1, device: 1, time: start})
+	s.recompute()
+	s.restart()
+	s.await("the filters", func() bool { return !s.Warming() })
+	for n := range sources {
+		sources[n].without = s.olderFamilies()
+	}
+	s.score(sources...)
+	if lookups := s.Stats().IDLookups; lookups > rows/50 {
+		t.Errorf("%d rows took %d look-ups", rows, lookups)
+	}
+}
+
+func TestABackfilledRowIsNotTakenForACopyOfItsSource(t *testing.T) {
+	const days, daily = 10, 100
+	s := newStory(t, withoutOracle)
+	s.play(days, daily)
+	s.redefine(20 * feature.Day)
+	old, before := s.olderFamilies(), s.Stats()
 	for day := range days {
 		s.lookupsFor(daily, func(n int) auth {
 			return auth{id: 1 + day*daily + n, device: 1 + n%7, card: 1 + n%11, time: start + int64(day)*feature.Day - int64(n), without: old}

@@ -5,12 +5,14 @@
 package stream
 
 import (
+	"slices"
 	"sort"
 	"time"
 
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/slab"
 )
 
@@ -21,6 +23,10 @@ type Stream struct {
 	pieces   []*Piece
 	made     slab.Of[Piece]
 	total    sizes // of all pieces so far
+
+	// A step ends before the first rows of each version of the definitions. A backfilled row then asks no tier that has the row it was made from.
+	version uint32
+	ends    []uint64
 }
 
 // A Piece is some of the rows of one log entry.
@@ -43,6 +49,13 @@ func (s *Stream) Position() uint64 { return s.position }
 
 // Add takes the next rows of the log. judged is their batch on the request path, or nil.
 func (s *Stream) Add(index uint64, rows []byte, count int, now time.Duration, judged *ids.Batch) {
+	var first event.Row
+	if _, err := first.Decode(rows); err == nil && first.Event.Version > s.version {
+		s.version = first.Event.Version
+		if len(s.pieces) > 0 && s.pieces[0].Index < index {
+			s.ends = append(s.ends, index-1)
+		}
+	}
 	piece := s.made.New()
 	*piece, s.pieces = Piece{index, rows, judged, now, s.total}, append(s.pieces, piece)
 	s.total = sizes{s.total.bytes + int64(len(rows)), s.total.rows + int64(count)}
@@ -85,6 +98,9 @@ func (s *Stream) Next(through uint64, mostBytes int64) Step {
 	if full < len(s.pieces) {
 		through = min(through, s.pieces[full-1].Index)
 	}
+	if len(s.ends) > 0 {
+		through = min(through, s.ends[0])
+	}
 	return Step{s.position, through, s.pieces[:s.countThrough(through)]}
 }
 
@@ -100,6 +116,6 @@ func (step Step) Run(job fold.Job, logTime int64) (fold.Files, error) {
 
 // Advance follows the publishing of a run that ends at an entry.
 func (s *Stream) Advance(position uint64) {
-	s.made = slab.Of[Piece]{}
+	s.made, s.ends = slab.Of[Piece]{}, slices.DeleteFunc(s.ends, func(end uint64) bool { return end <= position })
 	s.position, s.pieces = position, append([]*Piece(nil), s.pieces[s.countThrough(position):]...)
 }
