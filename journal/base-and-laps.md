@@ -52,5 +52,4 @@ A node with 3.5 GB of runs and ids was ready after 17 s. By arithmetic, Tallowme
 
 - An erasure still makes all runs again without a base, and then takes a lap.
 - A lap is one thread.
-- A replica that is far behind still loads every key that its rows touch.
 - Features on one key still have a record for each change that added them.

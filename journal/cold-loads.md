@@ -62,6 +62,18 @@ The first two ran together on a busy machine, and the third alone.
 The old rule demoted regular keys at random once the others were an eighth of all, and it counted those that couldn't yet be evicted. A credit of three bits needs no counts.
 In the benchmark it loads as many keys as the old rule, 0.295 an event against 0.291. `TestRegularKeysStayResidentThroughALastingFlood` holds it to 99% of the regulars, under nine fresh keys for each visit of one.
 
+On a real node that failed: credit wore down with every generation of fresh keys, however little room the regulars took. A node had 200,000 cards with three events each,
+which then stayed idle through a flood of fresh devices.
+
+| credit wears down | memory, flood a second, generations | cards still resident |
+| --- | --- | --- |
+| always | 512 MiB, 27,800, about 40 | none |
+| only while its keys crowd the table, or whenever the records are past their room | the same | under 1%, since the rows that the stream lacked filled the room |
+| the same | 1 GiB, 55,600, about 20 | 81% |
+| **only while they fill half of the table** | 1 GiB, 27,800, about 20 | 1%, since the flood's own repeated cards and addresses came to fill that half |
+
+With two thirds in place of half, a node with little memory read 18% less early in a load, and as much later. That failed a test of the ratio of the two, which half passes narrowly.
+
 ## Where it stands
 
 Nodes of six cores on a quiet 32-core EPYC, with attacks and retries. No answer was wrong. **All of these came before the two changes to compaction, whose effect on latency hasn't been measured.**

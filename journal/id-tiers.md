@@ -92,6 +92,8 @@ A tier also knows the greatest version of the definitions in it. A family counts
 | release 0.3 | 1.97 million | 56 µs | 69 s |
 | with tiers | 1.78 million | 4.5 µs | 14 s, which is the backfill's own pace |
 
+The last step before a change used to share its tier with the first rows after it, so all of its rows were looked up: 500 of 500 in a test. A step now ends where the definitions change.
+
 Those are single runs. Rows that a shrinking cluster moves to a shard which has their events already are true older copies, and still read the log. A byte of families in each entry would spare some of that.
 Keys that move back meet copies in their own families, and past four of those an id is listed by name: 40,000 events took 145,000 reads of pages from three shards to two, and 320,000 from two to one. That is open.
 

@@ -1,0 +1,36 @@
+# The tail of an aged node
+
+**Problem.** At 169,000 events/s, three [aged](aged-state.md) nodes had a p99 of 4.9 ms, and one alone had 32. Eviction and compaction were suspected.
+
+## What it was
+
+One node of six cores and 2 GiB showed it best, since no other replica hides a pause. All figures here are single runs on a busy machine.
+
+| cause | evidence |
+| --- | --- |
+| The collector | It ran once a second: an event allocated 1.05 KB, and the heap had 150 MB of room. The median second's p99 was 14 ms, and 2.5 with collections off |
+| Waiting for a core | In a trace of the scheduler, workers were in waits of over 1 ms for 12% to 22% of the time, and mostly behind another worker. With jobs on the other cores the kernel found none idle, and woke a worker on its waker's |
+| Jobs that take their fair share | With each worker pinned, it still waited up to 4 ms behind a job that yielded every 100 µs |
+
+Eviction and compaction weren't among the longest runs or waits. **Wrong guess:** that they were.
+
+## Options
+
+Three nodes on a quiet machine had a tenth of the aged history, and loaded 9.7 records for 100 events. Each row is one run of 22 s from the same files, and every answer was `ok`.
+The floor's p99 was 1.13 to 1.26. All rows have [the cheaper counting](aged-cpu.md).
+
+| | p99, ms | CPU, µs |
+| --- | --- | --- |
+| threads run anywhere | 2.05 | 22.6 |
+| the loop and the workers have cores of their own | 1.85 | 23.2 |
+| **and a Batch job rests 2 ms whenever it finds its core wanted** | 1.57 | 22.9 |
+| and each share of the keys stays on one thread | 1.66 | 23.8 |
+| that rest and own cores, with twice the heap's room | 1.50 | 21.9 |
+| the same without own cores | 1.76 | 22.4 |
+
+- **The rest is also the rule for debt.** In a burst the stream wants the jobs' cores, so the recompute, merges, laps and packing get about a twentieth of one each. No threshold says what a burst is.
+- **Twice the room** took 350 MB more of each node's 2 GiB, which a node with full tables hasn't got. It wasn't kept.
+- **A cap on the cores' use,** with Batch jobs taking what is left under 70%, wasn't built. The peak alone takes nearly that, so its debt would never be paid.
+- **Wrong guess:** that shares which move between cores cost much. Waking every worker for every frame cost more.
+
+Of the garbage, 120 bytes an event were sums that waited for a fold's writer, and about 75 were the workers' values. Both now reuse their memory.
