@@ -130,7 +130,7 @@ func (b *Backtest) read(ctx context.Context, hasher *event.Hasher, copies *sorte
 	return report, group.Wait()
 }
 
-// A stage is one worker's share of a pass. It takes the items of some parts, in order.
+// A stage is one worker's share of a pass. It takes the items of some parts, each in order.
 type stage interface {
 	take(order, []byte) error
 	finish() error
@@ -142,11 +142,12 @@ func (b *Backtest) pass(ctx context.Context, name string, from *sorter, newStage
 	progress := b.begin(name, from.items)
 	group, ctx := errgroup.WithContext(ctx)
 	var taken atomic.Int64
+	turns := from.largestFirst()
 	for range b.workers {
 		group.Go(func() error {
 			s, m := newStage(), merger{sorter: from, progress: &progress.done}
-			for part := taken.Add(1) - 1; part < parts; part = taken.Add(1) - 1 {
-				if err := m.each(ctx, int(part), s.take); err != nil {
+			for turn := taken.Add(1) - 1; turn < parts; turn = taken.Add(1) - 1 {
+				if err := m.each(ctx, turns[turn], s.take); err != nil {
 					return err
 				}
 			}

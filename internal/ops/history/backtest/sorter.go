@@ -10,6 +10,9 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/velocity/internal/model/event"
 )
@@ -17,6 +20,9 @@ import (
 const (
 	partBits = 8
 	parts    = 1 << partBits
+
+	// flushers share the writing of a run, since a busy key leaves the other workers' cores idle.
+	flushers = 4
 
 	// An item is its order, the size of its body (4), and that body.
 	orderSize = event.HashSize + 8 + 8
@@ -101,14 +107,7 @@ type inlet struct {
 	count     int64
 	lastPlace uint64
 
-	keys, spare []uint64
-	tied        []placedOrder
-	sorted      []byte
-}
-
-type placedOrder struct {
-	order
-	start uint32
+	rooms [flushers]sortRoom
 }
 
 func (s *sorter) inlet() *inlet { return &inlet{sorter: s} }
@@ -137,79 +136,49 @@ func (in *inlet) flush() error {
 	s.items, s.lastPlace = s.items+in.count, max(s.lastPlace, in.lastPlace)
 	s.mu.Unlock()
 	for part, items := range in.items {
-		r[part+1], in.items[part] = r[part]+int64(len(items)), items[:0]
-		if cap(items) > 4*len(items) { // a busy key fills one part after another
-			in.items[part] = nil
-		}
-		if len(items) == 0 {
-			continue
-		}
-		in.sort(items)
-		s.stream(r[part]).XORKeyStream(in.sorted, in.sorted)
-		if _, err := s.file.WriteAt(in.sorted, r[part]); err != nil {
-			return diskError(err)
-		}
+		r[part+1] = r[part] + int64(len(items))
 	}
 	in.size, in.count = 0, 0
+	var group errgroup.Group
+	var taken atomic.Int64
+	for i := range in.rooms {
+		group.Go(func() (err error) {
+			for part := taken.Add(1) - 1; part < parts && err == nil; part = taken.Add(1) - 1 {
+				err = in.write(&in.rooms[i], int(part), r[part])
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (in *inlet) write(room *sortRoom, part int, offset int64) error {
+	items := in.items[part]
+	in.items[part] = items[:0]
+	if cap(items) > 4*len(items) { // a busy key fills one part after another
+		in.items[part] = nil
+	}
+	if len(items) == 0 {
+		return nil
+	}
+	room.sort(items)
+	in.sorter.stream(offset).XORKeyStream(room.sorted, room.sorted)
+	if _, err := in.sorter.file.WriteAt(room.sorted, offset); err != nil {
+		return diskError(err)
+	}
 	return nil
 }
 
-// sort puts one part's items in sorted. It sorts plain numbers, with 32 bits of the group in each, and compares whole orders only where those tie.
-func (in *inlet) sort(items []byte) {
-	in.keys, in.sorted = in.keys[:0], in.sorted[:0]
-	for start := 0; start < len(items); start += sizeOf(items[start:]) {
-		in.keys = append(in.keys, event.ReadHash(items[start:]).Hi<<partBits>>32<<32|uint64(start))
-	}
-	in.sortKeys()
-	for keys := in.keys; len(keys) > 0; {
-		ties := 1
-		for ties < len(keys) && keys[ties]>>32 == keys[0]>>32 {
-			ties++
+// largestFirst returns the parts in the order in which workers should take them, so that a busy key's doesn't start last.
+func (s *sorter) largestFirst() []int {
+	var sizes [parts]int64
+	turns := make([]int, parts)
+	for part := range turns {
+		turns[part] = part
+		for _, r := range s.runs {
+			sizes[part] += r[part+1] - r[part]
 		}
-		if ties > 1 {
-			in.orderTies(keys[:ties], items)
-		}
-		for _, key := range keys[:ties] {
-			item := items[uint32(key):]
-			in.sorted = append(in.sorted, item[:sizeOf(item)]...)
-		}
-		keys = keys[ties:]
 	}
-}
-
-// sortKeys deals the keys by their first bits, which are even, and leaves only a few at a time to be compared.
-func (in *inlet) sortKeys() {
-	const pileBits = 9
-	var ends [1 << pileBits]uint32
-	for _, key := range in.keys {
-		ends[key>>(64-pileBits)]++
-	}
-	total := uint32(0)
-	for pile, size := range ends {
-		ends[pile], total = total, total+size
-	}
-	dealt := slices.Grow(in.spare[:0], len(in.keys))[:len(in.keys)]
-	for _, key := range in.keys {
-		dealt[ends[key>>(64-pileBits)]] = key
-		ends[key>>(64-pileBits)]++
-	}
-	start := uint32(0)
-	for _, end := range ends {
-		if end-start > 1 {
-			slices.Sort(dealt[start:end])
-		}
-		start = end
-	}
-	in.keys, in.spare = dealt, in.keys
-}
-
-func (in *inlet) orderTies(keys []uint64, items []byte) {
-	in.tied = in.tied[:0]
-	for _, key := range keys {
-		in.tied = append(in.tied, placedOrder{orderOf(items[uint32(key):]), uint32(key)})
-	}
-	slices.SortFunc(in.tied, func(a, b placedOrder) int { return a.compare(&b.order) })
-	for i := range keys {
-		keys[i] = uint64(in.tied[i].start)
-	}
+	slices.SortStableFunc(turns, func(a, b int) int { return cmp.Compare(sizes[b], sizes[a]) })
+	return turns
 }
