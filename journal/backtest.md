@@ -45,4 +45,23 @@ With every id twice, the extra sort cost about 6%.
 
 One goroutine merged all the figures into rows, and that step took a third of the time. Now the workers pack rows first. The table above is from before that change.
 Timed in turn on a busier machine, three runs went from 335,000, 284,000 and 298,000 rows/s to 312,000, 397,000 and 381,000, and the one device from 251,000 to 268,000.
-Neither has been timed on a quiet machine.
+
+## On a quiet machine
+
+`BenchmarkInputs` has two million rows of each input. These are thousands of rows a second, in three runs of each commit in turn, on 16 cores.
+The second has the [cheaper records](record-speed.md), and uses 16 workers in place of eight. Its inlets also keep each part's items together, so that a sort stays in the cache.
+
+| input | before | after |
+| --- | --- | --- |
+| CSV to Parquet | 586, 558, 629 | 784, 853, 867 |
+| JSON Lines | 520, 525, 632 | 795, 826, 821 |
+| JSON Lines with `arrived` | 408, 437, 491 | 632, 648, 630 |
+| every id twice | 476, 478, 511 | 617, 668, 674 |
+| every row on the same keys | 414, 400, 439 | 503, 496, 524 |
+| one device with a new card in each row | 357, 351, 397 | 459, 444, 466 |
+| one id on every row | 253, 247, 283 | 391, 395, 372 |
+
+A row's CPU time didn't fall: it was 11 to 12 µs on eight workers, and 13 to 14 on 16. So on ordinary inputs the gain is that of the cores.
+
+The last three are bound by one worker: counting one key takes 1.1 to 1.3 µs a row, and splitting one id's copies 1.1. Since then the largest part starts first, and four goroutines write each run.
+That was timed only on a busy machine, twice in turn: the one id went from 201 and 212 to 224 and 223, and the one device from 242 and 215 to 236 and 296.
