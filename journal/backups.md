@@ -33,5 +33,15 @@ Following a real cluster took its replicas out of service within seconds. Readin
 
 ## Speed
 
-These are single runs on a busy machine, with one node of one shard. A backup of 1.5 million events to a folder took 1.4 s, which is 1.1 million a second against a target of 2 million, and 86 bytes an event.
-Following 100,000 events a second into MinIO, it was 1.1 to 1.5 s behind, also 3 s after the store had stalled for 5 s. Restoring them took 5 s. What following costs the requests hasn't been measured.
+These are single runs, of one shard into a folder, with events that weren't packed yet. A backup takes 86 bytes an event.
+
+| cores | events a second |
+| --- | --- |
+| busy, one node | 1.1 million |
+| quiet, three nodes of three cores | 2.38 million |
+| busy, after each shard kept its part's buffer and stream frames were no longer copied | 1.66 and 2.02 million |
+
+So the target of 2 million was met by quiet cores, before those two changes. Their own gain wasn't measured. Nor were packed segments, which take longer to read.
+
+A round that finds nothing takes 0.05 s. On busy cores a restore ran at 211,000 to 350,000 events a second.
+Following 100,000 events a second into MinIO, the backup was 1.1 to 1.5 s behind, also 3 s after the store had stalled for 5 s.

@@ -47,6 +47,26 @@ Two old tests failed on the first version, rightly. It fixed a gap's end when th
 
 The simulator's kinds `demoted3` and `demoted5` demote and promote under faults, and check that nothing is stored or `ok` from the end of a fence.
 
+## Age
+
+These are the greatest `age_ms` of single runs, with three nodes in each cluster on busy cores. Each includes a second for the clocks.
+
+| while | age |
+| --- | --- |
+| the load was light | 2.6 to 3.3 s |
+| the features changed | 5.6 s |
+| a node of the source was paused | 10.5 s |
+| a shard of the source retired | 13 s |
+| a node of the standby was killed | 12.7 s at first, and now 2.7 s |
+
+A switch took 2.6 to 3.2 s, and a forced promotion 0.7 to 0.9 s.
+
+An import repeated its offer to a dead leader only after 10 s. Repeating it whenever the lane stalled logged a slow import twice, so it now repeats when the node's own replica has a new leader. Offers to other nodes' shards still wait.
+A standby doesn't pace imports, since it has no live writes to protect.
+
+**An age under 5 s at 165,000 events a second isn't shown**, nor is what following costs the source's p99. `BenchmarkStandby` gave 5.1 and 8.6 s on cores so busy that the source alone flagged 37 to 60% of its answers, and 59 to 92% while followed.
+Every age was true. Its one run on quiet cores failed, probably on its time limit.
+
 ## What is left
 
 - A source that is cut off from its own backup, and not from its callers, goes on after `promote --yes`. Nothing can tell it.
