@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/s3test"
 	"example.com/velocity/internal/transport/security"
@@ -218,5 +220,38 @@ func TestAStandbyFollowsThroughChangesAndKills(t *testing.T) {
 	first.expectSameEvents()
 	if rows := strings.Join(exportedEvents(t, second.Nodes[0]), "\n"); !strings.Contains(rows, `"till":`) {
 		t.Error("the standby lacks the new field")
+	}
+}
+
+func TestKnownBugAReplayOfWhatALostRegionTookUndoesAnErasure(t *testing.T) {
+	t.Parallel()
+	first, second := startRegions(t, t.TempDir())
+	second.awaitFollowing()
+	first.stopCalling()
+	first.killCommands()
+	send := func(to *region) {
+		timeless := map[string]any{"id": "lost", "type": "auth", "fields": map[string]string{"card": "erased"}}
+		must.Succeed(t, post(to.Nodes[0], "/v1/events?timeout_ms=30000", timeless, new(any)))
+	}
+	send(first)
+	second.run("promote --yes")
+	second.run("erase --yes card=erased")
+	send(second)
+	first.backup = first.follow("backup", first.url)
+	second.await("stored ok")
+	second.run("erase --wait")
+	second.run("recompute")
+
+	var broken error
+	if got := read(t, second.Nodes[0], "card_auths", "card", "erased"); got == "1" {
+		broken = errors.New("the erased card counts an event from before its erasure")
+	} else if got != "0" {
+		t.Fatalf("the erased card reads %s", got)
+	}
+	knownbug.Shows(t, "a replay of what a lost region took undoes an erasure", broken)
+
+	second.run("erase --yes --wait card=erased")
+	if got := read(t, second.Nodes[0], "card_auths", "card", "erased"); got != "0" {
+		t.Errorf("after a second erasure, the card reads %s", got)
 	}
 }
