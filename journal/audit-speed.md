@@ -49,3 +49,12 @@ keys both need many ranges, since those passes multiply.
 A record leaves out a bucket whose amounts add up to zero, but an export has always listed it, and the manual's recount query
 expects that. Such a bucket has a copy whose amount isn't positive. The export notes the keys with such a copy in a bucket that their record
 lacks, and recounts only those, since the copy may have lost to another.
+
+## Ids on the disk
+
+Repeated ids that didn't fit in memory cost two more passes for each share of them, so the time grew with the square of the log. Now one pass writes 16 bytes for each row into a scratch file, by id.
+That shows which rows have another copy. The next counts all the others, and writes those rows out by id too. Writing every row out would need no such first pass, but 13 TB at full size in place of 3.
+A row is known by its entry and 20 bits of its id, since its number in the entry wouldn't outlast a pruning during an export.
+
+20,000 events in 48 KiB take 3 passes, and 79 without the file. Members and extremes still take a pass for each share that fits. With 4 million events that are all within their windows, and 1 MB, that was 136.
+For the reference features they are ten minutes' worth, however long the log is.

@@ -1,6 +1,6 @@
 # Erasure
 
-**Partly superseded** by [runs](runs.md) and [records](records.md), which a sweep now rebuilds and corrects in place of the views.
+**Partly superseded** by [erasing by key](erasing-by-key.md), which counts no log again.
 
 **Problem.** An identifier's hash is in the write-ahead log, in the log of every shard that one of its events touched (as a key, as a
 distinct member, or in the whole event on its home shard), and in those shards' views. No shard knows which others have it.

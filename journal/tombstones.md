@@ -33,7 +33,7 @@ With a million, on a busy machine (`go test ./internal/model/event -bench Millio
 - A shard's log and the control shard's only ever add tombstones. So after an accepted risk the control shard keeps those of its log as well as those of the node's map, where it used to take the map's alone.
 - Every process that coordinates holds all of them, at about 45 bytes each, though a client needs only those within the retention.
 - An export's note still lists all in one row.
-- The sweep still recounts the whole log.
+- The sweep recounted the whole log, and a long list flagged everything, until [erasing by key](erasing-by-key.md).
 
 ## Flagging only the keys concerned
 

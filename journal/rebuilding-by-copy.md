@@ -1,0 +1,60 @@
+# Rebuilding by copy
+
+## The problem
+
+An emptied replica got every entry through Raft, and counted and packed them all again: 69 s for 15 million events, and five days by arithmetic at 100 billion, with no replica to spare.
+One flipped bit in an old file cost the same. The limit is the network or a disk: 10 TB at 300 MB/s is nine hours.
+
+## Options
+
+| question | options | chosen |
+| --- | --- | --- |
+| What is copied | Only the log; exact runs at a logged position; all that a crash would leave | The last. A restart already knows how to go on from it, under any state of erasure |
+| Where it fits | A stage of its own, with the files closed; beside a running replica | Beside it. The replica still beats and grants, so membership is unchanged. It only passes over the leader's entries |
+| How the lender's files hold still | Hard links, or no packing and laps for nine hours; new lists until one is whole | New lists. Nothing is kept for a borrower but the runs of its latest, and the files that last only a minute come last among the log's |
+| Who checks | The lender, which has the files open; the borrower | The borrower, from its page cache, which also covers the way there. It tells the lender of damage, which checks its own file, and turns to another peer |
+| How it is put in | Swapping folders; renaming the files into the log's folder under new numbers | The second, since the manifest is already one atomic step. No checksum depends on a file's name |
+
+## What had to hold
+
+- **A copy only extends the log.** The borrower's last entry must be in it, and its own last entry must be of the present term, or come from the present leader. So it is what Raft would have sent, also after an accepted risk.
+- **The runs are listed before the log**, so that the log goes as far. If an amendment ends in between, the list is dropped, since the log may have lost identifiers that those runs count.
+- **A replica that has gathered files has swept nothing**, as far as `erase --wait` knows. It takes over its lender's record of sweeps.
+- **Copied runs are no second opinion.** Otherwise a wrong lender and its copy would outvote the sound replica, which would then copy them too. Their digest can differ, but its agreeing doesn't count until a majority of
+  independent ones has borne it out. If there are too few of those, the replica audits itself.
+
+A crash during the few renames leaves a log without runs, which is counted as before.
+
+## What failed on the way
+
+- **Raft won the race on small logs**, so the simulator never copied. An empty log now awaits the answer before it takes entries. Doing that for any empty log made every founding 50 ms slower, so it asks only if the leader is 32 entries ahead.
+- **A returning replica logged its held writes twice**, since it never saw the entries that had them. A pruning test found that. It now follows the log for two seconds first if it holds any.
+- **A test that crashed the copy one step later each time never ended**, and took 90 GB: each attempt added more files than steps. Each step now has a cluster of its own.
+
+## Measured
+
+Three nodes on cores that were full of other work, with one disk, and the lender's files mostly in the page cache. Each row is one run.
+
+| | bytes | copied in | ready after |
+| --- | --- | --- | --- |
+| idle, 8 million events | 926 MB | 2.9 s, or 315 MB/s | 9.4 s |
+| idle, 6 million | 829 MB | 2.1 s, or 400 MB/s | 4.0 s |
+| the same beside 40,000 events/s | 852 MB | 9.5 s, or 90 MB/s | 18.4 s |
+
+Under that load every answer was `ok`, and the log grew by 5 MB/s. **What a copy does to p99 at the peak is unmeasured**: on those cores it was 3 to 9 ms before, and 6 to 29 during the copy.
+The disk's scheduler is all that paces it, and the lender makes a megabyte of garbage for each chunk. Both are the first things to look at.
+
+## Mending
+
+A damaged file used to cost the whole log, and the last copy of an entry could go with it. Now the replica finds which entries it can't read, asks its peers for those, and writes that one file again.
+Copying the peer's file won't do, since replicas cut their files at different entries. An entry is taken only if its term matches, and its sender has corrected for no more tombstones.
+With over 2,048 unreadable entries, or no peer that has them, the log is copied whole as before.
+
+The replica still waits until it can be spared, and then opens its files again, since work that met the damage never ends. Doing without that where no such work exists would keep it ready.
+
+## What is left
+
+After an accepted risk for most of a shard's disks, the shard still waits until an emptied replica has the log. It copies now, which is about ten times quicker, but the wait grows with the log.
+Ending that needs a replica that votes with only the log's end, and fills in the rest later.
+
+A restart reads its runs' filters and block indexes before it follows the log, which is about 10 GB at full size. Only the ids' filters load beside it.
