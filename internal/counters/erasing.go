@@ -82,7 +82,7 @@ func (c *corrector) Watch(search *inline.MemberSearch) (tail [][]byte) {
 func (c *corrector) Foreseen(found inline.ErasedMembers) { c.erasedMembers = found }
 
 // LoggedWithout is Logged for a batch whose entry has other rows, without some identifiers whose erasure SetRules has yet to bring.
-// The runs follow the log. So no rebuild can find what the batch added to the resident records, and SetRules must.
+// The runs follow the log. So no amendment can find what the batch added to the resident records, and SetRules must.
 func (c *corrector) LoggedWithout(b *Batch, index uint64, rows []byte) {
 	if c.retired {
 		return

@@ -163,7 +163,7 @@ func (l *lifecycle) startCounters(published fold.Files) {
 		Host: c.Host, Folder: open.Runs, IDFolder: open.IDs, Log: open.RowLog(), Search: open.Search, Memory: r.config.Memory, RecomputeEvery: r.config.RecomputeEvery,
 		Progress: l.countersProgressed, Failed: func(err error) { l.countersFailed(open, err) }, Logger: c.Log, StartsCold: r.config.Sizes.StartsCold,
 	}, counters.Start{
-		Runs: published.Runs, IDs: published.IDs, Position: c.Applied, LogTime: c.Time, Rules: machine{r}.rules(), Amended: c.Recounted, Doubted: r.eraser.Flagged(),
+		Runs: published.Runs, IDs: published.IDs, Position: c.Applied, LogTime: c.Time, Rules: machine{r}.rules(), Amended: c.Amended, Doubted: r.eraser.Flagged(),
 	})
 	c.Counters, open.Busy = store, func() bool { return !store.Closed() }
 }

@@ -210,6 +210,17 @@ func TestStatusAndRecomputeAsNodesGoDown(t *testing.T) {
 	}
 }
 
+func TestHurryingErasuresReachesEveryReplicaThatIsUp(t *testing.T) {
+	client, fakes := startFakes(t)
+	fakes[2].server.Close()
+	must.Succeed(t, client.HurryErasures(t.Context()))
+	for _, n := range fakes[:2] {
+		if !slices.Contains(n.actions, "hurry "+ShardName(0)) {
+			t.Errorf("a node did %v", n.actions)
+		}
+	}
+}
+
 func TestStatusNamesAnOutageOfNodesThatAreUpButCannotStore(t *testing.T) {
 	_, fakes := startFakes(t)
 	locals := make([]LocalStatus, len(fakes))

@@ -130,7 +130,7 @@ func (b *Borrower) renew() {
 func (b *Borrower) ask() {
 	if b.asked == (head{}) {
 		b.loans++
-		b.asked.loan = b.loans
+		b.asked.number = b.loans
 	}
 	position := b.Group.Position()
 	b.askedAt = b.Host.Now()

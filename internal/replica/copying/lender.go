@@ -137,7 +137,7 @@ func (l *Lender) consider(from cluster.NodeID, m ask) {
 func (l *Lender) lend(to cluster.NodeID, h head) {
 	n := &loan{head: h, to: to, heardAt: l.Host.Now(), counters: l.Counters.Lend()}
 	l.loans = append(l.loans, n)
-	open, recounted, swept := l.Files, l.Recounted, l.owner.Swept()
+	open, amended, swept := l.Files, l.Amended, l.owner.Swept()
 	var log *shardlog.Loan
 	open.Jobs.Run(host.Urgent, func() (err error) {
 		log, err = open.Log.Lend()
@@ -147,7 +147,7 @@ func (l *Lender) lend(to cluster.NodeID, h head) {
 		case err != nil:
 			open.FailNow(files.LogFault, err)
 		case !slices.Contains(l.loans, n):
-		case l.Recounted != recounted: // the log may have lost identifiers that those runs still count
+		case l.Amended != amended: // the log may have lost identifiers that those runs still count
 			l.end(func(other *loan) bool { return other == n })
 		default:
 			n.tombstones = tombstones.Filed(l.owner.Tombstones())

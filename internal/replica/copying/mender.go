@@ -118,7 +118,7 @@ func (m *Mender) ask() {
 func (m *Mender) Receive(from cluster.NodeID, message Message) {
 	switch message := message.(type) {
 	case wantEntry:
-		m.give(from, message.loan)
+		m.give(from, message.number)
 	case givenEntry:
 		m.takeEntry(message)
 	}
@@ -138,7 +138,7 @@ func (m *Mender) give(to cluster.NodeID, index uint64) {
 		if errors.Is(err, vfs.ErrDamaged) {
 			m.open.FailNow(files.LogFault, err)
 		} else if err == nil && m.Files == m.open {
-			given.head, given.amended = head{index}, uint64(m.Recounted)
+			given.head, given.amended = head{index}, uint64(m.Amended)
 			m.Send(to, given)
 		}
 	})
@@ -147,7 +147,7 @@ func (m *Mender) give(to cluster.NodeID, index uint64) {
 // takeEntry takes none that may have lost an identifier by which this replica has yet to correct its counts.
 func (m *Mender) takeEntry(given givenEntry) {
 	term, _ := m.open.Log.Term(given.Index)
-	if m.busy || len(m.fetched) == len(m.gaps) || given.Index != m.gaps[len(m.fetched)] || given.Term != term || given.amended > uint64(m.Recounted) {
+	if m.busy || len(m.fetched) == len(m.gaps) || given.Index != m.gaps[len(m.fetched)] || given.Term != term || given.amended > uint64(m.Amended) {
 		return
 	}
 	m.fetched, m.movedAt = append(m.fetched, given.Entry), m.Host.Now()

@@ -37,12 +37,12 @@ const (
 	givenEntryKind
 )
 
-type head struct{ loan uint64 }
+type head struct{ number uint64 }
 
 func (head) isOfCopying() {}
 
 func (h head) append(dst []byte, kind uint64, values ...uint64) []byte {
-	return codec.AppendUvarints(message.Append(dst, message.CopyingKind, kind, h.loan), values...)
+	return codec.AppendUvarints(message.Append(dst, message.CopyingKind, kind, h.number), values...)
 }
 
 // An ask is for a new loan, in place of any other. It says where the borrower's log ends.
@@ -159,7 +159,7 @@ func Decode(r *codec.Reader) Message {
 	case wantEntryKind:
 		return wantEntry{h}
 	case givenEntryKind:
-		return givenEntry{h, r.Uvarint(), shardlog.Entry{Index: h.loan, Term: r.Uvarint(), Type: uint8(r.Uvarint()), Data: bytes.Clone(r.Rest())}}
+		return givenEntry{h, r.Uvarint(), shardlog.Entry{Index: h.number, Term: r.Uvarint(), Type: uint8(r.Uvarint()), Data: bytes.Clone(r.Rest())}}
 	}
 	r.Fail()
 	return returned{}

@@ -81,8 +81,8 @@ type Core struct {
 
 	Defs     *feature.Set    // nil until the log has named them
 	Erasures *event.Erasures // nil while it has no tombstones
-	// Recounted is how many of those the counters have been rebuilt for. The others flag some values.
-	Recounted int
+	// Amended is how many of those the counters have been corrected for. The others flag some values.
+	Amended int
 
 	placement *cluster.Shard
 }

@@ -41,10 +41,10 @@ func (r *Eraser) amendIfDue() {
 	a.busy = true
 	through := r.flagged.Through()
 	r.Counters.Amend(func() {
-		r.Recounted = through
+		r.Amended = through
 		a.end()
 		r.flagErasures()
-		r.recounted()
+		r.amended()
 	})
 }
 

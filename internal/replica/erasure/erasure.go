@@ -24,10 +24,10 @@ import (
 // An Eraser is one replica's part in erasures.
 type Eraser struct {
 	*core.Core
-	member    membership.View
-	marker    event.Marker
-	state     *State
-	recounted func()
+	member  membership.View
+	marker  event.Marker
+	state   *State
+	amended func()
 
 	logged      int // so many tombstones are in effect
 	publishedAt time.Duration
@@ -40,21 +40,21 @@ type Eraser struct {
 }
 
 // New returns an Eraser. Its owner loads and saves the state, and only the Eraser changes it.
-// recounted is called when Flagged has shrunk.
-func New(c *core.Core, state *State, marker event.Marker, member membership.View, recounted func()) *Eraser {
-	return &Eraser{Core: c, member: member, marker: marker, state: state, recounted: recounted, amender: new(amender), sweep: new(sweeper)}
+// amended is called when Flagged has shrunk.
+func New(c *core.Core, state *State, marker event.Marker, member membership.View, amended func()) *Eraser {
+	return &Eraser{Core: c, member: member, marker: marker, state: state, amended: amended, amender: new(amender), sweep: new(sweeper)}
 }
 
 // Opened follows an opening of the files, which have some runs. Adopt must come next.
 func (r *Eraser) Opened(last Swept, found runs.Set) {
 	r.finder, r.amender, r.sweep = new(finder), &amender{inherits: r.Files.Log.Last() == 0}, &sweeper{done: last}
-	r.logged, r.flagged, r.Recounted = 0, nil, 0
+	r.logged, r.flagged, r.Amended = 0, nil, 0
 	switch {
 	case r.Shard == cluster.Control:
 	case len(found) == 0: // so all will be counted with every tombstone
-		r.Recounted = r.state.sequence.Len()
+		r.Amended = r.state.sequence.Len()
 	default:
-		r.Recounted = min(r.Files.Runs.Amended, r.state.sequence.Len())
+		r.Amended = min(r.Files.Runs.Amended, r.state.sequence.Len())
 	}
 }
 
@@ -122,8 +122,8 @@ func (r *Eraser) Adopt() {
 
 // flagErasures finds the tombstones that the counters haven't been amended for.
 func (r *Eraser) flagErasures() {
-	r.flagged = r.state.sequence.Erasures(r.marker, r.Recounted, r.Defs.FieldNames())
-	r.Files.Amended.Store(r.state.sequence.First(r.Recounted).Erasures(r.marker, 0, r.Defs.FieldNames()))
+	r.flagged = r.state.sequence.Erasures(r.marker, r.Amended, r.Defs.FieldNames())
+	r.Files.Amended.Store(r.state.sequence.First(r.Amended).Erasures(r.marker, 0, r.Defs.FieldNames()))
 }
 
 // Flagged returns the erasures that the counters haven't been amended for, or nil.

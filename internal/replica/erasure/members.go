@@ -32,8 +32,8 @@ func (r *Eraser) findMembersIfDue() {
 	if f.found.Through > 0 && !f.handedOn {
 		f.handedOn = r.Counters.Narrow(f.found)
 	}
-	unsearched := r.state.sequence.Len() - max(f.found.Through, r.Recounted)
-	if f.busy || r.flagged == nil || unsearched <= mostUnsearched || f.gaveUpFor > r.Recounted || r.Defs == nil || r.Saved < r.state.Index {
+	unsearched := r.state.sequence.Len() - max(f.found.Through, r.Amended)
+	if f.busy || r.flagged == nil || unsearched <= mostUnsearched || f.gaveUpFor > r.Amended || r.Defs == nil || r.Saved < r.state.Index {
 		return
 	}
 	open, rules, doubted, memory := r.Files, record.NewRules(r.Defs, r.Erasures, r.marker), r.flagged, r.Counters.Memory()

@@ -86,7 +86,7 @@ func (r *Eraser) sweepIfDue() {
 	case s.busy || !r.unswept() || !r.member.Serving():
 	case s.step == rollLog:
 		rested := r.Host.Now() >= s.restsUntil || s.done.tombstones < s.hurriedFor
-		if rested && (r.flagged == nil || r.Recounted > s.done.tombstones) && r.Files.Space.Fits(0, space.Floor) {
+		if rested && (r.flagged == nil || r.Amended > s.done.tombstones) && r.Files.Space.Fits(0, space.Floor) {
 			r.beginSweep()
 		}
 	case s.step == rewriteLog:
@@ -101,7 +101,7 @@ func (r *Eraser) sweepIfDue() {
 func (r *Eraser) beginSweep() {
 	s, open := r.sweep, r.Files
 	s.beganAt = r.Host.Now()
-	target, erasures := Swept{r.Recounted, r.Applied}, open.Amended.Load()
+	target, erasures := Swept{r.Amended, r.Applied}, open.Amended.Load()
 	marks := erasures.From(s.done.tombstones).MarksIn(r.Defs.Identifiers())
 	rewriting := &shardlog.Rewriting{Edit: func(e shardlog.Entry) []byte { return entry.Scrub(erasures, e) }}
 	s.busy = open.RunLong(files.LogFault, func() (err error) {

@@ -171,7 +171,7 @@ func (b *beats) describe() beat {
 		blank: position.Term == 0 || condition.LogSetAside || b.disk.State() == trust.Lost, damaged: condition.LogSetAside || condition.LogDamaged,
 		shortOfMemory: condition.ShortOfMemory, shed: condition.Shed, accepted: b.acceptedWith != nil, unconfirmed: b.peers.awaitsPeers(),
 		timely: b.elections.clock.trusted(now, b.Host.Wall()), storesNothing: condition.StoresNothing,
-		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Recounted),
+		mapVersion: b.Node.Map().Version, tombstones: uint64(b.Node.Map().Erased.Count), recounted: uint64(b.Amended),
 	}
 }
 

@@ -47,7 +47,7 @@ func (v View) CanBeSpared(since time.Duration, applied uint64) bool {
 // OthersDoubtLess reports that the others have recounted for more erasures, and can give values.
 // The order is strict, so replicas never all leave the values to each other.
 func (v View) OthersDoubtLess(now time.Duration) bool {
-	own := uint64(v.m.self.Recounted)
+	own := uint64(v.m.self.Amended)
 	return v.m.peers.othersCan(now, func(p *peer) bool { return p.recounted > own && p.serving && p.timely && !p.damaged })
 }
 
