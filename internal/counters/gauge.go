@@ -6,7 +6,6 @@ import (
 	"example.com/velocity/internal/counters/inline"
 	"example.com/velocity/internal/counters/judge"
 	"example.com/velocity/internal/counters/stream"
-	"example.com/velocity/internal/platform/host"
 )
 
 const (
@@ -56,13 +55,20 @@ func (g *gauge) bulkShare() int64 { return g.memory() / 12 }
 
 func (g *gauge) roomForBulk() int64 { return g.bulkShare() - g.backlog() }
 
-// streamPriority is that of the jobs which end the stream's lag. Rows in bulk alone don't take it past a tenth of the memory.
-func (g *gauge) streamPriority(now time.Duration) host.Priority {
+// pressed reports that the stream doesn't give way to requests.
+func (g *gauge) pressed(now time.Duration) bool { return now < g.pressedUntil }
+
+// pressIfFilling goes by the memory. Rows in bulk alone don't take a tenth of it.
+func (g *gauge) pressIfFilling(now time.Duration) {
 	if g.backlog() > g.memory()/10 {
 		g.pressedUntil = now + pressedFor
 	}
-	if now < g.pressedUntil {
-		return host.Pressing
+}
+
+// pressIfSlow takes the time of the last step, and that in which the rows of the next have come. So a burst is met before the memory fills.
+func (g *gauge) pressIfSlow(now, took, gathered time.Duration) {
+	const quickerIfPressed = 3
+	if took > gathered || g.pressed(now) && quickerIfPressed*took > gathered {
+		g.pressedUntil = now + pressedFor
 	}
-	return host.Stream
 }

@@ -20,12 +20,12 @@ type streamer struct {
 	recomputer *recomputer
 	skimmer    *skimmer
 
-	running bool
-	holds   int           // it takes no step while somebody needs its position to stay
-	logTime int64         // at its last step
-	work    time.Duration // of that step, on all its threads
-	early   time.Duration // is random, so that replicas take their steps at different moments
-	waiting []func()      // for the step that is running
+	running    bool
+	holds      int           // it takes no step while somebody needs its position to stay
+	logTime    int64         // at its last step
+	took, work time.Duration // by that step, and on all its threads
+	early      time.Duration // is random, so that replicas take their steps at different moments
+	waiting    []func()      // for the step that is running
 }
 
 func (st *streamer) afterStep(then func()) {
@@ -37,12 +37,10 @@ func (st *streamer) afterStep(then func()) {
 }
 
 func (st *streamer) stepIfDue() {
-	position, priority := st.stream.Position(), st.gauge.streamPriority(st.Host.Now())
+	position, now := st.stream.Position(), st.Host.Now()
+	st.gauge.pressIfFilling(now)
 	if st.running || st.holds > 0 {
 		return
-	}
-	if st.skimming {
-		priority = host.Pressing
 	}
 	lag, most := st.stream.Lag(st.Host.Now()), st.budget().step
 	through, large := min(st.durable, st.applied), lag.Bytes >= most || st.gauge.backlog() > st.Memory()/24 || st.skimmer.wantsStep()
@@ -57,20 +55,14 @@ func (st *streamer) stepIfDue() {
 	}
 	st.running, st.logTime = true, st.durableTime
 	st.early = time.Duration(st.Host.Rand() % uint64(st.RecomputeEvery/streamsPerRecompute/3+1))
-	job, logTime := st.foldJob(host.Stream, st.catalog.files()), st.durableTime
-	job.Pace = st.jobs.pace(priority)
-	began := st.Host.Now()
-	if large && 2*st.work > lag.Age || priority == host.Pressing { // one thread alone would be busy for over half the time
-		job.Helpers = st.jobs.helpers(priority)
+	if large {
+		st.gauge.pressIfSlow(now, st.took, lag.Age)
 	}
-	if st.skimming { // the workers' cores are free
-		job.Helpers.Count = st.Host.Workers()
-	}
-	if lag.Bytes > 2*most || st.skimming { // the disk's scheduler sees only this step's writes, and not that another step waits
-		job.Priority = host.Urgent
-	}
+	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > lag.Age)
+	logTime := st.durableTime
 	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
-		st.work = (st.Host.Now() - began) * time.Duration(1+job.Helpers.Count)
+		st.took = st.Host.Now() - now
+		st.work = st.took * time.Duration(1+job.Helpers.Count)
 		st.catalog.replaceFiles(nil, made, func() {
 			waiting := st.waiting
 			st.running, st.waiting = false, nil
@@ -81,4 +73,20 @@ func (st *streamer) stepIfDue() {
 			st.tick()
 		})
 	})
+}
+
+// job returns that of a step. It is heavy if one thread alone would be busy for over half the time.
+func (st *streamer) job(pressed, heavy bool) (fold.Job, host.Priority) {
+	job, priority := st.foldJob(host.Stream, st.catalog.files()), host.Stream
+	if pressed { // the disk's scheduler sees only this step's writes, and not that another step waits
+		job.Priority, priority = host.Urgent, host.Pressing
+	}
+	job.Pace = st.jobs.pace(priority)
+	if pressed || heavy {
+		job.Helpers = st.jobs.helpers(priority)
+	}
+	if st.skimming { // the workers' cores are free
+		job.Helpers.Count = st.Host.Workers()
+	}
+	return job, priority
 }
