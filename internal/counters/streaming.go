@@ -55,7 +55,7 @@ func (st *streamer) stepIfDue() {
 	}
 	st.running, st.logTime = true, st.durableTime
 	st.early = time.Duration(st.Host.Rand() % uint64(st.RecomputeEvery/streamsPerRecompute/3+1))
-	if large {
+	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
 		st.gauge.pressIfSlow(now, st.took, lag.Age)
 	}
 	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > lag.Age)

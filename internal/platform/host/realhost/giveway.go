@@ -14,6 +14,8 @@ const (
 	lostCore = 50 * time.Microsecond
 	// jobRest after each step leaves a job about a twentieth of a core.
 	jobRest = 2 * time.Millisecond
+	// A Batch job that is in the way of a Pressing one rests longer.
+	longRest = 10 * jobRest
 	// A loop that has begun a round within busyWithin is taken to be serving requests.
 	busyWithin = time.Millisecond
 )
@@ -59,7 +61,11 @@ func (l *Loop) Pace(p host.Priority) {
 		return
 	}
 	now := l.Now()
-	if l.round.starved(yielded, now) || p == host.Batch && l.round.contested(yielded, now) {
+	contested := p == host.Batch && l.round.contested(yielded, now)
+	switch {
+	case contested && l.pressing.running.Load() > 0:
+		time.Sleep(longRest)
+	case contested || l.round.starved(yielded, now):
 		time.Sleep(jobRest)
 	}
 }

@@ -2,6 +2,7 @@ package realhost
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"example.com/velocity/internal/platform/thread"
 )
@@ -12,6 +13,7 @@ type jobQueue struct {
 	changed sync.Cond
 	waiting []func()
 	closed  bool
+	running atomic.Int32
 }
 
 func newJobQueue(name string, class thread.Class, threads int) *jobQueue {
@@ -20,7 +22,9 @@ func newJobQueue(name string, class thread.Class, threads int) *jobQueue {
 	for range threads {
 		thread.Start(name, class, func() {
 			for job := q.next(); job != nil; job = q.next() {
+				q.running.Add(1)
 				job()
+				q.running.Add(-1)
 			}
 		})
 	}
