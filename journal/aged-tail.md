@@ -34,3 +34,28 @@ The floor's p99 was 1.13 to 1.26. All rows have [the cheaper counting](aged-cpu.
 - **Wrong guess:** that shares which move between cores cost much. Waking every worker for every frame cost more.
 
 Of the garbage, 120 bytes an event were sums that waited for a fold's writer, and about 75 were the workers' values. Both now reuse their memory.
+
+## The stream in a burst
+
+One aged node of eight cores was offered 400,000 events/s and more, on a busy machine. Its workers were idle for 40% of the time, and it declined writes because its stream was full.
+A step of 380,000 rows took 1.15 s, and 0.36 once the requests had stopped.
+
+| single runs | stored a second |
+| --- | --- |
+| before | 322,000 over 10 s, and 298,000 over 20 |
+| the stream is pressed once a step takes longer than its rows took to come, and then gets the disk's quickest lane | 405,000 over 12 s |
+| and Batch jobs rest 20 ms beside a Pressing one | 361,000 over 20 s, with a third as much of the recompute. Its own gain wasn't timed |
+
+The old rule gave the quickest lane to a stream with two whole steps waiting. With 2 GiB the replica declines writes before that, so it never applied.
+
+**500,000 is missed.** The two cores that jobs share are now the limit: the stream takes 2.5 µs an event, merges of its runs 0.4, and the log and the disk 1. The workers would need 4.1 of their five cores.
+Next would be the judge, which is one thread at 1.6 µs.
+
+## Less memory
+
+These were on a disk that other work shared, so they show little.
+
+| one node | `ok` | |
+| --- | --- | --- |
+| at the peak, with three quarters of the id filters' room, and their files dropped from the page cache twice a second | 77%; 92% | 14% of ids read. The disk did 25,000 reads/s |
+| 256 MiB with 3.7 GB on disk, at 30,000/s, the runs dropped likewise | 97% | 1.9 loads an event, and workers waited for room in the disk's queue |

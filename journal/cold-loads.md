@@ -71,6 +71,7 @@ which then stayed idle through a flood of fresh devices.
 | only while its keys crowd the table, or whenever the records are past their room | the same | under 1%, since the rows that the stream lacked filled the room |
 | the same | 1 GiB, 55,600, about 20 | 81% |
 | **only while they fill half of the table** | 1 GiB, 27,800, about 20 | 1%, since the flood's own repeated cards and addresses came to fill that half |
+| the same, but each card comes again every 68 s, or about five generations | 1 GiB, 27,800, about 20 | all |
 
 With two thirds in place of half, a node with little memory read 18% less early in a load, and as much later. That failed a test of the ratio of the two, which half passes narrowly.
 
