@@ -106,10 +106,21 @@ func (t *Thread) sleep() {
 	defer t.asleep.Store(false)
 	if now, due := t.Now(), t.timers.next(); due > now && !t.hasWork() {
 		t.setAlarm(now, due)
-		if !t.tenancy.busy() || t.doze() {
+		if t.isGuest {
+			t.sleepAsGuest()
+		} else if !t.tenancy.busy() || t.doze() {
 			t.tenancy.end()
 			t.rest()
 		}
+	}
+}
+
+// sleepAsGuest keeps out of Go's poller while it can. The thread that waits there runs the first goroutine that it finds ready,
+// and until that one sleeps again, nobody waits for the process's other sockets.
+func (t *Thread) sleepAsGuest() {
+	if idle := t.block(); idle {
+		t.rest()
+		go func() {}() // wakes another thread, which then waits in the poller
 	}
 }
 

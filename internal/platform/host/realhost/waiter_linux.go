@@ -89,6 +89,13 @@ func (w *waiter) setAlarm(now, due time.Duration) {
 // doze sleeps briefly in the kernel, and reports whether nothing came of it.
 func (w *waiter) doze() (idle bool) { return w.collect(thread.LongestDoze) }
 
+// block is doze in an ordinary system call, so that Go can give the slot to another goroutine.
+func (w *waiter) block() (idle bool) {
+	n, _ := unix.EpollWait(w.epoll, w.events[:], int(thread.LongestDoze.Milliseconds())) // a signal only ends the sleep early
+	w.ready = max(n, 0)
+	return n == 0
+}
+
 // rest sleeps in Go's scheduler.
 func (w *waiter) rest() {
 	w.lookout.Await()

@@ -42,6 +42,7 @@ func (w *waiter) setAlarm(now, due time.Duration) { w.timeout = min(due-now, tim
 
 func (w *waiter) poll() (anyReady bool) { return w.collect(0) }
 func (*waiter) doze() (idle bool)       { return true }
+func (*waiter) block() (idle bool)      { return true }
 func (w *waiter) rest()                 { w.collect(w.timeout + time.Millisecond - 1) }
 
 func (w *waiter) collect(timeout time.Duration) (anyReady bool) {
