@@ -41,7 +41,7 @@ and the ids of logged frames are remembered without pointers. None of these thre
 
 ## Who gets a core
 
-Only a process that is bound to no more cores than it may use gives any out. A quarter, and at least two, stay shared. A goroutine keeps the core that it was on, and if it then waits for it a fifth of the time, another program is there:
+Only a process that is bound to no more cores than it may use gives any out. About a third, and at least two, stay shared: with two of eight, those limited an aged node to 400,000 events/s while its workers idled. A goroutine keeps the core that it was on, and if it then waits for it a fifth of the time, another program is there:
 no core is given out for a second, and then for twice as long each time.
 
 Cores alone didn't help the workers, since helpers landed on the shared cores and held their shares there. So as many workers are on duty as the last 100 ms needed, those poll, and another is woken only after 1 ms of backlog.

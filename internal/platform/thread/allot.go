@@ -17,7 +17,7 @@ const (
 )
 
 // SharedCores returns how many of a process's cores are never given out.
-func SharedCores(cores int) int { return max(cores/4, 2) }
+func SharedCores(cores int) int { return max((cores+1)/3, 2) }
 
 // A claim is what is known of a tied goroutine.
 type claim struct {
