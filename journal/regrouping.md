@@ -16,6 +16,8 @@ Each change still has its own slot, `Since`, chains of copies and retention, so 
 Long features take in short ones, and a key keeps at most one unfilled family for each such class of window.
 We also considered regrouping afterwards, in the background. At Tallowmere's size that is hours of backfill, unasked, for one record an event.
 
+**A backfill used to bring only the events that count.** A regrouped key then no longer called the retry of a filtered event a `duplicate`. It now gets those too.
+
 An understudy takes over only if the log gave it as much of its window as its feature has. Families from before an accepted risk stay as they are, since they may count events whose homes were lost.
 
 ## Measurements

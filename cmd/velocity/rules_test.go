@@ -239,6 +239,30 @@ features:
 	send("9", "auth", "bad", 7, "spend=0 tries=1")
 }
 
+func TestARegroupedKeyStillKnowsTheIDsThatItDidNotCount(t *testing.T) {
+	t.Parallel()
+	const before = `
+fields: {card: key, outcome: label}
+features:
+  - {name: declines, events: auth, by: card, window: 1h, where: {outcome: declined}, reply_to: quote}`
+	c := devtest.Start(t, devcluster.Options{Nodes: 1, Features: featureFile(t, before)})
+	expect := func(duplicate bool) {
+		t.Helper()
+		for _, kind := range []string{"auth", "quote"} {
+			body := fmt.Sprintf(`{"id": %q, "type": %[1]q, "fields": {"card": "a"}}`, kind)
+			response, err := http.Post("http://"+c.Nodes[0].Addr+"/v1/events?timeout_ms=30000", "", strings.NewReader(body))
+			must.Succeed(t, err)
+			if reply := string(must.Get(io.ReadAll(response.Body))); !strings.Contains(reply, fmt.Sprintf(`"duplicate":%v`, duplicate)) {
+				t.Errorf("got %s", reply)
+			}
+			_ = response.Body.Close()
+		}
+	}
+	expect(false)
+	expectOutput(t, c, "features apply "+featureFile(t, before+"\n  - {name: blocks, events: auth, by: card, window: 1h, where: {outcome: blocked}}"), 0)
+	expect(true)
+}
+
 func TestACalendarsWindowOnACluster(t *testing.T) {
 	t.Parallel()
 	name := fmt.Sprintf("Etc/GMT%+d", (time.Now().UTC().Hour()-12)|1) // where it is about noon, and buckets are short

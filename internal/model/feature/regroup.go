@@ -3,6 +3,8 @@ package feature
 import (
 	"cmp"
 	"slices"
+
+	"example.com/velocity/internal/model/event"
 )
 
 // A family never changes, so features that are added one at a time would each have their own record on a key.
@@ -71,10 +73,12 @@ func (s *Set) takeIn(family *Family, features []*Feature) bool {
 
 func (s *Set) addUnderstudy(family *Family, f *Feature) {
 	for _, former := range s.Dropped {
-		former.Understudy = former.Understudy && former.Name != f.Name
+		if former.Name == f.Name {
+			former.standDown()
+		}
 	}
 	understudy := *f
-	understudy.Slot, understudy.WholeFrom, understudy.ReplyTo = family.Slot, notYet, nil
+	understudy.Slot, understudy.WholeFrom = family.Slot, notYet
 	understudy.Hidden, understudy.Understudy = true, true
 	s.Dropped = append(s.Dropped, &understudy)
 	_ = s.link(&understudy) // as the feature itself was
@@ -88,7 +92,19 @@ func (f *Feature) changePlaces(understudy *Feature) {
 	f.Slot, understudy.Slot = understudy.Slot, f.Slot
 	f.Bit, understudy.Bit = understudy.Bit, f.Bit
 	f.Family, understudy.Family = understudy.Family, f.Family
-	f.WholeFrom, understudy.Understudy = understudy.WholeFrom, false
+	f.WholeFrom = understudy.WholeFrom
+	understudy.standDown()
+}
+
+// standDown leaves a feature hidden like any that was dropped.
+func (f *Feature) standDown() { f.Understudy, f.ReplyTo = false, nil }
+
+// Backfills reports whether a backfill must bring the family an event. To take an older one's place, it needs even those that
+// it doesn't count, since they make their retries duplicates.
+func (f *Family) Backfills(e *event.Event) bool {
+	return f.Applies(e) && (f.Fact(e).Counts != 0 || slices.ContainsFunc(f.Features, func(each *Feature) bool {
+		return each.Understudy && each.RepliesTo(e.Type) || each.Clears != nil && each.Clears.Understudy && each.Takes(e.Type)
+	}))
 }
 
 // endRegrouping follows a backfill, and reports whether it has replaced any family. An understudy that lacks more of its
@@ -98,7 +114,7 @@ func (s *Set) endRegrouping(now int64) (replaced bool) {
 		if f := s.standsBehind(understudy); f != nil && understudy.WholeFrom <= max(f.WholeFrom, f.WindowStart(now-earliestRead)) {
 			f.changePlaces(understudy)
 		}
-		understudy.Understudy = false
+		understudy.standDown()
 	}
 	for _, family := range s.Families {
 		family.Replaced = !s.shows(family)
@@ -111,7 +127,7 @@ func (s *Set) endRegrouping(now int64) (replaced bool) {
 func (s *Set) abandonRegrouping() {
 	s.dropFamilies(func(f *Family) bool { return !s.shows(f) })
 	for _, f := range s.Dropped {
-		f.Understudy = false
+		f.standDown()
 	}
 }
 

@@ -239,7 +239,7 @@ func (p *pass) toOffer(row *event.Row) (missed event.FamilyMask) {
 		return 0
 	}
 	for m := p.missed(row); m != 0; m &= m - 1 {
-		if f := p.layout.Features.Family(m.First()); f.Applies(e) && f.Fact(e).Counts != 0 {
+		if f := p.layout.Features.Family(m.First()); f.Backfills(e) {
 			missed |= 1 << f.Slot
 		}
 	}
