@@ -53,6 +53,13 @@ A read looks for at most 128 members, and a search of the log narrows that to it
 with 128 more look-ups in every read meanwhile. So the order is reversed instead: the replicas search while the list is only in the map, and the leader logs it once they have.
 The loop watches the rows that it counts from the search's last moments until then. The list above took 7.6 s to come into effect. A replica that restarts before its amendment still flags everything until it has searched again.
 
+A list reaches the map in batches, so replicas may search for different lengths of it. At first the leader waited in vain for its own length, and then flagged the others' values: 0.7% of the answers in one run on real processes,
+which the simulator's test had missed. It now logs what all have searched for. Two more runs flagged no other key, and in all three a caller that knew 30,000 devices' cards got no wrong value.
+
+Erasing the 100,000 hottest cards while they are in use is harder, since each of their events then takes a recall, and the command stores the list again for as long as it has missed events.
+At 20,000 events/s, 1.1% of the answers were flagged, and nothing was refused. At 40,000, on cores that were far overloaded, 12% were refused, and that wasn't traced. The generator's checker knows no erasures, and called
+317 and 3,933 answers wrong. The twenty that it printed were a device's cards being too few, and those that were read had an erased card. The audit after the faster load was clean.
+
 ## Costs
 
 | change | before | after | method |

@@ -33,7 +33,9 @@ type foresight struct {
 	watch    *inline.MemberSearch // of the rows that are counted after it has read the log; nil before that, or if it has failed
 	endedAt  time.Duration
 	toldAt   time.Duration
-	peers    map[cluster.NodeID]bool // those that have searched for as many
+	// A peer may have begun when its map had fewer. So a leader logs only what all have searched for, and then waits again.
+	peers    map[cluster.NodeID]int
+	loggedAt time.Duration
 }
 
 // Searched tells the leader for how many tombstones a replica has searched.
@@ -49,8 +51,8 @@ func DecodeSearched(r *codec.Reader) Searched { return Searched{r.Uvarint()} }
 
 // Receive takes a peer's word.
 func (r *Eraser) Receive(from cluster.NodeID, m Searched) {
-	if f := r.finder.foresight; f != nil && m.tombstones >= uint64(f.sequence.Len()) {
-		f.peers[from] = true
+	if f := r.finder.foresight; f != nil {
+		f.peers[from] = int(min(m.tombstones, uint64(f.sequence.Len())))
 	}
 }
 
@@ -72,12 +74,13 @@ func (r *Eraser) loggable(ofMap event.Sequence) event.Sequence {
 	case f == nil || f.endedAt == 0:
 		return r.state.sequence
 	}
+	searched, waits := f.sequence.Len(), now-max(f.endedAt, f.loggedAt) < leastPatience+patience*(f.endedAt-f.began)
 	for peer := range r.member.ServingPeers() {
-		if !f.peers[peer] && now-f.endedAt < leastPatience+patience*(f.endedAt-f.began) {
-			return r.state.sequence
+		if waits || f.peers[peer] > r.state.sequence.Len() {
+			searched = min(searched, f.peers[peer])
 		}
 	}
-	return ofMap.First(f.sequence.Len())
+	return ofMap.First(searched)
 }
 
 func (r *Eraser) foreseeIfDue() {
@@ -109,7 +112,7 @@ func (r *Eraser) endForesight() {
 func (r *Eraser) foresee(ofMap event.Sequence) {
 	names := r.Defs.FieldNames()
 	rules, doubted := record.NewRules(r.Defs, ofMap.Erasures(r.marker, 0, names), r.marker), ofMap.Erasures(r.marker, r.Amended, names)
-	f := &foresight{sequence: ofMap, defs: r.Defs, began: r.Host.Now(), peers: map[cluster.NodeID]bool{}}
+	f := &foresight{sequence: ofMap, defs: r.Defs, began: r.Host.Now(), peers: map[cluster.NodeID]int{}}
 	r.finder.foresight = f
 	earlier, memory, read := r.finder.found, r.Counters.Memory()/memoryPerMemberByte, r.Saved
 	first := r.searchOfLog(doubted.From(earlier.Through), 0, read)
@@ -153,6 +156,7 @@ func (r *Eraser) handOverForesight(next event.Sequence) {
 	if f == nil || !r.foresees(f) || f.endedAt == 0 || f.watch == nil {
 		return
 	}
+	f.loggedAt = r.Host.Now()
 	found, whole := f.found.With(f.watch)
 	if whole && (f.sequence.Reaches(next.Place()) || next.Reaches(f.sequence.Place())) {
 		found.Through = min(found.Through, next.Len()) // it is whole for the others only while the watch goes on
