@@ -28,11 +28,12 @@ type Thread struct {
 
 var _ host.Rounds = (*Thread)(nil)
 
-// StartGuest starts a thread in an application's process. It stays an ordinary goroutine, and has no slot of its own in Go's scheduler.
+// StartGuest starts a thread in an application's process. It stays an ordinary goroutine, has no slot of its own in Go's scheduler,
+// and never polls. That would take 0.1 ms off a call, and fill one of the application's cores.
 func StartGuest(clock *Host) (*Thread, error) {
 	t, err := newThread(clock)
 	if err == nil {
-		t.isGuest = true
+		t.isGuest, t.vigil = true, thread.Vigil{}
 		go t.run()
 	}
 	return t, err
