@@ -82,7 +82,7 @@ func (c *Client) Together(start func()) { c.cluster.Together(start) }
 // begin has the call's memory, which another core used last, fetched while the request is checked and hashed.
 func (c *Client) begin(call *Call) {
 	var lines prefetch.List
-	lines.WriteSpan(prefetch.Head(call, ownBytes+coordinator.StampedBytes))
+	lines.WriteSpan(prefetch.Head(call, ownBytes+coordinator.SendingBytes))
 	lines.Issue()
 	call.client, call.started = c, time.Now()
 	call.sent.Map, call.sent.Plain = c.cluster.Map(), call.sent.Plain[:0]

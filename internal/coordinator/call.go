@@ -52,8 +52,8 @@ type Call struct {
 	}
 }
 
-// StampedBytes is how much of a Call, from its start, its caller and Stamp change.
-const StampedBytes = unsafe.Offsetof(Call{}.room)
+// SendingBytes is how much of a Call, from its start, beginning and sending it change.
+const SendingBytes = unsafe.Sizeof(Call{})
 
 // progress is the coordinator's state of a call. Its times are by the Host's monotonic clock.
 type progress struct {
@@ -97,29 +97,8 @@ type seat struct {
 	row   int
 }
 
-// Begin does the part of Submit that needs no coordinator.
-func (c *Call) Begin(h host.Host) {
-	c.Stamp(h)
-	c.divide()
-}
-
-// Divide is the rest of Begin, for calls that were stamped on another core. What it writes then stays with the core that ends them.
-func Divide(calls ...*Call) {
-	var lines prefetch.List
-	for _, call := range calls {
-		lines.WriteSpan(prefetch.Value(call))
-	}
-	for _, call := range calls {
-		lines.WriteSpan(prefetch.Elements(call.Event))
-	}
-	lines.Issue()
-	for _, call := range calls {
-		call.divide()
-	}
-}
-
-// Stamp is the part of Begin that can't wait, and returns the time.
-func (c *Call) Stamp(h host.Host) time.Duration {
+// Begin does the part of Submit that needs no coordinator, and returns the time.
+func (c *Call) Begin(h host.Host) time.Duration {
 	now := h.Now()
 	if c.parts == nil {
 		c.parts, c.seats = c.room.parts[:], c.room.seats[:]
@@ -130,6 +109,7 @@ func (c *Call) Stamp(h host.Host) time.Duration {
 		began: now, deadline: now + c.Timeout, asOfAt: now, pause: FirstPause,
 		position: -1, parts: c.parts, seats: c.seats[:0], marks: cmp.Or(c.Relayed, event.NewCall(h.Rand())),
 	}
+	c.divide()
 	return now
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/platform/spin"
 	"example.com/velocity/internal/transport/wire"
 )
@@ -92,6 +93,11 @@ func (c *Coordinator) Submit(call *Call) {
 
 // Start starts calls that have begun on this coordinator's Host.
 func (c *Coordinator) Start(calls ...*Call) {
+	var lines prefetch.List
+	for _, call := range calls {
+		lines.WriteSpan(prefetch.Head(call, SendingBytes))
+	}
+	lines.Issue()
 	checked := c.tombstones.Load()
 	checked.beginRecalls(calls)
 	now := c.config.Host.Now()

@@ -183,7 +183,7 @@ func (l *lane) take(calls []*coordinator.Call) {
 	if open {
 		l.rouse()
 	} else {
-		l.begin(calls) // which ends them at once
+		l.engine.Start(calls...) // which ends them at once
 	}
 }
 
@@ -195,11 +195,6 @@ func (l *lane) takeHanded(spent []*coordinator.Call) (calls []*coordinator.Call)
 	return calls
 }
 
-func (l *lane) begin(calls []*coordinator.Call) {
-	coordinator.Divide(calls...)
-	l.engine.Start(calls...)
-}
-
 // flush starts calls, and writes all that the lane has to send.
 func (l *lane) flush(calls []*coordinator.Call) {
 	l.flushing.Add(1)
@@ -207,7 +202,7 @@ func (l *lane) flush(calls []*coordinator.Call) {
 		l.known.Store(m)
 		l.engine.SetMap(m)
 	}
-	l.begin(calls)
+	l.engine.Start(calls...)
 	l.engine.Flush()
 	l.flushing.Add(-1)
 	if l.engine.HasUnsent() { // it came just now, while wake was muted
@@ -337,7 +332,7 @@ func (l *lane) close() {
 	links := l.links
 	l.links = nil
 	l.mu.Unlock()
-	l.begin(l.takeHanded(nil))
+	l.engine.Start(l.takeHanded(nil)...)
 	close(l.stop)
 	l.flusher.Wait()
 	for _, each := range links {

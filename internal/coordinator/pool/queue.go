@@ -36,9 +36,8 @@ type queue struct {
 
 // Submit starts a call. It may write to sockets, but never waits.
 func (p *Pool) Submit(call *coordinator.Call) {
-	now, q := call.Stamp(p.host), &p.queue
+	now, q := call.Begin(p.host), &p.queue
 	if call.Map.Provisional() { // the cluster may read the call's fields and families differently
-		coordinator.Divide(call)
 		call.Refuse(answer.CatchingUp)
 		return
 	}
@@ -144,7 +143,6 @@ func (p *Pool) sendUnlocking(l *lane, now time.Duration) {
 	q.mu.Unlock()
 
 	if closed {
-		coordinator.Divide(calls...)
 		for _, call := range calls {
 			call.Refuse(answer.Overloaded)
 		}

@@ -92,8 +92,7 @@ func (c *crowd) call(length time.Duration) []time.Duration {
 	like := c.prepare(true)
 	for ends := c.host.Now() + length; c.host.Now() < ends; c.Run(time.Duration(c.random.ExpFloat64() * float64(time.Second) / crowdRate)) {
 		call := &coordinator.Call{Map: like.Map, Event: like.Event, Write: true, Timeout: time.Second}
-		call.Begin(c.host)
-		began := call.Began()
+		began := call.Begin(c.host)
 		call.Done = func() { c.took = append(c.took, c.host.Now()-began) }
 		c.callers[c.random.IntN(len(c.callers))].Start(call)
 	}
