@@ -71,3 +71,18 @@ The one node's loss didn't show in the rate. After a cut of all, with the nodes 
 ## 3 to 6 nodes under load
 
 At 75,000 events/s the p99 was 15.8 ms before, 17.2 while the history was copied, and 44 in the step `copying`. In the next two steps 39,562 calls were refused. [Both causes](resharding.md#growing-under-load) are fixed since.
+
+## A million events a second
+
+Eighteen machines of eight cores and twelve generators, on "Follow one event through the three paths". That build has the new admission rule, and workers that poll. Hosts withheld up to 2 of a node's cores.
+
+| offered a second | 480,000 | 720,000 | 864,000 | 1,008,000 | 1,200,000 |
+| --- | --- | --- | --- | --- | --- |
+| `ok` a second | 446,000 | 598,000 | **711,000** | 704,000 | 464,000 |
+
+Missed. No checked answer was wrong. Three generators were starved, and lost calls at every rate. The other nine had over 99% `ok` up to 72,000 a second each, at a p50 of about 20 ms.
+A second ladder with only those nine reached 610,000: the hosts' starvation had moved to two others.
+
+A node used 4.2 cores, and its tunnels 1.5 more. A seventh of its profile was polling, a third counting, and the judge, which is one task, was half busy. So we found no thread that was full, and don't know what the limit was.
+Every event waits for the slowest of about four shards, and two starved replicas in any one are enough. **Past saturation the rate fell by a third**, which needs a look on quiet machines.
+The six shards' touches were within 3% of their mean.
