@@ -15,7 +15,7 @@ A call that finds a window full waits in that flow's line. What callers see unde
 | `leastBatches`, and the atomic table of `waits` | each shard's own window, under the coordinator's lock |
 | `restAfter` and `restPerNode` | a caller no longer writes to replicas itself |
 
-Seven constants went, and three came: two least windows and the overdraft. The two structures that held waiting calls now grow by chunks.
+Seven constants went, and four came: two least windows, the shards of a call and the overdraft. The two structures that held waiting calls now grow by chunks.
 The code is hardly shorter: the coordinator and its pool went from 3,588 lines to 3,534. That includes 115 for a relay's own gate, and the [lanes' goroutines](burst.md).
 
 | choice | why |
@@ -30,9 +30,20 @@ The code is hardly shorter: the coordinator and its pool went from 3,588 lines t
 It had 75% to 92% of answers `ok` where the old 2,048 had 99.5%, in single runs. The window is 2,048 again.
 
 **A bug on the way.** A timeout at first also cut the window to the calls in flight. A trickle of calls with short timeouts then kept it near 16, and after one stall of 700 ms a lightly loaded cluster
-refused 15% of writes for as long as the load lasted. A reader's test of real processes found it within 20 minutes. Timeouts now take only their own places, and leave 256.
+refused 15% of writes for as long as the load lasted. A reader's test of real processes found it within 20 minutes. Timeouts now take only their own places, and leave an eighth.
+
+**A second wrong guess.** That every lane and every shard could have a whole window. Three nodes of two cores and 512 MiB, with six shards and their files in RAM, were offered 200,000 events/s for 12 s, in single runs:
+
+| | stored a second | p50 of `ok` answers, ms | `unknown` |
+| --- | --- | --- | --- |
+| the old rules, on an older engine | 37,000 | 57 | 189 |
+| a whole window for each | 35,000 | 264 | 7,778 |
+| **a caller's busy lanes share one, and so do a node's shards past four** | 52,000 | 45 | 7,935 |
+
+The gain over the first row is probably the engine's. We didn't trace why more writes end `unknown`.
+With one shard and 350,000 offered, the seconds served 95,000 to 140,000, but for one of 12,000. So 90% of saturation throughout is missed.
 
 **Cost.** While a shard stalls but isn't yet unreachable, a write that needs it waits or is refused whole. With a short timeout it used to get the other shards' values.
-A client with several lanes may have 2,048 calls in flight on each, so its latency at saturation is higher. A call that a shut window holds back is refused after 5 ms, not at once.
+A call that a shut window holds back is refused after 5 ms, not at once.
 
 **Not done.** A replica still has its separate bounds. One budget in bytes would not replace those on how far the workers and the disk are behind, which limit time and not memory.

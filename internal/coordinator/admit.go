@@ -36,6 +36,13 @@ func (c gateOwner) Refuse(call *Call, _ time.Duration) {
 	call.next, c.finished = c.finished, call
 }
 
+func shardsPerNode(m *cluster.Map) (seats int) {
+	for i := range m.Shards {
+		seats += len(m.Shards[i].Seats)
+	}
+	return seats / max(len(m.Nodes), 1)
+}
+
 func (c *Coordinator) flowOf(call *Call, p *part) *flow {
 	return c.gate.Flow(admission.Route{Caller: call.Caller, Shard: p.Shard, Writes: call.Write})
 }

@@ -31,8 +31,8 @@ type Config struct {
 	// Wake asks for a call of Flush. Calls submitted until then share their frames.
 	Wake       func()
 	MapChanged func(*cluster.Map)
-	// Waiting, unless nil, counts the calls that wait for room in all the coordinators that share one bound on them.
-	Waiting *atomic.Int64
+	// Group, unless nil, is shared by the coordinators of one caller.
+	Group *admission.Group
 }
 
 // A Coordinator is safe for concurrent use.
@@ -59,7 +59,8 @@ func New(config Config) *Coordinator {
 		view: &c.view, config: &c.config, frames: frames{coordinator: config.Host.Rand() | 1, sent: map[uint64]*frame{}},
 		left: func(f *frame, now time.Duration) { c.checkHope(f, wire.NotRefused, now) },
 	}
-	c.gate = admission.New[*Call](gateOwner{c}, config.Host, c.tickGate, config.Waiting)
+	c.gate = admission.New[*Call](gateOwner{c}, config.Host, c.tickGate, config.Group)
+	c.gate.SetShardsPerNode(shardsPerNode(config.Map))
 	c.tombstones.Store(c.tombstonesOf(config.Map))
 	return c
 }
@@ -177,6 +178,7 @@ func (c *Coordinator) SetMap(m *cluster.Map) {
 		}
 		c.view.layout = m
 		c.tombstones.Store(tombstones)
+		c.gate.SetShardsPerNode(shardsPerNode(m))
 		c.retrySoon()
 	}
 }

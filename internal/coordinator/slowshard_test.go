@@ -58,7 +58,7 @@ func TestTimeoutsHoldACallerBackFromTheirShardAndFromNoOther(t *testing.T) {
 			scheduler.Run(30 * time.Microsecond)
 		}
 		scheduler.Run(30 * time.Millisecond)
-		if taken := sent[slow] - refused[slow]; ok[1] != sent[1] || taken > 2048 || taken != caller.InFlight(0, slow) {
+		if taken := sent[slow] - refused[slow]; ok[1] != sent[1] || taken > 1500 || taken != caller.InFlight(0, slow) {
 			t.Errorf("on %d nodes, of %v calls %v were ok and %v refused", count, sent, ok, refused)
 		}
 	}

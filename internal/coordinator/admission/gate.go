@@ -42,21 +42,37 @@ type Owner[C any] interface {
 
 // A Gate holds calls back until there is room for them.
 type Gate[C any] struct {
-	owner   Owner[C]
-	host    host.Host
-	tick    func()
-	ticking bool
-	waiting *atomic.Int64
-	flows   [][]*[2]*Flow[C] // by caller, by shard, and by kind
-	listed  []*Flow[C]       // those that may have waiting calls
-	due     []*Flow[C]       // those of them that may have room
-	needed  []*Flow[C]       // scratch
+	owner         Owner[C]
+	host          host.Host
+	tick          func()
+	ticking       bool
+	group         *Group
+	shardsPerNode int
+	flows         [][]*[2]*Flow[C] // by caller, by shard, and by kind
+	listed        []*Flow[C]       // those that may have waiting calls
+	due           []*Flow[C]       // those of them that may have room
+	needed        []*Flow[C]       // scratch
 }
 
-// New returns a gate. While any calls wait, the host calls tick, which must call Tick.
-// Gates that share a count of those, which may be nil, share its bound.
-func New[C any](owner Owner[C], h host.Host, tick func(), waiting *atomic.Int64) *Gate[C] {
-	return &Gate[C]{owner: owner, host: h, tick: tick, waiting: cmp.Or(waiting, new(atomic.Int64))}
+// A Group is the gates of one caller. They share its windows, and its bound on waiting calls.
+type Group struct {
+	waiting atomic.Int64
+	others  atomic.Int32
+}
+
+// SetBusy says how many of the gates are in use. At first one is.
+func (g *Group) SetBusy(gates int) { g.others.Store(int32(gates - 1)) }
+
+// New returns a gate, which is alone if its group is nil. While any calls wait, the host calls tick, which must call Tick.
+func New[C any](owner Owner[C], h host.Host, tick func(), group *Group) *Gate[C] {
+	return &Gate[C]{owner: owner, host: h, tick: tick, group: cmp.Or(group, new(Group))}
+}
+
+// SetShardsPerNode says how many shards share each node's cores.
+func (g *Gate[C]) SetShardsPerNode(shards int) { g.shardsPerNode = shards }
+
+func (g *Gate[C]) usualWindow() int {
+	return max(usualWindow*shardsPerCall/max(g.shardsPerNode, shardsPerCall)/int(1+g.group.others.Load()), leastWindow)
 }
 
 // Flow returns a route's.
@@ -73,7 +89,7 @@ func (g *Gate[C]) Flow(r Route) *Flow[C] {
 		flow = &(*byShard)[r.Shard][1]
 	}
 	if *flow == nil {
-		*flow = &Flow[C]{window: newWindow(), gate: g}
+		*flow = &Flow[C]{window: newWindow(g.usualWindow), gate: g}
 	}
 	return *flow
 }
@@ -83,7 +99,7 @@ func (g *Gate[C]) Offer(call C, deadline, now time.Duration) {
 	g.needed = g.owner.AppendFlows(g.needed[:0], call)
 	for _, f := range g.needed {
 		if !f.hasRoom(1, now) || f.length() > 0 {
-			g.waiting.Add(1)
+			g.group.waiting.Add(1)
 			g.hold(f, waiting[C]{call: call, deadline: deadline}, now)
 			return
 		}
@@ -128,7 +144,7 @@ func (g *Gate[C]) release(f *Flow[C], now time.Duration) {
 			g.hold(g.needed[i], w, now)
 			continue
 		}
-		g.waiting.Add(-1)
+		g.group.waiting.Add(-1)
 		g.owner.Start(w.call, now)
 	}
 }
@@ -144,7 +160,7 @@ func (g *Gate[C]) Tick(now time.Duration) {
 		g.release(f, now)
 		length += f.length()
 	}
-	tooMany := g.waiting.Load() > mostWaiting
+	tooMany := g.group.waiting.Load() > mostWaiting
 	for _, f := range g.listed {
 		f.shed(tooMany && f.length() >= length/len(g.listed), now, refuse)
 	}
@@ -168,7 +184,7 @@ func (g *Gate[C]) RefuseAll(now time.Duration) {
 
 func (g *Gate[C]) refuser(now time.Duration) func(waiting[C]) {
 	return func(w waiting[C]) {
-		g.waiting.Add(-1)
+		g.group.waiting.Add(-1)
 		g.owner.Refuse(w.call, now)
 	}
 }

@@ -52,7 +52,7 @@ func (g *testGate) Start(c *call, now time.Duration) {
 
 func (g *testGate) Refuse(c *call, _ time.Duration) { g.refused = append(g.refused, c) }
 
-func (g *testGate) length() int { return int(g.waiting.Load()) }
+func (g *testGate) length() int { return int(g.group.waiting.Load()) }
 
 func (g *testGate) add(count int, timeout time.Duration) (calls []*call) {
 	for range count {
@@ -88,6 +88,17 @@ func TestCallsLeaveInOrderAsTheWindowAllows(t *testing.T) {
 	q.run(100*time.Millisecond, 0, 10)
 	if !slices.Equal(q.sent, calls) || q.length() != 0 || q.HoldsBack() {
 		t.Errorf("%d calls left, or not in order; %d wait", len(q.sent), q.length())
+	}
+}
+
+func TestBusyGatesAndTheShardsOfANodeShareAWindow(t *testing.T) {
+	for _, c := range []struct{ gates, shards, want int }{{1, 1, usualWindow}, {2, 4, usualWindow / 2}, {2, 16, usualWindow / 8}} {
+		q := newTestGate()
+		q.group.SetBusy(c.gates)
+		q.SetShardsPerNode(c.shards)
+		if q.add(2*usualWindow, Hurry); len(q.sent) != c.want {
+			t.Errorf("%d calls left, with %+v", len(q.sent), c)
+		}
 	}
 }
 

@@ -8,10 +8,12 @@ import (
 const (
 	// usualWindow calls keep a nearby shard busy. More would only wait in its sockets, and starve its logs of time.
 	usualWindow = 1 << 11
+	// A call needs about shardsPerCall. Nodes that hold more shards than that divide a window among them.
+	shardsPerCall = 4
 	// A shard that is far away gets headroom round trips' worth of calls.
 	headroom = 3
-	// narrowWindow is as far as timeouts shrink one, since they may only be too short.
-	narrowWindow = usualWindow / 8
+	// Timeouts may only be too short, so they leave one narrowShare of a window.
+	narrowShare = 8
 	// leastWindow is where one starts again that has been shut.
 	leastWindow = 16
 	// A window that is shut lets one call through every probeEvery.
@@ -23,7 +25,8 @@ const (
 // A call that is declined halves it, one that times out takes one place, and two that are prompt give one back.
 type window struct {
 	inFlight int
-	size     float64 // under 1 while it is shut
+	size     float64    // under 1 while it is shut
+	usual    func() int // its size while its shard is near and well
 	widest   int
 	cutAt    time.Duration // when it last shrank
 	halvedAt time.Duration
@@ -35,7 +38,9 @@ type window struct {
 	answers   int           // likewise
 }
 
-func newWindow() window { return window{size: usualWindow, widest: usualWindow} }
+func newWindow(usual func() int) window {
+	return window{size: float64(usual()), usual: usual, widest: usual()}
+}
 
 // hasRoom reports whether a call may leave, if the window may be overdrawn by some factor.
 func (w *window) hasRoom(factor int, now time.Duration) bool {
@@ -53,7 +58,7 @@ func (w *window) resize(now time.Duration) {
 	if w.quickest != 0 {
 		w.roundTrip = min(cmp.Or(w.roundTrip+w.roundTrip/creep, w.quickest), w.quickest)
 	}
-	w.widest = max(usualWindow, int(headroom*time.Duration(w.answers)*w.roundTrip/(now-w.resizedAt)))
+	w.widest = max(w.usual(), int(headroom*time.Duration(w.answers)*w.roundTrip/(now-w.resizedAt)))
 	if now-w.cutAt > calmAfter || w.size > float64(w.widest) {
 		w.size = float64(w.widest)
 	}
@@ -70,7 +75,7 @@ func (w *window) NoteAnswer(took, left, now time.Duration) {
 
 // NoteTimeout takes a call whose time has run out while the shard had it.
 func (w *window) NoteTimeout(now time.Duration) {
-	w.size, w.cutAt = max(w.size-1, min(w.size, narrowWindow)), now
+	w.size, w.cutAt = max(w.size-1, min(w.size, float64(max(w.widest/narrowShare, leastWindow)))), now
 }
 
 // halve follows a decline. The calls that were sent before the last one say nothing new.

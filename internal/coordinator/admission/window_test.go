@@ -25,7 +25,7 @@ func TestTheWindowIsThreeRoundTripsOfCalls(t *testing.T) {
 		"far":               {100_000, 60 * time.Millisecond, 18_000},
 		"far and unhurried": {100, 60 * time.Millisecond, usualWindow},
 	} {
-		w := newWindow()
+		w := newWindow(func() int { return usualWindow })
 		w.run(time.Second, c.rate, c.roundTrip)
 		if w.widest != c.size {
 			t.Errorf("%s: the window is %d, want %d", name, w.widest, c.size)
@@ -34,7 +34,7 @@ func TestTheWindowIsThreeRoundTripsOfCalls(t *testing.T) {
 }
 
 func TestQueuesInTheClusterDoNotOpenTheWindowButALongerPathDoesInTheEnd(t *testing.T) {
-	w := newWindow()
+	w := newWindow(func() int { return usualWindow })
 	w.run(time.Second, 100_000, time.Millisecond)
 	w.run(10*time.Second, 100_000, 50*time.Millisecond)
 	if w.widest != usualWindow {
@@ -64,13 +64,13 @@ func (w *window) fill(now *time.Duration, took time.Duration, end func()) (calls
 
 func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
 	const timeout = 30 * time.Millisecond
-	w, now := newWindow(), time.Second
+	w, now := newWindow(func() int { return usualWindow }), time.Second
 	late := func() { w.NoteTimeout(now) }
-	if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != narrowWindow {
+	if first, second := w.fill(&now, timeout, late), w.fill(&now, timeout, late); first != usualWindow || second != usualWindow/narrowShare {
 		t.Errorf("%d calls timed out, and then %d", first, second)
 	}
 	for range 10 {
-		if calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, timeout/3, now) }); calls != narrowWindow {
+		if calls := w.fill(&now, 2*timeout/3, func() { w.NoteAnswer(2*timeout/3, timeout/3, now) }); calls != usualWindow/narrowShare {
 			t.Fatalf("answers that were only just in time opened it to %d", calls)
 		}
 	}
@@ -88,7 +88,7 @@ func TestTheWindowClosesWhileCallsTimeOutAndOpensAgain(t *testing.T) {
 }
 
 func TestAFewCallsWithShortTimeoutsLeaveTheWindowOpen(t *testing.T) {
-	w := newWindow()
+	w := newWindow(func() int { return usualWindow })
 	w.inFlight = 3
 	for now := time.Second; now < time.Minute; now += time.Millisecond {
 		if now%(10*time.Millisecond) == 0 {
@@ -103,7 +103,7 @@ func TestAFewCallsWithShortTimeoutsLeaveTheWindowOpen(t *testing.T) {
 }
 
 func TestEachRoundOfDeclinesHalvesTheWindowUntilOnlyProbesLeave(t *testing.T) {
-	w, now := newWindow(), time.Second
+	w, now := newWindow(func() int { return usualWindow }), time.Second
 	declined := func() { w.halve(now-time.Millisecond+1, now) }
 	for want := usualWindow; want > 0; want /= 2 {
 		if calls := w.fill(&now, time.Millisecond, declined); calls != want {
@@ -122,7 +122,7 @@ func TestEachRoundOfDeclinesHalvesTheWindowUntilOnlyProbesLeave(t *testing.T) {
 }
 
 func TestALongOutageLeavesTheWindowAsItWas(t *testing.T) {
-	w := newWindow()
+	w := newWindow(func() int { return usualWindow })
 	w.run(time.Second, 100_000, time.Millisecond)
 	for minute := range 30 {
 		if w.run(time.Minute, 100_000, 0); w.widest != usualWindow {

@@ -83,7 +83,7 @@ func newLane(p *Pool) *lane {
 func newDirectLane(p *Pool, thread host.Rounds) *lane {
 	l := newLane(p)
 	l.engine = coordinator.New(coordinator.Config{
-		Host: thread, Map: p.Map(), Marker: p.hasher.Marker(), Send: l.send, Wake: l.wake, MapChanged: p.Adopt, Waiting: &p.waiting,
+		Host: thread, Map: p.Map(), Marker: p.hasher.Marker(), Send: l.send, Wake: l.wake, MapChanged: p.Adopt, Group: &p.gates,
 	})
 	l.runOn(thread)
 	return l

@@ -1,6 +1,10 @@
 package pool
 
-import "time"
+import (
+	"time"
+
+	"example.com/velocity/internal/coordinator/admission"
+)
 
 const (
 	// Gap is the least time from one flush to the next. A frame costs both ends a system call and a wake-up, however few
@@ -30,12 +34,13 @@ type turns struct {
 	since       time.Duration
 }
 
-func (t *turns) next(lanes []*lane, calls int, now time.Duration) *lane {
+func (t *turns) next(lanes []*lane, calls int, now time.Duration, gates *admission.Group) *lane {
 	const countFor = 100 * time.Millisecond
 	if t.calls += calls; now-t.since >= countFor {
-		t.extra = int(time.Duration(t.calls) * time.Second / (now - t.since) / callsPerLane)
+		t.extra = min(int(time.Duration(t.calls)*time.Second/(now-t.since)/callsPerLane), len(lanes)-1)
+		gates.SetBusy(1 + t.extra)
 		t.calls, t.since = 0, now
 	}
-	t.last = (t.last + 1) % min(len(lanes), 1+t.extra)
+	t.last = (t.last + 1) % (1 + t.extra)
 	return lanes[t.last]
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/velocity/internal/coordinator/admission"
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
@@ -67,7 +68,7 @@ type Pool struct {
 	current             atomic.Pointer[cluster.Map]
 	routes              routes
 	lanes               atomic.Pointer[[]*lane] // to the replicas; a client has none until it is busy
-	waiting             atomic.Int64            // the calls that they hold back
+	gates               admission.Group         // theirs
 	relay               *lane                   // through a node; only a client has one
 	timer               *shorttimer.Timer       // only a client without a thread has one
 	clock               *realhost.Host          // likewise
@@ -122,6 +123,7 @@ func start(options Options, m *cluster.Map, offered map[cluster.NodeID]string, h
 		p.host, lanes = thread, append(lanes, newDirectLane(p, thread))
 	}
 	p.lanes.Store(&lanes)
+	p.gates.SetBusy(len(lanes))
 	for _, l := range lanes {
 		l.thread.AroundInput(p.hold, func() { p.endRound(l.thread, l) })
 	}

@@ -59,7 +59,7 @@ func newRelayLane(p *Pool) *lane {
 		Host: p.host, Map: p.Map(), Zone: p.options.Zone, Send: l.send, MapChanged: p.Adopt,
 		Connect: func(id cluster.NodeID) { l.connect(id) }, SetAlarm: setAlarm,
 	})
-	r.gate = admission.New[*coordinator.Call](&r.verdicts, p.host, func() { r.admit(r.gate.Tick) }, &p.waiting)
+	r.gate = admission.New[*coordinator.Call](&r.verdicts, p.host, func() { r.admit(r.gate.Tick) }, nil)
 	r.verdicts.flow, l.engine = r.gate.Flow(admission.Route{}), r
 	return l
 }
