@@ -36,7 +36,7 @@ var _ host.Loop = (*Loop)(nil)
 func NewLoop() (*Loop, error) { return newLoop(thread.Cores()) }
 
 func newLoop(cores int) (*Loop, error) {
-	own, err := startThread("loop", New())
+	own, err := startThread("loop", New(), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 type Thread struct {
 	*Host
 	*waiter
+	offers
 	ended chan struct{}
 
 	posted, tasks, lastTasks inbox
@@ -39,10 +40,11 @@ func StartGuest(clock *Host) (*Thread, error) {
 	return t, err
 }
 
-func startThread(name string, clock *Host) (*Thread, error) {
+// startThread takes the bell of a helper, or nil.
+func startThread(name string, clock *Host, helper *thread.Bell) (*Thread, error) {
 	t, err := newThread(clock)
 	if err == nil {
-		t.tenancy.tie.Name = name
+		t.tenancy.tie.Name, t.helper = name, helper
 		thread.Reserve(1)
 		go t.run()
 	}
@@ -85,7 +87,7 @@ func (t *Thread) run() {
 		after()
 		t.turnEnds = 2*t.Now() - began
 		t.tasks.drain(runTask)
-		t.lastTasks.drain(runTask)
+		t.endRound(&t.lastTasks)
 		t.round.end()
 		if !t.isGuest {
 			t.tenancy.noteRound(now)
@@ -125,7 +127,9 @@ func (t *Thread) sleepAsGuest() {
 	}
 }
 
-func (t *Thread) hasWork() bool { return t.posted.filled() || t.tasks.filled() || t.lastTasks.filled() }
+func (t *Thread) hasWork() bool {
+	return t.posted.filled() || t.tasks.filled() || t.lastTasks.filled() || t.waiting()
+}
 
 func (t *Thread) ring() {
 	if t.asleep.Load() && t.asleep.Swap(false) {
