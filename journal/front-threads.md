@@ -41,6 +41,43 @@ A profile of the fronts of a lone node, in µs a call, against the roofline:
 | frames, replies and encoding | 3.1 | 1 |
 | all, with the rounds themselves | 19.5 | 10 |
 
+## What a call costs, and what is left to take
+
+A small C program answered 250 connections, ten at a time, as a front does. It shows that the roofline of 8.6 µs was for warm sockets. With a socket's memory last used by another core, in µs a request, on a busy machine:
+
+| each on top of the last | epoll | read | write | all, in two runs |
+| --- | --- | --- | --- | --- |
+| BBR, `read` and `write` | 1.1 | 2.1 | 8.6 | 11.8, 14.0 |
+| **Reno** | 1.0 | 2.0 | 8.3 | 11.3, 13.6 |
+| **`recvfrom` and `sendto`** | 1.0 | 1.6 | 8.4 | 11.0, 12.7 |
+| edge-triggered epoll | 0.9 | 1.6 | 8.2 | 10.6, 12.7 |
+| in place of that, one `io_uring_enter` for all reads, and one for all writes | 1.0 | 1.5 | 7.8 | 10.3, 12.4 |
+
+Over half of the write is the receiver's TCP, which loopback runs on the sender's core. The last two gain too little for their rules, and many containers forbid io_uring.
+
+Profiles of a lone node's fronts on a busy machine, in µs a request. The columns are from different runs, so differences under a tenth mean nothing.
+
+| | HTTP before | HTTP after | with TLS | roofline | tried |
+| --- | --- | --- | --- | --- | --- |
+| the write | 10.2 | 9.8, with the helper's | 8.1 | 7.8 | the table above; the helper |
+| the read, and epoll | 2.3, and polling | 2.9 | 2.7 | 2.5 | the same |
+| wrappers, buffers and tables of a connection | 1.9 | 0.6 | 1.3 | 0.2 | A served stream goes round its wrappers, and borrows warm buffers. Descriptors index a slice. TLS still lies on two wrappers |
+| TLS | | | 3.9 | 1 | nothing: it is the standard library's, and mostly cache misses on its keys |
+| the head and JSON, in and out | 2.8 | 2.6 | 2.8 | 2.4 | [earlier](http-and-grpc.md) |
+| checking and hashing | 1.2 | 1.2 | 1.1 | 1 | |
+| frames, values and the reply | 3.3 | 2.9 | 2.8 | 1 | Half of the calls change threads twice. By arithmetic, frames for each front would cost more |
+
+The wrappers' and buffers' gain wasn't timed by itself. No function is left with over 0.6 µs of its own.
+
+So two fronts are about 60% busy with relayed calls at the peak, 70% with HTTP, and 90% with a node down. A stall of 3 ms then takes 5 to 30 ms to work off.
+
+| tried, on a quiet machine with the collector off or between collections | the median second's p99, ms: Go; HTTP |
+| --- | --- |
+| Two fronts, and three workers that sleep | 1.9 to 5; 3.2 to 3.9 |
+| **Two fronts, and one worker that polls, [each on its own core](own-cores.md)** | 1.67; 1.8 |
+| A third front, which leaves one core for all other work | 4.2; 4.5 on a starved host, and 2.9 for HTTP with TLS on a calm one. The loop stalled for over 1 ms 25 times a second, against once |
+| Frames 120 µs apart, in place of 200 | worse in each of three starved runs. The loop is 65% busy with the frames of 200 alone |
+
 ## The collector
 
 Small frames make many objects: 590,000 after 11 s at 30,000 events/s. A young node collected every second or two. Go takes a quarter of its 22 scheduler slots for marking, which is nearly all six cores,
