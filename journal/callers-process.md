@@ -28,6 +28,8 @@ p99 at 169,000 events/s on a quiet machine, in ms, in runs of 5 s:
 The kernel kept two pollers on one core for 100 ms and more. That was my only explanation for the second row, and it was half of it: the rest was [a storm of hedges](hedging.md#a-crowds-hedges-made-stalls-longer), which the old generator had been too slow to raise.
 For HTTP, lanes that poll took the lateness from 0.8 to between 0.15 and 0.45.
 
+A killed node costs each client about 45 µs at once. A child has 111 of them, so that adds up to 5 ms to its longest call, which no scorer would see.
+
 The checker's maps took 1.5 µs a request in page faults, so it now has tables that are touched beforehand.
 
 ## One client in a process

@@ -48,6 +48,7 @@ The last column gained too little for its rule. A smaller allowance wasn't tried
 
 ## Wrong guesses
 
+- **A node that flags an answer is at fault.** With one shard of ten down, every such answer moved the caller on, so three nodes sent frames where one had. A node is now avoided only once another has done better. The gain in CPU wasn't measured here.
 - **A resumed node is well.** It was avoided for 10 ms after its late answers, and every client came back while it caught up. That second's p99 was 34 ms. It is now avoided for as long as it was away, up to 2 s.
 - **A node's refusal is free to resend.** For a node that lacks memory, that made 2,760 sends of 1,000 calls. Such a resend now counts as a hedge.
 - **A link that is gone should be asked for again.** With fewer than three nodes left, the relay would have dialled a removed one without a pause.

@@ -82,10 +82,26 @@ Headers are now spelled out, and the commonest frames skip the framer (`471696e`
 So two are near their limit at the peak, and a third competes with the workers. Two that poll were kept, since they did better on a quiet host.
 The next things to try are a real network, where a write doesn't run the receiver, and nodes of eight cores.
 
+## A gRPC server that does nothing
+
+`internal/testing/load/idlegrpc` is grpc-go with its defaults, and answers each event at once with a reply of the usual size. Three of them ran on the nodes' cores, and the generator sent them the same 169,000 unary calls a second on 1,000 channels.
+In one run of 5 s, its p50 was 2.0 ms and its p99 30. The cluster, just before, had 1.1 and 3.7. Both had about 0.15 cores of steal. Against the idle servers the generator was 6 ms late, since it words each made-up value as a wrong answer.
+
 ## The proxy
 
 It is a node's entrance with a Go client behind it, so it has no server code of its own. In one quiet run, beside 80,000 other events/s, it added 0.42 ms at the median, against a target of 0.3.
 That run's p99s were spoiled by one stall of 70 ms that all callers saw, and whose cause wasn't found.
-Its client reads replies on a goroutine, which then wakes the front thread. Running the client on that thread would save a wake-up.
+Its client then read replies on a goroutine, which woke the front thread.
+
+Now each front thread has a client of its own, whose links and hedging timer it serves. Two proxies with default settings carried 4,000 events/s, and 4,000 others went straight to the nodes, beside 153,000 more over HTTP.
+Runs of 6 s, in ms:
+
+| | p50 through a proxy; without | p99 through a proxy; without |
+| --- | --- | --- |
+| a calm host | 1.09; 0.92 | 3.17; 3.17 |
+| the same | 1.09; 0.95 | 2.51; 2.22 |
+| half a core of steal | 1.71; 1.46 | 6.21; 5.66 |
+
+The build before wasn't run in turn with it. Each load was its own `velocity load --via http`, the first with `--through`.
 
 Six proxies carried 20,000 events/s while a node was paused for 2 s, and again while one was killed. All answers were `ok`. The p99s were 2.2 and 2.0 ms, and the longest calls 8.7 and 10.6.
