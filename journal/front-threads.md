@@ -78,6 +78,22 @@ So two fronts are about 60% busy with relayed calls at the peak, 70% with HTTP, 
 | A third front, which leaves one core for all other work | 4.2; 4.5 on a starved host, and 2.9 for HTTP with TLS on a calm one. The loop stalled for over 1 ms 25 times a second, against once |
 | Frames 120 µs apart, in place of 200 | worse in each of three starved runs. The loop is 65% busy with the frames of 200 alone |
 
+### A helper for the writes lost
+
+Two of a node's cores are mostly idle, and writes are half of a front's work. So a front with 16 or more replies in a round offered the later ones to a thread there, went on reading, and took back what that hadn't begun by the next round's end.
+It is the commit "Have a helper write the later replies of a front thread that is behind", which the next one removes.
+
+One node of six cores, with its files in RAM and 333 callers. The helper was switched on and off every 3 s of a run of 24 s. The median of eight seconds' p99, in ms:
+
+| | with it | without |
+| --- | --- | --- |
+| HTTP at 57,000/s, a node's part of the peak | 1.95 | 1.17 |
+| HTTP at 85,000/s, as with a node down | 4.2 | 2.2 |
+| Go clients at 110,000/s | 4.0 | 3.2 |
+
+In separate runs at 125,000/s it lowered the Go clients' p50, from 0.79 and 0.95 to 0.58 and 0.53. Saturated HTTP served 107,000 to 137,000 a second with it, and 76,000 to 121,000 without.
+So it probably adds capacity, but not at a better tail. Why wasn't traced: it does compete with the jobs for its core. The one set of runs on three nodes had 5 to 14 cores of steal, and neither build kept up.
+
 ## The collector
 
 Small frames make many objects: 590,000 after 11 s at 30,000 events/s. A young node collected every second or two. Go takes a quarter of its 22 scheduler slots for marking, which is nearly all six cores,

@@ -22,11 +22,10 @@ type Socket struct {
 	stream   *Stream  // nil unless one does
 	closed   bool
 
-	fd        descriptor.Socket
-	readable  bool
-	gathering bool   // writes only add to the backlog
-	sending   []byte // what is left of the backlog's last chunk to be taken
-	backlog   Backlog
+	fd       descriptor.Socket
+	readable bool
+	sending  []byte // what is left of the backlog's last chunk to be taken
+	backlog  Backlog
 }
 
 // NewSocket wraps a connection.
@@ -59,7 +58,7 @@ func (s *Socket) Write(b []byte) (int, error) {
 	}
 	defer s.mu.Unlock()
 	rest := b
-	if s.unsentLocked() == 0 && !s.gathering {
+	if s.unsentLocked() == 0 {
 		sent, err := s.fd.Send(b)
 		if err != nil {
 			return 0, err
@@ -83,34 +82,6 @@ func (s *Socket) catchUp() (sent int, err error) {
 		s.sending = nil
 	}
 	return sent, err
-}
-
-// gather keeps what write writes, and returns the first of what is kept for the caller to send. noteSent must follow.
-func (s *Socket) gather(write func()) []byte {
-	s.mu.Lock()
-	s.gathering = true
-	s.mu.Unlock()
-	write()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.gathering = false
-	if len(s.sending) == 0 {
-		s.sending = s.backlog.Take()
-	}
-	return s.sending
-}
-
-// noteSent takes how much of what gather returned has been sent.
-func (s *Socket) noteSent(sent int) (unsent int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if sent < len(s.sending) {
-		s.sending = s.sending[sent:]
-	} else {
-		s.backlog.Recycle(s.sending)
-		s.sending = nil
-	}
-	return s.unsentLocked()
 }
 
 func (s *Socket) unsent() int {

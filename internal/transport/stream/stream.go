@@ -53,7 +53,6 @@ type Stream struct {
 	text    io.ReadWriter
 	handler Handler
 	flush   host.Task
-	offer   offer
 
 	input    []byte // what the handler has left
 	output   []byte
@@ -98,7 +97,6 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 	}
 	stream := &Stream{thread: thread, watcher: watcher, socket: s, text: text, input: input}
 	stream.flush = thread.NewLastTask(stream.endRound)
-	stream.prepareOffers()
 	return s.attach(stream, func() {
 		stream.handler = begin(stream)
 		stream.goOn()
@@ -192,11 +190,7 @@ func (s *Stream) goOn() {
 }
 
 func (s *Stream) ready() {
-	if s.offer.data != nil { // what has come may follow that reply, which ends a pause
-		s.endRound()
-	}
 	switch {
-	case s.ended:
 	case s.Behind():
 		s.flush.Wake()
 	case s.paused:
@@ -246,7 +240,7 @@ func (s *Stream) deliver(input []byte) {
 }
 
 func (s *Stream) endRound() {
-	if s.ended || !s.settleOffer() || s.offerOutput() {
+	if s.ended {
 		return
 	}
 	if s.err == nil {

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -27,7 +25,6 @@ type rig struct {
 	stream    *Stream
 	take      func(line string)
 	ended     chan error
-	written   chan struct{}
 }
 
 func (r *rig) Receive(input []byte) (used int, _ error) {
@@ -67,31 +64,19 @@ func secure(t *testing.T, near, far net.Conn) (server, client net.Conn) {
 	return accepting, dialling
 }
 
-// A lateHelper takes every write that it can, and is slow to make it.
-type lateHelper struct{ *realhost.Thread }
-
-func (lateHelper) WantsHelp() bool { return true }
-
-func (lateHelper) Offer(step *host.Step) {
-	time.AfterFunc(rand.N(200*time.Microsecond), func() { (*step)(true) })
-}
-
 func bareAndSecure(t *testing.T, take func(r *rig, line string), test func(*testing.T, *rig)) {
-	for _, name := range []string{"bare", "TLS", "bare, helped", "TLS, helped"} {
+	for _, name := range []string{"bare", "TLS"} {
 		t.Run(name, func(t *testing.T) {
 			fronts, listener := must.Get(realhost.StartFronts()), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 			defer fronts.Close()
 			defer listener.Close()
-			r := &rig{far: must.Get(net.Dial("tcp", listener.Addr().String())), thread: fronts.Next(), ended: make(chan error, 1), written: make(chan struct{})}
+			r := &rig{far: must.Get(net.Dial("tcp", listener.Addr().String())), thread: fronts.Next(), ended: make(chan error, 1)}
 			defer r.far.Close()
 			must.Succeed(t, r.far.SetDeadline(time.Now().Add(time.Minute)))
 			socket := NewSocket(must.Get(listener.Accept()))
 			defer socket.Close()
 			r.text, r.take = socket, func(line string) { take(r, line) }
-			if strings.HasSuffix(name, "helped") {
-				r.thread = lateHelper{r.thread.(*realhost.Thread)}
-			}
-			if strings.HasPrefix(name, "TLS") {
+			if name == "TLS" {
 				r.text, r.far = secure(t, socket, r.far)
 			}
 			must.Succeed(t, socket.Serve(r.thread, r.text, []byte("un"), func(s *Stream) Handler {
@@ -131,35 +116,6 @@ func TestFinishSendsEverythingFirst(t *testing.T) {
 	}, func(t *testing.T, r *rig) {
 		r.say(t, "\n")
 		expect(t, r.far, long)
-		if err := <-r.ended; !errors.Is(err, net.ErrClosed) {
-			t.Errorf("it ended with %v", err)
-		}
-	})
-}
-
-func TestSmallWritesKeepTheirOrderAndComeBeforeTheEnd(t *testing.T) {
-	const count = 300
-	line := func(i int) string { return fmt.Sprintf("%01000d\n", i) }
-	bareAndSecure(t, func(r *rig, _ string) {
-		// The kernel soon has no room, since nothing is read until all is written.
-		must.Succeed(t, syscall.SetsockoptInt(int(r.stream.socket.fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 4096))
-		var write func(i int)
-		write = func(i int) {
-			if i == count {
-				r.stream.Finish()
-				close(r.written)
-				return
-			}
-			r.stream.Write([]byte(line(i)))
-			r.thread.After(100*time.Microsecond, func() { write(i + 1) })
-		}
-		write(0)
-	}, func(t *testing.T, r *rig) {
-		r.say(t, "\n")
-		<-r.written
-		for i := range count {
-			expect(t, r.far, line(i))
-		}
 		if err := <-r.ended; !errors.Is(err, net.ErrClosed) {
 			t.Errorf("it ended with %v", err)
 		}

@@ -11,7 +11,7 @@ import (
 
 // A node's first calls can be queued, and its front thread woken for them, before that has heard of the queue.
 func TestAWakeRightAfterAroundInputLeadsToAWholeRound(t *testing.T) {
-	thread := must.Get(startThread("front", New(), nil))
+	thread := must.Get(startThread("front", New()))
 	defer thread.Close()
 	around := make(chan struct{})
 	thread.NewLastTask(func() {

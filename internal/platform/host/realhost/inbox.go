@@ -32,37 +32,18 @@ func (b *inbox) filled() bool { return b.newest.Load() != nil }
 
 // drain passes on the calls that are there now, oldest first.
 func (b *inbox) drain(take func(*call)) {
-	oldest, _ := b.takeAll()
-	oldest.each(take)
-}
-
-// takeAll returns the calls that are there now, as a list from the oldest.
-func (b *inbox) takeAll() (oldest *call, count int) {
 	if !b.filled() {
-		return nil, 0
+		return
 	}
-	for c := b.newest.Swap(nil); c != nil; count++ {
+	var oldest *call
+	for c := b.newest.Swap(nil); c != nil; {
 		c.next, oldest, c = oldest, c, c.next
 	}
-	return oldest, count
-}
-
-// each undoes a list, which may be empty.
-func (c *call) each(take func(*call)) {
-	for c != nil {
-		this := c
-		c, this.next = this.next, nil
-		take(this)
+	for oldest != nil {
+		c := oldest
+		oldest, c.next = c.next, nil
+		take(c)
 	}
-}
-
-// cutAfter ends a list after so many calls, and returns the rest.
-func (c *call) cutAfter(count int) (rest *call) {
-	for range count - 1 {
-		c = c.next
-	}
-	rest, c.next = c.next, nil
-	return rest
 }
 
 // A task implements host.Task.

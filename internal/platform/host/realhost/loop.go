@@ -36,7 +36,7 @@ var _ host.Loop = (*Loop)(nil)
 func NewLoop() (*Loop, error) { return newLoop(thread.Cores()) }
 
 func newLoop(cores int) (*Loop, error) {
-	own, err := startThread("loop", New(), nil)
+	own, err := startThread("loop", New())
 	if err != nil {
 		return nil, err
 	}

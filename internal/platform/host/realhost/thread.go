@@ -12,7 +12,6 @@ import (
 type Thread struct {
 	*Host
 	*waiter
-	offers
 	ended chan struct{}
 
 	posted, tasks, lastTasks inbox
@@ -40,11 +39,10 @@ func StartGuest(clock *Host) (*Thread, error) {
 	return t, err
 }
 
-// startThread takes the bell of a helper, or nil.
-func startThread(name string, clock *Host, helper *thread.Bell) (*Thread, error) {
+func startThread(name string, clock *Host) (*Thread, error) {
 	t, err := newThread(clock)
 	if err == nil {
-		t.tenancy.tie.Name, t.helper = name, helper
+		t.tenancy.tie.Name = name
 		thread.Reserve(1)
 		go t.run()
 	}
@@ -87,7 +85,7 @@ func (t *Thread) run() {
 		after()
 		t.turnEnds = 2*t.Now() - began
 		t.tasks.drain(runTask)
-		t.endRound(&t.lastTasks)
+		t.lastTasks.drain(runTask)
 		t.round.end()
 		if !t.isGuest {
 			t.tenancy.noteRound(now)
@@ -127,9 +125,7 @@ func (t *Thread) sleepAsGuest() {
 	}
 }
 
-func (t *Thread) hasWork() bool {
-	return t.posted.filled() || t.tasks.filled() || t.lastTasks.filled() || t.waiting()
-}
+func (t *Thread) hasWork() bool { return t.posted.filled() || t.tasks.filled() || t.lastTasks.filled() }
 
 func (t *Thread) ring() {
 	if t.asleep.Load() && t.asleep.Swap(false) {
