@@ -40,8 +40,12 @@ These are single runs, of one shard into a folder, with events that weren't pack
 | busy, one node | 1.1 million |
 | quiet, three nodes of three cores | 2.38 million |
 | busy, after each shard kept its part's buffer and stream frames were no longer copied | 1.66 and 2.02 million |
+| quiet, after that | 3.1 million |
 
-So the target of 2 million was met by quiet cores, before those two changes. Their own gain wasn't measured. Nor were packed segments, which take longer to read.
+The quiet runs have other changes between them too, so they don't show the gain of those two.
+
+**On packed segments the target of 2 million is missed.** Three runs on quiet cores, with 2.1 million events of the everyday mix, gave 1.2 to 1.4 million a second. The table's events were a preload's, so packing isn't the only difference.
+One thread reads a shard's log. On busy cores the nodes took about 0.65 µs for each of those events, and 0.5 µs before they were packed. Unpacking blocks side by side is the next thing to try. Shards are already read side by side.
 
 A round that finds nothing takes 0.05 s. On busy cores a restore ran at 211,000 to 350,000 events a second.
 Following 100,000 events a second into MinIO, the backup was 1.1 to 1.5 s behind, also 3 s after the store had stalled for 5 s.

@@ -38,7 +38,10 @@ What such a burst does to the requests' p99 is unmeasured.
 A key's own rows won't do: its guests are pruned within days, and a backfill or a move logs them anew. So every shard searches its homes, which are whole, indexed, and logged when they arrived. There is no second path for recent times.
 
 A frame is logged some milliseconds after its reply. Going by the log's time alone, the `as_of` of a reply would leave out that very event. So one that is logged within a second of its own time arrived at that time.
-Restores and retired shards don't carry the time of arrival yet, so the explanation says how many events it left out for coming later. It looks that far only in those two cases, since a hot key would cost weeks of log.
+A row that is moved or restored carries its arrival in a stamp, but lies late in its new log. The search goes on to the log's end only in those two cases, since a hot key would cost weeks of log.
+
+An unconfirmed call leaves a whole row on each of its shards, and each has its own arrival. Readers take the earliest, but a retiring shard passes on only the home's, and a restore keeps the row that it meets first.
+Pausing a node showed differences of 1 ms, in three runs of six. Passing the guest on wouldn't help, since the taker's sieve drops a call that it has. The cure is the caller's time in the logged frame, which isn't built.
 
 ## A sample for the audit
 

@@ -64,8 +64,12 @@ A switch took 2.6 to 3.2 s, and a forced promotion 0.7 to 0.9 s.
 An import repeated its offer to a dead leader only after 10 s. Repeating it whenever the lane stalled logged a slow import twice, so it now repeats when the node's own replica has a new leader. Offers to other nodes' shards still wait.
 A standby doesn't pace imports, since it has no live writes to protect.
 
-**An age under 5 s at 165,000 events a second isn't shown**, nor is what following costs the source's p99. `BenchmarkStandby` gave 5.1 and 8.6 s on cores so busy that the source alone flagged 37 to 60% of its answers, and 59 to 92% while followed.
-Every age was true. Its one run on quiet cores failed, probably on its time limit.
+**An age under 5 s at 165,000 events a second is missed**, as far as it could be measured. `BenchmarkStandby` had the source on quiet cores, three a node, and the standby on busy ones.
+The age reached 9.4 s, and every age was true. That standby restored only 162,000 events a second. Two runs with both clusters on busy cores gave 5.1 and 8.6 s, but their source refused most of the load.
+
+In that run the source went from all answers `ok` and a p99 of 29 ms to 98.1% and 1 s. But both clusters shared a disk, and the commands shared cores with the load.
+So a second source was run with and without `backup --follow` alone, in turn. It was past its limit, and gave 87.9 and 82.1% `ok` alone, and 86.9 and 82.2% followed.
+Following thus takes little of its capacity. What it adds to the p99 of a source with room to spare isn't known.
 
 ## What is left
 

@@ -13,6 +13,7 @@ import (
 
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
+	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -255,23 +256,36 @@ func TestAnArrivalOutlastsAMoveAndEveryKindOfRestore(t *testing.T) {
 		return body{id, "auth", time.Now().Add(-time.Hour).UnixMilli(), map[string]any{"card": "late"}}
 	}
 	first := late("first")
-	record(t, node, append(traffic(1, 100, liveAges...), first))
+	// An event with only a card lies on one shard. The others have an arrival on each of theirs, if their call is held up.
+	alone, shared := traffic(1, 100, liveAges...), traffic(2, 100, liveAges...)
+	for i := range alone {
+		alone[i].ID, alone[i].Type, alone[i].Fields = "alone"+alone[i].ID, "auth", map[string]any{"card": fmt.Sprint("card", i%20)}
+	}
+	began := time.Now().Add(-time.Second)
+	record(t, node, slices.Concat(alone, shared, []body{first}))
 	time.Sleep(1200 * time.Millisecond) // so that the log has them
-	between := fmt.Sprint(time.Now().UnixMilli())
+	ended := time.Now()
+	between := fmt.Sprint(ended.UnixMilli())
 	time.Sleep(10 * time.Millisecond)
 	record(t, node, []body{first, late("second")})
 	arrivals := func(n *devcluster.Node) []string {
 		if report := velocity(t, n, "explain", "card_auths", "card=late", "--at", between, "--json").Stdout; !strings.Contains(report, `"first"`) || strings.Contains(report, `"second"`) {
 			t.Errorf("between the two events, the card had %s", report)
 		}
-		rows := regexp.MustCompile(`(?m)^.*"arrived":"[^"]+"`).FindAllString(velocity(t, n, "export", "events", "--arrived").Stdout, -1)
+		var rows []string
+		for _, m := range regexp.MustCompile(`(?m)^(.*)"arrived":"([^"]+)"`).FindAllStringSubmatch(velocity(t, n, "export", "events", "--arrived").Stdout, -1) {
+			if at := must.Get(time.Parse(time.RFC3339, m[2])); strings.HasPrefix(m[0], `{"id":"e`) && !at.Before(began) && !at.After(ended) {
+				m[0] = m[1] + "while it was being sent"
+			}
+			rows = append(rows, m[0])
+		}
 		slices.Sort(rows)
 		return rows
 	}
 	want := arrivals(node)
 	velocity(t, node, "shards", "1")
 	if got := arrivals(node); len(want) < 50 || !slices.Equal(got, want) {
-		t.Errorf("after the move, %d arrivals are not the %d from before", len(got), len(want))
+		t.Errorf("after the move, %d arrivals are not the %d from before: %s", len(got), len(want), changed(want, got))
 	}
 	for _, way := range [][2]string{{"backup", "restore"}, {"export events --arrived -o", "import --complete"}} {
 		for _, name := range []string{"copy.jsonl", "copy.parquet"} {
@@ -281,8 +295,15 @@ func TestAnArrivalOutlastsAMoveAndEveryKindOfRestore(t *testing.T) {
 			restored := devtest.Start(t, devcluster.Options{Nodes: 1, Shards: 2, Features: file, Dir: home}).Nodes[0]
 			velocity(t, restored, append(strings.Fields(way[1]), place)...)
 			if got := arrivals(restored); !slices.Equal(got, want) {
-				t.Errorf("after %s of %s, %d arrivals are not the source's %d", way[1], name, len(got), len(want))
+				t.Errorf("after %s of %s, the arrivals are not the source's: %s", way[1], name, changed(want, got))
 			}
 		}
 	}
+}
+
+func changed(before, after []string) string {
+	only := func(these, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(these), func(row string) bool { return slices.Contains(others, row) })
+	}
+	return strings.Join(slices.Concat([]string{""}, only(before, after), []string{"became"}, only(after, before)), "\n")
 }
