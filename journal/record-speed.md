@@ -28,6 +28,15 @@ A family also tests each of its filters once, and not once for each feature.
 
 Two profiles of one node at 20,000 events/s, for 30 s on a busy machine, before and after these and the first changes above: the folds fell from 9.3 s to 5.2, and the workers from 12.1 to 10.6. The second run stored 11% more events.
 
+On the quiet machine, `--cards 1000000 --duration 10s --cases go@60000` ran three times in turn on two commits:
+
+| | p50, ms | p99, ms | a node's CPU, µs an event |
+| --- | --- | --- | --- |
+| without these changes | 0.92, 0.80, 0.77 | 3.31 on a starved host, 1.41, 1.25 | 55, 47, 45 |
+| with them (bb995692) | 0.81, 0.77, 0.69 | 4.19, 4.67, 3.42 | 47, 41, 38 |
+
+**That compares more than records**, since the second commit also had that hour's changes to threads. Its tail was traced to one of those: a busy client's polling goroutine kept Go from polling the network.
+
 ## Each kind on a busy key
 
 One feature over 7 days, in µs to count an event and read it back. A busy key has an event each minute, in buckets of an hour. A fine one has one every 15 s, in buckets of a minute.
