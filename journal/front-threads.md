@@ -41,6 +41,22 @@ A profile of the fronts of a lone node, in µs a call, against the roofline:
 | frames, replies and encoding | 3.1 | 1 |
 | all, with the rounds themselves | 19.5 | 10 |
 
+## The stages of a call, later
+
+With [a generator that keeps up](callers-process.md), [threads on their own cores](own-cores.md) and [no storms of hedges](hedging.md#a-crowds-hedges-made-stalls-longer), on a calm host. 1,000 Go clients at 169,000/s, in the median second of one run of 5 s, in µs:
+
+| step | p50 | p99 | the least it could be |
+| --- | --- | --- | --- |
+| the generator sends late (the whole run) | | 60 | 0 |
+| waiting for a frame | 100 | 240 | half the gap, and all of it |
+| the cluster, with the sync | 600 | 1,060 | the floor, which is about 1,200 at p99 |
+| back to the caller's front thread | under 10 | 125 | 0 |
+| all of it in the node | 730 | 1,220 | |
+| with both sockets, the front's writes and the client | 870 | 1,670 | about 30 more than the node |
+
+The whole run's p99 was 2.85 ms, and HTTP's 2.38 with a median second of 1.8. The node that was traced had one collection in the first of those runs, with stalls of 4 to 9 ms. Collections have since been made rarer.
+So 2 ms was met between collections, and not over a whole run. Of four sets of runs, one had 5 to 14 cores of steal, and most others over a tenth of one.
+
 ## What a call costs, and what is left to take
 
 A small C program answered 250 connections, ten at a time, as a front does. It shows that the roofline of 8.6 µs was for warm sockets. With a socket's memory last used by another core, in µs a request, on a busy machine:
@@ -92,7 +108,7 @@ One node of six cores, with its files in RAM and 333 callers. The helper was swi
 | Go clients at 110,000/s | 4.0 | 3.2 |
 
 In separate runs at 125,000/s it lowered the Go clients' p50, from 0.79 and 0.95 to 0.58 and 0.53. Saturated HTTP served 107,000 to 137,000 a second with it, and 76,000 to 121,000 without.
-So it probably adds capacity, but not at a better tail. Why wasn't traced: it does compete with the jobs for its core. The one set of runs on three nodes had 5 to 14 cores of steal, and neither build kept up.
+So it probably adds capacity, but not at a better tail. The evidence is weak: the cores weren't safe from other work, which may have hurt a helper more. The one set of runs on three nodes had 5 to 14 cores of steal, and neither build kept up.
 
 ## The collector
 

@@ -44,6 +44,7 @@ The cap of a tenth is counted over a second or two, so a quiet client could hedg
 
 The first column's rows ran in turn on one crowd, so some began with allowances partly spent. The others each had a new one.
 As with TCP's retransmissions, each late send doubles the patience of those after it, and one prompt answer resets it. A paused node is still left after 2 ms, since the first hedge is prompt.
+On real nodes the episodes didn't come back in the one calm run since, whose longest call was 9 ms. A kill or a pause hasn't been timed on a calm host: with 0.3 cores of steal, the longest call was 7 to 10 ms while a node was paused, and 48 after it resumed.
 The last column gained too little for its rule. A smaller allowance wasn't tried: it would be empty when a real pause came.
 
 ## Wrong guesses

@@ -42,4 +42,4 @@ Any saving may have gone on the added lanes' naps.
 ## What is left
 
 With Go clients the generator still uses nine of its twelve cores, and is late by more than the 2 ms that it should measure. Unary gRPC and HTTP with TLS are marginal.
-Read any such figure beside its lateness. Next to try: lanes that spin, and the Go clients in several processes.
+Read any such figure beside its lateness. [Lanes that poll, and Go clients in child processes](callers-process.md), later ended that.

@@ -4,7 +4,7 @@
 256 clients had a p99 of 15 ms at 20,000 events/s, and at 165,000 only 14% to 21% of answers were `ok`. Every Go client also needed the hashing secret, even one that only read.
 
 **Decision.** A quiet client sends the call to one node, which coordinates it in frames that all its callers share. [Hedging](hedging.md) removes the dependence on that node,
-and [front threads](front-threads.md) make it affordable. 1,000 clients now get every answer `ok` at 165,000 events/s, with a p99 of 3.5 to 3.9 ms. The aim was 2.
+and [front threads](front-threads.md) make it affordable. 1,000 clients now get every answer `ok` at 165,000 events/s, at first with a p99 of 3.5 to 3.9 ms. The aim was 2, and [later runs](front-threads.md#the-stages-of-a-call-later) came nearer.
 
 ## What the client sends
 
