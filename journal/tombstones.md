@@ -49,3 +49,9 @@ Having the leader log 32 at a time, each after the last search, would flag nothi
 
 On three busy nodes beside 15,000 events/s, `erase --from` took 100,000 cards in 9 to 16 s, and `distinct` counts were flagged for about that long. It doubled the tombstones whenever any of the cards was in use meanwhile.
 A caller that knew 400 devices' cards got 26,800 `ok` values through it, all right. The load generator reported 35 as wrong, since it doesn't know of erasures. Those that were traced had an erased card.
+
+## What a request pays for them
+
+No benchmark state has a tombstone, and a real cluster soon has many. With any, `Family.Key` asks about each of a key's identifiers, wherever a key is worked out: for the ids, in the workers, in the stream and in the recompute.
+That was the largest item in profiles of a node during a long erasure. By arithmetic from the 135 ns above, five keys on four passes cost up to 2.7 µs an event. That wasn't measured.
+Asking once for each row, and keeping the answer with it, should save most of that. It isn't built, and the aged state should get two months of erasures first.

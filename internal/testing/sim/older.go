@@ -56,7 +56,10 @@ func (m *machine) moveElsewhere() (moveBack func()) {
 	m.w.note("n%d moves to another machine", m.id)
 	disk, place, left, owed := m.disk, m.place, m.witness, m.debts
 	m.incurDebts()
-	m.disk, m.place, m.witness = disk.Clone(), trust.Place(m.w.rng.Uint64()), witness.InMemory()
+	m.disk, m.witness = disk.Clone(), witness.InMemory()
+	if !m.w.ClonedMachines {
+		m.place = trust.Place(m.w.rng.Uint64())
+	}
 	return func() {
 		m.kill()
 		m.w.note("n%d returns to the folder that it left behind", m.id)

@@ -133,8 +133,11 @@ func (s *stage) awaitServingOrMend(t *testing.T, machines ...*machine) {
 }
 
 func TestRuleAGrantShowsThatFoldersWereLeftBehind(t *testing.T) {
-	s := newStageOfThree(t)
-	s.mustAskAnOperator(t, s.resumeElsewhere(t, func() {}))
+	for _, cloned := range []bool{false, true} {
+		s := newStageOfThree(t)
+		s.ClonedMachines = cloned
+		s.mustAskAnOperator(t, s.resumeElsewhere(t, func() {}))
+	}
 }
 
 // The folders have no proof, so an id that they never had may as well be from before their reboot.
