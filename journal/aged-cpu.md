@@ -15,6 +15,7 @@ These are profiles of one node at 169,000 events/s, on a busy machine whose spee
 | waking workers; the disk's scheduler; the rest | 0.6; 0.5; 1.2 | 0.8; 0.4; 1.0 | 0.2 |
 | all | 26.7 | 22.8 | 4.8 |
 
+On three nodes of a quiet machine it was 21.5 µs with the whole history, and 22.6 to 23.2 in an earlier build with a tenth of it.
 "After" includes [cheaper records](records.md), which are most of the gain. **13 µs is missed, and the profile is flat:** no function has over 5%.
 
 ## What each change gained

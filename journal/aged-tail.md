@@ -35,6 +35,16 @@ The floor's p99 was 1.13 to 1.26. All rows have [the cheaper counting](aged-cpu.
 
 Of the garbage, 120 bytes an event were sums that waited for a fold's writer, and about 75 were the workers' values. Both now reuse their memory.
 
+## It didn't hold
+
+An hour later, with the whole history, one run of 20 s was all `ok` but had a p99 of **4.70 ms**, and over 3 ms in every second. It loaded 13.9 records for 100 events, and cost 21.5 µs.
+The floor was 1.45, and that host aged the cluster in 290 s where others took 200.
+
+The cause wasn't found. The history may be it, but 165 features on young nodes went from 1.3 ms to 4 in the same hour. Between the two builds, workers began to poll, Go's scheduler got fewer slots,
+the client's lanes changed, and cold lines were read in bursts. A tenth of the history on the later build would tell which kind of cause it is.
+
+A run of three minutes gave no figures: its host was starved, and its recompute was still going 35 s after the load, when the time allowed ran out. So the debt may grow at the peak. The full state wasn't timed again.
+
 ## The stream in a burst
 
 One aged node of eight cores was offered 400,000 events/s and more, on a busy machine. Its workers were idle for 40% of the time, and it declined writes because its stream was full.

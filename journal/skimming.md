@@ -24,5 +24,9 @@ The property test skims in a quarter of its seeds. It fails if the reset drops n
 | --- | --- |
 | six cores, young, away 20 s at 80,000 events/s, on a busy machine | 5.4 s, at 650,000 rows/s |
 | three cores, young, away 15 s at 74,000/s, likewise | 5.4 s, and 6.4 without skimming |
+| six cores, aged, away 20 s at 169,000/s, on a quiet machine | **25 s,** which was after the load had ended |
+
+So the aim of 7 s is missed by far. That run's p99 was 14 ms, with every answer `ok`. It wasn't traced, nor compared with a build that doesn't skim, for which the arithmetic gives about the same.
+The three nodes share a disk, and a node that has just skimmed must load all its busy keys while it catches up the rest. Either may be the cause.
 
 **Wrong guess:** that the stream's usual steps would do. With much memory they come every 10 s. The node then applied all that it had missed, fell behind again while it waited for one long step, and took 22 s.
