@@ -210,7 +210,9 @@ type expectation struct {
 // expect works out a feature of the key that a copy has. If it is scored, the figure has its event once.
 func (o *oracle) expect(f *feature.Feature, of auth, scored bool, asOf int64) (x expectation) {
 	swept, start := o.swept, windowStart(f, asOf)
-	x.mayDoubt = func() bool { return o.affected(o.erasures[swept:], f, of) }
+	x.mayDoubt = func() bool {
+		return o.affected(o.erasures[swept:], f, of) || scored && o.erasures.cover(of, f.By...) && o.usedSinceErasure(f, of)
+	}
 	if f.Clears != nil { // it has no value of its own
 		return x
 	}
@@ -250,6 +252,9 @@ func (o *oracle) winners(f *feature.Feature, of auth, scored bool, start int64) 
 			}
 		}
 	}
+	if scored && o.erasures.cover(of, f.By...) && (f.ExcludeCurrent || passes(f, of)) { // a later copy is the same event
+		winners = slices.DeleteFunc(winners, func(a auth) bool { return a.id == of.id })
+	}
 	if scored && !f.ExcludeCurrent && (o.erasures.cover(of, f.By...) && passes(f, of) || o.counts(f, of) && (own == nil || own[0].time < start)) {
 		if own != nil && !o.erasures.cover(of, f.By...) && (f.ResetOn != nil || f.Clears != nil) {
 			of.time = own[0].time // resets go by the copy that counts
@@ -270,6 +275,10 @@ func (o *oracle) affected(doubted erasures, f *feature.Feature, of auth) bool {
 		later := slices.ContainsFunc(o.erasures, func(e erasure) bool { return erasures{e}.name(of, f.By...) && c.time > e.at })
 		return doubted.name(c.auth, f.Of) || doubted.name(of, f.By...) && later
 	})
+}
+
+func (o *oracle) usedSinceErasure(f *feature.Feature, of auth) bool {
+	return slices.ContainsFunc(o.onKey(f.Family, of), func(c *sent) bool { return !o.erasures.cover(c.auth, f.By...) })
 }
 
 func (o *oracle) copiesOf(family *feature.Family, of auth) []*sent {

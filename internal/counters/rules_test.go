@@ -141,6 +141,18 @@ func TestAnErasedCardFlagsOnlyItsDevicesCardsUntilTheSweep(t *testing.T) {
 	s.everywhere(longSlot, distinctBit, 1)
 }
 
+func TestAnErasedCopyIsNotAddedToALaterCopyOfItsID(t *testing.T) {
+	s := newStory(t)
+	s.erase(erasure{"card", 1, start - feature.Second})
+	old := auth{id: 1, device: 1, card: 1, time: start - 2*feature.Second}
+	s.want(s.record(old), cardSlot, countBit, 1)
+	s.want(s.record(auth{id: 1, device: 1, card: 1, time: start}), cardSlot, countBit, 1)
+	if v := s.record(old).got[place{0, cardSlot}]; v.Doubtful>>countBit&1 == 0 {
+		t.Errorf("the reply has %+v", v)
+	}
+	s.want(s.answer(s.read(s.frameOf([]auth{old}), inline.KeyValues, s.now)), cardSlot, countBit, 1)
+}
+
 func TestAnErasureHidesOnlyTheLoggedValuesThatItMayHaveChanged(t *testing.T) {
 	s := newStory(t)
 	s.record(auth{id: 1, device: 1, card: 1, time: start}, auth{id: 2, device: 2, card: 2, time: start},

@@ -12,7 +12,7 @@ type Message interface {
 	Append(dst []byte) []byte
 }
 
-// A message's first byte is its kind; docs/formats/frames.md lists the fields.
+// A message's first byte is its kind.
 const (
 	RaftKind byte = iota + 1
 	BeatKind

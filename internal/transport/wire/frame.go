@@ -1,5 +1,5 @@
 // Package wire encodes what passes between a coordinator and a node. The link's handshake carries its version, and
-// docs/formats/frames.md has the layout. Numbers without a size are varints.
+// docs/formats/frames.md has an outline. Numbers without a size are varints.
 package wire
 
 import (
