@@ -84,8 +84,11 @@ func (a *Archive) hasOnlyListedFiles() (only bool, _ error) {
 
 // rewriteFile takes what it reads off left. It stays at the file if the log changed in a way that calls for another look.
 func (a *Archive) rewriteFile(v *view, i int, r *Rewriting, left *int64, pace func()) error {
-	f, clean := &v.full[i], false
-	spans, err := a.log.Find(r.Keys, Span{From: f.first, To: v.end(i) - 1}, func() error {
+	f, clean, keys := &v.full[i], false, r.Keys
+	if !f.segment { // a draft's index is of the edited entries, and says nothing of its files
+		keys = nil
+	}
+	spans, err := a.log.Find(keys, Span{From: f.first, To: v.end(i) - 1}, func() error {
 		*left -= min(bytesPerKey, a.log.options.FileSize/filesInSegment)
 		pace()
 		return nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -180,4 +181,29 @@ func TestARewritingByKeyUnpacksOnlyItsSpansAndKeepsTheIndex(t *testing.T) {
 		return nil
 	}))
 	h.verifyFind(&m)
+}
+
+func TestARewritingByKeyCleansTheFilesThatArePackedBetweenItsSteps(t *testing.T) {
+	for name, size := range map[string]int64{"a draft": 1 << 30, "waiting segments": 40 << 10} {
+		const count = 16 * 2 * filesInStep
+		h := busyLog(t, 1, count)
+		secret := h.history[h.acked].at(count - 40).Data
+		edit := func(e Entry) []byte {
+			if bytes.Equal(e.Data, secret) {
+				return []byte("erased")
+			}
+			return nil
+		}
+		r := &Rewriting{Before: must.Get(h.log.Roll()), Keys: Keys{xxhash.Sum64(secret)}, Edit: edit}
+		packing := Packing{Before: count, Size: size, Span: time.Hour, Edit: edit, EditedAge: time.Hour}
+		for !must.Get(h.log.Archive.Rewrite(r, func() {})) {
+			h.must(h.packAll(packing))
+		}
+		h.must(h.log.Scan(h.log.First(), h.log.Last(), func(e Entry) error {
+			if bytes.Equal(e.Data, secret) {
+				t.Errorf("beside %s, the rewriting is done, and entry %d is as it was", name, e.Index)
+			}
+			return nil
+		}))
+	}
 }
