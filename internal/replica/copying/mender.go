@@ -147,13 +147,22 @@ func (m *Mender) give(to cluster.NodeID, index uint64) {
 // takeEntry takes none that may have lost an identifier by which this replica has yet to correct its counts.
 func (m *Mender) takeEntry(given givenEntry) {
 	term, _ := m.open.Log.Term(given.Index)
-	if m.busy || len(m.fetched) == len(m.gaps) || given.Index != m.gaps[len(m.fetched)] || given.Term != term || given.amended > uint64(m.Amended) {
+	if m.busy || len(m.fetched) == len(m.gaps) || given.Index != m.gaps[len(m.fetched)] || given.Term != term || m.mayLackIdentifiers(given) {
 		return
 	}
 	m.fetched, m.movedAt = append(m.fetched, given.Entry), m.Host.Now()
 	if len(m.fetched) < len(m.gaps) {
 		m.ask()
 	}
+}
+
+// mayLackIdentifiers can't go by the giver's word alone, since its entry may have come from a leader that had swept more.
+func (m *Mender) mayLackIdentifiers(given givenEntry) bool {
+	known := m.Node.Map().Erased.Count
+	if m.Erasures != nil {
+		known = max(known, m.Erasures.Through())
+	}
+	return m.Shard != cluster.Control && max(given.amended, uint64(known)) > uint64(m.Amended)
 }
 
 func (m *Mender) mend() {

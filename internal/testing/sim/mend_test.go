@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/velocity/internal/model/event"
+)
+
+// The giver's log has lost the card, since it came from a leader that had swept. Its counts have yet to be amended.
+func TestAMendTakesNoEntryThatItsGiverGotScrubbed(t *testing.T) {
+	t.Parallel()
+	w := calmWorldOf(t, Options{Seed: 1, Seats: 3, Nodes: 3, Shards: 1, LogFile: 4 << 10, RecomputeEvery: 300 * time.Millisecond})
+	holders := w.withHistory(t)
+	w.gentle = false
+	leader, damaged, giver := holders[0], holders[1], holders[2]
+	bringBack := kill(giver)
+	x := &erasure{world: w, card: w.hash("erased card"), bystander: w.hash("bystander"), began: w.Wall()}
+	x.tombstone = event.Tombstone{Mark: w.hasher.Marker().Mark(x.card), At: x.began + 1}
+	x.traffic.exchange(x.payment(x.card, 1))
+	for range 20 { // which end its file
+		x.traffic.exchange(x.payment(x.bystander, 2))
+		x.traffic.mustRecord(t, x.callers[0])
+	}
+	x.Run(5 * time.Second)
+	damaged.config.LongJob.Store(true)
+	x.erase()
+	x.mustAwait("the leader's sweep", func() bool { return leader.node.Replica(0).Erasures().Swept == 1 })
+	kill(leader)() // so that it has no old entry in memory
+	x.mustAwait("the leader's return", leader.serves)
+	bringBack()
+	giver.config.LongJob.Store(true)
+	x.mustAwait("the giver's return", giver.serves)
+	damaged.damageLogAt(t, x.card.Append(nil))
+	damaged.findDamage(t)
+	x.Run(3 * time.Second)
+	x.holdSweeps(false)
+	x.awaitOffDisk()
+	x.awaitHealth("after the mend")
+	x.expect("after the mend", 0, 3, 1)
+	x.recomputeAll()
+}
