@@ -53,3 +53,17 @@ Cores alone didn't help the workers, since helpers landed on the shared cores an
 | polling workers: `ok` answers at 500,000/s, with three workers | 95.3% | all |
 
 **Cost.** A worker on duty fills its core, as the loop does. Jobs have fewer cores while a node is busy.
+
+## Locks don't poll in an application
+
+The client's queue has the same kind of lock, so the 500 µs of polling reached every program that imports it. There goroutines outnumber slots. When a holder was stopped, each caller in turn polled for the whole time
+before it parked: 4,000 to 9,000 times in 4 s. Now only a process that has reserved slots polls: a node, a proxy or the load generator's main process.
+
+| 2,000 goroutines reading in closed loops, on four cores of a crowded machine, two runs each | polling | parking |
+| --- | --- | --- |
+| GOMAXPROCS 2: p99 in ms | 361; 417 | 86; 82 |
+| GOMAXPROCS 2: µs of CPU for a call | 19.8; 18.7 | 10.7; 12.2 |
+| GOMAXPROCS 4: p99 in ms | 299; 323 | 55; 71 |
+| GOMAXPROCS 4: µs of CPU for a call | 23.9; 21.4 | 11.4; 11.5 |
+
+One pair with GOMAXPROCS 1 showed little difference. It wasn't timed on a quiet machine.

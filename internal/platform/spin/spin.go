@@ -21,12 +21,13 @@ const (
 	leastCores = 4
 )
 
-var polls = runtime.NumCPU() >= leastCores
+// polls is false in an application. Its goroutines outnumber its slots, so each would poll in turn while a stopped holder waits for one.
+func polls() bool { return runtime.NumCPU() >= leastCores && thread.AnyReserved() }
 
 // A Mutex must not be copied. The zero value is unlocked.
 type Mutex struct{ mu sync.Mutex }
 
-// Lock polls for a moment before it parks.
+// Lock may poll for a moment before it parks.
 func (m *Mutex) Lock() {
 	if !m.mu.TryLock() && !m.poll() {
 		m.mu.Lock()
@@ -34,7 +35,7 @@ func (m *Mutex) Lock() {
 }
 
 func (m *Mutex) poll() (locked bool) {
-	for began := time.Now(); polls && time.Since(began) < patience; thread.Yield() { // the holder may be waiting for this core
+	for began := time.Now(); polls() && time.Since(began) < patience; thread.Yield() { // the holder may be waiting for this core
 		for range tries {
 			if m.mu.TryLock() {
 				return true

@@ -4,6 +4,7 @@ package thread
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
 // A Class says how a thread competes for a core.
@@ -21,14 +22,14 @@ const (
 
 var slots struct {
 	sync.Mutex
-	extra int // what GOMAXPROCS has above the cores
+	extra atomic.Int32 // what GOMAXPROCS has above the cores
 }
 
 // Cores returns how many cores the process may use. GOMAXPROCS is more than that after Reserve.
 func Cores() int {
 	slots.Lock()
 	defer slots.Unlock()
-	return max(runtime.GOMAXPROCS(0)-slots.extra, 1)
+	return max(runtime.GOMAXPROCS(0)-int(slots.extra.Load()), 1)
 }
 
 // Reserve gives Go's scheduler a slot for each of n threads, on top of those for the cores, or takes slots back if n
@@ -36,9 +37,12 @@ func Cores() int {
 func Reserve(n int) {
 	slots.Lock()
 	defer slots.Unlock()
-	slots.extra += n
+	slots.extra.Add(int32(n))
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + n)
 }
+
+// AnyReserved reports that the process has such threads, as a node or a proxy does. The client reserves none in an application.
+func AnyReserved() bool { return slots.extra.Load() > 0 }
 
 // Start runs a function on a thread of its own, which ends with it.
 func Start(name string, class Class, run func()) (ended <-chan struct{}) {
