@@ -10,7 +10,7 @@ import (
 
 // recent is the batches that have been counted, as far as the log or the runs lack them.
 type recent struct {
-	batches  []*Batch // from the oldest that the log lacks, in the order in which they were counted
+	batches  []*Batch // from the oldest that the log lacks to the newest, in the order in which they were counted
 	epochs   []*epoch // those with a batch that the runs lack
 	counting []counting
 
@@ -41,6 +41,10 @@ func (r *recent) logged(b *Batch, index uint64) {
 	b.Log(index)
 	b.epoch.unlogged, b.epoch.lastIndex = b.epoch.unlogged-1, index
 	r.extra.add(index, b.Charged)
+	// Otherwise one write that waits would keep all the rows of a catch-up.
+	for last := len(r.batches) - 1; last >= 0 && r.batches[last].Index != 0; last-- {
+		r.batches[last], r.batches = nil, r.batches[:last]
+	}
 	for len(r.batches) > 0 && r.batches[0].Index != 0 {
 		r.batches[0], r.batches = nil, r.batches[1:]
 	}

@@ -1,8 +1,11 @@
 package counters_test
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"time"
+	"weak"
 )
 
 func TestAReplicaThatIsFarBehindTouchesNoKeyAndThenDropsOnlyThoseThatHaveChanged(t *testing.T) {
@@ -32,4 +35,24 @@ func TestAReplicaThatIsFarBehindTouchesNoKeyAndThenDropsOnlyThoseThatHaveChanged
 		t.Errorf("a key that hadn't changed took %d loads", loads)
 	}
 	s.want(s.score(auth{id: missed - 1, device: changed, time: start}), longSlot, countBit, 1+missed)
+}
+
+// A write that only this replica had when it went away is logged after all that it has missed.
+func TestAnUnloggedWriteKeepsNoSkimmedRowsInMemory(t *testing.T) {
+	s := newStory(t)
+	s.score(auth{id: -1, device: 1, time: start})
+	s.Behind(time.Minute)
+	s.await("room for rows", s.TakesBulk)
+	logged := s.frameOf([]auth{{id: 1, device: 2, time: start}}).Rows
+	rows, index := slices.Clone(logged), s.log.append(entry{pieces: [][]byte{logged}, newest: start})
+	skimmed := weak.Make(&rows[0])
+	s.CountBulk(index, rows, false)
+	s.Applied(index, s.now)
+	s.streamAtOnce()
+	runtime.GC()
+	if skimmed.Value() != nil {
+		t.Error("rows that the runs have are still in memory")
+	}
+	s.apply(s.unlogged[0])
+	s.want(s.readDevice(1), longSlot, countBit, 1)
 }
