@@ -19,7 +19,7 @@ One flipped bit in an old file cost the same. The limit is the network or a disk
 
 - **A copy only extends the log.** The borrower's last entry must be in it, and its own last entry must be of the present term, or come from the present leader. So it is what Raft would have sent, also after an accepted risk.
 - **The runs are listed before the log**, so that the log goes as far. If an amendment ends in between, the list is dropped, since the log may have lost identifiers that those runs count.
-- **A replica that has gathered files has swept nothing**, as far as `erase --wait` knows. It takes over its lender's record of sweeps.
+- **A replica that has gathered files has swept nothing**, as far as `erase --wait` knows. It takes over its lender's record of sweeps, unless a former log or folder of its own is still there.
 - **Copied runs are no second opinion.** Otherwise a wrong lender and its copy would outvote the sound replica, which would then copy them too. Their digest can differ, but its agreeing doesn't count until a majority of
   independent ones has borne it out. If there are too few of those, the replica audits itself.
 
@@ -47,7 +47,7 @@ The disk's scheduler is all that paces it, and the lender makes a megabyte of ga
 ## Mending
 
 A damaged file used to cost the whole log, and the last copy of an entry could go with it. Now the replica finds which entries it can't read, asks its peers for those, and writes that one file again.
-Copying the peer's file won't do, since replicas cut their files at different entries. An entry is taken only if its term matches, and its sender has corrected for no more tombstones.
+Copying the peer's file won't do, since replicas cut their files at different entries. An entry is taken only if its term matches, and the replica has corrected for every tombstone that it or the sender knows of ([why](bugs/review-of-sweeps-copies-and-mends.md)).
 With over 2,048 unreadable entries, or no peer that has them, the log is copied whole as before.
 
 The replica still waits until it can be spared, and then opens its files again, since work that met the damage never ends. Doing without that where no such work exists would keep it ready.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/runs"
@@ -148,10 +149,14 @@ func (s *Set) installViews(c *Copy) error {
 	if err == nil {
 		err = c.Runs.Write(s.FS, s.RunsPath())
 	}
-	if err == nil && len(c.Swept) > 0 {
-		err = vfs.WriteAtomic(s.FS, filepath.Join(views, SweptFile), c.Swept)
+	if err != nil || len(c.Swept) == 0 {
+		return err
 	}
-	return err
+	names, err := s.FS.List(s.Dir)
+	if err != nil || slices.ContainsFunc(names, isLeftover) { // the peer's sweeps say nothing of those
+		return err
+	}
+	return vfs.WriteAtomic(s.FS, filepath.Join(views, SweptFile), c.Swept)
 }
 
 // RemoveCopy removes whatever has been gathered. It blocks.

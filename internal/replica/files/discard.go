@@ -35,6 +35,11 @@ func (c *Config) discard(folder Folder) error {
 	return c.FS.Rename(c.Path(folder), filepath.Join(c.Dir, aside))
 }
 
+// isLeftover reports that a name is that of a folder which the replica has given up.
+func isLeftover(name string) bool {
+	return name == string(SetAsideFolder) || strings.Contains(name, unreadableMark)
+}
+
 // RemoveLeftovers removes the folders that the replica has given up, and reports whether that was possible. It blocks.
 func (c *Config) RemoveLeftovers() (gone bool, _ error) {
 	if err := c.discard(SetAsideFolder); err != nil {

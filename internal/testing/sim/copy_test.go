@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -212,4 +213,29 @@ func TestCopiedRunsAreNoSecondOpinion(t *testing.T) {
 	if repairs := sound.node.Replica(shard).Status().Comparisons.Repairs; repairs > 0 {
 		t.Errorf("the sound replica was repaired %d times", repairs)
 	}
+}
+
+func TestACopiedRecordOfSweepsDoesNotVouchForAFormerLog(t *testing.T) {
+	t.Parallel()
+	x := newErasure(copyingWorld(t, 1, 3))
+	x.gentle = false
+	m := x.machines[0]
+	bringBack := kill(m)
+	x.erase()
+	x.mustAwait("the peers' sweeps", func() bool {
+		return x.machines[1].node.Replica(0).Erasures().Swept == 1 && x.machines[2].node.Replica(0).Erasures().Swept == 1
+	})
+	must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/log", syscall.EIO))
+	bringBack()
+	m.host.Delay(host.Urgent, 1500*time.Millisecond) // or it would follow so short a log before it asks for a copy
+	x.mustAwait("the copy", m.hasCopied)
+	m.host.Delay(host.Urgent, 0)
+	x.mustAwait("its return", m.serves)
+	x.Run(30 * time.Second)
+	if s := m.node.Replica(0).Erasures(); s.Logged != 1 || s.Swept != 0 {
+		t.Errorf("beside its former log, the replica has come to %+v", s)
+	}
+	must.Succeed(t, m.disk.FailReads(dataDir+"/shards/0/log.set-aside.unreadable-1", nil))
+	x.awaitOffDisk()
+	x.expectGone("once the folder can be listed")
 }
