@@ -94,6 +94,16 @@ Of 1,160 seeds of the four kinds, three failed, and each time the check was wron
 On real processes, a cluster with 60,000 cards went from 3 nodes to 6, 9, 30 and back to 3, at 400 requests a second, and a node was killed in each of 20 steps. All 45,147 answers were `ok`, and none of the 16,514 checked was wrong.
 The export had every old id, the audit was clean, and the busiest of the ten shards had 4.8% more touches than the mean.
 
+## On aged state
+
+A small aged cluster, with 170,000 events over 70 days, went from 3 nodes to 6, 9, 30 and back to 3, twice. It took 500 requests a second with a timeout of 5 s, and beside them a checker read old keys and sent old ids again.
+All 210,539 and 426,356 answers were `ok`, none was wrong, and 22,529 old ids were still duplicates. The audits that we read, at 30 nodes and at the end, were clean. The machine was crowded, and the way back took 4 and 11 minutes.
+
+The last export lacked 15,000 old ids, which looked like a loss. They were exactly the events over 62 days old, and the same cluster drops its oldest without any move.
+
+The busiest of the ten shards had 5%, 18%, 19% and 21% more touches than the mean, in four runs that far, and it wasn't always the same one. The aged traffic has so few keys that one hot key probably does that.
+[With the everyday mix](scaling.md#a-million-events-a-second), six shards were within 3%.
+
 ## Speed
 
 All of these ran on a crowded machine. About three events in four have a row that moves.
