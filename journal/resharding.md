@@ -140,14 +140,14 @@ On a quiet machine, with nodes of four cores, an idle shard gave 5.25 million ro
 | 32 offers, or 8 MiB | 13.7, 14.9 and 15.2 s | 350,000 |
 | 16 MiB, saved at once | 9.2, 9.1 and 9.1 s | 577,000 |
 
-The giver reads a row in about 0.6 µs on one thread, and so was idle for almost half of that. The rate matches the window over a round trip of three beats, so the window is now 32 MiB. [That was timed](scaling.md) only on noisy machines.
+The giver reads a row in about 0.6 µs on one thread, and so was idle for almost half of that. The rate matches the window over a round trip of three beats, so the window is now 32 MiB. That hasn't been timed.
 Past a million rows a second, the giver would have to read two passes at once.
 
 A pass used to end after a fixed number of rows, so with 100 shards each offer had 40. It now has a full offer for each shard, and rests for longer.
 
 ### Growing under load
 
-Three nodes of four cores became six, at 130,000 events/s, with 2 million events before. All six shared one disk. These are the medians of each second's p99 in ms, for three runs in turn.
+Three nodes of four cores became six, at 130,000 events/s, with 2 million events before. All six shared one disk. These are the medians of each second's p99 in ms, for three runs in turn. The later build had an hour of other changes too.
 
 | step | before the changes below | after |
 | --- | --- | --- |

@@ -86,3 +86,21 @@ A second ladder with only those nine reached 610,000: the hosts' starvation had 
 A node used 4.2 cores, and its tunnels 1.5 more. A seventh of its profile was polling, a third counting, and the judge, which is one task, was half busy. So we found no thread that was full, and don't know what the limit was.
 Every event waits for the slowest of about four shards, and two starved replicas in any one are enough. **Past saturation the rate fell by a third**, which needs a look on quiet machines.
 The six shards' touches were within 3% of their mean.
+
+## 300 nodes on one machine
+
+**This failed, twice.** The nodes had 128 MiB each and kept their files in RAM. One quiet Go client sent 200 events/s, with a timeout of 5 s. Thirty nodes answer all of that, also while a zone is lost.
+
+| cores | founding | idle | under the load |
+| --- | --- | --- | --- |
+| 17, shared with much other work | 73 s | 1.0% of a core a node, and 16 sockets | Nearly every call timed out, before any fault. About 20 s after a zone was killed it recovered, and the last seconds were all `ok`. 40% were in all |
+| 14 of their own | 16 s | 1.6%, which is 4.8 cores in all | Nearly every call timed out for two minutes, with 1,400 threads waiting for a core. The run was cut short |
+
+No answer was wrong. Leaders were spread over the zones: 36, 32 and 32, and then 29, 34 and 37.
+
+We first blamed the other work, and the second run refutes that. The cause isn't established. In the first run the one client had dialled some 235 nodes, and a node's median number of sockets had risen from 16 to 96.
+So our guess is a storm that feeds itself: a gateway's first calls dial hundreds of nodes, the relay's link to it falls silent, and the relay takes the next, which dials them all again.
+The next step is to send the same load over HTTP through one node, which would tell that from the cost of the frames.
+
+Between the runs, a coordinator with over 16 links down began to dial each once a second, and no longer ten times. Its gain wasn't measured.
+A node that takes HTTP calls still keeps a link to every node that they need. The wider window of a move wasn't timed either, since this run used up our turn on those cores.
