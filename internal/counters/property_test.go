@@ -86,7 +86,7 @@ func newWorld(seed uint64, errorf func(string, ...any)) *world {
 	if w.oneIn(2) {
 		w.actions = append(w.actions, w.rarely(w.eraseAny), w.rarely(w.sweep), w.findMembers)
 	}
-	if seed%4 == 1 {
+	if seed%4 == 1 || seed%8 == 2 { // the second with every rule
 		w.actions = append(w.actions, w.fallBehind, w.fallBehind)
 	}
 	if seed%5 == 0 { // so that amendments meet exact runs, each other, and ids with names
