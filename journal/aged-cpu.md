@@ -16,7 +16,7 @@ These are profiles of one node at 169,000 events/s, on a busy machine whose spee
 | all | 26.7 | 22.8 | 4.8 |
 
 On three nodes of a quiet machine it was 21.5 µs with the whole history, and 22.6 to 23.2 in an earlier build with a tenth of it.
-"After" includes [cheaper records](records.md), which are most of the gain. **13 µs is missed, and the profile is flat:** no function has over 5%.
+"After" includes [cheaper records](records.md), which are most of the gain. **13 µs is missed, and the profile is flat:** no function has over 6%.
 
 ## What each change gained
 
@@ -39,12 +39,12 @@ On a node, each id filter's first word took 36 ns although it had been prefetche
 | **a real read** | 70, 6 | 26, 5 | 16, 7 |
 
 So a burst costs about 300 ns however short it is, probably for page table walks. The second cache looked best, but on a node it changed nothing: 0.7 µs of stalls stayed in the id filters.
-Real reads left 0.15 of those, and took most of that back in the bursts. An event touches about 70 cold lines, so 1.3 µs is their floor here.
+Real reads left 0.15 of those, and took most of that back in the bursts. The bursts now take 1.3 µs an event.
 
 ## Wrong guesses
 
 - **That the headers of a table's parts stay cached.** Without their prefetch the workers were no quicker than before any change.
-- **That spreading prefetches among the touches would hide them.** The total stayed the same.
+- **That spreading prefetches among the touches would hide them.** The total stayed the same, in one noisy run.
 - **That the id filters were bound by a store whose address is unknown.** A test of that showed nothing.
 
 ## Not built
