@@ -43,6 +43,9 @@ The floor was 1.45, and that host aged the cluster in 290 s where others took 20
 The cause wasn't found. The history may be it, but 165 features on young nodes went from 1.3 ms to 4 in the same hour. Between the two builds, workers began to poll, Go's scheduler got fewer slots,
 the client's lanes changed, and cold lines were read in bursts. A tenth of the history on the later build would tell which kind of cause it is.
 
+The first suspect, from reading the code alone, is the workers' duty, which the earlier build lacked. Aged keys need about 1.5 cores of workers, so two are on duty, each over 70% busy.
+The third is woken after a millisecond of that, on the jobs' cores, where it can hold a share until the next tick. A `fullShare` of 0.5 would test it. An attempt to do so gave no figures, since the host withheld 10 to 21 cores throughout.
+
 A run of three minutes gave no figures: its host was starved, and its recompute was still going 35 s after the load, when the time allowed ran out. So the debt may grow at the peak. The full state wasn't timed again.
 
 ## The stream in a burst
