@@ -103,4 +103,4 @@ So our guess is a storm that feeds itself: a gateway's first calls dial hundreds
 The next step is to send the same load over HTTP through one node, which would tell that from the cost of the frames.
 
 Between the runs, a coordinator with over 16 links down began to dial each once a second, and no longer ten times. Its gain wasn't measured.
-A node that takes HTTP calls still keeps a link to every node that they need. The wider window of a move wasn't timed either, since this run used up our turn on those cores.
+A node that takes HTTP calls still keeps a link to every node that they need. The wider window of a move wasn't timed either.
