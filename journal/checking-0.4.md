@@ -1,4 +1,6 @@
-# Checking the first part of 0.4
+# Checking 0.4
+
+## The first part
 
 **Problem.** Relayed calls, id tiers, the base, segments and resharding came together. Each had passed its own tests and some seeds.
 
@@ -28,3 +30,69 @@ The simulator missed that loss, since its random traffic has no event without a 
 | one Go client, with reads | all | 1.87, 1.85, 1.81 | 17.0, 17.3, 17.3 |
 | HTTP on 1,000 connections | all | 21, 20 (starved), 24 | 33, 34, 33 |
 | memory full | 97.9%, 96.3% (starved), 98.0% | | 28, 30, 29 |
+
+## The second part
+
+**Problem.** Resets, regrouping, erasure by key, rebuilding by copy, the standby, homes, skimming and a new admission rule all came within two hours.
+
+**Method.** The recorder runs each node in a network namespace. It calls through HTTP, batches, gRPC, both paths of the Go client and the proxy, and bounds every `ok` and `stale` value by its own record.
+At rest it compares the exported log with the record, and its own recount with reads. Smaller runs also compare the closed buckets, and audit in full.
+Three quarters or so of the values of a run without overload have only one possible answer. With all disks rolled back it reports lost events and low counts, as it must.
+Two older recorders add TLS, streams, pipelining, random features and short windows. The cores were shared and very busy, so none of this is a timing.
+
+| promise | what was done to it |
+| --- | --- |
+| Acknowledged events last, refused ones never count, and unknown ones are whole | Kills, reboots, pauses, cuts of each kind, lost packets, and emptied, older or moved folders, up to three at once |
+| One faulty node flags nothing for other callers | The same, one at a time |
+| An id counts once, and `duplicate` and the limits on simultaneous attempts hold | Racing retries, differing copies and bursts |
+| Resets, and features that are added one by one | They are in the model, and are applied and dropped under load |
+| An erasure takes its identifier and nothing else, from every file | Cards, devices and accounts in use, alone and in lists of up to 100,000, with replays. For the lone ones and short lists, a search of all files finds the hash before, and must not after `--wait` |
+| No raw identifier in files, logs, metrics or `top` | Keys carry a marker, which is searched for |
+| A copy of a peer's files is whole | Faults on either side while 200 MB go over a slowed link, to an emptied node or a new seat. Flipped bytes in old log files |
+| A standby's age is true, and a switch loses nothing | Both regions get calls throughout, and are checked as one cluster, through switches, forced promotions and going back |
+| Folders that were left behind make no majority | Two nodes go on from copies and return, while the third is down or cut from one |
+| Growing and shrinking change no answer | Three to six nodes, and one to four shards |
+| Upgrades keep the counts | Clusters of 0.1, 0.2 and 0.3, killed under load, with a node killed again as it recounts |
+| `init`, `--folders-never-copied`, piped amounts, and an import across `accept-risk` | Small scripts of their own |
+
+| commit | runs | writes acknowledged | values checked | faults and operations |
+| --- | --- | --- | --- | --- |
+| 9e0f7a07 | 11 | 0.87 million | 10.2 million | 196 |
+| 33646d06 | 11 | 0.89 million | 10.1 million | 210 |
+| a9fda831 | 14 | 1.18 million | 12.4 million | 262 |
+| 0954131d | 16 | 1.41 million | 15.7 million | 267 |
+| 1d4964fc, stopped half way | 6 | 0.16 million | 3.7 million | 43 |
+| single runs in between | 22 | 2.04 million | 23.1 million | 305 |
+| **ef709a26, the last** | 9 | 0.21 million | 5.9 million | 103 |
+
+Most of those writes are imported history. No run lost an event or gave a low value.
+
+**The last commit was checked only in part.** The host gave a third to two thirds of its time to others. In the worst of that, all four runs at the usual load took over 80 s to be ready after their faults.
+One of them took over two minutes, and its `erase --wait` timed out. A list of 100,000 erasures failed three times in three, for lack of a control majority, so those runs are void; one of 3,000 passed.
+Later, with a third stolen, the last commit and 0954131d both recovered within 8 s, side by side. That is one pair.
+Upgrades, left-behind folders and TLS last ran on 1d4964fc. Small memory, floods, moved seats, the one-fault promise and the small scripts last ran on 0954131d.
+
+**Found.**
+
+| what | how it showed | fate |
+| --- | --- | --- |
+| A reply counted its id twice, if that was sent dated both after an erasure and before it | One reply in a run that erased 100,000 cards in use. Two calls then showed it every time | [Fixed](bugs/erased-copy-beside-a-later-one.md): that reply is flagged |
+| After one stall, the new windows refused 15% of a light load for as long as it lasted | A run kept refusing 30 s after its last fault. A calm run and a plain outage didn't repeat it: it also takes uneven syncs, and a trickle of calls with short timeouts | Fixed. The refusals now end 0.3 s after the stall |
+| An erasure after a forced promotion doesn't stop an undated replay of the lost region's last events | An erased account read 1 for good | It stays, with a test, and the manual says to repeat such erasures. The recorder no longer sends that replay |
+| A long list flagged unrelated `distinct` features for 19 s, with no restart | One of the runs without faults | The manual now says so |
+| A backfill with two short faults left both shards without a majority for 30 s, and failing in waves for 100 s | Once, on starved cores. The same change took 6 s without faults, and 19 s with them | Some of a backfill's look-ups were cut since. Starved nodes of 64 MiB still failed most writes for a minute in a later backfill, which is not traced |
+
+**Changed tests.** The changes that remove lines from tests or from the simulator's checks were read. Three changes were weaker:
+
+- Two known bugs of restores were deleted with their tests, though both still showed. They are back.
+- A bound on the calls to a slow shard rose to the whole window, so the test passed with timeouts ignored. It is tight again.
+- Arrivals of events on several shards need now only lie within their sending. That is a known issue, with a test.
+
+The test that a caller keeps up when a flush outlasts the gap went with its mechanism, and nothing replaces it.
+
+**Wrong guesses.** Every event seemed lost after a long erasure, but the recorder's line buffer was too short for the export's note. A killed restore seemed to close its gap wrongly, but the script's `--complete` was false.
+A hash seemed to outlast `--wait`, but the regions had switched, so the search was of the other one. `--wait` covers only its own cluster.
+The first standby run drew no forced promotion in 21 faults, so the kinds are now dealt like cards.
+
+**Not covered.** Real power cuts, since a reboot here only deletes the witness. Wrong clocks, full or hung disks, five seats, S3, Kafka, calendar windows, `min`, `avg` and `stddev`.
+State older than minutes, so neither expiry nor old tiers. Rates over about 10,000 calls a second. Random seeds of the simulator.
