@@ -63,14 +63,14 @@ Two older recorders add TLS, streams, pipelining, random features and short wind
 | 0954131d | 16 | 1.41 million | 15.7 million | 267 |
 | 1d4964fc, stopped half way | 6 | 0.16 million | 3.7 million | 43 |
 | single runs in between | 22 | 2.04 million | 23.1 million | 305 |
-| **ef709a26, the last** | 9 | 0.21 million | 5.9 million | 103 |
+| **ef709a26, the last** | 14 | 0.25 million | 6.9 million | 135 |
 
 Most of those writes are imported history. No run lost an event or gave a low value.
 
 **The last commit was checked only in part.** The host gave a third to two thirds of its time to others. In the worst of that, all four runs at the usual load took over 80 s to be ready after their faults.
 One of them took over two minutes, and its `erase --wait` timed out. A list of 100,000 erasures failed three times in three, for lack of a control majority, so those runs are void; one of 3,000 passed.
 Later, with a third stolen, the last commit and 0954131d both recovered within 8 s, side by side. That is one pair.
-Upgrades, left-behind folders and TLS last ran on 1d4964fc. Small memory, floods, moved seats, the one-fault promise and the small scripts last ran on 0954131d.
+Its other runs had a lighter load. TLS and streams last ran on 1d4964fc. Small memory, floods, moved seats and most of the small scripts last ran on 0954131d.
 
 **Found.**
 
