@@ -38,7 +38,7 @@ and the second release stalls alike in that place of a series.
 
 The median p99 was 1.81 ms against 1.58, with no overlap. In `530e44c`'s worst run no answer came for 25 ms, and we don't know why.
 
-[The manual's series](../docs/performance.md#release-03) timed `662c557`, which adds answers that are bounded by bytes, links that aren't read while their writes are behind, background jobs that rest, and a look at the peers for each frame.
+[The manual's series](figures-of-0.3.md#release-03) timed `662c557`, which adds answers that are bounded by bytes, links that aren't read while their writes are behind, background jobs that rest, and a look at the peers for each frame.
 The median p99 was 1.75 ms against 1.72, and the CPU for an event 18.0 µs against 17.9. One of the second release's runs had 5.82 ms. So the round's fixes cost at most about 0.2 ms at the p99.
 
 **What it doesn't show.** A fresh cluster has few runs, so it hardly pays for [the longer id memory](bugs/K19-an-id-counts-twice.md), which doubles the log and the filters that a new id asks.
