@@ -15,6 +15,8 @@ All runs below had three nodes of seven cores and a generator on ten, on one vir
 
 The profile's row is one pair, and the floor's p99 was 1.56 before the first and 1.15 before the second. So its own gain isn't known.
 
+Over a whole minute, the final build had [a p99 of 28 ms](timing-0.4.md).
+
 ## Against the roofline
 
 | µs for an event | measured | the prototype |
@@ -63,4 +65,6 @@ To renew it, merge new ones from `/debug/pprof/profile` with `go tool pprof -pro
 
 - The four senders are busy for three quarters of the time, so much of the tail is their own queue. The machine has no cores for more.
 - Single seconds of 20 to 46 ms, once or twice in a run. We didn't trace them, nor the earlier stalls of 70 to 340 ms, which no quiet run here showed.
+- A rolling restart of nodes with one core, at 45% of their rate and with files in RAM, flagged nothing in two runs. A third was void, since answers were flagged before any restart.
+- Kills and pauses of 7 s, one every 12 s for a minute, flagged nothing at 44,000/s on nodes of two cores. The worst second was 187 ms.
 - A slow disk wasn't timed, for want of a way to slow one of three nodes' without privileges.

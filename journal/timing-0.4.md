@@ -1,0 +1,46 @@
+# Timing 0.4
+
+`1d4964fc`, built with its profile, ran in turn with `1f0389dd`, three times, on one machine. Each had its own generator. [The manual](../docs/performance.md#method) has the method.
+Every answer was `ok`, and none was wrong. Times are in ms and CPU in µs an event. Steal is in cores.
+
+| case | build | p50 | p99 | p99.9 | the generator's lateness | node's CPU | generator's CPU | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `go+reads` | old | 0.77, 0.93, 0.88 | 1.40, 2.00, 1.83 | 2.5, 3.0, 2.9 | 0.27, 0.53, 0.51 | 12.2, 13.3, 13.0 | 28, 29, 29 | 1.79, 1.32, 1.31 | 0.01, 0.19, 0.07 |
+| | new | 0.79, 0.80, 0.83 | 1.72, 1.85, 2.19 | 3.5, 3.7, 5.5 | 0.17, 0.17, 0.23 | 15.6, 15.9, 15.9 | 25, 25, 26 | 1.10, 1.17, 1.23 | 0.01, 0.01, 0.01 |
+| `go+1000` | old | 1.09, 1.12, 2.30 | 16.5, 3.76, 7.71 | 29, 6.5, 13 | 1.15, 0.69, 2.00 | 27.7, 28.0, 28.2 | 47, 47, 47 | 1.28, 1.37, 1.51 | 0.05, 0.18, 1.56 |
+| | new | 0.80, 0.85, 0.97 | 2.03, 2.35, 4.03 | 4.7, 6.1, 7.0 | 0.07, 0.09, 0.11 | 31.9, 30.8, 31.6 | 32, 36, 39 | 1.23, 1.43, 1.21 | 0.01, 0.04, 0.07 |
+| `http+1000` | old | 1.07, 1.05, 1.79 | 3.42, 3.42, 9.66 | 9.0, 9.4, 14 | 0.61, 0.55, 1.42 | 28.1, 27.9, 28.8 | 44, 44, 46 | 1.24, 1.42, 1.41 | 0.02, 0.02, 0.43 |
+| | new | 0.78, 0.82, 0.99 | 1.63, 1.57, 2.38 | 4.3, 2.7, 4.2 | 0.18, 0.19, 0.43 | 31.3, 31.5, 31.5 | 23, 24, 27 | 1.23, 1.51, 1.45 | 0.00, 0.00, 0.01 |
+| `aged` | old | 0.87, 0.92, 1.00 | 1.90, 2.62, 5.73 | 6.3, 5.4, 12 | 0.27, 0.33, 0.54 | 23.5, 25.7, 26.0 | 32, 33, 33 | 1.13, 1.49, 1.51 | 0.02, 0.03, 0.12 |
+
+**One busy client gained nothing, and probably lost.** Its p99.9 is worse in all three pairs, on calmer hosts, and a node takes 3 µs more, since workers now poll. We didn't find the cause of the tail.
+
+**The new build has no aged runs.** To save time, both clusters were aged at once on the same cores. The old one was done within the limit of 430 s, and the new one wasn't, though an earlier build had taken 290 s alone.
+So it may stand crowded cores worse. Its last aged run, at 4.7 ms, came before [the fix of the client's lanes](burst.md#the-client).
+
+Single runs of the new build:
+
+| case | p50 | p99 | p99.9 | worst second | longest call | lateness | floor | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `burst`, 60 s, seven cores a node | 1.38 | 27.9 | 49 | 53 | 57 | 3.54 | 1.22 | 0.02 |
+| the peak for the next 60 s | 1.11 | 9.41 | 15 | 17 | 23 | 0.25 | | 0.01 |
+| `go+kill` | 0.87 | 1.66 | 2.5 | 1.8 | 6.0 | 0.24 | 1.47 | 0.01 |
+| `go+1000+kill` | 0.80 | 2.56 | 6.4 | 4.9 | 14 | 0.07 | 1.11 | 0.00 |
+| `go+1000+pause` | 1.05 | 13.5 | 36 | 35 | 56 | 0.12 | 1.37 | 0.10 |
+| `go+restarts` | 0.88 | 2.88 | 6.9 | 6.8 | 14 | 0.20 | 1.29 | 0.01 |
+| `grpc-stream+1000` | 0.94 | 2.94 | 30 | 28 | 51 | 0.30 | 1.31 | 0.02 |
+| `go+1000+tls` | 1.23 | 7.46 | 21 | 17 | 46 | 0.14 | 1.14 | 0.11 |
+| `http+1000+tls` | 1.32 | 6.05 | 8.0 | 7.2 | 11 | 1.01 | 1.24 | 0.04 |
+| the wide feature file at 64,000/s | 0.86 | 4.51 | 8.0 | 7.5 | 9.4 | 0.67 | 1.46 | 0.00 |
+
+The burst's median second had a p99 of about 8 ms, and none was under 2.9. Afterwards half of the seconds were near 2 ms, and 15 in a row had 7 to 17. We didn't look at what ran then.
+The pause's worst second came after the node had resumed. The wide file had 1.25 and 1.41 ms before [the threads](own-cores.md) and the client's lanes changed, so that is a loss, and the fix of the lanes didn't undo it.
+
+Single runs of a build from 30 minutes before, whose client still had that bug:
+
+| case | result |
+| --- | --- |
+| `burst+kill`, 12 s | a p99 of 9.0, and a worst second of 20 |
+| `go+pause` | a worst second of 3.8 from the pause on |
+| `go+away`, for 8 s | ready 6.7 s after its start, against the target of 4 |
+| `go+1000+pause` | a worst second of 3.3, and a longest call of 11 |
