@@ -96,3 +96,9 @@ The first standby run drew no forced promotion in 21 faults, so the kinds are no
 
 **Not covered.** Real power cuts, since a reboot here only deletes the witness. Wrong clocks, full or hung disks, five seats, S3, Kafka, calendar windows, `min`, `avg` and `stddev`.
 State older than minutes, so neither expiry nor old tiers. Rates over about 10,000 calls a second. Random seeds of the simulator.
+
+## Suspected from reading the code, and not shown
+
+- A risk that was accepted under 0.1 or 0.2 leaves `RenewedIn` at zero. A later regrouping could then drop events whose home rows that risk lost, where their keys still counted them.
+- A mend could still take a scrubbed entry, if neither the mender nor its peer yet knows of the tombstone.
+- While a returning replica can't skim, one unlogged write may keep its id index growing until it has caught up.

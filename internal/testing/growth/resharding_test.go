@@ -127,7 +127,11 @@ func TestAnOperatorBringsManyShardsDownToOne(t *testing.T) {
 	c := devtest.Start(t, devcluster.Options{Shards: 20})
 	h := importHistory(t, c)
 	fail(t, reach(c, "shards", "0"), "1 to 4095, or auto")
-	underLoad(t, c, func() { succeed(t, reach(c, "shards", "auto")) })
+	underLoad(t, c, func() {
+		if result := devtest.Run(t, reach(c, "shards", "auto")...); result.Code != 0 {
+			t.Fatalf("%+v\n%s", result, devtest.Run(t, reach(c, "status")...).Stdout)
+		}
+	})
 	killAll(c)
 	must.Succeed(t, os.RemoveAll(c.Nodes[1].DataDir)) // its settings still say 20
 	devtest.Restart(t, c.Nodes...)
