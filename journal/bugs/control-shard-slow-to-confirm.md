@@ -1,7 +1,7 @@
 # The control shard was slow to confirm a change (open)
 
-**Seen** twice in a row in `growth.AnOperatorBringsManyShardsDownToOne`, during the whole test suite with the independent check running beside it. `velocity shards auto` asked each of three nodes for 3 s, and none confirmed the change.
-The first time the host withheld half of the CPU. The second time it withheld little. The independent check's erasures of 100,000 cards failed with a like message on the starved host.
+**Seen** three times in a row in `growth.AnOperatorBringsManyShardsDownToOne`, during the whole test suite. `velocity shards auto` asked each of three nodes for 3 s, and none confirmed the change.
+The first and third time, the host withheld half of the CPU. The second time that wasn't measured. The independent check's erasures of 100,000 cards failed with a like message on the starved host.
 
 | attempt to show it again | outcome |
 | --- | --- |
@@ -10,4 +10,7 @@ The first time the host withheld half of the CPU. The second time it withheld li
 | Eight copies beside the suite's heaviest packages, with over 100 threads waiting for the disk | passed |
 
 **The cause isn't known.** A replica whose sync takes over a second gives up leading, and these three nodes have 21 logs each on one disk, so a slow disk is our guess.
-The test had passed under like load before the stream was pressed sooner on the disk, so that change is a suspect too. The test now prints the cluster's status when the command fails.
+The test had passed under like load before the stream was pressed sooner on the disk, so that change is a suspect too. 
+The third time the test printed the cluster's status. The change had been made, so only its proof was late, and the stream of all three nodes was 10.8 s behind.
+Other tests failed in the first and third run too, by timeouts and flagged answers. CI had run every package at once, with the simulator on all cores beside them.
+It now runs four packages at a time, and the simulator afterwards. That spares the tests, and doesn't mend the product: nodes that poll may stand a starved host worse than before.
