@@ -162,7 +162,6 @@ Three nodes of four cores became six, at 130,000 events/s, with 2 million events
 - **Reading both sides** replaced the second round, in `ready` and `switched`.
 - **The giver catches up before double writes begin.** It used to stop at its first drain, so all that came during a long copy was sent while calls waited for the taker. On separate machines that step took 50 s after a copy of 67, at 2.8 times the p99.
   The giver now goes on in rounds until one is short, or they stop getting shorter. The rest comes in small offers, at the pace of the taker's requests. That moved work into `sending`, whose p99 rose.
-  At first a giver judged a round only at its end. A taker that was slower than the traffic then got a second round several times as long as the first, so a round is now judged by its pace.
 
 The aim of 1.5 times the former p99 is missed. Most of the rest isn't the move's: a call that waits for two shards is slower than one that waits for one.
 

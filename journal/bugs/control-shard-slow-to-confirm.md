@@ -14,3 +14,6 @@ The test had passed under like load before the stream was pressed sooner on the 
 The third time the test printed the cluster's status. The change had been made, so only its proof was late, and the stream of all three nodes was 10.8 s behind.
 Other tests failed in the first and third run too, by timeouts and flagged answers. CI had run every package at once, with the simulator on all cores beside them.
 It now runs four packages at a time, and the simulator afterwards. That spares the tests, and doesn't mend the product: nodes that poll may stand a starved host worse than before.
+
+A fourth run, on calm cores, failed otherwise: the move to one shard outlasted the command's 90 s. All four had the change "Stop a giver's rounds as soon as their pace shows that it can't gain", and two runs under load had passed before it.
+We took it out, and the test then passed in 64 s beside the rest of its package. That is one run, and it doesn't explain the late proof.

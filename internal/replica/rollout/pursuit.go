@@ -14,34 +14,25 @@ const shortRound = time.Second
 
 // A pursuit is a leader's rounds.
 type pursuit struct {
-	from, goal uint64 // the present round is the entries after one, and up to the other
-	beganAt    time.Duration
-	ended      bool
-	former     time.Duration // what the round before took, or zero
+	goal    uint64 // the last entry of the present round
+	beganAt time.Duration
+	ended   bool
+	former  time.Duration // what the round before took, or zero
 	// level says that a round was short, or that rounds no longer get shorter. They go on until all givers are level.
 	level bool
 }
 
 // next returns the goal, given how far the rows have been taken, and how far the log is saved.
 func (p *pursuit) next(now time.Duration, taken, saved uint64) uint64 {
-	switch took := now - p.beganAt; {
-	case p.goal == 0 || p.ended:
-	case taken >= p.goal:
-		p.level = p.level || took <= shortRound || p.losesGround(took, taken)
+	if p.goal != 0 && taken >= p.goal && !p.ended {
+		took := now - p.beganAt
+		p.level = p.level || took <= shortRound || p.former != 0 && took > p.former*3/4
 		p.former, p.ended = took, true
-	case took > max(p.former/4, shortRound): // its pace shows by now, and going on would only leave more for later
-		p.level = p.level || p.losesGround(took, taken)
 	}
 	if p.goal == 0 || p.ended && now-p.beganAt >= shortRound {
-		p.from, p.goal, p.beganAt, p.ended = taken, saved, now, false
+		p.goal, p.beganAt, p.ended = saved, now, false
 	}
 	return p.goal
-}
-
-// losesGround reports that the round, at its pace so far, takes over three quarters as long as the one before.
-func (p *pursuit) losesGround(took time.Duration, taken uint64) bool {
-	done := float64(min(taken, p.goal)-min(p.from, p.goal)) / float64(p.goal-min(p.from, p.goal-1))
-	return p.former != 0 && took.Seconds() > done*p.former.Seconds()*3/4
 }
 
 func (r *Rollout) pursues() bool {

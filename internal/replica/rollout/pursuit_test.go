@@ -9,7 +9,7 @@ func TestAGiverIsLevelOnceLittleIsLeftOrItCannotGain(t *testing.T) {
 	for _, c := range []struct {
 		logged, taken, mostLeft uint64 // entries a second, and at the end
 		within                  time.Duration
-	}{{0, 1000, 0, time.Minute}, {500, 1000, 1000, 3 * time.Minute}, {6000, 1000, 1 << 20, 65 * time.Second}} {
+	}{{0, 1000, 0, time.Minute}, {500, 1000, 1000, 3 * time.Minute}, {2000, 1000, 1 << 20, 3 * time.Minute}} {
 		const step = 100 * time.Millisecond
 		var p pursuit
 		saved, taken := uint64(50_000), uint64(0)
