@@ -72,3 +72,8 @@ These were on a disk that other work shared, so they show little.
 | --- | --- | --- |
 | at the peak, with three quarters of the id filters' room, and their files dropped from the page cache twice a second | 77%; 92% | 14% of ids read. The disk did 25,000 reads/s |
 | 256 MiB with 3.7 GB on disk, at 30,000/s, the runs dropped likewise | 97% | 1.9 loads an event, and workers waited for room in the disk's queue |
+
+## Timed in turn
+
+Three pairs of 10 s on the aged state, without the release's profile, gave a p99 of 3.23, 1.91 and 2.13 ms for ef709a26, and 4.25, 7.10 and 4.77 for 1f0389dd. The first old run and the last new one were on a starved host.
+CPU was 21.5, 19.7 and 23.5 µs, against 24.8, 28.9 and 25.8. So the aged state hasn't become slower, though 1f0389dd once had 1.90 and 2.62 on another host. The wide feature file wasn't timed again.
