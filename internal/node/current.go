@@ -57,19 +57,19 @@ func (o Operator) AwaitMap(ctx context.Context, version uint64) error {
 // ChangeMap proposes what change makes of the newest map, until change returns nil or an error.
 // Nil and a refusal stand only for a map that is proven current, and that every later proof will reach.
 func (o Operator) ChangeMap(ctx context.Context, change func(*cluster.Map) (*cluster.Map, error)) error {
-	for current := false; ; {
+	for current := uint64(0); ; {
 		m, verdict := o.proposeUntilNeedless(ctx, change)
-		if verdict != nil && !errors.Is(verdict, control.ErrRefused) {
+		if verdict != nil && !errors.Is(verdict, control.ErrRefused) || current != 0 && m.Version == current {
 			return verdict
 		}
 		proven, err := o.proveMap(ctx, cluster.Control, m.Version)
 		switch {
 		case err != nil || o.AwaitMap(ctx, proven) != nil:
 			return errUncommitted
-		case current || proven == m.Version:
+		case current != 0 || proven == m.Version:
 			return verdict
 		}
-		current = true
+		current = proven
 	}
 }
 

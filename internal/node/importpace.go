@@ -109,10 +109,11 @@ func (p *importPace) tick(traffic *Traffic, busy, standby bool) {
 	}
 }
 
-// RestAfter lets a shard that passes on its keys go at the same rate.
+// RestAfter lets a shard that passes on its keys go at the same rate, but no slower than the first. That takes a few percent of a core,
+// so it isn't what makes requests slow, and an overloaded cluster needs its move to end.
 func (n shardHost) RestAfter(bytes int) time.Duration {
 	p := &n.importer.pace
-	rest := p.rate.spend(bytes)
+	rest := min(p.rate.spend(bytes), time.Duration(bytes)*time.Second/firstImportRate)
 	p.giverRests = p.giverRests || rest > time.Millisecond
 	return rest
 }

@@ -1,6 +1,9 @@
 package routing
 
-import "slices"
+import (
+	"math/big"
+	"slices"
+)
 
 // A Step is how far a change of the ranges has come. Each is a version of the definitions, and ends once every shard has fenced off
 // the one before, drained, and delivered what it owed. So the calls that overlap are of two neighbouring steps at most.
@@ -10,9 +13,9 @@ type Step uint8
 const (
 	// Still says that no key is moving.
 	Still Step = iota
-	// Sending has givers offer the rows in their logs. Calls know nothing of the takers.
+	// Sending has givers offer the rows in their logs, if any taker is new. Calls know nothing of the takers.
 	Sending
-	// Copying has calls write to both. Givers offer the rows that they logged during Sending.
+	// Copying has calls write to both. Givers offer the rows that Sending has left.
 	Copying
 	// Ready has writes read from both. So any two attempts that overlap read on one side at least, and one sees the other.
 	Ready
@@ -67,8 +70,23 @@ func (r *Routing) WritesTwice() bool { return r.Step >= Copying && r.Step <= Swi
 // ReadsBoth reports that a write reads a moving key from its giver and from its taker.
 func (r *Routing) ReadsBoth() bool { return r.Step == Ready }
 
+// HistoryStep returns the step in which givers begin to offer their rows. That is Sending only for a new shard's sake, which calls
+// shouldn't wait for while it is filled. They wait for the others anyway, and with double writes there is a fixed amount to copy.
+func (r *Routing) HistoryStep() Step {
+	var hasKeys big.Int
+	for _, cut := range r.Ranges {
+		hasKeys.SetBit(&hasKeys, int(cut.Shard), 1)
+	}
+	if slices.ContainsFunc(r.Target, func(cut Range) bool { return hasKeys.Bit(int(cut.Shard)) == 0 }) {
+		return Sending
+	}
+	return Copying
+}
+
 // OffersRows reports that givers replay their logs.
-func (r *Routing) OffersRows() bool { return r.Step == Sending || r.Step == Copying }
+func (r *Routing) OffersRows() bool {
+	return r.Step == Copying || r.Step == Sending && r.HistoryStep() == Sending
+}
 
 // Retires reports that a shard is giving up its last range.
 func (r *Routing) Retires(shard ShardID) bool { return r.Step != Still && !r.Target.Has(shard) }

@@ -10,7 +10,6 @@ import (
 
 	"example.com/velocity/internal/control"
 	"example.com/velocity/internal/model/cluster"
-	"example.com/velocity/internal/model/routing"
 )
 
 const (
@@ -73,7 +72,7 @@ func describeResharding(m *cluster.Map, health control.Health, now time.Time) *R
 	}
 	if routes := &defs.Routing; defs.Resharding() {
 		r := &Resharding{From: len(routes.Ranges.Shares()), To: len(routes.Target.Shares()), Step: routes.Step.String(), Percent: defs.Progress}
-		if done := int64(defs.Progress); done > 0 && routes.Step == routing.Sending {
+		if done := int64(defs.Progress); done > 0 && routes.Step == routes.HistoryStep() {
 			r.SecondsLeft = max(now.UnixMilli()-m.SendingSince, 0)*(100-done)/done/1000 + 1
 		}
 		return r

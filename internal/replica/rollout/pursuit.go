@@ -37,7 +37,7 @@ func (p *pursuit) next(now time.Duration, taken, saved uint64) uint64 {
 
 func (r *Rollout) pursues() bool {
 	routes := &r.Defs.Routing
-	return routes.Step == routing.Sending && r.backfill.End != 0 && (routes.Retires(r.Shard) || routes.Gives(r.Shard))
+	return routes.Step == routing.Sending && r.backfill.End != 0 && routes.OffersRows() && (routes.Retires(r.Shard) || routes.Gives(r.Shard))
 }
 
 func (r *Rollout) pursue() {

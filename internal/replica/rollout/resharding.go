@@ -84,7 +84,9 @@ func (r *Rollout) followRouting(former *feature.Set, before *Backfill, index uin
 	case routes.Step == routing.Sending && !former.Resharding():
 		b.Arrivals = b.Arrivals.With(routes, r.Shard, index)
 	case routes.Step == routing.Copying && former.Routing.Step == routing.Sending && routes.Began == former.Routing.Began:
-		b.Through = before.Through
+		if former.Routing.OffersRows() {
+			b.Through = before.Through
+		}
 	}
 }
 
