@@ -111,7 +111,7 @@ func (f *Family) Backfills(e *event.Event) bool {
 // window than its feature does stays hidden for good.
 func (s *Set) endRegrouping(now int64) (replaced bool) {
 	for _, understudy := range s.Dropped {
-		if f := s.standsBehind(understudy); f != nil && understudy.WholeFrom <= max(f.WholeFrom, f.WindowStart(now-earliestRead)) {
+		if f := s.standsBehind(understudy); f != nil && s.hasAllOf(understudy, f, now) {
 			f.changePlaces(understudy)
 		}
 		understudy.standDown()
@@ -121,6 +121,13 @@ func (s *Set) endRegrouping(now int64) (replaced bool) {
 		replaced = replaced || family.Replaced
 	}
 	return replaced
+}
+
+// hasAllOf reports whether an understudy has every event that its feature can still show. Releases before 0.3 kept no record of
+// an accepted risk, so any of their events may have lost its home, and with it its part in a backfill.
+func (s *Set) hasAllOf(understudy, f *Feature, now int64) bool {
+	shownFrom := max(f.WholeFrom, f.WindowStart(now-earliestRead))
+	return understudy.WholeFrom <= shownFrom && (s.Respelled == 0 || s.Respelled <= shownFrom-f.IDMemory)
 }
 
 // abandonRegrouping follows an accepted risk, after which neither an understudy nor a replaced family can be trusted.

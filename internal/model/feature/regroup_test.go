@@ -97,3 +97,16 @@ func TestAFamilyStaysAsItIsWhereABackfillCouldCostItsFeatures(t *testing.T) {
 		}
 	}
 }
+
+// Releases before 0.3 kept no record of an accepted risk, so their families may count events that no backfill can find.
+func TestAFeatureKeepsItsFamilyWhileItMayCountEventsOfAnEarlyRelease(t *testing.T) {
+	const old, added = "name: old, events: [auth], by: [card], window: 24h", "name: added, events: [auth], by: [card], window: 24h"
+	for ago, wantKept := range map[int64]bool{feature.Hour: true, 3 * feature.Day: false} {
+		before := file(t, fields, old)
+		before.Respelled = now - ago
+		after := settled(t, before, evolve(t, before, file(t, fields, old, added)), 0)
+		if kept := after.Feature("old").Family.Since == before.Version; kept != wantKept {
+			t.Errorf("%d ms after the upgrade, the feature has the family %+v", ago, after.Feature("old").Family.Since)
+		}
+	}
+}
