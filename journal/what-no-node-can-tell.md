@@ -1,7 +1,7 @@
 # What no node can tell
 
 Three known wrong answers stay open because their entries argue that no node can notice them. Each argument shows two histories that look the same.
-We tried to break each by looking for evidence that it leaves out. All three claim too much. Two fixes came of that: [a copy notices that it is one](bugs/folders-left-behind.md), and [records have parity](bad-ram.md).
+We tried to break each by looking for evidence that it leaves out. All three claim too much. Three fixes came of that: [a copy notices that it is one](bugs/folders-left-behind.md), [records have parity](bad-ram.md), and networks are flagged after an upgrade.
 The other designs below are not built. Only the figures marked as measured come from a run; the rest is from reading the code.
 
 ## Most disks go back unseen
@@ -54,7 +54,15 @@ Memory with error correction covers all three moments at no cost in the code.
 **The fix that exists,** for addresses only: after the upgrade, a job collects the hashes of `ip` from the events in a translator's former network, inverts them in one pass over the prefix, and backfills those events under their hosts' networks.
 It needs a new kind of backfill, and puts a tool for reversing hashes into the product. It would mend counts that become right by themselves one window after the upgrade.
 
-A flag alone would end the wrong `ok`: at the upgrade, look up the translators' former networks on every shard, and if one has events, flag all IPv4 networks for a window.
-That needs a step in which the control shard's leader reads other shards, and one more field in the definitions and in backups. Neither is built. Only a cluster that ran 0.1 within its longest window, behind such a translator, is affected.
+**The fix that is built** is a flag. Only a cluster that ran 0.1 or 0.2 within a feature's window gets it.
+
+| flag | outcome |
+| --- | --- |
+| Look up the translators' former networks at the upgrade, and flag only if one has events | Our first design, not built. It is incomplete: a Teredo host's /64 holds its server's address, so there are 2^32 networks to look up. It also needs a field in the definitions and in backups, and another look-up after each restore |
+| Make every network `unavailable` | Complete, but takes values away that are nearly always right |
+| **Make every feature that reads a network `stale`, with an age that spans its window** | Chosen. It is complete, also for combined keys and `distinct` networks, keeps the values, and stores nothing. Clusters that had no translator pay with the flag for one window |
+
+`intake.EveryNetworkIsStaleWhileItsWindowReachesBeforeTheUpgrade` failed before.
+The same line would flag all emails. It doesn't, since the reference features read emails, so every cluster that comes from 0.1 or 0.2 would flag every reply for a day.
 
 **What holds:** emails.

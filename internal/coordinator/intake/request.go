@@ -193,6 +193,8 @@ func (r *Request) Answers(values *answer.Values, asOf int64) iter.Seq2[*feature.
 				value = r.respelledValue(r.defs.Features[p.index], value, asOf)
 			} else if p.lack != noLack {
 				value = answer.Value{Status: answer.Unavailable, Reason: lackReasons[p.lack]}
+			} else if r.defs.Respelled != 0 {
+				value = r.networkValue(r.defs.Features[p.index], value, asOf)
 			}
 			if !yield(r.defs.Features[p.index], value) {
 				return

@@ -4,11 +4,13 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"golang.org/x/text/cases"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/model/coverage"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 )
@@ -85,4 +87,13 @@ func (r *Request) respelledValue(f *feature.Feature, value answer.Value, asOf in
 		return value
 	}
 	return answer.Value{Status: answer.Unavailable, Reason: answer.Backfilling, Progress: r.defs.Percent(f, asOf)}
+}
+
+// networkValue makes a value stale if it may lack hosts behind a translator. Any event of the window may be one, so the age spans it.
+func (r *Request) networkValue(f *feature.Feature, value answer.Value, asOf int64) answer.Value {
+	if (value.Status == answer.OK || value.Status == answer.Stale) && r.defs.MayLackTranslatedHosts(f, asOf) {
+		window := time.Duration(asOf-f.WindowStart(asOf)+coverage.DatedAhead) * time.Millisecond
+		value.Status, value.Reason, value.Age = answer.Stale, answer.Backfilling, max(value.Age, window)
+	}
+	return value
 }

@@ -54,3 +54,43 @@ features:
 		}
 	}
 }
+
+func TestEveryNetworkIsStaleWhileItsWindowReachesBeforeTheUpgrade(t *testing.T) {
+	const upgraded = 20_000 * feature.Day
+	defs := must.Get(featurefile.Parse("features", []byte(`
+fields: {card: key, ip: ip, net: {network: ip}}
+features:
+  - {name: ip_24h, events: [login], by: [ip], window: 24h}
+  - {name: net_1h, events: [login], by: [net], window: 1h}
+  - {name: net_and_card_24h, events: [login], by: [net, card], window: 24h}
+  - {name: card_nets_24h, events: [login], by: [card], window: 24h, distinct: net}`)))
+	all := []string{"net_1h", "net_and_card_24h", "card_nets_24h"}
+	for _, c := range []struct {
+		respelled, after int64
+		want             []string
+	}{{upgraded, feature.Hour - 1, all}, {upgraded, feature.Hour, all[1:]}, {upgraded, feature.Day, nil}, {0, 0, nil}} {
+		var r intake.Request
+		var values answer.Values
+		var stale []string
+		defs.Respelled = c.respelled
+		query := &intake.Query{Fields: []intake.Field{intake.Text("card", "c"), intake.Text("ip", "192.0.2.7")}}
+		must.Succeed(t, r.Read(defs, event.NewHasher([]byte("secret")), query))
+		values.Reset(len(defs.Features))
+		for i := range defs.Features {
+			values.Set(i, answer.Value{Status: answer.OK, Value: 3})
+		}
+		asOf := upgraded + c.after
+		for f, v := range r.Answers(&values, asOf) {
+			if v.Status == answer.OK {
+				continue
+			}
+			stale = append(stale, f.Name)
+			if vouchedFor := asOf - (v.Age - intake.MaxFuture).Milliseconds(); v.Status != answer.Stale || v.Value != 3 || vouchedFor > f.WindowStart(asOf) {
+				t.Errorf("%s is %+v", f.Name, v)
+			}
+		}
+		if !slices.Equal(stale, c.want) {
+			t.Errorf("%+v flags %v", c, stale)
+		}
+	}
+}

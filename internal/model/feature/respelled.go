@@ -20,3 +20,17 @@ func (s *Set) ForRespelledKey(f *Feature) *Feature {
 	shorter.WholeFrom = max(f.WholeFrom, s.Respelled)
 	return &shorter
 }
+
+// MayLackTranslatedHosts reports that a feature reads a network, and that its window may have events of the first release.
+// That put an IPv4 host behind a translator into the translator's network, and no request shows which networks had such hosts.
+func (s *Set) MayLackTranslatedHosts(f *Feature, asOf int64) bool {
+	if f.WindowStart(asOf) >= s.Respelled {
+		return false
+	}
+	for number := range uint8(len(s.Fields)) {
+		if f.Needs.Has(number) && s.Fields[number].Type == Network {
+			return true
+		}
+	}
+	return false
+}
