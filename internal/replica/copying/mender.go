@@ -70,7 +70,9 @@ func (m *Mender) Tick() {
 	case m.gaps == nil:
 		m.findGaps()
 	case len(m.fetched) == len(m.gaps):
-		m.mend()
+		if m.fetchedAreSafe() {
+			m.mend()
+		}
 	case m.Host.Now()-m.askedAt > nextPeerAfter:
 		m.turn++
 		m.ask()
@@ -138,7 +140,7 @@ func (m *Mender) give(to cluster.NodeID, index uint64) {
 		if errors.Is(err, vfs.ErrDamaged) {
 			m.open.FailNow(files.LogFault, err)
 		} else if err == nil && m.Files == m.open {
-			given.head, given.amended = head{index}, uint64(m.Amended)
+			given.head, given.tombstones = head{index}, uint64(m.knownTombstones())
 			m.Send(to, given)
 		}
 	})
@@ -147,7 +149,7 @@ func (m *Mender) give(to cluster.NodeID, index uint64) {
 // takeEntry takes none that may have lost an identifier by which this replica has yet to correct its counts.
 func (m *Mender) takeEntry(given givenEntry) {
 	term, _ := m.open.Log.Term(given.Index)
-	if m.busy || len(m.fetched) == len(m.gaps) || given.Index != m.gaps[len(m.fetched)] || given.Term != term || m.mayLackIdentifiers(given) {
+	if m.busy || len(m.fetched) == len(m.gaps) || given.Index != m.gaps[len(m.fetched)] || given.Term != term || given.tombstones > uint64(m.Amended) {
 		return
 	}
 	m.fetched, m.movedAt = append(m.fetched, given.Entry), m.Host.Now()
@@ -156,13 +158,25 @@ func (m *Mender) takeEntry(given givenEntry) {
 	}
 }
 
-// mayLackIdentifiers can't go by the giver's word alone, since its entry may have come from a leader that had swept more.
-func (m *Mender) mayLackIdentifiers(given givenEntry) bool {
+// fetchedAreSafe can't go by the givers' word alone, since their entries may have come from a leader that knew of more tombstones.
+// So the replica must since have been level with a majority, and have heard of none.
+func (m *Mender) fetchedAreSafe() bool {
+	if m.Shard == cluster.Control || len(m.fetched) == 0 {
+		return true
+	}
+	return m.member.CompleteAt() >= m.movedAt && !m.member.LacksErasures(m.Host.Now()) && m.knownTombstones() <= m.Amended
+}
+
+// knownTombstones counts those that this replica must amend its counts for, now or soon.
+func (m *Mender) knownTombstones() int {
+	if m.Shard == cluster.Control {
+		return 0
+	}
 	known := m.Node.Map().Erased.Count
 	if m.Erasures != nil {
 		known = max(known, m.Erasures.Through())
 	}
-	return m.Shard != cluster.Control && max(given.amended, uint64(known)) > uint64(m.Amended)
+	return known
 }
 
 func (m *Mender) mend() {

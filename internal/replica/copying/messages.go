@@ -122,15 +122,15 @@ type wantEntry struct{ head }
 
 func (m wantEntry) Append(dst []byte) []byte { return m.append(dst, wantEntryKind) }
 
-// A givenEntry comes from a replica that has corrected its counts for so many tombstones.
+// A givenEntry comes from a replica that knows of so many tombstones.
 type givenEntry struct {
 	head
-	amended uint64
+	tombstones uint64
 	shardlog.Entry
 }
 
 func (m givenEntry) Append(dst []byte) []byte {
-	return append(m.append(dst, givenEntryKind, m.amended, m.Term, uint64(m.Type)), m.Data...)
+	return append(m.append(dst, givenEntryKind, m.tombstones, m.Term, uint64(m.Type)), m.Data...)
 }
 
 // buffers has the borrower's, each of chunkSize.
