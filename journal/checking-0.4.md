@@ -97,8 +97,12 @@ The first standby run drew no forced promotion in 21 faults, so the kinds are no
 **Not covered.** Real power cuts, since a reboot here only deletes the witness. Wrong clocks, full or hung disks, five seats, S3, Kafka, calendar windows, `min`, `avg` and `stddev`.
 State older than minutes, so neither expiry nor old tiers. Rates over about 10,000 calls a second. Random seeds of the simulator.
 
-## Suspected from reading the code, and not shown
+## Suspected from reading the code
 
-- A risk that was accepted under 0.1 or 0.2 leaves `RenewedIn` at zero. A later regrouping could then drop events whose home rows that risk lost, where their keys still counted them.
-- A mend could still take a scrubbed entry, if neither the mender nor its peer yet knows of the tombstone.
-- While a returning replica can't skim, one unlogged write may keep its id index growing until it has caught up.
+All three suspicions were right. Each test failed before its fix.
+
+| suspicion | test | fix |
+| --- | --- | --- |
+| A risk that was accepted under 0.1 or 0.2 leaves `RenewedIn` at zero, so a regrouping can replace a family that counts events whose homes are lost | `feature.AFeatureKeepsItsFamilyWhileItMayCountEventsOfAnEarlyRelease` shows the replacement. The loss itself wasn't staged | No understudy takes over while its window and id memory reach before the upgrade. Raising `RenewedIn` would have kept every later guest whole |
+| A mend takes a scrubbed entry before it has heard of the tombstone | `sim.AMendTakesNoEntryThatWasScrubbedForATombstoneItHasYetToHearOf`, with five seats: a `distinct` count read `ok` 2 in place of 1 | The giver names every tombstone that it knows of. The mender must also have been level with a majority since it fetched, and have heard of no other |
+| One unlogged write keeps a whole catch-up in the id index, which drops batches only in order | `counters.AnUnloggedWriteKeepsNoLaterRowsInTheIDIndex` | The write goes to the back of the index, as if it had been sent again. Restarting the index would have had to wait until no look-up was open |

@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -24,13 +25,14 @@ type Batch struct {
 	known    uint64 // has the bit of each row, counting round, that may have had an earlier copy
 	position uint64 // counts the bytes of the batches before it, from 1
 	erasures *event.Erasures
+	original *Batch // of a copy that Requeue made
 }
 
 // Log sets the Index, while another thread may ask for the Entry.
 func (b *Batch) Log(index uint64) { atomic.StoreUint64(&b.Index, index) }
 
 // Entry returns the Index.
-func (b *Batch) Entry() uint64 { return atomic.LoadUint64(&b.Index) }
+func (b *Batch) Entry() uint64 { return atomic.LoadUint64(&cmp.Or(b.original, b).Index) }
 
 // NewThrough returns an entry up to which the log has no copy that a row needs. All the batch's verdicts must have been given.
 func (b *Batch) NewThrough(row int) uint64 {

@@ -6,6 +6,7 @@
 package ids
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/velocity/internal/counters/record"
@@ -119,6 +120,28 @@ func (x *Index) Oldest() *Batch {
 		return nil
 	}
 	return x.batches[0]
+}
+
+// OldestLogged is Oldest among the batches that the log has.
+func (x *Index) OldestLogged() *Batch {
+	for _, b := range x.batches {
+		if b.Entry() != 0 {
+			return b
+		}
+	}
+	return nil
+}
+
+// Requeue makes the oldest batch the newest, so that those behind it can be dropped. Like a frame that is sent again, it changes no count.
+// If a row must wait for a look-up, so may earlier ones that need its former place. It then keeps both, and reports false.
+func (x *Index) Requeue(rules *record.Rules) bool {
+	b := x.batches[0]
+	verdicts := x.Add(nil, &Batch{Rows: b.Rows, HeldAt: b.HeldAt, original: cmp.Or(b.original, b)}, rules, 0)
+	if slices.ContainsFunc(verdicts, func(v Verdict) bool { return v.Pending != nil }) {
+		return false
+	}
+	x.Drop()
+	return true
 }
 
 // Drop forgets the oldest batch. Older must stand for it before the index is used again.

@@ -1,10 +1,12 @@
 package judge
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/platform/offheap"
 )
@@ -20,6 +22,7 @@ const (
 type court struct {
 	*Judge
 	index   *ids.Index
+	rules   *record.Rules // of the latest command
 	lookups lookups
 	stopped bool
 
@@ -49,7 +52,7 @@ func (c *court) work() {
 	c.lookUp() // first, so that the workers needn't queue a row whose page was in the cache
 	c.release()
 	c.trim()
-	c.canDrop.Store(c.droppable() != nil)
+	c.canDrop.Store(c.mayDrop())
 	c.bytes.Store(c.index.Bytes())
 	if waiting := c.index.Waiting(); c.waiting.Load() != waiting {
 		c.waiting.Store(waiting)
@@ -81,7 +84,7 @@ func (c *court) obey() {
 }
 
 func (c *court) judge(cmd *inline.Command, b *ids.Batch) {
-	c.judged = append(c.judged, cmd)
+	c.judged, c.rules = append(c.judged, cmd), cmd.Rules
 	if !cmd.Counts {
 		cmd.Verdicts = c.index.Check(nil, b, cmd.Rules, cmd.AsOf)
 		return
@@ -118,7 +121,8 @@ func (c *court) follow(set tiers.Set, through uint64) {
 	c.index.Relist()
 }
 
-func (c *court) restart() {
+func (c *court) restart(rules *record.Rules) {
+	c.rules = rules
 	c.index.Free()
 	c.index, c.droppedThrough = ids.New(&c.prober, offheap.ForRequests), c.streamed
 	c.findOlder()
@@ -129,9 +133,15 @@ func (c *court) findOlder() {
 	c.prober.Use(c.older)
 }
 
-// droppable returns the oldest batch, if the tiers have it.
+// mayDrop reports that the tiers have the oldest batch or, if that is unlogged, an entry from after it came.
+func (c *court) mayDrop() bool {
+	b := c.index.Oldest()
+	return b != nil && cmp.Or(b.Entry(), b.Follows+1) <= c.streamed
+}
+
+// droppable returns the oldest logged batch, if the tiers have it.
 func (c *court) droppable() *ids.Batch {
-	if b := c.index.Oldest(); b != nil && b.Entry() != 0 && b.Entry() <= c.streamed {
+	if b := c.index.OldestLogged(); b != nil && b.Entry() <= c.streamed {
 		return b
 	}
 	return nil
@@ -150,10 +160,23 @@ func (c *court) trim() {
 			c.trimming = false
 			return
 		}
+		c.trimming = c.bringToFront(b)
+		if !c.trimming {
+			break
+		}
 		c.index.Drop()
 		c.droppedThrough = max(c.droppedThrough, b.Entry())
 	}
 	c.task.Wake()
+}
+
+// bringToFront requeues the unlogged batches before one. Otherwise a write that waits for the log would keep all the rows of a catch-up.
+func (c *court) bringToFront(b *ids.Batch) (done bool) {
+	for done = true; done && c.index.Oldest() != b; {
+		c.findOlder()
+		done = c.index.Requeue(c.rules)
+	}
+	return done
 }
 
 func (c *court) stop() {

@@ -79,7 +79,7 @@ func (j *Judge) Renew() { j.order(order{do: func(c *court) { c.index.Renew() }})
 
 // Restart has the index forget all, and take in the batches that the published tiers lack. Their verdicts aren't wanted.
 func (j *Judge) Restart(batches []*ids.Batch, rules *record.Rules) {
-	j.order(order{do: (*court).restart})
+	j.order(order{do: func(c *court) { c.restart(rules) }})
 	for _, b := range batches {
 		j.order(order{batch: b, do: func(c *court) { c.index.Add(nil, b, rules, 0) }})
 	}
