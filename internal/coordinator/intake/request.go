@@ -189,11 +189,12 @@ func (r *Request) Answers(values *answer.Values, asOf int64) iter.Seq2[*feature.
 	return func(yield func(*feature.Feature, answer.Value) bool) {
 		for _, p := range r.answers {
 			value := values.At(int(p.index))
-			if p.lack == respelledField {
+			switch {
+			case p.lack == respelledField:
 				value = r.respelledValue(r.defs.Features[p.index], value, asOf)
-			} else if p.lack != noLack {
+			case p.lack != noLack:
 				value = answer.Value{Status: answer.Unavailable, Reason: lackReasons[p.lack]}
-			} else if r.defs.Respelled != 0 {
+			case r.defs.Respelled != 0:
 				value = r.networkValue(r.defs.Features[p.index], value, asOf)
 			}
 			if !yield(r.defs.Features[p.index], value) {
