@@ -74,10 +74,10 @@ Following thus takes little of its capacity. What it adds to the p99 of a source
 ## What is left
 
 - A source that is cut off from its own backup, and not from its callers, goes on after `promote --yes`. Nothing can tell it.
-- An erasure after a forced promotion can't tell a replay of the gap's events, sent without a time, from a new event. A recorder found that. `erase` says to repeat it.
-  We weighed four fixes on paper, and built none. Refusing such writes, as while a shard is down, would decline every payment behind an erased address for up to an id memory.
+- An erasure after a forced promotion can't tell a replay of the gap's events, sent without a time, from a new event. A recorder found that. `erase` first only said to repeat it, which hid a leak behind a warning.
+  Such writes are now refused, as while a shard is down. The cost is that events from an erased address aren't stored until the gap closes, by a restore or `accept-loss`.
   Dropping the identifier from them would make a new customer's counts low and `ok`. Repeating the erasure by itself would delete events that nobody asked to erase.
-  The exact fix is a tombstone for one identifier of one id, which the restore of the lost region's last events would add. The index finds rows by identifier alone, and corrections compare one batch of tombstones with all before it, so both would have to change.
+  The exact fix, which isn't built, is a tombstone for one identifier of one id, which the restore of the lost region's last events would add. The index finds rows by identifier alone, and corrections compare one batch of tombstones with all before it, so both would have to change.
 - A returning source serves until its `backup` has run once, since nodes don't read the store.
 - A standby doesn't follow its source's closing of a gap in the definitions. Its own log may have let more go.
 

@@ -71,8 +71,8 @@ func (c *eraseCommand) Run(ctx context.Context) (err error) {
 func warnOfLackingEvents(ctx context.Context, client *admin.Client) {
 	m, err := client.Map(ctx)
 	if err == nil && m.Coverage.HasUntil(time.Now().UnixMilli()-m.Features.IDMemory) != coverage.Whole {
-		fmt.Fprintln(os.Stderr, "This cluster lacks some of another's latest events. If one is sent again without its time, it brings its identifiers back. "+
-			"So repeat this erasure on the active cluster, once that has restored the other's final backup.")
+		fmt.Fprintln(os.Stderr, "This cluster lacks some of another's latest events. It can't tell a replay of one from a new event, "+
+			"so it refuses events with these identifiers until it has restored the rest, or you run \"velocity accept-loss\".")
 	}
 }
 

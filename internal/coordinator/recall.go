@@ -117,8 +117,25 @@ func (c *Coordinator) endRecallIfDue(call *Call, now time.Duration) {
 	}
 	call.recall.asking = false
 	c.divideAgain(call, now)
+	if call.mayReplayLackingEvent() {
+		call.FlagAll(answer.Erasing, 0)
+		for i := range call.parts {
+			call.parts[i].resolved = true
+		}
+		call.unresolved = 0
+		c.finish(call, now)
+		return
+	}
 	c.reviewRecall(call, now)
 	c.ask(call, now)
+}
+
+// mayReplayLackingEvent reports that the event would lose more fields if its id were among those that only another cluster has.
+// That cluster can't be asked, so the call is refused, as while a shard is down.
+func (c *Call) mayReplayLackingEvent() bool {
+	var e event.Event
+	until := c.Map.Coverage.HasUntil(c.AsOf - c.Map.Features.IDMemory)
+	return e.Decode(c.Event) == nil && c.recall.lostIfSeenAt(e, until)&c.recall.atStake&^c.recall.lost != 0
 }
 
 // reviewRecall comes before a call asks again. Its frames leave under the present map, which may have brought a tombstone meanwhile.

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,7 +13,6 @@ import (
 
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/testing/s3test"
 	"example.com/velocity/internal/transport/security"
@@ -223,35 +221,31 @@ func TestAStandbyFollowsThroughChangesAndKills(t *testing.T) {
 	}
 }
 
-func TestKnownBugAReplayOfWhatALostRegionTookUndoesAnErasure(t *testing.T) {
+func TestAReplayOfWhatALostRegionTookUndoesNoErasure(t *testing.T) {
 	t.Parallel()
 	first, second := startRegions(t, t.TempDir())
 	second.awaitFollowing()
 	first.stopCalling()
 	first.killCommands()
-	send := func(to *region) {
-		timeless := map[string]any{"id": "lost", "type": "auth", "fields": map[string]string{"card": "erased"}}
-		must.Succeed(t, post(to.Nodes[0], "/v1/events?timeout_ms=30000", timeless, new(any)))
+	send := func(to *region, id, card string) error {
+		timeless := map[string]any{"id": id, "type": "auth", "fields": map[string]string{"card": card}}
+		return post(to.Nodes[0], "/v1/events?timeout_ms=30000", timeless, new(any))
 	}
-	send(first)
+	must.Succeed(t, send(first, "lost", "erased"))
 	second.run("promote --yes")
 	second.run("erase --yes card=erased")
-	send(second)
+	if err := send(second, "lost", "erased"); err == nil || !strings.Contains(err.Error(), "503") {
+		t.Errorf("a replay that can't be told from a new event got %v", err)
+	}
+	must.Succeed(t, send(second, "other", "kept"))
+
 	first.backup = first.follow("backup", first.url)
 	second.await("stored ok")
+	must.Succeed(t, send(second, "lost", "erased"))
+	must.Succeed(t, send(second, "new", "erased"))
 	second.run("erase --wait")
 	second.run("recompute")
-
-	var broken error
-	if got := read(t, second.Nodes[0], "card_auths", "card", "erased"); got == "1" {
-		broken = errors.New("the erased card counts an event from before its erasure")
-	} else if got != "0" {
-		t.Fatalf("the erased card reads %s", got)
-	}
-	knownbug.Shows(t, "a replay of what a lost region took undoes an erasure", broken)
-
-	second.run("erase --yes --wait card=erased")
-	if got := read(t, second.Nodes[0], "card_auths", "card", "erased"); got != "0" {
-		t.Errorf("after a second erasure, the card reads %s", got)
+	if got := read(t, second.Nodes[0], "card_auths", "card", "erased"); got != "1" {
+		t.Errorf("with one event since its erasure, the card reads %s", got)
 	}
 }
