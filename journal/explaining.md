@@ -40,8 +40,17 @@ A key's own rows won't do: its guests are pruned within days, and a backfill or 
 A frame is logged some milliseconds after its reply. Going by the log's time alone, the `as_of` of a reply would leave out that very event. So one that is logged within a second of its own time arrived at that time.
 A row that is moved or restored carries its arrival in a stamp, but lies late in its new log. The search goes on to the log's end only in those two cases, since a hot key would cost weeks of log.
 
-An unconfirmed call leaves a whole row on each of its shards, and each has its own arrival. Readers take the earliest, but a retiring shard passes on only the home's, and a restore keeps the row that it meets first.
-Pausing a node showed differences of 1 ms, in three runs of six. Passing the guest on wouldn't help, since the taker's sieve drops a call that it has. The cure is the caller's time in the logged frame, which isn't built.
+An unconfirmed call leaves a whole row on each of its shards, and each has its own arrival. Readers take the earliest, but a retiring shard used to pass on only the home's. Pausing a node showed differences of 1 ms, in three runs of six.
+
+| option | outcome |
+| --- | --- |
+| The caller's time in the logged frame | Not built. It changes three formats, and mends no row that is stored already |
+| Pass the guest on as a home | Not built. An erasure's preview would count the event twice |
+| Pass it on still marked for delivery | Not built. Its taker would offer weeks of old events to every shard again |
+| **Pass it on whole and stamped, with no flag** | Chosen. Readers take a stamped guest for one that may lack a home |
+
+We had thought that the taker's sieve would drop such a guest, but a replay isn't sieved. Only what a giver logs after its replay is, so in those steps the sieve keeps a needless home row as a stamped guest.
+We had also blamed restores, which keep every copy. With the wait for confirmations set to zero, the exact test of arrivals fails after the move without this change, and passes through every kind of restore with it.
 
 ## A sample for the audit
 

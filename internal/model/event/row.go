@@ -32,10 +32,11 @@ type Row struct {
 	Event    Event
 }
 
-// MayLackHome reports a whole event that perhaps no shard has as its own: it is yet to be delivered,
-// or is from before the version of the definitions that followed the last accepted risk.
+// MayLackHome reports a whole event that perhaps no shard has as its own: it is yet to be delivered, was so on a shard
+// that has retired and stamped it, or is from before the version of the definitions that followed the last accepted risk.
 func (row *Row) MayLackHome(renewedIn uint32) bool {
-	return row.Flags&Forward != 0 || row.Event.Version < renewedIn && len(row.Event.ID()) > 0
+	_, stamped := row.Event.Stamp()
+	return row.Flags&Forward != 0 || row.Flags == 0 && stamped || row.Event.Version < renewedIn && len(row.Event.ID()) > 0
 }
 
 // Includes reports whether another row is the same call's copy of the event, and asks no more of the shard than this one,

@@ -13,7 +13,6 @@ import (
 
 	"example.com/velocity/internal/testing/devcluster"
 	"example.com/velocity/internal/testing/devcluster/devtest"
-	"example.com/velocity/internal/testing/must"
 	"example.com/velocity/internal/transport/security"
 )
 
@@ -261,24 +260,16 @@ func TestAnArrivalOutlastsAMoveAndEveryKindOfRestore(t *testing.T) {
 	for i := range alone {
 		alone[i].ID, alone[i].Type, alone[i].Fields = "alone"+alone[i].ID, "auth", map[string]any{"card": fmt.Sprint("card", i%20)}
 	}
-	began := time.Now().Add(-time.Second)
 	record(t, node, slices.Concat(alone, shared, []body{first}))
 	time.Sleep(1200 * time.Millisecond) // so that the log has them
-	ended := time.Now()
-	between := fmt.Sprint(ended.UnixMilli())
+	between := fmt.Sprint(time.Now().UnixMilli())
 	time.Sleep(10 * time.Millisecond)
 	record(t, node, []body{first, late("second")})
 	arrivals := func(n *devcluster.Node) []string {
 		if report := velocity(t, n, "explain", "card_auths", "card=late", "--at", between, "--json").Stdout; !strings.Contains(report, `"first"`) || strings.Contains(report, `"second"`) {
 			t.Errorf("between the two events, the card had %s", report)
 		}
-		var rows []string
-		for _, m := range regexp.MustCompile(`(?m)^(.*)"arrived":"([^"]+)"`).FindAllStringSubmatch(velocity(t, n, "export", "events", "--arrived").Stdout, -1) {
-			if at := must.Get(time.Parse(time.RFC3339, m[2])); strings.HasPrefix(m[0], `{"id":"e`) && !at.Before(began) && !at.After(ended) {
-				m[0] = m[1] + "while it was being sent"
-			}
-			rows = append(rows, m[0])
-		}
+		rows := regexp.MustCompile(`(?m)^.*"arrived":"[^"]+"`).FindAllString(velocity(t, n, "export", "events", "--arrived").Stdout, -1)
 		slices.Sort(rows)
 		return rows
 	}

@@ -57,7 +57,7 @@ func (g *giving) add(to delivery.RowsByShard, index uint64, logged int64, row *e
 		}
 	}
 	kept := event.Row{Flags: row.Flags & event.Home, Event: *e} // delivery sees to a row that is only Forward
-	whole := g.retires && (kept.Flags != 0 || kept.MayLackHome(g.defs.RenewedIn))
+	whole := g.retires && (kept.Flags != 0 || row.MayLackHome(g.defs.RenewedIn))
 	if kept.Flags != 0 {
 		kept.Event.Version = g.defs.Version // or delivery would take it for a late row, and offer it to all its shards again
 	}

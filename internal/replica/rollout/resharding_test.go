@@ -1,19 +1,17 @@
 package rollout
 
 import (
-	"errors"
 	"testing"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/model/routing"
 	"example.com/velocity/internal/replica/delivery"
-	"example.com/velocity/internal/testing/knownbug"
 	"example.com/velocity/internal/testing/must"
 )
 
 // Exports and explanations take the earliest arrival of a home and its unconfirmed guests.
-func TestKnownBugARetiringShardDropsAGuestsArrival(t *testing.T) {
+func TestARetiringShardPassesOnAGuestsArrival(t *testing.T) {
 	const logged = 5 * feature.Hour
 	defs := &feature.Set{}
 	defs.Routing.Target = routing.Even(1)
@@ -24,18 +22,17 @@ func TestKnownBugARetiringShardDropsAGuestsArrival(t *testing.T) {
 		for _, rows := range to[0] {
 			must.Succeed(t, event.EachRow(rows, func(offered *event.Row) error {
 				stamp, _ := offered.Event.Stamp()
-				arrived = stamp.Arrived
+				if offered.Flags == event.Home || offered.MayLackHome(0) {
+					arrived = stamp.Arrived
+				}
 				return nil
 			}))
 		}
 		return arrived
 	}
-	if got := passedOn(event.Home); got != logged {
-		t.Fatalf("a home row is passed on with the arrival %d", got)
+	for _, flags := range []event.RowFlags{event.Home, event.Forward} {
+		if got := passedOn(flags); got != logged {
+			t.Errorf("a row with the flags %d is passed on with the arrival %d", flags, got)
+		}
 	}
-	var broken error
-	if passedOn(event.Forward) != logged {
-		broken = errors.New("a guest's arrival isn't passed on")
-	}
-	knownbug.Shows(t, "a retiring shard drops a guest's arrival", broken)
 }

@@ -406,3 +406,24 @@ func TestWhatComesDuringTheCopyIsSentBeforeDoubleWritesBegin(t *testing.T) {
 	}
 	r.finish()
 }
+
+// The giver has replayed all that it ever will, and the home's sieve finds that it has the event.
+func TestAnArrivalOnAShardThatIsAboutToRetireIsKept(t *testing.T) {
+	r := beginResharding(t, 2, 1, false)
+	r.reach(routing.Switched)
+	r.Run(3 * time.Second)
+	r.strand(slices.Concat(r.holders(r.giver), r.holders(r.taker))...)
+	r.finish()
+	stamps := 0
+	must.Succeed(t, withView(r.holders(r.taker)[0].node.Replica(r.taker), func(v inspect.View) error {
+		return v.Rows(func(row *event.Row) error {
+			if row.Flags == 0 && row.MayLackHome(0) {
+				stamps++
+			}
+			return nil
+		})
+	}))
+	if stamps != 1 {
+		t.Errorf("the taker has %d arrivals of guests", stamps)
+	}
+}
