@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -145,6 +146,7 @@ func (f *frame) noteLacking(call *Call) {
 
 // retire tells the replicas which shards may lack the frame's events, so that they deliver them to no others.
 func (c *Coordinator) retire(f *frame, now time.Duration) {
+	timeline.Note(timeline.Ended, f.ID.Coordinator+f.ID.Number)
 	if f.awaitsConfirmation() {
 		confirmation := wire.Frame{Kind: wire.Confirm, Shard: f.Shard, ID: f.ID, Lacking: f.lacking}
 		for _, t := range f.targets {

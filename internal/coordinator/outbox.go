@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -56,6 +57,9 @@ func (o *outbox) sendFrame(f *frame, now time.Duration) {
 	if f.waiting == 0 { // its calls have ended, and had to count on its being sent
 		o.frames.end(f)
 		return
+	}
+	if first := f.rows[0].call; timeline.Enabled && first != nil {
+		timeline.NoteSpan(timeline.Sent, f.ID.Coordinator+f.ID.Number, now-first.began, len(f.rows))
 	}
 	for _, id := range placement.Nodes() {
 		n := o.nodes.get(id)

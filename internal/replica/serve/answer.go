@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/counters"
 	"example.com/velocity/internal/counters/inline"
+	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/transport/wire"
 )
 
@@ -16,7 +17,7 @@ const staleAfter = 3 * time.Millisecond
 type answer struct {
 	path     *Path
 	to       Caller
-	number   uint64
+	id       wire.FrameID
 	rows     int
 	began    time.Duration
 	voice    wire.Voice    // the replica's, when it accepted the frame
@@ -39,6 +40,7 @@ type answer struct {
 	overdue bool // its values go as stale ones until they are covered
 	mute    bool // its values are left to the others, since a caller takes the first and these may be flagged
 	done    bool
+	noted   uint8
 
 	late      *list.Element // its place among the late answers, if it has one
 	awaitsLog bool          // it is among the logged ones
@@ -46,10 +48,11 @@ type answer struct {
 
 func (p *Path) newAnswer(q *Request, voice wire.Voice) *answer {
 	a := &answer{
-		path: p, to: q.From, number: q.ID.Number, rows: q.Count, began: q.Now, voice: voice, complete: p.member.CompleteAt(),
+		path: p, to: q.From, id: q.ID, rows: q.Count, began: q.Now, voice: voice, complete: p.member.CompleteAt(),
 		kind: q.Kind, asOf: q.AsOf, mute: q.Kind != wire.Recall && p.member.OthersDoubtLess(q.Now),
 	}
 	a.progress = a.advance
+	a.note(timeline.Accepted, true)
 	return a
 }
 
@@ -70,7 +73,7 @@ func (p *Path) open(a *answer) {
 		a.read()
 	}
 	if !a.owesSynced && (a.mute || p.Counters.Retired()) { // no values will follow, and silence would pass for a node that is down
-		a.to.Reply(&wire.Reply{Number: a.number})
+		a.to.Reply(&wire.Reply{Number: a.id.Number})
 	}
 	owed := &p.answers
 	owed.recent, owed.count = append(owed.recent, a), owed.count+1
@@ -80,7 +83,7 @@ func (p *Path) open(a *answer) {
 	if a.overdue = a.frame == nil || !p.member.InMajority(a.began); a.frame != nil {
 		a.frame.Waiter = a.progress
 		if a.overdue && !a.owesSynced { // a read, which its coordinator would otherwise wait for until its deadline
-			a.to.Reply(&wire.Reply{Number: a.number, Refusal: wire.NoMajority})
+			a.to.Reply(&wire.Reply{Number: a.id.Number, Refusal: wire.NoMajority})
 		}
 	}
 	a.advance()
@@ -96,7 +99,12 @@ func (a *answer) advance() {
 	if !a.covered && a.frame != nil {
 		a.seekCover()
 	}
-	reply, synced := wire.Reply{Number: a.number}, a.journalEnd <= a.path.synced
+	reply, synced := wire.Reply{Number: a.id.Number}, a.journalEnd <= a.path.synced
+	if timeline.Enabled {
+		a.note(timeline.Counted, a.command.Complete())
+		a.note(timeline.Covered, a.covered)
+		a.note(timeline.Synced, synced)
+	}
 	if a.owesSynced && synced {
 		reply.Synced, reply.Voice, a.owesSynced = true, a.voice, false
 	}
@@ -113,7 +121,7 @@ func (a *answer) advance() {
 	}
 	if a.command.Complete() && !a.owesSynced && (a.covered || a.frame == nil) {
 		if a.kind == wire.Score && len(a.command.Values) == 0 { // its rows have no keys, and silence would pass for a node that is down
-			a.to.Reply(&wire.Reply{Number: a.number})
+			a.to.Reply(&wire.Reply{Number: a.id.Number})
 		}
 		a.end()
 	} else if a.command.Complete() {
@@ -144,7 +152,16 @@ func (a *answer) seekCover() {
 	}
 }
 
+// note adds a stage to the timeline when it is first reached.
+func (a *answer) note(stage timeline.Kind, reached bool) {
+	if timeline.Enabled && reached && a.noted&(1<<stage) == 0 {
+		a.noted |= 1 << stage
+		timeline.Note(stage, a.id.Coordinator+a.id.Number)
+	}
+}
+
 func (a *answer) end() {
+	a.note(timeline.Answered, true)
 	if a.frame != nil {
 		a.frame.Waiter = nil
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/timeline"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -117,6 +118,7 @@ func (s *Scheduler) serve() {
 			continue
 		}
 		finished := next.task.advance(next.stride)
+		timeline.NoteSpan(timeline.DiskStep, uint64(next.lane), s.host.Now()-start, int(next.stride))
 		if finished {
 			close(next.task.done)
 		}

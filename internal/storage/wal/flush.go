@@ -1,6 +1,10 @@
 package wal
 
-import "fmt"
+import (
+	"fmt"
+
+	"example.com/velocity/internal/platform/timeline"
+)
 
 // wake has the loop see to the next group. While one is being written, its end does that.
 func (l *Log) wake() {
@@ -18,7 +22,8 @@ func (l *Log) writeIfDue() {
 		l.filling, l.other = l.other, g
 		l.filling.begin(l.end)
 		l.writing, l.groupWanted = true, l.groupWanted && l.closing != nil && g.bytes > 0
-		target := l.files.reserve(g.paddedSize(), l.cfg.Host.Now())
+		g.sent = l.cfg.Host.Now()
+		target := l.files.reserve(g.paddedSize(), g.sent)
 		l.writer.Write(target.handle, g.seal(target.salt, l.released), target.offset)
 	case l.closing != nil:
 		l.finishClosing()
@@ -34,6 +39,9 @@ func (l *Log) written(err error) {
 		return
 	}
 	g := l.other
+	if timeline.Enabled {
+		timeline.NoteSpan(timeline.JournalWrite, 0, l.cfg.Host.Now()-g.sent, g.bytes)
+	}
 	end, hadRecords := g.end(), g.bytes > 0
 	l.noteSynced(g)
 	if l.prepareIfDue(); l.closing == nil {

@@ -27,6 +27,7 @@ type group struct {
 	start uint64
 	bytes int           // of records, without their lengths
 	since time.Duration // when the first record came
+	sent  time.Duration // to the disk
 
 	released, anchor uint64 // once it is sealed
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/thread"
+	"example.com/velocity/internal/platform/timeline"
 )
 
 // A Thread works in rounds. A node's loop is one, and so is each front thread.
@@ -72,8 +73,13 @@ func (t *Thread) Close() {
 func (t *Thread) run() {
 	defer close(t.ended)
 	defer t.tenancy.end()
+	turn, kind := timeline.Turn{}, timeline.CallerTurn
+	if t.tenancy.tie.Name == "loop" {
+		kind = timeline.LoopTurn
+	}
 	for !t.stopped {
 		t.await()
+		turn.Begin()
 		began := t.Now()
 		t.round.begin(began)
 		before, after := t.before, t.after
@@ -87,6 +93,7 @@ func (t *Thread) run() {
 		t.tasks.drain(runTask)
 		t.lastTasks.drain(runTask)
 		t.round.end()
+		turn.End(kind)
 		if !t.isGuest {
 			t.tenancy.noteRound(now)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/platform/thread"
+	"example.com/velocity/internal/platform/timeline"
 )
 
 // A thread that has worked for wakeAfter wakes another that is on duty, for the shares that still wait. Waking takes half of that.
@@ -81,7 +82,9 @@ func (w *workers) work(number int, own *tenancy) {
 			wokeAt = since
 			w.wakeAnother(since-began > helpAfter)
 		}
+		own.turn.Begin()
 		s.tasks.drain(runTask)
+		own.turn.End(timeline.WorkerTurn)
 		s.taken.Store(false)
 		now := w.now()
 		w.duty.note(now-since, now)
