@@ -21,8 +21,8 @@ const (
 	leastBatch   = 256
 	batchPerNode = 12
 
-	// Each lane has links of its own, which multiply a node's writes, so no more are used than the rate needs.
-	callsPerLane = 80_000
+	// Each lane has links of its own, which multiply a node's writes, so another is used only once they work for this share of the time.
+	laneShare = 0.3
 )
 
 func (p *Pool) fullBatch() int { return max(leastBatch, batchPerNode*len(p.Map().Nodes)) }
@@ -30,16 +30,21 @@ func (p *Pool) fullBatch() int { return max(leastBatch, batchPerNode*len(p.Map()
 // turns has a client's lanes take turns, so that replies are read side by side.
 type turns struct {
 	last, extra int // the lanes in use besides the first
-	calls       int
 	since       time.Duration
 }
 
-func (t *turns) next(lanes []*lane, calls int, now time.Duration, gates *admission.Group) *lane {
+func (t *turns) next(lanes []*lane, now time.Duration, gates *admission.Group) *lane {
 	const countFor = 100 * time.Millisecond
-	if t.calls += calls; now-t.since >= countFor {
-		t.extra = min(int(time.Duration(t.calls)*time.Second/(now-t.since)/callsPerLane), len(lanes)-1)
+	if now-t.since >= countFor {
+		var worked time.Duration
+		for _, l := range lanes {
+			if l.guest != nil {
+				worked += l.guest.TakeWorked()
+			}
+		}
+		t.extra = min(int(float64(worked)/float64(now-t.since)/laneShare), len(lanes)-1)
 		gates.SetBusy(1 + t.extra)
-		t.calls, t.since = 0, now
+		t.since = now
 	}
 	t.last = (t.last + 1) % (1 + t.extra)
 	return lanes[t.last]

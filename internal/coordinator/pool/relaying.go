@@ -58,5 +58,5 @@ func (p *Pool) laneFor(calls []*coordinator.Call, now time.Duration) *lane {
 			return p.relay
 		}
 	}
-	return q.turns.next(p.directLanes(), len(calls), now, &p.gates)
+	return q.turns.next(p.directLanes(), now, &p.gates)
 }

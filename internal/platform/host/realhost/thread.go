@@ -17,6 +17,7 @@ type Thread struct {
 
 	posted, tasks, lastTasks inbox
 	asleep                   atomic.Bool
+	worked                   atomic.Int64
 	round                    round
 
 	before, after    func() // a round's input
@@ -94,11 +95,16 @@ func (t *Thread) run() {
 		t.lastTasks.drain(runTask)
 		t.round.end()
 		turn.End(kind)
-		if !t.isGuest {
+		if t.isGuest {
+			t.worked.Add(int64(t.Now() - began))
+		} else {
 			t.tenancy.noteRound(now)
 		}
 	}
 }
+
+// TakeWorked returns the time that a guest has spent in rounds since the last call.
+func (t *Thread) TakeWorked() time.Duration { return time.Duration(t.worked.Swap(0)) }
 
 // await returns when there is something to do, and notes which descriptors are ready.
 func (t *Thread) await() {
