@@ -133,6 +133,9 @@ func (r *run) describeKind(kind timeline.Kind) string {
 	return text.String() + "\n"
 }
 
+// ownFaults may be those of the timeline itself.
+const ownFaults = 4
+
 // cause says why a turn was long.
 func cause(m timeline.Mark) string {
 	switch ran := 3*time.Duration(m.Subject) > 2*m.Took; {
@@ -142,7 +145,7 @@ func cause(m timeline.Mark) string {
 		return "slept"
 	case !ran && m.Displaced > 0:
 		return "displaced"
-	case m.Size > 0:
+	case m.Size > ownFaults:
 		return "faults"
 	case !ran:
 		return "stolen"

@@ -12,7 +12,7 @@ import (
 func main() {
 	slow := flag.Duration("slow", 1800*time.Microsecond, "A frame is slow from this time on.")
 	warmup := flag.Duration("warmup", 3*time.Second, "How much of each run to leave out.")
-	least := flag.Duration("least", 6*time.Second, "Shorter runs are left out.")
+	least := flag.Int("least", 15_000, "Runs with fewer frames are left out.")
 	stalls := flag.Int("stalls", 5, "How many of the worst tenths of a second to describe.")
 	flag.Parse()
 	nodes, callers, err := readFolder(flag.Arg(0))
@@ -21,7 +21,7 @@ func main() {
 	}
 	for _, caller := range callers {
 		r := newRun(caller, nodes, *warmup, *slow)
-		if r.to-r.from >= *least {
+		if len(r.trips) >= max(*least, 1) {
 			fmt.Print(r.describe(*stalls))
 		}
 	}
