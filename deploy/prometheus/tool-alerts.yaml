@@ -33,3 +33,9 @@ groups:
           summary: "{{ $value | humanize }} records of {{ $labels.topic }} wait, which is over a minute's worth"
           action: >-
             Values lack these events, and aren't flagged. The consumer's log says if the cluster refuses them. If not, add consumers.
+      - alert: VelocityRecordsSetAside
+        expr: increase(velocity_consume_records_total{outcome="set_aside"}[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The consumer on {{ $labels.instance }} has set {{ $value | humanize }} records aside"
+          action: Values lack these events, and aren't flagged. Each dead letter's header velocity-error says why. Mend that, and consume the dead letters.
