@@ -35,7 +35,7 @@ type Options struct {
 	Addrs []string
 	// TLS is nil for a cluster that doesn't use it.
 	TLS *tls.Config
-	// Token is the caller's credential, for a cluster that asks for one.
+	// Token is the caller's credential, for a cluster that asks for one. It is sent only over TLS.
 	Token string
 	// Zone is where this process runs, as in a node's --zone. Calls that go through one node prefer one there.
 	Zone string

@@ -106,3 +106,14 @@ All three suspicions were right. Each test failed before its fix.
 | A risk that was accepted under 0.1 or 0.2 leaves `RenewedIn` at zero, so a regrouping can replace a family that counts events whose homes are lost | `feature.AFeatureKeepsItsFamilyWhileItMayCountEventsOfAnEarlyRelease` shows the replacement. The loss itself wasn't staged | No understudy takes over while its window and id memory reach before the upgrade. Raising `RenewedIn` would have kept every later guest whole |
 | A mend takes a scrubbed entry before it has heard of the tombstone | `sim.AMendTakesNoEntryThatWasScrubbedForATombstoneItHasYetToHearOf`, with five seats: a `distinct` count read `ok` 2 in place of 1 | The giver names every tombstone that it knows of. The mender must also have been level with a majority since it fetched, and have heard of no other |
 | One unlogged write keeps a whole catch-up in the id index, which drops batches only in order | `counters.AnUnloggedWriteKeepsNoLaterRowsInTheIDIndex` | The write goes to the back of the index, as if it had been sent again. Restarting the index would have had to wait until no look-up was open |
+
+## Rereading the warnings
+
+The pages on faults, security, backups, Kafka, erasing and importing were read for a caveat that hides a wrong result, a loss or a leak under default settings. The others were searched for words of warning.
+
+| found | fate |
+| --- | --- |
+| A command without `--ca`, or a Go client without `TLS`, sent its token in the clear, and only then failed | Fixed: no token is sent, since a plain node asks for none. `velocity.ACallerThatForgetsTLSKeepsItsTokenToItself` failed before |
+| A consumer that set every record aside had no lag, and no alert of its own | Fixed by an alert, whose test failed before |
+| `--sasl PLAIN` without TLS sends the password in the clear | Left, since that is what the operator asked of Kafka |
+| `explain` shows a value that a read would call `stale` without saying so | Left. It lists exactly the events that it counts |

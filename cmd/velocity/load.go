@@ -98,6 +98,9 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if tlsConfig == nil { // its HTTP and gRPC callers would send it in the clear
+		token = ""
+	}
 	plan, err := traffic.NewPlan(c.Rate, c.Scenario)
 	if err != nil {
 		return err

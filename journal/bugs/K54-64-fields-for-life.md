@@ -8,3 +8,8 @@
 [a number that was used twice](K7-numbers-used-twice.md) has already given a wrong answer. We tried neither. The refusal is clear, and changes nothing.
 
 **Test.** `feature.ADroppedFieldMakesRoomForAnother` is expected to fail.
+
+**Two ways to use a number again,** neither built:
+
+- At once, by noting the version in which it changed, so that `Lineage.Inherit` drops it from older events. But an erasure finds a field's hashes by its name, and would miss the old ones. Backups, forks, `Additions` and calls in flight also take a number to keep its meaning.
+- After the log's retention. That is safe, but a dropped field must then stop being stored, which callers who still send it would notice, and the room comes 62 days later.

@@ -83,6 +83,9 @@ type Pool struct {
 // Dial learns the cluster's map from the first node to answer, and its hashing secret if the token may have that.
 // It fails if none answers, and waits a while for a cluster that is still forming.
 func Dial(ctx context.Context, options Options) (*Pool, error) {
+	if options.TLS == nil { // a plain node asks for no token, and anyone on the way could read it
+		options.Token = ""
+	}
 	hello := link.Hello{From: options.From, Token: options.Token}
 	welcome, err := link.Introduce(ctx, options.Addrs, options.TLS, hello)
 	for began := time.Now(); err == nil && welcome.Map != nil && welcome.Map.Provisional(); {

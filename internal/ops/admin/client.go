@@ -40,6 +40,9 @@ const ClusterIDHeader = "Velocity-Cluster-Id"
 
 // NewClient returns a client whose reports come from the node at addr. A nil config means plain HTTP.
 func NewClient(addr string, config *tls.Config, token string) *Client {
+	if config == nil { // a token never travels in the clear
+		token = ""
+	}
 	scheme := "https"
 	if config == nil {
 		scheme = "http"
