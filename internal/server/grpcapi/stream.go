@@ -44,6 +44,7 @@ func openStream(conn *h2.Conn, t *terms) error {
 	}
 	s := &stream{terms: *t}
 	conn.Accept(&s.wire, s)
+	conn.Footprint().Add(s, s.token)
 	return nil
 }
 

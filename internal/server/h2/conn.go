@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"example.com/velocity/internal/platform/host"
+	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/transport/stream"
 )
 
@@ -69,6 +70,7 @@ type Conn struct {
 
 	streams map[uint32]*Stream
 	lastID  uint32
+	latest  *Stream   // the last to be accepted, until it closes
 	held    []uint32  // the streams whose output waits, in turn
 	hasRoom bool      // one of them may now be able to write
 	closed  []*Stream // those whose handlers have yet to be told
@@ -89,7 +91,10 @@ func NewConn(thread host.Rounds, wire *stream.Stream, o Options) *Conn {
 	}
 	c.framer = http2.NewFramer(writer{wire}, &c.frame)
 	c.heads.init()
-	c.posted = host.NewMailbox(thread, c.runPosted)
+	runPosted := c.runPosted
+	c.posted = host.NewMailbox(thread, runPosted)
+	wire.Footprints.Reading.Add(o.Open, runPosted)
+	c.posted.AddTo(&wire.Footprints.Reading)
 	c.onSent = func() {
 		c.hasRoom = true
 		c.settle()
@@ -106,6 +111,9 @@ func NewConn(thread host.Rounds, wire *stream.Stream, o Options) *Conn {
 
 // Thread returns the thread that serves the connection.
 func (c *Conn) Thread() host.Rounds { return c.thread }
+
+// Footprint is what the connection fetches when something arrives.
+func (c *Conn) Footprint() *prefetch.Footprint { return &c.wire.Footprints.Reading }
 
 // Post has the connection's thread call f, even after the connection has ended. Any goroutine may call it.
 func (c *Conn) Post(f func()) { c.posted.Put(f) }
@@ -288,7 +296,15 @@ func (c *Conn) open(head *Head) {
 func (c *Conn) Accept(s *Stream, h Handler) {
 	head := &c.heads.head
 	*s = Stream{conn: c, id: c.lastID, handler: h, expected: head.ContentLength, ended: head.Ended, window: Window}
-	c.streams[s.id] = s
+	c.streams[s.id], c.latest = s, s
+}
+
+// stream spares the usual frame the map, which is two cache misses.
+func (c *Conn) stream(id uint32) *Stream {
+	if c.latest != nil && c.latest.id == id {
+		return c.latest
+	}
+	return c.streams[id]
 }
 
 func (c *Conn) takeData(id uint32, data []byte, size int, last bool) {
@@ -297,7 +313,7 @@ func (c *Conn) takeData(id uint32, data []byte, size int, last bool) {
 		c.wrote(c.framer.WriteWindowUpdate(0, uint32(c.received)))
 		c.received = 0
 	}
-	switch s := c.streams[id]; {
+	switch s := c.stream(id); {
 	case s == nil:
 	case s.ended:
 		s.reset(http2.ErrCodeStreamClosed)

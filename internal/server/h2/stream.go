@@ -190,6 +190,9 @@ func (s *Stream) close() {
 	}
 	c := s.conn
 	delete(c.streams, s.id)
+	if c.latest == s {
+		c.latest = nil
+	}
 	c.closed, c.hasRoom, c.wasUsed = append(c.closed, s), c.hasRoom || s.Held(), true
 	s.closed, s.input, s.output = true, nil, nil
 }

@@ -46,7 +46,10 @@ const (
 
 func (s *session) begin(wire *stream.Stream) stream.Handler {
 	s.wire, s.lastsTo = wire, s.thread.Now()+s.express.Age()
-	s.onAnswer, s.onSent = s.thread.NewTask(host.OnLoop, s.reply).Wake, s.sent
+	reply := s.reply
+	task := s.thread.NewTask(host.OnLoop, reply)
+	s.onAnswer, s.onSent = task.Wake, s.sent
+	wire.Footprints.Reading.Add(s.conn, s.caller, reply, task, s.onAnswer, s.onSent)
 	s.enter(idle, s.express.IdleTimeout)
 	s.checkDeadline()
 	return s
@@ -97,6 +100,7 @@ func (s *session) admit(h *head) *account.Account {
 	if string(h.query) != s.query {
 		var err error
 		s.query = string(h.query)
+		s.wire.Footprints.Reading.Add(s.query)
 		s.parameters, err = parseParameters(s.query)
 		if err != nil {
 			return nil
@@ -104,6 +108,7 @@ func (s *session) admit(h *head) *account.Account {
 	}
 	if string(h.host) != s.host || string(h.authorization) != s.authorization {
 		s.host, s.authorization = string(h.host), string(h.authorization)
+		s.wire.Footprints.Reading.Add(s.host, s.authorization)
 		if !httpguts.ValidHostHeader(s.host) {
 			return nil
 		}

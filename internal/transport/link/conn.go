@@ -7,6 +7,7 @@
 package link
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -38,6 +39,8 @@ type Conn struct {
 	reader frameReader
 	limit  int // of the frames that it takes
 
+	footprints stream.Footprints // of a dialer's TLS
+
 	reads    atomic.Uint64 // goes up before and after each read, so it is odd while one waits
 	writes   atomic.Uint64 // goes up with each write
 	awaiting atomic.Bool   // it has sent a frame, and heard nothing since
@@ -60,6 +63,9 @@ func newConn(socket *Socket, text net.Conn, secure bool) *Conn {
 // start ends the handshake.
 func (c *Conn) start() error {
 	c.socket.takeOver()
+	if secured, is := c.stream.(*tls.Conn); is {
+		c.footprints.AddTLS(secured)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.timer = time.AfterFunc(checkEvery, c.check)
@@ -88,6 +94,9 @@ func (c *Conn) Queue(frame []byte) {
 	}
 	if c.err != nil {
 		return
+	}
+	if c.queue.Len() == 0 {
+		c.footprints.Writing.Fetch()
 	}
 	header := headerOf(frame)
 	c.queue.Add(header[:])

@@ -27,7 +27,10 @@ func (c *Conn) ServeOn(loop host.Rounds, begin Begin) error {
 	c.reader = frameReader{}
 	err := c.socket.Serve(loop, c.stream, unread, func(served *stream.Stream) stream.Handler {
 		s := &servedConn{loop: loop, stream: served, limit: c.limit, ended: ended, watch: watch{phase: c.watch.phase}}
-		s.handler = begin(s.send)
+		send := s.send
+		s.handler = begin(send)
+		served.Footprints.Reading.Add(send, s.handler)
+		served.Footprints.Reading.AddPath(s.handler, "Handler") // if it wraps another
 		loop.After(s.watch.untilNextCheck(), s.check)
 		return s
 	})

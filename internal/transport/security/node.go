@@ -32,6 +32,7 @@ type loaded struct {
 	certificate tls.Certificate
 	roots       *x509.CertPool
 	expiry      time.Time
+	server      *tls.Config
 }
 
 // Load reads a node's files from a credentials folder.
@@ -70,6 +71,7 @@ func (c *Credentials) reloadCertificate() (err error) {
 	if err != nil {
 		return fmt.Errorf("%s doesn't vouch for the certificate of %s: %w", AuthorityFile, c.node, err)
 	}
+	l.server = l.serverTLS()
 	c.current.Store(&l)
 	return nil
 }
@@ -118,9 +120,10 @@ func (c *Credentials) Caller(token string) Caller { return c.tokens.Load().lookU
 // Expiry returns when the node's certificate ends, or an authority that it needs.
 func (c *Credentials) Expiry() time.Time { return c.current.Load().expiry }
 
-// ServerTLS returns the settings for one incoming connection. A certificate is optional, and only nodes have one.
-func (c *Credentials) ServerTLS() *tls.Config {
-	l := c.current.Load()
+// ServerTLS returns the settings that incoming connections share. A certificate is optional, and only nodes have one.
+func (c *Credentials) ServerTLS() *tls.Config { return c.current.Load().server }
+
+func (l *loaded) serverTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS12,
 		Certificates: []tls.Certificate{l.certificate},

@@ -76,7 +76,8 @@ func (t tokenTable) lookUp(token string) Caller {
 	if token == "" {
 		return Caller{}
 	}
-	return t[sha256.Sum256([]byte(token))]
+	var room [128]byte // so that a request allocates nothing
+	return t[sha256.Sum256(append(room[:0], token...))]
 }
 
 func (t tokenTable) includes(other tokenTable) bool {

@@ -5,6 +5,7 @@
 package stream
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -47,6 +48,9 @@ type Handler interface {
 
 // A Stream is a connection that a thread serves. Only that thread may call its methods.
 type Stream struct {
+	// Footprints are fetched when something arrives, and at a round's first Write. The handler adds its own objects.
+	Footprints Footprints
+
 	thread  host.Rounds
 	watcher host.Watcher
 	socket  *Socket
@@ -96,9 +100,16 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 		input = append(input, unread...)
 	}
 	stream := &Stream{thread: thread, watcher: watcher, socket: s, text: text, input: input}
-	stream.flush = thread.NewLastTask(stream.endRound)
+	endRound := stream.endRound
+	stream.flush = thread.NewLastTask(endRound)
 	return s.attach(stream, func() {
+		stream.Footprints.Add(s)
+		stream.Footprints.Writing.Add(stream.flush, endRound)
+		if secured, is := text.(*tls.Conn); is {
+			stream.Footprints.AddTLS(secured)
+		}
 		stream.handler = begin(stream)
+		stream.Footprints.Reading.Add(stream.handler)
 		stream.goOn()
 	})
 }
@@ -109,6 +120,7 @@ func (s *Stream) Write(data []byte) {
 		return
 	}
 	if s.lent == nil {
+		s.Footprints.Writing.Fetch()
 		s.lent = outputs.Get().(*[]byte)
 		s.output = *s.lent
 		s.flush.Wake()
@@ -190,6 +202,7 @@ func (s *Stream) goOn() {
 }
 
 func (s *Stream) ready() {
+	s.Footprints.Reading.Fetch()
 	switch {
 	case s.Behind():
 		s.flush.Wake()
