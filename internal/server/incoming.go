@@ -2,6 +2,7 @@ package server
 
 import (
 	"io"
+	"os"
 	"time"
 
 	"example.com/velocity/internal/coordinator/relay"
@@ -76,7 +77,10 @@ func (in incoming) serveCaller(conn *link.Conn, identify func() security.Caller)
 	switch {
 	case in.hello.Relay:
 		conn.Limit(relay.MaxRequest)
-		thread = s.fronts.Next()
+		thread = s.reserve
+		if !in.hello.Spare || os.Getenv("NORESERVE") != "" {
+			thread = s.fronts.Next()
+		}
 		begin = s.relaySession(thread, guard.granted)
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
@@ -103,7 +107,7 @@ func (s *server) relaySession(thread host.Rounds, who security.Caller) link.Begi
 // openDesks gives each front thread a desk for relayed calls.
 func (s *server) openDesks() {
 	s.desks = map[host.Rounds]*relay.Desk{}
-	for _, thread := range s.fronts.All() {
+	for _, thread := range append(s.fronts.All(), s.reserve) {
 		s.desks[thread] = relay.NewDesk(thread, s.pool.Load().Hasher(), s.newestMap)
 	}
 }

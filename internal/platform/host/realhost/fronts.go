@@ -32,6 +32,9 @@ func StartFronts() (*Fronts, error) {
 	return f, nil
 }
 
+// StartReserve starts a thread like a front, for the connections that carry requests only while another node is away.
+func (f *Fronts) StartReserve() (*Thread, error) { return startThread("reserve", f.threads[0].Host) }
+
 // All returns the threads.
 func (f *Fronts) All() (threads []host.Rounds) {
 	for _, t := range f.threads {
