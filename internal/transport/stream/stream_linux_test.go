@@ -165,3 +165,12 @@ func TestABacklogKeepsOrderInBoundedChunks(t *testing.T) {
 		t.Error("the bytes changed")
 	}
 }
+
+func TestTheKeysOfTLSAreWhereFootprintsLookForThem(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	server, _ := secure(t, near, far)
+	if found := new(Footprints).AddTLS(server.(*tls.Conn)); !found {
+		t.Error("this version of Go keeps them elsewhere")
+	}
+}
