@@ -2,7 +2,6 @@ package server
 
 import (
 	"io"
-	"os"
 	"time"
 
 	"example.com/velocity/internal/coordinator/relay"
@@ -77,10 +76,7 @@ func (in incoming) serveCaller(conn *link.Conn, identify func() security.Caller)
 	switch {
 	case in.hello.Relay:
 		conn.Limit(relay.MaxRequest)
-		thread = s.reserve
-		if !in.hello.Spare || os.Getenv("NORESERVE") != "" {
-			thread = s.fronts.Next()
-		}
+		thread = s.fronts.Next()
 		begin = s.relaySession(thread, guard.granted)
 	case !guard.granted.Role.Includes(security.Client): // it came only for the map
 		conn.Close()
@@ -107,7 +103,7 @@ func (s *server) relaySession(thread host.Rounds, who security.Caller) link.Begi
 // openDesks gives each front thread a desk for relayed calls.
 func (s *server) openDesks() {
 	s.desks = map[host.Rounds]*relay.Desk{}
-	for _, thread := range append(s.fronts.All(), s.reserve) {
+	for _, thread := range s.fronts.All() {
 		s.desks[thread] = relay.NewDesk(thread, s.pool.Load().Hasher(), s.newestMap)
 	}
 }

@@ -83,7 +83,6 @@ type server struct {
 	peers     *peers
 	addresses *addresses
 	loop      *realhost.Loop
-	reserve   *realhost.Thread            // serves relays' spare links; see journal/reserve-thread.md
 	desks     map[host.Rounds]*relay.Desk // by front thread
 	witness   *witness.Witness
 	node      *node.Node // the loop's
@@ -154,11 +153,6 @@ func (s *server) run(ctx context.Context) error {
 		return err
 	}
 	defer s.fronts.Close()
-	s.reserve, err = s.fronts.StartReserve()
-	if err != nil {
-		return err
-	}
-	defer s.reserve.Close()
 	s.peers = newPeers(s.loop, s.dialPeer, s.Log)
 	defer s.peers.close()
 	sending, stopSending := context.WithCancel(context.Background())

@@ -21,7 +21,6 @@ func (p *Pool) dial(ctx context.Context, id cluster.NodeID, relay bool) (*link.C
 	m := p.Map()
 	hello := link.NewHello(m, p.options.From, id)
 	hello.Token, hello.Relay = p.options.Token, relay
-	hello.Spare = relay && !p.relay.engine.(*relaying).Prefers(id)
 	answer, err := p.greet(ctx, hello)
 	if err != nil {
 		return nil, err

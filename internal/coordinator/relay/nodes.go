@@ -151,13 +151,6 @@ func (r *Relay) connect() {
 	}
 }
 
-// Prefers reports whether calls go to a node while all is well.
-func (r *Relay) Prefers(id cluster.NodeID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.nodes) > 0 && r.nodes[0].id == id
-}
-
 // LinkUp says that a node can be reached.
 func (r *Relay) LinkUp(id cluster.NodeID) { r.linkChanged(id, up) }
 

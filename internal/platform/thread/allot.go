@@ -21,8 +21,7 @@ func SharedCores(cores int) int { return max((cores+1)/3, 2) }
 
 // A claim is what is known of a tied goroutine.
 type claim struct {
-	ranOn  atomic.Int32 // a core, lately
-	shares bool         // it never gets one of its own
+	ranOn atomic.Int32 // a core, lately
 
 	own           []int   // its core, if it has one
 	wants, waited float64 // shares of the time before the last review
@@ -53,7 +52,7 @@ func (a *allotter) allot(claims []*claim, now time.Duration) (changed bool) {
 	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(b.wants, a.wants) })
 	for _, c := range claims {
 		free := a.shared(claims)
-		if c.own == nil && !c.shares && c.wants >= takeShare && now >= a.pausedUntil && len(free) > SharedCores(len(a.cores)) {
+		if c.own == nil && c.wants >= takeShare && now >= a.pausedUntil && len(free) > SharedCores(len(a.cores)) {
 			at := max(slices.Index(free, int(c.ranOn.Load())), 0) // where it is, it is least likely to meet another program
 			c.own, changed = free[at:at+1], true
 		}

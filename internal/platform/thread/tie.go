@@ -24,9 +24,6 @@ type Tie struct {
 	claim                 claim
 }
 
-// KeepToSharedCores leaves the cores that can be given out to other goroutines. It comes before Renew.
-func (t *Tie) KeepToSharedCores() { t.claim.shares = true }
-
 // Holds reports whether the goroutine is tied.
 func (t *Tie) Holds() bool { return t.thread != 0 }
 

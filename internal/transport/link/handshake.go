@@ -65,7 +65,6 @@ type Hello struct {
 	MapDigest   string         `json:"map_digest,omitempty"` // a peer's, to catch two maps under one version
 	Token       string         `json:"token,omitempty"`
 	Relay       bool           `json:"relay,omitempty"` // a caller whose calls the node coordinates
-	Spare       bool           `json:"spare,omitempty"` // a relay that prefers another node
 
 	// The handshake fills these in.
 	OldestLink uint16          `json:"oldest_link,omitempty"`

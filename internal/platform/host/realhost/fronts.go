@@ -1,7 +1,6 @@
 package realhost
 
 import (
-	"os"
 	"sync/atomic"
 
 	"example.com/velocity/internal/platform/host"
@@ -16,7 +15,6 @@ const (
 // Fronts are the threads that serve callers' connections. They share one clock.
 type Fronts struct {
 	threads []*Thread
-	third   *Thread
 	turn    atomic.Uint32
 }
 
@@ -34,21 +32,6 @@ func StartFronts() (*Fronts, error) {
 	return f, nil
 }
 
-// StartReserve starts a thread like a front, for the connections that carry requests only while another node is away.
-func (f *Fronts) StartReserve() (*Thread, error) {
-	t, err := startThread("reserve", f.threads[0].Host)
-	if err == nil {
-		t.After(0, t.tenancy.tie.KeepToSharedCores)
-		if os.Getenv("POLL") == "" {
-			t.After(0, func() { t.vigil = thread.Vigil{} })
-		}
-		if os.Getenv("THIRD") != "" {
-			f.third = t
-		}
-	}
-	return t, err
-}
-
 // All returns the threads.
 func (f *Fronts) All() (threads []host.Rounds) {
 	for _, t := range f.threads {
@@ -58,13 +41,7 @@ func (f *Fronts) All() (threads []host.Rounds) {
 }
 
 // Next returns the thread for a new connection.
-func (f *Fronts) Next() host.Rounds {
-	turn := f.turn.Add(1)
-	if f.third != nil && turn%7%4 == 0 {
-		return f.third
-	}
-	return f.threads[turn%uint32(len(f.threads))]
-}
+func (f *Fronts) Next() host.Rounds { return f.threads[f.turn.Add(1)%uint32(len(f.threads))] }
 
 // Close ends the threads. Their connections must be closed first.
 func (f *Fronts) Close() {
