@@ -24,7 +24,7 @@ const (
 	longestSleep = 2 * time.Millisecond // so that an idle lane counts its answers, and notices an interrupt
 
 	// mostInRow is how many requests a lane that is behind sends before it reads replies.
-	mostInRow = 8
+	mostInRow = 2
 
 	// A retry copies one of these recent events, so some come while the first copy is still in flight.
 	retryCandidates = 16
@@ -101,9 +101,7 @@ func (l *lane) pace(ctx context.Context) {
 	defer tie.Loosen()
 	for due := l.generator.Gap() - l.config.Warmup; due < l.config.Duration && ctx.Err() == nil; {
 		now := l.clock.now()
-		if !l.sleepless {
-			tie.Renew(now + l.config.Warmup)
-		}
+		tie.Renew(now + l.config.Warmup)
 		if due > now {
 			l.idle(now, due-now)
 			continue

@@ -25,8 +25,7 @@ func (s Set) During(f func()) {
 	f()
 }
 
-// A Keeper keeps a goroutine on some cores without locking it to a thread. Go interrupts a goroutine every 10 ms,
-// and a locked one then waits for two threads to wake, while another nearly always goes straight on.
+// A Keeper keeps a goroutine on some cores without locking it to a thread, for the reason that a thread.Tie doesn't.
 type Keeper struct {
 	Set
 	thread int // zero for none

@@ -16,6 +16,9 @@ import (
 // socketsPerGoroutine is the most that a round handles in a row. A larger round is spread over the cores.
 const socketsPerGoroutine = 16
 
+// The most sockets in a round.
+const shortRound, longestRound = 3, 512
+
 // A Poller is safe for concurrent use.
 type Poller struct {
 	set     *set
@@ -38,9 +41,9 @@ func New() (*Poller, error) {
 // Start makes rounds in the background, which begin at least gap apart.
 func (p *Poller) Start(gap time.Duration) { p.running.Go(func() { p.run(gap) }) }
 
-// Poll makes one round. Only one goroutine may call it.
+// Poll makes one short round, so that its caller is soon free to send. Only one goroutine may call it.
 func (p *Poller) Poll() {
-	p.polled = p.arrivals(p.polled[:0])
+	p.polled = p.arrivals(p.polled[:0], shortRound)
 	notify(p.polled)
 }
 
@@ -56,7 +59,7 @@ func (p *Poller) run(gap time.Duration) {
 	var helpers sync.WaitGroup
 	for open := true; open; {
 		began := time.Now()
-		if round = p.arrivals(round[:0]); len(round) == 0 {
+		if round = p.arrivals(round[:0], longestRound); len(round) == 0 {
 			open = p.set.awaitArrival()
 			continue
 		}
@@ -77,8 +80,8 @@ type arrival struct {
 	socket *Socket
 }
 
-func (p *Poller) arrivals(dst []arrival) []arrival {
-	dst = p.set.appendArrivals(dst)
+func (p *Poller) arrivals(dst []arrival, most int) []arrival {
+	dst = p.set.appendArrivals(dst, most)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i := range dst {

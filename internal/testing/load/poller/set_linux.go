@@ -10,14 +10,12 @@ import (
 	"example.com/velocity/internal/platform/shorttimer"
 )
 
-const mostArrivals = 512 // in one round
-
 // A set is an epoll set of sockets.
 type set struct {
 	sockets int
 	lookout *descriptor.Lookout
 	timer   *shorttimer.Timer
-	events  [mostArrivals]unix.EpollEvent
+	events  [longestRound]unix.EpollEvent
 }
 
 func newSet() (*set, error) {
@@ -41,8 +39,8 @@ func (s *set) remove(fd descriptor.Socket) {
 	_ = unix.EpollCtl(s.sockets, unix.EPOLL_CTL_DEL, int(fd), nil) // it was added
 }
 
-func (s *set) appendArrivals(dst []arrival) []arrival {
-	n, _ := unix.EpollWait(s.sockets, s.events[:], 0) // what a failure leaves behind ends the next wait
+func (s *set) appendArrivals(dst []arrival, most int) []arrival {
+	n, _ := unix.EpollWait(s.sockets, s.events[:most], 0) // what a failure leaves behind ends the next wait
 	for _, e := range s.events[:max(n, 0)] {
 		dst = append(dst, arrival{fd: descriptor.Socket(e.Fd), ending: e.Events != unix.EPOLLIN})
 	}
