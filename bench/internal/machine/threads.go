@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Thread is what one has done so far.
@@ -21,6 +23,7 @@ func Threads(pids ...int) map[string]Thread {
 	for _, pid := range pids {
 		folders, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid)) // the pattern is well formed
 		for _, folder := range folders {
+			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // all of them take milliseconds, on a core where the generator polls
 			name, nameErr := os.ReadFile(filepath.Join(folder, "comm"))
 			times, timesErr := os.ReadFile(filepath.Join(folder, "schedstat"))
 			if columns := strings.Fields(string(times)); nameErr == nil && timesErr == nil && len(columns) > 1 {

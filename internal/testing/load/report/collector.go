@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/answer"
+	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/testing/load/traffic"
 )
 
@@ -35,6 +36,7 @@ func (c *Collector) EndSecond() Second {
 		c.spare = r.swap(c.spare)
 		c.second.add(c.spare)
 		c.spare.reset()
+		thread.Yield() // this may be on a polling lane's core
 	}
 	c.total.add(c.second)
 	second := Second{
