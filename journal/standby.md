@@ -79,7 +79,26 @@ Following thus takes little of its capacity. What it adds to the p99 of a source
   Dropping the identifier from them would make a new customer's counts low and `ok`. Repeating the erasure by itself would delete events that nobody asked to erase.
   The exact fix, which isn't built, is a tombstone for one identifier of one id, which the restore of the lost region's last events would add. The index finds rows by identifier alone, and corrections compare one batch of tombstones with all before it, so both would have to change.
 - A returning source serves until its `backup` has run once, since nodes don't read the store.
-- A standby doesn't follow its source's closing of a gap in the definitions. Its own log may have let more go.
+
+## Following `accept-loss`
+
+At first a standby only ever widened its gaps. So a feature that its source served after `accept-loss` or `import --complete` was unavailable for a month after a switch.
+
+| option | verdict |
+| --- | --- |
+| Close all gaps whenever the source does | A standby may lack old events that its source has, and nobody accepted that |
+| Copy the source's gaps over its own | The same, and it forgets what had expired before its first restore |
+| **Each feature remembers how far it was closed, and the backup carries that** | Chosen. A standby closes a feature's gap if its own lack ends no later. A third cluster follows the second in the same way |
+
+Its own lack is what its log had let go when a window was lengthened, and what its restores left out as too old. The time at which it declared a new field isn't, since it loads no event with that field before.
+
+Working this out found a low value. A restore left out old events in silence, trusting the source to report its own expiry. But a log goes only in whole files, so the source could still have them.
+A window that was lengthened later was then whole on both, and lower on the standby. A restore now notes that gap itself.
+
+## Founding
+
+A node that restarted during `init --standby` had forgotten the flag, and if it then led, it founded an active cluster. Saving the flag wouldn't cover a node that died before it was told.
+So a leader that hasn't heard from `init` since it started draws no id. `init` tells every node again each 100 ms.
 
 ## What the importer could forget
 

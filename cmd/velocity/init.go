@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -40,15 +39,6 @@ func (c *initCommand) Run(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
-	}
-	if report.New && c.Standby {
-		m, err := client.Map(ctx)
-		if err == nil && m.Coverage.Standby == nil {
-			err = errors.New(`a node restarted during the founding, so the cluster is no standby; run "velocity demote" before any caller reaches it`)
-		}
-		if err != nil {
-			return err
-		}
 	}
 	return c.print(report, func() {
 		switch {

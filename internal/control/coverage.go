@@ -22,6 +22,7 @@ type CoverageChange struct {
 	Begin     *coverage.Source    `json:"begin,omitempty"`
 	Features  string              `json:"features,omitempty"` // as in a coverage.Standby
 	Positions []coverage.Position `json:"positions,omitempty"`
+	From      int64               `json:"from_ms,omitempty"` // as in coverage.Positions
 	End       *coverage.Source    `json:"end,omitempty"`
 }
 
@@ -73,6 +74,7 @@ func (c *CoverageChange) restore(t *coverage.Table, m *cluster.Map, now int64) {
 	}
 	for _, p := range c.Positions {
 		t.Positions.Advance(c.Life, p)
+		t.Positions.From = max(t.Positions.From, c.From)
 	}
 	if c.End != nil {
 		t.EndRestore(m.ID, c.End, now)

@@ -16,6 +16,8 @@ type Note struct {
 	feature.Gaps
 	Tombstones event.TombstoneList `json:"tombstones,omitempty"`
 	Restore    Restore             `json:"restore,omitempty"`
+	// Only limits a closing of gaps to some features, as when a standby follows its source's.
+	Only []string `json:"only,omitempty"`
 
 	// These go with Restore.
 	Import     uint64 `json:"import,omitempty"`       // names the command
@@ -82,11 +84,19 @@ var ErrNotYetNoted = errors.New("the shards are taking in a gap or a change of f
 // by the end of which replicas refuse every coordinator that hasn't heard of it.
 func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.Map, error) {
 	defs := m.Features
-	if completes != 0 {
-		if completes != m.LatestFeatures().Version || defs.Backfilling {
-			return nil, refuse("the features were being changed, so the gaps remain; run the command again once that has ended")
+	closesAll := completes != 0 && note.Only == nil
+	switch {
+	case completes == 0:
+	case completes != m.LatestFeatures().Version || defs.Backfilling:
+		return nil, refuse("the features were being changed, so the gaps remain; run the command again once that has ended")
+	case closesAll:
+		end := m.Coverage.GapsEnd()
+		if len(defs.Restoring) > 0 {
+			end = max(end, now)
 		}
-		defs = defs.WithGaps(feature.Gaps{Types: defs.GapsOfAll(m.Coverage.GapsEnd()).Types}, now).WithoutGaps(now)
+		defs = defs.WithoutEventsBefore(end, now).WithoutGaps(now)
+	default:
+		defs = defs.WithoutGapsOf(func(f *feature.Feature) bool { return slices.Contains(note.Only, f.Name) }, now)
 	}
 	defs = defs.WithGaps(note.Gaps, now).WithRestores(note.after(defs.Restores))
 	defs.Settled = m.Features.Settled
@@ -98,14 +108,14 @@ func TakeNote(m *cluster.Map, note Note, completes uint32, now int64) (*cluster.
 		return nil, err
 	case m.Upcoming != nil, holdsBack && defs.Backfilling: // the first was made of the definitions as they are
 		return nil, ErrNotYetNoted
-	case sameDefinitions(defs, m.Features.WithGaps(feature.Gaps{}, now)) && (completes == 0 || m.Coverage.GapsEnd() == 0):
+	case sameDefinitions(defs, m.Features.WithGaps(feature.Gaps{}, now)) && (!closesAll || m.Coverage.GapsEnd() == 0):
 		return next, nil
 	case next == nil:
 		next = m.Next()
 	}
-	if completes != 0 {
+	if closesAll {
 		next.Coverage = m.Coverage.Clone()
-		next.Coverage.CloseGaps()
+		next.Coverage.CloseGaps(now)
 	}
 	if completes != 0 || note.Restore == RestorePartial || note.Restore == RestoreWhole {
 		defs.Settled++

@@ -173,7 +173,7 @@ func (s *steering) startPlanning() {
 		s.controller, s.inbox, s.pleas = nil, nil, nil
 		return
 	}
-	if s.planning {
+	if s.planning || n.Map().Provisional() && !n.founding.allowed.Load() { // only init knows whether to found a standby
 		return
 	}
 	if s.controller == nil {

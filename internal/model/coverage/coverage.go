@@ -132,9 +132,13 @@ func (t *Table) IsRestoring() bool {
 }
 
 // CloseGaps takes an operator's word that the lacking events have been imported, or are gone for good.
-func (t *Table) CloseGaps() {
+func (t *Table) CloseGaps(now int64) {
 	for i := range t.Gaps {
-		t.Gaps[i].close()
+		g := &t.Gaps[i]
+		if g.Restoring {
+			g.Until = max(g.Until, now) // as far as a standby has taken it to reach
+		}
+		g.close()
 	}
 }
 

@@ -110,7 +110,7 @@ func (t *Table) EndRestore(self string, s *Source, now int64) {
 	}
 	for _, theirs := range s.Table.Gaps {
 		if theirs.Restoring {
-			theirs.Until = max(theirs.Until, now)
+			theirs.Until = max(theirs.Until, s.AsOf)
 		}
 		if theirs.Cluster != self {
 			g := t.gap(theirs.Cluster)
@@ -152,6 +152,8 @@ type Positions struct {
 	// Life is the cluster's. They are void in any other, since an accepted risk may have lost what was loaded.
 	Life    uint64     `json:"life,string"`
 	Backups []Position `json:"backups"`
+	// From is a time before which a restore may have left out events as too old.
+	From int64 `json:"from_ms,omitempty"`
 }
 
 // A Position says that the cluster has the events of a backup's rounds up to one.

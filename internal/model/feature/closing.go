@@ -11,17 +11,23 @@ import (
 // A gap moves back only as far as some feature now reads its event type, or its field on an event type.
 // The rest remains, for features that are added later.
 func (s *Set) WithoutGaps(now int64) *Set {
-	next, additions := s.WithRestores(Restores{}), s.additionsByName()
+	return s.WithRestores(Restores{}).WithoutGapsOf(func(*Feature) bool { return true }, now)
+}
+
+// WithoutGapsOf is WithoutGaps for only some features. It ends no restore.
+func (s *Set) WithoutGapsOf(closes func(*Feature) bool, now int64) *Set {
+	next, additions := s.clone(), s.additionsByName()
+	closed := &Set{Features: slices.DeleteFunc(slices.Clone(next.Features), func(f *Feature) bool { return !closes(f) })}
 	next.FieldsByType = nil
 	fields, types := additions[:len(s.Fields)], additions[len(s.Fields):]
 	missing := slices.Clone(types) // an event that is missing lacks every field
 	for t := range types {
-		types[t].At = min(types[t].At, s.readFrom(t, 0, now))
+		types[t].At = min(types[t].At, closed.readFrom(t, 0, now))
 	}
 	for i, field := range s.Fields {
 		left := make([]int64, len(s.Types))
 		for t, name := range s.Types {
-			left[t] = min(max(fields[i].At, missing[t].At, s.FieldsByType[name][field.Name]), s.readFrom(t, 1<<i, now))
+			left[t] = min(max(fields[i].At, missing[t].At, s.FieldsByType[name][field.Name]), closed.readFrom(t, 1<<i, now))
 		}
 		fields[i].At = slices.Min(append(left, fields[i].At))
 		for t, name := range s.Types {
@@ -31,10 +37,35 @@ func (s *Set) WithoutGaps(now int64) *Set {
 		}
 	}
 	next.Additions = compact(additions)
-	for _, f := range next.Features {
-		f.WholeFrom = 0
+	for _, f := range closed.Features {
+		f.ClosedTo, f.WholeFrom = max(f.ClosedTo, f.WholeFrom), 0
 	}
 	return next
+}
+
+// Closed returns the ClosedTo of each feature that has had no gap since.
+func (s *Set) Closed() (closed Times) {
+	for _, f := range s.Features {
+		if f.WholeFrom == 0 && !f.restoring {
+			closed.Raise(f.Name, f.ClosedTo)
+		}
+	}
+	return closed
+}
+
+// MayClose names the features of a standby that wait only for gaps which its source has closed.
+// It restored none of the source's events from before a time.
+func (s *Set) MayClose(closed Times, restoredFrom, now int64) (names []string) {
+	for _, f := range s.Features {
+		ownLack := restoredFrom
+		if f.WholeFrom > s.declaredAt(f) { // its own log had let those events go
+			ownLack = max(ownLack, f.WholeFrom)
+		}
+		if start := f.WindowStart(now); f.WholeFrom > start && closed[f.Name] != 0 && ownLack <= max(closed[f.Name], start) {
+			names = append(names, f.Name)
+		}
+	}
+	return names
 }
 
 // readFrom returns the earliest start of a window that reads some fields of an event type, or the end of time.

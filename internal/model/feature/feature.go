@@ -59,6 +59,8 @@ type Feature struct {
 	ResetOn *Reset `json:"reset_on,omitempty"`
 	// WholeFrom is the earliest event time from which none is missing. It is zero if the feature has all of history.
 	WholeFrom int64 `json:"whole_from_ms,omitempty"`
+	// ClosedTo is what WholeFrom was when an operator last closed its gap. A standby may close its own that far.
+	ClosedTo int64 `json:"closed_to_ms,omitempty"`
 	// Hidden marks a feature that is counted and never shown, such as a dropped one whose family lives on.
 	Hidden bool `json:"hidden,omitempty"`
 	// Understudy marks a hidden one that is to take the place of the feature with its name (regroup.go).

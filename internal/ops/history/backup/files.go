@@ -149,7 +149,7 @@ func (e *edit) prune(ctx context.Context, files []file) (kept []file, _ error) {
 	for _, f := range files {
 		switch {
 		case f.Level == 0 && f.Latest < e.PrunedTo:
-			e.Dropped = append(e.Dropped, f.Name)
+			e.Dropped, e.Pruned = append(e.Dropped, f.Name), true
 		case f.Level == 0 || f.Earliest >= e.PrunedTo:
 			kept = append(kept, f)
 		default:

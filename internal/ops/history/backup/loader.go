@@ -29,6 +29,7 @@ type loader struct {
 	had      coverage.Positions // as the pass began
 	from     int64              // this backup's, among those
 	oldest   int64              // the time of the earliest event that can still count
+	leftOut  bool               // the source may have earlier ones, which the cluster never gets
 
 	wave   []file
 	inWave int64
@@ -40,8 +41,12 @@ func newLoader(p *pass) *loader {
 	l := &loader{pass: p, life: m.Life(), features: digestOf(m.Features.File()), had: m.Coverage.Positions}
 	l.from = max(l.had.Of(p.backup.tag(), l.life, l.features), p.reached.Of(p.backup.tag(), l.life, l.features))
 	l.oldest = p.view.Clock.Millis() - retentionOf(m)
+	l.leftOut = p.backup.Pruned && l.from <= p.backup.PrunedTo
 	return l
 }
+
+// goesOn reports that the cluster has restored this backup since the end of its source's gaps.
+func (l *loader) goesOn() bool { return l.from > l.backup.Whole.Note.End() }
 
 // has reports whether the cluster has the events of an origin already: it logged them first, or has restored them before.
 func (l *loader) has(o event.Origin) bool {
@@ -83,8 +88,11 @@ func (l *loader) each(ctx context.Context, files []file, visit func(context.Cont
 	lacks := func(o event.Origin) bool { return !l.has(o) }
 	for i := 0; i < len(files) && err == nil; i++ {
 		switch f := files[i]; {
-		case f.Round <= l.from || f.Events > 0 && (f.Latest < l.oldest || !slices.ContainsFunc(f.Origins, lacks)):
+		case f.Round <= l.from || f.Events > 0 && !slices.ContainsFunc(f.Origins, lacks):
+		case f.Events > 0 && f.Latest < l.oldest:
+			l.leftOut = true
 		case f.Level == 0:
+			l.leftOut = l.leftOut || f.Events > 0 && f.Earliest < l.oldest
 			err = visit(ctx, f)
 		default:
 			var listed []file

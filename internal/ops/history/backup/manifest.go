@@ -49,9 +49,10 @@ type manifest struct {
 	Erased       int    `json:"erased"` // their place in the source's sequence
 	ErasedDigest uint64 `json:"erased_digest,string"`
 
-	PrunedTo int64    `json:"pruned_to_ms"` // parts with no later event have been dropped
-	Added    []string `json:"added"`        // by this round; any other file of its number is a leftover
-	Dropped  []string `json:"dropped"`      // by this round, and perhaps not yet deleted
+	PrunedTo int64    `json:"pruned_to_ms"`     // parts with no later event have been dropped
+	Pruned   bool     `json:"pruned,omitempty"` // and there were some
+	Added    []string `json:"added"`            // by this round; any other file of its number is a leftover
+	Dropped  []string `json:"dropped"`          // by this round, and perhaps not yet deleted
 }
 
 // A whole describes the source as a round began. The backup has every event that it had by the note's AsOf.
@@ -59,6 +60,7 @@ type whole struct {
 	Note transfer.ExportNote `json:"note"`
 	// Lasting is the note's gaps without those of expiry, or of names that were still being declared.
 	Lasting  feature.Gaps   `json:"lasting_gaps"`
+	Closed   feature.Times  `json:"closed_gaps,omitempty"` // by the features' names
 	Life     uint64         `json:"life,string"`
 	Coverage coverage.Table `json:"coverage"`
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"time"
 
 	"example.com/velocity/internal/control"
@@ -209,29 +210,50 @@ func (p *pass) end(ctx context.Context, l *loader) error {
 		}
 	}
 	change := control.CoverageChange{End: p.source}
-	if l.events > 0 || p.view.Map.Coverage.Standby != nil || l.from == 0 {
-		if err := p.noteGaps(ctx, l.from); err != nil {
+	if l.events > 0 || l.leftOut || p.view.Map.Coverage.Standby != nil || l.from == 0 {
+		if err := p.noteGaps(ctx, l); err != nil {
 			return err
 		}
 		change.Positions = l.positions()
 	}
-	_, err := p.change(ctx, change)
+	if l.leftOut || !l.goesOn() && !reflect.DeepEqual(p.backup.Whole.Note.Gaps, p.backup.Whole.Lasting) {
+		change.From = l.oldest
+	}
+	if _, err := p.change(ctx, change); err != nil {
+		return err
+	}
+	p.reached.Advance(l.life, l.position(p.backup.Round))
+	return p.followClosing(ctx)
+}
+
+// followClosing closes a standby's gaps as far as an operator has closed its source's.
+func (p *pass) followClosing(ctx context.Context) error {
+	m := p.view.Map
+	names := m.Features.MayClose(p.backup.Whole.Closed, m.Coverage.Positions.From, p.view.Clock.Millis())
+	if len(names) == 0 || m.Upcoming != nil || m.Features.Backfilling || !m.Coverage.TakesFeaturesOf(m.ID, p.source) || !m.Features.Matches(p.wanted) {
+		return nil
+	}
+	m, err := p.Cluster.TakeNote(ctx, control.Note{Only: names}, m.Features.Version)
 	if err == nil {
-		p.reached.Advance(l.life, l.position(p.backup.Round))
+		p.view.Map = m
 	}
 	return err
 }
 
 // noteGaps takes those of the source. What had expired there doesn't matter to a cluster that has restored it since.
-func (p *pass) noteGaps(ctx context.Context, from int64) (err error) {
+func (p *pass) noteGaps(ctx context.Context, l *loader) (err error) {
 	source, m := p.backup.Whole.Note, p.view.Map
-	goesOn := from > source.End()
+	goesOn := l.goesOn()
 	if goesOn {
 		source.Gaps = p.backup.Whole.Lasting
 	}
 	note := source.For(m.Features, func(string) bool { return false })
 	if goesOn && m.Coverage.TakesFeaturesOf(m.ID, p.source) { // no feature reads the names that only this cluster has
-		note.Gaps = source.Gaps
+		note.Gaps = feature.Gaps{}
+		note.Add(source.Gaps)
+	}
+	if l.leftOut {
+		note.Add(feature.Gaps{Types: m.Features.GapsOfAll(l.oldest).Types})
 	}
 	if p.backup.ClusterID != m.ID && !control.HasGaps(m, note.Gaps, p.view.Clock.Millis()) {
 		_, err = p.Cluster.TakeNote(ctx, note, 0)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -74,6 +75,9 @@ func (w *Writer) gather(ctx context.Context) (*round, error) {
 	}
 	if !r.more {
 		r.Whole = describe(start.Map, asOf, end, r.expired)
+	} else if r.Whole != nil && r.Features != w.last.Features { // the names may mean other features now
+		r.Whole = new(*r.Whole)
+		r.Whole.Closed = nil
 	}
 	return r, errors.Join(w.copyTombstones(ctx, r, end.Map), w.copyFeatures(ctx, r.Features), r.arrange(ctx, end))
 }
@@ -110,10 +114,12 @@ func (w *Writer) look(ctx context.Context) (current.View, error) {
 func describe(start *cluster.Map, asOf int64, end current.View, expired bool) *whole {
 	latest := *start
 	latest.Features = start.LatestFeatures() // which the manifest has
+	before := latest.Features.Closed()
 	w := &whole{Note: transfer.NewExportNote(&latest, asOf, expired), Life: start.Life(), Coverage: start.Coverage}
 	w.Note.AddGapsOf(start, asOf, expired)
 	w.Note.AddGapsOf(end.Map, end.Clock.Millis(), expired)
-	w.Note.Tombstones = nil
+	w.Note.Tombstones, w.Closed = nil, end.Map.LatestFeatures().Closed()
+	maps.DeleteFunc(w.Closed, func(name string, to int64) bool { return before[name] != to }) // the round may lack the events that filled it
 	w.Lasting.Types = latest.Features.GapsOfAll(0).Types
 	w.Lasting.Add(end.Map.LatestFeatures().SettledGaps(end.Clock.Millis()))
 	return w

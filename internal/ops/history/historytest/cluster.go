@@ -140,7 +140,9 @@ func (n node) ChangeMap(_ context.Context, change func(*cluster.Map) (*cluster.M
 		next.Coverage.Fence = coverage.Fence{}
 	}
 	if next != nil && next.Upcoming != nil { // its shards take in a change at once
-		next.Features, next.Upcoming = next.Upcoming.Backfilled(0, time.Now().UnixMilli()), nil
+		for next.Features, next.Upcoming = next.Upcoming, nil; next.Features.Backfilling; {
+			next.Features = next.Features.Backfilled(0, time.Now().UnixMilli())
+		}
 	}
 	n.shared.Map = cmp.Or(next, n.shared.Map)
 	return err
