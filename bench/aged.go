@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	agedFor      = 70 * day
-	agingPackage = "./internal/testing/aging"
+	agedFor = 70 * day
+	// agedTombstones are those of some years of requests to be forgotten.
+	agedTombstones = 40_000
+	agingPackage   = "./internal/testing/aging"
 	// agingRecomputeEvery makes a run of every few hours of the history, so that merges have hundreds to work on.
 	agingRecomputeEvery = "--recompute-every=1s"
 )
@@ -52,7 +54,7 @@ func (s *subject) provideAged(ctx context.Context, wanted state) error {
 		events /= 10
 	}
 	history := []string{"--month-events", strconv.Itoa(events), "--cards", strconv.Itoa(s.AgedCards)}
-	recipe := fmt.Sprintln(history, s.Features, s.DevArg)
+	recipe := fmt.Sprintln(history, agedTombstones, s.Features, s.DevArg)
 	if made, _ := os.ReadFile(folder.recipe()); string(made) == recipe { // without the file, it is made anew
 		return nil
 	}
@@ -86,12 +88,28 @@ func (s *subject) playHistory(ctx context.Context, folder agedFolder, history []
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
+	if err := s.eraseLongAgo(ctx, cluster); err != nil {
+		return err
+	}
 	play := cluster.Caller(ctx, filepath.Join(programs, "aging"), append([]string{"play", "--clock", clock.File, "--record", folder.record()}, history...)...)
 	play.Stderr = os.Stderr
 	if err := play.Run(); err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
 	return cluster.Settle(ctx)
+}
+
+// eraseLongAgo leaves tombstones, in which every later event's identifiers are sought.
+func (s *subject) eraseLongAgo(ctx context.Context, cluster *velocity.Cluster) error {
+	list, cards := filepath.Join(s.scratch, "forgotten.csv"), []byte("card\n")
+	for card := range agedTombstones {
+		cards = fmt.Appendf(cards, "forgotten-%d\n", card)
+	}
+	if err := os.WriteFile(list, cards, 0o600); err != nil {
+		return err
+	}
+	_, err := cluster.Report(ctx, "erase", "--from", list, "--yes", "--wait")
+	return err
 }
 
 // whileCheckingHistory does some work while old keys and ids are checked against the record of an aged cluster.
