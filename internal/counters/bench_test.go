@@ -38,7 +38,15 @@ const (
 	lastTime         = start + stretches*eventsPerStretch/eventsPerMilli
 )
 
-var referenceRules = record.NewRules(featurefile.Reference(), nil, hasher.Marker())
+// referenceRules have the tombstones of some years.
+var referenceRules = func() *record.Rules {
+	var list event.TombstoneList
+	for n := range 40_000 {
+		list = event.Tombstone{Mark: hasher.Identifier([]byte(strconv.Itoa(n))), At: start - 1}.Append(list)
+	}
+	defs := featurefile.Reference()
+	return record.NewRules(defs, event.NewErasures(hasher.Marker(), list, defs.FieldNames()), hasher.Marker())
+}()
 
 // referenceFrames are the everyday mix of the reference features. One in twenty is a retry.
 var referenceFrames = sync.OnceValue(func() (frames [][]byte) {
@@ -184,6 +192,7 @@ func streamStretch(job fold.Job) fold.Files {
 }
 
 func BenchmarkAnEvent(b *testing.B) {
+	offheap.Start(4<<30, func() {})
 	job := foldJob(b)
 	for range stretches - 1 {
 		job.Base = job.Base.Then(streamStretch(job))

@@ -73,7 +73,12 @@ func (r *recent) noteCounting(b *Batch, cmd *inline.Command) {
 
 // countedThrough returns an entry up to which the workers have counted every row. The stream must not pass it.
 func (r *recent) countedThrough() uint64 {
-	r.counting = slices.DeleteFunc(r.counting, func(c counting) bool { return c.command.Complete() })
+	r.counting = slices.DeleteFunc(r.counting, func(c counting) bool {
+		if c.command.Passed() {
+			c.batch.ClearOf = c.command.ClearOf
+		}
+		return c.command.Complete()
+	})
 	through := uint64(math.MaxUint64)
 	for _, c := range r.counting {
 		through = min(through, c.batch.Index-1) // which is the greatest number if it isn't logged

@@ -89,13 +89,21 @@ func (l *lane) dealNew(from, to int) error {
 	return l.eachRow(from, to, func(piece int, number, _ uint32, row *event.Row) {
 		if p := &l.pieces[piece]; !l.copies.has(p.before + number) {
 			l.keepNew(row, p.index)
-			l.addRow(row)
+			l.addRow(l.rulesFor(p), row)
 		}
 	})
 }
 
-func (l *lane) addRow(row *event.Row) {
-	l.changes = l.Rules.AppendChanges(l.changes[:0], row)
+// rulesFor spares a piece the search for erased identifiers, if the request path has found none.
+func (f *Fold) rulesFor(p *piece) *record.Rules {
+	if p.judged != nil && p.judged.ClearOf == f.Rules.Erasures {
+		return f.Rules.Unerased()
+	}
+	return f.Rules
+}
+
+func (l *lane) addRow(rules *record.Rules, row *event.Row) {
+	l.changes = rules.AppendChanges(l.changes[:0], row)
 	l.addChanges(l.changes)
 }
 

@@ -16,6 +16,8 @@ type Batch struct {
 	HeldAt time.Duration
 	// Follows is an entry up to which all rows were added before these, or were older.
 	Follows uint64
+	// ClearOf, once they have been counted, is nil or erasures that have none of their identifiers.
+	ClearOf *event.Erasures
 
 	// Extra is about the memory that their ids' histories take, once they have been added.
 	Extra int64

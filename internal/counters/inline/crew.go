@@ -12,6 +12,7 @@ import (
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
 	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/slab"
 )
@@ -61,7 +62,10 @@ type Command struct {
 
 	// Values is a sequence of wire.Figures, in no order.
 	Values []byte
+	// ClearOf, once it is Passed, is nil or erasures that have none of its rows' identifiers.
+	ClearOf *event.Erasures
 
+	routing
 	number      uint64
 	each        func(*worker) // in place of rows
 	reset       *Reset        // which each finishes
@@ -98,7 +102,7 @@ func NewCrew(h host.Loop, first *Setting, failed func(error)) *Crew {
 	c.newest, c.collect = c.oldest, h.NewTask(host.OnLoop, c.takeResults)
 	for number := range h.Workers() {
 		w := &worker{share: share{number, h.Workers()}, host: h, last: c.oldest, done: c.collect, stopping: &c.stopping}
-		w.task = h.NewTask(number, w.work)
+		w.task, w.router = h.NewTask(number, w.work), router{shares: h.Workers(), wake: c.Wake}
 		w.init(first, &c.taken, failed)
 		c.workers = append(c.workers, w)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
 )
 
 // exclude takes the scored event out of the values of the features that have exclude_current.
@@ -22,6 +23,14 @@ func (rs *residents) exclude(values *record.Values, t *touch, verdict *ids.Verdi
 	}
 }
 
+// memberOf takes the touch's own change, or one of its verdict's.
+func (rs *residents) memberOf(t *touch, c *record.Change, bit uint8) event.Hash {
+	if c == &t.Change {
+		return t.memberIn(bit).key
+	}
+	return rs.Rules.Member(c, bit)
+}
+
 // readWithout reads the features again in whose windows a copy is counted, as if it were taken back.
 func (rs *residents) readWithout(values *record.Values, t *touch, c *record.Change) {
 	asOf, shape := t.command.AsOf, t.Shape
@@ -31,7 +40,7 @@ func (rs *residents) readWithout(values *record.Values, t *touch, c *record.Chan
 	var without record.Values
 	for m := undo.Features & shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		member := rs.view(rs.table.find(rs.Rules.Member(c, bit)), asOf, &rs.member)
+		member := rs.view(rs.table.find(rs.memberOf(t, c, bit)), asOf, &rs.member)
 		rs.editor.Read(&without, member, shape.Members[bit], asOf, new(record.Edit))
 		if without.Numbers[bit] > 1 { // another event has the member too
 			undo.Features &^= 1 << bit

@@ -11,7 +11,6 @@ const outputRoom = 32 << 10
 type output struct {
 	inUse, spare buffer
 	taken        *atomic.Uint64 // the crew's
-	gone         []byte         // the figures of the keys whose families have gone
 }
 
 type buffer struct {
@@ -34,7 +33,6 @@ func (o *output) begin(cmd *Command) []byte {
 
 // end takes what has been appended to the result of begin.
 func (o *output) end(values []byte) []byte {
-	values, o.gone = append(values, o.gone...), o.gone[:0]
 	o.inUse.bytes = o.inUse.bytes[:min(len(o.inUse.bytes)+len(values), cap(o.inUse.bytes))]
 	return slices.Clip(values)
 }

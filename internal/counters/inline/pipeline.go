@@ -4,17 +4,14 @@ import (
 	"math/bits"
 
 	"example.com/velocity/internal/counters/ids"
-	"example.com/velocity/internal/counters/record"
-	"example.com/velocity/internal/model/event"
-	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
-// touchesTogether have their cache misses overlapped.
-const touchesTogether = 32
+// recordsTogether have their cache misses overlapped.
+const recordsTogether = 96
 
-// A pipeline turns a command's rows into touches, and does those of one share. A key's cost is mostly cache misses, so they
-// go in groups: one group's slots are fetched together with the records of the one before.
+// A pipeline does the touches of one share. A key's cost is mostly cache misses, so they go in groups, and each step
+// fetches what the next reads: the parts of the table, their slots, and then the records, or the filters for absent ones.
 type pipeline struct {
 	share
 	*residents
@@ -22,157 +19,121 @@ type pipeline struct {
 	queues *queues
 	hits   int64 // touches that didn't wait
 
-	rowKeys [feature.MaxFamilies]struct {
-		shape *record.Shape
-		key   event.Hash
-	}
-	groups [2]group
-	lines  prefetch.Burst
-	output output
-}
-
-type group struct {
-	touches []touch
-	targets []target // the touches'
-}
-
-// unread is what is left of a command's rows.
-type unread struct {
-	command  *Command
-	rows     []byte
-	verdicts []ids.Verdict
-	ordinal  int
+	verdicts []ids.Verdict // of the rows that are left
+	targets  []target      // one for each of the group's notes
+	touch    touch
+	lines    prefetch.Burst
+	output   output
 }
 
 // run returns the values of the touches that needn't wait, and how many records all of them name.
-func (p *pipeline) run(cmd *Command) (values []byte, records int) {
-	const firstRows = 8 << 10
-	rows := unread{command: cmd, rows: cmd.Rows, verdicts: cmd.Verdicts}
-	p.lines.AddAll(cmd.Rows[:min(len(cmd.Rows), firstRows)]) // from the loop's cache
+func (p *pipeline) run(cmd *Command, routes *routes) (values []byte, records int) {
+	values, p.verdicts, p.touch.command = p.output.begin(cmd), cmd.Verdicts, cmd
+	if p.number == 0 {
+		values = append(values, routes.gone...)
+	}
+	for notes := routes.notes[p.number]; len(notes) > 0; notes = notes[len(p.targets):] {
+		p.beginGroup(notes)
+		p.prefetchSlots()
+		p.prefetchRecords()
+		p.load()
+		values = p.doTouches(values, notes[:len(p.targets)], routes)
+	}
+	p.verdicts, p.touch = nil, touch{}
+	return p.output.end(values), len(routes.notes[p.number])
+}
+
+// beginGroup lists the targets of the first of some notes. Those of a touch that would change nothing have no shape.
+func (p *pipeline) beginGroup(notes []note) {
+	prefetch.AddEach(&p.lines, notes[:min(len(notes), recordsTogether)])
 	p.lines.Issue()
-	values = p.output.begin(cmd)
-	for fresh, located := &p.groups[0], &p.groups[1]; len(rows.rows)+len(located.touches) > 0; fresh, located = located, fresh {
-		p.fill(fresh, &rows)
-		p.lines.Issue()
-		p.prefetchRecords(located)
-		p.prefetchSlots(fresh)
-		p.lines.Issue()
-		records += len(located.targets)
-		values = p.doTouches(values, located)
-	}
-	return p.output.end(values), records
-}
-
-func (p *pipeline) fill(g *group, u *unread) {
-	var row event.Row
-	for ; len(u.rows) > 0 && len(g.touches) < touchesTogether; u.ordinal++ {
-		size, _ := row.Decode(u.rows) // they are well formed
-		var verdict *ids.Verdict
-		if u.rows = u.rows[size:]; len(u.verdicts) > 0 && u.verdicts[0].Row == u.ordinal {
-			verdict, u.verdicts = &u.verdicts[0], u.verdicts[1:]
+	targets, verdicts, reads := p.targets[:0], p.verdicts, p.touch.command.Reading != NoValues
+	for len(targets) < min(len(notes), recordsTogether) {
+		n := &notes[len(targets)]
+		shape := p.Rules.InSlot(n.slot)
+		if !reads && shape.Until(n.time) <= p.Horizon && verdictOf(&verdicts, n.row) == nil {
+			targets = append(targets, make([]target, n.records())...)
+			continue
 		}
-		for m := p.ownKeys(&row); m != 0; m &= m - 1 {
-			switch shape, key := p.rowKeys[m.First()].shape, p.rowKeys[m.First()].key; {
-			case shape == nil && u.command.Reading != NoValues:
-				p.output.gone = appendGone(p.output.gone, u.ordinal, m.First())
-			case shape != nil && (u.command.Reading != NoValues || verdict != nil || shape.Until(row.Event.Time) > p.Horizon):
-				g.touches = append(g.touches, touch{})
-				t := &g.touches[len(g.touches)-1]
-				t.Shape, t.Key, t.command, t.row, t.verdict = shape, key, u.command, u.ordinal, verdict
-				p.describe(g, t, &row.Event)
-			}
+		targets = append(targets, target{shape: shape, key: n.key()})
+		for m := n.withMembers; m != 0; m &= m - 1 {
+			targets = append(targets, target{shape: shape.Members[bits.TrailingZeros8(m)], key: notes[len(targets)].key()})
 		}
 	}
+	for i := range targets {
+		p.table.prefetchPart(&p.lines, targets[i].key)
+		p.cold.evicted.prefetchPart(&p.lines, targets[i].key)
+	}
+	p.lines.Issue()
+	p.targets = targets
 }
 
-// ownKeys puts a row's keys in rowKeys, and returns those of the share. Branching on each would keep their hashing from overlapping.
-func (p *pipeline) ownKeys(row *event.Row) (own event.FamilyMask) {
-	for m := row.Families; m != 0; m &= m - 1 {
-		k := &p.rowKeys[m.First()]
-		var bit event.FamilyMask
-		if k.shape, k.key = p.Rules.Key(m.First(), &row.Event); p.owns(k.key) {
-			bit = 1
-		}
-		own |= bit << m.First()
-	}
-	return own
-}
-
-// describe fills in the rest of a group's last touch.
-func (p *pipeline) describe(g *group, t *touch, e *event.Event) {
-	cmd, shape, rules := t.command, t.Shape, p.Rules
-	if cmd.Counts || cmd.Reading == ScoredValues {
-		t.stored = rules.Describe(&t.Change, e)
-	}
-	first := len(g.targets)
-	g.targets = append(g.targets, target{shape: shape, key: t.Key})
-	for m := shape.Leads(t.Features); m != 0; m &= m - 1 {
-		if bit := uint8(bits.TrailingZeros8(m)); cmd.Reading != NoValues || shape.Members[bit].Until(t.Time) > p.Horizon {
-			t.withMembers, g.targets = t.withMembers|1<<bit, append(g.targets, target{shape: shape.Members[bit], key: rules.Member(&t.Change, bit)})
+// verdictOf drops the verdicts of earlier rows.
+func verdictOf(verdicts *[]ids.Verdict, row uint32) *ids.Verdict {
+	for ; len(*verdicts) > 0 && (*verdicts)[0].Row <= int(row); *verdicts = (*verdicts)[1:] {
+		if first := &(*verdicts)[0]; first.Row == int(row) {
+			return first
 		}
 	}
-	t.targets = g.targets[first:]
-	for i := range t.targets {
-		p.table.prefetchPart(&p.lines, t.targets[i].key)
-		p.cold.evicted.prefetchPart(&p.lines, t.targets[i].key)
-	}
-	if p.Doubts != nil && cmd.Reading != NoValues {
-		t.erased = p.Doubts.erasedKey(rules, shape.Family, e)
-	}
+	return nil
 }
 
-func (p *pipeline) prefetchSlots(g *group) {
-	for i := range g.targets {
-		p.table.prefetchSlot(&p.lines, g.targets[i].key)
-		p.cold.evicted.prefetchCell(&p.lines, g.targets[i].key)
+func (p *pipeline) prefetchSlots() {
+	for i := range p.targets {
+		p.table.prefetchSlot(&p.lines, p.targets[i].key)
+		p.cold.evicted.prefetchCell(&p.lines, p.targets[i].key)
 	}
+	p.lines.Issue()
 }
 
-func (p *pipeline) prefetchRecords(g *group) {
-	for i := range g.targets {
+func (p *pipeline) prefetchRecords() {
+	for i := range p.targets {
 		var resident bool
-		x := &g.targets[i]
-		if x.hint, resident = p.table.prefetchEntry(&p.lines, x.key); !resident {
+		x := &p.targets[i]
+		x.hint, resident = p.table.prefetchEntry(&p.lines, x.key)
+		if !resident && x.shape != nil {
 			p.cold.Prefetch(&p.lines, p.cold.sought(tableOf(x.shape), x.key))
 		}
 	}
-}
-
-// doTouches empties a group.
-func (p *pipeline) doTouches(values []byte, g *group) []byte {
-	p.load(g)
-	for i := range g.touches {
-		t := &g.touches[i]
-		plain := t.verdict == nil && t.provided && p.Doubts == nil // it needs nothing more
-		if len(p.queues.byKey) > 0 && p.queues.byKey[t.Key] != nil || !plain && !p.cold.ready(t) {
-			p.queues.add(t)
-		} else {
-			values, p.hits = p.do(values, t), p.hits+1
-		}
-	}
-	clear(g.touches)
-	g.touches, g.targets = g.touches[:0], g.targets[:0]
-	return values
+	p.lines.Issue()
 }
 
 // load fetches the rest of a group's resident records from RAM, and the others from the runs, each in one batch. Those whose
 // blocks are cached are resident before their touches are done, which so never wait in a queue. Nothing is evicted in between.
-func (p *pipeline) load(g *group) {
+func (p *pipeline) load() {
 	before := p.cold.loads
-	for i := range g.touches {
-		t := &g.touches[i]
-		t.provided = t.Shape.Resettable == 0 // or else its record names the steps that a read needs
-		for n := range t.targets {
-			x := &t.targets[n]
-			if e := p.table.findFrom(x.key, x.hint).entry; e != nil {
-				e.prefetchRest(&p.lines)
-			} else if !p.cold.lacks(x.shape, x.key) {
-				t.provided = false
-			}
+	for i := range p.targets {
+		x := &p.targets[i]
+		if e := p.table.findFrom(x.key, x.hint).entry; e != nil {
+			e.prefetchRest(&p.lines)
+		} else if x.shape != nil {
+			x.loads = !p.cold.lacks(x.shape, x.key)
 		}
 	}
 	p.lines.Issue()
 	if p.cold.loads > before {
 		p.cold.collect()
 	}
+}
+
+func (p *pipeline) doTouches(values []byte, notes []note, routes *routes) []byte {
+	for at, t := 0, &p.touch; at < len(notes); at += notes[at].records() {
+		n := &notes[at]
+		t.targets = p.targets[at:][:n.records()]
+		if t.targets[0].shape == nil {
+			continue
+		}
+		t.take(n, verdictOf(&p.verdicts, n.row))
+		if routes.erased != nil {
+			t.erased = routes.erased[t.Key]
+		}
+		plain := t.verdict == nil && p.Doubts == nil && t.isProvided() // it needs nothing more
+		if len(p.queues.byKey) > 0 && p.queues.byKey[t.Key] != nil || !plain && !p.cold.ready(t) {
+			p.queues.add(t)
+			t.loads = nil
+		} else {
+			values, p.hits = p.do(values, t), p.hits+1
+		}
+	}
+	return values
 }

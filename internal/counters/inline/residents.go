@@ -188,7 +188,7 @@ func (rs *residents) findUnseen(unseen *record.Edit, t *touch, verdict *ids.Verd
 	unseen.Features = features &^ t.Shape.Distinct
 	for m := features & t.Shape.Distinct; m != 0; m &= m - 1 {
 		bit := uint8(bits.TrailingZeros8(m))
-		member := t.member(uint8(bits.TrailingZeros8(t.Shape.Leads(1 << bit))))
+		member := t.memberIn(bit)
 		if member.shape.LastBuckets(rs.view(rs.table.find(member.key), t.command.AsOf, &rs.member), t.command.AsOf)[bit] == 0 {
 			unseen.Features |= 1 << bit
 		}

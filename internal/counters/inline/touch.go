@@ -10,14 +10,13 @@ import (
 
 // A touch is what one row means to one key.
 type touch struct {
-	record.Change
-	command *Command
-	row     int
-	verdict *ids.Verdict // nil for the only copy of an id
-	stored  bool         // false if the key has been erased since the event
+	record.Change // its members are in targets, and not in its Operands
+	command       *Command
+	row           int
+	verdict       *ids.Verdict // nil for the only copy of an id
+	stored        bool         // false if the key has been erased since the event
 
 	withMembers uint8        // the Leads whose members or steps it needs
-	provided    bool         // in its group, none of its targets needed a load
 	overtaken   bool         // it has waited until the runs may no longer show what an erasure did to its key
 	targets     []target     // its key, and then those members
 	loads       []event.Hash // the records that it has had loaded
@@ -30,6 +29,24 @@ type target struct {
 	key   event.Hash
 	hint  hint
 	shape *record.Shape
+	loads bool // its group has found it absent, and perhaps in the runs
+}
+
+// take fills in a touch that has its command and its targets.
+func (t *touch) take(n *note, verdict *ids.Verdict) {
+	t.Shape, t.Key, t.Time, t.Features = t.targets[0].shape, n.key(), n.time, n.features
+	t.Operands[0].Hi, t.Operands[1].Hi = n.amounts[0], n.amounts[1]
+	t.row, t.verdict, t.stored, t.withMembers = int(n.row), verdict, n.stored, n.withMembers
+}
+
+// isProvided reports that a touch of a group needs no load.
+func (t *touch) isProvided() bool {
+	for i := range t.targets {
+		if t.targets[i].loads {
+			return false
+		}
+	}
+	return t.Shape.Resettable == 0 // or else its record names the steps that a read needs
 }
 
 func (t *touch) awaitsWord() bool {
@@ -43,6 +60,11 @@ func (t *touch) final() (_ *ids.Verdict, known bool) {
 		return t.verdict, true
 	}
 	return t.verdict.Pending.Verdict()
+}
+
+// memberIn returns the touch's own member in a distinct feature that it reads.
+func (t *touch) memberIn(bit uint8) *target {
+	return t.member(uint8(bits.TrailingZeros8(t.Shape.Leads(1 << bit))))
 }
 
 // member returns the touch's own member in one of its withMembers.

@@ -15,7 +15,9 @@ const bytesPerTurn = 16 << 10
 // A share is one of some equal parts of the keys.
 type share struct{ number, of int }
 
-func (s share) owns(key event.Hash) bool { return int(uint64(key.Lo)*uint64(s.of)>>32) == s.number }
+func (s share) owns(key event.Hash) bool { return shareOf(key, s.of) == s.number }
+
+func shareOf(key event.Hash, shares int) int { return int(uint64(key.Lo) * uint64(shares) >> 32) }
 
 // A worker takes the commands for one share of the keys. All but shared and pressure belongs to its thread.
 type worker struct {
@@ -29,6 +31,7 @@ type worker struct {
 	cold     coldKeys
 	sweeper  sweeper
 	queues   queues
+	router   router
 	pipeline pipeline
 
 	last       *Command
@@ -72,6 +75,8 @@ func (w *worker) work() {
 		} else if turn >= bytesPerTurn && !w.host.WorkersOnLoop() {
 			w.task.Wake()
 			break
+		} else if cmd.each == nil && w.router.routed(cmd) == nil {
+			break
 		}
 		w.last, turn = cmd, turn+len(cmd.Rows)
 		w.carryOut(cmd)
@@ -96,7 +101,7 @@ func (w *worker) carryOut(cmd *Command) {
 		cmd.each(w)
 		return
 	}
-	values, records := w.pipeline.run(cmd)
+	values, records := w.pipeline.run(cmd, cmd.routes.Load())
 	cmd.sections[w.number] = values
 	w.cold.collect()
 	w.sweeper.sweep(records, w.host.Now())

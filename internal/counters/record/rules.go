@@ -13,16 +13,18 @@ type Rules struct {
 	Erasures *event.Erasures // nil if there are none
 	Marker   event.Marker
 
-	shapes [feature.MaxFamilies]*Shape
+	shapes   [feature.MaxFamilies]*Shape
+	unerased *Rules
 }
 
 // NewRules works out the shapes of the definitions' records.
 func NewRules(defs *feature.Set, erasures *event.Erasures, marker event.Marker) *Rules {
-	r := &Rules{Defs: defs, Erasures: erasures, Marker: marker}
+	r := &Rules{Defs: defs, Marker: marker}
 	for _, family := range defs.Families {
 		r.shapes[family.Slot] = newShape(family)
 	}
-	return r
+	r.unerased = r
+	return r.WithErasures(erasures)
 }
 
 // WithErasures returns the same rules with other erasures.
@@ -31,6 +33,20 @@ func (r *Rules) WithErasures(erasures *event.Erasures) *Rules {
 	other.Erasures = erasures
 	return &other
 }
+
+// Unerased returns the same rules without erasures.
+func (r *Rules) Unerased() *Rules { return r.unerased }
+
+// For returns rules that mean the same for one event. They nearly always have no erasures, so that no key or member asks for those again.
+func (r *Rules) For(e *event.Event) *Rules {
+	if r.Erasures != nil && r.Erasures.Has(e) {
+		return r
+	}
+	return r.unerased
+}
+
+// InSlot returns the shape of a family's keys, or nil.
+func (r *Rules) InSlot(slot uint8) *Shape { return r.shapes[slot%feature.MaxFamilies] }
 
 // RecordsPerEvent returns how many an event with every key and member touches.
 func (r *Rules) RecordsPerEvent() (records int) {
@@ -118,6 +134,7 @@ func (r *Rules) Describe(c *Change, e *event.Event) (stored bool) {
 
 // AppendChanges appends what a row adds to each of its keys.
 func (r *Rules) AppendChanges(dst []Change, row *event.Row) []Change {
+	r = r.For(&row.Event)
 	for m := row.Families; m != 0; m &= m - 1 {
 		dst = append(dst, Change{})
 		c := &dst[len(dst)-1]

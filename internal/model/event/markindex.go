@@ -11,21 +11,26 @@ type markIndex struct {
 	adding sync.Mutex
 	// Each part grows by itself, and at a load of its own, so that no addition takes long.
 	parts [markParts]atomic.Pointer[markTable]
+	// filter is a Bloom filter that stays in a core's cache. With 40,000 tombstones it errs for one mark in 400, and with 400,000 for one in 3.
+	filter [1 << 14]atomic.Uint64
 }
 
-const (
-	markParts    = 256
-	slotsPerWord = 8 // of a table's filter
-)
+const markParts, leastSlots = 256, 8
 
-// A markTable is open addressing behind a Bloom filter, which is small enough to stay in a cache.
+// A markTable is open addressing.
 type markTable struct {
-	filter []atomic.Uint64
-	slots  []atomic.Uint64 // a mark's Lo, and then its position plus 1
-	used   int
+	slots []atomic.Uint64 // a mark's Lo, and then its position plus 1
+	used  int
 }
 
-func filterBits(lo uint32) uint64 { return 1<<(lo>>26) | 1<<(lo>>20%64) | 1<<(lo>>14%64) }
+func (x *markIndex) filterBits(lo uint32) (word *atomic.Uint64, bits uint64) {
+	return &x.filter[lo%uint32(len(x.filter))], 1<<(lo>>26) | 1<<(lo>>20%64) | 1<<(lo>>14%64)
+}
+
+func (x *markIndex) mayHave(lo uint32) bool {
+	word, bits := x.filterBits(lo)
+	return word.Load()&bits == bits
+}
 
 // add takes the tombstones from some position on.
 func (x *markIndex) add(first int, list TombstoneList) {
@@ -40,6 +45,8 @@ func (x *markIndex) add(first int, list TombstoneList) {
 			x.parts[part].Store(t)
 		}
 		t.insert(uint64(mark.Lo)<<32 | uint64(first+i+1))
+		word, bits := x.filterBits(mark.Lo)
+		word.Or(bits)
 	}
 }
 
@@ -48,8 +55,7 @@ func (t *markTable) grown() *markTable {
 	if t != nil {
 		old = t.slots
 	}
-	size := max(2*len(old), slotsPerWord)
-	grown := &markTable{filter: make([]atomic.Uint64, size/slotsPerWord), slots: make([]atomic.Uint64, size)}
+	grown := &markTable{slots: make([]atomic.Uint64, max(2*len(old), leastSlots))}
 	for i := range old {
 		if slot := old[i].Load(); slot != 0 {
 			grown.insert(slot)
@@ -66,7 +72,6 @@ func (t *markTable) insert(slot uint64) {
 			return
 		case 0:
 			at.Store(slot)
-			t.filter[int(lo)&(len(t.filter)-1)].Or(filterBits(lo))
 			t.used++
 			return
 		}
@@ -74,8 +79,11 @@ func (t *markTable) insert(slot uint64) {
 }
 
 func (x *markIndex) appendPositions(dst []int, mark Hash) []int {
-	t, bits := x.parts[mark.Hi%markParts].Load(), filterBits(mark.Lo)
-	if t == nil || t.filter[int(mark.Lo)&(len(t.filter)-1)].Load()&bits != bits {
+	if !x.mayHave(mark.Lo) {
+		return dst
+	}
+	t := x.parts[mark.Hi%markParts].Load()
+	if t == nil {
 		return dst
 	}
 	for i := int(mark.Lo); ; i++ {

@@ -158,6 +158,25 @@ func (x *Erasures) appendTimes(times []int64, mark Hash) []int64 {
 	return times
 }
 
+// Has reports whether any of an event's identifiers has been erased from its field.
+func (x *Erasures) Has(e *Event) bool { return x.mayHave(e) && x.TimesIn(e, e.Identifiers) != nil }
+
+// mayHave asks the filter for several identifiers at once, so that the cache misses overlap.
+func (x *Erasures) mayHave(e *Event) (passed bool) {
+	var marks [16]uint32
+	for m, encoded := e.Identifiers, e.raw[e.identifiersAt:]; m != 0; {
+		count := 0
+		for ; m != 0 && count < len(marks); m, encoded, count = m&(m-1), encoded[HashSize:], count+2 {
+			mark := x.marker.key.hash(encoded[:HashSize])
+			marks[count], marks[count+1] = mark.Lo, mark.Plus(x.offsets[m.first()]).Lo
+		}
+		for _, lo := range marks[:count] {
+			passed = x.sequence.index.mayHave(lo) || passed
+		}
+	}
+	return passed
+}
+
 // TimesIn returns when any of some identifiers of an event was erased.
 func (x *Erasures) TimesIn(e *Event, fields FieldMask) (times []int64) {
 	for m := fields & e.Identifiers; m != 0; m &= m - 1 {
@@ -183,6 +202,9 @@ func (x *Erasures) Fields(e *Event) FieldMask {
 }
 
 func (x *Erasures) fields(e *Event) (erased FieldMask) {
+	if !x.mayHave(e) {
+		return 0
+	}
 	for m := e.Identifiers; m != 0; m &= m - 1 {
 		if at := x.erasedAt(e, m.first()); at != 0 && e.Time <= at {
 			erased |= 1 << m.first()
@@ -193,7 +215,7 @@ func (x *Erasures) fields(e *Event) (erased FieldMask) {
 
 // ErasedBetween reports whether any of e's identifiers was erased from some time on, and before e's own.
 func (x *Erasures) ErasedBetween(from int64, e *Event) bool {
-	if x == nil || x.newest < from {
+	if x == nil || x.newest < from || !x.mayHave(e) {
 		return false
 	}
 	for m := e.Identifiers; m != 0; m &= m - 1 {

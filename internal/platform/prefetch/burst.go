@@ -30,6 +30,11 @@ func (b *Burst) AddAll(bytes []byte) {
 	}
 }
 
+// AddEach lists the lines of some items.
+func AddEach[T any](b *Burst, items []T) {
+	b.AddAll(unsafe.Slice(First(unsafe.SliceData(items)), Elements(items).bytes))
+}
+
 // Issue fetches the lines, and empties the list.
 //
 //go:noinline

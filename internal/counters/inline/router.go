@@ -1,0 +1,189 @@
+package inline
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/model/feature"
+	"example.com/velocity/internal/platform/fifo"
+)
+
+const (
+	// A worker whose mostNotes have yet to be read leaves routing to those that are behind it.
+	mostNotes = 1 << 15
+	// A router keeps room for spareNotes.
+	spareNotes = 1 << 14
+)
+
+// A note is what one row means to one key, and is followed by one for each of withMembers, of which only the key counts.
+// It is small and has no pointer, since it goes from one core to another.
+type note struct {
+	hi      uint64
+	lo, row uint32
+	time    int64
+	amounts [feature.MaxOperands]uint64
+
+	slot, features, withMembers uint8
+	stored                      bool // as in a touch
+}
+
+func (n *note) key() event.Hash { return event.Hash{Hi: n.hi, Lo: n.lo} }
+
+// records counts the note's own and those of its members.
+func (n *note) records() int { return 1 + bits.OnesCount8(n.withMembers) }
+
+// routes are a command's rows, divided among the shares.
+type routes struct {
+	command *Command
+	notes   [][]note                  // by share
+	gone    []byte                    // the figures of the keys whose families have gone
+	erased  map[event.Hash]*erasedKey // nil without Doubts
+	room    int                       // for so many notes
+}
+
+// A routing says how far a command's routes are. The first worker to come makes them, so each key is hashed only once.
+type routing struct {
+	begun, awaited atomic.Bool
+	routes         atomic.Pointer[routes]
+}
+
+// A router makes routes on one worker, and uses them again once all have read them.
+type router struct {
+	shares int
+	wake   func() // all the workers
+
+	unread                fifo.Queue[*routes]
+	spare                 []*routes
+	unreadRoom, spareRoom int
+}
+
+// routed returns a command's routes, or nil if another worker will wake this one once it has made them.
+func (r *router) routed(cmd *Command) *routes {
+	if made := cmd.routes.Load(); made != nil {
+		return made
+	}
+	if !r.tryToRoute(cmd) {
+		if next := cmd.next.Load(); next != nil && next.each == nil {
+			r.tryToRoute(next)
+		}
+		cmd.awaited.Store(true)
+	}
+	return cmd.routes.Load()
+}
+
+func (r *router) tryToRoute(cmd *Command) bool {
+	r.recycle()
+	if r.unreadRoom > mostNotes || cmd.begun.Swap(true) {
+		return false
+	}
+	made := r.empty()
+	made.fill(cmd)
+	r.unread.Add(made)
+	r.unreadRoom += made.room
+	cmd.routes.Store(made)
+	if cmd.awaited.Load() {
+		r.wake()
+	}
+	return true
+}
+
+func (r *router) recycle() {
+	for r.unread.Len() > 0 && (*r.unread.At(0)).command.workersLeft.Load() == 0 {
+		read := r.unread.TakeFirst()
+		read.command, r.unreadRoom = nil, r.unreadRoom-read.room
+		if r.spareRoom+read.room <= spareNotes {
+			r.spare, r.spareRoom = append(r.spare, read), r.spareRoom+read.room
+		}
+	}
+}
+
+func (r *router) empty() *routes {
+	last := len(r.spare) - 1
+	if last < 0 {
+		return &routes{notes: make([][]note, r.shares)}
+	}
+	spare := r.spare[last]
+	r.spare, r.spareRoom = r.spare[:last], r.spareRoom-spare.room
+	for i := range spare.notes {
+		spare.notes[i] = spare.notes[i][:0]
+	}
+	spare.gone, spare.erased, spare.room = nil, nil, 0
+	return spare
+}
+
+func (rt *routes) fill(cmd *Command) {
+	rt.command, cmd.ClearOf = cmd, cmd.Rules.Erasures
+	var row event.Row
+	for rows, ordinal := cmd.Rows, 0; len(rows) > 0; ordinal++ {
+		size, _ := row.Decode(rows) // they are well formed
+		rules := cmd.Rules.For(&row.Event)
+		if rules.Erasures != nil {
+			cmd.ClearOf = nil
+		}
+		rt.addRow(rules, &row, ordinal)
+		rows = rows[size:]
+	}
+	for _, notes := range rt.notes {
+		rt.room += 1 + cap(notes)
+	}
+}
+
+func (rt *routes) addRow(rules *record.Rules, row *event.Row, ordinal int) {
+	cmd := rt.command
+	var c record.Change
+	for m := row.Families; m != 0; m &= m - 1 {
+		c.Shape, c.Key = rules.Key(m.First(), &row.Event)
+		if c.Shape == nil {
+			if cmd.Reading != NoValues {
+				rt.gone = appendGone(rt.gone, ordinal, m.First())
+			}
+			continue
+		}
+		stored := (cmd.Counts || cmd.Reading == ScoredValues) && rules.Describe(&c, &row.Event)
+		notes := &rt.notes[shareOf(c.Key, len(rt.notes))]
+		n := addNote(notes, c.Key)
+		n.row, n.time, n.amounts = uint32(ordinal), c.Time, [...]uint64{c.Operands[0].Hi, c.Operands[1].Hi}
+		n.slot, n.features, n.withMembers, n.stored = m.First(), c.Features, cmd.membersNeeded(&c), stored
+		for members := n.withMembers; members != 0; members &= members - 1 {
+			addNote(notes, rules.Member(&c, uint8(bits.TrailingZeros8(members))))
+		}
+		if cmd.Doubts != nil && cmd.Reading != NoValues {
+			rt.noteErased(c.Key, cmd.Doubts.erasedKey(cmd.Rules, c.Shape.Family, &row.Event))
+		}
+	}
+}
+
+// addNote leaves all but the key as it finds it.
+func addNote(notes *[]note, key event.Hash) *note {
+	count := len(*notes)
+	if count == cap(*notes) {
+		*notes = append(*notes, note{})
+	}
+	*notes = (*notes)[:count+1]
+	n := &(*notes)[count]
+	n.hi, n.lo = key.Hi, key.Lo
+	return n
+}
+
+// membersNeeded returns the Leads of a change whose members or steps the command counts or reads.
+func (c *Command) membersNeeded(change *record.Change) uint8 {
+	needed := change.Shape.Leads(change.Features)
+	for m := needed; m != 0 && c.Reading == NoValues; m &= m - 1 {
+		if change.Shape.Members[bits.TrailingZeros8(m)].Until(change.Time) <= c.Horizon {
+			needed &^= m & -m
+		}
+	}
+	return needed
+}
+
+func (rt *routes) noteErased(key event.Hash, erased *erasedKey) {
+	if erased == nil {
+		return
+	}
+	if rt.erased == nil {
+		rt.erased = map[event.Hash]*erasedKey{}
+	}
+	rt.erased[key] = erased
+}
