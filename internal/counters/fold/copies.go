@@ -81,7 +81,7 @@ func (l *lane) judge(places []copyPlace) error {
 		size, _ := row.Decode(piece.rows[place.at:]) // it has been decoded before
 		older[row.Event.Copy.ID()] = place.older != 0
 		if verdicts = index.Add(verdicts[:0], &ids.Batch{Rows: piece.rows[place.at:][:size], Index: piece.index}, l.Rules, 0); len(verdicts) == 0 {
-			l.addRow(l.rulesFor(&piece), &row)
+			l.addRow(l.Rules, &row)
 		} else {
 			l.addChanges(verdicts[0].Changes)
 		}

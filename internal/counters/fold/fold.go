@@ -15,6 +15,7 @@ import (
 	"example.com/velocity/internal/counters/runs"
 	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
@@ -148,9 +149,15 @@ func (f *Fold) Rows() int64 { return f.count }
 // eachRow visits the rows of some pieces, with each one's piece, and its number and first byte there.
 func (f *Fold) eachRow(from, to int, visit func(piece int, number, at uint32, row *event.Row)) error {
 	var row event.Row
+	var lines prefetch.List
 	unpaced := 0
 	for i := from; i < to; i++ {
 		rows := f.pieces[i].rows
+		if i+1 < to { // the stream's pieces lie apart
+			next := f.pieces[i+1].rows
+			lines.ReadBytes(next[:min(len(next), rowsPage)])
+			lines.Issue()
+		}
 		for number, at := uint32(0), 0; at < len(rows); number++ {
 			size, err := row.Decode(rows[at:])
 			if err != nil {

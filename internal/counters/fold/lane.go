@@ -86,10 +86,15 @@ func (l *lane) copyRows(rows []byte) ([]byte, error) {
 
 // dealNew deals the rows of some pieces, but for the copies.
 func (l *lane) dealNew(from, to int) error {
+	var rules *record.Rules
 	return l.eachRow(from, to, func(piece int, number, _ uint32, row *event.Row) {
-		if p := &l.pieces[piece]; !l.copies.has(p.before + number) {
+		p := &l.pieces[piece]
+		if number == 0 {
+			rules = l.rulesFor(p)
+		}
+		if !l.copies.has(p.before + number) {
 			l.keepNew(row, p.index)
-			l.addRow(l.rulesFor(p), row)
+			l.addRow(rules, row)
 		}
 	})
 }
@@ -99,7 +104,7 @@ func (f *Fold) rulesFor(p *piece) *record.Rules {
 	if p.judged != nil && p.judged.ClearOf == f.Rules.Erasures {
 		return f.Rules.Unerased()
 	}
-	return f.Rules
+	return f.Rules.ForAll(p.rows)
 }
 
 func (l *lane) addRow(rules *record.Rules, row *event.Row) {

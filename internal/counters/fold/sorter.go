@@ -109,6 +109,7 @@ func (s *sorter) collect(d *dealer) {
 type table struct {
 	sorted []item
 	ends   []uint32
+	lines  prefetch.List
 }
 
 func (t *table) makeRoom(items int) {
@@ -163,7 +164,10 @@ func (s *sorter) sort(on *table, pages [][]item) []item {
 	on.makeRoom(count)
 	dst, ends := on.sorted[:count], on.ends[:max(1<<width, 2)]
 	clear(ends)
-	for _, page := range pages {
+	for n, page := range pages {
+		if n+1 < len(pages) {
+			on.lines.ReadSpan(prefetch.Elements(pages[n+1]))
+		}
 		for i := range page {
 			ends[page[i].hi<<left>>right]++
 		}

@@ -153,6 +153,11 @@ func (l *lane) sumKeys(part int, visit visitor) error {
 // sum returns the record of one key's items, which is valid until the next call.
 func (l *lane) sum(group []item, e *record.Edit, undone map[extreme]int) (shape *record.Shape, sum []byte, err error) {
 	shape = l.Rules.Numbered(uint64(group[0].head))
+	if len(group) == 1 && undone == nil {
+		group[0].read(e)
+		l.room = l.editor.Apply(l.room[:0], nil, shape, e, l.Horizon)
+		return shape, l.room, nil
+	}
 	l.edits.Begin(shape, l.Horizon)
 	for i := 0; i < len(group) && err == nil; i++ {
 		if group[i].read(e); undone != nil {

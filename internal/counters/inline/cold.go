@@ -46,23 +46,33 @@ func tableOf(shape *record.Shape) runs.Table {
 }
 
 // sought says where an absent key or member may be.
-func (c *coldKeys) sought(t runs.Table, key event.Hash) runs.Sought {
-	through := c.evicted.forgottenThrough
+func (c *coldKeys) sought(t runs.Table, key event.Hash) (x runs.Sought) {
+	c.seek(&x, t, key)
+	return x
+}
+
+// seek is sought in place.
+func (c *coldKeys) seek(x *runs.Sought, t runs.Table, key event.Hash) {
+	x.Table, x.Key, x.Horizon, x.Through = t, key, c.residents.Horizon, c.evicted.forgottenThrough
 	if c.evicted.mayHave(key) {
-		through = math.MaxUint64
+		x.Through = math.MaxUint64
 	}
-	return runs.Sought{Table: t, Key: key, Horizon: c.residents.Horizon, Through: through}
 }
 
 // lacks reports that an absent record is in no run either. Otherwise it is being loaded.
 func (c *coldKeys) lacks(shape *record.Shape, key event.Hash) bool {
-	if c.isLoading(key) {
+	x := c.sought(tableOf(shape), key)
+	return c.lacksSought(shape, &x)
+}
+
+func (c *coldKeys) lacksSought(shape *record.Shape, x *runs.Sought) bool {
+	if c.isLoading(x.Key) {
 		return false
 	}
-	if !c.Ask(c.sought(tableOf(shape), key), shape, c.residents.Rules) {
+	if !c.Ask(x, shape, c.residents.Rules) {
 		return true
 	}
-	c.loading[key] = nil
+	c.loading[x.Key] = nil
 	c.loads++
 	return false
 }

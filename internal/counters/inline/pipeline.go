@@ -4,11 +4,13 @@ import (
 	"math/bits"
 
 	"example.com/velocity/internal/counters/ids"
+	"example.com/velocity/internal/counters/runs"
+	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
 // recordsTogether have their cache misses overlapped.
-const recordsTogether = 96
+const recordsTogether = 64
 
 // A pipeline does the touches of one share. A key's cost is mostly cache misses, so they go in groups, and each step
 // fetches what the next reads: the parts of the table, their slots, and then the records, or the filters for absent ones.
@@ -21,6 +23,9 @@ type pipeline struct {
 
 	verdicts []ids.Verdict // of the rows that are left
 	targets  []target      // one for each of the group's notes
+	room     [recordsTogether + feature.FamilySize]target
+	present  []int // among those
+	absent   []absence
 	touch    touch
 	lines    prefetch.Burst
 	output   output
@@ -43,23 +48,22 @@ func (p *pipeline) run(cmd *Command, routes *routes) (values []byte, records int
 	return p.output.end(values), len(routes.notes[p.number])
 }
 
-// beginGroup lists the targets of the first of some notes. Those of a touch that would change nothing have no shape.
+// beginGroup lists the targets of the first of some notes.
 func (p *pipeline) beginGroup(notes []note) {
 	prefetch.AddEach(&p.lines, notes[:min(len(notes), recordsTogether)])
 	p.lines.Issue()
-	targets, verdicts, reads := p.targets[:0], p.verdicts, p.touch.command.Reading != NoValues
-	for len(targets) < min(len(notes), recordsTogether) {
-		n := &notes[len(targets)]
+	count, verdicts, reads := 0, p.verdicts, p.touch.command.Reading != NoValues
+	for count < min(len(notes), recordsTogether) {
+		n := &notes[count]
 		shape := p.Rules.InSlot(n.slot)
-		if !reads && shape.Until(n.time) <= p.Horizon && verdictOf(&verdicts, n.row) == nil {
-			targets = append(targets, make([]target, n.records())...)
-			continue
-		}
-		targets = append(targets, target{shape: shape, key: n.key()})
-		for m := n.withMembers; m != 0; m &= m - 1 {
-			targets = append(targets, target{shape: shape.Members[bits.TrailingZeros8(m)], key: notes[len(targets)].key()})
+		vain := !reads && shape.Until(n.time) <= p.Horizon && verdictOf(&verdicts, n.row) == nil
+		p.room[count].set(n.key(), shape, vain)
+		count++
+		for m := n.withMembers; m != 0; m, count = m&(m-1), count+1 {
+			p.room[count].set(notes[count].key(), shape.Members[bits.TrailingZeros8(m)], vain)
 		}
 	}
+	targets := p.room[:count]
 	for i := range targets {
 		p.table.prefetchPart(&p.lines, targets[i].key)
 		p.cold.evicted.prefetchPart(&p.lines, targets[i].key)
@@ -86,14 +90,29 @@ func (p *pipeline) prefetchSlots() {
 	p.lines.Issue()
 }
 
+// An absence is a target that has no slot.
+type absence struct {
+	target int
+	runs.Sought
+}
+
+// prefetchRecords sorts the targets into those that seem resident and the others, so that later steps needn't branch on that.
 func (p *pipeline) prefetchRecords() {
+	p.present, p.absent = p.present[:0], p.absent[:0]
 	for i := range p.targets {
 		var resident bool
 		x := &p.targets[i]
 		x.hint, resident = p.table.prefetchEntry(&p.lines, x.key)
-		if !resident && x.shape != nil {
-			p.cold.Prefetch(&p.lines, p.cold.sought(tableOf(x.shape), x.key))
+		if resident {
+			p.present = append(p.present, i)
+		} else if !x.vain {
+			p.absent = append(p.absent, absence{target: i})
 		}
+	}
+	for i := range p.absent {
+		a := &p.absent[i]
+		p.cold.seek(&a.Sought, tableOf(p.targets[a.target].shape), p.targets[a.target].key)
+		p.cold.Prefetch(&p.lines, &a.Sought)
 	}
 	p.lines.Issue()
 }
@@ -102,15 +121,19 @@ func (p *pipeline) prefetchRecords() {
 // blocks are cached are resident before their touches are done, which so never wait in a queue. Nothing is evicted in between.
 func (p *pipeline) load() {
 	before := p.cold.loads
-	for i := range p.targets {
+	for _, i := range p.present {
 		x := &p.targets[i]
 		if e := p.table.findFrom(x.key, x.hint).entry; e != nil {
 			e.prefetchRest(&p.lines)
-		} else if x.shape != nil {
-			x.loads = !p.cold.lacks(x.shape, x.key)
+		} else { // it has only shared a tag
+			x.loads = true
 		}
 	}
 	p.lines.Issue()
+	for i := range p.absent {
+		x := &p.targets[p.absent[i].target]
+		x.loads = !p.cold.lacksSought(x.shape, &p.absent[i].Sought)
+	}
 	if p.cold.loads > before {
 		p.cold.collect()
 	}
@@ -120,7 +143,7 @@ func (p *pipeline) doTouches(values []byte, notes []note, routes *routes) []byte
 	for at, t := 0, &p.touch; at < len(notes); at += notes[at].records() {
 		n := &notes[at]
 		t.targets = p.targets[at:][:n.records()]
-		if t.targets[0].shape == nil {
+		if t.targets[0].vain {
 			continue
 		}
 		t.take(n, verdictOf(&p.verdicts, n.row))

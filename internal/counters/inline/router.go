@@ -8,6 +8,7 @@ import (
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/platform/fifo"
+	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
@@ -57,6 +58,7 @@ type router struct {
 	unread                fifo.Queue[*routes]
 	spare                 []*routes
 	unreadRoom, spareRoom int
+	lines                 prefetch.Burst
 }
 
 // routed returns a command's routes, or nil if another worker will wake this one once it has made them.
@@ -79,7 +81,7 @@ func (r *router) tryToRoute(cmd *Command) bool {
 		return false
 	}
 	made := r.empty()
-	made.fill(cmd)
+	made.fill(cmd, &r.lines)
 	r.unread.Add(made)
 	r.unreadRoom += made.room
 	cmd.routes.Store(made)
@@ -113,16 +115,19 @@ func (r *router) empty() *routes {
 	return spare
 }
 
-func (rt *routes) fill(cmd *Command) {
-	rt.command, cmd.ClearOf = cmd, cmd.Rules.Erasures
+func (rt *routes) fill(cmd *Command, lines *prefetch.Burst) {
+	const firstRows = 8 << 10
+	rt.command = cmd
+	lines.AddAll(cmd.Rows[:min(len(cmd.Rows), firstRows)]) // from another core's cache
+	lines.Issue()
+	rules := cmd.Rules.ForAll(cmd.Rows)
+	if rules.Erasures == nil {
+		cmd.ClearOf = cmd.Rules.Erasures
+	}
 	var row event.Row
 	for rows, ordinal := cmd.Rows, 0; len(rows) > 0; ordinal++ {
 		size, _ := row.Decode(rows) // they are well formed
-		rules := cmd.Rules.For(&row.Event)
-		if rules.Erasures != nil {
-			cmd.ClearOf = nil
-		}
-		rt.addRow(rules, &row, ordinal)
+		rt.addRow(rules.For(&row.Event), &row, ordinal)
 		rows = rows[size:]
 	}
 	for _, notes := range rt.notes {
@@ -144,7 +149,7 @@ func (rt *routes) addRow(rules *record.Rules, row *event.Row, ordinal int) {
 		stored := (cmd.Counts || cmd.Reading == ScoredValues) && rules.Describe(&c, &row.Event)
 		notes := &rt.notes[shareOf(c.Key, len(rt.notes))]
 		n := addNote(notes, c.Key)
-		n.row, n.time, n.amounts = uint32(ordinal), c.Time, [...]uint64{c.Operands[0].Hi, c.Operands[1].Hi}
+		n.row, n.time, n.amounts[0], n.amounts[1] = uint32(ordinal), c.Time, c.Operands[0].Hi, c.Operands[1].Hi
 		n.slot, n.features, n.withMembers, n.stored = m.First(), c.Features, cmd.membersNeeded(&c), stored
 		for members := n.withMembers; members != 0; members &= members - 1 {
 			addNote(notes, rules.Member(&c, uint8(bits.TrailingZeros8(members))))

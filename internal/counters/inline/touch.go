@@ -30,6 +30,11 @@ type target struct {
 	hint  hint
 	shape *record.Shape
 	loads bool // its group has found it absent, and perhaps in the runs
+	vain  bool // its touch would neither count nor read anything
+}
+
+func (x *target) set(key event.Hash, shape *record.Shape, vain bool) {
+	x.key, x.shape, x.loads, x.vain = key, shape, false, vain
 }
 
 // take fills in a touch that has its command and its targets.

@@ -2,6 +2,7 @@ package record
 
 import (
 	"math/bits"
+	"slices"
 
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
@@ -40,6 +41,14 @@ func (r *Rules) Unerased() *Rules { return r.unerased }
 // For returns rules that mean the same for one event. They nearly always have no erasures, so that no key or member asks for those again.
 func (r *Rules) For(e *event.Event) *Rules {
 	if r.Erasures != nil && r.Erasures.Has(e) {
+		return r
+	}
+	return r.unerased
+}
+
+// ForAll is For for all of some rows, and quicker.
+func (r *Rules) ForAll(rows []byte) *Rules {
+	if r.Erasures != nil && r.Erasures.HasAnyIn(rows) {
 		return r
 	}
 	return r.unerased
@@ -134,15 +143,16 @@ func (r *Rules) Describe(c *Change, e *event.Event) (stored bool) {
 
 // AppendChanges appends what a row adds to each of its keys.
 func (r *Rules) AppendChanges(dst []Change, row *event.Row) []Change {
-	r = r.For(&row.Event)
+	r, count := r.For(&row.Event), len(dst)
+	dst = slices.Grow(dst, bits.OnesCount64(uint64(row.Families)))
 	for m := row.Families; m != 0; m &= m - 1 {
-		dst = append(dst, Change{})
-		c := &dst[len(dst)-1]
-		if c.Shape, c.Key = r.Key(m.First(), &row.Event); c.Shape == nil || !r.Describe(c, &row.Event) {
-			dst = dst[:len(dst)-1]
+		c := &dst[:count+1][count]
+		c.Shape, c.Key = r.Key(m.First(), &row.Event)
+		if c.Shape != nil && r.Describe(c, &row.Event) {
+			count++
 		}
 	}
-	return dst
+	return dst[:count]
 }
 
 // Member returns the key of the member that a change has for a distinct feature, or of its step in a resettable one.

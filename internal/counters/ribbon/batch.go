@@ -4,15 +4,13 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"example.com/velocity/internal/platform/prefetch"
 )
 
 const (
 	// MostKeys are told apart in a Batch.
 	MostKeys = 64
 	// probesTogether have lines that fit a core's first cache.
-	probesTogether = 256
+	probesTogether = 128
 	wholeStride    = planesPerBand * wordSize
 )
 
@@ -24,14 +22,15 @@ type Batch struct {
 	passed  uint64
 	started uint
 	probes  [probesTogether]probe
-	lines   prefetch.Burst
+	touched byte // keeps fetch from being optimized away
 }
 
 type probe struct {
-	filter *Filter
-	picks  uint64
-	slot   uint64 // the first that it picks, among all the filter's
-	key    uint8
+	blocks    []byte // the two in which it picks slots, in one band
+	own, next uint64 // the slots that it picks in each
+	filter    *Filter
+	block     uint32
+	key       uint8
 }
 
 // Ask has Finish report those of some keys that the filter may have.
@@ -39,21 +38,15 @@ func (b *Batch) Ask(f *Filter, keys *Keys, which uint64) {
 	if b.started+uint(bits.OnesCount64(which)) > probesTogether {
 		b.settle()
 	}
-	at, band, stride := b.started, f.bands[0], f.stride(0)
+	at, band, stride, shape := b.started, f.bands[0], uint64(f.stride(0)), f.Shape
 	for ; which != 0; which, at = which&(which-1), at+1 {
 		key := bits.TrailingZeros64(which)
-		piece, slot, picks := f.place(keys[key%MostKeys])
-		p := &b.probes[at%probesTogether]
-		p.filter, p.picks, p.slot, p.key = f, picks, piece*f.Blocks*slotsPerBlock+slot, uint8(key)
-		b.want(band[int(p.slot/slotsPerBlock)*stride:][:2*stride])
+		piece, slot, picks := shape.place(keys[key%MostKeys])
+		p, block := &b.probes[at%probesTogether], piece*shape.Blocks+slot/slotsPerBlock
+		p.own, p.next = picks<<(slot%slotsPerBlock), picks>>1>>(^slot%slotsPerBlock)
+		p.blocks, p.filter, p.block, p.key = band[block*stride:(block+2)*stride], f, uint32(block), uint8(key)
 	}
 	b.started = at
-}
-
-// want lists the ends of a probe's two blocks, even if they are in one line: that is quicker than a branch which can't be foreseen.
-func (b *Batch) want(blocks []byte) {
-	b.lines.Add(&blocks[0])
-	b.lines.Add(&blocks[len(blocks)-1])
 }
 
 // Finish empties the batch, and returns the keys that have passed any filter.
@@ -64,41 +57,47 @@ func (b *Batch) Finish() (passed uint64) {
 }
 
 func (b *Batch) settle() {
-	for band := 0; b.started > 0; band++ {
-		b.lines.Issue()
+	for band := 1; b.started > 0; band++ {
 		started := b.probes[:b.started]
-		b.started = 0
+		b.started, b.touched = 0, fetch(started)
 		for some := range slices.Chunk(started, 64) {
-			for even := evenAmong(some, band); even != 0; even &= even - 1 {
-				b.advance(some[bits.TrailingZeros64(even)], band+1)
+			for even := evenAmong(some); even != 0; even &= even - 1 {
+				b.advance(&some[bits.TrailingZeros64(even)], band)
 			}
 		}
 	}
 }
 
+// fetch is a prefetch.Burst of the ends of each probe's blocks, even if they are in one line: that is quicker than a branch which can't be foreseen.
+func fetch(probes []probe) (sum byte) {
+	for i := range probes {
+		blocks := probes[i].blocks
+		sum += blocks[0] + blocks[len(blocks)-1]
+	}
+	return sum
+}
+
 // advance takes a probe that has passed all the bands before one.
-func (b *Batch) advance(p probe, band int) {
+func (b *Batch) advance(p *probe, band int) {
 	if band == bandsFor(p.filter.Planes) {
 		b.passed |= 1 << p.key
 		return
 	}
-	stride := p.filter.stride(band)
-	b.want(p.filter.bands[band][int(p.slot/slotsPerBlock)*stride:][:2*stride])
-	b.probes[b.started] = p
+	stride, next := p.filter.stride(band), &b.probes[b.started]
+	*next = *p
+	next.blocks = p.filter.bands[band][int(p.block)*stride:][:2*stride]
 	b.started++
 }
 
 // evenAmong has a bit for each probe whose slots have an even parity in all planes of a band.
 // No branch and no store's address depends on which those are, so the CPU works on several at once.
-func evenAmong(probes []probe, band int) (even uint64) {
+func evenAmong(probes []probe) (even uint64) {
 	for i := range probes {
-		p := &probes[i]
-		own, next := p.picks<<(p.slot%slotsPerBlock), p.picks>>1>>(^p.slot%slotsPerBlock)
 		var odd uint64
-		if stride, block := p.filter.stride(band), int(p.slot/slotsPerBlock); stride == wholeStride {
-			odd = oddInFour((*[2 * wholeStride]byte)(p.filter.bands[band][block*wholeStride:]), own, next)
+		if p := &probes[i]; len(p.blocks) == 2*wholeStride {
+			odd = oddInFour((*[2 * wholeStride]byte)(p.blocks), p.own, p.next)
 		} else {
-			odd = oddInAny(p.filter.bands[band][block*stride:][:2*stride], own, next)
+			odd = oddInAny(p.blocks, p.own, p.next)
 		}
 		even |= (odd ^ 1) << (i & 63)
 	}

@@ -112,8 +112,8 @@ func (f *finder) candidates(x *Sought) []candidate {
 func (f *finder) MayHave(x Sought) bool { return len(f.candidates(&x)) > 0 }
 
 // Prefetch lists what MayHave will read.
-func (f *finder) Prefetch(lines *prefetch.Burst, x Sought) {
-	slice, later := f.parts(&x)
+func (f *finder) Prefetch(lines *prefetch.Burst, x *Sought) {
+	slice, later := f.parts(x)
 	if slice != nil {
 		slice.tables[x.Table].filter.prefetch(lines, slice.placeOf(x.Key))
 	}

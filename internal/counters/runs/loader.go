@@ -87,12 +87,12 @@ func (l *Loader) releaseUnused() {
 }
 
 // Ask reports false if the runs have no such record. Otherwise Collect will load it.
-func (l *Loader) Ask(sought Sought, shape *record.Shape, rules *record.Rules) bool {
+func (l *Loader) Ask(sought *Sought, shape *record.Shape, rules *record.Rules) bool {
 	var wanted *load
-	for _, r := range l.candidates(&sought) {
+	for _, r := range l.candidates(sought) {
 		if wanted == nil {
 			wanted = l.newLoad()
-			*wanted = load{Sought: sought, shape: shape, rules: rules, source: l.source, parts: wanted.parts}
+			*wanted = load{Sought: *sought, shape: shape, rules: rules, source: l.source, parts: wanted.parts}
 			l.asked, l.loads = append(l.asked, wanted), l.loads+1
 		}
 		wanted.parts = append(wanted.parts, part{run: r.Run})

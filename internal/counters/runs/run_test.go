@@ -75,7 +75,7 @@ func (c counts) check(t *testing.T, set Set) {
 		loader.Use(set)
 		asked := 0
 		for key := range c {
-			if loader.Ask(Sought{table, key, 0, math.MaxUint64}, shape, rules) {
+			if loader.Ask(&Sought{table, key, 0, math.MaxUint64}, shape, rules) {
 				asked++
 			}
 		}

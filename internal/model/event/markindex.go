@@ -32,6 +32,15 @@ func (x *markIndex) mayHave(lo uint32) bool {
 	return word.Load()&bits == bits
 }
 
+func (x *markIndex) mayHaveAny(lows []uint32) bool {
+	for _, lo := range lows {
+		if x.mayHave(lo) {
+			return true
+		}
+	}
+	return false
+}
+
 // add takes the tombstones from some position on.
 func (x *markIndex) add(first int, list TombstoneList) {
 	x.adding.Lock()

@@ -161,20 +161,51 @@ func (x *Erasures) appendTimes(times []int64, mark Hash) []int64 {
 // Has reports whether any of an event's identifiers has been erased from its field.
 func (x *Erasures) Has(e *Event) bool { return x.mayHave(e) && x.TimesIn(e, e.Identifiers) != nil }
 
-// mayHave asks the filter for several identifiers at once, so that the cache misses overlap.
-func (x *Erasures) mayHave(e *Event) (passed bool) {
-	var marks [16]uint32
-	for m, encoded := e.Identifiers, e.raw[e.identifiersAt:]; m != 0; {
-		count := 0
-		for ; m != 0 && count < len(marks); m, encoded, count = m&(m-1), encoded[HashSize:], count+2 {
-			mark := x.marker.key.hash(encoded[:HashSize])
-			marks[count], marks[count+1] = mark.Lo, mark.Plus(x.offsets[m.first()]).Lo
+// appendMarks appends the low bits of each mark that would erase one of an event's identifiers.
+func (x *Erasures) appendMarks(dst []uint32, e *Event) []uint32 {
+	for m, encoded := e.Identifiers, e.raw[e.identifiersAt:]; m != 0; m, encoded = m&(m-1), encoded[HashSize:] {
+		mark := x.marker.key.hash(encoded[:HashSize])
+		dst = append(dst, mark.Lo, mark.Plus(x.offsets[m.first()]).Lo)
+	}
+	return dst
+}
+
+func (x *Erasures) mayHave(e *Event) bool {
+	var room [16]uint32
+	return x.sequence.index.mayHaveAny(x.appendMarks(room[:0], e))
+}
+
+// HasAnyIn is Has for a sequence of rows. It asks the filter for many at once, so that the cache misses overlap.
+// It reports true if a row is malformed.
+func (x *Erasures) HasAnyIn(rows []byte) bool {
+	const rowsTogether = 16
+	var room [16 * rowsTogether]uint32
+	var taken [rowsTogether]struct{ size, marks int }
+	var row Row
+	for len(rows) > 0 {
+		marks, count := room[:0], 0
+		for rest := rows; len(rest) > 0 && count < rowsTogether; count++ {
+			size, err := row.Decode(rest)
+			if err != nil {
+				return true
+			}
+			marks, rest = x.appendMarks(marks, &row.Event), rest[size:]
+			taken[count].size, taken[count].marks = size, 2*row.Event.Identifiers.count()
 		}
-		for _, lo := range marks[:count] {
-			passed = x.sequence.index.mayHave(lo) || passed
+		for _, each := range taken[:count] {
+			if x.sequence.index.mayHaveAny(marks[:each.marks]) && x.hasFirstOf(rows) {
+				return true
+			}
+			rows, marks = rows[each.size:], marks[each.marks:]
 		}
 	}
-	return passed
+	return false
+}
+
+func (x *Erasures) hasFirstOf(rows []byte) bool {
+	var row Row
+	_, _ = row.Decode(rows) // it has been decoded before
+	return x.Has(&row.Event)
 }
 
 // TimesIn returns when any of some identifiers of an event was erased.

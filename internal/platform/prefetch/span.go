@@ -17,6 +17,9 @@ func Elements[T any](s []T) Span {
 // Head returns where the first bytes of something lie. Taking a field's address instead would wait for a nil check's load.
 func Head[T any](p *T, bytes uintptr) Span { return Span{Address(p), bytes} }
 
+// ReadSpan adds lines that will be read.
+func (l *List) ReadSpan(s Span) { l.ReadAll(s.address, s.bytes) }
+
 // WriteSpan adds lines that will be changed.
 func (l *List) WriteSpan(s Span) {
 	for line := s.address &^ (LineSize - 1); line < s.address+s.bytes; line += LineSize {
