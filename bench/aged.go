@@ -32,8 +32,12 @@ func (f agedFolder) record() string  { return filepath.Join(string(f), "record")
 // recipe is written last, and says what the cluster was made with.
 func (f agedFolder) recipe() string { return filepath.Join(string(f), "recipe") }
 
-func (s *subject) agedFolder(of state) agedFolder {
-	return agedFolder(filepath.Join(s.AgedDir, string(of)))
+func (s *subject) agedFolder(of setup) agedFolder {
+	name := string(of.state)
+	if of.alone {
+		name += "-alone"
+	}
+	return agedFolder(filepath.Join(s.AgedDir, name))
 }
 
 // age makes the aged clusters that the cases need.
@@ -41,16 +45,16 @@ func (s *subject) age(ctx context.Context) error {
 	cases, err := s.parseCases()
 	for _, c := range cases {
 		if c.setup.state.isAged() && err == nil {
-			err = s.provideAged(ctx, c.setup.state)
+			err = s.provideAged(ctx, c.setup)
 		}
 	}
 	return err
 }
 
 // provideAged makes an aged cluster, unless its folder has one that was made with the same settings.
-func (s *subject) provideAged(ctx context.Context, wanted state) error {
+func (s *subject) provideAged(ctx context.Context, wanted setup) error {
 	folder, events := s.agedFolder(wanted), s.AgedEvents
-	if wanted == agedTenth {
+	if wanted.state == agedTenth {
 		events /= 10
 	}
 	history := []string{"--month-events", strconv.Itoa(events), "--cards", strconv.Itoa(s.AgedCards)}
@@ -63,14 +67,15 @@ func (s *subject) provideAged(ctx context.Context, wanted state) error {
 			return err
 		}
 	}
-	if err := s.playHistory(ctx, folder, history); err != nil {
+	if err := s.playHistory(ctx, wanted, history); err != nil {
 		return fmt.Errorf("aging a cluster: %w", err)
 	}
 	return os.WriteFile(folder.recipe(), []byte(recipe), 0o644)
 }
 
 // playHistory runs this repository's nodes under a leaping clock, which ends at the true time.
-func (s *subject) playHistory(ctx context.Context, folder agedFolder, history []string) (err error) {
+func (s *subject) playHistory(ctx context.Context, wanted setup, history []string) (err error) {
+	folder := s.agedFolder(wanted)
 	clock, err := leapclock.New(ctx, s.scratch, agedFor)
 	if err != nil {
 		return err
@@ -79,7 +84,7 @@ func (s *subject) playHistory(ctx context.Context, folder agedFolder, history []
 	if err := s.compile(ctx, programs, clock.BuildFlag, velocityPackage, agingPackage); err != nil {
 		return err
 	}
-	options := s.clusterOptions(setup{state: young})
+	options := s.clusterOptions(setup{state: young, alone: wanted.alone})
 	options.Program, options.Kept, options.Env = filepath.Join(programs, "velocity"), folder.cluster(), []string{clock.Variable}
 	options.Machine = s.machine.FavouringServers()
 	options.DevArgs = append(options.DevArgs, agingRecomputeEvery)
@@ -121,7 +126,7 @@ func (s *subject) whileCheckingHistory(ctx context.Context, work func() error) e
 		return err
 	}
 	// If it were killed, the record would lack the events that it had stored.
-	check := s.cluster.Caller(context.WithoutCancel(ctx), filepath.Join(s.scratch, "aging"), "check", "--record", s.agedFolder(s.setup.state).record())
+	check := s.cluster.Caller(context.WithoutCancel(ctx), filepath.Join(s.scratch, "aging"), "check", "--record", s.agedFolder(s.setup).record())
 	check.Stderr = os.Stderr
 	input, inputErr := check.StdinPipe()
 	pipe, outputErr := check.StdoutPipe()

@@ -18,6 +18,7 @@ const floorTime = 2 * time.Second
 type benchCase struct {
 	trial
 	proxied, thenPeak bool
+	uncached          string                    // one of uncachedWords' suffixes, or empty
 	schedule          func(seconds int) []spell // nil without faults
 }
 
@@ -61,6 +62,8 @@ func (s *subject) parseCase(name string) (c benchCase, err error) {
 			c.args = append(c.args, "--callers=4", "--lanes=4")
 		case word == "then-peak":
 			c.thenPeak = true
+		case uncachedWords[word] != "":
+			c.uncached = uncachedWords[word]
 		case word == "alone":
 			c.setup.alone = true
 		case schedules[word] != nil:
@@ -136,6 +139,9 @@ func (s *subject) measureCase(ctx context.Context, c benchCase) error {
 }
 
 func (s *subject) loadCase(ctx context.Context, c benchCase) ([]*results.Run, error) {
+	if c.uncached != "" {
+		return s.loadUncached(ctx, c)
+	}
 	if c.schedule != nil {
 		run, err := s.loadThroughFaults(ctx, c.trial, c.schedule(int(c.duration.Seconds())))
 		return []*results.Run{run}, err

@@ -15,8 +15,22 @@ import (
 	"example.com/velocity/bench/internal/results"
 )
 
-// viewSuffix ends the names of the only files that requests read; see docs/formats/runs.md.
+// viewSuffix ends the names of the runs; see docs/formats/runs.md.
 const viewSuffix = ".run"
+
+// uncachedWords are the words of a case that keep the files with a suffix out of the page cache.
+var uncachedWords = map[string]string{"uncached": viewSuffix, "uncached-ids": ".ids"}
+
+// loadUncached is loadCase with some files kept out of the page cache.
+func (s *subject) loadUncached(ctx context.Context, c benchCase) (runs []*results.Run, err error) {
+	suffix := c.uncached
+	c.uncached = ""
+	err = s.whileEvicting(ctx, suffix, 0, func() (err error) {
+		runs, err = s.loadCase(ctx, c)
+		return err
+	})
+	return runs, err
+}
 
 // cold measures nodes whose data is many times their memory bound.
 func (s *subject) cold(ctx context.Context) error {
@@ -33,7 +47,7 @@ func (s *subject) cold(ctx context.Context) error {
 		return err
 	}
 	for _, rate := range []int{s.peak / 16, s.peak} { // most events now wait for the disk, which the three nodes share
-		if err := s.whileEvicting(ctx, func() error { return s.measureState(ctx, "cold-evicted", rate) }); err != nil {
+		if err := s.whileEvicting(ctx, viewSuffix, s.ColdCached, func() error { return s.measureState(ctx, "cold-evicted", rate) }); err != nil {
 			return err
 		}
 	}
@@ -114,9 +128,9 @@ func (s *subject) describeState() (*results.State, error) {
 	return state, errors.Join(allErr, viewsErr)
 }
 
-// whileEvicting limits the page cache without privileges: it drops most of the views from it, first and then twice a second.
-func (s *subject) whileEvicting(ctx context.Context, work func() error) error {
-	evict := func() error { return machine.EvictFiles(s.scratch, viewSuffix, s.ColdCached) }
+// whileEvicting limits the page cache without privileges: it drops some files from it, but for a share of each, first and then twice a second.
+func (s *subject) whileEvicting(ctx context.Context, suffix string, keep float64, work func() error) error {
+	evict := func() error { return machine.EvictFiles(filepath.Dir(s.cluster.Nodes[0].DataDir), suffix, keep) }
 	if err := evict(); err != nil {
 		return err
 	}
