@@ -112,3 +112,30 @@ func TestCorrectionsOfABusyKeyLoadTheirFormerMembersTogether(t *testing.T) {
 		t.Errorf("a request on the key waited for %d reads of the disk, one after another", reads)
 	}
 }
+
+func TestWorkersGoOnlySoFarAheadOfOneThatIsHeldUp(t *testing.T) {
+	t.Parallel()
+	const frames, rowsPerFrame = 100, 1000
+	r, h := newReplica(t.Fatalf), &directHost{workers: 3}
+	rules, _ := r.rules()
+	setting := &inline.Setting{Rules: rules, Horizon: start, Epoch: 1, Memory: 1 << 30}
+	crew := inline.NewCrew(h, setting, func(err error) { t.Error(err) })
+	all := h.tasks
+	h.tasks = all[:len(all)-1]
+	for frame := range frames {
+		copies := make([]auth, rowsPerFrame)
+		for n := range copies {
+			copies[n] = auth{id: frame*rowsPerFrame + n, device: 1 + n, time: start}
+		}
+		crew.Issue(&inline.Command{Setting: setting, Rows: r.frameOf(copies).Rows, Counts: true})
+		h.runTasks()
+	}
+	ahead := crew.Hits()
+	h.tasks = all
+	h.runTasks()
+	if ahead == 0 || ahead > crew.Hits()/4 || crew.Unfinished() != 0 {
+		t.Errorf("two workers did %d of %d touches without the third, and %d bytes are unfinished", ahead, crew.Hits(), crew.Unfinished())
+	}
+	crew.Stop(setting, nil)
+	h.runTasks()
+}

@@ -67,7 +67,7 @@ func (r *router) routed(cmd *Command) *routes {
 		return made
 	}
 	if !r.tryToRoute(cmd) {
-		if next := cmd.next.Load(); next != nil && next.each == nil {
+		if next := cmd.next.Load(); next != nil && next.each == nil && cmd.begun.Load() {
 			r.tryToRoute(next)
 		}
 		cmd.awaited.Store(true)

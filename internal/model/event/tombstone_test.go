@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 )
@@ -72,6 +73,35 @@ func TestATombstoneForOneFieldFollowsItsName(t *testing.T) {
 	for field, want := range []bool{false, true} {
 		if got := slices.Contains(slices.Collect(x.MarksIn(1<<uint8(field))), marker.Mark(value)); got != want {
 			t.Errorf("field %d has the identifier among its marks: %v", field, got)
+		}
+	}
+}
+
+func TestAnErasedIdentifierIsFoundInAnyRowOfAFrame(t *testing.T) {
+	const rows, fields = 40, 20
+	hasher, names := NewHasher([]byte("secret")), make([]string, fields)
+	identifier := func(row, field int) Hash { return hasher.Identifier(fmt.Append(nil, row, field)) }
+	var frame []byte
+	for row := range rows {
+		var b Builder
+		for field := row % 3; field < fields; field++ {
+			names[field] = fmt.Sprint("field", field)
+			b.SetIdentifier(uint8(field), identifier(row, field))
+		}
+		frame = AppendRow(frame, Home, 1, b.Append(nil, hasher, Head{ID: "id", Time: 300}))
+	}
+	var others TombstoneList // so many that the filter often errs
+	for n := range 300_000 {
+		others = Tombstone{identifier(-1, n), 100}.Append(others)
+	}
+	sequence := Sequence{}.With(others)
+	for row := range rows {
+		field := 2 + row%(fields-2)
+		for name, found := range map[string]bool{names[field]: true, "another": false} {
+			erased := sequence.With(TombstoneList{}.With(Tombstone{hasher.Marker().MarkIn(name, identifier(row, field)), 100}))
+			if erased.Erasures(hasher.Marker(), 0, names).HasAnyIn(frame) != found {
+				t.Errorf("row %d's field %d was erased from %s: want found to be %v", row, field, name, found)
+			}
 		}
 	}
 }
