@@ -116,8 +116,9 @@ func (rs *residents) apply(c *record.Change, own *touch) []byte {
 }
 
 func (rs *residents) trace(c *record.Change) {
+	rs.change = record.Edit{Time: c.Time}
 	rs.Rules.EachTraced(c, rs.Horizon, func(shape *record.Shape, key event.Hash) {
-		rs.edit(rs.table.find(key), key, shape, &record.Edit{Time: c.Time})
+		rs.edit(rs.table.find(key), key, shape, &rs.change)
 	})
 }
 

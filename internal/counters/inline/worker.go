@@ -75,7 +75,8 @@ func (w *worker) work() {
 		} else if turn >= bytesPerTurn && !w.host.WorkersOnLoop() {
 			w.task.Wake()
 			break
-		} else if cmd.each == nil && w.router.routed(cmd) == nil {
+		}
+		if cmd.each == nil && w.router.routed(cmd) == nil {
 			break
 		}
 		w.last, turn = cmd, turn+len(cmd.Rows)

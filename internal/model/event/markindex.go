@@ -1,6 +1,7 @@
 package event
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -33,12 +34,7 @@ func (x *markIndex) mayHave(lo uint32) bool {
 }
 
 func (x *markIndex) mayHaveAny(lows []uint32) bool {
-	for _, lo := range lows {
-		if x.mayHave(lo) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(lows, func(lo uint32) bool { return x.mayHave(lo) })
 }
 
 // add takes the tombstones from some position on.
