@@ -137,7 +137,13 @@ func (rs *residents) editAndRead(s spot, key event.Hash, shape *record.Shape, e 
 		rs.putPaged(s, key, p, rs.stamp())
 		return nil
 	}
-	rs.edited = rs.editor.Count(rs.edited[:0], values, s.record(), shape, e, rs.Horizon, asOf)
+	former := s.record()
+	if former != nil && rs.editor.CountInPlace(values, former, shape, e, rs.Horizon, asOf) {
+		s.entry.setStamp(rs.stamp())
+		s.entry.seal()
+		return former
+	}
+	rs.edited = rs.editor.Count(rs.edited[:0], values, former, shape, e, rs.Horizon, asOf)
 	rs.put(s, key, rs.edited, rs.stamp())
 	return rs.edited
 }

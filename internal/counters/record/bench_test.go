@@ -46,6 +46,21 @@ func BenchmarkCountAndRead(b *testing.B) {
 	})
 }
 
+func BenchmarkCountInPlace(b *testing.B) {
+	benchmarkShapes(b, func(b *testing.B, shape *Shape, record []byte, e *Edit) {
+		var x Editor
+		var v Values
+		record = x.Apply(nil, record, shape, e, now)
+		edited := make([]byte, len(record))
+		for b.Loop() {
+			copy(edited, record)
+			if !x.CountInPlace(&v, edited, shape, e, now, e.Time) {
+				b.Skip("such an edit isn't made in place")
+			}
+		}
+	})
+}
+
 func BenchmarkMerge(b *testing.B) {
 	benchmarkShapes(b, func(b *testing.B, shape *Shape, record []byte, e *Edit) {
 		var x Editor

@@ -47,6 +47,7 @@ type Editor struct {
 	rankings               []Ranking
 	totals                 [mostSeries]int64 // of the series that are being read
 	room                   [2][]byte
+	patches                [mostSeries]patch
 	pages                  []page
 	whole                  [1]page
 }

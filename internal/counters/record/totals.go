@@ -30,15 +30,26 @@ func (t *totals) decode(body []byte, now, first uint32) {
 	}
 	head, at := uvarint(body, at)
 	t.head, t.newest, t.oldest = unzigzag(head), newest, newest
-	if at == len(body) {
-		return
+	if at < len(body) {
+		t.older, t.oldest, t.entries = decodeOlder(body[at:], newest, first)
 	}
-	older, at := uvarint(body, at)
+}
+
+// decodeOlder reads what follows a series' head, without the buckets before first. A busy key's read passes over ten seconds of those.
+func decodeOlder(body []byte, newest, first uint32) (total int64, oldest uint32, entries []byte) {
+	older, at := uvarint(body, 0)
 	span, at := uvarint(body, at)
-	t.older, t.oldest, t.entries = unzigzag(older), newest-uint32(span), body[at:]
-	for t.oldest < first {
-		t.takeOldest()
+	total, oldest = unzigzag(older), newest-uint32(span)
+	for oldest < first {
+		var packed uint64
+		gap := uint64(1)
+		packed, at = uvarint(body, at)
+		if packed&1 != 0 {
+			gap, at = uvarint(body, at)
+		}
+		total, oldest = total-unzigzag(packed>>1), oldest+uint32(gap)
 	}
+	return total, oldest, body[at:]
 }
 
 // move makes empty totals those of a member's move, from first on. They may use some room.
