@@ -16,7 +16,8 @@ const (
 	// An entry is proposed once it has entryBytes, or its first frame has waited for gatherFor. Small and steady proposals
 	// keep the loop free.
 	entryBytes = 48 << 10
-	gatherFor  = 20 * time.Millisecond
+	// An entry costs three replicas a sync and a dozen messages, and the more shards there are, the fewer frames reach each.
+	gatherPerShard, longestGather = 20 * time.Millisecond, 300 * time.Millisecond
 )
 
 // A Member is what an Orderer needs of a membership.View.
@@ -58,8 +59,12 @@ func (o *Orderer) Add(w *Write) {
 	if o.gathered += len(w.Rows); o.gathered >= entryBytes {
 		o.task.Wake()
 	} else {
-		o.wakeBy(w.Arrived + gatherFor)
+		o.wakeBy(w.Arrived + o.gatherFor())
 	}
+}
+
+func (o *Orderer) gatherFor() time.Duration {
+	return min(time.Duration(max(len(o.Node.Map().Shards), 1))*gatherPerShard, longestGather)
 }
 
 // Logged says that an entry with the write has been applied. Advance must follow, once all of that entry is.
@@ -218,9 +223,9 @@ func (o *Orderer) propose() (more bool) {
 	for _, w := range writes {
 		oldest = min(oldest, w.Arrived)
 	}
-	if size < entryBytes && now-oldest < gatherFor && o.handed >= o.urgentThrough {
+	if size < entryBytes && now-oldest < o.gatherFor() && o.handed >= o.urgentThrough {
 		if o.gathered = size; o.handed < o.queue.end() {
-			o.wakeBy(oldest + gatherFor)
+			o.wakeBy(oldest + o.gatherFor())
 		}
 		return false
 	}

@@ -139,7 +139,7 @@ func TestALeaderGathersWritesIntoAnEntryAndAFollowerOffersNone(t *testing.T) {
 	for number := range uint64(3) {
 		leader.hold(number)
 		follower.hold(number)
-		leader.Run(gatherFor / 4)
+		leader.Run(gatherPerShard / 4)
 	}
 	follower.expectLog(t, 2*overdueAfter, []uint64{0, 1, 2})
 	if _, unlogged := follower.Oldest(); unlogged || follower.Bytes()+follower.Rows()+follower.pushes != 0 {
