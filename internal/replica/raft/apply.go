@@ -78,7 +78,7 @@ func (g *Group) applyNext() bool {
 
 // deliver passes on the messages that waited for a write or an apply.
 func (g *Group) deliver(responses []*raftpb.Message) {
-	for _, m := range responses {
+	for _, m := range joinAcknowledgements(responses) {
 		if m.GetTo() == g.id {
 			_ = g.raft.Step(m) // a replica that was removed meanwhile ignores its own acknowledgements
 		} else {

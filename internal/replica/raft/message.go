@@ -89,3 +89,18 @@ func dataBytes(m *raftpb.Message) (size int) {
 func (m Message) Reach() (index uint64, isAppend bool) {
 	return max(m.decoded.GetIndex(), m.decoded.GetCommit()), m.decoded.GetType() == raftpb.MsgApp
 }
+
+// joinAcknowledgements leaves out those that the last one repeats. One write answers a hundred appends, and the leader
+// would tell every member of each step that its commit takes.
+func joinAcknowledgements(responses []*raftpb.Message) []*raftpb.Message {
+	acknowledges := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
+	for _, last := range slices.Backward(responses) {
+		if acknowledges(last) {
+			return slices.DeleteFunc(responses, func(m *raftpb.Message) bool {
+				sameLeader := m.GetTo() == last.GetTo() && m.GetTerm() == last.GetTerm()
+				return m != last && acknowledges(m) && sameLeader && m.GetIndex() <= last.GetIndex()
+			})
+		}
+	}
+	return responses
+}
