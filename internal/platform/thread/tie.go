@@ -3,6 +3,8 @@ package thread
 import (
 	"time"
 	_ "unsafe" // for goyield
+
+	"example.com/velocity/internal/platform/timeline"
 )
 
 const (
@@ -35,7 +37,11 @@ func (t *Tie) Renew(now time.Duration) {
 	t.followedAt = now
 	if now-t.renewedAt >= renewEvery {
 		t.renewedAt = now
+		began := time.Now()
 		goyield() // or Go would interrupt it at a worse moment, and offer it to any thread
+		if timeline.Enabled && time.Since(began) > followEvery {
+			timeline.NoteSpan(timeline.Yield, 0, time.Since(began), 0)
+		}
 		t.claim.ranOn.Store(int32(currentCore()))
 	}
 	t.moveTo(threadID())

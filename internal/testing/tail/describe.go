@@ -11,7 +11,7 @@ import (
 )
 
 var kindNames = []string{
-	timeline.JournalWrite: "journal", timeline.DiskStep: "step", timeline.Collection: "gc",
+	timeline.JournalWrite: "journal", timeline.DiskStep: "step", timeline.Yield: "yield", timeline.Collection: "gc",
 	timeline.LoopTurn: "loop", timeline.WorkerTurn: "worker", timeline.CallerTurn: "caller",
 }
 
@@ -121,6 +121,10 @@ func (r *run) describeKind(kind timeline.Kind) string {
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s x%d %v", kindNames[kind], len(marks), sampleOf(marks, func(m timeline.Mark) time.Duration { return m.Took }))
+	if kind <= timeline.DiskStep {
+		sizes := sampleOf(marks, func(m timeline.Mark) time.Duration { return time.Duration(m.Size) })
+		fmt.Fprintf(&text, " size %d/%d/%d", sizes.at(0.5), sizes.at(0.9), sizes.at(0.99))
+	}
 	spent := map[string]time.Duration{}
 	for _, m := range marks {
 		spent[cause(m)] += m.Took
