@@ -14,6 +14,9 @@ import (
 	"example.com/velocity/internal/testing/load/traffic"
 )
 
+// callerLanes is what a client has on four cores. A quiet one opens none.
+const callerLanes = 2
+
 // goDriver uses the asynchronous form of the public Go client.
 type goDriver struct {
 	clients  []*client.Client
@@ -29,7 +32,7 @@ func newGoDriver(ctx context.Context, o Options, n names) (Driver, error) {
 	err := connectAll(len(d.clients), func(i int) (err error) {
 		settings := client.Options{Addrs: []string{o.Addr}, TLS: o.TLS, Token: o.Token, Lanes: o.Connections}
 		if o.Callers > 0 { // each stands for a small process, which wouldn't size itself by all of this machine's cores
-			settings.Lanes = cmp.Or(o.Connections, 1)
+			settings.Lanes = cmp.Or(o.Connections, callerLanes)
 		}
 		d.clients[i], err = client.Dial(ctx, settings)
 		return err
