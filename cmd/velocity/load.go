@@ -42,7 +42,7 @@ type loadCommand struct {
 	// ChildCallers makes this process one of a generator's children.
 	ChildCallers int `hidden:"" env:"-"`
 
-	CheckEvents int `help:"Check every answer of a run of up to this many requests, and a sample of keys beyond. Each takes about 600 bytes." default:"1000000" group:"Checking"`
+	CheckEvents int `help:"Check every answer of a run of up to this many requests, and a sample of keys beyond. Each takes about 1,200 bytes." default:"1000000" group:"Checking"`
 
 	PreloadCards   uint64    `help:"Instead of a run, give this many cards a history, as fast as the cluster takes them." placeholder:"N" group:"History"`
 	PreloadDevices uint64    `help:"Spread the preload over this many devices. The default is a fifth of the cards." placeholder:"N" group:"History"`

@@ -29,7 +29,7 @@ const (
 	// trackedRate is about how many events a second the checker can follow without making the generator late.
 	trackedRate      = 10_000
 	hottestShare     = 0.005 // the counters that the hottest keys bring, as a share of keys tracked
-	countersPerEvent = 8     // about how many new counters an event of the everyday mix makes
+	countersPerEvent = 12    // about how many new counters an event of the everyday mix makes
 )
 
 // Config describes a run. Shares are from 0 to 1.
