@@ -27,7 +27,7 @@ const (
 
 func (p *Pool) fullBatch() int { return max(leastBatch, batchPerNode*len(p.Map().Nodes)) }
 
-// turns has a client's lanes take turns, so that replies are read side by side.
+// turns has a client's lanes take turns, so that replies are read side by side. One that is busy, or has lost its core, is passed over.
 type turns struct {
 	last, extra int // the lanes in use besides the first
 	since       time.Duration
@@ -46,6 +46,11 @@ func (t *turns) next(lanes []*lane, now time.Duration, gates *admission.Group) *
 		gates.SetBusy(1 + t.extra)
 		t.since = now
 	}
-	t.last = (t.last + 1) % (1 + t.extra)
+	for range 2 + t.extra { // if all are busy, that ends on the next
+		t.last = (t.last + 1) % (1 + t.extra)
+		if t.extra == 0 || lanes[t.last].guest.Asleep() {
+			break
+		}
+	}
 	return lanes[t.last]
 }

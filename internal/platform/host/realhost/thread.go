@@ -103,6 +103,9 @@ func (t *Thread) run() {
 	}
 }
 
+// Asleep reports that the thread has nothing to do.
+func (t *Thread) Asleep() bool { return t.asleep.Load() }
+
 // TakeWorked returns the time that a guest has spent in rounds since the last call.
 func (t *Thread) TakeWorked() time.Duration { return time.Duration(t.worked.Swap(0)) }
 
