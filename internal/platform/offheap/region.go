@@ -5,11 +5,14 @@ import (
 	"unsafe"
 
 	"example.com/velocity/internal/platform/spin"
+	"example.com/velocity/internal/platform/thread"
 )
 
 const (
 	pageSize = 4 << 10
 	hugePage = 2 << 20
+	// Other threads get the core after each touchStep.
+	touchStep = 512 << 10
 
 	// heapFirst is how much a process takes from the Go heap before it uses the region, so an idle one has no huge page.
 	heapFirst = 2 << 20
@@ -102,6 +105,9 @@ func (r *region) watch(touchAhead bool, grew func()) {
 func touch(memory []byte) {
 	for at := 0; at < len(memory); at += pageSize {
 		atomic.AddUint32((*uint32)(unsafe.Pointer(&memory[at])), 0)
+		if at%touchStep == 0 {
+			thread.Yield()
+		}
 	}
 }
 
