@@ -42,3 +42,17 @@ func TestJoinedAppendsFitALinksFrame(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAcknowledgementsThatTheLastOneRepeatsAreLeftOut(t *testing.T) {
+	response := func(to, term, index uint64, reject bool) *raftpb.Message {
+		return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: &to, Term: &term, Index: &index, Reject: &reject}
+	}
+	repeated := []*raftpb.Message{response(1, 2, 5, false), response(1, 2, 7, false)}
+	kept := []*raftpb.Message{
+		response(3, 2, 5, false), response(1, 1, 5, false), response(1, 2, 6, true), response(1, 2, 9, false),
+		response(1, 2, 7, false), {Type: raftpb.MsgStorageAppendResp.Enum()},
+	}
+	if got := joinAcknowledgements(slices.Concat(repeated, kept)); !slices.Equal(got, kept) {
+		t.Errorf("kept %v", got)
+	}
+}

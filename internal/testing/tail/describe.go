@@ -97,7 +97,7 @@ func (r *run) blame(trips []trip, usual [stages]time.Duration) (text string) {
 	}
 	for stage, count := range blamed {
 		if 20*count > slices.Max(blamed[:]) {
-			text += fmt.Sprintf(" %s %.2g%%", stageNames[stage], 100*float64(count)/float64(rows))
+			text += fmt.Sprintf(" %s %.3g%%", stageNames[stage], 100*float64(count)/float64(rows))
 		}
 	}
 	return text
@@ -131,7 +131,7 @@ func (r *run) describeKind(kind timeline.Kind) string {
 	}
 	for _, name := range []string{"work", "faults", "slept", "displaced", "stolen"} {
 		if spent[name] > 0 {
-			fmt.Fprintf(&text, " %s %.2g", name, 1000*float64(spent[name])/float64(r.to-r.from))
+			fmt.Fprintf(&text, " %s %.3g", name, 1000*float64(spent[name])/float64(r.to-r.from))
 		}
 	}
 	return text.String() + "\n"

@@ -10,7 +10,6 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"example.com/velocity/internal/model/answer"
-	"example.com/velocity/internal/platform/thread"
 	"example.com/velocity/internal/testing/load/check"
 	"example.com/velocity/internal/testing/load/traffic"
 )
@@ -77,7 +76,6 @@ func newTally() *tally {
 func (t *tally) add(other *tally) {
 	for i, h := range other.histograms {
 		t.histograms[i].Merge(h.Histogram)
-		thread.Yield() // all of a second's take milliseconds, and a thread that sends or reads may wait for this core
 	}
 	for outcome, n := range other.outcomes {
 		t.outcomes[outcome] += n
