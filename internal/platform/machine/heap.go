@@ -109,7 +109,7 @@ func (r *room) keep(collected <-chan struct{}) {
 			added = r.resize(live, allocated()-allocatedBefore, time.Since(last))
 		}
 		last, allocatedBefore = time.Now(), allocated()
-		debug.SetGCPercent(int(100 * max(r.bytes-live, live/leastSpareShare) / (live + int64(len(ballast)))))
+		debug.SetGCPercent(int(100 * r.spare(live) / (live + int64(len(ballast)))))
 		select {
 		case <-touched:
 			touched = nil
@@ -120,6 +120,13 @@ func (r *room) keep(collected <-chan struct{}) {
 			go touchRoom(added, touched)
 		}
 	}
+}
+
+// spare returns how much garbage there may be at the next collection. Replicas make the same garbage, and have the same
+// room once that is at its most. So it is random, or they would all collect at once, and none would hide another's stall.
+func (r *room) spare(live int64) int64 {
+	most := max(r.bytes-live, live/leastSpareShare)
+	return most - rand.Int64N(most/4+1)
 }
 
 // touchRoom keeps new room in use until it is touched, so that nothing else is given it before.
@@ -134,7 +141,7 @@ func (r *room) resize(live, made int64, lasted time.Duration) (added int64) {
 	garbage := int64(float64(made) * float64(collectEvery) / float64(max(lasted, time.Second))) // a start's burst says little
 	if quiet || was == 0 || was > r.most || 2*live > was || garbage > 2*was {
 		wanted := max(growthFactor*live, live+garbage)
-		wanted += rand.Int64N(wanted/growthFactor + 1) // so that replicas collect at different moments
+		wanted += wanted / growthFactor
 		r.bytes = max(min(wanted, max(r.most, live+live/2)), r.least)
 	}
 	if quiet || was == 0 || r.bytes > r.most {

@@ -81,3 +81,20 @@ func TestTheHeapsRoomStaysUntilLiveDataFillsHalf(t *testing.T) {
 		t.Errorf("a quiet process keeps %d bytes", r.bytes)
 	}
 }
+
+func TestReplicasWithTheMostRoomCollectAtDifferentMoments(t *testing.T) {
+	const live, most = 100 << 20, 1 << 30
+	moments := map[int64]bool{}
+	for range 100 {
+		r := room{least: 1 << 20, most: most}
+		r.resize(live, most, time.Second)
+		spare := r.spare(live)
+		moments[spare>>24] = true
+		if live+spare > most || spare < most/2 {
+			t.Fatalf("it collects after %d bytes", spare)
+		}
+	}
+	if len(moments) < 5 {
+		t.Errorf("they collect at only %d moments", len(moments))
+	}
+}
