@@ -2,12 +2,14 @@ package inspect
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/bits"
 	"slices"
 
 	"example.com/velocity/internal/counters/ids"
 	"example.com/velocity/internal/counters/record"
+	"example.com/velocity/internal/counters/tiers"
 	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/model/feature"
 	"example.com/velocity/internal/replica/entry"
@@ -21,22 +23,53 @@ func (v View) LogEnd() uint64 { return v.through }
 // Like an import, it passes over the counters that an event is too old for at the agreed time, unless that is zero.
 func (v View) Outranked(ctx context.Context, through uint64, agreed int64, events []event.Event) (positions []int, _ error) {
 	const bytesPerEvent, least = 4 << 10, 256 // in a contest, with its earlier copy
-	first := 0
-	for some := range slices.Chunk(events, int(max(v.snapshot.Memory/bytesPerEvent, least))) {
+	through = min(through, v.through)
+	suspects, err := v.mayBeLogged(through, events)
+	if err != nil {
+		return nil, err
+	}
+	for places := range slices.Chunk(suspects, int(max(v.snapshot.Memory/bytesPerEvent, least))) {
+		some := make([]event.Event, len(places))
+		for i, place := range places {
+			some[i] = events[place]
+		}
 		losers, err := v.outranked(ctx, through, entry.Horizon(agreed), some)
 		if err != nil {
 			return nil, err
 		}
 		for _, i := range losers {
-			positions = append(positions, first+i)
+			positions = append(positions, places[i])
 		}
-		first += len(some)
+	}
+	return positions, nil
+}
+
+// mayBeLogged returns the positions of the events whose id and time the log may have, up to an entry.
+// The tiers' filters clear nearly all others, once the stream has passed that entry's rows.
+func (v View) mayBeLogged(through uint64, events []event.Event) (positions []int, _ error) {
+	err := v.open.Rows(v.snapshot.Runs.Covering(through).Through()+1, through, func(uint64, *event.Row) error { return entry.ErrEnough })
+	unstreamed := errors.Is(err, entry.ErrEnough)
+	if err != nil && !unstreamed {
+		return nil, err
+	}
+	probes := make([]ids.Probe, len(events))
+	for i := range events {
+		e := &events[i]
+		probes[i] = ids.Probe{ID: ids.Key(e.Copy.ID()), Need: ids.Need{First: e.Time, Last: e.Time}}
+	}
+	var prober tiers.Prober
+	prober.Use(v.snapshot.IDs.Covering(through))
+	prober.Probe(probes)
+	for i := range probes {
+		if probes[i].Maybe || unstreamed {
+			positions = append(positions, i)
+		}
 	}
 	return positions, nil
 }
 
 func (v View) outranked(ctx context.Context, through uint64, horizon int64, events []event.Event) ([]int, error) {
-	c, through := newContest(v.snapshot.Rules, horizon, events), min(through, v.through)
+	c := newContest(v.snapshot.Rules, horizon, events)
 	sought := c.sought()
 	older, err := v.snapshot.IDs.Covering(through).Copies(v.snapshot.Log, sought)
 	if err != nil {

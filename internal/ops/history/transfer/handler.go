@@ -271,6 +271,7 @@ func (h *handler) awaitRoom(r *http.Request) (release func(), _ error) {
 
 func checkedEvents(m *cluster.Map, clock current.Clock, records []byte) (events [][]byte, err error) {
 	latest := clock.Now().Add(futureLimit).UnixMilli()
+	events = make([][]byte, 0, countRecords(records))
 	err = eachRecord(records, func(encoded []byte) error {
 		events = append(events, encoded)
 		return checkEvent(m, encoded, latest)

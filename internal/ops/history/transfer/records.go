@@ -44,7 +44,7 @@ func readChunk(in io.Reader) ([]event.Event, error) {
 	if _, err := readFrame(in, &records); err != nil {
 		return nil, err
 	}
-	events := []event.Event{}
+	events := make([]event.Event, 0, countRecords(records))
 	err := eachRecord(records, func(encoded []byte) error {
 		events = append(events, event.Event{})
 		return events[len(events)-1].Decode(encoded)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/model/event"
 	"example.com/velocity/internal/storage/vfs"
 )
 
@@ -168,6 +169,16 @@ func eachRecord(records []byte, visit func(record []byte) error) error {
 		}
 	}
 	return nil
+}
+
+// countRecords leaves out those that are too short for an event, so that it may size a list of events.
+func countRecords(records []byte) (count int) {
+	for r := codec.NewReader(records); r.Len() > 0; {
+		if len(r.Bytes()) > 2*event.HashSize {
+			count++
+		}
+	}
+	return count
 }
 
 // A promptWriter sends each write of a response at once.
