@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 	_ "time/tzdata" // --timezone must work in an image without system files
 
@@ -66,11 +67,15 @@ Examples:
 	velocity import backup.parquet`
 }
 
+// importGarbage is a percentage of the live heap, which is small beside the rows that pass through.
+const importGarbage = 300
+
 func (c *importCommand) Run(ctx context.Context) error {
 	options, clock, err := c.options(ctx)
 	if err != nil {
 		return err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(importGarbage))
 	began := time.Now()
 	options.Progress = func(t importer.Totals, share float64) {
 		line := fmt.Sprintf("%s: %d rows, %d rejected", time.Since(began).Round(time.Second), t.Rows, t.Rejected)

@@ -50,9 +50,12 @@ func (p *provenance) add(more provenance) {
 
 // provenanceOf leaves the rows' errors for the reading that loads them. Unless it counts, it reads only the rows that may have a note.
 func (r *run) provenanceOf(batch source.Batch, rows []source.Row, counts bool) (found provenance, count tally) {
+	if !mayBeExported(batch) {
+		return found, count
+	}
 	reader, ours := newRowReader(r), r.Hasher.Fingerprint()
 	reader.begin(batch)
-	inFolder := slices.ContainsFunc(batch.Folders, func(f source.Folder) bool { return f.Role == source.Hashed })
+	inFolder := hashedByFolder(batch)
 	for i := range rows {
 		if wanted := mentions(&rows[i], "as_of") || counts && (inFolder || mentions(&rows[i], ours)); !wanted {
 			continue
@@ -73,6 +76,19 @@ func (r *run) provenanceOf(batch source.Batch, rows []source.Row, counts bool) (
 	}
 	count.AsOf = found.AsOf
 	return found, count
+}
+
+func hashedByFolder(batch source.Batch) bool {
+	return slices.ContainsFunc(batch.Folders, func(f source.Folder) bool { return f.Role == source.Hashed })
+}
+
+func hasHashed(columns []source.Column) bool {
+	return slices.ContainsFunc(columns, func(c source.Column) bool { return c.Role == source.Hashed })
+}
+
+// mayBeExported reports false for a table that has no place for a secret's fingerprint.
+func mayBeExported(batch source.Batch) bool {
+	return batch.Table == nil || hasHashed(batch.Table.Columns) || hashedByFolder(batch)
 }
 
 func mentions(row *source.Row, text string) bool {

@@ -21,6 +21,9 @@ import (
 // pipeSurvey is how long the survey reads on in a pipe that keeps its rows coming. It leaves time for them to count within a second.
 const pipeSurvey = 500 * time.Millisecond
 
+// coresPerFile are kept busy by the one goroutine that reads it.
+const coresPerFile = 3
+
 // survey reads the input before anything is loaded, for two things.
 //
 // One is all amounts that have no scale. One 19.99 shows that its column's 500 is no number of cents either, and a stored amount
@@ -30,33 +33,36 @@ func (r *run) survey(ctx context.Context, found *provenance) error {
 	if err := r.checkRenames(ctx); err != nil {
 		return err
 	}
-	s := &surveyor{run: r}
+	all := &findings{reported: time.Now()}
 	for field := range r.cluster.Map.Features.Fields {
-		s.amounts = s.amounts || r.needsSurvey(source.Role(field))
+		all.amounts = all.amounts || r.needsSurvey(source.Role(field))
+	}
+	together := 1 // pipes may be written one after another
+	if allRegular(r.inputs) {
+		together = runtime.GOMAXPROCS(0)/coresPerFile + 1
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ordered := make(chan *job, runtime.GOMAXPROCS(0))
-	go s.start(ctx, ordered)
-	reported, rows := time.Now(), make([]int64, len(r.inputs))
+	var surveyors []*surveyor
 	var count tally
-	for {
-		j, err := nextFinished(ctx, ordered)
-		if j == nil {
-			if found.Origin == thisCluster && !count.Read.SameIDs(count.Written) {
-				found.Origin = anotherCluster
-			}
+	for i := range r.inputs {
+		for len(surveyors) < min(i+together, len(r.inputs)) {
+			s := &surveyor{run: r, findings: all, number: len(surveyors), ended: make(chan error, 1)}
+			surveyors = append(surveyors, s)
+			go func() { s.ended <- s.collect(ctx, max(runtime.GOMAXPROCS(0)/min(together, len(r.inputs)), 1)) }()
+		}
+		s := surveyors[i]
+		err := <-s.ended
+		if err != nil {
 			return err
 		}
-		count.add(j.tally)
-		found.add(provenance{j.origin, j.tally.AsOf})
-		s.foundBackup.Store(found.Origin == anotherCluster)
-		rows[j.at.File] += j.totals.Rows
-		if r.Surveying != nil && time.Since(reported) >= reportEvery {
-			reported = time.Now()
-			r.Surveying(r.inputs[j.at.File].Path, rows[j.at.File])
-		}
+		count.add(s.count)
+		found.add(s.found)
 	}
+	if found.Origin == thisCluster && !count.Read.SameIDs(count.Written) {
+		found.Origin = anotherCluster
+	}
+	return nil
 }
 
 func (r *run) needsSurvey(role source.Role) bool {
@@ -68,12 +74,54 @@ func (r *run) lacksScale(role source.Role) bool {
 	return !scaled && isAmount(r.cluster.Map.Features, role)
 }
 
-type surveyor struct {
-	*run
+// findings are shared by all surveyors.
+type findings struct {
 	amounts     bool // some need a look
 	foundBackup atomic.Bool
-	unscaled    atomic.Pointer[string] // a field of the input that lacks a scale
-	running     sync.WaitGroup
+
+	mu       sync.Mutex
+	reported time.Time
+}
+
+// A surveyor reads one file.
+type surveyor struct {
+	*run
+	*findings
+	number   int
+	unscaled atomic.Pointer[string] // a field of the input that lacks a scale
+	running  sync.WaitGroup
+
+	ended chan error // after which the fields below are set
+	found provenance
+	count tally
+}
+
+// collect has so many batches surveyed at once.
+func (s *surveyor) collect(ctx context.Context, batches int) error {
+	ordered := make(chan *job, batches)
+	go s.start(ctx, ordered)
+	for rows := int64(0); ; {
+		j, err := nextFinished(ctx, ordered)
+		if j == nil {
+			return err
+		}
+		s.count.add(j.tally)
+		s.found.add(provenance{j.origin, j.tally.AsOf})
+		if s.found.Origin == anotherCluster {
+			s.foundBackup.Store(true)
+		}
+		rows += j.totals.Rows
+		s.reportIfDue(rows)
+	}
+}
+
+func (s *surveyor) reportIfDue(rows int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Surveying != nil && time.Since(s.reported) >= reportEvery {
+		s.reported = time.Now()
+		s.Surveying(s.inputs[s.number].Path, rows)
+	}
 }
 
 // start starts a job for each batch that may tell something. The room in ordered limits how many run at once.
@@ -94,11 +142,8 @@ func (s *surveyor) start(ctx context.Context, ordered chan<- *job) {
 		})
 		return nil
 	}
-	for i := range s.inputs {
-		if err := s.surveyFile(i, start); err != nil {
-			_ = start(&job{err: err}) // it fails only if the survey has stopped anyway
-			return
-		}
+	if err := s.surveyFile(s.number, start); err != nil {
+		_ = start(&job{err: err}) // it fails only if the survey has stopped anyway
 	}
 }
 
@@ -121,7 +166,7 @@ func (s *surveyor) surveyFile(number int, start func(*job) error) error {
 	amounts, exported := s.amounts, true
 	if columns := file.FixedColumns(); columns != nil {
 		amounts = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Form != source.Whole && s.needsSurvey(c.Role) })
-		exported = slices.ContainsFunc(columns, func(c source.Column) bool { return c.Role == source.Hashed })
+		exported = hasHashed(columns)
 	}
 	mayLoadEarly, until := lonePipe && file.IsLive(), time.Now().Add(pipeSurvey)
 	for begun := false; !in.unsurveyed && (amounts || exported && !s.foundBackup.Load()); {
@@ -168,7 +213,8 @@ func (s *surveyor) beginsWithOwnExport(in *input) (bool, error) {
 }
 
 func (s *surveyor) surveyBatch(j *job) error {
-	if j.batch.Size == 0 {
+	if j.batch.Size == 0 || !s.amounts && !mayBeExported(j.batch) {
+		j.totals.Rows = int64(j.batch.Size)
 		return nil
 	}
 	rows := j.batch.Rows()
@@ -277,6 +323,9 @@ var endsInCents = regexp.MustCompile(`\d[.,](?:[1-9]\d?|0[1-9])\D*$`)
 
 // checkWhole looks past signs, brackets and currencies: $19.99 is a bad value, but tells as much of its column.
 func checkWhole(field, value string) error {
+	if !strings.ContainsFunc(value, func(c rune) bool { return c < '0' || c > '9' }) {
+		return nil
+	}
 	value = strings.TrimFunc(value, func(c rune) bool { return c != '.' && (c < '0' || c > '9') })
 	if amount, isNumber := intake.ParseDecimal(value); isNumber && amount.IsWhole() || !isNumber && !endsInCents.MatchString(value) {
 		return nil
