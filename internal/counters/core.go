@@ -2,6 +2,7 @@ package counters
 
 import (
 	"slices"
+	"time"
 
 	"example.com/velocity/internal/counters/fold"
 	"example.com/velocity/internal/counters/inline"
@@ -31,6 +32,7 @@ type core struct {
 	applied     uint64
 	durable     uint64 // the last entry that a restart would find applied
 	durableTime int64
+	askedAt     time.Duration // by the last request
 	skimming    bool
 	retired     bool
 	amendment   *amendment // nil unless one is under way
@@ -51,6 +53,9 @@ func newCore(cfg Config, start Start) *core {
 	c.gauge = gauge{memory: cfg.Memory, crew: c.crew, judge: c.judge, recent: &c.recent, stream: c.stream}
 	return c
 }
+
+// idle reports that no request has come lately, so that folds may take all the cores.
+func (c *core) idle() bool { return c.Host.Now()-c.askedAt > time.Second }
 
 // change replaces the setting by an edited copy.
 func (c *core) change(edit func(*inline.Setting)) {

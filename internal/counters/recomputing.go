@@ -110,7 +110,7 @@ func (r *recomputer) recomputeIfDue() {
 	wanted := r.firstWantedAfter(r.position)
 	if wanted != 0 && wanted <= replaced.Through() {
 		replaced = replaced.Covering(wanted)
-	} else if r.Host.Now()-r.oldest < r.RecomputeEvery && len(replaced) < mostProvisional {
+	} else if r.Host.Now()-r.oldest < r.RecomputeEvery && len(replaced) < mostProvisional && !r.importsAlone() {
 		return
 	}
 	replaced = recompute.Next(replaced, mostProvisional, r.budget().step)
@@ -127,6 +127,9 @@ func (r *recomputer) recomputeIfDue() {
 		})
 	})
 }
+
+// importsAlone reports that many rows come in bulk and no requests, so that there is nothing to gain by waiting.
+func (r *recomputer) importsAlone() bool { return r.recent.offered.bytes > mostUnfinished && r.idle() }
 
 // mergeWaitingIfDue leaves alone the runs that a job has, and those that a waiter's snapshot must end among.
 func (r *recomputer) mergeWaitingIfDue() {
@@ -157,6 +160,10 @@ func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job
 	job.Policy.Room = max(job.Policy.Room-r.IDFolder.Memory(), r.Memory()/8) // for the tiers that it has yet to publish
 	if behind := r.amendment != nil || len(r.catalog.current.Provisional()) > mostProvisional; behind && !r.Host.Busy() {
 		job.Helpers = r.jobs.helpers(host.Batch)
+	}
+	if r.idle() && others.Runs.Sizes().Disk > leastJobMemory {
+		job.Helpers = r.jobs.helpers(host.Batch)
+		job.Helpers.Count = r.Host.Workers()
 	}
 	startJob(&r.jobs, host.Batch, base.Then(others), func() (fold.Files, error) { return work(job) }, func(made fold.Files) {
 		r.count, r.rows, r.rewritten = r.count+1, r.rows+job.Rows, r.rewritten+job.Rewritten

@@ -183,6 +183,9 @@ func (s *Store) Read(b *Batch, q Query) *inline.Command {
 }
 
 func (s *Store) command(b *Batch, q Query) *inline.Command {
+	if q.Reading != inline.NoValues {
+		s.askedAt = s.epochAt
+	}
 	return &inline.Command{Setting: s.setting, Rows: b.Rows, Reading: q.Reading, AsOf: q.AsOf, Progress: q.Progress}
 }
 
