@@ -33,7 +33,7 @@ func (n *Node) StartImport(events [][]byte, done func(error)) {
 		done(journal.ErrNearlyFull)
 		return
 	}
-	h, agreed, step := n.config.Host, n.agreedTime(), delivery.BulkStep(n.memoryShare())
+	h, agreed, step := n.config.Host, n.agreedTime(), shardHost{n}.OfferSize()
 	h.Go(host.Stream, func() {
 		split := newImportSplit(n.Map(), agreed, step, events)
 		err := split.addAll(events, func() { h.Pace(host.Stream) })

@@ -8,7 +8,7 @@ import (
 	"example.com/velocity/internal/replica/delivery"
 )
 
-// While a node serves requests, it lets its imports' offers out one at a time, at a rate that follows what requests
+// While a node serves requests, it lets the offers of imports and backfills out one at a time, at a rate that follows what requests
 // leave over. Priorities alone don't protect them: an import at full speed fills every core's queue, and the disk's.
 
 const (
@@ -17,6 +17,8 @@ const (
 	reviewEvery     = 500 * time.Millisecond
 	speedUp         = 1.25
 	slowDown        = 0.7
+	// mostLater is how many times its usual p99 the requests' may be, for the rate to rise.
+	mostLater = 1.2
 	// mostSlowed is how many times longer than before the import a request may take on average.
 	mostSlowed = 2
 	// Only overload, or requests that take this long on average, hold an import below its first rate, so that it ends beside steady traffic.
@@ -46,6 +48,7 @@ type importRate struct {
 	reviewedAt     time.Duration
 	totals         Traffic       // the node's, at that time
 	usualWait      time.Duration // zero if unknown
+	usualTail      time.Duration // the p99 at up to the first rate
 	importing      bool          // an offer has gone out since
 }
 
@@ -53,7 +56,9 @@ type importRate struct {
 func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 	calls, waited, importing := t.Latencies.Calls()-r.totals.Latencies.Calls(), t.Waited-r.totals.Waited, r.importing
 	declined, overloaded := t.declined > r.totals.declined, t.overloaded > r.totals.overloaded
-	if r.totals, r.importing = *t, false; calls == 0 && !declined {
+	late := r.followTail(t.Latencies.since(&r.totals.Latencies).Quantile(0.99))
+	r.totals, r.importing = *t, false
+	if calls == 0 && !declined {
 		r.bytesPerSecond = 0
 		return
 	}
@@ -69,13 +74,26 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 		// It falls at once and rises slowly, so that a bad moment doesn't become the standard.
 		r.usualWait = min(wait, cmp.Or(r.usualWait+r.usualWait/16, wait))
 		r.bytesPerSecond *= slowDown
-	case busy || r.usualWait != 0 && wait > mostSlowed*r.usualWait:
+	case busy || late:
 		r.bytesPerSecond *= slowDown
 	case holdingBack:
 		r.bytesPerSecond *= speedUp
 	}
 	least = max(least, float64(queued)/longestQueue.Seconds())
 	r.bytesPerSecond = max(r.bytesPerSecond, min(least, firstImportRate))
+}
+
+// followTail takes the p99 since the last review, and reports whether it is too far above the usual one.
+func (r *importRate) followTail(tail time.Duration) (late bool) {
+	late = r.usualTail != 0 && float64(tail) > mostLater*float64(r.usualTail)
+	switch gentle := !r.importing || r.bytesPerSecond != 0 && r.bytesPerSecond <= firstImportRate; {
+	case tail == 0:
+	case r.usualTail > mostSlowed*tail, gentle && r.usualTail == 0:
+		r.usualTail = tail
+	case gentle: // one bad moment counts for little
+		r.usualTail += (min(tail, mostSlowed*r.usualTail) - r.usualTail) / 16
+	}
+	return late
 }
 
 // followLastingWait keeps usualWait current while offers never pause. At the least rate they aren't what makes requests slow.
@@ -116,6 +134,15 @@ func (n shardHost) RestAfter(bytes int) time.Duration {
 	rest := min(p.rate.spend(bytes), time.Duration(bytes)*time.Second/firstImportRate)
 	p.giverRests = p.giverRests || rest > time.Millisecond
 	return rest
+}
+
+// OfferSize is small beside requests, since each waits for the rows that are ahead of it.
+func (n shardHost) OfferSize() int {
+	size := delivery.BulkStep(n.memoryShare())
+	if n.importer.pace.rate.bytesPerSecond != 0 {
+		return min(size, delivery.PacedStep)
+	}
+	return size
 }
 
 // expect counts offers that will go ahead of the queue later, until they are withdrawn.

@@ -26,8 +26,8 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 		{"a slow start", time.Second, false, false, 1},
 		{"requests alone", time.Millisecond, false, false, 1},
 		{"room to spare", time.Millisecond, true, false, speedUp},
-		{"a little slower", 2 * time.Millisecond, true, false, speedUp * speedUp},
-		{"much slower", 3 * time.Millisecond, true, false, speedUp * speedUp * slowDown},
+		{"about as quick", 1010 * time.Microsecond, true, false, speedUp * speedUp},
+		{"slower", 1500 * time.Microsecond, true, false, speedUp * speedUp * slowDown},
 		{"busy cores", time.Millisecond, true, true, 1},
 		{"no requests", 0, true, true, 0},
 		{"requests again", time.Millisecond, true, true, 1},
@@ -36,8 +36,7 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 			r.spend(1)
 		}
 		if step.wait != 0 {
-			traffic.Latencies[0] += calls
-			traffic.Waited += calls * step.wait
+			traffic.noteAnswered(calls, step.wait)
 		}
 		r.review(&traffic, step.busy, step.importing, 0)
 		if int(r.bytesPerSecond) != int(step.want*firstImportRate) {

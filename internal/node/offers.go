@@ -62,7 +62,14 @@ type takenOffer struct {
 }
 
 func (n shardHost) Offer(id cluster.ShardID, offer delivery.Offer, wanted func() bool, done func(taken bool)) {
-	n.offers.add(addressedOffer{offer, id}, wanted, func(outcome takenOffer) { done(outcome.leader != 0) })
+	send := func() {
+		n.offers.add(addressedOffer{offer, id}, wanted, func(outcome takenOffer) { done(outcome.leader != 0) })
+	}
+	if offer.Kind == delivery.Backfill && !n.Map().Features.Resharding() { // a move's giver and taker rest by themselves
+		n.importer.pace.add(offer, send)
+	} else {
+		send()
+	}
 }
 
 func (o *offers) add(offer addressedOffer, wanted func() bool, done func(takenOffer)) {

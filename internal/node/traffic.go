@@ -38,6 +38,15 @@ func (l *Latencies) Calls() (calls uint64) {
 	return calls
 }
 
+// since returns the calls that earlier totals lack.
+func (l *Latencies) since(earlier *Latencies) *Latencies {
+	later := *l
+	for i, n := range earlier {
+		later[i] -= n
+	}
+	return &later
+}
+
 // Quantile returns a time below which that share of the calls were answered, or 0 if there were none.
 func (l *Latencies) Quantile(share float64) time.Duration {
 	wanted, seen := share*float64(l.Calls()), uint64(0)

@@ -22,6 +22,8 @@ type Node interface {
 	Offer(to cluster.ShardID, offer Offer, wanted func() bool, done func(taken bool))
 	// RestAfter returns how long to wait after offering so many bytes, to leave room for the node's requests.
 	RestAfter(bytes int) time.Duration
+	// OfferSize returns about the most bytes for an offer of an import or a backfill.
+	OfferSize() int
 	// Taken tells the node that made an offer that the log has it.
 	Taken(origin cluster.NodeID, token uint64)
 }

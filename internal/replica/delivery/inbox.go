@@ -224,9 +224,20 @@ func (q *Inbox) mayTake(m queuedOffer, taken int) bool {
 	case m.Kind == Delivery: // one slow peer mustn't keep events from their keys
 		return q.logShowsWhatIsHeld(m.arrived) && !q.member.MajorityShortOfMemory()
 	case m.Kind == Backfill:
-		return q.Host.Now()-q.backfillSince >= backfillPatience && q.Host.Now() >= q.restsUntil && !q.member.PeerShortOfMemory()
+		ripe := taken > 0 || q.Host.Now()-q.backfillSince >= backfillPatience || q.backfillsFillAnOffer()
+		return ripe && q.Host.Now() >= q.restsUntil && !q.member.PeerShortOfMemory()
 	}
-	return q.Group.Unapplied() < ImportStep && !q.member.PeerShortOfMemory()
+	return q.Group.Unapplied() < mostUnapplied && !q.member.PeerShortOfMemory()
+}
+
+func (q *Inbox) backfillsFillAnOffer() bool {
+	size := 0
+	for _, m := range q.list {
+		if m.Kind == Backfill {
+			size += len(m.Rows)
+		}
+	}
+	return size >= PacedStep
 }
 
 // logShowsWhatIsHeld reports that the writes from before a time have been applied, and so have the earlier deliveries.

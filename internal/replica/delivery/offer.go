@@ -7,15 +7,20 @@ import (
 
 	"example.com/velocity/internal/model/cluster"
 	"example.com/velocity/internal/model/codec"
+	"example.com/velocity/internal/replica/entry"
 	"example.com/velocity/internal/replica/message"
 )
 
 const (
 	// roundBytes is about the most of its log that a leader delivers at once.
 	roundBytes = 1 << 20
-	// ImportStep is about the most of an import that is proposed at once. Live rows queue behind two steps at most.
+	// ImportStep is about the most of an import that is proposed at once.
 	ImportStep = 256 << 10
-	// backfillPatience lets the passes of many shards share a write to the log.
+	// mostUnapplied keeps the log's writes and the counters busy side by side. Beside requests, offers come too slowly to reach it.
+	mostUnapplied = 4 * ImportStep
+	// PacedStep is the size of an offer beside requests: one entry.
+	PacedStep = entry.MaxBytes - 512
+	// backfillPatience lets the small offers of many shards share a write to the log.
 	backfillPatience = 75 * time.Millisecond
 	// LongestOffer is how long a leader waits for a proposed offer to have its effect.
 	LongestOffer = time.Minute

@@ -20,7 +20,7 @@ import (
 const (
 	// A pass ends once it has a full offer for each shard, or has read so many rows.
 	passReadRows = 1 << 18
-	// To bound the extra load, a node rests for restPerStep after each delivery.ImportStep that it offers, and after any smaller pass.
+	// While keys move, a node rests at most for restPerStep after each delivery.ImportStep that it offers, and after any smaller pass.
 	restPerStep = 20 * time.Millisecond
 	paceRows    = 512
 	// recordEvery is how often progress is logged.
@@ -86,6 +86,9 @@ func (r *Rollout) window() int {
 
 // restAfter returns the time from the start of a pass to that of the next.
 func (r *Rollout) restAfter(done *pass) time.Duration {
+	if !r.Defs.Resharding() { // the node paces the offers, and the window holds the reading back
+		return 0
+	}
 	m, bytes := &done.layout, done.rows[delivery.Backfill].Bytes()+done.rows[delivery.Delivery].Bytes()
 	seats := max(len(m.Shards)*m.Seats()/len(m.Nodes), 1) // of a node
 	rest := restPerStep * time.Duration(seats*max(bytes, delivery.ImportStep)) / delivery.ImportStep
@@ -154,11 +157,12 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 	}
 	next := &pass{
 		after: p.read, through: end, layout: layout, rowRule: rule, readFrom: rule.oldest, maxRows: r.PassRows,
-		maxBytes: min(len(layout.Shards)*delivery.ImportStep, p.window/4), step: delivery.BulkStep(r.Counters.Memory()), rows: rowsByKind{{}, {}},
+		maxBytes: min(len(layout.Shards)*delivery.ImportStep, p.window/4), step: r.node.OfferSize(), rows: rowsByKind{{}, {}},
 	}
 	next.giving = r.giving()
 	if next.giving != nil {
 		next.readFrom = min(next.readFrom, next.giving.oldest())
+		next.step = delivery.BulkStep(r.Counters.Memory())
 		if next.giving.retires || r.Defs.Routing.WritesTwice() { // the taker's requests wait behind each offer
 			next.step /= delivery.OldCopyCost
 		}
