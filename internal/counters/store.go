@@ -70,6 +70,7 @@ type Store struct {
 	lapper
 	skimmer
 
+	filling    bool // the runs' filters
 	epochAt    time.Duration
 	roomAt     time.Duration // of the last tick at which it wasn't Full
 	bulk       int           // the bytes of CountBulk's rows that the workers have yet to pass
@@ -101,6 +102,7 @@ func New(cfg Config, start Start) *Store {
 	s.amender = amender{core: s.core, streamer: &s.streamer, recomputer: &s.recomputer, corrector: &s.corrector, tierKeeper: &s.tierKeeper}
 	s.lapper = lapper{core: s.core, merger: &s.merger, recomputer: &s.recomputer}
 	s.warmer = warmer{core: s.core, active: len(start.Runs) > 0 && !cfg.StartsCold}
+	s.fillFilters(len(start.Runs) > 0)
 	s.resumeRecompute()
 	s.warmer.warm()
 	return s

@@ -27,9 +27,9 @@ type warmer struct {
 	from   uint64 // the high bits of the first key that is still to come
 }
 
-// Warming reports that the store is still loading its regular keys, or the filters of its ids, or has yet to recover from skimming. It serves meanwhile.
+// Warming reports that the store is still loading its regular keys, or its filters, or has yet to recover from skimming. It serves meanwhile.
 func (s *Store) Warming() bool {
-	return (s.warmer.active || s.tierKeeper.starting || s.skimming || s.resets > 0) && !s.jobs.broken
+	return (s.warmer.active || s.tierKeeper.starting || s.filling || s.skimming || s.resets > 0) && !s.jobs.broken
 }
 
 // warm takes the next range of keys. It gives up during an erasure, which changes records outside the workers' sight.

@@ -68,7 +68,7 @@ func TestAFilterWithLessRoomErrsMoreOftenAndHidesNoKey(t *testing.T) {
 	}
 }
 
-func TestDamageToAStoredFilterIsReportedOnOpeningAndHidesNoKeyUntilThen(t *testing.T) {
+func TestDamageToAStoredFilterIsReportedOnReadingItAndHidesNoKey(t *testing.T) {
 	t.Parallel()
 	disk, keys, b := simfs.New(1), randomKeys(1, 300), make([]byte, 1)
 	folder := newFolder(disk)
@@ -81,8 +81,10 @@ func TestDamageToAStoredFilterIsReportedOnOpeningAndHidesNoKeyUntilThen(t *testi
 			must.Get(file.WriteAt([]byte{^b[0]}, at))
 		}
 		flip()
-		if _, err := newFolder(disk).Open(); !errors.Is(err, vfs.ErrDamaged) || countCandidates(set, keys) < len(keys) {
-			t.Fatalf("after a flip at %d, %d keys are found, and opening gives %v", at, countCandidates(set, keys), err)
+		opened := must.Get(newFolder(disk).Open())
+		_, err := opened.FillFilters(func() error { return nil })
+		if found := min(countCandidates(set, keys), countCandidates(opened, keys)); !errors.Is(err, vfs.ErrDamaged) || found < len(keys) {
+			t.Fatalf("after a flip at %d, %d keys are found, and reading the filters gives %v", at, found, err)
 		}
 		flip()
 	}

@@ -1,8 +1,11 @@
 package runs
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/prefetch"
 	"example.com/velocity/internal/storage/vfs"
 )
@@ -44,13 +47,54 @@ func (r *Run) freeFilters() {
 	}
 }
 
+// noFilter may have any key.
+var noFilter filter
+
+func (r *Run) filterOf(t Table) *filter {
+	if r.unfilled.Load() {
+		return &noFilter
+	}
+	return &r.tables[t].filter
+}
+
+func (r *Run) reserveFilters() {
+	r.unfilled.Store(true)
+	for i := range r.tables {
+		t := &r.tables[i]
+		t.filter = newFilter(t.filterSize, r.wordsFor(t))
+	}
+}
+
+// mostFilled bytes end a call of FillFilters, so that other jobs get their turn.
+const mostFilled = 64 << 20
+
+// FillFilters reads some of the filters that Open has left, and reports whether those were the last. Until then look-ups read in vain.
+// It begins with the newest, which are the smallest. It blocks, and only one call may be under way.
+func (s Set) FillFilters(pace func() error) (all bool, _ error) {
+	var filled int64
+	for _, r := range slices.Backward(s.files()) {
+		if !r.unfilled.Load() {
+			continue
+		}
+		if filled > mostFilled {
+			return false, nil
+		}
+		err := cmp.Or(pace(), vfs.With(r.folder.Paced(host.Stream), r.path(), r.loadFilters))
+		if err != nil {
+			return false, r.folder.missing(err)
+		}
+		r.unfilled.Store(false)
+		filled += r.wanted
+	}
+	return true, nil
+}
+
 func (r *Run) loadFilters(f vfs.File) error {
 	buffer := writeBuffers.Get().(*[stepSize]byte)
 	defer writeBuffers.Put(buffer)
 	for i := range r.tables {
 		var sum uint32
 		t := &r.tables[i]
-		t.filter = newFilter(t.filterSize, r.wordsFor(t))
 		for at := int64(0); at < t.filterSize; at += stepSize {
 			part := buffer[:min(stepSize, t.filterSize-at)]
 			if err := r.read(f, part, t.filterAt()+at); err != nil {

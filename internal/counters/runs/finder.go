@@ -52,7 +52,7 @@ func (s Set) newFinder() finder {
 func (f *finder) list(dst []listing, x *Sought, t Table, l *layer) []listing {
 	for position, r := range f.set {
 		if r.tables[t].neededAt(x.Horizon) && r.After >= l.through && r.After < x.Through {
-			dst = append(dst, listing{r.tables[t].filter, candidate{r, position}})
+			dst = append(dst, listing{*r.filterOf(t), candidate{r, position}})
 		}
 	}
 	return dst
@@ -94,11 +94,15 @@ func (f *finder) candidates(x *Sought) []candidate {
 	var bits keyBits
 	bits.set(x.Key)
 	found := f.found[:0]
-	if slice != nil && slice.tables[x.Table].filter.mayHave(slice.placeOf(x.Key), &bits) {
+	if slice != nil && slice.filterOf(x.Table).mayHave(slice.placeOf(x.Key), &bits) {
 		found = append(found, candidate{slice, 0})
 	}
 	for i := range later {
-		if l := &later[i]; l.mayHave(place(x.Key.Hi), &bits) {
+		l := &later[i]
+		if l.words == 0 { // it may have been read since
+			l.filter = *l.filterOf(x.Table)
+		}
+		if l.mayHave(place(x.Key.Hi), &bits) {
 			found = append(found, l.candidate)
 		}
 	}
@@ -115,7 +119,7 @@ func (f *finder) MayHave(x Sought) bool { return len(f.candidates(&x)) > 0 }
 func (f *finder) Prefetch(lines *prefetch.Burst, x *Sought) {
 	slice, later := f.parts(x)
 	if slice != nil {
-		slice.tables[x.Table].filter.prefetch(lines, slice.placeOf(x.Key))
+		slice.filterOf(x.Table).prefetch(lines, slice.placeOf(x.Key))
 	}
 	for i := range later {
 		later[i].prefetch(lines, place(x.Key.Hi))

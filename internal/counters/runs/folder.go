@@ -64,7 +64,7 @@ func (f *Folder) missing(err error) error {
 	return err
 }
 
-// Open returns the published runs, retained once, and removes every other file. It blocks.
+// Open returns the published runs, retained once, and removes every other file. It reads no filter: see Set.FillFilters. It blocks.
 func (f *Folder) Open() (set Set, err error) {
 	defer func() {
 		if err != nil {
@@ -103,9 +103,7 @@ func (f *Folder) Open() (set Set, err error) {
 		r.Exact, set = in.Bool(), append(set, r)
 	}
 	for _, r := range set.files() { // only now is it known what all their filters want
-		if err := vfs.With(f.Paced(host.Stream), r.path(), r.loadFilters); err != nil {
-			return set, err
-		}
+		r.reserveFilters()
 		kept = append(kept, r.path())
 	}
 	names, err := f.FS.List(f.Dir)

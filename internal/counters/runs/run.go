@@ -60,6 +60,7 @@ type contents struct {
 	file     vfs.File
 	users    atomic.Int32
 	listed   atomic.Bool // the manifest names it
+	unfilled atomic.Bool // its filters have yet to be read
 }
 
 type table struct {
@@ -68,8 +69,8 @@ type table struct {
 	firsts  []uint64 // the high bits of each block's first key
 	offsets []int64  // where each block starts, and then the filter
 
-	filter     filter
-	filterSize int64 // as it is stored
+	filter     filter // see filterOf
+	filterSize int64  // as it is stored
 	filterSum  uint32
 }
 

@@ -66,7 +66,7 @@ func (s Set) MayHave(key event.Hash) bool {
 	bits.set(key)
 	for _, r := range s {
 		for t := range r.tables {
-			if table := &r.tables[t]; r.base != nil || table.count > 0 && table.filter.mayHave(place(key.Hi), &bits) {
+			if table := &r.tables[t]; r.base != nil || table.count > 0 && r.filterOf(Table(t)).mayHave(place(key.Hi), &bits) {
 				return true
 			}
 		}
