@@ -29,8 +29,8 @@ func NewUnmarker() shardlog.Edit {
 	}
 }
 
-// Prune returns a stored entry's data without the guests that no read from a horizon on needs, or nil if it has none.
-// A guest is a row whose event is known to have its home on another shard.
+// Prune returns a stored entry's data without the guests that no read from a horizon on needs, or nil if that changes nothing.
+// The other guests keep only the fields that count them. A guest is a row whose event is known to have its home on another shard.
 func Prune(defs *feature.Set, horizon int64, stored shardlog.Entry) []byte {
 	return editFrames(stored, func(f *Frame) []byte {
 		if !f.Delivered {
@@ -38,8 +38,11 @@ func Prune(defs *feature.Set, horizon int64, stored shardlog.Entry) []byte {
 		}
 		kept := make([]byte, 0, len(f.Rows))
 		err := event.EachRow(f.Rows, func(row *event.Row) error {
-			if row.Flags != 0 || row.MayLackHome(defs.RenewedIn) || row.Event.Time+defs.NeededFor(row) >= horizon {
+			switch {
+			case row.Flags != 0 || row.MayLackHome(defs.RenewedIn):
 				kept = event.AppendRow(kept, row.Flags, row.Families, row.Event.Bytes())
+			case row.Event.Time+defs.NeededFor(row) >= horizon:
+				kept = event.AppendSlimRow(kept, row.Families, &row.Event, defs.Needs(row.Families))
 			}
 			return nil
 		})

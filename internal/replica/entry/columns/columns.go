@@ -30,9 +30,10 @@ const (
 	idTextColumn
 	repeatColumn // for each identifier that the block has already: how many came since the last such, and which it is
 	identifierColumn
-	idBytesColumn // UUIDs, and the hashes of ids that have no text
+	idBytesColumn // the rest of each UUID, and the hashes of ids that have no text
 	callColumn
 	arrivalColumn // for each row with a stamp: its arrival, less its time
+	uuidColumn    // for each UUID, the two digits that have its version and its variant
 
 	columnCount
 )

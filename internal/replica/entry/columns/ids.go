@@ -1,5 +1,7 @@
 package columns
 
+import "encoding/binary"
+
 // An idForm says how a row's id is stored.
 type idForm uint8
 
@@ -17,6 +19,12 @@ const (
 
 // uuidDigits is where each byte's two digits are in a UUID's text.
 var uuidDigits = [uuidSize]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
+
+// gather swaps the digits of a UUID's version and variant, which vary little, with its last two. It is its own inverse.
+func gather(uuid *[uuidSize]byte) {
+	const version, variant, last = 6, 8, uuidSize - 1
+	uuid[version], uuid[variant], uuid[last] = uuid[last]&0xf0|uuid[version]&0xf, uuid[last]<<4|uuid[variant]&0xf, uuid[version]&0xf0|uuid[variant]>>4
+}
 
 const (
 	lowerDigits = "0123456789abcdef"
@@ -60,15 +68,23 @@ func formOf(id []byte, uuid *[uuidSize]byte) idForm {
 	return anyText
 }
 
-// spell writes a UUID's text.
-func spell(text *[uuidTextSize]byte, uuid []byte, form idForm) {
-	digits := lowerDigits
-	if form == upperUUID {
-		digits = upperDigits
+// spellings has each byte's two digits, in lower case and in upper.
+var spellings = func() (pairs [2][256]uint16) {
+	for upper, digits := range [...]string{lowerDigits, upperDigits} {
+		for b := range pairs[upper] {
+			pairs[upper][b] = uint16(digits[b>>4]) | uint16(digits[b&0xf])<<8
+		}
 	}
-	text[8], text[13], text[18], text[23] = '-', '-', '-', '-'
-	for i, b := range uuid {
-		at := uuidDigits[i]
-		text[at], text[at+1] = digits[b>>4], digits[b&0xf]
-	}
+	return pairs
+}()
+
+// spell writes a UUID's text, in whole words, since the hash that reads it next would have to wait for single bytes.
+func spell(text *[uuidTextSize]byte, uuid *[uuidSize]byte, form idForm) {
+	pairs := &spellings[form&1]
+	p := func(i int) uint64 { return uint64(pairs[uuid[i]]) }
+	binary.LittleEndian.PutUint64(text[0:], p(0)|p(1)<<16|p(2)<<32|p(3)<<48)
+	binary.LittleEndian.PutUint64(text[8:], '-'|p(4)<<8|p(5)<<24|'-'<<40|p(6)<<48)
+	binary.LittleEndian.PutUint64(text[16:], p(7)|'-'<<16|p(8)<<24|p(9)<<40|'-'<<56)
+	binary.LittleEndian.PutUint64(text[24:], p(10)|p(11)<<16|p(12)<<32|p(13)<<48)
+	binary.LittleEndian.PutUint32(text[32:], uint32(p(14)|p(15)<<16))
 }

@@ -139,7 +139,9 @@ func (p *packer) addID(parts *event.Parts) idForm {
 		p.put(idTextColumn, id[shared:])
 		p.id = id
 	default:
-		p.put(idBytesColumn, uuid[:])
+		gather(&uuid)
+		p.put(idBytesColumn, uuid[:uuidSize-1])
+		p.put(uuidColumn, uuid[uuidSize-1:])
 	}
 	return form
 }

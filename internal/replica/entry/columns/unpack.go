@@ -135,7 +135,15 @@ func (u *unpacker) readID(form idForm) {
 		u.id = append(u.id[:shared], u.columns[idTextColumn].Take(int(sizes.Uvarint()-shared))...)
 		p.ID = u.id
 	default:
-		spell(&u.uuid, u.columns[idBytesColumn].Take(uuidSize), form)
+		var uuid [uuidSize]byte
+		if u.columns[uuidColumn].Len() > 0 {
+			copy(uuid[:], u.columns[idBytesColumn].Take(uuidSize-1))
+			uuid[uuidSize-1] = u.columns[uuidColumn].Byte()
+			gather(&uuid)
+		} else {
+			copy(uuid[:], u.columns[idBytesColumn].Take(uuidSize))
+		}
+		spell(&u.uuid, &uuid, form)
 		p.ID = u.uuid[:]
 	}
 	p.IDHash = u.hasher.ID(p.ID)
