@@ -51,6 +51,7 @@ func TestAFilterWithLessRoomErrsMoreOftenAndHidesNoKey(t *testing.T) {
 		writing.Filters.Set(room)
 		opening.Filters.Set(room)
 		for _, set := range []Set{publishKeys(t, writing, keys), must.Get(opening.Open())} {
+			must.Get(set.FillFilters(func() error { return nil }))
 			size := len(set[0].tables[Keys].filter.bytes)
 			found, wrong := countCandidates(set, keys), countCandidates(set, others)
 			if int64(size) > room/2 || found < len(keys) || wrong > mostWrong {
@@ -87,5 +88,26 @@ func TestDamageToAStoredFilterIsReportedOnReadingItAndHidesNoKey(t *testing.T) {
 			t.Fatalf("after a flip at %d, %d keys are found, and reading the filters gives %v", at, found, err)
 		}
 		flip()
+	}
+}
+
+func TestOpenedRunsFindEveryKeyBeforeTheirFiltersAreRead(t *testing.T) {
+	t.Parallel()
+	disk, keys, absent := simfs.New(1), randomKeys(1, 300), randomKeys(2, 300)
+	publishKeys(t, newFolder(disk), keys)
+	set := must.Get(newFolder(disk).Open())
+	early := set.newFinder()
+	passed := func(some []event.Hash) (count int) {
+		for _, key := range some {
+			count += len(early.candidates(&Sought{Table: Keys, Key: key, Through: math.MaxUint64}))
+		}
+		return count
+	}
+	if passed(keys) != len(keys) || passed(absent) != len(absent) {
+		t.Errorf("with no filter read, %d keys pass, and %d absent ones", passed(keys), passed(absent))
+	}
+	all := must.Get(set.FillFilters(func() error { return nil }))
+	if !all || passed(keys) != len(keys) || passed(absent) > 3 {
+		t.Errorf("with the filters, %d keys pass, and %d absent ones", passed(keys), passed(absent))
 	}
 }
