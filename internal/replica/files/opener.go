@@ -94,7 +94,7 @@ func (s *Set) openLog(m *cluster.Map, repair Repair) (setAside bool, _ Fault, _ 
 		return false, PassingFault, err
 	}
 	s.Log, err = shardlog.Open(s.FS, s.Path(LogFolder), shardlog.Options{
-		FileSize: s.LogFile, SealAfter: sealAfter, Scheduled: s.Scheduled, Codec: columns.New(s.Hasher), FreeLater: true,
+		FileSize: s.LogFile, SealAfter: sealAfter, Scheduled: s.Scheduled, Codec: columns.New(s.Hasher), Share: s.share, FreeLater: true,
 	})
 	s.Tombstones = tombstones.File{FS: s.FS, Path: filepath.Join(s.Path(LogFolder), tombstonesFile)}
 	if err == nil && repair.Rebase != nil {
@@ -149,4 +149,18 @@ func (o *Opener) Stop() (closed bool) {
 	o.latest.closeLog()
 	o.latest = nil
 	return true
+}
+
+// share is that of the log's options. Three threads unpack about as fast as one can use the rows.
+func (s *Set) share(tasks int, do func(task int)) {
+	threads := 3
+	if s.Host.Busy() {
+		threads = 1
+	}
+	s.Host.Share(host.Stream, threads, tasks, func(thread, task int) {
+		do(task)
+		if thread > 0 {
+			s.Host.Pace(host.Stream)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package keyindex
 import (
 	"errors"
 	"io"
+	"math"
 
 	"example.com/velocity/internal/model/codec"
 	"example.com/velocity/internal/storage/frame"
@@ -38,6 +39,13 @@ func (s Stored) Search(key uint64) (found []Span, _ error) {
 		found = append(found, all.span(number))
 	}
 	return found, nil
+}
+
+// Near returns the bytes in which a search for a key nearly always ends.
+func (s Stored) Near(key uint64) (offset, size int64) {
+	guess, margin := int64(fingerprint(key, s.Salt))*s.Pages>>32, int64(math.Sqrt(float64(s.Pages)))/32+1
+	first := max(guess-margin, 0)
+	return first * PageSize, (min(guess+margin+1, s.Pages) - first) * PageSize
 }
 
 // numbers finds a fingerprint's page by interpolation, since they are spread evenly.

@@ -30,7 +30,11 @@ func (k Keys) worthSeekingIn(size int64) bool {
 func (l *Log) Find(keys Keys, within Span, step func() error) ([]Span, error) {
 	d, waiting, v := l.Archive.draft.Load(), l.Archive.waitingDrafts(), l.view.Load()
 	f := finding{rest: Span{From: max(within.From, v.first()), To: within.To}}
-	for _, segment := range v.indexed(waiting, f.rest) {
+	segments, begun := v.indexed(waiting, f.rest), 0
+	for i, segment := range segments {
+		for ; len(keys) == 1 && begun < min(i+segmentsAhead, len(segments)); begun++ {
+			l.beginSearch(segments[begun], keys[0])
+		}
 		spans, err := l.search(segment, keys, step)
 		if err != nil {
 			return nil, err
@@ -88,6 +92,18 @@ func (v *view) indexed(waiting []*draft, within Span) (all []indexedSegment) {
 		}
 	}
 	return all
+}
+
+// segmentsAhead have their pages read side by side, since a month has thousands.
+const segmentsAhead = 8
+
+// beginSearch has the disk start on the pages that a search will need, which will meet any error again.
+func (l *Log) beginSearch(segment indexedSegment, key uint64) {
+	_ = vfs.With(l.plain, l.path(segment.name()+segment.suffix), func(handle vfs.File) error {
+		offset, size := keyindex.Stored{Pages: segment.keyPages, Salt: segment.salt}.Near(key)
+		vfs.ReadAhead(handle, segment.keysOffset+offset, size)
+		return nil
+	})
 }
 
 // search returns spans in the order of their starts. They may overlap.

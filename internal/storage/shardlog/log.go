@@ -58,6 +58,8 @@ type Options struct {
 	Scheduled func(host.Priority) vfs.FS
 	// Codec is needed to write and read segments.
 	Codec Codec
+	// Share, unless it is nil, does some tasks on any threads that are free. A long scan unpacks its blocks with it.
+	Share func(tasks int, do func(task int))
 	// FreeLater leaves the room of up to two segments that have been removed for the owner to Free.
 	FreeLater bool
 }
@@ -137,6 +139,7 @@ type scratch struct {
 	window          []byte
 	piece, entries  []byte
 	marks, chapters []mark
+	blocks          []unpackedBlock
 }
 
 var scratchPool = sync.Pool{New: func() any { return new(scratch) }}

@@ -28,7 +28,7 @@ func (l *Log) Scan(from, to uint64, visit func(Entry) error) error {
 
 // ScanAs is Scan for a job of some priority. Unless that is Urgent, the job must hold no lock.
 func (l *Log) ScanAs(p host.Priority, from, to uint64, visit func(Entry) error) error {
-	s := scanner{log: l, fs: l.options.Scheduled(p), next: from, visit: visit}
+	s := scanner{log: l, fs: l.options.Scheduled(p), next: from, visit: visit, hurried: p != host.Batch}
 	return s.run(to)
 }
 
@@ -95,11 +95,13 @@ type scanner struct {
 	// takeBlock, unless nil, is offered each whole block before it is unpacked. Its entries aren't visited if it is taken.
 	takeBlock  func(m mark, end uint64, data []byte) bool
 	paceBlocks func() // may be nil
+	hurried    bool   // it may have help
 	ahead      bool   // it only starts the reads
 	last       bool   // it is packing its files, so nothing will read them again
 
-	file   *file
-	handle vfs.File
+	file     *file
+	handle   vfs.File
+	unpacked []unpackedBlock // the next blocks, in order
 }
 
 // scanFile visits what file i holds, up to an index.
@@ -198,6 +200,7 @@ func markOf(marks []mark, index, end uint64) (i int, markEnd uint64) {
 // scanMarks visits the entries before end. A Scan reads several marks at a time.
 func (s *scanner) scanMarks(marks []mark, end uint64) (err error) {
 	marks = marks[:sort.Search(len(marks), func(i int) bool { return marks[i].first >= end })]
+	s.unpacked = nil
 	var reach int64
 	if s.only == nil {
 		reach = readSize
@@ -220,8 +223,16 @@ func (s *scanner) scanMarks(marks []mark, end uint64) (err error) {
 			if s.paceBlocks != nil {
 				s.paceBlocks()
 			}
-			if window, err = s.read(m.offset, windowEnd(marks[i:], m.offset+reach)); err != nil {
+			shared := window != nil && s.sharesUnpacking() // a visitor that wants only a few entries has had them
+			if shared {
+				reach = sharedReadSize
+			}
+			window, err = s.read(m.offset, windowEnd(marks[i:], m.offset+reach))
+			if err != nil {
 				return err
+			}
+			if shared {
+				s.unpackTogether(window, marks[i:])
 			}
 		}
 		if err := s.scanMark(window[m.offset-windowAt:][:m.size], m, markEnd); err != nil {
@@ -277,16 +288,25 @@ func (s *scanner) lacksSought(data []byte) bool {
 
 // unwrap checks the bytes that a mark locates, and returns their encoded entries.
 func (s *scanner) unwrap(data []byte, m mark) (entries []byte, intact bool) {
+	if len(s.unpacked) > 0 {
+		next := &s.unpacked[0]
+		s.unpacked = s.unpacked[1:]
+		return next.entries, next.intact
+	}
+	return s.unwrapInto(&s.entries, data, m)
+}
+
+func (s *scanner) unwrapInto(buf *[]byte, data []byte, m mark) (entries []byte, intact bool) {
 	if m.piece {
 		if vfs.Checksum(0, data) != m.checksum {
 			return nil, false
 		}
 		var err error
-		s.entries, err = decompress(s.entries, data)
-		return s.entries, err == nil
+		*buf, err = decompress(*buf, data)
+		return *buf, err == nil
 	}
 	body, _ := frame.Body(data, s.file.salt) // no body is a malformed one
-	first, entries, err := entriesOf(body, s.log.options.Codec, &s.entries)
+	first, entries, err := entriesOf(body, s.log.options.Codec, buf)
 	return entries, err == nil && first == m.first
 }
 
