@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/velocity/bench/internal/history"
@@ -23,15 +26,21 @@ type importCase struct {
 	name, format string
 	span         time.Duration // the last day's events count on all five keys, and most older ones on one
 	besideLoad   bool
+	alone        bool // as in a setup
+	backfills    bool // a feature is added afterwards
 }
 
 var importCases = []importCase{
-	{"import-jsonl", "jsonl", month, false},
-	{"import-csv", "csv", month, false},
-	{"import-parquet", "parquet", month, false},
-	{"import-last-day", "csv", day, false},
-	{"import-live", "csv", month, true},
+	{name: "import-jsonl", format: "jsonl", span: month},
+	{name: "import-csv", format: "csv", span: month, backfills: true},
+	{name: "import-alone", format: "csv", span: month, backfills: true, alone: true},
+	{name: "import-parquet", format: "parquet", span: month},
+	{name: "import-last-day", format: "csv", span: day},
+	{name: "import-live", format: "csv", span: month, backfills: true, besideLoad: true},
 }
+
+// addedFeature counts every event of a month's history, nearly always on a key of its own.
+const addedFeature = "  - { name: email_merchant_events_30d, events: [auth, login], by: [email, merchant], window: 30d }\n"
 
 func (s *subject) imports(ctx context.Context) error {
 	cards := s.cards
@@ -41,7 +50,7 @@ func (s *subject) imports(ctx context.Context) error {
 		if len(s.Imports) > 0 && !slices.Contains(s.Imports, c.name) {
 			continue
 		}
-		if err := s.replaceCluster(ctx, setup{state: young}); err != nil {
+		if err := s.replaceCluster(ctx, setup{state: young, alone: c.alone}); err != nil {
 			return err
 		}
 		if err := s.importHistory(ctx, c); err != nil {
@@ -61,30 +70,47 @@ func (s *subject) importHistory(ctx context.Context, c importCase) error {
 	if err != nil {
 		return err
 	}
-	if !c.besideLoad {
-		return s.timeImport(ctx, c.name, files)
+	err = s.timeInBulk(ctx, c.name, c.besideLoad, append([]string{"import"}, files...))
+	if err != nil || !c.backfills {
+		return err
 	}
-	t := s.newTrial("beside-import", s.peak)
-	t.actions = []velocity.Action{{Second: 1, Do: func(mark func(string)) error {
-		mark("import begins")
-		defer mark("import ends")
-		return s.timeImport(ctx, c.name, files)
+	features, err := os.ReadFile(cmp.Or(s.Features, referenceFeatures))
+	more := filepath.Join(dir, "features.yaml")
+	if err := cmp.Or(err, os.WriteFile(more, append(features, addedFeature...), 0o600)); err != nil {
+		return err
+	}
+	return s.timeInBulk(ctx, strings.Replace(c.name, "import", "backfill", 1), c.besideLoad, []string{"features", "apply", more})
+}
+
+const referenceFeatures = "../internal/model/feature/featurefile/tallowmere.yaml"
+
+func (s *subject) timeInBulk(ctx context.Context, name string, besideLoad bool, command []string) error {
+	if !besideLoad {
+		return s.timeCommand(ctx, name, command)
+	}
+	t := s.newTrial("beside-"+strings.TrimSuffix(name, "-live"), s.peak)
+	t.actions = []velocity.Action{{Second: max(int(t.duration.Seconds())/4, 1), Do: func(mark func(string)) error {
+		mark("it begins")
+		defer mark("it ends")
+		return s.timeCommand(ctx, name, command)
 	}}}
 	return s.measurePrepared(ctx, t)
 }
 
-// timeImport includes the recompute of what is still in memory at the end, so that no work is left out.
-func (s *subject) timeImport(ctx context.Context, name string, files []string) error {
+// timeCommand times one that goes through the history's events. It includes the recompute of what is still in memory at the end,
+// so that no work is left out.
+func (s *subject) timeCommand(ctx context.Context, name string, command []string) error {
 	before, err := s.cluster.Usage()
 	if err != nil {
 		return err
 	}
 	began := time.Now()
-	run := &results.Run{System: s.Label, Version: s.version, Case: name, Command: []string{"import"}}
-	if run.Report, err = s.cluster.Report(ctx, append([]string{"import"}, files...)...); err != nil {
+	run := &results.Run{System: s.Label, Version: s.version, Case: name, Command: command[:1], Nodes: len(s.cluster.Nodes)}
+	run.Report, err = s.cluster.Report(ctx, command...)
+	if err != nil {
 		return err
 	}
-	var report struct{ Loaded int64 }
+	report := struct{ Loaded int64 }{int64(s.ImportEvents)} // only an import's has it
 	if err := json.Unmarshal(run.Report, &report); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ type settings struct {
 	AgedCards  int    `group:"Aged" default:"10000000" help:"Cards to preload besides."`
 	AgedMemory string `group:"Aged" default:"2GiB" help:"Each node's memory bound while it is measured."`
 
-	Imports      []string `group:"Import" enum:"import-jsonl,import-csv,import-parquet,import-last-day,import-live" placeholder:"NAME" help:"Run only these of the imports: ${enum}."`
+	Imports      []string `group:"Import" enum:"import-jsonl,import-csv,import-alone,import-parquet,import-last-day,import-live" placeholder:"NAME" help:"Run only these of the imports: ${enum}."`
 	ImportEvents int      `group:"Import" default:"30000000" help:"Events in each import."`
 
 	ColdCards  int     `group:"Cold" default:"30000000" help:"Cards to preload."`
