@@ -54,8 +54,8 @@ func newCore(cfg Config, start Start) *core {
 	return c
 }
 
-// idle reports that no request has come lately, so that folds may take all the cores.
-func (c *core) idle() bool { return c.Host.Now()-c.askedAt > time.Second }
+// Idle reports that no request has come lately, so that work in bulk may take all the cores.
+func (c *core) Idle() bool { return c.Host.Now()-c.askedAt > time.Second }
 
 // change replaces the setting by an edited copy.
 func (c *core) change(edit func(*inline.Setting)) {

@@ -129,7 +129,7 @@ func (r *recomputer) recomputeIfDue() {
 }
 
 // importsAlone reports that many rows come in bulk and no requests, so that there is nothing to gain by waiting.
-func (r *recomputer) importsAlone() bool { return r.recent.offered.bytes > mostUnfinished && r.idle() }
+func (r *recomputer) importsAlone() bool { return r.recent.offered.bytes > mostUnfinished && r.Idle() }
 
 // mergeWaitingIfDue leaves alone the runs that a job has, and those that a waiter's snapshot must end among.
 func (r *recomputer) mergeWaitingIfDue() {
@@ -161,7 +161,7 @@ func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job
 	if behind := r.amendment != nil || len(r.catalog.current.Provisional()) > mostProvisional; behind && !r.Host.Busy() {
 		job.Helpers = r.jobs.helpers(host.Batch)
 	}
-	if r.idle() && others.Runs.Sizes().Disk > leastJobMemory {
+	if r.Idle() && others.Runs.Sizes().Disk > leastJobMemory {
 		job.Helpers = r.jobs.helpers(host.Batch)
 		job.Helpers.Count = r.Host.Workers()
 	}

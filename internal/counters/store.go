@@ -35,6 +35,7 @@ const (
 	// mostUnfinished bytes of rows may be with the workers, and mostBulk of those that no request brought be ahead of one.
 	mostUnfinished = 16 << 20
 	mostBulk       = 128 << 10
+	mostIdleBulk   = 4 * mostBulk
 )
 
 // Config is what a Store needs from its replica.
@@ -244,7 +245,7 @@ func (s *Store) StaysFull() bool { return s.Full() && s.Host.Now()-s.roomAt > ti
 
 // TakesBulk reports whether CountBulk may be called.
 func (s *Store) TakesBulk() bool {
-	return s.retired || s.takesRows() && s.bulk < mostBulk && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
+	return s.retired || s.takesRows() && (s.bulk < mostBulk || s.bulk < mostIdleBulk && s.Idle()) && !s.gauge.workersBehind(2) && !s.gauge.streamIsFull()
 }
 
 // QueuedBulk returns about the bytes of CountBulk's rows that wait in their keys' queues, and so hold up requests on those keys.

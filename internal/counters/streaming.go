@@ -58,7 +58,7 @@ func (st *streamer) stepIfDue() {
 	if large && 2*st.recent.offered.bytes < lag.Bytes { // an import can wait
 		st.gauge.pressIfSlow(now, st.took, lag.Age)
 	}
-	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > lag.Age || st.idle() && lag.Bytes > mostUnfinished)
+	job, priority := st.job(st.skimming || st.gauge.pressed(now), large && 2*st.work > lag.Age || st.Idle() && lag.Bytes > mostUnfinished)
 	logTime := st.durableTime
 	startJob(&st.jobs, priority, job.Base, func() (fold.Files, error) { return step.Run(job, logTime) }, func(made fold.Files) {
 		st.took = st.Host.Now() - now

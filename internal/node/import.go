@@ -34,7 +34,7 @@ func (n *Node) StartImport(events [][]byte, done func(error)) {
 		return
 	}
 	h, agreed, step := n.config.Host, n.agreedTime(), shardHost{n}.OfferSize()
-	h.Go(host.Stream, func() {
+	h.Go(shardHost{n}.BulkPriority(), func() {
 		split := newImportSplit(n.Map(), agreed, step, events)
 		err := split.addAll(events, func() { h.Pace(host.Stream) })
 		h.After(0, func() {

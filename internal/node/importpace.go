@@ -74,7 +74,7 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 		// It falls at once and rises slowly, so that a bad moment doesn't become the standard.
 		r.usualWait = min(wait, cmp.Or(r.usualWait+r.usualWait/16, wait))
 		r.bytesPerSecond *= slowDown
-	case busy || late:
+	case busy || late || r.usualWait != 0 && wait > mostSlowed*r.usualWait:
 		r.bytesPerSecond *= slowDown
 	case holdingBack:
 		r.bytesPerSecond *= speedUp
@@ -143,6 +143,14 @@ func (n shardHost) OfferSize() int {
 		return min(size, delivery.PacedStep)
 	}
 	return size
+}
+
+// BulkPriority keeps an idle node's offers from waiting for a thread behind the stream's long steps.
+func (n shardHost) BulkPriority() host.Priority {
+	if n.importer.pace.rate.bytesPerSecond == 0 {
+		return host.Pressing
+	}
+	return host.Stream
 }
 
 // expect counts offers that will go ahead of the queue later, until they are withdrawn.

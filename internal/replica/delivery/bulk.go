@@ -35,6 +35,9 @@ func Window(memory int64, sharers int) int {
 	return max(int(min(memory/8, mostWindow))/sharers, leastWindow)
 }
 
+// SeatsOfANode returns about how many replicas share one.
+func SeatsOfANode(m *cluster.Map) int { return max(len(m.Shards)*m.Seats()/len(m.Nodes), 1) }
+
 // WindowTaken returns an offer's share of a Window.
 func WindowTaken(rows []byte) int { return len(rows) + offerOverhead }
 

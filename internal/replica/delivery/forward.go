@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/velocity/internal/model/cluster"
+	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/replica/core"
 	"example.com/velocity/internal/replica/entry"
 )
@@ -24,6 +25,8 @@ type Node interface {
 	RestAfter(bytes int) time.Duration
 	// OfferSize returns about the most bytes for an offer of an import or a backfill.
 	OfferSize() int
+	// BulkPriority returns that of the short jobs which make those offers.
+	BulkPriority() host.Priority
 	// Taken tells the node that made an offer that the log has it.
 	Taken(origin cluster.NodeID, token uint64)
 }

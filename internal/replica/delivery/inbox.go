@@ -225,9 +225,15 @@ func (q *Inbox) mayTake(m queuedOffer, taken int) bool {
 		return q.logShowsWhatIsHeld(m.arrived) && !q.member.MajorityShortOfMemory()
 	case m.Kind == Backfill:
 		ripe := taken > 0 || q.Host.Now()-q.backfillSince >= backfillPatience || q.backfillsFillAnOffer()
-		return ripe && q.Host.Now() >= q.restsUntil && !q.member.PeerShortOfMemory()
+		return ripe && q.Group.Unapplied() < q.idleUnapplied() && q.Host.Now() >= q.restsUntil && !q.member.PeerShortOfMemory()
 	}
-	return q.Group.Unapplied() < mostUnapplied && !q.member.PeerShortOfMemory()
+	ahead := q.Group.Unapplied()
+	return (ahead < ImportStep || ahead < q.idleUnapplied() && q.Counters.Idle()) && !q.member.PeerShortOfMemory()
+}
+
+// idleUnapplied returns the replica's share of mostIdleUnapplied.
+func (q *Inbox) idleUnapplied() int {
+	return max(mostIdleUnapplied/SeatsOfANode(q.Node.Map()), ImportStep)
 }
 
 func (q *Inbox) backfillsFillAnOffer() bool {

@@ -16,8 +16,8 @@ const (
 	roundBytes = 1 << 20
 	// ImportStep is about the most of an import that is proposed at once.
 	ImportStep = 256 << 10
-	// mostUnapplied keeps the log's writes and the counters busy side by side. Beside requests, offers come too slowly to reach it.
-	mostUnapplied = 4 * ImportStep
+	// mostIdleUnapplied keeps an idle node's disk and counters busy side by side, and holds up its first request for about 50 ms.
+	mostIdleUnapplied = 16 * ImportStep
 	// PacedStep is the size of an offer beside requests: one entry.
 	PacedStep = entry.MaxBytes - 512
 	// backfillPatience lets the small offers of many shards share a write to the log.

@@ -90,8 +90,7 @@ func (r *Rollout) restAfter(done *pass) time.Duration {
 		return 0
 	}
 	m, bytes := &done.layout, done.rows[delivery.Backfill].Bytes()+done.rows[delivery.Delivery].Bytes()
-	seats := max(len(m.Shards)*m.Seats()/len(m.Nodes), 1) // of a node
-	rest := restPerStep * time.Duration(seats*max(bytes, delivery.ImportStep)) / delivery.ImportStep
+	rest := restPerStep * time.Duration(delivery.SeatsOfANode(m)*max(bytes, delivery.ImportStep)) / delivery.ImportStep
 	rest = rest/2 + r.Jitter(rest)
 	if done.giving != nil { // it goes faster while the node's requests allow
 		return min(rest, r.node.RestAfter(bytes))
@@ -168,7 +167,7 @@ func (r *Rollout) startPass(p *replayer, end uint64) {
 		}
 	}
 	open, first, began := r.Files, !p.begun, r.Host.Now()
-	open.Jobs.Run(host.Stream, func() error {
+	open.Jobs.Run(r.node.BulkPriority(), func() error {
 		if first { // skip the entries that are too old to matter
 			next.after = open.LastBefore(next.readFrom-entry.ExpirySlack, next.after, next.through-1)
 		}
