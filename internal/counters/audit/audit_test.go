@@ -158,6 +158,19 @@ func TestThePassesOverTheIDsDoNotGrowWithTheLog(t *testing.T) {
 	}
 }
 
+func TestThePassesOverMembersAndExtremesDoNotGrowWithTheLog(t *testing.T) {
+	r := newReplica(t, testDefs)
+	for some := range slices.Chunk(randomAuths(1, 20_000), 2000) {
+		r.record(some...)
+	}
+	s := r.recompute()
+	s.Memory = memories[1]
+	r.log.scans.Store(0)
+	if got := r.check(s); got.Differences != 0 || r.log.scans.Load() != 4 {
+		t.Errorf("%d passes found %+v", r.log.scans.Load(), got)
+	}
+}
+
 func TestAnIDWhoseCopiesOverflowTheMemoryAddsFewPasses(t *testing.T) {
 	r := newReplica(t, testDefs)
 	copies := make([]auth, 3000)

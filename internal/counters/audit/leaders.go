@@ -15,6 +15,9 @@ type leaders struct {
 
 	waiting []challenger // for their slots to be fetched
 	lines   prefetch.List
+
+	seen     [parts]int64 // challengers
+	deferred *spill       // unless it is nil, it takes them all
 }
 
 // A challenger is an event that may displace a leader.
@@ -23,6 +26,7 @@ type challenger struct {
 	at      place
 	leader  event.Hash
 	value   int64 // for an extreme
+	part    int   // of the tables
 }
 
 // mostWaiting bounds the cache lines that have been fetched and not used.
@@ -31,16 +35,22 @@ const mostWaiting = 128
 func (l *leaders) addMember(f *feature.Feature, at place, member event.Hash) {
 	leader := at.key.Combine(event.Hash{Hi: uint64(f.Bit)}).Combine(member)
 	l.members.prefetch(&l.lines, partOf(at.key), leader)
-	l.add(challenger{f, at, leader, 0})
+	l.add(challenger{f, at, leader, 0, partOf(at.key)})
 }
 
 func (l *leaders) addExtreme(f *feature.Feature, at place, value int64) {
 	l.extremes.prefetch(&l.lines, partOf(at.key), at.hash())
-	l.add(challenger{f, at, at.hash(), value})
+	l.add(challenger{f, at, at.hash(), value, partOf(at.key)})
 }
 
 func (l *leaders) add(c challenger) {
-	if l.waiting = append(l.waiting, c); len(l.waiting) == mostWaiting {
+	if l.deferred != nil {
+		l.putOff(&c)
+		return
+	}
+	l.seen[c.part]++
+	l.waiting = append(l.waiting, c)
+	if len(l.waiting) == mostWaiting {
 		l.flush()
 	}
 }
@@ -59,7 +69,7 @@ func (l *leaders) flush() {
 }
 
 func (l *leaders) moveMember(c *challenger) {
-	latest, isNew := l.members.take(partOf(c.at.key), c.leader)
+	latest, isNew := l.members.take(c.part, c.leader)
 	former := placeOf(c.at.key, c.feature, int64(*latest)*feature.Second)
 	if !isNew && c.at.start <= former.start {
 		return
@@ -74,7 +84,7 @@ func (l *leaders) moveMember(c *challenger) {
 }
 
 func (l *leaders) raiseExtreme(c *challenger) {
-	best, isNew := l.extremes.take(partOf(c.at.key), c.leader)
+	best, isNew := l.extremes.take(c.part, c.leader)
 	switch least := c.feature.Kind == feature.FirstSeen || c.feature.Kind == feature.Min; {
 	case isNew:
 		l.ledger.add(c.at, extreme(c.value))

@@ -23,7 +23,7 @@ type ledger interface {
 //
 // Counts and sums need no memory. It holds only what a later row can displace: members, extremes, and the rows of ids whose
 // copies differ. Half of the memory is for ids, and more are sorted on the disk, or if that has no room are left to other passes. The keys have the
-// rest, and what doesn't fit there is left to another round of passes.
+// rest, and what doesn't fit there is left to another round of passes, which likewise sorts it on the disk.
 type recount struct {
 	*scope
 	ledger    ledger
@@ -46,6 +46,7 @@ func newRecount(s *scope) *recount { return &recount{scope: s} }
 func (r *recount) free() {
 	r.repeats.ids.free()
 	r.sorted.free()
+	r.leaders.deferred.free()
 	r.dropAll()
 }
 
@@ -65,7 +66,13 @@ func (r *recount) run(l ledger, totals *checksums) error {
 	r.ledger, r.totals, r.leaders.scope, r.leaders.ledger = l, totals, r.scope, l
 	for from := 0; from < parts; from = r.keys.to {
 		r.plan(from)
+		if from > 0 && totals != nil {
+			r.leaders.deferFrom(from)
+		}
 		if err := r.round(); err != nil {
+			return err
+		}
+		if err := r.leaders.takeDeferred(); err != nil {
 			return err
 		}
 		if err := l.settle(r.keys); err != nil {

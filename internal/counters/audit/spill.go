@@ -14,6 +14,7 @@ type spill struct {
 	end   int64
 	lists [parts]spilled
 	chunk int // what a list keeps in memory
+	piece []byte
 	err   error
 }
 
@@ -40,20 +41,32 @@ func (s *spill) add(list int, data []byte) {
 	l.rest = append(l.rest, data...)
 }
 
-// read appends a whole list.
-func (s *spill) read(dst []byte, list int) ([]byte, error) {
+// each visits a list in pieces, which end where additions did.
+func (s *spill) each(list int, visit func([]byte) error) error {
 	l := &s.lists[list]
-	for _, e := range l.written {
-		at := len(dst)
-		dst = slices.Grow(dst, int(e.size))[:at+int(e.size)]
-		if s.err == nil {
-			_, s.err = s.file.ReadAt(dst[at:], e.offset)
+	for i := 0; i < len(l.written) && s.err == nil; i++ {
+		s.piece = slices.Grow(s.piece[:0], int(l.written[i].size))[:l.written[i].size]
+		_, s.err = s.file.ReadAt(s.piece, l.written[i].offset)
+		if s.err != nil {
+			break
+		}
+		if err := visit(s.piece); err != nil {
+			return err
 		}
 	}
 	if s.err != nil { // it mustn't pass for damage in the replica's files
-		return nil, fmt.Errorf("%w: %v", ErrScratch, s.err) //nolint:errorlint // as above
+		return fmt.Errorf("%w: %v", ErrScratch, s.err) //nolint:errorlint // as above
 	}
-	return append(dst, l.rest...), nil
+	return visit(l.rest)
+}
+
+// read appends a whole list.
+func (s *spill) read(dst []byte, list int) ([]byte, error) {
+	err := s.each(list, func(piece []byte) error {
+		dst = append(dst, piece...)
+		return nil
+	})
+	return dst, err
 }
 
 // free may be called on nil.
