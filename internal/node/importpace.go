@@ -91,7 +91,7 @@ func (r *importRate) followTail(tail time.Duration) (late bool) {
 	case r.usualTail > mostSlowed*tail, gentle && r.usualTail == 0:
 		r.usualTail = tail
 	case gentle: // one bad moment counts for little
-		r.usualTail += (min(tail, mostSlowed*r.usualTail) - r.usualTail) / 16
+		r.usualTail += (min(tail, mostSlowed*r.usualTail) - r.usualTail) / 8
 	}
 	return late
 }
