@@ -17,8 +17,9 @@ const (
 	reviewEvery     = 500 * time.Millisecond
 	speedUp         = 1.25
 	slowDown        = 0.7
-	// mostLater is how many times its usual p99 the requests' may be, for the rate to rise.
-	mostLater = 1.2
+	// A call is late if it takes mostLater times the usual p99. The rate rises quickly while there are fewLate in a review,
+	// and by creepUp while they are under one in a hundred. Much of a row's work comes seconds later, so it mustn't run ahead.
+	mostLater, fewLate, creepUp = 1.1, 100, 1.02
 	// mostSlowed is how many times longer than before the import a request may take on average.
 	mostSlowed = 2
 	// Only overload, or requests that take this long on average, hold an import below its first rate, so that it ends beside steady traffic.
@@ -56,7 +57,7 @@ type importRate struct {
 func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 	calls, waited, importing := t.Latencies.Calls()-r.totals.Latencies.Calls(), t.Waited-r.totals.Waited, r.importing
 	declined, overloaded := t.declined > r.totals.declined, t.overloaded > r.totals.overloaded
-	late := r.followTail(t.Latencies.since(&r.totals.Latencies).Quantile(0.99))
+	late := r.followTail(t.Latencies.since(&r.totals.Latencies))
 	r.totals, r.importing = *t, false
 	if calls == 0 && !declined {
 		r.bytesPerSecond = 0
@@ -74,8 +75,10 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 		// It falls at once and rises slowly, so that a bad moment doesn't become the standard.
 		r.usualWait = min(wait, cmp.Or(r.usualWait+r.usualWait/16, wait))
 		r.bytesPerSecond *= slowDown
-	case busy || late || r.usualWait != 0 && wait > mostSlowed*r.usualWait:
+	case busy || late > fewLate+calls/100 || r.usualWait != 0 && wait > mostSlowed*r.usualWait:
 		r.bytesPerSecond *= slowDown
+	case holdingBack && late > fewLate:
+		r.bytesPerSecond *= creepUp
 	case holdingBack:
 		r.bytesPerSecond *= speedUp
 	}
@@ -83,15 +86,20 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 	r.bytesPerSecond = max(r.bytesPerSecond, min(least, firstImportRate))
 }
 
-// followTail takes the p99 since the last review, and reports whether it is too far above the usual one.
-func (r *importRate) followTail(tail time.Duration) (late bool) {
-	late = r.usualTail != 0 && float64(tail) > mostLater*float64(r.usualTail)
+// followTail takes the calls since the last review, and counts the late ones.
+func (r *importRate) followTail(calls *Latencies) (late uint64) {
+	tail := calls.Quantile(0.99)
+	for bucket, count := range calls {
+		if r.usualTail != 0 && float64(LatencyBound(bucket)) > mostLater*float64(r.usualTail) {
+			late += count
+		}
+	}
 	switch gentle := !r.importing || r.bytesPerSecond != 0 && r.bytesPerSecond <= firstImportRate; {
 	case tail == 0:
 	case r.usualTail > mostSlowed*tail, gentle && r.usualTail == 0:
 		r.usualTail = tail
 	case gentle: // one bad moment counts for little
-		r.usualTail += (min(tail, mostSlowed*r.usualTail) - r.usualTail) / 8
+		r.usualTail += (min(tail, mostSlowed*r.usualTail) - r.usualTail) / 32
 	}
 	return late
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
-	const calls = 100
+	const calls = 1000
 	var r importRate
 	var traffic Traffic
 	for _, step := range []struct {
@@ -41,6 +41,20 @@ func TestAnImportTakesOnlyWhatRequestsLeave(t *testing.T) {
 		r.review(&traffic, step.busy, step.importing, 0)
 		if int(r.bytesPerSecond) != int(step.want*firstImportRate) {
 			t.Errorf("%s: %.2f times the first rate, want %.2f", step.what, r.bytesPerSecond/firstImportRate, step.want)
+		}
+	}
+}
+
+func TestAnImportSpeedsUpByHowManyCallsAreLate(t *testing.T) {
+	for late, factor := range map[int]float64{50: speedUp, 500: creepUp, 2000: slowDown} {
+		var traffic Traffic
+		r := importRate{bytesPerSecond: 4 * firstImportRate, usualTail: time.Millisecond}
+		r.spend(1)
+		traffic.noteAnswered(80_000, time.Millisecond/2)
+		traffic.noteAnswered(late, 2*time.Millisecond)
+		r.review(&traffic, false, true, 0)
+		if r.bytesPerSecond != 4*firstImportRate*factor {
+			t.Errorf("after %d late calls, the rate is %.0f", late, r.bytesPerSecond)
 		}
 	}
 }
