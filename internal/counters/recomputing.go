@@ -162,7 +162,7 @@ func (r *recomputer) recompute(base, others fold.Files, work func(*recompute.Job
 		job.Helpers = r.jobs.helpers(host.Batch)
 	}
 	if r.Idle() && others.Runs.Sizes().Disk > leastJobMemory {
-		job.Helpers = r.jobs.helpers(host.Batch)
+		job.Helpers = r.jobs.helpers(host.Stream) // merges and packing have the few Batch threads
 		job.Helpers.Count = r.Host.Workers()
 	}
 	startJob(&r.jobs, host.Batch, base.Then(others), func() (fold.Files, error) { return work(job) }, func(made fold.Files) {
