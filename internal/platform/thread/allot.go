@@ -21,7 +21,8 @@ func SharedCores(cores int) int { return max((cores+1)/3, 2) }
 
 // A claim is what is known of a tied goroutine.
 type claim struct {
-	ranOn atomic.Int32 // a core, lately
+	ranOn    atomic.Int32 // a core, lately
+	givesWay bool
 
 	own           []int   // its core, if it has one
 	wants, waited float64 // shares of the time before the last review
@@ -51,13 +52,27 @@ func (a *allotter) allot(claims []*claim, now time.Duration) (changed bool) {
 	}
 	slices.SortFunc(claims, func(a, b *claim) int { return cmp.Compare(b.wants, a.wants) })
 	for _, c := range claims {
-		free := a.shared(claims)
-		if c.own == nil && c.wants >= takeShare && now >= a.pausedUntil && len(free) > SharedCores(len(a.cores)) {
-			at := max(slices.Index(free, int(c.ranOn.Load())), 0) // where it is, it is least likely to meet another program
-			c.own, changed = free[at:at+1], true
+		if c.own == nil && c.wants >= takeShare && now >= a.pausedUntil {
+			c.own = a.takeCoreFor(c, claims)
+			changed = changed || c.own != nil
 		}
 	}
 	return changed
+}
+
+// takeCoreFor returns nil if none can be had.
+func (a *allotter) takeCoreFor(c *claim, claims []*claim) (core []int) {
+	if free := a.shared(claims); len(free) > SharedCores(len(a.cores)) {
+		at := max(slices.Index(free, int(c.ranOn.Load())), 0) // where it is, it is least likely to meet another program
+		return free[at : at+1]
+	}
+	for _, other := range slices.Backward(claims) {
+		if other.own != nil && other.givesWay && !c.givesWay {
+			core, other.own = other.own, nil
+			break
+		}
+	}
+	return core
 }
 
 func noteCrowding(claims []*claim) (lasts bool) {

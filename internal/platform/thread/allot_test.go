@@ -49,3 +49,16 @@ func TestCoresThatAnotherProgramUsesAreGivenUpForEverLonger(t *testing.T) {
 		t.Errorf("they were held for %v, of which %v in the last three minutes", held, heldLate)
 	}
 }
+
+func TestAClaimThatGivesWayLosesItsCoreToOneThatDoesNot(t *testing.T) {
+	a := allotter{cores: []int{0, 1, 2, 3}}
+	first, extra, later, laterExtra := &claim{wants: 0.3}, &claim{wants: 1, givesWay: true}, &claim{wants: 0.5}, &claim{wants: 1, givesWay: true}
+	a.allot([]*claim{first, extra}, 0)
+	if changed := a.allot([]*claim{first, extra, laterExtra}, 0); changed || extra.own == nil {
+		t.Fatal("it gave way to one of its own kind")
+	}
+	a.allot([]*claim{first, extra, later}, 0)
+	if first.own == nil || later.own == nil || extra.own != nil {
+		t.Errorf("the first has %v, the later %v, and the one that gives way %v", first.own, later.own, extra.own)
+	}
+}

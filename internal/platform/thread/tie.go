@@ -26,6 +26,9 @@ type Tie struct {
 	claim                 claim
 }
 
+// GiveWay has the goroutine keep a core of its own only while no other kind lacks one. It comes before Renew.
+func (t *Tie) GiveWay() { t.claim.givesWay = true }
+
 // Holds reports whether the goroutine is tied.
 func (t *Tie) Holds() bool { return t.thread != 0 }
 

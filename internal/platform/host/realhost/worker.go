@@ -55,6 +55,9 @@ func (w *workers) hasWork() bool {
 func (w *workers) run(number int) {
 	own, vigil := tenancy{tie: thread.Tie{Name: "worker"}}, thread.NewVigil(longestVigil)
 	defer own.end()
+	if number > 0 { // another replica hides a worker's stall, and none hides a front thread's
+		own.tie.GiveWay()
+	}
 	hasWork := w.hasWork
 	sleep := func() { w.bells[number].Await(hasWork, own.end) }
 	for !w.stopped.Load() {
