@@ -118,3 +118,26 @@ func TestACrowdsHedgesHideOneNodesStallAndDoNotProlongTheWholeClusters(t *testin
 		})
 	}
 }
+
+func TestACrowdsHedgesDoNotProlongAStallWhileANodeIsAway(t *testing.T) {
+	for name, lose := range map[string]func(*crowd){
+		"killed": func(c *crowd) {
+			for _, caller := range c.callers {
+				caller.LinkDown(1)
+			}
+		},
+		"paused": func(c *crowd) { c.freeAt[1] = c.host.Now() + time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t)
+			c.call(150 * time.Millisecond)
+			lose(c)
+			failover := slices.Max(c.call(150 * time.Millisecond))
+			c.syncsAt = c.host.Now() + 3*time.Millisecond
+			if stall := slices.Max(c.call(150 * time.Millisecond)); max(failover, stall) > 10*time.Millisecond {
+				t.Errorf("a call took %v when the node went, and one %v after the stall", failover, stall)
+			}
+		})
+	}
+}

@@ -68,7 +68,6 @@ func (r *Relay) advance(e *errand, now time.Duration) {
 	for _, p := range e.pending {
 		if s := p.node.find(p.number); !s.overdue && now-s.at >= s.patience {
 			s.overdue = true
-			p.node.overdue++
 			r.tail.noteLate(s.doublings)
 		}
 	}
@@ -108,7 +107,8 @@ func (r *Relay) lookAgain(e *errand, at time.Duration) {
 }
 
 func (r *Relay) send(e *errand, n *node, hedge bool, now time.Duration) {
-	call, patience := e.call, r.tail.patience()
+	doublings := r.doublingsFor(e, n, now)
+	call, patience := e.call, r.tail.usual()<<doublings
 	sent := wire.Call{
 		Definitions: call.Map.Features.Version, Marks: call.Marks(), Clock: e.clock + (now - call.Began()).Milliseconds(),
 		Timeout: coordinator.LessWayBack(max(e.deadline()-now, 0)), Families: call.Families, Body: call.Event,
@@ -122,7 +122,7 @@ func (r *Relay) send(e *errand, n *node, hedge bool, now time.Duration) {
 	if len(call.Plain) > 0 {
 		sent.Flags, sent.Body = sent.Flags|wire.Plain, call.Plain
 	}
-	sent.Number = n.add(send{errand: e, definitions: sent.Definitions, at: now, patience: patience, doublings: r.tail.doublings, open: true, hedge: hedge})
+	sent.Number = n.add(send{errand: e, definitions: sent.Definitions, at: now, patience: patience, doublings: doublings, open: true, hedge: hedge})
 	e.tried, e.pending = append(e.tried, n), append(e.pending, pending{n, sent.Number})
 	e.mayBeStored++
 	r.sendCall(n, &sent)
@@ -161,6 +161,11 @@ func (r *Relay) takeAnswer(n *node, a *wire.Answer, values *codec.Reader, now ti
 			r.hedges.refund()
 		}
 		e.avoidOutdone(n, now)
+		for _, p := range e.pending {
+			if p.node.find(p.number).at < s.at {
+				r.losePatience(p.node)
+			}
+		}
 		e.call.NoteAnswered()
 		r.finish(e, now)
 	case e.call.IsOutdatedBy(r.layout):
@@ -194,6 +199,16 @@ func (e *errand) avoidOutdone(by *node, now time.Duration) {
 	for _, n := range e.tried {
 		if n != by && !slices.ContainsFunc(e.pending, func(p pending) bool { return p.node == n }) {
 			n.avoid(now-e.call.Began(), now)
+		}
+	}
+}
+
+// losePatience follows a hedge that has won, which shows that it isn't the whole cluster that is slow.
+func (r *Relay) losePatience(n *node) {
+	for i := n.head; i < len(n.sends) && n.missed == 0; i++ { // otherwise an earlier hedge has shown it
+		if s := &n.sends[i]; s.errand != nil && s.doublings > 0 && len(s.errand.pending) == 1 {
+			s.patience, s.doublings = s.patience>>s.doublings, 0
+			r.lookAgain(s.errand, min(s.errand.dueAt, s.at+s.patience))
 		}
 	}
 }
@@ -240,6 +255,7 @@ func (r *Relay) finish(e *errand, now time.Duration) {
 	}
 	for _, p := range e.pending {
 		p.node.find(p.number).errand = nil
+		p.node.missed++
 	}
 	end := len(r.active) - 1
 	last := r.active[end]

@@ -10,19 +10,38 @@ type tail struct {
 }
 
 const (
-	tailMemory    = 64
-	mostDoublings = 5
+	tailMemory = 64
+	// One hedge from each of a thousand callers adds about 5 ms to the next calls, so patience must grow by more than that.
+	doublingsAtOnce, mostDoublings = 2, 5
+	// A node that has answered within aliveFor is more likely slow than gone.
+	aliveFor = 200 * time.Millisecond
 	// firstPatience is for a caller that has had no answer yet. Sooner than leastPatience, a hedge would seldom win.
 	firstPatience = 5 * time.Millisecond
 	leastPatience = 2 * time.Millisecond
 )
 
-// patience doubles while one send after another is late. The whole cluster is slow then, and a crowd's hedges would keep it so.
-func (t *tail) patience() time.Duration { return t.usual() << t.doublings }
+// doublingsFor returns how often to double the usual patience of a send to a node. After a late send the whole cluster may be slow,
+// and a crowd's hedges would keep it so. With a third of the nodes away, the rest have no time for even one from each caller.
+// See journal/hedging.md.
+func (r *Relay) doublingsFor(e *errand, to *node, now time.Duration) int {
+	away := 0
+	for _, n := range r.nodes {
+		if n.link == down || n.missed > 0 && now-n.sends[n.head].at > leastAvoidance {
+			away++
+		}
+	}
+	switch {
+	case 3*away >= len(r.nodes):
+		return max(r.tail.doublings, doublingsAtOnce)
+	case now-to.heardAt > aliveFor:
+		return min(r.tail.doublings, len(e.pending))
+	}
+	return r.tail.doublings
+}
 
 // noteLate takes the doublings with which a send was made. Sends that are late together count once.
 func (t *tail) noteLate(doublings int) {
-	t.doublings = max(t.doublings, min(doublings+1, mostDoublings))
+	t.doublings = max(t.doublings, min(doublings+doublingsAtOnce, mostDoublings))
 }
 
 // usual is how long a prompt answer may take.

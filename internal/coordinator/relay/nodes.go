@@ -34,7 +34,7 @@ type node struct {
 	first uint64
 	head  int
 
-	overdue      int // sends that are late and still unanswered
+	missed       int // unanswered sends whose calls have ended without them
 	heardAt      time.Duration
 	avoidedUntil time.Duration
 	avoidance    time.Duration
@@ -66,11 +66,10 @@ func (n *node) find(number uint64) *send {
 // settle closes an open send, and returns what it was.
 func (n *node) settle(s *send) (was send) {
 	was, *s = *s, send{}
-	if was.overdue {
-		n.overdue--
-	}
 	if was.errand != nil {
 		was.errand.pending = slices.DeleteFunc(was.errand.pending, func(p pending) bool { return p.node == n })
+	} else {
+		n.missed--
 	}
 	for n.head < len(n.sends) && !n.sends[n.head].open {
 		n.head++
@@ -91,7 +90,7 @@ func (n *node) avoid(away, now time.Duration) {
 
 // penalty orders the nodes that a call could go to. It is zero for one that has been prompt.
 func (n *node) penalty(now time.Duration) time.Duration {
-	if n.overdue > 0 {
+	if n.missed > 0 {
 		return mostAvoidance + now - n.heardAt
 	}
 	return max(n.avoidedUntil-now, 0)

@@ -175,6 +175,21 @@ func TestALateCallIsHedgedUnchangedAndItsNodeAvoidedUntilItHasRecovered(t *testi
 	}
 }
 
+func TestAHedgeThatWinsEndsTheWaitOfCallsThatWereSentMeanwhile(t *testing.T) {
+	r := newRig(t, 3)
+	r.record()
+	r.taken[0].succeed()
+	r.Run(time.Millisecond)
+	r.record()
+	r.Run(leastPatience)
+	r.record() // with more patience, since the whole cluster may be slow
+	r.taken[2].succeed()
+	r.Run(leastPatience)
+	if paused := r.taken[0].node; len(r.taken) != 5 || r.taken[3].node != paused || r.taken[4].node == paused {
+		t.Errorf("there were %d sends, and the last went to n%d", len(r.taken), r.taken[len(r.taken)-1].node)
+	}
+}
+
 func TestAnEventIsRefusedOnlyIfEverySendWas(t *testing.T) {
 	refuse := func(_ *rig, first taken) { first.Refuse(answer.NoMajority) }
 	for name, c := range map[string]struct {
