@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ const (
 	Patience = 90 * time.Second
 
 	defaultMemory = 512 << 20
+	program       = "example.com/velocity/cmd/velocity"
 )
 
 var binaryDir string
@@ -45,12 +47,22 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", errors.New("the package's TestMain must call devtest.Main")
 	}
 	path := filepath.Join(binaryDir, "velocity")
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, "example.com/velocity/cmd/velocity")
+	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", path, program)
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building velocity: %w\n%s", err, output)
 	}
-	return path, nil
+	return path, listSources()
 })
+
+// listSources reads the binary's source folders. Go repeats a test that has passed only if something that it read has changed.
+func listSources() error {
+	folders, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", program).Output()
+	for folder := range strings.Lines(string(folders)) {
+		_, unread := os.ReadDir(strings.TrimSuffix(folder, "\n"))
+		err = errors.Join(err, unread)
+	}
+	return err
+}
 
 // Binary returns the path of the velocity binary, which is built once for all of a package's tests.
 func Binary(tb testing.TB) string {
