@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/velocity/bench/internal/floor"
 	"example.com/velocity/bench/internal/results"
 )
@@ -17,9 +19,9 @@ const floorTime = 2 * time.Second
 // A benchCase is a trial on a set-up, perhaps with faults.
 type benchCase struct {
 	trial
-	proxied, thenPeak bool
-	uncached          string                    // one of uncachedWords' suffixes, or empty
-	schedule          func(seconds int) []spell // nil without faults
+	proxied, atPeak, thenPeak bool
+	uncached                  string                    // one of uncachedWords' suffixes, or empty
+	schedule                  func(seconds int) []spell // nil without faults
 }
 
 // loadWords are the words of a case that are just a flag of velocity load.
@@ -53,6 +55,8 @@ func (s *subject) parseCase(name string) (c benchCase, err error) {
 			c.setup.tls = true
 		case word == "proxy":
 			c.proxied = true
+		case word == "at-peak":
+			c.atPeak = true
 		case isNumber(word):
 			c.args = append(c.args, "--callers="+word)
 		case word == "burst" && !hasRate:
@@ -126,7 +130,12 @@ func (s *subject) measureCase(ctx context.Context, c benchCase) error {
 	if err != nil {
 		return err
 	}
+	var others errgroup.Group
+	if c.atPeak && c.rate < s.peak {
+		others.Go(func() error { return s.loadRestOfPeak(ctx, c.trial) })
+	}
 	runs, err := s.loadCase(ctx, c)
+	err = errors.Join(err, others.Wait())
 	if err != nil {
 		return err
 	}
@@ -135,6 +144,12 @@ func (s *subject) measureCase(ctx context.Context, c benchCase) error {
 		s.summary = append(s.summary, run)
 		err = errors.Join(err, s.record(run))
 	}
+	return err
+}
+
+// loadRestOfPeak has one Go client send what a trial lacks of the peak, for a little longer. It is checked, and not timed.
+func (s *subject) loadRestOfPeak(ctx context.Context, t trial) error {
+	_, err := s.cluster.Report(ctx, "load", "--rate", strconv.Itoa(s.peak-t.rate), "--duration", (t.warmup + t.duration + time.Second).String())
 	return err
 }
 
