@@ -41,13 +41,14 @@ type ties struct {
 var tied = ties{byThread: map[int]*claim{}, some: make(chan struct{}, 1)}
 
 // move reports whether the thread that is left now has no tie. Zero is no thread.
+// A goroutine that rests keeps its core until the next review, since no other thread could have it before.
 func (ts *ties) move(c *claim, from, to int) (freed bool) {
 	ts.mu.Lock()
 	freed = ts.byThread[from] == c
 	if freed {
 		delete(ts.byThread, from)
 	}
-	if to == 0 || !freed && c.reviewed != ts.reviews { // a review that missed it may have given its core away
+	if !freed && c.reviewed != ts.reviews { // a review that missed it may have given its core away
 		c.own, c.wants = nil, 0
 	}
 	if to != 0 {
