@@ -20,10 +20,8 @@ const (
 	// A call is late if it takes mostLater times the usual p99. The rate rises quickly while there are fewLate in a review,
 	// and by creepUp while they are under one in a hundred. Much of a row's work comes seconds later, so it mustn't run ahead.
 	mostLater, fewLate, creepUp = 1.1, 100, 1.02
-	// mostSlowed is how many times longer than before the import a request may take on average.
-	mostSlowed = 2
-	// Only overload, or requests that take this long on average, hold an import below its first rate, so that it ends beside steady traffic.
-	harmfulWait = 10 * time.Millisecond
+	// Only overload, or a p99 of harmfulTail and of mostSlowed times the usual, holds an import below its first rate, so that it ends beside steady traffic.
+	harmfulTail, mostSlowed = 25 * time.Millisecond, 2
 	// Whatever requests take, the queue leaves within this time, or its chunks would time out and be sent again.
 	longestQueue = 40 * time.Second
 )
@@ -48,36 +46,28 @@ type importRate struct {
 	bytesPerSecond float64 // zero for no limit
 	reviewedAt     time.Duration
 	totals         Traffic       // the node's, at that time
-	usualWait      time.Duration // zero if unknown
 	usualTail      time.Duration // the p99 at up to the first rate
 	importing      bool          // an offer has gone out since
 }
 
 // review takes the node's totals. The rate rises past the first only while it is what holds offers back.
 func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
-	calls, waited, importing := t.Latencies.Calls()-r.totals.Latencies.Calls(), t.Waited-r.totals.Waited, r.importing
+	recent := t.Latencies.since(&r.totals.Latencies)
+	calls, tail, late, importing := recent.Calls(), recent.Quantile(0.99), r.countLate(recent), r.importing
 	declined, overloaded := t.declined > r.totals.declined, t.overloaded > r.totals.overloaded
-	late := r.followTail(t.Latencies.since(&r.totals.Latencies))
+	r.followTail(tail)
 	r.totals, r.importing = *t, false
 	if calls == 0 && !declined {
 		r.bytesPerSecond = 0
 		return
 	}
-	wait, least := waited/time.Duration(max(calls, 1)), cmp.Or(r.bytesPerSecond*speedUp, firstImportRate)
-	r.followLastingWait(calls, wait)
-	harmed := (importing || holdingBack) && (overloaded || wait > max(harmfulWait, mostSlowed*r.usualWait))
+	least, few := cmp.Or(r.bytesPerSecond*speedUp, firstImportRate), min(fewLate, calls/4)
 	switch {
-	case harmed:
+	case (importing || holdingBack) && (overloaded || tail > max(harmfulTail, mostSlowed*r.usualTail)):
 		r.bytesPerSecond, least = r.bytesPerSecond*slowDown, leastImportRate
-	case calls == 0: // it is catching up, and can't tell how the others fare
+	case calls == 0, !importing, busy, late > few+calls/100: // without calls it is catching up, and can't tell how the others fare
 		r.bytesPerSecond *= slowDown
-	case !importing:
-		// It falls at once and rises slowly, so that a bad moment doesn't become the standard.
-		r.usualWait = min(wait, cmp.Or(r.usualWait+r.usualWait/16, wait))
-		r.bytesPerSecond *= slowDown
-	case busy || late > fewLate+calls/100 || r.usualWait != 0 && wait > mostSlowed*r.usualWait:
-		r.bytesPerSecond *= slowDown
-	case holdingBack && late > fewLate:
+	case holdingBack && late > few:
 		r.bytesPerSecond *= creepUp
 	case holdingBack:
 		r.bytesPerSecond *= speedUp
@@ -86,32 +76,23 @@ func (r *importRate) review(t *Traffic, busy, holdingBack bool, queued int) {
 	r.bytesPerSecond = max(r.bytesPerSecond, min(least, firstImportRate))
 }
 
-// followTail takes the calls since the last review, and counts the late ones.
-func (r *importRate) followTail(calls *Latencies) (late uint64) {
-	tail := calls.Quantile(0.99)
+func (r *importRate) countLate(calls *Latencies) (late uint64) {
 	for bucket, count := range calls {
 		if r.usualTail != 0 && float64(LatencyBound(bucket)) > mostLater*float64(r.usualTail) {
 			late += count
 		}
 	}
+	return late
+}
+
+// followTail keeps usualTail current. At up to the first rate, offers aren't what makes requests slow.
+func (r *importRate) followTail(tail time.Duration) {
 	switch gentle := !r.importing || r.bytesPerSecond != 0 && r.bytesPerSecond <= firstImportRate; {
 	case tail == 0:
 	case r.usualTail > mostSlowed*tail, gentle && r.usualTail == 0:
 		r.usualTail = tail
 	case gentle: // one bad moment counts for little
-		r.usualTail += (min(tail, mostSlowed*r.usualTail) - r.usualTail) / 32
-	}
-	return late
-}
-
-// followLastingWait keeps usualWait current while offers never pause. At the least rate they aren't what makes requests slow.
-func (r *importRate) followLastingWait(calls uint64, wait time.Duration) {
-	switch {
-	case calls == 0:
-	case r.usualWait > mostSlowed*wait:
-		r.usualWait = wait
-	case r.bytesPerSecond == leastImportRate:
-		r.usualWait = min(wait, max(r.usualWait+r.usualWait/16, harmfulWait/mostSlowed))
+		r.usualTail += (min(tail, mostSlowed*r.usualTail) - r.usualTail) / 16
 	}
 }
 
