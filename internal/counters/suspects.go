@@ -1,7 +1,7 @@
 package counters
 
 import (
-	"maps"
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -27,6 +27,7 @@ type suspects struct {
 	// These ids have had a copy that was erased, so the member of another may count in its place.
 	// The named ones have older copies that have yet to be noted. The others are only in a filter, which is nil while there are none.
 	named   map[event.Hash][]ids.Names
+	order   []event.Hash // of the named, as the log has them
 	settled bloom
 }
 
@@ -94,12 +95,36 @@ func (x *suspects) noteErased(rules *record.Rules, doubted *event.Erasures, hori
 				}
 				if returned || lost&c.Shape.Family.Needs != 0 {
 					x.noteKey(c.Key, true)
-					x.named[e.Copy.ID()] = append(x.named[e.Copy.ID()], ids.NamesNear(e, &c))
+					x.name(e.Copy.ID(), ids.NamesNear(e, &c))
 					x.noteMembers(rules, c, e)
 				}
 			}
 			return nil
 		})
+	}
+}
+
+func (x *suspects) name(id event.Hash, names ids.Names) {
+	if x.named[id] == nil {
+		x.order = append(x.order, id)
+	}
+	x.named[id] = append(x.named[id], names)
+}
+
+// eachNamed visits a few ids at a time. They are neighbours in the log, so that each entry is read about once.
+func (x *suspects) eachNamed(together int, pace func() error, visit func([]event.Hash) error) error {
+	for some := range slices.Chunk(x.order, together) {
+		slices.SortFunc(some, event.Hash.Compare)
+		if err := cmp.Or(visit(some), pace()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *suspects) noteFound(rules *record.Rules, found []ids.Found) {
+	for i := range found {
+		found[i].EachRow(func(row *event.Row) { x.noteCopy(rules, row) })
 	}
 }
 
@@ -140,17 +165,15 @@ func (x *suspects) noteAllCopies(rules *record.Rules, doubted *event.Erasures, h
 // noteOlderCopies notes all that a job's base has of the named ids. While an erased one was doubted, any of the others
 // may have been taken for the one that counts. It blocks.
 func (x *suspects) noteOlderCopies(job fold.Job) error {
-	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(x.named), event.Hash.Compare), idsTogether) {
+	err := x.eachNamed(idsTogether, job.Pace, func(some []event.Hash) error {
 		older, err := amend.Copies(job, some)
-		if err != nil {
-			return err
-		}
-		for i := range older {
-			older[i].EachRow(func(row *event.Row) { x.noteCopy(job.Rules, row) })
-		}
+		x.noteFound(job.Rules, older)
+		return err
+	})
+	if err == nil {
+		x.settle()
 	}
-	x.settle()
-	return nil
+	return err
 }
 
 // settle moves the named ids into their filter, whose errors only have a few more members corrected.
@@ -162,6 +185,7 @@ func (x *suspects) settle() {
 		x.settled.add(id)
 	}
 	clear(x.named)
+	x.order = x.order[:0]
 }
 
 func (x *suspects) touchedBy(rules *record.Rules, row *event.Row) bool {
@@ -174,23 +198,18 @@ func (x *suspects) touchedBy(rules *record.Rules, row *event.Row) bool {
 	return false
 }
 
-// idsTogether bounds the older copies that are in memory at once.
-const idsTogether = 1 << 13
+// idsTogether bounds the older copies that are in memory at once. idsUnpaced take about a millisecond to find.
+const idsTogether, idsUnpaced = 1 << 13, 256
 
 // noteListed notes the copies of the named ids that the tiers list.
 func (x *suspects) noteListed(job fold.Job) error {
-	for some := range slices.Chunk(slices.SortedFunc(maps.Keys(x.named), event.Hash.Compare), idsTogether) {
+	return x.eachNamed(idsUnpaced, job.Pace, func(some []event.Hash) error {
 		sought := make([]ids.Sought, len(some))
 		for i, id := range some {
 			sought[i] = ids.SoughtNear(id, x.named[id]...)
 		}
 		older, err := job.Base.IDs.Copies(job.Log, sought)
-		if err != nil {
-			return err
-		}
-		for i := range older {
-			older[i].EachRow(func(row *event.Row) { x.noteCopy(job.Rules, row) })
-		}
-	}
-	return nil
+		x.noteFound(job.Rules, older)
+		return err
+	})
 }

@@ -18,6 +18,7 @@ type ErasedMembers struct {
 	// Through is how many of the sequence's tombstones it is for.
 	Through    int
 	list, late []erasedMember // each sorted
+	listed     []uint64       // a bit for each of list's keys, so that few others need a search
 }
 
 type erasedMember struct {
@@ -31,7 +32,14 @@ func (a erasedMember) compare(b erasedMember) int {
 
 // of returns a key's, but not many more than a read looks for.
 func (m ErasedMembers) of(key event.Hash) []erasedMember {
+	if len(m.list) == 0 || *m.wordOf(key)>>(key.Hi%64)&1 == 0 {
+		return membersOf(key, m.late)
+	}
 	return append(membersOf(key, m.list), membersOf(key, m.late)...)
+}
+
+func (m ErasedMembers) wordOf(key event.Hash) *uint64 {
+	return &m.listed[uint64(key.Lo)*uint64(len(m.listed))>>32]
 }
 
 func membersOf(key event.Hash, list []erasedMember) []erasedMember {
@@ -113,5 +121,10 @@ func (s *MemberSearch) compact() int {
 // Found ends the search.
 func (s *MemberSearch) Found() ErasedMembers {
 	s.compact()
-	return ErasedMembers{Through: s.sought.Through(), list: s.list}
+	m := ErasedMembers{Through: s.sought.Through(), list: s.list, listed: make([]uint64, len(s.list)/4+1)}
+	for i := range m.list {
+		key := m.list[i].key
+		*m.wordOf(key) |= 1 << (key.Hi % 64)
+	}
+	return m
 }

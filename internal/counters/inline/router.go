@@ -154,7 +154,7 @@ func (rt *routes) addRow(rules *record.Rules, row *event.Row, ordinal int) {
 		for members := n.withMembers; members != 0; members &= members - 1 {
 			addNote(notes, rules.Member(&c, uint8(bits.TrailingZeros8(members))))
 		}
-		if cmd.Doubts != nil && cmd.Reading != NoValues {
+		if cmd.Doubts != nil && cmd.Reading != NoValues && rules.Erasures != nil {
 			rt.noteErased(c.Key, cmd.Doubts.erasedKey(cmd.Rules, c.Shape.Family, &row.Event))
 		}
 	}

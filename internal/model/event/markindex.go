@@ -61,6 +61,7 @@ func (t *markTable) grown() *markTable {
 		old = t.slots
 	}
 	grown := &markTable{slots: make([]atomic.Uint64, max(2*len(old), leastSlots))}
+	clear(grown.slots) // a fresh page that is read first faults again when it is written, which interrupts every core
 	for i := range old {
 		if slot := old[i].Load(); slot != 0 {
 			grown.insert(slot)
