@@ -50,6 +50,7 @@ type Client struct {
 	cluster backend
 	observe Observer
 	totals  *totals
+	home    *host.Mailbox[*Call]
 	closed  atomic.Bool
 }
 
