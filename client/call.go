@@ -9,7 +9,6 @@ import (
 	"example.com/velocity/internal/coordinator"
 	"example.com/velocity/internal/coordinator/intake"
 	"example.com/velocity/internal/model/feature"
-	"example.com/velocity/internal/platform/host"
 	"example.com/velocity/internal/platform/prefetch"
 )
 
@@ -108,13 +107,11 @@ func (c *Client) prepareQuery(call *Call, defs *feature.Set, q *Query) error {
 func (c *Client) submit(call *Call, write bool, timeout time.Duration) {
 	sent := &call.sent
 	if sent.Done == nil {
-		sent.Done, sent.Upgrade = call.comeHome, call.upgrade
+		sent.Done, sent.Upgrade = call.finish, call.upgrade
 	}
 	sent.Event, sent.Families, sent.Write = call.request.Encoded, call.request.Families, write
 	sent.Strict, sent.Timeout = call.Strict, timeout
-	if c.home == nil {
-		sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
-	}
+	sent.DoneChanges = [...]prefetch.Span{prefetch.Head(call, ownBytes), prefetch.Elements(call.Reply.Features)}
 	c.cluster.Submit(sent)
 }
 
@@ -126,29 +123,6 @@ func clusterTimeout(timeout time.Duration) time.Duration {
 func (call *Call) upgrade() {
 	call.request.Upgrade(call.sent.Map.Features)
 	call.sent.Event, call.sent.Families = call.request.Encoded, call.request.Families
-}
-
-func (call *Call) comeHome() {
-	if home := call.client.home; home != nil {
-		home.Put(call)
-	} else {
-		call.finish()
-	}
-}
-
-// FinishOn has a thread build the replies.
-func (c *Client) FinishOn(thread host.Rounds) *Client {
-	c.home = host.NewMailbox(thread, func(calls []*Call) {
-		var lines prefetch.List
-		for _, call := range calls {
-			lines.WriteSpan(prefetch.Value(call))
-		}
-		lines.Issue()
-		for _, call := range calls {
-			call.finish()
-		}
-	})
-	return c
 }
 
 func (call *Call) finish() {

@@ -50,7 +50,6 @@ type Client struct {
 	cluster backend
 	observe Observer
 	totals  *totals
-	home    *host.Mailbox[*Call]
 	closed  atomic.Bool
 }
 

@@ -252,8 +252,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener) {
 	coordinators.Adopt(ownMap()) // one may have come just now
 	s.openDesks()
 	s.openAccounts(
-		func(caller string, front host.Rounds) *client.Client {
-			return client.Over(coordinators.ShareOf(caller), s.metrics.ObserveReply).FinishOn(front)
+		func(caller string, _ host.Rounds) *client.Client {
+			return client.Over(coordinators.ShareOf(caller), s.metrics.ObserveReply)
 		},
 		func() int { return len(coordinators.Map().Features.Features) })
 	others := admin.NewClient("", s.peerTLS, "")
