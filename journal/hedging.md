@@ -7,7 +7,7 @@ The simulator runs them as `relayed3` and `relayed5`, and three planted flaws re
 
 | question | choice | why not the others |
 | --- | --- | --- |
-| When is a call late? | After twice the mean plus four deviations, and 2 ms at least. A late answer counts as only just late | A tracked p99.5 needs thousands of calls to settle. One estimate for each node has no fresh samples for the spare ones. Unclamped, one pause would hide the next |
+| When is a call late? | After twice the mean plus four deviations, and 2 ms at least; [longer](#with-a-node-away-one-hedge-each-was-too-many) while all nodes seem slow. A late answer counts as only just late | A tracked p99.5 needs thousands of calls to settle. One estimate for each node has no fresh samples for the spare ones. Unclamped, one pause would hide the next |
 | How is a stamped time checked? | Every send carries the caller's clock, and the node picks `as_of` | A mark on stamped events alone would let a wrong clock pass the client's own range check. The caller's `as_of` would split frames that others share |
 | How many hedges? | Four, plus a tenth of the recent calls. One that wins is given back | A fixed burst large enough for a proxy would let 1,000 clients double the load for over a second. Without the refund, a batch sent to a paused node would trickle out |
 | When is a node tried again? | By real calls, once it owes nothing and some time has passed | A ping can't show that the node is cut off from its peers |
@@ -46,6 +46,26 @@ The first column's rows ran in turn on one crowd, so some began with allowances 
 As with TCP's retransmissions, each late send doubles the patience of those after it, and one prompt answer resets it. A paused node is still left after 2 ms, since the first hedge is prompt.
 On real nodes the episodes didn't come back in the one calm run since, whose longest call was 9 ms. A kill or a pause hasn't been timed on a calm host: with 0.3 cores of steal, the longest call was 7 to 10 ms while a node was paused, and 48 after it resumed.
 The last column gained too little for its rule. A smaller allowance wasn't tried: it would be empty when a real pause came.
+
+## With a node away, one hedge each was too many
+
+With two nodes left, 1,000 Go clients had seconds whose p99 was 4 to 16 ms, and calls of 20 to 50. The same simulated crowd showed why, once it lost a node and the queues were 85% busy.
+One hedge from every caller adds 5 ms to the queues. That is more than the doubled patience, so all hedge again at 4 ms, at 8 and at 16.
+
+The longest call in ms after every disk has stalled for 3 ms; and for 8. "Busy" has three nodes at 75%, as with TLS.
+
+| | three nodes | busy | one killed | one paused |
+| --- | --- | --- | --- | --- |
+| no hedge before 64 ms | 4.7; 11.5 | 5.1; 12.5 | 5.4; 12.9 | 90; 95 |
+| patience doubles, as before | 4.7; 12.2 | 6.2; 21 | 25; 26 | 14; 48 |
+| it grows eightfold | 4.7; 12.5 | 5.9; 13.7 | 8.1; 14.6 | 26; 30 |
+| fourfold, and new calls leave a node only once a hedge has won | 4.7; 12.3 | 5.8; 13.9 | 8.2; 17 | 15; 22 |
+| and fourfold from the start while a third of the nodes are away | 4.7; 12.3 | 5.8; 13.9 | 5.4; 12.9 | 12; 20 |
+| **and less for a node that hasn't answered lately** | 4.7; 12.5 | 6.6; 14.7 | 5.4; 12.9 | 5.5; 13.7 |
+
+Eightfold alone sent new calls, with all that patience, to a paused node that their caller had never tried. A margin of 2 ms before a hedge counts as the winner gained nothing, and made a pause cost 10 ms in place of 3.8.
+
+**Cost.** With one node of three away, a call is hedged only after 8 ms. A second fault would stop its shard anyway.
 
 ## Wrong guesses
 

@@ -70,7 +70,8 @@ func (p promptPeer) Handle(frame []byte) error {
 func (promptPeer) End() {}
 
 // serveCaller gives a relay's link to a front thread, and a coordinator's to the loop.
-func (in incoming) serveCaller(conn *link.Conn, identify func() security.Caller) error {
+func (in incoming) serveCaller(conn *link.Conn, c *connection) error {
+	identify := func() security.Caller { return in.server.identify(c, in.hello.Token) }
 	s, guard := in.server, &roleGuard{incoming: in, identify: identify, granted: identify(), checkedAt: time.Now()}
 	thread, begin := host.Rounds(s.loop), s.beginSession
 	switch {
@@ -84,6 +85,7 @@ func (in incoming) serveCaller(conn *link.Conn, identify func() security.Caller)
 	}
 	return conn.ServeOn(thread, func(send func([]byte)) link.Handler {
 		guard.Handler = begin(send)
+		c.socket.Stream().Footprints.Reading.Add(guard.Handler)
 		return guard
 	})
 }

@@ -36,7 +36,7 @@ func (s *server) serveLink(c *connection) {
 	case later:
 		err = in.receiveLaterMap(conn)
 	case !hello.Peer:
-		err = in.serveCaller(conn, func() security.Caller { return s.identify(c, hello.Token) })
+		err = in.serveCaller(conn, c)
 	case hello.Prompt:
 		err = conn.ServeOn(s.loop, func(func([]byte)) link.Handler { return promptPeer{in} })
 	default:

@@ -95,9 +95,6 @@ func (c *Conn) Queue(frame []byte) {
 	if c.err != nil {
 		return
 	}
-	if c.queue.Len() == 0 {
-		c.footprints.Writing.Fetch()
-	}
 	header := headerOf(frame)
 	c.queue.Add(header[:])
 	c.queue.Add(frame)
@@ -160,6 +157,7 @@ func (c *Conn) seal(batch []byte) []byte {
 	if !c.secure {
 		return batch
 	}
+	c.footprints.Writing.Fetch()
 	if _, err := c.stream.Write(batch); err != nil {
 		_ = c.fail(err)
 	}

@@ -30,7 +30,6 @@ func (c *Conn) ServeOn(loop host.Rounds, begin Begin) error {
 		send := s.send
 		s.handler = begin(send)
 		served.Footprints.Reading.Add(send, s.handler)
-		served.Footprints.Reading.AddPath(s.handler, "Handler") // if it wraps another
 		loop.After(s.watch.untilNextCheck(), s.check)
 		return s
 	})

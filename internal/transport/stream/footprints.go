@@ -2,6 +2,7 @@ package stream
 
 import (
 	"crypto/tls"
+	"io"
 
 	"example.com/velocity/internal/platform/prefetch"
 )
@@ -18,12 +19,12 @@ func (f *Footprints) Add(objects ...any) {
 // AddTLS lists the memory that TLS uses for a small record, and reports whether it has found the keys.
 // It knows where the standard library keeps those. If they move, requests only get slower, and a test says so.
 func (f *Footprints) AddTLS(c *tls.Conn) (found bool) {
-	found = f.Reading.AddPath(c, "rawInput", "buf")
-	for half, way := range map[string]*prefetch.Footprint{"in": &f.Reading, "out": &f.Writing} {
-		way.Add(c)
-		way.AddPath(c, "conn", "Conn", "Socket") // as a port wraps a socket
-		way.AddPath(c, "conn", "Socket")         // and as a dialer does
-		found = way.AddPath(c, half, "cipher", "aead") && found
+	f.Add(c, c.NetConn())
+	for under, wraps := c.NetConn().(Wrapper); wraps; {
+		var inner io.ReadWriter
+		inner, _ = under.Unwrap() // the handshake has left nothing unread
+		f.Add(inner)
+		under, wraps = inner.(Wrapper)
 	}
-	return found
+	return f.Reading.AddPath(c, "rawInput", "buf") && f.Reading.AddPath(c, "in", "cipher", "aead") && f.Writing.AddPath(c, "out", "cipher", "aead")
 }

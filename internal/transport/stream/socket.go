@@ -31,6 +31,9 @@ type Socket struct {
 // NewSocket wraps a connection.
 func NewSocket(conn net.Conn) *Socket { return &Socket{ordinary: conn} }
 
+// Stream returns what serves the socket. Only that one's thread may call it.
+func (s *Socket) Stream() *Stream { return s.stream }
+
 func (s *Socket) Read(b []byte) (int, error) {
 	s.mu.Lock()
 	if conn := s.ordinary; s.stream == nil {

@@ -48,7 +48,7 @@ type Handler interface {
 
 // A Stream is a connection that a thread serves. Only that thread may call its methods.
 type Stream struct {
-	// Footprints are fetched when something arrives, and at a round's first Write. The handler adds its own objects.
+	// Footprints are fetched when something arrives, and just before output leaves. The handler adds its own objects.
 	Footprints Footprints
 
 	thread  host.Rounds
@@ -104,7 +104,7 @@ func (s *Socket) Serve(thread host.Rounds, text io.ReadWriter, unread []byte, be
 	stream.flush = thread.NewLastTask(endRound)
 	return s.attach(stream, func() {
 		stream.Footprints.Add(s)
-		stream.Footprints.Writing.Add(stream.flush, endRound)
+		stream.Footprints.Reading.Add(stream.flush, endRound)
 		if secured, is := text.(*tls.Conn); is {
 			stream.Footprints.AddTLS(secured)
 		}
@@ -120,7 +120,6 @@ func (s *Stream) Write(data []byte) {
 		return
 	}
 	if s.lent == nil {
-		s.Footprints.Writing.Fetch()
 		s.lent = outputs.Get().(*[]byte)
 		s.output = *s.lent
 		s.flush.Wake()
@@ -296,6 +295,7 @@ func (s *Stream) write() error {
 	}
 	var err error
 	if len(s.output) > 0 {
+		s.Footprints.Writing.Fetch()
 		_, err = s.text.Write(s.output)
 	}
 	if s.lent != nil && cap(s.output) <= keptBuffer {
